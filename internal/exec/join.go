@@ -2,7 +2,6 @@ package exec
 
 import (
 	"slices"
-	"sync"
 
 	"tessel/internal/expr"
 	"tessel/internal/keys"
@@ -19,9 +18,6 @@ func (x *execution) runJoin(node *plan.Node, out consumer) error {
 	runLeft := func(probers consumer) error { return x.run(node.Inputs[0], probers) }
 	if table := x.broadcastTables[node]; table != nil {
 		return x.probeAll(table, out, runLeft)
-	}
-	if node.Join.IsBuildLazy {
-		return x.runJoinWithLazyBuild(node, out.newSink())
 	}
 	table := reuseOperator(x, node, func() *joinTable { return x.newJoinTable(node) })
 	defer table.release()
@@ -40,31 +36,6 @@ func (x *execution) runJoin(node *plan.Node, out consumer) error {
 		return err
 	}
 	return x.probeAll(table, out, runLeft)
-}
-
-func (x *execution) runJoinWithLazyBuild(node *plan.Node, next sink) error {
-	table := x.newJoinTable(node)
-	defer table.release()
-	build := sync.OnceValues(func() (sink, error) {
-		if err := table.load(func(out consumer) error { return x.run(node.Inputs[1], out) }); err != nil {
-			return nil, err
-		}
-		return x.prepend(newSerialConsumer(next), node, x.newProbeStage(table)).newSink(), nil
-	})
-	err := x.run(node.Inputs[0], newSerialConsumer(func(batch *vector.Batch) error {
-		probe, err := build()
-		if err != nil {
-			return err
-		}
-		return probe(batch)
-	}))
-	if err != nil || node.Join.Kind.CanBroadcast() {
-		return err
-	}
-	if _, err := build(); err != nil {
-		return err
-	}
-	return table.emitUnmatched(next)
 }
 
 // needsRightRows reports whether a join has no output if its right input has none.

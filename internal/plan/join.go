@@ -61,8 +61,6 @@ type Join struct {
 	HasSmallRightInput bool `cbor:"-"`
 	// HasSmallLeftInput is the estimate that the left keys are few enough to filter the right input.
 	HasSmallLeftInput bool `cbor:"-"`
-	// IsBuildLazy runs the right input only after the first left row, whose side effects it may observe.
-	IsBuildLazy bool `cbor:"-"`
 	// KeepsRightOrder is set for an Apply with at most one left row and a sorted right input.
 	KeepsRightOrder bool `cbor:"-"`
 	// LeftRowCount estimates the rows of the left input, or is 0 if there is no estimate.

@@ -123,7 +123,7 @@ func (n *Node) IsUnordered() bool {
 
 // CanPartitionJoin reports whether the Join n is the union of the joins of the partitions of its inputs.
 func (n *Node) CanPartitionJoin() bool {
-	return n.Join.LookupKeyCount == 0 && !n.Join.IsNullAware && !n.Join.IsBuildLazy && n.IsSerializable() && n.Inputs[0].IsUnordered() &&
+	return n.Join.LookupKeyCount == 0 && !n.Join.IsNullAware && n.IsSerializable() && n.Inputs[0].IsUnordered() &&
 		CanPartitionBy(n.Join.LeftKeys) && CanPartitionBy(n.Join.RightKeys)
 }
 

@@ -1,10 +1,11 @@
 # K238: An unused `setval` subquery still runs
 
-Status: fixed
+Status: partly fixed
 
 - **Found by:** independent testing of the fixes
 - **Symptom:** `(SELECT setval(...))` resets the sequence in an untaken `CASE` branch over several rows, or in the select list of a query without rows. `SELECT nextval('s'), (SELECT currval('s'))` runs the subquery first. 0.1.0 does the same.
 - **Cause:** The compiler of batch expressions evaluated the constant results of a `CASE`, and the list of an `IN`, beforehand. Outside `CASE` and `COALESCE`, an InitPlan ran before its query.
 - **Fix:** As in PostgreSQL, every InitPlan with a stateful call runs at its first use, also one that stores the rows of a `WITH` item. A reference to it is itself a stateful call, so the optimizer keeps its position. Stores cannot run a subquery, so one that only reads the state, as in `batch = (SELECT currval('s'))`, still runs before its query if no side effect precedes it. So does a `WITH` item in `FROM`.
-- **Cost:** A condition with a subquery that has a side effect, or follows one, is evaluated at the gateway. Key ranges still apply. Beside another stateful call, rows pass one at a time until the subquery has run, which costs an `INSERT` about 0.2 ms each.
-- **Test:** `TestSubqueriesRunAtTheirFirstUse`, `TestSubqueryWithSideEffectRunsOnlyForRows` and `TestStoresReadTheResultOfACurrvalSubquery` in `internal/sql/sqltest`
+- **Still open:** If a condition reads an InitPlan with a side effect, or a join has a side effect and another stateful part, the plan would decide the first use. The InitPlans then run before the query, in their written order, as in 0.2.0. Lazy ones there caused [K287](K287.md), [K289](K289.md), [K291](K291.md), [K305](K305.md) and [K307](K307.md).
+- **Cost:** A condition with a subquery that follows a side effect is evaluated at the gateway. Key ranges still apply. Beside another stateful call, rows pass one at a time until the subquery has run, which costs an `INSERT` about 0.2 ms each.
+- **Test:** `TestSubqueriesRunAtTheirFirstUse`, `TestSubqueryWithSideEffectRunsOnlyForRows` and `TestStoresReadTheResultOfACurrvalSubquery`, and the expected failure `TestSubqueryInAConditionRunsOnlyForRows`, in `internal/sql/sqltest`

@@ -57,11 +57,13 @@ func (b *binder) bindWith(outer *scope, statement statementWithClause) *scope {
 		table := &commonTable{definition: definition, outer: outer, isRecursive: clause.Recursive}
 		query := b.bindCommonTable(table)
 		table.unusedCopy = &query
-		referenceCount := referenceCounts[definition.Ctename]
-		if referenceCount > 1 && !clause.Recursive {
-			referenceCount -= countReferences(definition)[definition.Ctename] // Those name the relation that the item shadows.
+		if !clause.Recursive {
+			// These names cannot refer to this item or a later one.
+			for name, count := range countReferences(definition) {
+				referenceCounts[name] -= count
+			}
 		}
-		isShared, prefersCopies := referenceCount > 1, definition.Ctematerialized == pg.CTEMaterialize_CTEMaterializeNever
+		isShared, prefersCopies := referenceCounts[definition.Ctename] > 1, definition.Ctematerialized == pg.CTEMaterialize_CTEMaterializeNever
 		isWorthStoring := isShared && containsOperator(query.node, isAggregate) && !prefersCopies
 		mayCopiesDiffer := isShared && (mayVary(query.node) || b.usesVaryingInitPlan(outer, query.node, prefersCopies))
 		if query.node.IsVolatile || query.node.HasSideEffect() || mayCopiesDiffer || isWorthStoring {

@@ -31,10 +31,13 @@ func (b *binder) addInitPlan(kind plan.InitPlanKind, resultType types.Type, root
 
 // mayReadSettings reports whether the subtree node reads a virtual table, calls a function of the session or may need the time zone.
 func mayReadSettings(node *logical.Node) bool {
-	hasTimeZone := func(e *expr.Expr) bool { return e.Type.Kind == types.KindTimestampTZ }
+	isDateTime := func(e *expr.Expr) bool { return e.Type.Element().Category() == types.CategoryDateTime }
+	_, isFunction := node.Operator.(logical.TableFunction)
+	_, isWindow := node.Operator.(logical.Window)
 	mayRead := func(e *expr.Expr) bool {
-		return !e.IsSerializable() || e.Contains(func(call *expr.Expr) bool {
-			return (call.Kind == expr.KindCall || call.Kind == expr.KindCast) && (hasTimeZone(call) || slices.ContainsFunc(call.Arguments, hasTimeZone))
+		return !e.IsSerializable() || e.Contains(func(part *expr.Expr) bool {
+			isComputed := isFunction || isWindow || part.Kind == expr.KindCall || part.Kind == expr.KindCast
+			return isComputed && (isDateTime(part) || slices.ContainsFunc(part.Arguments, isDateTime))
 		})
 	}
 	scan, _ := node.Operator.(logical.Scan)

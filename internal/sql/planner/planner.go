@@ -42,7 +42,7 @@ func planStatement(catalog Catalog, statement parser.Statement, parameterTypes [
 			root, outputs := b.project(bound.root, bound.outputs)
 			bound.Query = optimizer.Optimize(logical.Query{
 				Root: root, Outputs: outputs, InitPlans: b.initPlans, Columns: b.columns, ParameterCount: len(bound.ParameterTypes),
-				FinalExpressions: bound.Write.ListFinalExpressions(), HasBarrier: addsBarriers,
+				FinalExpressions: bound.Write.ListFinalExpressions(), HasBarrier: addsBarriers, ChangesSettings: b.changesSettings,
 			})
 		}
 		if b.hidesRows && !addsBarriers {

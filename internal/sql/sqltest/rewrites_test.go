@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"tessel/internal/knownbug"
 	"tessel/internal/sql/parser"
 	"tessel/internal/sqlerror"
 )
@@ -69,6 +70,9 @@ func TestConditionsStayBehindTheirGuards(t *testing.T) {
 	// A condition beside the key would make the join list all matches of each row.
 	explained = mustExecute(t, subject, "EXPLAIN SELECT id FROM fields f WHERE kind = 1 OR EXISTS (SELECT FROM fields WHERE kind = f.kind + 1)")
 	require.NotContains(t, explained.format(true), "Condition:")
+	// A guard runs once for each left row, not for each pair.
+	explained = mustExecute(t, subject, "EXPLAIN SELECT id FROM fields f WHERE lower(value) = 'x' OR EXISTS (SELECT FROM kinds WHERE kind > f.kind + 1)")
+	require.Regexp(t, `Output: .*TRY\(.*\n *-> Scan on fields`, explained.format(true))
 	for _, guard := range []string{ // PostgreSQL may reorder these.
 		"JOIN kinds USING (kind) WHERE is_number",
 		"f JOIN kinds k ON f.kind = k.kind AND is_number",
@@ -109,6 +113,37 @@ func TestSubqueryThatReadsALazyInitPlanBecomesAJoin(t *testing.T) {
 	} {
 		require.Regexp(t, `Hash \w+ Join`, mustExecute(t, subject, "EXPLAIN "+query).format(true))
 	}
+}
+
+func TestSubqueryInAConditionRunsOnlyForRows(t *testing.T) {
+	if knownbug.ExpectFailure(t, "K238", "the unused subquery has run") {
+		return
+	}
+	subject := startCluster(t).withSegments
+	mustExecute(t, subject, "CREATE SEQUENCE numbers")
+	mustExecute(t, subject, "SELECT FROM generate_series(1, 0) i WHERE i = (SELECT setval('numbers', 9))")
+	require.Equal(t, [][]string{{"1"}}, mustExecute(t, subject, "SELECT nextval('numbers')").rows, "the unused subquery has run")
+}
+
+func TestJoinedSubqueryReadsCurrvalAfterTheFirstRow(t *testing.T) {
+	if knownbug.ExpectFailure(t, "K300", "stale currval") {
+		return
+	}
+	subject := startCluster(t).withSegments
+	mustExecute(t, subject, "CREATE SEQUENCE s")
+	mustExecute(t, subject, "SELECT nextval('s')")
+	result := mustExecute(t, subject, "SELECT nextval('s'), (SELECT count(*) FROM generate_series(1, 9) j WHERE j >= i AND j <= (SELECT currval('s'))) FROM generate_series(1, 1) i")
+	require.Equal(t, [][]string{{"2", "2"}}, result.rows, "stale currval")
+}
+
+func TestJoinAfterASideEffectSpills(t *testing.T) {
+	t.Parallel()
+	subject := startCluster(t).withSegments
+	mustExecute(t, subject, "CREATE SEQUENCE batches")
+	mustExecute(t, subject, "CREATE TABLE items AS SELECT i AS id, repeat(md5(i::text), 6) AS code FROM generate_series(1, 20000) i")
+	mustExecute(t, subject, "SET tessel.query_memory_limit = '4MB'")
+	require.Len(t, mustExecute(t, subject, `WITH b AS (SELECT nextval('batches') n)
+		SELECT (SELECT n FROM b), EXISTS (SELECT FROM items WHERE code = i.code AND id <> (SELECT n FROM b)) FROM items i`).rows, 20000)
 }
 
 func TestCursorWithGuardedSubqueryStreams(t *testing.T) {

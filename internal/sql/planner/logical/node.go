@@ -38,6 +38,8 @@ type Query struct {
 	ParameterCount int
 	// HasBarrier is set if Root or one of InitPlans may contain a Barrier.
 	HasBarrier bool
+	// ChangesSettings is set if the statement calls set_config, after which an expression may have another value.
+	ChangesSettings bool
 }
 
 // InitPlan computes Column once per execution, from the rows of Root.

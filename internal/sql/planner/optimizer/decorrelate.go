@@ -34,8 +34,8 @@ func (d decorrelator) decorrelate(node *logical.Node) *logical.Node {
 		return node
 	}
 
-	if !join.Guard.IsSerializable() {
-		// As a condition, the guard could move the scan of right to the gateway.
+	if join.Guard != nil {
+		// As a condition, the guard would run for each pair of rows, and could move the scan of right to the gateway.
 		column := d.columns.NewColumn(types.Bool)
 		left, join.Guard = logical.NewProject(left, []*expr.Expr{column}, []*expr.Expr{join.Guard}), column
 		node = node.WithInputs(left, right)
@@ -91,9 +91,14 @@ func (d decorrelator) guardMatches(left *logical.Node, conditions []*expr.Expr) 
 	return expr.NewAnd(d.guard, expr.NewAnd(d.guardKeys(left, conditions)...))
 }
 
-// guardKeys guards the operands of conditions that use left, because a join computes its keys for all rows.
+// guardKeys guards the operands of equalities that use left, because a join computes its keys for all rows.
 func (d decorrelator) guardKeys(left *logical.Node, conditions []*expr.Expr) []*expr.Expr {
-	return logical.Rewriter(func(condition *expr.Expr) *expr.Expr { return guardParts(d.guard, condition, left.Outputs.IsUsedBy) }).ApplyAll(conditions)
+	return logical.Rewriter(func(condition *expr.Expr) *expr.Expr {
+		if condition.Kind != expr.KindCompare || condition.Comparison != expr.Equal {
+			return condition
+		}
+		return guardParts(d.guard, condition, left.Outputs.IsUsedBy)
+	}).ApplyAll(conditions)
 }
 
 // pullConditions returns a node that does not refer to outer, and the conditions

@@ -37,7 +37,7 @@ func guardOperands(node *logical.Node, conjuncts []*expr.Expr) []*expr.Expr {
 			}
 		} else if guard != nil && slices.Contains([]expr.Kind{expr.KindCompare, expr.KindIn, expr.KindAny, expr.KindOr}, conjunct.Kind) {
 			conjuncts[i] = conjunct.Rewrite(func(operand *expr.Expr) *expr.Expr {
-				if logical.IsConstantOver(operand, rowColumns) && canFail(operand) && (guard.IsSerializable() || operand.HasStatefulCall()) {
+				if logical.IsConstantOver(operand, rowColumns) && canFail(operand) && guard.IsSerializable() {
 					return expr.NewGuarded(guard, operand)
 				}
 				return nil

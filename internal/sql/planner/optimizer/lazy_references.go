@@ -9,12 +9,11 @@ import (
 )
 
 // hoistLazyReferences selects the lazy InitPlans that can run before root, because no side effect precedes their use, and
-// makes their references plain columns, which stores can read. These are work tables and values without a side effect,
-// and in a condition also values whose only side effect is that of a work table.
+// makes their references plain columns, which stores can read. These are work tables and values without a side effect.
 // With hasBarrier, errors are not deferred, so the references within CASE and COALESCE remain.
 // It returns the selected columns in the order in which they must run.
-func (l *lowering) hoistLazyReferences(root *logical.Node, hasBarrier bool) (*logical.Node, []*expr.Expr) {
-	var tableColumns, valueColumns logical.ColumnSet
+func (l *lowering) hoistLazyReferences(root *logical.Node, outputs []*expr.Expr, hasBarrier bool) (*logical.Node, []*expr.Expr) {
+	var hoisted logical.ColumnSet
 	followsSideEffect := false
 	var visit func(node *logical.Node) *logical.Node
 	visit = func(node *logical.Node) *logical.Node {
@@ -30,28 +29,88 @@ func (l *lowering) hoistLazyReferences(root *logical.Node, hasBarrier bool) (*lo
 			}
 		}
 		node = node.WithInputs(inputs...)
-		if followsSideEffect {
+		if followsSideEffect = followsSideEffect || slices.ContainsFunc(node.ListExpressions(), (*expr.Expr).HasSideEffect); followsSideEffect {
 			return node
 		}
-		rewritten, hoisted := node, logical.ColumnSet(nil)
-		switch node.Operator.(type) {
-		case logical.WorkTable:
-			hoisted = node.Used.Intersect(l.lazyColumns)
-		case logical.Filter, logical.Join:
-			rewritten, hoisted = unwrapLazyReferences(node, true, func(e *expr.Expr) bool { return e.HasSideEffect() && l.readOnlyColumns.IsUsedBy(e) })
+		if _, isWorkTable := node.Operator.(logical.WorkTable); isWorkTable {
+			hoisted = hoisted.Union(node.Used.Intersect(l.lazyColumns))
 		}
-		if followsSideEffect = slices.ContainsFunc(rewritten.ListExpressions(), (*expr.Expr).HasSideEffect); followsSideEffect {
-			return node
+		node, columns := unwrapLazyReferences(node, hasBarrier, l.lazyColumns.IsUsedBy)
+		hoisted = hoisted.Union(columns)
+		return node
+	}
+	if !root.Outer.Intersects(l.lazyColumns) {
+		return root, nil
+	}
+	if nodes := listUnguardedNodes(guardSubqueries(root, outputs, false)); slices.ContainsFunc(nodes, mayReorderSideEffect) {
+		// The order of first use would depend on the plan, so the InitPlans run first, as they are written.
+		lastID := findLastUnconditionalReference(nodes)
+		for id := range root.Outer.Intersect(l.lazyColumns).All() {
+			if id <= lastID {
+				hoisted = hoisted.Union(logical.CollectColumns(l.columns.GetColumn(id))).Union(l.lazyWorkTables[id])
+			}
 		}
-		tableColumns = tableColumns.Union(hoisted)
-		rewritten, hoisted = unwrapLazyReferences(rewritten, hasBarrier, l.lazyColumns.IsUsedBy)
-		valueColumns = valueColumns.Union(hoisted)
-		return rewritten
+		root = unwrapSubtree(root, hoisted)
 	}
-	if root.Outer.Intersects(l.lazyColumns) {
-		root = visit(root)
+	root = visit(root)
+	return root, l.columns.ListColumns(hoisted)
+}
+
+// listUnguardedNodes returns the nodes of the subtree node, except those of guarded subqueries with a side effect.
+func listUnguardedNodes(node *logical.Node) []*logical.Node {
+	if join, _ := node.Operator.(logical.Join); join.Guard != nil && node.Inputs[1].HasSideEffect() {
+		return listUnguardedNodes(node.Inputs[0])
 	}
-	return root, slices.Concat(l.columns.ListColumns(tableColumns), l.columns.ListColumns(valueColumns))
+	nodes := []*logical.Node{node}
+	for _, input := range node.Inputs {
+		nodes = append(nodes, listUnguardedNodes(input)...)
+	}
+	return nodes
+}
+
+// mayReorderSideEffect reports whether node is a condition that reads an InitPlan with a side effect,
+// or a join with a side effect, in which two of the inputs and the condition have stateful calls.
+func mayReorderSideEffect(node *logical.Node) bool {
+	switch node.Operator.(type) {
+	case logical.Filter:
+	case logical.Join:
+		isLeftStateful, isRightStateful := node.Inputs[0].HasStatefulCall(), node.Inputs[1].HasStatefulCall()
+		isStateful := slices.ContainsFunc(node.ListExpressions(), (*expr.Expr).HasStatefulCall)
+		if (isLeftStateful && isRightStateful || isStateful && (isLeftStateful || isRightStateful)) && node.HasSideEffect() {
+			return true
+		}
+	default:
+		return false
+	}
+	_, columns := unwrapLazyReferences(node, true, (*expr.Expr).HasSideEffect)
+	return !columns.IsEmpty()
+}
+
+// findLastUnconditionalReference returns the highest column of a lazy reference of nodes outside the branches of CASE and COALESCE, or -1.
+func findLastUnconditionalReference(nodes []*logical.Node) logical.ColumnID {
+	lastID := -1
+	var visit func(e *expr.Expr) bool
+	visit = func(e *expr.Expr) bool {
+		if e.Kind == expr.KindCase || e.Kind == expr.KindCoalesce {
+			e.Arguments[0].Walk(visit)
+			return false
+		}
+		if e.IsLazyReference() {
+			lastID = max(lastID, e.Arguments[0].Index)
+		}
+		return true
+	}
+	for _, node := range nodes {
+		for _, e := range node.ListExpressions() {
+			e.Walk(visit)
+		}
+	}
+	return lastID
+}
+
+func unwrapSubtree(node *logical.Node, columns logical.ColumnSet) *logical.Node {
+	node, _ = unwrapLazyReferences(node.MapInputs(func(input *logical.Node) *logical.Node { return unwrapSubtree(input, columns) }), false, columns.IsUsedBy)
+	return node
 }
 
 // unwrapLazyReferences replaces the lazy references of node that satisfy selects by their columns, which it also returns.

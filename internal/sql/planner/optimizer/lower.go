@@ -17,8 +17,12 @@ type lowering struct {
 	// each work table to its number, which is unique among the parameters.
 	parameters     map[logical.ColumnID]int
 	parameterCount int
-	// lazyColumns holds the Column of each lazy InitPlan, and readOnlyColumns those that call no function with a side effect themselves.
-	lazyColumns, readOnlyColumns logical.ColumnSet
+	// changesSettings is logical.Query.ChangesSettings.
+	changesSettings bool
+	// lazyColumns holds the Column of each lazy InitPlan.
+	lazyColumns logical.ColumnSet
+	// lazyWorkTables holds the lazy work tables that each of lazyColumns reads.
+	lazyWorkTables map[logical.ColumnID]logical.ColumnSet
 	// barrierOperands holds the operands of the barriers that have been lowered.
 	barrierOperands []*expr.Expr
 	hasBarrier      bool

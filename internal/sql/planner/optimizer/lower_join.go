@@ -174,7 +174,6 @@ func (l *lowering) lowerJoin(node *logical.Node, operator logical.Join, r reques
 	if !j.join.Kind.CanBroadcast() {
 		r.order = nil
 	}
-	j.join.IsBuildLazy = j.join.Kind != plan.RightJoin && j.join.Kind != plan.InnerJoin && j.left.HasSideEffect() && j.right.HasStatefulCall()
 	left := l.lower(j.left, r)
 	right := l.lower(j.right, request{columns: r.columns}).prune(r.columns).gather(r.columns)
 	right.node = runIf(l.newCompiler(nil).Apply(j.guard), right.node)

@@ -27,12 +27,15 @@ import (
 
 // Optimize returns the physical plan of query.
 func Optimize(query logical.Query) *plan.Node {
-	l := &lowering{columns: query.Columns, parameters: map[logical.ColumnID]int{}, parameterCount: query.ParameterCount}
+	l := &lowering{columns: query.Columns, parameters: map[logical.ColumnID]int{}, parameterCount: query.ParameterCount, changesSettings: query.ChangesSettings}
+	var workTables logical.ColumnSet
+	l.lazyWorkTables = map[logical.ColumnID]logical.ColumnSet{}
 	for _, initPlan := range query.InitPlans {
 		if l.addParameter(initPlan.Column.Index); initPlan.IsLazy {
 			l.lazyColumns = l.lazyColumns.Union(logical.CollectColumns(initPlan.Column))
-			if !initPlan.Root.HasSideEffect() {
-				l.readOnlyColumns = l.readOnlyColumns.Union(logical.CollectColumns(initPlan.Column))
+			l.lazyWorkTables[initPlan.Column.Index] = initPlan.Root.Outer.Intersect(workTables)
+			if initPlan.Kind == plan.InitPlanRows {
+				workTables = workTables.Union(logical.CollectColumns(initPlan.Column))
 			}
 		}
 	}
@@ -60,15 +63,19 @@ func Optimize(query logical.Query) *plan.Node {
 
 // lowerQuery returns the plan of outputs over root, and its outer columns.
 func (l *lowering) lowerQuery(root *logical.Node, outputs []*expr.Expr, hasBarrier bool) (*plan.Node, logical.ColumnSet) {
-	root, earlyColumns := l.hoistLazyReferences(root, hasBarrier)
-	root = l.rewrite(guardSubqueries(root, outputs))
+	root, earlyColumns := l.hoistLazyReferences(root, outputs, hasBarrier)
+	root = l.rewrite(guardSubqueries(root, outputs, l.changesSettings))
 	result := l.lowerColumns(root, outputs)
+	used := root.Outer
+	for id := range root.Outer.All() {
+		used = used.Union(l.lazyWorkTables[id])
+	}
 	for _, column := range slices.Backward(earlyColumns) {
-		if root.Outer.Contains(column.Index) {
+		if used.Contains(column.Index) {
 			result = l.readLazyInitPlan(column, result)
 		}
 	}
-	return result, root.Outer
+	return result, used
 }
 
 func (l *lowering) rewrite(node *logical.Node) *logical.Node {

@@ -57,9 +57,6 @@ func markRowByRow(node *plan.Node, laterCalls []*expr.Expr, isLimited bool) []*e
 		inputCalls := markRowByRow(input, laterCalls, isLimited || node.Kind == plan.KindLimit)
 		if calls = append(calls, inputCalls...); node.Kind == plan.KindApply {
 			laterCalls = slices.Concat(inputCalls, laterCalls)
-		} else if node.Join != nil && node.Join.IsBuildLazy {
-			references, _ := partition(inputCalls, (*expr.Expr).IsLazyReference)
-			laterCalls = slices.Concat(references, laterCalls)
 		}
 	}
 	return calls

@@ -11,7 +11,6 @@ SELECT n > 9 AND (SELECT nextval('s')) > 0, n > 0 OR (SELECT nextval('s')) > 0 F
 SELECT * FROM (SELECT CASE WHEN n > 9 THEN (SELECT nextval('s')) END FROM items) q;
 SELECT CASE WHEN n > 9 THEN (WITH w AS (SELECT nextval('s') id) SELECT id FROM w) END FROM items;
 WITH w AS (SELECT nextval('s') id) UPDATE pairs SET a = (SELECT id FROM w);
-DELETE FROM pairs WHERE a = (SELECT nextval('s'));
 -- fails
 SELECT (SELECT currval('s')) FROM items;
 -- Each currval follows its nextval.
@@ -41,10 +40,21 @@ SELECT (SELECT set_config('TimeZone', 'Asia/Tokyo', false)), (SELECT to_timestam
 -- A subquery that follows a side effect is read whole.
 SELECT nextval('s'), n IN (SELECT n FROM items WHERE n < currval('s')), n NOT IN (SELECT id FROM items WHERE n < currval('s')) FROM items WHERE id = 3;
 SELECT * FROM (SELECT nextval('s'), 3 AS n) q WHERE n NOT IN (SELECT n FROM items WHERE n < currval('s'));
-SELECT nextval('s'), (SELECT i FROM generate_series(1, 99) i WHERE i % 4 = n - 1 AND i = (SELECT currval('s'))) FROM generate_series(1, 4) n;
 SELECT CASE WHEN n = 1 THEN 0 ELSE (SELECT (SELECT currval('s')) / (n - 1)) END FROM items;
 -- Neither a key range nor the hash table of a full join precedes an earlier side effect.
 SELECT setval('s', 1);
 SELECT id FROM items WHERE (SELECT nextval('s')) > 0 AND id = (SELECT currval('s'));
 SELECT DISTINCT y FROM (SELECT (SELECT nextval('s')) AS x) p FULL JOIN (SELECT id, (SELECT currval('s')) AS y FROM items) q ON x = id;
 SELECT * FROM (SELECT nextval('s') AS x FROM items WHERE n < 0) p FULL JOIN (SELECT id, (SELECT currval('s')) FROM items) q ON x = id;
+-- The guard of a subquery does not run before an earlier output.
+SELECT setval('s', 1);
+SELECT nextval('s'), CASE WHEN (SELECT currval('s')) = 2 THEN (SELECT sum(id + n) FROM items WHERE n = i.n) END FROM items i WHERE id = 1;
+SELECT set_config('TimeZone', 'UTC', false), CASE WHEN extract(hour FROM to_timestamp(n)) = 0 THEN (SELECT sum(id + i.n) FROM items WHERE n = i.n) END FROM items i WHERE id = 1;
+CREATE TABLE kinds AS SELECT i AS id, 1 AS kind FROM generate_series(1, 400) i;
+ANALYZE kinds;
+-- Subqueries in conditions run as they are written.
+SELECT setval('s', 5);
+CREATE INDEX ON kinds (id);
+SELECT id FROM kinds WHERE (SELECT nextval('s')) > 0 AND id IN (SELECT id FROM kinds WHERE id = (SELECT currval('s')));
+SELECT id FROM kinds WHERE (SELECT nextval('s')) > 0 GROUP BY id HAVING id = (SELECT currval('s'));
+SELECT set_config('TimeZone', 'America/New_York', false), (SELECT count(*) FROM generate_series(timestamptz '2020-03-07 20:00+00', '2020-03-09 19:30+00', '1 day'));
