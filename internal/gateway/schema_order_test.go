@@ -2,7 +2,6 @@ package gateway_test
 
 import (
 	"context"
-	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -12,9 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"tessel/internal/keys"
 	"tessel/internal/knownbug"
-	"tessel/internal/protocol"
 	"tessel/internal/sqlerror"
 	"tessel/internal/testcluster"
 )
@@ -268,6 +265,9 @@ func TestTablesAnswerWithoutTheCatalogAfterAFailedChange(t *testing.T) {
 }
 
 func TestTableWithoutAMajorityCanBeDropped(t *testing.T) {
+	if knownbug.ExpectFailure(t, "K147", "statement timeout") {
+		return
+	}
 	runOnFourStores(t, func(_ *testing.T, f fixture) {
 		f.selectMajority(accountsKey, catalogKey)()
 		f.first.run("SET statement_timeout = '5s'")
@@ -275,54 +275,19 @@ func TestTableWithoutAMajorityCanBeDropped(t *testing.T) {
 	})
 }
 
-// The writer holds its locks, and its primary key is in accounts, when the region of credits fails.
-func TestDropWithoutAMajorityWaitsForTheWriterOfAnotherTable(t *testing.T) {
+// The writer passes its check after the crash, and its region returns after the change.
+func TestWriterOfAnUnavailableRegionDoesNotOvertakeADrop(t *testing.T) {
 	runOnFourStores(t, func(t *testing.T, f fixture) {
-		f.first.run("CREATE TABLE credits (id int PRIMARY KEY, amount int); INSERT INTO credits VALUES (1, 0)")
-		// Each region lacks one of the four stores. If those differ, only credits has both stores that the other two lack.
-		var lostVoters []protocol.NodeID
-		f.WaitUntil("the regions have different voters", func() bool {
-			catalogVoters, accountVoters := f.FindRegion(catalogKey).Voters, f.FindRegion(accountsKey).Voters
-			voters := f.FindRegion(keys.TablePrefix(keys.MaxTableID)).Voters
-			lostVoters = slices.DeleteFunc(slices.Clone(voters), func(id protocol.NodeID) bool {
-				return slices.Contains(catalogVoters, id) && slices.Contains(accountVoters, id)
-			})
-			if len(lostVoters) == 2 && len(voters) == 3 {
-				return true
-			}
-			require.NoError(t, f.Meta.MoveRegion(t.Context(), f.FindRegion(accountsKey).ID))
-			require.NoError(t, f.Meta.MoveRegion(t.Context(), f.FindRegion(catalogKey).ID))
-			return false
-		})
-		f.first.run("SET tessel.commit_pause = '8s'")
-		waitForWriter := f.first.sendAndSleep("UPDATE accounts SET balance = 0; UPDATE credits SET amount = 300", 100*time.Millisecond)
-		for _, id := range lostVoters {
-			f.Crash(f.GetStoreName(id))
-		}
-		f.second.run("DROP TABLE credits")
-		f.second.requireResult("SELECT sum(balance) FROM accounts", "0")
-		require.NoError(t, waitForWriter())
-	})
-}
-
-func TestDropWithoutAMajorityLosesNoWriteToACopiedTable(t *testing.T) {
-	runOnFourStores(t, func(_ *testing.T, f fixture) {
 		crash := f.selectMajority(accountsKey, catalogKey)
-		f.first.run("SET statement_timeout = '8s'; BEGIN; TABLE accounts; DROP TABLE accounts")
-		f.second.run("INSERT INTO accounts VALUES (4, 4)")
+		f.first.run("SET tessel.commit_pause = '200ms'")
+		f.second.run("SET statement_timeout = '5s'")
+		waitForWriter := f.first.sendAndSleep("INSERT INTO accounts VALUES (4, 4)", 100*time.Millisecond)
 		crash()
-		f.first.requireError("COMMIT", sqlerror.QueryCanceled)
-	})
-}
-
-func TestTableWithoutAMajorityCanBeTruncated(t *testing.T) {
-	if knownbug.ExpectFailure(t, "K147", "statement timeout") {
-		return
-	}
-	runOnFourStores(t, func(_ *testing.T, f fixture) {
-		f.selectMajority(accountsKey, catalogKey)()
-		f.first.run("SET statement_timeout = '5s'")
-		f.first.requireResult("TRUNCATE accounts", "TRUNCATE TABLE")
+		changeErr := f.second.sendAndSleep("DROP TABLE accounts; CREATE TABLE accounts (id bigint PRIMARY KEY, balance bigint)", 0)()
+		f.cyclePower(f.ListNames("store")...)
+		writerErr := waitForWriter()
+		mayLackRow := writerErr != nil || changeErr == nil && f.first.showLastCommitTS() < f.second.showLastCommitTS()
+		require.True(t, mayLackRow || f.first.run("SELECT count(*) FROM accounts WHERE id = 4") == "1", "the acknowledged row is lost")
 	})
 }
 

@@ -1,12 +1,12 @@
 # K147: A table with an unavailable region cannot be dropped
 
-Status: partly fixed
+Status: open
 
 - **Found by:** independent testing of transactions
 - **Symptom:** `DROP`, `TRUNCATE` and `ALTER TABLE` time out while a region of the table has no majority. They succeeded in 0.1.0.
 - **Cause:** The fix of K1 finds the commits in flight by their locks in the table's regions.
-- **Fix:** If a transaction only drops tables, and one has a region without a majority, it waits for the commits in flight on all other tables instead. A writer that it misses has written only dropped rows. Its commit timestamp may be above the drop's, but no snapshot depends on it.
-- **Remainder:** `TRUNCATE` and `ALTER TABLE` keep the table, where such a write would be missing or unchecked. `DROP` still fails if a table that stays is unavailable too, or has a lock whose outcome is in the lost region.
-- **Failed attempts:** On paper, for the remainder. Waiting only in the available regions misses a writer whose other keys are unavailable too. Asking the gateways for their commits misses a request that a paused store has received. A highest commit timestamp in each request would work, but stores of 0.2.0 ignore it, and every commit that spans a failover would repeat its check.
-- **Cost:** Such a drop takes at least 2 s, and asks every region of the other tables for its locks.
-- **Test:** `TestTableWithoutAMajorityCanBeDropped`, `TestDropWithoutAMajorityWaitsForTheWriterOfAnotherTable`, and the expected failure `TestTableWithoutAMajorityCanBeTruncated`, in `internal/gateway`
+- **Fix:** None. A writer may have prewritten in the region and passed its check just before the outage. Only that region knows that it has written the table, and nothing bounds its commit timestamp, so skipping the region is K1 again.
+- **Failed attempts:** Two designs, on paper. Waiting for the locks in all available regions misses a writer whose other keys are unavailable too, and never ends for one whose primary key is. Restricting that to outages within the dropped tables still lets a write be acknowledged with a timestamp above the change's, and excludes `RENAME`. What is left to try: each commit carries a highest timestamp that its primary's region enforces, and the change waits past it. That makes every commit that spans a failover repeat its check.
+- **Reverted attempt:** Commit `2d855a9b` built the second design for `DROP` alone. It lost acknowledged writes ([K309](K309.md)). The highest commit timestamp remains, but stores of 0.2.0 would ignore it.
+- **Cost:** None.
+- **Test:** `TestTableWithoutAMajorityCanBeDropped` in `internal/gateway`, an expected failure

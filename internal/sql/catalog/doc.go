@@ -51,9 +51,6 @@
 // before step 3 also asks the stores whether it was written since (CheckReads), so a migration that
 // copies a table or a column cannot lose a concurrent write. Its rerun keeps the lock, and so succeeds.
 //
-// A change that drops all its tables unread can do step 3 on all other tables instead, and does so if one of its regions has no majority.
-// A writer that it then misses has written only dropped rows, so no snapshot depends on whether it commits.
-//
 // A change that builds an index or constraint before step 1 holds a lock on no table meanwhile (ExcludeChanges).
 // That only keeps other changes from failing it, and the argument above does not rely on it.
 package catalog

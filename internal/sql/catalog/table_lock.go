@@ -25,8 +25,6 @@ type TableLock struct {
 	// primaryKey and startTS name the last prewrite. drainedTS was issued after the last commit to the tables.
 	primaryKey         keys.Key
 	startTS, drainedTS protocol.Timestamp
-	// isIndirect is that of waitForWriters. A commit to the tables may then follow drainedTS.
-	isIndirect bool
 	// release returns once the prewrites are rolled back.
 	release func()
 }
@@ -98,8 +96,8 @@ func (c *Catalog) LockChangedTables(ctx context.Context, lock *TableLock, snapsh
 }
 
 func (c *Catalog) acquireLock(ctx context.Context, lock *TableLock, snapshot *Snapshot, storageIDs []keys.TableID) error {
-	if !lock.IsHeld() || lock.isIndirect && !snapshot.dropsChangedTables() || !slices.Equal(lock.storageIDs, storageIDs) {
-		if err := c.lockTables(ctx, lock, snapshot, storageIDs); err != nil {
+	if !lock.IsHeld() || !slices.Equal(lock.storageIDs, storageIDs) {
+		if err := c.lockTables(ctx, lock, storageIDs); err != nil {
 			lock.Release()
 			return err
 		}
@@ -107,7 +105,7 @@ func (c *Catalog) acquireLock(ctx context.Context, lock *TableLock, snapshot *Sn
 	return c.CheckUnchanged(ctx, snapshot, lock.drainedTS)
 }
 
-func (c *Catalog) lockTables(ctx context.Context, lock *TableLock, snapshot *Snapshot, storageIDs []keys.TableID) (err error) {
+func (c *Catalog) lockTables(ctx context.Context, lock *TableLock, storageIDs []keys.TableID) (err error) {
 	for isLocked := false; !isLocked; {
 		if !lock.isWithoutTables() {
 			lock.Release()
@@ -116,7 +114,7 @@ func (c *Catalog) lockTables(ctx context.Context, lock *TableLock, snapshot *Sna
 			}
 		}
 		// This first wait blocks no writer while a commit is slow, or a region of a table is unavailable.
-		if _, _, err := c.waitForWriters(ctx, snapshot, storageIDs); err != nil {
+		if _, err := c.WaitForCommits(ctx, storageIDs); err != nil {
 			return err
 		}
 		err := c.prewriteLock(ctx, lock, storageIDs)
@@ -127,7 +125,7 @@ func (c *Catalog) lockTables(ctx context.Context, lock *TableLock, snapshot *Sna
 			return ctx.Err()
 		}
 	}
-	lock.drainedTS, lock.isIndirect, err = c.waitForWriters(ctx, snapshot, storageIDs)
+	lock.drainedTS, err = c.WaitForCommits(ctx, storageIDs)
 	return err
 }
 

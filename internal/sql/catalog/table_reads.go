@@ -32,13 +32,6 @@ func (s *Snapshot) SelectReplacedReads(reads []TableRead) (replaced []TableRead)
 
 // CheckReads fails if a table was written after one of reads. lock must cover their tables.
 func (c *Catalog) CheckReads(ctx context.Context, lock *TableLock, reads []TableRead) error {
-	if lock.isIndirect && len(reads) > 0 {
-		drainedTS, err := c.WaitForCommits(ctx, lock.storageIDs)
-		if err != nil {
-			return err
-		}
-		lock.drainedTS, lock.isIndirect = drainedTS, false
-	}
 	for _, read := range reads {
 		if read.ReadTS >= lock.drainedTS {
 			continue
