@@ -11,8 +11,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tessel/internal/keys"
+	"tessel/internal/knownbug"
 	"tessel/internal/membership"
 	"tessel/internal/protocol"
+	"tessel/internal/routing"
 	"tessel/internal/sqlerror"
 	"tessel/internal/testcluster"
 )
@@ -81,5 +83,55 @@ func TestSurvivorOfThreeStoresStaysUnavailable(t *testing.T) {
 			require.Zero(t, replicaCount)
 		}
 		f.first.requireError("SELECT count(*) FROM accounts", sqlerror.SystemError)
+	})
+}
+
+func TestSurvivorThatIsAbandonedInTurnSavesItsRows(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, testcluster.Options{MetaCount: 1, StoreCount: 2})
+		f.first.run("CREATE TABLE payments (id int PRIMARY KEY); INSERT INTO payments VALUES (1)")
+		f.waitForVoterCount(2)
+		time.Sleep(time.Second)
+		oldDisk := f.CopyDisk("meta-1")
+		f.Stop("store-2")
+		time.Sleep(7 * time.Second)
+		f.abandonStore("store-2")
+		f.first.run("INSERT INTO payments VALUES (20)")
+		f.Stop("store-1")
+		f.Crash("meta-1")
+		f.ReplaceDisk("meta-1", oldDisk)
+		f.Restart("meta-1")
+		f.Restart("store-2")
+		f.cyclePower(f.ListNames("gateway")...)
+		time.Sleep(7 * time.Second)
+		f.abandonStore("store-1")
+		f.first = client{f.Connect("gateway-1"), t}
+		f.first.run("INSERT INTO payments VALUES (300)")
+		f.Restart("store-1")
+		f.waitForVoterCount(2)
+		f.first.requireResult("SELECT sum(id) FROM payments", "301")
+		names, err := f.GetDisk("store-1").List("/data/replaced")
+		require.NoError(t, err)
+		require.Contains(t, fmt.Sprint(names), "region-"+f.first.run("SELECT min(region_id) FROM tessel.regions WHERE table_name = 'payments'")+"-")
+	})
+}
+
+func TestSurvivorOfTwoStoresServesRegionThatWasGainingVoter(t *testing.T) {
+	if knownbug.AllowFailure(t, "K280", "58000") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, testcluster.Options{MetaCount: 1, StoreCount: 2})
+		f.waitForVoterCount(2)
+		f.Network.SetDelay(func(_, _ string) time.Duration { return 10 * time.Millisecond })
+		f.AddStore()
+		f.WaitUntil("a region is gaining a voter", func() bool {
+			return slices.ContainsFunc(f.ListRegions(), func(region *routing.Region) bool { return region.Route.Region.HasUnfinishedChange() })
+		})
+		f.Crash("store-2")
+		time.Sleep(7 * time.Second)
+		f.abandonStore("store-2")
+		f.first.run("CREATE TABLE payments (id int PRIMARY KEY)")
 	})
 }

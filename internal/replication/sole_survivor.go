@@ -13,7 +13,8 @@ import (
 
 // Each of two voters has every committed entry, but neither is a quorum. Once an operator abandons one, the survivor
 // excludes it from its quorums, in memory, and commits its removal. Any quorum of the abandoned voter includes the
-// survivor, so all quorums still intersect, and the exclusion may end at any time.
+// survivor, so the exclusion may end at any time. But that voter may have been a sole survivor itself, so the region
+// enters a new timeline, in which the voter saves its rows when it returns.
 
 const maxConcurrentVoterRemovals = 256
 
@@ -66,6 +67,7 @@ func (r *Replica) excludeVoter(p *peer) bool {
 	} else if r.excludedVoter == nil && r.isOnlyOtherVoterLocked(abandoned) {
 		r.excludedVoter = abandoned
 		r.changeQuorumLocked(raftpb.ConfChangeAddLearnerNode, abandoned)
+		r.raiseTermLocked(getNextTimelineTerm(max(r.term, r.state.Region.Epoch, r.host.clockTerm.Load())))
 	}
 	return r.excludedVoter == abandoned
 }

@@ -13,5 +13,5 @@ Status: partly fixed
 - **Rejected:** Keeping each resumed region that has taken a write. Busy regions would keep the old history beside idle ones with the current one.
 - **Cost:** Writes to the resumed replicas before the meeting end up in `replaced/`. A store of the moved region takes no replica of its keys until a majority of the others has started, or it is emptied. A stale replica that learns of its removal in a later timeline waits for the next audit. A descriptor grows by about 40 bytes with each resumption. A replica that learns of a new timeline from a peer needs one more tick and call. A moved region waits up to 5 s for the split, and its stores start no move meanwhile.
 - **Impossible:** Until a store that knows of the move starts, the disks equal those after a power loss with one lost disk, which must resume. So answers in that time lack the later rows. If both histories then have acknowledged writes, to one row for example, no state satisfies both.
-- **Not covered:** If only one replica has moved, the resumed region still wins, and that replica saves its rows. If the resumed region has no leader for the split, its unmoved part stays unavailable. A store of 0.2.0 still passes on terms.
+- **Not covered:** If only one replica has moved, the resumed region still wins, and that replica saves its rows. If the resumed region has no leader for the split, its unmoved part stays unavailable. If the moved stores start within a second of the resumption, the balancer can move a replica back to an old store before they know of it, which leaves one moved replica: 1 of 1,400 such runs with random delays failed, and its log suggests this cause. A store of 0.2.0 still passes on terms.
 - **Test:** `moved_region_test.go` in `internal/gateway`, where `TestOldDisksDoNotSupersedeSingleMovedReplica` is marked
