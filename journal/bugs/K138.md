@@ -9,5 +9,5 @@ Status: partly fixed
 - **Still open:** Expressions over only the subquery's own rows, which a join computes for all of them; a join key whose guard needs both tables; a guard that is volatile, needs a column of another query level or of the other side of an outer join, or lies above the stored input of grouping sets; InitPlans beside a view that hides rows, where a deferred error would reveal them.
 - **Failed attempt:** A second plan ran the subquery per guarded row if the first plan failed. The first result had to be stored, so large results failed with 53200 (K234), and `nextval` ran twice. It also missed `ntile`, `percentile_cont`, the arguments of set-returning functions and the conditions of outer joins. It was removed. Always running per row would cost 0.5 ms each; errors that travel as values were not tried.
 - **Other failed attempts:** The guard as a condition of every join made `OR EXISTS` over 500,000 rows with 100 keys take 9 s instead of 10 ms. Replacing the values of an unneeded `IN` subquery by NULL would remove its `LIMIT` and change the filters of its views.
-- **Cost:** The guard is evaluated twice. Of 21 guarded queries over 500,000 rows, three alternating runs each, the worst medians went from 8 to 15 ms and from 94 to 118 ms.
+- **Cost:** The guard is evaluated twice. Of 21 guarded queries over 500,000 rows, three alternating runs each, the worst medians went from 12 to 22 ms and from 46 to 82 ms, on loaded cores.
 - **Test:** `TestSubqueriesDoNotFailForExcludedRows`, `testdata/queries/guarded_subqueries.sql`, and the expected failure `TestGuardsPrecedeSubqueriesAndJoinKeys`, in `internal/sql/sqltest`
