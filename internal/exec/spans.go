@@ -17,6 +17,8 @@ const (
 	memoryPerSpan, keysPerSpan = 64, 2
 	// keyBytesPerValue estimates the encoding of a key column apart from its variable-length bytes.
 	keyBytesPerValue = 8
+	// maxUnchargedSpanBytes keeps many concurrent scans with ordinary lists from filling the pool.
+	maxUnchargedSpanBytes = 16 << 20
 )
 
 // spanBuilder computes the spans of one scan.
@@ -25,9 +27,11 @@ type spanBuilder struct {
 	scan      *plan.Scan
 	meter     types.WorkMeter
 	// spans has one span per key prefix. They may overlap or be empty. For a Get, each starts at a full key if isExact.
-	spans        []keys.Span
-	isExact      bool
-	chargedBytes int64
+	spans   []keys.Span
+	isExact bool
+	// memory is charged for what products and repeated prefixes add to sizeBytes beyond listBytes, the size for the longest list alone.
+	memory               admission.MemoryAccount
+	sizeBytes, listBytes int64
 }
 
 // withSpans passes the spans of the scan's ranges to use, and charges the pool for them until that returns.
@@ -36,7 +40,8 @@ func (x *execution) withSpans(scan *plan.Scan, use func(spans []keys.Span, isExa
 		return use([]keys.Span{keys.TableSpan(scan.Table.ID)}, true)
 	}
 	b := spanBuilder{execution: x, scan: scan, meter: x.newWorkMeter(), isExact: true}
-	defer func() { _ = x.budget.AddBuffer(-b.chargedBytes) }() // Only growth fails.
+	b.memory.Pool = x.budget.account.Pool
+	defer b.memory.Clear()
 	for i := range scan.Ranges {
 		if err := b.addRange(&scan.Ranges[i]); err != nil {
 			return err
@@ -57,8 +62,8 @@ func estimateSpanMemory(spanCount, keyBytes int64) int64 {
 // getMaxProductBytes returns the memory for the spans of one range that can also use a shorter prefix.
 func (b *spanBuilder) getMaxProductBytes() int64 {
 	availableBytes := int64(DefaultMemoryLimit)
-	if account := &b.execution.budget.account; account.Pool != nil {
-		availableBytes = account.GetAvailable() + b.chargedBytes
+	if b.memory.Pool != nil {
+		availableBytes = b.memory.GetAvailable() + b.memory.GetUsed()
 	}
 	return max(availableBytes/2, admission.MaxUnadmittedSize) / int64(len(b.scan.Ranges))
 }
@@ -75,20 +80,21 @@ func (b *spanBuilder) selectPrefixColumns(keyRange *plan.KeyRange, keyTypes []ty
 		if err := b.meter.Add(len(alternatives)); err != nil {
 			return nil, err
 		}
-		factor := int64(len(alternatives))
-		extendedCount, extendedBytes := spanCount*factor, keyBytes*factor+spanCount*measureKeyValues(alternatives)
+		factor, valueBytes := int64(len(alternatives)), measureKeyValues(alternatives)
+		b.listBytes = max(b.listBytes, estimateSpanMemory(factor, valueBytes))
+		extendedCount, extendedBytes := spanCount*factor, keyBytes*factor+spanCount*valueBytes
 		if min(spanCount, factor) > 1 && extendedCount > maxPrefixCount ||
 			extendedCount > 1 && keyRange.HasSeveralLists() && estimateSpanMemory(extendedCount, extendedBytes) > b.getMaxProductBytes() {
 			break
 		}
 		columns, spanCount, keyBytes = append(columns, alternatives), extendedCount, extendedBytes
 	}
-	sizeBytes := estimateSpanMemory(spanCount, keyBytes)
-	b.chargedBytes += sizeBytes
-	if err := b.execution.budget.AddBuffer(sizeBytes); err != nil {
-		return nil, err.WithDetail("The key ranges of a scan hold %d bytes.", b.chargedBytes)
+	b.sizeBytes += estimateSpanMemory(spanCount, keyBytes)
+	if b.memory.Pool == nil {
+		return columns, nil
 	}
-	return columns, nil
+	unchargedBytes := maxUnchargedSpanBytes + min(b.listBytes, b.memory.Pool.GetLimit())
+	return columns, b.memory.Resize(max(b.sizeBytes-unchargedBytes, 0))
 }
 
 func (b *spanBuilder) addRange(keyRange *plan.KeyRange) error {

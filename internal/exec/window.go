@@ -152,13 +152,24 @@ func (p *windowPartitioner) finishPartition() error {
 		return nil
 	}
 	defer p.partition.Reset()
+	orderColumns := p.sorter.listKeyColumns(p.partition)[len(p.partitionKeys):]
+	err := p.evaluator.LoadPartition(p.partition, orderColumns)
+	for start := 0; start < p.partition.RowCount && err == nil; start += windowRowsPerStep {
+		err = p.writeResults(start, min(start+windowRowsPerStep, p.partition.RowCount))
+	}
+	return err
+}
+
+// windowRowsPerStep bounds the rows whose results are in memory together if they are long.
+const windowRowsPerStep = 256
+
+func (p *windowPartitioner) writeResults(start, end int) error {
 	output, inputCount := p.writer.batch, len(p.sorter.layout.Inputs[0].Types)
 	for i, column := range output.Columns[:inputCount] {
-		column.Append(p.partition.Columns[i])
+		column.AppendRange(p.partition.Columns[i], start, end)
 	}
-	output.RowCount += p.partition.RowCount
-	orderColumns := p.sorter.listKeyColumns(p.partition)[len(p.partitionKeys):]
-	if err := p.evaluator.AppendResults(output.Columns[inputCount:], p.partition, orderColumns); err != nil {
+	output.RowCount += end - start
+	if err := p.evaluator.AppendResults(output.Columns[inputCount:], start, end); err != nil {
 		return err
 	}
 	if output.RowCount < vector.BatchSize && p.resultBytes == 0 {

@@ -36,3 +36,13 @@ func TestKeyRangesStayWithinThePool(t *testing.T) {
 		f.first.requireResult("SELECT count(*) FROM items WHERE tenant = 'x' AND a = "+formatList(100_000), "0")
 	})
 }
+
+func TestConcurrentKeyListsDoNotFillThePool(t *testing.T) {
+	runOnCluster(t, func(_ *testing.T, f fixture) {
+		f.first.run("CREATE TABLE items (tenant text, id int, PRIMARY KEY (tenant, id)); INSERT INTO items VALUES (repeat('x', 1000), 2)")
+		f.first.run("BEGIN")
+		for i := range 40 {
+			f.first.run(fmt.Sprintf("DECLARE c%d CURSOR FOR SELECT id FROM items WHERE tenant = repeat('x', 1000) AND id = ANY ('{%s2}'); FETCH c%[1]d", i, strings.Repeat("1,", 2500)))
+		}
+	})
+}

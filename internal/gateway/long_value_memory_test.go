@@ -30,7 +30,7 @@ func TestValuesThatAreLongerThanTheirStorageAreCharged(t *testing.T) {
 			"SELECT count(*) FROM measurements WHERE length(samples::text) > 0",
 			"SELECT samples FROM measurements",
 			"SELECT cardinality(percentile_disc(ARRAY(SELECT 1::float8 FROM generate_series(1, 200))) WITHIN GROUP (ORDER BY body)) FROM documents",
-			"SELECT count(joined) FROM (SELECT string_agg(repeat('x', 100), '') OVER (ORDER BY i) joined FROM generate_series(1, 2000) i) running",
+			"SELECT count(joined) FROM (SELECT string_agg(repeat('x', 10000), '') OVER (ORDER BY i) joined FROM generate_series(1, 200) i) running",
 			"SELECT count(total) FROM (SELECT sum(1e130000) total FROM generate_series(1, 4000) i GROUP BY -i) totals",
 		} {
 			_, err := f.first.PgConn().Exec(t.Context(), query).ReadAll()
@@ -73,5 +73,13 @@ func TestOneLongValueIsNotCopiedForEachOfItsUses(t *testing.T) {
 			assert.Equal(t, expected, getCode(err))
 			assert.Less(t, readHeapStatistics().TotalAlloc-initialBytes, uint64(useCount*valueBytes/2), expected)
 		}
+	})
+}
+
+func TestWindowResultsNeedNotFitInMemoryTogether(t *testing.T) {
+	runOnCluster(t, func(_ *testing.T, f fixture) {
+		f.first.requireResult(`SELECT sum(cardinality(recent)), sum(position) FROM (
+			SELECT array_agg(repeat('x', 1000)) OVER (ORDER BY i / 3 ROWS 29 PRECEDING) recent, dense_rank() OVER (ORDER BY i / 3) position
+			FROM generate_series(0, 8999) i) moving`, "269565|13504500")
 	})
 }

@@ -8,6 +8,7 @@ package window
 import (
 	"cmp"
 	"context"
+	"slices"
 	"unsafe"
 
 	"tessel/internal/exec/aggregate"
@@ -79,9 +80,8 @@ func NewEvaluator(ctx context.Context, window *plan.Window, environment *expr.En
 	return e, nil
 }
 
-// AppendResults appends to results[i] the result of call i for each of rows, a
-// whole partition in order. orderColumns has the values of the window's OrderBy.
-func (e *Evaluator) AppendResults(results []*vector.Vector, rows *vector.Batch, orderColumns []*vector.Vector) error {
+// LoadPartition sets the rows of a whole partition, in order. orderColumns has the values of the window's OrderBy.
+func (e *Evaluator) LoadPartition(rows *vector.Batch, orderColumns []*vector.Vector) error {
 	p := &e.partition
 	p.rows, p.orderColumns, p.groupStarts = rows, orderColumns, p.groupStarts[:0]
 	for row := range rows.RowCount {
@@ -91,21 +91,29 @@ func (e *Evaluator) AppendResults(results []*vector.Vector, rows *vector.Batch, 
 	}
 	p.groupStarts = append(p.groupStarts, rows.RowCount)
 	for i := range e.calls {
-		if err := e.appendCallResults(results[i], &e.calls[i]); err != nil {
+		if err := e.calls[i].loadPartition(p); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (e *Evaluator) appendCallResults(results *vector.Vector, c *call) error {
-	p := &e.partition
-	if err := c.loadPartition(p); err != nil {
-		return err
+// AppendResults appends to results[i] the result of call i for the rows [start, end) of the partition. start is the previous end, or 0.
+func (e *Evaluator) AppendResults(results []*vector.Vector, start, end int) error {
+	for i := range e.calls {
+		if err := e.appendCallResults(results[i], &e.calls[i], start, end); err != nil {
+			return err
+		}
 	}
+	return nil
+}
+
+func (e *Evaluator) appendCallResults(results *vector.Vector, c *call, start, end int) error {
+	p := &e.partition
+	nextGroup, _ := slices.BinarySearch(p.groupStarts, start+1)
 	e.results = e.results[:0]
 	var previous types.Datum
-	for row, group := 0, 0; row < p.rows.RowCount; row++ {
+	for row, group := start, nextGroup-1; row < end; row++ {
 		// Only an aggregate can take long for one row.
 		if c.aggregator != nil && e.ctx.Err() != nil {
 			return context.Cause(e.ctx)
@@ -120,11 +128,9 @@ func (e *Evaluator) appendCallResults(results *vector.Vector, c *call) error {
 		if err != nil || e.meter.Add(1) != nil {
 			return cmp.Or(err, e.meter.Err)
 		}
-		if e.results = append(e.results, result); len(e.results) == vector.BatchSize || row == p.rows.RowCount-1 {
-			results.AppendDatums(e.results)
-			e.results = e.results[:0]
-		}
+		e.results = append(e.results, result)
 	}
+	results.AppendDatums(e.results)
 	return nil
 }
 
