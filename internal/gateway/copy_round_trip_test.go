@@ -4,8 +4,17 @@ import (
 	"bytes"
 	"testing"
 
+	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/require"
 )
+
+// copyFrom replaces pgx's CopyFrom, which can wait for a mutex and so stop a virtual clock.
+func (c client) copyFrom(sql string, data []byte) {
+	c.t.Helper()
+	responses := c.listResponses(newQuery(sql), &pgproto3.CopyData{Data: data}, &pgproto3.CopyDone{})
+	require.Len(c.t, responses, 1)
+	require.Regexp(c.t, `^COPY \d+$`, responses[0])
+}
 
 func TestCopyReadsTheRegclassValuesThatItWrites(t *testing.T) {
 	runOnCluster(t, func(t *testing.T, f fixture) {
@@ -20,8 +29,7 @@ func TestCopyReadsTheRegclassValuesThatItWrites(t *testing.T) {
 				_, err := f.first.PgConn().CopyTo(t.Context(), &data, "COPY logs TO STDOUT (FORMAT "+format+")")
 				require.NoError(t, err)
 				f.first.run("TRUNCATE logs")
-				_, err = f.first.PgConn().CopyFrom(t.Context(), &data, "COPY logs FROM STDIN (FORMAT "+format+")")
-				require.NoError(t, err)
+				f.first.copyFrom("COPY logs FROM STDIN (FORMAT "+format+")", data.Bytes())
 				f.first.requireResult(listRows, expected)
 			}
 		}

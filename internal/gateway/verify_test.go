@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -55,8 +56,9 @@ func (f fixture) loadSavedRows(storeName string) {
 	for _, name := range names {
 		file, err := disk.Open("/data/replaced/" + name)
 		require.NoError(t, err)
-		_, err = f.first.PgConn().CopyFrom(context.Background(), file, "COPY saved FROM STDIN (FORMAT csv, HEADER)")
+		data, err := io.ReadAll(file)
 		require.NoError(t, errors.Join(err, file.Close()))
+		f.first.copyFrom("COPY saved FROM STDIN (FORMAT csv, HEADER)", data)
 	}
 }
 

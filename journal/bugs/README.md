@@ -12,18 +12,21 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K128](K128.md) | After an upgrade from 0.1.0 with one node down, nothing answers | open |
 | [K138](K138.md) | A subquery or a join key runs before its guard | partly fixed |
 | [K139](K139.md) | All members of a commit group share an unknown outcome | open |
-| [K147](K147.md) | A table with an unavailable region cannot be dropped | partly fixed |
+| [K147](K147.md) | A table with an unavailable region cannot be dropped | open |
 | [K149](K149.md) | All statements fail while the catalog has no majority after a schema change | open |
 | [K155](K155.md) | Old disks from before a move supersede the current replicas | partly fixed |
 | [K176](K176.md) | An empty node with a stopped store's address and name declares its disk lost | partly fixed |
 | [K180](K180.md) | An unrelated deletion fails the update of a new row | partly fixed |
 | [K218](K218.md) | Two replicas that 0.1.0 damaged outvote the complete one | open |
+| [K238](K238.md) | An unused `setval` subquery still runs | partly fixed |
 | [K247](K247.md) | New objects get the data of lost ones after the catalog resumes | partly fixed |
 | [K254](K254.md) | A scalar subquery with `*` or `VALUES` has no column name | open |
+| [K280](K280.md) | The data on the survivor of two stores cannot be read | partly fixed |
 | [K283](K283.md) | Rows of 8 MB take a store above its memory limit | open |
 | [K294](K294.md) | A node exits when a disk write fails | open |
 | [K296](K296.md) | Values repeat after a setval inside an unreachable gateway's block | open |
 | [K297](K297.md) | A rejected password of exactly 64 bytes locks out the commands | open |
+| [K300](K300.md) | A joined subquery reads `currval` before the `nextval` of its row | open |
 | [K301](K301.md) | min of a key checks all writes if they are deletions or lie far from it | open |
 | [K302](K302.md) | Hash keys of over 100,000 digits delay a cancellation by seconds | open |
 
@@ -256,7 +259,6 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K235](K235.md) | A rerun turns a forward setval into a backward one | fixed |
 | [K236](K236.md) | A constraint that its pipeline removes is never validated | fixed |
 | [K237](K237.md) | A sequence over the whole bigint range repeats its last value | fixed |
-| [K238](K238.md) | An unused `setval` subquery still runs | fixed |
 | [K239](K239.md) | A paused gateway counts as knowing of no later sync | fixed |
 | [K240](K240.md) | A restart through a symbolic link counts as a power loss | fixed |
 | [K241](K241.md) | Timestamps resume up to 0.86 s after the loss of the meta leader | fixed |
@@ -296,7 +298,6 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K277](K277.md) | The backup commands ignore signals while their gateway is silent | disproved |
 | [K278](K278.md) | A restore ignores READ ONLY | fixed |
 | [K279](K279.md) | A slow writer starves beside repeated changes of its table | fixed |
-| [K280](K280.md) | The data on the survivor of two stores cannot be read | fixed |
 | [K281](K281.md) | A dead store that is decommissioning raises no alert | fixed |
 | [K282](K282.md) | A backup that loses its snapshot reports 58030 | fixed |
 | [K284](K284.md) | DROP TABLE binds every default for each dropped sequence | fixed |
@@ -310,4 +311,12 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K292](K292.md) | New column names change stored views | fixed |
 | [K293](K293.md) | A new meta leader collects garbage before it knows the gateways' holds | fixed |
 | [K295](K295.md) | A dropped table keeps its space after the catalog resumes | fixed |
+| [K298](K298.md) | Abandoning each of two stores in turn deletes rows without saving them | fixed |
+| [K299](K299.md) | A guard reads a stale lazy subquery | fixed |
 | [K303](K303.md) | A repair replaces two complete replicas with the damaged one | fixed |
+| [K304](K304.md) | A guard runs for each pair of rows | fixed |
+| [K305](K305.md) | A join after a side effect cannot spill | fixed |
+| [K306](K306.md) | An earlier `WITH` item counts as a reference | fixed |
+| [K307](K307.md) | Other key ranges read a stale `currval` | fixed |
+| [K308](K308.md) | A subquery after `set_config` uses the previous time zone | fixed |
+| [K309](K309.md) | A drop without a majority loses an acknowledged write | fixed |
