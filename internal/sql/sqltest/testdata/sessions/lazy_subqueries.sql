@@ -58,3 +58,7 @@ CREATE INDEX ON kinds (id);
 SELECT id FROM kinds WHERE (SELECT nextval('s')) > 0 AND id IN (SELECT id FROM kinds WHERE id = (SELECT currval('s')));
 SELECT id FROM kinds WHERE (SELECT nextval('s')) > 0 GROUP BY id HAVING id = (SELECT currval('s'));
 SELECT set_config('TimeZone', 'America/New_York', false), (SELECT count(*) FROM generate_series(timestamptz '2020-03-07 20:00+00', '2020-03-09 19:30+00', '1 day'));
+-- COALESCE above a stateful join stays lazy.
+SELECT coalesce((SELECT current_setting('app.tenant')), '') FROM set_config('app.tenant', 'b', false) p, set_config('app.role', 'reader', false) q;
+SELECT nextval('s'), coalesce((SELECT currval('s')), 0), (SELECT count(*) FROM items WHERE n = i.n AND id <= currval('s')) FROM items i WHERE id = 1;
+SELECT CASE WHEN x < 0 THEN (SELECT setval('s', 100)) END, coalesce((SELECT currval('s')), 0) FROM (SELECT nextval('s') x) p, (SELECT nextval('s')) q;
