@@ -170,6 +170,7 @@ func TestVerifyResolvesLockThatOnlyFollowerHas(t *testing.T) {
 
 		f.verifyReplicas(true, sqlerror.SuccessfulCompletion)
 		expectedSweepCount := f.SumCounters()["tessel_store_swept_commits_total"]
+		time.Sleep(time.Second) // A new leader sweeps at once, even a lock whose resolution it has yet to apply.
 		f.first.run("CALL tessel.resume_store('store-2')")
 		time.Sleep(5 * time.Second)
 		f.transferTableLeader("balances", "store-2")
