@@ -30,6 +30,7 @@ type source struct {
 // bindFrom joins items to initial, which may be the zero source. outer is the
 // scope of the enclosing query.
 func (b *binder) bindFrom(outer *scope, initial source, items []*pg.Node) source {
+	defer b.markFromItemInitPlans(len(b.initPlans))
 	from := initial
 	for _, item := range items {
 		next := b.bindFromItem(outer, from.namespace, item)

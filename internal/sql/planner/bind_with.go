@@ -45,6 +45,7 @@ func (b *binder) bindWith(outer *scope, statement statementWithClause) *scope {
 	if clause == nil {
 		return outer
 	}
+	defer b.markFromItemInitPlans(len(b.initPlans))
 	names, referenceCounts := map[string]bool{}, countReferences(statement)
 	for _, item := range clause.Ctes {
 		definition := item.GetCommonTableExpr()

@@ -29,6 +29,13 @@ func (b *binder) addInitPlan(kind plan.InitPlanKind, resultType types.Type, root
 	return column
 }
 
+// markFromItemInitPlans sets IsInFromItem in the InitPlans from startIndex on.
+func (b *binder) markFromItemInitPlans(startIndex int) {
+	for i := startIndex; i < len(b.initPlans); i++ {
+		b.initPlans[i].IsInFromItem = true
+	}
+}
+
 // mayReadSettings reports whether the subtree node reads a virtual table, calls a function of the session or may need the time zone.
 func mayReadSettings(node *logical.Node) bool {
 	isDateTime := func(e *expr.Expr) bool { return e.Type.Element().Category() == types.CategoryDateTime }

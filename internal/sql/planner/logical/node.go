@@ -51,6 +51,8 @@ type InitPlan struct {
 	Values []*expr.Expr
 	// IsLazy is plan.Node.IsLazy.
 	IsLazy bool
+	// IsInFromItem is set for a subquery within a FROM or WITH item.
+	IsInFromItem bool
 }
 
 // Node is an operator with its inputs and derived properties.

@@ -44,7 +44,7 @@ func (l *lowering) hoistLazyReferences(root *logical.Node, outputs []*expr.Expr,
 	}
 	if nodes := listUnguardedNodes(guardSubqueries(root, outputs, false)); slices.ContainsFunc(nodes, mayReorderSideEffect) {
 		// The order of first use would depend on the plan, so the InitPlans run first, as they are written.
-		lastID := findLastEarlyReference(nodes)
+		lastID := findLastEarlyReference(nodes, root.Outer.Intersect(l.fromItemColumns))
 		for id := range root.Outer.Intersect(l.lazyColumns).All() {
 			if id <= lastID {
 				hoisted = hoisted.Union(logical.CollectColumns(l.columns.GetColumn(id))).Union(l.lazyWorkTables[id])
@@ -86,32 +86,13 @@ func mayReorderSideEffect(node *logical.Node) bool {
 	return !columns.IsEmpty()
 }
 
-// findLastEarlyReference returns the highest column of a lazy reference of nodes, which lists each node before its inputs, or -1.
-// It skips CASE and COALESCE, except for their first operands within a join of FROM items.
-func findLastEarlyReference(nodes []*logical.Node) logical.ColumnID {
-	lastID, isInJoin := -1, map[*logical.Node]bool{}
+// findLastEarlyReference returns the highest of columns and of the lazy references of nodes outside CASE and COALESCE, or -1.
+func findLastEarlyReference(nodes []*logical.Node, columns logical.ColumnSet) logical.ColumnID {
 	for _, node := range nodes {
-		if join, isJoin := node.Operator.(logical.Join); isJoin && join.Kind.HasRightColumns() && join.Kind != plan.SingleJoin {
-			isInJoin[node] = true
-		}
-		for _, input := range node.Inputs {
-			isInJoin[input] = isInJoin[node]
-		}
-		var visit func(e *expr.Expr) bool
-		visit = func(e *expr.Expr) bool {
-			hasBranches := e.Kind == expr.KindCase || e.Kind == expr.KindCoalesce
-			if hasBranches && isInJoin[node] {
-				e.Arguments[0].Walk(visit)
-			} else if e.IsLazyReference() {
-				lastID = max(lastID, e.Arguments[0].Index)
-			}
-			return !hasBranches
-		}
-		for _, e := range node.ListExpressions() {
-			e.Walk(visit)
-		}
+		_, unconditional := unwrapLazyReferences(node, true, (*expr.Expr).IsLazyReference)
+		columns = columns.Union(unconditional)
 	}
-	return lastID
+	return slices.Max(slices.AppendSeq([]int{-1}, columns.All()))
 }
 
 func unwrapSubtree(node *logical.Node, columns logical.ColumnSet) *logical.Node {

@@ -21,6 +21,8 @@ type lowering struct {
 	changesSettings bool
 	// lazyColumns holds the Column of each lazy InitPlan.
 	lazyColumns logical.ColumnSet
+	// fromItemColumns holds those of lazyColumns that are values within a FROM or WITH item.
+	fromItemColumns logical.ColumnSet
 	// lazyWorkTables holds the lazy work tables that each of lazyColumns reads.
 	lazyWorkTables map[logical.ColumnID]logical.ColumnSet
 	// barrierOperands holds the operands of the barriers that have been lowered.

@@ -36,6 +36,8 @@ func Optimize(query logical.Query) *plan.Node {
 			l.lazyWorkTables[initPlan.Column.Index] = initPlan.Root.Outer.Intersect(workTables)
 			if initPlan.Kind == plan.InitPlanRows {
 				workTables = workTables.Union(logical.CollectColumns(initPlan.Column))
+			} else if initPlan.IsInFromItem {
+				l.fromItemColumns = l.fromItemColumns.Union(logical.CollectColumns(initPlan.Column))
 			}
 		}
 	}

@@ -62,3 +62,6 @@ SELECT set_config('TimeZone', 'America/New_York', false), (SELECT count(*) FROM 
 SELECT coalesce((SELECT current_setting('app.tenant')), '') FROM set_config('app.tenant', 'b', false) p, set_config('app.role', 'reader', false) q;
 SELECT nextval('s'), coalesce((SELECT currval('s')), 0), (SELECT count(*) FROM items WHERE n = i.n AND id <= currval('s')) FROM items i WHERE id = 1;
 SELECT CASE WHEN x < 0 THEN (SELECT setval('s', 100)) END, coalesce((SELECT currval('s')), 0) FROM (SELECT nextval('s') x) p, (SELECT nextval('s')) q;
+-- Within a FROM item, it precedes the other input of the join.
+SELECT x IN (SELECT currval('s')) FROM (SELECT coalesce(nullif(n, 1), (SELECT nextval('s'))) x FROM items WHERE id = 1) q;
+SELECT * FROM (SELECT coalesce((SELECT nextval('s')), 0) a) p LEFT JOIN (SELECT coalesce((SELECT currval('s')), 0) b) q ON true;
