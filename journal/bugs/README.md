@@ -29,6 +29,7 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K300](K300.md) | A joined subquery reads `currval` before the `nextval` of its row | open |
 | [K301](K301.md) | min of a key checks all writes if they are deletions or lie far from it | open |
 | [K302](K302.md) | Hash keys of over 100,000 digits delay a cancellation by seconds | open |
+| [K313](K313.md) | A key condition sees the setting that its select list changes | open |
 
 ## Closed
 
@@ -320,3 +321,6 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K307](K307.md) | Other key ranges read a stale `currval` | fixed |
 | [K308](K308.md) | A subquery after `set_config` uses the previous time zone | fixed |
 | [K309](K309.md) | A drop without a majority loses an acknowledged write | fixed |
+| [K310](K310.md) | Concurrent key lists and moving array aggregates fail with 53200 | fixed |
+| [K311](K311.md) | The first operand of `CASE` runs its subquery early | fixed |
+| [K312](K312.md) | An `IN` subquery precedes the lazy `nextval` of its input row | fixed |

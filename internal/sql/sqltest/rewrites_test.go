@@ -125,6 +125,18 @@ func TestSubqueryInAConditionRunsOnlyForRows(t *testing.T) {
 	require.Equal(t, [][]string{{"1"}}, mustExecute(t, subject, "SELECT nextval('numbers')").rows, "the unused subquery has run")
 }
 
+func TestKeyConditionIgnoresSettingOfALazySubquery(t *testing.T) {
+	if knownbug.ExpectFailure(t, "K313", "the condition has seen the new setting") {
+		return
+	}
+	subject := startCluster(t).withSegments
+	mustExecute(t, subject, "CREATE TABLE items (id int PRIMARY KEY)")
+	mustExecute(t, subject, "INSERT INTO items VALUES (1), (2), (3)")
+	mustExecute(t, subject, "SET app.id = 1")
+	result := mustExecute(t, subject, "SELECT coalesce((SELECT set_config('app.id', '2', false)::int), 0) FROM items WHERE id = current_setting('app.id')::int")
+	require.Len(t, result.rows, 1, "the condition has seen the new setting")
+}
+
 func TestJoinedSubqueryReadsCurrvalAfterTheFirstRow(t *testing.T) {
 	if knownbug.ExpectFailure(t, "K300", "stale currval") {
 		return
