@@ -91,7 +91,7 @@ func (c *Client) SetStoreMode(ctx context.Context, name string, mode protocol.St
 }
 
 func (c *Client) changeRegions(ctx context.Context, request *protocol.ChangeRegionsRequest) error {
-	return convertFailure(Call(ctx, c, protocol.ChangeRegions, request))
+	return convertFailure(callWithRetries(ctx, c, protocol.ChangeRegions, request, retryOptions[protocol.ChangeRegionsRequest]{isLongRunning: true}))
 }
 
 // changeRegionOnce lets meta recognize a change that an attempt without a response has made.
@@ -102,7 +102,7 @@ func (c *Client) changeRegionOnce(ctx context.Context, kind protocol.RegionChang
 	}
 	request := &protocol.ChangeRegionsRequest{Kind: kind, RegionId: uint64(id)}
 	repeat := &protocol.ChangeRegionsRequest{Kind: kind, RegionId: uint64(id), OriginalRegion: status.GetRoute().GetRegion()}
-	return convertFailure(callWithRetries(ctx, c, protocol.ChangeRegions, request, retryOptions[protocol.ChangeRegionsRequest]{repeat: repeat}))
+	return convertFailure(callWithRetries(ctx, c, protocol.ChangeRegions, request, retryOptions[protocol.ChangeRegionsRequest]{repeat: repeat, isLongRunning: true}))
 }
 
 func convertFailure(response *protocol.ChangeRegionsResponse, err error) error {

@@ -46,6 +46,8 @@ type Client struct {
 	listHeartbeatRelays atomic.Pointer[func() []string]
 	// lastWait is nil until a meta node has answered with NewWaitError.
 	lastWait atomic.Pointer[waitReport]
+	// responseCount is the number of successful calls of the leader, such as heartbeats.
+	responseCount atomic.Uint64
 }
 
 // New returns a client of the meta nodes at addresses. It does not wait for them.
@@ -103,6 +105,9 @@ type retryOptions[Request any] struct {
 	repeat *Request
 	// waitStart, if not zero, starts UnavailableTimeout in place of the first failure. That then also ends an attempt.
 	waitStart time.Time
+	// isLongRunning means that the leader may work on one attempt for minutes. A slow attempt during which
+	// the leader answers other calls then ends the previous outage, and restarts UnavailableTimeout.
+	isLongRunning bool
 }
 
 func callWithRetries[Request, Response any](
@@ -115,14 +120,15 @@ func callWithRetries[Request, Response any](
 		defer cancel()
 	}
 	for ; ; request = cmp.Or(options.repeat, request) {
-		leader := client.leader.Load()
+		leader, previousResponseCount := client.leader.Load(), client.responseCount.Load()
 		slowTimer := time.AfterFunc(slowCallTime, client.suspectLeader)
 		response, err := callLeader(attemptCtx, client, leader, method, request)
-		if slowTimer.Stop(); err == nil {
+		isSlow := !slowTimer.Stop()
+		if err == nil {
 			return response, nil
 		}
 		client.suspectLeader()
-		if firstFailure.IsZero() {
+		if firstFailure.IsZero() || options.isLongRunning && isSlow && client.responseCount.Load() != previousResponseCount {
 			firstFailure = time.Now()
 		}
 		select {
@@ -150,6 +156,8 @@ func callLeader[Request, Response any](
 	response, err := method.Call(ctx, client.transport, leader.address, request)
 	if err != nil {
 		client.recordWait(err)
+	} else {
+		client.responseCount.Add(1)
 	}
 	return response, err
 }
