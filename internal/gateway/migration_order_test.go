@@ -1,0 +1,44 @@
+package gateway_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"tessel/internal/knownbug"
+)
+
+func TestRebuildFromAnotherTableLosesNoWrite(t *testing.T) {
+	if knownbug.ExpectFailure(t, "K314", "both have committed") {
+		return
+	}
+	requireMigrationConflict(t, "TRUNCATE accounts; INSERT INTO accounts SELECT id, amount FROM payments",
+		"UPDATE accounts SET balance = balance + 50 WHERE id = 1; INSERT INTO payments VALUES (2, 50)", "")
+}
+
+func TestMigrationDoesNotClearARowThatItHasNotCopied(t *testing.T) {
+	if knownbug.ExpectFailure(t, "K315", "both have committed") {
+		return
+	}
+	requireMigrationConflict(t, "ALTER TABLE payments ADD copied bigint; UPDATE payments SET copied = amount",
+		"INSERT INTO payments VALUES (2, 50)", "UPDATE payments SET amount = NULL")
+}
+
+func TestBackfillWithALaterDefaultMissesNoRow(t *testing.T) {
+	if knownbug.ExpectFailure(t, "K316", "both have committed") {
+		return
+	}
+	requireMigrationConflict(t, "ALTER TABLE payments ADD fee bigint; ALTER TABLE payments ALTER fee SET DEFAULT 0; UPDATE payments SET fee = amount / 10",
+		"INSERT INTO payments VALUES (2, 50)", "")
+}
+
+// requireMigrationConflict commits write between the two parts of a migration, whose row counts a rerun cannot repeat.
+func requireMigrationConflict(t *testing.T, firstPart, write, secondPart string) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		f.first.run("CREATE TABLE payments (id int PRIMARY KEY, amount bigint); INSERT INTO payments VALUES (1, 100)")
+		f.first.run("BEGIN;" + firstPart)
+		f.second.run(write)
+		f.first.run(secondPart)
+		require.ErrorContains(t, f.first.sendAndSleep("COMMIT", 0)(), "SQLSTATE 40001", "both have committed")
+	})
+}
