@@ -3,8 +3,10 @@ package expr
 var lazyReference, lazySideEffectReference = newLazyFunction(), newLazyFunction()
 
 func newLazyFunction() *Function {
-	return &Function{Name: "lazy", Evaluate: func(_ *Call, arguments []datum) (datum, error) { return arguments[0], nil }}
+	return &Function{Name: "lazy", Evaluate: getFirstArgument}
 }
+
+func getFirstArgument(_ *Call, arguments []datum) (datum, error) { return arguments[0], nil }
 
 // NewLazyReference returns a stateful call that reads result, one of Environment.LazyParameters.
 // It is not volatile, because only its first evaluation runs the subquery.

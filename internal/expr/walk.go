@@ -131,7 +131,8 @@ func (e *Expr) HasStatefulCall() bool { return e.Contains((*Expr).IsStatefulCall
 // HasSideEffect reports whether e has a stateful call that does more than read the state.
 func (e *Expr) HasSideEffect() bool {
 	return e.Contains(func(node *Expr) bool {
-		return node.IsStatefulCall() && node.Function != lazyReference && node.Function.Name != "currval" && node.Function.Name != "current_setting"
+		return node.IsStatefulCall() && node.Function != lazyReference && node.Function != capturedSetting &&
+			node.Function.Name != "currval" && node.Function.Name != "current_setting"
 	})
 }
 

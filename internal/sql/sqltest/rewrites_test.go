@@ -58,6 +58,8 @@ func TestStatefulCallsKeepTheirNumberAndOrder(t *testing.T) { compareOnCluster(t
 
 func TestSubqueriesRunAtTheirFirstUse(t *testing.T) { compareOnCluster(t, "lazy_subqueries") }
 
+func TestScanReadsASettingOnce(t *testing.T) { compareOnCluster(t, "captured_settings") }
+
 func TestConditionsStayBehindTheirGuards(t *testing.T) {
 	t.Parallel()
 	subject := startCluster(t).withSegments
@@ -126,9 +128,6 @@ func TestSubqueryInAConditionRunsOnlyForRows(t *testing.T) {
 }
 
 func TestKeyConditionIgnoresSettingOfALazySubquery(t *testing.T) {
-	if knownbug.ExpectFailure(t, "K313", "the condition has seen the new setting") {
-		return
-	}
 	subject := startCluster(t).withSegments
 	mustExecute(t, subject, "CREATE TABLE items (id int PRIMARY KEY)")
 	mustExecute(t, subject, "INSERT INTO items VALUES (1), (2), (3)")

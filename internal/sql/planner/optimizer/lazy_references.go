@@ -42,18 +42,20 @@ func (l *lowering) hoistLazyReferences(root *logical.Node, outputs []*expr.Expr,
 	if !root.Outer.Intersects(l.lazyColumns) {
 		return root, nil
 	}
-	if nodes := listUnguardedNodes(guardSubqueries(root, outputs, false)); slices.ContainsFunc(nodes, mayReorderSideEffect) {
-		// The order of first use would depend on the plan, so the InitPlans run first, as they are written.
+	source := skipSelectList(root)
+	gating := findGatingReferences(source)
+	ordered := gating
+	if nodes := listUnguardedNodes(guardSubqueries(unwrapSubtree(root, gating), outputs, false)); slices.ContainsFunc(nodes, mayReorderSideEffect) {
+		// The order of first use would depend on the plan, so the InitPlans of source run first, as they are written.
 		lastID := findLastEarlyReference(nodes, root.Outer.Intersect(l.fromItemColumns))
-		for id := range root.Outer.Intersect(l.lazyColumns).All() {
+		for id := range source.Outer.Intersect(l.lazyColumns).All() {
 			if id <= lastID {
-				hoisted = hoisted.Union(logical.CollectColumns(l.columns.GetColumn(id))).Union(l.lazyWorkTables[id])
+				ordered = ordered.Union(logical.CollectColumns(l.columns.GetColumn(id))).Union(l.lazyWorkTables[id])
 			}
 		}
-		root = unwrapSubtree(root, hoisted)
 	}
-	root = visit(root)
-	return root, l.columns.ListColumns(hoisted)
+	root = visit(unwrapSubtree(root, ordered))
+	return root, slices.Concat(l.columns.ListColumns(gating), l.columns.ListColumns(ordered.Subtract(gating)), l.columns.ListColumns(hoisted.Subtract(ordered)))
 }
 
 // listUnguardedNodes returns the nodes of the subtree node, except those of guarded subqueries with a side effect.
@@ -118,8 +120,7 @@ func unwrapLazyReferences(node *logical.Node, skipsBranches bool, selects func(*
 
 // readLazyInitPlan returns a plan that runs the lazy InitPlan of column, stores its result in its parameter, and then runs input.
 func (l *lowering) readLazyInitPlan(column *expr.Expr, input *plan.Node) *plan.Node {
-	row := []*expr.Expr{l.newCompiler(nil)(expr.NewLazyReference(column, false))}
-	result := plan.NewInitPlan(input, plan.NewValues(plan.ListTypes(row), [][]*expr.Expr{row}), plan.InitPlanScalar, l.parameters[column.Index])
+	result := newValueInitPlan(input, l.newCompiler(nil)(expr.NewLazyReference(column, false)), l.parameters[column.Index])
 	result.DefersErrors = !l.hasBarrier
 	return result
 }

@@ -66,8 +66,16 @@ func Optimize(query logical.Query) *plan.Node {
 // lowerQuery returns the plan of outputs over root, and its outer columns.
 func (l *lowering) lowerQuery(root *logical.Node, outputs []*expr.Expr, hasBarrier bool) (*plan.Node, logical.ColumnSet) {
 	root, earlyColumns := l.hoistLazyReferences(root, outputs, hasBarrier)
+	capturer := settingCapturer{lowering: l}
+	if l.changesSettings {
+		root = capturer.captureSettings(root)
+	}
 	root = l.rewrite(guardSubqueries(root, outputs, l.changesSettings))
 	result := l.lowerColumns(root, outputs)
+	for _, capture := range capturer.captures {
+		result = newValueInitPlan(result, capture.call, l.parameters[capture.column.Index])
+		result.IsLazy = true
+	}
 	used := root.Outer
 	for id := range root.Outer.All() {
 		used = used.Union(l.lazyWorkTables[id])
@@ -78,6 +86,12 @@ func (l *lowering) lowerQuery(root *logical.Node, outputs []*expr.Expr, hasBarri
 		}
 	}
 	return result, used
+}
+
+// newValueInitPlan returns a plan that stores value in the parameter at parameterIndex, and then runs input.
+func newValueInitPlan(input *plan.Node, value *expr.Expr, parameterIndex int) *plan.Node {
+	row := []*expr.Expr{value}
+	return plan.NewInitPlan(input, plan.NewValues(plan.ListTypes(row), [][]*expr.Expr{row}), plan.InitPlanScalar, parameterIndex)
 }
 
 func (l *lowering) rewrite(node *logical.Node) *logical.Node {

@@ -65,3 +65,22 @@ SELECT CASE WHEN x < 0 THEN (SELECT setval('s', 100)) END, coalesce((SELECT curr
 -- Within a FROM item, it precedes the other input of the join.
 SELECT x IN (SELECT currval('s')) FROM (SELECT coalesce(nullif(n, 1), (SELECT nextval('s'))) x FROM items WHERE id = 1) q;
 SELECT * FROM (SELECT coalesce((SELECT nextval('s')), 0) a) p LEFT JOIN (SELECT coalesce((SELECT currval('s')), 0) b) q ON true;
+-- A condition without columns runs before the key range and the other conditions.
+SELECT setval('s', 1);
+SELECT id FROM items WHERE coalesce((SELECT nextval('s')), 0) > 0 AND id = (SELECT currval('s'));
+SELECT id FROM items WHERE id = (SELECT currval('s')) AND (SELECT nextval('s')) > 0;
+SELECT id FROM items WHERE coalesce((SELECT nextval('s')), 0) > 0 AND id IN (SELECT currval('s'));
+SELECT id FROM items WHERE id < 0 AND coalesce((SELECT nextval('s')), 0) > 0;
+SELECT currval('s');
+-- It does not run if nothing reaches it.
+SELECT id FROM items WHERE coalesce((SELECT nextval('s')), 0) > 0 LIMIT 0;
+SELECT id FROM items WHERE length(version()) > 0 OR coalesce((SELECT nextval('s')), 0) > 0;
+SELECT id FROM (SELECT * FROM items WHERE length(version()) < 0) q WHERE coalesce((SELECT nextval('s')), 0) > 0;
+SELECT n FROM items WHERE id < 0 GROUP BY GROUPING SETS ((n), (id)) HAVING coalesce((SELECT nextval('s')), 0) > 0;
+SELECT currval('s');
+-- The subqueries of WHERE precede those of the select list.
+SELECT setval('s', 1);
+SELECT id, (SELECT currval('s')) FROM items WHERE n = (SELECT nextval('s'));
+SELECT (SELECT nextval('s')), sum((SELECT currval('s'))) FROM items WHERE n <= (SELECT nextval('s'));
+SELECT (SELECT nextval('s')) FROM items WHERE n > (SELECT nextval('s'));
+SELECT id, currval('s') FROM items WHERE n < (SELECT nextval('s')) ORDER BY id OFFSET 1;
