@@ -125,6 +125,18 @@ func TestRevocationReachesEverySessionOfAnotherGateway(t *testing.T) {
 	})
 }
 
+// Only the first statement of such a transaction takes a timestamp to open its snapshot.
+func TestRevocationStopsAnOpenHistoricalTransactionAtOnce(t *testing.T) {
+	runOnCluster(t, func(_ *testing.T, f fixture) {
+		f.first.run("CREATE USER auditor; GRANT SELECT ON accounts TO auditor")
+		auditor := f.connectAs("auditor")
+		auditor.run("SET tessel.read_timestamp = " + f.first.run("SHOW tessel.last_commit_timestamp"))
+		auditor.run("BEGIN ISOLATION LEVEL REPEATABLE READ; " + readBalance)
+		f.first.run("REVOKE SELECT ON accounts FROM auditor")
+		auditor.requireDenied(readBalance)
+	})
+}
+
 func TestRevocationStopsTheReadsOfAGatewayWithoutMeta(t *testing.T) {
 	runOnCluster(t, func(_ *testing.T, f fixture) {
 		f.first.run("CREATE USER teller; GRANT SELECT ON accounts TO teller")
