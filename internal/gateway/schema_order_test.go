@@ -265,13 +265,21 @@ func TestTablesAnswerWithoutTheCatalogAfterAFailedChange(t *testing.T) {
 }
 
 func TestTableWithoutAMajorityCanBeDropped(t *testing.T) {
+	testChangeWithoutAMajority(t, "DROP TABLE")
+}
+
+func TestTableWithoutAMajorityCanBeTruncated(t *testing.T) {
+	testChangeWithoutAMajority(t, "TRUNCATE TABLE")
+}
+
+func testChangeWithoutAMajority(t *testing.T, command string) {
 	if knownbug.ExpectFailure(t, "K147", "statement timeout") {
 		return
 	}
 	runOnFourStores(t, func(_ *testing.T, f fixture) {
 		f.selectMajority(accountsKey, catalogKey)()
 		f.first.run("SET statement_timeout = '5s'")
-		f.first.requireResult("DROP TABLE accounts", "DROP TABLE")
+		f.first.requireResult(command+" accounts", command)
 	})
 }
 
