@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"tessel/internal/knownbug"
 	"tessel/internal/sqlerror"
 )
 
@@ -183,21 +182,64 @@ func TestSetvalDeterminesAllLaterValuesWithAndWithoutReruns(t *testing.T) {
 	})
 }
 
+// beginSetvalUnseenBySecondGateway calls setval inside the block 1 to 32 of gateway-2, and returns a new connection to that gateway.
+func (f fixture) beginSetvalUnseenBySecondGateway(t *testing.T) client {
+	f.second.run("CREATE SEQUENCE invoices; CREATE TABLE drawn (value bigint);" + nextInvoice)
+	f.Network.Partition([]string{"gateway-2"}, []string{"meta-1", "meta-2", "meta-3"})
+	f.first.run("BEGIN; SELECT setval('invoices', 10)")
+	f.Network.Reset("gateway-2")
+	f.Network.Heal()
+	return client{f.Connect("gateway-2"), t}
+}
+
 func TestUncommittedSetvalInsideAnUnreachableGatewaysBlockRepeatsNoValue(t *testing.T) {
-	if knownbug.ExpectFailure(t, "K296", "values were returned twice") {
-		return
+	const insert = "INSERT INTO drawn " + nextInvoice + " FROM generate_series(1, 20)"
+	for name, step := range map[string]func(other client){
+		"at once":           func(client) {},
+		"after maintenance": func(client) { time.Sleep(2 * time.Minute) },
+		"after a release":   func(other client) { other.run("BEGIN; SELECT setval('invoices', 1000); ROLLBACK") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runOnCluster(t, func(t *testing.T, f fixture) {
+				other := f.beginSetvalUnseenBySecondGateway(t)
+				step(other)
+				other.run(insert)
+				f.first.run("COMMIT")
+				other.run(insert)
+				require.Equal(t, "0", other.run("SELECT count(*) - count(DISTINCT value) FROM drawn"), "values were returned twice")
+				other.requireResult("SELECT min(value) FROM drawn", "11")
+			})
+		})
 	}
+}
+
+func TestSetvalDeterminesTheNextValueAfterAnUnseenOneRollsBack(t *testing.T) {
 	runOnCluster(t, func(t *testing.T, f fixture) {
-		const insert = "INSERT INTO drawn " + nextInvoice + " FROM generate_series(1, 20)"
-		f.second.run("CREATE SEQUENCE invoices; CREATE TABLE drawn (value bigint);" + nextInvoice)
-		f.Network.Partition([]string{"gateway-2"}, []string{"meta-1", "meta-2", "meta-3"})
-		f.first.run("BEGIN; SELECT setval('invoices', 10)")
+		other := f.beginSetvalUnseenBySecondGateway(t)
+		f.first.run("ROLLBACK")
+		other.run("SELECT setval('invoices', 5)")
+		other.requireResult(nextInvoice, "6")
+	})
+}
+
+// A pipeline of inserts starts at a spare timestamp, which may precede the call.
+func TestWriteOnlyPipelineAfterAnUnseenSetvalRepeatsNoValue(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		const insert = "INSERT INTO drawn (note) VALUES (1)"
+		f.second.run("CREATE SEQUENCE invoices; CREATE TABLE drawn (value bigint DEFAULT nextval('invoices'), note int)")
+		f.Network.Partition([]string{"gateway-2"}, f.ListNames("meta"))
+		f.waitForState("gateway-2", "down")
 		f.Network.Reset("gateway-2")
 		f.Network.Heal()
+		// Meta gives the gateway timestamps, but calls it only after its next heartbeat.
 		other := client{f.Connect("gateway-2"), t}
+		for range 5 {
+			other.run(insert)
+		}
+		f.first.run("BEGIN; SELECT setval('invoices', max(value)) FROM drawn")
 		other.run(insert)
 		f.first.run("COMMIT")
 		other.run(insert)
-		require.Equal(t, "0", other.run("SELECT count(*) - count(DISTINCT value) FROM drawn"), "values were returned twice")
+		other.requireResult("SELECT count(*), count(DISTINCT value) FROM drawn", "7|7")
 	})
 }

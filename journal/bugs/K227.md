@@ -8,5 +8,5 @@ Status: fixed
 - **Fix:** The new counter alone covers only the values that were reserved at the call. A later block is reserved in both counters, in one transaction. This applies to a true move back too, so values that others reserve before its commit are skipped.
 - **Cost:** The stored sequence has a new field, a backup has both counters, and such a block writes two keys. A gateway of 0.2.0 ignores the field, and still has the bug. Speed was not measured.
 - **Rejected:** Taking the call for a move forward would ignore a reset after each restart. So would a gateway of 0.2.0, if the new field named the new counter and not the old one.
-- **Not covered:** Until the commit, a gateway that the call has not reached can use the rest of its block ([K296](K296.md)). That is also so for a move back to the first value, or by 65,536 values or more, which asks no gateway.
+- **Not covered:** A gateway that the call has not reached is [K296](K296.md). A move back to the first value, or by 65,536 values or more, asks no gateway, so each can use the rest of its block until the commit.
 - **Test:** `TestUncommittedSetvalInsideAStoppedGatewaysBlockRepeatsNoValue` and `TestValuesDrawnAfterABackwardSetvalAreUnique` in `internal/gateway`. On processes, 1,500 random transactions with `setval`, other sessions' `nextval` and killed gateways repeated no value; 0.2.0 failed 133 checks.

@@ -1,10 +1,11 @@
 # K296: Values repeat after a setval inside an unreachable gateway's block
 
-Status: open
+Status: fixed
 
 - **Found by:** the author of the fix of [K227](K227.md), in a Go test
 - **Symptom:** A gateway has returned 1 from its block of 1 to 32, and is cut off from meta while a transaction calls `setval(10)`. It comes back and returns 2 to 21 before the commit. Then 11 to 21 are returned again.
 - **Cause:** The gateway misses the call that ends its block.
-- **Fix:** None; only analysed. A catalog change of its own could end all blocks at the call, but would conflict with the caller's transaction, so an ordinary `setval` could fail after any gateway's crash.
-- **Cost:** None.
-- **Test:** `TestUncommittedSetvalInsideAnUnreachableGatewaysBlockRepeatsNoValue` in `internal/gateway`, an expected failure
+- **Fix:** If values still count as used after that call, `setval` stores a lower bound for the counter, in a transaction of its own, and raises the catalog watermark. A statement needs a timestamp, which brings the watermark, so its gateway reads the bound before `nextval`. A pipeline that began at an older spare timestamp is rerun. Bounds of replaced counters are deleted in the background.
+- **Rejected:** A catalog change of its own would conflict with the caller's transaction. A second call at the commit can miss the gateway again. Ending all blocks at each new watermark would leave gaps after every schema change.
+- **Cost:** A `setval` that goes back by less than 65,536 values, and not to the first one, makes one more commit and one more write in meta. Each gateway scans a new system table once for each watermark. Speed was not measured. Gateways of 0.2.0 and 0.2.1 ignore the bound, and still have the bug.
+- **Test:** `TestUncommittedSetvalInsideAnUnreachableGatewaysBlockRepeatsNoValue`, `TestWriteOnlyPipelineAfterAnUnseenSetvalRepeatsNoValue` and `TestSetvalDeterminesTheNextValueAfterAnUnseenOneRollsBack` in `internal/gateway`

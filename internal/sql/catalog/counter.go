@@ -103,7 +103,12 @@ func (c *Catalog) releaseBlock(ctx context.Context, id keys.TableID, block *coun
 		if err != nil || stored != end || block.next == end {
 			return stored, err
 		}
-		return block.next, writeCounter(transaction, id, block.next, 0)
+		bound, err := readBound(ctx, transaction, id)
+		if err != nil {
+			return 0, err
+		}
+		stored = max(block.next, bound.MinIndex)
+		return stored, writeCounter(transaction, id, stored, 0)
 	}
 	err = c.runTransaction(ctx, func(transaction *txn.Transaction) (err error) {
 		if reservedCount, err = rewindCounter(transaction, id); err == nil && block.previousID != 0 {
@@ -137,6 +142,10 @@ func (c *Catalog) findUnusedValue(ctx context.Context, id keys.TableID, minValue
 		if answer.ReservedCount != nil {
 			reservedCount = min(reservedCount, *answer.ReservedCount)
 		}
+	}
+	if err == nil && reservedCount > minValue {
+		// A gateway that the call has missed must not return the values that count as used.
+		err = c.raiseBound(ctx, id, counterBound{MinIndex: reservedCount})
 	}
 	return max(reservedCount, minValue), err
 }

@@ -30,7 +30,7 @@ func (c *Catalog) Run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-dropTicker.C:
-			err = errors.Join(c.deleteDroppedSpans(ctx), c.repeatDueDrops(ctx))
+			err = errors.Join(c.deleteDroppedSpans(ctx), c.repeatDueDrops(ctx), c.deleteUnusedBounds(ctx))
 		case <-c.dropSignal:
 			err = c.deleteDroppedSpans(ctx)
 		case <-estimateTicker.C:

@@ -31,6 +31,7 @@ const (
 	buildHeartbeatsTableID
 	// reportedDropsTableID has the timestamp of each drop that meta has been told of, until the safe point passes it.
 	reportedDropsTableID
+	counterBoundsTableID
 )
 
 // formatVersion starts every value of the system tables. A value of version 1 decodes in the same way.

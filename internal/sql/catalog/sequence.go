@@ -38,7 +38,7 @@ func (c *Catalog) NextValue(ctx context.Context, relation *Relation, takenCount 
 	lastIndex, _ := sequence.countSteps(limit)
 	index, isReused := setval.reuseIndex(sequence)
 	if !isReused {
-		if index, err = c.takeValue(ctx, sequence, lastIndex, takenCount); err != nil {
+		if index, err = c.takeBoundedValue(ctx, *sequence, lastIndex, takenCount); err != nil {
 			return 0, err
 		}
 		setval.recordIndex(sequence, index)
@@ -50,6 +50,16 @@ func (c *Catalog) NextValue(ctx context.Context, relation *Relation, takenCount 
 		return 0, sqlerror.New(sqlerror.SequenceGeneratorLimitExceeded, "nextval: reached the limit of sequence %q", relation.Name)
 	}
 	return sequence.Origin + int64(index)*sequence.Increment, nil
+}
+
+// takeBoundedValue is takeValue for the values from the counter's bound on.
+func (c *Catalog) takeBoundedValue(ctx context.Context, sequence Sequence, lastValue, takenCount uint64) (uint64, error) {
+	observed, err := c.observeLocks(ctx, 0)
+	if err != nil {
+		return 0, err
+	}
+	sequence.MinIndex = max(sequence.MinIndex, observed.bounds[sequence.CounterID].MinIndex)
+	return c.takeValue(ctx, &sequence, lastValue, takenCount)
 }
 
 // TrimBlock releases the rest of an oversized block, after a statement that has taken takenCount values. A failure only leaves a gap.

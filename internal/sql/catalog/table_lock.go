@@ -149,11 +149,7 @@ func (c *Catalog) prewriteLock(ctx context.Context, lock *TableLock, storageIDs 
 	raised := make(chan struct{})
 	holder.HasLowestKeyAsPrimary = true
 	holder.AfterPrewrite = func(ctx context.Context) error {
-		watermark, err := c.meta.GetTimestamp(ctx)
-		if err != nil {
-			return err
-		}
-		if err := c.meta.RaiseCatalogWatermark(ctx, watermark); err != nil {
+		if err := c.raiseWatermark(ctx); err != nil {
 			return err
 		}
 		close(raised)
