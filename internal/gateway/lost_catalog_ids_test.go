@@ -83,6 +83,77 @@ func TestResumedCatalogRepeatsNoSequenceValue(t *testing.T) {
 	})
 }
 
+// loseCatalogWritesBesideGateways restarts the catalog without the writes of change, and returns the function that lets it resume.
+func (f fixture) loseCatalogWritesBesideGateways(t *testing.T, change func()) (resume func()) {
+	catalogNames := f.separateEventsFromCatalog()
+	// After a later heartbeat, meta would refuse the copies.
+	f.Network.Partition(catalogNames[1:], []string{"meta-1"})
+	oldDisks := []*vfs.MemFS{f.CopyDisk(catalogNames[1]), f.CopyDisk(catalogNames[2])}
+	change()
+	for _, name := range catalogNames {
+		f.Crash(name)
+	}
+	f.Network.Heal()
+	for i, disk := range oldDisks {
+		f.ReplaceDisk(catalogNames[i+1], disk)
+		f.Restart(catalogNames[i+1])
+	}
+	time.Sleep(7 * time.Second)
+	return func() {
+		_, err := membership.AbandonNode(t.Context(), f.Transport, []string{"meta-1:7000"}, catalogNames[0])
+		require.NoError(t, err)
+	}
+}
+
+func TestResumedCatalogRepeatsNoSequenceValueOfARunningGateway(t *testing.T) {
+	// This exhausts a gateway's first block.
+	const insert = "INSERT INTO events SELECT nextval('numbers') FROM generate_series(1, 32)"
+	for name, test := range map[string]func(f fixture, resume func()){
+		"idle": func(f fixture, resume func()) {
+			resume()
+			time.Sleep(15 * time.Second)
+		},
+		"waiting for a block": func(f fixture, resume func()) {
+			const takeMany = "INSERT INTO events SELECT nextval('numbers') FROM generate_series(1, 1000)"
+			waits := []func() error{f.first.sendAndSleep(takeMany, 0), f.second.sendAndSleep(takeMany, time.Second)}
+			resume()
+			for _, wait := range waits {
+				assert.NoError(f.first.t, wait())
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				f := startFixture(t, testcluster.Options{MetaCount: 1, StoreCount: 6})
+				f.first.run("CREATE TABLE events (number int); CREATE SEQUENCE numbers")
+				insertOnBoth := func() {
+					f.first.run(insert)
+					f.second.run(insert)
+				}
+				test(f, f.loseCatalogWritesBesideGateways(t, insertOnBoth))
+				for range 5 {
+					insertOnBoth()
+				}
+				require.Equal(t, "0", f.first.run("SELECT count(*) - count(DISTINCT number) FROM events"), "values are repeated")
+			})
+		})
+	}
+}
+
+func TestSetvalDeterminesTheNextValueAfterTheCatalogResumes(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, testcluster.Options{MetaCount: 1, StoreCount: 6})
+		f.first.run("CREATE TABLE events (number int); CREATE SEQUENCE numbers")
+		f.loseCatalogWritesBesideGateways(t, func() { f.second.run("SELECT nextval('numbers') FROM generate_series(1, 40)") })()
+		time.Sleep(15 * time.Second)
+		f.first.run("SELECT setval('numbers', 1, false)")
+		f.first.requireResult("SELECT nextval('numbers')", "1")
+		f.second.requireResult("CREATE SEQUENCE invoices; SELECT nextval('invoices') FROM generate_series(1, 2)", "1\n2")
+	})
+}
+
 func TestResumedCatalogCollectsTableThatWasUnavailable(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {

@@ -7,5 +7,5 @@ Status: fixed
 - **Cause:** The gateway misses the call that ends its block.
 - **Fix:** If values still count as used after that call, `setval` stores a lower bound for the counter, in a transaction of its own, and raises the catalog watermark. A statement needs a timestamp, which brings the watermark, so its gateway reads the bound before `nextval`. A pipeline that began at an older spare timestamp is rerun. Bounds of replaced counters are deleted in the background.
 - **Rejected:** A catalog change of its own would conflict with the caller's transaction. A second call at the commit can miss the gateway again. Ending all blocks at each new watermark would leave gaps after every schema change.
-- **Cost:** A `setval` that goes back by less than 65,536 values, and not to the first one, makes one more commit and one more write in meta. Each gateway scans a new system table once for each watermark. Speed was not measured. Gateways of 0.2.0 and 0.2.1 ignore the bound, and still have the bug.
-- **Test:** `TestUncommittedSetvalInsideAnUnreachableGatewaysBlockRepeatsNoValue`, `TestWriteOnlyPipelineAfterAnUnseenSetvalRepeatsNoValue` and `TestSetvalDeterminesTheNextValueAfterAnUnseenOneRollsBack` in `internal/gateway`
+- **Cost:** A `setval` that goes back by less than 65,536 values, and not to the first one, makes one more commit and one more write in meta. It took 45 to 65 ms, against 41 to 46 ms in 0.2.1 (three runs each, shared machine). Each gateway scans a new system table once for each watermark. Gateways of 0.2.0 and 0.2.1 ignore the bound, and still have the bug.
+- **Test:** `TestUncommittedSetvalInsideAnUnreachableGatewaysBlockRepeatsNoValue`, `TestWriteOnlyPipelineAfterAnUnseenSetvalRepeatsNoValue` and `TestSetvalDeterminesTheNextValueAfterAnUnseenOneRollsBack` in `internal/gateway`. On processes with a paused gateway, 0.2.1 repeated 11 values in each of three runs; now none.

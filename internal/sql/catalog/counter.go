@@ -39,8 +39,10 @@ const (
 // counter is a gateway's reserved block [next, end) of one stored counter.
 type counter struct {
 	// permit guards the other fields. It is held while a block is reserved.
-	permit       syncutil.Semaphore
-	next, end    uint64
+	permit    syncutil.Semaphore
+	next, end uint64
+	// usedEnd exceeds each value that the gateway has returned. So does the stored counter, unless the catalog has lost writes.
+	usedEnd      uint64
 	blockSize    uint64
 	reservedTime time.Time
 	// isOversized is set if the block exceeds the bound of minBlockCount.
@@ -116,7 +118,7 @@ func (c *Catalog) releaseBlock(ctx context.Context, id keys.TableID, block *coun
 		}
 		return err
 	})
-	return reservedCount, txn.HideUnknownOutcome(err)
+	return max(reservedCount, block.usedEnd), txn.HideUnknownOutcome(err)
 }
 
 // ReleaseCounter is releaseBlock for this gateway's block of the counter with id.
@@ -132,6 +134,9 @@ func (c *Catalog) ReleaseCounter(ctx context.Context, id keys.TableID) (reserved
 // findUnusedValue returns the lowest known value, at least minValue, from which on no gateway had returned one at some time during the call.
 // The last block counts as used if its gateway has restarted or does not answer.
 func (c *Catalog) findUnusedValue(ctx context.Context, id keys.TableID, minValue uint64) (uint64, error) {
+	if _, err := c.getBound(ctx, id, c.getTimeline()); err != nil {
+		return 0, err
+	}
 	reservedCount, err := c.ReleaseCounter(ctx, id)
 	// The first value of each block is used.
 	if err != nil || reservedCount <= minValue || minValue == 0 || reservedCount-minValue >= maxBlockSize {
@@ -206,6 +211,7 @@ func (c *Catalog) takeValue(ctx context.Context, sequence *Sequence, lastValue, 
 		block.isOversized = block.end-block.next > getSize(block.next, 0)
 	}
 	block.next++
+	block.usedEnd = max(block.usedEnd, block.next)
 	return block.next - 1, nil
 }
 

@@ -15,6 +15,8 @@ import (
 type counterBound struct {
 	// MinIndex is the lowest value of the counter that may be used. The stored counter is never rewound below it.
 	MinIndex uint64
+	// Timeline is the last timeline of the catalog in which the gateways have reported their blocks.
+	Timeline uint64
 }
 
 func readBound(ctx context.Context, transaction *txn.Transaction, id keys.TableID) (bound counterBound, err error) {
@@ -37,7 +39,8 @@ func (c *Catalog) raiseBound(ctx context.Context, id keys.TableID, bound counter
 		if err := writeCounter(transaction, id, max(stored, bound.MinIndex), 0); err != nil {
 			return err
 		}
-		return writeValue(transaction, newSystemKey(counterBoundsTableID, id), counterBound{MinIndex: max(previous.MinIndex, bound.MinIndex)})
+		raised := counterBound{MinIndex: max(previous.MinIndex, bound.MinIndex), Timeline: max(previous.Timeline, bound.Timeline)}
+		return writeValue(transaction, newSystemKey(counterBoundsTableID, id), raised)
 	})
 	if err != nil {
 		return err

@@ -54,12 +54,18 @@ func (c *Catalog) NextValue(ctx context.Context, relation *Relation, takenCount 
 
 // takeBoundedValue is takeValue for the values from the counter's bound on.
 func (c *Catalog) takeBoundedValue(ctx context.Context, sequence Sequence, lastValue, takenCount uint64) (uint64, error) {
-	observed, err := c.observeLocks(ctx, 0)
-	if err != nil {
-		return 0, err
+	for {
+		timeline := c.getTimeline()
+		bound, err := c.getBound(ctx, sequence.CounterID, timeline)
+		if err != nil {
+			return 0, err
+		}
+		sequence.MinIndex = max(sequence.MinIndex, bound.MinIndex)
+		// A reservation that has waited for a new timeline may repeat a lost one.
+		if value, err := c.takeValue(ctx, &sequence, lastValue, takenCount); err != nil || c.getTimeline() <= timeline {
+			return value, err
+		}
 	}
-	sequence.MinIndex = max(sequence.MinIndex, observed.bounds[sequence.CounterID].MinIndex)
-	return c.takeValue(ctx, &sequence, lastValue, takenCount)
 }
 
 // TrimBlock releases the rest of an oversized block, after a statement that has taken takenCount values. A failure only leaves a gap.
