@@ -164,6 +164,26 @@ func TestCustomSettingsExhaustThePoolOfTheirSessionOnly(t *testing.T) {
 	})
 }
 
+func TestEndOfTransactionNeedsNoMemoryForItsSettings(t *testing.T) {
+	for statement, expectedBalance := range map[string]string{"COMMIT AND CHAIN": "7", "ROLLBACK AND CHAIN": "100", "ROLLBACK TO first": "100"} {
+		t.Run(statement, func(t *testing.T) {
+			runOnCluster(t, func(t *testing.T, f fixture) {
+				f.first.run("BEGIN; SAVEPOINT first; UPDATE accounts SET balance = 7 WHERE id = 1")
+				f.first.run("SELECT octet_length(set_config('app.value', repeat('x', 10000000), true))")
+				for _, sizeBytes := range []int{3_000_000, 500_000} {
+					var err error
+					for err == nil {
+						_, err = f.Connect("gateway-1").Exec(t.Context(), "SET app.value = '"+strings.Repeat("x", sizeBytes)+"'")
+					}
+					require.Equal(t, sqlerror.OutOfMemory, getCode(err))
+				}
+				f.first.run(statement)
+				f.first.requireResult("SELECT balance FROM accounts WHERE id = 1", expectedBalance)
+			})
+		})
+	}
+}
+
 func TestPlanningIsChargedForTheViewsThatItExpands(t *testing.T) {
 	runOnCluster(t, func(_ *testing.T, f fixture) {
 		f.first.run("CREATE VIEW terms AS SELECT '" + strings.Repeat("x", 1<<20) + "'::text AS body")

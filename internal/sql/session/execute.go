@@ -111,9 +111,12 @@ func (s *Session) executeRequest(ctx context.Context, pipeline []Request, isFina
 	if err := x.runPortal(portal, request.RowLimit); err != nil {
 		return err
 	}
-	if err := s.chargeReplacedSettings(previousSettings); err != nil {
-		request.Writer.Reset()
-		return err
+	// COMMIT and ROLLBACK cannot fail once they have taken effect, and drop what refers to the settings that they replace.
+	if !portal.prepared.statement.isAllowedAfterFailure() {
+		if err := s.chargeReplacedSettings(previousSettings); err != nil {
+			request.Writer.Reset()
+			return err
+		}
 	}
 	if isFinal && len(pipeline) == 1 && s.transaction.state == stateImplicit {
 		// The commit belongs to the last statement: it shares its timeout, and a failure replaces its result.
