@@ -2,6 +2,7 @@ package copyformat
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"strconv"
@@ -79,7 +80,9 @@ func (r *Reader) readTextHeader() error {
 	if !r.layout.hasHeader {
 		return nil
 	}
-	if err := r.readFields(); err != nil || !r.layout.matchesHeader {
+	if err := r.readFields(); errors.Is(err, io.EOF) && r.layout.matchesHeader {
+		return newFormatError("the data is empty, but HEADER MATCH requires a header line")
+	} else if err != nil || !r.layout.matchesHeader {
 		return err
 	}
 	if len(r.fields) != len(r.layout.Columns) {
