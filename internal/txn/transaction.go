@@ -248,13 +248,21 @@ func (t *Transaction) Delete(key keys.Key) error {
 func (t *Transaction) Lock(ctx context.Context, rowKeys []keys.Key) error {
 	values, err := t.BatchGet(ctx, rowKeys)
 	for i := 0; err == nil && i < len(rowKeys); i++ {
-		if values[i] == nil {
-			err = t.Delete(rowKeys[i])
-		} else {
-			err = t.Put(rowKeys[i], values[i])
-		}
+		err = t.LockValue(rowKeys[i], values[i])
 	}
 	return err
+}
+
+// LockValue is Lock for a key whose value, or nil, the caller has read.
+func (t *Transaction) LockValue(key keys.Key, value []byte) error {
+	switch mutation, isBuffered := t.buffer.get(key); {
+	case isBuffered && mutation.Kind != mvcc.KindIncrement:
+		return nil // The key conflicts already, and HasWrittenSince must not report a second lock.
+	case value == nil:
+		return t.Delete(key)
+	default:
+		return t.Put(key, value)
+	}
 }
 
 func (t *Transaction) write(mutation mvcc.Mutation) error {
@@ -283,6 +291,14 @@ type Savepoint struct {
 
 // Savepoint returns the current state of the writes, in constant time.
 func (t *Transaction) Savepoint() Savepoint { return Savepoint{t.buffer.clone(), len(t.laterWrites)} }
+
+// HasWrittenSince reports whether key, which was written before savepoint, has been written again, even with an equal value.
+func (t *Transaction) HasWrittenSince(savepoint Savepoint, key keys.Key) bool {
+	previous, _ := savepoint.buffer.get(key)
+	current, isBuffered := t.buffer.get(key)
+	// Each write has its own copy of the key.
+	return isBuffered && unsafe.SliceData(previous.Key) != unsafe.SliceData(current.Key)
+}
 
 // RollbackTo undoes the writes since savepoint, which stays valid. Later savepoints and results of Freeze do not.
 func (t *Transaction) RollbackTo(savepoint Savepoint) {

@@ -61,6 +61,8 @@ type cursor struct {
 	firstRowLimit int64
 	// source is the execution that computes the rows.
 	source *execution
+	// locked is nil without FOR UPDATE.
+	locked *lockedRows
 }
 
 // Bind creates a portal. It replaces the one with the empty name.
@@ -192,10 +194,18 @@ func (c *cursor) fetch(ctx context.Context, rowLimit int64, emit func(*vector.Ba
 			c.buffered = append(c.buffered, batch)
 		}
 		batch := c.buffered[0]
-		if count := rowLimit - rowCount; count < int64(batch.RowCount) {
-			batch, c.buffered[0] = batch.Slice(0, int(count)), batch.Slice(int(count), batch.RowCount)
+		count, err := c.locked.countUnchanged(batch, int(min(rowLimit-rowCount, int64(batch.RowCount))))
+		if err != nil {
+			return 0, err
+		}
+		// A count of 0 skips the first row.
+		if consumedCount := max(count, 1); consumedCount < batch.RowCount {
+			batch, c.buffered[0] = batch.Slice(0, count), batch.Slice(consumedCount, batch.RowCount)
 		} else {
 			c.buffered = c.buffered[1:]
+		}
+		if count == 0 {
+			continue
 		}
 		if err := emit(batch); err != nil {
 			return 0, err

@@ -129,6 +129,9 @@ func (x *execution) runSelect(planned *cachedPlan, statistics *exec.Statistics) 
 		}
 		return x.emitRows(batch)
 	})
+	if transaction := x.session.transaction.buffer.Transaction; x.cursor != nil && x.sink == nil && len(planned.Locks) > 0 {
+		x.cursor.locked = &lockedRows{planned: planned, tables: lockedTables, transaction: transaction, writes: transaction.Savepoint()}
+	}
 	return tag, err
 }
 

@@ -166,7 +166,7 @@ func (w *Writer) resolveConflict(ctx context.Context, key keys.Key, value []byte
 		return err
 	} else if !passes {
 		// As in PostgreSQL, the row is locked nevertheless.
-		if err := w.Buffer.beginWrite(key).Put(key, value); err != nil {
+		if err := w.Buffer.beginWrite(key).LockValue(key, value); err != nil {
 			return err
 		}
 		w.Buffer.Transaction.RequireUnchanged(key)

@@ -299,17 +299,24 @@ func (w *Writer) Finish(ctx context.Context) error {
 	return w.Emit(w.returned)
 }
 
+// GetLockedKey returns the key that lock names in a row of batch, or nil on the unmatched side of an outer join.
+func GetLockedKey(codec *rowcodec.Codec, lock planner.Lock, batch *vector.Batch, row int) keys.Key {
+	keyValues := make([]types.Datum, len(lock.KeyColumns))
+	for i, column := range lock.KeyColumns {
+		keyValues[i] = batch.Columns[column].Get(row)
+	}
+	if keyValues[0].IsNull() {
+		return nil
+	}
+	return codec.AppendKeyPrefix(nil, keyValues)
+}
+
 // LockRows makes the rows that lock names in batch conflict like written ones.
 func LockRows(ctx context.Context, buffer *Buffer, codec *rowcodec.Codec, lock planner.Lock, batch *vector.Batch) error {
 	var rowKeys []keys.Key
-	keyValues := make([]types.Datum, len(lock.KeyColumns))
 	for row := range batch.RowCount {
-		for i, column := range lock.KeyColumns {
-			keyValues[i] = batch.Columns[column].Get(row)
-		}
-		// The key is NULL on the unmatched side of an outer join.
-		if !keyValues[0].IsNull() {
-			rowKeys = append(rowKeys, codec.AppendKeyPrefix(nil, keyValues))
+		if key := GetLockedKey(codec, lock, batch, row); key != nil {
+			rowKeys = append(rowKeys, key)
 		}
 	}
 	if err := buffer.Transaction.Lock(ctx, rowKeys); err != nil {
