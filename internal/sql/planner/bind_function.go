@@ -267,7 +267,12 @@ func (b *binder) bindTableFunction(s *scope, call *pg.FuncCall, hasOrdinality bo
 		}
 	}
 	if !plan.IsTableFunction(name) {
-		name, arguments = string(plan.Unnest), []*expr.Expr{must(b.resolver.CallInternal(name, arguments...))}
+		elements := must(b.resolver.CallInternal(name, arguments...))
+		if isJSONFunction(name, "to_record") {
+			// It does not return a set, so NULL has one row too.
+			elements = must(b.resolver.Coalesce(elements, expr.NewConstant(types.NewArray([]types.Datum{types.Null}), elements.Type)))
+		}
+		name, arguments = string(plan.Unnest), []*expr.Expr{elements}
 	}
 	overload := must(plan.ResolveTableFunction(b.resolver, name, arguments))
 	columns := []*expr.Expr{b.columns.NewColumn(overload.Result)}

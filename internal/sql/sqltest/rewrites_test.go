@@ -54,6 +54,13 @@ func TestUnconstrainedBpcharKeepsTrailingSpaces(t *testing.T) {
 
 func TestNullifKeepsSkippedLocalTime(t *testing.T) { compareOnCluster(t, "nullif") }
 
+func TestRecordOfNullIsOneRow(t *testing.T) {
+	compareOnCluster(t, "null_records")
+	// PostgreSQL has this only with ROWS FROM.
+	result := mustExecute(t, newMemoryEngine(1), "SELECT ordinality FROM jsonb_to_record(NULL) WITH ORDINALITY m (a int)")
+	require.Equal(t, [][]string{{"1"}}, result.rows)
+}
+
 func TestStatefulCallsKeepTheirNumberAndOrder(t *testing.T) { compareOnCluster(t, "stateful_calls") }
 
 func TestSubqueriesRunAtTheirFirstUse(t *testing.T) { compareOnCluster(t, "lazy_subqueries") }
