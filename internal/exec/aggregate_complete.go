@@ -111,7 +111,7 @@ func (r *rowRouter) add(batch *vector.Batch) error {
 			}
 			return r.add(batch.Slice(middle, batch.RowCount))
 		}
-		if isAdded, err := a.addUnlessPartitioned(batch); isAdded {
+		if isAdded, err := a.addUnlessPartitioned(batch); isAdded || err != nil {
 			return err
 		}
 	}
@@ -125,7 +125,9 @@ func (r *rowRouter) add(batch *vector.Batch) error {
 		return err
 	}
 	r.hashes = vector.ResizeSlice(r.hashes, batch.RowCount)
-	keytable.HashKeys(r.hashes, keys)
+	if err := keytable.HashKeys(r.hashes, keys, a.execution.environment.Monitor); err != nil {
+		return err
+	}
 	r.selectRows(a.filter.Load())
 	if err := emitSelected(batch, r.partitionedRows, r.gathered, r.writer.add); err != nil {
 		return err
@@ -165,7 +167,11 @@ func (a *completeAggregation) addUnlessPartitioned(batch *vector.Batch) (isAdded
 	isLarge := groupCount >= maxResidentGroupCount && !isInPartition ||
 		groupCount > 1 && (a.memory.size > a.memory.budget.limit/residentTablesPerBudget || a.memory.shouldSpill(nil))
 	if a.filter.Load() == nil && a.canPartition && isLarge {
-		a.filter.Store(a.buildFilter())
+		filter, err := a.buildFilter()
+		if err != nil {
+			return false, err
+		}
+		a.filter.Store(filter)
 	}
 	if a.filter.Load() != nil {
 		return false, nil
@@ -173,14 +179,16 @@ func (a *completeAggregation) addUnlessPartitioned(batch *vector.Batch) (isAdded
 	return true, addWithinBudget(a.resident, &a.memory, batch)
 }
 
-func (a *completeAggregation) buildFilter() *residentFilter {
+func (a *completeAggregation) buildFilter() (*residentFilter, error) {
 	keys := vector.NewBatch(plan.ListTypes(a.node.Aggregate.GroupBy))
 	a.resident.ReadKeys(keys.Columns)
 	hashes := make([]uint64, a.resident.GroupCount())
-	keytable.HashKeys(hashes, keys.Columns)
+	if err := keytable.HashKeys(hashes, keys.Columns, a.execution.environment.Monitor); err != nil {
+		return nil, err
+	}
 	filter := new(residentFilter)
 	for _, hash := range hashes {
 		filter.add(hash)
 	}
-	return filter
+	return filter, nil
 }

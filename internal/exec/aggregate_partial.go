@@ -76,8 +76,12 @@ func (a *partialAggregator) add(batch *vector.Batch) error {
 	if err != nil {
 		return err
 	}
-	if mayRecur && a.recurrence.observe(&runs.Keys) {
-		return a.addToTable(batch)
+	if mayRecur {
+		if isFrequent, err := a.recurrence.observe(&runs.Keys, a.shared.execution.environment.Monitor); err != nil {
+			return err
+		} else if isFrequent {
+			return a.addToTable(batch)
+		}
 	}
 	results, err := a.runTable.AggregateRuns(batch, runs)
 	if err != nil {

@@ -10,7 +10,6 @@ import (
 
 	"tessel/internal/exec/aggregate"
 	"tessel/internal/expr"
-	"tessel/internal/knownbug"
 	"tessel/internal/plan"
 	"tessel/internal/types"
 	"tessel/internal/vector"
@@ -47,10 +46,14 @@ func TestAggregatesCheckForACancellationWithinOneBatch(t *testing.T) {
 }
 
 func TestHashKeysCheckForACancellationWithinOneBatch(t *testing.T) {
-	if knownbug.ExpectFailure(t, "K302", "all keys were hashed") {
-		return
-	}
 	definition := &plan.Aggregate{GroupBy: []*expr.Expr{expr.NewColumn(0, types.NumericType)}}
 	table := aggregate.NewTable(definition, &expr.Environment{Monitor: canceledMonitor{}})
 	assert.ErrorIs(t, table.Add(newLongNumbers()), context.Canceled, "all keys were hashed")
+}
+
+func TestInListChecksForACancellationWithinOneBatch(t *testing.T) {
+	zero := expr.NewConstant(types.NewNumeric(types.Numeric{}), types.NumericType)
+	membership := &expr.Expr{Kind: expr.KindIn, Type: types.Bool, Arguments: []*expr.Expr{expr.NewColumn(0, types.NumericType), zero}}
+	_, err := expr.Compile(membership, &expr.Environment{Monitor: canceledMonitor{}}).Evaluate(newLongNumbers())
+	assert.ErrorIs(t, err, context.Canceled)
 }

@@ -71,7 +71,10 @@ func (p *joinProber) probe(batch *vector.Batch) error {
 	if err != nil {
 		return err
 	}
-	ids := p.prober.Find(keys, batch.RowCount)
+	ids, err := p.prober.Find(keys, batch.RowCount, p.execution.environment.Monitor)
+	if err != nil {
+		return err
+	}
 	if p.hasNullKey {
 		excludeNullKeys(ids, keys)
 	}

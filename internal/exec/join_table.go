@@ -89,7 +89,11 @@ func (t *joinTable) build() error {
 		if err != nil {
 			return err
 		}
-		t.ids = append(t.ids, t.keys.Insert(keys, batch.RowCount)...)
+		ids, err := t.keys.Insert(keys, batch.RowCount, t.execution.environment.Monitor)
+		if err != nil {
+			return err
+		}
+		t.ids = append(t.ids, ids...)
 		for _, key := range keys {
 			t.hasNullKey = t.hasNullKey || key.Values().Nulls != nil && len(key.SelectNotNull(nil)) < key.Length
 		}
@@ -135,7 +139,8 @@ func encodeIfRepetitive(column *vector.Vector) *vector.Vector {
 		partCodes := codes[start:][:part.Length]
 		rows = findSharedStrings(rows[:0], partCodes, &part)
 		representatives.Gather(&part, rows)
-		kernel.GatherCodes(partCodes, distinct.Insert([]*vector.Vector{&representatives}, len(rows)), partCodes, 0)
+		ids, _ := distinct.Insert([]*vector.Vector{&representatives}, len(rows), nil) // Only a monitor fails.
+		kernel.GatherCodes(partCodes, ids, partCodes, 0)
 		if distinct.Count()*minRowsPerEntry > start+part.Length {
 			return column
 		}

@@ -125,7 +125,11 @@ func (f *Fragment) NewKeyFilters() (filters []plan.KeyFilter) {
 		prober := filter.table.keys.NewProber()
 		var matches rowPairs
 		filters = append(filters, plan.KeyFilter{Column: filter.column, Bounds: filter.listBounds(), Select: func(key *vector.Vector) []uint32 {
-			matches.selectFound(prober.Find([]*vector.Vector{key}, key.Length))
+			ids, err := prober.Find([]*vector.Vector{key}, key.Length, filter.table.execution.environment.Monitor)
+			if err != nil {
+				return vector.ListRows(nil, key.Length) // The join reports the cancellation.
+			}
+			matches.selectFound(ids)
 			return matches.left
 		}})
 	}

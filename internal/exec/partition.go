@@ -40,6 +40,7 @@ type partitioner struct {
 	// bufferedSize estimates the bytes of buffered, which is flushed at maxSize.
 	bufferedSize, maxSize int64
 	budget                *Budget
+	monitor               types.Monitor
 }
 
 // partitionBuffers is pooled, because first touching its memory costs more than filling it.
@@ -64,7 +65,7 @@ func (x *execution) newPartitioner(columnTypes []types.Type, output partitioning
 	buffers.partitions = buffers.partitions[:0]
 	return &partitioner{
 		partitioning: output, keys: expr.CompileAll(output.Keys, x.environment), shift: uint(64 - partitionBitCount*(x.partitionLevel+1)), emit: emit,
-		partitionBuffers: buffers, maxSize: min(maxBufferedSize, x.budget.limit/4), budget: x.budget,
+		partitionBuffers: buffers, maxSize: min(maxBufferedSize, x.budget.limit/4), budget: x.budget, monitor: x.environment.Monitor,
 	}
 }
 
@@ -81,12 +82,16 @@ func (p *partitioner) add(batch *vector.Batch, valueBytes int64) error {
 	p.partitions = vector.ResizeSlice(p.partitions, start+batch.RowCount)
 	partitions, dictionary := p.partitions[start:], keys[0].Dictionary
 	if len(keys) > 1 || dictionary == nil || dictionary.Length > batch.RowCount/2 {
-		p.computePartitions(partitions, keys)
+		if err := p.computePartitions(partitions, keys); err != nil {
+			return err
+		}
 		return p.buffer(batch, valueBytes)
 	}
 	p.entryPartitions = vector.ResizeSlice(p.entryPartitions, dictionary.Length)
 	entryPartitions := p.entryPartitions
-	p.computePartitions(entryPartitions, []*vector.Vector{dictionary})
+	if err := p.computePartitions(entryPartitions, []*vector.Vector{dictionary}); err != nil {
+		return err
+	}
 	for row, code := range keys[0].Codes[:len(partitions)] {
 		partitions[row] = entryPartitions[code]
 	}
@@ -94,13 +99,17 @@ func (p *partitioner) add(batch *vector.Batch, valueBytes int64) error {
 }
 
 // computePartitions fills partitions with the hash partition of each row of keys.
-func (p *partitioner) computePartitions(partitions []uint8, keys []*vector.Vector) {
+func (p *partitioner) computePartitions(partitions []uint8, keys []*vector.Vector) error {
 	p.hashes = vector.ResizeSlice(p.hashes, len(partitions))
-	keytable.HashKeys(p.hashes, keys)
+	if err := keytable.HashKeys(p.hashes, keys, p.monitor); err != nil {
+		p.partitions = p.partitions[:p.buffered.RowCount]
+		return err
+	}
 	shift := p.shift & 63
 	for row, hash := range p.hashes[:len(partitions)] {
 		partitions[row] = uint8(hash >> shift)
 	}
+	return nil
 }
 
 // addByRange emits each run of rows in one partition as a chunk. Once the runs are too short, it buffers the rest.

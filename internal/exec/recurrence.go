@@ -2,6 +2,7 @@ package exec
 
 import (
 	"tessel/internal/exec/keytable"
+	"tessel/internal/types"
 	"tessel/internal/vector"
 )
 
@@ -32,15 +33,17 @@ type recurrenceSample struct {
 }
 
 // observe records keys, and reports whether keys recur often.
-func (s *recurrenceSample) observe(keys *vector.Batch) (isFrequent bool) {
+func (s *recurrenceSample) observe(keys *vector.Batch, monitor types.Monitor) (isFrequent bool, err error) {
 	if s.rareRowCount += keys.RowCount; !s.isRare {
 		s.rareRowCount = 0
 	}
 	if s.rareRowCount/maxPartialGroupCount%periodsPerObservation != 0 {
-		return false
+		return false, nil
 	}
 	s.hashes = vector.ResizeSlice(s.hashes, keys.RowCount)
-	keytable.HashKeys(s.hashes, keys.Columns)
+	if err := keytable.HashKeys(s.hashes, keys.Columns, monitor); err != nil {
+		return false, err
+	}
 	for _, hash := range s.hashes {
 		if hash%keysPerSample != 0 {
 			continue
@@ -56,5 +59,5 @@ func (s *recurrenceSample) observe(keys *vector.Batch) (isFrequent bool) {
 		s.isRare = s.recurringCount*sampleWindow < minRecurringCount*s.sampledCount
 		s.sampledCount, s.recurringCount = 0, 0
 	}
-	return !s.isRare
+	return !s.isRare, nil
 }

@@ -6,6 +6,7 @@ import (
 	"tessel/internal/exec/keytable"
 	"tessel/internal/expr"
 	"tessel/internal/plan"
+	"tessel/internal/types"
 	"tessel/internal/vector"
 )
 
@@ -18,7 +19,9 @@ func (x *execution) newDistinctSink(node *plan.Node, keys []*expr.Expr, memory *
 		if err != nil {
 			return err
 		}
-		seen.Insert(values, batch.RowCount)
+		if _, err := seen.Insert(values, batch.RowCount, x.environment.Monitor); err != nil {
+			return err
+		}
 		if err := memory.resize(seen.MemorySize()); err != nil {
 			return err
 		}
@@ -50,12 +53,15 @@ type rowCounter struct {
 }
 
 // getIDs returns the index in counts of each row of batch.
-func (c *rowCounter) getIDs(batch *vector.Batch) ([]uint32, error) {
+func (c *rowCounter) getIDs(batch *vector.Batch, monitor types.Monitor) ([]uint32, error) {
 	keys, err := c.keys.Evaluate(batch)
 	if err != nil {
 		return nil, err
 	}
-	ids := c.rows.Insert(keys, batch.RowCount)
+	ids, err := c.rows.Insert(keys, batch.RowCount, monitor)
+	if err != nil {
+		return nil, err
+	}
 	c.counts = append(c.counts, make([]int64, len(c.rows.NewRows()))...)
 	return ids, c.memory.resize(c.rows.MemorySize() + 8*int64(cap(c.counts)))
 }
@@ -66,7 +72,7 @@ func (x *execution) runSetOperation(node *plan.Node, out consumer) error {
 	counter := rowCounter{keys: keys, rows: keytable.New(node.Types), memory: x.budget.newReservation("hash table of a set operation")}
 	defer counter.memory.release()
 	err := x.run(node.Inputs[1], newSerialConsumer(func(batch *vector.Batch) error {
-		ids, err := counter.getIDs(batch)
+		ids, err := counter.getIDs(batch, x.environment.Monitor)
 		for _, id := range ids {
 			counter.counts[id]++
 		}
@@ -78,7 +84,7 @@ func (x *execution) runSetOperation(node *plan.Node, out consumer) error {
 	next, output, isIntersect := out.newSink(), vector.NewBatch(node.Types), node.SetOperation == plan.Intersect
 	var selected []uint32
 	return x.run(node.Inputs[0], newSerialConsumer(func(batch *vector.Batch) error {
-		ids, err := counter.getIDs(batch)
+		ids, err := counter.getIDs(batch, x.environment.Monitor)
 		if err != nil {
 			return err
 		}

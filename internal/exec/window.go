@@ -79,8 +79,10 @@ func (p *windowPartitioner) addAll(node *plan.Node) error {
 	if err != nil {
 		return err
 	}
-	groups, groupCount := p.numberPartitions(node)
-	if groups == nil {
+	groups, groupCount, err := p.numberPartitions(node)
+	if err != nil {
+		return err
+	} else if groups == nil {
 		return sorter.visitSorted(p.add)
 	}
 	keyColumns := sorter.listKeyColumns(rows)
@@ -93,19 +95,23 @@ func (p *windowPartitioner) addAll(node *plan.Node) error {
 
 // numberPartitions returns an ID of the partition of each buffered row, and the number of IDs. It
 // returns nil if the budget has no memory for that, or if most rows are the only ones of their partitions.
-func (p *windowPartitioner) numberPartitions(node *plan.Node) (ids []uint32, count int) {
+func (p *windowPartitioner) numberPartitions(node *plan.Node) (ids []uint32, count int, err error) {
 	defer p.memory.release()
 	table := reuseOperator(p.sorter.execution, node, func() *keytable.Table { return keytable.New(plan.ListTypes(node.Window.PartitionBy)) })
 	table.Reset()
 	rows := p.sorter.buffer.rows
 	for ids = make([]uint32, 0, rows.RowCount); len(ids) < rows.RowCount; {
 		batch := rows.Slice(len(ids), min(len(ids)+vector.BatchSize, rows.RowCount))
-		ids = append(ids, table.Insert(p.sorter.listKeyColumns(batch)[:len(p.partitionKeys)], batch.RowCount)...)
+		batchIDs, err := table.Insert(p.sorter.listKeyColumns(batch)[:len(p.partitionKeys)], batch.RowCount, p.sorter.execution.environment.Monitor)
+		if err != nil {
+			return nil, 0, err
+		}
+		ids = append(ids, batchIDs...)
 		if size := table.MemorySize(); 2*table.Count() > rows.RowCount || size > p.memory.budget.getAvailable()/2 || p.memory.resize(size) != nil {
-			return nil, 0
+			return nil, 0, nil
 		}
 	}
-	return ids, table.Count()
+	return ids, table.Count(), nil
 }
 
 // add receives the next rows. Its last partition may continue in the next call.

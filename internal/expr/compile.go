@@ -149,7 +149,7 @@ func (c compiler) compileOperation(e *Expr, columns []int) node {
 	}
 	e = fuseRoundedQuotient(e)
 	if set, ok := buildValueSet(e, c.environment); ok {
-		return &membershipNode{operand: c.compile(e.Arguments[0]), set: set}
+		return &membershipNode{operand: c.compile(e.Arguments[0]), set: set, environment: c.environment}
 	}
 	return &callNode{
 		call:      Call{Environment: c.environment, Expr: e, arguments: make([]types.Datum, len(e.Arguments))},

@@ -192,10 +192,11 @@ func buildValueSet(e *Expr, environment *Environment) (*valueSet, bool) {
 }
 
 type membershipNode struct {
-	operand   node
-	set       *valueSet
-	flattened vector.Vector
-	result    vector.Vector
+	operand     node
+	set         *valueSet
+	environment *Environment
+	flattened   vector.Vector
+	result      vector.Vector
 }
 
 func (n *membershipNode) evaluate(in input) (*vector.Vector, error) {
@@ -218,8 +219,13 @@ func (n *membershipNode) evaluate(in input) (*vector.Vector, error) {
 			results[i] = toInt(n.set.strings.contains(value) != n.set.isNegated)
 		}
 	default:
+		meter := types.WorkMeter{Monitor: n.environment.Monitor}
 		for i := range results {
-			results[i] = toInt(n.set.datums.contains(values.Get(i).Normalize()) != n.set.isNegated)
+			value := values.Get(i)
+			if err := meter.AddValue(value); err != nil {
+				return nil, err
+			}
+			results[i] = toInt(n.set.datums.contains(value.Normalize()) != n.set.isNegated)
 		}
 	}
 	if n.set.hasNull {

@@ -207,7 +207,9 @@ func (c *call) retainFirstOccurrences() error {
 		c.groupWords.Ints[row] = int64(group)
 	}
 	c.distinctKeys = append(append(c.distinctKeys[:0], &c.groupWords), keys...)
-	c.distinct.Insert(c.distinctKeys, len(c.groups))
+	if _, err := c.distinct.Insert(c.distinctKeys, len(c.groups), c.meter.Monitor); err != nil {
+		return err
+	}
 	c.retainRows(c.distinct.NewRows())
 	return nil
 }

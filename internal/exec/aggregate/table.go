@@ -13,6 +13,7 @@ import (
 type Table struct {
 	keyEvaluators expr.Evaluators
 	keys          *keytable.Table
+	monitor       types.Monitor
 	hasCodedKeys  bool
 	isGlobal      bool
 	// rowCounts has the number of input rows of each group.
@@ -33,6 +34,7 @@ func NewTable(aggregate *plan.Aggregate, environment *expr.Environment) *Table {
 	t := &Table{
 		keyEvaluators: expr.CompileAll(aggregate.GroupBy, environment),
 		keys:          keytable.New(plan.ListTypes(aggregate.GroupBy)),
+		monitor:       environment.Monitor,
 		isGlobal:      len(aggregate.GroupBy) == 0,
 		calls:         make([]call, len(aggregate.Calls)),
 		output:        vector.NewBatch(aggregate.ListTypes()),
@@ -118,9 +120,16 @@ func (t *Table) Add(batch *vector.Batch) error {
 	}
 	if areClustered(keys) {
 		t.runs.find(keys, batch.RowCount)
-		return t.addRuns(batch, t.assignGroups(t.runs.Keys.Columns, t.runs.Keys.RowCount))
+		groups, err := t.assignGroups(t.runs.Keys.Columns, t.runs.Keys.RowCount)
+		if err != nil {
+			return err
+		}
+		return t.addRuns(batch, groups)
 	}
-	groups := t.assignGroups(keys, batch.RowCount)
+	groups, err := t.assignGroups(keys, batch.RowCount)
+	if err != nil {
+		return err
+	}
 	var growth int64
 	for i := range t.calls {
 		if err := t.calls[i].addWithinBudget(batch, groups, t.rowCounts, &growth); err != nil {
@@ -131,17 +140,17 @@ func (t *Table) Add(batch *vector.Batch) error {
 	return nil
 }
 
-func (t *Table) assignGroups(keys []*vector.Vector, rowCount int) []uint32 {
+func (t *Table) assignGroups(keys []*vector.Vector, rowCount int) ([]uint32, error) {
 	if t.isGlobal {
 		t.zeroGroups = vector.ResizeSlice(t.zeroGroups, rowCount)
-		return t.zeroGroups
+		return t.zeroGroups, nil
 	}
-	groups := t.keys.Insert(keys, rowCount)
+	groups, err := t.keys.Insert(keys, rowCount, t.monitor)
 	_, t.hasCodedKeys = keytable.CountCodeCombinations(keys)
 	if t.keys.Count() > len(t.rowCounts) {
 		t.resize()
 	}
-	return groups
+	return groups, err
 }
 
 // Emit passes one row per group to consume. The table may receive more rows afterwards.

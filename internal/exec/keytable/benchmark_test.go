@@ -28,14 +28,14 @@ func BenchmarkHashedIndex(b *testing.B) {
 			inserted, probed := newSparseBatches(rowCount, valueCount), newSparseBatches(rowCount, valueCount)
 			table := New([]types.Type{types.Int8})
 			for _, keys := range inserted {
-				table.Insert(keys, vector.BatchSize)
+				insertKeys(b, table, keys, vector.BatchSize)
 			}
-			run := func(name string, start func(), visit func([]*vector.Vector, int) []uint32, batches [][]*vector.Vector) {
+			run := func(name string, start func(), visit func([]*vector.Vector, int, types.Monitor) ([]uint32, error), batches [][]*vector.Vector) {
 				b.Run(fmt.Sprintf("%s/rows=%d/values=%d", name, rowCount, valueCount), func(b *testing.B) {
 					for b.Loop() {
 						start()
 						for _, keys := range batches {
-							visit(keys, vector.BatchSize)
+							_, _ = visit(keys, vector.BatchSize, nil) // Only a monitor fails.
 						}
 					}
 					b.ReportMetric(float64(b.Elapsed())/float64(b.N*rowCount), "ns/row")

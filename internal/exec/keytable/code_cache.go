@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"tessel/internal/kernel"
+	"tessel/internal/types"
 	"tessel/internal/vector"
 )
 
@@ -76,13 +77,15 @@ func (c *codeCache) computeIndexes(keys []*vector.Vector, rowCount int) (isAppli
 
 // findIDs returns the IDs of the batch of computeIndexes. It passes the first row of
 // each unknown combination, which it lists in missingRows, to resolve.
-func (c *codeCache) findIDs(keys []*vector.Vector, resolve func(keys []*vector.Vector, rowCount int) []uint32) []uint32 {
+func (c *codeCache) findIDs(
+	keys []*vector.Vector, monitor types.Monitor, resolve func(keys []*vector.Vector, rowCount int, monitor types.Monitor) ([]uint32, error),
+) ([]uint32, error) {
 	c.ids, c.missingRows = vector.ResizeSlice(c.ids, len(c.indexes)), vector.ResizeSlice(c.missingRows, len(c.indexes))
 	kernel.GatherCodes(c.ids, c.entries, c.indexes, unknownID)
 	_, maxID := kernel.FindCodeBounds(c.ids)
 	isComplete := maxID < unknownID || len(kernel.SelectNotEqual(c.missingRows, c.ids, unknownID)) == len(c.ids)
 	if c.missingRows = c.missingRows[:0]; isComplete {
-		return c.ids
+		return c.ids, nil
 	}
 	for row, id := range c.ids {
 		if entry := &c.entries[c.indexes[row]]; id == unknownID && *entry == 0 {
@@ -96,9 +99,14 @@ func (c *codeCache) findIDs(keys []*vector.Vector, resolve func(keys []*vector.V
 		c.missingKeys[i].Reset(key.Type)
 		c.missingKeys[i].AppendRows(key, c.missingRows)
 	}
-	for i, id := range resolve(c.missingKeys, len(c.missingRows)) {
+	ids, err := resolve(c.missingKeys, len(c.missingRows), monitor)
+	if err != nil {
+		clear(c.entries) // Those of missingRows hold no ID.
+		return nil, err
+	}
+	for i, id := range ids {
 		c.entries[c.indexes[c.missingRows[i]]] = id - unknownID
 	}
 	kernel.GatherCodes(c.ids, c.entries, c.indexes, unknownID)
-	return c.ids
+	return c.ids, nil
 }

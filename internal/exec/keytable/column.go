@@ -72,10 +72,10 @@ func (c *column) retainsValues() bool {
 
 // convertToWords returns the words of the flat vector source, which are source
 // itself for integers and otherwise in scratch. It modifies c only if shouldIntern.
-func (c *column) convertToWords(source, scratch *vector.Vector, shouldIntern bool) *vector.Vector {
+func (c *column) convertToWords(source, scratch *vector.Vector, shouldIntern bool, monitor types.Monitor) (*vector.Vector, error) {
 	class := c.valueType.Class()
 	if class == types.ClassInt {
-		return source
+		return source, nil
 	}
 	scratch.Reset(types.Int8)
 	scratch.Resize(source.Length)
@@ -84,7 +84,7 @@ func (c *column) convertToWords(source, scratch *vector.Vector, shouldIntern boo
 	}
 	if class == types.ClassString {
 		c.strings.findWords(scratch.Ints, source, shouldIntern)
-		return scratch
+		return scratch, nil
 	}
 	if shouldIntern && !c.hasScale {
 		c.scale, c.hasScale = source.Scale, true
@@ -93,9 +93,10 @@ func (c *column) convertToWords(source, scratch *vector.Vector, shouldIntern boo
 	if hasColumnScale && source.Length > 0 {
 		if minimum, maximum := kernel.FindIntBounds(source.Ints); isNumericWord(minimum) && isNumericWord(maximum) {
 			copy(scratch.Ints, source.Ints)
-			return scratch
+			return scratch, nil
 		}
 	}
+	meter := types.WorkMeter{Monitor: monitor}
 	for row := range scratch.Ints {
 		switch {
 		case source.Nulls != nil && source.Nulls[row]:
@@ -104,10 +105,14 @@ func (c *column) convertToWords(source, scratch *vector.Vector, shouldIntern boo
 		case class == types.ClassFloat:
 			scratch.Ints[row] = getFloatWord(source.Floats[row])
 		default:
-			scratch.Ints[row] = c.getDatumWord(source.Get(row).Normalize(), shouldIntern)
+			value := source.Get(row)
+			if err := meter.AddValue(value); err != nil {
+				return nil, err
+			}
+			scratch.Ints[row] = c.getDatumWord(value.Normalize(), shouldIntern)
 		}
 	}
-	return scratch
+	return scratch, nil
 }
 
 func isNumericWord(coefficient int64) bool {

@@ -33,16 +33,17 @@ func hashWords(hashes []uint64, words *vector.Vector) {
 }
 
 // HashKeys fills hashes with one hash per row of keys. Equal keys have equal hashes
-// in any layout and in any process, so the hashes can partition rows.
-func HashKeys(hashes []uint64, keys []*vector.Vector) {
+// in any layout and in any process, so the hashes can partition rows. It fails only if monitor, which may be nil, does.
+func HashKeys(hashes []uint64, keys []*vector.Vector, monitor types.Monitor) error {
 	clear(hashes)
+	meter := types.WorkMeter{Monitor: monitor}
 	for _, key := range keys {
 		if key.Type.Class() == types.ClassInt && !key.IsConstant {
 			hashWords(hashes, key)
 			continue
 		}
 		values := key.Values()
-		hashValue := newValueHasher(values)
+		hashValue := newValueHasher(values, &meter)
 		switch {
 		case key.IsConstant:
 			for row, word := 0, hashValue(0); row < len(hashes); row++ {
@@ -70,10 +71,11 @@ func HashKeys(hashes []uint64, keys []*vector.Vector) {
 			}
 		}
 	}
+	return meter.Err
 }
 
-// newValueHasher returns the function that gives the word of a physical value of values.
-func newValueHasher(values *vector.Vector) func(index int) int64 {
+// newValueHasher returns the function that gives the word of a physical value of values. The words are invalid once meter has an Err.
+func newValueHasher(values *vector.Vector, meter *types.WorkMeter) func(index int) int64 {
 	class, storage := values.Type.Class(), values.Storage()
 	var encoded []byte
 	return func(index int) (word int64) {
@@ -87,7 +89,9 @@ func newValueHasher(values *vector.Vector) func(index int) int64 {
 		case storage == vector.StorageInts:
 			return hashFixed(values.Ints[index], values.Scale)
 		}
-		word, encoded = hashDatum(values.Get(index).Normalize(), class, encoded)
+		if value := values.Get(index); meter.AddValue(value) == nil {
+			word, encoded = hashDatum(value.Normalize(), class, encoded)
+		}
 		return word
 	}
 }

@@ -33,23 +33,26 @@ type columnReader struct {
 	layoutVersion int
 }
 
-func (r *columnReader) read(c *column, source *vector.Vector, shouldIntern bool) {
+func (r *columnReader) read(c *column, source *vector.Vector, shouldIntern bool, monitor types.Monitor) (err error) {
 	if dictionary := source.Dictionary; dictionary != nil {
 		if dictionary != r.dictionary {
 			r.dictionary, r.rowCount, r.dictionaryWords, r.layoutVersion = dictionary, 0, nil, 0
 		}
 		r.rowCount += source.Length
 		if r.dictionaryWords == nil && dictionary.Length <= max(r.rowCount, smallDictionaryLength) {
-			r.dictionaryWords = c.convertToWords(dictionary, &r.convertedDictionary, shouldIntern)
+			if r.dictionaryWords, err = c.convertToWords(dictionary, &r.convertedDictionary, shouldIntern, monitor); err != nil {
+				return err
+			}
 		}
 		if r.dictionaryWords != nil {
 			r.encoded.Type, r.encoded.Length = types.Int8, source.Length
 			r.encoded.Codes, r.encoded.Dictionary = source.Codes, r.dictionaryWords
 			r.words = &r.encoded
-			return
+			return nil
 		}
 	}
-	r.words = c.convertToWords(source.Flatten(&r.flattened), &r.converted, shouldIntern)
+	r.words, err = c.convertToWords(source.Flatten(&r.flattened), &r.converted, shouldIntern, monitor)
+	return err
 }
 
 // packEntries returns the packed bits of each entry of the current dictionary.
@@ -99,11 +102,14 @@ func (p *Prober) Reset() {
 	p.codeCache.rowCount, p.codeCache.entries = 0, p.codeCache.entries[:0]
 }
 
-func (p *Prober) read(keys []*vector.Vector, rowCount int, shouldIntern bool) {
+func (p *Prober) read(keys []*vector.Vector, rowCount int, shouldIntern bool, monitor types.Monitor) error {
 	p.plainWords = p.plainWords[:0]
 	for i := range p.readers {
 		r, c := &p.readers[i], &p.table.columns[i]
-		if r.read(c, keys[i], shouldIntern); r.words.Dictionary == nil && r.words.Nulls == nil && c.words.Nulls == nil {
+		if err := r.read(c, keys[i], shouldIntern, monitor); err != nil {
+			return err
+		}
+		if r.words.Dictionary == nil && r.words.Nulls == nil && c.words.Nulls == nil {
 			p.plainWords = append(p.plainWords, wordColumns{batch: r.words.Ints, stored: c.words.Ints})
 		}
 	}
@@ -111,6 +117,7 @@ func (p *Prober) read(keys []*vector.Vector, rowCount int, shouldIntern bool) {
 		p.plainWords = p.plainWords[:0]
 	}
 	p.packed, p.ids = vector.ResizeSlice(p.packed, rowCount), vector.ResizeSlice(p.ids, rowCount)
+	return nil
 }
 
 // pack fills packed for the current batch, and reports whether every word is in range.
@@ -140,18 +147,20 @@ func mergeEntries(packed []uint64, codes []uint32, entries []uint64) {
 }
 
 // Find returns the ID of each of the rowCount keys, or NotFound. The result is
-// valid until the next call.
-func (p *Prober) Find(keys []*vector.Vector, rowCount int) []uint32 {
+// valid until the next call. It fails only if monitor, which may be nil, does.
+func (p *Prober) Find(keys []*vector.Vector, rowCount int, monitor types.Monitor) ([]uint32, error) {
 	if p.codeCache.computeIndexes(keys, rowCount) {
-		return p.codeCache.findIDs(keys, p.findWords)
+		return p.codeCache.findIDs(keys, monitor, p.findWords)
 	}
-	return p.findWords(keys, rowCount)
+	return p.findWords(keys, rowCount, monitor)
 }
 
-func (p *Prober) findWords(keys []*vector.Vector, rowCount int) []uint32 {
-	p.read(keys, rowCount, false)
+func (p *Prober) findWords(keys []*vector.Vector, rowCount int, monitor types.Monitor) ([]uint32, error) {
+	if err := p.read(keys, rowCount, false, monitor); err != nil {
+		return nil, err
+	}
 	if p.findSingleWords() || p.findDirect() {
-		return p.ids
+		return p.ids, nil
 	}
 	p.pack()
 	if p.table.isDirect {
@@ -159,7 +168,7 @@ func (p *Prober) findWords(keys []*vector.Vector, rowCount int) []uint32 {
 	} else {
 		p.findHashed()
 	}
-	return p.ids
+	return p.ids, nil
 }
 
 // findSingleWords fills ids if the key is one flat column without NULLs and the index is direct.

@@ -111,21 +111,23 @@ func (t *Table) MemorySize() int64 {
 }
 
 // Insert adds the rowCount keys that are absent, and returns the ID of each. The
-// result is valid until the next call.
-func (t *Table) Insert(keys []*vector.Vector, rowCount int) []uint32 {
-	if !t.codeCache.computeIndexes(keys, rowCount) {
-		return t.insertWords(keys, rowCount)
-	}
+// result is valid until the next call. It fails only if monitor, which may be nil, does, and then adds no key.
+func (t *Table) Insert(keys []*vector.Vector, rowCount int, monitor types.Monitor) ([]uint32, error) {
 	t.newRows = t.newRows[:0]
-	ids := t.codeCache.findIDs(keys, t.insertWords)
+	if !t.codeCache.computeIndexes(keys, rowCount) {
+		return t.insertWords(keys, rowCount, monitor)
+	}
+	ids, err := t.codeCache.findIDs(keys, monitor, t.insertWords)
 	kernel.GatherCodes(t.newRows, t.codeCache.missingRows, t.newRows, 0)
-	return ids
+	return ids, err
 }
 
-func (t *Table) insertWords(keys []*vector.Vector, rowCount int) []uint32 {
+func (t *Table) insertWords(keys []*vector.Vector, rowCount int, monitor types.Monitor) ([]uint32, error) {
 	p := t.inserter
-	p.read(keys, rowCount, true)
-	if t.newRows = t.newRows[:0]; p.findDirect() {
+	if err := p.read(keys, rowCount, true, monitor); err != nil {
+		return nil, err
+	}
+	if p.findDirect() {
 		t.insertMissing(p.ids, p.offsets)
 	} else {
 		t.insertPacked(rowCount)
@@ -133,7 +135,7 @@ func (t *Table) insertWords(keys []*vector.Vector, rowCount int) []uint32 {
 	if len(t.newRows) > 0 {
 		t.storeNewKeys(keys)
 	}
-	return p.ids
+	return p.ids, nil
 }
 
 // insertMissing adds the keys for which Prober.findDirect has found no ID.

@@ -1,6 +1,7 @@
 package keytable
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -98,10 +99,10 @@ func TestTableAgreesWithAMap(t *testing.T) {
 				}
 				found = append(found, id)
 			}
-			require.Equal(t, found, table.NewProber().Find(batch.Columns, batch.RowCount), "seed %d", seed)
+			require.Equal(t, found, findKeys(t, table.NewProber(), batch.Columns, batch.RowCount), "seed %d", seed)
 
 			batchHashes := make([]uint64, batch.RowCount)
-			HashKeys(batchHashes, batch.Columns)
+			require.NoError(t, HashKeys(batchHashes, batch.Columns, nil))
 			for row := range batch.RowCount {
 				key := normalizeRow(batch, row)
 				if _, isPresent := ids[key]; !isPresent {
@@ -110,7 +111,7 @@ func TestTableAgreesWithAMap(t *testing.T) {
 				inserted = append(inserted, ids[key])
 				require.True(t, hashes[key] == batchHashes[row], "seed %d", seed)
 			}
-			require.Equal(t, inserted, table.Insert(batch.Columns, batch.RowCount), "seed %d", seed)
+			require.Equal(t, inserted, insertKeys(t, table, batch.Columns, batch.RowCount), "seed %d", seed)
 			require.Equal(t, newRows, append([]uint32{}, table.NewRows()...), "seed %d", seed)
 			indexCounts[[2]bool{table.isDirect, table.isWide}]++
 		}
@@ -127,13 +128,13 @@ func TestFilterDoesNotChangeSearches(t *testing.T) {
 	const rowCount = 1 << 17
 	table := New([]types.Type{types.Int8})
 	for _, keys := range newSparseBatches(rowCount, 8*rowCount) {
-		table.Insert(keys, vector.BatchSize)
+		insertKeys(t, table, keys, vector.BatchSize)
 	}
 	probed := newSparseBatches(rowCount, 8*rowCount)
 	findAll := func() (ids []uint32) {
 		prober := table.NewProber()
 		for _, keys := range probed {
-			ids = append(ids, prober.Find(keys, vector.BatchSize)...)
+			ids = append(ids, findKeys(t, prober, keys, vector.BatchSize)...)
 		}
 		return ids
 	}
@@ -142,7 +143,7 @@ func TestFilterDoesNotChangeSearches(t *testing.T) {
 	require.NotEmpty(t, table.filter)
 	require.Equal(t, expected, findAll())
 
-	id := table.Insert(probed[0], vector.BatchSize)[0]
+	id := insertKeys(t, table, probed[0], vector.BatchSize)[0]
 	require.Equal(t, id, findAll()[0])
 }
 
@@ -155,11 +156,49 @@ func TestWideKeysWithEqualHashesStayApart(t *testing.T) {
 	}
 	table := New([]types.Type{types.Int8, types.Int8})
 	for first := range int64(5) {
-		require.EqualValues(t, first, table.Insert(newKey(first), 1)[0])
+		require.EqualValues(t, first, insertKeys(t, table, newKey(first), 1)[0])
 	}
 	require.True(t, table.isWide)
 	for first := range int64(5) {
-		require.EqualValues(t, first, table.NewProber().Find(newKey(first), 1)[0])
+		require.EqualValues(t, first, findKeys(t, table.NewProber(), newKey(first), 1)[0])
 	}
-	require.EqualValues(t, NotFound, table.NewProber().Find(newKey(5), 1)[0])
+	require.EqualValues(t, NotFound, findKeys(t, table.NewProber(), newKey(5), 1)[0])
+}
+
+func insertKeys(t testing.TB, table *Table, keys []*vector.Vector, rowCount int) []uint32 {
+	ids, err := table.Insert(keys, rowCount, nil)
+	require.NoError(t, err)
+	return ids
+}
+
+func findKeys(t testing.TB, prober *Prober, keys []*vector.Vector, rowCount int) []uint32 {
+	ids, err := prober.Find(keys, rowCount, nil)
+	require.NoError(t, err)
+	return ids
+}
+
+type canceledMonitor struct{}
+
+func (canceledMonitor) Report(int64) error { return context.Canceled }
+
+func TestCancellationWithinABatchLeavesTheTableValid(t *testing.T) {
+	const rowCount = 100
+	flat, rows := vector.New(types.NumericType), vector.ListRows(nil, rowCount)
+	for i := range int64(rowCount) {
+		flat.AppendDatum(types.NewNumeric(types.NumericFromInt(i).Shift(1000)))
+	}
+	for _, key := range []*vector.Vector{flat, {Type: flat.Type, Length: rowCount, Codes: rows, Dictionary: flat}} {
+		keys, table := []*vector.Vector{key}, New([]types.Type{key.Type})
+		require.ErrorIs(t, HashKeys(make([]uint64, rowCount), keys, canceledMonitor{}), context.Canceled)
+
+		_, err := table.Insert(keys, rowCount, canceledMonitor{})
+		require.ErrorIs(t, err, context.Canceled)
+		require.Zero(t, table.Count())
+		require.Equal(t, rows, insertKeys(t, table, keys, rowCount))
+
+		prober := table.NewProber()
+		_, err = prober.Find(keys, rowCount, canceledMonitor{})
+		require.ErrorIs(t, err, context.Canceled)
+		require.Equal(t, rows, findKeys(t, prober, keys, rowCount))
+	}
 }
