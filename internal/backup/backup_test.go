@@ -8,8 +8,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/semaphore"
 
 	"tessel/internal/backup/archive"
+	"tessel/internal/mvcc"
 )
 
 func TestMemoryLimitBoundsConcurrentFiles(t *testing.T) {
@@ -20,6 +22,26 @@ func TestMemoryLimitBoundsConcurrentFiles(t *testing.T) {
 			require.NoError(t, job.visitFiles(t.Context(), manifest, "read", func(context.Context, archive.Part) error {
 				time.Sleep(time.Second)
 				return nil
+			}))
+			require.Equal(t, expected, time.Since(startTime))
+		}
+	})
+}
+
+func TestLargestRowsBoundConcurrentWrites(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		job := Job{MemoryLimit: 1 << 40, ReportProgress: func(string) {}}
+		manifest := &archive.Manifest{Parts: slices.Repeat([]archive.Part{{RowCount: 2}}, 16)}
+		for rowBytes, expected := range map[int]time.Duration{100: time.Second, 4 << 20: 8 * time.Second, 9 << 20: 16 * time.Second} {
+			encoded := mvcc.AppendMutation(nil, mvcc.Mutation{Kind: mvcc.KindPut, Key: []byte{1}, Value: make([]byte, rowBytes)})
+			rows, err := mvcc.ParseMutationList(mvcc.AppendMutation(encoded, mvcc.Mutation{Kind: mvcc.KindPut, Key: []byte{2}, Value: []byte{0}}))
+			require.NoError(t, err)
+			rowMemory, startTime := semaphore.NewWeighted(maxConcurrentRowBytes), time.Now()
+			require.NoError(t, job.visitFiles(t.Context(), manifest, "restored", func(ctx context.Context, _ archive.Part) error {
+				return runWithRowMemory(ctx, rowMemory, rows, func() error {
+					time.Sleep(time.Second)
+					return nil
+				})
 			}))
 			require.Equal(t, expected, time.Since(startTime))
 		}

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"tessel/internal/backup/archive"
 	"tessel/internal/clustererror"
 	"tessel/internal/keys"
@@ -21,6 +23,9 @@ const (
 	initialRegionBytes = 32 << 20
 	// transactionBytes is the size of the write buffer from which a restore commits.
 	transactionBytes = 4 << 20
+	// maxConcurrentRowBytes bounds the sum of the largest rows of the files that a restore writes at a time. A store
+	// admits the first row of a transaction whatever its memory, and holds about ten copies of it.
+	maxConcurrentRowBytes = 8 << 20
 	// maxWriteAttemptCount bounds the attempts of one transaction.
 	maxWriteAttemptCount = 5
 	// abandonTimeout bounds the attempt to delete the rows of a restore that has failed or was canceled.
@@ -100,18 +105,32 @@ func (j Job) Restore(ctx context.Context) (summary string, err error) {
 		if err := j.createRegions(ctx, backup, restoration); err != nil {
 			return err
 		}
+		rowMemory := semaphore.NewWeighted(maxConcurrentRowBytes)
 		if err := j.visitFiles(ctx, backup.manifest, "restored", func(ctx context.Context, part archive.Part) error {
 			rows, err := backup.readRows(ctx, part)
 			if err != nil {
 				return err
 			}
-			return j.writeRowsWithRetries(ctx, rows, restoration)
+			return runWithRowMemory(ctx, rowMemory, rows, func() error { return j.writeRowsWithRetries(ctx, rows, restoration) })
 		}); err != nil {
 			return err
 		}
 		return restoration.Publish(ctx)
 	})
 	return "restored " + description, err
+}
+
+// runWithRowMemory calls write while it holds the size of the largest of rows in rowMemory, whose size is maxConcurrentRowBytes.
+func runWithRowMemory(ctx context.Context, rowMemory *semaphore.Weighted, rows mvcc.MutationList, write func() error) error {
+	var sizeBytes int64
+	for i := range rows.Len() {
+		sizeBytes = max(sizeBytes, min(int64(len(rows.Get(i).Value)), maxConcurrentRowBytes))
+	}
+	if err := rowMemory.Acquire(ctx, sizeBytes); err != nil {
+		return err
+	}
+	defer rowMemory.Release(sizeBytes)
+	return write()
 }
 
 // createRegions splits and spreads the key spans while they are empty. That affects only speed, so it ignores refusals.

@@ -24,6 +24,15 @@ const (
 // BacklogLimit is the backlog from which a writer waits.
 type BacklogLimit struct {
 	MemTableCount, SublevelCount int
+	// ValueBytes bounds the size of each value of the write. Large values lower SublevelCount.
+	ValueBytes int
+}
+
+// getSublevelLimit keeps one value for each sublevel within half the size of the cache. A large value is a block of its
+// own, and each iterator and compaction holds a block of every sublevel. Below the threshold, no compaction need be due.
+func (e *Engine) getSublevelLimit(limit BacklogLimit) int {
+	fittingCount := int(e.Options.CacheSize / 2 / int64(max(limit.ValueBytes, 1)))
+	return min(limit.SublevelCount, max(fittingCount, e.Options.L0CompactionThreshold+1))
 }
 
 // backlog caches how far the engine is behind, because Pebble's metrics are expensive.
@@ -50,5 +59,5 @@ func (e *Engine) isBehind(limit BacklogLimit) bool {
 		b.sampleTime = time.Now()
 		b.memTableCount, b.sublevelCount = int(metrics.MemTable.Size/e.Options.MemTableSize), int(metrics.Levels[0].Sublevels)
 	}
-	return b.memTableCount >= limit.MemTableCount || b.sublevelCount >= limit.SublevelCount
+	return b.memTableCount >= limit.MemTableCount || b.sublevelCount >= e.getSublevelLimit(limit)
 }

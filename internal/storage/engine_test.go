@@ -55,9 +55,13 @@ func TestWritersWaitBeforePebbleStalls(t *testing.T) {
 
 		key := []byte{MinStateMachinePrefix}
 		limit := BacklogLimit{MemTableCount: 3, SublevelCount: 20}
-		for range limit.SublevelCount {
+		for sublevelCount := range limit.SublevelCount {
 			time.Sleep(backlogSampleInterval)
 			require.False(t, engine.WaitForBacklog(t.Context(), limit))
+			for valueBytes, expectedLimit := range map[int]int{512 << 10: 20, 4 << 20: 8, 64 << 20: 5} {
+				valueLimit := BacklogLimit{MemTableCount: limit.MemTableCount, SublevelCount: limit.SublevelCount, ValueBytes: valueBytes}
+				require.Equal(t, sublevelCount >= expectedLimit, engine.WaitForBacklog(t.Context(), valueLimit), "values of %d bytes", valueBytes)
+			}
 			require.NoError(t, errors.Join(engine.Set(key, key, pebble.NoSync), engine.Flush()))
 		}
 		time.Sleep(backlogSampleInterval)

@@ -26,7 +26,9 @@ type proposeFunc func(context.Context, []replication.Proposal) []replication.Res
 func (s *Store) handleWrite(ctx context.Context, request *protocol.WriteRequest) (*protocol.WriteResponse, error) {
 	commands := request.GetCommands()
 	if len(commands) > 0 && commands[0].GetCommand().GetPrewrite() != nil {
-		s.waitForBacklog(ctx, storage.BacklogLimit{MemTableCount: 5, SublevelCount: 40})
+		// A row above mvcc.MaxResolveBytes is the only one of its request.
+		valueBytes := len(commands[0].GetCommand().GetPrewrite().GetMutations())
+		s.waitForBacklog(ctx, storage.BacklogLimit{MemTableCount: 5, SublevelCount: 40, ValueBytes: valueBytes})
 	}
 	results, err := s.runCommands(ctx, commands, s.host.ProposeAll)
 	return &protocol.WriteResponse{Results: results, SyncMarks: s.host.ListSyncMarks()}, err
@@ -50,7 +52,11 @@ func (s *Store) proposeBulk(ctx context.Context, proposals []replication.Proposa
 		return nil
 	}
 	defer s.bulkSlots.Release()
-	s.waitForBacklog(ctx, storage.BacklogLimit{MemTableCount: 3, SublevelCount: 20})
+	limit := storage.BacklogLimit{MemTableCount: 3, SublevelCount: 20}
+	for _, proposal := range proposals {
+		limit.ValueBytes = max(limit.ValueBytes, len(proposal.Data))
+	}
+	s.waitForBacklog(ctx, limit)
 	return s.host.ProposeAll(ctx, proposals)
 }
 
