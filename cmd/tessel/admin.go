@@ -9,8 +9,6 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/spf13/cobra"
-
-	"tessel/internal/credentials"
 )
 
 // adminAction is the work of a command that connects to a gateway.
@@ -24,7 +22,6 @@ func newAdminCommand(usage, description string, argumentCount int, action adminA
 		if err != nil {
 			return err
 		}
-		credentials.PrepareLogin(config)
 		config.OnNotice = func(_ *pgconn.PgConn, notice *pgconn.Notice) { printLine(command, "%s", notice.Message) }
 		conn, err := pgx.ConnectConfig(command.Context(), config)
 		if err != nil {

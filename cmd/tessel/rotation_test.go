@@ -7,18 +7,22 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
 	"tessel/internal/credentials"
 	"tessel/internal/localcluster"
 )
 
-// requireLoginWithRejectedPasswords uses passwords that SASLprep rejects and pgx would normalize, on both sides of the block size of HMAC.
+// requireLoginWithRejectedPasswords uses passwords that SASLprep rejects, around the block size of HMAC, and one with a long run of combining marks.
 func requireLoginWithRejectedPasswords(t *testing.T, adminURL string) {
-	connection, err := credentials.Connect(t.Context(), adminURL)
+	connection, err := pgx.Connect(t.Context(), adminURL)
 	require.NoError(t, err)
-	for _, padding := range []int{0, 59, 61, 200} {
-		password := strings.Repeat("a", padding) + "\u05d0\u00a0"
+	passwords := []string{"a" + strings.Repeat("\u0301", 40)}
+	for _, padding := range []int{0, 59, 60, 61, 200} {
+		passwords = append(passwords, strings.Repeat("a", padding)+"\u05d0\u00a0")
+	}
+	for _, password := range passwords {
 		_, err = connection.Exec(t.Context(), "DROP USER IF EXISTS ann; CREATE USER ann SUPERUSER PASSWORD '"+password+"'")
 		require.NoError(t, err)
 		userURL := parseURL(t, adminURL)

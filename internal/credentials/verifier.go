@@ -48,7 +48,7 @@ func preparePassword(password string) string {
 	if err != nil || mapped == "" {
 		return password
 	}
-	return norm.NFKC.String(mapped)
+	return strings.ReplaceAll(norm.NFKC.String(mapped), "\u034f", "") // The library inserts U+034F after 30 combining marks.
 }
 
 func formatVerifier(salt, storedKey, serverKey []byte) Verifier {

@@ -18,6 +18,7 @@ import (
 
 	"github.com/gofrs/flock"
 	"github.com/google/renameio/v2"
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sync/errgroup"
 
@@ -244,7 +245,7 @@ func (c *Cluster) waitForSQL(ctx context.Context) error {
 
 // checkServing returns nil if the gateway can read the catalog, which needs both meta and the stores.
 func checkServing(ctx context.Context, url string) error {
-	conn, err := credentials.Connect(ctx, url)
+	conn, err := pgx.Connect(ctx, url)
 	if err != nil {
 		return err
 	}

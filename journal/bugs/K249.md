@@ -8,5 +8,5 @@ Status: fixed
 - **Fix:** The commands give pgx an equivalent key of HMAC that ends in a zero byte, which pgx leaves unchanged.
 - **Cost:** Such a password works only with SCRAM, the one method that Tessel offers.
 - **Rejected:** A verifier by the rules of pgx would lock out libpq.
-- **Not covered:** [K297](K297.md).
+- **Not covered:** [K297](K297.md), whose fix has replaced this one.
 - **Test:** `TestLocalClusterFollowsRotationOfPassword` in `cmd/tessel`

@@ -12,7 +12,6 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"tessel/internal/credentials"
 	"tessel/internal/faultinject"
 	"tessel/internal/localcluster"
 	"tessel/internal/protocol"
@@ -196,7 +195,7 @@ func (r *runner) checkReplicasLive(ctx context.Context) error {
 }
 
 func (r *runner) withConnection(ctx context.Context, use func(*pgx.Conn) error) error {
-	conn, err := credentials.Connect(ctx, r.cluster.GetSQLURLs()[0])
+	conn, err := pgx.Connect(ctx, r.cluster.GetSQLURLs()[0])
 	if err != nil {
 		return err
 	}

@@ -14,8 +14,6 @@ import (
 	"github.com/jackc/pgx/v5/pgconn/ctxwatch"
 	"github.com/jackc/pgx/v5/pgxpool"
 	"golang.org/x/sync/errgroup"
-
-	"tessel/internal/credentials"
 )
 
 const (
@@ -53,7 +51,6 @@ func newServerPool(url string, connectionCount int) (*pgxpool.Pool, error) {
 	if err != nil {
 		return nil, err
 	}
-	credentials.PrepareLogin(config.ConnConfig)
 	config.MaxConns = int32(connectionCount)
 	config.ConnConfig.ConnectTimeout = connectTimeout
 	config.ConnConfig.BuildContextWatcherHandler = func(conn *pgconn.PgConn) ctxwatch.Handler {

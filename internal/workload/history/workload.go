@@ -14,7 +14,6 @@ import (
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
-	"tessel/internal/credentials"
 	"tessel/internal/protocol"
 	"tessel/internal/timeutil"
 )
@@ -66,7 +65,7 @@ func NewOptions() Options {
 func (o *Options) SetURLs(urls []string) {
 	o.GatewayCount = len(urls)
 	o.Connect = func(ctx context.Context, gatewayIndex int) (*pgx.Conn, error) {
-		return credentials.Connect(ctx, urls[gatewayIndex])
+		return pgx.Connect(ctx, urls[gatewayIndex])
 	}
 }
 
