@@ -3,9 +3,24 @@
 Status: open
 
 - **Found by:** independent testing of the operator's tools
-- **Symptom:** With 100 such rows, stores of 512 MiB peaked at 553 to 630 MiB in the inserts, and at 584 to 988 MiB in a restore (two runs).
-- **Cause:** Each row is a block of Pebble. A flush or compaction holds several copies of a block, and an iterator one for each level, outside every budget. Writing sstables made 73% of a store's allocations.
-- **Fix:** None yet.
-- **Failed attempts:** Pebble's experimental value separation, from 1 MiB, lowered the peak to 480 MiB, and the restore from 37 s to 13 s (one run). It was not kept: in the source of v2.1.7, an iterator does not report a damaged block of a blob file to the event listener. The store would then fail each query instead of leaving it to the other replicas, also after a rollback to 0.2.0.
-- **Cost:** None.
-- **Test:** `TestCompactionOfLargeValuesStaysWithinMemory` in `internal/storage`, an allowed failure
+- **Symptom:** With 100 such rows, stores of 512 MiB peaked at up to 704 MiB in the inserts, and at up to 1,261 MiB in a restore.
+- **Causes:**
+  1. Each row is a block of Pebble, and an iterator or compaction holds a block of every sublevel, outside the heap. Compactions fell behind by up to 24 sublevels before writers waited.
+  2. The first row of a transaction passes no admission, and a store holds about ten copies of it. A restore committed 16 such rows at a time.
+  3. Each flush and compaction holds about five copies of a block.
+- **Partial fix:** The number of sublevels from which a prewrite waits falls with its size, to at least 5. A restore commits at most 8 MiB of its largest rows at a time. The table has the peaks of three stores in MiB, on three shared cores.
+
+  | Work | Runs | 0.2.1 | With the fix |
+  | --- | --- | --- | --- |
+  | 100 inserts by one client | 2 | 564 to 704 | 446 to 488 |
+  | A scan after them | 2 | 532 to 676 | 488 to 507 |
+  | Their backup | 2 | 482 to 650 | 484 to 520 |
+  | Its restore | 2 | 1,019 to 1,261 | 514 to 551 |
+  | A scan after that | 2 | 540 to 889 | 509 to 552 |
+  | 8 inserts of 6 rows | 1 | 502 to 559 | 477 to 525 |
+  | 48 inserts by 8 clients | 1 | 796 to 918 | 633 to 729 |
+
+- **What remains:** The third cause, and the second for concurrent clients. The wait lasts at most 1 s, and follows only the leader's backlog.
+- **Failed attempts:** Pebble's experimental value separation, from 1 MiB, lowered the peak to 480 MiB, and the restore from 37 s to 13 s (one run). It was not kept: in the source of v2.1.7, an iterator does not report a damaged block of a blob file to the event listener. The store would then fail each query instead of leaving it to the other replicas, also after a rollback to 0.2.0. Queueing first rows with the chunks of large transactions left a restore of four rows at a time at 692 to 808 MiB. A first lock cannot be extended while it queues, so that was not kept either.
+- **Cost:** The 100 inserts took 75 and 89 s instead of 36 and 63 s. The restore took 53 and 74 s instead of 80 and 110 s, but for such rows it no longer gains from more stores.
+- **Tests:** `TestWritersWaitBeforePebbleStalls` in `internal/storage` and `TestLargestRowsBoundConcurrentWrites` in `internal/backup`. `TestCompactionOfLargeValuesStaysWithinMemory` in `internal/storage` is an allowed failure.
