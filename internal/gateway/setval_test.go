@@ -243,3 +243,26 @@ func TestWriteOnlyPipelineAfterAnUnseenSetvalRepeatsNoValue(t *testing.T) {
 		other.requireResult("SELECT count(*), count(DISTINCT value) FROM drawn", "7|7")
 	})
 }
+
+func TestSequenceCallsIgnoreMaxStaleness(t *testing.T) {
+	for name, steps := range map[string][3]string{
+		"forward setval":  {"SELECT setval('invoices', 1000)", nextInvoice, "1001"},
+		"backward setval": {"SELECT setval('invoices', 1, false)", nextInvoice, "1"},
+		"new sequence":    {"DROP SEQUENCE invoices; CREATE SEQUENCE invoices START 50", nextInvoice, "50"},
+		"own setval":      {"SELECT setval('invoices', 1000)", "SELECT setval('invoices', 7), nextval('invoices')", "7|8"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runOnCluster(t, func(t *testing.T, f fixture) {
+				for _, isolation := range []string{"read committed", "repeatable read"} {
+					stale := client{f.Connect("gateway-2"), t}
+					f.first.run("DROP SEQUENCE IF EXISTS invoices; CREATE SEQUENCE invoices")
+					time.Sleep(10 * time.Second)
+					stale.run("SET tessel.max_staleness = '5s'; SET default_transaction_isolation = '" + isolation + "'")
+					stale.run(nextInvoice)
+					f.first.run(steps[0])
+					stale.requireResult(steps[1], steps[2])
+				}
+			})
+		})
+	}
+}

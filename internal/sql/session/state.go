@@ -89,7 +89,8 @@ func (x *execution) getCurrentSequence(sequence *catalog.Relation) (*catalog.Rel
 	if restarted := x.findRestart(sequence); restarted != nil {
 		return restarted, nil
 	}
-	if hasStatementSnapshots(x.settings) || x.snapshot.WithoutUncommittedChanges().LookupID(sequence.ID) != sequence {
+	isStale := x.isSnapshotStale()
+	if hasStatementSnapshots(x.settings) && !isStale || x.snapshot.WithoutUncommittedChanges().LookupID(sequence.ID) != sequence {
 		return sequence, nil
 	}
 	x.session.mu.Lock()
@@ -104,7 +105,17 @@ func (x *execution) getCurrentSequence(sequence *catalog.Relation) (*catalog.Rel
 		x.currentCatalog = current
 		x.session.mu.Unlock()
 	}
+	if isStale && current.LookupID(sequence.ID) == nil {
+		return nil, catalog.ErrTableChanged // The rerun resolves the name in a fresh snapshot.
+	}
 	return cmp.Or(current.LookupID(sequence.ID), sequence), nil
+}
+
+// isSnapshotStale reports whether tessel.max_staleness applies to a transaction that has passed checkWritable.
+func (x *execution) isSnapshotStale() bool {
+	x.session.mu.Lock()
+	defer x.session.mu.Unlock()
+	return x.session.transaction.buffer.Transaction.IsReadOnly()
 }
 
 func (s *Session) setLastValue(sequence *catalog.Relation, value int64) {
@@ -132,6 +143,9 @@ func (x *execution) SetValue(sequence *catalog.Relation, value int64, isCalled b
 	}
 	if err := x.checkWritable("setval()"); err != nil {
 		return err
+	}
+	if x.isSnapshotStale() {
+		return catalog.ErrTableChanged // The rerun has a fresh snapshot, and can write.
 	}
 	editor := x.Cluster().Catalog.NewEditor(x.ctx, x.session.transaction.buffer.Transaction, x.snapshot)
 	t := &x.session.transaction
