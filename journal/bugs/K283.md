@@ -1,6 +1,6 @@
 # K283: Rows of 8 MB take a store above its memory limit
 
-Status: open
+Status: partly fixed
 
 - **Found by:** independent testing of the operator's tools
 - **Symptom:** With 100 such rows, stores of 512 MiB peaked at up to 704 MiB in the inserts, and at up to 1,261 MiB in a restore.
