@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"strconv"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -92,6 +93,42 @@ func TestEmptyNodeWithNameOfStoppedStoreLosesNoRows(t *testing.T) {
 				f := startFixture(t, testcluster.Options{})
 				loseRows(f)
 				require.Equal(t, "202", f.sumEventsAfterEmptyStart())
+			})
+		})
+	}
+}
+
+// The copies are from the end of a run of store-1, so only the marks of its next run show them to be old.
+func TestEmptyNodeLosesNoRowsOfLaterRunBesideOldMetaDisk(t *testing.T) {
+	for name, test := range map[string]struct{ restartCount, insertCount int }{
+		"one short run": {1, 1}, "one long run": {1, 100}, "two runs": {2, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				f := startFixture(t, testcluster.Options{MetaCount: 1})
+				f.first.run("CREATE TABLE events (id int PRIMARY KEY)")
+				time.Sleep(time.Second)
+				f.Stop("store-1")
+				oldDisks := map[string]*vfs.MemFS{"store-1": f.CopyDisk("store-1"), "meta-1": f.CopyDisk("meta-1")}
+				for range test.restartCount {
+					f.Restart("store-1")
+					time.Sleep(time.Second)
+				}
+				f.Stop("store-3")
+				for range test.insertCount {
+					f.first.run("INSERT INTO events SELECT count(*) + 1 FROM events")
+				}
+				for _, name := range []string{"store-1", "store-2", "meta-1"} {
+					f.Crash(name)
+				}
+				for name, disk := range oldDisks {
+					f.ReplaceDisk(name, disk)
+					f.Restart(name)
+				}
+				f.Restart("store-3")
+				time.Sleep(5 * time.Second)
+				require.Equal(t, strconv.Itoa(test.insertCount*(test.insertCount+1)/2), f.sumEventsAfterEmptyStart())
 			})
 		})
 	}

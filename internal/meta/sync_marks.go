@@ -39,5 +39,7 @@ func (l *leader) findLostSyncs(ctx context.Context, request *protocol.FindLostSy
 	isFound := slices.ContainsFunc(request.DiskMarks, func(diskMark uint64) bool {
 		return slices.ContainsFunc(marks, func(mark uint64) bool { return protocol.SyncMark(mark).FollowsInRun(protocol.SyncMark(diskMark)) })
 	})
-	return &protocol.FindLostSyncsResponse{IsFound: isFound, IsIncomplete: slices.ContainsFunc(gateways.Answers, (*protocol.GatewayAnswer).GetIsMissing)}, nil
+	return &protocol.FindLostSyncsResponse{
+		IsFound: isFound, IsIncomplete: slices.ContainsFunc(gateways.Answers, (*protocol.GatewayAnswer).GetIsMissing), HighestMark: slices.Max(append(marks, 0)),
+	}, nil
 }

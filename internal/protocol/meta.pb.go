@@ -3097,7 +3097,9 @@ type FindLostSyncsResponse struct {
 	// Whether a node has received a later mark of one of those runs.
 	IsFound bool `protobuf:"varint,1,opt,name=is_found,json=isFound,proto3" json:"is_found,omitempty"`
 	// Whether a gateway whose lease has not ended has failed to answer.
-	IsIncomplete  bool `protobuf:"varint,2,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
+	IsIncomplete bool `protobuf:"varint,2,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
+	// The highest SyncMark of the store that a node has received, in any run.
+	HighestMark   uint64 `protobuf:"fixed64,3,opt,name=highest_mark,json=highestMark,proto3" json:"highest_mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3144,6 +3146,13 @@ func (x *FindLostSyncsResponse) GetIsIncomplete() bool {
 		return x.IsIncomplete
 	}
 	return false
+}
+
+func (x *FindLostSyncsResponse) GetHighestMark() uint64 {
+	if x != nil {
+		return x.HighestMark
+	}
+	return 0
 }
 
 // ModeChange is the last change of a store's mode. The store keeps a copy, in case the meta group loses state.
@@ -3420,10 +3429,11 @@ const file_meta_proto_rawDesc = "" +
 	"\x14FindLostSyncsRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1d\n" +
 	"\n" +
-	"disk_marks\x18\x02 \x03(\x06R\tdiskMarks\"W\n" +
+	"disk_marks\x18\x02 \x03(\x06R\tdiskMarks\"z\n" +
 	"\x15FindLostSyncsResponse\x12\x19\n" +
 	"\bis_found\x18\x01 \x01(\bR\aisFound\x12#\n" +
-	"\ris_incomplete\x18\x02 \x01(\bR\fisIncomplete\"Q\n" +
+	"\ris_incomplete\x18\x02 \x01(\bR\fisIncomplete\x12!\n" +
+	"\fhighest_mark\x18\x03 \x01(\x06R\vhighestMark\"Q\n" +
 	"\n" +
 	"ModeChange\x12%\n" +
 	"\x04mode\x18\x01 \x01(\x0e2\x11.tessel.StoreModeR\x04mode\x12\x1c\n" +

@@ -993,6 +993,7 @@ func (m *FindLostSyncsResponse) CloneVT() *FindLostSyncsResponse {
 	r := new(FindLostSyncsResponse)
 	r.IsFound = m.IsFound
 	r.IsIncomplete = m.IsIncomplete
+	r.HighestMark = m.HighestMark
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3552,6 +3553,12 @@ func (m *FindLostSyncsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HighestMark != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HighestMark))
+		i--
+		dAtA[i] = 0x19
+	}
 	if m.IsIncomplete {
 		i--
 		if m.IsIncomplete {
@@ -4562,6 +4569,9 @@ func (m *FindLostSyncsResponse) SizeVT() (n int) {
 	}
 	if m.IsIncomplete {
 		n += 2
+	}
+	if m.HighestMark != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10275,6 +10285,16 @@ func (m *FindLostSyncsResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsIncomplete = bool(v != 0)
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HighestMark", wireType)
+			}
+			m.HighestMark = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HighestMark = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

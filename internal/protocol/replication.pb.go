@@ -1787,8 +1787,11 @@ type SnapshotChunkResponse struct {
 	SessionId uint64                 `protobuf:"varint,1,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
 	// The receiver durably holds the region up to the snapshot's position, and needs no more chunks.
 	IsComplete bool `protobuf:"varint,2,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
-	// The receiver has a replica that is to supersede the region.
+	// The receiver has a replica that is to supersede the region, or pending_fork is set.
 	IsForkRefused bool `protobuf:"varint,3,opt,name=is_fork_refused,json=isForkRefused,proto3" json:"is_fork_refused,omitempty"`
+	// A fork that the region must supersede before it moves to the receiver, and the term that the fork has reached.
+	PendingFork   *TimelineFork `protobuf:"bytes,4,opt,name=pending_fork,json=pendingFork,proto3" json:"pending_fork,omitempty"`
+	PendingTerm   uint64        `protobuf:"varint,5,opt,name=pending_term,json=pendingTerm,proto3" json:"pending_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1842,6 +1845,20 @@ func (x *SnapshotChunkResponse) GetIsForkRefused() bool {
 		return x.IsForkRefused
 	}
 	return false
+}
+
+func (x *SnapshotChunkResponse) GetPendingFork() *TimelineFork {
+	if x != nil {
+		return x.PendingFork
+	}
+	return nil
+}
+
+func (x *SnapshotChunkResponse) GetPendingTerm() uint64 {
+	if x != nil {
+		return x.PendingTerm
+	}
+	return 0
 }
 
 var File_replication_proto protoreflect.FileDescriptor
@@ -2011,13 +2028,15 @@ const file_replication_proto_rawDesc = "" +
 	"session_id\x18\x02 \x01(\x04R\tsessionId\x12.\n" +
 	"\x06header\x18\x03 \x01(\v2\x16.tessel.SnapshotHeaderR\x06header\x12\x18\n" +
 	"\arecords\x18\x04 \x01(\fR\arecords\x12\x17\n" +
-	"\ais_last\x18\x05 \x01(\bR\x06isLast\"\x7f\n" +
+	"\ais_last\x18\x05 \x01(\bR\x06isLast\"\xdb\x01\n" +
 	"\x15SnapshotChunkResponse\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x04R\tsessionId\x12\x1f\n" +
 	"\vis_complete\x18\x02 \x01(\bR\n" +
 	"isComplete\x12&\n" +
-	"\x0fis_fork_refused\x18\x03 \x01(\bR\risForkRefused*\xce\x02\n" +
+	"\x0fis_fork_refused\x18\x03 \x01(\bR\risForkRefused\x127\n" +
+	"\fpending_fork\x18\x04 \x01(\v2\x14.tessel.TimelineForkR\vpendingFork\x12!\n" +
+	"\fpending_term\x18\x05 \x01(\x04R\vpendingTerm*\xce\x02\n" +
 	"\x10AdminCommandKind\x12\"\n" +
 	"\x1eADMIN_COMMAND_KIND_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18ADMIN_COMMAND_KIND_SPLIT\x10\x01\x12&\n" +
@@ -2087,12 +2106,13 @@ var file_replication_proto_depIdxs = []int32{
 	11, // 12: tessel.SnapshotHeader.state:type_name -> tessel.RegionState
 	12, // 13: tessel.SnapshotHeader.applied:type_name -> tessel.AppliedState
 	20, // 14: tessel.SnapshotChunk.header:type_name -> tessel.SnapshotHeader
-	9,  // 15: tessel.LogPositionsResponse.PrefetchedEntry.value:type_name -> tessel.LogPositionReport
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	25, // 15: tessel.SnapshotChunkResponse.pending_fork:type_name -> tessel.TimelineFork
+	9,  // 16: tessel.LogPositionsResponse.PrefetchedEntry.value:type_name -> tessel.LogPositionReport
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_replication_proto_init() }

@@ -558,6 +558,8 @@ func (m *SnapshotChunkResponse) CloneVT() *SnapshotChunkResponse {
 	r.SessionId = m.SessionId
 	r.IsComplete = m.IsComplete
 	r.IsForkRefused = m.IsForkRefused
+	r.PendingFork = m.PendingFork.CloneVT()
+	r.PendingTerm = m.PendingTerm
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2179,6 +2181,21 @@ func (m *SnapshotChunkResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PendingTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PendingTerm))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.PendingFork != nil {
+		size, err := m.PendingFork.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x22
+	}
 	if m.IsForkRefused {
 		i--
 		if m.IsForkRefused {
@@ -2827,6 +2844,13 @@ func (m *SnapshotChunkResponse) SizeVT() (n int) {
 	}
 	if m.IsForkRefused {
 		n += 2
+	}
+	if m.PendingFork != nil {
+		l = m.PendingFork.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.PendingTerm != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PendingTerm))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7058,6 +7082,61 @@ func (m *SnapshotChunkResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsForkRefused = bool(v != 0)
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PendingFork", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.PendingFork == nil {
+				m.PendingFork = &TimelineFork{}
+			}
+			if err := m.PendingFork.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PendingTerm", wireType)
+			}
+			m.PendingTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PendingTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -53,9 +53,11 @@ func findForkBefore(region *protocol.RegionDescriptor, fork *protocol.TimelineFo
 // hasMovedSinceFork reports whether region, which overlaps the fork's, has continued the timeline that the fork has
 // left, and has a quorum of other nodes that includes self. fork may be nil.
 func hasMovedSinceFork(region *protocol.RegionDescriptor, fork *protocol.TimelineFork, self protocol.NodeID) bool {
-	if fork = findForkBefore(region, fork); fork == nil || slices.Contains(fork.NodeIds, uint64(self)) {
-		return false
-	}
+	fork = findForkBefore(region, fork)
+	return fork != nil && !slices.Contains(fork.NodeIds, uint64(self)) && hasQuorumOutsideFork(region, fork)
+}
+
+func hasQuorumOutsideFork(region *protocol.RegionDescriptor, fork *protocol.TimelineFork) bool {
 	var others memberSet
 	for position, replica := range region.Replicas {
 		if !slices.Contains(fork.NodeIds, replica.NodeId) {
@@ -121,7 +123,7 @@ func (h *Host) SupersedeForks() {
 		r.mutex.Lock()
 		hasFork := !r.isStopped && r.hasForkLocked()
 		if hasFork {
-			r.raiseTermLocked(getNextTimelineTerm(r.forkEpoch))
+			r.raiseTermLocked(getSupersedingTerm(r.forkEpoch))
 			r.wakeLocked()
 		}
 		if r.mutex.Unlock(); hasFork {

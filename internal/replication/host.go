@@ -36,6 +36,8 @@ type Host struct {
 	clockTerm atomic.Uint64
 	// newForkTimeline is the latest timeline of the forks that replicas have met since SupersedeForks, or 0.
 	newForkTimeline atomic.Uint64
+	// removedForks holds the pending forks of the replicas that this process has destroyed.
+	removedForks pendingForkList
 	// originID is that of the descriptors of all replicas, or nil before the first.
 	originID atomic.Pointer[uint64]
 	// mayHaveQuarantine is false until a replica is quarantined.

@@ -110,6 +110,7 @@ func (r *Replica) destroy(batch *pebble.Batch, minReplicaID protocol.ReplicaID) 
 	if err := r.stopAndDrain(); err != nil {
 		return err
 	}
+	r.host.removedForks.add(r.getPendingFork())
 	mustSucceed(r.machine.Discard(), "discard the state machine")
 	r.deleteRecords(batch, minReplicaID)
 	r.host.clearData(r.host.config.Engine.DB, batch, r.state.Region.Span())

@@ -20,6 +20,8 @@ func (h *Host) checkSnapshot(header *protocol.SnapshotHeader, overlapping []*Rep
 		return false, fmt.Errorf("replica %d of region %d was removed", replicaID, region.ID())
 	} else if err := h.CheckOrigin(region.OriginId); err != nil {
 		return false, err
+	} else if err := h.checkPendingForks(region, overlapping); err != nil {
+		return false, err
 	}
 	for i, r := range overlapping {
 		switch {

@@ -113,6 +113,8 @@ func (s *snapshotReceiver) handleChunk(ctx context.Context, chunk *protocol.Snap
 	if header := chunk.Header; header != nil {
 		if isNeeded, err := h.checkSnapshot(header, h.FindReplicas(header.State.GetRegion().Span())); errors.Is(err, errForkRefused) {
 			return &protocol.SnapshotChunkResponse{IsForkRefused: true}, nil
+		} else if pending, isPending := errors.AsType[*pendingFork](err); isPending {
+			return &protocol.SnapshotChunkResponse{IsForkRefused: true, PendingFork: pending.fork, PendingTerm: pending.term}, nil
 		} else if err != nil {
 			return nil, err
 		} else if !isNeeded {

@@ -6,7 +6,8 @@ import "tessel/internal/timeutil"
 // proof skips that peer, it looks for evidence that its own disk is old.
 //
 // Each Raft message carries the sender's protocol.SyncMark. A store passes on its peers' marks to meta in its
-// heartbeats, and to the gateway in the response to each write. A disk is old if it ends a run before such a mark.
+// heartbeats, and to the gateway in the response to each write. A disk is old if it ends a run before such a mark,
+// or if the current run has yet to reach one: that is from a later run, which a meta group on old disks has lost too.
 
 const lostSyncRetryDelay = 5 * tickInterval
 
@@ -42,10 +43,11 @@ func (h *Host) maySkipReplacedPeer(p *peer) bool {
 func (h *Host) checkForLostSyncs() {
 	for isPending := h.hasMarksToCheck(); isPending; isPending = timeutil.Sleep(h.ctx, lostSyncRetryDelay) {
 		response, err := h.config.FindLostSyncs(h.ctx, h.disk.state.UnprovenMarks)
-		if response.GetIsFound() && !h.disk.isKnownOld.Swap(true) {
+		isFound := response.GetIsFound() || response.GetHighestMark() > h.disk.syncMark.Load()
+		if isFound && !h.disk.isKnownOld.Swap(true) {
 			h.config.Logger.Warn("another node has seen a sync that this disk lacks, so its replicas skip no replaced voter")
 		}
-		if err == nil && (response.IsFound || !response.IsIncomplete) {
+		if err == nil && (isFound || !response.IsIncomplete) {
 			return
 		}
 	}

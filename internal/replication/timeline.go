@@ -17,9 +17,15 @@ const timelineOrigin = 946_684_800
 // getTimeline returns the timeline of a term or an epoch. An entry that was committed in one timeline may be missing in the next.
 func getTimeline(termOrEpoch uint64) uint64 { return termOrEpoch >> protocol.TimelineBits }
 
-// getNextTimelineTerm returns the first term of the timeline after that of termOrEpoch.
+// getNextTimelineTerm returns the first term of the next odd timeline after that of termOrEpoch, for a resumption.
 func getNextTimelineTerm(termOrEpoch uint64) uint64 {
-	return (getTimeline(termOrEpoch) + 1) << protocol.TimelineBits
+	return ((getTimeline(termOrEpoch) + 1) | 1) << protocol.TimelineBits
+}
+
+// getSupersedingTerm returns the first term of the next even timeline after that of forkEpoch. The fork may have
+// advanced meanwhile, but only to an odd one.
+func getSupersedingTerm(forkEpoch uint64) uint64 {
+	return ((getTimeline(forkEpoch) | 1) + 1) << protocol.TimelineBits
 }
 
 // PermitNewTimelines tells the host that the routing table proves none of its replicas stale, and what time it is.
