@@ -4,30 +4,19 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"tessel/internal/knownbug"
 )
 
 func TestRebuildFromAnotherTableLosesNoWrite(t *testing.T) {
-	if knownbug.ExpectFailure(t, "K314", "both have committed") {
-		return
-	}
 	requireMigrationConflict(t, "TRUNCATE accounts; INSERT INTO accounts SELECT id, amount FROM payments",
 		"UPDATE accounts SET balance = balance + 50 WHERE id = 1; INSERT INTO payments VALUES (2, 50)", "")
 }
 
 func TestMigrationDoesNotClearARowThatItHasNotCopied(t *testing.T) {
-	if knownbug.ExpectFailure(t, "K315", "both have committed") {
-		return
-	}
 	requireMigrationConflict(t, "ALTER TABLE payments ADD copied bigint; UPDATE payments SET copied = amount",
 		"INSERT INTO payments VALUES (2, 50)", "UPDATE payments SET amount = NULL")
 }
 
 func TestBackfillWithALaterDefaultMissesNoRow(t *testing.T) {
-	if knownbug.ExpectFailure(t, "K316", "both have committed") {
-		return
-	}
 	requireMigrationConflict(t, "ALTER TABLE payments ADD fee bigint; ALTER TABLE payments ALTER fee SET DEFAULT 0; UPDATE payments SET fee = amount / 10",
 		"INSERT INTO payments VALUES (2, 50)", "")
 }

@@ -57,3 +57,6 @@ func (c *Client) sendChangedKeys(ctx context.Context, span keys.Span, afterTS, r
 		return c.acceptRejection(response.GetRejection()), nil
 	})
 }
+
+// HasWriteIn reports whether t has written a key of span.
+func (t *Transaction) HasWriteIn(span keys.Span) bool { return len(t.buffer.listMutations(span)) > 0 }

@@ -47,9 +47,9 @@
 // each of lock, extension and new definition is there before the previous one goes, so the writer
 // finds one, unless the change has failed. While the watermark stays the same, the writer sends no message.
 //
-// So no writer commits between the change's step 3 and its commit. A change that has read the table
-// before step 3 also asks the stores whether it was written since (CheckReads), so a migration that
-// copies a table or a column cannot lose a concurrent write. Its rerun keeps the lock, and so succeeds.
+// So no writer commits between the change's step 3 and its commit. A change that has read rows
+// before step 3 also asks the stores whether the table was written since (CheckReads), so a migration that
+// copies or computes rows cannot lose a concurrent write. Its rerun keeps the lock, and so succeeds.
 //
 // A change that builds an index or constraint before step 1 holds a lock on no table meanwhile (ExcludeChanges).
 // That only keeps other changes from failing it, and the argument above does not rely on it.

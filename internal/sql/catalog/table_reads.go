@@ -1,52 +1,202 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"reflect"
 	"slices"
 
+	"tessel/internal/clustererror"
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
 	"tessel/internal/schema"
+	"tessel/internal/txn"
 )
 
-var errTableWritten = newConflict("A concurrent transaction has written a table that this one has read and changes.")
+// PostgreSQL locks a table from its change to the commit. Here a writer of that table may commit in between, and the
+// migration then commits only if the result is that of one of two orders:
+//
+//   - The writer first. That holds if the queries that the lock would cover have missed no write, in any table.
+//   - The migration first. That holds if those queries have all read one state, and the writer would have done the same after
+//     the commit: the table only gains columns, which get the same values either way, and its older columns keep their data.
+//
+// If the migration replaces the table's data, its queries before the change count too, because they may have computed the new data.
 
-// TableRead is a transaction's first read of the table with a key prefix.
+var errTableWritten = newConflict("A concurrent transaction has written a table that this one changes, and rows that it has read.")
+
+// untilCommit ends an interval at the table lock of the commit.
+const untilCommit protocol.Timestamp = math.MaxUint64
+
+// TableRead has the timestamps at which a transaction has used the table with a key prefix. Each is 0 for none.
 type TableRead struct {
 	StorageID keys.TableID
-	ReadTS    protocol.Timestamp
+	// ReadTS is that of the first statement of any kind.
+	ReadTS protocol.Timestamp
+	// QueryTS is that of the first query: a statement that depends on rows which it does not write.
+	QueryTS protocol.Timestamp
+	// The others are those of the first query, the last query and the last statement after the change of any table.
+	FirstLockedQueryTS, LastLockedQueryTS, LastLockedTS protocol.Timestamp
 }
 
-// SelectReplacedReads returns those of reads whose data the uncommitted changes replace. The transaction may
-// have copied that data, and its commit would lose a later write.
-func (s *Snapshot) SelectReplacedReads(reads []TableRead) (replaced []TableRead) {
-	for _, table := range s.ListChangedTables() {
-		index := slices.IndexFunc(reads, func(read TableRead) bool { return read.StorageID == table.Table.ID })
-		if index >= 0 && !keepsData(table, s.byID[table.ID]) {
-			replaced = append(replaced, reads[index])
-		}
+// RecordStatement adds a statement at readTS, which followsChange if the transaction had changed a table by then.
+func (r *TableRead) RecordStatement(readTS protocol.Timestamp, isQuery, followsChange bool) {
+	if isQuery {
+		r.QueryTS = getEarlierTS(r.QueryTS, readTS)
 	}
-	return replaced
+	if followsChange {
+		r.LastLockedTS = max(r.LastLockedTS, readTS)
+	}
+	if isQuery && followsChange {
+		r.FirstLockedQueryTS, r.LastLockedQueryTS = getEarlierTS(r.FirstLockedQueryTS, readTS), max(r.LastLockedQueryTS, readTS)
+	}
 }
 
-// CheckReads fails if a table was written after one of reads. lock must cover their tables.
-func (c *Catalog) CheckReads(ctx context.Context, lock *TableLock, reads []TableRead) error {
-	for _, read := range reads {
-		if read.ReadTS >= lock.drainedTS {
+// getEarlierTS ignores a timestamp of 0.
+func getEarlierTS(a, b protocol.Timestamp) protocol.Timestamp { return min(cmp.Or(a, b), cmp.Or(b, a)) }
+
+// Migration describes the statements of a transaction that has changed the catalog.
+type Migration struct {
+	Reads []TableRead
+	// WrittenTables has the definitions under which it has written rows.
+	WrittenTables []*Relation
+	// HasVisibleWrite is set if it has written the older columns of a table after changing it, or after any change, has written an
+	// existing table from the rows of another.
+	HasVisibleWrite bool
+	// HasMissingValueAsDefault reports whether an INSERT that omits the column at ordinal always stores its MissingValue.
+	HasMissingValueAsDefault func(table *schema.Table, ordinal int) bool
+}
+
+// writeInterval selects the commits in (afterTS, endTS] on a table, or with isWrittenOnly, on its rows that the migration writes.
+type writeInterval struct {
+	storageID      keys.TableID
+	afterTS, endTS protocol.Timestamp
+	isWrittenOnly  bool
+}
+
+// readCheck fails if a changed table has a commit in changed, and one of intervals has a commit too, or there are none.
+type readCheck struct {
+	changed   writeInterval
+	intervals []writeInterval
+}
+
+// ReadChecks has the conditions for the commit of a Migration.
+type ReadChecks struct{ checks []readCheck }
+
+// PlanReadChecks returns the conditions under which migration may commit the uncommitted changes of s.
+func (s *Snapshot) PlanReadChecks(migration Migration) (planned ReadChecks) {
+	for _, previous := range s.ListChangedTables() {
+		next := s.byID[previous.ID]
+		check := readCheck{changed: writeInterval{storageID: previous.Table.ID, endTS: untilCommit}}
+		isReplaced := !keepsData(previous, next)
+		if index := slices.IndexFunc(migration.Reads, func(read TableRead) bool { return read.StorageID == previous.Table.ID }); isReplaced && index >= 0 {
+			planned.checks = append(planned.checks, readCheck{changed: writeInterval{previous.Table.ID, migration.Reads[index].ReadTS, untilCommit, false}})
+		}
+		if len(migration.WrittenTables) == 0 {
+			continue // No row depends on a query.
+		}
+		getQueryTS := func(read TableRead) protocol.Timestamp {
+			if isReplaced {
+				return read.QueryTS
+			}
+			return read.FirstLockedQueryTS
+		}
+		for _, read := range migration.Reads {
+			check.changed.afterTS = getEarlierTS(check.changed.afterTS, getQueryTS(read))
+		}
+		if check.changed.afterTS == 0 {
 			continue
 		}
-		if isWritten, err := c.transactions.HasWriteBetween(ctx, keys.TableSpan(read.StorageID), read.ReadTS, lock.drainedTS); err != nil {
+		mayPrecedeWriters := !isReplaced && migration.isInvisibleToWriters(previous, next)
+		for _, read := range migration.Reads {
+			if getQueryTS(read) != 0 && (!mayPrecedeWriters || migration.hasWritten(s.base, read.StorageID)) {
+				check.intervals = append(check.intervals, writeInterval{read.StorageID, getQueryTS(read), untilCommit, false})
+			}
+			if mayPrecedeWriters {
+				check.intervals = append(check.intervals, writeInterval{read.StorageID, check.changed.afterTS, read.LastLockedQueryTS, false})
+			}
+			check.intervals = append(check.intervals, writeInterval{read.StorageID, check.changed.afterTS, read.LastLockedTS, true})
+		}
+		check.intervals = slices.DeleteFunc(check.intervals, func(interval writeInterval) bool { return interval.endTS <= interval.afterTS })
+		if len(check.intervals) > 0 {
+			planned.checks = append(planned.checks, check)
+		}
+	}
+	return planned
+}
+
+// isInvisibleToWriters reports whether a write under previous has the same effect as one that follows m. It requires keepsData.
+func (m Migration) isInvisibleToWriters(previous, next *Relation) bool {
+	for ordinal := len(previous.Table.Columns); ordinal < len(next.Table.Columns); ordinal++ {
+		if !m.HasMissingValueAsDefault(next.Table, ordinal) {
+			return false
+		}
+	}
+	return !m.HasVisibleWrite && !slices.ContainsFunc(m.WrittenTables, previous.hasSameDefinition)
+}
+
+// hasWritten reports whether m has written the table with storageID under its definition in committed.
+func (m Migration) hasWritten(committed *Snapshot, storageID keys.TableID) bool {
+	return slices.ContainsFunc(m.WrittenTables, func(table *Relation) bool {
+		return table.Table.ID == storageID && committed.HasDefinitions([]*Relation{table})
+	})
+}
+
+func (r *Relation) hasSameDefinition(other *Relation) bool { return r.encoded == other.encoded }
+
+// NeedsLockFirst reports whether a build must hold lock on the changed tables from its start. That is so if any write
+// of one of them would fail the commit, and in the rerun after a failed check, which finds them locked.
+func (r ReadChecks) NeedsLockFirst(lock *TableLock) bool {
+	return slices.ContainsFunc(r.checks, func(check readCheck) bool {
+		return len(lock.storageIDs) > 0 || len(check.intervals) == 0 || slices.ContainsFunc(check.intervals, func(interval writeInterval) bool {
+			return interval.storageID == check.changed.storageID && interval.endTS == untilCommit
+		})
+	})
+}
+
+// CheckReads fails unless planned holds for transaction. lock must cover the changed tables.
+func (c *Catalog) CheckReads(ctx context.Context, transaction *txn.Transaction, lock *TableLock, planned ReadChecks) error {
+	passedIntervals := map[writeInterval]bool{}
+	for _, check := range planned.checks {
+		if check.changed.afterTS >= lock.drainedTS {
+			continue
+		}
+		isWritten, err := c.transactions.HasWriteBetween(ctx, keys.TableSpan(check.changed.storageID), check.changed.afterTS, lock.drainedTS)
+		switch {
+		case err != nil:
 			return err
-		} else if isWritten {
+		case !isWritten:
+			continue
+		case len(check.intervals) == 0:
 			return errTableWritten
+		}
+		for _, interval := range check.intervals {
+			if interval.endTS = min(interval.endTS, lock.drainedTS); interval.afterTS < interval.endTS && !passedIntervals[interval] {
+				if err := c.checkUnwritten(ctx, transaction, interval); err != nil {
+					return err
+				}
+				passedIntervals[interval] = true
+			}
 		}
 	}
 	return nil
 }
 
+// checkUnwritten fails if interval has a commit. Its table need not be locked.
+func (c *Catalog) checkUnwritten(ctx context.Context, transaction *txn.Transaction, interval writeInterval) error {
+	err := c.transactions.VisitChangedKeys(ctx, keys.TableSpan(interval.storageID), interval.afterTS, interval.endTS, func(changed keys.SpanSet) error {
+		if !interval.isWrittenOnly || slices.ContainsFunc(changed.Spans(), transaction.HasWriteIn) {
+			return errTableWritten
+		}
+		return nil
+	})
+	if clustererror.HasType[*txn.SnapshotTooOldError](err) {
+		return errTableWritten
+	}
+	return err
+}
+
 // keepsData reports whether next, which may be nil, has the name, the rows and the columns of previous.
-// A write under previous then has the same effect as one that follows the change.
 func keepsData(previous, next *Relation) bool {
 	return next != nil && next.Table.ID == previous.Table.ID && next.Name == previous.Name &&
 		len(next.Table.Columns) >= len(previous.Table.Columns) &&

@@ -66,6 +66,7 @@ func (x *execution) runPlan(planned *cachedPlan, statistics *exec.Statistics) (t
 	} else {
 		tag, err = x.runSelect(planned, statistics)
 	}
+	x.recordDependencies(planned, tag.RowCount)
 	if err == nil && len(x.restarts) > 0 {
 		err = x.restartSequences()
 	}

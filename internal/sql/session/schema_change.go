@@ -40,6 +40,7 @@ func (x *execution) editCatalogUnchecked(command string, edit func(*catalog.Edit
 	err := edit(editor)
 	x.texts = append(x.texts, editor.Snapshot().DescribeChanges(t.snapshot)...)
 	t.snapshot, x.snapshot = editor.Snapshot(), editor.Snapshot()
+	t.hasChangedTable = t.hasChangedTable || len(t.snapshot.ListChangedTables()) > 0
 	return err
 }
 

@@ -56,8 +56,9 @@ type transaction struct {
 	writtenTables []*catalog.Relation
 	// newConstraints has those that the transaction has added to tables with older rows, even if it has removed them since.
 	newConstraints []*ddl.NewConstraints
-	// tableReads must still be current if the transaction replaces their data.
-	tableReads []catalog.TableRead
+	// tableReads and hasVisibleWrite are parts of a catalog.Migration. hasChangedTable is set by the first change of an existing table.
+	tableReads                       []catalog.TableRead
+	hasVisibleWrite, hasChangedTable bool
 	// readTables has the committed definitions under which statements have read, updated, deleted or locked rows.
 	readTables []*catalog.Relation
 
@@ -110,7 +111,7 @@ func (s *Session) endTransaction(isCommitted bool) {
 }
 
 func (t *transaction) releaseSnapshot() {
-	t.newConstraints = nil
+	t.newConstraints, t.hasVisibleWrite, t.hasChangedTable = nil, false, false
 	t.buffer.Close()
 	t.snapshot, t.firstCatalog, t.writtenTables, t.tableReads, t.readTables, t.isProvisional = nil, nil, nil, nil, nil, false
 }

@@ -1,0 +1,181 @@
+package gateway_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tessel/internal/sqlerror"
+)
+
+const (
+	migrationSchema = `
+		DROP TABLE IF EXISTS entries, balances, old_balances, archive, versions;
+		CREATE TABLE entries (id int PRIMARY KEY, account int, amount bigint); INSERT INTO entries VALUES (1, 1, 100), (2, 2, 200);
+		CREATE TABLE balances (account int PRIMARY KEY, balance bigint); INSERT INTO balances VALUES (1, 100), (2, 200);
+		CREATE TABLE versions (id int PRIMARY KEY); INSERT INTO versions VALUES (1)`
+	createBalances = "CREATE TABLE balances (account int PRIMARY KEY, balance bigint)"
+	fillBalances   = "INSERT INTO balances SELECT account, sum(amount) FROM entries GROUP BY account"
+	addFee         = "ALTER TABLE entries ADD fee bigint"
+	backfillFee    = "UPDATE entries SET fee = amount / 10"
+	updateVersion  = "UPDATE versions SET id = 2 WHERE id = 1"
+	insertEntry    = "INSERT INTO entries (id, account, amount) VALUES (3, 1, 50)"
+)
+
+// ledgerWrites all write both tables, so PostgreSQL runs them before or after a transaction that begins with a change of either.
+var ledgerWrites = []string{
+	insertEntry + "; UPDATE balances SET balance = balance + 50 WHERE account = 1",
+	"INSERT INTO balances VALUES (3, 50); INSERT INTO entries (id, account, amount) VALUES (3, 3, 50)",
+	"UPDATE entries SET amount = amount + 500 WHERE id = 1; UPDATE balances SET balance = balance + 500 WHERE account = 1",
+	"DELETE FROM entries WHERE id = 2; DELETE FROM balances WHERE account = 2",
+	"INSERT INTO balances VALUES (4, 0); INSERT INTO entries (id, account, amount) SELECT 3, 1, -sum(amount) FROM entries",
+}
+
+var ledgerMigrations = [][]string{
+	{"TRUNCATE balances", fillBalances},
+	{"DROP TABLE balances", createBalances, fillBalances},
+	{"ALTER TABLE balances RENAME TO old_balances", createBalances, fillBalances},
+	{"ALTER TABLE balances DROP balance", "ALTER TABLE balances ADD balance bigint", "UPDATE balances b SET balance = (SELECT sum(amount) FROM entries WHERE account = b.account)"},
+	{addFee, backfillFee, "UPDATE entries SET amount = NULL"},
+	{addFee, backfillFee, "UPDATE entries SET fee = coalesce(fee, 0) + 1 WHERE id = 3"},
+	{addFee, "CREATE TABLE archive AS TABLE entries", "DELETE FROM entries"},
+	{addFee, "ALTER TABLE entries ALTER fee SET DEFAULT 0", backfillFee},
+	{addFee + " DEFAULT 1", backfillFee, "ALTER TABLE entries ALTER fee DROP DEFAULT"},
+	{addFee + ", ALTER fee SET DEFAULT 0", backfillFee, "CREATE INDEX ON entries (fee)"},
+	{addFee + ", ADD tax bigint", backfillFee, "UPDATE entries SET tax = amount / 5", "CREATE INDEX ON entries (tax)"},
+	{"CREATE INDEX ON entries (account)", "UPDATE entries SET amount = amount * 100"},
+}
+
+// generateMigration returns a change of a table and three more statements, which may be invalid in that order.
+func generateMigration(random *rand.Rand) []string {
+	changes := []string{addFee, addFee, addFee + " DEFAULT 7", "TRUNCATE balances", "CREATE INDEX ON entries (amount)", "ALTER TABLE balances ADD note int"}
+	others := append([]string{
+		backfillFee, updateVersion, fillBalances, "UPDATE entries SET fee = 5 WHERE id = 1", "UPDATE entries SET fee = 0 WHERE amount > 150",
+		"ALTER TABLE entries ALTER fee SET DEFAULT 0", "UPDATE entries SET amount = amount * 2", "UPDATE entries SET amount = 1 WHERE id = 3",
+		"UPDATE entries SET amount = 1 WHERE id = 2", "DELETE FROM entries WHERE amount < 150", "DELETE FROM balances", "UPDATE balances SET balance = 0",
+		"CREATE TABLE archive AS SELECT id, amount FROM entries", "INSERT INTO versions SELECT sum(amount) FROM entries", "TRUNCATE entries",
+		"UPDATE balances SET note = (SELECT count(*) FROM entries)", "INSERT INTO entries (id, account, amount) VALUES (9, 2, 9)",
+	}, changes...)
+	statements := []string{changes[random.IntN(len(changes))]}
+	for range 3 {
+		statements = append(statements, others[random.IntN(len(others))])
+	}
+	return statements
+}
+
+func (c client) dumpTables() (dump string) {
+	for table := range strings.SplitSeq(c.run("SELECT tablename FROM pg_tables WHERE schemaname = 'public' ORDER BY 1"), "\n") {
+		dump += fmt.Sprintf("%s: %q\n", table, c.run("SELECT * FROM "+table+" ORDER BY 1"))
+	}
+	return dump
+}
+
+// runSerially returns the tables after transactions, or "" if one of them fails.
+func (c client) runSerially(transactions ...string) string {
+	c.run(migrationSchema)
+	for _, sql := range transactions {
+		if c.sendAndSleep(sql, 0)() != nil {
+			return ""
+		}
+	}
+	return c.dumpTables()
+}
+
+// runInterleaved commits write after the first position statements of a migration, and returns the error of that.
+// With isOneQuery, the client has no result before the commit.
+func (f fixture) runInterleaved(statements []string, position int, write, isolation string, isOneQuery bool) error {
+	f.first.run(migrationSchema)
+	firstPart, secondPart := "BEGIN ISOLATION LEVEL "+isolation+";"+strings.Join(statements[:position], ";"), strings.Join(statements[position:], ";")+"; COMMIT"
+	defer f.first.run("ROLLBACK")
+	if isOneQuery {
+		waitForMigration := f.first.sendAndSleep(firstPart+"; SELECT pg_sleep(0.2);"+secondPart, 100*time.Millisecond)
+		f.second.run(write)
+		return waitForMigration()
+	}
+	f.first.run(firstPart)
+	f.second.run(write)
+	return f.first.sendAndSleep(secondPart, 0)()
+}
+
+// requireSerialResults interleaves write with a migration in every way. Unless mayConflict, the migration must always commit.
+func (f fixture) requireSerialResults(statements []string, write string, mayConflict bool) {
+	migration := strings.Join(statements, ";")
+	serialResults := []string{f.first.runSerially(write, migration), f.first.runSerially(migration, write)}
+	writeResult := f.first.runSerially(write)
+	for position := 1; position <= len(statements); position++ {
+		for mode := range 4 {
+			isolation, isOneQuery := []string{"READ COMMITTED", "REPEATABLE READ"}[mode%2], mode >= 2
+			description := fmt.Sprintf("%q after %d statements of %q at %s, isOneQuery %t", write, position, statements, isolation, isOneQuery)
+			err := f.runInterleaved(statements, position, write, isolation, isOneQuery)
+			if err == nil {
+				require.Contains(f.first.t, serialResults, f.first.dumpTables(), description)
+				continue
+			}
+			isConflict := mayConflict && !isOneQuery && getCode(err) == sqlerror.SerializationFailure
+			require.True(f.first.t, isConflict || serialResults[0] == "", "%s: %v", description, err)
+			require.Equal(f.first.t, writeResult, f.first.dumpTables(), description)
+		}
+	}
+}
+
+func TestMigrationBesideAWriterHasASerialResult(t *testing.T) {
+	for index, statements := range ledgerMigrations {
+		t.Run(fmt.Sprint(index), func(t *testing.T) {
+			runOnCluster(t, func(_ *testing.T, f fixture) {
+				for _, write := range ledgerWrites {
+					f.requireSerialResults(statements, write, true)
+				}
+			})
+		})
+	}
+}
+
+func TestGeneratedMigrationBesideAWriterHasASerialResult(t *testing.T) {
+	for seed := range 30 {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			runOnCluster(t, func(_ *testing.T, f fixture) {
+				random := rand.New(rand.NewPCG(uint64(seed), 0))
+				statements := generateMigration(random)
+				for f.first.runSerially(strings.Join(statements, ";")) == "" {
+					statements = generateMigration(random)
+				}
+				f.requireSerialResults(statements, ledgerWrites[seed%len(ledgerWrites)], true)
+			})
+		})
+	}
+}
+
+// The query of versions prevents a rerun, as that of a migration tool does.
+func TestUsualMigrationsCommitBesideAWriter(t *testing.T) {
+	for index, statements := range [][]string{
+		{addFee, backfillFee},
+		{addFee + " DEFAULT 0", backfillFee, "CREATE INDEX ON entries (fee)"},
+		{addFee + " DEFAULT -1.5::numeric", "UPDATE entries SET fee = (SELECT max(balance) FROM balances)"},
+		{addFee, "UPDATE entries SET fee = 1 WHERE id = 1", "UPDATE entries SET amount = 2 WHERE id = 2"},
+		{addFee, "SELECT id FROM entries", "UPDATE entries SET fee = 1 WHERE id = 1"},
+		{addFee, "ALTER TABLE entries ALTER fee SET DEFAULT 0"},
+		{addFee, "CREATE TABLE archive AS TABLE entries"},
+		{addFee, backfillFee, "CREATE TABLE archive (id int)", "UPDATE versions SET id = id"},
+		{"TRUNCATE balances", "INSERT INTO balances VALUES (9, 0)"},
+		{"ALTER TABLE balances RENAME TO old_balances", createBalances},
+		{"ALTER TABLE entries DROP account"},
+	} {
+		t.Run(fmt.Sprint(index), func(t *testing.T) {
+			runOnCluster(t, func(_ *testing.T, f fixture) {
+				f.requireSerialResults(slices.Concat([]string{"SELECT * FROM versions"}, statements, []string{updateVersion}), ledgerWrites[0], false)
+			})
+		})
+	}
+}
+
+// The writer changes only the source of the rebuild, which PostgreSQL does not lock either.
+func TestRebuildCommitsBesideAWriterOfItsSource(t *testing.T) {
+	runOnCluster(t, func(_ *testing.T, f fixture) {
+		f.requireSerialResults([]string{"SELECT * FROM versions", "TRUNCATE balances", fillBalances}, insertEntry, false)
+	})
+}

@@ -1,0 +1,104 @@
+package session
+
+import (
+	"context"
+	"slices"
+
+	"tessel/internal/expr"
+	"tessel/internal/protocol"
+	"tessel/internal/schema"
+	"tessel/internal/sql/catalog"
+	"tessel/internal/sql/planner"
+)
+
+// recordTableReads notes the tables that planned uses, in case the transaction changes them.
+// Even a write by primary key may only read its row, and then conflicts with no other write.
+func (x *execution) recordTableReads(planned *cachedPlan) {
+	t := &x.session.transaction
+	isBlindInsert := planned.Write != nil && planned.Write.Kind == planner.Insert && planned.Query == nil && planned.Columns == nil
+	for _, dependency := range planned.Dependencies {
+		if dependency.Table == nil || !dependency.IsStored {
+			continue
+		}
+		read := catalog.TableRead{StorageID: dependency.Table.ID, ReadTS: x.getReadTS()}
+		// ROLLBACK TO may undo the transaction's own TRUNCATE or RENAME, so only the committed definition counts.
+		committed := x.snapshot.WithoutUncommittedChanges().LookupID(planned.relations[dependency.Name].ID)
+		if !isBlindInsert && committed != nil && committed.Table.ID == read.StorageID && !slices.Contains(t.readTables, committed) {
+			t.readTables = append(t.readTables, committed)
+			t.buffer.Transaction.RecordTableRead(read.StorageID, committed.Table.ListStorageIDs())
+		}
+		if index := slices.IndexFunc(t.tableReads, func(other catalog.TableRead) bool { return other.StorageID == read.StorageID }); index < 0 {
+			t.tableReads = append(t.tableReads, read)
+		} else {
+			t.tableReads[index].ReadTS = min(t.tableReads[index].ReadTS, read.ReadTS)
+		}
+	}
+}
+
+func (x *execution) getReadTS() protocol.Timestamp {
+	if x.pinned != nil {
+		return x.pinned.rows.ReadTS()
+	}
+	return x.session.transaction.buffer.Transaction.GetStatementTS()
+}
+
+// recordDependencies follows recordTableReads and the run of planned, which has written rowCount rows.
+func (x *execution) recordDependencies(planned *cachedPlan, rowCount int64) {
+	t, write := &x.session.transaction, planned.Write
+	// These depend only on the rows that they write, so a concurrent write conflicts by its key.
+	isKeyWrite := write != nil && planned.Query == nil && write.OnConflict == nil &&
+		(write.Kind == planner.Insert || rowCount == 1 && planned.Columns == nil)
+	usesOtherTable := false
+	for _, dependency := range planned.Dependencies {
+		if dependency.Table == nil || !dependency.IsStored {
+			continue
+		}
+		usesOtherTable = usesOtherTable || write != nil && dependency.Table.ID != write.Table.ID
+		for i := range t.tableReads {
+			if t.tableReads[i].StorageID == dependency.Table.ID {
+				t.tableReads[i].RecordStatement(x.getReadTS(), !isKeyWrite, t.hasChangedTable)
+			}
+		}
+	}
+	if write != nil {
+		t.recordWrite(planned.target, write.AssignedColumns, usesOtherTable)
+	}
+}
+
+// recordWrite sets hasVisibleWrite for a write of table. assignedColumns is empty, except for an UPDATE.
+func (t *transaction) recordWrite(table *catalog.Relation, assignedColumns []int, usesOtherTable bool) {
+	if !t.hasChangedTable || t.hasVisibleWrite || t.snapshot.IsNewTable(table) {
+		return
+	}
+	committed := t.snapshot.WithoutUncommittedChanges()
+	if committed.HasDefinitions([]*catalog.Relation{table}) {
+		t.hasVisibleWrite = usesOtherTable
+		return
+	}
+	t.hasVisibleWrite = len(assignedColumns) == 0 || slices.ContainsFunc(assignedColumns, func(ordinal int) bool {
+		return table.Table.Columns[ordinal].ID <= committed.LookupID(table.ID).Table.LastColumnID
+	})
+}
+
+// planReadChecks returns the conditions for the commit of the transaction's changes of the catalog.
+func (s *Session) planReadChecks(ctx context.Context) catalog.ReadChecks {
+	t := &s.transaction
+	names, environment := s.engine.newNameResolver(ctx, t.snapshot), &s.newExecution(ctx, call{settings: s.settings}, nil).environment
+	return t.snapshot.PlanReadChecks(catalog.Migration{
+		Reads: t.tableReads, WrittenTables: t.writtenTables, HasVisibleWrite: t.hasVisibleWrite,
+		HasMissingValueAsDefault: func(table *schema.Table, ordinal int) bool {
+			bound, err := planner.BindDefault(names, table, ordinal)
+			if err != nil || !isConstantDefault(bound) {
+				return false
+			}
+			value, err := bound.Evaluate(environment, nil)
+			return err == nil && value == table.Columns[ordinal].MissingValue
+		},
+	})
+}
+
+// isConstantDefault excludes the functions of the session, and those without arguments, such as now.
+func isConstantDefault(bound *expr.Expr) bool {
+	return !bound.IsVolatile() && bound.IsSerializable() &&
+		!bound.Contains(func(node *expr.Expr) bool { return node.Function != nil && len(node.Arguments) == 0 })
+}
