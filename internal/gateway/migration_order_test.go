@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"tessel/internal/sqlerror"
 )
 
 func TestRebuildFromAnotherTableLosesNoWrite(t *testing.T) {
@@ -30,4 +32,30 @@ func requireMigrationConflict(t *testing.T, firstPart, write, secondPart string)
 		f.first.run(secondPart)
 		require.ErrorContains(t, f.first.sendAndSleep("COMMIT", 0)(), "SQLSTATE 40001", "both have committed")
 	})
+}
+
+func TestWriteFailsIfAColumnWasReplacedSinceARead(t *testing.T) {
+	for change, isReplaced := range map[string]bool{
+		"ALTER TABLE accounts RENAME balance TO dollars; ALTER TABLE accounts RENAME cents TO balance": true,
+		"ALTER TABLE accounts DROP balance; ALTER TABLE accounts ADD balance bigint DEFAULT 10000":     true,
+		"ALTER TABLE accounts DROP cents":            false,
+		"ALTER TABLE accounts RENAME cents TO total": false,
+		"ALTER TABLE accounts ADD note text":         false,
+	} {
+		t.Run(change, func(t *testing.T) {
+			runOnCluster(t, func(_ *testing.T, f fixture) {
+				const write = "UPDATE accounts SET balance = 110 WHERE id = 1; COMMIT"
+				f.first.run("ALTER TABLE accounts ADD cents bigint DEFAULT 10000")
+				f.first.requireResult("BEGIN;"+readBalance, "100")
+				f.second.run(change)
+				if isReplaced {
+					f.first.requireError(write, sqlerror.SerializationFailure)
+					f.second.requireResult(readBalance, "10000")
+				} else {
+					f.first.run(write)
+					f.second.requireResult(readBalance, "110")
+				}
+			})
+		})
+	}
 }

@@ -196,6 +196,14 @@ func (c *Catalog) checkUnwritten(ctx context.Context, transaction *txn.Transacti
 	return err
 }
 
+// ReplacesDataOf reports whether the table r has other rows than previous, or another column under the name of one of its columns.
+func (r *Relation) ReplacesDataOf(previous *Relation) bool {
+	return r != previous && (r.Table.ID != previous.Table.ID || slices.ContainsFunc(previous.Table.Columns, func(column schema.Column) bool {
+		ordinal, isFound := r.Table.FindColumn(column.Name)
+		return isFound && !column.IsHidden && r.Table.Columns[ordinal].ID != column.ID
+	}))
+}
+
 // keepsData reports whether next, which may be nil, has the name, the rows and the columns of previous.
 func keepsData(previous, next *Relation) bool {
 	return next != nil && next.Table.ID == previous.Table.ID && next.Name == previous.Name &&

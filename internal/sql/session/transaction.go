@@ -278,10 +278,10 @@ func (x *execution) beginWrite(command string, table *catalog.Relation) error {
 	if err := x.validateNewConstraints(table.Table.ID); err != nil {
 		return err
 	}
-	// The write may depend on rows of a table that another transaction has replaced, with which no key would conflict.
+	// The write may depend on a table or column that another transaction has replaced, with which no key would conflict.
 	committed := x.snapshot.WithoutUncommittedChanges().Lookup(table.Name)
 	if committed != nil && committed.Table != nil && slices.ContainsFunc(t.readTables, func(read *catalog.Relation) bool {
-		return (read.Name == committed.Name || read.ID == committed.ID) && read.Table.ID != committed.Table.ID
+		return (read.Name == committed.Name || read.ID == committed.ID) && committed.ReplacesDataOf(read)
 	}) {
 		return catalog.ErrTableChanged
 	}
