@@ -1,44 +1,85 @@
 package meta
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"tessel/internal/protocol"
 )
 
 // A new leader starts at the replicated limit, which is ahead of the wall clock, and its clock then runs slowly
-// until the two meet. The group records where each such lead began, and so knows the timestamp of any past time.
+// until the two meet. The same follows a step back of the wall clock. The group records the start and the end of
+// each period without a step or an outage, and so knows which times the wall clock has shown, and their timestamps.
 
 // slowClockDivisor is the fraction of the elapsed time by which a lead shrinks.
 const slowClockDivisor = 8
 
-// convertWallTime returns the reading of the oracle's clock when the wall clock last showed wall.
-//
-// The last wall clock to pass wall may have skipped it, by a step or without a leader. The result is then the end of that gap,
-// or the earlier reading if that is closer to a clock after the gap, which has then corrected a step back.
-func (s *state) convertWallTime(wall uint64) uint64 {
-	leads := slices.Concat([]*protocol.ClockLead{{}}, s.gc.ClockLeads)
-	var afterGap []*protocol.ClockLead
-	for index, lead := range slices.Backward(leads) {
-		if wall < lead.WallTimestamp {
-			continue
+// extrapolateLead returns the oracle's clock at wall, which is at least lead.WallTimestamp, if no step has followed lead.
+func extrapolateLead(lead *protocol.ClockLead, wall uint64) uint64 {
+	elapsed := wall - lead.WallTimestamp
+	return max(wall, lead.Timestamp+elapsed-elapsed/slowClockDivisor)
+}
+
+// clockPeriod covers the wall times from start.WallTimestamp to endWall. maxTimestamp starts the next period.
+type clockPeriod struct {
+	start                 *protocol.ClockLead
+	endWall, maxTimestamp uint64
+}
+
+// listClockPeriods returns the periods in the order of leads. The last one ends at currentWall.
+func listClockPeriods(leads []*protocol.ClockLead, currentWall uint64) (periods []clockPeriod) {
+	start := &protocol.ClockLead{}
+	for _, next := range leads {
+		end := max(cmp.Or(next.PreviousTimestamp, next.Timestamp), start.Timestamp)
+		elapsed := end - start.Timestamp
+		endWall := min(end, start.WallTimestamp+elapsed+elapsed/(slowClockDivisor-1))
+		// The reservation has covered a gap of this length.
+		if next.WallTimestamp <= addReservationWindow(endWall) {
+			endWall = max(endWall, next.WallTimestamp)
 		}
-		elapsed := wall - lead.WallTimestamp
-		reading := max(wall, lead.Timestamp+elapsed-elapsed/slowClockDivisor)
-		isCloserThanGap := func(later *protocol.ClockLead) bool {
-			remaining := later.WallTimestamp - wall
-			return later.Timestamp-remaining+remaining/slowClockDivisor < reading/2+afterGap[0].Timestamp/2
-		}
-		isReached := index == len(leads)-1 || reading <= leads[index+1].Timestamp
-		if isReached && (afterGap == nil || slices.ContainsFunc(afterGap, isCloserThanGap)) {
-			return reading
-		} else if afterGap == nil {
-			afterGap = leads[index+1:]
+		periods, start = append(periods, clockPeriod{start: start, endWall: endWall, maxTimestamp: next.Timestamp}), next
+	}
+	return append(periods, clockPeriod{start: start, endWall: currentWall, maxTimestamp: uint64(protocol.MaxTimestamp)})
+}
+
+func addReservationWindow(timestamp uint64) uint64 {
+	return uint64(protocol.Timestamp(timestamp).Add(reservationWindow))
+}
+
+func (p clockPeriod) convertWallTime(wall uint64) uint64 {
+	return min(extrapolateLead(p.start, max(wall, p.start.WallTimestamp)), p.maxTimestamp)
+}
+
+// findClockPeriod returns the last period that has shown wall, or otherwise the best substitute.
+func findClockPeriod(periods []clockPeriod, wall uint64) clockPeriod {
+	for _, matches := range []func(index int, period clockPeriod) bool{
+		func(_ int, period clockPeriod) bool {
+			return period.start.WallTimestamp <= wall && wall <= period.endWall
+		},
+		// A period can outlast its last measurement, and begin before its first one.
+		func(_ int, period clockPeriod) bool {
+			return period.endWall < wall && wall <= addReservationWindow(period.endWall)
+		},
+		func(_ int, period clockPeriod) bool {
+			return wall < period.start.WallTimestamp && period.start.WallTimestamp <= addReservationWindow(wall)
+		},
+		// A time that a step or an outage has skipped means the end of that gap.
+		func(index int, period clockPeriod) bool {
+			return index > 0 && periods[index-1].endWall < wall && wall < period.start.WallTimestamp
+		},
+	} {
+		for index, period := range slices.Backward(periods) {
+			if matches(index, period) {
+				return period
+			}
 		}
 	}
-	return afterGap[0].Timestamp
+	// wall is in the future, and so is its timestamp.
+	return periods[len(periods)-1]
 }
 
 func (s *state) applyClockLead(lead *protocol.ClockLead) {
@@ -50,23 +91,38 @@ func (s *state) applyClockLead(lead *protocol.ClockLead) {
 	s.writer.put(gcRecord, 0, s.gc)
 }
 
-// recordClockLead does nothing if the recorded leads explain the oracle's clock.
-func (l *leader) recordClockLead() error {
-	lead := l.oracle.measureLead(time.Now())
-	var expected protocol.Timestamp
-	l.state.inspect(func() { expected = protocol.Timestamp(l.state.convertWallTime(lead.WallTimestamp)) })
-	if protocol.Timestamp(lead.Timestamp).Sub(expected).Abs() <= time.Millisecond {
-		return nil
+// startsClockPeriod sets lead.PreviousTimestamp, and reports whether lead is outside the last recorded period. The state is locked.
+func (s *state) startsClockPeriod(lead *protocol.ClockLead) bool {
+	lead.PreviousTimestamp = uint64(protocol.Timestamp(s.cluster.TimestampLimit).Add(-reservationWindow))
+	last := &protocol.ClockLead{}
+	if count := len(s.gc.ClockLeads); count > 0 {
+		last = s.gc.ClockLeads[count-1]
 	}
-	_, err := l.propose(l.ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_AddClockLead{AddClockLead: lead}})
-	return err
+	// Only a step forward or an outage takes the clock past the limit.
+	return lead.Timestamp > s.cluster.TimestampLimit || lead.WallTimestamp < last.WallTimestamp ||
+		protocol.Timestamp(lead.Timestamp).Sub(protocol.Timestamp(extrapolateLead(last, lead.WallTimestamp))).Abs() > time.Millisecond
 }
 
-// convertWallTime leaves a time unchanged that the wall clock has not reached: that clock may have been set back.
-func (l *leader) convertWallTime(ctx context.Context, request *protocol.WallTimestamp) (*protocol.WallTimestamp, error) {
-	response := &protocol.WallTimestamp{Timestamp: request.Timestamp}
-	if request.Timestamp <= l.oracle.measureLead(time.Now()).WallTimestamp {
-		l.state.inspect(func() { response.Timestamp = l.state.convertWallTime(request.Timestamp) })
+// recordClockLead starts a task in group if the clock has left the last period. It must precede the proposal of the next limit.
+func (l *leader) recordClockLead(group *errgroup.Group, now time.Time) {
+	lead, isStart := l.oracle.measureLead(now), false
+	if l.state.inspect(func() { isStart = l.state.startsClockPeriod(lead) }); isStart {
+		group.Go(func() error {
+			_, err := l.propose(l.ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_AddClockLead{AddClockLead: lead}})
+			return err
+		})
 	}
-	return response, l.confirmTerm(ctx)
+}
+
+// convertWallTime returns the reading of the oracle's clock when the wall clock last showed request.Timestamp.
+func (l *leader) convertWallTime(ctx context.Context, request *protocol.WallTimestamp) (*protocol.WallTimestamp, error) {
+	var periods []clockPeriod
+	l.state.inspect(func() {
+		current, leads := l.oracle.measureLead(time.Now()), slices.Clip(l.state.gc.ClockLeads)
+		if l.state.startsClockPeriod(current) {
+			leads = append(leads, current)
+		}
+		periods = listClockPeriods(leads, current.WallTimestamp)
+	})
+	return &protocol.WallTimestamp{Timestamp: findClockPeriod(periods, request.Timestamp).convertWallTime(request.Timestamp)}, l.confirmTerm(ctx)
 }

@@ -108,10 +108,11 @@ func (o *oracle) raiseLimit(limit protocol.Timestamp) {
 }
 
 func (l *leader) reserveTimestamps() error {
-	limit := l.oracle.planLimit(time.Now())
+	now := time.Now()
+	limit := l.oracle.planLimit(now)
 	// The two commands share a round of replication, for which a failover waits.
 	var recording errgroup.Group
-	recording.Go(l.recordClockLead)
+	l.recordClockLead(&recording, now)
 	_, err := l.propose(l.ctx, &protocol.MetaCommand{
 		Kind:            &protocol.MetaCommand_RaiseTimestampLimit{RaiseTimestampLimit: uint64(limit)},
 		RetentionWindow: l.retentionWindow.describe(limit.Add(-reservationWindow)),

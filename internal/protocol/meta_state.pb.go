@@ -277,13 +277,15 @@ func (x *RetentionWindow) GetNextAgeNanoseconds() int64 {
 	return 0
 }
 
-// ClockLead is a reading of the oracle's clock that was ahead of the wall clock.
+// ClockLead is a reading of the oracle's clock and of the wall clock, which begins a period without a step.
 type ClockLead struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	WallTimestamp uint64                 `protobuf:"varint,1,opt,name=wall_timestamp,json=wallTimestamp,proto3" json:"wall_timestamp,omitempty"`
 	Timestamp     uint64                 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The last reading of the oracle's clock in the previous period. Releases before 0.2.2 leave it 0.
+	PreviousTimestamp uint64 `protobuf:"varint,3,opt,name=previous_timestamp,json=previousTimestamp,proto3" json:"previous_timestamp,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ClockLead) Reset() {
@@ -326,6 +328,13 @@ func (x *ClockLead) GetWallTimestamp() uint64 {
 func (x *ClockLead) GetTimestamp() uint64 {
 	if x != nil {
 		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *ClockLead) GetPreviousTimestamp() uint64 {
+	if x != nil {
+		return x.PreviousTimestamp
 	}
 	return 0
 }
@@ -1069,10 +1078,11 @@ const file_meta_state_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x1d\n" +
 	"\n" +
 	"next_start\x18\x02 \x01(\x04R\tnextStart\x120\n" +
-	"\x14next_age_nanoseconds\x18\x03 \x01(\x03R\x12nextAgeNanoseconds\"P\n" +
+	"\x14next_age_nanoseconds\x18\x03 \x01(\x03R\x12nextAgeNanoseconds\"\x7f\n" +
 	"\tClockLead\x12%\n" +
 	"\x0ewall_timestamp\x18\x01 \x01(\x04R\rwallTimestamp\x12\x1c\n" +
-	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\"\xf7\x01\n" +
+	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12-\n" +
+	"\x12previous_timestamp\x18\x03 \x01(\x04R\x11previousTimestamp\"\xf7\x01\n" +
 	"\bGCRecord\x12\x1d\n" +
 	"\n" +
 	"safe_point\x18\x01 \x01(\x04R\tsafePoint\x12'\n" +

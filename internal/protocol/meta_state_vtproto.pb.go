@@ -92,6 +92,7 @@ func (m *ClockLead) CloneVT() *ClockLead {
 	r := new(ClockLead)
 	r.WallTimestamp = m.WallTimestamp
 	r.Timestamp = m.Timestamp
+	r.PreviousTimestamp = m.PreviousTimestamp
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -638,6 +639,11 @@ func (m *ClockLead) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PreviousTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreviousTimestamp))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Timestamp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Timestamp))
@@ -1450,6 +1456,9 @@ func (m *ClockLead) SizeVT() (n int) {
 	}
 	if m.Timestamp != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Timestamp))
+	}
+	if m.PreviousTimestamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PreviousTimestamp))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2379,6 +2388,25 @@ func (m *ClockLead) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Timestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousTimestamp", wireType)
+			}
+			m.PreviousTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PreviousTimestamp |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1,0 +1,78 @@
+package gateway_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tessel/internal/testcluster"
+)
+
+// clockPeriod is a range of wall times that one meta leader has shown without a step.
+type clockPeriod struct{ start, end time.Time }
+
+// wallSample is the balance at a wall time of the period with periodIndex.
+type wallSample struct {
+	wallTime             time.Time
+	periodIndex, balance int
+}
+
+func TestReadAtWallTimeMatchesModel(t *testing.T) {
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) { testRandomClockSteps(t, rand.New(rand.NewPCG(seed, 0))) })
+		})
+	}
+}
+
+func testRandomClockSteps(t *testing.T, random *rand.Rand) {
+	// The leader measures its clock at this interval, so the moment of a step is no more precise.
+	const measurementInterval = 260 * time.Millisecond
+	var offset atomic.Int64
+	getOffset := func() time.Duration { return time.Duration(offset.Load()) }
+	readWallClock := func() time.Time { return time.Now().Add(getOffset()).Round(0) }
+	f := startFixture(t, testcluster.Options{MetaCount: 3, Retention: 10 * time.Minute, ShutdownTimeout: 10 * time.Second, GetClockOffset: getOffset})
+	periods, balance := []clockPeriod{{}}, 100
+	f.first.run(accountsSchema)
+	var samples []wallSample
+	for periodIndex := range 8 {
+		time.Sleep(measurementInterval)
+		for range 1 + random.IntN(6) {
+			f.first.run(addToBalance)
+			balance++
+			time.Sleep(5 * time.Millisecond)
+			samples = append(samples, wallSample{readWallClock(), periodIndex, balance})
+			time.Sleep(time.Duration(5+random.IntN(1000)) * time.Millisecond)
+		}
+		time.Sleep(measurementInterval)
+		// Only a later period changes the meaning of a time.
+		for _, sample := range samples {
+			periods[periodIndex].end = readWallClock()
+			isShownAgain := false
+			for _, later := range periods[sample.periodIndex+1:] {
+				isShownAgain = isShownAgain || (sample.wallTime.After(later.start) && sample.wallTime.Before(later.end.Add(time.Second)))
+			}
+			if !isShownAgain {
+				f.second.requireResult(fmt.Sprintf("SET tessel.read_timestamp = '%s'; %s; RESET tessel.read_timestamp",
+					sample.wallTime.Format(time.RFC3339Nano), readBalance), fmt.Sprint(sample.balance))
+			}
+		}
+		periods[periodIndex].end = readWallClock()
+		if random.IntN(4) > 0 {
+			scale := []time.Duration{time.Millisecond, time.Millisecond, time.Millisecond, time.Second}[random.IntN(4)]
+			offset.Store(int64(time.Duration(random.IntN(30_000)-15_000) * scale))
+		}
+		periods = append(periods, clockPeriod{start: readWallClock()})
+		switch leaderName := f.GetMetaLeaderName(); random.IntN(4) {
+		case 0:
+			f.Crash(leaderName)
+			fallthrough
+		case 1:
+			f.Restart(leaderName)
+			f.first.run(readBalance)
+		}
+	}
+}
