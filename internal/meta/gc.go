@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"tessel/internal/keys"
+	"tessel/internal/metaclient"
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
 	"tessel/internal/timeutil"
@@ -71,11 +73,6 @@ func (l *leader) runGC() {
 	if now, err := l.getTimestamps(l.ctx, &protocol.GetTimestampsRequest{Count: 1}); err == nil {
 		l.retentionWindow.addSample(protocol.Timestamp(now.FirstTimestamp))
 	}
-	for !l.hasCurrentHolds() {
-		if !timeutil.Sleep(l.ctx, registryInterval) {
-			return
-		}
-	}
 	interval := min(l.config.Retention/4, maxGCInterval)
 	var delay time.Duration
 	l.state.inspect(func() { delay = interval - time.Since(l.state.gcRoundTime) })
@@ -84,17 +81,13 @@ func (l *leader) runGC() {
 	}
 }
 
-// hasCurrentHolds reports whether each gateway with a lease has reported the holds that it took before this term. Its first heartbeat
-// may be the retry of an older one, and it sends the third only after the second is applied.
-func (l *leader) hasCurrentHolds() bool {
-	l.state.mutex.Lock()
-	defer l.state.mutex.Unlock()
-	for id, record := range l.state.nodes {
-		if record.Node.Role == protocol.NodeRole_NODE_ROLE_GATEWAY && !record.Node.IsReplaced && l.liveness.findLast(id).count < 3 {
-			return false
-		}
+// addUnreportedHolds lowers the hold of a gateway's heartbeat to the oldest one that the gateway can take without another heartbeat.
+// The gateway has built request after the response with KnownTimestampLimit, so this also covers a late or repeated request.
+func addUnreportedHolds(request *protocol.HeartbeatRequest, retention time.Duration) {
+	oldest := uint64(protocol.Timestamp(request.KnownTimestampLimit).Add(-reservationWindow - metaclient.GetMaxUnreportedAge(retention)))
+	if request.Node.Role == protocol.NodeRole_NODE_ROLE_GATEWAY && oldest != 0 {
+		request.HeldTimestamp = min(cmp.Or(request.HeldTimestamp, oldest), oldest)
 	}
-	return true
 }
 
 // collectGarbage runs one round. Only after stores have resolved the locks below its safe point in

@@ -35,8 +35,6 @@ const (
 type heartbeat struct {
 	time  time.Time
 	usage *protocol.NodeUsage
-	// count is the number of the node's heartbeats in this term.
-	count int
 	// activity is the last sample of a store, which an earlier heartbeat may have carried.
 	activity *protocol.StoreActivity
 	// lag is what another store has last reported of this one, at lagTime, since this heartbeat.
@@ -63,7 +61,7 @@ func (t *livenessTracker) record(id protocol.NodeID, usage *protocol.NodeUsage, 
 		busySeconds := max(usage.CpuSeconds-previous.usage.CpuSeconds, 0) + previous.usage.BusyCoreCount*cpuSmoothingTime.Seconds()
 		usage.BusyCoreCount = busySeconds / (now.Sub(previous.time) + cpuSmoothingTime).Seconds()
 	}
-	t.heartbeats[id] = heartbeat{time: now, count: previous.count + 1, usage: usage, activity: cmp.Or(activity, previous.activity)}
+	t.heartbeats[id] = heartbeat{time: now, usage: usage, activity: cmp.Or(activity, previous.activity)}
 	for _, lag := range activity.GetFollowerLags() {
 		if follower, isKnown := t.heartbeats[protocol.NodeID(lag.NodeId)]; isKnown {
 			follower.lag, follower.lagTime = lag, now
@@ -91,6 +89,7 @@ func (l *leader) recordHeartbeat(ctx context.Context, request *protocol.Heartbea
 	if !request.IsJoining {
 		l.heartbeats.wait(ctx)
 	}
+	addUnreportedHolds(request, l.config.Retention)
 	knownLimit := protocol.Timestamp(request.KnownTimestampLimit)
 	request.Usage, request.Activity, request.KnownTimestampLimit = nil, nil, 0
 	request.ReceiveTimeMicroseconds = uint64(time.Now().UnixMicro())

@@ -53,11 +53,16 @@ func (c *Client) GetSafePoint() protocol.Timestamp {
 	return c.holds.safePoint
 }
 
+// GetMaxUnreportedAge returns the age of a timestamp from which ConfirmHold waits for a heartbeat.
+func GetMaxUnreportedAge(retention time.Duration) time.Duration {
+	return retention - min(maxReportDelay, retention/2)
+}
+
 // ConfirmHold follows HoldSafePoint for a timestamp of the past. If the safe point may pass that before a heartbeat
 // reports the hold, it waits for the heartbeat, and fails with ErrBelowSafePoint if that has happened.
 func (c *Client) ConfirmHold(ctx context.Context, timestamp protocol.Timestamp) error {
 	now, err := c.GetTimestamp(ctx)
-	if retention := c.Retention(); err != nil || timestamp > now.Add(min(maxReportDelay, retention/2)-retention) {
+	if err != nil || timestamp > now.Add(-GetMaxUnreportedAge(c.Retention())) {
 		return err
 	}
 	reported := make(chan struct{})
