@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -225,5 +226,42 @@ func TestRollingRestartFailsNoQueryWithUnrepeatableOutputs(t *testing.T) {
 		}
 		isStopped.Store(true)
 		readers.Wait()
+	})
+}
+
+func TestQueryWithUnrepeatableOutputsUsesStoreThatHasJustStarted(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, testcluster.Options{})
+		f.first.run("CREATE TABLE events (id int PRIMARY KEY, label text)")
+		f.first.run("INSERT INTO events SELECT id, md5(id::text) FROM generate_series(1, 300) id; ANALYZE events")
+		f.first.run("CALL tessel.presplit('events', 12, '0', '300'); CALL tessel.scatter('events')")
+		f.Network.SetDelay(func(string, string) time.Duration { return 2 * time.Millisecond })
+		runJoins := func(condition string, duration time.Duration) {
+			var readers sync.WaitGroup
+			for range 3 {
+				connection := f.Connect("gateway-1")
+				readers.Go(func() {
+					_, err := connection.Exec(t.Context(), "SET tessel.exchange_threshold = 1; SET tessel.replica_read = 'follower'")
+					for startTime := time.Now(); err == nil && time.Since(startTime) < duration; {
+						_, err = connection.Exec(t.Context(), "SELECT count(b.id) FROM events a FULL JOIN (SELECT * FROM events WHERE "+condition+") b USING (label)")
+					}
+					assert.NoError(t, err, condition)
+				})
+				time.Sleep(5 * time.Millisecond) // The queries are in different phases.
+			}
+			readers.Wait()
+		}
+		for _, name := range slices.Repeat(f.ListNames("store"), 2) {
+			// The peers' fetches fail, and their pings then become rare.
+			var crash sync.WaitGroup
+			crash.Go(func() { runJoins("true", 100*time.Millisecond) })
+			time.Sleep(50 * time.Millisecond)
+			f.Crash(name)
+			crash.Wait()
+			time.Sleep(5 * time.Second)
+			f.Restart(name)
+			runJoins("random() >= 0", 2*time.Second)
+		}
 	})
 }

@@ -34,8 +34,10 @@ type TaskRequest struct {
 	MinRetainedSize int64  `protobuf:"varint,6,opt,name=min_retained_size,json=minRetainedSize,proto3" json:"min_retained_size,omitempty"`
 	// The output cannot be produced again, so a store that is stopping waits for its release.
 	IsUnrepeatable bool `protobuf:"varint,7,opt,name=is_unrepeatable,json=isUnrepeatable,proto3" json:"is_unrepeatable,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The query may fail if a source is reported as lost.
+	HasUnrepeatableInputs bool `protobuf:"varint,8,opt,name=has_unrepeatable_inputs,json=hasUnrepeatableInputs,proto3" json:"has_unrepeatable_inputs,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *TaskRequest) Reset() {
@@ -113,6 +115,13 @@ func (x *TaskRequest) GetMinRetainedSize() int64 {
 func (x *TaskRequest) GetIsUnrepeatable() bool {
 	if x != nil {
 		return x.IsUnrepeatable
+	}
+	return false
+}
+
+func (x *TaskRequest) GetHasUnrepeatableInputs() bool {
+	if x != nil {
+		return x.HasUnrepeatableInputs
 	}
 	return false
 }
@@ -495,7 +504,7 @@ var File_exchange_proto protoreflect.FileDescriptor
 
 const file_exchange_proto_rawDesc = "" +
 	"\n" +
-	"\x0eexchange.proto\x12\x06tessel\x1a\x0efragment.proto\"\x8d\x02\n" +
+	"\x0eexchange.proto\x12\x06tessel\x1a\x0efragment.proto\"\xc5\x02\n" +
 	"\vTaskRequest\x12\x1a\n" +
 	"\bfragment\x18\x01 \x01(\fR\bfragment\x12!\n" +
 	"\fmemory_limit\x18\x02 \x01(\x03R\vmemoryLimit\x12\x1e\n" +
@@ -506,7 +515,8 @@ const file_exchange_proto_rawDesc = "" +
 	"\vexchange_id\x18\x05 \x01(\x04R\n" +
 	"exchangeId\x12*\n" +
 	"\x11min_retained_size\x18\x06 \x01(\x03R\x0fminRetainedSize\x12'\n" +
-	"\x0fis_unrepeatable\x18\a \x01(\bR\x0eisUnrepeatable\"S\n" +
+	"\x0fis_unrepeatable\x18\a \x01(\bR\x0eisUnrepeatable\x126\n" +
+	"\x17has_unrepeatable_inputs\x18\b \x01(\bR\x15hasUnrepeatableInputs\"S\n" +
 	"\tTaskInput\x12\x16\n" +
 	"\x06chunks\x18\x01 \x01(\fR\x06chunks\x12.\n" +
 	"\asources\x18\x02 \x03(\v2\x14.tessel.OutputSourceR\asources\"H\n" +

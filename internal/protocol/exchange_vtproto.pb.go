@@ -28,6 +28,7 @@ func (m *TaskRequest) CloneVT() *TaskRequest {
 	r.ExchangeId = m.ExchangeId
 	r.MinRetainedSize = m.MinRetainedSize
 	r.IsUnrepeatable = m.IsUnrepeatable
+	r.HasUnrepeatableInputs = m.HasUnrepeatableInputs
 	if rhs := m.Fragment; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -245,6 +246,16 @@ func (m *TaskRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasUnrepeatableInputs {
+		i--
+		if m.HasUnrepeatableInputs {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.IsUnrepeatable {
 		i--
@@ -737,6 +748,9 @@ func (m *TaskRequest) SizeVT() (n int) {
 	if m.IsUnrepeatable {
 		n += 2
 	}
+	if m.HasUnrepeatableInputs {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1127,6 +1141,26 @@ func (m *TaskRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsUnrepeatable = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUnrepeatableInputs", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUnrepeatableInputs = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -108,16 +108,36 @@ func (s *Store) isSuspected() bool {
 // isNewlySuspected is false for a store that has failed. It gets the full time again, so that a slow one can recover.
 func (s *Store) isNewlySuspected() bool { return !s.hasFailed.Load() && s.isSuspected() }
 
+// RecheckFailure pings a failed store at once. If it answers, calls are sent to it again.
+func (s *Store) RecheckFailure(ctx context.Context) (isAnswered bool) {
+	ctx, cancel := context.WithTimeout(ctx, maxSilentIntervalCount*monitorInterval)
+	defer cancel()
+	if isAnswered = s.callPing(ctx); isAnswered {
+		s.recordAnsweredPing()
+	}
+	return isAnswered
+}
+
+func (s *Store) callPing(ctx context.Context) (isAnswered bool) {
+	address, hasAddress := s.router.meta.ResolveStore(s.ID)
+	if !hasAddress {
+		return false
+	}
+	response, err := protocol.PingStore.ToNode(uint64(s.ID)).Call(ctx, s.router.transport, address, &protocol.PingStoreRequest{})
+	return err == nil && !response.IsDiskStalled
+}
+
+func (s *Store) recordAnsweredPing() {
+	s.hasFailed.Store(false)
+	s.relays.Store(nil)
+}
+
 func (s *Store) ping(ctx context.Context) {
 	defer s.isPinging.Store(false)
-	address, isAnswered := s.router.meta.ResolveStore(s.ID)
-	if isAnswered {
-		response, err := protocol.PingStore.ToNode(uint64(s.ID)).Call(ctx, s.router.transport, address, &protocol.PingStoreRequest{})
-		isAnswered = err == nil && !response.IsDiskStalled
-	}
-	if s.hasFailed.Store(!isAnswered); isAnswered {
-		s.relays.Store(nil)
+	if s.callPing(ctx) {
+		s.recordAnsweredPing()
 	} else {
+		s.hasFailed.Store(true)
 		s.scope.Swap(s.router.newCallScope()).cancel()
 	}
 }

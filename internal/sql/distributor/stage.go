@@ -160,6 +160,7 @@ func (s *stage) callStore(ctx context.Context, store *routing.Store, t task) tas
 	request := &protocol.TaskRequest{
 		Fragment: s.request.Fragment, MemoryLimit: s.MemoryLimit, ExchangeId: s.id, MinRetainedSize: s.getMinRetainedSize(),
 		Partitions: t.partitions, IsUnrepeatable: !s.request.IsRepeatable,
+		HasUnrepeatableInputs: slices.ContainsFunc(slices.Concat(s.inputs...), func(input *outputs) bool { return input.reproduce == nil }),
 	}
 	if s.request.DeliverFetched != nil {
 		request.MinRetainedSize = min(maxResponseSize, s.threshold*(maxResponseSize/DefaultExchangeThreshold))

@@ -12,6 +12,7 @@ import (
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
 	"tessel/internal/syncutil"
+	"tessel/internal/transport"
 )
 
 // maxConcurrentFetchCount bounds the sources that one task reads at once.
@@ -85,7 +86,12 @@ func (s *Service) fetchSource(
 	if id := protocol.NodeID(source.StoreId); id == s.nodeID {
 		err = s.outputs.visitChunks(fetch, add)
 	} else {
-		err = routing.FetchPartitions(ctx, s.router.GetStore(id), fetch, add)
+		store := s.router.GetStore(id)
+		err = routing.FetchPartitions(ctx, store, fetch, add)
+		// This router may remember a failure from before the store's restart, and has then sent nothing.
+		if request.HasUnrepeatableInputs && errors.Is(err, transport.ErrNotSent) && store.RecheckFailure(ctx) {
+			err = routing.FetchPartitions(ctx, store, fetch, add)
+		}
 	}
 	if _, isStoreError := errors.AsType[*routing.StoreError](err); isStoreError || errors.Is(err, errOutputIsLost) {
 		return true, nil
