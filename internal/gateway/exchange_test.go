@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tessel/internal/protocol"
+	"tessel/internal/sqlerror"
 	"tessel/internal/testcluster"
 )
 
@@ -262,6 +263,32 @@ func TestQueryWithUnrepeatableOutputsUsesStoreThatHasJustStarted(t *testing.T) {
 			time.Sleep(5 * time.Second)
 			f.Restart(name)
 			runJoins("random() >= 0", 2*time.Second)
+		}
+	})
+}
+
+func TestCanceledQueriesDoNotDelayTheStopOfAStore(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const shutdownTimeout = 30 * time.Second
+		f := startFixture(t, testcluster.Options{ShutdownTimeout: shutdownTimeout})
+		f.first.run("CREATE TABLE events (id int PRIMARY KEY, label text)")
+		f.first.run("INSERT INTO events SELECT id, md5(id::text) FROM generate_series(1, 300) id; ANALYZE events")
+		f.first.run("CALL tessel.presplit('events', 6, '0', '300'); CALL tessel.scatter('events'); SET tessel.exchange_threshold = 1")
+		f.Network.SetDelay(func(string, string) time.Duration { return 10 * time.Millisecond })
+		// Each phase of the query is canceled while a request or a response is in flight.
+		for timeoutMilliseconds := 5; ; timeoutMilliseconds += 10 {
+			f.first.run(fmt.Sprint("SET statement_timeout = ", timeoutMilliseconds))
+			_, err := f.first.Exec(t.Context(), "SELECT count(b.id) FROM events a FULL JOIN (SELECT * FROM events WHERE random() >= 0) b USING (label)")
+			if err == nil {
+				break
+			}
+			require.Equal(t, sqlerror.QueryCanceled, getCode(err))
+		}
+		for _, name := range f.ListNames("store") {
+			startTime := time.Now()
+			f.Restart(name)
+			assert.Less(t, time.Since(startTime), shutdownTimeout/3, "the stop of %s", name)
 		}
 	})
 }

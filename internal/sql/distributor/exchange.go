@@ -45,7 +45,7 @@ type exchange struct {
 	// stopRenewal is nil until a store retains an output. It returns once renewal has ended.
 	stopRenewal func()
 	mutex       sync.Mutex
-	// holders is guarded by mutex. It has every store that has retained an output.
+	// holders is guarded by mutex. It has every store that has retained an output, or may have an unrepeatable one.
 	holders map[*routing.Store]struct{}
 }
 
@@ -169,7 +169,7 @@ func (e *exchange) Scatter(ctx context.Context, request *exec.GatherRequest, del
 		return nil, err
 	}
 	defer g.annotate()
-	g.exchangeID, g.isUnrepeatable = e.id, !request.IsRepeatable
+	g.exchange, g.exchangeID, g.isUnrepeatable = e, e.id, !request.IsRepeatable
 	result := e.newOutputs()
 	cover := func(ctx context.Context, spans []keys.Span) error {
 		g.minRetainedSize = e.getMinRetainedSize()
@@ -198,6 +198,14 @@ func (e *exchange) addHolder(ctx context.Context, store *routing.Store) {
 		e.startRenewal(ctx)
 	}
 	e.holders[store] = struct{}{}
+}
+
+// recordUnrepeatableCall makes Close release the output of a call even if its response is lost or dropped. The
+// store's stop would otherwise wait for that output.
+func (e *exchange) recordUnrepeatableCall(ctx context.Context, store *routing.Store, output *protocol.RetainedOutput, callErr error) {
+	if output != nil || callErr != nil {
+		e.addHolder(ctx, store)
+	}
 }
 
 func (e *exchange) startRenewal(ctx context.Context) {

@@ -24,7 +24,8 @@ type gather struct {
 	request    *exec.GatherRequest
 	patches    []mvcc.Patch
 	statistics statistics
-	// exchangeID is 0 unless stores retain their results of at least minRetainedSize bytes.
+	// exchange is nil, and exchangeID is 0, unless stores retain their results of at least minRetainedSize bytes.
+	exchange        *exchange
 	exchangeID      uint64
 	minRetainedSize int64
 	isUnrepeatable  bool

@@ -45,6 +45,9 @@ func (g *gather) requestWithinPool(ctx context.Context, group routing.SpanGroup,
 func (s *stage) runTaskWithinPool(ctx context.Context, store *routing.Store, request *protocol.TaskRequest, memory *admission.MemoryAccount) (*protocol.TaskResponse, error) {
 	for {
 		response, err := routing.Call(ctx, store, protocol.StoreRunTask, request)
+		if request.IsUnrepeatable {
+			s.recordUnrepeatableCall(ctx, store, response.GetOutput(), err)
+		}
 		size := exec.MeasurePage(response.GetPage())
 		if memory.Add(size) == nil {
 			memory.EndReservation()

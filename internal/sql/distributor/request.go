@@ -37,6 +37,9 @@ func (g *gather) requestPage(ctx context.Context, group routing.SpanGroup, mayDe
 	ctx = g.relay.Offer(ctx)
 	request, deferred := g.newRequest(group, mayDecline)
 	response, err := routing.Call(ctx, group.Store, protocol.StoreRunFragment, request)
+	if g.isUnrepeatable {
+		g.exchange.recordUnrepeatableCall(ctx, group.Store, response.GetOutput(), err)
+	}
 	result := &answer{group: group, response: response}
 	if err == nil && response.Error != nil {
 		if err = convertQueryError(response.Error); sqlerror.GetCode(err).IsDiskFailure() {

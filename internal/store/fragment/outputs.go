@@ -57,7 +57,7 @@ var errIsDrained = errors.New("the store retains no more unrepeatable outputs")
 
 // finishFragment returns the page of fragment. If request is part of an exchange and the rows have at least
 // its MinRetainedSize, they are not in the page but in the output, which is otherwise nil.
-func (r *outputRegistry) finishFragment(fragment *exec.Fragment, request outputRequest) ([]byte, *protocol.RetainedOutput, error) {
+func (r *outputRegistry) finishFragment(ctx context.Context, fragment *exec.Fragment, request outputRequest) ([]byte, *protocol.RetainedOutput, error) {
 	minRetainedSize := request.GetMinRetainedSize()
 	if request.GetExchangeId() == 0 {
 		minRetainedSize = math.MaxInt64
@@ -73,9 +73,13 @@ func (r *outputRegistry) finishFragment(fragment *exec.Fragment, request outputR
 	id := rand.Uint64() | 1
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.isDrained && request.GetIsUnrepeatable() {
+	// The release of a canceled request's exchange may have arrived already.
+	if err = ctx.Err(); r.isDrained && request.GetIsUnrepeatable() {
+		err = errIsDrained
+	}
+	if err != nil {
 		rows.Release()
-		return nil, nil, errIsDrained
+		return nil, nil, err
 	}
 	r.byID[id] = &retainedOutput{
 		exchangeID: request.GetExchangeId(), isUnrepeatable: request.GetIsUnrepeatable(), rows: rows, referenceCount: 1,

@@ -189,12 +189,12 @@ func (s *Service) runFragment(ctx context.Context, request *protocol.FragmentReq
 		views = slices.DeleteFunc(views, func(view store.ReadView) bool { return !covered.Contains(view.View.Span) })
 	}
 	response.Statistics.RegionCount = countRegions(views)
-	return response, s.finishPage(request, fragment, response)
+	return response, s.finishPage(ctx, request, fragment, response)
 }
 
 // finishPage sets the page of response, whose rows the store may retain for an exchange.
-func (s *Service) finishPage(request *protocol.FragmentRequest, fragment *exec.Fragment, response *protocol.FragmentResponse) (err error) {
-	response.Page, response.Output, err = s.outputs.finishFragment(fragment, request)
+func (s *Service) finishPage(ctx context.Context, request *protocol.FragmentRequest, fragment *exec.Fragment, response *protocol.FragmentResponse) (err error) {
+	response.Page, response.Output, err = s.outputs.finishFragment(ctx, fragment, request)
 	return err
 }
 
