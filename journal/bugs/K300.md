@@ -1,9 +1,12 @@
 # K300: A joined subquery reads `currval` before the `nextval` of its row
 
-Status: open
+Status: partly fixed
 
 - **Found by:** independent testing of the fixes
 - **Symptom:** Beside `nextval` in the select list, `(SELECT currval('s'))` within a correlated or `IN` subquery returns the value from before the statement, as in 0.2.0. PostgreSQL returns that of the first row.
 - **Cause:** A join may run its inputs in any order, so its InitPlans run before the query.
-- **Failed attempts:** Running the subquery per row was hundreds of times slower ([K289](K289.md)). Building the hash table after the first left row could not spill ([K305](K305.md)), and joins that read their left input first saw the last row's value.
-- **Test:** The expected failure `TestJoinedSubqueryReadsCurrvalAfterTheFirstRow` in `internal/sql/sqltest`
+- **Fix:** If the left input of a mark or left join is one row with a side effect, and the right input only reads the state, that row is stored before the join starts. So `SELECT set_config(...), 2 IN (SELECT ... current_setting(...))` sees the new setting. The join itself is unchanged.
+- **Still open:** Several left rows, a call in a scalar subquery within the joined one, an `IN` whose operand comes from that row, and an `IN` in a condition or beside a sort.
+- **Failed attempts:** Storing that row for a condition or below `DISTINCT ON` broke 10 generated statements, in which PostgreSQL runs the subquery first. Running the subquery per row was hundreds of times slower ([K289](K289.md)). Building the hash table after the first left row could not spill ([K305](K305.md)), and joins that read their left input first saw the last row's value.
+- **Cost:** One stored row for such a join.
+- **Test:** `TestSubqueriesRunAtTheirFirstUse` and the expected failure `TestJoinedSubqueryReadsCurrvalAfterTheFirstRow` in `internal/sql/sqltest`

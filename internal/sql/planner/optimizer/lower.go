@@ -25,6 +25,8 @@ type lowering struct {
 	fromItemColumns logical.ColumnSet
 	// lazyWorkTables holds the lazy work tables that each of lazyColumns reads.
 	lazyWorkTables map[logical.ColumnID]logical.ColumnSet
+	// conditionColumns holds the columns that the Filter and Join nodes use whose lowering has started.
+	conditionColumns logical.ColumnSet
 	// barrierOperands holds the operands of the barriers that have been lowered.
 	barrierOperands []*expr.Expr
 	hasBarrier      bool
@@ -215,6 +217,7 @@ func (l *lowering) lowerOperator(node *logical.Node, r request) stream {
 	case logical.WorkTable:
 		return stream{node: plan.NewWorkTable(l.parameters[operator.ID.Index], plan.ListTypes(node.Defined)), layout: node.Defined}
 	case logical.Filter:
+		l.conditionColumns = l.conditionColumns.Union(node.Used)
 		input := l.lowerInput(node, r)
 		condition := compileOperator(l, operator, input.layout).Condition
 		input.node = plan.NewFilter(addRankLimit(input.node, condition), condition)
@@ -225,6 +228,7 @@ func (l *lowering) lowerOperator(node *logical.Node, r request) stream {
 	case logical.Project:
 		return l.lowerProject(node, operator, r)
 	case logical.Join:
+		l.conditionColumns = l.conditionColumns.Union(node.Used)
 		return l.lowerJoin(node, operator, r)
 	case logical.Aggregate:
 		return l.lowerAggregate(node, operator, r)

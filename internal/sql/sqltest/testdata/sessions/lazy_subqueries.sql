@@ -84,3 +84,13 @@ SELECT id, (SELECT currval('s')) FROM items WHERE n = (SELECT nextval('s'));
 SELECT (SELECT nextval('s')), sum((SELECT currval('s'))) FROM items WHERE n <= (SELECT nextval('s'));
 SELECT (SELECT nextval('s')) FROM items WHERE n > (SELECT nextval('s'));
 SELECT id, currval('s') FROM items WHERE n < (SELECT nextval('s')) ORDER BY id OFFSET 1;
+-- The side effect of the only left row precedes a joined subquery.
+SELECT setval('s', 1);
+SELECT nextval('s'), 2 IN (SELECT currval('s'));
+SELECT set_config('app.id', '1', false);
+SELECT set_config('app.id', '2', false), 2 IN (SELECT n FROM items WHERE id = current_setting('app.id')::int);
+SELECT count(id), max(id) FROM (SELECT set_config('app.id', '3', false)) q LEFT JOIN (SELECT id FROM items WHERE id = current_setting('app.id')::int) j ON true;
+-- The operand of IN and the input of a condition follow it.
+SELECT nextval('s') IN (SELECT currval('s'));
+SELECT x FROM (SELECT nextval('s') AS x) q WHERE (3 IN (SELECT currval('s'))) IS TRUE;
+SELECT DISTINCT ON (2) 4 IN (SELECT currval('s')), nextval('s');
