@@ -22,14 +22,10 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K247](K247.md) | New objects get the data of lost ones after the catalog resumes | partly fixed |
 | [K254](K254.md) | A scalar subquery with `*` or `VALUES` has no column name | open |
 | [K280](K280.md) | The data on the survivor of two stores cannot be read | partly fixed |
-| [K283](K283.md) | Rows of 8 MB take a store above its memory limit | open |
+| [K283](K283.md) | Rows of 8 MB take a store above its memory limit | partly fixed |
 | [K294](K294.md) | A node exits when a disk write fails | open |
-| [K296](K296.md) | Values repeat after a setval inside an unreachable gateway's block | open |
-| [K297](K297.md) | A rejected password of exactly 64 bytes locks out the commands | open |
-| [K300](K300.md) | A joined subquery reads `currval` before the `nextval` of its row | open |
+| [K300](K300.md) | A joined subquery reads `currval` before the `nextval` of its row | partly fixed |
 | [K301](K301.md) | min of a key checks all writes if they are deletions or lie far from it | open |
-| [K302](K302.md) | Hash keys of over 100,000 digits delay a cancellation by seconds | open |
-| [K313](K313.md) | A key condition sees the setting that its select list changes | open |
 
 ## Closed
 
@@ -312,8 +308,11 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K292](K292.md) | New column names change stored views | fixed |
 | [K293](K293.md) | A new meta leader collects garbage before it knows the gateways' holds | fixed |
 | [K295](K295.md) | A dropped table keeps its space after the catalog resumes | fixed |
+| [K296](K296.md) | Values repeat after a setval inside an unreachable gateway's block | fixed |
+| [K297](K297.md) | A rejected password of exactly 64 bytes locks out the commands | fixed |
 | [K298](K298.md) | Abandoning each of two stores in turn deletes rows without saving them | fixed |
 | [K299](K299.md) | A guard reads a stale lazy subquery | fixed |
+| [K302](K302.md) | Hash keys of over 100,000 digits delay a cancellation by seconds | fixed |
 | [K303](K303.md) | A repair replaces two complete replicas with the damaged one | fixed |
 | [K304](K304.md) | A guard runs for each pair of rows | fixed |
 | [K305](K305.md) | A join after a side effect cannot spill | fixed |
@@ -324,3 +323,17 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K310](K310.md) | Concurrent key lists and moving array aggregates fail with 53200 | fixed |
 | [K311](K311.md) | The first operand of `CASE` runs its subquery early | fixed |
 | [K312](K312.md) | An `IN` subquery precedes the lazy `nextval` of its input row | fixed |
+| [K313](K313.md) | A key condition sees the setting that its select list changes | fixed |
+| [K314](K314.md) | A rebuild from another table loses a write | fixed |
+| [K315](K315.md) | A migration clears a row that it has not copied | fixed |
+| [K316](K316.md) | A row gets neither the backfill nor the default | fixed |
+| [K317](K317.md) | `COMMIT AND CHAIN` fails after its commit | fixed |
+| [K318](K318.md) | nextval ignores a setval under max_staleness | fixed |
+| [K319](K319.md) | `jsonb_to_record` of NULL drops its row | fixed |
+| [K320](K320.md) | A `FOR UPDATE` cursor returns rows that its transaction has changed | fixed |
+| [K321](K321.md) | `HEADER MATCH` accepts an empty file | fixed |
+| [K322](K322.md) | After two steps of the clock, a read at a timestamptz returns another moment | fixed |
+| [K323](K323.md) | A paused gateway keeps its lease, but loses its newest snapshots | fixed |
+| [K325](K325.md) | Queries fail with 08006 just after a store has started again | fixed |
+| [K326](K326.md) | A write overwrites a column that was replaced since its read | fixed |
+| [K327](K327.md) | A canceled query delays a store's stop by 30 s | fixed |
