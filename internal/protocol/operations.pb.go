@@ -352,9 +352,11 @@ type ChecksumResponse struct {
 	// The replica's GC safe point, or min_history_ts if that is higher. Only checksums with the same one are comparable.
 	HistoryTs uint64 `protobuf:"varint,7,opt,name=history_ts,json=historyTs,proto3" json:"history_ts,omitempty"`
 	// The committed transactions whose locks the replica still has.
-	Resolutions   []*Resolution `protobuf:"bytes,8,rep,name=resolutions,proto3" json:"resolutions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Resolutions []*Resolution `protobuf:"bytes,8,rep,name=resolutions,proto3" json:"resolutions,omitempty"`
+	// With a rejection: the start_ts of the transactions whose locks the replica has, and whose outcomes are collected.
+	CollectedHolders []uint64 `protobuf:"varint,9,rep,packed,name=collected_holders,json=collectedHolders,proto3" json:"collected_holders,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ChecksumResponse) Reset() {
@@ -439,6 +441,13 @@ func (x *ChecksumResponse) GetHistoryTs() uint64 {
 func (x *ChecksumResponse) GetResolutions() []*Resolution {
 	if x != nil {
 		return x.Resolutions
+	}
+	return nil
+}
+
+func (x *ChecksumResponse) GetCollectedHolders() []uint64 {
+	if x != nil {
+		return x.CollectedHolders
 	}
 	return nil
 }
@@ -571,7 +580,7 @@ const file_operations_proto_rawDesc = "" +
 	"\x05spans\x18\x02 \x03(\v2\f.tessel.SpanR\x05spans\x120\n" +
 	"\x06region\x18\x03 \x01(\v2\x18.tessel.RegionDescriptorR\x06region\x12,\n" +
 	"\x12drops_bad_segments\x18\x04 \x01(\bR\x10dropsBadSegments\x12$\n" +
-	"\x0emin_history_ts\x18\x05 \x01(\x04R\fminHistoryTs\"\xcd\x02\n" +
+	"\x0emin_history_ts\x18\x05 \x01(\x04R\fminHistoryTs\"\xfa\x02\n" +
 	"\x10ChecksumResponse\x123\n" +
 	"\trejection\x18\x01 \x01(\v2\x15.tessel.ReadRejectionR\trejection\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\fR\bchecksum\x12\x1b\n" +
@@ -581,7 +590,8 @@ const file_operations_proto_rawDesc = "" +
 	"\x0eis_quarantined\x18\x06 \x01(\bR\risQuarantined\x12\x1d\n" +
 	"\n" +
 	"history_ts\x18\a \x01(\x04R\thistoryTs\x124\n" +
-	"\vresolutions\x18\b \x03(\v2\x12.tessel.ResolutionR\vresolutions\"E\n" +
+	"\vresolutions\x18\b \x03(\v2\x12.tessel.ResolutionR\vresolutions\x12+\n" +
+	"\x11collected_holders\x18\t \x03(\x04R\x10collectedHolders\"E\n" +
 	"\x11QuarantineRequest\x120\n" +
 	"\x06region\x18\x01 \x01(\v2\x18.tessel.RegionDescriptorR\x06region\"B\n" +
 	"\x12QuarantineResponse\x12\x12\n" +

@@ -47,6 +47,8 @@ type ReadResult struct {
 	RegionCount int
 	LockCount   int
 	BarrierWait time.Duration
+	// CollectedHolders has the start_ts of each lock holder for whose collected outcome all spans were rejected.
+	CollectedHolders []uint64
 
 	snapshot *mvcc.Snapshot
 	// commitTimestamps maps the start_ts of each committed holder of the views' locks to its commit_ts.
@@ -248,11 +250,14 @@ func (s *Store) patchViews(ctx context.Context, result *ReadResult, readTS proto
 	commitTimestamps := map[protocol.Timestamp]protocol.Timestamp{}
 	for i, outcome := range outcomes {
 		if outcome.Status == mvcc.StatusBelowSafePoint {
-			return errOutcomeCollected
+			result.CollectedHolders = append(result.CollectedHolders, uint64(holders.list[i].StartTS))
 		}
 		if outcome.Status == mvcc.StatusCommitted {
 			commitTimestamps[holders.list[i].StartTS] = outcome.CommitTS
 		}
+	}
+	if len(result.CollectedHolders) > 0 {
+		return errOutcomeCollected
 	}
 	result.commitTimestamps = commitTimestamps
 	for i := 0; i < len(result.Views) && len(commitTimestamps) > 0 && err == nil; i++ {

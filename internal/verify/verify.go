@@ -100,6 +100,9 @@ func (j Job) Run(ctx context.Context) (summary string, err error) {
 		}
 		current := &round{Job: j, liveSpans: liveSpans, findings: map[protocol.RegionID]finding{}}
 		if err := current.verifySpans(ctx, pending); err != nil {
+			if len(current.findings) > 0 && ctx.Err() == nil {
+				_, _ = current.handleFindings(ctx, j.Repairs) // It reports each finding, and err says that the job is incomplete.
+			}
 			return "", err
 		}
 		if roundCount == 1 {
@@ -147,7 +150,7 @@ func (r *round) verifySpans(ctx context.Context, spans []keys.Span) error {
 		if err != nil || responses == nil {
 			return pieces, err
 		}
-		if isResolved, err := r.resolveLocks(ctx, region, responses); !isResolved {
+		if isResolved, err := r.resolveLocks(ctx, region, listResolutions(responses)); !isResolved {
 			return pieces, err
 		}
 		r.recordResponses(region, responses)
@@ -155,13 +158,17 @@ func (r *round) verifySpans(ctx context.Context, spans []keys.Span) error {
 	})
 }
 
-// resolveLocks resolves the committed locks of all replicas, unless the region has split. The checksums count such a lock as
-// a version, but no sweeper would resolve one that only a follower has, and it would outlast its outcome record.
-func (r *round) resolveLocks(ctx context.Context, region *routing.Region, responses []*protocol.ChecksumResponse) (isResolved bool, err error) {
-	var resolutions []*protocol.Resolution
+// listResolutions returns those of the committed locks of all replicas. The checksums count such a lock as a version,
+// but no sweeper would resolve one that only a follower has, and it would outlast its outcome record.
+func listResolutions(responses []*protocol.ChecksumResponse) (resolutions []*protocol.Resolution) {
 	for _, response := range responses {
 		resolutions = append(resolutions, response.GetResolutions()...)
 	}
+	return resolutions
+}
+
+// resolveLocks applies resolutions on all replicas, unless the region has split.
+func (r *round) resolveLocks(ctx context.Context, region *routing.Region, resolutions []*protocol.Resolution) (isResolved bool, err error) {
 	if len(resolutions) == 0 {
 		return true, nil
 	}
@@ -206,13 +213,40 @@ func (r *round) callVoters(ctx context.Context, region *routing.Region, request 
 		}
 	}
 	calls.Wait()
+	isRejected := false
 	for _, response := range responses {
 		if rejection := response.GetRejection(); rejection != nil {
 			r.Router.UpdateRoutes(rejection.Routes)
-			responses = nil
+			isRejected = true
 		}
 	}
-	return responses, errors.Join(errs...)
+	if err := errors.Join(errs...); !isRejected {
+		return responses, err
+	} else if err != nil {
+		return nil, err
+	}
+	_, err := r.resolveLocks(ctx, region, listOrphanRollbacks(responses))
+	return nil, err
+}
+
+// listOrphanRollbacks returns the rollbacks of the locks that have outlasted their outcome records on a minority of the
+// voters, which reject each read until then. The majority has resolved those locks, so the rollbacks do not change it.
+func listOrphanRollbacks(responses []*protocol.ChecksumResponse) (rollbacks []*protocol.Resolution) {
+	checksumCount, committed := 0, listResolutions(responses)
+	for _, response := range responses {
+		if response.GetChecksum() != nil {
+			checksumCount++
+		}
+		for _, startTS := range response.GetCollectedHolders() {
+			if !slices.ContainsFunc(committed, func(resolution *protocol.Resolution) bool { return resolution.StartTs == startTS }) {
+				rollbacks = append(rollbacks, &protocol.Resolution{StartTs: startTS})
+			}
+		}
+	}
+	if 2*checksumCount <= len(responses) {
+		return nil
+	}
+	return rollbacks
 }
 
 func (r *round) recordResponses(region *routing.Region, responses []*protocol.ChecksumResponse) {

@@ -60,7 +60,8 @@ func (s service) checkReplica(ctx context.Context, request *protocol.ChecksumReq
 	}
 	defer func() { err = errors.Join(err, result.Close()) }()
 	if replica := host.GetReplica(request.Region.ID()); result.Rejection != nil || replica == nil || replica.Region().Epoch != request.Region.GetEpoch() {
-		return &protocol.ChecksumResponse{Rejection: &protocol.ReadRejection{Routes: host.FindRoutes(request.Region.Span())}}, nil
+		rejection := &protocol.ReadRejection{Routes: host.FindRoutes(request.Region.Span())}
+		return &protocol.ChecksumResponse{Rejection: rejection, CollectedHolders: result.CollectedHolders}, nil
 	}
 	response, digest := &protocol.ChecksumResponse{Resolutions: result.ListResolutions()}, sha256.New()
 	for _, view := range result.Views {

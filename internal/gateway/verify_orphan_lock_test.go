@@ -1,0 +1,60 @@
+package gateway_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tessel/internal/sqlerror"
+	"tessel/internal/testcluster"
+)
+
+// runWithOrphanLocks runs test after the follower store-2 has lost the resolution of an update of balances to 100,
+// whose outcome is collected. Its row of notes differs too.
+func runWithOrphanLocks(t *testing.T, test func(*testing.T, fixture)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, testcluster.Options{MetaCount: 1, StoreCount: 3, AllowsCommitFaults: true, Retention: 5 * time.Second})
+		f.first.run("CREATE TABLE notes (id int PRIMARY KEY, note text); INSERT INTO notes VALUES (1, 'original')")
+		f.first.run("CREATE TABLE balances (id int PRIMARY KEY, amount int, note text)")
+		f.first.run("CALL tessel.split_at('balances', '0')")
+		f.first.run("INSERT INTO balances VALUES (-1, 0), (1, 0)")
+		f.first.run("CALL tessel.start_drain('store-2')") // As a leader, it would resolve the lock by itself.
+		time.Sleep(5 * time.Second)
+		f.second.run("SET tessel.commit_fault = abandon_after_primary")
+		f.second.run("UPDATE balances SET amount = 100, note = repeat('x', 10000)") // The note gives the lock a record of its own.
+		time.Sleep(time.Second)
+		f.Stop("store-2")
+		restoreRecords := testcluster.SaveRecords(t, f.GetDisk("store-2"), "/data")
+		f.Restart("store-2")
+		time.Sleep(time.Minute)
+		f.Stop("store-2")
+		restoreRecords(f.GetDisk("store-2"))
+		f.Restart("store-2")
+		f.damageRows("store-2", "diverged")
+		test(t, f)
+	})
+}
+
+func TestVerifyRepairsFollowerWithLockOfCollectedOutcome(t *testing.T) {
+	runWithOrphanLocks(t, func(t *testing.T, f fixture) {
+		require.Contains(t, f.verifyReplicas(false, sqlerror.DataCorrupted), "the replica on store-2 differs from the majority")
+		f.first.run("CALL tessel.resume_store('store-2')")
+		f.verifyReplicas(true, sqlerror.SuccessfulCompletion)
+		f.transferTableLeader("balances", "store-2")
+		f.first.run("SET tessel.replica_read = leader")
+		f.first.requireResult("SELECT sum(amount) FROM balances", "200")
+	})
+}
+
+// No majority shows that the lock is resolved, so its region goes on rejecting the checksums.
+func TestVerifyReportsFindingsBesideRegionThatFails(t *testing.T) {
+	runWithOrphanLocks(t, func(t *testing.T, f fixture) {
+		f.transferTableLeader("balances", "store-1") // After an election, store-2 could sweep its lock.
+		f.Crash("store-3")
+		time.Sleep(5 * time.Second)
+		require.Contains(t, f.verifyReplicas(true, sqlerror.SystemError), "the replicas differ and no majority agrees")
+	})
+}
