@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"fmt"
 	"regexp"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -275,9 +276,9 @@ func TestCanceledQueriesDoNotDelayTheStopOfAStore(t *testing.T) {
 		f.first.run("CREATE TABLE events (id int PRIMARY KEY, label text)")
 		f.first.run("INSERT INTO events SELECT id, md5(id::text) FROM generate_series(1, 300) id; ANALYZE events")
 		f.first.run("CALL tessel.presplit('events', 6, '0', '300'); CALL tessel.scatter('events'); SET tessel.exchange_threshold = 1")
-		f.Network.SetDelay(func(string, string) time.Duration { return 10 * time.Millisecond })
-		// Each phase of the query is canceled while a request or a response is in flight.
-		for timeoutMilliseconds := 5; ; timeoutMilliseconds += 10 {
+		// Each phase of the query is canceled while a request or a response is in flight. A release can overtake them.
+		f.Network.SetDelay(func(string, string) time.Duration { return rand.N(20 * time.Millisecond) })
+		for timeoutMilliseconds := 1; ; timeoutMilliseconds++ {
 			f.first.run(fmt.Sprint("SET statement_timeout = ", timeoutMilliseconds))
 			_, err := f.first.Exec(t.Context(), "SELECT count(b.id) FROM events a FULL JOIN (SELECT * FROM events WHERE random() >= 0) b USING (label)")
 			if err == nil {

@@ -104,5 +104,5 @@ func (s *Service) combineResults(ctx context.Context, request *protocol.Fragment
 			return nil, err
 		}
 	}
-	return combined, s.finishPage(ctx, request, combiner.Fragment, combined)
+	return combined, s.finishPage(request, combiner.Fragment, combined)
 }

@@ -30,6 +30,9 @@ type outputRegistry struct {
 	mutex sync.Mutex
 	// byID is guarded by mutex. IDs are random, so none survives a restart.
 	byID map[uint64]*retainedOutput
+	// releasedExchanges is guarded by mutex. It has the exchanges that were released within protocol.OutputLifetime,
+	// because a release can overtake a request or its cancellation.
+	releasedExchanges map[uint64]struct{}
 	// isDrained is guarded by mutex. Once it is set, no unrepeatable output is added.
 	isDrained bool
 	removals  syncutil.Signal
@@ -55,9 +58,11 @@ type outputRequest interface {
 // errIsDrained means that the store is about to close.
 var errIsDrained = errors.New("the store retains no more unrepeatable outputs")
 
+var errExchangeIsReleased = errors.New("the request's exchange has been released")
+
 // finishFragment returns the page of fragment. If request is part of an exchange and the rows have at least
 // its MinRetainedSize, they are not in the page but in the output, which is otherwise nil.
-func (r *outputRegistry) finishFragment(ctx context.Context, fragment *exec.Fragment, request outputRequest) ([]byte, *protocol.RetainedOutput, error) {
+func (r *outputRegistry) finishFragment(fragment *exec.Fragment, request outputRequest) ([]byte, *protocol.RetainedOutput, error) {
 	minRetainedSize := request.GetMinRetainedSize()
 	if request.GetExchangeId() == 0 {
 		minRetainedSize = math.MaxInt64
@@ -73,13 +78,13 @@ func (r *outputRegistry) finishFragment(ctx context.Context, fragment *exec.Frag
 	id := rand.Uint64() | 1
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	// The release of a canceled request's exchange may have arrived already.
-	if err = ctx.Err(); r.isDrained && request.GetIsUnrepeatable() {
-		err = errIsDrained
-	}
-	if err != nil {
+	if r.isDrained && request.GetIsUnrepeatable() {
 		rows.Release()
-		return nil, nil, err
+		return nil, nil, errIsDrained
+	}
+	if _, isReleased := r.releasedExchanges[request.GetExchangeId()]; isReleased {
+		rows.Release()
+		return nil, nil, errExchangeIsReleased
 	}
 	r.byID[id] = &retainedOutput{
 		exchangeID: request.GetExchangeId(), isUnrepeatable: request.GetIsUnrepeatable(), rows: rows, referenceCount: 1,
@@ -193,7 +198,16 @@ func (r *outputRegistry) handleRenewal(_ context.Context, request *protocol.Outp
 }
 
 func (r *outputRegistry) handleRelease(_ context.Context, request *protocol.OutputsRequest) (*protocol.OutputsResponse, error) {
-	r.forExchange(request.ExchangeId, r.removeLocked)
+	exchangeID := request.ExchangeId
+	r.mutex.Lock()
+	r.releasedExchanges[exchangeID] = struct{}{}
+	r.mutex.Unlock()
+	time.AfterFunc(protocol.OutputLifetime, func() {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		delete(r.releasedExchanges, exchangeID)
+	})
+	r.forExchange(exchangeID, r.removeLocked)
 	return &protocol.OutputsResponse{}, nil
 }
 

@@ -68,7 +68,10 @@ func Register(config Config) *Service {
 		nodeID: config.NodeID, store: config.Store, segments: config.Segments, router: config.Router,
 		scheduler: config.Scheduler,
 		memory:    config.Memory,
-		outputs:   outputRegistry{budget: exec.NewBudget(config.OutputMemoryLimit, nil), byID: map[uint64]*retainedOutput{}, removals: syncutil.NewSignal()},
+		outputs: outputRegistry{
+			budget: exec.NewBudget(config.OutputMemoryLimit, nil), byID: map[uint64]*retainedOutput{}, releasedExchanges: map[uint64]struct{}{},
+			removals: syncutil.NewSignal(),
+		},
 	}
 	service.outputs.budget.SpillDirectory = config.SpillDirectory
 	protocol.StoreRunFragment.Handle(config.Server, service.handleRequest)
@@ -189,12 +192,12 @@ func (s *Service) runFragment(ctx context.Context, request *protocol.FragmentReq
 		views = slices.DeleteFunc(views, func(view store.ReadView) bool { return !covered.Contains(view.View.Span) })
 	}
 	response.Statistics.RegionCount = countRegions(views)
-	return response, s.finishPage(ctx, request, fragment, response)
+	return response, s.finishPage(request, fragment, response)
 }
 
 // finishPage sets the page of response, whose rows the store may retain for an exchange.
-func (s *Service) finishPage(ctx context.Context, request *protocol.FragmentRequest, fragment *exec.Fragment, response *protocol.FragmentResponse) (err error) {
-	response.Page, response.Output, err = s.outputs.finishFragment(ctx, fragment, request)
+func (s *Service) finishPage(request *protocol.FragmentRequest, fragment *exec.Fragment, response *protocol.FragmentResponse) (err error) {
+	response.Page, response.Output, err = s.outputs.finishFragment(fragment, request)
 	return err
 }
 

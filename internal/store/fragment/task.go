@@ -50,7 +50,7 @@ func (s *Service) runTask(ctx context.Context, request *protocol.TaskRequest, bu
 	if err := task.Run(s.scheduler.ThreadCount(), func(run func() error) error { return job.RunOnce(ctx, run) }); err != nil {
 		return nil, err
 	}
-	response.Page, response.Output, err = s.outputs.finishFragment(ctx, task.Fragment, request)
+	response.Page, response.Output, err = s.outputs.finishFragment(task.Fragment, request)
 	return response, err
 }
 
