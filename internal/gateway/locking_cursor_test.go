@@ -3,6 +3,9 @@ package gateway_test
 import (
 	"testing"
 
+	"github.com/jackc/pgx/v5/pgproto3"
+	"github.com/stretchr/testify/require"
+
 	"tessel/internal/sqlerror"
 )
 
@@ -11,5 +14,18 @@ func TestLimitedLockingCursorRefusesToReturnAChangedRow(t *testing.T) {
 		f.first.run("BEGIN; DECLARE c CURSOR FOR SELECT id FROM accounts ORDER BY id LIMIT 2 FOR UPDATE; DELETE FROM accounts WHERE id = 2")
 		f.first.requireResult("FETCH 1 FROM c", "1")
 		f.first.requireError("FETCH 1 FROM c", sqlerror.FeatureNotSupported)
+	})
+}
+
+func TestLockingPortalSkipsRowsChangedSinceItsBind(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		f.first.run("CREATE TABLE queue (id int PRIMARY KEY, attempts int); INSERT INTO queue SELECT i, 0 FROM generate_series(1, 6) i")
+		for _, rowLimit := range []uint32{0, 10} {
+			f.first.listResponses("BEGIN", "UPDATE queue SET attempts = attempts + 1 WHERE id = 6",
+				&pgproto3.Parse{Query: "SELECT id FROM queue ORDER BY id FOR UPDATE"}, &pgproto3.Bind{DestinationPortal: "p"}, &pgproto3.Sync{})
+			f.first.run("DELETE FROM queue WHERE id = 1; UPDATE queue SET attempts = attempts + 1 WHERE id IN (3, 4); SELECT FROM queue WHERE id >= 4 FOR UPDATE")
+			require.Equal(t, []string{"2", "5", "6", "SELECT 3", "ROLLBACK"},
+				f.first.listResponses(&pgproto3.Execute{Portal: "p", MaxRows: rowLimit}, "ROLLBACK", &pgproto3.Sync{}), "row limit %d", rowLimit)
+		}
 	})
 }

@@ -34,6 +34,8 @@ type Mutation struct {
 	Kind  MutationKind
 	// MustNotExist fails the prewrite if the key has a row.
 	MustNotExist bool
+	// ChangeNumber orders the changes in a transaction's buffer, and is 0 for a mere lock. It is not encoded.
+	ChangeNumber uint32
 }
 
 // GetEncodedSize returns an upper bound of the bytes that AppendMutation appends.

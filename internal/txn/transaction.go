@@ -257,15 +257,21 @@ func (t *Transaction) Lock(ctx context.Context, rowKeys []keys.Key) error {
 func (t *Transaction) LockValue(key keys.Key, value []byte) error {
 	switch mutation, isBuffered := t.buffer.get(key); {
 	case isBuffered && mutation.Kind != mvcc.KindIncrement:
-		return nil // The key conflicts already, and HasWrittenSince must not report a second lock.
+		return nil // The key conflicts already.
 	case value == nil:
-		return t.Delete(key)
+		return t.bufferMutation(mvcc.Mutation{Key: key, Kind: mvcc.KindDelete, ChangeNumber: mutation.ChangeNumber})
 	default:
-		return t.Put(key, value)
+		return t.bufferMutation(mvcc.Mutation{Key: key, Value: value, Kind: mvcc.KindPut, ChangeNumber: mutation.ChangeNumber})
 	}
 }
 
 func (t *Transaction) write(mutation mvcc.Mutation) error {
+	t.buffer.changeCount++
+	mutation.ChangeNumber = t.buffer.changeCount
+	return t.bufferMutation(mutation)
+}
+
+func (t *Transaction) bufferMutation(mutation mvcc.Mutation) error {
 	switch {
 	case t.isFinished:
 		return ErrFinished
@@ -292,12 +298,10 @@ type Savepoint struct {
 // Savepoint returns the current state of the writes, in constant time.
 func (t *Transaction) Savepoint() Savepoint { return Savepoint{t.buffer.clone(), len(t.laterWrites)} }
 
-// HasWrittenSince reports whether key, which was written before savepoint, has been written again, even with an equal value.
-func (t *Transaction) HasWrittenSince(savepoint Savepoint, key keys.Key) bool {
-	previous, _ := savepoint.buffer.get(key)
-	current, isBuffered := t.buffer.get(key)
-	// Each write has its own copy of the key.
-	return isBuffered && unsafe.SliceData(previous.Key) != unsafe.SliceData(current.Key)
+// HasChangedSince reports whether t has written key after view, a result of Freeze, even with an equal value. Locks do not count.
+func (t *Transaction) HasChangedSince(view *Transaction, key keys.Key) bool {
+	mutation, _ := t.buffer.get(key)
+	return mutation.ChangeNumber > view.buffer.changeCount
 }
 
 // RollbackTo undoes the writes since savepoint, which stays valid. Later savepoints and results of Freeze do not.

@@ -28,6 +28,8 @@ type writeBuffer struct {
 	arena []byte
 	// sizeBytes counts overwritten mutations too, because their blocks stay allocated.
 	sizeBytes int
+	// changeCount is the highest ChangeNumber so far.
+	changeCount uint32
 	// allowsLargeRows lifts MaxRowBytes.
 	allowsLargeRows bool
 }
@@ -39,7 +41,7 @@ func (b *writeBuffer) clone() writeBuffer {
 	if b.mutations == nil {
 		return writeBuffer{}
 	}
-	return writeBuffer{mutations: b.mutations.Copy(), sizeBytes: b.sizeBytes}
+	return writeBuffer{mutations: b.mutations.Copy(), sizeBytes: b.sizeBytes, changeCount: b.changeCount}
 }
 
 func (b *writeBuffer) get(key keys.Key) (mvcc.Mutation, bool) {

@@ -8,15 +8,32 @@ import (
 	"tessel/internal/vector"
 )
 
-// lockedRows describes the result of a FOR UPDATE cursor, which is computed and locked when the cursor opens.
-// As in PostgreSQL, a fetch skips the rows that the transaction has updated or deleted since.
+// lockedRows describes the result of a FOR UPDATE cursor or portal, which is computed and locked at once.
+// As in PostgreSQL, it skips the rows that the transaction has updated or deleted since its DECLARE or Bind.
 type lockedRows struct {
 	planned *cachedPlan
 	// tables has the table of each of planned.Locks.
 	tables      []*catalog.Relation
 	transaction *txn.Transaction
-	// writes is the state of transaction just after the rows were locked.
-	writes txn.Savepoint
+	// view is the state of transaction that the query reads.
+	view *txn.Transaction
+}
+
+// skipChanged returns a function that passes the unchanged rows of a batch to emit.
+func (r *lockedRows) skipChanged(emit func(*vector.Batch) error) func(*vector.Batch) error {
+	return func(batch *vector.Batch) error {
+		for start := 0; start < batch.RowCount; {
+			count, err := r.countUnchanged(batch.Slice(start, batch.RowCount), batch.RowCount-start)
+			if count > 0 {
+				err = emit(batch.Slice(start, start+count))
+			}
+			if err != nil {
+				return err
+			}
+			start += count + 1
+		}
+		return nil
+	}
 }
 
 // countUnchanged returns the number of rows of batch, up to maxCount, that precede the first one to skip. r may be nil.
@@ -26,7 +43,7 @@ func (r *lockedRows) countUnchanged(batch *vector.Batch, maxCount int) (int, err
 	}
 	for row := range maxCount {
 		for i, lock := range r.planned.Locks {
-			if key := dml.GetLockedKey(r.tables[i].Codec(), lock, batch, row); key == nil || !r.transaction.HasWrittenSince(r.writes, key) {
+			if key := dml.GetLockedKey(r.tables[i].Codec(), lock, batch, row); key == nil || !r.transaction.HasChangedSince(r.view, key) {
 				continue
 			}
 			if r.planned.IsLimited {

@@ -113,7 +113,7 @@ func (x *execution) runSelect(planned *cachedPlan, statistics *exec.Statistics) 
 	}
 	defer observeDuration(x.session.engine.queryDurations, time.Now())
 	var skippedCount int64
-	err := exec.Run(x.ctx, planned.Query, x.newOptions(planned, statistics), func(batch *vector.Batch) error {
+	consume := func(batch *vector.Batch) error {
 		for i, lock := range planned.Locks {
 			if err := dml.LockRows(x.ctx, &x.session.transaction.buffer, lockedTables[i].Codec(), lock, batch); err != nil {
 				return err
@@ -129,10 +129,17 @@ func (x *execution) runSelect(planned *cachedPlan, statistics *exec.Statistics) 
 			return sqlerror.Unsupported("set_config() or setval() in a query with more rows than its row limit of %d", x.cursor.firstRowLimit)
 		}
 		return x.emitRows(batch)
-	})
-	if transaction := x.session.transaction.buffer.Transaction; x.cursor != nil && x.sink == nil && len(planned.Locks) > 0 {
-		x.cursor.locked = &lockedRows{planned: planned, tables: lockedTables, transaction: transaction, writes: transaction.Savepoint()}
 	}
+	if len(planned.Locks) > 0 && x.sink == nil && (x.cursor != nil || x.pinned != nil) {
+		locked := &lockedRows{planned: planned, tables: lockedTables, transaction: x.session.transaction.buffer.Transaction, view: x.freezeRows()}
+		if x.cursor != nil {
+			x.cursor.locked = locked
+		}
+		if x.pinned != nil {
+			consume = locked.skipChanged(consume)
+		}
+	}
+	err := exec.Run(x.ctx, planned.Query, x.newOptions(planned, statistics), consume)
 	return tag, err
 }
 
