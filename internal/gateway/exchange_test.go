@@ -2,8 +2,8 @@ package gateway_test
 
 import (
 	"fmt"
-	"regexp"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
