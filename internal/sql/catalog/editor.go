@@ -132,7 +132,8 @@ func (c *Catalog) RunChange(ctx context.Context, edit func(context.Context, *Edi
 
 // PrepareCommit must directly precede the commit of a transaction that has used an Editor. That fails if lock expires before its prewrite.
 func (c *Catalog) PrepareCommit(transaction *txn.Transaction, lock *TableLock) error {
-	version := max(transaction.ReadTS(), lock.drainedTS)
+	// The first snapshot may precede the previous version: on a new cluster, the version key is a new row and need not conflict.
+	version := max(transaction.GetStatementTS(), lock.drainedTS)
 	transaction.HasLowestKeyAsPrimary = true // That is the version key.
 	transaction.AfterPrewrite = func(ctx context.Context) error {
 		if err := c.checkLockHeld(ctx, lock); err != nil {

@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math"
 	"reflect"
 	"slices"
@@ -78,10 +79,18 @@ type writeInterval struct {
 type readCheck struct {
 	changed   writeInterval
 	intervals []writeInterval
+	// alternative, if not empty, may pass in place of intervals. It takes the state of the changed table's first query as the common one.
+	alternative       []writeInterval
+	mayPrecedeWriters bool
 }
 
 // ReadChecks has the conditions for the commit of a Migration.
-type ReadChecks struct{ checks []readCheck }
+type ReadChecks struct {
+	// AssumesWriter checks the other tables even if a changed one has no commit, because a writer that has matched none of its rows
+	// leaves no version there. It requires that the migration can be rerun: that holds the lock, which stops such a writer too.
+	AssumesWriter bool
+	checks        []readCheck
+}
 
 // PlanReadChecks returns the conditions under which migration may commit the uncommitted changes of s.
 func (s *Snapshot) PlanReadChecks(migration Migration) (planned ReadChecks) {
@@ -89,7 +98,8 @@ func (s *Snapshot) PlanReadChecks(migration Migration) (planned ReadChecks) {
 		next := s.byID[previous.ID]
 		check := readCheck{changed: writeInterval{storageID: previous.Table.ID, endTS: untilCommit}}
 		isReplaced := !keepsData(previous, next)
-		if index := slices.IndexFunc(migration.Reads, func(read TableRead) bool { return read.StorageID == previous.Table.ID }); isReplaced && index >= 0 {
+		index := slices.IndexFunc(migration.Reads, func(read TableRead) bool { return read.StorageID == previous.Table.ID })
+		if isReplaced && index >= 0 {
 			planned.checks = append(planned.checks, readCheck{changed: writeInterval{previous.Table.ID, migration.Reads[index].ReadTS, untilCommit, false}})
 		}
 		if len(migration.WrittenTables) == 0 {
@@ -107,17 +117,25 @@ func (s *Snapshot) PlanReadChecks(migration Migration) (planned ReadChecks) {
 		if check.changed.afterTS == 0 {
 			continue
 		}
-		mayPrecedeWriters := !isReplaced && migration.isInvisibleToWriters(previous, next)
-		for _, read := range migration.Reads {
-			if getQueryTS(read) != 0 && (!mayPrecedeWriters || migration.hasWritten(s.base, read.StorageID)) {
-				check.intervals = append(check.intervals, writeInterval{read.StorageID, getQueryTS(read), untilCommit, false})
+		check.mayPrecedeWriters = !isReplaced && migration.isInvisibleToWriters(previous, next)
+		// listIntervals has the conditions for writers up to stateTS to come first, and with mayPrecedeWriters, for later ones to follow.
+		listIntervals := func(stateTS protocol.Timestamp) (intervals []writeInterval) {
+			for _, read := range migration.Reads {
+				queryTS := getQueryTS(read)
+				if queryTS != 0 && (!check.mayPrecedeWriters || migration.hasWritten(s.base, read.StorageID)) {
+					intervals = append(intervals, writeInterval{read.StorageID, queryTS, untilCommit, false})
+				}
+				if queryTS != 0 && check.mayPrecedeWriters {
+					intervals = append(intervals, writeInterval{read.StorageID, min(queryTS, stateTS), max(read.LastLockedQueryTS, stateTS), false})
+				}
+				intervals = append(intervals, writeInterval{read.StorageID, stateTS, read.LastLockedTS, true})
 			}
-			if mayPrecedeWriters {
-				check.intervals = append(check.intervals, writeInterval{read.StorageID, check.changed.afterTS, read.LastLockedQueryTS, false})
-			}
-			check.intervals = append(check.intervals, writeInterval{read.StorageID, check.changed.afterTS, read.LastLockedTS, true})
+			return slices.DeleteFunc(intervals, func(interval writeInterval) bool { return interval.endTS <= interval.afterTS })
 		}
-		check.intervals = slices.DeleteFunc(check.intervals, func(interval writeInterval) bool { return interval.endTS <= interval.afterTS })
+		check.intervals = listIntervals(check.changed.afterTS)
+		if check.mayPrecedeWriters && index >= 0 && migration.Reads[index].FirstLockedQueryTS > check.changed.afterTS {
+			check.alternative = listIntervals(migration.Reads[index].FirstLockedQueryTS)
+		}
 		if len(check.intervals) > 0 {
 			planned.checks = append(planned.checks, check)
 		}
@@ -144,39 +162,74 @@ func (m Migration) hasWritten(committed *Snapshot, storageID keys.TableID) bool 
 
 func (r *Relation) hasSameDefinition(other *Relation) bool { return r.encoded == other.encoded }
 
-// NeedsLockFirst reports whether a build must hold lock on the changed tables from its start. That is so if any write
-// of one of them would fail the commit, and in the rerun after a failed check, which finds them locked.
-func (r ReadChecks) NeedsLockFirst(lock *TableLock) bool {
-	return slices.ContainsFunc(r.checks, func(check readCheck) bool {
-		return len(lock.storageIDs) > 0 || len(check.intervals) == 0 || slices.ContainsFunc(check.intervals, func(interval writeInterval) bool {
+// NeedsLockFirst reports whether the build of the tables with builtIDs must hold lock on the changed tables from its start. That is so if the
+// migration replaces a table that it has used, if any write of each built table would fail the commit, and in the rerun after a failed check.
+func (r ReadChecks) NeedsLockFirst(lock *TableLock, builtIDs []keys.TableID) bool {
+	for _, check := range r.checks {
+		if len(lock.storageIDs) > 0 || len(check.intervals) == 0 {
+			return true
+		}
+		if slices.ContainsFunc(check.intervals, func(interval writeInterval) bool {
 			return interval.storageID == check.changed.storageID && interval.endTS == untilCommit
-		})
-	})
+		}) {
+			builtIDs = slices.DeleteFunc(slices.Clone(builtIDs), func(id keys.TableID) bool { return id == check.changed.storageID })
+		}
+	}
+	return len(builtIDs) == 0
 }
 
 // CheckReads fails unless planned holds for transaction. lock must cover the changed tables.
 func (c *Catalog) CheckReads(ctx context.Context, transaction *txn.Transaction, lock *TableLock, planned ReadChecks) error {
+	return c.checkReadsUntil(ctx, transaction, lock.drainedTS, planned, func(changed writeInterval) (bool, error) {
+		return c.transactions.HasWriteBetween(ctx, keys.TableSpan(changed.storageID), changed.afterTS, changed.endTS)
+	})
+}
+
+// CheckReadsUnlocked is CheckReads for the commits up to the current snapshot of transaction. It needs no lock.
+func (c *Catalog) CheckReadsUnlocked(ctx context.Context, transaction *txn.Transaction, planned ReadChecks) error {
+	return c.checkReadsUntil(ctx, transaction, transaction.GetStatementTS(), planned, func(changed writeInterval) (bool, error) {
+		if err := c.checkUnwritten(ctx, transaction, changed); !errors.Is(err, errTableWritten) {
+			return false, err
+		}
+		return true, nil
+	})
+}
+
+// checkReadsUntil applies planned to the commits up to endTS. hasCommit examines the interval of a changed table.
+func (c *Catalog) checkReadsUntil(
+	ctx context.Context, transaction *txn.Transaction, endTS protocol.Timestamp, planned ReadChecks, hasCommit func(writeInterval) (bool, error),
+) error {
 	passedIntervals := map[writeInterval]bool{}
 	for _, check := range planned.checks {
-		if check.changed.afterTS >= lock.drainedTS {
+		if check.changed.endTS = endTS; check.changed.afterTS >= endTS {
 			continue
 		}
-		isWritten, err := c.transactions.HasWriteBetween(ctx, keys.TableSpan(check.changed.storageID), check.changed.afterTS, lock.drainedTS)
+		isWritten, err := hasCommit(check.changed)
 		switch {
 		case err != nil:
 			return err
-		case !isWritten:
-			continue
-		case len(check.intervals) == 0:
+		case isWritten && len(check.intervals) == 0:
 			return errTableWritten
 		}
-		for _, interval := range check.intervals {
-			if interval.endTS = min(interval.endTS, lock.drainedTS); interval.afterTS < interval.endTS && !passedIntervals[interval] {
-				if err := c.checkUnwritten(ctx, transaction, interval); err != nil {
-					return err
+		checkIntervals := func(intervals []writeInterval) error {
+			for _, interval := range intervals {
+				if !isWritten && (!planned.AssumesWriter || check.mayPrecedeWriters || interval.storageID == check.changed.storageID) {
+					continue
 				}
-				passedIntervals[interval] = true
+				if interval.endTS = min(interval.endTS, endTS); interval.afterTS < interval.endTS && !passedIntervals[interval] {
+					if err := c.checkUnwritten(ctx, transaction, interval); err != nil {
+						return err
+					}
+					passedIntervals[interval] = true
+				}
 			}
+			return nil
+		}
+		if err = checkIntervals(check.intervals); errors.Is(err, errTableWritten) && len(check.alternative) > 0 {
+			err = checkIntervals(check.alternative)
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil

@@ -3,6 +3,7 @@ package session
 import (
 	"context"
 
+	"tessel/internal/keys"
 	"tessel/internal/protocol"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/session/ddl"
@@ -32,11 +33,16 @@ func (s *Session) commitChange(ctx context.Context) (commitTS protocol.Timestamp
 // lockAndBuild locks the changed tables, verifies the reads of them, and builds their new indexes and constraints.
 func (s *Session) lockAndBuild(ctx context.Context) error {
 	t, definitions := &s.transaction, s.engine.config.Catalog
-	readChecks, needsBuild, isLockedFirst := s.planReadChecks(ctx), len(ddl.ListPending(t.snapshot)) > 0, true
+	var builtIDs []keys.TableID
+	for _, pending := range ddl.ListPending(t.snapshot) {
+		builtIDs = append(builtIDs, pending.Relation.Table.ID)
+	}
+	readChecks, needsBuild, isLockedFirst := s.planReadChecks(ctx), len(builtIDs) > 0, true
+	readChecks.AssumesWriter = t.canRerunUnnoticed()
 	acquireLock := definitions.LockChangedTables
 	if len(t.writtenTables) == 0 && ddl.CanBuildOnline(t.snapshot) {
 		acquireLock, needsBuild = definitions.WaitForChanges, false
-	} else if needsBuild && !readChecks.NeedsLockFirst(&s.tableLock) {
+	} else if needsBuild && !readChecks.NeedsLockFirst(&s.tableLock, builtIDs) {
 		acquireLock, isLockedFirst = definitions.ExcludeChanges, false
 	}
 	if err := acquireLock(ctx, &s.tableLock, t.snapshot); err != nil {

@@ -63,11 +63,13 @@ func isConflict(err error) bool {
 // mayHideEarlierFailure reports whether err may have occurred in place of a failure, or of another row count, that a deferred
 // check would have given to an earlier statement. A lack of resources, a cancellation or an outage would only repeat.
 func mayHideEarlierFailure(ctx context.Context, err error) bool {
-	if err == nil || ctx.Err() != nil {
-		return false
-	}
+	return err != nil && ctx.Err() == nil && !hasErrorClass(err, "40", "53", "54", "57", "58")
+}
+
+// hasErrorClass reports whether the SQLSTATE of err starts with one of classes.
+func hasErrorClass(err error, classes ...string) bool {
 	code := string(clustererror.Convert(err).Code)
-	return !slices.ContainsFunc([]string{"40", "53", "54", "57", "58"}, func(class string) bool { return strings.HasPrefix(code, class) })
+	return slices.ContainsFunc(classes, func(class string) bool { return strings.HasPrefix(code, class) })
 }
 
 // runLogged runs the statement, and logs it for a rerun. If it fails in a way that a rerun can correct, it runs again after one.
@@ -81,6 +83,7 @@ func (x *execution) runLogged() (CommandTag, error) {
 		// The statement may have met the rows of a commit that FOR UPDATE or an earlier write was to exclude.
 		err = cmp.Or(t.buffer.Transaction.CheckWrites(x.ctx), err)
 	}
+	err = x.attributeToWriter(err)
 	needsRerun := t.mayBeStale(err) || isConflict(err) || (t.buffer.HasUncheckedWrites && mayHideEarlierFailure(x.ctx, err))
 	if needsRerun && t.snapshot != nil && !x.writer.IsSent() && t.canRerun() {
 		if err := s.rerunBeforeStatement(x.ctx, err); err != nil {

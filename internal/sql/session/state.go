@@ -108,7 +108,28 @@ func (x *execution) getCurrentSequence(sequence *catalog.Relation) (*catalog.Rel
 	if isStale && current.LookupID(sequence.ID) == nil {
 		return nil, catalog.ErrTableChanged // The rerun resolves the name in a fresh snapshot.
 	}
-	return cmp.Or(current.LookupID(sequence.ID), sequence), nil
+	latest := cmp.Or(current.LookupID(sequence.ID), sequence)
+	if latest.Sequence.CounterID == sequence.Sequence.CounterID {
+		return latest, nil
+	}
+	x.session.mu.Lock()
+	x.session.transaction.restartCatalog = current
+	x.session.mu.Unlock()
+	return latest, x.checkNotTruncated()
+}
+
+// checkNotTruncated fails if a written table has lost its rows in restartCatalog. The values of a restarted sequence would collide with them.
+func (x *execution) checkNotTruncated() error {
+	x.session.mu.Lock()
+	defer x.session.mu.Unlock()
+	t := &x.session.transaction
+	if t.restartCatalog != nil && slices.ContainsFunc(t.writtenTables, func(table *catalog.Relation) bool {
+		committed, current := x.snapshot.WithoutUncommittedChanges().LookupID(table.ID), t.restartCatalog.LookupID(table.ID)
+		return committed != nil && (current == nil || current.Table.ID != committed.Table.ID)
+	}) {
+		return catalog.ErrTableChanged
+	}
+	return nil
 }
 
 // isSnapshotStale reports whether tessel.max_staleness applies to a transaction that has passed checkWritable.

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -78,6 +79,16 @@ func (t *transaction) recordWrite(table *catalog.Relation, assignedColumns []int
 	t.hasVisibleWrite = len(assignedColumns) == 0 || slices.ContainsFunc(assignedColumns, func(ordinal int) bool {
 		return table.Table.Columns[ordinal].ID <= committed.LookupID(table.ID).Table.LastColumnID
 	})
+}
+
+// attributeToWriter replaces err by a conflict if it depends on rows, and a writer of a changed table has already failed the read checks.
+// In PostgreSQL that writer would wait, so the statement could not meet its rows.
+func (x *execution) attributeToWriter(err error) error {
+	s, t := x.session, &x.session.transaction
+	if err == nil || !t.hasChangedTable || !hasErrorClass(err, "21", "22", "23") {
+		return err
+	}
+	return cmp.Or(x.Cluster().Catalog.CheckReadsUnlocked(x.ctx, t.buffer.Transaction, s.planReadChecks(x.ctx)), err)
 }
 
 // planReadChecks returns the conditions for the commit of the transaction's changes of the catalog.

@@ -50,6 +50,8 @@ type transaction struct {
 	firstCall call
 	// firstCatalog was the current catalog at that statement. It is newer than a snapshot of the past.
 	firstCatalog *catalog.Snapshot
+	// restartCatalog is nil, or the last catalog newer than snapshot from which nextval has taken a restarted sequence. Session.mu guards it.
+	restartCatalog *catalog.Snapshot
 	// isProvisional is set while the snapshot may be slightly stale. See provisional.go.
 	isProvisional bool
 	// writtenTables must have the same definitions when the transaction commits.
@@ -111,7 +113,7 @@ func (s *Session) endTransaction(isCommitted bool) {
 }
 
 func (t *transaction) releaseSnapshot() {
-	t.newConstraints, t.hasVisibleWrite, t.hasChangedTable = nil, false, false
+	t.newConstraints, t.restartCatalog, t.hasVisibleWrite, t.hasChangedTable = nil, nil, false, false
 	t.buffer.Close()
 	t.snapshot, t.firstCatalog, t.writtenTables, t.tableReads, t.readTables, t.isProvisional = nil, nil, nil, nil, nil, false
 }
@@ -285,5 +287,5 @@ func (x *execution) beginWrite(command string, table *catalog.Relation) error {
 	}) {
 		return catalog.ErrTableChanged
 	}
-	return nil
+	return x.checkNotTruncated()
 }
