@@ -22,13 +22,16 @@ type wallSample struct {
 
 func TestReadAtWallTimeMatchesModel(t *testing.T) {
 	for seed := range uint64(12) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) { testRandomClockSteps(t, rand.New(rand.NewPCG(seed, 0))) })
-		})
+		for _, outage := range []time.Duration{0, 3 * time.Second} {
+			t.Run(fmt.Sprintf("seed=%d,outage=%s", seed, outage), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) { testRandomClockSteps(t, rand.New(rand.NewPCG(seed, 0)), outage) })
+			})
+		}
 	}
 }
 
-func testRandomClockSteps(t *testing.T, random *rand.Rand) {
+// testRandomClockSteps adds an outage of the meta group, unless that is 0, to each period that ends without a step.
+func testRandomClockSteps(t *testing.T, random *rand.Rand, outage time.Duration) {
 	// The leader measures its clock at this interval, so the moment of a step is no more precise.
 	const measurementInterval = 260 * time.Millisecond
 	var offset atomic.Int64
@@ -39,12 +42,16 @@ func testRandomClockSteps(t *testing.T, random *rand.Rand) {
 	f.first.run(accountsSchema)
 	var samples []wallSample
 	for periodIndex := range 8 {
-		time.Sleep(measurementInterval)
-		for range 1 + random.IntN(6) {
+		addSample := func() { samples = append(samples, wallSample{readWallClock(), periodIndex, balance}) }
+		commitAndAddSample := func() {
 			f.first.run(addToBalance)
 			balance++
 			time.Sleep(5 * time.Millisecond)
-			samples = append(samples, wallSample{readWallClock(), periodIndex, balance})
+			addSample()
+		}
+		time.Sleep(measurementInterval)
+		for range 1 + random.IntN(6) {
+			commitAndAddSample()
 			time.Sleep(time.Duration(5+random.IntN(1000)) * time.Millisecond)
 		}
 		time.Sleep(measurementInterval)
@@ -60,8 +67,26 @@ func testRandomClockSteps(t *testing.T, random *rand.Rand) {
 					sample.wallTime.Format(time.RFC3339Nano), readBalance), fmt.Sprint(sample.balance))
 			}
 		}
+		// No measurement follows this sample in its period.
+		commitAndAddSample()
+		hasStep := random.IntN(4) > 0
+		if !hasStep && outage > 0 {
+			leaderName := f.GetMetaLeaderName()
+			f.Crash(leaderName)
+			for _, name := range f.ListNames("meta") {
+				f.Isolate(name)
+			}
+			for range 4 {
+				time.Sleep(outage / 4)
+				addSample()
+			}
+			f.Network.Heal()
+			commitAndAddSample()
+			f.Restart(leaderName)
+			time.Sleep(measurementInterval)
+		}
 		periods[periodIndex].end = readWallClock()
-		if random.IntN(4) > 0 {
+		if hasStep {
 			scale := []time.Duration{time.Millisecond, time.Millisecond, time.Millisecond, time.Second}[random.IntN(4)]
 			offset.Store(int64(time.Duration(random.IntN(30_000)-15_000) * scale))
 		}

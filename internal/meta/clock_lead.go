@@ -24,6 +24,12 @@ func extrapolateLead(lead *protocol.ClockLead, wall uint64) uint64 {
 	return max(wall, lead.Timestamp+elapsed-elapsed/slowClockDivisor)
 }
 
+// computeWallTime is the inverse of extrapolateLead. A timestamp before lead means the start of lead.
+func computeWallTime(lead *protocol.ClockLead, timestamp uint64) uint64 {
+	elapsed := max(timestamp, lead.Timestamp) - lead.Timestamp
+	return min(lead.Timestamp+elapsed, lead.WallTimestamp+elapsed+elapsed/(slowClockDivisor-1))
+}
+
 // clockPeriod covers the wall times from start.WallTimestamp to endWall. maxTimestamp starts the next period.
 type clockPeriod struct {
 	start                 *protocol.ClockLead
@@ -34,16 +40,18 @@ type clockPeriod struct {
 func listClockPeriods(leads []*protocol.ClockLead, currentWall uint64) (periods []clockPeriod) {
 	start := &protocol.ClockLead{}
 	for _, next := range leads {
-		end := max(cmp.Or(next.PreviousTimestamp, next.Timestamp), start.Timestamp)
-		elapsed := end - start.Timestamp
-		endWall := min(end, start.WallTimestamp+elapsed+elapsed/(slowClockDivisor-1))
-		// The reservation has covered a gap of this length.
-		if next.WallTimestamp <= addReservationWindow(endWall) {
+		endWall := computeWallTime(start, cmp.Or(next.PreviousTimestamp, next.Timestamp))
+		if isReached(next.WallTimestamp, endWall) {
 			endWall = max(endWall, next.WallTimestamp)
 		}
 		periods, start = append(periods, clockPeriod{start: start, endWall: endWall, maxTimestamp: next.Timestamp}), next
 	}
 	return append(periods, clockPeriod{start: start, endWall: currentWall, maxTimestamp: uint64(protocol.MaxTimestamp)})
+}
+
+// isReached reports whether a clock that shows current has reached wall, to the precision of its measurements.
+func isReached(wall, current uint64) bool {
+	return wall <= uint64(protocol.Timestamp(current).Add(reservationInterval))
 }
 
 func addReservationWindow(timestamp uint64) uint64 {
@@ -64,8 +72,10 @@ func findClockPeriod(periods []clockPeriod, wall uint64) clockPeriod {
 		func(_ int, period clockPeriod) bool {
 			return period.endWall < wall && wall <= addReservationWindow(period.endWall)
 		},
-		func(_ int, period clockPeriod) bool {
-			return wall < period.start.WallTimestamp && period.start.WallTimestamp <= addReservationWindow(wall)
+		func(index int, period clockPeriod) bool {
+			start, previousStart := period.start.WallTimestamp, periods[max(index-1, 0)].start.WallTimestamp
+			precedesPrevious := wall < previousStart && previousStart <= start
+			return wall < start && start <= addReservationWindow(wall) && !precedesPrevious
 		},
 		// A time that a step or an outage has skipped means the end of that gap.
 		func(index int, period clockPeriod) bool {
@@ -89,24 +99,78 @@ func (s *state) applyClockLead(lead *protocol.ClockLead) {
 	}
 	s.gc.ClockLeads = leads
 	s.writer.put(gcRecord, 0, s.gc)
+	s.leaderClock = clockEstimate{}
+	s.observeLeaderClock()
 }
 
-// startsClockPeriod sets lead.PreviousTimestamp, and reports whether lead is outside the last recorded period. The state is locked.
-func (s *state) startsClockPeriod(lead *protocol.ClockLead) bool {
-	lead.PreviousTimestamp = uint64(protocol.Timestamp(s.cluster.TimestampLimit).Add(-reservationWindow))
-	last := &protocol.ClockLead{}
+func (s *state) getLastClockLead() *protocol.ClockLead {
 	if count := len(s.gc.ClockLeads); count > 0 {
-		last = s.gc.ClockLeads[count-1]
+		return s.gc.ClockLeads[count-1]
 	}
+	return &protocol.ClockLead{}
+}
+
+// clockEstimate continues the wall clock of the last period by this node's monotonic clock, which tells an outage
+// from a step forward. It is a lower bound: a node applies a reservation late, above all after a restart.
+type clockEstimate struct {
+	wall            protocol.Timestamp
+	observationTime time.Time
+}
+
+func (e clockEstimate) readWallClock(now time.Time) protocol.Timestamp {
+	if e.wall == 0 {
+		return 0
+	}
+	return e.wall.AddPrecisely(max(now.Sub(e.observationTime), 0))
+}
+
+// observeLeaderClock raises s.leaderClock to the wall time of the last reservation.
+func (s *state) observeLeaderClock() {
+	now, wall := time.Now(), protocol.Timestamp(computeWallTime(s.getLastClockLead(), s.getReservationTimestamp()))
+	s.leaderClock = clockEstimate{wall: max(wall, s.leaderClock.readWallClock(now)), observationTime: now}
+}
+
+// getReservationTimestamp returns the oracle's clock at the last reservation.
+func (s *state) getReservationTimestamp() uint64 {
+	return uint64(protocol.Timestamp(s.cluster.TimestampLimit).Add(-reservationWindow))
+}
+
+// estimatePeriodEnd returns the oracle's clock at the end of the last period, given a later reading of the wall clock. The state is locked.
+func (l *leader) estimatePeriodEnd(wall uint64, now time.Time) uint64 {
+	last := l.state.getLastClockLead()
+	estimatedWall := max(uint64(l.state.leaderClock.readWallClock(now)), last.WallTimestamp)
+	// A period outlasts its last reservation: until a step, or until its leader fails, at any time that the reservation covers.
+	end := max(
+		l.state.getReservationTimestamp(), uint64(l.inheritedLimit.Add(-reserveHeadroom)),
+		min(extrapolateLead(last, estimatedWall), uint64(protocol.Timestamp(l.state.cluster.TimestampLimit).Add(-reserveHeadroom))),
+	)
+	if isReached(wall, estimatedWall) {
+		// There was no step forward, so the clock has shown each time of an outage.
+		end = max(end, extrapolateLead(last, max(wall, last.WallTimestamp)))
+	}
+	return end
+}
+
+// startsClockPeriod reports whether lead is outside the last recorded period. The state is locked.
+func (s *state) startsClockPeriod(lead *protocol.ClockLead) bool {
+	last := s.getLastClockLead()
 	// Only a step forward or an outage takes the clock past the limit.
 	return lead.Timestamp > s.cluster.TimestampLimit || lead.WallTimestamp < last.WallTimestamp ||
 		protocol.Timestamp(lead.Timestamp).Sub(protocol.Timestamp(extrapolateLead(last, lead.WallTimestamp))).Abs() > time.Millisecond
 }
 
+// detectClockPeriod measures the clock, and reports whether the result starts a period. The state is locked.
+func (l *leader) detectClockPeriod(now time.Time) (lead *protocol.ClockLead, isStart bool) {
+	lead = l.oracle.measureLead(now)
+	lead.PreviousTimestamp = l.estimatePeriodEnd(lead.WallTimestamp, now)
+	return lead, l.state.startsClockPeriod(lead)
+}
+
 // recordClockLead starts a task in group if the clock has left the last period. It must precede the proposal of the next limit.
 func (l *leader) recordClockLead(group *errgroup.Group, now time.Time) {
-	lead, isStart := l.oracle.measureLead(now), false
-	if l.state.inspect(func() { isStart = l.state.startsClockPeriod(lead) }); isStart {
+	var lead *protocol.ClockLead
+	var isStart bool
+	if l.state.inspect(func() { lead, isStart = l.detectClockPeriod(now) }); isStart {
 		group.Go(func() error {
 			_, err := l.propose(l.ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_AddClockLead{AddClockLead: lead}})
 			return err
@@ -118,8 +182,9 @@ func (l *leader) recordClockLead(group *errgroup.Group, now time.Time) {
 func (l *leader) convertWallTime(ctx context.Context, request *protocol.WallTimestamp) (*protocol.WallTimestamp, error) {
 	var periods []clockPeriod
 	l.state.inspect(func() {
-		current, leads := l.oracle.measureLead(time.Now()), slices.Clip(l.state.gc.ClockLeads)
-		if l.state.startsClockPeriod(current) {
+		leads := slices.Clip(l.state.gc.ClockLeads)
+		current, isStart := l.detectClockPeriod(time.Now())
+		if isStart {
 			leads = append(leads, current)
 		}
 		periods = listClockPeriods(leads, current.WallTimestamp)

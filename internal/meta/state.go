@@ -94,6 +94,8 @@ type state struct {
 	retentionSamples [2][]retentionSample
 	// gcRoundTime is when this replica last applied the start of a round of garbage collection, or was loaded.
 	gcRoundTime time.Time
+	// leaderClock is not part of the stored state.
+	leaderClock clockEstimate
 
 	// writer receives the changed records while a command is applied.
 	writer recordWriter
@@ -190,6 +192,7 @@ func (s *state) Apply(batch *replication.ApplyBatch, entry replication.Command) 
 		}
 	case *protocol.MetaCommand_RaiseTimestampLimit:
 		s.raiseTimestampLimit(kind.RaiseTimestampLimit)
+		s.observeLeaderClock()
 		s.applyRetentionWindow(command.RetentionWindow)
 	case *protocol.MetaCommand_RaiseCatalogWatermark:
 		s.raiseCatalogWatermark(kind.RaiseCatalogWatermark)
