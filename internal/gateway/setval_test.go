@@ -266,3 +266,18 @@ func TestSequenceCallsIgnoreMaxStaleness(t *testing.T) {
 		})
 	}
 }
+
+func TestCurrvalMatchesNextvalUnderMaxStaleness(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		const lastInvoice = "SELECT currval('invoices')"
+		f.first.run("CREATE SEQUENCE invoices")
+		for _, sql := range []string{lastInvoice, "BEGIN READ ONLY; " + lastInvoice + "; COMMIT"} {
+			time.Sleep(10 * time.Second)
+			f.second.run("SET tessel.max_staleness = '5s'")
+			f.second.run(nextInvoice + " FROM generate_series(1, 2)")
+			f.first.run("DROP SEQUENCE invoices; CREATE SEQUENCE invoices START 50")
+			f.second.requireResult(nextInvoice, "50")
+			f.second.requireResult(sql, "50")
+		}
+	})
+}

@@ -86,6 +86,14 @@ func (x *execution) getStaleTimestamp() (protocol.Timestamp, error) {
 	return meta.GetStaleTimestamp(x.ctx, min(x.settings.MaxStaleness, meta.Retention()/2))
 }
 
+// CheckSequenceExists fails with ErrTableChanged if tessel.max_staleness applies and sequence has been dropped, as NextValue does.
+func (x *execution) CheckSequenceExists(sequence *catalog.Relation) (err error) {
+	if x.settings.MaxStaleness > 0 && x.settings.ReadTimestamp == 0 && x.isSnapshotStale() {
+		_, err = x.getCurrentSequence(sequence)
+	}
+	return err
+}
+
 // setUsedTables selects the writes that the reads of planned check against its snapshot.
 func (t *transaction) setUsedTables(planned *cachedPlan) {
 	var storageIDs []keys.TableID

@@ -84,6 +84,9 @@ func defineSessionFunctions() []*expr.Function {
 			return state.NextValue(sequence)
 		})),
 		defineFunctions("currval(regclass) int8!", bindSequence(func(state State, sequence *catalog.Relation, _ []types.Datum) (any, error) {
+			if err := state.CheckSequenceExists(sequence); err != nil {
+				return nil, err
+			}
 			return state.GetLastValue(sequence)
 		})),
 		defineFunctions("setval(regclass, int8) int8!; setval(regclass, int8, bool) int8!",

@@ -61,6 +61,8 @@ type State interface {
 	// NextValue and GetLastValue implement nextval and currval.
 	NextValue(sequence *catalog.Relation) (int64, error)
 	GetLastValue(sequence *catalog.Relation) (int64, error)
+	// CheckSequenceExists precedes GetLastValue, so that currval uses the same sequence as nextval in a stale snapshot.
+	CheckSequenceExists(sequence *catalog.Relation) error
 	// SetValue implements setval.
 	SetValue(sequence *catalog.Relation, value int64, isCalled bool) error
 }
