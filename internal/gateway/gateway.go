@@ -83,8 +83,8 @@ func Serve(ctx context.Context, config Config, listener net.Listener) error {
 		Meta: config.Meta, Router: config.Router, FS: config.FS, Transactions: transactions, Memory: memory,
 		Catalog: definitions,
 		Activity: activity.NewTracker(activity.Config{
-			ReleaseCounter: definitions.ReleaseCounter,
-			Meta:           config.Meta, Node: config.Node, SlowQueryThreshold: config.SlowQueryThreshold, Logger: config.Logger, Registerer: config.Registerer,
+			ReleaseCounter: definitions.ReleaseCounter, GetUsedEnd: definitions.GetUsedEnd,
+			Meta: config.Meta, Node: config.Node, SlowQueryThreshold: config.SlowQueryThreshold, Logger: config.Logger, Registerer: config.Registerer,
 		}),
 	}
 	background.Go(func() { cluster.Activity.Run(ctx) })

@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -139,6 +140,54 @@ func TestResumedCatalogRepeatsNoSequenceValueOfARunningGateway(t *testing.T) {
 			})
 		})
 	}
+}
+
+// runAfterLostBlocks runs test once the catalog has resumed without the values 1 to 32 that gateway-2 has taken of each sequence in queries.
+func runAfterLostBlocks(t *testing.T, test func(t *testing.T, f fixture, queries []string)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, testcluster.Options{MetaCount: 1, StoreCount: 6})
+		f.first.run("CREATE TABLE events (number int)")
+		var queries []string
+		for i := range 8 {
+			f.first.run(fmt.Sprintf("CREATE SEQUENCE numbers_%d", i))
+			queries = append(queries, fmt.Sprintf("SELECT nextval('numbers_%d')", i))
+		}
+		f.loseCatalogWritesBesideGateways(t, func() { f.second.run(strings.Join(queries, " FROM generate_series(1, 32); ") + " FROM generate_series(1, 32)") })()
+		time.Sleep(15 * time.Second)
+		test(t, f, queries)
+	})
+}
+
+// runStaggered starts queries 100 ms apart, each on a connection of its own to gateway-1, and waits for them.
+func (f fixture) runStaggered(queries []string) {
+	var waits []func() error
+	for _, sql := range queries {
+		waits = append(waits, client{f.Connect("gateway-1"), f.first.t}.sendAndSleep(sql, 100*time.Millisecond))
+	}
+	for _, wait := range waits {
+		assert.NoError(f.first.t, wait())
+	}
+}
+
+func TestResumedCatalogRepeatsNoSequenceValueOfAGatewayWithoutStores(t *testing.T) {
+	runAfterLostBlocks(t, func(t *testing.T, f fixture, queries []string) {
+		f.Network.Partition([]string{"gateway-2"}, f.ListNames("store"))
+		f.runStaggered(queries)
+		f.Network.Heal()
+		for _, sql := range queries {
+			f.first.requireResult(sql, "34")
+		}
+	})
+}
+
+func TestResumedSequencesWaitForASilentGatewayConcurrently(t *testing.T) {
+	runAfterLostBlocks(t, func(t *testing.T, f fixture, queries []string) {
+		f.Network.Partition([]string{"gateway-2"}, f.ListNames("meta"))
+		startTime := time.Now()
+		f.runStaggered(queries)
+		require.Less(t, time.Since(startTime), 3*time.Second)
+	})
 }
 
 func TestSetvalDeterminesTheNextValueAfterTheCatalogResumes(t *testing.T) {

@@ -780,6 +780,8 @@ type GatewayCall struct {
 	Signal          *SessionSignal `protobuf:"bytes,5,opt,name=signal,proto3" json:"signal,omitempty"`
 	// If not 0, the gateway returns the unused values of its block of this counter.
 	ReleasedCounterId uint32 `protobuf:"varint,10,opt,name=released_counter_id,json=releasedCounterId,proto3" json:"released_counter_id,omitempty"`
+	// If set, the gateway also reports used_end, and limits the release so that its answer is in time.
+	ReportsUsedEnd bool `protobuf:"varint,11,opt,name=reports_used_end,json=reportsUsedEnd,proto3" json:"reports_used_end,omitempty"`
 	// The store whose marks to list, or 0.
 	SyncMarkNodeId uint64 `protobuf:"varint,6,opt,name=sync_mark_node_id,json=syncMarkNodeId,proto3" json:"sync_mark_node_id,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -858,6 +860,13 @@ func (x *GatewayCall) GetReleasedCounterId() uint32 {
 	return 0
 }
 
+func (x *GatewayCall) GetReportsUsedEnd() bool {
+	if x != nil {
+		return x.ReportsUsedEnd
+	}
+	return false
+}
+
 func (x *GatewayCall) GetSyncMarkNodeId() uint64 {
 	if x != nil {
 		return x.SyncMarkNodeId
@@ -880,6 +889,8 @@ type GatewayAnswer struct {
 	SignalResult  SignalResult `protobuf:"varint,7,opt,name=signal_result,json=signalResult,proto3,enum=tessel.SignalResult" json:"signal_result,omitempty"`
 	// The values of the released counter that stay reserved. It is absent after a failure.
 	ReservedCount *uint64 `protobuf:"varint,10,opt,name=reserved_count,json=reservedCount,proto3,oneof" json:"reserved_count,omitempty"`
+	// It exceeds each value of the released counter that the gateway has returned, also after a failure.
+	UsedEnd uint64 `protobuf:"varint,11,opt,name=used_end,json=usedEnd,proto3" json:"used_end,omitempty"`
 	// The last SyncMark that the gateway has received of each of the store's runs.
 	SyncMarks     []uint64 `protobuf:"fixed64,8,rep,packed,name=sync_marks,json=syncMarks,proto3" json:"sync_marks,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -968,6 +979,13 @@ func (x *GatewayAnswer) GetSignalResult() SignalResult {
 func (x *GatewayAnswer) GetReservedCount() uint64 {
 	if x != nil && x.ReservedCount != nil {
 		return *x.ReservedCount
+	}
+	return 0
+}
+
+func (x *GatewayAnswer) GetUsedEnd() uint64 {
+	if x != nil {
+		return x.UsedEnd
 	}
 	return 0
 }
@@ -1192,7 +1210,7 @@ const file_monitoring_proto_rawDesc = "" +
 	"\rbucket_counts\x18\x02 \x03(\x04R\fbucketCounts\x12\x1f\n" +
 	"\verror_count\x18\x03 \x01(\x04R\n" +
 	"errorCount\x12#\n" +
-	"\rtotal_seconds\x18\x04 \x01(\x01R\ftotalSeconds\"\xa7\x02\n" +
+	"\rtotal_seconds\x18\x04 \x01(\x01R\ftotalSeconds\"\xd1\x02\n" +
 	"\vGatewayCall\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12#\n" +
 	"\rgateway_index\x18\x02 \x01(\rR\fgatewayIndex\x12%\n" +
@@ -1200,8 +1218,9 @@ const file_monitoring_proto_rawDesc = "" +
 	"\x10lists_statements\x18\x04 \x01(\bR\x0flistsStatements\x12-\n" +
 	"\x06signal\x18\x05 \x01(\v2\x15.tessel.SessionSignalR\x06signal\x12.\n" +
 	"\x13released_counter_id\x18\n" +
-	" \x01(\rR\x11releasedCounterId\x12)\n" +
-	"\x11sync_mark_node_id\x18\x06 \x01(\x04R\x0esyncMarkNodeId\"\x95\x03\n" +
+	" \x01(\rR\x11releasedCounterId\x12(\n" +
+	"\x10reports_used_end\x18\v \x01(\bR\x0ereportsUsedEnd\x12)\n" +
+	"\x11sync_mark_node_id\x18\x06 \x01(\x04R\x0esyncMarkNodeId\"\xb0\x03\n" +
 	"\rGatewayAnswer\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12!\n" +
 	"\fgateway_name\x18\x02 \x01(\tR\vgatewayName\x12\x1d\n" +
@@ -1214,7 +1233,8 @@ const file_monitoring_proto_rawDesc = "" +
 	"\x0ewindow_seconds\x18\x06 \x01(\x01R\rwindowSeconds\x129\n" +
 	"\rsignal_result\x18\a \x01(\x0e2\x14.tessel.SignalResultR\fsignalResult\x12*\n" +
 	"\x0ereserved_count\x18\n" +
-	" \x01(\x04H\x00R\rreservedCount\x88\x01\x01\x12\x1d\n" +
+	" \x01(\x04H\x00R\rreservedCount\x88\x01\x01\x12\x19\n" +
+	"\bused_end\x18\v \x01(\x04R\ausedEnd\x12\x1d\n" +
 	"\n" +
 	"sync_marks\x18\b \x03(\x06R\tsyncMarksB\x11\n" +
 	"\x0f_reserved_count\"G\n" +

@@ -272,6 +272,7 @@ func (m *GatewayCall) CloneVT() *GatewayCall {
 	r.ListsStatements = m.ListsStatements
 	r.Signal = m.Signal.CloneVT()
 	r.ReleasedCounterId = m.ReleasedCounterId
+	r.ReportsUsedEnd = m.ReportsUsedEnd
 	r.SyncMarkNodeId = m.SyncMarkNodeId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -294,6 +295,7 @@ func (m *GatewayAnswer) CloneVT() *GatewayAnswer {
 	r.IsMissing = m.IsMissing
 	r.WindowSeconds = m.WindowSeconds
 	r.SignalResult = m.SignalResult
+	r.UsedEnd = m.UsedEnd
 	if rhs := m.Sessions; rhs != nil {
 		tmpContainer := make([]*SessionInfo, len(rhs))
 		for k, v := range rhs {
@@ -1068,6 +1070,16 @@ func (m *GatewayCall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReportsUsedEnd {
+		i--
+		if m.ReportsUsedEnd {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.ReleasedCounterId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReleasedCounterId))
 		i--
@@ -1150,6 +1162,11 @@ func (m *GatewayAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UsedEnd != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UsedEnd))
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.ReservedCount != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ReservedCount))
@@ -1654,6 +1671,9 @@ func (m *GatewayCall) SizeVT() (n int) {
 	if m.ReleasedCounterId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReleasedCounterId))
 	}
+	if m.ReportsUsedEnd {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1697,6 +1717,9 @@ func (m *GatewayAnswer) SizeVT() (n int) {
 	}
 	if m.ReservedCount != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.ReservedCount))
+	}
+	if m.UsedEnd != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UsedEnd))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3644,6 +3667,26 @@ func (m *GatewayCall) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportsUsedEnd", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReportsUsedEnd = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3936,6 +3979,25 @@ func (m *GatewayAnswer) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ReservedCount = &v
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UsedEnd", wireType)
+			}
+			m.UsedEnd = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UsedEnd |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2,6 +2,7 @@ package activity
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"tessel/internal/keys"
@@ -54,22 +55,37 @@ func (t *Tracker) answerCalls(ctx context.Context) {
 		// After an error, Call has waited between its attempts.
 		response, _ := metaclient.Call(ctx, t.config.Meta, protocol.PollGatewayCalls, request)
 		request = &protocol.PollGatewayCallsRequest{NodeId: request.NodeId}
+		var releases sync.WaitGroup
 		for _, call := range response.GetCalls() {
-			request.Answers = append(request.Answers, t.answerCall(ctx, call))
+			answer := t.answerCall(call)
+			request.Answers = append(request.Answers, answer)
+			if call.ReleasedCounterId != 0 {
+				releases.Go(func() { t.releaseCounter(ctx, call, answer) })
+			}
 		}
+		releases.Wait()
 	}
 }
 
-func (t *Tracker) answerCall(ctx context.Context, call *protocol.GatewayCall) *protocol.GatewayAnswer {
-	answer := &protocol.GatewayAnswer{CallId: call.CallId, SignalResult: t.deliverSignal(call.Signal)}
-	if call.ReleasedCounterId != 0 {
-		// Cancel requests wait behind this call.
-		ctx, cancel := context.WithTimeout(ctx, forwardTimeout/2)
-		defer cancel()
-		if reservedCount, err := t.config.ReleaseCounter(ctx, keys.TableID(call.ReleasedCounterId)); err == nil {
-			answer.ReservedCount = &reservedCount
-		}
+// releaseCounter completes answer for the released_counter_id of call. Cancel requests and later calls wait behind it.
+func (t *Tracker) releaseCounter(ctx context.Context, call *protocol.GatewayCall, answer *protocol.GatewayAnswer) {
+	id, timeout := keys.TableID(call.ReleasedCounterId), forwardTimeout/2
+	if call.ReportsUsedEnd {
+		// A failed release only leaves a gap, but values repeat if meta's timeout for the answer expires.
+		timeout = forwardTimeout / 8
 	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if reservedCount, err := t.config.ReleaseCounter(ctx, id); err == nil {
+		answer.ReservedCount = &reservedCount
+	}
+	if call.ReportsUsedEnd {
+		answer.UsedEnd = t.config.GetUsedEnd(id)
+	}
+}
+
+func (t *Tracker) answerCall(call *protocol.GatewayCall) *protocol.GatewayAnswer {
+	answer := &protocol.GatewayAnswer{CallId: call.CallId, SignalResult: t.deliverSignal(call.Signal)}
 	if call.ListsSessions {
 		answer.Sessions = t.describeSessions()
 	}

@@ -32,6 +32,8 @@ type Config struct {
 	Node *protocol.Node
 	// ReleaseCounter answers the released_counter_id of a protocol.GatewayCall.
 	ReleaseCounter func(context.Context, keys.TableID) (reservedCount uint64, err error)
+	// GetUsedEnd answers its reports_used_end, without a request.
+	GetUsedEnd func(keys.TableID) uint64
 	// SlowQueryThreshold is the duration from which a statement is logged, or 0 for no log.
 	SlowQueryThreshold time.Duration
 	Logger             *slog.Logger

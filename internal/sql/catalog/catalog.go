@@ -58,10 +58,8 @@ type Catalog struct {
 	startTime     time.Time
 
 	// counters holds a *counter for each keys.TableID.
-	counters sync.Map
-	// recoveryPermit lets one caller of getBound at a time ask the gateways.
-	recoveryPermit syncutil.Semaphore
-	estimates      estimateCache
+	counters  sync.Map
+	estimates estimateCache
 	// dropSignal wakes the deletion of dropped spans.
 	dropSignal syncutil.Signal
 }
@@ -77,7 +75,6 @@ func New(meta *metaclient.Client, router *routing.Router, transactions *txn.Clie
 	c := &Catalog{
 		meta: meta, router: router, transactions: transactions, memory: memory, logger: logger, startTime: time.Now(),
 		loadPermit: syncutil.NewSemaphore(1), observationPermit: syncutil.NewSemaphore(1), dropSignal: syncutil.NewSignal(),
-		recoveryPermit: syncutil.NewSemaphore(1),
 	}
 	c.estimates.entries = map[keys.TableID]*estimateEntry{}
 	c.versions.Store(&[]cachedVersion{})

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"math/bits"
+	"sync/atomic"
 	"time"
 
 	"tessel/internal/keys"
@@ -38,11 +39,14 @@ const (
 
 // counter is a gateway's reserved block [next, end) of one stored counter.
 type counter struct {
-	// permit guards the other fields. It is held while a block is reserved.
-	permit    syncutil.Semaphore
-	next, end uint64
+	// recoveryPermit lets one caller of getBound at a time ask the gateways.
+	recoveryPermit syncutil.Semaphore
 	// usedEnd exceeds each value that the gateway has returned. So does the stored counter, unless the catalog has lost writes.
-	usedEnd      uint64
+	// Only a write needs permit.
+	usedEnd atomic.Uint64
+	// permit guards the following fields. It is held while a block is reserved.
+	permit       syncutil.Semaphore
+	next, end    uint64
 	blockSize    uint64
 	reservedTime time.Time
 	// isOversized is set if the block exceeds the bound of minBlockCount.
@@ -86,13 +90,17 @@ func writeCounter(transaction *txn.Transaction, id keys.TableID, first, count ui
 	return writeValue(transaction, newSystemKey(countersTableID, id), end)
 }
 
-// acquireBlock returns the gateway's block of a counter. The caller must release its permit.
-func (c *Catalog) acquireBlock(ctx context.Context, id keys.TableID) (*counter, error) {
+func (c *Catalog) getBlock(id keys.TableID) *counter {
 	entry, isFound := c.counters.Load(id)
 	if !isFound {
-		entry, _ = c.counters.LoadOrStore(id, &counter{permit: syncutil.NewSemaphore(1)})
+		entry, _ = c.counters.LoadOrStore(id, &counter{permit: syncutil.NewSemaphore(1), recoveryPermit: syncutil.NewSemaphore(1)})
 	}
-	block := entry.(*counter)
+	return entry.(*counter)
+}
+
+// acquireBlock returns the gateway's block of a counter. The caller must release its permit.
+func (c *Catalog) acquireBlock(ctx context.Context, id keys.TableID) (*counter, error) {
+	block := c.getBlock(id)
 	return block, block.permit.Acquire(ctx)
 }
 
@@ -118,7 +126,7 @@ func (c *Catalog) releaseBlock(ctx context.Context, id keys.TableID, block *coun
 		}
 		return err
 	})
-	return max(reservedCount, block.usedEnd), txn.HideUnknownOutcome(err)
+	return max(reservedCount, block.usedEnd.Load()), txn.HideUnknownOutcome(err)
 }
 
 // ReleaseCounter is releaseBlock for this gateway's block of the counter with id.
@@ -211,7 +219,7 @@ func (c *Catalog) takeValue(ctx context.Context, sequence *Sequence, lastValue, 
 		block.isOversized = block.end-block.next > getSize(block.next, 0)
 	}
 	block.next++
-	block.usedEnd = max(block.usedEnd, block.next)
+	block.usedEnd.Store(max(block.usedEnd.Load(), block.next))
 	return block.next - 1, nil
 }
 

@@ -14,10 +14,11 @@ func (c *Catalog) getBound(ctx context.Context, id keys.TableID, timeline uint64
 	if bound, err := c.getObservedBound(ctx, id); err != nil || bound.Timeline >= timeline {
 		return bound, err
 	}
-	if err := c.recoveryPermit.Acquire(ctx); err != nil {
+	recoveryPermit := c.getBlock(id).recoveryPermit
+	if err := recoveryPermit.Acquire(ctx); err != nil {
 		return counterBound{}, err
 	}
-	defer c.recoveryPermit.Release()
+	defer recoveryPermit.Release()
 	if bound, err := c.getObservedBound(ctx, id); err != nil || bound.Timeline >= timeline {
 		return bound, err
 	}
@@ -25,12 +26,12 @@ func (c *Catalog) getBound(ctx context.Context, id keys.TableID, timeline uint64
 	if err != nil {
 		return counterBound{}, err
 	}
-	response, err := metaclient.Call(ctx, c.meta, protocol.CallGateways, &protocol.GatewayCall{ReleasedCounterId: uint32(id)})
+	response, err := metaclient.Call(ctx, c.meta, protocol.CallGateways, &protocol.GatewayCall{ReleasedCounterId: uint32(id), ReportsUsedEnd: true})
 	if err != nil {
 		return counterBound{}, err
 	}
 	for _, answer := range response.Answers {
-		reservedCount = max(reservedCount, answer.GetReservedCount())
+		reservedCount = max(reservedCount, answer.GetReservedCount(), answer.UsedEnd)
 	}
 	if err := c.raiseBound(ctx, id, counterBound{MinIndex: reservedCount, Timeline: timeline}); err != nil {
 		return counterBound{}, err
@@ -49,3 +50,6 @@ func (c *Catalog) getObservedBound(ctx context.Context, id keys.TableID) (counte
 	}
 	return observed.bounds[id], nil
 }
+
+// GetUsedEnd returns a value above all that this gateway has returned of the counter with id.
+func (c *Catalog) GetUsedEnd(id keys.TableID) uint64 { return c.getBlock(id).usedEnd.Load() }
