@@ -7,7 +7,7 @@ Status: partly fixed
 - **Cause:** The ID counters are stored only in the catalog and went back with it. Other regions kept the data.
 - **Fix:** Hidden keys start at the timeline of the catalog's region, which is a time. In each new timeline, relation IDs skip 65,536 values beyond the counter and the last region's table, and the first new column of a table skips 100.
 - **Fix for sequences:** In each new timeline, the first use of a sequence asks all gateways for the highest value that they have returned, and stores it as the counter's bound ([K296](K296.md)). A value whose reservation has waited for the resumption is discarded. On processes, 0.2.1 repeated 160 of 480 values, and 320 of 6,480 if statements were waiting; now none.
-- **Second fix for sequences:** Independent testing of the first found two faults. A gateway that reached meta but no store reported nothing, so its 32 values were repeated. It now reports its highest value from memory. It handles such calls concurrently, and gives the release of a block 375 ms, so that a later call is also answered within meta's 2 s. And a gateway asked for one sequence at a time, so first uses waited about 4.2 s beside a paused gateway. Each sequence now has its own permit.
+- **Second fix for sequences:** Independent testing of the first found two faults. A gateway that reached meta but no store reported nothing, so its 32 values were repeated. It now reports its highest value from memory. It handles such calls concurrently, and gives the release of a block 375 ms, so that a later call is also answered within meta's 2 s. And a gateway asked for one sequence at a time, so first uses waited about 4.2 s beside a paused gateway. Each sequence now has its own permit: on processes, ten concurrent first inserts took 2.1 to 2.2 s (two runs).
 - **Rejected:** Relation and column IDs have too few bits for a time. A scan for the highest column ID in the rows is exact, but the first `ADD COLUMN` would read the whole table also after a resumption that has lost nothing.
 - **Rejected for sequences,** on paper: No skip fits every range, because a `bigint` sequence may fill a `smallint` column. The maximum of the owning column misses other uses and deleted rows, needs a scan, and may be an explicit value such as 2147483647. That would exhaust the sequence after a resumption that has lost nothing.
 - **Remainder:** A sequence repeats the values that only a stopped, restarted or silent gateway has returned, or one of 0.2.1 or earlier, and those that followed a lost `setval`. Also not covered: a loss of more IDs than are skipped, column IDs after a second loss of the same writes, and a statement that precedes the gateway's notice of the new timeline.
