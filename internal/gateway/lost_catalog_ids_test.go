@@ -153,7 +153,9 @@ func runAfterLostBlocks(t *testing.T, test func(t *testing.T, f fixture, queries
 			f.first.run(fmt.Sprintf("CREATE SEQUENCE numbers_%d", i))
 			queries = append(queries, fmt.Sprintf("SELECT nextval('numbers_%d')", i))
 		}
-		f.loseCatalogWritesBesideGateways(t, func() { f.second.run(strings.Join(queries, " FROM generate_series(1, 32); ") + " FROM generate_series(1, 32)") })()
+		f.loseCatalogWritesBesideGateways(t, func() {
+			f.second.run(strings.Join(queries, " FROM generate_series(1, 32); ") + " FROM generate_series(1, 32)")
+		})()
 		time.Sleep(15 * time.Second)
 		test(t, f, queries)
 	})
