@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"tessel/internal/knownbug"
 	"tessel/internal/testcluster"
 )
 
@@ -45,5 +46,24 @@ func TestLocksOfOldTransactionExpireAfterClockWasSetBack(t *testing.T) {
 		require.NotEqual(t, "0", f.second.run("SELECT count(*) FROM tessel.locks"))
 		time.Sleep(5 * time.Second)
 		f.second.requireResult("SELECT count(*) FROM tessel.locks", "0")
+	})
+}
+
+func TestReadAtWallTimeOmitsCommitsAfterLateReservation(t *testing.T) {
+	if knownbug.ExpectFailure(t, "K335", "the read shows a later commit") {
+		return
+	}
+	runOperationsTest(t, testcluster.Options{MetaCount: 3}, func(t *testing.T, f fixture) {
+		for _, name := range f.ListNames("meta") {
+			f.StallDisk(name)
+			time.AfterFunc(1200*time.Millisecond, func() { f.Resume(name) })
+		}
+		time.Sleep(900 * time.Millisecond)
+		readTime := time.Now()
+		time.Sleep(50 * time.Millisecond)
+		f.first.run(addToBalance)
+		time.Sleep(3 * time.Second)
+		f.second.run("SET tessel.read_timestamp = '" + readTime.Format(time.RFC3339Nano) + "'")
+		require.Equal(t, "100", f.second.run(readBalance), "the read shows a later commit")
 	})
 }
