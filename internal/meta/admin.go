@@ -64,7 +64,7 @@ func (l *leader) forceChange(ctx context.Context, request *protocol.ChangeRegion
 			return l.executeSteps(ctx, id, planMiddleSplit(end))
 		}
 	case protocol.RegionChangeKind_REGION_CHANGE_KIND_SPLIT_AT:
-		return l.splitAndSpread(ctx, request.SplitKeys)
+		return l.splitAndSpread(ctx, request.SplitKeys, request.SkipsSplitSeeds)
 	case protocol.RegionChangeKind_REGION_CHANGE_KIND_SCATTER:
 		return l.scatter(ctx, request.Span.KeySpan(), l.executeOperator)
 	case protocol.RegionChangeKind_REGION_CHANGE_KIND_MERGE:
@@ -145,7 +145,7 @@ func (l *leader) cloneTable() (table *routing.Table) {
 
 // splitAndSpread makes each key the start of a region. With many keys, it splits at growing samples and
 // scatters those regions first. The others then split off where they belong, and need no move.
-func (l *leader) splitAndSpread(ctx context.Context, splitKeys []keys.Key) error {
+func (l *leader) splitAndSpread(ctx context.Context, splitKeys []keys.Key, skipsSplitSeeds bool) error {
 	for _, key := range splitKeys {
 		if len(key) < keys.TablePrefixLength || !keys.FullSpan().ContainsKey(key) {
 			return fmt.Errorf("split key %s is not in a table", keys.Format(key))
@@ -159,6 +159,12 @@ func (l *leader) splitAndSpread(ctx context.Context, splitKeys []keys.Key) error
 		l.state.inspect(l.state.scheduler.PauseBalancing)
 		defer l.state.inspect(l.state.scheduler.ResumeBalancing)
 	}
+	if skipsSplitSeeds {
+		table := l.cloneTable()
+		levels = slices.DeleteFunc(levels, func(seeds []keys.Key) bool {
+			return !slices.ContainsFunc(seeds, func(key keys.Key) bool { return !isRegionStart(table.Find(key), key) })
+		})
+	}
 	for _, seeds := range levels {
 		if err := l.splitAt(ctx, seeds); err != nil {
 			return err
@@ -169,6 +175,10 @@ func (l *leader) splitAndSpread(ctx context.Context, splitKeys []keys.Key) error
 		}
 	}
 	return l.splitAt(ctx, splitKeys)
+}
+
+func isRegionStart(region *routing.Region, key keys.Key) bool {
+	return region != nil && bytes.Equal(region.Span.Start, key)
 }
 
 // listSeedLevels returns samples of splitKeys, each a subset of the next. The last has the same number of keys for each store.
@@ -200,7 +210,7 @@ func (l *leader) splitAt(ctx context.Context, pending []keys.Key) error {
 		keysByRegion := map[protocol.RegionID][]keys.Key{}
 		pending = slices.DeleteFunc(pending, func(key keys.Key) bool {
 			region := table.Find(key)
-			isDone := region != nil && bytes.Equal(region.Span.Start, key)
+			isDone := isRegionStart(region, key)
 			if region != nil && !isDone {
 				keysByRegion[region.ID] = append(keysByRegion[region.ID], key)
 			}

@@ -53,7 +53,11 @@ func (c *Client) SplitRegion(ctx context.Context, id protocol.RegionID) error {
 
 // SplitAt makes each key the start of a region. A key must be a table prefix or a prefix of row keys.
 func (c *Client) SplitAt(ctx context.Context, splitKeys ...keys.Key) error {
-	return c.changeRegions(ctx, &protocol.ChangeRegionsRequest{Kind: protocol.RegionChangeKind_REGION_CHANGE_KIND_SPLIT_AT, SplitKeys: splitKeys})
+	request := &protocol.ChangeRegionsRequest{Kind: protocol.RegionChangeKind_REGION_CHANGE_KIND_SPLIT_AT, SplitKeys: splitKeys}
+	// A move starts over with each leader, so it may never finish. A split that has finished stays.
+	lateRepeat := &protocol.ChangeRegionsRequest{Kind: request.Kind, SplitKeys: splitKeys, SkipsSplitSeeds: true}
+	options := retryOptions[protocol.ChangeRegionsRequest]{lateRepeat: lateRepeat, isLongRunning: true}
+	return convertFailure(callWithRetries(ctx, c, protocol.ChangeRegions, request, options))
 }
 
 // MergeRegion merges the region's right neighbor into it.

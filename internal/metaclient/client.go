@@ -103,6 +103,8 @@ func Call[Request, Response any](
 type retryOptions[Request any] struct {
 	// repeat, if not nil, is the request of each attempt after the first.
 	repeat *Request
+	// lateRepeat, if not nil, replaces repeat once UnavailableTimeout has passed since the first of all failures.
+	lateRepeat *Request
 	// waitStart, if not zero, starts UnavailableTimeout in place of the first failure. That then also ends an attempt.
 	waitStart time.Time
 	// isLongRunning means that the leader may work on one attempt for minutes. A slow attempt during which
@@ -119,6 +121,7 @@ func callWithRetries[Request, Response any](
 		attemptCtx, cancel = context.WithDeadline(ctx, firstFailure.Add(UnavailableTimeout))
 		defer cancel()
 	}
+	var lateRepeatTime time.Time
 	for ; ; request = cmp.Or(options.repeat, request) {
 		leader, previousResponseCount := client.leader.Load(), client.responseCount.Load()
 		slowTimer := time.AfterFunc(slowCallTime, client.suspectLeader)
@@ -130,6 +133,11 @@ func callWithRetries[Request, Response any](
 		client.suspectLeader()
 		if firstFailure.IsZero() || options.isLongRunning && isSlow && client.responseCount.Load() != previousResponseCount {
 			firstFailure = time.Now()
+		}
+		if lateRepeatTime.IsZero() {
+			lateRepeatTime = firstFailure.Add(UnavailableTimeout)
+		} else if time.Now().After(lateRepeatTime) {
+			options.repeat = cmp.Or(options.lateRepeat, options.repeat)
 		}
 		select {
 		case <-time.After(retryDelay):

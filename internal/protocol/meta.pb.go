@@ -2016,8 +2016,10 @@ type ChangeRegionsRequest struct {
 	Epoch  uint64 `protobuf:"varint,7,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// For a SPLIT, MERGE or MOVE that may have been received before, the region as it was before the first attempt.
 	OriginalRegion *RegionDescriptor `protobuf:"bytes,8,opt,name=original_region,json=originalRegion,proto3" json:"original_region,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For a SPLIT_AT that keeps being interrupted: regions that an earlier attempt has split off are not scattered again.
+	SkipsSplitSeeds bool `protobuf:"varint,9,opt,name=skips_split_seeds,json=skipsSplitSeeds,proto3" json:"skips_split_seeds,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ChangeRegionsRequest) Reset() {
@@ -2104,6 +2106,13 @@ func (x *ChangeRegionsRequest) GetOriginalRegion() *RegionDescriptor {
 		return x.OriginalRegion
 	}
 	return nil
+}
+
+func (x *ChangeRegionsRequest) GetSkipsSplitSeeds() bool {
+	if x != nil {
+		return x.SkipsSplitSeeds
+	}
+	return false
 }
 
 // WallTimestamp is a time of the meta leader's wall clock in a request, and the oracle's timestamp at that time in the response.
@@ -3351,7 +3360,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x16includes_lost_gateways\x18\x01 \x01(\bR\x14includesLostGateways\"\x85\x01\n" +
 	"\x18GetClusterStatusResponse\x12(\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x12.tessel.NodeStatusR\x05nodes\x12?\n" +
-	"\rchange_counts\x18\x02 \x01(\v2\x1a.tessel.RegionChangeCountsR\fchangeCounts\"\xb1\x02\n" +
+	"\rchange_counts\x18\x02 \x01(\v2\x1a.tessel.RegionChangeCountsR\fchangeCounts\"\xdd\x02\n" +
 	"\x14ChangeRegionsRequest\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.tessel.RegionChangeKindR\x04kind\x12\x1b\n" +
 	"\tregion_id\x18\x02 \x01(\x04R\bregionId\x12\x1b\n" +
@@ -3361,7 +3370,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x04span\x18\x05 \x01(\v2\f.tessel.SpanR\x04span\x12\x17\n" +
 	"\anode_id\x18\x06 \x01(\x04R\x06nodeId\x12\x14\n" +
 	"\x05epoch\x18\a \x01(\x04R\x05epoch\x12A\n" +
-	"\x0foriginal_region\x18\b \x01(\v2\x18.tessel.RegionDescriptorR\x0eoriginalRegion\"-\n" +
+	"\x0foriginal_region\x18\b \x01(\v2\x18.tessel.RegionDescriptorR\x0eoriginalRegion\x12*\n" +
+	"\x11skips_split_seeds\x18\t \x01(\bR\x0fskipsSplitSeeds\"-\n" +
 	"\rWallTimestamp\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\"/\n" +
 	"\x10GetRegionRequest\x12\x1b\n" +

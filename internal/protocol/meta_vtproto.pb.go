@@ -605,6 +605,7 @@ func (m *ChangeRegionsRequest) CloneVT() *ChangeRegionsRequest {
 	r.NodeId = m.NodeId
 	r.Epoch = m.Epoch
 	r.OriginalRegion = m.OriginalRegion.CloneVT()
+	r.SkipsSplitSeeds = m.SkipsSplitSeeds
 	if rhs := m.SplitKeys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -2595,6 +2596,16 @@ func (m *ChangeRegionsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SkipsSplitSeeds {
+		i--
+		if m.SkipsSplitSeeds {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.OriginalRegion != nil {
 		size, err := m.OriginalRegion.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4231,6 +4242,9 @@ func (m *ChangeRegionsRequest) SizeVT() (n int) {
 	if m.OriginalRegion != nil {
 		l = m.OriginalRegion.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SkipsSplitSeeds {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8290,6 +8304,26 @@ func (m *ChangeRegionsRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkipsSplitSeeds", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SkipsSplitSeeds = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
