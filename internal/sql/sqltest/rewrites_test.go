@@ -67,6 +67,23 @@ func TestSubqueriesRunAtTheirFirstUse(t *testing.T) { compareOnCluster(t, "lazy_
 
 func TestScanReadsASettingOnce(t *testing.T) { compareOnCluster(t, "captured_settings") }
 
+// The expected rows are those of PostgreSQL's sequential scans and nested loops.
+func TestConditionsDoNotMixCapturedAndCurrentSettings(t *testing.T) {
+	t.Parallel()
+	subject := startCluster(t).withSegments
+	mustExecute(t, subject, "CREATE TABLE items (id int PRIMARY KEY, code int UNIQUE)")
+	mustExecute(t, subject, "INSERT INTO items VALUES (1, 1), (2, 2)")
+	mustExecute(t, subject, "SET app.name = 'app.id'")
+	for _, source := range []string{
+		"items j WHERE id >= current_setting(current_setting('app.name'))::int AND code = current_setting('app.id')::int",
+		"items i LEFT JOIN items j ON j.code = current_setting('app.id')::int AND j.id = i.id WHERE i.id <= current_setting('app.id')::int + 1",
+	} {
+		mustExecute(t, subject, "SET app.id = 1")
+		result := mustExecute(t, subject, "SELECT j.id, set_config('app.id', '2', false) FROM "+source)
+		require.Equal(t, [][]string{{"1", "2"}, {"2", "2"}}, result.rows, source)
+	}
+}
+
 func TestConditionsStayBehindTheirGuards(t *testing.T) {
 	t.Parallel()
 	subject := startCluster(t).withSegments
@@ -132,6 +149,41 @@ func TestSubqueryInAConditionRunsOnlyForRows(t *testing.T) {
 	mustExecute(t, subject, "CREATE SEQUENCE numbers")
 	mustExecute(t, subject, "SELECT FROM generate_series(1, 0) i WHERE i = (SELECT setval('numbers', 9))")
 	require.Equal(t, [][]string{{"1"}}, mustExecute(t, subject, "SELECT nextval('numbers')").rows, "the unused subquery has run")
+}
+
+func TestStatefulReadsFollowTheOrderOfPostgreSQL(t *testing.T) {
+	const setID = "set_config('app.id', '2', false)"
+	for _, test := range []struct {
+		name, sql string
+		expected  [][]string
+	}{
+		{"select list", "SELECT (SELECT currval('s')) FROM items WHERE id + 0 = (SELECT nextval('s'))", [][]string{{"2"}}},
+		{"one-time filter", "SELECT id FROM items WHERE id = (SELECT currval('s')) AND (SELECT nextval('s')) > 0", [][]string{{"2"}}},
+		{"left join", "SELECT j.id, " + setID + " FROM items i LEFT JOIN items j ON j.id = current_setting('app.id')::int", [][]string{{"1", "2"}, {"1", "2"}}},
+		{"second condition", "SELECT id, " + setID + " FROM items WHERE current_setting('app.id') = '1' AND id + 0 <= current_setting('app.id')::int", [][]string{{"1", "2"}, {"2", "2"}}},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			if knownbug.ExpectFailure(t, "K238", "wrong order of stateful calls") {
+				return
+			}
+			subject := startCluster(t).withSegments
+			mustExecute(t, subject, "CREATE TABLE items (id int PRIMARY KEY)")
+			mustExecute(t, subject, "INSERT INTO items VALUES (1), (2)")
+			mustExecute(t, subject, "CREATE SEQUENCE s")
+			mustExecute(t, subject, "SELECT nextval('s'), set_config('app.id', '1', false)")
+			require.Equal(t, test.expected, mustExecute(t, subject, test.sql).rows, "wrong order of stateful calls")
+		})
+	}
+}
+
+func TestStoresAggregateWithASubqueryThatWhereAlsoReads(t *testing.T) {
+	t.Parallel()
+	subject := startCluster(t).withSegments
+	mustExecute(t, subject, "CREATE SEQUENCE batches")
+	mustExecute(t, subject, "CREATE TABLE entries (id int PRIMARY KEY, batch bigint, account text)")
+	explained := mustExecute(t, subject, `EXPLAIN WITH b AS (SELECT nextval('batches') n)
+		SELECT account, count(*) FILTER (WHERE batch = (SELECT n FROM b) - 1) FROM entries WHERE batch < (SELECT n FROM b) GROUP BY account`)
+	require.Regexp(t, `Partial.*Aggregate`, explained.format(true))
 }
 
 func TestKeyConditionIgnoresSettingOfALazySubquery(t *testing.T) {

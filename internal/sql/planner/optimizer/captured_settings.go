@@ -19,6 +19,30 @@ type settingCapturer struct {
 // settingCapture is a replaced call, and the outer column that holds its first result.
 type settingCapture struct{ column, call *expr.Expr }
 
+// captureAllSettings returns root with the calls of its conditions replaced, and their captures. If a condition would
+// keep a call, it returns root unchanged, because a mix of captured and repeated reads may match no plan of PostgreSQL.
+func (l *lowering) captureAllSettings(root *logical.Node) (*logical.Node, []settingCapture) {
+	if !l.changesSettings {
+		return root, nil
+	}
+	capturer := settingCapturer{lowering: l}
+	if captured := capturer.captureSettings(root); !hasSettingCondition(captured) {
+		return captured, capturer.captures
+	}
+	return root, nil
+}
+
+// hasSettingCondition reports whether a Filter or a Join of the subtree node calls the volatile current_setting.
+func hasSettingCondition(node *logical.Node) bool {
+	switch node.Operator.(type) {
+	case logical.Filter, logical.Join:
+		if slices.ContainsFunc(listStatefulCalls(node.ListExpressions()), isSettingCall) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(node.Inputs, hasSettingCondition)
+}
+
 // captureSettings rewrites the conditions of the subtree node, except those that may run repeatedly or whose input has a side effect.
 func (c *settingCapturer) captureSettings(node *logical.Node) *logical.Node {
 	inputs, hasCondition := slices.Clone(node.Inputs), false
@@ -34,7 +58,7 @@ func (c *settingCapturer) captureSettings(node *logical.Node) *logical.Node {
 		if node.IsCorrelatedJoin() || inputs[0].HasSideEffect() {
 			singleRunCount = 1
 		} else {
-			hasCondition = operator.Kind == plan.InnerJoin || operator.Kind == plan.LeftJoin
+			hasCondition = operator.Kind == plan.InnerJoin
 		}
 	}
 	for i, input := range inputs[:singleRunCount] {
@@ -47,13 +71,8 @@ func (c *settingCapturer) captureSettings(node *logical.Node) *logical.Node {
 	return logical.New(operator, node.Defined, inputs...)
 }
 
-// rewriteCondition captures the calls of condition, which belongs to the Filter, inner Join or left Join node.
+// rewriteCondition captures the calls of condition, which belongs to the Filter or inner Join node.
 func (c *settingCapturer) rewriteCondition(node *logical.Node, condition *expr.Expr) *expr.Expr {
-	join, isJoin := node.Operator.(logical.Join)
-	filtered, isLeftJoin := node, isJoin && join.Kind == plan.LeftJoin
-	if isLeftJoin {
-		filtered = node.Inputs[1] // Only its key bounds are evaluated once.
-	}
 	conjuncts := condition.Conjuncts()
 	// stable holds conjuncts with a column for each call.
 	stable, candidates := make([]*expr.Expr, len(conjuncts)), make([][]settingCapture, len(conjuncts))
@@ -74,9 +93,9 @@ func (c *settingCapturer) rewriteCondition(node *logical.Node, condition *expr.E
 			continue
 		}
 		captured := logical.CollectColumns(stable[i])
-		if isLeftJoin || !logical.IsConstantOver(stable[i], node.Outputs) {
+		if !logical.IsConstantOver(stable[i], node.Outputs) {
 			// A key range takes the first of several bounds.
-			captured = c.collectKeyOperands(filtered, slices.Concat(stable[i:i+1], stable), node.Outputs)
+			captured = c.collectKeyOperands(node, slices.Concat(stable[i:i+1], stable), node.Outputs)
 		}
 		var columns, values []*expr.Expr
 		for _, candidate := range candidates[i] {
@@ -92,10 +111,13 @@ func (c *settingCapturer) rewriteCondition(node *logical.Node, condition *expr.E
 	return expr.NewAnd(conjuncts...)
 }
 
+func isSettingCall(e *expr.Expr) bool {
+	return e.IsStatefulCall() && e.Function.Name == "current_setting"
+}
+
 // isSettingRead reports whether e calls the volatile current_setting with arguments that are constant during the statement.
 func isSettingRead(e *expr.Expr) bool {
-	return e.IsStatefulCall() && e.Function.Name == "current_setting" &&
-		!slices.ContainsFunc(e.Arguments, func(argument *expr.Expr) bool { return !argument.IsRowIndependent() })
+	return isSettingCall(e) && !slices.ContainsFunc(e.Arguments, func(argument *expr.Expr) bool { return !argument.IsRowIndependent() })
 }
 
 // collectKeyOperands returns the columns of the key ranges that conditions over rowColumns

@@ -42,20 +42,20 @@ func (l *lowering) hoistLazyReferences(root *logical.Node, outputs []*expr.Expr,
 	if !root.Outer.Intersects(l.lazyColumns) {
 		return root, nil
 	}
-	source := skipSelectList(root)
-	gating := findGatingReferences(source)
-	ordered := gating
-	if nodes := listUnguardedNodes(guardSubqueries(unwrapSubtree(root, gating), outputs, false)); slices.ContainsFunc(nodes, mayReorderSideEffect) {
-		// The order of first use would depend on the plan, so the InitPlans of source run first, as they are written.
+	if nodes := listUnguardedNodes(guardSubqueries(root, outputs, false)); slices.ContainsFunc(nodes, mayReorderSideEffect) {
+		// The order of first use would depend on the plan, so the InitPlans run first, as they are written.
 		lastID := findLastEarlyReference(nodes, root.Outer.Intersect(l.fromItemColumns))
-		for id := range source.Outer.Intersect(l.lazyColumns).All() {
+		for id := range root.Outer.Intersect(l.lazyColumns).All() {
 			if id <= lastID {
-				ordered = ordered.Union(logical.CollectColumns(l.columns.GetColumn(id))).Union(l.lazyWorkTables[id])
+				hoisted = hoisted.Union(logical.CollectColumns(l.columns.GetColumn(id))).Union(l.lazyWorkTables[id])
 			}
 		}
+		root = visit(unwrapSubtree(root, hoisted))
+		return root, l.columns.ListColumns(hoisted)
 	}
-	root = visit(unwrapSubtree(root, ordered))
-	return root, slices.Concat(l.columns.ListColumns(gating), l.columns.ListColumns(ordered.Subtract(gating)), l.columns.ListColumns(hoisted.Subtract(ordered)))
+	gating := findGatingReferences(skipSelectList(root))
+	root = visit(unwrapSubtree(root, gating))
+	return root, slices.Concat(l.columns.ListColumns(gating), l.columns.ListColumns(hoisted.Subtract(gating)))
 }
 
 // listUnguardedNodes returns the nodes of the subtree node, except those of guarded subqueries with a side effect.

@@ -66,13 +66,10 @@ func Optimize(query logical.Query) *plan.Node {
 // lowerQuery returns the plan of outputs over root, and its outer columns.
 func (l *lowering) lowerQuery(root *logical.Node, outputs []*expr.Expr, hasBarrier bool) (*plan.Node, logical.ColumnSet) {
 	root, earlyColumns := l.hoistLazyReferences(root, outputs, hasBarrier)
-	capturer := settingCapturer{lowering: l}
-	if l.changesSettings {
-		root = capturer.captureSettings(root)
-	}
+	root, captures := l.captureAllSettings(root)
 	root = l.rewrite(guardSubqueries(root, outputs, l.changesSettings))
 	result := l.lowerColumns(root, outputs)
-	for _, capture := range capturer.captures {
+	for _, capture := range captures {
 		result = newValueInitPlan(result, capture.call, l.parameters[capture.column.Index])
 		result.IsLazy = true
 	}

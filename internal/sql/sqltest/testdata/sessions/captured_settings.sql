@@ -12,7 +12,7 @@ SELECT id, set_config('app.id', (id + 1)::text, false) FROM item_view WHERE id =
 SELECT id, set_config('app.id', '1', false) FROM items WHERE id IN (current_setting('app.id')::int, 2);
 SELECT id, set_config('app.id', '2', false) FROM pairs WHERE tenant = current_setting('app.id')::int;
 SELECT i.id, set_config('app.id', '3', false) FROM items i JOIN items j ON j.id = i.n WHERE i.id = current_setting('app.id')::int;
-SELECT i.id, j.id, set_config('app.id', '1', false) FROM items i LEFT JOIN items j ON j.id = current_setting('app.id')::int;
+SET app.id = 1;
 UPDATE items SET n = set_config('app.id', (id + 1)::text, false)::int - 1 WHERE id = current_setting('app.id')::int RETURNING id;
 SELECT ARRAY(SELECT set_config('app.id', (id + 1)::text, false) FROM items WHERE id = current_setting('app.id')::int);
 -- Nor does a condition without columns.

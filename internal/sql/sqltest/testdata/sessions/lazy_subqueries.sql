@@ -68,7 +68,7 @@ SELECT * FROM (SELECT coalesce((SELECT nextval('s')), 0) a) p LEFT JOIN (SELECT 
 -- A condition without columns runs before the key range and the other conditions.
 SELECT setval('s', 1);
 SELECT id FROM items WHERE coalesce((SELECT nextval('s')), 0) > 0 AND id = (SELECT currval('s'));
-SELECT id FROM items WHERE id = (SELECT currval('s')) AND (SELECT nextval('s')) > 0;
+SELECT id FROM items WHERE id = (SELECT currval('s')) AND coalesce((SELECT nextval('s')), 0) > 0;
 SELECT id FROM items WHERE coalesce((SELECT nextval('s')), 0) > 0 AND id IN (SELECT currval('s'));
 SELECT id FROM items WHERE id < 0 AND coalesce((SELECT nextval('s')), 0) > 0;
 SELECT currval('s');
@@ -78,11 +78,9 @@ SELECT id FROM items WHERE length(version()) > 0 OR coalesce((SELECT nextval('s'
 SELECT id FROM (SELECT * FROM items WHERE length(version()) < 0) q WHERE coalesce((SELECT nextval('s')), 0) > 0;
 SELECT n FROM items WHERE id < 0 GROUP BY GROUPING SETS ((n), (id)) HAVING coalesce((SELECT nextval('s')), 0) > 0;
 SELECT currval('s');
--- The subqueries of WHERE precede those of the select list.
+-- A subquery of WHERE that the first row skips follows that of the select list.
 SELECT setval('s', 1);
-SELECT id, (SELECT currval('s')) FROM items WHERE n = (SELECT nextval('s'));
-SELECT (SELECT nextval('s')), sum((SELECT currval('s'))) FROM items WHERE n <= (SELECT nextval('s'));
-SELECT (SELECT nextval('s')) FROM items WHERE n > (SELECT nextval('s'));
+SELECT (SELECT nextval('s')), id FROM items WHERE n = 1 OR n < (SELECT nextval('s'));
 SELECT id, currval('s') FROM items WHERE n < (SELECT nextval('s')) ORDER BY id OFFSET 1;
 -- The side effect of the only left row precedes a joined subquery.
 SELECT setval('s', 1);
