@@ -1,6 +1,9 @@
 package gateway_test
 
 import (
+	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -107,5 +110,68 @@ func TestUpdateOfAnotherChangedTableBlocksNoWriterOfABuild(t *testing.T) {
 		require.NoError(t, waitForBuild())
 		require.Less(t, writeDuration, time.Second, "the writer waited for the build")
 		f.second.requireResult("SELECT name FROM currencies ORDER BY 1", "EUR\nUSD")
+	})
+}
+
+// The query of versions prevents a rerun, as that of a migration tool does.
+func TestHarmlessMigrationsCommitBesideAnInsert(t *testing.T) {
+	const countEntries = "SELECT count(*) FROM entries"
+	for index, statements := range [][]string{
+		{addFee, "SAVEPOINT s", "UPDATE entries SET amount = 1 WHERE id = 1", "ROLLBACK TO s", backfillFee},
+		{addFee, "SAVEPOINT s", backfillFee, "ROLLBACK TO s", backfillFee},
+		{"SAVEPOINT s", addFee, "ROLLBACK TO s", "UPDATE entries SET amount = 1 WHERE amount = 100", "CREATE INDEX ON entries (amount)"},
+		{addFee + " DEFAULT 0", "ALTER TABLE entries ALTER fee DROP DEFAULT", countEntries},
+		{addFee, backfillFee, countEntries},
+		{countEntries, "ALTER TABLE balances ALTER balance SET DEFAULT 1"},
+		{addFee, backfillFee, "ALTER TABLE balances ALTER balance SET DEFAULT 1"},
+		{addFee, backfillFee, "INSERT INTO versions SELECT id + 10 FROM old_balances"},
+		{addFee, "UPDATE entries SET fee = 1 WHERE id IN (1, 2)", "UPDATE entries SET fee = fee + 1 WHERE id IN (1, 2)"},
+		{addFee, "SELECT * FROM entries WHERE id = 1", "UPDATE entries SET fee = 1 WHERE id = 1", "SELECT * FROM entries WHERE id = 2", "UPDATE entries SET fee = 1 WHERE id = 2"},
+	} {
+		t.Run(fmt.Sprint(index), func(t *testing.T) {
+			runOnCluster(t, func(t *testing.T, f fixture) {
+				statements = slices.Concat([]string{"SELECT * FROM versions"}, statements, []string{updateVersion})
+				for position := 1; position <= len(statements); position++ {
+					f.first.run(migrationSchema + "; CREATE TABLE old_balances AS TABLE versions")
+					f.first.run("BEGIN;" + strings.Join(statements[:position], ";"))
+					f.second.run(ledgerWrites[0])
+					require.NoError(t, f.first.sendAndSleep(strings.Join(statements[position:], ";")+"; COMMIT", 0)(), "after %d statements", position)
+					f.second.requireResult("SELECT sum(amount) - 50, (SELECT sum(balance) FROM balances) FROM entries WHERE id = 3", "0|350")
+				}
+			})
+		})
+	}
+}
+
+// In each case, the migration's result depends on the absence of the row that the writer inserts between the two parts.
+func TestMigrationConflictsWithAnInsertThatItHasMissed(t *testing.T) {
+	const clearAmounts = "UPDATE entries SET amount = NULL"
+	for index, parts := range [][2]string{
+		{addFee + "; SELECT * FROM entries; UPDATE entries SET fee = 10 WHERE id = 1", clearAmounts},
+		{addFee + "; SELECT * FROM entries", clearAmounts},
+		{addFee + "; SAVEPOINT s; UPDATE entries SET fee = 1 RETURNING amount; ROLLBACK TO s", clearAmounts},
+		{addFee + ";" + backfillFee + "; SAVEPOINT s; ROLLBACK TO s", clearAmounts},
+		{addFee + "; UPDATE entries SET fee = amount WHERE id IN (1, 3)", clearAmounts + " WHERE id IN (1, 3)"},
+		{addFee + "; UPDATE entries SET fee = amount WHERE id IN (1, 3); UPDATE entries SET amount = 0 WHERE id = 1", ""},
+		{addFee + "; UPDATE entries SET amount = 0 WHERE id = 1; UPDATE entries SET fee = amount WHERE id = 3", ""},
+		{addFee + "; UPDATE entries SET amount = 0 WHERE id BETWEEN 2 AND 5", ""},
+		{addFee + "; SELECT * FROM entries WHERE id = 3; UPDATE entries SET amount = 0 WHERE id = 1", ""},
+		{"ALTER TABLE entries ADD note int; UPDATE versions SET id = (SELECT sum(amount) FROM entries); ALTER TABLE balances DROP balance", ""},
+	} {
+		t.Run(fmt.Sprint(index), func(t *testing.T) {
+			runOnCluster(t, func(t *testing.T, f fixture) {
+				err := f.runInterleaved([]string{"SELECT * FROM versions", parts[0], parts[1]}, 2, ledgerWrites[0], "READ COMMITTED", false)
+				require.Equal(t, sqlerror.SerializationFailure, getCode(err), err)
+			})
+		})
+	}
+}
+
+func TestWriterDoesNotMissBothABackfillAndASetting(t *testing.T) {
+	if knownbug.ExpectFailure(t, "K337", "does not contain") {
+		return
+	}
+	runOnCluster(t, func(_ *testing.T, f fixture) {
+		f.requireSerialResults([]string{addFee, backfillFee, updateVersion}, "INSERT INTO entries (id, account, amount) SELECT 3, 1, 50 * id FROM versions", true)
 	})
 }

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"unsafe"
@@ -25,6 +26,8 @@ type readSet struct {
 	sizeBytes int
 	// fullReads has, by storage ID, the earliest snapshot of the reads beyond maxReadSetBytes.
 	fullReads map[keys.TableID]protocol.Timestamp
+	// missedIDs has the storage IDs in which a look-up has found no row. reads lacks such keys.
+	missedIDs []keys.TableID
 	// tableIDs maps the storage ID of a table or index to that of the table.
 	tableIDs map[keys.TableID]keys.TableID
 	// safeCommits has a key for each checkedCommit that has passed mayHaveMovedRows, so that later queries repeat no scan.
@@ -49,6 +52,34 @@ func (t *Transaction) RecordTableRead(tableID keys.TableID, storageIDs []keys.Ta
 	for _, storageID := range storageIDs {
 		s.tableIDs[storageID] = tableID
 	}
+}
+
+// RecordMissingRow notes that a result depends on the absence of a key from the table or index with storageID.
+func (t *Transaction) RecordMissingRow(storageID keys.TableID) {
+	if s := t.reads; s != nil {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		if !slices.Contains(s.missedIDs, storageID) {
+			s.missedIDs = append(s.missedIDs, storageID)
+		}
+	}
+}
+
+// ListReadSpans covers the keys of the table with tableID on which the transaction's reads depend.
+// That is the whole table without TrackReads, and after the read of an index or of a missing key.
+func (t *Transaction) ListReadSpans(tableID keys.TableID) keys.SpanSet {
+	s, table := t.reads, keys.NewSpanSet(keys.TableSpan(tableID))
+	if s == nil {
+		return table
+	}
+	spans, _ := s.listSpans(tableID, math.MaxUint64)
+	read := keys.NewSpanSet(spans...)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if read.IsEmpty() || !table.ContainsSet(read) || slices.ContainsFunc(s.missedIDs, func(id keys.TableID) bool { return s.tableIDs[id] == tableID }) {
+		return table
+	}
+	return read
 }
 
 // addSpan records a read of span, which lies in one table or index. It copies the bounds.

@@ -140,7 +140,13 @@ func (t *Transaction) BatchGet(ctx context.Context, rowKeys []keys.Key) ([][]byt
 	if err := t.writeCheck.checkKeys(ctx, rowKeys); err != nil {
 		return nil, err
 	}
-	return t.Peek(ctx, rowKeys)
+	values, err := t.Peek(ctx, rowKeys)
+	for i, value := range values {
+		if value == nil && t.reads != nil {
+			t.RecordMissingRow(keys.DecodeTableID(rowKeys[i]))
+		}
+	}
+	return values, err
 }
 
 // Peek is BatchGet for a caller that uses the result only to report early an error that Commit would

@@ -36,21 +36,51 @@ type TableRead struct {
 	ReadTS protocol.Timestamp
 	// QueryTS is that of the first query: a statement that depends on rows which it does not write.
 	QueryTS protocol.Timestamp
-	// The others are those of the first query, the last query and the last statement after the change of any table.
+	// IsExported is set once a statement may have passed its rows to another table. hasResult is set once one has returned rows.
+	IsExported, hasResult bool
+	// firstSelectTS and lastSelectTS are those of the queries with a result after the change of any table. See CountSelects.
+	firstSelectTS, lastSelectTS protocol.Timestamp
+	LockedRead
+}
+
+// LockedRead has the timestamps of the first query, the last query and the last statement after the change of any table. ROLLBACK TO restores it.
+type LockedRead struct {
 	FirstLockedQueryTS, LastLockedQueryTS, LastLockedTS protocol.Timestamp
 }
 
-// RecordStatement adds a statement at readTS, which followsChange if the transaction had changed a table by then.
-func (r *TableRead) RecordStatement(readTS protocol.Timestamp, isQuery, followsChange bool) {
-	if isQuery {
-		r.QueryTS = getEarlierTS(r.QueryTS, readTS)
+// StatementUse describes how a statement has used a table. FollowsChange is set if the transaction had changed any table by then.
+type StatementUse struct {
+	ReadTS protocol.Timestamp
+	// IsQuery is explained at TableRead.QueryTS. IsPlainSelect is set if the statement neither writes nor locks a row.
+	IsQuery, IsPlainSelect, ReturnsRows, FollowsChange bool
+}
+
+// RecordStatement adds a statement.
+func (r *TableRead) RecordStatement(use StatementUse) {
+	if use.IsQuery {
+		r.QueryTS = getEarlierTS(r.QueryTS, use.ReadTS)
 	}
-	if followsChange {
-		r.LastLockedTS = max(r.LastLockedTS, readTS)
+	r.hasResult = r.hasResult || use.ReturnsRows
+	if !use.FollowsChange {
+		return
 	}
-	if isQuery && followsChange {
-		r.FirstLockedQueryTS, r.LastLockedQueryTS = getEarlierTS(r.FirstLockedQueryTS, readTS), max(r.LastLockedQueryTS, readTS)
+	r.LastLockedTS = max(r.LastLockedTS, use.ReadTS)
+	if use.IsQuery && use.ReturnsRows {
+		r.firstSelectTS, r.lastSelectTS = getEarlierTS(r.firstSelectTS, use.ReadTS), max(r.lastSelectTS, use.ReadTS)
 	}
+	if use.IsQuery && !use.IsPlainSelect {
+		r.addLockedQueries(use.ReadTS, use.ReadTS)
+	}
+}
+
+// CountSelects precedes a write that the client may have computed from the rows of earlier statements, which then count as queries.
+func (r *TableRead) CountSelects() {
+	r.IsExported = r.IsExported || r.hasResult
+	r.addLockedQueries(r.firstSelectTS, r.lastSelectTS)
+}
+
+func (r *LockedRead) addLockedQueries(firstTS, lastTS protocol.Timestamp) {
+	r.FirstLockedQueryTS, r.LastLockedQueryTS = getEarlierTS(r.FirstLockedQueryTS, firstTS), max(r.LastLockedQueryTS, lastTS)
 }
 
 // getEarlierTS ignores a timestamp of 0.
@@ -62,7 +92,7 @@ type Migration struct {
 	// WrittenTables has the definitions under which it has written rows.
 	WrittenTables []*Relation
 	// HasVisibleWrite is set if it has written the older columns of a table after changing it, or after any change, has written an
-	// existing table from the rows of another.
+	// existing table from the rows of a changed or new one.
 	HasVisibleWrite bool
 	// HasMissingValueAsDefault reports whether an INSERT that omits the column at ordinal always stores its MissingValue.
 	HasMissingValueAsDefault func(table *schema.Table, ordinal int) bool
@@ -94,7 +124,8 @@ type ReadChecks struct {
 
 // PlanReadChecks returns the conditions under which migration may commit the uncommitted changes of s.
 func (s *Snapshot) PlanReadChecks(migration Migration) (planned ReadChecks) {
-	for _, previous := range s.ListChangedTables() {
+	changedTables := s.ListChangedTables()
+	for _, previous := range changedTables {
 		next := s.byID[previous.ID]
 		check := readCheck{changed: writeInterval{storageID: previous.Table.ID, endTS: untilCommit}}
 		isReplaced := !keepsData(previous, next)
@@ -105,13 +136,22 @@ func (s *Snapshot) PlanReadChecks(migration Migration) (planned ReadChecks) {
 		if len(migration.WrittenTables) == 0 {
 			continue // No row depends on a query.
 		}
+		reads := migration.Reads
+		if isReplaced && next != nil && next.Table.ID == previous.Table.ID && next.Name == previous.Name && !migration.hasWrittenRelation(previous.ID) {
+			// Only the table's columns change. Queries that have affected no table do not count, nor those
+			// that have affected only their own, if that is changed too and so has its own check.
+			reads = slices.DeleteFunc(slices.Clone(reads), func(read TableRead) bool {
+				isChanged := slices.ContainsFunc(changedTables, func(table *Relation) bool { return table.Table.ID == read.StorageID })
+				return !read.IsExported && (isChanged || !migration.hasWritten(s.base, read.StorageID))
+			})
+		}
 		getQueryTS := func(read TableRead) protocol.Timestamp {
 			if isReplaced {
 				return read.QueryTS
 			}
 			return read.FirstLockedQueryTS
 		}
-		for _, read := range migration.Reads {
+		for _, read := range reads {
 			check.changed.afterTS = getEarlierTS(check.changed.afterTS, getQueryTS(read))
 		}
 		if check.changed.afterTS == 0 {
@@ -120,7 +160,7 @@ func (s *Snapshot) PlanReadChecks(migration Migration) (planned ReadChecks) {
 		check.mayPrecedeWriters = !isReplaced && migration.isInvisibleToWriters(previous, next)
 		// listIntervals has the conditions for writers up to stateTS to come first, and with mayPrecedeWriters, for later ones to follow.
 		listIntervals := func(stateTS protocol.Timestamp) (intervals []writeInterval) {
-			for _, read := range migration.Reads {
+			for _, read := range reads {
 				queryTS := getQueryTS(read)
 				if queryTS != 0 && (!check.mayPrecedeWriters || migration.hasWritten(s.base, read.StorageID)) {
 					intervals = append(intervals, writeInterval{read.StorageID, queryTS, untilCommit, false})
@@ -160,6 +200,10 @@ func (m Migration) hasWritten(committed *Snapshot, storageID keys.TableID) bool 
 	})
 }
 
+func (m Migration) hasWrittenRelation(id keys.TableID) bool {
+	return slices.ContainsFunc(m.WrittenTables, func(table *Relation) bool { return table.ID == id })
+}
+
 func (r *Relation) hasSameDefinition(other *Relation) bool { return r.encoded == other.encoded }
 
 // NeedsLockFirst reports whether the build of the tables with builtIDs must hold lock on the changed tables from its start. That is so if the
@@ -188,7 +232,7 @@ func (c *Catalog) CheckReads(ctx context.Context, transaction *txn.Transaction, 
 // CheckReadsUnlocked is CheckReads for the commits up to the current snapshot of transaction. It needs no lock.
 func (c *Catalog) CheckReadsUnlocked(ctx context.Context, transaction *txn.Transaction, planned ReadChecks) error {
 	return c.checkReadsUntil(ctx, transaction, transaction.GetStatementTS(), planned, func(changed writeInterval) (bool, error) {
-		if err := c.checkUnwritten(ctx, transaction, changed); !errors.Is(err, errTableWritten) {
+		if err := c.checkKeysUnwritten(ctx, changed, func(keys.Span) bool { return true }); !errors.Is(err, errTableWritten) {
 			return false, err
 		}
 		return true, nil
@@ -235,10 +279,20 @@ func (c *Catalog) checkReadsUntil(
 	return nil
 }
 
-// checkUnwritten fails if interval has a commit. Its table need not be locked.
+// checkUnwritten fails if interval has a commit on a key that transaction has read or, with isWrittenOnly, written. Its table need not be locked.
 func (c *Catalog) checkUnwritten(ctx context.Context, transaction *txn.Transaction, interval writeInterval) error {
+	isSelected := transaction.HasWriteIn
+	if !interval.isWrittenOnly {
+		unread := keys.NewSpanSet(keys.TableSpan(interval.storageID)).Subtract(transaction.ListReadSpans(interval.storageID))
+		isSelected = func(changed keys.Span) bool { return !unread.Contains(changed) }
+	}
+	return c.checkKeysUnwritten(ctx, interval, isSelected)
+}
+
+// checkKeysUnwritten fails if interval has a commit on a span of keys for which isSelected is true.
+func (c *Catalog) checkKeysUnwritten(ctx context.Context, interval writeInterval, isSelected func(keys.Span) bool) error {
 	err := c.transactions.VisitChangedKeys(ctx, keys.TableSpan(interval.storageID), interval.afterTS, interval.endTS, func(changed keys.SpanSet) error {
-		if !interval.isWrittenOnly || slices.ContainsFunc(changed.Spans(), transaction.HasWriteIn) {
+		if slices.ContainsFunc(changed.Spans(), isSelected) {
 			return errTableWritten
 		}
 		return nil

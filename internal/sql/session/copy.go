@@ -162,6 +162,7 @@ func (x *execution) newCopyLoader(node *pg.CopyStmt) (*copyLoader, error) {
 	if err := x.beginWrite("COPY FROM", relation); err != nil {
 		return nil, err
 	}
+	x.session.transaction.countSelects()
 	x.session.transaction.recordWrite(relation, nil, false)
 	table := relation.Table
 	names := x.session.engine.newNameResolver(x.ctx, x.snapshot)

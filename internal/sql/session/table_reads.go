@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tessel/internal/expr"
+	"tessel/internal/keys"
 	"tessel/internal/protocol"
 	"tessel/internal/schema"
 	"tessel/internal/sql/catalog"
@@ -49,33 +50,82 @@ func (x *execution) recordDependencies(planned *cachedPlan, rowCount int64) {
 	// These depend only on the rows that they write, so a concurrent write conflicts by its key.
 	isKeyWrite := write != nil && planned.Query == nil && write.OnConflict == nil &&
 		(write.Kind == planner.Insert || rowCount == 1 && planned.Columns == nil)
-	usesOtherTable := false
+	use := catalog.StatementUse{
+		ReadTS: x.getReadTS(), IsQuery: !isKeyWrite, IsPlainSelect: write == nil && len(planned.Locks) == 0,
+		ReturnsRows: planned.Columns != nil, FollowsChange: t.hasChangedTable,
+	}
+	usesChangedTable := false
 	for _, dependency := range planned.Dependencies {
 		if dependency.Table == nil || !dependency.IsStored {
 			continue
 		}
-		usesOtherTable = usesOtherTable || write != nil && dependency.Table.ID != write.Table.ID
+		isSource := write != nil && dependency.Table.ID != write.Table.ID
+		usesChangedTable = usesChangedTable || isSource && !t.isUnchanged(planned.relations[dependency.Name])
 		for i := range t.tableReads {
-			if t.tableReads[i].StorageID == dependency.Table.ID {
-				t.tableReads[i].RecordStatement(x.getReadTS(), !isKeyWrite, t.hasChangedTable)
+			if read := &t.tableReads[i]; read.StorageID == dependency.Table.ID {
+				read.RecordStatement(use)
+				read.IsExported = read.IsExported || isSource
 			}
 		}
 	}
-	if write != nil {
-		t.recordWrite(planned.target, write.AssignedColumns, usesOtherTable)
+	if write == nil {
+		return
+	}
+	if planned.Query == nil && rowCount == 0 || write.OnConflict != nil {
+		t.buffer.Transaction.RecordMissingRow(write.Table.ID)
+	}
+	// A write of an unchanged table by key is how migration tools record their version.
+	if !isKeyWrite || !t.isUnchanged(planned.target) {
+		t.countSelects()
+	}
+	t.recordWrite(planned.target, write.AssignedColumns, usesChangedTable)
+}
+
+// isUnchanged reports whether table has its committed definition.
+func (t *transaction) isUnchanged(table *catalog.Relation) bool {
+	return !t.snapshot.HasUncommittedChanges() || t.snapshot.WithoutUncommittedChanges().HasDefinitions([]*catalog.Relation{table})
+}
+
+func (t *transaction) countSelects() {
+	for i := range t.tableReads {
+		t.tableReads[i].CountSelects()
+	}
+}
+
+// migrationState is the part of the input of planReadChecks that ROLLBACK TO restores.
+type migrationState struct {
+	hasVisibleWrite, hasChangedTable bool
+	lockedReads                      map[keys.TableID]catalog.LockedRead
+}
+
+func (t *transaction) saveMigrationState() migrationState {
+	if !t.hasChangedTable {
+		return migrationState{}
+	}
+	saved := migrationState{t.hasVisibleWrite, true, map[keys.TableID]catalog.LockedRead{}}
+	for _, read := range t.tableReads {
+		saved.lockedReads[read.StorageID] = read.LockedRead // The last entry of a table is the oldest, and has all its statements.
+	}
+	return saved
+}
+
+func (t *transaction) restoreMigrationState(saved migrationState) {
+	t.hasVisibleWrite, t.hasChangedTable = saved.hasVisibleWrite, saved.hasChangedTable
+	for i, read := range t.tableReads {
+		t.tableReads[i].LockedRead = saved.lockedReads[read.StorageID]
 	}
 }
 
 // recordWrite sets hasVisibleWrite for a write of table. assignedColumns is empty, except for an UPDATE.
-func (t *transaction) recordWrite(table *catalog.Relation, assignedColumns []int, usesOtherTable bool) {
+func (t *transaction) recordWrite(table *catalog.Relation, assignedColumns []int, usesChangedTable bool) {
 	if !t.hasChangedTable || t.hasVisibleWrite || t.snapshot.IsNewTable(table) {
 		return
 	}
-	committed := t.snapshot.WithoutUncommittedChanges()
-	if committed.HasDefinitions([]*catalog.Relation{table}) {
-		t.hasVisibleWrite = usesOtherTable
+	if t.isUnchanged(table) {
+		t.hasVisibleWrite = usesChangedTable
 		return
 	}
+	committed := t.snapshot.WithoutUncommittedChanges()
 	t.hasVisibleWrite = len(assignedColumns) == 0 || slices.ContainsFunc(assignedColumns, func(ordinal int) bool {
 		return table.Table.Columns[ordinal].ID <= committed.LookupID(table.ID).Table.LastColumnID
 	})

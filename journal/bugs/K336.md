@@ -1,0 +1,20 @@
+# K336: Harmless migrations always conflict beside inserts
+
+Status: partly fixed
+
+- **Found by:** independent testing of the fixes of K314 and K315
+- **Symptom:** Beside busy inserts, several migrations that 0.2.1 commits got 40001 in every attempt: a count after a backfill, batches by key, a backfill beside a change of a second table, and statements that `ROLLBACK TO` had undone. No release had this bug.
+- **Cause:** The fixes of K314 and K315 counted every query, of every row of its table, against every changed table.
+- **Fix:** Five rules narrow them.
+  - `ROLLBACK TO` restores the record of queries and writes. Rows that the client has received still count.
+  - A plain `SELECT` counts once a write follows that may depend on it. A write by key of an unchanged table, such as a tool's version, is not taken for one.
+  - At `READ COMMITTED`, only commits on the key ranges that were read count. The read of an index or of a missing key counts as one of the whole table.
+  - A table of which only the columns change is not checked against queries that stay within another changed table.
+  - A copy between unchanged tables is not a write that the changed table's writers could notice.
+- **Cost:** A value that the client selects and then stores by key in an unchanged table can be out of date, as in any write skew. A writer of two changed tables may follow the migration in one and precede it in the other.
+- **Open:** Sent statement by statement beside busy inserts, these still get 40001, where 0.2.1 commits. Each can store a result that PostgreSQL cannot, except the last. As one query string they commit, unless `ROLLBACK TO` or over 256 KiB of output prevents the rerun.
+  - At `READ COMMITTED`, two queries of the whole busy table before or in a backfill: two backfills, a count and a backfill, or `CREATE TABLE AS` and a backfill.
+  - A backfill of a column whose default is not constant, or changes afterwards. In a pipeline it commits, and writers wait for its rerun and its build.
+  - A change of the table, and then an update of its older columns in a range with inserts.
+  - At `REPEATABLE READ`, which records no key ranges, the same in any range.
+- **Test:** `TestHarmlessMigrationsCommitBesideAnInsert` and `TestMigrationConflictsWithAnInsertThatItHasMissed` in `internal/gateway`
