@@ -26,6 +26,7 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K294](K294.md) | A node exits when a disk write fails | open |
 | [K300](K300.md) | A joined subquery reads `currval` before the `nextval` of its row | partly fixed |
 | [K301](K301.md) | min of a key checks all writes if they are deletions or lie far from it | open |
+| [K332](K332.md) | A rebuild loses a write whose UPDATE matched no row | partly fixed |
 
 ## Closed
 
@@ -334,6 +335,13 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K321](K321.md) | `HEADER MATCH` accepts an empty file | fixed |
 | [K322](K322.md) | After two steps of the clock, a read at a timestamptz returns another moment | fixed |
 | [K323](K323.md) | A paused gateway keeps its lease, but loses its newest snapshots | fixed |
+| [K324](K324.md) | A lock that has outlasted its outcome blocks `verify` | fixed |
 | [K325](K325.md) | Queries fail with 08006 just after a store has started again | fixed |
 | [K326](K326.md) | A write overwrites a column that was replaced since its read | fixed |
 | [K327](K327.md) | A canceled query delays a store's stop by 30 s | fixed |
+| [K328](K328.md) | After a step back of the clock, a read at a time near a failure of the meta leader misses commits | fixed |
+| [K329](K329.md) | The catalog's version goes back on a new cluster | fixed |
+| [K330](K330.md) | An insert meets truncated rows with a restarted sequence | fixed |
+| [K331](K331.md) | A migration reports a writer's rows as its own error | fixed |
+| [K333](K333.md) | A query of an idle table makes a later backfill conflict | fixed |
+| [K334](K334.md) | An update of one table blocks the writers of another during its build | fixed |
