@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"fmt"
+	"strconv"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -50,20 +51,37 @@ func TestLocksOfOldTransactionExpireAfterClockWasSetBack(t *testing.T) {
 }
 
 func TestReadAtWallTimeOmitsCommitsAfterLateReservation(t *testing.T) {
-	if knownbug.ExpectFailure(t, "K335", "the read shows a later commit") {
+	checkReadsDuringLateReservations(t, func(fixture) {})
+}
+
+func TestNextMetaLeaderOmitsCommitsAfterLateReservation(t *testing.T) {
+	if knownbug.ExpectFailure(t, "K335", "the read shows another moment") {
 		return
 	}
+	checkReadsDuringLateReservations(t, func(f fixture) { f.Restart(f.GetMetaLeaderName()) })
+}
+
+// checkReadsDuringLateReservations stalls the disks of meta repeatedly, calls prepareReads, and reads at the times between the commits.
+func checkReadsDuringLateReservations(t *testing.T, prepareReads func(fixture)) {
 	runOperationsTest(t, testcluster.Options{MetaCount: 3}, func(t *testing.T, f fixture) {
-		for _, name := range f.ListNames("meta") {
-			f.StallDisk(name)
-			time.AfterFunc(1200*time.Millisecond, func() { f.Resume(name) })
+		var readTimes []time.Time
+		for range 3 {
+			for _, name := range f.ListNames("meta") {
+				f.StallDisk(name)
+				time.AfterFunc(1200*time.Millisecond, func() { f.Resume(name) })
+			}
+			for range 26 {
+				time.Sleep(25 * time.Millisecond)
+				readTimes = append(readTimes, time.Now())
+				time.Sleep(25 * time.Millisecond)
+				f.first.run(addToBalance)
+			}
 		}
-		time.Sleep(900 * time.Millisecond)
-		readTime := time.Now()
-		time.Sleep(50 * time.Millisecond)
-		f.first.run(addToBalance)
 		time.Sleep(3 * time.Second)
-		f.second.run("SET tessel.read_timestamp = '" + readTime.Format(time.RFC3339Nano) + "'")
-		require.Equal(t, "100", f.second.run(readBalance), "the read shows a later commit")
+		prepareReads(f)
+		for index, readTime := range readTimes {
+			f.second.run("SET tessel.read_timestamp = '" + readTime.Format(time.RFC3339Nano) + "'")
+			require.Equal(t, strconv.Itoa(100+index), f.second.run(readBalance), "the read shows another moment")
+		}
 	})
 }

@@ -138,7 +138,7 @@ func (s *state) getReservationTimestamp() uint64 {
 // estimatePeriodEnd returns the oracle's clock at the end of the last period, given a later reading of the wall clock. The state is locked.
 func (l *leader) estimatePeriodEnd(wall uint64, now time.Time) uint64 {
 	last := l.state.getLastClockLead()
-	estimatedWall := max(uint64(l.state.leaderClock.readWallClock(now)), last.WallTimestamp)
+	estimatedWall := max(uint64(l.state.leaderClock.readWallClock(now)), uint64(l.ownClock.readWallClock(now)), last.WallTimestamp)
 	// A period outlasts its last reservation: until a step, or until its leader fails, at any time that the reservation covers.
 	end := max(
 		l.state.getReservationTimestamp(), uint64(l.inheritedLimit.Add(-reserveHeadroom)),
@@ -170,7 +170,11 @@ func (l *leader) detectClockPeriod(now time.Time) (lead *protocol.ClockLead, isS
 func (l *leader) recordClockLead(group *errgroup.Group, now time.Time) {
 	var lead *protocol.ClockLead
 	var isStart bool
-	if l.state.inspect(func() { lead, isStart = l.detectClockPeriod(now) }); isStart {
+	l.state.inspect(func() {
+		lead, isStart = l.detectClockPeriod(now)
+		l.ownClock = clockEstimate{wall: protocol.Timestamp(lead.WallTimestamp), observationTime: now}
+	})
+	if isStart {
 		group.Go(func() error {
 			_, err := l.propose(l.ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_AddClockLead{AddClockLead: lead}})
 			return err
@@ -178,7 +182,7 @@ func (l *leader) recordClockLead(group *errgroup.Group, now time.Time) {
 	}
 }
 
-// convertWallTime returns the reading of the oracle's clock when the wall clock last showed request.Timestamp.
+// convertWallTime returns the timestamp of the moment at which the wall clock last showed request.Timestamp.
 func (l *leader) convertWallTime(ctx context.Context, request *protocol.WallTimestamp) (*protocol.WallTimestamp, error) {
 	var periods []clockPeriod
 	l.state.inspect(func() {
@@ -189,5 +193,6 @@ func (l *leader) convertWallTime(ctx context.Context, request *protocol.WallTime
 		}
 		periods = listClockPeriods(leads, current.WallTimestamp)
 	})
-	return &protocol.WallTimestamp{Timestamp: findClockPeriod(periods, request.Timestamp).convertWallTime(request.Timestamp)}, l.confirmTerm(ctx)
+	reading := protocol.Timestamp(findClockPeriod(periods, request.Timestamp).convertWallTime(request.Timestamp))
+	return &protocol.WallTimestamp{Timestamp: uint64(l.oracle.correctReading(reading, time.Now()))}, l.confirmTerm(ctx)
 }

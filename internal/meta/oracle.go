@@ -36,6 +36,7 @@ type oracle struct {
 	// anchor is a reading of the oracle's clock, taken at anchorTime.
 	anchor     protocol.Timestamp
 	anchorTime time.Time
+	late       lateAllocations
 	// getClockOffset is Config.GetClockOffset.
 	getClockOffset func() time.Duration
 }
@@ -68,11 +69,13 @@ func (o *oracle) measureLead(now time.Time) *protocol.ClockLead {
 func (o *oracle) allocate(count uint32, now time.Time) (protocol.Timestamp, error) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	first := max(o.next, min(o.readClock(now), o.limit.Add(-reserveHeadroom)))
+	clock := o.readClock(now)
+	first := max(o.next, min(clock, o.limit.Add(-reserveHeadroom)))
 	if first+protocol.Timestamp(count) > o.limit {
 		return 0, errReservationExhausted
 	}
 	o.next = first + protocol.Timestamp(count)
+	o.late.record(clock, first)
 	return first, nil
 }
 
