@@ -27,6 +27,9 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K300](K300.md) | A joined subquery reads `currval` before the `nextval` of its row | partly fixed |
 | [K301](K301.md) | min of a key checks all writes if they are deletions or lie far from it | open |
 | [K332](K332.md) | A rebuild loses a write whose UPDATE matched no row | partly fixed |
+| [K335](K335.md) | While meta's disks are slow, a read at a timestamptz shows later commits | partly fixed |
+| [K336](K336.md) | Harmless migrations always conflict beside inserts | partly fixed |
+| [K337](K337.md) | A writer misses both a backfill and the migration's write of another table | open |
 
 ## Closed
 
