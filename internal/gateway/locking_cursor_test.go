@@ -29,3 +29,17 @@ func TestLockingPortalSkipsRowsChangedSinceItsBind(t *testing.T) {
 		}
 	})
 }
+
+func TestLockingPortalReturnsRowWhoseChangeIsRolledBack(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		f.first.run("CREATE TABLE queue (id int PRIMARY KEY); INSERT INTO queue SELECT generate_series(1, 3)")
+		for _, limit := range []string{"", "LIMIT 3"} {
+			f.first.listResponses("BEGIN", &pgproto3.Parse{Query: "SELECT id FROM queue ORDER BY id " + limit + " FOR UPDATE"},
+				&pgproto3.Bind{DestinationPortal: "p"}, &pgproto3.Sync{})
+			f.first.run("SAVEPOINT s; DELETE FROM queue WHERE id = 3")
+			require.Contains(t, f.first.listResponses(&pgproto3.Execute{Portal: "p", MaxRows: 1}, &pgproto3.Sync{}), "1")
+			f.first.run("ROLLBACK TO s")
+			require.Equal(t, []string{"2", "3", "SELECT 2", "ROLLBACK"}, f.first.listResponses(&pgproto3.Execute{Portal: "p"}, "ROLLBACK", &pgproto3.Sync{}))
+		}
+	})
+}

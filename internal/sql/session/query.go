@@ -112,6 +112,10 @@ func (x *execution) runSelect(planned *cachedPlan, statistics *exec.Statistics) 
 		}
 	}
 	defer observeDuration(x.session.engine.queryDurations, time.Now())
+	var locked *lockedRows
+	if len(planned.Locks) > 0 && x.sink == nil && (x.cursor != nil || x.pinned != nil) {
+		locked = &lockedRows{planned: planned, tables: lockedTables, transaction: x.session.transaction.buffer.Transaction, view: x.freezeRows()}
+	}
 	var skippedCount int64
 	consume := func(batch *vector.Batch) error {
 		for i, lock := range planned.Locks {
@@ -121,6 +125,9 @@ func (x *execution) runSelect(planned *cachedPlan, statistics *exec.Statistics) 
 		}
 		if planned.OffsetColumn != nil && batch.RowCount > 0 {
 			count := min(batch.Columns[*planned.OffsetColumn].Get(0).Int()-skippedCount, int64(batch.RowCount))
+			if _, err := locked.countUnchanged(batch, int(count)); err != nil {
+				return err
+			}
 			batch, skippedCount = batch.Slice(int(count), batch.RowCount), skippedCount+count
 		}
 		tag.RowCount += int64(batch.RowCount)
@@ -130,14 +137,11 @@ func (x *execution) runSelect(planned *cachedPlan, statistics *exec.Statistics) 
 		}
 		return x.emitRows(batch)
 	}
-	if len(planned.Locks) > 0 && x.sink == nil && (x.cursor != nil || x.pinned != nil) {
-		locked := &lockedRows{planned: planned, tables: lockedTables, transaction: x.session.transaction.buffer.Transaction, view: x.freezeRows()}
-		if x.cursor != nil {
-			x.cursor.locked = locked
-		}
-		if x.pinned != nil {
-			consume = locked.skipChanged(consume)
-		}
+	if x.cursor != nil {
+		// A cursor checks each row at its fetch, because ROLLBACK TO can undo a change until then.
+		x.cursor.locked = locked
+	} else if locked != nil {
+		consume = locked.skipChanged(consume)
 	}
 	err := exec.Run(x.ctx, planned.Query, x.newOptions(planned, statistics), consume)
 	return tag, err
