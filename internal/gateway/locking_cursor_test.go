@@ -14,6 +14,10 @@ func TestLimitedLockingCursorRefusesToReturnAChangedRow(t *testing.T) {
 		f.first.run("BEGIN; DECLARE c CURSOR FOR SELECT id FROM accounts ORDER BY id LIMIT 2 FOR UPDATE; DELETE FROM accounts WHERE id = 2")
 		f.first.requireResult("FETCH 1 FROM c", "1")
 		f.first.requireError("FETCH 1 FROM c", sqlerror.FeatureNotSupported)
+
+		const declare = "ROLLBACK; BEGIN; DECLARE c CURSOR FOR SELECT id FROM accounts ORDER BY id OFFSET 1 FOR UPDATE;"
+		f.first.requireResult(declare+"FETCH 1 FROM c; DELETE FROM accounts WHERE id = 1; FETCH 1 FROM c", "2\n3")
+		f.first.requireError(declare+"DELETE FROM accounts WHERE id = 1; FETCH 1 FROM c", sqlerror.FeatureNotSupported)
 	})
 }
 
@@ -40,6 +44,19 @@ func TestLockingPortalReturnsRowWhoseChangeIsRolledBack(t *testing.T) {
 			require.Contains(t, f.first.listResponses(&pgproto3.Execute{Portal: "p", MaxRows: 1}, &pgproto3.Sync{}), "1")
 			f.first.run("ROLLBACK TO s")
 			require.Equal(t, []string{"2", "3", "SELECT 2", "ROLLBACK"}, f.first.listResponses(&pgproto3.Execute{Portal: "p"}, "ROLLBACK", &pgproto3.Sync{}))
+		}
+	})
+}
+
+func TestLockingPortalLocksRowsThatItFetchesAfterARollback(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		for _, isolation := range []string{"READ COMMITTED", "REPEATABLE READ"} {
+			f.first.listResponses("BEGIN ISOLATION LEVEL "+isolation, &pgproto3.Parse{Query: "SELECT id FROM accounts WHERE id < 3 ORDER BY id FOR UPDATE"},
+				&pgproto3.Bind{DestinationPortal: "p"}, &pgproto3.Sync{})
+			f.first.listResponses("SAVEPOINT s", &pgproto3.Execute{Portal: "p", MaxRows: 1}, "ROLLBACK TO s", &pgproto3.Sync{})
+			require.Equal(t, []string{"2", "SELECT 1"}, f.first.listResponses(&pgproto3.Execute{Portal: "p"}, &pgproto3.Sync{}))
+			f.second.run("UPDATE accounts SET balance = balance + 1 WHERE id = 2")
+			f.first.requireError("COMMIT", sqlerror.SerializationFailure)
 		}
 	})
 }

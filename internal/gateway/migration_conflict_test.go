@@ -143,6 +143,16 @@ func TestHarmlessMigrationsCommitBesideAnInsert(t *testing.T) {
 	}
 }
 
+func TestUpdateOfAnotherRangeCommitsBesideAnInsert(t *testing.T) {
+	if knownbug.ExpectFailure(t, "K336", "could not serialize access") {
+		return
+	}
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		statements := []string{"SELECT * FROM versions", addFee, "UPDATE entries SET amount = 0 WHERE id BETWEEN 1 AND 2"}
+		require.NoError(t, f.runInterleaved(statements, len(statements), insertEntry, "REPEATABLE READ", false))
+	})
+}
+
 // In each case, the migration's result depends on the absence of the row that the writer inserts between the two parts.
 func TestMigrationConflictsWithAnInsertThatItHasMissed(t *testing.T) {
 	const clearAmounts = "UPDATE entries SET amount = NULL"

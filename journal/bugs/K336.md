@@ -17,4 +17,5 @@ Status: partly fixed
   - A backfill of a column whose default is not constant, or changes afterwards. In a pipeline it commits, and writers wait for its rerun and its build.
   - A change of the table, and then an update of its older columns in a range with inserts.
   - At `REPEATABLE READ`, which records no key ranges, the same in any range.
-- **Test:** `TestHarmlessMigrationsCommitBesideAnInsert` and `TestMigrationConflictsWithAnInsertThatItHasMissed` in `internal/gateway`
+- **Also open:** Independent testing found four more harmless forms, which were not attempted. Batches by key range conflict if the transaction also has a count after them, a `max(id)` before its first change, or a backfill that `ROLLBACK TO` has undone, because the key ranges are those of all its reads. So does a backfill beside an insert into a second changed table, because one flag records the writes of all changed tables.
+- **Test:** `TestHarmlessMigrationsCommitBesideAnInsert` and `TestMigrationConflictsWithAnInsertThatItHasMissed`, and the expected failure `TestUpdateOfAnotherRangeCommitsBesideAnInsert`, in `internal/gateway`

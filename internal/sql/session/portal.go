@@ -246,7 +246,7 @@ func (x *execution) runPortal(portal *Portal, rowLimit int) (err error) {
 	}
 	limit := cmp.Or(int64(rowLimit), math.MaxInt64)
 	x.writer.BeginRows(portal.cursor.columns, x.settings.TimeZone)
-	rowCount, err := portal.cursor.fetch(x.ctx, limit, x.writeRows)
+	rowCount, err := x.fetchRows(portal.cursor, limit, x.writeRows)
 	switch tag := portal.cursor.tag; {
 	case err != nil:
 		return err
@@ -305,14 +305,14 @@ func (x *execution) runFetch(node *pg.FetchStmt) (_ CommandTag, err error) {
 		return CommandTag{}, err
 	}
 	if node.Ismove {
-		rowCount, err := portal.cursor.fetch(x.ctx, node.HowMany, discardRows)
+		rowCount, err := x.fetchRows(portal.cursor, node.HowMany, discardRows)
 		return newCountTag("MOVE", rowCount), err
 	}
 	if err := x.checkColumns(portal.cursor.columns); err != nil {
 		return CommandTag{}, err
 	}
 	x.beginRows(portal.cursor.columns)
-	rowCount, err := portal.cursor.fetch(x.ctx, node.HowMany, x.emitRows)
+	rowCount, err := x.fetchRows(portal.cursor, node.HowMany, x.emitRows)
 	return newCountTag("FETCH", rowCount), err
 }
 

@@ -107,7 +107,7 @@ func (x *execution) runSelect(planned *cachedPlan, statistics *exec.Statistics) 
 	lockedTables := make([]*catalog.Relation, len(planned.Locks))
 	for i, lock := range planned.Locks {
 		lockedTables[i] = x.snapshot.Lookup(lock.Table.Name)
-		if err := x.beginWrite("SELECT FOR UPDATE", lockedTables[i]); err != nil {
+		if err := x.beginWrite(lockCommand, lockedTables[i]); err != nil {
 			return tag, err
 		}
 	}
@@ -125,8 +125,10 @@ func (x *execution) runSelect(planned *cachedPlan, statistics *exec.Statistics) 
 		}
 		if planned.OffsetColumn != nil && batch.RowCount > 0 {
 			count := min(batch.Columns[*planned.OffsetColumn].Get(0).Int()-skippedCount, int64(batch.RowCount))
-			if _, err := locked.countUnchanged(batch, int(count)); err != nil {
-				return err
+			if x.cursor != nil && locked != nil && count > 0 {
+				if err := locked.keepOffsetRows(batch.Slice(0, int(count)), &x.cursor.memory); err != nil {
+					return err
+				}
 			}
 			batch, skippedCount = batch.Slice(int(count), batch.RowCount), skippedCount+count
 		}

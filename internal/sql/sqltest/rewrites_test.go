@@ -160,6 +160,7 @@ func TestStatefulReadsFollowTheOrderOfPostgreSQL(t *testing.T) {
 		{"select list", "SELECT (SELECT currval('s')) FROM items WHERE id + 0 = (SELECT nextval('s'))", [][]string{{"2"}}},
 		{"one-time filter", "SELECT id FROM items WHERE id = (SELECT currval('s')) AND (SELECT nextval('s')) > 0", [][]string{{"2"}}},
 		{"left join", "SELECT j.id, " + setID + " FROM items i LEFT JOIN items j ON j.id = current_setting('app.id')::int", [][]string{{"1", "2"}, {"1", "2"}}},
+		{"materialized item", "WITH c AS MATERIALIZED (TABLE items) SELECT id, " + setID + " FROM c WHERE id = current_setting('app.id')::int", [][]string{{"1", "2"}, {"2", "2"}}},
 		{"second condition", "SELECT id, " + setID + " FROM items WHERE current_setting('app.id') = '1' AND id + 0 <= current_setting('app.id')::int", [][]string{{"1", "2"}, {"2", "2"}}},
 	} {
 		t.Run(test.name, func(t *testing.T) {
