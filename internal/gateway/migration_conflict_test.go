@@ -113,6 +113,29 @@ func TestUpdateOfAnotherChangedTableBlocksNoWriterOfABuild(t *testing.T) {
 	})
 }
 
+// A rerun would hold the lock of entries for its whole backfill, and would fill the writer's row too.
+func TestChangeOfAnIdleTableCausesNoRerunOfABackfill(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		for _, change := range []string{
+			"DROP TABLE balances", "ALTER TABLE balances RENAME TO old_balances", "ALTER TABLE balances ADD created timestamptz DEFAULT now()",
+		} {
+			require.NoError(t, f.runInterleaved([]string{addFee, backfillFee, change}, 3, insertEntry, "READ COMMITTED", true))
+			require.Equal(t, "3", f.first.run("SELECT id FROM entries WHERE fee IS NULL"), change)
+		}
+	})
+}
+
+func TestBackfillAndRebuildInOneQueryLoseNoUnmatchedUpdate(t *testing.T) {
+	const write = insertEntry + "; UPDATE balances SET balance = balance + 50 WHERE account = 3"
+	runOnCluster(t, func(_ *testing.T, f fixture) {
+		for _, change := range []string{"TRUNCATE balances", "DROP TABLE balances;" + createBalances} {
+			statements := []string{addFee, backfillFee, change, "INSERT INTO balances VALUES (3, 0)"}
+			require.NoError(f.first.t, f.runInterleaved(statements, len(statements), write, "READ COMMITTED", true))
+			f.first.requireResult("SELECT fee FROM entries WHERE id = 3", "5")
+		}
+	})
+}
+
 // The query of versions prevents a rerun, as that of a migration tool does.
 func TestHarmlessMigrationsCommitBesideAnInsert(t *testing.T) {
 	const countEntries = "SELECT count(*) FROM entries"
@@ -150,6 +173,39 @@ func TestUpdateOfAnotherRangeCommitsBesideAnInsert(t *testing.T) {
 	runOnCluster(t, func(t *testing.T, f fixture) {
 		statements := []string{"SELECT * FROM versions", addFee, "UPDATE entries SET amount = 0 WHERE id BETWEEN 1 AND 2"}
 		require.NoError(t, f.runInterleaved(statements, len(statements), insertEntry, "REPEATABLE READ", false))
+	})
+}
+
+func TestBackfillWithAnUnrelatedStatementCommitsBesideAnInsert(t *testing.T) {
+	const firstBatch, secondBatch = backfillFee + " WHERE id BETWEEN 0 AND 1", backfillFee + " WHERE id BETWEEN 2 AND 2"
+	for name, parts := range map[string][2]string{
+		"count":           {addFee + ";" + firstBatch, secondBatch + "; SELECT count(*) FROM entries"},
+		"maximum":         {"SELECT max(id) FROM entries;" + addFee + ";" + firstBatch, secondBatch},
+		"undone_backfill": {addFee + "; SAVEPOINT s;" + backfillFee + "; ROLLBACK TO s;" + firstBatch, secondBatch},
+		"second_table":    {addFee + ";" + backfillFee, "ALTER TABLE balances ADD note int; INSERT INTO balances VALUES (9, 0)"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if knownbug.ExpectFailure(t, "K336", "could not serialize access") {
+				return
+			}
+			runOnCluster(t, func(t *testing.T, f fixture) {
+				const write = "INSERT INTO entries (id, account, amount) VALUES (100, 1, 50)"
+				require.NoError(t, f.runInterleaved([]string{"SELECT * FROM versions", parts[0], parts[1]}, 2, write, "READ COMMITTED", false))
+			})
+		})
+	}
+}
+
+func TestErrorInASavepointKeepsItsCodeBesideAnInsert(t *testing.T) {
+	if knownbug.ExpectFailure(t, "K336", "40001") {
+		return
+	}
+	runOnCluster(t, func(_ *testing.T, f fixture) {
+		f.first.run(migrationSchema)
+		f.first.run("BEGIN; SELECT * FROM versions;" + addFee + ";" + backfillFee + "; SAVEPOINT s")
+		f.second.run(insertEntry)
+		f.first.requireError("INSERT INTO entries VALUES (1, 1, 1)", sqlerror.UniqueViolation)
+		f.first.run("ROLLBACK TO s; COMMIT")
 	})
 }
 
