@@ -30,14 +30,15 @@ func (f fixture) requireBalanceAt(t *testing.T, readTime time.Time, expected str
 }
 
 func TestReadAtRepeatedTimeInOutageAfterSlowSyncs(t *testing.T) {
-	if knownbug.ExpectFailure(t, "K338", "the read shows another moment") {
-		return
-	}
 	checkReadInOutageAfterSlowSyncs(t, 700*time.Millisecond, false)
 }
 
 func TestReadAtRepeatedTimeInOutageAfterStepDuringSlowSyncs(t *testing.T) {
-	if knownbug.ExpectFailure(t, "K338", "the read shows another moment") {
+	checkReadInOutageAfterSlowSyncs(t, 500*time.Millisecond, true)
+}
+
+func TestReadAtRepeatedTimeInOutageAfterStepDuringStalls(t *testing.T) {
+	if knownbug.AllowFailure(t, "K338", "the read shows another moment") {
 		return
 	}
 	checkReadInOutageAfterSlowSyncs(t, 1500*time.Millisecond, true)
@@ -70,15 +71,24 @@ func checkReadInOutageAfterSlowSyncs(t *testing.T, syncInterval time.Duration, i
 }
 
 func TestReadAtTimeInStallBeforeStepBack(t *testing.T) {
+	checkReadInStallBeforeStepBack(t, 1800*time.Millisecond)
+}
+
+// A stall of this length ends the leader's term.
+func TestReadAtTimeInStallBeforeStepBackAndFailover(t *testing.T) {
 	if knownbug.ExpectFailure(t, "K339", "is in the future") {
 		return
 	}
+	checkReadInStallBeforeStepBack(t, 4*time.Second)
+}
+
+func checkReadInStallBeforeStepBack(t *testing.T, stall time.Duration) {
 	var offset atomic.Int64
 	options := testcluster.Options{MetaCount: 3, GetClockOffset: func() time.Duration { return time.Duration(offset.Load()) }}
 	runOperationsTest(t, options, func(t *testing.T, f fixture) {
-		readTime := time.Now().Add(2500 * time.Millisecond)
-		time.AfterFunc(3900*time.Millisecond, func() { offset.Store(int64(-time.Minute)) })
-		f.delayMetaSyncs(4*time.Second, 1)
+		readTime := time.Now().Add(stall - 200*time.Millisecond)
+		time.AfterFunc(stall-100*time.Millisecond, func() { offset.Store(int64(-time.Minute)) })
+		f.delayMetaSyncs(stall, 1)
 		time.Sleep(3 * time.Second)
 		f.first.run(addToBalance)
 		f.requireBalanceAt(t, readTime, "100")

@@ -18,6 +18,10 @@ import (
 // slowClockDivisor is the fraction of the elapsed time by which a lead shrinks.
 const slowClockDivisor = 8
 
+// maxApplyDelay is the assumed bound on the error of state.leaderClock. With the margin of isReached, a step forward
+// of up to 2 s at a change of the leader counts as an outage: each time that it skips is within 1 s of the step.
+const maxApplyDelay = 2*time.Second - reservationInterval
+
 // extrapolateLead returns the oracle's clock at wall, which is at least lead.WallTimestamp, if no step has followed lead.
 func extrapolateLead(lead *protocol.ClockLead, wall uint64) uint64 {
 	elapsed := wall - lead.WallTimestamp
@@ -41,7 +45,9 @@ func listClockPeriods(leads []*protocol.ClockLead, currentWall uint64) (periods 
 	start := &protocol.ClockLead{}
 	for _, next := range leads {
 		endWall := computeWallTime(start, cmp.Or(next.PreviousTimestamp, next.Timestamp))
-		if isReached(next.WallTimestamp, endWall) {
+		// Releases before 0.2.2 do not tell an outage from a step forward. A gap that leaves a lead of its own size has corrected no step back.
+		isOldOutage := next.PreviousTimestamp == 0 && next.WallTimestamp-endWall <= next.Timestamp-next.WallTimestamp
+		if isReached(next.WallTimestamp, endWall) || isOldOutage {
 			endWall = max(endWall, next.WallTimestamp)
 		}
 		periods, start = append(periods, clockPeriod{start: start, endWall: endWall, maxTimestamp: next.Timestamp}), next
@@ -138,12 +144,19 @@ func (s *state) getReservationTimestamp() uint64 {
 // estimatePeriodEnd returns the oracle's clock at the end of the last period, given a later reading of the wall clock. The state is locked.
 func (l *leader) estimatePeriodEnd(wall uint64, now time.Time) uint64 {
 	last := l.state.getLastClockLead()
-	estimatedWall := max(uint64(l.state.leaderClock.readWallClock(now)), uint64(l.ownClock.readWallClock(now)), last.WallTimestamp)
+	ownWall := uint64(l.ownClock.readWallClock(now))
+	estimatedWall := max(uint64(l.state.leaderClock.readWallClock(now)), ownWall, last.WallTimestamp)
 	// A period outlasts its last reservation: until a step, or until its leader fails, at any time that the reservation covers.
 	end := max(
 		l.state.getReservationTimestamp(), uint64(l.inheritedLimit.Add(-reserveHeadroom)),
 		min(extrapolateLead(last, estimatedWall), uint64(protocol.Timestamp(l.state.cluster.TimestampLimit).Add(-reserveHeadroom))),
 	)
+	if ownWall > 0 {
+		// A step can have occurred at any time since this leader's last measurement, however long its reservation took.
+		end = max(end, extrapolateLead(last, max(ownWall, last.WallTimestamp)))
+	} else {
+		estimatedWall = uint64(protocol.Timestamp(estimatedWall).Add(maxApplyDelay))
+	}
 	if isReached(wall, estimatedWall) {
 		// There was no step forward, so the clock has shown each time of an outage.
 		end = max(end, extrapolateLead(last, max(wall, last.WallTimestamp)))
@@ -154,8 +167,9 @@ func (l *leader) estimatePeriodEnd(wall uint64, now time.Time) uint64 {
 // startsClockPeriod reports whether lead is outside the last recorded period. The state is locked.
 func (s *state) startsClockPeriod(lead *protocol.ClockLead) bool {
 	last := s.getLastClockLead()
-	// Only a step forward or an outage takes the clock past the limit.
-	return lead.Timestamp > s.cluster.TimestampLimit || lead.WallTimestamp < last.WallTimestamp ||
+	// While the oracle is ahead, a step forward or an outage changes its lead. Otherwise they only take it past the limit.
+	isPastLimit := lead.Timestamp > s.cluster.TimestampLimit && lead.Timestamp == lead.WallTimestamp
+	return isPastLimit || lead.WallTimestamp < last.WallTimestamp ||
 		protocol.Timestamp(lead.Timestamp).Sub(protocol.Timestamp(extrapolateLead(last, lead.WallTimestamp))).Abs() > time.Millisecond
 }
 

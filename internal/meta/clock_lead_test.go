@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"tessel/internal/knownbug"
 	"tessel/internal/protocol"
 )
 
@@ -25,9 +24,6 @@ func TestOutageBeforeTwoFailoversEndsAtFirst(t *testing.T) {
 
 // Releases before 0.2.2 leave PreviousTimestamp 0.
 func TestGapWithoutPreviousTimestampIsOutageUnlessItCorrectsStep(t *testing.T) {
-	if knownbug.ExpectFailure(t, "K340", "a time in the outage") {
-		return
-	}
 	wall := getTimestamp(4000)
 	convertAfterStepBack := func(next *protocol.ClockLead) uint64 {
 		stepBack := &protocol.ClockLead{WallTimestamp: getTimestamp(0), Timestamp: getTimestamp(20_000)}

@@ -1,8 +1,12 @@
 # K339: If the clock steps back while meta's disks stall, reads at times before the step are refused
 
-Status: open
+Status: partly fixed
 
 - **Found by:** independent testing of the fixes
 - **Symptom:** Meta's syncs took 3 s, and the clock stepped back by 60 s. Times of 1.5 to 3.5 s before the step were "in the future". It is a regression from the fix of [K322](K322.md).
 - **Cause:** The leader measures its clock only between reservations, and a period ended at the replicated limit at the latest. The times from that limit to the step were in no period.
-- **Test:** `TestReadAtTimeInStallBeforeStepBack` in `internal/gateway`
+- **Fix:** If one leader has made the measurements on both sides of a step, the earlier period lasts until the second one, whatever the limit.
+- **Open:** A stall of about 2 s can end the leader's term. The times from the limit to the step are then still refused.
+- **Failed attempts:** On paper, the same extension by the next leader: it would also take over the times of a long outage, which an earlier period may have shown once. That would replace a refusal with a wrong answer.
+- **Cost:** The moment of a step in a stall is still known only to the length of the stall, as in each release. The earlier period is assumed to last throughout it.
+- **Test:** `TestReadAtTimeInStallBeforeStepBack`, and the expected failure `TestReadAtTimeInStallBeforeStepBackAndFailover`, in `internal/gateway`
