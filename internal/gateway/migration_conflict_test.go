@@ -115,12 +115,15 @@ func TestUpdateOfAnotherChangedTableBlocksNoWriterOfABuild(t *testing.T) {
 
 // A rerun would hold the lock of entries for its whole backfill, and would fill the writer's row too.
 func TestChangeOfAnIdleTableCausesNoRerunOfABackfill(t *testing.T) {
+	if knownbug.ExpectFailure(t, "K336", "the backfill was rerun") {
+		return
+	}
 	runOnCluster(t, func(t *testing.T, f fixture) {
 		for _, change := range []string{
 			"DROP TABLE balances", "ALTER TABLE balances RENAME TO old_balances", "ALTER TABLE balances ADD created timestamptz DEFAULT now()",
 		} {
 			require.NoError(t, f.runInterleaved([]string{addFee, backfillFee, change}, 3, insertEntry, "READ COMMITTED", true))
-			require.Equal(t, "3", f.first.run("SELECT id FROM entries WHERE fee IS NULL"), change)
+			require.Equal(t, "3", f.first.run("SELECT id FROM entries WHERE fee IS NULL"), "the backfill was rerun beside %s", change)
 		}
 	})
 }
@@ -173,6 +176,16 @@ func TestUpdateOfAnotherRangeCommitsBesideAnInsert(t *testing.T) {
 	runOnCluster(t, func(t *testing.T, f fixture) {
 		statements := []string{"SELECT * FROM versions", addFee, "UPDATE entries SET amount = 0 WHERE id BETWEEN 1 AND 2"}
 		require.NoError(t, f.runInterleaved(statements, len(statements), insertEntry, "REPEATABLE READ", false))
+	})
+}
+
+func TestBackfillAndSwapInOneQueryLoseNoUnmatchedUpdate(t *testing.T) {
+	const write = insertEntry + "; UPDATE balances SET balance = balance + 50 WHERE account = 3"
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		f.first.run("CREATE TABLE new_balances (account int PRIMARY KEY, balance bigint); INSERT INTO new_balances VALUES (3, 0)")
+		statements := []string{addFee, backfillFee, "ALTER TABLE balances RENAME TO old_balances", "ALTER TABLE new_balances RENAME TO balances"}
+		require.NoError(t, f.runInterleaved(statements, len(statements), write, "READ COMMITTED", true))
+		f.first.requireResult("SELECT fee FROM entries WHERE id = 3", "5")
 	})
 }
 

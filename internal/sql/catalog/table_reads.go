@@ -119,10 +119,7 @@ type ReadChecks struct {
 	// AssumesWriter checks the other tables even if a changed one has no commit, because a writer that has matched none of its rows
 	// leaves no version there. It requires that the migration can be rerun: that holds the lock, which stops such a writer too.
 	AssumesWriter bool
-	// isBackfillOnly is set if the migration writes nothing but new columns of one table, whose writers may follow it.
-	// That overrides AssumesWriter, because no other table has gained a row for such a writer to match.
-	isBackfillOnly bool
-	checks         []readCheck
+	checks        []readCheck
 }
 
 // PlanReadChecks returns the conditions under which migration may commit the uncommitted changes of s.
@@ -161,9 +158,6 @@ func (s *Snapshot) PlanReadChecks(migration Migration) (planned ReadChecks) {
 			continue
 		}
 		check.mayPrecedeWriters = !isReplaced && migration.isInvisibleToWriters(previous, next)
-		if check.mayPrecedeWriters && !slices.ContainsFunc(migration.WrittenTables, func(table *Relation) bool { return table.ID != previous.ID }) {
-			planned.isBackfillOnly = true
-		}
 		// listIntervals has the conditions for writers up to stateTS to come first, and with mayPrecedeWriters, for later ones to follow.
 		listIntervals := func(stateTS protocol.Timestamp) (intervals []writeInterval) {
 			for _, read := range reads {
@@ -263,7 +257,7 @@ func (c *Catalog) checkReadsUntil(
 		}
 		checkIntervals := func(intervals []writeInterval) error {
 			for _, interval := range intervals {
-				if !isWritten && (!planned.AssumesWriter || planned.isBackfillOnly || check.mayPrecedeWriters || interval.storageID == check.changed.storageID) {
+				if !isWritten && (!planned.AssumesWriter || check.mayPrecedeWriters || interval.storageID == check.changed.storageID) {
 					continue
 				}
 				if interval.endTS = min(interval.endTS, endTS); interval.afterTS < interval.endTS && !passedIntervals[interval] {
