@@ -118,7 +118,7 @@ func (b *binder) bindSelectStatement(statement *pg.SelectStmt) boundStatement {
 	query, state := b.bindQuery(nil, statement)
 	result := boundStatement{root: query.node, outputs: mapSlice(listValues(query.columns), b.resolveOutput)}
 	result.Columns = b.describeColumns(query.columns, result.outputs)
-	result.IsLimited = statement.LimitCount != nil || statement.LimitOffset != nil
+	result.IsLimited = statement.LimitCount != nil
 	for _, entry := range listLockedEntries(statement, state) {
 		lock := Lock{Table: entry.table}
 		for _, ordinal := range entry.table.PrimaryKey {

@@ -33,7 +33,7 @@ type Statement struct {
 	Query *plan.Node
 	// Locks is set for SELECT ... FOR UPDATE.
 	Locks []Lock
-	// IsLimited is set for a SELECT with LIMIT or OFFSET.
+	// IsLimited is set for a SELECT with LIMIT.
 	IsLimited bool
 	// OffsetColumn is set for FOR UPDATE with OFFSET. That column of Query has the number of first rows that are locked but not returned.
 	OffsetColumn *int

@@ -11,6 +11,9 @@ import (
 
 const lockCommand = "SELECT FOR UPDATE"
 
+// errUnreplacedRow reports a skipped row for which LIMIT or OFFSET would have to count a further one.
+var errUnreplacedRow = sqlerror.Unsupported("a change of an unfetched row within the LIMIT or OFFSET of a FOR UPDATE cursor")
+
 // lockedRows describes the result of a FOR UPDATE cursor or portal, which is computed and locked at once.
 // As in PostgreSQL, it skips the rows that the transaction has updated or deleted since its DECLARE or Bind.
 type lockedRows struct {
@@ -61,8 +64,7 @@ func (r *lockedRows) countUnchanged(batch *vector.Batch, maxCount int) (int, err
 				continue
 			}
 			if r.planned.IsLimited {
-				// A further row would have to replace it.
-				return 0, sqlerror.Unsupported("a change of an unfetched row of a FOR UPDATE cursor with LIMIT or OFFSET")
+				return 0, errUnreplacedRow
 			}
 			return row, nil
 		}
@@ -90,8 +92,8 @@ func (x *execution) fetchRows(source *cursor, rowLimit int64, emit func(*vector.
 		return source.fetch(x.ctx, rowLimit, emit)
 	}
 	for _, batch := range locked.offsetRows {
-		if _, err := locked.countUnchanged(batch, batch.RowCount); err != nil {
-			return 0, err
+		if count, err := locked.countUnchanged(batch, batch.RowCount); err != nil || count < batch.RowCount {
+			return 0, errUnreplacedRow
 		}
 	}
 	locked.offsetRows = nil
