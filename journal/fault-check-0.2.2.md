@@ -1,14 +1,15 @@
 # The fault check of 0.2.2
 
-Independent testing repeated the [method of 0.2.0](fault-check-0.2.0.md) three times, with a checker whose self-test detects 51 of 51 corrupted records. The faults were kills, pauses, partitions, power losses, and old, empty and damaged disks, under region churn. Each series had runs with TLS, and runs on loop devices that drop unsynced writes.
+Independent testing repeated the [method of 0.2.0](fault-check-0.2.0.md) four times, with a checker whose self-test detects 51 of 51 corrupted records. The faults were kills, pauses, partitions, power losses, and old, empty and damaged disks, under region churn. Each series had TLS in some runs, and loop devices that drop unsynced writes in others.
 
 | Commit | Runs | Transactions | Faults | Region changes | Results checked | Wrong or lost |
 | --- | --- | --- | --- | --- | --- | --- |
 | `6200905` (0.2.1) | 24 | 609,838 | 353 | 62,254 | 1,229,725 | 0 |
 | `35b9b85` | 15 | 390,390 | 192 | 37,164 | 783,809 | 0 |
 | `6d83b90` | 16 | 450,251 | 199, and 74 steps of the clock | 44,782 | 910,741 | 0 |
+| `91db80e`, and one run of `fd1ef3e` | 8 | 235,964 | 117, and 22 steps of the clock | 23,769 | 460,036 | 0 |
 
-In the first series, clients resumed after 1.50 and 1.66 s in 2 of 76 faults ([K34](bugs/K34.md)). Its author corrected the checker for six flagged records: two errors of its own search, three reads of four statements that took 2.1 s on saturated cores, and a 40001 after a pause beyond the retention. The other two series flagged no record. This is the last:
+In the first series, clients resumed after 1.50 and 1.66 s in 2 of 76 faults ([K34](bugs/K34.md)). Its author corrected the checker for six flagged records: two errors of its own search, three reads of four statements that took 2.1 s on saturated cores, and a 40001 after a pause beyond the retention. The other series flagged no record. This is the third, the last complete one:
 
 | Promise | Checked | Violations |
 | --- | --- | --- |
@@ -29,6 +30,8 @@ In the first series, clients resumed after 1.50 and 1.66 s in 2 of 76 faults ([K
 
 Sixteen nodes exited on files that a run had damaged ([K294](bugs/K294.md)). Five 72000 errors followed a gateway's pause beyond its lease. The two runs with steps of the clock used a changed checker, without its self-test, which skipped 1,183 reads near a step or at times that the clock had not shown.
 
-At both later commits, clusters of 0.1.0, 0.2.0 and 0.2.1 that were killed under load opened whole, their backups restored, and rolling upgrades from 0.2.0 and 0.2.1 lost nothing.
+At `35b9b85`, `6d83b90` and `91db80e`, clusters of 0.1.0, 0.2.0 and 0.2.1 that were killed under load opened whole, their backups restored, and rolling upgrades from 0.2.0 and 0.2.1 lost nothing.
+
+After the last series, only the `OFFSET` of a locking cursor ([K320](bugs/K320.md)) and the conversion of a timestamptz ([K342](bugs/K342.md)) changed.
 
 The workload has no migrations of several statements, which is where [K314](bugs/K314.md) and its relatives were found. It had no full disks, slow meta disks or `tessel node abandon`.

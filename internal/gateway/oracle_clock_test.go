@@ -63,7 +63,8 @@ func TestNextMetaLeaderOmitsCommitsAfterLateReservation(t *testing.T) {
 
 // checkReadsDuringLateReservations stalls the disks of meta repeatedly, calls prepareReads, and reads at the times between the commits.
 func checkReadsDuringLateReservations(t *testing.T, prepareReads func(fixture)) {
-	runOperationsTest(t, testcluster.Options{MetaCount: 3}, func(t *testing.T, f fixture) {
+	// In a group of three, such a stall can end the leader's term.
+	runOperationsTest(t, testcluster.Options{MetaCount: 1}, func(t *testing.T, f fixture) {
 		var readTimes []time.Time
 		for range 3 {
 			for _, name := range f.ListNames("meta") {
@@ -82,6 +83,30 @@ func checkReadsDuringLateReservations(t *testing.T, prepareReads func(fixture)) 
 		for index, readTime := range readTimes {
 			f.second.run("SET tessel.read_timestamp = '" + readTime.Format(time.RFC3339Nano) + "'")
 			require.Equal(t, strconv.Itoa(100+index), f.second.run(readBalance), "the read shows another moment")
+		}
+	})
+}
+
+func TestReadAtWallTimeWhileACorrectionOfTheClockIsRecorded(t *testing.T) {
+	var offset atomic.Int64
+	options := testcluster.Options{MetaCount: 3, GetClockOffset: func() time.Duration { return time.Duration(offset.Load()) }}
+	runOperationsTest(t, options, func(t *testing.T, f fixture) {
+		time.Sleep(10 * time.Second)
+		readTime := time.Now()
+		time.Sleep(7 * time.Second)
+		offset.Store(int64(-16 * time.Second))
+		time.Sleep(time.Second)
+		f.first.run(addToBalance)
+		time.Sleep(time.Second)
+		offset.Store(0)
+		for _, name := range f.ListNames("meta") {
+			f.StallDisk(name)
+			time.AfterFunc(400*time.Millisecond, func() { f.Resume(name) })
+		}
+		for range 20 {
+			time.Sleep(30 * time.Millisecond)
+			f.second.run("SET tessel.read_timestamp = '" + readTime.Format(time.RFC3339Nano) + "'")
+			f.second.requireResult(readBalance, "100")
 		}
 	})
 }

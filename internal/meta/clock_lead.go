@@ -180,20 +180,21 @@ func (l *leader) detectClockPeriod(now time.Time) (lead *protocol.ClockLead, isS
 	return lead, l.state.startsClockPeriod(lead)
 }
 
-// recordClockLead starts a task in group if the clock has left the last period. It must precede the proposal of the next limit.
+// recordClockLead starts a task in group, which records a period if the clock has left the last one. It must precede the proposal of the next limit.
 func (l *leader) recordClockLead(group *errgroup.Group, now time.Time) {
 	var lead *protocol.ClockLead
 	var isStart bool
-	l.state.inspect(func() {
-		lead, isStart = l.detectClockPeriod(now)
-		l.ownClock = clockEstimate{wall: protocol.Timestamp(lead.WallTimestamp), observationTime: now}
+	l.state.inspect(func() { lead, isStart = l.detectClockPeriod(now) })
+	group.Go(func() (err error) {
+		if isStart {
+			_, err = l.propose(l.ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_AddClockLead{AddClockLead: lead}})
+		}
+		// ownClock must continue the last recorded period, so it follows a step only once that is recorded.
+		if err == nil {
+			l.state.inspect(func() { l.ownClock = clockEstimate{wall: protocol.Timestamp(lead.WallTimestamp), observationTime: now} })
+		}
+		return err
 	})
-	if isStart {
-		group.Go(func() error {
-			_, err := l.propose(l.ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_AddClockLead{AddClockLead: lead}})
-			return err
-		})
-	}
 }
 
 // convertWallTime returns the timestamp of the moment at which the wall clock last showed request.Timestamp.

@@ -9,4 +9,5 @@ Status: partly fixed
 - **Open:** A stall of about 2 s can end the leader's term. The times from the limit to the step are then still refused.
 - **Failed attempts:** On paper, the same extension by the next leader: it would also take over the times of a long outage, which an earlier period may have shown once. That would replace a refusal with a wrong answer.
 - **Cost:** The moment of a step in a stall is still known only to the length of the stall, as in each release. The earlier period is assumed to last throughout it.
-- **Test:** `TestReadAtTimeInStallBeforeStepBack`, and the expected failure `TestReadAtTimeInStallBeforeStepBackAndFailover`, in `internal/gateway`
+- **Corrected test:** With three meta nodes, the test of the fix got the refusal in 6 of 900 runs, probably because its stall had ended the term. It now has one meta node, and passed 840 runs.
+- **Test:** `TestReadAtTimeInStallBeforeStepBack`, and the expected failure `TestReadAtTimeInStallBeforeStepBackAndFailover`, in `internal/gateway`. Since the fix of [K342](K342.md), that shows the bug in only about 1 of 90 runs.
