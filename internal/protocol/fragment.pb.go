@@ -47,7 +47,8 @@ type FragmentRequest struct {
 	// Makes the store a coordinator: it sends the request on to these stores, and combines their pages.
 	Assignments []*Assignment `protobuf:"bytes,21,rep,name=assignments,proto3" json:"assignments,omitempty"`
 	// An earlier response has reported has_large_output.
-	HasLargeOutput bool `protobuf:"varint,22,opt,name=has_large_output,json=hasLargeOutput,proto3" json:"has_large_output,omitempty"`
+	HasLargeOutput bool          `protobuf:"varint,22,opt,name=has_large_output,json=hasLargeOutput,proto3" json:"has_large_output,omitempty"`
+	OutcomeHints   *OutcomeHints `protobuf:"bytes,24,opt,name=outcome_hints,json=outcomeHints,proto3" json:"outcome_hints,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -178,6 +179,13 @@ func (x *FragmentRequest) GetHasLargeOutput() bool {
 		return x.HasLargeOutput
 	}
 	return false
+}
+
+func (x *FragmentRequest) GetOutcomeHints() *OutcomeHints {
+	if x != nil {
+		return x.OutcomeHints
+	}
+	return nil
 }
 
 // Assignment is the packed spans that a coordinator requests from one store.
@@ -391,8 +399,10 @@ type FragmentResponse struct {
 	Output *RetainedOutput `protobuf:"bytes,6,opt,name=output,proto3" json:"output,omitempty"`
 	// The output of one column segment has exceeded a page by far, so the store has read a few rows at a time.
 	HasLargeOutput bool `protobuf:"varint,7,opt,name=has_large_output,json=hasLargeOutput,proto3" json:"has_large_output,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The assignments of a coordinator that other replicas have answered before the assigned store.
+	HedgedAssignmentIndexes []uint32 `protobuf:"varint,8,rep,packed,name=hedged_assignment_indexes,json=hedgedAssignmentIndexes,proto3" json:"hedged_assignment_indexes,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *FragmentResponse) Reset() {
@@ -472,6 +482,13 @@ func (x *FragmentResponse) GetHasLargeOutput() bool {
 		return x.HasLargeOutput
 	}
 	return false
+}
+
+func (x *FragmentResponse) GetHedgedAssignmentIndexes() []uint32 {
+	if x != nil {
+		return x.HedgedAssignmentIndexes
+	}
+	return nil
 }
 
 // QueryError is an error with a SQLSTATE.
@@ -678,7 +695,7 @@ var File_fragment_proto protoreflect.FileDescriptor
 
 const file_fragment_proto_rawDesc = "" +
 	"\n" +
-	"\x0efragment.proto\x12\x06tessel\x1a\fcommon.proto\x1a\vstore.proto\"\xa4\x04\n" +
+	"\x0efragment.proto\x12\x06tessel\x1a\vbatch.proto\x1a\fcommon.proto\x1a\vstore.proto\"\xdf\x04\n" +
 	"\x0fFragmentRequest\x12\x17\n" +
 	"\aread_ts\x18\x01 \x01(\x04R\x06readTs\x126\n" +
 	"\freplica_read\x18\x02 \x01(\x0e2\x13.tessel.ReplicaReadR\vreplicaRead\x12\x14\n" +
@@ -695,7 +712,8 @@ const file_fragment_proto_rawDesc = "" +
 	"mayDecline\x12\x1b\n" +
 	"\tpage_size\x18\x14 \x01(\x03R\bpageSize\x124\n" +
 	"\vassignments\x18\x15 \x03(\v2\x12.tessel.AssignmentR\vassignments\x12(\n" +
-	"\x10has_large_output\x18\x16 \x01(\bR\x0ehasLargeOutput\"=\n" +
+	"\x10has_large_output\x18\x16 \x01(\bR\x0ehasLargeOutput\x129\n" +
+	"\routcome_hints\x18\x18 \x01(\v2\x14.tessel.OutcomeHintsR\foutcomeHints\"=\n" +
 	"\n" +
 	"Assignment\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x14\n" +
@@ -710,7 +728,7 @@ const file_fragment_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1d\n" +
 	"\n" +
-	"is_deleted\x18\x03 \x01(\bR\tisDeleted\"\xc4\x02\n" +
+	"is_deleted\x18\x03 \x01(\bR\tisDeleted\"\x80\x03\n" +
 	"\x10FragmentResponse\x12\x12\n" +
 	"\x04page\x18\x01 \x01(\fR\x04page\x12)\n" +
 	"\x10covered_checksum\x18\x02 \x01(\x06R\x0fcoveredChecksum\x121\n" +
@@ -722,7 +740,8 @@ const file_fragment_proto_rawDesc = "" +
 	"statistics\x18\x05 \x01(\v2\x1a.tessel.FragmentStatisticsR\n" +
 	"statistics\x12.\n" +
 	"\x06output\x18\x06 \x01(\v2\x16.tessel.RetainedOutputR\x06output\x12(\n" +
-	"\x10has_large_output\x18\a \x01(\bR\x0ehasLargeOutput\"f\n" +
+	"\x10has_large_output\x18\a \x01(\bR\x0ehasLargeOutput\x12:\n" +
+	"\x19hedged_assignment_indexes\x18\b \x03(\rR\x17hedgedAssignmentIndexes\"f\n" +
 	"\n" +
 	"QueryError\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
@@ -763,22 +782,24 @@ var file_fragment_proto_goTypes = []any{
 	(*FragmentStatistics)(nil), // 6: tessel.FragmentStatistics
 	(*RetainedOutput)(nil),     // 7: tessel.RetainedOutput
 	(ReplicaRead)(0),           // 8: tessel.ReplicaRead
-	(*ReadRejection)(nil),      // 9: tessel.ReadRejection
+	(*OutcomeHints)(nil),       // 9: tessel.OutcomeHints
+	(*ReadRejection)(nil),      // 10: tessel.ReadRejection
 }
 var file_fragment_proto_depIdxs = []int32{
-	8, // 0: tessel.FragmentRequest.replica_read:type_name -> tessel.ReplicaRead
-	3, // 1: tessel.FragmentRequest.patches:type_name -> tessel.RowPatch
-	1, // 2: tessel.FragmentRequest.assignments:type_name -> tessel.Assignment
-	9, // 3: tessel.Remainder.rejection:type_name -> tessel.ReadRejection
-	2, // 4: tessel.FragmentResponse.remainders:type_name -> tessel.Remainder
-	5, // 5: tessel.FragmentResponse.error:type_name -> tessel.QueryError
-	6, // 6: tessel.FragmentResponse.statistics:type_name -> tessel.FragmentStatistics
-	7, // 7: tessel.FragmentResponse.output:type_name -> tessel.RetainedOutput
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	8,  // 0: tessel.FragmentRequest.replica_read:type_name -> tessel.ReplicaRead
+	3,  // 1: tessel.FragmentRequest.patches:type_name -> tessel.RowPatch
+	1,  // 2: tessel.FragmentRequest.assignments:type_name -> tessel.Assignment
+	9,  // 3: tessel.FragmentRequest.outcome_hints:type_name -> tessel.OutcomeHints
+	10, // 4: tessel.Remainder.rejection:type_name -> tessel.ReadRejection
+	2,  // 5: tessel.FragmentResponse.remainders:type_name -> tessel.Remainder
+	5,  // 6: tessel.FragmentResponse.error:type_name -> tessel.QueryError
+	6,  // 7: tessel.FragmentResponse.statistics:type_name -> tessel.FragmentStatistics
+	7,  // 8: tessel.FragmentResponse.output:type_name -> tessel.RetainedOutput
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_fragment_proto_init() }
@@ -786,6 +807,7 @@ func file_fragment_proto_init() {
 	if File_fragment_proto != nil {
 		return
 	}
+	file_batch_proto_init()
 	file_common_proto_init()
 	file_store_proto_init()
 	type x struct{}

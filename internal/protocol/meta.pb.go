@@ -314,6 +314,8 @@ type Node struct {
 	GatewayIndex uint32 `protobuf:"varint,12,opt,name=gateway_index,json=gatewayIndex,proto3" json:"gateway_index,omitempty"`
 	// For a gateway, its host name and the address that it listens on.
 	Listener string `protobuf:"bytes,20,opt,name=listener,proto3" json:"listener,omitempty"`
+	// For a gateway, the "host:port" at which it serves other nodes. Its address is that of SQL.
+	PeerAddress string `protobuf:"bytes,22,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
 	// Whether that node has the same name, and joined with an empty disk.
 	IsDiskLost bool `protobuf:"varint,13,opt,name=is_disk_lost,json=isDiskLost,proto3" json:"is_disk_lost,omitempty"`
 	// The key ranges of a store's quarantined replicas.
@@ -439,6 +441,13 @@ func (x *Node) GetGatewayIndex() uint32 {
 func (x *Node) GetListener() string {
 	if x != nil {
 		return x.Listener
+	}
+	return ""
+}
+
+func (x *Node) GetPeerAddress() string {
+	if x != nil {
+		return x.PeerAddress
 	}
 	return ""
 }
@@ -1132,9 +1141,11 @@ type HeartbeatRequest struct {
 	// The SyncMark of a store and of its peers, by node ID.
 	SyncMarks map[uint64]uint64 `protobuf:"bytes,24,rep,name=sync_marks,json=syncMarks,proto3" json:"sync_marks,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// That of the last response.
-	ModeChange    *ModeChange `protobuf:"bytes,25,opt,name=mode_change,json=modeChange,proto3" json:"mode_change,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ModeChange *ModeChange `protobuf:"bytes,25,opt,name=mode_change,json=modeChange,proto3" json:"mode_change,omitempty"`
+	// The owners_fingerprint of the last response.
+	OwnersFingerprint uint64 `protobuf:"fixed64,40,opt,name=owners_fingerprint,json=ownersFingerprint,proto3" json:"owners_fingerprint,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *HeartbeatRequest) Reset() {
@@ -1258,6 +1269,13 @@ func (x *HeartbeatRequest) GetModeChange() *ModeChange {
 	return nil
 }
 
+func (x *HeartbeatRequest) GetOwnersFingerprint() uint64 {
+	if x != nil {
+		return x.OwnersFingerprint
+	}
+	return 0
+}
+
 type HeartbeatResponse struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
 	Verdict              HeartbeatVerdict       `protobuf:"varint,1,opt,name=verdict,proto3,enum=tessel.HeartbeatVerdict" json:"verdict,omitempty"`
@@ -1282,9 +1300,13 @@ type HeartbeatResponse struct {
 	// That of the node's NodeRecord.
 	ModeChange *ModeChange `protobuf:"bytes,18,opt,name=mode_change,json=modeChange,proto3" json:"mode_change,omitempty"`
 	// The origin_id of the regions in the routing table. Absent while that is empty.
-	OriginId      *uint64 `protobuf:"fixed64,19,opt,name=origin_id,json=originId,proto3,oneof" json:"origin_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OriginId *uint64 `protobuf:"fixed64,19,opt,name=origin_id,json=originId,proto3,oneof" json:"origin_id,omitempty"`
+	// The active gateways, by ascending ID. They are left out if owners_fingerprint equals that of the request.
+	Owners            []*Node `protobuf:"bytes,20,rep,name=owners,proto3" json:"owners,omitempty"`
+	OwnersFingerprint uint64  `protobuf:"fixed64,21,opt,name=owners_fingerprint,json=ownersFingerprint,proto3" json:"owners_fingerprint,omitempty"`
+	StoreCount        uint32  `protobuf:"varint,22,opt,name=store_count,json=storeCount,proto3" json:"store_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *HeartbeatResponse) Reset() {
@@ -1411,6 +1433,27 @@ func (x *HeartbeatResponse) GetModeChange() *ModeChange {
 func (x *HeartbeatResponse) GetOriginId() uint64 {
 	if x != nil && x.OriginId != nil {
 		return *x.OriginId
+	}
+	return 0
+}
+
+func (x *HeartbeatResponse) GetOwners() []*Node {
+	if x != nil {
+		return x.Owners
+	}
+	return nil
+}
+
+func (x *HeartbeatResponse) GetOwnersFingerprint() uint64 {
+	if x != nil {
+		return x.OwnersFingerprint
+	}
+	return 0
+}
+
+func (x *HeartbeatResponse) GetStoreCount() uint32 {
+	if x != nil {
+		return x.StoreCount
 	}
 	return 0
 }
@@ -3223,7 +3266,7 @@ var File_meta_proto protoreflect.FileDescriptor
 const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"meta.proto\x12\x06tessel\x1a\fcommon.proto\x1a\x10monitoring.proto\"\xe3\x03\n" +
+	"meta.proto\x12\x06tessel\x1a\fcommon.proto\x1a\x10monitoring.proto\"\x86\x04\n" +
 	"\x04Node\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12$\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x10.tessel.NodeRoleR\x04role\x12\x12\n" +
@@ -3241,7 +3284,8 @@ const file_meta_proto_rawDesc = "" +
 	"\fis_disk_full\x18\v \x01(\bR\n" +
 	"isDiskFull\x12#\n" +
 	"\rgateway_index\x18\f \x01(\rR\fgatewayIndex\x12\x1a\n" +
-	"\blistener\x18\x14 \x01(\tR\blistener\x12 \n" +
+	"\blistener\x18\x14 \x01(\tR\blistener\x12!\n" +
+	"\fpeer_address\x18\x16 \x01(\tR\vpeerAddress\x12 \n" +
 	"\fis_disk_lost\x18\r \x01(\bR\n" +
 	"isDiskLost\x129\n" +
 	"\x11quarantined_spans\x18\x1e \x03(\v2\f.tessel.SpanR\x10quarantinedSpans\"\x9f\x01\n" +
@@ -3289,7 +3333,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x13WitnessTermResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\"<\n" +
 	"\x1cRaiseCatalogWatermarkRequest\x12\x1c\n" +
-	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\"\x82\x05\n" +
+	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\"\xb1\x05\n" +
 	"\x10HeartbeatRequest\x12 \n" +
 	"\x04node\x18\x01 \x01(\v2\f.tessel.NodeR\x04node\x12\x1d\n" +
 	"\n" +
@@ -3307,10 +3351,11 @@ const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"sync_marks\x18\x18 \x03(\v2'.tessel.HeartbeatRequest.SyncMarksEntryR\tsyncMarks\x123\n" +
 	"\vmode_change\x18\x19 \x01(\v2\x12.tessel.ModeChangeR\n" +
-	"modeChange\x1a<\n" +
+	"modeChange\x12-\n" +
+	"\x12owners_fingerprint\x18( \x01(\x06R\x11ownersFingerprint\x1a<\n" +
 	"\x0eSyncMarksEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\x8e\x05\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\x84\x06\n" +
 	"\x11HeartbeatResponse\x122\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x18.tessel.HeartbeatVerdictR\averdict\x12\x1d\n" +
 	"\n" +
@@ -3328,7 +3373,11 @@ const file_meta_proto_rawDesc = "" +
 	"\x15is_counter_unverified\x18\x10 \x01(\bR\x13isCounterUnverified\x123\n" +
 	"\vmode_change\x18\x12 \x01(\v2\x12.tessel.ModeChangeR\n" +
 	"modeChange\x12 \n" +
-	"\torigin_id\x18\x13 \x01(\x06H\x00R\boriginId\x88\x01\x01B\f\n" +
+	"\torigin_id\x18\x13 \x01(\x06H\x00R\boriginId\x88\x01\x01\x12$\n" +
+	"\x06owners\x18\x14 \x03(\v2\f.tessel.NodeR\x06owners\x12-\n" +
+	"\x12owners_fingerprint\x18\x15 \x01(\x06R\x11ownersFingerprint\x12\x1f\n" +
+	"\vstore_count\x18\x16 \x01(\rR\n" +
+	"storeCountB\f\n" +
 	"\n" +
 	"_origin_id\"8\n" +
 	"\x11WatchNodesRequest\x12#\n" +
@@ -3562,30 +3611,31 @@ var file_meta_proto_depIdxs = []int32{
 	2,  // 11: tessel.HeartbeatResponse.verdict:type_name -> tessel.HeartbeatVerdict
 	56, // 12: tessel.HeartbeatResponse.bootstrap_region:type_name -> tessel.RegionDescriptor
 	51, // 13: tessel.HeartbeatResponse.mode_change:type_name -> tessel.ModeChange
-	5,  // 14: tessel.WatchNodesResponse.nodes:type_name -> tessel.Node
-	54, // 15: tessel.WatchRoutesResponse.routes:type_name -> tessel.RegionRoute
-	53, // 16: tessel.ListRegionsRequest.spans:type_name -> tessel.Span
-	8,  // 17: tessel.ListRegionsResponse.regions:type_name -> tessel.RegionStatus
-	8,  // 18: tessel.ReportRegionsRequest.regions:type_name -> tessel.RegionStatus
-	53, // 19: tessel.DropSpanRequest.span:type_name -> tessel.Span
-	7,  // 20: tessel.GetClusterStatusResponse.nodes:type_name -> tessel.NodeStatus
-	9,  // 21: tessel.GetClusterStatusResponse.change_counts:type_name -> tessel.RegionChangeCounts
-	3,  // 22: tessel.ChangeRegionsRequest.kind:type_name -> tessel.RegionChangeKind
-	53, // 23: tessel.ChangeRegionsRequest.span:type_name -> tessel.Span
-	56, // 24: tessel.ChangeRegionsRequest.original_region:type_name -> tessel.RegionDescriptor
-	53, // 25: tessel.ListStoreSpansResponse.spans:type_name -> tessel.Span
-	1,  // 26: tessel.SetStoreModeRequest.mode:type_name -> tessel.StoreMode
-	4,  // 27: tessel.ExecuteStepRequest.kind:type_name -> tessel.RegionStepKind
-	8,  // 28: tessel.ExecuteStepResponse.regions:type_name -> tessel.RegionStatus
-	5,  // 29: tessel.GetMetaPeerStatusRequest.sender:type_name -> tessel.Node
-	56, // 30: tessel.GetMetaPeerStatusResponse.initial_group:type_name -> tessel.RegionDescriptor
-	47, // 31: tessel.ReportLoadRequest.regions:type_name -> tessel.RegionLoad
-	1,  // 32: tessel.ModeChange.mode:type_name -> tessel.StoreMode
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	5,  // 14: tessel.HeartbeatResponse.owners:type_name -> tessel.Node
+	5,  // 15: tessel.WatchNodesResponse.nodes:type_name -> tessel.Node
+	54, // 16: tessel.WatchRoutesResponse.routes:type_name -> tessel.RegionRoute
+	53, // 17: tessel.ListRegionsRequest.spans:type_name -> tessel.Span
+	8,  // 18: tessel.ListRegionsResponse.regions:type_name -> tessel.RegionStatus
+	8,  // 19: tessel.ReportRegionsRequest.regions:type_name -> tessel.RegionStatus
+	53, // 20: tessel.DropSpanRequest.span:type_name -> tessel.Span
+	7,  // 21: tessel.GetClusterStatusResponse.nodes:type_name -> tessel.NodeStatus
+	9,  // 22: tessel.GetClusterStatusResponse.change_counts:type_name -> tessel.RegionChangeCounts
+	3,  // 23: tessel.ChangeRegionsRequest.kind:type_name -> tessel.RegionChangeKind
+	53, // 24: tessel.ChangeRegionsRequest.span:type_name -> tessel.Span
+	56, // 25: tessel.ChangeRegionsRequest.original_region:type_name -> tessel.RegionDescriptor
+	53, // 26: tessel.ListStoreSpansResponse.spans:type_name -> tessel.Span
+	1,  // 27: tessel.SetStoreModeRequest.mode:type_name -> tessel.StoreMode
+	4,  // 28: tessel.ExecuteStepRequest.kind:type_name -> tessel.RegionStepKind
+	8,  // 29: tessel.ExecuteStepResponse.regions:type_name -> tessel.RegionStatus
+	5,  // 30: tessel.GetMetaPeerStatusRequest.sender:type_name -> tessel.Node
+	56, // 31: tessel.GetMetaPeerStatusResponse.initial_group:type_name -> tessel.RegionDescriptor
+	47, // 32: tessel.ReportLoadRequest.regions:type_name -> tessel.RegionLoad
+	1,  // 33: tessel.ModeChange.mode:type_name -> tessel.StoreMode
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }

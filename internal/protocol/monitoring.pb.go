@@ -167,7 +167,10 @@ type HeldLocks struct {
 	FirstKey  []byte                 `protobuf:"bytes,3,opt,name=first_key,json=firstKey,proto3" json:"first_key,omitempty"`
 	LockCount uint64                 `protobuf:"varint,4,opt,name=lock_count,json=lockCount,proto3" json:"lock_count,omitempty"`
 	// The age of start_ts on the store's clock, at the time of the sample.
-	AgeSeconds    float64 `protobuf:"fixed64,5,opt,name=age_seconds,json=ageSeconds,proto3" json:"age_seconds,omitempty"`
+	AgeSeconds float64 `protobuf:"fixed64,5,opt,name=age_seconds,json=ageSeconds,proto3" json:"age_seconds,omitempty"`
+	// For row locks, which have no region_id: the session that holds them, and the number of requests in their queues.
+	ProcessId     uint32 `protobuf:"varint,6,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	WaiterCount   uint32 `protobuf:"varint,7,opt,name=waiter_count,json=waiterCount,proto3" json:"waiter_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -233,6 +236,20 @@ func (x *HeldLocks) GetLockCount() uint64 {
 func (x *HeldLocks) GetAgeSeconds() float64 {
 	if x != nil {
 		return x.AgeSeconds
+	}
+	return 0
+}
+
+func (x *HeldLocks) GetProcessId() uint32 {
+	if x != nil {
+		return x.ProcessId
+	}
+	return 0
+}
+
+func (x *HeldLocks) GetWaiterCount() uint32 {
+	if x != nil {
+		return x.WaiterCount
 	}
 	return 0
 }
@@ -784,8 +801,10 @@ type GatewayCall struct {
 	ReportsUsedEnd bool `protobuf:"varint,11,opt,name=reports_used_end,json=reportsUsedEnd,proto3" json:"reports_used_end,omitempty"`
 	// The store whose marks to list, or 0.
 	SyncMarkNodeId uint64 `protobuf:"varint,6,opt,name=sync_mark_node_id,json=syncMarkNodeId,proto3" json:"sync_mark_node_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The owners of locks, for each gateway to claim its own.
+	LockOwners    []*RowLockOwner `protobuf:"bytes,12,rep,name=lock_owners,json=lockOwners,proto3" json:"lock_owners,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GatewayCall) Reset() {
@@ -874,6 +893,13 @@ func (x *GatewayCall) GetSyncMarkNodeId() uint64 {
 	return 0
 }
 
+func (x *GatewayCall) GetLockOwners() []*RowLockOwner {
+	if x != nil {
+		return x.LockOwners
+	}
+	return nil
+}
+
 // GatewayAnswer is one gateway's response to a GatewayCall.
 type GatewayAnswer struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -892,7 +918,8 @@ type GatewayAnswer struct {
 	// It exceeds each value of the released counter that the gateway has returned, also after a failure.
 	UsedEnd uint64 `protobuf:"varint,11,opt,name=used_end,json=usedEnd,proto3" json:"used_end,omitempty"`
 	// The last SyncMark that the gateway has received of each of the store's runs.
-	SyncMarks     []uint64 `protobuf:"fixed64,8,rep,packed,name=sync_marks,json=syncMarks,proto3" json:"sync_marks,omitempty"`
+	SyncMarks     []uint64     `protobuf:"fixed64,8,rep,packed,name=sync_marks,json=syncMarks,proto3" json:"sync_marks,omitempty"`
+	LockClaims    []*LockClaim `protobuf:"bytes,12,rep,name=lock_claims,json=lockClaims,proto3" json:"lock_claims,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -997,6 +1024,75 @@ func (x *GatewayAnswer) GetSyncMarks() []uint64 {
 	return nil
 }
 
+func (x *GatewayAnswer) GetLockClaims() []*LockClaim {
+	if x != nil {
+		return x.LockClaims
+	}
+	return nil
+}
+
+// LockClaim names the session of one of a gateway's lock owners.
+type LockClaim struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The index in GatewayCall.lock_owners.
+	Index         uint32 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	ProcessId     uint32 `protobuf:"varint,2,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	User          string `protobuf:"bytes,3,opt,name=user,proto3" json:"user,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LockClaim) Reset() {
+	*x = LockClaim{}
+	mi := &file_monitoring_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LockClaim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LockClaim) ProtoMessage() {}
+
+func (x *LockClaim) ProtoReflect() protoreflect.Message {
+	mi := &file_monitoring_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LockClaim.ProtoReflect.Descriptor instead.
+func (*LockClaim) Descriptor() ([]byte, []int) {
+	return file_monitoring_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *LockClaim) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *LockClaim) GetProcessId() uint32 {
+	if x != nil {
+		return x.ProcessId
+	}
+	return 0
+}
+
+func (x *LockClaim) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
 type CallGatewaysResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Answers       []*GatewayAnswer       `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
@@ -1006,7 +1102,7 @@ type CallGatewaysResponse struct {
 
 func (x *CallGatewaysResponse) Reset() {
 	*x = CallGatewaysResponse{}
-	mi := &file_monitoring_proto_msgTypes[11]
+	mi := &file_monitoring_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1018,7 +1114,7 @@ func (x *CallGatewaysResponse) String() string {
 func (*CallGatewaysResponse) ProtoMessage() {}
 
 func (x *CallGatewaysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_monitoring_proto_msgTypes[11]
+	mi := &file_monitoring_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1031,7 +1127,7 @@ func (x *CallGatewaysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallGatewaysResponse.ProtoReflect.Descriptor instead.
 func (*CallGatewaysResponse) Descriptor() ([]byte, []int) {
-	return file_monitoring_proto_rawDescGZIP(), []int{11}
+	return file_monitoring_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CallGatewaysResponse) GetAnswers() []*GatewayAnswer {
@@ -1052,7 +1148,7 @@ type PollGatewayCallsRequest struct {
 
 func (x *PollGatewayCallsRequest) Reset() {
 	*x = PollGatewayCallsRequest{}
-	mi := &file_monitoring_proto_msgTypes[12]
+	mi := &file_monitoring_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1064,7 +1160,7 @@ func (x *PollGatewayCallsRequest) String() string {
 func (*PollGatewayCallsRequest) ProtoMessage() {}
 
 func (x *PollGatewayCallsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_monitoring_proto_msgTypes[12]
+	mi := &file_monitoring_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1077,7 +1173,7 @@ func (x *PollGatewayCallsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollGatewayCallsRequest.ProtoReflect.Descriptor instead.
 func (*PollGatewayCallsRequest) Descriptor() ([]byte, []int) {
-	return file_monitoring_proto_rawDescGZIP(), []int{12}
+	return file_monitoring_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PollGatewayCallsRequest) GetNodeId() uint64 {
@@ -1103,7 +1199,7 @@ type PollGatewayCallsResponse struct {
 
 func (x *PollGatewayCallsResponse) Reset() {
 	*x = PollGatewayCallsResponse{}
-	mi := &file_monitoring_proto_msgTypes[13]
+	mi := &file_monitoring_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +1211,7 @@ func (x *PollGatewayCallsResponse) String() string {
 func (*PollGatewayCallsResponse) ProtoMessage() {}
 
 func (x *PollGatewayCallsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_monitoring_proto_msgTypes[13]
+	mi := &file_monitoring_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1224,7 @@ func (x *PollGatewayCallsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollGatewayCallsResponse.ProtoReflect.Descriptor instead.
 func (*PollGatewayCallsResponse) Descriptor() ([]byte, []int) {
-	return file_monitoring_proto_rawDescGZIP(), []int{13}
+	return file_monitoring_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PollGatewayCallsResponse) GetCalls() []*GatewayCall {
@@ -1142,7 +1238,7 @@ var File_monitoring_proto protoreflect.FileDescriptor
 
 const file_monitoring_proto_rawDesc = "" +
 	"\n" +
-	"\x10monitoring.proto\x12\x06tessel\"\xfd\x01\n" +
+	"\x10monitoring.proto\x12\x06tessel\x1a\rrowlock.proto\"\xfd\x01\n" +
 	"\rStoreActivity\x12\x1d\n" +
 	"\n" +
 	"region_ids\x18\x01 \x03(\x04R\tregionIds\x12\x1f\n" +
@@ -1153,7 +1249,7 @@ const file_monitoring_proto_rawDesc = "" +
 	"\n" +
 	"lock_count\x18\x04 \x01(\x04R\tlockCount\x124\n" +
 	"\foldest_locks\x18\x05 \x03(\v2\x11.tessel.HeldLocksR\voldestLocks\x128\n" +
-	"\rfollower_lags\x18\x06 \x03(\v2\x13.tessel.FollowerLagR\ffollowerLags\"\xa0\x01\n" +
+	"\rfollower_lags\x18\x06 \x03(\v2\x13.tessel.FollowerLagR\ffollowerLags\"\xe2\x01\n" +
 	"\tHeldLocks\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x1b\n" +
 	"\tregion_id\x18\x02 \x01(\x04R\bregionId\x12\x1b\n" +
@@ -1161,7 +1257,10 @@ const file_monitoring_proto_rawDesc = "" +
 	"\n" +
 	"lock_count\x18\x04 \x01(\x04R\tlockCount\x12\x1f\n" +
 	"\vage_seconds\x18\x05 \x01(\x01R\n" +
-	"ageSeconds\"j\n" +
+	"ageSeconds\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\x06 \x01(\rR\tprocessId\x12!\n" +
+	"\fwaiter_count\x18\a \x01(\rR\vwaiterCount\"j\n" +
 	"\vFollowerLag\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12!\n" +
 	"\fregion_count\x18\x02 \x01(\x04R\vregionCount\x12\x1f\n" +
@@ -1210,7 +1309,7 @@ const file_monitoring_proto_rawDesc = "" +
 	"\rbucket_counts\x18\x02 \x03(\x04R\fbucketCounts\x12\x1f\n" +
 	"\verror_count\x18\x03 \x01(\x04R\n" +
 	"errorCount\x12#\n" +
-	"\rtotal_seconds\x18\x04 \x01(\x01R\ftotalSeconds\"\xd1\x02\n" +
+	"\rtotal_seconds\x18\x04 \x01(\x01R\ftotalSeconds\"\x88\x03\n" +
 	"\vGatewayCall\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12#\n" +
 	"\rgateway_index\x18\x02 \x01(\rR\fgatewayIndex\x12%\n" +
@@ -1220,7 +1319,9 @@ const file_monitoring_proto_rawDesc = "" +
 	"\x13released_counter_id\x18\n" +
 	" \x01(\rR\x11releasedCounterId\x12(\n" +
 	"\x10reports_used_end\x18\v \x01(\bR\x0ereportsUsedEnd\x12)\n" +
-	"\x11sync_mark_node_id\x18\x06 \x01(\x04R\x0esyncMarkNodeId\"\xb0\x03\n" +
+	"\x11sync_mark_node_id\x18\x06 \x01(\x04R\x0esyncMarkNodeId\x125\n" +
+	"\vlock_owners\x18\f \x03(\v2\x14.tessel.RowLockOwnerR\n" +
+	"lockOwners\"\xe4\x03\n" +
 	"\rGatewayAnswer\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12!\n" +
 	"\fgateway_name\x18\x02 \x01(\tR\vgatewayName\x12\x1d\n" +
@@ -1236,8 +1337,15 @@ const file_monitoring_proto_rawDesc = "" +
 	" \x01(\x04H\x00R\rreservedCount\x88\x01\x01\x12\x19\n" +
 	"\bused_end\x18\v \x01(\x04R\ausedEnd\x12\x1d\n" +
 	"\n" +
-	"sync_marks\x18\b \x03(\x06R\tsyncMarksB\x11\n" +
-	"\x0f_reserved_count\"G\n" +
+	"sync_marks\x18\b \x03(\x06R\tsyncMarks\x122\n" +
+	"\vlock_claims\x18\f \x03(\v2\x11.tessel.LockClaimR\n" +
+	"lockClaimsB\x11\n" +
+	"\x0f_reserved_count\"T\n" +
+	"\tLockClaim\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\rR\x05index\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\x02 \x01(\rR\tprocessId\x12\x12\n" +
+	"\x04user\x18\x03 \x01(\tR\x04user\"G\n" +
 	"\x14CallGatewaysResponse\x12/\n" +
 	"\aanswers\x18\x01 \x03(\v2\x15.tessel.GatewayAnswerR\aanswers\"c\n" +
 	"\x17PollGatewayCallsRequest\x12\x17\n" +
@@ -1263,7 +1371,7 @@ func file_monitoring_proto_rawDescGZIP() []byte {
 }
 
 var file_monitoring_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_monitoring_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_monitoring_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_monitoring_proto_goTypes = []any{
 	(SignalResult)(0),                  // 0: tessel.SignalResult
 	(*StoreActivity)(nil),              // 1: tessel.StoreActivity
@@ -1277,9 +1385,11 @@ var file_monitoring_proto_goTypes = []any{
 	(*StatementLatency)(nil),           // 9: tessel.StatementLatency
 	(*GatewayCall)(nil),                // 10: tessel.GatewayCall
 	(*GatewayAnswer)(nil),              // 11: tessel.GatewayAnswer
-	(*CallGatewaysResponse)(nil),       // 12: tessel.CallGatewaysResponse
-	(*PollGatewayCallsRequest)(nil),    // 13: tessel.PollGatewayCallsRequest
-	(*PollGatewayCallsResponse)(nil),   // 14: tessel.PollGatewayCallsResponse
+	(*LockClaim)(nil),                  // 12: tessel.LockClaim
+	(*CallGatewaysResponse)(nil),       // 13: tessel.CallGatewaysResponse
+	(*PollGatewayCallsRequest)(nil),    // 14: tessel.PollGatewayCallsRequest
+	(*PollGatewayCallsResponse)(nil),   // 15: tessel.PollGatewayCallsResponse
+	(*RowLockOwner)(nil),               // 16: tessel.RowLockOwner
 }
 var file_monitoring_proto_depIdxs = []int32{
 	2,  // 0: tessel.StoreActivity.oldest_locks:type_name -> tessel.HeldLocks
@@ -1287,17 +1397,19 @@ var file_monitoring_proto_depIdxs = []int32{
 	1,  // 2: tessel.GetClusterActivityResponse.stores:type_name -> tessel.StoreActivity
 	4,  // 3: tessel.GetClusterActivityResponse.recent_changes:type_name -> tessel.CompletedChange
 	8,  // 4: tessel.GatewayCall.signal:type_name -> tessel.SessionSignal
-	7,  // 5: tessel.GatewayAnswer.sessions:type_name -> tessel.SessionInfo
-	9,  // 6: tessel.GatewayAnswer.statements:type_name -> tessel.StatementLatency
-	0,  // 7: tessel.GatewayAnswer.signal_result:type_name -> tessel.SignalResult
-	11, // 8: tessel.CallGatewaysResponse.answers:type_name -> tessel.GatewayAnswer
-	11, // 9: tessel.PollGatewayCallsRequest.answers:type_name -> tessel.GatewayAnswer
-	10, // 10: tessel.PollGatewayCallsResponse.calls:type_name -> tessel.GatewayCall
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	16, // 5: tessel.GatewayCall.lock_owners:type_name -> tessel.RowLockOwner
+	7,  // 6: tessel.GatewayAnswer.sessions:type_name -> tessel.SessionInfo
+	9,  // 7: tessel.GatewayAnswer.statements:type_name -> tessel.StatementLatency
+	0,  // 8: tessel.GatewayAnswer.signal_result:type_name -> tessel.SignalResult
+	12, // 9: tessel.GatewayAnswer.lock_claims:type_name -> tessel.LockClaim
+	11, // 10: tessel.CallGatewaysResponse.answers:type_name -> tessel.GatewayAnswer
+	11, // 11: tessel.PollGatewayCallsRequest.answers:type_name -> tessel.GatewayAnswer
+	10, // 12: tessel.PollGatewayCallsResponse.calls:type_name -> tessel.GatewayCall
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_monitoring_proto_init() }
@@ -1305,6 +1417,7 @@ func file_monitoring_proto_init() {
 	if File_monitoring_proto != nil {
 		return
 	}
+	file_rowlock_proto_init()
 	file_monitoring_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1312,7 +1425,7 @@ func file_monitoring_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_monitoring_proto_rawDesc), len(file_monitoring_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

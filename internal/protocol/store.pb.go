@@ -49,6 +49,14 @@ const (
 	CommandStatus_COMMAND_STATUS_DISK_FULL CommandStatus = 20
 	// The leader's store has no memory for the locks of a large prewrite.
 	CommandStatus_COMMAND_STATUS_OUT_OF_MEMORY CommandStatus = 21
+	// The key's store did not answer, does not lead its region, or could not use its log. The key may be locked.
+	CommandStatus_COMMAND_STATUS_UNAVAILABLE CommandStatus = 22
+	// Another transaction holds the row lock of the key.
+	CommandStatus_COMMAND_STATUS_ROW_LOCKED CommandStatus = 30
+	// An increment violates its own guard on the newest version.
+	CommandStatus_COMMAND_STATUS_GUARD_FAILED CommandStatus = 31
+	// An increment is valid on the newest version, but could overflow or violate a guard together with pending ones.
+	CommandStatus_COMMAND_STATUS_CONTENDED CommandStatus = 32
 )
 
 // Enum value maps for CommandStatus.
@@ -68,6 +76,10 @@ var (
 		11: "COMMAND_STATUS_MISSING_ROW",
 		20: "COMMAND_STATUS_DISK_FULL",
 		21: "COMMAND_STATUS_OUT_OF_MEMORY",
+		22: "COMMAND_STATUS_UNAVAILABLE",
+		30: "COMMAND_STATUS_ROW_LOCKED",
+		31: "COMMAND_STATUS_GUARD_FAILED",
+		32: "COMMAND_STATUS_CONTENDED",
 	}
 	CommandStatus_value = map[string]int32{
 		"COMMAND_STATUS_OK":               0,
@@ -84,6 +96,10 @@ var (
 		"COMMAND_STATUS_MISSING_ROW":      11,
 		"COMMAND_STATUS_DISK_FULL":        20,
 		"COMMAND_STATUS_OUT_OF_MEMORY":    21,
+		"COMMAND_STATUS_UNAVAILABLE":      22,
+		"COMMAND_STATUS_ROW_LOCKED":       30,
+		"COMMAND_STATUS_GUARD_FAILED":     31,
+		"COMMAND_STATUS_CONTENDED":        32,
 	}
 )
 
@@ -167,7 +183,7 @@ func (x *TransactionRef) GetPrimaryKey() []byte {
 	return nil
 }
 
-// Prewrite locks keys of one region, all or none. It is also the stored form of those locks.
+// Prewrite locks keys of one region, all or none unless it is partial. It is also the stored form of those locks.
 type Prewrite struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	StartTs    uint64                 `protobuf:"varint,1,opt,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`
@@ -182,8 +198,10 @@ type Prewrite struct {
 	CheckedIndex uint64 `protobuf:"varint,6,opt,name=checked_index,json=checkedIndex,proto3" json:"checked_index,omitempty"`
 	// Set by the leader: for each increment, the newest version of its row at that index, or an empty value.
 	CheckedVersions [][]byte `protobuf:"bytes,7,rep,name=checked_versions,json=checkedVersions,proto3" json:"checked_versions,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set for a batch: a key that cannot be locked fails alone, and the others are locked.
+	IsPartial     bool `protobuf:"varint,8,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Prewrite) Reset() {
@@ -265,14 +283,23 @@ func (x *Prewrite) GetCheckedVersions() [][]byte {
 	return nil
 }
 
+func (x *Prewrite) GetIsPartial() bool {
+	if x != nil {
+		return x.IsPartial
+	}
+	return false
+}
+
 // Commit records that a transaction committed, if its primary lock is still present.
 type Commit struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Transaction *TransactionRef        `protobuf:"bytes,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
 	// The oracle's timestamp in a request; the leader raises it above the region's max_read_ts.
-	CommitTs      uint64 `protobuf:"varint,2,opt,name=commit_ts,json=commitTs,proto3" json:"commit_ts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CommitTs uint64 `protobuf:"varint,2,opt,name=commit_ts,json=commitTs,proto3" json:"commit_ts,omitempty"`
+	// The mvcc.MemberSet of the batch's members that do not commit.
+	ExcludedMembers []byte `protobuf:"bytes,10,opt,name=excluded_members,json=excludedMembers,proto3" json:"excluded_members,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Commit) Reset() {
@@ -317,6 +344,13 @@ func (x *Commit) GetCommitTs() uint64 {
 		return x.CommitTs
 	}
 	return 0
+}
+
+func (x *Commit) GetExcludedMembers() []byte {
+	if x != nil {
+		return x.ExcludedMembers
+	}
+	return nil
 }
 
 // Rollback records that a transaction rolled back, unless it already has an outcome.
@@ -431,9 +465,11 @@ type Resolution struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	StartTs uint64                 `protobuf:"varint,1,opt,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`
 	// 0 if the transaction rolled back.
-	CommitTs      uint64 `protobuf:"varint,2,opt,name=commit_ts,json=commitTs,proto3" json:"commit_ts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CommitTs uint64 `protobuf:"varint,2,opt,name=commit_ts,json=commitTs,proto3" json:"commit_ts,omitempty"`
+	// As in Commit.
+	ExcludedMembers []byte `protobuf:"bytes,3,opt,name=excluded_members,json=excludedMembers,proto3" json:"excluded_members,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Resolution) Reset() {
@@ -478,6 +514,13 @@ func (x *Resolution) GetCommitTs() uint64 {
 		return x.CommitTs
 	}
 	return 0
+}
+
+func (x *Resolution) GetExcludedMembers() []byte {
+	if x != nil {
+		return x.ExcludedMembers
+	}
+	return nil
 }
 
 // Resolve applies outcomes to all locks that their transactions hold in the region.
@@ -824,9 +867,11 @@ type CommandResult struct {
 	// Set with COMMITTED.
 	CommitTs uint64 `protobuf:"varint,3,opt,name=commit_ts,json=commitTs,proto3" json:"commit_ts,omitempty"`
 	// If set, the other fields are not, and the command should be sent again. It may have been applied.
-	RegionError   *RegionError `protobuf:"bytes,4,opt,name=region_error,json=regionError,proto3" json:"region_error,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RegionError *RegionError `protobuf:"bytes,4,opt,name=region_error,json=regionError,proto3" json:"region_error,omitempty"`
+	// As in Commit. Set with COMMITTED.
+	ExcludedMembers []byte `protobuf:"bytes,10,opt,name=excluded_members,json=excludedMembers,proto3" json:"excluded_members,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CommandResult) Reset() {
@@ -887,6 +932,13 @@ func (x *CommandResult) GetRegionError() *RegionError {
 	return nil
 }
 
+func (x *CommandResult) GetExcludedMembers() []byte {
+	if x != nil {
+		return x.ExcludedMembers
+	}
+	return nil
+}
+
 // RegionCommand addresses a command to a region's leader.
 type RegionCommand struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -898,8 +950,11 @@ type RegionCommand struct {
 	// With a prewrite: earlier attempts of its transaction that can never commit. The leader removes their
 	// locks, if they block the prewrite, without asking their primaries' regions.
 	AbortedStartTimestamps []uint64 `protobuf:"varint,5,rep,packed,name=aborted_start_timestamps,json=abortedStartTimestamps,proto3" json:"aborted_start_timestamps,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// With a prewrite: the outcomes of its transaction's earlier attempts. The leader removes their
+	// locks, if they block the prewrite, without asking their primaries' regions.
+	EarlierOutcomes []*Resolution `protobuf:"bytes,6,rep,name=earlier_outcomes,json=earlierOutcomes,proto3" json:"earlier_outcomes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RegionCommand) Reset() {
@@ -963,6 +1018,13 @@ func (x *RegionCommand) GetSpan() *Span {
 func (x *RegionCommand) GetAbortedStartTimestamps() []uint64 {
 	if x != nil {
 		return x.AbortedStartTimestamps
+	}
+	return nil
+}
+
+func (x *RegionCommand) GetEarlierOutcomes() []*Resolution {
+	if x != nil {
+		return x.EarlierOutcomes
 	}
 	return nil
 }
@@ -1523,9 +1585,11 @@ type OutcomesResponse struct {
 	Statuses         []CommandStatus `protobuf:"varint,1,rep,packed,name=statuses,proto3,enum=tessel.CommandStatus" json:"statuses,omitempty"`
 	CommitTimestamps []uint64        `protobuf:"varint,2,rep,packed,name=commit_timestamps,json=commitTimestamps,proto3" json:"commit_timestamps,omitempty"`
 	// Covers the primary keys whose status is not valid.
-	Rejection     *ReadRejection `protobuf:"bytes,3,opt,name=rejection,proto3" json:"rejection,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Rejection *ReadRejection `protobuf:"bytes,3,opt,name=rejection,proto3" json:"rejection,omitempty"`
+	// One for each transaction, as in Commit.
+	ExcludedMembers [][]byte `protobuf:"bytes,4,rep,name=excluded_members,json=excludedMembers,proto3" json:"excluded_members,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *OutcomesResponse) Reset() {
@@ -1579,6 +1643,67 @@ func (x *OutcomesResponse) GetRejection() *ReadRejection {
 	return nil
 }
 
+func (x *OutcomesResponse) GetExcludedMembers() [][]byte {
+	if x != nil {
+		return x.ExcludedMembers
+	}
+	return nil
+}
+
+// DecisionsRequest asks a gateway to have the primaries' regions decide transactions, as in Rollback.
+type DecisionsRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	CurrentTs uint64                 `protobuf:"varint,1,opt,name=current_ts,json=currentTs,proto3" json:"current_ts,omitempty"`
+	// As mvcc.AppendTransaction encodes them.
+	Transactions  []byte `protobuf:"bytes,2,opt,name=transactions,proto3" json:"transactions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DecisionsRequest) Reset() {
+	*x = DecisionsRequest{}
+	mi := &file_store_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DecisionsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DecisionsRequest) ProtoMessage() {}
+
+func (x *DecisionsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_store_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DecisionsRequest.ProtoReflect.Descriptor instead.
+func (*DecisionsRequest) Descriptor() ([]byte, []int) {
+	return file_store_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *DecisionsRequest) GetCurrentTs() uint64 {
+	if x != nil {
+		return x.CurrentTs
+	}
+	return 0
+}
+
+func (x *DecisionsRequest) GetTransactions() []byte {
+	if x != nil {
+		return x.Transactions
+	}
+	return nil
+}
+
 // LocksRequest lists the locks with start_ts <= read_ts, after a read barrier at read_ts.
 type LocksRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1590,7 +1715,7 @@ type LocksRequest struct {
 
 func (x *LocksRequest) Reset() {
 	*x = LocksRequest{}
-	mi := &file_store_proto_msgTypes[23]
+	mi := &file_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1602,7 +1727,7 @@ func (x *LocksRequest) String() string {
 func (*LocksRequest) ProtoMessage() {}
 
 func (x *LocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[23]
+	mi := &file_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1615,7 +1740,7 @@ func (x *LocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocksRequest.ProtoReflect.Descriptor instead.
 func (*LocksRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{23}
+	return file_store_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LocksRequest) GetReadTs() uint64 {
@@ -1643,7 +1768,7 @@ type LockInfo struct {
 
 func (x *LockInfo) Reset() {
 	*x = LockInfo{}
-	mi := &file_store_proto_msgTypes[24]
+	mi := &file_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1655,7 +1780,7 @@ func (x *LockInfo) String() string {
 func (*LockInfo) ProtoMessage() {}
 
 func (x *LockInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[24]
+	mi := &file_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1668,7 +1793,7 @@ func (x *LockInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockInfo.ProtoReflect.Descriptor instead.
 func (*LockInfo) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{24}
+	return file_store_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LockInfo) GetKey() []byte {
@@ -1702,7 +1827,7 @@ type LocksResponse struct {
 
 func (x *LocksResponse) Reset() {
 	*x = LocksResponse{}
-	mi := &file_store_proto_msgTypes[25]
+	mi := &file_store_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1714,7 +1839,7 @@ func (x *LocksResponse) String() string {
 func (*LocksResponse) ProtoMessage() {}
 
 func (x *LocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[25]
+	mi := &file_store_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1727,7 +1852,7 @@ func (x *LocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocksResponse.ProtoReflect.Descriptor instead.
 func (*LocksResponse) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{25}
+	return file_store_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LocksResponse) GetLocks() []*LockInfo {
@@ -1761,7 +1886,7 @@ type CollectGarbageRequest struct {
 
 func (x *CollectGarbageRequest) Reset() {
 	*x = CollectGarbageRequest{}
-	mi := &file_store_proto_msgTypes[26]
+	mi := &file_store_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1773,7 +1898,7 @@ func (x *CollectGarbageRequest) String() string {
 func (*CollectGarbageRequest) ProtoMessage() {}
 
 func (x *CollectGarbageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[26]
+	mi := &file_store_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1786,7 +1911,7 @@ func (x *CollectGarbageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectGarbageRequest.ProtoReflect.Descriptor instead.
 func (*CollectGarbageRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{26}
+	return file_store_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CollectGarbageRequest) GetSpans() []*Span {
@@ -1826,7 +1951,7 @@ type CollectGarbageResponse struct {
 
 func (x *CollectGarbageResponse) Reset() {
 	*x = CollectGarbageResponse{}
-	mi := &file_store_proto_msgTypes[27]
+	mi := &file_store_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1838,7 +1963,7 @@ func (x *CollectGarbageResponse) String() string {
 func (*CollectGarbageResponse) ProtoMessage() {}
 
 func (x *CollectGarbageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[27]
+	mi := &file_store_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1851,7 +1976,7 @@ func (x *CollectGarbageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectGarbageResponse.ProtoReflect.Descriptor instead.
 func (*CollectGarbageResponse) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{27}
+	return file_store_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CollectGarbageResponse) GetRejection() *ReadRejection {
@@ -1869,7 +1994,7 @@ const file_store_proto_rawDesc = "" +
 	"\x0eTransactionRef\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x1f\n" +
 	"\vprimary_key\x18\x02 \x01(\fR\n" +
-	"primaryKey\"\xed\x01\n" +
+	"primaryKey\"\x8c\x02\n" +
 	"\bPrewrite\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x1f\n" +
 	"\vprimary_key\x18\x02 \x01(\fR\n" +
@@ -1878,10 +2003,14 @@ const file_store_proto_rawDesc = "" +
 	"\tmutations\x18\x04 \x01(\fR\tmutations\x12\x1a\n" +
 	"\bpriority\x18\x05 \x01(\x04R\bpriority\x12#\n" +
 	"\rchecked_index\x18\x06 \x01(\x04R\fcheckedIndex\x12)\n" +
-	"\x10checked_versions\x18\a \x03(\fR\x0fcheckedVersions\"_\n" +
+	"\x10checked_versions\x18\a \x03(\fR\x0fcheckedVersions\x12\x1d\n" +
+	"\n" +
+	"is_partial\x18\b \x01(\bR\tisPartial\"\x8a\x01\n" +
 	"\x06Commit\x128\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x16.tessel.TransactionRefR\vtransaction\x12\x1b\n" +
-	"\tcommit_ts\x18\x02 \x01(\x04R\bcommitTs\"c\n" +
+	"\tcommit_ts\x18\x02 \x01(\x04R\bcommitTs\x12)\n" +
+	"\x10excluded_members\x18\n" +
+	" \x01(\fR\x0fexcludedMembers\"c\n" +
 	"\bRollback\x128\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x16.tessel.TransactionRefR\vtransaction\x12\x1d\n" +
 	"\n" +
@@ -1889,11 +2018,12 @@ const file_store_proto_rawDesc = "" +
 	"\n" +
 	"ExtendLock\x128\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x16.tessel.TransactionRefR\vtransaction\x12\x1b\n" +
-	"\texpiry_ts\x18\x02 \x01(\x04R\bexpiryTs\"D\n" +
+	"\texpiry_ts\x18\x02 \x01(\x04R\bexpiryTs\"o\n" +
 	"\n" +
 	"Resolution\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x1b\n" +
-	"\tcommit_ts\x18\x02 \x01(\x04R\bcommitTs\"S\n" +
+	"\tcommit_ts\x18\x02 \x01(\x04R\bcommitTs\x12)\n" +
+	"\x10excluded_members\x18\x03 \x01(\fR\x0fexcludedMembers\"S\n" +
 	"\aResolve\x124\n" +
 	"\vresolutions\x18\x01 \x03(\v2\x12.tessel.ResolutionR\vresolutions\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\"\x9a\x01\n" +
@@ -1917,18 +2047,21 @@ const file_store_proto_rawDesc = "" +
 	"extendLock\x12+\n" +
 	"\aresolve\x18\x05 \x01(\v2\x0f.tessel.ResolveH\x00R\aresolve\x12+\n" +
 	"\acollect\x18\x06 \x01(\v2\x0f.tessel.CollectH\x00R\acollectB\v\n" +
-	"\toperation\"\xa5\x01\n" +
+	"\toperation\"\xd0\x01\n" +
 	"\rCommandResult\x12-\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x15.tessel.CommandStatusR\x06status\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1b\n" +
 	"\tcommit_ts\x18\x03 \x01(\x04R\bcommitTs\x126\n" +
-	"\fregion_error\x18\x04 \x01(\v2\x13.tessel.RegionErrorR\vregionError\"\xc9\x01\n" +
+	"\fregion_error\x18\x04 \x01(\v2\x13.tessel.RegionErrorR\vregionError\x12)\n" +
+	"\x10excluded_members\x18\n" +
+	" \x01(\fR\x0fexcludedMembers\"\x88\x02\n" +
 	"\rRegionCommand\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12)\n" +
 	"\acommand\x18\x03 \x01(\v2\x0f.tessel.CommandR\acommand\x12 \n" +
 	"\x04span\x18\x04 \x01(\v2\f.tessel.SpanR\x04span\x128\n" +
-	"\x18aborted_start_timestamps\x18\x05 \x03(\x04R\x16abortedStartTimestamps\"A\n" +
+	"\x18aborted_start_timestamps\x18\x05 \x03(\x04R\x16abortedStartTimestamps\x12=\n" +
+	"\x10earlier_outcomes\x18\x06 \x03(\v2\x12.tessel.ResolutionR\x0fearlierOutcomes\"A\n" +
 	"\fWriteRequest\x121\n" +
 	"\bcommands\x18\x01 \x03(\v2\x15.tessel.RegionCommandR\bcommands\"\xc3\x01\n" +
 	"\rWriteResponse\x12/\n" +
@@ -1966,11 +2099,16 @@ const file_store_proto_rawDesc = "" +
 	"is_too_old\x18\x03 \x01(\bR\bisTooOld\"f\n" +
 	"\x0fOutcomesRequest\x12\x17\n" +
 	"\aread_ts\x18\x01 \x01(\x04R\x06readTs\x12:\n" +
-	"\ftransactions\x18\x02 \x03(\v2\x16.tessel.TransactionRefR\ftransactions\"\xa7\x01\n" +
+	"\ftransactions\x18\x02 \x03(\v2\x16.tessel.TransactionRefR\ftransactions\"\xd2\x01\n" +
 	"\x10OutcomesResponse\x121\n" +
 	"\bstatuses\x18\x01 \x03(\x0e2\x15.tessel.CommandStatusR\bstatuses\x12+\n" +
 	"\x11commit_timestamps\x18\x02 \x03(\x04R\x10commitTimestamps\x123\n" +
-	"\trejection\x18\x03 \x01(\v2\x15.tessel.ReadRejectionR\trejection\"K\n" +
+	"\trejection\x18\x03 \x01(\v2\x15.tessel.ReadRejectionR\trejection\x12)\n" +
+	"\x10excluded_members\x18\x04 \x03(\fR\x0fexcludedMembers\"U\n" +
+	"\x10DecisionsRequest\x12\x1d\n" +
+	"\n" +
+	"current_ts\x18\x01 \x01(\x04R\tcurrentTs\x12\"\n" +
+	"\ftransactions\x18\x02 \x01(\fR\ftransactions\"K\n" +
 	"\fLocksRequest\x12\x17\n" +
 	"\aread_ts\x18\x01 \x01(\x04R\x06readTs\x12\"\n" +
 	"\x05spans\x18\x02 \x03(\v2\f.tessel.SpanR\x05spans\"X\n" +
@@ -1989,7 +2127,7 @@ const file_store_proto_rawDesc = "" +
 	"\x0foutcome_horizon\x18\x03 \x01(\x04R\x0eoutcomeHorizon\x121\n" +
 	"\rdropped_spans\x18\x04 \x03(\v2\f.tessel.SpanR\fdroppedSpans\"M\n" +
 	"\x16CollectGarbageResponse\x123\n" +
-	"\trejection\x18\x01 \x01(\v2\x15.tessel.ReadRejectionR\trejection*\xbd\x03\n" +
+	"\trejection\x18\x01 \x01(\v2\x15.tessel.ReadRejectionR\trejection*\xbb\x04\n" +
 	"\rCommandStatus\x12\x15\n" +
 	"\x11COMMAND_STATUS_OK\x10\x00\x12\x1a\n" +
 	"\x16COMMAND_STATUS_PENDING\x10\x01\x12\x1c\n" +
@@ -2005,7 +2143,11 @@ const file_store_proto_rawDesc = "" +
 	"\x12\x1e\n" +
 	"\x1aCOMMAND_STATUS_MISSING_ROW\x10\v\x12\x1c\n" +
 	"\x18COMMAND_STATUS_DISK_FULL\x10\x14\x12 \n" +
-	"\x1cCOMMAND_STATUS_OUT_OF_MEMORY\x10\x15B\x1aZ\x18tessel/internal/protocolb\x06proto3"
+	"\x1cCOMMAND_STATUS_OUT_OF_MEMORY\x10\x15\x12\x1e\n" +
+	"\x1aCOMMAND_STATUS_UNAVAILABLE\x10\x16\x12\x1d\n" +
+	"\x19COMMAND_STATUS_ROW_LOCKED\x10\x1e\x12\x1f\n" +
+	"\x1bCOMMAND_STATUS_GUARD_FAILED\x10\x1f\x12\x1c\n" +
+	"\x18COMMAND_STATUS_CONTENDED\x10 B\x1aZ\x18tessel/internal/protocolb\x06proto3"
 
 var (
 	file_store_proto_rawDescOnce sync.Once
@@ -2020,7 +2162,7 @@ func file_store_proto_rawDescGZIP() []byte {
 }
 
 var file_store_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_store_proto_goTypes = []any{
 	(CommandStatus)(0),             // 0: tessel.CommandStatus
 	(*TransactionRef)(nil),         // 1: tessel.TransactionRef
@@ -2046,16 +2188,17 @@ var file_store_proto_goTypes = []any{
 	(*RowsResponse)(nil),           // 21: tessel.RowsResponse
 	(*OutcomesRequest)(nil),        // 22: tessel.OutcomesRequest
 	(*OutcomesResponse)(nil),       // 23: tessel.OutcomesResponse
-	(*LocksRequest)(nil),           // 24: tessel.LocksRequest
-	(*LockInfo)(nil),               // 25: tessel.LockInfo
-	(*LocksResponse)(nil),          // 26: tessel.LocksResponse
-	(*CollectGarbageRequest)(nil),  // 27: tessel.CollectGarbageRequest
-	(*CollectGarbageResponse)(nil), // 28: tessel.CollectGarbageResponse
-	nil,                            // 29: tessel.WriteResponse.SyncMarksEntry
-	(*Span)(nil),                   // 30: tessel.Span
-	(*RegionError)(nil),            // 31: tessel.RegionError
-	(*RegionRoute)(nil),            // 32: tessel.RegionRoute
-	(ReplicaRead)(0),               // 33: tessel.ReplicaRead
+	(*DecisionsRequest)(nil),       // 24: tessel.DecisionsRequest
+	(*LocksRequest)(nil),           // 25: tessel.LocksRequest
+	(*LockInfo)(nil),               // 26: tessel.LockInfo
+	(*LocksResponse)(nil),          // 27: tessel.LocksResponse
+	(*CollectGarbageRequest)(nil),  // 28: tessel.CollectGarbageRequest
+	(*CollectGarbageResponse)(nil), // 29: tessel.CollectGarbageResponse
+	nil,                            // 30: tessel.WriteResponse.SyncMarksEntry
+	(*Span)(nil),                   // 31: tessel.Span
+	(*RegionError)(nil),            // 32: tessel.RegionError
+	(*RegionRoute)(nil),            // 33: tessel.RegionRoute
+	(ReplicaRead)(0),               // 34: tessel.ReplicaRead
 }
 var file_store_proto_depIdxs = []int32{
 	1,  // 0: tessel.Commit.transaction:type_name -> tessel.TransactionRef
@@ -2063,7 +2206,7 @@ var file_store_proto_depIdxs = []int32{
 	1,  // 2: tessel.ExtendLock.transaction:type_name -> tessel.TransactionRef
 	6,  // 3: tessel.Resolve.resolutions:type_name -> tessel.Resolution
 	6,  // 4: tessel.ResolutionBatch.resolutions:type_name -> tessel.Resolution
-	30, // 5: tessel.Collect.dropped_spans:type_name -> tessel.Span
+	31, // 5: tessel.Collect.dropped_spans:type_name -> tessel.Span
 	2,  // 6: tessel.Command.prewrite:type_name -> tessel.Prewrite
 	3,  // 7: tessel.Command.commit:type_name -> tessel.Commit
 	4,  // 8: tessel.Command.rollback:type_name -> tessel.Rollback
@@ -2071,32 +2214,33 @@ var file_store_proto_depIdxs = []int32{
 	7,  // 10: tessel.Command.resolve:type_name -> tessel.Resolve
 	9,  // 11: tessel.Command.collect:type_name -> tessel.Collect
 	0,  // 12: tessel.CommandResult.status:type_name -> tessel.CommandStatus
-	31, // 13: tessel.CommandResult.region_error:type_name -> tessel.RegionError
+	32, // 13: tessel.CommandResult.region_error:type_name -> tessel.RegionError
 	10, // 14: tessel.RegionCommand.command:type_name -> tessel.Command
-	30, // 15: tessel.RegionCommand.span:type_name -> tessel.Span
-	12, // 16: tessel.WriteRequest.commands:type_name -> tessel.RegionCommand
-	11, // 17: tessel.WriteResponse.results:type_name -> tessel.CommandResult
-	29, // 18: tessel.WriteResponse.sync_marks:type_name -> tessel.WriteResponse.SyncMarksEntry
-	30, // 19: tessel.ReserveSpansRequest.spans:type_name -> tessel.Span
-	30, // 20: tessel.ReadRejection.spans:type_name -> tessel.Span
-	32, // 21: tessel.ReadRejection.routes:type_name -> tessel.RegionRoute
-	33, // 22: tessel.RowsRequest.replica_read:type_name -> tessel.ReplicaRead
-	30, // 23: tessel.RowsRequest.spans:type_name -> tessel.Span
-	19, // 24: tessel.RowsResponse.rejection:type_name -> tessel.ReadRejection
-	1,  // 25: tessel.OutcomesRequest.transactions:type_name -> tessel.TransactionRef
-	0,  // 26: tessel.OutcomesResponse.statuses:type_name -> tessel.CommandStatus
-	19, // 27: tessel.OutcomesResponse.rejection:type_name -> tessel.ReadRejection
-	30, // 28: tessel.LocksRequest.spans:type_name -> tessel.Span
-	25, // 29: tessel.LocksResponse.locks:type_name -> tessel.LockInfo
-	19, // 30: tessel.LocksResponse.rejection:type_name -> tessel.ReadRejection
-	30, // 31: tessel.CollectGarbageRequest.spans:type_name -> tessel.Span
-	30, // 32: tessel.CollectGarbageRequest.dropped_spans:type_name -> tessel.Span
-	19, // 33: tessel.CollectGarbageResponse.rejection:type_name -> tessel.ReadRejection
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	31, // 15: tessel.RegionCommand.span:type_name -> tessel.Span
+	6,  // 16: tessel.RegionCommand.earlier_outcomes:type_name -> tessel.Resolution
+	12, // 17: tessel.WriteRequest.commands:type_name -> tessel.RegionCommand
+	11, // 18: tessel.WriteResponse.results:type_name -> tessel.CommandResult
+	30, // 19: tessel.WriteResponse.sync_marks:type_name -> tessel.WriteResponse.SyncMarksEntry
+	31, // 20: tessel.ReserveSpansRequest.spans:type_name -> tessel.Span
+	31, // 21: tessel.ReadRejection.spans:type_name -> tessel.Span
+	33, // 22: tessel.ReadRejection.routes:type_name -> tessel.RegionRoute
+	34, // 23: tessel.RowsRequest.replica_read:type_name -> tessel.ReplicaRead
+	31, // 24: tessel.RowsRequest.spans:type_name -> tessel.Span
+	19, // 25: tessel.RowsResponse.rejection:type_name -> tessel.ReadRejection
+	1,  // 26: tessel.OutcomesRequest.transactions:type_name -> tessel.TransactionRef
+	0,  // 27: tessel.OutcomesResponse.statuses:type_name -> tessel.CommandStatus
+	19, // 28: tessel.OutcomesResponse.rejection:type_name -> tessel.ReadRejection
+	31, // 29: tessel.LocksRequest.spans:type_name -> tessel.Span
+	26, // 30: tessel.LocksResponse.locks:type_name -> tessel.LockInfo
+	19, // 31: tessel.LocksResponse.rejection:type_name -> tessel.ReadRejection
+	31, // 32: tessel.CollectGarbageRequest.spans:type_name -> tessel.Span
+	31, // 33: tessel.CollectGarbageRequest.dropped_spans:type_name -> tessel.Span
+	19, // 34: tessel.CollectGarbageResponse.rejection:type_name -> tessel.ReadRejection
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_store_proto_init() }
@@ -2119,7 +2263,7 @@ func file_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_store_proto_rawDesc), len(file_store_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

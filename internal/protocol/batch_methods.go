@@ -1,0 +1,26 @@
+package protocol
+
+import "tessel/internal/transport"
+
+// The methods that commit batches.
+var (
+	// StoreWriteBatches carries the prewrites and outcomes of one tick.
+	StoreWriteBatches = transport.NewMethod[BatchWrites, BatchResults]("store.WriteBatches", transport.ClassDefault)
+	// StoreWaitForKey delays the retry of the members that one key has failed.
+	StoreWaitForKey = transport.NewMethod[WaitForKeyRequest, WaitForKeyResponse]("store.WaitForKey", transport.ClassDefault)
+)
+
+// GatewayReadBatches asks a gateway about its own batches. The status OK means that it cannot tell.
+var GatewayReadBatches = transport.NewMethod[OutcomesRequest, OutcomesResponse]("gateway.ReadBatches", transport.ClassControl)
+
+// GatewayListCommits asks a gateway about all of its running commits.
+var GatewayListCommits = transport.NewMethod[OutcomesRequest, OutcomeHints]("gateway.ListCommits", transport.ClassControl)
+
+// The services of a gateway as the owner of stores.
+var (
+	OwnerForwardBatch  = transport.NewMethod[ForwardedBatch, BatchResults]("owner.ForwardBatch", transport.ClassDefault)
+	OwnerForwardNotice = transport.NewStream[ForwardedNotice]("owner.ForwardNotice", transport.ClassDefault)
+	// OwnerLookUpOutcomes and OwnerDecideOutcomes spare a store the routes and connections to the primaries' regions.
+	OwnerLookUpOutcomes = transport.NewMethod[OutcomesRequest, OutcomesResponse]("owner.LookUpOutcomes", transport.ClassDefault)
+	OwnerDecideOutcomes = transport.NewMethod[DecisionsRequest, OutcomesResponse]("owner.DecideOutcomes", transport.ClassDefault)
+)
