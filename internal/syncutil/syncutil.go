@@ -1,6 +1,6 @@
-// Package syncutil provides a semaphore and a signal whose waits end with their context.
+// Package syncutil provides a semaphore, a signal, a broadcast and a batcher whose waits end with their context.
 //
-// Both are channels. Unlike a wait for a sync.Mutex, a wait for one lets the virtual time of a test advance.
+// All wait on channels. Unlike a wait for a sync.Mutex, a wait for one lets the virtual time of a test advance.
 package syncutil
 
 import "context"

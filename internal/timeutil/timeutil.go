@@ -1,4 +1,4 @@
-// Package timeutil provides waits that end with their context.
+// Package timeutil provides waits that end with their context, and exponential backoff.
 package timeutil
 
 import (
