@@ -5,7 +5,6 @@ import (
 	"errors"
 	"maps"
 	"runtime/debug"
-	"sync/atomic"
 	"time"
 
 	"tessel/internal/expr"
@@ -41,8 +40,8 @@ type stage func(next sink) sink
 
 // prepend returns the consumer that applies the stage of node before c.
 func (x *execution) prepend(c consumer, node *plan.Node, newInstance stage) consumer {
-	if x.isRowByRow(node) {
-		newInstance = x.splitIntoRows(node, newInstance)
+	if node.IsRowByRow {
+		newInstance = splitIntoRows(newInstance)
 	}
 	return consumer{newSink: func() sink { return newInstance(c.newSink()) }, isConcurrent: c.isConcurrent && node.IsSerializable()}
 }
@@ -58,8 +57,6 @@ type execution struct {
 	virtualTables VirtualTableReader
 	statistics    *Statistics
 	workTables    map[int]workTable
-	// isInitPlanPending holds, by parameter index, whether each lazy InitPlan has yet to run.
-	isInitPlanPending map[int]*atomic.Bool
 	// broadcasts holds the encoded batches of each Broadcast node of a fragment.
 	broadcasts [][]byte
 	// broadcastTables holds the hash table of each join with a Broadcast in a stage.

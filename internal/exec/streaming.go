@@ -2,7 +2,6 @@ package exec
 
 import (
 	"math"
-	"slices"
 
 	"tessel/internal/expr"
 	"tessel/internal/plan"
@@ -23,19 +22,12 @@ func emitSelected(batch *vector.Batch, rows []uint32, scratch *vector.Batch, nex
 	return next(scratch)
 }
 
-func (x *execution) isRowByRow(node *plan.Node) bool {
-	return node.IsRowByRow || slices.ContainsFunc(node.RowByRowParameters, func(index int) bool { return x.isInitPlanPending[index].Load() })
-}
-
-// splitIntoRows returns newInstance with batches of one row as its input, for as long as node needs that.
-func (x *execution) splitIntoRows(node *plan.Node, newInstance stage) stage {
+// splitIntoRows returns newInstance with batches of one row as its input.
+func splitIntoRows(newInstance stage) stage {
 	return func(next sink) sink {
 		push := newInstance(next)
 		return func(batch *vector.Batch) (err error) {
 			for row := 0; row < batch.RowCount && err == nil; row++ {
-				if !x.isRowByRow(node) {
-					return push(batch.Slice(row, batch.RowCount))
-				}
 				err = push(batch.Slice(row, row+1))
 			}
 			return err

@@ -2,8 +2,6 @@ package exec
 
 import (
 	"maps"
-	"sync"
-	"sync/atomic"
 
 	"tessel/internal/expr"
 	"tessel/internal/plan"
@@ -16,11 +14,7 @@ func (x *execution) runInitPlan(node *plan.Node, out consumer) error {
 	if node.InitPlanKind == plan.InitPlanRows {
 		return x.runWithStoredRows(node, out)
 	}
-	evaluate := func() (types.Datum, error) { return x.evaluateSubquery(node.Inputs[1], node.InitPlanKind) }
-	if node.IsLazy {
-		return x.withLazyParameter(node.Index, evaluate).run(node.Inputs[0], out)
-	}
-	value, err := evaluate()
+	value, err := x.evaluateSubquery(node.Inputs[1], node.InitPlanKind)
 	scope := x.withParameters(node.Index, value)
 	if isDeferredError(node, err) {
 		scope.environment.ParameterErrors = map[int]*sqlerror.Error{node.Index: sqlerror.From(err)}
@@ -36,41 +30,17 @@ func isDeferredError(node *plan.Node, err error) bool {
 	return node.DefersErrors && (expr.IsValueError(err) || sqlerror.GetCode(err) == sqlerror.ObjectNotInPrerequisiteState)
 }
 
-// withLazyParameter returns a scope in which the first read of the parameter at index calls evaluate.
-func (x *execution) withLazyParameter(index int, evaluate func() (types.Datum, error)) *execution {
-	scope := x.withParameters(index, types.Null)
-	var isPending atomic.Bool
-	isPending.Store(true)
-	scope.isInitPlanPending = map[int]*atomic.Bool{index: &isPending}
-	maps.Copy(scope.isInitPlanPending, x.isInitPlanPending)
-	scope.environment.LazyParameters = map[int]func() (types.Datum, error){index: sync.OnceValues(func() (types.Datum, error) {
-		isPending.Store(false)
-		return evaluate()
-	})}
-	maps.Copy(scope.environment.LazyParameters, x.environment.LazyParameters)
-	return scope
-}
-
 // runWithStoredRows runs an InitPlan that fills a work table, which may spill.
 func (x *execution) runWithStoredRows(node *plan.Node, out consumer) error {
 	rows := newPartitionSet(x.budget)
 	defer rows.Release()
-	scope, store := x, sync.OnceValues(func() (workTable, error) { return x.storeRows(node.Inputs[1], rows) })
-	if node.IsLazy {
-		scope = x.withLazyParameter(node.Index, func() (types.Datum, error) {
-			_, err := store()
-			return types.Null, err
-		})
-	} else if _, err := store(); err != nil && !isDeferredError(node, err) {
+	read, err := x.storeRows(node.Inputs[1], rows)
+	if isDeferredError(node, err) {
+		read = func(sink) error { return err }
+	} else if err != nil {
 		return err
 	}
-	return scope.withWorkTable(node.Index, func(next sink) error {
-		read, err := store()
-		if err != nil {
-			return err
-		}
-		return read(next)
-	}).run(node.Inputs[0], out)
+	return x.withWorkTable(node.Index, read).run(node.Inputs[0], out)
 }
 
 // storeRows adds the output of node to rows, and returns their reader.

@@ -124,7 +124,7 @@ func evaluateConstants(nodes []node, valueType types.Type) *vector.Vector {
 	values := vector.New(valueType)
 	for _, n := range nodes {
 		constant, isConstant := n.(*constantNode)
-		if !isConstant || constant.expr.HasStatefulCall() {
+		if !isConstant {
 			return nil
 		}
 		value, err := constant.expr.Evaluate(constant.environment, nil)

@@ -163,7 +163,7 @@ func buildValueSet(e *Expr, environment *Environment) (*valueSet, bool) {
 	set := &valueSet{isNegated: isNegated}
 	var elements []types.Datum
 	for _, argument := range e.Arguments[1:] {
-		if !argument.IsRowIndependent() || argument.HasStatefulCall() {
+		if !argument.IsRowIndependent() {
 			return nil, false
 		}
 		value, err := argument.Evaluate(environment, nil)

@@ -11,7 +11,7 @@ import (
 
 // Environment holds the values that are constant during one execution of a
 // statement. Evaluation only reads it, so goroutines may share it. It serializes
-// with CBOR, except for LazyParameters, Session and Monitor.
+// with CBOR, except for Session and Monitor.
 type Environment struct {
 	Parameters []types.Datum `cbor:"1,keyasint,omitempty"`
 	// TransactionTime is the timestamptz that now() returns.
@@ -23,8 +23,6 @@ type Environment struct {
 	Literals *Environment `cbor:"5,keyasint,omitempty"`
 	// ParameterErrors holds, by index, the errors of subqueries that have failed to set their parameter.
 	ParameterErrors map[int]*sqlerror.Error `cbor:"6,keyasint,omitempty"`
-	// LazyParameters holds, by index, the subqueries that run when their parameter is first read.
-	LazyParameters map[int]func() (types.Datum, error) `cbor:"-"`
 	// Session is available to the functions in Resolver.Functions.
 	Session any `cbor:"-"`
 	// Monitor may be nil. Each row of a batch may be a call such as repeat(name, 1000000).

@@ -26,9 +26,6 @@ func (e *Expr) Evaluate(environment *Environment, row []types.Datum) (types.Datu
 		if err := environment.ParameterErrors[e.Index]; err != nil {
 			return types.Null, new(*err)
 		}
-		if evaluate := environment.LazyParameters[e.Index]; evaluate != nil {
-			return evaluate()
-		}
 		return environment.Parameters[e.Index], nil
 	case KindAnd, KindOr:
 		return e.evaluateConnective(environment, row)

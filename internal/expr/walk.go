@@ -120,21 +120,13 @@ func (e *Expr) IsSerializable() bool {
 }
 
 // IsStatefulCall reports whether e itself calls a volatile function of the session, such as nextval
-// or currval, or may run a subquery that does. The number and the order of such calls are observable.
+// or currval. The number and the order of such calls are observable.
 func (e *Expr) IsStatefulCall() bool {
-	return e.Function != nil && e.Function.key == "" && (e.Function.Volatility == Volatile || e.IsLazyReference())
+	return e.Function != nil && e.Function.key == "" && e.Function.Volatility == Volatile
 }
 
 // HasStatefulCall reports whether IsStatefulCall is true for any node of e.
 func (e *Expr) HasStatefulCall() bool { return e.Contains((*Expr).IsStatefulCall) }
-
-// HasSideEffect reports whether e has a stateful call that does more than read the state.
-func (e *Expr) HasSideEffect() bool {
-	return e.Contains(func(node *Expr) bool {
-		return node.IsStatefulCall() && node.Function != lazyReference && node.Function != capturedSetting &&
-			node.Function.Name != "currval" && node.Function.Name != "current_setting"
-	})
-}
 
 // PropagatesNull reports whether e is certainly NULL if every column for which
 // isNull returns true is NULL.

@@ -65,12 +65,8 @@ type Node struct {
 	InitPlanKind  InitPlanKind   `cbor:"-"`
 	// DefersErrors makes an InitPlan raise a value error of its subquery only where the result is used.
 	DefersErrors bool `cbor:"-"`
-	// IsLazy makes an InitPlan run its subquery when an expr.NewLazyReference or a WorkTable first reads the result.
-	IsLazy bool `cbor:"-"`
 	// IsRowByRow makes a Filter or a Project pass each row on before it evaluates the next.
 	IsRowByRow bool `cbor:"-"`
-	// RowByRowParameters has the effect of IsRowByRow until the lazy InitPlans of these parameters have run.
-	RowByRowParameters []int `cbor:"-"`
 	// HasSharedKey is set for a Stage in which every Exchange reads a Gather, and has the first
 	// primary key column of that table as its key at Index.
 	HasSharedKey bool `cbor:"-"`

@@ -64,18 +64,13 @@ func (n *Node) extractLeafInputs(node *Node) *Node {
 	}
 	copied.Inputs = make([]*Node, len(node.Inputs))
 	inputs := slices.Backward(node.Inputs)
-	if node.Join != nil && node.Join.HasSmallLeftInput || node.Kind == KindSetOperation && node.Inputs[0].hasSideEffect() {
+	if node.Join != nil && node.Join.HasSmallLeftInput {
 		inputs = slices.All(node.Inputs)
 	}
 	for i, input := range inputs {
 		copied.Inputs[i] = n.extractLeafInputs(input)
 	}
 	return &copied
-}
-
-// hasSideEffect reports whether expr.Expr.HasSideEffect is true for an expression of the subtree n.
-func (n *Node) hasSideEffect() bool {
-	return slices.ContainsFunc(append(n.ListExpressions(), slices.Concat(n.Rows...)...), (*expr.Expr).HasSideEffect) || slices.ContainsFunc(n.Inputs, (*Node).hasSideEffect)
 }
 
 // ListNodes returns the nodes of the fragment n, each before its inputs.

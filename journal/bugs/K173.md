@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** The fix of K62 compared all pairs of volatile outputs, and of `nextval` calls.
 - **Fix:** Outputs are looked up by their text. More than 32 calls count as dependent.
 - **Cost:** A statement with more than 32 `nextval` calls runs row by row.
-- **Test:** `TestManyStatefulCallsAreNotComparedInPairs` in `internal/sql/planner/optimizer`. The outputs were checked only on real processes.
+- **Test:** `TestManyStatefulCallsAreNotComparedInPairs` in `internal/sql/sqltest`. The outputs were checked only on real processes.

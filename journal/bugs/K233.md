@@ -7,4 +7,5 @@ Status: fixed
 - **Cause:** The fix of K138 made the first InitPlan lazy, and left the second eager.
 - **Fix:** Every InitPlan with a stateful call runs at its first use; see [K238](K238.md).
 - **Cost:** That of K238.
+- **Later:** [One rule](../side-effect-order.md) replaced this fix: no InitPlan is lazy, and a statement whose plan could decide the order is refused.
 - **Test:** `TestStatefulCallsKeepTheirNumberAndOrder` in `internal/sql/sqltest`

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** The fix of [K253](K253.md) stored an item despite `NOT MATERIALIZED`, and the table that an item shadows counted as a second reference. The fix of [K238](K238.md) kept a select list with a lazy reference out of its guarding `CASE`.
 - **Fix:** The names in an item's own definition do not count, and with `NOT MATERIALIZED` only volatile InitPlans do. The guards of [K138](K138.md) cover the select list.
 - **Cost:** None.
-- **Test:** `testdata/queries/shared_with_items.sql` and `TestSubqueriesRunAtTheirFirstUse` in `internal/sql/sqltest`
+- **Test:** `testdata/queries/shared_with_items.sql` and `TestStatefulCallsInSubqueries` in `internal/sql/sqltest`

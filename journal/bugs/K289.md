@@ -7,4 +7,5 @@ Status: fixed
 - **Cause:** The fix of [K244](K244.md) kept such subqueries correlated, because a hash join runs its right input first.
 - **Fix:** They become joins again, and their InitPlans run before the query; see [K238](K238.md). After `set_config`, only InitPlans that may read a setting are lazy.
 - **Cost:** Those InitPlans run even if no row needs them, as in 0.2.0.
-- **Test:** `TestSubqueryThatReadsALazyInitPlanBecomesAJoin` in `internal/sql/sqltest`
+- **Later:** [One rule](../side-effect-order.md) replaced this fix: no InitPlan is lazy, and a statement whose plan could decide the order is refused.
+- **Test:** `TestSubqueryThatReadsAStatefulInitPlanBecomesAJoin` in `internal/sql/sqltest`

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** The guard of [K138](K138.md) is a copy of the condition that runs below the select list, and so before its side effects.
 - **Fix:** A subquery without a stateful call gets no guard if the condition has one, or if the statement calls `set_config`, which may change the time zone.
 - **Cost:** K138 remains in those statements.
-- **Test:** `TestSubqueriesRunAtTheirFirstUse` in `internal/sql/sqltest`
+- **Test:** `TestStatefulCallsInSubqueries` in `internal/sql/sqltest`

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** `mayReadSettings` considered only calls and casts with a `timestamptz`.
 - **Fix:** It considers all date and time types, also in set-returning functions and windows.
 - **Cost:** Such a subquery is read at the gateway.
-- **Test:** `TestSubqueriesRunAtTheirFirstUse` in `internal/sql/sqltest`
+- **Test:** `TestStatefulCallsInSubqueries` in `internal/sql/sqltest`

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** The fix of [K307](K307.md) ran the InitPlans of first operands before the query, which 0.2.0 did only for `FROM` items.
 - **Fix:** They run first only within a `FROM` or `WITH` item.
 - **Cost:** None.
-- **Test:** `TestSubqueriesRunAtTheirFirstUse` in `internal/sql/sqltest`
+- **Test:** `TestStatefulCallsInSubqueries` in `internal/sql/sqltest`

@@ -30,7 +30,6 @@ type source struct {
 // bindFrom joins items to initial, which may be the zero source. outer is the
 // scope of the enclosing query.
 func (b *binder) bindFrom(outer *scope, initial source, items []*pg.Node) source {
-	defer b.markFromItemInitPlans(len(b.initPlans))
 	from := initial
 	for _, item := range items {
 		next := b.bindFromItem(outer, from.namespace, item)
@@ -50,6 +49,7 @@ func (b *binder) bindFromItem(outer *scope, preceding namespace, item *pg.Node) 
 	enclosing := b.current
 	b.current = item
 	b.countRelation()
+	defer b.enterCallList(item == b.outputSource)()
 	lateral := &scope{parent: outer, namespace: preceding, clause: clause{name: "FROM"}}
 	var bound source
 	switch n := item.Node.(type) {
@@ -95,6 +95,9 @@ func (b *binder) bindRangeVar(outer *scope, name *pg.RangeVar) source {
 		return b.newSource(b.bindCommonTableReference(table), rangeEntry{name: name.Relname}, name.Alias)
 	}
 	found := b.lookupRelation(name, privilege.Select)
+	if !found.IsStored && found.Name == settingsTableName {
+		b.statefulCalls = append(b.statefulCalls, statefulCall{name: settingsTableName, start: b.getCallPosition()})
+	}
 	if found.ViewQuery != "" {
 		return b.recordOrigins(found, b.newSource(b.bindView(found), rangeEntry{schemaName: found.Schema, name: found.Name}, name.Alias))
 	}

@@ -68,12 +68,14 @@ func (b *binder) bindFunction(s *scope, call *pg.FuncCall) *expr.Expr {
 	case isSetFunction(name):
 		return b.convertSetElement(name, b.bindSetFunction(s, call).Defined[0])
 	}
+	start := b.getCallPosition()
 	arguments := b.bindExpressions(s, orderNamedArguments(name, call.Args))
 	if name == "substring" && parser.HasEscapeBetweenParameters(b.source, call) {
 		arguments[1] = b.resolveUnknown(arguments[1])
 	}
 	result := b.callFunction(name, arguments)
 	requireScalarSyntax(name, call)
+	b.recordCall(s, result, start)
 	return result
 }
 
@@ -107,7 +109,6 @@ func (b *binder) callFunction(name string, arguments []*expr.Expr) *expr.Expr {
 	if result.Function != nil && result.Function.Volatility == expr.Volatile {
 		b.volatileCallCount++
 	}
-	b.changesSettings = b.changesSettings || name == "set_config"
 	if (name == "array_lower" || name == "array_upper") && arguments[0].Type == types.Int2Vector {
 		return must(b.resolver.Operator("-", result, newInteger(1)))
 	}

@@ -75,7 +75,7 @@ func (b *binder) dispatchExpression(s *scope, node *pg.Node) *expr.Expr {
 	case *pg.Node_TypeCast:
 		return b.bindCast(s, n.TypeCast)
 	case *pg.Node_CaseExpr:
-		return b.bindCase(s.enterConditional(), n.CaseExpr)
+		return b.bindCase(s, n.CaseExpr)
 	case *pg.Node_CoalesceExpr:
 		return must(b.resolver.Coalesce(b.bindExpressions(s.enterConditional(), n.CoalesceExpr.Args)...))
 	case *pg.Node_MinMaxExpr:
@@ -192,8 +192,9 @@ func (b *binder) bindCast(s *scope, cast *pg.TypeCast) *expr.Expr {
 func (b *binder) bindCase(s *scope, node *pg.CaseExpr) *expr.Expr {
 	var operand, elseResult *expr.Expr
 	if node.Arg != nil {
-		operand = b.shareValue(s, b.bindTyped(s, node.Arg), len(node.Args))
+		operand = b.shareValue(s, b.bindTyped(s.enterConditional(), node.Arg), len(node.Args))
 	}
+	s = s.enterConditional()
 	var conditions, results []*expr.Expr
 	for _, branch := range node.Args {
 		condition := b.bindExpression(s, branch.GetCaseWhen().Expr)

@@ -29,6 +29,18 @@ func (b *binder) projectRelation(query relation) relation {
 	return relation{node, replaceValues(query.columns, columns)}
 }
 
+// projectStatefulCalls is projectRelation for only the columns with stateful calls.
+func (b *binder) projectStatefulCalls(query relation) relation {
+	values := listValues(query.columns)
+	node, columns := b.project(query.node, slices.DeleteFunc(slices.Clone(values), func(value *expr.Expr) bool { return !value.HasStatefulCall() }))
+	for i, value := range values {
+		if value.HasStatefulCall() {
+			values[i], columns = columns[0], columns[1:]
+		}
+	}
+	return relation{node, replaceValues(query.columns, values)}
+}
+
 // queryState collects what the expressions of one SELECT need from the nodes
 // between its FROM clause and its select list.
 type queryState struct {
@@ -39,6 +51,8 @@ type queryState struct {
 	windowing
 	// setFunctions holds the set-returning functions of the select list, which are joined laterally to its rows.
 	setFunctions []*logical.Node
+	// hasInlinedSubquery is set once inlineSubquery has relied on the SELECT having one row.
+	hasInlinedSubquery bool
 }
 
 // selection is a SELECT before DISTINCT, ORDER BY and LIMIT apply.
@@ -78,6 +92,9 @@ func (b *binder) bindQuery(enclosing *scope, statement *pg.SelectStmt) (query re
 	case len(statement.ValuesLists) > 0:
 		result = b.bindResultOrder(outer, b.bindValues(outer, statement.ValuesLists), statement.SortClause)
 	default:
+		if b.callList.isOutput && len(statement.FromClause) == 1 && statement.WhereClause == nil && statement.HavingClause == nil {
+			b.outputSource = statement.FromClause[0]
+		}
 		state = &queryState{from: b.bindFrom(outer, source{}, statement.FromClause)}
 		result = b.bindSimpleSelect(&scope{parent: outer, namespace: state.from.namespace, query: state}, statement)
 	}
@@ -115,6 +132,16 @@ func (b *binder) bindSimpleSelect(s *scope, statement *pg.SelectStmt) selection 
 		} else {
 			result.distinctOn = append(result.distinctOn, b.bindOutputReference(s.enterClause("DISTINCT ON", allFeatures), result.columns, node))
 		}
+	}
+	b.detachCalls(slices.Concat(result.listKeys(), state.groupKeys)...)
+	if len(b.statefulCalls) > 0 && len(result.listKeys()) > 0 {
+		b.callList.detach("current_setting", len(b.statefulCalls)) // PostgreSQL may run it before the sort.
+	}
+	if len(state.setFunctions) > 0 {
+		if state.hasInlinedSubquery {
+			rejectCall("a subquery that uses a sequence or a setting beside a set-returning function", withItemHint)
+		}
+		b.detachCalls(listValues(result.columns)...) // PostgreSQL evaluates them once more than it returns them.
 	}
 
 	rewrite := logical.Rewriter(func(e *expr.Expr) *expr.Expr { return e })
@@ -305,7 +332,6 @@ func (b *binder) finishSelection(outer *scope, s selection, statement *pg.Select
 	keys := s.listKeys()
 	// As in PostgreSQL, a sorted DISTINCT ON selects its rows before the set-returning functions that no key needs.
 	expandsLast := len(s.distinctOn) > 0 && len(s.sortKeys) > 0 && len(s.setFunctions) > 0 && !b.usesSetFunction(s.setFunctions, keys...)
-	b.projectKeys(&s, b.listEarlyOutputs(s, keys))
 	if !expandsLast {
 		s.node = b.joinSetFunctions(s.node, s.setFunctions)
 	}

@@ -16,12 +16,7 @@ func (b *binder) bindSetFunction(s *scope, call *pg.FuncCall) *logical.Node {
 	rejectIf(!s.allows(setFunctions), "a set-returning function in "+s.clause.name)
 	node := b.bindTableFunction(s.enterClause("the arguments of another", s.clause.allows&^setFunctions), call, true)
 	// An argument without columns would be evaluated once for all rows, and before any of them.
-	node = logical.New(node.Operator.MapExpressions(func(argument *expr.Expr) *expr.Expr {
-		if argument.HasStatefulCall() {
-			return b.deferColumn(argument.Type, deferredColumn{value: argument})
-		}
-		return b.deferVolatile(argument)
-	}), node.Defined)
+	node = logical.New(node.Operator.MapExpressions(b.deferVolatile), node.Defined)
 	current := node.Operator.(logical.TableFunction)
 	for _, earlier := range s.query.setFunctions {
 		function := earlier.Operator.(logical.TableFunction)

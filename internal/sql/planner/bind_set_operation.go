@@ -21,8 +21,13 @@ func (b *binder) bindSetOperation(outer *scope, statement *pg.SelectStmt) relati
 	default:
 	}
 	keyword := strings.TrimPrefix(statement.Op.String(), "SETOP_")
-	left := b.bindSelect(outer, statement.Larg)
-	result := b.combineRelations(operation, keyword, left, b.bindSelect(outer, statement.Rarg))
+	bindOperand := func(operand *pg.SelectStmt) relation {
+		if operation.Kind != logical.Union {
+			defer b.enterCallList(false)() // The plan decides which operand runs first.
+		}
+		return b.bindSelect(outer, operand)
+	}
+	result := b.combineRelations(operation, keyword, bindOperand(statement.Larg), bindOperand(statement.Rarg))
 	if operation.Kind != logical.Union {
 		rejectComparisonKeys(keyword, listValues(result.columns))
 	} else if !statement.All {
@@ -54,7 +59,6 @@ func (b *binder) combineRelations(operation logical.SetOperation, keyword string
 // newSetOperation completes operation with rows[i] as the columns of inputs[i].
 func (b *binder) newSetOperation(operation logical.SetOperation, rows [][]*expr.Expr, inputs ...*logical.Node) *logical.Node {
 	for i := range rows {
-		inputs[i], rows[i] = b.projectEarlierCalls(inputs[i], rows[i])
 		inputs[i] = b.attachDeferred(inputs[i], logical.CollectColumns(rows[i]...))
 	}
 	operation.InputColumns = rows

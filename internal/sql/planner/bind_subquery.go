@@ -35,14 +35,23 @@ func (b *binder) deferVolatile(value *expr.Expr) *expr.Expr {
 	if !value.IsVolatile() {
 		return value
 	}
+	b.detachCalls(value)
 	return b.deferColumn(value.Type, deferredColumn{value: value})
+}
+
+// deferOperand is deferVolatile for an operand in s, which then runs for every row.
+func (b *binder) deferOperand(s *scope, value *expr.Expr) *expr.Expr {
+	if s.isConditional && value.Contains(hasSideEffect) {
+		rejectCall("a side effect in the operand of a CASE or of IN (subquery) within CASE or COALESCE", "Compute the operand in a subquery in FROM.")
+	}
+	return b.deferVolatile(value)
 }
 
 // shareValue returns an expression to use useCount times for one evaluation of value.
 func (b *binder) shareValue(s *scope, value *expr.Expr, useCount int) *expr.Expr {
 	if useCount > 1 && value.IsVolatile() {
 		rejectIf(!s.allows(subqueries), "a volatile CASE operand in "+s.clause.name)
-		return b.deferVolatile(value)
+		return b.deferOperand(s, value)
 	}
 	b.chargeCopies(value, useCount-1)
 	return value
@@ -133,7 +142,6 @@ func (b *binder) addFilter(input *logical.Node, condition *expr.Expr) *logical.N
 // and those columns. No column is a deferred one, so the scope of an enclosing
 // query never attaches it again.
 func (b *binder) project(input *logical.Node, values []*expr.Expr) (*logical.Node, []*expr.Expr) {
-	input, values = b.projectEarlierCalls(input, values)
 	var defined, computed []*expr.Expr
 	columns := mapSlice(values, func(value *expr.Expr) *expr.Expr {
 		if _, isDeferred := b.deferred[value.Index]; value.Kind == expr.KindColumn && !isDeferred && input.Outputs.Contains(value.Index) {
@@ -149,23 +157,34 @@ func (b *binder) project(input *logical.Node, values []*expr.Expr) (*logical.Nod
 	return b.addNode(logical.Project{Values: computed}, defined, input), columns
 }
 
-func (b *binder) bindSubqueryRows(s *scope, link *pg.SubLink) relation {
+// bindSubqueryRows binds the query of link. If isInlined is set, the caller evaluates its only column in place of link.
+func (b *binder) bindSubqueryRows(s *scope, link *pg.SubLink, mayInline bool) (subquery relation, isInlined bool) {
 	rejectIf(!s.allows(subqueries), "a subquery in "+s.clause.name)
-	return b.bindSelect(s, link.Subselect.GetSelectStmt())
+	firstCallIndex, leaveList := len(b.statefulCalls), b.enterCallList(false)
+	list := b.callList
+	subquery = b.bindSelect(s, link.Subselect.GetSelectStmt())
+	leaveList()
+	b.applyDetachments(firstCallIndex)
+	isInlined = mayInline && b.inlineSubquery(s, subquery, list, b.statefulCalls[firstCallIndex:])
+	if !isInlined {
+		markSubqueryCalls(b.statefulCalls[firstCallIndex:])
+	}
+	if s.isConditional {
+		rejectConditionalSubquery(b.statefulCalls[firstCallIndex:])
+	}
+	return subquery, isInlined
 }
 
-// bindSubqueryRelation binds a subquery that must have columnCount columns.
-func (b *binder) bindSubqueryRelation(s *scope, link *pg.SubLink, columnCount int) relation {
-	subquery := b.bindSubqueryRows(s, link)
+func requireColumnCount(subquery relation, columnCount int) {
 	if len(subquery.columns) != columnCount {
 		fail(sqlerror.SyntaxError, "subquery has %d columns, expected %d", len(subquery.columns), columnCount)
 	}
-	return subquery
 }
 
-// bindSubqueryColumns is bindSubqueryRelation with each column as an output of the node.
+// bindSubqueryColumns binds a subquery that must have columnCount columns, with each as an output of the node.
 func (b *binder) bindSubqueryColumns(s *scope, link *pg.SubLink, columnCount int) (*logical.Node, []*expr.Expr) {
-	subquery := b.bindSubqueryRelation(s, link, columnCount)
+	subquery, _ := b.bindSubqueryRows(s, link, false)
+	requireColumnCount(subquery, columnCount)
 	return b.project(subquery.node, listValues(subquery.columns))
 }
 
@@ -176,7 +195,8 @@ func (b *binder) isCorrelated(subquery *logical.Node) bool {
 func (b *binder) bindSubquery(s *scope, link *pg.SubLink) *expr.Expr {
 	switch link.SubLinkType {
 	case pg.SubLinkType_EXISTS_SUBLINK:
-		subquery := b.bindSubqueryRows(s, link).node
+		query, _ := b.bindSubqueryRows(s, link, false)
+		subquery := query.node
 		if !b.isCorrelated(subquery) {
 			return b.addInitPlan(plan.InitPlanExists, types.Bool, subquery)
 		}
@@ -188,7 +208,7 @@ func (b *binder) bindSubquery(s *scope, link *pg.SubLink) *expr.Expr {
 		}
 		left := b.bindRow(s, link.Testexpr)
 		subquery, right := b.bindSubqueryColumns(s, link, len(left))
-		left = mapSlice(left, b.deferVolatile)
+		left = mapSlice(left, func(operand *expr.Expr) *expr.Expr { return b.deferOperand(s, operand) })
 		// x op ALL (q) is NOT (NOT (x op y) for ANY y in q).
 		isAll := link.SubLinkType == pg.SubLinkType_ALL_SUBLINK
 		test := negateIf(isAll, must(b.resolver.CoerceToBool("ANY", b.compareRows(operator, left, right))))
@@ -210,14 +230,18 @@ func (b *binder) bindRowSubquery(s *scope, link *pg.SubLink, fieldCount int) []*
 // bindScalarSubquery binds a subquery of one value. A subquery runs even where its value is not needed,
 // so a select list that can fail moves to the enclosing expression, whose CASE, AND or OR then guards it.
 func (b *binder) bindScalarSubquery(s *scope, link *pg.SubLink) *expr.Expr {
-	query := b.bindSubqueryRelation(s, link, 1)
+	query, isInlined := b.bindSubqueryRows(s, link, true)
+	requireColumnCount(query, 1)
 	subquery, value := query.node, query.columns[0].value
-	if used := logical.CollectColumns(value); logical.NeedsGuard(value, used) && !value.IsVolatile() && !value.HasStatefulCall() && !b.hasDeferredColumn(used) {
+	if isInlined {
+		return b.resolveUnknown(value)
+	}
+	if used := logical.CollectColumns(value); logical.NeedsGuard(value, used) && !value.IsVolatile() && !b.hasDeferredColumn(used) {
 		columns, isNullWithoutRow := b.columns.ListColumns(used.Intersect(subquery.Outputs)), value.PropagatesNull(subquery.Outputs.Contains)
 		if isNullWithoutRow && len(columns) == 1 && !subquery.IsVolatile {
 			return logical.Substitute(value, columns, b.selectOnlyRow(s, subquery, columns))
 		}
-		if subquery.HasAtMostOneRow && (b.isCorrelated(subquery) || s.isConditional && s.query != nil && !subquery.IsVolatile && !subquery.Outer.Intersects(b.lazyInitPlanColumns)) {
+		if subquery.HasAtMostOneRow && (b.isCorrelated(subquery) || s.isConditional && s.query != nil && !subquery.IsVolatile) {
 			if isNullWithoutRow {
 				return logical.Substitute(value, columns, b.deferScalars(subquery, columns...))
 			}

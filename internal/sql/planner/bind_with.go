@@ -45,7 +45,6 @@ func (b *binder) bindWith(outer *scope, statement statementWithClause) *scope {
 	if clause == nil {
 		return outer
 	}
-	defer b.markFromItemInitPlans(len(b.initPlans))
 	names, referenceCounts := map[string]bool{}, countReferences(statement)
 	for _, item := range clause.Ctes {
 		definition := item.GetCommonTableExpr()
@@ -67,7 +66,7 @@ func (b *binder) bindWith(outer *scope, statement statementWithClause) *scope {
 		isShared, prefersCopies := referenceCounts[definition.Ctename] > 1, definition.Ctematerialized == pg.CTEMaterialize_CTEMaterializeNever
 		isWorthStoring := isShared && containsOperator(query.node, isAggregate) && !prefersCopies
 		mayCopiesDiffer := isShared && (mayVary(query.node) || b.usesVaryingInitPlan(outer, query.node, prefersCopies))
-		if query.node.IsVolatile || query.node.HasSideEffect() || mayCopiesDiffer || isWorthStoring {
+		if query.node.IsVolatile || mayCopiesDiffer || isWorthStoring {
 			table.materialized = b.materialize(query.node, listValues(query.columns))
 		}
 		outer = &scope{parent: outer, commonTable: table}
@@ -122,6 +121,7 @@ func (b *binder) readWorkTable(table logical.WorkTable, columns []namedValue) re
 }
 
 func (b *binder) bindCommonTable(table *commonTable) relation {
+	defer b.enterCallList(false)()
 	definition, outer := table.definition, table.outer
 	statement := definition.Ctequery.GetSelectStmt()
 	rename := func(query relation) relation {
@@ -138,12 +138,14 @@ func (b *binder) bindCommonTable(table *commonTable) relation {
 		return rename(b.bindCopy(outer, statement))
 	}
 
+	callCount := len(b.statefulCalls)
 	operandScope := b.bindWith(outer, statement)
 	initial := rename(b.bindCopy(operandScope, statement.Larg))
 	id := b.columns.NewColumn(types.Void)
 	state.workTable = new(b.readWorkTable(logical.WorkTable{ID: id, RowCount: initial.node.RowCount}, initial.columns))
 	step := b.bindCopy(operandScope, statement.Rarg)
 	if !state.isReferenced {
+		b.statefulCalls = b.statefulCalls[:callCount]
 		return rename(b.bindCopy(outer, statement))
 	}
 	rejectIf(len(statement.SortClause) > 0 || statement.LimitCount != nil || statement.LimitOffset != nil || len(statement.LockingClause) > 0,

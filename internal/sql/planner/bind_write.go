@@ -140,6 +140,12 @@ func (b *binder) bindAssignments(s *scope, table *schema.Table, assignments []*p
 		}
 		values = append(values, b.bindColumnValue(s, node, column))
 	}
+	if slices.ContainsFunc(values, (*expr.Expr).HasStatefulCall) {
+		// As in PostgreSQL, the assignments run in the order of the table's columns.
+		row := assignColumns(make([]*expr.Expr, len(table.Columns)), ordinals, values)
+		slices.Sort(ordinals)
+		values = mapSlice(ordinals, func(ordinal int) *expr.Expr { return row[ordinal] })
+	}
 	return ordinals, values
 }
 

@@ -39,12 +39,14 @@ type binder struct {
 	initPlans []logical.InitPlan
 	// initPlanColumns holds the Column of each of initPlans.
 	initPlanColumns logical.ColumnSet
-	// lazyInitPlanColumns holds those that run at their first use, and sideEffectInitPlanColumns those that then have a side effect.
-	lazyInitPlanColumns, sideEffectInitPlanColumns logical.ColumnSet
-	dependencies                                   []*Relation
-	accesses                                       []Access
-	changesSettings                                bool
-	usesAllColumns                                 bool
+	dependencies    []*Relation
+	accesses        []Access
+	usesAllColumns  bool
+	// statefulCalls holds the calls that checkStatefulCalls examines, and callList is the list of the query being bound.
+	statefulCalls []statefulCall
+	callList      *callList
+	// outputSource is the last FROM item whose every row the output of the statement reads.
+	outputSource *pg.Node
 	// origins has the columns of tables and views, by the index of their expression.
 	origins map[int]Origin
 	// lockedOffset is the OFFSET of a SELECT ... FOR UPDATE, or nil.
@@ -69,6 +71,7 @@ func runBinder[T any](catalog Catalog, source string, parameterTypes []types.Typ
 		columns:  &logical.ColumnAllocator{},
 		source:   source,
 		deferred: map[logical.ColumnID]deferredColumn{},
+		callList: &callList{isOutput: true},
 	}
 	if catalog != nil {
 		b.resolver.Functions = catalog.GetFunctions()

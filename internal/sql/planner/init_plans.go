@@ -9,46 +9,12 @@ import (
 	"tessel/internal/types"
 )
 
-// addInitPlan returns the result of the uncorrelated subquery root. As in PostgreSQL, it runs at its first use.
-// If no stateful call can tell the difference, it runs before the query instead.
+// addInitPlan returns the result of the uncorrelated subquery root, which runs before the query.
 func (b *binder) addInitPlan(kind plan.InitPlanKind, resultType types.Type, root *logical.Node, values ...*expr.Expr) *expr.Expr {
 	column := b.columns.NewColumn(resultType)
-	isLazy := b.changesSettings && mayReadSettings(root) || root.HasStatefulCall() || root.Outer.Intersects(b.lazyInitPlanColumns)
-	hasSideEffect := root.HasSideEffect() || root.Outer.Intersects(b.sideEffectInitPlanColumns)
-	b.initPlans = append(b.initPlans, logical.InitPlan{Column: column, Kind: kind, Root: root, Values: values, IsLazy: isLazy})
+	b.initPlans = append(b.initPlans, logical.InitPlan{Column: column, Kind: kind, Root: root, Values: values})
 	b.initPlanColumns = b.initPlanColumns.Union(logical.CollectColumns(column))
-	if isLazy {
-		b.lazyInitPlanColumns = b.lazyInitPlanColumns.Union(logical.CollectColumns(column))
-	}
-	if hasSideEffect {
-		b.sideEffectInitPlanColumns = b.sideEffectInitPlanColumns.Union(logical.CollectColumns(column))
-	}
-	if isLazy && kind != plan.InitPlanRows {
-		return expr.NewLazyReference(column, hasSideEffect)
-	}
 	return column
-}
-
-// markFromItemInitPlans sets IsInFromItem in the InitPlans from startIndex on.
-func (b *binder) markFromItemInitPlans(startIndex int) {
-	for i := startIndex; i < len(b.initPlans); i++ {
-		b.initPlans[i].IsInFromItem = true
-	}
-}
-
-// mayReadSettings reports whether the subtree node reads a virtual table, calls a function of the session or may need the time zone.
-func mayReadSettings(node *logical.Node) bool {
-	isDateTime := func(e *expr.Expr) bool { return e.Type.Element().Category() == types.CategoryDateTime }
-	_, isFunction := node.Operator.(logical.TableFunction)
-	_, isWindow := node.Operator.(logical.Window)
-	mayRead := func(e *expr.Expr) bool {
-		return !e.IsSerializable() || e.Contains(func(part *expr.Expr) bool {
-			isComputed := isFunction || isWindow || part.Kind == expr.KindCall || part.Kind == expr.KindCast
-			return isComputed && (isDateTime(part) || slices.ContainsFunc(part.Arguments, isDateTime))
-		})
-	}
-	scan, _ := node.Operator.(logical.Scan)
-	return scan.VirtualSchema != "" || slices.ContainsFunc(node.ListExpressions(), mayRead) || slices.ContainsFunc(node.Inputs, mayReadSettings)
 }
 
 // mayInitPlanVary is mayVary for the result of initPlan, which may also show the order of its rows.

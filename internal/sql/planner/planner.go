@@ -36,13 +36,14 @@ func planStatement(catalog Catalog, statement parser.Statement, parameterTypes [
 	return runBinder(catalog, statement.Source, parameterTypes, func(b *binder) *Statement {
 		b.addsBarriers = addsBarriers
 		bound := b.bindStatement(statement.Node)
+		hasDependentCalls := b.checkStatefulCalls(bound)
 		bound.ParameterTypes, bound.Dependencies, bound.Accesses = b.getParameterTypes(), b.dependencies, b.accesses
-		bound.ChangesSettings, bound.UsesAllColumns = b.changesSettings, b.usesAllColumns
+		bound.ChangesSettings, bound.UsesAllColumns = slices.ContainsFunc(b.statefulCalls, statefulCall.isSetConfig), b.usesAllColumns
 		if bound.root != nil {
 			root, outputs := b.project(bound.root, bound.outputs)
 			bound.Query = optimizer.Optimize(logical.Query{
 				Root: root, Outputs: outputs, InitPlans: b.initPlans, Columns: b.columns, ParameterCount: len(bound.ParameterTypes),
-				FinalExpressions: bound.Write.ListFinalExpressions(), HasBarrier: addsBarriers, ChangesSettings: b.changesSettings,
+				HasDependentCalls: hasDependentCalls,
 			})
 		}
 		if b.hidesRows && !addsBarriers {

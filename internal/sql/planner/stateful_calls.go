@@ -5,91 +5,291 @@ import (
 
 	"tessel/internal/expr"
 	"tessel/internal/sql/planner/logical"
+	"tessel/internal/sqlerror"
+	"tessel/internal/types"
 )
 
-// hasStatefulCall is expr.Expr.HasStatefulCall for value and its deferred columns.
-func (b *binder) hasStatefulCall(value *expr.Expr) bool {
-	return value.HasStatefulCall() || b.hasDeferredStatefulCall(value)
+// The plan decides how often and in which order conditions, subqueries and FROM items run, here as in PostgreSQL. Only
+// a list of outputs has a defined order: row by row, from left to right. So the binder refuses a statement in which
+// the plan could decide a result, and the optimizer may run every subquery early. See journal/side-effect-order.md.
+
+const (
+	settingsTableName = "pg_settings"
+
+	separateStatementHint = "Call it in the select list of a statement of its own, such as SELECT setval('s', (SELECT max(id) FROM t))."
+	sameListHint          = "Put both calls directly in one select list or VALUES, or run them in separate statements."
+	withItemHint          = "Call the function without a subquery, or in a WITH item to get one value for all rows."
+)
+
+// listClauseNames holds the clauses whose expressions belong to the callList of their query.
+var listClauseNames = []string{"SELECT", "VALUES", "UPDATE", "RETURNING", "ON CONFLICT", "DEFAULT expressions", "functions in FROM"}
+
+// callList identifies expressions that run row by row, from left to right: a select list or VALUES. The operands of
+// a UNION share one, and so do the query, assignments, defaults and RETURNING of a write.
+type callList struct {
+	// isOutput is set if no plan can skip or repeat a row: the list is that of the statement, or of its unfiltered only FROM item.
+	isOutput bool
+	// detachedEnds holds, by function name, the index in binder.statefulCalls below which its calls have left the list.
+	detachedEnds map[string]int
 }
 
-func (b *binder) hasDeferredStatefulCall(value *expr.Expr) bool {
-	return b.matchesDeferred(value, (*expr.Expr).HasStatefulCall, (*logical.Node).HasStatefulCall)
+func (l *callList) detach(name string, endIndex int) {
+	if l.detachedEnds == nil {
+		l.detachedEnds = map[string]int{}
+	}
+	l.detachedEnds[name] = endIndex
 }
 
-// matchesDeferred reports whether value needs a deferred column whose value or subquery matches.
-func (b *binder) matchesDeferred(value *expr.Expr, matchesValue func(*expr.Expr) bool, matchesSubquery func(*logical.Node) bool) bool {
-	return len(b.deferred) > 0 && value.Contains(func(node *expr.Expr) bool {
-		definition, isDeferred := b.deferred[node.Index]
-		return node.Kind == expr.KindColumn && isDeferred && (matchesValue(definition.value) ||
-			definition.subquery != nil && matchesSubquery(definition.subquery) || b.matchesDeferred(definition.value, matchesValue, matchesSubquery))
+// applyDetachments clears the list of each call from startIndex on that has left it.
+func (b *binder) applyDetachments(startIndex int) {
+	for i := startIndex; i < len(b.statefulCalls); i++ {
+		if call := &b.statefulCalls[i]; call.list != nil && i < call.list.detachedEnds[call.name] {
+			call.list = nil
+		}
+	}
+}
+
+// callPosition holds the lengths of binder.statefulCalls and binder.initPlans.
+type callPosition struct{ callIndex, initPlanIndex int }
+
+// statefulCall is a call that reads or changes the state of the session, or a scan of pg_settings.
+type statefulCall struct {
+	name string
+	// call is nil for a scan.
+	call *expr.Expr
+	// list is nil if the call runs apart from the outputs, as in a condition, a sort key or an aggregate.
+	list *callList
+	// isInSubquery is set within the subquery of an expression, unless that is inlined.
+	isInSubquery bool
+	// What was bound from start to end precedes the call: its arguments, if it runs once, and otherwise nothing.
+	start, end callPosition
+}
+
+func (c statefulCall) isSetConfig() bool { return c.name == "set_config" }
+
+func (c statefulCall) isRead() bool {
+	return c.name == "currval" || c.name == "current_setting" || c.name == settingsTableName
+}
+
+func hasSideEffect(e *expr.Expr) bool {
+	return e.IsStatefulCall() && !statefulCall{name: e.Function.Name}.isRead()
+}
+
+func (b *binder) getCallPosition() callPosition {
+	return callPosition{len(b.statefulCalls), len(b.initPlans)}
+}
+
+// enterCallList starts a new callList, and returns the function that restores the current one.
+func (b *binder) enterCallList(isOutput bool) (leave func()) {
+	enclosing := b.callList
+	b.callList = &callList{isOutput: isOutput}
+	return func() { b.callList = enclosing }
+}
+
+// isEvaluatedOnce reports whether the expressions of s belong to a list with one row and without outer rows.
+func (s *scope) isEvaluatedOnce() bool {
+	if !slices.Contains(listClauseNames, s.clause.name) || s.clause.name == "DEFAULT expressions" {
+		return false
+	}
+	for ; s != nil; s = s.parent {
+		if len(s.entries) > 0 || s.commonTable != nil && s.commonTable.recursion != nil {
+			return false
+		}
+	}
+	return true
+}
+
+// recordCall records call if it is stateful. start is the position before its arguments.
+func (b *binder) recordCall(s *scope, call *expr.Expr, start callPosition) {
+	if !call.IsStatefulCall() {
+		return
+	}
+	recorded := statefulCall{name: call.Function.Name, call: call, start: b.getCallPosition(), end: b.getCallPosition()}
+	if slices.Contains(listClauseNames, s.clause.name) {
+		recorded.list = b.callList
+	}
+	if s.isEvaluatedOnce() {
+		recorded.start = start
+	}
+	b.statefulCalls = append(b.statefulCalls, recorded)
+}
+
+// detachCalls removes the functions that values call from the current list so far, because those calls run before its other expressions.
+func (b *binder) detachCalls(values ...*expr.Expr) {
+	for _, value := range values {
+		value.Walk(func(node *expr.Expr) bool {
+			if node.IsStatefulCall() {
+				b.callList.detach(node.Function.Name, len(b.statefulCalls))
+			}
+			return true
+		})
+	}
+}
+
+// inlineSubquery reports whether the scalar subquery in s is just an expression with stateful calls that runs at most
+// once, as in VALUES ((SELECT nextval('s'))). It then moves those of calls that are in list to the current list.
+func (b *binder) inlineSubquery(s *scope, subquery relation, list *callList, calls []statefulCall) bool {
+	values, isValues := subquery.node.Operator.(logical.Values)
+	if len(calls) == 0 || !isValues || len(values.Rows[0]) > 0 || !s.isEvaluatedOnce() || !slices.ContainsFunc(listValues(subquery.columns), (*expr.Expr).HasStatefulCall) {
+		return false
+	}
+	for i := range calls {
+		if calls[i].list == list {
+			calls[i].list = b.callList
+		}
+	}
+	if s.query != nil {
+		s.query.hasInlinedSubquery = true
+	}
+	return true
+}
+
+func markSubqueryCalls(calls []statefulCall) {
+	for i := range calls {
+		calls[i].isInSubquery = true
+	}
+}
+
+// rejectConditionalSubquery refuses a side effect among calls that would ignore the CASE or COALESCE around its subquery.
+func rejectConditionalSubquery(calls []statefulCall) {
+	for _, call := range calls {
+		if call.isInSubquery && !call.isRead() {
+			rejectCall(call.name+"() in a subquery within CASE or COALESCE", withItemHint)
+		}
+	}
+}
+
+func rejectCall(construct, hint string) {
+	panic(bindFailure{sqlerror.Unsupported("%s", construct).WithHint("%s", hint)})
+}
+
+// checkStatefulCalls refuses the bound statement if its plan could decide a result or a lasting change. It accepts that
+// nextval runs for a discarded row, which only leaves a gap. It returns logical.Query.HasDependentCalls.
+func (b *binder) checkStatefulCalls(bound boundStatement) (hasDependentCalls bool) {
+	b.applyDetachments(0)
+	calls := b.statefulCalls
+	for _, call := range calls {
+		switch call.name {
+		case "setval", "set_config":
+			if call.list == nil || !call.list.isOutput {
+				rejectCall(call.name+"() in a subquery, condition, join, key or aggregate, or beside a set-returning function", separateStatementHint)
+			}
+		case "pg_cancel_backend", "pg_terminate_backend":
+			if call.isInSubquery {
+				rejectCall(call.name+"() in a subquery", "Call it in the outermost select list.")
+			}
+		}
+	}
+	// Without a query, the rows of VALUES run one by one anyway.
+	if len(calls) > 1 && (bound.root != nil || slices.ContainsFunc(calls, func(call statefulCall) bool { return call.list == nil || call.list != calls[0].list })) {
+		hasDependentCalls = b.rejectUnorderedCalls(calls)
+	}
+	if slices.ContainsFunc(calls, statefulCall.isSetConfig) {
+		b.rejectUnorderedTimeZone(calls, bound)
+		return true
+	}
+	return hasDependentCalls
+}
+
+// rejectUnorderedCalls refuses two of calls that may use the same state in no defined order, if one changes it.
+// It reports whether two do so in a defined order.
+func (b *binder) rejectUnorderedCalls(calls []statefulCall) (hasDependentCalls bool) {
+	type listedState struct {
+		list  *callList
+		state sessionState
+	}
+	states, isChecked := mapSlice(calls, b.identifyState), map[listedState]bool{}
+	indexesByState := map[sessionState][]int{}
+	for i, state := range states {
+		indexesByState[state] = append(indexesByState[state], i)
+	}
+	precedes := func(firstIndex, secondIndex int) bool {
+		return calls[secondIndex].start.callIndex <= firstIndex && firstIndex < secondIndex
+	}
+	for i, writer := range calls {
+		key := listedState{writer.list, states[i]}
+		if writer.isRead() || states[i].kind == "" || isChecked[key] {
+			continue
+		}
+		isChecked[key] = writer.list != nil && writer.start == writer.end
+		b.reportGrowth(0)
+		for _, j := range listUsers(indexesByState, states[i]) {
+			other := calls[j]
+			if i == j {
+				continue
+			}
+			// A scan in FROM reads all its rows before it returns the first.
+			hasDependentCalls = writer.list != nil && writer.list == other.list || precedes(i, j) || precedes(j, i) || other.call == nil && !other.isInSubquery
+			if !hasDependentCalls {
+				rejectCall("the use of one "+states[i].kind+" by "+writer.name+" and "+other.name+" in different parts of a statement", sameListHint)
+			}
+		}
+	}
+	return hasDependentCalls
+}
+
+// listUsers returns the indexes of the states that may equal state.
+func listUsers(indexesByState map[sessionState][]int, state sessionState) (indexes []int) {
+	if state.name != "" {
+		return slices.Concat(indexesByState[state], indexesByState[sessionState{kind: state.kind}])
+	}
+	for other, otherIndexes := range indexesByState {
+		if other.kind == state.kind {
+			indexes = append(indexes, otherIndexes...)
+		}
+	}
+	slices.Sort(indexes)
+	return indexes
+}
+
+// rejectUnorderedTimeZone refuses a set_config among calls that may change the time zone for a part of bound other than its outputs.
+func (b *binder) rejectUnorderedTimeZone(calls []statefulCall, bound boundStatement) {
+	index := slices.IndexFunc(calls, func(call statefulCall) bool {
+		return call.isSetConfig() && b.identifyState(call).mayEqual(sessionState{settingKind, "timezone"})
 	})
+	if index < 0 {
+		return
+	}
+	var nodes []*logical.Node
+	for i, initPlan := range b.initPlans {
+		if i < calls[index].start.initPlanIndex || i >= calls[index].end.initPlanIndex {
+			nodes = append(nodes, initPlan.Root)
+		}
+	}
+	for _, column := range b.deferred {
+		nodes = append(nodes, column.subquery)
+	}
+	if len(nodes) > 0 || bound.root != nil && containsOperator(bound.root, isSortOrDistinct) {
+		// The outputs may include the select list of a subquery, decide early which rows need it, or precede the sort.
+		nodes = append(nodes, logical.New(logical.Project{Values: bound.outputs}, nil, logical.NewSingleRow()))
+	}
+	if mayUseTimeZone(bound.root) || slices.ContainsFunc(nodes, mayUseTimeZone) {
+		rejectCall("a set_config() that may change TimeZone in a statement that computes with times and has a subquery, condition or key", separateStatementHint)
+	}
 }
 
-// projectStatefulCalls is projectRelation for only the columns with stateful calls.
-func (b *binder) projectStatefulCalls(query relation) relation {
-	values := listValues(query.columns)
-	node := b.replaceStatefulValues(query.node, values)
-	return relation{node, replaceValues(query.columns, values)}
+func isSortOrDistinct(operator logical.Operator) bool {
+	switch operator.(type) {
+	case logical.Sort, logical.Distinct:
+		return true
+	default:
+		return false
+	}
 }
 
-// replaceStatefulValues overwrites each of values that has a stateful call with a column of the result, which extends input.
-func (b *binder) replaceStatefulValues(input *logical.Node, values []*expr.Expr) *logical.Node {
-	node, columns := b.project(input, slices.DeleteFunc(slices.Clone(values), func(value *expr.Expr) bool { return !b.hasStatefulCall(value) }))
-	for i, value := range values {
-		if b.hasStatefulCall(value) {
-			values[i], columns = columns[0], columns[1:]
-		}
+// mayUseTimeZone reports whether the subtree node, which may be nil, has a function or a cast of a date or a time.
+func mayUseTimeZone(node *logical.Node) bool {
+	if node == nil {
+		return false
 	}
-	return node
-}
-
-// projectEarlierCalls projects the stateful calls of values that precede one in a deferred column, which would otherwise run first.
-func (b *binder) projectEarlierCalls(input *logical.Node, values []*expr.Expr) (*logical.Node, []*expr.Expr) {
-	for i, value := range slices.Backward(values) {
-		if !b.hasDeferredStatefulCall(value) {
-			continue
-		}
-		values = slices.Clone(values)
-		input = b.replaceStatefulValues(input, values[:i])
-		values[i] = new(*value)
-		if value.IsConditional() {
-			values[i].Arguments = slices.Clone(value.Arguments)
-			input = b.replaceStatefulValues(input, values[i].Arguments[:1]) // The other operands are conditional.
-		} else {
-			input, values[i].Arguments = b.projectEarlierCalls(input, value.Arguments)
-		}
-		break
+	isDateTime := func(e *expr.Expr) bool { return e.Type.Element().Category() == types.CategoryDateTime }
+	_, isFunction := node.Operator.(logical.TableFunction)
+	_, isWindow := node.Operator.(logical.Window)
+	mayUse := func(e *expr.Expr) bool {
+		return e.Contains(func(part *expr.Expr) bool {
+			isComputed := isFunction || isWindow || part.Kind == expr.KindCall || part.Kind == expr.KindCast
+			return isComputed && (isDateTime(part) || slices.ContainsFunc(part.Arguments, isDateTime))
+		})
 	}
-	return input, values
-}
-
-// listEarlyOutputs returns the outputs of s whose stateful calls precede sorting by keys and the set-returning
-// functions. PostgreSQL postpones only the volatile outputs that are no key, and a lazy reference is not volatile.
-func (b *binder) listEarlyOutputs(s selection, keys []*expr.Expr) (early []*expr.Expr) {
-	others := slices.Clone(keys)
-	for _, function := range s.setFunctions {
-		others = append(others, function.ListExpressions()...)
-	}
-	if len(others) == 0 {
-		return nil
-	}
-	outputs := listValues(s.columns)
-	if stateful := slices.DeleteFunc(append(others, outputs...), func(e *expr.Expr) bool { return !b.hasStatefulCall(e) }); len(stateful) < 2 {
-		return nil
-	}
-	for _, output := range outputs {
-		if b.usesSetFunction(s.setFunctions, output) {
-			break
-		} else if !b.hasStatefulCall(output) {
-			continue
-		}
-		isVolatile := output.IsVolatile() || b.matchesDeferred(output, (*expr.Expr).IsVolatile, func(subquery *logical.Node) bool { return subquery.IsVolatile })
-		if isVolatile && len(s.setFunctions) > 0 {
-			break // It runs for each result of the functions.
-		}
-		if !isVolatile || s.isDistinct || slices.ContainsFunc(keys, output.Equal) {
-			early = append(early, output)
-		}
-	}
-	return early
+	return slices.ContainsFunc(node.ListExpressions(), mayUse) || slices.ContainsFunc(node.Inputs, mayUseTimeZone)
 }

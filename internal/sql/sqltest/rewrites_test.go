@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"tessel/internal/knownbug"
 	"tessel/internal/sql/parser"
 	"tessel/internal/sqlerror"
 )
@@ -61,29 +60,6 @@ func TestRecordOfNullIsOneRow(t *testing.T) {
 	require.Equal(t, [][]string{{"1"}}, result.rows)
 }
 
-func TestStatefulCallsKeepTheirNumberAndOrder(t *testing.T) { compareOnCluster(t, "stateful_calls") }
-
-func TestSubqueriesRunAtTheirFirstUse(t *testing.T) { compareOnCluster(t, "lazy_subqueries") }
-
-func TestScanReadsASettingOnce(t *testing.T) { compareOnCluster(t, "captured_settings") }
-
-// The expected rows are those of PostgreSQL's sequential scans and nested loops.
-func TestConditionsDoNotMixCapturedAndCurrentSettings(t *testing.T) {
-	t.Parallel()
-	subject := startCluster(t).withSegments
-	mustExecute(t, subject, "CREATE TABLE items (id int PRIMARY KEY, code int UNIQUE)")
-	mustExecute(t, subject, "INSERT INTO items VALUES (1, 1), (2, 2)")
-	mustExecute(t, subject, "SET app.name = 'app.id'")
-	for _, source := range []string{
-		"items j WHERE id >= current_setting(current_setting('app.name'))::int AND code = current_setting('app.id')::int",
-		"items i LEFT JOIN items j ON j.code = current_setting('app.id')::int AND j.id = i.id WHERE i.id <= current_setting('app.id')::int + 1",
-	} {
-		mustExecute(t, subject, "SET app.id = 1")
-		result := mustExecute(t, subject, "SELECT j.id, set_config('app.id', '2', false) FROM "+source)
-		require.Equal(t, [][]string{{"1", "2"}, {"2", "2"}}, result.rows, source)
-	}
-}
-
 func TestConditionsStayBehindTheirGuards(t *testing.T) {
 	t.Parallel()
 	subject := startCluster(t).withSegments
@@ -110,70 +86,18 @@ func TestConditionsStayBehindTheirGuards(t *testing.T) {
 	}
 }
 
-func TestSubqueryWithSideEffectRunsOnlyForRows(t *testing.T) {
-	subject := startCluster(t).withSegments
-	mustExecute(t, subject, "CREATE SEQUENCE numbers")
-	mustExecute(t, subject, "SELECT (SELECT setval('numbers', 9)) WHERE random() < 0")
-	require.Equal(t, [][]string{{"1"}}, mustExecute(t, subject, "SELECT nextval('numbers')").rows, "the unused subquery has run")
-}
-
-func TestStoresReadTheResultOfACurrvalSubquery(t *testing.T) {
-	t.Parallel()
-	subject := startCluster(t).withSegments
-	mustExecute(t, subject, "CREATE TABLE items (id serial PRIMARY KEY, batch bigint)")
-	mustExecute(t, subject, "INSERT INTO items (batch) VALUES (1), (2)")
-	const insert = "INSERT INTO items SELECT nextval('items_id_seq'), id FROM items WHERE batch = (SELECT currval('items_id_seq')) RETURNING *"
-	require.Regexp(t, `Scan on items.*\n(.*\n)? *Filter: .*batch = \$1`, mustExecute(t, subject, "EXPLAIN "+insert).format(true))
-	require.Equal(t, [][]string{{"3", "2"}}, mustExecute(t, subject, insert).rows)
-}
-
-func TestSubqueryThatReadsALazyInitPlanBecomesAJoin(t *testing.T) {
+func TestSubqueryThatReadsAStatefulInitPlanBecomesAJoin(t *testing.T) {
 	t.Parallel()
 	subject := startCluster(t).withSegments
 	mustExecute(t, subject, "CREATE TABLE items (id serial PRIMARY KEY, batch bigint, code text)")
+	mustExecute(t, subject, "CREATE SEQUENCE batches")
 	const nextID, matches = "nextval('items_id_seq')", "EXISTS (SELECT FROM items WHERE code = i.code AND batch <> "
 	for _, query := range []string{
 		"WITH b AS (SELECT " + nextID + " n) SELECT FROM items i WHERE NOT " + matches + "(SELECT n FROM b))",
-		"SELECT FROM set_config('application_name', 'x', true), items i WHERE " + matches + "(SELECT min(id) FROM items))",
-		"SELECT " + nextID + ", " + matches + "(SELECT currval('items_id_seq'))) FROM items i",
+		"SELECT set_config('application_name', 'x', true) FROM items i WHERE " + matches + "(SELECT min(id) FROM items))",
+		"SELECT " + nextID + ", " + matches + "(SELECT currval('batches'))) FROM items i",
 	} {
 		require.Regexp(t, `Hash \w+ Join`, mustExecute(t, subject, "EXPLAIN "+query).format(true))
-	}
-}
-
-func TestSubqueryInAConditionRunsOnlyForRows(t *testing.T) {
-	if knownbug.ExpectFailure(t, "K238", "the unused subquery has run") {
-		return
-	}
-	subject := startCluster(t).withSegments
-	mustExecute(t, subject, "CREATE SEQUENCE numbers")
-	mustExecute(t, subject, "SELECT FROM generate_series(1, 0) i WHERE i = (SELECT setval('numbers', 9))")
-	require.Equal(t, [][]string{{"1"}}, mustExecute(t, subject, "SELECT nextval('numbers')").rows, "the unused subquery has run")
-}
-
-func TestStatefulReadsFollowTheOrderOfPostgreSQL(t *testing.T) {
-	const setID = "set_config('app.id', '2', false)"
-	for _, test := range []struct {
-		name, sql string
-		expected  [][]string
-	}{
-		{"select list", "SELECT (SELECT currval('s')) FROM items WHERE id + 0 = (SELECT nextval('s'))", [][]string{{"2"}}},
-		{"one-time filter", "SELECT id FROM items WHERE id = (SELECT currval('s')) AND (SELECT nextval('s')) > 0", [][]string{{"2"}}},
-		{"left join", "SELECT j.id, " + setID + " FROM items i LEFT JOIN items j ON j.id = current_setting('app.id')::int", [][]string{{"1", "2"}, {"1", "2"}}},
-		{"materialized item", "WITH c AS MATERIALIZED (TABLE items) SELECT id, " + setID + " FROM c WHERE id = current_setting('app.id')::int", [][]string{{"1", "2"}, {"2", "2"}}},
-		{"second condition", "SELECT id, " + setID + " FROM items WHERE current_setting('app.id') = '1' AND id + 0 <= current_setting('app.id')::int", [][]string{{"1", "2"}, {"2", "2"}}},
-	} {
-		t.Run(test.name, func(t *testing.T) {
-			if knownbug.ExpectFailure(t, "K238", "wrong order of stateful calls") {
-				return
-			}
-			subject := startCluster(t).withSegments
-			mustExecute(t, subject, "CREATE TABLE items (id int PRIMARY KEY)")
-			mustExecute(t, subject, "INSERT INTO items VALUES (1), (2)")
-			mustExecute(t, subject, "CREATE SEQUENCE s")
-			mustExecute(t, subject, "SELECT nextval('s'), set_config('app.id', '1', false)")
-			require.Equal(t, test.expected, mustExecute(t, subject, test.sql).rows, "wrong order of stateful calls")
-		})
 	}
 }
 
@@ -185,26 +109,6 @@ func TestStoresAggregateWithASubqueryThatWhereAlsoReads(t *testing.T) {
 	explained := mustExecute(t, subject, `EXPLAIN WITH b AS (SELECT nextval('batches') n)
 		SELECT account, count(*) FILTER (WHERE batch = (SELECT n FROM b) - 1) FROM entries WHERE batch < (SELECT n FROM b) GROUP BY account`)
 	require.Regexp(t, `Partial.*Aggregate`, explained.format(true))
-}
-
-func TestKeyConditionIgnoresSettingOfALazySubquery(t *testing.T) {
-	subject := startCluster(t).withSegments
-	mustExecute(t, subject, "CREATE TABLE items (id int PRIMARY KEY)")
-	mustExecute(t, subject, "INSERT INTO items VALUES (1), (2), (3)")
-	mustExecute(t, subject, "SET app.id = 1")
-	result := mustExecute(t, subject, "SELECT coalesce((SELECT set_config('app.id', '2', false)::int), 0) FROM items WHERE id = current_setting('app.id')::int")
-	require.Len(t, result.rows, 1, "the condition has seen the new setting")
-}
-
-func TestJoinedSubqueryReadsCurrvalAfterTheFirstRow(t *testing.T) {
-	if knownbug.ExpectFailure(t, "K300", "stale currval") {
-		return
-	}
-	subject := startCluster(t).withSegments
-	mustExecute(t, subject, "CREATE SEQUENCE s")
-	mustExecute(t, subject, "SELECT nextval('s')")
-	result := mustExecute(t, subject, "SELECT nextval('s'), (SELECT count(*) FROM generate_series(1, 9) j WHERE j >= i AND j <= (SELECT currval('s'))) FROM generate_series(1, 1) i")
-	require.Equal(t, [][]string{{"2", "2"}}, result.rows, "stale currval")
 }
 
 func TestJoinAfterASideEffectSpills(t *testing.T) {

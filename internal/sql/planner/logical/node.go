@@ -29,17 +29,13 @@ type Query struct {
 	Root *Node
 	// Outputs holds the result columns, as expressions over the outputs of Root.
 	Outputs []*expr.Expr
-	// FinalExpressions holds what the caller evaluates for each result row. It may observe stateful calls.
-	FinalExpressions []*expr.Expr
+	// HasDependentCalls is set if a stateful call of the statement may change what another expression returns.
+	HasDependentCalls bool
 	// InitPlans holds the uncorrelated subqueries. Each may refer to earlier ones.
 	InitPlans []InitPlan
 	Columns   *ColumnAllocator
 	// ParameterCount is the number of parameters that the client supplies.
 	ParameterCount int
-	// HasBarrier is set if Root or one of InitPlans may contain a Barrier.
-	HasBarrier bool
-	// ChangesSettings is set if the statement calls set_config, after which an expression may have another value.
-	ChangesSettings bool
 }
 
 // InitPlan computes Column once per execution, from the rows of Root.
@@ -49,10 +45,6 @@ type InitPlan struct {
 	Root   *Node
 	// Values holds the columns of Root that are used.
 	Values []*expr.Expr
-	// IsLazy is plan.Node.IsLazy.
-	IsLazy bool
-	// IsInFromItem is set for a subquery within a FROM or WITH item.
-	IsInFromItem bool
 }
 
 // Node is an operator with its inputs and derived properties.
@@ -121,15 +113,8 @@ func (n *Node) ListExpressions() (expressions []*expr.Expr) {
 }
 
 // HasStatefulCall reports whether the subtree n must run even if none of its columns is used.
-func (n *Node) HasStatefulCall() bool { return n.hasCall((*expr.Expr).HasStatefulCall) }
-
-// HasSideEffect reports whether expr.Expr.HasSideEffect is true for an expression of the subtree n.
-func (n *Node) HasSideEffect() bool { return n.hasCall((*expr.Expr).HasSideEffect) }
-
-// hasCall skips the subtrees without a stateful call, which is volatile or reads the outer column of an InitPlan.
-func (n *Node) hasCall(matches func(*expr.Expr) bool) bool {
-	return (n.IsVolatile || !n.Outer.IsEmpty()) &&
-		(slices.ContainsFunc(n.ListExpressions(), matches) || slices.ContainsFunc(n.Inputs, func(input *Node) bool { return input.hasCall(matches) }))
+func (n *Node) HasStatefulCall() bool {
+	return n.IsVolatile && (slices.ContainsFunc(n.ListExpressions(), (*expr.Expr).HasStatefulCall) || slices.ContainsFunc(n.Inputs, (*Node).HasStatefulCall))
 }
 
 // WithInputs returns n with other inputs.

@@ -17,16 +17,6 @@ type lowering struct {
 	// each work table to its number, which is unique among the parameters.
 	parameters     map[logical.ColumnID]int
 	parameterCount int
-	// changesSettings is logical.Query.ChangesSettings.
-	changesSettings bool
-	// lazyColumns holds the Column of each lazy InitPlan.
-	lazyColumns logical.ColumnSet
-	// fromItemColumns holds those of lazyColumns that are values within a FROM or WITH item.
-	fromItemColumns logical.ColumnSet
-	// lazyWorkTables holds the lazy work tables that each of lazyColumns reads.
-	lazyWorkTables map[logical.ColumnID]logical.ColumnSet
-	// conditionColumns holds the columns that the Filter and Join nodes use whose lowering has started.
-	conditionColumns logical.ColumnSet
 	// barrierOperands holds the operands of the barriers that have been lowered.
 	barrierOperands []*expr.Expr
 	hasBarrier      bool
@@ -217,7 +207,6 @@ func (l *lowering) lowerOperator(node *logical.Node, r request) stream {
 	case logical.WorkTable:
 		return stream{node: plan.NewWorkTable(l.parameters[operator.ID.Index], plan.ListTypes(node.Defined)), layout: node.Defined}
 	case logical.Filter:
-		l.conditionColumns = l.conditionColumns.Union(node.Used)
 		input := l.lowerInput(node, r)
 		condition := compileOperator(l, operator, input.layout).Condition
 		input.node = plan.NewFilter(addRankLimit(input.node, condition), condition)
@@ -228,7 +217,6 @@ func (l *lowering) lowerOperator(node *logical.Node, r request) stream {
 	case logical.Project:
 		return l.lowerProject(node, operator, r)
 	case logical.Join:
-		l.conditionColumns = l.conditionColumns.Union(node.Used)
 		return l.lowerJoin(node, operator, r)
 	case logical.Aggregate:
 		return l.lowerAggregate(node, operator, r)

@@ -201,34 +201,8 @@ func (l *lowering) lowerJoin(node *logical.Node, operator logical.Join, r reques
 			join.UnusedColumns = append(join.UnusedColumns, i)
 		}
 	}
-	left.layout = layout
-	if !l.mustRunLeftRowFirst(j, operator.Test) {
-		left.node = plan.NewJoin(left.node, right.node, join)
-		return left
-	}
-	workTableIndex := l.parameterCount
-	l.parameterCount++
-	joined := plan.NewJoin(plan.NewWorkTable(workTableIndex, left.node.Types), right.node, join)
-	left.node = plan.NewInitPlan(joined, left.node, plan.InitPlanRows, workTableIndex)
+	left.node, left.layout = plan.NewJoin(left.node, right.node, join), layout
 	return left
-}
-
-// mustRunLeftRowFirst reports whether the right input of j reads a state that its only left row has changed. PostgreSQL
-// may run a subquery earlier if a condition reads it, if test has an operand from that row, or before a sort key.
-func (l *lowering) mustRunLeftRowFirst(j joinInputs, test *expr.Expr) bool {
-	return (j.join.Kind == plan.MarkJoin || j.join.Kind == plan.LeftJoin) && j.left.HasAtMostOneRow && j.left.HasSideEffect() &&
-		j.right.HasStatefulCall() && !j.right.HasSideEffect() &&
-		!slices.ContainsFunc(j.mark, l.conditionColumns.IsUsedBy) && !j.left.Outputs.IsUsedBy(test) && !hasSortKeys(j.left)
-}
-
-// hasSortKeys reports whether the subtree node has a Sort or a Distinct, whose keys may be later outputs of the select list.
-func hasSortKeys(node *logical.Node) bool {
-	switch node.Operator.(type) {
-	case logical.Sort, logical.Distinct:
-		return true
-	default:
-		return slices.ContainsFunc(node.Inputs, hasSortKeys)
-	}
 }
 
 // hasOrder reports whether the rows of node may have the order of an ORDER BY. An

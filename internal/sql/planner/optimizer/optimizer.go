@@ -27,21 +27,11 @@ import (
 
 // Optimize returns the physical plan of query.
 func Optimize(query logical.Query) *plan.Node {
-	l := &lowering{columns: query.Columns, parameters: map[logical.ColumnID]int{}, parameterCount: query.ParameterCount, changesSettings: query.ChangesSettings}
-	var workTables logical.ColumnSet
-	l.lazyWorkTables = map[logical.ColumnID]logical.ColumnSet{}
+	l := &lowering{columns: query.Columns, parameters: map[logical.ColumnID]int{}, parameterCount: query.ParameterCount}
 	for _, initPlan := range query.InitPlans {
-		if l.addParameter(initPlan.Column.Index); initPlan.IsLazy {
-			l.lazyColumns = l.lazyColumns.Union(logical.CollectColumns(initPlan.Column))
-			l.lazyWorkTables[initPlan.Column.Index] = initPlan.Root.Outer.Intersect(workTables)
-			if initPlan.Kind == plan.InitPlanRows {
-				workTables = workTables.Union(logical.CollectColumns(initPlan.Column))
-			} else if initPlan.IsInFromItem {
-				l.fromItemColumns = l.fromItemColumns.Union(logical.CollectColumns(initPlan.Column))
-			}
-		}
+		l.addParameter(initPlan.Column.Index)
 	}
-	result, used := l.lowerQuery(query.Root, query.Outputs, query.HasBarrier)
+	result, used := l.lowerQuery(query.Root, query.Outputs)
 	for _, initPlan := range slices.Backward(query.InitPlans) {
 		if !used.Contains(initPlan.Column.Index) {
 			continue
@@ -52,43 +42,21 @@ func Optimize(query logical.Query) *plan.Node {
 		}
 		// Below a barrier, a deferred error would reveal that a hidden row has reached it.
 		defersErrors := !l.hasBarrier
-		lowered, outer := l.lowerQuery(subquery, initPlan.Values, query.HasBarrier)
+		lowered, outer := l.lowerQuery(subquery, initPlan.Values)
 		result = plan.NewInitPlan(result, lowered, initPlan.Kind, l.parameters[initPlan.Column.Index])
-		result.DefersErrors, result.IsLazy, used = defersErrors, initPlan.IsLazy, used.Union(outer)
+		result.DefersErrors, used = defersErrors, used.Union(outer)
 	}
 	if operands := l.barrierOperands; len(operands) > 0 {
 		result = plan.NewInitPlan(result, plan.NewValues(plan.ListTypes(operands), [][]*expr.Expr{operands}), plan.InitPlanScalar, l.parameterCount)
 	}
-	markRowByRow(result, listStatefulCalls(query.FinalExpressions), false)
+	markRowByRow(result, query.HasDependentCalls)
 	return plan.Distribute(result)
 }
 
 // lowerQuery returns the plan of outputs over root, and its outer columns.
-func (l *lowering) lowerQuery(root *logical.Node, outputs []*expr.Expr, hasBarrier bool) (*plan.Node, logical.ColumnSet) {
-	root, earlyColumns := l.hoistLazyReferences(root, outputs, hasBarrier)
-	root, captures := l.captureAllSettings(root)
-	root = l.rewrite(guardSubqueries(root, outputs, l.changesSettings))
-	result := l.lowerColumns(root, outputs)
-	for _, capture := range captures {
-		result = newValueInitPlan(result, capture.call, l.parameters[capture.column.Index])
-		result.IsLazy = true
-	}
-	used := root.Outer
-	for id := range root.Outer.All() {
-		used = used.Union(l.lazyWorkTables[id])
-	}
-	for _, column := range slices.Backward(earlyColumns) {
-		if used.Contains(column.Index) {
-			result = l.readLazyInitPlan(column, result)
-		}
-	}
-	return result, used
-}
-
-// newValueInitPlan returns a plan that stores value in the parameter at parameterIndex, and then runs input.
-func newValueInitPlan(input *plan.Node, value *expr.Expr, parameterIndex int) *plan.Node {
-	row := []*expr.Expr{value}
-	return plan.NewInitPlan(input, plan.NewValues(plan.ListTypes(row), [][]*expr.Expr{row}), plan.InitPlanScalar, parameterIndex)
+func (l *lowering) lowerQuery(root *logical.Node, outputs []*expr.Expr) (*plan.Node, logical.ColumnSet) {
+	root = l.rewrite(guardSubqueries(root, outputs))
+	return l.lowerColumns(root, outputs), root.Outer
 }
 
 func (l *lowering) rewrite(node *logical.Node) *logical.Node {

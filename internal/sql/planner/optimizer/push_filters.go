@@ -131,9 +131,7 @@ func splitByKeys(conditions []*expr.Expr, node *logical.Node, keys []*expr.Expr)
 // would evaluate a volatile function again or grow too large.
 func substitute(condition *expr.Expr, columns, values []*expr.Expr) *expr.Expr {
 	substituted := logical.Substitute(condition, columns, values)
-	// The condition would read a lazy InitPlan before the projection does.
-	movesStatefulCall := len(listStatefulCalls([]*expr.Expr{substituted})) > len(listStatefulCalls([]*expr.Expr{condition}))
-	if substituted.IsVolatile() || movesStatefulCall || logical.CountNodes(substituted) > max(maxSubstitutedSize, logical.CountNodes(condition)) {
+	if substituted.IsVolatile() || logical.CountNodes(substituted) > max(maxSubstitutedSize, logical.CountNodes(condition)) {
 		return nil
 	}
 	return foldConstants(substituted)

@@ -11,7 +11,7 @@ import (
 
 // guardSubqueries returns root, in which a subquery raises no error and has no side effect for the rows whose CASE, COALESCE,
 // AND, OR or FILTER does not reach it. That excludes what a plain join computes from only the subquery's own rows.
-func guardSubqueries(root *logical.Node, outputs []*expr.Expr, changesSettings bool) *logical.Node {
+func guardSubqueries(root *logical.Node, outputs []*expr.Expr) *logical.Node {
 	required := logical.CollectColumns(outputs...)
 	var visit func(node *logical.Node, ancestors []*logical.Node) *logical.Node
 	visit = func(node *logical.Node, ancestors []*logical.Node) *logical.Node {
@@ -22,10 +22,6 @@ func guardSubqueries(root *logical.Node, outputs []*expr.Expr, changesSettings b
 			if results := node.Outputs.Subtract(node.Inputs[0].Outputs); !required.Intersects(results) && (needsGuard || join.Test != nil) {
 				// Another outer column could keep an enclosing subquery from becoming a join. root.Outer holds the InitPlans.
 				join.Guard = findGuard(ancestors, results, node.Inputs[0].Outputs.Union(node.Inputs[1].Outer).Union(node.Used).Union(root.Outer))
-				// The guard runs before the side effects of the select list, unless the binder has moved them below a stateful subquery.
-				if (changesSettings || join.Guard.HasStatefulCall()) && !node.Inputs[1].HasStatefulCall() {
-					join.Guard = nil
-				}
 				user = logical.New(join, node.Defined, node.Inputs...)
 			}
 			if needsGuard {

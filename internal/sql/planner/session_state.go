@@ -1,0 +1,88 @@
+package planner
+
+import (
+	"slices"
+	"strings"
+
+	"tessel/internal/expr"
+	"tessel/internal/sql/parser"
+	"tessel/internal/types"
+)
+
+const (
+	sequenceKind = "sequence"
+	settingKind  = "setting"
+)
+
+// sessionState is the sequence or the setting that a statefulCall uses. It is zero for neither.
+type sessionState struct {
+	kind string
+	// name is empty if only the execution computes it. That of a sequence has no schema.
+	name string
+}
+
+func (s sessionState) mayEqual(other sessionState) bool {
+	return s.kind == other.kind && (s.name == other.name || s.name == "" || other.name == "")
+}
+
+func (b *binder) identifyState(c statefulCall) sessionState {
+	switch c.name {
+	case "nextval", "currval", "setval":
+		return sessionState{sequenceKind, b.findSequenceName(c.call.Arguments[0])}
+	case "set_config", "current_setting":
+		return sessionState{settingKind, strings.ToLower(getConstantText(c.call.Arguments[0]))}
+	case settingsTableName:
+		return sessionState{kind: settingKind}
+	default:
+		return sessionState{}
+	}
+}
+
+// getConstantText returns the value of e if it is a string constant, and otherwise "".
+func getConstantText(e *expr.Expr) string {
+	if e.Kind != expr.KindConstant || e.Value.IsNull() || !isString(e) {
+		return ""
+	}
+	return e.Value.Text()
+}
+
+func isCallOf(e *expr.Expr, name string) bool {
+	return e.Kind == expr.KindCall && e.Function.Name == name
+}
+
+// findSequenceName returns the name of the sequence that the regclass e refers to, or "".
+func (b *binder) findSequenceName(e *expr.Expr) string {
+	if !isCallOf(e, types.RegClass.CatalogName()) {
+		return ""
+	}
+	if e = e.Arguments[0]; isCallOf(e, "pg_get_serial_sequence") {
+		return b.findSerialSequenceName(getConstantText(e.Arguments[0]), getConstantText(e.Arguments[1]))
+	}
+	parts, err := parser.ParseQualifiedName(getConstantText(e))
+	if err != nil {
+		return ""
+	}
+	return parts[len(parts)-1]
+}
+
+// findSerialSequenceName returns the name of the sequence in the default of a column, or "".
+func (b *binder) findSerialSequenceName(tableName, columnName string) string {
+	parts, err := parser.ParseQualifiedName(tableName)
+	if err != nil {
+		return ""
+	}
+	parts = slices.Insert(parts, 0, "")
+	relation := must(b.catalog.LookupRelation(parts[len(parts)-2], parts[len(parts)-1]))
+	if relation == nil || relation.Table == nil {
+		return ""
+	}
+	ordinal, isFound := relation.Table.FindColumn(columnName)
+	if !isFound {
+		return ""
+	}
+	names := must(ListRelationsInDefault(b.catalog, relation.Table.Columns[ordinal]))
+	if len(names) != 1 {
+		return ""
+	}
+	return names[0]
+}
