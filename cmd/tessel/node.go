@@ -89,5 +89,6 @@ func newGatewayCommand() *cobra.Command {
 	addCommitFaultsFlag(command, &config.AllowsCommitFaults)
 	command.Flags().IntVar(&config.MaxFanOut, "max-fan-out", routing.DefaultMaxFanOut, "number of stores above which scans go through coordinating stores")
 	command.Flags().StringVar(&config.SQLListen, "listen", server.DefaultSQLListen, "host:port on which to serve the PostgreSQL protocol")
+	command.Flags().StringVar(&config.PeerListen, "peer-listen", "", "host:port on which to serve other nodes (default: a free port on the host of --listen)")
 	return command
 }

@@ -118,6 +118,8 @@ func (l *leader) recordHeartbeat(ctx context.Context, request *protocol.Heartbea
 		LastRegionId:         l.state.cluster.LastRegionId,
 		ReplicaFingerprint:   l.state.fingerprints[id],
 		OriginId:             l.state.getOriginID(),
+		Owners:               l.state.owners.listIfChanged(request.OwnersFingerprint),
+		OwnersFingerprint:    l.state.owners.fingerprint,
 	}, nil
 }
 

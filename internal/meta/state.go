@@ -85,6 +85,7 @@ type state struct {
 	// fingerprints has the sum of the fingerprints of each store's regions.
 	fingerprints map[protocol.NodeID]uint64
 	lostGateways lostGateways
+	owners       ownerSet
 	// voterCounts and leaderCounts follow the routing table. The scheduler's counts anticipate running operators.
 	voterCounts, leaderCounts map[protocol.NodeID]int
 	// recentChanges is oldest first. It is not part of the stored state.

@@ -133,6 +133,7 @@ func (s *state) indexNode(record *protocol.NodeRecord) {
 	if !node.IsReplaced {
 		s.endpoints[getEndpoint(node)] = node.ID()
 	}
+	s.owners.recordNode(node)
 	switch node.Role {
 	case protocol.NodeRole_NODE_ROLE_META:
 		s.peerAddresses.Store(node.ID(), node.Address)
@@ -146,8 +147,7 @@ func (s *state) indexNode(record *protocol.NodeRecord) {
 
 func describeStore(record *protocol.NodeRecord) placement.StoreInfo {
 	info := placement.StoreInfo{ID: record.Node.ID(), Zone: record.Node.Zone, Copyset: placement.CopysetID(record.Copyset)}
-	host, _, _ := net.SplitHostPort(record.Node.Address) // Malformed addresses count as one machine.
-	info.Machine = cmp.Or(record.Node.Machine, host)
+	info.Machine = record.Node.GetMachineName()
 	info.IsDiskFull = record.Node.IsDiskFull
 	isDecommissioning := record.Node.Mode == protocol.StoreMode_STORE_MODE_DECOMMISSION
 	switch {

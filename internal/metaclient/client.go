@@ -42,6 +42,7 @@ type Client struct {
 	syncMarks    syncMarkRegistry
 	directory    atomic.Pointer[Directory]
 	regionSize   atomic.Uint64
+	owners       atomic.Pointer[ownerList]
 	// listHeartbeatRelays is nil before UseHeartbeatRelays.
 	listHeartbeatRelays atomic.Pointer[func() []string]
 	// lastWait is nil until a meta node has answered with NewWaitError.
@@ -67,6 +68,7 @@ func NewUnconnected(transportClient *transport.Client, addresses []string) *Clie
 	client.holds.counts = map[protocol.Timestamp]int{}
 	client.syncMarks.marks = map[storeRun]uint64{}
 	client.directory.Store(&Directory{})
+	client.owners.Store(newOwnerList(nil, 0))
 	client.connect = sync.OnceFunc(func() {
 		for _, address := range addresses {
 			client.goroutines.Go(func() { client.watchLeadership(address) })

@@ -108,12 +108,16 @@ func (c *Client) Retention() time.Duration {
 func (c *Client) SendHeartbeat(ctx context.Context, request *protocol.HeartbeatRequest) (*protocol.HeartbeatResponse, error) {
 	heldTimestamp, waiterCount := c.holds.findOldest()
 	request.HeldTimestamp = uint64(heldTimestamp)
+	request.OwnersFingerprint = c.owners.Load().fingerprint
 	response, err := c.callHeartbeat(ctx, request)
 	if err != nil {
 		return nil, err
 	}
 	c.timestamps.gatewayCount.Store(response.GatewayCount)
 	c.regionSize.Store(response.RegionSizeBytes)
+	if response.OwnersFingerprint != request.OwnersFingerprint {
+		c.owners.Store(newOwnerList(response.Owners, response.OwnersFingerprint))
+	}
 	c.holds.mutex.Lock()
 	defer c.holds.mutex.Unlock()
 	c.holds.safePoint = max(c.holds.safePoint, protocol.Timestamp(response.SafePoint))

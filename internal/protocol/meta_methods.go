@@ -1,7 +1,9 @@
 package protocol
 
 import (
+	"cmp"
 	"math/bits"
+	"net"
 	"slices"
 	"time"
 
@@ -52,10 +54,14 @@ var RelayHeartbeat = transport.NewMethod[HeartbeatRequest, HeartbeatResponse]("s
 // RelayTimestamp has a store request one timestamp for a peer that the oracle does not answer.
 var RelayTimestamp = transport.NewMethod[GetTimestampsRequest, GetTimestampsResponse]("replication.RelayTimestamp", transport.ClassControl)
 
-// RelayCall has a store make a call for a caller that cannot reach its destination.
-var RelayCall = transport.NewMethod[RelayRequest, RelayResponse]("routing.RelayCall", transport.ClassDefault)
+// RelayCalls have a store or a gateway make a call for another node, on a connection of the call's own class.
+var RelayCalls = map[transport.Class]transport.Method[RelayRequest, RelayResponse]{
+	transport.ClassControl: transport.NewMethod[RelayRequest, RelayResponse]("routing.RelayControlCall", transport.ClassControl),
+	transport.ClassDefault: transport.NewMethod[RelayRequest, RelayResponse]("routing.RelayCall", transport.ClassDefault),
+	transport.ClassBulk:    transport.NewMethod[RelayRequest, RelayResponse]("routing.RelayBulkCall", transport.ClassBulk),
+}
 
-// RelayMessages is RelayCall for the messages of streams.
+// RelayMessages is RelayCalls for the messages of streams.
 var RelayMessages = transport.NewStream[RelayRequest]("routing.RelayMessages", transport.ClassDefault)
 
 // ExecuteStep has the leader of a region make one change, and returns when it has ended.
@@ -82,6 +88,12 @@ func (x *RegionDescriptor) HasUnfinishedChange() bool {
 
 // ID returns the node's ID.
 func (x *Node) ID() NodeID { return NodeID(x.GetNodeId()) }
+
+// GetMachineName returns a value that the nodes of one machine share.
+func (x *Node) GetMachineName() string {
+	host, _, _ := net.SplitHostPort(x.GetAddress()) // Malformed addresses count as one machine.
+	return cmp.Or(x.GetMachine(), host)
+}
 
 // IsActive reports whether the node runs and is meant to keep running.
 func (x *Node) IsActive() bool {

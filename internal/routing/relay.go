@@ -88,7 +88,7 @@ func callThroughRelays[Request, Response any](
 		return nil, err
 	}
 	for ; relays != nil; relays = relays.rest {
-		relayed, err := callDirectly(ctx, relays.first, protocol.RelayCall, &protocol.RelayRequest{NodeId: uint64(store.ID), MethodId: methodID, Request: payload})
+		relayed, err := callDirectly(ctx, relays.first, protocol.RelayCalls[transport.ClassDefault], &protocol.RelayRequest{NodeId: uint64(store.ID), MethodId: methodID, Request: payload})
 		if _, isStoreError := errors.AsType[*StoreError](err); err != nil && !isStoreError {
 			return nil, err
 		} else if relayed.GetIsAnswered() {
@@ -105,7 +105,7 @@ func (r *Router) ServeRelay(server *transport.Server) {
 	protocol.RelayMessages.Handle(server, func(request *protocol.RelayRequest) {
 		sendDirectly(r.GetStore(protocol.NodeID(request.NodeId)), transport.NewOpaqueStream(request.MethodId), new(transport.Payload(request.Request)))
 	})
-	protocol.RelayCall.Handle(server, func(ctx context.Context, request *protocol.RelayRequest) (*protocol.RelayResponse, error) {
+	protocol.RelayCalls[transport.ClassDefault].Handle(server, func(ctx context.Context, request *protocol.RelayRequest) (*protocol.RelayResponse, error) {
 		store := r.GetStore(protocol.NodeID(request.NodeId))
 		if store.isSuspected() {
 			return &protocol.RelayResponse{}, nil
@@ -113,7 +113,7 @@ func (r *Router) ServeRelay(server *transport.Server) {
 		if protocol.RelayOutcomes.IsOffered(ctx) {
 			ctx = protocol.RelayOutcomes.Offer(ctx, protocol.RelayOutcomes.Call)
 		}
-		response, err := callDirectly(ctx, store, transport.NewOpaqueMethod(request.MethodId), new(transport.Payload(request.Request)))
+		response, err := callDirectly(ctx, store, transport.NewOpaqueMethod(request.MethodId, transport.ClassDefault), new(transport.Payload(request.Request)))
 		if _, isStoreError := errors.AsType[*StoreError](err); isStoreError {
 			return &protocol.RelayResponse{}, nil
 		} else if err != nil {

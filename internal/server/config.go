@@ -81,6 +81,8 @@ type Config struct {
 
 	// SQLListen is the "host:port" on which a gateway serves the PostgreSQL protocol.
 	SQLListen string
+	// PeerListen is the "host:port" on which a gateway serves other nodes. The default is a free port on the host of SQLListen.
+	PeerListen string
 	// MaxFanOut is the number of stores above which scans go through coordinating stores.
 	MaxFanOut int
 	// SlowQueryThreshold is the duration from which a gateway logs a statement. With 0, it logs none.
@@ -146,6 +148,8 @@ func (c *Config) complete(role protocol.NodeRole) error {
 		c.Listen = cmp.Or(c.Listen, DefaultStoreListen)
 	case protocol.NodeRole_NODE_ROLE_GATEWAY:
 		c.Listen = cmp.Or(c.SQLListen, DefaultSQLListen)
+		host, _, _ := net.SplitHostPort(c.Listen) // check reports a malformed address.
+		c.PeerListen = cmp.Or(c.PeerListen, net.JoinHostPort(host, "0"))
 	}
 	if c.Join = slices.Compact(slices.Sorted(slices.Values(c.Join))); len(c.Join) == 0 {
 		c.Join = []string{join}
@@ -155,7 +159,7 @@ func (c *Config) complete(role protocol.NodeRole) error {
 
 func (c *Config) check(role protocol.NodeRole) error {
 	advertise := cmp.Or(c.Advertise, c.Listen)
-	for _, address := range append([]string{c.Listen, advertise, cmp.Or(c.HTTPListen, c.Listen)}, c.Join...) {
+	for _, address := range append([]string{c.Listen, advertise, cmp.Or(c.HTTPListen, c.Listen), cmp.Or(c.PeerListen, c.Listen)}, c.Join...) {
 		if _, _, err := net.SplitHostPort(address); err != nil {
 			return fmt.Errorf("expected an address of the form host:port: %w", err)
 		}

@@ -3,6 +3,8 @@ package server
 import (
 	"cmp"
 	"context"
+	"net"
+	"time"
 
 	"tessel/internal/admission"
 	"tessel/internal/exec"
@@ -12,10 +14,13 @@ import (
 	"tessel/internal/pgwire"
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
+	"tessel/internal/timeutil"
 )
 
 // spillLimit bounds the bytes of the temporary files of a gateway or a store.
 const spillLimit = 64 << 30
+
+const metaDialTimeout, metaRedialDelay = 4 * time.Second, 100 * time.Millisecond
 
 // RunGateway runs a gateway until ctx ends or the node fails. Connections wait until it has joined the cluster.
 func RunGateway(ctx context.Context, config Config) error {
@@ -31,6 +36,11 @@ func startGateway(ctx context.Context, node *node) error {
 	router := routing.NewRouter(node.meta, node.client)
 	node.addCleanup(router.Close)
 	router.MaxFanOut = cmp.Or(config.MaxFanOut, router.MaxFanOut)
+	peerServer := node.serveTransport(ctx)
+	var err error
+	if node.description.PeerAddress, err = node.findPeerAddress(ctx); err != nil {
+		return err
+	}
 	router.StartWatch()
 	member, err := membership.Open(node.description, nil, node.meta, config.Logger)
 	if err != nil {
@@ -39,6 +49,7 @@ func startGateway(ctx context.Context, node *node) error {
 	if _, err := member.Join(ctx); err != nil {
 		return err
 	}
+	peerServer.Identity.SetNodeID(node.description.NodeId)
 	node.tasks.Go(func() error { return member.Run(ctx, nil) })
 	stopping, served := make(chan struct{}), make(chan struct{})
 	defer close(served)
@@ -64,4 +75,30 @@ func startGateway(ctx context.Context, node *node) error {
 		AdminHandlers: &node.adminHandlers, Version: config.Version, Node: node.description, SlowQueryThreshold: config.SlowQueryThreshold,
 		Meta: node.meta, Router: router, MemoryLimit: node.getDivisibleMemory(), Throttle: throttle, Logger: config.Logger, Registerer: node.registry,
 	}, node.listener)
+}
+
+// findPeerAddress returns the address at which other nodes reach a gateway's peerListener. If that listens on all
+// interfaces and no host is advertised, the host is the local address of a connection to a meta node.
+func (n *node) findPeerAddress(ctx context.Context) (string, error) {
+	_, port, err := net.SplitHostPort(n.peerListener.Addr().String())
+	if err != nil {
+		return "", err
+	}
+	address := n.config.PeerListen
+	if isWildcard(address) {
+		address = n.description.Address
+	}
+	for attempt := 0; isWildcard(address); attempt++ {
+		dialCtx, cancel := context.WithTimeout(ctx, metaDialTimeout)
+		conn, err := n.config.Network.Dial(dialCtx, n.config.Join[attempt%len(n.config.Join)])
+		cancel()
+		if err == nil {
+			address = conn.LocalAddr().String()
+			_ = conn.Close() // It has carried no data.
+		} else if !timeutil.Sleep(ctx, metaRedialDelay) {
+			return "", ctx.Err()
+		}
+	}
+	host, _, err := net.SplitHostPort(address)
+	return net.JoinHostPort(host, port), err
 }

@@ -31,10 +31,11 @@ const maxReadySilence = 10 * time.Second
 type node struct {
 	config      Config
 	description *protocol.Node
-	listener    net.Listener
-	registry    *prometheus.Registry
-	client      *transport.Client
-	meta        *metaclient.Client
+	// listener serves SQL on a gateway, and is peerListener on other nodes.
+	listener, peerListener net.Listener
+	registry               *prometheus.Registry
+	client                 *transport.Client
+	meta                   *metaclient.Client
 	// adminHandlers holds the paths of the HTTP port that only its administrator may use.
 	adminHandlers http.ServeMux
 	isReady       atomic.Bool
@@ -105,8 +106,11 @@ func (n *node) open(ctx context.Context, role protocol.NodeRole) (err error) {
 		name += "-" + hostname
 	}
 	n.description = &protocol.Node{Role: role, Name: cmp.Or(n.config.Name, name), Address: address, Zone: n.config.Zone, Machine: n.config.Machine}
-	if role == protocol.NodeRole_NODE_ROLE_GATEWAY {
+	if n.peerListener = n.listener; role == protocol.NodeRole_NODE_ROLE_GATEWAY {
 		n.description.Listener = hostname + " " + n.listener.Addr().String()
+		if n.peerListener, err = n.listen(peerNetwork, n.config.PeerListen); err != nil {
+			return err
+		}
 	}
 
 	n.registerNodeMetrics()
@@ -148,7 +152,7 @@ func (n *node) serveTransport(ctx context.Context) *transport.Server {
 	server := transport.NewServer(n.config.Logger)
 	server.Pacer, server.Identity = n.client.Pacer, n.client.Identity
 	server.Identity.SetNodeID(n.description.NodeId)
-	server.Serve(n.listener)
+	server.Serve(n.peerListener)
 	n.tasks.Go(func() error {
 		<-ctx.Done()
 		server.Close()

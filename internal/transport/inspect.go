@@ -19,6 +19,9 @@ func (m Method[Request, Response]) FindRequests(written []byte) (requests []*Req
 	}
 }
 
+// GetID returns the ID that EncodeRequest gives the method's requests.
+func (m Method[Request, Response]) GetID() uint32 { return uint32(m.id) }
+
 // Frame is one encoded message of a dialed connection.
 type Frame []byte
 

@@ -7,17 +7,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tessel/internal/timeouts"
 	"tessel/internal/timeutil"
 )
 
-// One goroutine checks all connections of a client, and the durations below are in its ticks.
+// One goroutine checks all connections of a client, and the durations below are in its ticks, of timeouts.ConnectionTick.
 const (
-	monitorInterval = 500 * time.Millisecond
-	// pingTicks is the silence after which a connection that is in use sends a ping.
-	pingTicks = 4
-	// pongTicks is how long a ping may be unanswered before the connection fails. It is long, so that a
-	// peer that is merely slow is not dialed again.
-	pongTicks = 14
 	// keepAliveTicks is the silence after which an unused connection sends a ping. Tunnels and
 	// firewalls drop the state of a silent path, and its next packet is then late or lost.
 	keepAliveTicks = 40
@@ -53,7 +48,7 @@ func (c monitoredConn) Read(buffer []byte) (int, error) {
 }
 
 func (c *Client) monitorConnections() {
-	for timeutil.SleepUntilTick(c.ctx, monitorInterval) {
+	for timeutil.SleepUntilTick(c.ctx, timeouts.ConnectionTick) {
 		c.mutex.Lock()
 		for key, connection := range c.connections {
 			if connection.isEstablished.Load() && connection.checkActivity(key.address) {
@@ -84,11 +79,11 @@ func (c *clientConnection) checkActivity(address string) (isIdle bool) {
 		a.waitingTicks++
 	}
 	switch {
-	case a.pingAge >= pongTicks:
-		c.fail(fmt.Errorf("no response from %s for %s", address, time.Duration(a.silentTicks)*monitorInterval))
+	case a.pingAge >= timeouts.PongTicks:
+		c.fail(fmt.Errorf("no response from %s for %s", address, time.Duration(a.silentTicks)*timeouts.ConnectionTick))
 	case a.pingAge > 0:
 		a.pingAge++
-	case a.waitingTicks >= pingTicks || a.silentTicks >= keepAliveTicks:
+	case a.waitingTicks >= timeouts.PingTicks || a.silentTicks >= keepAliveTicks:
 		a.pingAge = 1
 		c.queue.pushEmpty(framePing, 0)
 	}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"net"
 	"time"
+
+	"tessel/internal/timeouts"
 )
 
 const (
@@ -12,7 +14,7 @@ const (
 	// while the peer looks healthy on its other connections. A busy process still acknowledges packets.
 	retransmissionTimeout = 3 * time.Second
 	// serverKeepAliveIdle is longer than the interval of a client's pings, so only a lost client is probed.
-	serverKeepAliveIdle = 3 * keepAliveTicks * monitorInterval
+	serverKeepAliveIdle = 3 * keepAliveTicks * timeouts.ConnectionTick
 )
 
 // Network creates connections. Tests replace TCP with package memnet.

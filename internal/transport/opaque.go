@@ -18,9 +18,12 @@ func (p *Payload) UnmarshalVT(buffer []byte) error {
 }
 
 // NewOpaqueMethod returns the method with an ID from EncodeRequest, for a node that forwards a call without decoding it.
-func NewOpaqueMethod(id uint32) Method[Payload, Payload] {
-	return Method[Payload, Payload]{endpoint{name: fmt.Sprintf("method %d", id), id: methodID(id), class: ClassDefault}}
+func NewOpaqueMethod(id uint32, class Class) Method[Payload, Payload] {
+	return Method[Payload, Payload]{endpoint{name: fmt.Sprintf("method %d", id), id: methodID(id), class: class}}
 }
+
+// GetClass returns the class of the method's connections.
+func (m Method[Request, Response]) GetClass() Class { return m.class }
 
 // EncodeRequest returns what another node needs to make the call.
 func (m Method[Request, Response]) EncodeRequest(request *Request) (id uint32, payload Payload, err error) {
@@ -30,7 +33,7 @@ func (m Method[Request, Response]) EncodeRequest(request *Request) (id uint32, p
 }
 
 // NewOpaqueStream is NewOpaqueMethod for an ID from EncodeMessage.
-func NewOpaqueStream(id uint32) Stream[Payload] { return Stream[Payload](NewOpaqueMethod(id)) }
+func NewOpaqueStream(id uint32) Stream[Payload] { return Stream[Payload](NewOpaqueMethod(id, ClassDefault)) }
 
 // EncodeMessage returns what another node needs to send value.
 func (s Stream[Message]) EncodeMessage(value *Message) (id uint32, payload Payload, err error) {
