@@ -1,9 +1,7 @@
 package meta
 
 import (
-	"cmp"
 	"maps"
-	"net"
 	"slices"
 	"time"
 
