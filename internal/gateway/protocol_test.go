@@ -170,7 +170,7 @@ func listProtocolSequences() map[string]messageList {
 		"setval before parse": listMessages(query("CREATE SEQUENCE q"),
 			"SELECT setval('q', 5)", "SELECT nextval('q')", "DROP SEQUENCE q", sync),
 		"setval with a row limit": listMessages(query("CREATE SEQUENCE limited"), fetchRow("SELECT setval('limited', 5)"), sync, query("SELECT nextval('limited')"),
-			fetchRow("SELECT * FROM setval('limited', 50)"), fetchRow("SELECT nextval('limited')"), fetchRow("VALUES ((SELECT setval('limited', count(*) + 9) FROM t))"),
+			fetchRow("SELECT * FROM setval('limited', 50)"), fetchRow("SELECT nextval('limited')"), fetchRow("VALUES (setval('limited', (SELECT count(*) + 9 FROM t)))"),
 			&execute{}, sync, query("SELECT nextval('limited'); DROP SEQUENCE limited")),
 		"set_config with a row limit": listMessages(fetchRow("SELECT set_config('TimeZone', 'Asia/Tokyo', false), to_timestamp(0)"), sync, query("BEGIN"),
 			fetchRow("SELECT set_config('app.tenant', '7', true)"), sync, query("SELECT current_setting('app.tenant'), to_timestamp(0)"),

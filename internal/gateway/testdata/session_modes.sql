@@ -30,5 +30,5 @@ SELECT current_setting('app.step') FROM (SELECT set_config('app.step', 'fourth',
 SELECT set_config('app.step', i::text, false), current_setting('app.step') FROM generate_series(1, 3) i
 SELECT set_config('app.step', (current_setting('app.step')::int + i)::text, false) FROM generate_series(1, 3) i
 SELECT set_config('TimeZone', 'Asia/Tokyo', true), to_timestamp(0)::text, to_timestamp(0), timestamptz '1970-01-02 00:00'
-SELECT id, to_timestamp(id)::text FROM set_config('TimeZone', 'Asia/Tokyo', true), modes
+SELECT set_config('TimeZone', 'Asia/Tokyo', true), id, to_timestamp(id)::text FROM modes
 INSERT INTO modes VALUES (1); COMMIT AND CHAIN

@@ -92,10 +92,7 @@ func (b *binder) bindQuery(enclosing *scope, statement *pg.SelectStmt) (query re
 	case len(statement.ValuesLists) > 0:
 		result = b.bindResultOrder(outer, b.bindValues(outer, statement.ValuesLists), statement.SortClause)
 	default:
-		if b.callList.isOutput && len(statement.FromClause) == 1 && statement.WhereClause == nil && statement.HavingClause == nil {
-			b.outputSource = statement.FromClause[0]
-		}
-		state = &queryState{from: b.bindFrom(outer, source{}, statement.FromClause)}
+		state = &queryState{from: b.bindQuerySource(outer, statement)}
 		result = b.bindSimpleSelect(&scope{parent: outer, namespace: state.from.namespace, query: state}, statement)
 	}
 	return b.finishWith(outer, enclosing, b.finishSelection(outer, result, statement)), state

@@ -41,7 +41,7 @@ func (b *binder) deferVolatile(value *expr.Expr) *expr.Expr {
 
 // deferOperand is deferVolatile for an operand in s, which then runs for every row.
 func (b *binder) deferOperand(s *scope, value *expr.Expr) *expr.Expr {
-	if s.isConditional && value.Contains(hasSideEffect) {
+	if value.Contains(hasSideEffect) && s.isWithinConditional() {
 		rejectCall("a side effect in the operand of a CASE or of IN (subquery) within CASE or COALESCE", "Compute the operand in a subquery in FROM.")
 	}
 	return b.deferVolatile(value)

@@ -3,6 +3,8 @@ package planner
 import (
 	"slices"
 
+	pg "github.com/pganalyze/pg_query_go/v6"
+
 	"tessel/internal/expr"
 	"tessel/internal/sql/planner/logical"
 	"tessel/internal/sqlerror"
@@ -29,6 +31,8 @@ var listClauseNames = []string{"SELECT", "VALUES", "UPDATE", "RETURNING", "ON CO
 type callList struct {
 	// isOutput is set if no plan can skip or repeat a row: the list is that of the statement, or of its unfiltered only FROM item.
 	isOutput bool
+	// enclosing is nil for the list of the statement.
+	enclosing *callList
 	// detachedEnds holds, by function name, the index in binder.statefulCalls below which its calls have left the list.
 	detachedEnds map[string]int
 }
@@ -82,7 +86,7 @@ func (b *binder) getCallPosition() callPosition {
 // enterCallList starts a new callList, and returns the function that restores the current one.
 func (b *binder) enterCallList(isOutput bool) (leave func()) {
 	enclosing := b.callList
-	b.callList = &callList{isOutput: isOutput}
+	b.callList = &callList{isOutput: isOutput, enclosing: enclosing}
 	return func() { b.callList = enclosing }
 }
 
@@ -97,6 +101,11 @@ func (s *scope) isEvaluatedOnce() bool {
 		}
 	}
 	return true
+}
+
+// isWithinConditional reports whether s or an enclosing scope is within CASE or COALESCE.
+func (s *scope) isWithinConditional() bool {
+	return s != nil && (s.isConditional || s.parent.isWithinConditional())
 }
 
 // recordCall records call if it is stateful. start is the position before its arguments.
@@ -124,6 +133,23 @@ func (b *binder) detachCalls(values ...*expr.Expr) {
 			return true
 		})
 	}
+}
+
+// bindQuerySource binds the FROM clause of statement. The list of an only item with one row precedes the current list, and so joins it.
+// That excludes current_setting, which PostgreSQL may move to its use.
+func (b *binder) bindQuerySource(outer *scope, statement *pg.SelectStmt) source {
+	if b.callList.isOutput && len(statement.FromClause) == 1 && statement.WhereClause == nil && statement.HavingClause == nil {
+		b.outputSource = statement.FromClause[0]
+	}
+	firstCallIndex := len(b.statefulCalls)
+	from := b.bindFrom(outer, source{}, statement.FromClause)
+	b.applyDetachments(firstCallIndex)
+	for i := firstCallIndex; i < len(b.statefulCalls) && from.node.HasAtMostOneRow; i++ {
+		if call := &b.statefulCalls[i]; call.list != nil && call.list.isOutput && call.list.enclosing == b.callList && call.name != "current_setting" {
+			call.list = b.callList
+		}
+	}
+	return from
 }
 
 // inlineSubquery reports whether the scalar subquery in s is just an expression with stateful calls that runs at most

@@ -83,7 +83,7 @@ func newProject(input *plan.Node, values []*expr.Expr) *plan.Node {
 	if slices.EqualFunc(values, input.ListColumns(), (*expr.Expr).Equal) {
 		return input
 	}
-	if input.Kind == plan.KindProject {
+	if input.Kind == plan.KindProject && !slices.ContainsFunc(input.Expressions, (*expr.Expr).HasStatefulCall) {
 		useCounts, canMerge := make([]int, len(input.Expressions)), true
 		merged := logical.Rewriter(func(value *expr.Expr) *expr.Expr {
 			return value.Rewrite(func(node *expr.Expr) *expr.Expr {
@@ -96,7 +96,7 @@ func newProject(input *plan.Node, values []*expr.Expr) *plan.Node {
 				return definition
 			})
 		}).ApplyAll(values)
-		if canMerge && keepsStatefulCalls(input.Expressions, merged) {
+		if canMerge {
 			return plan.NewProject(input.Inputs[0], merged)
 		}
 	}

@@ -53,6 +53,7 @@ SELECT CASE WHEN (SELECT nextval('s')) > 0 THEN (SELECT (SELECT currval('s')) + 
 SELECT nextval('s'), CASE WHEN i > 2 THEN (SELECT currval('s')) END FROM generate_series(1, 5) i;
 -- unsupported
 SELECT nextval('s'), (SELECT currval('s')) FROM items ORDER BY n LIMIT 2;
+-- unsupported
 SELECT (SELECT set_config('TimeZone', 'Asia/Tokyo', false)), (SELECT to_timestamp(n)::text FROM items WHERE id = 1);
 -- unsupported
 SELECT nextval('s'), n IN (SELECT n FROM items WHERE n < currval('s')), n NOT IN (SELECT id FROM items WHERE n < currval('s')) FROM items WHERE id = 3;
