@@ -71,6 +71,10 @@ var mutations = []mutation{
 		"protocol.Timestamp(operation.Commit.GetCommitTs())", "simulation",
 	},
 	{
+		"commit ignores max_commit_ts", "mvcc/outcome.go",
+		"commit.GetMaxCommitTs() != 0 &&", "false &&", "txn",
+	},
+	{
 		"a split or a merge forgets the inline locks", "mvcc/inline_locks.go",
 		"range r.inlineGroups {", "range r.inlineGroups[:0] {", "mvcc",
 	},

@@ -90,7 +90,7 @@ func (m *machine) applyCommand(command *protocol.Command, minCommitTS protocol.T
 		return m.applyPrewrite(operation.Prewrite)
 	case *protocol.Command_Commit:
 		commitTS := max(protocol.Timestamp(operation.Commit.GetCommitTs()), minCommitTS)
-		return m.applyCommit(NewTransaction(operation.Commit.GetTransaction()), commitTS)
+		return m.applyCommit(operation.Commit, commitTS)
 	case *protocol.Command_Rollback:
 		return m.applyRollback(operation.Rollback)
 	case *protocol.Command_ExtendLock:

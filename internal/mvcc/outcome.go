@@ -15,13 +15,17 @@ const MaxResolveBytes = 512 << 10
 // A transaction's primary lock is present only while it has no outcome record: the record is written
 // together with the lock's resolution, and a prewrite of the primary key is refused after it.
 
-func (m *machine) applyCommit(transaction Transaction, commitTS protocol.Timestamp) (Result, error) {
+func (m *machine) applyCommit(commit *protocol.Commit, commitTS protocol.Timestamp) (Result, error) {
+	transaction := NewTransaction(commit.GetTransaction())
 	if commitTS <= transaction.StartTS {
 		return Result{Status: StatusInvalid}, nil
 	}
 	return m.decideOutcome(transaction, func(primary *lockGroup) Result {
 		if primary == nil {
 			return newOutcome(0)
+		}
+		if commit.GetMaxCommitTs() != 0 && uint64(commitTS) > commit.GetMaxCommitTs() {
+			return Result{Status: StatusPending}
 		}
 		return newOutcome(commitTS)
 	})

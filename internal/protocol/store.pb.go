@@ -296,6 +296,8 @@ type Commit struct {
 	Transaction *TransactionRef        `protobuf:"bytes,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
 	// The oracle's timestamp in a request; the leader raises it above the region's max_read_ts.
 	CommitTs uint64 `protobuf:"varint,2,opt,name=commit_ts,json=commitTs,proto3" json:"commit_ts,omitempty"`
+	// If not 0, a commit that would be raised above this has no effect, and its status is PENDING.
+	MaxCommitTs uint64 `protobuf:"varint,3,opt,name=max_commit_ts,json=maxCommitTs,proto3" json:"max_commit_ts,omitempty"`
 	// The mvcc.MemberSet of the batch's members that do not commit.
 	ExcludedMembers []byte `protobuf:"bytes,10,opt,name=excluded_members,json=excludedMembers,proto3" json:"excluded_members,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -342,6 +344,13 @@ func (x *Commit) GetTransaction() *TransactionRef {
 func (x *Commit) GetCommitTs() uint64 {
 	if x != nil {
 		return x.CommitTs
+	}
+	return 0
+}
+
+func (x *Commit) GetMaxCommitTs() uint64 {
+	if x != nil {
+		return x.MaxCommitTs
 	}
 	return 0
 }
@@ -2005,10 +2014,11 @@ const file_store_proto_rawDesc = "" +
 	"\rchecked_index\x18\x06 \x01(\x04R\fcheckedIndex\x12)\n" +
 	"\x10checked_versions\x18\a \x03(\fR\x0fcheckedVersions\x12\x1d\n" +
 	"\n" +
-	"is_partial\x18\b \x01(\bR\tisPartial\"\x8a\x01\n" +
+	"is_partial\x18\b \x01(\bR\tisPartial\"\xae\x01\n" +
 	"\x06Commit\x128\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x16.tessel.TransactionRefR\vtransaction\x12\x1b\n" +
-	"\tcommit_ts\x18\x02 \x01(\x04R\bcommitTs\x12)\n" +
+	"\tcommit_ts\x18\x02 \x01(\x04R\bcommitTs\x12\"\n" +
+	"\rmax_commit_ts\x18\x03 \x01(\x04R\vmaxCommitTs\x12)\n" +
 	"\x10excluded_members\x18\n" +
 	" \x01(\fR\x0fexcludedMembers\"c\n" +
 	"\bRollback\x128\n" +

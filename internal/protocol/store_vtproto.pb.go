@@ -89,6 +89,7 @@ func (m *Commit) CloneVT() *Commit {
 	r := new(Commit)
 	r.Transaction = m.Transaction.CloneVT()
 	r.CommitTs = m.CommitTs
+	r.MaxCommitTs = m.MaxCommitTs
 	if rhs := m.ExcludedMembers; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -984,6 +985,11 @@ func (m *Commit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ExcludedMembers)))
 		i--
 		dAtA[i] = 0x52
+	}
+	if m.MaxCommitTs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxCommitTs))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.CommitTs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitTs))
@@ -2669,6 +2675,9 @@ func (m *Commit) SizeVT() (n int) {
 	if m.CommitTs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommitTs))
 	}
+	if m.MaxCommitTs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxCommitTs))
+	}
 	l = len(m.ExcludedMembers)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -3740,6 +3749,25 @@ func (m *Commit) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CommitTs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxCommitTs", wireType)
+			}
+			m.MaxCommitTs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxCommitTs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

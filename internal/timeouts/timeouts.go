@@ -27,6 +27,8 @@ const (
 	MaxLockWait = 10 * time.Second
 	// ConflictRetryTimeout bounds the retries of a write-only transaction after lock conflicts.
 	ConflictRetryTimeout = 10 * time.Second
+	// CommitCheckValidity bounds how far a commit timestamp exceeds the timestamp at which the transaction's tables were checked.
+	CommitCheckValidity = 2 * time.Second
 )
 
 // Row locks.

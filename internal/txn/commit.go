@@ -14,6 +14,7 @@ import (
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
+	"tessel/internal/timeouts"
 	"tessel/internal/timeutil"
 )
 
@@ -30,8 +31,8 @@ const (
 	maxAbortedAttemptCount = 8
 )
 
-// BeforeCommit runs when all locks are in place. The transaction will commit at oracleCommitTS or
-// later. An error rolls it back. It may run more than once, on any goroutine.
+// BeforeCommit runs when all locks are in place. The transaction will commit at oracleCommitTS or at most
+// timeouts.CommitCheckValidity later. An error rolls it back. It may run more than once, on any goroutine.
 type BeforeCommit func(ctx context.Context, oracleCommitTS protocol.Timestamp) error
 
 // Commit makes the writes durable and visible, atomically, and finishes the transaction whatever the
@@ -172,9 +173,8 @@ func (c *committer) run(ctx context.Context, beforeCommit BeforeCommit) (protoco
 	if c.fault.Abandonment == AbandonBeforePrimary {
 		return 0, ErrAbandoned
 	}
-	commit := &protocol.Commit{Transaction: c.Ref(), CommitTs: uint64(oracleCommitTS)}
 	start := time.Now()
-	outcome, resolvedSpan, commitErr := c.sendToPrimary(ctx, &protocol.Command{Operation: &protocol.Command_Commit{Commit: commit}})
+	outcome, resolvedSpan, commitErr := c.commitPrimary(ctx, oracleCommitTS, beforeCommit)
 	if observeSince(c.client.metrics.outcomeSeconds, start); commitErr != nil {
 		// The commit may have been applied. The rollback returns whichever outcome came first.
 		if outcome, err = c.rollBack(ctx); err != nil {
@@ -195,6 +195,26 @@ func (c *committer) run(ctx context.Context, beforeCommit BeforeCommit) (protoco
 		return 0, c.recordAbort(commitErr)
 	default:
 		return 0, c.recordAbort(&ConflictError{priority: c.priority})
+	}
+}
+
+// commitPrimary records the outcome. If the result of beforeCommit has expired by then, it repeats that at a new timestamp.
+func (c *committer) commitPrimary(ctx context.Context, oracleCommitTS protocol.Timestamp, beforeCommit BeforeCommit) (Outcome, keys.Span, error) {
+	for {
+		commit := &protocol.Commit{Transaction: c.Ref(), CommitTs: uint64(oracleCommitTS)}
+		if beforeCommit != nil {
+			commit.MaxCommitTs = uint64(oracleCommitTS.Add(timeouts.CommitCheckValidity))
+		}
+		outcome, resolvedSpan, err := c.sendToPrimary(ctx, &protocol.Command{Operation: &protocol.Command_Commit{Commit: commit}})
+		if err != nil || outcome.Status != mvcc.StatusPending {
+			return outcome, resolvedSpan, err
+		}
+		if oracleCommitTS, err = c.client.meta.GetTimestamp(ctx); err == nil {
+			err = beforeCommit(ctx, oracleCommitTS)
+		}
+		if err != nil {
+			return Outcome{}, keys.Span{}, err
+		}
 	}
 }
 

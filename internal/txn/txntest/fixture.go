@@ -140,6 +140,9 @@ func (f *Fixture) StartCommit(transaction *txn.Transaction) *PausedCommit {
 	go func() {
 		defer close(c.finished)
 		c.commitTS, c.err = transaction.Commit(f.T.Context(), func(ctx context.Context, oracleCommitTS protocol.Timestamp) error {
+			if c.OracleCommitTS != 0 {
+				return nil // The result of the first call has expired.
+			}
 			c.OracleCommitTS = oracleCommitTS
 			close(c.paused)
 			select {

@@ -1,0 +1,42 @@
+package txn_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tessel/internal/protocol"
+	"tessel/internal/testcluster"
+	"tessel/internal/timeouts"
+	"tessel/internal/txn/txntest"
+)
+
+func TestCommitRepeatsAnExpiredCheck(t *testing.T) {
+	for name, secondResult := range map[string]error{"passes": nil, "fails": errors.New("the table is locked")} {
+		t.Run(name, func(t *testing.T) {
+			txntest.Run(t, testcluster.Options{}, func(f *txntest.Fixture) {
+				var checkedTimestamps []protocol.Timestamp
+				transaction := f.BeginPut(f.Transactions, 1, txntest.LeftRow, txntest.RightRow)
+				commitTS, err := transaction.Commit(f.T.Context(), func(_ context.Context, oracleCommitTS protocol.Timestamp) error {
+					if checkedTimestamps = append(checkedTimestamps, oracleCommitTS); len(checkedTimestamps) > 1 {
+						return secondResult
+					}
+					time.Sleep(timeouts.CommitCheckValidity + time.Second)
+					f.RequireCounters(f.GetTimestamp(), 100, 100) // This raises max_read_ts.
+					return nil
+				})
+				require.Len(f.T, checkedTimestamps, 2)
+				require.ErrorIs(f.T, err, secondResult)
+				if err != nil {
+					f.RequireCounters(f.GetTimestamp(), 100, 100)
+					return
+				}
+				require.LessOrEqual(f.T, commitTS, checkedTimestamps[1].Add(timeouts.CommitCheckValidity))
+				f.RequireCounters(commitTS, 1, 1)
+			})
+		})
+	}
+}
