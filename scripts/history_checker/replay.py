@@ -1,0 +1,411 @@
+"""Replays the commits on the model in timestamp order, and compares the result of each statement.
+
+A statement's snapshot is the timestamp that the client has recorded for it. Without one, it is any timestamp of a window:
+from the last commit that was acknowledged before the statement was sent, and the snapshot of the previous statement, to the
+next recorded snapshot or the commit. The replay follows every execution that explains the results so far.
+
+A write acts on its snapshot, and no later commit may have written its keys. With row locks, a write at READ COMMITTED acts on
+the newest version instead. The lock is held until the commit, so that is the version just before the commit timestamp.
+"""
+import collections
+import dataclasses
+import itertools
+from collections.abc import Iterator
+
+from history import MAX_TIMESTAMP, History
+from model import Database, LockedRows, Result, Snapshot, Transaction, Writes
+from operations import DDL_SQL, QUERY_WRITES, RANGE_WRITES, READ_SQL, WITHOUT_SNAPSHOT, Operation, Row
+from report import Report
+from workload import READ_COMMITTED, Record, can_rerun, get_staleness_seconds, has_statement_snapshots
+
+INDEX_READS = ("find_tag", "scan_tag_index", "sum_bucket_index", "find_bucket")
+INSERTS = ("insert_row", "insert_if_absent", "insert_series", "copy_series")
+# Above this number of rows that a range write may or may not have skipped, only all and none of them are tried.
+MAX_OPTIONAL_ROW_COUNT = 6
+
+
+def is_write_only(record: Record) -> bool:
+    """An increment that finds no row has read its snapshot."""
+    if any(operation[0] == "increment_row" and result[0] == 0 for operation, result in zip(record["operations"], record["results"])):
+        return False
+    return record["begin"] in (None, READ_COMMITTED) and all(operation[0] in ("increment_row", "insert_row", "set_savepoint", "restore_savepoint")
+                                                              for operation in record["operations"])
+
+
+def is_rerun(record: Record, history: History) -> bool:
+    """Report whether the last snapshot has a commit that was requested after the transaction's last statement."""
+    return bool(record["marker"]) and "send_times" in record and can_rerun(record) and (
+        record.get("read_ts", 0) >= history.requested.get_minimum_after(record["send_times"][-1]))
+
+
+def is_point_write(operation: Operation) -> bool:
+    return not any(operation[0] in names for names in (READ_SQL, DDL_SQL, RANGE_WRITES, QUERY_WRITES))
+
+
+def list_tables(operation: Operation) -> list[str]:
+    """Return the tables of the model on which the result of operation depends."""
+    name, table = operation[:2]
+    return {"join_accounts": [table, "account"], "count_columns": [f"{table}.extra"]}.get(name, [table])
+
+
+def matches_condition(operation: Operation, key: int, row: Row | None) -> bool:
+    """Evaluate the WHERE clause of one of RANGE_WRITES."""
+    return row is not None and (row[1] == operation[2] if operation[0] == "increment_by_tag" else operation[2] <= key <= operation[3])
+
+
+def describe_difference(expected: Result, actual: Result) -> dict[str, object]:
+    expected_rows, actual_rows = (collections.Counter(map(tuple, result[1])) for result in (expected, actual))
+    return {"expected_count": expected[0], "actual_count": actual[0], "missing": list(expected_rows - actual_rows)[:10], "extra": list(actual_rows - expected_rows)[:10]}
+
+
+@dataclasses.dataclass
+class Statement:
+    operation: Operation
+    # None if the client has not received it.
+    result: Result | None
+    # The window of the snapshot.
+    low_ts: int
+    high_ts: int
+    # No commit above this timestamp preceded the statement's row locks.
+    lock_bound_ts: int
+
+
+@dataclasses.dataclass
+class Execution:
+    """One explanation of a transaction's first statements."""
+    transaction: Transaction
+    # The snapshots of the later statements are at least this.
+    min_snapshot_ts: int = 0
+    # The model's result for each statement.
+    results: tuple[Result, ...] = ()
+    # The written keys of which the transaction has not seen the last version.
+    conflicts: tuple[tuple[str, int], ...] = ()
+    # The statements whose result differs from the model's.
+    mismatches: tuple[int, ...] = ()
+
+    def count_violations(self) -> tuple[int, int]:
+        return len(self.mismatches), len(self.conflicts)
+
+
+class Replay:
+    def __init__(self, history: History, report: Report):
+        self.history, self.report, self.database = history, report, Database()
+        # (table, key), or ("item_tag", tag) -> the committed records that wrote it, in commit order.
+        self.writers: dict[tuple[str, int], list[Record]] = collections.defaultdict(list)
+        # Table -> the timestamp of its last schema change.
+        self.last_ddl_ts: dict[str, int] = collections.defaultdict(int)
+        # (record, written keys) of each 23505 that no snapshot of the transaction explains.
+        self.unexplained_duplicates: list[tuple[Record, Writes]] = []
+
+    def run_checks(self) -> None:
+        events = []
+        for index, record in enumerate(self.history.transactions):
+            if record.get("is_committed"):
+                # At an equal timestamp, the transactions that have read come first, and inserts precede increments.
+                has_insert = any(name == "insert_row" and table != "entry" for name, table, *_ in record["operations"])
+                events.append((record["commit_ts"], 2 - has_insert if is_write_only(record) else 0, index))
+            elif record["error"] != "42501" and record["operations"] and (record["marker"] or record["results"]):
+                events.append((self.get_last_timestamp(record), 3, index))
+        for _, _, index in sorted(events):
+            record = self.history.transactions[index]
+            (self.replay_commit if record.get("is_committed") else self.replay_uncommitted)(record)
+        self.check_duplicate_errors()
+
+    def get_last_timestamp(self, record: Record) -> int:
+        """Return an upper bound of the timestamps at which the transaction has read."""
+        if record.get("is_committed"):
+            return record["commit_ts"] - 1
+        if not record["marker"] and not record["error"] and "read_ts" in record:
+            return max(record["read_ts"], *filter(None, record["timestamps"]), 0)
+        return max(self.history.requested.get_minimum_after(record["end"]) - 1, record.get("read_ts", 0))
+
+    def locks_rows(self, record: Record) -> bool:
+        """Report whether the writes act on the newest versions. Those of a write-only transaction do without row locks too."""
+        return has_statement_snapshots(record) and (self.history.has_row_locks or is_write_only(record))
+
+    def list_statements(self, record: Record) -> list[Statement]:
+        operations, history, last_ts = record["operations"], self.history, self.get_last_timestamp(record)
+        results = record["results"] + [None] * (len(operations) - len(record["results"]))
+        timestamps = record["timestamps"] + [None] * (len(operations) - len(record["timestamps"]))
+        send_times = record.get("send_times") or [record["start"]] * (len(operations) + 1)
+        if not has_statement_snapshots(record):
+            timestamps = [record.get("read_ts") or next(filter(None, timestamps), None)] * len(operations)
+        elif not record["error"] and not timestamps[-1] and not record["marker"]:
+            timestamps[-1] = record.get("read_ts")
+        locks_rows, statements = self.locks_rows(record), []
+        high_ts = last_ts if locks_rows or record["error"] else min(record.get("read_ts", last_ts), last_ts)
+        for index in reversed(range(len(operations))):
+            operation, timestamp = operations[index], timestamps[index]
+            send_time = send_times[index] if has_statement_snapshots(record) else record["start"]
+            low_ts = history.acknowledged.get_maximum_before(send_time - get_staleness_seconds(record))
+            # A recorded timestamp shows that no rerun has followed the statement.
+            is_final = timestamp and "send_times" in record and index + 1 < len(send_times)
+            lock_bound_ts = min(history.requested.get_minimum_after(send_times[index + 1]) - 1, last_ts) if is_final else last_ts
+            if locks_rows and is_point_write(operation):
+                # It reads its row with the lock, at a timestamp that the client cannot see.
+                statements.append(Statement(operation, results[index], low_ts, lock_bound_ts, lock_bound_ts))
+            elif timestamp and operation[0] not in WITHOUT_SNAPSHOT:
+                high_ts = timestamp
+                statements.append(Statement(operation, results[index], timestamp, timestamp, lock_bound_ts))
+            else:
+                statements.append(Statement(operation, results[index], min(low_ts, high_ts), high_ts, lock_bound_ts))
+        return statements[::-1]
+
+    def list_snapshots(self, operation: Operation, low_ts: int, high_ts: int) -> list[int]:
+        """Return, in ascending order, one timestamp for each state of the operation's tables in the window."""
+        low_ts, (name, table, *arguments) = min(low_ts, high_ts), operation
+        if low_ts == high_ts or name in WITHOUT_SNAPSHOT:
+            return [low_ts]
+        if name in ("get_row", "increment_row", "increment_returning", "debit_guarded", "set_balance", "delete_row"):
+            return [max(timestamp, low_ts) for timestamp, _ in self.database.tables[table].list_versions(arguments[0], low_ts, high_ts)]
+        return sorted({low_ts, *(timestamp for table in list_tables(operation) for timestamp in self.database.tables[table].list_commit_timestamps(low_ts, high_ts))})
+
+    def list_variants(self, record: Record, operation: Operation) -> list[Operation]:
+        """ON CONFLICT DO NOTHING also skips a duplicate tag of the table evolving, if its unique index may exist."""
+        if operation[:2] != ["insert_if_absent", "evolving"]:
+            return [operation]
+        changes = [change for change in self.history.records["index"] if "evolving_tag" in change["text"] and change["start"] < record["end"]]
+        dropped_time = max((change["start"] for change in changes if "DROP" in change["text"] and not change["error"] and change["end"] < record["start"]), default=0)
+        may_exist = any("CREATE" in change["text"] and change["end"] + (20 if change["error"] else 0) > dropped_time for change in changes)
+        return [operation, ["insert_if_unique", *operation[1:]]] if may_exist else [operation]
+
+    def list_locked_rows(self, transaction: Transaction, statement: Statement, snapshot_ts: int, newest: Snapshot) -> Iterator[LockedRows]:
+        """A range write locks the rows that match in its snapshot, and skips those whose locked version no longer does."""
+        operation, table = statement.operation, statement.operation[1]
+        required, optional = {}, {}
+        for _, key in sorted(transaction.run_operation(operation, Snapshot(self.database, snapshot_ts))[0].written_keys):
+            row = newest.get_row(table, key)
+            versions = [version for _, version in self.database.tables[table].list_versions(key, snapshot_ts, max(statement.lock_bound_ts, snapshot_ts))]
+            if (table, key) in transaction.writes:
+                continue
+            if all(matches_condition(operation, key, version) for version in versions):
+                required[key] = row or versions[-1]
+            elif matches_condition(operation, key, row):
+                optional[key] = row
+        for count in range(len(optional), -1, -1) if len(optional) <= MAX_OPTIONAL_ROW_COUNT else (len(optional), 0):
+            for keys in itertools.combinations(optional, count):
+                yield LockedRows({key: row for key, row in (required | {key: optional[key] for key in keys}).items() if row})
+
+    def list_steps(self, record: Record, execution: Execution, statement: Statement, newest: Snapshot) -> Iterator[tuple[Transaction, Result, int, int]]:
+        """Yield each way to run statement: the transaction after it, its result, its snapshot, and the last commit that its written keys may have."""
+        transaction, name = execution.transaction, statement.operation[0]
+        locks_rows = self.locks_rows(record)
+        if name in DDL_SQL:
+            yield *transaction.run_operation(statement.operation, newest), 0, MAX_TIMESTAMP
+            return
+        for operation in self.list_variants(record, statement.operation):
+            if locks_rows and is_point_write(operation):
+                successor, result = transaction.run_operation(operation, newest)
+                if successor.written_keys:
+                    yield successor, result, 0, MAX_TIMESTAMP if name == "increment_row" or name in INSERTS else statement.lock_bound_ts
+                    if statement.result == result:
+                        return
+            for timestamp in self.list_snapshots(operation, max(statement.low_ts, execution.min_snapshot_ts), statement.high_ts):
+                if locks_rows and name in RANGE_WRITES:
+                    for rows in self.list_locked_rows(transaction, statement, timestamp, newest):
+                        yield *transaction.run_operation(operation, rows), timestamp, statement.lock_bound_ts
+                    continue
+                successor, result = transaction.run_operation(operation, Snapshot(self.database, timestamp))
+                if not (locks_rows and is_point_write(operation)):
+                    yield successor, result, 0 if name in WITHOUT_SNAPSHOT else timestamp, timestamp
+                elif not successor.written_keys:
+                    yield successor, result, 0, MAX_TIMESTAMP
+            if locks_rows and is_point_write(operation):
+                # If nothing else explains the result, the violation is reported against the newest version.
+                successor, result = transaction.run_operation(operation, newest)
+                if result != statement.result and statement.result is not None:
+                    yield successor, result, 0, MAX_TIMESTAMP
+                elif not successor.written_keys:
+                    yield successor, result, 0, -1
+
+    def extend_execution(self, record: Record, execution: Execution, statement: Statement, newest: Snapshot) -> Iterator[Execution]:
+        for transaction, result, snapshot_ts, seen_ts in self.list_steps(record, execution, statement, newest):
+            if statement.result is None:
+                is_equal = not (record.get("is_committed") and result and isinstance(result[0], str))
+            else:
+                is_equal = result in ([], statement.result)
+            conflicts = tuple(key for key in transaction.written_keys if record.get("is_committed") and key not in execution.transaction.writes
+                              and self.database.tables[key[0]].get_last_write_ts(key[1]) > seen_ts)
+            # seen_ts is -1 for a result that only a version after the statement's end has.
+            yield Execution(transaction, max(execution.min_snapshot_ts, snapshot_ts), (*execution.results, result), execution.conflicts + conflicts,
+                            execution.mismatches + (() if is_equal and seen_ts >= 0 else (len(execution.results),)))
+            if is_equal and statement.operation[0] in READ_SQL and statement.operation[0] != "declare_cursor":
+                return
+
+    def find_executions(self, record: Record, statements: list[Statement], newest: Snapshot) -> list[Execution]:
+        """Return the executions with the fewest violations: one for each set of writes."""
+        executions = [Execution(Transaction())]
+        for statement in statements:
+            extended = [successor for execution in executions for successor in self.extend_execution(record, execution, statement, newest)]
+            fewest = min(execution.count_violations() for execution in extended)
+            executions = []
+            for execution in sorted(extended, key=lambda execution: execution.min_snapshot_ts):
+                state = execution.transaction.writes, execution.transaction.cursor_rows
+                if execution.count_violations() == fewest and all(state != (other.transaction.writes, other.transaction.cursor_rows) for other in executions):
+                    executions.append(execution)
+            if fewest[0]:
+                del executions[1:]
+        return executions
+
+    def raise_window(self, check: str, record: Record, statement: Statement, min_ts: int) -> None:
+        """Require a snapshot of at least min_ts. Where it was not recorded, the statement's result must fit the rest of its window."""
+        self.report.record_check(check, statement.high_ts >= min_ts, record, {"operation": statement.operation, "snapshot": statement.high_ts, "required": min_ts})
+        statement.low_ts = max(statement.low_ts, min(min_ts, statement.high_ts))
+
+    def check_table_locks(self, record: Record, statements: list[Statement]) -> None:
+        changed_tables = {name[1] for name in record["operations"] if name[0] in DDL_SQL}
+        for statement in statements:
+            name, table = statement.operation[:2]
+            if name in QUERY_WRITES and table in changed_tables:
+                self.raise_window("migration_sees_all_writes", record, statement, self.database.tables[table].commit_timestamps[-1])
+            elif name not in READ_SQL and name not in DDL_SQL and self.last_ddl_ts[table] and (statement.result or [1])[0]:
+                self.raise_window("writer_conflicts_with_ddl", record, statement, self.last_ddl_ts[table])
+
+    def check_later_snapshots(self, record: Record, statements: list[Statement], execution: Execution) -> None:
+        """A row that FOR UPDATE returns is no use as a mutex, unless the later statements see all that its previous holder has written."""
+        locked_ts = 0
+        for statement, result in zip(statements, execution.results):
+            name, table, *arguments = statement.operation
+            if locked_ts and name not in WITHOUT_SNAPSHOT and name not in DDL_SQL and not is_point_write(statement.operation):
+                self.report.record_check("snapshot_follows_lock", statement.high_ts >= locked_ts, record, {"operation": statement.operation, "required": locked_ts})
+            keys = [row[0] for row in result[1]] if name == "lock_range" else arguments[:1] if name in ("set_balance", "increment_returning") and result[0] else []
+            locked_ts = max([locked_ts, *(self.database.tables[table].get_last_write_ts(key) for key in keys)])
+
+    def find_first_snapshot_conflicts(self, record: Record, statements: list[Statement], writes: Writes) -> list[tuple[str, int]]:
+        """Without row locks, a written key conflicts with every commit since the first snapshot, unless that lacks the row."""
+        first_ts = next(statement.high_ts for statement in statements if statement.operation[0] not in WITHOUT_SNAPSHOT)
+        if self.locks_rows(record) or any(operation[0] in DDL_SQL for operation in record["operations"]):
+            return []
+        return [key for key in writes if self.database.tables[key[0]].get_last_write_ts(key[1]) > first_ts and Snapshot(self.database, first_ts).get_row(*key)]
+
+    def replay_commit(self, record: Record) -> None:
+        statements = self.list_statements(record)
+        self.check_table_locks(record, statements)
+        executions = self.find_executions(record, statements, Snapshot(self.database, MAX_TIMESTAMP))
+        execution = self.choose_execution(record, executions)
+        self.compare_results(record, statements, execution)
+        self.check_later_snapshots(record, statements, execution)
+        writes = execution.transaction.writes
+        if not is_write_only(record):
+            conflicts = [key for key in execution.conflicts if key in writes] + self.find_first_snapshot_conflicts(record, statements, writes)
+            is_locking = any(operation[0] == "lock_range" for operation in record["operations"])
+            self.report.record_check("locked_row_conflicts" if is_locking else "first_committer_wins", not conflicts, record,
+                                     [(key, self.writers[key][-1]["id"]) for key in conflicts[:5]])
+        self.apply_commit(record, writes)
+
+    def choose_execution(self, record: Record, executions: list[Execution]) -> Execution:
+        """The results that a client has lost can leave its writes open. The rows at its commit timestamp then decide."""
+        rows = {table: {row[0]: tuple(row[1:]) for row in table_rows} for table, table_rows in record.get("rows_after_commit", {}).items()}
+        keys = {key for execution in executions for key in execution.transaction.writes if key[0] in rows}
+        newest = Snapshot(self.database, MAX_TIMESTAMP)
+        equal_counts = [sum(execution.transaction.writes.get(key, newest.get_row(*key)) == rows[key[0]].get(key[1]) for key in keys) for execution in executions]
+        if equal_counts.count(max(equal_counts)) > 1:
+            self.report.statistics["commits whose writes are ambiguous"] += 1
+        return executions[equal_counts.index(max(equal_counts))]
+
+    def apply_commit(self, record: Record, writes: Writes) -> None:
+        self.report.statistics["commits"] += 1
+        for (table, key), row in writes.items():
+            self.writers[table, key].append(record)
+            if table == "item":
+                for tag in {version[1] for version in (row, self.database.tables[table].newest_rows.get(key)) if version}:
+                    self.writers["item_tag", tag].append(record)
+        self.database.apply_commit(record["commit_ts"], writes)
+        for name, table, *_ in record["operations"]:
+            if name in ("truncate_table", "drop_table", "rename_table") or (name in ("add_column", "drop_column") and (f"{table}.extra", 0) in writes):
+                self.last_ddl_ts[table] = record["commit_ts"]
+
+    def replay_uncommitted(self, record: Record) -> None:
+        statements = self.list_statements(record)
+        low_ts, high_ts = min(statement.low_ts for statement in statements), self.get_last_timestamp(record)
+        if not record["marker"]:
+            statements = statements[:len(record["results"])]
+            self.compare_results(record, statements, self.find_executions(record, statements, Snapshot(self.database, high_ts))[0])
+            self.check_unique_index(record, statements)
+            return
+        if record["error"] in ("22003", "23505"):
+            self.check_error(record, low_ts, high_ts if has_statement_snapshots(record) or "read_ts" not in record else low_ts)
+        # A failed rerun has other snapshots than its results, and a fault may have ended the row locks.
+        if can_rerun(record) or (self.locks_rows(record) and self.history.list_faults(record["start"], record["end"], 1)):
+            return
+        statements = statements[:len(record["results"])]
+        # All rows that it had locked were in their newest versions at one time.
+        lock_timestamps = self.list_transaction_snapshots(record, low_ts, high_ts) if self.locks_rows(record) else [high_ts]
+        best = None
+        for timestamp in lock_timestamps:
+            execution = self.find_executions(record, statements, Snapshot(self.database, timestamp))[0]
+            if not best or len(execution.mismatches) < len(best.mismatches):
+                best = execution
+            if not best.mismatches:
+                break
+        if best:
+            self.compare_results(record, statements, best)
+
+    def list_transaction_snapshots(self, record: Record, low_ts: int, high_ts: int) -> list[int]:
+        operations = [operation for operation in record["operations"] if operation[0] not in READ_SQL and operation[1:3] != record["marker"][:2]]
+        return sorted({min(low_ts, high_ts), *(timestamp for operation in operations for timestamp in self.list_snapshots(operation, low_ts, high_ts))})
+
+    def check_error(self, record: Record, low_ts: int, high_ts: int) -> None:
+        if record["kind"] == "allocate_id":
+            # It inserts the value of a counter that it has locked, so a duplicate shows a conflict, and 40001 is due.
+            return self.report.record_check("error_justified", False, record)
+        writes: Writes = {}
+        for timestamp in self.list_transaction_snapshots(record, low_ts, high_ts):
+            transaction, snapshot = Transaction(), Snapshot(self.database, timestamp)
+            for operation in record["operations"]:
+                transaction, result = transaction.run_operation(operation, snapshot)
+                if result[:1] == [record["error"]]:
+                    return self.report.record_check("error_justified", True, record)
+            writes |= transaction.writes
+        if record["error"] != "23505":
+            self.report.record_check("error_justified", False, record)
+        elif "evolving_tag" not in record["message"] and not self.list_uncertain_tables(low_ts, high_ts):
+            self.unexplained_duplicates.append((record, writes))
+
+    def check_duplicate_errors(self) -> None:
+        """23505 without a duplicate in any one snapshot needs a concurrent writer of a key that the transaction inserted."""
+        for record, writes in self.unexplained_duplicates:
+            keys = [*writes, *(("item_tag", row[1]) for (table, _), row in writes.items() if table == "item" and row),
+                    *(("item_tag", op[4] if len(op) == 6 else op[3]) for op in record["operations"] if op[1] == "item" and len(op) >= 5)]
+            low_ts = self.history.acknowledged.get_maximum_before(record["start"])
+            has_concurrent_writer = any((writer["commit_ts"] > low_ts or writer["end"] > record["start"]) and writer["start"] < record["end"]
+                                        for key in keys for writer in self.writers.get(key, ()))
+            self.report.statistics["duplicates that only a concurrent writer explains"] += has_concurrent_writer
+            self.report.record_check("error_justified", has_concurrent_writer, record)
+
+    def check_unique_index(self, record: Record, statements: list[Statement]) -> None:
+        """The table has no duplicate tag in the snapshot of the statement that saw the valid index."""
+        if record["kind"] == "change_index" and record["results"] and record["results"][0][1] == [[1]]:
+            statement = statements[0]
+            tag_lists = ([row[1] for row in Snapshot(self.database, timestamp).get_rows("evolving").values()]
+                         for timestamp in self.list_snapshots(statement.operation, statement.low_ts, statement.high_ts))
+            self.report.record_check("valid_unique_index_holds", any(len(set(tags)) == len(tags) for tags in tag_lists), record)
+
+    def list_uncertain_tables(self, low_ts: int, high_ts: int) -> set[str]:
+        return {table for low, high, tables in self.history.uncertain_ranges if low <= high_ts and low_ts <= high for table in tables}
+
+    def compare_results(self, record: Record, statements: list[Statement], execution: Execution) -> None:
+        settings, operations = record["settings"], record["operations"]
+        is_near_disk_fault = any("disk" in fault["kind"] for fault in self.history.list_faults(record["start"], record["end"], 2))
+        uncertain_tables = self.list_uncertain_tables(min((statement.low_ts for statement in statements), default=0), self.get_last_timestamp(record) + 1)
+        for index, (statement, expected) in enumerate(zip(statements, execution.results)):
+            (name, table, *_), holds = statement.operation, index not in execution.mismatches
+            if uncertain_tables & {table, *list_tables(statement.operation)}:
+                self.report.statistics["results skipped near an inexact timestamp"] += 1
+                continue
+            if not expected or (statement.result is None and holds):
+                continue
+            if name in READ_SQL and name not in WITHOUT_SNAPSHOT:
+                self.report.statistics["queries compared in a window, without a recorded snapshot"] += statement.low_ts != statement.high_ts
+            detail = "" if holds else {"operation": statement.operation, "window": [statement.low_ts, statement.high_ts],
+                                       **describe_difference(expected, statement.result or ["committed", []])}
+            conditions = {
+                "snapshot_result": True, "follower_result": settings.get("tessel.replica_read") == "follower", "index_result": name in INDEX_READS,
+                "past_result": "tessel.read_timestamp" in settings, "stale_result": "tessel.max_staleness" in settings, "cursor_result": name == "fetch_cursor",
+                "savepoint_result": ["restore_savepoint", ""] in operations, "large_transaction_result": table == "bulk",
+                "schema_result": name == "count_columns", "truncated_table_result": table == "rotating", "final_state": record["kind"] == "final",
+                "rerun_result": is_rerun(record, self.history), "result_after_disk_fault": is_near_disk_fault,
+            }
+            for check, applies in conditions.items():
+                if applies:
+                    self.report.record_check(check, holds, record, detail)
