@@ -5,9 +5,9 @@ import itertools
 import json
 import pathlib
 
+from client import UNKNOWN_CODES, Record
 from operations import TABLES
 from report import Report
-from workload import LOGICAL_BITS, UNKNOWN_CODES, Record
 
 MAX_TIMESTAMP = 2**63
 
@@ -55,9 +55,6 @@ class History:
 
     def list_faults(self, start: float, end: float, margin_seconds: float = 0) -> list[Record]:
         return [fault for fault in self.faults if fault["kind"] != "none" and fault["start"] <= end and start <= fault["end"] + margin_seconds]
-
-    def convert_to_timestamp(self, time: float) -> int:
-        return int((time + self.run["clock_offset"]) * 1000) << LOGICAL_BITS
 
     def decide_outcomes(self, report: Report) -> None:
         final = next((record for record in self.transactions if record["kind"] == "final" and not record["error"]), None)

@@ -175,13 +175,13 @@ class Transaction:
         return self.scan_range(table, key, key)
 
     def scan_range(self, table: str, low: int, high: int) -> ResultRows:
-        return [[key, *row] for key in range(low, high + 1) if (row := self.read_row(table, key))]
+        return [[key, *row[:3]] for key in range(low, high + 1) if (row := self.read_row(table, key))]
 
     def scan_backward(self, table: str, low: int, high: int) -> ResultRows:
         return [row[:2] for row in self.scan_range(table, low, high)[::-1][:7]]
 
     def scan_table(self, table: str) -> ResultRows:
-        return [[key, *row] for key, row in sorted(self.read_table(table).items())]
+        return [[key, *row[:3]] for key, row in sorted(self.read_table(table).items())]
 
     def list_ids(self, table: str) -> ResultRows:
         return [[key] for key in sorted(self.read_table(table))]
@@ -265,6 +265,8 @@ class Transaction:
             return 0
         if balance > MAX_BIGINT:
             raise ModelError("22003")
+        if table == "wallet" and balance < 0:
+            raise ModelError("23514")
         return self.write_row(table, key, (balance, *row[1:]))
 
     def increment_row(self, table: str, key: int, amount: int) -> int:
@@ -295,6 +297,12 @@ class Transaction:
         """insert_if_absent, on a table whose unique index on tag exists only at times."""
         return 0 if self.has_tag(table, tag) else self.insert_if_absent(table, key, balance, tag, bucket)
 
+    def claim_key(self, table: str, key: int, owner: int) -> ResultRows:
+        return [[key]] * self.insert_if_absent(table, key, owner, 0, 0)
+
+    def insert_time(self, table: str, key: int) -> int:
+        return self.insert_row(table, key, 0, 0, 0)
+
     def upsert_row(self, table: str, key: int, balance: int, tag: int, bucket: int) -> int:
         if not (row := self.read_row(table, key)):
             return self.insert_row(table, key, balance, tag, bucket)
@@ -324,6 +332,34 @@ class Transaction:
         """The transaction has moved the rows to TABLE_old in their newest versions. Replay checks that the statement's snapshot has those."""
         return self.copy_rows(f"{table}_old", table)
 
+    def copy_to_new(self, table: str) -> int:
+        return self.copy_rows(table, f"{table}_new")
+
+    def read_with_extra_column(self, table: str) -> Rows:
+        if not self.read_row(f"{table}.extra", COLUMN_KEY):
+            raise ModelError("42703")
+        return self.read_table(table)
+
+    def fill_column(self, table: str, amount: int) -> int:
+        return sum(self.write_row(table, key, (*row[:3], row[0] + amount)) for key, row in self.read_with_extra_column(table).items())
+
+    def copy_column(self, table: str) -> int:
+        """The transaction then drops the column, so the rows need not keep it."""
+        return sum(self.write_row(table, key, (row[0], sum(row[3:]), row[2])) for key, row in self.read_with_extra_column(table).items())
+
+    def insert_setting(self, table: str, key: int) -> int:
+        return self.insert_row(table, key, self.get_row("setting", 0)[0][1], 0, 0)
+
+    def insert_total(self, table: str, key: int) -> int:
+        row_count, balance, _ = self.sum_table("total")[0]
+        return self.insert_row(table, key, balance, row_count, 0)
+
+    def rebuild_totals(self, table: str) -> int:
+        return sum(self.insert_row(table, bucket, balance, 0, 0) for bucket, _, balance in self.sum_buckets("payment") if bucket > 0)
+
+    def rebuild_new(self, table: str) -> int:
+        return self.rebuild_totals(f"{table}_new")
+
     def truncate_table(self, table: str) -> int:
         for key in list(self.read_table(table)):
             self.delete_row(table, key)
@@ -334,7 +370,7 @@ class Transaction:
     def create_table(self, table: str) -> int:
         return 0
 
-    grant_select = revoke_select = create_table
+    create_new = lock_table = grant_select = revoke_select = create_table
 
     def move_table(self, source: str, target: str) -> int:
         self.copy_rows(source, target)
@@ -343,12 +379,23 @@ class Transaction:
     def rename_table(self, table: str) -> int:
         return self.move_table(table, f"{table}_old")
 
+    def rename_new(self, table: str) -> int:
+        return self.move_table(f"{table}_new", table)
+
+    def rename_to_archive(self, table: str) -> int:
+        return self.move_table(table, "archive")
+
     def drop_renamed(self, table: str) -> int:
         return self.drop_table(f"{table}_old")
 
     def add_column(self, table: str) -> int:
         self.insert_if_absent(f"{table}.extra", COLUMN_KEY, 0, 0, 0)
         return 0
+
+    def add_new_column(self, table: str) -> int:
+        if self.read_row(f"{table}.extra", COLUMN_KEY):
+            raise ModelError("42701")
+        return self.add_column(table)
 
     def drop_column(self, table: str) -> int:
         return self.truncate_table(f"{table}.extra")

@@ -12,14 +12,15 @@ import dataclasses
 import itertools
 from collections.abc import Iterator
 
+from client import READ_COMMITTED, Record, can_rerun, get_staleness_seconds, has_statement_snapshots
 from history import MAX_TIMESTAMP, History
-from model import Database, LockedRows, Result, Snapshot, Transaction, Writes
-from operations import DDL_SQL, QUERY_WRITES, RANGE_WRITES, READ_SQL, WITHOUT_SNAPSHOT, Operation, Row
+from model import COLUMN_KEY, Database, LockedRows, Result, Snapshot, Transaction, Writes
+from operations import COLUMN_CHANGES, DDL_SQL, LOCKING_CHANGES, QUERY_WRITES, RANGE_WRITES, READ_SQL, REPLACING_CHANGES, SOURCE_TABLES, WITHOUT_SNAPSHOT, Operation, Row
 from report import Report
-from workload import READ_COMMITTED, Record, can_rerun, get_staleness_seconds, has_statement_snapshots
 
 INDEX_READS = ("find_tag", "scan_tag_index", "sum_bucket_index", "find_bucket")
-INSERTS = ("insert_row", "insert_if_absent", "insert_series", "copy_series")
+INSERTS = ("insert_row", "insert_if_absent", "insert_series", "copy_series", "insert_time", "claim_key")
+DATA_ERROR_CODES = ("22003", "23505", "23514", "42701", "42703")
 # Above this number of rows that a range write may or may not have skipped, only all and none of them are tried.
 MAX_OPTIONAL_ROW_COUNT = 6
 
@@ -28,7 +29,7 @@ def is_write_only(record: Record) -> bool:
     """An increment that finds no row has read its snapshot."""
     if any(operation[0] == "increment_row" and result[0] == 0 for operation, result in zip(record["operations"], record["results"])):
         return False
-    return record["begin"] in (None, READ_COMMITTED) and all(operation[0] in ("increment_row", "insert_row", "set_savepoint", "restore_savepoint")
+    return record["begin"] in (None, READ_COMMITTED) and all(operation[0] in ("increment_row", "insert_row", "insert_time", "set_savepoint", "restore_savepoint")
                                                               for operation in record["operations"])
 
 
@@ -45,7 +46,29 @@ def is_point_write(operation: Operation) -> bool:
 def list_tables(operation: Operation) -> list[str]:
     """Return the tables of the model on which the result of operation depends."""
     name, table = operation[:2]
-    return {"join_accounts": [table, "account"], "count_columns": [f"{table}.extra"]}.get(name, [table])
+    return ([f"{table}.extra"] if name in ("count_columns", "fill_column", "copy_column", *COLUMN_CHANGES) else []) + (list_named_tables(operation) or [table])
+
+
+def list_named_tables(operation: Operation) -> list[str]:
+    """Return the tables whose rows operation reads or writes."""
+    name, table = operation[:2]
+    if name in WITHOUT_SNAPSHOT or name in ("count_columns", "count_unique_indexes"):
+        return []
+    return [table, SOURCE_TABLES[name]] if name in SOURCE_TABLES else [table]
+
+
+def list_changed_tables(record: Record) -> set[str]:
+    return {table for name, table, *_ in record["operations"] if name in LOCKING_CHANGES}
+
+
+def list_inserted_keys(operation: Operation) -> list[tuple[str, int]]:
+    """Return the primary keys, and the tags of the table item, that operation may insert."""
+    name, table, *arguments = operation
+    if name in ("insert_series", "copy_series"):
+        return [(table, key) for key in range(arguments[0], arguments[1] + 1)]
+    if name in ("insert_row", "insert_if_absent", "upsert_row"):
+        return [(table, arguments[0]), (f"{table}_tag", arguments[2])]
+    return [(table, arguments[1])] if name == "move_row" else [(f"{table}_tag", arguments[1])] if name == "set_tag" else []
 
 
 def matches_condition(operation: Operation, key: int, row: Row | None) -> bool:
@@ -94,6 +117,8 @@ class Replay:
         self.writers: dict[tuple[str, int], list[Record]] = collections.defaultdict(list)
         # Table -> the timestamp of its last schema change.
         self.last_ddl_ts: dict[str, int] = collections.defaultdict(int)
+        # Table -> the timestamp of the last commit of a transaction that has named it.
+        self.last_use_ts: dict[str, int] = collections.defaultdict(int)
         # (record, written keys) of each 23505 that no snapshot of the transaction explains.
         self.unexplained_duplicates: list[tuple[Record, Writes]] = []
 
@@ -253,13 +278,21 @@ class Replay:
         statement.low_ts = max(statement.low_ts, min(min_ts, statement.high_ts))
 
     def check_table_locks(self, record: Record, statements: list[Statement]) -> None:
-        changed_tables = {name[1] for name in record["operations"] if name[0] in DDL_SQL}
+        """A schema change locks its table from its statement to its commit. A writer commits only if each table that it names is unlocked and unchanged."""
+        changed_tables, locked_tables = list_changed_tables(record), set()
         for statement in statements:
             name, table = statement.operation[:2]
-            if name in QUERY_WRITES and table in changed_tables:
-                self.raise_window("migration_sees_all_writes", record, statement, self.database.tables[table].commit_timestamps[-1])
-            elif name not in READ_SQL and name not in DDL_SQL and self.last_ddl_ts[table] and (statement.result or [1])[0]:
-                self.raise_window("writer_conflicts_with_ddl", record, statement, self.last_ddl_ts[table])
+            if name in LOCKING_CHANGES and table in changed_tables:
+                locked_tables.add(table)
+            for named in list_named_tables(statement.operation) if name not in DDL_SQL else ():
+                if named in changed_tables and not is_point_write(statement.operation):
+                    # A snapshot that precedes the lock, as at REPEATABLE READ, must still have every write of the table itself.
+                    is_locked = named in locked_tables and has_statement_snapshots(record)
+                    last_ts = self.last_use_ts[named] if is_locked else self.database.tables[named].commit_timestamps[-1]
+                    self.raise_window("migration_sees_all_writes", record, statement, last_ts)
+                elif self.last_ddl_ts[named]:
+                    is_write = named == table and name not in READ_SQL and (statement.result or [1])[0]
+                    self.raise_window("writer_conflicts_with_ddl" if is_write else "reader_conflicts_with_ddl", record, statement, self.last_ddl_ts[named])
 
     def check_later_snapshots(self, record: Record, statements: list[Statement], execution: Execution) -> None:
         """A row that FOR UPDATE returns is no use as a mutex, unless the later statements see all that its previous holder has written."""
@@ -311,8 +344,11 @@ class Replay:
                 for tag in {version[1] for version in (row, self.database.tables[table].newest_rows.get(key)) if version}:
                     self.writers["item_tag", tag].append(record)
         self.database.apply_commit(record["commit_ts"], writes)
-        for name, table, *_ in record["operations"]:
-            if name in ("truncate_table", "drop_table", "rename_table") or (name in ("add_column", "drop_column") and (f"{table}.extra", 0) in writes):
+        for operation in record["operations"]:
+            name, table = operation[:2]
+            for named in list_named_tables(operation) if name not in DDL_SQL else ():
+                self.last_use_ts[named] = record["commit_ts"]
+            if name in REPLACING_CHANGES or (name in COLUMN_CHANGES and (f"{table}.extra", COLUMN_KEY) in writes):
                 self.last_ddl_ts[table] = record["commit_ts"]
 
     def replay_uncommitted(self, record: Record) -> None:
@@ -323,14 +359,14 @@ class Replay:
             self.compare_results(record, statements, self.find_executions(record, statements, Snapshot(self.database, high_ts))[0])
             self.check_unique_index(record, statements)
             return
-        if record["error"] in ("22003", "23505"):
+        if record["error"] in DATA_ERROR_CODES:
             self.check_error(record, low_ts, high_ts if has_statement_snapshots(record) or "read_ts" not in record else low_ts)
         # A failed rerun has other snapshots than its results, and a fault may have ended the row locks.
         if can_rerun(record) or (self.locks_rows(record) and self.history.list_faults(record["start"], record["end"], 1)):
             return
         statements = statements[:len(record["results"])]
-        # All rows that it had locked were in their newest versions at one time.
-        lock_timestamps = self.list_transaction_snapshots(record, low_ts, high_ts) if self.locks_rows(record) else [high_ts]
+        # All rows and tables that it had locked were in their newest versions at one time.
+        lock_timestamps = self.list_transaction_snapshots(record, low_ts, high_ts) if self.locks_rows(record) or list_changed_tables(record) else [high_ts]
         best = None
         for timestamp in lock_timestamps:
             execution = self.find_executions(record, statements, Snapshot(self.database, timestamp))[0]
@@ -365,8 +401,8 @@ class Replay:
     def check_duplicate_errors(self) -> None:
         """23505 without a duplicate in any one snapshot needs a concurrent writer of a key that the transaction inserted."""
         for record, writes in self.unexplained_duplicates:
-            keys = [*writes, *(("item_tag", row[1]) for (table, _), row in writes.items() if table == "item" and row),
-                    *(("item_tag", op[4] if len(op) == 6 else op[3]) for op in record["operations"] if op[1] == "item" and len(op) >= 5)]
+            keys = [*(("item_tag", row[1]) for (table, _), row in writes.items() if table == "item" and row),
+                    *(key for operation in record["operations"] for key in list_inserted_keys(operation))]
             low_ts = self.history.acknowledged.get_maximum_before(record["start"])
             has_concurrent_writer = any((writer["commit_ts"] > low_ts or writer["end"] > record["start"]) and writer["start"] < record["end"]
                                         for key in keys for writer in self.writers.get(key, ()))
@@ -403,7 +439,9 @@ class Replay:
                 "snapshot_result": True, "follower_result": settings.get("tessel.replica_read") == "follower", "index_result": name in INDEX_READS,
                 "past_result": "tessel.read_timestamp" in settings, "stale_result": "tessel.max_staleness" in settings, "cursor_result": name == "fetch_cursor",
                 "savepoint_result": ["restore_savepoint", ""] in operations, "large_transaction_result": table == "bulk",
-                "schema_result": name == "count_columns", "truncated_table_result": table == "rotating", "final_state": record["kind"] == "final",
+                "schema_result": name == "count_columns", "truncated_table_result": table in ("rotating", "archive"),
+                "migrated_table_result": table in ("payment", "total", "ledger", "setting"), "guarded_table_result": table == "wallet",
+                "final_state": record["kind"] == "final",
                 "rerun_result": is_rerun(record, self.history), "result_after_disk_fault": is_near_disk_fault,
             }
             for check, applies in conditions.items():

@@ -4,7 +4,7 @@ import json
 import pathlib
 from typing import Any
 
-from workload import Record
+from client import Record
 
 # Check -> what it requires. These need the model.
 REPLAY_CHECKS = {
@@ -18,6 +18,8 @@ REPLAY_CHECKS = {
     "large_transaction_result": "The same on the table of transactions above 512 KiB",
     "schema_result": "The same for the catalog",
     "truncated_table_result": "The same on a table that is truncated, dropped and replaced",
+    "migrated_table_result": "The same on the tables of backfills and rebuilds",
+    "guarded_table_result": "The same on balances that may not become negative",
     "result_after_disk_fault": "P6: the same around a disk fault",
     "rerun_result": "The same for the command tags of a transaction that was rerun",
     "final_state": "P3: the same for all rows at the end",
@@ -25,7 +27,8 @@ REPLAY_CHECKS = {
     "locked_row_conflicts": "No commit changes a row that FOR UPDATE holds",
     "snapshot_follows_lock": "A statement sees the commit that wrote a row that its transaction holds",
     "writer_conflicts_with_ddl": "No schema change of a table lies between a write of it and the commit",
-    "migration_sees_all_writes": "A migration reads every commit to the tables that it changes",
+    "reader_conflicts_with_ddl": "The same for a writer that only reads the table, or matches no row of it",
+    "migration_sees_all_writes": "A migration reads every commit that has used a table that it changes",
     "valid_unique_index_holds": "A valid unique index has no duplicate",
     "error_justified": "A data or constraint error has a cause in the model",
 }
@@ -50,7 +53,11 @@ CHECKS = REPLAY_CHECKS | {
     "commit_fault_outcome": "An abandoned commit has the documented outcome",
     "locks_resolved_in_5s": "P5: a dead writer's locks end within 5 s",
     "sequence_unique": "Sequence values are unique",
-    "sequence_increasing": "Sequence values increase on each gateway",
+    "sequence_increasing": "A sequence value exceeds those that any gateway has returned before its request",
+    "idempotency_key_has_one_winner": "ON CONFLICT DO NOTHING returns a key to one transaction",
+    "read_at_reported_time": "A read at a time that the database has reported has the commits before that request, and none after it",
+    "migration_commits": "A migration that locks its tables first commits, if no fault or other migration overlaps it",
+    "writer_survives_migration": "Without a fault, a migration fails no writer at READ COMMITTED",
     "privilege_current": "GRANT and REVOKE apply at once",
     "statement_timeout": "statement_timeout holds",
     "documented_error": "Each error has an expected SQLSTATE",
