@@ -61,6 +61,8 @@ type execution struct {
 	broadcasts [][]byte
 	// broadcastTables holds the hash table of each join with a Broadcast in a stage.
 	broadcastTables map[*plan.Node]*joinTable
+	// rowFilters is immutable. It holds the filters that joins above have for each Gather.
+	rowFilters map[*plan.Scan][]rowFilter
 	// partition is nil outside runPartitions, and partitionLevel is the number of nested calls.
 	partition      *partitionScope
 	partitionLevel int
@@ -102,7 +104,7 @@ func (x *execution) runOperator(node *plan.Node, out consumer) error {
 	case plan.KindBroadcast:
 		return x.newChunkReader(node, out.newSink())(x.broadcasts[node.Index])
 	case plan.KindWorkTable:
-		return x.workTables[node.Index](out.newSink())
+		return x.workTables[node.Index](out)
 	case plan.KindValues:
 		return x.runValues(node, out)
 	case plan.KindVirtualScan:
@@ -185,8 +187,8 @@ func (x *execution) withParameters(firstIndex int, values ...types.Datum) *execu
 	return &scope
 }
 
-// workTable passes all rows of a work table to next, in order.
-type workTable func(next sink) error
+// workTable passes all rows of a work table to out, in their order if they have one.
+type workTable func(out consumer) error
 
 // withWorkTable returns a scope in which the work table numbered index holds rows.
 func (x *execution) withWorkTable(index int, rows workTable) *execution {

@@ -28,7 +28,7 @@ type Fragment struct {
 	execution *execution
 	// nodes holds the root and its first inputs. The last is the scan.
 	nodes []*plan.Node
-	// stages has the streaming operator of each node, or nil for the scan and for a
+	// stages has the streaming operator of each node, or nil for a scan without rowFilters and for a
 	// root that collects its input.
 	stages []stage
 	// counters is nil, or has those of the page. The first belong to nodes.
@@ -43,9 +43,9 @@ type Fragment struct {
 	evaluatorSize int64
 
 	keyFilters []keyFilter
-	// filterTable is nil unless outputFilter is set and prepared.
-	outputFilter outputFilter
-	filterTable  *joinTable
+	rowFilters []rowFilter
+	// outputFilter is nil, or applies the rowFilters with IsOnOutput.
+	outputFilter stage
 	// partitioning has no keys unless the output feeds a stage.
 	partitioning partitioning
 	// output is nil once it is retained.
@@ -79,7 +79,7 @@ func decodeFragment(ctx context.Context, encoded []byte, budget *Budget) (*Fragm
 	f := &Fragment{
 		execution:    x,
 		nodes:        []*plan.Node{root},
-		partitioning: message.Output.Partitioning, outputFilter: message.Output.Filter, output: newPartitionSet(budget),
+		partitioning: message.Partitioning, rowFilters: message.RowFilters, output: newPartitionSet(budget),
 	}
 	vectorNodeCount := root.CountVectorNodes()
 	for _, key := range f.partitioning.Keys {
@@ -116,7 +116,15 @@ func PrepareFragment(ctx context.Context, encoded []byte, budget *Budget) (f *Fr
 			return nil, err
 		}
 	}
-	return f, getFirstError(f.prepareOutputFilter(), f.Scan().Table.Validate())
+	for _, filter := range f.rowFilters {
+		if err := f.prepareRowFilter(filter); err != nil {
+			return nil, err
+		}
+	}
+	for i, filter := range f.keyFilters {
+		f.keyFilters[i].mayMatchRange = filter.table.keys.NewRangeTest()
+	}
+	return f, f.Scan().Table.Validate()
 }
 
 func (f *Fragment) prepareNode(index int) (err error) {
@@ -128,7 +136,7 @@ func (f *Fragment) prepareNode(index int) (err error) {
 	case node.Kind == plan.KindProject:
 		f.stages[index] = x.newProjectStage(node)
 	case node.Kind == plan.KindJoin && node.Join.Kind.CanBroadcast():
-		table := x.newJoinTable(node)
+		table := x.newBroadcastTable(node)
 		f.stages[index] = x.newProbeStage(table)
 		f.addKeyFilter(node.Inputs[0], table)
 		err = table.load(func(out consumer) error { return x.run(node.Inputs[1], out) })
@@ -211,8 +219,8 @@ func (l *sharedLimit) newStage(next sink) sink {
 func (f *Fragment) newOutput() (*chunkWriter, sink) {
 	writer := f.execution.newChunkWriter(f.nodes[0].Types, f.partitioning, f.addChunks)
 	add := f.countRows(0, writer.add)
-	if f.filterTable != nil {
-		add = f.execution.newProbeStage(f.filterTable)(add)
+	if f.outputFilter != nil {
+		add = f.outputFilter(add)
 	}
 	return writer, add
 }

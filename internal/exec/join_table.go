@@ -31,8 +31,10 @@ type joinTable struct {
 	rowCount int
 	columns  vector.Batch
 
-	keys       *keytable.Table
-	hasNullKey bool
+	keys *keytable.Table
+	// isBroadcast is set if the table serves a whole fragment, so that a slower build pays.
+	isBroadcast bool
+	hasNullKey  bool
 	// hasLongValue is that of columns.
 	hasLongValue bool
 	// offsets is nil if the keys are unique; an ID is then also a row. Otherwise the
@@ -53,6 +55,12 @@ func (x *execution) newJoinTable(node *plan.Node) *joinTable {
 		execution: x, node: node, buffer: buffer,
 		keys: keytable.New(plan.ListTypes(node.Join.RightKeys)), rightKeys: expr.CompileAll(node.Join.RightKeys, x.environment),
 	}
+}
+
+func (x *execution) newBroadcastTable(node *plan.Node) *joinTable {
+	table := x.newJoinTable(node)
+	table.isBroadcast = true
+	return table
 }
 
 // release empties the table, which may then be loaded again.
@@ -76,30 +84,8 @@ func (t *joinTable) build() error {
 	if t.keys.Count() > 0 {
 		t.keys.Reset()
 	}
-	t.keys.Reserve(rows.RowCount)
-	for i, key := range join.RightKeys {
-		if key.Kind == expr.KindColumn && rows.RowCount > vector.BatchSize {
-			t.keys.ReserveRange(i, rows.Columns[key.Index].Values())
-		}
-	}
 	t.rowCount, t.hasNullKey, t.offsets, t.ids = rows.RowCount, false, nil, slices.Grow(t.ids[:0], rows.RowCount)
-	rowsSize := t.buffer.size
-	err := t.execution.emitAll(rows, func(batch *vector.Batch) error {
-		keys, err := t.rightKeys.Evaluate(batch)
-		if err != nil {
-			return err
-		}
-		ids, err := t.keys.Insert(keys, batch.RowCount, t.execution.environment.Monitor)
-		if err != nil {
-			return err
-		}
-		t.ids = append(t.ids, ids...)
-		for _, key := range keys {
-			t.hasNullKey = t.hasNullKey || key.Values().Nulls != nil && len(key.SelectNotNull(nil)) < key.Length
-		}
-		return t.buffer.resize(rowsSize + t.keys.MemorySize())
-	})
-	if err != nil {
+	if err := t.insertKeys(); err != nil {
 		return err
 	}
 	readsRows := join.Kind.HasRightColumns() || join.Condition != nil || join.MarkCondition != nil
@@ -123,6 +109,38 @@ func (t *joinTable) build() error {
 	}
 	t.hasLongValue = t.columns.HasLongValue()
 	return nil
+}
+
+// insertKeys sets ids and hasNullKey.
+func (t *joinTable) insertKeys() error {
+	keys, rows, rowsSize := t.node.Join.RightKeys, t.buffer.rows, t.buffer.size
+	if len(keys) == 1 && keys[0].Kind == expr.KindColumn {
+		var isInserted bool
+		if t.ids, isInserted = t.keys.InsertSparse(t.ids, rows.Columns[keys[0].Index], t.isBroadcast); isInserted {
+			return t.buffer.resize(rowsSize + t.keys.MemorySize())
+		}
+	}
+	t.keys.Reserve(rows.RowCount)
+	for i, key := range keys {
+		if key.Kind == expr.KindColumn && rows.RowCount > vector.BatchSize {
+			t.keys.ReserveRange(i, rows.Columns[key.Index].Values())
+		}
+	}
+	return t.execution.emitAll(rows, func(batch *vector.Batch) error {
+		keys, err := t.rightKeys.Evaluate(batch)
+		if err != nil {
+			return err
+		}
+		ids, err := t.keys.Insert(keys, batch.RowCount, t.execution.environment.Monitor)
+		if err != nil {
+			return err
+		}
+		t.ids = append(t.ids, ids...)
+		for _, key := range keys {
+			t.hasNullKey = t.hasNullKey || key.Values().Nulls != nil && len(key.SelectNotNull(nil)) < key.Length
+		}
+		return t.buffer.resize(rowsSize + t.keys.MemorySize())
+	})
 }
 
 // encodeIfRepetitive returns column with a dictionary if it has few distinct strings.

@@ -200,7 +200,7 @@ func (x *execution) loadBroadcastTables(root *plan.Node) (release func(), err er
 	x.broadcastTables = tables
 	for _, node := range root.ListNodes() {
 		if err == nil && node.Kind == plan.KindJoin && node.Inputs[1].Kind == plan.KindBroadcast {
-			tables[node] = x.newJoinTable(node)
+			tables[node] = x.newBroadcastTable(node)
 			err = tables[node].load(func(out consumer) error { return x.run(node.Inputs[1], out) })
 		}
 	}

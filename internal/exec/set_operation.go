@@ -151,7 +151,7 @@ func (x *execution) prepareRecursiveStep(union *plan.Node, receive sink) func(wo
 	}
 	scope := x.withWorkTable(union.Index, nil)
 	return func(workRows *vector.Batch) error {
-		scope.workTables[union.Index] = func(next sink) error { return x.emitAll(workRows, next) }
+		scope.workTables[union.Index] = func(out consumer) error { return x.emitAll(workRows, out.newSink()) }
 		defer scope.startMonitor()()
 		return scope.run(union.Inputs[1], newSerialConsumer(receive))
 	}

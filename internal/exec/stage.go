@@ -32,8 +32,6 @@ type preparedStage struct {
 type exchangeInput struct {
 	partitionedRows
 	outputs []Outputs
-	// filterSource is nil, or has the keys of the only rows that the stage needs.
-	filterSource *exchangeInput
 	// isFinal is set once the stage has started. Later pages replace lost outputs.
 	isFinal bool
 }
@@ -51,8 +49,14 @@ func (x *execution) runStage(node *plan.Node, out consumer) error {
 	case !stage.hasRetainedInput():
 		return r.runLocally(stage, out)
 	}
-	root, readChunks := node.Inputs[0], x.newChunksReader(node, out.newSink())
-	request, err := r.newRequest(stage, destination{})
+	return r.runOnStores(stage, out.newSink())
+}
+
+// runOnStores runs a stage that has a retained input, and passes its output to next.
+func (r *stageRun) runOnStores(stage *preparedStage, next sink) error {
+	x := r.execution
+	root, readChunks := stage.node.Inputs[0], x.newChunksReader(stage.node, next)
+	request, err := r.newRequest(stage, partitioning{})
 	if err != nil {
 		return err
 	}
@@ -89,13 +93,15 @@ func (r *stageRun) prepare(node *plan.Node) (*preparedStage, error) {
 		return nil, err
 	}
 	stage.isByRange = boundaries != nil
+	// The key filters from these inputs must not reach another run of the same node.
+	defer func(scope *execution) { r.execution = scope }(r.execution)
 	isEmpty := make([]bool, len(leaves))
 	for i, leaf := range leaves {
 		if leaf.Kind == plan.KindBroadcast {
 			stage.broadcasts[i], err = r.encodeBroadcast(node, i, &r.broadcasts)
 			isEmpty[i] = len(stage.broadcasts[i]) == 0
 		} else {
-			input := &exchangeInput{partitionedRows: r.newPartitionedRows(leaf), filterSource: stage.findFilterSource(leaf)}
+			input := &exchangeInput{partitionedRows: r.newPartitionedRows(leaf)}
 			if stage.isByRange {
 				input.partitioning = partitioning{Keys: leaf.Expressions[node.Index:][:1], Boundaries: boundaries}
 			}
@@ -106,8 +112,25 @@ func (r *stageRun) prepare(node *plan.Node) (*preparedStage, error) {
 		if err != nil || hasNoOutput(node.Inputs[0], isEmpty) {
 			return nil, err
 		}
+		if err := r.addKeyFilters(stage, leaf); err != nil {
+			return nil, err
+		}
 	}
 	return stage, nil
+}
+
+// addKeyFilters lets the keys of leaf, which has just run, filter the later inputs of stage.
+func (r *stageRun) addKeyFilters(stage *preparedStage, leaf *plan.Node) (err error) {
+	var scope *execution
+	if node, index := stage.node, leaf.Index; leaf.Kind == plan.KindBroadcast {
+		scope, err = r.withBroadcastKeys(node, index, stage.broadcasts[index], &r.broadcasts)
+	} else {
+		scope, err = r.withKeyFlows(node.ListKeyFlows(index), r.newExchangeKeySource(stage.inputs[len(stage.inputs)-1], node.Inputs[index+1]), &r.broadcasts)
+	}
+	if err == nil {
+		r.execution = scope
+	}
+	return err
 }
 
 // hasNoOutput reports whether the leaves marked in isEmpty leave node, which is in a stage, without rows.
@@ -119,7 +142,7 @@ func hasNoOutput(node *plan.Node, isEmpty []bool) bool {
 		return hasNoOutput(node.Inputs[0], isEmpty)
 	}
 	kind := node.Join.Kind
-	return needsRightRows(kind) && hasNoOutput(node.Inputs[1], isEmpty) || kind.CanBroadcast() && hasNoOutput(node.Inputs[0], isEmpty)
+	return kind.NeedsRightRows() && hasNoOutput(node.Inputs[1], isEmpty) || kind.CanBroadcast() && hasNoOutput(node.Inputs[0], isEmpty)
 }
 
 func (i *exchangeInput) isRetained() bool {
@@ -169,12 +192,8 @@ func (r *stageRun) fillFromOperator(input *exchangeInput, source *plan.Node) err
 	}
 }
 
-func (r *stageRun) fillFromGather(input *exchangeInput, gather *plan.Node, spans []keys.Span) (err error) {
-	output := destination{Partitioning: input.partitioning}
-	if output.Filter, err = r.newOutputFilter(input.leaf, input.filterSource); err != nil {
-		return err
-	}
-	request, err := r.newGatherRequest(gather, spans, output, &r.broadcasts)
+func (r *stageRun) fillFromGather(input *exchangeInput, gather *plan.Node, spans []keys.Span) error {
+	request, err := r.newGatherRequest(gather, spans, input.partitioning, &r.broadcasts)
 	if err != nil || request == nil {
 		return err
 	}
@@ -195,7 +214,7 @@ func (r *stageRun) fillFromStage(input *exchangeInput, node *plan.Node) error {
 	case !stage.hasRetainedInput():
 		return input.addAll(func(out consumer) error { return r.runLocally(stage, out) })
 	}
-	request, err := r.newRequest(stage, destination{Partitioning: input.partitioning})
+	request, err := r.newRequest(stage, input.partitioning)
 	if err != nil {
 		return err
 	}
@@ -204,8 +223,8 @@ func (r *stageRun) fillFromStage(input *exchangeInput, node *plan.Node) error {
 	return err
 }
 
-func (r *stageRun) newRequest(stage *preparedStage, output destination) (request *StageRequest, err error) {
-	request = &StageRequest{IsByRange: stage.isByRange, IsRepeatable: stage.node.IsRepeatable(output.Partitioning.Keys...), Annotate: r.statistics.newAnnotator(stage.node)}
+func (r *stageRun) newRequest(stage *preparedStage, output partitioning) (request *StageRequest, err error) {
+	request = &StageRequest{IsByRange: stage.isByRange, IsRepeatable: stage.node.IsRepeatable(output.Keys...), Annotate: r.statistics.newAnnotator(stage.node)}
 	for _, input := range stage.inputs {
 		if err := input.partitionAll(); err != nil {
 			return nil, err

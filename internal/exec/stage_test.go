@@ -104,7 +104,7 @@ func TestStagesDoNotChangeResults(t *testing.T) {
 			notes.WriteString(explained)
 		}
 	}
-	for _, expected := range []string{"by Key Range", "Spilled:", "Broadcast input too large"} {
+	for _, expected := range []string{"by Key Range", "Spilled:", "Broadcast input too large", "Key filter on"} {
 		require.Contains(t, notes.String(), expected)
 	}
 }

@@ -34,20 +34,23 @@ func isDeferredError(node *plan.Node, err error) bool {
 func (x *execution) runWithStoredRows(node *plan.Node, out consumer) error {
 	rows := newPartitionSet(x.budget)
 	defer rows.Release()
-	read, err := x.storeRows(node.Inputs[1], rows)
+	read, err := x.storeRows(node.Inputs[1], rows, !node.Inputs[1].IsUnordered() || node.Inputs[0].MayCompareRowOrders())
 	if isDeferredError(node, err) {
-		read = func(sink) error { return err }
+		read = func(consumer) error { return err }
 	} else if err != nil {
 		return err
 	}
 	return x.withWorkTable(node.Index, read).run(node.Inputs[0], out)
 }
 
-// storeRows adds the output of node to rows, and returns their reader.
-func (x *execution) storeRows(node *plan.Node, rows *PartitionSet) (workTable, error) {
+// storeRows adds the output of node to rows, and returns their reader, which runs in parallel unless keepsOrder is set.
+func (x *execution) storeRows(node *plan.Node, rows *PartitionSet, keepsOrder bool) (workTable, error) {
 	writer := x.newChunkWriter(node.Types, partitioning{}, rows.Add)
 	err := getFirstError(x.run(node, newSerialConsumer(writer.add)), writer.close())
-	return func(next sink) error { return rows.Visit(AllPartitions(), 0, x.newChunksReader(node, next)) }, err
+	return func(out consumer) error {
+		out.isConcurrent = out.isConcurrent && !keepsOrder
+		return x.readChunks(node, out, func(receive func([]byte) error) error { return rows.Visit(AllPartitions(), 0, receive) })
+	}, err
 }
 
 func (x *execution) evaluateSubquery(subquery *plan.Node, kind plan.InitPlanKind) (types.Datum, error) {

@@ -147,7 +147,7 @@ func (x *execution) readChunks(node *plan.Node, out consumer, produce func(recei
 func (x *execution) gatherChunks(node *plan.Node, spans []keys.Span, receive func(chunks []byte) error) error {
 	memory := x.budget.newReservation("broadcast input")
 	defer memory.release()
-	request, err := x.newGatherRequest(node, spans, destination{}, &memory)
+	request, err := x.newGatherRequest(node, spans, partitioning{}, &memory)
 	if err != nil || request == nil {
 		return err
 	}
@@ -175,7 +175,7 @@ func (x *execution) newChunksReader(node *plan.Node, next sink) func(chunks []by
 }
 
 // newGatherRequest runs the broadcast inputs of node. It returns nil if spans has no key.
-func (x *execution) newGatherRequest(node *plan.Node, spans []keys.Span, output destination, memory *reservation) (request *GatherRequest, err error) {
+func (x *execution) newGatherRequest(node *plan.Node, spans []keys.Span, output partitioning, memory *reservation) (request *GatherRequest, err error) {
 	if spans = keys.NewSpanSet(spans...).Spans(); len(spans) == 0 {
 		return nil, nil
 	}
@@ -196,6 +196,9 @@ func (x *execution) newGatherRequest(node *plan.Node, spans []keys.Span, output 
 	broadcasts := make([][]byte, len(node.Inputs)-1)
 	for i := range broadcasts {
 		if broadcasts[i], err = x.encodeBroadcast(node, i, memory); err != nil {
+			return nil, err
+		}
+		if x, err = x.withBroadcastKeys(node, i, broadcasts[i], memory); err != nil {
 			return nil, err
 		}
 	}

@@ -14,7 +14,7 @@ import (
 )
 
 // wireVersion is the version of fragment messages, including their plans, and of pages.
-const wireVersion = 1
+const wireVersion = 2
 
 // fragmentMessage is what a gateway sends to a store, as CBOR.
 type fragmentMessage struct {
@@ -24,19 +24,19 @@ type fragmentMessage struct {
 	// Broadcasts holds the encoded batches of each broadcast input.
 	Broadcasts [][]byte `cbor:"4,keyasint,omitempty"`
 	// CountsRows requests the row counts of EXPLAIN ANALYZE.
-	CountsRows bool        `cbor:"5,keyasint,omitempty"`
-	Output     destination `cbor:"6,keyasint,omitzero"`
-}
-
-// destination describes the input of a stage that receives the output of a fragment. It is zero if the gateway does.
-type destination struct {
-	Partitioning partitioning `cbor:"1,keyasint"`
-	Filter       outputFilter `cbor:"2,keyasint,omitzero"`
+	CountsRows bool `cbor:"5,keyasint,omitempty"`
+	// Partitioning is that of the stage that receives the output. It has no keys if the gateway does.
+	Partitioning partitioning `cbor:"6,keyasint,omitzero"`
+	RowFilters   []rowFilter  `cbor:"7,keyasint,omitempty"`
 }
 
 // encodeFragment returns the message for a Gather or a Stage node.
-func (x *execution) encodeFragment(node *plan.Node, broadcasts [][]byte, output destination) (encoded []byte, err error) {
-	message := fragmentMessage{Version: wireVersion, Environment: x.environment, Broadcasts: broadcasts, CountsRows: x.statistics != nil, Output: output}
+func (x *execution) encodeFragment(node *plan.Node, broadcasts [][]byte, output partitioning) (encoded []byte, err error) {
+	message := fragmentMessage{Version: wireVersion, Environment: x.environment, Broadcasts: broadcasts, CountsRows: x.statistics != nil, Partitioning: output}
+	if node.Kind == plan.KindGather {
+		message.RowFilters = x.rowFilters[node.FindScan()]
+		x.annotateRowFilters(node)
+	}
 	if message.Plan, err = node.EncodeFragment(); err != nil {
 		return nil, err
 	}

@@ -120,6 +120,22 @@ func SelectInRange(rows []uint32, values []int64, first, last int64) []uint32 {
 	return rows[:count]
 }
 
+// SelectInBitmap returns the indexes of the values for which the bit value-base of bitmap is set, in rows, which
+// must be at least as long as values. The bit at bitCount is 0, and stands for all others outside [0, bitCount).
+func SelectInBitmap(rows []uint32, values []int64, bitmap []uint64, base int64, bitCount uint64) []uint32 {
+	rows, _ = rows[:len(values)], bitmap[bitCount/64]
+	done, count := 0, 0
+	if accelerated := bestInstructionSet.selectInBitmap; accelerated != nil && bitCount <= math.MaxUint32 {
+		done, count = accelerated(rows, values, &bitmap[0], base, bitCount)
+	}
+	for i := done; i < len(values); i++ {
+		offset := min(uint64(values[i]-base), bitCount)
+		rows[count] = uint32(i)
+		count += int(bitmap[offset/64] >> (offset % 64) & 1)
+	}
+	return rows[:count]
+}
+
 // MaxFewGroups is the greatest number of groups that SumFewGroups accepts.
 const MaxFewGroups = 8
 

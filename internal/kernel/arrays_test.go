@@ -140,6 +140,38 @@ func TestSelectInRange(t *testing.T) {
 	})
 }
 
+func TestSelectInBitmap(t *testing.T) {
+	checkWithArrays(t, func(t *rapid.T, in arrayInputs) {
+		base, bitCount, expected := in.ints[0]-in.random.Int64N(200), in.random.Uint64N(500), []uint32{}
+		bitmap := make(Selection, bitCount/64+1)
+		for bit := range int(bitCount) {
+			bitmap.AddIf(bit, in.random.IntN(2) == 0)
+		}
+		for i := range in.ints {
+			if in.random.IntN(2) == 0 {
+				in.ints[i] = base + in.random.Int64N(600) - 50
+			}
+			if offset := uint64(in.ints[i] - base); offset < bitCount && bitmap.Contains(int(offset)) {
+				expected = append(expected, uint32(i))
+			}
+		}
+		require.Equal(t, expected, SelectInBitmap(in.codes, in.ints, bitmap, base, bitCount))
+	})
+}
+
+func TestSelectionKeepsIndexes(t *testing.T) {
+	checkWithArrays(t, func(t *rapid.T, in arrayInputs) {
+		selection, indexes, expected := Selection{in.random.Uint64(), math.MaxUint64, 0, in.random.Uint64()}, []uint32{}, []uint32{}
+		for index, row := range selection.ListRows(nil) {
+			if in.random.IntN(3) == 0 {
+				indexes, expected = append(indexes, uint32(index)), append(expected, row)
+			}
+		}
+		selection.Keep(indexes)
+		require.Equal(t, expected, selection.ListRows(nil))
+	})
+}
+
 func TestAppendPacked(t *testing.T) {
 	checkWithArrays(t, func(t *rapid.T, in arrayInputs) {
 		minimum, maximum := FindIntBounds(in.ints)

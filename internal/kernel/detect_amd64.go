@@ -98,7 +98,7 @@ func newAVX512Packer() func(output []byte, values []int64, base int64, width uin
 func newAVX512InstructionSet() instructionSet {
 	wide, narrow := buildLayouts(8, 64), buildLayouts(4, 64)
 	set := instructionSet{
-		name: "avx512", prefetch: prefetchAMD64, pack: newAVX512Packer(),
+		name: "avx512", depositBits: depositBitsBMI2, selectInBitmap: selectInBitmapAVX512, prefetch: prefetchAMD64, pack: newAVX512Packer(),
 		findIntBounds: findIntBoundsAVX512, findCodeBounds: findCodeBoundsAVX512,
 		gatherCodes: gatherCodesAVX512, gatherInts: gatherIntsAVX512,
 		computeOffsets: computeOffsetsAVX512, combineCodes: combineCodesAVX512,
@@ -125,7 +125,7 @@ func newAVX512InstructionSet() instructionSet {
 func newAVX2InstructionSet() instructionSet {
 	wide, narrow := buildLayouts(8, 16), buildLayouts(4, 16)
 	set := instructionSet{
-		name: "avx2", prefetch: prefetchAMD64,
+		name: "avx2", depositBits: depositBitsPortable, prefetch: prefetchAMD64,
 		findIntBounds: findIntBoundsAVX2, findCodeBounds: findCodeBoundsAVX2, combineCodes: combineCodesAVX2, gatherCodes: gatherFewCodesAVX2,
 		selectNotEqual: selectNotEqualAVX2, selectFalse: selectFalseAVX2, addShiftedBytes: addShiftedBytesAVX2,
 		addChecked: addCheckedAVX2, subtractChecked: subtractCheckedAVX2,

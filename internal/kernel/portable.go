@@ -15,6 +15,8 @@ type instructionSet struct {
 
 	// pack fills output with values, which are whole groups. It may be nil.
 	pack func(output []byte, values []int64, base int64, width uint8)
+	// depositBits moves the low bits of source to the positions of the set bits of mask.
+	depositBits func(source, mask uint64) uint64
 	// prefetch may be nil.
 	prefetch func(data []byte)
 
@@ -28,6 +30,7 @@ type instructionSet struct {
 	combineCodes                func(output, high, low []uint32, factor uint64) int
 	selectNotEqual              func(rows, values []uint32, excluded uint64) (done, count int)
 	selectInRange               func(rows []uint32, values []int64, first, extent uint64) (done, count int)
+	selectInBitmap              func(rows []uint32, values []int64, bitmap *uint64, base int64, bitCount uint64) (done, count int)
 	selectFalse                 func(rows []uint32, values []bool) (done, count int)
 	convertBits                 func(output []bool, bits []uint32) int
 	extractBytes                func(output []byte, values []int64, base int64, shift uint64) int
@@ -45,6 +48,7 @@ var (
 	supportedInstructionSets = append(detectVectorInstructionSets(), instructionSet{
 		name:        "portable",
 		filterRange: filterRangePortable,
+		depositBits: depositBitsPortable,
 		unpackInts:  unpackPortable[int64],
 		unpackCodes: unpackPortable[uint32],
 	})
@@ -80,6 +84,13 @@ func unpackPortable[T int64 | uint32](packed Packed, selection Selection, base T
 		}
 	}
 	return count
+}
+
+func depositBitsPortable(source, mask uint64) (result uint64) {
+	for ; source != 0; source, mask = source>>1, mask&(mask-1) {
+		result |= mask & -mask & -(source & 1)
+	}
+	return result
 }
 
 // convertBool compiles to a flag instruction, without a branch.

@@ -60,6 +60,22 @@ func (s Selection) Subtract(other Selection) {
 	}
 }
 
+// Keep narrows s to the given ascending indexes into its selected rows.
+func (s Selection) Keep(indexes []uint32) {
+	next, firstIndex := 0, uint32(0)
+	for group, word := range s {
+		var kept uint64
+		endIndex := firstIndex + uint32(bits.OnesCount64(word))
+		for ; next < len(indexes) && indexes[next] < endIndex; next++ {
+			kept |= 1 << ((indexes[next] - firstIndex) % GroupSize)
+		}
+		if word != ^uint64(0) && kept != 0 {
+			kept = bestInstructionSet.depositBits(kept, word)
+		}
+		s[group], firstIndex = kept, endIndex
+	}
+}
+
 // ListRows returns the selected rows in ascending order, reusing buffer.
 func (s Selection) ListRows(buffer []uint32) []uint32 {
 	rows := slices.Grow(buffer[:0], len(s)*GroupSize)[:len(s)*GroupSize]

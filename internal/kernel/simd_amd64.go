@@ -39,6 +39,11 @@ func selectNotEqualAVX512(rows []uint32, values []uint32, excluded uint64) (done
 func selectInRangeAVX512(rows []uint32, values []int64, first uint64, extent uint64) (done int, count int)
 
 //go:noescape
+func selectInBitmapAVX512(rows []uint32, values []int64, bitmap *uint64, base int64, bitCount uint64) (done int, count int)
+
+func depositBitsBMI2(source uint64, mask uint64) uint64
+
+//go:noescape
 func selectFalseAVX512(rows []uint32, values []bool) (done int, count int)
 
 //go:noescape

@@ -699,6 +699,66 @@ done:
 	VZEROUPPER
 	RET
 
+// func selectInBitmapAVX512(rows []uint32, values []int64, bitmap *uint64, base int64, bitCount uint64) (done int, count int)
+// Requires: AVX, AVX512F, POPCNT
+TEXT ·selectInBitmapAVX512(SB), NOSPLIT, $0-88
+	XORQ         AX, AX
+	MOVQ         values_base+24(FP), CX
+	MOVQ         bitmap+48(FP), DX
+	VPBROADCASTQ base+56(FP), Z0
+	VPBROADCASTQ bitCount+64(FP), Z1
+	MOVL         $0x00000001, BX
+	VPBROADCASTD BX, Z2
+	MOVQ         rows_base+0(FP), BX
+	XORQ         SI, SI
+	VMOVDQU32    laneNumbers<>+0(SB), Z3
+	MOVL         $0x00000010, DI
+	VPBROADCASTD DI, Z4
+	MOVQ         values_len+32(FP), DI
+	SUBQ         $0x10, DI
+	JL           done
+
+loop:
+	VMOVDQU32     (CX)(AX*8), Z5
+	VPSUBQ        Z0, Z5, Z5
+	VPMINUQ       Z1, Z5, Z5
+	VPMOVQD       Z5, Y5
+	VMOVDQU32     64(CX)(AX*8), Z6
+	VPSUBQ        Z0, Z6, Z6
+	VPMINUQ       Z1, Z6, Z6
+	VPMOVQD       Z6, Y6
+	VINSERTI64X4  $0x01, Y6, Z5, Z5
+	VPSRLD        $0x05, Z5, Z6
+	KXNORW        K2, K2, K2
+	VPXORQ        Z2, Z2, Z7
+	VPGATHERDD    (DX)(Z6*4), K2, Z7
+	VPRORVD       Z5, Z7, Z7
+	VPTESTMD      Z2, Z7, K1
+	VPCOMPRESSD.Z Z3, K1, Z5
+	VMOVDQU32     Z5, (BX)(SI*4)
+	KMOVW         K1, R8
+	POPCNTL       R8, R8
+	ADDQ          R8, SI
+	VPADDD        Z4, Z3, Z3
+	ADDQ          $0x10, AX
+	CMPQ          AX, DI
+	JLE           loop
+
+done:
+	MOVQ SI, count+80(FP)
+	MOVQ AX, done+72(FP)
+	VZEROUPPER
+	RET
+
+// func depositBitsBMI2(source uint64, mask uint64) uint64
+// Requires: BMI2
+TEXT ·depositBitsBMI2(SB), NOSPLIT, $0-24
+	MOVQ  source+0(FP), AX
+	MOVQ  mask+8(FP), CX
+	PDEPQ CX, AX, AX
+	MOVQ  AX, ret+16(FP)
+	RET
+
 // func selectFalseAVX512(rows []uint32, values []bool) (done int, count int)
 // Requires: AVX, AVX512BW, AVX512F, AVX512VL, POPCNT
 TEXT ·selectFalseAVX512(SB), NOSPLIT, $0-64

@@ -175,8 +175,12 @@ func (c AggregateCall) listStates() (states []AggregateCall, merge AggregateFunc
 	switch c.Function {
 	case Count, MergeCount:
 		return []AggregateCall{c}, MergeCount
-	case Sum, Min, Max, BoolAnd, BoolOr, BitAnd, BitOr, AnyValue, PairMoments:
+	case Sum, Min, Max, BoolAnd, BoolOr, BitAnd, BitOr, AnyValue, GroupValue, PairMoments:
 		return []AggregateCall{c}, c.Function
+	case MergeAvg:
+		sum.Arguments, sum.Type = c.Arguments[:1], c.Arguments[0].Type
+		count.Function, count.Arguments = MergeCount, c.Arguments[1:]
+		return []AggregateCall{sum, count}, MergeAvg
 	case Avg:
 		return []AggregateCall{sum, count}, MergeAvg
 	case VarPop, VarSamp, StddevPop, StddevSamp, Spread:

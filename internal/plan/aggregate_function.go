@@ -11,16 +11,18 @@ type AggregateFunction string
 // The aggregate functions.
 const (
 	// Count has no argument for count(*).
-	Count      AggregateFunction = "count"
-	Sum        AggregateFunction = "sum"
-	Avg        AggregateFunction = "avg"
-	Min        AggregateFunction = "min"
-	Max        AggregateFunction = "max"
-	BoolAnd    AggregateFunction = "bool_and"
-	BoolOr     AggregateFunction = "bool_or"
-	BitAnd     AggregateFunction = "bit_and"
-	BitOr      AggregateFunction = "bit_or"
-	AnyValue   AggregateFunction = "any_value"
+	Count    AggregateFunction = "count"
+	Sum      AggregateFunction = "sum"
+	Avg      AggregateFunction = "avg"
+	Min      AggregateFunction = "min"
+	Max      AggregateFunction = "max"
+	BoolAnd  AggregateFunction = "bool_and"
+	BoolOr   AggregateFunction = "bool_or"
+	BitAnd   AggregateFunction = "bit_and"
+	BitOr    AggregateFunction = "bit_or"
+	AnyValue AggregateFunction = "any_value"
+	// GroupValue is AnyValue of an argument whose values are equal within each group. Only the optimizer creates it.
+	GroupValue AggregateFunction = "group_value"
 	VarPop     AggregateFunction = "var_pop"
 	VarSamp    AggregateFunction = "var_samp"
 	StddevPop  AggregateFunction = "stddev_pop"

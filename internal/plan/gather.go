@@ -85,6 +85,10 @@ type encodedFragment struct {
 	once sync.Once
 	data []byte
 	err  error
+
+	flowsOnce sync.Once
+	// flows has the result of ListKeyFlows for each index.
+	flows [][]KeyFlow
 }
 
 // EncodeFragment returns the serialized fragment of the Gather or Stage n, without its key ranges.

@@ -33,6 +33,9 @@ const (
 // of the left input. Only such kinds work in a fragment, a lookup join or an Apply.
 func (k JoinKind) CanBroadcast() bool { return k != RightJoin && k != FullJoin }
 
+// NeedsRightRows reports whether a left row without a match yields no output.
+func (k JoinKind) NeedsRightRows() bool { return k == InnerJoin || k == SemiJoin || k == RightJoin }
+
 // HasRightColumns reports whether the output contains the right columns.
 func (k JoinKind) HasRightColumns() bool { return k != SemiJoin && k != AntiJoin && k != MarkJoin }
 
@@ -59,12 +62,12 @@ type Join struct {
 	// HasSmallRightInput is the estimate that a broadcast of the right input costs less than
 	// partitioning both. It implies Kind.CanBroadcast.
 	HasSmallRightInput bool `cbor:"-"`
+	// IsRightInputStable lets an Apply reuse the result of its right input for identical arguments.
+	IsRightInputStable bool `cbor:"-"`
 	// HasSmallLeftInput is the estimate that the left keys are few enough to filter the right input.
 	HasSmallLeftInput bool `cbor:"-"`
 	// KeepsRightOrder is set for an Apply with at most one left row and a sorted right input.
 	KeepsRightOrder bool `cbor:"-"`
-	// LeftRowCount estimates the rows of the left input, or is 0 if there is no estimate.
-	LeftRowCount float64 `cbor:"-"`
 }
 
 func (j *Join) newNode(kind Kind, left, right *Node) *Node {
@@ -91,7 +94,7 @@ func NewLookupJoin(left, right *Node, join Join, keyCount int) *Node {
 	return NewJoin(left, right, join)
 }
 
-// NewApply runs right once per row of left, and joins that row with the result.
+// NewApply runs right for each row of left, and joins that row with the result.
 // Before each run, parameter firstParameter+i is set to arguments[i], an
 // expression over the left columns. The output is in the order of left.
 func NewApply(left, right *Node, join Join, firstParameter int, arguments []*expr.Expr) *Node {

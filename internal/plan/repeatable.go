@@ -107,11 +107,14 @@ func (c *AggregateCall) MayDependOnRowOrder() bool {
 // getVariability describes the result of c. For a partial aggregate, that is the result of merging its rows.
 func (c *AggregateCall) getVariability(columns []variability) variability {
 	input := getMaxVariability(listVariabilities(c.Arguments, columns))
+	if c.Function == GroupValue && input != canonical {
+		return max(input, equivalent) // It is any one of equal values, as a grouping key is.
+	}
 	if input > identical || c.Filter != nil && getVariability(c.Filter, columns) > identical {
 		return arbitrary
 	}
 	switch c.Function {
-	case Min, Max:
+	case Min, Max, GroupValue:
 		if input == canonical {
 			return canonical
 		}

@@ -22,6 +22,9 @@ type Scan struct {
 	// Filter, Project, Join and Limit in the fragment, and the Gather, retain it.
 	IsOrdered bool `cbor:"4,keyasint,omitempty"`
 	IsReverse bool `cbor:"5,keyasint,omitempty"`
+	// RowCount estimates the output, and DistinctCounts the values in the table of each of Columns. 0 is unknown.
+	RowCount       float64   `cbor:"-"`
+	DistinctCounts []float64 `cbor:"-"`
 }
 
 // KeyRange is a set of primary keys. Its expressions are row independent and have
@@ -62,6 +65,8 @@ type KeyFilter struct {
 	Column int
 	// Bounds are implied by Select, and may be cheaper to apply.
 	Bounds []Bound
+	// MayMatchRange is nil, or Column is an integer and the function is false only if no value from low to high matches.
+	MayMatchRange func(low, high int64) bool
 	// Select returns the rows of a batch of Column that may match. The result is valid until the next call.
 	Select func(key *vector.Vector) []uint32
 }

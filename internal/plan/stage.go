@@ -98,6 +98,19 @@ func (n *Node) IsPartial() bool {
 	return n.Aggregate != nil && n.Aggregate.IsPartial || n.Limit != nil && n.Limit.IsPartial
 }
 
+// MayCompareRowOrders reports whether two operators of the subtree n depend on the order of their input, as array_agg
+// or LIMIT does. If they read the same stored rows, those must arrive in the same order.
+func (n *Node) MayCompareRowOrders() bool {
+	count := 0
+	for _, node := range n.ListNodes() {
+		if node.Kind == KindWindow || node.Kind == KindDistinct || node.Limit != nil && !node.Limit.IsPartial || node.Kind == KindInitPlan && node.InitPlanKind == InitPlanArray ||
+			node.Aggregate != nil && slices.ContainsFunc(node.Aggregate.Calls, func(call AggregateCall) bool { return call.MayDependOnRowOrder() }) {
+			count++
+		}
+	}
+	return count > 1
+}
+
 // IsUnordered reports whether no plan can depend on the order of the rows of n.
 func (n *Node) IsUnordered() bool {
 	switch n.Kind {

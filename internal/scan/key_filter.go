@@ -4,7 +4,7 @@ import "tessel/internal/plan"
 
 const (
 	// A key filter pays if at most one row in minKeyFilterRatio passes, because the join tests those again.
-	minKeyFilterRatio = 4
+	minKeyFilterRatio = 2
 	// After a block in which it did not pay, a key filter omits skippedBlockCount blocks.
 	skippedBlockCount = 15
 )
@@ -19,6 +19,9 @@ type keyFilter struct {
 // applyKeyBounds deselects rows without decoding them, and usually whole blocks.
 func (b *blockScanner) applyKeyBounds() {
 	for _, filter := range b.keyFilters {
+		if filter.MayMatchRange != nil {
+			b.reader.FilterBlock(filter.Column, filter.MayMatchRange)
+		}
 		for _, bound := range filter.Bounds {
 			b.reader.FilterCompare(bound.Column, bound.Comparison, bound.Value)
 		}
@@ -26,7 +29,7 @@ func (b *blockScanner) applyKeyBounds() {
 }
 
 func (b *blockScanner) applyKeyFilters() {
-	for i := 0; i < len(b.keyFilters) && b.decoded.RowCount > 0 && len(b.output.Columns) > 1; i++ {
+	for i := 0; i < len(b.keyFilters) && b.decoded.RowCount > 0 && len(b.decoded.Columns) > 1; i++ {
 		filter := &b.keyFilters[i]
 		if filter.skipCount > 0 {
 			filter.skipCount--

@@ -127,12 +127,13 @@ func (b *blockScanner) readBlock(getBound func() (plan.Bound, bool)) (*vector.Ba
 	})
 	clear(b.isDecoded)
 	b.decoded.RowCount = b.reader.CountSelected()
+	b.applyKeyFilters()
 	for i := 0; i < len(b.residual) && b.decoded.RowCount > 0; i++ {
 		if err := b.filterDecoded(b.residual[i].getEvaluator(), b.residual[i].columns); err != nil {
 			return nil, err
 		}
 	}
-	if b.applyKeyFilters(); b.decoded.RowCount == 0 {
+	if b.decoded.RowCount == 0 {
 		return nil, nil
 	}
 	for column := range b.output.Columns {

@@ -2,6 +2,7 @@ package segment
 
 import (
 	"math"
+	"slices"
 	"strings"
 
 	"tessel/internal/expr"
@@ -95,6 +96,13 @@ func (r *Reader) filterRange(c loadedColumn, low, high int64, isComplement bool)
 	c.getPacked(b).FilterRange(r.selection, accepted)
 }
 
+// FilterBlock deselects all rows if mayMatch is false for the bounds of the current block of an integer column.
+func (r *Reader) FilterBlock(column int, mayMatch func(minimum, maximum int64) bool) {
+	if c := r.columns[column]; c.encoding == encodingInteger && !mayMatch(c.blocks[r.blockIndex].minimum, c.blocks[r.blockIndex].maximum) {
+		r.selection = r.selection[:0]
+	}
+}
+
 // FilterNull keeps the rows in which column is NULL if isNull is set, and
 // otherwise the others. It returns false for a column with a dictionary.
 func (r *Reader) FilterNull(column int, isNull bool) (isApplied bool) {
@@ -128,7 +136,12 @@ type CodeSet struct {
 	// If isRange is set, the set is the codes from low to high, or their complement.
 	isRange, isComplement bool
 	low, high             int64
+	// Otherwise, if there are at most maxExcludedRunCount runs of codes that are not in the set, excludedRuns has the first and last of each.
+	excludedRuns [][2]int64
 }
+
+// maxExcludedRunCount is the number of range filters that cost about as much as looking up each code.
+const maxExcludedRunCount = 8
 
 // NewCodeSet returns the set of codes, of a dictionary with entryCount entries.
 func NewCodeSet(entryCount int, codes []uint32) *CodeSet {
@@ -146,6 +159,12 @@ func NewCodeSet(entryCount int, codes []uint32) *CodeSet {
 	runStarts = append(runStarts, int64(entryCount), int64(entryCount))
 	set.isRange, set.isComplement = len(runStarts) <= 4, set.isMember[0]
 	set.low, set.high = runStarts[0], runStarts[1]-1
+	if runStarts = slices.Compact(runStarts); !set.isMember[0] {
+		runStarts = slices.Insert(runStarts, 0, 0)
+	}
+	for i := 0; i+1 < len(runStarts) && len(runStarts) <= 2*maxExcludedRunCount+1; i += 2 {
+		set.excludedRuns = append(set.excludedRuns, [2]int64{runStarts[i], runStarts[i+1] - 1})
+	}
 	return set
 }
 
@@ -155,6 +174,12 @@ func (r *Reader) FilterCodes(column int, set *CodeSet) {
 	c := r.columns[column]
 	if set.isRange {
 		r.filterRange(c, set.low, set.high, set.isComplement)
+		return
+	}
+	if len(set.excludedRuns) > 0 {
+		for _, run := range set.excludedRuns {
+			r.filterRange(c, run[0], run[1], true)
+		}
 		return
 	}
 	b := &c.blocks[r.blockIndex]
@@ -171,9 +196,5 @@ func (r *Reader) SetSelection(selection kernel.Selection) {
 
 // KeepRows narrows the selection to the given ascending indexes into the selected rows.
 func (r *Reader) KeepRows(indexes []uint32) {
-	r.rows = r.selection.ListRows(r.rows)
-	clear(r.selection)
-	for _, index := range indexes {
-		r.selection.Add(int(r.rows[index]))
-	}
+	r.selection.Keep(indexes)
 }

@@ -64,9 +64,19 @@ func shiftLeft(value *big.Int, digits int) *big.Int {
 	return new(big.Int).Mul(value, bigPowerOfTen(digits))
 }
 
+// bigPowersOfTen covers the scales of a quotient of two quotients.
+var bigPowersOfTen = func() (powers [96]*big.Int) {
+	powers[0] = big.NewInt(1)
+	for i := 1; i < len(powers); i++ {
+		powers[i] = new(big.Int).Mul(powers[i-1], big.NewInt(10))
+	}
+	return powers
+}()
+
+// bigPowerOfTen returns an integer that the caller must not modify.
 func bigPowerOfTen(exponent int) *big.Int {
-	if exponent <= MaxFixedScale {
-		return big.NewInt(powersOfTen[exponent])
+	if exponent < len(bigPowersOfTen) {
+		return bigPowersOfTen[exponent]
 	}
 	return new(big.Int).Exp(big.NewInt(10), big.NewInt(int64(exponent)), nil)
 }

@@ -149,8 +149,13 @@ func (n Numeric) DivideToScale(divisor Numeric, scale int, rounding Rounding) (N
 	if quotient, ok := divideFixed(n, divisor, scale, rounding); ok {
 		return quotient, nil
 	}
-	a, b, _ := alignWide(n, divisor)
-	return NumericFromBig(divideRounded(shiftLeft(a, scale), b, rounding), scale), nil
+	a, b := n.Coefficient(), divisor.Coefficient()
+	if shift := scale + divisor.Scale() - n.Scale(); shift >= 0 {
+		a = shiftLeft(a, shift)
+	} else {
+		b = shiftLeft(b, -shift)
+	}
+	return NumericFromBig(divideRounded(a, b, rounding), scale), nil
 }
 
 // Modulo returns the remainder of n/divisor, which has the sign of n.
@@ -184,6 +189,27 @@ func (n Numeric) Rescale(scale int, rounding Rounding) Numeric {
 // SquareRoot returns the square root of n, which must not be negative or NaN,
 // rounded to scale digits.
 func (n Numeric) SquareRoot(scale int) Numeric {
-	radicand := n.Shift(2 * (scale + 1)).Truncate(0).Coefficient()
-	return NumericFromBig(radicand.Sqrt(radicand), scale+1).Round(scale)
+	radicand := n.Coefficient()
+	if shift := 2*(scale+1) - n.Scale(); shift >= 0 {
+		radicand = shiftLeft(radicand, shift)
+	} else {
+		radicand.Quo(radicand, bigPowerOfTen(-shift))
+	}
+	return NumericFromBig(computeIntegerRoot(radicand), scale+1).Round(scale)
+}
+
+// computeIntegerRoot equals big.Int.Sqrt. Newton's method starts just above the root, and so needs two steps instead of seven.
+func computeIntegerRoot(radicand *big.Int) *big.Int {
+	const floatBits = 52
+	if radicand.Sign() == 0 {
+		return radicand
+	}
+	halfShift := uint(max(radicand.BitLen()-2*floatBits+1, 0) / 2)
+	leading, _ := new(big.Int).Rsh(radicand, 2*halfShift).Float64()
+	root, next := big.NewInt(int64(math.Sqrt(leading))+2), new(big.Int)
+	for root.Lsh(root, halfShift); ; root, next = next, root {
+		if next.Rsh(next.Add(next.Quo(radicand, root), root), 1).Cmp(root) >= 0 {
+			return root
+		}
+	}
 }

@@ -57,6 +57,11 @@ func newUnorderedAccumulator(call *plan.AggregateCall, meter *types.WorkMeter) a
 		return &average{sums: newSum(call.Type, meter), resultType: call.Type, counts: newSum(types.Int8, meter)}
 	case plan.Min, plan.BoolAnd:
 		return newExtreme(call.Type, false, meter)
+	case plan.GroupValue:
+		if call.Type.Class() == types.ClassInt {
+			return newExtreme(call.Type, true, meter) // Its results need no conversion.
+		}
+		return &groupValue{values: vector.New(call.Type)}
 	case plan.Max, plan.BoolOr, plan.AnyValue:
 		return newExtreme(call.Type, true, meter)
 	case plan.BitAnd:

@@ -206,6 +206,12 @@ func applyKeyFilter(batch *vector.Batch, filter plan.KeyFilter) *vector.Batch {
 	for _, bound := range filter.Bounds {
 		batch = applyBound(batch, bound)
 	}
+	if filter.MayMatchRange != nil {
+		batch = selectRows(batch, slices.DeleteFunc(vector.ListRows(nil, batch.RowCount), func(row uint32) bool {
+			value := batch.Columns[filter.Column].Get(int(row)).Int()
+			return !filter.MayMatchRange(value, value)
+		}))
+	}
 	if batch.RowCount == 0 {
 		return batch
 	}

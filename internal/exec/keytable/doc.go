@@ -15,6 +15,8 @@
 //	hashed   the packed key and the ID fit in one 64-bit slot: open addressing
 //	wide     otherwise: open addressing on a hash, verified against the words
 //
+// A join knows all of its keys at once, and may index sparse integers by a bitmap instead.
+//
 // A value outside its range at least doubles that range and rebuilds the index, so
 // no statistics are needed. The packed bits of a dictionary are computed once per
 // entry, which makes a dictionary column cost one array read per row.

@@ -12,14 +12,14 @@ const (
 	skippedFilterCount = 15
 )
 
-// BuildFilter speeds up the search for absent keys in a large table, until the next Insert or Reset.
+// BuildFilter speeds up the search for absent keys, until the next Insert or Reset.
 // It builds a Bloom filter with one hash function, an eighth of the size of the index.
 func (t *Table) BuildFilter() {
-	if t.isDirect || len(t.hashed.slots) <= minPrefetchedSlotCount {
+	if t.isDirect || t.bitmap.bitCount > 0 {
 		return
 	}
 	bitCount := t.hashed.referenceBitCount + filterBitCountPerSlot
-	t.filter = resizeAndClear(t.filter, 1<<bitCount/64)
+	t.filter = resizeAndClear(t.filter, max(1<<bitCount/64, 1))
 	t.visitStored(func(packed []uint64, _ int) {
 		for _, key := range packed {
 			bit, _ := locate(key, bitCount)

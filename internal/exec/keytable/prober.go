@@ -159,6 +159,10 @@ func (p *Prober) findWords(keys []*vector.Vector, rowCount int, monitor types.Mo
 	if err := p.read(keys, rowCount, false, monitor); err != nil {
 		return nil, err
 	}
+	if p.table.bitmap.bitCount > 0 {
+		p.findInBitmap()
+		return p.ids, nil
+	}
 	if p.findSingleWords() || p.findDirect() {
 		return p.ids, nil
 	}

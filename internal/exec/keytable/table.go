@@ -38,6 +38,7 @@ type Table struct {
 	// A reference is an ID plus 1, or 0 for none.
 	direct []uint32
 	hashed hashedIndex
+	bitmap bitmapIndex
 	// filter is empty, or is the result of BuildFilter for the current keys.
 	filter []uint64
 
@@ -63,6 +64,7 @@ func (t *Table) Reset() {
 		t.columns[i].reset()
 	}
 	t.inserter.Reset()
+	t.bitmap.bitCount = 0
 	t.expectedCount, t.count = t.count, 0
 	t.codeCache.rowCount, t.codeCache.entries = 0, t.codeCache.entries[:0]
 	t.rebuild(0)
@@ -97,13 +99,16 @@ func (t *Table) FindIntBounds() (minimum, maximum int64, isKnown bool) {
 	if len(t.columns) != 1 || t.columns[0].valueType.Class() != types.ClassInt {
 		return 0, 0, false
 	}
+	if b := &t.bitmap; b.bitCount > 0 {
+		return b.base, b.base + int64(b.bitCount-1), true
+	}
 	minimum, maximum = findBounds(&t.columns[0].words)
 	return minimum, maximum, minimum <= maximum
 }
 
 // MemorySize estimates the bytes in use, in constant time.
 func (t *Table) MemorySize() int64 {
-	size := int64(4*cap(t.direct) + 8*cap(t.hashed.slots) + 8*cap(t.filter))
+	size := int64(4*cap(t.direct) + 8*cap(t.hashed.slots) + 8*cap(t.filter) + 12*cap(t.bitmap.words) + 4*cap(t.bitmap.references))
 	for i := range t.columns {
 		size += t.columns[i].words.MemorySize() + t.columns[i].internedSize + t.columns[i].strings.getMemorySize()
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -163,6 +164,36 @@ func TestWideKeysWithEqualHashesStayApart(t *testing.T) {
 		require.EqualValues(t, first, findKeys(t, table.NewProber(), newKey(first), 1)[0])
 	}
 	require.EqualValues(t, NotFound, findKeys(t, table.NewProber(), newKey(5), 1)[0])
+}
+
+func TestSparseKeysEqualInsertedOnes(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	newKeys := func(count int, base int64) *vector.Vector {
+		keys := vector.New(types.Int8)
+		for range count {
+			keys.AppendDatum(types.NewInt(base + 7*random.Int64N(5000)))
+		}
+		return keys
+	}
+	sparse := New([]types.Type{types.Int8})
+	for _, base := range []int64{0, -20_000, math.MinInt64 + 700, math.MaxInt64 - 36_000} {
+		reference, keys := New([]types.Type{types.Int8}), newKeys(1000, base)
+		sparse.Reset()
+		ids, isInserted := sparse.InsertSparse(nil, keys, true)
+		require.True(t, isInserted)
+		require.Equal(t, reference.Insert([]*vector.Vector{keys}, keys.Length), ids)
+		for _, mayContain := range []func(low, high int64) bool{sparse.NewRangeTest(), reference.NewRangeTest()} {
+			for low := base - 100; low < base+35_100; low += 97 {
+				expected := slices.ContainsFunc(keys.Ints, func(key int64) bool { return low <= key && key <= low+20 })
+				require.Equal(t, expected, mayContain(low, low+20), low)
+			}
+		}
+		probes := []*vector.Vector{newKeys(1000, base-700)}
+		probes[0].Ints[0] = keys.Ints[0]
+		probes[0].SetNull(0)
+		require.Equal(t, reference.NewProber().Find(probes, 1000), sparse.NewProber().Find(probes, 1000))
+		require.Equal(t, reference.NewProber().SelectFound(probes, 1000), sparse.NewProber().SelectFound(probes, 1000))
+	}
 }
 
 func insertKeys(t testing.TB, table *Table, keys []*vector.Vector, rowCount int) []uint32 {

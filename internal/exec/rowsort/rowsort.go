@@ -42,6 +42,10 @@ type sorter struct {
 
 // SortRows sorts rows, which index columns, stably. columns[i] has the values of keys[i]. After an error of meter, their order is arbitrary.
 func SortRows(rows []uint32, columns []*vector.Vector, keys []plan.SortKey, meter *types.WorkMeter) error {
+	columns = slices.Clone(columns)
+	for i := 0; i < len(columns) && len(rows) >= columns[i].Length/2; i++ {
+		columns[i] = alignScales(columns[i])
+	}
 	entries := make([]entry, 2*len(rows))
 	s := sorter{columns: columns, keys: keys, scratch: entries[len(rows):], meter: meter}
 	entries = entries[:len(rows)]
@@ -53,6 +57,32 @@ func SortRows(rows []uint32, columns []*vector.Vector, keys []plan.SortKey, mete
 		rows[i] = entries[i].row
 	}
 	return meter.Err
+}
+
+// alignScales returns a flat column with the order of column. Numerics of several scales become integers if they fit.
+func alignScales(column *vector.Vector) *vector.Vector {
+	if column.Type.Class() != types.ClassNumeric || column.Storage() != vector.StorageDatums {
+		return column
+	}
+	aligned := &vector.Vector{Type: column.Type, Length: column.Length, Nulls: column.Nulls}
+	for row := range column.Length {
+		if value := column.Get(row); !value.IsNull() {
+			aligned.Scale = max(aligned.Scale, value.Numeric().Scale())
+		}
+	}
+	if aligned.Scale > types.MaxFixedScale {
+		return column
+	}
+	aligned.Ints = make([]int64, column.Length)
+	for row := range column.Length {
+		if value := column.Get(row); !value.IsNull() {
+			var isExact bool
+			if aligned.Ints[row], isExact = value.Numeric().ToFixed(aligned.Scale); !isExact || value.Numeric().IsNaN() {
+				return column
+			}
+		}
+	}
+	return aligned
 }
 
 // CompareRows orders rows a and b of flat columns.

@@ -79,6 +79,7 @@ func partitionValues[T Number](values []T, pivot T, includesPivot bool) (count i
 // Each omitted row sorts strictly after all returned rows of its group, and the rows of a group ascend.
 // groups has an ID below groupCount for each row, and limit is positive.
 func SelectLeadingRows(column *vector.Vector, key plan.SortKey, groups []uint32, groupCount, limit int) []uint32 {
+	column = alignScales(column)
 	storage := column.Storage()
 	if storage == vector.StorageDatums {
 		return vector.ListRows(nil, len(groups))

@@ -1,8 +1,6 @@
 package main
 
-import (
-	"github.com/mmcloughlin/avo/build"
-)
+import "github.com/mmcloughlin/avo/build"
 
 // generateCheckedKernels emits AVX2 only: the three arrays in memory limit AVX-512 to about the same speed.
 func generateCheckedKernels() {

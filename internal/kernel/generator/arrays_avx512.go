@@ -234,6 +234,33 @@ func generateSelections() {
 		build.KUNPCKBW(halves[0], halves[1], mask)
 	})
 
+	loop = declareArrayKernel("selectInBitmapAVX512", "func(rows []uint32, values []int64, bitmap *uint64, base int64, bitCount uint64) (done, count int)")
+	integers, bitmap := loop.getElement("values", 8), build.Load(build.Param("bitmap"), build.GP64())
+	base, bitCount, one := wideLanes.broadcastParameter("base"), wideLanes.broadcastParameter("bitCount"), broadcastConstant(1, build.ZMM())
+	loop.emitSelection(laneNumbers, func(mask reg.OpmaskVirtual) {
+		halves := []reg.VecVirtual{build.ZMM(), build.ZMM()}
+		for i, half := range halves {
+			loadVector(integers.Offset(64*i), half)
+			build.VPSUBQ(base, half, half)
+			build.VPMINUQ(bitCount, half, half)
+			build.VPMOVQD(half, half.AsY())
+		}
+		offsets, indexes, words, all := halves[0], build.ZMM(), build.ZMM(), build.K()
+		build.VINSERTI64X4(operand.U8(1), halves[1].AsY(), offsets, offsets)
+		build.VPSRLD(operand.U8(5), offsets, indexes)
+		build.KXNORW(all, all, all)
+		build.VPXORQ(one, one, words)
+		build.VPGATHERDD(operand.Mem{Base: bitmap, Index: indexes, Scale: 4}, all, words)
+		build.VPRORVD(offsets, words, words)
+		build.VPTESTMD(one, words, mask)
+	})
+
+	build.TEXT("depositBitsBMI2", build.NOSPLIT, "func(source, mask uint64) uint64")
+	source, positions := build.Load(build.Param("source"), build.GP64()), build.Load(build.Param("mask"), build.GP64())
+	build.PDEPQ(positions, source, source)
+	build.Store(source, build.ReturnIndex(0))
+	build.RET()
+
 	loop = declareArrayKernel("selectFalseAVX512", "func(rows []uint32, values []bool) (done, count int)")
 	flags, zeros := loop.getElement("values", 1), broadcastConstant(0, build.XMM())
 	loop.emitSelection(laneNumbers, func(mask reg.OpmaskVirtual) { build.VPCMPUB(operand.U8(compareEqual), flags, zeros, mask) })

@@ -57,6 +57,16 @@ func (c *Column) getOtherFraction() float64 {
 	return max(fraction, 0)
 }
 
+// ListSample returns NULL, the common values and the bounds, each with the fraction of the rows that it stands for.
+func (c *Column) ListSample() (values []types.Datum, fractions []float64) {
+	values, fractions = []types.Datum{types.Null}, []float64{c.NullFraction}
+	for _, common := range c.CommonValues {
+		values, fractions = append(values, common.Value), append(fractions, common.Fraction)
+	}
+	boundFraction := c.getOtherFraction() / float64(len(c.Bounds))
+	return append(values, c.Bounds...), append(fractions, slices.Repeat([]float64{boundFraction}, len(c.Bounds))...)
+}
+
 // EstimateEqual returns the fraction of the rows that have value, which is abbreviated and not NULL.
 func (c *Column) EstimateEqual(value types.Datum) float64 {
 	for _, common := range c.CommonValues {

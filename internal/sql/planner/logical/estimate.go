@@ -1,7 +1,9 @@
 package logical
 
 import (
+	"cmp"
 	"math"
+	"slices"
 
 	"tessel/internal/expr"
 	"tessel/internal/plan"
@@ -24,6 +26,10 @@ const (
 	identifierExponent = 0.8
 	// A column with more distinct values than minGrowingFraction of the rows gains values as the table grows.
 	minGrowingFraction = 0.1
+	// A sample finds most values of a column that has up to maxExactDistinctCount.
+	maxExactDistinctCount = 10_000
+	// minUnusedKeyRatio is how many keys a table has for each referenced one if most are considered unused.
+	minUnusedKeyRatio = 4
 )
 
 // domain estimates the values of a column where it is defined, before later filters.
@@ -33,6 +39,8 @@ type domain struct {
 	// values is nil without statistics. Otherwise rowCount is that of the column's table.
 	values   *statistics.Column
 	rowCount float64
+	// source is the node that defines the column, or nil.
+	source *Node
 }
 
 // listKeys returns the primary key and the indexes of the Scan node n.
@@ -44,12 +52,17 @@ func (n *Node) listKeys() []schema.Index {
 func (n *Node) estimateDomain(e *expr.Expr) domain {
 	if e.Kind == expr.KindColumn {
 		if aggregate, isAggregate := n.Operator.(Aggregate); isAggregate && len(aggregate.GroupBy) == 1 && aggregate.GroupBy[0].Index == e.Index {
-			return domain{distinctCount: n.Inputs[0].estimateDomain(e).distinctCount, isUnique: true}
+			return domain{distinctCount: n.Inputs[0].estimateDomain(e).distinctCount, isUnique: true, source: n}
 		}
 		for _, input := range n.Inputs {
 			if input.Outputs.Contains(e.Index) {
 				return input.estimateDomain(e)
 			}
+		}
+	}
+	if index := FindColumn(n.Defined, e.Index); e.Kind == expr.KindColumn && index >= 0 {
+		if copied, isCopied := n.estimateCopiedDomain(index); isCopied {
+			return copied
 		}
 	}
 	if window, isWindow := n.Operator.(Window); isWindow && len(window.PartitionBy) == 0 {
@@ -59,6 +72,44 @@ func (n *Node) estimateDomain(e *expr.Expr) domain {
 		return n.estimateStoredDomain(scan, FindColumn(n.Defined, e.Index))
 	}
 	return n.guessDomain(e.Type == types.Int8 || e.Type == types.UUID)
+}
+
+// estimateCopiedDomain returns the domain of n.Defined[index], if its values are those of other columns or constants.
+func (n *Node) estimateCopiedDomain(index int) (result domain, isCopied bool) {
+	estimateValue := func(input *Node, value *expr.Expr) (domain, bool) {
+		if value.Kind == expr.KindConstant {
+			return domain{distinctCount: 1}, true
+		}
+		return input.estimateDomain(value), value.Kind == expr.KindColumn
+	}
+	switch operator := n.Operator.(type) {
+	case Project:
+		return estimateValue(n.Inputs[0], operator.Values[index])
+	case WorkTable:
+		if operator.Source != nil {
+			result, isCopied = estimateValue(operator.Source, operator.SourceValues[index])
+			result.source, result.isUnique = n, false
+		}
+	case SetOperation:
+		constantCount := 0.0
+		for i := 0; i < len(n.Inputs) && operator.Kind != RecursiveUnion; i++ {
+			if value := operator.InputColumns[i][index]; value.Kind == expr.KindConstant {
+				constantCount, isCopied = constantCount+1, true
+			} else if part, isPartCopied := estimateValue(n.Inputs[i], value); isPartCopied && part.distinctCount > result.distinctCount {
+				result, isCopied = part, true
+			}
+		}
+		result.distinctCount, result.source, result.isUnique = result.distinctCount+constantCount, n, false
+	}
+	return result, isCopied
+}
+
+// FindDistinctCount estimates the values of a column where it is defined, or returns 0 without statistics.
+func (n *Node) FindDistinctCount(column *expr.Expr) float64 {
+	if known := n.estimateDomain(column); known.values != nil {
+		return known.distinctCount
+	}
+	return 0
 }
 
 func (n *Node) guessDomain(isIdentifier bool) domain {
@@ -88,6 +139,7 @@ func (n *Node) estimateStoredDomain(scan Scan, ordinal int) domain {
 	if isUnique {
 		result.distinctCount, result.isUnique = n.RowCount, true
 	}
+	result.source = n
 	return result
 }
 
@@ -108,11 +160,7 @@ func (n *Node) estimateRowCount() float64 {
 	case Join:
 		return estimateJoin(operator, n.Inputs[0], n.Inputs[1])
 	case Aggregate:
-		groupCount := 1.0
-		for _, key := range operator.GroupBy {
-			groupCount *= n.Inputs[0].estimateDomain(key).distinctCount
-		}
-		return min(groupCount, n.Inputs[0].RowCount)
+		return n.Inputs[0].estimateGroupCount(operator.GroupBy)
 	case Limit:
 		return min(EstimateLimit(operator.Count), n.Inputs[0].RowCount)
 	}
@@ -135,21 +183,57 @@ func EstimateLimit(count *expr.Expr) float64 {
 	}
 }
 
-func estimateJoin(join Join, left, right *Node) float64 {
-	leftKeys, rightKeys, remaining := SplitEqualities(join.Condition.Conjuncts(), left.Outputs, right.Outputs)
-	// Join keys are rarely independent, so only the most selective one counts.
-	distinctCount := 1.0
+// estimateKeyCount estimates the combinations of values that the keys of a join can have. Keys are taken as independent,
+// except that those from one table have at most a combination for each of its rows.
+func estimateKeyCount(left, right *Node, leftKeys, rightKeys []*expr.Expr) float64 {
+	counts, sources := make([]float64, len(leftKeys)), [2][]*Node{}
 	for i := range leftKeys {
 		leftDomain, rightDomain := left.estimateDomain(leftKeys[i]), right.estimateDomain(rightKeys[i])
 		switch {
 		case leftDomain.isUnique == rightDomain.isUnique:
-			distinctCount = max(distinctCount, leftDomain.distinctCount, rightDomain.distinctCount)
+			counts[i] = max(leftDomain.distinctCount, rightDomain.distinctCount)
 		case leftDomain.isUnique:
-			distinctCount = max(distinctCount, leftDomain.distinctCount)
+			counts[i] = estimateReferencedCount(leftDomain, left.RowCount, rightDomain)
 		default:
-			distinctCount = max(distinctCount, rightDomain.distinctCount)
+			counts[i] = estimateReferencedCount(rightDomain, right.RowCount, leftDomain)
 		}
+		sources[0], sources[1] = append(sources[0], cmp.Or(leftDomain.source, left)), append(sources[1], cmp.Or(rightDomain.source, right))
 	}
+	if len(counts) == 0 {
+		return 1
+	}
+	result := maxRowCount
+	for _, nodes := range sources {
+		product := 1.0
+		for i, source := range nodes {
+			if slices.Index(nodes, source) < i {
+				continue
+			}
+			combinationCount := 1.0
+			for j, other := range nodes {
+				if other == source {
+					combinationCount *= counts[j]
+				}
+			}
+			product *= min(combinationCount, source.RowCount)
+		}
+		result = min(result, product)
+	}
+	return max(result, slices.Max(counts), 1)
+}
+
+// estimateReferencedCount is estimateKeyCount for a unique key, of which rowCount rows remain, and a column that refers to it.
+// A column may use a small part of the keys, as facts do of a calendar. Queries then select rows within that part.
+func estimateReferencedCount(key domain, rowCount float64, reference domain) float64 {
+	if reference.values == nil || reference.distinctCount > maxExactDistinctCount || reference.distinctCount*minUnusedKeyRatio > key.distinctCount {
+		return key.distinctCount
+	}
+	return min(max(reference.distinctCount, rowCount), key.distinctCount)
+}
+
+func estimateJoin(join Join, left, right *Node) float64 {
+	leftKeys, rightKeys, remaining := SplitEqualities(join.Condition.Conjuncts(), left.Outputs, right.Outputs)
+	distinctCount := estimateKeyCount(left, right, leftKeys, rightKeys)
 	matchCount := left.RowCount * right.RowCount / distinctCount * math.Pow(defaultSelectivity, float64(len(remaining)))
 	switch join.Kind {
 	case plan.InnerJoin:

@@ -76,6 +76,9 @@ type TableFunction struct {
 type WorkTable struct {
 	ID       *expr.Expr
 	RowCount float64
+	// Source is nil, or produces the rows as SourceValues. It serves only estimates.
+	Source       *Node
+	SourceValues []*expr.Expr
 }
 
 // Materialize stores Values of each row of its second input as the work table ID,
@@ -160,7 +163,10 @@ func (o TableFunction) MapExpressions(r Rewriter) Operator {
 }
 
 // MapExpressions implements Operator.
-func (o WorkTable) MapExpressions(r Rewriter) Operator { return WorkTable{r(o.ID), o.RowCount} }
+func (o WorkTable) MapExpressions(r Rewriter) Operator {
+	o.ID = r(o.ID)
+	return o
+}
 
 // MapExpressions implements Operator.
 func (o Filter) MapExpressions(r Rewriter) Operator { return Filter{r(o.Condition)} }

@@ -1,11 +1,14 @@
 package logical
 
 import (
+	"slices"
+	"strings"
 	"time"
 
 	"tessel/internal/expr"
 	"tessel/internal/sql/statistics"
 	"tessel/internal/types"
+	"tessel/internal/vector"
 )
 
 const (
@@ -69,10 +72,7 @@ func predictValue(e *expr.Expr) (value types.Datum, isKnown bool) {
 		e.Contains(func(node *expr.Expr) bool { return node.Kind == expr.KindColumn || node.Kind == expr.KindParameter })) {
 		return types.Null, false
 	}
-	now := types.TimestampFromTime(time.Now())
-	environment := expr.NewFoldingEnvironment()
-	environment.TransactionTime, environment.StatementTime = now, now
-	value, err := e.Evaluate(environment, nil)
+	value, err := e.Evaluate(newPlanningEnvironment(), nil)
 	return statistics.Abbreviate(e.Type, value), err == nil && !value.IsNull()
 }
 
@@ -93,7 +93,49 @@ func (n *Node) estimateCondition(condition *expr.Expr) float64 {
 	if constraint, matches := MatchConstraint(condition, n.Outputs); matches && constraint.Comparison == expr.Equal {
 		return n.estimateEquality(constraint)
 	}
+	if selectivity, isKnown := n.estimateFromSample(condition); isKnown {
+		return selectivity
+	}
 	return defaultSelectivity
+}
+
+// sampledFunctions may run during planning, because their time and their results are bounded by their arguments.
+var sampledFunctions = strings.Fields("~~ !~~ ~~* !~~* + - % lower upper length left right substr substring starts_with extract date_part date_trunc")
+
+// estimateFromSample evaluates a condition on one column for the common values and the histogram bounds of that column.
+func (n *Node) estimateFromSample(condition *expr.Expr) (selectivity float64, isKnown bool) {
+	var column *expr.Expr
+	if condition.Contains(func(e *expr.Expr) bool {
+		if e.Kind == expr.KindColumn && column == nil {
+			column = e
+		}
+		return e.Kind == expr.KindParameter || e.Kind == expr.KindColumn && e.Index != column.Index ||
+			e.Kind == expr.KindCall && len(e.Arguments) > 0 && !slices.Contains(sampledFunctions, e.Function.Name)
+	}) || column == nil || condition.IsVolatile() || !condition.IsSerializable() {
+		return 0, false
+	}
+	values := n.estimateDomain(column).values
+	if values == nil {
+		return 0, false
+	}
+	sample, fractions := values.ListSample()
+	batch := vector.NewBatch([]types.Type{column.Type})
+	for _, value := range sample {
+		batch.AppendRow([]types.Datum{value})
+	}
+	rows, err := expr.Compile(condition.MapColumns(func(int) int { return 0 }), newPlanningEnvironment()).Select(batch, nil)
+	for _, row := range rows {
+		selectivity += fractions[row]
+	}
+	// Half of the last value's share stands for the rows that the sample has missed.
+	return max(selectivity, fractions[len(fractions)-1]/2, minRangeSelectivity), err == nil
+}
+
+func newPlanningEnvironment() *expr.Environment {
+	now := types.TimestampFromTime(time.Now())
+	environment := expr.NewFoldingEnvironment()
+	environment.TransactionTime, environment.StatementTime = now, now
+	return environment
 }
 
 // estimateFromStatistics covers the conditions that get defaultSelectivity on a column without statistics.

@@ -41,7 +41,7 @@ func groupByComparisonKeys(columns *logical.ColumnAllocator, node *logical.Node,
 		if key := toKey(column); key != column {
 			aggregate.GroupBy[i] = columns.NewColumn(key.Type)
 			input = logical.NewProject(input, aggregate.GroupBy[i:i+1], []*expr.Expr{key})
-			aggregate.Calls = append(aggregate.Calls, newAnyValue(column))
+			aggregate.Calls = append(aggregate.Calls, newGroupValue(column))
 			defined = append(defined, column)
 		}
 	}

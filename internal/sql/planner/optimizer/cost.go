@@ -18,6 +18,11 @@ const (
 	lookupCost = 500
 	// minScanCost is what a scan of a small table costs more than a lookup.
 	minScanCost = 5_000
+	// A join spends buildCost on each row of its smaller input, exchangeCost on each row that it partitions,
+	// and outputCost on each row of its result.
+	buildCost    = 10
+	exchangeCost = 6
+	outputCost   = 1
 	// roundTripCost is the cost of running a subquery once more.
 	roundTripCost = 50_000
 )
@@ -57,12 +62,44 @@ func estimateRightInputCost(node *logical.Node, join logical.Join) float64 {
 	}
 	leftKeys, rightKeys, _ := logical.SplitEqualities(join.Condition.Conjuncts(), left.Outputs, right.Outputs)
 	matchCount := estimateMatchCount(left, right, leftKeys, rightKeys)
-	// The join can be a lookup if its condition narrows a key of a scanned table.
-	scan, conditions := right.SplitScan()
-	if scan != nil && len(leftKeys) > 0 && logical.NewFilter(scan, append(conditions, join.Condition)...).EstimateReadCount() < cost {
+	if len(leftKeys) > 0 && narrowsKey(right, join.Condition) {
 		return min(cost, left.RowCount*lookupCost) + matchCount*transferCost
 	}
 	return cost + min(left.RowCount, right.RowCount)*transferCost + matchCount
+}
+
+// narrowsKey reports whether node is a table of which condition narrows a key, so that a join can be a lookup.
+func narrowsKey(node *logical.Node, condition *expr.Expr) bool {
+	scan, conditions := node.SplitScan()
+	return scan != nil && logical.NewFilter(scan, append(conditions, condition)...).EstimateReadCount() < node.EstimateReadCount()
+}
+
+// estimateJoinCost returns the cost of the uncorrelated Join node with its inputs, to compare join orders.
+func estimateJoinCost(node *logical.Node, leftCost, rightCost float64) float64 {
+	join, left, right := node.Operator.(logical.Join), node.Inputs[0], node.Inputs[1]
+	leftKeys, rightKeys, remaining := logical.SplitEqualities(join.Condition.Conjuncts(), left.Outputs, right.Outputs)
+	matchCount := node.RowCount
+	if join.Kind != plan.InnerJoin || len(remaining) > 0 {
+		matchCount = estimateMatchCount(left, right, leftKeys, rightKeys)
+	}
+	resultCost := max(node.RowCount, matchCount) * outputCost
+	if !join.Kind.HasRightColumns() && len(remaining) == 0 {
+		resultCost = node.RowCount * outputCost
+	}
+	if join.Kind.NeedsRightRows() && left.RowCount > right.RowCount {
+		left, right, leftCost, rightCost = right, left, rightCost, leftCost
+	}
+	smallCount, largeCount := min(left.RowCount, right.RowCount), max(left.RowCount, right.RowCount)
+	cost := leftCost + rightCost + smallCount*buildCost + resultCost
+	if smallCount > maxBroadcastRowCount || smallCount*minBroadcastRatio > largeCount {
+		cost += largeCount * exchangeCost
+	} else if join.Kind != plan.InnerJoin && right.RowCount > left.RowCount {
+		cost += min(matchCount, largeCount) * exchangeCost // The left keys filter the right input.
+	}
+	if costByLookup := leftCost + left.RowCount*lookupCost + matchCount*transferCost; costByLookup < cost && len(leftKeys) > 0 && narrowsKey(right, join.Condition) {
+		return costByLookup
+	}
+	return cost
 }
 
 // chooseCheapest returns the cheapest of the candidates that are not nil, or nil.

@@ -17,7 +17,11 @@ type decorrelator struct {
 
 // decorrelate rewrites joins so that their right input does not refer to their left input.
 func (d decorrelator) decorrelate(node *logical.Node) *logical.Node {
-	node = node.MapInputs(d.decorrelate)
+	return d.decorrelateJoin(node.MapInputs(d.decorrelate))
+}
+
+// decorrelateJoin is decorrelate for node alone.
+func (d decorrelator) decorrelateJoin(node *logical.Node) *logical.Node {
 	join, isJoin := node.Operator.(logical.Join)
 	if !isJoin {
 		return node
@@ -47,7 +51,11 @@ func (d decorrelator) decorrelate(node *logical.Node) *logical.Node {
 			extended = logical.NewFilter(extended, join.Condition)
 		}
 	}
-	return chooseCheapest(extended, d.pullIntoJoin(node, join), pushIntoSubquery(node, join))
+	pulled, perRow := d.pullIntoJoin(node, join), pushIntoSubquery(node, join)
+	if extended == nil && pulled == nil {
+		extended = d.unnestJoins(perRow)
+	}
+	return chooseCheapest(extended, pulled, perRow)
 }
 
 // pushIntoSubquery keeps the right input correlated. It runs once per row, so the

@@ -99,7 +99,7 @@ func (d decorrelator) aggregateAfterJoin(left, right, input *logical.Node, condi
 		aggregate.Calls = append(aggregate.Calls, call)
 	}
 	for _, column := range d.columns.ListColumns(left.Outputs) {
-		defined, aggregate.Calls = append(defined, column), append(aggregate.Calls, newAnyValue(column))
+		defined, aggregate.Calls = append(defined, column), append(aggregate.Calls, newGroupValue(column))
 	}
 	result := logical.New(aggregate, defined, logical.NewJoin(plan.LeftJoin, numbered, input, d.guardMatches(left, conditions)))
 	if hasOrder(left) {
@@ -130,7 +130,7 @@ func (d decorrelator) numberRows(input *logical.Node, window logical.Window) *lo
 	return logical.New(window, []*expr.Expr{d.columns.NewColumn(types.Int8)}, input)
 }
 
-// newAnyValue returns the aggregate of a column that has one value in each group.
-func newAnyValue(column *expr.Expr) plan.AggregateCall {
-	return plan.AggregateCall{Function: plan.AnyValue, Type: column.Type, Arguments: []*expr.Expr{column}}
+// newGroupValue returns the aggregate of a column that has one value in each group.
+func newGroupValue(column *expr.Expr) plan.AggregateCall {
+	return plan.AggregateCall{Function: plan.GroupValue, Type: column.Type, Arguments: []*expr.Expr{column}}
 }

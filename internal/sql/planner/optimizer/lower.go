@@ -288,6 +288,12 @@ func (l *lowering) lowerAggregate(node *logical.Node, aggregate logical.Aggregat
 	}
 	indexes, defined := selectColumns(node.Defined, r.columns)
 	aggregate.Calls = selectElements(aggregate.Calls, indexes)
+	keys, dependentKeys := splitDependentKeys(aggregate.GroupBy, node.Inputs[0])
+	_, dependentKeys = selectColumns(dependentKeys, r.columns)
+	aggregate.GroupBy, defined = keys, slices.Concat(defined, dependentKeys)
+	for _, key := range dependentKeys {
+		aggregate.Calls = append(aggregate.Calls, newGroupValue(key))
+	}
 	layout := slices.Concat(aggregate.GroupBy, defined)
 	if len(layout) == 0 {
 		return l.lower(logical.NewSingleRow(), request{})

@@ -70,12 +70,14 @@ func matchLookup(right *logical.Node, leftKeys, rightKeys []*expr.Expr) *lookup 
 }
 
 // isCheaperThanScan compares the lookup, which sends every match to the gateway,
-// with a scan of right. An inner join can run on the stores that scan right.
+// with a scan of right. Few left rows filter that scan by their keys, and an inner join runs within it.
 func (k *lookup) isCheaperThanScan(kind plan.JoinKind, left, right *logical.Node) bool {
 	matchCount := estimateMatchCount(left, right, k.leftKeys[:k.keyCount], k.rightKeys[:k.keyCount])
 	scanCost := minScanCost + right.EstimateReadCount()
-	if kind != plan.InnerJoin || left.RowCount > maxBroadcastRowCount || left.RowCount*minBroadcastRatio > right.RowCount {
+	if left.RowCount > maxBroadcastRowCount || left.RowCount*minBroadcastRatio > right.RowCount {
 		scanCost += right.RowCount * transferCost
+	} else if kind != plan.InnerJoin {
+		scanCost += matchCount * transferCost
 	}
 	keyCount := left.RowCount
 	if k.rows != nil {
@@ -191,7 +193,6 @@ func (l *lowering) lowerJoin(node *logical.Node, operator logical.Join, r reques
 	j.join.HasSmallRightInput = j.join.Kind.CanBroadcast() && canRunOnStores(operator) &&
 		buildCount <= maxBroadcastRowCount && buildCount*minBroadcastRatio <= j.left.RowCount
 	j.join.HasSmallLeftInput = j.join.Kind.CanBroadcast() && j.left.RowCount*minBroadcastRatio <= buildCount
-	j.join.LeftRowCount = j.left.RowCount
 	if !j.join.HasSmallRightInput {
 		left = left.prune(r.columns).gatherFor(r)
 	}
@@ -252,6 +253,7 @@ func (l *lowering) lowerApply(j joinInputs, r request) stream {
 	right := l.lower(j.right, request{columns: r.columns}).gather(r.columns)
 	right.node = runIf(l.newCompiler(nil).Apply(j.guard), right.node)
 	l.parameters = enclosing
+	j.join.IsRightInputStable = !j.right.IsVolatile
 	j.join.KeepsRightOrder = j.left.HasAtMostOneRow && hasOrder(j.right)
 	join, layout := l.compileJoin(j, left, right)
 	left.node, left.layout = plan.NewApply(left.node, right.node, join, firstParameter, l.newCompiler(left.layout).ApplyAll(arguments)), layout

@@ -20,6 +20,10 @@ func (l *lowering) lowerScan(node *logical.Node, conditions []*expr.Expr, r requ
 	filter, gatewayFilter := partition(filter, (*expr.Expr).IsSerializable)
 	needed := r.columns.Union(logical.CollectColumns(gatewayFilter...))
 	scan, layout := l.newScan(node, filter, needed)
+	scan.RowCount = logical.NewFilter(node, conditions...).RowCount
+	for _, column := range layout {
+		scan.DistinctCounts = append(scan.DistinctCounts, node.FindDistinctCount(column))
+	}
 	scan.IsOrdered, scan.IsReverse = matchKeyOrder(node, conditions, r.order)
 
 	compile := l.newCompiler(nil)

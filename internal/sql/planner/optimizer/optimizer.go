@@ -8,8 +8,9 @@
 //     constraints across join equalities, and turns outer joins into inner joins.
 //  3. decorrelate turns correlated subqueries into plain joins where that is possible
 //     and cheaper. The others run once per row. pushFilters then runs again.
-//  4. convertToAntiJoins finds the left joins that keep only rows without a match, and
-//     reorderJoins orders inner joins greedily by estimated size.
+//  4. shareGroupingSets reads the input of ROLLUP once, and aggregateEarly groups before the joins that only add labels.
+//     convertToAntiJoins finds the left joins that keep only rows without a match, and
+//     reorderJoins orders inner, left, semi and anti joins by estimated cost.
 //  5. A lowering pass prunes columns, derives key ranges, selects join methods, and
 //     keeps each operator on the stores for as long as it can run there.
 //  6. plan.Distribute moves the operators that need an exchange to the stores.
@@ -31,7 +32,15 @@ func Optimize(query logical.Query) *plan.Node {
 	for _, initPlan := range query.InitPlans {
 		l.addParameter(initPlan.Column.Index)
 	}
-	result, used := l.lowerQuery(query.Root, query.Outputs)
+	var stored []logical.InitPlan
+	for _, initPlan := range query.InitPlans {
+		if initPlan.Kind == plan.InitPlanRows {
+			initPlan.Root = l.rewrite(initPlan.Root, initPlan.Values, stored)
+			stored = append(stored, initPlan)
+		}
+	}
+	root := l.rewrite(query.Root, query.Outputs, stored)
+	result, used, readers := l.lowerColumns(root, query.Outputs), root.Outer, []*logical.Node{root}
 	for _, initPlan := range slices.Backward(query.InitPlans) {
 		if !used.Contains(initPlan.Column.Index) {
 			continue
@@ -42,9 +51,9 @@ func Optimize(query logical.Query) *plan.Node {
 		}
 		// Below a barrier, a deferred error would reveal that a hidden row has reached it.
 		defersErrors := !l.hasBarrier
-		lowered, outer := l.lowerQuery(subquery, initPlan.Values)
-		result = plan.NewInitPlan(result, lowered, initPlan.Kind, l.parameters[initPlan.Column.Index])
-		result.DefersErrors, used = defersErrors, used.Union(outer)
+		subquery = l.rewrite(logical.NewFilter(subquery, listNeededConditions(initPlan, readers)...), initPlan.Values, stored)
+		result = plan.NewInitPlan(result, l.lowerColumns(subquery, initPlan.Values), initPlan.Kind, l.parameters[initPlan.Column.Index])
+		result.DefersErrors, used, readers = defersErrors, used.Union(subquery.Outer), append(readers, subquery)
 	}
 	if operands := l.barrierOperands; len(operands) > 0 {
 		result = plan.NewInitPlan(result, plan.NewValues(plan.ListTypes(operands), [][]*expr.Expr{operands}), plan.InitPlanScalar, l.parameterCount)
@@ -53,16 +62,14 @@ func Optimize(query logical.Query) *plan.Node {
 	return plan.Distribute(result)
 }
 
-// lowerQuery returns the plan of outputs over root, and its outer columns.
-func (l *lowering) lowerQuery(root *logical.Node, outputs []*expr.Expr) (*plan.Node, logical.ColumnSet) {
-	root = l.rewrite(guardSubqueries(root, outputs))
-	return l.lowerColumns(root, outputs), root.Outer
-}
-
-func (l *lowering) rewrite(node *logical.Node) *logical.Node {
-	node = pushFilters(attachGuards(simplify(addComparisonKeys(l.columns, node))), nil)
+// rewrite runs the passes before the lowering of outputs over node. stored has the optimized InitPlans whose rows node may read.
+func (l *lowering) rewrite(node *logical.Node, outputs []*expr.Expr, stored []logical.InitPlan) *logical.Node {
+	if len(stored) > 0 {
+		node = describeWorkTables(node, stored)
+	}
+	node = pushFilters(attachGuards(simplify(addComparisonKeys(l.columns, guardSubqueries(node, outputs)))), nil)
 	if decorrelated := (decorrelator{columns: l.columns}).decorrelate(node); decorrelated != node {
 		node = pushFilters(decorrelated, nil)
 	}
-	return l.reorderJoins(l.convertToAntiJoins(node))
+	return l.reorderJoins(l.convertToAntiJoins(l.aggregateEarly(l.shareGroupingSets(node))))
 }

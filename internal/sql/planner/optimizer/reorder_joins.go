@@ -1,6 +1,7 @@
 package optimizer
 
 import (
+	"math/bits"
 	"slices"
 
 	"tessel/internal/expr"
@@ -8,64 +9,145 @@ import (
 	"tessel/internal/sql/planner/logical"
 )
 
-// maxReorderedCount limits the relations that are ordered together, which takes cubic time.
-const maxReorderedCount = 16
+const (
+	// maxReorderedCount limits the inputs that are ordered together.
+	maxReorderedCount = 16
+	// maxEnumeratedCount limits the inputs of which all orders are compared, which takes exponential time.
+	maxEnumeratedCount = 8
+)
 
-// reorderJoins orders each tree of inner joins. It repeatedly joins the two
-// relations with the smallest estimated result, and uses cross joins last.
+// reorderJoins gives each tree of inner, left, semi and anti joins its cheapest order. It uses cross joins last.
 func (l *lowering) reorderJoins(node *logical.Node) *logical.Node {
-	var graph joinGraph
-	graph.add(node, maxReorderedCount)
-	for i, relation := range graph.relations {
-		graph.relations[i] = l.deduplicateSemiJoin(relation.MapInputs(l.reorderJoins))
+	graph := newJoinGraph(node)
+	if graph.countInputs() == 1 {
+		return l.deduplicateSemiJoin(node.MapInputs(l.reorderJoins))
 	}
-	for len(graph.relations) > 1 {
-		graph.joinBestPair()
+	graph.addImpliedFilters()
+	graph.collectEquivalences()
+	search := joinSearch{joinGraph: graph, columns: graph.listColumns()}
+	var trees []*joinTree
+	for _, relation := range graph.relations {
+		relation = l.deduplicateSemiJoin(relation.MapInputs(l.reorderJoins))
+		trees = append(trees, &joinTree{node: relation, inputs: 1 << len(trees), cost: relation.EstimateReadCount()})
 	}
-	return graph.relations[0]
+	for i, attached := range graph.attachments {
+		right := l.reorderJoins(attached.right)
+		trees = append(trees, &joinTree{node: right, inputs: 1 << len(trees), cost: right.EstimateReadCount(), attachment: &graph.attachments[i]})
+	}
+	for len(trees) > 1 {
+		if len(trees) <= maxEnumeratedCount {
+			if best := search.enumerateOrders(trees); best != nil {
+				return l.finishTree(best)
+			}
+		}
+		trees = search.joinBestPair(trees)
+	}
+	return l.finishTree(trees[0])
 }
 
-// joinGraph is an inner join of relations on conditions.
-type joinGraph struct {
-	relations  []*logical.Node
-	conditions []*expr.Expr
+// joinTree is a join of some inputs of a joinGraph.
+type joinTree struct {
+	node   *logical.Node
+	inputs inputSet
+	cost   float64
+	// attachment is set if node is its right input, which is not joined yet.
+	attachment *attachment
+	// left and right are nil for a single input.
+	left, right *joinTree
 }
 
-// add adds node as at most capacity relations.
-func (g *joinGraph) add(node *logical.Node, capacity int) {
-	join, isJoin := node.Operator.(logical.Join)
-	if !isJoin || join.Kind != plan.InnerJoin || node.IsCorrelatedJoin() || join.Condition.IsVolatile() || capacity < 2 {
-		g.relations = append(g.relations, node)
-		return
+// finishTree applies deduplicateSemiJoin to the joins of tree.
+func (l *lowering) finishTree(tree *joinTree) *logical.Node {
+	if tree.left == nil {
+		return tree.node
 	}
-	countBefore := len(g.relations)
-	g.add(node.Inputs[0], capacity-1)
-	g.add(node.Inputs[1], capacity-(len(g.relations)-countBefore))
-	g.conditions = append(g.conditions, join.Condition.Conjuncts()...)
+	join, conditions := tree.node, []*expr.Expr(nil)
+	if filter, isFilter := join.Operator.(logical.Filter); isFilter {
+		join, conditions = join.Inputs[0], filter.Condition.Conjuncts()
+	}
+	return logical.NewFilter(l.deduplicateSemiJoin(join.WithInputs(l.finishTree(tree.left), l.finishTree(tree.right))), conditions...)
 }
 
-func (g *joinGraph) joinBestPair() {
-	var all logical.ColumnSet
-	for _, relation := range g.relations {
-		all = all.Union(relation.Outputs)
+type joinSearch struct {
+	*joinGraph
+	columns logical.ColumnSet
+}
+
+// joinTrees returns nil if the trees cannot be joined yet, or if that is a cross join and allowsCrossJoin is not set.
+func (s joinSearch) joinTrees(left, right *joinTree, allowsCrossJoin bool) *joinTree {
+	if left.attachment != nil {
+		left, right = right, left
 	}
-	var best struct {
-		join                  *logical.Node
-		leftIndex, rightIndex int
-		isConnected           bool
-		remaining             []*expr.Expr
+	if left.attachment != nil || right.attachment != nil && !right.attachment.used.Subtract(left.node.Outputs).IsEmpty() {
+		return nil
 	}
-	for rightIndex, right := range g.relations {
-		for leftIndex, left := range g.relations[:rightIndex] {
-			conditions, remaining := splitByColumns(g.conditions, all.Subtract(left.Outputs).Subtract(right.Outputs))
-			join, isConnected := logical.NewJoin(plan.InnerJoin, left, right, conditions...), len(conditions) > 0
-			if best.join == nil || (isConnected && !best.isConnected) || (isConnected == best.isConnected && join.RowCount < best.join.RowCount) {
-				best.join, best.leftIndex, best.rightIndex, best.isConnected, best.remaining = join, leftIndex, rightIndex, isConnected, remaining
+	// Each condition is applied by the first join that has its columns. One without columns belongs to the last.
+	missing := s.columns.Subtract(left.node.Outputs).Subtract(right.node.Outputs)
+	tree := &joinTree{inputs: left.inputs | right.inputs, left: left, right: right}
+	conditions := s.listEqualities(left.inputs, right.inputs)
+	for _, condition := range s.conditions {
+		if !missing.IsUsedBy(condition) && !s.isApplied(condition, left) && !s.isApplied(condition, right) &&
+			(s.columns.IsUsedBy(condition) || bits.OnesCount32(uint32(tree.inputs)) == s.countInputs()) {
+			conditions = append(conditions, condition)
+		}
+	}
+	var join *logical.Node
+	switch {
+	case right.attachment != nil:
+		join = logical.New(right.attachment.join, nil, left.node, right.node)
+		tree.node = logical.NewFilter(join, conditions...)
+	case len(conditions) == 0 && !allowsCrossJoin:
+		return nil
+	default:
+		join = logical.NewJoin(plan.InnerJoin, left.node, right.node, conditions...)
+		tree.node = join
+	}
+	tree.cost = estimateJoinCost(join, left.cost, right.cost)
+	return tree
+}
+
+// isApplied reports whether a join within tree has applied condition.
+func (s joinSearch) isApplied(condition *expr.Expr, tree *joinTree) bool {
+	return tree.left != nil && s.columns.IsUsedBy(condition) && !s.columns.Subtract(tree.node.Outputs).IsUsedBy(condition)
+}
+
+// enumerateOrders returns the cheapest join of all trees that has no cross join, or nil.
+func (s joinSearch) enumerateOrders(trees []*joinTree) *joinTree {
+	best := make([]*joinTree, 1<<len(trees))
+	for i, tree := range trees {
+		best[1<<i] = tree
+	}
+	for set := 3; set < len(best); set++ {
+		// left has the lowest element of set, so each split occurs once.
+		rest := set & (set - 1)
+		for right := rest; right > 0; right = (right - 1) & rest {
+			if left := set &^ right; best[left] != nil && best[right] != nil {
+				if tree := s.joinTrees(best[left], best[right], false); tree != nil && (best[set] == nil || tree.cost < best[set].cost) {
+					best[set] = tree
+				}
 			}
 		}
 	}
-	g.relations[best.leftIndex], g.conditions = best.join, best.remaining
-	g.relations = slices.Delete(g.relations, best.rightIndex, best.rightIndex+1)
+	return best[len(best)-1]
+}
+
+// joinBestPair replaces the two trees with the smallest estimated result by their join.
+func (s joinSearch) joinBestPair(trees []*joinTree) []*joinTree {
+	var best *joinTree
+	for _, allowsCrossJoin := range []bool{false, true} {
+		for i, right := range trees {
+			for _, left := range trees[:i] {
+				if tree := s.joinTrees(left, right, allowsCrossJoin); tree != nil && (best == nil || tree.node.RowCount < best.node.RowCount) {
+					best = tree
+				}
+			}
+		}
+		if best != nil {
+			break
+		}
+	}
+	trees[slices.Index(trees, best.left)] = best
+	return slices.DeleteFunc(trees, func(tree *joinTree) bool { return tree == best.right })
 }
 
 // deduplicateSemiJoin groups the right input of a semi, anti or mark join by the

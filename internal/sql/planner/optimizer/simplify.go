@@ -78,6 +78,8 @@ func foldConstants(e *expr.Expr) *expr.Expr {
 		if value, err := e.Evaluate(expr.NewFoldingEnvironment(), nil); err == nil && !growsByFolding(e, value) {
 			return expr.NewConstant(value, e.Type)
 		}
+	case e.Kind == expr.KindCompare:
+		return compareAsDates(e)
 	}
 	return e
 }

@@ -42,3 +42,7 @@ SELECT a.id, b.id, c.t FROM a LEFT JOIN (b LEFT JOIN c ON c.id = b.id) ON b.k = 
 SELECT a.id, x.one, c.id FROM a LEFT JOIN (SELECT k, 1 AS one FROM b GROUP BY k) x ON x.k = a.k LEFT JOIN c ON c.id = coalesce(x.one, a.id) WHERE x.k IS NULL;
 SELECT b.k, count(*), count(b.id) FROM a LEFT JOIN b USING (k) WHERE b.ts IS NULL GROUP BY b.k;
 SELECT id, (SELECT count(*) FROM a LEFT JOIN b ON b.k = a.k AND b.s = c.s WHERE b.k IS NULL) FROM c;
+SELECT a.id, b.id, c.id FROM a, b, c WHERE a.k = b.k AND b.k = c.k AND c.id = a.k AND a.id IN (SELECT s FROM b);
+SELECT a.id, b.id, c.id FROM a LEFT JOIN b ON b.id = a.id JOIN c ON c.s = coalesce(b.s, 0) AND c.k = a.k WHERE NOT EXISTS (SELECT FROM a z WHERE z.id = b.k AND z.f);
+SELECT a.id, b.id FROM a, b WHERE (a.t = 'a' AND b.s = 1 AND a.id < b.id) OR (a.k IS NULL AND b.s = 2);
+SELECT a.t, a.n, c.d, a.id, count(b.id) FROM a LEFT JOIN b ON b.k = a.k FULL JOIN c ON c.id = a.id GROUP BY a.t, a.n, c.d, a.id;

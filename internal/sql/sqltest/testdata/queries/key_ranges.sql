@@ -38,3 +38,5 @@ SELECT min(id), max(id) FROM a;
 SELECT max(ts) FROM b WHERE k = 2 AND f;
 SELECT min(n) FROM empty;
 SELECT max(k) FROM a WHERE id = 4;
+SELECT id, d < date '2024-01-02' + interval '1 day', d <= timestamp '2024-01-02 01:00', d >= timestamp '2024-01-02 01:00', timestamp '2024-01-02 01:00' > d, d <> timestamp '2024-01-02 01:00', d = timestamp '2024-01-02', d < timestamp 'infinity' FROM a;
+SELECT id FROM c WHERE t = 'a' AND d > date '2024-01-01' + interval '36 hours';

@@ -35,3 +35,9 @@ SELECT id, CASE WHEN (SELECT count(*) FROM c WHERE c.k = a.k) = 1 THEN (SELECT t
 SELECT coalesce((SELECT n FROM b WHERE b.id = a.id AND b.k = a.k), (SELECT n FROM empty), (SELECT n FROM c WHERE id = 5)) FROM a;
 -- fails
 SELECT coalesce(k, (SELECT id FROM b WHERE b.id <> a.id)) FROM a;
+SELECT x.id, y.id FROM a x JOIN b y USING (k) WHERE EXISTS (SELECT FROM c WHERE c.s = y.s AND NOT EXISTS (SELECT FROM b WHERE b.s = x.s));
+SELECT id FROM a WHERE NOT EXISTS (SELECT FROM b WHERE b.f AND NOT EXISTS (SELECT FROM c WHERE c.k = b.k AND c.t = a.t));
+SELECT id, EXISTS (SELECT FROM b LEFT JOIN c ON c.k = b.k AND c.s = a.s WHERE c.id IS NULL AND b.k = coalesce(a.k, 0)) FROM a;
+SELECT a.id, b.id, x FROM a, b JOIN LATERAL (VALUES (a.k)) v (x) ON b.id = v.x;
+SELECT a.id, b.id, c.id FROM a, LATERAL (SELECT * FROM b WHERE b.f AND EXISTS (SELECT FROM c WHERE c.k = b.k AND c.s > a.s)) b LEFT JOIN c ON c.id = b.id;
+SELECT x, (SELECT string_agg(x::text, '' ORDER BY id) FROM (SELECT id FROM c WHERE id > x OFFSET 5) o) FROM (VALUES (1.0), (1.00), (1.0), (NULL), (NULL)) v (x);
