@@ -83,7 +83,6 @@ func Serve(ctx context.Context, config Config, listener net.Listener) error {
 		Meta: config.Meta, Router: config.Router, FS: config.FS, Transactions: transactions, Memory: memory,
 		Catalog: definitions,
 		Activity: activity.NewTracker(activity.Config{
-			ReleaseCounter: definitions.ReleaseCounter, GetUsedEnd: definitions.GetUsedEnd,
 			Meta: config.Meta, Node: config.Node, SlowQueryThreshold: config.SlowQueryThreshold, Logger: config.Logger, Registerer: config.Registerer,
 		}),
 	}

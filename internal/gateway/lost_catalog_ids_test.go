@@ -1,7 +1,6 @@
 package gateway_test
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -12,8 +11,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"tessel/internal/knownbug"
 	"tessel/internal/membership"
+	"tessel/internal/sqlerror"
 	"tessel/internal/testcluster"
 )
 
@@ -75,12 +74,13 @@ func TestResumedCatalogReusesNoLostID(t *testing.T) {
 }
 
 func TestResumedCatalogRepeatsNoSequenceValue(t *testing.T) {
-	if knownbug.ExpectFailure(t, "K247", "a value is repeated") {
-		return
-	}
 	const insert = "INSERT INTO events VALUES (nextval('numbers'))"
-	runAfterCatalogLoss(t, []string{insert}, func(t *testing.T, c client) {
-		require.Equal(t, "2|2", c.run(insert+"; SELECT count(*), count(DISTINCT number) FROM events"), "a value is repeated")
+	runAfterCatalogLoss(t, []string{insert}, func(_ *testing.T, c client) {
+		c.requireError(insert, sqlerror.ObjectNotInPrerequisiteState)
+		c.run("BEGIN; SELECT setval('numbers', 1000); ROLLBACK")
+		c.requireError(insert, sqlerror.ObjectNotInPrerequisiteState)
+		c.run("SELECT setval('numbers', max(number)) FROM events")
+		c.requireResult(insert+"; SELECT count(*), count(DISTINCT number) FROM events", "2|2")
 	})
 }
 
@@ -107,7 +107,7 @@ func (f fixture) loseCatalogWritesBesideGateways(t *testing.T, change func()) (r
 }
 
 func TestResumedCatalogRepeatsNoSequenceValueOfARunningGateway(t *testing.T) {
-	// This exhausts a gateway's first block.
+	// This exhausts the first block.
 	const insert = "INSERT INTO events SELECT nextval('numbers') FROM generate_series(1, 32)"
 	for name, test := range map[string]func(f fixture, resume func()){
 		"idle": func(f fixture, resume func()) {
@@ -119,7 +119,7 @@ func TestResumedCatalogRepeatsNoSequenceValueOfARunningGateway(t *testing.T) {
 			waits := []func() error{f.first.sendAndSleep(takeMany, 0), f.second.sendAndSleep(takeMany, time.Second)}
 			resume()
 			for _, wait := range waits {
-				assert.NoError(f.first.t, wait())
+				assert.Equal(f.first.t, sqlerror.ObjectNotInPrerequisiteState, getCode(wait()))
 			}
 		},
 	} {
@@ -133,6 +133,8 @@ func TestResumedCatalogRepeatsNoSequenceValueOfARunningGateway(t *testing.T) {
 					f.second.run(insert)
 				}
 				test(f, f.loseCatalogWritesBesideGateways(t, insertOnBoth))
+				f.second.requireError(insert, sqlerror.ObjectNotInPrerequisiteState)
+				f.first.run("SELECT setval('numbers', max(number)) FROM events")
 				for range 5 {
 					insertOnBoth()
 				}
@@ -140,56 +142,6 @@ func TestResumedCatalogRepeatsNoSequenceValueOfARunningGateway(t *testing.T) {
 			})
 		})
 	}
-}
-
-// runAfterLostBlocks runs test once the catalog has resumed without the values 1 to 32 that gateway-2 has taken of each sequence in queries.
-func runAfterLostBlocks(t *testing.T, test func(t *testing.T, f fixture, queries []string)) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		f := startFixture(t, testcluster.Options{MetaCount: 1, StoreCount: 6})
-		f.first.run("CREATE TABLE events (number int)")
-		var queries []string
-		for i := range 8 {
-			f.first.run(fmt.Sprintf("CREATE SEQUENCE numbers_%d", i))
-			queries = append(queries, fmt.Sprintf("SELECT nextval('numbers_%d')", i))
-		}
-		f.loseCatalogWritesBesideGateways(t, func() {
-			f.second.run(strings.Join(queries, " FROM generate_series(1, 32); ") + " FROM generate_series(1, 32)")
-		})()
-		time.Sleep(15 * time.Second)
-		test(t, f, queries)
-	})
-}
-
-// runStaggered starts queries 100 ms apart, each on a connection of its own to gateway-1, and waits for them.
-func (f fixture) runStaggered(queries []string) {
-	var waits []func() error
-	for _, sql := range queries {
-		waits = append(waits, client{f.Connect("gateway-1"), f.first.t}.sendAndSleep(sql, 100*time.Millisecond))
-	}
-	for _, wait := range waits {
-		assert.NoError(f.first.t, wait())
-	}
-}
-
-func TestResumedCatalogRepeatsNoSequenceValueOfAGatewayWithoutStores(t *testing.T) {
-	runAfterLostBlocks(t, func(t *testing.T, f fixture, queries []string) {
-		f.Network.Partition([]string{"gateway-2"}, f.ListNames("store"))
-		f.runStaggered(queries)
-		f.Network.Heal()
-		for _, sql := range queries {
-			f.first.requireResult(sql, "34")
-		}
-	})
-}
-
-func TestResumedSequencesWaitForASilentGatewayConcurrently(t *testing.T) {
-	runAfterLostBlocks(t, func(t *testing.T, f fixture, queries []string) {
-		f.Network.Partition([]string{"gateway-2"}, f.ListNames("meta"))
-		startTime := time.Now()
-		f.runStaggered(queries)
-		require.Less(t, time.Since(startTime), 3*time.Second)
-	})
 }
 
 func TestSetvalDeterminesTheNextValueAfterTheCatalogResumes(t *testing.T) {

@@ -182,9 +182,11 @@ func TestSetvalDeterminesAllLaterValuesWithAndWithoutReruns(t *testing.T) {
 	})
 }
 
-// beginSetvalUnseenBySecondGateway calls setval inside the block 1 to 32 of gateway-2, and returns a new connection to that gateway.
+// beginSetvalUnseenBySecondGateway calls setval inside the block 1 to 32, which meta has lost, and returns a new connection to gateway-2.
 func (f fixture) beginSetvalUnseenBySecondGateway(t *testing.T) client {
 	f.second.run("CREATE SEQUENCE invoices; CREATE TABLE drawn (value bigint);" + nextInvoice)
+	f.Crash("meta-1")
+	f.Restart("meta-1")
 	f.Network.Partition([]string{"gateway-2"}, []string{"meta-1", "meta-2", "meta-3"})
 	f.first.run("BEGIN; SELECT setval('invoices', 10)")
 	f.Network.Reset("gateway-2")

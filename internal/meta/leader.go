@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tessel/internal/membership"
+	"tessel/internal/meta/sequencepool"
 	"tessel/internal/protocol"
 	"tessel/internal/replication"
 	"tessel/internal/timeutil"
@@ -33,9 +34,10 @@ type leader struct {
 	// tasks holds the goroutines of the term.
 	tasks sync.WaitGroup
 
-	liveness     livenessTracker
-	heartbeats   heartbeatGate
-	gatewayCalls callRelay
+	liveness      livenessTracker
+	heartbeats    heartbeatGate
+	gatewayCalls  callRelay
+	sequencePools sequencepool.Pools
 	// operatorEnds fires after Scheduler.Finish.
 	operatorEnds broadcast
 	stateCheck   stateCheck

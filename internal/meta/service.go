@@ -145,6 +145,7 @@ func (s *Service) registerReplicaHandlers() {
 	protocol.WitnessTerm.Handle(s.config.Server, s.witnessTerm)
 	handleAsLeader(s, protocol.GetTimestamps, (*leader).getTimestamps)
 	handleAsLeader(s, protocol.RaiseCatalogWatermark, (*leader).raiseCatalogWatermark)
+	handleAsLeader(s, protocol.RunPoolCommands, (*leader).runPoolCommands)
 	handleAsLeader(s, protocol.Heartbeat, (*leader).recordHeartbeat)
 	handleAsLeader(s, protocol.FindLostSyncs, (*leader).findLostSyncs)
 	handleAsLeader(s, protocol.WatchNodes, (*leader).watchNodes)

@@ -795,10 +795,6 @@ type GatewayCall struct {
 	ListsSessions   bool           `protobuf:"varint,3,opt,name=lists_sessions,json=listsSessions,proto3" json:"lists_sessions,omitempty"`
 	ListsStatements bool           `protobuf:"varint,4,opt,name=lists_statements,json=listsStatements,proto3" json:"lists_statements,omitempty"`
 	Signal          *SessionSignal `protobuf:"bytes,5,opt,name=signal,proto3" json:"signal,omitempty"`
-	// If not 0, the gateway returns the unused values of its block of this counter.
-	ReleasedCounterId uint32 `protobuf:"varint,10,opt,name=released_counter_id,json=releasedCounterId,proto3" json:"released_counter_id,omitempty"`
-	// If set, the gateway also reports used_end, and limits the release so that its answer is in time.
-	ReportsUsedEnd bool `protobuf:"varint,11,opt,name=reports_used_end,json=reportsUsedEnd,proto3" json:"reports_used_end,omitempty"`
 	// The store whose marks to list, or 0.
 	SyncMarkNodeId uint64 `protobuf:"varint,6,opt,name=sync_mark_node_id,json=syncMarkNodeId,proto3" json:"sync_mark_node_id,omitempty"`
 	// The owners of locks, for each gateway to claim its own.
@@ -872,20 +868,6 @@ func (x *GatewayCall) GetSignal() *SessionSignal {
 	return nil
 }
 
-func (x *GatewayCall) GetReleasedCounterId() uint32 {
-	if x != nil {
-		return x.ReleasedCounterId
-	}
-	return 0
-}
-
-func (x *GatewayCall) GetReportsUsedEnd() bool {
-	if x != nil {
-		return x.ReportsUsedEnd
-	}
-	return false
-}
-
 func (x *GatewayCall) GetSyncMarkNodeId() uint64 {
 	if x != nil {
 		return x.SyncMarkNodeId
@@ -913,10 +895,6 @@ type GatewayAnswer struct {
 	// The time that statements covers.
 	WindowSeconds float64      `protobuf:"fixed64,6,opt,name=window_seconds,json=windowSeconds,proto3" json:"window_seconds,omitempty"`
 	SignalResult  SignalResult `protobuf:"varint,7,opt,name=signal_result,json=signalResult,proto3,enum=tessel.SignalResult" json:"signal_result,omitempty"`
-	// The values of the released counter that stay reserved. It is absent after a failure.
-	ReservedCount *uint64 `protobuf:"varint,10,opt,name=reserved_count,json=reservedCount,proto3,oneof" json:"reserved_count,omitempty"`
-	// It exceeds each value of the released counter that the gateway has returned, also after a failure.
-	UsedEnd uint64 `protobuf:"varint,11,opt,name=used_end,json=usedEnd,proto3" json:"used_end,omitempty"`
 	// The last SyncMark that the gateway has received of each of the store's runs.
 	SyncMarks     []uint64     `protobuf:"fixed64,8,rep,packed,name=sync_marks,json=syncMarks,proto3" json:"sync_marks,omitempty"`
 	LockClaims    []*LockClaim `protobuf:"bytes,12,rep,name=lock_claims,json=lockClaims,proto3" json:"lock_claims,omitempty"`
@@ -1001,20 +979,6 @@ func (x *GatewayAnswer) GetSignalResult() SignalResult {
 		return x.SignalResult
 	}
 	return SignalResult_SIGNAL_RESULT_NO_SESSION
-}
-
-func (x *GatewayAnswer) GetReservedCount() uint64 {
-	if x != nil && x.ReservedCount != nil {
-		return *x.ReservedCount
-	}
-	return 0
-}
-
-func (x *GatewayAnswer) GetUsedEnd() uint64 {
-	if x != nil {
-		return x.UsedEnd
-	}
-	return 0
 }
 
 func (x *GatewayAnswer) GetSyncMarks() []uint64 {
@@ -1309,19 +1273,17 @@ const file_monitoring_proto_rawDesc = "" +
 	"\rbucket_counts\x18\x02 \x03(\x04R\fbucketCounts\x12\x1f\n" +
 	"\verror_count\x18\x03 \x01(\x04R\n" +
 	"errorCount\x12#\n" +
-	"\rtotal_seconds\x18\x04 \x01(\x01R\ftotalSeconds\"\x88\x03\n" +
+	"\rtotal_seconds\x18\x04 \x01(\x01R\ftotalSeconds\"\xba\x02\n" +
 	"\vGatewayCall\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12#\n" +
 	"\rgateway_index\x18\x02 \x01(\rR\fgatewayIndex\x12%\n" +
 	"\x0elists_sessions\x18\x03 \x01(\bR\rlistsSessions\x12)\n" +
 	"\x10lists_statements\x18\x04 \x01(\bR\x0flistsStatements\x12-\n" +
-	"\x06signal\x18\x05 \x01(\v2\x15.tessel.SessionSignalR\x06signal\x12.\n" +
-	"\x13released_counter_id\x18\n" +
-	" \x01(\rR\x11releasedCounterId\x12(\n" +
-	"\x10reports_used_end\x18\v \x01(\bR\x0ereportsUsedEnd\x12)\n" +
+	"\x06signal\x18\x05 \x01(\v2\x15.tessel.SessionSignalR\x06signal\x12)\n" +
 	"\x11sync_mark_node_id\x18\x06 \x01(\x04R\x0esyncMarkNodeId\x125\n" +
 	"\vlock_owners\x18\f \x03(\v2\x14.tessel.RowLockOwnerR\n" +
-	"lockOwners\"\xe4\x03\n" +
+	"lockOwnersJ\x04\b\n" +
+	"\x10\vJ\x04\b\v\x10\f\"\x96\x03\n" +
 	"\rGatewayAnswer\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12!\n" +
 	"\fgateway_name\x18\x02 \x01(\tR\vgatewayName\x12\x1d\n" +
@@ -1332,15 +1294,12 @@ const file_monitoring_proto_rawDesc = "" +
 	"statements\x18\x05 \x03(\v2\x18.tessel.StatementLatencyR\n" +
 	"statements\x12%\n" +
 	"\x0ewindow_seconds\x18\x06 \x01(\x01R\rwindowSeconds\x129\n" +
-	"\rsignal_result\x18\a \x01(\x0e2\x14.tessel.SignalResultR\fsignalResult\x12*\n" +
-	"\x0ereserved_count\x18\n" +
-	" \x01(\x04H\x00R\rreservedCount\x88\x01\x01\x12\x19\n" +
-	"\bused_end\x18\v \x01(\x04R\ausedEnd\x12\x1d\n" +
+	"\rsignal_result\x18\a \x01(\x0e2\x14.tessel.SignalResultR\fsignalResult\x12\x1d\n" +
 	"\n" +
 	"sync_marks\x18\b \x03(\x06R\tsyncMarks\x122\n" +
 	"\vlock_claims\x18\f \x03(\v2\x11.tessel.LockClaimR\n" +
-	"lockClaimsB\x11\n" +
-	"\x0f_reserved_count\"T\n" +
+	"lockClaimsJ\x04\b\n" +
+	"\x10\vJ\x04\b\v\x10\f\"T\n" +
 	"\tLockClaim\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x1d\n" +
 	"\n" +
@@ -1418,7 +1377,6 @@ func file_monitoring_proto_init() {
 		return
 	}
 	file_rowlock_proto_init()
-	file_monitoring_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

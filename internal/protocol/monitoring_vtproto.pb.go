@@ -273,8 +273,6 @@ func (m *GatewayCall) CloneVT() *GatewayCall {
 	r.ListsSessions = m.ListsSessions
 	r.ListsStatements = m.ListsStatements
 	r.Signal = m.Signal.CloneVT()
-	r.ReleasedCounterId = m.ReleasedCounterId
-	r.ReportsUsedEnd = m.ReportsUsedEnd
 	r.SyncMarkNodeId = m.SyncMarkNodeId
 	if rhs := m.LockOwners; rhs != nil {
 		tmpContainer := make([]*RowLockOwner, len(rhs))
@@ -304,7 +302,6 @@ func (m *GatewayAnswer) CloneVT() *GatewayAnswer {
 	r.IsMissing = m.IsMissing
 	r.WindowSeconds = m.WindowSeconds
 	r.SignalResult = m.SignalResult
-	r.UsedEnd = m.UsedEnd
 	if rhs := m.Sessions; rhs != nil {
 		tmpContainer := make([]*SessionInfo, len(rhs))
 		for k, v := range rhs {
@@ -318,10 +315,6 @@ func (m *GatewayAnswer) CloneVT() *GatewayAnswer {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Statements = tmpContainer
-	}
-	if rhs := m.ReservedCount; rhs != nil {
-		tmpVal := *rhs
-		r.ReservedCount = &tmpVal
 	}
 	if rhs := m.SyncMarks; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
@@ -1127,21 +1120,6 @@ func (m *GatewayCall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x62
 		}
 	}
-	if m.ReportsUsedEnd {
-		i--
-		if m.ReportsUsedEnd {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x58
-	}
-	if m.ReleasedCounterId != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReleasedCounterId))
-		i--
-		dAtA[i] = 0x50
-	}
 	if m.SyncMarkNodeId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SyncMarkNodeId))
 		i--
@@ -1231,16 +1209,6 @@ func (m *GatewayAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0x62
 		}
-	}
-	if m.UsedEnd != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UsedEnd))
-		i--
-		dAtA[i] = 0x58
-	}
-	if m.ReservedCount != nil {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ReservedCount))
-		i--
-		dAtA[i] = 0x50
 	}
 	if len(m.SyncMarks) > 0 {
 		for iNdEx := len(m.SyncMarks) - 1; iNdEx >= 0; iNdEx-- {
@@ -1793,12 +1761,6 @@ func (m *GatewayCall) SizeVT() (n int) {
 	if m.SyncMarkNodeId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SyncMarkNodeId))
 	}
-	if m.ReleasedCounterId != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReleasedCounterId))
-	}
-	if m.ReportsUsedEnd {
-		n += 2
-	}
 	if len(m.LockOwners) > 0 {
 		for _, e := range m.LockOwners {
 			l = e.SizeVT()
@@ -1845,12 +1807,6 @@ func (m *GatewayAnswer) SizeVT() (n int) {
 	}
 	if len(m.SyncMarks) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.SyncMarks)*8)) + len(m.SyncMarks)*8
-	}
-	if m.ReservedCount != nil {
-		n += 1 + protohelpers.SizeOfVarint(uint64(*m.ReservedCount))
-	}
-	if m.UsedEnd != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.UsedEnd))
 	}
 	if len(m.LockClaims) > 0 {
 		for _, e := range m.LockClaims {
@@ -3843,45 +3799,6 @@ func (m *GatewayCall) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedCounterId", wireType)
-			}
-			m.ReleasedCounterId = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ReleasedCounterId |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 11:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReportsUsedEnd", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.ReportsUsedEnd = bool(v != 0)
 		case 12:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LockOwners", wireType)
@@ -4187,45 +4104,6 @@ func (m *GatewayAnswer) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field SyncMarks", wireType)
-			}
-		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReservedCount", wireType)
-			}
-			var v uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.ReservedCount = &v
-		case 11:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UsedEnd", wireType)
-			}
-			m.UsedEnd = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.UsedEnd |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
 			}
 		case 12:
 			if wireType != 2 {

@@ -2,10 +2,8 @@ package activity
 
 import (
 	"context"
-	"sync"
 	"time"
 
-	"tessel/internal/keys"
 	"tessel/internal/metaclient"
 	"tessel/internal/protocol"
 	"tessel/internal/sqlerror"
@@ -55,32 +53,9 @@ func (t *Tracker) answerCalls(ctx context.Context) {
 		// After an error, Call has waited between its attempts.
 		response, _ := metaclient.Call(ctx, t.config.Meta, protocol.PollGatewayCalls, request)
 		request = &protocol.PollGatewayCallsRequest{NodeId: request.NodeId}
-		var releases sync.WaitGroup
 		for _, call := range response.GetCalls() {
-			answer := t.answerCall(call)
-			request.Answers = append(request.Answers, answer)
-			if call.ReleasedCounterId != 0 {
-				releases.Go(func() { t.releaseCounter(ctx, call, answer) })
-			}
+			request.Answers = append(request.Answers, t.answerCall(call))
 		}
-		releases.Wait()
-	}
-}
-
-// releaseCounter completes answer for the released_counter_id of call. Cancel requests and later calls wait behind it.
-func (t *Tracker) releaseCounter(ctx context.Context, call *protocol.GatewayCall, answer *protocol.GatewayAnswer) {
-	id, timeout := keys.TableID(call.ReleasedCounterId), forwardTimeout/2
-	if call.ReportsUsedEnd {
-		// A failed release only leaves a gap, but values repeat if meta's timeout for the answer expires.
-		timeout = forwardTimeout / 8
-	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	if reservedCount, err := t.config.ReleaseCounter(ctx, id); err == nil {
-		answer.ReservedCount = &reservedCount
-	}
-	if call.ReportsUsedEnd {
-		answer.UsedEnd = t.config.GetUsedEnd(id)
 	}
 }
 

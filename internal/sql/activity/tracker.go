@@ -15,7 +15,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
 
-	"tessel/internal/keys"
 	"tessel/internal/metaclient"
 	"tessel/internal/protocol"
 	"tessel/internal/timeutil"
@@ -30,10 +29,6 @@ type Config struct {
 	Meta *metaclient.Client
 	// Node describes this gateway, which has joined the cluster.
 	Node *protocol.Node
-	// ReleaseCounter answers the released_counter_id of a protocol.GatewayCall.
-	ReleaseCounter func(context.Context, keys.TableID) (reservedCount uint64, err error)
-	// GetUsedEnd answers its reports_used_end, without a request.
-	GetUsedEnd func(keys.TableID) uint64
 	// SlowQueryThreshold is the duration from which a statement is logged, or 0 for no log.
 	SlowQueryThreshold time.Duration
 	Logger             *slog.Logger

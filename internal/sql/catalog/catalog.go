@@ -58,8 +58,9 @@ type Catalog struct {
 	startTime     time.Time
 
 	// counters holds a *counter for each keys.TableID.
-	counters  sync.Map
-	estimates estimateCache
+	counters    sync.Map
+	poolBatcher *poolBatcher
+	estimates   estimateCache
 	// dropSignal wakes the deletion of dropped spans.
 	dropSignal syncutil.Signal
 }
@@ -75,6 +76,7 @@ func New(meta *metaclient.Client, router *routing.Router, transactions *txn.Clie
 	c := &Catalog{
 		meta: meta, router: router, transactions: transactions, memory: memory, logger: logger, startTime: time.Now(),
 		loadPermit: syncutil.NewSemaphore(1), observationPermit: syncutil.NewSemaphore(1), dropSignal: syncutil.NewSignal(),
+		poolBatcher: newPoolBatcher(meta),
 	}
 	c.estimates.entries = map[keys.TableID]*estimateEntry{}
 	c.versions.Store(&[]cachedVersion{})

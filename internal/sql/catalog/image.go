@@ -41,6 +41,8 @@ func (c *Catalog) ReadImage(ctx context.Context, reader *txn.Transaction) (*Imag
 				image.Statistics[table.ID] = stored
 			}
 		} else if relation.Sequence != nil {
+			definition.Sequence = new(*relation.Sequence)
+			definition.Sequence.NeedsSetval = !c.isSequenceIntact(relation.Sequence)
 			counterIDs = append(counterIDs, relation.Sequence.listCounterIDs()...)
 		}
 		image.Relations = append(image.Relations, definition)

@@ -23,6 +23,7 @@ func (c *Catalog) Run(ctx context.Context) {
 	var background sync.WaitGroup
 	defer background.Wait()
 	background.Go(func() { c.maintainStatistics(ctx) })
+	background.Go(func() { c.poolBatcher.Run(ctx) })
 	background.Go(func() { c.preloadSnapshots(ctx) })
 	for {
 		var err error
@@ -30,7 +31,7 @@ func (c *Catalog) Run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-dropTicker.C:
-			err = errors.Join(c.deleteDroppedSpans(ctx), c.repeatDueDrops(ctx), c.deleteUnusedBounds(ctx))
+			err = errors.Join(c.deleteDroppedSpans(ctx), c.repeatDueDrops(ctx))
 		case <-c.dropSignal:
 			err = c.deleteDroppedSpans(ctx)
 		case <-estimateTicker.C:

@@ -13,7 +13,7 @@ import (
 // lockPollInterval is the time between two look-ups of locks that a transaction waits for.
 const lockPollInterval = 10 * time.Millisecond
 
-// observation lists the table locks and counter bounds that a gateway has found after it received a watermark. It is immutable.
+// observation lists the table locks that a gateway has found after it received a watermark. It is immutable.
 type observation struct {
 	watermark protocol.Timestamp
 	// startTS was issued before the look-ups, and endTS after them.
@@ -21,9 +21,6 @@ type observation struct {
 	lockedIDs      []keys.TableID
 	// isSettled is set if the version key had no lock. The catalog then stays as at endTS until the watermark rises.
 	isSettled bool
-	// bounds is keyed by counter ID. boundsChangeTS is the endTS of the first observation with the same bounds.
-	bounds         map[keys.TableID]counterBound
-	boundsChangeTS protocol.Timestamp
 }
 
 // raiseWatermark raises the watermark to a new timestamp, so that every gateway makes a new observation.
@@ -78,9 +75,6 @@ func (c *Catalog) observeLocks(ctx context.Context, minTS protocol.Timestamp) (*
 		if next.endTS, err = c.meta.GetTimestamp(ctx); err != nil {
 			return nil, err
 		}
-	}
-	if err := c.observeBounds(ctx, c.observation.Load(), next); err != nil {
-		return nil, err
 	}
 	c.observation.Store(next)
 	return next, nil

@@ -31,7 +31,8 @@ const (
 	buildHeartbeatsTableID
 	// reportedDropsTableID has the timestamp of each drop that meta has been told of, until the safe point passes it.
 	reportedDropsTableID
-	counterBoundsTableID
+	// 0.2.2 has left rows under this ID, which nothing reads.
+	_
 )
 
 // formatVersion starts every value of the system tables. A value of version 1 decodes in the same way.
@@ -82,6 +83,12 @@ type Sequence struct {
 	MinIndex uint64 `cbor:",omitempty"`
 	// Previous is set if a setval has moved the sequence back and kept Origin.
 	Previous PreviousCounter `cbor:",omitzero"`
+	// CacheSize is the n of CACHE n. 0 means 1.
+	CacheSize uint64 `cbor:",omitempty"`
+	// Timeline is that of the catalog when the counter was started.
+	Timeline uint64 `cbor:",omitempty"`
+	// NeedsSetval is set in a backup of a sequence whose counter may have lost writes, and after its restore.
+	NeedsSetval bool `cbor:",omitempty"`
 	// OwnerID and OwnerColumnID name the column that the sequence is dropped with, if not 0.
 	OwnerID       keys.TableID
 	OwnerColumnID schema.ColumnID

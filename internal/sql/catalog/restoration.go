@@ -150,7 +150,7 @@ func (r *Restoration) putRelation(editor *Editor, relation Relation) error {
 	} else if old := relation.Sequence; old != nil {
 		relation.Sequence = new(*old)
 		relation.Sequence.CounterID, relation.Sequence.OwnerID = r.newIDs[old.CounterID], r.newIDs[old.OwnerID]
-		relation.Sequence.Previous.ID = r.newIDs[old.Previous.ID]
+		relation.Sequence.Previous.ID, relation.Sequence.Timeline = r.newIDs[old.Previous.ID], r.catalog.getTimeline()
 		for _, id := range old.listCounterIDs() {
 			if err := writeValue(editor.transaction, newSystemKey(countersTableID, r.newIDs[id]), r.image.Counters[id]); err != nil {
 				return err

@@ -26,19 +26,45 @@ func (s *Sequence) listCounterIDs() []keys.TableID {
 	return []keys.TableID{s.CounterID, s.Previous.ID}
 }
 
-// NextValue returns an unused value of a sequence. Values are in order on each gateway, and may have gaps.
-// takenCount is the number of values that the statement has taken before. It must call TrimBlock at its end.
-// setval is nil, or the transaction's last such call on the sequence.
-func (c *Catalog) NextValue(ctx context.Context, relation *Relation, takenCount uint64, setval *SetvalCall) (_ int64, err error) {
-	sequence := relation.Sequence
-	limit := sequence.Maximum
-	if sequence.Increment < 0 {
-		limit = sequence.Minimum
+// getLastIndex returns the number of whole increments from Origin to the limit of s.
+func (s *Sequence) getLastIndex() uint64 {
+	limit := s.Maximum
+	if s.Increment < 0 {
+		limit = s.Minimum
 	}
-	lastIndex, _ := sequence.countSteps(limit)
+	lastIndex, _ := s.countSteps(limit)
+	return lastIndex
+}
+
+// countRemaining returns the number of values that s has after index.
+func (s *Sequence) countRemaining(index uint64) uint64 {
+	lastIndex := s.getLastIndex()
+	return lastIndex - min(index, lastIndex)
+}
+
+// isSequenceIntact reports whether the catalog has lost no writes since the counter of sequence was started.
+func (c *Catalog) isSequenceIntact(sequence *Sequence) bool {
+	return !sequence.NeedsSetval && sequence.Timeline >= c.getTimeline()
+}
+
+func (c *Catalog) checkSequenceIntact(relation *Relation) error {
+	if c.isSequenceIntact(relation.Sequence) {
+		return nil
+	}
+	return sqlerror.New(sqlerror.ObjectNotInPrerequisiteState, "sequence %q may repeat values, because the catalog may have lost writes", relation.Name).
+		WithHint("Call setval with a value above all that the sequence has returned.")
+}
+
+// NextValue returns an unused value of a sequence. cache is the session's if the sequence has a CacheSize above 1, or else
+// the statement's. setval is nil, or the transaction's last such call on the sequence.
+func (c *Catalog) NextValue(ctx context.Context, relation *Relation, cache *SequenceCache, setval *SetvalCall) (_ int64, err error) {
+	if err := c.checkSequenceIntact(relation); err != nil {
+		return 0, err
+	}
+	sequence := relation.Sequence
 	index, isReused := setval.reuseIndex(sequence)
 	if !isReused {
-		if index, err = c.takeBoundedValue(ctx, *sequence, lastIndex, takenCount); err != nil {
+		if index, err = c.takeIndex(ctx, relation, cache); err != nil {
 			return 0, err
 		}
 		setval.recordIndex(sequence, index)
@@ -46,39 +72,10 @@ func (c *Catalog) NextValue(ctx context.Context, relation *Relation, takenCount 
 	if sequence.IsOriginUsed {
 		index++
 	}
-	if index > lastIndex {
+	if index > sequence.getLastIndex() {
 		return 0, sqlerror.New(sqlerror.SequenceGeneratorLimitExceeded, "nextval: reached the limit of sequence %q", relation.Name)
 	}
 	return sequence.Origin + int64(index)*sequence.Increment, nil
-}
-
-// takeBoundedValue is takeValue for the values from the counter's bound on.
-func (c *Catalog) takeBoundedValue(ctx context.Context, sequence Sequence, lastValue, takenCount uint64) (uint64, error) {
-	for {
-		timeline := c.getTimeline()
-		bound, err := c.getBound(ctx, sequence.CounterID, timeline)
-		if err != nil {
-			return 0, err
-		}
-		sequence.MinIndex = max(sequence.MinIndex, bound.MinIndex)
-		// A reservation that has waited for a new timeline may repeat a lost one.
-		if value, err := c.takeValue(ctx, &sequence, lastValue, takenCount); err != nil || c.getTimeline() <= timeline {
-			return value, err
-		}
-	}
-}
-
-// TrimBlock releases the rest of an oversized block, after a statement that has taken takenCount values. A failure only leaves a gap.
-func (c *Catalog) TrimBlock(ctx context.Context, counterID keys.TableID, takenCount uint64) {
-	if takenCount <= minBurstBlockCount {
-		return
-	}
-	if block, err := c.acquireBlock(ctx, counterID); err == nil {
-		defer block.permit.Release()
-		if block.isOversized {
-			_, _ = c.releaseBlock(ctx, counterID, block)
-		}
-	}
 }
 
 // RestartSequence stores a sequence that continues from origin. An ID of 0 creates the relation.
@@ -90,7 +87,7 @@ func (e *Editor) RestartSequence(ctx context.Context, relation Relation, origin 
 	return e.Put(*restarted)
 }
 
-// startCounter returns a definition that continues from origin. Its new counter voids the blocks of all gateways.
+// startCounter returns a definition that continues from origin. Its new counter voids all cached values.
 func (e *Editor) startCounter(ctx context.Context, relation Relation, origin int64, isOriginUsed bool) (_ *Relation, err error) {
 	sequence := *relation.Sequence
 	if origin < sequence.Minimum || origin > sequence.Maximum {
@@ -101,6 +98,7 @@ func (e *Editor) startCounter(ctx context.Context, relation Relation, origin int
 		return nil, err
 	}
 	sequence.Origin, sequence.IsOriginUsed, sequence.MinIndex, sequence.Previous = origin, isOriginUsed, 0, PreviousCounter{}
+	sequence.Timeline, sequence.NeedsSetval = e.catalog.getTimeline(), false
 	relation.ID, relation.Sequence = cmp.Or(relation.ID, sequence.CounterID), &sequence
 	return &relation, nil
 }

@@ -60,12 +60,15 @@ func (s *Sequence) getNextIndex(value int64, isUsed bool) (index uint64, isFound
 	return index, isFound && index <= math.MaxInt64 && s.Minimum <= value && value <= s.Maximum
 }
 
-// findUnusedIndex is findUnusedValue as of the first attempt of a call. The values that earlier attempts have taken after it count as used.
-func (e *Editor) findUnusedIndex(ctx context.Context, counterID keys.TableID, minIndex uint64, earlier *SetvalCall) (uint64, error) {
+// findUnusedIndex returns the lowest known value of a counter, at least minIndex, from which on none had been taken at some time during
+// the first attempt of a call. The values that earlier attempts have taken after it count as used, and so does a block that meta has lost.
+// sharing is the Previous of the definition with that counter.
+func (e *Editor) findUnusedIndex(ctx context.Context, counterID keys.TableID, sharing PreviousCounter, minIndex uint64, earlier *SetvalCall) (uint64, error) {
 	if earlier != nil && earlier.Relation.Sequence.Previous.ID == counterID {
 		return max(minIndex, earlier.Relation.Sequence.Previous.SharedIndex, earlier.endIndex), nil
 	}
-	return e.catalog.findUnusedValue(ctx, counterID, minIndex)
+	reservedCount, err := e.catalog.releasePool(ctx, counterID, sharing)
+	return max(minIndex, reservedCount), err
 }
 
 // SetSequenceValue computes the definition after a setval. Other transactions use the previous one until that commits.
@@ -74,7 +77,7 @@ func (e *Editor) findUnusedIndex(ctx context.Context, counterID keys.TableID, mi
 // earlier is nil, or this call in an earlier attempt of the transaction, which may have moved the counters past value.
 func (e *Editor) SetSequenceValue(ctx context.Context, relation Relation, value int64, isUsed bool, earlier *SetvalCall) (_ *SetvalCall, err error) {
 	minIndex, isFound := relation.Sequence.getNextIndex(value, isUsed)
-	if !isFound {
+	if !isFound || !e.catalog.isSequenceIntact(relation.Sequence) {
 		restarted, err := e.startCounter(ctx, relation, value, isUsed)
 		return &SetvalCall{Relation: restarted}, err
 	}
@@ -86,7 +89,7 @@ func (e *Editor) SetSequenceValue(ctx context.Context, relation Relation, value 
 	call, unusedIndex := &SetvalCall{Relation: &relation, nextIndex: minIndex, endIndex: minIndex}, minIndex
 	if earlier != nil && earlier.Relation.Sequence.CounterID == sequence.CounterID {
 		call.endIndex = max(minIndex, earlier.endIndex)
-	} else if unusedIndex, err = e.findUnusedIndex(ctx, sequence.CounterID, minIndex, earlier); err != nil {
+	} else if unusedIndex, err = e.findUnusedIndex(ctx, sequence.CounterID, sequence.Previous, minIndex, earlier); err != nil {
 		return nil, err
 	}
 	if replacedID := sequence.CounterID; unusedIndex > minIndex {
@@ -102,7 +105,7 @@ func (e *Editor) SetSequenceValue(ctx context.Context, relation Relation, value 
 	if previous := &sequence.Previous; previous.ID != 0 {
 		// The call also moves back over the values that were taken from that counter before it.
 		sharedIndex := max(minIndex, previous.SharedIndex)
-		if unusedIndex, err = e.findUnusedIndex(ctx, previous.ID, sharedIndex, earlier); unusedIndex > sharedIndex {
+		if unusedIndex, err = e.findUnusedIndex(ctx, previous.ID, PreviousCounter{}, sharedIndex, earlier); unusedIndex > sharedIndex {
 			previous.SharedIndex = unusedIndex
 		}
 	}

@@ -65,7 +65,7 @@ func (s *Session) commitRows(ctx context.Context) (protocol.Timestamp, error) {
 	t, definitions := &s.transaction, s.engine.config.Catalog
 	s.tableLock.Release() // A rerun may lack the change of an earlier attempt.
 	// The check may run on another goroutine, also after a canceled Commit has returned.
-	snapshot, writtenTables, isProvisional, readTS := t.snapshot, t.writtenTables, t.isProvisional, t.buffer.Transaction.ReadTS()
+	snapshot, writtenTables, isProvisional := t.snapshot, t.writtenTables, t.isProvisional
 	if err := definitions.WaitForTables(ctx, writtenTables); err != nil {
 		return 0, err
 	}
@@ -73,7 +73,7 @@ func (s *Session) commitRows(ctx context.Context) (protocol.Timestamp, error) {
 		if err := definitions.CheckTablesUnchanged(ctx, writtenTables, oracleCommitTS); err != nil || !isProvisional {
 			return err
 		}
-		return cmp.Or(definitions.CheckUnchanged(ctx, snapshot, oracleCommitTS), definitions.CheckBoundsUnchanged(readTS))
+		return definitions.CheckUnchanged(ctx, snapshot, oracleCommitTS)
 	})
 }
 

@@ -49,8 +49,8 @@ type execution struct {
 	privileges *catalog.Privileges
 	// restarts has, by ID, the sequences that setval has changed. They are stored after the query.
 	restarts map[keys.TableID]*catalog.Relation
-	// takenCounts has the number of calls of nextval for each counter. Session.mu guards it.
-	takenCounts map[keys.TableID]uint64
+	// sequenceValues is nil until the statement calls nextval. Session.mu guards the pointer.
+	sequenceValues *catalog.SequenceCache
 	// currentCatalog caches the catalog of getCurrentSequence. Session.mu guards it.
 	currentCatalog *catalog.Snapshot
 }
@@ -144,7 +144,7 @@ func (s *Session) newExecution(ctx context.Context, inputs call, writer ResultWr
 }
 
 func (x *execution) runStatement() (_ CommandTag, err error) {
-	defer x.trimSequenceBlocks()
+	defer x.returnSequenceValues()
 	defer func() { err = x.findEarlierViolation(err) }()
 	switch node := x.prepared.statement.Node.GetNode().(type) {
 	case nil:

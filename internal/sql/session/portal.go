@@ -183,6 +183,7 @@ func (c *cursor) fetch(ctx context.Context, rowLimit int64, emit func(*vector.Ba
 				return 0, err
 			}
 			if batch == nil {
+				c.source.returnSequenceValues()
 				c.closeQuery()
 				break
 			}

@@ -58,6 +58,9 @@ type Session struct {
 	cancelWork context.CancelCauseFunc
 	isWorking  bool
 	published  publishedState
+
+	// cachedSequenceValues holds the unused values of the sequences with CACHE n.
+	cachedSequenceValues catalog.SequenceCache
 }
 
 // connectionState is the state that statements change and that outlasts a transaction. A rerun restores all of it.

@@ -227,5 +227,6 @@ func (x *execution) runDiscard(node *pg.DiscardStmt) (CommandTag, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	clear(s.lastSequenceValues)
+	s.cachedSequenceValues.Clear()
 	return tag, nil
 }

@@ -53,33 +53,30 @@ func (x *execution) NextValue(sequence *catalog.Relation) (int64, error) {
 	if err != nil {
 		return 0, err
 	}
-	takenCount, setval := x.countTakenValue(sequence)
-	value, err := x.Cluster().Catalog.NextValue(x.ctx, sequence, takenCount, setval)
+	cache := &x.session.cachedSequenceValues
+	x.session.mu.Lock()
+	if sequence.Sequence.CacheSize <= 1 {
+		if x.sequenceValues == nil {
+			x.sequenceValues = &catalog.SequenceCache{}
+		}
+		cache = x.sequenceValues
+	}
+	setval := x.session.transaction.lastSetvals[sequence.ID]
+	x.session.mu.Unlock()
+	value, err := x.Cluster().Catalog.NextValue(x.ctx, sequence, cache, setval)
 	if err == nil {
 		x.session.setLastValue(sequence, value)
 	}
 	return value, err
 }
 
-// countTakenValue returns the number of earlier calls with the counter of sequence, and the transaction's last setval on it, or nil.
-func (x *execution) countTakenValue(sequence *catalog.Relation) (uint64, *catalog.SetvalCall) {
-	counterID := sequence.Sequence.CounterID
+// returnSequenceValues gives back the values that the statement has taken ahead and not used.
+func (x *execution) returnSequenceValues() {
 	x.session.mu.Lock()
-	defer x.session.mu.Unlock()
-	if x.takenCounts == nil {
-		x.takenCounts = map[keys.TableID]uint64{}
-	}
-	x.takenCounts[counterID]++
-	return x.takenCounts[counterID] - 1, x.session.transaction.lastSetvals[sequence.ID]
-}
-
-func (x *execution) trimSequenceBlocks() {
-	x.session.mu.Lock()
-	takenCounts := x.takenCounts
-	x.takenCounts = nil
+	cache := x.sequenceValues
 	x.session.mu.Unlock()
-	for counterID, takenCount := range takenCounts {
-		x.Cluster().Catalog.TrimBlock(x.ctx, counterID, takenCount)
+	if cache != nil {
+		x.Cluster().Catalog.ReturnValues(x.ctx, cache)
 	}
 }
 
@@ -168,6 +165,7 @@ func (x *execution) SetValue(sequence *catalog.Relation, value int64, isCalled b
 	if x.isSnapshotStale() {
 		return catalog.ErrTableChanged // The rerun has a fresh snapshot, and can write.
 	}
+	x.returnSequenceValues()
 	editor := x.Cluster().Catalog.NewEditor(x.ctx, x.session.transaction.buffer.Transaction, x.snapshot)
 	t := &x.session.transaction
 	x.session.mu.Lock()

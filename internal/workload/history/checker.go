@@ -28,7 +28,7 @@ const (
 	InconsistentSchema ViolationKind = "inconsistent schema"
 	// WrongPrivilege is a statement that contradicts an acknowledged GRANT or REVOKE.
 	WrongPrivilege ViolationKind = "wrong privilege"
-	// WrongSequenceValue is a value that was returned before, or is below the last one on its connection.
+	// WrongSequenceValue is a value that was returned before, or is below one that any gateway had returned before the request.
 	WrongSequenceValue ViolationKind = "wrong sequence value"
 	// DivergentCopy is a replica or a segment that differs from the other copies of its rows.
 	DivergentCopy ViolationKind = "divergent copy"

@@ -17,7 +17,7 @@
 //   - no lock outlives its bound;
 //   - the valid indexes and constraints of a table whose schema keeps changing agree with its rows;
 //   - a GRANT or REVOKE applies on every gateway once it is acknowledged;
-//   - no value of a sequence is returned twice;
+//   - the values of a sequence are unique, and ascend in real time;
 //   - no replica or segment differs from the other copies of its rows.
 //
 // Every transaction inserts a marker row. When its outcome is unknown, a resolver tries to insert

@@ -12,14 +12,15 @@ import (
 const (
 	sequenceSchemaSQL = "DROP SEQUENCE IF EXISTS history_sequence; CREATE SEQUENCE history_sequence"
 	sequenceInterval  = 300 * time.Millisecond
-	// maxSequenceBatchSize makes a gateway reserve a new block about once a second.
+	// maxSequenceBatchSize makes the gateways reserve a new block about once a second.
 	maxSequenceBatchSize = 200
 )
 
 // valueSet is a bitmap of sequence values. It is safe for concurrent use.
 type valueSet struct {
-	mutex sync.Mutex
-	words map[int64]uint64
+	mutex    sync.Mutex
+	words    map[int64]uint64
+	maxValue int64
 }
 
 // add reports whether value is new.
@@ -28,7 +29,14 @@ func (v *valueSet) add(value int64) (isNew bool) {
 	defer v.mutex.Unlock()
 	previous := v.words[value>>6]
 	v.words[value>>6] |= 1 << (value & 63)
+	v.maxValue = max(v.maxValue, value)
 	return v.words[value>>6] != previous
+}
+
+func (v *valueSet) getMaxValue() int64 {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return v.maxValue
 }
 
 // startSequenceClients starts one client for each gateway.
@@ -41,12 +49,8 @@ func (w *Workload) startSequenceClients(ctx context.Context) {
 }
 
 func (s *session) runSequenceClient(ctx context.Context, returned *valueSet) {
-	var lastConn *pgx.Conn
-	var lastValue int64
 	s.repeatAction(ctx, sequenceInterval, func(ctx context.Context) error {
-		if s.conn != lastConn {
-			lastConn, lastValue = s.conn, 0
-		}
+		lastValue := returned.getMaxValue()
 		rows, _ := s.conn.Query(ctx, "SELECT nextval('history_sequence') FROM generate_series(1, $1::int)", s.drawSize(maxSequenceBatchSize))
 		values, err := pgx.CollectRows(rows, pgx.RowTo[int64]) // It returns the error of Query.
 		if err != nil {

@@ -84,6 +84,11 @@ func buildSequence(valueType types.Type, options []*pg.Node) (sequence catalog.S
 			"a sequence needs INCREMENT (%d) <> 0, and MINVALUE (%d) <= START (%d) <= MAXVALUE (%d) within the range of %s",
 			sequence.Increment, sequence.Minimum, sequence.Start, sequence.Maximum, valueType)
 	}
+	cacheSize := getNumber("cache", 1)
+	if cacheSize < 1 {
+		return sequence, sqlerror.New(sqlerror.InvalidParameterValue, "CACHE (%d) must be greater than zero", cacheSize)
+	}
+	sequence.CacheSize = uint64(cacheSize)
 	return sequence, nil
 }
 

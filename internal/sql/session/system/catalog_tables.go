@@ -61,7 +61,7 @@ func defineCatalogTables() []*Table {
 			typcategory char, typispreferred bool=f, typisdefined bool=t, typdelim char, typrelid oid=0, typelem oid=0, typarray oid=0,
 			typinput regproc, typoutput text, typreceive text, typsend text, typalign char=i, typstorage char, typnotnull bool=f,
 			typbasetype oid=0, typtypmod int4=-1, typndims int4=0, typcollation oid, typdefaultbin text, typdefault text, typacl _text`, listTypes),
-		define("pg_sequence", `seqrelid oid, seqtypid oid=20, seqstart int8, seqincrement int8, seqmax int8, seqmin int8, seqcache int8=1,
+		define("pg_sequence", `seqrelid oid, seqtypid oid=20, seqstart int8, seqincrement int8, seqmax int8, seqmin int8, seqcache int8,
 			seqcycle bool=f`, listSequences),
 		define("pg_am", `oid oid, amname name, amhandler text, amtype char`, listFixedRows(
 			row{"oid": heapOID, "amname": "heap", "amtype": "t"}, row{"oid": btreeOID, "amname": "btree", "amtype": "i"})),
@@ -245,7 +245,7 @@ func listSequences(state State) (rows []row, err error) {
 	for _, relation := range state.Snapshot().ListRelations() {
 		if sequence := relation.Sequence; sequence != nil {
 			rows = append(rows, row{"seqrelid": getOID(relation), "seqstart": sequence.Start, "seqincrement": sequence.Increment,
-				"seqmax": sequence.Maximum, "seqmin": sequence.Minimum})
+				"seqmax": sequence.Maximum, "seqmin": sequence.Minimum, "seqcache": int64(max(sequence.CacheSize, 1))})
 		}
 	}
 	return rows, nil
