@@ -212,7 +212,7 @@ var mutations = []mutation{
 		"if join.Kind == InnerJoin || join.Kind == RightJoin {", "if join.Kind.HasRightColumns() {", "exec",
 	},
 	{
-		"a key filter drops the unmatched rows of an outer join", "exec/key_filter.go",
-		"left == leaf && needsRightRows(node.Join.Kind)", "left == leaf", "sql/sqltest",
+		"a key filter drops the unmatched rows of an outer join", "plan/key_flow.go",
+		"if join.Kind.NeedsRightRows() {", "if true {", "exec",
 	},
 }

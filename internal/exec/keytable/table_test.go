@@ -2,6 +2,7 @@ package keytable
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -181,7 +182,7 @@ func TestSparseKeysEqualInsertedOnes(t *testing.T) {
 		sparse.Reset()
 		ids, isInserted := sparse.InsertSparse(nil, keys, true)
 		require.True(t, isInserted)
-		require.Equal(t, reference.Insert([]*vector.Vector{keys}, keys.Length), ids)
+		require.Equal(t, insertKeys(t, reference, []*vector.Vector{keys}, keys.Length), ids)
 		for _, mayContain := range []func(low, high int64) bool{sparse.NewRangeTest(), reference.NewRangeTest()} {
 			for low := base - 100; low < base+35_100; low += 97 {
 				expected := slices.ContainsFunc(keys.Ints, func(key int64) bool { return low <= key && key <= low+20 })
@@ -191,8 +192,11 @@ func TestSparseKeysEqualInsertedOnes(t *testing.T) {
 		probes := []*vector.Vector{newKeys(1000, base-700)}
 		probes[0].Ints[0] = keys.Ints[0]
 		probes[0].SetNull(0)
-		require.Equal(t, reference.NewProber().Find(probes, 1000), sparse.NewProber().Find(probes, 1000))
-		require.Equal(t, reference.NewProber().SelectFound(probes, 1000), sparse.NewProber().SelectFound(probes, 1000))
+		require.Equal(t, findKeys(t, reference.NewProber(), probes, 1000), findKeys(t, sparse.NewProber(), probes, 1000))
+		expected, expectedErr := reference.NewProber().SelectFound(probes, 1000, nil)
+		selected, err := sparse.NewProber().SelectFound(probes, 1000, nil)
+		require.NoError(t, errors.Join(expectedErr, err))
+		require.Equal(t, expected, selected)
 	}
 }
 
