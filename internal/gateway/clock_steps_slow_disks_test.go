@@ -74,24 +74,24 @@ func checkReadInOutageAfterSlowSyncs(t *testing.T, syncInterval time.Duration, i
 }
 
 func TestReadAtTimeInStallBeforeStepBack(t *testing.T) {
-	checkReadInStallBeforeStepBack(t, 1, 1800*time.Millisecond)
+	checkReadInStallBeforeStepBack(t, 1, 1800*time.Millisecond, func(fixture) {})
 }
 
-// In a group of three, a stall can end the leader's term.
 func TestReadAtTimeInStallBeforeStepBackAndFailover(t *testing.T) {
-	if knownbug.AllowFailure(t, "K339", "is in the future") {
+	if knownbug.ExpectFailure(t, "K339", "is in the future") {
 		return
 	}
-	checkReadInStallBeforeStepBack(t, 3, 4*time.Second)
+	checkReadInStallBeforeStepBack(t, 3, 4*time.Second, func(f fixture) { f.Restart(f.GetMetaLeaderName()) })
 }
 
-func checkReadInStallBeforeStepBack(t *testing.T, metaCount int, stall time.Duration) {
+func checkReadInStallBeforeStepBack(t *testing.T, metaCount int, stall time.Duration, endStall func(fixture)) {
 	var offset atomic.Int64
 	options := testcluster.Options{MetaCount: metaCount, GetClockOffset: func() time.Duration { return time.Duration(offset.Load()) }}
 	runOperationsTest(t, options, func(t *testing.T, f fixture) {
 		readTime := time.Now().Add(stall - 200*time.Millisecond)
 		time.AfterFunc(stall-100*time.Millisecond, func() { offset.Store(int64(-time.Minute)) })
 		f.delayMetaSyncs(stall, 1)
+		endStall(f)
 		time.Sleep(3 * time.Second)
 		f.first.run(addToBalance)
 		f.requireBalanceAt(t, readTime, "100")
