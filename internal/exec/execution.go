@@ -156,10 +156,10 @@ func (x *execution) checkCanceled() error {
 
 // getStartTime returns when the statement began, by its gateway's clock. Work without a statement begins now.
 func (x *execution) getStartTime() time.Time {
-	if x.environment.StatementTime == 0 {
+	if x.environment.StartTime == 0 {
 		return time.Now()
 	}
-	return types.TimestampToTime(x.environment.StatementTime)
+	return types.TimestampToTime(x.environment.StartTime)
 }
 
 // emitInParts passes batch to next in parts of at most vector.MaxBatchBytes. Each operator that

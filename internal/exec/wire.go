@@ -36,8 +36,11 @@ type destination struct {
 
 // encodeFragment returns the message for a Gather or a Stage node.
 func (x *execution) encodeFragment(node *plan.Node, broadcasts [][]byte, output destination) (encoded []byte, err error) {
-	message := fragmentMessage{Version: wireVersion, Environment: x.environment, Broadcasts: broadcasts, CountsRows: x.statistics != nil, Output: output}
+	message := fragmentMessage{Version: wireVersion, Broadcasts: broadcasts, CountsRows: x.statistics != nil, Output: output}
 	if message.Plan, err = node.EncodeFragment(); err != nil {
+		return nil, err
+	}
+	if message.Environment, err = x.environment.FixTimes(node.ListFragmentClockReadings()); err != nil {
 		return nil, err
 	}
 	return cbor.Marshal(&message)

@@ -187,11 +187,14 @@ func parseValue(environment *Environment, target types.Type, text string) (types
 	}
 	word := strings.ToLower(strings.TrimSpace(text))
 	if word == "now" {
-		return convertValue(environment, types.TimestampTZ, target, types.NewInt(environment.TransactionTime))
+		return environment.readClockAs(TransactionTime, target)
 	}
 	if days, ok := relativeDays[word]; ok && isDated(target) {
-		today := types.TimestampToDate(types.ToLocal(environment.TransactionTime, environment.getLocation()))
-		return convertValue(environment, types.Date, target, types.NewInt(today+days))
+		today, err := environment.readClockAs(TransactionTime, types.Date)
+		if err != nil {
+			return types.Null, err
+		}
+		return convertValue(environment, types.Date, target, types.NewInt(today.Int()+days))
 	}
 	return value, err
 }

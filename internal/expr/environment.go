@@ -11,20 +11,23 @@ import (
 
 // Environment holds the values that are constant during one execution of a
 // statement. Evaluation only reads it, so goroutines may share it. It serializes
-// with CBOR, except for LazyParameters, Session and Monitor.
+// with CBOR, except for LazyParameters, Clock, Session and Monitor.
 type Environment struct {
 	Parameters []types.Datum `cbor:"1,keyasint,omitempty"`
-	// TransactionTime is the timestamptz that now() returns.
-	TransactionTime int64 `cbor:"2,keyasint,omitempty"`
-	// StatementTime is the timestamptz that statement_timestamp() returns.
-	StatementTime int64    `cbor:"3,keyasint,omitempty"`
-	TimeZone      TimeZone `cbor:"4,keyasint"`
+	// TransactionTime and StatementTime are the readings of an environment without a Clock.
+	TransactionTime int64    `cbor:"2,keyasint,omitempty"`
+	StatementTime   int64    `cbor:"3,keyasint,omitempty"`
+	TimeZone        TimeZone `cbor:"4,keyasint"`
 	// Literals, if not nil, is the environment in which the statement was prepared, and in which its literals are read.
 	Literals *Environment `cbor:"5,keyasint,omitempty"`
 	// ParameterErrors holds, by index, the errors of subqueries that have failed to set their parameter.
 	ParameterErrors map[int]*sqlerror.Error `cbor:"6,keyasint,omitempty"`
 	// LazyParameters holds, by index, the subqueries that run when their parameter is first read.
 	LazyParameters map[int]func() (types.Datum, error) `cbor:"-"`
+	// StartTime is the timestamptz at which the statement began, by its gateway's wall clock. It only orders the work of statements.
+	StartTime int64 `cbor:"20,keyasint,omitempty"`
+	// Clock may be nil.
+	Clock Clock `cbor:"-"`
 	// Session is available to the functions in Resolver.Functions.
 	Session any `cbor:"-"`
 	// Monitor may be nil. Each row of a batch may be a call such as repeat(name, 1000000).

@@ -53,6 +53,8 @@ type Function struct {
 	// key identifies a built-in function on the wire. It is empty for others.
 	key    string
 	kernel kernel
+	// clockReading is 0 unless the function reads the clock.
+	clockReading ClockReading
 	// isInPlace, scansJSON, searchesArray and countResultElements, which may be nil, refine the estimate of a call's memory.
 	isInPlace           bool
 	scansJSON           bool

@@ -60,7 +60,7 @@ func (r *registry) defineDateTime() {
 			return types.Null, err
 		}
 		return computeAge(midnight.Int(), arguments[0].Int(), call.Environment.GetZone(source))
-	})
+	}, readingClock(TransactionTime))
 	r.define(forTypes("isfinite($) bool", "date interval "+timestampTypes), func(call *Call, arguments []datum) (datum, error) {
 		return types.NewBool(getInfinitySign(call.Expr.Arguments[0].Type, arguments[0]) == 0), nil
 	})
@@ -72,19 +72,6 @@ func getInfinitySign(t types.Type, value datum) int {
 		return types.Compare(value, types.NewInt(0))
 	}
 	return 0
-}
-
-func (r *registry) defineClock() {
-	r.define("now transaction_timestamp current_timestamp() timestamptz; current_date() date; localtimestamp() timestamp; localtime() time",
-		func(call *Call, _ []datum) (datum, error) {
-			return convertValue(call.Environment, types.TimestampTZ, call.Expr.Type, types.NewInt(call.Environment.TransactionTime))
-		})
-	r.define("statement_timestamp() timestamptz", func(call *Call, _ []datum) (datum, error) {
-		return types.NewInt(call.Environment.StatementTime), nil
-	})
-	r.define("clock_timestamp() timestamptz", func(*Call, []datum) (datum, error) {
-		return types.NewInt(types.TimestampFromTime(time.Now())), nil
-	}, volatile)
 }
 
 func addDays(date, days int64) (datum, error) {

@@ -114,9 +114,11 @@ func (e *Expr) HasScalarCall() bool {
 }
 
 // IsSerializable reports whether e can be sent to another node, which is false
-// if it calls one of Resolver.Functions.
+// if it calls one of Resolver.Functions, or clock_timestamp.
 func (e *Expr) IsSerializable() bool {
-	return !e.Contains(func(node *Expr) bool { return node.Function != nil && node.Function.key == "" })
+	return !e.Contains(func(node *Expr) bool {
+		return node.Function != nil && (node.Function.key == "" || node.Function.clockReading == CurrentTime)
+	})
 }
 
 // IsStatefulCall reports whether e itself calls a volatile function of the session, such as nextval

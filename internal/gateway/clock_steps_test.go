@@ -3,101 +3,135 @@ package gateway_test
 import (
 	"fmt"
 	"math/rand/v2"
-	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
-
-	"tessel/internal/testcluster"
 )
 
-// clockPeriod is a range of wall times that one meta leader has shown without a step.
-type clockPeriod struct{ start, end time.Time }
+const sampleInterval = 50 * time.Millisecond
 
-// wallSample is the balance at a wall time of the period with periodIndex.
-type wallSample struct {
-	wallTime             time.Time
-	periodIndex, balance int
+func TestReadAtReportedTimeOmitsCommitsAfterLateReservation(t *testing.T) {
+	checkReadsAtReportedTimes(t, 1, sampleInterval, func(f clockFixture) { f.delayMetaSyncs(1200*time.Millisecond, 3) })
 }
 
-func TestReadAtWallTimeMatchesModel(t *testing.T) {
+func TestNextMetaLeaderOmitsCommitsAfterLateReservation(t *testing.T) {
+	checkReadsAtReportedTimes(t, 1, sampleInterval, func(f clockFixture) {
+		f.delayMetaSyncs(1200*time.Millisecond, 3)
+		time.Sleep(3 * time.Second)
+		f.Restart(f.GetMetaLeaderName())
+	})
+}
+
+func TestReadAtRepeatedTimeInOutageAfterSlowSyncs(t *testing.T) {
+	checkReadsInOutageAfterSlowSyncs(t, 700*time.Millisecond, false)
+}
+
+func TestReadAtRepeatedTimeInOutageAfterStepDuringSlowSyncs(t *testing.T) {
+	checkReadsInOutageAfterSlowSyncs(t, 500*time.Millisecond, true)
+}
+
+func TestReadAtRepeatedTimeInOutageAfterStepDuringStalls(t *testing.T) {
+	checkReadsInOutageAfterSlowSyncs(t, 1500*time.Millisecond, true)
+}
+
+func checkReadsInOutageAfterSlowSyncs(t *testing.T, syncInterval time.Duration, isSlowAtStep bool) {
+	checkReadsAtReportedTimes(t, 3, 10*sampleInterval, func(f clockFixture) {
+		time.Sleep(time.Minute)
+		time.AfterFunc(time.Second, func() { f.setClockOffset(-time.Minute) })
+		if !isSlowAtStep {
+			time.Sleep(2 * time.Second)
+		}
+		leaderName := f.GetMetaLeaderName()
+		f.delayMetaSyncs(syncInterval, 12)
+		f.stopMetaGroup(leaderName, 4*time.Second)
+	})
+}
+
+func TestReadAtTimeInStallBeforeStepBack(t *testing.T) {
+	checkReadsInStallBeforeStepBack(t, 1, 1800*time.Millisecond, func(clockFixture) {})
+}
+
+func TestReadAtTimeInStallBeforeStepBackAndFailover(t *testing.T) {
+	checkReadsInStallBeforeStepBack(t, 3, 4*time.Second, func(f clockFixture) { f.Restart(f.GetMetaLeaderName()) })
+}
+
+func checkReadsInStallBeforeStepBack(t *testing.T, metaCount int, stall time.Duration, endStall func(clockFixture)) {
+	checkReadsAtReportedTimes(t, metaCount, sampleInterval, func(f clockFixture) {
+		time.AfterFunc(stall-100*time.Millisecond, func() { f.setClockOffset(-time.Minute) })
+		f.delayMetaSyncs(stall, 1)
+		endStall(f)
+	})
+}
+
+func TestReadAtReportedTimeAfterCorrectionOfClockInStall(t *testing.T) {
+	checkReadsAtReportedTimes(t, 3, 4*sampleInterval, func(f clockFixture) {
+		time.Sleep(17 * time.Second)
+		f.setClockOffset(-16 * time.Second)
+		time.Sleep(2 * time.Second)
+		f.setClockOffset(0)
+		f.delayMetaSyncs(400*time.Millisecond, 1)
+	})
+}
+
+func TestReadAtReportedTimeSurvivesClockSteps(t *testing.T) {
+	for _, steps := range [][]time.Duration{{-10 * time.Second}, {-time.Hour}, {time.Hour}, {10 * time.Second}, {-5 * time.Second, -3500 * time.Millisecond}} {
+		t.Run(fmt.Sprint(steps), func(t *testing.T) {
+			checkReadsAtReportedTimes(t, 1, 4*sampleInterval, func(f clockFixture) {
+				for _, offset := range append(steps, 0) {
+					f.setClockOffset(offset)
+					time.Sleep(time.Second)
+				}
+				f.Crash("meta-1")
+				time.Sleep(4 * time.Second)
+				f.Restart("meta-1")
+				time.Sleep(10 * time.Second)
+				f.Restart("meta-1")
+			})
+		})
+	}
+}
+
+// Some of the steps fall between a gateway's last response and its next estimate of the time.
+func TestStoredTimeIsExactAtStepsForward(t *testing.T) {
+	checkReadsAtReportedTimes(t, 1, time.Millisecond, func(f clockFixture) {
+		for step := range 16 {
+			f.setClockOffset(time.Duration(step+1) * 5 * time.Millisecond)
+			time.Sleep(600 * time.Millisecond)
+		}
+	})
+}
+
+func TestReadAtReportedTimeAfterRandomClockFaults(t *testing.T) {
 	for seed := range uint64(12) {
 		for _, outage := range []time.Duration{0, 3 * time.Second} {
 			t.Run(fmt.Sprintf("seed=%d,outage=%s", seed, outage), func(t *testing.T) {
-				synctest.Test(t, func(t *testing.T) { testRandomClockSteps(t, rand.New(rand.NewPCG(seed, 0)), outage) })
+				checkReadsAtReportedTimes(t, 3, 4*sampleInterval, func(f clockFixture) {
+					random := rand.New(rand.NewPCG(seed, 0))
+					for range 8 {
+						f.injectRandomClockFault(random, outage)
+					}
+				})
 			})
 		}
 	}
 }
 
-// testRandomClockSteps adds an outage of the meta group, unless that is 0, to each period that ends without a step.
-func testRandomClockSteps(t *testing.T, random *rand.Rand, outage time.Duration) {
-	// The leader measures its clock at this interval, so the moment of a step is no more precise.
-	const measurementInterval = 260 * time.Millisecond
-	var offset atomic.Int64
-	getOffset := func() time.Duration { return time.Duration(offset.Load()) }
-	readWallClock := func() time.Time { return time.Now().Add(getOffset()).Round(0) }
-	f := startFixture(t, testcluster.Options{MetaCount: 3, Retention: 10 * time.Minute, ShutdownTimeout: 10 * time.Second, GetClockOffset: getOffset})
-	periods, balance := []clockPeriod{{}}, 100
-	f.first.run(accountsSchema)
-	var samples []wallSample
-	for periodIndex := range 8 {
-		addSample := func() { samples = append(samples, wallSample{readWallClock(), periodIndex, balance}) }
-		commitAndAddSample := func() {
-			f.first.run(addToBalance)
-			balance++
-			time.Sleep(5 * time.Millisecond)
-			addSample()
-		}
-		time.Sleep(measurementInterval)
-		for range 1 + random.IntN(6) {
-			commitAndAddSample()
-			time.Sleep(time.Duration(5+random.IntN(1000)) * time.Millisecond)
-		}
-		time.Sleep(measurementInterval)
-		// Only a later period changes the meaning of a time.
-		for _, sample := range samples {
-			periods[periodIndex].end = readWallClock()
-			isShownAgain := false
-			for _, later := range periods[sample.periodIndex+1:] {
-				isShownAgain = isShownAgain || (sample.wallTime.After(later.start) && sample.wallTime.Before(later.end.Add(time.Second)))
-			}
-			if !isShownAgain {
-				f.second.requireResult(fmt.Sprintf("SET tessel.read_timestamp = '%s'; %s; RESET tessel.read_timestamp",
-					sample.wallTime.Format(time.RFC3339Nano), readBalance), fmt.Sprint(sample.balance))
-			}
-		}
-		// No measurement follows this sample in its period.
-		commitAndAddSample()
-		hasStep := random.IntN(4) > 0
-		if !hasStep && outage > 0 {
-			leaderName := f.GetMetaLeaderName()
-			f.Crash(leaderName)
-			for _, name := range f.ListNames("meta") {
-				f.Isolate(name)
-			}
-			for range 4 {
-				time.Sleep(outage / 4)
-				addSample()
-			}
-			f.Network.Heal()
-			commitAndAddSample()
-			f.Restart(leaderName)
-			time.Sleep(measurementInterval)
-		}
-		periods[periodIndex].end = readWallClock()
-		if hasStep {
-			scale := []time.Duration{time.Millisecond, time.Millisecond, time.Millisecond, time.Second}[random.IntN(4)]
-			offset.Store(int64(time.Duration(random.IntN(30_000)-15_000) * scale))
-		}
-		periods = append(periods, clockPeriod{start: readWallClock()})
-		switch leaderName := f.GetMetaLeaderName(); random.IntN(4) {
-		case 0:
-			f.Crash(leaderName)
-			fallthrough
-		case 1:
-			f.Restart(leaderName)
-			f.first.run(readBalance)
-		}
+// injectRandomClockFault steps the clock, or else stops the meta group for outage. It may also slow the disks and replace the leader.
+func (f clockFixture) injectRandomClockFault(random *rand.Rand, outage time.Duration) {
+	time.Sleep(time.Duration(500+random.IntN(3000)) * time.Millisecond)
+	f.delayMetaSyncs(time.Duration(300+random.IntN(1200))*time.Millisecond, max(random.IntN(6)-3, 0))
+	if random.IntN(4) > 0 {
+		scale := []time.Duration{time.Millisecond, time.Millisecond, time.Millisecond, time.Second}[random.IntN(4)]
+		f.setClockOffset(time.Duration(random.IntN(30_000)-15_000) * scale)
+	} else if outage > 0 {
+		leaderName := f.GetMetaLeaderName()
+		f.stopMetaGroup(leaderName, outage)
+		f.Restart(leaderName)
+	}
+	switch leaderName := f.GetMetaLeaderName(); random.IntN(4) {
+	case 0:
+		f.Crash(leaderName)
+		fallthrough
+	case 1:
+		f.Restart(leaderName)
 	}
 }

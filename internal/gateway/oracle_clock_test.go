@@ -2,14 +2,13 @@ package gateway_test
 
 import (
 	"fmt"
-	"strconv"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
-	"tessel/internal/knownbug"
 	"tessel/internal/testcluster"
 )
 
@@ -50,63 +49,47 @@ func TestLocksOfOldTransactionExpireAfterClockWasSetBack(t *testing.T) {
 	})
 }
 
-func TestReadAtWallTimeOmitsCommitsAfterLateReservation(t *testing.T) {
-	checkReadsDuringLateReservations(t, func(fixture) {})
-}
-
-func TestNextMetaLeaderOmitsCommitsAfterLateReservation(t *testing.T) {
-	if knownbug.ExpectFailure(t, "K335", "the read shows another moment") {
-		return
-	}
-	checkReadsDuringLateReservations(t, func(f fixture) { f.Restart(f.GetMetaLeaderName()) })
-}
-
-// checkReadsDuringLateReservations stalls the disks of meta repeatedly, calls prepareReads, and reads at the times between the commits.
-func checkReadsDuringLateReservations(t *testing.T, prepareReads func(fixture)) {
-	// In a group of three, such a stall can end the leader's term.
-	runOperationsTest(t, testcluster.Options{MetaCount: 1}, func(t *testing.T, f fixture) {
-		var readTimes []time.Time
-		for range 3 {
-			for _, name := range f.ListNames("meta") {
-				f.StallDisk(name)
-				time.AfterFunc(1200*time.Millisecond, func() { f.Resume(name) })
+func TestPipelinedPaymentWithCurrentTimeTakesNoLonger(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		f.first.run("CREATE TABLE entries (id int PRIMARY KEY, created_at timestamptz)")
+		f.Network.SetDelay(func(_, _ string) time.Duration { return time.Millisecond })
+		id := 0
+		measureLatency := func(value string) (latency time.Duration) {
+			time.Sleep(time.Second)
+			for range 5 {
+				id++
+				batch := &pgx.Batch{}
+				batch.Queue(addToBalance)
+				batch.Queue("INSERT INTO entries VALUES ($1, "+value+")", id)
+				time.Sleep(20 * time.Millisecond)
+				startTime := time.Now()
+				require.NoError(t, f.first.SendBatch(t.Context(), batch).Close())
+				latency = time.Since(startTime)
 			}
-			for range 26 {
-				time.Sleep(25 * time.Millisecond)
-				readTimes = append(readTimes, time.Now())
-				time.Sleep(25 * time.Millisecond)
-				f.first.run(addToBalance)
-			}
+			return latency
 		}
-		time.Sleep(3 * time.Second)
-		prepareReads(f)
-		for index, readTime := range readTimes {
-			f.second.run("SET tessel.read_timestamp = '" + readTime.Format(time.RFC3339Nano) + "'")
-			require.Equal(t, strconv.Itoa(100+index), f.second.run(readBalance), "the read shows another moment")
-		}
+		require.Equal(t, measureLatency("NULL"), measureLatency("now()"))
 	})
 }
 
-func TestReadAtWallTimeWhileACorrectionOfTheClockIsRecorded(t *testing.T) {
+func TestTimesOfTransactionAndStatements(t *testing.T) {
 	var offset atomic.Int64
-	options := testcluster.Options{MetaCount: 3, GetClockOffset: func() time.Duration { return time.Duration(offset.Load()) }}
-	runOperationsTest(t, options, func(t *testing.T, f fixture) {
-		time.Sleep(10 * time.Second)
-		readTime := time.Now()
-		time.Sleep(7 * time.Second)
-		offset.Store(int64(-16 * time.Second))
+	options := testcluster.Options{GetClockOffset: func() time.Duration { return time.Duration(offset.Load()) }}
+	runOperationsTest(t, options, func(_ *testing.T, f fixture) {
+		offset.Store(int64(time.Hour))
 		time.Sleep(time.Second)
-		f.first.run(addToBalance)
-		time.Sleep(time.Second)
-		offset.Store(0)
-		for _, name := range f.ListNames("meta") {
-			f.StallDisk(name)
-			time.AfterFunc(400*time.Millisecond, func() { f.Resume(name) })
+		for _, begin := range []string{"BEGIN", "BEGIN ISOLATION LEVEL REPEATABLE READ", "SET tessel.max_staleness = '10s'; BEGIN READ ONLY"} {
+			f.first.run(begin)
+			startTime := f.first.run("SELECT now()")
+			time.Sleep(2 * time.Second)
+			f.first.requireResult("SELECT now()", startTime)
+			// The stores evaluate the argument of max.
+			f.first.requireResult("SELECT max(round(extract(epoch FROM statement_timestamp() + id * interval '0' - now()))) FROM accounts", "2")
+			f.first.requireResult("SELECT round(extract(epoch FROM clock_timestamp() - statement_timestamp())) FROM pg_sleep(3)", "3")
+			f.first.requireResult("SELECT abs(round(extract(epoch FROM xact_start - now()))) FROM pg_stat_activity WHERE pid = pg_backend_pid()", "0")
+			f.first.requireResult("SELECT count(*) FROM accounts WHERE (CASE WHEN id > 0 THEN 'now' END)::timestamptz <> now()", "0")
+			f.first.run("COMMIT")
 		}
-		for range 20 {
-			time.Sleep(30 * time.Millisecond)
-			f.second.run("SET tessel.read_timestamp = '" + readTime.Format(time.RFC3339Nano) + "'")
-			f.second.requireResult(readBalance, "100")
-		}
+		f.first.requireResult("SELECT round(extract(epoch FROM now() - '"+time.Now().Format(time.RFC3339Nano)+"'))", "3600")
 	})
 }

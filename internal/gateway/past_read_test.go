@@ -76,44 +76,6 @@ func TestRetentionWindowContinuesAcrossMetaLeaders(t *testing.T) {
 	}
 }
 
-func TestReadAtWallTimeSurvivesClockSteps(t *testing.T) {
-	for _, steps := range [][]time.Duration{{-10 * time.Second}, {-time.Hour}, {time.Hour}, {10 * time.Second}, {-5 * time.Second, -3500 * time.Millisecond}} {
-		t.Run(fmt.Sprint(steps), func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				var offset atomic.Int64
-				f := startFixture(t, testcluster.Options{
-					MetaCount: 1, Retention: 10 * time.Minute, GetClockOffset: func() time.Duration { return time.Duration(offset.Load()) },
-				})
-				buildRead := func() string {
-					return fmt.Sprintf("SET tessel.read_timestamp = '%s'; %s; RESET tessel.read_timestamp", time.Now().Format(time.RFC3339Nano), readBalance)
-				}
-				f.first.run(accountsSchema)
-				time.Sleep(time.Second)
-				readBeforeStep := buildRead()
-				time.Sleep(3 * time.Second)
-				f.first.run(addToBalance)
-				for _, current := range append(steps, 0) {
-					offset.Store(int64(current))
-					time.Sleep(time.Second)
-				}
-				f.first.run(addToBalance)
-				f.Crash("meta-1")
-				time.Sleep(2 * time.Second)
-				readInOutage := buildRead()
-				time.Sleep(2 * time.Second)
-				f.Restart("meta-1")
-				time.Sleep(time.Second)
-				f.first.run(addToBalance)
-				f.first.requireResult(readInOutage, "102")
-				time.Sleep(time.Minute)
-				f.Restart("meta-1")
-				f.first.requireResult(readBeforeStep, "100")
-				f.first.requireResult(readInOutage, "102")
-			})
-		})
-	}
-}
-
 func TestUnreportedSnapshotSurvivesMetaOutage(t *testing.T) {
 	testSnapshotAfterMetaOutage(t, 0)
 	testSnapshotAfterMetaOutage(t, 4*time.Second)

@@ -28,8 +28,6 @@ type leader struct {
 	retentionWindow *retentionWindow
 	// inheritedLimit is the timestamp limit of the earlier terms.
 	inheritedLimit protocol.Timestamp
-	// ownClock continues the wall clock of the last reservation of this term, however late that is applied. The lock of the state guards it.
-	ownClock clockEstimate
 	// tasks holds the goroutines of the term.
 	tasks sync.WaitGroup
 

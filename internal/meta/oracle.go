@@ -7,8 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"tessel/internal/protocol"
 	"tessel/internal/timeutil"
 )
@@ -18,8 +16,8 @@ const (
 	// starts at the limit, so a window near the time of a failover keeps timestamps near the wall clock.
 	reservationWindow   = 750 * time.Millisecond
 	reservationInterval = 250 * time.Millisecond
-	// reserveHeadroom is the end of the reservation that the oracle's clock does not enter. Its 26
-	// million timestamps serve requests while a slow disk delays the next reservation.
+	// reserveHeadroom is the end of the reservation that the oracle's clock does not enter. At a
+	// microsecond or two each, it serves over 50,000 requests while a slow disk delays the next reservation.
 	reserveHeadroom = 100 * time.Millisecond
 )
 
@@ -33,50 +31,42 @@ type oracle struct {
 	mutex sync.Mutex
 	// next <= limit, except after skipPast. limit is at most the replicated limit, and next at least that of all earlier terms.
 	next, limit protocol.Timestamp
-	// anchor is a reading of the oracle's clock, taken at anchorTime.
-	anchor     protocol.Timestamp
-	anchorTime time.Time
-	late       lateAllocations
+	clock       databaseClock
+	// steadyTS is GetTimestampsResponse.SteadyTimestamp.
+	steadyTS protocol.Timestamp
+	// lastTime is the latest time that a caller has passed. Callers read it before they get the mutex.
+	lastTime time.Time
 	// getClockOffset is Config.GetClockOffset.
 	getClockOffset func() time.Duration
 }
 
 func newOracle(previousLimit protocol.Timestamp, now time.Time) *oracle {
-	return &oracle{next: previousLimit, limit: previousLimit, anchor: previousLimit, anchorTime: now}
+	return &oracle{next: previousLimit, limit: previousLimit, clock: databaseClock{anchorTime: now, wallTime: now}}
 }
 
-// readClock follows the wall clock. When that is behind, it advances at 7/8 of the monotonic clock's
-// rate: locks still expire after the wall clock was set back, and the difference shrinks.
-func (o *oracle) readClock(now time.Time) protocol.Timestamp {
-	elapsed := max(now.Sub(o.anchorTime), 0)
-	return max(o.readWallClock(now), o.anchor.AddPrecisely(elapsed-elapsed/slowClockDivisor))
-}
-
-func (o *oracle) readWallClock(now time.Time) protocol.Timestamp {
-	if o.getClockOffset != nil {
-		now = now.Add(o.getClockOffset())
+// advanceTime returns now, unless an earlier caller has passed a later time. The mutex is held.
+func (o *oracle) advanceTime(now time.Time) time.Time {
+	if now.After(o.lastTime) {
+		o.lastTime = now
 	}
-	return protocol.NewTimestamp(now)
+	return o.lastTime
 }
 
-func (o *oracle) measureLead(now time.Time) *protocol.ClockLead {
+// allocate returns the first of count consecutive timestamps, and steadyTS. The first one starts a microsecond.
+func (o *oracle) allocate(count uint32, now time.Time) (first, steadyTS protocol.Timestamp, err error) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	return &protocol.ClockLead{WallTimestamp: uint64(o.readWallClock(now)), Timestamp: uint64(o.readClock(now))}
-}
-
-// allocate returns the first of count consecutive timestamps.
-func (o *oracle) allocate(count uint32, now time.Time) (protocol.Timestamp, error) {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	clock := o.readClock(now)
-	first := max(o.next, min(clock, o.limit.Add(-reserveHeadroom)))
+	now = o.advanceTime(now)
+	first = max(o.next, min(o.clock.read(now), o.limit.Add(-reserveHeadroom)))
+	first = protocol.NewReadTimestamp((first - 1).Time()) + 1
 	if first+protocol.Timestamp(count) > o.limit {
-		return 0, errReservationExhausted
+		return 0, 0, errReservationExhausted
 	}
 	o.next = first + protocol.Timestamp(count)
-	o.late.record(clock, first)
-	return first, nil
+	if wall := o.clock.readWallClock(now); first < wall || o.next > wall.AddPrecisely(protocol.MaxSteadyLead) {
+		o.steadyTS = o.next
+	}
+	return first, o.steadyTS, nil
 }
 
 // hasPassed reports whether the oracle allocates only timestamps above timestamp.
@@ -90,7 +80,7 @@ func (o *oracle) hasPassed(timestamp protocol.Timestamp) bool {
 func (o *oracle) skipPast(timestamp protocol.Timestamp, now time.Time) protocol.Timestamp {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	skipped := max(timestamp, o.readClock(now))
+	skipped := max(timestamp, o.clock.read(now))
 	o.next = max(o.next, skipped+1)
 	return skipped
 }
@@ -99,8 +89,15 @@ func (o *oracle) skipPast(timestamp protocol.Timestamp, now time.Time) protocol.
 func (o *oracle) planLimit(now time.Time) protocol.Timestamp {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	o.anchor, o.anchorTime = max(o.readClock(now), o.next), now
-	return o.anchor.Add(reservationWindow)
+	now = o.advanceTime(now)
+	wall := now
+	if o.getClockOffset != nil {
+		wall = wall.Add(o.getClockOffset())
+	}
+	if o.clock.synchronize(protocol.NewTimestamp(wall), o.next, now) {
+		o.steadyTS = o.next
+	}
+	return o.clock.read(now).Add(reservationWindow)
 }
 
 // raiseLimit lets the oracle allocate below limit, which has been replicated.
@@ -111,16 +108,12 @@ func (o *oracle) raiseLimit(limit protocol.Timestamp) {
 }
 
 func (l *leader) reserveTimestamps() error {
-	now := time.Now()
-	limit := l.oracle.planLimit(now)
-	// The two commands share a round of replication, for which a failover waits.
-	var recording errgroup.Group
-	l.recordClockLead(&recording, now)
+	limit := l.oracle.planLimit(time.Now())
 	_, err := l.propose(l.ctx, &protocol.MetaCommand{
 		Kind:            &protocol.MetaCommand_RaiseTimestampLimit{RaiseTimestampLimit: uint64(limit)},
 		RetentionWindow: l.retentionWindow.describe(limit.Add(-reservationWindow)),
 	})
-	if err = errors.Join(err, recording.Wait()); err == nil {
+	if err == nil {
 		l.oracle.raiseLimit(limit)
 	}
 	return err
@@ -145,7 +138,7 @@ func (l *leader) getTimestamps(ctx context.Context, request *protocol.GetTimesta
 		return nil, err
 	}
 	response := &protocol.GetTimestampsResponse{}
-	first, err := l.oracle.allocate(request.Count, time.Now())
+	first, steadyTS, err := l.oracle.allocate(request.Count, time.Now())
 	if err == nil && request.WitnessedTerm != 0 {
 		response.FollowerNodeIds, err = l.listWitnesses(request.WitnessedTerm)
 	} else if err == nil {
@@ -156,7 +149,7 @@ func (l *leader) getTimestamps(ctx context.Context, request *protocol.GetTimesta
 		return nil, err
 	}
 	l.metrics.timestamps.Add(float64(request.Count))
-	response.FirstTimestamp, response.CatalogWatermark = uint64(first), l.state.catalogWatermark.Load()
+	response.FirstTimestamp, response.SteadyTimestamp, response.CatalogWatermark = uint64(first), uint64(steadyTS), l.state.catalogWatermark.Load()
 	return response, nil
 }
 

@@ -13,13 +13,13 @@ func TestH02OracleStartsAboveLimitWithClockSetBack(t *testing.T) {
 	now := time.Unix(1e9, 0)
 	previousLimit := protocol.NewTimestamp(now.Add(time.Hour))
 	oracle := newOracle(previousLimit, now)
-	_, err := oracle.allocate(1, now)
+	_, _, err := oracle.allocate(1, now)
 	require.ErrorIs(t, err, errReservationExhausted)
 
 	last := previousLimit - 1
 	for range 40 {
 		oracle.raiseLimit(oracle.planLimit(now))
-		first, err := oracle.allocate(10, now)
+		first, _, err := oracle.allocate(10, now)
 		require.NoError(t, err)
 		require.Greater(t, first, last)
 		last, now = first+9, now.Add(reservationInterval)
@@ -36,7 +36,7 @@ func TestOracleStaysBelowLimitWhileReservationIsLate(t *testing.T) {
 	const count = 1 << 20
 	issuedCount := 0
 	for {
-		first, err := oracle.allocate(count, now.Add(time.Minute))
+		first, _, err := oracle.allocate(count, now.Add(time.Minute))
 		if err != nil {
 			break
 		}
@@ -44,4 +44,20 @@ func TestOracleStaysBelowLimitWhileReservationIsLate(t *testing.T) {
 		issuedCount += count
 	}
 	require.Greater(t, issuedCount, 20_000_000)
+}
+
+func TestReadAtTimeOfTimestampExcludesLaterRequests(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	oracle := newOracle(0, now)
+	oracle.raiseLimit(oracle.planLimit(now))
+	var readTS protocol.Timestamp
+	for count := uint32(1); count < 2000; count++ {
+		first, _, err := oracle.allocate(count, now.Add(time.Duration(count)*time.Microsecond))
+		require.NoError(t, err)
+		require.Greater(t, first, readTS)
+		last := first + protocol.Timestamp(count) - 1
+		readTS = protocol.NewReadTimestamp(last.Time())
+		require.GreaterOrEqual(t, readTS, last)
+		require.Equal(t, last.Time(), readTS.Time())
+	}
 }

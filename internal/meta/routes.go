@@ -72,7 +72,7 @@ func (l *leader) updateRegions(ctx context.Context, update *protocol.UpdateRegio
 		return nil
 	}
 	if slices.ContainsFunc(update.Regions, func(status *protocol.RegionStatus) bool { return status.GetRoute().GetRegion().IsResumedCatalog() }) {
-		timestamp, err := l.oracle.allocate(1, time.Now())
+		timestamp, _, err := l.oracle.allocate(1, time.Now())
 		if err != nil {
 			return err
 		}

@@ -155,7 +155,6 @@ func (s *Service) registerReplicaHandlers() {
 	handleAsLeader(s, protocol.WatchRoutes, (*leader).watchRoutes)
 	handleAsLeader(s, protocol.GetRegion, (*leader).getRegion)
 	handleAsLeader(s, protocol.ListStoreSpans, (*leader).listStoreSpans)
-	handleAsLeader(s, protocol.ConvertWallTime, (*leader).convertWallTime)
 	handleAsLeader(s, protocol.GetRetentionStart, (*leader).getRetentionStart)
 	handleAsLeader(s, protocol.ListRegions, (*leader).listRegions)
 	handleAsLeader(s, protocol.ReportLoad, (*leader).reportLoad)

@@ -94,8 +94,6 @@ type state struct {
 	retentionSamples [2][]retentionSample
 	// gcRoundTime is when this replica last applied the start of a round of garbage collection, or was loaded.
 	gcRoundTime time.Time
-	// leaderClock is not part of the stored state.
-	leaderClock clockEstimate
 
 	// writer receives the changed records while a command is applied.
 	writer recordWriter
@@ -192,7 +190,6 @@ func (s *state) Apply(batch *replication.ApplyBatch, entry replication.Command) 
 		}
 	case *protocol.MetaCommand_RaiseTimestampLimit:
 		s.raiseTimestampLimit(kind.RaiseTimestampLimit)
-		s.observeLeaderClock()
 		s.applyRetentionWindow(command.RetentionWindow)
 	case *protocol.MetaCommand_RaiseCatalogWatermark:
 		s.raiseCatalogWatermark(kind.RaiseCatalogWatermark)
@@ -204,7 +201,6 @@ func (s *state) Apply(batch *replication.ApplyBatch, entry replication.Command) 
 	case *protocol.MetaCommand_MarkCountersUnverified:
 		s.markCountersUnverified()
 	case *protocol.MetaCommand_AddClockLead:
-		s.applyClockLead(kind.AddClockLead)
 	case *protocol.MetaCommand_UpdateNodes:
 		s.applyNodeUpdates(kind.UpdateNodes)
 	case *protocol.MetaCommand_SetStoreMode:

@@ -1,6 +1,7 @@
 package metaclient
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -44,6 +45,8 @@ type timestampBatcher struct {
 	gatewayCount     atomic.Uint32
 	// highest is at least each timestamp that a caller has received.
 	highest atomic.Uint64
+	// clock is nil before the first response.
+	clock atomic.Pointer[clockState]
 	// staleRead is the timestamp that stale reads share until it is too old for one of them.
 	staleRead atomic.Pointer[recentTimestamp]
 
@@ -176,10 +179,11 @@ func (b *timestampBatcher) setSpares(first protocol.Timestamp, count uint32, req
 	b.needsSpares, b.nextSpare, b.spareEnd, b.spareTime = false, first, first+protocol.Timestamp(count), requestTime
 }
 
-func (b *timestampBatcher) endRequest(response *protocol.GetTimestampsResponse, count uint32) {
+func (b *timestampBatcher) endRequest(response *protocol.GetTimestampsResponse, count uint32, requestTime time.Time) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if response != nil {
+		b.clock.Store(cmp.Or(b.clock.Load(), &clockState{}).addResponse(response, requestTime, time.Now()))
 		b.catalogWatermark.Store(max(b.catalogWatermark.Load(), response.CatalogWatermark))
 		b.highest.Store(max(b.highest.Load(), response.FirstTimestamp+uint64(count)-1))
 	}
@@ -198,7 +202,7 @@ func (c *Client) sendTimestampBatches(requester *timestampRequester) {
 		requestTime := time.Now()
 		response, err := requester.request(batch.count+spareCount, batch.creationTime)
 		batch.first, batch.err = protocol.Timestamp(response.GetFirstTimestamp()), err
-		c.timestamps.endRequest(response, batch.count+spareCount)
+		c.timestamps.endRequest(response, batch.count+spareCount, requestTime)
 		if err == nil && spareCount > 0 {
 			c.timestamps.setSpares(batch.first+protocol.Timestamp(batch.count), spareCount, requestTime)
 		}

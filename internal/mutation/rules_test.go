@@ -137,7 +137,15 @@ var mutations = []mutation{
 	},
 	{
 		"new oracle ignores the previous reservation", "meta/oracle.go",
-		"next: previousLimit, limit: previousLimit, anchor: previousLimit,", "", "meta",
+		"next: previousLimit, limit: previousLimit,", "", "meta",
+	},
+	{
+		"requests to the oracle share a microsecond", "meta/oracle.go",
+		"first = protocol.NewReadTimestamp((first - 1).Time()) + 1", "", "meta",
+	},
+	{
+		"estimate of the time survives a step of the clock", "metaclient/clock.go",
+		"c.timestamps.clock.Load().steadyTS <= estimate.basisTS && ", "", "metaclient",
 	},
 	{
 		"old disk is accepted", "meta/state_nodes.go",

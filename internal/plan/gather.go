@@ -85,11 +85,16 @@ type encodedFragment struct {
 	once sync.Once
 	data []byte
 	err  error
+	// clockReadings is that of the fragment's nodes.
+	clockReadings expr.ClockReading
 }
 
 // EncodeFragment returns the serialized fragment of the Gather or Stage n, without its key ranges.
 func (n *Node) EncodeFragment() ([]byte, error) {
-	n.fragment.once.Do(func() { n.fragment.data, n.fragment.err = cbor.Marshal(n.Inputs[0]) })
+	n.fragment.once.Do(func() {
+		n.fragment.data, n.fragment.err = cbor.Marshal(n.Inputs[0])
+		n.fragment.clockReadings = n.Inputs[0].ListClockReadings()
+	})
 	return n.fragment.data, n.fragment.err
 }
 

@@ -927,6 +927,9 @@ type GetTimestampsResponse struct {
 	// For a witnessed_term, the other voters. The timestamps are valid only if enough of them have
 	// confirmed the term to form a majority with the leader.
 	FollowerNodeIds []uint64 `protobuf:"varint,3,rep,packed,name=follower_node_ids,json=followerNodeIds,proto3" json:"follower_node_ids,omitempty"`
+	// From this timestamp on, the oracle's clock has advanced exactly as the leader's monotonic clock, and no timestamp
+	// was behind it or more than protocol.MaxSteadyLead ahead of it.
+	SteadyTimestamp uint64 `protobuf:"varint,10,opt,name=steady_timestamp,json=steadyTimestamp,proto3" json:"steady_timestamp,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -980,6 +983,13 @@ func (x *GetTimestampsResponse) GetFollowerNodeIds() []uint64 {
 		return x.FollowerNodeIds
 	}
 	return nil
+}
+
+func (x *GetTimestampsResponse) GetSteadyTimestamp() uint64 {
+	if x != nil {
+		return x.SteadyTimestamp
+	}
+	return 0
 }
 
 type WitnessTermRequest struct {
@@ -2158,51 +2168,6 @@ func (x *ChangeRegionsRequest) GetSkipsSplitSeeds() bool {
 	return false
 }
 
-// WallTimestamp is a time of the meta leader's wall clock in a request, and the oracle's timestamp at that time in the response.
-type WallTimestamp struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Timestamp     uint64                 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *WallTimestamp) Reset() {
-	*x = WallTimestamp{}
-	mi := &file_meta_proto_msgTypes[28]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *WallTimestamp) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*WallTimestamp) ProtoMessage() {}
-
-func (x *WallTimestamp) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[28]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use WallTimestamp.ProtoReflect.Descriptor instead.
-func (*WallTimestamp) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{28}
-}
-
-func (x *WallTimestamp) GetTimestamp() uint64 {
-	if x != nil {
-		return x.Timestamp
-	}
-	return 0
-}
-
 type GetRegionRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RegionId      uint64                 `protobuf:"varint,1,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
@@ -2212,7 +2177,7 @@ type GetRegionRequest struct {
 
 func (x *GetRegionRequest) Reset() {
 	*x = GetRegionRequest{}
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2224,7 +2189,7 @@ func (x *GetRegionRequest) String() string {
 func (*GetRegionRequest) ProtoMessage() {}
 
 func (x *GetRegionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2237,7 +2202,7 @@ func (x *GetRegionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRegionRequest.ProtoReflect.Descriptor instead.
 func (*GetRegionRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{29}
+	return file_meta_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetRegionRequest) GetRegionId() uint64 {
@@ -2256,7 +2221,7 @@ type ListStoreSpansRequest struct {
 
 func (x *ListStoreSpansRequest) Reset() {
 	*x = ListStoreSpansRequest{}
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2268,7 +2233,7 @@ func (x *ListStoreSpansRequest) String() string {
 func (*ListStoreSpansRequest) ProtoMessage() {}
 
 func (x *ListStoreSpansRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2281,7 +2246,7 @@ func (x *ListStoreSpansRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStoreSpansRequest.ProtoReflect.Descriptor instead.
 func (*ListStoreSpansRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{30}
+	return file_meta_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListStoreSpansRequest) GetNodeId() uint64 {
@@ -2301,7 +2266,7 @@ type ListStoreSpansResponse struct {
 
 func (x *ListStoreSpansResponse) Reset() {
 	*x = ListStoreSpansResponse{}
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2313,7 +2278,7 @@ func (x *ListStoreSpansResponse) String() string {
 func (*ListStoreSpansResponse) ProtoMessage() {}
 
 func (x *ListStoreSpansResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2326,7 +2291,7 @@ func (x *ListStoreSpansResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStoreSpansResponse.ProtoReflect.Descriptor instead.
 func (*ListStoreSpansResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{31}
+	return file_meta_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListStoreSpansResponse) GetSpans() []*Span {
@@ -2347,7 +2312,7 @@ type SetStoreModeRequest struct {
 
 func (x *SetStoreModeRequest) Reset() {
 	*x = SetStoreModeRequest{}
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2359,7 +2324,7 @@ func (x *SetStoreModeRequest) String() string {
 func (*SetStoreModeRequest) ProtoMessage() {}
 
 func (x *SetStoreModeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2372,7 +2337,7 @@ func (x *SetStoreModeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetStoreModeRequest.ProtoReflect.Descriptor instead.
 func (*SetStoreModeRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{32}
+	return file_meta_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SetStoreModeRequest) GetName() string {
@@ -2399,7 +2364,7 @@ type ChangeRegionsResponse struct {
 
 func (x *ChangeRegionsResponse) Reset() {
 	*x = ChangeRegionsResponse{}
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2411,7 +2376,7 @@ func (x *ChangeRegionsResponse) String() string {
 func (*ChangeRegionsResponse) ProtoMessage() {}
 
 func (x *ChangeRegionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2424,7 +2389,7 @@ func (x *ChangeRegionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRegionsResponse.ProtoReflect.Descriptor instead.
 func (*ChangeRegionsResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{33}
+	return file_meta_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ChangeRegionsResponse) GetFailure() string {
@@ -2442,7 +2407,7 @@ type PingStoreRequest struct {
 
 func (x *PingStoreRequest) Reset() {
 	*x = PingStoreRequest{}
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2454,7 +2419,7 @@ func (x *PingStoreRequest) String() string {
 func (*PingStoreRequest) ProtoMessage() {}
 
 func (x *PingStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2467,7 +2432,7 @@ func (x *PingStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PingStoreRequest.ProtoReflect.Descriptor instead.
 func (*PingStoreRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{34}
+	return file_meta_proto_rawDescGZIP(), []int{33}
 }
 
 type PingStoreResponse struct {
@@ -2479,7 +2444,7 @@ type PingStoreResponse struct {
 
 func (x *PingStoreResponse) Reset() {
 	*x = PingStoreResponse{}
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2491,7 +2456,7 @@ func (x *PingStoreResponse) String() string {
 func (*PingStoreResponse) ProtoMessage() {}
 
 func (x *PingStoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2504,7 +2469,7 @@ func (x *PingStoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PingStoreResponse.ProtoReflect.Descriptor instead.
 func (*PingStoreResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{35}
+	return file_meta_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *PingStoreResponse) GetIsDiskStalled() bool {
@@ -2526,7 +2491,7 @@ type RelayRequest struct {
 
 func (x *RelayRequest) Reset() {
 	*x = RelayRequest{}
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2538,7 +2503,7 @@ func (x *RelayRequest) String() string {
 func (*RelayRequest) ProtoMessage() {}
 
 func (x *RelayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2551,7 +2516,7 @@ func (x *RelayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayRequest.ProtoReflect.Descriptor instead.
 func (*RelayRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{36}
+	return file_meta_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RelayRequest) GetNodeId() uint64 {
@@ -2586,7 +2551,7 @@ type RelayResponse struct {
 
 func (x *RelayResponse) Reset() {
 	*x = RelayResponse{}
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2598,7 +2563,7 @@ func (x *RelayResponse) String() string {
 func (*RelayResponse) ProtoMessage() {}
 
 func (x *RelayResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2611,7 +2576,7 @@ func (x *RelayResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayResponse.ProtoReflect.Descriptor instead.
 func (*RelayResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{37}
+	return file_meta_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RelayResponse) GetIsAnswered() bool {
@@ -2650,7 +2615,7 @@ type ExecuteStepRequest struct {
 
 func (x *ExecuteStepRequest) Reset() {
 	*x = ExecuteStepRequest{}
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2662,7 +2627,7 @@ func (x *ExecuteStepRequest) String() string {
 func (*ExecuteStepRequest) ProtoMessage() {}
 
 func (x *ExecuteStepRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2675,7 +2640,7 @@ func (x *ExecuteStepRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecuteStepRequest.ProtoReflect.Descriptor instead.
 func (*ExecuteStepRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{38}
+	return file_meta_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ExecuteStepRequest) GetKind() RegionStepKind {
@@ -2748,7 +2713,7 @@ type ExecuteStepResponse struct {
 
 func (x *ExecuteStepResponse) Reset() {
 	*x = ExecuteStepResponse{}
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2760,7 +2725,7 @@ func (x *ExecuteStepResponse) String() string {
 func (*ExecuteStepResponse) ProtoMessage() {}
 
 func (x *ExecuteStepResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2773,7 +2738,7 @@ func (x *ExecuteStepResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecuteStepResponse.ProtoReflect.Descriptor instead.
 func (*ExecuteStepResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{39}
+	return file_meta_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ExecuteStepResponse) GetRegions() []*RegionStatus {
@@ -2806,7 +2771,7 @@ type GetMetaPeerStatusRequest struct {
 
 func (x *GetMetaPeerStatusRequest) Reset() {
 	*x = GetMetaPeerStatusRequest{}
-	mi := &file_meta_proto_msgTypes[40]
+	mi := &file_meta_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2818,7 +2783,7 @@ func (x *GetMetaPeerStatusRequest) String() string {
 func (*GetMetaPeerStatusRequest) ProtoMessage() {}
 
 func (x *GetMetaPeerStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[40]
+	mi := &file_meta_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2831,7 +2796,7 @@ func (x *GetMetaPeerStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMetaPeerStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetMetaPeerStatusRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{40}
+	return file_meta_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetMetaPeerStatusRequest) GetSender() *Node {
@@ -2867,7 +2832,7 @@ type GetMetaPeerStatusResponse struct {
 
 func (x *GetMetaPeerStatusResponse) Reset() {
 	*x = GetMetaPeerStatusResponse{}
-	mi := &file_meta_proto_msgTypes[41]
+	mi := &file_meta_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2879,7 +2844,7 @@ func (x *GetMetaPeerStatusResponse) String() string {
 func (*GetMetaPeerStatusResponse) ProtoMessage() {}
 
 func (x *GetMetaPeerStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[41]
+	mi := &file_meta_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2892,7 +2857,7 @@ func (x *GetMetaPeerStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMetaPeerStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetMetaPeerStatusResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{41}
+	return file_meta_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetMetaPeerStatusResponse) GetNodeId() uint64 {
@@ -2975,7 +2940,7 @@ type RegionLoad struct {
 
 func (x *RegionLoad) Reset() {
 	*x = RegionLoad{}
-	mi := &file_meta_proto_msgTypes[42]
+	mi := &file_meta_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2987,7 +2952,7 @@ func (x *RegionLoad) String() string {
 func (*RegionLoad) ProtoMessage() {}
 
 func (x *RegionLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[42]
+	mi := &file_meta_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3000,7 +2965,7 @@ func (x *RegionLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionLoad.ProtoReflect.Descriptor instead.
 func (*RegionLoad) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{42}
+	return file_meta_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *RegionLoad) GetRegionId() uint64 {
@@ -3049,7 +3014,7 @@ type ReportLoadRequest struct {
 
 func (x *ReportLoadRequest) Reset() {
 	*x = ReportLoadRequest{}
-	mi := &file_meta_proto_msgTypes[43]
+	mi := &file_meta_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3061,7 +3026,7 @@ func (x *ReportLoadRequest) String() string {
 func (*ReportLoadRequest) ProtoMessage() {}
 
 func (x *ReportLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[43]
+	mi := &file_meta_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3074,7 +3039,7 @@ func (x *ReportLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLoadRequest.ProtoReflect.Descriptor instead.
 func (*ReportLoadRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{43}
+	return file_meta_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ReportLoadRequest) GetNodeId() uint64 {
@@ -3102,7 +3067,7 @@ type FindLostSyncsRequest struct {
 
 func (x *FindLostSyncsRequest) Reset() {
 	*x = FindLostSyncsRequest{}
-	mi := &file_meta_proto_msgTypes[44]
+	mi := &file_meta_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3114,7 +3079,7 @@ func (x *FindLostSyncsRequest) String() string {
 func (*FindLostSyncsRequest) ProtoMessage() {}
 
 func (x *FindLostSyncsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[44]
+	mi := &file_meta_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3127,7 +3092,7 @@ func (x *FindLostSyncsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindLostSyncsRequest.ProtoReflect.Descriptor instead.
 func (*FindLostSyncsRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{44}
+	return file_meta_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *FindLostSyncsRequest) GetNodeId() uint64 {
@@ -3158,7 +3123,7 @@ type FindLostSyncsResponse struct {
 
 func (x *FindLostSyncsResponse) Reset() {
 	*x = FindLostSyncsResponse{}
-	mi := &file_meta_proto_msgTypes[45]
+	mi := &file_meta_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3170,7 +3135,7 @@ func (x *FindLostSyncsResponse) String() string {
 func (*FindLostSyncsResponse) ProtoMessage() {}
 
 func (x *FindLostSyncsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[45]
+	mi := &file_meta_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3183,7 +3148,7 @@ func (x *FindLostSyncsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindLostSyncsResponse.ProtoReflect.Descriptor instead.
 func (*FindLostSyncsResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{45}
+	return file_meta_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *FindLostSyncsResponse) GetIsFound() bool {
@@ -3219,7 +3184,7 @@ type ModeChange struct {
 
 func (x *ModeChange) Reset() {
 	*x = ModeChange{}
-	mi := &file_meta_proto_msgTypes[46]
+	mi := &file_meta_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3231,7 +3196,7 @@ func (x *ModeChange) String() string {
 func (*ModeChange) ProtoMessage() {}
 
 func (x *ModeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[46]
+	mi := &file_meta_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3244,7 +3209,7 @@ func (x *ModeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModeChange.ProtoReflect.Descriptor instead.
 func (*ModeChange) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{46}
+	return file_meta_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ModeChange) GetMode() StoreMode {
@@ -3323,11 +3288,13 @@ const file_meta_proto_rawDesc = "" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12%\n" +
 	"\x0ewitnessed_term\x18\x02 \x01(\x04R\rwitnessedTerm\x12'\n" +
 	"\x0fknown_timestamp\x18\n" +
-	" \x01(\x04R\x0eknownTimestamp\"\x99\x01\n" +
+	" \x01(\x04R\x0eknownTimestamp\"\xc4\x01\n" +
 	"\x15GetTimestampsResponse\x12'\n" +
 	"\x0ffirst_timestamp\x18\x01 \x01(\x04R\x0efirstTimestamp\x12+\n" +
 	"\x11catalog_watermark\x18\x02 \x01(\x04R\x10catalogWatermark\x12*\n" +
-	"\x11follower_node_ids\x18\x03 \x03(\x04R\x0ffollowerNodeIds\"(\n" +
+	"\x11follower_node_ids\x18\x03 \x03(\x04R\x0ffollowerNodeIds\x12)\n" +
+	"\x10steady_timestamp\x18\n" +
+	" \x01(\x04R\x0fsteadyTimestamp\"(\n" +
 	"\x12WitnessTermRequest\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\".\n" +
 	"\x13WitnessTermResponse\x12\x17\n" +
@@ -3420,9 +3387,7 @@ const file_meta_proto_rawDesc = "" +
 	"\anode_id\x18\x06 \x01(\x04R\x06nodeId\x12\x14\n" +
 	"\x05epoch\x18\a \x01(\x04R\x05epoch\x12A\n" +
 	"\x0foriginal_region\x18\b \x01(\v2\x18.tessel.RegionDescriptorR\x0eoriginalRegion\x12*\n" +
-	"\x11skips_split_seeds\x18\t \x01(\bR\x0fskipsSplitSeeds\"-\n" +
-	"\rWallTimestamp\x12\x1c\n" +
-	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\"/\n" +
+	"\x11skips_split_seeds\x18\t \x01(\bR\x0fskipsSplitSeeds\"/\n" +
 	"\x10GetRegionRequest\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\"0\n" +
 	"\x15ListStoreSpansRequest\x12\x17\n" +
@@ -3536,7 +3501,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_meta_proto_goTypes = []any{
 	(NodeRole)(0),                        // 0: tessel.NodeRole
 	(StoreMode)(0),                       // 1: tessel.StoreMode
@@ -3571,65 +3536,64 @@ var file_meta_proto_goTypes = []any{
 	(*GetClusterStatusRequest)(nil),      // 30: tessel.GetClusterStatusRequest
 	(*GetClusterStatusResponse)(nil),     // 31: tessel.GetClusterStatusResponse
 	(*ChangeRegionsRequest)(nil),         // 32: tessel.ChangeRegionsRequest
-	(*WallTimestamp)(nil),                // 33: tessel.WallTimestamp
-	(*GetRegionRequest)(nil),             // 34: tessel.GetRegionRequest
-	(*ListStoreSpansRequest)(nil),        // 35: tessel.ListStoreSpansRequest
-	(*ListStoreSpansResponse)(nil),       // 36: tessel.ListStoreSpansResponse
-	(*SetStoreModeRequest)(nil),          // 37: tessel.SetStoreModeRequest
-	(*ChangeRegionsResponse)(nil),        // 38: tessel.ChangeRegionsResponse
-	(*PingStoreRequest)(nil),             // 39: tessel.PingStoreRequest
-	(*PingStoreResponse)(nil),            // 40: tessel.PingStoreResponse
-	(*RelayRequest)(nil),                 // 41: tessel.RelayRequest
-	(*RelayResponse)(nil),                // 42: tessel.RelayResponse
-	(*ExecuteStepRequest)(nil),           // 43: tessel.ExecuteStepRequest
-	(*ExecuteStepResponse)(nil),          // 44: tessel.ExecuteStepResponse
-	(*GetMetaPeerStatusRequest)(nil),     // 45: tessel.GetMetaPeerStatusRequest
-	(*GetMetaPeerStatusResponse)(nil),    // 46: tessel.GetMetaPeerStatusResponse
-	(*RegionLoad)(nil),                   // 47: tessel.RegionLoad
-	(*ReportLoadRequest)(nil),            // 48: tessel.ReportLoadRequest
-	(*FindLostSyncsRequest)(nil),         // 49: tessel.FindLostSyncsRequest
-	(*FindLostSyncsResponse)(nil),        // 50: tessel.FindLostSyncsResponse
-	(*ModeChange)(nil),                   // 51: tessel.ModeChange
-	nil,                                  // 52: tessel.HeartbeatRequest.SyncMarksEntry
-	(*Span)(nil),                         // 53: tessel.Span
-	(*RegionRoute)(nil),                  // 54: tessel.RegionRoute
-	(*StoreActivity)(nil),                // 55: tessel.StoreActivity
-	(*RegionDescriptor)(nil),             // 56: tessel.RegionDescriptor
+	(*GetRegionRequest)(nil),             // 33: tessel.GetRegionRequest
+	(*ListStoreSpansRequest)(nil),        // 34: tessel.ListStoreSpansRequest
+	(*ListStoreSpansResponse)(nil),       // 35: tessel.ListStoreSpansResponse
+	(*SetStoreModeRequest)(nil),          // 36: tessel.SetStoreModeRequest
+	(*ChangeRegionsResponse)(nil),        // 37: tessel.ChangeRegionsResponse
+	(*PingStoreRequest)(nil),             // 38: tessel.PingStoreRequest
+	(*PingStoreResponse)(nil),            // 39: tessel.PingStoreResponse
+	(*RelayRequest)(nil),                 // 40: tessel.RelayRequest
+	(*RelayResponse)(nil),                // 41: tessel.RelayResponse
+	(*ExecuteStepRequest)(nil),           // 42: tessel.ExecuteStepRequest
+	(*ExecuteStepResponse)(nil),          // 43: tessel.ExecuteStepResponse
+	(*GetMetaPeerStatusRequest)(nil),     // 44: tessel.GetMetaPeerStatusRequest
+	(*GetMetaPeerStatusResponse)(nil),    // 45: tessel.GetMetaPeerStatusResponse
+	(*RegionLoad)(nil),                   // 46: tessel.RegionLoad
+	(*ReportLoadRequest)(nil),            // 47: tessel.ReportLoadRequest
+	(*FindLostSyncsRequest)(nil),         // 48: tessel.FindLostSyncsRequest
+	(*FindLostSyncsResponse)(nil),        // 49: tessel.FindLostSyncsResponse
+	(*ModeChange)(nil),                   // 50: tessel.ModeChange
+	nil,                                  // 51: tessel.HeartbeatRequest.SyncMarksEntry
+	(*Span)(nil),                         // 52: tessel.Span
+	(*RegionRoute)(nil),                  // 53: tessel.RegionRoute
+	(*StoreActivity)(nil),                // 54: tessel.StoreActivity
+	(*RegionDescriptor)(nil),             // 55: tessel.RegionDescriptor
 }
 var file_meta_proto_depIdxs = []int32{
 	0,  // 0: tessel.Node.role:type_name -> tessel.NodeRole
 	1,  // 1: tessel.Node.mode:type_name -> tessel.StoreMode
-	53, // 2: tessel.Node.quarantined_spans:type_name -> tessel.Span
+	52, // 2: tessel.Node.quarantined_spans:type_name -> tessel.Span
 	5,  // 3: tessel.NodeStatus.node:type_name -> tessel.Node
 	6,  // 4: tessel.NodeStatus.usage:type_name -> tessel.NodeUsage
-	54, // 5: tessel.RegionStatus.route:type_name -> tessel.RegionRoute
+	53, // 5: tessel.RegionStatus.route:type_name -> tessel.RegionRoute
 	5,  // 6: tessel.HeartbeatRequest.node:type_name -> tessel.Node
 	6,  // 7: tessel.HeartbeatRequest.usage:type_name -> tessel.NodeUsage
-	55, // 8: tessel.HeartbeatRequest.activity:type_name -> tessel.StoreActivity
-	52, // 9: tessel.HeartbeatRequest.sync_marks:type_name -> tessel.HeartbeatRequest.SyncMarksEntry
-	51, // 10: tessel.HeartbeatRequest.mode_change:type_name -> tessel.ModeChange
+	54, // 8: tessel.HeartbeatRequest.activity:type_name -> tessel.StoreActivity
+	51, // 9: tessel.HeartbeatRequest.sync_marks:type_name -> tessel.HeartbeatRequest.SyncMarksEntry
+	50, // 10: tessel.HeartbeatRequest.mode_change:type_name -> tessel.ModeChange
 	2,  // 11: tessel.HeartbeatResponse.verdict:type_name -> tessel.HeartbeatVerdict
-	56, // 12: tessel.HeartbeatResponse.bootstrap_region:type_name -> tessel.RegionDescriptor
-	51, // 13: tessel.HeartbeatResponse.mode_change:type_name -> tessel.ModeChange
+	55, // 12: tessel.HeartbeatResponse.bootstrap_region:type_name -> tessel.RegionDescriptor
+	50, // 13: tessel.HeartbeatResponse.mode_change:type_name -> tessel.ModeChange
 	5,  // 14: tessel.HeartbeatResponse.owners:type_name -> tessel.Node
 	5,  // 15: tessel.WatchNodesResponse.nodes:type_name -> tessel.Node
-	54, // 16: tessel.WatchRoutesResponse.routes:type_name -> tessel.RegionRoute
-	53, // 17: tessel.ListRegionsRequest.spans:type_name -> tessel.Span
+	53, // 16: tessel.WatchRoutesResponse.routes:type_name -> tessel.RegionRoute
+	52, // 17: tessel.ListRegionsRequest.spans:type_name -> tessel.Span
 	8,  // 18: tessel.ListRegionsResponse.regions:type_name -> tessel.RegionStatus
 	8,  // 19: tessel.ReportRegionsRequest.regions:type_name -> tessel.RegionStatus
-	53, // 20: tessel.DropSpanRequest.span:type_name -> tessel.Span
+	52, // 20: tessel.DropSpanRequest.span:type_name -> tessel.Span
 	7,  // 21: tessel.GetClusterStatusResponse.nodes:type_name -> tessel.NodeStatus
 	9,  // 22: tessel.GetClusterStatusResponse.change_counts:type_name -> tessel.RegionChangeCounts
 	3,  // 23: tessel.ChangeRegionsRequest.kind:type_name -> tessel.RegionChangeKind
-	53, // 24: tessel.ChangeRegionsRequest.span:type_name -> tessel.Span
-	56, // 25: tessel.ChangeRegionsRequest.original_region:type_name -> tessel.RegionDescriptor
-	53, // 26: tessel.ListStoreSpansResponse.spans:type_name -> tessel.Span
+	52, // 24: tessel.ChangeRegionsRequest.span:type_name -> tessel.Span
+	55, // 25: tessel.ChangeRegionsRequest.original_region:type_name -> tessel.RegionDescriptor
+	52, // 26: tessel.ListStoreSpansResponse.spans:type_name -> tessel.Span
 	1,  // 27: tessel.SetStoreModeRequest.mode:type_name -> tessel.StoreMode
 	4,  // 28: tessel.ExecuteStepRequest.kind:type_name -> tessel.RegionStepKind
 	8,  // 29: tessel.ExecuteStepResponse.regions:type_name -> tessel.RegionStatus
 	5,  // 30: tessel.GetMetaPeerStatusRequest.sender:type_name -> tessel.Node
-	56, // 31: tessel.GetMetaPeerStatusResponse.initial_group:type_name -> tessel.RegionDescriptor
-	47, // 32: tessel.ReportLoadRequest.regions:type_name -> tessel.RegionLoad
+	55, // 31: tessel.GetMetaPeerStatusResponse.initial_group:type_name -> tessel.RegionDescriptor
+	46, // 32: tessel.ReportLoadRequest.regions:type_name -> tessel.RegionLoad
 	1,  // 33: tessel.ModeChange.mode:type_name -> tessel.StoreMode
 	34, // [34:34] is the sub-list for method output_type
 	34, // [34:34] is the sub-list for method input_type
@@ -3652,7 +3616,7 @@ func file_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   48,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

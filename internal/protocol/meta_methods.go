@@ -25,7 +25,6 @@ var (
 	WatchRoutes           = transport.NewMethod[WatchRoutesRequest, WatchRoutesResponse]("meta.WatchRoutes", transport.ClassDefault)
 	GetRegion             = transport.NewMethod[GetRegionRequest, RegionStatus]("meta.GetRegion", transport.ClassDefault)
 	ListStoreSpans        = transport.NewMethod[ListStoreSpansRequest, ListStoreSpansResponse]("meta.ListStoreSpans", transport.ClassDefault)
-	ConvertWallTime       = transport.NewMethod[WallTimestamp, WallTimestamp]("meta.ConvertWallTime", transport.ClassDefault)
 	ListRegions           = transport.NewMethod[ListRegionsRequest, ListRegionsResponse]("meta.ListRegions", transport.ClassDefault)
 	ReportRegions         = transport.NewMethod[ReportRegionsRequest, MetaAck]("meta.ReportRegions", transport.ClassDefault)
 	ReportLoad            = transport.NewMethod[ReportLoadRequest, MetaAck]("meta.ReportLoad", transport.ClassDefault)

@@ -277,68 +277,6 @@ func (x *RetentionWindow) GetNextAgeNanoseconds() int64 {
 	return 0
 }
 
-// ClockLead is a reading of the oracle's clock and of the wall clock, which begins a period without a step.
-type ClockLead struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	WallTimestamp uint64                 `protobuf:"varint,1,opt,name=wall_timestamp,json=wallTimestamp,proto3" json:"wall_timestamp,omitempty"`
-	Timestamp     uint64                 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	// The last reading of the oracle's clock in the previous period. Releases before 0.2.2 leave it 0.
-	PreviousTimestamp uint64 `protobuf:"varint,3,opt,name=previous_timestamp,json=previousTimestamp,proto3" json:"previous_timestamp,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
-}
-
-func (x *ClockLead) Reset() {
-	*x = ClockLead{}
-	mi := &file_meta_state_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ClockLead) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ClockLead) ProtoMessage() {}
-
-func (x *ClockLead) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_state_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ClockLead.ProtoReflect.Descriptor instead.
-func (*ClockLead) Descriptor() ([]byte, []int) {
-	return file_meta_state_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *ClockLead) GetWallTimestamp() uint64 {
-	if x != nil {
-		return x.WallTimestamp
-	}
-	return 0
-}
-
-func (x *ClockLead) GetTimestamp() uint64 {
-	if x != nil {
-		return x.Timestamp
-	}
-	return 0
-}
-
-func (x *ClockLead) GetPreviousTimestamp() uint64 {
-	if x != nil {
-		return x.PreviousTimestamp
-	}
-	return 0
-}
-
 // GCRecord is the state of garbage collection.
 type GCRecord struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -348,16 +286,14 @@ type GCRecord struct {
 	// The drops above the safe point.
 	PendingDrops []*DropSpanRequest `protobuf:"bytes,3,rep,name=pending_drops,json=pendingDrops,proto3" json:"pending_drops,omitempty"`
 	// The drops at or below the safe point, sorted and disjoint.
-	DroppedSpans []*Span `protobuf:"bytes,4,rep,name=dropped_spans,json=droppedSpans,proto3" json:"dropped_spans,omitempty"`
-	// The leads that may affect a timestamp above the safe point, oldest first.
-	ClockLeads    []*ClockLead `protobuf:"bytes,20,rep,name=clock_leads,json=clockLeads,proto3" json:"clock_leads,omitempty"`
+	DroppedSpans  []*Span `protobuf:"bytes,4,rep,name=dropped_spans,json=droppedSpans,proto3" json:"dropped_spans,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GCRecord) Reset() {
 	*x = GCRecord{}
-	mi := &file_meta_state_proto_msgTypes[4]
+	mi := &file_meta_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -369,7 +305,7 @@ func (x *GCRecord) String() string {
 func (*GCRecord) ProtoMessage() {}
 
 func (x *GCRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_state_proto_msgTypes[4]
+	mi := &file_meta_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -382,7 +318,7 @@ func (x *GCRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GCRecord.ProtoReflect.Descriptor instead.
 func (*GCRecord) Descriptor() ([]byte, []int) {
-	return file_meta_state_proto_rawDescGZIP(), []int{4}
+	return file_meta_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GCRecord) GetSafePoint() uint64 {
@@ -409,13 +345,6 @@ func (x *GCRecord) GetPendingDrops() []*DropSpanRequest {
 func (x *GCRecord) GetDroppedSpans() []*Span {
 	if x != nil {
 		return x.DroppedSpans
-	}
-	return nil
-}
-
-func (x *GCRecord) GetClockLeads() []*ClockLead {
-	if x != nil {
-		return x.ClockLeads
 	}
 	return nil
 }
@@ -447,7 +376,7 @@ type NodeRecord struct {
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_meta_state_proto_msgTypes[5]
+	mi := &file_meta_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -459,7 +388,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_state_proto_msgTypes[5]
+	mi := &file_meta_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -472,7 +401,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_meta_state_proto_rawDescGZIP(), []int{5}
+	return file_meta_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *NodeRecord) GetNode() *Node {
@@ -572,7 +501,7 @@ type RegionRecord struct {
 
 func (x *RegionRecord) Reset() {
 	*x = RegionRecord{}
-	mi := &file_meta_state_proto_msgTypes[6]
+	mi := &file_meta_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -584,7 +513,7 @@ func (x *RegionRecord) String() string {
 func (*RegionRecord) ProtoMessage() {}
 
 func (x *RegionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_state_proto_msgTypes[6]
+	mi := &file_meta_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -597,7 +526,7 @@ func (x *RegionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionRecord.ProtoReflect.Descriptor instead.
 func (*RegionRecord) Descriptor() ([]byte, []int) {
-	return file_meta_state_proto_rawDescGZIP(), []int{6}
+	return file_meta_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RegionRecord) GetStatus() *RegionStatus {
@@ -635,7 +564,7 @@ type UpdateRegionsCommand struct {
 
 func (x *UpdateRegionsCommand) Reset() {
 	*x = UpdateRegionsCommand{}
-	mi := &file_meta_state_proto_msgTypes[7]
+	mi := &file_meta_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -647,7 +576,7 @@ func (x *UpdateRegionsCommand) String() string {
 func (*UpdateRegionsCommand) ProtoMessage() {}
 
 func (x *UpdateRegionsCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_state_proto_msgTypes[7]
+	mi := &file_meta_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -660,7 +589,7 @@ func (x *UpdateRegionsCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRegionsCommand.ProtoReflect.Descriptor instead.
 func (*UpdateRegionsCommand) Descriptor() ([]byte, []int) {
-	return file_meta_state_proto_rawDescGZIP(), []int{7}
+	return file_meta_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *UpdateRegionsCommand) GetRegions() []*RegionStatus {
@@ -697,7 +626,7 @@ type UpdateNodesCommand struct {
 
 func (x *UpdateNodesCommand) Reset() {
 	*x = UpdateNodesCommand{}
-	mi := &file_meta_state_proto_msgTypes[8]
+	mi := &file_meta_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -709,7 +638,7 @@ func (x *UpdateNodesCommand) String() string {
 func (*UpdateNodesCommand) ProtoMessage() {}
 
 func (x *UpdateNodesCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_state_proto_msgTypes[8]
+	mi := &file_meta_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -722,7 +651,7 @@ func (x *UpdateNodesCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateNodesCommand.ProtoReflect.Descriptor instead.
 func (*UpdateNodesCommand) Descriptor() ([]byte, []int) {
-	return file_meta_state_proto_rawDescGZIP(), []int{8}
+	return file_meta_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *UpdateNodesCommand) GetSilentNodeIds() []uint64 {
@@ -775,7 +704,7 @@ type MetaCommand struct {
 
 func (x *MetaCommand) Reset() {
 	*x = MetaCommand{}
-	mi := &file_meta_state_proto_msgTypes[9]
+	mi := &file_meta_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -787,7 +716,7 @@ func (x *MetaCommand) String() string {
 func (*MetaCommand) ProtoMessage() {}
 
 func (x *MetaCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_state_proto_msgTypes[9]
+	mi := &file_meta_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -800,7 +729,7 @@ func (x *MetaCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaCommand.ProtoReflect.Descriptor instead.
 func (*MetaCommand) Descriptor() ([]byte, []int) {
-	return file_meta_state_proto_rawDescGZIP(), []int{9}
+	return file_meta_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MetaCommand) GetKind() isMetaCommand_Kind {
@@ -936,7 +865,7 @@ func (x *MetaCommand) GetMarkCountersUnverified() bool {
 	return false
 }
 
-func (x *MetaCommand) GetAddClockLead() *ClockLead {
+func (x *MetaCommand) GetAddClockLead() []byte {
 	if x != nil {
 		if x, ok := x.Kind.(*MetaCommand_AddClockLead); ok {
 			return x.AddClockLead
@@ -1016,7 +945,8 @@ type MetaCommand_MarkCountersUnverified struct {
 }
 
 type MetaCommand_AddClockLead struct {
-	AddClockLead *ClockLead `protobuf:"bytes,22,opt,name=add_clock_lead,json=addClockLead,proto3,oneof"`
+	// Has no effect. It is in the logs of releases before 0.3.0.
+	AddClockLead []byte `protobuf:"bytes,22,opt,name=add_clock_lead,json=addClockLead,proto3,oneof"`
 }
 
 func (*MetaCommand_SetClusterId) isMetaCommand_Kind() {}
@@ -1078,19 +1008,13 @@ const file_meta_state_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x1d\n" +
 	"\n" +
 	"next_start\x18\x02 \x01(\x04R\tnextStart\x120\n" +
-	"\x14next_age_nanoseconds\x18\x03 \x01(\x03R\x12nextAgeNanoseconds\"\x7f\n" +
-	"\tClockLead\x12%\n" +
-	"\x0ewall_timestamp\x18\x01 \x01(\x04R\rwallTimestamp\x12\x1c\n" +
-	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12-\n" +
-	"\x12previous_timestamp\x18\x03 \x01(\x04R\x11previousTimestamp\"\xf7\x01\n" +
+	"\x14next_age_nanoseconds\x18\x03 \x01(\x03R\x12nextAgeNanoseconds\"\xc9\x01\n" +
 	"\bGCRecord\x12\x1d\n" +
 	"\n" +
 	"safe_point\x18\x01 \x01(\x04R\tsafePoint\x12'\n" +
 	"\x0foutcome_horizon\x18\x02 \x01(\x04R\x0eoutcomeHorizon\x12<\n" +
 	"\rpending_drops\x18\x03 \x03(\v2\x17.tessel.DropSpanRequestR\fpendingDrops\x121\n" +
-	"\rdropped_spans\x18\x04 \x03(\v2\f.tessel.SpanR\fdroppedSpans\x122\n" +
-	"\vclock_leads\x18\x14 \x03(\v2\x11.tessel.ClockLeadR\n" +
-	"clockLeads\"\xae\x04\n" +
+	"\rdropped_spans\x18\x04 \x03(\v2\f.tessel.SpanR\fdroppedSpansJ\x04\b\x14\x10\x15\"\xae\x04\n" +
 	"\n" +
 	"NodeRecord\x12 \n" +
 	"\x04node\x18\x01 \x01(\v2\f.tessel.NodeR\x04node\x12\x18\n" +
@@ -1125,7 +1049,7 @@ const file_meta_state_proto_rawDesc = "" +
 	"\bcopysets\x18\x03 \x03(\v2(.tessel.UpdateNodesCommand.CopysetsEntryR\bcopysets\x1a;\n" +
 	"\rCopysetsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xba\a\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xa7\a\n" +
 	"\vMetaCommand\x12&\n" +
 	"\x0eset_cluster_id\x18\x01 \x01(\x04H\x00R\fsetClusterId\x124\n" +
 	"\x15raise_timestamp_limit\x18\x02 \x01(\x04H\x00R\x13raiseTimestampLimit\x128\n" +
@@ -1141,8 +1065,8 @@ const file_meta_state_proto_rawDesc = "" +
 	"\x15raise_outcome_horizon\x18\v \x01(\x04H\x00R\x13raiseOutcomeHorizon\x12C\n" +
 	"\x0eset_store_mode\x18\f \x01(\v2\x1b.tessel.SetStoreModeRequestH\x00R\fsetStoreMode\x121\n" +
 	"\x14raise_last_region_id\x18\x14 \x01(\x04H\x00R\x11raiseLastRegionId\x12:\n" +
-	"\x18mark_counters_unverified\x18\x15 \x01(\bH\x00R\x16markCountersUnverified\x129\n" +
-	"\x0eadd_clock_lead\x18\x16 \x01(\v2\x11.tessel.ClockLeadH\x00R\faddClockLead\x12B\n" +
+	"\x18mark_counters_unverified\x18\x15 \x01(\bH\x00R\x16markCountersUnverified\x12&\n" +
+	"\x0eadd_clock_lead\x18\x16 \x01(\fH\x00R\faddClockLead\x12B\n" +
 	"\x10retention_window\x18\x17 \x01(\v2\x17.tessel.RetentionWindowR\x0fretentionWindowB\x06\n" +
 	"\x04kindB\x1aZ\x18tessel/internal/protocolb\x06proto3"
 
@@ -1158,56 +1082,53 @@ func file_meta_state_proto_rawDescGZIP() []byte {
 	return file_meta_state_proto_rawDescData
 }
 
-var file_meta_state_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_meta_state_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_meta_state_proto_goTypes = []any{
 	(*NodeIdentity)(nil),         // 0: tessel.NodeIdentity
 	(*ClusterRecord)(nil),        // 1: tessel.ClusterRecord
 	(*RetentionWindow)(nil),      // 2: tessel.RetentionWindow
-	(*ClockLead)(nil),            // 3: tessel.ClockLead
-	(*GCRecord)(nil),             // 4: tessel.GCRecord
-	(*NodeRecord)(nil),           // 5: tessel.NodeRecord
-	(*RegionRecord)(nil),         // 6: tessel.RegionRecord
-	(*UpdateRegionsCommand)(nil), // 7: tessel.UpdateRegionsCommand
-	(*UpdateNodesCommand)(nil),   // 8: tessel.UpdateNodesCommand
-	(*MetaCommand)(nil),          // 9: tessel.MetaCommand
-	nil,                          // 10: tessel.NodeRecord.SyncMarksEntry
-	nil,                          // 11: tessel.UpdateNodesCommand.CopysetsEntry
-	(*ModeChange)(nil),           // 12: tessel.ModeChange
-	(*RegionChangeCounts)(nil),   // 13: tessel.RegionChangeCounts
-	(*DropSpanRequest)(nil),      // 14: tessel.DropSpanRequest
-	(*Span)(nil),                 // 15: tessel.Span
-	(*Node)(nil),                 // 16: tessel.Node
-	(*RegionStatus)(nil),         // 17: tessel.RegionStatus
-	(*HeartbeatRequest)(nil),     // 18: tessel.HeartbeatRequest
-	(*RegionDescriptor)(nil),     // 19: tessel.RegionDescriptor
-	(*SetStoreModeRequest)(nil),  // 20: tessel.SetStoreModeRequest
+	(*GCRecord)(nil),             // 3: tessel.GCRecord
+	(*NodeRecord)(nil),           // 4: tessel.NodeRecord
+	(*RegionRecord)(nil),         // 5: tessel.RegionRecord
+	(*UpdateRegionsCommand)(nil), // 6: tessel.UpdateRegionsCommand
+	(*UpdateNodesCommand)(nil),   // 7: tessel.UpdateNodesCommand
+	(*MetaCommand)(nil),          // 8: tessel.MetaCommand
+	nil,                          // 9: tessel.NodeRecord.SyncMarksEntry
+	nil,                          // 10: tessel.UpdateNodesCommand.CopysetsEntry
+	(*ModeChange)(nil),           // 11: tessel.ModeChange
+	(*RegionChangeCounts)(nil),   // 12: tessel.RegionChangeCounts
+	(*DropSpanRequest)(nil),      // 13: tessel.DropSpanRequest
+	(*Span)(nil),                 // 14: tessel.Span
+	(*Node)(nil),                 // 15: tessel.Node
+	(*RegionStatus)(nil),         // 16: tessel.RegionStatus
+	(*HeartbeatRequest)(nil),     // 17: tessel.HeartbeatRequest
+	(*RegionDescriptor)(nil),     // 18: tessel.RegionDescriptor
+	(*SetStoreModeRequest)(nil),  // 19: tessel.SetStoreModeRequest
 }
 var file_meta_state_proto_depIdxs = []int32{
-	12, // 0: tessel.NodeIdentity.mode_change:type_name -> tessel.ModeChange
-	13, // 1: tessel.ClusterRecord.change_counts:type_name -> tessel.RegionChangeCounts
+	11, // 0: tessel.NodeIdentity.mode_change:type_name -> tessel.ModeChange
+	12, // 1: tessel.ClusterRecord.change_counts:type_name -> tessel.RegionChangeCounts
 	2,  // 2: tessel.ClusterRecord.retention_window:type_name -> tessel.RetentionWindow
-	14, // 3: tessel.GCRecord.pending_drops:type_name -> tessel.DropSpanRequest
-	15, // 4: tessel.GCRecord.dropped_spans:type_name -> tessel.Span
-	3,  // 5: tessel.GCRecord.clock_leads:type_name -> tessel.ClockLead
-	16, // 6: tessel.NodeRecord.node:type_name -> tessel.Node
-	10, // 7: tessel.NodeRecord.sync_marks:type_name -> tessel.NodeRecord.SyncMarksEntry
-	12, // 8: tessel.NodeRecord.mode_change:type_name -> tessel.ModeChange
-	17, // 9: tessel.RegionRecord.status:type_name -> tessel.RegionStatus
-	17, // 10: tessel.UpdateRegionsCommand.regions:type_name -> tessel.RegionStatus
-	11, // 11: tessel.UpdateNodesCommand.copysets:type_name -> tessel.UpdateNodesCommand.CopysetsEntry
-	18, // 12: tessel.MetaCommand.heartbeat:type_name -> tessel.HeartbeatRequest
-	8,  // 13: tessel.MetaCommand.update_nodes:type_name -> tessel.UpdateNodesCommand
-	19, // 14: tessel.MetaCommand.create_first_region:type_name -> tessel.RegionDescriptor
-	7,  // 15: tessel.MetaCommand.update_regions:type_name -> tessel.UpdateRegionsCommand
-	14, // 16: tessel.MetaCommand.drop_span:type_name -> tessel.DropSpanRequest
-	20, // 17: tessel.MetaCommand.set_store_mode:type_name -> tessel.SetStoreModeRequest
-	3,  // 18: tessel.MetaCommand.add_clock_lead:type_name -> tessel.ClockLead
-	2,  // 19: tessel.MetaCommand.retention_window:type_name -> tessel.RetentionWindow
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	13, // 3: tessel.GCRecord.pending_drops:type_name -> tessel.DropSpanRequest
+	14, // 4: tessel.GCRecord.dropped_spans:type_name -> tessel.Span
+	15, // 5: tessel.NodeRecord.node:type_name -> tessel.Node
+	9,  // 6: tessel.NodeRecord.sync_marks:type_name -> tessel.NodeRecord.SyncMarksEntry
+	11, // 7: tessel.NodeRecord.mode_change:type_name -> tessel.ModeChange
+	16, // 8: tessel.RegionRecord.status:type_name -> tessel.RegionStatus
+	16, // 9: tessel.UpdateRegionsCommand.regions:type_name -> tessel.RegionStatus
+	10, // 10: tessel.UpdateNodesCommand.copysets:type_name -> tessel.UpdateNodesCommand.CopysetsEntry
+	17, // 11: tessel.MetaCommand.heartbeat:type_name -> tessel.HeartbeatRequest
+	7,  // 12: tessel.MetaCommand.update_nodes:type_name -> tessel.UpdateNodesCommand
+	18, // 13: tessel.MetaCommand.create_first_region:type_name -> tessel.RegionDescriptor
+	6,  // 14: tessel.MetaCommand.update_regions:type_name -> tessel.UpdateRegionsCommand
+	13, // 15: tessel.MetaCommand.drop_span:type_name -> tessel.DropSpanRequest
+	19, // 16: tessel.MetaCommand.set_store_mode:type_name -> tessel.SetStoreModeRequest
+	2,  // 17: tessel.MetaCommand.retention_window:type_name -> tessel.RetentionWindow
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_meta_state_proto_init() }
@@ -1217,7 +1138,7 @@ func file_meta_state_proto_init() {
 	}
 	file_common_proto_init()
 	file_meta_proto_init()
-	file_meta_state_proto_msgTypes[9].OneofWrappers = []any{
+	file_meta_state_proto_msgTypes[8].OneofWrappers = []any{
 		(*MetaCommand_SetClusterId)(nil),
 		(*MetaCommand_RaiseTimestampLimit)(nil),
 		(*MetaCommand_RaiseCatalogWatermark)(nil),
@@ -1240,7 +1161,7 @@ func file_meta_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_state_proto_rawDesc), len(file_meta_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -85,25 +85,6 @@ func (m *RetentionWindow) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *ClockLead) CloneVT() *ClockLead {
-	if m == nil {
-		return (*ClockLead)(nil)
-	}
-	r := new(ClockLead)
-	r.WallTimestamp = m.WallTimestamp
-	r.Timestamp = m.Timestamp
-	r.PreviousTimestamp = m.PreviousTimestamp
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = make([]byte, len(m.unknownFields))
-		copy(r.unknownFields, m.unknownFields)
-	}
-	return r
-}
-
-func (m *ClockLead) CloneMessageVT() proto.Message {
-	return m.CloneVT()
-}
-
 func (m *GCRecord) CloneVT() *GCRecord {
 	if m == nil {
 		return (*GCRecord)(nil)
@@ -124,13 +105,6 @@ func (m *GCRecord) CloneVT() *GCRecord {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.DroppedSpans = tmpContainer
-	}
-	if rhs := m.ClockLeads; rhs != nil {
-		tmpContainer := make([]*ClockLead, len(rhs))
-		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
-		}
-		r.ClockLeads = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -405,7 +379,11 @@ func (m *MetaCommand_AddClockLead) CloneVT() isMetaCommand_Kind {
 		return (*MetaCommand_AddClockLead)(nil)
 	}
 	r := new(MetaCommand_AddClockLead)
-	r.AddClockLead = m.AddClockLead.CloneVT()
+	if rhs := m.AddClockLead; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.AddClockLead = tmpBytes
+	}
 	return r
 }
 
@@ -610,54 +588,6 @@ func (m *RetentionWindow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *ClockLead) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *ClockLead) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *ClockLead) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i -= len(m.unknownFields)
-		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.PreviousTimestamp != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreviousTimestamp))
-		i--
-		dAtA[i] = 0x18
-	}
-	if m.Timestamp != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Timestamp))
-		i--
-		dAtA[i] = 0x10
-	}
-	if m.WallTimestamp != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WallTimestamp))
-		i--
-		dAtA[i] = 0x8
-	}
-	return len(dAtA) - i, nil
-}
-
 func (m *GCRecord) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -687,20 +617,6 @@ func (m *GCRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if len(m.ClockLeads) > 0 {
-		for iNdEx := len(m.ClockLeads) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.ClockLeads[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x1
-			i--
-			dAtA[i] = 0xa2
-		}
 	}
 	if len(m.DroppedSpans) > 0 {
 		for iNdEx := len(m.DroppedSpans) - 1; iNdEx >= 0; iNdEx-- {
@@ -1347,18 +1263,13 @@ func (m *MetaCommand_AddClockLead) MarshalToVT(dAtA []byte) (int, error) {
 
 func (m *MetaCommand_AddClockLead) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	if m.AddClockLead != nil {
-		size, err := m.AddClockLead.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xb2
-	}
+	i -= len(m.AddClockLead)
+	copy(dAtA[i:], m.AddClockLead)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AddClockLead)))
+	i--
+	dAtA[i] = 0x1
+	i--
+	dAtA[i] = 0xb2
 	return len(dAtA) - i, nil
 }
 func (m *NodeIdentity) SizeVT() (n int) {
@@ -1445,25 +1356,6 @@ func (m *RetentionWindow) SizeVT() (n int) {
 	return n
 }
 
-func (m *ClockLead) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.WallTimestamp != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.WallTimestamp))
-	}
-	if m.Timestamp != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Timestamp))
-	}
-	if m.PreviousTimestamp != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.PreviousTimestamp))
-	}
-	n += len(m.unknownFields)
-	return n
-}
-
 func (m *GCRecord) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -1486,12 +1378,6 @@ func (m *GCRecord) SizeVT() (n int) {
 		for _, e := range m.DroppedSpans {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	if len(m.ClockLeads) > 0 {
-		for _, e := range m.ClockLeads {
-			l = e.SizeVT()
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
 	n += len(m.unknownFields)
@@ -1792,10 +1678,8 @@ func (m *MetaCommand_AddClockLead) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.AddClockLead != nil {
-		l = m.AddClockLead.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
+	l = len(m.AddClockLead)
+	n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	return n
 }
 func (m *NodeIdentity) UnmarshalVT(dAtA []byte) error {
@@ -2325,114 +2209,6 @@ func (m *RetentionWindow) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *ClockLead) UnmarshalVT(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: ClockLead: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: ClockLead: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WallTimestamp", wireType)
-			}
-			m.WallTimestamp = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.WallTimestamp |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Timestamp", wireType)
-			}
-			m.Timestamp = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Timestamp |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PreviousTimestamp", wireType)
-			}
-			m.PreviousTimestamp = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.PreviousTimestamp |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
 func (m *GCRecord) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
@@ -2565,40 +2341,6 @@ func (m *GCRecord) UnmarshalVT(dAtA []byte) error {
 			}
 			m.DroppedSpans = append(m.DroppedSpans, &Span{})
 			if err := m.DroppedSpans[len(m.DroppedSpans)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 20:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ClockLeads", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ClockLeads = append(m.ClockLeads, &ClockLead{})
-			if err := m.ClockLeads[len(m.ClockLeads)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -3992,7 +3734,7 @@ func (m *MetaCommand) UnmarshalVT(dAtA []byte) error {
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AddClockLead", wireType)
 			}
-			var msglen int
+			var byteLen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4002,32 +3744,24 @@ func (m *MetaCommand) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				msglen |= int(b&0x7F) << shift
+				byteLen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			if msglen < 0 {
+			if byteLen < 0 {
 				return protohelpers.ErrInvalidLength
 			}
-			postIndex := iNdEx + msglen
+			postIndex := iNdEx + byteLen
 			if postIndex < 0 {
 				return protohelpers.ErrInvalidLength
 			}
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Kind.(*MetaCommand_AddClockLead); ok {
-				if err := oneof.AddClockLead.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				v := &ClockLead{}
-				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-				m.Kind = &MetaCommand_AddClockLead{AddClockLead: v}
-			}
+			v := make([]byte, postIndex-iNdEx)
+			copy(v, dAtA[iNdEx:postIndex])
+			m.Kind = &MetaCommand_AddClockLead{AddClockLead: v}
 			iNdEx = postIndex
 		case 23:
 			if wireType != 2 {

@@ -213,6 +213,7 @@ func (m *GetTimestampsResponse) CloneVT() *GetTimestampsResponse {
 	r := new(GetTimestampsResponse)
 	r.FirstTimestamp = m.FirstTimestamp
 	r.CatalogWatermark = m.CatalogWatermark
+	r.SteadyTimestamp = m.SteadyTimestamp
 	if rhs := m.FollowerNodeIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -634,23 +635,6 @@ func (m *ChangeRegionsRequest) CloneVT() *ChangeRegionsRequest {
 }
 
 func (m *ChangeRegionsRequest) CloneMessageVT() proto.Message {
-	return m.CloneVT()
-}
-
-func (m *WallTimestamp) CloneVT() *WallTimestamp {
-	if m == nil {
-		return (*WallTimestamp)(nil)
-	}
-	r := new(WallTimestamp)
-	r.Timestamp = m.Timestamp
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = make([]byte, len(m.unknownFields))
-		copy(r.unknownFields, m.unknownFields)
-	}
-	return r
-}
-
-func (m *WallTimestamp) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -1608,6 +1592,11 @@ func (m *GetTimestampsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SteadyTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SteadyTimestamp))
+		i--
+		dAtA[i] = 0x50
 	}
 	if len(m.FollowerNodeIds) > 0 {
 		var pksize2 int
@@ -2716,44 +2705,6 @@ func (m *ChangeRegionsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	}
 	if m.Kind != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Kind))
-		i--
-		dAtA[i] = 0x8
-	}
-	return len(dAtA) - i, nil
-}
-
-func (m *WallTimestamp) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *WallTimestamp) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *WallTimestamp) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i -= len(m.unknownFields)
-		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.Timestamp != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Timestamp))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -3919,6 +3870,9 @@ func (m *GetTimestampsResponse) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.SteadyTimestamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SteadyTimestamp))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4321,19 +4275,6 @@ func (m *ChangeRegionsRequest) SizeVT() (n int) {
 	}
 	if m.SkipsSplitSeeds {
 		n += 2
-	}
-	n += len(m.unknownFields)
-	return n
-}
-
-func (m *WallTimestamp) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.Timestamp != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Timestamp))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6083,6 +6024,25 @@ func (m *GetTimestampsResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field FollowerNodeIds", wireType)
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SteadyTimestamp", wireType)
+			}
+			m.SteadyTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SteadyTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -8505,76 +8465,6 @@ func (m *ChangeRegionsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SkipsSplitSeeds = bool(v != 0)
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *WallTimestamp) UnmarshalVT(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: WallTimestamp: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: WallTimestamp: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Timestamp", wireType)
-			}
-			m.Timestamp = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Timestamp |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

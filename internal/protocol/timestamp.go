@@ -6,8 +6,8 @@ import (
 )
 
 // Timestamp orders transactions: Unix milliseconds above LogicalBits bits of a logical counter.
-// Zero means none. Only the order matters for correctness; the physical part drives timeouts,
-// retention and staleness bounds.
+// Zero means none. Timestamps are also the database's clock: each belongs to the microsecond that Time returns,
+// and no two requests to the oracle share a microsecond.
 type Timestamp uint64
 
 const (
@@ -15,6 +15,8 @@ const (
 	LogicalBits = 18
 	// MaxTimestamp is greater than every timestamp that the oracle issues.
 	MaxTimestamp Timestamp = math.MaxUint64
+	// MaxSteadyLead is how far a burst of requests may take the timestamps ahead of a clock that counts as steady.
+	MaxSteadyLead = 100 * time.Microsecond
 )
 
 // NewTimestamp returns the timestamp of t, or 0 if t precedes 1970. The logical part is the fraction of the millisecond.
@@ -31,13 +33,22 @@ func (ts Timestamp) AddPrecisely(duration time.Duration) Timestamp {
 	return ts + Timestamp(duration.Milliseconds())<<LogicalBits + Timestamp((duration%time.Millisecond)<<LogicalBits/time.Millisecond)
 }
 
-// Time returns the timestamp's physical part.
-func (ts Timestamp) Time() time.Time { return time.UnixMilli(int64(ts >> LogicalBits)) }
+// Time returns the last whole microsecond whose NewTimestamp is at most ts.
+func (ts Timestamp) Time() time.Time {
+	const microsecondsPerMillisecond = 1000
+	milliseconds, logical := int64(ts>>LogicalBits), int64(ts%(1<<LogicalBits))
+	return time.UnixMicro(milliseconds*microsecondsPerMillisecond + ((logical+1)*microsecondsPerMillisecond-1)>>LogicalBits)
+}
+
+// NewReadTimestamp returns the last timestamp whose Time is at most t, or 0 if t precedes 1970. A read at t uses it.
+func NewReadTimestamp(t time.Time) Timestamp {
+	return max(NewTimestamp(t.Truncate(time.Microsecond).Add(time.Microsecond)), 1) - 1
+}
 
 // Add returns the timestamp shifted by the whole milliseconds of duration, but not below 0.
 func (ts Timestamp) Add(duration time.Duration) Timestamp {
 	return Timestamp(max(int64(ts)+duration.Milliseconds()<<LogicalBits, 0))
 }
 
-// Sub returns the difference between the physical parts of ts and other.
+// Sub returns the difference between the times of ts and other.
 func (ts Timestamp) Sub(other Timestamp) time.Duration { return ts.Time().Sub(other.Time()) }

@@ -133,7 +133,7 @@ func (t *Tracker) describeSessions() (described []*protocol.SessionInfo) {
 func (t *Tracker) measureOldestTransaction() (seconds float64) {
 	for _, info := range t.describeSessions() {
 		if info.TransactionStartTime != 0 {
-			seconds = max(seconds, time.Since(types.TimestampToTime(info.TransactionStartTime)).Seconds())
+			seconds = max(seconds, t.config.Meta.ConvertLocalTime(time.Now()).Sub(types.TimestampToTime(info.TransactionStartTime)).Seconds())
 		}
 	}
 	return seconds

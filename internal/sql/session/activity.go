@@ -10,7 +10,6 @@ import (
 	"tessel/internal/sql/parser"
 	"tessel/internal/sql/session/settings"
 	"tessel/internal/sqlerror"
-	"tessel/internal/types"
 )
 
 // maxDescribedBytes bounds each text of a session's description, like PostgreSQL's track_activity_query_size.
@@ -27,9 +26,8 @@ type publishedState struct {
 	status   Status
 	// query is the visible text of the running or the last statement. An idle session retains no more of it.
 	query string
-	// transactionStartTime is 0 outside a transaction.
-	transactionStartTime                int64
-	statementStartTime, stateChangeTime time.Time
+	// The times are results of readMonitoringTime. transactionStartTime is 0 outside a transaction.
+	transactionStartTime, statementStartTime, stateChangeTime int64
 }
 
 // GetKey returns the process ID and the secret key, by which any gateway finds the session.
@@ -47,15 +45,15 @@ func (s *Session) Describe() *protocol.SessionInfo {
 	info := &protocol.SessionInfo{
 		RoleId: uint32(s.roleID), User: state.settings.User, Database: parser.Truncate(state.settings.Database, maxDescribedBytes),
 		ApplicationName: parser.Truncate(applicationName.Value, maxDescribedBytes), ClientAddress: s.clientAddress,
-		State: idleStateNames[state.status], StartTime: types.TimestampFromTime(s.startTime),
-		TransactionStartTime: state.transactionStartTime, StateChangeTime: types.TimestampFromTime(state.stateChangeTime),
+		State: idleStateNames[state.status], StartTime: s.startTime,
+		TransactionStartTime: state.transactionStartTime, StateChangeTime: state.stateChangeTime,
 	}
 	if isWorking {
 		info.State = "active"
 	}
-	if !state.statementStartTime.IsZero() {
+	if state.statementStartTime != 0 {
 		info.Query = state.query
-		info.QueryStartTime = types.TimestampFromTime(state.statementStartTime)
+		info.QueryStartTime = state.statementStartTime
 	}
 	return info
 }
@@ -73,10 +71,11 @@ func (s *statement) getVisibleText() string {
 // publishStatement makes statement the running one, and returns its start time.
 func (s *Session) publishStatement(statement *statement) time.Time {
 	now := time.Now()
+	startTime := s.engine.readMonitoringTime(now)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.publishTransactionLocked()
-	s.published.query, s.published.statementStartTime, s.published.stateChangeTime = statement.visibleText, now, now
+	s.published.query, s.published.statementStartTime, s.published.stateChangeTime = statement.visibleText, startTime, startTime
 	return now
 }
 
@@ -91,7 +90,7 @@ func (s *Session) recordExecution(statement *activity.Statement, startTime time.
 		code = sqlerror.GetCode(*err)
 	}
 	duration := time.Since(startTime)
-	s.lastStatementEnd = startTime.Add(duration)
+	s.lastStatementEnd = s.engine.readMonitoringTime(startTime.Add(duration))
 	s.engine.config.Activity.RecordExecution(s.key, s.settings.User, statement, duration, code)
 }
 

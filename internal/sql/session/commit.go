@@ -66,6 +66,7 @@ func (s *Session) commitRows(ctx context.Context) (protocol.Timestamp, error) {
 	s.tableLock.Release() // A rerun may lack the change of an earlier attempt.
 	// The check may run on another goroutine, also after a canceled Commit has returned.
 	snapshot, writtenTables, isProvisional, readTS := t.snapshot, t.writtenTables, t.isProvisional, t.buffer.Transaction.ReadTS()
+	clock := t.clock
 	if err := definitions.WaitForTables(ctx, writtenTables); err != nil {
 		return 0, err
 	}
@@ -73,7 +74,8 @@ func (s *Session) commitRows(ctx context.Context) (protocol.Timestamp, error) {
 		if err := definitions.CheckTablesUnchanged(ctx, writtenTables, oracleCommitTS); err != nil || !isProvisional {
 			return err
 		}
-		return cmp.Or(definitions.CheckUnchanged(ctx, snapshot, oracleCommitTS), definitions.CheckBoundsUnchanged(readTS))
+		return cmp.Or(definitions.CheckUnchanged(ctx, snapshot, oracleCommitTS), definitions.CheckBoundsUnchanged(readTS),
+			clock.checkEstimate(s.engine.config.Meta, oracleCommitTS))
 	})
 }
 

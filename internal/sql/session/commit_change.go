@@ -77,6 +77,6 @@ func (s *Session) buildCommitted(ctx context.Context, snapshot *catalog.Snapshot
 // newCommitBuilder returns a builder that runs outside of any statement.
 func (s *Session) newCommitBuilder(ctx context.Context, snapshot *catalog.Snapshot) *ddl.Builder {
 	x := s.newExecution(ctx, call{settings: s.settings}, nil)
-	x.snapshot, x.isSuspendable, x.environment.TransactionTime = snapshot, true, x.environment.StatementTime
+	x.snapshot, x.isSuspendable = snapshot, true
 	return x.newBuilder()
 }

@@ -3,6 +3,7 @@ package session
 import (
 	"log/slog"
 	"sync"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -59,6 +60,9 @@ type Engine struct {
 func NewEngine(config Config) *Engine {
 	factory := promauto.With(config.Registerer)
 	buckets := prometheus.ExponentialBuckets(0.00025, 2, 18)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tessel_sql_clock_offset_seconds", Help: "How far the database's clock, which now() reads, is ahead of this gateway's wall clock.",
+	}, func() float64 { return time.Until(config.Meta.ConvertLocalTime(time.Now())).Seconds() })
 	return &Engine{
 		config:         config,
 		statements:     statementCache{generationBytes: min(config.Memory.GetLimit()/cacheGenerationsPerPool, maxCacheGenerationBytes)},

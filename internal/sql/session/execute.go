@@ -22,6 +22,7 @@ type execution struct {
 	ctx     context.Context
 	call
 	environment expr.Environment
+	times       statementTimes
 	monitor     sessionMonitor
 	writer      ResultWriter
 	// pipeline holds the statement's request and those that follow it. It is nil in a rerun.
@@ -132,14 +133,13 @@ func (s *Session) newExecution(ctx context.Context, inputs call, writer ResultWr
 	s.writeResources.BeginStatement(ctx, len(s.memory.largeStatements) > 0)
 	x.monitor = sessionMonitor{ctx, &s.memory}
 	x.environment = expr.Environment{
-		Monitor:         &x.monitor,
-		Parameters:      inputs.parameters,
-		TransactionTime: s.transaction.startTime,
-		StatementTime:   types.TimestampFromTime(time.Now()),
-		TimeZone:        expr.TimeZone{Location: inputs.settings.TimeZone},
-		Literals:        s.getLiteralEnvironment(inputs.prepared),
-		Session:         x,
+		Monitor:    &x.monitor,
+		Parameters: inputs.parameters,
+		TimeZone:   expr.TimeZone{Location: inputs.settings.TimeZone},
+		Literals:   inputs.prepared.getLiteralEnvironment(),
+		Session:    x,
 	}
+	x.startClock()
 	return x
 }
 

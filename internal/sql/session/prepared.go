@@ -87,11 +87,15 @@ func (s *Session) prepareStatement(ctx context.Context, name string, statement *
 		return sqlerror.New(sqlerror.ProgramLimitExceeded, "a session can have at most %d prepared statements", maxNamedObjectCount)
 	}
 	prepared := &Prepared{ParameterTypes: statement.declaredTypes, statement: statement, charged: statement, isDescribed: true}
-	if statement.isData() {
-		prepared.literals = &expr.Environment{TransactionTime: s.transaction.startTime, TimeZone: expr.TimeZone{Location: s.settings.TimeZone}}
-	}
 	if err := s.describe(ctx, prepared); err != nil {
 		return err
+	}
+	if statement.isData() {
+		literalTime, err := s.getLiteralTime(ctx)
+		if err != nil {
+			return err
+		}
+		prepared.literals = &expr.Environment{TransactionTime: literalTime, TimeZone: expr.TimeZone{Location: s.settings.TimeZone}}
 	}
 	if last := len(s.memory.largeStatements) - 1; name != "" && last >= 0 && statement.sizeBytes > maxSmallStatementBytes {
 		s.memory.largeStatements[last].Clear() // The prepared statement takes over the charge.
@@ -114,15 +118,12 @@ func (s *Session) setPrepared(name string, prepared *Prepared) error {
 	return s.chargePrepared(name, prepared, 1)
 }
 
-// getLiteralEnvironment returns prepared.literals. A statement that was prepared outside a transaction gets the time of its first use.
-func (s *Session) getLiteralEnvironment(prepared *Prepared) *expr.Environment {
-	if prepared == nil {
+// getLiteralEnvironment returns p.literals. p may be nil.
+func (p *Prepared) getLiteralEnvironment() *expr.Environment {
+	if p == nil {
 		return nil
 	}
-	if prepared.literals != nil && prepared.literals.TransactionTime == 0 {
-		prepared.literals.TransactionTime = s.transaction.startTime
-	}
-	return prepared.literals
+	return p.literals
 }
 
 // describe sets the parameter types and result columns of prepared.
@@ -293,7 +294,7 @@ func (x *execution) runExecute(node *pg.ExecuteStmt) (_ CommandTag, err error) {
 	if err := x.checkColumns(target.Columns); err != nil {
 		return CommandTag{}, err
 	}
-	x.prepared, x.parameters, x.environment.Parameters, x.environment.Literals = target, parameters, parameters, x.session.getLiteralEnvironment(target)
+	x.prepared, x.parameters, x.environment.Parameters, x.environment.Literals = target, parameters, parameters, target.literals
 	return x.runQuery()
 }
 

@@ -24,5 +24,6 @@ func (x *execution) isWriteOnlyPipeline() bool {
 
 // mayBeStale reports whether a statement that ended with err has a result that the commit would not verify.
 func (t *transaction) mayBeStale(err error) bool {
-	return t.isProvisional && (err != nil || t.buffer.Transaction.HasRead() || !t.buffer.Transaction.HasWrites())
+	return t.isProvisional && (err != nil || t.buffer.Transaction.HasRead() || !t.buffer.Transaction.HasWrites() ||
+		t.clock.estimate != nil && t.snapshot.HasUncommittedChanges())
 }

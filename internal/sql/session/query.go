@@ -61,6 +61,9 @@ func (x *execution) runPlan(planned *cachedPlan, statistics *exec.Statistics) (t
 			}
 		}
 	}
+	if err := x.readStartTimes(planned); err != nil {
+		return tag, err
+	}
 	if planned.Write != nil {
 		tag, err = x.runWrite(planned, statistics)
 	} else {
@@ -98,6 +101,7 @@ func (x *execution) runSelect(planned *cachedPlan, statistics *exec.Statistics) 
 		suspended := *x
 		suspended.ctx, x.cursor.cancelQuery = context.WithCancelCause(x.session.ctx)
 		suspended.environment.Session, suspended.isSuspendable, x.cursor.source = &suspended, true, &suspended
+		suspended.environment.Clock = &suspended
 		x.cursor.query = exec.Open(suspended.ctx, planned.Query, suspended.newOptions(planned, nil))
 		if generatesRows(planned.Query) {
 			return tag, x.cursor.chargeBatches()

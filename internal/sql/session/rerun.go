@@ -57,7 +57,7 @@ func (s *Session) restoreInitialState() {
 
 // isConflict reports whether err is due to a concurrent transaction.
 func isConflict(err error) bool {
-	return clustererror.HasType[*txn.ConflictError](err) || errors.Is(err, catalog.ErrTableChanged)
+	return clustererror.HasType[*txn.ConflictError](err) || errors.Is(err, catalog.ErrTableChanged) || errors.Is(err, errEstimateRefuted)
 }
 
 // mayHideEarlierFailure reports whether err may have occurred in place of a failure, or of another row count, that a deferred

@@ -23,7 +23,7 @@ type Session struct {
 	engine        *Engine
 	key           activity.Key
 	clientAddress string
-	startTime     time.Time
+	startTime     int64
 	roleID        catalog.RoleID
 	// privileges is from the catalog that the last statement has checked.
 	privileges *catalog.Privileges
@@ -45,7 +45,7 @@ type Session struct {
 	tableLock catalog.TableLock
 	// failedAttempt is nil unless the last transaction ended in a conflict.
 	failedAttempt    *failedAttempt
-	lastStatementEnd time.Time
+	lastStatementEnd int64
 	memory           sessionMemory
 	writeResources   dml.Resources
 	// parseDuration, which is 0 for a small text, counts toward the timeout of the next statement.
@@ -71,12 +71,12 @@ type connectionState struct {
 // NewSession returns a session of an authenticated role with the startup parameters of a connection.
 // Its statements end with ctx.
 func (e *Engine) NewSession(ctx context.Context, role *catalog.Role, clientAddress string, parameters map[string]string) (*Session, error) {
-	values, err := e.applyStartupParameters(ctx, e.defaults.WithIdentity(role.Name, cmp.Or(parameters["database"], role.Name), role.IsSuperuser), parameters)
+	values, err := applyStartupParameters(e.defaults.WithIdentity(role.Name, cmp.Or(parameters["database"], role.Name), role.IsSuperuser), parameters)
 	if err != nil {
 		return nil, err
 	}
 	s := &Session{
-		engine: e, clientAddress: clientAddress, startTime: time.Now(), startupSettings: values,
+		engine: e, clientAddress: clientAddress, startTime: e.readMonitoringTime(time.Now()), startupSettings: values,
 		roleID: role.ID, privileges: &catalog.Privileges{Snapshot: &catalog.Snapshot{}, IsSuperuser: role.IsSuperuser},
 		prepared: map[string]*Prepared{}, portals: map[string]*Portal{},
 		connectionState: connectionState{settings: values, lastSequenceValues: map[keys.TableID]int64{}},
@@ -93,7 +93,7 @@ func (e *Engine) NewSession(ctx context.Context, role *catalog.Role, clientAddre
 	return s, nil
 }
 
-func (e *Engine) applyStartupParameters(ctx context.Context, values *settings.Values, parameters map[string]string) (_ *settings.Values, err error) {
+func applyStartupParameters(values *settings.Values, parameters map[string]string) (_ *settings.Values, err error) {
 	assignments := parseStartupOptions(parameters["options"])
 	for _, name := range slices.Sorted(maps.Keys(parameters)) {
 		if name != "user" && name != "database" && name != "options" {
@@ -103,9 +103,6 @@ func (e *Engine) applyStartupParameters(ctx context.Context, values *settings.Va
 	for _, assignment := range assignments {
 		name, text, _ := strings.Cut(assignment, "=")
 		name = strings.ReplaceAll(name, "-", "_")
-		if text, err = e.convertReadTime(ctx, values, name, text); err != nil {
-			return nil, convertError(ctx, err)
-		}
 		if values, err = values.With(name, text); err != nil {
 			return nil, err
 		}
@@ -173,9 +170,8 @@ func (s *Session) endWork() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.isWorking = false
-	if s.publishTransactionLocked(); s.lastStatementEnd.After(s.published.stateChangeTime) {
-		s.published.stateChangeTime = s.lastStatementEnd
-	}
+	s.publishTransactionLocked()
+	s.published.stateChangeTime = max(s.published.stateChangeTime, s.lastStatementEnd)
 }
 
 // runOutsideStatement runs work for a protocol message, with the cancellation, the timeout and the errors of a statement.

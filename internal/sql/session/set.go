@@ -60,10 +60,6 @@ func (x *execution) ChangeSetting(name, text string, isLocal bool) error {
 		return sqlerror.Unsupported("set_config() in a cursor")
 	}
 	s, t := x.session, &x.session.transaction
-	text, err := s.engine.convertReadTime(x.ctx, s.settings, name, text)
-	if err != nil {
-		return err
-	}
 	changed, err := s.settings.With(name, text)
 	if err != nil {
 		return err
@@ -91,7 +87,7 @@ func (x *execution) ChangeSetting(name, text string, isLocal bool) error {
 // allowTimeZoneChange lets set_config change the zone of the rest of the statement, except that of its literals.
 func (x *execution) allowTimeZoneChange() {
 	if x.environment.Literals == nil {
-		x.environment.Literals = &expr.Environment{TransactionTime: x.environment.TransactionTime, TimeZone: x.environment.TimeZone}
+		x.environment.Literals = &expr.Environment{Clock: x, TimeZone: x.environment.TimeZone}
 	}
 	x.environment.TimeZone.Changed = &atomic.Pointer[time.Location]{}
 }

@@ -51,6 +51,7 @@ type cachedPlan struct {
 	target          *catalog.Relation
 	requirements    []requirement
 	vectorNodeCount int
+	clockReadings   expr.ClockReading
 	// isRestricted is set if Statement is the Restricted one of the cached plan.
 	isRestricted bool
 }
@@ -124,7 +125,7 @@ func (e *Engine) getPlan(ctx context.Context, statement *statement, snapshot *ca
 	}
 	cached := &cachedPlan{
 		Statement: planned, snapshot: weak.Make(snapshot), relations: map[string]*catalog.Relation{},
-		statisticsGeneration: generation, requirements: listRequirements(planned, snapshot),
+		statisticsGeneration: generation, requirements: listRequirements(planned, snapshot), clockReadings: planned.Query.ListClockReadings(),
 	}
 	for _, dependency := range planned.Dependencies {
 		if dependency.IsStored {

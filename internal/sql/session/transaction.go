@@ -17,7 +17,6 @@ import (
 	"tessel/internal/sql/session/settings"
 	"tessel/internal/sqlerror"
 	"tessel/internal/txn"
-	"tessel/internal/types"
 )
 
 type transactionState uint8
@@ -35,8 +34,9 @@ const (
 // transaction is the SQL side of the session's transaction.
 type transaction struct {
 	state transactionState
-	// startTime is the result of now().
+	// startTime is a result of readMonitoringTime.
 	startTime int64
+	clock     *transactionClock
 	// initialSettings is restored by a rollback. sessionSettings, which lacks SET LOCAL, remains after a commit.
 	initialSettings, sessionSettings *settings.Values
 	savepoints                       []savepoint
@@ -90,7 +90,7 @@ type pipelineState struct {
 
 func (s *Session) beginImplicitTransaction() {
 	if t := &s.transaction; t.state == stateNone {
-		t.state, t.startTime = stateImplicit, types.TimestampFromTime(time.Now())
+		t.state, t.startTime, t.clock = stateImplicit, s.engine.readMonitoringTime(time.Now()), &transactionClock{}
 		t.initialSettings, t.sessionSettings = s.settings, s.settings
 	}
 }
@@ -136,7 +136,7 @@ func (s *Session) FailTransaction() {
 
 // acquireSnapshot fixes the time at which the statement reads. It also refreshes the privileges.
 func (x *execution) acquireSnapshot() error {
-	s := x.session
+	s, previousReadTS := x.session, x.session.lastReadTS
 	switch {
 	case s.transaction.snapshot == nil:
 		s.transaction.firstCall = x.call
@@ -153,6 +153,9 @@ func (x *execution) acquireSnapshot() error {
 		if err := x.advanceSnapshot(); err != nil {
 			return err
 		}
+	}
+	if s.lastReadTS != previousReadTS && !s.transaction.isProvisional && !s.transaction.buffer.Transaction.IsReadOnly() {
+		x.recordFreshTimestamp(s.lastReadTS)
 	}
 	s.transaction.followsDirectWrite = false
 	if x.snapshot, x.hasSnapshot = s.transaction.snapshot, true; x.pinned != nil {
@@ -245,7 +248,8 @@ func (s *Session) checkReadTimestamp(ctx context.Context, readTS protocol.Timest
 		return err
 	case readTS > now:
 		// A later commit could get a lower timestamp, so the read would not be repeatable.
-		return sqlerror.New(sqlerror.InvalidParameterValue, "%s %d is in the future: the cluster's time is %d", settings.ReadTimestamp, readTS, now)
+		return sqlerror.New(sqlerror.InvalidParameterValue, "%s %d (%s) is in the future: the database's time is %s",
+			settings.ReadTimestamp, readTS, readTS.Time().UTC().Format(time.RFC3339Nano), now.Time().UTC().Format(time.RFC3339Nano))
 	case meta.Retention() > 0 && readTS < now.Add(-meta.Retention()):
 		// The oracle's time may have jumped.
 		if start, err := metaclient.Call(ctx, meta, protocol.GetRetentionStart, &protocol.MetaAck{}); err != nil || uint64(readTS) >= start.Timestamp {

@@ -208,7 +208,7 @@ func applyReadTimestamp(values *Values, text string) (string, error) {
 		if err != nil {
 			return "", errors.New("expected a value of SHOW tessel.last_read_timestamp or a timestamptz")
 		}
-		timestamp = uint64(protocol.NewTimestamp(types.TimestampToTime(instant.Int())))
+		timestamp = uint64(protocol.NewReadTimestamp(types.TimestampToTime(instant.Int())))
 	}
 	// A time before 1970 is too old rather than unset.
 	values.ReadTimestamp = max(protocol.Timestamp(timestamp), 1)
