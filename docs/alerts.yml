@@ -44,6 +44,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Statements fail with SQLSTATE {{ $labels.sqlstate }}, whose cause is in the cluster."
+      - alert: TesselClockOffset
+        expr: abs(tessel_sql_clock_offset_seconds) > 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "now() is {{ $value }} s ahead of the wall clock of {{ $labels.instance }}. Check that clock, and the clocks and disks of the meta nodes."
       - alert: TesselCertificateExpiring
         expr: min(tessel_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
         labels: {severity: critical}

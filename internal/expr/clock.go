@@ -17,7 +17,7 @@ const (
 	TransactionTime ClockReading = 1 << iota
 	// StatementTime is the result of statement_timestamp().
 	StatementTime
-	// CurrentTime is the result of clock_timestamp(). Only an Environment with a Clock has it.
+	// CurrentTime is the result of clock_timestamp(). In an Environment without a Clock it is StatementTime.
 	CurrentTime
 )
 
@@ -36,7 +36,7 @@ func (e *Environment) readClock(reading ClockReading) (int64, error) {
 		return e.Clock.ReadClock(reading)
 	case reading == TransactionTime && e.TransactionTime != unreadTime:
 		return e.TransactionTime, nil
-	case reading == StatementTime && e.StatementTime != unreadTime:
+	case reading != TransactionTime && e.StatementTime != unreadTime:
 		return e.StatementTime, nil
 	}
 	return 0, sqlerror.New(sqlerror.InternalError, "the environment lacks clock reading %d", reading)

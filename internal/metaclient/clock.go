@@ -82,7 +82,8 @@ func (c *Client) ConfirmsEstimate(estimate *TimeEstimate, laterTS protocol.Times
 // ConvertLocalTime returns about what the database's clock shows at localTime, a recent result of time.Now. It is for monitoring.
 func (c *Client) ConvertLocalTime(localTime time.Time) time.Time {
 	if state := c.timestamps.clock.Load(); state != nil {
-		return state.last.timestamp.Time().Add(localTime.Sub(state.last.localTime))
+		// Errs on the early side, so that now() is not before the start of its own statement.
+		return state.last.timestamp.Time().Truncate(time.Millisecond).Add(localTime.Sub(state.last.localTime))
 	}
 	return localTime
 }

@@ -144,6 +144,10 @@ var mutations = []mutation{
 		"first = protocol.NewReadTimestamp((first - 1).Time()) + 1", "", "meta",
 	},
 	{
+		"commit does not check the estimate of the time", "sql/session/clock.go",
+		"c.estimate != nil && !meta.ConfirmsEstimate", "false && !meta.ConfirmsEstimate", "gateway",
+	},
+	{
 		"estimate of the time survives a step of the clock", "metaclient/clock.go",
 		"c.timestamps.clock.Load().steadyTS <= estimate.basisTS && ", "", "metaclient",
 	},

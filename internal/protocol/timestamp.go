@@ -50,5 +50,7 @@ func (ts Timestamp) Add(duration time.Duration) Timestamp {
 	return Timestamp(max(int64(ts)+duration.Milliseconds()<<LogicalBits, 0))
 }
 
-// Sub returns the difference between the times of ts and other.
-func (ts Timestamp) Sub(other Timestamp) time.Duration { return ts.Time().Sub(other.Time()) }
+// Sub returns the difference between the whole milliseconds of ts and other.
+func (ts Timestamp) Sub(other Timestamp) time.Duration {
+	return ts.Time().Truncate(time.Millisecond).Sub(other.Time().Truncate(time.Millisecond))
+}

@@ -8,4 +8,5 @@ Status: fixed
 - **Fix:** A record ends with the timestamp of the next. A time in the gap after it is read by the earlier clock if that is closer to a later one, and otherwise at the end of the gap. The fix of [K322](K322.md) has replaced that comparison.
 - **Failed attempts:** Comparing with the next clock alone missed a correction in two steps. Comparing with later clocks must allow for the decay of their lead.
 - **Cost:** A time that the clock has shown twice still means the later moment.
-- **Test:** `TestReadAtWallTimeSurvivesClockSteps` in `internal/gateway`
+- **Since 0.3.0:** [One clock](../one-clock.md) has replaced the conversion of times by a fixed function.
+- **Test:** `TestReadAtReportedTimeSurvivesClockSteps` in `internal/gateway`

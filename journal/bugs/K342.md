@@ -7,4 +7,5 @@ Status: fixed
 - **Cause:** Since the fix of [K335](K335.md), the leader continues its own last reading of the clock. It took the reading from after the step before that step's record was applied, so the step looked like an outage.
 - **Fix:** It takes such a reading once the record is applied.
 - **Cost:** None.
-- **Test:** `TestReadAtWallTimeWhileACorrectionOfTheClockIsRecorded` in `internal/gateway`
+- **Since 0.3.0:** [One clock](../one-clock.md) has replaced the conversion of times by a fixed function.
+- **Test:** `TestReadAtReportedTimeAfterCorrectionOfClockInStall` in `internal/gateway`

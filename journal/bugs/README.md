@@ -27,11 +27,8 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K300](K300.md) | A joined subquery reads `currval` before the `nextval` of its row | partly fixed |
 | [K301](K301.md) | min of a key checks all writes if they are deletions or lie far from it | open |
 | [K332](K332.md) | A rebuild loses a write whose UPDATE matched no row | partly fixed |
-| [K335](K335.md) | While meta's disks are slow, a read at a timestamptz shows later commits | partly fixed |
 | [K336](K336.md) | Harmless migrations always conflict beside inserts | partly fixed |
 | [K337](K337.md) | A writer misses both a backfill and the migration's write of another table | open |
-| [K338](K338.md) | After a step back of the clock, a read at a time in a failover of meta with slow disks misses commits | partly fixed |
-| [K339](K339.md) | If the clock steps back while meta's disks stall, reads at times before the step are refused | partly fixed |
 
 ## Closed
 
@@ -350,6 +347,9 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K331](K331.md) | A migration reports a writer's rows as its own error | fixed |
 | [K333](K333.md) | A query of an idle table makes a later backfill conflict | fixed |
 | [K334](K334.md) | An update of one table blocks the writers of another during its build | fixed |
+| [K335](K335.md) | While meta's disks are slow, a read at a timestamptz shows later commits | fixed |
+| [K338](K338.md) | After a step back of the clock, a read at a time in a failover of meta with slow disks misses commits | fixed |
+| [K339](K339.md) | If the clock steps back while meta's disks stall, reads at times before the step are refused | fixed |
 | [K340](K340.md) | After an upgrade, a read at a repeated time in an earlier outage of meta misses commits | fixed |
 | [K341](K341.md) | A `FOR UPDATE` portal returns unlocked rows after `ROLLBACK TO` | fixed |
 | [K342](K342.md) | A read at a timestamptz is wrong while a step of the clock is recorded | fixed |
