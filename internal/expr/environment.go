@@ -11,7 +11,7 @@ import (
 
 // Environment holds the values that are constant during one execution of a
 // statement. Evaluation only reads it, so goroutines may share it. It serializes
-// with CBOR, except for LazyParameters, Clock, Session and Monitor.
+// with CBOR, except for Clock, Session and Monitor.
 type Environment struct {
 	Parameters []types.Datum `cbor:"1,keyasint,omitempty"`
 	// TransactionTime and StatementTime are the readings of an environment without a Clock.
@@ -22,8 +22,6 @@ type Environment struct {
 	Literals *Environment `cbor:"5,keyasint,omitempty"`
 	// ParameterErrors holds, by index, the errors of subqueries that have failed to set their parameter.
 	ParameterErrors map[int]*sqlerror.Error `cbor:"6,keyasint,omitempty"`
-	// LazyParameters holds, by index, the subqueries that run when their parameter is first read.
-	LazyParameters map[int]func() (types.Datum, error) `cbor:"-"`
 	// StartTime is the timestamptz at which the statement began, by its gateway's wall clock. It only orders the work of statements.
 	StartTime int64 `cbor:"20,keyasint,omitempty"`
 	// Clock may be nil.
