@@ -32,12 +32,22 @@ type fragmentMessage struct {
 
 // encodeFragment returns the message for a Gather or a Stage node.
 func (x *execution) encodeFragment(node *plan.Node, broadcasts [][]byte, output partitioning) (encoded []byte, err error) {
-	message := fragmentMessage{Version: wireVersion, Environment: x.environment, Broadcasts: broadcasts, CountsRows: x.statistics != nil, Partitioning: output}
+	message := fragmentMessage{Version: wireVersion, Broadcasts: broadcasts, CountsRows: x.statistics != nil, Partitioning: output}
 	if node.Kind == plan.KindGather {
 		message.RowFilters = x.rowFilters[node.FindScan()]
 		x.annotateRowFilters(node)
 	}
 	if message.Plan, err = node.EncodeFragment(); err != nil {
+		return nil, err
+	}
+	readings := node.ListFragmentClockReadings()
+	for _, filter := range message.RowFilters {
+		readings |= filter.Key.ListClockReadings()
+	}
+	for _, key := range output.Keys {
+		readings |= key.ListClockReadings()
+	}
+	if message.Environment, err = x.environment.FixTimes(readings); err != nil {
 		return nil, err
 	}
 	return cbor.Marshal(&message)
