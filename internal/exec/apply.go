@@ -72,7 +72,9 @@ func (x *execution) applyToRow(node *plan.Node, row *vector.Batch, arguments []t
 		entry.releaseResults, entry.table = scope.startMonitor(), scope.newJoinTable(node)
 		entry.probe = scope.newProbeStage(entry.table)(next)
 		cache.entries[string(key)] = entry
-		if err := entry.table.load(func(out consumer) error { return scope.runApplyInput(node, out) }); err != nil {
+		isSpilled, err := scope.loadOrSpill(entry.table, newSerialConsumer(next), newBatchProducer(row), func(out consumer) error { return scope.runApplyInput(node, out) })
+		if err != nil || isSpilled {
+			cache.clear()
 			return err
 		}
 		// The prober has copies of the rows that it joins.

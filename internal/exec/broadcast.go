@@ -25,7 +25,7 @@ func (*largeBroadcastError) Error() string { return "broadcast input is larger t
 // findReplacement returns the plan to run if err has ended node for the size of a broadcast, and otherwise nil.
 func (x *execution) findReplacement(node *plan.Node, err error) *plan.Node {
 	if large, isLarge := errors.AsType[*largeBroadcastError](err); isLarge && large.node == node {
-		x.statistics.addNote(node, "Broadcast input too large: partitioned both inputs instead")
+		x.statistics.addNote(node, "Broadcast input too large: joined without a broadcast instead")
 		return large.replacement
 	}
 	return nil
@@ -35,11 +35,9 @@ func (x *execution) findReplacement(node *plan.Node, err error) *plan.Node {
 func (x *execution) encodeBroadcast(node *plan.Node, index int, memory *reservation) (encoded []byte, err error) {
 	allowance := min(maxBroadcastSize, x.budget.limit/4)
 	err = x.run(node.Inputs[index+1], newSerialConsumer(func(batch *vector.Batch) error {
-		wasSmall, oldLength := allowance >= 0, len(encoded)
-		if allowance -= batch.MemorySize() + indexSizePerRow*int64(batch.RowCount); wasSmall && allowance < 0 {
-			if replacement := node.ReplaceBroadcast(index); replacement != nil {
-				return getFirstError(memory.grow(-2*int64(oldLength)), &largeBroadcastError{node: node, replacement: replacement})
-			}
+		oldLength := len(encoded)
+		if allowance -= batch.MemorySize() + indexSizePerRow*int64(batch.RowCount); allowance < 0 {
+			return getFirstError(memory.grow(-2*int64(oldLength)), &largeBroadcastError{node: node, replacement: node.ReplaceBroadcast(index)})
 		}
 		encoded = batch.AppendEncoded(encoded)
 		// The message holds a second copy.

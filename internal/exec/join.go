@@ -15,18 +15,8 @@ func (x *execution) runJoin(node *plan.Node, out consumer) error {
 	}
 	table := reuseOperator(x, node, func() *joinTable { return x.newJoinTable(node) })
 	defer table.release()
-	if x.partitionLevel > maxPartitionLevel && node.Inputs[0].Kind == plan.KindExchange && (node.Join.Kind == plan.InnerJoin || node.Join.Kind == plan.RightJoin) {
-		return x.joinInBlocks(table, out, runLeft)
-	}
-	right := &spillableJoinInput{table: table}
-	defer right.release()
-	if err := x.run(node.Inputs[1], newConcurrentConsumer(right.add)); err != nil {
-		return err
-	}
-	if right.writer != nil {
-		return x.runPartitionedJoin(node, right, out)
-	}
-	if err := table.build(); err != nil {
+	isSpilled, err := x.loadOrSpill(table, out, runLeft, func(out consumer) error { return x.run(node.Inputs[1], out) })
+	if err != nil || isSpilled {
 		return err
 	}
 	memory := x.budget.newReservation("key filter")
@@ -39,7 +29,7 @@ func (x *execution) runJoin(node *plan.Node, out consumer) error {
 }
 
 // probeAll passes to out the join with the left rows, which runLeft passes to its consumer.
-func (x *execution) probeAll(t *joinTable, out consumer, runLeft func(consumer) error) error {
+func (x *execution) probeAll(t *joinTable, out consumer, runLeft producer) error {
 	node := t.node
 	if t.rowCount == 0 && node.Join.Kind.NeedsRightRows() {
 		return nil
@@ -53,16 +43,16 @@ func (x *execution) probeAll(t *joinTable, out consumer, runLeft func(consumer) 
 }
 
 // joinOnce joins the rows that runLeft and runRight pass to their consumers.
-func (x *execution) joinOnce(node *plan.Node, next sink, runLeft, runRight func(consumer) error) error {
+func (x *execution) joinOnce(node *plan.Node, next sink, runLeft, runRight producer) error {
 	table := x.newJoinTable(node)
 	defer table.release()
-	if err := table.load(runRight); err != nil {
+	if isSpilled, err := x.loadOrSpill(table, newSerialConsumer(next), runLeft, runRight); err != nil || isSpilled {
 		return err
 	}
 	return x.probeAll(table, newSerialConsumer(next), runLeft)
 }
 
 // newBatchProducer returns the function that passes batch to a consumer.
-func newBatchProducer(batch *vector.Batch) func(consumer) error {
+func newBatchProducer(batch *vector.Batch) producer {
 	return func(out consumer) error { return out.newSink()(batch) }
 }

@@ -1,25 +1,55 @@
 package exec
 
 import (
+	"slices"
 	"sync"
 
+	"tessel/internal/expr"
 	"tessel/internal/plan"
+	"tessel/internal/sqlerror"
+	"tessel/internal/types"
 	"tessel/internal/vector"
 )
 
-// spillableJoinInput fills the buffer of a joinTable, or partitions its rows once that is too large.
+// producer passes the rows of one input of a join to out.
+type producer func(out consumer) error
+
+// spillableJoinInput fills the buffer of a joinTable, or moves its rows to disk once that is too large.
 type spillableJoinInput struct {
 	table *joinTable
 
 	mutex sync.Mutex
-	// partitioned and writer are unset until the input spills. They are guarded by mutex.
-	partitioned partitionedRows
-	writer      *chunkWriter
+	// spilled and writer are unset until the input spills. They are guarded by mutex.
+	// spilled has no keys if partitioning cannot divide the join.
+	spilled partitionedRows
+	writer  *chunkWriter
+}
+
+// loadOrSpill builds table from the rows of runRight. If they do not fit in memory, it instead
+// runs the whole join with the rows of runLeft into out, and sets isSpilled.
+func (x *execution) loadOrSpill(table *joinTable, out consumer, runLeft, runRight producer) (isSpilled bool, err error) {
+	right := &spillableJoinInput{table: table}
+	defer right.release()
+	if err := runRight(newConcurrentConsumer(right.add)); err != nil {
+		return false, err
+	}
+	if right.writer == nil {
+		if err := table.build(); err == nil || sqlerror.GetCode(err) != sqlerror.OutOfMemory || !table.buffer.shouldSpill(err) {
+			return false, err
+		}
+		if err := right.spill(); err != nil {
+			return true, err
+		}
+	}
+	if err := right.writer.close(); err != nil {
+		return true, err
+	}
+	return true, x.runSpilledJoin(table.node, right.spilled, out, runLeft)
 }
 
 func (s *spillableJoinInput) release() {
 	if s.writer != nil {
-		s.partitioned.rows.Release()
+		s.spilled.rows.Release()
 	}
 }
 
@@ -29,51 +59,97 @@ func (s *spillableJoinInput) add(batch *vector.Batch) error {
 	if s.writer != nil {
 		return s.writer.add(batch)
 	}
-	x, node, buffer := s.table.execution, s.table.node, s.table.buffer
-	if err := buffer.add(batch); !buffer.shouldSpill(err) || x.partitionLevel > maxPartitionLevel || !node.CanPartitionJoin() {
+	if err := s.table.buffer.add(batch); !s.table.buffer.shouldSpill(err) {
 		return err
 	}
-	s.partitioned = x.newSpilledInput(node, 1, node.Join.RightKeys)
-	s.writer = s.partitioned.newWriter()
+	return s.spill()
+}
+
+func (s *spillableJoinInput) spill() error {
+	x, node, buffer := s.table.execution, s.table.node, s.table.buffer
+	var keys []*expr.Expr
+	if x.partitionLevel <= maxPartitionLevel && node.HasPartitionKeys() {
+		keys = node.Join.RightKeys
+	}
+	s.spilled = x.newSpilledInput(node, 1, keys)
+	s.writer = s.spilled.newWriter()
 	rows := buffer.rows
 	buffer.rows = vector.NewBatch(node.Inputs[1].Types)
 	buffer.release()
 	return x.emitAll(rows, s.writer.add)
 }
 
-// runPartitionedJoin is a Grace hash join: it partitions the left input as right is,
-// and joins each pair of partitions.
-func (x *execution) runPartitionedJoin(node *plan.Node, right *spillableJoinInput, out consumer) error {
-	if err := right.writer.close(); err != nil {
+// runSpilledJoin joins by partitions if right has keys, and otherwise by blocks. Neither keeps the order
+// of the left input, so its rows get numbers by which the output is sorted.
+func (x *execution) runSpilledJoin(node *plan.Node, right partitionedRows, out consumer, runLeft producer) error {
+	isPartitioned := len(right.partitioning.Keys) > 0
+	if isPartitioned {
+		x.statistics.addNote(node, "Partitioned to stay within the memory budget")
+	} else {
+		x.statistics.addNote(node, "Joined in blocks to stay within the memory budget")
+	}
+	if isPartitioned && node.Kind == plan.KindJoin && node.CanPartitionJoin() {
+		return x.joinByPartitions(node, right, out, runLeft)
+	}
+	numbered := newNumberedJoin(node)
+	join := func(out consumer) error {
+		if isPartitioned {
+			return x.joinByPartitions(numbered, right, out, numberRows(runLeft))
+		}
+		return x.joinInBlocks(numbered, right, out.newSink(), numberRows(runLeft))
+	}
+	next := out.newSink()
+	dropNumber := func(batch *vector.Batch) error {
+		return next(&vector.Batch{Columns: batch.Columns[1:], RowCount: batch.RowCount})
+	}
+	if node.Inputs[0].IsUnordered() {
+		return join(newSerialConsumer(dropNumber))
+	}
+	sorter := x.newSorter(numbered, []plan.SortKey{{Expr: expr.NewColumn(0, types.Int8)}})
+	defer sorter.release()
+	if err := join(sorter.asConsumer()); err != nil {
 		return err
 	}
-	left := x.newSpilledInput(node, 0, node.Join.LeftKeys)
-	defer left.rows.Release()
-	if err := left.addAll(func(out consumer) error { return x.run(node.Inputs[0], out) }); err != nil {
-		return err
-	}
-	x.statistics.addNote(node, "Partitioned to stay within the memory budget")
-	return x.runOnSpilledInputs(node, out, left, right.partitioned)
+	return sorter.emit(dropNumber)
 }
 
-// joinInBlocks joins a partition that cannot be divided further, because its keys are equal. It runs
-// the left input once for each part of the right input that fits in memory.
-func (x *execution) joinInBlocks(table *joinTable, out consumer, runLeft func(consumer) error) error {
-	joinBlock := func() error {
-		defer table.release()
-		if err := table.build(); err != nil {
-			return err
-		}
-		return x.probeAll(table, out, runLeft)
+// newNumberedJoin returns the hash join that equals node, except for a first left column with the number of the row.
+func newNumberedJoin(node *plan.Node) *plan.Node {
+	shift := func(e *expr.Expr) *expr.Expr { return e.MapColumns(func(index int) int { return index + 1 }) }
+	join := *node.Join
+	join.LeftKeys, join.UnusedColumns, join.LookupKeyCount = nil, nil, 0
+	for _, key := range node.Join.LeftKeys {
+		join.LeftKeys = append(join.LeftKeys, shift(key))
 	}
-	err := x.run(table.node.Inputs[1], newSerialConsumer(func(batch *vector.Batch) error {
-		if err := table.buffer.add(batch); err != nil || !table.buffer.shouldSpill(nil) {
-			return err
-		}
-		return joinBlock()
-	}))
-	if err != nil {
+	for _, index := range node.Join.UnusedColumns {
+		join.UnusedColumns = append(join.UnusedColumns, index+1)
+	}
+	join.Condition, join.MarkCondition = shift(join.Condition), shift(join.MarkCondition)
+	left := &plan.Node{Kind: plan.KindExchange, Types: slices.Concat([]types.Type{types.Int8}, node.Inputs[0].Types)}
+	return plan.NewJoin(left, node.Inputs[1], join)
+}
+
+// numberRows returns the rows of produce, each after its index.
+func numberRows(produce producer) producer {
+	return func(out consumer) error {
+		next, numbers, rowCount := out.newSink(), vector.New(types.Int8), 0
+		return produce(newSerialConsumer(func(batch *vector.Batch) error {
+			numbers.Resize(batch.RowCount)
+			for row := range batch.RowCount {
+				numbers.Ints[row] = int64(rowCount + row)
+			}
+			rowCount += batch.RowCount
+			return next(&vector.Batch{Columns: slices.Concat([]*vector.Vector{numbers}, batch.Columns), RowCount: batch.RowCount})
+		}))
+	}
+}
+
+// joinByPartitions is a Grace hash join: it partitions the left input as right is, and joins each pair of partitions.
+func (x *execution) joinByPartitions(node *plan.Node, right partitionedRows, out consumer, runLeft producer) error {
+	left := x.newSpilledInput(node, 0, node.Join.LeftKeys)
+	defer left.rows.Release()
+	if err := left.addAll(runLeft); err != nil {
 		return err
 	}
-	return joinBlock()
+	return x.runOnSpilledInputs(node, out, left, right)
 }

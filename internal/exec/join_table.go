@@ -67,7 +67,7 @@ func (x *execution) newBroadcastTable(node *plan.Node) *joinTable {
 func (t *joinTable) release() { t.buffer.clear() }
 
 // load builds the table from the rows that runRight passes to its consumer.
-func (t *joinTable) load(runRight func(consumer) error) error {
+func (t *joinTable) load(runRight producer) error {
 	if err := runRight(newConcurrentConsumer(t.buffer.add)); err != nil {
 		return err
 	}

@@ -77,8 +77,12 @@ func (x *execution) withKeyFlows(flows []plan.KeyFlow, source keySource, memory 
 		if errors.Is(err, errTooManyKeys) {
 			continue
 		}
-		if err := getFirstError(err, memory.grow(2*int64(len(values)))); err != nil {
+		if err != nil {
 			return nil, err
+		}
+		if size := memory.size; memory.grow(2*int64(len(values))) != nil {
+			_ = memory.resize(size) // Only growth fails. The query is right without the filter.
+			continue
 		}
 		if scope == x {
 			scope = new(*x)
@@ -138,9 +142,7 @@ const minBytesPerValue = 3
 // some of it, a stage of its own returns the keys.
 func (r *stageRun) newExchangeKeySource(input *exchangeInput, source *plan.Node) keySource {
 	if !input.isRetained() {
-		return r.newKeySource(input.leaf, 0, func(next sink) error {
-			return input.rows.Visit(AllPartitions(), 0, r.newChunksReader(input.leaf, next))
-		})
+		return r.newKeySource(input.leaf, 0, input.visit)
 	}
 	size := input.rows.Size()
 	for _, outputs := range input.outputs {

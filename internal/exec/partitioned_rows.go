@@ -57,6 +57,11 @@ func (p partitionedRows) addAll(produce func(consumer) error) error {
 	return err
 }
 
+// visit passes all rows to next. Without keys, they have the order of their addition.
+func (p partitionedRows) visit(next sink) error {
+	return p.rows.Visit(AllPartitions(), 0, p.execution.newChunksReader(p.leaf, next))
+}
+
 // partitionAll partitions the rows that were added without a partition.
 func (p partitionedRows) partitionAll() error {
 	if p.rows.unpartitioned.size == 0 {

@@ -1,6 +1,8 @@
 package exec_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,7 +12,9 @@ import (
 	"tessel/internal/exec"
 	"tessel/internal/exec/exectest"
 	"tessel/internal/expr"
+	"tessel/internal/keys"
 	"tessel/internal/plan"
+	"tessel/internal/schema"
 	"tessel/internal/sqlerror"
 	"tessel/internal/types"
 )
@@ -80,4 +84,65 @@ func TestQueriesShareTheMemoryOfTheirNode(t *testing.T) {
 
 	suspended.Close()
 	require.Len(t, requireValue(database.Query(t.Context(), large, options)), 120_000)
+}
+
+// newWideTable returns a table of (unique key, nullable key, nullable value, text). Every other key is the same.
+func newWideTable(database *exectest.Database, id keys.TableID, rowCount int) *schema.Table {
+	table, rows := newTable(id, 1, types.Int8, types.Int8, types.Int8, types.Text), make([]row, rowCount)
+	for i := range rows {
+		rows[i] = append(newIntRow(int64(i), int64(i%2*i*7%rowCount), int64(i*7919%rowCount)), types.NewString(fmt.Sprintf("%0200d", i)))
+		if i%50 == 49 {
+			rows[i][1+i/50%2] = types.Null
+		}
+	}
+	database.Put(table, rows...)
+	return table
+}
+
+func TestEveryJoinSpills(t *testing.T) {
+	t.Parallel()
+	const memoryLimit = 2 << 20
+	database := exectest.NewDatabase(1)
+	leftTable, rightTable := newWideTable(database, 100, 60), newWideTable(database, 101, 20_000)
+	ordered := plan.NewGather(plan.NewScan(plan.Scan{Table: leftTable, Columns: leftTable.ListOrdinals(), IsOrdered: true}))
+	right := plan.NewGather(newScan(rightTable))
+	newColumn := func(index int) *expr.Expr { return expr.NewColumn(index, types.Int8) }
+	newKeys := func(index int) []*expr.Expr { return []*expr.Expr{newColumn(index)} }
+	isEqual := expr.NewCompare(expr.Equal, newColumn(2), newColumn(6))
+	isNear := expr.NewAnd(expr.NewCompare(expr.Less, newColumn(6), newColumn(2)), expr.NewCompare(expr.Less, newColumn(2), newOperator("+", newColumn(6), newInt(4))))
+	for name, join := range map[string]plan.Join{
+		"unique key":     {LeftKeys: newKeys(1), RightKeys: newKeys(0)},
+		"frequent key":   {LeftKeys: newKeys(1), RightKeys: newKeys(1), Condition: isEqual},
+		"no equality":    {Condition: isNear},
+		"null aware":     {LeftKeys: newKeys(2), RightKeys: newKeys(1), IsNullAware: true},
+		"mark condition": {MarkCondition: expr.NewCompare(expr.Equal, newColumn(2), newColumn(5))},
+	} {
+		for join.Kind = plan.InnerJoin; join.Kind <= plan.SingleJoin; join.Kind++ {
+			if join.Kind != plan.MarkJoin && (join.MarkCondition != nil || join.IsNullAware && join.Kind != plan.AntiJoin) {
+				continue
+			}
+			roots := []*plan.Node{plan.NewJoin(ordered, right, join), plan.NewJoin(plan.NewGather(newScan(leftTable)), right, join)}
+			if join.Kind.CanBroadcast() {
+				roots = append(roots, plan.NewApply(plan.NewLimit(ordered, plan.Limit{Count: newInt(2)}), right, join, 0, nil),
+					plan.NewGather(plan.NewJoin(ordered.Inputs[0], right, join)))
+			}
+			for i, root := range roots {
+				description := fmt.Sprintf("%s, kind %d, plan %d", name, join.Kind, i)
+				_, err := database.Query(t.Context(), root, exec.Options{MemoryLimit: memoryLimit})
+				require.Equal(t, sqlerror.OutOfMemory, sqlerror.GetCode(err), description)
+				expected, expectedErr := database.Query(t.Context(), root, exec.Options{})
+				directory := newSpillDirectory()
+				actual, err := database.Query(t.Context(), root, exec.Options{MemoryLimit: memoryLimit, SpillDirectory: directory})
+				require.Zero(t, directory.Size(), description)
+				if expectedErr != nil {
+					require.Equal(t, sqlerror.CardinalityViolation, sqlerror.GetCode(expectedErr), description)
+					require.Equal(t, sqlerror.CardinalityViolation, sqlerror.GetCode(err), description)
+					continue
+				}
+				require.NoError(t, err, description)
+				require.True(t, i == 1 || slices.IsSortedFunc(actual, func(a, b row) int { return types.Compare(a[0], b[0]) }), description)
+				require.True(t, formatRows(root.Types, sortRows(expected)) == formatRows(root.Types, sortRows(actual)), description)
+			}
+		}
+	}
 }

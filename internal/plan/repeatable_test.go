@@ -21,6 +21,8 @@ func TestChoiceAmongEqualValuesIsNotRepeatableAsText(t *testing.T) {
 		{AnyValue, scaledType, false},
 		{Min, types.NumericType, false},
 		{Min, scaledType, true},
+		{GroupValue, types.NumericType, false},
+		{GroupValue, scaledType, true},
 		{Sum, types.NumericType, true},
 	} {
 		t.Run(string(test.function)+" "+test.argumentType.String(), func(t *testing.T) {

@@ -3,9 +3,8 @@ package plan
 import "slices"
 
 // ReplaceBroadcast returns a plan with the result of the Gather or Stage n, in which the join with the
-// Broadcast at index partitions its inputs. It returns nil if that join cannot.
+// Broadcast at index partitions its inputs, or else runs at the gateway. Either way it can spill.
 func (n *Node) ReplaceBroadcast(index int) *Node {
-	var partitioned *Node
 	var restore func(node *Node) *Node
 	restore = func(node *Node) *Node {
 		if node.Kind == KindExchange || node.Kind == KindBroadcast {
@@ -19,12 +18,7 @@ func (n *Node) ReplaceBroadcast(index int) *Node {
 		if join.HasSmallRightInput = false; n.Kind == KindGather {
 			inputs[0] = NewGather(inputs[0])
 		}
-		partitioned = NewJoin(inputs[0], inputs[1], join)
-		return partitioned
+		return NewJoin(inputs[0], inputs[1], join)
 	}
-	root := restore(n.Inputs[0])
-	if !partitioned.CanPartitionJoin() {
-		return nil
-	}
-	return Distribute(root)
+	return Distribute(restore(n.Inputs[0]))
 }

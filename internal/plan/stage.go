@@ -131,8 +131,12 @@ func (n *Node) IsUnordered() bool {
 
 // CanPartitionJoin reports whether the Join n is the union of the joins of the partitions of its inputs.
 func (n *Node) CanPartitionJoin() bool {
-	return n.Join.LookupKeyCount == 0 && !n.Join.IsNullAware && n.IsSerializable() && n.Inputs[0].IsUnordered() &&
-		CanPartitionBy(n.Join.LeftKeys) && CanPartitionBy(n.Join.RightKeys)
+	return n.Join.LookupKeyCount == 0 && n.Inputs[0].IsUnordered() && n.HasPartitionKeys()
+}
+
+// HasPartitionKeys is CanPartitionJoin if the order of the rows does not matter. n may also be a lookup join or an Apply.
+func (n *Node) HasPartitionKeys() bool {
+	return !n.Join.IsNullAware && n.IsSerializable() && CanPartitionBy(n.Join.LeftKeys) && CanPartitionBy(n.Join.RightKeys)
 }
 
 // CanPartitionBy reports whether there are keys, and each has the same value wherever it is evaluated.

@@ -149,3 +149,32 @@ func TestStatefulCallsInValuesAndUnusedSubqueries(t *testing.T) {
 		})
 	}
 }
+
+func TestJoinsInTheOrderOfAKeySpill(t *testing.T) {
+	t.Parallel()
+	reference, subject := startReference(t), startCluster(t).withSegments
+	for _, e := range []engine{reference, subject} {
+		mustExecute(t, e, "CREATE TABLE payments (id int PRIMARY KEY, reference text, batch int)")
+		mustExecute(t, e, "CREATE TABLE bank (reference text PRIMARY KEY, batch int)")
+		mustExecute(t, e, "CREATE TABLE lines (batch int, id int, note text, PRIMARY KEY (batch, id))")
+		mustExecute(t, e, "INSERT INTO payments SELECT i, repeat(md5(i::text), 4), i % 2 FROM generate_series(1, 30000) i")
+		mustExecute(t, e, "INSERT INTO bank SELECT repeat(md5((i * 7)::text), 4), i % 3 FROM generate_series(1, 5000) i")
+		mustExecute(t, e, "INSERT INTO lines SELECT batch, id, reference FROM payments")
+	}
+	mustExecute(t, subject, "SET tessel.query_memory_limit = '3MB'")
+	for _, sql := range []string{
+		"SELECT reference FROM bank b WHERE NOT EXISTS (SELECT FROM payments p WHERE p.reference = b.reference) ORDER BY 1",
+		"SELECT reference, id FROM bank LEFT JOIN payments USING (reference) ORDER BY 1",
+		"SELECT reference FROM bank WHERE reference NOT IN (SELECT reference FROM payments) ORDER BY 1",
+		"SELECT reference, (SELECT id FROM payments WHERE reference = b.reference) FROM bank b ORDER BY batch, 1",
+		"SELECT i, count(note), max(note) FROM (VALUES (0), (1), (2)) v (i) LEFT JOIN lines ON batch = i GROUP BY 1 ORDER BY 1",
+		"SELECT i, max(reference) FROM (VALUES (0), (9), (30000)) v (i) LEFT JOIN payments ON id > i GROUP BY 1 ORDER BY 1",
+	} {
+		query := statement{sql: sql}
+		require.Empty(t, describeDifference(query, mustExecute(t, reference, sql), subject.execute(t.Context(), query)))
+	}
+}
+
+func TestReorderedJoinsEvaluateNoExcludedRow(t *testing.T) {
+	compareOnCluster(t, "reordered_joins")
+}
