@@ -2,19 +2,20 @@ package main
 
 import (
 	"log/slog"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"tessel/internal/credentials"
-	"tessel/internal/membership"
+	"tessel/internal/membership/abandon"
 	"tessel/internal/server"
 	"tessel/internal/transport"
 )
 
 func newAbandonCommand() *cobra.Command {
-	var metaAddresses []string
+	var options abandon.Options
 	var credentialsPath string
-	command := newCommand("abandon NODE", "Resume the regions that wait for a lost node", func(command *cobra.Command, arguments []string) (err error) {
+	command := newCommand("abandon NODE...", "Give up lost nodes for good, and resume the regions that wait for them", func(command *cobra.Command, arguments []string) (err error) {
 		var secrets *credentials.Node
 		if credentialsPath != "" {
 			if secrets, err = credentials.LoadNode(credentialsPath); err != nil {
@@ -23,20 +24,23 @@ func newAbandonCommand() *cobra.Command {
 		}
 		client := transport.NewClient(server.SecureNetwork(transport.TCP{}, secrets, slog.Default()))
 		defer client.Close()
-		replicaCount, err := membership.AbandonNode(command.Context(), client, metaAddresses, arguments[0])
-		if err == nil || replicaCount > 0 {
-			printLine(command, "%d replicas resume without %s", replicaCount, arguments[0])
+		options.Targets, options.Print = arguments, func(line string) { printLine(command, "%s", line) }
+		replicaCount, err := abandon.Run(command.Context(), client, options)
+		if err == nil && options.IsDryRun {
+			printLine(command, "nothing was changed")
+		} else if err == nil || replicaCount > 0 {
+			printLine(command, "%d replicas resume without %s", replicaCount, strings.Join(arguments, ", "))
 		}
 		return err
 	})
-	command.Long = `Resume the regions that wait for a lost node.
+	command.Long = `Give up lost nodes for good, and resume the regions that wait for them.
 
-A node that restarts with no proof that its disk is current waits for the other replicas of each region.
-This command ends the wait for NODE: the address or ID in the error message, or the node's name.
-It also removes a store from the regions that have only one other replica, which then serves alone.
-If the restarted disk was an old copy, the writes that only NODE has are lost. Otherwise nothing is.`
-	command.Args = cobra.ExactArgs(1)
-	command.Flags().StringSliceVar(&metaAddresses, "join", []string{server.DefaultMetaListen}, "advertised addresses of all meta nodes, separated by commas")
+NODE is the address or ID in the error message, or the node's name. Every other store must be running.
+The command prints which regions may lack acknowledged writes, and then resumes each from its most recent replica.
+It cannot be undone: the disk of NODE can never rejoin. Start NODE instead if you can, and see the plan with --dry-run.`
+	command.Args = cobra.MinimumNArgs(1)
+	command.Flags().BoolVar(&options.IsDryRun, "dry-run", false, "only print what may be lost")
+	command.Flags().StringSliceVar(&options.MetaAddresses, "join", []string{server.DefaultMetaListen}, "advertised addresses of all meta nodes, separated by commas")
 	command.Flags().StringVar(&credentialsPath, "credentials-dir", "", "copy of the directory DIR/node of 'tessel credentials create'")
 	return command
 }

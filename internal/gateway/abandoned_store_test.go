@@ -8,14 +8,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"tessel/internal/membership"
 	"tessel/internal/sqlerror"
 	"tessel/internal/testcluster"
 )
 
 // abandonStoresWithChange runs change, restores the earlier disks of meta-1, store-1 and store-3, and abandons
 // store-2. It returns the stores that are down with the change.
-func (f fixture) abandonStoresWithChange(t *testing.T, change func()) (downNames []string) {
+func (f fixture) abandonStoresWithChange(change func()) (downNames []string) {
 	oldDisks := map[string]*vfs.MemFS{}
 	for _, name := range []string{"meta-1", "store-1", "store-3"} {
 		oldDisks[name] = f.CopyDisk(name)
@@ -32,9 +31,36 @@ func (f fixture) abandonStoresWithChange(t *testing.T, change func()) (downNames
 		f.Restart(name)
 	}
 	time.Sleep(7 * time.Second)
-	_, err := membership.AbandonNode(t.Context(), f.Transport, []string{"meta-1:7000"}, "store-2")
-	require.NoError(t, err)
+	f.abandonStore("store-2")
 	return downNames
+}
+
+// abandonStore also accepts the loss.
+func (f fixture) abandonStore(name string) {
+	_, err := f.Abandon(name)
+	require.NoError(f.first.t, err)
+	f.acceptDataLoss()
+}
+
+func (f fixture) acceptDataLoss() {}
+
+// requireRefusal starts nodes on disks that can never rejoin.
+func (f fixture) requireRefusal(names ...string) {
+	for _, name := range names {
+		result := f.RestartExpectingFailure(name)
+		time.Sleep(5 * time.Second)
+		f.Stop(name)
+		require.ErrorContains(f.first.t, <-result, "its data cannot rejoin the cluster", name)
+	}
+}
+
+// rejoinAsNewNode starts nodes on empty disks, after their own have been refused.
+func (f fixture) rejoinAsNewNode(names ...string) {
+	for _, name := range names {
+		f.requireRefusal(name)
+		f.ReplaceDisk(name, nil)
+		f.Restart(name)
+	}
 }
 
 func TestLostRegionChangeOfAbandonedStoreDeletesNoLaterWrite(t *testing.T) {
@@ -60,14 +86,12 @@ func TestLostRegionChangeOfAbandonedStoreDeletesNoLaterWrite(t *testing.T) {
 				f.first.run("CREATE TABLE payments (id int PRIMARY KEY); INSERT INTO payments VALUES (1), (10)")
 				f.first.run("CALL tessel.split_at('payments', 6)")
 				time.Sleep(2 * time.Second)
-				downNames := f.abandonStoresWithChange(t, func() {
+				downNames := f.abandonStoresWithChange(func() {
 					change(f)
 					f.first.run("INSERT INTO payments VALUES (2), (60)")
 				})
 				f.first.run("INSERT INTO payments VALUES (3), (100)")
-				for _, name := range downNames {
-					f.Restart(name)
-				}
+				f.rejoinAsNewNode(downNames...)
 				for i := range 100 {
 					f.first.run("SET tessel.replica_read = " + []string{"leader", "follower"}[i%2])
 					f.first.requireResult("SELECT sum(id) FROM payments", "114")
@@ -95,7 +119,7 @@ func TestZoneIsAbandonedRightAfterMetaElection(t *testing.T) {
 		f.Restart("meta-2")
 		time.Sleep(6 * time.Second)
 		abandon := func(target string) error {
-			_, err := membership.AbandonNode(t.Context(), f.Transport, testcluster.ListMetaAddresses(3), target)
+			_, err := f.Abandon(target)
 			return err
 		}
 		require.NoError(t, abandon("meta-3:7000"))

@@ -24,7 +24,6 @@ import (
 	"tessel/internal/sqlerror"
 	"tessel/internal/storage"
 	"tessel/internal/testcluster"
-	"tessel/internal/transport"
 )
 
 // A release's archive has a directory for the disk of each node, one for the backup volume, and the results of some queries.
@@ -250,9 +249,7 @@ func TestUpgradeWithOneStoreDownServes(t *testing.T) {
 func TestUpgradeWithOneStoreDownServesAfterAbandon(t *testing.T) {
 	t.Parallel()
 	upgradeWithoutThirdStore(t, func(t *testing.T, f fixture) {
-		client := transport.NewClient(f.Network.Host("operator"))
-		defer client.Close()
-		_, err := membership.AbandonNode(t.Context(), client, testcluster.ListMetaAddresses(3), "store-3")
+		_, err := f.Abandon("store-3")
 		require.NoError(t, err)
 	})
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"tessel/internal/knownbug"
 	"tessel/internal/server"
 	"tessel/internal/testcluster"
 )
@@ -98,7 +97,7 @@ func TestEmptyNodeWithNameOfStoppedStoreLosesNoRows(t *testing.T) {
 	}
 }
 
-// The copies are from the end of a run of store-1, so only the marks of its next run show them to be old.
+// The copies are from the end of a run of store-1, so nothing shows them to be old.
 func TestEmptyNodeLosesNoRowsOfLaterRunBesideOldMetaDisk(t *testing.T) {
 	for name, test := range map[string]struct{ restartCount, insertCount int }{
 		"one short run": {1, 1}, "one long run": {1, 100}, "two runs": {2, 1},
@@ -145,9 +144,7 @@ func (f fixture) sumEventsAfterEmptyStart() string {
 }
 
 func TestEmptyNodeLosesNoRowsAfterLossOfGateway(t *testing.T) {
-	if knownbug.AllowFailure(t, "K176", "the region has lost acknowledged rows") {
-		return
-	}
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := startFixture(t, testcluster.Options{})
 		f.loseRowsOnOldDiskAfter(func() { f.cyclePower("gateway-1") })
@@ -164,7 +161,7 @@ func (f fixture) cyclePower(names ...string) {
 	}
 }
 
-func TestPowerLossOfStoresBesideEmptyDiskNeedsNoOperator(t *testing.T) {
+func TestPowerLossOfStoresBesideEmptyDiskWaitsForOperator(t *testing.T) {
 	runOnCluster(t, func(_ *testing.T, f fixture) {
 		f.first.run("CREATE TABLE events (id int PRIMARY KEY); INSERT INTO events VALUES (1)")
 		for _, name := range f.ListNames("store") {
@@ -174,6 +171,9 @@ func TestPowerLossOfStoresBesideEmptyDiskNeedsNoOperator(t *testing.T) {
 		for _, name := range f.ListNames("store") {
 			f.Restart(name)
 		}
+		f.requireWaitForSecondStore()
+		f.abandonStore("store-2")
 		f.first.requireResult("SELECT sum(id) FROM events", "1")
+		f.waitForVoterCount(3)
 	})
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tessel/internal/knownbug"
-	"tessel/internal/membership"
 	"tessel/internal/testcluster"
 )
 
@@ -42,7 +41,7 @@ func runAfterCatalogLoss(t *testing.T, lostStatements []string, test func(*testi
 			f.Restart(name)
 		}
 		time.Sleep(7 * time.Second)
-		_, err := membership.AbandonNode(t.Context(), f.Transport, []string{"meta-1:7000"}, catalogNames[0])
+		_, err := f.Abandon(catalogNames[0])
 		require.NoError(t, err)
 		time.Sleep(15 * time.Second)
 		test(t, client{f.Connect("gateway-1"), t})
@@ -101,7 +100,7 @@ func (f fixture) loseCatalogWritesBesideGateways(t *testing.T, change func()) (r
 	}
 	time.Sleep(7 * time.Second)
 	return func() {
-		_, err := membership.AbandonNode(t.Context(), f.Transport, []string{"meta-1:7000"}, catalogNames[0])
+		_, err := f.Abandon(catalogNames[0])
 		require.NoError(t, err)
 	}
 }
@@ -220,10 +219,9 @@ func TestResumedCatalogCollectsTableThatWasUnavailable(t *testing.T) {
 		f.Crash(catalogNames[0])
 		f.cyclePower(catalogNames[1:]...)
 		time.Sleep(7 * time.Second)
-		_, err := membership.AbandonNode(t.Context(), f.Transport, []string{"meta-1:7000"}, catalogNames[0])
-		require.NoError(t, err)
-		time.Sleep(7 * time.Second)
 		f.cyclePower(tableNames...)
+		time.Sleep(time.Second)
+		f.abandonStore(catalogNames[0])
 		time.Sleep(2 * time.Minute)
 		f.first.requireResult("SELECT count(*) FROM tessel.regions", "1")
 	})

@@ -2,25 +2,21 @@ package gateway_test
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
-	"tessel/internal/knownbug"
-	"tessel/internal/membership"
-	"tessel/internal/protocol"
-	"tessel/internal/routing"
 	"tessel/internal/sqlerror"
 	"tessel/internal/testcluster"
 )
 
 // restoreDisksFromBeforeMove replaces the stores movedNames by new ones, commits row 100 and a column, and stops and
 // returns the new stores. meta-1, store-1 and store-3 then run on disks that do not know those, and store-2 is down.
-// It restarts gatewayNames, which then cannot show that the disks are old.
+// It restarts gatewayNames.
 func (f fixture) restoreDisksFromBeforeMove(movedNames, gatewayNames []string) (newNames []string) {
 	f.first.run("CREATE TABLE events (id int PRIMARY KEY); INSERT INTO events VALUES (1)")
 	time.Sleep(time.Second)
@@ -46,11 +42,6 @@ func (f fixture) restoreDisksFromBeforeMove(movedNames, gatewayNames []string) (
 	return newNames
 }
 
-func (f fixture) abandonStore(name string) {
-	_, err := membership.AbandonNode(f.first.t.Context(), f.Transport, []string{"meta-1:7000"}, name)
-	require.NoError(f.first.t, err)
-}
-
 // requireMovedHistory checks that all replicas have what restoreDisksFromBeforeMove has committed. It crashes movedName.
 func (f fixture) requireMovedHistory(movedName string) {
 	time.Sleep(15 * time.Second)
@@ -62,150 +53,71 @@ func (f fixture) requireMovedHistory(movedName string) {
 	f.first.requireResult("SELECT sum(id) FROM events", "303")
 }
 
+var moves = map[string][]string{
+	"all moved":               {"store-1", "store-2", "store-3"},
+	"old store is a member":   {"store-1", "store-2"},
+	"empty store is a member": {"store-1", "store-3"},
+	"single replica moved":    {"store-2"},
+}
+
 func TestOldDisksDoNotSupersedeMovedRegion(t *testing.T) {
-	for name, test := range map[string]struct {
-		movedNames    []string
-		isAbandoned   bool
-		startInterval time.Duration
-	}{
-		"all moved":               {movedNames: []string{"store-1", "store-2", "store-3"}},
-		"stores start one by one": {movedNames: []string{"store-1", "store-2", "store-3"}, startInterval: 15 * time.Second},
-		"old store is a member":   {movedNames: []string{"store-1", "store-2"}},
-		"empty store is a member": {movedNames: []string{"store-1", "store-3"}},
-		"abandoned store returns": {movedNames: []string{"store-1", "store-3"}, isAbandoned: true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			synctest.Test(t, func(t *testing.T) {
-				f := startFixture(t, testcluster.Options{MetaCount: 1})
-				downNames := f.restoreDisksFromBeforeMove(test.movedNames, f.ListNames("gateway"))
-				if test.isAbandoned {
-					downNames = append(downNames, "store-2")
-					f.abandonStore("store-2")
-				} else {
+	for name, movedNames := range moves {
+		for _, startInterval := range []time.Duration{0, 15 * time.Second} {
+			t.Run(fmt.Sprintf("%s/starts %s apart", name, startInterval), func(t *testing.T) {
+				t.Parallel()
+				synctest.Test(t, func(t *testing.T) {
+					f := startFixture(t, testcluster.Options{MetaCount: 1})
+					downNames := f.restoreDisksFromBeforeMove(movedNames, f.ListNames("gateway"))
 					f.ReplaceDisk("store-2", nil)
 					f.Restart("store-2")
-				}
-				f.first = client{f.Connect("gateway-1"), t}
-				f.first.run("SELECT FROM events")
-				time.Sleep(7 * time.Second)
-				for _, name := range downNames {
-					f.Restart(name)
-					time.Sleep(test.startInterval)
-				}
-				f.requireMovedHistory(downNames[0])
+					time.Sleep(time.Minute)
+					f.requireNoAnswer("SELECT FROM events")
+					for _, name := range downNames {
+						f.Restart(name)
+						time.Sleep(startInterval)
+					}
+					time.Sleep(15 * time.Second)
+					f.first = client{f.Connect("gateway-1"), t}
+					f.requireMovedHistory(downNames[0])
+				})
 			})
-		})
+		}
 	}
 }
 
-// store-2 is a member of both groups, and hears of the resumed one long before a snapshot replaces its replicas.
-func TestCommonStorePassesNoTermToMovedRegion(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		f := startFixture(t, testcluster.Options{MetaCount: 1, SnapshotChunkSize: 1})
-		downNames := f.restoreDisksFromBeforeMove([]string{"store-1", "store-3"}, f.ListNames("gateway"))
-		f.abandonStore("store-2")
-		f.first = client{f.Connect("gateway-1"), t}
-		f.first.run("INSERT INTO events SELECT generate_series(1000, 1099)")
-		f.Network.SetDelay(func(source, destination string) time.Duration {
-			if destination == "store-2" && (source == "store-1" || source == "store-3") {
-				return 50 * time.Millisecond
-			}
-			return 0
-		})
-		f.Restart("store-2")
-		time.Sleep(700 * time.Millisecond)
-		f.Network.Partition([]string{"store-2"}, []string{"store-1", "store-3"})
-		f.cyclePower(downNames...)
-		time.Sleep(5 * time.Second)
-		f.Network.Heal()
-		f.requireMovedHistory(downNames[0])
-	})
+// requireNoAnswer uses a new connection, for which the catalog may be needed too.
+func (f fixture) requireNoAnswer(sql string) {
+	ctx := f.first.t.Context()
+	connection, err := pgx.ConnectConfig(ctx, f.NewConnConfig("gateway-1"))
+	if err == nil {
+		_, err = connection.Exec(ctx, sql)
+		require.NoError(f.first.t, connection.Close(ctx))
+	}
+	require.Error(f.first.t, err)
 }
 
-// store-3 is a member of both groups, and meets the moved one while the resumed one is still electing its leader.
-func TestResumingStorePassesNoTermToMovedRegion(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		f := startFixture(t, testcluster.Options{MetaCount: 1})
-		downNames := f.restoreDisksFromBeforeMove([]string{"store-1", "store-2"}, f.ListNames("gateway"))
-		f.Network.SetDelay(func(source, destination string) time.Duration {
-			if source == "store-3" && destination == "store-1" || source == "store-1" && destination == "store-3" {
-				return 40 * time.Millisecond
-			}
-			return 0
-		})
-		f.abandonStore("store-2")
-		time.Sleep(450 * time.Millisecond)
-		f.cyclePower(downNames...)
-		f.first = client{f.Connect("gateway-1"), t}
-		f.requireMovedHistory(downNames[0])
-	})
-}
-
-func TestOldDisksThatResumeTwiceDoNotSupersedeMovedRegion(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		f := startFixture(t, testcluster.Options{MetaCount: 1})
-		downNames := f.restoreDisksFromBeforeMove(f.ListNames("store"), f.ListNames("gateway"))
-		for range 2 {
-			f.cyclePower("meta-1", "store-1", "store-3")
-			time.Sleep(7 * time.Second)
-			f.abandonStore("store-2")
-			f.first = client{f.Connect("gateway-1"), t}
-			f.first.run("SELECT FROM events")
-		}
-		f.cyclePower(downNames...)
-		f.requireMovedHistory(downNames[0])
-	})
-}
-
-func TestUnmovedPartOfResumedRegionStaysAvailable(t *testing.T) {
-	for name, test := range map[string]struct{ aggregate, expectedSum string }{
-		"left part moved":  {"min", "103"},
-		"right part moved": {"max", "301"},
-	} {
+// The routing table is too old to list the stores with the later history.
+func TestStoreThatHasNotReportedCannotRejoin(t *testing.T) {
+	for name, movedNames := range moves {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
-				f := startFixture(t, testcluster.Options{MetaCount: 1})
-				f.first.run("CREATE TABLE events (id int PRIMARY KEY); INSERT INTO events VALUES (1), (100)")
-				time.Sleep(time.Second)
-				downNames := f.abandonStoresWithChange(t, func() {
-					f.first.run("CALL tessel.split_at('events', 50)")
-					f.first.run("INSERT INTO events VALUES (2), (200)")
-					f.moveToNewStores(f.first.run("SELECT " + test.aggregate + "(region_id) FROM tessel.regions WHERE table_name = 'events'"))
-				})
-				f.first.requireResult("SELECT sum(id) FROM events", "101")
-				f.cyclePower(downNames...)
-				time.Sleep(15 * time.Second)
-				f.first.requireResult("SELECT sum(id) FROM events", test.expectedSum)
-				f.first.run("INSERT INTO events VALUES (3), (300)")
+				f := startFixture(t, testcluster.Options{MetaCount: 1, Retention: 20 * time.Second})
+				downNames := f.restoreDisksFromBeforeMove(movedNames, f.ListNames("gateway"))
+				oldMetaDisk := f.CopyDisk("meta-1")
+				f.abandonStore("store-2")
+				f.first = client{f.Connect("gateway-1"), t}
+				f.first.run("INSERT INTO events VALUES (20)")
+				f.requireRefusal(append(downNames, "store-2")...)
+
+				f.Crash("meta-1")
+				f.ReplaceDisk("meta-1", oldMetaDisk)
+				f.Restart("meta-1")
+				time.Sleep(5 * time.Second)
+				f.requireRefusal(append(downNames, "store-2")...)
+				f.first.requireResult("SELECT sum(id) FROM events", "21")
 			})
 		})
-	}
-}
-
-// moveToNewStores moves a region from store-1 and store-3 to two new stores. It crashes meta-1, which would move others too.
-func (f fixture) moveToNewStores(regionID string) {
-	f.first.run("CALL tessel.transfer_leader(" + regionID + ", 'store-2')")
-	regions, targets := f.ListRegions(), map[string]string{"store-1": f.AddStore(), "store-3": f.AddStore()}
-	region := regions[slices.IndexFunc(regions, func(region *routing.Region) bool { return fmt.Sprint(region.ID) == regionID })].Route.Region
-	time.Sleep(200 * time.Millisecond)
-	f.Crash("meta-1")
-	storeIDs := map[string]uint64{}
-	for _, store := range *f.Meta.GetDirectory() {
-		storeIDs[store.Name] = store.NodeId
-	}
-	for source, target := range targets {
-		response, err := protocol.ExecuteStep.Call(f.first.t.Context(), f.Transport, "store-2:7000", &protocol.ExecuteStepRequest{
-			Kind: protocol.RegionStepKind_REGION_STEP_KIND_MOVE, RegionId: region.RegionId, Epoch: region.Epoch,
-			SourceNodeId: storeIDs[source], TargetNodeId: storeIDs[target],
-		})
-		require.NoError(f.first.t, err)
-		require.Empty(f.first.t, response.Failure)
-		region = response.Regions[0].Route.Region
 	}
 }
 
@@ -233,43 +145,7 @@ func TestGatewaysForgetSchemaChangeOfAbandonedStore(t *testing.T) {
 			f.first.run("SELECT amount FROM events")
 		})
 		time.Sleep(7 * time.Second)
-		_, err := membership.AbandonNode(t.Context(), f.Transport, testcluster.ListMetaAddresses(3), "store-2")
-		require.NoError(t, err)
-		time.Sleep(5 * time.Second)
+		f.abandonStore("store-2")
 		f.first.requireError("INSERT INTO events (id, amount) VALUES (2, 7)", sqlerror.UndefinedColumn)
 	})
-}
-
-func TestTruncationOnOldDisksDeletesNoRowOfMovedRegion(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		f := startFixture(t, testcluster.Options{MetaCount: 1, Retention: 20 * time.Second})
-		downNames := f.restoreDisksFromBeforeMove(f.ListNames("store"), f.ListNames("gateway"))
-		f.first = f.resumeBesideEmptyStore()
-		f.first.run("TRUNCATE events")
-		time.Sleep(time.Second)
-		f.cyclePower(downNames...)
-		time.Sleep(time.Minute)
-		f.first.requireResult("SELECT sum(id) FROM events", "101")
-	})
-}
-
-func TestOldDisksDoNotSupersedeSingleMovedReplica(t *testing.T) {
-	if knownbug.ExpectFailure(t, "K155", "the moved region has lost a row") {
-		return
-	}
-	synctest.Test(t, func(t *testing.T) {
-		f := startFixture(t, testcluster.Options{MetaCount: 1})
-		downNames := f.restoreDisksFromBeforeMove([]string{"store-2"}, f.ListNames("gateway"))
-		f.resumeBesideEmptyStore().run("SELECT FROM events")
-		f.cyclePower(downNames...)
-		time.Sleep(15 * time.Second)
-		require.Equal(t, "101", client{f.Connect("gateway-1"), t}.run("SELECT sum(id) FROM events"), "the moved region has lost a row")
-	})
-}
-
-func (f fixture) resumeBesideEmptyStore() client {
-	f.ReplaceDisk("store-2", nil)
-	f.Restart("store-2")
-	return client{f.Connect("gateway-1"), f.first.t}
 }

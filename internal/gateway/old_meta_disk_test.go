@@ -10,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"tessel/internal/membership"
 	"tessel/internal/protocol"
 	"tessel/internal/testcluster"
 )
@@ -147,7 +146,7 @@ func TestOldMetaDiskWaitsForVoterWithOnlyCopy(t *testing.T) {
 		_, err := f.second.Exec(t.Context(), "SELECT id FROM payments")
 		require.ErrorContains(t, err, "tessel node abandon meta-2:7000")
 
-		_, err = membership.AbandonNode(t.Context(), f.Transport, []string{"meta-1:7000", "meta-3:7000"}, "meta-2:7000")
+		_, err = f.Abandon("meta-2:7000")
 		require.NoError(t, err)
 		f.second.run("INSERT INTO payments VALUES (10)")
 		f.first.requireResult("SELECT id FROM payments", "10")

@@ -9,7 +9,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"tessel/internal/membership"
 	"tessel/internal/sqlerror"
 	"tessel/internal/testcluster"
 )
@@ -47,16 +46,9 @@ func TestProcessCrashBesideLostNodeProceedsAtOnce(t *testing.T) {
 
 func TestPowerLossOfTwoNodesWaitsForOperator(t *testing.T) {
 	runRestartTest(t, func(t *testing.T, f fixture, names []string) {
-		abandon := func(target string) (uint64, error) {
-			var metaAddresses []string
-			for _, name := range f.ListNames("meta") {
-				metaAddresses = append(metaAddresses, name+":7000")
-			}
-			return membership.AbandonNode(t.Context(), f.Transport, metaAddresses, target)
-		}
-		_, err := abandon(names[0])
+		_, err := f.Abandon(names[0])
 		require.ErrorContains(t, err, "cannot be abandoned")
-		_, err = abandon("missing")
+		_, err = f.Abandon("missing")
 		require.ErrorContains(t, err, `has the name, address or ID "missing"`)
 
 		f.Crash(names[0])
@@ -67,12 +59,13 @@ func TestPowerLossOfTwoNodesWaitsForOperator(t *testing.T) {
 		require.ErrorContains(t, err, "tessel node abandon "+names[0]+":7000")
 		_, err = f.second.Exec(t.Context(), "INSERT INTO events VALUES (3)")
 		require.ErrorContains(t, err, "tessel node abandon "+names[0]+":7000")
-		replicaCount, err := abandon(names[0] + ":7000")
+		replicaCount, err := f.Abandon(names[0] + ":7000")
 		require.NoError(t, err)
 		require.Positive(t, replicaCount)
+		f.acceptDataLoss()
 		f.requireInsertWithin(t, 3*time.Second)
-		f.Restart(names[0])
-		time.Sleep(5 * time.Second)
+		f.rejoinAsNewNode(names[0])
+		time.Sleep(10 * time.Second)
 		f.Crash(names[2])
 		f.second.requireResult("SELECT count(*) FROM events", "2")
 	})
@@ -137,14 +130,15 @@ func TestAbandonedStoreAnswersNothingAndKeepsLostRows(t *testing.T) {
 			_, err := f.first.Exec(t.Context(), "SELECT count(*) FROM events")
 			require.ErrorContains(t, err, "tessel node abandon store-2:7000")
 
-			_, err = membership.AbandonNode(t.Context(), f.Transport, []string{"meta-1:7000"}, "store-2")
+			_, err = f.Abandon("store-2")
 			require.NoError(t, err)
+			f.acceptDataLoss()
 			f.first.run("INSERT INTO events VALUES (2)")
 			if isRebuilt {
 				f.AddStore()
 				time.Sleep(time.Minute)
 			}
-			f.Restart("store-2")
+			f.requireRefusal("store-2")
 			for i := range 200 {
 				f.first.run("SET tessel.replica_read = " + []string{"leader", "follower"}[i%2])
 				f.first.requireResult("SELECT sum(id) FROM events", "3")

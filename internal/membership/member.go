@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,6 +33,16 @@ const (
 // ErrOldDisk means that the node must discard its data and join under a new ID.
 var ErrOldDisk = errors.New("the data directory is older than the node's last recorded heartbeat")
 
+// AbandonedError means that the node's disk can never join its cluster again.
+type AbandonedError struct {
+	Log *protocol.AbandonmentLog
+}
+
+func (*AbandonedError) Error() string {
+	return "an operator has run 'tessel node abandon' without this node, so its data cannot rejoin the cluster; " +
+		"copy what you need, such as the directory 'replaced', and delete the data directory to join as a new node"
+}
+
 func makeIdentityKey() []byte { return []byte{storage.NodeLocalPrefix, 'i'} }
 
 // GetHeartbeatInterval returns the time between a node's heartbeats in a cluster of storeCount stores.
@@ -48,8 +59,6 @@ type Conditions struct {
 	DiskFreeBytes                                atomic.Uint64
 	// ListQuarantinedSpans is nil until a store has opened its replicas.
 	ListQuarantinedSpans atomic.Pointer[func() []keys.Span]
-	// ListSyncMarks is nil until a store has opened its replicas.
-	ListSyncMarks atomic.Pointer[func() map[uint64]uint64]
 	// Activity is a sample that no heartbeat has taken yet, or nil.
 	Activity atomic.Pointer[protocol.StoreActivity]
 }
@@ -62,13 +71,6 @@ func (c *Conditions) GetQuarantinedSpans() (spans []*protocol.Span) {
 		}
 	}
 	return spans
-}
-
-func (c *Conditions) getSyncMarks() map[uint64]uint64 {
-	if listMarks := c.ListSyncMarks.Load(); listMarks != nil {
-		return (*listMarks)()
-	}
-	return nil
 }
 
 // Member is a node's membership. Join must not run concurrently with Run or RecordCounter.
@@ -195,6 +197,7 @@ func (m *Member) syncIdentity() error {
 
 // sendHeartbeat waits for meta as long as ctx lasts.
 func (m *Member) sendHeartbeat(ctx context.Context, isJoining bool) (*protocol.HeartbeatResponse, error) {
+	var lostLog *protocol.AbandonmentLog
 	for {
 		node, usage := m.node.CloneVT(), measureUsage()
 		node.IsStopping, node.IsDiskFull = m.Conditions.IsStopping.Load(), m.Conditions.IsDiskFull.Load()
@@ -203,7 +206,8 @@ func (m *Member) sendHeartbeat(ctx context.Context, isJoining bool) (*protocol.H
 		response, err := m.meta.SendHeartbeat(ctx, &protocol.HeartbeatRequest{
 			Node: node, ClusterId: m.identity.ClusterId, DiskCounter: m.identity.DiskCounter, Usage: usage, IsJoining: isJoining,
 			Activity: m.Conditions.Activity.Swap(nil), KnownTimestampLimit: m.identity.TimestampLimit, ModeChange: m.identity.ModeChange,
-			IsCatchingUp: m.Conditions.IsCatchingUp.Load(), IsSlow: m.Conditions.IsSlow.Load(), SyncMarks: m.Conditions.getSyncMarks(),
+			IsCatchingUp: m.Conditions.IsCatchingUp.Load(), IsSlow: m.Conditions.IsSlow.Load(),
+			AbandonmentEpoch: m.identity.AbandonmentLog.GetLastEpoch(), AbandonmentLog: lostLog,
 		})
 		switch {
 		case ctx.Err() != nil:
@@ -214,7 +218,12 @@ func (m *Member) sendHeartbeat(ctx context.Context, isJoining bool) (*protocol.H
 			return nil, ErrOldDisk
 		case response.Verdict == protocol.HeartbeatVerdict_HEARTBEAT_VERDICT_WRONG_CLUSTER:
 			return nil, fmt.Errorf("this node belongs to cluster %d, but the meta nodes to cluster %d", m.identity.ClusterId, response.ClusterId)
+		case response.Verdict == protocol.HeartbeatVerdict_HEARTBEAT_VERDICT_ABANDONED:
+			return nil, &AbandonedError{Log: cmp.Or(response.AbandonmentLog, m.identity.AbandonmentLog)}
+		case response.Verdict == protocol.HeartbeatVerdict_HEARTBEAT_VERDICT_NEEDS_ABANDONMENTS:
+			lostLog = m.identity.AbandonmentLog
 		default:
+			m.identity.AbandonmentLog = cmp.Or(response.AbandonmentLog, m.identity.AbandonmentLog)
 			m.identity.TimestampLimit = max(m.identity.TimestampLimit, response.TimestampLimit)
 			m.identity.ModeChange = response.ModeChange
 			m.lastAcceptance.Store(new(time.Now()))

@@ -38,26 +38,9 @@ func (s *Service) resolvePeer(id protocol.NodeID) (string, bool) {
 	return "", false
 }
 
-func (s *Service) recordPeer(id protocol.NodeID, address string) {
-	s.polledAddresses.Store(id, address)
-	s.currentPeers.Store(address, id)
-}
-
-// isPeerReplaced reports whether another node has answered at each address of the group. A member that has
-// moved to the peer's address counts only once.
-func (s *Service) isPeerReplaced(id protocol.NodeID) bool {
-	others := map[any]bool{}
-	for _, address := range s.config.Addresses {
-		if current, isKnown := s.currentPeers.Load(address); isKnown && current != id {
-			others[current] = true
-		}
-	}
-	return len(others) == len(s.config.Addresses)
-}
-
 // getPeerStatus reads the engine directly, because peers ask before this node has started its replica.
 func (s *Service) getPeerStatus(_ context.Context, request *protocol.GetMetaPeerStatusRequest) (*protocol.GetMetaPeerStatusResponse, error) {
-	s.recordPeer(request.Sender.ID(), request.Sender.GetAddress())
+	s.polledAddresses.Store(request.Sender.ID(), request.Sender.GetAddress())
 	group, sender := &protocol.RegionDescriptor{}, &protocol.NodeRecord{}
 	db := s.config.Engine.DB
 	hasGroup, groupErr := storage.ReadRecord(db, makeInitialGroupKey(), group)
@@ -101,7 +84,7 @@ func (s *Service) pollPeers(ctx context.Context, call peerCall) (statuses []*pro
 			silent = append(silent, s.config.Addresses[i])
 			continue
 		}
-		s.recordPeer(protocol.NodeID(response.NodeId), s.config.Addresses[i])
+		s.polledAddresses.Store(protocol.NodeID(response.NodeId), s.config.Addresses[i])
 		statuses = append(statuses, response)
 	}
 	return statuses, silent

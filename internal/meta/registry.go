@@ -117,6 +117,7 @@ func (l *leader) recordHeartbeat(ctx context.Context, request *protocol.Heartbea
 		TimestampLimit:       l.state.cluster.TimestampLimit,
 		LastRegionId:         l.state.cluster.LastRegionId,
 		ReplicaFingerprint:   l.state.fingerprints[id],
+		AbandonmentLog:       l.state.getAbandonmentLogAfter(request.AbandonmentEpoch),
 		OriginId:             l.state.getOriginID(),
 		Owners:               l.state.owners.listIfChanged(request.OwnersFingerprint),
 		OwnersFingerprint:    l.state.owners.fingerprint,

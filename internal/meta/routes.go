@@ -3,7 +3,6 @@ package meta
 import (
 	"cmp"
 	"context"
-	"slices"
 	"time"
 
 	"tessel/internal/protocol"
@@ -70,13 +69,6 @@ func (l *leader) reportLoad(_ context.Context, request *protocol.ReportLoadReque
 func (l *leader) updateRegions(ctx context.Context, update *protocol.UpdateRegionsCommand) error {
 	if len(update.Regions) == 0 {
 		return nil
-	}
-	if slices.ContainsFunc(update.Regions, func(status *protocol.RegionStatus) bool { return status.GetRoute().GetRegion().IsResumedCatalog() }) {
-		timestamp, err := l.oracle.allocate(1, time.Now())
-		if err != nil {
-			return err
-		}
-		update.Timestamp = uint64(timestamp)
 	}
 	_, err := l.propose(ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_UpdateRegions{UpdateRegions: update}})
 	return err

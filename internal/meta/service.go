@@ -62,8 +62,6 @@ type Service struct {
 	// peerAddresses maps the protocol.NodeID of a meta node to its address in the state, and polledAddresses
 	// to the one in its last poll or answer to a poll.
 	peerAddresses, polledAddresses sync.Map
-	// currentPeers maps an address to the protocol.NodeID of the meta node that was last heard from it.
-	currentPeers sync.Map
 
 	// serving is nil unless this node leads and is ready for requests.
 	serving       atomic.Pointer[leader]
@@ -106,7 +104,6 @@ func Open(ctx context.Context, config Config) (*Service, error) {
 		Mirror:         config.Mirror,
 		Server:         config.Server,
 		Client:         config.Client,
-		IsReplaced:     service.isPeerReplaced,
 		ResolveAddress: service.resolvePeer,
 		Logger:         config.Logger,
 		Registerer:     config.Registerer,
@@ -146,7 +143,8 @@ func (s *Service) registerReplicaHandlers() {
 	handleAsLeader(s, protocol.GetTimestamps, (*leader).getTimestamps)
 	handleAsLeader(s, protocol.RaiseCatalogWatermark, (*leader).raiseCatalogWatermark)
 	handleAsLeader(s, protocol.Heartbeat, (*leader).recordHeartbeat)
-	handleAsLeader(s, protocol.FindLostSyncs, (*leader).findLostSyncs)
+	handleAsLeader(s, protocol.RecordAbandonment, (*leader).recordAbandonment)
+	handleAsLeader(s, protocol.GetAbandonmentLog, (*leader).getAbandonmentLog)
 	handleAsLeader(s, protocol.WatchNodes, (*leader).watchNodes)
 	handleAsLeader(s, protocol.GetClusterStatus, (*leader).getClusterStatus)
 	handleAsLeader(s, protocol.GetClusterActivity, (*leader).getClusterActivity)

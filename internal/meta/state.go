@@ -27,6 +27,7 @@ const (
 	gcRecord
 	nodeRecord
 	regionRecord
+	abandonmentRecord
 )
 
 var errSingleRegion = errors.New("the meta group does not split or merge")
@@ -68,9 +69,10 @@ type state struct {
 	nodeChanges, routeChanges broadcast
 
 	// mutex guards the fields below. Messages that handlers return are replaced, never modified.
-	mutex   sync.Mutex
-	cluster *protocol.ClusterRecord
-	gc      *protocol.GCRecord
+	mutex          sync.Mutex
+	cluster        *protocol.ClusterRecord
+	gc             *protocol.GCRecord
+	abandonmentLog *protocol.AbandonmentLog
 
 	nodes map[protocol.NodeID]*protocol.NodeRecord
 	// endpoints maps each endpoint to the node that is not replaced.
@@ -131,6 +133,9 @@ func (s *state) loadRecord(kind recordKind, value []byte) error {
 		err := s.gc.UnmarshalVT(value)
 		s.scheduler.SetDroppedSpans(s.getDroppedSpans(), time.Now())
 		return err
+	case abandonmentRecord:
+		s.abandonmentLog = &protocol.AbandonmentLog{}
+		return s.abandonmentLog.UnmarshalVT(value)
 	case nodeRecord:
 		record := &protocol.NodeRecord{}
 		if err := record.UnmarshalVT(value); err != nil {
@@ -206,6 +211,8 @@ func (s *state) Apply(batch *replication.ApplyBatch, entry replication.Command) 
 		s.markCountersUnverified()
 	case *protocol.MetaCommand_AddClockLead:
 		s.applyClockLead(kind.AddClockLead)
+	case *protocol.MetaCommand_Abandon:
+		result = s.applyAbandonment(kind.Abandon.Abandonment, kind.Abandon.Timestamp)
 	case *protocol.MetaCommand_UpdateNodes:
 		s.applyNodeUpdates(kind.UpdateNodes)
 	case *protocol.MetaCommand_SetStoreMode:

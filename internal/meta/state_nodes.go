@@ -43,6 +43,9 @@ func (s *state) applyHeartbeat(request *protocol.HeartbeatRequest) protocol.Hear
 	if request.ClusterId != 0 && request.ClusterId != s.cluster.ClusterId {
 		return protocol.HeartbeatVerdict_HEARTBEAT_VERDICT_WRONG_CLUSTER
 	}
+	if verdict := s.checkAbandonments(request); verdict != protocol.HeartbeatVerdict_HEARTBEAT_VERDICT_ACCEPTED {
+		return verdict
+	}
 	if request.DiskCounter < known.GetDiskCounter() {
 		return protocol.HeartbeatVerdict_HEARTBEAT_VERDICT_OLD_DISK
 	}
@@ -74,7 +77,7 @@ func (s *state) applyHeartbeat(request *protocol.HeartbeatRequest) protocol.Hear
 	s.saveNode(&protocol.NodeRecord{
 		Node: request.Node, DiskCounter: request.DiskCounter, HeldTimestamp: request.HeldTimestamp, Copyset: known.GetCopyset(),
 		IsCounterUnverified: request.IsJoining && (hasLostState || known.GetIsCounterUnverified()), IsCatchingUp: request.IsCatchingUp,
-		SyncMarks: s.mergeSyncMarks(known.GetSyncMarks(), request.SyncMarks), ModeChange: modeChange, ReservationCount: s.cluster.ReservationCount,
+		ModeChange: modeChange, ReservationCount: s.cluster.ReservationCount,
 	})
 	return protocol.HeartbeatVerdict_HEARTBEAT_VERDICT_ACCEPTED
 }

@@ -41,13 +41,3 @@ func TestTwoStartsFromOneOldStateUseDifferentVersionsAndRegionIDs(t *testing.T) 
 	require.GreaterOrEqual(t, second.LastRegionId, first.LastRegionId+minuteMicroseconds)
 	require.GreaterOrEqual(t, second.LastVersion, first.LastVersion+minuteMicroseconds)
 }
-
-func TestMemberThatTakesAddressReplacesNoPeer(t *testing.T) {
-	service := &Service{config: Config{Addresses: []string{"a:1", "b:1", "c:1"}}}
-	service.recordPeer(1, "a:1")
-	service.recordPeer(3, "c:1")
-	service.recordPeer(3, "b:1")
-	require.False(t, service.isPeerReplaced(2))
-	service.recordPeer(4, "c:1")
-	require.True(t, service.isPeerReplaced(2))
-}

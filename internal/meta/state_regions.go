@@ -68,11 +68,6 @@ func (s *state) updateRegion(status *protocol.RegionStatus, command *protocol.Up
 		return
 	}
 	for _, other := range removed {
-		if descriptor.IsResumedCatalog() && descriptor.Fork.Epoch != other.Route.Region.Fork.GetEpoch() {
-			// No cached catalog has this version, so each gateway reads the current one.
-			s.raiseCatalogWatermark(command.GetTimestamp())
-			s.forgetDrops()
-		}
 		if other.ID != region.ID {
 			s.unindexRegion(s.regions[other.ID])
 			s.scheduler.RemoveRegion(other.ID)

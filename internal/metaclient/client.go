@@ -39,7 +39,6 @@ type Client struct {
 	refusals     refusalTracker
 	timestamps   timestampBatcher
 	holds        holdRegistry
-	syncMarks    syncMarkRegistry
 	directory    atomic.Pointer[Directory]
 	regionSize   atomic.Uint64
 	owners       atomic.Pointer[ownerList]
@@ -66,7 +65,6 @@ func NewUnconnected(transportClient *transport.Client, addresses []string) *Clie
 	client.refusals = refusalTracker{addressCount: len(addresses), hasRefusal: syncutil.NewSignal(), refusals: map[string]refusal{}}
 	client.timestamps.hasPending = make(chan struct{}, 1)
 	client.holds.counts = map[protocol.Timestamp]int{}
-	client.syncMarks.marks = map[storeRun]uint64{}
 	client.directory.Store(&Directory{})
 	client.owners.Store(newOwnerList(nil, 0))
 	client.connect = sync.OnceFunc(func() {

@@ -145,7 +145,19 @@ var mutations = []mutation{
 	},
 	{
 		"restarted replica skips an unreachable voter", "replication/recovery_rule.go",
-		"report == nil && !isGone", "report == nil && state == peerLive", "replication",
+		"b.isIncomplete || report == nil", "b.isIncomplete || report == nil && input.isLive(node)", "replication",
+	},
+	{
+		"halted replica votes before its region resumes", "replication/recovery_rule.go",
+		"r.getNewestRegion(input).Epoch < r.state.ResumeEpoch", "false", "replication",
+	},
+	{
+		"a superseded command resumes a region", "replication/resumption.go",
+		"summary.ResumeEpoch != resumeEpoch", "false", "replication",
+	},
+	{
+		"a store that has not reported rejoins", "meta/abandonment.go",
+		"if isUnreported ||", "if isUnreported && false ||", "gateway",
 	},
 	{
 		"snapshot ends a recovery", "replication/snapshot_install.go",

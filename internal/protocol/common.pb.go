@@ -308,8 +308,6 @@ type RegionDescriptor struct {
 	Replicas []*Replica `protobuf:"bytes,5,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// The ID of the next replica to be added.
 	NextReplicaId uint64 `protobuf:"varint,6,opt,name=next_replica_id,json=nextReplicaId,proto3" json:"next_replica_id,omitempty"`
-	// Absent unless the region has resumed without a voter.
-	Fork *TimelineFork `protobuf:"bytes,7,opt,name=fork,proto3" json:"fork,omitempty"`
 	// A random ID of the first region, from which this one descends. It is 0 in the meta group, and in a cluster from before 0.2.1.
 	OriginId      uint64 `protobuf:"fixed64,8,opt,name=origin_id,json=originId,proto3" json:"origin_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -386,13 +384,6 @@ func (x *RegionDescriptor) GetNextReplicaId() uint64 {
 		return x.NextReplicaId
 	}
 	return 0
-}
-
-func (x *RegionDescriptor) GetFork() *TimelineFork {
-	if x != nil {
-		return x.Fork
-	}
-	return nil
 }
 
 func (x *RegionDescriptor) GetOriginId() uint64 {
@@ -528,69 +519,6 @@ func (x *RegionError) GetRoutes() []*RegionRoute {
 	return nil
 }
 
-// TimelineFork describes a region just before it last entered a new timeline.
-type TimelineFork struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// The nodes of its voters.
-	NodeIds []uint64 `protobuf:"varint,2,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
-	// The fork of that descriptor.
-	Previous      *TimelineFork `protobuf:"bytes,3,opt,name=previous,proto3" json:"previous,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *TimelineFork) Reset() {
-	*x = TimelineFork{}
-	mi := &file_common_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *TimelineFork) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*TimelineFork) ProtoMessage() {}
-
-func (x *TimelineFork) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use TimelineFork.ProtoReflect.Descriptor instead.
-func (*TimelineFork) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *TimelineFork) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-func (x *TimelineFork) GetNodeIds() []uint64 {
-	if x != nil {
-		return x.NodeIds
-	}
-	return nil
-}
-
-func (x *TimelineFork) GetPrevious() *TimelineFork {
-	if x != nil {
-		return x.Previous
-	}
-	return nil
-}
-
 var File_common_proto protoreflect.FileDescriptor
 
 const file_common_proto_rawDesc = "" +
@@ -603,16 +531,15 @@ const file_common_proto_rawDesc = "" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12'\n" +
-	"\x04role\x18\x03 \x01(\x0e2\x13.tessel.ReplicaRoleR\x04role\"\x97\x02\n" +
+	"\x04role\x18\x03 \x01(\x0e2\x13.tessel.ReplicaRoleR\x04role\"\xf3\x01\n" +
 	"\x10RegionDescriptor\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x1b\n" +
 	"\tstart_key\x18\x02 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x03 \x01(\fR\x06endKey\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12+\n" +
 	"\breplicas\x18\x05 \x03(\v2\x0f.tessel.ReplicaR\breplicas\x12&\n" +
-	"\x0fnext_replica_id\x18\x06 \x01(\x04R\rnextReplicaId\x12(\n" +
-	"\x04fork\x18\a \x01(\v2\x14.tessel.TimelineForkR\x04fork\x12\x1b\n" +
-	"\torigin_id\x18\b \x01(\x06R\boriginId\"\xa7\x01\n" +
+	"\x0fnext_replica_id\x18\x06 \x01(\x04R\rnextReplicaId\x12\x1b\n" +
+	"\torigin_id\x18\b \x01(\x06R\boriginIdJ\x04\b\a\x10\b\"\xa7\x01\n" +
 	"\vRegionRoute\x120\n" +
 	"\x06region\x18\x01 \x01(\v2\x18.tessel.RegionDescriptorR\x06region\x12$\n" +
 	"\x0eleader_node_id\x18\x02 \x01(\x04R\fleaderNodeId\x12\x1f\n" +
@@ -622,11 +549,7 @@ const file_common_proto_rawDesc = "" +
 	"waitReason\"g\n" +
 	"\vRegionError\x12+\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x17.tessel.RegionErrorCodeR\x04code\x12+\n" +
-	"\x06routes\x18\x02 \x03(\v2\x13.tessel.RegionRouteR\x06routes\"q\n" +
-	"\fTimelineFork\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x19\n" +
-	"\bnode_ids\x18\x02 \x03(\x04R\anodeIds\x120\n" +
-	"\bprevious\x18\x03 \x01(\v2\x14.tessel.TimelineForkR\bprevious*\x81\x01\n" +
+	"\x06routes\x18\x02 \x03(\v2\x13.tessel.RegionRouteR\x06routes*\x81\x01\n" +
 	"\vReplicaRole\x12\x16\n" +
 	"\x12REPLICA_ROLE_VOTER\x10\x00\x12\x18\n" +
 	"\x14REPLICA_ROLE_LEARNER\x10\x01\x12\x1f\n" +
@@ -655,7 +578,7 @@ func file_common_proto_rawDescGZIP() []byte {
 }
 
 var file_common_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_common_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_common_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_common_proto_goTypes = []any{
 	(ReplicaRole)(0),         // 0: tessel.ReplicaRole
 	(RegionErrorCode)(0),     // 1: tessel.RegionErrorCode
@@ -665,21 +588,18 @@ var file_common_proto_goTypes = []any{
 	(*RegionDescriptor)(nil), // 5: tessel.RegionDescriptor
 	(*RegionRoute)(nil),      // 6: tessel.RegionRoute
 	(*RegionError)(nil),      // 7: tessel.RegionError
-	(*TimelineFork)(nil),     // 8: tessel.TimelineFork
 }
 var file_common_proto_depIdxs = []int32{
 	0, // 0: tessel.Replica.role:type_name -> tessel.ReplicaRole
 	4, // 1: tessel.RegionDescriptor.replicas:type_name -> tessel.Replica
-	8, // 2: tessel.RegionDescriptor.fork:type_name -> tessel.TimelineFork
-	5, // 3: tessel.RegionRoute.region:type_name -> tessel.RegionDescriptor
-	1, // 4: tessel.RegionError.code:type_name -> tessel.RegionErrorCode
-	6, // 5: tessel.RegionError.routes:type_name -> tessel.RegionRoute
-	8, // 6: tessel.TimelineFork.previous:type_name -> tessel.TimelineFork
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	5, // 2: tessel.RegionRoute.region:type_name -> tessel.RegionDescriptor
+	1, // 3: tessel.RegionError.code:type_name -> tessel.RegionErrorCode
+	6, // 4: tessel.RegionError.routes:type_name -> tessel.RegionRoute
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_common_proto_init() }
@@ -693,7 +613,7 @@ func file_common_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_common_proto_rawDesc), len(file_common_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   6,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -132,6 +132,10 @@ const (
 	HeartbeatVerdict_HEARTBEAT_VERDICT_WRONG_CLUSTER HeartbeatVerdict = 1
 	// The disk is older than a heartbeat that meta has recorded. The node must rejoin under a new ID.
 	HeartbeatVerdict_HEARTBEAT_VERDICT_OLD_DISK HeartbeatVerdict = 2
+	// An operator has abandoned the node, or regions have resumed without its report.
+	HeartbeatVerdict_HEARTBEAT_VERDICT_ABANDONED HeartbeatVerdict = 3
+	// The meta group has lost an abandonment that the node knows.
+	HeartbeatVerdict_HEARTBEAT_VERDICT_NEEDS_ABANDONMENTS HeartbeatVerdict = 4
 )
 
 // Enum value maps for HeartbeatVerdict.
@@ -140,11 +144,15 @@ var (
 		0: "HEARTBEAT_VERDICT_ACCEPTED",
 		1: "HEARTBEAT_VERDICT_WRONG_CLUSTER",
 		2: "HEARTBEAT_VERDICT_OLD_DISK",
+		3: "HEARTBEAT_VERDICT_ABANDONED",
+		4: "HEARTBEAT_VERDICT_NEEDS_ABANDONMENTS",
 	}
 	HeartbeatVerdict_value = map[string]int32{
-		"HEARTBEAT_VERDICT_ACCEPTED":      0,
-		"HEARTBEAT_VERDICT_WRONG_CLUSTER": 1,
-		"HEARTBEAT_VERDICT_OLD_DISK":      2,
+		"HEARTBEAT_VERDICT_ACCEPTED":           0,
+		"HEARTBEAT_VERDICT_WRONG_CLUSTER":      1,
+		"HEARTBEAT_VERDICT_OLD_DISK":           2,
+		"HEARTBEAT_VERDICT_ABANDONED":          3,
+		"HEARTBEAT_VERDICT_NEEDS_ABANDONMENTS": 4,
 	}
 )
 
@@ -318,6 +326,8 @@ type Node struct {
 	PeerAddress string `protobuf:"bytes,22,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
 	// Whether that node has the same name, and joined with an empty disk.
 	IsDiskLost bool `protobuf:"varint,13,opt,name=is_disk_lost,json=isDiskLost,proto3" json:"is_disk_lost,omitempty"`
+	// Whether an operator has abandoned the node. It then also counts as replaced, with a lost disk.
+	IsAbandoned bool `protobuf:"varint,50,opt,name=is_abandoned,json=isAbandoned,proto3" json:"is_abandoned,omitempty"`
 	// The key ranges of a store's quarantined replicas.
 	QuarantinedSpans []*Span `protobuf:"bytes,30,rep,name=quarantined_spans,json=quarantinedSpans,proto3" json:"quarantined_spans,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -455,6 +465,13 @@ func (x *Node) GetPeerAddress() string {
 func (x *Node) GetIsDiskLost() bool {
 	if x != nil {
 		return x.IsDiskLost
+	}
+	return false
+}
+
+func (x *Node) GetIsAbandoned() bool {
+	if x != nil {
+		return x.IsAbandoned
 	}
 	return false
 }
@@ -1138,8 +1155,10 @@ type HeartbeatRequest struct {
 	IsCatchingUp bool `protobuf:"varint,21,opt,name=is_catching_up,json=isCatchingUp,proto3" json:"is_catching_up,omitempty"`
 	// Whether the store's link or disk is so slow that it takes no leadership.
 	IsSlow bool `protobuf:"varint,22,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
-	// The SyncMark of a store and of its peers, by node ID.
-	SyncMarks map[uint64]uint64 `protobuf:"bytes,24,rep,name=sync_marks,json=syncMarks,proto3" json:"sync_marks,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	// The epoch of the last abandonment that the node knows.
+	AbandonmentEpoch uint64 `protobuf:"varint,50,opt,name=abandonment_epoch,json=abandonmentEpoch,proto3" json:"abandonment_epoch,omitempty"`
+	// Set after HEARTBEAT_VERDICT_NEEDS_ABANDONMENTS.
+	AbandonmentLog *AbandonmentLog `protobuf:"bytes,51,opt,name=abandonment_log,json=abandonmentLog,proto3" json:"abandonment_log,omitempty"`
 	// That of the last response.
 	ModeChange *ModeChange `protobuf:"bytes,25,opt,name=mode_change,json=modeChange,proto3" json:"mode_change,omitempty"`
 	// The owners_fingerprint of the last response.
@@ -1255,9 +1274,16 @@ func (x *HeartbeatRequest) GetIsSlow() bool {
 	return false
 }
 
-func (x *HeartbeatRequest) GetSyncMarks() map[uint64]uint64 {
+func (x *HeartbeatRequest) GetAbandonmentEpoch() uint64 {
 	if x != nil {
-		return x.SyncMarks
+		return x.AbandonmentEpoch
+	}
+	return 0
+}
+
+func (x *HeartbeatRequest) GetAbandonmentLog() *AbandonmentLog {
+	if x != nil {
+		return x.AbandonmentLog
 	}
 	return nil
 }
@@ -1301,6 +1327,8 @@ type HeartbeatResponse struct {
 	ModeChange *ModeChange `protobuf:"bytes,18,opt,name=mode_change,json=modeChange,proto3" json:"mode_change,omitempty"`
 	// The origin_id of the regions in the routing table. Absent while that is empty.
 	OriginId *uint64 `protobuf:"fixed64,19,opt,name=origin_id,json=originId,proto3,oneof" json:"origin_id,omitempty"`
+	// Set if it has an abandonment that the node does not know.
+	AbandonmentLog *AbandonmentLog `protobuf:"bytes,50,opt,name=abandonment_log,json=abandonmentLog,proto3" json:"abandonment_log,omitempty"`
 	// The active gateways, by ascending ID. They are left out if owners_fingerprint equals that of the request.
 	Owners            []*Node `protobuf:"bytes,20,rep,name=owners,proto3" json:"owners,omitempty"`
 	OwnersFingerprint uint64  `protobuf:"fixed64,21,opt,name=owners_fingerprint,json=ownersFingerprint,proto3" json:"owners_fingerprint,omitempty"`
@@ -1435,6 +1463,13 @@ func (x *HeartbeatResponse) GetOriginId() uint64 {
 		return *x.OriginId
 	}
 	return 0
+}
+
+func (x *HeartbeatResponse) GetAbandonmentLog() *AbandonmentLog {
+	if x != nil {
+		return x.AbandonmentLog
+	}
+	return nil
 }
 
 func (x *HeartbeatResponse) GetOwners() []*Node {
@@ -3091,122 +3126,6 @@ func (x *ReportLoadRequest) GetRegions() []*RegionLoad {
 	return nil
 }
 
-type FindLostSyncsRequest struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	NodeId uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	// For some ended runs of the store, the last SyncMark that its disk has.
-	DiskMarks     []uint64 `protobuf:"fixed64,2,rep,packed,name=disk_marks,json=diskMarks,proto3" json:"disk_marks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *FindLostSyncsRequest) Reset() {
-	*x = FindLostSyncsRequest{}
-	mi := &file_meta_proto_msgTypes[44]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *FindLostSyncsRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*FindLostSyncsRequest) ProtoMessage() {}
-
-func (x *FindLostSyncsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[44]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use FindLostSyncsRequest.ProtoReflect.Descriptor instead.
-func (*FindLostSyncsRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{44}
-}
-
-func (x *FindLostSyncsRequest) GetNodeId() uint64 {
-	if x != nil {
-		return x.NodeId
-	}
-	return 0
-}
-
-func (x *FindLostSyncsRequest) GetDiskMarks() []uint64 {
-	if x != nil {
-		return x.DiskMarks
-	}
-	return nil
-}
-
-type FindLostSyncsResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Whether a node has received a later mark of one of those runs.
-	IsFound bool `protobuf:"varint,1,opt,name=is_found,json=isFound,proto3" json:"is_found,omitempty"`
-	// Whether a gateway whose lease has not ended has failed to answer.
-	IsIncomplete bool `protobuf:"varint,2,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
-	// The highest SyncMark of the store that a node has received, in any run.
-	HighestMark   uint64 `protobuf:"fixed64,3,opt,name=highest_mark,json=highestMark,proto3" json:"highest_mark,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *FindLostSyncsResponse) Reset() {
-	*x = FindLostSyncsResponse{}
-	mi := &file_meta_proto_msgTypes[45]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *FindLostSyncsResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*FindLostSyncsResponse) ProtoMessage() {}
-
-func (x *FindLostSyncsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[45]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use FindLostSyncsResponse.ProtoReflect.Descriptor instead.
-func (*FindLostSyncsResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{45}
-}
-
-func (x *FindLostSyncsResponse) GetIsFound() bool {
-	if x != nil {
-		return x.IsFound
-	}
-	return false
-}
-
-func (x *FindLostSyncsResponse) GetIsIncomplete() bool {
-	if x != nil {
-		return x.IsIncomplete
-	}
-	return false
-}
-
-func (x *FindLostSyncsResponse) GetHighestMark() uint64 {
-	if x != nil {
-		return x.HighestMark
-	}
-	return 0
-}
-
 // ModeChange is the last change of a store's mode. The store keeps a copy, in case the meta group loses state.
 type ModeChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3219,7 +3138,7 @@ type ModeChange struct {
 
 func (x *ModeChange) Reset() {
 	*x = ModeChange{}
-	mi := &file_meta_proto_msgTypes[46]
+	mi := &file_meta_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3231,7 +3150,7 @@ func (x *ModeChange) String() string {
 func (*ModeChange) ProtoMessage() {}
 
 func (x *ModeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[46]
+	mi := &file_meta_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3244,7 +3163,7 @@ func (x *ModeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModeChange.ProtoReflect.Descriptor instead.
 func (*ModeChange) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{46}
+	return file_meta_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ModeChange) GetMode() StoreMode {
@@ -3266,7 +3185,7 @@ var File_meta_proto protoreflect.FileDescriptor
 const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"meta.proto\x12\x06tessel\x1a\fcommon.proto\x1a\x10monitoring.proto\"\x86\x04\n" +
+	"meta.proto\x12\x06tessel\x1a\x11abandonment.proto\x1a\fcommon.proto\x1a\x10monitoring.proto\"\xa9\x04\n" +
 	"\x04Node\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12$\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x10.tessel.NodeRoleR\x04role\x12\x12\n" +
@@ -3287,7 +3206,8 @@ const file_meta_proto_rawDesc = "" +
 	"\blistener\x18\x14 \x01(\tR\blistener\x12!\n" +
 	"\fpeer_address\x18\x16 \x01(\tR\vpeerAddress\x12 \n" +
 	"\fis_disk_lost\x18\r \x01(\bR\n" +
-	"isDiskLost\x129\n" +
+	"isDiskLost\x12!\n" +
+	"\fis_abandoned\x182 \x01(\bR\visAbandoned\x129\n" +
 	"\x11quarantined_spans\x18\x1e \x03(\v2\f.tessel.SpanR\x10quarantinedSpans\"\x9f\x01\n" +
 	"\tNodeUsage\x12\x1f\n" +
 	"\vcpu_seconds\x18\x01 \x01(\x01R\n" +
@@ -3333,7 +3253,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x13WitnessTermResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\"<\n" +
 	"\x1cRaiseCatalogWatermarkRequest\x12\x1c\n" +
-	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\"\xb1\x05\n" +
+	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\"\x9f\x05\n" +
 	"\x10HeartbeatRequest\x12 \n" +
 	"\x04node\x18\x01 \x01(\v2\f.tessel.NodeR\x04node\x12\x1d\n" +
 	"\n" +
@@ -3347,15 +3267,12 @@ const file_meta_proto_rawDesc = "" +
 	"\x15known_timestamp_limit\x18\x0f \x01(\x04R\x13knownTimestampLimit\x12:\n" +
 	"\x19receive_time_microseconds\x18\x14 \x01(\x04R\x17receiveTimeMicroseconds\x12$\n" +
 	"\x0eis_catching_up\x18\x15 \x01(\bR\fisCatchingUp\x12\x17\n" +
-	"\ais_slow\x18\x16 \x01(\bR\x06isSlow\x12F\n" +
-	"\n" +
-	"sync_marks\x18\x18 \x03(\v2'.tessel.HeartbeatRequest.SyncMarksEntryR\tsyncMarks\x123\n" +
+	"\ais_slow\x18\x16 \x01(\bR\x06isSlow\x12+\n" +
+	"\x11abandonment_epoch\x182 \x01(\x04R\x10abandonmentEpoch\x12?\n" +
+	"\x0fabandonment_log\x183 \x01(\v2\x16.tessel.AbandonmentLogR\x0eabandonmentLog\x123\n" +
 	"\vmode_change\x18\x19 \x01(\v2\x12.tessel.ModeChangeR\n" +
 	"modeChange\x12-\n" +
-	"\x12owners_fingerprint\x18( \x01(\x06R\x11ownersFingerprint\x1a<\n" +
-	"\x0eSyncMarksEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\x84\x06\n" +
+	"\x12owners_fingerprint\x18( \x01(\x06R\x11ownersFingerprintJ\x04\b\x18\x10\x19\"\xc5\x06\n" +
 	"\x11HeartbeatResponse\x122\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x18.tessel.HeartbeatVerdictR\averdict\x12\x1d\n" +
 	"\n" +
@@ -3373,7 +3290,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x15is_counter_unverified\x18\x10 \x01(\bR\x13isCounterUnverified\x123\n" +
 	"\vmode_change\x18\x12 \x01(\v2\x12.tessel.ModeChangeR\n" +
 	"modeChange\x12 \n" +
-	"\torigin_id\x18\x13 \x01(\x06H\x00R\boriginId\x88\x01\x01\x12$\n" +
+	"\torigin_id\x18\x13 \x01(\x06H\x00R\boriginId\x88\x01\x01\x12?\n" +
+	"\x0fabandonment_log\x182 \x01(\v2\x16.tessel.AbandonmentLogR\x0eabandonmentLog\x12$\n" +
 	"\x06owners\x18\x14 \x03(\v2\f.tessel.NodeR\x06owners\x12-\n" +
 	"\x12owners_fingerprint\x18\x15 \x01(\x06R\x11ownersFingerprint\x12\x1f\n" +
 	"\vstore_count\x18\x16 \x01(\rR\n" +
@@ -3484,15 +3402,7 @@ const file_meta_proto_rawDesc = "" +
 	"\tsplit_key\x18\x05 \x01(\fR\bsplitKey\"Z\n" +
 	"\x11ReportLoadRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12,\n" +
-	"\aregions\x18\x02 \x03(\v2\x12.tessel.RegionLoadR\aregions\"N\n" +
-	"\x14FindLostSyncsRequest\x12\x17\n" +
-	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1d\n" +
-	"\n" +
-	"disk_marks\x18\x02 \x03(\x06R\tdiskMarks\"z\n" +
-	"\x15FindLostSyncsResponse\x12\x19\n" +
-	"\bis_found\x18\x01 \x01(\bR\aisFound\x12#\n" +
-	"\ris_incomplete\x18\x02 \x01(\bR\fisIncomplete\x12!\n" +
-	"\fhighest_mark\x18\x03 \x01(\x06R\vhighestMark\"Q\n" +
+	"\aregions\x18\x02 \x03(\v2\x12.tessel.RegionLoadR\aregions\"Q\n" +
 	"\n" +
 	"ModeChange\x12%\n" +
 	"\x04mode\x18\x01 \x01(\x0e2\x11.tessel.StoreModeR\x04mode\x12\x1c\n" +
@@ -3504,11 +3414,13 @@ const file_meta_proto_rawDesc = "" +
 	"\tStoreMode\x12\x15\n" +
 	"\x11STORE_MODE_ACTIVE\x10\x00\x12\x14\n" +
 	"\x10STORE_MODE_DRAIN\x10\x01\x12\x1b\n" +
-	"\x17STORE_MODE_DECOMMISSION\x10\x02*w\n" +
+	"\x17STORE_MODE_DECOMMISSION\x10\x02*\xc2\x01\n" +
 	"\x10HeartbeatVerdict\x12\x1e\n" +
 	"\x1aHEARTBEAT_VERDICT_ACCEPTED\x10\x00\x12#\n" +
 	"\x1fHEARTBEAT_VERDICT_WRONG_CLUSTER\x10\x01\x12\x1e\n" +
-	"\x1aHEARTBEAT_VERDICT_OLD_DISK\x10\x02*\xfb\x01\n" +
+	"\x1aHEARTBEAT_VERDICT_OLD_DISK\x10\x02\x12\x1f\n" +
+	"\x1bHEARTBEAT_VERDICT_ABANDONED\x10\x03\x12(\n" +
+	"$HEARTBEAT_VERDICT_NEEDS_ABANDONMENTS\x10\x04*\xfb\x01\n" +
 	"\x10RegionChangeKind\x12\x1c\n" +
 	"\x18REGION_CHANGE_KIND_SPLIT\x10\x00\x12\x1f\n" +
 	"\x1bREGION_CHANGE_KIND_SPLIT_AT\x10\x01\x12\x1c\n" +
@@ -3536,7 +3448,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_meta_proto_goTypes = []any{
 	(NodeRole)(0),                        // 0: tessel.NodeRole
 	(StoreMode)(0),                       // 1: tessel.StoreMode
@@ -3587,55 +3499,54 @@ var file_meta_proto_goTypes = []any{
 	(*GetMetaPeerStatusResponse)(nil),    // 46: tessel.GetMetaPeerStatusResponse
 	(*RegionLoad)(nil),                   // 47: tessel.RegionLoad
 	(*ReportLoadRequest)(nil),            // 48: tessel.ReportLoadRequest
-	(*FindLostSyncsRequest)(nil),         // 49: tessel.FindLostSyncsRequest
-	(*FindLostSyncsResponse)(nil),        // 50: tessel.FindLostSyncsResponse
-	(*ModeChange)(nil),                   // 51: tessel.ModeChange
-	nil,                                  // 52: tessel.HeartbeatRequest.SyncMarksEntry
-	(*Span)(nil),                         // 53: tessel.Span
-	(*RegionRoute)(nil),                  // 54: tessel.RegionRoute
-	(*StoreActivity)(nil),                // 55: tessel.StoreActivity
-	(*RegionDescriptor)(nil),             // 56: tessel.RegionDescriptor
+	(*ModeChange)(nil),                   // 49: tessel.ModeChange
+	(*Span)(nil),                         // 50: tessel.Span
+	(*RegionRoute)(nil),                  // 51: tessel.RegionRoute
+	(*StoreActivity)(nil),                // 52: tessel.StoreActivity
+	(*AbandonmentLog)(nil),               // 53: tessel.AbandonmentLog
+	(*RegionDescriptor)(nil),             // 54: tessel.RegionDescriptor
 }
 var file_meta_proto_depIdxs = []int32{
 	0,  // 0: tessel.Node.role:type_name -> tessel.NodeRole
 	1,  // 1: tessel.Node.mode:type_name -> tessel.StoreMode
-	53, // 2: tessel.Node.quarantined_spans:type_name -> tessel.Span
+	50, // 2: tessel.Node.quarantined_spans:type_name -> tessel.Span
 	5,  // 3: tessel.NodeStatus.node:type_name -> tessel.Node
 	6,  // 4: tessel.NodeStatus.usage:type_name -> tessel.NodeUsage
-	54, // 5: tessel.RegionStatus.route:type_name -> tessel.RegionRoute
+	51, // 5: tessel.RegionStatus.route:type_name -> tessel.RegionRoute
 	5,  // 6: tessel.HeartbeatRequest.node:type_name -> tessel.Node
 	6,  // 7: tessel.HeartbeatRequest.usage:type_name -> tessel.NodeUsage
-	55, // 8: tessel.HeartbeatRequest.activity:type_name -> tessel.StoreActivity
-	52, // 9: tessel.HeartbeatRequest.sync_marks:type_name -> tessel.HeartbeatRequest.SyncMarksEntry
-	51, // 10: tessel.HeartbeatRequest.mode_change:type_name -> tessel.ModeChange
+	52, // 8: tessel.HeartbeatRequest.activity:type_name -> tessel.StoreActivity
+	53, // 9: tessel.HeartbeatRequest.abandonment_log:type_name -> tessel.AbandonmentLog
+	49, // 10: tessel.HeartbeatRequest.mode_change:type_name -> tessel.ModeChange
 	2,  // 11: tessel.HeartbeatResponse.verdict:type_name -> tessel.HeartbeatVerdict
-	56, // 12: tessel.HeartbeatResponse.bootstrap_region:type_name -> tessel.RegionDescriptor
-	51, // 13: tessel.HeartbeatResponse.mode_change:type_name -> tessel.ModeChange
-	5,  // 14: tessel.HeartbeatResponse.owners:type_name -> tessel.Node
-	5,  // 15: tessel.WatchNodesResponse.nodes:type_name -> tessel.Node
-	54, // 16: tessel.WatchRoutesResponse.routes:type_name -> tessel.RegionRoute
-	53, // 17: tessel.ListRegionsRequest.spans:type_name -> tessel.Span
-	8,  // 18: tessel.ListRegionsResponse.regions:type_name -> tessel.RegionStatus
-	8,  // 19: tessel.ReportRegionsRequest.regions:type_name -> tessel.RegionStatus
-	53, // 20: tessel.DropSpanRequest.span:type_name -> tessel.Span
-	7,  // 21: tessel.GetClusterStatusResponse.nodes:type_name -> tessel.NodeStatus
-	9,  // 22: tessel.GetClusterStatusResponse.change_counts:type_name -> tessel.RegionChangeCounts
-	3,  // 23: tessel.ChangeRegionsRequest.kind:type_name -> tessel.RegionChangeKind
-	53, // 24: tessel.ChangeRegionsRequest.span:type_name -> tessel.Span
-	56, // 25: tessel.ChangeRegionsRequest.original_region:type_name -> tessel.RegionDescriptor
-	53, // 26: tessel.ListStoreSpansResponse.spans:type_name -> tessel.Span
-	1,  // 27: tessel.SetStoreModeRequest.mode:type_name -> tessel.StoreMode
-	4,  // 28: tessel.ExecuteStepRequest.kind:type_name -> tessel.RegionStepKind
-	8,  // 29: tessel.ExecuteStepResponse.regions:type_name -> tessel.RegionStatus
-	5,  // 30: tessel.GetMetaPeerStatusRequest.sender:type_name -> tessel.Node
-	56, // 31: tessel.GetMetaPeerStatusResponse.initial_group:type_name -> tessel.RegionDescriptor
-	47, // 32: tessel.ReportLoadRequest.regions:type_name -> tessel.RegionLoad
-	1,  // 33: tessel.ModeChange.mode:type_name -> tessel.StoreMode
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	54, // 12: tessel.HeartbeatResponse.bootstrap_region:type_name -> tessel.RegionDescriptor
+	49, // 13: tessel.HeartbeatResponse.mode_change:type_name -> tessel.ModeChange
+	53, // 14: tessel.HeartbeatResponse.abandonment_log:type_name -> tessel.AbandonmentLog
+	5,  // 15: tessel.HeartbeatResponse.owners:type_name -> tessel.Node
+	5,  // 16: tessel.WatchNodesResponse.nodes:type_name -> tessel.Node
+	51, // 17: tessel.WatchRoutesResponse.routes:type_name -> tessel.RegionRoute
+	50, // 18: tessel.ListRegionsRequest.spans:type_name -> tessel.Span
+	8,  // 19: tessel.ListRegionsResponse.regions:type_name -> tessel.RegionStatus
+	8,  // 20: tessel.ReportRegionsRequest.regions:type_name -> tessel.RegionStatus
+	50, // 21: tessel.DropSpanRequest.span:type_name -> tessel.Span
+	7,  // 22: tessel.GetClusterStatusResponse.nodes:type_name -> tessel.NodeStatus
+	9,  // 23: tessel.GetClusterStatusResponse.change_counts:type_name -> tessel.RegionChangeCounts
+	3,  // 24: tessel.ChangeRegionsRequest.kind:type_name -> tessel.RegionChangeKind
+	50, // 25: tessel.ChangeRegionsRequest.span:type_name -> tessel.Span
+	54, // 26: tessel.ChangeRegionsRequest.original_region:type_name -> tessel.RegionDescriptor
+	50, // 27: tessel.ListStoreSpansResponse.spans:type_name -> tessel.Span
+	1,  // 28: tessel.SetStoreModeRequest.mode:type_name -> tessel.StoreMode
+	4,  // 29: tessel.ExecuteStepRequest.kind:type_name -> tessel.RegionStepKind
+	8,  // 30: tessel.ExecuteStepResponse.regions:type_name -> tessel.RegionStatus
+	5,  // 31: tessel.GetMetaPeerStatusRequest.sender:type_name -> tessel.Node
+	54, // 32: tessel.GetMetaPeerStatusResponse.initial_group:type_name -> tessel.RegionDescriptor
+	47, // 33: tessel.ReportLoadRequest.regions:type_name -> tessel.RegionLoad
+	1,  // 34: tessel.ModeChange.mode:type_name -> tessel.StoreMode
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -3643,6 +3554,7 @@ func file_meta_proto_init() {
 	if File_meta_proto != nil {
 		return
 	}
+	file_abandonment_proto_init()
 	file_common_proto_init()
 	file_monitoring_proto_init()
 	file_meta_proto_msgTypes[14].OneofWrappers = []any{}
@@ -3652,7 +3564,7 @@ func file_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   48,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -35,7 +35,6 @@ var (
 	DropSpan              = transport.NewMethod[DropSpanRequest, MetaAck]("meta.DropSpan", transport.ClassDefault)
 	GetClusterStatus      = transport.NewMethod[GetClusterStatusRequest, GetClusterStatusResponse]("meta.GetClusterStatus", transport.ClassDefault)
 	ChangeRegions         = transport.NewMethod[ChangeRegionsRequest, ChangeRegionsResponse]("meta.ChangeRegions", transport.ClassDefault)
-	FindLostSyncs         = transport.NewMethod[FindLostSyncsRequest, FindLostSyncsResponse]("meta.FindLostSyncs", transport.ClassDefault)
 	SetStoreMode          = transport.NewMethod[SetStoreModeRequest, ChangeRegionsResponse]("meta.SetStoreMode", transport.ClassDefault)
 )
 
@@ -74,11 +73,6 @@ var GetMetaPeerStatus = transport.NewMethod[GetMetaPeerStatusRequest, GetMetaPee
 func (x *RegionDescriptor) Fingerprint() uint64 {
 	high, low := bits.Mul64(x.GetRegionId()^0xa0761d6478bd642f, x.GetEpoch()^0xe7037ed1a0b428db)
 	return high ^ low
-}
-
-// IsResumedCatalog reports whether the region holds some of the catalog, and has entered a new timeline.
-func (x *RegionDescriptor) IsResumedCatalog() bool {
-	return x.GetFork() != nil && slices.Compare(x.StartKey, keys.TablePrefix(keys.FirstUserTableID)) < 0
 }
 
 // HasUnfinishedChange reports whether the region has a learner or is in joint consensus.

@@ -33,9 +33,11 @@ type NodeIdentity struct {
 	// The highest HeartbeatResponse.timestamp_limit.
 	TimestampLimit uint64 `protobuf:"varint,15,opt,name=timestamp_limit,json=timestampLimit,proto3" json:"timestamp_limit,omitempty"`
 	// That of the last HeartbeatResponse.
-	ModeChange    *ModeChange `protobuf:"bytes,16,opt,name=mode_change,json=modeChange,proto3" json:"mode_change,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ModeChange *ModeChange `protobuf:"bytes,16,opt,name=mode_change,json=modeChange,proto3" json:"mode_change,omitempty"`
+	// The last HeartbeatResponse.abandonment_log.
+	AbandonmentLog *AbandonmentLog `protobuf:"bytes,17,opt,name=abandonment_log,json=abandonmentLog,proto3" json:"abandonment_log,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeIdentity) Reset() {
@@ -106,6 +108,13 @@ func (x *NodeIdentity) GetTimestampLimit() uint64 {
 func (x *NodeIdentity) GetModeChange() *ModeChange {
 	if x != nil {
 		return x.ModeChange
+	}
+	return nil
+}
+
+func (x *NodeIdentity) GetAbandonmentLog() *AbandonmentLog {
+	if x != nil {
+		return x.AbandonmentLog
 	}
 	return nil
 }
@@ -437,12 +446,10 @@ type NodeRecord struct {
 	// The timestamp limit when the node ceased to be live, or 0.
 	SilenceTimestamp uint64 `protobuf:"varint,9,opt,name=silence_timestamp,json=silenceTimestamp,proto3" json:"silence_timestamp,omitempty"`
 	// That of the ClusterRecord at the last heartbeat, or 0 if it is unknown.
-	ReservationCount uint64 `protobuf:"varint,30,opt,name=reservation_count,json=reservationCount,proto3" json:"reservation_count,omitempty"`
-	// Those of the store's heartbeats.
-	SyncMarks     map[uint64]uint64 `protobuf:"bytes,10,rep,name=sync_marks,json=syncMarks,proto3" json:"sync_marks,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
-	ModeChange    *ModeChange       `protobuf:"bytes,11,opt,name=mode_change,json=modeChange,proto3" json:"mode_change,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReservationCount uint64      `protobuf:"varint,30,opt,name=reservation_count,json=reservationCount,proto3" json:"reservation_count,omitempty"`
+	ModeChange       *ModeChange `protobuf:"bytes,11,opt,name=mode_change,json=modeChange,proto3" json:"mode_change,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeRecord) Reset() {
@@ -545,13 +552,6 @@ func (x *NodeRecord) GetReservationCount() uint64 {
 	return 0
 }
 
-func (x *NodeRecord) GetSyncMarks() map[uint64]uint64 {
-	if x != nil {
-		return x.SyncMarks
-	}
-	return nil
-}
-
 func (x *NodeRecord) GetModeChange() *ModeChange {
 	if x != nil {
 		return x.ModeChange
@@ -626,9 +626,7 @@ type UpdateRegionsCommand struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Regions []*RegionStatus        `protobuf:"bytes,1,rep,name=regions,proto3" json:"regions,omitempty"`
 	// If not 0, the new merge_hold_end of the regions.
-	MergeHoldEnd int64 `protobuf:"varint,2,opt,name=merge_hold_end,json=mergeHoldEnd,proto3" json:"merge_hold_end,omitempty"`
-	// A new timestamp if a region of the catalog has a fork, and otherwise 0.
-	Timestamp     uint64 `protobuf:"varint,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	MergeHoldEnd  int64 `protobuf:"varint,2,opt,name=merge_hold_end,json=mergeHoldEnd,proto3" json:"merge_hold_end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -673,13 +671,6 @@ func (x *UpdateRegionsCommand) GetRegions() []*RegionStatus {
 func (x *UpdateRegionsCommand) GetMergeHoldEnd() int64 {
 	if x != nil {
 		return x.MergeHoldEnd
-	}
-	return 0
-}
-
-func (x *UpdateRegionsCommand) GetTimestamp() uint64 {
-	if x != nil {
-		return x.Timestamp
 	}
 	return 0
 }
@@ -746,6 +737,60 @@ func (x *UpdateNodesCommand) GetCopysets() map[uint64]uint32 {
 	return nil
 }
 
+// AbandonCommand adds an abandonment to the log.
+type AbandonCommand struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Abandonment *Abandonment           `protobuf:"bytes,1,opt,name=abandonment,proto3" json:"abandonment,omitempty"`
+	// A new timestamp if the abandonment has lost_spans, and otherwise 0.
+	Timestamp     uint64 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AbandonCommand) Reset() {
+	*x = AbandonCommand{}
+	mi := &file_meta_state_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AbandonCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AbandonCommand) ProtoMessage() {}
+
+func (x *AbandonCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_state_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AbandonCommand.ProtoReflect.Descriptor instead.
+func (*AbandonCommand) Descriptor() ([]byte, []int) {
+	return file_meta_state_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *AbandonCommand) GetAbandonment() *Abandonment {
+	if x != nil {
+		return x.Abandonment
+	}
+	return nil
+}
+
+func (x *AbandonCommand) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
 // MetaCommand is an entry of the meta group's log.
 type MetaCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -765,6 +810,7 @@ type MetaCommand struct {
 	//	*MetaCommand_SetStoreMode
 	//	*MetaCommand_RaiseLastRegionId
 	//	*MetaCommand_MarkCountersUnverified
+	//	*MetaCommand_Abandon
 	//	*MetaCommand_AddClockLead
 	Kind isMetaCommand_Kind `protobuf_oneof:"kind"`
 	// Accompanies raise_timestamp_limit.
@@ -775,7 +821,7 @@ type MetaCommand struct {
 
 func (x *MetaCommand) Reset() {
 	*x = MetaCommand{}
-	mi := &file_meta_state_proto_msgTypes[9]
+	mi := &file_meta_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -787,7 +833,7 @@ func (x *MetaCommand) String() string {
 func (*MetaCommand) ProtoMessage() {}
 
 func (x *MetaCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_state_proto_msgTypes[9]
+	mi := &file_meta_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -800,7 +846,7 @@ func (x *MetaCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaCommand.ProtoReflect.Descriptor instead.
 func (*MetaCommand) Descriptor() ([]byte, []int) {
-	return file_meta_state_proto_rawDescGZIP(), []int{9}
+	return file_meta_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MetaCommand) GetKind() isMetaCommand_Kind {
@@ -936,6 +982,15 @@ func (x *MetaCommand) GetMarkCountersUnverified() bool {
 	return false
 }
 
+func (x *MetaCommand) GetAbandon() *AbandonCommand {
+	if x != nil {
+		if x, ok := x.Kind.(*MetaCommand_Abandon); ok {
+			return x.Abandon
+		}
+	}
+	return nil
+}
+
 func (x *MetaCommand) GetAddClockLead() *ClockLead {
 	if x != nil {
 		if x, ok := x.Kind.(*MetaCommand_AddClockLead); ok {
@@ -1015,6 +1070,10 @@ type MetaCommand_MarkCountersUnverified struct {
 	MarkCountersUnverified bool `protobuf:"varint,21,opt,name=mark_counters_unverified,json=markCountersUnverified,proto3,oneof"`
 }
 
+type MetaCommand_Abandon struct {
+	Abandon *AbandonCommand `protobuf:"bytes,50,opt,name=abandon,proto3,oneof"`
+}
+
 type MetaCommand_AddClockLead struct {
 	AddClockLead *ClockLead `protobuf:"bytes,22,opt,name=add_clock_lead,json=addClockLead,proto3,oneof"`
 }
@@ -1047,14 +1106,16 @@ func (*MetaCommand_RaiseLastRegionId) isMetaCommand_Kind() {}
 
 func (*MetaCommand_MarkCountersUnverified) isMetaCommand_Kind() {}
 
+func (*MetaCommand_Abandon) isMetaCommand_Kind() {}
+
 func (*MetaCommand_AddClockLead) isMetaCommand_Kind() {}
 
 var File_meta_state_proto protoreflect.FileDescriptor
 
 const file_meta_state_proto_rawDesc = "" +
 	"\n" +
-	"\x10meta_state.proto\x12\x06tessel\x1a\fcommon.proto\x1a\n" +
-	"meta.proto\"\xee\x01\n" +
+	"\x10meta_state.proto\x12\x06tessel\x1a\x11abandonment.proto\x1a\fcommon.proto\x1a\n" +
+	"meta.proto\"\xaf\x02\n" +
 	"\fNodeIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12\x1d\n" +
@@ -1063,7 +1124,8 @@ const file_meta_state_proto_rawDesc = "" +
 	"\fdisk_counter\x18\x04 \x01(\x04R\vdiskCounter\x12'\n" +
 	"\x0ftimestamp_limit\x18\x0f \x01(\x04R\x0etimestampLimit\x123\n" +
 	"\vmode_change\x18\x10 \x01(\v2\x12.tessel.ModeChangeR\n" +
-	"modeChange\"\xff\x02\n" +
+	"modeChange\x12?\n" +
+	"\x0fabandonment_log\x18\x11 \x01(\v2\x16.tessel.AbandonmentLogR\x0eabandonmentLog\"\xff\x02\n" +
 	"\rClusterRecord\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12'\n" +
@@ -1090,7 +1152,7 @@ const file_meta_state_proto_rawDesc = "" +
 	"\rpending_drops\x18\x03 \x03(\v2\x17.tessel.DropSpanRequestR\fpendingDrops\x121\n" +
 	"\rdropped_spans\x18\x04 \x03(\v2\f.tessel.SpanR\fdroppedSpans\x122\n" +
 	"\vclock_leads\x18\x14 \x03(\v2\x11.tessel.ClockLeadR\n" +
-	"clockLeads\"\xae\x04\n" +
+	"clockLeads\"\xb4\x03\n" +
 	"\n" +
 	"NodeRecord\x12 \n" +
 	"\x04node\x18\x01 \x01(\v2\f.tessel.NodeR\x04node\x12\x18\n" +
@@ -1102,30 +1164,27 @@ const file_meta_state_proto_rawDesc = "" +
 	"\x15is_counter_unverified\x18\a \x01(\bR\x13isCounterUnverified\x12$\n" +
 	"\x0eis_catching_up\x18\b \x01(\bR\fisCatchingUp\x12+\n" +
 	"\x11silence_timestamp\x18\t \x01(\x04R\x10silenceTimestamp\x12+\n" +
-	"\x11reservation_count\x18\x1e \x01(\x04R\x10reservationCount\x12@\n" +
-	"\n" +
-	"sync_marks\x18\n" +
-	" \x03(\v2!.tessel.NodeRecord.SyncMarksEntryR\tsyncMarks\x123\n" +
+	"\x11reservation_count\x18\x1e \x01(\x04R\x10reservationCount\x123\n" +
 	"\vmode_change\x18\v \x01(\v2\x12.tessel.ModeChangeR\n" +
-	"modeChange\x1a<\n" +
-	"\x0eSyncMarksEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"|\n" +
+	"modeChangeJ\x04\b\n" +
+	"\x10\v\"|\n" +
 	"\fRegionRecord\x12,\n" +
 	"\x06status\x18\x01 \x01(\v2\x14.tessel.RegionStatusR\x06status\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12$\n" +
-	"\x0emerge_hold_end\x18\x03 \x01(\x03R\fmergeHoldEnd\"\x8a\x01\n" +
+	"\x0emerge_hold_end\x18\x03 \x01(\x03R\fmergeHoldEnd\"r\n" +
 	"\x14UpdateRegionsCommand\x12.\n" +
 	"\aregions\x18\x01 \x03(\v2\x14.tessel.RegionStatusR\aregions\x12$\n" +
-	"\x0emerge_hold_end\x18\x02 \x01(\x03R\fmergeHoldEnd\x12\x1c\n" +
-	"\ttimestamp\x18\x03 \x01(\x04R\ttimestamp\"\xe3\x01\n" +
+	"\x0emerge_hold_end\x18\x02 \x01(\x03R\fmergeHoldEndJ\x04\b\x03\x10\x04\"\xe3\x01\n" +
 	"\x12UpdateNodesCommand\x12&\n" +
 	"\x0fsilent_node_ids\x18\x01 \x03(\x04R\rsilentNodeIds\x12\"\n" +
 	"\rdown_node_ids\x18\x02 \x03(\x04R\vdownNodeIds\x12D\n" +
 	"\bcopysets\x18\x03 \x03(\v2(.tessel.UpdateNodesCommand.CopysetsEntryR\bcopysets\x1a;\n" +
 	"\rCopysetsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xba\a\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"e\n" +
+	"\x0eAbandonCommand\x125\n" +
+	"\vabandonment\x18\x01 \x01(\v2\x13.tessel.AbandonmentR\vabandonment\x12\x1c\n" +
+	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\"\xee\a\n" +
 	"\vMetaCommand\x12&\n" +
 	"\x0eset_cluster_id\x18\x01 \x01(\x04H\x00R\fsetClusterId\x124\n" +
 	"\x15raise_timestamp_limit\x18\x02 \x01(\x04H\x00R\x13raiseTimestampLimit\x128\n" +
@@ -1141,7 +1200,8 @@ const file_meta_state_proto_rawDesc = "" +
 	"\x15raise_outcome_horizon\x18\v \x01(\x04H\x00R\x13raiseOutcomeHorizon\x12C\n" +
 	"\x0eset_store_mode\x18\f \x01(\v2\x1b.tessel.SetStoreModeRequestH\x00R\fsetStoreMode\x121\n" +
 	"\x14raise_last_region_id\x18\x14 \x01(\x04H\x00R\x11raiseLastRegionId\x12:\n" +
-	"\x18mark_counters_unverified\x18\x15 \x01(\bH\x00R\x16markCountersUnverified\x129\n" +
+	"\x18mark_counters_unverified\x18\x15 \x01(\bH\x00R\x16markCountersUnverified\x122\n" +
+	"\aabandon\x182 \x01(\v2\x16.tessel.AbandonCommandH\x00R\aabandon\x129\n" +
 	"\x0eadd_clock_lead\x18\x16 \x01(\v2\x11.tessel.ClockLeadH\x00R\faddClockLead\x12B\n" +
 	"\x10retention_window\x18\x17 \x01(\v2\x17.tessel.RetentionWindowR\x0fretentionWindowB\x06\n" +
 	"\x04kindB\x1aZ\x18tessel/internal/protocolb\x06proto3"
@@ -1169,45 +1229,49 @@ var file_meta_state_proto_goTypes = []any{
 	(*RegionRecord)(nil),         // 6: tessel.RegionRecord
 	(*UpdateRegionsCommand)(nil), // 7: tessel.UpdateRegionsCommand
 	(*UpdateNodesCommand)(nil),   // 8: tessel.UpdateNodesCommand
-	(*MetaCommand)(nil),          // 9: tessel.MetaCommand
-	nil,                          // 10: tessel.NodeRecord.SyncMarksEntry
+	(*AbandonCommand)(nil),       // 9: tessel.AbandonCommand
+	(*MetaCommand)(nil),          // 10: tessel.MetaCommand
 	nil,                          // 11: tessel.UpdateNodesCommand.CopysetsEntry
 	(*ModeChange)(nil),           // 12: tessel.ModeChange
-	(*RegionChangeCounts)(nil),   // 13: tessel.RegionChangeCounts
-	(*DropSpanRequest)(nil),      // 14: tessel.DropSpanRequest
-	(*Span)(nil),                 // 15: tessel.Span
-	(*Node)(nil),                 // 16: tessel.Node
-	(*RegionStatus)(nil),         // 17: tessel.RegionStatus
-	(*HeartbeatRequest)(nil),     // 18: tessel.HeartbeatRequest
-	(*RegionDescriptor)(nil),     // 19: tessel.RegionDescriptor
-	(*SetStoreModeRequest)(nil),  // 20: tessel.SetStoreModeRequest
+	(*AbandonmentLog)(nil),       // 13: tessel.AbandonmentLog
+	(*RegionChangeCounts)(nil),   // 14: tessel.RegionChangeCounts
+	(*DropSpanRequest)(nil),      // 15: tessel.DropSpanRequest
+	(*Span)(nil),                 // 16: tessel.Span
+	(*Node)(nil),                 // 17: tessel.Node
+	(*RegionStatus)(nil),         // 18: tessel.RegionStatus
+	(*Abandonment)(nil),          // 19: tessel.Abandonment
+	(*HeartbeatRequest)(nil),     // 20: tessel.HeartbeatRequest
+	(*RegionDescriptor)(nil),     // 21: tessel.RegionDescriptor
+	(*SetStoreModeRequest)(nil),  // 22: tessel.SetStoreModeRequest
 }
 var file_meta_state_proto_depIdxs = []int32{
 	12, // 0: tessel.NodeIdentity.mode_change:type_name -> tessel.ModeChange
-	13, // 1: tessel.ClusterRecord.change_counts:type_name -> tessel.RegionChangeCounts
-	2,  // 2: tessel.ClusterRecord.retention_window:type_name -> tessel.RetentionWindow
-	14, // 3: tessel.GCRecord.pending_drops:type_name -> tessel.DropSpanRequest
-	15, // 4: tessel.GCRecord.dropped_spans:type_name -> tessel.Span
-	3,  // 5: tessel.GCRecord.clock_leads:type_name -> tessel.ClockLead
-	16, // 6: tessel.NodeRecord.node:type_name -> tessel.Node
-	10, // 7: tessel.NodeRecord.sync_marks:type_name -> tessel.NodeRecord.SyncMarksEntry
+	13, // 1: tessel.NodeIdentity.abandonment_log:type_name -> tessel.AbandonmentLog
+	14, // 2: tessel.ClusterRecord.change_counts:type_name -> tessel.RegionChangeCounts
+	2,  // 3: tessel.ClusterRecord.retention_window:type_name -> tessel.RetentionWindow
+	15, // 4: tessel.GCRecord.pending_drops:type_name -> tessel.DropSpanRequest
+	16, // 5: tessel.GCRecord.dropped_spans:type_name -> tessel.Span
+	3,  // 6: tessel.GCRecord.clock_leads:type_name -> tessel.ClockLead
+	17, // 7: tessel.NodeRecord.node:type_name -> tessel.Node
 	12, // 8: tessel.NodeRecord.mode_change:type_name -> tessel.ModeChange
-	17, // 9: tessel.RegionRecord.status:type_name -> tessel.RegionStatus
-	17, // 10: tessel.UpdateRegionsCommand.regions:type_name -> tessel.RegionStatus
+	18, // 9: tessel.RegionRecord.status:type_name -> tessel.RegionStatus
+	18, // 10: tessel.UpdateRegionsCommand.regions:type_name -> tessel.RegionStatus
 	11, // 11: tessel.UpdateNodesCommand.copysets:type_name -> tessel.UpdateNodesCommand.CopysetsEntry
-	18, // 12: tessel.MetaCommand.heartbeat:type_name -> tessel.HeartbeatRequest
-	8,  // 13: tessel.MetaCommand.update_nodes:type_name -> tessel.UpdateNodesCommand
-	19, // 14: tessel.MetaCommand.create_first_region:type_name -> tessel.RegionDescriptor
-	7,  // 15: tessel.MetaCommand.update_regions:type_name -> tessel.UpdateRegionsCommand
-	14, // 16: tessel.MetaCommand.drop_span:type_name -> tessel.DropSpanRequest
-	20, // 17: tessel.MetaCommand.set_store_mode:type_name -> tessel.SetStoreModeRequest
-	3,  // 18: tessel.MetaCommand.add_clock_lead:type_name -> tessel.ClockLead
-	2,  // 19: tessel.MetaCommand.retention_window:type_name -> tessel.RetentionWindow
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	19, // 12: tessel.AbandonCommand.abandonment:type_name -> tessel.Abandonment
+	20, // 13: tessel.MetaCommand.heartbeat:type_name -> tessel.HeartbeatRequest
+	8,  // 14: tessel.MetaCommand.update_nodes:type_name -> tessel.UpdateNodesCommand
+	21, // 15: tessel.MetaCommand.create_first_region:type_name -> tessel.RegionDescriptor
+	7,  // 16: tessel.MetaCommand.update_regions:type_name -> tessel.UpdateRegionsCommand
+	15, // 17: tessel.MetaCommand.drop_span:type_name -> tessel.DropSpanRequest
+	22, // 18: tessel.MetaCommand.set_store_mode:type_name -> tessel.SetStoreModeRequest
+	9,  // 19: tessel.MetaCommand.abandon:type_name -> tessel.AbandonCommand
+	3,  // 20: tessel.MetaCommand.add_clock_lead:type_name -> tessel.ClockLead
+	2,  // 21: tessel.MetaCommand.retention_window:type_name -> tessel.RetentionWindow
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_meta_state_proto_init() }
@@ -1215,9 +1279,10 @@ func file_meta_state_proto_init() {
 	if File_meta_state_proto != nil {
 		return
 	}
+	file_abandonment_proto_init()
 	file_common_proto_init()
 	file_meta_proto_init()
-	file_meta_state_proto_msgTypes[9].OneofWrappers = []any{
+	file_meta_state_proto_msgTypes[10].OneofWrappers = []any{
 		(*MetaCommand_SetClusterId)(nil),
 		(*MetaCommand_RaiseTimestampLimit)(nil),
 		(*MetaCommand_RaiseCatalogWatermark)(nil),
@@ -1232,6 +1297,7 @@ func file_meta_state_proto_init() {
 		(*MetaCommand_SetStoreMode)(nil),
 		(*MetaCommand_RaiseLastRegionId)(nil),
 		(*MetaCommand_MarkCountersUnverified)(nil),
+		(*MetaCommand_Abandon)(nil),
 		(*MetaCommand_AddClockLead)(nil),
 	}
 	type x struct{}

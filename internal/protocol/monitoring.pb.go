@@ -799,8 +799,6 @@ type GatewayCall struct {
 	ReleasedCounterId uint32 `protobuf:"varint,10,opt,name=released_counter_id,json=releasedCounterId,proto3" json:"released_counter_id,omitempty"`
 	// If set, the gateway also reports used_end, and limits the release so that its answer is in time.
 	ReportsUsedEnd bool `protobuf:"varint,11,opt,name=reports_used_end,json=reportsUsedEnd,proto3" json:"reports_used_end,omitempty"`
-	// The store whose marks to list, or 0.
-	SyncMarkNodeId uint64 `protobuf:"varint,6,opt,name=sync_mark_node_id,json=syncMarkNodeId,proto3" json:"sync_mark_node_id,omitempty"`
 	// The owners of locks, for each gateway to claim its own.
 	LockOwners    []*RowLockOwner `protobuf:"bytes,12,rep,name=lock_owners,json=lockOwners,proto3" json:"lock_owners,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -886,13 +884,6 @@ func (x *GatewayCall) GetReportsUsedEnd() bool {
 	return false
 }
 
-func (x *GatewayCall) GetSyncMarkNodeId() uint64 {
-	if x != nil {
-		return x.SyncMarkNodeId
-	}
-	return 0
-}
-
 func (x *GatewayCall) GetLockOwners() []*RowLockOwner {
 	if x != nil {
 		return x.LockOwners
@@ -916,9 +907,7 @@ type GatewayAnswer struct {
 	// The values of the released counter that stay reserved. It is absent after a failure.
 	ReservedCount *uint64 `protobuf:"varint,10,opt,name=reserved_count,json=reservedCount,proto3,oneof" json:"reserved_count,omitempty"`
 	// It exceeds each value of the released counter that the gateway has returned, also after a failure.
-	UsedEnd uint64 `protobuf:"varint,11,opt,name=used_end,json=usedEnd,proto3" json:"used_end,omitempty"`
-	// The last SyncMark that the gateway has received of each of the store's runs.
-	SyncMarks     []uint64     `protobuf:"fixed64,8,rep,packed,name=sync_marks,json=syncMarks,proto3" json:"sync_marks,omitempty"`
+	UsedEnd       uint64       `protobuf:"varint,11,opt,name=used_end,json=usedEnd,proto3" json:"used_end,omitempty"`
 	LockClaims    []*LockClaim `protobuf:"bytes,12,rep,name=lock_claims,json=lockClaims,proto3" json:"lock_claims,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1015,13 +1004,6 @@ func (x *GatewayAnswer) GetUsedEnd() uint64 {
 		return x.UsedEnd
 	}
 	return 0
-}
-
-func (x *GatewayAnswer) GetSyncMarks() []uint64 {
-	if x != nil {
-		return x.SyncMarks
-	}
-	return nil
 }
 
 func (x *GatewayAnswer) GetLockClaims() []*LockClaim {
@@ -1309,7 +1291,7 @@ const file_monitoring_proto_rawDesc = "" +
 	"\rbucket_counts\x18\x02 \x03(\x04R\fbucketCounts\x12\x1f\n" +
 	"\verror_count\x18\x03 \x01(\x04R\n" +
 	"errorCount\x12#\n" +
-	"\rtotal_seconds\x18\x04 \x01(\x01R\ftotalSeconds\"\x88\x03\n" +
+	"\rtotal_seconds\x18\x04 \x01(\x01R\ftotalSeconds\"\xe3\x02\n" +
 	"\vGatewayCall\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12#\n" +
 	"\rgateway_index\x18\x02 \x01(\rR\fgatewayIndex\x12%\n" +
@@ -1318,10 +1300,9 @@ const file_monitoring_proto_rawDesc = "" +
 	"\x06signal\x18\x05 \x01(\v2\x15.tessel.SessionSignalR\x06signal\x12.\n" +
 	"\x13released_counter_id\x18\n" +
 	" \x01(\rR\x11releasedCounterId\x12(\n" +
-	"\x10reports_used_end\x18\v \x01(\bR\x0ereportsUsedEnd\x12)\n" +
-	"\x11sync_mark_node_id\x18\x06 \x01(\x04R\x0esyncMarkNodeId\x125\n" +
+	"\x10reports_used_end\x18\v \x01(\bR\x0ereportsUsedEnd\x125\n" +
 	"\vlock_owners\x18\f \x03(\v2\x14.tessel.RowLockOwnerR\n" +
-	"lockOwners\"\xe4\x03\n" +
+	"lockOwnersJ\x04\b\x06\x10\a\"\xcb\x03\n" +
 	"\rGatewayAnswer\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12!\n" +
 	"\fgateway_name\x18\x02 \x01(\tR\vgatewayName\x12\x1d\n" +
@@ -1335,12 +1316,10 @@ const file_monitoring_proto_rawDesc = "" +
 	"\rsignal_result\x18\a \x01(\x0e2\x14.tessel.SignalResultR\fsignalResult\x12*\n" +
 	"\x0ereserved_count\x18\n" +
 	" \x01(\x04H\x00R\rreservedCount\x88\x01\x01\x12\x19\n" +
-	"\bused_end\x18\v \x01(\x04R\ausedEnd\x12\x1d\n" +
-	"\n" +
-	"sync_marks\x18\b \x03(\x06R\tsyncMarks\x122\n" +
+	"\bused_end\x18\v \x01(\x04R\ausedEnd\x122\n" +
 	"\vlock_claims\x18\f \x03(\v2\x11.tessel.LockClaimR\n" +
 	"lockClaimsB\x11\n" +
-	"\x0f_reserved_count\"T\n" +
+	"\x0f_reserved_countJ\x04\b\b\x10\t\"T\n" +
 	"\tLockClaim\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x1d\n" +
 	"\n" +

@@ -275,7 +275,6 @@ func (m *GatewayCall) CloneVT() *GatewayCall {
 	r.Signal = m.Signal.CloneVT()
 	r.ReleasedCounterId = m.ReleasedCounterId
 	r.ReportsUsedEnd = m.ReportsUsedEnd
-	r.SyncMarkNodeId = m.SyncMarkNodeId
 	if rhs := m.LockOwners; rhs != nil {
 		tmpContainer := make([]*RowLockOwner, len(rhs))
 		for k, v := range rhs {
@@ -322,11 +321,6 @@ func (m *GatewayAnswer) CloneVT() *GatewayAnswer {
 	if rhs := m.ReservedCount; rhs != nil {
 		tmpVal := *rhs
 		r.ReservedCount = &tmpVal
-	}
-	if rhs := m.SyncMarks; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
-		copy(tmpContainer, rhs)
-		r.SyncMarks = tmpContainer
 	}
 	if rhs := m.LockClaims; rhs != nil {
 		tmpContainer := make([]*LockClaim, len(rhs))
@@ -1142,11 +1136,6 @@ func (m *GatewayCall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x50
 	}
-	if m.SyncMarkNodeId != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SyncMarkNodeId))
-		i--
-		dAtA[i] = 0x30
-	}
 	if m.Signal != nil {
 		size, err := m.Signal.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1241,15 +1230,6 @@ func (m *GatewayAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ReservedCount))
 		i--
 		dAtA[i] = 0x50
-	}
-	if len(m.SyncMarks) > 0 {
-		for iNdEx := len(m.SyncMarks) - 1; iNdEx >= 0; iNdEx-- {
-			i -= 8
-			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SyncMarks[iNdEx]))
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SyncMarks)*8))
-		i--
-		dAtA[i] = 0x42
 	}
 	if m.SignalResult != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SignalResult))
@@ -1790,9 +1770,6 @@ func (m *GatewayCall) SizeVT() (n int) {
 		l = m.Signal.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.SyncMarkNodeId != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.SyncMarkNodeId))
-	}
 	if m.ReleasedCounterId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReleasedCounterId))
 	}
@@ -1842,9 +1819,6 @@ func (m *GatewayAnswer) SizeVT() (n int) {
 	}
 	if m.SignalResult != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SignalResult))
-	}
-	if len(m.SyncMarks) > 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.SyncMarks)*8)) + len(m.SyncMarks)*8
 	}
 	if m.ReservedCount != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.ReservedCount))
@@ -3824,25 +3798,6 @@ func (m *GatewayCall) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SyncMarkNodeId", wireType)
-			}
-			m.SyncMarkNodeId = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.SyncMarkNodeId |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 10:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedCounterId", wireType)
@@ -4135,58 +4090,6 @@ func (m *GatewayAnswer) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
-			}
-		case 8:
-			if wireType == 1 {
-				var v uint64
-				if (iNdEx + 8) > l {
-					return io.ErrUnexpectedEOF
-				}
-				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-				iNdEx += 8
-				m.SyncMarks = append(m.SyncMarks, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.SyncMarks) == 0 {
-					m.SyncMarks = make([]uint64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint64
-					if (iNdEx + 8) > l {
-						return io.ErrUnexpectedEOF
-					}
-					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-					iNdEx += 8
-					m.SyncMarks = append(m.SyncMarks, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field SyncMarks", wireType)
 			}
 		case 10:
 			if wireType != 0 {

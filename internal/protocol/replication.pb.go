@@ -34,6 +34,7 @@ const (
 	AdminCommandKind_ADMIN_COMMAND_KIND_FORGET_MERGE    AdminCommandKind = 6
 	AdminCommandKind_ADMIN_COMMAND_KIND_FREEZE          AdminCommandKind = 7
 	AdminCommandKind_ADMIN_COMMAND_KIND_UNFREEZE        AdminCommandKind = 8
+	AdminCommandKind_ADMIN_COMMAND_KIND_RESUME          AdminCommandKind = 9
 )
 
 // Enum value maps for AdminCommandKind.
@@ -48,6 +49,7 @@ var (
 		6: "ADMIN_COMMAND_KIND_FORGET_MERGE",
 		7: "ADMIN_COMMAND_KIND_FREEZE",
 		8: "ADMIN_COMMAND_KIND_UNFREEZE",
+		9: "ADMIN_COMMAND_KIND_RESUME",
 	}
 	AdminCommandKind_value = map[string]int32{
 		"ADMIN_COMMAND_KIND_UNSPECIFIED":     0,
@@ -59,6 +61,7 @@ var (
 		"ADMIN_COMMAND_KIND_FORGET_MERGE":    6,
 		"ADMIN_COMMAND_KIND_FREEZE":          7,
 		"ADMIN_COMMAND_KIND_UNFREEZE":        8,
+		"ADMIN_COMMAND_KIND_RESUME":          9,
 	}
 )
 
@@ -95,9 +98,7 @@ type RaftBatch struct {
 	FromNodeId uint64                 `protobuf:"varint,1,opt,name=from_node_id,json=fromNodeId,proto3" json:"from_node_id,omitempty"`
 	ToNodeId   uint64                 `protobuf:"varint,2,opt,name=to_node_id,json=toNodeId,proto3" json:"to_node_id,omitempty"`
 	// Concatenated envelopes, in the encoding of package replication.
-	Envelopes []byte `protobuf:"bytes,3,opt,name=envelopes,proto3" json:"envelopes,omitempty"`
-	// The SyncMark of the sender.
-	SyncMark      uint64 `protobuf:"fixed64,4,opt,name=sync_mark,json=syncMark,proto3" json:"sync_mark,omitempty"`
+	Envelopes     []byte `protobuf:"bytes,3,opt,name=envelopes,proto3" json:"envelopes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -153,13 +154,6 @@ func (x *RaftBatch) GetEnvelopes() []byte {
 	return nil
 }
 
-func (x *RaftBatch) GetSyncMark() uint64 {
-	if x != nil {
-		return x.SyncMark
-	}
-	return 0
-}
-
 // PeerHeartbeat tells a node that the sender is running.
 type PeerHeartbeat struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -185,10 +179,8 @@ type PeerHeartbeat struct {
 	IsLinkSlow bool  `protobuf:"varint,11,opt,name=is_link_slow,json=isLinkSlow,proto3" json:"is_link_slow,omitempty"`
 	// The oracle has left a request of the sender unanswered for so long that it would hand over a leadership.
 	IsOracleUnreachable bool `protobuf:"varint,13,opt,name=is_oracle_unreachable,json=isOracleUnreachable,proto3" json:"is_oracle_unreachable,omitempty"`
-	// The SyncMark of the sender.
-	SyncMark      uint64 `protobuf:"fixed64,15,opt,name=sync_mark,json=syncMark,proto3" json:"sync_mark,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *PeerHeartbeat) Reset() {
@@ -310,13 +302,6 @@ func (x *PeerHeartbeat) GetIsOracleUnreachable() bool {
 		return x.IsOracleUnreachable
 	}
 	return false
-}
-
-func (x *PeerHeartbeat) GetSyncMark() uint64 {
-	if x != nil {
-		return x.SyncMark
-	}
-	return 0
 }
 
 // BarrierRequest asks for the confirmation of terms. The lists are parallel.
@@ -627,135 +612,27 @@ func (x *LogPositionsResponse) GetRegionIdLimit() uint64 {
 	return 0
 }
 
-// AbandonPeerRequest makes a node's replicas stop waiting for the report of a peer.
-type AbandonPeerRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The peer's address, or its node ID in decimal.
-	Peer          string `protobuf:"bytes,1,opt,name=peer,proto3" json:"peer,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *AbandonPeerRequest) Reset() {
-	*x = AbandonPeerRequest{}
-	mi := &file_replication_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *AbandonPeerRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*AbandonPeerRequest) ProtoMessage() {}
-
-func (x *AbandonPeerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use AbandonPeerRequest.ProtoReflect.Descriptor instead.
-func (*AbandonPeerRequest) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *AbandonPeerRequest) GetPeer() string {
-	if x != nil {
-		return x.Peer
-	}
-	return ""
-}
-
-// AbandonPeerResponse is empty if the node knows no such peer.
-type AbandonPeerResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The peer sends heartbeats, so it was not abandoned.
-	IsLive bool `protobuf:"varint,1,opt,name=is_live,json=isLive,proto3" json:"is_live,omitempty"`
-	// The replicas that were waiting for the peer.
-	ReplicaCount  uint64 `protobuf:"varint,2,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *AbandonPeerResponse) Reset() {
-	*x = AbandonPeerResponse{}
-	mi := &file_replication_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *AbandonPeerResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*AbandonPeerResponse) ProtoMessage() {}
-
-func (x *AbandonPeerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use AbandonPeerResponse.ProtoReflect.Descriptor instead.
-func (*AbandonPeerResponse) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *AbandonPeerResponse) GetIsLive() bool {
-	if x != nil {
-		return x.IsLive
-	}
-	return false
-}
-
-func (x *AbandonPeerResponse) GetReplicaCount() uint64 {
-	if x != nil {
-		return x.ReplicaCount
-	}
-	return 0
-}
-
 // LogPositionReport has only min_replica_id if the node has no replica of the region.
 type LogPositionReport struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Term        uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
-	IsLeader    bool                   `protobuf:"varint,2,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
-	LastTerm    uint64                 `protobuf:"varint,3,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
-	LastIndex   uint64                 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	CommitTerm  uint64                 `protobuf:"varint,5,opt,name=commit_term,json=commitTerm,proto3" json:"commit_term,omitempty"`
-	CommitIndex uint64                 `protobuf:"varint,6,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
-	Region      *RegionDescriptor      `protobuf:"bytes,7,opt,name=region,proto3" json:"region,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Term      uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	IsLeader  bool                   `protobuf:"varint,2,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
+	LastTerm  uint64                 `protobuf:"varint,3,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex uint64                 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	Region    *RegionDescriptor      `protobuf:"bytes,7,opt,name=region,proto3" json:"region,omitempty"`
 	// Replicas of the region with lower IDs were removed from the node.
 	MinReplicaId uint64 `protobuf:"varint,8,opt,name=min_replica_id,json=minReplicaId,proto3" json:"min_replica_id,omitempty"`
 	// A committed change of the replicas is not applied yet, so region may lack a voter.
 	IsProvisional bool `protobuf:"varint,9,opt,name=is_provisional,json=isProvisional,proto3" json:"is_provisional,omitempty"`
 	// min_replica_id says nothing about the descriptors of later timelines than this one.
 	TombstoneTimeline uint64 `protobuf:"varint,10,opt,name=tombstone_timeline,json=tombstoneTimeline,proto3" json:"tombstone_timeline,omitempty"`
-	// Set if the replica has started the timeline of term, and region has not entered it yet. The epoch is a lower bound.
-	PendingFork *TimelineFork `protobuf:"bytes,11,opt,name=pending_fork,json=pendingFork,proto3" json:"pending_fork,omitempty"`
-	// The fork that the replica has yet to supersede, and a term or an epoch of the timeline that the fork has reached.
-	SupersededFork  *TimelineFork `protobuf:"bytes,12,opt,name=superseded_fork,json=supersededFork,proto3" json:"superseded_fork,omitempty"`
-	SupersededEpoch uint64        `protobuf:"varint,13,opt,name=superseded_epoch,json=supersededEpoch,proto3" json:"superseded_epoch,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *LogPositionReport) Reset() {
 	*x = LogPositionReport{}
-	mi := &file_replication_proto_msgTypes[8]
+	mi := &file_replication_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -767,7 +644,7 @@ func (x *LogPositionReport) String() string {
 func (*LogPositionReport) ProtoMessage() {}
 
 func (x *LogPositionReport) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[8]
+	mi := &file_replication_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -780,7 +657,7 @@ func (x *LogPositionReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPositionReport.ProtoReflect.Descriptor instead.
 func (*LogPositionReport) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{8}
+	return file_replication_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LogPositionReport) GetTerm() uint64 {
@@ -807,20 +684,6 @@ func (x *LogPositionReport) GetLastTerm() uint64 {
 func (x *LogPositionReport) GetLastIndex() uint64 {
 	if x != nil {
 		return x.LastIndex
-	}
-	return 0
-}
-
-func (x *LogPositionReport) GetCommitTerm() uint64 {
-	if x != nil {
-		return x.CommitTerm
-	}
-	return 0
-}
-
-func (x *LogPositionReport) GetCommitIndex() uint64 {
-	if x != nil {
-		return x.CommitIndex
 	}
 	return 0
 }
@@ -853,27 +716,6 @@ func (x *LogPositionReport) GetTombstoneTimeline() uint64 {
 	return 0
 }
 
-func (x *LogPositionReport) GetPendingFork() *TimelineFork {
-	if x != nil {
-		return x.PendingFork
-	}
-	return nil
-}
-
-func (x *LogPositionReport) GetSupersededFork() *TimelineFork {
-	if x != nil {
-		return x.SupersededFork
-	}
-	return nil
-}
-
-func (x *LogPositionReport) GetSupersededEpoch() uint64 {
-	if x != nil {
-		return x.SupersededEpoch
-	}
-	return 0
-}
-
 // PendingMerge is the left region's record of a merge attempt. It blocks other changes of that region.
 type PendingMerge struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -887,7 +729,7 @@ type PendingMerge struct {
 
 func (x *PendingMerge) Reset() {
 	*x = PendingMerge{}
-	mi := &file_replication_proto_msgTypes[9]
+	mi := &file_replication_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -899,7 +741,7 @@ func (x *PendingMerge) String() string {
 func (*PendingMerge) ProtoMessage() {}
 
 func (x *PendingMerge) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[9]
+	mi := &file_replication_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -912,7 +754,7 @@ func (x *PendingMerge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingMerge.ProtoReflect.Descriptor instead.
 func (*PendingMerge) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{9}
+	return file_replication_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PendingMerge) GetRightRegionId() uint64 {
@@ -948,7 +790,7 @@ type RegionState struct {
 
 func (x *RegionState) Reset() {
 	*x = RegionState{}
-	mi := &file_replication_proto_msgTypes[10]
+	mi := &file_replication_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -960,7 +802,7 @@ func (x *RegionState) String() string {
 func (*RegionState) ProtoMessage() {}
 
 func (x *RegionState) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[10]
+	mi := &file_replication_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -973,7 +815,7 @@ func (x *RegionState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionState.ProtoReflect.Descriptor instead.
 func (*RegionState) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{10}
+	return file_replication_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RegionState) GetRegion() *RegionDescriptor {
@@ -1012,7 +854,7 @@ type AppliedState struct {
 
 func (x *AppliedState) Reset() {
 	*x = AppliedState{}
-	mi := &file_replication_proto_msgTypes[11]
+	mi := &file_replication_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1024,7 +866,7 @@ func (x *AppliedState) String() string {
 func (*AppliedState) ProtoMessage() {}
 
 func (x *AppliedState) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[11]
+	mi := &file_replication_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1037,7 +879,7 @@ func (x *AppliedState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedState.ProtoReflect.Descriptor instead.
 func (*AppliedState) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{11}
+	return file_replication_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AppliedState) GetAppliedIndex() uint64 {
@@ -1102,7 +944,7 @@ type VoteState struct {
 
 func (x *VoteState) Reset() {
 	*x = VoteState{}
-	mi := &file_replication_proto_msgTypes[12]
+	mi := &file_replication_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1114,7 +956,7 @@ func (x *VoteState) String() string {
 func (*VoteState) ProtoMessage() {}
 
 func (x *VoteState) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[12]
+	mi := &file_replication_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1127,7 +969,7 @@ func (x *VoteState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoteState.ProtoReflect.Descriptor instead.
 func (*VoteState) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{12}
+	return file_replication_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *VoteState) GetReplicaId() uint64 {
@@ -1195,23 +1037,19 @@ type HostState struct {
 	FencedNodeIds []uint64 `protobuf:"varint,7,rep,packed,name=fenced_node_ids,json=fencedNodeIds,proto3" json:"fenced_node_ids,omitempty"`
 	// The disk may have lost whole replicas of the regions with lower IDs.
 	LostRegionIdLimit uint64 `protobuf:"varint,8,opt,name=lost_region_id_limit,json=lostRegionIdLimit,proto3" json:"lost_region_id_limit,omitempty"`
-	// The mirror or another node has shown that the disk is old, and the recoveries from that may be unfinished.
-	IsKnownOld bool `protobuf:"varint,9,opt,name=is_known_old,json=isKnownOld,proto3" json:"is_known_old,omitempty"`
 	// See Host.MayHaveLostCommits.
 	MayHaveLostCommits bool `protobuf:"varint,10,opt,name=may_have_lost_commits,json=mayHaveLostCommits,proto3" json:"may_have_lost_commits,omitempty"`
 	// The run that the mirror had at this run's start.
 	MirroredRunId uint64 `protobuf:"fixed64,11,opt,name=mirrored_run_id,json=mirroredRunId,proto3" json:"mirrored_run_id,omitempty"`
 	// Raises lost_region_id_limit to what the peers have seen.
 	ReportedRegionIdLimit uint64 `protobuf:"varint,12,opt,name=reported_region_id_limit,json=reportedRegionIdLimit,proto3" json:"reported_region_id_limit,omitempty"`
-	// The SyncMark of the disk at each start without a proof whose recoveries may be unfinished.
-	UnprovenMarks []uint64 `protobuf:"fixed64,13,rep,packed,name=unproven_marks,json=unprovenMarks,proto3" json:"unproven_marks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *HostState) Reset() {
 	*x = HostState{}
-	mi := &file_replication_proto_msgTypes[13]
+	mi := &file_replication_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1223,7 +1061,7 @@ func (x *HostState) String() string {
 func (*HostState) ProtoMessage() {}
 
 func (x *HostState) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[13]
+	mi := &file_replication_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1236,7 +1074,7 @@ func (x *HostState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostState.ProtoReflect.Descriptor instead.
 func (*HostState) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{13}
+	return file_replication_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HostState) GetFormatVersion() uint64 {
@@ -1295,13 +1133,6 @@ func (x *HostState) GetLostRegionIdLimit() uint64 {
 	return 0
 }
 
-func (x *HostState) GetIsKnownOld() bool {
-	if x != nil {
-		return x.IsKnownOld
-	}
-	return false
-}
-
 func (x *HostState) GetMayHaveLostCommits() bool {
 	if x != nil {
 		return x.MayHaveLostCommits
@@ -1323,25 +1154,20 @@ func (x *HostState) GetReportedRegionIdLimit() uint64 {
 	return 0
 }
 
-func (x *HostState) GetUnprovenMarks() []uint64 {
-	if x != nil {
-		return x.UnprovenMarks
-	}
-	return nil
-}
-
 // RecoveryState marks a replica that may lack entries or votes which it has promised.
 type RecoveryState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The nodes that it had fenced before the lost writes.
 	ExemptNodeIds []uint64 `protobuf:"varint,1,rep,packed,name=exempt_node_ids,json=exemptNodeIds,proto3" json:"exempt_node_ids,omitempty"`
+	// If not 0, an operator has halted the replica until its region has reached this epoch.
+	ResumeEpoch   uint64 `protobuf:"varint,2,opt,name=resume_epoch,json=resumeEpoch,proto3" json:"resume_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoveryState) Reset() {
 	*x = RecoveryState{}
-	mi := &file_replication_proto_msgTypes[14]
+	mi := &file_replication_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1353,7 +1179,7 @@ func (x *RecoveryState) String() string {
 func (*RecoveryState) ProtoMessage() {}
 
 func (x *RecoveryState) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[14]
+	mi := &file_replication_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1366,7 +1192,7 @@ func (x *RecoveryState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryState.ProtoReflect.Descriptor instead.
 func (*RecoveryState) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{14}
+	return file_replication_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RecoveryState) GetExemptNodeIds() []uint64 {
@@ -1374,6 +1200,13 @@ func (x *RecoveryState) GetExemptNodeIds() []uint64 {
 		return x.ExemptNodeIds
 	}
 	return nil
+}
+
+func (x *RecoveryState) GetResumeEpoch() uint64 {
+	if x != nil {
+		return x.ResumeEpoch
+	}
+	return 0
 }
 
 // PendingIngestion lists the files of a snapshot whose installation was decided.
@@ -1388,7 +1221,7 @@ type PendingIngestion struct {
 
 func (x *PendingIngestion) Reset() {
 	*x = PendingIngestion{}
-	mi := &file_replication_proto_msgTypes[15]
+	mi := &file_replication_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1400,7 +1233,7 @@ func (x *PendingIngestion) String() string {
 func (*PendingIngestion) ProtoMessage() {}
 
 func (x *PendingIngestion) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[15]
+	mi := &file_replication_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1413,7 +1246,7 @@ func (x *PendingIngestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingIngestion.ProtoReflect.Descriptor instead.
 func (*PendingIngestion) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{15}
+	return file_replication_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PendingIngestion) GetFileNames() []string {
@@ -1444,13 +1277,15 @@ type AdminCommand struct {
 	// For a split: the replica that leads the new regions in their first term.
 	LeaderReplicaId uint64        `protobuf:"varint,5,opt,name=leader_replica_id,json=leaderReplicaId,proto3" json:"leader_replica_id,omitempty"`
 	Merge           *PendingMerge `protobuf:"bytes,6,opt,name=merge,proto3" json:"merge,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// For a resumption: the members that stay. The term of its entry is the new epoch.
+	ReplicaIds    []uint64 `protobuf:"varint,7,rep,packed,name=replica_ids,json=replicaIds,proto3" json:"replica_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AdminCommand) Reset() {
 	*x = AdminCommand{}
-	mi := &file_replication_proto_msgTypes[16]
+	mi := &file_replication_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1462,7 +1297,7 @@ func (x *AdminCommand) String() string {
 func (*AdminCommand) ProtoMessage() {}
 
 func (x *AdminCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[16]
+	mi := &file_replication_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1475,7 +1310,7 @@ func (x *AdminCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminCommand.ProtoReflect.Descriptor instead.
 func (*AdminCommand) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{16}
+	return file_replication_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AdminCommand) GetKind() AdminCommandKind {
@@ -1527,6 +1362,13 @@ func (x *AdminCommand) GetMerge() *PendingMerge {
 	return nil
 }
 
+func (x *AdminCommand) GetReplicaIds() []uint64 {
+	if x != nil {
+		return x.ReplicaIds
+	}
+	return nil
+}
+
 // MergeCheckRequest waits until a node's replicas are ready for a step of a merge.
 type MergeCheckRequest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -1541,7 +1383,7 @@ type MergeCheckRequest struct {
 
 func (x *MergeCheckRequest) Reset() {
 	*x = MergeCheckRequest{}
-	mi := &file_replication_proto_msgTypes[17]
+	mi := &file_replication_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1553,7 +1395,7 @@ func (x *MergeCheckRequest) String() string {
 func (*MergeCheckRequest) ProtoMessage() {}
 
 func (x *MergeCheckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[17]
+	mi := &file_replication_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1566,7 +1408,7 @@ func (x *MergeCheckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeCheckRequest.ProtoReflect.Descriptor instead.
 func (*MergeCheckRequest) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{17}
+	return file_replication_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MergeCheckRequest) GetToNodeId() uint64 {
@@ -1606,7 +1448,7 @@ type MergeCheckResponse struct {
 
 func (x *MergeCheckResponse) Reset() {
 	*x = MergeCheckResponse{}
-	mi := &file_replication_proto_msgTypes[18]
+	mi := &file_replication_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1618,7 +1460,7 @@ func (x *MergeCheckResponse) String() string {
 func (*MergeCheckResponse) ProtoMessage() {}
 
 func (x *MergeCheckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[18]
+	mi := &file_replication_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1631,7 +1473,7 @@ func (x *MergeCheckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeCheckResponse.ProtoReflect.Descriptor instead.
 func (*MergeCheckResponse) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{18}
+	return file_replication_proto_rawDescGZIP(), []int{16}
 }
 
 // SnapshotHeader describes a snapshot.
@@ -1647,7 +1489,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_replication_proto_msgTypes[19]
+	mi := &file_replication_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1659,7 +1501,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[19]
+	mi := &file_replication_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1672,7 +1514,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{19}
+	return file_replication_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SnapshotHeader) GetToReplicaId() uint64 {
@@ -1718,7 +1560,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_replication_proto_msgTypes[20]
+	mi := &file_replication_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1730,7 +1572,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[20]
+	mi := &file_replication_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1743,7 +1585,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{20}
+	return file_replication_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SnapshotChunk) GetToNodeId() uint64 {
@@ -1786,19 +1628,14 @@ type SnapshotChunkResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	SessionId uint64                 `protobuf:"varint,1,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
 	// The receiver durably holds the region up to the snapshot's position, and needs no more chunks.
-	IsComplete bool `protobuf:"varint,2,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
-	// The receiver has a replica that is to supersede the region, or pending_fork is set.
-	IsForkRefused bool `protobuf:"varint,3,opt,name=is_fork_refused,json=isForkRefused,proto3" json:"is_fork_refused,omitempty"`
-	// A fork that the region must supersede before it moves to the receiver, and the term that the fork has reached.
-	PendingFork   *TimelineFork `protobuf:"bytes,4,opt,name=pending_fork,json=pendingFork,proto3" json:"pending_fork,omitempty"`
-	PendingTerm   uint64        `protobuf:"varint,5,opt,name=pending_term,json=pendingTerm,proto3" json:"pending_term,omitempty"`
+	IsComplete    bool `protobuf:"varint,2,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SnapshotChunkResponse) Reset() {
 	*x = SnapshotChunkResponse{}
-	mi := &file_replication_proto_msgTypes[21]
+	mi := &file_replication_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1810,7 +1647,7 @@ func (x *SnapshotChunkResponse) String() string {
 func (*SnapshotChunkResponse) ProtoMessage() {}
 
 func (x *SnapshotChunkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[21]
+	mi := &file_replication_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1823,7 +1660,7 @@ func (x *SnapshotChunkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunkResponse.ProtoReflect.Descriptor instead.
 func (*SnapshotChunkResponse) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{21}
+	return file_replication_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SnapshotChunkResponse) GetSessionId() uint64 {
@@ -1840,39 +1677,17 @@ func (x *SnapshotChunkResponse) GetIsComplete() bool {
 	return false
 }
 
-func (x *SnapshotChunkResponse) GetIsForkRefused() bool {
-	if x != nil {
-		return x.IsForkRefused
-	}
-	return false
-}
-
-func (x *SnapshotChunkResponse) GetPendingFork() *TimelineFork {
-	if x != nil {
-		return x.PendingFork
-	}
-	return nil
-}
-
-func (x *SnapshotChunkResponse) GetPendingTerm() uint64 {
-	if x != nil {
-		return x.PendingTerm
-	}
-	return 0
-}
-
 var File_replication_proto protoreflect.FileDescriptor
 
 const file_replication_proto_rawDesc = "" +
 	"\n" +
-	"\x11replication.proto\x12\x06tessel\x1a\fcommon.proto\"\x86\x01\n" +
+	"\x11replication.proto\x12\x06tessel\x1a\fcommon.proto\"o\n" +
 	"\tRaftBatch\x12 \n" +
 	"\ffrom_node_id\x18\x01 \x01(\x04R\n" +
 	"fromNodeId\x12\x1c\n" +
 	"\n" +
 	"to_node_id\x18\x02 \x01(\x04R\btoNodeId\x12\x1c\n" +
-	"\tenvelopes\x18\x03 \x01(\fR\tenvelopes\x12\x1b\n" +
-	"\tsync_mark\x18\x04 \x01(\x06R\bsyncMark\"\xed\x03\n" +
+	"\tenvelopes\x18\x03 \x01(\fR\tenvelopesJ\x04\b\x04\x10\x05\"\xd6\x03\n" +
 	"\rPeerHeartbeat\x12 \n" +
 	"\ffrom_node_id\x18\x01 \x01(\x04R\n" +
 	"fromNodeId\x12\x1c\n" +
@@ -1891,8 +1706,7 @@ const file_replication_proto_rawDesc = "" +
 	" \x01(\x03R\alatency\x12 \n" +
 	"\fis_link_slow\x18\v \x01(\bR\n" +
 	"isLinkSlow\x122\n" +
-	"\x15is_oracle_unreachable\x18\r \x01(\bR\x13isOracleUnreachable\x12\x1b\n" +
-	"\tsync_mark\x18\x0f \x01(\x06R\bsyncMark\"\xd9\x01\n" +
+	"\x15is_oracle_unreachable\x18\r \x01(\bR\x13isOracleUnreachableJ\x04\b\x0f\x10\x10\"\xd9\x01\n" +
 	"\x0eBarrierRequest\x12\x1c\n" +
 	"\n" +
 	"to_node_id\x18\x01 \x01(\x04R\btoNodeId\x12\x1d\n" +
@@ -1927,29 +1741,18 @@ const file_replication_proto_rawDesc = "" +
 	"\x0fregion_id_limit\x18\x03 \x01(\x04R\rregionIdLimit\x1aX\n" +
 	"\x0fPrefetchedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12/\n" +
-	"\x05value\x18\x02 \x01(\v2\x19.tessel.LogPositionReportR\x05value:\x028\x01\"(\n" +
-	"\x12AbandonPeerRequest\x12\x12\n" +
-	"\x04peer\x18\x01 \x01(\tR\x04peer\"S\n" +
-	"\x13AbandonPeerResponse\x12\x17\n" +
-	"\ais_live\x18\x01 \x01(\bR\x06isLive\x12#\n" +
-	"\rreplica_count\x18\x02 \x01(\x04R\freplicaCount\"\x95\x04\n" +
+	"\x05value\x18\x02 \x01(\v2\x19.tessel.LogPositionReportR\x05value:\x028\x01\"\xc0\x02\n" +
 	"\x11LogPositionReport\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x1b\n" +
 	"\tlast_term\x18\x03 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\x04 \x01(\x04R\tlastIndex\x12\x1f\n" +
-	"\vcommit_term\x18\x05 \x01(\x04R\n" +
-	"commitTerm\x12!\n" +
-	"\fcommit_index\x18\x06 \x01(\x04R\vcommitIndex\x120\n" +
+	"last_index\x18\x04 \x01(\x04R\tlastIndex\x120\n" +
 	"\x06region\x18\a \x01(\v2\x18.tessel.RegionDescriptorR\x06region\x12$\n" +
 	"\x0emin_replica_id\x18\b \x01(\x04R\fminReplicaId\x12%\n" +
 	"\x0eis_provisional\x18\t \x01(\bR\risProvisional\x12-\n" +
 	"\x12tombstone_timeline\x18\n" +
-	" \x01(\x04R\x11tombstoneTimeline\x127\n" +
-	"\fpending_fork\x18\v \x01(\v2\x14.tessel.TimelineForkR\vpendingFork\x12=\n" +
-	"\x0fsuperseded_fork\x18\f \x01(\v2\x14.tessel.TimelineForkR\x0esupersededFork\x12)\n" +
-	"\x10superseded_epoch\x18\r \x01(\x04R\x0fsupersededEpoch\"v\n" +
+	" \x01(\x04R\x11tombstoneTimelineJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\v\x10\x0e\"v\n" +
 	"\fPendingMerge\x12&\n" +
 	"\x0fright_region_id\x18\x01 \x01(\x04R\rrightRegionId\x12\x1f\n" +
 	"\vright_epoch\x18\x02 \x01(\x04R\n" +
@@ -1976,7 +1779,7 @@ const file_replication_proto_rawDesc = "" +
 	"\fcommit_index\x18\x04 \x01(\x04R\vcommitIndex\x12#\n" +
 	"\rjournal_start\x18\x05 \x01(\x04R\fjournalStart\x121\n" +
 	"\brecovery\x18\x06 \x01(\v2\x15.tessel.RecoveryStateR\brecovery\x12%\n" +
-	"\x0eis_quarantined\x18\a \x01(\bR\risQuarantined\"\xf6\x03\n" +
+	"\x0eis_quarantined\x18\a \x01(\bR\risQuarantined\"\xb9\x03\n" +
 	"\tHostState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\x04R\rformatVersion\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12 \n" +
@@ -1986,20 +1789,19 @@ const file_replication_proto_rawDesc = "" +
 	"sync_count\x18\x05 \x01(\x04R\tsyncCount\x12\x1b\n" +
 	"\tis_sealed\x18\x06 \x01(\bR\bisSealed\x12&\n" +
 	"\x0ffenced_node_ids\x18\a \x03(\x04R\rfencedNodeIds\x12/\n" +
-	"\x14lost_region_id_limit\x18\b \x01(\x04R\x11lostRegionIdLimit\x12 \n" +
-	"\fis_known_old\x18\t \x01(\bR\n" +
-	"isKnownOld\x121\n" +
+	"\x14lost_region_id_limit\x18\b \x01(\x04R\x11lostRegionIdLimit\x121\n" +
 	"\x15may_have_lost_commits\x18\n" +
 	" \x01(\bR\x12mayHaveLostCommits\x12&\n" +
 	"\x0fmirrored_run_id\x18\v \x01(\x06R\rmirroredRunId\x127\n" +
-	"\x18reported_region_id_limit\x18\f \x01(\x04R\x15reportedRegionIdLimit\x12%\n" +
-	"\x0eunproven_marks\x18\r \x03(\x06R\runprovenMarks\"7\n" +
+	"\x18reported_region_id_limit\x18\f \x01(\x04R\x15reportedRegionIdLimitJ\x04\b\t\x10\n" +
+	"J\x04\b\r\x10\x0e\"Z\n" +
 	"\rRecoveryState\x12&\n" +
-	"\x0fexempt_node_ids\x18\x01 \x03(\x04R\rexemptNodeIds\"V\n" +
+	"\x0fexempt_node_ids\x18\x01 \x03(\x04R\rexemptNodeIds\x12!\n" +
+	"\fresume_epoch\x18\x02 \x01(\x04R\vresumeEpoch\"V\n" +
 	"\x10PendingIngestion\x12\x1d\n" +
 	"\n" +
 	"file_names\x18\x01 \x03(\tR\tfileNames\x12#\n" +
-	"\rretains_files\x18\x02 \x01(\bR\fretainsFiles\"\x99\x02\n" +
+	"\rretains_files\x18\x02 \x01(\bR\fretainsFiles\"\xba\x02\n" +
 	"\fAdminCommand\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.tessel.AdminCommandKindR\x04kind\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x122\n" +
@@ -2007,7 +1809,9 @@ const file_replication_proto_rawDesc = "" +
 	"\x05sizes\x18\x04 \x03(\x12R\x05sizes\x12#\n" +
 	"\rmeasured_size\x18\x0f \x01(\x12R\fmeasuredSize\x12*\n" +
 	"\x11leader_replica_id\x18\x05 \x01(\x04R\x0fleaderReplicaId\x12*\n" +
-	"\x05merge\x18\x06 \x01(\v2\x14.tessel.PendingMergeR\x05merge\"\xaa\x01\n" +
+	"\x05merge\x18\x06 \x01(\v2\x14.tessel.PendingMergeR\x05merge\x12\x1f\n" +
+	"\vreplica_ids\x18\a \x03(\x04R\n" +
+	"replicaIds\"\xaa\x01\n" +
 	"\x11MergeCheckRequest\x12\x1c\n" +
 	"\n" +
 	"to_node_id\x18\x01 \x01(\x04R\btoNodeId\x12$\n" +
@@ -2028,15 +1832,12 @@ const file_replication_proto_rawDesc = "" +
 	"session_id\x18\x02 \x01(\x04R\tsessionId\x12.\n" +
 	"\x06header\x18\x03 \x01(\v2\x16.tessel.SnapshotHeaderR\x06header\x12\x18\n" +
 	"\arecords\x18\x04 \x01(\fR\arecords\x12\x17\n" +
-	"\ais_last\x18\x05 \x01(\bR\x06isLast\"\xdb\x01\n" +
+	"\ais_last\x18\x05 \x01(\bR\x06isLast\"]\n" +
 	"\x15SnapshotChunkResponse\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x04R\tsessionId\x12\x1f\n" +
 	"\vis_complete\x18\x02 \x01(\bR\n" +
-	"isComplete\x12&\n" +
-	"\x0fis_fork_refused\x18\x03 \x01(\bR\risForkRefused\x127\n" +
-	"\fpending_fork\x18\x04 \x01(\v2\x14.tessel.TimelineForkR\vpendingFork\x12!\n" +
-	"\fpending_term\x18\x05 \x01(\x04R\vpendingTerm*\xce\x02\n" +
+	"isCompleteJ\x04\b\x03\x10\x06*\xed\x02\n" +
 	"\x10AdminCommandKind\x12\"\n" +
 	"\x1eADMIN_COMMAND_KIND_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18ADMIN_COMMAND_KIND_SPLIT\x10\x01\x12&\n" +
@@ -2046,7 +1847,8 @@ const file_replication_proto_rawDesc = "" +
 	"\x1eADMIN_COMMAND_KIND_ABORT_MERGE\x10\x05\x12#\n" +
 	"\x1fADMIN_COMMAND_KIND_FORGET_MERGE\x10\x06\x12\x1d\n" +
 	"\x19ADMIN_COMMAND_KIND_FREEZE\x10\a\x12\x1f\n" +
-	"\x1bADMIN_COMMAND_KIND_UNFREEZE\x10\bB\x1aZ\x18tessel/internal/protocolb\x06proto3"
+	"\x1bADMIN_COMMAND_KIND_UNFREEZE\x10\b\x12\x1d\n" +
+	"\x19ADMIN_COMMAND_KIND_RESUME\x10\tB\x1aZ\x18tessel/internal/protocolb\x06proto3"
 
 var (
 	file_replication_proto_rawDescOnce sync.Once
@@ -2061,7 +1863,7 @@ func file_replication_proto_rawDescGZIP() []byte {
 }
 
 var file_replication_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_replication_proto_goTypes = []any{
 	(AdminCommandKind)(0),         // 0: tessel.AdminCommandKind
 	(*RaftBatch)(nil),             // 1: tessel.RaftBatch
@@ -2070,49 +1872,43 @@ var file_replication_proto_goTypes = []any{
 	(*BarrierResponse)(nil),       // 4: tessel.BarrierResponse
 	(*LogPositionsRequest)(nil),   // 5: tessel.LogPositionsRequest
 	(*LogPositionsResponse)(nil),  // 6: tessel.LogPositionsResponse
-	(*AbandonPeerRequest)(nil),    // 7: tessel.AbandonPeerRequest
-	(*AbandonPeerResponse)(nil),   // 8: tessel.AbandonPeerResponse
-	(*LogPositionReport)(nil),     // 9: tessel.LogPositionReport
-	(*PendingMerge)(nil),          // 10: tessel.PendingMerge
-	(*RegionState)(nil),           // 11: tessel.RegionState
-	(*AppliedState)(nil),          // 12: tessel.AppliedState
-	(*VoteState)(nil),             // 13: tessel.VoteState
-	(*HostState)(nil),             // 14: tessel.HostState
-	(*RecoveryState)(nil),         // 15: tessel.RecoveryState
-	(*PendingIngestion)(nil),      // 16: tessel.PendingIngestion
-	(*AdminCommand)(nil),          // 17: tessel.AdminCommand
-	(*MergeCheckRequest)(nil),     // 18: tessel.MergeCheckRequest
-	(*MergeCheckResponse)(nil),    // 19: tessel.MergeCheckResponse
-	(*SnapshotHeader)(nil),        // 20: tessel.SnapshotHeader
-	(*SnapshotChunk)(nil),         // 21: tessel.SnapshotChunk
-	(*SnapshotChunkResponse)(nil), // 22: tessel.SnapshotChunkResponse
-	nil,                           // 23: tessel.LogPositionsResponse.PrefetchedEntry
-	(*RegionDescriptor)(nil),      // 24: tessel.RegionDescriptor
-	(*TimelineFork)(nil),          // 25: tessel.TimelineFork
+	(*LogPositionReport)(nil),     // 7: tessel.LogPositionReport
+	(*PendingMerge)(nil),          // 8: tessel.PendingMerge
+	(*RegionState)(nil),           // 9: tessel.RegionState
+	(*AppliedState)(nil),          // 10: tessel.AppliedState
+	(*VoteState)(nil),             // 11: tessel.VoteState
+	(*HostState)(nil),             // 12: tessel.HostState
+	(*RecoveryState)(nil),         // 13: tessel.RecoveryState
+	(*PendingIngestion)(nil),      // 14: tessel.PendingIngestion
+	(*AdminCommand)(nil),          // 15: tessel.AdminCommand
+	(*MergeCheckRequest)(nil),     // 16: tessel.MergeCheckRequest
+	(*MergeCheckResponse)(nil),    // 17: tessel.MergeCheckResponse
+	(*SnapshotHeader)(nil),        // 18: tessel.SnapshotHeader
+	(*SnapshotChunk)(nil),         // 19: tessel.SnapshotChunk
+	(*SnapshotChunkResponse)(nil), // 20: tessel.SnapshotChunkResponse
+	nil,                           // 21: tessel.LogPositionsResponse.PrefetchedEntry
+	(*RegionDescriptor)(nil),      // 22: tessel.RegionDescriptor
 }
 var file_replication_proto_depIdxs = []int32{
-	9,  // 0: tessel.LogPositionsResponse.reports:type_name -> tessel.LogPositionReport
-	23, // 1: tessel.LogPositionsResponse.prefetched:type_name -> tessel.LogPositionsResponse.PrefetchedEntry
-	24, // 2: tessel.LogPositionReport.region:type_name -> tessel.RegionDescriptor
-	25, // 3: tessel.LogPositionReport.pending_fork:type_name -> tessel.TimelineFork
-	25, // 4: tessel.LogPositionReport.superseded_fork:type_name -> tessel.TimelineFork
-	24, // 5: tessel.RegionState.region:type_name -> tessel.RegionDescriptor
-	10, // 6: tessel.RegionState.pending_merge:type_name -> tessel.PendingMerge
-	15, // 7: tessel.VoteState.recovery:type_name -> tessel.RecoveryState
-	0,  // 8: tessel.AdminCommand.kind:type_name -> tessel.AdminCommandKind
-	24, // 9: tessel.AdminCommand.regions:type_name -> tessel.RegionDescriptor
-	10, // 10: tessel.AdminCommand.merge:type_name -> tessel.PendingMerge
-	10, // 11: tessel.MergeCheckRequest.merge:type_name -> tessel.PendingMerge
-	11, // 12: tessel.SnapshotHeader.state:type_name -> tessel.RegionState
-	12, // 13: tessel.SnapshotHeader.applied:type_name -> tessel.AppliedState
-	20, // 14: tessel.SnapshotChunk.header:type_name -> tessel.SnapshotHeader
-	25, // 15: tessel.SnapshotChunkResponse.pending_fork:type_name -> tessel.TimelineFork
-	9,  // 16: tessel.LogPositionsResponse.PrefetchedEntry.value:type_name -> tessel.LogPositionReport
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	7,  // 0: tessel.LogPositionsResponse.reports:type_name -> tessel.LogPositionReport
+	21, // 1: tessel.LogPositionsResponse.prefetched:type_name -> tessel.LogPositionsResponse.PrefetchedEntry
+	22, // 2: tessel.LogPositionReport.region:type_name -> tessel.RegionDescriptor
+	22, // 3: tessel.RegionState.region:type_name -> tessel.RegionDescriptor
+	8,  // 4: tessel.RegionState.pending_merge:type_name -> tessel.PendingMerge
+	13, // 5: tessel.VoteState.recovery:type_name -> tessel.RecoveryState
+	0,  // 6: tessel.AdminCommand.kind:type_name -> tessel.AdminCommandKind
+	22, // 7: tessel.AdminCommand.regions:type_name -> tessel.RegionDescriptor
+	8,  // 8: tessel.AdminCommand.merge:type_name -> tessel.PendingMerge
+	8,  // 9: tessel.MergeCheckRequest.merge:type_name -> tessel.PendingMerge
+	9,  // 10: tessel.SnapshotHeader.state:type_name -> tessel.RegionState
+	10, // 11: tessel.SnapshotHeader.applied:type_name -> tessel.AppliedState
+	18, // 12: tessel.SnapshotChunk.header:type_name -> tessel.SnapshotHeader
+	7,  // 13: tessel.LogPositionsResponse.PrefetchedEntry.value:type_name -> tessel.LogPositionReport
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_replication_proto_init() }
@@ -2127,7 +1923,7 @@ func file_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replication_proto_rawDesc), len(file_replication_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

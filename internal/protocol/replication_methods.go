@@ -11,8 +11,6 @@ var (
 		"replication.ConfirmTerms", transport.ClassControl)
 	ReportLogPositions = transport.NewMethod[LogPositionsRequest, LogPositionsResponse](
 		"replication.ReportLogPositions", transport.ClassDefault)
-	AbandonPeer = transport.NewMethod[AbandonPeerRequest, AbandonPeerResponse](
-		"replication.AbandonPeer", transport.ClassDefault)
 	CheckMerge = transport.NewMethod[MergeCheckRequest, MergeCheckResponse](
 		"replication.CheckMerge", transport.ClassDefault)
 	SendSnapshotChunk = transport.NewMethod[SnapshotChunk, SnapshotChunkResponse](

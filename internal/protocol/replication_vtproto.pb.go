@@ -27,7 +27,6 @@ func (m *RaftBatch) CloneVT() *RaftBatch {
 	r := new(RaftBatch)
 	r.FromNodeId = m.FromNodeId
 	r.ToNodeId = m.ToNodeId
-	r.SyncMark = m.SyncMark
 	if rhs := m.Envelopes; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -61,7 +60,6 @@ func (m *PeerHeartbeat) CloneVT() *PeerHeartbeat {
 	r.Latency = m.Latency
 	r.IsLinkSlow = m.IsLinkSlow
 	r.IsOracleUnreachable = m.IsOracleUnreachable
-	r.SyncMark = m.SyncMark
 	if rhs := m.Envelopes; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -205,41 +203,6 @@ func (m *LogPositionsResponse) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *AbandonPeerRequest) CloneVT() *AbandonPeerRequest {
-	if m == nil {
-		return (*AbandonPeerRequest)(nil)
-	}
-	r := new(AbandonPeerRequest)
-	r.Peer = m.Peer
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = make([]byte, len(m.unknownFields))
-		copy(r.unknownFields, m.unknownFields)
-	}
-	return r
-}
-
-func (m *AbandonPeerRequest) CloneMessageVT() proto.Message {
-	return m.CloneVT()
-}
-
-func (m *AbandonPeerResponse) CloneVT() *AbandonPeerResponse {
-	if m == nil {
-		return (*AbandonPeerResponse)(nil)
-	}
-	r := new(AbandonPeerResponse)
-	r.IsLive = m.IsLive
-	r.ReplicaCount = m.ReplicaCount
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = make([]byte, len(m.unknownFields))
-		copy(r.unknownFields, m.unknownFields)
-	}
-	return r
-}
-
-func (m *AbandonPeerResponse) CloneMessageVT() proto.Message {
-	return m.CloneVT()
-}
-
 func (m *LogPositionReport) CloneVT() *LogPositionReport {
 	if m == nil {
 		return (*LogPositionReport)(nil)
@@ -249,15 +212,10 @@ func (m *LogPositionReport) CloneVT() *LogPositionReport {
 	r.IsLeader = m.IsLeader
 	r.LastTerm = m.LastTerm
 	r.LastIndex = m.LastIndex
-	r.CommitTerm = m.CommitTerm
-	r.CommitIndex = m.CommitIndex
 	r.Region = m.Region.CloneVT()
 	r.MinReplicaId = m.MinReplicaId
 	r.IsProvisional = m.IsProvisional
 	r.TombstoneTimeline = m.TombstoneTimeline
-	r.PendingFork = m.PendingFork.CloneVT()
-	r.SupersededFork = m.SupersededFork.CloneVT()
-	r.SupersededEpoch = m.SupersededEpoch
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -368,7 +326,6 @@ func (m *HostState) CloneVT() *HostState {
 	r.SyncCount = m.SyncCount
 	r.IsSealed = m.IsSealed
 	r.LostRegionIdLimit = m.LostRegionIdLimit
-	r.IsKnownOld = m.IsKnownOld
 	r.MayHaveLostCommits = m.MayHaveLostCommits
 	r.MirroredRunId = m.MirroredRunId
 	r.ReportedRegionIdLimit = m.ReportedRegionIdLimit
@@ -376,11 +333,6 @@ func (m *HostState) CloneVT() *HostState {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.FencedNodeIds = tmpContainer
-	}
-	if rhs := m.UnprovenMarks; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
-		copy(tmpContainer, rhs)
-		r.UnprovenMarks = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -398,6 +350,7 @@ func (m *RecoveryState) CloneVT() *RecoveryState {
 		return (*RecoveryState)(nil)
 	}
 	r := new(RecoveryState)
+	r.ResumeEpoch = m.ResumeEpoch
 	if rhs := m.ExemptNodeIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -457,6 +410,11 @@ func (m *AdminCommand) CloneVT() *AdminCommand {
 		tmpContainer := make([]int64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Sizes = tmpContainer
+	}
+	if rhs := m.ReplicaIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.ReplicaIds = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -557,9 +515,6 @@ func (m *SnapshotChunkResponse) CloneVT() *SnapshotChunkResponse {
 	r := new(SnapshotChunkResponse)
 	r.SessionId = m.SessionId
 	r.IsComplete = m.IsComplete
-	r.IsForkRefused = m.IsForkRefused
-	r.PendingFork = m.PendingFork.CloneVT()
-	r.PendingTerm = m.PendingTerm
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -600,12 +555,6 @@ func (m *RaftBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.SyncMark != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SyncMark))
-		i--
-		dAtA[i] = 0x21
 	}
 	if len(m.Envelopes) > 0 {
 		i -= len(m.Envelopes)
@@ -656,12 +605,6 @@ func (m *PeerHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.SyncMark != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SyncMark))
-		i--
-		dAtA[i] = 0x79
 	}
 	if m.IsOracleUnreachable {
 		i--
@@ -1117,94 +1060,6 @@ func (m *LogPositionsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	return len(dAtA) - i, nil
 }
 
-func (m *AbandonPeerRequest) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *AbandonPeerRequest) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *AbandonPeerRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i -= len(m.unknownFields)
-		copy(dAtA[i:], m.unknownFields)
-	}
-	if len(m.Peer) > 0 {
-		i -= len(m.Peer)
-		copy(dAtA[i:], m.Peer)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Peer)))
-		i--
-		dAtA[i] = 0xa
-	}
-	return len(dAtA) - i, nil
-}
-
-func (m *AbandonPeerResponse) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *AbandonPeerResponse) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *AbandonPeerResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i -= len(m.unknownFields)
-		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.ReplicaCount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplicaCount))
-		i--
-		dAtA[i] = 0x10
-	}
-	if m.IsLive {
-		i--
-		if m.IsLive {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x8
-	}
-	return len(dAtA) - i, nil
-}
-
 func (m *LogPositionReport) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1235,31 +1090,6 @@ func (m *LogPositionReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.SupersededEpoch != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SupersededEpoch))
-		i--
-		dAtA[i] = 0x68
-	}
-	if m.SupersededFork != nil {
-		size, err := m.SupersededFork.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x62
-	}
-	if m.PendingFork != nil {
-		size, err := m.PendingFork.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x5a
-	}
 	if m.TombstoneTimeline != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TombstoneTimeline))
 		i--
@@ -1289,16 +1119,6 @@ func (m *LogPositionReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x3a
-	}
-	if m.CommitIndex != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitIndex))
-		i--
-		dAtA[i] = 0x30
-	}
-	if m.CommitTerm != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitTerm))
-		i--
-		dAtA[i] = 0x28
 	}
 	if m.LastIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastIndex))
@@ -1617,15 +1437,6 @@ func (m *HostState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.UnprovenMarks) > 0 {
-		for iNdEx := len(m.UnprovenMarks) - 1; iNdEx >= 0; iNdEx-- {
-			i -= 8
-			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.UnprovenMarks[iNdEx]))
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnprovenMarks)*8))
-		i--
-		dAtA[i] = 0x6a
-	}
 	if m.ReportedRegionIdLimit != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReportedRegionIdLimit))
 		i--
@@ -1646,16 +1457,6 @@ func (m *HostState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0x50
-	}
-	if m.IsKnownOld {
-		i--
-		if m.IsKnownOld {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x48
 	}
 	if m.LostRegionIdLimit != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostRegionIdLimit))
@@ -1750,6 +1551,11 @@ func (m *RecoveryState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ResumeEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResumeEpoch))
+		i--
+		dAtA[i] = 0x10
 	}
 	if len(m.ExemptNodeIds) > 0 {
 		var pksize2 int
@@ -1861,6 +1667,26 @@ func (m *AdminCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x78
 	}
+	if len(m.ReplicaIds) > 0 {
+		var pksize2 int
+		for _, num := range m.ReplicaIds {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.ReplicaIds {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x3a
+	}
 	if m.Merge != nil {
 		size, err := m.Merge.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1877,23 +1703,23 @@ func (m *AdminCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x28
 	}
 	if len(m.Sizes) > 0 {
-		var pksize2 int
+		var pksize4 int
 		for _, num := range m.Sizes {
-			pksize2 += protohelpers.SizeOfZigzag(uint64(num))
+			pksize4 += protohelpers.SizeOfZigzag(uint64(num))
 		}
-		i -= pksize2
-		j1 := i
+		i -= pksize4
+		j3 := i
 		for _, num := range m.Sizes {
-			x3 := (uint64(num) << 1) ^ uint64((num >> 63))
-			for x3 >= 1<<7 {
-				dAtA[j1] = uint8(uint64(x3)&0x7f | 0x80)
-				j1++
-				x3 >>= 7
+			x5 := (uint64(num) << 1) ^ uint64((num >> 63))
+			for x5 >= 1<<7 {
+				dAtA[j3] = uint8(uint64(x5)&0x7f | 0x80)
+				j3++
+				x5 >>= 7
 			}
-			dAtA[j1] = uint8(x3)
-			j1++
+			dAtA[j3] = uint8(x5)
+			j3++
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
 		i--
 		dAtA[i] = 0x22
 	}
@@ -2181,31 +2007,6 @@ func (m *SnapshotChunkResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.PendingTerm != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PendingTerm))
-		i--
-		dAtA[i] = 0x28
-	}
-	if m.PendingFork != nil {
-		size, err := m.PendingFork.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x22
-	}
-	if m.IsForkRefused {
-		i--
-		if m.IsForkRefused {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x18
-	}
 	if m.IsComplete {
 		i--
 		if m.IsComplete {
@@ -2239,9 +2040,6 @@ func (m *RaftBatch) SizeVT() (n int) {
 	l = len(m.Envelopes)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.SyncMark != 0 {
-		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2293,9 +2091,6 @@ func (m *PeerHeartbeat) SizeVT() (n int) {
 	}
 	if m.IsOracleUnreachable {
 		n += 2
-	}
-	if m.SyncMark != 0 {
-		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2435,36 +2230,6 @@ func (m *LogPositionsResponse) SizeVT() (n int) {
 	return n
 }
 
-func (m *AbandonPeerRequest) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	l = len(m.Peer)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	n += len(m.unknownFields)
-	return n
-}
-
-func (m *AbandonPeerResponse) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.IsLive {
-		n += 2
-	}
-	if m.ReplicaCount != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplicaCount))
-	}
-	n += len(m.unknownFields)
-	return n
-}
-
 func (m *LogPositionReport) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -2483,12 +2248,6 @@ func (m *LogPositionReport) SizeVT() (n int) {
 	if m.LastIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastIndex))
 	}
-	if m.CommitTerm != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommitTerm))
-	}
-	if m.CommitIndex != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommitIndex))
-	}
 	if m.Region != nil {
 		l = m.Region.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -2501,17 +2260,6 @@ func (m *LogPositionReport) SizeVT() (n int) {
 	}
 	if m.TombstoneTimeline != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TombstoneTimeline))
-	}
-	if m.PendingFork != nil {
-		l = m.PendingFork.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.SupersededFork != nil {
-		l = m.SupersededFork.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.SupersededEpoch != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.SupersededEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2652,9 +2400,6 @@ func (m *HostState) SizeVT() (n int) {
 	if m.LostRegionIdLimit != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LostRegionIdLimit))
 	}
-	if m.IsKnownOld {
-		n += 2
-	}
 	if m.MayHaveLostCommits {
 		n += 2
 	}
@@ -2663,9 +2408,6 @@ func (m *HostState) SizeVT() (n int) {
 	}
 	if m.ReportedRegionIdLimit != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReportedRegionIdLimit))
-	}
-	if len(m.UnprovenMarks) > 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.UnprovenMarks)*8)) + len(m.UnprovenMarks)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2683,6 +2425,9 @@ func (m *RecoveryState) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.ResumeEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ResumeEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2738,6 +2483,13 @@ func (m *AdminCommand) SizeVT() (n int) {
 	if m.Merge != nil {
 		l = m.Merge.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.ReplicaIds) > 0 {
+		l = 0
+		for _, e := range m.ReplicaIds {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	if m.MeasuredSize != 0 {
 		n += 1 + protohelpers.SizeOfZigzag(uint64(m.MeasuredSize))
@@ -2841,16 +2593,6 @@ func (m *SnapshotChunkResponse) SizeVT() (n int) {
 	}
 	if m.IsComplete {
 		n += 2
-	}
-	if m.IsForkRefused {
-		n += 2
-	}
-	if m.PendingFork != nil {
-		l = m.PendingFork.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.PendingTerm != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.PendingTerm))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2957,16 +2699,6 @@ func (m *RaftBatch) UnmarshalVT(dAtA []byte) error {
 				m.Envelopes = []byte{}
 			}
 			iNdEx = postIndex
-		case 4:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SyncMark", wireType)
-			}
-			m.SyncMark = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.SyncMark = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3300,16 +3032,6 @@ func (m *PeerHeartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsOracleUnreachable = bool(v != 0)
-		case 15:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SyncMark", wireType)
-			}
-			m.SyncMark = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.SyncMark = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4418,179 +4140,6 @@ func (m *LogPositionsResponse) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *AbandonPeerRequest) UnmarshalVT(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: AbandonPeerRequest: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: AbandonPeerRequest: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Peer", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Peer = string(dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *AbandonPeerResponse) UnmarshalVT(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: AbandonPeerResponse: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: AbandonPeerResponse: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsLive", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsLive = bool(v != 0)
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReplicaCount", wireType)
-			}
-			m.ReplicaCount = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ReplicaCount |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
 func (m *LogPositionReport) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
@@ -4697,44 +4246,6 @@ func (m *LogPositionReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CommitTerm", wireType)
-			}
-			m.CommitTerm = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.CommitTerm |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CommitIndex", wireType)
-			}
-			m.CommitIndex = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.CommitIndex |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 7:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Region", wireType)
@@ -4825,97 +4336,6 @@ func (m *LogPositionReport) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TombstoneTimeline |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 11:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PendingFork", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.PendingFork == nil {
-				m.PendingFork = &TimelineFork{}
-			}
-			if err := m.PendingFork.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 12:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SupersededFork", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.SupersededFork == nil {
-				m.SupersededFork = &TimelineFork{}
-			}
-			if err := m.SupersededFork.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 13:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SupersededEpoch", wireType)
-			}
-			m.SupersededEpoch = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.SupersededEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5808,26 +5228,6 @@ func (m *HostState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 9:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsKnownOld", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsKnownOld = bool(v != 0)
 		case 10:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MayHaveLostCommits", wireType)
@@ -5876,58 +5276,6 @@ func (m *HostState) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
-			}
-		case 13:
-			if wireType == 1 {
-				var v uint64
-				if (iNdEx + 8) > l {
-					return io.ErrUnexpectedEOF
-				}
-				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-				iNdEx += 8
-				m.UnprovenMarks = append(m.UnprovenMarks, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.UnprovenMarks) == 0 {
-					m.UnprovenMarks = make([]uint64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint64
-					if (iNdEx + 8) > l {
-						return io.ErrUnexpectedEOF
-					}
-					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-					iNdEx += 8
-					m.UnprovenMarks = append(m.UnprovenMarks, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field UnprovenMarks", wireType)
 			}
 		default:
 			iNdEx = preIndex
@@ -6055,6 +5403,25 @@ func (m *RecoveryState) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ExemptNodeIds", wireType)
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResumeEpoch", wireType)
+			}
+			m.ResumeEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ResumeEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -6415,6 +5782,82 @@ func (m *AdminCommand) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.ReplicaIds = append(m.ReplicaIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.ReplicaIds) == 0 {
+					m.ReplicaIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.ReplicaIds = append(m.ReplicaIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplicaIds", wireType)
+			}
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MeasuredSize", wireType)
@@ -7062,81 +6505,6 @@ func (m *SnapshotChunkResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsComplete = bool(v != 0)
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsForkRefused", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsForkRefused = bool(v != 0)
-		case 4:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PendingFork", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.PendingFork == nil {
-				m.PendingFork = &TimelineFork{}
-			}
-			if err := m.PendingFork.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PendingTerm", wireType)
-			}
-			m.PendingTerm = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.PendingTerm |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

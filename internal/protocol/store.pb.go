@@ -1076,9 +1076,7 @@ func (x *WriteRequest) GetCommands() []*RegionCommand {
 type WriteResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each command.
-	Results []*CommandResult `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
-	// The SyncMark of the store and of its peers, by node ID, after the commands.
-	SyncMarks     map[uint64]uint64 `protobuf:"bytes,2,rep,name=sync_marks,json=syncMarks,proto3" json:"sync_marks,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	Results       []*CommandResult `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1116,13 +1114,6 @@ func (*WriteResponse) Descriptor() ([]byte, []int) {
 func (x *WriteResponse) GetResults() []*CommandResult {
 	if x != nil {
 		return x.Results
-	}
-	return nil
-}
-
-func (x *WriteResponse) GetSyncMarks() map[uint64]uint64 {
-	if x != nil {
-		return x.SyncMarks
 	}
 	return nil
 }
@@ -2063,14 +2054,9 @@ const file_store_proto_rawDesc = "" +
 	"\x18aborted_start_timestamps\x18\x05 \x03(\x04R\x16abortedStartTimestamps\x12=\n" +
 	"\x10earlier_outcomes\x18\x06 \x03(\v2\x12.tessel.ResolutionR\x0fearlierOutcomes\"A\n" +
 	"\fWriteRequest\x121\n" +
-	"\bcommands\x18\x01 \x03(\v2\x15.tessel.RegionCommandR\bcommands\"\xc3\x01\n" +
+	"\bcommands\x18\x01 \x03(\v2\x15.tessel.RegionCommandR\bcommands\"F\n" +
 	"\rWriteResponse\x12/\n" +
-	"\aresults\x18\x01 \x03(\v2\x15.tessel.CommandResultR\aresults\x12C\n" +
-	"\n" +
-	"sync_marks\x18\x02 \x03(\v2$.tessel.WriteResponse.SyncMarksEntryR\tsyncMarks\x1a<\n" +
-	"\x0eSyncMarksEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\">\n" +
+	"\aresults\x18\x01 \x03(\v2\x15.tessel.CommandResultR\aresultsJ\x04\b\x02\x10\x03\">\n" +
 	"\x0eReserveRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\x04R\bpriority\"\x11\n" +
@@ -2162,7 +2148,7 @@ func file_store_proto_rawDescGZIP() []byte {
 }
 
 var file_store_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_store_proto_goTypes = []any{
 	(CommandStatus)(0),             // 0: tessel.CommandStatus
 	(*TransactionRef)(nil),         // 1: tessel.TransactionRef
@@ -2194,11 +2180,10 @@ var file_store_proto_goTypes = []any{
 	(*LocksResponse)(nil),          // 27: tessel.LocksResponse
 	(*CollectGarbageRequest)(nil),  // 28: tessel.CollectGarbageRequest
 	(*CollectGarbageResponse)(nil), // 29: tessel.CollectGarbageResponse
-	nil,                            // 30: tessel.WriteResponse.SyncMarksEntry
-	(*Span)(nil),                   // 31: tessel.Span
-	(*RegionError)(nil),            // 32: tessel.RegionError
-	(*RegionRoute)(nil),            // 33: tessel.RegionRoute
-	(ReplicaRead)(0),               // 34: tessel.ReplicaRead
+	(*Span)(nil),                   // 30: tessel.Span
+	(*RegionError)(nil),            // 31: tessel.RegionError
+	(*RegionRoute)(nil),            // 32: tessel.RegionRoute
+	(ReplicaRead)(0),               // 33: tessel.ReplicaRead
 }
 var file_store_proto_depIdxs = []int32{
 	1,  // 0: tessel.Commit.transaction:type_name -> tessel.TransactionRef
@@ -2206,7 +2191,7 @@ var file_store_proto_depIdxs = []int32{
 	1,  // 2: tessel.ExtendLock.transaction:type_name -> tessel.TransactionRef
 	6,  // 3: tessel.Resolve.resolutions:type_name -> tessel.Resolution
 	6,  // 4: tessel.ResolutionBatch.resolutions:type_name -> tessel.Resolution
-	31, // 5: tessel.Collect.dropped_spans:type_name -> tessel.Span
+	30, // 5: tessel.Collect.dropped_spans:type_name -> tessel.Span
 	2,  // 6: tessel.Command.prewrite:type_name -> tessel.Prewrite
 	3,  // 7: tessel.Command.commit:type_name -> tessel.Commit
 	4,  // 8: tessel.Command.rollback:type_name -> tessel.Rollback
@@ -2214,33 +2199,32 @@ var file_store_proto_depIdxs = []int32{
 	7,  // 10: tessel.Command.resolve:type_name -> tessel.Resolve
 	9,  // 11: tessel.Command.collect:type_name -> tessel.Collect
 	0,  // 12: tessel.CommandResult.status:type_name -> tessel.CommandStatus
-	32, // 13: tessel.CommandResult.region_error:type_name -> tessel.RegionError
+	31, // 13: tessel.CommandResult.region_error:type_name -> tessel.RegionError
 	10, // 14: tessel.RegionCommand.command:type_name -> tessel.Command
-	31, // 15: tessel.RegionCommand.span:type_name -> tessel.Span
+	30, // 15: tessel.RegionCommand.span:type_name -> tessel.Span
 	6,  // 16: tessel.RegionCommand.earlier_outcomes:type_name -> tessel.Resolution
 	12, // 17: tessel.WriteRequest.commands:type_name -> tessel.RegionCommand
 	11, // 18: tessel.WriteResponse.results:type_name -> tessel.CommandResult
-	30, // 19: tessel.WriteResponse.sync_marks:type_name -> tessel.WriteResponse.SyncMarksEntry
-	31, // 20: tessel.ReserveSpansRequest.spans:type_name -> tessel.Span
-	31, // 21: tessel.ReadRejection.spans:type_name -> tessel.Span
-	33, // 22: tessel.ReadRejection.routes:type_name -> tessel.RegionRoute
-	34, // 23: tessel.RowsRequest.replica_read:type_name -> tessel.ReplicaRead
-	31, // 24: tessel.RowsRequest.spans:type_name -> tessel.Span
-	19, // 25: tessel.RowsResponse.rejection:type_name -> tessel.ReadRejection
-	1,  // 26: tessel.OutcomesRequest.transactions:type_name -> tessel.TransactionRef
-	0,  // 27: tessel.OutcomesResponse.statuses:type_name -> tessel.CommandStatus
-	19, // 28: tessel.OutcomesResponse.rejection:type_name -> tessel.ReadRejection
-	31, // 29: tessel.LocksRequest.spans:type_name -> tessel.Span
-	26, // 30: tessel.LocksResponse.locks:type_name -> tessel.LockInfo
-	19, // 31: tessel.LocksResponse.rejection:type_name -> tessel.ReadRejection
-	31, // 32: tessel.CollectGarbageRequest.spans:type_name -> tessel.Span
-	31, // 33: tessel.CollectGarbageRequest.dropped_spans:type_name -> tessel.Span
-	19, // 34: tessel.CollectGarbageResponse.rejection:type_name -> tessel.ReadRejection
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	30, // 19: tessel.ReserveSpansRequest.spans:type_name -> tessel.Span
+	30, // 20: tessel.ReadRejection.spans:type_name -> tessel.Span
+	32, // 21: tessel.ReadRejection.routes:type_name -> tessel.RegionRoute
+	33, // 22: tessel.RowsRequest.replica_read:type_name -> tessel.ReplicaRead
+	30, // 23: tessel.RowsRequest.spans:type_name -> tessel.Span
+	19, // 24: tessel.RowsResponse.rejection:type_name -> tessel.ReadRejection
+	1,  // 25: tessel.OutcomesRequest.transactions:type_name -> tessel.TransactionRef
+	0,  // 26: tessel.OutcomesResponse.statuses:type_name -> tessel.CommandStatus
+	19, // 27: tessel.OutcomesResponse.rejection:type_name -> tessel.ReadRejection
+	30, // 28: tessel.LocksRequest.spans:type_name -> tessel.Span
+	26, // 29: tessel.LocksResponse.locks:type_name -> tessel.LockInfo
+	19, // 30: tessel.LocksResponse.rejection:type_name -> tessel.ReadRejection
+	30, // 31: tessel.CollectGarbageRequest.spans:type_name -> tessel.Span
+	30, // 32: tessel.CollectGarbageRequest.dropped_spans:type_name -> tessel.Span
+	19, // 33: tessel.CollectGarbageResponse.rejection:type_name -> tessel.ReadRejection
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_store_proto_init() }
@@ -2263,7 +2247,7 @@ func file_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_store_proto_rawDesc), len(file_store_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   30,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"tessel/internal/protocol"
 )
 
@@ -16,6 +18,7 @@ const (
 	commandForgetMerge    = protocol.AdminCommandKind_ADMIN_COMMAND_KIND_FORGET_MERGE
 	commandFreeze         = protocol.AdminCommandKind_ADMIN_COMMAND_KIND_FREEZE
 	commandUnfreeze       = protocol.AdminCommandKind_ADMIN_COMMAND_KIND_UNFREEZE
+	commandResume         = protocol.AdminCommandKind_ADMIN_COMMAND_KIND_RESUME
 )
 
 // checkAdminCommand returns the rejection of command in state, or nil. It runs at proposal and at apply.
@@ -54,6 +57,10 @@ func (h *Host) proposeAdminCommand(ctx context.Context, regionID protocol.Region
 // the replica cannot continue.
 func (a *applier) applyAdminCommand(command *protocol.AdminCommand) bool {
 	r := a.replica
+	if command.Kind == commandResume {
+		a.results = append(a.results, Result{})
+		return a.applyResumption(command.ReplicaIds)
+	}
 	err := checkAdminCommand(r.state, command)
 	if a.results = append(a.results, Result{Err: err}); err != nil {
 		a.commit(nil)
@@ -65,7 +72,7 @@ func (a *applier) applyAdminCommand(command *protocol.AdminCommand) bool {
 		a.applySplit(command)
 		return true
 	case commandChangeReplicas:
-		return a.applyChangeReplicas(command.Regions[0])
+		return a.applyMembership(&protocol.RegionState{Region: command.Regions[0]}, []*raftpb.ConfChangeV2{newConfChange(state.Region, command.Regions[0])})
 	case commandCommitMerge:
 		return a.applyMerge(command)
 	case commandBeginMerge:

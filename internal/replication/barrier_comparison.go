@@ -15,7 +15,7 @@ package replication
 // reportLastIndexLocked returns an index that no entry which the replica has ever acknowledged, and
 // which is committed, exceeds. It returns 0 if the replica cannot tell, or if readerTerm is in another timeline.
 func (r *Replica) reportLastIndexLocked(readerTerm uint64) uint64 {
-	if r.isStopped || getTimeline(readerTerm) != getTimeline(r.term) || r.recovery != nil && !r.recovery.hasRegained(r.log.getLastPosition()) {
+	if r.isStopped || getTimeline(readerTerm) != getTimeline(r.term) || !r.recovery.mayVoteFor(r.log.getLastPosition()) {
 		return 0
 	}
 	return r.log.lastIndex

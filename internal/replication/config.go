@@ -37,14 +37,9 @@ type Config struct {
 	// ResolveAddress returns the address of a node, and must not block. It is not needed for a node
 	// that has sent this one a heartbeat.
 	ResolveAddress func(protocol.NodeID) (address string, isKnown bool)
-	// IsReplaced, if not nil, reports whether a new node has taken over the address of a node, whose disk
-	// is then lost. It must not block.
-	IsReplaced func(protocol.NodeID) bool
-	// FindLostSyncs, if not nil, reports whether another node has received a protocol.SyncMark of this one that
-	// follows one of diskMarks in its run.
-	FindLostSyncs func(ctx context.Context, diskMarks []uint64) (*protocol.FindLostSyncsResponse, error)
-	// HasRoutingTable makes replicas wait for replaced and abandoned voters too, until Host.PermitNewTimelines.
-	HasRoutingTable bool
+	// IsAbandoned, if not nil, reports whether an operator has abandoned a node. The host then ignores its messages, so
+	// that a node which was only paused hears of no removal, and keeps its rows. It must not block.
+	IsAbandoned func(protocol.NodeID) bool
 	// FirstNewRegionID is above the ID of each region that existed before this process started, so the disk
 	// cannot have lost any state of the regions from it on. 0 means that no such bound is known.
 	FirstNewRegionID protocol.RegionID
@@ -55,7 +50,7 @@ type Config struct {
 	// counter then proves nothing, and FirstNewRegionID may be too low.
 	IsCounterUnverified bool
 	Mirror              MirrorDirectory
-	// SaveRows, if not nil, durably copies the data of a replica that may have diverged, before that is deleted.
+	// SaveRows, if not nil, durably copies the data of a replica that has diverged, before that is deleted.
 	SaveRows func(*protocol.RegionDescriptor) (path string, err error)
 	// GetTimestamp returns an oracle timestamp issued after the call began. It may be nil if no
 	// proposal sets NeedsCommitTimestamp.

@@ -26,10 +26,6 @@ type mirrorState struct{ runID, syncCount uint64 }
 type startProof struct {
 	// isComplete means that the disk has all of them.
 	isComplete bool
-	// isKnownOld means that the mirror has counted one that the disk lacks.
-	isKnownOld bool
-	// diskMark is the last of them that the disk has.
-	diskMark protocol.SyncMark
 	// fencedNodeIDs are the nodes that took part in none of the missing ones.
 	fencedNodeIDs []uint64
 }
@@ -52,7 +48,7 @@ func (p startProof) deriveRecoveryState(unfinished *protocol.RecoveryState) *pro
 	if p.isComplete {
 		return unfinished
 	}
-	return &protocol.RecoveryState{ExemptNodeIds: slices.DeleteFunc(slices.Clone(p.fencedNodeIDs), func(id uint64) bool {
+	return &protocol.RecoveryState{ResumeEpoch: unfinished.GetResumeEpoch(), ExemptNodeIds: slices.DeleteFunc(slices.Clone(p.fencedNodeIDs), func(id uint64) bool {
 		return unfinished != nil && !slices.Contains(unfinished.ExemptNodeIds, id)
 	})}
 }
@@ -61,10 +57,6 @@ func (p startProof) deriveRecoveryState(unfinished *protocol.RecoveryState) *pro
 type diskProof struct {
 	// state is written with every group commit. logWriter.mutex guards SyncCount, FencedNodeIds and MayHaveLostCommits.
 	state *protocol.HostState
-	// syncMark is the protocol.SyncMark of the last completed sync.
-	syncMark atomic.Uint64
-	// isKnownOld is the next value of IsKnownOld.
-	isKnownOld atomic.Bool
 	// mirror is nil if the node has none.
 	mirror vfs.File
 	// isRegionIDLimitUnverified means that LostRegionIdLimit may come from a meta group that has lost state.
@@ -97,27 +89,15 @@ func (d *diskProof) load(config *Config) (startProof, error) {
 	proof := findProof(stored, mirror, config.RecordDiskCounter != nil && !config.IsCounterUnverified)
 	d.state = &protocol.HostState{
 		FormatVersion: formatVersion, NodeId: uint64(config.NodeID), Incarnation: stored.Incarnation + 1, RunId: generateRunID(), MirroredRunId: mirror.runID,
-		FencedNodeIds: proof.fencedNodeIDs, LostRegionIdLimit: max(stored.LostRegionIdLimit, stored.ReportedRegionIdLimit), IsKnownOld: stored.IsKnownOld,
-		MayHaveLostCommits: stored.MayHaveLostCommits, UnprovenMarks: stored.UnprovenMarks,
+		FencedNodeIds: proof.fencedNodeIDs, LostRegionIdLimit: max(stored.LostRegionIdLimit, stored.ReportedRegionIdLimit),
+		MayHaveLostCommits: stored.MayHaveLostCommits,
 	}
 	if !proof.isComplete {
-		proof.diskMark = protocol.NewSyncMark(stored.Incarnation, stored.SyncCount)
-		proof.isKnownOld, d.state.MayHaveLostCommits = mirror.syncCount != 0, true
+		d.state.MayHaveLostCommits = true
 		d.state.LostRegionIdLimit = max(d.state.LostRegionIdLimit, cmp.Or(uint64(config.FirstNewRegionID), math.MaxUint64))
 		config.Logger.Info("the node has no proof that its disk is current, so its replicas ask the other voters", "fenced_node_ids", proof.fencedNodeIDs)
 	}
 	return proof, nil
-}
-
-// recordStart keeps what is known of the earlier starts only if one of their recoveries is unfinished.
-func (d *diskProof) recordStart(proof startProof, hasUnfinishedRecovery bool) {
-	if !hasUnfinishedRecovery {
-		d.state.IsKnownOld, d.state.UnprovenMarks = false, nil
-	}
-	if !proof.isComplete {
-		d.state.UnprovenMarks = append(d.state.UnprovenMarks, uint64(proof.diskMark))
-	}
-	d.isKnownOld.Store(d.state.IsKnownOld || proof.isKnownOld)
 }
 
 func (d *diskProof) openMirror(config *Config) (mirror mirrorState, err error) {
@@ -141,14 +121,13 @@ func (d *diskProof) openMirror(config *Config) (mirror mirrorState, err error) {
 // countSync adds the state to a batch that is about to be synced, and returns the count for writeMirror.
 func (d *diskProof) countSync(batch *pebble.Batch) (syncCount uint64) {
 	d.state.SyncCount++
-	d.state.ReportedRegionIdLimit, d.state.IsKnownOld = d.reportedRegionIDLimit.Load(), d.isKnownOld.Load()
+	d.state.ReportedRegionIdLimit = d.reportedRegionIDLimit.Load()
 	putRecord(batch, makeHostStateKey(), d.state)
 	return d.state.SyncCount
 }
 
-// writeMirror also sets syncMark. It must follow the sync, and precede the messages that depend on it.
+// writeMirror must follow the sync, and precede the messages that depend on it.
 func (d *diskProof) writeMirror(syncCount uint64) {
-	d.syncMark.Store(uint64(protocol.NewSyncMark(d.state.Incarnation, syncCount)))
 	if d.mirror != nil {
 		content := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(make([]byte, 0, mirrorSize), d.state.RunId), syncCount)
 		_, err := d.mirror.WriteAt(content, 0)

@@ -1,13 +1,12 @@
 package replication
 
 import (
-	"sync/atomic"
-
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// A region that has resumed without a voter is in a new timeline, whose log may lack entries that the voter has
-// applied. Raft would not notice: a follower acknowledges its whole committed log without comparing it.
+// The log of a resumed region may lack entries that one of its replicas has applied: a survivor's, if a majority was
+// lost, or those of a store that a release before 0.3.0 had abandoned and left a voter. Raft would not notice, because
+// a follower acknowledges its whole committed log without comparing it.
 
 // mayHaveDivergedLocked reports whether the replica has applied no entry of its term's timeline.
 func (r *Replica) mayHaveDivergedLocked() bool {
@@ -52,26 +51,4 @@ func (r *Replica) stopDivergedLocked(leaderTerm uint64) {
 			}
 		}
 	})
-}
-
-// noteTimeline records a term or an epoch that the owner of some of the replica's keys has reached.
-func (r *Replica) noteTimeline(termOrEpoch uint64) {
-	raiseValue(&r.knownTimeline, getTimeline(termOrEpoch))
-}
-
-func raiseValue(target *atomic.Uint64, value uint64) {
-	for known := target.Load(); known < value && !target.CompareAndSwap(known, value); {
-		known = target.Load()
-	}
-}
-
-// saveRowsIfDiverged precedes the deletion of a replica. The caller has the ownership.
-func (r *Replica) saveRowsIfDiverged() (err error) {
-	r.mutex.Lock()
-	mayHaveDiverged := max(r.knownTimeline.Load(), getTimeline(r.term)) > max(r.getAppliedTimeline(), getTimeline(r.state.Region.Epoch))
-	r.mutex.Unlock()
-	if mayHaveDiverged && !r.areRowsSaved {
-		_, err = r.saveRows()
-	}
-	return err
 }

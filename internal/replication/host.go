@@ -32,12 +32,6 @@ type Host struct {
 	incarnation      uint64
 	disk             diskProof
 	isFenceChangeDue syncutil.Signal
-	// clockTerm is 0 until PermitNewTimelines, and then the first term of the timeline that stands for the current time.
-	clockTerm atomic.Uint64
-	// newForkTimeline is the latest timeline of the forks that replicas have met since SupersedeForks, or 0.
-	newForkTimeline atomic.Uint64
-	// removedForks holds the pending forks of the replicas that this process has destroyed.
-	removedForks pendingForkList
 	// originID is that of the descriptors of all replicas, or nil before the first.
 	originID atomic.Pointer[uint64]
 	// mayHaveQuarantine is false until a replica is quarantined.
@@ -111,13 +105,13 @@ func Open(config Config) (*Host, error) {
 	protocol.PeerHeartbeats.Handle(config.Server, h.handleHeartbeat)
 	protocol.ConfirmTerms.Handle(config.Server, guardHandler(h, h.handleConfirmTerms))
 	protocol.ReportLogPositions.Handle(config.Server, guardHandler(h, h.handleReportLogPositions))
-	protocol.AbandonPeer.Handle(config.Server, h.handleAbandonPeer)
 	protocol.CheckMerge.Handle(config.Server, guardHandler(h, h.handleCheckMerge))
 	protocol.SendSnapshotChunk.Handle(config.Server, guardHandler(h, h.receiver.handleChunk))
 	if config.GetTimestamp != nil {
 		protocol.RelayTimestamp.Handle(config.Server, h.handleRelayTimestamp)
 	}
 	h.registerIdentityHandlers()
+	h.registerResumptionHandlers()
 	for range config.WorkerCount {
 		h.startTask(h.runWorker)
 	}
@@ -155,7 +149,6 @@ func (h *Host) loadReplicas() error {
 	}
 	h.logWriter.initialize(h, sequences)
 	hasUnfinishedRecovery := slices.ContainsFunc(storedReplicas, func(stored *storedReplica) bool { return stored.vote.Recovery != nil })
-	h.disk.recordStart(proof, hasUnfinishedRecovery)
 	h.disk.isRegionIDLimitUnverified = h.config.IsCounterUnverified && !proof.isComplete || hasUnfinishedRecovery
 	batch := engine.NewBatch()
 	for _, stored := range storedReplicas {

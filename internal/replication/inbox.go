@@ -70,7 +70,7 @@ func (b *inbox) close() {
 }
 
 func (h *Host) handleRaftBatch(batch *protocol.RaftBatch, path *transport.ReplyPath) {
-	if protocol.NodeID(batch.ToNodeId) != h.config.NodeID || h.ctx.Err() != nil {
+	if protocol.NodeID(batch.ToNodeId) != h.config.NodeID || h.ctx.Err() != nil || h.isAbandoned(protocol.NodeID(batch.FromNodeId)) {
 		return
 	}
 	source := h.peers.getPeer(protocol.NodeID(batch.FromNodeId))
@@ -79,7 +79,6 @@ func (h *Host) handleRaftBatch(batch *protocol.RaftBatch, path *transport.ReplyP
 		source.replyPath, source.replyDeadline = path, h.getTick()+replyPathTicks
 		source.outboxMutex.Unlock()
 	}
-	source.raiseSyncMark(batch.SyncMark)
 	h.receiveEnvelopes(source, batch.Envelopes)
 }
 
@@ -130,20 +129,16 @@ func (r *Replica) stepLocked(e *envelope, output *dispatcher) {
 		r.stepLocalLocked(e.message)
 		return
 	}
-	if e.peer.liveness.isFenced.Load() || r.isInForkLocked(e.peer, uint64(e.epoch)) {
+	if e.peer.liveness.isFenced.Load() {
 		return
 	} else if e.kind == replicaRemoved || e.kind == regionMerged {
-		if r.noteTimeline(uint64(e.epoch)); e.kind == regionMerged || e.epoch > r.epoch && !r.mayBeForkLocked(e.epoch) {
+		if e.kind == regionMerged || e.epoch > r.epoch {
 			r.startRemovalLocked(e.kind == regionMerged)
 		}
 		return
 	}
 	sender := r.identifySenderLocked(e, output)
 	if sender == nil {
-		return
-	} else if r.needsComparisonLocked(e) {
-		r.uncomparedPeer = e.peer
-		r.wakeLocked()
 		return
 	} else if r.recovery.isWaiting() {
 		if e.kind == raftMessage && len(r.recovery.listAwaited()) > 0 {

@@ -36,8 +36,6 @@ type liveness struct {
 	isDiskSlow, isLinkSlow, isOracleUnreachable atomic.Bool
 	// isFenced is set while the host drops the peer's Raft messages, and follows needsFence. A fenced peer is suspected.
 	isFenced, needsFence atomic.Bool
-	// isAbandoned is set by an operator's command, and cleared by the peer's next heartbeat.
-	isAbandoned atomic.Bool
 	// scope bounds the calls to the peer. The ticker replaces it when the peer becomes suspected.
 	scope atomic.Pointer[callScope]
 
@@ -86,16 +84,14 @@ func (h *Host) isDiskSlow(p *peer) bool {
 func (h *Host) isResponsive(p *peer) bool { return p.isLive() && !h.isDiskSlow(p) && !h.isLinkSlow(p) }
 
 func (h *Host) handleHeartbeat(heartbeat *protocol.PeerHeartbeat) {
-	if protocol.NodeID(heartbeat.ToNodeId) != h.config.NodeID {
+	if protocol.NodeID(heartbeat.ToNodeId) != h.config.NodeID || h.isAbandoned(protocol.NodeID(heartbeat.FromNodeId)) {
 		return
 	}
 	p := h.peers.getPeer(protocol.NodeID(heartbeat.FromNodeId))
 	p.learnedAddress.Store(&heartbeat.FromAddress)
-	p.raiseSyncMark(heartbeat.SyncMark)
 	h.receiveEnvelopes(p, heartbeat.Envelopes)
 	p.prefetchReports()
 	l := &p.liveness
-	l.isAbandoned.Store(false)
 	l.isDiskSlow.Store(heartbeat.IsDiskSlow)
 	l.isLinkSlow.Store(heartbeat.IsLinkSlow)
 	l.isOracleUnreachable.Store(heartbeat.IsOracleUnreachable)
@@ -192,7 +188,6 @@ func (d *failureDetector) checkPeer(p *peer, now, timeout tick) {
 			IsUsable:            !isSilent && !h.isStalled(now),
 			ExpectsHeartbeats:   sharesRegion,
 			Envelopes:           p.takeBackgroundEnvelopes(),
-			SyncMark:            h.disk.syncMark.Load(),
 			IsDiskSlow:          h.isDiskSlow(nil),
 			SendTime:            int64(time.Since(h.startTime)),
 			ClockOffset:         int64(clockOffset),

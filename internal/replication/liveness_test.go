@@ -233,20 +233,6 @@ func TestSlowDisksOfAllVotersCauseNoElection(t *testing.T) {
 	})
 }
 
-func TestRestartDoesNotWaitForReplacedVoter(t *testing.T) {
-	runVoters(t, func(t *testing.T, c *testCluster) {
-		c.configure = func(config *Config) {
-			config.IsReplaced = func(id protocol.NodeID) bool { return id == c.nodes[0].id }
-		}
-		c.increment(makeKey(0))
-		c.crash(0)
-		c.restart(1)
-		start := time.Now()
-		c.increment(makeKey(0))
-		require.Less(t, time.Since(start), failoverTime)
-	})
-}
-
 func TestH42EmptyDiskAtOldAddressDoesNotVote(t *testing.T) {
 	runVoters(t, func(t *testing.T, c *testCluster) {
 		c.isolate(2)
@@ -261,11 +247,13 @@ func TestH42EmptyDiskAtOldAddressDoesNotVote(t *testing.T) {
 		time.Sleep(longOutage)
 		require.Zero(t, c.countLeaders(1, 2))
 
-		c.configure = func(config *Config) { config.IsReplaced = func(id protocol.NodeID) bool { return id == oldID } }
 		c.start(0)
+		time.Sleep(longOutage)
+		require.Zero(t, c.countLeaders(0, 1, 2))
+		c.resumeRegion(0, 2)
 		c.waitUntil("the voter is replaced", func() bool {
 			leaderIndex, _ := c.waitForLeader(makeKey(0))
-			_, err := c.getHost(leaderIndex).MoveReplica(t.Context(), firstRegionID, oldID, node.id)
+			_, err := c.getHost(leaderIndex).MoveReplica(t.Context(), firstRegionID, 0, node.id)
 			return err == nil
 		})
 		require.Equal(t, expected, c.read(1, makeKey(0)))

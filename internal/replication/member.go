@@ -37,8 +37,6 @@ type member struct {
 	notices       commitNotices
 	// isWaiting is true if the member's last message was replicaWaiting. A leader then does not count on it.
 	isWaiting bool
-	// hasRefusedFork is true if the member's last snapshot has failed with errForkRefused.
-	hasRefusedFork bool
 	// isLagging is true while the member is in Host.lagging or in the hands of its sampler.
 	isLagging bool
 }
@@ -65,9 +63,6 @@ func (r *Replica) setMembersLocked(region *protocol.RegionDescriptor) {
 	countMembers(members, 1)
 	countMembers(r.members, -1)
 	r.members, r.voters = members, newVoterSets(region)
-	if r.excludedVoter != nil {
-		r.voters = voterSets{r.self, r.self}
-	}
 }
 
 func countMembers(members []*member, delta int64) {

@@ -65,7 +65,6 @@ func (h *Host) Merge(
 	}
 	merged := leftRegion.CloneVT()
 	merged.EndKey, merged.Epoch = rightRegion.EndKey, max(leftRegion.Epoch, rightRegion.Epoch)+1
-	merged.Fork = mergeForks(leftRegion.Fork, rightRegion.Fork)
 	err = h.proposeAdminCommand(ctx, leftID, &protocol.AdminCommand{
 		Kind: commandCommitMerge, Epoch: leftRegion.Epoch, Merge: merge, Regions: []*protocol.RegionDescriptor{merged},
 	})

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
 	"tessel/internal/protocol"
@@ -124,10 +125,7 @@ func (r *Replica) prepareMoveStep(ctx context.Context, region, next *protocol.Re
 			return newUnavailableError(r.regionID, "no voter can take over the leadership")
 		}
 	}
-	if (isJoint(next) || len(next.Replicas) > len(region.Replicas)) && getTimeline(region.Epoch) < h.newForkTimeline.Load() {
-		// A move to a node of the fork could cost the region the quorum with which it supersedes that.
-		return newUnavailableError(r.regionID, "the node has yet to supersede a region that has resumed on old disks")
-	} else if !isJoint(next) {
+	if !isJoint(next) {
 		return nil
 	}
 	return r.waitUntil(ctx, func() (bool, error) { return r.checkJointConsensusLocked(next) })
@@ -148,8 +146,6 @@ func (r *Replica) checkJointConsensusLocked(next *protocol.RegionDescriptor) (bo
 		return false, newUnavailableError(r.regionID, "the new voters would have no live majority")
 	} else if incoming == nil {
 		return true, nil
-	} else if r.findMember(incoming.ReplicaId).hasRefusedFork {
-		return false, newUnavailableError(r.regionID, errForkRefused.Error())
 	}
 	// The learner follows the log while Config.AwaitLearner delays the end of its snapshot.
 	return r.findMember(incoming.ReplicaId).snapshotIndex == 0 && r.isCaughtUpLocked(incoming.ReplicaId, maxPromotionLag), nil
@@ -162,21 +158,21 @@ func (r *Replica) isCaughtUpLocked(replicaID uint64, maxLag int64) bool {
 		r.log.estimateSizeAfter(progress.Match) <= maxLag
 }
 
-// applyChangeReplicas returns false if the change removes this replica.
-func (a *applier) applyChangeReplicas(region *protocol.RegionDescriptor) bool {
+// applyMembership takes the changes that lead Raft's configuration to state. It returns false if they remove this replica.
+func (a *applier) applyMembership(state *protocol.RegionState, changes []*raftpb.ConfChangeV2) bool {
 	r := a.replica
-	if region.FindReplica(r.host.config.NodeID) == nil {
+	if state.Region.FindReplica(r.host.config.NodeID) == nil {
 		r.stop()
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		r.startRemovalLocked(false)
 		return false
 	}
-	state := &protocol.RegionState{Region: region}
 	a.commitState(state, func() {
-		r.endExclusionLocked()
 		oldMembers := r.members
-		r.raft.ApplyConfChange(newConfChange(r.state.Region, region))
+		for _, change := range changes {
+			r.raft.ApplyConfChange(change)
+		}
 		r.setStateLocked(state)
 		for _, m := range oldMembers {
 			if r.isLeader() && r.findMember(m.replicaID) == nil {

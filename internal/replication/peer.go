@@ -35,11 +35,6 @@ type peer struct {
 	isPrefetchRequested atomic.Bool
 	// hasReportedRegionIDLimit is true once a response has had a region_id_limit.
 	hasReportedRegionIDLimit atomic.Bool
-	// syncMark is the highest protocol.SyncMark in the node's messages, or 0.
-	syncMark atomic.Uint64
-	// replacementCheck runs checkForLostSyncs once the node is replaced, and then sets isReplacementChecked.
-	replacementCheck     sync.Once
-	isReplacementChecked atomic.Bool
 	// prefetchedReports is nil until it has succeeded.
 	prefetchedReports atomic.Pointer[protocol.LogPositionsResponse]
 
@@ -104,10 +99,8 @@ func (t *peerTable) listPeers() []*peer {
 // isLive is true for a nil peer, which stands for the local node.
 func (p *peer) isLive() bool { return p == nil || !p.liveness.isSuspected.Load() }
 
-// isReplaced reports whether the node is gone for good, with its disk.
-func (p *peer) isReplaced() bool {
-	isReplaced := p.host.config.IsReplaced
-	return isReplaced != nil && isReplaced(p.nodeID)
+func (h *Host) isAbandoned(nodeID protocol.NodeID) bool {
+	return h.config.IsAbandoned != nil && h.config.IsAbandoned(nodeID)
 }
 
 // getAddress prefers the address from heartbeats while they arrive. It returns "" if none is known.
@@ -122,7 +115,7 @@ func (p *peer) getAddress() string {
 }
 
 func (p *peer) flushLocked() {
-	batch := &protocol.RaftBatch{FromNodeId: uint64(p.host.config.NodeID), ToNodeId: uint64(p.nodeID), Envelopes: p.outbox, SyncMark: p.host.disk.syncMark.Load()}
+	batch := &protocol.RaftBatch{FromNodeId: uint64(p.host.config.NodeID), ToNodeId: uint64(p.nodeID), Envelopes: p.outbox}
 	isReplied := p.host.getTick() < p.replyDeadline && protocol.RaftBatches.Reply(p.replyPath, batch)
 	if !isReplied {
 		if address := p.getAddress(); address != "" {

@@ -304,9 +304,13 @@ func encodeAdminEntry(region *protocol.RegionDescriptor, command *protocol.Admin
 	if command.Kind != commandChangeReplicas {
 		return &raftpb.Entry{Data: append([]byte{adminFormat}, data...)}
 	}
-	change := newConfChange(region, command.Regions[0])
-	change.Context = data
-	data, err = proto.Marshal(change)
+	return encodeConfChangeEntry(newConfChange(region, command.Regions[0]), data)
+}
+
+// encodeConfChangeEntry takes an encoded protocol.AdminCommand.
+func encodeConfChangeEntry(change *raftpb.ConfChangeV2, command []byte) *raftpb.Entry {
+	change.Context = command
+	data, err := proto.Marshal(change)
 	mustSucceed(err, "encode a membership change")
 	return &raftpb.Entry{Type: raftpb.EntryConfChangeV2.Enum(), Data: data}
 }

@@ -16,23 +16,10 @@ import (
 const reportTimeout = 2 * time.Second
 
 func (r *Replica) getRecoveryInputLocked() recoveryInput {
-	return recoveryInput{region: r.state.Region, term: r.term, last: r.log.getLastPosition(), getClockTerm: r.host.clockTerm.Load, getPeerState: r.host.getPeerState}
+	return recoveryInput{region: r.state.Region, term: r.term, last: r.log.getLastPosition(), isLive: r.host.isPeerLive}
 }
 
-func (h *Host) getPeerState(nodeID protocol.NodeID) peerState {
-	switch p := h.peers.getPeer(nodeID); {
-	case p.isLive():
-		return peerLive
-	case !h.mayStartTimeline():
-		return peerSilent
-	case p.liveness.isAbandoned.Load():
-		return peerAbandoned
-	case p.isReplaced() && h.maySkipReplacedPeer(p):
-		return peerReplaced
-	default:
-		return peerSilent
-	}
-}
+func (h *Host) isPeerLive(nodeID protocol.NodeID) bool { return h.peers.getPeer(nodeID).isLive() }
 
 // tickRecoveryLocked asks for the reports that the replica lacks, or that have blocked a campaign.
 func (r *Replica) tickRecoveryLocked(round *tickRound) {
@@ -56,16 +43,9 @@ func (r *Replica) tickRecoveryLocked(round *tickRound) {
 }
 
 func (r *Replica) addReportLocked(p *peer, report *protocol.LogPositionReport) {
-	if !r.compareTimelineLocked(p, report) {
-		if !r.hasForkLocked() {
-			return
-		}
-		report = &protocol.LogPositionReport{}
-	}
 	report = report.CloneVT()
 	report.MinReplicaId = uint64(tombstone{protocol.ReplicaID(report.MinReplicaId), report.TombstoneTimeline}.getMinReplicaID(r.state.Region.Epoch))
 	r.recovery.addReport(p.nodeID, report)
-	r.noteTimeline(max(report.Term, report.Region.GetEpoch()))
 	if protocol.ReplicaID(report.MinReplicaId) == mergedTombstone {
 		r.startRemovalLocked(true)
 	} else if report.Region.GetEpoch() > r.state.Region.Epoch && report.Region.FindReplica(r.host.config.NodeID).ID() != r.replicaID {
@@ -93,8 +73,6 @@ func (h *Host) requestReports(p *peer, replicas []*Replica) {
 			r.mutex.Lock()
 			if r.recovery != nil && !r.isStopped {
 				r.addReportLocked(p, reports[i])
-			} else if !r.isStopped {
-				r.compareTimelineLocked(p, reports[i])
 			}
 			r.mutex.Unlock()
 			output.schedule(r)
@@ -152,14 +130,7 @@ func (h *Host) makeReports(regionIDs []uint64) []*protocol.LogPositionReport {
 			r.mutex.Lock()
 			report.Term, report.IsLeader, report.Region = r.term, r.isLeader(), r.state.Region
 			report.LastTerm, report.LastIndex = r.log.getLastPosition().term, r.log.lastIndex
-			report.CommitTerm, report.CommitIndex = r.log.getPosition(r.commitIndex).term, r.commitIndex
 			report.IsProvisional = r.hasUnappliedConfChangeLocked()
-			if !r.isStopped && r.recovery != nil && getTimeline(r.term) > getTimeline(r.state.Region.Epoch) {
-				report.PendingFork = r.recovery.fork
-			}
-			if r.hasForkLocked() {
-				report.SupersededFork, report.SupersededEpoch = r.fork, r.forkEpoch
-			}
 			r.mutex.Unlock()
 		}
 	}
@@ -168,17 +139,17 @@ func (h *Host) makeReports(regionIDs []uint64) []*protocol.LogPositionReport {
 
 // hasUnappliedConfChangeLocked considers only the entries that are known to be committed.
 func (r *Replica) hasUnappliedConfChangeLocked() bool {
-	return r.hasConfChangeThroughLocked(r.commitIndex)
+	return slices.ContainsFunc(r.readUnappliedEntriesLocked(r.commitIndex), isConfChange)
 }
 
-// hasConfChangeThroughLocked considers the unapplied entries up to and including lastIndex.
-func (r *Replica) hasConfChangeThroughLocked(lastIndex uint64) bool {
+// readUnappliedEntriesLocked returns those up to and including lastIndex.
+func (r *Replica) readUnappliedEntriesLocked(lastIndex uint64) []*raftpb.Entry {
 	if r.isStopped || r.appliedIndex >= lastIndex {
-		return false
+		return nil
 	}
 	entries, err := (*raftStorage)(r).Entries(r.appliedIndex+1, lastIndex+1, math.MaxUint64)
 	mustSucceed(err, "read the unapplied entries")
-	return slices.ContainsFunc(entries, isConfChange)
+	return entries
 }
 
 func isConfChange(entry *raftpb.Entry) bool { return entry.GetType() != raftpb.EntryNormal }
@@ -191,8 +162,6 @@ func (r *Replica) advanceRecoveryLocked() {
 	adoption := r.recovery.advance(r.getRecoveryInputLocked())
 	if adoption.term == 0 {
 		return
-	} else if getTimeline(adoption.term) > getTimeline(r.term) {
-		r.host.config.Logger.Warn("region resumes without a lost or abandoned voter", "region_id", r.regionID, "term", adoption.term)
 	}
 	// The replica votes for itself without being a candidate, so it durably casts no new vote in the term.
 	abstention := r.newLocalMessage(raftpb.MsgVote, uint64(r.replicaID), adoption.term)
@@ -206,7 +175,7 @@ func (r *Replica) advanceRecoveryLocked() {
 
 // completeRecoveryLocked runs after a Ready, so that the record without the recovery has the adopted term.
 func (r *Replica) completeRecoveryLocked() {
-	if r.recovery != nil && !r.isStopped && r.recovery.hasRegained(r.log.getPosition(r.appliedIndex)) {
+	if r.recovery != nil && !r.isStopped && r.recovery.mayVoteFor(r.log.getPosition(r.appliedIndex)) {
 		r.recovery = nil
 		r.writeLocked(r.putVoteStateLocked, logCompletion{})
 	}

@@ -25,40 +25,22 @@ import (
 // refuses every copy of the disk whose record is no longer true. Neither counts if meta may have lost that counter,
 // and meta's own nodes have only the mirror.
 //
-// A also resumes without B if an operator abandons B, or if B's disk was replaced and neither the mirror nor
-// another node (see sync_marks.go) shows that A's is old. Entries may then be lost, so A moves to a new timeline: a
-// range of terms above any that B can have reached. If B returns, it serves no read until it has applied an entry of
-// that timeline, which it can only if its log has not diverged.
+// Nothing else ends the wait: an empty disk at B's address does not show that B's own is gone. Only an operator removes B
+// from the region; see resumption.go.
 //
 // Package protocolmodel checks the rule.
 
-// peerState is what the local node knows about another.
-type peerState int
-
-const (
-	// peerLive means that the peer sends heartbeats.
-	peerLive peerState = iota
-	// peerSilent means that it does not, and may return.
-	peerSilent
-	// peerReplaced means that it has returned as a new node, with an empty disk.
-	peerReplaced
-	// peerAbandoned means that an operator has accepted the loss of all that only the peer holds.
-	peerAbandoned
-)
-
 // recoveryInput is the local replica's state.
 type recoveryInput struct {
-	region       *protocol.RegionDescriptor
-	term         uint64
-	last         logPosition
-	getPeerState func(protocol.NodeID) peerState
-	// getClockTerm returns a term whose timeline a new one must exceed.
-	getClockTerm func() uint64
+	region *protocol.RegionDescriptor
+	term   uint64
+	last   logPosition
+	isLive func(protocol.NodeID) bool
 }
 
 // recovery is the state machine of one replica. It is not safe for concurrent use.
 //
-// It waits for reports, then restricts the replica's votes, and is complete once hasRegained is true of the
+// It waits for reports, then restricts the replica's votes, and is complete once mayVoteFor is true of the
 // applied position. The methods that only answer a question accept nil, which stands for a complete recovery.
 //
 // The lost writes may include membership changes. The members that the replica knows of can then all lag or be
@@ -67,8 +49,8 @@ type recoveryInput struct {
 type recovery struct {
 	// state is what the replica's disk holds about the recovery. It is immutable.
 	state *protocol.RecoveryState
-	// hasPredecessor means that the replica replaces one which may have acknowledged entries in this
-	// process, so that a report from before its creation does not bound them.
+	// hasPredecessor means that the replica, or one that it replaces, may have acknowledged entries in this
+	// process, so that a report from before the recovery does not bound them.
 	hasPredecessor bool
 
 	self    protocol.NodeID
@@ -77,13 +59,8 @@ type recovery struct {
 	newest *protocol.RegionDescriptor
 	// isVoting is false while the replica ignores Raft messages and confirms no terms.
 	isVoting bool
-	// floor is at or after each committed entry that the replica may have lost, except those of skipped voters.
+	// floor is at or after each committed entry that the replica may have lost.
 	floor logPosition
-	// timelineTerm is the first term after the replica last skipped a voter, or 0. skipped holds those voters.
-	timelineTerm uint64
-	skipped      []protocol.NodeID
-	// fork describes the newest descriptor at that time, or is nil.
-	fork *protocol.TimelineFork
 	// awaited holds the voters that are not live and without which the replica cannot vote.
 	awaited []protocol.NodeID
 }
@@ -109,11 +86,6 @@ func (r *recovery) isWaiting() bool { return r != nil && !r.isVoting }
 // mayVoteFor reports whether the replica may help to elect a log that ends at position, its own included.
 func (r *recovery) mayVoteFor(position logPosition) bool {
 	return r == nil || r.isVoting && !position.isBefore(r.floor)
-}
-
-// hasRegained reports whether a log that reaches position holds each committed entry that the replica may have lost.
-func (r *recovery) hasRegained(position logPosition) bool {
-	return r == nil || r.mayVoteFor(position) && position.term >= r.timelineTerm
 }
 
 // mayHaveApplied reports whether the replica may have applied the committed entry at position on the lost disk state.
@@ -161,10 +133,10 @@ func (r *recovery) isRequired(member *protocol.Replica) bool {
 		!slices.Contains(r.state.ExemptNodeIds, member.NodeId)
 }
 
-// isOutdated reports whether a voter was removed, so that a newer descriptor exists. The removal of a learner adds
-// no voter, and may be committed without any survivor knowing.
+// isOutdated reports whether a newer descriptor exists, or is to come: a voter was removed, or an operator has halted the
+// region. The removal of a learner adds no voter, and may be committed without any survivor knowing.
 func (r *recovery) isOutdated(input recoveryInput) bool {
-	return slices.ContainsFunc(r.listMembers(input), func(member *protocol.Replica) bool {
+	return r.getNewestRegion(input).Epoch < r.state.ResumeEpoch || slices.ContainsFunc(r.listMembers(input), func(member *protocol.Replica) bool {
 		return member.Role != roleLearner && r.reports[member.Node()].GetMinReplicaId() > member.ReplicaId
 	})
 }
@@ -197,18 +169,13 @@ type adoptedTerm struct {
 func (r *recovery) advance(input recoveryInput) adoptedTerm {
 	bounds := r.collectBounds(input)
 	r.floor, r.awaited = bounds.floor, bounds.awaited
-	if !r.isVoting && (bounds.isIncomplete || r.isOutdated(input)) || r.isVoting && len(bounds.skipped) == 0 {
+	if r.isVoting || bounds.isIncomplete || r.isOutdated(input) {
 		return adoptedTerm{}
 	}
 	r.isVoting = true
 	adoption := adoptedTerm{term: input.term}
 	for _, report := range r.reports {
 		adoption.term = max(adoption.term, report.Term)
-	}
-	if len(bounds.skipped) > 0 {
-		r.skipped, r.fork = append(r.skipped, bounds.skipped...), newFork(r.getNewestRegion(input))
-		r.timelineTerm = getNextTimelineTerm(max(adoption.term, input.region.Epoch, r.newest.GetEpoch(), input.getClockTerm()))
-		return adoptedTerm{term: r.timelineTerm}
 	}
 	for node, report := range r.reports {
 		if report.IsLeader && report.Term == adoption.term {
@@ -221,8 +188,7 @@ func (r *recovery) advance(input recoveryInput) adoptedTerm {
 type voteBounds struct {
 	floor        logPosition
 	isIncomplete bool
-	// skipped holds the voters that are newly gone, and may have taken committed entries with them.
-	awaited, skipped []protocol.NodeID
+	awaited      []protocol.NodeID
 }
 
 func (r *recovery) collectBounds(input recoveryInput) (b voteBounds) {
@@ -230,31 +196,20 @@ func (r *recovery) collectBounds(input recoveryInput) (b voteBounds) {
 	// reachable is the most recent log among the replicas that can take part in an election.
 	reachable := input.last
 	for _, member := range members {
-		if r.isRequired(member) && input.getPeerState(member.Node()) == peerLive {
+		if r.isRequired(member) && input.isLive(member.Node()) {
 			reachable = getLater(reachable, getLogEnd(r.reports[member.Node()]))
 		}
 	}
 	for _, member := range members {
 		node := member.Node()
 		report := r.reports[node]
-		// A voter without a report has joined after the wait, or was skipped.
+		// A voter without a report has joined after the wait.
 		if !r.isRequired(member) || report == nil && r.isVoting {
 			continue
 		}
-		state, bound := input.getPeerState(node), getLogEnd(report)
-		isGone := state == peerReplaced || state == peerAbandoned
-		if isGone && (report == nil || reachable.isBefore(bound)) {
-			// A replaced disk may have been a mistake, so what is known to be committed still needs the operator.
-			if bound = (logPosition{}); state == peerReplaced {
-				bound = logPosition{report.GetCommitTerm(), report.GetCommitIndex()}
-			}
-			if !slices.Contains(r.skipped, node) {
-				b.skipped = append(b.skipped, node)
-			}
-		}
-		isMissing := report == nil && !isGone
-		b.floor, b.isIncomplete = getLater(b.floor, bound), b.isIncomplete || isMissing
-		if state != peerLive && (isMissing || reachable.isBefore(bound)) {
+		bound := getLogEnd(report)
+		b.floor, b.isIncomplete = getLater(b.floor, bound), b.isIncomplete || report == nil
+		if !input.isLive(node) && (report == nil || reachable.isBefore(bound)) {
 			b.awaited = append(b.awaited, node)
 		}
 	}

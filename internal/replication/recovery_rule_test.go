@@ -22,20 +22,19 @@ func newVoterRegion(epoch uint64, voters ...protocol.NodeID) *protocol.RegionDes
 // recoveryScript drives a recovery whose replica is in term 5, with a log that ends at index 10.
 type recoveryScript struct {
 	*recovery
-	input  recoveryInput
-	states map[protocol.NodeID]peerState
+	input    recoveryInput
+	isSilent map[protocol.NodeID]bool
 }
 
 func newRecoveryScript(exemptNodeIDs ...uint64) *recoveryScript {
-	s := &recoveryScript{recovery: newRecovery(localNode, &protocol.RecoveryState{ExemptNodeIds: exemptNodeIDs}), states: map[protocol.NodeID]peerState{}}
-	s.input = recoveryInput{region: newVoterRegion(1, localNode, nodeB, nodeC), term: 5, last: logPosition{5, 10}, getPeerState: func(node protocol.NodeID) peerState { return s.states[node] }}
-	s.input.getClockTerm = func() uint64 { return 0 }
+	s := &recoveryScript{recovery: newRecovery(localNode, &protocol.RecoveryState{ExemptNodeIds: exemptNodeIDs}), isSilent: map[protocol.NodeID]bool{}}
+	s.input = recoveryInput{region: newVoterRegion(1, localNode, nodeB, nodeC), term: 5, last: logPosition{5, 10}, isLive: func(node protocol.NodeID) bool { return !s.isSilent[node] }}
 	return s
 }
 
 // addLog adds the report of a node whose log ends at lastIndex in term 5, and returns it for changes.
 func (s *recoveryScript) addLog(node protocol.NodeID, lastIndex uint64, region *protocol.RegionDescriptor) *protocol.LogPositionReport {
-	report := &protocol.LogPositionReport{Term: 5, LastTerm: 5, LastIndex: lastIndex, CommitTerm: 5, CommitIndex: 10, Region: region}
+	report := &protocol.LogPositionReport{Term: 5, LastTerm: 5, LastIndex: lastIndex, Region: region}
 	s.addReport(node, report)
 	return report
 }
@@ -44,14 +43,14 @@ func (s *recoveryScript) evaluate() adoptedTerm { return s.advance(s.input) }
 
 func TestWaitsForEveryVoterAndAdoptsHighestTerm(t *testing.T) {
 	s := newRecoveryScript()
-	s.states[nodeB] = peerSilent
+	s.isSilent[nodeB] = true
 	s.addLog(nodeC, 10, nil)
 	require.Zero(t, s.evaluate())
 	require.Equal(t, []protocol.NodeID{nodeB}, s.listAwaited())
 	require.Equal(t, []protocol.NodeID{nodeB}, s.listNodesToAsk(s.input))
 	require.False(t, s.mayVoteFor(logPosition{9, 99}))
 
-	s.states[nodeB] = peerLive
+	s.isSilent[nodeB] = false
 	report := s.addLog(nodeB, 12, s.input.region)
 	report.Term, report.IsLeader = 7, true
 	require.Equal(t, adoptedTerm{term: 7, leader: s.input.region.FindReplica(nodeB)}, s.evaluate())
@@ -59,7 +58,7 @@ func TestWaitsForEveryVoterAndAdoptsHighestTerm(t *testing.T) {
 	require.Empty(t, s.listAwaited())
 	require.False(t, s.mayVoteFor(logPosition{5, 11}))
 	require.True(t, s.mayVoteFor(logPosition{5, 12}))
-	require.True(t, s.hasRegained(logPosition{6, 11}))
+	require.True(t, s.mayVoteFor(logPosition{6, 11}))
 	require.True(t, s.mayHaveApplied(logPosition{5, 12}))
 	require.False(t, s.mayHaveApplied(logPosition{5, 13}))
 }
@@ -71,7 +70,7 @@ func TestNeedsNeitherExemptVoterNorLearner(t *testing.T) {
 	s.addLog(nodeC, 10, nil)
 	s.addLog(nodeD, 20, nil)
 	require.Equal(t, adoptedTerm{term: 5}, s.evaluate())
-	require.True(t, s.hasRegained(s.input.last))
+	require.True(t, s.mayVoteFor(s.input.last))
 }
 
 func TestAsksVotersOfNewestDescriptor(t *testing.T) {
@@ -100,7 +99,7 @@ func TestOnlyLaterReportLowersLogEnd(t *testing.T) {
 		s.addLog(nodeB, 12, nil)
 		s.addLog(nodeC, 10, nil)
 		s.evaluate()
-		s.states[nodeB] = peerSilent
+		s.isSilent[nodeB] = true
 		s.evaluate()
 		require.False(t, s.mayVoteFor(s.input.last), name)
 		require.Equal(t, []protocol.NodeID{nodeB}, s.listAwaited(), name)
@@ -111,42 +110,25 @@ func TestOnlyLaterReportLowersLogEnd(t *testing.T) {
 	}
 }
 
-func TestSkippedVoterStartsOneNewTimeline(t *testing.T) {
-	for _, state := range []peerState{peerReplaced, peerAbandoned} {
-		s := newRecoveryScript()
-		s.states[nodeB] = state
-		require.Zero(t, s.evaluate())
-		s.addLog(nodeC, 10, nil)
-		term := s.evaluate().term
-		require.EqualValues(t, 1, getTimeline(term))
-		require.Zero(t, s.evaluate())
-		require.True(t, s.mayVoteFor(s.input.last))
-		require.False(t, s.hasRegained(s.input.last))
-		require.True(t, s.hasRegained(logPosition{term + 1, 11}))
-	}
-}
-
-func TestOnlyOperatorDropsReportedCommit(t *testing.T) {
+func TestHaltedReplicaWaitsForResumeEpoch(t *testing.T) {
 	s := newRecoveryScript()
-	s.addLog(nodeB, 13, nil).CommitIndex = 12
-	s.addLog(nodeC, 10, nil)
-	s.evaluate()
-	s.states[nodeB] = peerReplaced
-	require.EqualValues(t, 1, getTimeline(s.evaluate().term))
-	require.True(t, s.mayVoteFor(logPosition{5, 12}))
+	s.state.ResumeEpoch = 100
+	s.addLog(nodeB, 10, nil)
+	s.addLog(nodeC, 10, newVoterRegion(99, localNode, nodeC))
+	require.Zero(t, s.evaluate())
+	require.Equal(t, []protocol.NodeID{nodeC}, s.listNodesToAsk(s.input))
+	s.addLog(nodeC, 11, newVoterRegion(100, localNode, nodeC))
+	require.NotZero(t, s.evaluate())
 	require.False(t, s.mayVoteFor(s.input.last))
-	require.Equal(t, []protocol.NodeID{nodeB}, s.listAwaited())
-	s.states[nodeB] = peerAbandoned
-	s.evaluate()
-	require.True(t, s.mayVoteFor(s.input.last))
 }
 
-func TestLostVoterWhoseLogSurvivesStartsNoTimeline(t *testing.T) {
+func TestSilentVoterWhoseLogSurvivesIsNotAwaited(t *testing.T) {
 	s := newRecoveryScript()
-	s.states[nodeB] = peerReplaced
+	s.isSilent[nodeB] = true
 	s.addLog(nodeB, 12, nil)
 	s.addLog(nodeC, 12, nil)
 	require.Equal(t, adoptedTerm{term: 5}, s.evaluate())
+	require.Empty(t, s.listAwaited())
 }
 
 func TestFindProof(t *testing.T) {

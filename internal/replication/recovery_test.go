@@ -35,12 +35,6 @@ func (c *testCluster) stop(index int) {
 	node.bootMemory = vfs.NewCrashableMem()
 }
 
-func (c *testCluster) abandon(index, abandonedIndex int) *protocol.AbandonPeerResponse {
-	response, err := c.getHost(index).handleAbandonPeer(c.t.Context(), &protocol.AbandonPeerRequest{Peer: c.nodes[abandonedIndex].config.Address})
-	require.NoError(c.t, err)
-	return response
-}
-
 func (c *testCluster) getWaitReason(index int) string {
 	return c.getHost(index).GetReplica(firstRegionID).Status().WaitReason
 }
@@ -80,11 +74,8 @@ func TestMirrorRevealsOldDisk(t *testing.T) {
 	})
 }
 
-func TestDiskThatMirrorShowsOldWaitsForReplacedVoter(t *testing.T) {
+func TestOldDiskWaitsForOperatorAcrossRestarts(t *testing.T) {
 	runVoters(t, func(t *testing.T, c *testCluster) {
-		c.configure = func(config *Config) {
-			config.IsReplaced = func(id protocol.NodeID) bool { return id == c.nodes[0].id }
-		}
 		bootMemory := c.nodes[1].bootMemory
 		c.loseAcknowledgedWrite()
 		c.nodes[1].bootMemory = bootMemory
@@ -97,7 +88,7 @@ func TestDiskThatMirrorShowsOldWaitsForReplacedVoter(t *testing.T) {
 			time.Sleep(longOutage)
 			require.Zero(t, c.countLeaders(1, 2))
 		}
-		require.EqualValues(t, 1, c.abandon(1, 0).ReplicaCount)
+		c.resumeRegion(1, 2)
 		c.waitForLeader(makeKey(0))
 	})
 }
@@ -194,13 +185,9 @@ func TestOperatorResumesRegionAfterPowerLossOfTwoNodes(t *testing.T) {
 		var metric dto.Metric
 		require.NoError(t, c.getHost(1).metrics.waitingReplicas.Write(&metric))
 		require.EqualValues(t, 1, metric.Gauge.GetValue())
-		require.True(t, c.abandon(1, 2).IsLive)
-		require.EqualValues(t, 1, c.abandon(1, 0).ReplicaCount)
+		c.resumeRegion(1, 2)
 		c.requireCommitsAtOnce(previous)
 		require.Empty(t, c.getWaitReason(1))
-
-		c.start(0)
-		require.Equal(t, previous.count+1, c.read(0, makeKey(0)).count)
 		require.Zero(t, c.sumMetric(selectSnapshots), "a replica that has lost nothing follows the log")
 	})
 }
@@ -220,6 +207,7 @@ func TestLeaderRejectsProposalsWhileItsLastFollowerWaits(t *testing.T) {
 }
 
 // divergeFromFirstNode makes nodes 1 and 2 resume without the increments that node 0, which is isolated, has applied.
+// It stays a voter, as it did in the releases before 0.3.0.
 func (c *testCluster) divergeFromFirstNode(newIncrementCount int) (expected counter) {
 	oldDisk := c.nodes[1].disk.CrashClone(vfs.CrashCloneCfg{})
 	c.isolate(2)
@@ -230,11 +218,15 @@ func (c *testCluster) divergeFromFirstNode(newIncrementCount int) (expected coun
 	c.nodes[1].disk = oldDisk
 	c.network.Reset("node2")
 	c.network.Heal()
-	c.isolate(0)
+	unpause := c.pause(0, firstRegionID)
 	c.start(1)
-	time.Sleep(failoverTime)
-	c.abandon(1, 0)
+	c.haltRegion(testResumeEpoch, 1, 2)
+	require.NoError(c.t, c.resumeOn(1, testResumeEpoch, 0, 1, 2))
 	c.waitUntil("node 1 or 2 leads", func() bool { return c.countLeaders(1, 2) == 1 })
+	c.isolate(0)
+	time.Sleep(settleTime)
+	c.getHost(0).GetReplica(firstRegionID).inbox.take(nil)
+	unpause()
 	for range newIncrementCount {
 		expected = c.increment(makeKey(0))
 	}

@@ -2,11 +2,9 @@ package replication
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"slices"
 	"strconv"
-	"sync"
 
 	"tessel/internal/protocol"
 )
@@ -48,7 +46,6 @@ func (r *Replica) DescribeWait() string {
 type waitReporter struct {
 	// nextWarnings holds the tick of the next warning about each awaited node.
 	nextWarnings map[protocol.NodeID]tick
-	diskCheck    sync.Once
 }
 
 // reportWaits takes the number of replicas that wait for each node.
@@ -60,44 +57,6 @@ func (w *waitReporter) reportWaits(h *Host, now tick, waitingCounts map[protocol
 			h.config.Logger.Warn("replicas wait for an unreachable voter", "replica_count", count, "peer_node_id", nodeID, "reason", "each "+h.describeWait(h.config.Address, nodeID))
 		}
 	}
-	if total > 0 {
-		// The gateways may restart, and forget their marks, before the node is replaced.
-		w.diskCheck.Do(func() { h.startTask(h.checkForLostSyncs) })
-	}
 	w.nextWarnings = nextWarnings
 	h.metrics.waitingReplicas.Set(float64(total))
-}
-
-// handleAbandonPeer lasts until the peer's next heartbeat, or the end of the process.
-func (h *Host) handleAbandonPeer(ctx context.Context, request *protocol.AbandonPeerRequest) (*protocol.AbandonPeerResponse, error) {
-	response := &protocol.AbandonPeerResponse{}
-	for _, p := range h.peers.listPeers() {
-		if request.Peer != strconv.FormatUint(uint64(p.nodeID), 10) && (request.Peer == "" || request.Peer != p.getAddress()) {
-			continue
-		} else if p.isLive() {
-			response.IsLive = response.IsLive || p.regionCount.Load() > 0
-			continue
-		}
-		var resumedIDs []protocol.RegionID
-		for _, r := range h.index.listReplicas() {
-			r.mutex.Lock()
-			if !r.isStopped && slices.Contains(r.recovery.listAwaited(), p.nodeID) {
-				resumedIDs = append(resumedIDs, r.regionID)
-			}
-			r.mutex.Unlock()
-		}
-		p.liveness.isAbandoned.Store(true)
-		// The meta group's members follow from its addresses.
-		if h.config.HasRoutingTable {
-			regionIDs, err := h.removeAbandonedVoter(ctx, p)
-			if err != nil {
-				return nil, err
-			}
-			resumedIDs = append(resumedIDs, regionIDs...)
-		}
-		slices.Sort(resumedIDs)
-		response.ReplicaCount += uint64(len(slices.Compact(resumedIDs)))
-		h.config.Logger.Warn("an operator has abandoned a peer", "peer_node_id", p.nodeID, "replica_count", response.ReplicaCount)
-	}
-	return response, nil
 }

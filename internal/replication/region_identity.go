@@ -123,7 +123,6 @@ func (h *Host) hasProofOfMerge(r *Replica) bool {
 		defer cancel()
 		request := &protocol.FindKeyOwnerRequest{ToNodeId: replica.NodeId, Key: region.StartKey}
 		response, _ := protocol.FindKeyOwner.Call(ctx, h.config.Client, p.getAddress(), request) // A failure proves nothing.
-		r.noteTimeline(response.GetRegion().GetEpoch())
-		return response.GetRegion() != nil && !r.noteFork(response.Region) && isMergedAway(region, response.Region)
+		return response.GetRegion() != nil && isMergedAway(region, response.Region)
 	})
 }

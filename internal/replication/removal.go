@@ -33,15 +33,11 @@ func (h *Host) RemoveStaleReplicas(ctx context.Context, current *protocol.Region
 	}
 	defer h.tasks.Done()
 	for _, r := range h.FindReplicas(current.Span()) {
-		if r.noteFork(current) {
-			continue
-		}
 		region := r.Region()
 		isMerged := isMergedAway(region, current)
 		isRemoved := region.ID() == current.ID() && region.Epoch < current.Epoch &&
 			current.FindReplica(h.config.NodeID).ID() != r.replicaID
 		if isMerged || isRemoved {
-			r.noteTimeline(current.Epoch)
 			if err := h.removeReplica(ctx, r, isMerged); err != nil {
 				return err
 			}
@@ -86,8 +82,6 @@ func (h *Host) removeReplica(ctx context.Context, r *Replica, isMerged bool) err
 	defer r.releaseOwnership()
 	if h.GetReplica(r.regionID) != r || isMerged && r.isAwaitedByMerge() {
 		return nil
-	} else if err := r.saveRowsIfDiverged(); err != nil {
-		return err
 	}
 	minReplicaID := r.replicaID + 1
 	if isMerged {
@@ -110,7 +104,6 @@ func (r *Replica) destroy(batch *pebble.Batch, minReplicaID protocol.ReplicaID) 
 	if err := r.stopAndDrain(); err != nil {
 		return err
 	}
-	r.host.removedForks.add(r.getPendingFork())
 	mustSucceed(r.machine.Discard(), "discard the state machine")
 	r.deleteRecords(batch, minReplicaID)
 	r.host.clearData(r.host.config.Engine.DB, batch, r.state.Region.Span())

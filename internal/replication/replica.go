@@ -73,15 +73,6 @@ type Replica struct {
 	log  raftLog
 	// outsider is the last sender that is in a newer descriptor than state.Region.
 	outsider *member
-	// excludedVoter is the abandoned member that counts in no quorum, or nil; see sole_survivor.go.
-	excludedVoter *member
-	// fork is the last that noteFork has accepted, or nil. forkEpoch is the highest epoch of their descriptors.
-	fork      *protocol.TimelineFork
-	forkEpoch uint64
-	// uncomparedPeer, if not nil, has sent a term of a later timeline, and the next tick asks it for a report.
-	uncomparedPeer *peer
-	// acceptedReport is the last report of a later timeline that the replica may enter, or nil.
-	acceptedReport *protocol.LogPositionReport
 	// pendingWriteCount is the number of writes in the log writer whose completion was not processed.
 	pendingWriteCount int
 	// lastAcknowledgement is the term and the index of the last response to an append since a heartbeat.
@@ -112,8 +103,6 @@ type Replica struct {
 	schedulingState atomic.Int32
 	inbox           inbox
 	isQuarantined   atomic.Bool
-	// knownTimeline is the highest timeline of its keys that the replica has heard of outside Raft.
-	knownTimeline atomic.Uint64
 	// areRowsSaved needs the ownership.
 	areRowsSaved bool
 }

@@ -20,15 +20,11 @@ func (h *Host) checkSnapshot(header *protocol.SnapshotHeader, overlapping []*Rep
 		return false, fmt.Errorf("replica %d of region %d was removed", replicaID, region.ID())
 	} else if err := h.CheckOrigin(region.OriginId); err != nil {
 		return false, err
-	} else if err := h.checkPendingForks(region, overlapping); err != nil {
-		return false, err
 	}
 	for i, r := range overlapping {
 		switch {
 		case r.IsQuarantined() && (r.regionID != region.ID() || r.replicaID == replicaID):
 			return false, errQuarantined
-		case r.noteFork(region):
-			return false, errForkRefused
 		case r.regionID == region.ID() && r.replicaID == replicaID:
 			if r.hasEntry(getAppliedPosition(header.Applied)) {
 				return false, nil
@@ -74,12 +70,6 @@ func (h *Host) installSnapshot(ctx context.Context, header *protocol.SnapshotHea
 	} else if !isNeeded {
 		return h.logWriter.sync(ctx)
 	}
-	for _, r := range replaced {
-		r.noteTimeline(max(header.SenderTerm, region.Epoch))
-		if err := r.saveRowsIfDiverged(); err != nil {
-			return err
-		}
-	}
 
 	vote := &protocol.VoteState{ReplicaId: header.ToReplicaId, Term: max(header.SenderTerm, splitTerm)}
 	getTombstone := func(r *Replica) protocol.ReplicaID {
@@ -94,7 +84,7 @@ func (h *Host) installSnapshot(ctx context.Context, header *protocol.SnapshotHea
 	}
 	// A replica stops by itself when it finds that its disk has lost writes.
 	isPredecessorIntact := predecessor != nil && !predecessor.isStopped
-	// A lost timeline may have removed an earlier replica with this ID.
+	// Entries that a resumption has lost may have removed an earlier replica with this ID.
 	hasExisted := predecessor != nil || protocol.ReplicaID(vote.ReplicaId) < h.index.getMinReplicaID(region.ID())
 	batch := h.config.Engine.NewBatch()
 	for _, r := range replaced {

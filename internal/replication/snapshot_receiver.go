@@ -111,11 +111,7 @@ func (s *snapshotReceiver) removeFiles(names []string) {
 func (s *snapshotReceiver) handleChunk(ctx context.Context, chunk *protocol.SnapshotChunk) (*protocol.SnapshotChunkResponse, error) {
 	h, complete := s.host, &protocol.SnapshotChunkResponse{IsComplete: true}
 	if header := chunk.Header; header != nil {
-		if isNeeded, err := h.checkSnapshot(header, h.FindReplicas(header.State.GetRegion().Span())); errors.Is(err, errForkRefused) {
-			return &protocol.SnapshotChunkResponse{IsForkRefused: true}, nil
-		} else if pending, isPending := errors.AsType[*pendingFork](err); isPending {
-			return &protocol.SnapshotChunkResponse{IsForkRefused: true, PendingFork: pending.fork, PendingTerm: pending.term}, nil
-		} else if err != nil {
+		if isNeeded, err := h.checkSnapshot(header, h.FindReplicas(header.State.GetRegion().Span())); err != nil {
 			return nil, err
 		} else if !isNeeded {
 			return complete, h.logWriter.sync(ctx)

@@ -183,9 +183,6 @@ func (r *Replica) tick(round *tickRound) bool {
 		r.timers.isListed = false
 		return false
 	}
-	if p := r.uncomparedPeer; p != nil {
-		round.unreported[p], r.uncomparedPeer = append(round.unreported[p], r), nil
-	}
 	r.tickRecoveryLocked(round)
 	switch {
 	case r.recovery.isWaiting():

@@ -34,7 +34,9 @@ func runNodeWithDisk(ctx context.Context, config Config, role protocol.NodeRole,
 			ended = running
 			return start(ctx, running)
 		})
-		if !errors.Is(err, membership.ErrOldDisk) {
+		if _, isAbandoned := errors.AsType[*membership.AbandonedError](err); isAbandoned && ended.member != nil {
+			continue // A store saves its rows when it is refused at its start.
+		} else if !errors.Is(err, membership.ErrOldDisk) {
 			return err
 		}
 		if err := ended.discardEngine(); err != nil {

@@ -51,7 +51,7 @@ func startStore(ctx context.Context, node *node) error {
 	member.Conditions.IsCatchingUp.Store(member.DiskCounter() > 0)
 	joined, err := member.Join(ctx)
 	if err != nil {
-		return err
+		return node.saveAbandonedRows(engine, err)
 	}
 	router := routing.NewRouter(node.meta, node.client)
 	router.MaxFanOut = cmp.Or(config.MaxFanOut, router.MaxFanOut)
@@ -99,7 +99,6 @@ func startStore(ctx context.Context, node *node) error {
 	}
 	node.addCleanup(regions.Close)
 	member.Conditions.ListQuarantinedSpans.Store(new(regions.Host().ListQuarantinedSpans))
-	member.Conditions.ListSyncMarks.Store(new(regions.Host().ListSyncMarks))
 	router.UseFailureDetector(routing.FailureDetector{NodeID: node.description.ID(), IsSuspected: regions.Host().IsSuspected, MonitorPeer: regions.Host().MonitorPeer})
 	router.ServeRelay(server)
 	node.meta.UseHeartbeatRelays(server, regions.Host().ListReturnedPeers)

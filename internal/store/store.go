@@ -133,16 +133,11 @@ func Open(config Config) (*Store, error) {
 		Server:              config.Server,
 		Client:              config.Client,
 		ResolveAddress:      config.Meta.ResolveStore,
-		IsReplaced:          func(id protocol.NodeID) bool { return config.Meta.FindStore(id).GetIsDiskLost() },
-		HasRoutingTable:     true,
+		IsAbandoned:         func(id protocol.NodeID) bool { return config.Meta.FindStore(id).GetIsAbandoned() },
 		IsCounterUnverified: config.IsCounterUnverified,
 		FirstNewRegionID:    config.FirstNewRegionID,
 		RecordDiskCounter:   config.RecordDiskCounter,
 		Mirror:              config.Mirror,
-		FindLostSyncs: func(ctx context.Context, diskMarks []uint64) (*protocol.FindLostSyncsResponse, error) {
-			request := &protocol.FindLostSyncsRequest{NodeId: uint64(config.NodeID), DiskMarks: diskMarks}
-			return metaclient.Call(ctx, config.Meta, protocol.FindLostSyncs, request)
-		},
 		SaveRows: func(region *protocol.RegionDescriptor) (string, error) {
 			return salvage.SaveRows(config.Engine, rows, region)
 		},

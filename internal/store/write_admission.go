@@ -31,7 +31,7 @@ func (s *Store) handleWrite(ctx context.Context, request *protocol.WriteRequest)
 		s.waitForBacklog(ctx, storage.BacklogLimit{MemTableCount: 5, SublevelCount: 40, ValueBytes: valueBytes})
 	}
 	results, err := s.runCommands(ctx, commands, s.host.ProposeAll)
-	return &protocol.WriteResponse{Results: results, SyncMarks: s.host.ListSyncMarks()}, err
+	return &protocol.WriteResponse{Results: results}, err
 }
 
 func (s *Store) handleWriteBulk(ctx context.Context, request *protocol.WriteRequest) (*protocol.WriteResponse, error) {
@@ -42,7 +42,7 @@ func (s *Store) handleWriteBulk(ctx context.Context, request *protocol.WriteRequ
 	}
 	defer release()
 	results, err := s.runCommands(ctx, request.GetCommands(), s.proposeBulk)
-	return &protocol.WriteResponse{Results: results, SyncMarks: s.host.ListSyncMarks()}, err
+	return &protocol.WriteResponse{Results: results}, err
 }
 
 // proposeBulk bounds the chunks of large transactions in the logs, which all other commands queue behind.

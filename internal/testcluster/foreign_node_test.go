@@ -12,10 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tessel/internal/keys"
-	"tessel/internal/membership"
 	"tessel/internal/server"
 	"tessel/internal/testcluster"
-	"tessel/internal/transport"
 )
 
 const testRowCount = 20
@@ -145,9 +143,7 @@ func TestAbandonAsksClusterOfMostMetaNodes(t *testing.T) {
 		time.Sleep(7 * time.Second)
 		cluster.Network.Partition([]string{"operator"}, []string{"meta-2", "meta-3"})
 		time.AfterFunc(time.Second, cluster.Network.Heal)
-		client := transport.NewClient(cluster.Network.Host("operator"))
-		defer client.Close()
-		replicaCount, err := membership.AbandonNode(t.Context(), client, testcluster.ListMetaAddresses(3), "store-2")
+		replicaCount, err := cluster.Abandon("store-2")
 		require.NoError(t, err)
 		require.Positive(t, replicaCount)
 	})

@@ -77,7 +77,6 @@ func (s commandSender[Item]) sendBatch(ctx context.Context, client *Client, batc
 	if len(response.GetResults()) != len(groups) {
 		return nil, fmt.Errorf("store %d returned %d results for %d commands", batch.Store.ID, len(response.GetResults()), len(groups))
 	}
-	client.meta.RecordSyncMarks(response.GetSyncMarks())
 	var rejected []Item
 	for i, result := range response.GetResults() {
 		switch {

@@ -89,9 +89,6 @@ func (t *Tracker) answerCall(call *protocol.GatewayCall) *protocol.GatewayAnswer
 	if call.ListsSessions {
 		answer.Sessions = t.describeSessions()
 	}
-	if call.SyncMarkNodeId != 0 {
-		answer.SyncMarks = t.config.Meta.ListSyncMarks(call.SyncMarkNodeId)
-	}
 	if call.ListsStatements {
 		answer.Statements, answer.WindowSeconds = t.statements.summarize()
 	}

@@ -54,21 +54,16 @@ type Agent struct {
 	// HandleHeartbeat uses it.
 	lastMatchTime time.Time
 	auditRequests syncutil.Signal
-	// catalogRenewals wakes runCatalogRenewals.
-	catalogRenewals syncutil.Signal
-	// isAudited is true once the fingerprints have matched, or an audit has completed.
-	isAudited atomic.Bool
-	// timestampLimit is that of the last heartbeat response.
-	timestampLimit atomic.Uint64
 }
 
 // Start starts the agent of a store that has joined the cluster with the response joined.
 func Start(config Config, joined *protocol.HeartbeatResponse) (*Agent, error) {
-	agent := &Agent{Config: config, reports: newRegionQueue(), splits: newRegionQueue(), auditRequests: syncutil.NewSignal(), catalogRenewals: syncutil.NewSignal()}
+	agent := &Agent{Config: config, reports: newRegionQueue(), splits: newRegionQueue(), auditRequests: syncutil.NewSignal()}
 	if err := agent.HandleHeartbeat(joined); err != nil {
 		return nil, err
 	}
 	protocol.ExecuteStep.Handle(config.Server, agent.executeStep)
+	protocol.FindLockedTables.Handle(config.Server, agent.findLockedTables)
 	protocol.PingStore.Handle(config.Server, func(context.Context, *protocol.PingStoreRequest) (*protocol.PingStoreResponse, error) {
 		return &protocol.PingStoreResponse{IsDiskStalled: config.IsDiskStalled()}, nil
 	})
@@ -78,7 +73,6 @@ func Start(config Config, joined *protocol.HeartbeatResponse) (*Agent, error) {
 	agent.goroutines.Go(func() { agent.sendReports(ctx) })
 	agent.goroutines.Go(func() { agent.runAudits(ctx) })
 	agent.goroutines.Go(func() { agent.reportLoad(ctx) })
-	agent.goroutines.Go(func() { agent.runCatalogRenewals(ctx) })
 	for range splitWorkerCount {
 		agent.goroutines.Go(func() { agent.runSplits(ctx) })
 	}
@@ -101,8 +95,6 @@ func (a *Agent) HandleHeartbeat(response *protocol.HeartbeatResponse) error {
 	a.regionSizeBytes.Store(int64(response.RegionSizeBytes))
 	a.highestAllocatedID.Store(max(a.highestAllocatedID.Load(), response.LastRegionId))
 	a.compareFingerprint(response.ReplicaFingerprint)
-	a.timestampLimit.Store(response.TimestampLimit)
-	a.permitNewTimelines()
 	if first := response.BootstrapRegion; first != nil && a.Host.GetReplica(first.ID()) == nil {
 		return a.Host.Bootstrap(first)
 	}
@@ -142,9 +134,6 @@ func (a *Agent) followChanges(ctx context.Context) {
 func (a *Agent) recordDescriptorChange(id protocol.RegionID, previous, current *protocol.RegionDescriptor) {
 	if previous != nil {
 		a.fingerprint.Add(-previous.Fingerprint())
-	}
-	if previous.IsResumedCatalog() && previous.Fork.Epoch != current.GetFork().GetEpoch() {
-		a.catalogRenewals.Notify()
 	}
 	if current == nil {
 		a.unsplittableSizes.Delete(id)

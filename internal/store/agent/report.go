@@ -59,11 +59,8 @@ func (a *Agent) sendReports(ctx context.Context) {
 
 func (a *Agent) compareFingerprint(expected uint64) {
 	interval := minAuditInterval + time.Duration(a.replicaCount.Load())*auditIntervalPerReplica
-	if expected == a.fingerprint.Load() && !a.Host.HasNewFork() {
+	if expected == a.fingerprint.Load() {
 		a.lastMatchTime = time.Now()
-		if expected != 0 { // The local fingerprint is also 0 before the replicas are counted.
-			a.isAudited.Store(true)
-		}
 	} else if time.Since(a.lastMatchTime) >= interval {
 		a.lastMatchTime = time.Now()
 		a.auditRequests.Notify()
@@ -82,30 +79,13 @@ func (a *Agent) runAudits(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		isComplete := true
 		for replicas := range slices.Chunk(a.Host.FindReplicas(keys.FullSpan()), maxBatchSize) {
 			if err := a.auditReplicas(ctx, replicas); ctx.Err() != nil {
 				return
 			} else if err != nil {
-				isComplete = false
 				a.Logger.Warn("could not compare the replicas with the routing table", "error", err)
 			}
 		}
-		if isComplete {
-			if err := a.splitForks(ctx); err != nil {
-				a.Logger.Warn("could not split a resumed region at the bounds of the moved one", "error", err)
-			}
-			a.Host.SupersedeForks()
-			a.isAudited.Store(true)
-			a.permitNewTimelines()
-		}
-	}
-}
-
-// permitNewTimelines passes on the oracle's time if the local clock is behind it.
-func (a *Agent) permitNewTimelines() {
-	if a.isAudited.Load() {
-		a.Host.PermitNewTimelines(max(protocol.Timestamp(a.timestampLimit.Load()), protocol.NewTimestamp(time.Now())).Time())
 	}
 }
 

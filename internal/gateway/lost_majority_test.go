@@ -11,8 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tessel/internal/keys"
-	"tessel/internal/knownbug"
-	"tessel/internal/membership"
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
 	"tessel/internal/sqlerror"
@@ -52,16 +50,21 @@ func TestSurvivorOfTwoStoresServesOnceTheOtherIsAbandoned(t *testing.T) {
 				}
 				f.first.requireError("SELECT sum(id) FROM payments", sqlerror.SystemError)
 
-				replicaCount, err := membership.AbandonNode(t.Context(), f.Transport, []string{"meta-1:7000"}, "store-2")
+				replicaCount, err := f.Abandon("store-2")
 				require.NoError(t, err)
+				if test.losesPower {
+					f.acceptDataLoss()
+				}
 				f.first.requireResult("SELECT sum(id) FROM payments", "5050")
-				require.Greater(t, replicaCount, uint64(6))
+				require.Greater(t, replicaCount, 6)
 				f.first.run("INSERT INTO payments VALUES (1000)")
 				f.Crash("store-1")
 				f.Restart("store-1")
 				f.second.requireResult("SELECT sum(id) FROM payments", "6050")
 
-				f.Restart("store-2")
+				if !test.losesDisk {
+					f.rejoinAsNewNode("store-2")
+				}
 				f.AddStore()
 				f.waitForVoterCount(3)
 				f.verifyReplicas(false, sqlerror.SuccessfulCompletion)
@@ -72,17 +75,19 @@ func TestSurvivorOfTwoStoresServesOnceTheOtherIsAbandoned(t *testing.T) {
 	}
 }
 
-func TestSurvivorOfThreeStoresStaysUnavailable(t *testing.T) {
+func TestSurvivorOfThreeStoresServesOnlyOnceBothOthersAreAbandoned(t *testing.T) {
 	runOnCluster(t, func(t *testing.T, f fixture) {
+		expected := f.first.run("SELECT count(*) FROM accounts")
 		f.Crash("store-2")
 		f.Crash("store-3")
 		time.Sleep(5 * time.Second)
-		for _, name := range []string{"store-2", "store-3"} {
-			replicaCount, err := membership.AbandonNode(t.Context(), f.Transport, []string{"meta-1:7000"}, name)
-			require.NoError(t, err)
-			require.Zero(t, replicaCount)
-		}
+		_, err := f.Abandon("store-2")
+		require.ErrorContains(t, err, "node store-3 is down too")
 		f.first.requireError("SELECT count(*) FROM accounts", sqlerror.SystemError)
+		_, err = f.Abandon("store-2", "store-3")
+		require.NoError(t, err)
+		f.acceptDataLoss()
+		f.first.requireResult("SELECT count(*) FROM accounts", expected)
 	})
 }
 
@@ -101,15 +106,14 @@ func TestSurvivorThatIsAbandonedInTurnSavesItsRows(t *testing.T) {
 		f.Stop("store-1")
 		f.Crash("meta-1")
 		f.ReplaceDisk("meta-1", oldDisk)
+		f.cyclePower(f.ListNames("gateway")...)
 		f.Restart("meta-1")
 		f.Restart("store-2")
-		f.cyclePower(f.ListNames("gateway")...)
 		time.Sleep(7 * time.Second)
 		f.abandonStore("store-1")
 		f.first = client{f.Connect("gateway-1"), t}
 		f.first.run("INSERT INTO payments VALUES (300)")
-		f.Restart("store-1")
-		f.waitForVoterCount(2)
+		f.requireRefusal("store-1")
 		f.first.requireResult("SELECT sum(id) FROM payments", "301")
 		names, err := f.GetDisk("store-1").List("/data/replaced")
 		require.NoError(t, err)
@@ -118,9 +122,7 @@ func TestSurvivorThatIsAbandonedInTurnSavesItsRows(t *testing.T) {
 }
 
 func TestSurvivorOfTwoStoresServesRegionThatWasGainingVoter(t *testing.T) {
-	if knownbug.AllowFailure(t, "K280", "58000") {
-		return
-	}
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := startFixture(t, testcluster.Options{MetaCount: 1, StoreCount: 2})
 		f.waitForVoterCount(2)
@@ -131,7 +133,8 @@ func TestSurvivorOfTwoStoresServesRegionThatWasGainingVoter(t *testing.T) {
 		})
 		f.Crash("store-2")
 		time.Sleep(7 * time.Second)
-		f.abandonStore("store-2")
+		_, err := f.Abandon("store-2")
+		require.NoError(t, err)
 		f.first.run("CREATE TABLE payments (id int PRIMARY KEY)")
 	})
 }

@@ -1,0 +1,92 @@
+package abandon
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"tessel/internal/keys"
+	"tessel/internal/protocol"
+)
+
+// resumeStoreRegions needs a report of each store that is live or has replicas.
+func (c *command) resumeStoreRegions(ctx context.Context, nodes []*protocol.NodeStatus) (replicaCount int, err error) {
+	group := &nodeGroup{client: c.client, isAbandoned: c.isAbandoned, addresses: map[protocol.NodeID]string{}}
+	group.announce = func(ctx context.Context, current *inventory, regions []*region) (uint64, error) {
+		return c.announceStoreRegions(ctx, group, current, regions)
+	}
+	for _, status := range nodes {
+		switch node := status.Node; {
+		case node.Role != protocol.NodeRole_NODE_ROLE_STORE || c.isAbandoned(node.ID()):
+		case node.IsLive:
+			group.addresses[node.ID()] = node.Address
+		case status.HasReplicas:
+			return 0, newSilentNodeError(node.Name)
+		}
+	}
+	return group.resumeRegions(ctx)
+}
+
+func (c *command) announceStoreRegions(ctx context.Context, group *nodeGroup, current *inventory, regions []*region) (epoch uint64, err error) {
+	routes, err := c.meta.ListRegions(ctx, keys.FullSpan())
+	if err != nil {
+		return 0, err
+	}
+	highestEpoch := current.highestEpoch
+	for _, status := range routes {
+		highestEpoch = max(highestEpoch, status.Route.Region.Epoch)
+	}
+	abandonment := &protocol.Abandonment{Epoch: c.chooseEpoch(highestEpoch)}
+	if len(regions) > 0 {
+		for _, id := range slices.Sorted(maps.Keys(group.addresses)) {
+			abandonment.StoreIds = append(abandonment.StoreIds, uint64(id))
+		}
+	}
+	doubtful := slices.DeleteFunc(slices.Clone(regions), func(r *region) bool { return !r.mayLoseWrites() })
+	if len(doubtful) > 0 {
+		// The other regions have locks in logs that are not applied yet.
+		if abandonment.LostSpans, err = findLostSpans(ctx, group, listSpans(doubtful), listSpans(regions)); err != nil {
+			return 0, err
+		}
+	}
+	c.printPlan(current, len(regions), doubtful, abandonment)
+	if err := c.record(ctx, abandonment); err != nil || c.IsDryRun {
+		return 0, err
+	}
+	return abandonment.Epoch, nil
+}
+
+// findLostSpans returns the tables in resumedSpans, and those with locks whose outcomes are in doubtfulSpans.
+func findLostSpans(ctx context.Context, group *nodeGroup, doubtfulSpans, resumedSpans []keys.Span) ([]*protocol.Span, error) {
+	request := &protocol.SpanList{Spans: protocol.NewSpans(doubtfulSpans)}
+	responses, err := callAll(ctx, group, protocol.FindLockedTables, func(protocol.NodeID) *protocol.SpanList { return request })
+	for _, response := range responses {
+		resumedSpans = append(resumedSpans, protocol.KeySpans(response.GetSpans())...)
+	}
+	return protocol.NewSpans(widenToTables(resumedSpans)), err
+}
+
+func (c *command) chooseEpoch(highestEpoch uint64) uint64 {
+	return chooseEpoch(max(highestEpoch, c.log.GetLastEpoch()), time.Now().Unix())
+}
+
+func (c *command) printPlan(current *inventory, resumedCount int, doubtful []*region, abandonment *protocol.Abandonment) {
+	c.printf("%d regions resume, of which %d may lack acknowledged writes", resumedCount, len(doubtful))
+	for _, r := range doubtful {
+		cause := "most of its replicas are gone"
+		if r.hasReplica((*protocol.ReplicaSummary).GetIsRecovering) {
+			cause = "a store has restarted with no proof that its disk is current"
+		}
+		c.printf("  region %d %s: %s", r.descriptor.RegionId, r.descriptor.Span(), cause)
+	}
+	for _, span := range current.findUncoveredSpans() {
+		c.printf("no store has a current replica of %s, which stays unavailable: restore a backup", span)
+	}
+	if abandonment.MayHaveLostCatalog() {
+		c.printf("the catalog may lack changes of tables, roles and privileges, and sequences may have gone back")
+	}
+	if len(abandonment.StoreIds) > 0 {
+		c.printf("%d stores have reported; any other store from before this command can never rejoin", len(abandonment.StoreIds))
+	}
+}
