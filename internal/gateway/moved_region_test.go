@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -77,6 +78,10 @@ func TestOldDisksDoNotSupersedeMovedRegion(t *testing.T) {
 						time.Sleep(startInterval)
 					}
 					time.Sleep(15 * time.Second)
+					if !slices.Contains(movedNames, "store-2") {
+						// The moved region has lost a disk, and its other stores the power.
+						f.abandonStore("store-2")
+					}
 					f.first = client{f.Connect("gateway-1"), t}
 					f.requireMovedHistory(downNames[0])
 				})

@@ -153,7 +153,7 @@ func (l *leader) getClusterStatus(_ context.Context, request *protocol.GetCluste
 			regionCount, leaderCount := l.state.voterCounts[id], l.state.leaderCounts[id]
 			response.Nodes = append(response.Nodes, &protocol.NodeStatus{
 				Node: record.Node, Usage: l.liveness.findLast(id).usage, RegionCount: uint64(regionCount), LeaderCount: uint64(leaderCount),
-				HasReplicas: hasReplicas,
+				HasReplicas: hasReplicas, IsCounterUnverified: record.IsCounterUnverified,
 			})
 		}
 	})

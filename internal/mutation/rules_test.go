@@ -27,7 +27,7 @@ var mutations = []mutation{
 	},
 	{
 		"comparison of logs trusts an old disk", "replication/barrier_comparison.go",
-		"r.recovery != nil && !r.recovery.hasRegained(r.log.getLastPosition()) {", "false {", "replication",
+		"!r.recovery.mayVoteFor(r.log.getLastPosition()) {", "false {", "replication",
 	},
 	{
 		"comparison of logs serves outcome look-ups", "replication/barrier.go",

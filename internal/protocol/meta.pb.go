@@ -562,9 +562,11 @@ type NodeStatus struct {
 	RegionCount uint64                 `protobuf:"varint,3,opt,name=region_count,json=regionCount,proto3" json:"region_count,omitempty"`
 	LeaderCount uint64                 `protobuf:"varint,4,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
 	// Whether the routing table, or the meta group, has a replica on the node. Unlike region_count, it includes a region's learners.
-	HasReplicas   bool `protobuf:"varint,8,opt,name=has_replicas,json=hasReplicas,proto3" json:"has_replicas,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasReplicas bool `protobuf:"varint,8,opt,name=has_replicas,json=hasReplicas,proto3" json:"has_replicas,omitempty"`
+	// That of the node's NodeRecord.
+	IsCounterUnverified bool `protobuf:"varint,50,opt,name=is_counter_unverified,json=isCounterUnverified,proto3" json:"is_counter_unverified,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -628,6 +630,13 @@ func (x *NodeStatus) GetLeaderCount() uint64 {
 func (x *NodeStatus) GetHasReplicas() bool {
 	if x != nil {
 		return x.HasReplicas
+	}
+	return false
+}
+
+func (x *NodeStatus) GetIsCounterUnverified() bool {
+	if x != nil {
+		return x.IsCounterUnverified
 	}
 	return false
 }
@@ -3214,14 +3223,15 @@ const file_meta_proto_rawDesc = "" +
 	"cpuSeconds\x12!\n" +
 	"\fmemory_bytes\x18\x02 \x01(\x04R\vmemoryBytes\x12&\n" +
 	"\x0fdisk_free_bytes\x18\b \x01(\x04R\rdiskFreeBytes\x12&\n" +
-	"\x0fbusy_core_count\x18\t \x01(\x01R\rbusyCoreCount\"\xc0\x01\n" +
+	"\x0fbusy_core_count\x18\t \x01(\x01R\rbusyCoreCount\"\xf4\x01\n" +
 	"\n" +
 	"NodeStatus\x12 \n" +
 	"\x04node\x18\x01 \x01(\v2\f.tessel.NodeR\x04node\x12'\n" +
 	"\x05usage\x18\x02 \x01(\v2\x11.tessel.NodeUsageR\x05usage\x12!\n" +
 	"\fregion_count\x18\x03 \x01(\x04R\vregionCount\x12!\n" +
 	"\fleader_count\x18\x04 \x01(\x04R\vleaderCount\x12!\n" +
-	"\fhas_replicas\x18\b \x01(\bR\vhasReplicas\"X\n" +
+	"\fhas_replicas\x18\b \x01(\bR\vhasReplicas\x122\n" +
+	"\x15is_counter_unverified\x182 \x01(\bR\x13isCounterUnverified\"X\n" +
 	"\fRegionStatus\x12)\n" +
 	"\x05route\x18\x01 \x01(\v2\x13.tessel.RegionRouteR\x05route\x12\x1d\n" +
 	"\n" +

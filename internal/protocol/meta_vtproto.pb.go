@@ -90,6 +90,7 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.RegionCount = m.RegionCount
 	r.LeaderCount = m.LeaderCount
 	r.HasReplicas = m.HasReplicas
+	r.IsCounterUnverified = m.IsCounterUnverified
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1250,6 +1251,18 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsCounterUnverified {
+		i--
+		if m.IsCounterUnverified {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.HasReplicas {
 		i--
@@ -3682,6 +3695,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 	if m.HasReplicas {
 		n += 2
 	}
+	if m.IsCounterUnverified {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5271,6 +5287,26 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasReplicas = bool(v != 0)
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCounterUnverified", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCounterUnverified = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

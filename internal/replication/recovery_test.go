@@ -224,7 +224,7 @@ func (c *testCluster) divergeFromFirstNode(newIncrementCount int) (expected coun
 	require.NoError(c.t, c.resumeOn(1, testResumeEpoch, 0, 1, 2))
 	c.waitUntil("node 1 or 2 leads", func() bool { return c.countLeaders(1, 2) == 1 })
 	c.isolate(0)
-	time.Sleep(settleTime)
+	time.Sleep(failoverTime)
 	c.getHost(0).GetReplica(firstRegionID).inbox.take(nil)
 	unpause()
 	for range newIncrementCount {

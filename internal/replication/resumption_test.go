@@ -87,11 +87,10 @@ func TestResumptionCommitsWholeLogDurably(t *testing.T) {
 func TestRemovedVoterPassesNoBarrierByComparison(t *testing.T) {
 	runVoters(t, func(t *testing.T, c *testCluster) {
 		c.isolate(1)
-		c.increment(makeKey(0))
-		c.increment(makeKey(0))
-		c.increment(makeKey(0))
-		c.increment(makeKey(0))
-		c.waitUntilIdle()
+		for range 4 {
+			c.increment(makeKey(0))
+		}
+		time.Sleep(2 * failoverTime)
 		defer c.pause(0, firstRegionID)()
 		c.crash(2)
 		c.resumeRegion(1)

@@ -164,9 +164,15 @@ func TestEmptyMetaNodeAtAnotherAddressReplacesLostOne(t *testing.T) {
 		cluster.Stop("meta-2")
 		cluster.ReplaceDisk("meta-3", cluster.CopyDisk("meta-2"))
 		cluster.ReplaceDisk("meta-2", nil)
-		for _, names := range [][]string{{"meta-2", "meta-3"}, cluster.ListNames("meta")} {
+		for i, names := range [][]string{{"meta-2", "meta-3"}, cluster.ListNames("meta")} {
 			for _, name := range names {
 				cluster.Restart(name)
+			}
+			if i == 0 {
+				// The moved disk has no proof, and waits for the lost one.
+				time.Sleep(2 * time.Second)
+				_, err := cluster.Abandon("meta-3:7000")
+				require.NoError(t, err)
 			}
 			time.Sleep(10 * time.Second)
 			requireAllRows(t, cluster)

@@ -13,8 +13,11 @@ import (
 // resumeStoreRegions needs a report of each store that is live or has replicas.
 func (c *command) resumeStoreRegions(ctx context.Context, nodes []*protocol.NodeStatus) (replicaCount int, err error) {
 	group := &nodeGroup{client: c.client, isAbandoned: c.isAbandoned, addresses: map[protocol.NodeID]string{}}
+	// If the meta group has lost state, it may have lost an abandonment after which such a store went on alone.
+	isLogUnverified := slices.ContainsFunc(nodes, func(status *protocol.NodeStatus) bool { return status.IsCounterUnverified && c.isAbandoned(status.Node.ID()) })
 	group.announce = func(ctx context.Context, current *inventory, regions []*region) (uint64, error) {
-		return c.announceStoreRegions(ctx, group, current, regions)
+		doubtful := slices.DeleteFunc(slices.Clone(regions), func(r *region) bool { return !isLogUnverified && !r.mayLoseWrites() })
+		return c.announceStoreRegions(ctx, group, current, regions, doubtful)
 	}
 	for _, status := range nodes {
 		switch node := status.Node; {
@@ -28,7 +31,8 @@ func (c *command) resumeStoreRegions(ctx context.Context, nodes []*protocol.Node
 	return group.resumeRegions(ctx)
 }
 
-func (c *command) announceStoreRegions(ctx context.Context, group *nodeGroup, current *inventory, regions []*region) (epoch uint64, err error) {
+// announceStoreRegions takes the regions that resume, and those of them that may lose writes.
+func (c *command) announceStoreRegions(ctx context.Context, group *nodeGroup, current *inventory, regions, doubtful []*region) (epoch uint64, err error) {
 	routes, err := c.meta.ListRegions(ctx, keys.FullSpan())
 	if err != nil {
 		return 0, err
@@ -43,7 +47,6 @@ func (c *command) announceStoreRegions(ctx context.Context, group *nodeGroup, cu
 			abandonment.StoreIds = append(abandonment.StoreIds, uint64(id))
 		}
 	}
-	doubtful := slices.DeleteFunc(slices.Clone(regions), func(r *region) bool { return !r.mayLoseWrites() })
 	if len(doubtful) > 0 {
 		// The other regions have locks in logs that are not applied yet.
 		if abandonment.LostSpans, err = findLostSpans(ctx, group, listSpans(doubtful), listSpans(regions)); err != nil {
@@ -77,6 +80,8 @@ func (c *command) printPlan(current *inventory, resumedCount int, doubtful []*re
 		cause := "most of its replicas are gone"
 		if r.hasReplica((*protocol.ReplicaSummary).GetIsRecovering) {
 			cause = "a store has restarted with no proof that its disk is current"
+		} else if !r.mayLoseWrites() {
+			cause = "the meta group has restarted with no proof that its disks are current"
 		}
 		c.printf("  region %d %s: %s", r.descriptor.RegionId, r.descriptor.Span(), cause)
 	}
