@@ -142,6 +142,7 @@ func (s *Service) registerReplicaHandlers() {
 	protocol.WitnessTerm.Handle(s.config.Server, s.witnessTerm)
 	handleAsLeader(s, protocol.GetTimestamps, (*leader).getTimestamps)
 	handleAsLeader(s, protocol.RaiseCatalogWatermark, (*leader).raiseCatalogWatermark)
+	handleAsLeader(s, protocol.RunPoolCommands, (*leader).runPoolCommands)
 	handleAsLeader(s, protocol.Heartbeat, (*leader).recordHeartbeat)
 	handleAsLeader(s, protocol.RecordAbandonment, (*leader).recordAbandonment)
 	handleAsLeader(s, protocol.GetAbandonmentLog, (*leader).getAbandonmentLog)

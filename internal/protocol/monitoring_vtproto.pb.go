@@ -273,8 +273,6 @@ func (m *GatewayCall) CloneVT() *GatewayCall {
 	r.ListsSessions = m.ListsSessions
 	r.ListsStatements = m.ListsStatements
 	r.Signal = m.Signal.CloneVT()
-	r.ReleasedCounterId = m.ReleasedCounterId
-	r.ReportsUsedEnd = m.ReportsUsedEnd
 	if rhs := m.LockOwners; rhs != nil {
 		tmpContainer := make([]*RowLockOwner, len(rhs))
 		for k, v := range rhs {
@@ -303,7 +301,6 @@ func (m *GatewayAnswer) CloneVT() *GatewayAnswer {
 	r.IsMissing = m.IsMissing
 	r.WindowSeconds = m.WindowSeconds
 	r.SignalResult = m.SignalResult
-	r.UsedEnd = m.UsedEnd
 	if rhs := m.Sessions; rhs != nil {
 		tmpContainer := make([]*SessionInfo, len(rhs))
 		for k, v := range rhs {
@@ -317,10 +314,6 @@ func (m *GatewayAnswer) CloneVT() *GatewayAnswer {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Statements = tmpContainer
-	}
-	if rhs := m.ReservedCount; rhs != nil {
-		tmpVal := *rhs
-		r.ReservedCount = &tmpVal
 	}
 	if rhs := m.LockClaims; rhs != nil {
 		tmpContainer := make([]*LockClaim, len(rhs))
@@ -1121,21 +1114,6 @@ func (m *GatewayCall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x62
 		}
 	}
-	if m.ReportsUsedEnd {
-		i--
-		if m.ReportsUsedEnd {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x58
-	}
-	if m.ReleasedCounterId != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReleasedCounterId))
-		i--
-		dAtA[i] = 0x50
-	}
 	if m.Signal != nil {
 		size, err := m.Signal.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1220,16 +1198,6 @@ func (m *GatewayAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0x62
 		}
-	}
-	if m.UsedEnd != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UsedEnd))
-		i--
-		dAtA[i] = 0x58
-	}
-	if m.ReservedCount != nil {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ReservedCount))
-		i--
-		dAtA[i] = 0x50
 	}
 	if m.SignalResult != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SignalResult))
@@ -1770,12 +1738,6 @@ func (m *GatewayCall) SizeVT() (n int) {
 		l = m.Signal.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.ReleasedCounterId != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReleasedCounterId))
-	}
-	if m.ReportsUsedEnd {
-		n += 2
-	}
 	if len(m.LockOwners) > 0 {
 		for _, e := range m.LockOwners {
 			l = e.SizeVT()
@@ -1819,12 +1781,6 @@ func (m *GatewayAnswer) SizeVT() (n int) {
 	}
 	if m.SignalResult != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SignalResult))
-	}
-	if m.ReservedCount != nil {
-		n += 1 + protohelpers.SizeOfVarint(uint64(*m.ReservedCount))
-	}
-	if m.UsedEnd != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.UsedEnd))
 	}
 	if len(m.LockClaims) > 0 {
 		for _, e := range m.LockClaims {
@@ -3798,45 +3754,6 @@ func (m *GatewayCall) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedCounterId", wireType)
-			}
-			m.ReleasedCounterId = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ReleasedCounterId |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 11:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReportsUsedEnd", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.ReportsUsedEnd = bool(v != 0)
 		case 12:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LockOwners", wireType)
@@ -4087,45 +4004,6 @@ func (m *GatewayAnswer) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SignalResult |= SignalResult(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReservedCount", wireType)
-			}
-			var v uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.ReservedCount = &v
-		case 11:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UsedEnd", wireType)
-			}
-			m.UsedEnd = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.UsedEnd |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
