@@ -286,68 +286,6 @@ func (x *RetentionWindow) GetNextAgeNanoseconds() int64 {
 	return 0
 }
 
-// ClockLead is a reading of the oracle's clock and of the wall clock, which begins a period without a step.
-type ClockLead struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	WallTimestamp uint64                 `protobuf:"varint,1,opt,name=wall_timestamp,json=wallTimestamp,proto3" json:"wall_timestamp,omitempty"`
-	Timestamp     uint64                 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	// The last reading of the oracle's clock in the previous period. Releases before 0.2.2 leave it 0.
-	PreviousTimestamp uint64 `protobuf:"varint,3,opt,name=previous_timestamp,json=previousTimestamp,proto3" json:"previous_timestamp,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
-}
-
-func (x *ClockLead) Reset() {
-	*x = ClockLead{}
-	mi := &file_meta_state_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ClockLead) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ClockLead) ProtoMessage() {}
-
-func (x *ClockLead) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_state_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ClockLead.ProtoReflect.Descriptor instead.
-func (*ClockLead) Descriptor() ([]byte, []int) {
-	return file_meta_state_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *ClockLead) GetWallTimestamp() uint64 {
-	if x != nil {
-		return x.WallTimestamp
-	}
-	return 0
-}
-
-func (x *ClockLead) GetTimestamp() uint64 {
-	if x != nil {
-		return x.Timestamp
-	}
-	return 0
-}
-
-func (x *ClockLead) GetPreviousTimestamp() uint64 {
-	if x != nil {
-		return x.PreviousTimestamp
-	}
-	return 0
-}
-
 // GCRecord is the state of garbage collection.
 type GCRecord struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -357,16 +295,14 @@ type GCRecord struct {
 	// The drops above the safe point.
 	PendingDrops []*DropSpanRequest `protobuf:"bytes,3,rep,name=pending_drops,json=pendingDrops,proto3" json:"pending_drops,omitempty"`
 	// The drops at or below the safe point, sorted and disjoint.
-	DroppedSpans []*Span `protobuf:"bytes,4,rep,name=dropped_spans,json=droppedSpans,proto3" json:"dropped_spans,omitempty"`
-	// The leads that may affect a timestamp above the safe point, oldest first.
-	ClockLeads    []*ClockLead `protobuf:"bytes,20,rep,name=clock_leads,json=clockLeads,proto3" json:"clock_leads,omitempty"`
+	DroppedSpans  []*Span `protobuf:"bytes,4,rep,name=dropped_spans,json=droppedSpans,proto3" json:"dropped_spans,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GCRecord) Reset() {
 	*x = GCRecord{}
-	mi := &file_meta_state_proto_msgTypes[4]
+	mi := &file_meta_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -378,7 +314,7 @@ func (x *GCRecord) String() string {
 func (*GCRecord) ProtoMessage() {}
 
 func (x *GCRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_state_proto_msgTypes[4]
+	mi := &file_meta_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -391,7 +327,7 @@ func (x *GCRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GCRecord.ProtoReflect.Descriptor instead.
 func (*GCRecord) Descriptor() ([]byte, []int) {
-	return file_meta_state_proto_rawDescGZIP(), []int{4}
+	return file_meta_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GCRecord) GetSafePoint() uint64 {
@@ -422,13 +358,6 @@ func (x *GCRecord) GetDroppedSpans() []*Span {
 	return nil
 }
 
-func (x *GCRecord) GetClockLeads() []*ClockLead {
-	if x != nil {
-		return x.ClockLeads
-	}
-	return nil
-}
-
 // NodeRecord is a node in the registry.
 type NodeRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -454,7 +383,7 @@ type NodeRecord struct {
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_meta_state_proto_msgTypes[5]
+	mi := &file_meta_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -466,7 +395,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_state_proto_msgTypes[5]
+	mi := &file_meta_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -479,7 +408,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_meta_state_proto_rawDescGZIP(), []int{5}
+	return file_meta_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *NodeRecord) GetNode() *Node {
@@ -572,7 +501,7 @@ type RegionRecord struct {
 
 func (x *RegionRecord) Reset() {
 	*x = RegionRecord{}
-	mi := &file_meta_state_proto_msgTypes[6]
+	mi := &file_meta_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -584,7 +513,7 @@ func (x *RegionRecord) String() string {
 func (*RegionRecord) ProtoMessage() {}
 
 func (x *RegionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_state_proto_msgTypes[6]
+	mi := &file_meta_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -597,7 +526,7 @@ func (x *RegionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionRecord.ProtoReflect.Descriptor instead.
 func (*RegionRecord) Descriptor() ([]byte, []int) {
-	return file_meta_state_proto_rawDescGZIP(), []int{6}
+	return file_meta_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RegionRecord) GetStatus() *RegionStatus {
@@ -633,7 +562,7 @@ type UpdateRegionsCommand struct {
 
 func (x *UpdateRegionsCommand) Reset() {
 	*x = UpdateRegionsCommand{}
-	mi := &file_meta_state_proto_msgTypes[7]
+	mi := &file_meta_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -645,7 +574,7 @@ func (x *UpdateRegionsCommand) String() string {
 func (*UpdateRegionsCommand) ProtoMessage() {}
 
 func (x *UpdateRegionsCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_state_proto_msgTypes[7]
+	mi := &file_meta_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -658,7 +587,7 @@ func (x *UpdateRegionsCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRegionsCommand.ProtoReflect.Descriptor instead.
 func (*UpdateRegionsCommand) Descriptor() ([]byte, []int) {
-	return file_meta_state_proto_rawDescGZIP(), []int{7}
+	return file_meta_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *UpdateRegionsCommand) GetRegions() []*RegionStatus {
@@ -688,7 +617,7 @@ type UpdateNodesCommand struct {
 
 func (x *UpdateNodesCommand) Reset() {
 	*x = UpdateNodesCommand{}
-	mi := &file_meta_state_proto_msgTypes[8]
+	mi := &file_meta_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -700,7 +629,7 @@ func (x *UpdateNodesCommand) String() string {
 func (*UpdateNodesCommand) ProtoMessage() {}
 
 func (x *UpdateNodesCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_state_proto_msgTypes[8]
+	mi := &file_meta_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -713,7 +642,7 @@ func (x *UpdateNodesCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateNodesCommand.ProtoReflect.Descriptor instead.
 func (*UpdateNodesCommand) Descriptor() ([]byte, []int) {
-	return file_meta_state_proto_rawDescGZIP(), []int{8}
+	return file_meta_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *UpdateNodesCommand) GetSilentNodeIds() []uint64 {
@@ -749,7 +678,7 @@ type AbandonCommand struct {
 
 func (x *AbandonCommand) Reset() {
 	*x = AbandonCommand{}
-	mi := &file_meta_state_proto_msgTypes[9]
+	mi := &file_meta_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -761,7 +690,7 @@ func (x *AbandonCommand) String() string {
 func (*AbandonCommand) ProtoMessage() {}
 
 func (x *AbandonCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_state_proto_msgTypes[9]
+	mi := &file_meta_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -774,7 +703,7 @@ func (x *AbandonCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonCommand.ProtoReflect.Descriptor instead.
 func (*AbandonCommand) Descriptor() ([]byte, []int) {
-	return file_meta_state_proto_rawDescGZIP(), []int{9}
+	return file_meta_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AbandonCommand) GetAbandonment() *Abandonment {
@@ -810,8 +739,8 @@ type MetaCommand struct {
 	//	*MetaCommand_SetStoreMode
 	//	*MetaCommand_RaiseLastRegionId
 	//	*MetaCommand_MarkCountersUnverified
-	//	*MetaCommand_Abandon
 	//	*MetaCommand_AddClockLead
+	//	*MetaCommand_Abandon
 	Kind isMetaCommand_Kind `protobuf_oneof:"kind"`
 	// Accompanies raise_timestamp_limit.
 	RetentionWindow *RetentionWindow `protobuf:"bytes,23,opt,name=retention_window,json=retentionWindow,proto3" json:"retention_window,omitempty"`
@@ -821,7 +750,7 @@ type MetaCommand struct {
 
 func (x *MetaCommand) Reset() {
 	*x = MetaCommand{}
-	mi := &file_meta_state_proto_msgTypes[10]
+	mi := &file_meta_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -833,7 +762,7 @@ func (x *MetaCommand) String() string {
 func (*MetaCommand) ProtoMessage() {}
 
 func (x *MetaCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_state_proto_msgTypes[10]
+	mi := &file_meta_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -846,7 +775,7 @@ func (x *MetaCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaCommand.ProtoReflect.Descriptor instead.
 func (*MetaCommand) Descriptor() ([]byte, []int) {
-	return file_meta_state_proto_rawDescGZIP(), []int{10}
+	return file_meta_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MetaCommand) GetKind() isMetaCommand_Kind {
@@ -982,19 +911,19 @@ func (x *MetaCommand) GetMarkCountersUnverified() bool {
 	return false
 }
 
-func (x *MetaCommand) GetAbandon() *AbandonCommand {
+func (x *MetaCommand) GetAddClockLead() []byte {
 	if x != nil {
-		if x, ok := x.Kind.(*MetaCommand_Abandon); ok {
-			return x.Abandon
+		if x, ok := x.Kind.(*MetaCommand_AddClockLead); ok {
+			return x.AddClockLead
 		}
 	}
 	return nil
 }
 
-func (x *MetaCommand) GetAddClockLead() *ClockLead {
+func (x *MetaCommand) GetAbandon() *AbandonCommand {
 	if x != nil {
-		if x, ok := x.Kind.(*MetaCommand_AddClockLead); ok {
-			return x.AddClockLead
+		if x, ok := x.Kind.(*MetaCommand_Abandon); ok {
+			return x.Abandon
 		}
 	}
 	return nil
@@ -1070,12 +999,13 @@ type MetaCommand_MarkCountersUnverified struct {
 	MarkCountersUnverified bool `protobuf:"varint,21,opt,name=mark_counters_unverified,json=markCountersUnverified,proto3,oneof"`
 }
 
-type MetaCommand_Abandon struct {
-	Abandon *AbandonCommand `protobuf:"bytes,50,opt,name=abandon,proto3,oneof"`
+type MetaCommand_AddClockLead struct {
+	// Has no effect. It is in the logs of releases before 0.3.0.
+	AddClockLead []byte `protobuf:"bytes,22,opt,name=add_clock_lead,json=addClockLead,proto3,oneof"`
 }
 
-type MetaCommand_AddClockLead struct {
-	AddClockLead *ClockLead `protobuf:"bytes,22,opt,name=add_clock_lead,json=addClockLead,proto3,oneof"`
+type MetaCommand_Abandon struct {
+	Abandon *AbandonCommand `protobuf:"bytes,50,opt,name=abandon,proto3,oneof"`
 }
 
 func (*MetaCommand_SetClusterId) isMetaCommand_Kind() {}
@@ -1106,9 +1036,9 @@ func (*MetaCommand_RaiseLastRegionId) isMetaCommand_Kind() {}
 
 func (*MetaCommand_MarkCountersUnverified) isMetaCommand_Kind() {}
 
-func (*MetaCommand_Abandon) isMetaCommand_Kind() {}
-
 func (*MetaCommand_AddClockLead) isMetaCommand_Kind() {}
+
+func (*MetaCommand_Abandon) isMetaCommand_Kind() {}
 
 var File_meta_state_proto protoreflect.FileDescriptor
 
@@ -1140,19 +1070,13 @@ const file_meta_state_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x1d\n" +
 	"\n" +
 	"next_start\x18\x02 \x01(\x04R\tnextStart\x120\n" +
-	"\x14next_age_nanoseconds\x18\x03 \x01(\x03R\x12nextAgeNanoseconds\"\x7f\n" +
-	"\tClockLead\x12%\n" +
-	"\x0ewall_timestamp\x18\x01 \x01(\x04R\rwallTimestamp\x12\x1c\n" +
-	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12-\n" +
-	"\x12previous_timestamp\x18\x03 \x01(\x04R\x11previousTimestamp\"\xf7\x01\n" +
+	"\x14next_age_nanoseconds\x18\x03 \x01(\x03R\x12nextAgeNanoseconds\"\xc9\x01\n" +
 	"\bGCRecord\x12\x1d\n" +
 	"\n" +
 	"safe_point\x18\x01 \x01(\x04R\tsafePoint\x12'\n" +
 	"\x0foutcome_horizon\x18\x02 \x01(\x04R\x0eoutcomeHorizon\x12<\n" +
 	"\rpending_drops\x18\x03 \x03(\v2\x17.tessel.DropSpanRequestR\fpendingDrops\x121\n" +
-	"\rdropped_spans\x18\x04 \x03(\v2\f.tessel.SpanR\fdroppedSpans\x122\n" +
-	"\vclock_leads\x18\x14 \x03(\v2\x11.tessel.ClockLeadR\n" +
-	"clockLeads\"\xb4\x03\n" +
+	"\rdropped_spans\x18\x04 \x03(\v2\f.tessel.SpanR\fdroppedSpansJ\x04\b\x14\x10\x15\"\xb4\x03\n" +
 	"\n" +
 	"NodeRecord\x12 \n" +
 	"\x04node\x18\x01 \x01(\v2\f.tessel.NodeR\x04node\x12\x18\n" +
@@ -1184,7 +1108,7 @@ const file_meta_state_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"e\n" +
 	"\x0eAbandonCommand\x125\n" +
 	"\vabandonment\x18\x01 \x01(\v2\x13.tessel.AbandonmentR\vabandonment\x12\x1c\n" +
-	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\"\xee\a\n" +
+	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\"\xdb\a\n" +
 	"\vMetaCommand\x12&\n" +
 	"\x0eset_cluster_id\x18\x01 \x01(\x04H\x00R\fsetClusterId\x124\n" +
 	"\x15raise_timestamp_limit\x18\x02 \x01(\x04H\x00R\x13raiseTimestampLimit\x128\n" +
@@ -1200,9 +1124,9 @@ const file_meta_state_proto_rawDesc = "" +
 	"\x15raise_outcome_horizon\x18\v \x01(\x04H\x00R\x13raiseOutcomeHorizon\x12C\n" +
 	"\x0eset_store_mode\x18\f \x01(\v2\x1b.tessel.SetStoreModeRequestH\x00R\fsetStoreMode\x121\n" +
 	"\x14raise_last_region_id\x18\x14 \x01(\x04H\x00R\x11raiseLastRegionId\x12:\n" +
-	"\x18mark_counters_unverified\x18\x15 \x01(\bH\x00R\x16markCountersUnverified\x122\n" +
-	"\aabandon\x182 \x01(\v2\x16.tessel.AbandonCommandH\x00R\aabandon\x129\n" +
-	"\x0eadd_clock_lead\x18\x16 \x01(\v2\x11.tessel.ClockLeadH\x00R\faddClockLead\x12B\n" +
+	"\x18mark_counters_unverified\x18\x15 \x01(\bH\x00R\x16markCountersUnverified\x12&\n" +
+	"\x0eadd_clock_lead\x18\x16 \x01(\fH\x00R\faddClockLead\x122\n" +
+	"\aabandon\x182 \x01(\v2\x16.tessel.AbandonCommandH\x00R\aabandon\x12B\n" +
 	"\x10retention_window\x18\x17 \x01(\v2\x17.tessel.RetentionWindowR\x0fretentionWindowB\x06\n" +
 	"\x04kindB\x1aZ\x18tessel/internal/protocolb\x06proto3"
 
@@ -1218,60 +1142,57 @@ func file_meta_state_proto_rawDescGZIP() []byte {
 	return file_meta_state_proto_rawDescData
 }
 
-var file_meta_state_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_meta_state_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_meta_state_proto_goTypes = []any{
 	(*NodeIdentity)(nil),         // 0: tessel.NodeIdentity
 	(*ClusterRecord)(nil),        // 1: tessel.ClusterRecord
 	(*RetentionWindow)(nil),      // 2: tessel.RetentionWindow
-	(*ClockLead)(nil),            // 3: tessel.ClockLead
-	(*GCRecord)(nil),             // 4: tessel.GCRecord
-	(*NodeRecord)(nil),           // 5: tessel.NodeRecord
-	(*RegionRecord)(nil),         // 6: tessel.RegionRecord
-	(*UpdateRegionsCommand)(nil), // 7: tessel.UpdateRegionsCommand
-	(*UpdateNodesCommand)(nil),   // 8: tessel.UpdateNodesCommand
-	(*AbandonCommand)(nil),       // 9: tessel.AbandonCommand
-	(*MetaCommand)(nil),          // 10: tessel.MetaCommand
-	nil,                          // 11: tessel.UpdateNodesCommand.CopysetsEntry
-	(*ModeChange)(nil),           // 12: tessel.ModeChange
-	(*AbandonmentLog)(nil),       // 13: tessel.AbandonmentLog
-	(*RegionChangeCounts)(nil),   // 14: tessel.RegionChangeCounts
-	(*DropSpanRequest)(nil),      // 15: tessel.DropSpanRequest
-	(*Span)(nil),                 // 16: tessel.Span
-	(*Node)(nil),                 // 17: tessel.Node
-	(*RegionStatus)(nil),         // 18: tessel.RegionStatus
-	(*Abandonment)(nil),          // 19: tessel.Abandonment
-	(*HeartbeatRequest)(nil),     // 20: tessel.HeartbeatRequest
-	(*RegionDescriptor)(nil),     // 21: tessel.RegionDescriptor
-	(*SetStoreModeRequest)(nil),  // 22: tessel.SetStoreModeRequest
+	(*GCRecord)(nil),             // 3: tessel.GCRecord
+	(*NodeRecord)(nil),           // 4: tessel.NodeRecord
+	(*RegionRecord)(nil),         // 5: tessel.RegionRecord
+	(*UpdateRegionsCommand)(nil), // 6: tessel.UpdateRegionsCommand
+	(*UpdateNodesCommand)(nil),   // 7: tessel.UpdateNodesCommand
+	(*AbandonCommand)(nil),       // 8: tessel.AbandonCommand
+	(*MetaCommand)(nil),          // 9: tessel.MetaCommand
+	nil,                          // 10: tessel.UpdateNodesCommand.CopysetsEntry
+	(*ModeChange)(nil),           // 11: tessel.ModeChange
+	(*AbandonmentLog)(nil),       // 12: tessel.AbandonmentLog
+	(*RegionChangeCounts)(nil),   // 13: tessel.RegionChangeCounts
+	(*DropSpanRequest)(nil),      // 14: tessel.DropSpanRequest
+	(*Span)(nil),                 // 15: tessel.Span
+	(*Node)(nil),                 // 16: tessel.Node
+	(*RegionStatus)(nil),         // 17: tessel.RegionStatus
+	(*Abandonment)(nil),          // 18: tessel.Abandonment
+	(*HeartbeatRequest)(nil),     // 19: tessel.HeartbeatRequest
+	(*RegionDescriptor)(nil),     // 20: tessel.RegionDescriptor
+	(*SetStoreModeRequest)(nil),  // 21: tessel.SetStoreModeRequest
 }
 var file_meta_state_proto_depIdxs = []int32{
-	12, // 0: tessel.NodeIdentity.mode_change:type_name -> tessel.ModeChange
-	13, // 1: tessel.NodeIdentity.abandonment_log:type_name -> tessel.AbandonmentLog
-	14, // 2: tessel.ClusterRecord.change_counts:type_name -> tessel.RegionChangeCounts
+	11, // 0: tessel.NodeIdentity.mode_change:type_name -> tessel.ModeChange
+	12, // 1: tessel.NodeIdentity.abandonment_log:type_name -> tessel.AbandonmentLog
+	13, // 2: tessel.ClusterRecord.change_counts:type_name -> tessel.RegionChangeCounts
 	2,  // 3: tessel.ClusterRecord.retention_window:type_name -> tessel.RetentionWindow
-	15, // 4: tessel.GCRecord.pending_drops:type_name -> tessel.DropSpanRequest
-	16, // 5: tessel.GCRecord.dropped_spans:type_name -> tessel.Span
-	3,  // 6: tessel.GCRecord.clock_leads:type_name -> tessel.ClockLead
-	17, // 7: tessel.NodeRecord.node:type_name -> tessel.Node
-	12, // 8: tessel.NodeRecord.mode_change:type_name -> tessel.ModeChange
-	18, // 9: tessel.RegionRecord.status:type_name -> tessel.RegionStatus
-	18, // 10: tessel.UpdateRegionsCommand.regions:type_name -> tessel.RegionStatus
-	11, // 11: tessel.UpdateNodesCommand.copysets:type_name -> tessel.UpdateNodesCommand.CopysetsEntry
-	19, // 12: tessel.AbandonCommand.abandonment:type_name -> tessel.Abandonment
-	20, // 13: tessel.MetaCommand.heartbeat:type_name -> tessel.HeartbeatRequest
-	8,  // 14: tessel.MetaCommand.update_nodes:type_name -> tessel.UpdateNodesCommand
-	21, // 15: tessel.MetaCommand.create_first_region:type_name -> tessel.RegionDescriptor
-	7,  // 16: tessel.MetaCommand.update_regions:type_name -> tessel.UpdateRegionsCommand
-	15, // 17: tessel.MetaCommand.drop_span:type_name -> tessel.DropSpanRequest
-	22, // 18: tessel.MetaCommand.set_store_mode:type_name -> tessel.SetStoreModeRequest
-	9,  // 19: tessel.MetaCommand.abandon:type_name -> tessel.AbandonCommand
-	3,  // 20: tessel.MetaCommand.add_clock_lead:type_name -> tessel.ClockLead
-	2,  // 21: tessel.MetaCommand.retention_window:type_name -> tessel.RetentionWindow
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	14, // 4: tessel.GCRecord.pending_drops:type_name -> tessel.DropSpanRequest
+	15, // 5: tessel.GCRecord.dropped_spans:type_name -> tessel.Span
+	16, // 6: tessel.NodeRecord.node:type_name -> tessel.Node
+	11, // 7: tessel.NodeRecord.mode_change:type_name -> tessel.ModeChange
+	17, // 8: tessel.RegionRecord.status:type_name -> tessel.RegionStatus
+	17, // 9: tessel.UpdateRegionsCommand.regions:type_name -> tessel.RegionStatus
+	10, // 10: tessel.UpdateNodesCommand.copysets:type_name -> tessel.UpdateNodesCommand.CopysetsEntry
+	18, // 11: tessel.AbandonCommand.abandonment:type_name -> tessel.Abandonment
+	19, // 12: tessel.MetaCommand.heartbeat:type_name -> tessel.HeartbeatRequest
+	7,  // 13: tessel.MetaCommand.update_nodes:type_name -> tessel.UpdateNodesCommand
+	20, // 14: tessel.MetaCommand.create_first_region:type_name -> tessel.RegionDescriptor
+	6,  // 15: tessel.MetaCommand.update_regions:type_name -> tessel.UpdateRegionsCommand
+	14, // 16: tessel.MetaCommand.drop_span:type_name -> tessel.DropSpanRequest
+	21, // 17: tessel.MetaCommand.set_store_mode:type_name -> tessel.SetStoreModeRequest
+	8,  // 18: tessel.MetaCommand.abandon:type_name -> tessel.AbandonCommand
+	2,  // 19: tessel.MetaCommand.retention_window:type_name -> tessel.RetentionWindow
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_meta_state_proto_init() }
@@ -1282,7 +1203,7 @@ func file_meta_state_proto_init() {
 	file_abandonment_proto_init()
 	file_common_proto_init()
 	file_meta_proto_init()
-	file_meta_state_proto_msgTypes[10].OneofWrappers = []any{
+	file_meta_state_proto_msgTypes[9].OneofWrappers = []any{
 		(*MetaCommand_SetClusterId)(nil),
 		(*MetaCommand_RaiseTimestampLimit)(nil),
 		(*MetaCommand_RaiseCatalogWatermark)(nil),
@@ -1297,8 +1218,8 @@ func file_meta_state_proto_init() {
 		(*MetaCommand_SetStoreMode)(nil),
 		(*MetaCommand_RaiseLastRegionId)(nil),
 		(*MetaCommand_MarkCountersUnverified)(nil),
-		(*MetaCommand_Abandon)(nil),
 		(*MetaCommand_AddClockLead)(nil),
+		(*MetaCommand_Abandon)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1306,7 +1227,7 @@ func file_meta_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_state_proto_rawDesc), len(file_meta_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
