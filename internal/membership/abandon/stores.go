@@ -14,7 +14,9 @@ import (
 func (c *command) resumeStoreRegions(ctx context.Context, nodes []*protocol.NodeStatus) (replicaCount int, err error) {
 	group := &nodeGroup{client: c.client, isAbandoned: c.isAbandoned, addresses: map[protocol.NodeID]string{}}
 	// If the meta group has lost state, it may have lost an abandonment after which such a store went on alone.
-	isLogUnverified := slices.ContainsFunc(nodes, func(status *protocol.NodeStatus) bool { return status.IsCounterUnverified && c.isAbandoned(status.Node.ID()) })
+	isLogUnverified := slices.ContainsFunc(nodes, func(status *protocol.NodeStatus) bool {
+		return status.IsCounterUnverified && c.isAbandoned(status.Node.ID())
+	})
 	group.announce = func(ctx context.Context, current *inventory, regions []*region) (uint64, error) {
 		doubtful := slices.DeleteFunc(slices.Clone(regions), func(r *region) bool { return !isLogUnverified && !r.mayLoseWrites() })
 		return c.announceStoreRegions(ctx, group, current, regions, doubtful)
