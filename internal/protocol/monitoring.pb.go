@@ -795,8 +795,6 @@ type GatewayCall struct {
 	ListsSessions   bool           `protobuf:"varint,3,opt,name=lists_sessions,json=listsSessions,proto3" json:"lists_sessions,omitempty"`
 	ListsStatements bool           `protobuf:"varint,4,opt,name=lists_statements,json=listsStatements,proto3" json:"lists_statements,omitempty"`
 	Signal          *SessionSignal `protobuf:"bytes,5,opt,name=signal,proto3" json:"signal,omitempty"`
-	// The store whose marks to list, or 0.
-	SyncMarkNodeId uint64 `protobuf:"varint,6,opt,name=sync_mark_node_id,json=syncMarkNodeId,proto3" json:"sync_mark_node_id,omitempty"`
 	// The owners of locks, for each gateway to claim its own.
 	LockOwners    []*RowLockOwner `protobuf:"bytes,12,rep,name=lock_owners,json=lockOwners,proto3" json:"lock_owners,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -868,13 +866,6 @@ func (x *GatewayCall) GetSignal() *SessionSignal {
 	return nil
 }
 
-func (x *GatewayCall) GetSyncMarkNodeId() uint64 {
-	if x != nil {
-		return x.SyncMarkNodeId
-	}
-	return 0
-}
-
 func (x *GatewayCall) GetLockOwners() []*RowLockOwner {
 	if x != nil {
 		return x.LockOwners
@@ -895,8 +886,6 @@ type GatewayAnswer struct {
 	// The time that statements covers.
 	WindowSeconds float64      `protobuf:"fixed64,6,opt,name=window_seconds,json=windowSeconds,proto3" json:"window_seconds,omitempty"`
 	SignalResult  SignalResult `protobuf:"varint,7,opt,name=signal_result,json=signalResult,proto3,enum=tessel.SignalResult" json:"signal_result,omitempty"`
-	// The last SyncMark that the gateway has received of each of the store's runs.
-	SyncMarks     []uint64     `protobuf:"fixed64,8,rep,packed,name=sync_marks,json=syncMarks,proto3" json:"sync_marks,omitempty"`
 	LockClaims    []*LockClaim `protobuf:"bytes,12,rep,name=lock_claims,json=lockClaims,proto3" json:"lock_claims,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -979,13 +968,6 @@ func (x *GatewayAnswer) GetSignalResult() SignalResult {
 		return x.SignalResult
 	}
 	return SignalResult_SIGNAL_RESULT_NO_SESSION
-}
-
-func (x *GatewayAnswer) GetSyncMarks() []uint64 {
-	if x != nil {
-		return x.SyncMarks
-	}
-	return nil
 }
 
 func (x *GatewayAnswer) GetLockClaims() []*LockClaim {
@@ -1273,17 +1255,16 @@ const file_monitoring_proto_rawDesc = "" +
 	"\rbucket_counts\x18\x02 \x03(\x04R\fbucketCounts\x12\x1f\n" +
 	"\verror_count\x18\x03 \x01(\x04R\n" +
 	"errorCount\x12#\n" +
-	"\rtotal_seconds\x18\x04 \x01(\x01R\ftotalSeconds\"\xba\x02\n" +
+	"\rtotal_seconds\x18\x04 \x01(\x01R\ftotalSeconds\"\x95\x02\n" +
 	"\vGatewayCall\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12#\n" +
 	"\rgateway_index\x18\x02 \x01(\rR\fgatewayIndex\x12%\n" +
 	"\x0elists_sessions\x18\x03 \x01(\bR\rlistsSessions\x12)\n" +
 	"\x10lists_statements\x18\x04 \x01(\bR\x0flistsStatements\x12-\n" +
-	"\x06signal\x18\x05 \x01(\v2\x15.tessel.SessionSignalR\x06signal\x12)\n" +
-	"\x11sync_mark_node_id\x18\x06 \x01(\x04R\x0esyncMarkNodeId\x125\n" +
+	"\x06signal\x18\x05 \x01(\v2\x15.tessel.SessionSignalR\x06signal\x125\n" +
 	"\vlock_owners\x18\f \x03(\v2\x14.tessel.RowLockOwnerR\n" +
-	"lockOwnersJ\x04\b\n" +
-	"\x10\vJ\x04\b\v\x10\f\"\x96\x03\n" +
+	"lockOwnersJ\x04\b\x06\x10\aJ\x04\b\n" +
+	"\x10\vJ\x04\b\v\x10\f\"\xfd\x02\n" +
 	"\rGatewayAnswer\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12!\n" +
 	"\fgateway_name\x18\x02 \x01(\tR\vgatewayName\x12\x1d\n" +
@@ -1294,11 +1275,9 @@ const file_monitoring_proto_rawDesc = "" +
 	"statements\x18\x05 \x03(\v2\x18.tessel.StatementLatencyR\n" +
 	"statements\x12%\n" +
 	"\x0ewindow_seconds\x18\x06 \x01(\x01R\rwindowSeconds\x129\n" +
-	"\rsignal_result\x18\a \x01(\x0e2\x14.tessel.SignalResultR\fsignalResult\x12\x1d\n" +
-	"\n" +
-	"sync_marks\x18\b \x03(\x06R\tsyncMarks\x122\n" +
+	"\rsignal_result\x18\a \x01(\x0e2\x14.tessel.SignalResultR\fsignalResult\x122\n" +
 	"\vlock_claims\x18\f \x03(\v2\x11.tessel.LockClaimR\n" +
-	"lockClaimsJ\x04\b\n" +
+	"lockClaimsJ\x04\b\b\x10\tJ\x04\b\n" +
 	"\x10\vJ\x04\b\v\x10\f\"T\n" +
 	"\tLockClaim\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x1d\n" +
