@@ -1,7 +1,5 @@
 # Joins that nobody tuned for
 
-> This entry describes the unreleased commit `4dbd9b3`, not the product.
-
 TPC-H's queries ran on generated data with the specification's distributions at scale 1, on 3 stores and a gateway that shared 3 cores with
 other work. DuckDB 1.5.1 had 3 threads. Each time is the minimum of 5 runs.
 
@@ -37,3 +35,18 @@ Each figure is the faster of two runs, and varies by a third between such pairs.
 - Q4 and Q39 remain about 3 times slower. They divide and take roots of exact numerics, where DuckDB uses floats. Division takes 20% of Q39's profile and the standard deviation 14%.
   A table of powers of ten and a better start for the root gained nothing measurable.
 - Q72 looks up 60,000 keys in 22 sequential batches. A lookup join that turns into a scan once it has seen many keys would bound the cost of any underestimate. It was not built.
+
+## On the fixed code
+
+The figures above are from before the fixes of 0.2.0 to 0.2.2, and were not measured again. Those fixes made promises that the new passes broke, so each got a limit:
+
+| Pass | What it broke | Limit |
+| --- | --- | --- |
+| Left, semi and anti joins are reordered | A subquery's `value::int` ran for rows that a join removes | They keep their position if any condition of the joins can fail |
+| The filters of readers move into a stored `WITH` item; implied filters of an `OR` | The same, through a computed column | Not for columns that can fail |
+| Nested subqueries become joins | The guards of [K138](bugs/K138.md) | Not with a guard, or if the subquery can fail |
+| Stored rows are read in parallel | Two references saw different orders, as in [K253](bugs/K253.md) | Not if two operators depend on the order |
+| Dependent keys become `group_value` | [K190](bugs/K190.md) counts an unknown aggregate as varying, so lost stages would have failed with 08006 | It varies as a grouping key does |
+| Key filters make hash joins cheaper than lookups | An ordered join ran out of memory | [Every join spills](bugs/K380.md), and a filter that does not fit is left out |
+
+Partial and expression indexes, which shared files with this work, are not part of it.

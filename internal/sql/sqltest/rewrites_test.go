@@ -178,3 +178,29 @@ func TestJoinsInTheOrderOfAKeySpill(t *testing.T) {
 func TestReorderedJoinsEvaluateNoExcludedRow(t *testing.T) {
 	compareOnCluster(t, "reordered_joins")
 }
+
+func TestRewritesOfAggregatesAndStoredRowsKeepResults(t *testing.T) {
+	t.Parallel()
+	reference, subject := startReference(t), startCluster(t).withSegments
+	for _, e := range []engine{reference, subject} {
+		mustExecute(t, e, "CREATE TABLE customers (id int PRIMARY KEY, name text, city text, score numeric)")
+		mustExecute(t, e, "CREATE TABLE sales (id int PRIMARY KEY, customer int, year int, kind text, amount numeric(9, 2))")
+		mustExecute(t, e, "INSERT INTO customers SELECT i, 'name' || i % 7000, nullif('city' || i % 9, 'city0'), i % 5 * 0.5 FROM generate_series(1, 11000) i")
+		mustExecute(t, e, "INSERT INTO sales SELECT i, nullif(i * 7 % 12000, 7), 2000 + i % 3, nullif('kind' || i % 4, 'kind0'), nullif(i % 1000, 5) / 7.0 FROM generate_series(1, 60000) i")
+		mustExecute(t, e, "ANALYZE")
+	}
+	const joined = " FROM sales s JOIN customers c ON c.id = s.customer "
+	for _, test := range []struct{ planPattern, sql string }{
+		{`(?s)Aggregate.*Join.*Aggregate.*Scan on sales`, "SELECT name, city, sum(amount), avg(amount), count(*), min(kind), count(amount) FILTER (WHERE year > 2000)" + joined + "GROUP BY 1, 2"},
+		{`group_value`, "SELECT c.id, name, city, score, count(s.id) FROM customers c LEFT JOIN sales s ON c.id = s.customer GROUP BY 1, 2, 3, 4"},
+		{`Work ?Table`, "SELECT year, kind, grouping(year, kind), sum(amount), avg(amount), count(*), stddev(amount) FROM sales GROUP BY CUBE (year, kind)"},
+		{`Work ?Table`, "SELECT year, kind, count(*), sum(amount) FROM sales WHERE amount + 0 < 0 GROUP BY ROLLUP (year, kind)"},
+		{`Filter: .*year = 2000.* OR .*year = 2001`, `WITH totals AS (SELECT customer, year, kind, sum(amount) FROM sales GROUP BY 1, 2, 3)
+			SELECT a.kind, a.sum, b.sum FROM totals a JOIN totals b ON b.customer = a.customer + 7 WHERE a.year = 2000 AND b.year = 2001`},
+		{`Scan on customers.*\n(.*\n)? *Filter: .* OR `, "SELECT s.id" + joined + "WHERE city = 'city1' AND year = 2000 OR city IS NULL AND kind = 'kind2'"},
+	} {
+		require.Regexp(t, test.planPattern, mustExecute(t, subject, "EXPLAIN "+test.sql).format(true), test.sql)
+		query := statement{sql: test.sql}
+		require.Empty(t, describeDifference(query, mustExecute(t, reference, test.sql), subject.execute(t.Context(), query)))
+	}
+}
