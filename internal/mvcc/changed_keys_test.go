@@ -38,7 +38,7 @@ func TestChangedKeysAreExactAndSkipOlderBlocks(t *testing.T) {
 	listChanges := func(afterTS, readTS timestamp) (changed []string, blockCount int64) {
 		snapshot, before := s.takeSnapshot(readTS, keys.FullSpan()), s.db.Metrics().BlockCache
 		view := &snapshot.Views[0]
-		require.NoError(t, view.VisitChangedKeys(t.Context(), afterTS, s.readCommitTimestamps(view), func(key keys.Key) bool {
+		require.NoError(t, view.VisitChangedKeys(t.Context(), afterTS, s.readOutcomes(view), func(key keys.Key) bool {
 			changed = append(changed, string(key))
 			return true
 		}))
@@ -73,7 +73,7 @@ func TestChangedKeysIncludeEachCommittedLockOnce(t *testing.T) {
 	view := &snapshot.Views[1]
 	for afterTS, expected := range map[timestamp]string{7: "xyz", 18: "xyz", 19: "xyz", 20: "y"} {
 		var changed []byte
-		require.NoError(t, view.VisitChangedKeys(t.Context(), afterTS, s.readCommitTimestamps(view), func(key keys.Key) bool {
+		require.NoError(t, view.VisitChangedKeys(t.Context(), afterTS, s.readOutcomes(view), func(key keys.Key) bool {
 			changed = append(changed, key...)
 			return true
 		}))

@@ -265,7 +265,8 @@ func TestIncrementIsRefusedIfAnySubsetOfPendingOnesOverflows(t *testing.T) {
 	s.write(5, s.newPut("a", math.MaxInt64-10))
 	s.lockEach(newTransaction(10, "z"), s.newIncrement("a", -100))
 	s.lockEach(newTransaction(11, "z"), s.newIncrement("a", 6))
-	require.Equal(t, mvcc.StatusOverflow, s.prewrite(newTransaction(12, "z"), s.newIncrement("a", 5)))
+	require.Equal(t, mvcc.StatusContended, s.prewrite(newTransaction(12, "z"), s.newIncrement("a", 5)))
+	require.Equal(t, mvcc.StatusOverflow, s.prewrite(newTransaction(12, "z"), s.newIncrement("a", 11)))
 	require.Equal(t, mvcc.StatusOK, s.prewrite(newTransaction(13, "z"), s.newIncrement("a", 4)))
 	require.Equal(t, mvcc.StatusLocked, s.prewrite(newTransaction(14, "z"), s.newPut("a", 0)))
 	require.Equal(t, mvcc.StatusMissingRow, s.prewrite(newTransaction(15, "z"), s.newIncrement("b", 1)))
@@ -297,6 +298,11 @@ func TestLargeTransactionIsResolvedInBoundedSteps(t *testing.T) {
 	lockCount := s.countLocks()
 	require.Equal(t, mvcc.StatusIncomplete, s.apply(transaction.PrimaryKey, newResolve(newResolution(transaction, 20))).Status)
 	require.Equal(t, lockCount-chunkRowCount, s.countLocks(), "narrow rows must count more than their bytes")
+	ofLastRow := newResolve(newResolution(transaction, 20))
+	ofLastRow.GetResolve().Keys = [][]byte{fmt.Appendf(nil, "b%08d", rowCount-5001)}
+	require.Equal(t, mvcc.StatusOK, s.apply(transaction.PrimaryKey, ofLastRow).Status)
+	require.Less(t, s.countLocks(), lockCount-chunkRowCount)
+	require.Greater(t, s.countLocks(), 5000, "the locks of the other prewrites must stay")
 	for s.apply(transaction.PrimaryKey, newResolve(newResolution(transaction, 20))).Status == mvcc.StatusIncomplete {
 		require.Len(t, s.readAll(20), rowCount)
 	}

@@ -61,9 +61,9 @@ func (c CommitChanges) HasKind(kinds ChangeKind) bool {
 	return false
 }
 
-// ListChanges returns the changes of the view's span in (afterTS, ReadTS]. commitTimestamps is as in BuildPatches.
+// ListChanges returns the changes of the view's span in (afterTS, ReadTS]. outcomes is as in BuildPatches.
 func (v *View) ListChanges(
-	ctx context.Context, afterTS protocol.Timestamp, commitTimestamps map[protocol.Timestamp]protocol.Timestamp,
+	ctx context.Context, afterTS protocol.Timestamp, outcomes map[protocol.Timestamp]Outcome,
 ) (changes CommitChanges, err error) {
 	versions, err := v.snapshot.newIterator(versionKeyspace.newIterOptions(v.Span))
 	if err != nil {
@@ -83,13 +83,9 @@ func (v *View) ListChanges(
 		changes.addChange(commitTS, kind)
 		return previous.Err()
 	}
-	for _, run := range v.locks {
-		if commitTS := commitTimestamps[run.group.StartTS]; afterTS < commitTS && commitTS <= v.ReadTS {
-			for i := run.from; i < run.to && err == nil; i++ {
-				mutation := run.group.mutations.Get(i)
-				err = addChange(mutation.Key, commitTS, mutation.Kind == KindDelete)
-			}
-		}
+	locks, err := v.listCommittedLocks(afterTS, outcomes)
+	for i := 0; i < len(locks) && err == nil; i++ {
+		err = addChange(locks[i].Key, locks[i].commitTS, locks[i].Kind == KindDelete)
 	}
 	for versions.First(); versions.Valid() && err == nil && ctx.Err() == nil; {
 		key, commitTS := decodeStorageKey(versions.Key())

@@ -80,11 +80,13 @@ func getPrefixLength(storageKey []byte) int {
 }
 
 func compareStorageKeys(a, b []byte) int {
-	if len(a) == len(b) && getPrefixLength(a) == getPrefixLength(b) {
-		return bytes.Compare(a, b)
+	// Most keys differ early, and their last bytes are often in another cache line.
+	length := max(min(len(a), len(b))-suffixLength, 0)
+	if order := bytes.Compare(a[:length], b[:length]); order != 0 {
+		return order
 	}
 	aLength, bLength := getPrefixLength(a), getPrefixLength(b)
-	if order := bytes.Compare(a[:aLength], b[:bLength]); order != 0 {
+	if order := bytes.Compare(a[length:aLength], b[length:bLength]); order != 0 {
 		return order
 	}
 	return bytes.Compare(a[aLength:], b[bLength:])

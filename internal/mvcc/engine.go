@@ -25,17 +25,25 @@ type Engine struct {
 	// SimultaneousIncrementCount counts the increments that were added to a write with the same commit_ts.
 	SimultaneousIncrementCount atomic.Uint64
 
+	// CheckCacheBytes bounds the memory that saves CheckPrewrite its reads. It must be set before the first region is loaded.
+	CheckCacheBytes int64
+
 	db       *pebble.DB
 	observer Observer
-	hashSeed maphash.Seed
 	openTime time.Time
-	// reports holds empty *pendingReport.
-	reports sync.Pool
+	// reports holds empty *Report, and batchBuffers empty *batchBuffers.
+	reports, batchBuffers sync.Pool
 
 	snapshotCount atomic.Uint64
 
 	// lockedRegions has the regions that hold locks, so that a sweep costs nothing for the others.
 	lockedRegions regionSet
+
+	// filteredRegions has the regions with a keyFilter, which take filterBytes.
+	filteredRegions                 regionSet
+	filterBytes, refusedFilterBytes atomic.Int64
+	versionCache                    versionCache
+	lastCacheID                     atomic.Uint64
 
 	mutex   sync.RWMutex
 	regions map[protocol.RegionID]*region
@@ -51,9 +59,9 @@ func NewEngine(db *pebble.DB, observer Observer) *Engine {
 	return &Engine{
 		db:           db,
 		observer:     observer,
-		hashSeed:     maphash.MakeSeed(),
 		openTime:     time.Now(),
-		reports:      sync.Pool{New: func() any { return new(pendingReport) }},
+		reports:      sync.Pool{New: func() any { return new(Report) }},
+		batchBuffers: sync.Pool{New: func() any { return new(batchBuffers) }},
 		regions:      map[protocol.RegionID]*region{},
 		regionsByEnd: btree.NewBTreeGOptions(isRegionLess, btree.Options{NoLocks: true}),
 	}
@@ -91,12 +99,17 @@ func isRegionLess(a, b *region) bool {
 	return cmp.Or(bytes.Compare(a.Span.End, b.Span.End), cmp.Compare(a.RegionID, b.RegionID)) < 0
 }
 
+func (e *Engine) retireRegion(old *region) {
+	old.retire()
+	e.lockedRegions.setMember(old, false)
+	e.dropFilter(old)
+}
+
 func (e *Engine) replaceRegions(removed []*region, added ...*region) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	for _, old := range removed {
-		old.retire()
-		e.lockedRegions.setMember(old, false)
+		e.retireRegion(old)
 		if e.regions[old.RegionID] == old {
 			delete(e.regions, old.RegionID)
 			e.regionsByEnd.Delete(old)
@@ -104,8 +117,7 @@ func (e *Engine) replaceRegions(removed []*region, added ...*region) {
 	}
 	for _, created := range added {
 		if old := e.regions[created.RegionID]; old != nil {
-			old.retire()
-			e.lockedRegions.setMember(old, false)
+			e.retireRegion(old)
 			e.regionsByEnd.Delete(old)
 		}
 		e.lockedRegions.setMember(created, !created.locks.isEmpty())

@@ -203,6 +203,7 @@ func (c *collector) collectDroppedSpans() error {
 func (c *collector) collectVersions() (protocol.Timestamp, error) {
 	nextGarbageTS := protocol.MaxTimestamp
 	var currentKey, deletionKey []byte
+	var deletionSizeBytes int64
 	var newerCommitTS protocol.Timestamp // Of the previous version of currentKey, or 0.
 	// These bound the size at the start. A version above the safe point may have been written since.
 	var minSizeBytes, maxSizeBytes int64
@@ -212,7 +213,7 @@ func (c *collector) collectVersions() (protocol.Timestamp, error) {
 		if deletionKey = nil; storageKey == nil {
 			return nil
 		}
-		return c.deleteRecord(storageKey, getVersionSize(storageKey, []byte{byte(KindDelete)}))
+		return c.deleteRecord(storageKey, deletionSizeBytes)
 	}
 	err := c.visitRegion(versionKeyspace, func(storageKey, stored []byte) (err error) {
 		key, commitTS := decodeStorageKey(storageKey)
@@ -240,7 +241,7 @@ func (c *collector) collectVersions() (protocol.Timestamp, error) {
 		case garbageTS > c.SafePoint:
 			nextGarbageTS = min(nextGarbageTS, garbageTS)
 		case garbageTS != 0:
-			deletionKey = bytes.Clone(storageKey)
+			deletionKey, deletionSizeBytes = bytes.Clone(storageKey), sizeBytes
 		}
 		return err
 	})
@@ -283,6 +284,7 @@ func (m *machine) applyCollect(collect *protocol.Collect) (Result, error) {
 	for _, dropped := range protocol.KeySpans(collect.GetDroppedSpans()) {
 		m.region.recentWrites.forgetThrough(m.index) // Earlier checks of prewrites saw the deleted rows.
 		m.region.locks.incrementedRows.forgetVersions()
+		m.region.checks.cacheID.Store(0)
 		changes := m.getChanges()
 		changes.InvalidSpans = append(changes.InvalidSpans, dropped)
 		bounds := versionKeyspace.encodeSpan(dropped)

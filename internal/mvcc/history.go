@@ -12,8 +12,8 @@ import (
 
 // VisitHistory visits, by key and newest first, each write that a read between fromTS and ReadTS can return or that hides
 // such a write. It makes no difference which locks are resolved, or which garbage up to fromTS is collected.
-// commitTimestamps is as in BuildPatches.
-func (v *View) VisitHistory(ctx context.Context, fromTS protocol.Timestamp, commitTimestamps map[protocol.Timestamp]protocol.Timestamp,
+// outcomes is as in BuildPatches.
+func (v *View) VisitHistory(ctx context.Context, fromTS protocol.Timestamp, outcomes map[protocol.Timestamp]Outcome,
 	visit func(key keys.Key, commitTS protocol.Timestamp),
 ) error {
 	var lastKey keys.Key
@@ -26,7 +26,10 @@ func (v *View) VisitHistory(ctx context.Context, fromTS protocol.Timestamp, comm
 			visit(key, commitTS)
 		}
 	}
-	locks := v.listCommittedLocks(commitTimestamps)
+	locks, err := v.listCommittedLocks(0, outcomes)
+	if err != nil {
+		return err
+	}
 	for rest := locks; len(rest) > 0; rest = rest[countLeadingKey(rest):] {
 		slices.Reverse(rest[:countLeadingKey(rest)])
 	}

@@ -55,12 +55,15 @@ func (r versionRecorder) ObserveChanges(report *mvcc.Report) {
 
 func (versionRecorder) ObserveLoad(keys.Span) {}
 
-func (versionRecorder) PrepareChanges(*pebble.Batch, *mvcc.Report, mvcc.Changes) error { return nil }
+func (versionRecorder) PrepareChanges(*pebble.Batch, *mvcc.Report) error { return nil }
 
-// history runs random transactions on two replicas and compares their reads with the list of commits.
+// history runs random transactions on three replicas and compares their reads with the list of commits.
 // The leader trusts its own prewrite checks; the follower repeats them, and restarts.
 type history struct {
 	leader, follower *testStore
+	// lazyFollower trusts the checks too, and applies the unappliedEntries of a region in one batch.
+	lazyFollower     *testStore
+	unappliedEntries map[protocol.RegionID][]testEntry
 	observed         versionRecorder
 	clock, safePoint timestamp
 	transactions     []*historyTransaction
@@ -68,7 +71,8 @@ type history struct {
 }
 
 func (h *history) apply(t *rapid.T, key keys.Key, commands ...*protocol.Command) []mvcc.Result {
-	results := h.leader.applyAll(key, commands...)
+	results, regionID := h.leader.applyAll(key, commands...), h.leader.findRegion(key).descriptor.ID()
+	h.unappliedEntries[regionID] = append(h.unappliedEntries[regionID], testEntry{h.leader.index, commands, results})
 	for i, command := range commands {
 		if prewrite := command.GetPrewrite(); prewrite != nil {
 			command = &protocol.Command{Operation: &protocol.Command_Prewrite{Prewrite: &protocol.Prewrite{
@@ -78,6 +82,25 @@ func (h *history) apply(t *rapid.T, key keys.Key, commands ...*protocol.Command)
 		require.Equal(t, results[i].Status, h.follower.apply(key, command).Status)
 	}
 	return results
+}
+
+// applyLazily brings the lazy follower up to date, and compares its results and records with the leader's.
+func (h *history) applyLazily(t *rapid.T) {
+	for _, region := range h.lazyFollower.regions {
+		expected := h.unappliedEntries[region.descriptor.ID()]
+		entries := slices.Clone(expected)
+		h.lazyFollower.applyEntries(region, entries)
+		for i, entry := range entries {
+			for j, result := range entry.results {
+				// Which of several locked keys a result names depends on the layout of the lock table.
+				require.Equal(t, expected[i].results[j].GetOutcome(), result.GetOutcome(), "command %d of entry %d", j, entry.index)
+			}
+		}
+	}
+	clear(h.unappliedEntries)
+	h.lazyFollower.index = h.leader.index
+	require.Equal(t, h.leader.listRecords(), h.lazyFollower.listRecords())
+	require.Equal(t, h.leader.countLocks(), h.lazyFollower.countLocks())
 }
 
 func (h *history) drawTransaction(t *rapid.T) *historyTransaction {
@@ -211,7 +234,8 @@ func (h *history) listHolders(maxStartTS timestamp) (holders []mvcc.Transaction)
 func (h *history) reshape(t *rapid.T) {
 	key := drawHistoryKey(t)
 	index := h.leader.findRegionIndex(key)
-	for _, store := range []*testStore{h.leader, h.follower} {
+	h.applyLazily(t)
+	for _, store := range []*testStore{h.leader, h.follower, h.lazyFollower} {
 		if string(store.regions[index].descriptor.GetStartKey()) == string(key) {
 			store.merge(index - 1)
 		} else {
@@ -306,7 +330,7 @@ func (h *history) checkVisitedHistory(t *rapid.T, fromTS, readTS timestamp) {
 	snapshot := h.follower.takeSnapshot(readTS, keys.FullSpan())
 	for i := range snapshot.Views {
 		view := &snapshot.Views[i]
-		require.NoError(t, view.VisitHistory(t.Context(), fromTS, h.follower.readCommitTimestamps(view), func(key keys.Key, commitTS timestamp) {
+		require.NoError(t, view.VisitHistory(t.Context(), fromTS, h.follower.readOutcomes(view), func(key keys.Key, commitTS timestamp) {
 			actual[string(key)] = slices.Insert(actual[string(key)], 0, commitTS)
 		}))
 	}
@@ -319,6 +343,7 @@ func (h *history) checkFinalState(t *rapid.T) {
 	lastTS := h.clock + 1
 	h.clock += 10
 	h.collectGarbage(t)
+	h.applyLazily(t)
 	require.Zero(t, h.leader.countLocks()+h.follower.countLocks())
 	for readTS := range lastTS + 1 {
 		observedRows := map[string]int64{}
@@ -341,8 +366,9 @@ func (h *history) checkFinalState(t *rapid.T) {
 
 func TestRandomHistoriesMatchCommitOrder(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		h := &history{observed: versionRecorder{}}
-		h.leader, h.follower = newTestStore(t, h.observed), newTestStore(t, nil)
+		h := &history{observed: versionRecorder{}, unappliedEntries: map[protocol.RegionID][]testEntry{}}
+		h.leader, h.follower, h.lazyFollower = newTestStore(t, nil), newTestStore(t, nil), newTestStore(t, h.observed)
+		defer h.lazyFollower.close()
 		defer h.leader.close()
 		defer h.follower.close()
 		runTransaction := func(t *rapid.T) {
@@ -361,6 +387,10 @@ func TestRandomHistoriesMatchCommitOrder(t *testing.T) {
 			func(t *rapid.T) {
 				h.follower.restart()
 				require.NoError(t, h.follower.db.Flush())
+				if rapid.Bool().Draw(t, "restarts_lazy_follower") {
+					h.applyLazily(t)
+					h.lazyFollower.restart()
+				}
 			},
 		}
 		for range 120 {

@@ -6,13 +6,13 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
 	"tessel/internal/rowcodec"
-	"tessel/internal/types"
 )
 
 // A committed increment is stored as a complete row, so a row that took millions of increments reads
@@ -20,16 +20,31 @@ import (
 // commit_ts and added to each newer version. Until then readers see its lock and add it themselves.
 
 // deltaSum is a sum of increments that keeps each column's positive and negative parts apart, because
-// any subset of pending increments may commit. The zero value adds nothing.
+// any subset of pending increments may commit. Each part has the tightest guards against it. The zero value adds nothing.
 type deltaSum struct {
 	positive, negative []rowcodec.Delta
+	// hasSharer is set if one of the increments is empty. That is the commit of a shared row lock, and guards the whole
+	// row: the row lock may be lost after its last check, and a reader may still raise that commit's timestamp.
+	hasSharer bool
+}
+
+func isEmptyIncrement(encodedDeltas []byte) bool {
+	return len(encodedDeltas) == rowcodec.EmptyDeltasLength
+}
+
+// addLock adds a pending increment, whose deltas the prewrite's range check has decoded.
+func (s *deltaSum) addLock(increment *Mutation) {
+	_ = s.add(increment.Value)
+	for _, deltas := range increment.IterateParts() {
+		s.hasSharer = s.hasSharer || isEmptyIncrement(deltas)
+	}
 }
 
 func (s *deltaSum) add(encodedDeltas []byte) error {
 	var buffer [4]rowcodec.Delta
 	deltas, err := rowcodec.DecodeDeltas(buffer[:0], encodedDeltas)
 	for _, delta := range deltas {
-		if isNegative(delta) {
+		if delta.IsDecreasing() {
 			s.negative = addDelta(s.negative, delta)
 		} else {
 			s.positive = addDelta(s.positive, delta)
@@ -38,17 +53,13 @@ func (s *deltaSum) add(encodedDeltas []byte) error {
 	return err
 }
 
-func isNegative(delta rowcodec.Delta) bool {
-	if delta.Type.Class() == types.ClassNumeric {
-		return delta.Amount.Numeric().Sign() < 0
-	}
-	return delta.Amount.Int() < 0
-}
-
 // addDelta adds delta to an entry of its column, or appends it if that sum is out of the type's range.
 func addDelta(deltas []rowcodec.Delta, delta rowcodec.Delta) []rowcodec.Delta {
 	for i, other := range slices.Backward(deltas) {
-		if other.Column == delta.Column && other.Type == delta.Type {
+		if other.Column == delta.Column && other.Type == delta.Type && other.Bound == delta.Bound {
+			if delta.Bound != 0 && other.Bound.Admits(delta.Amount, other.Amount) {
+				other.Amount = delta.Amount
+			}
 			if amount, err := delta.Apply(other.Amount); err == nil {
 				deltas[i].Amount = amount
 				return deltas
@@ -65,27 +76,40 @@ func (s *deltaSum) appendRow(buffer, row []byte) ([]byte, error) {
 	return rowcodec.ApplyDeltas(buffer, row, append(append(deltas[:0], s.positive...), s.negative...))
 }
 
-// isInRangeWith reports whether every subset of the sum's increments and of encodedDeltas keeps the
-// columns of a stored version in their types' ranges.
-func (s *deltaSum) isInRangeWith(encodedDeltas, stored []byte) bool {
-	var positive, negative [2]rowcodec.Delta
-	total := deltaSum{positive: append(positive[:0], s.positive...), negative: append(negative[:0], s.negative...)}
-	if total.add(encodedDeltas) != nil {
-		return false
+// rangeCheckScratch holds the buffers of checkWith, which would escape to the heap.
+type rangeCheckScratch struct {
+	total deltaSum
+	row   [maxCheckedVersionBytes]byte
+}
+
+var rangeCheckScratches = sync.Pool{New: func() any { return new(rangeCheckScratch) }}
+
+// checkWith returns StatusOK if every subset of the sum's increments and of encodedDeltas keeps the
+// columns of row in their types' ranges, and within the guards of both.
+func (s *deltaSum) checkWith(encodedDeltas, row []byte) Status {
+	if s.hasSharer && !isEmptyIncrement(encodedDeltas) {
+		return StatusGuardFailed
 	}
-	var buffer [128]byte
-	_, row := decodeVersion(stored)
+	scratch := rangeCheckScratches.Get().(*rangeCheckScratch)
+	defer rangeCheckScratches.Put(scratch)
+	total := &scratch.total
+	total.positive, total.negative = append(total.positive[:0], s.positive...), append(total.negative[:0], s.negative...)
+	if total.add(encodedDeltas) != nil {
+		return StatusOverflow
+	}
 	for _, deltas := range [][]rowcodec.Delta{total.positive, total.negative} {
 		if len(deltas) > 0 {
-			if _, err := rowcodec.ApplyDeltas(buffer[:0], row, deltas); err != nil {
-				return false
+			if extreme, err := rowcodec.ApplyDeltas(scratch.row[:0], row, deltas); err != nil {
+				return StatusOverflow
+			} else if !rowcodec.SatisfiesGuards(extreme, deltas) {
+				return StatusGuardFailed
 			}
 		}
 	}
-	return true
+	return StatusOK
 }
 
-// SumDeltas returns one increment that has the effect of the given ones, and passes the overflow check
+// SumDeltas returns one increment that has the effect of the given ones, and passes the checks
 // of a prewrite only if every subset of them would.
 func SumDeltas(encodedDeltas ...[]byte) ([]byte, error) {
 	var sum deltaSum
@@ -100,9 +124,13 @@ func SumDeltas(encodedDeltas ...[]byte) ([]byte, error) {
 // writeIncrements turns the resolved increments into versions.
 func (m *machine) writeIncrements() (err error) {
 	increments := m.increments
-	if m.increments = nil; len(increments) == 0 {
+	if len(increments) == 0 {
 		return nil
 	}
+	defer func() {
+		clear(m.increments)
+		m.increments = m.increments[:0]
+	}()
 	slices.SortFunc(increments, compareCommittedLocks)
 	var iterator *pebble.Iterator
 	for len(increments) > 0 && err == nil {
@@ -168,6 +196,7 @@ func (m *machine) writeKeyIncrements(increments []committedLock, versions []stor
 		versions = versions[1:]
 	}
 	var sum deltaSum
+	var newest storedVersion
 	for len(increments) > 0 || len(versions) > 0 {
 		var commitTS protocol.Timestamp
 		var starts []byte
@@ -187,7 +216,7 @@ func (m *machine) writeKeyIncrements(increments []committedLock, versions []stor
 				m.engine.SimultaneousIncrementCount.Add(1)
 			}
 			hasWrite = true
-			starts = binary.BigEndian.AppendUint64(starts, uint64(increments[0].startTS))
+			starts = insertStartTS(starts, increments[0].startTS)
 			err = errors.Join(err, sum.add(increments[0].Value))
 		}
 		stored := make([]byte, 0, 1+2*binary.MaxVarintLen64+len(starts)+len(baseRow))
@@ -197,14 +226,29 @@ func (m *machine) writeKeyIncrements(increments []committedLock, versions []stor
 			stored, err = sum.appendRow(stored, baseRow)
 		}
 		if err == nil {
-			err = m.writeVersion(Version{Key: key, Value: stored[headerLength:], CommitTS: commitTS}, stored[:headerLength])
+			version := Version{Key: key, Value: stored[headerLength:], CommitTS: commitTS}
+			m.reportVersion(version)
+			err = m.writeVersion(version, stored[:headerLength])
 		}
 		if err != nil {
 			return err
 		}
-		m.region.locks.incrementedRows.setNewest(key, storedVersion{commitTS: commitTS, stored: stored})
+		newest = storedVersion{commitTS: commitTS, stored: stored}
 	}
+	m.region.locks.incrementedRows.setNewest(key, newest)
+	m.cacheNewestVersion(key, newest)
 	return nil
+}
+
+// insertStartTS keeps packed timestamps ascending, so that a version's bytes do not depend on how a replica batches its entries.
+func insertStartTS(starts []byte, startTS protocol.Timestamp) []byte {
+	offset := 0
+	for offset < len(starts) && decodeTimestamp(starts[offset:]) < startTS {
+		offset += timestampLength
+	}
+	var encoded [timestampLength]byte
+	binary.BigEndian.PutUint64(encoded[:], uint64(startTS))
+	return slices.Insert(starts, offset, encoded[:]...)
 }
 
 func getFirstCommitTS(locks []committedLock) protocol.Timestamp {

@@ -12,18 +12,18 @@ type incrementedRows map[string]*incrementedRow
 
 type incrementedRow struct {
 	lockCount int
-	// bound is the sum of the pending increments, and possibly of resolved ones.
+	// bound is the sum of the pending and the unwritten increments, and possibly of others.
 	bound deltaSum
-	// newest is the row's newest version, or the zero value if it is unknown.
+	// newest is the row's newest version without the machine's unwritten increments, or the zero value if it is unknown.
 	newest storedVersion
 }
 
 func (r *incrementedRows) addLocks(mutations MutationList) {
 	for i := range mutations.Len() {
-		mutation := mutations.Get(i)
-		if mutation.Kind != KindIncrement {
+		if mutations.getKind(i) != KindIncrement {
 			continue
 		}
+		mutation := mutations.Get(i)
 		if *r == nil {
 			*r = incrementedRows{}
 		}
@@ -33,17 +33,17 @@ func (r *incrementedRows) addLocks(mutations MutationList) {
 			(*r)[string(mutation.Key)] = row
 		}
 		row.lockCount++
-		_ = row.bound.add(mutation.Value) // The prewrite's range check has decoded the deltas.
+		row.bound.addLock(&mutation)
 	}
 }
 
 func (r incrementedRows) removeLocks(mutations MutationList) {
 	for i := 0; i < mutations.Len() && len(r) > 0; i++ {
-		if mutation := mutations.Get(i); mutation.Kind == KindIncrement {
-			if row := r[string(mutation.Key)]; row.lockCount > 1 {
+		if key := mutations.GetKey(i); mutations.getKind(i) == KindIncrement {
+			if row := r[string(key)]; row.lockCount > 1 {
 				row.lockCount--
 			} else {
-				delete(r, string(mutation.Key))
+				delete(r, string(key))
 			}
 		}
 	}
@@ -69,13 +69,14 @@ func (r incrementedRows) forgetVersions() {
 	}
 }
 
-// isBoundInRange reports whether the increment is certainly in range on stored, its row's newest version.
+// isBoundInRange reports whether the increment is certainly in range and within all guards on stored, its row's newest version.
 func (r incrementedRows) isBoundInRange(increment Mutation, stored []byte) bool {
 	var bound deltaSum
 	if row := r[string(increment.Key)]; row != nil {
 		bound = row.bound
 	}
-	return bound.isInRangeWith(increment.Value, stored)
+	_, row := decodeVersion(stored)
+	return bound.checkWith(increment.Value, row) == StatusOK
 }
 
 // verifyIncrement reports whether the increment's row is known to exist and to stay in range, and
@@ -91,7 +92,7 @@ func (r incrementedRows) verifyIncrement(increment Mutation, checked storedVersi
 func (t *lockTable) sumPendingDeltas(key keys.Key) (sum deltaSum) {
 	for _, run := range t.appendRuns(nil, keys.PointSpan(key), protocol.MaxTimestamp) {
 		if lock := run.group.mutations.Get(run.from); lock.Kind == KindIncrement && !run.group.isResolved.Load() {
-			_ = sum.add(lock.Value) // The prewrite's range check has decoded the deltas.
+			sum.addLock(&lock)
 		}
 	}
 	if row := t.incrementedRows[string(key)]; row != nil {

@@ -21,22 +21,19 @@ func (g *lockGroup) getInlineSize() int {
 	return overheadBytes + len(g.PrimaryKey) + len(g.mutations.encoded)
 }
 
-// storeLocks makes a new group durable with the current batch.
-func (m *machine) storeLocks(group *lockGroup) error {
-	if group.getInlineSize() > maxInlineBytes {
-		return group.writeRecord(m.batch.Batch)
+// storeLocks ends a batch. It gives records to the large groups, and to the oldest others until the rest fit inline.
+func (m *machine) storeLocks() error {
+	groups, sizeBytes := m.region.inlineGroups[:0], 0
+	for _, group := range m.region.inlineGroups {
+		if group.hasRecord || group.isResolved.Load() {
+			continue
+		} else if group.getInlineSize() <= maxInlineBytes {
+			groups, sizeBytes = append(groups, group), sizeBytes+group.getInlineSize()
+		} else if err := group.writeRecord(m.batch.Batch); err != nil {
+			return err
+		}
 	}
-	m.region.inlineGroups = append(m.region.inlineGroups, group)
-	return nil
-}
-
-// writeInlineLocks ends an entry. It gives records to the oldest inline groups until the others fit.
-func (m *machine) writeInlineLocks() error {
-	groups := slices.DeleteFunc(m.region.inlineGroups, func(group *lockGroup) bool { return group.hasRecord || group.isResolved.Load() })
-	sizeBytes := 0
-	for _, group := range groups {
-		sizeBytes += group.getInlineSize()
-	}
+	clear(m.region.inlineGroups[len(groups):])
 	for ; sizeBytes > maxInlineBytes; groups = slices.Delete(groups, 0, 1) {
 		if err := groups[0].writeRecord(m.batch.Batch); err != nil {
 			return err

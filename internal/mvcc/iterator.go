@@ -98,6 +98,9 @@ func (it *Iterator) CommitTS() protocol.Timestamp { return it.commitTS }
 // the iterator has passed since Reset.
 func (it *Iterator) MaxCommitTS() protocol.Timestamp { return it.stored.maxCommitTS }
 
+// HasMarkedDeletion reports whether the last stored deletion that the iterator has passed since Reset has a value.
+func (it *Iterator) HasMarkedDeletion() bool { return it.stored.hasMarkedDeletion }
+
 // Err returns the error that ended the iteration, if any.
 func (it *Iterator) Err() error { return it.stored.err }
 
@@ -114,13 +117,13 @@ type storedRows struct {
 	lowerBound, upperBound        []byte
 	seekKey                       []byte
 
-	key         keys.Key // A copy.
-	value       []byte   // In valueBuffer in reverse, otherwise owned by source.
-	valueBuffer []byte
-	commitTS    protocol.Timestamp
-	maxCommitTS protocol.Timestamp
-	isDeletion  bool
-	err         error
+	key                           keys.Key // A copy.
+	value                         []byte   // In valueBuffer in reverse, otherwise owned by source.
+	valueBuffer                   []byte
+	commitTS                      protocol.Timestamp
+	maxCommitTS                   protocol.Timestamp
+	isDeletion, hasMarkedDeletion bool
+	err                           error
 }
 
 func isPointSpan(span keys.Span) bool {
@@ -130,7 +133,7 @@ func isPointSpan(span keys.Span) bool {
 
 func (s *storedRows) reset(view *View, span keys.Span, isReverse bool) {
 	s.readTS, s.isPoint, s.isReverse, s.isStarted = view.ReadTS, isPointSpan(span), isReverse, false
-	s.key, s.maxCommitTS, s.err = append(s.key[:0], span.Start...), 0, nil
+	s.key, s.maxCommitTS, s.hasMarkedDeletion, s.err = append(s.key[:0], span.Start...), 0, false, nil
 	if span.IsEmpty() {
 		span.End = span.Start
 	}
@@ -181,6 +184,7 @@ func (s *storedRows) advance(maxDeletionCount int) bool {
 			s.value = nil
 			return true
 		}
+		s.hasMarkedDeletion = len(stored) > 1
 	}
 	return false
 }

@@ -44,10 +44,8 @@ func (s *regionSet) list() []*region {
 func (e *Engine) FindOldestLock() (oldestTS protocol.Timestamp) {
 	for _, candidate := range e.lockedRegions.list() {
 		candidate.mutex.RLock()
-		for _, groups := range candidate.locks.groups {
-			if oldestTS == 0 || groups[0].StartTS < oldestTS {
-				oldestTS = groups[0].StartTS
-			}
+		if !candidate.locks.isEmpty() {
+			oldestTS = getMinUnlessZero(oldestTS, candidate.locks.groups[0].StartTS)
 		}
 		candidate.mutex.RUnlock()
 	}
@@ -61,7 +59,7 @@ func (e *Engine) IsLocked(regionID protocol.RegionID) bool {
 
 // HasLocks reports whether the transaction at startTS has a lock in the region.
 func (e *Engine) HasLocks(regionID protocol.RegionID, startTS protocol.Timestamp) bool {
-	return e.checkLocks(regionID, func(locks *lockTable) bool { return len(locks.groups[startTS]) > 0 })
+	return e.checkLocks(regionID, func(locks *lockTable) bool { return len(locks.findGroups(startTS)) > 0 })
 }
 
 func (e *Engine) checkLocks(regionID protocol.RegionID, condition func(*lockTable) bool) bool {
@@ -84,7 +82,7 @@ func (e *Engine) ListExpiredHolders(currentTS protocol.Timestamp, isSelected fun
 			continue
 		}
 		candidate.mutex.RLock()
-		for _, groups := range candidate.locks.groups {
+		for _, groups := range candidate.locks.iterateHolders() {
 			if slices.ContainsFunc(groups, isExpired) {
 				holders = append(holders, LockHolder{Transaction: groups[0].Transaction, RegionID: candidate.RegionID})
 			}
@@ -94,6 +92,14 @@ func (e *Engine) ListExpiredHolders(currentTS protocol.Timestamp, isSelected fun
 	return holders
 }
 
+// ListLockedRegions returns the regions that hold locks.
+func (e *Engine) ListLockedRegions() (regionIDs []protocol.RegionID) {
+	for _, locked := range e.lockedRegions.list() {
+		regionIDs = append(regionIDs, locked.RegionID)
+	}
+	return regionIDs
+}
+
 // SampleLocks counts the locks of the regions that satisfy isSelected, and returns the maxCount oldest holders, oldest first.
 func (e *Engine) SampleLocks(maxCount int, isSelected func(protocol.RegionID) bool) (oldest []*protocol.HeldLocks, totalCount uint64) {
 	for _, candidate := range e.lockedRegions.list() {
@@ -101,7 +107,7 @@ func (e *Engine) SampleLocks(maxCount int, isSelected func(protocol.RegionID) bo
 			continue
 		}
 		candidate.mutex.RLock()
-		for startTS, groups := range candidate.locks.groups {
+		for startTS, groups := range candidate.locks.iterateHolders() {
 			var lockCount uint64
 			for _, group := range groups {
 				lockCount += uint64(group.mutations.Len())
@@ -109,7 +115,7 @@ func (e *Engine) SampleLocks(maxCount int, isSelected func(protocol.RegionID) bo
 			totalCount += lockCount
 			if index := sort.Search(len(oldest), func(i int) bool { return oldest[i].StartTs > uint64(startTS) }); index < maxCount {
 				oldest = slices.Insert(oldest[:min(len(oldest), maxCount-1)], index, &protocol.HeldLocks{
-					StartTs: uint64(startTS), RegionId: uint64(candidate.RegionID), FirstKey: groups[0].mutations.getKey(0), LockCount: lockCount,
+					StartTs: uint64(startTS), RegionId: uint64(candidate.RegionID), FirstKey: groups[0].mutations.GetKey(0), LockCount: lockCount,
 				})
 			}
 		}

@@ -26,11 +26,11 @@ func (v *View) VisitFirstLocks(maxCount int, visit func(key keys.Key, holder Tra
 	truncationCount := 2 * maxCount
 	// In this order, the first runs exclude most of the others.
 	runs := slices.SortedFunc(slices.Values(v.locks), func(a, b lockRun) int {
-		return bytes.Compare(a.group.mutations.getKey(a.from), b.group.mutations.getKey(b.from))
+		return bytes.Compare(a.group.mutations.GetKey(a.from), b.group.mutations.GetKey(b.from))
 	})
 	for _, run := range runs {
 		for i := run.from; i < run.to; i++ {
-			key := run.group.mutations.getKey(i)
+			key := run.group.mutations.GetKey(i)
 			if resumeKey != nil && bytes.Compare(key, resumeKey) >= 0 {
 				break // The keys of a run ascend.
 			}

@@ -2,110 +2,28 @@ package mvcc
 
 import (
 	"bytes"
-	"fmt"
+	"cmp"
+	"iter"
+	"math"
 	"slices"
-	"sync/atomic"
-	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/tidwall/btree"
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
 )
 
-// maxIndexedGroupSize is the largest group whose keys enter the lock table's B-tree. A larger group is
-// searched in place, so that it costs a reader two binary searches instead of one step for each lock.
-const maxIndexedGroupSize = 128
-
-// Transaction identifies the holder of a lock.
-type Transaction struct {
-	StartTS    protocol.Timestamp
-	PrimaryKey keys.Key
-}
-
-// NewTransaction converts the message to a Transaction.
-func NewTransaction(reference *protocol.TransactionRef) Transaction {
-	return Transaction{StartTS: protocol.Timestamp(reference.GetStartTs()), PrimaryKey: reference.GetPrimaryKey()}
-}
-
-// Ref converts the transaction to its message.
-func (t Transaction) Ref() *protocol.TransactionRef {
-	return &protocol.TransactionRef{StartTs: uint64(t.StartTS), PrimaryKey: t.PrimaryKey}
-}
-
-// lockGroup is the locks that one prewrite placed in one region.
-type lockGroup struct {
-	Transaction
-	priority  protocol.Timestamp
-	mutations MutationList // Not empty.
-	expiryTS  atomic.Uint64
-	// loadTime is when this replica got the group. No command may depend on it.
-	loadTime time.Time
-	// isCopied is set if the group came with a snapshot or from the disk, and not with its prewrite. The same applies.
-	isCopied bool
-	// isResolved is set when a command writes the group's resolution to its batch. From then on
-	// commands ignore the group, but readers see it until the batch is committed.
-	isResolved atomic.Bool
-	// hasRecord is false while the group is stored inline. Only the region's machine uses it.
-	hasRecord bool
-}
-
-func newLockGroup(prewrite *protocol.Prewrite) (*lockGroup, error) {
-	mutations, err := ParseMutationList(prewrite.GetMutations())
-	if err != nil {
-		return nil, err
-	}
-	if mutations.Len() == 0 {
-		return nil, fmt.Errorf("prewrite at start_ts %d has no mutations", prewrite.GetStartTs())
-	}
-	group := &lockGroup{
-		Transaction: Transaction{StartTS: protocol.Timestamp(prewrite.GetStartTs()), PrimaryKey: prewrite.GetPrimaryKey()},
-		priority:    protocol.Timestamp(prewrite.GetPriority()),
-		mutations:   mutations,
-		loadTime:    time.Now(),
-	}
-	group.expiryTS.Store(prewrite.GetExpiryTs())
-	return group, nil
-}
-
-// withMutations returns a group of the same transaction that holds mutations.
-func (g *lockGroup) withMutations(mutations MutationList) *lockGroup {
-	group := &lockGroup{Transaction: g.Transaction, priority: g.priority, mutations: mutations, loadTime: g.loadTime, isCopied: g.isCopied}
-	group.expiryTS.Store(g.expiryTS.Load())
-	return group
-}
-
-func (g *lockGroup) isWithin(span keys.Span) bool {
-	return span.ContainsKey(g.mutations.getKey(0)) && span.ContainsKey(g.mutations.getLastKey())
-}
-
-func (g *lockGroup) appendStorageKey(buffer []byte) []byte {
-	return lockKeyspace.appendKey(buffer, g.mutations.getKey(0), g.StartTS)
-}
-
-func (g *lockGroup) newRecord() protocol.Prewrite {
-	return protocol.Prewrite{
-		StartTs:    uint64(g.StartTS),
-		PrimaryKey: g.PrimaryKey,
-		ExpiryTs:   g.expiryTS.Load(),
-		Priority:   uint64(g.priority),
-		Mutations:  g.mutations.encoded,
-	}
-}
-
-func (g *lockGroup) writeRecord(batch *pebble.Batch) error {
-	g.hasRecord = true
-	record := g.newRecord()
-	var buffer [64]byte
-	storageKey := g.appendStorageKey(buffer[:0])
-	operation := batch.SetDeferred(len(storageKey), record.SizeVT())
-	copy(operation.Key, storageKey)
-	if _, err := record.MarshalToSizedBufferVT(operation.Value); err != nil {
-		return err
-	}
-	return operation.Finish()
-}
+// A group is a sorted list, so a reader can search it in place. An index of its keys pays only if the region has
+// many small groups, and their hashes only if it has many that are not large.
+const (
+	// maxTreeGroupSize is the largest group whose keys enter the B-tree, and maxHashedGroupSize the largest whose keys are hashed.
+	maxTreeGroupSize, maxHashedGroupSize = 8, 256
+	// minUnindexedGroupCount is the number of groups of any size that a table holds before it indexes one.
+	// Small groups may raise that to minUnindexedSmallGroupCount, because their absentKeyBits rule out most conflicts.
+	minUnindexedGroupCount, minUnindexedSmallGroupCount = 4, 16
+	// A list that has minSparseRatio times the keys of another is searched for them, instead of merged with them.
+	minSparseRatio = 8
+)
 
 // lockRun is the locks of a group at the indexes [from, to).
 type lockRun struct {
@@ -124,9 +42,8 @@ type lockEntry struct {
 const incrementRank = 1 << 63
 
 func newLockEntry(group *lockGroup, index int) lockEntry {
-	mutation := group.mutations.Get(index)
-	entry := lockEntry{key: mutation.Key, group: group, rank: uint64(group.StartTS), index: index}
-	if mutation.Kind == KindIncrement {
+	entry := lockEntry{key: group.mutations.GetKey(index), group: group, rank: uint64(group.StartTS), index: index}
+	if group.mutations.getKind(index) == KindIncrement {
 		entry.rank |= incrementRank
 	}
 	return entry
@@ -139,47 +56,146 @@ func isLockEntryLess(a, b lockEntry) bool {
 
 // lockTable holds a region's locks. The zero value is empty, and an empty table holds no memory.
 type lockTable struct {
-	// entries indexes the groups of up to maxIndexedGroupSize locks by key and rank.
-	entries     *btree.BTreeG[lockEntry]
-	largeGroups []*lockGroup
-	// groups holds every group by start_ts.
-	groups map[protocol.Timestamp][]*lockGroup
-	// incrementedRows has the keys with increment locks. Only the region's machine uses it.
+	// groups holds every group, ordered by start_ts and then by arrival. Each is also in exactly one of
+	// unindexedGroups, hashedGroups and entries.
+	groups, unindexedGroups, hashedGroups []*lockGroup
+	// primaryCounts counts, by start_ts, the groups that lock their transaction's primary key. Unlike groups, it
+	// answers a reader's look-up with one cache miss.
+	primaryCounts map[protocol.Timestamp]int32
+	// exclusiveCounts counts the locks of hashedGroups that are no increments, by the hash of their key.
+	exclusiveCounts map[uint64]int32
+	// entries is ordered by key and rank. It may be nil.
+	entries *btree.BTreeG[lockEntry]
+	// sizeBytes is that of the encoded mutations of groups.
+	sizeBytes int64
+	// incrementedRows has the keys with increment locks. Only the region's machine uses its values.
 	incrementedRows incrementedRows
 }
 
 func (t *lockTable) isEmpty() bool { return len(t.groups) == 0 }
 
+// countOlderGroups returns the number of groups with a start_ts below startTS.
+func (t *lockTable) countOlderGroups(startTS protocol.Timestamp) int {
+	count, _ := slices.BinarySearchFunc(t.groups, startTS, func(group *lockGroup, ts protocol.Timestamp) int { return cmp.Compare(group.StartTS, ts) })
+	return count
+}
+
+// findGroups returns the groups of a transaction, oldest first. They are valid until the table changes.
+func (t *lockTable) findGroups(startTS protocol.Timestamp) []*lockGroup {
+	return takeHolder(t.groups[t.countOlderGroups(startTS):], startTS)
+}
+
+// takeHolder returns the leading groups that have startTS.
+func takeHolder(groups []*lockGroup, startTS protocol.Timestamp) []*lockGroup {
+	count := 0
+	for count < len(groups) && groups[count].StartTS == startTS {
+		count++
+	}
+	return groups[:count]
+}
+
+// iterateHolders yields the start_ts and the groups of each transaction, in ascending order.
+func (t *lockTable) iterateHolders() iter.Seq2[protocol.Timestamp, []*lockGroup] {
+	return func(yield func(protocol.Timestamp, []*lockGroup) bool) {
+		for rest := t.groups; len(rest) > 0; {
+			groups := takeHolder(rest, rest[0].StartTS)
+			if rest = rest[len(groups):]; !yield(groups[0].StartTS, groups) {
+				return
+			}
+		}
+	}
+}
+
 func (t *lockTable) add(group *lockGroup) {
 	if t.groups == nil {
-		t.groups = map[protocol.Timestamp][]*lockGroup{}
-		t.entries = btree.NewBTreeGOptions(isLockEntryLess, btree.Options{NoLocks: true})
+		// One allocation serves a table that stays small.
+		buffer := make([]*lockGroup, 2*minUnindexedGroupCount)
+		t.groups, t.unindexedGroups = buffer[:0:minUnindexedGroupCount], buffer[minUnindexedGroupCount:minUnindexedGroupCount]
 	}
 	t.incrementedRows.addLocks(group.mutations)
-	t.groups[group.StartTS] = append(t.groups[group.StartTS], group)
-	if group.mutations.Len() > maxIndexedGroupSize {
-		t.largeGroups = append(t.largeGroups, group)
+	t.groups = slices.Insert(t.groups, t.countOlderGroups(group.StartTS)+len(t.findGroups(group.StartTS)), group)
+	t.addToPrimaryCounts(group, 1)
+	t.sizeBytes += int64(len(group.mutations.encoded))
+	switch lockCount := group.mutations.Len(); {
+	case len(t.unindexedGroups) < minUnindexedGroupCount || lockCount > maxHashedGroupSize,
+		len(t.unindexedGroups) < minUnindexedSmallGroupCount && lockCount <= maxTreeGroupSize:
+		t.unindexedGroups = append(t.unindexedGroups, group)
+	case lockCount > maxTreeGroupSize:
+		t.hashedGroups = append(t.hashedGroups, group)
+		t.addToExclusiveCounts(group.mutations, 1)
+	default:
+		if t.entries == nil {
+			t.entries = btree.NewBTreeGOptions(isLockEntryLess, btree.Options{NoLocks: true})
+		}
+		for i := range lockCount {
+			t.entries.Set(newLockEntry(group, i))
+		}
+	}
+}
+
+func (t *lockTable) addToPrimaryCounts(group *lockGroup, change int32) {
+	if !group.mutations.containsKey(group.PrimaryKey) {
 		return
 	}
-	for i := range group.mutations.Len() {
-		t.entries.Set(newLockEntry(group, i))
+	if t.primaryCounts == nil {
+		t.primaryCounts = map[protocol.Timestamp]int32{}
+	}
+	if t.primaryCounts[group.StartTS] += change; t.primaryCounts[group.StartTS] == 0 {
+		delete(t.primaryCounts, group.StartTS)
+	}
+}
+
+func (t *lockTable) addToExclusiveCounts(mutations MutationList, change int32) {
+	if t.exclusiveCounts == nil {
+		t.exclusiveCounts = map[uint64]int32{}
+	}
+	for i := range mutations.Len() {
+		if mutations.getKind(i) == KindIncrement {
+			continue
+		}
+		hash := hashKey(mutations.GetKey(i))
+		if count := t.exclusiveCounts[hash] + change; count > 0 {
+			t.exclusiveCounts[hash] = count
+		} else {
+			delete(t.exclusiveCounts, hash)
+		}
+	}
+}
+
+// removeGroup reports whether groups had the group.
+func removeGroup(groups *[]*lockGroup, group *lockGroup) bool {
+	index := slices.Index(*groups, group)
+	if index >= 0 {
+		*groups = slices.Delete(*groups, index, index+1)
+	}
+	return index >= 0
+}
+
+// removeAll removes distinct groups of the table.
+func (t *lockTable) removeAll(groups []*lockGroup) {
+	if len(groups) == len(t.groups) {
+		*t = lockTable{}
+		return
+	}
+	for _, group := range groups {
+		t.remove(group)
 	}
 }
 
 func (t *lockTable) remove(group *lockGroup) {
-	isGroup := func(other *lockGroup) bool { return other == group }
-	if remaining := slices.DeleteFunc(t.groups[group.StartTS], isGroup); len(remaining) > 0 {
-		t.groups[group.StartTS] = remaining
-	} else {
-		delete(t.groups, group.StartTS)
-	}
-	if t.isEmpty() {
+	index := t.countOlderGroups(group.StartTS)
+	index += slices.Index(t.groups[index:], group)
+	if t.groups = slices.Delete(t.groups, index, index+1); t.isEmpty() {
 		*t = lockTable{}
 		return
 	}
+	t.sizeBytes -= int64(len(group.mutations.encoded))
 	t.incrementedRows.removeLocks(group.mutations)
-	if group.mutations.Len() > maxIndexedGroupSize {
-		t.largeGroups = slices.DeleteFunc(t.largeGroups, isGroup)
+	t.addToPrimaryCounts(group, -1)
+	if removeGroup(&t.unindexedGroups, group) {
+		return
+	} else if removeGroup(&t.hashedGroups, group) {
+		t.addToExclusiveCounts(group.mutations, -1)
 		return
 	}
 	for i := range group.mutations.Len() {
@@ -190,12 +206,19 @@ func (t *lockTable) remove(group *lockGroup) {
 	}
 }
 
+// visitEntries calls visit for the entries from key on, until it returns false.
+func (t *lockTable) visitEntries(key keys.Key, visit func(lockEntry) bool) {
+	if t.entries != nil && t.entries.Len() > 0 {
+		t.entries.Ascend(lockEntry{key: key}, visit)
+	}
+}
+
 // appendRuns appends the locks in span that have start_ts <= maxStartTS, in no particular order.
 func (t *lockTable) appendRuns(runs []lockRun, span keys.Span, maxStartTS protocol.Timestamp) []lockRun {
 	if t.isEmpty() {
 		return runs
 	}
-	t.entries.Ascend(lockEntry{key: span.Start}, func(entry lockEntry) bool {
+	t.visitEntries(span.Start, func(entry lockEntry) bool {
 		if bytes.Compare(entry.key, span.End) >= 0 {
 			return false
 		}
@@ -204,45 +227,56 @@ func (t *lockTable) appendRuns(runs []lockRun, span keys.Span, maxStartTS protoc
 		}
 		return true
 	})
-	for _, group := range t.largeGroups {
-		if group.StartTS > maxStartTS {
-			continue
-		}
-		if from, to := group.mutations.search(span.Start), group.mutations.search(span.End); from < to {
-			runs = append(runs, lockRun{group: group, from: from, to: to})
+	for _, groups := range [][]*lockGroup{t.unindexedGroups, t.hashedGroups} {
+		for _, group := range groups {
+			if group.StartTS > maxStartTS {
+				continue
+			}
+			if from, to := group.mutations.Search(span.Start), group.mutations.Search(span.End); from < to {
+				runs = append(runs, lockRun{group: group, from: from, to: to})
+			}
 		}
 	}
 	return runs
 }
 
-// findBlockers returns, for each unresolved group of another transaction that conflicts with group,
-// at least one of the conflicting locks. Only increments are compatible with each other.
+// findBlockers returns the unresolved locks of other transactions that conflict with group.
+// Only increments are compatible with each other.
 func (t *lockTable) findBlockers(group *lockGroup) (blockers []Blocker) {
 	if t.isEmpty() {
 		return nil
 	}
-	var lastHolder *lockGroup
 	addBlocker := func(holder *lockGroup, key keys.Key) {
-		if holder.StartTS != group.StartTS && holder != lastHolder && !holder.isResolved.Load() {
-			blockers, lastHolder = append(blockers, Blocker{Transaction: holder.Transaction, Key: key, Priority: holder.priority}), holder
+		if holder.StartTS != group.StartTS && !holder.isResolved.Load() {
+			blockers = append(blockers, Blocker{Transaction: holder.Transaction, Key: key, Priority: holder.priority})
 		}
 	}
-	for i := 0; i < group.mutations.Len() && t.entries.Len() > 0; i++ {
-		mutation := group.mutations.Get(i)
-		t.entries.Ascend(lockEntry{key: mutation.Key}, func(entry lockEntry) bool {
-			isConflict := bytes.Equal(entry.key, mutation.Key) && (mutation.Kind != KindIncrement || entry.rank < incrementRank)
+	mayMeetHashedGroup := false
+	for i := 0; i < group.mutations.Len() && (t.entries != nil || len(t.hashedGroups) > 0); i++ {
+		key, isIncrement := group.mutations.GetKey(i), group.mutations.getKind(i) == KindIncrement
+		t.visitEntries(key, func(entry lockEntry) bool {
+			isConflict := bytes.Equal(entry.key, key) && (!isIncrement || entry.rank < incrementRank)
 			if isConflict {
 				addBlocker(entry.group, entry.key)
 			}
 			return isConflict
 		})
+		mayMeetHashedGroup = mayMeetHashedGroup || t.exclusiveCounts[hashKey(key)] > 0 || !isIncrement && t.incrementedRows[string(key)] != nil
 	}
-	for _, holder := range t.largeGroups {
-		intersectLists(group.mutations, holder.mutations, func(index, heldIndex int) {
-			if held := holder.mutations.Get(heldIndex); held.Kind != KindIncrement || group.mutations.Get(index).Kind != KindIncrement {
-				addBlocker(holder, held.Key)
+	searchGroups := func(holders []*lockGroup) {
+		for _, holder := range holders {
+			if holder.absentKeyBits|group.absentKeyBits == math.MaxUint64 || holder.isResolved.Load() {
+				continue
 			}
-		})
+			intersectLists(group.mutations, holder.mutations, func(index, heldIndex int) {
+				if holder.mutations.getKind(heldIndex) != KindIncrement || group.mutations.getKind(index) != KindIncrement {
+					addBlocker(holder, holder.mutations.GetKey(heldIndex))
+				}
+			})
+		}
+	}
+	if searchGroups(t.unindexedGroups); mayMeetHashedGroup {
+		searchGroups(t.hashedGroups)
 	}
 	return blockers
 }
@@ -250,7 +284,7 @@ func (t *lockTable) findBlockers(group *lockGroup) (blockers []Blocker) {
 // selectUnlocked returns the mutations of group whose keys its transaction has not locked yet.
 func (t *lockTable) selectUnlocked(group *lockGroup) MutationList {
 	var isLocked []bool
-	for _, held := range t.groups[group.StartTS] {
+	for _, held := range t.findGroups(group.StartTS) {
 		if held.isResolved.Load() {
 			continue
 		}
@@ -269,16 +303,18 @@ func (t *lockTable) selectUnlocked(group *lockGroup) MutationList {
 
 // intersectLists calls visit with the indexes in a and b of each key that both non-empty lists have.
 func intersectLists(a, b MutationList, visit func(aIndex, bIndex int)) {
-	if bytes.Compare(a.getLastKey(), b.getKey(0)) < 0 || bytes.Compare(b.getLastKey(), a.getKey(0)) < 0 {
+	if bytes.Compare(a.getLastKey(), b.GetKey(0)) < 0 || bytes.Compare(b.getLastKey(), a.GetKey(0)) < 0 {
 		return
 	}
-	isSparse := a.Len() <= maxIndexedGroupSize
+	isSparse, isDense := a.Len()*minSparseRatio <= b.Len(), b.Len()*minSparseRatio <= a.Len()
 	for i, j := 0, 0; i < a.Len() && j < b.Len(); {
-		switch order := bytes.Compare(a.getKey(i), b.getKey(j)); {
+		switch order := bytes.Compare(a.GetKey(i), b.GetKey(j)); {
+		case order < 0 && isDense:
+			i = a.Search(b.GetKey(j))
 		case order < 0:
 			i++
 		case order > 0 && isSparse:
-			j = b.search(a.getKey(i))
+			j = b.Search(a.GetKey(i))
 		case order > 0:
 			j++
 		default:
@@ -290,7 +326,7 @@ func intersectLists(a, b MutationList, visit func(aIndex, bIndex int)) {
 
 // findPrimaryGroup returns the unresolved group that locks the transaction's primary key, or nil.
 func (t *lockTable) findPrimaryGroup(transaction Transaction) *lockGroup {
-	for _, group := range t.groups[transaction.StartTS] {
+	for _, group := range t.findGroups(transaction.StartTS) {
 		if !group.isResolved.Load() && group.mutations.containsKey(transaction.PrimaryKey) {
 			return group
 		}

@@ -3,7 +3,6 @@ package mvcc
 import (
 	"errors"
 	"fmt"
-	"hash/maphash"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -27,9 +26,14 @@ const (
 	StatusWriteConflict  = protocol.CommandStatus_COMMAND_STATUS_WRITE_CONFLICT
 	StatusDuplicateKey   = protocol.CommandStatus_COMMAND_STATUS_DUPLICATE_KEY
 	StatusOverflow       = protocol.CommandStatus_COMMAND_STATUS_OVERFLOW
+	StatusContended      = protocol.CommandStatus_COMMAND_STATUS_CONTENDED
+	StatusGuardFailed    = protocol.CommandStatus_COMMAND_STATUS_GUARD_FAILED
 	StatusMissingRow     = protocol.CommandStatus_COMMAND_STATUS_MISSING_ROW
 	StatusIncomplete     = protocol.CommandStatus_COMMAND_STATUS_INCOMPLETE
 	StatusDiskFull       = protocol.CommandStatus_COMMAND_STATUS_DISK_FULL
+	StatusOutOfMemory    = protocol.CommandStatus_COMMAND_STATUS_OUT_OF_MEMORY
+	StatusUnavailable    = protocol.CommandStatus_COMMAND_STATUS_UNAVAILABLE
+	StatusRowLocked      = protocol.CommandStatus_COMMAND_STATUS_ROW_LOCKED
 	StatusInvalid        = protocol.CommandStatus_COMMAND_STATUS_INVALID
 )
 
@@ -38,8 +42,28 @@ type Result struct {
 	Status Status
 	// Key is the key that failed a prewrite.
 	Key keys.Key
-	// CommitTS is set with StatusCommitted.
+	// CommitTS and Excluded are set with StatusCommitted.
 	CommitTS protocol.Timestamp
+	Excluded MemberSet
+	// Failures has the keys that a partial prewrite with StatusOK has not locked.
+	Failures []KeyFailure
+}
+
+// KeyFailure tells why a key cannot be locked.
+type KeyFailure struct {
+	Key    keys.Key
+	Status Status
+	// Members, if not empty, limits the failure to these members of a combined increment. The others are locked.
+	Members MemberSet
+}
+
+func newResult(outcome Outcome) Result {
+	return Result{Status: outcome.Status, CommitTS: outcome.CommitTS, Excluded: outcome.Excluded}
+}
+
+// GetOutcome returns the outcome in the result of a commit, a rollback or a look-up.
+func (r Result) GetOutcome() Outcome {
+	return Outcome{Status: r.Status, CommitTS: r.CommitTS, Excluded: r.Excluded}
 }
 
 // machine is the replication.RegionMachine of one replica.
@@ -47,24 +71,46 @@ type machine struct {
 	engine *Engine
 	region *region
 
+	// batchBuffers is from the engine's pool, and nil between batches.
+	*batchBuffers
+
 	// batch and index belong to the command that is being applied.
 	batch *replication.ApplyBatch
 	index uint64
-	// increments are resolved but not written. Consecutive resolutions of an entry collect them, so that
-	// they rewrite the newer versions of a hot row once.
-	increments []committedLock
+	// unwrittenCount is the number of resolved puts and deletions at the end of report that are not in the batch.
+	unwrittenCount int
+	// unwrittenBytes is the charged size of their lock groups, and of those of increments.
+	unwrittenBytes int
+	// hasUncachedIncrement is set if the newest version of a row in increments is unknown. A prewrite could supply
+	// one that includes the increment.
+	hasUncachedIncrement bool
 
 	// The effects of the current batch, for Publish.
-	resolvedGroups   []*lockGroup
-	report           *pendingReport     // From the engine's pool, or nil.
+	report           *Report            // From the engine's pool, or nil.
 	versionGarbageTS protocol.Timestamp // 0 if none.
 	outcomeGarbageTS protocol.Timestamp // 0 if none.
 
-	keyBuffer []byte
+	// versionCount is the number of versions in the batch.
+	versionCount int
+	// checkedWrites serves the prewrites of the batch, most of which have the same checked index.
+	checkedWrites writeSet
 }
 
+// batchBuffers holds the slices that a batch fills.
+type batchBuffers struct {
+	// increments are resolved but not written, so that they rewrite the newer versions of a hot row once.
+	increments     []committedLock
+	resolvedGroups []*lockGroup
+	keyBuffer      []byte
+}
+
+// okResult saves most commands an allocation.
+var okResult any = Result{}
+
 func (m *machine) Apply(batch *replication.ApplyBatch, entry replication.Command) (any, error) {
-	m.batch, m.index = batch, entry.Index
+	if m.batch, m.index = batch, entry.Index; m.batchBuffers == nil {
+		m.batchBuffers = m.engine.batchBuffers.Get().(*batchBuffers)
+	}
 	if m.region.recentWrites.floorIndex == 0 {
 		m.region.recentWrites.floorIndex = max(entry.Index-1, 1)
 	}
@@ -72,16 +118,21 @@ func (m *machine) Apply(batch *replication.ApplyBatch, entry replication.Command
 	if err := command.UnmarshalVT(entry.Data); err != nil {
 		return nil, fmt.Errorf("decode the command at index %d of region %d: %w", entry.Index, m.region.RegionID, err)
 	}
-	if command.GetResolve() == nil {
-		if err := m.writeIncrements(); err != nil {
+	if command.GetCollect() != nil || m.hasUncachedIncrement && command.GetPrewrite() != nil || m.unwrittenBytes >= MaxResolveBytes {
+		if err := m.writeResolvedLocks(); err != nil {
 			return nil, err
 		}
 	}
 	result, err := m.applyCommand(&command, entry.MinCommitTimestamp)
-	if err == nil && !entry.HasSuccessor {
-		err = errors.Join(m.writeIncrements(), m.writeInlineLocks(), m.prepareChanges())
+	if result.Status == StatusOK && len(result.Failures) == 0 {
+		return okResult, err
 	}
 	return result, err
+}
+
+// FinishBatch writes the versions of all commands together, and only the locks that none of them has resolved.
+func (m *machine) FinishBatch(*replication.ApplyBatch) error {
+	return errors.Join(m.writeResolvedLocks(), m.storeLocks(), m.prepareChanges())
 }
 
 func (m *machine) applyCommand(command *protocol.Command, minCommitTS protocol.Timestamp) (Result, error) {
@@ -90,13 +141,13 @@ func (m *machine) applyCommand(command *protocol.Command, minCommitTS protocol.T
 		return m.applyPrewrite(operation.Prewrite)
 	case *protocol.Command_Commit:
 		commitTS := max(protocol.Timestamp(operation.Commit.GetCommitTs()), minCommitTS)
-		return m.applyCommit(NewTransaction(operation.Commit.GetTransaction()), commitTS)
+		return m.applyCommit(NewTransaction(operation.Commit.GetTransaction()), NewOutcome(commitTS, MemberSet(operation.Commit.GetExcludedMembers())))
 	case *protocol.Command_Rollback:
 		return m.applyRollback(operation.Rollback)
 	case *protocol.Command_ExtendLock:
 		return m.applyExtendLock(operation.ExtendLock)
 	case *protocol.Command_Resolve:
-		return m.applyResolve(operation.Resolve.GetResolutions(), operation.Resolve.GetKeys())
+		return m.applyResolve(operation.Resolve)
 	case *protocol.Command_Collect:
 		return m.applyCollect(operation.Collect)
 	default:
@@ -105,16 +156,18 @@ func (m *machine) applyCommand(command *protocol.Command, minCommitTS protocol.T
 }
 
 func (m *machine) Publish() {
+	if m.batch == nil {
+		return // The batch has only a change of the region.
+	}
+	m.maintainCheckState()
 	m.publishChanges()
 	published := m.region
 	published.versionGarbageTS.lowerToUnlessZero(m.versionGarbageTS)
 	published.outcomeGarbageTS.lowerToUnlessZero(m.outcomeGarbageTS)
 
 	published.mutex.Lock()
-	for _, group := range m.resolvedGroups {
-		published.locks.remove(group)
-	}
 	if len(m.resolvedGroups) > 0 {
+		published.locks.removeAll(m.resolvedGroups)
 		published.notifyWaitersLocked()
 	}
 	published.publishedIndex = max(published.publishedIndex, m.index)
@@ -125,20 +178,21 @@ func (m *machine) Publish() {
 	}
 
 	// An idle replica keeps no buffers.
+	clear(m.resolvedGroups)
+	m.resolvedGroups = m.resolvedGroups[:0]
+	m.engine.batchBuffers.Put(m.batchBuffers)
 	*m = machine{engine: m.engine, region: m.region}
 }
 
 // recordWrite notes that the current command wrote a version of key.
 func (m *machine) recordWrite(key keys.Key) {
-	m.region.recentWrites.add(m.index, m.engine.hashKey(key))
+	m.region.recentWrites.add(m.index, hashKey(key))
 }
 
 // recordTransaction notes that the current command wrote versions or the outcome of a transaction.
 func (m *machine) recordTransaction(startTS protocol.Timestamp) {
 	m.region.recentWrites.add(m.index, uint64(startTS))
 }
-
-func (e *Engine) hashKey(key keys.Key) uint64 { return maphash.Bytes(e.hashSeed, key) }
 
 // readOutcome returns StatusCommitted, StatusRolledBack or, without a record, StatusPending.
 func readOutcome(reader pebble.Reader, transaction Transaction) (Result, error) {
@@ -149,24 +203,23 @@ func readOutcome(reader pebble.Reader, transaction Transaction) (Result, error) 
 	if err != nil {
 		return Result{}, err
 	}
-	return newOutcome(decodeTimestamp(value)), closer.Close()
-}
-
-// newOutcome returns the outcome of a transaction that committed at commitTS, or rolled back if it is 0.
-func newOutcome(commitTS protocol.Timestamp) Result {
-	if commitTS == 0 {
-		return Result{Status: StatusRolledBack}
-	}
-	return Result{Status: StatusCommitted, CommitTS: commitTS}
+	return newResult(NewOutcome(decodeTimestamp(value), MemberSet(value[timestampLength:]))), closer.Close()
 }
 
 // ReadOutcome returns the outcome that this store has recorded for the transaction, whose primary key
 // lies in the region, or StatusPending. A decided outcome is final on any replica at any time.
 func (e *Engine) ReadOutcome(regionID protocol.RegionID, transaction Transaction) (Result, error) {
-	if e.findPrimaryGroup(regionID, transaction) != nil {
+	if owner := e.getRegion(regionID); owner != nil && owner.hasPrimaryLock(transaction.StartTS) {
 		return Result{Status: StatusPending}, nil
 	}
 	return readOutcome(e.db, transaction)
+}
+
+// hasPrimaryLock stays true until the entry that decides the transaction is published, which precedes every barrier that covers that entry.
+func (r *region) hasPrimaryLock(startTS protocol.Timestamp) bool {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return r.locks.primaryCounts[startTS] > 0 && !r.isRetired.Load()
 }
 
 // CheckRollback reports whether a rollback needs a log entry. If not, the transaction has an outcome or

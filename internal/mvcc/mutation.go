@@ -7,6 +7,7 @@ import (
 	"sort"
 
 	"tessel/internal/keys"
+	"tessel/internal/protocol"
 )
 
 // MutationKind tells how a mutation changes a row. The values are part of the storage format.
@@ -18,10 +19,21 @@ const (
 	KindDelete
 	// KindIncrement adds deltas to the newest row. Its lock is compatible with other increments' locks.
 	KindIncrement
+	// KindLock conflicts like a put, and changes nothing.
+	KindLock
 )
 
+// A mutation is encoded as a header byte with its kind and flags, its key, its value, and the optional fields that the flags name.
 const (
+	kindMask         = 0x03
 	mustNotExistFlag = 0x80
+	readTSFlag       = 0x40
+	memberFlag       = 0x20
+	partsFlag        = 0x10
+	hasRowLockFlag   = 0x08
+	// plainFlags add no field.
+	plainFlags    = kindMask | mustNotExistFlag | hasRowLockFlag
+	optionalFlags = readTSFlag | memberFlag | partsFlag
 	// mutationOverheadBytes stands for the memory and the CPU time that a mutation takes at any size.
 	mutationOverheadBytes = 64
 )
@@ -29,18 +41,26 @@ const (
 // Mutation is one transaction's change of one key.
 type Mutation struct {
 	Key keys.Key
-	// Value is the row of a put or the deltas of an increment.
+	// Value is the row of a put or the deltas of an increment. A deletion has one if its row has moved to another key.
 	Value []byte
 	Kind  MutationKind
 	// MustNotExist fails the prewrite if the key has a row.
 	MustNotExist bool
+	// HasRowLock tells that the writer has acquired the key's row lock, so no row lock refuses the prewrite.
+	HasRowLock bool
+	// Member is the index of the mutation's transaction in its batch, unless Parts is set.
+	Member uint32
+	// ReadTS fails the prewrite, except of an increment, if the key has a later version. 0 stands for the start_ts.
+	ReadTS protocol.Timestamp
+	// Parts has the members and deltas of an increment that several members share. Value is then their sum.
+	Parts []byte
 	// ChangeNumber orders the changes in a transaction's buffer, and is 0 for a mere lock. It is not encoded.
 	ChangeNumber uint32
 }
 
 // GetEncodedSize returns an upper bound of the bytes that AppendMutation appends.
 func (m Mutation) GetEncodedSize() int {
-	return 1 + 2*binary.MaxVarintLen32 + len(m.Key) + len(m.Value)
+	return 1 + 4*binary.MaxVarintLen32 + binary.MaxVarintLen64 + len(m.Key) + len(m.Value) + len(m.Parts)
 }
 
 // GetChargedSize returns the bytes that m counts toward the limits of a transaction and of its chunks.
@@ -48,12 +68,51 @@ func (m Mutation) GetChargedSize() int { return len(m.Key) + len(m.Value) + muta
 
 // AppendMutation appends m to an encoded MutationList. Keys must be appended in ascending order.
 func AppendMutation(encoded []byte, m Mutation) []byte {
-	header := byte(m.Kind)
+	headerOffset := len(encoded)
+	encoded = appendField(appendField(append(encoded, byte(m.Kind)), m.Key), m.Value)
 	if m.MustNotExist {
-		header |= mustNotExistFlag
+		encoded[headerOffset] |= mustNotExistFlag
 	}
-	encoded = append(binary.AppendUvarint(append(encoded, header), uint64(len(m.Key))), m.Key...)
-	return append(binary.AppendUvarint(encoded, uint64(len(m.Value))), m.Value...)
+	if m.HasRowLock {
+		encoded[headerOffset] |= hasRowLockFlag
+	}
+	if m.ReadTS != 0 {
+		encoded[headerOffset] |= readTSFlag
+		encoded = binary.AppendUvarint(encoded, uint64(m.ReadTS))
+	}
+	if m.Member != 0 {
+		encoded[headerOffset] |= memberFlag
+		encoded = binary.AppendUvarint(encoded, uint64(m.Member))
+	}
+	if m.Parts != nil {
+		encoded[headerOffset] |= partsFlag
+		encoded = appendField(encoded, m.Parts)
+	}
+	return encoded
+}
+
+// decode sets m to the mutation at the front of record, which is not empty, and returns what follows it.
+func (m *Mutation) decode(record []byte) (rest []byte, isValid bool) {
+	header := record[0]
+	m.Kind, m.MustNotExist, m.HasRowLock = MutationKind(header&kindMask), header&mustNotExistFlag != 0, header&hasRowLockFlag != 0
+	m.Key, rest, _ = cutField(record[1:])
+	m.Value, rest, isValid = cutField(rest)
+	if header&^plainFlags == 0 {
+		return rest, isValid
+	}
+	var number uint64
+	if isValid && header&readTSFlag != 0 {
+		number, rest, isValid = cutUvarint(rest)
+		m.ReadTS = protocol.Timestamp(number)
+	}
+	if isValid && header&memberFlag != 0 {
+		number, rest, isValid = cutUvarint(rest)
+		m.Member = uint32(number)
+	}
+	if isValid && header&partsFlag != 0 {
+		m.Parts, rest, isValid = cutField(rest)
+	}
+	return rest, isValid && header&^(plainFlags|optionalFlags) == 0
 }
 
 // MutationList is an immutable list of mutations in strictly ascending key order. It holds two
@@ -65,22 +124,32 @@ type MutationList struct {
 
 // ParseMutationList validates encoded and retains it.
 func ParseMutationList(encoded []byte) (MutationList, error) {
-	list := MutationList{encoded: encoded}
+	var buffer [128]uint32
+	offsets := buffer[:0]
 	var previousKey keys.Key
 	for rest := encoded; len(rest) > 0; {
 		offset := len(encoded) - len(rest)
-		key, afterKey, hasKey := cutField(rest[1:])
-		_, afterValue, hasValue := cutField(afterKey)
-		if !hasKey || !hasValue || MutationKind(rest[0]&^mustNotExistFlag) > KindIncrement {
+		var mutation Mutation
+		next, isValid := mutation.decode(rest)
+		if !isValid {
 			return MutationList{}, fmt.Errorf("malformed mutation at offset %d", offset)
 		}
-		if offset > 0 && bytes.Compare(previousKey, key) >= 0 {
+		if offset > 0 && bytes.Compare(previousKey, mutation.Key) >= 0 {
 			return MutationList{}, fmt.Errorf("mutation at offset %d is not in ascending key order", offset)
 		}
-		list.offsets = append(list.offsets, uint32(offset))
-		previousKey, rest = key, afterValue
+		offsets = append(offsets, uint32(offset))
+		previousKey, rest = mutation.Key, next
 	}
-	return list, nil
+	return MutationList{encoded: encoded, offsets: append([]uint32(nil), offsets...)}, nil
+}
+
+func appendField(buffer, field []byte) []byte {
+	return append(binary.AppendUvarint(buffer, uint64(len(field))), field...)
+}
+
+func cutUvarint(buffer []byte) (number uint64, rest []byte, isValid bool) {
+	number, width := binary.Uvarint(buffer)
+	return number, buffer[max(width, 0):], width > 0
 }
 
 // cutField splits a length-prefixed field from the front of buffer.
@@ -102,33 +171,39 @@ func (l MutationList) estimateChargedSize() int {
 }
 
 // Get returns the mutation at index. Its key and value point into the list.
-func (l MutationList) Get(index int) Mutation {
-	record := l.encoded[l.offsets[index]:]
-	key, rest, _ := cutField(record[1:])
-	value, _, _ := cutField(rest)
-	return Mutation{
-		Key:          key,
-		Value:        value,
-		Kind:         MutationKind(record[0] &^ mustNotExistFlag),
-		MustNotExist: record[0]&mustNotExistFlag != 0,
-	}
+func (l MutationList) Get(index int) (mutation Mutation) {
+	mutation.decode(l.encoded[l.offsets[index]:])
+	return mutation
 }
 
-func (l MutationList) getKey(index int) keys.Key {
+// GetEncoded returns the encoded list of the mutations at the indexes [from, to), without a copy.
+func (l MutationList) GetEncoded(from, to int) []byte {
+	if to == l.Len() {
+		return l.encoded[l.offsets[from]:]
+	}
+	return l.encoded[l.offsets[from]:l.offsets[to]]
+}
+
+// GetKey returns the key of the mutation at index.
+func (l MutationList) GetKey(index int) keys.Key {
 	key, _, _ := cutField(l.encoded[l.offsets[index]+1:])
 	return key
 }
 
-func (l MutationList) getLastKey() keys.Key { return l.getKey(l.Len() - 1) }
+func (l MutationList) getKind(index int) MutationKind {
+	return MutationKind(l.encoded[l.offsets[index]] & kindMask)
+}
 
-// search returns the index of the first mutation at or after key.
-func (l MutationList) search(key keys.Key) int {
-	return sort.Search(l.Len(), func(i int) bool { return bytes.Compare(l.getKey(i), key) >= 0 })
+func (l MutationList) getLastKey() keys.Key { return l.GetKey(l.Len() - 1) }
+
+// Search returns the index of the first mutation at or after key.
+func (l MutationList) Search(key keys.Key) int {
+	return sort.Search(l.Len(), func(i int) bool { return bytes.Compare(l.GetKey(i), key) >= 0 })
 }
 
 func (l MutationList) containsKey(key keys.Key) bool {
-	index := l.search(key)
-	return index < l.Len() && bytes.Equal(l.getKey(index), key)
+	index := l.Search(key)
+	return index < l.Len() && bytes.Equal(l.GetKey(index), key)
 }
 
 // filter returns a copy that holds the mutations whose indexes satisfy isKept.
@@ -136,9 +211,14 @@ func (l MutationList) filter(isKept func(index int) bool) MutationList {
 	var kept MutationList
 	for i := range l.Len() {
 		if isKept(i) {
-			kept.offsets = append(kept.offsets, uint32(len(kept.encoded)))
-			kept.encoded = AppendMutation(kept.encoded, l.Get(i))
+			kept.add(l.Get(i))
 		}
 	}
 	return kept
+}
+
+// add appends mutation to a list that is being built.
+func (l *MutationList) add(mutation Mutation) {
+	l.offsets = append(l.offsets, uint32(len(l.encoded)))
+	l.encoded = AppendMutation(l.encoded, mutation)
 }

@@ -28,16 +28,16 @@ type Changes struct {
 // Report holds the changes of one Pebble batch.
 type Report struct {
 	Changes
-	// Sequence belongs to the observer. It is 0 until the first call of PrepareChanges.
+	// Sequence belongs to the observer. It is 0 until PrepareChanges is called.
 	Sequence uint64
 }
 
 // Observer follows the changes of an Engine. Its methods are called concurrently for different
 // regions, delay the apply loop, and must not retain their arguments.
 type Observer interface {
-	// PrepareChanges is called after each log entry that has added changes to report. Records that it
+	// PrepareChanges is called once for a batch that has changes. Records that it
 	// writes to batch become durable together with them. ObserveChanges follows for the same report.
-	PrepareChanges(batch *pebble.Batch, report *Report, added Changes) error
+	PrepareChanges(batch *pebble.Batch, report *Report) error
 	// ObserveChanges is called after the batch is in Pebble, and before the locks of its versions
 	// disappear from new snapshots.
 	ObserveChanges(report *Report)
@@ -47,40 +47,29 @@ type Observer interface {
 
 type noObserver struct{}
 
-func (noObserver) PrepareChanges(*pebble.Batch, *Report, Changes) error { return nil }
-func (noObserver) ObserveChanges(*Report)                               {}
-func (noObserver) ObserveLoad(keys.Span)                                {}
-
-// pendingReport is the report of the batch that a machine is applying.
-type pendingReport struct {
-	Report
-	// The numbers of versions and spans that the observer has prepared.
-	versionCount, spanCount int
-}
+func (noObserver) PrepareChanges(*pebble.Batch, *Report) error { return nil }
+func (noObserver) ObserveChanges(*Report)                      {}
+func (noObserver) ObserveLoad(keys.Span)                       {}
 
 func (m *machine) getChanges() *Changes {
 	if m.report == nil {
-		m.report = m.engine.reports.Get().(*pendingReport)
+		m.report = m.engine.reports.Get().(*Report)
 	}
 	return &m.report.Changes
 }
 
-// prepareChanges passes the changes of the current entry to the observer.
 func (m *machine) prepareChanges() error {
-	r := m.report
-	if r == nil || r.versionCount == len(r.Versions) && r.spanCount == len(r.InvalidSpans) {
+	if m.report == nil {
 		return nil
 	}
-	added := Changes{Versions: r.Versions[r.versionCount:], InvalidSpans: r.InvalidSpans[r.spanCount:]}
-	r.versionCount, r.spanCount = len(r.Versions), len(r.InvalidSpans)
-	return m.engine.observer.PrepareChanges(m.batch.Batch, &r.Report, added)
+	return m.engine.observer.PrepareChanges(m.batch.Batch, m.report)
 }
 
 func (m *machine) publishChanges() {
 	if r := m.report; r != nil {
-		m.engine.observer.ObserveChanges(&r.Report)
+		m.engine.observer.ObserveChanges(r)
 		clear(r.Versions)
-		*r = pendingReport{Report: Report{Changes: Changes{Versions: r.Versions[:0]}}}
+		*r = Report{Changes: Changes{Versions: r.Versions[:0]}}
 		m.engine.reports.Put(r)
 	}
 }
@@ -89,7 +78,7 @@ func (m *machine) publishChanges() {
 // recovers a prefix of its batches, so no crash keeps such a change and loses the observer's records.
 func InvalidateSpan(db *pebble.DB, observer Observer, span keys.Span) error {
 	batch, report := db.NewBatch(), Report{Changes: Changes{InvalidSpans: []keys.Span{span}}}
-	err := observer.PrepareChanges(batch, &report, report.Changes)
+	err := observer.PrepareChanges(batch, &report)
 	if err == nil {
 		err = batch.Commit(pebble.NoSync)
 	}

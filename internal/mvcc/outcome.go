@@ -15,15 +15,15 @@ const MaxResolveBytes = 512 << 10
 // A transaction's primary lock is present only while it has no outcome record: the record is written
 // together with the lock's resolution, and a prewrite of the primary key is refused after it.
 
-func (m *machine) applyCommit(transaction Transaction, commitTS protocol.Timestamp) (Result, error) {
-	if commitTS <= transaction.StartTS {
+func (m *machine) applyCommit(transaction Transaction, committed Outcome) (Result, error) {
+	if committed.CommitTS <= transaction.StartTS {
 		return Result{Status: StatusInvalid}, nil
 	}
 	return m.decideOutcome(transaction, func(primary *lockGroup) Result {
 		if primary == nil {
-			return newOutcome(0)
+			return Result{Status: StatusRolledBack}
 		}
-		return newOutcome(commitTS)
+		return newResult(committed)
 	})
 }
 
@@ -32,7 +32,7 @@ func (m *machine) applyRollback(rollback *protocol.Rollback) (Result, error) {
 		if primary != nil && primary.outlasts(rollback) {
 			return Result{Status: StatusPending}
 		}
-		return newOutcome(0)
+		return Result{Status: StatusRolledBack}
 	})
 }
 
@@ -64,24 +64,24 @@ func (m *machine) decideOutcome(transaction Transaction, decide func(primary *lo
 		if outcome = decide(primary); outcome.Status == StatusPending {
 			return outcome, nil
 		}
-		if err := m.writeOutcome(transaction, outcome.CommitTS); err != nil {
+		if err := m.writeOutcome(transaction, outcome.GetOutcome()); err != nil {
 			return Result{}, err
 		}
 	}
 	if primary != nil {
-		if err := m.resolveGroup(primary, outcome.CommitTS); err != nil {
+		if err := m.resolveGroup(primary, outcome.GetOutcome()); err != nil {
 			return Result{}, err
 		}
 	}
-	_, err = m.applyResolve([]*protocol.Resolution{{StartTs: uint64(transaction.StartTS), CommitTs: uint64(outcome.CommitTS)}}, nil)
+	_, err = m.applyResolve(&protocol.Resolve{Resolutions: []*protocol.Resolution{outcome.GetOutcome().NewResolution(transaction.StartTS)}})
 	return outcome, err
 }
 
-func (m *machine) writeOutcome(transaction Transaction, commitTS protocol.Timestamp) error {
+func (m *machine) writeOutcome(transaction Transaction, outcome Outcome) error {
 	m.recordTransaction(transaction.StartTS)
-	m.outcomeGarbageTS = getMinUnlessZero(m.outcomeGarbageTS, max(transaction.StartTS, commitTS))
+	m.outcomeGarbageTS = getMinUnlessZero(m.outcomeGarbageTS, max(transaction.StartTS, outcome.CommitTS))
 	m.keyBuffer = outcomeKeyspace.appendKey(m.keyBuffer[:0], transaction.PrimaryKey, transaction.StartTS)
-	return m.batch.Set(m.keyBuffer, encodeTimestamp(commitTS), nil)
+	return m.batch.Set(m.keyBuffer, append(encodeTimestamp(outcome.CommitTS), outcome.Excluded...), nil)
 }
 
 func (m *machine) applyExtendLock(extension *protocol.ExtendLock) (Result, error) {
@@ -93,27 +93,27 @@ func (m *machine) applyExtendLock(extension *protocol.ExtendLock) (Result, error
 	return Result{}, primary.writeRecord(m.batch.Batch)
 }
 
-// applyResolve resolves the groups that lock one of selectedKeys, or all groups if it is empty.
-func (m *machine) applyResolve(resolutions []*protocol.Resolution, selectedKeys [][]byte) (Result, error) {
+// applyResolve resolves the groups that lock one of resolve.Keys, or all groups if it is empty.
+func (m *machine) applyResolve(resolve *protocol.Resolve) (Result, error) {
 	resolvedBytes := 0
-	for _, resolution := range resolutions {
-		groups := m.region.locks.groups[protocol.Timestamp(resolution.GetStartTs())]
+	for _, resolution := range resolve.GetResolutions() {
+		groups := m.region.locks.findGroups(protocol.Timestamp(resolution.GetStartTs()))
 		if len(groups) > 1 {
 			// Replicas hold the groups in different orders, but must stop at the same one.
 			groups = slices.SortedFunc(slices.Values(groups), func(a, b *lockGroup) int {
-				return bytes.Compare(a.mutations.getKey(0), b.mutations.getKey(0))
+				return bytes.Compare(a.mutations.GetKey(0), b.mutations.GetKey(0))
 			})
 		}
 		for _, group := range groups {
 			isLocked := func(key []byte) bool { return group.mutations.containsKey(key) }
-			if group.isResolved.Load() || len(selectedKeys) > 0 && !slices.ContainsFunc(selectedKeys, isLocked) {
+			if group.isResolved.Load() || len(resolve.GetKeys()) > 0 && !slices.ContainsFunc(resolve.GetKeys(), isLocked) {
 				continue
 			}
 			groupBytes := group.mutations.estimateChargedSize()
 			if resolvedBytes > 0 && resolvedBytes+groupBytes > MaxResolveBytes {
 				return Result{Status: StatusIncomplete}, nil
 			}
-			if err := m.resolveGroup(group, protocol.Timestamp(resolution.GetCommitTs())); err != nil {
+			if err := m.resolveGroup(group, DecodeResolution(resolution)); err != nil {
 				return Result{}, err
 			}
 			resolvedBytes += groupBytes
@@ -122,8 +122,9 @@ func (m *machine) applyResolve(resolutions []*protocol.Resolution, selectedKeys 
 	return Result{}, nil
 }
 
-// resolveGroup turns the group's locks into versions at commitTS, or drops them if commitTS is 0.
-func (m *machine) resolveGroup(group *lockGroup, commitTS protocol.Timestamp) error {
+// resolveGroup turns the locks of the group's committed members into versions, and drops the others.
+func (m *machine) resolveGroup(group *lockGroup, outcome Outcome) error {
+	commitTS := outcome.CommitTS
 	group.isResolved.Store(true)
 	m.resolvedGroups = append(m.resolvedGroups, group)
 	if group.hasRecord {
@@ -138,27 +139,67 @@ func (m *machine) resolveGroup(group *lockGroup, commitTS protocol.Timestamp) er
 	m.recordTransaction(group.StartTS)
 	for i := range group.mutations.Len() {
 		mutation := group.mutations.Get(i)
+		if hasEffect, err := mutation.exclude(outcome.Excluded); err != nil {
+			return err
+		} else if !hasEffect {
+			continue
+		}
 		m.recordWrite(mutation.Key)
 		if !mutation.MustNotExist || mutation.Kind == KindDelete {
 			m.versionGarbageTS = getMinUnlessZero(m.versionGarbageTS, commitTS)
 		}
 		if mutation.Kind == KindIncrement {
 			m.increments = append(m.increments, committedLock{mutation, group.StartTS, commitTS})
+			m.hasUncachedIncrement = m.hasUncachedIncrement || m.region.locks.incrementedRows.getNewest(mutation.Key).stored == nil
 			continue
 		}
-		m.region.locks.incrementedRows.setNewest(mutation.Key, storedVersion{})
-		version := Version{Key: mutation.Key, Value: mutation.Value, CommitTS: commitTS, IsDeleted: mutation.Kind == KindDelete}
-		if err := m.writeVersion(version, []byte{byte(mutation.Kind)}); err != nil {
-			return err
+		if row := m.region.locks.incrementedRows[string(mutation.Key)]; row != nil {
+			// The row's unwritten increments precede this version, and must not be added to it.
+			if err := m.writeResolvedLocks(); err != nil {
+				return err
+			}
+			row.newest = storedVersion{}
+		}
+		m.reportVersion(Version{Key: mutation.Key, Value: mutation.Value, CommitTS: commitTS, IsDeleted: mutation.Kind == KindDelete})
+		m.unwrittenCount++
+	}
+	m.unwrittenBytes += group.mutations.estimateChargedSize()
+	return nil
+}
+
+// writeResolvedLocks writes the versions of the resolutions since its last call. The keys of different
+// transactions interleave, and the skiplists of a batch and a memtable are several times faster in key order.
+func (m *machine) writeResolvedLocks() error {
+	m.unwrittenBytes, m.hasUncachedIncrement = 0, false
+	if m.unwrittenCount > 0 {
+		versions := m.report.Versions[len(m.report.Versions)-m.unwrittenCount:]
+		m.unwrittenCount = 0
+		slices.SortFunc(versions, func(a, b Version) int { return bytes.Compare(a.Key, b.Key) })
+		for _, version := range versions {
+			kind := KindPut
+			if version.IsDeleted {
+				kind = KindDelete
+			}
+			m.cacheNewestVersion(version.Key, storedVersion{})
+			if err := m.writeVersion(version, []byte{byte(kind)}); err != nil {
+				return err
+			}
 		}
 	}
-	return nil
+	return m.writeIncrements()
+}
+
+func (m *machine) reportVersion(version Version) {
+	changes := m.getChanges()
+	changes.Versions = append(changes.Versions, version)
 }
 
 // writeVersion stores the version's row behind header.
 func (m *machine) writeVersion(version Version, header []byte) error {
-	changes := m.getChanges()
-	changes.Versions = append(changes.Versions, version)
+	m.versionCount++
+	if filter := m.region.checks.filter.Load(); filter != nil {
+		filter.add(hashKey(version.Key))
+	}
 	m.keyBuffer = versionKeyspace.appendKey(m.keyBuffer[:0], version.Key, version.CommitTS)
 	operation := m.batch.SetDeferred(len(m.keyBuffer), len(header)+len(version.Value))
 	copy(operation.Key, m.keyBuffer)

@@ -61,26 +61,31 @@ func compareCommittedLocks(a, b committedLock) int {
 	return cmp.Or(cmp.Compare(a.commitTS, b.commitTS), cmp.Compare(a.Kind, b.Kind))
 }
 
-// listCommittedLocks returns the view's locks that have committed at or before ReadTS, by key and in commit order.
-func (v *View) listCommittedLocks(commitTimestamps map[protocol.Timestamp]protocol.Timestamp) []committedLock {
-	var committed []committedLock
+// listCommittedLocks returns the view's locks that have changed a row in (afterTS, ReadTS], by key and commit_ts.
+// That leaves out the excluded members of a batch, and KindLock.
+func (v *View) listCommittedLocks(afterTS protocol.Timestamp, outcomes map[protocol.Timestamp]Outcome) (committed []committedLock, err error) {
 	for _, run := range v.locks {
-		commitTS := commitTimestamps[run.group.StartTS]
-		if commitTS == 0 || commitTS > v.ReadTS {
+		outcome := outcomes[run.group.StartTS]
+		if outcome.CommitTS <= afterTS || outcome.CommitTS > v.ReadTS {
 			continue
 		}
 		for i := run.from; i < run.to; i++ {
-			committed = append(committed, committedLock{run.group.mutations.Get(i), run.group.StartTS, commitTS})
+			mutation := run.group.mutations.Get(i)
+			if hasEffect, err := mutation.exclude(outcome.Excluded); err != nil {
+				return nil, err
+			} else if hasEffect {
+				committed = append(committed, committedLock{mutation, run.group.StartTS, outcome.CommitTS})
+			}
 		}
 	}
 	slices.SortFunc(committed, compareCommittedLocks)
-	return committed
+	return committed, nil
 }
 
 // BuildPatches returns the rows that the view's locks have written at or before ReadTS.
-// commitTimestamps maps the start_ts of each holder that committed by then to its commit_ts.
-func (v *View) BuildPatches(commitTimestamps map[protocol.Timestamp]protocol.Timestamp) (patches []Patch, err error) {
-	committed := v.listCommittedLocks(commitTimestamps)
+// outcomes has, by start_ts, at least the holders that committed by then.
+func (v *View) BuildPatches(outcomes map[protocol.Timestamp]Outcome) (patches []Patch, err error) {
+	committed, err := v.listCommittedLocks(0, outcomes)
 	patches = make([]Patch, 0, len(committed))
 	var iterator Iterator
 	for len(committed) > 0 && err == nil {

@@ -1,7 +1,7 @@
 package mvcc
 
 import (
-	"slices"
+	"bytes"
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
@@ -18,7 +18,7 @@ type Blocker struct {
 type PrewriteCheck struct {
 	// Result is StatusOK if the prewrite should be proposed.
 	Result
-	// Blockers and Released are set with StatusLocked. Released is closed when it is worth checking again.
+	// Blockers and Released are set with StatusLocked, which a partial prewrite never gets. Released is closed when it is worth checking again.
 	Blockers []Blocker
 	Released <-chan struct{}
 }
@@ -37,11 +37,21 @@ func (e *Engine) CheckPrewrite(regionID protocol.RegionID, prewrite *protocol.Pr
 	}
 	checked.mutex.RLock()
 	index := checked.publishedIndex
-	isBlocked := len(checked.locks.findBlockers(group)) > 0
+	isBlocked := !prewrite.IsPartial && len(checked.locks.findBlockers(group)) > 0
 	checked.mutex.RUnlock()
 
-	checker := versionChecker{group: group}
+	checker := versionChecker{
+		group:  group,
+		filter: checked.checks.filter.Load(), cache: &e.versionCache, cacheID: e.beginCheck(checked, group.mutations),
+	}
+	checker.skipsRangeSeeks = checked.checks.rangeSeekBackoff.Add(-int64(group.mutations.Len())) > 0
 	result, err := checker.check(e.db, group.mutations)
+	if counts := checker.seekCounts; counts.skippedKeyCount < counts.rangeSeekCount*minKeysPerRangeSeek/2 {
+		checked.checks.rangeSeekBackoff.Store(rangeSeekBackoffKeyCount)
+	}
+	if err == nil {
+		err = e.recordFruitlessSeeks(checked, checker.seekCounts.fruitlessCount)
+	}
 	switch {
 	case err != nil || checked.isRetired.Load():
 		return PrewriteCheck{}, err
@@ -59,13 +69,13 @@ func (e *Engine) CheckPrewrite(regionID protocol.RegionID, prewrite *protocol.Pr
 	return PrewriteCheck{}, nil
 }
 
-// WatchKey returns the locks on key, and if there are any, a channel that is closed when they may be gone.
-func (e *Engine) WatchKey(regionID protocol.RegionID, key keys.Key) ([]Blocker, <-chan struct{}) {
+// WatchBlockers returns the locks that block mutations, which is not empty. If there are any, it also
+// returns a channel that is closed when they may be gone.
+func (e *Engine) WatchBlockers(regionID protocol.RegionID, mutations MutationList) ([]Blocker, <-chan struct{}) {
 	watched := e.getRegion(regionID)
 	if watched == nil {
 		return nil, nil
 	}
-	mutations := MutationList{encoded: AppendMutation(nil, Mutation{Key: key}), offsets: []uint32{0}}
 	return watched.watchBlockers(&lockGroup{mutations: mutations})
 }
 
@@ -91,19 +101,33 @@ func (m *machine) applyPrewrite(prewrite *protocol.Prewrite) (Result, error) {
 		return Result{Status: StatusBelowSafePoint}, nil
 	}
 	locks := &m.region.locks
-	if blockers := locks.findBlockers(group); len(blockers) > 0 {
-		return Result{Status: StatusLocked, Key: blockers[0].Key}, nil
+	failures := m.findUnlockableKeys(group)
+	if len(failures) > 0 && !prewrite.IsPartial {
+		return Result{Status: failures[0].Status, Key: failures[0].Key}, nil
 	}
 	// A duplicate may be only partly locked, because a merge has changed how its keys are grouped.
-	if unlocked := locks.selectUnlocked(group); unlocked.Len() == 0 {
-		return Result{}, nil
-	} else if unlocked.Len() < group.mutations.Len() {
-		group.mutations, prewrite.CheckedIndex = unlocked, 0
+	remaining := locks.selectUnlocked(group).removeFailed(failures)
+	if failures = append(failures, locks.repeatRefusals(group)...); remaining.Len() == 0 {
+		return Result{Failures: failures}, nil
+	} else if remaining.Len() < group.mutations.Len() {
+		group.mutations, prewrite.CheckedIndex = remaining, 0
 	}
 	unchecked, newestVersions := m.verifyLeaderCheck(group, prewrite)
-	checker := versionChecker{group: group, locks: locks}
+	if unchecked.Len() > 0 {
+		if err := m.writeResolvedLocks(); err != nil {
+			return Result{}, err
+		}
+	}
+	checker := versionChecker{
+		group: group, locks: locks, isPartial: prewrite.IsPartial, newestVersions: newestVersions,
+		filter: m.region.checks.filter.Load(), cache: &m.engine.versionCache, cacheID: m.region.checks.cacheID.Load(),
+	}
 	if result, err := checker.check(m.batch, unchecked); err != nil || result.Status != StatusOK {
 		return result, err
+	}
+	failures = append(failures, checker.failures...)
+	if group.mutations = group.mutations.removeFailed(checker.failures); group.mutations.Len() == 0 {
+		return Result{Failures: failures}, nil
 	}
 	if locks.isEmpty() {
 		m.engine.lockedRegions.setMember(m.region, true)
@@ -111,10 +135,54 @@ func (m *machine) applyPrewrite(prewrite *protocol.Prewrite) (Result, error) {
 	m.region.mutex.Lock()
 	locks.add(group)
 	m.region.mutex.Unlock()
-	for _, newest := range newestVersions {
-		locks.incrementedRows.setNewest(newest.key, newest.version)
+	for _, newest := range checker.newestVersions {
+		// A cached version may have advanced since verifyLeaderCheck.
+		if locks.incrementedRows.getNewest(newest.key).stored == nil {
+			locks.incrementedRows.setNewest(newest.key, newest.version)
+		}
 	}
-	return Result{}, m.storeLocks(group)
+	m.region.inlineGroups = append(m.region.inlineGroups, group)
+	return Result{Failures: failures}, nil
+}
+
+// findUnlockableKeys returns the keys of group that another transaction has locked, and those whose
+// later versions may have been collected.
+func (m *machine) findUnlockableKeys(group *lockGroup) (failures []KeyFailure) {
+	for _, blocker := range m.region.locks.findBlockers(group) {
+		if len(failures) == 0 || !bytes.Equal(failures[len(failures)-1].Key, blocker.Key) {
+			failures = append(failures, KeyFailure{Key: blocker.Key, Status: StatusLocked})
+		}
+	}
+	for i := 0; i < group.mutations.Len() && m.batch.Attributes.GCSafePoint != 0; i++ {
+		if mutation := group.mutations.Get(i); mutation.ReadTS != 0 && mutation.ReadTS <= m.batch.Attributes.GCSafePoint {
+			failures = append(failures, KeyFailure{Key: mutation.Key, Status: StatusBelowSafePoint})
+		}
+	}
+	return failures
+}
+
+// removeFailed returns the list without the keys and members of failures, which may be in any order.
+func (l MutationList) removeFailed(failures []KeyFailure) (kept MutationList) {
+	if len(failures) == 0 {
+		return l
+	}
+	isFailed, refusedMembers := make(map[string]bool, len(failures)), map[string]MemberSet{}
+	for _, failure := range failures {
+		if failure.Members == "" {
+			isFailed[string(failure.Key)] = true
+		} else {
+			refusedMembers[string(failure.Key)] = failure.Members.unite(refusedMembers[string(failure.Key)])
+		}
+	}
+	for i := range l.Len() {
+		if mutation := l.Get(i); !isFailed[string(mutation.Key)] {
+			if refused := refusedMembers[string(mutation.Key)]; refused != "" {
+				mutation = mutation.removeMembers(refused)
+			}
+			kept.add(mutation)
+		}
+	}
+	return kept
 }
 
 type keyVersion struct {
@@ -129,23 +197,19 @@ func (m *machine) verifyLeaderCheck(group *lockGroup, prewrite *protocol.Prewrit
 	if !recent.isComplete(checkedIndex) {
 		return group.mutations, nil
 	}
-	var buffer [64]uint64
-	hashes := recent.getHashesSince(buffer[:0], checkedIndex)
+	written := &m.checkedWrites
+	written.load(recent, checkedIndex)
 	recent.forgetThrough(checkedIndex - min(checkedIndex, recentWriteSlack))
-	isWritten := func(hash uint64) bool {
-		_, isFound := slices.BinarySearch(hashes, hash)
-		return isFound
-	}
-	if isWritten(uint64(group.StartTS)) {
+	if written.contains(uint64(group.StartTS)) {
 		return group.mutations, nil
 	}
 	checkedVersions := prewrite.GetCheckedVersions()
 	return group.mutations.filter(func(i int) bool {
-		mutation := group.mutations.Get(i)
-		isStale := len(hashes) > 0 && isWritten(m.engine.hashKey(mutation.Key))
-		if mutation.Kind != KindIncrement {
+		isStale := written.contains(hashKey(group.mutations.GetKey(i)))
+		if group.mutations.getKind(i) != KindIncrement {
 			return isStale
 		}
+		mutation := group.mutations.Get(i)
 		var checked storedVersion
 		if len(checkedVersions) > 0 {
 			if !isStale {

@@ -1,8 +1,11 @@
 package mvcc
 
 import (
+	"hash/maphash"
 	"slices"
 	"sort"
+
+	"tessel/internal/keys"
 )
 
 const (
@@ -28,6 +31,10 @@ type recentWrite struct {
 	// hash is the hash of a key, or the start_ts of a transaction.
 	hash uint64
 }
+
+var keyHashSeed = maphash.MakeSeed()
+
+func hashKey(key keys.Key) uint64 { return maphash.Bytes(keyHashSeed, key) }
 
 func (w *recentWrites) isComplete(sinceIndex uint64) bool {
 	return sinceIndex != 0 && sinceIndex >= w.floorIndex
@@ -61,11 +68,39 @@ func (w *recentWrites) shrink(regionSizeBytes int64) {
 	}
 }
 
-// getHashesSince returns the sorted hashes written after index.
-func (w *recentWrites) getHashesSince(buffer []uint64, index uint64) []uint64 {
-	for _, write := range w.getSince(index) {
-		buffer = append(buffer, write.hash)
+// writeSet is the recent writes after one log index. The zero value is empty.
+type writeSet struct {
+	sinceIndex uint64
+	writes     []recentWrite
+	// filter is a Bloom filter of writes, or nil if they are few.
+	filter []uint64
+}
+
+// load sets s to the writes after sinceIndex, for which recent must be complete.
+func (s *writeSet) load(recent *recentWrites, sinceIndex uint64) {
+	const maxUnfilteredCount = 16
+	writes := recent.getSince(sinceIndex)
+	if sinceIndex == s.sinceIndex && len(writes) == len(s.writes) {
+		return
 	}
-	slices.Sort(buffer)
-	return buffer
+	if *s = (writeSet{sinceIndex: sinceIndex, writes: writes}); len(writes) > maxUnfilteredCount {
+		s.filter = make([]uint64, len(writes))
+		for _, write := range writes {
+			word, bits := s.findBits(write.hash)
+			*word |= bits
+		}
+	}
+}
+
+func (s *writeSet) findBits(hash uint64) (word *uint64, bits uint64) {
+	return &s.filter[uint32(hash>>12)%uint32(len(s.filter))], 1<<(hash&63) | 1<<(hash>>6&63)
+}
+
+func (s *writeSet) contains(hash uint64) bool {
+	if s.filter != nil {
+		if word, bits := s.findBits(hash); *word&bits != bits {
+			return false
+		}
+	}
+	return slices.ContainsFunc(s.writes, func(write recentWrite) bool { return write.hash == hash })
 }

@@ -21,7 +21,11 @@ func TestShrinkKeepsEveryWriteAfterACompleteIndex(t *testing.T) {
 		require.True(t, recent.isComplete(lastIndex-1))
 		for index := range uint64(lastIndex + 1) {
 			if recent.isComplete(index) {
-				require.Len(t, recent.getHashesSince(nil, index), int(lastIndex-index)*writesPerEntry)
+				var written writeSet
+				written.load(&recent, index)
+				require.Len(t, written.writes, int(lastIndex-index)*writesPerEntry)
+				require.Equal(t, index < lastIndex, written.contains(writesPerEntry-1))
+				require.False(t, written.contains(writesPerEntry))
 			}
 		}
 	}

@@ -40,6 +40,9 @@ type region struct {
 	// recentWrites and inlineGroups, which is oldest first, belong to the region's machine.
 	inlineGroups []*lockGroup
 	recentWrites recentWrites
+
+	claims claimCursor
+	checks checkState
 }
 
 func newRegion(descriptor *protocol.RegionDescriptor) *region {
@@ -154,22 +157,20 @@ func (e *Engine) reshapeRegions(
 // inheritLocks takes over the locks of old that lie in the region. Of the parts of a group that a
 // split cuts, the first has the group's storage key and overwrites its record.
 func (r *region) inheritLocks(batch *pebble.Batch, old *region) error {
-	for _, groups := range old.locks.groups {
-		for _, group := range groups {
-			if group.isWithin(r.Span) {
-				r.locks.add(group)
-				continue
-			}
-			from, to := group.mutations.search(r.Span.Start), group.mutations.search(r.Span.End)
-			if from == to {
-				continue
-			}
-			part := group.withMutations(group.mutations.filter(func(i int) bool { return from <= i && i < to }))
-			if err := part.writeRecord(batch); err != nil {
-				return err
-			}
-			r.locks.add(part)
+	for _, group := range old.locks.groups {
+		if group.isWithin(r.Span) {
+			r.locks.add(group)
+			continue
 		}
+		from, to := group.mutations.Search(r.Span.Start), group.mutations.Search(r.Span.End)
+		if from == to {
+			continue
+		}
+		part := group.withMutations(group.mutations.filter(func(i int) bool { return from <= i && i < to }))
+		if err := part.writeRecord(batch); err != nil {
+			return err
+		}
+		r.locks.add(part)
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package mvcc_test
 
 import (
+	"fmt"
 	"log/slog"
 	"slices"
 
@@ -15,6 +16,9 @@ import (
 	"tessel/internal/replication"
 	"tessel/internal/storage"
 )
+
+// testCheckCacheBytes holds a few small filters and versions.
+const testCheckCacheBytes = 4 << 10
 
 type timestamp = protocol.Timestamp
 
@@ -57,6 +61,7 @@ func (s *testStore) close() { require.NoError(s.t, s.db.Close()) }
 // restart discards the in-memory state and loads it from Pebble.
 func (s *testStore) restart() {
 	s.engine = mvcc.NewEngine(s.db.DB, s.observer)
+	s.engine.CheckCacheBytes = testCheckCacheBytes
 	for _, region := range s.regions {
 		var err error
 		region.machine, err = s.engine.Load(region.descriptor, region.attributes.MachineState)
@@ -79,21 +84,50 @@ func (s *testStore) runBatch(region *testRegion, fill func(*replication.ApplyBat
 	region.machine.Publish()
 }
 
-// applyAll applies the commands as one entry of the region that contains key.
-func (s *testStore) applyAll(key keys.Key, commands ...*protocol.Command) []mvcc.Result {
-	var results []mvcc.Result
-	region := s.findRegion(key)
+// testEntry is a log entry, with the results of its commands once it is applied.
+type testEntry struct {
+	index    uint64
+	commands []*protocol.Command
+	results  []mvcc.Result
+}
+
+// applyEntries applies the entries of a region in one batch, and sets their results.
+func (s *testStore) applyEntries(region *testRegion, entries []testEntry) {
 	s.runBatch(region, func(batch *replication.ApplyBatch) {
-		s.index++
-		for i, command := range commands {
-			data, err := command.MarshalVT()
-			require.NoError(s.t, err)
-			result, err := region.machine.Apply(batch, replication.Command{Data: data, Index: s.index, HasSuccessor: i < len(commands)-1})
-			require.NoError(s.t, err)
-			results = append(results, result.(mvcc.Result))
+		hasCommands := false
+		for i, entry := range entries {
+			entries[i].results = nil
+			for _, command := range entry.commands {
+				data, err := command.MarshalVT()
+				require.NoError(s.t, err)
+				result, err := region.machine.Apply(batch, replication.Command{Data: data, Index: entry.index})
+				require.NoError(s.t, err)
+				entries[i].results, hasCommands = append(entries[i].results, result.(mvcc.Result)), true
+			}
+		}
+		if hasCommands {
+			require.NoError(s.t, region.machine.FinishBatch(batch))
 		}
 	})
-	return results
+}
+
+// applyAll applies the commands as one entry of the region that contains key.
+func (s *testStore) applyAll(key keys.Key, commands ...*protocol.Command) []mvcc.Result {
+	s.index++
+	entries := []testEntry{{index: s.index, commands: commands}}
+	s.applyEntries(s.findRegion(key), entries)
+	return entries[0].results
+}
+
+// listRecords returns the keys and values of all versions and outcomes.
+func (s *testStore) listRecords() (records []string) {
+	for _, span := range s.engine.EngineSpans(keys.FullSpan())[1:] {
+		require.NoError(s.t, storage.ScanSpan(s.db.DB, span, func(key, value []byte) error {
+			records = append(records, fmt.Sprintf("%q: %q", key, value))
+			return nil
+		}))
+	}
+	return records
 }
 
 func (s *testStore) apply(key keys.Key, command *protocol.Command) mvcc.Result {
@@ -120,7 +154,7 @@ func (s *testStore) merge(leftIndex int) {
 	s.index++
 	left, right := s.regions[leftIndex], s.regions[leftIndex+1]
 	left.descriptor = newDescriptor(left.descriptor.GetRegionId(), keys.Span{Start: left.descriptor.GetStartKey(), End: right.descriptor.GetEndKey()})
-	left.attributes.GCSafePoint = max(left.attributes.GCSafePoint, right.attributes.GCSafePoint)
+	left.attributes.RestrictHistory(right.attributes.GetHistory())
 	left.attributes.SizeBytes += right.attributes.SizeBytes
 	s.runBatch(left, func(batch *replication.ApplyBatch) {
 		require.NoError(s.t, left.machine.Merge(batch, left.descriptor, right.machine))
@@ -160,10 +194,10 @@ func (s *testStore) readOutcome(transaction mvcc.Transaction) mvcc.Result {
 	return outcome
 }
 
-func (s *testStore) readCommitTimestamps(view *mvcc.View) map[timestamp]timestamp {
-	commitTimestamps := map[timestamp]timestamp{}
-	view.VisitLockHolders(func(holder mvcc.Transaction) { commitTimestamps[holder.StartTS] = s.readOutcome(holder).CommitTS })
-	return commitTimestamps
+func (s *testStore) readOutcomes(view *mvcc.View) map[timestamp]mvcc.Outcome {
+	outcomes := map[timestamp]mvcc.Outcome{}
+	view.VisitLockHolders(func(holder mvcc.Transaction) { outcomes[holder.StartTS] = s.readOutcome(holder).GetOutcome() })
+	return outcomes
 }
 
 type testRow struct {
@@ -176,7 +210,7 @@ func (s *testStore) readSnapshot(snapshot *mvcc.Snapshot, isReverse bool) (rows 
 	var iterator mvcc.Iterator
 	for i := range snapshot.Views {
 		view := &snapshot.Views[i]
-		patches, err := view.BuildPatches(s.readCommitTimestamps(view))
+		patches, err := view.BuildPatches(s.readOutcomes(view))
 		require.NoError(s.t, err)
 		previousCount := len(rows)
 		for iterator.Reset(view, view.Span, patches, isReverse); iterator.Next(); {

@@ -4,7 +4,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"tessel/internal/kernel"
-	"tessel/internal/keys"
 	"tessel/internal/protocol"
 )
 
@@ -88,32 +87,33 @@ func (v *View) CountLocks() int {
 	return lockCount
 }
 
-// VisitLocks calls visit for each lock that CountLocks counts, in no particular order.
-func (v *View) VisitLocks(visit func(key keys.Key, holder Transaction)) {
-	for _, run := range v.locks {
-		for i := run.from; i < run.to; i++ {
-			visit(run.group.mutations.getKey(i), run.group.Transaction)
-		}
-	}
-}
-
-// VisitLockHolders calls visit at least once for each transaction that VisitLocks would report.
+// VisitLockHolders calls visit at least once for each transaction that CountLocks counts a lock of.
 func (v *View) VisitLockHolders(visit func(holder Transaction)) {
 	for _, run := range v.locks {
 		visit(run.group.Transaction)
 	}
 }
 
+// HasExclusiveLock reports whether the view has a lock that is no increment.
+func (v *View) HasExclusiveLock() bool {
+	for _, run := range v.locks {
+		for i := run.from; i < run.to; i++ {
+			if run.group.mutations.getKind(i) != KindIncrement {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // maxExaminedRowCount bounds the work of HasCommitAfter, which reports true for a span with more rows.
 const maxExaminedRowCount = 4096
 
 // HasCommitAfter reports whether a transaction that committed in (afterTS, ReadTS] has written in the view's span.
-// It resets iterator. commitTimestamps is as in BuildPatches.
-func (v *View) HasCommitAfter(iterator *Iterator, afterTS protocol.Timestamp, commitTimestamps map[protocol.Timestamp]protocol.Timestamp) (bool, error) {
-	for _, run := range v.locks {
-		if commitTS := commitTimestamps[run.group.StartTS]; afterTS < commitTS && commitTS <= v.ReadTS {
-			return true, nil
-		}
+// It resets iterator. outcomes is as in BuildPatches.
+func (v *View) HasCommitAfter(iterator *Iterator, afterTS protocol.Timestamp, outcomes map[protocol.Timestamp]Outcome) (bool, error) {
+	if locks, err := v.listCommittedLocks(afterTS, outcomes); err != nil || len(locks) > 0 {
+		return true, err
 	}
 	iterator.Reset(v, v.Span, nil, false)
 	for rowCount := 0; iterator.MaxCommitTS() <= afterTS && iterator.Next(); rowCount++ {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"slices"
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
@@ -66,6 +67,9 @@ func (e *Engine) CutSpan(span keys.Span, pieceBytes int64) ([]Piece, error) {
 	return pieces, err
 }
 
+// maxSmallGroupSize is the number of locks above which a group belongs to a large write.
+const maxSmallGroupSize = 128
+
 // HasLargeLockGroup reports whether a large write to the region is in progress, whose rows MeasureSpan does not count yet.
 func (e *Engine) HasLargeLockGroup(id protocol.RegionID) bool {
 	locked := e.getRegion(id)
@@ -74,5 +78,6 @@ func (e *Engine) HasLargeLockGroup(id protocol.RegionID) bool {
 	}
 	locked.mutex.RLock()
 	defer locked.mutex.RUnlock()
-	return len(locked.locks.largeGroups) > 0
+	isLarge := func(group *lockGroup) bool { return group.mutations.Len() > maxSmallGroupSize }
+	return slices.ContainsFunc(locked.locks.unindexedGroups, isLarge) || slices.ContainsFunc(locked.locks.hashedGroups, isLarge)
 }

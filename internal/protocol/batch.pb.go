@@ -106,9 +106,7 @@ func (x *BatchWrites) GetTickNanoseconds() int64 {
 type BatchResults struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each prewrite.
-	Results []*PrewriteResult `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
-	// As in WriteResponse.
-	SyncMarks     map[uint64]uint64 `protobuf:"bytes,2,rep,name=sync_marks,json=syncMarks,proto3" json:"sync_marks,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	Results       []*PrewriteResult `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -146,13 +144,6 @@ func (*BatchResults) Descriptor() ([]byte, []int) {
 func (x *BatchResults) GetResults() []*PrewriteResult {
 	if x != nil {
 		return x.Results
-	}
-	return nil
-}
-
-func (x *BatchResults) GetSyncMarks() map[uint64]uint64 {
-	if x != nil {
-		return x.SyncMarks
 	}
 	return nil
 }
@@ -609,14 +600,9 @@ const file_batch_proto_rawDesc = "" +
 	"\boutcomes\x18\x02 \x03(\v2\x12.tessel.ResolutionR\boutcomes\x122\n" +
 	"\x15live_start_timestamps\x18\x03 \x03(\x04R\x13liveStartTimestamps\x12/\n" +
 	"\x13timeout_nanoseconds\x18\x04 \x01(\x03R\x12timeoutNanoseconds\x12)\n" +
-	"\x10tick_nanoseconds\x18\x05 \x01(\x03R\x0ftickNanoseconds\"\xc2\x01\n" +
+	"\x10tick_nanoseconds\x18\x05 \x01(\x03R\x0ftickNanoseconds\"@\n" +
 	"\fBatchResults\x120\n" +
-	"\aresults\x18\x01 \x03(\v2\x16.tessel.PrewriteResultR\aresults\x12B\n" +
-	"\n" +
-	"sync_marks\x18\x02 \x03(\v2#.tessel.BatchResults.SyncMarksEntryR\tsyncMarks\x1a<\n" +
-	"\x0eSyncMarksEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\x9c\x01\n" +
+	"\aresults\x18\x01 \x03(\v2\x16.tessel.PrewriteResultR\aresults\"\x9c\x01\n" +
 	"\x0ePrewriteResult\x12-\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x15.tessel.CommandStatusR\x06status\x12.\n" +
 	"\bfailures\x18\x02 \x03(\v2\x12.tessel.KeyFailureR\bfailures\x12+\n" +
@@ -660,7 +646,7 @@ func file_batch_proto_rawDescGZIP() []byte {
 	return file_batch_proto_rawDescData
 }
 
-var file_batch_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_batch_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_batch_proto_goTypes = []any{
 	(*BatchWrites)(nil),        // 0: tessel.BatchWrites
 	(*BatchResults)(nil),       // 1: tessel.BatchResults
@@ -671,32 +657,30 @@ var file_batch_proto_goTypes = []any{
 	(*WaitForKeyRequest)(nil),  // 6: tessel.WaitForKeyRequest
 	(*WaitForKeyResponse)(nil), // 7: tessel.WaitForKeyResponse
 	(*OutcomeHints)(nil),       // 8: tessel.OutcomeHints
-	nil,                        // 9: tessel.BatchResults.SyncMarksEntry
-	(*Prewrite)(nil),           // 10: tessel.Prewrite
-	(*Resolution)(nil),         // 11: tessel.Resolution
-	(CommandStatus)(0),         // 12: tessel.CommandStatus
-	(*RegionRoute)(nil),        // 13: tessel.RegionRoute
-	(*RegionError)(nil),        // 14: tessel.RegionError
+	(*Prewrite)(nil),           // 9: tessel.Prewrite
+	(*Resolution)(nil),         // 10: tessel.Resolution
+	(CommandStatus)(0),         // 11: tessel.CommandStatus
+	(*RegionRoute)(nil),        // 12: tessel.RegionRoute
+	(*RegionError)(nil),        // 13: tessel.RegionError
 }
 var file_batch_proto_depIdxs = []int32{
-	10, // 0: tessel.BatchWrites.prewrites:type_name -> tessel.Prewrite
-	11, // 1: tessel.BatchWrites.outcomes:type_name -> tessel.Resolution
+	9,  // 0: tessel.BatchWrites.prewrites:type_name -> tessel.Prewrite
+	10, // 1: tessel.BatchWrites.outcomes:type_name -> tessel.Resolution
 	2,  // 2: tessel.BatchResults.results:type_name -> tessel.PrewriteResult
-	9,  // 3: tessel.BatchResults.sync_marks:type_name -> tessel.BatchResults.SyncMarksEntry
-	12, // 4: tessel.PrewriteResult.status:type_name -> tessel.CommandStatus
-	3,  // 5: tessel.PrewriteResult.failures:type_name -> tessel.KeyFailure
-	13, // 6: tessel.PrewriteResult.routes:type_name -> tessel.RegionRoute
-	12, // 7: tessel.KeyFailure.status:type_name -> tessel.CommandStatus
-	10, // 8: tessel.ForwardedBatch.header:type_name -> tessel.Prewrite
-	11, // 9: tessel.ForwardedBatch.earlier_outcomes:type_name -> tessel.Resolution
-	11, // 10: tessel.ForwardedNotice.outcome:type_name -> tessel.Resolution
-	14, // 11: tessel.WaitForKeyResponse.region_error:type_name -> tessel.RegionError
-	11, // 12: tessel.OutcomeHints.outcomes:type_name -> tessel.Resolution
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	11, // 3: tessel.PrewriteResult.status:type_name -> tessel.CommandStatus
+	3,  // 4: tessel.PrewriteResult.failures:type_name -> tessel.KeyFailure
+	12, // 5: tessel.PrewriteResult.routes:type_name -> tessel.RegionRoute
+	11, // 6: tessel.KeyFailure.status:type_name -> tessel.CommandStatus
+	9,  // 7: tessel.ForwardedBatch.header:type_name -> tessel.Prewrite
+	10, // 8: tessel.ForwardedBatch.earlier_outcomes:type_name -> tessel.Resolution
+	10, // 9: tessel.ForwardedNotice.outcome:type_name -> tessel.Resolution
+	13, // 10: tessel.WaitForKeyResponse.region_error:type_name -> tessel.RegionError
+	10, // 11: tessel.OutcomeHints.outcomes:type_name -> tessel.Resolution
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_batch_proto_init() }
@@ -712,7 +696,7 @@ func file_batch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_batch_proto_rawDesc), len(file_batch_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

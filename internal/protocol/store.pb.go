@@ -37,7 +37,7 @@ const (
 	// The key has a version that committed after start_ts.
 	CommandStatus_COMMAND_STATUS_WRITE_CONFLICT CommandStatus = 6
 	CommandStatus_COMMAND_STATUS_DUPLICATE_KEY  CommandStatus = 7
-	// An increment could overflow a column.
+	// An increment overflows a column of the newest version.
 	CommandStatus_COMMAND_STATUS_OVERFLOW CommandStatus = 8
 	// A Resolve reached its size limit; locks remain.
 	CommandStatus_COMMAND_STATUS_INCOMPLETE CommandStatus = 9
@@ -577,69 +577,6 @@ func (x *Resolve) GetKeys() [][]byte {
 	return nil
 }
 
-// ResolutionBatch asks a store to resolve locks soon in the regions that it leads.
-type ResolutionBatch struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// region_ids and resolutions are parallel.
-	RegionIds   []uint64      `protobuf:"varint,1,rep,packed,name=region_ids,json=regionIds,proto3" json:"region_ids,omitempty"`
-	Resolutions []*Resolution `protobuf:"bytes,2,rep,name=resolutions,proto3" json:"resolutions,omitempty"`
-	// Transactions with locks on the store that the sender is still committing.
-	LiveStartTimestamps []uint64 `protobuf:"varint,3,rep,packed,name=live_start_timestamps,json=liveStartTimestamps,proto3" json:"live_start_timestamps,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
-}
-
-func (x *ResolutionBatch) Reset() {
-	*x = ResolutionBatch{}
-	mi := &file_store_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ResolutionBatch) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ResolutionBatch) ProtoMessage() {}
-
-func (x *ResolutionBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ResolutionBatch.ProtoReflect.Descriptor instead.
-func (*ResolutionBatch) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *ResolutionBatch) GetRegionIds() []uint64 {
-	if x != nil {
-		return x.RegionIds
-	}
-	return nil
-}
-
-func (x *ResolutionBatch) GetResolutions() []*Resolution {
-	if x != nil {
-		return x.Resolutions
-	}
-	return nil
-}
-
-func (x *ResolutionBatch) GetLiveStartTimestamps() []uint64 {
-	if x != nil {
-		return x.LiveStartTimestamps
-	}
-	return nil
-}
-
 // Collect raises the region's GC safe point and deletes records that no read at or above it needs.
 type Collect struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -655,7 +592,7 @@ type Collect struct {
 
 func (x *Collect) Reset() {
 	*x = Collect{}
-	mi := &file_store_proto_msgTypes[8]
+	mi := &file_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -667,7 +604,7 @@ func (x *Collect) String() string {
 func (*Collect) ProtoMessage() {}
 
 func (x *Collect) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[8]
+	mi := &file_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -680,7 +617,7 @@ func (x *Collect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Collect.ProtoReflect.Descriptor instead.
 func (*Collect) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{8}
+	return file_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Collect) GetSafePoint() uint64 {
@@ -729,7 +666,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_store_proto_msgTypes[9]
+	mi := &file_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -741,7 +678,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[9]
+	mi := &file_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -754,7 +691,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{9}
+	return file_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Command) GetOperation() isCommand_Operation {
@@ -876,7 +813,7 @@ type CommandResult struct {
 
 func (x *CommandResult) Reset() {
 	*x = CommandResult{}
-	mi := &file_store_proto_msgTypes[10]
+	mi := &file_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -888,7 +825,7 @@ func (x *CommandResult) String() string {
 func (*CommandResult) ProtoMessage() {}
 
 func (x *CommandResult) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[10]
+	mi := &file_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -901,7 +838,7 @@ func (x *CommandResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandResult.ProtoReflect.Descriptor instead.
 func (*CommandResult) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{10}
+	return file_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CommandResult) GetStatus() CommandStatus {
@@ -947,9 +884,6 @@ type RegionCommand struct {
 	Command  *Command               `protobuf:"bytes,3,opt,name=command,proto3" json:"command,omitempty"`
 	// The region's bounds as the sender knows them. A region error carries the routes that overlap them.
 	Span *Span `protobuf:"bytes,4,opt,name=span,proto3" json:"span,omitempty"`
-	// With a prewrite: earlier attempts of its transaction that can never commit. The leader removes their
-	// locks, if they block the prewrite, without asking their primaries' regions.
-	AbortedStartTimestamps []uint64 `protobuf:"varint,5,rep,packed,name=aborted_start_timestamps,json=abortedStartTimestamps,proto3" json:"aborted_start_timestamps,omitempty"`
 	// With a prewrite: the outcomes of its transaction's earlier attempts. The leader removes their
 	// locks, if they block the prewrite, without asking their primaries' regions.
 	EarlierOutcomes []*Resolution `protobuf:"bytes,6,rep,name=earlier_outcomes,json=earlierOutcomes,proto3" json:"earlier_outcomes,omitempty"`
@@ -959,7 +893,7 @@ type RegionCommand struct {
 
 func (x *RegionCommand) Reset() {
 	*x = RegionCommand{}
-	mi := &file_store_proto_msgTypes[11]
+	mi := &file_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -971,7 +905,7 @@ func (x *RegionCommand) String() string {
 func (*RegionCommand) ProtoMessage() {}
 
 func (x *RegionCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[11]
+	mi := &file_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -984,7 +918,7 @@ func (x *RegionCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionCommand.ProtoReflect.Descriptor instead.
 func (*RegionCommand) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{11}
+	return file_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RegionCommand) GetRegionId() uint64 {
@@ -1015,13 +949,6 @@ func (x *RegionCommand) GetSpan() *Span {
 	return nil
 }
 
-func (x *RegionCommand) GetAbortedStartTimestamps() []uint64 {
-	if x != nil {
-		return x.AbortedStartTimestamps
-	}
-	return nil
-}
-
 func (x *RegionCommand) GetEarlierOutcomes() []*Resolution {
 	if x != nil {
 		return x.EarlierOutcomes
@@ -1038,7 +965,7 @@ type WriteRequest struct {
 
 func (x *WriteRequest) Reset() {
 	*x = WriteRequest{}
-	mi := &file_store_proto_msgTypes[12]
+	mi := &file_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +977,7 @@ func (x *WriteRequest) String() string {
 func (*WriteRequest) ProtoMessage() {}
 
 func (x *WriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[12]
+	mi := &file_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1063,7 +990,7 @@ func (x *WriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteRequest.ProtoReflect.Descriptor instead.
 func (*WriteRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{12}
+	return file_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WriteRequest) GetCommands() []*RegionCommand {
@@ -1085,7 +1012,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_store_proto_msgTypes[13]
+	mi := &file_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1097,7 +1024,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[13]
+	mi := &file_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1110,7 +1037,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{13}
+	return file_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WriteResponse) GetResults() []*CommandResult {
@@ -1138,7 +1065,7 @@ type ReserveRequest struct {
 
 func (x *ReserveRequest) Reset() {
 	*x = ReserveRequest{}
-	mi := &file_store_proto_msgTypes[14]
+	mi := &file_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1150,7 +1077,7 @@ func (x *ReserveRequest) String() string {
 func (*ReserveRequest) ProtoMessage() {}
 
 func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[14]
+	mi := &file_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1163,7 +1090,7 @@ func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveRequest.ProtoReflect.Descriptor instead.
 func (*ReserveRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{14}
+	return file_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReserveRequest) GetKey() []byte {
@@ -1188,7 +1115,7 @@ type ReserveResponse struct {
 
 func (x *ReserveResponse) Reset() {
 	*x = ReserveResponse{}
-	mi := &file_store_proto_msgTypes[15]
+	mi := &file_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1200,7 +1127,7 @@ func (x *ReserveResponse) String() string {
 func (*ReserveResponse) ProtoMessage() {}
 
 func (x *ReserveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[15]
+	mi := &file_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,7 +1140,7 @@ func (x *ReserveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveResponse.ProtoReflect.Descriptor instead.
 func (*ReserveResponse) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{15}
+	return file_store_proto_rawDescGZIP(), []int{14}
 }
 
 // ReserveSpansRequest adds sorted, disjoint spans to the reservation with the ID, which it creates if necessary.
@@ -1228,7 +1155,7 @@ type ReserveSpansRequest struct {
 
 func (x *ReserveSpansRequest) Reset() {
 	*x = ReserveSpansRequest{}
-	mi := &file_store_proto_msgTypes[16]
+	mi := &file_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1240,7 +1167,7 @@ func (x *ReserveSpansRequest) String() string {
 func (*ReserveSpansRequest) ProtoMessage() {}
 
 func (x *ReserveSpansRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[16]
+	mi := &file_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1253,7 +1180,7 @@ func (x *ReserveSpansRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveSpansRequest.ProtoReflect.Descriptor instead.
 func (*ReserveSpansRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{16}
+	return file_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReserveSpansRequest) GetId() uint64 {
@@ -1288,7 +1215,7 @@ type ReservationNotice struct {
 
 func (x *ReservationNotice) Reset() {
 	*x = ReservationNotice{}
-	mi := &file_store_proto_msgTypes[17]
+	mi := &file_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1300,7 +1227,7 @@ func (x *ReservationNotice) String() string {
 func (*ReservationNotice) ProtoMessage() {}
 
 func (x *ReservationNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[17]
+	mi := &file_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1313,7 +1240,7 @@ func (x *ReservationNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReservationNotice.ProtoReflect.Descriptor instead.
 func (*ReservationNotice) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{17}
+	return file_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReservationNotice) GetId() uint64 {
@@ -1342,7 +1269,7 @@ type ReadRejection struct {
 
 func (x *ReadRejection) Reset() {
 	*x = ReadRejection{}
-	mi := &file_store_proto_msgTypes[18]
+	mi := &file_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1354,7 +1281,7 @@ func (x *ReadRejection) String() string {
 func (*ReadRejection) ProtoMessage() {}
 
 func (x *ReadRejection) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[18]
+	mi := &file_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1367,7 +1294,7 @@ func (x *ReadRejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRejection.ProtoReflect.Descriptor instead.
 func (*ReadRejection) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{18}
+	return file_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReadRejection) GetSpans() []*Span {
@@ -1401,7 +1328,7 @@ type RowsRequest struct {
 
 func (x *RowsRequest) Reset() {
 	*x = RowsRequest{}
-	mi := &file_store_proto_msgTypes[19]
+	mi := &file_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1340,7 @@ func (x *RowsRequest) String() string {
 func (*RowsRequest) ProtoMessage() {}
 
 func (x *RowsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[19]
+	mi := &file_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1353,7 @@ func (x *RowsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowsRequest.ProtoReflect.Descriptor instead.
 func (*RowsRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{19}
+	return file_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RowsRequest) GetReadTs() uint64 {
@@ -1477,7 +1404,7 @@ type RowsResponse struct {
 
 func (x *RowsResponse) Reset() {
 	*x = RowsResponse{}
-	mi := &file_store_proto_msgTypes[20]
+	mi := &file_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1489,7 +1416,7 @@ func (x *RowsResponse) String() string {
 func (*RowsResponse) ProtoMessage() {}
 
 func (x *RowsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[20]
+	mi := &file_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1502,7 +1429,7 @@ func (x *RowsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowsResponse.ProtoReflect.Descriptor instead.
 func (*RowsResponse) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{20}
+	return file_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RowsResponse) GetRows() []byte {
@@ -1529,15 +1456,16 @@ func (x *RowsResponse) GetIsTooOld() bool {
 type OutcomesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If 0, the store passes no read barrier, and PENDING says nothing about the commit timestamp.
-	ReadTs        uint64            `protobuf:"varint,1,opt,name=read_ts,json=readTs,proto3" json:"read_ts,omitempty"`
-	Transactions  []*TransactionRef `protobuf:"bytes,2,rep,name=transactions,proto3" json:"transactions,omitempty"`
+	ReadTs uint64 `protobuf:"varint,1,opt,name=read_ts,json=readTs,proto3" json:"read_ts,omitempty"`
+	// As mvcc.AppendTransaction encodes them.
+	Transactions  []byte `protobuf:"bytes,3,opt,name=transactions,proto3" json:"transactions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OutcomesRequest) Reset() {
 	*x = OutcomesRequest{}
-	mi := &file_store_proto_msgTypes[21]
+	mi := &file_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1549,7 +1477,7 @@ func (x *OutcomesRequest) String() string {
 func (*OutcomesRequest) ProtoMessage() {}
 
 func (x *OutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[21]
+	mi := &file_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1562,7 +1490,7 @@ func (x *OutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomesRequest.ProtoReflect.Descriptor instead.
 func (*OutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{21}
+	return file_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *OutcomesRequest) GetReadTs() uint64 {
@@ -1572,7 +1500,7 @@ func (x *OutcomesRequest) GetReadTs() uint64 {
 	return 0
 }
 
-func (x *OutcomesRequest) GetTransactions() []*TransactionRef {
+func (x *OutcomesRequest) GetTransactions() []byte {
 	if x != nil {
 		return x.Transactions
 	}
@@ -1594,7 +1522,7 @@ type OutcomesResponse struct {
 
 func (x *OutcomesResponse) Reset() {
 	*x = OutcomesResponse{}
-	mi := &file_store_proto_msgTypes[22]
+	mi := &file_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1606,7 +1534,7 @@ func (x *OutcomesResponse) String() string {
 func (*OutcomesResponse) ProtoMessage() {}
 
 func (x *OutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[22]
+	mi := &file_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1619,7 +1547,7 @@ func (x *OutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomesResponse.ProtoReflect.Descriptor instead.
 func (*OutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{22}
+	return file_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *OutcomesResponse) GetStatuses() []CommandStatus {
@@ -1662,7 +1590,7 @@ type DecisionsRequest struct {
 
 func (x *DecisionsRequest) Reset() {
 	*x = DecisionsRequest{}
-	mi := &file_store_proto_msgTypes[23]
+	mi := &file_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1674,7 +1602,7 @@ func (x *DecisionsRequest) String() string {
 func (*DecisionsRequest) ProtoMessage() {}
 
 func (x *DecisionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[23]
+	mi := &file_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1687,7 +1615,7 @@ func (x *DecisionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecisionsRequest.ProtoReflect.Descriptor instead.
 func (*DecisionsRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{23}
+	return file_store_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DecisionsRequest) GetCurrentTs() uint64 {
@@ -1715,7 +1643,7 @@ type LocksRequest struct {
 
 func (x *LocksRequest) Reset() {
 	*x = LocksRequest{}
-	mi := &file_store_proto_msgTypes[24]
+	mi := &file_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1727,7 +1655,7 @@ func (x *LocksRequest) String() string {
 func (*LocksRequest) ProtoMessage() {}
 
 func (x *LocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[24]
+	mi := &file_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1740,7 +1668,7 @@ func (x *LocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocksRequest.ProtoReflect.Descriptor instead.
 func (*LocksRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{24}
+	return file_store_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LocksRequest) GetReadTs() uint64 {
@@ -1768,7 +1696,7 @@ type LockInfo struct {
 
 func (x *LockInfo) Reset() {
 	*x = LockInfo{}
-	mi := &file_store_proto_msgTypes[25]
+	mi := &file_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1780,7 +1708,7 @@ func (x *LockInfo) String() string {
 func (*LockInfo) ProtoMessage() {}
 
 func (x *LockInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[25]
+	mi := &file_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1793,7 +1721,7 @@ func (x *LockInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockInfo.ProtoReflect.Descriptor instead.
 func (*LockInfo) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{25}
+	return file_store_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LockInfo) GetKey() []byte {
@@ -1827,7 +1755,7 @@ type LocksResponse struct {
 
 func (x *LocksResponse) Reset() {
 	*x = LocksResponse{}
-	mi := &file_store_proto_msgTypes[26]
+	mi := &file_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1839,7 +1767,7 @@ func (x *LocksResponse) String() string {
 func (*LocksResponse) ProtoMessage() {}
 
 func (x *LocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[26]
+	mi := &file_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1852,7 +1780,7 @@ func (x *LocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocksResponse.ProtoReflect.Descriptor instead.
 func (*LocksResponse) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{26}
+	return file_store_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LocksResponse) GetLocks() []*LockInfo {
@@ -1886,7 +1814,7 @@ type CollectGarbageRequest struct {
 
 func (x *CollectGarbageRequest) Reset() {
 	*x = CollectGarbageRequest{}
-	mi := &file_store_proto_msgTypes[27]
+	mi := &file_store_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1898,7 +1826,7 @@ func (x *CollectGarbageRequest) String() string {
 func (*CollectGarbageRequest) ProtoMessage() {}
 
 func (x *CollectGarbageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[27]
+	mi := &file_store_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1911,7 +1839,7 @@ func (x *CollectGarbageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectGarbageRequest.ProtoReflect.Descriptor instead.
 func (*CollectGarbageRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{27}
+	return file_store_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CollectGarbageRequest) GetSpans() []*Span {
@@ -1951,7 +1879,7 @@ type CollectGarbageResponse struct {
 
 func (x *CollectGarbageResponse) Reset() {
 	*x = CollectGarbageResponse{}
-	mi := &file_store_proto_msgTypes[28]
+	mi := &file_store_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1963,7 +1891,7 @@ func (x *CollectGarbageResponse) String() string {
 func (*CollectGarbageResponse) ProtoMessage() {}
 
 func (x *CollectGarbageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[28]
+	mi := &file_store_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1976,7 +1904,7 @@ func (x *CollectGarbageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectGarbageResponse.ProtoReflect.Descriptor instead.
 func (*CollectGarbageResponse) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{28}
+	return file_store_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CollectGarbageResponse) GetRejection() *ReadRejection {
@@ -2026,12 +1954,7 @@ const file_store_proto_rawDesc = "" +
 	"\x10excluded_members\x18\x03 \x01(\fR\x0fexcludedMembers\"S\n" +
 	"\aResolve\x124\n" +
 	"\vresolutions\x18\x01 \x03(\v2\x12.tessel.ResolutionR\vresolutions\x12\x12\n" +
-	"\x04keys\x18\x02 \x03(\fR\x04keys\"\x9a\x01\n" +
-	"\x0fResolutionBatch\x12\x1d\n" +
-	"\n" +
-	"region_ids\x18\x01 \x03(\x04R\tregionIds\x124\n" +
-	"\vresolutions\x18\x02 \x03(\v2\x12.tessel.ResolutionR\vresolutions\x122\n" +
-	"\x15live_start_timestamps\x18\x03 \x03(\x04R\x13liveStartTimestamps\"\x9f\x01\n" +
+	"\x04keys\x18\x02 \x03(\fR\x04keys\"\x9f\x01\n" +
 	"\aCollect\x12\x1d\n" +
 	"\n" +
 	"safe_point\x18\x01 \x01(\x04R\tsafePoint\x12!\n" +
@@ -2054,14 +1977,13 @@ const file_store_proto_rawDesc = "" +
 	"\tcommit_ts\x18\x03 \x01(\x04R\bcommitTs\x126\n" +
 	"\fregion_error\x18\x04 \x01(\v2\x13.tessel.RegionErrorR\vregionError\x12)\n" +
 	"\x10excluded_members\x18\n" +
-	" \x01(\fR\x0fexcludedMembers\"\x88\x02\n" +
+	" \x01(\fR\x0fexcludedMembers\"\xd4\x01\n" +
 	"\rRegionCommand\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12)\n" +
 	"\acommand\x18\x03 \x01(\v2\x0f.tessel.CommandR\acommand\x12 \n" +
-	"\x04span\x18\x04 \x01(\v2\f.tessel.SpanR\x04span\x128\n" +
-	"\x18aborted_start_timestamps\x18\x05 \x03(\x04R\x16abortedStartTimestamps\x12=\n" +
-	"\x10earlier_outcomes\x18\x06 \x03(\v2\x12.tessel.ResolutionR\x0fearlierOutcomes\"A\n" +
+	"\x04span\x18\x04 \x01(\v2\f.tessel.SpanR\x04span\x12=\n" +
+	"\x10earlier_outcomes\x18\x06 \x03(\v2\x12.tessel.ResolutionR\x0fearlierOutcomesJ\x04\b\x05\x10\x06\"A\n" +
 	"\fWriteRequest\x121\n" +
 	"\bcommands\x18\x01 \x03(\v2\x15.tessel.RegionCommandR\bcommands\"\xc3\x01\n" +
 	"\rWriteResponse\x12/\n" +
@@ -2096,10 +2018,10 @@ const file_store_proto_rawDesc = "" +
 	"\x04rows\x18\x01 \x01(\fR\x04rows\x123\n" +
 	"\trejection\x18\x02 \x01(\v2\x15.tessel.ReadRejectionR\trejection\x12\x1c\n" +
 	"\n" +
-	"is_too_old\x18\x03 \x01(\bR\bisTooOld\"f\n" +
+	"is_too_old\x18\x03 \x01(\bR\bisTooOld\"T\n" +
 	"\x0fOutcomesRequest\x12\x17\n" +
-	"\aread_ts\x18\x01 \x01(\x04R\x06readTs\x12:\n" +
-	"\ftransactions\x18\x02 \x03(\v2\x16.tessel.TransactionRefR\ftransactions\"\xd2\x01\n" +
+	"\aread_ts\x18\x01 \x01(\x04R\x06readTs\x12\"\n" +
+	"\ftransactions\x18\x03 \x01(\fR\ftransactionsJ\x04\b\x02\x10\x03\"\xd2\x01\n" +
 	"\x10OutcomesResponse\x121\n" +
 	"\bstatuses\x18\x01 \x03(\x0e2\x15.tessel.CommandStatusR\bstatuses\x12+\n" +
 	"\x11commit_timestamps\x18\x02 \x03(\x04R\x10commitTimestamps\x123\n" +
@@ -2162,7 +2084,7 @@ func file_store_proto_rawDescGZIP() []byte {
 }
 
 var file_store_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_store_proto_goTypes = []any{
 	(CommandStatus)(0),             // 0: tessel.CommandStatus
 	(*TransactionRef)(nil),         // 1: tessel.TransactionRef
@@ -2172,75 +2094,72 @@ var file_store_proto_goTypes = []any{
 	(*ExtendLock)(nil),             // 5: tessel.ExtendLock
 	(*Resolution)(nil),             // 6: tessel.Resolution
 	(*Resolve)(nil),                // 7: tessel.Resolve
-	(*ResolutionBatch)(nil),        // 8: tessel.ResolutionBatch
-	(*Collect)(nil),                // 9: tessel.Collect
-	(*Command)(nil),                // 10: tessel.Command
-	(*CommandResult)(nil),          // 11: tessel.CommandResult
-	(*RegionCommand)(nil),          // 12: tessel.RegionCommand
-	(*WriteRequest)(nil),           // 13: tessel.WriteRequest
-	(*WriteResponse)(nil),          // 14: tessel.WriteResponse
-	(*ReserveRequest)(nil),         // 15: tessel.ReserveRequest
-	(*ReserveResponse)(nil),        // 16: tessel.ReserveResponse
-	(*ReserveSpansRequest)(nil),    // 17: tessel.ReserveSpansRequest
-	(*ReservationNotice)(nil),      // 18: tessel.ReservationNotice
-	(*ReadRejection)(nil),          // 19: tessel.ReadRejection
-	(*RowsRequest)(nil),            // 20: tessel.RowsRequest
-	(*RowsResponse)(nil),           // 21: tessel.RowsResponse
-	(*OutcomesRequest)(nil),        // 22: tessel.OutcomesRequest
-	(*OutcomesResponse)(nil),       // 23: tessel.OutcomesResponse
-	(*DecisionsRequest)(nil),       // 24: tessel.DecisionsRequest
-	(*LocksRequest)(nil),           // 25: tessel.LocksRequest
-	(*LockInfo)(nil),               // 26: tessel.LockInfo
-	(*LocksResponse)(nil),          // 27: tessel.LocksResponse
-	(*CollectGarbageRequest)(nil),  // 28: tessel.CollectGarbageRequest
-	(*CollectGarbageResponse)(nil), // 29: tessel.CollectGarbageResponse
-	nil,                            // 30: tessel.WriteResponse.SyncMarksEntry
-	(*Span)(nil),                   // 31: tessel.Span
-	(*RegionError)(nil),            // 32: tessel.RegionError
-	(*RegionRoute)(nil),            // 33: tessel.RegionRoute
-	(ReplicaRead)(0),               // 34: tessel.ReplicaRead
+	(*Collect)(nil),                // 8: tessel.Collect
+	(*Command)(nil),                // 9: tessel.Command
+	(*CommandResult)(nil),          // 10: tessel.CommandResult
+	(*RegionCommand)(nil),          // 11: tessel.RegionCommand
+	(*WriteRequest)(nil),           // 12: tessel.WriteRequest
+	(*WriteResponse)(nil),          // 13: tessel.WriteResponse
+	(*ReserveRequest)(nil),         // 14: tessel.ReserveRequest
+	(*ReserveResponse)(nil),        // 15: tessel.ReserveResponse
+	(*ReserveSpansRequest)(nil),    // 16: tessel.ReserveSpansRequest
+	(*ReservationNotice)(nil),      // 17: tessel.ReservationNotice
+	(*ReadRejection)(nil),          // 18: tessel.ReadRejection
+	(*RowsRequest)(nil),            // 19: tessel.RowsRequest
+	(*RowsResponse)(nil),           // 20: tessel.RowsResponse
+	(*OutcomesRequest)(nil),        // 21: tessel.OutcomesRequest
+	(*OutcomesResponse)(nil),       // 22: tessel.OutcomesResponse
+	(*DecisionsRequest)(nil),       // 23: tessel.DecisionsRequest
+	(*LocksRequest)(nil),           // 24: tessel.LocksRequest
+	(*LockInfo)(nil),               // 25: tessel.LockInfo
+	(*LocksResponse)(nil),          // 26: tessel.LocksResponse
+	(*CollectGarbageRequest)(nil),  // 27: tessel.CollectGarbageRequest
+	(*CollectGarbageResponse)(nil), // 28: tessel.CollectGarbageResponse
+	nil,                            // 29: tessel.WriteResponse.SyncMarksEntry
+	(*Span)(nil),                   // 30: tessel.Span
+	(*RegionError)(nil),            // 31: tessel.RegionError
+	(*RegionRoute)(nil),            // 32: tessel.RegionRoute
+	(ReplicaRead)(0),               // 33: tessel.ReplicaRead
 }
 var file_store_proto_depIdxs = []int32{
 	1,  // 0: tessel.Commit.transaction:type_name -> tessel.TransactionRef
 	1,  // 1: tessel.Rollback.transaction:type_name -> tessel.TransactionRef
 	1,  // 2: tessel.ExtendLock.transaction:type_name -> tessel.TransactionRef
 	6,  // 3: tessel.Resolve.resolutions:type_name -> tessel.Resolution
-	6,  // 4: tessel.ResolutionBatch.resolutions:type_name -> tessel.Resolution
-	31, // 5: tessel.Collect.dropped_spans:type_name -> tessel.Span
-	2,  // 6: tessel.Command.prewrite:type_name -> tessel.Prewrite
-	3,  // 7: tessel.Command.commit:type_name -> tessel.Commit
-	4,  // 8: tessel.Command.rollback:type_name -> tessel.Rollback
-	5,  // 9: tessel.Command.extend_lock:type_name -> tessel.ExtendLock
-	7,  // 10: tessel.Command.resolve:type_name -> tessel.Resolve
-	9,  // 11: tessel.Command.collect:type_name -> tessel.Collect
-	0,  // 12: tessel.CommandResult.status:type_name -> tessel.CommandStatus
-	32, // 13: tessel.CommandResult.region_error:type_name -> tessel.RegionError
-	10, // 14: tessel.RegionCommand.command:type_name -> tessel.Command
-	31, // 15: tessel.RegionCommand.span:type_name -> tessel.Span
-	6,  // 16: tessel.RegionCommand.earlier_outcomes:type_name -> tessel.Resolution
-	12, // 17: tessel.WriteRequest.commands:type_name -> tessel.RegionCommand
-	11, // 18: tessel.WriteResponse.results:type_name -> tessel.CommandResult
-	30, // 19: tessel.WriteResponse.sync_marks:type_name -> tessel.WriteResponse.SyncMarksEntry
-	31, // 20: tessel.ReserveSpansRequest.spans:type_name -> tessel.Span
-	31, // 21: tessel.ReadRejection.spans:type_name -> tessel.Span
-	33, // 22: tessel.ReadRejection.routes:type_name -> tessel.RegionRoute
-	34, // 23: tessel.RowsRequest.replica_read:type_name -> tessel.ReplicaRead
-	31, // 24: tessel.RowsRequest.spans:type_name -> tessel.Span
-	19, // 25: tessel.RowsResponse.rejection:type_name -> tessel.ReadRejection
-	1,  // 26: tessel.OutcomesRequest.transactions:type_name -> tessel.TransactionRef
-	0,  // 27: tessel.OutcomesResponse.statuses:type_name -> tessel.CommandStatus
-	19, // 28: tessel.OutcomesResponse.rejection:type_name -> tessel.ReadRejection
-	31, // 29: tessel.LocksRequest.spans:type_name -> tessel.Span
-	26, // 30: tessel.LocksResponse.locks:type_name -> tessel.LockInfo
-	19, // 31: tessel.LocksResponse.rejection:type_name -> tessel.ReadRejection
-	31, // 32: tessel.CollectGarbageRequest.spans:type_name -> tessel.Span
-	31, // 33: tessel.CollectGarbageRequest.dropped_spans:type_name -> tessel.Span
-	19, // 34: tessel.CollectGarbageResponse.rejection:type_name -> tessel.ReadRejection
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	30, // 4: tessel.Collect.dropped_spans:type_name -> tessel.Span
+	2,  // 5: tessel.Command.prewrite:type_name -> tessel.Prewrite
+	3,  // 6: tessel.Command.commit:type_name -> tessel.Commit
+	4,  // 7: tessel.Command.rollback:type_name -> tessel.Rollback
+	5,  // 8: tessel.Command.extend_lock:type_name -> tessel.ExtendLock
+	7,  // 9: tessel.Command.resolve:type_name -> tessel.Resolve
+	8,  // 10: tessel.Command.collect:type_name -> tessel.Collect
+	0,  // 11: tessel.CommandResult.status:type_name -> tessel.CommandStatus
+	31, // 12: tessel.CommandResult.region_error:type_name -> tessel.RegionError
+	9,  // 13: tessel.RegionCommand.command:type_name -> tessel.Command
+	30, // 14: tessel.RegionCommand.span:type_name -> tessel.Span
+	6,  // 15: tessel.RegionCommand.earlier_outcomes:type_name -> tessel.Resolution
+	11, // 16: tessel.WriteRequest.commands:type_name -> tessel.RegionCommand
+	10, // 17: tessel.WriteResponse.results:type_name -> tessel.CommandResult
+	29, // 18: tessel.WriteResponse.sync_marks:type_name -> tessel.WriteResponse.SyncMarksEntry
+	30, // 19: tessel.ReserveSpansRequest.spans:type_name -> tessel.Span
+	30, // 20: tessel.ReadRejection.spans:type_name -> tessel.Span
+	32, // 21: tessel.ReadRejection.routes:type_name -> tessel.RegionRoute
+	33, // 22: tessel.RowsRequest.replica_read:type_name -> tessel.ReplicaRead
+	30, // 23: tessel.RowsRequest.spans:type_name -> tessel.Span
+	18, // 24: tessel.RowsResponse.rejection:type_name -> tessel.ReadRejection
+	0,  // 25: tessel.OutcomesResponse.statuses:type_name -> tessel.CommandStatus
+	18, // 26: tessel.OutcomesResponse.rejection:type_name -> tessel.ReadRejection
+	30, // 27: tessel.LocksRequest.spans:type_name -> tessel.Span
+	25, // 28: tessel.LocksResponse.locks:type_name -> tessel.LockInfo
+	18, // 29: tessel.LocksResponse.rejection:type_name -> tessel.ReadRejection
+	30, // 30: tessel.CollectGarbageRequest.spans:type_name -> tessel.Span
+	30, // 31: tessel.CollectGarbageRequest.dropped_spans:type_name -> tessel.Span
+	18, // 32: tessel.CollectGarbageResponse.rejection:type_name -> tessel.ReadRejection
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_store_proto_init() }
@@ -2249,7 +2168,7 @@ func file_store_proto_init() {
 		return
 	}
 	file_common_proto_init()
-	file_store_proto_msgTypes[9].OneofWrappers = []any{
+	file_store_proto_msgTypes[8].OneofWrappers = []any{
 		(*Command_Prewrite)(nil),
 		(*Command_Commit)(nil),
 		(*Command_Rollback)(nil),
@@ -2263,7 +2182,7 @@ func file_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_store_proto_rawDesc), len(file_store_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   30,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

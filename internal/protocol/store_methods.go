@@ -8,8 +8,6 @@ var (
 	StoreWrite = transport.NewMethod[WriteRequest, WriteResponse]("store.Write", transport.ClassDefault)
 	// StoreWriteBulk is StoreWrite for the chunks of large transactions, which would delay small ones.
 	StoreWriteBulk = transport.NewMethod[WriteRequest, WriteResponse]("store.WriteBulk", transport.ClassBulk)
-	// StoreResolutions carries outcomes that nobody waits for.
-	StoreResolutions = transport.NewStream[ResolutionBatch]("store.Resolutions", transport.ClassDefault)
 	// StoreReserve waits until a rerun is the next writer of a contended key. In ClassDefault, that wait would
 	// count as the response time of a slow server, and the transport would delay all other requests to the store.
 	StoreReserve = transport.NewMethod[ReserveRequest, ReserveResponse]("store.Reserve", transport.ClassControl)

@@ -17,12 +17,29 @@ type Delta struct {
 	// Amount is not NULL and has the storage class of Type. Deltas commute only if
 	// the scale of each amount is at most the scale that Type declares.
 	Amount types.Datum
+	// Bound, if not 0, makes the delta a guard: it adds nothing, and Amount is the limit of the column.
+	Bound Bound
+}
+
+// guardFlag in the byte of a delta's type kind announces a byte with its Bound, after the amount.
+const guardFlag = 0x80
+
+// IsDecreasing reports whether the delta is a negative amount or a lower bound.
+func (d Delta) IsDecreasing() bool {
+	switch {
+	case d.Bound != 0:
+		return d.Bound.IsLower()
+	case d.Type.Class() == types.ClassNumeric:
+		return d.Amount.Numeric().Sign() < 0
+	default:
+		return d.Amount.Int() < 0
+	}
 }
 
 // Apply returns value plus the amount, or an error if the sum is out of the
 // type's range. NULL stays NULL.
 func (d Delta) Apply(value types.Datum) (types.Datum, error) {
-	if value.IsNull() {
+	if value.IsNull() || d.Bound != 0 {
 		return value, nil
 	}
 	if d.Type.Class() == types.ClassNumeric {
@@ -60,13 +77,20 @@ func (c *Codec) AppendDeltas(buffer []byte, ordinals []int, amounts []types.Datu
 	return EncodeDeltas(buffer, deltas)
 }
 
+// EmptyDeltasLength is the length of the encoding of no deltas.
+const EmptyDeltasLength = 1
+
 // EncodeDeltas appends the encoding of deltas.
 func EncodeDeltas(buffer []byte, deltas []Delta) []byte {
 	buffer = append(buffer, formatVersion)
 	for _, delta := range deltas {
 		buffer = binary.LittleEndian.AppendUint16(buffer, uint16(delta.Column))
+		kindOffset := len(buffer)
 		buffer = binary.AppendUvarint(append(buffer, byte(delta.Type.Kind)), uint64(delta.Type.Modifier))
-		buffer = types.AppendDatum(buffer, delta.Amount)
+		if buffer = types.AppendDatum(buffer, delta.Amount); delta.Bound != 0 {
+			buffer[kindOffset] |= guardFlag
+			buffer = append(buffer, byte(delta.Bound))
+		}
 	}
 	return buffer
 }
@@ -84,12 +108,19 @@ func DecodeDeltas(deltas []Delta, data []byte) ([]Delta, error) {
 		}
 		delta := Delta{
 			Column: schema.ColumnID(binary.LittleEndian.Uint16(data)),
-			Type:   types.Type{Kind: types.Kind(data[2]), Modifier: int32(modifier)},
+			Type:   types.Type{Kind: types.Kind(data[2] &^ guardFlag), Modifier: int32(modifier)},
 		}
+		isGuard := data[2]&guardFlag != 0
 		var err error
 		delta.Amount, data, err = types.DecodeDatum(data[fixedSize+size:])
 		if err != nil || !isValidDeltaType(delta.Type) {
 			return nil, newCorruptDeltaError()
+		}
+		if isGuard {
+			if len(data) == 0 || data[0] == 0 || Bound(data[0]) > BoundBelow {
+				return nil, newCorruptDeltaError()
+			}
+			delta.Bound, data = Bound(data[0]), data[1:]
 		}
 		deltas = append(deltas, delta)
 	}

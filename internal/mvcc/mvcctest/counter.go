@@ -35,6 +35,14 @@ func (c CounterCodec) EncodeDeltas(amount int64) []byte {
 	return c.codec.AppendDeltas(nil, []int{counterOrdinal}, []types.Datum{types.NewInt(amount)})
 }
 
+// EncodeGuardedDeltas returns an increment by amount whose guard requires a result of at least 0.
+func (c CounterCodec) EncodeGuardedDeltas(amount int64) []byte {
+	deltas, _ := rowcodec.DecodeDeltas(nil, c.EncodeDeltas(amount))
+	guard := deltas[0]
+	guard.Amount, guard.Bound = types.NewInt(0), rowcodec.BoundAtLeast
+	return rowcodec.EncodeDeltas(nil, append(deltas, guard))
+}
+
 // DecodeRow returns the counter of a row value. It panics if the value is not one.
 func (c CounterCodec) DecodeRow(value []byte) int64 {
 	row, err := c.codec.DecodeRow(c.key, value)
