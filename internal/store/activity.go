@@ -1,6 +1,8 @@
 package store
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"tessel/internal/protocol"
@@ -33,6 +35,9 @@ func (s *Store) SampleActivity() *protocol.StoreActivity {
 		FollowerLags: s.host.SampleFollowerLags(),
 	}
 	activity.OldestLocks, activity.LockCount = s.rows.SampleLocks(sampledHolderCount, s.isLeader)
+	oldestRowLocks, rowLockCount := s.rowLocks.Sample(sampledHolderCount)
+	activity.OldestLocks, activity.LockCount = append(activity.OldestLocks, oldestRowLocks...), activity.LockCount+rowLockCount
+	slices.SortFunc(activity.OldestLocks, func(a, b *protocol.HeldLocks) int { return cmp.Compare(a.StartTs, b.StartTs) })
 	for _, held := range activity.OldestLocks {
 		held.AgeSeconds = max(time.Since(protocol.Timestamp(held.StartTs).Time()), 0).Seconds()
 	}

@@ -29,7 +29,7 @@ func (s *Store) handleListChangedKeys(ctx context.Context, request *protocol.Row
 		if afterTS < result.Views[i].read.Attributes.GCSafePoint {
 			return &protocol.RowsResponse{IsTooOld: true}, nil
 		}
-		err = result.Views[i].View.VisitChangedKeys(ctx, afterTS, result.commitTimestamps, func(key keys.Key) bool {
+		err = result.Views[i].View.VisitChangedKeys(ctx, afterTS, result.outcomes, func(key keys.Key) bool {
 			if isFull = len(response.Rows) >= maxUnchargedResponseBytes; isFull {
 				response.Rejection = s.rejectFrom(result, i, bytes.Clone(key))
 			} else {

@@ -8,10 +8,10 @@ import (
 
 	"tessel/internal/protocol"
 	"tessel/internal/timeutil"
-	"tessel/internal/txn"
+	"tessel/internal/timeouts"
 )
 
-// liveWriterTable has the transactions whose gateways have shown, within txn.LockTTL, that they are
+// liveWriterTable has the transactions whose gateways have shown, within timeouts.LockTTL, that they are
 // still committing. It only delays their expiry. The zero value is empty.
 //
 // It counts its own intervals instead of reading a clock, so that a store that is starved of CPU, or a
@@ -47,10 +47,10 @@ func (t *liveWriterTable) contains(startTS protocol.Timestamp) bool {
 
 // runExpiry removes the expired notices, until ctx ends.
 func (t *liveWriterTable) runExpiry(ctx context.Context) {
-	for timeutil.Sleep(ctx, sweepInterval) {
+	for timeutil.Sleep(ctx, timeouts.SweepInterval) {
 		t.mutex.Lock()
-		t.elapsed += sweepInterval
-		maps.DeleteFunc(t.noticeTimes, func(_ protocol.Timestamp, noticeTime time.Duration) bool { return t.elapsed-noticeTime >= txn.LockTTL })
+		t.elapsed += timeouts.SweepInterval
+		maps.DeleteFunc(t.noticeTimes, func(_ protocol.Timestamp, noticeTime time.Duration) bool { return t.elapsed-noticeTime >= timeouts.LockTTL })
 		t.mutex.Unlock()
 	}
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -8,12 +9,12 @@ import (
 
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
+	"tessel/internal/timeouts"
 	"tessel/internal/txn"
+	"tessel/internal/txn/command"
 )
 
 const (
-	// maxLockWait bounds the wait of a prewrite for a transaction that keeps extending its locks.
-	maxLockWait = 10 * time.Second
 	// outcomePollInterval is how often a waiter asks whether a lock's transaction is decided. Usually
 	// the lock's resolution arrives first.
 	outcomePollInterval = 20 * time.Millisecond
@@ -22,12 +23,13 @@ const (
 )
 
 // admitPrewrite waits until the prewrite is likely to succeed, or returns why it must fail. Its
-// decisions affect only progress: the command is checked again when it is applied.
-func (s *Store) admitPrewrite(ctx context.Context, command *protocol.RegionCommand) (mvcc.Result, error) {
+// decisions affect only progress: the command is checked again when it is applied. It releases slot before a wait.
+func (s *Store) admitPrewrite(ctx context.Context, command *protocol.RegionCommand, slot *bulkSlot) (mvcc.Result, error) {
 	regionID, prewrite := protocol.RegionID(command.GetRegionId()), command.GetCommand().GetPrewrite()
 	priority := protocol.Timestamp(prewrite.GetPriority())
 	var waiter *lockWaiter
 	prewrite.CheckedIndex = 0
+	s.outcomes.Record(command.GetEarlierOutcomes()...)
 	s.loads.recordPrewrite(regionID, prewrite)
 	for s.isLeader(regionID) {
 		if key := s.findReservedKey(prewrite); key != nil {
@@ -38,12 +40,12 @@ func (s *Store) admitPrewrite(ctx context.Context, command *protocol.RegionComma
 			return check.Result, err
 		}
 		if waiter == nil {
+			slot.release()
 			waiter = s.newLockWaiter(regionID)
 			s.metrics.lockWaits.Inc()
 		}
-		if rollbacks := listRollbacks(check.Blockers, command.GetAbortedStartTimestamps()); len(rollbacks) > 0 {
-			s.metrics.abortedAttempts.Add(float64(len(rollbacks)))
-			if !waiter.resolveLocks(ctx, check.Blockers, rollbacks) {
+		if resolutions := s.listKnownResolutions(check.Blockers); len(resolutions) > 0 {
+			if !waiter.resolveLocks(ctx, check.Blockers, resolutions) {
 				return check.Result, ctx.Err()
 			}
 		} else if older := findOlderBlocker(check.Blockers, priority); older != nil {
@@ -57,15 +59,23 @@ func (s *Store) admitPrewrite(ctx context.Context, command *protocol.RegionComma
 	return mvcc.Result{}, nil
 }
 
-// listRollbacks returns a resolution for each of abortedStartTimestamps that holds one of the blockers.
-// The gateway has sent its own, but a canceled prewrite can be applied after it.
-func listRollbacks(blockers []mvcc.Blocker, abortedStartTimestamps []uint64) (rollbacks []*protocol.Resolution) {
-	for _, startTS := range abortedStartTimestamps {
-		if slices.ContainsFunc(blockers, func(blocker mvcc.Blocker) bool { return uint64(blocker.StartTS) == startTS }) {
-			rollbacks = append(rollbacks, &protocol.Resolution{StartTs: startTS})
+// listKnownResolutions returns the cached outcomes of the blockers.
+func (s *Store) listKnownResolutions(blockers []mvcc.Blocker) (resolutions []*protocol.Resolution) {
+	for _, holder := range listHolders(blockers) {
+		if resolution := s.outcomes.FindResolution(holder.StartTS); resolution != nil {
+			resolutions = append(resolutions, resolution)
 		}
 	}
-	return rollbacks
+	s.metrics.abortedAttempts.Add(float64(len(resolutions)))
+	return resolutions
+}
+
+func listHolders(blockers []mvcc.Blocker) []mvcc.Transaction {
+	var holders transactionSet
+	for _, blocker := range blockers {
+		holders.add(blocker.Transaction)
+	}
+	return holders.list
 }
 
 func findOlderBlocker(blockers []mvcc.Blocker, priority protocol.Timestamp) *mvcc.Blocker {
@@ -79,14 +89,34 @@ func findOlderBlocker(blockers []mvcc.Blocker, priority protocol.Timestamp) *mvc
 
 // lockWaiter is one request's wait for locks of a region.
 type lockWaiter struct {
-	store              *Store
-	regionID           protocol.RegionID
+	store *Store
+	regionID protocol.RegionID
 	deadline, nextPoll time.Time
 }
 
 func (s *Store) newLockWaiter(regionID protocol.RegionID) *lockWaiter {
 	now := time.Now()
-	return &lockWaiter{store: s, regionID: regionID, deadline: now.Add(maxLockWait), nextPoll: now.Add(outcomePollInterval)}
+	return &lockWaiter{store: s, regionID: regionID, deadline: now.Add(timeouts.MaxLockWait), nextPoll: now.Add(outcomePollInterval)}
+}
+
+// waitUntilUnblocked returns when the locks that block mutations at the call are gone, or when the wait or the store's
+// leadership has ended. It does not wait for later locks, because a hot row always has some.
+func (w *lockWaiter) waitUntilUnblocked(ctx context.Context, mutations mvcc.MutationList) {
+	var awaited transactionSet
+	for isWaiting := true; isWaiting && w.store.isLeader(w.regionID); {
+		blockers, released := w.store.rows.WatchBlockers(w.regionID, mutations)
+		if len(awaited.list) == 0 {
+			for _, blocker := range blockers {
+				awaited.add(blocker.Transaction)
+			}
+		}
+		blockers = slices.DeleteFunc(blockers, func(blocker mvcc.Blocker) bool { return !awaited.contains(blocker.StartTS) })
+		if resolutions := w.store.listKnownResolutions(blockers); len(resolutions) > 0 {
+			isWaiting = w.resolveLocks(ctx, blockers, resolutions)
+		} else {
+			isWaiting = len(blockers) > 0 && w.waitForRelease(ctx, blockers, released)
+		}
+	}
 }
 
 // waitForRelease waits until the blockers may be gone. It returns false when ctx or the deadline has ended the wait.
@@ -107,21 +137,18 @@ func (w *lockWaiter) waitForRelease(ctx context.Context, blockers []mvcc.Blocker
 func (w *lockWaiter) removeDecided(ctx context.Context, blockers []mvcc.Blocker) bool {
 	lookUpCtx, cancel := context.WithTimeout(ctx, outcomeTimeout)
 	defer cancel()
-	var holders transactionSet
-	for _, blocker := range blockers {
-		holders.add(blocker.Transaction)
-	}
-	outcomes, err := w.store.lookUpHolders(lookUpCtx, holders.list, 0, func() bool {
-		return slices.ContainsFunc(holders.list, func(holder mvcc.Transaction) bool { return w.store.rows.HasLocks(w.regionID, holder.StartTS) })
-	})
-	if errors.Is(err, errLocksResolved) {
-		return time.Now().Before(w.deadline)
-	}
+holders := listHolders(blockers)
+outcomes, err := w.store.lookUpHolders(lookUpCtx, holders, 0, func() bool {
+return slices.ContainsFunc(holders, func(holder mvcc.Transaction) bool { return w.store.rows.HasLocks(w.regionID, holder.StartTS) })
+})
+if errors.Is(err, errLocksResolved) {
+return time.Now().Before(w.deadline)
+}
 	w.pauseAfterFailure(err)
 	var resolutions []*protocol.Resolution
 	for i, outcome := range outcomes {
 		if outcome.IsDecided() {
-			resolutions = append(resolutions, newResolution(holders.list[i], outcome))
+			resolutions = append(resolutions, outcome.NewResolution(holders[i].StartTS))
 		}
 	}
 	return len(resolutions) > 0 && w.resolveLocks(ctx, blockers, resolutions)
@@ -130,14 +157,14 @@ func (w *lockWaiter) removeDecided(ctx context.Context, blockers []mvcc.Blocker)
 // resolveLocks applies resolutions to the prewrites of blockers only, so that the wait does not depend on the size of
 // their transactions. It returns false when ctx or the deadline has ended the wait.
 func (w *lockWaiter) resolveLocks(ctx context.Context, blockers []mvcc.Blocker, resolutions []*protocol.Resolution) bool {
-	command := txn.NewResolveCommand(resolutions...)
-	for _, blocker := range blockers {
-		command.GetResolve().Keys = append(command.GetResolve().Keys, blocker.Key)
+resolveCommand := command.NewResolve(resolutions...)
+for _, blocker := range blockers {
+resolveCommand.GetResolve().Keys = append(resolveCommand.GetResolve().Keys, blocker.Key)
 	}
 	resolveCtx, cancel := context.WithTimeout(ctx, outcomeTimeout)
 	defer cancel()
 	if replica := w.store.host.GetReplica(w.regionID); replica != nil {
-		w.pauseAfterFailure(w.store.runOwnCommands(resolveCtx, newRegionCommand(replica.Region(), command)))
+		w.pauseAfterFailure(w.store.runOwnCommands(resolveCtx, newRegionCommand(replica.Region(), resolveCommand)))
 	}
 	return ctx.Err() == nil && time.Now().Before(w.deadline)
 }
@@ -148,8 +175,4 @@ func (w *lockWaiter) pauseAfterFailure(err error) {
 		w.store.logger.Debug("cannot resolve the locks that block a prewrite", "region", w.regionID, "error", err)
 		time.Sleep(time.Millisecond)
 	}
-}
-
-func newResolution(transaction mvcc.Transaction, outcome txn.Outcome) *protocol.Resolution {
-	return &protocol.Resolution{StartTs: uint64(transaction.StartTS), CommitTs: uint64(outcome.CommitTS)}
 }

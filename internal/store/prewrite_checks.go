@@ -1,9 +1,11 @@
 package store
 
 import (
+	"cmp"
 	"context"
-	"errors"
+	"runtime"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -21,53 +23,67 @@ type prewriteFailure struct {
 	result mvcc.Result
 }
 
-func (f *prewriteFailure) Error() string { return f.result.Status.String() }
-
 // admitPrewrites runs admitPrewrite for the prewrites among the commands at indexes, and returns the
-// first failure. A large group commit would otherwise spend most of its latency in these reads.
-func (s *Store) admitPrewrites(ctx context.Context, commands []*protocol.RegionCommand, indexes []int) (*prewriteFailure, error) {
-	var runs [][]int
-	start, sizeBytes := 0, 0
-	for i, index := range indexes {
-		if sizeBytes += len(commands[index].GetCommand().GetPrewrite().GetMutations()); sizeBytes >= concurrentCheckBytes || i == len(indexes)-1 {
-			runs, start, sizeBytes = append(runs, indexes[start:i+1]), i+1, 0
-		}
-	}
-	var err error
-	if len(runs) == 1 {
-		err = s.admitInOrder(ctx, commands, indexes)
-	} else {
-		group, groupCtx := errgroup.WithContext(ctx)
-		for _, run := range runs {
-			group.Go(func() error { return s.admitInOrder(groupCtx, commands, run) })
-		}
-		err = group.Wait()
-	}
-	if failure, isFailure := errors.AsType[*prewriteFailure](err); isFailure {
+// first failure. A large prewrite would otherwise spend most of its latency in these reads.
+func (s *Store) admitPrewrites(ctx context.Context, commands []*protocol.RegionCommand, indexes []int, slot *bulkSlot) (*prewriteFailure, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var firstFailure atomic.Pointer[prewriteFailure]
+	err := visitInRuns(len(indexes),
+		func(i int) int { return len(commands[indexes[i]].GetCommand().GetPrewrite().GetMutations()) },
+		func(i int) error {
+			result, err := s.admitCommand(ctx, commands[indexes[i]], slot)
+			if err == nil && result.Status != mvcc.StatusOK {
+				firstFailure.CompareAndSwap(nil, &prewriteFailure{index: indexes[i], result: result})
+				cancel()
+			}
+			return cmp.Or(err, ctx.Err())
+		})
+	if failure := firstFailure.Load(); failure != nil {
 		return failure, nil
 	}
 	return nil, err
 }
 
-func (s *Store) admitInOrder(ctx context.Context, commands []*protocol.RegionCommand, indexes []int) error {
-	for _, index := range indexes {
-		if commands[index].GetCommand().GetPrewrite() == nil {
+// visitInRuns calls visit for each index below count, until one fails. Runs of concurrentCheckBytes are concurrent.
+func visitInRuns(count int, getSizeBytes func(index int) int, visit func(index int) error) error {
+	var runs errgroup.Group
+	for start, sizeBytes, i := 0, 0, 0; i < count; i++ {
+		if sizeBytes += getSizeBytes(i); i < count-1 && (sizeBytes < concurrentCheckBytes || runtime.NumCPU() == 1) {
 			continue
 		}
-		if key := s.findKeyWithoutDiskSpace(commands[index]); key != nil {
-			return &prewriteFailure{index: index, result: mvcc.Result{Status: mvcc.StatusDiskFull, Key: key}}
-		}
-		if result, err := s.admitPrewrite(ctx, commands[index]); err != nil {
+		from, to := start, i+1
+		visitRun := func() (err error) {
+			for index := from; index < to && err == nil; index++ {
+				err = visit(index)
+			}
 			return err
-		} else if result.Status != mvcc.StatusOK {
-			return &prewriteFailure{index: index, result: result}
 		}
+		if to == count {
+			return cmp.Or(visitRun(), runs.Wait())
+		}
+		runs.Go(visitRun)
+		start, sizeBytes = to, 0
 	}
 	return nil
 }
 
+func (s *Store) admitCommand(ctx context.Context, command *protocol.RegionCommand, slot *bulkSlot) (mvcc.Result, error) {
+	if command.GetCommand().GetPrewrite() == nil {
+		return mvcc.Result{}, nil
+	} else if key := s.findKeyWithoutDiskSpace(command); key != nil {
+		return mvcc.Result{Status: mvcc.StatusDiskFull, Key: key}, nil
+	}
+	return s.admitPrewrite(ctx, command, slot)
+}
+
+// needsDiskSpace is false for deletions and changes of the catalog, because they free space.
+func needsDiskSpace(mutation *mvcc.Mutation) bool {
+	return mutation.Kind != mvcc.KindDelete && mutation.Kind != mvcc.KindLock && keys.DecodeTableID(mutation.Key) >= keys.FirstUserTableID
+}
+
 // findKeyWithoutDiskSpace returns the first row that a prewrite would store although the disk of one of the
-// region's replicas is full, or nil. Deletions and changes of the catalog pass, because they free space.
+// region's replicas is full, or nil.
 func (s *Store) findKeyWithoutDiskSpace(command *protocol.RegionCommand) keys.Key {
 	replica := s.host.GetReplica(protocol.RegionID(command.GetRegionId()))
 	if replica == nil || !slices.ContainsFunc(replica.Region().GetReplicas(), s.isDiskFull) {
@@ -75,7 +91,7 @@ func (s *Store) findKeyWithoutDiskSpace(command *protocol.RegionCommand) keys.Ke
 	}
 	mutations, _ := mvcc.ParseMutationList(command.GetCommand().GetPrewrite().GetMutations()) // admitPrewrite refuses a malformed list.
 	for i := range mutations.Len() {
-		if mutation := mutations.Get(i); mutation.Kind != mvcc.KindDelete && keys.DecodeTableID(mutation.Key) >= keys.FirstUserTableID {
+		if mutation := mutations.Get(i); needsDiskSpace(&mutation) {
 			return mutation.Key
 		}
 	}

@@ -18,6 +18,7 @@ import (
 // errOutcomeCollected means that a view has a lock whose transaction's outcome record may have been deleted.
 var errOutcomeCollected = errors.New("the outcome of a lock is below the GC safe point")
 
+
 // ReadRequest describes a read.
 type ReadRequest struct {
 	// ReadTS must not be above the oracle's last timestamp.
@@ -26,6 +27,10 @@ type ReadRequest struct {
 	Spans []keys.Span
 	// ReplicaRead, if it is REPLICA_READ_LEADER, rejects the regions that this store does not lead.
 	ReplicaRead protocol.ReplicaRead
+	// Hints, which may be nil, must have been collected for ReadTS.
+	Hints *protocol.OutcomeHints
+	// showsNewest makes the views show all versions and locks. ReadTS is then only that of the barrier, or 0 for none.
+	showsNewest bool
 }
 
 // ReadView is the part of a requested span that lies in one region.
@@ -37,22 +42,25 @@ type ReadView struct {
 	read *replication.Read
 }
 
+// GetRegion returns the descriptor of the view's region, which must not be changed.
+func (v ReadView) GetRegion() *protocol.RegionDescriptor { return v.read.Region }
+
 // ReadResult is what a store can serve of a read. The spans of Views and of Rejection cover the
 // requested spans exactly once.
 type ReadResult struct {
 	// Views is in key order.
 	Views []ReadView
 	// Rejection is nil if nothing was rejected.
-	Rejection   *protocol.ReadRejection
+	Rejection *protocol.ReadRejection
 	RegionCount int
-	LockCount   int
+	LockCount int
 	BarrierWait time.Duration
 	// CollectedHolders has the start_ts of each lock holder for whose collected outcome all spans were rejected.
 	CollectedHolders []uint64
 
 	snapshot *mvcc.Snapshot
-	// commitTimestamps maps the start_ts of each committed holder of the views' locks to its commit_ts.
-	commitTimestamps map[protocol.Timestamp]protocol.Timestamp
+	// outcomes has the committed holders of the views' locks, by start_ts.
+	outcomes map[protocol.Timestamp]mvcc.Outcome
 }
 
 // Close releases the views.
@@ -69,15 +77,15 @@ func (r *ReadResult) GetGCSafePoint() (safePoint protocol.Timestamp) {
 // VisitHistory calls mvcc.View.VisitHistory on each view.
 func (r *ReadResult) VisitHistory(ctx context.Context, fromTS protocol.Timestamp, visit func(keys.Key, protocol.Timestamp)) (err error) {
 	for i := 0; i < len(r.Views) && err == nil; i++ {
-		err = r.Views[i].View.VisitHistory(ctx, fromTS, r.commitTimestamps, visit)
+		err = r.Views[i].View.VisitHistory(ctx, fromTS, r.outcomes, visit)
 	}
 	return err
 }
 
 // ListResolutions returns the outcome of each committed holder of the views' locks.
 func (r *ReadResult) ListResolutions() (resolutions []*protocol.Resolution) {
-	for startTS, commitTS := range r.commitTimestamps {
-		resolutions = append(resolutions, &protocol.Resolution{StartTs: uint64(startTS), CommitTs: uint64(commitTS)})
+	for startTS, outcome := range r.outcomes {
+		resolutions = append(resolutions, outcome.NewResolution(startTS))
 	}
 	return resolutions
 }
@@ -93,7 +101,7 @@ func (s *Store) Read(ctx context.Context, request ReadRequest) (*ReadResult, err
 		if slices.ContainsFunc(result.Views, func(view ReadView) bool { return request.ReadTS < view.read.Attributes.GCSafePoint }) {
 			err = &txn.SnapshotTooOldError{Timestamp: request.ReadTS}
 		} else {
-			err = s.patchViews(ctx, result, request.ReadTS)
+			err = s.patchViews(ctx, result, request)
 		}
 		// The leader has resolved such a lock if its transaction committed, so a new barrier removes
 		// it from the view. If it is still there, the sweeper is about to roll it back.
@@ -116,9 +124,9 @@ func (s *Store) Read(ctx context.Context, request ReadRequest) (*ReadResult, err
 type readPlan struct {
 	reads []replication.Read
 	// pieces are the requested spans, cut at the replicas' bounds; reads[readIndexes[i]] holds pieces[i].
-	pieces      []mvcc.RegionSpan
+	pieces []mvcc.RegionSpan
 	readIndexes []int
-	rejected    []keys.Span
+	rejected []keys.Span
 }
 
 func (s *Store) planRead(request ReadRequest) readPlan {
@@ -174,7 +182,12 @@ func (p *readPlan) takePiece(readIndex int, span keys.Span) keys.Span {
 func (s *Store) takeViews(ctx context.Context, request ReadRequest, options replication.BarrierOptions) (*ReadResult, error) {
 	plan := s.planRead(request)
 	barrierStart := time.Now()
-	s.host.PassBarrier(ctx, request.ReadTS, plan.reads, options)
+	if request.ReadTS != 0 || !request.showsNewest {
+		s.host.PassBarrier(ctx, request.ReadTS, plan.reads, options)
+	}
+	if request.showsNewest {
+		request.ReadTS = protocol.MaxTimestamp
+	}
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
@@ -222,8 +235,13 @@ type transactionSet struct {
 	indexes map[protocol.Timestamp]int
 }
 
+func (s *transactionSet) contains(startTS protocol.Timestamp) bool {
+	_, isKnown := s.indexes[startTS]
+	return isKnown
+}
+
 func (s *transactionSet) add(transaction mvcc.Transaction) {
-	if _, isKnown := s.indexes[transaction.StartTS]; isKnown {
+	if s.contains(transaction.StartTS) {
 		return
 	}
 	if s.indexes == nil {
@@ -234,7 +252,7 @@ func (s *transactionSet) add(transaction mvcc.Transaction) {
 }
 
 // patchViews looks up the outcome of each transaction that has locks in the views, once, and sets the patches.
-func (s *Store) patchViews(ctx context.Context, result *ReadResult, readTS protocol.Timestamp) error {
+func (s *Store) patchViews(ctx context.Context, result *ReadResult, request ReadRequest) error {
 	if result.LockCount == 0 {
 		return nil
 	}
@@ -243,25 +261,31 @@ func (s *Store) patchViews(ctx context.Context, result *ReadResult, readTS proto
 	for _, view := range result.Views {
 		view.View.VisitLockHolders(holders.add)
 	}
-	outcomes, err := s.lookUpHolders(ctx, holders.list, readTS, func() bool { return s.hasUnresolvedLocks(result.Views) })
-	if err != nil {
+	s.outcomes.Record(request.Hints.GetOutcomes()...)
+	lookedUp := slices.DeleteFunc(holders.list, func(holder mvcc.Transaction) bool {
+		_, isPending := slices.BinarySearch(request.Hints.GetPendingStartTimestamps(), uint64(holder.StartTS))
+		return isPending
+	})
+	start := time.Now()
+	outcomes, err := s.lookUpHolders(ctx, lookedUp, request.ReadTS, func() bool { return s.hasUnresolvedLocks(result.Views) })
+	if s.metrics.outcomeSeconds.Observe(time.Since(start).Seconds()); err != nil {
 		return err
 	}
-	commitTimestamps := map[protocol.Timestamp]protocol.Timestamp{}
+	committed := map[protocol.Timestamp]mvcc.Outcome{}
 	for i, outcome := range outcomes {
 		if outcome.Status == mvcc.StatusBelowSafePoint {
-			result.CollectedHolders = append(result.CollectedHolders, uint64(holders.list[i].StartTS))
+			result.CollectedHolders = append(result.CollectedHolders, uint64(lookedUp[i].StartTS))
 		}
 		if outcome.Status == mvcc.StatusCommitted {
-			commitTimestamps[holders.list[i].StartTS] = outcome.CommitTS
+			committed[lookedUp[i].StartTS] = outcome
 		}
 	}
-	if len(result.CollectedHolders) > 0 {
-		return errOutcomeCollected
-	}
-	result.commitTimestamps = commitTimestamps
-	for i := 0; i < len(result.Views) && len(commitTimestamps) > 0 && err == nil; i++ {
-		result.Views[i].Patches, err = result.Views[i].View.BuildPatches(commitTimestamps)
+if len(result.CollectedHolders) > 0 {
+return errOutcomeCollected
+}
+result.outcomes = committed
+for i := 0; i < len(result.Views) && len(committed) > 0 && err == nil; i++ {
+result.Views[i].Patches, err = result.Views[i].View.BuildPatches(committed)
 	}
 	return err
 }

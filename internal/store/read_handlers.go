@@ -13,6 +13,7 @@ import (
 	"tessel/internal/protocol"
 	"tessel/internal/replication"
 	"tessel/internal/txn"
+	"tessel/internal/txn/outcome"
 )
 
 // maxResponseBytes is the size after which a response rejects the rest of its spans, to be sent again.
@@ -89,7 +90,7 @@ func (s *Store) readRows(ctx context.Context, request *protocol.RowsRequest, try
 				response.Rejection = s.rejectFrom(result, i, keys.Min)
 				return response, nil
 			}
-			changes, err := view.View.ListChanges(ctx, afterTS, result.commitTimestamps)
+			changes, err := view.View.ListChanges(ctx, afterTS, result.outcomes)
 			if err != nil {
 				return nil, err
 			}
@@ -97,7 +98,7 @@ func (s *Store) readRows(ctx context.Context, request *protocol.RowsRequest, try
 			continue
 		}
 		if afterTS != 0 {
-			isChanged, err := view.View.HasCommitAfter(&iterator, afterTS, result.commitTimestamps)
+			isChanged, err := view.View.HasCommitAfter(&iterator, afterTS, result.outcomes)
 			if err != nil {
 				return nil, err
 			}
@@ -163,20 +164,20 @@ type outcomeLookUp struct {
 // time; "pending" is valid at the read timestamp only after the barrier, which pushes a later commit above it.
 // Without a read timestamp only a leader skips the barrier: any other replica may be cut off, and never learn the outcome.
 func (s *Store) handleReadOutcomes(ctx context.Context, request *protocol.OutcomesRequest) (*protocol.OutcomesResponse, error) {
-	response := &protocol.OutcomesResponse{
-		Statuses:         make([]protocol.CommandStatus, len(request.GetTransactions())),
-		CommitTimestamps: make([]uint64, len(request.GetTransactions())),
+	transactions, err := mvcc.ParseTransactions(request.GetTransactions())
+	if err != nil {
+		return nil, err
 	}
+	outcomes := make([]mvcc.Outcome, len(transactions))
 	var reads []replication.Read
-	var undecided []outcomeLookUp
+	undecided := make([]outcomeLookUp, 0, len(transactions))
 	var rejected []keys.Span
 	readOutcome := func(lookUp outcomeLookUp) (isPending bool, err error) {
 		outcome, err := s.rows.ReadOutcome(reads[lookUp.readIndex].Region.ID(), lookUp.transaction)
-		response.Statuses[lookUp.index], response.CommitTimestamps[lookUp.index] = outcome.Status, uint64(outcome.CommitTS)
+		outcomes[lookUp.index] = outcome.GetOutcome()
 		return outcome.Status == mvcc.StatusPending, err
 	}
-	for i, reference := range request.GetTransactions() {
-		transaction := mvcc.NewTransaction(reference)
+	for i, transaction := range transactions {
 		if last := len(reads) - 1; last < 0 || !reads[last].Region.Span().ContainsKey(transaction.PrimaryKey) {
 			if replica := s.host.FindReplica(transaction.PrimaryKey); replica != nil {
 				reads = append(reads, replication.Read{Replica: replica, Region: replica.Region()})
@@ -203,14 +204,15 @@ func (s *Store) handleReadOutcomes(ctx context.Context, request *protocol.Outcom
 		s.host.Capture(reads, func() {})
 		for _, lookUp := range undecided {
 			switch read := reads[lookUp.readIndex]; {
-			case response.Statuses[lookUp.index] != mvcc.StatusPending:
+			case outcomes[lookUp.index].Status != mvcc.StatusPending:
 			case read.Err != nil:
 				rejected = append(rejected, keys.PointSpan(lookUp.transaction.PrimaryKey))
 			case lookUp.transaction.StartTS <= read.Attributes.GCSafePoint:
-				response.Statuses[lookUp.index] = mvcc.StatusBelowSafePoint
+				outcomes[lookUp.index].Status = mvcc.StatusBelowSafePoint
 			}
 		}
 	}
+	response := outcome.Encode(outcomes)
 	response.Rejection = s.newRejection(rejected)
 	return response, ctx.Err()
 }

@@ -8,7 +8,6 @@ import (
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
 	"tessel/internal/timeutil"
-	"tessel/internal/txn"
 )
 
 // lockRecheckInterval is how often a request that waits for outcomes checks that their locks still exist.
@@ -19,7 +18,7 @@ var errLocksResolved = errors.New("the locks of the views have been resolved")
 
 // lookUpHolders returns the outcomes of holders, or errLocksResolved once hasLocks is false. A gateway
 // can release its locks while their primary's region is unavailable.
-func (s *Store) lookUpHolders(ctx context.Context, holders []mvcc.Transaction, readTS protocol.Timestamp, hasLocks func() bool) ([]txn.Outcome, error) {
+func (s *Store) lookUpHolders(ctx context.Context, holders []mvcc.Transaction, readTS protocol.Timestamp, hasLocks func() bool) ([]mvcc.Outcome, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	done := make(chan struct{})
 	timer := time.AfterFunc(lockRecheckInterval, func() {
@@ -28,7 +27,7 @@ func (s *Store) lookUpHolders(ctx context.Context, holders []mvcc.Transaction, r
 		}
 		cancel(errLocksResolved)
 	})
-	outcomes, err := s.transactions.LookUpOutcomes(ctx, holders, readTS)
+	outcomes, err := s.outcomes.LookUp(ctx, holders, readTS)
 	if cancel(nil); !timer.Stop() {
 		<-done
 	}

@@ -43,7 +43,7 @@ func (s *Store) handleReserve(ctx context.Context, request *protocol.ReserveRequ
 	if replica == nil || !replica.Status().IsLeader {
 		return &protocol.ReserveResponse{}, nil
 	}
-	waitCtx, cancel := context.WithTimeout(ctx, maxLockWait)
+	waitCtx, cancel := context.WithTimeout(ctx, timeouts.MaxLockWait)
 	defer cancel()
 	priority := protocol.Timestamp(request.GetPriority())
 	s.spanReservations.waitForOlder(waitCtx, request.GetKey(), priority)
@@ -61,7 +61,7 @@ func (s *Store) handleReserve(ctx context.Context, request *protocol.ReserveRequ
 // waitForKey returns once key has no lock that isAwaited selects, the store no longer leads the region, or ctx has ended.
 func (s *Store) waitForKey(ctx context.Context, regionID protocol.RegionID, key keys.Key, isAwaited func(mvcc.Blocker) bool) {
 	for waiter := s.newLockWaiter(regionID); ; {
-		blockers, released := s.rows.WatchKey(regionID, key)
+		blockers, released := s.rows.WatchBlockers(regionID, newBlockedMutation(key, protocol.RowLockExclusive))
 		if !slices.ContainsFunc(blockers, isAwaited) || !s.isLeader(regionID) || !waiter.waitForRelease(ctx, blockers, released) {
 			return
 		}
@@ -70,10 +70,30 @@ func (s *Store) waitForKey(ctx context.Context, regionID protocol.RegionID, key 
 
 // findReservedKey returns a key of the prewrite that is reserved for an older transaction, or nil.
 func (s *Store) findReservedKey(prewrite *protocol.Prewrite) keys.Key {
-	if key := s.reservations.findOlder(prewrite); key != nil {
-		return key
-	}
-	return s.spanReservations.findOlder(prewrite)
+isReserved := s.newReservationCheck(protocol.Timestamp(prewrite.GetPriority()))
+mutations, _ := mvcc.ParseMutationList(prewrite.GetMutations()) // CheckPrewrite reports a malformed list.
+for i := range mutations.Len() {
+if mutation := mutations.Get(i); isReserved(&mutation) {
+return mutation.Key
+}
+}
+return nil
+}
+
+// newReservationCheck returns a function that reports whether a transaction older than priority has reserved the key of a mutation.
+func (s *Store) newReservationCheck(priority protocol.Timestamp) func(*mvcc.Mutation) bool {
+olderSpans := s.spanReservations.listOlder(priority)
+return func(mutation *mvcc.Mutation) bool {
+return s.reservations.isTurnOfOlder(mutation.Key, priority) ||
+len(olderSpans) > 0 && !mutation.MustNotExist && findReservation(olderSpans, mutation.Key) >= 0
+}
+}
+
+// waitForReservations returns once no span with key is reserved, or after timeouts.MaxLockWait.
+func (s *Store) waitForReservations(ctx context.Context, key keys.Key) {
+ctx, cancel := context.WithTimeout(ctx, timeouts.MaxLockWait)
+defer cancel()
+s.spanReservations.waitForOlder(ctx, key, protocol.MaxTimestamp)
 }
 
 func (t *reservationTable) add(key keys.Key, priority protocol.Timestamp) *reservation {
@@ -138,19 +158,10 @@ func (t *reservationTable) removeLocked(reserved *reservation) {
 	}
 }
 
-// findOlder returns a key of the prewrite on which it is the turn of an older transaction, or nil.
-func (t *reservationTable) findOlder(prewrite *protocol.Prewrite) keys.Key {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if len(t.queues) == 0 {
-		return nil
-	}
-	mutations, _ := mvcc.ParseMutationList(prewrite.GetMutations()) // CheckPrewrite reports a malformed list.
-	for i := range mutations.Len() {
-		key := mutations.Get(i).Key
-		if queue := t.queues[string(key)]; len(queue) > 0 && queue[0].priority < protocol.Timestamp(prewrite.GetPriority()) {
-			return key
-		}
-	}
-	return nil
+// isTurnOfOlder reports whether it is the turn of a transaction older than priority on key.
+func (t *reservationTable) isTurnOfOlder(key keys.Key, priority protocol.Timestamp) bool {
+t.mutex.Lock()
+defer t.mutex.Unlock()
+queue := t.queues[string(key)]
+return len(queue) > 0 && queue[0].priority < priority
 }

@@ -42,7 +42,7 @@ func (s *Store) handleReserveSpans(ctx context.Context, request *protocol.Reserv
 	return &protocol.ReserveResponse{}, err
 }
 
-// waitForLockHolders waits, for up to maxLockWait, until the transactions that now have locks in spans have released them.
+// waitForLockHolders waits, for up to timeouts.MaxLockWait, until the transactions that now have locks in spans have released them.
 func (s *Store) waitForLockHolders(ctx context.Context, spans []keys.Span) error {
 	pieces := s.planRead(ReadRequest{Spans: spans, ReplicaRead: protocol.ReplicaRead_REPLICA_READ_LEADER}).pieces
 	snapshot, err := s.rows.NewSnapshot(protocol.MaxTimestamp, pieces)
@@ -51,14 +51,14 @@ func (s *Store) waitForLockHolders(ctx context.Context, spans []keys.Span) error
 	}
 	firstLocks := map[protocol.Timestamp]mvcc.RegionSpan{}
 	for i := range snapshot.Views {
-		snapshot.Views[i].VisitLocks(func(key keys.Key, holder mvcc.Transaction) {
+		snapshot.Views[i].VisitFirstLocks(snapshot.Views[i].CountLocks(), func(key keys.Key, holder mvcc.Transaction) {
 			if _, isKnown := firstLocks[holder.StartTS]; !isKnown {
 				firstLocks[holder.StartTS] = mvcc.RegionSpan{RegionID: pieces[i].RegionID, Span: keys.PointSpan(slices.Clone(key))}
 			}
 		})
 	}
 	err = snapshot.Close()
-	ctx, cancel := context.WithTimeout(ctx, maxLockWait)
+	ctx, cancel := context.WithTimeout(ctx, timeouts.MaxLockWait)
 	defer cancel()
 	for startTS, lock := range firstLocks {
 		s.waitForKey(ctx, lock.RegionID, lock.Span.Start, func(blocker mvcc.Blocker) bool { return blocker.StartTS == startTS })
@@ -99,21 +99,6 @@ func (t *spanReservationTable) listOlder(priority protocol.Timestamp) []spanRese
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return slices.DeleteFunc(slices.Collect(maps.Values(t.byID)), func(reserved spanReservation) bool { return reserved.priority >= priority })
-}
-
-// findOlder returns a key of the prewrite that an older transaction has reserved, or nil.
-func (t *spanReservationTable) findOlder(prewrite *protocol.Prewrite) keys.Key {
-	older := t.listOlder(protocol.Timestamp(prewrite.GetPriority()))
-	if len(older) == 0 {
-		return nil
-	}
-	mutations, _ := mvcc.ParseMutationList(prewrite.GetMutations()) // CheckPrewrite reports a malformed list.
-	for i := range mutations.Len() {
-		if mutation := mutations.Get(i); !mutation.MustNotExist && findReservation(older, mutation.Key) >= 0 {
-			return mutation.Key
-		}
-	}
-	return nil
 }
 
 // findReservation returns the index of a reservation with key, or -1.

@@ -16,10 +16,13 @@ import (
 	"tessel/internal/replication"
 	"tessel/internal/routing"
 	"tessel/internal/storage"
+	"tessel/internal/store/rowlock"
 	"tessel/internal/store/salvage"
 	"tessel/internal/syncutil"
 	"tessel/internal/transport"
 	"tessel/internal/txn"
+	"tessel/internal/txn/command"
+	"tessel/internal/txn/outcome"
 )
 
 // Config configures Open. Its components must stay open until the store is closed.
@@ -31,53 +34,59 @@ type Config struct {
 	Engine *storage.Engine
 	Server *transport.Server
 	Client *transport.Client
-	Meta   *metaclient.Client
+	Meta *metaclient.Client
 	Router *routing.Router
 	// Memory is charged for large responses.
 	Memory *admission.MemoryPool
-	// LockMemoryLimit bounds the bytes of the locks of large transactions.
+	// LockMemoryLimit bounds the bytes of the locks of large transactions. Row locks may take half as much again.
 	LockMemoryLimit int64
+	// CheckCacheBytes is that of mvcc.Engine.
+	CheckCacheBytes int64
 	// IsCounterUnverified, FirstNewRegionID, RecordDiskCounter and Mirror are those of replication.Config.
 	IsCounterUnverified bool
-	FirstNewRegionID    protocol.RegionID
-	RecordDiskCounter   func(context.Context) error
-	Mirror              replication.MirrorDirectory
+	FirstNewRegionID protocol.RegionID
+	RecordDiskCounter func(context.Context) error
+	Mirror replication.MirrorDirectory
 	// AwaitLearner is that of replication.Config. It, Observer and Registerer may be nil.
 	AwaitLearner func(ctx context.Context, span keys.Span)
-	Observer     mvcc.Observer
-	Registerer   prometheus.Registerer
-	Logger       *slog.Logger
+	Observer mvcc.Observer
+	Registerer prometheus.Registerer
+	Logger *slog.Logger
 }
 
 // Store serves the regions of one node. It is safe for concurrent use.
 type Store struct {
-	host             *replication.Host
-	engine           *storage.Engine
-	bulkSlots        syncutil.Semaphore
-	lockMemory       lockMemory
-	memory           *admission.MemoryPool
-	rows             *mvcc.Engine
-	meta             *metaclient.Client
-	transactions     *txn.Client
-	reservations     reservationTable
-	spanReservations spanReservationTable
-	liveWriters      liveWriterTable
-	sweepRequests    syncutil.Signal
-	loads            loadTracker
-	logger           *slog.Logger
-	metrics          metrics
-	collections      collectionQueue
+	host *replication.Host
+	engine *storage.Engine
+	bulkSlots syncutil.Semaphore
+	lockMemory lockMemory
+	memory *admission.MemoryPool
+	rows *mvcc.Engine
+	meta *metaclient.Client
+outcomes *outcome.Finder
+resolver *resolver
+rowLocks *rowlock.Table
+reservations reservationTable
+spanReservations spanReservationTable
+	liveWriters liveWriterTable
+	sweepRequests syncutil.Signal
+	loads loadTracker
+	logger *slog.Logger
+	metrics metrics
+	collections collectionQueue
 
-	cancel     context.CancelFunc
+	cancel context.CancelFunc
 	goroutines sync.WaitGroup
 }
 
 type metrics struct {
 	locksMet, lockWaits, conflicts, collectedRecords prometheus.Counter
-	duplicatePrewrites, overflows, backlogWaits      prometheus.Counter
-	sweeperDecisions, abortedAttempts                prometheus.Counter
+	duplicatePrewrites, overflows, backlogWaits prometheus.Counter
+	guardFailures prometheus.Counter
+	sweeperDecisions, abortedAttempts prometheus.Counter
 	sweptCommits, sweptRollbacks, outcomeCollections prometheus.Counter
-	barrierSeconds                                   prometheus.Histogram
+	rowLockWaits prometheus.Counter
+	barrierSeconds, outcomeSeconds prometheus.Histogram
 }
 
 func newMetrics(registerer prometheus.Registerer, rows *mvcc.Engine) metrics {
@@ -90,23 +99,26 @@ func newMetrics(registerer prometheus.Registerer, rows *mvcc.Engine) metrics {
 	factory.NewCounterFunc(newOptions("simultaneous_increments_total", "Increments whose row already had a write at their commit timestamp."),
 		func() float64 { return float64(rows.SimultaneousIncrementCount.Load()) })
 	newCounter := func(name, help string) prometheus.Counter { return factory.NewCounter(newOptions(name, help)) }
+	newDuration := func(name, help string) prometheus.Histogram {
+		return factory.NewHistogram(prometheus.HistogramOpts{Name: "tessel_store_" + name, Help: help, Buckets: prometheus.ExponentialBuckets(0.000_25, 2, 14)})
+	}
 	return metrics{
-		barrierSeconds: factory.NewHistogram(prometheus.HistogramOpts{
-			Name: "tessel_store_barrier_seconds", Help: "Time that reads have waited for their replicas to be current.",
-			Buckets: prometheus.ExponentialBuckets(0.000_25, 2, 14),
-		}),
-		locksMet:           newCounter("read_locks_total", "Locks that reads have met."),
-		lockWaits:          newCounter("lock_waits_total", "Prewrites that have met the lock of another transaction."),
-		abortedAttempts:    newCounter("aborted_attempts_total", "Failed attempts whose locks in one region the prewrite of their retry has removed."),
-		conflicts:          newCounter("write_conflicts_total", "Prewrites that have failed because of a concurrent transaction."),
+		barrierSeconds: newDuration("barrier_seconds", "Time that reads have waited for their replicas to be current."),
+		outcomeSeconds: newDuration("outcome_seconds", "Time that reads with locks have waited for their outcomes."),
+		locksMet: newCounter("read_locks_total", "Locks that reads have met."),
+		rowLockWaits: newCounter("row_lock_waits_total", "Requests that have queued for a row lock."),
+		lockWaits: newCounter("lock_waits_total", "Prewrites that have met the lock of another transaction."),
+		abortedAttempts: newCounter("aborted_attempts_total", "Transactions with a known outcome whose locks in one region a waiting writer has removed."),
+		conflicts: newCounter("write_conflicts_total", "Prewrites that have failed because of a concurrent transaction."),
 		duplicatePrewrites: newCounter("duplicate_prewrites_total", "Prewrites that have arrived after their transaction had committed."),
-		overflows:          newCounter("increment_overflows_total", "Prewrites whose increments might have overflowed with the pending ones."),
-		backlogWaits:       newCounter("backlog_waits_total", "Write requests that have waited for flushes or compactions."),
-		sweeperDecisions:   newCounter("sweeper_decisions_total", "Transactions whose primary's region the sweeper or GC has asked to decide."),
-		sweptCommits:       newCounter("swept_commits_total", "Transactions whose locks in one region the sweeper or GC has rolled forward."),
-		sweptRollbacks:     newCounter("swept_rollbacks_total", "Transactions whose locks in one region the sweeper or GC has rolled back."),
+		overflows: newCounter("increment_overflows_total", "Prewrites whose increments might have overflowed with the pending ones."),
+		guardFailures: newCounter("guard_failures_total", "Prewrites with an increment that could have violated a CHECK or a condition, together with the pending ones."),
+		backlogWaits: newCounter("backlog_waits_total", "Write requests that have waited for flushes or compactions."),
+		sweeperDecisions: newCounter("sweeper_decisions_total", "Transactions whose primary's region the sweeper or GC has asked to decide."),
+		sweptCommits: newCounter("swept_commits_total", "Transactions whose locks in one region the sweeper or GC has rolled forward."),
+		sweptRollbacks: newCounter("swept_rollbacks_total", "Transactions whose locks in one region the sweeper or GC has rolled back."),
 		outcomeCollections: newCounter("outcome_collections_total", "GC commands that have deleted outcome records behind the horizon."),
-		collectedRecords:   newCounter("collected_records_total", "Versions and outcome records that GC has deleted."),
+		collectedRecords: newCounter("collected_records_total", "Versions and outcome records that GC has deleted."),
 	}
 }
 
@@ -118,27 +130,33 @@ func (m metrics) countPrewrite(status mvcc.Status) {
 		m.duplicatePrewrites.Inc()
 	case mvcc.StatusOverflow:
 		m.overflows.Inc()
+	case mvcc.StatusGuardFailed, mvcc.StatusContended:
+		m.guardFailures.Inc()
 	}
 }
 
 // Open loads the node's replicas, registers the data services on config.Server and starts the lock sweeper and the garbage collector.
 func Open(config Config) (*Store, error) {
 	rows := mvcc.NewEngine(config.Engine.DB, config.Observer)
+	rows.CheckCacheBytes = config.CheckCacheBytes
+	rowLocks := &rowlock.Table{Sender: rowLockSender{config.Router}, MemoryLimit: config.LockMemoryLimit / 2}
 	host, err := replication.Open(replication.Config{
-		NodeID:              config.NodeID,
-		Address:             config.Address,
-		Engine:              config.Engine,
-		AwaitLearner:        config.AwaitLearner,
-		StateMachine:        rows,
-		Server:              config.Server,
-		Client:              config.Client,
-		ResolveAddress:      config.Meta.ResolveStore,
-		IsReplaced:          func(id protocol.NodeID) bool { return config.Meta.FindStore(id).GetIsDiskLost() },
-		HasRoutingTable:     true,
+		NodeID: config.NodeID,
+		Address: config.Address,
+		Engine: config.Engine,
+		AwaitLearner: config.AwaitLearner,
+		BeforeTransfer: rowLocks.HandOver,
+		StateMachine: rows,
+		Server: config.Server,
+		Client: config.Client,
+		ResolveAddress: config.Meta.ResolveStore,
+		IsReplaced: func(id protocol.NodeID) bool { return config.Meta.FindStore(id).GetIsDiskLost() },
+		HasRoutingTable: true,
 		IsCounterUnverified: config.IsCounterUnverified,
-		FirstNewRegionID:    config.FirstNewRegionID,
-		RecordDiskCounter:   config.RecordDiskCounter,
-		Mirror:              config.Mirror,
+		FirstNewRegionID: config.FirstNewRegionID,
+		Mirror: config.Mirror,
+		RecordDiskCounter: config.RecordDiskCounter,
+		Mirror: config.Mirror,
 		FindLostSyncs: func(ctx context.Context, diskMarks []uint64) (*protocol.FindLostSyncsResponse, error) {
 			request := &protocol.FindLostSyncsRequest{NodeId: uint64(config.NodeID), DiskMarks: diskMarks}
 			return metaclient.Call(ctx, config.Meta, protocol.FindLostSyncs, request)
@@ -147,8 +165,8 @@ func Open(config Config) (*Store, error) {
 			return salvage.SaveRows(config.Engine, rows, region)
 		},
 		GetTimestamp: config.Meta.GetTimestamp,
-		Logger:       config.Logger,
-		Registerer:   config.Registerer,
+		Logger: config.Logger,
+		Registerer: config.Registerer,
 	})
 	if err != nil {
 		return nil, err
@@ -156,25 +174,30 @@ func Open(config Config) (*Store, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	s := &Store{
 		sweepRequests: syncutil.NewSignal(),
-		host:          host,
-		engine:        config.Engine,
-		bulkSlots:     newBulkSlots(),
-		lockMemory:    lockMemory{limitBytes: config.LockMemoryLimit},
-		memory:        config.Memory,
-		rows:          rows,
-		meta:          config.Meta,
-		transactions:  txn.NewClient(config.Meta, config.Router, txn.GroupLimits{}, config.Logger, nil),
-		logger:        config.Logger,
-		metrics:       newMetrics(config.Registerer, rows),
-		collections:   collectionQueue{signal: syncutil.NewSignal()},
-		cancel:        cancel,
+		host: host,
+		engine: config.Engine,
+		bulkSlots: newBulkSlots(),
+		lockMemory: lockMemory{limitBytes: config.LockMemoryLimit},
+		memory: config.Memory,
+		rows: rows,
+		rowLocks: rowLocks,
+		meta: config.Meta,
+		outcomes: outcome.NewFinder(config.Meta, &command.Client{Router: config.Router}),
+		logger: config.Logger,
+		metrics: newMetrics(config.Registerer, rows),
+		collections: collectionQueue{signal: syncutil.NewSignal()},
+		cancel: cancel,
 	}
+	s.resolver = newResolver(s)
+	s.outcomes.UseOwnerOf(config.NodeID)
 	protocol.StoreWrite.Handle(config.Server, s.handleWrite)
 	protocol.StoreWriteBulk.Handle(config.Server, s.handleWriteBulk)
-	protocol.StoreResolutions.Handle(config.Server, s.handleResolutions)
 	protocol.StoreReserve.Handle(config.Server, s.handleReserve)
 	protocol.StoreReserveSpans.Handle(config.Server, s.handleReserveSpans)
 	protocol.StoreReservationNotices.Handle(config.Server, s.spanReservations.handleNotice)
+	protocol.StoreWriteBatches.Handle(config.Server, s.handleWriteBatches)
+	protocol.StoreWaitForKey.Handle(config.Server, s.handleWaitForKey)
+	s.serveRowLocks(config.Server)
 	protocol.StoreReadRows.Handle(config.Server, s.handleReadRows)
 	protocol.StoreReadOutcomes.Handle(config.Server, s.handleReadOutcomes)
 	protocol.StoreListLocks.Handle(config.Server, s.handleListLocks)
@@ -182,6 +205,7 @@ func Open(config Config) (*Store, error) {
 	protocol.StoreFindWrite.Handle(config.Server, s.handleFindWrite)
 	protocol.StoreListChangedKeys.Handle(config.Server, s.handleListChangedKeys)
 	protocol.StoreCollectGarbage.Handle(config.Server, s.handleCollectGarbage)
+	s.goroutines.Go(func() { s.resolver.run(ctx) })
 	s.goroutines.Go(func() { s.runSweeper(ctx) })
 	s.goroutines.Go(func() { s.runCollector(ctx) })
 	return s, nil
@@ -191,7 +215,7 @@ func Open(config Config) (*Store, error) {
 func (s *Store) Close() {
 	s.cancel()
 	s.goroutines.Wait()
-	s.transactions.Close()
+	s.rowLocks.Close()
 	s.host.Close()
 }
 
@@ -200,11 +224,6 @@ func (s *Store) Host() *replication.Host { return s.host }
 
 // Rows returns the node's row store.
 func (s *Store) Rows() *mvcc.Engine { return s.rows }
-
-// NewOutcomeRelay returns a relay for the stores that a handler with ctx coordinates.
-func (s *Store) NewOutcomeRelay(ctx context.Context, readTS protocol.Timestamp) *txn.OutcomeRelay {
-	return s.transactions.NewOutcomeRelay(ctx, readTS)
-}
 
 func (s *Store) isLeader(regionID protocol.RegionID) bool {
 	replica := s.host.GetReplica(regionID)

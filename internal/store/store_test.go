@@ -17,6 +17,7 @@ import (
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
 	"tessel/internal/testcluster"
+	"tessel/internal/timeouts"
 	"tessel/internal/txn"
 	"tessel/internal/txn/txntest"
 )
@@ -150,7 +151,7 @@ func TestH16LiveWriterOutlastsItsTTLAndIsolatedWriterDoesNot(t *testing.T) {
 	txntest.Run(t, testcluster.Options{}, func(f *txntest.Fixture) {
 		writer := f.NewClient("writer").Transactions
 		commit := f.StartCommit(f.BeginPut(writer, 1, txntest.LeftRow, txntest.RightRow)).WaitUntilPaused()
-		time.Sleep(4 * txn.LockTTL)
+		time.Sleep(4 * timeouts.LockTTL)
 		_, err := commit.Resume(nil)
 		require.NoError(f.T, err)
 
@@ -169,7 +170,7 @@ func TestH16LiveWriterOutlastsItsTTLAndIsolatedWriterDoesNot(t *testing.T) {
 func TestH49ThousandsOfOrphanedLocksAreReadAndThenSwept(t *testing.T) {
 	txntest.Run(t, testcluster.Options{}, func(f *txntest.Fixture) {
 		const count, committedCount = 5000, 2000
-		orphanLocks(f, txntest.LeftRow+1, txntest.BoundaryRow, count, committedCount, txn.LockTTL)
+		orphanLocks(f, txntest.LeftRow+1, txntest.BoundaryRow, count, committedCount, timeouts.LockTTL)
 		crashTime := time.Now()
 		expected := slices.Concat([]int64{100}, slices.Repeat([]int64{1}, 2*committedCount), []int64{100})
 		f.RequireCounters(f.GetTimestamp(), expected...)
@@ -231,6 +232,8 @@ func TestQueuedCollectionSkipsRegionThatHasMerged(t *testing.T) {
 				commitTimestamps = append(commitTimestamps, f.Commit(f.BeginPut(f.Transactions, counter, rows...)))
 			}
 			f.WaitUntil("the locks are resolved", func() bool { return len(f.ListLocks()) == 0 })
+			// A store drops the jobs of a region that it no longer leads, so placement must have balanced the leaders.
+			time.Sleep(10 * time.Second)
 			// The first collection pauses for seconds, during which the second is queued.
 			region := f.FindRegionWithLeader(txntest.EncodeKey(txntest.LeftRow))
 			for _, safePoint := range commitTimestamps[3:] {
@@ -248,14 +251,15 @@ func TestQueuedCollectionSkipsRegionThatHasMerged(t *testing.T) {
 			defer reader.Close()
 			_, err = reader.Get(f.T.Context(), txntest.EncodeKey(txntest.LeftRow))
 			_, isTooOld := errors.AsType[*txn.SnapshotTooOldError](err)
-			require.Equal(f.T, !merges, isTooOld, "merges %t, error %v", merges, err)
+			require.Equal(f.T, !merges, isTooOld, "merges %t, error %v, leader %d, expected %d",
+				merges, err, f.FindRegion(txntest.EncodeKey(txntest.LeftRow)).Leader, region.Leader)
 		})
 	}
 }
 
 func TestH19LockWithCollectedOutcomeIsReadAgainAfterItsRemoval(t *testing.T) {
 	txntest.Run(t, testcluster.Options{}, func(f *txntest.Fixture) {
-		orphanLocks(f, txntest.LeftRow, txntest.RightRow, 1, 0, txn.LockTTL)
+		orphanLocks(f, txntest.LeftRow, txntest.RightRow, 1, 0, timeouts.LockTTL)
 		safePoint := f.GetTimestamp()
 		sendCommands(f, txntest.LeftRow, &protocol.Command{Operation: &protocol.Command_Collect{Collect: &protocol.Collect{SafePoint: uint64(safePoint)}}})
 		f.RequireCounters(f.GetTimestamp(), 100, 100)
@@ -302,7 +306,7 @@ func TestOverlappingSlowCommitsDoNotDelayTheSweepOfAnOrphan(t *testing.T) {
 			return slices.ContainsFunc(f.ListLocks(), func(lock txn.Lock) bool { return bytes.Equal(lock.Key, txntest.EncodeKey(orphanRow)) })
 		}
 		require.True(f.T, hasOrphanedLock())
-		time.Sleep(txn.LockTTL + 500*time.Millisecond)
+		time.Sleep(timeouts.LockTTL + 500*time.Millisecond)
 		require.False(f.T, hasOrphanedLock())
 	})
 }
@@ -313,12 +317,12 @@ func TestSweepersDoNotAskAboutALiveWriter(t *testing.T) {
 			require.NoError(f.T, f.Meta.TransferLeader(f.T.Context(), f.FindRegion(txntest.EncodeKey(row)).ID, f.ListNames("store")[i]))
 		}
 		commit := f.StartCommit(f.BeginPut(f.Transactions, 1, txntest.LeftRow, txntest.RightRow)).WaitUntilPaused()
-		time.Sleep(4 * txn.LockTTL)
+		time.Sleep(4 * timeouts.LockTTL)
 		require.Zero(f.T, f.SumCounters()["tessel_store_sweeper_decisions_total"])
 		_, err := commit.Resume(nil)
 		require.NoError(f.T, err)
 
-		orphanLocks(f, txntest.LeftRow+1, txntest.BoundaryRow, 1, 0, txn.LockTTL)
+		orphanLocks(f, txntest.LeftRow+1, txntest.BoundaryRow, 1, 0, timeouts.LockTTL)
 		time.Sleep(lockResolutionBound)
 		require.Positive(f.T, f.SumCounters()["tessel_store_sweeper_decisions_total"])
 	})

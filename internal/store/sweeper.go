@@ -10,21 +10,16 @@ import (
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
-	"tessel/internal/txn"
+	"tessel/internal/timeouts"
+	"tessel/internal/timeutil"
+	"tessel/internal/txn/command"
 )
 
-const (
-	sweepInterval = 250 * time.Millisecond
-	// minSweptLockAge is how long a lock stays before the sweeper asks the oracle whether it has expired.
-	// Under load every store has young locks, and their requests would outnumber the gateways'.
-	minSweptLockAge = time.Second
-	// decideTimeout bounds how long one unavailable primary region delays the other transactions' resolution.
-	decideTimeout = time.Second
-	// sweepResolveTimeout bounds how long the locks of a large transaction delay the decision on others.
-	sweepResolveTimeout = time.Second
-	// maxSweepBatchSize bounds the lock holders of one round of requests.
-	maxSweepBatchSize = 2048
-)
+// maxSweepBatchSize bounds the lock holders of one round of requests.
+const maxSweepBatchSize = 2048
+
+// sweepResolveTimeout bounds how long the locks of a large transaction delay the decision on others.
+const sweepResolveTimeout = time.Second
 
 // runSweeper resolves the expired locks of the regions that the store leads, until ctx ends.
 func (s *Store) runSweeper(ctx context.Context) {
@@ -44,12 +39,12 @@ func (s *Store) runSweeper(ctx context.Context) {
 		}
 		// While slow commits overlap, each is the oldest only briefly, so the age by the oracle's time counts too.
 		age := time.Since(currentTime)
-		isOldByOracle := currentTS == 0 || oldestTS.Add(minSweptLockAge) <= currentTS.Add(age)
-		if oldestTS == 0 || !isOldByOracle && time.Since(watchStart) < minSweptLockAge {
+		isOldByOracle := currentTS == 0 || oldestTS.Add(timeouts.MinSweptLockAge) <= currentTS.Add(age)
+		if oldestTS == 0 || !isOldByOracle && time.Since(watchStart) < timeouts.MinSweptLockAge {
 			continue
 		}
 		// In an overload all stores have old locks of live writers. They ask the oracle again only when one is due.
-		if age < txn.LockTTL && len(s.listSweptHolders(currentTS.Add(age))) == 0 {
+		if age < timeouts.LockTTL && len(s.listSweptHolders(currentTS.Add(age))) == 0 {
 			continue
 		}
 		requestTime := time.Now()
@@ -73,7 +68,7 @@ func (s *Store) RequestSweep(regionID protocol.RegionID) {
 
 // awaitSweep returns false if ctx ends before the next sweep is due.
 func (s *Store) awaitSweep(ctx context.Context) bool {
-	intervalCtx, cancel := context.WithTimeout(ctx, sweepInterval)
+	intervalCtx, cancel := context.WithTimeout(ctx, timeouts.SweepInterval)
 	defer cancel()
 	s.sweepRequests.Wait(intervalCtx)
 	return ctx.Err() == nil
@@ -91,7 +86,7 @@ func (s *Store) listSweptHolders(currentTS protocol.Timestamp) []mvcc.LockHolder
 	})
 }
 
-// resolveHolders has the primaries' regions decide the holders' transactions, as txn.Client.DecideOutcomes
+// resolveHolders has the primaries' regions decide the holders' transactions, as outcome.Finder.Decide
 // describes, and resolves the locks of the decided ones. It continues after an error.
 func (s *Store) resolveHolders(
 	ctx context.Context, holders []mvcc.LockHolder, currentTS protocol.Timestamp, runCommands func(context.Context, ...*protocol.RegionCommand) error,
@@ -104,8 +99,8 @@ func (s *Store) resolveHolders(
 			transactions.add(holder.Transaction)
 		}
 		s.metrics.sweeperDecisions.Add(float64(len(transactions.list)))
-		decideCtx, cancel := context.WithTimeout(ctx, decideTimeout)
-		outcomes, decideErr := s.transactions.DecideOutcomes(decideCtx, transactions.list, currentTS)
+		decideCtx, cancel := context.WithTimeout(ctx, timeouts.DecideTimeout)
+		outcomes, decideErr := s.outcomes.Decide(decideCtx, transactions.list, currentTS)
 		cancel()
 		if unavailable, isUnavailable := errors.AsType[*routing.UnavailableError](decideErr); isUnavailable {
 			holders = slices.DeleteFunc(holders, func(holder mvcc.LockHolder) bool { return unavailable.Span.ContainsKey(holder.PrimaryKey) })
@@ -116,7 +111,7 @@ func (s *Store) resolveHolders(
 		resolutions := map[protocol.RegionID][]*protocol.Resolution{}
 		for _, holder := range batch {
 			if outcome := outcomes[transactions.indexes[holder.StartTS]]; outcome.Status != mvcc.StatusPending {
-				resolutions[holder.RegionID] = append(resolutions[holder.RegionID], newResolution(holder.Transaction, outcome))
+				resolutions[holder.RegionID] = append(resolutions[holder.RegionID], outcome.NewResolution(holder.StartTS))
 				if outcome.Status == mvcc.StatusCommitted {
 					s.metrics.sweptCommits.Inc()
 				} else {
@@ -130,7 +125,7 @@ func (s *Store) resolveHolders(
 			if replica := s.host.GetReplica(regionID); replica != nil {
 				region = replica.Region()
 			}
-			commands = append(commands, newRegionCommand(region, txn.NewResolveCommand(list...)))
+			commands = append(commands, newRegionCommand(region, command.NewResolve(list...)))
 		}
 		err = errors.Join(err, decideErr, runCommands(ctx, commands...))
 	}

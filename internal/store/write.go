@@ -8,37 +8,30 @@ import (
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
 	"tessel/internal/replication"
+	"tessel/internal/store/rowlock"
 	"tessel/internal/txn"
 )
 
-// handleResolutions proposes at each region's current epoch: a decided outcome is valid in any region.
-func (s *Store) handleResolutions(batch *protocol.ResolutionBatch) {
-	s.liveWriters.add(batch.GetLiveStartTimestamps()...)
-	for i := range min(len(batch.GetRegionIds()), len(batch.GetResolutions())) {
-		regionID := protocol.RegionID(batch.GetRegionIds()[i])
-		data, err := txn.NewResolveCommand(batch.GetResolutions()[i]).MarshalVT()
-		if replica := s.host.GetReplica(regionID); replica != nil && err == nil {
-			epoch := protocol.Epoch(replica.Region().GetEpoch())
-			s.host.Submit(replication.Proposal{RegionID: regionID, Epoch: epoch, Data: data, IsDeferrable: true}, func(replication.Result) {})
-		}
-	}
-}
-
 // runCommands proposes the commands together and returns their results. It repeats a resolution until
 // it is complete, and a prewrite that lost the race for a lock until it wins or must fail.
-func (s *Store) runCommands(ctx context.Context, commands []*protocol.RegionCommand, propose proposeFunc) ([]*protocol.CommandResult, error) {
+func (s *Store) runCommands(ctx context.Context, commands []*protocol.RegionCommand, slot *bulkSlot) ([]*protocol.CommandResult, error) {
 	results := make([]*protocol.CommandResult, len(commands))
 	pendingIndexes := make([]int, len(commands))
 	for i := range pendingIndexes {
 		pendingIndexes[i] = i
 	}
+	var admissions rowlock.Admissions
+	defer admissions.Finish()
+	defer slot.release()
 	for len(pendingIndexes) > 0 {
-		proposedIndexes, proposals, err := s.prepareProposals(ctx, commands, pendingIndexes, results)
+		admissions.Finish()
+		slot.release()
+		proposedIndexes, proposals, err := s.prepareProposals(ctx, commands, pendingIndexes, results, &admissions, slot)
 		if err != nil {
 			return nil, err
 		}
 		pendingIndexes = nil
-		for i, proposed := range propose(ctx, proposals) {
+		for i, proposed := range s.host.ProposeAll(ctx, proposals) {
 			index := proposedIndexes[i]
 			results[index] = s.newCommandResult(commands[index], proposed)
 			if status := results[index].GetStatus(); status == mvcc.StatusLocked || status == mvcc.StatusIncomplete {
@@ -50,8 +43,7 @@ func (s *Store) runCommands(ctx context.Context, commands []*protocol.RegionComm
 		}
 	}
 	for i, command := range commands {
-		if prewrite := command.GetCommand().GetPrewrite(); prewrite != nil {
-			s.reservations.release(protocol.Timestamp(prewrite.GetPriority()))
+		if command.GetCommand().GetPrewrite() != nil {
 			s.metrics.countPrewrite(results[i].GetStatus())
 			s.liveWriters.add(prewrite.GetStartTs())
 		} else if extension := command.GetCommand().GetExtendLock(); extension != nil {
@@ -63,29 +55,40 @@ func (s *Store) runCommands(ctx context.Context, commands []*protocol.RegionComm
 
 // prepareProposals encodes the commands at indexes, except those whose result it can set at once. If a
 // prewrite fails, it rejects all others: they belong to the same transaction, whose locks would be in vain.
+// It returns proposals with slot held.
 func (s *Store) prepareProposals(
-	ctx context.Context, commands []*protocol.RegionCommand, indexes []int, results []*protocol.CommandResult,
+	ctx context.Context, commands []*protocol.RegionCommand, indexes []int, results []*protocol.CommandResult, admissions *rowlock.Admissions,
+	slot *bulkSlot,
 ) (proposedIndexes []int, proposals []replication.Proposal, err error) {
-	failure, err := s.admitPrewrites(ctx, commands, indexes)
+	if err := slot.acquire(ctx); err != nil {
+		return nil, nil, err
+	}
+	failure, err := s.admitPrewrites(ctx, commands, indexes, slot)
+	if err == nil && failure == nil {
+		err = slot.acquire(ctx)
+	}
 	if err != nil {
 		return nil, nil, err
-	} else if failure != nil {
+	} else if failure == nil {
+		failure = s.admitPastRowLocks(commands, indexes, admissions)
+	}
+	if failure != nil {
 		for _, index := range indexes {
 			results[index] = &protocol.CommandResult{RegionError: &protocol.RegionError{}}
 		}
-		results[failure.index] = &protocol.CommandResult{Status: failure.result.Status, Key: failure.result.Key}
+		results[failure.index] = encodeResult(failure.result)
 		return nil, nil, nil
 	}
 	for _, index := range indexes {
 		command := commands[index]
 		if rollback := command.GetCommand().GetRollback(); rollback != nil {
 			// Each store with an expired lock of the transaction asks at every sweep. Only the decision needs the log.
-			outcome, isNeeded, err := s.rows.CheckRollback(protocol.RegionID(command.GetRegionId()), rollback, txn.LockTTL)
+			outcome, isNeeded, err := s.rows.CheckRollback(protocol.RegionID(command.GetRegionId()), rollback, timeouts.LockTTL)
 			if err != nil {
 				return nil, nil, err
 			}
-			if !isNeeded || rollback.GetCurrentTs() != 0 && s.liveWriters.contains(protocol.Timestamp(rollback.GetTransaction().GetStartTs())) {
-				results[index] = &protocol.CommandResult{Status: outcome.Status, CommitTs: uint64(outcome.CommitTS)}
+if !isNeeded || rollback.GetCurrentTs() != 0 && s.liveWriters.contains(protocol.Timestamp(rollback.GetTransaction().GetStartTs())) {
+results[index] = encodeResult(outcome)
 				continue
 			}
 		}
@@ -95,9 +98,9 @@ func (s *Store) prepareProposals(
 		}
 		proposedIndexes = append(proposedIndexes, index)
 		proposals = append(proposals, replication.Proposal{
-			RegionID:             protocol.RegionID(command.GetRegionId()),
-			Epoch:                protocol.Epoch(command.GetEpoch()),
-			Data:                 data,
+			RegionID: protocol.RegionID(command.GetRegionId()),
+			Epoch: protocol.Epoch(command.GetEpoch()),
+			Data: data,
 			NeedsCommitTimestamp: command.GetCommand().GetCommit() != nil,
 		})
 	}
@@ -108,8 +111,7 @@ func (s *Store) prepareProposals(
 // command tolerates duplicates.
 func (s *Store) newCommandResult(command *protocol.RegionCommand, proposed replication.Result) *protocol.CommandResult {
 	if proposed.Err == nil {
-		result := proposed.Value.(mvcc.Result)
-		return &protocol.CommandResult{Status: result.Status, Key: result.Key, CommitTs: uint64(result.CommitTS)}
+		return encodeResult(proposed.Value.(mvcc.Result))
 	}
 	regionError := &protocol.RegionError{Routes: s.host.FindRoutes(command.GetSpan().KeySpan())}
 	if rejection, isRejected := errors.AsType[*replication.RejectionError](proposed.Err); isRejected {
@@ -118,13 +120,17 @@ func (s *Store) newCommandResult(command *protocol.RegionCommand, proposed repli
 	return &protocol.CommandResult{RegionError: regionError}
 }
 
+func encodeResult(result mvcc.Result) *protocol.CommandResult {
+	return &protocol.CommandResult{Status: result.Status, Key: result.Key, CommitTs: uint64(result.CommitTS), ExcludedMembers: []byte(result.Excluded)}
+}
+
 func newRegionCommand(region *protocol.RegionDescriptor, command *protocol.Command) *protocol.RegionCommand {
 	return &protocol.RegionCommand{RegionId: region.GetRegionId(), Epoch: region.GetEpoch(), Command: command}
 }
 
 // runOwnCommands runs commands that the store itself issues, and fails unless all succeed.
 func (s *Store) runOwnCommands(ctx context.Context, commands ...*protocol.RegionCommand) error {
-	results, err := s.runCommands(ctx, commands, s.host.ProposeAll)
+	results, err := s.runCommands(ctx, commands, nil)
 	for i, result := range results {
 		if result.GetRegionError() != nil {
 			return fmt.Errorf("region %d rejected a command: %s", commands[i].GetRegionId(), result.GetRegionError().GetCode())

@@ -59,7 +59,7 @@ func (s *Service) coordinate(ctx context.Context, request *protocol.FragmentRequ
 
 func newChildRequest(request *protocol.FragmentRequest, assignment *protocol.Assignment) *protocol.FragmentRequest {
 	return &protocol.FragmentRequest{
-		ReadTs: request.ReadTs, ReplicaRead: request.ReplicaRead, Spans: assignment.Spans, Fragment: request.Fragment,
+		ReadTs: request.ReadTs, ReplicaRead: request.ReplicaRead, OutcomeHints: request.OutcomeHints, Spans: assignment.Spans, Fragment: request.Fragment,
 		MemoryLimit: request.MemoryLimit, BypassesSegments: request.BypassesSegments, MayDecline: request.MayDecline,
 		PageSize: coordinatedPageFactor * request.PageSize / int64(len(request.Assignments)), HasLargeOutput: request.HasLargeOutput,
 	}

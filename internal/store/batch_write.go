@@ -1,0 +1,252 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"tessel/internal/keys"
+	"tessel/internal/mvcc"
+	"tessel/internal/protocol"
+	"tessel/internal/replication"
+	"tessel/internal/store/rowlock"
+)
+
+// maxEpochAttemptCount bounds the proposals of a prewrite that splits and moves overtake.
+const maxEpochAttemptCount = 3
+
+// prewritePart is the mutations of a batch's prewrite at the indexes [from, to).
+type prewritePart struct {
+	prewrite  *protocol.Prewrite
+	mutations mvcc.MutationList
+	result    *protocol.PrewriteResult
+	from, to  int
+	// rowLockedIndexes has the mutations of the whole prewrite that a row lock refuses.
+	rowLockedIndexes []int
+	// region has the keys of a part that cutPart has returned.
+	region *protocol.RegionDescriptor
+	// sharesEntry is set if an earlier part of the request has the same region.
+	sharesEntry bool
+	// data is the command, or nil if all keys are refused.
+	data     []byte
+	refusals []mvcc.KeyFailure
+}
+
+func (p *prewritePart) failAll(status mvcc.Status) {
+	p.result.Failures = append(p.result.Failures, &protocol.KeyFailure{From: uint32(p.from), To: uint32(p.to), Status: status})
+}
+
+func (p *prewritePart) failKeys(failures []mvcc.KeyFailure) {
+	for _, failure := range failures {
+		index := uint32(p.mutations.Search(failure.Key))
+		p.result.Failures = append(p.result.Failures, &protocol.KeyFailure{From: index, To: index + 1, Status: failure.Status, Members: []byte(failure.Members)})
+	}
+}
+
+// handleWriteBatches proposes the prewrites of one tick. It finds their regions by key, so a gateway that has
+// not yet heard of a split or a move loses no time.
+func (s *Store) handleWriteBatches(ctx context.Context, request *protocol.BatchWrites) (*protocol.BatchResults, error) {
+	s.liveWriters.add(request.LiveStartTimestamps...)
+	s.outcomes.Record(request.Outcomes...)
+	if len(request.Outcomes) > 0 {
+		s.resolver.schedule(time.Duration(request.TickNanoseconds))
+	}
+	response := &protocol.BatchResults{Results: make([]*protocol.PrewriteResult, len(request.Prewrites))}
+	if len(request.Prewrites) == 0 {
+		return response, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Duration(request.TimeoutNanoseconds))
+	defer cancel()
+valueBytes := 0
+for _, prewrite := range request.Prewrites {
+valueBytes = max(valueBytes, len(prewrite.Mutations))
+s.liveWriters.add(prewrite.StartTs)
+defer s.reservations.release(protocol.Timestamp(prewrite.Priority))
+}
+s.waitForPrewriteBacklog(ctx, valueBytes)
+	var admissions rowlock.Admissions
+	defer admissions.Finish()
+	pending := make([]prewritePart, len(request.Prewrites))
+	for i, prewrite := range request.Prewrites {
+		mutations, err := mvcc.ParseMutationList(prewrite.Mutations)
+		if err != nil {
+			return nil, err
+		}
+		response.Results[i] = &protocol.PrewriteResult{}
+		pending[i] = prewritePart{prewrite: prewrite, mutations: mutations, result: response.Results[i], to: mutations.Len()}
+		pending[i].rowLockedIndexes = s.rowLocks.AdmitPrewrite(mutations, &admissions)
+	}
+	for attempt := 1; len(pending) > 0; attempt++ {
+		var parts []prewritePart
+		for _, part := range pending {
+			parts = s.cutPart(parts, part)
+		}
+		markSharedEntries(parts)
+		if ctx.Err() != nil {
+			for i := range parts {
+				parts[i].failAll(mvcc.StatusPending)
+			}
+			break
+		}
+		err := visitInRuns(len(parts),
+			func(i int) int { return len(parts[i].mutations.GetEncoded(parts[i].from, parts[i].to)) },
+			func(i int) error { return s.preparePart(&parts[i]) })
+		if err != nil {
+			return nil, err
+		}
+		pending = s.proposeParts(ctx, parts, attempt < maxEpochAttemptCount)
+	}
+	return response, nil
+}
+
+// cutPart appends the pieces of part that lie in the store's replicas, and fails the rest.
+func (s *Store) cutPart(parts []prewritePart, part prewritePart) []prewritePart {
+	for end := part.to; part.from < end; part.from = part.to {
+		part.to = part.from + 1
+		replica := s.host.FindReplica(part.mutations.GetKey(part.from))
+		if replica == nil {
+			part.failAll(mvcc.StatusUnavailable)
+			continue
+		}
+		if part.region = replica.Region(); part.to < end {
+			part.to = min(max(part.mutations.Search(part.region.EndKey), part.to), end)
+		}
+		parts = append(parts, part)
+	}
+	return parts
+}
+
+func markSharedEntries(parts []prewritePart) {
+	isSeen := make(map[*protocol.RegionDescriptor]bool, len(parts))
+	for i := range parts {
+		parts[i].sharesEntry, isSeen[parts[i].region] = isSeen[parts[i].region], true
+	}
+}
+
+// preparePart sets the part's command. The replicas decide each key that the store does not refuse outright.
+func (s *Store) preparePart(part *prewritePart) (err error) {
+	header := part.prewrite
+	prewrite := &protocol.Prewrite{
+		StartTs: header.StartTs, PrimaryKey: header.PrimaryKey, ExpiryTs: header.ExpiryTs, Priority: header.Priority, IsPartial: true,
+	}
+	part.data, part.refusals = nil, nil
+	isDiskFull := slices.ContainsFunc(part.region.Replicas, s.isDiskFull)
+	isReserved := s.newReservationCheck(protocol.Timestamp(header.Priority))
+	for i := part.from; i < part.to; i++ {
+		mutation := part.mutations.Get(i)
+		if status := part.findRefusal(i, &mutation, isDiskFull, isReserved(&mutation)); status != mvcc.StatusOK {
+			if len(part.refusals) == 0 && i > part.from {
+				prewrite.Mutations = slices.Clone(part.mutations.GetEncoded(part.from, i))
+			}
+			part.refusals = append(part.refusals, mvcc.KeyFailure{Key: mutation.Key, Status: status})
+		} else if len(part.refusals) > 0 {
+			prewrite.Mutations = mvcc.AppendMutation(prewrite.Mutations, mutation)
+		}
+	}
+	if len(part.refusals) == 0 {
+		prewrite.Mutations = part.mutations.GetEncoded(part.from, part.to)
+	} else if len(prewrite.Mutations) == 0 {
+		return nil
+	}
+	s.loads.recordPrewrite(part.region.ID(), prewrite)
+	if _, err = s.rows.CheckPrewrite(part.region.ID(), prewrite); err == nil {
+		part.data, err = (&protocol.Command{Operation: &protocol.Command_Prewrite{Prewrite: prewrite}}).MarshalVT()
+	}
+	return err
+}
+
+// findRefusal returns the status of a mutation that the store's own state forbids, or mvcc.StatusOK.
+func (p *prewritePart) findRefusal(index int, mutation *mvcc.Mutation, isDiskFull, isReserved bool) mvcc.Status {
+	_, isRowLocked := slices.BinarySearch(p.rowLockedIndexes, index)
+	switch {
+	case isDiskFull && needsDiskSpace(mutation):
+		return mvcc.StatusDiskFull
+	case isReserved:
+return mvcc.StatusLocked
+	case isRowLocked:
+		return mvcc.StatusRowLocked
+	default:
+		return mvcc.StatusOK
+	}
+}
+
+// proposeParts records the results of the parts, except of those that it returns to be cut again. Each
+// region's entry starts with the resolutions that the store knows, so they need no entry of their own.
+func (s *Store) proposeParts(ctx context.Context, parts []prewritePart, mayRetry bool) (overtaken []prewritePart) {
+	proposals := make([]replication.Proposal, 0, 2*len(parts))
+	for i := range parts {
+		if parts[i].sharesEntry {
+			continue
+		} else if proposal, isFound := s.resolver.claimResolutions(parts[i].region); isFound {
+			proposals = append(proposals, proposal)
+		}
+	}
+	resolutionCount := len(proposals)
+	for i := range parts {
+		if part := &parts[i]; part.data != nil {
+			proposals = append(proposals, replication.Proposal{RegionID: part.region.ID(), Epoch: protocol.Epoch(part.region.Epoch), Data: part.data})
+		}
+	}
+	results := s.host.ProposeAll(ctx, proposals)
+	for _, result := range results[:resolutionCount] {
+		s.resolver.acceptResult(result)
+	}
+	results = results[resolutionCount:]
+	for _, part := range parts {
+		if part.data == nil {
+			part.failKeys(part.refusals)
+			continue
+		}
+		result := results[0]
+		if results = results[1:]; mayRetry && isStaleEpoch(result.Err) {
+			overtaken = append(overtaken, part)
+		} else {
+			s.recordPartResult(ctx, &part, result)
+		}
+	}
+	return overtaken
+}
+
+func isStaleEpoch(err error) bool {
+	rejection, isRejected := errors.AsType[*replication.RejectionError](err)
+	return isRejected && rejection.Code == protocol.RegionErrorCode_REGION_ERROR_CODE_STALE_EPOCH
+}
+
+func (s *Store) recordPartResult(ctx context.Context, part *prewritePart, proposed replication.Result) {
+	part.failKeys(part.refusals)
+	applied, _ := proposed.Value.(mvcc.Result)
+	switch {
+	case errors.Is(proposed.Err, replication.ErrOutcomeUnknown) && ctx.Err() != nil:
+		part.failAll(mvcc.StatusPending)
+	// A region that has split between the look-up of its replica and that of its descriptor finds the keys invalid.
+	case proposed.Err != nil || applied.Status == mvcc.StatusInvalid:
+		part.failAll(mvcc.StatusUnavailable)
+		span := keys.Span{Start: part.mutations.GetKey(part.from), End: keys.Next(part.mutations.GetKey(part.to - 1))}
+		part.result.Routes = append(part.result.Routes, s.host.FindRoutes(span)...)
+	case applied.Status != mvcc.StatusOK:
+		s.metrics.countPrewrite(applied.Status)
+		part.failAll(applied.Status)
+	default:
+		for _, failure := range applied.Failures {
+			s.metrics.countPrewrite(failure.Status)
+		}
+		part.failKeys(applied.Failures)
+	}
+}
+
+func (s *Store) handleWaitForKey(ctx context.Context, request *protocol.WaitForKeyRequest) (*protocol.WaitForKeyResponse, error) {
+	mutations, err := mvcc.ParseMutationList(request.Mutation)
+	if err != nil {
+		return nil, err
+	}
+	replica := s.host.FindReplica(request.Key)
+	if replica == nil || !replica.IsActiveLeader() || replica.Status().IsFrozen {
+		return &protocol.WaitForKeyResponse{RegionError: &protocol.RegionError{Routes: s.host.FindRoutes(keys.PointSpan(request.Key))}}, nil
+	}
+	if mutations.Len() > 0 {
+s.waitForReservations(ctx, request.Key)
+		s.newLockWaiter(replica.Region().ID()).waitUntilUnblocked(ctx, mutations)
+	}
+	return &protocol.WaitForKeyResponse{}, ctx.Err()
+}
