@@ -239,6 +239,8 @@ func (s *state) inspect(read func()) {
 	read()
 }
 
+func (*state) FinishBatch(*replication.ApplyBatch) error { return nil }
+
 func (*state) Publish() {}
 
 func (*state) Discard() error { return nil }

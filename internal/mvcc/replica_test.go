@@ -154,7 +154,7 @@ func (s *testStore) merge(leftIndex int) {
 	s.index++
 	left, right := s.regions[leftIndex], s.regions[leftIndex+1]
 	left.descriptor = newDescriptor(left.descriptor.GetRegionId(), keys.Span{Start: left.descriptor.GetStartKey(), End: right.descriptor.GetEndKey()})
-	left.attributes.RestrictHistory(right.attributes.GetHistory())
+	left.attributes.GCSafePoint = max(left.attributes.GCSafePoint, right.attributes.GCSafePoint)
 	left.attributes.SizeBytes += right.attributes.SizeBytes
 	s.runBatch(left, func(batch *replication.ApplyBatch) {
 		require.NoError(s.t, left.machine.Merge(batch, left.descriptor, right.machine))

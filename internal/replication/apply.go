@@ -19,6 +19,8 @@ type applier struct {
 	// entries are those in the batch, and results the outcomes of their commands.
 	entries []appliedEntry
 	results []Result
+	// hasCommands is set once the state machine has applied a command to the batch.
+	hasCommands bool
 }
 
 type appliedEntry struct {
@@ -37,6 +39,9 @@ func (a *applier) applyEntries(replica *Replica, entries []*raftpb.Entry, output
 			a.entries = append(a.entries, appliedEntry{position, a.applyCommands(entry)})
 			if state := enterTimeline(replica.state, position.term); state != replica.state {
 				a.commitState(state, func() { replica.setStateLocked(state) })
+			} else if a.batch.Len() >= maxApplySize {
+				// Raft bounds the size of the entries, but a short one that resolves locks writes all of their rows.
+				a.commit(nil)
 			}
 			continue
 		}
@@ -76,7 +81,7 @@ func (a *applier) beginBatch() {
 
 func (a *applier) endBatch() {
 	clear(a.results)
-	a.batch, a.entries, a.results = ApplyBatch{}, a.entries[:0], a.results[:0]
+	a.batch, a.entries, a.results, a.hasCommands = ApplyBatch{}, a.entries[:0], a.results[:0], false
 }
 
 // applyCommands returns the number of commands in entry.
@@ -95,13 +100,13 @@ func (a *applier) applyCommands(entry *raftpb.Entry) (count int) {
 			command.MinCommitTimestamp = minCommitTS
 		}
 		command.Data = input.readBytes()
-		command.HasSuccessor = len(input.input) > 0
 		mustSucceed(input.err, "decode a command")
 		result := Result{Err: rejection}
 		if rejection == nil {
 			var err error
 			result.Value, err = a.replica.machine.Apply(&a.batch, command)
 			mustSucceed(err, "apply a command")
+			a.hasCommands = true
 		}
 		a.results = append(a.results, result)
 	}
@@ -114,6 +119,9 @@ func (a *applier) commit(publishLocked func()) {
 	r := a.replica
 	if a.batch.Batch == nil {
 		return
+	}
+	if a.hasCommands {
+		mustSucceed(r.machine.FinishBatch(&a.batch), "finish a batch")
 	}
 	position := a.entries[len(a.entries)-1].position
 	putRecord(a.batch.Batch, makeRecordKey(r.regionID, appliedStateSuffix), newAppliedState(position, a.batch.Attributes))

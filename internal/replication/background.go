@@ -9,7 +9,7 @@ import (
 )
 
 // On a large cluster, a write finds its region idle and its store's peers quiet, so each message would be
-// a packet and each append an fsync. Background work starts neither. That is an entry of deferrable
+// a packet and each append an fsync. Background work starts neither. That is an entry of background
 // proposals, a heartbeat that only carries a commit index or proposes to go idle, and the responses to
 // both. Its messages leave with the next urgent batch for their peer, or with the peer's heartbeat, and its
 // log writes are synced with the next urgent write or on a tick. To Raft, all of that is only a delay.

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -15,10 +16,10 @@ func getAppliedIndex(c *testCluster, nodeIndex int) uint64 {
 	return c.getHost(nodeIndex).GetReplica(firstRegionID).Status().AppliedIndex
 }
 
-func submitDeferrable(c *testCluster, key keys.Key) {
-	c.getHost(0).Submit(Proposal{
-		RegionID: firstRegionID, Epoch: protocol.Epoch(c.getRegion(0, key).Epoch), Data: encodeIncrement(key, 0), IsDeferrable: true,
-	}, func(Result) {})
+func submitBackground(c *testCluster, key keys.Key) {
+	c.getHost(0).Submit(slices.Values([]Proposal{{
+		RegionID: firstRegionID, Epoch: protocol.Epoch(c.getRegion(0, key).Epoch), Data: encodeIncrement(key, 0), IsBackground: true,
+	}}), func(Result) {})
 }
 
 func TestTwoWritesToIdleRegionCostTwelveMessages(t *testing.T) {
@@ -49,30 +50,14 @@ func TestFollowerReadDoesNotWaitForHeartbeat(t *testing.T) {
 	})
 }
 
-func TestDeferrableProposalSharesEntryOrIsReleased(t *testing.T) {
-	runVoters(t, func(t *testing.T, c *testCluster) {
-		key := makeKey(0)
-		first := c.increment(key)
-		firstIndex := getAppliedIndex(c, 0)
-		submitDeferrable(c, key)
-		time.Sleep(deferralInterval / 2)
-		require.Equal(t, first.count+2, c.increment(key).count)
-		require.Equal(t, firstIndex+1, getAppliedIndex(c, 0))
-
-		submitDeferrable(c, key)
-		time.Sleep(5 * tickInterval)
-		require.Equal(t, firstIndex+2, getAppliedIndex(c, 0))
-	})
-}
-
 func TestUrgentWorkDoesNotWaitForBackgroundEntries(t *testing.T) {
 	runVoters(t, func(t *testing.T, c *testCluster) {
 		key := makeKey(0)
 		expectedCount := c.increment(key).count
 		for range 20 {
 			for range 3 {
-				submitDeferrable(c, key)
-				time.Sleep(2*deferralInterval + networkDelay)
+				submitBackground(c, key)
+				time.Sleep(2 * networkDelay)
 			}
 			start := time.Now()
 			c.read(2, key)
@@ -89,7 +74,7 @@ func TestBackgroundEntrySendsNoBatch(t *testing.T) {
 		c.increment(makeKey(0))
 		time.Sleep(2 * time.Second)
 		start, firstIndex := time.Now(), getAppliedIndex(c, 0)
-		submitDeferrable(c, makeKey(0))
+		submitBackground(c, makeKey(0))
 		time.Sleep(time.Second)
 		for nodeIndex := range 3 {
 			require.Equal(t, firstIndex+1, getAppliedIndex(c, nodeIndex))

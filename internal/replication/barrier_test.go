@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -93,7 +94,7 @@ func TestBarrierWaitsForPlainCommandOnlyOnceItIsAcknowledged(t *testing.T) {
 		key, written := makeKey(0), make(chan Result, 1)
 		resumeFirst, resumeSecond := c.pause(1, firstRegionID), c.pause(2, firstRegionID)
 		proposal := Proposal{RegionID: firstRegionID, Epoch: 1, Data: encodeIncrement(key, 0)}
-		c.getHost(0).Submit(proposal, func(result Result) { written <- result })
+		c.getHost(0).Submit(slices.Values([]Proposal{proposal}), func(result Result) { written <- result })
 		time.Sleep(settleTime)
 		require.Equal(t, readResult{}, <-c.startRead(2, key))
 		resumeFirst()

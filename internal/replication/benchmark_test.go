@@ -41,6 +41,7 @@ func (blindMachine) Split(_ *ApplyBatch, regions []*protocol.RegionDescriptor) (
 	return children, nil
 }
 
+func (blindMachine) FinishBatch(*ApplyBatch) error                                      { return nil }
 func (blindMachine) Publish()                                                           {}
 func (blindMachine) Merge(*ApplyBatch, *protocol.RegionDescriptor, RegionMachine) error { return nil }
 func (blindMachine) Discard() error                                                     { return nil }

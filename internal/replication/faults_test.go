@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -51,9 +52,9 @@ func (c *testCluster) forceElection(index int, regionID protocol.RegionID) {
 // submitIncrement starts an increment, and returns once the node has done all that it can without waiting.
 func (c *testCluster) submitIncrement(index int, region *protocol.RegionDescriptor, key keys.Key) <-chan Result {
 	results := make(chan Result, 1)
-	c.getHost(index).Submit(Proposal{
+	c.getHost(index).Submit(slices.Values([]Proposal{{
 		RegionID: region.ID(), Epoch: protocol.Epoch(region.Epoch), Data: encodeIncrement(key, 0), NeedsCommitTimestamp: true,
-	}, func(result Result) { results <- result })
+	}}), func(result Result) { results <- result })
 	synctest.Wait()
 	return results
 }

@@ -67,7 +67,6 @@ type Host struct {
 	logWriter  logWriter
 	awake      workQueue[*Replica]
 	lagging    workQueue[laggingVoter]
-	deferred   workQueue[*Replica]
 	floors     workQueue[floorRequest]
 	changes    changeFeed
 	sender     snapshotSender
@@ -97,7 +96,6 @@ func Open(config Config) (*Host, error) {
 	h.termStamps.initialize()
 	h.scheduler.initialize()
 	h.floors.initialize()
-	h.deferred.initialize()
 	h.changes.initialize()
 	h.sender.initialize(h)
 	h.snapshotBlockers = make(chan *Replica, maxSnapshotBlockerCount)
@@ -127,7 +125,6 @@ func Open(config Config) (*Host, error) {
 	h.startTask(h.runReplicaTicker)
 	h.startTask(h.runFences)
 	h.startTask(h.runFloorRefresher)
-	h.startTask(h.runDeferredProposals)
 	return h, nil
 }
 

@@ -51,6 +51,9 @@ func (r *Replica) transferLeaderLocked(transferee *member) {
 			r.requestHeartbeatLocked(transferee)
 			return
 		}
+		if beforeTransfer := r.host.config.BeforeTransfer; beforeTransfer != nil && r.timers.transferee != transferee && transferee.peer != nil {
+			beforeTransfer(r.state.Region.Span(), transferee.nodeID)
+		}
 		r.timers.transferee = transferee
 	}
 	r.wakeLocked()

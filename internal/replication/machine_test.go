@@ -90,6 +90,8 @@ func (m *counterMachine) Apply(batch *ApplyBatch, command Command) (any, error) 
 		batch.Set(append([]byte{paddingPrefix}, key...), input.input, nil))
 }
 
+func (*counterMachine) FinishBatch(*ApplyBatch) error { return nil }
+
 func (m *counterMachine) Publish() { m.published.Store(new(maps.Clone(m.counters))) }
 
 func (m *counterMachine) Split(_ *ApplyBatch, regions []*protocol.RegionDescriptor) ([]RegionMachine, error) {

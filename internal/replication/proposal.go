@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"iter"
 	"slices"
 	"sync"
 	"time"
@@ -42,9 +43,8 @@ type Proposal struct {
 	Data     []byte
 	// NeedsCommitTimestamp asks for Command.MinCommitTimestamp.
 	NeedsCommitTimestamp bool
-	// IsDeferrable lets the command wait up to half a second to share a log entry, packets and fsyncs with others.
-	// The deferrable commands of an entry come first, so that the state machine can apply them together.
-	IsDeferrable bool
+	// IsBackground lets the command's entry wait up to half a second to share packets and fsyncs with others.
+	IsBackground bool
 }
 
 // Result is the outcome of a proposal. Err is nil, a *RejectionError or ErrOutcomeUnknown, unless the
@@ -75,22 +75,22 @@ type appendedEntry struct {
 type proposalQueue struct {
 	queued     []queuedProposal
 	queuedSize int
-	// queuedSince is when queued last became non-empty, or stopped being deferred.
+	// queuedSince is when queued last became non-empty.
 	queuedSince time.Time
-	// isDeferred is set while queued holds only deferrable proposals that are not due. Then so is isListed.
-	isDeferred bool
-	// isListed is set while the replica is in Host.deferred or in the hands of its consumer.
-	isListed bool
 	// appended is in order of proposal.
 	appended []appendedEntry
 }
 
-// Submit proposes without waiting. It calls done exactly once, within a bounded time, possibly before
+// Submit proposes without waiting. It calls done exactly once for each proposal, within a bounded time, possibly before
 // it returns. done must not block, and must not call the host.
-func (h *Host) Submit(proposal Proposal, done func(Result)) {
-	if replica := h.enqueueProposal(queuedProposal{Proposal: proposal, done: done}); replica != nil {
-		replica.schedule()
+func (h *Host) Submit(proposals iter.Seq[Proposal], done func(Result)) {
+	output := dispatcher{host: h}
+	for proposal := range proposals {
+		if replica := h.enqueueProposal(queuedProposal{Proposal: proposal, done: done}); replica != nil {
+			output.schedule(replica)
+		}
 	}
+	output.flush()
 }
 
 // Propose proposes and waits until the command is applied on this node, or until ctx ends.
@@ -169,21 +169,13 @@ func (r *Replica) enqueueProposal(proposal queuedProposal) (needsWorker bool, er
 	}
 	proposal.deadline = r.host.getTick() + proposalTimeoutTicks
 	q := &r.proposals
-	if len(q.queued) == 0 || q.isDeferred && !proposal.IsDeferrable {
-		q.queuedSince, q.isDeferred = time.Now(), proposal.IsDeferrable
+	if len(q.queued) == 0 {
+		q.queuedSince = time.Now()
 	}
-	if q.isDeferred && !q.isListed {
-		q.isListed = true
-		r.host.deferred.push(r)
-	}
-	index := len(q.queued)
-	for proposal.IsDeferrable && index > 0 && !q.queued[index-1].IsDeferrable {
-		index--
-	}
-	q.queued = slices.Insert(q.queued, index, proposal)
+	q.queued = append(q.queued, proposal)
 	q.queuedSize += len(proposal.Data)
 	r.wakeLocked()
-	return !q.isDeferred && !r.isAccumulatingLocked(r.commitIndex), nil
+	return !r.isAccumulatingLocked(r.commitIndex), nil
 }
 
 // isAccumulatingLocked reports whether the queued proposals wait for the commit of an entry. An entry
@@ -214,7 +206,7 @@ func (r *Replica) checkProposalLocked(proposal *queuedProposal) error {
 // Those that cannot be appended yet stay queued.
 func (r *Replica) appendProposalsLocked() {
 	q := &r.proposals
-	if len(q.queued) == 0 || q.isDeferred {
+	if len(q.queued) == 0 {
 		return
 	}
 	now, lastIndex := r.host.getTick(), r.log.lastIndex
@@ -273,7 +265,7 @@ func (r *Replica) appendEntryLocked(group []queuedProposal, dataSize int, lastIn
 	if *lastIndex++; group[0].admin != nil {
 		r.promptCommitIndex = *lastIndex
 	}
-	if slices.ContainsFunc(group, func(proposal queuedProposal) bool { return !proposal.IsDeferrable }) {
+	if slices.ContainsFunc(group, func(proposal queuedProposal) bool { return !proposal.IsBackground }) {
 		r.background.noteUrgentEntry(*lastIndex)
 	}
 	callbacks := make([]func(Result), len(group))

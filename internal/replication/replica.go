@@ -284,7 +284,24 @@ func (r *Replica) getStatusLocked() Status {
 func (r *Replica) IsActiveLeader() bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	return r.isActiveLeaderLocked()
+}
+
+func (r *Replica) isActiveLeaderLocked() bool {
 	return r.isLeader() && r.hasLiveQuorumLocked() && !r.isDiskStragglerLocked(nil)
+}
+
+// GetSettledTerm returns the term of an active leader that is not transferring its leadership, and otherwise 0.
+func (r *Replica) GetSettledTerm() uint64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isLeader() && r.isDiskStragglerLocked(nil) {
+		r.wakeLocked() // The caller has work for the region, so it needs another leader.
+	}
+	if r.timers.transferee != nil || !r.isActiveLeaderLocked() {
+		return 0
+	}
+	return r.term
 }
 
 // Region returns the replica's current descriptor, without locking.

@@ -24,6 +24,8 @@ type RegionMachine interface {
 	// Apply executes a committed command, deterministically, and returns the result for its proposer.
 	// The host has checked the command's epoch, and that the region is not frozen.
 	Apply(batch *ApplyBatch, command Command) (result any, err error)
+	// FinishBatch follows the last call of Apply for a batch, which may hold many entries. It adds the writes that Apply has deferred.
+	FinishBatch(batch *ApplyBatch) error
 	// Publish is called after each batch is committed to the engine, and makes the batch's in-memory
 	// effects visible. No Host.Capture of this replica runs between the commit and Publish.
 	Publish()
@@ -57,8 +59,6 @@ type Command struct {
 	// MinCommitTimestamp is the region's max_read_ts + 1 at the moment when the command got its log
 	// position. It is 0 unless Proposal.NeedsCommitTimestamp was set.
 	MinCommitTimestamp protocol.Timestamp
-	// HasSuccessor is true if the next call of Apply is for a command of the same entry, in the same batch.
-	HasSuccessor bool
 }
 
 // Attributes is replicated state of a region that belongs to no key. It survives restarts and travels

@@ -105,7 +105,7 @@ func (r *Replica) finishApplyLocked(committed *raftpb.Message) {
 	if r.isLeader() {
 		r.updateRetentionLocked()
 	}
-	if r.raft.HasReady() || len(r.proposals.queued) > 0 && !r.proposals.isDeferred && r.appliedIndex == r.log.lastIndex {
+	if r.raft.HasReady() || len(r.proposals.queued) > 0 && r.appliedIndex == r.log.lastIndex {
 		r.schedule()
 	}
 }

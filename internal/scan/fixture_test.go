@@ -169,7 +169,7 @@ func (f *fixture) applyCommand(r *replica, command *protocol.Command) (status mv
 	f.applyBatch(r, func(batch *replication.ApplyBatch) error {
 		result, err := r.machine.Apply(batch, replication.Command{Data: data, Index: f.lastID})
 		if err == nil {
-			status = result.(mvcc.Result).Status
+			status, err = result.(mvcc.Result).Status, r.machine.FinishBatch(batch)
 		}
 		return err
 	})
@@ -263,7 +263,11 @@ func (f *fixture) takeViews(span keys.Span, getReadTS func() protocol.Timestamp)
 	require.NoError(f, err)
 	for i := range snapshot.Views {
 		require.False(f, snapshot.Views[i].IsRejected)
-		patches, err := snapshot.Views[i].BuildPatches(f.commitTimestamps)
+		outcomes := map[protocol.Timestamp]mvcc.Outcome{}
+		snapshot.Views[i].VisitLockHolders(func(holder mvcc.Transaction) {
+			outcomes[holder.StartTS] = mvcc.NewOutcome(f.commitTimestamps[holder.StartTS], "")
+		})
+		patches, err := snapshot.Views[i].BuildPatches(outcomes)
 		require.NoError(f, err)
 		views = append(views, regionView{&snapshot.Views[i], patches})
 	}

@@ -50,28 +50,28 @@ func (j *journal) getBounds() (firstUnobserved, next uint64) {
 }
 
 // PrepareChanges implements mvcc.Observer. It journals the versions of the tables that have segments.
-func (s *Store) PrepareChanges(batch *pebble.Batch, report *mvcc.Report, added mvcc.Changes) error {
+func (s *Store) PrepareChanges(batch *pebble.Batch, report *mvcc.Report) error {
 	// The sequence precedes the look-up of the table, as Table.firstSequence requires.
 	sequence := s.journal.assignSequence(report)
 	var stackBuffer [1024]byte
 	record := stackBuffer[:0]
 	var tableID keys.TableID
 	hasSegments := false
-	for i := range added.Versions {
+	for i := range report.Versions {
 		if len(record) >= maxRecordBytes {
 			if err := putJournalRecord(batch, sequence, record); err != nil {
 				return err
 			}
 			sequence, record, tableID, hasSegments = s.journal.assignSequence(report), record[:0], 0, false
 		}
-		if id := keys.DecodeTableID(added.Versions[i].Key); id != tableID {
+		if id := keys.DecodeTableID(report.Versions[i].Key); id != tableID {
 			tableID, hasSegments = id, s.getTable(id) != nil
 		}
 		if hasSegments {
-			record = appendVersion(record, &added.Versions[i])
+			record = appendVersion(record, &report.Versions[i])
 		}
 	}
-	for _, span := range added.InvalidSpans {
+	for _, span := range report.InvalidSpans {
 		record = appendInvalidSpan(record, span)
 	}
 	if len(record) == 0 {

@@ -58,13 +58,13 @@ func (s *Store) handleWriteBatches(ctx context.Context, request *protocol.BatchW
 	}
 	ctx, cancel := context.WithTimeout(ctx, time.Duration(request.TimeoutNanoseconds))
 	defer cancel()
-valueBytes := 0
-for _, prewrite := range request.Prewrites {
-valueBytes = max(valueBytes, len(prewrite.Mutations))
-s.liveWriters.add(prewrite.StartTs)
-defer s.reservations.release(protocol.Timestamp(prewrite.Priority))
-}
-s.waitForPrewriteBacklog(ctx, valueBytes)
+	valueBytes := 0
+	for _, prewrite := range request.Prewrites {
+		valueBytes = max(valueBytes, len(prewrite.Mutations))
+		s.liveWriters.add(prewrite.StartTs)
+		defer s.reservations.release(protocol.Timestamp(prewrite.Priority))
+	}
+	s.waitForPrewriteBacklog(ctx, valueBytes)
 	var admissions rowlock.Admissions
 	defer admissions.Finish()
 	pending := make([]prewritePart, len(request.Prewrites))
@@ -163,7 +163,7 @@ func (p *prewritePart) findRefusal(index int, mutation *mvcc.Mutation, isDiskFul
 	case isDiskFull && needsDiskSpace(mutation):
 		return mvcc.StatusDiskFull
 	case isReserved:
-return mvcc.StatusLocked
+		return mvcc.StatusLocked
 	case isRowLocked:
 		return mvcc.StatusRowLocked
 	default:
@@ -245,7 +245,7 @@ func (s *Store) handleWaitForKey(ctx context.Context, request *protocol.WaitForK
 		return &protocol.WaitForKeyResponse{RegionError: &protocol.RegionError{Routes: s.host.FindRoutes(keys.PointSpan(request.Key))}}, nil
 	}
 	if mutations.Len() > 0 {
-s.waitForReservations(ctx, request.Key)
+		s.waitForReservations(ctx, request.Key)
 		s.newLockWaiter(replica.Region().ID()).waitUntilUnblocked(ctx, mutations)
 	}
 	return &protocol.WaitForKeyResponse{}, ctx.Err()

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"tessel/internal/protocol"
-	"tessel/internal/timeutil"
 	"tessel/internal/timeouts"
+	"tessel/internal/timeutil"
 )
 
 // liveWriterTable has the transactions whose gateways have shown, within timeouts.LockTTL, that they are
@@ -50,7 +50,9 @@ func (t *liveWriterTable) runExpiry(ctx context.Context) {
 	for timeutil.Sleep(ctx, timeouts.SweepInterval) {
 		t.mutex.Lock()
 		t.elapsed += timeouts.SweepInterval
-		maps.DeleteFunc(t.noticeTimes, func(_ protocol.Timestamp, noticeTime time.Duration) bool { return t.elapsed-noticeTime >= timeouts.LockTTL })
+		maps.DeleteFunc(t.noticeTimes, func(_ protocol.Timestamp, noticeTime time.Duration) bool {
+			return t.elapsed-noticeTime >= timeouts.LockTTL
+		})
 		t.mutex.Unlock()
 	}
 }

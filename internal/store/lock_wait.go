@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -10,7 +9,6 @@ import (
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
 	"tessel/internal/timeouts"
-	"tessel/internal/txn"
 	"tessel/internal/txn/command"
 )
 
@@ -89,8 +87,8 @@ func findOlderBlocker(blockers []mvcc.Blocker, priority protocol.Timestamp) *mvc
 
 // lockWaiter is one request's wait for locks of a region.
 type lockWaiter struct {
-	store *Store
-	regionID protocol.RegionID
+	store              *Store
+	regionID           protocol.RegionID
 	deadline, nextPoll time.Time
 }
 
@@ -137,13 +135,13 @@ func (w *lockWaiter) waitForRelease(ctx context.Context, blockers []mvcc.Blocker
 func (w *lockWaiter) removeDecided(ctx context.Context, blockers []mvcc.Blocker) bool {
 	lookUpCtx, cancel := context.WithTimeout(ctx, outcomeTimeout)
 	defer cancel()
-holders := listHolders(blockers)
-outcomes, err := w.store.lookUpHolders(lookUpCtx, holders, 0, func() bool {
-return slices.ContainsFunc(holders, func(holder mvcc.Transaction) bool { return w.store.rows.HasLocks(w.regionID, holder.StartTS) })
-})
-if errors.Is(err, errLocksResolved) {
-return time.Now().Before(w.deadline)
-}
+	holders := listHolders(blockers)
+	outcomes, err := w.store.lookUpHolders(lookUpCtx, holders, 0, func() bool {
+		return slices.ContainsFunc(holders, func(holder mvcc.Transaction) bool { return w.store.rows.HasLocks(w.regionID, holder.StartTS) })
+	})
+	if errors.Is(err, errLocksResolved) {
+		return time.Now().Before(w.deadline)
+	}
 	w.pauseAfterFailure(err)
 	var resolutions []*protocol.Resolution
 	for i, outcome := range outcomes {
@@ -157,9 +155,9 @@ return time.Now().Before(w.deadline)
 // resolveLocks applies resolutions to the prewrites of blockers only, so that the wait does not depend on the size of
 // their transactions. It returns false when ctx or the deadline has ended the wait.
 func (w *lockWaiter) resolveLocks(ctx context.Context, blockers []mvcc.Blocker, resolutions []*protocol.Resolution) bool {
-resolveCommand := command.NewResolve(resolutions...)
-for _, blocker := range blockers {
-resolveCommand.GetResolve().Keys = append(resolveCommand.GetResolve().Keys, blocker.Key)
+	resolveCommand := command.NewResolve(resolutions...)
+	for _, blocker := range blockers {
+		resolveCommand.GetResolve().Keys = append(resolveCommand.GetResolve().Keys, blocker.Key)
 	}
 	resolveCtx, cancel := context.WithTimeout(ctx, outcomeTimeout)
 	defer cancel()

@@ -18,7 +18,6 @@ import (
 // errOutcomeCollected means that a view has a lock whose transaction's outcome record may have been deleted.
 var errOutcomeCollected = errors.New("the outcome of a lock is below the GC safe point")
 
-
 // ReadRequest describes a read.
 type ReadRequest struct {
 	// ReadTS must not be above the oracle's last timestamp.
@@ -51,9 +50,9 @@ type ReadResult struct {
 	// Views is in key order.
 	Views []ReadView
 	// Rejection is nil if nothing was rejected.
-	Rejection *protocol.ReadRejection
+	Rejection   *protocol.ReadRejection
 	RegionCount int
-	LockCount int
+	LockCount   int
 	BarrierWait time.Duration
 	// CollectedHolders has the start_ts of each lock holder for whose collected outcome all spans were rejected.
 	CollectedHolders []uint64
@@ -124,9 +123,9 @@ func (s *Store) Read(ctx context.Context, request ReadRequest) (*ReadResult, err
 type readPlan struct {
 	reads []replication.Read
 	// pieces are the requested spans, cut at the replicas' bounds; reads[readIndexes[i]] holds pieces[i].
-	pieces []mvcc.RegionSpan
+	pieces      []mvcc.RegionSpan
 	readIndexes []int
-	rejected []keys.Span
+	rejected    []keys.Span
 }
 
 func (s *Store) planRead(request ReadRequest) readPlan {
@@ -280,12 +279,12 @@ func (s *Store) patchViews(ctx context.Context, result *ReadResult, request Read
 			committed[lookedUp[i].StartTS] = outcome
 		}
 	}
-if len(result.CollectedHolders) > 0 {
-return errOutcomeCollected
-}
-result.outcomes = committed
-for i := 0; i < len(result.Views) && len(committed) > 0 && err == nil; i++ {
-result.Views[i].Patches, err = result.Views[i].View.BuildPatches(committed)
+	if len(result.CollectedHolders) > 0 {
+		return errOutcomeCollected
+	}
+	result.outcomes = committed
+	for i := 0; i < len(result.Views) && len(committed) > 0 && err == nil; i++ {
+		result.Views[i].Patches, err = result.Views[i].View.BuildPatches(committed)
 	}
 	return err
 }

@@ -10,6 +10,7 @@ import (
 	"tessel/internal/keys"
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
+	"tessel/internal/timeouts"
 )
 
 // reservationTimeout is how long a rerun may take from its turn to its prewrite before the next one starts.
@@ -70,30 +71,30 @@ func (s *Store) waitForKey(ctx context.Context, regionID protocol.RegionID, key 
 
 // findReservedKey returns a key of the prewrite that is reserved for an older transaction, or nil.
 func (s *Store) findReservedKey(prewrite *protocol.Prewrite) keys.Key {
-isReserved := s.newReservationCheck(protocol.Timestamp(prewrite.GetPriority()))
-mutations, _ := mvcc.ParseMutationList(prewrite.GetMutations()) // CheckPrewrite reports a malformed list.
-for i := range mutations.Len() {
-if mutation := mutations.Get(i); isReserved(&mutation) {
-return mutation.Key
-}
-}
-return nil
+	isReserved := s.newReservationCheck(protocol.Timestamp(prewrite.GetPriority()))
+	mutations, _ := mvcc.ParseMutationList(prewrite.GetMutations()) // CheckPrewrite reports a malformed list.
+	for i := range mutations.Len() {
+		if mutation := mutations.Get(i); isReserved(&mutation) {
+			return mutation.Key
+		}
+	}
+	return nil
 }
 
 // newReservationCheck returns a function that reports whether a transaction older than priority has reserved the key of a mutation.
 func (s *Store) newReservationCheck(priority protocol.Timestamp) func(*mvcc.Mutation) bool {
-olderSpans := s.spanReservations.listOlder(priority)
-return func(mutation *mvcc.Mutation) bool {
-return s.reservations.isTurnOfOlder(mutation.Key, priority) ||
-len(olderSpans) > 0 && !mutation.MustNotExist && findReservation(olderSpans, mutation.Key) >= 0
-}
+	olderSpans := s.spanReservations.listOlder(priority)
+	return func(mutation *mvcc.Mutation) bool {
+		return s.reservations.isTurnOfOlder(mutation.Key, priority) ||
+			len(olderSpans) > 0 && !mutation.MustNotExist && findReservation(olderSpans, mutation.Key) >= 0
+	}
 }
 
 // waitForReservations returns once no span with key is reserved, or after timeouts.MaxLockWait.
 func (s *Store) waitForReservations(ctx context.Context, key keys.Key) {
-ctx, cancel := context.WithTimeout(ctx, timeouts.MaxLockWait)
-defer cancel()
-s.spanReservations.waitForOlder(ctx, key, protocol.MaxTimestamp)
+	ctx, cancel := context.WithTimeout(ctx, timeouts.MaxLockWait)
+	defer cancel()
+	s.spanReservations.waitForOlder(ctx, key, protocol.MaxTimestamp)
 }
 
 func (t *reservationTable) add(key keys.Key, priority protocol.Timestamp) *reservation {
@@ -160,8 +161,8 @@ func (t *reservationTable) removeLocked(reserved *reservation) {
 
 // isTurnOfOlder reports whether it is the turn of a transaction older than priority on key.
 func (t *reservationTable) isTurnOfOlder(key keys.Key, priority protocol.Timestamp) bool {
-t.mutex.Lock()
-defer t.mutex.Unlock()
-queue := t.queues[string(key)]
-return len(queue) > 0 && queue[0].priority < priority
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	queue := t.queues[string(key)]
+	return len(queue) > 0 && queue[0].priority < priority
 }

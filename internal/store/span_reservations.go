@@ -10,6 +10,7 @@ import (
 	"tessel/internal/keys"
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
+	"tessel/internal/timeouts"
 	"tessel/internal/txn"
 )
 

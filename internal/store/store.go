@@ -20,7 +20,6 @@ import (
 	"tessel/internal/store/salvage"
 	"tessel/internal/syncutil"
 	"tessel/internal/transport"
-	"tessel/internal/txn"
 	"tessel/internal/txn/command"
 	"tessel/internal/txn/outcome"
 )
@@ -34,7 +33,7 @@ type Config struct {
 	Engine *storage.Engine
 	Server *transport.Server
 	Client *transport.Client
-	Meta *metaclient.Client
+	Meta   *metaclient.Client
 	Router *routing.Router
 	// Memory is charged for large responses.
 	Memory *admission.MemoryPool
@@ -44,49 +43,49 @@ type Config struct {
 	CheckCacheBytes int64
 	// IsCounterUnverified, FirstNewRegionID, RecordDiskCounter and Mirror are those of replication.Config.
 	IsCounterUnverified bool
-	FirstNewRegionID protocol.RegionID
-	RecordDiskCounter func(context.Context) error
-	Mirror replication.MirrorDirectory
+	FirstNewRegionID    protocol.RegionID
+	RecordDiskCounter   func(context.Context) error
+	Mirror              replication.MirrorDirectory
 	// AwaitLearner is that of replication.Config. It, Observer and Registerer may be nil.
 	AwaitLearner func(ctx context.Context, span keys.Span)
-	Observer mvcc.Observer
-	Registerer prometheus.Registerer
-	Logger *slog.Logger
+	Observer     mvcc.Observer
+	Registerer   prometheus.Registerer
+	Logger       *slog.Logger
 }
 
 // Store serves the regions of one node. It is safe for concurrent use.
 type Store struct {
-	host *replication.Host
-	engine *storage.Engine
-	bulkSlots syncutil.Semaphore
-	lockMemory lockMemory
-	memory *admission.MemoryPool
-	rows *mvcc.Engine
-	meta *metaclient.Client
-outcomes *outcome.Finder
-resolver *resolver
-rowLocks *rowlock.Table
-reservations reservationTable
-spanReservations spanReservationTable
-	liveWriters liveWriterTable
-	sweepRequests syncutil.Signal
-	loads loadTracker
-	logger *slog.Logger
-	metrics metrics
-	collections collectionQueue
+	host             *replication.Host
+	engine           *storage.Engine
+	bulkSlots        syncutil.Semaphore
+	lockMemory       lockMemory
+	memory           *admission.MemoryPool
+	rows             *mvcc.Engine
+	meta             *metaclient.Client
+	outcomes         *outcome.Finder
+	resolver         *resolver
+	rowLocks         *rowlock.Table
+	reservations     reservationTable
+	spanReservations spanReservationTable
+	liveWriters      liveWriterTable
+	sweepRequests    syncutil.Signal
+	loads            loadTracker
+	logger           *slog.Logger
+	metrics          metrics
+	collections      collectionQueue
 
-	cancel context.CancelFunc
+	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 }
 
 type metrics struct {
 	locksMet, lockWaits, conflicts, collectedRecords prometheus.Counter
-	duplicatePrewrites, overflows, backlogWaits prometheus.Counter
-	guardFailures prometheus.Counter
-	sweeperDecisions, abortedAttempts prometheus.Counter
+	duplicatePrewrites, overflows, backlogWaits      prometheus.Counter
+	guardFailures                                    prometheus.Counter
+	sweeperDecisions, abortedAttempts                prometheus.Counter
 	sweptCommits, sweptRollbacks, outcomeCollections prometheus.Counter
-	rowLockWaits prometheus.Counter
-	barrierSeconds, outcomeSeconds prometheus.Histogram
+	rowLockWaits                                     prometheus.Counter
+	barrierSeconds, outcomeSeconds                   prometheus.Histogram
 }
 
 func newMetrics(registerer prometheus.Registerer, rows *mvcc.Engine) metrics {
@@ -103,22 +102,22 @@ func newMetrics(registerer prometheus.Registerer, rows *mvcc.Engine) metrics {
 		return factory.NewHistogram(prometheus.HistogramOpts{Name: "tessel_store_" + name, Help: help, Buckets: prometheus.ExponentialBuckets(0.000_25, 2, 14)})
 	}
 	return metrics{
-		barrierSeconds: newDuration("barrier_seconds", "Time that reads have waited for their replicas to be current."),
-		outcomeSeconds: newDuration("outcome_seconds", "Time that reads with locks have waited for their outcomes."),
-		locksMet: newCounter("read_locks_total", "Locks that reads have met."),
-		rowLockWaits: newCounter("row_lock_waits_total", "Requests that have queued for a row lock."),
-		lockWaits: newCounter("lock_waits_total", "Prewrites that have met the lock of another transaction."),
-		abortedAttempts: newCounter("aborted_attempts_total", "Transactions with a known outcome whose locks in one region a waiting writer has removed."),
-		conflicts: newCounter("write_conflicts_total", "Prewrites that have failed because of a concurrent transaction."),
+		barrierSeconds:     newDuration("barrier_seconds", "Time that reads have waited for their replicas to be current."),
+		outcomeSeconds:     newDuration("outcome_seconds", "Time that reads with locks have waited for their outcomes."),
+		locksMet:           newCounter("read_locks_total", "Locks that reads have met."),
+		rowLockWaits:       newCounter("row_lock_waits_total", "Requests that have queued for a row lock."),
+		lockWaits:          newCounter("lock_waits_total", "Prewrites that have met the lock of another transaction."),
+		abortedAttempts:    newCounter("aborted_attempts_total", "Transactions with a known outcome whose locks in one region a waiting writer has removed."),
+		conflicts:          newCounter("write_conflicts_total", "Prewrites that have failed because of a concurrent transaction."),
 		duplicatePrewrites: newCounter("duplicate_prewrites_total", "Prewrites that have arrived after their transaction had committed."),
-		overflows: newCounter("increment_overflows_total", "Prewrites whose increments might have overflowed with the pending ones."),
-		guardFailures: newCounter("guard_failures_total", "Prewrites with an increment that could have violated a CHECK or a condition, together with the pending ones."),
-		backlogWaits: newCounter("backlog_waits_total", "Write requests that have waited for flushes or compactions."),
-		sweeperDecisions: newCounter("sweeper_decisions_total", "Transactions whose primary's region the sweeper or GC has asked to decide."),
-		sweptCommits: newCounter("swept_commits_total", "Transactions whose locks in one region the sweeper or GC has rolled forward."),
-		sweptRollbacks: newCounter("swept_rollbacks_total", "Transactions whose locks in one region the sweeper or GC has rolled back."),
+		overflows:          newCounter("increment_overflows_total", "Prewrites whose increments might have overflowed with the pending ones."),
+		guardFailures:      newCounter("guard_failures_total", "Prewrites with an increment that could have violated a CHECK or a condition, together with the pending ones."),
+		backlogWaits:       newCounter("backlog_waits_total", "Write requests that have waited for flushes or compactions."),
+		sweeperDecisions:   newCounter("sweeper_decisions_total", "Transactions whose primary's region the sweeper or GC has asked to decide."),
+		sweptCommits:       newCounter("swept_commits_total", "Transactions whose locks in one region the sweeper or GC has rolled forward."),
+		sweptRollbacks:     newCounter("swept_rollbacks_total", "Transactions whose locks in one region the sweeper or GC has rolled back."),
 		outcomeCollections: newCounter("outcome_collections_total", "GC commands that have deleted outcome records behind the horizon."),
-		collectedRecords: newCounter("collected_records_total", "Versions and outcome records that GC has deleted."),
+		collectedRecords:   newCounter("collected_records_total", "Versions and outcome records that GC has deleted."),
 	}
 }
 
@@ -141,22 +140,22 @@ func Open(config Config) (*Store, error) {
 	rows.CheckCacheBytes = config.CheckCacheBytes
 	rowLocks := &rowlock.Table{Sender: rowLockSender{config.Router}, MemoryLimit: config.LockMemoryLimit / 2}
 	host, err := replication.Open(replication.Config{
-		NodeID: config.NodeID,
-		Address: config.Address,
-		Engine: config.Engine,
-		AwaitLearner: config.AwaitLearner,
-		BeforeTransfer: rowLocks.HandOver,
-		StateMachine: rows,
-		Server: config.Server,
-		Client: config.Client,
-		ResolveAddress: config.Meta.ResolveStore,
-		IsReplaced: func(id protocol.NodeID) bool { return config.Meta.FindStore(id).GetIsDiskLost() },
-		HasRoutingTable: true,
+		NodeID:              config.NodeID,
+		Address:             config.Address,
+		Engine:              config.Engine,
+		AwaitLearner:        config.AwaitLearner,
+		BeforeTransfer:      rowLocks.HandOver,
+		StateMachine:        rows,
+		Server:              config.Server,
+		Client:              config.Client,
+		ResolveAddress:      config.Meta.ResolveStore,
+		IsReplaced:          func(id protocol.NodeID) bool { return config.Meta.FindStore(id).GetIsDiskLost() },
+		HasRoutingTable:     true,
 		IsCounterUnverified: config.IsCounterUnverified,
-		FirstNewRegionID: config.FirstNewRegionID,
-		Mirror: config.Mirror,
-		RecordDiskCounter: config.RecordDiskCounter,
-		Mirror: config.Mirror,
+		FirstNewRegionID:    config.FirstNewRegionID,
+		Mirror:              config.Mirror,
+		RecordDiskCounter:   config.RecordDiskCounter,
+		Mirror:              config.Mirror,
 		FindLostSyncs: func(ctx context.Context, diskMarks []uint64) (*protocol.FindLostSyncsResponse, error) {
 			request := &protocol.FindLostSyncsRequest{NodeId: uint64(config.NodeID), DiskMarks: diskMarks}
 			return metaclient.Call(ctx, config.Meta, protocol.FindLostSyncs, request)
@@ -165,8 +164,8 @@ func Open(config Config) (*Store, error) {
 			return salvage.SaveRows(config.Engine, rows, region)
 		},
 		GetTimestamp: config.Meta.GetTimestamp,
-		Logger: config.Logger,
-		Registerer: config.Registerer,
+		Logger:       config.Logger,
+		Registerer:   config.Registerer,
 	})
 	if err != nil {
 		return nil, err
@@ -174,19 +173,19 @@ func Open(config Config) (*Store, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	s := &Store{
 		sweepRequests: syncutil.NewSignal(),
-		host: host,
-		engine: config.Engine,
-		bulkSlots: newBulkSlots(),
-		lockMemory: lockMemory{limitBytes: config.LockMemoryLimit},
-		memory: config.Memory,
-		rows: rows,
-		rowLocks: rowLocks,
-		meta: config.Meta,
-		outcomes: outcome.NewFinder(config.Meta, &command.Client{Router: config.Router}),
-		logger: config.Logger,
-		metrics: newMetrics(config.Registerer, rows),
-		collections: collectionQueue{signal: syncutil.NewSignal()},
-		cancel: cancel,
+		host:          host,
+		engine:        config.Engine,
+		bulkSlots:     newBulkSlots(),
+		lockMemory:    lockMemory{limitBytes: config.LockMemoryLimit},
+		memory:        config.Memory,
+		rows:          rows,
+		rowLocks:      rowLocks,
+		meta:          config.Meta,
+		outcomes:      outcome.NewFinder(config.Meta, &command.Client{Router: config.Router}),
+		logger:        config.Logger,
+		metrics:       newMetrics(config.Registerer, rows),
+		collections:   collectionQueue{signal: syncutil.NewSignal()},
+		cancel:        cancel,
 	}
 	s.resolver = newResolver(s)
 	s.outcomes.UseOwnerOf(config.NodeID)
@@ -224,6 +223,11 @@ func (s *Store) Host() *replication.Host { return s.host }
 
 // Rows returns the node's row store.
 func (s *Store) Rows() *mvcc.Engine { return s.rows }
+
+// NewOutcomeRelay returns a relay for the stores that a handler with ctx coordinates.
+func (s *Store) NewOutcomeRelay(ctx context.Context, readTS protocol.Timestamp) *outcome.Relay {
+	return s.outcomes.NewRelay(ctx, readTS)
+}
 
 func (s *Store) isLeader(regionID protocol.RegionID) bool {
 	replica := s.host.GetReplica(regionID)

@@ -11,7 +11,6 @@ import (
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
 	"tessel/internal/timeouts"
-	"tessel/internal/timeutil"
 	"tessel/internal/txn/command"
 )
 

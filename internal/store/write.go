@@ -9,7 +9,7 @@ import (
 	"tessel/internal/protocol"
 	"tessel/internal/replication"
 	"tessel/internal/store/rowlock"
-	"tessel/internal/txn"
+	"tessel/internal/timeouts"
 )
 
 // runCommands proposes the commands together and returns their results. It repeats a resolution until
@@ -87,8 +87,8 @@ func (s *Store) prepareProposals(
 			if err != nil {
 				return nil, nil, err
 			}
-if !isNeeded || rollback.GetCurrentTs() != 0 && s.liveWriters.contains(protocol.Timestamp(rollback.GetTransaction().GetStartTs())) {
-results[index] = encodeResult(outcome)
+			if !isNeeded || rollback.GetCurrentTs() != 0 && s.liveWriters.contains(protocol.Timestamp(rollback.GetTransaction().GetStartTs())) {
+				results[index] = encodeResult(outcome)
 				continue
 			}
 		}
@@ -98,9 +98,9 @@ results[index] = encodeResult(outcome)
 		}
 		proposedIndexes = append(proposedIndexes, index)
 		proposals = append(proposals, replication.Proposal{
-			RegionID: protocol.RegionID(command.GetRegionId()),
-			Epoch: protocol.Epoch(command.GetEpoch()),
-			Data: data,
+			RegionID:             protocol.RegionID(command.GetRegionId()),
+			Epoch:                protocol.Epoch(command.GetEpoch()),
+			Data:                 data,
 			NeedsCommitTimestamp: command.GetCommand().GetCommit() != nil,
 		})
 	}

@@ -8,14 +8,12 @@ import (
 
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
-	"tessel/internal/replication"
 	"tessel/internal/storage"
 	"tessel/internal/syncutil"
 )
 
 // minBulkSlotCount is the number of chunks that keeps the network and the disk of a small node busy.
 const minBulkSlotCount = 2
-
 
 func newBulkSlots() syncutil.Semaphore {
 	return syncutil.NewSemaphore(max(runtime.GOMAXPROCS(0)/2, minBulkSlotCount))
@@ -27,8 +25,8 @@ func newBulkSlots() syncutil.Semaphore {
 type bulkSlot struct {
 	store *Store
 	// valueBytes is that of storage.BacklogLimit.
-valueBytes int
-	isHeld atomic.Bool
+	valueBytes int
+	isHeld     atomic.Bool
 }
 
 // acquire does nothing if the slot is held.
@@ -56,8 +54,8 @@ func (b *bulkSlot) release() {
 func (s *Store) handleWrite(ctx context.Context, request *protocol.WriteRequest) (*protocol.WriteResponse, error) {
 	commands := request.GetCommands()
 	if len(commands) > 0 && commands[0].GetCommand().GetPrewrite() != nil {
-// A row above mvcc.MaxResolveBytes is the only one of its request.
-s.waitForPrewriteBacklog(ctx, len(commands[0].GetCommand().GetPrewrite().GetMutations()))
+		// A row above mvcc.MaxResolveBytes is the only one of its request.
+		s.waitForPrewriteBacklog(ctx, len(commands[0].GetCommand().GetPrewrite().GetMutations()))
 	}
 	results, err := s.runCommands(ctx, commands, nil)
 	return &protocol.WriteResponse{Results: results}, err
@@ -66,20 +64,20 @@ s.waitForPrewriteBacklog(ctx, len(commands[0].GetCommand().GetPrewrite().GetMuta
 func (s *Store) handleWriteBulk(ctx context.Context, request *protocol.WriteRequest) (*protocol.WriteResponse, error) {
 	release, isAdmitted := s.lockMemory.admit(ctx, s.rows, request.GetCommands())
 	if !isAdmitted {
-refusal := encodeResult(mvcc.Result{Status: mvcc.StatusOutOfMemory})
-return &protocol.WriteResponse{Results: slices.Repeat([]*protocol.CommandResult{refusal}, len(request.GetCommands()))}, ctx.Err()
-}
-defer release()
-slot := &bulkSlot{store: s}
-for _, command := range request.GetCommands() {
-slot.valueBytes = max(slot.valueBytes, len(command.GetCommand().GetPrewrite().GetMutations()))
-}
-results, err := s.runCommands(ctx, request.GetCommands(), slot)
-return &protocol.WriteResponse{Results: results}, err
+		refusal := encodeResult(mvcc.Result{Status: mvcc.StatusOutOfMemory})
+		return &protocol.WriteResponse{Results: slices.Repeat([]*protocol.CommandResult{refusal}, len(request.GetCommands()))}, ctx.Err()
+	}
+	defer release()
+	slot := &bulkSlot{store: s}
+	for _, command := range request.GetCommands() {
+		slot.valueBytes = max(slot.valueBytes, len(command.GetCommand().GetPrewrite().GetMutations()))
+	}
+	results, err := s.runCommands(ctx, request.GetCommands(), slot)
+	return &protocol.WriteResponse{Results: results}, err
 }
 
 func (s *Store) waitForPrewriteBacklog(ctx context.Context, valueBytes int) {
-s.waitForBacklog(ctx, storage.BacklogLimit{MemTableCount: 5, SublevelCount: 40, ValueBytes: valueBytes})
+	s.waitForBacklog(ctx, storage.BacklogLimit{MemTableCount: 5, SublevelCount: 40, ValueBytes: valueBytes})
 }
 
 func (s *Store) waitForBacklog(ctx context.Context, limit storage.BacklogLimit) {
