@@ -14,7 +14,7 @@ import (
 
 	"tessel/internal/sqlerror"
 	"tessel/internal/testcluster"
-	"tessel/internal/txn"
+	"tessel/internal/timeouts"
 )
 
 const transferSQL = "UPDATE accounts SET balance = balance - 1 WHERE id = 1; UPDATE accounts SET balance = balance + 1 WHERE id = 3"
@@ -54,9 +54,9 @@ func TestH49PausedAndAbandonedCommitsAreReadAndSwept(t *testing.T) {
 		requireState("2", "100\n100")
 		writer.run("SET tessel.commit_fault = abandon_after_primary")
 		writer.run(transferSQL)
-		time.Sleep(txn.LockTTL / 2)
+		time.Sleep(timeouts.LockTTL / 2)
 		requireState("3", "99\n101")
-		time.Sleep(txn.LockTTL)
+		time.Sleep(timeouts.LockTTL)
 		requireState("0", "99\n101")
 
 		writer.run("SET tessel.commit_fault = none; SET tessel.commit_pause = '8s'")
@@ -65,7 +65,7 @@ func TestH49PausedAndAbandonedCommitsAreReadAndSwept(t *testing.T) {
 			_, err := writer.Exec(t.Context(), transferSQL)
 			assert.NoError(t, err)
 		})
-		time.Sleep(3 * txn.LockTTL)
+		time.Sleep(3 * timeouts.LockTTL)
 		requireState("2", "99\n101")
 		commit.Wait()
 		time.Sleep(time.Second)
@@ -127,7 +127,7 @@ func TestNewLeaderResolvesExpiredLockAtOnce(t *testing.T) {
 			_, err := f.first.Exec(t.Context(), "UPDATE items SET amount = 1")
 			require.Error(t, err)
 			rotateLeadership() // Each replica measures the lock's age from when it applies the prewrite.
-			time.Sleep(txn.LockTTL + 10*time.Millisecond)
+			time.Sleep(timeouts.LockTTL + 10*time.Millisecond)
 			rotateLeadership()
 			time.Sleep(20 * time.Millisecond)
 			f.second.requireResult("SELECT count(*) FROM tessel.locks", "0")

@@ -26,6 +26,8 @@ import (
 	"tessel/internal/sql/session"
 	"tessel/internal/sql/session/ddl"
 	"tessel/internal/sql/session/system"
+	"tessel/internal/store/fragment"
+	"tessel/internal/transport"
 	"tessel/internal/txn"
 )
 
@@ -33,6 +35,8 @@ const (
 	// The shares of the node's memory limit for one query, and for the pool of all connections, statements and
 	// transactions. The rest is for routes, caches and the garbage collector.
 	queryMemoryPercent, poolPercent = 25, 60
+	// exchangePercent is for the rows that the gateway retains as the owner of stores.
+	exchangePercent = 10
 	// poolStallTimeout ends the wait for memory that idle clients hold.
 	poolStallTimeout = 5 * time.Second
 )
@@ -43,6 +47,10 @@ type Config struct {
 	Node   *protocol.Node
 	Meta   *metaclient.Client
 	Router *routing.Router
+	// Server serves other nodes at Node.PeerAddress.
+	Server *transport.Server
+	// Scheduler runs the tasks of exchanges.
+	Scheduler *admission.Scheduler
 	// FS has the directories of backups.
 	FS vfs.FS
 	// MemoryLimit is the node's limit in bytes.
@@ -53,7 +61,6 @@ type Config struct {
 	SpillDirectory *spill.Directory
 	// AllowsCommitFaults lets sessions pause and abandon their commits, for tests.
 	AllowsCommitFaults bool
-	GroupLimits        txn.GroupLimits
 	// SlowQueryThreshold is the duration from which a statement is logged, or 0 for no log.
 	SlowQueryThreshold time.Duration
 	// AdminHandlers gets the paths of the console, which shows Version.
@@ -69,7 +76,8 @@ type Config struct {
 
 // Serve answers SQL on listener until ctx ends. It closes listener, and returns once all its goroutines have ended.
 func Serve(ctx context.Context, config Config, listener net.Listener) error {
-	transactions := txn.NewClient(config.Meta, config.Router, config.GroupLimits, config.Logger, config.Registerer)
+	transactions := txn.NewClient(config.Meta, config.Router, config.Logger, config.Registerer)
+	transactions.ServeAsOwner(config.Server, config.Node.ID())
 	defer transactions.Close()
 
 	var background sync.WaitGroup
@@ -94,6 +102,10 @@ func Serve(ctx context.Context, config Config, listener net.Listener) error {
 
 	console.Register(config.AdminHandlers, console.Config{Cluster: cluster, GatewayName: config.Node.Name, Version: config.Version})
 
+	fragment.Register(fragment.Config{
+		NodeID: config.Node.ID(), Server: config.Server, Transactions: transactions, Router: config.Router, Scheduler: config.Scheduler,
+		Memory: memory, OutputMemoryLimit: config.MemoryLimit / 100 * exchangePercent, SpillDirectory: config.SpillDirectory,
+	})
 	engine := session.NewEngine(session.Config{
 		Cluster:            cluster,
 		Throttle:           config.Throttle,

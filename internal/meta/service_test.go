@@ -16,9 +16,9 @@ import (
 	"tessel/internal/membership"
 	"tessel/internal/metaclient"
 	"tessel/internal/protocol"
-	"tessel/internal/routing"
 	"tessel/internal/server"
 	"tessel/internal/testcluster"
+	"tessel/internal/timeouts"
 	"tessel/internal/transport"
 	"tessel/internal/transport/memnet"
 )
@@ -158,7 +158,7 @@ func TestH17HorizonWaitsForWholeKeySpace(t *testing.T) {
 		var rejectsRight atomic.Bool
 		// The right child is not reported, so the routing table has a gap.
 		store.report(t, 1, 2, keys.Min, boundary)
-		time.Sleep(routing.UnavailableTimeout) // The round that began with the parent's route ends.
+		time.Sleep(timeouts.RegionUnavailableTimeout) // The round that began with the parent's route ends.
 		protocol.StoreCollectGarbage.Handle(store.server, func(_ context.Context, request *protocol.CollectGarbageRequest) (*protocol.CollectGarbageResponse, error) {
 			last.Store(request)
 			rejection := &protocol.ReadRejection{}

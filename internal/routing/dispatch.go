@@ -31,8 +31,8 @@ func (b KeyBatch[Item]) ListItems() []Item {
 	return items
 }
 
-// groupKeys groups items by region and by store, and returns apart those that have no route.
-func groupKeys[Item any](
+// GroupKeys groups items by region and by store, and returns apart those that have no route.
+func GroupKeys[Item any](
 	router *Router, items []Item, getKey func(Item) keys.Key, replicaRead protocol.ReplicaRead, attempt int,
 ) (batches []KeyBatch[Item], unrouted []Item) {
 	type position struct{ batchIndex, regionIndex int }
@@ -79,7 +79,7 @@ func DispatchKeys[Item any](
 	return dispatcher[Item, KeyBatch[Item]]{
 		router: router,
 		group: func(items []Item, attempt int) ([]KeyBatch[Item], []Item) {
-			return groupKeys(router, items, getKey, replicaRead, attempt)
+			return GroupKeys(router, items, getKey, replicaRead, attempt)
 		},
 		listWork: KeyBatch[Item].ListItems,
 		getSpan:  func(item Item) keys.Span { return keys.PointSpan(getKey(item)) },

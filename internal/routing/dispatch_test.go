@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -25,14 +26,23 @@ const (
 	storeCount = 3
 )
 
-// startRouter returns a router that knows routes, and stores 1 to 3, which answer pings. Meta's
+// startRouter returns a router that knows routes, and stores 1 to 3, which answer pings but no relayed ping. Only the last relays other calls.
+// Meta's
 // routing table holds only metaRoutes.
 func startRouter(t testing.TB, routes []*protocol.RegionRoute, metaRoutes ...*protocol.RegionRoute) (*routing.Router, *metamock.Mock) {
 	mock, directory := metamock.Start(t), &protocol.WatchNodesResponse{Version: 1}
 	for id := uint64(1); id <= storeCount; id++ {
 		host := fmt.Sprint("store-", id)
 		directory.Nodes = append(directory.Nodes, &protocol.Node{NodeId: id, Address: host + ":1", IsLive: true})
-		protocol.PingStore.Handle(mock.StartServer(t, host), func(context.Context, *protocol.PingStoreRequest) (*protocol.PingStoreResponse, error) {
+		server := mock.StartServer(t, host)
+		protocol.RelayCalls[protocol.PingStore.GetClass()].Handle(server, func(ctx context.Context, _ *protocol.RelayRequest) (*protocol.RelayResponse, error) {
+			<-ctx.Done()
+			return nil, ctx.Err()
+		})
+		protocol.RelayCalls[protocol.StoreWaitForKey.GetClass()].Handle(server, func(context.Context, *protocol.RelayRequest) (*protocol.RelayResponse, error) {
+			return &protocol.RelayResponse{IsAnswered: id == storeCount}, nil
+		})
+		protocol.PingStore.Handle(server, func(context.Context, *protocol.PingStoreRequest) (*protocol.PingStoreResponse, error) {
 			return &protocol.PingStoreResponse{}, nil
 		})
 	}
@@ -146,6 +156,68 @@ func TestKeysLeaveSilentStoreAndReturnToIt(t *testing.T) {
 		mock.Network.Heal()
 		time.Sleep(time.Second)
 		require.Equal(t, atLeaders, dispatch())
+	})
+}
+
+func TestElectionEndsTheWaitForASilentStore(t *testing.T) {
+	// The first is before the ping's timeout, and the second during the call through a relay.
+	for _, electionTime := range []time.Duration{550 * time.Millisecond, 950 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			router, mock := startRouter(t, []*protocol.RegionRoute{newLedRoute(1, 2, newSpan(0, 5), 1)})
+			mock.Network.Partition([]string{"client"}, []string{"store-1"})
+			var isElected atomic.Bool
+			time.AfterFunc(electionTime, func() {
+				isElected.Store(true)
+				router.UpdateRoutes([]*protocol.RegionRoute{withLeader(newRoute(1, 2, newSpan(0, 5), 1, 2, 3), 3, 9)})
+			})
+			start := time.Now()
+			require.NoError(t, routing.DispatchKeys(t.Context(), router, protocol.ReplicaRead_REPLICA_READ_LEADER, []keys.Key{{1}}, slices.Clip,
+				func(ctx context.Context, batch routing.KeyBatch[keys.Key]) ([]keys.Key, error) {
+					_, err := routing.Call(ctx, batch.Store, protocol.PingStore, &protocol.PingStoreRequest{})
+					if err != nil || batch.Store.ID != 3 || !isElected.Load() {
+						return batch.ListItems(), nil
+					}
+					return nil, nil
+				}))
+			require.Equal(t, electionTime, time.Since(start))
+		})
+	}
+}
+
+func TestRelayThatHasFailedIsTriedLast(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		router, mock := startRouter(t, []*protocol.RegionRoute{newLedRoute(1, 2, newSpan(0, 5), 1)})
+		mock.Network.Partition([]string{"client"}, []string{"store-1"})
+		region, leader := router.Snapshot().Find(keys.Key{1}), router.GetStore(1)
+		call := func() error {
+			require.Same(t, leader, router.ChooseStore(region, protocol.ReplicaRead_REPLICA_READ_LEADER, 0))
+			_, err := routing.Call(t.Context(), leader, protocol.StoreWaitForKey, &protocol.WaitForKeyRequest{})
+			return err
+		}
+		require.Error(t, call())
+		start := time.Now()
+		require.Error(t, call(), "the first voter is cut off too")
+		require.NoError(t, call())
+		require.Zero(t, time.Since(start))
+	})
+}
+
+func TestNewRouteEndsThePauseOfARetry(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		router, _ := startRouter(t, []*protocol.RegionRoute{newLedRoute(1, 2, newSpan(0, 5), 1)})
+		const electionTime = 3 * time.Second
+		time.AfterFunc(electionTime, func() {
+			router.UpdateRoutes([]*protocol.RegionRoute{withLeader(newRoute(1, 2, newSpan(0, 5), 1, 2, 3), 3, 9)})
+		})
+		start := time.Now()
+		require.NoError(t, routing.DispatchKeys(t.Context(), router, protocol.ReplicaRead_REPLICA_READ_LEADER, []keys.Key{{1}}, slices.Clip,
+			func(_ context.Context, batch routing.KeyBatch[keys.Key]) ([]keys.Key, error) {
+				if batch.Store.ID == 3 && batch.Regions[0].Region.Leader == 3 {
+					return nil, nil
+				}
+				return batch.ListItems(), nil
+			}))
+		require.Equal(t, electionTime, time.Since(start))
 	})
 }
 

@@ -17,7 +17,7 @@
 // They succeed only when a store has accepted every key. The unit of a retry is the key or key
 // range, never the region, because a region that has merged covers ranges that are already done.
 //
-// Router.DispatchSpanGroups adds what a scan of many stores needs: a fan-out tree, admission, and a
+// Router.DispatchSpanGroups adds what a scan of many stores needs: coordinators, admission, and a
 // Round that tells stragglers from their peers.
 //
 // A store that has lost power closes no connections. While a Call to a store is slow, the router

@@ -2,33 +2,27 @@ package routing
 
 import (
 	"context"
-	"math/rand/v2"
 	"time"
 
 	"tessel/internal/protocol"
+	"tessel/internal/timeouts"
 	"tessel/internal/timeutil"
 )
 
-// The monitor counts its own intervals instead of reading the clock. A process that is paused or starved
-// of CPU runs fewer of them, and so does not mistake its own delay for the silence of every store.
-const (
-	monitorInterval = 100 * time.Millisecond
-	// maxSilentIntervalCount is how long a store may answer neither a ping nor any call before its calls are canceled.
-	maxSilentIntervalCount = 6
-	// overdueIntervalCount replaces it once a region has elected a successor, because the store's peers miss it too.
-	overdueIntervalCount = 4
-	// maxPingBackoff bounds the pause between the pings of a failed store that no call waits for. It doubles, so
-	// that many routers cannot keep an overloaded store down.
-	maxPingBackoff = 2 * time.Second
-	// maxMonitoredStoreCount is the size of the largest cluster in which all pairs of stores exchange heartbeats.
-	maxMonitoredStoreCount = 16
-)
+// pingBackoff is the pause between the pings of a failed store that no call waits for. It doubles, so
+// that many routers cannot keep an overloaded store down.
+var pingBackoff = timeutil.Backoff{Min: timeouts.StoreMonitorInterval / 2, Max: 2 * time.Second}
+
+// maxMonitoredStoreCount is the size of the largest cluster in which all pairs of stores exchange heartbeats.
+const maxMonitoredStoreCount = 16
 
 // pingState belongs to the monitor.
 type pingState struct {
 	// cancel is nil unless a ping is in flight.
 	cancel              context.CancelFunc
 	silentIntervalCount int
+	// hadCalls is set if calls were in flight at the previous check.
+	hadCalls bool
 	// backoff is 0 unless the last ping has failed. nextTime is then the earliest time of the next.
 	backoff  time.Duration
 	nextTime time.Time
@@ -36,11 +30,18 @@ type pingState struct {
 
 // monitorStores pings the stores that have failed, and those whose calls have had no response for
 // a whole interval.
+//
+// The monitor counts its own intervals instead of reading the clock. A process that is paused or starved
+// of CPU runs fewer of them, and so does not mistake its own delay for the silence of every store.
 func (r *Router) monitorStores() {
-	for timeutil.SleepUntilTick(r.ctx, monitorInterval) {
+	for timeutil.SleepUntilTick(r.ctx, timeouts.StoreMonitorInterval) {
 		r.renewMonitoredStores()
-		for _, value := range r.stores.Range {
-			value.(*Store).checkResponses()
+		for id, value := range r.stores.Range {
+			store := value.(*Store)
+			// A gateway that restarts has a new ID.
+			if store.checkResponses(); store.IsGateway() && store.hasFailed.Load() && !store.isPinging.Load() && r.findGatewayNode(store.ID) == nil {
+				r.stores.Delete(id)
+			}
 		}
 	}
 }
@@ -68,34 +69,39 @@ func (s *Store) checkResponses() {
 	case state.cancel != nil && hasResponded:
 		state.silentIntervalCount = 0
 	case state.cancel != nil:
-		if state.silentIntervalCount++; state.silentIntervalCount >= maxSilentIntervalCount || s.isNewlySuspected() {
+		if state.silentIntervalCount++; state.silentIntervalCount >= timeouts.StoreSilenceIntervalCount || s.isNewlySuspected() {
 			state.cancel()
 		}
 	case isSilent || s.hasFailed.Load() && (s.isAwaited.Swap(false) || !time.Now().Before(state.nextTime)):
 		var ctx context.Context
 		ctx, state.cancel = context.WithCancel(s.router.ctx)
+		if isSilent && state.hadCalls && !s.hasFailed.Load() {
+			state.silentIntervalCount = 1 // The store has had a whole interval to answer a call.
+		}
 		s.isPinging.Store(true)
 		s.router.goroutines.Go(func() { s.ping(ctx) })
 	}
-	if state.silentIntervalCount >= overdueIntervalCount && !s.hasFailed.Load() {
-		s.cancelOverduePing.Store(new(state.cancel))
-	} else {
-		s.cancelOverduePing.Store(nil)
+	state.hadCalls = s.callCount.Load() > 0
+	if s.overduePing.Store(nil); state.silentIntervalCount >= timeouts.DeposedStoreSilenceIntervalCount && !s.hasFailed.Load() {
+		s.overduePing.Store(new(state.cancel))
 	}
 }
 
-// handleLostLeadership fails the store if its ping is overdue.
-func (s *Store) handleLostLeadership() {
-	if cancel := s.cancelOverduePing.Load(); cancel != nil && !s.hasResponded.Load() {
+// handleDeposition ends the calls to a silent store when one of its regions has elected another leader. They would otherwise
+// reach that leader only after the timeout of a ping, which must exceed the time of an election, or after that of a relay.
+func (s *Store) handleDeposition() {
+	if s.hasFailed.Load() {
+		s.relayScope.Swap(s.router.newCallScope()).cancel()
+	} else if cancel := s.overduePing.Swap(nil); cancel != nil && !s.hasResponded.Load() {
 		(*cancel)()
 	}
 }
 
 func (p *pingState) finishPing(hasFailed bool) {
 	p.cancel()
-	backoff := min(max(2*p.backoff, monitorInterval/2), maxPingBackoff)
+	backoff := pingBackoff.GetNextDelay(p.backoff)
 	if *p = (pingState{}); hasFailed {
-		p.backoff, p.nextTime = backoff, time.Now().Add(backoff/2+rand.N(backoff/2))
+		p.backoff, p.nextTime = backoff, time.Now().Add(timeutil.ApplyJitter(backoff))
 	}
 }
 
@@ -110,7 +116,7 @@ func (s *Store) isNewlySuspected() bool { return !s.hasFailed.Load() && s.isSusp
 
 // RecheckFailure pings a failed store at once. If it answers, calls are sent to it again.
 func (s *Store) RecheckFailure(ctx context.Context) (isAnswered bool) {
-	ctx, cancel := context.WithTimeout(ctx, maxSilentIntervalCount*monitorInterval)
+	ctx, cancel := context.WithTimeout(ctx, timeouts.StoreSilenceIntervalCount*timeouts.StoreMonitorInterval)
 	defer cancel()
 	if isAnswered = s.callPing(ctx); isAnswered {
 		s.recordAnsweredPing()
@@ -118,18 +124,23 @@ func (s *Store) RecheckFailure(ctx context.Context) (isAnswered bool) {
 	return isAnswered
 }
 
+func (s *Store) recordAnsweredPing() {
+	s.hasFailed.Store(false)
+	s.relays.Store(nil)
+}
+
 func (s *Store) callPing(ctx context.Context) (isAnswered bool) {
-	address, hasAddress := s.router.meta.ResolveStore(s.ID)
+	// A ping that no failure has caused watches the direct calls, which a gateway also makes for other gateways.
+	if owner := s.FindForwarder(); owner != nil && s.hasFailed.Load() {
+		response, err := forwardCall(ctx, s, owner, protocol.PingStore, &protocol.PingStoreRequest{})
+		return err == nil && !response.IsDiskStalled
+	}
+	address, hasAddress := s.resolveAddress()
 	if !hasAddress {
 		return false
 	}
 	response, err := protocol.PingStore.ToNode(uint64(s.ID)).Call(ctx, s.router.transport, address, &protocol.PingStoreRequest{})
 	return err == nil && !response.IsDiskStalled
-}
-
-func (s *Store) recordAnsweredPing() {
-	s.hasFailed.Store(false)
-	s.relays.Store(nil)
 }
 
 func (s *Store) ping(ctx context.Context) {

@@ -3,6 +3,7 @@ package routing
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -21,7 +22,30 @@ const relayRetryDelay = 100 * time.Millisecond
 // maxRelayCount bounds the relays that one call tries.
 const maxRelayCount = 3
 
-var errRelayFailed = errors.New("its relays cannot reach it either")
+var (
+	errRelayFailed = errors.New("the node that forwards its calls cannot reach it")
+	errDeposed     = errors.New("the store has failed, and one of its regions has elected another leader")
+)
+
+// forwardCall has relay, a store or a gateway, make the call. Its error wraps errRelayFailed if only store has failed.
+func forwardCall[Request, Response any](
+	ctx context.Context, store, relay *Store, method transport.Method[Request, Response], request *Request,
+) (*Response, error) {
+	methodID, payload, err := method.EncodeRequest(request)
+	if err != nil {
+		return nil, err
+	}
+	relayRequest := &protocol.RelayRequest{NodeId: uint64(store.ID), MethodId: methodID, Request: payload}
+	relayed, err := callThroughOwner(ctx, relay, protocol.RelayCalls[method.GetClass()], relayRequest)
+	if _, isStoreError := errors.AsType[*StoreError](err); isStoreError {
+		return nil, &StoreError{NodeID: store.ID, Cause: fmt.Errorf("its relay has failed: %s", err.Error())}
+	} else if err != nil {
+		return nil, err
+	} else if !relayed.IsAnswered {
+		return nil, &StoreError{NodeID: store.ID, Cause: errRelayFailed}
+	}
+	return method.DecodeResponse(relayed.Response)
+}
 
 // relayList has the stores that may forward the messages for one store. It is immutable, and the first is in use.
 type relayList struct {
@@ -83,16 +107,15 @@ func (r *Router) chooseRelayedVoter(region *Region, attempt int) *Store {
 func callThroughRelays[Request, Response any](
 	ctx context.Context, store *Store, relays *relayList, method transport.Method[Request, Response], request *Request,
 ) (*Response, error) {
-	methodID, payload, err := method.EncodeRequest(request)
-	if err != nil {
-		return nil, err
-	}
+	callCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(store.relayScope.Load().ctx, cancel)()
 	for ; relays != nil; relays = relays.rest {
-		relayed, err := callDirectly(ctx, relays.first, protocol.RelayCalls[transport.ClassDefault], &protocol.RelayRequest{NodeId: uint64(store.ID), MethodId: methodID, Request: payload})
-		if _, isStoreError := errors.AsType[*StoreError](err); err != nil && !isStoreError {
-			return nil, err
-		} else if relayed.GetIsAnswered() {
-			return method.DecodeResponse(relayed.Response)
+		response, err := forwardCall(callCtx, store, relays.first, method, request)
+		if err != nil && callCtx.Err() != nil && ctx.Err() == nil {
+			return nil, &StoreError{NodeID: store.ID, Cause: errDeposed}
+		} else if _, isStoreError := errors.AsType[*StoreError](err); !isStoreError {
+			return response, err
 		}
 		store.relays.CompareAndSwap(relays, relays.rest)
 	}
@@ -100,25 +123,31 @@ func callThroughRelays[Request, Response any](
 	return nil, &StoreError{NodeID: store.ID, Cause: errRelayFailed}
 }
 
-// ServeRelay makes server forward the messages of routers that cannot reach another store.
+// ServeRelay makes server forward the calls and messages of other routers.
 func (r *Router) ServeRelay(server *transport.Server) {
 	protocol.RelayMessages.Handle(server, func(request *protocol.RelayRequest) {
 		sendDirectly(r.GetStore(protocol.NodeID(request.NodeId)), transport.NewOpaqueStream(request.MethodId), new(transport.Payload(request.Request)))
 	})
-	protocol.RelayCalls[transport.ClassDefault].Handle(server, func(ctx context.Context, request *protocol.RelayRequest) (*protocol.RelayResponse, error) {
-		store := r.GetStore(protocol.NodeID(request.NodeId))
-		if store.isSuspected() {
-			return &protocol.RelayResponse{}, nil
-		}
-		if protocol.RelayOutcomes.IsOffered(ctx) {
-			ctx = protocol.RelayOutcomes.Offer(ctx, protocol.RelayOutcomes.Call)
-		}
-		response, err := callDirectly(ctx, store, transport.NewOpaqueMethod(request.MethodId, transport.ClassDefault), new(transport.Payload(request.Request)))
-		if _, isStoreError := errors.AsType[*StoreError](err); isStoreError {
-			return &protocol.RelayResponse{}, nil
-		} else if err != nil {
-			return nil, err
-		}
-		return &protocol.RelayResponse{IsAnswered: true, Response: *response}, nil
-	})
+	for class, method := range protocol.RelayCalls {
+		method.Handle(server, func(ctx context.Context, request *protocol.RelayRequest) (*protocol.RelayResponse, error) {
+			return r.relayCall(ctx, class, request)
+		})
+	}
+}
+
+func (r *Router) relayCall(ctx context.Context, class transport.Class, request *protocol.RelayRequest) (*protocol.RelayResponse, error) {
+	store := r.GetStore(protocol.NodeID(request.NodeId))
+	if store.isSuspected() {
+		return &protocol.RelayResponse{}, nil
+	}
+	if protocol.RelayOutcomes.IsOffered(ctx) {
+		ctx = protocol.RelayOutcomes.Offer(ctx, protocol.RelayOutcomes.Call)
+	}
+	response, err := CallDirectly(ctx, store, transport.NewOpaqueMethod(request.MethodId, class), new(transport.Payload(request.Request)))
+	if _, isStoreError := errors.AsType[*StoreError](err); isStoreError {
+		return &protocol.RelayResponse{}, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return &protocol.RelayResponse{IsAnswered: true, Response: *response}, nil
 }

@@ -4,27 +4,24 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"time"
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
+	"tessel/internal/timeouts"
 	"tessel/internal/timeutil"
 )
 
 const (
-	// UnavailableTimeout is how long work is retried while none of it is accepted.
-	UnavailableTimeout = 15 * time.Second
-
-	minRetryDelay = 500 * time.Microsecond
-	// The delay doubles up to failoverRetryDelay. After the time of a failover, it grows again as a
+	// retryBackoff doubles up to failoverRetryDelay. After the time of a failover, it grows again as a
 	// fraction of the time since the first failure, so that retries do not prolong an overload.
 	failoverRetryDelay = 100 * time.Millisecond
 	retryDelayDivisor  = 12
-	maxRetryDelay      = 400 * time.Millisecond
 	// gapRefreshTimeout bounds a look-up of work that has no route at all.
 	gapRefreshTimeout = 2 * time.Second
 )
+
+var retryBackoff = timeutil.Backoff{Min: 500 * time.Microsecond, Max: 400 * time.Millisecond}
 
 var (
 	errRejected = errors.New("its replicas have no leader, or are being changed")
@@ -50,18 +47,32 @@ type Retry struct {
 	// Attempt is the number of consecutive attempts that failed, as ChooseStore takes it.
 	Attempt      int
 	firstFailure time.Time
+	// region is the route of the work's first key at the last attempt, or nil.
+	region *Region
+}
+
+// pause waits for delay, or until the route of key is newer than at the last attempt and names a leader. It reports the latter.
+func (r *Retry) pause(ctx context.Context, router *Router, key keys.Key, delay time.Duration) (hasNewRoute bool) {
+	ctx, cancel := context.WithTimeout(ctx, delay)
+	defer cancel()
+	return router.routeChanges.WaitUntil(ctx, func() bool {
+		region := router.Snapshot().Find(key)
+		return region != nil && region != r.region && region.Leader != 0
+	}) == nil
 }
 
 // Wait prepares the next attempt at pending, which is not empty: it backs off, and looks up the
 // routes that are missing or probably stale. cause is the error of the last attempt, or nil after a
-// rejection. Wait returns an *UnavailableError once ctx has ended or UnavailableTimeout has passed.
+// rejection. Wait returns an *UnavailableError once ctx has ended or timeouts.RegionUnavailableTimeout has passed.
 func (r *Retry) Wait(ctx context.Context, router *Router, pending []keys.Span, cause error) error {
 	if r.Attempt == 0 {
 		r.firstFailure = time.Now()
 	} else {
 		// The first retry is immediate, because its rejection usually brought the right route.
-		delay := min(minRetryDelay<<min(r.Attempt, 16), max(failoverRetryDelay, time.Since(r.firstFailure)/retryDelayDivisor), maxRetryDelay)
-		timeutil.Sleep(ctx, delay/2+rand.N(delay/2))
+		delay := min(retryBackoff.GetDelay(r.Attempt), max(failoverRetryDelay, time.Since(r.firstFailure)/retryDelayDivisor))
+		if r.pause(ctx, router, pending[0].Start, timeutil.ApplyJitter(delay)) {
+			r.Attempt = 0 // The next attempt follows the new hint.
+		}
 	}
 	r.Attempt++
 
@@ -71,10 +82,10 @@ func (r *Retry) Wait(ctx context.Context, router *Router, pending []keys.Span, c
 	} else if !router.isWatching.Load() && r.Attempt%(leaderHintAttemptCount+1) == 0 {
 		lookupErr = router.refreshRoutes(ctx, pending, refreshTimeout)
 	}
-	if ctx.Err() != nil {
+	if r.region = router.Snapshot().Find(pending[0].Start); ctx.Err() != nil {
 		return router.NewUnavailableError(pending[0], ctx.Err())
 	}
-	if time.Since(r.firstFailure) < UnavailableTimeout {
+	if time.Since(r.firstFailure) < timeouts.RegionUnavailableTimeout {
 		return nil
 	}
 	if cause == nil {
@@ -112,8 +123,8 @@ func (r *Router) recordWaitReasons(routes []*protocol.RegionRoute) {
 // suspected. It explains a timeout that no rejection preceded.
 func (r *Router) CheckMajority(span keys.Span, cause error) error {
 	for _, region := range r.Snapshot().Cut(span) {
-		if region != nil && !r.HasHealthyMajority(region) {
-			return &UnavailableError{Span: region.Span, Cause: cause}
+		if region != nil && !r.hasHealthyMajority(region) {
+			return r.NewUnavailableError(region.Span, cause)
 		}
 	}
 	return nil
@@ -124,7 +135,7 @@ func (r *Router) CheckMajority(span keys.Span, cause error) error {
 func (r *Router) CheckAllMajorities(cause error) error {
 	suspectedCount := 0
 	for _, store := range r.stores.Range {
-		if !store.(*Store).isHealthy() {
+		if store := store.(*Store); !store.IsGateway() && !store.isHealthy() {
 			suspectedCount++
 		}
 	}

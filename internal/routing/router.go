@@ -30,17 +30,20 @@ type Router struct {
 
 	// snapshot is an immutable clone of table.
 	snapshot atomic.Pointer[Table]
-	// stores maps a protocol.NodeID to its *Store.
+	// stores maps the protocol.NodeID of a store or a gateway to its *Store.
 	stores sync.Map
 	// waitReasons maps a protocol.RegionID to the last RegionRoute.WaitReason since the region had a leader.
 	waitReasons sync.Map
+	// peerAddress is empty unless the router is a gateway's.
+	peerAddress string
 	// isWatching is set once meta pushes route changes, which makes look-ups of known regions useless.
 	isWatching atomic.Bool
 	// detector is nil until UseFailureDetector.
 	detector atomic.Pointer[FailureDetector]
-	// tree is nil until a scan needs it. coordinatorTurn rotates the choice among its candidates.
-	tree            atomic.Pointer[fanOutTree]
-	coordinatorTurn atomic.Uint64
+	// routeChanges fires after each replacement of snapshot.
+	routeChanges syncutil.Broadcast
+	// zones is nil until a scan needs it.
+	zones atomic.Pointer[zoneList]
 	// wideScanSlots is the semaphore of admitScan.
 	wideScanSlots syncutil.Semaphore
 	// hedgeDebt is the cost of the hedges that later requests have not earned back.
@@ -59,8 +62,8 @@ func NewRouter(meta *metaclient.Client, transportClient *transport.Client) *Rout
 	return router
 }
 
-// StartWatch makes the router load the whole routing table and follow its changes, and keep connections
-// to all stores. Gateways do so; stores, which are many and use few routes, do not.
+// StartWatch makes the router load the whole routing table and follow its changes, and keep its
+// connections open. Gateways do so; stores, which are many and use few routes, do not.
 func (r *Router) StartWatch() {
 	r.isWatching.Store(true)
 	r.goroutines.Go(r.keepConnectionsOpen)
@@ -92,7 +95,12 @@ func (r *Router) UseFailureDetector(detector FailureDetector) {
 }
 
 // IsLargeCluster reports whether there are so many stores that most pairs have no connection.
-func (r *Router) IsLargeCluster() bool { return len(*r.meta.GetDirectory()) > r.MaxFanOut/4 }
+func (r *Router) IsLargeCluster() bool {
+	return r.meta.GetStoreCount() > GetSmallClusterLimit(r.MaxFanOut)
+}
+
+// GetSmallClusterLimit returns the number of stores above which a cluster is large.
+func GetSmallClusterLimit(maxFanOut int) int { return maxFanOut / 4 }
 
 // Close cancels the calls in flight and stops the router's goroutines.
 func (r *Router) Close() {
@@ -113,15 +121,17 @@ func (r *Router) UpdateRoutes(routes []*protocol.RegionRoute) {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	var deposedIDs []protocol.NodeID
 	for _, route := range routes {
+		if id := r.table.findDeposedLeader(route); id != 0 && !slices.Contains(deposedIDs, id) {
+			deposedIDs = append(deposedIDs, id)
+		}
 		r.table.Insert(route)
 	}
 	r.snapshot.Store(r.table.Clone())
-	for _, route := range routes {
-		previous, current := snapshot.Find(route.Region.GetStartKey()), r.table.Find(route.Region.GetStartKey())
-		if previous != nil && current != nil && previous.Leader != 0 && current.Leader != 0 && current.Leader != previous.Leader {
-			r.GetStore(previous.Leader).handleLostLeadership()
-		}
+	r.routeChanges.Fire()
+	for _, id := range deposedIDs {
+		r.GetStore(id).handleDeposition()
 	}
 }
 
@@ -131,6 +141,7 @@ func (r *Router) ReplaceRoutes(table *Table) {
 	defer r.mutex.Unlock()
 	r.table = *table
 	r.snapshot.Store(r.table.Clone())
+	r.routeChanges.Fire()
 }
 
 // refreshRoutes looks up the routes of spans at meta. After a failure the cache stays as it is.
@@ -144,4 +155,13 @@ func (r *Router) refreshRoutes(ctx context.Context, spans []keys.Span, timeout t
 	}
 	r.UpdateRoutes(routes)
 	return err
+}
+
+// AcceptRejection learns the routes of a rejection, which may be nil, and returns its spans.
+func (r *Router) AcceptRejection(rejection *protocol.ReadRejection) []keys.Span {
+	if len(rejection.GetSpans()) == 0 {
+		return nil
+	}
+	r.UpdateRoutes(rejection.GetRoutes())
+	return protocol.KeySpans(rejection.GetSpans())
 }

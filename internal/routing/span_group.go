@@ -1,9 +1,7 @@
 package routing
 
 import (
-	"cmp"
 	"context"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -16,10 +14,6 @@ import (
 const (
 	// DefaultMaxFanOut is the number of stores above which a scan goes through coordinators.
 	DefaultMaxFanOut = 64
-	// coordinatorCount stores of each subtree take turns. More would each need connections to all its stores.
-	coordinatorCount = 4
-	// minDelegatedCount is the number of batches from which a coordinator is worth its round trip.
-	minDelegatedCount = 4
 	// maxWideScanCount bounds the scans of many stores that one gateway runs at a time.
 	maxWideScanCount = 2
 	// With concentratedZoneCount zones, each has a replica of every region.
@@ -30,7 +24,7 @@ const (
 
 // SpanGroup is the batches that one request carries.
 type SpanGroup struct {
-	// Store is the store of the only batch, or else the coordinator of all batches.
+	// Store is the store of the only batch, or else the gateway that coordinates all batches.
 	Store   *Store
 	Batches []SpanBatch
 	// Round is shared by the groups that were dispatched together.
@@ -38,7 +32,7 @@ type SpanGroup struct {
 }
 
 // IsDelegated reports whether Store is a coordinator.
-func (g SpanGroup) IsDelegated() bool { return len(g.Batches) > 1 }
+func (g SpanGroup) IsDelegated() bool { return g.Store != g.Batches[0].Store }
 
 // ListSpans returns the spans of all batches, in no particular order.
 func (g SpanGroup) ListSpans() (spans []keys.Span) {
@@ -48,8 +42,8 @@ func (g SpanGroup) ListSpans() (spans []keys.Span) {
 	return spans
 }
 
-// DispatchSpanGroups is DispatchSpans with a fan-out tree. If mayDelegate is set and the spans go to more
-// than MaxFanOut stores, send gets about the square root of the cluster's size in groups.
+// DispatchSpanGroups is DispatchSpans with coordinators. If mayDelegate is set and the spans go to more
+// than MaxFanOut stores of several owners, send gets one group for each owner.
 func (r *Router) DispatchSpanGroups(
 	ctx context.Context, replicaRead protocol.ReplicaRead, spans []keys.Span, mayDelegate bool,
 	send func(context.Context, SpanGroup) (rejected []keys.Span, err error),
@@ -69,16 +63,17 @@ func (r *Router) DispatchSpanGroups(
 			}
 			batches, gaps := grouper.groupSpans(spans)
 			var groups []SpanGroup
-			// A retry goes directly, because the coordinator may be what has failed.
-			if mayDelegate && attempt == 0 && len(batches) > r.MaxFanOut {
-				groups = r.delegateBatches(batches)
-			} else {
+			// A retry has no coordinator, because the coordinator may be what has failed.
+			if mayDelegate && attempt == 0 && len(batches) > r.MaxFanOut && r.CountGateways() > 1 {
+				groups = r.delegateBatches(batches, nil)
+			}
+			if groups == nil {
 				groups = appendDirectGroups(nil, batches)
 			}
 			round := NewRound(len(groups))
 			switch {
 			case round != nil:
-				round.onMedian = releaseSlot
+				round.onMedian, round.isDelegated = releaseSlot, groups[0].IsDelegated()
 			case firstRound != nil:
 				round = firstRound.newRetryRound()
 			default:
@@ -135,8 +130,9 @@ func (r *Router) chooseZone(spans []keys.Span) string {
 	if size == 0 || size > uint64(len(*r.meta.GetDirectory()))*maxConcentratedBytes {
 		return ""
 	}
-	if zones := r.getTree().zones; len(zones) == concentratedZoneCount {
-		return zones[rand.N(len(zones))]
+	// With three stores on a machine, placement puts the leaders on a third of the stores, in all zones.
+	if zones := r.listZones(); len(zones.names) == concentratedZoneCount && zones.storesPerMachine < concentratedZoneCount {
+		return zones.names[rand.N(len(zones.names))]
 	}
 	return ""
 }
@@ -148,45 +144,27 @@ func appendDirectGroups(groups []SpanGroup, batches []SpanBatch) []SpanGroup {
 	return groups
 }
 
-func (r *Router) delegateBatches(batches []SpanBatch) (groups []SpanGroup) {
-	tree := r.getTree()
-	subtrees := make([][]SpanBatch, len(tree.coordinators))
+// delegateBatches groups the batches by the first responsive gateway, other than excluded, that their stores
+// prefer. It returns nil if a store has none.
+func (r *Router) delegateBatches(batches []SpanBatch, excluded *Store) (groups []SpanGroup) {
+	indexes := map[*Store]int{}
 	for _, batch := range batches {
-		index := tree.findSubtree(batch.Store.ID)
-		subtrees[index] = append(subtrees[index], batch)
-	}
-	turn := r.coordinatorTurn.Add(1)
-	for index, members := range subtrees {
-		coordinator := chooseCoordinator(tree.coordinators[index], turn, nil)
-		// A coordinator of all batches would have no peer to be compared with, and could not be hedged.
-		if coordinator == nil || len(members) < max(min(minDelegatedCount, r.MaxFanOut), 2) || len(members) == len(batches) {
-			groups = appendDirectGroups(groups, members)
-		} else {
-			groups = append(groups, SpanGroup{Store: coordinator, Batches: members})
+		owner := batch.Store.findGateway(func(gateway *Store) bool { return gateway != excluded && gateway.isResponsive() })
+		if owner == nil {
+			return nil
 		}
+		if _, isKnown := indexes[owner]; !isKnown {
+			indexes[owner], groups = len(groups), append(groups, SpanGroup{Store: owner})
+		}
+		groups[indexes[owner]].Batches = append(groups[indexes[owner]].Batches, batch)
 	}
 	return groups
-}
-
-// chooseCoordinator returns a responsive candidate other than excluded, or nil.
-func chooseCoordinator(candidates []*Store, turn uint64, excluded *Store) *Store {
-	for i := range uint64(len(candidates)) {
-		if store := candidates[(turn+i)%uint64(len(candidates))]; store != excluded && store.isResponsive() {
-			return store
-		}
-	}
-	return nil
 }
 
 // FindAlternative returns groups that cover the spans of group without a request to its Store, or nil.
 func (r *Router) FindAlternative(group SpanGroup, replicaRead protocol.ReplicaRead) []SpanGroup {
 	if group.IsDelegated() {
-		tree := r.getTree()
-		candidates := tree.coordinators[tree.findSubtree(group.Store.ID)]
-		if other := chooseCoordinator(candidates, r.coordinatorTurn.Load(), group.Store); other != nil {
-			return []SpanGroup{{Store: other, Batches: group.Batches}}
-		}
-		return nil
+		return r.delegateBatches(group.Batches, group.Store)
 	}
 	batches, gaps := (&spanGrouper{router: r, replicaRead: replicaRead, excluded: group.Store}).groupSpans(group.Batches[0].Spans)
 	if len(gaps) > 0 || slices.ContainsFunc(batches, func(batch SpanBatch) bool { return batch.Store == group.Store }) {
@@ -195,41 +173,30 @@ func (r *Router) FindAlternative(group SpanGroup, replicaRead protocol.ReplicaRe
 	return appendDirectGroups(nil, batches)
 }
 
-// fanOutTree divides the stores into subtrees by their random IDs. All gateways derive the same tree, and
-// it rarely changes, so the connections from a coordinator to its subtree are few and stay open.
-type fanOutTree struct {
+// zoneList has the zones of the live stores of a directory.
+type zoneList struct {
 	directory *metaclient.Directory
-	// coordinators has the candidates of each subtree. It is not empty.
-	coordinators [][]*Store
-	// zones are those of the live stores.
-	zones []string
+	names     []string
+	// storesPerMachine is the rounded mean.
+	storesPerMachine int
 }
 
-func (t *fanOutTree) findSubtree(id protocol.NodeID) int {
-	return int(uint64(id) % uint64(len(t.coordinators)))
-}
-
-func (r *Router) getTree() *fanOutTree {
+func (r *Router) listZones() *zoneList {
 	directory := r.meta.GetDirectory()
-	if tree := r.tree.Load(); tree != nil && tree.directory == directory {
-		return tree
+	if zones := r.zones.Load(); zones != nil && zones.directory == directory {
+		return zones
 	}
-	var stores []*protocol.Node
+	zones := &zoneList{directory: directory}
+	machines, storeCount := map[string]bool{}, 0
 	for _, node := range *directory {
-		if !node.IsReplaced {
-			stores = append(stores, node)
+		if !node.IsLive || node.IsReplaced {
+			continue
+		}
+		if machines[node.GetMachineName()], storeCount = true, storeCount+1; !slices.Contains(zones.names, node.Zone) {
+			zones.names = append(zones.names, node.Zone)
 		}
 	}
-	slices.SortFunc(stores, func(a, b *protocol.Node) int { return cmp.Compare(a.NodeId, b.NodeId) })
-	tree := &fanOutTree{directory: directory, coordinators: make([][]*Store, max(int(math.Sqrt(float64(len(stores)))), 2))}
-	for _, node := range stores {
-		if node.IsLive && !slices.Contains(tree.zones, node.Zone) {
-			tree.zones = append(tree.zones, node.Zone)
-		}
-		if candidates := &tree.coordinators[tree.findSubtree(node.ID())]; node.IsLive && len(*candidates) < coordinatorCount {
-			*candidates = append(*candidates, r.GetStore(node.ID()))
-		}
-	}
-	r.tree.Store(tree)
-	return tree
+	zones.storesPerMachine = (2*storeCount + len(machines)) / max(2*len(machines), 1)
+	r.zones.Store(zones)
+	return zones
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -39,7 +40,9 @@ type Store struct {
 	ID protocol.NodeID
 
 	router *Router
-	scope  atomic.Pointer[callScope]
+	// gateway is nil for a store.
+	gateway atomic.Pointer[protocol.Node]
+	scope   atomic.Pointer[callScope]
 	// hasFailed is set from a failed call or ping until the next answered ping.
 	hasFailed atomic.Bool
 	// isAwaited is set by work that needs the store while hasFailed is set, and cleared by the next ping.
@@ -49,13 +52,18 @@ type Store struct {
 	hasResponded atomic.Bool
 	isPinging    atomic.Bool
 	pingState    pingState
-	// cancelOverduePing is nil unless the store has been silent for overdueIntervalCount intervals of a ping.
-	cancelOverduePing atomic.Pointer[context.CancelFunc]
 	// relays, if not nil, forward the messages while the store has failed or is suspected.
 	relays           atomic.Pointer[relayList]
 	relayFailureTime atomic.Pointer[time.Time]
+	// overduePing cancels a ping that has been silent for timeouts.DeposedStoreSilenceIntervalCount, and is otherwise nil.
+	overduePing atomic.Pointer[context.CancelFunc]
+	// relayScope is that of the relayed calls.
+	relayScope atomic.Pointer[callScope]
 	// avoidance is nil until the store has been slow.
 	avoidance atomic.Pointer[avoidance]
+	// deliveryMutex guards deliveries, the latest window, and the retries of all windows.
+	deliveryMutex sync.Mutex
+	deliveries    *deliveryWindow
 }
 
 // GetStore returns the store with the ID.
@@ -64,9 +72,20 @@ func (r *Router) GetStore(id protocol.NodeID) *Store {
 	if !ok {
 		store := &Store{ID: id, router: r}
 		store.scope.Store(r.newCallScope())
+		store.relayScope.Store(r.newCallScope())
 		value, _ = r.stores.LoadOrStore(id, store)
 	}
 	return value.(*Store)
+}
+
+func (s *Store) resolveAddress() (address string, ok bool) {
+	if address, ok = s.router.meta.ResolveStore(s.ID); ok {
+		return address, true
+	}
+	if s.gateway.Load() == nil {
+		s.gateway.CompareAndSwap(nil, s.router.findGatewayNode(s.ID))
+	}
+	return s.gateway.Load().GetPeerAddress(), s.gateway.Load() != nil
 }
 
 // ListHealthyStores returns the stores that neither this router nor meta suspects.
@@ -92,13 +111,29 @@ func Call[Request, Response any](
 	if relays := store.getRelays(); relays != nil {
 		return callThroughRelays(ctx, store, relays, method, request)
 	}
-	return callDirectly(ctx, store, method, request)
+	return callThroughOwner(ctx, store, method, request)
 }
 
-func callDirectly[Request, Response any](
+// callThroughOwner leaves the monitoring of the store to its owner.
+func callThroughOwner[Request, Response any](
 	ctx context.Context, store *Store, method transport.Method[Request, Response], request *Request,
 ) (*Response, error) {
-	address, ok := store.router.meta.ResolveStore(store.ID)
+	owner := store.FindForwarder()
+	if owner == nil || store.hasFailed.Load() {
+		return CallDirectly(ctx, store, method, request)
+	}
+	response, err := forwardCall(ctx, store, owner, method, request)
+	if errors.Is(err, errRelayFailed) {
+		store.hasFailed.Store(true)
+	}
+	return response, err
+}
+
+// CallDirectly is Call for a gateway that acts as the store's owner.
+func CallDirectly[Request, Response any](
+	ctx context.Context, store *Store, method transport.Method[Request, Response], request *Request,
+) (*Response, error) {
+	address, ok := store.resolveAddress()
 	if !ok {
 		return nil, &StoreError{NodeID: store.ID, Cause: errNoAddress}
 	}
@@ -131,7 +166,10 @@ func callDirectly[Request, Response any](
 	return nil, &StoreError{NodeID: store.ID, Cause: err}
 }
 
-// Send queues a one-way message for store. It may be lost.
+// IsCalledDirectly reports whether calls to the store pass through no other node, so that Send reaches it too.
+func (s *Store) IsCalledDirectly() bool { return !s.hasFailed.Load() && s.FindForwarder() == nil }
+
+// Send queues a one-way message on a direct connection. It may be lost.
 func Send[Message any](store *Store, stream transport.Stream[Message], message *Message) {
 	if relays := store.getRelays(); relays == nil {
 		sendDirectly(store, stream, message)
@@ -141,18 +179,18 @@ func Send[Message any](store *Store, stream transport.Stream[Message], message *
 }
 
 func sendDirectly[Message any](store *Store, stream transport.Stream[Message], message *Message) {
-	if address, ok := store.router.meta.ResolveStore(store.ID); ok {
+	if address, ok := store.resolveAddress(); ok {
 		stream.ToNode(uint64(store.ID)).Send(store.router.transport, address, message)
 	}
 }
 
 // isReachable reports whether a call to the store has a chance to succeed.
 func (s *Store) isReachable() bool {
-	_, hasAddress := s.router.meta.ResolveStore(s.ID)
+	_, hasAddress := s.resolveAddress()
 	return hasAddress && !s.hasFailed.Load()
 }
 
 // isHealthy reports whether neither this router nor meta suspects the store.
 func (s *Store) isHealthy() bool {
-	return !s.hasFailed.Load() && s.router.meta.FindStore(s.ID).GetIsLive()
+	return !s.hasFailed.Load() && (s.IsGateway() || s.router.meta.FindStore(s.ID).GetIsLive())
 }

@@ -9,13 +9,10 @@ import (
 )
 
 const (
-	// A request is a straggler after stragglerFactor times its round's median duration, plus stragglerMargin.
+	// A request is a straggler after stragglerFactor times its round's median duration, plus StragglerMargin.
 	stragglerFactor = 2
-	stragglerMargin = 60 * time.Millisecond
+	StragglerMargin = 60 * time.Millisecond
 
-	// Reads avoid a slow store for minAvoidance, and twice as long each time that it is still slow afterwards.
-	minAvoidance = 250 * time.Millisecond
-	maxAvoidance = 32 * time.Second
 	// recurrenceMargin is added to the last avoidance to give the time within which a store counts as still slow.
 	recurrenceMargin = time.Second
 
@@ -23,6 +20,9 @@ const (
 	hedgeCost    = 20
 	maxHedgeDebt = 10 * hedgeCost
 )
+
+// avoidanceBackoff is how long reads avoid a slow store. It doubles each time that the store is still slow afterwards.
+var avoidanceBackoff = timeutil.Backoff{Min: 250 * time.Millisecond, Max: 32 * time.Second}
 
 // Round is a set of similar requests that start together. It is safe for concurrent use.
 type Round struct {
@@ -32,6 +32,8 @@ type Round struct {
 	// hasLimit is closed once limit is set.
 	hasLimit chan struct{}
 	limit    time.Duration
+	// isDelegated doubles the limit, so that the coordinators' own hedges come first.
+	isDelegated bool
 	// onMedian, if not nil, is called then.
 	onMedian func()
 	// reference is the round whose limit applies: this one, or the one that it retries.
@@ -53,13 +55,12 @@ func (r *Round) newRetryRound() *Round {
 	return &Round{start: time.Now(), requestCount: 1, hasLimit: make(chan struct{}), reference: r}
 }
 
-// CountUnanswered returns the number of requests without a response.
-func (r *Round) CountUnanswered() int { return int(r.requestCount - r.responseCount.Load()) }
-
 // RecordResponse is called at most once for each request.
 func (r *Round) RecordResponse() {
 	if r.responseCount.Add(1) == (r.requestCount+1)/2 {
-		r.limit = stragglerFactor*time.Since(r.start) + stragglerMargin
+		if r.limit = stragglerFactor*time.Since(r.start) + StragglerMargin; r.isDelegated {
+			r.limit *= 2
+		}
 		close(r.hasLimit)
 		if r.onMedian != nil {
 			r.onMedian()
@@ -86,18 +87,18 @@ func (r *Round) WaitForStragglers(ctx context.Context, getLastBusyTime func() ti
 	}
 }
 
-// EarnHedgeCredit is called for requests that could be hedged.
-func (r *Router) EarnHedgeCredit(requestCount int) {
-	if debt := r.hedgeDebt.Load(); debt > 0 {
-		r.hedgeDebt.Add(-min(debt, int64(requestCount)))
+// earnHedgeCredit is called for a request that could be hedged.
+func (r *Router) earnHedgeCredit() {
+	if r.hedgeDebt.Load() > 0 {
+		r.hedgeDebt.Add(-1)
 	}
 }
 
-// SpendHedgeCredit reports whether requestCount stragglers may be sent to other stores.
-func (r *Router) SpendHedgeCredit(requestCount int) bool {
+// spendHedgeCredit reports whether a straggler may be sent to other stores.
+func (r *Router) spendHedgeCredit() bool {
 	isAllowed := r.hedgeDebt.Load() < maxHedgeDebt
 	if isAllowed {
-		r.hedgeDebt.Add(int64(requestCount) * hedgeCost)
+		r.hedgeDebt.Add(hedgeCost)
 	}
 	return isAllowed
 }
@@ -110,11 +111,11 @@ type avoidance struct {
 
 // MarkSlow makes reads prefer other replicas for a while.
 func (s *Store) MarkSlow() {
-	now, duration := time.Now(), minAvoidance
+	now, duration := time.Now(), avoidanceBackoff.Min
 	if last := s.avoidance.Load(); last != nil && now.Before(last.end) {
 		return
 	} else if last != nil && now.Sub(last.end) < last.duration+recurrenceMargin {
-		duration = min(2*last.duration, maxAvoidance)
+		duration = avoidanceBackoff.GetNextDelay(last.duration)
 	}
 	s.avoidance.Store(&avoidance{end: now.Add(duration), duration: duration})
 }

@@ -100,6 +100,16 @@ func (t *Table) Find(key keys.Key) *Region {
 	return found
 }
 
+// findDeposedLeader returns the cached leader of the route's region if route names another in a later term, and otherwise 0.
+func (t *Table) findDeposedLeader(route *protocol.RegionRoute) protocol.NodeID {
+	known := t.FindEndingAt(route.GetRegion().GetEndKey())
+	if known == nil || known.ID != route.GetRegion().ID() || route.GetLeaderTerm() <= known.Route.GetLeaderTerm() ||
+		route.GetLeaderNodeId() == 0 || protocol.NodeID(route.GetLeaderNodeId()) == known.Leader {
+		return 0
+	}
+	return known.Leader
+}
+
 // CountRegions returns about the number of regions that overlap span, in logarithmic time.
 func (t *Table) CountRegions(span keys.Span) int {
 	countEndsUpTo := func(key keys.Key) int {

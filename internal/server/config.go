@@ -17,7 +17,6 @@ import (
 	"tessel/internal/replication"
 	"tessel/internal/storage"
 	"tessel/internal/transport"
-	"tessel/internal/txn"
 )
 
 // Defaults and limits of Config.
@@ -114,8 +113,6 @@ type Config struct {
 	MirrorSubdirectory string
 	// Hooks lets a simulation stall the disk of a meta node or store, or pause it.
 	Hooks storage.Hooks
-	// GroupLimits lets a simulation with a few stores reach the commit paths of a large cluster.
-	GroupLimits txn.GroupLimits
 	// SegmentMemoryLimit, if not 0, replaces the share of MemoryLimit that a store's column segments get.
 	SegmentMemoryLimit int64
 	// Logger defaults to slog.Default.

@@ -41,6 +41,7 @@ func startGateway(ctx context.Context, node *node) error {
 	if node.description.PeerAddress, err = node.findPeerAddress(ctx); err != nil {
 		return err
 	}
+	router.ServeAsOwner(peerServer, node.description.PeerAddress)
 	router.StartWatch()
 	member, err := membership.Open(node.description, nil, node.meta, config.Logger)
 	if err != nil {
@@ -70,7 +71,7 @@ func startGateway(ctx context.Context, node *node) error {
 		throttle = admission.NewThrottle(exec.GetMaxWorkerCount())
 	}
 	return gateway.Serve(ctx, gateway.Config{
-		Shutdown: pgwire.Shutdown{Start: stopping, Delay: config.ShutdownDelay}, FS: config.FS, GroupLimits: config.GroupLimits,
+		Shutdown: pgwire.Shutdown{Start: stopping, Delay: config.ShutdownDelay}, FS: config.FS, Server: peerServer, Scheduler: node.startScheduler(),
 		SpillDirectory: spillDirectory, Credentials: config.Credentials, AllowsCommitFaults: config.AllowsCommitFaults,
 		AdminHandlers: &node.adminHandlers, Version: config.Version, Node: node.description, SlowQueryThreshold: config.SlowQueryThreshold,
 		Meta: node.meta, Router: router, MemoryLimit: node.getDivisibleMemory(), Throttle: throttle, Logger: config.Logger, Registerer: node.registry,

@@ -32,7 +32,7 @@ func (c *Cluster) NewClient(host string) *Client {
 	client.Meta = metaclient.New(client.Transport, c.metaAddresses)
 	client.Router = routing.NewRouter(client.Meta, client.Transport)
 	client.Router.StartWatch()
-	client.Transactions = txn.NewClient(client.Meta, client.Router, c.options.GroupLimits, c.logger.With("node", host), nil)
+	client.Transactions = txn.NewClient(client.Meta, client.Router, c.logger.With("node", host), nil)
 	for _, cleanup := range []func(){client.Transport.Close, client.Meta.Close, client.Router.Close, client.Transactions.Close} {
 		c.t.Cleanup(cleanup)
 	}

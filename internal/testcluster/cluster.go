@@ -33,7 +33,6 @@ import (
 	"tessel/internal/server"
 	"tessel/internal/storage"
 	"tessel/internal/transport/memnet"
-	"tessel/internal/txn"
 )
 
 const (
@@ -55,7 +54,6 @@ type Options struct {
 	MaxFanOut               int
 	SnapshotChunkSize       int
 	AllowsCommitFaults      bool
-	GroupLimits             txn.GroupLimits
 	// ShutdownTimeout, if not 0, makes Stop and Restart graceful. A crash never is.
 	ShutdownTimeout time.Duration
 	// BackupVolume, if not nil, is shared by all nodes and survives their crashes.
@@ -156,7 +154,7 @@ func (c *Cluster) addNode(role string, run func(context.Context, server.Config) 
 		Name: name, DataDir: "/data", Listen: name + nodePort, SQLListen: name + nodePort, Join: c.metaAddresses,
 		MemoryLimit: 256 << 20, MaxFanOut: c.options.MaxFanOut, RegionSize: c.options.RegionSize, Retention: c.options.Retention,
 		StoreDownTime: c.options.StoreDownTime, InitialStoreCount: c.options.StoreCount, ShutdownTimeout: c.options.ShutdownTimeout,
-		Logger: c.logger.With("node", name), IsInsecure: true, AllowsCommitFaults: c.options.AllowsCommitFaults, GroupLimits: c.options.GroupLimits,
+		Logger: c.logger.With("node", name), IsInsecure: true, AllowsCommitFaults: c.options.AllowsCommitFaults,
 	}}
 	if c.options.ZoneCount > 0 {
 		added.config.Zone = fmt.Sprintf("zone-%d", index%c.options.ZoneCount+1)

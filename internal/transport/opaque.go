@@ -33,7 +33,9 @@ func (m Method[Request, Response]) EncodeRequest(request *Request) (id uint32, p
 }
 
 // NewOpaqueStream is NewOpaqueMethod for an ID from EncodeMessage.
-func NewOpaqueStream(id uint32) Stream[Payload] { return Stream[Payload](NewOpaqueMethod(id, ClassDefault)) }
+func NewOpaqueStream(id uint32) Stream[Payload] {
+	return Stream[Payload](NewOpaqueMethod(id, ClassDefault))
+}
 
 // EncodeMessage returns what another node needs to send value.
 func (s Stream[Message]) EncodeMessage(value *Message) (id uint32, payload Payload, err error) {

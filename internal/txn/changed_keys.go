@@ -54,7 +54,7 @@ func (c *Client) sendChangedKeys(ctx context.Context, span keys.Span, afterTS, r
 			return nil, &SnapshotTooOldError{Timestamp: afterTS}
 		}
 		pages <- response.GetRows()
-		return c.acceptRejection(response.GetRejection()), nil
+		return c.router.AcceptRejection(response.GetRejection()), nil
 	})
 }
 

@@ -3,8 +3,6 @@ package txn
 import (
 	"context"
 	"log/slog"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -12,61 +10,56 @@ import (
 
 	"tessel/internal/keys"
 	"tessel/internal/metaclient"
-	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
+	"tessel/internal/transport"
+	"tessel/internal/txn/batch"
+	"tessel/internal/txn/command"
+	"tessel/internal/txn/commit"
+	"tessel/internal/txn/outcome"
 )
 
 const toLeader = protocol.ReplicaRead_REPLICA_READ_LEADER
 
-// Client starts transactions and resolves locks. It is safe for concurrent use.
+// Client starts transactions. It is safe for concurrent use.
 type Client struct {
-	meta    *metaclient.Client
-	router  *routing.Router
-	logger  *slog.Logger
-	metrics metrics
-	limits  GroupLimits
+	// Outcomes finds the outcomes of the transactions whose locks the node meets.
+	Outcomes *outcome.Finder
 
-	outcomes    outcomeCache
-	secondaries chan secondaryLocks
-	deferred    *deferredResolutions
-
-	commits        *commitPipeline
-	stalledRegions *stalledRegions
-	// probes has the running calls of probeRegion.
-	probes singleflight.Group
-	// committingCount is the number of members in the running batches.
-	committingCount atomic.Int64
-
+	meta     *metaclient.Client
+	router   *routing.Router
+	commits  *commit.Coordinator
+	batches  *batch.Queue
+	keyWaits singleflight.Group
 	// ctx ends at Close.
-	ctx        context.Context
-	cancel     context.CancelFunc
-	goroutines sync.WaitGroup
+	ctx context.Context
 }
 
 // NewClient returns a client, which must be closed before meta and router. registerer may be nil.
-func NewClient(meta *metaclient.Client, router *routing.Router, limits GroupLimits, logger *slog.Logger, registerer prometheus.Registerer) *Client {
-	client := &Client{
-		meta:           meta,
-		router:         router,
-		logger:         logger,
-		metrics:        newMetrics(registerer),
-		secondaries:    make(chan secondaryLocks, maxQueuedSecondaryCount),
-		deferred:       newDeferredResolutions(),
-		stalledRegions: newStalledRegions(),
-		limits:         limits.applyDefaults(),
-	}
-	client.ctx, client.cancel = context.WithCancel(context.Background())
-	client.goroutines.Go(client.resolveSecondaries)
-	client.goroutines.Go(func() { client.deferred.run(client.ctx) })
-	client.commits = client.startCommitPipeline()
-	return client
+func NewClient(meta *metaclient.Client, router *routing.Router, logger *slog.Logger, registerer prometheus.Registerer) *Client {
+	commits := commit.NewCoordinator(meta, router, logger, registerer)
+	return &Client{Outcomes: commits.Outcomes, meta: meta, router: router, commits: commits, batches: batch.NewQueue(commits), ctx: commits.Context()}
 }
 
 // Close stops the background work. The stores' sweepers resolve the locks that it leaves.
-func (c *Client) Close() {
-	c.cancel()
-	c.goroutines.Wait()
+func (c *Client) Close() { c.commits.Close() }
+
+// ServeAsOwner makes a gateway's server forward the batches of other gateways, and answer for outcomes. It must precede all other calls.
+func (c *Client) ServeAsOwner(server *transport.Server, gatewayID protocol.NodeID) {
+	c.Outcomes.Serve(server, gatewayID)
+	c.commits.Links.Serve(server)
+}
+
+// FindCommit is that of the client's commit.Coordinator.
+func (c *Client) FindCommit(startTS protocol.Timestamp) (processID uint32, isFound bool) {
+	return c.commits.FindCommit(startTS)
+}
+
+// AddQueuedOutcomes returns hints with the outcomes that this gateway has yet to send to store. hints may be nil.
+func (c *Client) AddQueuedOutcomes(hints *protocol.OutcomeHints, store *routing.Store) *protocol.OutcomeHints {
+	return &protocol.OutcomeHints{
+		PendingStartTimestamps: hints.GetPendingStartTimestamps(), Outcomes: append(c.commits.Links.ListQueuedOutcomes(store), hints.GetOutcomes()...),
+	}
 }
 
 // Begin starts a transaction that sees every write acknowledged before the call.
@@ -120,37 +113,18 @@ func (c *Client) BeginInPast(ctx context.Context, readTS protocol.Timestamp) (*T
 	return transaction, nil
 }
 
-// BeginRerun starts the next attempt of a transaction that failed with conflict. It first waits until
-// the older reruns on the contended key have finished, and the attempt keeps the first one's priority.
-// So every transaction on a contended key commits after a bounded number of others. See also span_reservation.go.
-func (c *Client) BeginRerun(ctx context.Context, conflict *ConflictError) (transaction *Transaction, err error) {
-	if conflict.Key != nil && conflict.status != mvcc.StatusMissingRow {
-		request := &protocol.ReserveRequest{Key: conflict.Key, Priority: uint64(conflict.priority)}
-		err := routing.DispatchKeys(ctx, c.router, toLeader, []keys.Key{conflict.Key}, getKey,
-			func(ctx context.Context, batch routing.KeyBatch[keys.Key]) ([]keys.Key, error) {
-				_, err := routing.Call(ctx, batch.Store, protocol.StoreReserve, request)
-				return nil, err
-			})
-		if err != nil {
-			return nil, err
-		}
-	}
-	var reservation *spanReservation
-	if !conflict.reservation.spans.IsEmpty() {
-		reservation, err = c.reserveSpans(ctx, conflict.reservation, conflict.priority)
-	}
-	if err == nil {
-		transaction, err = c.Begin(ctx)
-	}
-	if err != nil {
-		reservation.release()
-		return nil, err
-	}
-	transaction.reservation, transaction.reservedSpans = reservation, conflict.reservation.spans
-	if conflict.priority != 0 {
-		transaction.priority, transaction.abortedStartTimestamps = conflict.priority, conflict.abortedStartTimestamps
-	}
-	return transaction, nil
+// ResolveLocks applies resolutions in the region of key, and returns the span of that region.
+func (c *Client) ResolveLocks(ctx context.Context, key keys.Key, resolutions []*protocol.Resolution) (regionSpan keys.Span, err error) {
+	err = command.Sender[keys.Key]{
+		Method: protocol.StoreWriteBulk,
+		GetKey: getKey,
+		Build:  func(*routing.Region, []keys.Key) *protocol.Command { return command.NewResolve(resolutions...) },
+		Accept: func(region *routing.Region, _ []keys.Key, _ *protocol.CommandResult) error {
+			regionSpan = region.Span
+			return nil
+		},
+	}.Send(ctx, c.commits.Commands, []keys.Key{key})
+	return regionSpan, err
 }
 
 func getKey(key keys.Key) keys.Key { return key }

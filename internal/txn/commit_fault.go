@@ -21,7 +21,7 @@ const (
 var ErrAbandoned = errors.New("the commit was abandoned before its primary key, as tessel.commit_fault requests")
 
 // CommitFault makes a commit behave like that of a slow or failed gateway, to test readers and
-// sweepers. The zero value changes nothing. A transaction with a fault joins no commit group.
+// sweepers. The zero value changes nothing. A transaction with a fault joins no batch.
 type CommitFault struct {
 	// Pause is how long the transaction holds and extends its locks before it commits the primary key.
 	Pause       time.Duration

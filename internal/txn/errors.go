@@ -7,6 +7,7 @@ import (
 	"tessel/internal/keys"
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
+	"tessel/internal/txn/commit"
 )
 
 var (
@@ -20,15 +21,21 @@ var (
 type ConflictError struct {
 	// Key is the contended key, or nil if the transaction was rolled back because its locks had expired.
 	Key keys.Key
+	// IsSole is set if the commit has found all other keys valid.
+	IsSole bool
 
-	priority protocol.Timestamp
-	status   mvcc.Status
-	// abortedStartTimestamps is that of the next attempt.
-	abortedStartTimestamps []uint64
-	reservation            reservationPlan
+	priority  protocol.Timestamp
+	processID uint32
+	status    mvcc.Status
+	// earlierOutcomes is that of the next attempt.
+	earlierOutcomes []*protocol.Resolution
+	reservation     reservationPlan
 }
 
 func (e *ConflictError) Error() string {
+	if e.Key == nil && e.status == mvcc.StatusRowLocked {
+		return "a row lock of the transaction was lost with its region's leader, by a stall of the gateway, or to a lock of its table"
+	}
 	if e.Key == nil {
 		return "the transaction was rolled back because its locks expired before it could commit"
 	}
@@ -38,9 +45,17 @@ func (e *ConflictError) Error() string {
 	return "a concurrent transaction has written or locked key " + keys.Format(e.Key)
 }
 
+// IsRowLocked reports whether another transaction's row lock has refused the write of Key.
+func (e *ConflictError) IsRowLocked() bool { return e.Key != nil && e.status == mvcc.StatusRowLocked }
+
+// HasFailedGuard reports whether the guard of an increment is false on a committed version of Key.
+func (e *ConflictError) HasFailedGuard() bool { return e.status == mvcc.StatusGuardFailed }
+
 // DuplicateKeyError reports an Insert of a key that has a row.
 type DuplicateKeyError struct {
 	Key keys.Key
+	// IsSole is set if the commit has found all other keys valid.
+	IsSole bool
 
 	// writer and mutations are set by Commit, for ListDuplicateKeys.
 	writer    attempt
@@ -61,15 +76,8 @@ func (e *DiskFullError) Error() string {
 	return "cannot write the row: the disk of one of its stores is nearly full"
 }
 
-// UnknownOutcomeError reports a transaction that may or may not have committed. It does not unwrap,
-// so that its cause cannot pass for an error that means "not committed".
-type UnknownOutcomeError struct {
-	Cause error
-}
-
-func (e *UnknownOutcomeError) Error() string {
-	return fmt.Sprintf("the outcome of the commit is unknown: %v", e.Cause)
-}
+// UnknownOutcomeError reports a transaction that may or may not have committed.
+type UnknownOutcomeError = commit.UnknownOutcomeError
 
 // HideUnknownOutcome replaces an *UnknownOutcomeError by its cause. It is for an auxiliary transaction,
 // whose outcome says nothing about the client's.
@@ -81,13 +89,7 @@ func HideUnknownOutcome(err error) error {
 }
 
 // SnapshotTooOldError reports a timestamp whose versions may have been garbage collected.
-type SnapshotTooOldError struct {
-	Timestamp protocol.Timestamp
-}
-
-func (e *SnapshotTooOldError) Error() string {
-	return fmt.Sprintf("snapshot too old: timestamp %d is below the GC safe point", e.Timestamp)
-}
+type SnapshotTooOldError = commit.SnapshotTooOldError
 
 // TooLargeError reports a key, a row or a transaction above its size limit.
 type TooLargeError struct {
@@ -98,4 +100,28 @@ type TooLargeError struct {
 
 func (e *TooLargeError) Error() string {
 	return fmt.Sprintf("the %s has %d bytes, above the limit of %d bytes", e.Subject, e.SizeBytes, e.LimitBytes)
+}
+
+// convertFailure turns a *commit.KeyFailure into the error that Commit returns for it, and keeps other errors.
+func (t *Transaction) convertFailure(err error) error {
+	failure, isFailure := errors.AsType[*commit.KeyFailure](err)
+	switch {
+	case !isFailure:
+		return err
+	case failure.IsConflict(), failure.Status == mvcc.StatusMissingRow, failure.Status == mvcc.StatusOverflow,
+		failure.Status == mvcc.StatusRowLocked, failure.Status == mvcc.StatusGuardFailed, failure.Status == mvcc.StatusContended:
+		return &ConflictError{
+			Key: failure.Key, IsSole: failure.IsSole, priority: t.priority, processID: t.ProcessID, status: failure.Status, earlierOutcomes: t.earlierOutcomes,
+		}
+	case failure.Status == mvcc.StatusDuplicateKey:
+		return &DuplicateKeyError{Key: failure.Key, IsSole: failure.IsSole}
+	case failure.Status == mvcc.StatusDiskFull:
+		return &DiskFullError{Key: failure.Key}
+	case failure.Status == mvcc.StatusOutOfMemory:
+		return ErrStoreOutOfMemory
+	case failure.Status == mvcc.StatusBelowSafePoint:
+		return &SnapshotTooOldError{Timestamp: t.startTS}
+	default:
+		return err
+	}
 }

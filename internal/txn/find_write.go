@@ -28,7 +28,7 @@ func (c *Client) findWrite(ctx context.Context, spans []keys.Span, readTS, after
 		if response.GetIsFound() {
 			isFound.Store(true)
 		}
-		return c.acceptRejection(response.GetRejection()), err
+		return c.router.AcceptRejection(response.GetRejection()), err
 	})
 	return isFound.Load(), err
 }

@@ -49,7 +49,7 @@ func (c *Client) sendLockPages(ctx context.Context, method lockMethod, span keys
 		if len(locks) > 0 {
 			pages <- locks
 		}
-		return c.acceptRejection(response.GetRejection()), nil
+		return c.router.AcceptRejection(response.GetRejection()), nil
 	})
 }
 

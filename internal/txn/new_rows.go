@@ -108,7 +108,7 @@ func (t *Transaction) skipNewRows(ctx context.Context, conflict *ConflictError, 
 		return attempt{}, conflict
 	}
 	next := t.attempt
-	next.abortedStartTimestamps = conflict.abortedStartTimestamps
+	next.earlierOutcomes = conflict.earlierOutcomes
 	writer := next
 	if err := t.client.renewAttempt(ctx, &next); err != nil {
 		return attempt{}, err

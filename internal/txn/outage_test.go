@@ -14,6 +14,7 @@ import (
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
 	"tessel/internal/testcluster"
+	"tessel/internal/timeouts"
 	"tessel/internal/txn"
 	"tessel/internal/txn/txntest"
 )
@@ -78,7 +79,7 @@ func assertCommitIsUnavailable(f *txntest.Fixture, plan outagePlan, transaction 
 	if unavailable, isUnavailable := errors.AsType[*routing.UnavailableError](err); assert.True(f.T, isUnavailable, err) {
 		assert.True(f.T, unavailable.Span.ContainsKey(txntest.EncodeKey(plan.lostRow)), err)
 	}
-	assert.WithinRange(f.T, time.Now(), start.Add(routing.UnavailableTimeout), start.Add(routing.UnavailableTimeout+3*time.Second))
+	assert.WithinRange(f.T, time.Now(), start.Add(timeouts.RegionUnavailableTimeout), start.Add(timeouts.RegionUnavailableTimeout+3*time.Second))
 }
 
 func TestCommitsOnUnavailableRegionFailInTime(t *testing.T) {

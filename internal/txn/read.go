@@ -10,6 +10,7 @@ import (
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
+	"tessel/internal/txn/outcome"
 )
 
 // readRows returns the stored rows of spans, which may overlap, in key order.
@@ -62,17 +63,18 @@ func (t *Transaction) dispatchRowsRequests(ctx context.Context, spans []keys.Spa
 			row := list.Get(i)
 			rows = append(rows, mvcc.Patch{Key: row.Key, Value: row.Value})
 		}
-		return t.client.acceptRejection(response.GetRejection()), nil
+		return t.client.router.AcceptRejection(response.GetRejection()), nil
 	})
 	slices.SortFunc(rows, func(a, b mvcc.Patch) int { return bytes.Compare(a.Key, b.Key) })
 	return rows, err
 }
 
-// acceptRejection learns the routes of a rejection, which may be nil, and returns its spans.
-func (c *Client) acceptRejection(rejection *protocol.ReadRejection) []keys.Span {
-	if len(rejection.GetSpans()) == 0 {
-		return nil
-	}
-	c.router.UpdateRoutes(rejection.GetRoutes())
-	return protocol.KeySpans(rejection.GetSpans())
+// NewOutcomeRelay returns a relay for the transaction's reads.
+func (t *Transaction) NewOutcomeRelay(ctx context.Context) *outcome.Relay {
+	return t.client.Outcomes.NewRelay(ctx, t.GetStatementTS())
+}
+
+// CollectOutcomeHints returns what the gateways know about their running commits at the transaction's read timestamp.
+func (t *Transaction) CollectOutcomeHints(ctx context.Context) *protocol.OutcomeHints {
+	return t.client.Outcomes.CollectHints(ctx, t.ReadTS())
 }

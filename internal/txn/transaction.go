@@ -41,11 +41,17 @@ type Transaction struct {
 	// hasRead is set once the transaction's effects or its client may depend on its snapshot.
 	hasRead    atomic.Bool
 	isFinished bool
+	// hasWaitedForLock makes the commit urgent: others probably queue for the same row, and would all wait for the slowest member of its batch.
+	hasWaitedForLock bool
 	// AfterPrewrite, if not nil, runs once all locks are in place, before the commit timestamp is
-	// requested. An error rolls the transaction back. Such a transaction never joins a commit group.
+	// requested. An error rolls the transaction back. Such a transaction never joins a batch.
 	AfterPrewrite func(context.Context) error
 	// HasLowestKeyAsPrimary keeps the outcome in the region of the lowest written key, whose readers then depend on no other.
 	HasLowestKeyAsPrimary bool
+	// LocksRows is set by a caller that updates rows only under row locks.
+	LocksRows bool
+	// FailsOnRowLock makes Commit return a *ConflictError instead of waiting for the row lock of a key that it writes.
+	FailsOnRowLock bool
 }
 
 // attempt describes one attempt to commit.
@@ -55,8 +61,12 @@ type attempt struct {
 	priority protocol.Timestamp
 	// startTime is when startTS arrived from the oracle, on this node's monotonic clock.
 	startTime time.Time
-	// abortedStartTimestamps has the latest earlier attempts that can never commit. It is replaced, never modified.
-	abortedStartTimestamps []uint64
+	// isStartTSUsed is set if a physical transaction may have had startTS.
+	isStartTSUsed bool
+	// earlierOutcomes has those of the latest attempts in which the transaction has not committed. It is replaced, never modified.
+	earlierOutcomes []*protocol.Resolution
+	// ProcessID names the transaction's session in its locks.
+	ProcessID uint32
 	// laterSnapshots has the timestamps of AdvanceSnapshot, in ascending order. A key's last entry in laterWrites counts.
 	laterSnapshots []protocol.Timestamp
 	laterWrites    []laterWrite

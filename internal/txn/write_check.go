@@ -162,7 +162,7 @@ func (t *Transaction) findConflict(ctx context.Context, writer attempt, mutation
 			return err
 		} else if key != nil {
 			return &ConflictError{
-				Key: key, priority: writer.priority, status: mvcc.StatusWriteConflict, abortedStartTimestamps: writer.abortedStartTimestamps,
+				Key: key, priority: writer.priority, status: mvcc.StatusWriteConflict, earlierOutcomes: writer.earlierOutcomes,
 				reservation: writer.planReservation(key, mutations),
 			}
 		}

@@ -6,7 +6,7 @@
 // the same read timestamp. Retrying by region would be wrong: if [a, m) is done and then merges with
 // [m, z), a retry of that region would count [a, m) twice.
 //
-// In a large cluster, a request goes to a store that coordinates many others and combines their pages.
+// In a large cluster, a request goes to the gateway that owns many stores, and combines their pages.
 // A request that is much slower than its peers is hedged: other replicas get the same ranges, and the
 // pages of the slower side are dropped whole.
 //

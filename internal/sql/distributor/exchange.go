@@ -27,6 +27,9 @@ const (
 	// After maxRetainedLossCount losses, rows go to the gateway. That also works between stores
 	// that cannot reach each other.
 	maxRetainedLossCount = 2
+	// After the first loss, the stores together send the gateway up to recoveryDeliveryBytes of each output. If a partition
+	// has caused it, each further exchange between two stores may cost another timeout.
+	recoveryDeliveryBytes = 32 << 20
 	// outputsCallTimeout bounds the wait for a store to renew or drop its outputs.
 	outputsCallTimeout = time.Second
 	// maxConcurrentCallCount bounds the stores that renew or drop their outputs at once.
@@ -62,6 +65,8 @@ func (r *Reader) OpenExchange() exec.Exchange {
 func (e *exchange) getMinRetainedSize() int64 {
 	if e.lossCount > maxRetainedLossCount {
 		return maxResponseSize
+	} else if e.lossCount > 0 {
+		return max(e.threshold, min(recoveryDeliveryBytes/int64(max(e.Router.CountStores(), 1)), maxResponseSize))
 	}
 	return e.threshold
 }

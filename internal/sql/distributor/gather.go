@@ -13,7 +13,8 @@ import (
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
-	"tessel/internal/txn"
+	"tessel/internal/syncutil"
+	"tessel/internal/txn/outcome"
 )
 
 var errInexactCoverage = errors.New("the pages do not cover each key of the scan exactly once")
@@ -29,8 +30,11 @@ type gather struct {
 	exchangeID      uint64
 	minRetainedSize int64
 	isUnrepeatable  bool
-	relay           *txn.OutcomeRelay
+	relay           *outcome.Relay
 	startTime       time.Time
+	// outcomeHints is set by the first request to a coordinator, which holds hintCollection meanwhile.
+	outcomeHints   atomic.Pointer[protocol.OutcomeHints]
+	hintCollection syncutil.Semaphore
 	// hasLargeOutput is set once a response has reported that.
 	hasLargeOutput atomic.Bool
 
@@ -60,7 +64,7 @@ func (g *gather) cover(ctx context.Context, spans []keys.Span, accept func(page)
 	if g.pages = make(chan page); g.request.IsOrdered {
 		g.pending = newPendingSpans(spans)
 	}
-	g.relay = g.Transaction.NewOutcomeRelay(ctx)
+	g.relay, g.hintCollection = g.Transaction.NewOutcomeRelay(ctx), syncutil.NewSemaphore(1)
 	defer g.relay.Close()
 	ctx, cancel := context.WithCancel(ctx)
 	var err error
@@ -127,8 +131,9 @@ func (g *gather) readPages(ctx context.Context, group routing.SpanGroup, mayDecl
 			remaining = append(remaining, result.rejected...)
 		}
 		if len(answers) == 1 && len(remaining) == 0 && len(answers[0].unread) > 0 {
-			if group = answers[0].getUnreadGroup(); group.IsDelegated() && answers[0].response.Output != nil {
-				// The stores of a large exchange retain their own rows, which spreads it over all of them.
+			isLarge := group.IsDelegated() && answers[0].response.Output != nil && 2*len(answers[0].unread) > len(group.Batches)
+			if group = answers[0].getUnreadGroup(); isLarge && len(group.Batches) > 1 {
+				// An exchange that is too large for the owners is spread over the stores, which retain their own rows.
 				return nil, g.runUnordered(ctx, keys.NewSpanSet(group.ListSpans()...).Spans(), g.Transaction.ReplicaRead, false)
 			}
 			continue

@@ -2,6 +2,7 @@ package distributor
 
 import (
 	"context"
+	"time"
 
 	"tessel/internal/admission"
 	"tessel/internal/exec"
@@ -78,7 +79,7 @@ func (r *Reader) gatherSpans(ctx context.Context, request exec.GatherRequest, sp
 
 func (r *Reader) newGather(ctx context.Context, request *exec.GatherRequest) (*gather, error) {
 	patches, err := r.Transaction.GetPatches(ctx, request.Spans...)
-	g := &gather{Reader: r, request: request, patches: patches}
+	g := &gather{Reader: r, request: request, patches: patches, startTime: time.Now()}
 	if request.Annotate != nil {
 		g.statistics.stores = map[protocol.NodeID]struct{}{}
 	}

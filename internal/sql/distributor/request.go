@@ -51,6 +51,12 @@ func (g *gather) requestPage(ctx context.Context, group routing.SpanGroup, mayDe
 			g.hasLargeOutput.Store(true)
 		}
 	}
+	for _, index := range response.GetHedgedAssignmentIndexes() {
+		if int(index) < len(group.Batches) {
+			group.Batches[index].Store.MarkSlow()
+			g.statistics.recordHedge()
+		}
+	}
 	if ctx.Err() == nil {
 		g.statistics.record(group, response.GetStatistics(), err != nil || len(result.rejected) > 0)
 	}
@@ -75,15 +81,16 @@ func (g *gather) newRequest(group routing.SpanGroup, mayDecline bool) (request *
 		MayDecline:       mayDecline,
 		PageSize:         pageSize,
 		HasLargeOutput:   g.hasLargeOutput.Load(),
+		OutcomeHints:     g.outcomeHints.Load(),
+	}
+	if g.exchangeID != 0 && g.minRetainedSize <= pageSize {
+		request.PageSize = retainedPageSize
 	}
 	if group.IsDelegated() {
 		for _, batch := range group.Batches {
 			request.Assignments = append(request.Assignments, &protocol.Assignment{StoreId: uint64(batch.Store.ID), Spans: keys.PackSpans(batch.Spans)})
 		}
 		return request, nil
-	}
-	if g.exchangeID != 0 && g.minRetainedSize <= pageSize {
-		request.PageSize = retainedPageSize
 	}
 	spans, deferred := g.splitAtPatchLimit(group.Batches[0].Spans)
 	request.Spans = keys.PackSpans(spans)
@@ -161,11 +168,7 @@ func (a *answer) coversKeys() bool { return a.response.CoveredChecksum != 0 }
 
 // getUnreadGroup returns the group for the next page.
 func (a *answer) getUnreadGroup() routing.SpanGroup {
-	group := routing.SpanGroup{Store: a.group.Store, Batches: a.unread}
-	if len(a.unread) == 1 {
-		group.Store = a.unread[0].Store
-	}
-	return group
+	return routing.SpanGroup{Store: a.group.Store, Batches: a.unread}
 }
 
 // listCoveredSpans returns the sorted spans of the page.

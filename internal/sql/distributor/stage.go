@@ -33,6 +33,8 @@ type stage struct {
 	// They get no further task, but still supply their outputs.
 	failedDisks []*routing.Store
 	diskErr     error
+	// extraStores get tasks although they hold no input.
+	extraStores []*routing.Store
 }
 
 // taskResult is the response to a task, or the error of its call.
@@ -62,6 +64,7 @@ func (e *exchange) RunStage(ctx context.Context, request *exec.StageRequest, del
 }
 
 func (s *stage) createTasks() []task {
+	s.extraStores = s.getDistribution().chooseExtraStores(s.threshold, s.Router.ListHealthyStores)
 	d, taskSize := s.getDistribution(), int64(maxTaskSize)
 	if s.MemoryLimit > 0 {
 		taskSize = min(taskSize, s.MemoryLimit/4+1)
@@ -85,6 +88,7 @@ func (s *stage) runTasks(ctx context.Context, tasks []task) error {
 			failedRoundCount = 0
 		}
 		tasks = remaining
+		s.extraStores = slices.DeleteFunc(s.extraStores, func(store *routing.Store) bool { return slices.Contains(lostStores, store.ID) })
 		for _, input := range slices.Concat(s.inputs...) {
 			if err := input.replaceShares(ctx, lostStores); err != nil {
 				return err
@@ -97,10 +101,14 @@ func (s *stage) runTasks(ctx context.Context, tasks []task) error {
 	return sqlerror.New(sqlerror.ConnectionFailure, "stores failed repeatedly, and %d tasks of the query remain", len(tasks))
 }
 
-// listExecutors returns the stores that hold inputs, or else one other store, except for failedDisks.
+// listExecutors returns the stores that hold inputs and extraStores, or else one other store, except for failedDisks.
 func (s *stage) listExecutors() ([]*routing.Store, error) {
 	hasFailedDisk := func(store *routing.Store) bool { return slices.Contains(s.failedDisks, store) }
 	if holders := slices.DeleteFunc(s.getDistribution().listStores(), hasFailedDisk); len(holders) > 0 || s.diskErr == nil {
+		// A store that answers only through a relay is probably cut off from some of the holders too.
+		if reachable := slices.DeleteFunc(slices.Clone(holders), (*routing.Store).HasFailed); len(reachable) > 0 {
+			return reachable, nil
+		}
 		return holders, nil
 	}
 	if others := slices.DeleteFunc(s.Router.ListHealthyStores(), hasFailedDisk); len(others) > 0 {

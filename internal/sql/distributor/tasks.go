@@ -3,6 +3,7 @@ package distributor
 import (
 	"cmp"
 	"maps"
+	"math/rand/v2"
 	"slices"
 
 	"tessel/internal/exec"
@@ -14,6 +15,8 @@ const (
 	maxTaskSize = 64 << 20
 	// fetchesPerThreshold sets the least average size of a fetch that justifies another receiver.
 	fetchesPerThreshold = 16
+	// thresholdsPerStore sets the input for each store from which more stores are worth sending it to.
+	thresholdsPerStore = 8
 	// A task may exceed the mean size by 1/imbalanceDivisor to take a partition that its store holds.
 	imbalanceDivisor = 2
 )
@@ -46,12 +49,15 @@ func (p *partitionSizes) sum() (total int64) {
 type distribution struct {
 	// total includes the rows at the gateway.
 	total partitionSizes
-	// byStore has the stores that have answered for an input.
+	// byStore has the stores that have answered for an input, and the stage's extraStores.
 	byStore map[*routing.Store]*partitionSizes
 }
 
 func (s *stage) getDistribution() *distribution {
 	d := &distribution{byStore: map[*routing.Store]*partitionSizes{}}
+	for _, store := range s.extraStores {
+		d.byStore[store] = new(partitionSizes)
+	}
 	for _, input := range s.request.Inputs {
 		d.total.add(input.Delivered.ListSizes())
 	}
@@ -74,6 +80,18 @@ func (d *distribution) listStores() []*routing.Store {
 		sizes[store] = partitions.sum()
 	}
 	return slices.SortedFunc(maps.Keys(sizes), func(a, b *routing.Store) int { return cmp.Or(cmp.Compare(sizes[b], sizes[a]), cmp.Compare(a.ID, b.ID)) })
+}
+
+// chooseExtraStores returns further stores for a large input that few stores hold, as after a join with a table of one region.
+func (d *distribution) chooseExtraStores(threshold int64, listStores func() []*routing.Store) []*routing.Store {
+	count := min(int(d.total.sum()/threshold/thresholdsPerStore), exec.PartitionCount) - len(d.byStore)
+	// Gateways have the cores and the connections that a store of a large cluster lacks.
+	if count <= 0 || slices.ContainsFunc(d.listStores(), (*routing.Store).IsGateway) {
+		return nil
+	}
+	others := slices.DeleteFunc(listStores(), func(store *routing.Store) bool { return d.byStore[store] != nil })
+	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	return others[:min(count, len(others))]
 }
 
 // countTasks returns the number of receivers. Each may have to fetch from every store, so their

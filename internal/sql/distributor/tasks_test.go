@@ -68,3 +68,11 @@ func TestTasksRunWhereTheirKeyRangesAre(t *testing.T) {
 	})
 	require.EqualValues(t, 96*exec.PartitionCount, d.countLocalBytes(d.createTasks(storeCount)))
 }
+
+func TestLargeInputOnOneStoreIsSpread(t *testing.T) {
+	listStores := func() []*routing.Store { return []*routing.Store{{ID: 11}, {ID: 12}, {ID: 13}} }
+	for size, expectedCount := range map[int64]int{3 << 20: 0, 6 << 20: 2, 1 << 30: 3} {
+		d := newDistribution(1, func(int, int) int64 { return size / exec.PartitionCount })
+		require.Len(t, d.chooseExtraStores(DefaultExchangeThreshold, listStores), expectedCount, size)
+	}
+}

@@ -18,7 +18,7 @@ const idSum = rowCount * (rowCount - 1) / 2
 func runWithStores(t *testing.T, maxFanOut int, test func(*testing.T, *fixture)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		test(t, startFixture(t, testcluster.Options{StoreCount: 9, ZoneCount: 3, GatewayCount: 1, MaxFanOut: maxFanOut, RegionSize: 1 << 20}, 60))
+		test(t, startFixture(t, testcluster.Options{StoreCount: 9, ZoneCount: 3, GatewayCount: 3, MaxFanOut: maxFanOut, RegionSize: 1 << 20}, 60))
 	})
 }
 
@@ -99,10 +99,11 @@ func TestScanDoesNotWaitForSlowStore(t *testing.T) {
 
 func TestStoresOfALargeExchangeRetainTheirOwnRows(t *testing.T) {
 	runWithStores(t, 1, func(t *testing.T, f *fixture) {
+		f.exec("SET tessel.replica_read = 'leader'") // One zone has too few stores.
 		// The rows take several pages of each coordinator.
 		const query = `SELECT sum(a.id + b.id) FROM (SELECT id, repeat(id::text || ',', 30000) AS payload FROM items) a
 			FULL JOIN items b ON b.id = a.id + 0 WHERE a.payload IS DISTINCT FROM b.label`
 		require.Equal(t, []int64{2 * idSum}, f.requireIntegers(query))
-		require.Regexp(t, "by hash in [4-9] tasks", f.explain(query), "more stores than the 3 coordinators must take part")
+		require.Regexp(t, "by hash in ([4-9]|1[0-2]) tasks", f.explain(query), "more stores than the 3 coordinators must take part")
 	})
 }

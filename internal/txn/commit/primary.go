@@ -1,4 +1,4 @@
-package txn
+package commit
 
 import (
 	"bytes"
@@ -12,10 +12,10 @@ import (
 
 const primaryCandidateCount = 4
 
-// choosePrimaryKey spreads the primaries, whose regions answer all outcome look-ups, away from hot keys.
+// ChoosePrimaryKey spreads the primaries, whose regions answer all outcome look-ups, away from hot keys.
 // Of a few random inserted keys, it returns the one whose region has the fewest of the sorted mutations.
 // Without an insert it returns the first key.
-func choosePrimaryKey(routes *routing.Table, mutations []mvcc.Mutation) keys.Key {
+func ChoosePrimaryKey(routes *routing.Table, mutations []mvcc.Mutation) keys.Key {
 	var insertIndexes []int
 	for i, mutation := range mutations {
 		if mutation.MustNotExist {
@@ -27,7 +27,7 @@ func choosePrimaryKey(routes *routing.Table, mutations []mvcc.Mutation) keys.Key
 		key := mutations[insertIndexes[rand.N(len(insertIndexes))]].Key
 		count := len(mutations)
 		if region := routes.Find(key); region != nil {
-			count = searchMutations(mutations, region.Span.End) - searchMutations(mutations, region.Span.Start)
+			count = SearchMutations(mutations, region.Span.End) - SearchMutations(mutations, region.Span.Start)
 		}
 		if count < lowestCount {
 			primaryKey, lowestCount = key, count
@@ -36,8 +36,8 @@ func choosePrimaryKey(routes *routing.Table, mutations []mvcc.Mutation) keys.Key
 	return primaryKey
 }
 
-// searchMutations returns the index of the first of the sorted mutations at or after key.
-func searchMutations(mutations []mvcc.Mutation, key keys.Key) int {
+// SearchMutations returns the index of the first of the sorted mutations at or after key.
+func SearchMutations(mutations []mvcc.Mutation, key keys.Key) int {
 	index, _ := slices.BinarySearchFunc(mutations, key, func(mutation mvcc.Mutation, key keys.Key) int { return bytes.Compare(mutation.Key, key) })
 	return index
 }

@@ -1,0 +1,108 @@
+package routing
+
+import (
+	"context"
+
+	"tessel/internal/protocol"
+	"tessel/internal/transport"
+)
+
+// In a large cluster, a gateway connects only to the other gateways and to the stores that it owns or is
+// the standby of. Its calls to other stores go through their owners, so the number of a store's peers does
+// not depend on that of the gateways. A router treats a gateway like a store: as the destination of a Call,
+// whose health it monitors.
+
+// ServeAsOwner makes the router that of the gateway whose server is at peerAddress. It must precede the first call.
+func (r *Router) ServeAsOwner(server *transport.Server, peerAddress string) {
+	r.peerAddress = peerAddress
+	r.ServeRelay(server)
+	protocol.PingStore.Handle(server, func(context.Context, *protocol.PingStoreRequest) (*protocol.PingStoreResponse, error) {
+		return &protocol.PingStoreResponse{}, nil
+	})
+}
+
+// HasSharedStores reports whether the writes of several gateways reach the stores through their owners.
+func (r *Router) HasSharedStores() bool { return r.CountGateways() > 1 && r.IsLargeCluster() }
+
+// CountGateways returns the number of active gateways.
+func (r *Router) CountGateways() int { return len(r.meta.GetGateways().ListNodes()) }
+
+// CountStores returns the number of stores that have joined.
+func (r *Router) CountStores() int { return r.meta.GetStoreCount() }
+
+// FindOwner returns the first gateway in the store's order of preference that has not failed. It returns nil
+// if that is the router's own, if there is none, or if the cluster is small.
+func (s *Store) FindOwner() *Store {
+	if !s.router.IsLargeCluster() {
+		return nil
+	}
+	isUsable := func(gateway *Store) bool {
+		return gateway.isOwnGateway() || !gateway.hasFailed.Load() && !gateway.isSuspected()
+	}
+	if owner := s.findGateway(isUsable); !owner.isOwnGateway() {
+		return owner
+	}
+	return nil
+}
+
+// findGateway returns the first gateway in the store's order of preference that satisfies isUsable, or nil.
+func (s *Store) findGateway(isUsable func(*Store) bool) *Store {
+	node := s.router.meta.FindStore(s.ID)
+	if node == nil {
+		return nil
+	}
+	for _, candidate := range s.router.meta.GetGateways().RankOwners(node) {
+		if gateway := s.router.getGateway(candidate); isUsable(gateway) {
+			return gateway
+		}
+	}
+	return nil
+}
+
+// isOwnGateway is false for nil.
+func (s *Store) isOwnGateway() bool {
+	return s != nil && s.router.peerAddress != "" && s.gateway.Load().GetPeerAddress() == s.router.peerAddress
+}
+
+// FindForwarder returns the other gateway through which the router's calls reach the store, or nil.
+func (s *Store) FindForwarder() *Store {
+	if s.router.peerAddress == "" {
+		return nil
+	}
+	return s.FindOwner()
+}
+
+// GetMachineName returns the name of the store's machine, or "" if the store is unknown.
+func (s *Store) GetMachineName() string { return s.router.meta.FindStore(s.ID).GetMachineName() }
+
+// IsGateway reports whether the node is a gateway that stands in for its stores.
+func (s *Store) IsGateway() bool { return s.gateway.Load() != nil }
+
+// HasFailed reports whether the store has not answered a ping since a failed call.
+func (s *Store) HasFailed() bool { return s.hasFailed.Load() }
+
+func (r *Router) getGateway(node *protocol.Node) *Store {
+	gateway := r.GetStore(node.ID())
+	if gateway.gateway.Load() != node {
+		gateway.gateway.Store(node)
+	}
+	return gateway
+}
+
+// FindGateway returns the active gateway with the ID, or nil.
+func (r *Router) FindGateway(id protocol.NodeID) *Store {
+	if node := r.findGatewayNode(id); node != nil {
+		return r.getGateway(node)
+	}
+	return nil
+}
+
+// findGatewayNode returns the entry of the active gateway with the ID, or nil.
+func (r *Router) findGatewayNode(id protocol.NodeID) *protocol.Node {
+	for _, node := range r.meta.GetGateways().ListNodes() {
+		if node.ID() == id {
+			return node
+		}
+	}
+	return nil
+}

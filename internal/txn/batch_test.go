@@ -1,0 +1,138 @@
+package txn_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"tessel/internal/mvcc"
+	"tessel/internal/protocol"
+	"tessel/internal/testcluster"
+	"tessel/internal/txn"
+	"tessel/internal/txn/txntest"
+)
+
+// delayWrites delays the messages between the hosts that isDelayed accepts.
+func delayWrites(f *txntest.Fixture, delay time.Duration, isDelayed func(source, destination string) bool) {
+	f.Network.SetDelay(func(source, destination string) time.Duration {
+		if isDelayed(source, destination) {
+			return delay
+		}
+		return 200 * time.Microsecond
+	})
+}
+
+// The prewrites of one store arrive after their batch has committed without them.
+func TestLateMemberCommitsOnceAndOnlyAfterItsLock(t *testing.T) {
+	txntest.Run(t, testcluster.Options{}, func(f *txntest.Fixture) {
+		const memberCount = 40
+		writer, rows, stores := f.NewClient("writer").Transactions, []int{txntest.LeftRow, txntest.RightRow}, f.ListNames("store")
+		for round, slowStore := range stores {
+			delayWrites(f, 300*time.Millisecond, func(source, destination string) bool { return source == "writer" && destination == slowStore })
+			var members sync.WaitGroup
+			start := time.Now().Add(time.Second)
+			for member := range memberCount {
+				transaction, key := f.Begin(writer), txntest.EncodeKey(rows[member%2])
+				require.NoError(f.T, transaction.Increment(key, f.EncodeDeltas(1)))
+				members.Go(func() {
+					time.Sleep(time.Until(start))
+					_, err := transaction.Commit(f.T.Context(), func(context.Context, protocol.Timestamp) error {
+						assert.True(f.T, slices.ContainsFunc(f.ListLocks(), func(lock txn.Lock) bool { return bytes.Equal(lock.Key, key) }))
+						return nil
+					})
+					assert.NoError(f.T, err)
+				})
+			}
+			members.Wait()
+			f.WaitUntil("the locks are resolved", func() bool { return len(f.ListLocks()) == 0 })
+			expected := int64(txntest.InitialCounter + (round+1)*memberCount/2)
+			f.RequireCounters(f.GetTimestamp(), expected, expected)
+		}
+	})
+}
+
+func TestRetryOfARolledBackAttemptHasAnotherStartTimestamp(t *testing.T) {
+	txntest.Run(t, testcluster.Options{}, func(f *txntest.Fixture) {
+		retried := f.Begin(f.Transactions)
+		for _, row := range []int{txntest.LeftRow + 1, txntest.RightRow + 1} {
+			require.NoError(f.T, retried.Insert(txntest.EncodeKey(row), f.EncodeRow(1)))
+		}
+		firstTS := retried.ReadTS()
+		blocker := f.StartCommit(f.BeginPut(f.Transactions, 0, txntest.RightRow+1)).WaitUntilPaused()
+		commit := f.StartCommit(retried)
+		time.Sleep(time.Second)
+		_, err := blocker.Resume(context.Canceled)
+		require.ErrorIs(f.T, err, context.Canceled)
+		commit.WaitUntilPaused()
+		assert.False(f.T, slices.ContainsFunc(f.ListLocks(), func(lock txn.Lock) bool { return lock.StartTS == firstTS }))
+		_, err = commit.Resume(nil)
+		require.NoError(f.T, err)
+		f.RequireCounters(f.GetTimestamp(), 100, 1, 100, 1)
+	})
+}
+
+func TestHintsCallACommitPendingOnlyIfItCannotPrecedeTheRead(t *testing.T) {
+	txntest.Run(t, testcluster.Options{}, func(f *txntest.Fixture) {
+		writer := f.NewClient("writer").Transactions
+		// Afterwards the leaders are balanced and the writer has its routes, so its next prewrite needs no answer of meta.
+		time.Sleep(10 * time.Second)
+		f.Commit(f.BeginPut(writer, 0, txntest.LeftRow))
+		transaction := f.Begin(writer)
+		require.NoError(f.T, transaction.Increment(txntest.EncodeKey(txntest.LeftRow), f.EncodeDeltas(1)))
+		isPending := func(readTS protocol.Timestamp) bool {
+			hints, err := writer.Outcomes.ListCommits(f.T.Context(), &protocol.OutcomesRequest{ReadTs: uint64(readTS)})
+			require.NoError(f.T, err)
+			require.Empty(f.T, hints.Outcomes)
+			return len(hints.PendingStartTimestamps) > 0
+		}
+		delayWrites(f, 200*time.Millisecond, func(source, destination string) bool {
+			return strings.HasPrefix(source, "meta") && destination == "writer"
+		})
+		commit := f.StartCommit(transaction)
+		f.WaitUntil("the row is locked", func() bool { return len(f.ListLocks()) > 0 })
+		time.Sleep(20 * time.Millisecond)
+		assert.False(f.T, isPending(f.GetTimestamp()), "the commit timestamp may be issued, and on its way")
+
+		oracleCommitTS := commit.WaitUntilPaused().OracleCommitTS
+		assert.True(f.T, isPending(oracleCommitTS-1))
+		assert.False(f.T, isPending(oracleCommitTS))
+		_, err := commit.Resume(nil)
+		require.NoError(f.T, err)
+	})
+}
+
+// A lone commit may pause for long after it has its timestamp, so its gateway stops answering for it.
+func TestHintsOmitALoneCommitThatHasItsTimestamp(t *testing.T) {
+	txntest.Run(t, testcluster.Options{}, func(f *txntest.Fixture) {
+		transaction := f.BeginPut(f.Transactions, 1, txntest.LeftRow)
+		transaction.HasLowestKeyAsPrimary = true
+		commit := f.StartCommit(transaction).WaitUntilPaused()
+		hints, err := f.Transactions.Outcomes.ListCommits(f.T.Context(), &protocol.OutcomesRequest{ReadTs: uint64(f.GetTimestamp())})
+		assert.Empty(f.T, hints.GetPendingStartTimestamps())
+		_, commitErr := commit.Resume(nil)
+		require.NoError(f.T, errors.Join(err, commitErr))
+	})
+}
+
+func TestPendingOutcomePushesTheCommitAboveTheRead(t *testing.T) {
+	txntest.Run(t, testcluster.Options{}, func(f *txntest.Fixture) {
+		// A leader's first commit takes a new floor, which would push it too.
+		time.Sleep(10 * time.Second)
+		f.Commit(f.BeginPut(f.Transactions, 0, txntest.LeftRow))
+		commit := f.StartCommit(f.BeginPut(f.Transactions, 1, txntest.LeftRow)).WaitUntilPaused()
+		holder, readTS := f.ListLocks()[0].Transaction, f.GetTimestamp()
+		outcomes, err := f.Transactions.Outcomes.LookUp(f.T.Context(), []mvcc.Transaction{holder}, readTS)
+		commitTS, commitErr := commit.Resume(nil)
+		require.NoError(f.T, errors.Join(err, commitErr))
+		require.Equal(f.T, mvcc.StatusPending, outcomes[0].Status)
+		require.Greater(f.T, commitTS, readTS)
+	})
+}

@@ -1,0 +1,14 @@
+// Package link carries the prewrites and the outcomes of batches from gateways to stores.
+//
+// A small machine handles a few thousand packets a second, so it cannot take a request from each gateway
+// for each batch. A gateway therefore sends one message for each batch to each owner of its stores, and an
+// owner sends each of its stores at most one request a tick, with the rows of all gateways:
+//
+//	gateway --batch--> owner --tick--> store
+//
+// An owner decides nothing. It reports what a store has answered, or that it knows no answer; a key that
+// is not reported as locked may still be. Only a batch's outcome record tells which members have committed.
+//
+// Outcomes wait for the store's next request, and may be lost. Their locks are then left to the sweeper,
+// or to the next writer that meets them.
+package link

@@ -1,0 +1,202 @@
+package link_test
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"tessel/internal/metaclient/metamock"
+	"tessel/internal/mvcc"
+	"tessel/internal/protocol"
+	"tessel/internal/routing"
+	"tessel/internal/txn/link"
+)
+
+const (
+	tick, batchTimeout = 10 * time.Millisecond, 80 * time.Millisecond
+	// The first store accepts every prewrite, the second refuses it, and the third never answers.
+	acceptingStore, refusingStore, silentStore = 1, 2, 3
+)
+
+// fixture is the links of one gateway to three mock stores, each on its own machine.
+type fixture struct {
+	*link.Links
+	t      *testing.T
+	mock   *metamock.Mock
+	router *routing.Router
+	// requests has those that acceptingStore has received, and recorded the outcomes that have passed the links.
+	requests chan *protocol.BatchWrites
+	recorded chan *protocol.Resolution
+}
+
+// runOnLinks makes the cluster a large one if it has any owners.
+func runOnLinks(t *testing.T, owners []*protocol.Node, test func(*fixture)) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &fixture{t: t, mock: metamock.Start(t), requests: make(chan *protocol.BatchWrites, 16), recorded: make(chan *protocol.Resolution, 16)}
+		directory := &protocol.WatchNodesResponse{Version: 1}
+		for id := uint64(acceptingStore); id <= silentStore; id++ {
+			host := fmt.Sprint("store-", id)
+			directory.Nodes = append(directory.Nodes, &protocol.Node{NodeId: id, Name: host, Address: host + ":1", IsLive: true})
+			protocol.StoreWriteBatches.Handle(f.mock.StartServer(t, host), f.newStoreHandler(id))
+		}
+		protocol.WatchNodes.Handle(f.mock.Server, func(ctx context.Context, request *protocol.WatchNodesRequest) (*protocol.WatchNodesResponse, error) {
+			if request.KnownVersion > 0 {
+				<-ctx.Done()
+			}
+			return directory, ctx.Err()
+		})
+		protocol.Heartbeat.Handle(f.mock.Server, func(context.Context, *protocol.HeartbeatRequest) (*protocol.HeartbeatResponse, error) {
+			return &protocol.HeartbeatResponse{Owners: owners, OwnersFingerprint: 1, StoreCount: uint32(1000 * len(owners))}, nil
+		})
+		for f.mock.Client.FindStore(silentStore) == nil {
+			time.Sleep(time.Millisecond)
+		}
+		_, err := f.mock.Client.SendHeartbeat(t.Context(), &protocol.HeartbeatRequest{Node: &protocol.Node{}})
+		require.NoError(t, err)
+		f.router = routing.NewRouter(f.mock.Client, f.mock.Transport)
+		defer f.router.Close()
+		f.Links = link.New(link.Config{
+			Router: f.router, RequestSeconds: prometheus.ObserverFunc(func(float64) {}),
+			RecordOutcomes: func(outcomes ...*protocol.Resolution) { f.recorded <- outcomes[0] },
+		})
+		defer f.Close()
+		test(f)
+	})
+}
+
+func (f *fixture) newStoreHandler(id uint64) func(context.Context, *protocol.BatchWrites) (*protocol.BatchResults, error) {
+	return func(ctx context.Context, request *protocol.BatchWrites) (*protocol.BatchResults, error) {
+		response, status := &protocol.BatchResults{}, mvcc.StatusOK
+		switch id {
+		case acceptingStore:
+			f.requests <- request.CloneVT()
+		case refusingStore:
+			status = mvcc.StatusDiskFull
+		default:
+			<-ctx.Done()
+		}
+		for range request.Prewrites {
+			response.Results = append(response.Results, &protocol.PrewriteResult{Status: status})
+		}
+		return response, ctx.Err()
+	}
+}
+
+// prewrite sends a batch whose mutations for each store are that store's ID, and returns the stores' statuses.
+func (f *fixture) prewrite(startTS uint64, storeIDs ...uint64) (statuses []mvcc.Status) {
+	batch := &protocol.ForwardedBatch{
+		Header: &protocol.Prewrite{StartTs: startTS}, StoreIds: storeIDs, TimeoutNanoseconds: int64(batchTimeout), TickNanoseconds: int64(tick),
+	}
+	for _, id := range storeIDs {
+		batch.Mutations = append(batch.Mutations, []byte{byte(id)})
+	}
+	for _, result := range f.Prewrite(batch) {
+		statuses = append(statuses, result.Status)
+	}
+	return statuses
+}
+
+func (f *fixture) notifyCommit(startTS uint64) {
+	f.Notify(&protocol.ForwardedNotice{StoreIds: []uint64{acceptingStore}, Outcome: &protocol.Resolution{StartTs: startTS}, TickNanoseconds: int64(tick)})
+}
+
+func newOwner(id uint64) *protocol.Node {
+	return &protocol.Node{NodeId: id, Name: fmt.Sprint("owner-", id), PeerAddress: fmt.Sprint("owner-", id, ":1"), IsLive: true}
+}
+
+func TestSilentStoreCostsOnlyTheTimeoutAndItsOwnKeys(t *testing.T) {
+	runOnLinks(t, nil, func(f *fixture) {
+		start := time.Now()
+		require.Equal(t, []mvcc.Status{mvcc.StatusPending, mvcc.StatusOK, mvcc.StatusDiskFull}, f.prewrite(7, silentStore, acceptingStore, refusingStore))
+		require.Equal(t, batchTimeout, time.Since(start))
+		request := <-f.requests
+		require.Equal(t, []byte{acceptingStore}, request.Prewrites[0].Mutations)
+		require.EqualValues(t, 7, request.Prewrites[0].StartTs)
+		require.Less(t, time.Duration(request.TimeoutNanoseconds), batchTimeout, "the store's answer must arrive before the timeout")
+	})
+}
+
+func TestUnreachableStoreFailsAtOnce(t *testing.T) {
+	runOnLinks(t, nil, func(f *fixture) {
+		const unknownStore = 9
+		start := time.Now()
+		require.Equal(t, []mvcc.Status{mvcc.StatusUnavailable, mvcc.StatusOK}, f.prewrite(7, unknownStore, acceptingStore))
+		require.Zero(t, time.Since(start))
+	})
+}
+
+func TestOutcomeSharesTheNextPrewriteOrFollowsAlone(t *testing.T) {
+	runOnLinks(t, nil, func(f *fixture) {
+		f.notifyCommit(7)
+		require.EqualValues(t, 7, (<-f.recorded).StartTs)
+		require.Len(t, f.ListQueuedOutcomes(f.router.GetStore(acceptingStore)), 1)
+		f.prewrite(8, acceptingStore)
+		shared := <-f.requests
+		require.Len(t, shared.Prewrites, 1)
+		require.EqualValues(t, 7, shared.Outcomes[0].StartTs)
+		require.Empty(t, f.ListQueuedOutcomes(f.router.GetStore(acceptingStore)))
+
+		start := time.Now()
+		f.notifyCommit(8)
+		f.Notify(&protocol.ForwardedNotice{StoreIds: []uint64{acceptingStore}, LiveStartTs: 9, TickNanoseconds: int64(tick)})
+		alone := <-f.requests
+		require.Equal(t, 3*tick, time.Since(start))
+		require.Len(t, alone.Outcomes, 1)
+		require.Equal(t, []uint64{9}, alone.LiveStartTimestamps)
+	})
+}
+
+func TestOwnerSendsAStoreOneRequestATick(t *testing.T) {
+	runOnLinks(t, []*protocol.Node{newOwner(11), newOwner(12)}, func(f *fixture) {
+		start := time.Now()
+		f.prewrite(1, acceptingStore)
+		require.Len(t, (<-f.requests).Prewrites, 1)
+		require.Zero(t, time.Since(start), "the first request waits for no tick")
+		var batches sync.WaitGroup
+		for startTS := range uint64(5) {
+			batches.Go(func() { assert.Equal(t, []mvcc.Status{mvcc.StatusOK}, f.prewrite(2+startTS, acceptingStore)) })
+		}
+		batches.Wait()
+		require.Len(t, (<-f.requests).Prewrites, 5)
+		require.Equal(t, tick, time.Since(start))
+	})
+}
+
+func TestBatchGoesToTheOwnerInOneCall(t *testing.T) {
+	runOnLinks(t, []*protocol.Node{newOwner(11)}, func(f *fixture) {
+		f.router.ServeAsOwner(f.mock.StartServer(f.t, "gateway"), "gateway:1")
+		forwarded := make(chan []uint64, 2)
+		protocol.OwnerForwardBatch.Handle(f.mock.StartServer(f.t, "owner-11"), func(ctx context.Context, batch *protocol.ForwardedBatch) (*protocol.BatchResults, error) {
+			if forwarded <- batch.StoreIds; batch.Header.StartTs == 8 {
+				<-ctx.Done()
+			}
+			return &protocol.BatchResults{Results: []*protocol.PrewriteResult{{Status: mvcc.StatusLocked}, {}}}, ctx.Err()
+		})
+		require.Equal(t, []mvcc.Status{mvcc.StatusLocked, mvcc.StatusOK}, f.prewrite(7, refusingStore, acceptingStore))
+		require.Equal(t, []uint64{refusingStore, acceptingStore}, <-forwarded)
+		require.Empty(t, f.requests)
+		require.Equal(t, []mvcc.Status{mvcc.StatusPending, mvcc.StatusPending}, f.prewrite(8, refusingStore, acceptingStore), "a silent owner's keys may be locked")
+	})
+}
+
+func TestLatencyIsKnownOnlyForStoresThatHaveAnswered(t *testing.T) {
+	runOnLinks(t, nil, func(f *fixture) {
+		f.prewrite(7, acceptingStore) // It opens the connection.
+		f.mock.Network.SetDelay(func(string, string) time.Duration { return 8 * time.Millisecond })
+		for range 100 {
+			f.prewrite(8, acceptingStore)
+			<-f.requests
+		}
+		require.InDelta(t, 0.016, f.GetLatency(f.router.GetStore(acceptingStore)), 0.001)
+		require.Equal(t, math.Inf(1), f.GetLatency(f.router.GetStore(refusingStore)))
+		require.Equal(t, math.Inf(1), f.GetLatency(nil))
+	})
+}

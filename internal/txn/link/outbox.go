@@ -1,0 +1,131 @@
+package link
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"tessel/internal/mvcc"
+	"tessel/internal/protocol"
+	"tessel/internal/routing"
+)
+
+// outbox holds the next requests to the stores of one machine. They leave together, so that the machine
+// wakes once a tick.
+type outbox struct {
+	links *Links
+
+	mutex        sync.Mutex
+	requests     map[*routing.Store]*storeRequest
+	lastSendTime time.Time
+	// timer, if not nil, fires at dueTime.
+	timer   *time.Timer
+	dueTime time.Time
+}
+
+type storeRequest struct {
+	writes protocol.BatchWrites
+	// waiters is parallel to writes.Prewrites.
+	waiters []waiter
+	// dueTime is the earliest at which any of its contents should be sent.
+	dueTime time.Time
+}
+
+// waiter is the destination of a prewrite's result.
+type waiter struct {
+	delivery *delivery
+	index    int
+}
+
+// updateRequests calls update with the next request to each store. update returns when its addition is due.
+func (l *Links) updateRequests(
+	storeIDs []uint64, tick time.Duration, update func(index int, request *storeRequest, lastSendTime time.Time) (dueTime time.Time),
+) {
+	outboxes := make([]*outbox, len(storeIDs))
+	for i, id := range storeIDs {
+		store := l.config.Router.GetStore(protocol.NodeID(id))
+		o := l.getOutbox(store.GetMachineName())
+		o.mutex.Lock()
+		request := o.requests[store]
+		if request == nil {
+			request = &storeRequest{}
+			o.requests[store] = request
+		}
+		if dueTime := update(i, request, o.lastSendTime); request.dueTime.IsZero() || dueTime.Before(request.dueTime) {
+			request.dueTime = dueTime
+		}
+		request.writes.TickNanoseconds = max(request.writes.TickNanoseconds, int64(tick))
+		o.mutex.Unlock()
+		outboxes[i] = o
+	}
+	// Only now, so that a machine's first request does not leave without the others.
+	for i, o := range outboxes {
+		if i == 0 || o != outboxes[i-1] {
+			o.sendDueRequests()
+		}
+	}
+}
+
+func (l *Links) getOutbox(machineName string) *outbox {
+	value, ok := l.outboxes.Load(machineName)
+	if !ok {
+		value, _ = l.outboxes.LoadOrStore(machineName, &outbox{links: l, requests: map[*routing.Store]*storeRequest{}})
+	}
+	return value.(*outbox)
+}
+
+// sendDueRequests also sets the timer for the other requests.
+func (o *outbox) sendDueRequests() {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	var nextDueTime time.Time
+	now := time.Now()
+	for store, request := range o.requests {
+		if !request.dueTime.After(now) {
+			if delete(o.requests, store); len(request.waiters) > 0 {
+				o.lastSendTime = now
+			}
+			o.links.startTask(func() { o.links.sendRequest(store, request) })
+		} else if nextDueTime.IsZero() || request.dueTime.Before(nextDueTime) {
+			nextDueTime = request.dueTime
+		}
+	}
+	if nextDueTime.Equal(o.dueTime) {
+		return
+	}
+	if o.timer != nil {
+		o.timer.Stop()
+	}
+	if o.timer, o.dueTime = nil, nextDueTime; !nextDueTime.IsZero() {
+		o.timer = time.AfterFunc(nextDueTime.Sub(now), o.sendDueRequests)
+	}
+}
+
+func (l *Links) sendRequest(store *routing.Store, request *storeRequest) {
+	for _, w := range request.waiters {
+		request.writes.TimeoutNanoseconds = max(request.writes.TimeoutNanoseconds, int64(shortenForNextHop(time.Until(w.delivery.deadline))))
+	}
+	start := time.Now()
+	response, err := routing.Call(l.ctx, store, protocol.StoreWriteBatches, &request.writes)
+	if len(request.waiters) > 0 {
+		l.recordLatency(store, time.Since(start))
+	}
+	results := response.GetResults()
+	if err != nil || len(results) != len(request.waiters) {
+		results = newResults(len(request.waiters), mvcc.StatusUnavailable)
+	}
+	for i, w := range request.waiters {
+		w.delivery.setResult(w.index, results[i])
+	}
+}
+
+// ListQueuedOutcomes returns the outcomes that wait for the next request to store.
+func (l *Links) ListQueuedOutcomes(store *routing.Store) []*protocol.Resolution {
+	o := l.getOutbox(store.GetMachineName())
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if request := o.requests[store]; request != nil {
+		return slices.Clone(request.writes.Outcomes)
+	}
+	return nil
+}

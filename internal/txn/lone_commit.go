@@ -1,0 +1,163 @@
+package txn
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tessel/internal/mvcc"
+	"tessel/internal/protocol"
+	"tessel/internal/routing"
+	"tessel/internal/timeutil"
+	"tessel/internal/txn/command"
+	"tessel/internal/txn/commit"
+)
+
+const (
+	// A transaction above chunkBytes is prewritten in chunks, so that no log entry delays others for long.
+	chunkBytes          = mvcc.MaxResolveBytes
+	maxConcurrentChunks = 8
+)
+
+// loneCommit commits a transaction outside a batch. Its prewrites may be of any size, and wait for locks.
+type loneCommit struct {
+	commit.Committer
+	transaction *Transaction
+	// mutations is in key order and not empty, and chunks partitions it.
+	mutations []mvcc.Mutation
+	chunks    [][]mvcc.Mutation
+}
+
+func (t *Transaction) commitAlone(ctx context.Context, mutations []mvcc.Mutation, beforeCommit BeforeCommit) (protocol.Timestamp, error) {
+	if !t.getStart().IsUsable(mutations) {
+		if err := t.client.renewAttempt(ctx, &t.attempt); err != nil {
+			return 0, err
+		}
+	}
+	c := &loneCommit{transaction: t, mutations: mutations, chunks: cutChunks(mutations)}
+	c.Coordinator, c.Priority, c.StartTime = t.client.commits, t.priority, t.startTime
+	if c.StartTS, c.PrimaryKey = t.startTS, mutations[0].Key; !t.HasLowestKeyAsPrimary {
+		c.PrimaryKey = commit.ChoosePrimaryKey(t.client.router.Snapshot(), c.chunks[0])
+	}
+	return c.run(ctx, beforeCommit)
+}
+
+// cutChunks cuts mutations into runs of at most chunkBytes, or of one mutation. The first of several has
+// only the primary key: its lock cannot be extended before it is placed, so it must not queue with large chunks.
+func cutChunks(mutations []mvcc.Mutation) [][]mvcc.Mutation {
+	var chunks [][]mvcc.Mutation
+	start, sizeBytes := 0, 0
+	for i, mutation := range mutations {
+		if sizeBytes += mutation.GetChargedSize(); sizeBytes > chunkBytes && i > start {
+			chunks, start, sizeBytes = append(chunks, mutations[start:i]), i, mutation.GetChargedSize()
+		}
+	}
+	if len(chunks) > 0 && len(chunks[0]) > 1 {
+		chunks = slices.Replace(chunks, 0, 1, chunks[0][:1], chunks[0][1:])
+	}
+	return append(chunks, mutations[start:])
+}
+
+func (c *loneCommit) run(ctx context.Context, beforeCommit BeforeCommit) (protocol.Timestamp, error) {
+	defer c.RegisterCommit(c.transaction.ProcessID)()
+	if c.transaction.CommitFault.Abandonment != 0 {
+		defer c.ForgetCommit()
+	}
+	stopHeartbeats := c.StartHeartbeats(ctx)
+	defer stopHeartbeats()
+	outcome, abandonment := mvcc.NewOutcome(0, ""), c.transaction.CommitFault.Abandonment
+	oracleCommitTS, err := c.prepare(ctx, beforeCommit)
+	switch {
+	case err != nil:
+		// No commit was sent, so the locks can be rolled back even if the primary's region does not answer.
+		_, _ = c.RollBack(ctx)
+	case abandonment == AbandonBeforePrimary:
+		return 0, ErrAbandoned
+	default:
+		if outcome, _, err = c.Commit(ctx, oracleCommitTS, ""); !outcome.IsDecided() || abandonment == AbandonAfterPrimary {
+			return outcome.CommitTS, err
+		}
+	}
+	stopHeartbeats()
+	resolution := outcome.NewResolution(c.StartTS)
+	if c.releaseLocks(ctx, resolution); err != nil {
+		c.transaction.recordFailedAttempt(resolution)
+	}
+	return outcome.CommitTS, err
+}
+
+// prepare locks all keys and then takes a commit timestamp.
+func (c *loneCommit) prepare(ctx context.Context, beforeCommit BeforeCommit) (protocol.Timestamp, error) {
+	start := time.Now()
+	// Readers ask the primary's region once the timestamp is requested, because much time may pass until the commit.
+	_, stopTracking := c.Coordinator.Outcomes.Track(c.StartTS)
+	defer stopTracking()
+	// The first chunk has the primary key. Were it late, the other chunks' locks could expire without it.
+	if err := c.prewrite(ctx, protocol.StoreWrite, c.chunks[0]); err != nil {
+		return 0, err
+	}
+	if len(c.chunks) > 1 {
+		group, groupCtx := errgroup.WithContext(ctx)
+		group.SetLimit(maxConcurrentChunks)
+		for _, chunk := range c.chunks[1:] {
+			if groupCtx.Err() == nil {
+				group.Go(func() error { return c.prewrite(groupCtx, protocol.StoreWriteBulk, chunk) })
+			}
+		}
+		if err := errors.Join(group.Wait(), ctx.Err()); err != nil {
+			return 0, err
+		}
+	}
+	if afterPrewrite := c.transaction.AfterPrewrite; afterPrewrite != nil {
+		if err := afterPrewrite(ctx); err != nil {
+			return 0, err
+		}
+	}
+	defer commit.ObserveSince(c.Coordinator.Metrics.TimestampSeconds, commit.ObserveSince(c.Coordinator.Metrics.PrewriteSeconds, start))
+	stopTracking()
+	oracleCommitTS, err := c.Coordinator.Meta.GetTimestamp(ctx)
+	if pause := c.transaction.CommitFault.Pause; pause > 0 && !timeutil.Sleep(ctx, pause) {
+		return 0, ctx.Err()
+	}
+	if err == nil && beforeCommit != nil {
+		err = beforeCommit(ctx, oracleCommitTS)
+	}
+	return oracleCommitTS, err
+}
+
+func (c *loneCommit) prewrite(ctx context.Context, method command.Method, mutations []mvcc.Mutation) error {
+	return command.Sender[mvcc.Mutation]{
+		Method: method, GetKey: commit.GetMutationKey, EarlierOutcomes: c.transaction.earlierOutcomes,
+		OnSend: func(store *routing.Store) { c.AddStores(uint64(store.ID)) },
+		Build: func(_ *routing.Region, mutations []mvcc.Mutation) *protocol.Command {
+			prewrite := c.NewPrewrite()
+			prewrite.Mutations = commit.AppendMutations(nil, mutations)
+			return &protocol.Command{Operation: &protocol.Command_Prewrite{Prewrite: prewrite}}
+		},
+		Accept: func(_ *routing.Region, _ []mvcc.Mutation, result *protocol.CommandResult) error {
+			if result.GetStatus() != mvcc.StatusOK {
+				return &commit.KeyFailure{Key: result.GetKey(), Status: result.GetStatus()}
+			}
+			return nil
+		},
+	}.Send(ctx, c.Coordinator.Commands, mutations)
+}
+
+// releaseLocks has the stores apply the resolution. A lock that stays behind changes no result.
+func (c *loneCommit) releaseLocks(ctx context.Context, resolution *protocol.Resolution) {
+	if len(c.chunks) > 1 {
+		// Waiting keeps a bulk load from producing locks faster than the stores resolve them.
+		err := command.Sender[mvcc.Mutation]{
+			Method: protocol.StoreWriteBulk,
+			GetKey: commit.GetMutationKey,
+			Build:  func(*routing.Region, []mvcc.Mutation) *protocol.Command { return command.NewResolve(resolution) },
+		}.Send(ctx, c.Coordinator.Commands, c.mutations)
+		if err == nil {
+			return
+		}
+	}
+	c.NotifyStores(resolution)
+}
