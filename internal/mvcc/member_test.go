@@ -104,3 +104,26 @@ func TestDelayedDuplicateDoesNotInsertTheRowOfARefusedMember(t *testing.T) {
 	require.Zero(t, s.countLocks())
 	require.Equal(t, []testRow{{"a", 0}}, s.readAll(40))
 }
+
+// Index builds and verify must not count a lock that will leave no version.
+func TestExcludedMembersAndMereLocksAreNoChanges(t *testing.T) {
+	s, batch := openSplitStore(t), newTransaction(20, "a")
+	s.prewritePartially(batch, mvcc.Mutation{Key: batch.PrimaryKey, Kind: mvcc.KindLock})
+	s.prewritePartially(batch, s.newPut("n", 1), setMember(s.newPut("o", 2), 1), mvcc.Mutation{Key: keys.Key("p"), Kind: mvcc.KindLock})
+	commit := newCommit(batch, 30)
+	commit.GetCommit().ExcludedMembers = []byte(mvcc.NewMemberSet(2, func(member int) bool { return member == 1 }))
+	s.apply(batch.PrimaryKey, commit)
+
+	snapshot := s.takeSnapshot(30, keys.FullSpan())
+	view := &snapshot.Views[1]
+	require.Equal(t, 3, view.CountLocks())
+	var changedKeys, historyKeys []string
+	require.NoError(t, view.VisitChangedKeys(t.Context(), 10, s.readOutcomes(view), func(key keys.Key) bool {
+		changedKeys = append(changedKeys, string(key))
+		return true
+	}))
+	require.NoError(t, view.VisitHistory(t.Context(), 10, s.readOutcomes(view), func(key keys.Key, _ timestamp) { historyKeys = append(historyKeys, string(key)) }))
+	require.Equal(t, []string{"n"}, changedKeys)
+	require.Equal(t, []string{"n"}, historyKeys)
+	require.NoError(t, snapshot.Close())
+}

@@ -21,6 +21,7 @@ import (
 
 // The shares of getDivisibleMemory. The rest is for Raft, locks and the garbage collector.
 const (
+	checkCachePercent  = 3
 	engineCachePercent = 25
 	exchangePercent    = 5
 	queryPercent       = 20
@@ -89,6 +90,7 @@ func startStore(ctx context.Context, node *node) error {
 		},
 		IsCounterUnverified: joined.IsCounterUnverified,
 		Memory:              memory,
+		CheckCacheBytes:     divisibleBytes / 100 * checkCachePercent,
 		LockMemoryLimit:     max(divisibleBytes/100*lockPercent, minLockMemoryBytes),
 		Observer:            segments,
 		Registerer:          node.registry,
@@ -104,8 +106,10 @@ func startStore(ctx context.Context, node *node) error {
 	router.ServeRelay(server)
 	node.meta.UseHeartbeatRelays(server, regions.Host().ListReturnedPeers)
 	node.tasks.Go(func() error { return segments.Run(ctx, regions.Rows()) })
+	announcer := fragment.NewAnnouncer(node.description.ID(), router)
+	node.tasks.Go(func() error { return announcer.Run(ctx) })
 	fragments := fragment.Register(fragment.Config{
-		NodeID: node.description.ID(), Server: server, Store: regions, Segments: segments, Router: router,
+		NodeID: node.description.ID(), Server: server, Store: regions, Segments: segments, Announcer: announcer, Router: router,
 		Scheduler:         node.startScheduler(),
 		Memory:            memory,
 		OutputMemoryLimit: divisibleBytes / 100 * exchangePercent,

@@ -224,11 +224,6 @@ func (s *Store) Host() *replication.Host { return s.host }
 // Rows returns the node's row store.
 func (s *Store) Rows() *mvcc.Engine { return s.rows }
 
-// NewOutcomeRelay returns a relay for the stores that a handler with ctx coordinates.
-func (s *Store) NewOutcomeRelay(ctx context.Context, readTS protocol.Timestamp) *outcome.Relay {
-	return s.outcomes.NewRelay(ctx, readTS)
-}
-
 func (s *Store) isLeader(regionID protocol.RegionID) bool {
 	replica := s.host.GetReplica(regionID)
 	return replica != nil && replica.IsActiveLeader()

@@ -4,7 +4,7 @@
 // them on several workers. The response is one page, with exactly the spans whose rows are in it. The
 // store keeps no scan state between pages, so the gateway may ask any replica for the next one.
 //
-// A request with assignments makes the store a coordinator in the fan-out tree of a large cluster.
+// In a large cluster, gateways run the service too. They coordinate the stores that they own, and take their place in an exchange.
 //
 // In an exchange, the store retains the rows of a large page instead of returning them,
 // and stores fetch hash partitions of them from each other. Losing them only repeats their work.
@@ -29,14 +29,18 @@ import (
 	"tessel/internal/store"
 	"tessel/internal/syncutil"
 	"tessel/internal/transport"
+	"tessel/internal/txn"
 )
 
 // Config holds the dependencies of a Service.
 type Config struct {
-	NodeID   protocol.NodeID
-	Server   *transport.Server
-	Store    *store.Store
-	Segments *segment.Store
+	NodeID protocol.NodeID
+	Server *transport.Server
+	// A store has Store, Segments and Announcer, and a gateway has Transactions.
+	Store        *store.Store
+	Segments     *segment.Store
+	Announcer    *Announcer
+	Transactions *txn.Client
 	// Router reaches the stores of an exchange, and those that this one coordinates.
 	Router *routing.Router
 	// Scheduler runs all but the smallest requests.
@@ -51,21 +55,24 @@ type Config struct {
 
 // Service serves protocol.StoreRunFragment and the methods of an exchange.
 type Service struct {
-	nodeID    protocol.NodeID
-	store     *store.Store
-	segments  *segment.Store
-	router    *routing.Router
-	outputs   outputRegistry
-	memory    *admission.MemoryPool
-	scheduler *admission.Scheduler
+	nodeID       protocol.NodeID
+	store        *store.Store
+	segments     *segment.Store
+	announcer    *Announcer
+	router       *routing.Router
+	transactions *txn.Client
+	outputs      outputRegistry
+	memory       *admission.MemoryPool
+	scheduler    *admission.Scheduler
 	// rowStoreScanCount is the number of unfinished requests that found a large range without segments.
 	rowStoreScanCount atomic.Int64
 }
 
-// Register serves fragments from the store's replicas.
+// Register serves fragments from a store's replicas, or from a gateway's stores.
 func Register(config Config) *Service {
 	service := &Service{
-		nodeID: config.NodeID, store: config.Store, segments: config.Segments, router: config.Router,
+		nodeID: config.NodeID, store: config.Store, segments: config.Segments, router: config.Router, transactions: config.Transactions,
+		announcer: config.Announcer,
 		scheduler: config.Scheduler,
 		memory:    config.Memory,
 		outputs: outputRegistry{
@@ -84,7 +91,7 @@ func Register(config Config) *Service {
 
 func (s *Service) handleRequest(ctx context.Context, request *protocol.FragmentRequest) (*protocol.FragmentResponse, error) {
 	run := s.servePage
-	if len(request.Assignments) > 0 {
+	if s.store == nil {
 		run = s.coordinate
 	}
 	response, err := run(ctx, request)
@@ -156,6 +163,9 @@ func (s *Service) runFragment(ctx context.Context, request *protocol.FragmentReq
 			err = errors.Join(err, result.Close())
 		}
 	}()
+	if e.scan.UsesSegments() && request.ReplicaRead != protocol.ReplicaRead_REPLICA_READ_FOLLOWER {
+		s.announcer.announceScan(request, description.Table, views)
+	}
 	var declined []keys.Span
 	if request.MayDecline {
 		declined = e.declineRowStoreMorsels()
@@ -174,7 +184,7 @@ func (s *Service) runFragment(ctx context.Context, request *protocol.FragmentReq
 		return nil, err
 	}
 
-	response := &protocol.FragmentResponse{Statistics: &protocol.FragmentStatistics{
+	response := &protocol.FragmentResponse{HasLargeOutput: request.HasLargeOutput, Statistics: &protocol.FragmentStatistics{
 		LockCount: int64(result.LockCount), BarrierWaitNanoseconds: int64(result.BarrierWait),
 		SegmentRowCount: e.statistics.SegmentRowCount, RowStoreRowCount: e.statistics.RowStoreRowCount,
 	}}

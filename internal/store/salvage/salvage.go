@@ -67,7 +67,7 @@ func writeLocks(output *bufio.Writer, view *mvcc.View) error {
 	holders := map[protocol.Timestamp]bool{}
 	view.VisitLockHolders(func(holder mvcc.Transaction) { holders[holder.StartTS] = true })
 	for _, startTS := range slices.Sorted(maps.Keys(holders)) {
-		patches, err := view.BuildPatches(map[protocol.Timestamp]protocol.Timestamp{startTS: protocol.MaxTimestamp})
+		patches, err := view.BuildPatches(map[protocol.Timestamp]mvcc.Outcome{startTS: mvcc.NewOutcome(protocol.MaxTimestamp, "")})
 		if err != nil {
 			return err
 		}

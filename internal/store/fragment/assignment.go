@@ -1,0 +1,109 @@
+package fragment
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"tessel/internal/keys"
+	"tessel/internal/protocol"
+	"tessel/internal/routing"
+	"tessel/internal/sqlerror"
+	"tessel/internal/txn/outcome"
+)
+
+// assignmentReader reads the assignments of one request to a coordinator.
+type assignmentReader struct {
+	*Service
+	request *protocol.FragmentRequest
+	relay   *outcome.Relay
+}
+
+// assignmentResult has pages and remainders that cover the spans of an assignment exactly once, unless err is set.
+type assignmentResult struct {
+	index     uint32
+	responses []*protocol.FragmentResponse
+	isHedged  bool
+	err       error
+}
+
+func (r assignmentResult) sumPageSizes() (sizeBytes int64) {
+	for _, response := range r.responses {
+		sizeBytes += int64(len(response.Page))
+	}
+	return sizeBytes
+}
+
+func (r assignmentReader) readAssignment(ctx context.Context, index int, round *routing.Round) (result assignmentResult) {
+	result.index = uint32(index)
+	assignment := r.request.Assignments[index]
+	spans, err := keys.UnpackSpans(assignment.Spans)
+	if result.err = err; err != nil {
+		return result
+	}
+	child := r.router.GetStore(protocol.NodeID(assignment.StoreId))
+	result.responses, result.isHedged, result.err = routing.Hedger[*protocol.FragmentResponse]{
+		Router: r.router, ReplicaRead: r.request.ReplicaRead, GetLastBusyTime: r.relay.GetLastBusyTime,
+		Request: func(ctx context.Context, group routing.SpanGroup) (*protocol.FragmentResponse, error) {
+			return r.requestPage(ctx, group.Batches[0], group.Store == child)
+		},
+		IsRefusal: func(response *protocol.FragmentResponse) bool {
+			return response.Error != nil ||
+				slices.ContainsFunc(response.Remainders, func(rest *protocol.Remainder) bool { return len(rest.Declined) > 0 || rest.Rejection != nil })
+		},
+	}.Call(ctx, routing.SpanGroup{Store: child, Batches: []routing.SpanBatch{{Store: child, Spans: spans}}, Round: round})
+	if result.err == nil && !result.isHedged {
+		for _, remainder := range result.responses[0].Remainders {
+			result.responses = append(result.responses, r.followRejection(ctx, child, remainder)...)
+		}
+	}
+	return result
+}
+
+// followRejection reads the spans that have left source at their new leaders, while other stores still work on
+// their pages. It makes one attempt, and leaves in remainder what it has not read.
+func (r assignmentReader) followRejection(ctx context.Context, source *routing.Store, remainder *protocol.Remainder) (responses []*protocol.FragmentResponse) {
+	if remainder.Rejection == nil {
+		return nil
+	}
+	r.router.UpdateRoutes(remainder.Rejection.Routes)
+	batches, rejected := r.router.GroupSpans(protocol.KeySpans(remainder.Rejection.Spans), r.request.ReplicaRead, 0)
+	responses = make([]*protocol.FragmentResponse, len(batches))
+	ctx, cancel := context.WithTimeout(ctx, routing.StragglerMargin)
+	defer cancel()
+	var calls sync.WaitGroup
+	for i, batch := range batches {
+		if batch.Store != source {
+			calls.Go(func() { responses[i], _ = r.requestPage(ctx, batch, false) })
+		}
+	}
+	calls.Wait()
+	for i, batch := range batches {
+		if responses[i] == nil {
+			rejected = append(rejected, batch.Spans...)
+		}
+	}
+	remainder.Rejection.Spans = protocol.NewSpans(keys.NewSpanSet(rejected...).Spans())
+	return slices.DeleteFunc(responses, func(response *protocol.FragmentResponse) bool { return response == nil })
+}
+
+// requestPage returns nil and an error if the store does not answer, or if its disk has failed.
+func (r assignmentReader) requestPage(ctx context.Context, batch routing.SpanBatch, isAssigned bool) (*protocol.FragmentResponse, error) {
+	request, call := r.request, routing.Call[protocol.FragmentRequest, protocol.FragmentResponse]
+	if isAssigned {
+		call = routing.CallDirectly[protocol.FragmentRequest, protocol.FragmentResponse]
+	}
+	response, err := call(ctx, batch.Store, protocol.StoreRunFragment, &protocol.FragmentRequest{
+		ReadTs: request.ReadTs, ReplicaRead: request.ReplicaRead, Spans: keys.PackSpans(batch.Spans), Fragment: request.Fragment,
+		MemoryLimit: request.MemoryLimit, BypassesSegments: request.BypassesSegments, MayDecline: request.MayDecline,
+		PageSize: getChildPageSize(request), HasLargeOutput: request.HasLargeOutput,
+		OutcomeHints: r.transactions.AddQueuedOutcomes(request.OutcomeHints, batch.Store),
+	})
+	if err != nil {
+		return nil, err
+	} else if sqlerror.Code(response.Error.GetCode()).IsDiskFailure() {
+		return nil, errors.New(response.Error.Message)
+	}
+	return response, nil
+}
