@@ -123,7 +123,7 @@ func (r *Router) recordWaitReasons(routes []*protocol.RegionRoute) {
 // suspected. It explains a timeout that no rejection preceded.
 func (r *Router) CheckMajority(span keys.Span, cause error) error {
 	for _, region := range r.Snapshot().Cut(span) {
-		if region != nil && !r.hasHealthyMajority(region) {
+		if region != nil && !r.HasHealthyMajority(region) {
 			return r.NewUnavailableError(region.Span, cause)
 		}
 	}
