@@ -153,7 +153,6 @@ func Open(config Config) (*Store, error) {
 		HasRoutingTable:     true,
 		IsCounterUnverified: config.IsCounterUnverified,
 		FirstNewRegionID:    config.FirstNewRegionID,
-		Mirror:              config.Mirror,
 		RecordDiskCounter:   config.RecordDiskCounter,
 		Mirror:              config.Mirror,
 		FindLostSyncs: func(ctx context.Context, diskMarks []uint64) (*protocol.FindLostSyncsResponse, error) {
