@@ -84,6 +84,9 @@ func New(options Options) *Scan {
 	return s
 }
 
+// UsesSegments reports whether the scan reads column segments wherever they exist.
+func (s *Scan) UsesSegments() bool { return s.segments != nil }
+
 // BuildSegments builds the missing segments of the regions within spans, on up to workerCount
 // goroutines. They serve only views that are taken afterwards. It does nothing for a scan that
 // is ordered or may stop early, because such a scan reads few of those regions per request.
