@@ -102,7 +102,7 @@ func Serve(ctx context.Context, config Config, listener net.Listener) error {
 
 	console.Register(config.AdminHandlers, console.Config{Cluster: cluster, GatewayName: config.Node.Name, Version: config.Version})
 
-	fragment.Register(fragment.Config{
+	fragments := fragment.Register(fragment.Config{
 		NodeID: config.Node.ID(), Server: config.Server, Transactions: transactions, Router: config.Router, Scheduler: config.Scheduler,
 		Memory: memory, OutputMemoryLimit: config.MemoryLimit / 100 * exchangePercent, SpillDirectory: config.SpillDirectory,
 	})
@@ -116,5 +116,6 @@ func Serve(ctx context.Context, config Config, listener net.Listener) error {
 		Registerer:         config.Registerer,
 	})
 	defer engine.Close()
+	defer fragments.Drain(ctx)
 	return pgwire.NewServer(engine, config.Credentials, config.Logger).Serve(ctx, listener, config.Shutdown)
 }

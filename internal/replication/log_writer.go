@@ -181,7 +181,5 @@ func (w *logWriter) run() {
 		}
 		clear(completions)
 		output.flush()
-		// On an overloaded machine, each sync has to cover more writes.
-		time.Sleep(h.config.Client.Pacer.GetInterval() - time.Since(start))
 	}
 }

@@ -117,11 +117,6 @@ func (n *node) open(ctx context.Context, role protocol.NodeRole) (err error) {
 
 	n.client = transport.NewClient(peerNetwork)
 	n.addCleanup(n.client.Close)
-	if _, isRealNetwork := n.config.Network.(transport.TCP); isRealNetwork {
-		if err := n.startPacing(ctx, n.client.Pacer); err != nil {
-			return err
-		}
-	}
 	if n.config.HTTPListen == "" {
 		return nil
 	}
@@ -150,7 +145,7 @@ func (n *node) listen(network transport.Network, address string) (net.Listener, 
 // serveTransport returns a server that stops before any cleanup runs, so that no handler uses a closed component.
 func (n *node) serveTransport(ctx context.Context) *transport.Server {
 	server := transport.NewServer(n.config.Logger)
-	server.Pacer, server.Identity = n.client.Pacer, n.client.Identity
+	server.Identity = n.client.Identity
 	server.Identity.SetNodeID(n.description.NodeId)
 	server.Serve(n.peerListener)
 	n.tasks.Go(func() error {

@@ -165,7 +165,7 @@ func TestFailover(t *testing.T) {
 
 func runFailovers(t *testing.T, seed uint64, recordStall func(name string, stall time.Duration)) {
 	random := rand.New(rand.NewPCG(seed, 0))
-	s := startSimulation(t, seed, random, testcluster.Options{StoreCount: drawItem(random, 3, 6, 6, 9), ZoneCount: zoneCount})
+	s := startSimulation(t, seed, random, testcluster.Options{StoreCount: drawItem(random, 3, 6, 6, 9), ZoneCount: zoneCount, GatewayCount: 2})
 	s.setMeanDelay(drawItem(random, 200*time.Microsecond, time.Millisecond))
 	failovers := newFailovers()
 	var longest longestStall

@@ -328,7 +328,7 @@ func (s *simulation) waitForFullReplication() {
 				liveNodes[node.Node.ID()] = true
 			}
 		}
-		return len(liveNodes) == len(s.listNodes())-gatewayCount && !slices.ContainsFunc(s.ListRegions(), func(region *routing.Region) bool {
+		return len(liveNodes) == len(s.listNodes())-len(s.ListNames("gateway")) && !slices.ContainsFunc(s.ListRegions(), func(region *routing.Region) bool {
 			return region.Leader == 0 || len(region.Voters) < 3 || slices.ContainsFunc(region.Voters, func(id protocol.NodeID) bool { return !liveNodes[id] })
 		})
 	})

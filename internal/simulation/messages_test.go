@@ -2,6 +2,8 @@ package simulation
 
 import (
 	"bytes"
+	"encoding/binary"
+	"hash/crc32"
 	"math/rand/v2"
 	"net"
 	"sync"
@@ -19,6 +21,9 @@ type messageFaults struct {
 	percent int
 
 	reorderedCount, droppedCount, duplicatedMessageCount, duplicatedRequestCount int
+	forwardedBatchCount, coordinatedScanCount                                    int
+	// digest covers the time and the size of each write, so two runs with the same one have taken the same course.
+	digest uint32
 }
 
 func newMessageFaults(seed uint64) *messageFaults {
@@ -36,6 +41,7 @@ func (f *messageFaults) addCounts(counters map[string]float64) {
 	defer f.mutex.Unlock()
 	counters["reordered_messages"], counters["dropped_messages"] = float64(f.reorderedCount), float64(f.droppedCount)
 	counters["duplicated_messages"], counters["duplicated_requests"] = float64(f.duplicatedMessageCount), float64(f.duplicatedRequestCount)
+	counters["forwarded_batches"], counters["coordinated_scans"] = float64(f.forwardedBatchCount), float64(f.coordinatedScanCount)
 }
 
 // duplicateRequest returns nil unless frame is a request that its sender may repeat at any time. The
@@ -43,12 +49,33 @@ func (f *messageFaults) addCounts(counters map[string]float64) {
 func duplicateRequest(frame transport.Frame) transport.Frame {
 	for _, duplicate := range []func(transport.Frame) transport.Frame{
 		protocol.StoreWrite.DuplicateRequest, protocol.StoreWriteBulk.DuplicateRequest, protocol.ConfirmTerms.DuplicateRequest,
+		protocol.StoreWriteBatches.DuplicateRequest, protocol.OwnerForwardBatch.DuplicateRequest,
 	} {
 		if duplicated := duplicate(frame); duplicated != nil {
 			return duplicated
 		}
 	}
 	return nil
+}
+
+// countOwnerRequests counts the requests in written that a gateway passes on to its stores.
+func (f *messageFaults) countOwnerRequests(written []byte) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.forwardedBatchCount += len(protocol.OwnerForwardBatch.FindRequests(written))
+	for _, request := range protocol.StoreRunFragment.FindRequests(written) {
+		if len(request.Assignments) > 0 {
+			f.coordinatedScanCount++
+		}
+	}
+}
+
+func (f *messageFaults) updateDigest(written []byte) (digest uint32) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	event := binary.AppendVarint(binary.AppendVarint(nil, time.Now().UnixNano()), int64(len(written)))
+	f.digest = crc32.Update(f.digest, crc32.IEEETable, event)
+	return f.digest
 }
 
 // drawFault returns whether to send frame now, and a frame to send after delay, or nil.
@@ -87,10 +114,12 @@ type faultyConn struct {
 }
 
 func (c *faultyConn) Write(written []byte) (int, error) {
+	c.faults.updateDigest(written)
 	frames := transport.SplitFrames(written)
 	if frames == nil {
 		return c.Conn.Write(written)
 	}
+	c.faults.countOwnerRequests(written)
 	sent := make([]byte, 0, len(written))
 	for _, frame := range frames {
 		isSent, delayed, delay := c.faults.drawFault(frame)

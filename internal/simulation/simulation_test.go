@@ -26,18 +26,19 @@ import (
 	"tessel/internal/server"
 	"tessel/internal/testcluster"
 	"tessel/internal/timeutil"
-	"tessel/internal/txn"
 	"tessel/internal/workload/history"
 )
 
 var (
 	firstSeed = flag.Int("first-seed", 1, "first seed to simulate")
 	seedCount = flag.Int("seeds", 8*runtime.GOMAXPROCS(0), "number of seeds to simulate")
+	schedule  = flag.Int("schedule", 0, "number of the runtime's random numbers to skip, which varies a seed under scripts/simulate")
 )
 
 const (
-	faultCount   = 6
-	gatewayCount = 2
+	faultCount = 6
+	// Each wideSeedInterval-th seed has wideStoreCount stores, which is above the default limit of a small cluster.
+	wideSeedInterval, wideStoreCount = 8, 18
 	// recoveryTimeout bounds the time from the end of a fault until the cluster is whole again.
 	recoveryTimeout = 2 * time.Minute
 	shutdownTimeout = 30 * time.Second
@@ -63,11 +64,10 @@ var rarePathCounters = []string{
 	"tessel_store_duplicate_prewrites_total",
 	"tessel_store_increment_overflows_total",
 	"tessel_store_aborted_attempts_total",
-	"tessel_txn_group_splits_total",
-	"tessel_txn_wide_batches_total",
-	"tessel_txn_partitioned_batches_total",
-	"tessel_txn_window_waits_total",
-	"tessel_txn_stalled_commits_total",
+	"tessel_txn_excluded_members_total",
+	"tessel_txn_late_members_total",
+	"forwarded_batches",
+	"coordinated_scans",
 	"reordered_messages",
 	"duplicated_messages",
 	"duplicated_requests",
@@ -150,21 +150,17 @@ func drawDuration(random *rand.Rand, limit time.Duration) time.Duration {
 	return time.Duration(random.Int64N(int64(limit)))
 }
 
-// drawGroupLimits makes a gateway treat a few stores as a small, a medium or a large cluster.
-func drawGroupLimits(random *rand.Rand) txn.GroupLimits {
-	medium := txn.GroupLimits{TargetStoreCount: drawItem(random, 1, 2), MinWindowRequestCount: drawItem(random, 4, 16)}
-	large := medium
-	large.MaxWideBatchStoreCount = 2
-	return drawItem(random, txn.GroupLimits{}, medium, large)
-}
-
-// startSimulation starts a cluster with the stores of options, and draws its other options.
+// startSimulation starts a cluster with the nodes of options, and draws its other options.
 func startSimulation(t *testing.T, seed uint64, random *rand.Rand, options testcluster.Options) *simulation {
+	for range *schedule {
+		rand.Uint64()
+	}
 	s := &simulation{t: t, seed: seed, random: random, messages: newMessageFaults(seed), backupVolume: vfs.NewMem()}
 	options.BackupVolume, options.ShutdownTimeout = s.backupVolume, shutdownTimeout
-	options.GatewayCount, options.WrapDialed = gatewayCount, s.messages.wrapConn
+	options.WrapDialed = s.messages.wrapConn
+	t.Cleanup(func() { t.Logf("traffic digest %08x", s.messages.updateDigest(nil)) })
 	options.RegionSize = drawItem[int64](random, server.MinRegionSize, 16*server.MinRegionSize)
-	options.MaxFanOut = drawItem(random, 1, 8, 0) // With coordinators and relays, with relays, with neither.
+	options.MaxFanOut = drawItem(random, 1, 8, 0) // Coordinators run above it, and owners above a quarter of it.
 	options.SnapshotChunkSize = drawItem(random, 0, 2<<10)
 	s.Cluster = testcluster.Start(t, options)
 	return s
@@ -178,12 +174,16 @@ func (s *simulation) setMeanDelay(mean time.Duration) {
 // runSimulation returns the totals of the cluster's counters and of the workload's operations.
 func runSimulation(t *testing.T, seed uint64) map[string]float64 {
 	random := rand.New(rand.NewPCG(seed, 0))
-	s := startSimulation(t, seed, random, testcluster.Options{
+	options := testcluster.Options{
 		StoreCount:    drawItem(random, 3, 4, 4, 5),
+		GatewayCount:  2 + int(seed%2),
 		Retention:     drawItem(random, server.MinRetention, 5*time.Second, time.Minute),
 		StoreDownTime: drawItem(random, 2*time.Second, time.Minute),
-		GroupLimits:   drawGroupLimits(random),
-	})
+	}
+	if seed%wideSeedInterval == wideSeedInterval-1 {
+		options.StoreCount, options.MachineCount = wideStoreCount, drawItem(random, 0, wideStoreCount/3)
+	}
+	s := startSimulation(t, seed, random, options)
 	s.setMeanDelay(drawItem(random, 500*time.Microsecond, 2*time.Millisecond, 5*time.Millisecond))
 	s.messageFaultPercent = drawItem(random, 0, 1, 3)
 	report := s.runUnderLoad(nil, func() {

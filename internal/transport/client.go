@@ -27,8 +27,6 @@ type connectionKey struct {
 
 // Client holds a node's outgoing connections, which it opens on first use and closes when idle. It is safe for concurrent use.
 type Client struct {
-	// Pacer paces the writes of all connections.
-	Pacer *Pacer
 	// Identity takes the cluster ID of the first response that has one, unless it is set before.
 	Identity *Identity
 
@@ -45,7 +43,7 @@ type Client struct {
 
 // NewClient returns a client that dials through network.
 func NewClient(network Network) *Client {
-	client := &Client{Pacer: new(Pacer), Identity: new(Identity), network: network, connections: map[connectionKey]*clientConnection{}}
+	client := &Client{Identity: new(Identity), network: network, connections: map[connectionKey]*clientConnection{}}
 	client.ctx, client.cancel = context.WithCancelCause(context.Background())
 	client.goroutines.Go(client.monitorConnections)
 	return client
@@ -104,7 +102,7 @@ func (c *Client) getConnection(key connectionKey) (*clientConnection, error) {
 			return nil, errClientClosed
 		}
 		if connection = c.connections[key]; connection == nil {
-			connection = newClientConnection(c, key.class)
+			connection = newClientConnection(c)
 			c.connections[key] = connection
 			c.goroutines.Go(func() { c.runConnection(key, connection) })
 		}

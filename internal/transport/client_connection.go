@@ -6,7 +6,6 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
-	"time"
 )
 
 type callResult struct {
@@ -27,17 +26,14 @@ type clientConnection struct {
 	// isEstablished is set before the first frame is written.
 	isEstablished atomic.Bool
 	activity      activity
-	// spacing applies only to ClassDefault, whose calls are short.
-	class   Class
-	spacing writeSpacing
 
 	mutex      sync.Mutex
 	lastCallID uint64
 	calls      map[uint64]chan callResult
 }
 
-func newClientConnection(client *Client, class Class) *clientConnection {
-	connection := &clientConnection{client: client, class: class, queue: newSendQueue(client.Identity), calls: map[uint64]chan callResult{}}
+func newClientConnection(client *Client) *clientConnection {
+	connection := &clientConnection{client: client, queue: newSendQueue(client.Identity), calls: map[uint64]chan callResult{}}
 	connection.ctx, connection.fail = context.WithCancelCause(client.ctx)
 	return connection
 }
@@ -46,7 +42,6 @@ func (c *clientConnection) call(ctx context.Context, target endpoint, request me
 	if err := ctx.Err(); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrNotSent, err)
 	}
-	start := time.Now()
 	results, kind, callback := make(chan callResult, 1), frameRequest, findOfferedCallback(ctx)
 	if callback != nil {
 		kind = frameRequestWithCallback
@@ -78,7 +73,6 @@ func (c *clientConnection) call(ctx context.Context, target endpoint, request me
 			case frameRefused:
 				return nil, fmt.Errorf("%w: another node has this address", ErrNotSent)
 			case frameResponse:
-				c.spacing.recordResponse(start)
 				return result.payload, nil
 			case frameUnhandled:
 				return nil, fmt.Errorf("%w: the node does not serve this method", ErrNotSent)
@@ -115,16 +109,6 @@ func (c *clientConnection) removeCall(callID uint64) chan callResult {
 	return results
 }
 
-func (c *clientConnection) waitBeforeWrite() {
-	if c.class == ClassDefault {
-		c.mutex.Lock()
-		openCallCount := len(c.calls)
-		c.mutex.Unlock()
-		c.spacing.waitBeforeWrite(openCallCount)
-	}
-	c.client.Pacer.waitForTick()
-}
-
 // run exchanges frames over conn until the connection fails.
 func (c *clientConnection) run(conn net.Conn) {
 	c.isEstablished.Store(true)
@@ -132,7 +116,7 @@ func (c *clientConnection) run(conn net.Conn) {
 	defer context.AfterFunc(c.ctx, func() { _ = conn.Close() })()
 	var writer sync.WaitGroup
 	if c.ctx.Err() == nil {
-		writer.Go(func() { c.fail(c.queue.writeTo(c.ctx, conn, c.waitBeforeWrite)) })
+		writer.Go(func() { c.fail(c.queue.writeTo(c.ctx, conn)) })
 		c.fail(c.readResponses(monitoredConn{Conn: conn, activity: &c.activity}))
 	}
 	_ = conn.Close()

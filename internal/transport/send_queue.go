@@ -87,7 +87,7 @@ func (q *sendQueue) push(ctx, connectionCtx context.Context, header frameHeader,
 }
 
 // writeTo writes queued frames to conn until ctx ends or a write fails.
-func (q *sendQueue) writeTo(ctx context.Context, conn net.Conn, waitBeforeWrite func()) error {
+func (q *sendQueue) writeTo(ctx context.Context, conn net.Conn) error {
 	var frames []byte
 	for {
 		select {
@@ -95,7 +95,6 @@ func (q *sendQueue) writeTo(ctx context.Context, conn net.Conn, waitBeforeWrite 
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
-		waitBeforeWrite()
 		q.mutex.Lock()
 		frames, q.frames = q.frames, frames[:0]
 		if q.drained != nil {

@@ -21,9 +21,7 @@ type handler func(ctx context.Context, payload []byte) (message, error)
 
 // Server dispatches incoming calls and stream messages to their handlers.
 type Server struct {
-	// Pacer paces the writes of all connections. It may be replaced before Serve, to share a client's.
-	Pacer *Pacer
-	// Identity selects the frames to accept. It may be replaced in the same way.
+	// Identity selects the frames to accept. It may be replaced before Serve, to share a client's.
 	Identity *Identity
 
 	logger     *slog.Logger
@@ -39,7 +37,7 @@ type Server struct {
 
 // NewServer returns a server without handlers or listeners.
 func NewServer(logger *slog.Logger) *Server {
-	server := &Server{Pacer: new(Pacer), Identity: new(Identity), logger: logger, idleWorkers: make(chan func())}
+	server := &Server{Identity: new(Identity), logger: logger, idleWorkers: make(chan func())}
 	server.refusalLog.Interval = refusalLogInterval
 	server.ctx, server.cancel = context.WithCancel(context.Background())
 	return server

@@ -35,7 +35,7 @@ func newServerConnection(server *Server) *serverConnection {
 
 func (c *serverConnection) run(conn net.Conn) {
 	var goroutines sync.WaitGroup
-	goroutines.Go(func() { c.fail(c.queue.writeTo(c.ctx, conn, c.server.Pacer.waitForTick)) })
+	goroutines.Go(func() { c.fail(c.queue.writeTo(c.ctx, conn)) })
 	goroutines.Go(func() { c.fail(c.readRequests(conn)) })
 	<-c.ctx.Done()
 	_ = conn.Close() // The connection has failed already.

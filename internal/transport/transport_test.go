@@ -147,35 +147,6 @@ func TestDuplexStreamRepliesOnTheAcceptedConnection(t *testing.T) {
 	})
 }
 
-func TestRequestsToSlowServerShareWrites(t *testing.T) {
-	const callCount = 1000
-	countArrivalTimes := func(responseTime time.Duration) (count int) {
-		runOnMemnet(t, func(t *testing.T, _ *memnet.Network, server *transport.Server, client *transport.Client) {
-			var arrivalTimes sync.Map
-			otherMethod.Handle(server, func(_ context.Context, request *protocol.Span) (*protocol.Span, error) {
-				arrivalTimes.Store(time.Now().UnixNano(), true)
-				time.Sleep(responseTime)
-				return request, nil
-			})
-			var callers sync.WaitGroup
-			for range callCount {
-				callers.Go(func() {
-					_, err := otherMethod.Call(t.Context(), client, serverAddress, &protocol.Span{})
-					assert.NoError(t, err)
-				})
-				time.Sleep(time.Millisecond)
-			}
-			callers.Wait()
-			for range arrivalTimes.Range {
-				count++
-			}
-		})
-		return count
-	}
-	require.Greater(t, countArrivalTimes(10*time.Millisecond), callCount*9/10)
-	require.Less(t, countArrivalTimes(100*time.Millisecond), callCount/5)
-}
-
 func BenchmarkCall(b *testing.B) {
 	_, address := startServer(b, transport.TCP{}, "127.0.0.1:0")
 	client := startClient(b, transport.TCP{})

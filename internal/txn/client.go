@@ -26,11 +26,12 @@ type Client struct {
 	// Outcomes finds the outcomes of the transactions whose locks the node meets.
 	Outcomes *outcome.Finder
 
-	meta     *metaclient.Client
-	router   *routing.Router
-	commits  *commit.Coordinator
-	batches  *batch.Queue
-	keyWaits singleflight.Group
+	meta               *metaclient.Client
+	router             *routing.Router
+	commits            *commit.Coordinator
+	batches            *batch.Queue
+	keyWaits           singleflight.Group
+	unavailableRegions unavailableRegionSet
 	// ctx ends at Close.
 	ctx context.Context
 }

@@ -8,10 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"tessel/internal/keys"
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
-	"tessel/internal/routing"
 	"tessel/internal/timeouts"
 	"tessel/internal/timeutil"
 	"tessel/internal/txn/batch"
@@ -60,16 +58,26 @@ func (t *Transaction) commitOnSnapshot(ctx context.Context, mutations []mvcc.Mut
 		return 0, err
 	}
 	if !t.mustCommitAlone() {
-		for i := range mutations {
-			mutations[i].ReadTS = cmp.Or(mutations[i].ReadTS, t.startTS) // A batch has another start_ts.
-		}
-		commitTS, err := t.commitInBatch(ctx, mutations, beforeCommit)
+		t.setReadTimestamps(mutations) // A batch has another start_ts.
+		commitTS, err := t.repeatUntilAnswered(ctx, t.commitInBatch, mutations, beforeCommit)
 		if failure, isFailure := errors.AsType[*commit.KeyFailure](err); !isFailure || failure.Status != mvcc.StatusLocked {
 			return commitTS, t.convertFailure(err)
 		}
 	}
-	commitTS, err := t.commitAlone(ctx, mutations, beforeCommit)
+	commitTS, err := t.repeatUntilAnswered(ctx, func(ctx context.Context, mutations []mvcc.Mutation, beforeCommit BeforeCommit) (protocol.Timestamp, error) {
+		if t.isStartTSUsed {
+			t.setReadTimestamps(mutations)
+		}
+		return t.commitAlone(ctx, mutations, beforeCommit)
+	}, mutations, beforeCommit)
 	return commitTS, t.convertFailure(err)
+}
+
+// setReadTimestamps makes mutations conflict with the commits after the snapshot, whatever the start_ts of their attempt.
+func (t *Transaction) setReadTimestamps(mutations []mvcc.Mutation) {
+	for i := range mutations {
+		mutations[i].ReadTS = cmp.Or(mutations[i].ReadTS, t.startTS)
+	}
 }
 
 // commitWriteOnly commits a transaction that has only inserts, increments and writes with their own ReadTS. Its
@@ -86,7 +94,7 @@ func (t *Transaction) commitWriteOnly(ctx context.Context, mutations []mvcc.Muta
 		if isAlone {
 			runCommit = t.commitAlone
 		}
-		commitTS, err := runCommit(ctx, mutations, beforeCommit)
+		commitTS, err := t.repeatUntilAnswered(ctx, runCommit, mutations, beforeCommit)
 		failure, isFailure := errors.AsType[*commit.KeyFailure](err)
 		switch {
 		case isFailure && failure.Status == mvcc.StatusOverflow:
@@ -120,30 +128,17 @@ func (t *Transaction) commitWriteOnly(ctx context.Context, mutations []mvcc.Muta
 	}
 }
 
-// commitInBatch joins one batch after another, until the stores of all keys have answered in time.
+// commitInBatch is an attemptFunc.
 func (t *Transaction) commitInBatch(ctx context.Context, mutations []mvcc.Mutation, beforeCommit BeforeCommit) (protocol.Timestamp, error) {
-	var retry routing.Retry
-	for {
-		resolution, err := t.client.batches.Commit(ctx, batch.Request{
-			Start: t.getStart(), Priority: t.priority, EarlierOutcomes: t.earlierOutcomes, ProcessID: t.ProcessID,
-			Mutations: mutations, SizeBytes: t.buffer.sizeBytes, BeforeCommit: beforeCommit, IsUrgent: t.hasWaitedForLock,
-		})
-		if err == nil {
-			return protocol.Timestamp(resolution.GetCommitTs()), nil
-		}
+	resolution, err := t.client.batches.Commit(ctx, batch.Request{
+		Start: t.getStart(), Priority: t.priority, EarlierOutcomes: t.earlierOutcomes, ProcessID: t.ProcessID,
+		Mutations: mutations, SizeBytes: t.buffer.sizeBytes, BeforeCommit: beforeCommit, IsUrgent: t.hasWaitedForLock,
+	})
+	if err != nil {
 		t.recordFailedAttempt(resolution)
-		failure, isFailure := errors.AsType[*commit.KeyFailure](err)
-		if !isFailure || !failure.IsUnanswered() {
-			return 0, err
-		}
-		err = retry.Wait(ctx, t.client.router, []keys.Span{keys.PointSpan(failure.Key)}, nil)
-		if err == nil && failure.Region != nil && t.client.router.Snapshot().Find(failure.Key) == failure.Region {
-			err = t.client.waitForKey(ctx, failure.Region.Span.Start, nil)
-		}
-		if err != nil {
-			return 0, err
-		}
+		return 0, err
 	}
+	return protocol.Timestamp(resolution.GetCommitTs()), nil
 }
 
 func (a *attempt) getStart() commit.Start {

@@ -3,8 +3,6 @@ package txn
 import (
 	"context"
 
-	"golang.org/x/sync/singleflight"
-
 	"tessel/internal/keys"
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
@@ -18,18 +16,18 @@ func (c *Client) waitForKey(ctx context.Context, key keys.Key, blocked *mvcc.Mut
 	if blocked != nil {
 		request.Mutation = mvcc.AppendMutation(nil, mvcc.Mutation{Key: key, Kind: blocked.Kind})
 	}
-	var result singleflight.Result
 	select {
-	case result = <-c.keyWaits.DoChan(string(request.Mutation)+"\xff"+string(key), func() (any, error) { return nil, c.sendKeyWait(request) }):
+	case result := <-c.keyWaits.DoChan(string(request.Mutation)+"\xff"+string(key), func() (any, error) { return nil, c.sendKeyWait(request) }):
+		return result.Err
 	case <-ctx.Done():
-		if result.Err = ctx.Err(); blocked == nil {
-			result.Err = c.router.NewUnavailableError(keys.PointSpan(key), ctx.Err())
-		}
+		return ctx.Err()
 	}
-	return result.Err
 }
 
 func (c *Client) sendKeyWait(request *protocol.WaitForKeyRequest) error {
+	if request.Mutation == nil {
+		defer c.unavailableRegions.add(request.Key)()
+	}
 	return routing.DispatchKeys(c.ctx, c.router, toLeader, []keys.Key{request.Key}, getKey,
 		func(ctx context.Context, batch routing.KeyBatch[keys.Key]) ([]keys.Key, error) {
 			response, err := routing.Call(ctx, batch.Store, protocol.StoreWaitForKey, request)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -11,6 +12,7 @@ import (
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
+	"tessel/internal/timeouts"
 	"tessel/internal/timeutil"
 	"tessel/internal/txn/command"
 	"tessel/internal/txn/commit"
@@ -29,8 +31,11 @@ type loneCommit struct {
 	// mutations is in key order and not empty, and chunks partitions it.
 	mutations []mvcc.Mutation
 	chunks    [][]mvcc.Mutation
+	// stallTimes maps the protocol.RegionID of each region that has not accepted its prewrite to the time.Time of its first failure.
+	stallTimes sync.Map
 }
 
+// commitAlone is an attemptFunc.
 func (t *Transaction) commitAlone(ctx context.Context, mutations []mvcc.Mutation, beforeCommit BeforeCommit) (protocol.Timestamp, error) {
 	if !t.getStart().IsUsable(mutations) {
 		if err := t.client.renewAttempt(ctx, &t.attempt); err != nil {
@@ -70,9 +75,13 @@ func (c *loneCommit) run(ctx context.Context, beforeCommit BeforeCommit) (protoc
 	defer stopHeartbeats()
 	outcome, abandonment := mvcc.NewOutcome(0, ""), c.transaction.CommitFault.Abandonment
 	oracleCommitTS, err := c.prepare(ctx, beforeCommit)
+	failure, isFailure := errors.AsType[*commit.KeyFailure](err)
+	mayBeUnavailable := err != nil && (ctx.Err() != nil || isFailure && failure.IsUnanswered())
 	switch {
+	// No commit was sent, so the locks can be rolled back even if the primary's region does not answer.
+	case mayBeUnavailable:
+		c.Coordinator.Go(func() { _, _ = c.RollBack(ctx) })
 	case err != nil:
-		// No commit was sent, so the locks can be rolled back even if the primary's region does not answer.
 		_, _ = c.RollBack(ctx)
 	case abandonment == AbandonBeforePrimary:
 		return 0, ErrAbandoned
@@ -83,7 +92,11 @@ func (c *loneCommit) run(ctx context.Context, beforeCommit BeforeCommit) (protoc
 	}
 	stopHeartbeats()
 	resolution := outcome.NewResolution(c.StartTS)
-	if c.releaseLocks(ctx, resolution); err != nil {
+	// Waiting keeps a bulk load from producing locks faster than the stores resolve them.
+	if len(c.chunks) == 1 || mayBeUnavailable || c.resolveLocks(ctx, resolution) != nil {
+		c.NotifyStores(resolution) // A lock that stays behind changes no result.
+	}
+	if err != nil {
 		c.transaction.recordFailedAttempt(resolution)
 	}
 	return outcome.CommitTS, err
@@ -137,8 +150,14 @@ func (c *loneCommit) prewrite(ctx context.Context, method command.Method, mutati
 			prewrite.Mutations = commit.AppendMutations(nil, mutations)
 			return &protocol.Command{Operation: &protocol.Command_Prewrite{Prewrite: prewrite}}
 		},
-		Accept: func(_ *routing.Region, _ []mvcc.Mutation, result *protocol.CommandResult) error {
-			if result.GetStatus() != mvcc.StatusOK {
+		OnStall: func(region *routing.Region, mutations []mvcc.Mutation) error {
+			if stallTime, _ := c.stallTimes.LoadOrStore(region.ID, time.Now()); time.Since(stallTime.(time.Time)) >= timeouts.LockTTL {
+				return &commit.KeyFailure{Key: mutations[0].Key, Status: mvcc.StatusUnavailable, Region: region}
+			}
+			return nil
+		},
+		Accept: func(region *routing.Region, _ []mvcc.Mutation, result *protocol.CommandResult) error {
+			if c.stallTimes.Delete(region.ID); result.GetStatus() != mvcc.StatusOK {
 				return &commit.KeyFailure{Key: result.GetKey(), Status: result.GetStatus()}
 			}
 			return nil
@@ -146,18 +165,10 @@ func (c *loneCommit) prewrite(ctx context.Context, method command.Method, mutati
 	}.Send(ctx, c.Coordinator.Commands, mutations)
 }
 
-// releaseLocks has the stores apply the resolution. A lock that stays behind changes no result.
-func (c *loneCommit) releaseLocks(ctx context.Context, resolution *protocol.Resolution) {
-	if len(c.chunks) > 1 {
-		// Waiting keeps a bulk load from producing locks faster than the stores resolve them.
-		err := command.Sender[mvcc.Mutation]{
-			Method: protocol.StoreWriteBulk,
-			GetKey: commit.GetMutationKey,
-			Build:  func(*routing.Region, []mvcc.Mutation) *protocol.Command { return command.NewResolve(resolution) },
-		}.Send(ctx, c.Coordinator.Commands, c.mutations)
-		if err == nil {
-			return
-		}
-	}
-	c.NotifyStores(resolution)
+func (c *loneCommit) resolveLocks(ctx context.Context, resolution *protocol.Resolution) error {
+	return command.Sender[mvcc.Mutation]{
+		Method: protocol.StoreWriteBulk,
+		GetKey: commit.GetMutationKey,
+		Build:  func(*routing.Region, []mvcc.Mutation) *protocol.Command { return command.NewResolve(resolution) },
+	}.Send(ctx, c.Coordinator.Commands, c.mutations)
 }

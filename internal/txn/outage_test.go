@@ -84,7 +84,7 @@ func assertCommitIsUnavailable(f *txntest.Fixture, plan outagePlan, transaction 
 
 func TestCommitsOnUnavailableRegionFailInTime(t *testing.T) {
 	t.Parallel()
-	txntest.Run(t, testcluster.Options{StoreCount: outageStoreCount, GroupLimits: txn.GroupLimits{MinWindowRequestCount: 16}}, func(f *txntest.Fixture) {
+	txntest.Run(t, testcluster.Options{StoreCount: outageStoreCount}, func(f *txntest.Fixture) {
 		plan := planOutage(f, true)
 		f.Commit(f.BeginPut(f.Transactions, 1, plan.availableRow))
 		for _, name := range plan.storeNames {

@@ -104,7 +104,7 @@ func TestCommitsOnUnavailableRegionDoNotDelayOthers(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			txntest.Run(t, testcluster.Options{StoreCount: outageStoreCount, GroupLimits: txn.GroupLimits{MinWindowRequestCount: 16}}, func(f *txntest.Fixture) {
+			txntest.Run(t, testcluster.Options{StoreCount: outageStoreCount}, func(f *txntest.Fixture) {
 				const interval, detectionTime, duration = 10 * time.Millisecond, 2 * time.Second, 6 * time.Second
 				plan := planOutage(f, test.isLeaderLost)
 				for _, name := range plan.storeNames {

@@ -2,7 +2,9 @@
 package command
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -41,6 +43,9 @@ type Sender[Item any] struct {
 	Accept func(region *routing.Region, items []Item, result *protocol.CommandResult) error
 	// OnSend, if not nil, receives the store of each request, concurrently.
 	OnSend func(*routing.Store)
+	// OnStall, if not nil, receives each region whose command has failed without bringing a newer route, concurrently.
+	// Its error ends the sending.
+	OnStall func(region *routing.Region, items []Item) error
 }
 
 // Send returns once each of items has a result.
@@ -82,13 +87,16 @@ func (s Sender[Item]) sendBatch(ctx context.Context, client *Client, batch routi
 	if client.RequestSeconds != nil {
 		client.RequestSeconds.Observe(time.Since(start).Seconds())
 	}
-	if err != nil {
+	if _, isStoreError := errors.AsType[*routing.StoreError](err); isStoreError {
+		return nil, cmp.Or(s.reportStalls(client, groups), err)
+	} else if err != nil {
 		return nil, err
 	}
 	if len(response.GetResults()) != len(groups) {
 		return nil, fmt.Errorf("store %d returned %d results for %d commands", batch.Store.ID, len(response.GetResults()), len(groups))
 	}
 	var rejected []Item
+	var rejectedGroups []routing.RegionItems[Item]
 	for i, result := range response.GetResults() {
 		switch {
 		case result.GetRegionError() != nil:
@@ -96,7 +104,7 @@ func (s Sender[Item]) sendBatch(ctx context.Context, client *Client, batch routi
 				client.Rejections.Inc()
 			}
 			client.Router.UpdateRoutes(result.GetRegionError().GetRoutes())
-			rejected = append(rejected, groups[i].Items...)
+			rejected, rejectedGroups = append(rejected, groups[i].Items...), append(rejectedGroups, groups[i])
 		case result.GetStatus() == mvcc.StatusInvalid:
 			return nil, fmt.Errorf("region %d refused a command as invalid", groups[i].Region.ID)
 		case s.Accept != nil:
@@ -105,7 +113,17 @@ func (s Sender[Item]) sendBatch(ctx context.Context, client *Client, batch routi
 			}
 		}
 	}
-	return rejected, nil
+	// Not before Accept: a store that fails one prewrite of a request rejects the others, which is no stall.
+	return rejected, s.reportStalls(client, rejectedGroups)
+}
+
+func (s Sender[Item]) reportStalls(client *Client, groups []routing.RegionItems[Item]) (err error) {
+	for i := 0; i < len(groups) && s.OnStall != nil && err == nil; i++ {
+		if region := groups[i].Region; client.Router.Snapshot().Find(region.Span.Start) == region {
+			err = s.OnStall(region, groups[i].Items)
+		}
+	}
+	return err
 }
 
 // GetPrimaryKey is the GetKey of a Sender of transactions.
