@@ -27,7 +27,7 @@ func TestConsecutiveLossesOfMetaLeader(t *testing.T) {
 	}
 	runSeeds(t, contendedSeed, 1, func(t *testing.T, seed uint64) {
 		const lossCount = 2
-		s := startSimulation(t, seed, rand.New(rand.NewPCG(seed, 0)), testcluster.Options{StoreCount: 3})
+		s := startSimulation(t, seed, rand.New(rand.NewPCG(seed, 0)), testcluster.Options{StoreCount: 3, GatewayCount: 2})
 		s.setMeanDelay(time.Millisecond)
 		var longest longestStall
 		s.runUnderLoad(longest.add, func() {
