@@ -11,6 +11,7 @@ import (
 
 	"tessel/internal/mvcc"
 	"tessel/internal/testcluster"
+	"tessel/internal/timeouts"
 	"tessel/internal/txn"
 	"tessel/internal/txn/txntest"
 )
@@ -66,7 +67,7 @@ func TestLiveWriterKeepsItsLocksWithoutExtensions(t *testing.T) {
 	txntest.Run(t, testcluster.Options{}, func(f *txntest.Fixture) {
 		commit := f.StartCommit(f.BeginPut(f.NewClient("writer").Transactions, 1, txntest.LeftRow, txntest.RightRow)).WaitUntilPaused()
 		f.Network.Partition([]string{"writer"}, f.ListNames("meta"))
-		time.Sleep(3 * txn.LockTTL)
+		time.Sleep(3 * timeouts.LockTTL)
 		f.Network.Heal()
 		_, err := commit.Resume(nil)
 		require.NoError(f.T, err)
@@ -79,7 +80,7 @@ func TestLiveWriterKeepsItsLocksWhenTimeJumps(t *testing.T) {
 	txntest.Run(t, testcluster.Options{GetClockOffset: func() time.Duration { return time.Duration(clockOffset.Load()) }}, func(f *txntest.Fixture) {
 		commit := f.StartCommit(f.BeginPut(f.Transactions, 1, txntest.LeftRow, txntest.RightRow)).WaitUntilPaused()
 		for range 50 {
-			clockOffset.Add(int64(2 * txn.LockTTL))
+			clockOffset.Add(int64(2 * timeouts.LockTTL))
 			time.Sleep(110 * time.Millisecond)
 		}
 		_, err := commit.Resume(nil)

@@ -75,7 +75,7 @@ func TestCutOffFollowerReportsNoTransactionAsPending(t *testing.T) {
 		writer := f.BeginPut(f.Transactions, 1, txntest.LeftRow)
 		committed := mvcc.Transaction{StartTS: writer.ReadTS(), PrimaryKey: txntest.EncodeKey(txntest.LeftRow)}
 		f.Commit(writer)
-		request := &protocol.OutcomesRequest{Transactions: []*protocol.TransactionRef{committed.Ref()}}
+		request := &protocol.OutcomesRequest{Transactions: mvcc.AppendTransaction(nil, committed)}
 		response, err := routing.Call(f.T.Context(), f.Router.GetStore(followerIDs[0]), protocol.StoreReadOutcomes, request)
 		require.NoError(f.T, err)
 		require.NotNil(f.T, response.Rejection)
@@ -90,7 +90,7 @@ func TestOutcomeIsLookedUpThroughStoreWithoutReplica(t *testing.T) {
 			IsSuspected: func(id protocol.NodeID) bool { return slices.Contains(region.Voters, id) }, MonitorPeer: func(protocol.NodeID) {},
 		})
 		pending := mvcc.Transaction{StartTS: f.GetTimestamp(), PrimaryKey: region.Span.Start}
-		outcomes, err := f.Transactions.LookUpOutcomes(f.T.Context(), []mvcc.Transaction{pending}, 0)
+		outcomes, err := f.Transactions.Outcomes.LookUp(f.T.Context(), []mvcc.Transaction{pending}, 0)
 		require.NoError(f.T, err)
 		require.Equal(f.T, mvcc.StatusPending, outcomes[0].Status)
 	})
