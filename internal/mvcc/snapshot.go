@@ -4,6 +4,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"tessel/internal/kernel"
+	"tessel/internal/keys"
 	"tessel/internal/protocol"
 )
 
@@ -85,6 +86,15 @@ func (v *View) CountLocks() int {
 		lockCount += run.to - run.from
 	}
 	return lockCount
+}
+
+// VisitLocks calls visit for each lock that CountLocks counts, in no particular order.
+func (v *View) VisitLocks(visit func(key keys.Key, holder Transaction)) {
+	for _, run := range v.locks {
+		for i := run.from; i < run.to; i++ {
+			visit(run.group.mutations.GetKey(i), run.group.Transaction)
+		}
+	}
 }
 
 // VisitLockHolders calls visit at least once for each transaction that CountLocks counts a lock of.

@@ -1,15 +1,22 @@
-// Package protocolmodel checks three explicit-state models of the protocol, by visiting every reachable state.
+// Package protocolmodel checks explicit-state models of the protocol, by visiting every reachable state.
 //
 //	go test ./internal/protocolmodel -v  # the state counts, and the shortest counterexample of each removed rule
 //
-// The barrier model is one region on three Raft replicas, with a change of leader, one writer and one
-// reader. It shows that a replica which has passed a barrier at T has the lock of each transaction that
+// The barrier model is one region on three Raft replicas, with a change of leader, one writer and
+// one reader. It shows that a replica which has passed a barrier at T has the lock of each transaction that
 // commits at or before T, and, after a full barrier, its outcome too.
 //
 // The transaction model takes that for granted: each region is one copy with a max_read_ts. It has one
-// hot row with increments, exclusive writes, commit groups, duplicate prewrites, late resolutions, a
+// hot row with increments, exclusive writes, batches, duplicate prewrites, late resolutions, a
 // sweeper and garbage collection. It shows that each read equals the committed transactions in timestamp
 // order, that no update is lost, that the row never overflows, and that a failed member has no effect.
+//
+// The guard model is one balance with batches of credits, guarded debits and unguarded ones, lost responses, and any
+// subset of a batch excluded. It shows that each guard holds in commit order, and that no committed member is lost.
+//
+// The row lock model is one row with exclusive and shared locks that may be lost at any time, upgrades, pipelined increments
+// and ON CONFLICT DO NOTHING. It shows that each holder that commits has read exactly the commits before its own, and that
+// no transaction fails unless a lock was lost.
 //
 // The old disk model is one region on three replicas, one of which crashes, reboots, stops cleanly, fences a
 // peer, and returns with any earlier copy of its disk. It shows that the rule of a recovery keeps one

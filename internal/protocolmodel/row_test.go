@@ -109,7 +109,7 @@ func (m transactionModel) applyResolution(state *transactionState, index int, co
 		}
 		r.versions[position].increments |= 1 << holder
 		for i := position; i < int(r.versionCount) && (i == position || m.removed != ruleLateIncrementRewrites); i++ {
-			r.versions[i].value += m.getDelta(holder)
+			r.versions[i].value += m.getIncludedDelta(state, holder, ruleResolutionExcludes)
 		}
 	}
 }

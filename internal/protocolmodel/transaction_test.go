@@ -19,15 +19,20 @@ const (
 	rulePutLockBlocksIncrement    rule = "an exclusive lock blocks an increment"
 	ruleFirstCommitterWins        rule = "an exclusive prewrite fails on a version after its snapshot"
 	ruleOutcomeWrittenOnce        rule = "a commit fails after a rollback"
-	ruleGroupClaimsMembers        rule = "a group commits only after it has claimed every member"
-	ruleRetryHasNewStartTS        rule = "the rest of a group retries at a new start_ts"
+	ruleGroupClaimsMembers        rule = "a batch includes only the members that it has claimed"
+	ruleRetryHasNewStartTS        rule = "a member retries at a new start_ts"
+	ruleLateMemberIsExcluded      rule = "a batch includes only the members that were locked before it requested its commit timestamp"
+	ruleGatewayKnowsTimestamp     rule = "a gateway answers pending only if its commit timestamp is above that of the read, or not requested"
+	ruleReaderExcludes            rule = "a reader leaves out the deltas of excluded members"
+	ruleResolutionExcludes        rule = "a resolution leaves out the deltas of excluded members"
 )
 
 const (
 	caseEqualCommitTimes = "two transactions share a commit_ts"
 	caseLateSecondary    = "a committed lock is older than a version"
 	caseLateDuplicate    = "the row has a lock of a rolled-back transaction, unknown to its gateway"
-	caseRestOfGroup      = "the rest of a group commits after a member has failed"
+	caseRestOfGroup      = "a member commits after its batch was abandoned"
+	caseExcludedMember   = "a batch commits without a member whose lock has arrived late"
 	caseRowAtLimit       = "increments bring the row to its limit"
 )
 
@@ -53,7 +58,8 @@ func TestTransactionModel(t *testing.T) {
 		newScenario("overflow", transactionModel{attempts: []attemptSpec{{delta: 5}, {delta: -3}, {delta: 3}}},
 			[]string{caseRowAtLimit}, ruleOverflowWithPending, ruleOverflowOfSubsets),
 		newScenario("group", transactionModel{attempts: []attemptSpec{group, rest}, hasReader: true, hasCollector: true},
-			[]string{caseRestOfGroup}, ruleGroupClaimsMembers, ruleRetryHasNewStartTS),
+			[]string{caseRestOfGroup, caseExcludedMember},
+			ruleGroupClaimsMembers, ruleRetryHasNewStartTS, ruleLateMemberIsExcluded, ruleGatewayKnowsTimestamp, ruleReaderExcludes, ruleResolutionExcludes),
 	})
 }
 
@@ -62,9 +68,10 @@ type attemptSpec struct {
 	delta int8
 	// isExclusive makes it read the row at its start_ts and put the sum. Otherwise it increments.
 	isExclusive bool
-	// secondMemberDelta, if not 0, makes it a commit group with a second member, which may fail at any time.
+	// secondMemberDelta, if not 0, makes it a batch with a second member, which may fail at any time, and which also
+	// writes a remote key, in a third region.
 	secondMemberDelta int8
-	// isRetry makes it the rest of the preceding group, which begins if that has failed.
+	// isRetry makes it the first member of the preceding batch, which begins if that has failed.
 	isRetry bool
 }
 
@@ -76,6 +83,14 @@ type transactionModel struct {
 
 func (m transactionModel) getDelta(index int) int8 {
 	return m.attempts[index].delta + m.attempts[index].secondMemberDelta
+}
+
+// getIncludedDelta returns the effect of a committed attempt. With skipped removed, it includes all members.
+func (m transactionModel) getIncludedDelta(state *transactionState, index int, skipped rule) int8 {
+	if state.attempts[index].isExcluded && (skipped == "" || m.removed != skipped) {
+		return m.attempts[index].delta
+	}
+	return m.getDelta(index)
 }
 
 type phase uint8
@@ -96,6 +111,8 @@ type attempt struct {
 	readValue               int8
 	// hasMemberFailed means that the second member of a group has returned an error to its client.
 	hasMemberFailed bool
+	// hasRemoteLock and isExcluded describe that member.
+	hasRemoteLock, isExcluded bool
 	// commitTS and isRolledBack are the outcome record.
 	commitTS     timestamp
 	isRolledBack bool
@@ -107,6 +124,8 @@ type rowReader struct {
 	value       int8
 	// pendingLocks are the locks of the snapshot whose outcomes it has not looked up.
 	pendingLocks attemptSet
+	// remoteLocks are those that the snapshot has of the remote keys.
+	remoteLocks attemptSet
 }
 
 type transactionState struct {
@@ -162,10 +181,13 @@ func (m transactionModel) visitGatewaySteps(state transactionState, index int, v
 		current.oracleCommitTS = next.oracle.issueTimestamp()
 		if spec.secondMemberDelta == 0 {
 			current.phase = committing
+		} else if m.removed != ruleLateMemberIsExcluded {
+			current.isExcluded = !current.hasRemoteLock
 		}
 		visit(newStep("get the commit timestamp of", index), next)
-	case current.phase == locked && (!current.hasMemberFailed || m.removed == ruleGroupClaimsMembers):
+	case current.phase == locked:
 		current.phase = committing
+		current.isExcluded = current.isExcluded || current.hasMemberFailed && m.removed != ruleGroupClaimsMembers
 		visit(newStep("claim the members of", index), next)
 	}
 	if next = state; spec.secondMemberDelta != 0 && (current.phase == prewriting || current.phase == locked) {
@@ -186,6 +208,10 @@ func (m transactionModel) visitStoreSteps(state transactionState, index int, vis
 	m.applyPrewrite(&next, index)
 	visit(newStep("apply a duplicate prewrite of", index), next)
 
+	if next = state; m.attempts[index].secondMemberDelta != 0 {
+		current.hasRemoteLock = true
+		visit(newStep("lock the remote key of", index), next)
+	}
 	if next = state; current.commitTS == 0 && current.phase == committing && (!current.isRolledBack || m.removed == ruleOutcomeWrittenOnce) {
 		current.commitTS, current.isRolledBack = max(current.oracleCommitTS, next.maxReadTS+1), false
 		visit(newStep("commit", index), next)
@@ -213,6 +239,9 @@ func (m transactionModel) visitReaderSteps(state transactionState, visit func(st
 			if state.row.locks.contains(index) && state.attempts[index].startTS <= reader.readTS && m.removed != ruleReaderAddsLocks {
 				reader.pendingLocks |= 1 << index
 			}
+			if state.attempts[index].hasRemoteLock {
+				reader.remoteLocks |= 1 << index
+			}
 		}
 		visit(newStep("take a snapshot"), next)
 	}
@@ -222,6 +251,9 @@ func (m transactionModel) visitReaderSteps(state transactionState, visit func(st
 		}
 		next = state
 		reader.pendingLocks &^= 1 << index
+		if oracleTS := state.attempts[index].oracleCommitTS; oracleTS == 0 || oracleTS > reader.readTS || m.removed == ruleGatewayKnowsTimestamp {
+			visit(newStep("ask the gateway about", index), next)
+		}
 		switch holder := state.attempts[index]; {
 		case holder.commitTS == 0 && m.removed != ruleLookUpRaisesMaxReadTS:
 			next.maxReadTS = max(next.maxReadTS, reader.readTS)
@@ -229,7 +261,7 @@ func (m transactionModel) visitReaderSteps(state transactionState, visit func(st
 		case spec.isExclusive:
 			reader.value = holder.readValue + spec.delta
 		default:
-			reader.value += m.getDelta(index)
+			reader.value += m.getIncludedDelta(&state, index, ruleReaderExcludes)
 		}
 		visit(newStep("look up the outcome of", index), next)
 	}
@@ -250,7 +282,7 @@ func (m transactionModel) replayCommits(state *transactionState, ts timestamp, v
 	for _, index := range indexes {
 		if commitTS := state.attempts[index].commitTS; commitTS != 0 && commitTS <= ts {
 			visit(index, value)
-			value += m.getDelta(index)
+			value += m.getIncludedDelta(state, index, "")
 		}
 	}
 	return value
@@ -258,13 +290,16 @@ func (m transactionModel) replayCommits(state *transactionState, ts timestamp, v
 
 func (m transactionModel) findViolation(state transactionState) (violation string) {
 	m.replayCommits(&state, ^timestamp(0), func(index int, before int8) {
-		switch after := before + m.getDelta(index); {
+		switch after := before + m.getIncludedDelta(&state, index, ""); {
 		case m.attempts[index].isExclusive && state.attempts[index].readValue != before:
 			violation = "a put has overwritten an update that it did not read"
 		case after < 0 || after > maxValue:
 			violation = "the row has overflowed"
+		case state.attempts[index].isExcluded || m.attempts[index].secondMemberDelta == 0:
 		case state.attempts[index].hasMemberFailed:
 			violation = "a member that has failed is committed"
+		case state.reader.hasSnapshot && state.attempts[index].commitTS <= state.reader.readTS && !state.reader.remoteLocks.contains(index):
+			violation = "the read has missed the remote key of a committed member"
 		}
 	})
 	if reader := state.reader; reader.hasSnapshot && reader.pendingLocks == 0 && reader.value != m.replayCommits(&state, reader.readTS, func(int, int8) {}) {
@@ -287,6 +322,9 @@ func (m transactionModel) visitRareCases(state transactionState, visit func(stri
 		}
 		if isLocked && current.isRolledBack && current.phase == prewriting {
 			visit(caseLateDuplicate)
+		}
+		if current.commitTS != 0 && current.isExcluded && current.hasRemoteLock && !current.hasMemberFailed {
+			visit(caseExcludedMember)
 		}
 		if spec.isRetry && current.commitTS != 0 {
 			visit(caseRestOfGroup)
