@@ -221,13 +221,15 @@ func TestBackupHasCommittedIncrementsThatAreStillLocks(t *testing.T) {
 	runWithVolume(t, func(t *testing.T, volume *backupVolume) {
 		source, target := volume.startCluster(t, 3), volume.startCluster(t, 1)
 		source.first.run(wideAccounts + "; DROP INDEX accounts_balance_idx")
+		source.WaitUntil("the locks of the setup are resolved", func() bool { return source.first.run("SELECT count(*) FROM tessel.locks") == "0" })
 		const transfer = "UPDATE accounts SET balance = balance - %[1]d WHERE id = 1; UPDATE accounts SET balance = balance + %[1]d WHERE id = 2000"
 		source.second.run("SET tessel.commit_fault = abandon_after_primary")
 		source.second.run(fmt.Sprintf(transfer, 7))
 		source.second.run("SET tessel.commit_fault = abandon_before_primary")
 		source.second.requireError(fmt.Sprintf(transfer, 50), sqlerror.TransactionRollback)
-		source.first.run(createBackup)
+		// A store may resolve the committed lock once the backup has looked up its outcome.
 		source.first.requireResult("SELECT count(*) FROM tessel.locks WHERE table_name = 'accounts'", "3")
+		source.first.run(createBackup)
 		target.first.run(restoreBackup)
 		target.first.requireResult("SELECT id, balance FROM accounts WHERE balance <> 100 ORDER BY id", "1|93\n2000|107")
 	})
