@@ -41,6 +41,7 @@ type Client struct {
 	holds        holdRegistry
 	syncMarks    syncMarkRegistry
 	directory    atomic.Pointer[Directory]
+	storeCount   atomic.Uint32
 	regionSize   atomic.Uint64
 	owners       atomic.Pointer[ownerList]
 	// listHeartbeatRelays is nil before UseHeartbeatRelays.

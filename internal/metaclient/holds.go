@@ -115,6 +115,7 @@ func (c *Client) SendHeartbeat(ctx context.Context, request *protocol.HeartbeatR
 	}
 	c.timestamps.gatewayCount.Store(response.GatewayCount)
 	c.regionSize.Store(response.RegionSizeBytes)
+	c.storeCount.Store(response.StoreCount)
 	if response.OwnersFingerprint != request.OwnersFingerprint {
 		c.owners.Store(newOwnerList(response.Owners, response.OwnersFingerprint))
 	}

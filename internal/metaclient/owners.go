@@ -18,4 +18,4 @@ func newOwnerList(nodes []*protocol.Node, fingerprint uint64) *ownerList {
 func (c *Client) GetGateways() *ownership.Gateways { return c.owners.Load().gateways }
 
 // GetStoreCount returns the number of stores that have joined the cluster.
-func (c *Client) GetStoreCount() int { return len(*c.GetDirectory()) }
+func (c *Client) GetStoreCount() int { return max(int(c.storeCount.Load()), len(*c.GetDirectory())) }

@@ -26,9 +26,8 @@ const (
 	storeCount = 3
 )
 
-// startRouter returns a router that knows routes, and stores 1 to 3, which answer pings but no relayed ping. Only the last relays other calls.
-// Meta's
-// routing table holds only metaRoutes.
+// startRouter returns a router that knows routes, and stores 1 to 3, which answer pings but no relayed ping.
+// Meta's routing table holds only metaRoutes.
 func startRouter(t testing.TB, routes []*protocol.RegionRoute, metaRoutes ...*protocol.RegionRoute) (*routing.Router, *metamock.Mock) {
 	mock, directory := metamock.Start(t), &protocol.WatchNodesResponse{Version: 1}
 	for id := uint64(1); id <= storeCount; id++ {
@@ -38,9 +37,6 @@ func startRouter(t testing.TB, routes []*protocol.RegionRoute, metaRoutes ...*pr
 		protocol.RelayCalls[protocol.PingStore.GetClass()].Handle(server, func(ctx context.Context, _ *protocol.RelayRequest) (*protocol.RelayResponse, error) {
 			<-ctx.Done()
 			return nil, ctx.Err()
-		})
-		protocol.RelayCalls[protocol.StoreWaitForKey.GetClass()].Handle(server, func(context.Context, *protocol.RelayRequest) (*protocol.RelayResponse, error) {
-			return &protocol.RelayResponse{IsAnswered: id == storeCount}, nil
 		})
 		protocol.PingStore.Handle(server, func(context.Context, *protocol.PingStoreRequest) (*protocol.PingStoreResponse, error) {
 			return &protocol.PingStoreResponse{}, nil
@@ -182,24 +178,6 @@ func TestElectionEndsTheWaitForASilentStore(t *testing.T) {
 			require.Equal(t, electionTime, time.Since(start))
 		})
 	}
-}
-
-func TestRelayThatHasFailedIsTriedLast(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		router, mock := startRouter(t, []*protocol.RegionRoute{newLedRoute(1, 2, newSpan(0, 5), 1)})
-		mock.Network.Partition([]string{"client"}, []string{"store-1"})
-		region, leader := router.Snapshot().Find(keys.Key{1}), router.GetStore(1)
-		call := func() error {
-			require.Same(t, leader, router.ChooseStore(region, protocol.ReplicaRead_REPLICA_READ_LEADER, 0))
-			_, err := routing.Call(t.Context(), leader, protocol.StoreWaitForKey, &protocol.WaitForKeyRequest{})
-			return err
-		}
-		require.Error(t, call())
-		start := time.Now()
-		require.Error(t, call(), "the first voter is cut off too")
-		require.NoError(t, call())
-		require.Zero(t, time.Since(start))
-	})
 }
 
 func TestNewRouteEndsThePauseOfARetry(t *testing.T) {

@@ -2,6 +2,7 @@ package routing
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -129,3 +130,8 @@ func (s *Store) isSlow() bool {
 func (s *Store) isAvoided() bool { return s.isSlow() || s.router.meta.FindStore(s.ID).GetIsStopping() }
 
 func (s *Store) isResponsive() bool { return s.isHealthy() && !s.isAvoided() }
+
+// ListResponsiveStores returns the healthy stores that are neither slow nor stopping.
+func (r *Router) ListResponsiveStores() []*Store {
+	return slices.DeleteFunc(r.ListHealthyStores(), (*Store).isAvoided)
+}

@@ -3,9 +3,11 @@ package txn_test
 import (
 	"context"
 	"errors"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"tessel/internal/protocol"
@@ -39,4 +41,36 @@ func TestCommitRepeatsAnExpiredCheck(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestMemberThatFailsItsRepeatedCheckFailsAlone(t *testing.T) {
+	txntest.Run(t, testcluster.Options{}, func(f *txntest.Fixture) {
+		const memberCount, refusedIndex = 100, 90
+		errRefused, start := errors.New("the table is locked"), time.Now().Add(time.Second)
+		var members sync.WaitGroup
+		for index := range memberCount {
+			member, checkCount := f.Begin(f.Transactions), 0
+			require.NoError(f.T, member.Increment(txntest.EncodeKey(txntest.RightRow), f.EncodeDeltas(1)))
+			members.Go(func() {
+				time.Sleep(time.Until(start))
+				_, err := member.Commit(f.T.Context(), func(context.Context, protocol.Timestamp) error {
+					if checkCount++; index != refusedIndex {
+						return nil
+					} else if checkCount > 1 {
+						return errRefused
+					}
+					time.Sleep(timeouts.CommitCheckValidity + time.Second)
+					f.ListCounters(f.Begin(f.Transactions)) // This raises max_read_ts.
+					return nil
+				})
+				if index == refusedIndex {
+					assert.ErrorIs(f.T, err, errRefused)
+				} else {
+					assert.NoError(f.T, err)
+				}
+			})
+		}
+		members.Wait()
+		f.RequireCounters(f.GetTimestamp(), 100, 100+memberCount-1)
+	})
 }

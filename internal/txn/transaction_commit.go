@@ -23,20 +23,27 @@ func (t *Transaction) Commit(ctx context.Context, beforeCommit BeforeCommit) (pr
 	first, mutations := t.attempt, t.buffer.mutations.Items()
 	commitTS, err := t.commitMutations(ctx, mutations, beforeCommit)
 	if conflict, isConflict := errors.AsType[*ConflictError](err); isConflict {
+		var next attempt
 		t.attempt = first
-		if t.attempt, err = t.skipNewRows(ctx, conflict, mutations); err == nil {
-			for i := range mutations {
-				mutations[i].ReadTS = 0
-			}
+		clearReadTimestamps(mutations)
+		if next, err = t.skipNewRows(ctx, conflict, mutations); err == nil {
+			t.attempt = next
 			commitTS, err = t.commitOnSnapshot(ctx, mutations, beforeCommit)
 		}
 	}
 	if duplicate, isDuplicate := errors.AsType[*DuplicateKeyError](err); isDuplicate {
+		clearReadTimestamps(mutations)
 		duplicate.writer, duplicate.mutations = first, mutations
 	} else if conflict, isConflict := errors.AsType[*ConflictError](err); isConflict {
 		conflict.reservation = first.planReservation(conflict.Key, mutations)
 	}
 	return commitTS, err
+}
+
+func clearReadTimestamps(mutations []mvcc.Mutation) {
+	for i := range mutations {
+		mutations[i].ReadTS = 0
+	}
 }
 
 // BeginRerun starts the next attempt of a transaction that failed with conflict. It first waits until

@@ -64,7 +64,7 @@ func (e *exchange) RunStage(ctx context.Context, request *exec.StageRequest, del
 }
 
 func (s *stage) createTasks() []task {
-	s.extraStores = s.getDistribution().chooseExtraStores(s.threshold, s.Router.ListHealthyStores)
+	s.extraStores = s.getDistribution().chooseExtraStores(s.threshold, s.Router.ListResponsiveStores)
 	d, taskSize := s.getDistribution(), int64(maxTaskSize)
 	if s.MemoryLimit > 0 {
 		taskSize = min(taskSize, s.MemoryLimit/4+1)

@@ -38,6 +38,8 @@ type batch struct {
 	hasOwnPrimary bool
 	// primaryFailure is set if the primary key is not known to be locked.
 	primaryFailure *commit.KeyFailure
+	// refusedMember, if not nil, has failed the repetition of its check.
+	refusedMember *member
 }
 
 // commitBatch finishes every member.
@@ -84,8 +86,15 @@ func (b *batch) run(ctx context.Context) (*protocol.Resolution, error) {
 	}
 	commit.ObserveSince(b.Coordinator.Metrics.TimestampSeconds, prewriteEnd)
 	excluded := mvcc.NewMemberSet(len(b.members), func(index int) bool { return b.members[index].err != nil })
-	outcome, resolvedSpan, err := b.Commit(ctx, oracleCommitTS, excluded)
+	var check commit.Check
+	if slices.ContainsFunc(b.members, func(candidate *member) bool { return candidate.err == nil && candidate.BeforeCommit != nil }) {
+		check = b.repeatChecks
+	}
+	outcome, resolvedSpan, err := b.Commit(ctx, oracleCommitTS, excluded, check)
 	b.reviseOutcomeRange(err != nil)
+	if outcome.Status == mvcc.StatusRolledBack && b.refusedMember != nil {
+		b.refusedMember.err, err = err, &commit.KeyFailure{Key: b.PrimaryKey, Status: mvcc.StatusPending}
+	}
 	switch {
 	case !outcome.IsDecided():
 		return nil, err
@@ -242,4 +251,18 @@ func (b *batch) claimMembers(ctx context.Context) (protocol.Timestamp, error) {
 		return 0, b.members[0].err
 	}
 	return oracleCommitTS, nil
+}
+
+// repeatChecks is the commit.Check of the included members. One failure rolls back all of them, and the others join a later
+// batch: a duplicate of the first commit, which includes that member, may still be on its way.
+func (b *batch) repeatChecks(ctx context.Context, oracleCommitTS protocol.Timestamp) error {
+	for _, candidate := range b.members {
+		if candidate.err == nil && candidate.BeforeCommit != nil {
+			if err := candidate.BeforeCommit(ctx, oracleCommitTS); err != nil {
+				b.refusedMember = candidate
+				return err
+			}
+		}
+	}
+	return nil
 }

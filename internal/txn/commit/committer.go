@@ -64,15 +64,15 @@ func (c *Committer) sendNotice(outcome *protocol.Resolution, tick time.Duration)
 // requested after the prewrites of all other members were acknowledged. Otherwise a reader above it could
 // pass a key whose lock is still on its way.
 //
+// check, if not nil, has passed at oracleCommitTS. It is repeated at a new timestamp if that result expires.
+//
 // The outcome is decided unless err is an *UnknownOutcomeError, and is a commit if err is nil. Locks in
 // resolvedSpan need no resolution.
 func (c *Committer) Commit(
-	ctx context.Context, oracleCommitTS protocol.Timestamp, excluded mvcc.MemberSet,
+	ctx context.Context, oracleCommitTS protocol.Timestamp, excluded mvcc.MemberSet, check Check,
 ) (outcome mvcc.Outcome, resolvedSpan keys.Span, err error) {
 	defer ObserveSince(c.Coordinator.Metrics.outcomeSeconds, time.Now())
-	commit := &protocol.Commit{Transaction: c.Ref(), CommitTs: uint64(oracleCommitTS), ExcludedMembers: []byte(excluded)}
-	outcome, resolvedSpan, commitErr := c.Coordinator.Commands.SendToPrimary(ctx, c.Transaction,
-		&protocol.Command{Operation: &protocol.Command_Commit{Commit: commit}})
+	outcome, resolvedSpan, commitErr := c.commitPrimary(ctx, oracleCommitTS, excluded, check)
 	if commitErr != nil {
 		// The commit may have been applied. The rollback returns whichever outcome came first.
 		if outcome, err = c.RollBack(ctx); err != nil {
@@ -89,6 +89,28 @@ func (c *Committer) Commit(
 		return outcome, keys.Span{}, commitErr
 	default:
 		return outcome, keys.Span{}, &KeyFailure{Status: mvcc.StatusRolledBack}
+	}
+}
+
+func (c *Committer) commitPrimary(
+	ctx context.Context, oracleCommitTS protocol.Timestamp, excluded mvcc.MemberSet, check Check,
+) (mvcc.Outcome, keys.Span, error) {
+	for {
+		commit := &protocol.Commit{Transaction: c.Ref(), CommitTs: uint64(oracleCommitTS), ExcludedMembers: []byte(excluded)}
+		if check != nil {
+			commit.MaxCommitTs = uint64(oracleCommitTS.Add(timeouts.CommitCheckValidity))
+		}
+		outcome, resolvedSpan, err := c.Coordinator.Commands.SendToPrimary(ctx, c.Transaction,
+			&protocol.Command{Operation: &protocol.Command_Commit{Commit: commit}})
+		if err != nil || outcome.Status != mvcc.StatusPending {
+			return outcome, resolvedSpan, err
+		}
+		if oracleCommitTS, err = c.Coordinator.Meta.GetTimestamp(ctx); err == nil {
+			err = check(ctx, oracleCommitTS)
+		}
+		if err != nil {
+			return mvcc.Outcome{}, keys.Span{}, err
+		}
 	}
 }
 

@@ -23,8 +23,8 @@ import (
 // maxStartTSAge bounds the versions that a store searches for a duplicate of an increment.
 const maxStartTSAge = 200 * time.Millisecond
 
-// Check runs when all locks are in place. The transaction will commit at oracleCommitTS or
-// later. An error rolls it back. It may run more than once, on any goroutine.
+// Check runs when all locks are in place. The transaction will commit at oracleCommitTS or at most
+// timeouts.CommitCheckValidity later. An error rolls it back. It may run more than once, on any goroutine.
 type Check func(ctx context.Context, oracleCommitTS protocol.Timestamp) error
 
 // Coordinator holds what the commits of one node share. It is safe for concurrent use.
