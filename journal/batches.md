@@ -1,7 +1,5 @@
 # Batches whose members fail alone
 
-> This entry describes the unreleased commit `4dbd9b3`, not the product.
-
 ## The problem
 
 0.1.0 merged concurrent write-only transactions into a group, which committed or failed as a whole. On a fleet each group
@@ -48,7 +46,7 @@ That run also had the leaders off slow machines, so the gain is not this change'
 
 ## A crashed large transaction
 
-A writer that met its locks resolved them from the region's first key on, 512 KiB in each entry, and so waited for the whole clean-up. A resolution now starts at the writer's key.
+A writer that met its locks resolved them from the region's first key on, 512 KiB in each entry, and so waited for the whole clean-up. [K31](bugs/K31.md) has the fix; `4dbd9b3` had another, a resolution that starts at the writer's key, which was not taken.
 
 [The runs on real machines](fleet-runs.md) have each step's figures.
 
@@ -65,3 +63,19 @@ A writer that met its locks resolved them from the region's first key on, 512 Ki
 | A transaction that has waited for a row lock commits in a batch of its own | 2 of 32 |
 
 With the deadline also at most 8 times the recent latency, 2 of 32 seeds failed, at 1.55 and 1.60 s. Making every rerun urgent too gained nothing (2 of 20), and was not kept. The causes lay elsewhere; see [contended-failover](contended-failover.md).
+
+## The port to the fixed code
+
+Batches were written in `4dbd9b3`, beside 320 fixes of the code that they replace. These had to be made again.
+
+| Fix | In batches |
+| --- | --- |
+| [K32](bugs/K32.md) | The deadline excludes the writers of an unavailable region, so the timer that split a group is gone. |
+| [K74](bugs/K74.md), [K178](bugs/K178.md) | `4dbd9b3` let each new commit lock its other rows before it found the outage, and a large one kept them for 15 s. Now a commit first waits if another one waits for the leader of one of its regions. A large commit rolls back after 2.5 s of failures in one region, and is retried under a new `start_ts` instead of failing with 40001. |
+| [K36](bugs/K36.md), [K80](bugs/K80.md) | Liveness notices go to all voters of the primary's region, and an old transaction takes its age from the oracle. |
+| [K209](bugs/K209.md), [K210](bugs/K210.md) | One call still tries every relay. The choice of the relay with the oldest failure in `4dbd9b3` solved the same problem, and was not taken. An election ends relayed calls, as there. |
+| [K258](bugs/K258.md) | Owners retain rows of exchanges, so a stopping gateway waits for them too. A stage adds no stopping store to its executors; one that did needed 17 s to stop. |
+| The bound of a commit timestamp | If the checks of a batch expire, it repeats those of all members. One failure rolls back the whole batch, and the others join a later one. Excluding only that member would race with a duplicate of the first commit. |
+
+[K139](bugs/K139.md) remains: a batch has one outcome record, as a group had.
+The pacer of `transport`, which delayed writes and syncs on a busy machine, was deleted with the five mechanisms above, because the tick bounds the packets.

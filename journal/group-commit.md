@@ -1,7 +1,5 @@
 # Group commit, and what a transfer costs
 
-> What the unreleased commit `4dbd9b3` added to this entry describes that commit, not the product: `git diff 50e1114 4dbd9b3 -- journal/group-commit.md`.
-
 [Batches](batches.md) have replaced the groups described here.
 
 ## The problem

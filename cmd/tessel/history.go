@@ -51,7 +51,7 @@ func newHistoryCommand() *cobra.Command {
 func addHistoryFlags(flags *pflag.FlagSet, options *history.Options) {
 	flags.Int64Var(&options.Seed, "seed", options.Seed, "seed of the random choices")
 	flags.IntVar(&options.RowCount, "rows", options.RowCount, "number of row IDs that the writers share")
-	flags.IntVar(&options.BurstSize, "burst-size", options.BurstSize, "number of further writing clients that start together, to form commit groups")
+	flags.IntVar(&options.BurstSize, "burst-size", options.BurstSize, "number of further writing clients that start together, to form batches")
 	flags.IntVar(&options.BurstRowCount, "burst-rows", 0, "highest number of further rows that a client of a burst increments, to reach many stores")
 	flags.IntVar(&options.WriterCount, "writers", options.WriterCount, "number of writing clients")
 	flags.IntVar(&options.ReaderCount, "readers", options.ReaderCount, "number of reading clients")

@@ -82,7 +82,7 @@ type Config struct {
 	SQLListen string
 	// PeerListen is the "host:port" on which a gateway serves other nodes. The default is a free port on the host of SQLListen.
 	PeerListen string
-	// MaxFanOut is the number of stores above which scans go through coordinating stores.
+	// MaxFanOut is the number of stores above which scans go through the gateways that own them. Above a quarter of it, all calls do.
 	MaxFanOut int
 	// SlowQueryThreshold is the duration from which a gateway logs a statement. With 0, it logs none.
 	SlowQueryThreshold time.Duration

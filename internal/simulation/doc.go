@@ -10,4 +10,5 @@
 //
 // The seed fixes the cluster's shape, the faults and the clients' operations. Go's scheduler and the
 // nodes' own jitter are not seeded, so a failure may need several runs of its seed (-count) to recur.
+// scripts/simulate runs the seeds on a runtime without those sources, where each replays exactly.
 package simulation

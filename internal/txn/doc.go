@@ -1,6 +1,6 @@
-// Package txn runs snapshot-isolated transactions against the cluster, and finds out their outcomes.
+// Package txn runs snapshot-isolated transactions against the cluster.
 //
-// A Transaction reads at one timestamp, which AdvanceSnapshot may raise, and buffers its writes:
+// A Transaction reads at one timestamp and buffers its writes:
 //
 //	transaction, err := client.Begin(ctx)
 //	defer transaction.Close()
@@ -12,8 +12,11 @@
 // commit timestamp once all locks are acknowledged, and records the outcome in the region of the
 // primary key. That one log entry commits the transaction; the other locks are resolved afterwards.
 //
-// A transaction that has read nothing and only inserts and increments does not depend on its snapshot.
-// Commit merges concurrent ones into one physical transaction, and retries their lock conflicts itself.
+// Small transactions commit as members of a batch, which is one physical transaction. Commit retries a member that a
+// store has not answered in a later batch. If it has read nothing, and only inserts and increments, Commit retries its lock conflicts too.
+//
+// The subpackages are, from the top: batch forms the batches, commit keeps a physical transaction alive and decides it,
+// outcome tells readers the result, and link and command carry the requests to the stores.
 //
 // The type of an error tells the caller what to do next:
 //

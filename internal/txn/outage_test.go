@@ -124,7 +124,7 @@ func TestCommitsThatWaitedForRegionApplyOnce(t *testing.T) {
 	})
 }
 
-func TestGroupMembersOnAvailableRegionsKnowTheirOutcome(t *testing.T) {
+func TestBatchMembersOnAvailableRegionsKnowTheirOutcome(t *testing.T) {
 	if knownbug.AllowFailure(t, "K139", "the outcome of the commit is unknown") {
 		return
 	}
@@ -138,7 +138,7 @@ func TestGroupMembersOnAvailableRegionsKnowTheirOutcome(t *testing.T) {
 			}
 		}
 		for offset := range 300 {
-			// The primary key is in the region with the fewest rows of a group.
+			// The primary key is in the region with the fewest rows of the first batch.
 			if offset%3 != 0 {
 				writers.Go(func() { assert.NoError(f.T, insertRow(f, txntest.EncodeKey(plan.availableRow+offset))) })
 				continue

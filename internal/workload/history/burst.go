@@ -10,7 +10,7 @@ import (
 	"tessel/internal/timeutil"
 )
 
-// A gateway forms commit groups only from many concurrent transactions. So the writers of a burst use
+// A gateway forms batches only from many concurrent transactions. So the writers of a burst use
 // one gateway and start together. Some of them fail, and the others of their group must still commit.
 const (
 	burstInterval = 1500 * time.Millisecond

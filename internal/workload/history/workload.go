@@ -36,7 +36,7 @@ type Options struct {
 	// LargeNoteSize bounds the padding of each row of a large transaction, which should exceed one prewrite request.
 	LargeNoteSize            int
 	WriterCount, ReaderCount int
-	// BurstSize is the number of further writers, which start together to form commit groups. It may be 0.
+	// BurstSize is the number of further writers, which start together to form batches. It may be 0.
 	BurstSize int
 	// BurstRowCount bounds the further rows that a writer of a burst increments, so that its group reaches many stores.
 	BurstRowCount int

@@ -24,7 +24,7 @@ const (
 	// The default connection counts fit within PostgreSQL's default max_connections.
 	postgresWriteConnectionCount, postgresQueryConnectionCount = 48, 32
 	// Tessel gets a connection for each arrival of connectionHeadroom. With fewer, a short stall would
-	// queue arrivals in this process, and cap the size of the commit groups that work the queue off.
+	// queue arrivals in this process, and cap the size of the batches that work the queue off.
 	connectionHeadroom                                 = 250 * time.Millisecond
 	minTesselConnectionCount, maxTesselConnectionCount = 128, 4096
 )
