@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"tessel/internal/routing"
 	"tessel/internal/workload/chaos"
 )
 
@@ -52,6 +53,8 @@ func newChaosCommand() *cobra.Command {
 	flags.DurationVar(&options.FaultInterval, "fault-interval", 0, "time between a recovery and the next fault")
 	flags.Float64Var(&options.ChurnRatePerMinute, "churn-rate", options.ChurnRatePerMinute, "forced splits, merges and moves per minute")
 	flags.IntVar(&options.Cluster.StoreCount, "stores", options.Cluster.StoreCount, "number of stores, at least 5")
+	flags.IntVar(&options.Cluster.GatewayCount, "gateways", options.Cluster.GatewayCount, "number of gateways, at least 2")
+	flags.IntVar(&options.Cluster.MaxFanOut, "max-fan-out", routing.DefaultMaxFanOut, "number of stores above which scans go through the gateways that own them")
 	flags.Var((*byteSize)(&options.Cluster.RegionSize), "region-size", "size above which a region splits")
 	flags.DurationVar(&options.Cluster.Retention, "retention", options.Cluster.Retention, "how long old row versions stay readable")
 	flags.IntVar(&options.Cluster.BasePort, "base-port", 0, "first of the nodes' ports (default: a free range)")

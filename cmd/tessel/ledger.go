@@ -62,6 +62,7 @@ func newLedgerRunCommand() *cobra.Command {
 	flags.Float64Var(&options.QueryRate, "query-rate", 67, "queries per second")
 	flags.Float64Var(&options.DeleteRate, "delete-rate", 0, "loaded transfers per second that retention deletes, oldest first")
 	flags.IntVar(&options.StormLockCount, "storm-locks", 0, "locks of live and crashed transfers to keep on the 10 hottest accounts and their entries")
+	flags.BoolVar(&options.ChecksOverdrafts, "overdraft-check", false, "guard each debit with a CHECK on the balance; a writing run without this flag drops the CHECK")
 	flags.Int64Var(&startUnixTime, "start-at", 0, "Unix time at which the load starts (default: at once)")
 	flags.BoolVar(&options.SkipsVerification, "no-verify", false, "leave the exact check at the end to the verify command")
 	flags.Int64Var(&options.Seed, "seed", 1, "seed of the transfers and query parameters")
@@ -76,6 +77,7 @@ func newLedgerVerifyCommand() *cobra.Command {
 	var urls []string
 	var jsonPath string
 	var seed int64
+	var checksOnlyTransfers bool
 	command := newCommand("verify REPORT...", "Merge the JSON reports of several runs, and check the ledger exactly", func(command *cobra.Command, paths []string) error {
 		reports := make([]ledger.Report, len(paths))
 		for i, path := range paths {
@@ -96,7 +98,9 @@ func newLedgerVerifyCommand() *cobra.Command {
 		if report.WrongAnswerCount > 0 {
 			err = fmt.Errorf("%w: the reports count %d", ledger.ErrWrongAnswer, report.WrongAnswerCount)
 		}
-		if len(urls) > 0 {
+		if len(urls) > 0 && checksOnlyTransfers {
+			err = errors.Join(err, ledger.VerifyTransfers(command.Context(), urls, report))
+		} else if len(urls) > 0 {
 			err = errors.Join(err, ledger.Verify(command.Context(), urls, report, seed))
 		}
 		return errors.Join(err, outputLedgerReport(command, report, jsonPath))
@@ -104,6 +108,7 @@ func newLedgerVerifyCommand() *cobra.Command {
 	command.Args = cobra.MinimumNArgs(1)
 	flags := command.Flags()
 	flags.Var((*urlList)(&urls), "url", "PostgreSQL connection URLs of the gateways; without one, the reports are only merged")
+	flags.BoolVar(&checksOnlyTransfers, "transfers-only", false, "read only the reports' own transfers, and compare no query with the model")
 	flags.Int64Var(&seed, "seed", 1, "seed of the query parameters")
 	flags.StringVar(&jsonPath, "json", "", "file that receives the merged report as JSON")
 	return command

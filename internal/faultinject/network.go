@@ -98,13 +98,29 @@ func (c *connection) Close() error {
 	return c.SetReadDeadline(time.Now())
 }
 
+// findStoreWrites returns the write requests in written, including those for an owner to pass on.
+func findStoreWrites(written []byte) []*protocol.WriteRequest {
+	requests := append(protocol.StoreWrite.FindRequests(written), protocol.StoreWriteBulk.FindRequests(written)...)
+	for _, relayed := range protocol.RelayCalls[protocol.StoreWrite.GetClass()].FindRequests(written) {
+		if request := new(protocol.WriteRequest); relayed.MethodId == protocol.StoreWrite.GetID() && request.UnmarshalVT(relayed.Request) == nil {
+			requests = append(requests, request)
+		}
+	}
+	return requests
+}
+
 func containsStep(written []byte, step CommitStep) bool {
-	for _, request := range append(protocol.StoreWrite.FindRequests(written), protocol.StoreWriteBulk.FindRequests(written)...) {
+	if step == StepPrewrite && len(protocol.OwnerForwardBatch.FindRequests(written)) > 0 {
+		return true
+	}
+	for _, request := range findStoreWrites(written) {
 		if slices.ContainsFunc(request.Commands, func(sent *protocol.RegionCommand) bool { return getStep(sent.Command) == step }) {
 			return true
 		}
 	}
-	return false
+	return slices.ContainsFunc(protocol.StoreWriteBatches.FindRequests(written), func(request *protocol.BatchWrites) bool {
+		return step == StepPrewrite && len(request.Prewrites) > 0 || step == StepResolve && len(request.Outcomes) > 0
+	})
 }
 
 func getStep(command *protocol.Command) CommitStep {

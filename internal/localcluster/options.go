@@ -35,6 +35,8 @@ type Options struct {
 	IsInsecure bool `json:"insecure,omitempty"`
 	// AllowsCommitFaults is passed to the gateways.
 	AllowsCommitFaults bool `json:"allow_commit_faults,omitempty"`
+	// MaxFanOut, if not 0, is passed to the gateways.
+	MaxFanOut int `json:"max_fan_out,omitempty"`
 	// HasFaultFiles makes each node follow the file at Node.GetFaultPath.
 	HasFaultFiles bool `json:"fault_files,omitempty"`
 }
@@ -106,6 +108,9 @@ func (o Options) buildNodes(directory string) (nodes []*Node) {
 // minProcessorCount is the least GOMAXPROCS of a node, on a machine with as many cores.
 const minProcessorCount = 4
 
+// minGatewayCoreShare is what a gateway uses when single statements saturate the machine. See journal/payment-speed.md.
+const minGatewayCoreShare = 0.375
+
 func (c *Cluster) countCoresPerStore() int {
 	return (runtime.GOMAXPROCS(0) + c.Options.StoreCount - 1) / c.Options.StoreCount
 }
@@ -127,13 +132,14 @@ func (c *Cluster) limitProcessors(node *Node, count int) int {
 	return min(count, server.GetMaxProcessorCount(c.getMemoryLimit(node)))
 }
 
-// getEnvironment limits a store or a meta node to twice a store's share of the cores, unless GOMAXPROCS
-// is set. Go's garbage collector occupies every idle processor, so one node could delay all others.
+// getEnvironment limits each node to twice a store's share of the cores, unless GOMAXPROCS is set. Go's garbage collector
+// occupies every idle processor, so one node could delay all others, and its scheduler searches them all for work.
 func (c *Cluster) getEnvironment(node *Node) []string {
+	processorCount := max(2*c.countCoresPerStore(), minProcessorCount)
 	if node.Role == RoleGateway {
-		return os.Environ()
+		processorCount = max(processorCount, int(minGatewayCoreShare*float64(runtime.GOMAXPROCS(0))))
 	}
-	processorCount := c.limitProcessors(node, min(max(2*c.countCoresPerStore(), minProcessorCount), runtime.GOMAXPROCS(0)))
+	processorCount = c.limitProcessors(node, min(processorCount, runtime.GOMAXPROCS(0)))
 	return append([]string{"GOMAXPROCS=" + strconv.Itoa(processorCount)}, os.Environ()...) // The last of duplicates counts.
 }
 
@@ -162,6 +168,9 @@ func (c *Cluster) getArguments(node *Node) []string {
 	}
 	if node.Role == RoleGateway && c.Options.AllowsCommitFaults {
 		arguments = append(arguments, "--allow-commit-faults")
+	}
+	if node.Role == RoleGateway && c.Options.MaxFanOut != 0 {
+		arguments = append(arguments, "--max-fan-out", strconv.Itoa(c.Options.MaxFanOut))
 	}
 	if c.Options.HasFaultFiles {
 		arguments = append(arguments, "--fault-file", node.GetFaultPath())

@@ -24,3 +24,11 @@ func TestStoreProcessorsFollowTheMemoryLimit(t *testing.T) {
 		require.Contains(t, strings.Join(cluster.getArguments(store), " "), test.expectedArguments)
 	}
 }
+
+func TestGatewayKeepsItsProcessorsBesideManyStores(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(32))
+	cluster := &Cluster{Options: NewOptions()}
+	cluster.Options.MemoryLimit, cluster.Options.StoreCount = 64<<30, 30
+	require.Equal(t, "GOMAXPROCS=4", cluster.getEnvironment(&Node{Role: RoleStore})[0])
+	require.Equal(t, "GOMAXPROCS=12", cluster.getEnvironment(&Node{Role: RoleGateway})[0])
+}

@@ -28,6 +28,8 @@ const (
 	verifyInterval  = 5 * time.Second
 	// minStoreCount leaves a store to rebuild replicas on, and regions with a majority when two stores are down.
 	minStoreCount = 5
+	// minGatewayCount leaves a gateway that reports the locks of a killed one.
+	minGatewayCount = 2
 )
 
 // Options configures Run. Start from NewOptions.
@@ -56,7 +58,7 @@ type Options struct {
 func NewOptions() Options {
 	return Options{
 		Cluster: localcluster.Options{
-			StoreCount: minStoreCount, GatewayCount: 2, MetaCount: 3, RegionSize: 256 << 10, Retention: 15 * time.Second, MemoryLimit: 3 << 30,
+			StoreCount: minStoreCount, GatewayCount: minGatewayCount, MetaCount: 3, RegionSize: 256 << 10, Retention: 15 * time.Second, MemoryLimit: 3 << 30,
 			HasFaultFiles: true,
 		},
 		History: history.NewOptions(), Duration: 5 * time.Minute, MaxHoldTime: 6 * time.Second, ChurnRatePerMinute: 120,
@@ -73,6 +75,8 @@ func (o Options) Validate() error {
 	switch {
 	case o.Cluster.StoreCount < minStoreCount:
 		return fmt.Errorf("the number of stores is %d, but must be at least %d", o.Cluster.StoreCount, minStoreCount)
+	case o.Cluster.GatewayCount < minGatewayCount:
+		return fmt.Errorf("the number of gateways is %d, but must be at least %d", o.Cluster.GatewayCount, minGatewayCount)
 	case o.Duration <= 0 || o.ChurnRatePerMinute <= 0:
 		return fmt.Errorf("the duration %s and the churn rate %g must be positive", o.Duration, o.ChurnRatePerMinute)
 	case o.MaxHoldTime < minHoldTime:

@@ -22,8 +22,9 @@ const (
 	// maxAttemptCount is the number of regions on which a change is tried. A region may have
 	// disappeared, be busy, or have nothing to split or merge.
 	maxAttemptCount = 5
-	// listLifetime is the age at which the list of regions is read again.
-	listLifetime = 5 * time.Second
+	// The list of regions is read again after minListLifetime plus listLifetimePerRegion for each region,
+	// which keeps the load on meta independent of the region count.
+	minListLifetime, listLifetimePerRegion = 5 * time.Second, time.Millisecond
 )
 
 // The kinds of change.
@@ -137,7 +138,7 @@ func (c *churner) runChange(runCtx context.Context, kind int) {
 
 func (c *churner) drawRegion(ctx context.Context, kind int) (int64, error) {
 	c.mutex.Lock()
-	isStale := time.Since(c.listTime) > listLifetime || len(c.candidates[kind]) == 0
+	isStale := time.Since(c.listTime) > minListLifetime+time.Duration(len(c.candidates[kind]))*listLifetimePerRegion || len(c.candidates[kind]) == 0
 	if isStale {
 		c.listTime = time.Now()
 	}

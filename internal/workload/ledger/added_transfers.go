@@ -39,13 +39,13 @@ func newAddedTransfers(logs []TransferLog) (*addedTransfers, error) {
 	return added, nil
 }
 
-// read adds the stored transfers, and checks that they include every acknowledged transfer of the
-// logs, once and unchanged, and no failed one.
-func (a *addedTransfers) read(ctx context.Context, conn querier, g *generator) error {
+// read adds the stored transfers from firstID through lastID, and checks that those of the logs are stored once and
+// unchanged, and have not failed.
+func (a *addedTransfers) read(ctx context.Context, conn querier, g *generator, firstID, lastID int64) error {
 	// pgx reports the error of Query again when the rows are read.
 	rows, _ := conn.Query(ctx, `SELECT transfer_id, merchant_id, created_at, debit_account_id, amount, fee, currency, channel, status,
 			coalesce(card_country, ''), risk_score, reference
-		FROM transfers WHERE transfer_id > $1`, g.TransferCount)
+		FROM transfers WHERE transfer_id BETWEEN $1 AND $2`, firstID, lastID)
 	var t transfer
 	var createdAt time.Time
 	var fee pgtype.Numeric
@@ -62,10 +62,7 @@ func (a *addedTransfers) read(ctx context.Context, conn querier, g *generator) e
 		copy(t.Reference[:], reference)
 		return a.add(g, t)
 	})
-	if err != nil {
-		return err
-	}
-	return a.checkCompleteness()
+	return err
 }
 
 func (a *addedTransfers) add(g *generator, t transfer) error {

@@ -59,7 +59,8 @@ func readClusterCounters(ctx context.Context, pool *client.Pool) (clusterCounter
 		if counters.nodes, err = pgx.CollectRows(rows, pgx.RowToStructByPos[nodeUsage]); err != nil {
 			return err
 		}
-		if err := conn.QueryRow(ctx, "SELECT count(*) FROM tessel.regions").Scan(&counters.regionCount); err != nil {
+		// A list of all regions from each load generator would load the meta leader of a large cluster.
+		if err := conn.QueryRow(ctx, "SELECT coalesce(sum(leader_count), 0)::bigint FROM tessel.nodes").Scan(&counters.regionCount); err != nil {
 			return err
 		}
 		return forEachRow(ctx, conn, func(r row) { counters.changeCounts[r[0].text] = r[1].number },

@@ -44,6 +44,26 @@ func TestModelAgreesWithPostgreSQL(t *testing.T) {
 	}
 }
 
+func TestOverdraftCheckDeclinesTransfers(t *testing.T) {
+	server := pgtest.Start(t)
+	urls, dataset := []string{server.URL}, Dataset{Seed: 7, MerchantCount: 1, AccountCount: 5, TransferCount: 5000, EndTime: testDataset.EndTime}
+	_, err := Load(t.Context(), LoadOptions{URLs: urls, Dataset: dataset, ConnectionCount: 2, Progress: io.Discard})
+	require.NoError(t, err)
+	// The only customer in the merchant's currency has the lowest balance.
+	options := RunOptions{URLs: urls, Duration: 300 * time.Millisecond, WriteRate: 100, WriteConnectionCount: 4, ChecksOverdrafts: true, Progress: io.Discard}
+	report, err := Run(t.Context(), options)
+	require.NoError(t, err)
+	require.Zero(t, report.Transfers.Count)
+	require.Len(t, report.Errors, 1)
+	require.Equal(t, "23514", report.Errors[0].SQLState)
+
+	options.ChecksOverdrafts = false
+	report, err = Run(t.Context(), options)
+	require.NoError(t, err)
+	require.Empty(t, report.Errors)
+	require.Positive(t, report.Transfers.Count)
+}
+
 func TestConcurrentRunsWithRetention(t *testing.T) {
 	urls := []string{pgtest.Start(t).URL}
 	_, err := Load(t.Context(), LoadOptions{URLs: urls, Dataset: testDataset, ConnectionCount: 2, Progress: io.Discard})
@@ -81,7 +101,9 @@ func TestConcurrentRunsWithRetention(t *testing.T) {
 	require.Equal(t, merged.Transfers.Count+merged.AllQueries.Count, operationCount)
 
 	require.NoError(t, Verify(t.Context(), urls, &reports[0], 2), "the transfers of runs without a report are read from the ledger")
+	require.NoError(t, VerifyTransfers(t.Context(), urls, &reports[1]))
 	merged.TransferLogs[0].Count++
+	require.ErrorContains(t, VerifyTransfers(t.Context(), urls, merged), "acknowledged, but is not stored")
 	require.ErrorContains(t, Verify(t.Context(), urls, merged, 1), "acknowledged, but is not stored")
 	merged, err = MergeReports([]Report{reports[0], reports[0]})
 	require.NoError(t, err)

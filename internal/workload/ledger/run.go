@@ -44,6 +44,8 @@ type RunOptions struct {
 	Seed       int64
 	// StormLockCount is the number of locks of live and crashed transfers to keep on the hottest accounts and their entries.
 	StormLockCount int
+	// ChecksOverdrafts puts a CHECK on the accounts' balances. A run that writes without it drops that constraint.
+	ChecksOverdrafts bool
 	// StartTime delays the load, so that several runs start together.
 	StartTime time.Time
 	// SkipsVerification leaves the exact check to a later Verify.
@@ -90,6 +92,11 @@ func Run(ctx context.Context, options RunOptions) (*Report, error) {
 	isTessel, err := controlPool.IsTessel(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if options.WriteRate > 0 {
+		if err := controlPool.WithConnection(ctx, func(conn *pgxpool.Conn) error { return setOverdraftCheck(ctx, conn, options.ChecksOverdrafts) }); err != nil {
+			return nil, err
+		}
 	}
 	r := &runner{options: options}
 	if err := controlPool.WithConnection(ctx, func(conn *pgxpool.Conn) error { return r.readLedger(ctx, conn) }); err != nil {

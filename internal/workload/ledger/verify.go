@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"runtime"
 	"slices"
 
@@ -20,6 +21,31 @@ const verifiedAnswerCount = 2
 // Verify checks, in one snapshot, the outcome of every transfer of the report and the exact answers of
 // all queries, and records the result in the report. The error wraps ErrWrongAnswer if a check failed.
 func Verify(ctx context.Context, urls []string, report *Report, seed int64) error {
+	return verifySnapshot(ctx, urls, report, func(tx pgx.Tx, g *generator, added *addedTransfers) (err error) {
+		if err := added.read(ctx, tx, g, g.TransferCount+1, math.MaxInt64); err != nil {
+			return err
+		} else if err := added.checkCompleteness(); err != nil {
+			return err
+		}
+		report.VerifiedAnswerCount, err = compareAnswers(ctx, tx, &model{generator: g, added: added}, g.forkStream(seed, streamVerification))
+		return err
+	})
+}
+
+// VerifyTransfers is Verify without the queries. It reads only the report's own transfers, so the load generators of a
+// large run can share the check.
+func VerifyTransfers(ctx context.Context, urls []string, report *Report) error {
+	return verifySnapshot(ctx, urls, report, func(tx pgx.Tx, g *generator, added *addedTransfers) error {
+		for _, log := range report.TransferLogs {
+			if err := added.read(ctx, tx, g, log.getTransferID(0), log.getTransferID(1<<logIDShift-1)); err != nil {
+				return err
+			}
+		}
+		return added.checkCompleteness()
+	})
+}
+
+func verifySnapshot(ctx context.Context, urls []string, report *Report, check func(pgx.Tx, *generator, *addedTransfers) error) error {
 	added, err := newAddedTransfers(report.TransferLogs)
 	if err != nil {
 		return err
@@ -35,12 +61,7 @@ func Verify(ctx context.Context, urls []string, report *Report, seed int64) erro
 			if err != nil {
 				return err
 			}
-			g := newGenerator(dataset)
-			if err := added.read(ctx, tx, g); err != nil {
-				return err
-			}
-			report.VerifiedAnswerCount, err = compareAnswers(ctx, tx, &model{generator: g, added: added}, g.forkStream(seed, streamVerification))
-			return err
+			return check(tx, newGenerator(dataset), added)
 		})
 	})
 	if errors.Is(err, ErrWrongAnswer) {
