@@ -11,7 +11,7 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K35](K35.md) | Unexplained waits of 3 to 6.5 s after faults | open |
 | [K128](K128.md) | After an upgrade from 0.1.0 with one node down, nothing answers | open |
 | [K138](K138.md) | A subquery or a join key runs before its guard | partly fixed |
-| [K139](K139.md) | All members of a batch share an unknown outcome | open |
+| [K139](K139.md) | All members of a commit group share an unknown outcome | open |
 | [K147](K147.md) | A table with an unavailable region cannot be dropped | open |
 | [K149](K149.md) | All statements fail while the catalog has no majority after a schema change | open |
 | [K155](K155.md) | Old disks from before a move supersede the current replicas | partly fixed |
