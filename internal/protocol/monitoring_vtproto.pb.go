@@ -273,9 +273,6 @@ func (m *GatewayCall) CloneVT() *GatewayCall {
 	r.ListsSessions = m.ListsSessions
 	r.ListsStatements = m.ListsStatements
 	r.Signal = m.Signal.CloneVT()
-	r.ReleasedCounterId = m.ReleasedCounterId
-	r.ReportsUsedEnd = m.ReportsUsedEnd
-	r.SyncMarkNodeId = m.SyncMarkNodeId
 	if rhs := m.LockOwners; rhs != nil {
 		tmpContainer := make([]*RowLockOwner, len(rhs))
 		for k, v := range rhs {
@@ -304,7 +301,6 @@ func (m *GatewayAnswer) CloneVT() *GatewayAnswer {
 	r.IsMissing = m.IsMissing
 	r.WindowSeconds = m.WindowSeconds
 	r.SignalResult = m.SignalResult
-	r.UsedEnd = m.UsedEnd
 	if rhs := m.Sessions; rhs != nil {
 		tmpContainer := make([]*SessionInfo, len(rhs))
 		for k, v := range rhs {
@@ -318,15 +314,6 @@ func (m *GatewayAnswer) CloneVT() *GatewayAnswer {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Statements = tmpContainer
-	}
-	if rhs := m.ReservedCount; rhs != nil {
-		tmpVal := *rhs
-		r.ReservedCount = &tmpVal
-	}
-	if rhs := m.SyncMarks; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
-		copy(tmpContainer, rhs)
-		r.SyncMarks = tmpContainer
 	}
 	if rhs := m.LockClaims; rhs != nil {
 		tmpContainer := make([]*LockClaim, len(rhs))
@@ -1127,26 +1114,6 @@ func (m *GatewayCall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x62
 		}
 	}
-	if m.ReportsUsedEnd {
-		i--
-		if m.ReportsUsedEnd {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x58
-	}
-	if m.ReleasedCounterId != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReleasedCounterId))
-		i--
-		dAtA[i] = 0x50
-	}
-	if m.SyncMarkNodeId != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SyncMarkNodeId))
-		i--
-		dAtA[i] = 0x30
-	}
 	if m.Signal != nil {
 		size, err := m.Signal.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1231,25 +1198,6 @@ func (m *GatewayAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0x62
 		}
-	}
-	if m.UsedEnd != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UsedEnd))
-		i--
-		dAtA[i] = 0x58
-	}
-	if m.ReservedCount != nil {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ReservedCount))
-		i--
-		dAtA[i] = 0x50
-	}
-	if len(m.SyncMarks) > 0 {
-		for iNdEx := len(m.SyncMarks) - 1; iNdEx >= 0; iNdEx-- {
-			i -= 8
-			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SyncMarks[iNdEx]))
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SyncMarks)*8))
-		i--
-		dAtA[i] = 0x42
 	}
 	if m.SignalResult != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SignalResult))
@@ -1790,15 +1738,6 @@ func (m *GatewayCall) SizeVT() (n int) {
 		l = m.Signal.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.SyncMarkNodeId != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.SyncMarkNodeId))
-	}
-	if m.ReleasedCounterId != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReleasedCounterId))
-	}
-	if m.ReportsUsedEnd {
-		n += 2
-	}
 	if len(m.LockOwners) > 0 {
 		for _, e := range m.LockOwners {
 			l = e.SizeVT()
@@ -1842,15 +1781,6 @@ func (m *GatewayAnswer) SizeVT() (n int) {
 	}
 	if m.SignalResult != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SignalResult))
-	}
-	if len(m.SyncMarks) > 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.SyncMarks)*8)) + len(m.SyncMarks)*8
-	}
-	if m.ReservedCount != nil {
-		n += 1 + protohelpers.SizeOfVarint(uint64(*m.ReservedCount))
-	}
-	if m.UsedEnd != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.UsedEnd))
 	}
 	if len(m.LockClaims) > 0 {
 		for _, e := range m.LockClaims {
@@ -3824,64 +3754,6 @@ func (m *GatewayCall) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SyncMarkNodeId", wireType)
-			}
-			m.SyncMarkNodeId = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.SyncMarkNodeId |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedCounterId", wireType)
-			}
-			m.ReleasedCounterId = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ReleasedCounterId |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 11:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReportsUsedEnd", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.ReportsUsedEnd = bool(v != 0)
 		case 12:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LockOwners", wireType)
@@ -4132,97 +4004,6 @@ func (m *GatewayAnswer) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SignalResult |= SignalResult(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 8:
-			if wireType == 1 {
-				var v uint64
-				if (iNdEx + 8) > l {
-					return io.ErrUnexpectedEOF
-				}
-				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-				iNdEx += 8
-				m.SyncMarks = append(m.SyncMarks, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.SyncMarks) == 0 {
-					m.SyncMarks = make([]uint64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint64
-					if (iNdEx + 8) > l {
-						return io.ErrUnexpectedEOF
-					}
-					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-					iNdEx += 8
-					m.SyncMarks = append(m.SyncMarks, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field SyncMarks", wireType)
-			}
-		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReservedCount", wireType)
-			}
-			var v uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.ReservedCount = &v
-		case 11:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UsedEnd", wireType)
-			}
-			m.UsedEnd = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.UsedEnd |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

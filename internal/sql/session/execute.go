@@ -22,6 +22,7 @@ type execution struct {
 	ctx     context.Context
 	call
 	environment expr.Environment
+	times       statementTimes
 	monitor     sessionMonitor
 	writer      ResultWriter
 	// pipeline holds the statement's request and those that follow it. It is nil in a rerun.
@@ -49,8 +50,8 @@ type execution struct {
 	privileges *catalog.Privileges
 	// restarts has, by ID, the sequences that setval has changed. They are stored after the query.
 	restarts map[keys.TableID]*catalog.Relation
-	// takenCounts has the number of calls of nextval for each counter. Session.mu guards it.
-	takenCounts map[keys.TableID]uint64
+	// sequenceValues is nil until the statement calls nextval. Session.mu guards the pointer.
+	sequenceValues *catalog.SequenceCache
 	// currentCatalog caches the catalog of getCurrentSequence. Session.mu guards it.
 	currentCatalog *catalog.Snapshot
 }
@@ -132,19 +133,18 @@ func (s *Session) newExecution(ctx context.Context, inputs call, writer ResultWr
 	s.writeResources.BeginStatement(ctx, len(s.memory.largeStatements) > 0)
 	x.monitor = sessionMonitor{ctx, &s.memory}
 	x.environment = expr.Environment{
-		Monitor:         &x.monitor,
-		Parameters:      inputs.parameters,
-		TransactionTime: s.transaction.startTime,
-		StatementTime:   types.TimestampFromTime(time.Now()),
-		TimeZone:        expr.TimeZone{Location: inputs.settings.TimeZone},
-		Literals:        s.getLiteralEnvironment(inputs.prepared),
-		Session:         x,
+		Monitor:    &x.monitor,
+		Parameters: inputs.parameters,
+		TimeZone:   expr.TimeZone{Location: inputs.settings.TimeZone},
+		Literals:   inputs.prepared.getLiteralEnvironment(),
+		Session:    x,
 	}
+	x.startClock()
 	return x
 }
 
 func (x *execution) runStatement() (_ CommandTag, err error) {
-	defer x.trimSequenceBlocks()
+	defer x.returnSequenceValues()
 	defer func() { err = x.findEarlierViolation(err) }()
 	switch node := x.prepared.statement.Node.GetNode().(type) {
 	case nil:
