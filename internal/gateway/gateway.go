@@ -26,6 +26,7 @@ import (
 	"tessel/internal/sql/session"
 	"tessel/internal/sql/session/ddl"
 	"tessel/internal/sql/session/system"
+	"tessel/internal/sql/tablelock"
 	"tessel/internal/txn"
 )
 
@@ -79,17 +80,19 @@ func Serve(ctx context.Context, config Config, listener net.Listener) error {
 	memory := admission.NewMemoryPool(config.MemoryLimit/100*poolPercent, poolStallTimeout)
 	memory.RegisterMetrics(config.Registerer)
 	definitions := catalog.New(config.Meta, config.Router, transactions, memory, config.Logger)
+	tableLocks := tablelock.NewManager(config.Meta, transactions, definitions)
 	cluster := system.Cluster{
 		Meta: config.Meta, Router: config.Router, FS: config.FS, Transactions: transactions, Memory: memory,
-		Catalog: definitions,
+		Catalog: definitions, TableLocks: tableLocks,
 		Activity: activity.NewTracker(activity.Config{
+			CountWriters:   tableLocks.CountWriters,
 			ReleaseCounter: definitions.ReleaseCounter, GetUsedEnd: definitions.GetUsedEnd,
 			Meta: config.Meta, Node: config.Node, SlowQueryThreshold: config.SlowQueryThreshold, Logger: config.Logger, Registerer: config.Registerer,
 		}),
 	}
 	background.Go(func() { cluster.Activity.Run(ctx) })
 	background.Go(func() { cluster.Catalog.Run(ctx) })
-	background.Go(func() { ddl.RemoveAbandonedBuilds(ctx, cluster.Catalog, config.Logger) })
+	background.Go(func() { ddl.RemoveAbandonedBuilds(ctx, cluster.Catalog, tableLocks, config.Logger) })
 	background.Go(func() { cluster.Catalog.TrackWatermark(ctx) })
 
 	console.Register(config.AdminHandlers, console.Config{Cluster: cluster, GatewayName: config.Node.Name, Version: config.Version})

@@ -803,6 +803,7 @@ type GatewayCall struct {
 	SyncMarkNodeId uint64 `protobuf:"varint,6,opt,name=sync_mark_node_id,json=syncMarkNodeId,proto3" json:"sync_mark_node_id,omitempty"`
 	// The owners of locks, for each gateway to claim its own.
 	LockOwners    []*RowLockOwner `protobuf:"bytes,12,rep,name=lock_owners,json=lockOwners,proto3" json:"lock_owners,omitempty"`
+	Drain         *TableDrain     `protobuf:"bytes,20,opt,name=drain,proto3" json:"drain,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -900,6 +901,77 @@ func (x *GatewayCall) GetLockOwners() []*RowLockOwner {
 	return nil
 }
 
+func (x *GatewayCall) GetDrain() *TableDrain {
+	if x != nil {
+		return x.Drain
+	}
+	return nil
+}
+
+// TableDrain announces a table lock, and asks for the number of open transactions that it would fail.
+type TableDrain struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The start_ts with which the caller excludes other holders of table locks.
+	HolderTs uint64 `protobuf:"varint,1,opt,name=holder_ts,json=holderTs,proto3" json:"holder_ts,omitempty"`
+	// A timestamp that was issued after the prewrite of the lock's intent.
+	IntentTs uint64 `protobuf:"varint,2,opt,name=intent_ts,json=intentTs,proto3" json:"intent_ts,omitempty"`
+	// Relation IDs.
+	TableIds      []uint32 `protobuf:"varint,3,rep,packed,name=table_ids,json=tableIds,proto3" json:"table_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TableDrain) Reset() {
+	*x = TableDrain{}
+	mi := &file_monitoring_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TableDrain) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TableDrain) ProtoMessage() {}
+
+func (x *TableDrain) ProtoReflect() protoreflect.Message {
+	mi := &file_monitoring_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TableDrain.ProtoReflect.Descriptor instead.
+func (*TableDrain) Descriptor() ([]byte, []int) {
+	return file_monitoring_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *TableDrain) GetHolderTs() uint64 {
+	if x != nil {
+		return x.HolderTs
+	}
+	return 0
+}
+
+func (x *TableDrain) GetIntentTs() uint64 {
+	if x != nil {
+		return x.IntentTs
+	}
+	return 0
+}
+
+func (x *TableDrain) GetTableIds() []uint32 {
+	if x != nil {
+		return x.TableIds
+	}
+	return nil
+}
+
 // GatewayAnswer is one gateway's response to a GatewayCall.
 type GatewayAnswer struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -913,6 +985,8 @@ type GatewayAnswer struct {
 	// The time that statements covers.
 	WindowSeconds float64      `protobuf:"fixed64,6,opt,name=window_seconds,json=windowSeconds,proto3" json:"window_seconds,omitempty"`
 	SignalResult  SignalResult `protobuf:"varint,7,opt,name=signal_result,json=signalResult,proto3,enum=tessel.SignalResult" json:"signal_result,omitempty"`
+	// The answer to GatewayCall.drain.
+	WriterCount uint32 `protobuf:"varint,20,opt,name=writer_count,json=writerCount,proto3" json:"writer_count,omitempty"`
 	// The values of the released counter that stay reserved. It is absent after a failure.
 	ReservedCount *uint64 `protobuf:"varint,10,opt,name=reserved_count,json=reservedCount,proto3,oneof" json:"reserved_count,omitempty"`
 	// It exceeds each value of the released counter that the gateway has returned, also after a failure.
@@ -926,7 +1000,7 @@ type GatewayAnswer struct {
 
 func (x *GatewayAnswer) Reset() {
 	*x = GatewayAnswer{}
-	mi := &file_monitoring_proto_msgTypes[10]
+	mi := &file_monitoring_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -938,7 +1012,7 @@ func (x *GatewayAnswer) String() string {
 func (*GatewayAnswer) ProtoMessage() {}
 
 func (x *GatewayAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_monitoring_proto_msgTypes[10]
+	mi := &file_monitoring_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -951,7 +1025,7 @@ func (x *GatewayAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayAnswer.ProtoReflect.Descriptor instead.
 func (*GatewayAnswer) Descriptor() ([]byte, []int) {
-	return file_monitoring_proto_rawDescGZIP(), []int{10}
+	return file_monitoring_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GatewayAnswer) GetCallId() uint64 {
@@ -1003,6 +1077,13 @@ func (x *GatewayAnswer) GetSignalResult() SignalResult {
 	return SignalResult_SIGNAL_RESULT_NO_SESSION
 }
 
+func (x *GatewayAnswer) GetWriterCount() uint32 {
+	if x != nil {
+		return x.WriterCount
+	}
+	return 0
+}
+
 func (x *GatewayAnswer) GetReservedCount() uint64 {
 	if x != nil && x.ReservedCount != nil {
 		return *x.ReservedCount
@@ -1044,7 +1125,7 @@ type LockClaim struct {
 
 func (x *LockClaim) Reset() {
 	*x = LockClaim{}
-	mi := &file_monitoring_proto_msgTypes[11]
+	mi := &file_monitoring_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1056,7 +1137,7 @@ func (x *LockClaim) String() string {
 func (*LockClaim) ProtoMessage() {}
 
 func (x *LockClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_monitoring_proto_msgTypes[11]
+	mi := &file_monitoring_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1069,7 +1150,7 @@ func (x *LockClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockClaim.ProtoReflect.Descriptor instead.
 func (*LockClaim) Descriptor() ([]byte, []int) {
-	return file_monitoring_proto_rawDescGZIP(), []int{11}
+	return file_monitoring_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LockClaim) GetIndex() uint32 {
@@ -1102,7 +1183,7 @@ type CallGatewaysResponse struct {
 
 func (x *CallGatewaysResponse) Reset() {
 	*x = CallGatewaysResponse{}
-	mi := &file_monitoring_proto_msgTypes[12]
+	mi := &file_monitoring_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1114,7 +1195,7 @@ func (x *CallGatewaysResponse) String() string {
 func (*CallGatewaysResponse) ProtoMessage() {}
 
 func (x *CallGatewaysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_monitoring_proto_msgTypes[12]
+	mi := &file_monitoring_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1127,7 +1208,7 @@ func (x *CallGatewaysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallGatewaysResponse.ProtoReflect.Descriptor instead.
 func (*CallGatewaysResponse) Descriptor() ([]byte, []int) {
-	return file_monitoring_proto_rawDescGZIP(), []int{12}
+	return file_monitoring_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CallGatewaysResponse) GetAnswers() []*GatewayAnswer {
@@ -1148,7 +1229,7 @@ type PollGatewayCallsRequest struct {
 
 func (x *PollGatewayCallsRequest) Reset() {
 	*x = PollGatewayCallsRequest{}
-	mi := &file_monitoring_proto_msgTypes[13]
+	mi := &file_monitoring_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1160,7 +1241,7 @@ func (x *PollGatewayCallsRequest) String() string {
 func (*PollGatewayCallsRequest) ProtoMessage() {}
 
 func (x *PollGatewayCallsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_monitoring_proto_msgTypes[13]
+	mi := &file_monitoring_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1173,7 +1254,7 @@ func (x *PollGatewayCallsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollGatewayCallsRequest.ProtoReflect.Descriptor instead.
 func (*PollGatewayCallsRequest) Descriptor() ([]byte, []int) {
-	return file_monitoring_proto_rawDescGZIP(), []int{13}
+	return file_monitoring_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PollGatewayCallsRequest) GetNodeId() uint64 {
@@ -1199,7 +1280,7 @@ type PollGatewayCallsResponse struct {
 
 func (x *PollGatewayCallsResponse) Reset() {
 	*x = PollGatewayCallsResponse{}
-	mi := &file_monitoring_proto_msgTypes[14]
+	mi := &file_monitoring_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1211,7 +1292,7 @@ func (x *PollGatewayCallsResponse) String() string {
 func (*PollGatewayCallsResponse) ProtoMessage() {}
 
 func (x *PollGatewayCallsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_monitoring_proto_msgTypes[14]
+	mi := &file_monitoring_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1224,7 +1305,7 @@ func (x *PollGatewayCallsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollGatewayCallsResponse.ProtoReflect.Descriptor instead.
 func (*PollGatewayCallsResponse) Descriptor() ([]byte, []int) {
-	return file_monitoring_proto_rawDescGZIP(), []int{14}
+	return file_monitoring_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PollGatewayCallsResponse) GetCalls() []*GatewayCall {
@@ -1309,7 +1390,7 @@ const file_monitoring_proto_rawDesc = "" +
 	"\rbucket_counts\x18\x02 \x03(\x04R\fbucketCounts\x12\x1f\n" +
 	"\verror_count\x18\x03 \x01(\x04R\n" +
 	"errorCount\x12#\n" +
-	"\rtotal_seconds\x18\x04 \x01(\x01R\ftotalSeconds\"\x88\x03\n" +
+	"\rtotal_seconds\x18\x04 \x01(\x01R\ftotalSeconds\"\xb2\x03\n" +
 	"\vGatewayCall\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12#\n" +
 	"\rgateway_index\x18\x02 \x01(\rR\fgatewayIndex\x12%\n" +
@@ -1321,7 +1402,13 @@ const file_monitoring_proto_rawDesc = "" +
 	"\x10reports_used_end\x18\v \x01(\bR\x0ereportsUsedEnd\x12)\n" +
 	"\x11sync_mark_node_id\x18\x06 \x01(\x04R\x0esyncMarkNodeId\x125\n" +
 	"\vlock_owners\x18\f \x03(\v2\x14.tessel.RowLockOwnerR\n" +
-	"lockOwners\"\xe4\x03\n" +
+	"lockOwners\x12(\n" +
+	"\x05drain\x18\x14 \x01(\v2\x12.tessel.TableDrainR\x05drain\"c\n" +
+	"\n" +
+	"TableDrain\x12\x1b\n" +
+	"\tholder_ts\x18\x01 \x01(\x04R\bholderTs\x12\x1b\n" +
+	"\tintent_ts\x18\x02 \x01(\x04R\bintentTs\x12\x1b\n" +
+	"\ttable_ids\x18\x03 \x03(\rR\btableIds\"\x87\x04\n" +
 	"\rGatewayAnswer\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12!\n" +
 	"\fgateway_name\x18\x02 \x01(\tR\vgatewayName\x12\x1d\n" +
@@ -1332,7 +1419,8 @@ const file_monitoring_proto_rawDesc = "" +
 	"statements\x18\x05 \x03(\v2\x18.tessel.StatementLatencyR\n" +
 	"statements\x12%\n" +
 	"\x0ewindow_seconds\x18\x06 \x01(\x01R\rwindowSeconds\x129\n" +
-	"\rsignal_result\x18\a \x01(\x0e2\x14.tessel.SignalResultR\fsignalResult\x12*\n" +
+	"\rsignal_result\x18\a \x01(\x0e2\x14.tessel.SignalResultR\fsignalResult\x12!\n" +
+	"\fwriter_count\x18\x14 \x01(\rR\vwriterCount\x12*\n" +
 	"\x0ereserved_count\x18\n" +
 	" \x01(\x04H\x00R\rreservedCount\x88\x01\x01\x12\x19\n" +
 	"\bused_end\x18\v \x01(\x04R\ausedEnd\x12\x1d\n" +
@@ -1371,7 +1459,7 @@ func file_monitoring_proto_rawDescGZIP() []byte {
 }
 
 var file_monitoring_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_monitoring_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_monitoring_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_monitoring_proto_goTypes = []any{
 	(SignalResult)(0),                  // 0: tessel.SignalResult
 	(*StoreActivity)(nil),              // 1: tessel.StoreActivity
@@ -1384,12 +1472,13 @@ var file_monitoring_proto_goTypes = []any{
 	(*SessionSignal)(nil),              // 8: tessel.SessionSignal
 	(*StatementLatency)(nil),           // 9: tessel.StatementLatency
 	(*GatewayCall)(nil),                // 10: tessel.GatewayCall
-	(*GatewayAnswer)(nil),              // 11: tessel.GatewayAnswer
-	(*LockClaim)(nil),                  // 12: tessel.LockClaim
-	(*CallGatewaysResponse)(nil),       // 13: tessel.CallGatewaysResponse
-	(*PollGatewayCallsRequest)(nil),    // 14: tessel.PollGatewayCallsRequest
-	(*PollGatewayCallsResponse)(nil),   // 15: tessel.PollGatewayCallsResponse
-	(*RowLockOwner)(nil),               // 16: tessel.RowLockOwner
+	(*TableDrain)(nil),                 // 11: tessel.TableDrain
+	(*GatewayAnswer)(nil),              // 12: tessel.GatewayAnswer
+	(*LockClaim)(nil),                  // 13: tessel.LockClaim
+	(*CallGatewaysResponse)(nil),       // 14: tessel.CallGatewaysResponse
+	(*PollGatewayCallsRequest)(nil),    // 15: tessel.PollGatewayCallsRequest
+	(*PollGatewayCallsResponse)(nil),   // 16: tessel.PollGatewayCallsResponse
+	(*RowLockOwner)(nil),               // 17: tessel.RowLockOwner
 }
 var file_monitoring_proto_depIdxs = []int32{
 	2,  // 0: tessel.StoreActivity.oldest_locks:type_name -> tessel.HeldLocks
@@ -1397,19 +1486,20 @@ var file_monitoring_proto_depIdxs = []int32{
 	1,  // 2: tessel.GetClusterActivityResponse.stores:type_name -> tessel.StoreActivity
 	4,  // 3: tessel.GetClusterActivityResponse.recent_changes:type_name -> tessel.CompletedChange
 	8,  // 4: tessel.GatewayCall.signal:type_name -> tessel.SessionSignal
-	16, // 5: tessel.GatewayCall.lock_owners:type_name -> tessel.RowLockOwner
-	7,  // 6: tessel.GatewayAnswer.sessions:type_name -> tessel.SessionInfo
-	9,  // 7: tessel.GatewayAnswer.statements:type_name -> tessel.StatementLatency
-	0,  // 8: tessel.GatewayAnswer.signal_result:type_name -> tessel.SignalResult
-	12, // 9: tessel.GatewayAnswer.lock_claims:type_name -> tessel.LockClaim
-	11, // 10: tessel.CallGatewaysResponse.answers:type_name -> tessel.GatewayAnswer
-	11, // 11: tessel.PollGatewayCallsRequest.answers:type_name -> tessel.GatewayAnswer
-	10, // 12: tessel.PollGatewayCallsResponse.calls:type_name -> tessel.GatewayCall
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	17, // 5: tessel.GatewayCall.lock_owners:type_name -> tessel.RowLockOwner
+	11, // 6: tessel.GatewayCall.drain:type_name -> tessel.TableDrain
+	7,  // 7: tessel.GatewayAnswer.sessions:type_name -> tessel.SessionInfo
+	9,  // 8: tessel.GatewayAnswer.statements:type_name -> tessel.StatementLatency
+	0,  // 9: tessel.GatewayAnswer.signal_result:type_name -> tessel.SignalResult
+	13, // 10: tessel.GatewayAnswer.lock_claims:type_name -> tessel.LockClaim
+	12, // 11: tessel.CallGatewaysResponse.answers:type_name -> tessel.GatewayAnswer
+	12, // 12: tessel.PollGatewayCallsRequest.answers:type_name -> tessel.GatewayAnswer
+	10, // 13: tessel.PollGatewayCallsResponse.calls:type_name -> tessel.GatewayCall
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_monitoring_proto_init() }
@@ -1418,14 +1508,14 @@ func file_monitoring_proto_init() {
 		return
 	}
 	file_rowlock_proto_init()
-	file_monitoring_proto_msgTypes[10].OneofWrappers = []any{}
+	file_monitoring_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_monitoring_proto_rawDesc), len(file_monitoring_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

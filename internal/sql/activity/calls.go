@@ -92,6 +92,9 @@ func (t *Tracker) answerCall(call *protocol.GatewayCall) *protocol.GatewayAnswer
 	if call.SyncMarkNodeId != 0 {
 		answer.SyncMarks = t.config.Meta.ListSyncMarks(call.SyncMarkNodeId)
 	}
+	if call.Drain != nil {
+		answer.WriterCount = t.config.CountWriters(call.Drain)
+	}
 	if call.ListsStatements {
 		answer.Statements, answer.WindowSeconds = t.statements.summarize()
 	}

@@ -28,10 +28,10 @@ const (
 )
 
 // ErrTableChanged fails the commit of a transaction whose table has a newer definition.
-var ErrTableChanged = clustererror.NewSerializationFailure("A concurrent transaction has dropped or altered a table that this one has written.")
+var ErrTableChanged = clustererror.NewSerializationFailure("A concurrent transaction has dropped or altered a table that this one has used.")
 
-// newConflict returns a serialization failure with detail, which is also ErrTableChanged.
-func newConflict(detail string) error {
+// NewConflict returns a serialization failure with detail, which is also ErrTableChanged.
+func NewConflict(detail string) error {
 	return errors.Join(clustererror.NewSerializationFailure(detail), ErrTableChanged)
 }
 
@@ -50,7 +50,7 @@ type Catalog struct {
 	// loadPermit lets one caller at a time read all relations. The others then find its result.
 	loadPermit syncutil.Semaphore
 	// observation is replaced by the holder of observationPermit.
-	observation       atomic.Pointer[observation]
+	observation       atomic.Pointer[LockObservation]
 	observationPermit syncutil.Semaphore
 
 	// watermarkTime is when the last answered request of TrackWatermark began, in nanoseconds since startTime.
@@ -78,7 +78,7 @@ func New(meta *metaclient.Client, router *routing.Router, transactions *txn.Clie
 	}
 	c.estimates.entries = map[keys.TableID]*estimateEntry{}
 	c.versions.Store(&[]cachedVersion{})
-	c.observation.Store(&observation{})
+	c.observation.Store(&LockObservation{})
 	return c
 }
 

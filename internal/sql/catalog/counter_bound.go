@@ -45,15 +45,15 @@ func (c *Catalog) raiseBound(ctx context.Context, id keys.TableID, bound counter
 	if err != nil {
 		return err
 	}
-	return c.raiseWatermark(ctx)
+	return c.RaiseWatermark(ctx)
 }
 
 // observeBounds completes next, which follows last, with the bounds that were announced by its watermark.
-func (c *Catalog) observeBounds(ctx context.Context, last, next *observation) error {
+func (c *Catalog) observeBounds(ctx context.Context, last, next *LockObservation) error {
 	if next.bounds, next.boundsChangeTS = last.bounds, last.boundsChangeTS; next.watermark == last.watermark {
 		return nil
 	}
-	reader, err := c.transactions.BeginAt(next.endTS)
+	reader, err := c.transactions.BeginAt(next.EndTS)
 	if err != nil {
 		return err
 	}
@@ -71,7 +71,7 @@ func (c *Catalog) observeBounds(ctx context.Context, last, next *observation) er
 		next.bounds[getSystemKeyID(row.Key)] = bound
 	}
 	if !maps.Equal(next.bounds, last.bounds) {
-		next.boundsChangeTS = next.endTS
+		next.boundsChangeTS = next.EndTS
 	}
 	return nil
 }

@@ -2,11 +2,11 @@ package catalog
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
 	"tessel/internal/keys"
+	"tessel/internal/protocol"
 	"tessel/internal/txn"
 )
 
@@ -60,6 +60,9 @@ func (e *Editor) ReserveStorage(ctx context.Context) (keys.TableID, error) {
 func (e *Editor) Put(definition Relation) error {
 	if err := e.ctx.Err(); err != nil {
 		return err
+	}
+	if previous := e.snapshot.byID[definition.ID]; previous != nil {
+		definition.RewriteCount = max(definition.RewriteCount, previous.RewriteCount)
 	}
 	encoded, err := encodeValue(definition)
 	if err != nil {
@@ -122,7 +125,7 @@ func (c *Catalog) RunChange(ctx context.Context, edit func(context.Context, *Edi
 		if err := edit(ctx, editor); err != nil {
 			return err
 		}
-		return c.PrepareCommit(transaction, &TableLock{})
+		return c.PrepareCommit(transaction, 0, func(context.Context) error { return nil })
 	})
 	if err == nil {
 		c.FinishCommit(ctx, editor.snapshot)
@@ -130,13 +133,14 @@ func (c *Catalog) RunChange(ctx context.Context, edit func(context.Context, *Edi
 	return err
 }
 
-// PrepareCommit must directly precede the commit of a transaction that has used an Editor. That fails if lock expires before its prewrite.
-func (c *Catalog) PrepareCommit(transaction *txn.Transaction, lock *TableLock) error {
+// PrepareCommit must directly precede the commit of a transaction that has used an Editor.
+// lockTS is 0, or follows the transaction's last raise of the watermark. afterPrewrite is as in txn.Transaction.
+func (c *Catalog) PrepareCommit(transaction *txn.Transaction, lockTS protocol.Timestamp, afterPrewrite func(context.Context) error) error {
 	// The first snapshot may precede the previous version: on a new cluster, the version key is a new row and need not conflict.
-	version := max(transaction.GetStatementTS(), lock.drainedTS)
+	version := max(transaction.GetStatementTS(), lockTS)
 	transaction.HasLowestKeyAsPrimary = true // That is the version key.
 	transaction.AfterPrewrite = func(ctx context.Context) error {
-		if err := c.checkLockHeld(ctx, lock); err != nil {
+		if err := afterPrewrite(ctx); err != nil {
 			return err
 		}
 		now, err := c.meta.GetTimestamp(ctx)
@@ -148,7 +152,7 @@ func (c *Catalog) PrepareCommit(transaction *txn.Transaction, lock *TableLock) e
 		}
 		return c.meta.RaiseCatalogWatermark(ctx, version)
 	}
-	return errors.Join(extendLock(transaction, lock), writeValue(transaction, getVersionKey(), version))
+	return writeValue(transaction, getVersionKey(), version)
 }
 
 // FinishCommit follows the commit of the changes in snapshot. It starts each new table and index in a region of its own.

@@ -44,7 +44,7 @@ func (c *Catalog) getBound(ctx context.Context, id keys.TableID, timeline uint64
 }
 
 func (c *Catalog) getObservedBound(ctx context.Context, id keys.TableID) (counterBound, error) {
-	observed, err := c.observeLocks(ctx, 0)
+	observed, err := c.ObserveLocks(ctx, 0)
 	if err != nil {
 		return counterBound{}, err
 	}

@@ -26,7 +26,7 @@ const (
 	rolesTableID
 	// restorationsTableID lists the restores and index builds that write rows before the catalog refers to them.
 	restorationsTableID
-	// tableLocksTableID has no rows, only the locks of TableLock.
+	// tableLocksTableID has no rows, only the locks of package tablelock.
 	tableLocksTableID
 	buildHeartbeatsTableID
 	// reportedDropsTableID has the timestamp of each drop that meta has been told of, until the safe point passes it.
@@ -45,6 +45,9 @@ type Relation struct {
 	Table    *schema.Table `cbor:",omitempty"`
 	View     *View         `cbor:",omitempty"`
 	Sequence *Sequence     `cbor:",omitempty"`
+	// RewriteCount rises when a transaction that has locked the table writes its existing columns. LockCount rises with each LOCK TABLE.
+	RewriteCount uint64 `cbor:",omitempty"`
+	LockCount    uint64 `cbor:",omitempty"`
 
 	codec       *rowcodec.Codec
 	indexCodecs []*rowcodec.IndexCodec

@@ -109,6 +109,28 @@ func (s *Snapshot) HasDefinitions(relations []*Relation) bool {
 	})
 }
 
+// HasDataOf reports whether the names of table, an earlier definition, and of its remaining columns denote the same data in s, but for the commits of writers.
+func (s *Snapshot) HasDataOf(table *Relation) bool {
+	found := s.byName[table.Name]
+	return found == table || found.hasRowsOf(table) && found.RewriteCount == table.RewriteCount &&
+		!slices.ContainsFunc(table.Table.Columns, func(column schema.Column) bool {
+			ordinal, isFound := found.Table.FindColumn(column.Name)
+			return isFound && !column.IsHidden && found.Table.Columns[ordinal].ID != column.ID
+		})
+}
+
+// KeepsColumnsOf reports whether r, which may be nil, has the rows of the table previous, and each of its visible columns under the same name.
+func (r *Relation) KeepsColumnsOf(previous *Relation) bool {
+	return r.hasRowsOf(previous) && !slices.ContainsFunc(previous.Table.Columns, func(column schema.Column) bool {
+		ordinal, isFound := r.Table.FindColumn(column.Name)
+		return !column.IsHidden && (!isFound || r.Table.Columns[ordinal].ID != column.ID)
+	})
+}
+
+func (r *Relation) hasRowsOf(previous *Relation) bool {
+	return r != nil && r.Table != nil && r.Table.ID == previous.Table.ID
+}
+
 // ChangesOnly reports whether the uncommitted changes leave everything but the relation with the ID id as it is.
 func (s *Snapshot) ChangesOnly(id keys.TableID) bool {
 	committed := s.WithoutUncommittedChanges()

@@ -9,6 +9,7 @@ import (
 
 	"tessel/internal/protocol"
 	"tessel/internal/sql/session/settings"
+	"tessel/internal/sql/tablelock"
 	"tessel/internal/sqlerror"
 )
 
@@ -63,14 +64,14 @@ func (s *Session) commitWrites(ctx context.Context) error {
 // commitRows commits a transaction that has not changed the catalog.
 func (s *Session) commitRows(ctx context.Context) (protocol.Timestamp, error) {
 	t, definitions := &s.transaction, s.engine.config.Catalog
-	s.tableLock.Release() // A rerun may lack the change of an earlier attempt.
+	s.tableLocks.ReleaseLocks(0) // A rerun may lack the change of an earlier attempt.
 	// The check may run on another goroutine, also after a canceled Commit has returned.
-	snapshot, writtenTables, isProvisional, readTS := t.snapshot, t.writtenTables, t.isProvisional, t.buffer.Transaction.ReadTS()
-	if err := definitions.WaitForTables(ctx, writtenTables); err != nil {
+	snapshot, used, isProvisional, readTS := t.snapshot, tablelock.UsedTables{Written: t.writtenTables, Reads: t.tableReads}, t.isProvisional, t.buffer.Transaction.ReadTS()
+	if err := s.waitForUsedTables(ctx); err != nil {
 		return 0, err
 	}
 	return t.buffer.Transaction.Commit(ctx, func(ctx context.Context, oracleCommitTS protocol.Timestamp) error {
-		if err := definitions.CheckTablesUnchanged(ctx, writtenTables, oracleCommitTS); err != nil || !isProvisional {
+		if err := s.engine.config.TableLocks.CheckCommit(ctx, used, oracleCommitTS); err != nil || !isProvisional {
 			return err
 		}
 		return cmp.Or(definitions.CheckUnchanged(ctx, snapshot, oracleCommitTS), definitions.CheckBoundsUnchanged(readTS))

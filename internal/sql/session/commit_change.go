@@ -3,7 +3,6 @@ package session
 import (
 	"context"
 
-	"tessel/internal/keys"
 	"tessel/internal/protocol"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/session/ddl"
@@ -11,59 +10,47 @@ import (
 
 // An index or constraint of an existing table is built in one of two ways. If the transaction does nothing
 // else, the definition commits first, the build blocks no writer, and a failure removes the definition.
-// Otherwise nothing may commit before the build has succeeded, so it runs first, and locks the table only for its last step.
+// Otherwise nothing may commit before the build has succeeded, so it runs first, under the lock on the table.
 
 // commitChange commits a transaction that has changed the catalog. It conflicts with every concurrent
 // change, so the tables that it has written need no check. After a failure, its rerun finds the tables locked.
 func (s *Session) commitChange(ctx context.Context) (commitTS protocol.Timestamp, err error) {
 	t, definitions := &s.transaction, s.engine.config.Catalog
-	if err = s.lockAndBuild(ctx); err == nil {
-		err = definitions.PrepareCommit(t.buffer.Transaction, &s.tableLock)
+	if err = s.prepareChange(ctx); err == nil {
+		err = s.tableLocks.PrepareCommit(t.buffer.Transaction)
 	}
 	if err == nil {
 		commitTS, err = t.buffer.Transaction.Commit(ctx, nil)
 	}
 	if err == nil {
-		s.tableLock.Release()
+		s.tableLocks.EndTransaction()
 		definitions.FinishCommit(ctx, t.snapshot)
 	}
 	return commitTS, err
 }
 
-// lockAndBuild locks the changed tables, verifies the reads of them, and builds their new indexes and constraints.
-func (s *Session) lockAndBuild(ctx context.Context) error {
+// prepareChange verifies the reads that have preceded the table locks, and builds the new indexes and constraints that cannot be built online.
+func (s *Session) prepareChange(ctx context.Context) error {
 	t, definitions := &s.transaction, s.engine.config.Catalog
-	var builtIDs []keys.TableID
-	for _, pending := range ddl.ListPending(t.snapshot) {
-		builtIDs = append(builtIDs, pending.Relation.Table.ID)
-	}
-	readChecks, needsBuild, isLockedFirst := s.planReadChecks(ctx), len(builtIDs) > 0, true
-	readChecks.AssumesWriter = t.canRerunUnnoticed()
-	acquireLock := definitions.LockChangedTables
-	if len(t.writtenTables) == 0 && ddl.CanBuildOnline(t.snapshot) {
-		acquireLock, needsBuild = definitions.WaitForChanges, false
-	} else if needsBuild && !readChecks.NeedsLockFirst(&s.tableLock, builtIDs) {
-		acquireLock, isLockedFirst = definitions.ExcludeChanges, false
-	}
-	if err := acquireLock(ctx, &s.tableLock, t.snapshot); err != nil {
+	if err := s.tableLocks.QueueBehindHolder(ctx, s.getWaitLimit()); err != nil || !s.tableLocks.IsHolder() {
 		return err
 	}
-	if s.tableLock.IsHeld() {
-		t.buffer.Transaction.SetHighestPriority()
+	lockTS := s.tableLocks.GetLockTS()
+	if err := definitions.CheckUnchanged(ctx, t.snapshot, lockTS); err != nil {
+		return err
 	}
-	if isLockedFirst {
-		if err := definitions.CheckReads(ctx, t.buffer.Transaction, &s.tableLock, readChecks); err != nil || !needsBuild {
-			return err
-		}
+	if err := s.tableLocks.CheckEarlyReads(ctx, t.snapshot, t.tableReads, t.writtenTables); err != nil {
+		return err
 	}
+	t.buffer.Transaction.SetHighestPriority()
 	editor := definitions.NewEditor(ctx, t.buffer.Transaction, t.snapshot)
-	if err := s.newCommitBuilder(ctx, t.snapshot).BuildBeforeCommit(ctx, t.buffer.Transaction, editor, &s.tableLock); err != nil {
-		return err
+	err := t.countRewrites(editor)
+	if err == nil && len(ddl.ListPending(t.snapshot)) > 0 && (len(t.writtenTables) > 0 || !ddl.CanBuildOnline(t.snapshot)) {
+		t.buffer.AdvanceSnapshot(lockTS)
+		err = s.newCommitBuilder(ctx, t.snapshot).BuildBeforeCommit(ctx, t.buffer.Transaction, editor)
 	}
-	if t.snapshot = editor.Snapshot(); isLockedFirst {
-		return nil
-	}
-	return definitions.CheckReads(ctx, t.buffer.Transaction, &s.tableLock, readChecks)
+	t.snapshot = editor.Snapshot()
+	return err
 }
 
 // buildCommitted builds the indexes and constraints that the committed changes of snapshot have left pending, which are those of one table.

@@ -22,7 +22,7 @@ type savepoint struct {
 	portalCount int
 	// writtenTableCount is the length of transaction.writtenTables.
 	writtenTableCount int
-	migration         migrationState
+	tableLockMark     int
 }
 
 func isBegin(kind pg.TransactionStmtKind) bool {
@@ -99,7 +99,7 @@ func (s *Session) addSavepoint(name string) error {
 	added := savepoint{name: name, settings: s.settings, sessionSettings: t.sessionSettings, portalCount: t.portalCount}
 	if t.snapshot != nil {
 		added.writes, added.writtenTableCount = t.buffer.Transaction.Savepoint(), len(t.writtenTables)
-		added.migration = t.saveMigrationState()
+		added.tableLockMark = s.tableLocks.MarkLocks()
 		if t.snapshot.HasUncommittedChanges() {
 			added.snapshot = t.snapshot
 		}
@@ -155,7 +155,7 @@ func (s *Session) rollBackToSavepoint(name string) error {
 		t.buffer.RollbackTo(target.writes)
 		t.snapshot = cmp.Or(target.snapshot, t.snapshot.WithoutUncommittedChanges())
 		t.writtenTables = t.writtenTables[:target.writtenTableCount]
-		t.restoreMigrationState(target.migration)
 	}
+	s.tableLocks.ReleaseLocks(target.tableLockMark)
 	return nil
 }

@@ -12,6 +12,7 @@ import (
 	"tessel/internal/expr"
 	"tessel/internal/keys"
 	"tessel/internal/schema"
+	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/parser"
 	"tessel/internal/sql/planner"
 	"tessel/internal/sql/privilege"
@@ -159,11 +160,15 @@ func (x *execution) newCopyLoader(node *pg.CopyStmt) (*copyLoader, error) {
 	if err := x.requirePrivileges(requirement{relation, privilege.Insert}); err != nil {
 		return nil, err
 	}
+	if isOutdated, err := x.admitStatement([]*catalog.Relation{relation}, []keys.TableID{relation.ID}, x.session.getWaitLimit()); err != nil {
+		return nil, err
+	} else if isOutdated {
+		return x.newCopyLoader(node)
+	}
 	if err := x.beginWrite("COPY FROM", relation); err != nil {
 		return nil, err
 	}
-	x.session.transaction.countSelects()
-	x.session.transaction.recordWrite(relation, nil, false)
+	x.session.transaction.recordRewrite(relation, nil)
 	table := relation.Table
 	names := x.session.engine.newNameResolver(x.ctx, x.snapshot)
 	checks, err := planner.BindChecks(names, table)

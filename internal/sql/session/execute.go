@@ -42,7 +42,9 @@ type execution struct {
 	outcome
 	// hasSnapshot is set once acquireSnapshot has returned. pinned is that of the portal.
 	hasSnapshot bool
-	pinned      *pinnedSnapshot
+	// hasOpenedTransaction is set if the statement has taken the transaction's first snapshot.
+	hasOpenedTransaction bool
+	pinned               *pinnedSnapshot
 	// snapshot is the catalog of the statement. It is nil until the transaction has one.
 	snapshot *catalog.Snapshot
 	// privileges is current once acquireSnapshot has returned.
@@ -176,6 +178,8 @@ func (x *execution) runStatement() (_ CommandTag, err error) {
 		return x.runCopy(node.CopyStmt)
 	case *pg.Node_CallStmt:
 		return CommandTag{Command: "CALL"}, x.runCall(node.CallStmt)
+	case *pg.Node_LockStmt:
+		return CommandTag{Command: "LOCK TABLE"}, x.runLock(node.LockStmt)
 	case *pg.Node_VacuumStmt:
 		return x.runVacuum(node.VacuumStmt)
 	case *pg.Node_ExplainStmt:

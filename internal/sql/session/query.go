@@ -31,12 +31,20 @@ func (x *execution) getPlan() (*cachedPlan, error) {
 		x.writer.FailBind()
 		return nil, err
 	}
+	if err := x.requirePrivileges(planned.requirements...); err != nil {
+		return nil, err
+	}
+	if isOutdated, err := x.admitPlan(planned); err != nil {
+		return nil, err
+	} else if isOutdated {
+		return x.getPlan()
+	}
 	x.session.transaction.setUsedTables(planned)
 	if planned.ChangesSettings {
 		x.allowTimeZoneChange()
 	}
 	x.plan, x.session.transaction.followsDirectWrite = planned, planned.Query == nil
-	return x.restrictPlan(planned), x.requirePrivileges(planned.requirements...)
+	return x.restrictPlan(planned), nil
 }
 
 // runQuery runs the statement's SELECT, INSERT, UPDATE or DELETE.
@@ -66,7 +74,6 @@ func (x *execution) runPlan(planned *cachedPlan, statistics *exec.Statistics) (t
 	} else {
 		tag, err = x.runSelect(planned, statistics)
 	}
-	x.recordDependencies(planned, tag.RowCount)
 	if err == nil && len(x.restarts) > 0 {
 		err = x.restartSequences()
 	}
@@ -162,6 +169,7 @@ func (x *execution) runWrite(planned *cachedPlan, statistics *exec.Statistics) (
 	if err := x.beginWrite(command, planned.target); err != nil {
 		return tag, err
 	}
+	x.session.transaction.recordRewrite(planned.target, planned.Write.AssignedColumns)
 	if promisesSnapshot(x.settings.Isolation) {
 		x.session.transaction.buffer.Transaction.MarkRead()
 	}

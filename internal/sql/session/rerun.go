@@ -83,7 +83,6 @@ func (x *execution) runLogged() (CommandTag, error) {
 		// The statement may have met the rows of a commit that FOR UPDATE or an earlier write was to exclude.
 		err = cmp.Or(t.buffer.Transaction.CheckWrites(x.ctx), err)
 	}
-	err = x.attributeToWriter(err)
 	needsRerun := t.mayBeStale(err) || isConflict(err) || (t.buffer.HasUncheckedWrites && mayHideEarlierFailure(x.ctx, err))
 	if needsRerun && t.snapshot != nil && !x.writer.IsSent() && t.canRerun() {
 		if err := s.rerunBeforeStatement(x.ctx, err); err != nil {
@@ -130,15 +129,10 @@ func (s *Session) rerunBeforeStatement(ctx context.Context, cause error) error {
 // commitWithReruns commits the writes. hasStatementFailed is that of the last rerun.
 func (s *Session) commitWithReruns(ctx context.Context) (hasStatementFailed bool, err error) {
 	t := &s.transaction
-	defer s.tableLock.Release()
 	err = s.commitWrites(ctx)
 	for attempt := 1; err != nil && attempt < maxAttemptCount && t.canRerun(); attempt++ {
 		if !isConflict(err) && !clustererror.HasType[*txn.DuplicateKeyError](err) && (!t.buffer.HasUncheckedWrites || !mayHideEarlierFailure(ctx, err)) {
 			break
-		}
-		if attempt > 1 && errors.Is(err, catalog.ErrTableChanged) && !t.snapshot.HasUncommittedChanges() {
-			// Schema changes may follow each other faster than an attempt runs.
-			err = t.buffer.Transaction.NewConflict(catalog.ListLockSpans(t.writtenTables)...)
 		}
 		if hasStatementFailed, err = s.rerun(ctx, err); err != nil {
 			return hasStatementFailed, err
@@ -157,6 +151,9 @@ func (s *Session) rerun(ctx context.Context, cause error) (hasStatementFailed bo
 	t := &s.transaction
 	log := t.log
 	s.restoreInitialState()
+	if err := s.waitForUsedTables(ctx); err != nil {
+		return false, err
+	}
 	conflict, _ := errors.AsType[*txn.ConflictError](cause)
 	opened, err := s.engine.config.Transactions.BeginRerun(ctx, cmp.Or(conflict, &txn.ConflictError{}))
 	if err != nil {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"regexp"
-	"slices"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -40,7 +39,6 @@ func (x *execution) editCatalogUnchecked(command string, edit func(*catalog.Edit
 	err := edit(editor)
 	x.texts = append(x.texts, editor.Snapshot().DescribeChanges(t.snapshot)...)
 	t.snapshot, x.snapshot = editor.Snapshot(), editor.Snapshot()
-	t.hasChangedTable = t.hasChangedTable || len(t.snapshot.ListChangedTables()) > 0
 	return err
 }
 
@@ -66,27 +64,38 @@ func (x *execution) runDDL() (CommandTag, error) {
 		nodeName := strings.TrimPrefix(fmt.Sprintf("%T", statement.Node.Node), "*pg_query.Node_")
 		return CommandTag{}, sqlerror.Unsupported("%s", cmp.Or(strings.ToUpper(leadingKeywords.FindString(statement.Text)), nodeName))
 	}
-	return CommandTag{Command: command}, x.editCatalog(command, func(editor *catalog.Editor) error {
-		t, earlier := &x.session.transaction, editor.Snapshot()
-		if err := x.newDDLExecutor(x.ctx, editor).Execute(x.ctx, statement.Statement); err != nil {
+	var earlier *catalog.Snapshot
+	err := x.changeTables(command, func(editor *catalog.Editor) error {
+		earlier = editor.Snapshot()
+		return x.newDDLExecutor(x.ctx, editor).Execute(x.ctx, statement.Statement)
+	})
+	if err == nil {
+		err = x.validateChange(earlier)
+	}
+	if err == nil {
+		err = x.editCatalogUnchecked(command, x.buildPending)
+	}
+	return CommandTag{Command: command}, err
+}
+
+// validateChange validates the constraints that the statement has added to or removed from the catalog earlier.
+func (x *execution) validateChange(earlier *catalog.Snapshot) error {
+	t := &x.session.transaction
+	// The commit will not validate a removed constraint.
+	tables := ddl.ListUnconstrainedTables(earlier, t.snapshot)
+	if pending := ddl.FindNewConstraints(earlier, t.snapshot); pending != nil {
+		t.newConstraints = append(t.newConstraints, ddl.RecordConstraints(t.buffer.Transaction, t.snapshot, *pending))
+		// If the commit may be next, it can validate without blocking writers.
+		if t.state != stateImplicit || !x.isLast {
+			tables = append(tables, pending.Relation)
+		}
+	}
+	for _, table := range tables {
+		if err := x.validateNewConstraints(table.Table.ID); err != nil {
 			return err
 		}
-		// The commit validates the older rows, which is too late for a transaction block to learn of a violation.
-		if pending := ddl.FindNewConstraints(earlier, editor.Snapshot()); pending != nil && (t.state != stateImplicit || !x.isLast) {
-			return sqlerror.New(sqlerror.ActiveSQLTransaction, "a constraint or unique index cannot be added to the existing table %q "+
-				"inside a transaction block", pending.Relation.Name).WithHint("Send the statement by itself.")
-		} else if pending != nil {
-			t.newConstraints = append(t.newConstraints, ddl.RecordConstraints(t.buffer.Transaction, editor.Snapshot(), *pending))
-		}
-		// The commit will not validate a removed constraint, so this validation counts as a read.
-		for _, table := range ddl.ListUnconstrainedTables(earlier, editor.Snapshot()) {
-			if err := x.validateNewConstraints(table.Table.ID); err != nil {
-				return err
-			}
-			t.tableReads = slices.Concat([]catalog.TableRead{{StorageID: table.Table.ID, ReadTS: t.buffer.Transaction.ReadTS()}}, t.tableReads)
-		}
-		return x.buildPending(editor)
-	})
+	}
+	return nil
 }
 
 // validateNewConstraints precedes each use of the rows with storageID, so that the constraints which the transaction has added hold for them.
@@ -117,7 +126,7 @@ func (x *execution) newBuilder() *ddl.Builder {
 	engine := x.session.engine
 	return &ddl.Builder{
 		Meta: engine.config.Meta, Router: engine.config.Router, Transactions: engine.config.Transactions, Catalog: engine.config.Catalog,
-		NewNames: engine.newNameResolver, Memory: engine.config.Memory, Environment: &x.environment,
+		TableLocks: engine.config.TableLocks, NewNames: engine.newNameResolver, Memory: engine.config.Memory, Environment: &x.environment,
 		QueryMemoryLimit: engine.config.QueryMemoryLimit, SpillDirectory: engine.config.SpillDirectory,
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/session/dml"
 	"tessel/internal/sql/session/settings"
+	"tessel/internal/sql/tablelock"
 	"tessel/internal/txn"
 )
 
@@ -41,8 +42,8 @@ type Session struct {
 	// spare is the transaction whose timestamp Prepare has used, or nil. It began after every message
 	// that the session has been given, and after its last commit, so the next statement may run in it.
 	spare *txn.Transaction
-	// tableLock is held during the commit of a schema change, across its reruns.
-	tableLock catalog.TableLock
+	// tableLocks has the table locks and the used tables of the transaction, across its reruns.
+	tableLocks *tablelock.Participant
 	// failedAttempt is nil unless the last transaction ended in a conflict.
 	failedAttempt    *failedAttempt
 	lastStatementEnd time.Time
@@ -88,6 +89,7 @@ func (e *Engine) NewSession(ctx context.Context, role *catalog.Role, clientAddre
 	s.memory.account.Pool = e.config.Memory
 	s.ctx, s.terminate = context.WithCancelCause(ctx)
 	s.published = publishedState{settings: values, status: Idle, stateChangeTime: s.startTime}
+	s.tableLocks = e.config.TableLocks.NewParticipant()
 	s.key = e.config.Activity.Register(s)
 	e.sessionCount.Inc()
 	return s, nil
@@ -133,6 +135,7 @@ func (s *Session) Close() {
 	}
 	s.settleMemory()
 	s.memory.account.Clear()
+	s.tableLocks.Close()
 	s.engine.config.Activity.Unregister(s.key)
 	s.engine.sessionCount.Dec()
 }

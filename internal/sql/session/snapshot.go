@@ -8,6 +8,7 @@ import (
 	"tessel/internal/protocol"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/session/settings"
+	"tessel/internal/sql/tablelock"
 	"tessel/internal/txn"
 )
 
@@ -48,7 +49,9 @@ func (x *execution) advanceSnapshot() error {
 		if !current.HasDefinitions(t.writtenTables) {
 			return catalog.ErrTableChanged
 		}
-		if slices.ContainsFunc(t.readTables, func(read *catalog.Relation) bool { return hasLostStorage(read, current.LookupID(read.ID)) }) {
+		if slices.ContainsFunc(t.tableReads, func(read tablelock.TableRead) bool {
+			return hasLostStorage(read.Table, current.LookupID(read.Table.ID))
+		}) {
 			t.buffer.Transaction.ForbidNewRows()
 		}
 		t.snapshot = current

@@ -11,6 +11,7 @@ import (
 	"tessel/internal/admission"
 	"tessel/internal/exec"
 	"tessel/internal/expr"
+	"tessel/internal/keys"
 	"tessel/internal/sql/activity"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/parser"
@@ -47,6 +48,8 @@ type cachedPlan struct {
 	// relations holds the stored Dependencies by name.
 	relations            map[string]*catalog.Relation
 	statisticsGeneration uint64
+	// tableIDs has the relation IDs of the tables among them.
+	tableIDs []keys.TableID
 	// target is the table that the statement writes, or nil.
 	target          *catalog.Relation
 	requirements    []requirement
@@ -129,6 +132,9 @@ func (e *Engine) getPlan(ctx context.Context, statement *statement, snapshot *ca
 	for _, dependency := range planned.Dependencies {
 		if dependency.IsStored {
 			cached.relations[dependency.Name] = snapshot.Lookup(dependency.Name)
+		}
+		if dependency.IsStored && dependency.Table != nil {
+			cached.tableIDs = append(cached.tableIDs, cached.relations[dependency.Name].ID)
 		}
 	}
 	if cached.vectorNodeCount = planned.Query.CountVectorNodes(); planned.Write != nil {

@@ -103,11 +103,6 @@ func (t *transaction) canRerun() bool {
 	})
 }
 
-// canRerunUnnoticed reports whether a rerun could replace every result, and so cannot fail because one has changed.
-func (t *transaction) canRerunUnnoticed() bool {
-	return !t.isRerunForbidden && !slices.ContainsFunc(t.log, func(logged loggedStatement) bool { return logged.writer.IsSent() })
-}
-
 // promisesSnapshot reports whether the client may rely on the time of its first statement.
 func promisesSnapshot(isolation settings.Isolation) bool {
 	return isolation == settings.RepeatableRead || isolation == settings.Serializable

@@ -15,6 +15,7 @@ import (
 	"tessel/internal/sql/session/ddl"
 	"tessel/internal/sql/session/dml"
 	"tessel/internal/sql/session/settings"
+	"tessel/internal/sql/tablelock"
 	"tessel/internal/sqlerror"
 	"tessel/internal/txn"
 	"tessel/internal/types"
@@ -58,11 +59,9 @@ type transaction struct {
 	writtenTables []*catalog.Relation
 	// newConstraints has those that the transaction has added to tables with older rows, even if it has removed them since.
 	newConstraints []*ddl.NewConstraints
-	// tableReads and hasVisibleWrite are parts of a catalog.Migration. hasChangedTable is set by the first change of an existing table.
-	tableReads                       []catalog.TableRead
-	hasVisibleWrite, hasChangedTable bool
-	// readTables has the committed definitions under which statements have read, updated, deleted or locked rows.
-	readTables []*catalog.Relation
+	// tableReads must have the same data when the transaction commits. See recordRewrite for rewrittenIDs.
+	tableReads   []tablelock.TableRead
+	rewrittenIDs []keys.TableID
 
 	// initial is the state before the first snapshot, and log holds the statements since then, unless isRerunForbidden.
 	initial          *initialState
@@ -104,6 +103,7 @@ func (s *Session) endTransaction(isCommitted bool) {
 	s.closePortals()
 	s.DiscardSpareSnapshot()
 	t.releaseSnapshot()
+	s.tableLocks.EndTransaction()
 	s.settings = t.initialSettings
 	if isCommitted && t.sessionSettings != t.initialSettings {
 		s.settings = t.sessionSettings.WithTransactionDefaults()
@@ -113,9 +113,9 @@ func (s *Session) endTransaction(isCommitted bool) {
 }
 
 func (t *transaction) releaseSnapshot() {
-	t.newConstraints, t.restartCatalog, t.hasVisibleWrite, t.hasChangedTable = nil, nil, false, false
+	t.newConstraints, t.restartCatalog, t.rewrittenIDs = nil, nil, nil
 	t.buffer.Close()
-	t.snapshot, t.firstCatalog, t.writtenTables, t.tableReads, t.readTables, t.isProvisional = nil, nil, nil, nil, nil, false
+	t.snapshot, t.firstCatalog, t.writtenTables, t.tableReads, t.isProvisional = nil, nil, nil, nil, false
 }
 
 // FailTransaction applies an error: it rolls back an implicit transaction and marks an explicit one as failed.
@@ -131,6 +131,7 @@ func (s *Session) FailTransaction() {
 		// Nothing can read again, so garbage collection need not wait for the ROLLBACK.
 		s.closePortals()
 		t.releaseSnapshot()
+		s.tableLocks.EndTransaction()
 	}
 }
 
@@ -139,7 +140,7 @@ func (x *execution) acquireSnapshot() error {
 	s := x.session
 	switch {
 	case s.transaction.snapshot == nil:
-		s.transaction.firstCall = x.call
+		s.transaction.firstCall, x.hasOpenedTransaction = x.call, true
 		s.saveInitialState()
 		opened, err := x.openTransaction()
 		if err != nil {
@@ -281,11 +282,8 @@ func (x *execution) beginWrite(command string, table *catalog.Relation) error {
 		return err
 	}
 	// The write may depend on a table or column that another transaction has replaced, with which no key would conflict.
-	committed := x.snapshot.WithoutUncommittedChanges().Lookup(table.Name)
-	if committed != nil && committed.Table != nil && slices.ContainsFunc(t.readTables, func(read *catalog.Relation) bool {
-		return (read.Name == committed.Name || read.ID == committed.ID) && committed.ReplacesDataOf(read)
-	}) {
-		return catalog.ErrTableChanged
+	if err := (tablelock.UsedTables{Reads: t.tableReads}).Check(t.snapshot.WithoutUncommittedChanges()); err != nil {
+		return err
 	}
 	return x.checkNotTruncated()
 }

@@ -27,13 +27,13 @@ func (s Scanner) Scan(ctx context.Context, scan plan.Scan, spans keys.SpanSet, r
 	}
 	// The caller asks for the admission. A second one could wait for the first.
 	options := exec.Options{
-		Environment: &expr.Environment{}, Tables: NarrowReader(s.Reader, scan.Table.ID, spans), MemoryPool: s.Reader.MemoryPool, IsAdmitted: true,
+		Environment: &expr.Environment{}, Tables: narrowReader(s.Reader, scan.Table.ID, spans), MemoryPool: s.Reader.MemoryPool, IsAdmitted: true,
 	}
 	return exec.Run(ctx, query, options, consume)
 }
 
-// NarrowReader returns a reader whose scans of the table with storageID read only spans. It does not narrow look-ups by key.
-func NarrowReader(reader *distributor.Reader, storageID keys.TableID, spans keys.SpanSet) exec.TableReader {
+// narrowReader returns a reader whose scans of the table with storageID read only spans. It does not narrow look-ups by key.
+func narrowReader(reader *distributor.Reader, storageID keys.TableID, spans keys.SpanSet) exec.TableReader {
 	return spanReader{reader, keys.NewSpanSet(keys.TableSpan(storageID)).Subtract(spans)}
 }
 

@@ -9,6 +9,7 @@ import (
 	"tessel/internal/protocol"
 	"tessel/internal/schema"
 	"tessel/internal/sql/catalog"
+	"tessel/internal/sql/tablelock"
 	"tessel/internal/timeutil"
 )
 
@@ -24,19 +25,19 @@ type watchedBuild struct {
 
 // RemoveAbandonedBuilds removes the pending indexes and constraints that no gateway builds any more, until ctx
 // ends. If a build was only delayed, it fails as after a concurrent drop, and so never publishes them.
-func RemoveAbandonedBuilds(ctx context.Context, definitions *catalog.Catalog, logger *slog.Logger) {
+func RemoveAbandonedBuilds(ctx context.Context, definitions *catalog.Catalog, tableLocks *tablelock.Manager, logger *slog.Logger) {
 	var watched map[keys.TableID]watchedBuild
 	for timeutil.Sleep(ctx, catalog.BuildHeartbeatInterval) {
 		var err error
 		// After an error the counts start anew, because an outage of the catalog also stops the heartbeats.
-		if watched, err = checkBuilds(ctx, definitions, watched, logger); err != nil && ctx.Err() == nil {
+		if watched, err = checkBuilds(ctx, definitions, tableLocks, watched, logger); err != nil && ctx.Err() == nil {
 			logger.Debug("cannot check for abandoned builds", "error", err)
 		}
 	}
 }
 
 func checkBuilds(
-	ctx context.Context, definitions *catalog.Catalog, previous map[keys.TableID]watchedBuild, logger *slog.Logger,
+	ctx context.Context, definitions *catalog.Catalog, tableLocks *tablelock.Manager, previous map[keys.TableID]watchedBuild, logger *slog.Logger,
 ) (map[keys.TableID]watchedBuild, error) {
 	snapshot, err := definitions.GetCurrentSnapshot(ctx)
 	if err != nil {
@@ -55,7 +56,7 @@ func checkBuilds(
 			watched[pending.Relation.ID] = build
 			continue
 		}
-		if err := discardAbandoned(ctx, definitions, pending); err != nil {
+		if err := discardAbandoned(ctx, tableLocks, pending); err != nil {
 			return nil, err
 		}
 		logger.Warn("removed the invalid indexes and constraints of an abandoned build", "table", pending.Relation.Name)
@@ -75,12 +76,8 @@ func listRemovable(snapshot *catalog.Snapshot) (removable []Pending) {
 	return removable
 }
 
-func discardAbandoned(ctx context.Context, definitions *catalog.Catalog, pending Pending) error {
-	// A commit would undo the work of a lock's holder.
-	if err := definitions.WaitUntilUnlocked(ctx); err != nil {
-		return err
-	}
-	return definitions.RunChange(ctx, func(ctx context.Context, editor *catalog.Editor) error {
+func discardAbandoned(ctx context.Context, tableLocks *tablelock.Manager, pending Pending) error {
+	return tableLocks.RunChange(ctx, pending.Relation, func(ctx context.Context, editor *catalog.Editor) error {
 		if !editor.Snapshot().HasDefinitions([]*catalog.Relation{pending.Relation}) {
 			return errChangedDuringBuild
 		}

@@ -8,12 +8,12 @@ import (
 	"tessel/internal/admission"
 	"tessel/internal/exec/spill"
 	"tessel/internal/expr"
-	"tessel/internal/keys"
 	"tessel/internal/metaclient"
 	"tessel/internal/routing"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/distributor"
 	"tessel/internal/sql/planner"
+	"tessel/internal/sql/tablelock"
 	"tessel/internal/sqlerror"
 	"tessel/internal/txn"
 )
@@ -23,16 +23,15 @@ const discardTimeout = 5 * time.Second
 
 // Builder checks existing rows against pending constraints and adds them to pending indexes.
 //
-// An online build blocks no writer. Once the pending definition has committed, every commit that began to check
-// the catalog later enforces it. A commit that checked earlier already holds its locks, so the
-// builder waits for those locks to go. Any later snapshot then has every row that was written
-// without the definition. A writer that changes an entry conflicts with the backfill on that
+// An online build blocks no writer. The pending definition has committed under the table's lock, so any later
+// snapshot has every row that was written without it. A writer that changes an entry conflicts with the backfill on that
 // entry's key, so neither can leave a stale one.
 type Builder struct {
 	Meta         *metaclient.Client
 	Router       *routing.Router
 	Transactions *txn.Client
 	Catalog      *catalog.Catalog
+	TableLocks   *tablelock.Manager
 	// Memory is charged for the scans and the passes of a build.
 	Memory *admission.MemoryPool
 	// QueryMemoryLimit and SpillDirectory are for the queries that validate constraints.
@@ -45,7 +44,7 @@ type Builder struct {
 
 // BuildInTransaction builds pending, whose table only transaction can have written.
 func (b *Builder) BuildInTransaction(ctx context.Context, transaction *txn.Transaction, editor *catalog.Editor, pending Pending) error {
-	if err := b.validateChecks(ctx, transaction, editor.Snapshot(), pending, getRowSpans(pending.Relation)); err != nil {
+	if err := b.validateChecks(ctx, transaction, editor.Snapshot(), pending); err != nil {
 		return err
 	}
 	for _, index := range pending.Indexes {
@@ -86,7 +85,7 @@ func (b *Builder) FinishBuild(ctx context.Context, pending Pending) error {
 	return txn.HideUnknownOutcome(b.buildCommitted(ctx, pending, false))
 }
 
-// buildCommitted builds and publishes pending. isNew is set if the session has just committed it, and so holds no TableLock.
+// buildCommitted builds and publishes pending. isNew is set if the session has just committed it, and so holds no table lock.
 func (b *Builder) buildCommitted(ctx context.Context, pending Pending, isNew bool) error {
 	var heartbeatDelay time.Duration
 	if isNew {
@@ -97,11 +96,8 @@ func (b *Builder) buildCommitted(ctx context.Context, pending Pending, isNew boo
 	ctx, stopHeartbeats := context.WithCancel(ctx)
 	defer stopHeartbeats()
 	heartbeats.Go(func() { b.Catalog.SendBuildHeartbeats(ctx, pending.Relation.Table.ID, heartbeatDelay) })
-	if _, err := b.Catalog.WaitForCommits(ctx, []keys.TableID{pending.Relation.Table.ID}); err != nil {
-		return err
-	}
 	err := b.runTransaction(ctx, pending, func(transaction *txn.Transaction, snapshot *catalog.Snapshot) error {
-		return b.validateChecks(ctx, transaction, snapshot, pending, getRowSpans(pending.Relation))
+		return b.validateChecks(ctx, transaction, snapshot, pending)
 	})
 	if err != nil {
 		return err
@@ -111,11 +107,8 @@ func (b *Builder) buildCommitted(ctx context.Context, pending Pending, isNew boo
 			return err
 		}
 	}
-	// The publication would undo the work of a lock's holder.
-	if isNew && b.Catalog.HasObservedLock() {
-		if err := b.Catalog.WaitUntilUnlocked(ctx); err != nil {
-			return err
-		}
+	if isNew {
+		return b.TableLocks.RunChange(ctx, pending.Relation, pending.publish)
 	}
 	return b.Catalog.RunChange(ctx, pending.publish)
 }

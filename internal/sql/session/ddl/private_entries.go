@@ -14,17 +14,16 @@ import (
 
 // No other transaction writes the entries of a privateBuild. They can exceed the size of a transaction, so they are committed in runs.
 
-// writePrivateEntries calls commit, concurrently, with runs of the entries that the rows in spans have in the snapshot of rows.
-func (b *Builder) writePrivateEntries(
-	ctx context.Context, rows *txn.Transaction, relation *catalog.Relation, indexID keys.TableID, spans keys.SpanSet,
-	commit func(context.Context, []rowcodec.Entry) error,
-) error {
+// writePrivateEntries commits the entries that the index with indexID has in the snapshot of rows.
+func (b *Builder) writePrivateEntries(ctx context.Context, rows *txn.Transaction, relation *catalog.Relation, indexID keys.TableID) error {
 	memory := b.Memory.NewBoundedAccount(maxPassBytes)
 	defer memory.Clear()
-	for ; !spans.IsEmpty(); memory.Clear() {
+	for spans := getRowSpans(relation); !spans.IsEmpty(); memory.Clear() {
 		entries, resumeKey, err := b.collectEntries(ctx, rows, relation, indexID, spans, memory)
 		if err == nil && len(entries) > 0 {
-			err = b.commitRuns(ctx, entries, spans.Spans()[0], func(ctx context.Context, _ int, run []rowcodec.Entry) error { return commit(ctx, run) })
+			err = b.commitRuns(ctx, entries, spans.Spans()[0], func(ctx context.Context, _ int, run []rowcodec.Entry) error {
+				return b.insertPrivateRun(ctx, relation, run)
+			})
 		}
 		if err != nil {
 			return err
@@ -34,44 +33,25 @@ func (b *Builder) writePrivateEntries(
 	return nil
 }
 
-// repeatPrivateCommit calls commit with new transactions until one has committed.
-func (b *Builder) repeatPrivateCommit(ctx context.Context, commit func(transaction *txn.Transaction, attempt int) error) error {
+// insertPrivateRun writes run, whose keys only an earlier pass or an earlier attempt can have written.
+func (b *Builder) insertPrivateRun(ctx context.Context, relation *catalog.Relation, run []rowcodec.Entry) error {
 	for attempt := 0; ; attempt++ {
 		transaction, err := b.Transactions.Begin(ctx)
 		if err != nil {
 			return err
 		}
-		err = commit(transaction, attempt)
+		missing := run
+		if attempt > 0 {
+			missing, err = removeStoredEntries(ctx, transaction, relation, run)
+		}
+		if err == nil {
+			err = commitRun(ctx, transaction, missing)
+		}
 		transaction.Close()
 		if attempt == maxConflictCount || !isRepeatable(err) && !clustererror.HasType[*txn.DuplicateKeyError](err) {
 			return txn.HideUnknownOutcome(err)
 		}
 	}
-}
-
-// insertPrivateRun writes run, whose keys only an earlier pass or an earlier attempt can have written.
-func (b *Builder) insertPrivateRun(ctx context.Context, relation *catalog.Relation, run []rowcodec.Entry) error {
-	return b.repeatPrivateCommit(ctx, func(transaction *txn.Transaction, attempt int) (err error) {
-		missing := run
-		if attempt > 0 {
-			if missing, err = removeStoredEntries(ctx, transaction, relation, run); err != nil {
-				return err
-			}
-		}
-		return commitRun(ctx, transaction, missing)
-	})
-}
-
-func (b *Builder) deletePrivateRun(ctx context.Context, run []rowcodec.Entry) error {
-	return b.repeatPrivateCommit(ctx, func(transaction *txn.Transaction, _ int) error {
-		for _, entry := range run {
-			if err := transaction.Delete(entry.Key); err != nil {
-				return err
-			}
-		}
-		_, err := transaction.Commit(ctx, nil)
-		return err
-	})
 }
 
 // removeStoredEntries returns the entries of the sorted run that are not stored yet. It fails if two rows have one key.

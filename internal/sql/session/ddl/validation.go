@@ -5,18 +5,15 @@ import (
 
 	"tessel/internal/exec"
 	"tessel/internal/expr"
-	"tessel/internal/keys"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/parser"
 	"tessel/internal/sql/planner"
-	"tessel/internal/sql/tablescan"
 	"tessel/internal/sqlerror"
 	"tessel/internal/txn"
 	"tessel/internal/vector"
 )
 
-// validateChecks covers at least the rows of spans.
-func (b *Builder) validateChecks(ctx context.Context, transaction *txn.Transaction, snapshot *catalog.Snapshot, pending Pending, spans keys.SpanSet) error {
+func (b *Builder) validateChecks(ctx context.Context, transaction *txn.Transaction, snapshot *catalog.Snapshot, pending Pending) error {
 	table := pending.findTable(snapshot).Table
 	name := table.Name
 	// A RENAME may have changed the expressions since pending.
@@ -28,8 +25,7 @@ func (b *Builder) validateChecks(ctx context.Context, transaction *txn.Transacti
 		if check.NotNullColumnID != 0 {
 			violation = sqlerror.New(sqlerror.NotNullViolation, "relation %q contains null values that violate %s", name, check.Expression)
 		}
-		tables := tablescan.NarrowReader(b.newReader(transaction), pending.Relation.Table.ID, spans)
-		if err := b.requireNoRow(ctx, tables, snapshot, name, "NOT ("+check.Expression+")", violation); err != nil {
+		if err := b.requireNoRow(ctx, b.newReader(transaction), snapshot, name, "NOT ("+check.Expression+")", violation); err != nil {
 			return err
 		}
 	}

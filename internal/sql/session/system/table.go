@@ -24,6 +24,7 @@ import (
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/planner"
 	"tessel/internal/sql/session/settings"
+	"tessel/internal/sql/tablelock"
 	"tessel/internal/txn"
 	"tessel/internal/types"
 )
@@ -36,6 +37,7 @@ type Cluster struct {
 	FS           vfs.FS
 	Transactions *txn.Client
 	Catalog      *catalog.Catalog
+	TableLocks   *tablelock.Manager
 	Activity     *activity.Tracker
 	// Memory is charged for all connections, statements and transactions.
 	Memory *admission.MemoryPool

@@ -1,0 +1,199 @@
+package session
+
+import (
+	"context"
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"tessel/internal/keys"
+	"tessel/internal/sql/catalog"
+	"tessel/internal/sql/privilege"
+	"tessel/internal/sql/session/ddl"
+	"tessel/internal/sql/tablelock"
+)
+
+// PostgreSQL's numbers of the modes of LOCK. The two between them are those of writers.
+const (
+	accessShareMode          = 1
+	shareUpdateExclusiveMode = 4
+)
+
+func (s *Session) getWaitLimit() tablelock.WaitLimit {
+	return tablelock.WaitLimit{Timeout: s.settings.LockTimeout}
+}
+
+// admitPlan is admitStatement for planned.
+func (x *execution) admitPlan(planned *cachedPlan) (isOutdated bool, err error) {
+	var targets []*catalog.Relation
+	if planned.target != nil {
+		targets = append(targets, planned.target)
+	}
+	for _, lock := range planned.Locks {
+		targets = append(targets, planned.relations[lock.Table.Name])
+	}
+	return x.admitStatement(targets, planned.tableIDs, x.session.getWaitLimit())
+}
+
+// admitStatement precedes a statement that writes or locks rows of targets, and uses the tables with the relation IDs tableIDs.
+// A holder of table locks locks targets too. Any other writer waits for its tables. With isOutdated, the statement
+// has a newer snapshot, and must resolve its names again.
+func (x *execution) admitStatement(targets []*catalog.Relation, tableIDs []keys.TableID, limit tablelock.WaitLimit) (isOutdated bool, err error) {
+	s, t := x.session, &x.session.transaction
+	switch {
+	case s.tableLocks.HasLockedTables():
+		return x.lockTables(targets, limit)
+	case s.tableLocks.IsWriter():
+	case len(targets) == 0 || x.checkWritable("") != nil:
+		return false, nil
+	default:
+		tableIDs = slices.Clip(tableIDs)
+		for _, read := range t.tableReads {
+			tableIDs = append(tableIDs, read.Table.ID)
+		}
+	}
+	checkedTS, hasWaited, err := s.tableLocks.UseTables(x.ctx, tableIDs, limit)
+	if err != nil || t.isProvisional {
+		return false, err
+	}
+	// A lock may have ended between the snapshot and the check.
+	if !hasWaited && (checkedTS <= t.buffer.Transaction.GetStatementTS() || x.Cluster().Catalog.CheckUnchanged(x.ctx, t.snapshot, checkedTS) == nil) {
+		return false, nil
+	}
+	return x.renewSnapshot()
+}
+
+// waitForUsedTables precedes a commit or a rerun. It waits for the locks that others have taken since the transaction's statements.
+func (s *Session) waitForUsedTables(ctx context.Context) (err error) {
+	if s.tableLocks.IsWriter() && !s.tableLocks.HasLockedTables() {
+		_, _, err = s.tableLocks.UseTables(ctx, nil, s.getWaitLimit())
+	}
+	return err
+}
+
+// lockTables locks those of tables that other transactions can write. isOutdated is as in admitStatement.
+func (x *execution) lockTables(tables []*catalog.Relation, limit tablelock.WaitLimit) (isOutdated bool, err error) {
+	s, t := x.session, &x.session.transaction
+	tables = slices.DeleteFunc(slices.Clone(tables), func(table *catalog.Relation) bool {
+		return t.snapshot.WithoutUncommittedChanges().LookupID(table.ID) == nil
+	})
+	isNew, err := s.tableLocks.LockTables(x.ctx, tables, limit)
+	if s.tableLocks.HasLockedTables() {
+		t.buffer.Transaction.SetHighestPriority()
+	}
+	if err != nil || !isNew {
+		return false, err
+	}
+	if isOutdated, err = x.renewSnapshot(); err != nil || isOutdated {
+		return isOutdated, err
+	}
+	return false, x.Cluster().Catalog.CheckUnchanged(x.ctx, t.snapshot, s.tableLocks.GetLockTS())
+}
+
+// renewSnapshot follows a wait. If the isolation level allows, it moves the statement to the present. If that is the
+// transaction's first, it also undoes its effects. isOutdated is set unless the catalog is certain to be the same.
+func (x *execution) renewSnapshot() (isOutdated bool, err error) {
+	t, previous := &x.session.transaction, x.snapshot
+	x.session.DiscardSpareSnapshot()
+	switch {
+	case x.hasOpenedTransaction:
+		t.releaseSnapshot()
+		return true, x.acquireSnapshot()
+	case x.pinned != nil || t.isProvisional || !hasStatementSnapshots(x.settings):
+		return false, nil
+	}
+	if err := x.advanceSnapshot(); err != nil {
+		return false, err
+	}
+	x.snapshot = t.snapshot
+	return x.snapshot != previous, x.refreshPrivileges(false)
+}
+
+// changeTables is editCatalog, and then locks the changed tables. It calls edit again if that has replaced the transaction's snapshot.
+func (x *execution) changeTables(command string, edit func(*catalog.Editor) error) error {
+	s := x.session
+	if err := x.checkWritable(command); err != nil {
+		return err
+	}
+	// The commit of a holder would conflict with this change.
+	if hasWaited, err := s.tableLocks.WaitForHolder(x.ctx, s.getWaitLimit()); err != nil {
+		return err
+	} else if hasWaited {
+		s.DiscardSpareSnapshot()
+		s.transaction.followsDirectWrite = false
+	}
+	for {
+		if err := x.editCatalog(command, edit); err != nil {
+			return err
+		}
+		if isOutdated, err := x.lockTables(x.snapshot.ListChangedTables(), s.getWaitLimit()); err != nil || !isOutdated {
+			return err
+		}
+		x.writer.Reset()
+		x.texts = nil
+	}
+}
+
+// runLock runs LOCK TABLE. A lock that excludes writers is a change of the definitions, so that it also orders a writer which outlasts the drain.
+func (x *execution) runLock(node *pg.LockStmt) error {
+	const command = "LOCK TABLE"
+	s := x.session
+	if s.transaction.state == stateImplicit && s.transaction.snapshot == nil && x.isLast {
+		return s.requireTransactionBlock(command)
+	}
+	limit := s.getWaitLimit()
+	limit.IsNoWait = node.Nowait
+	for {
+		if err := x.acquireSnapshot(); err != nil {
+			return err
+		}
+		tables, tableIDs, err := x.listLockTargets(node)
+		if err != nil || node.Mode == accessShareMode { // A snapshot keeps its tables without a lock.
+			return err
+		}
+		isOutdated := false
+		if node.Mode < shareUpdateExclusiveMode {
+			isOutdated, err = x.admitStatement(tables, tableIDs, limit)
+		} else if err = x.checkWritable(command); err == nil {
+			if isOutdated, err = x.lockTables(tables, limit); err == nil && !isOutdated {
+				err = x.editCatalogUnchecked(command, func(editor *catalog.Editor) error { return countLocks(editor, tables) })
+			}
+		}
+		if err != nil || !isOutdated {
+			return err
+		}
+	}
+}
+
+func (x *execution) listLockTargets(node *pg.LockStmt) (tables []*catalog.Relation, tableIDs []keys.TableID, err error) {
+	const rowExclusiveMode = 3
+	accepted := privilege.Update | privilege.Delete | privilege.Truncate
+	if node.Mode <= rowExclusiveMode {
+		accepted |= privilege.Insert
+	}
+	if node.Mode == accessShareMode {
+		accepted |= privilege.Select
+	}
+	for _, name := range node.Relations {
+		table, err := ddl.LookupRelation(x.snapshot, name.GetRangeVar(), "table")
+		if err != nil {
+			return nil, nil, err
+		}
+		if x.privileges.Get(table.ID)&accepted == 0 {
+			return nil, nil, newPermissionError(table)
+		}
+		tables, tableIDs = append(tables, table), append(tableIDs, table.ID)
+	}
+	return tables, tableIDs, nil
+}
+
+func countLocks(editor *catalog.Editor, tables []*catalog.Relation) error {
+	for _, table := range tables {
+		locked := *table
+		locked.LockCount++
+		if err := editor.Put(locked); err != nil {
+			return err
+		}
+	}
+	return nil
+}

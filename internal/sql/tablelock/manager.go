@@ -1,0 +1,71 @@
+package tablelock
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"tessel/internal/metaclient"
+	"tessel/internal/protocol"
+	"tessel/internal/sql/catalog"
+	"tessel/internal/txn"
+)
+
+// Manager has the participants of one gateway. It is safe for concurrent use.
+type Manager struct {
+	meta         *metaclient.Client
+	transactions *txn.Client
+	catalog      *catalog.Catalog
+	// intentTS is the highest protocol.TableDrain.intent_ts. An observation from then on has that intent.
+	intentTS atomic.Uint64
+
+	mutex        sync.Mutex
+	participants map[*Participant]struct{}
+}
+
+// NewManager returns a manager without participants.
+func NewManager(meta *metaclient.Client, transactions *txn.Client, definitions *catalog.Catalog) *Manager {
+	return &Manager{meta: meta, transactions: transactions, catalog: definitions, participants: map[*Participant]struct{}{}}
+}
+
+// Participant is one session, as a writer and as the holder of locks. Its methods must not be called concurrently.
+type Participant struct {
+	manager *Manager
+	writer  writerState
+	// grants is in the order of acquisition. The first also has the key that excludes other holders.
+	grants []grant
+}
+
+// NewParticipant returns a participant that the caller must close.
+func (m *Manager) NewParticipant() *Participant {
+	created := &Participant{manager: m}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.participants[created] = struct{}{}
+	return created
+}
+
+// EndTransaction releases the locks of p, and ends its use of tables.
+func (p *Participant) EndTransaction() {
+	p.ReleaseLocks(0)
+	p.writer.reset()
+}
+
+// Close follows the last EndTransaction.
+func (p *Participant) Close() {
+	p.manager.mutex.Lock()
+	defer p.manager.mutex.Unlock()
+	delete(p.manager.participants, p)
+}
+
+// CountWriters returns the number of open transactions for which drain waits. Those that begin later find its intent.
+func (m *Manager) CountWriters(drain *protocol.TableDrain) (writerCount uint32) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.intentTS.Store(max(m.intentTS.Load(), drain.IntentTs))
+	for participant := range m.participants {
+		if participant.writer.delays(drain) {
+			writerCount++
+		}
+	}
+	return writerCount
+}

@@ -1,0 +1,143 @@
+package tablelock
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+
+	"tessel/internal/keys"
+	"tessel/internal/protocol"
+	"tessel/internal/sql/catalog"
+)
+
+// writerState is what a drain knows of a transaction. Only the session modifies it, so only that may read it without mutex.
+type writerState struct {
+	mutex sync.Mutex
+	// tableIDs has the relation IDs of the tables that the transaction uses. It is empty until its first write.
+	tableIDs []keys.TableID
+	// awaitedHolder is the last holder for which the transaction has waited, or the transaction itself as a holder, or 0.
+	awaitedHolder protocol.Timestamp
+}
+
+func (w *writerState) reset() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.tableIDs, w.awaitedHolder = w.tableIDs[:0], 0
+}
+
+func (w *writerState) addTables(tableIDs []keys.TableID) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for _, id := range tableIDs {
+		if !slices.Contains(w.tableIDs, id) {
+			w.tableIDs = append(w.tableIDs, id)
+		}
+	}
+}
+
+func (w *writerState) setAwaitedHolder(holder protocol.Timestamp) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.awaitedHolder = holder
+}
+
+// delays reports whether drain waits for the transaction. One that has waited for an earlier holder
+// precedes the next, whatever its tables now are, so that a series of schema changes starves no writer.
+func (w *writerState) delays(drain *protocol.TableDrain) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.awaitedHolder != 0 {
+		return uint64(w.awaitedHolder) != drain.HolderTs && len(w.tableIDs) > 0
+	}
+	return slices.ContainsFunc(w.tableIDs, func(id keys.TableID) bool { return slices.Contains(drain.TableIds, uint32(id)) })
+}
+
+// IsWriter reports whether the transaction has called UseTables.
+func (p *Participant) IsWriter() bool { return len(p.writer.tableIDs) > 0 }
+
+// UseTables precedes a statement of a transaction that writes. It returns once no other transaction has locked one of tableIDs,
+// or of the tables of earlier calls. checkedTS is above the end of those locks. p must not have locked a table.
+// It sends no message while the watermark stays the same.
+func (p *Participant) UseTables(ctx context.Context, tableIDs []keys.TableID, limit WaitLimit) (checkedTS protocol.Timestamp, hasWaited bool, err error) {
+	w := &p.writer
+	previousCount := len(w.tableIDs)
+	w.addTables(tableIDs) // This precedes the observation: a drain either counts the transaction or stops it.
+	return p.waitWhile(ctx, limit, func(observed *catalog.LockObservation) bool {
+		isDrained := observed.HasIntentOn(w.tableIDs[:previousCount]) || w.awaitedHolder != 0 && w.awaitedHolder != observed.Holder
+		return observed.HasLockOn(w.tableIDs) || !isDrained && observed.HasIntentOn(w.tableIDs)
+	})
+}
+
+// WaitForHolder returns once the gateway knows of no other transaction that holds a lock.
+func (p *Participant) WaitForHolder(ctx context.Context, limit WaitLimit) (hasWaited bool, err error) {
+	if !p.IsHolder() {
+		_, hasWaited, err = p.waitWhile(ctx, limit, func(observed *catalog.LockObservation) bool { return observed.Holder != 0 })
+	}
+	return hasWaited, err
+}
+
+// waitWhile returns the EndTS of the first observation for which isBlocked is false.
+func (p *Participant) waitWhile(
+	ctx context.Context, limit WaitLimit, isBlocked func(*catalog.LockObservation) bool,
+) (endTS protocol.Timestamp, hasWaited bool, err error) {
+	definitions := p.manager.catalog
+	observed, err := definitions.ObserveLocks(ctx, protocol.Timestamp(p.manager.intentTS.Load()))
+	if err == nil && isBlocked(observed) {
+		observed, err = definitions.ObserveLocks(ctx, observed.EndTS) // The end of a lock raises no watermark.
+	}
+	var timer waitTimer
+	for err == nil && isBlocked(observed) {
+		if !hasWaited {
+			hasWaited, timer = true, limit.start()
+		}
+		p.writer.setAwaitedHolder(cmp.Or(observed.Holder, p.writer.awaitedHolder))
+		if err = timer.sleep(ctx); err == nil {
+			observed, err = definitions.ObserveLocks(ctx, observed.EndTS)
+		}
+	}
+	if err != nil {
+		return 0, hasWaited, err
+	}
+	return observed.EndTS, hasWaited, nil
+}
+
+// UsedTables has the definitions on which the commit of a writer depends.
+type UsedTables struct {
+	// Written must stay as they are. The tables of Reads must keep their data, which permits additions.
+	Written []*catalog.Relation
+	Reads   []TableRead
+}
+
+// Check fails with catalog.ErrTableChanged unless the tables are valid in current.
+func (u UsedTables) Check(current *catalog.Snapshot) error {
+	if !current.HasDefinitions(u.Written) || slices.ContainsFunc(u.Reads, func(read TableRead) bool { return !current.HasDataOf(read.Table) }) {
+		return catalog.ErrTableChanged
+	}
+	return nil
+}
+
+func (u UsedTables) isLocked(observed *catalog.LockObservation) bool {
+	isLocked := func(table *catalog.Relation) bool { return observed.HasLockOn([]keys.TableID{table.ID}) }
+	return slices.ContainsFunc(u.Written, isLocked) || slices.ContainsFunc(u.Reads, func(read TableRead) bool { return isLocked(read.Table) })
+}
+
+// CheckCommit fails with catalog.ErrTableChanged if one of used is locked or has changed. The transaction's
+// rows must have been locked before oracleCommitTS was requested.
+func (m *Manager) CheckCommit(ctx context.Context, used UsedTables, oracleCommitTS protocol.Timestamp) error {
+	observed, err := m.catalog.ObserveLocks(ctx, 0)
+	if err == nil && used.isLocked(observed) {
+		observed, err = m.catalog.ObserveLocks(ctx, oracleCommitTS) // The lock may have ended.
+	}
+	if err != nil {
+		return err
+	}
+	if used.isLocked(observed) {
+		return catalog.ErrTableChanged
+	}
+	current, err := m.catalog.GetSnapshot(ctx, max(oracleCommitTS, observed.EndTS))
+	if err != nil {
+		return err
+	}
+	return used.Check(current)
+}
