@@ -85,8 +85,8 @@ func Serve(ctx context.Context, config Config, listener net.Listener) error {
 		Meta: config.Meta, Router: config.Router, FS: config.FS, Transactions: transactions, Memory: memory,
 		Catalog: definitions, TableLocks: tableLocks,
 		Activity: activity.NewTracker(activity.Config{
-			CountWriters:   tableLocks.CountWriters,
-			ReleaseCounter: definitions.ReleaseCounter, GetUsedEnd: definitions.GetUsedEnd,
+			GetDrainTimeout: tableLocks.GetDrainTimeout,
+			ReleaseCounter:  definitions.ReleaseCounter, GetUsedEnd: definitions.GetUsedEnd,
 			Meta: config.Meta, Node: config.Node, SlowQueryThreshold: config.SlowQueryThreshold, Logger: config.Logger, Registerer: config.Registerer,
 		}),
 	}

@@ -908,7 +908,7 @@ func (x *GatewayCall) GetDrain() *TableDrain {
 	return nil
 }
 
-// TableDrain announces a table lock, and asks for the number of open transactions that it would fail.
+// TableDrain announces a table lock, and asks for the open transactions that it would fail.
 type TableDrain struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The start_ts with which the caller excludes other holders of table locks.
@@ -985,8 +985,8 @@ type GatewayAnswer struct {
 	// The time that statements covers.
 	WindowSeconds float64      `protobuf:"fixed64,6,opt,name=window_seconds,json=windowSeconds,proto3" json:"window_seconds,omitempty"`
 	SignalResult  SignalResult `protobuf:"varint,7,opt,name=signal_result,json=signalResult,proto3,enum=tessel.SignalResult" json:"signal_result,omitempty"`
-	// The answer to GatewayCall.drain.
-	WriterCount uint32 `protobuf:"varint,20,opt,name=writer_count,json=writerCount,proto3" json:"writer_count,omitempty"`
+	// How long GatewayCall.drain should wait for the gateway's open writers, from its start. It is 0 if there are none.
+	DrainTimeoutMs uint64 `protobuf:"varint,20,opt,name=drain_timeout_ms,json=drainTimeoutMs,proto3" json:"drain_timeout_ms,omitempty"`
 	// The values of the released counter that stay reserved. It is absent after a failure.
 	ReservedCount *uint64 `protobuf:"varint,10,opt,name=reserved_count,json=reservedCount,proto3,oneof" json:"reserved_count,omitempty"`
 	// It exceeds each value of the released counter that the gateway has returned, also after a failure.
@@ -1077,9 +1077,9 @@ func (x *GatewayAnswer) GetSignalResult() SignalResult {
 	return SignalResult_SIGNAL_RESULT_NO_SESSION
 }
 
-func (x *GatewayAnswer) GetWriterCount() uint32 {
+func (x *GatewayAnswer) GetDrainTimeoutMs() uint64 {
 	if x != nil {
-		return x.WriterCount
+		return x.DrainTimeoutMs
 	}
 	return 0
 }
@@ -1408,7 +1408,7 @@ const file_monitoring_proto_rawDesc = "" +
 	"TableDrain\x12\x1b\n" +
 	"\tholder_ts\x18\x01 \x01(\x04R\bholderTs\x12\x1b\n" +
 	"\tintent_ts\x18\x02 \x01(\x04R\bintentTs\x12\x1b\n" +
-	"\ttable_ids\x18\x03 \x03(\rR\btableIds\"\x87\x04\n" +
+	"\ttable_ids\x18\x03 \x03(\rR\btableIds\"\x8e\x04\n" +
 	"\rGatewayAnswer\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12!\n" +
 	"\fgateway_name\x18\x02 \x01(\tR\vgatewayName\x12\x1d\n" +
@@ -1419,8 +1419,8 @@ const file_monitoring_proto_rawDesc = "" +
 	"statements\x18\x05 \x03(\v2\x18.tessel.StatementLatencyR\n" +
 	"statements\x12%\n" +
 	"\x0ewindow_seconds\x18\x06 \x01(\x01R\rwindowSeconds\x129\n" +
-	"\rsignal_result\x18\a \x01(\x0e2\x14.tessel.SignalResultR\fsignalResult\x12!\n" +
-	"\fwriter_count\x18\x14 \x01(\rR\vwriterCount\x12*\n" +
+	"\rsignal_result\x18\a \x01(\x0e2\x14.tessel.SignalResultR\fsignalResult\x12(\n" +
+	"\x10drain_timeout_ms\x18\x14 \x01(\x04R\x0edrainTimeoutMs\x12*\n" +
 	"\x0ereserved_count\x18\n" +
 	" \x01(\x04H\x00R\rreservedCount\x88\x01\x01\x12\x19\n" +
 	"\bused_end\x18\v \x01(\x04R\ausedEnd\x12\x1d\n" +

@@ -328,7 +328,7 @@ func (m *GatewayAnswer) CloneVT() *GatewayAnswer {
 	r.IsMissing = m.IsMissing
 	r.WindowSeconds = m.WindowSeconds
 	r.SignalResult = m.SignalResult
-	r.WriterCount = m.WriterCount
+	r.DrainTimeoutMs = m.DrainTimeoutMs
 	r.UsedEnd = m.UsedEnd
 	if rhs := m.Sessions; rhs != nil {
 		tmpContainer := make([]*SessionInfo, len(rhs))
@@ -1320,8 +1320,8 @@ func (m *GatewayAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.WriterCount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WriterCount))
+	if m.DrainTimeoutMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DrainTimeoutMs))
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -1992,8 +1992,8 @@ func (m *GatewayAnswer) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.WriterCount != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.WriterCount))
+	if m.DrainTimeoutMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DrainTimeoutMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4601,9 +4601,9 @@ func (m *GatewayAnswer) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 20:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WriterCount", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field DrainTimeoutMs", wireType)
 			}
-			m.WriterCount = 0
+			m.DrainTimeoutMs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4613,7 +4613,7 @@ func (m *GatewayAnswer) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.WriterCount |= uint32(b&0x7F) << shift
+				m.DrainTimeoutMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

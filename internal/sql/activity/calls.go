@@ -93,7 +93,7 @@ func (t *Tracker) answerCall(call *protocol.GatewayCall) *protocol.GatewayAnswer
 		answer.SyncMarks = t.config.Meta.ListSyncMarks(call.SyncMarkNodeId)
 	}
 	if call.Drain != nil {
-		answer.WriterCount = t.config.CountWriters(call.Drain)
+		answer.DrainTimeoutMs = uint64(t.config.GetDrainTimeout(call.Drain).Milliseconds())
 	}
 	if call.ListsStatements {
 		answer.Statements, answer.WindowSeconds = t.statements.summarize()

@@ -34,8 +34,8 @@ type Config struct {
 	ReleaseCounter func(context.Context, keys.TableID) (reservedCount uint64, err error)
 	// GetUsedEnd answers its reports_used_end, without a request.
 	GetUsedEnd func(keys.TableID) uint64
-	// CountWriters answers the drain of a protocol.GatewayCall, without a request.
-	CountWriters func(*protocol.TableDrain) uint32
+	// GetDrainTimeout answers the drain of a protocol.GatewayCall, without a request.
+	GetDrainTimeout func(*protocol.TableDrain) time.Duration
 	// SlowQueryThreshold is the duration from which a statement is logged, or 0 for no log.
 	SlowQueryThreshold time.Duration
 	Logger             *slog.Logger

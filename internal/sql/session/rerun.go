@@ -151,6 +151,9 @@ func (s *Session) rerun(ctx context.Context, cause error) (hasStatementFailed bo
 	t := &s.transaction
 	log := t.log
 	s.restoreInitialState()
+	if errors.Is(cause, catalog.ErrTableChanged) {
+		s.tableLocks.CountFailure()
+	}
 	if err := s.waitForUsedTables(ctx); err != nil {
 		return false, err
 	}

@@ -29,7 +29,7 @@
 // # Progress
 //
 // The lock alone would fail each open writer of the table. So the holder first prewrites an intent, which stops
-// only new writers, and asks the gateways until the open ones have ended, for at most drainTimeout. Safety depends on
+// only new writers, and asks the gateways until the open ones have ended, or a timeout has passed. Safety depends on
 // none of that.
 //
 // No wait forms a cycle. One transaction at a time holds locks. It locks each table whose rows it writes, so

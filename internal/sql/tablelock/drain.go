@@ -2,7 +2,6 @@ package tablelock
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"tessel/internal/keys"
@@ -15,7 +14,7 @@ import (
 // drainTimeout is how long a schema change waits for the open writers of its tables. New writers wait meanwhile.
 const drainTimeout = time.Second
 
-// drainWriters follows the intent of holder on tableIDs. It returns once their open writers have ended or wait for holder, or after drainTimeout.
+// drainWriters follows the intent of holder on tableIDs. It returns once their open writers have ended or wait for holder, or after their timeout.
 func (m *Manager) drainWriters(ctx context.Context, holder protocol.Timestamp, tableIDs []keys.TableID, limit WaitLimit) error {
 	intentTS, err := m.meta.GetTimestamp(ctx)
 	if err != nil {
@@ -25,18 +24,25 @@ func (m *Manager) drainWriters(ctx context.Context, holder protocol.Timestamp, t
 	for _, id := range tableIDs {
 		drain.TableIds = append(drain.TableIds, uint32(id))
 	}
-	drainCtx, cancel := context.WithTimeout(ctx, drainTimeout)
-	defer cancel()
 	for timer := limit.start(); ; {
-		// A gateway that does not answer only risks the reruns of its writers.
-		response, _ := metaclient.Call(drainCtx, m.meta, protocol.CallGateways, &protocol.GatewayCall{Drain: drain})
-		if !slices.ContainsFunc(response.GetAnswers(), func(answer *protocol.GatewayAnswer) bool { return answer.WriterCount > 0 }) {
+		if time.Since(timer.startTime) >= m.requestDrainTimeout(ctx, drain) {
 			return ctx.Err()
 		}
 		if err := timer.sleep(ctx); err != nil {
 			return err
 		}
 	}
+}
+
+// requestDrainTimeout returns the highest result of GetDrainTimeout. A gateway that does not answer only risks the reruns of its writers.
+func (m *Manager) requestDrainTimeout(ctx context.Context, drain *protocol.TableDrain) (timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, drainTimeout)
+	defer cancel()
+	response, _ := metaclient.Call(ctx, m.meta, protocol.CallGateways, &protocol.GatewayCall{Drain: drain})
+	for _, answer := range response.GetAnswers() {
+		timeout = max(timeout, time.Duration(answer.DrainTimeoutMs)*time.Millisecond)
+	}
+	return timeout
 }
 
 // waitForCheckedCommits follows the raise of the watermark. It returns a timestamp at or below which every writer commits that has missed it.

@@ -3,6 +3,7 @@ package tablelock
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"tessel/internal/metaclient"
 	"tessel/internal/protocol"
@@ -57,15 +58,13 @@ func (p *Participant) Close() {
 	delete(p.manager.participants, p)
 }
 
-// CountWriters returns the number of open transactions for which drain waits. Those that begin later find its intent.
-func (m *Manager) CountWriters(drain *protocol.TableDrain) (writerCount uint32) {
+// GetDrainTimeout returns how long drain waits for the gateway's open writers, or 0 if there are none. Those that begin later find its intent.
+func (m *Manager) GetDrainTimeout(drain *protocol.TableDrain) (timeout time.Duration) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.intentTS.Store(max(m.intentTS.Load(), drain.IntentTs))
 	for participant := range m.participants {
-		if participant.writer.delays(drain) {
-			writerCount++
-		}
+		timeout = max(timeout, participant.writer.getDrainTimeout(drain))
 	}
-	return writerCount
+	return timeout
 }

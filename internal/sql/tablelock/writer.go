@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
@@ -18,12 +19,14 @@ type writerState struct {
 	tableIDs []keys.TableID
 	// awaitedHolder is the last holder for which the transaction has waited, or the transaction itself as a holder, or 0.
 	awaitedHolder protocol.Timestamp
+	// failureCount is the number of its attempts that schema changes have failed.
+	failureCount int
 }
 
 func (w *writerState) reset() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.tableIDs, w.awaitedHolder = w.tableIDs[:0], 0
+	w.tableIDs, w.awaitedHolder, w.failureCount = w.tableIDs[:0], 0, 0
 }
 
 func (w *writerState) addTables(tableIDs []keys.TableID) {
@@ -42,15 +45,25 @@ func (w *writerState) setAwaitedHolder(holder protocol.Timestamp) {
 	w.awaitedHolder = holder
 }
 
-// delays reports whether drain waits for the transaction. One that has waited for an earlier holder
-// precedes the next, whatever its tables now are, so that a series of schema changes starves no writer.
-func (w *writerState) delays(drain *protocol.TableDrain) bool {
+// getDrainTimeout returns 0 unless drain waits for the transaction. So that a series of schema changes starves no writer,
+// one that has waited for an earlier holder precedes the next, whatever its tables now are, and each failure doubles its time.
+func (w *writerState) getDrainTimeout(drain *protocol.TableDrain) time.Duration {
+	const maxDoublingCount = 12
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.awaitedHolder != 0 {
-		return uint64(w.awaitedHolder) != drain.HolderTs && len(w.tableIDs) > 0
+	if uint64(w.awaitedHolder) == drain.HolderTs || !slices.ContainsFunc(w.tableIDs, func(id keys.TableID) bool {
+		return w.awaitedHolder != 0 || slices.Contains(drain.TableIds, uint32(id))
+	}) {
+		return 0
 	}
-	return slices.ContainsFunc(w.tableIDs, func(id keys.TableID) bool { return slices.Contains(drain.TableIds, uint32(id)) })
+	return drainTimeout << min(w.failureCount, maxDoublingCount)
+}
+
+// CountFailure precedes a rerun after catalog.ErrTableChanged.
+func (p *Participant) CountFailure() {
+	p.writer.mutex.Lock()
+	defer p.writer.mutex.Unlock()
+	p.writer.failureCount++
 }
 
 // IsWriter reports whether the transaction has called UseTables.
