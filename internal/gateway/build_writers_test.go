@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 	"time"
@@ -15,7 +16,7 @@ import (
 // slowCheck sleeps during its validation, on a row that the tests do not write.
 const slowCheck = "CHECK (CASE WHEN id = 1 THEN pg_sleep(4)::text = '' ELSE balance > 0 END)"
 
-func TestBuildBesideAnotherChangeBlocksNoWriter(t *testing.T) {
+func TestWriterWaitsForABuildBesideAnotherChange(t *testing.T) {
 	for _, change := range []string{
 		"ALTER TABLE accounts ADD note text",
 		"ALTER TABLE accounts ADD note text DEFAULT 'none'; CREATE INDEX ON accounts (note)",
@@ -27,13 +28,22 @@ func TestBuildBesideAnotherChangeBlocksNoWriter(t *testing.T) {
 				waitForBuild := f.first.sendAndSleep(change+"; CREATE INDEX by_balance ON accounts (balance); ALTER TABLE accounts ADD "+slowCheck, time.Second)
 				startTime := time.Now()
 				f.second.run("INSERT INTO accounts (id, balance) VALUES (4, 4); UPDATE accounts SET balance = balance + 1 WHERE id = 3")
-				writeDuration := time.Since(startTime)
+				require.Greater(t, time.Since(startTime), time.Second, "the writer has not waited for the build")
 				require.NoError(t, waitForBuild())
-				require.Less(t, writeDuration, time.Second, "the writer waited for the build")
 				f.second.requireIndexAgrees("by_balance", "accounts", "balance")
 			})
 		})
 	}
+}
+
+func TestLoneBuildBlocksNoWriter(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		waitForBuild := f.first.sendAndSleep("ALTER TABLE accounts ADD CONSTRAINT by_balance UNIQUE (balance, id), ADD "+slowCheck, time.Second)
+		f.second.run("SET statement_timeout = '100ms'")
+		f.second.run("INSERT INTO accounts (id, balance) VALUES (4, 4); UPDATE accounts SET balance = balance + 1 WHERE id = 3")
+		require.NoError(t, waitForBuild())
+		f.second.requireIndexAgrees("by_balance", "accounts", "balance")
+	})
 }
 
 // requireIndexAgrees compares an index on an integer column with its table.
@@ -44,7 +54,7 @@ func (c client) requireIndexAgrees(index, table, column string) {
 	c.requireResult(fmt.Sprintf(query, ""), c.run(fmt.Sprintf(query, "+ 0")))
 }
 
-// Each write commits after the first snapshot of the build: at once, or while the build waits to lock the table.
+// A write that commits during the drain is covered by the build. A slower one follows the change, and obeys the definitions.
 func TestBuildBeforeCommitCoversConcurrentWrites(t *testing.T) {
 	for write, expectedCode := range map[string]sqlerror.Code{
 		"UPDATE accounts SET balance = 5 - balance WHERE id > 1":                "",
@@ -55,17 +65,21 @@ func TestBuildBeforeCommitCoversConcurrentWrites(t *testing.T) {
 		"INSERT INTO accounts VALUES (4, 4), (5, 4)":                            sqlerror.UniqueViolation,
 		"UPDATE accounts SET balance = balance - 7 WHERE id = 2":                sqlerror.CheckViolation,
 	} {
-		for _, pause := range []time.Duration{0, 6 * time.Second} {
+		for _, pause := range []time.Duration{500 * time.Millisecond, 6 * time.Second} {
 			t.Run(fmt.Sprint(write, " ", pause), func(t *testing.T) {
 				runWithCommitPauses(t, func(t *testing.T, f fixture) {
 					f.first.run("UPDATE accounts SET balance = id")
-					waitForBuild := f.first.sendAndSleep("ALTER TABLE accounts ADD note text, ADD CONSTRAINT by_balance UNIQUE (balance), ADD "+slowCheck, time.Second)
-					require.NoError(t, f.startPausedCommit(write, pause)())
-					if err := waitForBuild(); expectedCode == "" {
-						require.NoError(t, err)
+					waitForWrite := f.startPausedCommit(write, pause)
+					buildErr := f.first.sendAndSleep("ALTER TABLE accounts ADD note text, ADD CONSTRAINT by_balance UNIQUE (balance), ADD "+slowCheck, 0)()
+					laterErr, earlierErr := buildErr, waitForWrite()
+					if pause > time.Second {
+						laterErr, earlierErr = earlierErr, laterErr
+					}
+					require.NoError(t, earlierErr)
+					require.Equal(t, cmp.Or(expectedCode, sqlerror.SuccessfulCompletion), getCode(laterErr), laterErr)
+					if buildErr == nil {
 						f.second.requireIndexAgrees("by_balance", "accounts", "balance")
 					} else {
-						require.Equal(t, expectedCode, getCode(err))
 						f.second.requireError("SELECT note FROM accounts", sqlerror.UndefinedColumn)
 					}
 				})
@@ -74,12 +88,12 @@ func TestBuildBeforeCommitCoversConcurrentWrites(t *testing.T) {
 	}
 }
 
-// The changed keys fill several chunks, and the unique values move between them.
+// The update commits after the pipeline's snapshot, and before its lock on items.
 func TestBuildBeforeCommitCoversAnUpdateOfAllRows(t *testing.T) {
 	runOnCluster(t, func(t *testing.T, f fixture) {
 		f.first.run("CREATE TABLE items (id text PRIMARY KEY, code int); INSERT INTO items SELECT lpad(i::text, 2000, '0'), i FROM generate_series(0, 699) i")
 		var batch pgconn.Batch
-		for _, sql := range []string{"ALTER TABLE accounts ADD " + slowCheck, "CREATE UNIQUE INDEX by_code ON items (code)"} {
+		for _, sql := range []string{"ALTER TABLE accounts ADD note text", "SELECT pg_sleep(4)", "CREATE UNIQUE INDEX by_code ON items (code)"} {
 			batch.ExecParams(sql, nil, nil, nil, nil)
 		}
 		var build errgroup.Group
@@ -98,10 +112,10 @@ func TestConflictingStatementsWaitForABuildBeforeCommit(t *testing.T) {
 		t.Run(concurrent, func(t *testing.T) {
 			runWithCommitPauses(t, func(t *testing.T, f fixture) {
 				f.first.run("BEGIN; SELECT count(*) FROM accounts; UPDATE accounts SET balance = 7 WHERE id = 2; CREATE INDEX ON accounts (balance)")
-				waitForBuild := f.startDelayedBuild("COMMIT", "accounts")
-				f.second.run(concurrent)
-				require.NoError(t, waitForBuild())
-				f.second.requireResult("SELECT id FROM accounts WHERE balance IN (7, 99) ORDER BY id", "2\n99")
+				waitForConcurrent := f.second.sendAndSleep(concurrent, 3*time.Second)
+				f.first.run("COMMIT")
+				require.NoError(t, waitForConcurrent())
+				f.second.requireResult("SELECT id FROM accounts WHERE balance = 7", "2")
 			})
 		})
 	}
@@ -112,10 +126,9 @@ func TestOnlineBuildDoesNotFailALongerMigration(t *testing.T) {
 	runWithCommitPauses(t, func(t *testing.T, f fixture) {
 		f.first.run("CREATE TABLE payments (id int PRIMARY KEY)")
 		waitForBuild := f.second.sendAndSleep("ALTER TABLE accounts ADD "+slowCheck, 100*time.Millisecond)
-		waitForWrite := f.startPausedCommit("INSERT INTO payments VALUES (1)", 6*time.Second)
 		f.first.run("BEGIN; SELECT count(*) FROM payments; ALTER TABLE payments ADD code int; CREATE INDEX ON payments (code)")
+		time.Sleep(6 * time.Second)
 		f.first.run("COMMIT")
-		require.NoError(t, waitForWrite())
 		require.NoError(t, waitForBuild())
 	})
 }

@@ -20,14 +20,21 @@ func (f fixture) startPausedCommit(sql string, pause time.Duration) (wait func()
 	return paused.sendAndSleep(sql, 100*time.Millisecond)
 }
 
-// startDelayedBuild starts sql on the first gateway. Its build waits 3 s for a commit on table.
-func (f fixture) startDelayedBuild(sql, table string) (wait func() error) {
-	waitForCommit := f.startPausedCommit("INSERT INTO "+table+" VALUES (99, 99)", 3*time.Second)
-	waitForBuild := f.first.sendAndSleep(sql, 100*time.Millisecond)
-	return func() error {
-		require.NoError(f.first.t, waitForCommit())
-		return waitForBuild()
-	}
+// startDelayedBuild starts sql on the first gateway, which stalls for 3 s once the definition has committed and the table is unlocked.
+func (f fixture) startDelayedBuild(sql string) (wait func() error) {
+	f.Network.SetDelay(func(from, _ string) time.Duration {
+		if from == "gateway-1" {
+			return 200 * time.Millisecond
+		}
+		return 0
+	})
+	waitForBuild := f.first.sendAndSleep(sql, 0)
+	f.WaitUntil("the build has begun", func() bool {
+		return f.second.run(countUnfinished) != "0" && f.second.run(countTableLocks) == "0"
+	})
+	f.Pause("gateway-1")
+	time.AfterFunc(3*time.Second, f.resumeFirstGateway)
+	return waitForBuild
 }
 
 func TestUniqueBuildKeepsNoEntryOfARemovedValue(t *testing.T) {
@@ -35,7 +42,7 @@ func TestUniqueBuildKeepsNoEntryOfARemovedValue(t *testing.T) {
 		t.Run(removal, func(t *testing.T) {
 			runWithCommitPauses(t, func(t *testing.T, f fixture) {
 				f.first.run("CREATE TABLE payments (id int PRIMARY KEY, code int); INSERT INTO payments VALUES (1, 7)")
-				waitForBuild := f.startDelayedBuild("CREATE UNIQUE INDEX ON payments (code)", "payments")
+				waitForBuild := f.startDelayedBuild("CREATE UNIQUE INDEX ON payments (code)")
 				waitForOther := f.startPausedCommit("CREATE TABLE unrelated (id int)", 7*time.Second) // It delays the publication.
 				remover := client{f.Connect("gateway-2"), t}
 				f.second.run("INSERT INTO payments VALUES (3, 7)")
@@ -54,7 +61,7 @@ func TestUniqueBuildKeepsNoEntryOfARemovedValue(t *testing.T) {
 
 func TestOnConflictSkipsNoRowForAnIndexWhoseBuildFails(t *testing.T) {
 	runWithCommitPauses(t, func(t *testing.T, f fixture) {
-		waitForBuild := f.startDelayedBuild("CREATE UNIQUE INDEX ON accounts (balance)", "accounts")
+		waitForBuild := f.startDelayedBuild("CREATE UNIQUE INDEX ON accounts (balance)")
 		const insert = "INSERT INTO accounts VALUES (5, 7) ON CONFLICT DO NOTHING"
 		f.second.run("INSERT INTO accounts VALUES (4, 7)")
 		f.second.requireError(insert, sqlerror.SerializationFailure)
@@ -64,8 +71,8 @@ func TestOnConflictSkipsNoRowForAnIndexWhoseBuildFails(t *testing.T) {
 }
 
 func TestColumnOfAFailingConstraintIsNeverVisible(t *testing.T) {
-	runWithCommitPauses(t, func(t *testing.T, f fixture) {
-		waitForBuild := f.startDelayedBuild("ALTER TABLE accounts ADD fee int DEFAULT 100 CHECK (fee < balance)", "accounts")
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		waitForBuild := f.first.sendAndSleep("ALTER TABLE accounts ADD fee int DEFAULT 100 CHECK (pg_sleep(1)::text < '' OR fee < balance)", 500*time.Millisecond)
 		f.second.requireError("UPDATE accounts SET fee = 7 WHERE id = 1", sqlerror.UndefinedColumn)
 		require.Equal(t, sqlerror.CheckViolation, getCode(waitForBuild()))
 	})
@@ -74,7 +81,7 @@ func TestColumnOfAFailingConstraintIsNeverVisible(t *testing.T) {
 func TestCreateIndexIfNotExistsReportsOnlyAValidIndex(t *testing.T) {
 	runWithCommitPauses(t, func(t *testing.T, f fixture) {
 		const createUnique = "CREATE UNIQUE INDEX IF NOT EXISTS by_balance ON accounts (balance)"
-		waitForBuild := f.startDelayedBuild(createUnique, "accounts")
+		waitForBuild := f.startDelayedBuild(createUnique)
 		require.Error(t, f.second.sendAndSleep(createUnique, 0)())
 		require.Error(t, waitForBuild())
 
@@ -102,7 +109,7 @@ func TestBuildDoesNotPublishALaterCheckOfTheSameName(t *testing.T) {
 func TestNotNullValidatesItsColumnAfterAConcurrentRename(t *testing.T) {
 	runWithCommitPauses(t, func(t *testing.T, f fixture) {
 		f.first.run("CREATE TABLE payments (id int PRIMARY KEY, amount int, new_amount int DEFAULT 0); INSERT INTO payments VALUES (1, NULL)")
-		waitForBuild := f.startDelayedBuild("ALTER TABLE payments ALTER amount SET NOT NULL", "payments")
+		waitForBuild := f.startDelayedBuild("ALTER TABLE payments ALTER amount SET NOT NULL")
 		f.Network.Partition([]string{"gateway-1"}, f.ListNames("store"))
 		f.second.run("ALTER TABLE payments RENAME amount TO old_amount; ALTER TABLE payments RENAME new_amount TO amount")
 		f.Network.Heal()

@@ -105,7 +105,7 @@ func TestFailedBuildLeavesNoIndex(t *testing.T) {
 	runOnCluster(t, func(_ *testing.T, f fixture) {
 		f.first.requireError("CREATE UNIQUE INDEX ON accounts (balance)", sqlerror.UniqueViolation)
 		f.second.requireResult("SELECT indexname FROM pg_indexes", "accounts_pkey")
-		f.second.requireError("BEGIN; ALTER TABLE accounts ADD CHECK (balance > 0)", sqlerror.ActiveSQLTransaction)
+		f.second.requireError("BEGIN; ALTER TABLE accounts ADD CHECK (balance > 100)", sqlerror.CheckViolation)
 	})
 }
 

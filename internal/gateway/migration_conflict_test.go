@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,7 +11,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"tessel/internal/knownbug"
 	"tessel/internal/sqlerror"
 	"tessel/internal/testcluster"
 )
@@ -49,18 +49,19 @@ func TestInsertConflictsWithARestartingTruncate(t *testing.T) {
 }
 
 func TestMigrationDoesNotFailWithTheErrorOfAWritersRow(t *testing.T) {
-	runOnCluster(t, func(_ *testing.T, f fixture) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
 		for _, statements := range [][]string{
 			{"ALTER TABLE balances ADD note int", "DELETE FROM balances", fillBalances},
 			{addFee, backfillFee, "INSERT INTO versions SELECT fee FROM entries"},
 			{addFee + " DEFAULT 0", backfillFee, "INSERT INTO versions SELECT 1000 / fee FROM entries"},
 		} {
-			f.requireSerialResults(statements, ledgerWrites[1], true)
+			f.requireSerialResults(statements, ledgerWrites[1])
 		}
 		f.first.run(migrationSchema)
 		f.first.run("BEGIN;" + addFee + ";" + backfillFee)
-		f.second.run(insertEntry)
+		waitForWrite := f.second.sendAndSleep(insertEntry, time.Second)
 		f.first.requireError("INSERT INTO versions VALUES (1)", sqlerror.UniqueViolation)
+		require.NoError(t, waitForWrite())
 	})
 }
 
@@ -69,9 +70,6 @@ func TestRebuildInOneQueryLosesNoUnmatchedUpdate(t *testing.T) {
 }
 
 func TestRebuildInABlockLosesNoUnmatchedUpdate(t *testing.T) {
-	if knownbug.ExpectFailure(t, "K332", "the rebuild has lost the payment") {
-		return
-	}
 	runOnCluster(t, func(_ *testing.T, f fixture) { f.requireRebuildKeepsUnmatchedUpdate(false) })
 }
 
@@ -80,11 +78,9 @@ func (f fixture) requireRebuildKeepsUnmatchedUpdate(isOneQuery bool) {
 	const write = "INSERT INTO entries VALUES (4, 3, 50); UPDATE balances SET balance = balance + 50 WHERE account = 3"
 	statements := []string{"INSERT INTO entries VALUES (3, 3, 300)", "TRUNCATE balances", fillBalances}
 	for _, isolation := range []string{"READ COMMITTED", "REPEATABLE READ"} {
-		err := f.runInterleaved(statements, len(statements), write, isolation, isOneQuery)
-		if isOneQuery || getCode(err) != sqlerror.SerializationFailure {
-			require.NoError(f.first.t, err)
-			require.Equal(f.first.t, "350", f.first.run("SELECT balance FROM balances WHERE account = 3"), "the rebuild has lost the payment")
-		}
+		migrationErr, writeErr := f.runInterleaved(statements, len(statements), write, isolation, isOneQuery)
+		require.NoError(f.first.t, errors.Join(migrationErr, writeErr))
+		require.Equal(f.first.t, "350", f.first.run("SELECT balance FROM balances WHERE account = 3"), "the rebuild has lost the payment")
 	}
 }
 
@@ -92,37 +88,19 @@ func TestBackfillAfterAQueryOfAnIdleTableCommits(t *testing.T) {
 	runOnCluster(t, func(_ *testing.T, f fixture) {
 		for _, query := range []string{"SELECT * FROM versions", "UPDATE versions SET label = 'standard'"} {
 			statements := []string{"SELECT * FROM versions", "ALTER TABLE versions ADD label text", query, addFee, backfillFee}
-			f.requireSerialResults(statements, ledgerWrites[0], false)
+			f.requireSerialResults(statements, ledgerWrites[0])
 		}
-		// The writer changes the queried table too, so the two queries have no common state.
-		f.requireSerialResults([]string{addFee, "CREATE TABLE archive AS TABLE balances", backfillFee}, ledgerWrites[0], true)
+		f.requireSerialResults([]string{addFee, "CREATE TABLE archive AS TABLE balances", backfillFee}, ledgerWrites[0])
 	})
 }
 
-func TestUpdateOfAnotherChangedTableBlocksNoWriterOfABuild(t *testing.T) {
-	runOnCluster(t, func(t *testing.T, f fixture) {
-		f.first.run("CREATE TABLE currencies (name text); INSERT INTO currencies VALUES ('eur')")
-		waitForBuild := f.first.sendAndSleep("ALTER TABLE currencies ADD symbol text; UPDATE currencies SET name = upper(name); ALTER TABLE accounts ADD "+slowCheck, time.Second)
-		startTime := time.Now()
-		f.second.run("INSERT INTO accounts (id, balance) VALUES (4, 4)")
-		writeDuration := time.Since(startTime)
-		f.second.run("INSERT INTO currencies VALUES ('usd')")
-		require.NoError(t, waitForBuild())
-		require.Less(t, writeDuration, time.Second, "the writer waited for the build")
-		f.second.requireResult("SELECT name FROM currencies ORDER BY 1", "EUR\nUSD")
-	})
-}
-
-// A rerun would hold the lock of entries for its whole backfill, and would fill the writer's row too.
+// The writer follows the migration, so the backfill lacks its row.
 func TestChangeOfAnIdleTableCausesNoRerunOfABackfill(t *testing.T) {
-	if knownbug.ExpectFailure(t, "K336", "the backfill was rerun") {
-		return
-	}
 	runOnCluster(t, func(t *testing.T, f fixture) {
 		for _, change := range []string{
 			"DROP TABLE balances", "ALTER TABLE balances RENAME TO old_balances", "ALTER TABLE balances ADD created timestamptz DEFAULT now()",
 		} {
-			require.NoError(t, f.runInterleaved([]string{addFee, backfillFee, change}, 3, insertEntry, "READ COMMITTED", true))
+			f.requireInterleavedCommits([]string{addFee, backfillFee, change}, 3, insertEntry, true)
 			require.Equal(t, "3", f.first.run("SELECT id FROM entries WHERE fee IS NULL"), "the backfill was rerun beside %s", change)
 		}
 	})
@@ -133,8 +111,8 @@ func TestBackfillAndRebuildInOneQueryLoseNoUnmatchedUpdate(t *testing.T) {
 	runOnCluster(t, func(_ *testing.T, f fixture) {
 		for _, change := range []string{"TRUNCATE balances", "DROP TABLE balances;" + createBalances} {
 			statements := []string{addFee, backfillFee, change, "INSERT INTO balances VALUES (3, 0)"}
-			require.NoError(f.first.t, f.runInterleaved(statements, len(statements), write, "READ COMMITTED", true))
-			f.first.requireResult("SELECT fee FROM entries WHERE id = 3", "5")
+			f.requireInterleavedCommits(statements, len(statements), write, true)
+			f.first.requireResult("SELECT balance FROM balances WHERE account = 3", "50")
 		}
 	})
 }
@@ -160,8 +138,9 @@ func TestHarmlessMigrationsCommitBesideAnInsert(t *testing.T) {
 				for position := 1; position <= len(statements); position++ {
 					f.first.run(migrationSchema + "; CREATE TABLE old_balances AS TABLE versions")
 					f.first.run("BEGIN;" + strings.Join(statements[:position], ";"))
-					f.second.run(ledgerWrites[0])
+					waitForWrite := f.second.sendAndSleep(ledgerWrites[0], 50*time.Millisecond)
 					require.NoError(t, f.first.sendAndSleep(strings.Join(statements[position:], ";")+"; COMMIT", 0)(), "after %d statements", position)
+					require.NoError(t, waitForWrite())
 					f.second.requireResult("SELECT sum(amount) - 50, (SELECT sum(balance) FROM balances) FROM entries WHERE id = 3", "0|350")
 				}
 			})
@@ -170,22 +149,19 @@ func TestHarmlessMigrationsCommitBesideAnInsert(t *testing.T) {
 }
 
 func TestUpdateOfAnotherRangeCommitsBesideAnInsert(t *testing.T) {
-	if knownbug.ExpectFailure(t, "K336", "could not serialize access") {
-		return
-	}
 	runOnCluster(t, func(t *testing.T, f fixture) {
 		statements := []string{"SELECT * FROM versions", addFee, "UPDATE entries SET amount = 0 WHERE id BETWEEN 1 AND 2"}
-		require.NoError(t, f.runInterleaved(statements, len(statements), insertEntry, "REPEATABLE READ", false))
+		require.NoError(t, errors.Join(f.runInterleaved(statements, len(statements), insertEntry, "REPEATABLE READ", false)))
 	})
 }
 
 func TestBackfillAndSwapInOneQueryLoseNoUnmatchedUpdate(t *testing.T) {
 	const write = insertEntry + "; UPDATE balances SET balance = balance + 50 WHERE account = 3"
-	runOnCluster(t, func(t *testing.T, f fixture) {
+	runOnCluster(t, func(_ *testing.T, f fixture) {
 		f.first.run("CREATE TABLE new_balances (account int PRIMARY KEY, balance bigint); INSERT INTO new_balances VALUES (3, 0)")
 		statements := []string{addFee, backfillFee, "ALTER TABLE balances RENAME TO old_balances", "ALTER TABLE new_balances RENAME TO balances"}
-		require.NoError(t, f.runInterleaved(statements, len(statements), write, "READ COMMITTED", true))
-		f.first.requireResult("SELECT fee FROM entries WHERE id = 3", "5")
+		f.requireInterleavedCommits(statements, len(statements), write, true)
+		f.first.requireResult("SELECT balance FROM balances WHERE account = 3", "50")
 	})
 }
 
@@ -198,32 +174,27 @@ func TestBackfillWithAnUnrelatedStatementCommitsBesideAnInsert(t *testing.T) {
 		"second_table":    {addFee + ";" + backfillFee, "ALTER TABLE balances ADD note int; INSERT INTO balances VALUES (9, 0)"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if knownbug.ExpectFailure(t, "K336", "could not serialize access") {
-				return
-			}
-			runOnCluster(t, func(t *testing.T, f fixture) {
+			runOnCluster(t, func(_ *testing.T, f fixture) {
 				const write = "INSERT INTO entries (id, account, amount) VALUES (100, 1, 50)"
-				require.NoError(t, f.runInterleaved([]string{"SELECT * FROM versions", parts[0], parts[1]}, 2, write, "READ COMMITTED", false))
+				f.requireInterleavedCommits([]string{"SELECT * FROM versions", parts[0], parts[1]}, 2, write, false)
 			})
 		})
 	}
 }
 
 func TestErrorInASavepointKeepsItsCodeBesideAnInsert(t *testing.T) {
-	if knownbug.ExpectFailure(t, "K336", "40001") {
-		return
-	}
-	runOnCluster(t, func(_ *testing.T, f fixture) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
 		f.first.run(migrationSchema)
 		f.first.run("BEGIN; SELECT * FROM versions;" + addFee + ";" + backfillFee + "; SAVEPOINT s")
-		f.second.run(insertEntry)
+		waitForWrite := f.second.sendAndSleep(insertEntry, time.Second)
 		f.first.requireError("INSERT INTO entries VALUES (1, 1, 1)", sqlerror.UniqueViolation)
 		f.first.run("ROLLBACK TO s; COMMIT")
+		require.NoError(t, waitForWrite())
 	})
 }
 
 // In each case, the migration's result depends on the absence of the row that the writer inserts between the two parts.
-func TestMigrationConflictsWithAnInsertThatItHasMissed(t *testing.T) {
+func TestMigrationPrecedesAnInsertThatItHasNotSeen(t *testing.T) {
 	const clearAmounts = "UPDATE entries SET amount = NULL"
 	for index, parts := range [][2]string{
 		{addFee + "; SELECT * FROM entries; UPDATE entries SET fee = 10 WHERE id = 1", clearAmounts},
@@ -238,19 +209,15 @@ func TestMigrationConflictsWithAnInsertThatItHasMissed(t *testing.T) {
 		{"ALTER TABLE entries ADD note int; UPDATE versions SET id = (SELECT sum(amount) FROM entries); ALTER TABLE balances DROP balance", ""},
 	} {
 		t.Run(fmt.Sprint(index), func(t *testing.T) {
-			runOnCluster(t, func(t *testing.T, f fixture) {
-				err := f.runInterleaved([]string{"SELECT * FROM versions", parts[0], parts[1]}, 2, ledgerWrites[0], "READ COMMITTED", false)
-				require.Equal(t, sqlerror.SerializationFailure, getCode(err), err)
+			runOnCluster(t, func(_ *testing.T, f fixture) {
+				f.requireSerialResults(parts[:], ledgerWrites[0])
 			})
 		})
 	}
 }
 
 func TestWriterDoesNotMissBothABackfillAndASetting(t *testing.T) {
-	if knownbug.ExpectFailure(t, "K337", "does not contain") {
-		return
-	}
 	runOnCluster(t, func(_ *testing.T, f fixture) {
-		f.requireSerialResults([]string{addFee, backfillFee, updateVersion}, "INSERT INTO entries (id, account, amount) SELECT 3, 1, 50 * id FROM versions", true)
+		f.requireSerialResults([]string{addFee, backfillFee, updateVersion}, "INSERT INTO entries (id, account, amount) SELECT 3, 1, 50 * id FROM versions")
 	})
 }

@@ -79,46 +79,60 @@ func (c client) dumpTables() (dump string) {
 func (c client) runSerially(transactions ...string) string {
 	c.run(migrationSchema)
 	for _, sql := range transactions {
-		if c.sendAndSleep(sql, 0)() != nil {
+		if c.sendAndSleep("BEGIN;"+sql+"; COMMIT", 0)() != nil {
+			c.run("ROLLBACK")
 			return ""
 		}
 	}
 	return c.dumpTables()
 }
 
-// runInterleaved commits write after the first position statements of a migration, and returns the error of that.
-// With isOneQuery, the client has no result before the commit.
-func (f fixture) runInterleaved(statements []string, position int, write, isolation string, isOneQuery bool) error {
+// runInterleaved sends write after the first position statements of a migration. With isOneQuery, the client has no result before the commit.
+func (f fixture) runInterleaved(statements []string, position int, write, isolation string, isOneQuery bool) (migrationErr, writeErr error) {
 	f.first.run(migrationSchema)
 	firstPart, secondPart := "BEGIN ISOLATION LEVEL "+isolation+";"+strings.Join(statements[:position], ";"), strings.Join(statements[position:], ";")+"; COMMIT"
-	defer f.first.run("ROLLBACK")
+	var waitForMigration func() error
 	if isOneQuery {
-		waitForMigration := f.first.sendAndSleep(firstPart+"; SELECT pg_sleep(0.2);"+secondPart, 100*time.Millisecond)
-		f.second.run(write)
-		return waitForMigration()
+		waitForMigration = f.first.sendAndSleep(firstPart+"; SELECT pg_sleep(1);"+secondPart, 500*time.Millisecond)
+	} else {
+		f.first.run(firstPart)
 	}
-	f.first.run(firstPart)
-	f.second.run(write)
-	return f.first.sendAndSleep(secondPart, 0)()
+	waitForWrite := f.second.sendAndSleep(write, 50*time.Millisecond)
+	if !isOneQuery {
+		waitForMigration = f.first.sendAndSleep(secondPart, 0)
+	}
+	migrationErr = waitForMigration()
+	f.first.run("ROLLBACK")
+	return migrationErr, waitForWrite()
 }
 
-// requireSerialResults interleaves write with a migration in every way. Unless mayConflict, the migration must always commit.
-func (f fixture) requireSerialResults(statements []string, write string, mayConflict bool) {
-	migration := strings.Join(statements, ";")
-	serialResults := []string{f.first.runSerially(write, migration), f.first.runSerially(migration, write)}
-	writeResult := f.first.runSerially(write)
+// requireInterleavedCommits is runInterleaved at READ COMMITTED, after which both transactions must have committed.
+func (f fixture) requireInterleavedCommits(statements []string, position int, write string, isOneQuery bool) {
+	migrationErr, writeErr := f.runInterleaved(statements, position, write, "READ COMMITTED", isOneQuery)
+	require.NoError(f.first.t, migrationErr, "after %d statements", position)
+	require.NoError(f.first.t, writeErr, "after %d statements", position)
+}
+
+// requireSerialResults interleaves write with a migration in every way. Either may fail only if it also does after the other.
+func (f fixture) requireSerialResults(statements []string, write string) {
+	t, migration := f.first.t, strings.Join(statements, ";")
+	writeFirst, migrationFirst := f.first.runSerially(write, migration), f.first.runSerially(migration, write)
+	writeAlone, migrationAlone := f.first.runSerially(write), f.first.runSerially(migration)
 	for position := 1; position <= len(statements); position++ {
 		for mode := range 4 {
 			isolation, isOneQuery := []string{"READ COMMITTED", "REPEATABLE READ"}[mode%2], mode >= 2
-			description := fmt.Sprintf("%q after %d statements of %q at %s, isOneQuery %t", write, position, statements, isolation, isOneQuery)
-			err := f.runInterleaved(statements, position, write, isolation, isOneQuery)
-			if err == nil {
-				require.Contains(f.first.t, serialResults, f.first.dumpTables(), description)
-				continue
+			migrationErr, writeErr := f.runInterleaved(statements, position, write, isolation, isOneQuery)
+			description := fmt.Sprintf("%q after %d statements of %q at %s, isOneQuery %t: %v, %v",
+				write, position, statements, isolation, isOneQuery, migrationErr, writeErr)
+			require.NotContains(t, []sqlerror.Code{getCode(migrationErr), getCode(writeErr)}, sqlerror.SerializationFailure, description)
+			switch result := f.first.dumpTables(); {
+			case migrationErr != nil:
+				require.Equal(t, []string{"", writeAlone}, []string{writeFirst, result}, description)
+			case writeErr != nil:
+				require.Equal(t, []string{"", migrationAlone}, []string{migrationFirst, result}, description)
+			default:
+				require.Contains(t, []string{writeFirst, migrationFirst}, result, description)
 			}
-			isConflict := mayConflict && !isOneQuery && getCode(err) == sqlerror.SerializationFailure
-			require.True(f.first.t, isConflict || serialResults[0] == "", "%s: %v", description, err)
-			require.Equal(f.first.t, writeResult, f.first.dumpTables(), description)
 		}
 	}
 }
@@ -128,7 +142,7 @@ func TestMigrationBesideAWriterHasASerialResult(t *testing.T) {
 		t.Run(fmt.Sprint(index), func(t *testing.T) {
 			runOnCluster(t, func(_ *testing.T, f fixture) {
 				for _, write := range ledgerWrites {
-					f.requireSerialResults(statements, write, true)
+					f.requireSerialResults(statements, write)
 				}
 			})
 		})
@@ -144,7 +158,7 @@ func TestGeneratedMigrationBesideAWriterHasASerialResult(t *testing.T) {
 				for f.first.runSerially(strings.Join(statements, ";")) == "" {
 					statements = generateMigration(random)
 				}
-				f.requireSerialResults(statements, ledgerWrites[seed%len(ledgerWrites)], true)
+				f.requireSerialResults(statements, ledgerWrites[seed%len(ledgerWrites)])
 			})
 		})
 	}
@@ -167,7 +181,7 @@ func TestUsualMigrationsCommitBesideAWriter(t *testing.T) {
 	} {
 		t.Run(fmt.Sprint(index), func(t *testing.T) {
 			runOnCluster(t, func(_ *testing.T, f fixture) {
-				f.requireSerialResults(slices.Concat([]string{"SELECT * FROM versions"}, statements, []string{updateVersion}), ledgerWrites[0], false)
+				f.requireSerialResults(slices.Concat([]string{"SELECT * FROM versions"}, statements, []string{updateVersion}), ledgerWrites[0])
 			})
 		})
 	}
@@ -176,6 +190,6 @@ func TestUsualMigrationsCommitBesideAWriter(t *testing.T) {
 // The writer changes only the source of the rebuild, which PostgreSQL does not lock either.
 func TestRebuildCommitsBesideAWriterOfItsSource(t *testing.T) {
 	runOnCluster(t, func(_ *testing.T, f fixture) {
-		f.requireSerialResults([]string{"SELECT * FROM versions", "TRUNCATE balances", fillBalances}, insertEntry, false)
+		f.requireSerialResults([]string{"SELECT * FROM versions", "TRUNCATE balances", fillBalances}, insertEntry)
 	})
 }

@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -9,28 +10,29 @@ import (
 )
 
 func TestRebuildFromAnotherTableLosesNoWrite(t *testing.T) {
-	requireMigrationConflict(t, "TRUNCATE accounts; INSERT INTO accounts SELECT id, amount FROM payments",
-		"UPDATE accounts SET balance = balance + 50 WHERE id = 1; INSERT INTO payments VALUES (2, 50)", "")
+	requireWriterFollows(t, "TRUNCATE accounts; INSERT INTO accounts SELECT id, amount FROM payments",
+		"UPDATE accounts SET balance = balance + 50 WHERE id = 1; INSERT INTO payments VALUES (2, 50)", "", "SELECT * FROM accounts", "1|150")
 }
 
 func TestMigrationDoesNotClearARowThatItHasNotCopied(t *testing.T) {
-	requireMigrationConflict(t, "ALTER TABLE payments ADD copied bigint; UPDATE payments SET copied = amount",
-		"INSERT INTO payments VALUES (2, 50)", "UPDATE payments SET amount = NULL")
+	requireWriterFollows(t, "ALTER TABLE payments ADD copied bigint; UPDATE payments SET copied = amount",
+		"INSERT INTO payments VALUES (2, 50)", "UPDATE payments SET amount = NULL", "SELECT * FROM payments ORDER BY id", "1|NULL|100\n2|50|NULL")
 }
 
 func TestBackfillWithALaterDefaultMissesNoRow(t *testing.T) {
-	requireMigrationConflict(t, "ALTER TABLE payments ADD fee bigint; ALTER TABLE payments ALTER fee SET DEFAULT 0; UPDATE payments SET fee = amount / 10",
-		"INSERT INTO payments VALUES (2, 50)", "")
+	requireWriterFollows(t, "ALTER TABLE payments ADD fee bigint; ALTER TABLE payments ALTER fee SET DEFAULT 0; UPDATE payments SET fee = amount / 10",
+		"INSERT INTO payments VALUES (2, 50)", "", "SELECT fee FROM payments ORDER BY id", "10\n0")
 }
 
-// requireMigrationConflict commits write between the two parts of a migration, whose row counts a rerun cannot repeat.
-func requireMigrationConflict(t *testing.T, firstPart, write, secondPart string) {
+// requireWriterFollows sends write between the two parts of a migration. Both must commit, and query must then return expected.
+func requireWriterFollows(t *testing.T, firstPart, write, secondPart, query, expected string) {
 	runOnCluster(t, func(t *testing.T, f fixture) {
 		f.first.run("CREATE TABLE payments (id int PRIMARY KEY, amount bigint); INSERT INTO payments VALUES (1, 100)")
 		f.first.run("BEGIN;" + firstPart)
-		f.second.run(write)
-		f.first.run(secondPart)
-		require.ErrorContains(t, f.first.sendAndSleep("COMMIT", 0)(), "SQLSTATE 40001", "both have committed")
+		waitForWrite := f.second.sendAndSleep(write, time.Second)
+		f.first.run(secondPart + "; COMMIT")
+		require.NoError(t, waitForWrite())
+		f.first.requireResult(query, expected)
 	})
 }
 

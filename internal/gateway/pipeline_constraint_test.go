@@ -71,15 +71,14 @@ func TestPipelineValidatesAConstraintBeforeItsNextChange(t *testing.T) {
 		}
 		require.NoError(t, sendPipeline("ALTER TABLE accounts ADD code int", "ALTER TABLE accounts ADD UNIQUE (balance, code)", "UPDATE accounts SET code = id"))
 
-		// A violating row commits after the validation.
+		// A violating row is sent after the validation.
 		var migration errgroup.Group
 		migration.Go(func() error {
 			return sendPipeline("ALTER TABLE accounts ADD CHECK (balance > 0)", "ALTER TABLE accounts DROP balance", "SELECT pg_sleep(2)")
 		})
 		time.Sleep(time.Second)
-		f.second.run("INSERT INTO accounts VALUES (4, -4)")
-		require.Error(t, migration.Wait())
-		f.second.requireResult("SELECT sum(balance) FROM accounts", "296")
+		f.second.requireError("INSERT INTO accounts (id, balance) VALUES (4, -4)", sqlerror.UndefinedColumn)
+		require.NoError(t, migration.Wait())
 	})
 }
 
@@ -106,7 +105,8 @@ func TestPipelineSeesItsConstraintsAsValid(t *testing.T) {
 	})
 }
 
-func TestPipelineKeepsConcurrentRowThatViolatesItsCheck(t *testing.T) {
+// The concurrent statement waits, and then obeys the constraints.
+func TestWriterFollowsThePipelineThatAddsAConstraint(t *testing.T) {
 	const check, unique = "ALTER TABLE notes ADD CONSTRAINT short CHECK (length(note) = 1)", "ALTER TABLE notes ADD UNIQUE (note)"
 	const insert, erase = "INSERT INTO notes VALUES ", "UPDATE notes SET note = '-' WHERE id > 1"
 	const upsert = insert + "(4, 'a'), (5, 'c') ON CONFLICT (note) DO NOTHING"
@@ -118,15 +118,15 @@ func TestPipelineKeepsConcurrentRowThatViolatesItsCheck(t *testing.T) {
 			code              sqlerror.Code
 			rows              string
 		}{
-			{[]string{check, "DELETE FROM accounts WHERE id = 1"}, insert + "(2, 'long')", erase, sqlerror.CheckViolation, "1a,2long"},
-			{[]string{check, "TABLE notes"}, insert + "(2, 'long')", erase, sqlerror.CheckViolation, "1a,2long"},
-			{[]string{check, "ALTER TABLE notes DROP CONSTRAINT short"}, insert + "(2, 'long')", erase, sqlerror.CheckViolation, "1a,2long"},
-			{[]string{check, "TABLE notes"}, insert + "(2, 'b')", erase, success, "1a,2-"},
-			{[]string{unique, "DELETE FROM accounts WHERE id = 1"}, insert + "(2, 'a')", erase, sqlerror.UniqueViolation, "1a,2a"},
-			{[]string{unique, insert + "(3, 'b')"}, insert + "(2, 'a')", "DELETE FROM notes", sqlerror.UniqueViolation, "1a,2a"},
-			{[]string{unique, insert + "(3, 'b')"}, insert + "(2, 'b')", "DELETE FROM notes", sqlerror.UniqueViolation, "1a,2b"},
-			{[]string{unique, insert + "(3, 'b') ON CONFLICT DO NOTHING"}, "UPDATE notes SET note = 'c'", upsert, success, "1c,3b,4a"},
-			{[]string{unique, "UPDATE notes SET note = 'b'"}, "UPDATE notes SET note = 'b'", upsert, success, "1b,4a,5c"},
+			{[]string{check, "DELETE FROM accounts WHERE id = 1"}, insert + "(2, 'long')", erase, sqlerror.CheckViolation, "1a"},
+			{[]string{check, "TABLE notes"}, insert + "(2, 'long')", erase, sqlerror.CheckViolation, "1a"},
+			{[]string{check, "ALTER TABLE notes DROP CONSTRAINT short"}, insert + "(2, 'long')", erase, success, "1a,2long"},
+			{[]string{check, "TABLE notes"}, insert + "(2, 'b')", erase, success, "1a,2b"},
+			{[]string{unique, "DELETE FROM accounts WHERE id = 1"}, insert + "(2, 'a')", erase, sqlerror.UniqueViolation, "1a"},
+			{[]string{unique, insert + "(3, 'b')"}, insert + "(2, 'a')", "DELETE FROM notes", success, "2a"},
+			{[]string{unique, insert + "(3, 'b')"}, insert + "(2, 'b')", "TABLE notes", sqlerror.UniqueViolation, "1a,3b"},
+			{[]string{unique, insert + "(3, 'b') ON CONFLICT DO NOTHING"}, "UPDATE notes SET note = 'c' WHERE id = 1", upsert, sqlerror.UniqueViolation, "1a,3b,5c"},
+			{[]string{unique, "UPDATE notes SET note = 'b'"}, "UPDATE notes SET note = 'b' WHERE id = 1", upsert, success, "1b,4a,5c"},
 		} {
 			f.first.run("DROP TABLE IF EXISTS notes; CREATE TABLE notes (id int PRIMARY KEY, note text); " + insert + "(1, 'a')")
 			var migration errgroup.Group
@@ -134,8 +134,8 @@ func TestPipelineKeepsConcurrentRowThatViolatesItsCheck(t *testing.T) {
 				return f.first.sendPipeline(slices.Concat(c.earlier, []string{"SELECT pg_sleep(2)", c.later})...)
 			})
 			time.Sleep(time.Second)
-			f.second.run(c.concurrent)
-			assert.Equal(t, c.code, getCode(migration.Wait()), c)
+			assert.Equal(t, c.code, getCode(f.second.sendAndSleep(c.concurrent, 0)()), c)
+			assert.NoError(t, migration.Wait(), c)
 			assert.Equal(t, c.rows, f.second.run("SELECT string_agg(id::text || note, ',' ORDER BY id) FROM notes"), c)
 		}
 	})

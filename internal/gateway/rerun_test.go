@@ -120,7 +120,7 @@ func TestRerunRefusesUniqueIndexOnTableOfAnotherTransaction(t *testing.T) {
 		const createTable = "CREATE TABLE IF NOT EXISTS a (id int); "
 		responses := f.runDuringSleep(createTable+"INSERT INTO a VALUES (1), (1)",
 			newQuery(createTable+"CREATE UNIQUE INDEX ON a (id); "+addToBalance+"; SELECT pg_sleep(1)"))
-		require.Equal(t, []string{"CREATE TABLE", "error 25001"}, responses)
+		require.Equal(t, []string{"CREATE TABLE", "error 23505 a_id_idx"}, responses)
 		f.first.requireResult(readBalance, "100")
 	})
 }

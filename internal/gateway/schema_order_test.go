@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"tessel/internal/knownbug"
 	"tessel/internal/sqlerror"
 	"tessel/internal/testcluster"
 )
@@ -77,7 +76,7 @@ func TestChangeCommitsAfterTheWriterInFlight(t *testing.T) {
 	}
 }
 
-// The change has its oracle timestamp when the writer begins to commit, and the writer's snapshot lacks it.
+// The writer outlasts the drain. The change has its oracle timestamp when the writer begins to commit.
 func TestWriterDoesNotOvertakeTheChangeInFlight(t *testing.T) {
 	for _, change := range accountChanges {
 		t.Run(change, func(t *testing.T) {
@@ -85,7 +84,7 @@ func TestWriterDoesNotOvertakeTheChangeInFlight(t *testing.T) {
 				f.first.run(debitsSchema)
 				f.second.run("BEGIN; INSERT INTO debits VALUES (1); INSERT INTO accounts VALUES (4, 4) RETURNING id")
 				f.first.run("SET tessel.commit_pause = '1s'")
-				waitForChange := f.first.sendAndSleep(change, 100*time.Millisecond)
+				waitForChange := f.first.sendAndSleep(change, 1500*time.Millisecond)
 				f.second.requireError("COMMIT", sqlerror.SerializationFailure)
 				require.NoError(t, waitForChange())
 				f.second.requireResult("SELECT count(*) FROM debits WHERE id = 1", "0")
@@ -190,9 +189,9 @@ func TestMigrationInOneQueryCommitsUnderLoad(t *testing.T) {
 
 func TestReadBeforeAnAdditiveChangeDoesNotConflict(t *testing.T) {
 	runOnCluster(t, func(_ *testing.T, f fixture) {
-		f.first.run("BEGIN; SELECT count(*) FROM accounts; ALTER TABLE accounts ADD note text DEFAULT 'none'")
+		f.first.run("BEGIN; SELECT count(*) FROM accounts")
 		f.second.run("INSERT INTO accounts VALUES (4, 4)")
-		f.first.run("COMMIT")
+		f.first.run("ALTER TABLE accounts ADD note text DEFAULT 'none'; ALTER TABLE accounts ALTER balance DROP NOT NULL; COMMIT")
 		f.second.requireResult("SELECT * FROM accounts WHERE id = 4", "4|4|none")
 	})
 }
@@ -205,7 +204,7 @@ func TestChangeNoticesThatItsLockHasExpired(t *testing.T) {
 		waitForChange := f.first.sendAndSleep("ALTER TABLE accounts ADD fee int CHECK (CASE WHEN id = 5 THEN pg_sleep(2)::text = '' ELSE balance > 0 END)", 0)
 		require.NoError(t, waitForWrite())
 		time.Sleep(time.Second)
-		f.second.requireResult("SELECT count(*) FROM tessel.locks WHERE key LIKE '/9/%'", "2") // The common key of table locks, and that of accounts.
+		f.second.requireResult("SELECT count(*) FROM tessel.locks WHERE key LIKE '/9/%'", "3") // The holder's key, and the intent and the lock of accounts.
 		f.Pause("gateway-1")
 		f.second.run("INSERT INTO accounts VALUES (4, -4)")
 		f.resumeFirstGateway()
@@ -233,8 +232,9 @@ func TestMigrationByPrimaryKeyLosesNoWriteOfAnUnmatchedRow(t *testing.T) {
 	} {
 		t.Run(statement, func(t *testing.T) {
 			runOnCluster(t, func(_ *testing.T, f fixture) {
-				f.first.run("BEGIN ISOLATION LEVEL REPEATABLE READ; ALTER TABLE accounts ADD amount bigint;" + statement + "; ALTER TABLE accounts DROP balance")
+				f.first.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
 				f.second.run("INSERT INTO accounts VALUES (4, 7)")
+				f.first.run("ALTER TABLE accounts ADD amount bigint;" + statement + "; ALTER TABLE accounts DROP balance")
 				f.first.requireError("COMMIT", sqlerror.SerializationFailure)
 			})
 		})
@@ -273,9 +273,6 @@ func TestTableWithoutAMajorityCanBeTruncated(t *testing.T) {
 }
 
 func testChangeWithoutAMajority(t *testing.T, command string) {
-	if knownbug.ExpectFailure(t, "K147", "statement timeout") {
-		return
-	}
 	runOnFourStores(t, func(_ *testing.T, f fixture) {
 		f.selectMajority(accountsKey, catalogKey)()
 		f.first.run("SET statement_timeout = '5s'")
