@@ -86,8 +86,7 @@ func Serve(ctx context.Context, config Config, listener net.Listener) error {
 		Catalog: definitions, TableLocks: tableLocks,
 		Activity: activity.NewTracker(activity.Config{
 			GetDrainTimeout: tableLocks.GetDrainTimeout,
-			ReleaseCounter:  definitions.ReleaseCounter, GetUsedEnd: definitions.GetUsedEnd,
-			Meta: config.Meta, Node: config.Node, SlowQueryThreshold: config.SlowQueryThreshold, Logger: config.Logger, Registerer: config.Registerer,
+			Meta:            config.Meta, Node: config.Node, SlowQueryThreshold: config.SlowQueryThreshold, Logger: config.Logger, Registerer: config.Registerer,
 		}),
 	}
 	background.Go(func() { cluster.Activity.Run(ctx) })

@@ -9,7 +9,7 @@ import (
 	"tessel/internal/txn"
 )
 
-// LockObservation lists the table locks and counter bounds that a gateway has found after it received a watermark. It is immutable.
+// LockObservation lists the table locks that a gateway has found after it received a watermark. It is immutable.
 type LockObservation struct {
 	watermark protocol.Timestamp
 	// startTS was issued before the look-ups, and EndTS after them.
@@ -19,9 +19,6 @@ type LockObservation struct {
 	lockedIDs, intendedIDs []keys.TableID
 	// isSettled is set if the version key had no lock. The catalog then stays as at EndTS until the watermark rises.
 	isSettled bool
-	// bounds is keyed by counter ID. boundsChangeTS is the EndTS of the first observation with the same bounds.
-	bounds         map[keys.TableID]counterBound
-	boundsChangeTS protocol.Timestamp
 }
 
 // RaiseWatermark raises the watermark to a new timestamp, so that every gateway makes a new observation.
@@ -95,9 +92,6 @@ func (c *Catalog) ObserveLocks(ctx context.Context, minTS protocol.Timestamp) (*
 		if next.EndTS, err = c.meta.GetTimestamp(ctx); err != nil {
 			return nil, err
 		}
-	}
-	if err := c.observeBounds(ctx, c.observation.Load(), next); err != nil {
-		return nil, err
 	}
 	c.observation.Store(next)
 	return next, nil
