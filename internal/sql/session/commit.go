@@ -66,7 +66,7 @@ func (s *Session) commitRows(ctx context.Context) (protocol.Timestamp, error) {
 	t, definitions := &s.transaction, s.engine.config.Catalog
 	s.tableLocks.ReleaseLocks(0) // A rerun may lack the change of an earlier attempt.
 	// The check may run on another goroutine, also after a canceled Commit has returned.
-	snapshot, used, isProvisional := t.snapshot, tablelock.UsedTables{Written: t.writtenTables, Reads: t.tableReads}, t.isProvisional
+	snapshot, used, isProvisional, clock := t.snapshot, tablelock.UsedTables{Written: t.writtenTables, Reads: t.tableReads}, t.isProvisional, t.clock
 	if err := s.waitForUsedTables(ctx); err != nil {
 		return 0, err
 	}
@@ -74,7 +74,7 @@ func (s *Session) commitRows(ctx context.Context) (protocol.Timestamp, error) {
 		if err := s.engine.config.TableLocks.CheckCommit(ctx, used, oracleCommitTS); err != nil || !isProvisional {
 			return err
 		}
-		return definitions.CheckUnchanged(ctx, snapshot, oracleCommitTS)
+		return cmp.Or(definitions.CheckUnchanged(ctx, snapshot, oracleCommitTS), clock.checkEstimate(s.engine.config.Meta, oracleCommitTS))
 	})
 }
 

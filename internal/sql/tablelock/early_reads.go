@@ -43,7 +43,7 @@ func (p *Participant) CheckEarlyReads(ctx context.Context, snapshot *catalog.Sna
 	return nil
 }
 
-// checkUnwritten fails if the table of read has a commit in (read.ReadTS, endTS]. It may also fail for a later one.
+// checkUnwritten fails if the table of read has a commit in (read.ReadTS, endTS].
 func (m *Manager) checkUnwritten(ctx context.Context, read TableRead, endTS protocol.Timestamp) error {
 	span := keys.TableSpan(read.Table.Table.ID)
 	if err := m.waitForResolutions(ctx, span, endTS); err != nil {

@@ -3,6 +3,7 @@ package tablelock
 import (
 	"context"
 	"slices"
+	"sync"
 
 	"tessel/internal/clustererror"
 	"tessel/internal/keys"
@@ -23,12 +24,16 @@ type grant struct {
 	drainedTS protocol.Timestamp
 }
 
-func (g grant) release() {
-	for _, held := range []*heldPrewrite{g.intent, g.lock} {
-		if held != nil {
-			held.release()
+func releaseGrants(grants ...grant) {
+	var releases sync.WaitGroup
+	for _, released := range grants {
+		for _, held := range []*heldPrewrite{released.intent, released.lock} {
+			if held != nil {
+				releases.Go(held.release)
+			}
 		}
 	}
+	releases.Wait()
 }
 
 // IsHolder reports whether p excludes other schema changes. Its locks may have expired.
@@ -62,9 +67,9 @@ func (p *Participant) MarkLocks() int { return len(p.grants) }
 
 // ReleaseLocks releases the locks that p has acquired since MarkLocks returned mark.
 func (p *Participant) ReleaseLocks(mark int) {
-	for len(p.grants) > mark {
-		p.grants[len(p.grants)-1].release()
-		p.grants = p.grants[:len(p.grants)-1]
+	if len(p.grants) > mark {
+		releaseGrants(p.grants[mark:]...)
+		p.grants = slices.Delete(p.grants, mark, len(p.grants))
 	}
 }
 
@@ -96,7 +101,7 @@ func (p *Participant) addGrant(ctx context.Context, tableIDs []keys.TableID, lim
 	m, added := p.manager, grant{tableIDs: tableIDs}
 	defer func() {
 		if err != nil {
-			added.release()
+			releaseGrants(added)
 		}
 	}()
 	intentKeys := listKeys(tableIDs, catalog.GetTableIntentKey)
