@@ -15,7 +15,7 @@ func (c *Client) HasLocks(ctx context.Context, spans []keys.Span, readTS protoco
 }
 
 // HasWriteBetween reports whether a transaction that committed in (afterTS, readTS] has written span. It requires that
-// their locks are resolved. It reports true if afterTS is below the GC safe point.
+// their locks are resolved. It may also report a later write, and reports true if afterTS is below the GC safe point.
 func (c *Client) HasWriteBetween(ctx context.Context, span keys.Span, afterTS, readTS protocol.Timestamp) (bool, error) {
 	return c.findWrite(ctx, []keys.Span{span}, readTS, afterTS)
 }
