@@ -1,6 +1,6 @@
 # Ordering schema changes against writes
 
-> This entry describes the unreleased commit `4dbd9b3`, not the product.
+> This entry describes the unreleased commit `4dbd9b3`. Its lock is still in use, but [table locks](table-locks.md) has the present rule for when it is taken and who waits.
 
 ## Problem
 

@@ -7,4 +7,5 @@ Status: fixed
 - **Cause:** The fix of K315 requires that all queries saw one state, and tried only the state of the first query.
 - **Fix:** It also tries the state of the changed table's first query. The tables that were queried earlier must be unwritten until then.
 - **Cost:** A commit whose first check fails scans those tables' recent keys.
+- **Superseded:** [Table locks](../table-locks.md) have replaced this fix.
 - **Test:** `TestBackfillAfterAQueryOfAnIdleTableCommits` in `internal/gateway`

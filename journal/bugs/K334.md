@@ -7,4 +7,5 @@ Status: fixed
 - **Cause:** Since the fix of K315, any write of the small table would fail the commit, so the build locked all changed tables from its start.
 - **Fix:** That reason counts only if it holds for every table with a build.
 - **Cost:** A write of the small table during the build causes a rerun, or 40001.
+- **Superseded:** [Table locks](../table-locks.md) have replaced this fix.
 - **Test:** `TestUpdateOfAnotherChangedTableBlocksNoWriterOfABuild` in `internal/gateway`

@@ -1,0 +1,38 @@
+# Table locks from the statement to the commit
+
+## Problem
+
+Release 0.2.2 locked a changed table only in the commit. A writer could therefore commit in the middle of a migration, and the commit searched for a serial order
+that explained the result. Four rounds of fixes left lost writes (K332, K337), migrations that failed in every attempt (K336), and a table of conflicts from which no user could predict a result.
+The commit also found the writers in flight by their locks in the table, so it needed all of its regions (K147), and missed a writer that had none there.
+
+## The rule
+
+A schema change locks its table from its statement to its commit. A writer commits only if every table that it has used is unlocked and unchanged.
+The argument is in `internal/sql/tablelock/doc.go`. Only the chosen options were built; the others were rejected by a counterexample.
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| When has the last writer committed that missed the lock? | No region has a lock older than the watermark's raise, or 2 s have passed, which each commit's `max_commit_ts` makes a bound | All gateways report no commit in flight. A restarted gateway reports none while its predecessor's commit is still in a leader's queue, and meta's list omits a replaced gateway that still runs. |
+| A commit that exceeds its bound | The region answers `PENDING`, and the gateway repeats its check | A rollback: 40001 for each commit that spans a failover |
+| Open writers | An intent stops new ones, and the change waits 1 s for the others, by asking the gateways | No wait: each payment in flight is rerun or fails. No limit: one idle client stops all payments, and a cycle needs a detector. |
+| Open readers | Not awaited. Their later write fails only if the data that they read has been replaced. | Awaiting them: a reader that starts a millisecond later is in the same position, because readers never wait |
+| A payment holds `accounts` and waits for `entries`; the migration holds `entries` and alters `accounts` | The payment does not count for the drain, keeps its row locks, and is rerun afterwards | PostgreSQL's deadlock, which every busy payment would form. Releasing the row locks: the next payment changes the balance, so the rerun differs from what the client has seen. |
+| The migration writes a row that a waiting payment has locked | A holder locks each table that it writes, and ignores row locks | A deadlock search across both kinds of lock |
+| A copy before the lock | 40001 if the source was written in between | PostgreSQL's result, which loses that write |
+
+The lock on the holder's key keeps migrations serial, as the catalog's version key already did.
+
+## What went wrong
+
+- With a fixed drain of 1 s, a statement that takes longer starved beside repeated changes. Each failure now doubles its time, which replaced the reservation of lock keys.
+- Checking every table that was read before the lock failed `SELECT count(*) FROM busy; DROP TABLE idle` in each attempt. Checking only the replaced table
+  lost the payment in "build new balances from the entries, then swap". The wider check now applies only if the migration fills the table that ends up with the name.
+- An index that is built online takes the lock for both of its commits. Otherwise each fails the payments in flight.
+
+## Cost
+
+- Writers wait for a whole backfill, and for an index build that shares a transaction with anything else. Release 0.2.2 let them go on, with catch-up rounds.
+- An idle transaction with DDL blocks the writers of its tables, and every other schema change.
+- A lock takes two prewrites, a call to the gateways, a raise of the watermark, and a look-up of locks in every region. A payment sends no new message.
+- A unique index inside a transaction block is built twice. It was refused before.
