@@ -64,9 +64,6 @@ func (t *Tracker) answerCall(call *protocol.GatewayCall) *protocol.GatewayAnswer
 	if call.ListsSessions {
 		answer.Sessions = t.describeSessions()
 	}
-	if call.SyncMarkNodeId != 0 {
-		answer.SyncMarks = t.config.Meta.ListSyncMarks(call.SyncMarkNodeId)
-	}
 	if call.Drain != nil {
 		answer.DrainTimeoutMs = uint64(t.config.GetDrainTimeout(call.Drain).Milliseconds())
 	}
