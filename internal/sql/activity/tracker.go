@@ -29,6 +29,8 @@ type Config struct {
 	Meta *metaclient.Client
 	// Node describes this gateway, which has joined the cluster.
 	Node *protocol.Node
+	// GetDrainTimeout answers the drain of a protocol.GatewayCall, without a request.
+	GetDrainTimeout func(*protocol.TableDrain) time.Duration
 	// SlowQueryThreshold is the duration from which a statement is logged, or 0 for no log.
 	SlowQueryThreshold time.Duration
 	Logger             *slog.Logger
