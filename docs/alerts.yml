@@ -13,7 +13,7 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: No meta node leads, so no transaction can start. Bring back a majority of the meta nodes.
+          summary: No meta node leads a majority, so no transaction can start. Bring back a majority of the meta nodes.
       - alert: TesselNodesDown
         expr: sum by (role) (tessel_cluster_nodes{state="down"}) > 0
         for: 2m

@@ -53,7 +53,7 @@ func (c monitoredCluster) openConsole(t *testing.T) page {
 	t.Cleanup(closeTab)
 	opened := page{t, ctx}
 	require.NoError(t, chromedp.Do(ctx, chromedp.Navigate(consoleURL)))
-	opened.waitForText("#totals", "6 / 6")
+	opened.waitForText("#totals", fmt.Sprintf("%[1]d / %[1]d", len(c.Nodes)))
 	return opened
 }
 

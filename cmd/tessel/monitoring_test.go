@@ -4,9 +4,12 @@ package main
 
 import (
 	"context"
+	"slices"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -21,23 +24,28 @@ const (
 	quotedTable  = `"` + markupTable + `"`
 )
 
-// monitoredCluster has two gateways, one meta node and three stores, and the table markupTable.
+// monitoredCluster has two gateways and three stores.
 type monitoredCluster struct {
 	*localcluster.Cluster
 	directory, startOutput string
 }
 
-// TestMonitoring needs .ci/install-monitoring. It watches one cluster through a browser and through Prometheus, while its nodes fail.
-func TestMonitoring(t *testing.T) {
-	t.Parallel()
+func startMonitoredCluster(t *testing.T, metaCount int) monitoredCluster {
 	c, options := monitoredCluster{directory: t.TempDir()}, localcluster.NewOptions()
 	require.NoError(t, options.ChooseFreePorts())
-	c.startOutput = requireSuccess(t, "cluster", "start", "--data-dir", c.directory, "--metas", "1", "--gateways", "2",
+	c.startOutput = requireSuccess(t, "cluster", "start", "--data-dir", c.directory, "--metas", strconv.Itoa(metaCount), "--gateways", "2",
 		"--memory-limit", "2GiB", "--allow-commit-faults", "--base-port", strconv.Itoa(options.BasePort))
 	t.Cleanup(func() { requireSuccess(t, "cluster", "stop", "--data-dir", c.directory) })
 	var err error
 	c.Cluster, err = localcluster.Open(c.directory)
 	require.NoError(t, err)
+	return c
+}
+
+// TestMonitoring needs .ci/install-monitoring. It watches one cluster through a browser and through Prometheus, while its nodes fail.
+func TestMonitoring(t *testing.T) {
+	t.Parallel()
+	c := startMonitoredCluster(t, 1)
 	c.runSQL(t, `CREATE TABLE `+quotedTable+` (name text PRIMARY KEY, "`+markupColumn+`" bigint); CREATE TABLE wide (id bigint PRIMARY KEY)`)
 	c.runSQL(t, `INSERT INTO `+quotedTable+` VALUES ('`+markupKey+`', 0)`)
 	require.Error(t, runSQL(t.Context(), c.GetSQLURLs()[1], "SELECT 1 / 0"))
@@ -66,6 +74,47 @@ func TestMonitoring(t *testing.T) {
 	require.NoError(t, meta.Kill())
 	page.waitForText("#warnings", "This page is out of date: the meta group has not answered")
 	prometheus.waitForAlerts(t, "TesselNoMetaLeader", "TesselNodeNotReady")
+}
+
+func TestMonitoringOfMetaLeaderWithoutMajority(t *testing.T) {
+	t.Parallel()
+	c := startMonitoredCluster(t, 3)
+	prometheus, page := c.startPrometheus(t), c.openConsole(t)
+	prometheus.waitForAlerts(t)
+	signalNodes := func(signal syscall.Signal, nodes []*localcluster.Node) {
+		for _, node := range nodes {
+			require.NoError(t, node.Signal(signal))
+		}
+	}
+	requireUnknownStatus := func() {
+		page.waitForText("#totals", "Live nodes\nunknown")
+		page.waitForText("#nodes", "Unknown.")
+		prometheus.waitForAlerts(t, "TesselNoMetaLeader", "TesselNodeNotReady")
+	}
+
+	leaderAndFollower, resumeTime := c.listMetaNodes(t)[:2], time.Now().Add(12*time.Second)
+	signalNodes(syscall.SIGSTOP, leaderAndFollower)
+	requireUnknownStatus()
+	time.Sleep(time.Until(resumeTime))
+	signalNodes(syscall.SIGCONT, leaderAndFollower)
+	page.waitForText("#totals", "8 / 8")
+	prometheus.waitForAlerts(t)
+	require.NotContains(t, readText(t, leaderAndFollower[0].GetLogPath()), "node has stopped sending heartbeats")
+
+	signalNodes(syscall.SIGKILL, c.listMetaNodes(t)[1:])
+	requireUnknownStatus()
+}
+
+// listMetaNodes returns the leader first.
+func (c monitoredCluster) listMetaNodes(t *testing.T) (nodes []*localcluster.Node) {
+	for _, node := range c.Nodes {
+		if strings.Contains(readHTTPBody(t, node.HTTPURL+"/metrics"), "\ntessel_meta_leader 1") {
+			nodes = slices.Insert(nodes, 0, node)
+		} else if node.Role == localcluster.RoleMeta {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
 }
 
 // runSQL uses the gateway whose console is not open.

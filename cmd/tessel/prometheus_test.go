@@ -23,8 +23,11 @@ const (
 	monitoringPagePath  = "../../docs/monitoring.md"
 )
 
-// prometheusServer is the address of a running Prometheus.
-type prometheusServer string
+// prometheusServer is a running Prometheus.
+type prometheusServer struct {
+	address     string
+	targetCount int
+}
 
 func readText(t *testing.T, path string) string {
 	content, err := os.ReadFile(path)
@@ -58,7 +61,7 @@ func (c monitoredCluster) startPrometheus(t *testing.T) prometheusServer {
 		"--config.file", configurationPath, "--storage.tsdb.path", t.TempDir(), "--web.listen-address", address)
 	require.NoError(t, command.Start())
 	t.Cleanup(func() { require.ErrorContains(t, command.Wait(), "killed") })
-	return prometheusServer(address)
+	return prometheusServer{address: address, targetCount: len(targets)}
 }
 
 // listLabelValues returns the sorted values of a label in the result of query.
@@ -68,7 +71,7 @@ func (p prometheusServer) listLabelValues(t require.TestingT, label, query strin
 			Result []struct{ Metric map[string]string }
 		}
 	}
-	require.NoError(t, json.Unmarshal([]byte(readHTTPBody(t, "http://"+string(p)+"/api/v1/query?query="+url.QueryEscape(query))), &response))
+	require.NoError(t, json.Unmarshal([]byte(readHTTPBody(t, "http://"+p.address+"/api/v1/query?query="+url.QueryEscape(query))), &response))
 	for _, series := range response.Data.Result {
 		values = append(values, series.Metric[label])
 	}
@@ -79,7 +82,7 @@ func (p prometheusServer) listLabelValues(t require.TestingT, label, query strin
 func (p prometheusServer) waitForAlerts(t *testing.T, expected ...string) {
 	t.Helper()
 	require.EventuallyWithT(t, func(t *assert.CollectT) {
-		require.Len(t, p.listLabelValues(t, "instance", "up"), 6)
+		require.Len(t, p.listLabelValues(t, "instance", "up"), p.targetCount)
 		alerts := p.listLabelValues(t, "alertname", `ALERTS{alertname!~".*Slow|TesselDiskFilling|TesselMemoryAboveLimit"}`)
 		require.ElementsMatch(t, expected, alerts)
 	}, processTimeout, 4*processPollInterval)

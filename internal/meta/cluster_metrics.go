@@ -12,7 +12,7 @@ import (
 )
 
 var (
-	isLeaderMetric = prometheus.NewDesc("tessel_meta_leader", "1 on the meta leader, which alone has the metrics tessel_cluster_*.", nil, nil)
+	isLeaderMetric = prometheus.NewDesc("tessel_meta_leader", "1 on a meta leader that a majority confirms. Only that node has the metrics tessel_cluster_*.", nil, nil)
 	nodesMetric    = prometheus.NewDesc("tessel_cluster_nodes", "Nodes by their state in tessel.nodes.", []string{"role", "state"}, nil)
 	regionsMetric  = prometheus.NewDesc("tessel_cluster_regions",
 		"Regions by their live voters: healthy, under_replicated (fewer than three) or unavailable (no majority).", []string{"state"}, nil)
@@ -42,7 +42,7 @@ func (s metricSink) addGauge(description *prometheus.Desc, value float64, labels
 
 func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
 	sink, l := metricSink(metrics), c.service.serving.Load()
-	if l == nil {
+	if l == nil || l.confirmStatus(l.ctx) != nil {
 		sink.addGauge(isLeaderMetric, 0)
 		return
 	}

@@ -115,6 +115,7 @@ func (l *leader) reserveTimestamps() error {
 	})
 	if err == nil {
 		l.oracle.raiseLimit(limit)
+		l.liveness.clock.recordCommit()
 	}
 	return err
 }

@@ -33,8 +33,10 @@ const (
 )
 
 type heartbeat struct {
-	time  time.Time
-	usage *protocol.NodeUsage
+	time time.Time
+	// servedDuration is the reading of livenessTracker.clock at time.
+	servedDuration time.Duration
+	usage          *protocol.NodeUsage
 	// activity is the last sample of a store, which an earlier heartbeat may have carried.
 	activity *protocol.StoreActivity
 	// lag is what another store has last reported of this one, at lagTime, since this heartbeat.
@@ -45,6 +47,7 @@ type heartbeat struct {
 // livenessTracker holds the last heartbeat of each node in this term.
 type livenessTracker struct {
 	startTime time.Time
+	clock     commitClock
 	// inheritedSilences has the silences of the earlier terms. It is immutable.
 	inheritedSilences map[protocol.NodeID]time.Duration
 
@@ -61,7 +64,8 @@ func (t *livenessTracker) record(id protocol.NodeID, usage *protocol.NodeUsage, 
 		busySeconds := max(usage.CpuSeconds-previous.usage.CpuSeconds, 0) + previous.usage.BusyCoreCount*cpuSmoothingTime.Seconds()
 		usage.BusyCoreCount = busySeconds / (now.Sub(previous.time) + cpuSmoothingTime).Seconds()
 	}
-	t.heartbeats[id] = heartbeat{time: now, usage: usage, activity: cmp.Or(activity, previous.activity)}
+	servedDuration, _ := t.clock.read()
+	t.heartbeats[id] = heartbeat{time: now, servedDuration: servedDuration, usage: usage, activity: cmp.Or(activity, previous.activity)}
 	for _, lag := range activity.GetFollowerLags() {
 		if follower, isKnown := t.heartbeats[protocol.NodeID(lag.NodeId)]; isKnown {
 			follower.lag, follower.lagTime = lag, now
@@ -77,7 +81,7 @@ func (t *livenessTracker) findLast(id protocol.NodeID) heartbeat {
 	if last, ok := t.heartbeats[id]; ok {
 		return last
 	}
-	return heartbeat{time: t.startTime.Add(-t.inheritedSilences[id]), usage: &protocol.NodeUsage{}}
+	return heartbeat{servedDuration: -t.inheritedSilences[id], usage: &protocol.NodeUsage{}}
 }
 
 func (l *leader) recordHeartbeat(ctx context.Context, request *protocol.HeartbeatRequest) (*protocol.HeartbeatResponse, error) {
@@ -221,17 +225,18 @@ func (l *leader) updateNodes(update *protocol.UpdateNodesCommand) error {
 func (l *leader) findExpiredNodes(counts *storeCounts) *protocol.UpdateNodesCommand {
 	update := &protocol.UpdateNodesCommand{Copysets: map[uint64]uint32{}}
 	now, previousCount := time.Now(), counts.liveCount
+	servedDuration, _ := l.liveness.clock.read()
 	counts.liveCount, counts.unassignedCount = 0, 0
 	livenessTimeout := 2*membership.GetHeartbeatInterval(l.state.storesByVersion.Len()) + livenessMargin
 	for id, record := range l.state.nodes {
-		node, silence := record.Node, now.Sub(l.liveness.findLast(id).time)
+		node, silence := record.Node, servedDuration-l.liveness.findLast(id).servedDuration
 		downTime := l.config.StoreDownTime
 		if node.Role == protocol.NodeRole_NODE_ROLE_GATEWAY {
 			downTime = gatewayLeaseDuration
 		}
 		// Otherwise frequent changes of leader would prevent all repairs.
 		if silence > livenessTimeout && record.SilenceTimestamp != 0 && protocol.Timestamp(record.SilenceTimestamp) <= l.inheritedLimit {
-			silence = max(silence, now.Sub(l.liveness.startTime)+livenessTimeout+l.inheritedLimit.Sub(protocol.Timestamp(record.SilenceTimestamp)))
+			silence = max(silence, servedDuration+livenessTimeout+l.inheritedLimit.Sub(protocol.Timestamp(record.SilenceTimestamp)))
 		}
 		switch {
 		case node.IsLive && silence > livenessTimeout:

@@ -1,6 +1,6 @@
 import { createElement, setContent } from "./elements.js";
 import { renderHeatMap } from "./heat_map.js";
-import { describeMatches, renderChanges, renderLags, renderLocks, renderNodes, renderStatements, renderTotals } from "./panels.js";
+import { describeMatches, renderChanges, renderLags, renderLocks, renderNodes, renderStatements, renderTotals, renderUnknownStatus } from "./panels.js";
 
 const refreshMilliseconds = 2000;
 const timeoutMilliseconds = 10000;
@@ -47,7 +47,8 @@ async function refreshPage() {
   if (requestNumber !== lastRequestNumber) return;
   scheduleRefresh();
   if (result instanceof Error) {
-    renderWarnings([`This page is out of date: ${result.message}`], true);
+    renderWarnings([`The state of the cluster is unknown. This page is out of date: ${result.message}`], true);
+    renderUnknownStatus();
   } else {
     renderOverview(result);
   }

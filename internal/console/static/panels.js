@@ -28,6 +28,13 @@ export function renderTotals(overview) {
     createElement("div", {}, createElement("dt", {}, name), createElement("dd", { className }, value))));
 }
 
+// renderUnknownStatus replaces what could be mistaken for the present health of the cluster.
+export function renderUnknownStatus() {
+  for (const value of document.querySelectorAll("#totals dd")) Object.assign(value, { className: "bad", textContent: "unknown" });
+  setContent("node-count");
+  renderTable("nodes", [], "Unknown.", []);
+}
+
 export function renderChanges({ changes, changeCounts }) {
   setContent("change-counts", ["split", "merge", "move"].map((kind) => formatCount(changeCounts[kind], kind)).join(", "));
   renderTable("changes", changes, "No recent changes.", [
