@@ -64,6 +64,9 @@ func (t *Tracker) answerCall(call *protocol.GatewayCall) *protocol.GatewayAnswer
 	if call.ListsSessions {
 		answer.Sessions = t.describeSessions()
 	}
+	if call.Drain != nil {
+		answer.DrainTimeoutMs = uint64(t.config.GetDrainTimeout(call.Drain).Milliseconds())
+	}
 	if call.ListsStatements {
 		answer.Statements, answer.WindowSeconds = t.statements.summarize()
 	}
