@@ -98,7 +98,7 @@ func (b *binder) bindRangeVar(outer *scope, name *pg.RangeVar) source {
 	if found.ViewQuery != "" {
 		return b.recordOrigins(found, b.newSource(b.bindView(found), rangeEntry{schemaName: found.Schema, name: found.Name}, name.Alias))
 	}
-	return b.bindTable(found, name.Alias)
+	return b.bindNamedTable(found, name)
 }
 
 func (b *binder) lookupRelation(name *pg.RangeVar, required privilege.Set) *Relation {

@@ -60,7 +60,9 @@ func (s *selection) mapExpressions(rewrite logical.Rewriter) {
 
 // bindSelect binds a query that is not the statement itself.
 func (b *binder) bindSelect(outer *scope, statement *pg.SelectStmt) relation {
-	rejectIf(len(statement.LockingClause) > 0, "FOR UPDATE or FOR SHARE in a subquery")
+	if len(statement.LockingClause) > 0 {
+		return b.bindLockingSubquery(outer, statement)
+	}
 	query, _ := b.bindQuery(outer, statement)
 	return query
 }
@@ -355,9 +357,6 @@ func (b *binder) addLimit(outer *scope, input *logical.Node, statement *pg.Selec
 	}).(logical.Limit)
 	if statement.LimitOption == pg.LimitOption_LIMIT_OPTION_WITH_TIES {
 		input, limit.Count = b.keepTies(input, limit, sortKeys), nil
-	}
-	if len(statement.LockingClause) > 0 && limit.Offset != nil {
-		limit = b.keepSkippedRows(limit)
 	}
 	if counts.Size > 1 {
 		return logical.NewJoin(plan.InnerJoin, counts, logical.New(limit, nil, input))

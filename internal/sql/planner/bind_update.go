@@ -6,6 +6,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tessel/internal/expr"
+	"tessel/internal/plan"
 	"tessel/internal/schema"
 	"tessel/internal/sql/planner/logical"
 	"tessel/internal/sql/privilege"
@@ -57,24 +58,29 @@ func (b *binder) bindModification(statement modification) boundStatement {
 	if len(statement.from) > 0 {
 		result.root = logical.New(logical.Distinct{Keys: target.node.ListKeyColumns()}, nil, result.root)
 	}
+	// Rows are locked in the order of their keys, so two such statements cannot deadlock.
+	sortKeys := mapSlice(target.node.ListKeyColumns(), func(column *expr.Expr) plan.SortKey { return plan.SortKey{Expr: column} })
+	result.root, result.lockedTables = logical.New(logical.Sort{Keys: sortKeys}, nil, result.root), []*pg.RangeVar{statement.relation}
 	return result
 }
 
 // matchIncrements returns the value of PointWrite.Increments.
 func (b *binder) matchIncrements(write *Write) []Increment {
-	if write.Point.Filter != nil || write.Returning != nil {
+	if write.Returning != nil {
 		return nil
 	}
 	var increments []Increment
 	for i, ordinal := range write.AssignedColumns {
 		isConstrained := write.Table.IsKeyColumn(ordinal) ||
-			slices.ContainsFunc(write.Table.Indexes, func(index schema.Index) bool { return slices.Contains(index.Columns, ordinal) }) ||
-			slices.ContainsFunc(write.Checks, func(check Check) bool { return logical.CollectColumns(check.Condition).Contains(ordinal) })
+			slices.ContainsFunc(write.Table.Indexes, func(index schema.Index) bool { return slices.Contains(index.Columns, ordinal) })
 		increment, matches := b.matchIncrement(ordinal, write.Table.Columns[ordinal].Type, write.Point.Values[i])
 		if isConstrained || !matches {
 			return nil
 		}
 		increments = append(increments, increment)
+	}
+	if !matchGuards(write, increments) {
+		return nil
 	}
 	return increments
 }
@@ -99,7 +105,7 @@ func (b *binder) matchIncrement(ordinal int, columnType types.Type, value *expr.
 	if !isExact || column.Kind != expr.KindColumn || column.Index != ordinal || !delta.IsRowIndependent() {
 		return Increment{}, false
 	}
-	return Increment{ordinal, must(b.resolver.Coerce(delta, deltaType, expr.Implicit)), value.Function.Name == "-"}, true
+	return Increment{Column: ordinal, Delta: must(b.resolver.Coerce(delta, deltaType, expr.Implicit)), IsSubtraction: value.Function.Name == "-"}, true
 }
 
 // returnsColumn reports whether the RETURNING list of w uses a column of the row.

@@ -25,7 +25,7 @@ func (b *binder) bindWriteTarget(name *pg.RangeVar, required privilege.Set) writ
 	if found.Table == nil {
 		fail(sqlerror.InsufficientPrivilege, "system table %q is read-only", found.Name)
 	}
-	return writeTarget{b.bindTable(found, name.Alias), found}
+	return writeTarget{b.bindNamedTable(found, name), found}
 }
 
 // toRowExpression rewrites e, which may be nil, to an expression over a row with the given columns.

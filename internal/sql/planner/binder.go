@@ -24,6 +24,7 @@ const maxRelationCount = 2_000
 // plan. Its methods report an invalid statement by panicking with a bindFailure,
 // which runBinder converts to an error.
 type binder struct {
+	planOptions
 	catalog  Catalog
 	resolver *expr.Resolver
 	columns  *logical.ColumnAllocator
@@ -47,16 +48,16 @@ type binder struct {
 	usesAllColumns                                 bool
 	// origins has the columns of tables and views, by the index of their expression.
 	origins map[int]Origin
-	// lockedOffset is the OFFSET of a SELECT ... FOR UPDATE, or nil.
-	lockedOffset *expr.Expr
+	// lockingSubqueries holds the subqueries with a locking clause.
+	lockingSubqueries []*pg.SelectStmt
 	// expandingViews holds the views whose definitions are being bound, outermost first.
 	expandingViews []*Relation
-	// hidesRows is set once a view that may discard rows has been bound. With addsBarriers, a barrier covers each.
-	hidesRows, addsBarriers bool
-	expansionSize           int
-	relationCount           int
-	volatileCallCount       int
-	subscriptDepth          int
+	// hidesRows is set once a view that may discard rows has been bound.
+	hidesRows         bool
+	expansionSize     int
+	relationCount     int
+	volatileCallCount int
+	subscriptDepth    int
 }
 
 type bindFailure struct{ err error }

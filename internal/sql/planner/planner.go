@@ -13,8 +13,6 @@
 package planner
 
 import (
-	"slices"
-
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tessel/internal/expr"
@@ -22,31 +20,44 @@ import (
 	"tessel/internal/sql/parser"
 	"tessel/internal/sql/planner/logical"
 	"tessel/internal/sql/planner/optimizer"
-	"tessel/internal/sqlerror"
 	"tessel/internal/types"
 )
 
 // Plan plans a SELECT, INSERT, UPDATE or DELETE. parameterTypes holds the types
 // that the client declared; the missing and unknown ones are inferred.
 func Plan(catalog Catalog, statement parser.Statement, parameterTypes []types.Type) (*Statement, error) {
-	return planStatement(catalog, statement, parameterTypes, false)
+	return planStatement(catalog, statement, parameterTypes, planOptions{})
 }
 
-func planStatement(catalog Catalog, statement parser.Statement, parameterTypes []types.Type, addsBarriers bool) (*Statement, error) {
+type planOptions struct {
+	// addsBarriers covers each view that may discard rows with a barrier.
+	addsBarriers bool
+	// recheckedTables holds the table references that read the virtual tables of RecheckSchema instead.
+	recheckedTables []*pg.RangeVar
+	// hasCandidateLimit is set if the LIMIT of a locking SELECT has been replaced with a parameter.
+	hasCandidateLimit bool
+}
+
+func planStatement(catalog Catalog, statement parser.Statement, parameterTypes []types.Type, options planOptions) (*Statement, error) {
 	return runBinder(catalog, statement.Source, parameterTypes, func(b *binder) *Statement {
-		b.addsBarriers = addsBarriers
+		b.planOptions = options
 		bound := b.bindStatement(statement.Node)
 		bound.ParameterTypes, bound.Dependencies, bound.Accesses = b.getParameterTypes(), b.dependencies, b.accesses
 		bound.ChangesSettings, bound.UsesAllColumns = b.changesSettings, b.usesAllColumns
+		if bound.Limit != nil {
+			return b.planCandidates(statement, &bound.Statement)
+		}
+		b.planLocks(statement, &bound)
 		if bound.root != nil {
 			root, outputs := b.project(bound.root, bound.outputs)
 			bound.Query = optimizer.Optimize(logical.Query{
 				Root: root, Outputs: outputs, InitPlans: b.initPlans, Columns: b.columns, ParameterCount: len(bound.ParameterTypes),
-				FinalExpressions: bound.Write.ListFinalExpressions(), HasBarrier: addsBarriers, ChangesSettings: b.changesSettings,
+				FinalExpressions: bound.Write.ListFinalExpressions(), HasBarrier: options.addsBarriers, ChangesSettings: b.changesSettings,
 			})
 		}
-		if b.hidesRows && !addsBarriers {
-			bound.Restricted = must(planStatement(catalog, statement, parameterTypes, true))
+		if b.hidesRows && !options.addsBarriers {
+			options.addsBarriers = true
+			bound.Restricted = must(planStatement(catalog, statement, parameterTypes, options))
 		}
 		return &bound.Statement
 	})
@@ -93,6 +104,8 @@ type boundStatement struct {
 	// root is nil if the statement needs no query. outputs are expressions over it.
 	root    *logical.Node
 	outputs []*expr.Expr
+	// lockedTables holds the references whose rows the session locks after the query has yielded them.
+	lockedTables []*pg.RangeVar
 }
 
 func (b *binder) bindStatement(node *pg.Node) boundStatement {
@@ -118,17 +131,7 @@ func (b *binder) bindSelectStatement(statement *pg.SelectStmt) boundStatement {
 	query, state := b.bindQuery(nil, statement)
 	result := boundStatement{root: query.node, outputs: mapSlice(listValues(query.columns), b.resolveOutput)}
 	result.Columns = b.describeColumns(query.columns, result.outputs)
-	result.IsLimited = statement.LimitCount != nil
-	for _, entry := range listLockedEntries(statement, state) {
-		lock := Lock{Table: entry.table}
-		for _, ordinal := range entry.table.PrimaryKey {
-			lock.KeyColumns, result.outputs = append(lock.KeyColumns, len(result.outputs)), append(result.outputs, entry.columns[ordinal].value)
-		}
-		result.Locks = append(result.Locks, lock)
-	}
-	if b.lockedOffset != nil {
-		result.OffsetColumn, result.outputs = new(len(result.outputs)), append(result.outputs, b.lockedOffset)
-	}
+	b.bindLocks(statement, state, &result)
 	return result
 }
 
@@ -144,33 +147,4 @@ func (b *binder) describeColumns(columns []namedValue, values []*expr.Expr) []Co
 		described[i] = Column{column.name, values[i].Type.WithoutPadding(), b.getOrigin(column.value), b.resolveUnknown(column.value).Type}
 	}
 	return described
-}
-
-// listLockedEntries returns the FROM items whose rows statement locks. Every lock
-// strength, FOR SHARE included, takes the same exclusive lock.
-func listLockedEntries(statement *pg.SelectStmt, state *queryState) (entries []*rangeEntry) {
-	for _, node := range statement.LockingClause {
-		locking := node.GetLockingClause()
-		rejectIf(locking.WaitPolicy != pg.LockWaitPolicy_LockWaitBlock, "NOWAIT or SKIP LOCKED")
-		rejectIf(state == nil || state.isGrouped || len(state.windows) > 0 || len(state.setFunctions) > 0 || len(statement.DistinctClause) > 0,
-			"FOR UPDATE with a set operation, VALUES, DISTINCT, grouping, or a window or set-returning function")
-		locked := state.from.entries
-		if len(locking.LockedRels) > 0 {
-			from := &scope{namespace: state.from.namespace}
-			locked = mapSlice(locking.LockedRels, func(name *pg.Node) *rangeEntry {
-				if name.GetRangeVar().Schemaname != "" {
-					fail(sqlerror.SyntaxError, "FOR UPDATE must specify unqualified relation names")
-				}
-				return from.resolveEntry([]string{name.GetRangeVar().Relname})
-			})
-		}
-		for _, entry := range locked {
-			rejectIf(entry.table == nil, "FOR UPDATE on a FROM item that is not a stored table")
-			rejectIf(entry.isNullable, "FOR UPDATE on the nullable side of an outer join")
-			if !slices.Contains(entries, entry) {
-				entries = append(entries, entry)
-			}
-		}
-	}
-	return entries
 }

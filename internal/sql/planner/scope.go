@@ -29,6 +29,8 @@ type rangeEntry struct {
 	columns          []namedValue
 	// table is set for a stored table. columns then has one element for each ordinal.
 	table *schema.Table
+	// reference is the name of that table in the statement.
+	reference *pg.RangeVar
 	// subquery is set for a subquery, a view, a WITH item or a function.
 	subquery *logical.Node
 	// newIndexIDs is Relation.NewIndexIDs.

@@ -33,25 +33,21 @@ type Statement struct {
 	Query *plan.Node
 	// Locks is set for SELECT ... FOR UPDATE.
 	Locks []Lock
-	// IsLimited is set for a SELECT with LIMIT.
-	IsLimited bool
-	// OffsetColumn is set for FOR UPDATE with OFFSET. That column of Query has the number of first rows that are locked but not returned.
-	OffsetColumn *int
+	// Limit is set if such a SELECT has LIMIT or OFFSET, which count only the rows that were locked and have passed
+	// their recheck. Query then takes one more parameter: the number of its rows to return, as a bigint.
+	Limit *RowLimit
+	// LockingSubqueries must run before Query, which reads the result of each as a virtual table of SubquerySchema.
+	LockingSubqueries []*Statement
 	// Write is nil for a SELECT.
 	Write *Write
+
+	recheck *recheckPlanner
 }
 
 // Access is a use of a relation.
 type Access struct {
 	Relation   *Relation
 	Privileges privilege.Set
-}
-
-// Lock names the rows of one table that a SELECT ... FOR UPDATE locks.
-type Lock struct {
-	Table *schema.Table
-	// KeyColumns holds the indexes of the primary key in a row of Statement.Query.
-	KeyColumns []int
 }
 
 // WriteKind is the command of a Write.
@@ -111,7 +107,7 @@ type PointWrite struct {
 	Values []*expr.Expr
 	// Increments is set if the Update need not read the row: every assignment is
 	// c = c + value or c = c - value on an integer or numeric column that is in no
-	// key or index, and there is no Filter, RETURNING or CHECK on the column.
+	// key or index, there is no RETURNING, and the Guards stand for the Filter and the CHECKs.
 	Increments []Increment
 }
 
@@ -122,6 +118,7 @@ type Increment struct {
 	Delta *expr.Expr
 	// IsSubtraction is set for c = c - Delta.
 	IsSubtraction bool
+	Guards        []Guard
 }
 
 // OnConflict is the ON CONFLICT clause of an Insert.
