@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"tessel/internal/admission"
 	"tessel/internal/keys"
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
@@ -14,16 +15,6 @@ import (
 
 // readRows returns the stored rows of spans, which may overlap, in key order.
 func (t *Transaction) readRows(ctx context.Context, spans []keys.Span) ([]mvcc.Patch, error) {
-	return t.requestRows(ctx, spans, 0)
-}
-
-// requestRows is readRows with the changed_after_ts of protocol.RowsRequest.
-func (t *Transaction) requestRows(ctx context.Context, spans []keys.Span, changedAfterTS protocol.Timestamp) ([]mvcc.Patch, error) {
-	return t.dispatchRowsRequests(ctx, spans, changedAfterTS, false)
-}
-
-// dispatchRowsRequests is requestRows with the lists_changes of protocol.RowsRequest.
-func (t *Transaction) dispatchRowsRequests(ctx context.Context, spans []keys.Span, changedAfterTS protocol.Timestamp, listsChanges bool) ([]mvcc.Patch, error) {
 	if t.isFinished {
 		return nil, ErrFinished
 	}
@@ -36,10 +27,7 @@ func (t *Transaction) dispatchRowsRequests(ctx context.Context, spans []keys.Spa
 	var mutex sync.Mutex
 	var rows []mvcc.Patch
 	err := t.client.router.DispatchSpans(ctx, t.ReplicaRead, spans, func(ctx context.Context, batch routing.SpanBatch) ([]keys.Span, error) {
-		request := &protocol.RowsRequest{
-			ReadTs: uint64(t.GetStatementTS()), ReplicaRead: t.ReplicaRead, Spans: protocol.NewSpans(batch.Spans), ChangedAfterTs: uint64(changedAfterTS),
-			ListsChanges: listsChanges,
-		}
+		request := &protocol.RowsRequest{ReadTs: uint64(t.GetStatementTS()), ReplicaRead: t.ReplicaRead, Spans: protocol.NewSpans(batch.Spans)}
 		response, err := routing.Call(ctx, batch.Store, protocol.StoreReadRows, request)
 		if err != nil {
 			return nil, err
@@ -47,10 +35,8 @@ func (t *Transaction) dispatchRowsRequests(ctx context.Context, spans []keys.Spa
 		if response.GetIsTooOld() {
 			return nil, &SnapshotTooOldError{Timestamp: t.GetStatementTS()}
 		}
-		if t.ReadMemory != nil {
-			if err := t.ReadMemory.Add(int64(len(response.GetRows()))); err != nil {
-				return nil, err
-			}
+		if err := chargeRead(t.ReadMemory, len(response.GetRows())); err != nil {
+			return nil, err
 		}
 		list, err := mvcc.ParseMutationList(response.GetRows())
 		if err != nil {
@@ -75,4 +61,14 @@ func (c *Client) acceptRejection(rejection *protocol.ReadRejection) []keys.Span 
 	}
 	c.router.UpdateRoutes(rejection.GetRoutes())
 	return protocol.KeySpans(rejection.GetSpans())
+}
+
+// chargeRead adds the size of a response to memory, which may be nil.
+func chargeRead(memory *admission.MemoryAccount, sizeBytes int) error {
+	if memory != nil {
+		if err := memory.Add(int64(sizeBytes)); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -2,7 +2,6 @@ package txn
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 	"time"
 	"unsafe"
@@ -14,7 +13,7 @@ import (
 	"tessel/internal/protocol"
 )
 
-// Transaction reads a snapshot plus its own writes. Its reads may run concurrently with each other,
+// Transaction reads one snapshot at a time, plus its own writes. Its reads may run concurrently with each other,
 // but with no other method. It holds back garbage collection until Commit or Close.
 type Transaction struct {
 	// ReplicaRead selects the replicas that serve Get, BatchGet and Scan.
@@ -26,26 +25,31 @@ type Transaction struct {
 	client *Client
 	hold   metaclient.Hold
 	buffer writeBuffer
-	// reservation is nil if reservedSpans is empty.
-	reservation *spanReservation
 	// statementTS is the timestamp of the reads once AdvanceSnapshot has moved it above startTS.
 	statementTS protocol.Timestamp
-	// writeCheck is nil unless the snapshot may be newer than the writes.
-	writeCheck *writeCheck
-	// checkedTimestamps is that of writeCheck. It is nil before AdvanceSnapshot.
-	checkedTimestamps *sync.Map
-	// usedStorageIDs is from SetUsedTables, and sorted.
-	usedStorageIDs []keys.TableID
-	// hasLostReads is set by ForbidNewRows.
-	hasLostReads bool
 	// hasRead is set once the transaction's effects or its client may depend on its snapshot.
 	hasRead    atomic.Bool
 	isFinished bool
+	// hasWaitedForLock makes the commit urgent: others probably queue for the same row, and would all wait for the slowest member of its batch.
+	hasWaitedForLock bool
 	// AfterPrewrite, if not nil, runs once all locks are in place, before the commit timestamp is
 	// requested. An error rolls the transaction back. Such a transaction never joins a commit group.
 	AfterPrewrite func(context.Context) error
 	// HasLowestKeyAsPrimary keeps the outcome in the region of the lowest written key, whose readers then depend on no other.
 	HasLowestKeyAsPrimary bool
+
+	// LocksRows is set by a caller that updates rows only under row locks, and calls LockIncrementedRows
+	// before each read that an increment must precede. Other reads then keep no increment from commuting.
+	LocksRows bool
+	// FailsOnRowLock makes Commit return a *ConflictError instead of waiting for the row lock of a key that it writes.
+	FailsOnRowLock bool
+	// LockTimeout, unless 0, bounds each wait for a row lock.
+	LockTimeout time.Duration
+	// CheckLockTS, if not nil, runs before locked rows are read at lockTS, above the snapshot. Its error fails LockRows.
+	CheckLockTS func(ctx context.Context, lockTS protocol.Timestamp) error
+	// locks is nil until the first row lock. lockTS is 0 until a lock has needed a timestamp after the snapshot's.
+	locks  *rowLockSet
+	lockTS protocol.Timestamp
 }
 
 // attempt describes one attempt to commit.
@@ -57,14 +61,7 @@ type attempt struct {
 	startTime time.Time
 	// abortedStartTimestamps has the latest earlier attempts that can never commit. It is replaced, never modified.
 	abortedStartTimestamps []uint64
-	// laterSnapshots has the timestamps of AdvanceSnapshot, in ascending order. A key's last entry in laterWrites counts.
-	laterSnapshots []protocol.Timestamp
-	laterWrites    []laterWrite
-	// reads is nil without TrackReads. Frozen views share it.
-	reads *readSet
-	// reservedSpans holds the keys that the attempt has reserved.
-	reservedSpans keys.SpanSet
-	CommitFault   CommitFault
+	CommitFault            CommitFault
 }
 
 // Row is a key and its value.
@@ -73,31 +70,25 @@ type Row struct {
 	Value []byte
 }
 
-// ReadTS returns the timestamp of the transaction's first snapshot. Its writes conflict with every later commit.
+// ReadTS returns the timestamp of the transaction's first snapshot.
 func (t *Transaction) ReadTS() protocol.Timestamp { return t.startTS }
 
 // GetStatementTS returns the timestamp at which the transaction reads now.
 func (t *Transaction) GetStatementTS() protocol.Timestamp { return max(t.startTS, t.statementTS) }
 
 // AdvanceSnapshot makes later reads see the commits up to readTS, which must not be above the oracle's last timestamp.
+// It requires LocksRows. Frozen views keep their snapshots.
 func (t *Transaction) AdvanceSnapshot(readTS protocol.Timestamp) {
-	if readTS <= t.GetStatementTS() {
-		return
-	}
-	t.statementTS, t.laterSnapshots, t.writeCheck, t.usedStorageIDs = readTS, append(t.laterSnapshots, readTS), nil, nil
-	if t.checkedTimestamps == nil {
-		t.checkedTimestamps = &sync.Map{}
-	}
-	if t.HasWrites() {
-		t.writeCheck = &writeCheck{view: t, writer: &t.attempt, checkedTimestamps: t.checkedTimestamps}
-	}
+	t.statementTS = max(t.statementTS, readTS)
 }
 
 // IsReadOnly reports whether the transaction is from BeginAt.
 func (t *Transaction) IsReadOnly() bool { return t.priority == 0 }
 
 // HasWrites reports whether Commit has anything to write.
-func (t *Transaction) HasWrites() bool { return t.buffer.sizeBytes > 0 }
+func (t *Transaction) HasWrites() bool {
+	return t.buffer.sizeBytes > 0 || (t.locks != nil && t.locks.sharedCount > 0)
+}
 
 // HasWritten reports whether Commit has a write of key.
 func (t *Transaction) HasWritten(key keys.Key) bool {
@@ -108,21 +99,25 @@ func (t *Transaction) HasWritten(key keys.Key) bool {
 // GetWriteBytes returns the size of the buffered writes.
 func (t *Transaction) GetWriteBytes() int { return t.buffer.sizeBytes }
 
-// EstimateMemory returns the bytes that the buffered writes take until the commit has ended.
+// EstimateMemory returns the bytes that the buffered writes and the row locks will take during the commit.
 func (t *Transaction) EstimateMemory() int {
-	if t.buffer.mutations == nil {
-		return 0
-	}
 	// A mutation is in a node of the B-tree, which is about two thirds full, and in the commit's list.
 	const mutationBytes = 5 * int(unsafe.Sizeof(mvcc.Mutation{})) / 2
-	return t.buffer.sizeBytes + t.buffer.mutations.Len()*(mutationBytes-mvcc.Mutation{}.GetChargedSize())
+	sizeBytes := t.buffer.sizeBytes
+	if t.buffer.mutations != nil {
+		sizeBytes += t.buffer.mutations.Len() * (mutationBytes - mvcc.Mutation{}.GetChargedSize())
+	}
+	if t.locks != nil {
+		sizeBytes += t.locks.sizeBytes
+	}
+	return sizeBytes
 }
 
-// Close discards the buffered writes. It sends no message, and does nothing after Commit.
+// Close discards the buffered writes. It releases the row locks without waiting, and does nothing after Commit.
 func (t *Transaction) Close() {
+	t.locks.release()
 	t.hold.Release()
-	t.reservation.release()
-	t.buffer, t.reservation, t.isFinished = writeBuffer{}, nil, true
+	t.buffer, t.isFinished = writeBuffer{}, true
 }
 
 // Get returns the value of key, or nil if it has no row. The value of a row is never nil.
@@ -137,21 +132,6 @@ func (t *Transaction) Get(ctx context.Context, key keys.Key) ([]byte, error) {
 // BatchGet is Get for keys in any order, with one request per store. The caller must not modify the values.
 func (t *Transaction) BatchGet(ctx context.Context, rowKeys []keys.Key) ([][]byte, error) {
 	t.hasRead.Store(true)
-	if err := t.writeCheck.checkKeys(ctx, rowKeys); err != nil {
-		return nil, err
-	}
-	values, err := t.Peek(ctx, rowKeys)
-	for i, value := range values {
-		if value == nil && t.reads != nil {
-			t.RecordMissingRow(keys.DecodeTableID(rowKeys[i]))
-		}
-	}
-	return values, err
-}
-
-// Peek is BatchGet for a caller that uses the result only to report early an error that Commit would
-// report too, such as a duplicate key. It does not count as a read in the sense of Increment.
-func (t *Transaction) Peek(ctx context.Context, rowKeys []keys.Key) ([][]byte, error) {
 	var spans []keys.Span
 	for _, key := range rowKeys {
 		if mutation, isBuffered := t.buffer.get(key); !isBuffered || mutation.Kind == mvcc.KindIncrement {
@@ -159,9 +139,6 @@ func (t *Transaction) Peek(ctx context.Context, rowKeys []keys.Key) ([][]byte, e
 		}
 	}
 	rows, err := t.readRows(ctx, spans)
-	for i := 0; t.reads != nil && i < len(rows); i++ {
-		t.reads.addSpan(keys.PointSpan(rows[i].Key), t.GetStatementTS())
-	}
 	values := make([][]byte, len(rowKeys))
 	for i := 0; i < len(rowKeys) && err == nil; i++ {
 		switch mutation, isBuffered := t.buffer.get(rowKeys[i]); {
@@ -179,10 +156,10 @@ func (t *Transaction) Peek(ctx context.Context, rowKeys []keys.Key) ([][]byte, e
 	return values, nil
 }
 
-// PeekStored is Peek without the transaction's writes, at a readTS between its first snapshot and the oracle's last timestamp.
+// PeekStored is BatchGet without the transaction's writes, at a readTS between its first snapshot and the oracle's last timestamp.
 func (t *Transaction) PeekStored(ctx context.Context, rowKeys []keys.Key, readTS protocol.Timestamp) ([][]byte, error) {
 	reader := Transaction{ReadMemory: t.ReadMemory, client: t.client, attempt: attempt{startTS: readTS}}
-	return reader.Peek(ctx, rowKeys)
+	return reader.BatchGet(ctx, rowKeys)
 }
 
 // findValue returns the value of key in the sorted rows, or nil.
@@ -218,11 +195,7 @@ func (t *Transaction) GetPatches(ctx context.Context, spans ...keys.Span) ([]mvc
 	t.hasRead.Store(true)
 	var mutations []mvcc.Mutation
 	for _, span := range spans {
-		t.reads.addSpan(span, t.GetStatementTS())
 		mutations = append(mutations, t.buffer.listMutations(span)...)
-	}
-	if err := t.writeCheck.checkSpans(ctx, spans); err != nil {
-		return nil, err
 	}
 	if err := t.convertIncrements(ctx, mutations); err != nil {
 		return nil, err
@@ -240,7 +213,7 @@ func (t *Transaction) Put(key keys.Key, value []byte) error {
 }
 
 // Insert is Put for a key that must have no row. It returns a *DuplicateKeyError if the transaction has
-// written one. If another transaction has, Commit returns that error; a Peek before Insert finds it earlier.
+// written one. If another transaction has, Commit returns that error; a row lock before Insert finds it earlier.
 func (t *Transaction) Insert(key keys.Key, value []byte) error {
 	return t.write(mvcc.Mutation{Key: key, Value: value, Kind: mvcc.KindPut, MustNotExist: true})
 }
@@ -250,24 +223,21 @@ func (t *Transaction) Delete(key keys.Key) error {
 	return t.write(mvcc.Mutation{Key: key, Kind: mvcc.KindDelete})
 }
 
-// Lock makes the keys conflict like written ones, by writing each row, or its absence, back unchanged.
-func (t *Transaction) Lock(ctx context.Context, rowKeys []keys.Key) error {
-	values, err := t.BatchGet(ctx, rowKeys)
-	for i := 0; err == nil && i < len(rowKeys); i++ {
-		err = t.LockValue(rowKeys[i], values[i])
-	}
-	return err
+// MoveAway is Delete for a row that the caller writes under another key. It sets LockedRow.IsMoved for the key's next holder.
+func (t *Transaction) MoveAway(key keys.Key) error {
+	return t.write(mvcc.Mutation{Key: key, Value: []byte{1}, Kind: mvcc.KindDelete})
 }
 
-// LockValue is Lock for a key whose value, or nil, the caller has read.
-func (t *Transaction) LockValue(key keys.Key, value []byte) error {
-	switch mutation, isBuffered := t.buffer.get(key); {
-	case isBuffered && mutation.Kind != mvcc.KindIncrement:
-		return nil // The key conflicts already.
+// RewriteUnchanged writes back the value, or nil for no row, that the caller has read under an exclusive lock of key.
+// The loss of that lock then fails the commit of either this transaction or the next holder.
+func (t *Transaction) RewriteUnchanged(key keys.Key, value []byte) error {
+	switch {
+	case t.HasWritten(key):
+		return nil
 	case value == nil:
-		return t.bufferMutation(mvcc.Mutation{Key: key, Kind: mvcc.KindDelete, ChangeNumber: mutation.ChangeNumber})
+		return t.bufferMutation(mvcc.Mutation{Key: key, Kind: mvcc.KindDelete})
 	default:
-		return t.bufferMutation(mvcc.Mutation{Key: key, Value: value, Kind: mvcc.KindPut, ChangeNumber: mutation.ChangeNumber})
+		return t.bufferMutation(mvcc.Mutation{Key: key, Value: value, Kind: mvcc.KindPut})
 	}
 }
 
@@ -277,63 +247,72 @@ func (t *Transaction) write(mutation mvcc.Mutation) error {
 	return t.bufferMutation(mutation)
 }
 
-func (t *Transaction) bufferMutation(mutation mvcc.Mutation) error {
+func (t *Transaction) checkWritable() error {
 	switch {
 	case t.isFinished:
 		return ErrFinished
 	case t.IsReadOnly():
 		return ErrReadOnly
-	case len(t.laterSnapshots) == 0 || mutation.MustNotExist || t.hasLostReads:
-		return t.buffer.add(mutation)
+	default:
+		return nil
 	}
-	_, isRewrite := t.buffer.get(mutation.Key)
-	err := t.buffer.add(mutation)
-	if err == nil && !isRewrite {
-		buffered, _ := t.buffer.get(mutation.Key)
-		t.laterWrites = append(t.laterWrites, laterWrite{buffered.Key, t.statementTS})
-	}
-	return err
 }
 
-// Savepoint is a state of a transaction's writes.
+func (t *Transaction) bufferMutation(mutation mvcc.Mutation) error {
+	if err := t.checkWritable(); err != nil {
+		return err
+	}
+	if mutation.Kind != mvcc.KindIncrement {
+		mutation.ReadTS = t.chooseReadTS(mutation)
+	}
+	return t.buffer.add(mutation)
+}
+
+// chooseReadTS returns the ReadTS of a put or a deletion.
+func (t *Transaction) chooseReadTS(mutation mvcc.Mutation) protocol.Timestamp {
+	switch lock := t.locks.get(mutation.Key); {
+	case !t.LocksRows || keys.DecodeTableID(mutation.Key) < keys.FirstUserTableID:
+		return t.statementTS
+	case lock.readTS != 0 || (mutation.MustNotExist && !t.HasRead()):
+		return lock.readTS
+	default:
+		// The key is new, or an index entry that the lock of its row protects.
+		return t.GetLockTS()
+	}
+}
+
+// Savepoint is a state of a transaction's writes and row locks.
 type Savepoint struct {
-	buffer          writeBuffer
-	laterWriteCount int
+	buffer writeBuffer
+	locks  LockMark
 }
 
-// Savepoint returns the current state of the writes, in constant time.
-func (t *Transaction) Savepoint() Savepoint { return Savepoint{t.buffer.clone(), len(t.laterWrites)} }
+// Savepoint returns the current state, in constant time.
+func (t *Transaction) Savepoint() Savepoint { return Savepoint{t.buffer.clone(), t.MarkLocks()} }
 
-// HasChangedSince reports whether t has written key after view, a result of Freeze, even with an equal value. Locks do not count.
+// HasChangedSince reports whether t has written key after view, a result of Freeze, even with an equal value. RewriteUnchanged does not count.
 func (t *Transaction) HasChangedSince(view *Transaction, key keys.Key) bool {
 	mutation, _ := t.buffer.get(key)
 	return mutation.ChangeNumber > view.buffer.changeCount
 }
 
-// RollbackTo undoes the writes since savepoint, which stays valid. Later savepoints and results of Freeze do not.
+// RollbackTo undoes the writes and releases the row locks since savepoint, which stays valid. Later savepoints and results of Freeze do not.
 func (t *Transaction) RollbackTo(savepoint Savepoint) {
-	t.buffer, t.laterWrites = savepoint.buffer.clone(), t.laterWrites[:savepoint.laterWriteCount]
+	t.buffer = savepoint.buffer.clone()
+	t.locks.rollBack(int(savepoint.locks), nil)
 }
 
 // Freeze returns a read-only view of the current snapshot and the writes so far, in constant time. It may be
 // read concurrently with any method of t, until t finishes. It needs no Close, and counts as a read.
-// Its reads fail with a *ConflictError where the snapshot has a commit that contradicts the writes.
-func (t *Transaction) Freeze() *Transaction {
-	t.MarkRead()
-	view := &Transaction{ReplicaRead: t.ReplicaRead, client: t.client, attempt: attempt{startTS: t.GetStatementTS(), reads: t.reads}, buffer: t.buffer.clone()}
-	if t.HasWrites() && view.startTS > t.startTS {
-		view.writeCheck, view.usedStorageIDs = &writeCheck{view: view, writer: new(t.attempt), checkedTimestamps: t.checkedTimestamps}, t.usedStorageIDs
-	}
-	return view
-}
+func (t *Transaction) Freeze() *Transaction { return t.FreezeAt(Savepoint{buffer: t.buffer}) }
 
-// FreezeAt is Freeze with only the writes up to savepoint. Its reads report no conflict.
+// FreezeAt is Freeze with only the writes up to savepoint.
 func (t *Transaction) FreezeAt(savepoint Savepoint) *Transaction {
 	t.MarkRead()
 	return &Transaction{ReplicaRead: t.ReplicaRead, client: t.client, attempt: attempt{startTS: t.GetStatementTS()}, buffer: savepoint.buffer.clone()}
 }
 
-// MarkRead records that the caller depends on the snapshot, for example on a result of Peek.
+// MarkRead records that the caller depends on the snapshot.
 func (t *Transaction) MarkRead() { t.hasRead.Store(true) }
 
 // HasRead reports whether the transaction has read in the sense of Increment.

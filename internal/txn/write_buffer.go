@@ -32,6 +32,8 @@ type writeBuffer struct {
 	changeCount uint32
 	// allowsLargeRows lifts MaxRowBytes.
 	allowsLargeRows bool
+	// hasIncrements and hasUpdates tell whether an increment, and a put or deletion of a stored row, may be among mutations.
+	hasIncrements, hasUpdates bool
 }
 
 // AllowLargeRows lifts MaxRowBytes for a transaction without savepoints that copies stored rows, which increments may have grown.
@@ -41,7 +43,7 @@ func (b *writeBuffer) clone() writeBuffer {
 	if b.mutations == nil {
 		return writeBuffer{}
 	}
-	return writeBuffer{mutations: b.mutations.Copy(), sizeBytes: b.sizeBytes, changeCount: b.changeCount}
+	return writeBuffer{mutations: b.mutations.Copy(), sizeBytes: b.sizeBytes, changeCount: b.changeCount, hasIncrements: b.hasIncrements, hasUpdates: b.hasUpdates}
 }
 
 func (b *writeBuffer) get(key keys.Key) (mvcc.Mutation, bool) {
@@ -113,10 +115,14 @@ func (b *writeBuffer) add(mutation mvcc.Mutation) error {
 			return &DuplicateKeyError{Key: mutation.Key}
 		}
 		// Only the first write of a key says what the stores must hold.
-		mutation.MustNotExist = previous.MustNotExist
+		if mutation.MustNotExist = previous.MustNotExist; previous.Kind != mvcc.KindIncrement {
+			mutation.ReadTS = previous.ReadTS
+		}
 		b.mutations.SetHint(mutation, &b.hint)
 	}
 	b.sizeBytes = sizeBytes
+	b.hasIncrements = b.hasIncrements || mutation.Kind == mvcc.KindIncrement
+	b.hasUpdates = b.hasUpdates || (mutation.Kind != mvcc.KindIncrement && !mutation.MustNotExist)
 	return nil
 }
 

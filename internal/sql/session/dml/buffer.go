@@ -1,11 +1,15 @@
 // Package dml runs INSERT, UPDATE and DELETE plans into a transaction's write buffer,
 // and enforces NOT NULL, CHECK and uniqueness. It maintains secondary indexes.
 //
+// A statement locks each row that it changes and each unique key that it inserts or removes, and
+// computes its writes from the newest versions, which the locks return.
+//
 // A failed statement may leave some of its writes in the buffer. The session then
 // fails the transaction, which can only roll back, entirely or to a savepoint.
 package dml
 
 import (
+	"bytes"
 	"context"
 	"maps"
 	"slices"
@@ -16,22 +20,29 @@ import (
 	"tessel/internal/txn"
 )
 
-// Buffer is a transaction with the rows that were read ahead for its next statements.
+// Buffer is a transaction with the rows that were locked ahead for its next writes.
 type Buffer struct {
 	Transaction *txn.Transaction
-	// DefersChecks leaves the existence of inserted and incremented rows to the commit, which saves their reads.
+	// DefersChecks leaves the existence of inserted and incremented rows to the commit, which saves their locks.
 	// The session sets it when the client cannot see a statement's result before the commit.
 	DefersChecks bool
-	// HasUncheckedWrites is set once DefersChecks has saved a read, so a statement's result may be wrong.
+	// DefersConditions leaves guards to the commit, and with DefersChecks also ON CONFLICT DO NOTHING. The session
+	// sets it when the client cannot see any result of the transaction before the commit, so that a rerun is exact.
+	DefersConditions bool
+	// HasUncheckedWrites is set once a statement's result assumes what only the commit verifies.
 	HasUncheckedWrites bool
+	// RefusedKeys has the keys at which the commit of an earlier attempt has found a duplicate or a false guard. A statement
+	// checks them on its snapshot first, so that it can fail without a lock for which the key's other writers would wait.
+	RefusedKeys []keys.Key
+	// IsRepeatableRead makes a row that has changed since the snapshot a conflict, and forbids increments.
+	IsRepeatableRead bool
 	// entryReaders has, by ID, the building indexes whose stored entries are complete, but under another key prefix.
+	// No other transaction knows these indexes, so their entries need no locks.
 	entryReaders map[keys.TableID]ValueReader
-	// resources is nil if the writes are not charged.
+	// resources is nil if nothing is charged.
 	resources *Resources
-	// prefetched holds values by key, nil for an absent row. A write removes its key.
-	prefetched map[string][]byte
-	// hasUncheckedKeys is set if prefetched has keys that have not passed txn.Transaction.CheckKeys.
-	hasUncheckedKeys bool
+	// lockedAhead holds rows under exclusive locks by key. A write removes its key.
+	lockedAhead map[string]txn.LockedRow
 }
 
 // ValueReader returns the value of each key, or nil for an absent one.
@@ -62,13 +73,44 @@ func (b *Buffer) Close() {
 	*b = Buffer{}
 }
 
-// Prefetch reads those of rowKeys that are not prefetched yet, with one request per store.
-// It takes ownership of rowKeys.
-func (b *Buffer) Prefetch(ctx context.Context, rowKeys []keys.Key) error {
+// IsRefused reports whether key is one of RefusedKeys.
+func (b *Buffer) IsRefused(key keys.Key) bool {
+	return slices.ContainsFunc(b.RefusedKeys, func(refused keys.Key) bool { return bytes.Equal(refused, key) })
+}
+
+// newLockOptions returns the options of an exclusive lock that waits.
+func (b *Buffer) newLockOptions() txn.LockOptions {
+	return txn.LockOptions{Mode: protocol.RowLockExclusive, SnapshotTS: b.Transaction.GetStatementTS(), FailsOnChange: b.IsRepeatableRead}
+}
+
+// LockAhead locks rowKeys in their order, with one request per store if they are free. It takes ownership of rowKeys.
+func (b *Buffer) LockAhead(ctx context.Context, rowKeys []keys.Key) error {
+	return b.lockAhead(ctx, rowKeys, false)
+}
+
+func (b *Buffer) lockAhead(ctx context.Context, rowKeys []keys.Key, expectsAbsence bool) error {
 	rowKeys = slices.DeleteFunc(rowKeys, func(key keys.Key) bool {
-		_, isPrefetched := b.prefetched[string(key)]
-		return isPrefetched
+		_, isLocked := b.lockedAhead[string(key)]
+		return isLocked
 	})
+	rowKeys, err := b.readPrivateEntries(ctx, rowKeys)
+	if err != nil || len(rowKeys) == 0 {
+		return err
+	}
+	options := b.newLockOptions()
+	// A changed row may turn out not to match, or to be a duplicate.
+	options.ExpectsAbsence, options.FailsOnChange = expectsAbsence, false
+	rows, err := b.Transaction.LockRows(ctx, rowKeys, options)
+	for i, row := range rows {
+		if !row.IsSkipped {
+			b.keepRow(rowKeys[i], row)
+		}
+	}
+	return err
+}
+
+// readPrivateEntries keeps the stored entries of entryReaders among rowKeys for lockRow, and returns the other keys. It takes ownership of rowKeys.
+func (b *Buffer) readPrivateEntries(ctx context.Context, rowKeys []keys.Key) ([]keys.Key, error) {
 	for indexID, read := range b.entryReaders {
 		var entryKeys []keys.Key
 		rowKeys = slices.DeleteFunc(rowKeys, func(key keys.Key) bool {
@@ -78,88 +120,115 @@ func (b *Buffer) Prefetch(ctx context.Context, rowKeys []keys.Key) error {
 			}
 			return isStoredEntry
 		})
-		if err := b.prefetchFrom(ctx, read, entryKeys); err != nil {
-			return err
+		values, err := read(ctx, entryKeys)
+		if err != nil {
+			return nil, err
+		}
+		for i, key := range entryKeys {
+			b.keepRow(key, txn.LockedRow{Value: values[i]})
 		}
 	}
-	return b.prefetchFrom(ctx, b.Transaction.Peek, rowKeys)
+	return rowKeys, nil
 }
 
-func (b *Buffer) prefetchFrom(ctx context.Context, read ValueReader, rowKeys []keys.Key) error {
-	if len(rowKeys) == 0 {
-		return nil
+// keepRow makes lockRow return row for key.
+func (b *Buffer) keepRow(key keys.Key, row txn.LockedRow) {
+	if b.lockedAhead == nil {
+		b.lockedAhead = map[string]txn.LockedRow{}
 	}
-	values, err := read(ctx, rowKeys)
+	b.lockedAhead[string(key)] = row
+}
+
+// lockRow returns the row of key under an exclusive lock.
+func (b *Buffer) lockRow(ctx context.Context, key keys.Key, policy txn.WaitPolicy) (txn.LockedRow, error) {
+	if row, isLocked := b.lockedAhead[string(key)]; isLocked {
+		return row, nil
+	}
+	rowKeys, err := b.readPrivateEntries(ctx, []keys.Key{key})
+	if err != nil || len(rowKeys) == 0 {
+		return b.lockedAhead[string(key)], err
+	}
+	options := b.newLockOptions()
+	options.Policy = policy
+	rows, err := b.Transaction.LockRows(ctx, rowKeys, options)
 	if err != nil {
-		return err
+		return txn.LockedRow{}, err
 	}
-	for i, key := range rowKeys {
-		b.setPrefetched(key, values[i])
+	return rows[0], nil
+}
+
+// checkUnchanged fails if the isolation level forbids the use of row, the newest version of key.
+func (b *Buffer) checkUnchanged(key keys.Key, row txn.LockedRow) error {
+	if row.IsChanged && b.IsRepeatableRead {
+		return b.Transaction.NewConflictError(key)
 	}
 	return nil
 }
 
-func (b *Buffer) setPrefetched(key keys.Key, value []byte) {
-	if b.prefetched == nil {
-		b.prefetched = map[string][]byte{}
+// checkQueriedRow is checkUnchanged for a row that a query has found. It cannot be followed to a new primary key.
+func (b *Buffer) checkQueriedRow(key keys.Key, row txn.LockedRow) error {
+	if row.IsChanged && row.IsMoved {
+		return b.Transaction.NewConflictError(key)
 	}
-	b.prefetched[string(key)], b.hasUncheckedKeys = value, true
+	return b.checkUnchanged(key, row)
+}
+
+// releaseUnwritten is the transaction's ReleaseUnwrittenLocks.
+func (b *Buffer) releaseUnwritten(mark txn.LockMark, onlyKeys ...keys.Key) {
+	b.Transaction.ReleaseUnwrittenLocks(mark, onlyKeys...)
+	for _, key := range onlyKeys {
+		delete(b.lockedAhead, string(key))
+	}
+	if onlyKeys == nil {
+		b.dropUnlockedRows()
+	}
+}
+
+func (b *Buffer) dropUnlockedRows() {
+	maps.DeleteFunc(b.lockedAhead, func(key string, _ txn.LockedRow) bool {
+		return !b.Transaction.HoldsLock(keys.Key(key), protocol.RowLockExclusive)
+	})
 }
 
 // AdvanceSnapshot makes later statements read at readTS.
 func (b *Buffer) AdvanceSnapshot(readTS protocol.Timestamp) {
-	b.prefetched = nil
+	b.dropUnlockedRows()
 	b.Transaction.AdvanceSnapshot(readTS)
 }
 
-// SetUsedTables is that of the transaction. The keys that were read ahead for other tables then need a check of their own.
-func (b *Buffer) SetUsedTables(storageIDs []keys.TableID) {
-	if hasChanged := b.Transaction.SetUsedTables(storageIDs); hasChanged {
-		b.hasUncheckedKeys = true
-	}
+// AbandonLocks is that of the transaction.
+func (b *Buffer) AbandonLocks() error {
+	b.lockedAhead = nil
+	return b.Transaction.AbandonLocks()
 }
 
-// RollbackTo undoes the writes since savepoint.
+// RollbackTo undoes the writes and releases the locks since savepoint.
 func (b *Buffer) RollbackTo(savepoint txn.Savepoint) {
-	b.prefetched = nil
+	b.lockedAhead = nil
 	b.Transaction.RollbackTo(savepoint)
-}
-
-// get returns the value of key, or nil if it has no row.
-func (b *Buffer) get(ctx context.Context, key keys.Key) ([]byte, error) {
-	b.Transaction.MarkRead()
-	if b.entryReaders[keys.DecodeTableID(key)] != nil {
-		if err := b.Prefetch(ctx, []keys.Key{key}); err != nil {
-			return nil, err
-		}
-	}
-	if value, isPrefetched := b.prefetched[string(key)]; isPrefetched {
-		if b.hasUncheckedKeys {
-			if err := b.Transaction.CheckKeys(ctx, maps.Keys(b.prefetched)); err != nil {
-				return nil, err
-			}
-			b.hasUncheckedKeys = false
-		}
-		return value, nil
-	}
-	return b.Transaction.Get(ctx, key)
-}
-
-// peek is get for a caller that expects key to have a row, or with isExpected false to have none. The commit
-// verifies the expected answer again, so only the other one makes the transaction depend on its snapshot.
-func (b *Buffer) peek(ctx context.Context, key keys.Key, isExpected bool) ([]byte, error) {
-	if err := b.Prefetch(ctx, []keys.Key{key}); err != nil {
-		return nil, err
-	}
-	value := b.prefetched[string(key)]
-	if (value != nil) != isExpected {
-		b.Transaction.MarkRead()
-	}
-	return value, nil
 }
 
 // beginWrite returns the transaction, in which the caller writes key.
 func (b *Buffer) beginWrite(key keys.Key) *txn.Transaction {
-	delete(b.prefetched, string(key))
+	delete(b.lockedAhead, string(key))
 	return b.Transaction
+}
+
+// LockRows locks the rows of a SELECT ... FOR UPDATE or FOR SHARE. With options.FailsOnChange, any changed row is a conflict.
+func (b *Buffer) LockRows(ctx context.Context, rowKeys []keys.Key, options txn.LockOptions) ([]txn.LockedRow, error) {
+	defer b.releaseReads()
+	options.FailsOnChange = options.FailsOnChange || b.IsRepeatableRead
+	rows, err := b.Transaction.LockRows(ctx, rowKeys, options)
+	for i := 0; i < len(rows) && err == nil; i++ {
+		switch row := rows[i]; {
+		case row.IsChanged && !row.IsSkipped && (options.FailsOnChange || row.IsMoved):
+			err = b.Transaction.NewConflictError(rowKeys[i])
+		case row.Value != nil && options.Mode == protocol.RowLockExclusive:
+			err = b.beginWrite(rowKeys[i]).RewriteUnchanged(rowKeys[i], rows[i].Value)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return rows, b.chargeMemory(0)
 }

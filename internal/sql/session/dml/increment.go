@@ -4,37 +4,47 @@ import (
 	"context"
 
 	"tessel/internal/keys"
+	"tessel/internal/mvcc"
+	"tessel/internal/protocol"
 	"tessel/internal/rowcodec"
 	"tessel/internal/sql/planner"
+	"tessel/internal/txn"
 	"tessel/internal/types"
 )
 
-// IsWriteOnly reports whether write can run without reading a row. A transaction of only such
+// IsWriteOnly reports whether write can run without reading a row, if Buffer.DefersConditions is set. A transaction of only such
 // statements conflicts with no other one on the rows that they increment.
 func IsWriteOnly(write *planner.Write) bool {
-	return write != nil && ((write.Rows != nil && write.OnConflict == nil) || (write.Point != nil && write.Point.Increments != nil))
+	return write != nil && ((write.Rows != nil && write.OnConflict == nil) || isIdempotentInsert(write) || (write.Point != nil && write.Point.Increments != nil))
 }
 
-// encodeDeltas returns the increments of a point update, or nil if it has to read its row instead.
-func (w *Writer) encodeDeltas() []byte {
+// encodeDeltas returns the increments of a point update with their guards, or nil if it has to read its row instead.
+func (w *Writer) encodeDeltas(key keys.Key) (encoded []byte, hasGuard bool) {
 	increments := w.Write.Point.Increments
-	if increments == nil || w.Buffer.Transaction.HasRead() {
-		return nil
+	if increments == nil || w.Buffer.IsRepeatableRead || w.Buffer.Transaction.HasSharedRow(key) {
+		return nil, false
 	}
-	amounts := make([]types.Datum, len(increments))
-	ordinals := make([]int, len(increments))
-	for i, increment := range increments {
+	deltas := make([]rowcodec.Delta, 0, 4)
+	for _, increment := range increments {
 		amount, err := increment.Delta.Evaluate(w.Environment, nil)
 		if err != nil || amount.IsNull() || !w.Table.Codec().CanIncrement(increment.Column) {
-			return nil
+			return nil, false
 		}
-		var isExact bool
-		if amounts[i], isExact = signAmount(amount, w.Write.Table.Columns[increment.Column].Type, increment.IsSubtraction); !isExact {
-			return nil
+		column := &w.Write.Table.Columns[increment.Column]
+		amount, isValid := signAmount(amount, column.Type, increment.IsSubtraction)
+		if addition := (rowcodec.Delta{Column: column.ID, Type: column.Type, Amount: amount}); isValid {
+			deltas, isValid = w.appendGuards(append(deltas, addition), addition, increment.Guards)
 		}
-		ordinals[i] = increment.Column
+		if !isValid {
+			return nil, false
+		}
 	}
-	return w.Table.Codec().AppendDeltas(nil, ordinals, amounts)
+	transaction := w.Buffer.Transaction
+	if hasGuard = len(deltas) > len(increments); hasGuard && (!w.Buffer.DefersConditions || transaction.HasWritten(key)) ||
+		mvcc.HasGuard(transaction.GetPendingDeltas(key)) {
+		return nil, false
+	}
+	return rowcodec.EncodeDeltas(nil, deltas), hasGuard
 }
 
 // signAmount returns the amount to add to a column. It is not exact if the sum would be rounded,
@@ -55,23 +65,51 @@ func signAmount(amount types.Datum, columnType types.Type, isSubtraction bool) (
 	return types.NewNumeric(number), !number.IsNaN() && (!hasScale || number.Scale() <= scale)
 }
 
-func (w *Writer) incrementRow(ctx context.Context, key keys.Key, deltas []byte) error {
-	if w.Buffer.DefersChecks {
-		w.Buffer.HasUncheckedWrites = true
-		w.RowCount++
-		return w.Buffer.beginWrite(key).Increment(key, deltas)
+// incrementRow runs a point update as an increment, unless it has to read its row.
+func (w *Writer) incrementRow(ctx context.Context, key keys.Key) (isDone bool, err error) {
+	deltas, hasGuard := w.encodeDeltas(key)
+	if deltas == nil {
+		return false, nil
 	}
-	value, err := w.Buffer.peek(ctx, key, true)
-	if value == nil {
-		return err
-	}
-	if value, err = rowcodec.AddDeltas(nil, value, deltas); err != nil {
-		return err
+	isChecked := !w.Buffer.DefersChecks || w.Buffer.Transaction.HasWritten(key)
+	if isChecked {
+		if isApplicable, err := w.lockForIncrement(ctx, key, deltas); !isApplicable {
+			return !hasGuard, err
+		}
 	}
 	w.RowCount++
-	if err := w.Buffer.Transaction.Increment(key, deltas); err != nil {
-		return err
+	w.Buffer.HasUncheckedWrites = w.Buffer.HasUncheckedWrites || hasGuard || !isChecked
+	if err := w.Buffer.beginWrite(key).Increment(key, deltas); err != nil {
+		return false, err
 	}
-	w.Buffer.setPrefetched(key, value)
-	return nil
+	return true, w.Buffer.chargeMemory(0)
+}
+
+// lockForIncrement reports whether it has locked a row of key. It does not wait for a row that is absent
+// from the snapshot, or violates a guard of deltas there.
+func (w *Writer) lockForIncrement(ctx context.Context, key keys.Key, deltas []byte) (isApplicable bool, err error) {
+	transaction, rowKeys := w.Buffer.Transaction, []keys.Key{key}
+	mark := transaction.MarkLocks()
+	rows, err := transaction.LockRows(ctx, rowKeys, txn.LockOptions{Mode: protocol.RowLockIncrement, Policy: txn.SkipLocked})
+	if err == nil && rows[0].IsSkipped {
+		if rows[0].Value, err = transaction.Get(ctx, key); rows[0].Value != nil {
+			if mvcc.ViolatesGuard(rows[0].Value, deltas) {
+				return false, nil
+			}
+			rows, err = transaction.LockRows(ctx, rowKeys, txn.LockOptions{Mode: protocol.RowLockIncrement})
+		}
+	}
+	if err != nil {
+		return false, err
+	}
+	switch row := rows[0]; {
+	case row.Value == nil:
+		w.Buffer.releaseUnwritten(mark, key)
+		return false, nil
+	case row.IsBuffered || mvcc.HasGuard(deltas):
+		return true, nil
+	default:
+		_, err = rowcodec.AddDeltas(nil, row.Value, deltas) // As in PostgreSQL, the statement reports an overflow.
+		return err == nil, err
+	}
 }

@@ -4,11 +4,15 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"slices"
 
 	"tessel/internal/clustererror"
 	"tessel/internal/keys"
+	"tessel/internal/protocol"
 	"tessel/internal/rowcodec"
+	"tessel/internal/txn"
 	"tessel/internal/types"
+	"tessel/internal/vector"
 )
 
 // insertEntries adds a new row to every index.
@@ -33,19 +37,55 @@ func (w *Writer) insertEntry(ctx context.Context, entry rowcodec.Entry) error {
 	}
 }
 
-// deleteEntry removes the entry of row. While a unique index is building, the key may instead hold
-// the entry of a newer row with the same values, which must stay.
-func (w *Writer) deleteEntry(ctx context.Context, index *rowcodec.IndexCodec, entry rowcodec.Entry, row []types.Datum) error {
-	if entry.IsUnique && w.Buffer.mayLackEntries(index) {
-		if isTaken, err := w.isTakenByOtherRow(ctx, index, entry.Key, row); err != nil {
-			return err
-		} else if isTaken {
-			// If that row goes first, the backfill can write the entry of this one, which must conflict.
-			return w.Buffer.beginWrite(entry.Key).Lock(ctx, []keys.Key{entry.Key})
-		}
+// removedEntry is an entry of a unique index, with the key of its row.
+type removedEntry struct {
+	index       *rowcodec.IndexCodec
+	key, rowKey keys.Key
+}
+
+// deleteEntry removes the entry of row, or keeps a unique one for deleteRemoved.
+func (w *Writer) deleteEntry(index *rowcodec.IndexCodec, entry rowcodec.Entry, row []types.Datum) error {
+	if entry.IsUnique && w.Buffer.entryReaders[index.Index.ID] == nil {
+		removed := removedEntry{index, entry.Key, w.Table.Codec().AppendKey(nil, row)}
+		w.removed, w.deferredBytes = append(w.removed, removed), w.deferredBytes+len(removed.key)+len(removed.rowKey)
+		return nil
 	}
 	// Deleting an absent entry still conflicts with a backfill that has read the row.
 	return w.Buffer.beginWrite(entry.Key).Delete(entry.Key)
+}
+
+// deleteRemoved deletes the unique entries under their locks, for which an insert of the same values waits.
+func (w *Writer) deleteRemoved(ctx context.Context) error {
+	for entries := range slices.Chunk(w.removed, vector.BatchSize) {
+		entryKeys := make([]keys.Key, len(entries))
+		for i, entry := range entries {
+			entryKeys[i] = entry.key
+		}
+		// The locks of their rows have already shown any change.
+		rows, err := w.Buffer.Transaction.LockRows(ctx, entryKeys, txn.LockOptions{Mode: protocol.RowLockExclusive})
+		for i := 0; i < len(rows) && err == nil; i++ {
+			err = w.deleteLockedEntry(entries[i], rows[i].Value)
+		}
+		if w.Buffer.releaseReads(); err != nil {
+			return err
+		}
+	}
+	w.removed = w.removed[:0]
+	return nil
+}
+
+// deleteLockedEntry takes the stored value of the entry's key. While an index is building, that may instead be
+// the entry of a newer row with the same values, which must stay.
+func (w *Writer) deleteLockedEntry(entry removedEntry, value []byte) error {
+	switch isTaken, err := isTakenByOtherRow(entry.index, entry.key, value, entry.rowKey); {
+	case err != nil:
+		return err
+	case isTaken:
+		// If that row goes first, the backfill can write the entry of this one, which must conflict.
+		return w.Buffer.beginWrite(entry.key).RewriteUnchanged(entry.key, value)
+	default:
+		return w.Buffer.beginWrite(entry.key).Delete(entry.key)
+	}
 }
 
 // newBuildingArbiterError is the result of ON CONFLICT for a row that only a building index refuses.
@@ -54,28 +94,23 @@ func newBuildingArbiterError(index *rowcodec.IndexCodec) error {
 	return clustererror.NewSerializationFailure(fmt.Sprintf("The row conflicts in the unique index %q, whose build has not finished.", index.Index.Name))
 }
 
-// findEntryOwner returns the key of the row that has the entry with entryKey, or nil.
-func (w *Writer) findEntryOwner(ctx context.Context, index *rowcodec.IndexCodec, entryKey keys.Key) (keys.Key, error) {
-	value, err := w.Buffer.get(ctx, entryKey)
+// isTakenByOtherRow takes the value of entryKey, which is nil if it has no entry.
+func isTakenByOtherRow(index *rowcodec.IndexCodec, entryKey keys.Key, value []byte, rowKey keys.Key) (bool, error) {
 	if value == nil {
-		return nil, err
+		return false, nil
 	}
-	return index.DecodeRowKey(entryKey, value)
-}
-
-func (w *Writer) isTakenByOtherRow(ctx context.Context, index *rowcodec.IndexCodec, entryKey keys.Key, row []types.Datum) (bool, error) {
-	ownerKey, err := w.findEntryOwner(ctx, index, entryKey)
-	return ownerKey != nil && !bytes.Equal(ownerKey, w.Table.Codec().AppendKey(nil, row)), err
+	ownerKey, err := index.DecodeRowKey(entryKey, value)
+	return !bytes.Equal(ownerKey, rowKey), err
 }
 
 // updateEntries deletes the entries of oldRow that differ in newRow, and keeps the new ones for Finish.
-func (w *Writer) updateEntries(ctx context.Context, oldRow, newRow []types.Datum) error {
+func (w *Writer) updateEntries(oldRow, newRow []types.Datum) error {
 	for _, index := range w.Table.IndexCodecs() {
 		oldEntry, newEntry := index.EncodeEntry(oldRow), index.EncodeEntry(newRow)
 		if bytes.Equal(oldEntry.Key, newEntry.Key) && bytes.Equal(oldEntry.Value, newEntry.Value) {
 			continue
 		}
-		if err := w.deleteEntry(ctx, index, oldEntry, oldRow); err != nil {
+		if err := w.deleteEntry(index, oldEntry, oldRow); err != nil {
 			return err
 		}
 		if err := w.deferInsert(newEntry); err != nil {
@@ -95,24 +130,34 @@ func (w *Writer) Backfill(ctx context.Context, index *rowcodec.IndexCodec, rows 
 			uniqueKeys = append(uniqueKeys, entries[i].Key)
 		}
 	}
-	if err := w.Buffer.Prefetch(ctx, uniqueKeys); err != nil {
+	values, err := w.Buffer.Transaction.BatchGet(ctx, uniqueKeys)
+	if err != nil {
 		return err
 	}
 	for i, entry := range entries {
-		if err := w.backfillEntry(ctx, index, entry, rows[i]); err != nil {
+		if entry.IsUnique {
+			if err := w.checkBackfilledEntry(ctx, index, entry.Key, values[0], rows[i]); err != nil {
+				return err
+			}
+			values = values[1:]
+		}
+		if err := w.Buffer.beginWrite(entry.Key).Put(entry.Key, entry.Value); err != nil {
 			return err
 		}
 	}
 	return w.Buffer.chargeMemory(0)
 }
 
-func (w *Writer) backfillEntry(ctx context.Context, index *rowcodec.IndexCodec, entry rowcodec.Entry, row []types.Datum) error {
-	if entry.IsUnique {
-		if isTaken, err := w.isTakenByOtherRow(ctx, index, entry.Key, row); err != nil {
+// checkBackfilledEntry fails if another row has the unique entry of row. value is that of entryKey before the current batch.
+func (w *Writer) checkBackfilledEntry(ctx context.Context, index *rowcodec.IndexCodec, entryKey keys.Key, value []byte, row []types.Datum) (err error) {
+	if w.Buffer.Transaction.HasWritten(entryKey) {
+		if value, err = w.Buffer.Transaction.Get(ctx, entryKey); err != nil {
 			return err
-		} else if isTaken {
-			return NewUniqueViolation(w.Table, entry.Key)
 		}
 	}
-	return w.Buffer.beginWrite(entry.Key).Put(entry.Key, entry.Value)
+	isTaken, err := isTakenByOtherRow(index, entryKey, value, w.Table.Codec().AppendKey(nil, row))
+	if isTaken && err == nil {
+		return NewUniqueViolation(w.Table, entryKey)
+	}
+	return err
 }

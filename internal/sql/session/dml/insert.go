@@ -1,6 +1,7 @@
 package dml
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -8,7 +9,6 @@ import (
 	"tessel/internal/keys"
 	"tessel/internal/rowcodec"
 	"tessel/internal/schema"
-	"tessel/internal/sqlerror"
 	"tessel/internal/txn"
 	"tessel/internal/types"
 	"tessel/internal/vector"
@@ -18,7 +18,7 @@ import (
 func (w *Writer) needsCheck(id keys.TableID) bool {
 	table := w.Table.Table
 	isKeyGenerated := id == table.ID && table.Columns[table.PrimaryKey[0]].IsHidden
-	return !isKeyGenerated && (w.Write.OnConflict != nil || w.Buffer.entryReaders[id] != nil || (!w.Buffer.DefersChecks && !w.IsNewTable))
+	return !isKeyGenerated && (w.resolvesConflicts() || w.Buffer.entryReaders[id] != nil || (!w.Buffer.DefersChecks && !w.IsNewTable))
 }
 
 // AppendUniqueKeys appends the keys of a table row that no other row may have.
@@ -35,24 +35,24 @@ func (w *Writer) AppendUniqueKeys(uniqueKeys []keys.Key, row []types.Datum) []ke
 	return uniqueKeys
 }
 
-func (w *Writer) prefetchCheckedKeys(ctx context.Context, uniqueKeys []keys.Key) error {
-	uniqueKeys = slices.DeleteFunc(uniqueKeys, func(key keys.Key) bool { return !w.needsCheck(keys.DecodeTableID(key)) })
-	return w.Buffer.Prefetch(ctx, uniqueKeys)
+func (w *Writer) lockCheckedKeys(ctx context.Context, uniqueKeys []keys.Key) error {
+	return w.Buffer.lockAhead(ctx, slices.DeleteFunc(uniqueKeys, func(key keys.Key) bool { return !w.needsCheck(keys.DecodeTableID(key)) }), true)
 }
 
 // InsertRows inserts table rows. On an error, failedIndex is the row that caused it.
 func (w *Writer) InsertRows(ctx context.Context, rows [][]types.Datum) (failedIndex int, err error) {
 	defer w.Buffer.releaseReads()
+	w.lockMark = w.Buffer.Transaction.MarkLocks()
+	if len(w.Buffer.RefusedKeys) > 0 && slices.ContainsFunc(w.listUniqueKeys(rows), w.Buffer.IsRefused) {
+		w.Buffer.DefersChecks = false
+	}
+	w.defersConflict = w.mayDeferConflict() && !slices.ContainsFunc(w.listUniqueKeys(rows), w.Buffer.Transaction.HasWritten)
 	if w.checksAnyKey() {
-		var uniqueKeys []keys.Key
-		for _, row := range rows {
-			previousCount := len(uniqueKeys)
-			uniqueKeys = w.AppendUniqueKeys(uniqueKeys, row)
-			if slices.ContainsFunc(uniqueKeys[previousCount:], func(key keys.Key) bool { return len(key) > txn.MaxKeyBytes }) {
-				break // Its write will fail, and all rows may repeat it.
-			}
+		uniqueKeys, err := w.cutAtRefusedDuplicate(ctx, w.listUniqueKeys(rows))
+		if err == nil {
+			err = w.lockCheckedKeys(ctx, uniqueKeys)
 		}
-		if err := w.prefetchCheckedKeys(ctx, uniqueKeys); err != nil {
+		if err != nil {
 			return 0, err
 		}
 	}
@@ -61,7 +61,37 @@ func (w *Writer) InsertRows(ctx context.Context, rows [][]types.Datum) (failedIn
 			return i, err
 		}
 	}
+	if w.resolvesConflicts() && len(w.Write.OnConflict.AssignedColumns) == 0 {
+		w.Buffer.releaseUnwritten(w.lockMark)
+	}
 	return 0, nil
+}
+
+// listUniqueKeys stops before a row with a key that is too long. Its write will fail, and all rows may repeat the key.
+func (w *Writer) listUniqueKeys(rows [][]types.Datum) (uniqueKeys []keys.Key) {
+	for _, row := range rows {
+		previousCount := len(uniqueKeys)
+		uniqueKeys = w.AppendUniqueKeys(uniqueKeys, row)
+		if slices.ContainsFunc(uniqueKeys[previousCount:], func(key keys.Key) bool { return len(key) > txn.MaxKeyBytes }) {
+			return uniqueKeys[:previousCount]
+		}
+	}
+	return uniqueKeys
+}
+
+// cutAtRefusedDuplicate reads the first of Buffer.RefusedKeys among uniqueKeys. If it has a row, the insert fails or skips
+// it without a lock, and the result is the keys before it. The later ones are locked if the statement gets to them.
+func (w *Writer) cutAtRefusedDuplicate(ctx context.Context, uniqueKeys []keys.Key) ([]keys.Key, error) {
+	index, clause := slices.IndexFunc(uniqueKeys, w.Buffer.IsRefused), w.Write.OnConflict
+	if index < 0 || clause != nil && len(clause.AssignedColumns) > 0 || w.Buffer.Transaction.HasWritten(uniqueKeys[index]) {
+		return uniqueKeys, nil
+	}
+	value, err := w.Buffer.Transaction.Get(ctx, uniqueKeys[index])
+	if value == nil {
+		return uniqueKeys, err
+	}
+	w.Buffer.keepRow(uniqueKeys[index], txn.LockedRow{Value: value}) // InsertRows removes it, unless it fails.
+	return uniqueKeys[:index], nil
 }
 
 func (w *Writer) checksAnyKey() bool {
@@ -74,13 +104,9 @@ func (w *Writer) insertRow(ctx context.Context, row []types.Datum) error {
 		return err
 	}
 	w.encodeRow(row)
-	if w.Write.OnConflict != nil {
-		key, value, err := w.findConflictingRow(ctx, row)
-		if err != nil {
+	if w.resolvesConflicts() {
+		if isResolved, err := w.resolveConflict(ctx, row); isResolved || err != nil {
 			return err
-		}
-		if value != nil {
-			return w.resolveConflict(ctx, key, value, row)
 		}
 		w.markUpserted(w.key)
 	}
@@ -96,16 +122,15 @@ func (w *Writer) insertRow(ctx context.Context, row []types.Datum) error {
 // insertUnique writes a row or an index entry whose key must be unused.
 func (w *Writer) insertUnique(ctx context.Context, key keys.Key, value []byte) error {
 	if w.needsCheck(keys.DecodeTableID(key)) {
-		stored, err := w.Buffer.peek(ctx, key, false)
+		locked, err := w.Buffer.lockRow(ctx, key, txn.Wait)
 		if err != nil {
 			return err
 		}
-		if stored != nil {
-			return NewUniqueViolation(w.Table, key)
+		if locked.Value != nil {
+			return cmp.Or(w.Buffer.Transaction.CheckRowLocks(ctx), error(NewUniqueViolation(w.Table, key)))
 		}
-		if w.Write.OnConflict != nil {
-			// With Put, a concurrent insert is a conflict and not a unique violation.
-			return w.Buffer.beginWrite(key).Put(key, value)
+		if err := w.Buffer.checkUnchanged(key, locked); err != nil {
+			return err
 		}
 	} else if w.Buffer.DefersChecks {
 		w.Buffer.HasUncheckedWrites = true
@@ -115,84 +140,6 @@ func (w *Writer) insertUnique(ctx context.Context, key keys.Key, value []byte) e
 		return NewUniqueViolation(w.Table, key)
 	}
 	return err
-}
-
-// findConflictingRow returns the stored row that ON CONFLICT applies to, or a nil value. The key of proposed is w.key.
-func (w *Writer) findConflictingRow(ctx context.Context, proposed []types.Datum) (key keys.Key, value []byte, err error) {
-	isArbiter := func(ordinals []int) bool {
-		return w.Write.OnConflict.KeyColumns == nil || slices.Equal(w.Write.OnConflict.KeyColumns, ordinals)
-	}
-	if table := w.Table.Table; isArbiter(table.PrimaryKey) && w.needsCheck(table.ID) {
-		if value, err = w.Buffer.get(ctx, w.key); value != nil || err != nil {
-			return w.key, value, err
-		}
-	}
-	for _, index := range w.Table.IndexCodecs() {
-		if !index.Index.IsUnique || !isArbiter(index.Index.Columns) {
-			continue
-		}
-		entry := index.EncodeEntry(proposed)
-		if !entry.IsUnique {
-			continue
-		}
-		if key, err = w.findEntryOwner(ctx, index, entry.Key); err != nil {
-			return nil, nil, err
-		} else if key != nil && w.Buffer.mayLackEntries(index) {
-			return nil, nil, newBuildingArbiterError(index)
-		} else if key != nil {
-			value, err = w.Buffer.get(ctx, key)
-			return key, value, err
-		}
-	}
-	return nil, nil, nil
-}
-
-// resolveConflict applies DO NOTHING or DO UPDATE to the stored row with key and value.
-func (w *Writer) resolveConflict(ctx context.Context, key keys.Key, value []byte, proposed []types.Datum) error {
-	clause := w.Write.OnConflict
-	if len(clause.AssignedColumns) == 0 {
-		return nil
-	}
-	if w.upsertedKeys[string(key)] {
-		return sqlerror.New(sqlerror.CardinalityViolation, "ON CONFLICT DO UPDATE command cannot affect row a second time").
-			WithHint("Ensure that no rows proposed for insertion within the same command have duplicate constrained values.")
-	}
-	existing, err := w.Table.Codec().DecodeRow(key, value)
-	if err != nil {
-		return err
-	}
-	input := slices.Concat(existing, proposed)
-	if passes, err := w.passesFilter(clause.Filter, input); err != nil {
-		return err
-	} else if !passes {
-		// As in PostgreSQL, the row is locked nevertheless.
-		if err := w.Buffer.beginWrite(key).LockValue(key, value); err != nil {
-			return err
-		}
-		w.Buffer.Transaction.RequireUnchanged(key)
-		return w.Buffer.chargeMemory(w.deferredBytes)
-	}
-	updated, err := w.assignColumns(input, clause.AssignedColumns, clause.Values)
-	if err != nil {
-		return err
-	}
-	if err := w.updateRow(ctx, existing, updated); err != nil {
-		return err
-	}
-	w.Buffer.Transaction.RequireUnchanged(w.Table.Codec().AppendKey(nil, existing))
-	w.markUpserted(w.key)
-	// The next proposed row may conflict with the new keys.
-	return w.insertDeferred(ctx)
-}
-
-func (w *Writer) markUpserted(key keys.Key) {
-	if len(w.Write.OnConflict.AssignedColumns) == 0 {
-		return
-	}
-	if w.upsertedKeys == nil {
-		w.upsertedKeys = map[string]bool{}
-	}
-	w.upsertedKeys[string(key)] = true
 }
 
 // deferInsert keeps a changed row key or index entry for insertDeferred.
@@ -205,6 +152,9 @@ func (w *Writer) deferInsert(entry rowcodec.Entry) error {
 }
 
 func (w *Writer) insertDeferred(ctx context.Context) error {
+	if err := w.deleteRemoved(ctx); err != nil {
+		return err
+	}
 	for entries := range slices.Chunk(w.deferred, vector.BatchSize) {
 		var uniqueKeys []keys.Key
 		for _, entry := range entries {
@@ -212,7 +162,7 @@ func (w *Writer) insertDeferred(ctx context.Context) error {
 				uniqueKeys = append(uniqueKeys, entry.Key)
 			}
 		}
-		if err := w.prefetchCheckedKeys(ctx, uniqueKeys); err != nil {
+		if err := w.lockCheckedKeys(ctx, uniqueKeys); err != nil {
 			return err
 		}
 		for _, entry := range entries {

@@ -41,7 +41,7 @@ func (r *Resources) EndStatements() {
 
 // NewBuffer returns a buffer that charges resources until it is closed.
 func NewBuffer(transaction *txn.Transaction, resources *Resources) Buffer {
-	transaction.ReadMemory = &resources.reads
+	transaction.ReadMemory, transaction.LocksRows = &resources.reads, true
 	return Buffer{Transaction: transaction, resources: resources}
 }
 
@@ -67,7 +67,7 @@ func (b *Buffer) chargeMemory(heldBytes int) error {
 // releaseReads drops the rows that were read ahead, unless they are few enough to keep for later statements.
 func (b *Buffer) releaseReads() {
 	if b.resources != nil && b.resources.reads.GetUsed() > vector.MaxBatchBytes {
-		b.prefetched = nil
+		b.lockedAhead = nil
 		b.resources.reads.Clear()
 	}
 }

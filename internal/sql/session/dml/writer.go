@@ -25,12 +25,17 @@ type Writer struct {
 	Environment *expr.Environment
 	// IsNewTable is set if only this transaction can have written the table.
 	IsNewTable bool
+	// IsRerunnable is set if a conflict at the commit is certain to run the statement again, with IsRerunnable unset.
+	IsRerunnable bool
 	// CanRead reports whether errors may show row values to the role.
 	CanRead func() bool
 	// Emit receives the rows of RETURNING.
 	Emit func(*vector.Batch) error
 	// RowCount is the number of rows written so far.
 	RowCount int64
+	// ChangedRows holds the newest versions of the query's rows that have changed since the snapshot. The caller
+	// passes the result of their recheck to WriteUnchecked.
+	ChangedRows [][]types.Datum
 
 	returned      *vector.Batch
 	returnedBytes int
@@ -38,45 +43,54 @@ type Writer struct {
 	// every old key is deleted, so that SET id = id + 1 succeeds in any row order.
 	deferred      []rowcodec.Entry
 	deferredBytes int
+	// removed holds the unique entries that are deleted before that, once they are locked.
+	removed []removedEntry
+	// lockMark precedes the locks of the rows that InsertRows is inserting.
+	lockMark txn.LockMark
+	// defersConflict is set if ON CONFLICT DO NOTHING is left to the commit.
+	defersConflict bool
 	// upsertedKeys holds the keys that ON CONFLICT DO UPDATE has written.
 	upsertedKeys map[string]bool
 	// key and value are scratch space.
 	key, value []byte
 }
 
-// AppendReadKeys appends the keys that WriteDirect will read, as far as they are known in advance.
+// AppendLockedKeys appends the keys that WriteDirect will lock. isComplete is false if one of them is not known in advance.
 // An expression that fails is left for WriteDirect to report.
-func (w *Writer) AppendReadKeys(rowKeys []keys.Key) []keys.Key {
-	hasLongKey := false // Its write will fail, and all rows may repeat it.
-	appendKey := func(keyExpressions []*expr.Expr) {
-		if hasLongKey || slices.ContainsFunc(keyExpressions, (*expr.Expr).IsVolatile) {
-			return
+func (w *Writer) AppendLockedKeys(rowKeys []keys.Key) (_ []keys.Key, isComplete bool) {
+	appendKey := func(keyExpressions []*expr.Expr) bool {
+		if slices.ContainsFunc(keyExpressions, (*expr.Expr).HasStatefulCall) || slices.ContainsFunc(keyExpressions, (*expr.Expr).IsVolatile) {
+			return false
 		}
-		if key, _ := w.evaluateKey(keyExpressions); key != nil {
-			rowKeys, hasLongKey = append(rowKeys, key), len(key) > txn.MaxKeyBytes
+		key, _ := EvaluateKey(w.Table, keyExpressions, w.Environment)
+		if key == nil || len(key) > txn.MaxKeyBytes {
+			return false
 		}
+		rowKeys = append(rowKeys, key)
+		return true
 	}
-	if w.Write.Point != nil {
-		appendKey(w.Write.Point.Key)
-	} else if w.needsCheck(w.Write.Table.ID) {
+	isComplete = true
+	if point := w.Write.Point; point != nil && (point.Increments == nil || w.Buffer.IsRepeatableRead) {
+		isComplete = appendKey(point.Key)
+	} else if point == nil && w.needsCheck(w.Write.Table.ID) && !w.mayDeferConflict() {
 		keyExpressions := make([]*expr.Expr, len(w.Write.Table.PrimaryKey))
-		for _, row := range w.Write.Rows {
-			for i, ordinal := range w.Write.Table.PrimaryKey {
-				keyExpressions[i] = row[ordinal]
+		for i := 0; i < len(w.Write.Rows) && isComplete; i++ {
+			for j, ordinal := range w.Write.Table.PrimaryKey {
+				keyExpressions[j] = w.Write.Rows[i][ordinal]
 			}
-			appendKey(keyExpressions)
+			isComplete = appendKey(keyExpressions)
 		}
 	}
-	return rowKeys
+	return rowKeys, isComplete
 }
 
-// evaluateKey returns nil if a key column is NULL.
-func (w *Writer) evaluateKey(keyExpressions []*expr.Expr) (keys.Key, error) {
-	values, err := w.evaluateAll(keyExpressions, nil)
+// EvaluateKey returns a key of table, or nil if a key column is NULL.
+func EvaluateKey(table *catalog.Relation, keyExpressions []*expr.Expr, environment *expr.Environment) (keys.Key, error) {
+	values, err := evaluateAll(environment, keyExpressions, nil)
 	if err != nil || slices.ContainsFunc(values, types.Datum.IsNull) {
 		return nil, err
 	}
-	return w.Table.Codec().AppendKeyPrefix(make([]byte, 0, typicalKeyBytes), values), nil
+	return table.Codec().AppendKeyPrefix(make([]byte, 0, typicalKeyBytes), values), nil
 }
 
 // Initial capacities that most keys and values fit in.
@@ -85,10 +99,10 @@ const (
 	typicalValueBytes = 208
 )
 
-func (w *Writer) evaluateAll(expressions []*expr.Expr, input []types.Datum) (values []types.Datum, err error) {
+func evaluateAll(environment *expr.Environment, expressions []*expr.Expr, input []types.Datum) (values []types.Datum, err error) {
 	values = make([]types.Datum, len(expressions))
 	for i, expression := range expressions {
-		if values[i], err = expression.Evaluate(w.Environment, input); err != nil {
+		if values[i], err = expression.Evaluate(environment, input); err != nil {
 			return nil, err
 		}
 	}
@@ -132,7 +146,7 @@ func (w *Writer) insertValues(ctx context.Context, values [][]*expr.Expr) (err e
 // evaluateRow evaluates one of Write.Rows.
 func (w *Writer) evaluateRow(expressions []*expr.Expr) (row []types.Datum, err error) {
 	if w.Write.EvaluationOrder == nil {
-		return w.evaluateAll(expressions, nil)
+		return evaluateAll(w.Environment, expressions, nil)
 	}
 	row = make([]types.Datum, len(expressions))
 	for _, ordinal := range w.Write.EvaluationOrder {
@@ -141,35 +155,6 @@ func (w *Writer) evaluateRow(expressions []*expr.Expr) (row []types.Datum, err e
 		}
 	}
 	return row, nil
-}
-
-func (w *Writer) writePoint(ctx context.Context, point *planner.PointWrite) error {
-	key, err := w.evaluateKey(point.Key)
-	if key == nil {
-		return err
-	}
-	if deltas := w.encodeDeltas(); deltas != nil {
-		return w.incrementRow(ctx, key, deltas)
-	}
-	value, err := w.Buffer.get(ctx, key)
-	if value == nil {
-		return err
-	}
-	oldRow, err := w.Table.Codec().DecodeRow(key, value)
-	if err != nil {
-		return err
-	}
-	if passes, err := w.passesFilter(point.Filter, oldRow); !passes {
-		return err
-	}
-	if w.Write.Kind == planner.Delete {
-		return w.deleteRow(ctx, oldRow)
-	}
-	newRow, err := w.assignColumns(oldRow, w.Write.AssignedColumns, point.Values)
-	if err != nil {
-		return err
-	}
-	return w.updateRow(ctx, oldRow, newRow)
 }
 
 // assignColumns returns the table row at the start of input, with the values of expressions at ordinals.
@@ -183,26 +168,16 @@ func (w *Writer) assignColumns(input []types.Datum, ordinals []int, expressions 
 	return row, nil
 }
 
-// WriteBatch writes rows of the statement's query.
-func (w *Writer) WriteBatch(ctx context.Context, batch *vector.Batch) (err error) {
-	if w.Write.Kind == planner.Insert {
-		rows := NewRows(batch.RowCount, len(batch.Columns))
-		for i := range rows {
-			rows[i] = batch.GetRow(i, rows[i])
-		}
-		_, err = w.InsertRows(ctx, rows)
-		return err
+// WriteBatch writes rows of the statement's query, except those that it adds to ChangedRows.
+func (w *Writer) WriteBatch(ctx context.Context, batch *vector.Batch) error {
+	if w.Write.Kind != planner.Insert {
+		return w.modifyBatch(ctx, batch)
 	}
-	defer w.Buffer.releaseReads()
-	columnCount := len(w.Write.Table.Columns)
-	var row []types.Datum
-	for i := 0; err == nil && i < batch.RowCount; i++ {
-		if row = batch.GetRow(i, row); w.Write.Kind == planner.Delete {
-			err = w.deleteRow(ctx, row)
-		} else {
-			err = w.updateRow(ctx, row[:columnCount], row[columnCount:])
-		}
+	rows := NewRows(batch.RowCount, len(batch.Columns))
+	for i := range rows {
+		rows[i] = batch.GetRow(i, rows[i])
 	}
+	_, err := w.InsertRows(ctx, rows)
 	return err
 }
 
@@ -220,20 +195,20 @@ func (w *Writer) encodeRow(row []types.Datum) {
 	w.key, w.value = w.Table.Codec().AppendKey(w.key[:0], row), w.Table.Codec().AppendValue(w.value[:0], row)
 }
 
-func (w *Writer) deleteRow(ctx context.Context, row []types.Datum) error {
+func (w *Writer) deleteRow(row []types.Datum) error {
 	w.key = w.Table.Codec().AppendKey(w.key[:0], row)
 	if err := w.Buffer.beginWrite(w.key).Delete(w.key); err != nil {
 		return err
 	}
 	for _, index := range w.Table.IndexCodecs() {
-		if err := w.deleteEntry(ctx, index, index.EncodeEntry(row), row); err != nil {
+		if err := w.deleteEntry(index, index.EncodeEntry(row), row); err != nil {
 			return err
 		}
 	}
 	return w.countRow(row)
 }
 
-func (w *Writer) updateRow(ctx context.Context, oldRow, newRow []types.Datum) (err error) {
+func (w *Writer) updateRow(oldRow, newRow []types.Datum) (err error) {
 	if err := w.checkRow(newRow); err != nil {
 		return err
 	}
@@ -249,7 +224,7 @@ func (w *Writer) updateRow(ctx context.Context, oldRow, newRow []types.Datum) (e
 	if err != nil {
 		return err
 	}
-	if err := w.updateEntries(ctx, oldRow, newRow); err != nil {
+	if err := w.updateEntries(oldRow, newRow); err != nil {
 		return err
 	}
 	return w.countRow(newRow)
@@ -260,7 +235,7 @@ func (w *Writer) moveRow(oldKey keys.Key) error {
 	if err := w.deferInsert(rowcodec.Entry{Key: bytes.Clone(w.key), Value: bytes.Clone(w.value), IsUnique: true}); err != nil {
 		return err
 	}
-	return w.Buffer.beginWrite(oldKey).Delete(oldKey)
+	return w.Buffer.beginWrite(oldKey).MoveAway(oldKey)
 }
 
 // countRow counts a written row and adds it to the result of RETURNING.
@@ -269,7 +244,7 @@ func (w *Writer) countRow(row []types.Datum) error {
 	if err := w.Buffer.chargeMemory(w.deferredBytes); err != nil || w.Write.Returning == nil {
 		return err
 	}
-	values, err := w.evaluateAll(w.Write.Returning, row)
+	values, err := evaluateAll(w.Environment, w.Write.Returning, row)
 	if err != nil {
 		return err
 	}
@@ -297,31 +272,4 @@ func (w *Writer) Finish(ctx context.Context) error {
 		return nil
 	}
 	return w.Emit(w.returned)
-}
-
-// GetLockedKey returns the key that lock names in a row of batch, or nil on the unmatched side of an outer join.
-func GetLockedKey(codec *rowcodec.Codec, lock planner.Lock, batch *vector.Batch, row int) keys.Key {
-	keyValues := make([]types.Datum, len(lock.KeyColumns))
-	for i, column := range lock.KeyColumns {
-		keyValues[i] = batch.Columns[column].Get(row)
-	}
-	if keyValues[0].IsNull() {
-		return nil
-	}
-	return codec.AppendKeyPrefix(nil, keyValues)
-}
-
-// LockRows makes the rows that lock names in batch conflict like written ones.
-func LockRows(ctx context.Context, buffer *Buffer, codec *rowcodec.Codec, lock planner.Lock, batch *vector.Batch) error {
-	var rowKeys []keys.Key
-	for row := range batch.RowCount {
-		if key := GetLockedKey(codec, lock, batch, row); key != nil {
-			rowKeys = append(rowKeys, key)
-		}
-	}
-	if err := buffer.Transaction.Lock(ctx, rowKeys); err != nil {
-		return err
-	}
-	buffer.releaseReads()
-	return buffer.chargeMemory(0)
 }

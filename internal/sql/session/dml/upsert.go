@@ -1,0 +1,150 @@
+package dml
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"tessel/internal/keys"
+	"tessel/internal/rowcodec"
+	"tessel/internal/sql/planner"
+	"tessel/internal/sqlerror"
+	"tessel/internal/txn"
+	"tessel/internal/types"
+)
+
+// conflict is a key of a proposed row that a stored row has.
+type conflict struct {
+	// index is nil for the primary key.
+	index *rowcodec.IndexCodec
+	key   keys.Key
+	txn.LockedRow
+}
+
+// isIdempotentInsert reports whether write inserts one row with ON CONFLICT DO NOTHING. A statement with several
+// rows is likely to have a duplicate, which would cost a rerun.
+func isIdempotentInsert(write *planner.Write) bool {
+	return write.OnConflict != nil && len(write.OnConflict.AssignedColumns) == 0 && len(write.Rows) == 1 && write.Returning == nil
+}
+
+// mayDeferConflict reports whether the statement may assume that its row is new. The commit fails if it is not.
+func (w *Writer) mayDeferConflict() bool {
+	return w.Buffer.DefersChecks && w.Buffer.DefersConditions && !w.Buffer.IsRepeatableRead && isIdempotentInsert(w.Write)
+}
+
+// resolvesConflicts reports whether the statement itself applies an ON CONFLICT clause.
+func (w *Writer) resolvesConflicts() bool { return w.Write.OnConflict != nil && !w.defersConflict }
+
+// findConflict returns nil if ON CONFLICT does not apply to proposed, whose key is w.key.
+func (w *Writer) findConflict(ctx context.Context, proposed []types.Datum) (_ *conflict, err error) {
+	isArbiter := func(ordinals []int) bool {
+		return w.Write.OnConflict.KeyColumns == nil || slices.Equal(w.Write.OnConflict.KeyColumns, ordinals)
+	}
+	var candidates []conflict
+	if table := w.Table.Table; isArbiter(table.PrimaryKey) && w.needsCheck(table.ID) {
+		candidates = append(candidates, conflict{key: w.key})
+	}
+	for _, index := range w.Table.IndexCodecs() {
+		if index.Index.IsUnique && isArbiter(index.Index.Columns) {
+			if entry := index.EncodeEntry(proposed); entry.IsUnique {
+				candidates = append(candidates, conflict{index: index, key: entry.Key})
+			}
+		}
+	}
+	for _, candidate := range candidates {
+		switch candidate.LockedRow, err = w.Buffer.lockRow(ctx, candidate.key, txn.Wait); {
+		case err != nil:
+			return nil, err
+		case candidate.Value == nil:
+		case candidate.index != nil && w.Buffer.mayLackEntries(candidate.index):
+			return nil, newBuildingArbiterError(candidate.index)
+		default:
+			return &candidate, w.Buffer.checkUnchanged(candidate.key, candidate.LockedRow)
+		}
+	}
+	return nil, nil
+}
+
+// resolveConflict applies DO NOTHING or DO UPDATE if a stored row conflicts with proposed.
+func (w *Writer) resolveConflict(ctx context.Context, proposed []types.Datum) (isResolved bool, err error) {
+	for ctx.Err() == nil {
+		found, err := w.findConflict(ctx, proposed)
+		if found == nil || err != nil || len(w.Write.OnConflict.AssignedColumns) == 0 {
+			return found != nil, err
+		}
+		existing, err := w.lockConflictingRow(ctx, found)
+		if err != nil {
+			return false, err
+		}
+		if existing != nil {
+			return true, w.updateConflictingRow(ctx, existing, proposed)
+		}
+	}
+	return false, ctx.Err()
+}
+
+// lockConflictingRow returns nil if the row has lost the conflicting key while the statement was waiting for it.
+func (w *Writer) lockConflictingRow(ctx context.Context, found *conflict) ([]types.Datum, error) {
+	if found.index == nil {
+		return w.Table.Codec().DecodeRow(found.key, found.Value)
+	}
+	rowKey, err := found.index.DecodeRowKey(found.key, found.Value)
+	if err != nil {
+		return nil, err
+	}
+	// The row's holder locks the entry after the row, if it removes it.
+	w.Buffer.releaseUnwritten(w.lockMark, found.key)
+	locked, err := w.Buffer.lockRow(ctx, rowKey, txn.Wait)
+	if err == nil {
+		err = w.Buffer.checkUnchanged(rowKey, locked)
+	}
+	if locked.Value == nil || err != nil {
+		return nil, err
+	}
+	existing, err := w.Table.Codec().DecodeRow(rowKey, locked.Value)
+	if err != nil {
+		return nil, err
+	}
+	if !bytes.Equal(found.index.EncodeEntry(existing).Key, found.key) {
+		return nil, nil
+	}
+	return existing, nil
+}
+
+func (w *Writer) updateConflictingRow(ctx context.Context, existing, proposed []types.Datum) error {
+	key := w.Table.Codec().AppendKey(nil, existing)
+	if w.upsertedKeys[string(key)] {
+		return sqlerror.New(sqlerror.CardinalityViolation, "ON CONFLICT DO UPDATE command cannot affect row a second time").
+			WithHint("Ensure that no rows proposed for insertion within the same command have duplicate constrained values.")
+	}
+	clause, input := w.Write.OnConflict, slices.Concat(existing, proposed)
+	if passes, err := w.passesFilter(clause.Filter, input); err != nil {
+		return err
+	} else if !passes {
+		// As in PostgreSQL, the row stays locked.
+		if err := w.Buffer.beginWrite(key).RewriteUnchanged(key, w.Table.Codec().AppendValue(nil, existing)); err != nil {
+			return err
+		}
+		return w.Buffer.chargeMemory(w.deferredBytes)
+	}
+	updated, err := w.assignColumns(input, clause.AssignedColumns, clause.Values)
+	if err != nil {
+		return err
+	}
+	if err := w.updateRow(existing, updated); err != nil {
+		return err
+	}
+	w.markUpserted(w.key)
+	// The next proposed row may conflict with the new keys.
+	return w.insertDeferred(ctx)
+}
+
+func (w *Writer) markUpserted(key keys.Key) {
+	if len(w.Write.OnConflict.AssignedColumns) == 0 {
+		return
+	}
+	if w.upsertedKeys == nil {
+		w.upsertedKeys = map[string]bool{}
+	}
+	w.upsertedKeys[string(key)] = true
+}

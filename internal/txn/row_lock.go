@@ -1,0 +1,230 @@
+package txn
+
+import (
+	"bytes"
+	"context"
+	"math"
+	"slices"
+
+	"tessel/internal/keys"
+	"tessel/internal/mvcc"
+	"tessel/internal/protocol"
+)
+
+// WaitPolicy tells what becomes of a row that another transaction holds.
+type WaitPolicy uint8
+
+// The wait policies.
+const (
+	// Wait queues for the lock, up to Transaction.LockTimeout.
+	Wait WaitPolicy = iota
+	// NoWait fails with ErrLockNotAvailable.
+	NoWait
+	// SkipLocked sets LockedRow.IsSkipped.
+	SkipLocked
+)
+
+// LockOptions describes a call of LockRows.
+type LockOptions struct {
+	Mode   protocol.RowLockMode
+	Policy WaitPolicy
+	// SnapshotTS is what LockedRow.IsChanged refers to.
+	SnapshotTS protocol.Timestamp
+	// FailsOnChange returns a *ConflictError rather than wait, if a row up to the one that is not free has changed.
+	FailsOnChange bool
+	// OmitsUnchanged lets LockedRow.Value be empty for a row that has not changed.
+	OmitsUnchanged bool
+	// ExpectsAbsence is set for keys that are about to be inserted. Once a key has a row, the insert may fail,
+	// so the later keys are skipped rather than waited for.
+	ExpectsAbsence bool
+}
+
+// LockedRow is the newest state of a row, or the transaction's own write of it.
+type LockedRow struct {
+	// IsBuffered is set if the transaction had already written the key.
+	IsBuffered bool
+	// Value is nil if the key has no row. Under an increment lock it lacks the pending increments, and is empty if the transaction has one.
+	Value []byte
+	// IsChanged is set if the key has a version above LockOptions.SnapshotTS.
+	IsChanged bool
+	IsSkipped bool
+	// IsMoved is set if the key has no row because MoveAway has deleted it.
+	IsMoved bool
+}
+
+// lockAttempt is a distinct key of a call of LockRows.
+type lockAttempt struct {
+	key keys.Key
+	// earlierReadTS is 0 unless the transaction has already read the row under a lock.
+	earlierReadTS protocol.Timestamp
+	LockedRow
+	isDone bool
+	// followsOwnRow is set if the transaction has written a row at an earlier key of the request.
+	followsOwnRow bool
+	// response is the leader's last answer, which is valid at readTS. Other keys may advance the lock timestamp further.
+	response *protocol.LockedRow
+	readTS   protocol.Timestamp
+}
+
+// LockRows locks the keys and returns their rows. The locks last until the transaction ends, or rolls back to an
+// earlier savepoint. It asks for all keys at once, but holds none that follows the one for which it waits, so two
+// callers that list their keys in the same order cannot deadlock.
+//
+// A write of a locked key conflicts only with versions that are newer than the returned one, which exist only if the
+// lock was lost. The caller must write each row whose exclusive lock has to be verified, if only with its old value.
+func (t *Transaction) LockRows(ctx context.Context, rowKeys []keys.Key, options LockOptions) ([]LockedRow, error) {
+	if err := t.checkWritable(); err != nil || len(rowKeys) == 0 {
+		return nil, err
+	}
+	attempts, byKey := make([]*lockAttempt, 0, len(rowKeys)), make(map[string]*lockAttempt, len(rowKeys))
+	hasOwnRow := false
+	for _, key := range rowKeys {
+		if byKey[string(key)] == nil {
+			attempt := t.newLockAttempt(key, options)
+			attempt.followsOwnRow, hasOwnRow = hasOwnRow, hasOwnRow || attempt.Value != nil
+			if byKey[string(key)] = attempt; !attempt.isDone {
+				attempts = append(attempts, attempt)
+			}
+		}
+	}
+	if len(attempts) > 0 {
+		t.MarkRead()
+		t.openLockSet().claimReservation(func(key keys.Key) bool { return byKey[string(key)] != nil })
+		if err := t.lockInOrder(ctx, attempts, options); err != nil {
+			return nil, err
+		}
+	}
+	rows := make([]LockedRow, len(rowKeys))
+	for i, key := range rowKeys {
+		rows[i] = byKey[string(key)].LockedRow
+	}
+	return rows, nil
+}
+
+// LockMark is a position in the sequence of a transaction's row locks.
+type LockMark int
+
+// MarkLocks returns the current position.
+func (t *Transaction) MarkLocks() LockMark { return LockMark(t.locks.countChanges()) }
+
+// ReleaseUnwrittenLocks releases the locks from mark on whose keys the transaction has not written. With
+// onlyKeys, it releases none but those. No savepoint may have been taken after mark.
+func (t *Transaction) ReleaseUnwrittenLocks(mark LockMark, onlyKeys ...keys.Key) {
+	t.locks.rollBack(int(mark), func(key string) bool {
+		return t.HasWritten(keys.Key(key)) || (onlyKeys != nil && !slices.ContainsFunc(onlyKeys, func(other keys.Key) bool { return string(other) == key }))
+	})
+}
+
+// AbandonLocks releases all row locks before a wait that deadlock detection cannot see. The commit then fails if one of their
+// rows has changed. A shared lock leaves nothing to check, so with one it returns a *ConflictError instead.
+func (t *Transaction) AbandonLocks() error {
+	if len(t.listSharedKeys()) > 0 {
+		return &ConflictError{status: mvcc.StatusRowLocked}
+	}
+	t.locks.rollBack(0, nil)
+	return nil
+}
+
+// HoldsLock reports whether the transaction holds key in mode, or exclusively.
+func (t *Transaction) HoldsLock(key keys.Key, mode protocol.RowLockMode) bool {
+	heldMode := t.locks.get(key).mode
+	return heldMode == mode || heldMode == protocol.RowLockExclusive
+}
+
+// HasSharedRow reports whether the transaction has read the row of key under a shared lock, whatever its mode is now.
+func (t *Transaction) HasSharedRow(key keys.Key) bool { return t.locks.get(key).isShared }
+
+// listSharedKeys returns, in key order, the keys with HasSharedRow that the transaction has not written.
+func (t *Transaction) listSharedKeys() []keys.Key {
+	if t.locks == nil || t.locks.sharedCount == 0 {
+		return nil
+	}
+	return slices.DeleteFunc(t.locks.listKeys(func(lock heldLock) bool { return lock.isShared }, math.MaxInt), t.HasWritten)
+}
+
+func (t *Transaction) openLockSet() *rowLockSet {
+	if t.locks == nil {
+		t.locks = newRowLockSet(t.client, &protocol.RowLockOwner{Id: uint64(t.startTS), ProcessId: t.ProcessID})
+	}
+	return t.locks
+}
+
+// newLockAttempt completes the attempt at a key that the transaction has written, and so has locked or will not lock.
+func (t *Transaction) newLockAttempt(key keys.Key, options LockOptions) *lockAttempt {
+	attempt := &lockAttempt{key: key, earlierReadTS: t.locks.get(key).readTS}
+	mutation, isBuffered := t.buffer.get(key)
+	switch attempt.IsBuffered = isBuffered; {
+	case !isBuffered:
+	case mutation.Kind != mvcc.KindIncrement:
+		if attempt.isDone, attempt.IsChanged = true, t.locks.get(key).versionTS > options.SnapshotTS; mutation.Kind == mvcc.KindPut {
+			attempt.Value = mutation.Value
+		}
+	case options.Mode == protocol.RowLockIncrement:
+		attempt.isDone, attempt.Value = true, []byte{}
+	}
+	return attempt
+}
+
+func (t *Transaction) lockInOrder(ctx context.Context, pending []*lockAttempt, options LockOptions) error {
+	for len(pending) > 0 {
+		changeCount := t.locks.countChanges()
+		if err := t.tryLock(ctx, pending, options); err != nil {
+			return err
+		}
+		busyIndex := slices.IndexFunc(pending, func(attempt *lockAttempt) bool { return attempt.response.State == protocol.RowBusy })
+		if busyIndex < 0 || options.Policy == SkipLocked {
+			return t.acceptRows(pending, options)
+		}
+		for _, attempt := range pending[:busyIndex+1] {
+			if options.FailsOnChange && protocol.Timestamp(attempt.response.VersionTs) > options.SnapshotTS {
+				return t.NewConflictError(attempt.key)
+			}
+		}
+		if options.Policy == NoWait {
+			return ErrLockNotAvailable
+		}
+		if err := t.acceptRows(pending[:busyIndex], options); err != nil {
+			return err
+		}
+		keptKeys := map[string]bool{}
+		for _, attempt := range pending[:busyIndex] {
+			keptKeys[string(attempt.key)] = true
+		}
+		t.locks.rollBack(changeCount, func(key string) bool { return keptKeys[key] })
+		hasRow := func(attempt *lockAttempt) bool { return attempt.Value != nil }
+		if options.ExpectsAbsence && (pending[busyIndex].followsOwnRow || slices.ContainsFunc(pending[:busyIndex], hasRow)) {
+			for _, attempt := range pending[busyIndex:] {
+				attempt.IsSkipped = true
+			}
+			return nil
+		}
+		pending = pending[busyIndex:]
+		if err := t.waitForLock(ctx, pending[0].key, options.Mode); err != nil {
+			return err
+		}
+		t.locks.add(pending[0].key, options.Mode)
+		if err := t.advanceLockTS(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// GetLockTS returns the timestamp at which locked rows are read.
+func (t *Transaction) GetLockTS() protocol.Timestamp { return max(t.lockTS, t.GetStatementTS()) }
+
+func (t *Transaction) advanceLockTS(ctx context.Context) (err error) {
+	lockTS, err := t.client.meta.GetTimestamp(ctx)
+	if t.lockTS = max(t.lockTS, lockTS); err != nil || t.CheckLockTS == nil {
+		return err
+	}
+	return t.CheckLockTS(ctx, t.lockTS)
+}
+
+// IsSnapshotBehind reports whether a lock has waited for, or read, a commit that the current snapshot may lack.
+func (t *Transaction) IsSnapshotBehind() bool { return t.lockTS > t.GetStatementTS() }
+
+// NewConflictError returns the error for a transaction that cannot continue because another one has written key.
+func (t *Transaction) NewConflictError(key keys.Key) error {
+	return &ConflictError{Key: bytes.Clone(key), priority: t.priority, processID: t.ProcessID, status: mvcc.StatusWriteConflict}
+}

@@ -1,0 +1,103 @@
+package txn
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"tessel/internal/keys"
+	"tessel/internal/mvcc"
+	"tessel/internal/protocol"
+	"tessel/internal/rowcodec"
+)
+
+// Commit makes the writes durable and visible, atomically, and finishes the transaction whatever the
+// result. It returns the commit timestamp, or 0 if there was nothing to write. beforeCommit may be nil.
+func (t *Transaction) Commit(ctx context.Context, beforeCommit BeforeCommit) (protocol.Timestamp, error) {
+	if t.isFinished {
+		return 0, ErrFinished
+	}
+	defer t.Close()
+	beforeCommit, err := t.addSharedLocks(beforeCommit)
+	if err != nil || t.buffer.sizeBytes == 0 {
+		return 0, err
+	}
+	mutations, statementLockCount := t.buffer.mutations.Items(), t.locks.countChanges()
+	if t.locks != nil {
+		t.locks.claimReservation(func(keys.Key) bool { return true })
+	}
+	for firstTS := t.startTS; ; {
+		for i := 0; i < len(mutations) && t.locks != nil; i++ {
+			mutations[i].HasRowLock = t.locks.get(mutations[i].Key).mode > protocol.RowLockIncrement
+		}
+		commitTS, err := t.commitMutations(ctx, mutations, beforeCommit)
+		if duplicate, isDuplicate := errors.AsType[*DuplicateKeyError](err); isDuplicate {
+			if t.locks.get(duplicate.Key).readTS != 0 {
+				// The statement has found the key absent, under a lock that was then lost.
+				return 0, t.NewConflictError(duplicate.Key)
+			}
+			duplicate.mutations = mutations
+		}
+		conflict, isConflict := errors.AsType[*ConflictError](err)
+		if !isConflict || conflict.status != mvcc.StatusRowLocked || conflict.Key == nil || t.FailsOnRowLock || t.AfterPrewrite != nil {
+			return commitTS, err
+		}
+		if err := t.prepareRetry(ctx, mutations, conflict, statementLockCount); err != nil {
+			return 0, err
+		}
+		for i, mutation := range mutations {
+			if mutation.Kind != mvcc.KindIncrement {
+				mutations[i].ReadTS = cmp.Or(mutation.ReadTS, firstTS) // The next attempt has another start_ts.
+			}
+		}
+	}
+}
+
+// addSharedLocks has the commit verify the shared locks. Each becomes an empty increment, whose version fails the holder of
+// a lost exclusive lock, and whose lock refuses later writers. The leaders are then asked for the earlier ones.
+func (t *Transaction) addSharedLocks(beforeCommit BeforeCommit) (BeforeCommit, error) {
+	sharedKeys := t.listSharedKeys()
+	if len(sharedKeys) == 0 {
+		return beforeCommit, nil
+	}
+	for _, key := range sharedKeys {
+		if err := t.Increment(key, rowcodec.EncodeDeltas(nil, nil)); err != nil {
+			return nil, err
+		}
+	}
+	verify := t.locks.newVerifier(sharedKeys)
+	return func(ctx context.Context, oracleCommitTS protocol.Timestamp) error {
+		if err := verify(ctx, oracleCommitTS); err != nil || beforeCommit == nil {
+			return err
+		}
+		return beforeCommit(ctx, oracleCommitTS)
+	}, nil
+}
+
+// prepareRetry waits for the row lock that has refused a prewrite. The locks that the commit itself
+// has taken, which follow the first statementLockCount, are taken again in key order.
+func (t *Transaction) prepareRetry(ctx context.Context, mutations []mvcc.Mutation, conflict *ConflictError, statementLockCount int) error {
+	locks, awaitedKeys := t.openLockSet(), []keys.Key{conflict.Key}
+	for _, change := range locks.changes[statementLockCount:] {
+		awaitedKeys = append(awaitedKeys, keys.Key(change.key))
+	}
+	locks.rollBack(statementLockCount, nil)
+	slices.SortFunc(awaitedKeys, bytes.Compare)
+	for _, key := range awaitedKeys {
+		index, isWritten := slices.BinarySearchFunc(mutations, key, func(mutation mvcc.Mutation, key keys.Key) int { return bytes.Compare(mutation.Key, key) })
+		if !isWritten {
+			continue
+		}
+		mode := protocol.RowLockExclusive
+		if mutations[index].Kind == mvcc.KindIncrement {
+			mode = cmp.Or(locks.get(key).mode, protocol.RowLockIncrement)
+		}
+		if err := t.waitForLock(ctx, key, mode); err != nil {
+			return err
+		}
+		locks.add(key, mode)
+	}
+	return nil
+}

@@ -1,0 +1,157 @@
+package txn
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+
+	"tessel/internal/admission"
+	"tessel/internal/keys"
+	"tessel/internal/mvcc"
+	"tessel/internal/protocol"
+	"tessel/internal/routing"
+)
+
+// maxVerifiedLockCount bounds the exclusive locks that CheckRowLocks asks for.
+const maxVerifiedLockCount = 256
+
+// tryLock sets the response of each attempt, without waiting for a holder. A version above the lock timestamp is read
+// again at a later one: the oracle may not have issued its commit_ts yet, which another commit could then share.
+func (t *Transaction) tryLock(ctx context.Context, attempts []*lockAttempt, options LockOptions) error {
+	request := &protocol.LockRowsRequest{Mode: options.Mode}
+	if options.OmitsUnchanged && !t.buffer.hasIncrements {
+		request.KnownTs = uint64(options.SnapshotTS)
+	}
+	attempts = slices.Clone(attempts)
+	slices.SortFunc(attempts, func(a, b *lockAttempt) int { return bytes.Compare(a.key, b.key) })
+	for _, attempt := range attempts {
+		attempt.response = nil
+	}
+	for len(attempts) > 0 {
+		// Without the barrier at this timestamp, a deposed leader could answer.
+		request.ReadTs = uint64(t.GetLockTS())
+		err := t.locks.sendRequests(ctx, request, attempts, t.ReadMemory)
+		for _, attempt := range attempts {
+			if attempt.response.GetState() >= protocol.RowAbsent {
+				t.locks.add(attempt.key, options.Mode)
+			}
+		}
+		if err != nil {
+			return err
+		}
+		isBehind := false
+		attempts = slices.DeleteFunc(attempts, func(attempt *lockAttempt) bool {
+			state := attempt.response.State
+			attempt.readTS = t.GetLockTS()
+			if state == protocol.RowBusy || (options.Mode == protocol.RowLockIncrement && state == protocol.RowPresent) {
+				return true
+			}
+			isNewer := protocol.Timestamp(attempt.response.VersionTs) > attempt.readTS
+			isBehind = isBehind || isNewer
+			return !isNewer
+		})
+		if isBehind {
+			if err := t.advanceLockTS(ctx); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// sendRequests sends template with the keys of the sorted attempts. memory is nil, or is charged for the rows.
+func (s *rowLockSet) sendRequests(ctx context.Context, template *protocol.LockRowsRequest, attempts []*lockAttempt, memory *admission.MemoryAccount) error {
+	return routing.DispatchKeys(ctx, s.client.router, toLeader, attempts, func(attempt *lockAttempt) keys.Key { return attempt.key },
+		func(ctx context.Context, batch routing.KeyBatch[*lockAttempt]) (rejected []*lockAttempt, err error) {
+			sent := batch.ListItems()
+			request := &protocol.LockRowsRequest{Owner: s.owner, Mode: template.Mode, ReadTs: template.ReadTs, KnownTs: template.KnownTs}
+			for i, attempt := range sent {
+				if request.Keys = append(request.Keys, attempt.key); attempt.earlierReadTS != 0 {
+					timestamps := request.EarlierReadTimestamps
+					request.EarlierReadTimestamps = append(append(timestamps, make([]uint64, i-len(timestamps))...), uint64(attempt.earlierReadTS))
+				}
+			}
+			request.Sequence = beginRequest(s, batch)
+			response, err := s.sendRequest(ctx, batch.Store, request)
+			if err != nil {
+				return nil, err
+			}
+			if len(response.GetRows()) != len(sent) {
+				return nil, fmt.Errorf("store %d returned %d rows for %d keys to lock", batch.Store.ID, len(response.GetRows()), len(sent))
+			}
+			for i, row := range response.GetRows() {
+				if row.State == protocol.RowRejected {
+					rejected = append(rejected, sent[i])
+					continue
+				}
+				sent[i].response = row
+			}
+			if len(rejected) > 0 {
+				s.client.router.UpdateRoutes(response.GetRoutes())
+			}
+			return rejected, chargeRead(memory, response.SizeVT())
+		})
+}
+
+// acceptRows completes attempts from their responses.
+func (t *Transaction) acceptRows(attempts []*lockAttempt, options LockOptions) error {
+	for _, attempt := range attempts {
+		response := attempt.response
+		versionTS := protocol.Timestamp(response.VersionTs)
+		attempt.IsChanged, attempt.IsMoved = versionTS > options.SnapshotTS, response.IsMoved && response.State == protocol.RowAbsent
+		if attempt.IsSkipped = response.State == protocol.RowBusy; response.State == protocol.RowPresent {
+			if attempt.Value = response.Value; attempt.Value == nil {
+				attempt.Value = []byte{}
+			}
+		}
+		if attempt.IsSkipped || options.Mode == protocol.RowLockIncrement {
+			continue
+		}
+		if response.IsOverwritten {
+			return t.NewConflictError(attempt.key)
+		}
+		t.locks.recordRead(attempt.key, attempt.readTS, versionTS, options.Mode == protocol.RowLockShared && attempt.Value != nil)
+		if increment, isBuffered := t.buffer.get(attempt.key); isBuffered {
+			if err := t.replaceIncrement(increment, attempt); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// CheckRowLocks returns a *ConflictError if one of the transaction's first exclusive locks was lost. It should
+// precede the report of a duplicate key, which may be derived from a row that has changed since.
+func (t *Transaction) CheckRowLocks(ctx context.Context) error {
+	if t.locks == nil || !t.buffer.hasUpdates {
+		return nil
+	}
+	isRead := func(lock heldLock) bool { return lock.mode == protocol.RowLockExclusive && lock.readTS != 0 }
+	return t.locks.newVerifier(t.locks.listKeys(isRead, maxVerifiedLockCount))(ctx, t.GetLockTS())
+}
+
+// newVerifier returns a function, for any goroutine, that fails if a writer has locked or committed one of the
+// sorted rowKeys since it was read. That shows that its row lock was lost.
+func (s *rowLockSet) newVerifier(rowKeys []keys.Key) BeforeCommit {
+	readTimestamps := make([]protocol.Timestamp, len(rowKeys))
+	for i, key := range rowKeys {
+		readTimestamps[i] = s.get(key).readTS
+	}
+	return func(ctx context.Context, barrierTS protocol.Timestamp) error {
+		attempts := make([]*lockAttempt, len(rowKeys))
+		for i, key := range rowKeys {
+			attempts[i] = &lockAttempt{key: key, earlierReadTS: readTimestamps[i]}
+		}
+		request := &protocol.LockRowsRequest{ReadTs: uint64(barrierTS), KnownTs: uint64(protocol.MaxTimestamp)}
+		if err := s.sendRequests(ctx, request, attempts, nil); err != nil {
+			return err
+		}
+		for _, attempt := range attempts {
+			if row := attempt.response; row.State == protocol.RowBusy || row.IsOverwritten {
+				return &ConflictError{status: mvcc.StatusRowLocked}
+			}
+		}
+		return nil
+	}
+}

@@ -1,0 +1,254 @@
+package txn
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+	"time"
+
+	"tessel/internal/keys"
+	"tessel/internal/protocol"
+	"tessel/internal/routing"
+	"tessel/internal/timeouts"
+)
+
+// rowLockOverheadBytes is the memory of a row lock on the gateway, apart from its key.
+const rowLockOverheadBytes = 96
+
+// rowLockSet holds the row locks of a transaction. Its methods belong to the transaction's goroutine.
+type rowLockSet struct {
+	client *Client
+	owner  *protocol.RowLockOwner
+	held   map[string]heldLock
+	// changes has each grant that has added to held, oldest first.
+	changes   []lockChange
+	sizeBytes int
+	// sharedCount is the number of locks with isShared.
+	sharedCount int
+
+	// mutex guards the fields below, which the renewal of the lease uses too.
+	mutex sync.Mutex
+	// stores has every store that may know the owner.
+	stores []*routing.Store
+	// regions has the routes by which locks were requested. routes is the table with which they were last compared.
+	regions    map[*routing.Region]struct{}
+	routes     *routing.Table
+	awaitedKey keys.Key
+	// sequence is that of the last notice.
+	sequence uint64
+	// reservedKey is locked exclusively for a rerun that has not asked for it yet, and is not in held.
+	reservedKey keys.Key
+	// renewal is nil once the set is released.
+	renewal *time.Timer
+}
+
+type heldLock struct {
+	mode protocol.RowLockMode
+	// readTS is 0 until the row has been read under the lock. versionTS is then its newest commit_ts, at most readTS.
+	readTS, versionTS protocol.Timestamp
+	// isShared is set once a request for a shared lock has found the row.
+	isShared bool
+}
+
+type lockChange struct {
+	key          string
+	previousMode protocol.RowLockMode
+}
+
+func newRowLockSet(client *Client, owner *protocol.RowLockOwner) *rowLockSet {
+	s := &rowLockSet{client: client, owner: owner, held: map[string]heldLock{}, regions: map[*routing.Region]struct{}{}, routes: client.router.Snapshot()}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.renewal = time.AfterFunc(timeouts.RowLockRenewalInterval, s.renewLease)
+	return s
+}
+
+// get returns the lock of key. Like countChanges, it accepts a nil set.
+func (s *rowLockSet) get(key keys.Key) heldLock {
+	if s == nil {
+		return heldLock{}
+	}
+	return s.held[string(key)]
+}
+
+func (s *rowLockSet) countChanges() int {
+	if s == nil {
+		return 0
+	}
+	return len(s.changes)
+}
+
+// add records a grant of mode.
+func (s *rowLockSet) add(key keys.Key, mode protocol.RowLockMode) {
+	lock := s.held[string(key)]
+	if mode = mode.Combine(lock.mode); mode != lock.mode {
+		change := lockChange{string(key), lock.mode}
+		s.changes, s.sizeBytes = append(s.changes, change), s.sizeBytes+len(key)+rowLockOverheadBytes
+		s.setMode(change.key, mode)
+	}
+}
+
+func (s *rowLockSet) setMode(key string, mode protocol.RowLockMode) {
+	lock := s.held[key]
+	if mode <= protocol.RowLockIncrement {
+		// Others may now write the row, so an earlier read is no longer protected.
+		if lock.isShared {
+			s.sharedCount--
+		}
+		lock = heldLock{}
+	}
+	lock.mode = mode
+	if s.held[key] = lock; mode == protocol.RowLockNone {
+		delete(s.held, key)
+	}
+}
+
+// recordRead notes that the row of key, which is locked, was read at readTS.
+func (s *rowLockSet) recordRead(key keys.Key, readTS, versionTS protocol.Timestamp, isShared bool) {
+	lock := s.held[string(key)]
+	if lock.readTS, lock.versionTS = readTS, versionTS; isShared && !lock.isShared {
+		lock.isShared = true
+		s.sharedCount++
+	}
+	s.held[string(key)] = lock
+}
+
+// rollBack undoes the grants from the one at changeCount on, except for the keys that isKept, which may be nil, accepts.
+func (s *rowLockSet) rollBack(changeCount int, isKept func(key string) bool) {
+	if s.countChanges() <= changeCount {
+		return
+	}
+	notice := &protocol.RowLockNotice{}
+	isUndone := func(change lockChange) bool { return isKept == nil || !isKept(change.key) }
+	for _, change := range slices.Backward(s.changes[changeCount:]) {
+		if isUndone(change) {
+			s.setMode(change.key, change.previousMode)
+			s.sizeBytes -= len(change.key) + rowLockOverheadBytes
+			notice.LoweredKeys, notice.LoweredModes = append(notice.LoweredKeys, []byte(change.key)), append(notice.LoweredModes, change.previousMode)
+		}
+	}
+	s.changes = s.changes[:changeCount+len(slices.DeleteFunc(s.changes[changeCount:], isUndone))]
+	if len(notice.LoweredKeys) > 0 {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.sendNoticeLocked(notice)
+	}
+}
+
+// beginRequest precedes the request for batch, and returns its sequence number.
+func beginRequest[Item any](s *rowLockSet, batch routing.KeyBatch[Item]) uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.addStoreLocked(batch.Store)
+	for _, group := range batch.Regions {
+		s.regions[group.Region] = struct{}{}
+	}
+	return s.sequence
+}
+
+func (s *rowLockSet) addStoreLocked(store *routing.Store) {
+	if !slices.Contains(s.stores, store) {
+		s.stores = append(s.stores, store)
+	}
+}
+
+// addSuccessorsLocked adds the voters of the locks' regions whose routes have changed, because each may have a copy from a
+// handover. The store that has handed locks over passes their notices on, but it may have stopped or failed since.
+func (s *rowLockSet) addSuccessorsLocked() {
+	router := s.client.router
+	routes := router.Snapshot()
+	if routes == s.routes {
+		return
+	}
+	s.routes = routes
+	for requested := range s.regions {
+		for _, region := range routes.Cut(requested.Span) {
+			for i := 0; region != nil && region != requested && i < len(region.Voters); i++ {
+				s.addStoreLocked(router.GetStore(region.Voters[i]))
+			}
+		}
+	}
+}
+
+// sendNoticeLocked does not wait. If the store cannot be reached at all, the locks last until the end of the lease.
+func (s *rowLockSet) sendNoticeLocked(notice *protocol.RowLockNotice) {
+	s.addSuccessorsLocked()
+	s.sequence++
+	notice.OwnerId, notice.AwaitedKey, notice.Sequence = s.owner.Id, s.awaitedKey, s.sequence
+	for _, store := range s.stores {
+		routing.Deliver(store, protocol.StoreRowLockNotices, protocol.StoreApplyRowLockNotice, notice, timeouts.RowLockLease)
+	}
+}
+
+// renewLease also ends the reservation, whose rerun has evidently no use for it.
+func (s *rowLockSet) renewLease() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.renewal != nil && s.client.ctx.Err() == nil {
+		s.sendNoticeLocked(s.endReservationLocked())
+		s.renewal.Reset(timeouts.RowLockRenewalInterval)
+	}
+}
+
+// endReservationLocked returns a notice that releases reservedKey, if that is set.
+func (s *rowLockSet) endReservationLocked() *protocol.RowLockNotice {
+	notice := &protocol.RowLockNotice{}
+	if s.reservedKey != nil {
+		notice.LoweredKeys, notice.LoweredModes, s.reservedKey = [][]byte{s.reservedKey}, []protocol.RowLockMode{protocol.RowLockNone}, nil
+	}
+	return notice
+}
+
+// setAwaitedKey tells the stores what the owner waits for, or with nil that it has stopped. A wait ends
+// the reservation, which was taken out of the statements' order and could close a cycle.
+func (s *rowLockSet) setAwaitedKey(key keys.Key) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.awaitedKey = key
+	if notice := s.endReservationLocked(); len(s.held) > 0 || notice.LoweredKeys != nil {
+		s.sendNoticeLocked(notice)
+	}
+}
+
+func (s *rowLockSet) setReservedKey(key keys.Key) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.reservedKey = key; s.renewal != nil {
+		s.renewal.Reset(timeouts.RowLockRenewalInterval)
+	}
+}
+
+// claimReservation turns the reservation into an ordinary lock if isClaimed accepts its key.
+func (s *rowLockSet) claimReservation(isClaimed func(keys.Key) bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.reservedKey != nil && isClaimed(s.reservedKey) {
+		s.add(s.reservedKey, protocol.RowLockExclusive)
+		s.reservedKey = nil
+	}
+}
+
+// listKeys returns up to maxCount of the keys whose locks satisfy isSelected, in key order.
+func (s *rowLockSet) listKeys(isSelected func(heldLock) bool, maxCount int) (rowKeys []keys.Key) {
+	for _, change := range s.changes {
+		if isSelected(s.held[change.key]) && len(rowKeys) < maxCount {
+			rowKeys = append(rowKeys, keys.Key(change.key))
+		}
+	}
+	slices.SortFunc(rowKeys, bytes.Compare)
+	return slices.CompactFunc(rowKeys, bytes.Equal)
+}
+
+// release ends all locks. It accepts a nil set.
+func (s *rowLockSet) release() {
+	if s == nil {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.renewal != nil {
+		s.renewal.Stop()
+		s.renewal = nil
+		s.sendNoticeLocked(&protocol.RowLockNotice{IsFinished: true})
+	}
+}

@@ -1,0 +1,132 @@
+package txn
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"tessel/internal/keys"
+	"tessel/internal/protocol"
+	"tessel/internal/routing"
+	"tessel/internal/timeouts"
+	"tessel/internal/timeutil"
+)
+
+// The pause before each of a waiter's searches for a deadlock is a fraction of its wait so far, so that a cycle that
+// closes late, or that a search has missed during a change of leader, adds only that fraction.
+const (
+	minDeadlockCheckDelay, maxDeadlockCheckDelay = 20 * time.Millisecond, 500 * time.Millisecond
+	deadlockCheckDivisor                         = 6
+)
+
+// maxReservationWait bounds the wait of a rerun for a row that it may not need.
+const maxReservationWait = time.Second
+
+// waitForLock returns when the leader of key has granted the lock. The caller records it.
+func (t *Transaction) waitForLock(ctx context.Context, key keys.Key, mode protocol.RowLockMode) error {
+	locks, key := t.openLockSet(), bytes.Clone(key)
+	t.hasWaitedForLock = true
+	locks.setAwaitedKey(key)
+	defer locks.setAwaitedKey(nil)
+	var detector sync.WaitGroup
+	defer detector.Wait()
+	waitCtx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	if t.LockTimeout > 0 {
+		defer time.AfterFunc(t.LockTimeout, func() { cancel(ErrLockTimeout) }).Stop()
+	}
+	// An owner without locks is in no cycle.
+	if len(locks.held) > 0 {
+		detector.Go(func() {
+			for start := time.Now(); timeutil.Sleep(waitCtx, min(max(time.Since(start)/deadlockCheckDivisor, minDeadlockCheckDelay), maxDeadlockCheckDelay)); {
+				if cycle := t.client.findCycle(waitCtx, locks.owner, key); cycle != nil {
+					cancel(&DeadlockError{Cycle: cycle})
+				}
+			}
+		})
+	}
+	request := &protocol.AwaitRowLockRequest{Owner: locks.owner, Mode: mode, Key: key}
+	err := t.client.awaitRowLock(waitCtx, locks, request)
+	if err == nil {
+		return nil
+	}
+	// The grant may have crossed the cancellation.
+	changeCount := locks.countChanges()
+	locks.add(key, mode)
+	locks.rollBack(changeCount, nil)
+	if waitCtx.Err() != nil && ctx.Err() == nil {
+		return context.Cause(waitCtx)
+	}
+	return err
+}
+
+func (c *Client) awaitRowLock(ctx context.Context, locks *rowLockSet, request *protocol.AwaitRowLockRequest) (err error) {
+	// A wait that a leader has accepted does not count toward the time after which the region is unavailable.
+	for isInterrupted := true; isInterrupted && err == nil; {
+		isInterrupted = false
+		err = routing.DispatchKeys(ctx, c.router, toLeader, []keys.Key{request.Key}, getKey,
+			func(ctx context.Context, batch routing.KeyBatch[keys.Key]) ([]keys.Key, error) {
+				request.Sequence = beginRequest(locks, batch)
+				start := time.Now()
+				response, err := routing.Call(ctx, batch.Store, protocol.StoreAwaitRowLock, request)
+				if response.GetIsGranted() {
+					return nil, nil
+				}
+				c.router.UpdateRoutes(response.GetRoutes())
+				if isInterrupted = ctx.Err() == nil && time.Since(start) > timeouts.RowLockLease; isInterrupted {
+					return nil, nil
+				}
+				return batch.ListItems(), err
+			})
+	}
+	return err
+}
+
+// findCycle follows the waits from that of waiter for key, and returns the owners on a path back to it, or nil. It
+// passes only older owners, so the youngest of a cycle is the only one to find it. Each store confirms its edge when
+// it is asked, and a wait in a cycle ends only with its statement, so stale notices show no cycle.
+func (c *Client) findCycle(ctx context.Context, waiter *protocol.RowLockOwner, key keys.Key) []*protocol.RowLockOwner {
+	visited := map[uint64]bool{}
+	var search func(current *protocol.RowLockOwner, key keys.Key) []*protocol.RowLockOwner
+	search = func(current *protocol.RowLockOwner, key keys.Key) []*protocol.RowLockOwner {
+		for _, blocker := range c.findBlockers(ctx, current.GetId(), key) {
+			id := blocker.GetOwner().GetId()
+			if id == waiter.Id {
+				return []*protocol.RowLockOwner{current}
+			}
+			if id < waiter.Id && !visited[id] {
+				visited[id] = true
+				if path := search(blocker.Owner, blocker.GetAwaitedKey()); path != nil {
+					return slices.Insert(path, 0, current)
+				}
+			}
+		}
+		return nil
+	}
+	return search(waiter, key)
+}
+
+// findBlockers returns nil after a failure, because the search is repeated.
+func (c *Client) findBlockers(ctx context.Context, waiterID uint64, key keys.Key) (blockers []*protocol.RowLockBlocker) {
+	_ = routing.DispatchKeys(ctx, c.router, toLeader, []keys.Key{key}, getKey, func(ctx context.Context, batch routing.KeyBatch[keys.Key]) ([]keys.Key, error) {
+		response, _ := routing.Call(ctx, batch.Store, protocol.StoreFindRowLockBlockers, &protocol.RowLockBlockersRequest{WaiterId: waiterID, Key: key})
+		blockers = response.GetBlockers()
+		return nil, nil
+	})
+	return blockers
+}
+
+// reserveRow locks key until the transaction asks for it or for a lock that is not free, and then renews the snapshot.
+func (t *Transaction) reserveRow(ctx context.Context, key keys.Key) error {
+	t.LockTimeout = maxReservationWait
+	err := t.waitForLock(ctx, key, protocol.RowLockExclusive)
+	if t.LockTimeout = 0; err == nil {
+		t.locks.setReservedKey(key)
+	} else if !errors.Is(err, ErrLockTimeout) {
+		return err
+	}
+	return t.client.renewAttempt(ctx, &t.attempt)
+}
