@@ -33,6 +33,10 @@ func Convert(err error) *sqlerror.Error {
 		return sqlerror.From(err)
 	case HasType[*txn.ConflictError](err):
 		return NewSerializationFailure(err.Error())
+	case HasType[*txn.DeadlockError](err):
+		return sqlerror.New(sqlerror.DeadlockDetected, "deadlock detected").WithDetail("%s", err.Error())
+	case errors.Is(err, txn.ErrLockNotAvailable), errors.Is(err, txn.ErrLockTimeout):
+		return sqlerror.Wrap(sqlerror.LockNotAvailable, err)
 	case HasType[*txn.DuplicateKeyError](err):
 		return sqlerror.Wrap(sqlerror.UniqueViolation, err)
 	case HasType[*txn.SnapshotTooOldError](err), errors.Is(err, metaclient.ErrBelowSafePoint):

@@ -8,6 +8,9 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protopath"
+	"google.golang.org/protobuf/reflect/protorange"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"tessel/internal/expr"
 	"tessel/internal/schema"
@@ -227,4 +230,16 @@ func (s *Statement) ListLocks() []Lock {
 		locks = append(locks, subquery.ListLocks()...)
 	}
 	return locks
+}
+
+// HasLockingClause reports whether statement or one of its subqueries has FOR UPDATE or FOR SHARE.
+func HasLockingClause(statement *pg.Node) (isFound bool) {
+	// The callback returns no error, and so neither does Range.
+	_ = protorange.Range(statement.ProtoReflect(), func(path protopath.Values) error {
+		if message, isMessage := path.Index(-1).Value.Interface().(protoreflect.Message); isMessage && !isFound {
+			_, isFound = message.Interface().(*pg.LockingClause)
+		}
+		return nil
+	})
+	return isFound
 }

@@ -32,7 +32,7 @@ func listRequirements(planned *planner.Statement, snapshot *catalog.Snapshot) (r
 			requirements = append(requirements, requirement{snapshot.Lookup(access.Relation.Name), access.Privileges})
 		}
 	}
-	for _, lock := range planned.Locks {
+	for _, lock := range planned.ListLocks() {
 		requirements = append(requirements, requirement{snapshot.Lookup(lock.Table.Name), privilege.Update})
 	}
 	return requirements

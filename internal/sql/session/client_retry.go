@@ -29,11 +29,13 @@ func (s *Session) recordFailedAttempt(err error) {
 }
 
 // takeRetriedConflict returns the conflict of the previous transaction if this one starts with the
-// same statement and parameters, and otherwise nil.
+// same statement and parameters, and otherwise nil. At READ COMMITTED a retry queues for its row locks
+// anyway, and a read-only transaction is no retry, so their first read must not wait for the contended row.
 func (x *execution) takeRetriedConflict() *txn.ConflictError {
 	failed := x.session.failedAttempt
 	x.session.failedAttempt = nil
 	if failed == nil || x.prepared == nil || time.Since(failed.endTime) > maxClientRetryDelay ||
+		!promisesSnapshot(x.settings.Isolation) || x.isTransactionReadOnly() ||
 		x.prepared.statement.Text != failed.firstCall.prepared.statement.Text ||
 		!slices.Equal(x.prepared.ParameterTypes, failed.firstCall.prepared.ParameterTypes) ||
 		slices.CompareFunc(x.parameters, failed.firstCall.parameters, types.Compare) != 0 {

@@ -43,7 +43,7 @@ func (s *Session) commitWrites(ctx context.Context) error {
 	if err := s.checkCommitFault(s.settings); err != nil {
 		return err
 	}
-	t.buffer.Transaction.CommitFault = s.settings.CommitFault
+	t.buffer.Transaction.CommitFault, t.buffer.Transaction.FailsOnRowLock = s.settings.CommitFault, t.buffer.DefersChecks && t.canRerunUnnoticed()
 	commitTransaction := s.commitRows
 	if t.snapshot.HasUncommittedChanges() {
 		commitTransaction = s.commitChange

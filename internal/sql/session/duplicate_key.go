@@ -10,8 +10,8 @@ import (
 	"tessel/internal/txn"
 )
 
-// describeDuplicateKey turns a duplicate key that the commit has found into a write conflict, if there is one. Otherwise it
-// returns the unique violation that the statements would have met first: a primary key precedes the indexes of its table.
+// describeDuplicateKey turns a duplicate key that the commit has found into
+// the unique violation that the statements would have met first: a primary key precedes the indexes of its table.
 func (s *Session) describeDuplicateKey(ctx context.Context, err error) error {
 	duplicate, isDuplicate := errors.AsType[*txn.DuplicateKeyError](err)
 	if !isDuplicate {

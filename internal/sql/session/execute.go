@@ -9,6 +9,7 @@ import (
 
 	"tessel/internal/expr"
 	"tessel/internal/keys"
+	"tessel/internal/protocol"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/planner"
 	"tessel/internal/sqlerror"
@@ -51,6 +52,8 @@ type execution struct {
 	restarts map[keys.TableID]*catalog.Relation
 	// takenCounts has the number of calls of nextval for each counter. Session.mu guards it.
 	takenCounts map[keys.TableID]uint64
+	// listRowLocks is nil until its first use. Session.mu guards it.
+	listRowLocks func() ([]*protocol.RowLockInfo, error)
 	// currentCatalog caches the catalog of getCurrentSequence. Session.mu guards it.
 	currentCatalog *catalog.Snapshot
 }
@@ -62,10 +65,8 @@ func (s *Session) Execute(requests []Request, isFinal bool) error {
 	defer s.endWork()
 	defer s.settleMemory()
 	t := &s.transaction
-	t.buffer.Transaction.SetIdle(false)
 	defer func() {
-		t.pipelineState, t.buffer.DefersChecks = pipelineState{}, false
-		t.buffer.Transaction.SetIdle(true)
+		t.pipelineState, t.buffer.DefersChecks, t.buffer.DefersConditions = pipelineState{}, false, false
 	}()
 	for i, request := range requests {
 		if err := s.executeRequest(ctx, requests[i:], isFinal); err != nil {

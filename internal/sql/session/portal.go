@@ -62,7 +62,7 @@ type cursor struct {
 	// source is the execution that computes the rows.
 	source *execution
 	// locked is nil without FOR UPDATE.
-	locked *lockedRows
+	locked *cursorLocks
 }
 
 // Bind creates a portal. It replaces the one with the empty name.

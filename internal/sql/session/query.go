@@ -2,11 +2,9 @@ package session
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"tessel/internal/exec"
-	"tessel/internal/keys"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/distributor"
 	"tessel/internal/sql/planner"
@@ -14,6 +12,7 @@ import (
 	"tessel/internal/sql/session/dml"
 	"tessel/internal/sql/session/settings"
 	"tessel/internal/sqlerror"
+	"tessel/internal/txn"
 	"tessel/internal/types"
 	"tessel/internal/vector"
 )
@@ -26,12 +25,17 @@ func (x *execution) getPlan() (*cachedPlan, error) {
 		return nil, err
 	}
 	planned, err := x.session.getPreparedPlan(x.ctx, x.prepared, x.snapshot)
+	if err == nil && planned.Query != nil && len(planned.requirements) > 0 && x.session.transaction.buffer.Transaction.HasIncrements() {
+		if err := x.lockIncrementedRows(); err != nil {
+			return nil, err
+		}
+		planned, err = x.session.getPreparedPlan(x.ctx, x.prepared, x.snapshot)
+	}
 	if err != nil {
 		// Some drivers prepare an outdated statement again only if it fails where it does in PostgreSQL.
 		x.writer.FailBind()
 		return nil, err
 	}
-	x.session.transaction.setUsedTables(planned)
 	if planned.ChangesSettings {
 		x.allowTimeZoneChange()
 	}
@@ -61,6 +65,13 @@ func (x *execution) runPlan(planned *cachedPlan, statistics *exec.Statistics) (t
 			}
 		}
 	}
+	for _, lock := range planned.ListLocks() {
+		if err := x.beginWrite(lockCommand, x.snapshot.Lookup(lock.Table.Name)); err != nil {
+			return tag, err
+		}
+	}
+	x.session.lockedRowMemory.Limit = x.settings.QueryMemoryLimit
+	defer x.session.lockedRowMemory.Clear()
 	if planned.Write != nil {
 		tag, err = x.runWrite(planned, statistics)
 	} else {
@@ -73,10 +84,10 @@ func (x *execution) runPlan(planned *cachedPlan, statistics *exec.Statistics) (t
 	return tag, err
 }
 
-func (x *execution) newOptions(planned *cachedPlan, statistics *exec.Statistics) exec.Options {
+func (x *execution) newOptions(vectorNodeCount int, rows *txn.Transaction, statistics *exec.Statistics) exec.Options {
 	reader := &distributor.Reader{
 		Router:            x.session.engine.config.Router,
-		Transaction:       x.freezeRows(),
+		Transaction:       rows,
 		MemoryLimit:       x.settings.QueryMemoryLimit,
 		MemoryPool:        x.session.engine.config.Memory,
 		BypassesSegments:  !x.settings.UsesSegments,
@@ -85,53 +96,28 @@ func (x *execution) newOptions(planned *cachedPlan, statistics *exec.Statistics)
 	return exec.Options{
 		Environment: &x.environment, Tables: reader, Exchanger: reader, VirtualTables: x, Statistics: statistics,
 		MemoryLimit: x.settings.QueryMemoryLimit, MemoryPool: x.session.engine.config.Memory, SpillDirectory: x.session.engine.config.SpillDirectory,
-		IsAdmitted: len(x.session.memory.largeStatements) > 0, VectorNodeCount: planned.vectorNodeCount, Throttle: x.session.engine.config.Throttle,
+		IsAdmitted: len(x.session.memory.largeStatements) > 0, VectorNodeCount: vectorNodeCount, Throttle: x.session.engine.config.Throttle,
 		History: &x.prepared.statement.history,
 	}
 }
 
 func (x *execution) runSelect(planned *cachedPlan, statistics *exec.Statistics) (CommandTag, error) {
 	tag, previousSettings := newCountTag("SELECT", 0), x.settings
-	isLazy := x.cursor != nil && x.sink == nil && len(planned.Locks) == 0
+	hasLocks := len(planned.ListLocks()) > 0
+	isLazy := x.cursor != nil && x.sink == nil && !hasLocks
 	if isLazy && (x.cursor.firstRowLimit == 0 || !planned.ChangesSettings && !callsSetval(planned.Query)) {
 		// The query outlives this execution, so it gets a copy with a context of its own.
 		suspended := *x
 		suspended.ctx, x.cursor.cancelQuery = context.WithCancelCause(x.session.ctx)
 		suspended.environment.Session, suspended.isSuspendable, x.cursor.source = &suspended, true, &suspended
-		x.cursor.query = exec.Open(suspended.ctx, planned.Query, suspended.newOptions(planned, nil))
+		x.cursor.query = exec.Open(suspended.ctx, planned.Query, suspended.newOptions(planned.vectorNodeCount, x.freezeRows(), nil))
 		if generatesRows(planned.Query) {
 			return tag, x.cursor.chargeBatches()
 		}
 		return tag, nil
 	}
-	lockedTables := make([]*catalog.Relation, len(planned.Locks))
-	for i, lock := range planned.Locks {
-		lockedTables[i] = x.snapshot.Lookup(lock.Table.Name)
-		if err := x.beginWrite(lockCommand, lockedTables[i]); err != nil {
-			return tag, err
-		}
-	}
 	defer observeDuration(x.session.engine.queryDurations, time.Now())
-	var locked *lockedRows
-	if len(planned.Locks) > 0 && x.sink == nil && (x.cursor != nil || x.pinned != nil) {
-		locked = &lockedRows{planned: planned, tables: lockedTables, transaction: x.session.transaction.buffer.Transaction, view: x.freezeRows()}
-	}
-	var skippedCount int64
 	consume := func(batch *vector.Batch) error {
-		for i, lock := range planned.Locks {
-			if err := dml.LockRows(x.ctx, &x.session.transaction.buffer, lockedTables[i].Codec(), lock, batch); err != nil {
-				return err
-			}
-		}
-		if planned.OffsetColumn != nil && batch.RowCount > 0 {
-			count := min(batch.Columns[*planned.OffsetColumn].Get(0).Int()-skippedCount, int64(batch.RowCount))
-			if x.cursor != nil && locked != nil && count > 0 {
-				if err := locked.keepOffsetRows(batch.Slice(0, int(count)), &x.cursor.memory); err != nil {
-					return err
-				}
-			}
-			batch, skippedCount = batch.Slice(int(count), batch.RowCount), skippedCount+count
-		}
 		tag.RowCount += int64(batch.RowCount)
 		if isLazy && tag.RowCount > x.cursor.firstRowLimit && (x.settings != previousSettings || len(x.restarts) > 0) {
 			// The calls for rows that the client may never fetch must not take effect.
@@ -139,13 +125,12 @@ func (x *execution) runSelect(planned *cachedPlan, statistics *exec.Statistics) 
 		}
 		return x.emitRows(batch)
 	}
-	if x.cursor != nil {
-		// A cursor checks each row at its fetch, because ROLLBACK TO can undo a change until then.
-		x.cursor.locked = locked
-	} else if locked != nil {
-		consume = locked.skipChanged(consume)
+	var err error
+	if hasLocks {
+		err = x.runLockingSelect(planned.Statement, statistics, consume)
+	} else {
+		err = exec.Run(x.ctx, planned.Query, x.newOptions(planned.vectorNodeCount, x.freezeRows(), statistics), consume)
 	}
-	err := exec.Run(x.ctx, planned.Query, x.newOptions(planned, statistics), consume)
 	return tag, err
 }
 
@@ -165,7 +150,7 @@ func (x *execution) runWrite(planned *cachedPlan, statistics *exec.Statistics) (
 	if promisesSnapshot(x.settings.Isolation) {
 		x.session.transaction.buffer.Transaction.MarkRead()
 	}
-	if err := x.prefetchPipeline(); err != nil {
+	if err := x.preparePipeline(); err != nil {
 		return tag, err
 	}
 	writer := x.newWriter(planned.Write, planned.target)
@@ -173,40 +158,12 @@ func (x *execution) runWrite(planned *cachedPlan, statistics *exec.Statistics) (
 	if planned.Query == nil {
 		err = writer.WriteDirect(x.ctx)
 	} else {
-		err = exec.Run(x.ctx, planned.Query, x.newOptions(planned, statistics), func(batch *vector.Batch) error { return writer.WriteBatch(x.ctx, batch) })
+		err = x.writeQueryRows(planned.Statement, &writer, statistics)
 	}
 	if err == nil {
 		err = writer.Finish(x.ctx)
 	}
 	return newCountTag(command, writer.RowCount), err
-}
-
-// prefetchPipeline reads the keys of the pipeline's point writes, up to the commit, in one batch.
-// It runs at the first write of each pipeline.
-func (x *execution) prefetchPipeline() error {
-	t := &x.session.transaction
-	if x.pipeline == nil || t.isPipelinePrefetched {
-		return nil
-	}
-	requests, mayDefer := x.listDeferringRequests()
-	t.isPipelinePrefetched, t.buffer.DefersChecks = true, mayDefer
-	if len(requests) == 1 {
-		return nil
-	}
-	calls := make([]call, len(requests))
-	for i, request := range requests {
-		calls[i] = call{prepared: request.Portal.prepared, parameters: request.Portal.parameters, settings: x.settings}
-	}
-	return x.session.prefetchKeys(x.ctx, calls)
-}
-
-// listDeferringRequests returns the requests of listUntilCommit, and whether they may leave their checks to the commit. That
-// requires that a rerun can replace all their results: they send only command tags, and have no effect outside the transaction.
-func (x *execution) listDeferringRequests() (requests []Request, mayDefer bool) {
-	t := &x.session.transaction
-	requests, isCommitted := x.listUntilCommit()
-	return requests, isCommitted && t.canRerun() && len(t.log)+len(requests) <= maxLoggedStatementCount &&
-		!slices.ContainsFunc(requests, func(request Request) bool { return !request.Portal.prepared.statement.isWriteWithoutRows() })
 }
 
 // call is a statement with the inputs of its execution.
@@ -218,32 +175,4 @@ type call struct {
 	executed *Prepared
 	// isLast is set if no request follows in the pipeline.
 	isLast bool
-}
-
-// prefetchKeys reads the keys that the point writes among calls will read. A statement that cannot
-// be planned is left to report that when it runs.
-func (s *Session) prefetchKeys(ctx context.Context, calls []call) error {
-	buffer := &s.transaction.buffer
-	plans := make([]*cachedPlan, len(calls))
-	for i, call := range calls {
-		if statement := call.prepared.statement; statement.isData() && !statement.isReadOnly() {
-			plans[i], _ = s.getPreparedPlan(ctx, call.prepared, s.transaction.snapshot)
-		}
-		if buffer.DefersChecks && (plans[i] == nil || !dml.IsWriteOnly(plans[i].Write)) {
-			// A later read would meet increments of rows that may not exist.
-			buffer.Transaction.MarkRead()
-		}
-	}
-	if buffer.DefersChecks && !buffer.Transaction.HasRead() {
-		return nil
-	}
-	var readKeys []keys.Key
-	for i, call := range calls {
-		if planned := plans[i]; planned != nil && planned.Query == nil {
-			x := s.newExecution(ctx, call, nil)
-			writer := x.newWriter(planned.Write, planned.target)
-			readKeys = writer.AppendReadKeys(readKeys)
-		}
-	}
-	return buffer.Prefetch(ctx, readKeys)
 }

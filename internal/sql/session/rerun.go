@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"tessel/internal/clustererror"
+	"tessel/internal/keys"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/session/dml"
 	"tessel/internal/sqlerror"
@@ -63,7 +64,7 @@ func isConflict(err error) bool {
 // mayHideEarlierFailure reports whether err may have occurred in place of a failure, or of another row count, that a deferred
 // check would have given to an earlier statement. A lack of resources, a cancellation or an outage would only repeat.
 func mayHideEarlierFailure(ctx context.Context, err error) bool {
-	return err != nil && ctx.Err() == nil && !hasErrorClass(err, "40", "53", "54", "57", "58")
+	return err != nil && ctx.Err() == nil && !hasErrorClass(err, "40", "53", "54", "55P03", "57", "58")
 }
 
 // hasErrorClass reports whether the SQLSTATE of err starts with one of classes.
@@ -72,21 +73,43 @@ func hasErrorClass(err error, classes ...string) bool {
 	return slices.ContainsFunc(classes, func(class string) bool { return strings.HasPrefix(code, class) })
 }
 
-// runLogged runs the statement, and logs it for a rerun. If it fails in a way that a rerun can correct, it runs again after one.
+// needsRerun reports whether a rerun may correct err, the result of a statement or of the commit.
+// isWhole is set if the client has sent the transaction up to its commit.
+func (s *Session) needsRerun(ctx context.Context, err error, isWhole bool) bool {
+	t := &s.transaction
+	switch {
+	case errors.Is(err, catalog.ErrTableChanged), t.buffer.HasUncheckedWrites && mayHideEarlierFailure(ctx, err):
+		return true
+	case clustererror.HasType[*txn.ConflictError](err):
+		return isWhole || !promisesSnapshot(s.settings.Isolation)
+	default:
+		return clustererror.HasType[*txn.DeadlockError](err) && isWhole && t.canRerunUnnoticed()
+	}
+}
+
+// runLogged runs the statement, and logs it for a rerun. While it fails in a way that a rerun can correct, it runs again after one.
 func (x *execution) runLogged() (CommandTag, error) {
 	s, t, inputs := x.session, &x.session.transaction, x.call
 	if !x.prepared.statement.isLogged() {
 		return x.runStatement()
 	}
-	tag, err := x.runStatement()
-	if t.snapshot != nil && sqlerror.GetCode(err) == sqlerror.UniqueViolation {
-		// The statement may have met the rows of a commit that FOR UPDATE or an earlier write was to exclude.
-		err = cmp.Or(t.buffer.Transaction.CheckWrites(x.ctx), err)
+	first := x
+	isWhole := func() bool {
+		_, isCommitted := first.listUntilCommit()
+		return isCommitted
 	}
-	err = x.attributeToWriter(err)
-	needsRerun := t.mayBeStale(err) || isConflict(err) || (t.buffer.HasUncheckedWrites && mayHideEarlierFailure(x.ctx, err))
-	if needsRerun && t.snapshot != nil && !x.writer.IsSent() && t.canRerun() {
-		if err := s.rerunBeforeStatement(x.ctx, err); err != nil {
+	for attempt := 1; ; attempt++ {
+		tag, err := x.runStatement()
+		err = x.attributeToWriter(err)
+		needsRerun := t.mayBeStale(err) || err != nil && s.needsRerun(x.ctx, err, isWhole())
+		if !needsRerun || attempt == maxAttemptCount || t.snapshot == nil || x.writer.IsSent() || !t.canRerun() {
+			if err == nil {
+				t.logStatement(inputs, x, tag)
+			}
+			s.recordFailedAttempt(err)
+			return tag, err
+		}
+		if err := s.rerunBeforeStatement(x.ctx, err, isWhole()); err != nil {
 			return CommandTag{}, err
 		}
 		x.writer.Reset()
@@ -94,25 +117,22 @@ func (x *execution) runLogged() (CommandTag, error) {
 			return CommandTag{}, err
 		}
 		x = s.newExecution(x.ctx, inputs, x.writer)
-		tag, err = x.runStatement()
 	}
-	if err == nil {
-		t.logStatement(inputs, x, tag)
-	}
-	s.recordFailedAttempt(err)
-	return tag, err
 }
 
 // rerunBeforeStatement is rerun for a transaction that goes on. If a result that the client has comes out differently,
 // the transaction returns to its previous attempt, which ROLLBACK TO may still recover.
-func (s *Session) rerunBeforeStatement(ctx context.Context, cause error) error {
+func (s *Session) rerunBeforeStatement(ctx context.Context, cause error, isWhole bool) error {
 	t := &s.transaction
+	deferral := t.planDeferral(cause)
 	if len(t.savepoints) == 0 {
 		t.releaseSnapshot()
+	} else if err := t.buffer.AbandonLocks(); err != nil { // The rerun would wait for them.
+		return err
 	}
 	previous := initialState{connection: s.connectionState, transaction: *t}
-	t.buffer = dml.Buffer{}
-	hasStatementFailed, err := s.rerun(ctx, cause)
+	t.buffer = dml.Buffer{Deferral: deferral}
+	hasStatementFailed, err := s.rerun(ctx, cause, isWhole)
 	if err == nil || hasStatementFailed {
 		previous.transaction.buffer.Close()
 		return err
@@ -132,15 +152,9 @@ func (s *Session) commitWithReruns(ctx context.Context) (hasStatementFailed bool
 	t := &s.transaction
 	defer s.tableLock.Release()
 	err = s.commitWrites(ctx)
-	for attempt := 1; err != nil && attempt < maxAttemptCount && t.canRerun(); attempt++ {
-		if !isConflict(err) && !clustererror.HasType[*txn.DuplicateKeyError](err) && (!t.buffer.HasUncheckedWrites || !mayHideEarlierFailure(ctx, err)) {
-			break
-		}
-		if attempt > 1 && errors.Is(err, catalog.ErrTableChanged) && !t.snapshot.HasUncommittedChanges() {
-			// Schema changes may follow each other faster than an attempt runs.
-			err = t.buffer.Transaction.NewConflict(catalog.ListLockSpans(t.writtenTables)...)
-		}
-		if hasStatementFailed, err = s.rerun(ctx, err); err != nil {
+	for attempt := 1; err != nil && attempt < maxAttemptCount && t.canRerun() && s.needsRerun(ctx, err, true); attempt++ {
+		t.buffer.Deferral = t.planDeferral(err)
+		if hasStatementFailed, err = s.rerun(ctx, err, true); err != nil {
 			return hasStatementFailed, err
 		}
 		err = s.commitWrites(ctx)
@@ -150,40 +164,69 @@ func (s *Session) commitWithReruns(ctx context.Context) (hasStatementFailed bool
 	return false, err
 }
 
-// rerun repeats the logged statements after the error cause, in one new snapshot, and defers no check to the commit.
-// If one whose result is unsent fails, its response becomes the last.
-func (s *Session) rerun(ctx context.Context, cause error) (hasStatementFailed bool, err error) {
-	s.engine.rerunCount.Inc()
+// planDeferral returns what the rerun after cause leaves to its commit. Were each guard to take an exclusive lock instead,
+// the queue of a hot row would never drain. The error of a statement may follow from a false guard, though.
+func (t *transaction) planDeferral(cause error) dml.Deferral {
+	var refusedKey keys.Key
+	isSole := errors.Is(cause, catalog.ErrTableChanged)
+	if duplicate, isDuplicate := errors.AsType[*txn.DuplicateKeyError](cause); isDuplicate {
+		refusedKey, isSole = duplicate.Key, duplicate.IsSole
+	} else if conflict, isConflict := errors.AsType[*txn.ConflictError](cause); isConflict && conflict.HasFailedGuard() {
+		refusedKey, isSole = conflict.Key, conflict.IsSole
+	}
+	next := t.buffer.Deferral
+	next.DefersConditions = next.DefersConditions && (refusedKey != nil || isConflict(cause)) && !next.IsRefused(refusedKey)
+	// The commit can check the rows again, except for a refused one, unless an earlier statement may have to fail first.
+	next.DefersChecks = next.DefersChecks && next.DefersConditions && isSole
+	if refusedKey != nil {
+		next.RefusedKeys = append(slices.Clip(next.RefusedKeys), refusedKey)
+	}
+	return next
+}
+
+// rerun repeats the logged statements after the error cause, with the Deferral of the current buffer.
+// If one whose result is unsent fails, its response becomes the last. isWhole is that of needsRerun.
+func (s *Session) rerun(ctx context.Context, cause error, isWhole bool) (hasStatementFailed bool, err error) {
 	t := &s.transaction
 	log := t.log
+	for attempt := 1; ; attempt++ {
+		if err := s.beginAttempt(ctx, cause); err != nil {
+			return false, err
+		}
+		index := slices.IndexFunc(log, func(logged loggedStatement) bool {
+			cause = s.rerunStatement(ctx, logged)
+			return cause != nil
+		})
+		if index < 0 {
+			return false, nil
+		}
+		isUnnoticed := !log[0].writer.IsSent()
+		if attempt < maxAttemptCount && s.needsRerun(ctx, cause, isWhole && isUnnoticed) {
+			t.buffer.Deferral = t.planDeferral(cause)
+			continue
+		}
+		writer := log[index].writer
+		if !writer.IsSent() {
+			writer.Reset()
+			writer.DiscardFollowing()
+		}
+		return !writer.IsSent(), cause
+	}
+}
+
+// beginAttempt returns to the state of the transaction's first snapshot, and takes a new one.
+func (s *Session) beginAttempt(ctx context.Context, cause error) error {
+	s.engine.rerunCount.Inc()
+	t := &s.transaction
+	deferral := t.buffer.Deferral
 	s.restoreInitialState()
 	conflict, _ := errors.AsType[*txn.ConflictError](cause)
 	opened, err := s.engine.config.Transactions.BeginRerun(ctx, cmp.Or(conflict, &txn.ConflictError{}))
-	if err != nil {
-		return false, err
+	if err == nil {
+		err = s.adoptTransaction(ctx, opened)
 	}
-	if err := s.adoptTransaction(ctx, opened); err != nil {
-		return false, err
-	}
-	t.pipelineState = pipelineState{isPipelinePrefetched: true, keepsSnapshot: true}
-	calls := make([]call, len(log))
-	for i, logged := range log {
-		calls[i] = logged.call
-	}
-	if err := s.prefetchKeys(ctx, calls); err != nil {
-		return false, err
-	}
-	for _, logged := range log {
-		if err := s.rerunStatement(ctx, logged); err != nil {
-			if logged.writer.IsSent() {
-				return false, err
-			}
-			logged.writer.Reset()
-			logged.writer.DiscardFollowing()
-			return true, err
-		}
-	}
-	return false, nil
+	t.buffer.Deferral, t.pipelineState = deferral, pipelineState{isPipelinePrepared: true, keepsSnapshot: true}
+	return err
 }
 
 // rerunStatement replaces the result of logged, or if that was sent, checks that it is the same.

@@ -19,6 +19,9 @@ import (
 
 // editCatalog runs edit as a part of the transaction, if the role may run the statement.
 func (x *execution) editCatalog(command string, edit func(*catalog.Editor) error) error {
+	if err := x.lockIncrementedRows(); err != nil {
+		return err
+	}
 	return x.editCatalogUnchecked(command, func(editor *catalog.Editor) error {
 		if err := x.authorizeCatalogChange(command); err != nil {
 			return err

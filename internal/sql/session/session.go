@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"tessel/internal/admission"
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
 	"tessel/internal/sql/activity"
@@ -48,6 +49,8 @@ type Session struct {
 	lastStatementEnd time.Time
 	memory           sessionMemory
 	writeResources   dml.Resources
+	// lockedRowMemory has the rows that the running statement has read in order to lock them.
+	lockedRowMemory admission.MemoryAccount
 	// parseDuration, which is 0 for a small text, counts toward the timeout of the next statement.
 	parseDuration time.Duration
 
@@ -85,7 +88,7 @@ func (e *Engine) NewSession(ctx context.Context, role *catalog.Role, clientAddre
 		return nil, convertError(ctx, err)
 	}
 	s.writeResources.Initialize(e.config.Memory, e.config.Throttle)
-	s.memory.account.Pool = e.config.Memory
+	s.memory.account.Pool, s.lockedRowMemory.Pool = e.config.Memory, e.config.Memory
 	s.ctx, s.terminate = context.WithCancelCause(ctx)
 	s.published = publishedState{settings: values, status: Idle, stateChangeTime: s.startTime}
 	s.key = e.config.Activity.Register(s)

@@ -2,69 +2,80 @@ package session
 
 import (
 	"context"
-	"slices"
 
-	"tessel/internal/keys"
 	"tessel/internal/protocol"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/session/settings"
 	"tessel/internal/txn"
 )
 
-// At READ COMMITTED, each statement reads a snapshot of its own. The writes still conflict with every commit
-// after the transaction's first snapshot, so a value that any statement has read cannot overwrite a newer one.
-
 // hasStatementSnapshots reports whether each statement takes its own snapshot.
 func hasStatementSnapshots(values *settings.Values) bool {
 	return !promisesSnapshot(values.Isolation) && values.ReadTimestamp == 0
 }
 
-// needsNewSnapshot lets consecutive writes without a query share a snapshot that was taken after the client had sent them all.
+// needsNewSnapshot lets consecutive writes without a query share a snapshot that was taken after the client had sent them all,
+// unless a row lock has shown the transaction a later commit.
 func (x *execution) needsNewSnapshot() bool {
 	t := &x.session.transaction
-	if x.hasSnapshot || x.pinned != nil || t.keepsSnapshot || t.isProvisional || !hasStatementSnapshots(x.settings) {
+	if x.hasSnapshot || x.pinned != nil || t.isProvisional || !hasStatementSnapshots(x.settings) {
 		return false
 	}
 	planned := x.prepared.statement.lastPlan.Load()
-	return !t.followsDirectWrite || planned == nil || planned.Query != nil
+	return t.buffer.Transaction.IsSnapshotBehind() || !t.keepsSnapshot && (!t.followsDirectWrite || planned == nil || planned.Query != nil)
 }
 
 // advanceSnapshot moves the transaction to a snapshot with every write that was acknowledged before the statement.
 func (x *execution) advanceSnapshot() error {
-	s, t, definitions := x.session, &x.session.transaction, x.Cluster().Catalog
+	s, t := x.session, &x.session.transaction
 	readTS, err := x.getStatementTimestamp()
 	if err != nil {
 		return err
 	}
-	readTS = max(readTS, t.buffer.Transaction.GetStatementTS())
-	// The commit would fail these checks too.
-	if t.snapshot.HasUncommittedChanges() {
-		err = definitions.CheckUnchanged(x.ctx, t.snapshot, readTS)
-	} else {
-		current, err := definitions.GetSnapshot(x.ctx, readTS)
-		if err != nil {
-			return err
-		}
-		if !current.HasDefinitions(t.writtenTables) {
-			return catalog.ErrTableChanged
-		}
-		if slices.ContainsFunc(t.readTables, func(read *catalog.Relation) bool { return hasLostStorage(read, current.LookupID(read.ID)) }) {
-			t.buffer.Transaction.ForbidNewRows()
-		}
-		t.snapshot = current
-	}
+	readTS = max(readTS, t.buffer.Transaction.GetLockTS())
+	current, err := s.getCatalogAt(x.ctx, readTS)
 	if err == nil {
 		t.buffer.AdvanceSnapshot(readTS)
-		s.lastReadTS = readTS
+		t.snapshot, s.lastReadTS = current, readTS
 	}
 	return err
 }
 
-// hasLostStorage reports whether current, which is nil for a dropped table, lacks the rows or an index of previous.
-func hasLostStorage(previous, current *catalog.Relation) bool {
-	return current == nil || current != previous && slices.ContainsFunc(previous.Table.ListStorageIDs(), func(storageID keys.TableID) bool {
-		return !slices.Contains(current.Table.ListStorageIDs(), storageID)
-	})
+// getCatalogAt returns the transaction's catalog at readTS. It fails like the commit if the buffered writes do not fit that.
+func (s *Session) getCatalogAt(ctx context.Context, readTS protocol.Timestamp) (*catalog.Snapshot, error) {
+	t, definitions := &s.transaction, s.engine.config.Catalog
+	if t.snapshot.HasUncommittedChanges() {
+		return t.snapshot, definitions.CheckUnchanged(ctx, t.snapshot, readTS)
+	}
+	current, err := definitions.GetSnapshot(ctx, readTS)
+	if err == nil && !current.HasDefinitions(t.writtenTables) {
+		err = catalog.ErrTableChanged
+	}
+	return current, err
+}
+
+// checkDefinitionsAt precedes a read of locked rows at lockTS. A statement that has waited for a row
+// of a migration would otherwise decode its new version, or miss it, under the old definition.
+func (s *Session) checkDefinitionsAt(ctx context.Context, lockTS protocol.Timestamp) error {
+	_, err := s.getCatalogAt(ctx, lockTS)
+	return err
+}
+
+// lockIncrementedRows makes the transaction hold its incremented rows like updated ones, before a statement reads
+// any table. If that has waited, the statement takes a snapshot with the commits of the earlier holders.
+func (x *execution) lockIncrementedRows() error {
+	transaction := x.session.transaction.buffer.Transaction
+	if transaction == nil || !transaction.HasIncrements() {
+		return nil
+	}
+	if err := x.acquireSnapshot(); err != nil {
+		return err
+	}
+	if err := transaction.LockIncrementedRows(x.ctx); err != nil || !transaction.IsSnapshotBehind() {
+		return err
+	}
+	x.hasSnapshot = false
+	return x.acquireSnapshot()
 }
 
 func (x *execution) getStatementTimestamp() (protocol.Timestamp, error) {
@@ -94,17 +105,6 @@ func (x *execution) CheckSequenceExists(sequence *catalog.Relation) (err error) 
 	return err
 }
 
-// setUsedTables selects the writes that the reads of planned check against its snapshot.
-func (t *transaction) setUsedTables(planned *cachedPlan) {
-	var storageIDs []keys.TableID
-	for _, dependency := range planned.Dependencies {
-		if dependency.Table != nil {
-			storageIDs = append(storageIDs, dependency.Table.ListStorageIDs()...)
-		}
-	}
-	t.buffer.SetUsedTables(storageIDs)
-}
-
 // pinnedSnapshot is what a query reads whose Execute message did not directly follow its Bind.
 type pinnedSnapshot struct {
 	rows    *txn.Transaction
@@ -127,11 +127,12 @@ func (s *Session) PinSnapshot(name string) (err error) {
 		if err := x.acquireSnapshot(); err != nil {
 			return err
 		}
-		planned, err := s.getPreparedPlan(ctx, x.prepared, x.snapshot)
-		if err != nil {
+		if err := x.lockIncrementedRows(); err != nil {
 			return err
 		}
-		s.transaction.setUsedTables(planned)
+		if _, err := s.getPreparedPlan(ctx, x.prepared, x.snapshot); err != nil {
+			return err
+		}
 		portal.pinned = &pinnedSnapshot{rows: x.freezeRows(), catalog: x.snapshot}
 		return nil
 	})

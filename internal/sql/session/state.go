@@ -5,10 +5,12 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 
 	"tessel/internal/expr"
 	"tessel/internal/keys"
 	"tessel/internal/plan"
+	"tessel/internal/protocol"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/privilege"
 	"tessel/internal/sql/session/settings"
@@ -35,6 +37,15 @@ func (x *execution) GetSetting(name string) (settings.Setting, error) {
 func (x *execution) SendProgress(text string) {
 	x.sendNotice(Notice, sqlerror.New(sqlerror.SuccessfulCompletion, "%s", text))
 	x.writer.Flush()
+}
+
+func (x *execution) ListAwaitedRowLocks() ([]*protocol.RowLockInfo, error) {
+	x.session.mu.Lock()
+	if x.listRowLocks == nil {
+		x.listRowLocks = sync.OnceValues(func() ([]*protocol.RowLockInfo, error) { return x.Cluster().Transactions.ListAwaitedRowLocks(x.ctx) })
+	}
+	x.session.mu.Unlock()
+	return x.listRowLocks()
 }
 
 // ReadVirtualTable implements exec.VirtualTableReader.

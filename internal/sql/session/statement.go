@@ -69,6 +69,7 @@ func newStatement(parsed parser.Statement, declaredTypes []types.Type) *statemen
 	case *pg.Node_CopyStmt:
 		created.query = getCopyQuery(node.CopyStmt)
 	}
+	created.hasLockingClause = sync.OnceValue(func() bool { return planner.HasLockingClause(created.query) })
 	created.visibleText = strings.Clone(parser.Truncate(created.getVisibleText(), maxDescribedBytes))
 	return created
 }
@@ -79,7 +80,7 @@ func (s *statement) isData() bool { return s.query != nil && s.query == s.Node }
 // isReadOnly reports whether the statement is certain not to write rows.
 func (s *statement) isReadOnly() bool {
 	if query := s.query.GetSelectStmt(); query != nil {
-		return len(query.LockingClause) == 0 && s.Node.GetCreateTableAsStmt() == nil
+		return s.Node.GetCreateTableAsStmt() == nil && !s.hasLockingClause()
 	}
 	return s.Node.GetVariableShowStmt() != nil || s.Node.GetVariableSetStmt() != nil
 }
@@ -110,8 +111,7 @@ func (e *Engine) getPlan(ctx context.Context, statement *statement, snapshot *ca
 	if cached := statement.lastPlan.Load(); cached != nil && cached.snapshot.Value() == snapshot && cached.statisticsGeneration == generation {
 		return cached, nil
 	}
-	names := &nameResolver{ctx: ctx, engine: e, getSnapshot: func() *catalog.Snapshot { return snapshot }}
-	names.memory.Pool = e.config.Memory
+	names := e.newPlanningResolver(ctx, snapshot)
 	defer names.memory.Clear()
 	query := parser.Statement{Node: statement.query, Source: statement.Source}
 	planned, err := planner.Plan(names, query, statement.declaredTypes)
@@ -140,6 +140,13 @@ func (e *Engine) getPlan(ctx context.Context, statement *statement, snapshot *ca
 		e.statements.addLargePlan(statement, expansionBytes)
 	}
 	return cached, nil
+}
+
+// newPlanningResolver returns a resolver that charges the planner's memory, which the caller must clear.
+func (e *Engine) newPlanningResolver(ctx context.Context, snapshot *catalog.Snapshot) *nameResolver {
+	names := &nameResolver{ctx: ctx, engine: e, getSnapshot: func() *catalog.Snapshot { return snapshot }}
+	names.memory.Pool = e.config.Memory
+	return names
 }
 
 // nameResolver implements planner.Catalog.

@@ -80,8 +80,8 @@ type transaction struct {
 
 // pipelineState lasts until the call of Execute returns.
 type pipelineState struct {
-	// isPipelinePrefetched is set from the first write.
-	isPipelinePrefetched bool
+	// isPipelinePrepared is set from the first write.
+	isPipelinePrepared bool
 	// followsDirectWrite is set if the last statement with a snapshot was a write without a query.
 	followsDirectWrite bool
 	// keepsSnapshot is set by a rerun, so that the remaining statements cannot need another.
@@ -131,6 +131,9 @@ func (s *Session) FailTransaction() {
 		// Nothing can read again, so garbage collection need not wait for the ROLLBACK.
 		s.closePortals()
 		t.releaseSnapshot()
+	} else if t.snapshot != nil {
+		// Other writers need not wait for the ROLLBACK TO.
+		t.buffer.RollbackTo(t.savepoints[len(t.savepoints)-1].writes)
 	}
 }
 
@@ -158,7 +161,9 @@ func (x *execution) acquireSnapshot() error {
 	if x.snapshot, x.hasSnapshot = s.transaction.snapshot, true; x.pinned != nil {
 		x.snapshot = x.pinned.catalog
 	}
-	s.transaction.buffer.Transaction.ReplicaRead = x.settings.ReplicaRead
+	buffer := &s.transaction.buffer
+	buffer.Transaction.ReplicaRead, buffer.Transaction.LockTimeout = x.settings.ReplicaRead, x.settings.LockTimeout
+	buffer.IsRepeatableRead = promisesSnapshot(x.settings.Isolation)
 	if err := x.refreshPrivileges(x.settings.ReadTimestamp != 0); err != nil {
 		return err
 	}
@@ -225,9 +230,7 @@ func (s *Session) adoptTransaction(ctx context.Context, opened *txn.Transaction)
 		opened.Close()
 		return err
 	}
-	if hasStatementSnapshots(s.settings) {
-		opened.TrackReads()
-	}
+	opened.ProcessID, opened.CheckLockTS = s.key.ProcessID, s.checkDefinitionsAt
 	s.transaction.buffer = dml.NewBuffer(opened, &s.writeResources)
 	s.transaction.snapshot, s.lastReadTS = snapshot, opened.ReadTS()
 	return nil

@@ -88,7 +88,7 @@ func buildView(relations planner.Catalog, query parser.Statement, aliases []*pg.
 	if err != nil {
 		return nil, err
 	}
-	if len(planned.ParameterTypes) > 0 || len(planned.Locks) > 0 {
+	if len(planned.ParameterTypes) > 0 || len(planned.ListLocks()) > 0 {
 		return nil, sqlerror.Unsupported("a view with parameters or FOR UPDATE")
 	}
 	names, err := nameColumns(planned.Columns, aliases)

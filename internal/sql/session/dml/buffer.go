@@ -9,7 +9,6 @@
 package dml
 
 import (
-	"bytes"
 	"context"
 	"maps"
 	"slices"
@@ -23,17 +22,9 @@ import (
 // Buffer is a transaction with the rows that were locked ahead for its next writes.
 type Buffer struct {
 	Transaction *txn.Transaction
-	// DefersChecks leaves the existence of inserted and incremented rows to the commit, which saves their locks.
-	// The session sets it when the client cannot see a statement's result before the commit.
-	DefersChecks bool
-	// DefersConditions leaves guards to the commit, and with DefersChecks also ON CONFLICT DO NOTHING. The session
-	// sets it when the client cannot see any result of the transaction before the commit, so that a rerun is exact.
-	DefersConditions bool
+	Deferral
 	// HasUncheckedWrites is set once a statement's result assumes what only the commit verifies.
 	HasUncheckedWrites bool
-	// RefusedKeys has the keys at which the commit of an earlier attempt has found a duplicate or a false guard. A statement
-	// checks them on its snapshot first, so that it can fail without a lock for which the key's other writers would wait.
-	RefusedKeys []keys.Key
 	// IsRepeatableRead makes a row that has changed since the snapshot a conflict, and forbids increments.
 	IsRepeatableRead bool
 	// entryReaders has, by ID, the building indexes whose stored entries are complete, but under another key prefix.
@@ -71,11 +62,6 @@ func (b *Buffer) Close() {
 		b.resources.reads.Clear()
 	}
 	*b = Buffer{}
-}
-
-// IsRefused reports whether key is one of RefusedKeys.
-func (b *Buffer) IsRefused(key keys.Key) bool {
-	return slices.ContainsFunc(b.RefusedKeys, func(refused keys.Key) bool { return bytes.Equal(refused, key) })
 }
 
 // newLockOptions returns the options of an exclusive lock that waits.
@@ -221,7 +207,7 @@ func (b *Buffer) LockRows(ctx context.Context, rowKeys []keys.Key, options txn.L
 	rows, err := b.Transaction.LockRows(ctx, rowKeys, options)
 	for i := 0; i < len(rows) && err == nil; i++ {
 		switch row := rows[i]; {
-		case row.IsChanged && !row.IsSkipped && (options.FailsOnChange || row.IsMoved):
+		case row.IsChanged && (options.FailsOnChange || row.IsMoved):
 			err = b.Transaction.NewConflictError(rowKeys[i])
 		case row.Value != nil && options.Mode == protocol.RowLockExclusive:
 			err = b.beginWrite(rowKeys[i]).RewriteUnchanged(rowKeys[i], rows[i].Value)

@@ -31,7 +31,8 @@ const (
 type Values struct {
 	User, Database string
 	TimeZone       *time.Location
-	// StatementTimeout and IdleInTransactionTimeout are 0 for no timeout.
+	// The timeouts are 0 for none.
+	LockTimeout              time.Duration
 	StatementTimeout         time.Duration
 	IdleInTransactionTimeout time.Duration
 	// MaxStaleness lets reads share a timestamp, which saves the round trips to the oracle and of most barriers. It is

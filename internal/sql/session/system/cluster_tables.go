@@ -81,34 +81,3 @@ func listRegionChanges(state State) ([]row, error) {
 		{"kind": "move", "completed_count": int64(counts.GetMoveCount())},
 	}, err
 }
-
-func defineLockTable() *Table {
-	table := defineTable(clusterSchema, "locks", `table_name text, key text, start_ts int8, age interval, primary_key text`, nil)
-	table.visitRows = visitLocks
-	return table
-}
-
-func visitLocks(state State, visit func(row) error) error {
-	if err := state.RequireSuperuser("read tessel.locks"); err != nil {
-		return err
-	}
-	now, err := state.Cluster().Meta.GetTimestamp(state.Context())
-	if err != nil {
-		return err
-	}
-	formatter := catalog.KeyFormatter(state.Snapshot().MapKeyPrefixes())
-	for locks, err := range state.Cluster().Transactions.IterateLocks(state.Context(), keys.FullSpan(), now) {
-		for i := 0; i < len(locks) && err == nil; i++ {
-			lock := locks[i]
-			age := types.Interval{Microseconds: now.Sub(lock.StartTS).Microseconds()}
-			err = visit(row{
-				"table_name": nullIfEmpty(formatter.GetTableName(lock.Key)), "key": formatter.FormatKey(lock.Key), "start_ts": int64(lock.StartTS),
-				"age": types.NewInterval(age), "primary_key": formatter.FormatKey(lock.PrimaryKey),
-			})
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}

@@ -19,6 +19,7 @@ import (
 	"tessel/internal/exec"
 	"tessel/internal/expr"
 	"tessel/internal/metaclient"
+	"tessel/internal/protocol"
 	"tessel/internal/routing"
 	"tessel/internal/sql/activity"
 	"tessel/internal/sql/catalog"
@@ -56,6 +57,8 @@ type State interface {
 	// A table must hide keys, row values and the queries of other roles unless IsSuperuser.
 	IsSuperuser() bool
 	RequireSuperuser(action string) error
+	// ListAwaitedRowLocks asks the stores once for each statement.
+	ListAwaitedRowLocks() ([]*protocol.RowLockInfo, error)
 	// SendProgress sends a notice at once.
 	SendProgress(text string)
 	// NextValue and GetLastValue implement nextval and currval.
@@ -82,7 +85,7 @@ func NewRegistry() *Registry {
 	for i, table := range registry.tables {
 		table.OID = firstSystemTableOID + uint32(i)
 	}
-	for _, function := range slices.Concat(defineSessionFunctions(), defineCatalogFunctions(), defineRoleFunctions(), defineSignalFunctions()) {
+	for _, function := range slices.Concat(defineSessionFunctions(), defineCatalogFunctions(), defineRoleFunctions(), defineSignalFunctions(), defineLockFunctions()) {
 		registry.functions[function.Name] = append(registry.functions[function.Name], function)
 	}
 	return registry

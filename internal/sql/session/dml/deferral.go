@@ -1,0 +1,26 @@
+package dml
+
+import (
+	"bytes"
+	"slices"
+
+	"tessel/internal/keys"
+)
+
+// Deferral tells what the writes leave to the commit.
+type Deferral struct {
+	// DefersChecks leaves the existence of inserted and incremented rows to the commit, which saves their locks.
+	// The session sets it when the client cannot see a statement's result before the commit.
+	DefersChecks bool
+	// DefersConditions leaves guards to the commit, and with DefersChecks also ON CONFLICT DO NOTHING. The session
+	// sets it when the client cannot see any result of the transaction before the commit, so that a rerun is exact.
+	DefersConditions bool
+	// RefusedKeys has the keys at which the commit of an earlier attempt has found a duplicate or a false guard. A statement
+	// checks them on its snapshot first, so that it can fail without a lock for which the key's other writers would wait.
+	RefusedKeys []keys.Key
+}
+
+// IsRefused reports whether key is one of RefusedKeys.
+func (d Deferral) IsRefused(key keys.Key) bool {
+	return slices.ContainsFunc(d.RefusedKeys, func(refused keys.Key) bool { return bytes.Equal(refused, key) })
+}
