@@ -17,7 +17,6 @@ import (
 	"tessel/internal/replication"
 	"tessel/internal/storage"
 	"tessel/internal/transport"
-	"tessel/internal/txn"
 )
 
 // Defaults and limits of Config.
@@ -81,6 +80,8 @@ type Config struct {
 
 	// SQLListen is the "host:port" on which a gateway serves the PostgreSQL protocol.
 	SQLListen string
+	// PeerListen is the "host:port" on which a gateway serves other nodes. The default is a free port on the host of SQLListen.
+	PeerListen string
 	// MaxFanOut is the number of stores above which scans go through coordinating stores.
 	MaxFanOut int
 	// SlowQueryThreshold is the duration from which a gateway logs a statement. With 0, it logs none.
@@ -112,8 +113,6 @@ type Config struct {
 	MirrorSubdirectory string
 	// Hooks lets a simulation stall the disk of a meta node or store, or pause it.
 	Hooks storage.Hooks
-	// GroupLimits lets a simulation with a few stores reach the commit paths of a large cluster.
-	GroupLimits txn.GroupLimits
 	// SegmentMemoryLimit, if not 0, replaces the share of MemoryLimit that a store's column segments get.
 	SegmentMemoryLimit int64
 	// Logger defaults to slog.Default.
@@ -146,6 +145,8 @@ func (c *Config) complete(role protocol.NodeRole) error {
 		c.Listen = cmp.Or(c.Listen, DefaultStoreListen)
 	case protocol.NodeRole_NODE_ROLE_GATEWAY:
 		c.Listen = cmp.Or(c.SQLListen, DefaultSQLListen)
+		host, _, _ := net.SplitHostPort(c.Listen) // check reports a malformed address.
+		c.PeerListen = cmp.Or(c.PeerListen, net.JoinHostPort(host, "0"))
 	}
 	if c.Join = slices.Compact(slices.Sorted(slices.Values(c.Join))); len(c.Join) == 0 {
 		c.Join = []string{join}
@@ -155,7 +156,7 @@ func (c *Config) complete(role protocol.NodeRole) error {
 
 func (c *Config) check(role protocol.NodeRole) error {
 	advertise := cmp.Or(c.Advertise, c.Listen)
-	for _, address := range append([]string{c.Listen, advertise, cmp.Or(c.HTTPListen, c.Listen)}, c.Join...) {
+	for _, address := range append([]string{c.Listen, advertise, cmp.Or(c.HTTPListen, c.Listen), cmp.Or(c.PeerListen, c.Listen)}, c.Join...) {
 		if _, _, err := net.SplitHostPort(address); err != nil {
 			return fmt.Errorf("expected an address of the form host:port: %w", err)
 		}

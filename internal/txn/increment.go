@@ -53,14 +53,6 @@ func (t *Transaction) convertIncrements(ctx context.Context, mutations []mvcc.Mu
 	return err
 }
 
-// checkOverflow returns the error of increment on a new snapshot, which has the wording of its column's type.
-func (t *Transaction) checkOverflow(ctx context.Context, increment mvcc.Mutation) error {
-	if err := t.client.renewAttempt(ctx, &t.attempt); err != nil {
-		return err
-	}
-	return t.convertIncrements(ctx, []mvcc.Mutation{increment})
-}
-
 // addDeltas returns the result of an increment on row, which is nil if the key has none.
 func (t *Transaction) addDeltas(row []byte, increment mvcc.Mutation) ([]byte, error) {
 	if row == nil {

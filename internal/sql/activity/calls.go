@@ -85,7 +85,7 @@ func (t *Tracker) releaseCounter(ctx context.Context, call *protocol.GatewayCall
 }
 
 func (t *Tracker) answerCall(call *protocol.GatewayCall) *protocol.GatewayAnswer {
-	answer := &protocol.GatewayAnswer{CallId: call.CallId, SignalResult: t.deliverSignal(call.Signal)}
+	answer := &protocol.GatewayAnswer{CallId: call.CallId, SignalResult: t.deliverSignal(call.Signal), LockClaims: t.claimLocks(call.LockOwners)}
 	if call.ListsSessions {
 		answer.Sessions = t.describeSessions()
 	}

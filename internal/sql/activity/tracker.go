@@ -27,7 +27,9 @@ const sessionNumberBits = 20
 
 // Config configures NewTracker.
 type Config struct {
-	Meta *metaclient.Client
+	// FindCommit, which may be nil, is that of the gateway's txn.Client.
+	FindCommit func(startTS protocol.Timestamp) (processID uint32, isFound bool)
+	Meta       *metaclient.Client
 	// Node describes this gateway, which has joined the cluster.
 	Node *protocol.Node
 	// ReleaseCounter answers the released_counter_id of a protocol.GatewayCall.

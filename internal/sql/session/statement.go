@@ -3,6 +3,7 @@ package session
 import (
 	"context"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"weak"
 
@@ -27,10 +28,12 @@ type statement struct {
 	declaredTypes []types.Type
 	// query is what the planner plans: the statement itself, or the query of an EXPLAIN, DECLARE,
 	// COPY or CREATE TABLE AS. It is nil if there is nothing to plan.
-	query    *pg.Node
-	lastPlan atomic.Pointer[cachedPlan]
-	tracked  *activity.Statement
-	history  exec.History
+	query *pg.Node
+	// hasLockingClause requires query.
+	hasLockingClause func() bool
+	lastPlan         atomic.Pointer[cachedPlan]
+	tracked          *activity.Statement
+	history          exec.History
 	// visibleText is the start of getVisibleText, in memory of its own.
 	visibleText string
 	// sizeBytes estimates the memory of the syntax tree and the plan.

@@ -29,8 +29,8 @@ func (w *Writer) insertEntry(ctx context.Context, entry rowcodec.Entry) error {
 	switch {
 	case entry.IsUnique:
 		return w.insertUnique(ctx, entry.Key, entry.Value)
-	case IsWriteOnly(w.Write):
-		// Put would make the transaction depend on its snapshot.
+	case IsWriteOnly(w.Write) && !w.needsCheck(w.Table.Table.ID):
+		// Put would conflict with commits after the snapshot, which may be stale.
 		return w.Buffer.beginWrite(entry.Key).Insert(entry.Key, entry.Value)
 	default:
 		return w.Buffer.beginWrite(entry.Key).Put(entry.Key, entry.Value)
