@@ -28,11 +28,12 @@ type Client struct {
 	// Outcomes finds the outcomes of the transactions whose locks the node meets.
 	Outcomes *outcome.Finder
 
-	meta     *metaclient.Client
-	router   *routing.Router
-	commits  *commit.Coordinator
-	batches  *batch.Queue
-	keyWaits singleflight.Group
+	meta               *metaclient.Client
+	router             *routing.Router
+	commits            *commit.Coordinator
+	batches            *batch.Queue
+	keyWaits           singleflight.Group
+	unavailableRegions unavailableRegionSet
 	// lockQueues maps a *routing.Store to its *lockQueue.
 	lockQueues sync.Map
 	// ctx ends at Close.
