@@ -15,6 +15,9 @@ import (
 // gatewayCallTimeout is how long a call waits for the gateways' answers.
 const gatewayCallTimeout = 2 * time.Second
 
+// lockOwnerTimeout replaces it for a call with lock owners, because the locks of a crashed gateway last only a few seconds.
+const lockOwnerTimeout = 300 * time.Millisecond
+
 // callRelay holds the calls that wait for gateways. The zero value is empty.
 type callRelay struct {
 	// arrivals fires after a call was added.
@@ -81,9 +84,13 @@ func (r *callRelay) runCall(ctx context.Context, call *relayedCall) {
 	r.calls[call.CallId] = call
 	r.mutex.Unlock()
 	r.arrivals.fire()
+	timeout := gatewayCallTimeout
+	if len(call.LockOwners) > 0 {
+		timeout = lockOwnerTimeout
+	}
 	select {
 	case <-call.isAnswered:
-	case <-time.After(gatewayCallTimeout):
+	case <-time.After(timeout):
 	case <-ctx.Done():
 	}
 	r.mutex.Lock()

@@ -62,7 +62,6 @@ func (s *Store) handleWriteBatches(ctx context.Context, request *protocol.BatchW
 	for _, prewrite := range request.Prewrites {
 		valueBytes = max(valueBytes, len(prewrite.Mutations))
 		s.liveWriters.add(prewrite.StartTs)
-		defer s.reservations.release(protocol.Timestamp(prewrite.Priority))
 	}
 	s.waitForPrewriteBacklog(ctx, valueBytes)
 	var admissions rowlock.Admissions
@@ -132,10 +131,9 @@ func (s *Store) preparePart(part *prewritePart) (err error) {
 	}
 	part.data, part.refusals = nil, nil
 	isDiskFull := slices.ContainsFunc(part.region.Replicas, s.isDiskFull)
-	isReserved := s.newReservationCheck(protocol.Timestamp(header.Priority))
 	for i := part.from; i < part.to; i++ {
 		mutation := part.mutations.Get(i)
-		if status := part.findRefusal(i, &mutation, isDiskFull, isReserved(&mutation)); status != mvcc.StatusOK {
+		if status := part.findRefusal(i, &mutation, isDiskFull); status != mvcc.StatusOK {
 			if len(part.refusals) == 0 && i > part.from {
 				prewrite.Mutations = slices.Clone(part.mutations.GetEncoded(part.from, i))
 			}
@@ -157,13 +155,11 @@ func (s *Store) preparePart(part *prewritePart) (err error) {
 }
 
 // findRefusal returns the status of a mutation that the store's own state forbids, or mvcc.StatusOK.
-func (p *prewritePart) findRefusal(index int, mutation *mvcc.Mutation, isDiskFull, isReserved bool) mvcc.Status {
+func (p *prewritePart) findRefusal(index int, mutation *mvcc.Mutation, isDiskFull bool) mvcc.Status {
 	_, isRowLocked := slices.BinarySearch(p.rowLockedIndexes, index)
 	switch {
 	case isDiskFull && needsDiskSpace(mutation):
 		return mvcc.StatusDiskFull
-	case isReserved:
-		return mvcc.StatusLocked
 	case isRowLocked:
 		return mvcc.StatusRowLocked
 	default:
@@ -245,7 +241,6 @@ func (s *Store) handleWaitForKey(ctx context.Context, request *protocol.WaitForK
 		return &protocol.WaitForKeyResponse{RegionError: &protocol.RegionError{Routes: s.host.FindRoutes(keys.PointSpan(request.Key))}}, nil
 	}
 	if mutations.Len() > 0 {
-		s.waitForReservations(ctx, request.Key)
 		s.newLockWaiter(replica.Region().ID()).waitUntilUnblocked(ctx, mutations)
 	}
 	return &protocol.WaitForKeyResponse{}, ctx.Err()

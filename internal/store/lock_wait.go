@@ -30,9 +30,6 @@ func (s *Store) admitPrewrite(ctx context.Context, command *protocol.RegionComma
 	s.outcomes.Record(command.GetEarlierOutcomes()...)
 	s.loads.recordPrewrite(regionID, prewrite)
 	for s.isLeader(regionID) {
-		if key := s.findReservedKey(prewrite); key != nil {
-			return mvcc.Result{Status: mvcc.StatusWriteConflict, Key: key}, nil
-		}
 		check, err := s.rows.CheckPrewrite(regionID, prewrite)
 		if err != nil || check.Status != mvcc.StatusLocked {
 			return check.Result, err

@@ -81,32 +81,6 @@ func (s *Store) readRows(ctx context.Context, request *protocol.RowsRequest, try
 	defer func() { err = errors.Join(err, iterator.Close(), result.Close()) }()
 	response = &protocol.RowsResponse{Rejection: result.Rejection}
 	for i, view := range result.Views {
-		afterTS := protocol.Timestamp(request.GetChangedAfterTs())
-		if request.GetListsChanges() {
-			if afterTS < view.read.Attributes.GCSafePoint {
-				return &protocol.RowsResponse{IsTooOld: true}, nil
-			}
-			if len(response.Rows) >= maxUnchargedResponseBytes {
-				response.Rejection = s.rejectFrom(result, i, keys.Min)
-				return response, nil
-			}
-			changes, err := view.View.ListChanges(ctx, afterTS, result.outcomes)
-			if err != nil {
-				return nil, err
-			}
-			response.Rows = mvcc.AppendMutation(response.Rows, mvcc.Mutation{Key: view.View.Span.Start, Value: changes.Encode()})
-			continue
-		}
-		if afterTS != 0 {
-			isChanged, err := view.View.HasCommitAfter(&iterator, afterTS, result.outcomes)
-			if err != nil {
-				return nil, err
-			}
-			if isChanged {
-				response.Rows = mvcc.AppendMutation(response.Rows, mvcc.Mutation{Key: view.View.Span.Start})
-			}
-			continue
-		}
 		iterator.Reset(view.View, view.View.Span, view.Patches, false)
 		for iterator.Next() {
 			if len(response.Rows) >= maxResponseBytes {

@@ -55,24 +55,22 @@ type Config struct {
 
 // Store serves the regions of one node. It is safe for concurrent use.
 type Store struct {
-	host             *replication.Host
-	engine           *storage.Engine
-	bulkSlots        syncutil.Semaphore
-	lockMemory       lockMemory
-	memory           *admission.MemoryPool
-	rows             *mvcc.Engine
-	meta             *metaclient.Client
-	outcomes         *outcome.Finder
-	resolver         *resolver
-	rowLocks         *rowlock.Table
-	reservations     reservationTable
-	spanReservations spanReservationTable
-	liveWriters      liveWriterTable
-	sweepRequests    syncutil.Signal
-	loads            loadTracker
-	logger           *slog.Logger
-	metrics          metrics
-	collections      collectionQueue
+	host          *replication.Host
+	engine        *storage.Engine
+	bulkSlots     syncutil.Semaphore
+	lockMemory    lockMemory
+	memory        *admission.MemoryPool
+	rows          *mvcc.Engine
+	meta          *metaclient.Client
+	outcomes      *outcome.Finder
+	resolver      *resolver
+	rowLocks      *rowlock.Table
+	liveWriters   liveWriterTable
+	sweepRequests syncutil.Signal
+	loads         loadTracker
+	logger        *slog.Logger
+	metrics       metrics
+	collections   collectionQueue
 
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
@@ -190,9 +188,6 @@ func Open(config Config) (*Store, error) {
 	s.outcomes.UseOwnerOf(config.NodeID)
 	protocol.StoreWrite.Handle(config.Server, s.handleWrite)
 	protocol.StoreWriteBulk.Handle(config.Server, s.handleWriteBulk)
-	protocol.StoreReserve.Handle(config.Server, s.handleReserve)
-	protocol.StoreReserveSpans.Handle(config.Server, s.handleReserveSpans)
-	protocol.StoreReservationNotices.Handle(config.Server, s.spanReservations.handleNotice)
 	protocol.StoreWriteBatches.Handle(config.Server, s.handleWriteBatches)
 	protocol.StoreWaitForKey.Handle(config.Server, s.handleWaitForKey)
 	s.serveRowLocks(config.Server)

@@ -44,7 +44,6 @@ func (s *Store) runCommands(ctx context.Context, commands []*protocol.RegionComm
 	}
 	for i, command := range commands {
 		if prewrite := command.GetCommand().GetPrewrite(); prewrite != nil {
-			s.reservations.release(protocol.Timestamp(prewrite.GetPriority()))
 			s.metrics.countPrewrite(results[i].GetStatus())
 			s.liveWriters.add(prewrite.GetStartTs())
 		} else if extension := command.GetCommand().GetExtendLock(); extension != nil {

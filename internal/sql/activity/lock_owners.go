@@ -2,13 +2,9 @@ package activity
 
 import (
 	"context"
-	"time"
 
 	"tessel/internal/protocol"
 )
-
-// lockOwnerTimeout is how long a gateway may take to claim its locks. A crashed one's last only a few seconds.
-const lockOwnerTimeout = 300 * time.Millisecond
 
 // LockOwner is the session behind a lock. ProcessID is 0 and User empty for the commit of a batch or of the gateway itself.
 type LockOwner struct {
@@ -23,7 +19,7 @@ func (t *Tracker) FindLockOwners(ctx context.Context, owners []*protocol.RowLock
 		return nil, nil
 	}
 	found := make([]LockOwner, len(owners))
-	answers, err := t.CallGateways(ctx, &protocol.GatewayCall{LockOwners: owners, TimeoutNanoseconds: int64(lockOwnerTimeout)})
+	answers, err := t.CallGateways(ctx, &protocol.GatewayCall{LockOwners: owners})
 	for _, answer := range answers {
 		for _, claim := range answer.LockClaims {
 			if int(claim.Index) < len(found) {

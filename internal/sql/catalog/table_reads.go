@@ -283,8 +283,7 @@ func (c *Catalog) checkReadsUntil(
 func (c *Catalog) checkUnwritten(ctx context.Context, transaction *txn.Transaction, interval writeInterval) error {
 	isSelected := transaction.HasWriteIn
 	if !interval.isWrittenOnly {
-		unread := keys.NewSpanSet(keys.TableSpan(interval.storageID)).Subtract(transaction.ListReadSpans(interval.storageID))
-		isSelected = func(changed keys.Span) bool { return !unread.Contains(changed) }
+		isSelected = func(keys.Span) bool { return true }
 	}
 	return c.checkKeysUnwritten(ctx, interval, isSelected)
 }

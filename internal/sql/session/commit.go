@@ -46,6 +46,9 @@ func (s *Session) commitWrites(ctx context.Context) error {
 	t.buffer.Transaction.CommitFault, t.buffer.Transaction.FailsOnRowLock = s.settings.CommitFault, t.buffer.DefersChecks && t.canRerunUnnoticed()
 	commitTransaction := s.commitRows
 	if t.snapshot.HasUncommittedChanges() {
+		if err := t.buffer.Transaction.LockIncrementedRows(ctx); err != nil {
+			return err
+		}
 		commitTransaction = s.commitChange
 	}
 	commitTS, err := commitTransaction(ctx)

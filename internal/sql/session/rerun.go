@@ -12,7 +12,6 @@ import (
 	"tessel/internal/keys"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/session/dml"
-	"tessel/internal/sqlerror"
 	"tessel/internal/txn"
 )
 

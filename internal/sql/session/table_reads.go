@@ -27,7 +27,6 @@ func (x *execution) recordTableReads(planned *cachedPlan) {
 		committed := x.snapshot.WithoutUncommittedChanges().LookupID(planned.relations[dependency.Name].ID)
 		if !isBlindInsert && committed != nil && committed.Table.ID == read.StorageID && !slices.Contains(t.readTables, committed) {
 			t.readTables = append(t.readTables, committed)
-			t.buffer.Transaction.RecordTableRead(read.StorageID, committed.Table.ListStorageIDs())
 		}
 		if index := slices.IndexFunc(t.tableReads, func(other catalog.TableRead) bool { return other.StorageID == read.StorageID }); index < 0 {
 			t.tableReads = append(t.tableReads, read)
@@ -70,9 +69,6 @@ func (x *execution) recordDependencies(planned *cachedPlan, rowCount int64) {
 	}
 	if write == nil {
 		return
-	}
-	if planned.Query == nil && rowCount == 0 || write.OnConflict != nil {
-		t.buffer.Transaction.RecordMissingRow(write.Table.ID)
 	}
 	// A write of an unchanged table by key is how migration tools record their version.
 	if !isKeyWrite || !t.isUnchanged(planned.target) {

@@ -59,18 +59,11 @@ func (b *Builder) BuildBeforeCommit(ctx context.Context, transaction *txn.Transa
 
 // coverAllRows is the first round.
 func (p *privateBuild) coverAllRows(ctx context.Context, editor *catalog.Editor) error {
-	if err := p.transaction.ReserveWrites(ctx); err != nil {
-		return err
-	}
 	now, err := p.Meta.GetTimestamp(ctx)
 	if err != nil {
 		return err
 	}
 	p.transaction.AdvanceSnapshot(now)
-	// The commit would find a conflict only after the build.
-	if err := p.transaction.CheckWrites(ctx); err != nil {
-		return err
-	}
 	for _, pending := range ListPending(p.snapshot) {
 		table, err := definePrivateTable(ctx, editor, pending)
 		if err != nil {
