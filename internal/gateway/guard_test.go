@@ -25,8 +25,8 @@ import (
 
 const rerunCounter = "tessel_sql_transaction_reruns_total"
 
-// runPipeline sends statements as one implicit transaction. It returns their command tags, up to an error's SQLSTATE and constraint.
-func (c client) runPipeline(statements ...string) (responses []string) {
+// getPipelineResponses sends statements as one implicit transaction. It returns their command tags, up to an error's SQLSTATE and constraint.
+func (c client) getPipelineResponses(statements ...string) (responses []string) {
 	batch := &pgconn.Batch{}
 	for _, sql := range statements {
 		batch.ExecParams(sql, nil, nil, nil, nil)
@@ -83,7 +83,7 @@ var conditionStatements = []string{
 
 func TestPipelinesWithConditionsMatchPostgres(t *testing.T) {
 	t.Parallel()
-	runPipelines := func(connection client) (transcript []string) {
+	getPipelineResponsess := func(connection client) (transcript []string) {
 		connection.run(conditionSchema)
 		random := rand.New(rand.NewPCG(1, 0))
 		for i := range 600 {
@@ -95,14 +95,14 @@ func TestPipelinesWithConditionsMatchPostgres(t *testing.T) {
 				statements[j] = strings.NewReplacer("{id}", fmt.Sprint(1+random.IntN(4)), "{n}", fmt.Sprint(random.IntN(7)), "{m}", fmt.Sprint(random.IntN(7))).
 					Replace(conditionStatements[random.IntN(len(conditionStatements))])
 			}
-			transcript = append(transcript, fmt.Sprintf("%q -> %q\n%s", statements, connection.runPipeline(statements...), connection.run(conditionDump)))
+			transcript = append(transcript, fmt.Sprintf("%q -> %q\n%s", statements, connection.getPipelineResponses(statements...), connection.run(conditionDump)))
 		}
 		return transcript
 	}
 	reference := client{pgtest.Start(t).Connect(t), t}
-	expected := runPipelines(reference)
+	expected := getPipelineResponsess(reference)
 	synctest.Test(t, func(t *testing.T) {
-		for i, actual := range runPipelines(startFixture(t, testcluster.Options{MetaCount: 1}).first) {
+		for i, actual := range getPipelineResponsess(startFixture(t, testcluster.Options{MetaCount: 1}).first) {
 			require.Equal(t, expected[i], actual, "after\n%s", expected[max(i-1, 0)])
 		}
 	})
@@ -141,7 +141,7 @@ func TestRefusedAndContendedPipelinesWaitForNoRowLock(t *testing.T) {
 		initialWaitCount := f.SumCounters()[rowLockWaitCounter]
 		var commitCount atomic.Int64
 		f.runWorkers(workerCount, func(index int, connection client) {
-			if responses := connection.runPipeline(statements[index%len(statements)]); responses[0] == "UPDATE 1" {
+			if responses := connection.getPipelineResponses(statements[index%len(statements)]); responses[0] == "UPDATE 1" {
 				commitCount.Add(1)
 			} else {
 				assert.Equal(t, []string{"23514", "23514", "22003", "23505"}[index%len(statements)], responses[0][:5])
@@ -172,7 +172,7 @@ func TestUnguardedDebitCommitsBesideGuardedOnes(t *testing.T) {
 		f.runWorkers(20, func(index int, connection client) {
 			if index == 0 {
 				time.Sleep(20 * time.Millisecond)
-				assert.Equal(t, []string{"UPDATE 1"}, connection.runPipeline("UPDATE accounts SET balance = balance - 100000 WHERE id = 1"))
+				assert.Equal(t, []string{"UPDATE 1"}, connection.getPipelineResponses("UPDATE accounts SET balance = balance - 100000 WHERE id = 1"))
 				return
 			}
 			for connection.run(fmt.Sprintf(guardedDebit, 1)) == "UPDATE 1" {
@@ -265,7 +265,7 @@ func TestGuardedDebitsOfOneAccountNeverOverdrawUnderFaults(t *testing.T) {
 			for i := 0; i < transactionCount || faultCount.Load() < minFaultCount; i++ {
 				id := (i/transactionCount*workerCount+index)*transactionCount + i%transactionCount
 				amount := []int{-5, -3, -2, -1, 6}[random.IntN(5)]
-				outcomes.record(t, id, amount, connection.runPipeline(
+				outcomes.record(t, id, amount, connection.getPipelineResponses(
 					fmt.Sprintf("UPDATE accounts SET balance = balance + %d WHERE id = 1", amount),
 					fmt.Sprintf("INSERT INTO movements VALUES (%d, %d)", id, amount)))
 				finishedCount.Add(1)
@@ -327,7 +327,7 @@ func TestConcurrentIdempotencyKeysAreInsertedOnce(t *testing.T) {
 		var insertCount atomic.Int64
 		f.runWorkers(10, func(index int, connection client) {
 			for key := range keyCount {
-				responses := connection.runPipeline(fmt.Sprintf("INSERT INTO payments VALUES (%d, %d) ON CONFLICT DO NOTHING", index, key), addToBalance)
+				responses := connection.getPipelineResponses(fmt.Sprintf("INSERT INTO payments VALUES (%d, %d) ON CONFLICT DO NOTHING", index, key), addToBalance)
 				if responses[0] == "INSERT 0 1" {
 					insertCount.Add(1)
 				} else {

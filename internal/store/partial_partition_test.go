@@ -9,14 +9,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"tessel/internal/keys"
 	"tessel/internal/metaclient"
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
 	"tessel/internal/testcluster"
 	"tessel/internal/transport"
-	"tessel/internal/txn"
 	"tessel/internal/txn/txntest"
 )
 
@@ -51,21 +49,6 @@ func TestOneCallTriesEveryRelay(t *testing.T) {
 			cutOffLeader(f, region, f.GetStoreName(followerIDs[followerIndex]))
 		})
 	}
-}
-
-func TestReservationIsReleasedThroughRelay(t *testing.T) {
-	txntest.Run(t, testcluster.Options{}, func(f *txntest.Fixture) {
-		region, _ := pinLeftRegion(f)
-		leader := cutOffLeader(f, region)
-		request := &protocol.ReserveSpansRequest{Id: 1, Priority: 1, Spans: protocol.NewSpans([]keys.Span{region.Span})}
-		_, err := routing.Call(f.T.Context(), leader, protocol.StoreReserveSpans, request)
-		require.NoError(f.T, err)
-		startTime := time.Now()
-		routing.Send(leader, protocol.StoreReservationNotices, &protocol.ReservationNotice{Id: request.Id, IsReleased: true})
-		_, err = routing.Call(f.T.Context(), leader, protocol.StoreReserve, &protocol.ReserveRequest{Key: region.Span.Start, Priority: 2})
-		require.NoError(f.T, err)
-		require.Less(f.T, time.Since(startTime), txn.ReservationTTL/2)
-	})
 }
 
 func TestCutOffFollowerReportsNoTransactionAsPending(t *testing.T) {

@@ -122,14 +122,21 @@ func (c *Client) BeginInPast(ctx context.Context, readTS protocol.Timestamp) (*T
 // is committing the contended key, it reserves that key's row lock before it takes its snapshot. Reruns that all
 // started at once would fail again, all but a random one; now each commits after a bounded number of others.
 func (c *Client) BeginRerun(ctx context.Context, conflict *ConflictError) (*Transaction, error) {
+	return c.BeginRerunWithLocks(ctx, conflict, DetachedLocks{})
+}
+
+// BeginRerunWithLocks is BeginRerun for an attempt that holds locks from its start, and then reserves no row. A failure releases them.
+func (c *Client) BeginRerunWithLocks(ctx context.Context, conflict *ConflictError, locks DetachedLocks) (*Transaction, error) {
 	transaction, err := c.Begin(ctx)
 	if err != nil {
+		locks.Release()
 		return nil, err
 	}
+	transaction.locks = locks.set
 	if conflict.priority != 0 {
 		transaction.priority, transaction.earlierOutcomes, transaction.ProcessID = conflict.priority, conflict.earlierOutcomes, conflict.processID
 	}
-	if conflict.Key != nil && (conflict.status == mvcc.StatusWriteConflict || conflict.status == mvcc.StatusLocked) {
+	if locks.set == nil && conflict.Key != nil && (conflict.status == mvcc.StatusWriteConflict || conflict.status == mvcc.StatusLocked) {
 		if err := transaction.reserveRow(ctx, conflict.Key); err != nil {
 			transaction.Close()
 			return nil, err

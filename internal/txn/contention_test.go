@@ -121,34 +121,35 @@ func TestIncrementsOfOneRowNeverConflictAndDoNotStarveAReader(t *testing.T) {
 
 func TestIncrementAfterAReadConflicts(t *testing.T) {
 	txntest.Run(t, testcluster.Options{}, func(f *txntest.Fixture) {
-		prober, reader := f.Begin(f.Transactions), f.Begin(f.Transactions)
-		values, err := prober.Peek(f.T.Context(), []keys.Key{txntest.EncodeKey(txntest.LeftRow)})
-		require.NoError(f.T, err)
-		require.NotNil(f.T, values[0])
-		for _, transaction := range []*txn.Transaction{prober, prober, reader} {
+		blind, reader := f.Begin(f.Transactions), f.Begin(f.Transactions)
+		for _, transaction := range []*txn.Transaction{blind, blind, reader} {
 			require.NoError(f.T, transaction.Increment(txntest.EncodeKey(txntest.LeftRow), f.EncodeDeltas(1)))
 		}
 		require.Equal(f.T, []int64{101, 100}, f.ListCounters(reader))
 		f.Commit(f.BeginPut(f.Transactions, 500, txntest.LeftRow))
 
-		_, err = reader.Commit(f.T.Context(), nil)
+		_, err := reader.Commit(f.T.Context(), nil)
 		require.ErrorAs(f.T, err, new(*txn.ConflictError))
-		f.Commit(prober)
+		f.Commit(blind)
 		f.RequireCounters(f.GetTimestamp(), 502, 100)
 	})
 }
 
-func TestPeekSeesAcknowledgedWrites(t *testing.T) {
+func TestLockRowsSeesAcknowledgedWrites(t *testing.T) {
 	txntest.Run(t, testcluster.Options{}, func(f *txntest.Fixture) {
 		writer := f.BeginPut(f.Transactions, 1, 5, txntest.RightRow+1)
 		require.NoError(f.T, writer.Delete(txntest.EncodeKey(txntest.RightRow)))
 		f.Commit(writer)
 		for row, hasRow := range map[int]bool{txntest.RightRow: false, txntest.RightRow + 1: true, txntest.LeftRow: true, 6: false} {
-			prober := f.Begin(f.Transactions)
-			values, err := prober.Peek(f.T.Context(), []keys.Key{txntest.EncodeKey(row)})
-			require.NoError(f.T, err)
-			require.Equal(f.T, hasRow, values[0] != nil, "row %d", row)
-			require.False(f.T, prober.HasRead())
+			for _, options := range []txn.LockOptions{
+				{Mode: protocol.RowLockIncrement}, {Mode: protocol.RowLockShared}, {Mode: protocol.RowLockExclusive, ExpectsAbsence: true},
+			} {
+				locker := f.Begin(f.Transactions)
+				rows, err := locker.LockRows(f.T.Context(), []keys.Key{txntest.EncodeKey(row)}, options)
+				require.NoError(f.T, err)
+				require.Equal(f.T, hasRow, rows[0].Value != nil, "row %d", row)
+				locker.Close()
+			}
 		}
 	})
 }

@@ -38,7 +38,7 @@ type ConflictError struct {
 
 func (e *ConflictError) Error() string {
 	if e.Key == nil && e.status == mvcc.StatusRowLocked {
-		return "a row lock of the transaction was lost with its region's leader, by a stall of the gateway, or to a lock of its table"
+		return "a row lock of the transaction was lost with its region's leader, or by a stall of the gateway"
 	}
 	if e.Key == nil {
 		return "the transaction was rolled back because its locks expired before it could commit"

@@ -89,8 +89,12 @@ func (t *Transaction) LockRows(ctx context.Context, rowKeys []keys.Key, options 
 	}
 	if len(attempts) > 0 {
 		t.MarkRead()
-		t.openLockSet().claimReservation(func(key keys.Key) bool { return byKey[string(key)] != nil })
-		if err := t.lockInOrder(ctx, attempts, options); err != nil {
+		completeAttempts := t.readWithoutLocks
+		if !t.ignoresRowLocks {
+			t.openLockSet().claimReservation(func(key keys.Key) bool { return byKey[string(key)] != nil })
+			completeAttempts = t.lockInOrder
+		}
+		if err := completeAttempts(ctx, attempts, options); err != nil {
 			return nil, err
 		}
 	}
@@ -99,6 +103,32 @@ func (t *Transaction) LockRows(ctx context.Context, rowKeys []keys.Key, options 
 		rows[i] = byKey[string(key)].LockedRow
 	}
 	return rows, nil
+}
+
+// IgnoreRowLocks is for a transaction that excludes other writers of its rows by table locks. From now on LockRows only
+// reads, and the commit passes the row locks of others, who then find their rows changed.
+func (t *Transaction) IgnoreRowLocks() { t.ignoresRowLocks = true }
+
+// readWithoutLocks completes attempts from the snapshot.
+func (t *Transaction) readWithoutLocks(ctx context.Context, attempts []*lockAttempt, options LockOptions) error {
+	if options.OmitsUnchanged && !t.buffer.hasIncrements {
+		for _, attempt := range attempts {
+			attempt.Value = []byte{}
+		}
+		return nil
+	}
+	spans := make([]keys.Span, len(attempts))
+	for i, attempt := range attempts {
+		spans[i] = keys.PointSpan(attempt.key)
+	}
+	rows, err := t.readRows(ctx, spans)
+	for i := 0; i < len(attempts) && err == nil; i++ {
+		attempts[i].Value = findValue(rows, attempts[i].key)
+		if increment, isBuffered := t.buffer.get(attempts[i].key); isBuffered {
+			err = t.replaceIncrement(increment, attempts[i])
+		}
+	}
+	return err
 }
 
 // LockMark is a position in the sequence of a transaction's row locks.
@@ -115,14 +145,25 @@ func (t *Transaction) ReleaseUnwrittenLocks(mark LockMark, onlyKeys ...keys.Key)
 	})
 }
 
-// AbandonLocks releases all row locks before a wait that deadlock detection cannot see. The commit then fails if one of their
-// rows has changed. A shared lock leaves nothing to check, so with one it returns a *ConflictError instead.
-func (t *Transaction) AbandonLocks() error {
-	if len(t.listSharedKeys()) > 0 {
-		return &ConflictError{status: mvcc.StatusRowLocked}
+// DetachedLocks are the row locks of a failed attempt, on their way to its rerun. The zero value has none.
+type DetachedLocks struct{ set *rowLockSet }
+
+// Release ends the locks.
+func (l DetachedLocks) Release() { l.set.release() }
+
+// DetachLocks takes the row locks from t, which may be nil or finished. If t still commits, that fails if one of its written rows
+// has changed. Nothing would check its shared locks, so canCommit is false if it had any.
+func (t *Transaction) DetachLocks() (_ DetachedLocks, canCommit bool) {
+	if t == nil || t.locks == nil {
+		return DetachedLocks{}, true
 	}
-	t.locks.rollBack(0, nil)
-	return nil
+	set := t.locks
+	t.locks, canCommit = nil, set.sharedCount == 0
+	for key, lock := range set.held {
+		set.held[key] = heldLock{mode: lock.mode}
+	}
+	set.sharedCount = 0
+	return DetachedLocks{set}, canCommit
 }
 
 // HoldsLock reports whether the transaction holds key in mode, or exclusively.

@@ -15,12 +15,17 @@ import (
 
 // Commit makes the writes durable and visible, atomically, and finishes the transaction whatever the
 // result. It returns the commit timestamp, or 0 if there was nothing to write. beforeCommit may be nil.
-func (t *Transaction) Commit(ctx context.Context, beforeCommit BeforeCommit) (protocol.Timestamp, error) {
+// After a failure with LocksRows, the row locks remain until Close or DetachLocks.
+func (t *Transaction) Commit(ctx context.Context, beforeCommit BeforeCommit) (_ protocol.Timestamp, err error) {
 	if t.isFinished {
 		return 0, ErrFinished
 	}
-	defer t.Close()
-	beforeCommit, err := t.addSharedLocks(beforeCommit)
+	defer func() {
+		if t.finish(); err == nil || !t.LocksRows {
+			t.Close()
+		}
+	}()
+	beforeCommit, err = t.addSharedLocks(beforeCommit)
 	if err != nil || t.buffer.sizeBytes == 0 {
 		return 0, err
 	}
@@ -29,8 +34,8 @@ func (t *Transaction) Commit(ctx context.Context, beforeCommit BeforeCommit) (pr
 		t.locks.claimReservation(func(keys.Key) bool { return true })
 	}
 	for firstTS := t.startTS; ; {
-		for i := 0; i < len(mutations) && t.locks != nil; i++ {
-			mutations[i].HasRowLock = t.locks.get(mutations[i].Key).mode > protocol.RowLockIncrement
+		for i := 0; i < len(mutations) && (t.locks != nil || t.ignoresRowLocks); i++ {
+			mutations[i].HasRowLock = t.ignoresRowLocks || t.locks.get(mutations[i].Key).mode > protocol.RowLockIncrement
 		}
 		commitTS, err := t.commitMutations(ctx, mutations, beforeCommit)
 		if duplicate, isDuplicate := errors.AsType[*DuplicateKeyError](err); isDuplicate {

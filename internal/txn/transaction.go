@@ -47,6 +47,8 @@ type Transaction struct {
 	LockTimeout time.Duration
 	// CheckLockTS, if not nil, runs before locked rows are read at lockTS, above the snapshot. Its error fails LockRows.
 	CheckLockTS func(ctx context.Context, lockTS protocol.Timestamp) error
+	// ignoresRowLocks is set by IgnoreRowLocks.
+	ignoresRowLocks bool
 	// locks is nil until the first row lock. lockTS is 0 until a lock has needed a timestamp after the snapshot's.
 	locks  *rowLockSet
 	lockTS protocol.Timestamp
@@ -117,9 +119,13 @@ func (t *Transaction) EstimateMemory() int {
 	return sizeBytes
 }
 
-// Close discards the buffered writes. It releases the row locks without waiting, and does nothing after Commit.
+// Close discards the buffered writes, and releases the row locks without waiting.
 func (t *Transaction) Close() {
 	t.locks.release()
+	t.finish()
+}
+
+func (t *Transaction) finish() {
 	t.hold.Release()
 	t.buffer, t.isFinished = writeBuffer{}, true
 }
@@ -275,7 +281,7 @@ func (t *Transaction) bufferMutation(mutation mvcc.Mutation) error {
 // chooseReadTS returns the ReadTS of a put or a deletion.
 func (t *Transaction) chooseReadTS(mutation mvcc.Mutation) protocol.Timestamp {
 	switch lock := t.locks.get(mutation.Key); {
-	case !t.LocksRows || keys.DecodeTableID(mutation.Key) < keys.FirstUserTableID:
+	case !t.LocksRows || t.ignoresRowLocks || keys.DecodeTableID(mutation.Key) < keys.FirstUserTableID:
 		return t.statementTS
 	case lock.readTS != 0 || (mutation.MustNotExist && !t.HasRead()):
 		return lock.readTS

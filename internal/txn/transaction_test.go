@@ -162,7 +162,8 @@ func TestH10LostCommitResponseIsNeverReportedAsFailure(t *testing.T) {
 func TestH13FirstCommitterWinsOverWritesAndLocks(t *testing.T) {
 	txntest.Run(t, testcluster.Options{}, func(f *txntest.Fixture) {
 		loser, locker := f.BeginPut(f.Transactions, 1, txntest.LeftRow, txntest.RightRow), f.Begin(f.Transactions)
-		require.NoError(f.T, locker.Lock(f.T.Context(), []keys.Key{txntest.EncodeKey(txntest.RightRow), txntest.EncodeKey(5)}))
+		require.NoError(f.T, locker.RewriteUnchanged(txntest.EncodeKey(txntest.RightRow), f.EncodeRow(txntest.InitialCounter)))
+		require.NoError(f.T, locker.RewriteUnchanged(txntest.EncodeKey(5), nil))
 		f.Commit(locker)
 		_, err := loser.Commit(f.T.Context(), nil)
 		conflict := requireErrorType[*txn.ConflictError](f.T, err)
@@ -170,6 +171,7 @@ func TestH13FirstCommitterWinsOverWritesAndLocks(t *testing.T) {
 
 		rerun, err := f.Transactions.BeginRerun(f.T.Context(), conflict)
 		require.NoError(f.T, err)
+		defer rerun.Close()
 		require.False(f.T, rerun.HasWrites())
 		require.Equal(f.T, []int64{100, 100}, f.ListCounters(rerun))
 	})

@@ -48,6 +48,9 @@ func (s *Session) lockAndBuild(ctx context.Context) error {
 	if err := acquireLock(ctx, &s.tableLock, t.snapshot); err != nil {
 		return err
 	}
+	if s.tableLock.IsHeld() {
+		t.buffer.Transaction.IgnoreRowLocks()
+	}
 	if isLockedFirst {
 		if err := definitions.CheckReads(ctx, t.buffer.Transaction, &s.tableLock, readChecks); err != nil || !needsBuild {
 			return err

@@ -209,7 +209,7 @@ func (x *execution) beginRows(columns []planner.Column) {
 }
 
 func (x *execution) emitRows(batch *vector.Batch) error {
-	switch {
+	switch x.digest.addRows(batch); {
 	case x.sink != nil:
 		return x.sink(batch)
 	case x.cursor != nil:

@@ -51,6 +51,9 @@ func (x *execution) runQuery() (CommandTag, error) {
 	}
 	if planned.Columns != nil {
 		x.beginRows(planned.Columns)
+		if x.session.transaction.state == stateExplicit {
+			x.digest.begin(planned.Columns)
+		}
 	}
 	return x.runPlan(planned, nil)
 }

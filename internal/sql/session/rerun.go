@@ -1,7 +1,6 @@
 package session
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -9,7 +8,6 @@ import (
 	"strings"
 
 	"tessel/internal/clustererror"
-	"tessel/internal/keys"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/session/dml"
 	"tessel/internal/txn"
@@ -101,7 +99,7 @@ func (x *execution) runLogged() (CommandTag, error) {
 		tag, err := x.runStatement()
 		err = x.attributeToWriter(err)
 		needsRerun := t.mayBeStale(err) || err != nil && s.needsRerun(x.ctx, err, isWhole())
-		if !needsRerun || attempt == maxAttemptCount || t.snapshot == nil || x.writer.IsSent() || !t.canRerun() {
+		if !needsRerun || attempt == maxAttemptCount || t.snapshot == nil || x.writer.IsSent() || !t.canRerunAfter(err) {
 			if err == nil {
 				t.logStatement(inputs, x, tag)
 			}
@@ -123,15 +121,14 @@ func (x *execution) runLogged() (CommandTag, error) {
 // the transaction returns to its previous attempt, which ROLLBACK TO may still recover.
 func (s *Session) rerunBeforeStatement(ctx context.Context, cause error, isWhole bool) error {
 	t := &s.transaction
-	deferral := t.planDeferral(cause)
-	if len(t.savepoints) == 0 {
+	plan := t.planRerun(cause)
+	if len(t.savepoints) == 0 || !plan.mayResumeAttempt {
+		t.savepoints = nil
 		t.releaseSnapshot()
-	} else if err := t.buffer.AbandonLocks(); err != nil { // The rerun would wait for them.
-		return err
 	}
 	previous := initialState{connection: s.connectionState, transaction: *t}
-	t.buffer = dml.Buffer{Deferral: deferral}
-	hasStatementFailed, err := s.rerun(ctx, cause, isWhole)
+	t.buffer = dml.Buffer{}
+	hasStatementFailed, err := s.rerun(ctx, plan, isWhole)
 	if err == nil || hasStatementFailed {
 		previous.transaction.buffer.Close()
 		return err
@@ -151,9 +148,8 @@ func (s *Session) commitWithReruns(ctx context.Context) (hasStatementFailed bool
 	t := &s.transaction
 	defer s.tableLock.Release()
 	err = s.commitWrites(ctx)
-	for attempt := 1; err != nil && attempt < maxAttemptCount && t.canRerun() && s.needsRerun(ctx, err, true); attempt++ {
-		t.buffer.Deferral = t.planDeferral(err)
-		if hasStatementFailed, err = s.rerun(ctx, err, true); err != nil {
+	for attempt := 1; err != nil && attempt < maxAttemptCount && t.canRerunAfter(err) && s.needsRerun(ctx, err, true); attempt++ {
+		if hasStatementFailed, err = s.rerun(ctx, t.planRerun(err), true); err != nil {
 			return hasStatementFailed, err
 		}
 		err = s.commitWrites(ctx)
@@ -163,35 +159,16 @@ func (s *Session) commitWithReruns(ctx context.Context) (hasStatementFailed bool
 	return false, err
 }
 
-// planDeferral returns what the rerun after cause leaves to its commit. Were each guard to take an exclusive lock instead,
-// the queue of a hot row would never drain. The error of a statement may follow from a false guard, though.
-func (t *transaction) planDeferral(cause error) dml.Deferral {
-	var refusedKey keys.Key
-	isSole := errors.Is(cause, catalog.ErrTableChanged)
-	if duplicate, isDuplicate := errors.AsType[*txn.DuplicateKeyError](cause); isDuplicate {
-		refusedKey, isSole = duplicate.Key, duplicate.IsSole
-	} else if conflict, isConflict := errors.AsType[*txn.ConflictError](cause); isConflict && conflict.HasFailedGuard() {
-		refusedKey, isSole = conflict.Key, conflict.IsSole
-	}
-	next := t.buffer.Deferral
-	next.DefersConditions = next.DefersConditions && (refusedKey != nil || isConflict(cause)) && !next.IsRefused(refusedKey)
-	// The commit can check the rows again, except for a refused one, unless an earlier statement may have to fail first.
-	next.DefersChecks = next.DefersChecks && next.DefersConditions && isSole
-	if refusedKey != nil {
-		next.RefusedKeys = append(slices.Clip(next.RefusedKeys), refusedKey)
-	}
-	return next
-}
-
-// rerun repeats the logged statements after the error cause, with the Deferral of the current buffer.
+// rerun repeats the logged statements.
 // If one whose result is unsent fails, its response becomes the last. isWhole is that of needsRerun.
-func (s *Session) rerun(ctx context.Context, cause error, isWhole bool) (hasStatementFailed bool, err error) {
+func (s *Session) rerun(ctx context.Context, plan rerunPlan, isWhole bool) (hasStatementFailed bool, err error) {
 	t := &s.transaction
-	log := t.log
+	log, isUnnoticed := t.log, t.canRerunUnnoticed()
 	for attempt := 1; ; attempt++ {
-		if err := s.beginAttempt(ctx, cause); err != nil {
+		if err := s.beginAttempt(ctx, plan); err != nil {
 			return false, err
 		}
+		var cause error
 		index := slices.IndexFunc(log, func(logged loggedStatement) bool {
 			cause = s.rerunStatement(ctx, logged)
 			return cause != nil
@@ -199,9 +176,9 @@ func (s *Session) rerun(ctx context.Context, cause error, isWhole bool) (hasStat
 		if index < 0 {
 			return false, nil
 		}
-		isUnnoticed := !log[0].writer.IsSent()
 		if attempt < maxAttemptCount && s.needsRerun(ctx, cause, isWhole && isUnnoticed) {
-			t.buffer.Deferral = t.planDeferral(cause)
+			t.log = log
+			plan = t.planRerun(cause)
 			continue
 		}
 		writer := log[index].writer
@@ -214,17 +191,15 @@ func (s *Session) rerun(ctx context.Context, cause error, isWhole bool) (hasStat
 }
 
 // beginAttempt returns to the state of the transaction's first snapshot, and takes a new one.
-func (s *Session) beginAttempt(ctx context.Context, cause error) error {
+func (s *Session) beginAttempt(ctx context.Context, plan rerunPlan) error {
 	s.engine.rerunCount.Inc()
 	t := &s.transaction
-	deferral := t.buffer.Deferral
 	s.restoreInitialState()
-	conflict, _ := errors.AsType[*txn.ConflictError](cause)
-	opened, err := s.engine.config.Transactions.BeginRerun(ctx, cmp.Or(conflict, &txn.ConflictError{}))
+	opened, err := s.engine.config.Transactions.BeginRerunWithLocks(ctx, plan.conflict, plan.locks)
 	if err == nil {
 		err = s.adoptTransaction(ctx, opened)
 	}
-	t.buffer.Deferral, t.pipelineState = deferral, pipelineState{isPipelinePrepared: true, keepsSnapshot: true}
+	t.buffer.Deferral, t.pipelineState = plan.deferral, pipelineState{isPipelinePrepared: true, keepsSnapshot: true}
 	return err
 }
 

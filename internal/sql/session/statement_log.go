@@ -1,6 +1,7 @@
 package session
 
 import (
+	"errors"
 	"slices"
 	"strings"
 
@@ -26,6 +27,8 @@ type loggedStatement struct {
 type outcome struct {
 	// hasRows is set once the statement has described a result that texts lacks.
 	hasRows bool
+	// digest covers those rows.
+	digest resultDigest
 	// texts holds the notices, the rows of SHOW and the changes of the catalog.
 	texts []string
 	// plan is that of the statement's query, or nil.
@@ -34,7 +37,7 @@ type outcome struct {
 
 // matches reports whether o, the outcome of a rerun whose catalog is now snapshot, equals first. text is that of the statement.
 func (o outcome) matches(first outcome, text string, snapshot *catalog.Snapshot) bool {
-	if !slices.Equal(o.texts, first.texts) || (o.plan == nil) != (first.plan == nil) {
+	if !slices.Equal(o.texts, first.texts) || o.digest != first.digest || (o.plan == nil) != (first.plan == nil) {
 		return false
 	}
 	return o.plan == first.plan || slices.EqualFunc(o.plan.listRelations(), first.plan.listRelations(), func(current, previous *catalog.Relation) bool {
@@ -97,9 +100,12 @@ func (t *transaction) logStatement(inputs call, x *execution, tag CommandTag) {
 // forbidRerun records that the transaction has done something that the log cannot repeat.
 func (t *transaction) forbidRerun() { t.log, t.logBytes, t.isRerunForbidden = nil, 0, true }
 
-func (t *transaction) canRerun() bool {
+// canRerunAfter reports whether a rerun after cause can tell if it repeats what the client was told. Rows are compared only after a
+// change of a table, which should fail no payment. After a conflict they have probably changed.
+func (t *transaction) canRerunAfter(cause error) bool {
+	comparesRows := errors.Is(cause, catalog.ErrTableChanged)
 	return !t.isRerunForbidden && !slices.ContainsFunc(t.log, func(logged loggedStatement) bool {
-		return logged.writer.IsSent() && (logged.hasRows || promisesSnapshot(logged.settings.Isolation))
+		return logged.writer.IsSent() && (logged.hasRows && !(comparesRows && logged.digest.isComplete) || promisesSnapshot(logged.settings.Isolation))
 	})
 }
 

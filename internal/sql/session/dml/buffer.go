@@ -182,10 +182,10 @@ func (b *Buffer) AdvanceSnapshot(readTS protocol.Timestamp) {
 	b.Transaction.AdvanceSnapshot(readTS)
 }
 
-// AbandonLocks is that of the transaction.
-func (b *Buffer) AbandonLocks() error {
+// DetachLocks is that of the transaction.
+func (b *Buffer) DetachLocks() (_ txn.DetachedLocks, canCommit bool) {
 	b.lockedAhead = nil
-	return b.Transaction.AbandonLocks()
+	return b.Transaction.DetachLocks()
 }
 
 // RollbackTo undoes the writes and releases the locks since savepoint.

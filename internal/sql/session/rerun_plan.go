@@ -1,0 +1,53 @@
+package session
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"tessel/internal/keys"
+	"tessel/internal/sql/catalog"
+	"tessel/internal/sql/session/dml"
+	"tessel/internal/txn"
+)
+
+// rerunPlan is what a failed attempt passes to the next.
+type rerunPlan struct {
+	conflict *txn.ConflictError
+	deferral dml.Deferral
+	locks    txn.DetachedLocks
+	// mayResumeAttempt is set if the failed attempt could still commit without its locks.
+	mayResumeAttempt bool
+}
+
+// planRerun follows the failure of the current attempt with cause, and takes its row locks. The client may rely on those
+// of the results that it has. Otherwise they are released, because they may be out of the statements' order.
+func (t *transaction) planRerun(cause error) rerunPlan {
+	conflict, _ := errors.AsType[*txn.ConflictError](cause)
+	plan := rerunPlan{conflict: cmp.Or(conflict, &txn.ConflictError{}), deferral: t.planDeferral(cause)}
+	if plan.locks, plan.mayResumeAttempt = t.buffer.DetachLocks(); t.canRerunUnnoticed() {
+		plan.locks.Release()
+		plan.locks = txn.DetachedLocks{}
+	}
+	return plan
+}
+
+// planDeferral returns what the rerun after cause leaves to its commit. Were each guard to take an exclusive lock instead,
+// the queue of a hot row would never drain. The error of a statement may follow from a false guard, though.
+func (t *transaction) planDeferral(cause error) dml.Deferral {
+	var refusedKey keys.Key
+	isSole := errors.Is(cause, catalog.ErrTableChanged)
+	if duplicate, isDuplicate := errors.AsType[*txn.DuplicateKeyError](cause); isDuplicate {
+		refusedKey, isSole = duplicate.Key, duplicate.IsSole
+	} else if conflict, isConflict := errors.AsType[*txn.ConflictError](cause); isConflict && conflict.HasFailedGuard() {
+		refusedKey, isSole = conflict.Key, conflict.IsSole
+	}
+	next := t.buffer.Deferral
+	next.DefersConditions = next.DefersConditions && (refusedKey != nil || isConflict(cause)) && !next.IsRefused(refusedKey)
+	// The commit can check the rows again, except for a refused one, unless an earlier statement may have to fail first.
+	next.DefersChecks = next.DefersChecks && next.DefersConditions && isSole
+	if refusedKey != nil {
+		next.RefusedKeys = append(slices.Clip(next.RefusedKeys), refusedKey)
+	}
+	return next
+}
