@@ -187,7 +187,8 @@ func TestUnguardedDebitCommitsBesideGuardedOnes(t *testing.T) {
 func TestRefusedDebitLeavesOthersOnTheFastPath(t *testing.T) {
 	runOnCluster(t, func(t *testing.T, f fixture) {
 		const workerCount, debitCount = 40, 50
-		f.first.run("ALTER TABLE accounts ADD CHECK (balance >= 0); UPDATE accounts SET balance = 100000 WHERE id = 1")
+		f.first.run("ALTER TABLE accounts ADD CHECK (balance >= 0)")
+		f.first.run("UPDATE accounts SET balance = 100000 WHERE id = 1")
 		initialRerunCount := f.SumCounters()[rerunCounter]
 		f.runWorkers(workerCount, func(index int, connection client) {
 			for i := range debitCount {

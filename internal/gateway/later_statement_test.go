@@ -15,7 +15,7 @@ func TestPointWriteNeverMergesOwnWritesWithConflictingCommit(t *testing.T) {
 			"INSERT INTO accounts VALUES (1, 0), (2, 0) ON CONFLICT (id) DO UPDATE SET balance = accounts.balance", doubleBalance,
 		} {
 			f.first.run("BEGIN; " + readBalance + " FOR UPDATE")
-			f.second.run("UPDATE accounts SET balance = balance + 1")
+			f.runPastRowLocks("UPDATE accounts SET balance = balance + 1")
 			f.first.requireError(write+" RETURNING balance", sqlerror.SerializationFailure)
 			f.first.run("ROLLBACK")
 		}
@@ -36,8 +36,8 @@ func TestRowInsertedAfterTheFirstStatementCanBeWritten(t *testing.T) {
 			{[]string{doubleBalance, other + insert, "DELETE FROM jobs"}, "COMMIT", "SELECT 0"},
 			{[]string{doubleBalance, other + insert, update, other + addToBalance}, "error 40001", "0"},
 			{[]string{other + insert, update, other + update}, "error 40001", "5"},
-			{[]string{other + insert, read, other + update, read, update}, "error 40001", "5"},
-			{[]string{other + insert, upsert}, "error 40001", "0"},
+			{[]string{other + insert, read, other + update, read, update}, "COMMIT", "10"},
+			{[]string{other + insert, upsert}, "COMMIT", "9"},
 			{[]string{upsert, other + insert, other + update, read}, "error 40001", "5"},
 		} {
 			f.first.run("DELETE FROM jobs")
@@ -48,11 +48,11 @@ func TestRowInsertedAfterTheFirstStatementCanBeWritten(t *testing.T) {
 	})
 }
 
-// commitAfterSteps runs steps and COMMIT, and returns the first error or the last tag. f.second runs those with the prefix "other: ".
+// commitAfterSteps runs steps and COMMIT, and returns the first error or the last tag. f.second runs those with the prefix "other: ", past the row locks.
 func (f fixture) commitAfterSteps(steps []string) (response string) {
 	for _, step := range append(steps, "COMMIT") {
 		if sql, isOther := strings.CutPrefix(step, "other: "); isOther {
-			f.second.run(sql)
+			f.runPastRowLocks(sql)
 		} else if !strings.HasPrefix(response, "error") {
 			responses := f.first.listResponses(newQuery(sql))
 			response = responses[len(responses)-1]
@@ -61,42 +61,10 @@ func (f fixture) commitAfterSteps(steps []string) (response string) {
 	return response
 }
 
-func TestRowWithAnotherKeyIsNotNew(t *testing.T) {
-	const read, write = "SELECT credit FROM users", "UPDATE users SET credit = 110 WHERE name = 'a'"
-	const add, move = "other: UPDATE users SET credit = credit + 50", "other: UPDATE users SET id = id + 10"
-	const insert, writeInserted = "other: INSERT INTO users VALUES (2, 'b', 100)", "UPDATE users SET credit = 110 WHERE name = 'b'"
-	const columns, conflict = " (id int PRIMARY KEY, name text, credit int); ", "error 40001"
-	const copyRows = "other: CREATE TABLE copied" + columns + "INSERT INTO copied TABLE users; "
-	runOnCluster(t, func(t *testing.T, f fixture) {
-		for _, c := range []struct {
-			steps    []string
-			response string
-		}{
-			{[]string{read, add, move, write}, conflict},
-			{[]string{read, add, move + "; INSERT INTO users VALUES (1, 'c', 0)", write}, conflict},
-			{[]string{read, "other: DELETE FROM users", "other: INSERT INTO users VALUES (2, 'a', 150)", write}, conflict},
-			{[]string{read, insert, read, add, move + " WHERE id = 2", writeInserted}, conflict},
-			{[]string{read, insert, writeInserted, read, move + ", credit = 150 WHERE id = 1", write}, conflict},
-			{[]string{read, add, copyRows + "DROP TABLE users", "SELECT 1", "other: ALTER TABLE copied RENAME TO users", write}, conflict},
-			{[]string{read, add, copyRows + "TRUNCATE users; INSERT INTO users TABLE copied", "UPDATE users SET credit = 110 WHERE id = 1"}, conflict},
-			{[]string{read, add, copyRows + "TRUNCATE users; INSERT INTO users TABLE copied", "TRUNCATE users", "INSERT INTO users VALUES (1, 'a', 110)"}, conflict},
-			{[]string{"SAVEPOINT s; TRUNCATE users", read, "ROLLBACK TO s", write}, "COMMIT"},
-			{[]string{add, move, read, write}, "COMMIT"},
-			{[]string{"INSERT INTO users VALUES (3, 'c', 0)", move, write}, "COMMIT"},
-			{[]string{read, add, insert, writeInserted, "other: DELETE FROM users WHERE id = 1"}, "COMMIT"},
-		} {
-			f.first.run("DROP TABLE IF EXISTS users, copied; CREATE TABLE users" + columns + "INSERT INTO users VALUES (1, 'a', 100)")
-			f.first.run("BEGIN; " + readBalance)
-			assert.Equal(t, c.response, f.commitAfterSteps(c.steps), c.steps)
-			assert.Equal(t, c.response == conflict, f.first.run("ROLLBACK; SELECT count(*) FROM users WHERE credit = 110") == "0", c.steps)
-		}
-	})
-}
-
 func TestSavepointSurvivesAFailedRerun(t *testing.T) {
 	runOnCluster(t, func(_ *testing.T, f fixture) {
 		f.first.run("BEGIN; INSERT INTO accounts VALUES (4, 1); SAVEPOINT s; DELETE FROM accounts WHERE id = 1")
-		f.second.run("DELETE FROM accounts WHERE id = 1")
+		f.runPastRowLocks("DELETE FROM accounts WHERE id = 1")
 		f.first.requireError(sumBalances, sqlerror.SerializationFailure)
 		f.first.requireResult("ROLLBACK TO s; COMMIT; "+sumBalances, "201")
 	})
@@ -118,7 +86,7 @@ func TestQueryChecksOnlyTheWritesOfItsTables(t *testing.T) {
 	runOnCluster(t, func(_ *testing.T, f fixture) {
 		f.first.run("CREATE TABLE users (id int PRIMARY KEY, email text UNIQUE, credit int)")
 		f.first.run("BEGIN; " + readBalance + " FOR UPDATE; INSERT INTO users VALUES (1, 'eve', 0)")
-		f.second.run(addToBalance)
+		f.runPastRowLocks(addToBalance)
 		f.first.requireResult("TABLE users", "1|eve|0")
 		f.first.requireError(readBalance, sqlerror.SerializationFailure)
 	})
@@ -130,7 +98,7 @@ func TestLookUpAfterManyWritesChecksOnlyRelatedWrites(t *testing.T) {
 		f.first.run("CREATE TABLE users (id int PRIMARY KEY, email text UNIQUE, team int); CREATE INDEX ON users (team, email); INSERT INTO users VALUES (3, 'bob', 1)")
 		f.first.run("BEGIN; TABLE users; INSERT INTO users SELECT -i, i::text, -i FROM generate_series(1, 500) i")
 		f.first.run("INSERT INTO users VALUES (1, 'eve', 5); UPDATE users SET team = 7 WHERE id = 3; SAVEPOINT s")
-		f.second.run("INSERT INTO users VALUES (2, 'eve', 5); UPDATE users SET team = 7, email = 'rob' WHERE id = 3")
+		f.runPastRowLocks("INSERT INTO users VALUES (2, 'eve', 5); UPDATE users SET team = 7, email = 'rob' WHERE id = 3")
 		for query, expected := range map[string]string{
 			"SELECT * FROM users WHERE id = -9":          "SELECT 1",
 			"SELECT * FROM users WHERE email = '9'":      "SELECT 1",

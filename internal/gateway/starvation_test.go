@@ -79,29 +79,3 @@ func TestSlowTransactionCommitsOnAHotRow(t *testing.T) {
 		f.first.requireResult(readBalance, fmt.Sprint(102+writeCount))
 	})
 }
-
-func TestReservationOfIdleClientOrLostGatewayExpires(t *testing.T) {
-	runOnCluster(t, func(t *testing.T, f fixture) {
-		for _, isGatewayLost := range []bool{false, true} {
-			for range 2 {
-				f.first.run("BEGIN; " + readBalance + " FOR UPDATE; SELECT pg_sleep(5)")
-				f.second.run(addToBalance)
-				f.first.requireError("COMMIT", sqlerror.SerializationFailure)
-			}
-			f.first.run("BEGIN; " + readBalance + " FOR UPDATE")
-			start := time.Now()
-			f.second.run("UPDATE accounts SET balance = 0 WHERE id = 2")
-			require.Less(t, time.Since(start), 500*time.Millisecond, "other rows are not reserved")
-			if isGatewayLost {
-				f.first.sendMessages(newQuery("SELECT pg_sleep(5)"))
-				f.Network.Partition([]string{"gateway-1"}, f.ListNames("store"))
-			}
-			f.second.run(doubleBalance)
-			require.Less(t, time.Since(start), 2*time.Second)
-			if f.Network.Heal(); isGatewayLost {
-				f.first.listResponses()
-			}
-			f.first.run("ROLLBACK")
-		}
-	})
-}

@@ -43,7 +43,7 @@ type LockOptions struct {
 type LockedRow struct {
 	// IsBuffered is set if the transaction had already written the key.
 	IsBuffered bool
-	// Value is nil if the key has no row. Under an increment lock it lacks the pending increments, and is empty if the transaction has one.
+	// Value is nil if the key has no row. Under an increment lock it lacks all pending increments.
 	Value []byte
 	// IsChanged is set if the key has a version above LockOptions.SnapshotTS.
 	IsChanged bool
@@ -124,7 +124,7 @@ func (t *Transaction) readWithoutLocks(ctx context.Context, attempts []*lockAtte
 	rows, err := t.readRows(ctx, spans)
 	for i := 0; i < len(attempts) && err == nil; i++ {
 		attempts[i].Value = findValue(rows, attempts[i].key)
-		if increment, isBuffered := t.buffer.get(attempts[i].key); isBuffered {
+		if increment, isBuffered := t.buffer.get(attempts[i].key); isBuffered && options.Mode != protocol.RowLockIncrement {
 			err = t.replaceIncrement(increment, attempts[i])
 		}
 	}
@@ -180,7 +180,7 @@ func (t *Transaction) listSharedKeys() []keys.Key {
 	if t.locks == nil || t.locks.sharedCount == 0 {
 		return nil
 	}
-	return slices.DeleteFunc(t.locks.listKeys(func(lock heldLock) bool { return lock.isShared }, math.MaxInt), t.HasWritten)
+	return slices.DeleteFunc(t.locks.listKeys(func(_ keys.Key, lock heldLock) bool { return lock.isShared }, math.MaxInt), t.HasWritten)
 }
 
 func (t *Transaction) openLockSet() *rowLockSet {
@@ -194,14 +194,10 @@ func (t *Transaction) openLockSet() *rowLockSet {
 func (t *Transaction) newLockAttempt(key keys.Key, options LockOptions) *lockAttempt {
 	attempt := &lockAttempt{key: key, earlierReadTS: t.locks.get(key).readTS}
 	mutation, isBuffered := t.buffer.get(key)
-	switch attempt.IsBuffered = isBuffered; {
-	case !isBuffered:
-	case mutation.Kind != mvcc.KindIncrement:
+	if attempt.IsBuffered = isBuffered; isBuffered && mutation.Kind != mvcc.KindIncrement {
 		if attempt.isDone, attempt.IsChanged = true, t.locks.get(key).versionTS > options.SnapshotTS; mutation.Kind == mvcc.KindPut {
 			attempt.Value = mutation.Value
 		}
-	case options.Mode == protocol.RowLockIncrement:
-		attempt.isDone, attempt.Value = true, []byte{}
 	}
 	return attempt
 }

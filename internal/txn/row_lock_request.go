@@ -13,7 +13,7 @@ import (
 	"tessel/internal/routing"
 )
 
-// maxVerifiedLockCount bounds the exclusive locks that CheckRowLocks asks for.
+// maxVerifiedLockCount bounds the locks that CheckRowLocks asks for.
 const maxVerifiedLockCount = 256
 
 // tryLock sets the response of each attempt, without waiting for a holder. A version above the lock timestamp is read
@@ -121,14 +121,19 @@ func (t *Transaction) acceptRows(attempts []*lockAttempt, options LockOptions) e
 	return nil
 }
 
-// CheckRowLocks returns a *ConflictError if one of the transaction's first exclusive locks was lost. It should
-// precede the report of a duplicate key, which may be derived from a row that has changed since.
-func (t *Transaction) CheckRowLocks(ctx context.Context) error {
-	if t.locks == nil || !t.buffer.hasUpdates {
+// CheckRowLocks returns a *ConflictError if another transaction has written a key of one of the latest locks, which was then lost.
+// It checks the tables and indexes that isUsed accepts. The commit would fail too, but a statement could first merge that write with the transaction's own.
+func (t *Transaction) CheckRowLocks(ctx context.Context, isUsed func(keys.TableID) bool) error {
+	if t.locks == nil {
 		return nil
 	}
-	isRead := func(lock heldLock) bool { return lock.mode == protocol.RowLockExclusive && lock.readTS != 0 }
-	return t.locks.newVerifier(t.locks.listKeys(isRead, maxVerifiedLockCount))(ctx, t.GetLockTS())
+	rowKeys := t.locks.listKeys(func(key keys.Key, lock heldLock) bool {
+		return lock.readTS != 0 && lock.readTS < t.GetLockTS() && isUsed(keys.DecodeTableID(key)) && t.HasWritten(key)
+	}, maxVerifiedLockCount)
+	if len(rowKeys) == 0 {
+		return nil
+	}
+	return t.locks.newVerifier(rowKeys)(ctx, t.GetLockTS())
 }
 
 // newVerifier returns a function, for any goroutine, that fails if a writer has locked or committed one of the

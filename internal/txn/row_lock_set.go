@@ -228,11 +228,11 @@ func (s *rowLockSet) claimReservation(isClaimed func(keys.Key) bool) {
 	}
 }
 
-// listKeys returns up to maxCount of the keys whose locks satisfy isSelected, in key order.
-func (s *rowLockSet) listKeys(isSelected func(heldLock) bool, maxCount int) (rowKeys []keys.Key) {
-	for _, change := range s.changes {
-		if isSelected(s.held[change.key]) && len(rowKeys) < maxCount {
-			rowKeys = append(rowKeys, keys.Key(change.key))
+// listKeys returns, in key order, the keys whose locks satisfy isSelected among the last maxCount grants.
+func (s *rowLockSet) listKeys(isSelected func(keys.Key, heldLock) bool, maxCount int) (rowKeys []keys.Key) {
+	for _, change := range s.changes[max(len(s.changes)-maxCount, 0):] {
+		if key := keys.Key(change.key); isSelected(key, s.held[change.key]) {
+			rowKeys = append(rowKeys, key)
 		}
 	}
 	slices.SortFunc(rowKeys, bytes.Compare)

@@ -32,8 +32,8 @@ type writeBuffer struct {
 	changeCount uint32
 	// allowsLargeRows lifts MaxRowBytes.
 	allowsLargeRows bool
-	// hasIncrements and hasUpdates tell whether an increment, and a put or deletion of a stored row, may be among mutations.
-	hasIncrements, hasUpdates bool
+	// hasIncrements tells whether an increment may be among mutations.
+	hasIncrements bool
 }
 
 // AllowLargeRows lifts MaxRowBytes for a transaction without savepoints that copies stored rows, which increments may have grown.
@@ -43,7 +43,7 @@ func (b *writeBuffer) clone() writeBuffer {
 	if b.mutations == nil {
 		return writeBuffer{}
 	}
-	return writeBuffer{mutations: b.mutations.Copy(), sizeBytes: b.sizeBytes, changeCount: b.changeCount, hasIncrements: b.hasIncrements, hasUpdates: b.hasUpdates}
+	return writeBuffer{mutations: b.mutations.Copy(), sizeBytes: b.sizeBytes, changeCount: b.changeCount, hasIncrements: b.hasIncrements}
 }
 
 func (b *writeBuffer) get(key keys.Key) (mvcc.Mutation, bool) {
@@ -122,7 +122,6 @@ func (b *writeBuffer) add(mutation mvcc.Mutation) error {
 	}
 	b.sizeBytes = sizeBytes
 	b.hasIncrements = b.hasIncrements || mutation.Kind == mvcc.KindIncrement
-	b.hasUpdates = b.hasUpdates || (mutation.Kind != mvcc.KindIncrement && !mutation.MustNotExist)
 	return nil
 }
 

@@ -73,6 +73,9 @@ func (x *execution) runPlan(planned *cachedPlan, statistics *exec.Statistics) (t
 			return tag, err
 		}
 	}
+	if err := x.checkRowLocks(planned); err != nil {
+		return tag, err
+	}
 	x.session.lockedRowMemory.Limit = x.settings.QueryMemoryLimit
 	defer x.session.lockedRowMemory.Clear()
 	if planned.Write != nil {

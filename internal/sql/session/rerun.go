@@ -218,6 +218,8 @@ func (s *Session) rerunStatement(ctx context.Context, logged loggedStatement) er
 	}
 	tag, err := x.runStatement()
 	switch {
+	case isSent && logged.hasRows && mayHideEarlierFailure(ctx, err):
+		return errResultChanged
 	case err != nil:
 		return err
 	case !isSent:

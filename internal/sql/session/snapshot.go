@@ -2,9 +2,12 @@ package session
 
 import (
 	"context"
+	"slices"
 
+	"tessel/internal/keys"
 	"tessel/internal/protocol"
 	"tessel/internal/sql/catalog"
+	"tessel/internal/sql/planner"
 	"tessel/internal/sql/session/settings"
 	"tessel/internal/txn"
 )
@@ -59,6 +62,20 @@ func (s *Session) getCatalogAt(ctx context.Context, readTS protocol.Timestamp) (
 func (s *Session) checkDefinitionsAt(ctx context.Context, lockTS protocol.Timestamp) error {
 	_, err := s.getCatalogAt(ctx, lockTS)
 	return err
+}
+
+// checkRowLocks precedes a statement that could merge the transaction's writes with a commit that has passed their lost locks.
+// The result of a write or lock of one row by its key cannot show that.
+func (x *execution) checkRowLocks(planned *cachedPlan) error {
+	isPointLock := len(planned.Locks) == 1 && planned.Locks[0].Key != nil && len(planned.Accesses) == 1
+	if isPointLock || planned.Query == nil && (planned.Write.OnConflict == nil || len(planned.Write.Rows) == 1) {
+		return nil
+	}
+	return x.session.transaction.buffer.Transaction.CheckRowLocks(x.ctx, func(storageID keys.TableID) bool {
+		return slices.ContainsFunc(planned.Dependencies, func(used *planner.Relation) bool {
+			return used.Table != nil && slices.Contains(used.Table.ListStorageIDs(), storageID)
+		})
+	})
 }
 
 // lockIncrementedRows makes the transaction hold its incremented rows like updated ones, before a statement reads

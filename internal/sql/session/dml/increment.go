@@ -71,14 +71,13 @@ func (w *Writer) incrementRow(ctx context.Context, key keys.Key) (isDone bool, e
 	if deltas == nil {
 		return false, nil
 	}
-	isChecked := !w.Buffer.DefersChecks || w.Buffer.Transaction.HasWritten(key)
-	if isChecked {
+	if !w.Buffer.DefersChecks {
 		if isApplicable, err := w.lockForIncrement(ctx, key, deltas); !isApplicable {
 			return !hasGuard, err
 		}
 	}
 	w.RowCount++
-	w.Buffer.HasUncheckedWrites = w.Buffer.HasUncheckedWrites || hasGuard || !isChecked
+	w.Buffer.HasUncheckedWrites = w.Buffer.HasUncheckedWrites || hasGuard || w.Buffer.DefersChecks
 	if err := w.Buffer.beginWrite(key).Increment(key, deltas); err != nil {
 		return false, err
 	}
@@ -102,14 +101,17 @@ func (w *Writer) lockForIncrement(ctx context.Context, key keys.Key, deltas []by
 	if err != nil {
 		return false, err
 	}
-	switch row := rows[0]; {
-	case row.Value == nil:
+	row := rows[0].Value
+	if row == nil {
 		w.Buffer.releaseUnwritten(mark, key)
 		return false, nil
-	case row.IsBuffered || mvcc.HasGuard(deltas):
-		return true, nil
-	default:
-		_, err = rowcodec.AddDeltas(nil, row.Value, deltas) // As in PostgreSQL, the statement reports an overflow.
-		return err == nil, err
 	}
+	// As in PostgreSQL, the statement reports an overflow.
+	if pending := transaction.GetPendingDeltas(key); pending != nil {
+		row, err = rowcodec.AddDeltas(nil, row, pending)
+	}
+	if err == nil && !mvcc.HasGuard(deltas) {
+		_, err = rowcodec.AddDeltas(nil, row, deltas)
+	}
+	return err == nil, err
 }

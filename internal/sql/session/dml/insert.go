@@ -127,7 +127,8 @@ func (w *Writer) insertUnique(ctx context.Context, key keys.Key, value []byte) e
 			return err
 		}
 		if locked.Value != nil {
-			return cmp.Or(w.Buffer.Transaction.CheckRowLocks(ctx), error(NewUniqueViolation(w.Table, key)))
+			// The key may be derived from a row whose lock was lost.
+			return cmp.Or(w.Buffer.Transaction.CheckRowLocks(ctx, func(keys.TableID) bool { return true }), error(NewUniqueViolation(w.Table, key)))
 		}
 		if err := w.Buffer.checkUnchanged(key, locked); err != nil {
 			return err
