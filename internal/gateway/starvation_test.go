@@ -79,3 +79,20 @@ func TestSlowTransactionCommitsOnAHotRow(t *testing.T) {
 		f.first.requireResult(readBalance, fmt.Sprint(102+writeCount))
 	})
 }
+
+func TestWholeRepeatableReadTransactionCommitsBesideWritersOfAllItsRows(t *testing.T) {
+	runOnCluster(t, func(_ *testing.T, f fixture) {
+		const rowCount, roundCount = 3000, 5
+		f.first.run(fmt.Sprintf("INSERT INTO accounts SELECT i, 100 FROM generate_series(4, %d) i", rowCount))
+		writeCount := f.runBesideWriters(func(index int64) string {
+			return fmt.Sprintf("UPDATE accounts SET balance = balance + 1 WHERE id IN (1, 2, 3, %d)", 4+index*617%(rowCount-3))
+		}, func() {
+			for range roundCount {
+				f.first.requireResult(`BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM pg_sleep(0.1) WHERE false; `+addToBalance+`;
+					SELECT FROM accounts WHERE id = 2 AND pg_sleep(0.1) IS NULL FOR UPDATE;
+					UPDATE accounts SET balance = balance + 1 WHERE id > 1 AND (SELECT pg_sleep(0.1) IS NOT NULL); COMMIT`, "COMMIT")
+			}
+		})
+		f.first.requireResult(sumBalances, fmt.Sprint((100+roundCount)*rowCount+4*writeCount))
+	})
+}

@@ -24,7 +24,7 @@ var (
 
 // ConflictError reports a transaction that did not commit because of a concurrent one.
 type ConflictError struct {
-	// Key is the contended key, or nil if the transaction was rolled back because its locks had expired.
+	// Key is the contended key, or nil if none is known, as when the locks of the transaction have expired.
 	Key keys.Key
 	// IsSole is set if the commit has found all other keys valid.
 	IsSole bool
@@ -39,6 +39,9 @@ type ConflictError struct {
 func (e *ConflictError) Error() string {
 	if e.Key == nil && e.status == mvcc.StatusRowLocked {
 		return "a row lock of the transaction was lost with its region's leader, or by a stall of the gateway"
+	}
+	if e.Key == nil && e.status == mvcc.StatusWriteConflict {
+		return "a concurrent transaction has written or locked a row since the snapshot"
 	}
 	if e.Key == nil {
 		return "the transaction was rolled back because its locks expired before it could commit"

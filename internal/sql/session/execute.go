@@ -12,6 +12,7 @@ import (
 	"tessel/internal/protocol"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/planner"
+	"tessel/internal/sql/session/dml"
 	"tessel/internal/sqlerror"
 	"tessel/internal/types"
 	"tessel/internal/vector"
@@ -66,7 +67,7 @@ func (s *Session) Execute(requests []Request, isFinal bool) error {
 	defer s.settleMemory()
 	t := &s.transaction
 	defer func() {
-		t.pipelineState, t.buffer.DefersChecks, t.buffer.DefersConditions = pipelineState{}, false, false
+		t.pipelineState, t.buffer.Deferral = pipelineState{}, dml.Deferral{}
 	}()
 	for i, request := range requests {
 		if err := s.executeRequest(ctx, requests[i:], isFinal); err != nil {
@@ -209,6 +210,9 @@ func (x *execution) beginRows(columns []planner.Column) {
 }
 
 func (x *execution) emitRows(batch *vector.Batch) error {
+	if err := x.session.transaction.buffer.CheckSnapshot(); err != nil {
+		return err
+	}
 	switch x.digest.addRows(batch); {
 	case x.sink != nil:
 		return x.sink(batch)

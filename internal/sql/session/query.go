@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -82,6 +83,9 @@ func (x *execution) runPlan(planned *cachedPlan, statistics *exec.Statistics) (t
 		tag, err = x.runWrite(planned, statistics)
 	} else {
 		tag, err = x.runSelect(planned, statistics)
+	}
+	if err == nil || mayHideEarlierFailure(x.ctx, err) {
+		err = cmp.Or(x.session.transaction.buffer.CheckSnapshot(), err)
 	}
 	x.recordDependencies(planned, tag.RowCount)
 	if err == nil && len(x.restarts) > 0 {

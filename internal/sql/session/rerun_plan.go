@@ -20,12 +20,14 @@ type rerunPlan struct {
 	mayResumeAttempt bool
 }
 
-// planRerun follows the failure of the current attempt with cause, and takes its row locks. The client may rely on those
-// of the results that it has. Otherwise they are released, because they may be out of the statements' order.
+// planRerun follows the failure of the current attempt with cause, and takes its row locks. They are kept if the client may rely on
+// them, or if they protect the next snapshot of REPEATABLE READ. Otherwise they may be out of the statements' order, and are released.
 func (t *transaction) planRerun(cause error) rerunPlan {
 	conflict, _ := errors.AsType[*txn.ConflictError](cause)
 	plan := rerunPlan{conflict: cmp.Or(conflict, &txn.ConflictError{}), deferral: t.planDeferral(cause)}
-	if plan.locks, plan.mayResumeAttempt = t.buffer.DetachLocks(); t.canRerunUnnoticed() {
+	protectsSnapshot := conflict != nil && t.buffer.IsRepeatableRead
+	plan.deferral.PostponesConflicts = plan.deferral.PostponesConflicts || protectsSnapshot
+	if plan.locks, plan.mayResumeAttempt = t.buffer.DetachLocks(); t.canRerunUnnoticed() && !protectsSnapshot {
 		plan.locks.Release()
 		plan.locks = txn.DetachedLocks{}
 	}

@@ -64,9 +64,19 @@ func (b *Buffer) Close() {
 	*b = Buffer{}
 }
 
+func (b *Buffer) failsOnChange() bool { return b.IsRepeatableRead && !b.PostponesConflicts }
+
+// CheckSnapshot returns the conflict that PostponesConflicts has held back, or nil.
+func (b *Buffer) CheckSnapshot() error {
+	if b.PostponesConflicts && b.Transaction.IsSnapshotBehind() {
+		return b.Transaction.NewConflictError(nil)
+	}
+	return nil
+}
+
 // newLockOptions returns the options of an exclusive lock that waits.
 func (b *Buffer) newLockOptions() txn.LockOptions {
-	return txn.LockOptions{Mode: protocol.RowLockExclusive, SnapshotTS: b.Transaction.GetStatementTS(), FailsOnChange: b.IsRepeatableRead}
+	return txn.LockOptions{Mode: protocol.RowLockExclusive, SnapshotTS: b.Transaction.GetStatementTS(), FailsOnChange: b.failsOnChange()}
 }
 
 // LockAhead locks rowKeys in their order, with one request per store if they are free. It takes ownership of rowKeys.
@@ -145,7 +155,7 @@ func (b *Buffer) lockRow(ctx context.Context, key keys.Key, policy txn.WaitPolic
 
 // checkUnchanged fails if the isolation level forbids the use of row, the newest version of key.
 func (b *Buffer) checkUnchanged(key keys.Key, row txn.LockedRow) error {
-	if row.IsChanged && b.IsRepeatableRead {
+	if row.IsChanged && b.failsOnChange() {
 		return b.Transaction.NewConflictError(key)
 	}
 	return nil
@@ -203,7 +213,7 @@ func (b *Buffer) beginWrite(key keys.Key) *txn.Transaction {
 // LockRows locks the rows of a SELECT ... FOR UPDATE or FOR SHARE. With options.FailsOnChange, any changed row is a conflict.
 func (b *Buffer) LockRows(ctx context.Context, rowKeys []keys.Key, options txn.LockOptions) ([]txn.LockedRow, error) {
 	defer b.releaseReads()
-	options.FailsOnChange = options.FailsOnChange || b.IsRepeatableRead
+	options.FailsOnChange = options.FailsOnChange || b.failsOnChange()
 	rows, err := b.Transaction.LockRows(ctx, rowKeys, options)
 	for i := 0; i < len(rows) && err == nil; i++ {
 		switch row := rows[i]; {

@@ -7,7 +7,7 @@ import (
 	"tessel/internal/keys"
 )
 
-// Deferral tells what the writes leave to the commit.
+// Deferral tells which checks the writes leave for later.
 type Deferral struct {
 	// DefersChecks leaves the existence of inserted and incremented rows to the commit, which saves their locks.
 	// The session sets it when the client cannot see a statement's result before the commit.
@@ -15,6 +15,9 @@ type Deferral struct {
 	// DefersConditions leaves guards to the commit, and with DefersChecks also ON CONFLICT DO NOTHING. The session
 	// sets it when the client cannot see any result of the transaction before the commit, so that a rerun is exact.
 	DefersConditions bool
+	// PostponesConflicts makes a statement at REPEATABLE READ lock all its rows although some have changed, so that
+	// a rerun which keeps these locks gets past it. The caller must discard its result unless CheckSnapshot succeeds.
+	PostponesConflicts bool
 	// RefusedKeys has the keys at which the commit of an earlier attempt has found a duplicate or a false guard. A statement
 	// checks them on its snapshot first, so that it can fail without a lock for which the key's other writers would wait.
 	RefusedKeys []keys.Key

@@ -101,7 +101,7 @@ func (w *Writer) lockPoint(ctx context.Context, key keys.Key, point *planner.Poi
 		if locked, err = buffer.lockRow(ctx, key, txn.Wait); err != nil {
 			return nil, err
 		}
-		if locked.IsChanged && !buffer.IsRepeatableRead {
+		if locked.IsChanged && !buffer.failsOnChange() {
 			return w.decodeMatch(key, locked.Value, point)
 		}
 	}
@@ -145,7 +145,7 @@ func (w *Writer) modifyBatch(ctx context.Context, batch *vector.Batch) error {
 		switch locked := lockedRows[i]; {
 		case !locked.IsChanged:
 			err = w.modifyRow(rows[i])
-		case w.Buffer.IsRepeatableRead || locked.Value == nil:
+		case w.Buffer.failsOnChange() || locked.Value == nil:
 			err = w.Buffer.checkQueriedRow(rowKeys[i], locked)
 		default:
 			var newest []types.Datum
