@@ -12,11 +12,12 @@ import (
 func TestPointWriteNeverMergesOwnWritesWithConflictingCommit(t *testing.T) {
 	runOnCluster(t, func(_ *testing.T, f fixture) {
 		for _, write := range []string{
-			"INSERT INTO accounts VALUES (1, 0), (2, 0) ON CONFLICT (id) DO UPDATE SET balance = accounts.balance", doubleBalance,
+			"INSERT INTO accounts VALUES (1, 0), (2, 0) ON CONFLICT (id) DO UPDATE SET balance = accounts.balance RETURNING balance",
+			doubleBalance + " RETURNING balance; COMMIT",
 		} {
 			f.first.run("BEGIN; " + readBalance + " FOR UPDATE")
 			f.runPastRowLocks("UPDATE accounts SET balance = balance + 1")
-			f.first.requireError(write+" RETURNING balance", sqlerror.SerializationFailure)
+			f.first.requireError(write, sqlerror.SerializationFailure)
 			f.first.run("ROLLBACK")
 		}
 	})
@@ -92,23 +93,20 @@ func TestQueryChecksOnlyTheWritesOfItsTables(t *testing.T) {
 	})
 }
 
-func TestLookUpAfterManyWritesChecksOnlyRelatedWrites(t *testing.T) {
-	const conflict = "error 40001"
+func TestLookUpAfterManyWritesFailsOnlyAfterALockIsLost(t *testing.T) {
 	runOnCluster(t, func(t *testing.T, f fixture) {
 		f.first.run("CREATE TABLE users (id int PRIMARY KEY, email text UNIQUE, team int); CREATE INDEX ON users (team, email); INSERT INTO users VALUES (3, 'bob', 1)")
 		f.first.run("BEGIN; TABLE users; INSERT INTO users SELECT -i, i::text, -i FROM generate_series(1, 500) i")
 		f.first.run("INSERT INTO users VALUES (1, 'eve', 5); UPDATE users SET team = 7 WHERE id = 3; SAVEPOINT s")
+		for _, condition := range []string{"id = -9", "email = '9'", "team IN (-9, 10)"} {
+			assert.Contains(t, f.first.listResponses(newQuery("SELECT * FROM users WHERE "+condition)), "SELECT 1", condition)
+		}
 		f.runPastRowLocks("INSERT INTO users VALUES (2, 'eve', 5); UPDATE users SET team = 7, email = 'rob' WHERE id = 3")
-		for query, expected := range map[string]string{
-			"SELECT * FROM users WHERE id = -9":          "SELECT 1",
-			"SELECT * FROM users WHERE email = '9'":      "SELECT 1",
-			"SELECT * FROM users WHERE team IN (-9, 10)": "SELECT 1",
-			"SELECT * FROM users WHERE id IN (1, 2)":     conflict,
-			"SELECT * FROM users WHERE email = 'rob'":    conflict,
-			"SELECT email FROM users WHERE team = 5":     conflict,
-			"SELECT id FROM users WHERE team = 7":        conflict,
+		for _, query := range []string{
+			"SELECT * FROM users WHERE id IN (1, 2)", "SELECT * FROM users WHERE email = 'rob'",
+			"SELECT email FROM users WHERE team = 5", "SELECT id FROM users WHERE team = 7",
 		} {
-			assert.Contains(t, f.first.listResponses(newQuery(query)), expected, query)
+			f.first.requireError(query, sqlerror.SerializationFailure)
 			f.first.run("ROLLBACK TO s")
 		}
 	})

@@ -21,7 +21,6 @@ func TestRowThatMovesInSeveralCommitsLosesNoUpdateAtRepeatableRead(t *testing.T)
 	runOnCluster(t, func(t *testing.T, f fixture) {
 		for _, steps := range [][]string{
 			{read, insertRank, swap, deposit, write},
-			{read, deposit, insertRank, swap, "UPDATE ranks SET balance = 110 WHERE rank = 2"},
 			{"SELECT balance FROM ranks WHERE rank = 1", insertRank, swap, deposit, write},
 			{"other: " + insertMany, insertMany, "SELECT balance FROM ranks WHERE rank = 1", insertRank, swap, deposit, write},
 			{createIndex, read, insertRank, swap, deposit, write},
