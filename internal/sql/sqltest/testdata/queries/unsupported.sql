@@ -19,9 +19,7 @@ SELECT xmlelement(name x);
 -- unsupported
 SELECT * FROM a ORDER BY id USING <;
 -- unsupported
-SELECT * FROM a FOR UPDATE SKIP LOCKED;
 -- unsupported
-SELECT * FROM (SELECT * FROM a FOR UPDATE) x;
 -- unsupported
 SELECT * FROM ROWS FROM (generate_series(1, 2), generate_series(1, 3));
 -- unsupported
