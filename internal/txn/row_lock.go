@@ -90,7 +90,7 @@ func (t *Transaction) LockRows(ctx context.Context, rowKeys []keys.Key, options 
 	if len(attempts) > 0 {
 		t.MarkRead()
 		completeAttempts := t.readWithoutLocks
-		if !t.ignoresRowLocks {
+		if !t.IgnoresRowLocks {
 			t.openLockSet().claimReservation(func(key keys.Key) bool { return byKey[string(key)] != nil })
 			completeAttempts = t.lockInOrder
 		}
@@ -104,10 +104,6 @@ func (t *Transaction) LockRows(ctx context.Context, rowKeys []keys.Key, options 
 	}
 	return rows, nil
 }
-
-// IgnoreRowLocks is for a transaction that excludes other writers of its rows by table locks. From now on LockRows only
-// reads, and the commit passes the row locks of others, who then find their rows changed.
-func (t *Transaction) IgnoreRowLocks() { t.ignoresRowLocks = true }
 
 // readWithoutLocks completes attempts from the snapshot.
 func (t *Transaction) readWithoutLocks(ctx context.Context, attempts []*lockAttempt, options LockOptions) error {

@@ -50,8 +50,9 @@ type RowLimit struct {
 	Counts *Statement
 	// HasCount is set unless there is only an OFFSET.
 	HasCount bool
-	// HasTies is set for WITH TIES. Statement.Query then also yields the peers of its last row.
-	HasTies bool
+	// RunsOnce is set if Statement.Query must not run again for further rows, because it has side effects,
+	// or also yields the peers of its last row for WITH TIES. A changed row is then a conflict.
+	RunsOnce bool
 }
 
 // recheckPlanner holds what PlanRecheck needs. Few statements ever meet a changed row.
@@ -118,10 +119,11 @@ func (b *binder) bindLocks(statement *pg.SelectStmt, state *queryState, result *
 		}
 	}
 	if (statement.LimitOffset != nil || statement.LimitCount != nil) && !b.hasCandidateLimit {
-		result.Limit = &RowLimit{HasCount: statement.LimitCount != nil, HasTies: statement.LimitOption == pg.LimitOption_LIMIT_OPTION_WITH_TIES}
-		if result.Limit.HasTies && slices.ContainsFunc(result.Locks, func(lock Lock) bool { return lock.WaitPolicy == pg.LockWaitPolicy_LockWaitSkip }) {
-			fail(sqlerror.SyntaxError, "SKIP LOCKED and WITH TIES options cannot be used together")
-		}
+		runsOnce := statement.LimitOption == pg.LimitOption_LIMIT_OPTION_WITH_TIES ||
+			slices.ContainsFunc(b.statefulCalls, func(call statefulCall) bool { return !call.isRead() && call.name != "nextval" })
+		result.Limit = &RowLimit{HasCount: statement.LimitCount != nil, RunsOnce: runsOnce}
+		rejectIf(runsOnce && slices.ContainsFunc(result.Locks, func(lock Lock) bool { return lock.WaitPolicy == pg.LockWaitPolicy_LockWaitSkip }),
+			"SKIP LOCKED with WITH TIES, or with a limit and a side effect other than nextval()")
 	}
 }
 
@@ -189,8 +191,12 @@ func (b *binder) bindLockingSubquery(outer *scope, statement *pg.SelectStmt) rel
 		inner.resolver = b.resolver
 		columns := inner.bindSelectStatement(statement).Columns
 		b.accesses, b.hidesRows = append(b.accesses, inner.accesses...), b.hidesRows || inner.hidesRows
-		b.dependencies, b.changesSettings = append(b.dependencies, inner.dependencies...), b.changesSettings || inner.changesSettings
+		b.dependencies = append(b.dependencies, inner.dependencies...)
 		b.usesAllColumns = b.usesAllColumns || inner.usesAllColumns
+		for _, call := range inner.statefulCalls {
+			position := b.getCallPosition()
+			b.statefulCalls = append(b.statefulCalls, statefulCall{name: call.name, call: call.call, isInSubquery: true, start: position, end: position})
+		}
 		return columns
 	})
 	if code := sqlerror.GetCode(err); code == sqlerror.UndefinedColumn || code == sqlerror.UndefinedTable {

@@ -13,6 +13,8 @@
 package planner
 
 import (
+	"slices"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tessel/internal/expr"
@@ -42,8 +44,9 @@ func planStatement(catalog Catalog, statement parser.Statement, parameterTypes [
 	return runBinder(catalog, statement.Source, parameterTypes, func(b *binder) *Statement {
 		b.planOptions = options
 		bound := b.bindStatement(statement.Node)
+		hasDependentCalls := b.checkStatefulCalls(bound)
 		bound.ParameterTypes, bound.Dependencies, bound.Accesses = b.getParameterTypes(), b.dependencies, b.accesses
-		bound.ChangesSettings, bound.UsesAllColumns = b.changesSettings, b.usesAllColumns
+		bound.ChangesSettings, bound.UsesAllColumns = slices.ContainsFunc(b.statefulCalls, statefulCall.isSetConfig), b.usesAllColumns
 		if bound.Limit != nil {
 			return b.planCandidates(statement, &bound.Statement)
 		}
@@ -52,7 +55,7 @@ func planStatement(catalog Catalog, statement parser.Statement, parameterTypes [
 			root, outputs := b.project(bound.root, bound.outputs)
 			bound.Query = optimizer.Optimize(logical.Query{
 				Root: root, Outputs: outputs, InitPlans: b.initPlans, Columns: b.columns, ParameterCount: len(bound.ParameterTypes),
-				FinalExpressions: bound.Write.ListFinalExpressions(), HasBarrier: options.addsBarriers, ChangesSettings: b.changesSettings,
+				HasDependentCalls: hasDependentCalls,
 			})
 		}
 		if b.hidesRows && !options.addsBarriers {

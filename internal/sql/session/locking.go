@@ -104,7 +104,7 @@ func (r *statementReader) selectLocked(statistics *exec.Statistics) (rows [][]ty
 	candidateCount := neededCount
 	if slices.ContainsFunc(r.planned.Locks, func(lock planner.Lock) bool { return lock.WaitPolicy == pg.LockWaitPolicy_LockWaitSkip }) {
 		candidateCount = max(candidateCount, minSkippingCandidateCount)
-	} else if r.hasTies() {
+	} else if r.runsOnce() {
 		neededCount = math.MaxInt
 	}
 	for ; ; candidateCount = min(candidateCount, math.MaxInt/candidateFactor) * candidateFactor {
@@ -113,14 +113,13 @@ func (r *statementReader) selectLocked(statistics *exec.Statistics) (rows [][]ty
 			return nil, 0, err
 		}
 		rows, err := r.lockCandidates(candidates, neededCount)
-		if err != nil || len(rows) >= neededCount || len(candidates) < candidateCount || r.hasTies() {
+		if err != nil || len(rows) >= neededCount || len(candidates) < candidateCount || r.runsOnce() {
 			return rows[:min(neededCount, len(rows))], min(offset, len(rows)), err
 		}
 	}
 }
 
-// hasTies reports whether the query has WITH TIES. Only it can tell the peers of a row, so a changed row is a conflict.
-func (r *statementReader) hasTies() bool { return r.planned.Limit != nil && r.planned.Limit.HasTies }
+func (r *statementReader) runsOnce() bool { return r.planned.Limit != nil && r.planned.Limit.RunsOnce }
 
 // evaluateLimit returns the statement's OFFSET, and the sum of that and its LIMIT. That is 0 for LIMIT 0.
 func (r *statementReader) evaluateLimit() (offset, neededCount int, err error) {
@@ -213,7 +212,7 @@ func (r *statementReader) lockChunk(candidates [][]types.Datum) ([][]lockedRow, 
 				rowKeys, indexes = append(rowKeys, encodeLockedKey(table, lock, candidate)), append(indexes, i)
 			}
 		}
-		options := txn.LockOptions{Mode: getLockMode(lock), Policy: waitPolicies[lock.WaitPolicy], SnapshotTS: r.rows.GetStatementTS(), FailsOnChange: r.hasTies()}
+		options := txn.LockOptions{Mode: getLockMode(lock), Policy: waitPolicies[lock.WaitPolicy], SnapshotTS: r.rows.GetStatementTS(), FailsOnChange: r.runsOnce()}
 		rows, err := buffer.LockRows(r.ctx, rowKeys, options)
 		if err != nil {
 			return nil, err

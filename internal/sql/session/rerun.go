@@ -97,7 +97,6 @@ func (x *execution) runLogged() (CommandTag, error) {
 	}
 	for attempt := 1; ; attempt++ {
 		tag, err := x.runStatement()
-		err = x.attributeToWriter(err)
 		needsRerun := t.mayBeStale(err) || err != nil && s.needsRerun(x.ctx, err, isWhole())
 		if !needsRerun || attempt == maxAttemptCount || t.snapshot == nil || x.writer.IsSent() || !t.canRerunAfter(err) {
 			if err == nil {
@@ -146,7 +145,6 @@ func (s *Session) rerunBeforeStatement(ctx context.Context, cause error, isWhole
 // commitWithReruns commits the writes. hasStatementFailed is that of the last rerun.
 func (s *Session) commitWithReruns(ctx context.Context) (hasStatementFailed bool, err error) {
 	t := &s.transaction
-	defer s.tableLock.Release()
 	err = s.commitWrites(ctx)
 	for attempt := 1; err != nil && attempt < maxAttemptCount && t.canRerunAfter(err) && s.needsRerun(ctx, err, true); attempt++ {
 		if hasStatementFailed, err = s.rerun(ctx, t.planRerun(err), true); err != nil {
@@ -195,6 +193,13 @@ func (s *Session) beginAttempt(ctx context.Context, plan rerunPlan) error {
 	s.engine.rerunCount.Inc()
 	t := &s.transaction
 	s.restoreInitialState()
+	if plan.followsTableChange {
+		s.tableLocks.CountFailure()
+	}
+	if err := s.waitForUsedTables(ctx); err != nil {
+		plan.locks.Release()
+		return err
+	}
 	opened, err := s.engine.config.Transactions.BeginRerunWithLocks(ctx, plan.conflict, plan.locks)
 	if err == nil {
 		err = s.adoptTransaction(ctx, opened)

@@ -13,9 +13,10 @@ import (
 
 // rerunPlan is what a failed attempt passes to the next.
 type rerunPlan struct {
-	conflict *txn.ConflictError
-	deferral dml.Deferral
-	locks    txn.DetachedLocks
+	conflict           *txn.ConflictError
+	deferral           dml.Deferral
+	locks              txn.DetachedLocks
+	followsTableChange bool
 	// mayResumeAttempt is set if the failed attempt could still commit without its locks.
 	mayResumeAttempt bool
 }
@@ -24,7 +25,7 @@ type rerunPlan struct {
 // them, or if they protect the next snapshot of REPEATABLE READ. Otherwise they may be out of the statements' order, and are released.
 func (t *transaction) planRerun(cause error) rerunPlan {
 	conflict, _ := errors.AsType[*txn.ConflictError](cause)
-	plan := rerunPlan{conflict: cmp.Or(conflict, &txn.ConflictError{}), deferral: t.planDeferral(cause)}
+	plan := rerunPlan{conflict: cmp.Or(conflict, &txn.ConflictError{}), deferral: t.planDeferral(cause), followsTableChange: errors.Is(cause, catalog.ErrTableChanged)}
 	protectsSnapshot := conflict != nil && t.buffer.IsRepeatableRead
 	plan.deferral.PostponesConflicts = plan.deferral.PostponesConflicts || protectsSnapshot
 	if plan.locks, plan.mayResumeAttempt = t.buffer.DetachLocks(); t.canRerunUnnoticed() && !protectsSnapshot {

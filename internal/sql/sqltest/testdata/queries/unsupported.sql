@@ -19,8 +19,6 @@ SELECT xmlelement(name x);
 -- unsupported
 SELECT * FROM a ORDER BY id USING <;
 -- unsupported
--- unsupported
--- unsupported
 SELECT * FROM ROWS FROM (generate_series(1, 2), generate_series(1, 3));
 -- unsupported
 WITH x AS (DELETE FROM a RETURNING id) SELECT * FROM x;
