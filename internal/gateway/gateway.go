@@ -94,7 +94,6 @@ func Serve(ctx context.Context, config Config, listener net.Listener) error {
 		Catalog: definitions, TableLocks: tableLocks,
 		Activity: activity.NewTracker(activity.Config{
 			GetDrainTimeout: tableLocks.GetDrainTimeout, FindCommit: transactions.FindCommit,
-			ReleaseCounter: definitions.ReleaseCounter, GetUsedEnd: definitions.GetUsedEnd,
 			Meta: config.Meta, Node: config.Node, SlowQueryThreshold: config.SlowQueryThreshold, Logger: config.Logger, Registerer: config.Registerer,
 		}),
 	}

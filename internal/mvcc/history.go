@@ -26,7 +26,7 @@ func (v *View) VisitHistory(ctx context.Context, fromTS protocol.Timestamp, outc
 			visit(key, commitTS)
 		}
 	}
-	locks, err := v.listCommittedLocks(0, outcomes)
+	locks, err := v.listCommittedLocks(outcomes)
 	if err != nil {
 		return err
 	}

@@ -61,12 +61,12 @@ func compareCommittedLocks(a, b committedLock) int {
 	return cmp.Or(cmp.Compare(a.commitTS, b.commitTS), cmp.Compare(a.Kind, b.Kind))
 }
 
-// listCommittedLocks returns the view's locks that have changed a row in (afterTS, ReadTS], by key and commit_ts.
+// listCommittedLocks returns the view's locks that have changed a row by ReadTS, sorted by key and commit_ts.
 // That leaves out the excluded members of a batch, and KindLock.
-func (v *View) listCommittedLocks(afterTS protocol.Timestamp, outcomes map[protocol.Timestamp]Outcome) (committed []committedLock, err error) {
+func (v *View) listCommittedLocks(outcomes map[protocol.Timestamp]Outcome) (committed []committedLock, err error) {
 	for _, run := range v.locks {
 		outcome := outcomes[run.group.StartTS]
-		if outcome.CommitTS <= afterTS || outcome.CommitTS > v.ReadTS {
+		if outcome.CommitTS == 0 || outcome.CommitTS > v.ReadTS {
 			continue
 		}
 		for i := run.from; i < run.to; i++ {
@@ -85,7 +85,7 @@ func (v *View) listCommittedLocks(afterTS protocol.Timestamp, outcomes map[proto
 // BuildPatches returns the rows that the view's locks have written at or before ReadTS.
 // outcomes has, by start_ts, at least the holders that committed by then.
 func (v *View) BuildPatches(outcomes map[protocol.Timestamp]Outcome) (patches []Patch, err error) {
-	committed, err := v.listCommittedLocks(0, outcomes)
+	committed, err := v.listCommittedLocks(outcomes)
 	patches = make([]Patch, 0, len(committed))
 	var iterator Iterator
 	for len(committed) > 0 && err == nil {
