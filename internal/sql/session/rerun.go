@@ -55,7 +55,7 @@ func (s *Session) restoreInitialState() {
 
 // isConflict reports whether err is due to a concurrent transaction.
 func isConflict(err error) bool {
-	return clustererror.HasType[*txn.ConflictError](err) || errors.Is(err, catalog.ErrTableChanged)
+	return clustererror.HasType[*txn.ConflictError](err) || errors.Is(err, catalog.ErrTableChanged) || errors.Is(err, errEstimateRefuted)
 }
 
 // mayHideEarlierFailure reports whether err may have occurred in place of a failure, or of another row count, that a deferred
@@ -75,7 +75,7 @@ func hasErrorClass(err error, classes ...string) bool {
 func (s *Session) needsRerun(ctx context.Context, err error, isWhole bool) bool {
 	t := &s.transaction
 	switch {
-	case errors.Is(err, catalog.ErrTableChanged), t.buffer.HasUncheckedWrites && mayHideEarlierFailure(ctx, err):
+	case errors.Is(err, catalog.ErrTableChanged), errors.Is(err, errEstimateRefuted), t.buffer.HasUncheckedWrites && mayHideEarlierFailure(ctx, err):
 		return true
 	case clustererror.HasType[*txn.ConflictError](err):
 		return isWhole || !promisesSnapshot(s.settings.Isolation)
