@@ -190,6 +190,6 @@ func TestUsualMigrationsCommitBesideAWriter(t *testing.T) {
 // The writer changes only the source of the rebuild, which PostgreSQL does not lock either.
 func TestRebuildCommitsBesideAWriterOfItsSource(t *testing.T) {
 	runOnCluster(t, func(_ *testing.T, f fixture) {
-		f.requireSerialResults([]string{"SELECT * FROM versions", "TRUNCATE balances", fillBalances}, insertEntry)
+		f.requireSerialResults([]string{"SELECT * FROM versions; TRUNCATE balances", fillBalances}, insertEntry)
 	})
 }

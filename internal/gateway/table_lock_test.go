@@ -125,7 +125,7 @@ func TestCopyBeforeTheLockOfItsSourceLosesNoWrite(t *testing.T) {
 			{archive, "TRUNCATE entries"},
 			{"CREATE TABLE archive AS SELECT account, sum(amount) FROM entries GROUP BY 1", "DROP TABLE balances; ALTER TABLE archive RENAME TO balances"},
 		} {
-			migrationErr, writeErr := f.runInterleaved(statements, 1, ledgerWrites[0], "READ COMMITTED", false)
+			migrationErr, writeErr := f.runInterleaved(statements, 1, ledgerWrites[1], "READ COMMITTED", false)
 			require.NoError(t, writeErr)
 			require.Equal(t, sqlerror.SerializationFailure, getCode(migrationErr))
 			f.requireSerialResults([]string{"LOCK entries;" + statements[0], statements[1]}, ledgerWrites[0])
@@ -169,6 +169,7 @@ func TestSilentGatewayDelaysAChangeBySeconds(t *testing.T) {
 		f.first.run("SET statement_timeout = '4s'")
 		f.first.run("TRUNCATE accounts")
 		f.Resume("gateway-2")
+		f.Network.Heal()
 		require.NoError(f.first.t, waitForWrite())
 		f.first.requireResult("SELECT id FROM accounts", "4")
 	})

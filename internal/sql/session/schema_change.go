@@ -85,7 +85,7 @@ func (x *execution) runDDL() (CommandTag, error) {
 func (x *execution) validateChange(earlier *catalog.Snapshot) error {
 	t := &x.session.transaction
 	// The commit will not validate a removed constraint.
-	tables := ddl.ListUnconstrainedTables(earlier, t.snapshot)
+	tables, previousConstraints := ddl.ListUnconstrainedTables(earlier, t.snapshot), t.newConstraints
 	if pending := ddl.FindNewConstraints(earlier, t.snapshot); pending != nil {
 		t.newConstraints = append(t.newConstraints, ddl.RecordConstraints(t.buffer.Transaction, t.snapshot, *pending))
 		// If the commit may be next, it can validate without blocking writers.
@@ -95,6 +95,7 @@ func (x *execution) validateChange(earlier *catalog.Snapshot) error {
 	}
 	for _, table := range tables {
 		if err := x.validateNewConstraints(table.Table.ID); err != nil {
+			t.newConstraints = previousConstraints // ROLLBACK TO may follow.
 			return err
 		}
 	}

@@ -12,7 +12,7 @@ import (
 // recordTableReads notes the committed tables whose rows planned depends on.
 func (x *execution) recordTableReads(planned *cachedPlan) {
 	t := &x.session.transaction
-	if write := planned.Write; write != nil && write.Kind == planner.Insert && planned.Query == nil && planned.Columns == nil {
+	if write := planned.Write; write != nil && write.Kind == planner.Insert && write.OnConflict == nil && planned.Query == nil && planned.Columns == nil {
 		return
 	}
 	for _, id := range planned.tableIDs {

@@ -12,7 +12,7 @@ type heldPrewrite struct {
 	startTS protocol.Timestamp
 	// primaryKey is the lowest key. Its lock is present until the transaction has an outcome, and the others are not removed before that.
 	primaryKey keys.Key
-	// release does nothing after its first call.
+	// release returns after the rollback.
 	release func()
 }
 
@@ -30,16 +30,18 @@ func (m *Manager) holdKeys(ctx context.Context, lockKeys []keys.Key) (*heldPrewr
 		}
 	}
 	prewritten, done := make(chan struct{}), make(chan struct{})
+	released, signalRelease := context.WithCancel(context.Background())
 	holder.HasLowestKeyAsPrimary = true
-	holder.AfterPrewrite = func(ctx context.Context) error {
+	holder.AfterPrewrite = func(context.Context) error {
 		close(prewritten)
-		<-ctx.Done()
-		return ctx.Err()
+		<-released.Done()
+		return released.Err()
 	}
 	holderCtx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	held := &heldPrewrite{startTS: holder.ReadTS(), primaryKey: lockKeys[0], release: func() {
-		cancel()
+		signalRelease()
 		<-done
+		cancel()
 	}}
 	var holderErr error
 	go func() {
@@ -53,6 +55,7 @@ func (m *Manager) holdKeys(ctx context.Context, lockKeys []keys.Key) (*heldPrewr
 		held.release()
 		return nil, holderErr
 	case <-ctx.Done():
+		cancel()
 		held.release()
 		return nil, ctx.Err()
 	}
