@@ -1,7 +1,5 @@
 # Overdraft checks and idempotency keys without row locks
 
-> This entry describes the unreleased commit `4dbd9b3`, not the product.
-
 ## Problem
 
 `CHECK (balance >= 0)` or `AND balance >= $1` turned an increment into a read and a write under an exclusive lock, also for

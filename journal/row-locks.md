@@ -1,7 +1,5 @@
 # Row locks and statement snapshots
 
-> This entry describes the unreleased commit `4dbd9b3`, not the product.
-
 ## The problem
 
 Release 0.1.0 ran every level as snapshot isolation. At READ COMMITTED a statement missed writes that were acknowledged before it began, so a refund guarded by `NOT EXISTS` was paid twice.
@@ -50,6 +48,23 @@ The reruns' reservations and the probes of inserts and increments were two separ
 
 Of 4,000 generated interleavings, 725 ended in a documented difference and none in another. About a dozen had looked undocumented: an insert that waits on one side only
 closed a cycle whose victim was another session, or PostgreSQL's timers chose two victims.
+
+## On the code of 0.2.2
+
+The design above was written on 0.1.0. Release 0.2.2 had meanwhile kept a stronger rule without locks: a write conflicts with every commit after the first snapshot. That needed exceptions for new rows
+([K143](bugs/K143.md), [K174](bugs/K174.md), [K180](bugs/K180.md), [K181](bugs/K181.md)), a check of all writes before each query ([K186](bugs/K186.md), [K301](bugs/K301.md)) and reservations against starvation. Row locks replace these, about 1,300 lines.
+The price is PostgreSQL's: at READ COMMITTED, a write after a plain read no longer fails with 40001, and writers can deadlock.
+
+| In `4dbd9b3` | Now | Why |
+| --- | --- | --- |
+| The lock of an insert or increment passed no read barrier, and such a statement took its timestamp late or not at all | Not taken | A deposed leader answered `UPDATE 1` for a row whose deletion was acknowledged ([K102](bugs/K102.md)) |
+| A rerun released its row locks, and rows that the client had seen forbade it | It keeps them, and compares a digest of small results after a change of a table | A migration of two tables failed each payment that was between them |
+| A rerun at REPEATABLE READ reserved one row | It keeps all locks, and locks the rest of the failing statement | With two hot rows, 61 of 1,773 whole transactions used up their 100 attempts |
+| A whole transaction could get 40P01 | It is rerun | 0.2.2 never failed such a transaction |
+| Only the commit noticed a lost lock | A query checks the latest 256 | It could show half of the other commit ([K142](bugs/K142.md)). Checking all locks is K301 again. |
+| Checks were left to the commit after sent results too | Only if no result was sent | The rerun after a refused key could fail with 40001, where PostgreSQL waits |
+| `LIMIT n FOR UPDATE` first read 4n rows, and refused subqueries and `WITH TIES` | It first reads n, and takes both | The further rows' errors and side effects showed |
+| An increment's overflow was reported at the commit | By the statement ([K65](bugs/K65.md)) | The lock returns the row anyway |
 
 ## Figures
 

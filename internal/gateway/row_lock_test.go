@@ -342,7 +342,7 @@ func TestMigrationAndRowLockHolderDoNotDeadlock(t *testing.T) {
 		require.Equal(t, waitingResult, migration.getResult())
 		f.first.run("COMMIT")
 		require.Equal(t, "COMMIT", migration.getResult())
-		f.first.requireResult(readBalance, "202")
+		f.first.requireResult(readBalance, "201")
 	})
 }
 

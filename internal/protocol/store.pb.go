@@ -1063,209 +1063,6 @@ func (x *WriteResponse) GetSyncMarks() map[uint64]uint64 {
 	return nil
 }
 
-// ReserveRequest queues a rerun for the key on which its last attempt conflicted.
-type ReserveRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Priority      uint64                 `protobuf:"varint,2,opt,name=priority,proto3" json:"priority,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ReserveRequest) Reset() {
-	*x = ReserveRequest{}
-	mi := &file_store_proto_msgTypes[13]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ReserveRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ReserveRequest) ProtoMessage() {}
-
-func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[13]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ReserveRequest.ProtoReflect.Descriptor instead.
-func (*ReserveRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{13}
-}
-
-func (x *ReserveRequest) GetKey() []byte {
-	if x != nil {
-		return x.Key
-	}
-	return nil
-}
-
-func (x *ReserveRequest) GetPriority() uint64 {
-	if x != nil {
-		return x.Priority
-	}
-	return 0
-}
-
-type ReserveResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ReserveResponse) Reset() {
-	*x = ReserveResponse{}
-	mi := &file_store_proto_msgTypes[14]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ReserveResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ReserveResponse) ProtoMessage() {}
-
-func (x *ReserveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[14]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ReserveResponse.ProtoReflect.Descriptor instead.
-func (*ReserveResponse) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{14}
-}
-
-// ReserveSpansRequest adds sorted, disjoint spans to the reservation with the ID, which it creates if necessary.
-type ReserveSpansRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Priority      uint64                 `protobuf:"varint,2,opt,name=priority,proto3" json:"priority,omitempty"`
-	Spans         []*Span                `protobuf:"bytes,3,rep,name=spans,proto3" json:"spans,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ReserveSpansRequest) Reset() {
-	*x = ReserveSpansRequest{}
-	mi := &file_store_proto_msgTypes[15]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ReserveSpansRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ReserveSpansRequest) ProtoMessage() {}
-
-func (x *ReserveSpansRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[15]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ReserveSpansRequest.ProtoReflect.Descriptor instead.
-func (*ReserveSpansRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{15}
-}
-
-func (x *ReserveSpansRequest) GetId() uint64 {
-	if x != nil {
-		return x.Id
-	}
-	return 0
-}
-
-func (x *ReserveSpansRequest) GetPriority() uint64 {
-	if x != nil {
-		return x.Priority
-	}
-	return 0
-}
-
-func (x *ReserveSpansRequest) GetSpans() []*Span {
-	if x != nil {
-		return x.Spans
-	}
-	return nil
-}
-
-// ReservationNotice renews or releases a reservation of spans.
-type ReservationNotice struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	IsReleased    bool                   `protobuf:"varint,2,opt,name=is_released,json=isReleased,proto3" json:"is_released,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ReservationNotice) Reset() {
-	*x = ReservationNotice{}
-	mi := &file_store_proto_msgTypes[16]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ReservationNotice) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ReservationNotice) ProtoMessage() {}
-
-func (x *ReservationNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[16]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ReservationNotice.ProtoReflect.Descriptor instead.
-func (*ReservationNotice) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{16}
-}
-
-func (x *ReservationNotice) GetId() uint64 {
-	if x != nil {
-		return x.Id
-	}
-	return 0
-}
-
-func (x *ReservationNotice) GetIsReleased() bool {
-	if x != nil {
-		return x.IsReleased
-	}
-	return false
-}
-
 // ReadRejection lists the parts of a read that a store did not serve.
 type ReadRejection struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1278,7 +1075,7 @@ type ReadRejection struct {
 
 func (x *ReadRejection) Reset() {
 	*x = ReadRejection{}
-	mi := &file_store_proto_msgTypes[17]
+	mi := &file_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1290,7 +1087,7 @@ func (x *ReadRejection) String() string {
 func (*ReadRejection) ProtoMessage() {}
 
 func (x *ReadRejection) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[17]
+	mi := &file_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1303,7 +1100,7 @@ func (x *ReadRejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRejection.ProtoReflect.Descriptor instead.
 func (*ReadRejection) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{17}
+	return file_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadRejection) GetSpans() []*Span {
@@ -1322,22 +1119,17 @@ func (x *ReadRejection) GetRoutes() []*RegionRoute {
 
 // RowsRequest reads the rows of sorted, disjoint spans. The store rejects what exceeds its size limit.
 type RowsRequest struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	ReadTs      uint64                 `protobuf:"varint,1,opt,name=read_ts,json=readTs,proto3" json:"read_ts,omitempty"`
-	ReplicaRead ReplicaRead            `protobuf:"varint,2,opt,name=replica_read,json=replicaRead,proto3,enum=tessel.ReplicaRead" json:"replica_read,omitempty"`
-	Spans       []*Span                `protobuf:"bytes,3,rep,name=spans,proto3" json:"spans,omitempty"`
-	// If not 0, the response has, without values, the start keys of the spans in which a transaction has written or
-	// deleted a key after this timestamp, up to read_ts, and of those with too many rows to examine.
-	ChangedAfterTs uint64 `protobuf:"varint,4,opt,name=changed_after_ts,json=changedAfterTs,proto3" json:"changed_after_ts,omitempty"`
-	// If set, the spans may hold many keys, and the values of the response are the encoded mvcc.CommitChanges after changed_after_ts.
-	ListsChanges  bool `protobuf:"varint,5,opt,name=lists_changes,json=listsChanges,proto3" json:"lists_changes,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ReadTs        uint64                 `protobuf:"varint,1,opt,name=read_ts,json=readTs,proto3" json:"read_ts,omitempty"`
+	ReplicaRead   ReplicaRead            `protobuf:"varint,2,opt,name=replica_read,json=replicaRead,proto3,enum=tessel.ReplicaRead" json:"replica_read,omitempty"`
+	Spans         []*Span                `protobuf:"bytes,3,rep,name=spans,proto3" json:"spans,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RowsRequest) Reset() {
 	*x = RowsRequest{}
-	mi := &file_store_proto_msgTypes[18]
+	mi := &file_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1349,7 +1141,7 @@ func (x *RowsRequest) String() string {
 func (*RowsRequest) ProtoMessage() {}
 
 func (x *RowsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[18]
+	mi := &file_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1362,7 +1154,7 @@ func (x *RowsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowsRequest.ProtoReflect.Descriptor instead.
 func (*RowsRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{18}
+	return file_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RowsRequest) GetReadTs() uint64 {
@@ -1386,20 +1178,6 @@ func (x *RowsRequest) GetSpans() []*Span {
 	return nil
 }
 
-func (x *RowsRequest) GetChangedAfterTs() uint64 {
-	if x != nil {
-		return x.ChangedAfterTs
-	}
-	return 0
-}
-
-func (x *RowsRequest) GetListsChanges() bool {
-	if x != nil {
-		return x.ListsChanges
-	}
-	return false
-}
-
 type RowsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An encoded mvcc.MutationList of puts: the rows of the spans that were not rejected.
@@ -1413,7 +1191,7 @@ type RowsResponse struct {
 
 func (x *RowsResponse) Reset() {
 	*x = RowsResponse{}
-	mi := &file_store_proto_msgTypes[19]
+	mi := &file_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1425,7 +1203,7 @@ func (x *RowsResponse) String() string {
 func (*RowsResponse) ProtoMessage() {}
 
 func (x *RowsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[19]
+	mi := &file_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1438,7 +1216,7 @@ func (x *RowsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowsResponse.ProtoReflect.Descriptor instead.
 func (*RowsResponse) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{19}
+	return file_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RowsResponse) GetRows() []byte {
@@ -1474,7 +1252,7 @@ type OutcomesRequest struct {
 
 func (x *OutcomesRequest) Reset() {
 	*x = OutcomesRequest{}
-	mi := &file_store_proto_msgTypes[20]
+	mi := &file_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1486,7 +1264,7 @@ func (x *OutcomesRequest) String() string {
 func (*OutcomesRequest) ProtoMessage() {}
 
 func (x *OutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[20]
+	mi := &file_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1499,7 +1277,7 @@ func (x *OutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomesRequest.ProtoReflect.Descriptor instead.
 func (*OutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{20}
+	return file_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *OutcomesRequest) GetReadTs() uint64 {
@@ -1531,7 +1309,7 @@ type OutcomesResponse struct {
 
 func (x *OutcomesResponse) Reset() {
 	*x = OutcomesResponse{}
-	mi := &file_store_proto_msgTypes[21]
+	mi := &file_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1543,7 +1321,7 @@ func (x *OutcomesResponse) String() string {
 func (*OutcomesResponse) ProtoMessage() {}
 
 func (x *OutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[21]
+	mi := &file_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1556,7 +1334,7 @@ func (x *OutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomesResponse.ProtoReflect.Descriptor instead.
 func (*OutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{21}
+	return file_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *OutcomesResponse) GetStatuses() []CommandStatus {
@@ -1599,7 +1377,7 @@ type DecisionsRequest struct {
 
 func (x *DecisionsRequest) Reset() {
 	*x = DecisionsRequest{}
-	mi := &file_store_proto_msgTypes[22]
+	mi := &file_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1611,7 +1389,7 @@ func (x *DecisionsRequest) String() string {
 func (*DecisionsRequest) ProtoMessage() {}
 
 func (x *DecisionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[22]
+	mi := &file_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1624,7 +1402,7 @@ func (x *DecisionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecisionsRequest.ProtoReflect.Descriptor instead.
 func (*DecisionsRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{22}
+	return file_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DecisionsRequest) GetCurrentTs() uint64 {
@@ -1652,7 +1430,7 @@ type LocksRequest struct {
 
 func (x *LocksRequest) Reset() {
 	*x = LocksRequest{}
-	mi := &file_store_proto_msgTypes[23]
+	mi := &file_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1664,7 +1442,7 @@ func (x *LocksRequest) String() string {
 func (*LocksRequest) ProtoMessage() {}
 
 func (x *LocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[23]
+	mi := &file_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1677,7 +1455,7 @@ func (x *LocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocksRequest.ProtoReflect.Descriptor instead.
 func (*LocksRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{23}
+	return file_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LocksRequest) GetReadTs() uint64 {
@@ -1705,7 +1483,7 @@ type LockInfo struct {
 
 func (x *LockInfo) Reset() {
 	*x = LockInfo{}
-	mi := &file_store_proto_msgTypes[24]
+	mi := &file_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1717,7 +1495,7 @@ func (x *LockInfo) String() string {
 func (*LockInfo) ProtoMessage() {}
 
 func (x *LockInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[24]
+	mi := &file_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1730,7 +1508,7 @@ func (x *LockInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockInfo.ProtoReflect.Descriptor instead.
 func (*LockInfo) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{24}
+	return file_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LockInfo) GetKey() []byte {
@@ -1764,7 +1542,7 @@ type LocksResponse struct {
 
 func (x *LocksResponse) Reset() {
 	*x = LocksResponse{}
-	mi := &file_store_proto_msgTypes[25]
+	mi := &file_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1776,7 +1554,7 @@ func (x *LocksResponse) String() string {
 func (*LocksResponse) ProtoMessage() {}
 
 func (x *LocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[25]
+	mi := &file_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1789,7 +1567,7 @@ func (x *LocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocksResponse.ProtoReflect.Descriptor instead.
 func (*LocksResponse) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{25}
+	return file_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LocksResponse) GetLocks() []*LockInfo {
@@ -1823,7 +1601,7 @@ type CollectGarbageRequest struct {
 
 func (x *CollectGarbageRequest) Reset() {
 	*x = CollectGarbageRequest{}
-	mi := &file_store_proto_msgTypes[26]
+	mi := &file_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1835,7 +1613,7 @@ func (x *CollectGarbageRequest) String() string {
 func (*CollectGarbageRequest) ProtoMessage() {}
 
 func (x *CollectGarbageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[26]
+	mi := &file_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1848,7 +1626,7 @@ func (x *CollectGarbageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectGarbageRequest.ProtoReflect.Descriptor instead.
 func (*CollectGarbageRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{26}
+	return file_store_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CollectGarbageRequest) GetSpans() []*Span {
@@ -1888,7 +1666,7 @@ type CollectGarbageResponse struct {
 
 func (x *CollectGarbageResponse) Reset() {
 	*x = CollectGarbageResponse{}
-	mi := &file_store_proto_msgTypes[27]
+	mi := &file_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1900,7 +1678,7 @@ func (x *CollectGarbageResponse) String() string {
 func (*CollectGarbageResponse) ProtoMessage() {}
 
 func (x *CollectGarbageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[27]
+	mi := &file_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1913,7 +1691,7 @@ func (x *CollectGarbageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectGarbageResponse.ProtoReflect.Descriptor instead.
 func (*CollectGarbageResponse) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{27}
+	return file_store_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CollectGarbageResponse) GetRejection() *ReadRejection {
@@ -2002,28 +1780,14 @@ const file_store_proto_rawDesc = "" +
 	"sync_marks\x18\x02 \x03(\v2$.tessel.WriteResponse.SyncMarksEntryR\tsyncMarks\x1a<\n" +
 	"\x0eSyncMarksEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\">\n" +
-	"\x0eReserveRequest\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1a\n" +
-	"\bpriority\x18\x02 \x01(\x04R\bpriority\"\x11\n" +
-	"\x0fReserveResponse\"e\n" +
-	"\x13ReserveSpansRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +
-	"\bpriority\x18\x02 \x01(\x04R\bpriority\x12\"\n" +
-	"\x05spans\x18\x03 \x03(\v2\f.tessel.SpanR\x05spans\"D\n" +
-	"\x11ReservationNotice\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1f\n" +
-	"\vis_released\x18\x02 \x01(\bR\n" +
-	"isReleased\"`\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"`\n" +
 	"\rReadRejection\x12\"\n" +
 	"\x05spans\x18\x01 \x03(\v2\f.tessel.SpanR\x05spans\x12+\n" +
-	"\x06routes\x18\x02 \x03(\v2\x13.tessel.RegionRouteR\x06routes\"\xd1\x01\n" +
+	"\x06routes\x18\x02 \x03(\v2\x13.tessel.RegionRouteR\x06routes\"\x8e\x01\n" +
 	"\vRowsRequest\x12\x17\n" +
 	"\aread_ts\x18\x01 \x01(\x04R\x06readTs\x126\n" +
 	"\freplica_read\x18\x02 \x01(\x0e2\x13.tessel.ReplicaReadR\vreplicaRead\x12\"\n" +
-	"\x05spans\x18\x03 \x03(\v2\f.tessel.SpanR\x05spans\x12(\n" +
-	"\x10changed_after_ts\x18\x04 \x01(\x04R\x0echangedAfterTs\x12#\n" +
-	"\rlists_changes\x18\x05 \x01(\bR\flistsChanges\"u\n" +
+	"\x05spans\x18\x03 \x03(\v2\f.tessel.SpanR\x05spansJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"u\n" +
 	"\fRowsResponse\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\fR\x04rows\x123\n" +
 	"\trejection\x18\x02 \x01(\v2\x15.tessel.ReadRejectionR\trejection\x12\x1c\n" +
@@ -2094,7 +1858,7 @@ func file_store_proto_rawDescGZIP() []byte {
 }
 
 var file_store_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_store_proto_goTypes = []any{
 	(CommandStatus)(0),             // 0: tessel.CommandStatus
 	(*TransactionRef)(nil),         // 1: tessel.TransactionRef
@@ -2110,33 +1874,29 @@ var file_store_proto_goTypes = []any{
 	(*RegionCommand)(nil),          // 11: tessel.RegionCommand
 	(*WriteRequest)(nil),           // 12: tessel.WriteRequest
 	(*WriteResponse)(nil),          // 13: tessel.WriteResponse
-	(*ReserveRequest)(nil),         // 14: tessel.ReserveRequest
-	(*ReserveResponse)(nil),        // 15: tessel.ReserveResponse
-	(*ReserveSpansRequest)(nil),    // 16: tessel.ReserveSpansRequest
-	(*ReservationNotice)(nil),      // 17: tessel.ReservationNotice
-	(*ReadRejection)(nil),          // 18: tessel.ReadRejection
-	(*RowsRequest)(nil),            // 19: tessel.RowsRequest
-	(*RowsResponse)(nil),           // 20: tessel.RowsResponse
-	(*OutcomesRequest)(nil),        // 21: tessel.OutcomesRequest
-	(*OutcomesResponse)(nil),       // 22: tessel.OutcomesResponse
-	(*DecisionsRequest)(nil),       // 23: tessel.DecisionsRequest
-	(*LocksRequest)(nil),           // 24: tessel.LocksRequest
-	(*LockInfo)(nil),               // 25: tessel.LockInfo
-	(*LocksResponse)(nil),          // 26: tessel.LocksResponse
-	(*CollectGarbageRequest)(nil),  // 27: tessel.CollectGarbageRequest
-	(*CollectGarbageResponse)(nil), // 28: tessel.CollectGarbageResponse
-	nil,                            // 29: tessel.WriteResponse.SyncMarksEntry
-	(*Span)(nil),                   // 30: tessel.Span
-	(*RegionError)(nil),            // 31: tessel.RegionError
-	(*RegionRoute)(nil),            // 32: tessel.RegionRoute
-	(ReplicaRead)(0),               // 33: tessel.ReplicaRead
+	(*ReadRejection)(nil),          // 14: tessel.ReadRejection
+	(*RowsRequest)(nil),            // 15: tessel.RowsRequest
+	(*RowsResponse)(nil),           // 16: tessel.RowsResponse
+	(*OutcomesRequest)(nil),        // 17: tessel.OutcomesRequest
+	(*OutcomesResponse)(nil),       // 18: tessel.OutcomesResponse
+	(*DecisionsRequest)(nil),       // 19: tessel.DecisionsRequest
+	(*LocksRequest)(nil),           // 20: tessel.LocksRequest
+	(*LockInfo)(nil),               // 21: tessel.LockInfo
+	(*LocksResponse)(nil),          // 22: tessel.LocksResponse
+	(*CollectGarbageRequest)(nil),  // 23: tessel.CollectGarbageRequest
+	(*CollectGarbageResponse)(nil), // 24: tessel.CollectGarbageResponse
+	nil,                            // 25: tessel.WriteResponse.SyncMarksEntry
+	(*Span)(nil),                   // 26: tessel.Span
+	(*RegionError)(nil),            // 27: tessel.RegionError
+	(*RegionRoute)(nil),            // 28: tessel.RegionRoute
+	(ReplicaRead)(0),               // 29: tessel.ReplicaRead
 }
 var file_store_proto_depIdxs = []int32{
 	1,  // 0: tessel.Commit.transaction:type_name -> tessel.TransactionRef
 	1,  // 1: tessel.Rollback.transaction:type_name -> tessel.TransactionRef
 	1,  // 2: tessel.ExtendLock.transaction:type_name -> tessel.TransactionRef
 	6,  // 3: tessel.Resolve.resolutions:type_name -> tessel.Resolution
-	30, // 4: tessel.Collect.dropped_spans:type_name -> tessel.Span
+	26, // 4: tessel.Collect.dropped_spans:type_name -> tessel.Span
 	2,  // 5: tessel.Command.prewrite:type_name -> tessel.Prewrite
 	3,  // 6: tessel.Command.commit:type_name -> tessel.Commit
 	4,  // 7: tessel.Command.rollback:type_name -> tessel.Rollback
@@ -2144,32 +1904,31 @@ var file_store_proto_depIdxs = []int32{
 	7,  // 9: tessel.Command.resolve:type_name -> tessel.Resolve
 	8,  // 10: tessel.Command.collect:type_name -> tessel.Collect
 	0,  // 11: tessel.CommandResult.status:type_name -> tessel.CommandStatus
-	31, // 12: tessel.CommandResult.region_error:type_name -> tessel.RegionError
+	27, // 12: tessel.CommandResult.region_error:type_name -> tessel.RegionError
 	9,  // 13: tessel.RegionCommand.command:type_name -> tessel.Command
-	30, // 14: tessel.RegionCommand.span:type_name -> tessel.Span
+	26, // 14: tessel.RegionCommand.span:type_name -> tessel.Span
 	6,  // 15: tessel.RegionCommand.earlier_outcomes:type_name -> tessel.Resolution
 	11, // 16: tessel.WriteRequest.commands:type_name -> tessel.RegionCommand
 	10, // 17: tessel.WriteResponse.results:type_name -> tessel.CommandResult
-	29, // 18: tessel.WriteResponse.sync_marks:type_name -> tessel.WriteResponse.SyncMarksEntry
-	30, // 19: tessel.ReserveSpansRequest.spans:type_name -> tessel.Span
-	30, // 20: tessel.ReadRejection.spans:type_name -> tessel.Span
-	32, // 21: tessel.ReadRejection.routes:type_name -> tessel.RegionRoute
-	33, // 22: tessel.RowsRequest.replica_read:type_name -> tessel.ReplicaRead
-	30, // 23: tessel.RowsRequest.spans:type_name -> tessel.Span
-	18, // 24: tessel.RowsResponse.rejection:type_name -> tessel.ReadRejection
-	0,  // 25: tessel.OutcomesResponse.statuses:type_name -> tessel.CommandStatus
-	18, // 26: tessel.OutcomesResponse.rejection:type_name -> tessel.ReadRejection
-	30, // 27: tessel.LocksRequest.spans:type_name -> tessel.Span
-	25, // 28: tessel.LocksResponse.locks:type_name -> tessel.LockInfo
-	18, // 29: tessel.LocksResponse.rejection:type_name -> tessel.ReadRejection
-	30, // 30: tessel.CollectGarbageRequest.spans:type_name -> tessel.Span
-	30, // 31: tessel.CollectGarbageRequest.dropped_spans:type_name -> tessel.Span
-	18, // 32: tessel.CollectGarbageResponse.rejection:type_name -> tessel.ReadRejection
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	25, // 18: tessel.WriteResponse.sync_marks:type_name -> tessel.WriteResponse.SyncMarksEntry
+	26, // 19: tessel.ReadRejection.spans:type_name -> tessel.Span
+	28, // 20: tessel.ReadRejection.routes:type_name -> tessel.RegionRoute
+	29, // 21: tessel.RowsRequest.replica_read:type_name -> tessel.ReplicaRead
+	26, // 22: tessel.RowsRequest.spans:type_name -> tessel.Span
+	14, // 23: tessel.RowsResponse.rejection:type_name -> tessel.ReadRejection
+	0,  // 24: tessel.OutcomesResponse.statuses:type_name -> tessel.CommandStatus
+	14, // 25: tessel.OutcomesResponse.rejection:type_name -> tessel.ReadRejection
+	26, // 26: tessel.LocksRequest.spans:type_name -> tessel.Span
+	21, // 27: tessel.LocksResponse.locks:type_name -> tessel.LockInfo
+	14, // 28: tessel.LocksResponse.rejection:type_name -> tessel.ReadRejection
+	26, // 29: tessel.CollectGarbageRequest.spans:type_name -> tessel.Span
+	26, // 30: tessel.CollectGarbageRequest.dropped_spans:type_name -> tessel.Span
+	14, // 31: tessel.CollectGarbageResponse.rejection:type_name -> tessel.ReadRejection
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_store_proto_init() }
@@ -2192,7 +1951,7 @@ func file_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_store_proto_rawDesc), len(file_store_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   29,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

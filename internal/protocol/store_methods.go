@@ -8,13 +8,6 @@ var (
 	StoreWrite = transport.NewMethod[WriteRequest, WriteResponse]("store.Write", transport.ClassDefault)
 	// StoreWriteBulk is StoreWrite for the chunks of large transactions, which would delay small ones.
 	StoreWriteBulk = transport.NewMethod[WriteRequest, WriteResponse]("store.WriteBulk", transport.ClassBulk)
-	// StoreReserve waits until a rerun is the next writer of a contended key. In ClassDefault, that wait would
-	// count as the response time of a slow server, and the transport would delay all other requests to the store.
-	StoreReserve = transport.NewMethod[ReserveRequest, ReserveResponse]("store.Reserve", transport.ClassControl)
-	// StoreReserveSpans keeps younger transactions from writing in spans, and waits for those that have locks there.
-	StoreReserveSpans = transport.NewMethod[ReserveSpansRequest, ReserveResponse]("store.ReserveSpans", transport.ClassControl)
-	// StoreReservationNotices renews and releases those reservations.
-	StoreReservationNotices = transport.NewStream[ReservationNotice]("store.ReservationNotices", transport.ClassControl)
 	// StoreReadRows reads rows at a timestamp.
 	StoreReadRows = transport.NewMethod[RowsRequest, RowsResponse]("store.ReadRows", transport.ClassDefault)
 	// StoreReadOutcomes reads the outcome records of transactions.

@@ -6,8 +6,6 @@ import "tessel/internal/transport"
 var (
 	// StoreFindWrite reports whether spans have a lock, or a version above a timestamp.
 	StoreFindWrite = transport.NewMethod[FindWriteRequest, FindWriteResponse]("store.FindWrite", transport.ClassBulk)
-	// StoreListChangedKeys returns, without values, the keys in spans of any size that have a commit in (changed_after_ts, read_ts].
-	StoreListChangedKeys = transport.NewMethod[RowsRequest, RowsResponse]("store.ListChangedKeys", transport.ClassBulk)
 	// StoreListTableLocks is StoreListLocks for the few locks that a commit looks up, so it does not queue behind bulk requests.
 	StoreListTableLocks = transport.NewMethod[LocksRequest, LocksResponse]("store.ListTableLocks", transport.ClassDefault)
 )

@@ -18,6 +18,9 @@
 // The subpackages are, from the top: batch forms the batches, commit keeps a physical transaction alive and decides it,
 // outcome tells readers the result, and link and command carry the requests to the stores.
 //
+// LockRows takes row locks at the leaders, and returns the newest versions, from which writes then conflict
+// with nobody. With AdvanceSnapshot, that makes READ COMMITTED.
+//
 // The type of an error tells the caller what to do next:
 //
 //   - *ConflictError: nothing was written. Run the transaction again, reads included, in BeginRerun.

@@ -9,4 +9,5 @@ Status: fixed
 - **Rejected:** The first fact alone, over all tables. A transaction that reads one busy row would then never commit an update beside inserts, which is K143 again.
 - **Failed attempt:** Ignoring changes after the key's last version let K180's case commit. It lost an update if a row was copied, the copy updated, and the original deleted last.
 - **Cost:** At `READ COMMITTED`, each read copies its key or bounds, up to 64 KiB for a transaction. Not measured.
-- **Test:** `TestRowThatMovesInSeveralCommitsLosesNoUpdate` in `internal/gateway`
+- **Since 0.3.0:** [Row locks](../row-locks.md#on-the-code-of-022) replace this fix.
+- **Test:** `TestRowThatMovesInSeveralCommitsLosesNoUpdateAtRepeatableRead` in `internal/gateway`

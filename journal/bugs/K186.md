@@ -16,4 +16,5 @@ Status: fixed
   | Scan of a range with all written rows | 13 | 56 | 16 |
 
   A large scan, or a read of a row that others keep changing, still checks all writes.
-- **Test:** `TestLookUpAfterManyWritesChecksOnlyRelatedWrites` in `internal/gateway`
+- **Since 0.3.0:** [Row locks](../row-locks.md#on-the-code-of-022) replace this fix.
+- **Test:** `TestLookUpAfterManyWritesFailsOnlyAfterALockIsLost` in `internal/gateway`

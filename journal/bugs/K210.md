@@ -7,4 +7,5 @@ Status: fixed
 - **Cause:** Calls were relayed, but the release of a reservation, deferred resolutions and liveness notices were not. The reservation ended only at its TTL.
 - **Fix:** One-way messages take the relay too.
 - **Cost:** A new kind of message between nodes.
-- **Test:** `TestReservationIsReleasedThroughRelay` in `internal/store`
+- **Since 0.3.0:** [Row locks](../row-locks.md#on-the-code-of-022) replace the reservations.
+- **Test:** `TestRowLockIsReleasedThroughRelayAfterLinkBreaks` in `internal/gateway`
