@@ -273,7 +273,6 @@ func (m *GatewayCall) CloneVT() *GatewayCall {
 	r.ListsSessions = m.ListsSessions
 	r.ListsStatements = m.ListsStatements
 	r.Signal = m.Signal.CloneVT()
-	r.SyncMarkNodeId = m.SyncMarkNodeId
 	r.Drain = m.Drain.CloneVT()
 	if rhs := m.LockOwners; rhs != nil {
 		tmpContainer := make([]*RowLockOwner, len(rhs))
@@ -340,11 +339,6 @@ func (m *GatewayAnswer) CloneVT() *GatewayAnswer {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Statements = tmpContainer
-	}
-	if rhs := m.SyncMarks; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
-		copy(tmpContainer, rhs)
-		r.SyncMarks = tmpContainer
 	}
 	if rhs := m.LockClaims; rhs != nil {
 		tmpContainer := make([]*LockClaim, len(rhs))
@@ -1157,11 +1151,6 @@ func (m *GatewayCall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x62
 		}
 	}
-	if m.SyncMarkNodeId != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SyncMarkNodeId))
-		i--
-		dAtA[i] = 0x30
-	}
 	if m.Signal != nil {
 		size, err := m.Signal.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1316,15 +1305,6 @@ func (m *GatewayAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0x62
 		}
-	}
-	if len(m.SyncMarks) > 0 {
-		for iNdEx := len(m.SyncMarks) - 1; iNdEx >= 0; iNdEx-- {
-			i -= 8
-			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SyncMarks[iNdEx]))
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SyncMarks)*8))
-		i--
-		dAtA[i] = 0x42
 	}
 	if m.SignalResult != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SignalResult))
@@ -1865,9 +1845,6 @@ func (m *GatewayCall) SizeVT() (n int) {
 		l = m.Signal.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.SyncMarkNodeId != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.SyncMarkNodeId))
-	}
 	if len(m.LockOwners) > 0 {
 		for _, e := range m.LockOwners {
 			l = e.SizeVT()
@@ -1938,9 +1915,6 @@ func (m *GatewayAnswer) SizeVT() (n int) {
 	}
 	if m.SignalResult != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SignalResult))
-	}
-	if len(m.SyncMarks) > 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.SyncMarks)*8)) + len(m.SyncMarks)*8
 	}
 	if len(m.LockClaims) > 0 {
 		for _, e := range m.LockClaims {
@@ -3917,25 +3891,6 @@ func (m *GatewayCall) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SyncMarkNodeId", wireType)
-			}
-			m.SyncMarkNodeId = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.SyncMarkNodeId |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 12:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LockOwners", wireType)
@@ -4390,58 +4345,6 @@ func (m *GatewayAnswer) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
-			}
-		case 8:
-			if wireType == 1 {
-				var v uint64
-				if (iNdEx + 8) > l {
-					return io.ErrUnexpectedEOF
-				}
-				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-				iNdEx += 8
-				m.SyncMarks = append(m.SyncMarks, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.SyncMarks) == 0 {
-					m.SyncMarks = make([]uint64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint64
-					if (iNdEx + 8) > l {
-						return io.ErrUnexpectedEOF
-					}
-					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-					iNdEx += 8
-					m.SyncMarks = append(m.SyncMarks, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field SyncMarks", wireType)
 			}
 		case 12:
 			if wireType != 2 {

@@ -1012,9 +1012,7 @@ func (x *WriteRequest) GetCommands() []*RegionCommand {
 type WriteResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each command.
-	Results []*CommandResult `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
-	// The SyncMark of the store and of its peers, by node ID, after the commands.
-	SyncMarks     map[uint64]uint64 `protobuf:"bytes,2,rep,name=sync_marks,json=syncMarks,proto3" json:"sync_marks,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	Results       []*CommandResult `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1052,13 +1050,6 @@ func (*WriteResponse) Descriptor() ([]byte, []int) {
 func (x *WriteResponse) GetResults() []*CommandResult {
 	if x != nil {
 		return x.Results
-	}
-	return nil
-}
-
-func (x *WriteResponse) GetSyncMarks() map[uint64]uint64 {
-	if x != nil {
-		return x.SyncMarks
 	}
 	return nil
 }
@@ -1773,14 +1764,9 @@ const file_store_proto_rawDesc = "" +
 	"\x04span\x18\x04 \x01(\v2\f.tessel.SpanR\x04span\x12=\n" +
 	"\x10earlier_outcomes\x18\x06 \x03(\v2\x12.tessel.ResolutionR\x0fearlierOutcomesJ\x04\b\x05\x10\x06\"A\n" +
 	"\fWriteRequest\x121\n" +
-	"\bcommands\x18\x01 \x03(\v2\x15.tessel.RegionCommandR\bcommands\"\xc3\x01\n" +
+	"\bcommands\x18\x01 \x03(\v2\x15.tessel.RegionCommandR\bcommands\"F\n" +
 	"\rWriteResponse\x12/\n" +
-	"\aresults\x18\x01 \x03(\v2\x15.tessel.CommandResultR\aresults\x12C\n" +
-	"\n" +
-	"sync_marks\x18\x02 \x03(\v2$.tessel.WriteResponse.SyncMarksEntryR\tsyncMarks\x1a<\n" +
-	"\x0eSyncMarksEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"`\n" +
+	"\aresults\x18\x01 \x03(\v2\x15.tessel.CommandResultR\aresultsJ\x04\b\x02\x10\x03\"`\n" +
 	"\rReadRejection\x12\"\n" +
 	"\x05spans\x18\x01 \x03(\v2\f.tessel.SpanR\x05spans\x12+\n" +
 	"\x06routes\x18\x02 \x03(\v2\x13.tessel.RegionRouteR\x06routes\"\x8e\x01\n" +
@@ -1858,7 +1844,7 @@ func file_store_proto_rawDescGZIP() []byte {
 }
 
 var file_store_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_store_proto_goTypes = []any{
 	(CommandStatus)(0),             // 0: tessel.CommandStatus
 	(*TransactionRef)(nil),         // 1: tessel.TransactionRef
@@ -1885,18 +1871,17 @@ var file_store_proto_goTypes = []any{
 	(*LocksResponse)(nil),          // 22: tessel.LocksResponse
 	(*CollectGarbageRequest)(nil),  // 23: tessel.CollectGarbageRequest
 	(*CollectGarbageResponse)(nil), // 24: tessel.CollectGarbageResponse
-	nil,                            // 25: tessel.WriteResponse.SyncMarksEntry
-	(*Span)(nil),                   // 26: tessel.Span
-	(*RegionError)(nil),            // 27: tessel.RegionError
-	(*RegionRoute)(nil),            // 28: tessel.RegionRoute
-	(ReplicaRead)(0),               // 29: tessel.ReplicaRead
+	(*Span)(nil),                   // 25: tessel.Span
+	(*RegionError)(nil),            // 26: tessel.RegionError
+	(*RegionRoute)(nil),            // 27: tessel.RegionRoute
+	(ReplicaRead)(0),               // 28: tessel.ReplicaRead
 }
 var file_store_proto_depIdxs = []int32{
 	1,  // 0: tessel.Commit.transaction:type_name -> tessel.TransactionRef
 	1,  // 1: tessel.Rollback.transaction:type_name -> tessel.TransactionRef
 	1,  // 2: tessel.ExtendLock.transaction:type_name -> tessel.TransactionRef
 	6,  // 3: tessel.Resolve.resolutions:type_name -> tessel.Resolution
-	26, // 4: tessel.Collect.dropped_spans:type_name -> tessel.Span
+	25, // 4: tessel.Collect.dropped_spans:type_name -> tessel.Span
 	2,  // 5: tessel.Command.prewrite:type_name -> tessel.Prewrite
 	3,  // 6: tessel.Command.commit:type_name -> tessel.Commit
 	4,  // 7: tessel.Command.rollback:type_name -> tessel.Rollback
@@ -1904,31 +1889,30 @@ var file_store_proto_depIdxs = []int32{
 	7,  // 9: tessel.Command.resolve:type_name -> tessel.Resolve
 	8,  // 10: tessel.Command.collect:type_name -> tessel.Collect
 	0,  // 11: tessel.CommandResult.status:type_name -> tessel.CommandStatus
-	27, // 12: tessel.CommandResult.region_error:type_name -> tessel.RegionError
+	26, // 12: tessel.CommandResult.region_error:type_name -> tessel.RegionError
 	9,  // 13: tessel.RegionCommand.command:type_name -> tessel.Command
-	26, // 14: tessel.RegionCommand.span:type_name -> tessel.Span
+	25, // 14: tessel.RegionCommand.span:type_name -> tessel.Span
 	6,  // 15: tessel.RegionCommand.earlier_outcomes:type_name -> tessel.Resolution
 	11, // 16: tessel.WriteRequest.commands:type_name -> tessel.RegionCommand
 	10, // 17: tessel.WriteResponse.results:type_name -> tessel.CommandResult
-	25, // 18: tessel.WriteResponse.sync_marks:type_name -> tessel.WriteResponse.SyncMarksEntry
-	26, // 19: tessel.ReadRejection.spans:type_name -> tessel.Span
-	28, // 20: tessel.ReadRejection.routes:type_name -> tessel.RegionRoute
-	29, // 21: tessel.RowsRequest.replica_read:type_name -> tessel.ReplicaRead
-	26, // 22: tessel.RowsRequest.spans:type_name -> tessel.Span
-	14, // 23: tessel.RowsResponse.rejection:type_name -> tessel.ReadRejection
-	0,  // 24: tessel.OutcomesResponse.statuses:type_name -> tessel.CommandStatus
-	14, // 25: tessel.OutcomesResponse.rejection:type_name -> tessel.ReadRejection
-	26, // 26: tessel.LocksRequest.spans:type_name -> tessel.Span
-	21, // 27: tessel.LocksResponse.locks:type_name -> tessel.LockInfo
-	14, // 28: tessel.LocksResponse.rejection:type_name -> tessel.ReadRejection
-	26, // 29: tessel.CollectGarbageRequest.spans:type_name -> tessel.Span
-	26, // 30: tessel.CollectGarbageRequest.dropped_spans:type_name -> tessel.Span
-	14, // 31: tessel.CollectGarbageResponse.rejection:type_name -> tessel.ReadRejection
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	25, // 18: tessel.ReadRejection.spans:type_name -> tessel.Span
+	27, // 19: tessel.ReadRejection.routes:type_name -> tessel.RegionRoute
+	28, // 20: tessel.RowsRequest.replica_read:type_name -> tessel.ReplicaRead
+	25, // 21: tessel.RowsRequest.spans:type_name -> tessel.Span
+	14, // 22: tessel.RowsResponse.rejection:type_name -> tessel.ReadRejection
+	0,  // 23: tessel.OutcomesResponse.statuses:type_name -> tessel.CommandStatus
+	14, // 24: tessel.OutcomesResponse.rejection:type_name -> tessel.ReadRejection
+	25, // 25: tessel.LocksRequest.spans:type_name -> tessel.Span
+	21, // 26: tessel.LocksResponse.locks:type_name -> tessel.LockInfo
+	14, // 27: tessel.LocksResponse.rejection:type_name -> tessel.ReadRejection
+	25, // 28: tessel.CollectGarbageRequest.spans:type_name -> tessel.Span
+	25, // 29: tessel.CollectGarbageRequest.dropped_spans:type_name -> tessel.Span
+	14, // 30: tessel.CollectGarbageResponse.rejection:type_name -> tessel.ReadRejection
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_store_proto_init() }
@@ -1951,7 +1935,7 @@ func file_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_store_proto_rawDesc), len(file_store_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
