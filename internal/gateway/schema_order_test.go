@@ -82,7 +82,8 @@ func TestWriterDoesNotOvertakeTheChangeInFlight(t *testing.T) {
 		t.Run(change, func(t *testing.T) {
 			runWithCommitPauses(t, func(t *testing.T, f fixture) {
 				f.first.run(debitsSchema)
-				f.second.run("BEGIN; INSERT INTO debits VALUES (1); INSERT INTO accounts VALUES (4, 4) RETURNING id")
+				// The random result keeps a rerun from hiding the failure.
+				f.second.run("BEGIN; INSERT INTO debits VALUES (1); INSERT INTO accounts VALUES (4, 4) RETURNING id, random()")
 				f.first.run("SET tessel.commit_pause = '1s'")
 				waitForChange := f.first.sendAndSleep(change, 1500*time.Millisecond)
 				f.second.requireError("COMMIT", sqlerror.SerializationFailure)

@@ -123,7 +123,7 @@ func (b *binder) bindLocks(statement *pg.SelectStmt, state *queryState, result *
 			slices.ContainsFunc(b.statefulCalls, func(call statefulCall) bool { return !call.isRead() && call.name != "nextval" })
 		result.Limit = &RowLimit{HasCount: statement.LimitCount != nil, RunsOnce: runsOnce}
 		rejectIf(runsOnce && slices.ContainsFunc(result.Locks, func(lock Lock) bool { return lock.WaitPolicy == pg.LockWaitPolicy_LockWaitSkip }),
-			"SKIP LOCKED with WITH TIES, or with a limit and a side effect other than nextval()")
+			"SKIP LOCKED with a limit and a side effect other than nextval()")
 	}
 }
 
