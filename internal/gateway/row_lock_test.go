@@ -335,14 +335,18 @@ func TestBatchUpdatesFinishBesideSmallWrites(t *testing.T) {
 	})
 }
 
+// The migration waits for a fast holder. It passes the lock of a slow one, which is then rerun.
 func TestMigrationAndRowLockHolderDoNotDeadlock(t *testing.T) {
 	runOnCluster(t, func(t *testing.T, f fixture) {
-		f.first.run("BEGIN; " + doubleBalance)
-		migration := f.second.send("BEGIN; LOCK accounts; UPDATE accounts SET balance = balance + 1; COMMIT")
-		require.Equal(t, waitingResult, migration.getResult())
-		f.first.run("COMMIT")
-		require.Equal(t, "COMMIT", migration.getResult())
-		f.first.requireResult(readBalance, "201")
+		for holdTime, expected := range map[time.Duration]string{100 * time.Millisecond: "201", 3 * time.Second: "202"} {
+			f.first.run("UPDATE accounts SET balance = 100")
+			f.first.run("BEGIN; " + doubleBalance)
+			migration := f.second.send("BEGIN; LOCK accounts; UPDATE accounts SET balance = balance + 1; COMMIT")
+			time.Sleep(holdTime)
+			f.first.run("COMMIT")
+			require.Equal(t, "COMMIT", migration.getResult())
+			f.first.requireResult(readBalance, expected)
+		}
 	})
 }
 
