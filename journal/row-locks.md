@@ -59,7 +59,8 @@ The price is PostgreSQL's: at READ COMMITTED, a write after a plain read no long
 | --- | --- | --- |
 | The lock of an insert or increment passed no read barrier, and such a statement took its timestamp late or not at all | Not taken | A deposed leader answered `UPDATE 1` for a row whose deletion was acknowledged ([K102](bugs/K102.md)) |
 | A rerun released its row locks, and rows that the client had seen forbade it | It keeps them, and compares a digest of small results after a change of a table | A migration of two tables failed each payment that was between them |
-| A rerun at REPEATABLE READ reserved one row | It keeps all locks, and locks the rest of the failing statement | With two hot rows, 61 of 1,773 whole transactions used up their 100 attempts |
+| A rerun at REPEATABLE READ reserved one row | It keeps all locks, and locks the rest of the failing statement | Otherwise each attempt can fail at another hot row |
+| Only a pipeline whose `COMMIT` was queued counted as whole | So does one without a Sync yet | A `SHOW` or a new statement ends the queue, and 61 of 1,773 whole transactions got 40001. Starvation was the first guess. |
 | A whole transaction could get 40P01 | It is rerun | 0.2.2 never failed such a transaction |
 | Only the commit noticed a lost lock | A query checks the latest 256 | It could show half of the other commit ([K142](bugs/K142.md)). Checking all locks is K301 again. |
 | Checks were left to the commit after sent results too | Only if no result was sent | The rerun after a refused key could fail with 40001, where PostgreSQL waits |

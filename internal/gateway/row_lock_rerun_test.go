@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -60,5 +61,15 @@ func TestLimitThatCannotReadFurtherRowsFailsOnAChangedRow(t *testing.T) {
 		f.first.requireError("SELECT set_config('app.id', id::text, true) FROM accounts LIMIT 1 FOR UPDATE SKIP LOCKED", sqlerror.FeatureNotSupported)
 		f.first.requireError("SELECT * FROM (SELECT set_config('app.id', 'a', true) FROM accounts FOR UPDATE) locked", sqlerror.FeatureNotSupported)
 		f.first.requireResult("SELECT 1 / (id - 2) FROM accounts ORDER BY id LIMIT 1 FOR UPDATE", "-1")
+	})
+}
+
+// The SHOW makes the gateway run the update before it has read the COMMIT.
+func TestPipelineAtRepeatableReadIsRerunBeforeItsCommitArrives(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		responses := f.runDuringSleep(addToBalance,
+			"BEGIN ISOLATION LEVEL REPEATABLE READ", "SELECT pg_sleep(1)", doubleBalance, "SHOW TimeZone", "COMMIT", &pgproto3.Sync{})
+		require.Equal(t, "COMMIT", responses[len(responses)-1])
+		f.first.requireResult(readBalance, "202")
 	})
 }

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	pg "github.com/pganalyze/pg_query_go/v6"
+
 	"tessel/internal/clustererror"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/session/dml"
@@ -71,7 +73,7 @@ func hasErrorClass(err error, classes ...string) bool {
 }
 
 // needsRerun reports whether a rerun may correct err, the result of a statement or of the commit.
-// isWhole is set if the client has sent the transaction up to its commit.
+// Unless isWhole is set, the client waits for the result within its transaction, and gets the errors that PostgreSQL would give.
 func (s *Session) needsRerun(ctx context.Context, err error, isWhole bool) bool {
 	t := &s.transaction
 	switch {
@@ -84,6 +86,13 @@ func (s *Session) needsRerun(ctx context.Context, err error, isWhole bool) bool 
 	}
 }
 
+// mayBeWhole reports whether the client may have sent the rest of the transaction together with the statement.
+func (x *execution) mayBeWhole() bool {
+	return !x.isFinal || x.session.transaction.state == stateImplicit || slices.ContainsFunc(x.pipeline, func(request Request) bool {
+		return request.Portal.prepared.statement.getTransactionKind() == pg.TransactionStmtKind_TRANS_STMT_COMMIT
+	})
+}
+
 // runLogged runs the statement, and logs it for a rerun. While it fails in a way that a rerun can correct, it runs again after one.
 func (x *execution) runLogged() (CommandTag, error) {
 	s, t, inputs := x.session, &x.session.transaction, x.call
@@ -91,13 +100,9 @@ func (x *execution) runLogged() (CommandTag, error) {
 		return x.runStatement()
 	}
 	first := x
-	isWhole := func() bool {
-		_, isCommitted := first.listUntilCommit()
-		return isCommitted
-	}
 	for attempt := 1; ; attempt++ {
 		tag, err := x.runStatement()
-		needsRerun := t.mayBeStale(err) || err != nil && s.needsRerun(x.ctx, err, isWhole())
+		needsRerun := t.mayBeStale(err) || err != nil && s.needsRerun(x.ctx, err, first.mayBeWhole())
 		if !needsRerun || attempt == maxAttemptCount || t.snapshot == nil || x.writer.IsSent() || !t.canRerunAfter(err) {
 			if err == nil {
 				t.logStatement(inputs, x, tag)
@@ -105,7 +110,7 @@ func (x *execution) runLogged() (CommandTag, error) {
 			s.recordFailedAttempt(err)
 			return tag, err
 		}
-		if err := s.rerunBeforeStatement(x.ctx, err, isWhole()); err != nil {
+		if err := s.rerunBeforeStatement(x.ctx, err, first.mayBeWhole()); err != nil {
 			return CommandTag{}, err
 		}
 		x.writer.Reset()
