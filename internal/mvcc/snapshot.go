@@ -115,4 +115,3 @@ func (v *View) HasExclusiveLock() bool {
 	}
 	return false
 }
-

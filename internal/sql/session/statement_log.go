@@ -105,7 +105,7 @@ func (t *transaction) forbidRerun() { t.log, t.logBytes, t.isRerunForbidden = ni
 func (t *transaction) canRerunAfter(cause error) bool {
 	comparesRows := errors.Is(cause, catalog.ErrTableChanged)
 	return !t.isRerunForbidden && !slices.ContainsFunc(t.log, func(logged loggedStatement) bool {
-		return logged.writer.IsSent() && (logged.hasRows && !(comparesRows && logged.digest.isComplete) || promisesSnapshot(logged.settings.Isolation))
+		return logged.writer.IsSent() && (logged.hasRows && (!comparesRows || !logged.digest.isComplete) || promisesSnapshot(logged.settings.Isolation))
 	})
 }
 
