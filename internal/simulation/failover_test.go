@@ -187,6 +187,7 @@ func runFailovers(t *testing.T, seed uint64, recordStall func(name string, stall
 		}
 	})
 	for code := range report.ErrorCounts {
-		assert.Contains(t, []string{"40001", "23505", "22003"}, code, "a statement failed for a reason other than a conflict")
+		// The writers lock rows in random order, so some of them deadlock.
+		assert.Contains(t, []string{"40001", "40P01", "23505", "23514", "22003"}, code, "a statement failed for a reason other than a conflict")
 	}
 }

@@ -16,6 +16,8 @@ const (
 	burstInterval = 1500 * time.Millisecond
 	// maxQuotaChange lets a few pending increments exceed the range of the quota, a smallint.
 	maxQuotaChange = 16_000
+	// A CHECK keeps the balance from 0 to maxBalance, which a few pending increments exceed.
+	maxBalance, maxBalanceChange = 100, 40
 )
 
 // runBurstWriter sends one write-only transaction in each burst, until the load stops.
@@ -47,15 +49,30 @@ func (t *transaction) queueBurstWrites(context.Context) error {
 		for i := int64(1); i < rowCount; i++ {
 			t.queueMutation(t.drawMutation((firstID/2+i*permanentCount/rowCount)%permanentCount*2, mutationIncrement))
 		}
+	case 3, 4:
+		t.queueBalanceChange()
 	}
 	return nil
 }
 
-// isQuotaExceeded reports whether err is an overflow of the quota, the only smallint of the tables.
+// queueGuardedIncrement lets the guards of several gateways meet.
+func (t *transaction) queueGuardedIncrement(context.Context) error {
+	t.beginPipeline()
+	t.queueBalanceChange()
+	return nil
+}
+
+func (t *transaction) queueBalanceChange() {
+	t.balanceChange = t.random.Int64N(2*maxBalanceChange+1) - maxBalanceChange
+	t.queueStatement(1, "UPDATE history_quota SET balance = balance + $1 WHERE id = 0", t.balanceChange)
+}
+
+// isQuotaExceeded reports whether err is an overflow of the quota, the only smallint of the tables, or a violation of the balance's CHECK.
 func isQuotaExceeded(err error) bool {
-	return hasCode(err, sqlerror.NumericValueOutOfRange) && strings.Contains(err.Error(), "smallint")
+	return hasCode(err, sqlerror.NumericValueOutOfRange) && strings.Contains(err.Error(), "smallint") ||
+		hasCode(err, sqlerror.CheckViolation) && strings.Contains(err.Error(), "history_quota")
 }
 
 func newQuotaQuery() query {
-	return query{sql: "SELECT amount::bigint FROM history_quota", evaluate: func(m *model) []tuple { return []tuple{{numbers: [4]int64{m.quota}}} }}
+	return query{sql: "SELECT amount::bigint, balance FROM history_quota", evaluate: func(m *model) []tuple { return []tuple{{numbers: [4]int64{m.quota, m.balance}}} }}
 }

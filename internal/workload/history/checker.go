@@ -59,8 +59,8 @@ type commitEvent struct {
 	snapshotTS protocol.Timestamp
 	commitTS   protocol.Timestamp
 	mutations  []mutation
-	// quotaChange is an increment of history_quota.
-	quotaChange int64
+	// quotaChange and balanceChange are increments of history_quota.
+	quotaChange, balanceChange int64
 	// gapStart is not 0 if garbage collection has removed the evidence of the commit's time, which is
 	// from gapStart to commitTS. The mutations then set its rows to what the server showed at commitTS.
 	gapStart protocol.Timestamp
@@ -86,6 +86,7 @@ type checker struct {
 	checkedTS protocol.Timestamp
 	commits   []commitEvent
 	reads     []readEvent
+	refusals  []refusalEvent
 	// freshest is the checked operation with the latest freshTime.
 	freshest readEvent
 
@@ -167,6 +168,7 @@ func getPhase(commit commitEvent, change mutation) int {
 
 // applyCommits applies the commits of one timestamp.
 func (c *checker) applyCommits(commits []commitEvent, isInGap bool) {
+	c.checkRefusals(commits, isInGap)
 	for _, commit := range commits {
 		c.checkCommitTime(commit)
 	}
@@ -181,11 +183,14 @@ func (c *checker) applyCommits(commits []commitEvent, isInGap bool) {
 	}
 	for _, commit := range commits {
 		c.model.markerCount, c.model.markerSum = c.model.markerCount+1, c.model.markerSum+commit.transactionID
-		c.model.quota += commit.quotaChange
+		c.model.quota, c.model.balance = c.model.quota+commit.quotaChange, c.model.balance+commit.balanceChange
 		c.recordFreshness(readEvent{description: commit.description, freshTime: commit.startTime, readTS: commit.commitTS})
 	}
-	if quota := c.model.quota; quota != int64(int16(quota)) && !isInGap {
+	if quota := c.model.quota; !isQuotaInRange(quota) && !isInGap {
 		c.report(newViolation(WrongOutcome, "%s committed at %d, although the quota became %d", commits[0].description, commits[0].commitTS, quota))
+	}
+	if balance := c.model.balance; !isBalanceInRange(balance) && !isInGap {
+		c.report(newViolation(WrongOutcome, "%s committed at %d, although the balance became %d", commits[0].description, commits[0].commitTS, balance))
 	}
 }
 
@@ -203,7 +208,7 @@ func (c *checker) applyMutation(commit commitEvent, change mutation, isInGap boo
 	id := change.row.id
 	last := c.lastCommits[id]
 	if isValid := c.model.apply(change); !isValid && !isInGap {
-		c.report(newViolation(LostUpdate, "%s committed the %s of row %d at %d, which contradicts the row's presence after transaction %d at %d",
+		c.report(newViolation(LostUpdate, "%s committed the %s of row %d at %d, which contradicts the row's state after transaction %d at %d",
 			commit.description, change.kind, id, commit.commitTS, last.transactionID, last.commitTS))
 	}
 	if commit.gapStart != 0 || last.transactionID == commit.transactionID {

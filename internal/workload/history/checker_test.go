@@ -45,11 +45,14 @@ func TestCheckerClassifiesHistories(t *testing.T) {
 	lateStart.startTime = 6 * time.Second
 	gapEnd := newCommit(3, 30, newMutation(mutationUpsert, 0, 7))
 	gapEnd.gapStart = 15
+	credit := commitEvent{transactionID: 2, commitTS: 20, balanceChange: 5}
+	lastCommit := commitEvent{transactionID: 3, commitTS: 30, startTime: 2 * time.Second}
 	lastRow := newOrderedQuery(allIDs, groupCount, page{limit: 1, isDescending: true})
 
 	for name, test := range map[string]struct {
 		commits  []commitEvent
 		reads    []readEvent
+		refusals []refusalEvent
 		expected ViolationKind
 	}{
 		"reads around a commit":    {commits: []commitEvent{transfer}, reads: []readEvent{newScan(20, 1, 105, 0, 95), newScan(19, 0, 100, 1, 100)}},
@@ -65,6 +68,13 @@ func TestCheckerClassifiesHistories(t *testing.T) {
 		"deleted row returns": {
 			commits: []commitEvent{newCommit(2, 20, newMutation(mutationDelete, 1, 0))}, reads: []readEvent{newScan(90, 0, 100, 1, 100)}, expected: WrongResult,
 		},
+		"overdraft": {commits: []commitEvent{{transactionID: 2, commitTS: 20, balanceChange: -1}}, expected: WrongOutcome},
+		"refusal before a concurrent credit": {
+			commits: []commitEvent{credit, lastCommit}, refusals: []refusalEvent{{lowerBound: 10, endTime: time.Second, balanceChange: -5}},
+		},
+		"refusal after an acknowledged credit": {
+			commits: []commitEvent{credit, lastCommit}, refusals: []refusalEvent{{lowerBound: 20, endTime: time.Second, balanceChange: -5}}, expected: WrongResult,
+		},
 		"own writes are private": {reads: []readEvent{ownWriteScan, newScan(11, 0, 100, 1, 100)}},
 		"read before the acknowledgement": {
 			commits: []commitEvent{acknowledged}, reads: []readEvent{withFreshTime(newScan(19, 0, 100, 1, 100), 4*time.Second)},
@@ -74,6 +84,7 @@ func TestCheckerClassifiesHistories(t *testing.T) {
 		},
 		"commit precedes an acknowledged commit": {commits: []commitEvent{acknowledged, lateStart}, expected: StaleTimestamp},
 		"read below the checked events":          {reads: []readEvent{newScan(9)}, expected: StaleTimestamp},
+		"lock of a stale row":                    {commits: []commitEvent{transfer, newCommit(3, 30, newMutation(mutationLock, 0, 12345))}, expected: LostUpdate},
 		"write after a read of the last commit":  {commits: []commitEvent{transfer, withSnapshot(newCommit(3, 30, newMutation(mutationUpdate, 0, 1)), 20)}},
 		"write over an unseen commit": {
 			commits: []commitEvent{transfer, withSnapshot(newCommit(3, 30, newMutation(mutationUpdate, 0, 1)), 19)}, expected: LostUpdate,
@@ -97,6 +108,7 @@ func TestCheckerClassifiesHistories(t *testing.T) {
 			})
 			history.addCommit(newCommit(1, 10, newMutation(mutationInsert, 0, 100), newMutation(mutationInsert, 1, 100)))
 			history.advance(10)
+			history.refusals = test.refusals
 			for _, commit := range test.commits {
 				history.addCommit(commit)
 			}

@@ -24,8 +24,8 @@ const schemaSQL = `DROP TABLE IF EXISTS history_rows, history_markers, history_q
 CREATE TABLE history_rows (id bigint PRIMARY KEY, group_id bigint NOT NULL, counter bigint NOT NULL, version bigint NOT NULL, note text);
 CREATE INDEX history_rows_version ON history_rows (version);
 CREATE TABLE history_markers (id bigint PRIMARY KEY, is_committed boolean NOT NULL);
-CREATE TABLE history_quota (id bigint PRIMARY KEY, amount smallint NOT NULL);
-INSERT INTO history_quota VALUES (0, 0)`
+CREATE TABLE history_quota (id bigint PRIMARY KEY, amount smallint NOT NULL, balance bigint NOT NULL CHECK (balance BETWEEN 0 AND 100));
+INSERT INTO history_quota VALUES (0, 0, 0)`
 
 // createTables replaces the tables, loads them in one transaction, and spreads them over the stores.
 func (s *session) createTables(ctx context.Context) error {

@@ -13,7 +13,7 @@
 //   - no operation has a timestamp below that of a commit which was acknowledged before the
 //     operation began, or for a stale read, more than its bound before;
 //   - no row that a REPEATABLE READ transaction writes was committed since its snapshot;
-//   - no increment overflows its column;
+//   - no increment overflows its column or violates a CHECK, and none is refused unless it would at some time during its transaction;
 //   - no lock outlives its bound;
 //   - the valid indexes and constraints of a table whose schema keeps changing agree with its rows;
 //   - a GRANT or REVOKE applies on every gateway once it is acknowledged;

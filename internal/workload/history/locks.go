@@ -47,7 +47,7 @@ func (t *lockTracker) update(startTimestamps []int64, listTime time.Time, bound 
 func (s *session) pollLocks(ctx context.Context, tracker *lockTracker, bound time.Duration) error {
 	return s.retry(ctx, func(ctx context.Context) error {
 		listTime := time.Now()
-		rows, _ := s.conn.Query(ctx, "SELECT DISTINCT start_ts FROM tessel.locks") // CollectRows returns the error.
+		rows, _ := s.conn.Query(ctx, "SELECT DISTINCT start_ts FROM tessel.locks WHERE mode = 'commit' OR is_abandoned") // CollectRows returns the error.
 		startTimestamps, err := pgx.CollectRows(rows, pgx.RowTo[int64])
 		if err != nil {
 			return fmt.Errorf("list the locks: %w", err)

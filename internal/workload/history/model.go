@@ -45,6 +45,8 @@ const (
 	mutationUpsert mutationKind = "upsert"
 	// mutationUpdate replaces a row that exists.
 	mutationUpdate mutationKind = "update"
+	// mutationLock is a row as FOR UPDATE has returned it, which it must still be at the commit.
+	mutationLock mutationKind = "lock"
 	// mutationAdd adds to the counter and sets the version.
 	mutationAdd mutationKind = "add"
 	// mutationIncrement only adds to the counter.
@@ -63,8 +65,8 @@ type model struct {
 	rows *btree.Map[int64, row]
 	// markerCount and markerSum cover the IDs of the committed transactions.
 	markerCount, markerSum int64
-	// quota is the amount in history_quota.
-	quota int64
+	// quota and balance are the amount and the balance in history_quota.
+	quota, balance int64
 }
 
 func newModel() *model { return &model{rows: new(btree.Map[int64, row])} }
@@ -73,6 +75,8 @@ func newModel() *model { return &model{rows: new(btree.Map[int64, row])} }
 func (m *model) apply(change mutation) (isValid bool) {
 	current, isPresent := m.rows.Get(change.row.id)
 	switch change.kind {
+	case mutationLock:
+		return isPresent && current == change.row
 	case mutationDelete:
 		m.rows.Delete(change.row.id)
 		return isPresent

@@ -45,6 +45,7 @@ type recorder struct {
 	operations       map[*operation]struct{}
 	commits          []commitEvent
 	reads            []readEvent
+	refusals         []refusalEvent
 	report           Report
 }
 
@@ -103,8 +104,15 @@ func (r *recorder) recordRead(read readEvent) {
 	r.reads = append(r.reads, read)
 }
 
+func (r *recorder) recordRefusal(refusal refusalEvent) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	refusal.endTime = r.advanceClock()
+	r.refusals = append(r.refusals, refusal)
+}
+
 // takeEvents returns the events since the last call, and the timestamp that no further event may be below.
-func (r *recorder) takeEvents() (commits []commitEvent, reads []readEvent, limit protocol.Timestamp) {
+func (r *recorder) takeEvents() (commits []commitEvent, reads []readEvent, refusals []refusalEvent, limit protocol.Timestamp) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.acknowledgements = r.acknowledgements[r.findAcknowledgement(r.advanceClock()-maxReadAge):]
@@ -113,7 +121,8 @@ func (r *recorder) takeEvents() (commits []commitEvent, reads []readEvent, limit
 		limit = min(limit, running.lowerBound)
 	}
 	commits, reads, r.commits, r.reads = r.commits, r.reads, nil, nil
-	return commits, reads, limit
+	refusals, r.refusals = r.refusals, nil
+	return commits, reads, refusals, limit
 }
 
 func (r *recorder) recordViolation(violation Violation) {

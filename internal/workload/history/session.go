@@ -118,7 +118,8 @@ func hasCode(err error, code sqlerror.Code) bool { return client.GetSQLState(err
 
 // isRefusal reports whether err is an answer of a working cluster.
 func isRefusal(err error) bool {
-	return hasCode(err, sqlerror.SerializationFailure) || hasCode(err, sqlerror.UniqueViolation) || hasCode(err, sqlerror.SnapshotTooOld) ||
+	return hasCode(err, sqlerror.SerializationFailure) || hasCode(err, sqlerror.DeadlockDetected) ||
+		hasCode(err, sqlerror.UniqueViolation) || hasCode(err, sqlerror.SnapshotTooOld) ||
 		isQuotaExceeded(err)
 }
 

@@ -197,7 +197,8 @@ func (w *Workload) runChecker() {
 }
 
 func (w *Workload) checkEvents() {
-	commits, reads, limit := w.recorder.takeEvents()
+	commits, reads, refusals, limit := w.recorder.takeEvents()
+	w.checker.refusals = append(w.checker.refusals, refusals...)
 	for _, commit := range commits {
 		w.checker.addCommit(commit)
 	}

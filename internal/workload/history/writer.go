@@ -16,6 +16,8 @@ const (
 
 const addToRangeSQL = "UPDATE history_rows SET counter = counter + $3, version = $4 WHERE id BETWEEN $1 AND $2"
 
+const deleteRangeSQL = "DELETE FROM history_rows WHERE id BETWEEN $1 AND $2"
+
 type writeKind struct {
 	name    string
 	weight  int
@@ -26,11 +28,12 @@ type writeKind struct {
 func listWriteKinds(block idRange) []writeKind {
 	return []writeKind{
 		{name: "pipelined increments", weight: 140, write: (*transaction).queueIncrements},
+		{name: "guarded increment", weight: 20, write: (*transaction).queueGuardedIncrement},
 		{name: "pipelined mutations", weight: 60, write: (*transaction).queueMutations},
 		{name: "pipelined range update", weight: 10, write: (*transaction).queueRangeUpdate},
 		{name: "blind mutations", weight: 80, write: (*transaction).sendBlindMutations},
 		{name: "read-modify-write", weight: 90, write: (*transaction).modifyRows},
-		{name: "select for update", weight: 20, write: (*transaction).lockRows},
+		{name: "select for update", weight: 50, write: (*transaction).lockRows},
 		{name: "range update", weight: 19, write: (*transaction).updateRange},
 		{name: "block replacement", weight: 1, isLarge: true, write: func(t *transaction, ctx context.Context) error { return t.replaceBlock(ctx, block) }},
 	}
@@ -55,6 +58,10 @@ func (s *session) runTransaction(ctx context.Context, kind writeKind) {
 	if err == nil {
 		s.recorder.recordCommit(current.commitEvent)
 		s.announceCommit(current.commitEvent)
+	} else if isQuotaExceeded(err) {
+		s.recorder.recordRefusal(refusalEvent{
+			description: current.description, lowerBound: current.operation.lowerBound, quotaChange: current.quotaChange, balanceChange: current.balanceChange,
+		})
 	}
 	if err != nil && current.mayHaveCommitted(err) {
 		select {
@@ -171,16 +178,22 @@ func (t *transaction) modifyRows(ctx context.Context) error {
 	return err
 }
 
-// lockRows reads rows FOR UPDATE at the default isolation level, which must make them conflict like written ones.
+// lockRows locks rows at the default isolation level, which must return their newest versions and keep
+// other writers out. It then writes values that it has computed from some of them.
 func (t *transaction) lockRows(ctx context.Context) error {
 	if err := t.begin(ctx, ""); err != nil {
 		return err
 	}
-	locking := newListQuery(t.drawIDs(t.drawID))
-	locking.sql += " FOR UPDATE"
-	rows, err := t.readRows(ctx, locking)
-	for _, found := range rows {
-		t.mutations = append(t.mutations, mutation{mutationUpdate, found})
+	locking, clauses := newListQuery(t.drawIDs(t.drawID)), []string{" FOR UPDATE", " FOR UPDATE", " FOR UPDATE SKIP LOCKED", " FOR SHARE"}
+	locking.sql += clauses[t.random.IntN(len(clauses))]
+	read, err := t.runQuery(ctx, locking)
+	for i := 0; i < len(read.result) && err == nil; i++ {
+		locked := read.result[i].toRow()
+		if t.mutations = append(t.mutations, mutation{mutationLock, locked}); t.random.IntN(2) == 0 {
+			change := t.drawMutation(locked.id, mutationUpdate)
+			change.row.counter += locked.counter
+			err = t.sendMutation(ctx, change)
+		}
 	}
 	return err
 }
@@ -214,7 +227,7 @@ func (t *transaction) replaceBlock(ctx context.Context, block idRange) error {
 		return err
 	}
 	if len(deletions) > 0 {
-		return t.sendRangeWrite(ctx, deletions, "DELETE FROM history_rows WHERE id BETWEEN $1 AND $2", block.first, block.last)
+		return t.sendRangeWrite(ctx, deletions, deleteRangeSQL, block.first, block.last)
 	}
 	var rows []row
 	for id := block.first; id <= block.last; id++ {
