@@ -43,12 +43,13 @@ type Transaction struct {
 	LocksRows bool
 	// FailsOnRowLock makes Commit return a *ConflictError instead of waiting for the row lock of a key that it writes.
 	FailsOnRowLock bool
+	// IgnoresRowLocks is set while the caller excludes other writers of its rows by table locks. LockRows then only
+	// reads, and the commit passes the row locks of others, who find their rows changed.
+	IgnoresRowLocks bool
 	// LockTimeout, unless 0, bounds each wait for a row lock.
 	LockTimeout time.Duration
 	// CheckLockTS, if not nil, runs before locked rows are read at lockTS, above the snapshot. Its error fails LockRows.
 	CheckLockTS func(ctx context.Context, lockTS protocol.Timestamp) error
-	// ignoresRowLocks is set by IgnoreRowLocks.
-	ignoresRowLocks bool
 	// locks is nil until the first row lock. lockTS is 0 until a lock has needed a timestamp after the snapshot's.
 	locks  *rowLockSet
 	lockTS protocol.Timestamp
@@ -281,7 +282,7 @@ func (t *Transaction) bufferMutation(mutation mvcc.Mutation) error {
 // chooseReadTS returns the ReadTS of a put or a deletion.
 func (t *Transaction) chooseReadTS(mutation mvcc.Mutation) protocol.Timestamp {
 	switch lock := t.locks.get(mutation.Key); {
-	case !t.LocksRows || t.ignoresRowLocks || keys.DecodeTableID(mutation.Key) < keys.FirstUserTableID:
+	case !t.LocksRows || t.IgnoresRowLocks || keys.DecodeTableID(mutation.Key) < keys.FirstUserTableID:
 		return t.statementTS
 	case lock.readTS != 0 || (mutation.MustNotExist && !t.HasRead()):
 		return lock.readTS

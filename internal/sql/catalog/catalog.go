@@ -28,10 +28,10 @@ const (
 )
 
 // ErrTableChanged fails the commit of a transaction whose table has a newer definition.
-var ErrTableChanged = clustererror.NewSerializationFailure("A concurrent transaction has dropped or altered a table that this one has written.")
+var ErrTableChanged = clustererror.NewSerializationFailure("A concurrent transaction has dropped or altered a table that this one has used.")
 
-// newConflict returns a serialization failure with detail, which is also ErrTableChanged.
-func newConflict(detail string) error {
+// NewConflict returns a serialization failure with detail, which is also ErrTableChanged.
+func NewConflict(detail string) error {
 	return errors.Join(clustererror.NewSerializationFailure(detail), ErrTableChanged)
 }
 
@@ -50,7 +50,7 @@ type Catalog struct {
 	// loadPermit lets one caller at a time read all relations. The others then find its result.
 	loadPermit syncutil.Semaphore
 	// observation is replaced by the holder of observationPermit.
-	observation       atomic.Pointer[observation]
+	observation       atomic.Pointer[LockObservation]
 	observationPermit syncutil.Semaphore
 
 	// watermarkTime is when the last answered request of TrackWatermark began, in nanoseconds since startTime.
@@ -58,8 +58,9 @@ type Catalog struct {
 	startTime     time.Time
 
 	// counters holds a *counter for each keys.TableID.
-	counters  sync.Map
-	estimates estimateCache
+	counters    sync.Map
+	poolBatcher *poolBatcher
+	estimates   estimateCache
 	// dropSignal wakes the deletion of dropped spans.
 	dropSignal syncutil.Signal
 }
@@ -75,10 +76,11 @@ func New(meta *metaclient.Client, router *routing.Router, transactions *txn.Clie
 	c := &Catalog{
 		meta: meta, router: router, transactions: transactions, memory: memory, logger: logger, startTime: time.Now(),
 		loadPermit: syncutil.NewSemaphore(1), observationPermit: syncutil.NewSemaphore(1), dropSignal: syncutil.NewSignal(),
+		poolBatcher: newPoolBatcher(meta),
 	}
 	c.estimates.entries = map[keys.TableID]*estimateEntry{}
 	c.versions.Store(&[]cachedVersion{})
-	c.observation.Store(&observation{})
+	c.observation.Store(&LockObservation{})
 	return c
 }
 

@@ -24,6 +24,7 @@ type execution struct {
 	ctx     context.Context
 	call
 	environment expr.Environment
+	times       statementTimes
 	monitor     sessionMonitor
 	writer      ResultWriter
 	// pipeline holds the statement's request and those that follow it. It is nil in a rerun.
@@ -44,17 +45,19 @@ type execution struct {
 	outcome
 	// hasSnapshot is set once acquireSnapshot has returned. pinned is that of the portal.
 	hasSnapshot bool
-	pinned      *pinnedSnapshot
+	// hasOpenedTransaction is set if the statement has taken the transaction's first snapshot.
+	hasOpenedTransaction bool
+	pinned               *pinnedSnapshot
 	// snapshot is the catalog of the statement. It is nil until the transaction has one.
 	snapshot *catalog.Snapshot
 	// privileges is current once acquireSnapshot has returned.
 	privileges *catalog.Privileges
 	// restarts has, by ID, the sequences that setval has changed. They are stored after the query.
 	restarts map[keys.TableID]*catalog.Relation
-	// takenCounts has the number of calls of nextval for each counter. Session.mu guards it.
-	takenCounts map[keys.TableID]uint64
 	// listRowLocks is nil until its first use. Session.mu guards it.
 	listRowLocks func() ([]*protocol.RowLockInfo, error)
+	// sequenceValues is nil until the statement calls nextval. Session.mu guards the pointer.
+	sequenceValues *catalog.SequenceCache
 	// currentCatalog caches the catalog of getCurrentSequence. Session.mu guards it.
 	currentCatalog *catalog.Snapshot
 }
@@ -134,19 +137,18 @@ func (s *Session) newExecution(ctx context.Context, inputs call, writer ResultWr
 	s.writeResources.BeginStatement(ctx, len(s.memory.largeStatements) > 0)
 	x.monitor = sessionMonitor{ctx, &s.memory}
 	x.environment = expr.Environment{
-		Monitor:         &x.monitor,
-		Parameters:      inputs.parameters,
-		TransactionTime: s.transaction.startTime,
-		StatementTime:   types.TimestampFromTime(time.Now()),
-		TimeZone:        expr.TimeZone{Location: inputs.settings.TimeZone},
-		Literals:        s.getLiteralEnvironment(inputs.prepared),
-		Session:         x,
+		Monitor:    &x.monitor,
+		Parameters: inputs.parameters,
+		TimeZone:   expr.TimeZone{Location: inputs.settings.TimeZone},
+		Literals:   inputs.prepared.getLiteralEnvironment(),
+		Session:    x,
 	}
+	x.startClock()
 	return x
 }
 
 func (x *execution) runStatement() (_ CommandTag, err error) {
-	defer x.trimSequenceBlocks()
+	defer x.returnSequenceValues()
 	defer func() { err = x.findEarlierViolation(err) }()
 	switch node := x.prepared.statement.Node.GetNode().(type) {
 	case nil:
@@ -178,6 +180,8 @@ func (x *execution) runStatement() (_ CommandTag, err error) {
 		return x.runCopy(node.CopyStmt)
 	case *pg.Node_CallStmt:
 		return CommandTag{Command: "CALL"}, x.runCall(node.CallStmt)
+	case *pg.Node_LockStmt:
+		return CommandTag{Command: "LOCK TABLE"}, x.runLock(node.LockStmt)
 	case *pg.Node_VacuumStmt:
 		return x.runVacuum(node.VacuumStmt)
 	case *pg.Node_ExplainStmt:

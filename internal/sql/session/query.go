@@ -37,11 +37,19 @@ func (x *execution) getPlan() (*cachedPlan, error) {
 		x.writer.FailBind()
 		return nil, err
 	}
+	if err := x.requirePrivileges(planned.requirements...); err != nil {
+		return nil, err
+	}
+	if isOutdated, err := x.admitPlan(planned); err != nil {
+		return nil, err
+	} else if isOutdated {
+		return x.getPlan()
+	}
 	if planned.ChangesSettings {
 		x.allowTimeZoneChange()
 	}
 	x.plan, x.session.transaction.followsDirectWrite = planned, planned.Query == nil
-	return x.restrictPlan(planned), x.requirePrivileges(planned.requirements...)
+	return x.restrictPlan(planned), nil
 }
 
 // runQuery runs the statement's SELECT, INSERT, UPDATE or DELETE.
@@ -79,6 +87,9 @@ func (x *execution) runPlan(planned *cachedPlan, statistics *exec.Statistics) (t
 	}
 	x.session.lockedRowMemory.Limit = x.settings.QueryMemoryLimit
 	defer x.session.lockedRowMemory.Clear()
+	if err := x.readStartTimes(planned); err != nil {
+		return tag, err
+	}
 	if planned.Write != nil {
 		tag, err = x.runWrite(planned, statistics)
 	} else {
@@ -87,7 +98,6 @@ func (x *execution) runPlan(planned *cachedPlan, statistics *exec.Statistics) (t
 	if err == nil || mayHideEarlierFailure(x.ctx, err) {
 		err = cmp.Or(x.session.transaction.buffer.CheckSnapshot(), err)
 	}
-	x.recordDependencies(planned, tag.RowCount)
 	if err == nil && len(x.restarts) > 0 {
 		err = x.restartSequences()
 	}
@@ -120,6 +130,7 @@ func (x *execution) runSelect(planned *cachedPlan, statistics *exec.Statistics) 
 		suspended := *x
 		suspended.ctx, x.cursor.cancelQuery = context.WithCancelCause(x.session.ctx)
 		suspended.environment.Session, suspended.isSuspendable, x.cursor.source = &suspended, true, &suspended
+		suspended.environment.Clock = &suspended
 		x.cursor.query = exec.Open(suspended.ctx, planned.Query, suspended.newOptions(planned.vectorNodeCount, x.freezeRows(), nil))
 		if generatesRows(planned.Query) {
 			return tag, x.cursor.chargeBatches()
@@ -157,6 +168,7 @@ func (x *execution) runWrite(planned *cachedPlan, statistics *exec.Statistics) (
 	if err := x.beginWrite(command, planned.target); err != nil {
 		return tag, err
 	}
+	x.session.transaction.recordRewrite(planned.target, planned.Write.AssignedColumns)
 	if promisesSnapshot(x.settings.Isolation) {
 		x.session.transaction.buffer.Transaction.MarkRead()
 	}

@@ -16,6 +16,7 @@ import (
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/session/dml"
 	"tessel/internal/sql/session/settings"
+	"tessel/internal/sql/tablelock"
 	"tessel/internal/txn"
 )
 
@@ -24,7 +25,7 @@ type Session struct {
 	engine        *Engine
 	key           activity.Key
 	clientAddress string
-	startTime     time.Time
+	startTime     int64
 	roleID        catalog.RoleID
 	// privileges is from the catalog that the last statement has checked.
 	privileges *catalog.Privileges
@@ -42,11 +43,11 @@ type Session struct {
 	// spare is the transaction whose timestamp Prepare has used, or nil. It began after every message
 	// that the session has been given, and after its last commit, so the next statement may run in it.
 	spare *txn.Transaction
-	// tableLock is held during the commit of a schema change, across its reruns.
-	tableLock catalog.TableLock
+	// tableLocks has the table locks and the used tables of the transaction, across its reruns.
+	tableLocks *tablelock.Participant
 	// failedAttempt is nil unless the last transaction ended in a conflict.
 	failedAttempt    *failedAttempt
-	lastStatementEnd time.Time
+	lastStatementEnd int64
 	memory           sessionMemory
 	writeResources   dml.Resources
 	// lockedRowMemory has the rows that the running statement has read in order to lock them.
@@ -61,6 +62,9 @@ type Session struct {
 	cancelWork context.CancelCauseFunc
 	isWorking  bool
 	published  publishedState
+
+	// cachedSequenceValues holds the unused values of the sequences with CACHE n.
+	cachedSequenceValues catalog.SequenceCache
 }
 
 // connectionState is the state that statements change and that outlasts a transaction. A rerun restores all of it.
@@ -74,12 +78,12 @@ type connectionState struct {
 // NewSession returns a session of an authenticated role with the startup parameters of a connection.
 // Its statements end with ctx.
 func (e *Engine) NewSession(ctx context.Context, role *catalog.Role, clientAddress string, parameters map[string]string) (*Session, error) {
-	values, err := e.applyStartupParameters(ctx, e.defaults.WithIdentity(role.Name, cmp.Or(parameters["database"], role.Name), role.IsSuperuser), parameters)
+	values, err := applyStartupParameters(e.defaults.WithIdentity(role.Name, cmp.Or(parameters["database"], role.Name), role.IsSuperuser), parameters)
 	if err != nil {
 		return nil, err
 	}
 	s := &Session{
-		engine: e, clientAddress: clientAddress, startTime: time.Now(), startupSettings: values,
+		engine: e, clientAddress: clientAddress, startTime: e.readMonitoringTime(time.Now()), startupSettings: values,
 		roleID: role.ID, privileges: &catalog.Privileges{Snapshot: &catalog.Snapshot{}, IsSuperuser: role.IsSuperuser},
 		prepared: map[string]*Prepared{}, portals: map[string]*Portal{},
 		connectionState: connectionState{settings: values, lastSequenceValues: map[keys.TableID]int64{}},
@@ -91,12 +95,13 @@ func (e *Engine) NewSession(ctx context.Context, role *catalog.Role, clientAddre
 	s.memory.account.Pool, s.lockedRowMemory.Pool = e.config.Memory, e.config.Memory
 	s.ctx, s.terminate = context.WithCancelCause(ctx)
 	s.published = publishedState{settings: values, status: Idle, stateChangeTime: s.startTime}
+	s.tableLocks = e.config.TableLocks.NewParticipant()
 	s.key = e.config.Activity.Register(s)
 	e.sessionCount.Inc()
 	return s, nil
 }
 
-func (e *Engine) applyStartupParameters(ctx context.Context, values *settings.Values, parameters map[string]string) (_ *settings.Values, err error) {
+func applyStartupParameters(values *settings.Values, parameters map[string]string) (_ *settings.Values, err error) {
 	assignments := parseStartupOptions(parameters["options"])
 	for _, name := range slices.Sorted(maps.Keys(parameters)) {
 		if name != "user" && name != "database" && name != "options" {
@@ -106,9 +111,6 @@ func (e *Engine) applyStartupParameters(ctx context.Context, values *settings.Va
 	for _, assignment := range assignments {
 		name, text, _ := strings.Cut(assignment, "=")
 		name = strings.ReplaceAll(name, "-", "_")
-		if text, err = e.convertReadTime(ctx, values, name, text); err != nil {
-			return nil, convertError(ctx, err)
-		}
 		if values, err = values.With(name, text); err != nil {
 			return nil, err
 		}
@@ -136,6 +138,7 @@ func (s *Session) Close() {
 	}
 	s.settleMemory()
 	s.memory.account.Clear()
+	s.tableLocks.Close()
 	s.engine.config.Activity.Unregister(s.key)
 	s.engine.sessionCount.Dec()
 }
@@ -176,9 +179,8 @@ func (s *Session) endWork() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.isWorking = false
-	if s.publishTransactionLocked(); s.lastStatementEnd.After(s.published.stateChangeTime) {
-		s.published.stateChangeTime = s.lastStatementEnd
-	}
+	s.publishTransactionLocked()
+	s.published.stateChangeTime = max(s.published.stateChangeTime, s.lastStatementEnd)
 }
 
 // runOutsideStatement runs work for a protocol message, with the cancellation, the timeout and the errors of a statement.
