@@ -93,8 +93,8 @@ func Serve(ctx context.Context, config Config, listener net.Listener) error {
 		Meta: config.Meta, Router: config.Router, FS: config.FS, Transactions: transactions, Memory: memory,
 		Catalog: definitions, TableLocks: tableLocks,
 		Activity: activity.NewTracker(activity.Config{
-			GetDrainTimeout: tableLocks.GetDrainTimeout,
-			Meta:            config.Meta, Node: config.Node, SlowQueryThreshold: config.SlowQueryThreshold, Logger: config.Logger, Registerer: config.Registerer,
+			GetDrainTimeout: tableLocks.GetDrainTimeout, FindCommit: transactions.FindCommit,
+			Meta: config.Meta, Node: config.Node, SlowQueryThreshold: config.SlowQueryThreshold, Logger: config.Logger, Registerer: config.Registerer,
 		}),
 	}
 	background.Go(func() { cluster.Activity.Run(ctx) })

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"tessel/internal/knownbug"
 	"tessel/internal/testcluster"
 )
 
@@ -52,9 +51,6 @@ func TestLimitAfterManyWritesSelectsTheRowsOfASort(t *testing.T) {
 }
 
 func TestMinimumOfAKeyDoesNotCheckDistantWrites(t *testing.T) {
-	if knownbug.ExpectFailure(t, "K301", "the query has checked all writes") {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		f := startFixture(t, testcluster.Options{MetaCount: 1})
 		f.first.run(createEntries)

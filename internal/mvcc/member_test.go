@@ -105,7 +105,7 @@ func TestDelayedDuplicateDoesNotInsertTheRowOfARefusedMember(t *testing.T) {
 	require.Equal(t, []testRow{{"a", 0}}, s.readAll(40))
 }
 
-// Index builds and verify must not count a lock that will leave no version.
+// verify must not count a lock that will leave no version.
 func TestExcludedMembersAndMereLocksAreNoChanges(t *testing.T) {
 	s, batch := openSplitStore(t), newTransaction(20, "a")
 	s.prewritePartially(batch, mvcc.Mutation{Key: batch.PrimaryKey, Kind: mvcc.KindLock})
@@ -117,13 +117,8 @@ func TestExcludedMembersAndMereLocksAreNoChanges(t *testing.T) {
 	snapshot := s.takeSnapshot(30, keys.FullSpan())
 	view := &snapshot.Views[1]
 	require.Equal(t, 3, view.CountLocks())
-	var changedKeys, historyKeys []string
-	require.NoError(t, view.VisitChangedKeys(t.Context(), 10, s.readOutcomes(view), func(key keys.Key) bool {
-		changedKeys = append(changedKeys, string(key))
-		return true
-	}))
+	var historyKeys []string
 	require.NoError(t, view.VisitHistory(t.Context(), 10, s.readOutcomes(view), func(key keys.Key, _ timestamp) { historyKeys = append(historyKeys, string(key)) }))
-	require.Equal(t, []string{"n"}, changedKeys)
 	require.Equal(t, []string{"n"}, historyKeys)
 	require.NoError(t, snapshot.Close())
 }

@@ -115,21 +115,3 @@ func (v *View) HasExclusiveLock() bool {
 	}
 	return false
 }
-
-// maxExaminedRowCount bounds the work of HasCommitAfter, which reports true for a span with more rows.
-const maxExaminedRowCount = 4096
-
-// HasCommitAfter reports whether a transaction that committed in (afterTS, ReadTS] has written in the view's span.
-// It resets iterator. outcomes is as in BuildPatches.
-func (v *View) HasCommitAfter(iterator *Iterator, afterTS protocol.Timestamp, outcomes map[protocol.Timestamp]Outcome) (bool, error) {
-	if locks, err := v.listCommittedLocks(afterTS, outcomes); err != nil || len(locks) > 0 {
-		return true, err
-	}
-	iterator.Reset(v, v.Span, nil, false)
-	for rowCount := 0; iterator.MaxCommitTS() <= afterTS && iterator.Next(); rowCount++ {
-		if rowCount == maxExaminedRowCount {
-			return true, nil
-		}
-	}
-	return iterator.MaxCommitTS() > afterTS, iterator.Err()
-}

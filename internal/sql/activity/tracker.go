@@ -26,7 +26,9 @@ const sessionNumberBits = 20
 
 // Config configures NewTracker.
 type Config struct {
-	Meta *metaclient.Client
+	// FindCommit, which may be nil, is that of the gateway's txn.Client.
+	FindCommit func(startTS protocol.Timestamp) (processID uint32, isFound bool)
+	Meta       *metaclient.Client
 	// Node describes this gateway, which has joined the cluster.
 	Node *protocol.Node
 	// GetDrainTimeout answers the drain of a protocol.GatewayCall, without a request.

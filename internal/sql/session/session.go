@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"tessel/internal/admission"
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
 	"tessel/internal/sql/activity"
@@ -49,6 +50,8 @@ type Session struct {
 	lastStatementEnd int64
 	memory           sessionMemory
 	writeResources   dml.Resources
+	// lockedRowMemory has the rows that the running statement has read in order to lock them.
+	lockedRowMemory admission.MemoryAccount
 	// parseDuration, which is 0 for a small text, counts toward the timeout of the next statement.
 	parseDuration time.Duration
 
@@ -89,7 +92,7 @@ func (e *Engine) NewSession(ctx context.Context, role *catalog.Role, clientAddre
 		return nil, convertError(ctx, err)
 	}
 	s.writeResources.Initialize(e.config.Memory, e.config.Throttle)
-	s.memory.account.Pool = e.config.Memory
+	s.memory.account.Pool, s.lockedRowMemory.Pool = e.config.Memory, e.config.Memory
 	s.ctx, s.terminate = context.WithCancelCause(ctx)
 	s.published = publishedState{settings: values, status: Idle, stateChangeTime: s.startTime}
 	s.tableLocks = e.config.TableLocks.NewParticipant()
