@@ -27,8 +27,8 @@ type Resolver struct {
 	DeferredLiteralCasts []*Expr
 	// VisitLiteralCast, unless nil, receives every cast of a literal of unknown type.
 	VisitLiteralCast func(cast *Expr)
-	// RelationLiterals receives the text of each literal that is read as a regclass.
-	RelationLiterals []string
+	// ResolveRelationLiteral, unless nil, may replace each literal that is read as a regclass.
+	ResolveRelationLiteral func(literal *Expr) *Expr
 }
 
 // Parameter returns a reference to parameter $(index+1).
@@ -91,8 +91,8 @@ func (r *Resolver) Coerce(e *Expr, target types.Type, context CastContext) (*Exp
 		e = names
 	}
 	if name := target.Element().CatalogName(); IsCatalogReference(target.Element()) && isTextual(e.Type.Element()) && r.Functions[name] != nil {
-		if target == types.RegClass && e.Kind == KindConstant && isUnknown(e.Type) && !e.Value.IsNull() {
-			r.RelationLiterals = append(r.RelationLiterals, e.Value.Text())
+		if target == types.RegClass && e.Kind == KindConstant && isUnknown(e.Type) && !e.Value.IsNull() && r.ResolveRelationLiteral != nil {
+			e = r.ResolveRelationLiteral(e)
 		}
 		return r.callCatalogFunction(name, e)
 	}

@@ -39,7 +39,7 @@ func TestAbandonedBuildOfTheFirstReleaseIsKept(t *testing.T) {
 		require.Error(t, waitForBuild())
 		definitions := catalog.New(f.Meta, f.Router, f.Transactions, nil, slog.New(slog.DiscardHandler))
 		require.NoError(t, definitions.RunChange(t.Context(), func(_ context.Context, editor *catalog.Editor) error {
-			relation := editor.Snapshot().Lookup("accounts")
+			relation := editor.Snapshot().Lookup(catalog.PublicSchema, "accounts")
 			table := relation.Table.Clone()
 			table.Indexes[0].AddedVersion, table.Checks[0].AddedVersion = 0, 0
 			return editor.Put(catalog.Relation{ID: relation.ID, Name: relation.Name, Table: table})
@@ -57,7 +57,7 @@ func TestCanceledSetNotNullLeavesNoCheckAfterConcurrentOne(t *testing.T) {
 		definitions := catalog.New(f.Meta, f.Router, f.Transactions, nil, slog.New(slog.DiscardHandler))
 		var pending ddl.Pending
 		require.NoError(t, definitions.RunChange(t.Context(), func(_ context.Context, editor *catalog.Editor) error {
-			relation := editor.Snapshot().Lookup("payments")
+			relation := editor.Snapshot().Lookup(catalog.PublicSchema, "payments")
 			table := relation.Table.Clone()
 			table.Checks = []schema.Check{{
 				Name: "pending", Expression: "amount IS NOT NULL", IsValidating: true, NotNullColumnID: table.Columns[1].ID, AddedVersion: table.Version,

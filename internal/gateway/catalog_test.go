@@ -107,9 +107,9 @@ func TestUnsupportedStatementsAreNamed(t *testing.T) {
 	runOnCluster(t, func(t *testing.T, f fixture) {
 		for sql, construct := range map[string]string{
 			"CREATE TABLE t (a int REFERENCES accounts)":   "FOREIGN KEY",
-			"CREATE TEMP TABLE t (a int)":                  "TEMPORARY",
+			"CREATE UNLOGGED TABLE t (a int)":              "UNLOGGED",
 			"CREATE TABLE t (a int) PARTITION BY HASH (a)": "PARTITION",
-			"create schema other":                          "CREATE SCHEMA",
+			"create extension other":                       "CREATE EXTENSION",
 			"LISTEN channel":                               "LISTEN",
 			"COPY accounts FROM 'accounts.csv'":            "COPY with a file",
 			"EXPLAIN (FORMAT json) SELECT 1":               "FORMAT json",

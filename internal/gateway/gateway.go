@@ -118,6 +118,7 @@ func Serve(ctx context.Context, config Config, listener net.Listener) error {
 		Registerer:         config.Registerer,
 	})
 	defer engine.Close()
+	background.Go(func() { engine.DropAbandonedSchemas(ctx) })
 	defer fragments.Drain(ctx)
 	return pgwire.NewServer(engine, config.Credentials, config.Logger).Serve(ctx, listener, config.Shutdown)
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"tessel/internal/sql/session/system"
 	"tessel/internal/sqlerror"
 )
 
@@ -173,10 +172,6 @@ func (o *output) releaseBuffer(buffer []byte) {
 
 func newErrorResponse(severity string, err error) *pgproto3.ErrorResponse {
 	details := sqlerror.From(err)
-	var schemaName string
-	if details.TableName != "" {
-		schemaName = system.UserSchema
-	}
 	return &pgproto3.ErrorResponse{
 		Severity:            severity,
 		SeverityUnlocalized: severity,
@@ -186,7 +181,7 @@ func newErrorResponse(severity string, err error) *pgproto3.ErrorResponse {
 		Hint:                sanitizeText(details.Hint),
 		Where:               sanitizeText(details.Context),
 		Position:            int32(details.Position),
-		SchemaName:          schemaName,
+		SchemaName:          details.SchemaName,
 		TableName:           details.TableName,
 		ColumnName:          details.ColumnName,
 		ConstraintName:      details.ConstraintName,

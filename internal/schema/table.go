@@ -73,8 +73,10 @@ type Check struct {
 
 // Table is one version of a table's definition.
 type Table struct {
-	ID      keys.TableID
-	Name    string
+	ID   keys.TableID
+	Name string
+	// Schema is that of the catalog relation. It is empty for a virtual table.
+	Schema  string `cbor:",omitempty"`
 	Version Version
 	// Columns is sorted by ID and excludes dropped columns.
 	Columns []Column
@@ -191,3 +193,17 @@ func (t *Table) MeasureMissingValues(ordinals []int) (sizeBytes int) {
 	}
 	return sizeBytes
 }
+
+// PublicSchema exists in every cluster.
+const PublicSchema = "public"
+
+// FormatName returns name, with schemaName unless that is PublicSchema or empty.
+func FormatName(schemaName, name string) string {
+	if schemaName == PublicSchema || schemaName == "" {
+		return name
+	}
+	return schemaName + "." + name
+}
+
+// FormatName returns the name for messages.
+func (t *Table) FormatName() string { return FormatName(t.Schema, t.Name) }

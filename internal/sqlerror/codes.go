@@ -75,6 +75,7 @@ const (
 	CannotCoerce                        Code = "42846"
 	UndefinedFunction                   Code = "42883"
 	GeneratedAlways                     Code = "428C9"
+	DuplicateSchema                     Code = "42P06"
 	ReservedName                        Code = "42939"
 	UndefinedTable                      Code = "42P01"
 	UndefinedParameter                  Code = "42P02"

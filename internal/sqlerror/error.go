@@ -21,6 +21,7 @@ type Error struct {
 	Context string `cbor:",omitempty"`
 	// Position is a 1-based character offset into the query text, or 0 if unknown.
 	Position       int    `cbor:",omitempty"`
+	SchemaName     string `cbor:",omitempty"`
 	TableName      string `cbor:",omitempty"`
 	ColumnName     string `cbor:",omitempty"`
 	ConstraintName string `cbor:",omitempty"`

@@ -16,7 +16,7 @@ const (
 	// ManifestName is the name of the manifest's file.
 	ManifestName = "manifest.json"
 	// formatVersion covers the manifest, the data files, and the encoding of the keys and rows in them.
-	formatVersion = 2
+	formatVersion = 3
 )
 
 // Manifest describes a complete backup.

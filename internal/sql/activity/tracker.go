@@ -161,3 +161,6 @@ func (r registration) acceptsSignal(signal *protocol.SessionSignal) bool {
 	}
 	return signal.IsSuperuser || signal.RoleId == r.Describe().RoleId
 }
+
+// GetGatewayIndex returns the index of this gateway.
+func (t *Tracker) GetGatewayIndex() uint32 { return t.config.Node.GatewayIndex }

@@ -19,7 +19,7 @@ type Image struct {
 	Statistics map[keys.TableID]storedStatistics
 }
 
-// ReadImage returns the catalog that reader sees, without the indexes and constraints that are still being built.
+// ReadImage returns the catalog that reader sees, without what is temporary, and without the indexes and constraints that are still being built.
 func (c *Catalog) ReadImage(ctx context.Context, reader *txn.Transaction) (*Image, error) {
 	snapshot, err := c.GetSnapshot(ctx, reader.ReadTS())
 	if err != nil {
@@ -27,7 +27,10 @@ func (c *Catalog) ReadImage(ctx context.Context, reader *txn.Transaction) (*Imag
 	}
 	image := &Image{Roles: snapshot.ListRoles(), Counters: map[keys.TableID]uint64{}, Statistics: map[keys.TableID]storedStatistics{}}
 	counterIDs := []keys.TableID{rowIDCounter}
-	for _, relation := range snapshot.ListRelations() {
+	for _, relation := range snapshot.ListObjects() {
+		if relation.IsTemporary() || relation == publicSchema {
+			continue
+		}
 		definition := *relation
 		if relation.Table != nil {
 			table := relation.Table.Clone()
@@ -90,7 +93,10 @@ func (i *Image) ListSpans() (spans []keys.Span) {
 func (i *Image) listIDs() []keys.TableID {
 	ids := i.listStorageIDs()
 	for _, relation := range i.Relations {
-		if ids = append(ids, relation.ID); relation.Sequence != nil {
+		if relation.ID != publicSchemaID {
+			ids = append(ids, relation.ID)
+		}
+		if relation.Sequence != nil {
 			ids = append(ids, relation.Sequence.listCounterIDs()...)
 		}
 	}

@@ -1,6 +1,9 @@
 package catalog
 
-import "tessel/internal/keys"
+import (
+	"tessel/internal/keys"
+	"tessel/internal/schema"
+)
 
 // KeyFormatter describes keys in terms of the tables. It is a result of Snapshot.MapKeyPrefixes.
 type KeyFormatter map[keys.TableID]*Relation
@@ -12,9 +15,9 @@ func (f KeyFormatter) GetTableName(key keys.Key) string {
 		return ""
 	}
 	if codec := table.FindIndex(keys.DecodeTableID(key)); codec != nil {
-		return codec.Index.Name
+		return schema.FormatName(table.Schema, codec.Index.Name)
 	}
-	return table.Name
+	return table.FormatName()
 }
 
 // FormatKey returns key with its column values, if it belongs to a table.

@@ -18,12 +18,15 @@ const (
 // Privileges is what one role may do according to one snapshot. It is immutable.
 type Privileges struct {
 	// Snapshot is the source of the privileges.
-	Snapshot    *Snapshot
-	IsSuperuser bool
+	Snapshot           *Snapshot
+	IsSuperuser        bool
+	CanCreateTemporary bool
 
 	// onAll applies to every relation, and byRelation only to those in Snapshot.
 	onAll                         privilege.Set
 	byRelation, byDroppedRelation map[keys.TableID]privilege.Set
+	// roles holds the role and those that it inherits.
+	roles map[RoleID]*Role
 }
 
 // ResolvePrivileges combines the grants to a role, to the roles that it inherits and to the public.
@@ -35,7 +38,8 @@ func (s *Snapshot) ResolvePrivileges(id RoleID) *Privileges {
 	}
 	resolved.IsSuperuser = s.roles[id].IsSuperuser
 	inherited := s.ListInheritedRoles(id)
-	inherited[PublicID] = s.roles[PublicID]
+	inherited[PublicID], resolved.roles = s.roles[PublicID], inherited
+	resolved.CanCreateTemporary = resolved.IsSuperuser || s.roles[PublicID].TemporaryGrant == nil
 	if inherited[ReadAllDataID] != nil {
 		resolved.onAll |= privilege.Select
 	}
@@ -43,6 +47,7 @@ func (s *Snapshot) ResolvePrivileges(id RoleID) *Privileges {
 		resolved.onAll |= privilege.Insert | privilege.Update | privilege.Delete
 	}
 	for _, role := range inherited {
+		resolved.CanCreateTemporary = resolved.CanCreateTemporary || role.TemporaryGrant != nil && *role.TemporaryGrant
 		for relationID, granted := range role.Grants {
 			if s.byID[relationID] != nil {
 				resolved.byRelation[relationID] |= granted
@@ -54,19 +59,40 @@ func (s *Snapshot) ResolvePrivileges(id RoleID) *Privileges {
 	return resolved
 }
 
-// Get returns the privileges on the relation with the ID id.
+// HasRole reports whether the role is or inherits the one with the ID id, or is a superuser.
+func (p *Privileges) HasRole(id RoleID) bool { return p.IsSuperuser || p.roles[id] != nil }
+
+const allPrivileges = privilege.AllOnTable | privilege.AllOnSequence | privilege.AllOnSchema
+
+// Get returns the privileges on the relation with the ID id. Its owner has all, and nobody has any without USAGE on its schema.
 func (p *Privileges) Get(id keys.TableID) privilege.Set {
 	if p.IsSuperuser {
-		return privilege.AllOnTable | privilege.AllOnSequence
+		return allPrivileges
 	}
-	return p.onAll | p.byRelation[id]
+	switch relation := p.Snapshot.byID[id]; {
+	case relation == nil:
+		return p.onAll
+	case relation.Namespace == nil && !p.Get(p.Snapshot.LookupSchema(relation.Schema).ID).Contains(privilege.Usage):
+		return 0
+	case p.HasRole(relation.Owner):
+		return allPrivileges
+	case relation.Namespace == nil:
+		return p.onAll | p.byRelation[id]
+	case p.onAll != 0 || id == publicSchemaID && p.roles != nil:
+		return privilege.Usage | p.byRelation[id]
+	default:
+		return p.byRelation[id]
+	}
 }
 
 // GetOnDropped returns the grants that relation had when it was dropped, or none if it exists. They cannot
 // be revoked any more, so they are limited to those on the relation that now has its name, if there is one.
 func (p *Privileges) GetOnDropped(relation *Relation) privilege.Set {
 	granted := p.byDroppedRelation[relation.ID]
-	if replacement := p.Snapshot.Lookup(relation.Name); replacement != nil {
+	if p.Snapshot.byID[relation.ID] == nil && p.HasRole(relation.Owner) {
+		granted = allPrivileges
+	}
+	if replacement := p.Snapshot.Lookup(relation.Schema, relation.Name); replacement != nil {
 		granted &= p.Get(replacement.ID)
 	}
 	return granted

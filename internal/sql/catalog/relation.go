@@ -35,17 +35,25 @@ const (
 	_
 )
 
-// formatVersion starts every value of the system tables. A value of version 1 decodes in the same way.
-const formatVersion = 2
+// formatVersion starts every value of the system tables. A value of an earlier version decodes in the same way.
+const formatVersion = 3
 
-// Relation is a table, a view or a sequence. Exactly one of these fields is set. It is immutable.
+// Relation is a table, a view, a sequence or a schema. Exactly one of these fields is set. It is immutable.
 type Relation struct {
 	// ID is the relation's object ID. Table.ID, its key prefix, starts equal and changes at TRUNCATE.
-	ID       keys.TableID
-	Name     string
-	Table    *schema.Table `cbor:",omitempty"`
-	View     *View         `cbor:",omitempty"`
-	Sequence *Sequence     `cbor:",omitempty"`
+	ID keys.TableID
+	// Schema is empty for a schema.
+	Schema    string `cbor:",omitempty"`
+	Name      string
+	Table     *schema.Table `cbor:",omitempty"`
+	View      *View         `cbor:",omitempty"`
+	Sequence  *Sequence     `cbor:",omitempty"`
+	Namespace *Namespace    `cbor:",omitempty"`
+	Owner     RoleID        `cbor:",omitempty"`
+	// Comments is keyed by "" for the relation itself, and otherwise by a result of FormatPartKey.
+	Comments map[string]string `cbor:",omitempty"`
+	// IsDroppedAtCommit is set for a temporary table with ON COMMIT DROP, which is never stored.
+	IsDroppedAtCommit bool `cbor:",omitempty"`
 	// RewriteCount rises when a transaction that has locked the table writes its existing columns. LockCount rises with each LOCK TABLE.
 	RewriteCount uint64 `cbor:",omitempty"`
 	LockCount    uint64 `cbor:",omitempty"`
@@ -60,7 +68,7 @@ type Relation struct {
 type View struct {
 	Query   string
 	Columns []ViewColumn
-	// Dependencies names the relations that Query uses, also through other views.
+	// Dependencies has FormatName of the relations that Query uses, also through other views.
 	Dependencies []string
 	// UsedColumns holds the sorted "table.column" names that Query uses, also through other views.
 	UsedColumns []string
@@ -136,13 +144,23 @@ func (r *Relation) listStorageIDs() []keys.TableID {
 	return r.Table.ListStorageIDs()
 }
 
-// GetKindName returns "table", "view" or "sequence".
+// FormatPartKey returns the key in Relation.Comments of a "column" by its ID, or of an "index" or a "constraint" by its name.
+func FormatPartKey(kindName string, identifier any) string {
+	return fmt.Sprint(kindName, " ", identifier)
+}
+
+// FormatName returns the name for messages, with the schema unless that is PublicSchema.
+func (r *Relation) FormatName() string { return schema.FormatName(r.Schema, r.Name) }
+
+// GetKindName returns "table", "view", "sequence" or "schema".
 func (r *Relation) GetKindName() string {
 	switch {
 	case r.Table != nil:
 		return "table"
 	case r.View != nil:
 		return "view"
+	case r.Namespace != nil:
+		return "schema"
 	default:
 		return "sequence"
 	}

@@ -9,6 +9,7 @@ import (
 	"tessel/internal/keys"
 	"tessel/internal/metaclient"
 	"tessel/internal/protocol"
+	"tessel/internal/schema"
 	"tessel/internal/sql/privilege"
 	"tessel/internal/sqlerror"
 	"tessel/internal/txn"
@@ -50,7 +51,7 @@ func (c *Catalog) BeginRestoration(ctx context.Context, image *Image) (*Restorat
 	if err != nil {
 		return nil, err
 	}
-	r := &Restoration{catalog: c, image: image, newIDs: map[keys.TableID]keys.TableID{}, recordKey: newSystemKey(restorationsTableID, recordID)}
+	r := &Restoration{catalog: c, image: image, newIDs: map[keys.TableID]keys.TableID{publicSchemaID: publicSchemaID}, recordKey: newSystemKey(restorationsTableID, recordID)}
 	for i, id := range oldIDs {
 		r.newIDs[id] = recordID + 1 + keys.TableID(i)
 	}
@@ -85,8 +86,8 @@ func checkNamesUnused(ctx context.Context, image *Image, snapshot *Snapshot) err
 				names = append(names, index.Name)
 			}
 		}
-		if index := slices.IndexFunc(names, func(name string) bool { return name != "" && snapshot.HasName(name) }); index >= 0 {
-			return sqlerror.New(sqlerror.DuplicateTable, "relation %q of the backup already exists", names[index]).WithHint(hint)
+		if index := slices.IndexFunc(names, func(name string) bool { return name != "" && snapshot.HasName(relation.Schema, name) }); index >= 0 && relation.ID != publicSchemaID {
+			return sqlerror.New(sqlerror.DuplicateTable, "relation %q of the backup already exists", schema.FormatName(relation.Schema, names[index])).WithHint(hint)
 		}
 	}
 	for _, role := range image.Roles {
@@ -144,7 +145,7 @@ func (r *Restoration) Publish(ctx context.Context) error {
 }
 
 func (r *Restoration) putRelation(editor *Editor, relation Relation) error {
-	relation.ID = r.newIDs[relation.ID]
+	relation.ID, relation.Owner = r.newIDs[relation.ID], r.getNewRoleID(relation.Owner)
 	if relation.Table != nil {
 		relation.Table = r.translateTable(relation.Table)
 	} else if old := relation.Sequence; old != nil {

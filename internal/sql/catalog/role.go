@@ -23,7 +23,7 @@ type RoleID keys.TableID
 const (
 	// PublicID holds the grants to every role.
 	PublicID RoleID = 1
-	// AdministratorID is a superuser that owns every relation. Its password is in the nodes' credentials.
+	// AdministratorID is a superuser whose password is in the nodes' credentials.
 	AdministratorID RoleID = 10
 	ReadAllDataID   RoleID = 11
 	WriteAllDataID  RoleID = 12
@@ -39,6 +39,8 @@ type Role struct {
 	Verifier credentials.Verifier `cbor:",omitempty"`
 	// MemberOf lists the roles whose grants this one inherits. It may list dropped roles.
 	MemberOf []RoleID `cbor:",omitempty"`
+	// TemporaryGrant is nil unless TEMPORARY on the database has been granted or revoked. PublicID has it by default.
+	TemporaryGrant *bool `cbor:",omitempty"`
 	// Grants is indexed by Relation.ID. It may hold dropped relations.
 	Grants map[keys.TableID]privilege.Set `cbor:",omitempty"`
 	// DropTimestamps has, for dropped relations in Grants, a timestamp from which no snapshot has the relation.

@@ -14,15 +14,20 @@ import (
 type Snapshot struct {
 	// version is a timestamp between the start and the commit of the last change, or 0 before the first.
 	version protocol.Timestamp
-	byName  map[string]*Relation
+	byName  map[qualifiedName]*Relation
 	byID    map[keys.TableID]*Relation
 	roles   map[RoleID]*Role
 	// base is set if the snapshot has uncommitted changes, to the state without them.
 	base *Snapshot
 }
 
+// qualifiedName has no schemaName for a schema.
+type qualifiedName struct{ schemaName, name string }
+
 func newSnapshot(version protocol.Timestamp) *Snapshot {
-	return &Snapshot{version: version, byName: map[string]*Relation{}, byID: map[keys.TableID]*Relation{}, roles: newPredefinedRoles()}
+	s := &Snapshot{version: version, byName: map[qualifiedName]*Relation{}, byID: map[keys.TableID]*Relation{}, roles: newPredefinedRoles()}
+	s.add(publicSchema)
+	return s
 }
 
 // EstimateMemory returns about the bytes that r keeps allocated after its last snapshot has been dropped.
@@ -31,21 +36,33 @@ func (r *Relation) EstimateMemory() int64 {
 	return memoryPerEncodedByte * int64(len(r.encoded))
 }
 
-// Lookup returns the relation called name, or nil.
-func (s *Snapshot) Lookup(name string) *Relation { return s.byName[name] }
+// Lookup returns the relation called name in a schema, or nil.
+func (s *Snapshot) Lookup(schemaName, name string) *Relation {
+	return s.byName[qualifiedName{schemaName, name}]
+}
+
+// LookupTable returns the relation with the schema and the name of table, or nil.
+func (s *Snapshot) LookupTable(table *schema.Table) *Relation {
+	return s.Lookup(table.Schema, table.Name)
+}
 
 // LookupID returns the relation with the object ID id, or nil.
 func (s *Snapshot) LookupID(id keys.TableID) *Relation { return s.byID[id] }
 
-// ListRelations returns all relations, sorted by ID.
+// ListRelations returns all tables, views and sequences, sorted by ID.
 func (s *Snapshot) ListRelations() []*Relation {
+	return slices.DeleteFunc(s.ListObjects(), func(relation *Relation) bool { return relation.Namespace != nil })
+}
+
+// ListObjects is ListRelations with the schemas.
+func (s *Snapshot) ListObjects() []*Relation {
 	return slices.SortedFunc(maps.Values(s.byID), func(a, b *Relation) int { return cmp.Compare(a.ID, b.ID) })
 }
 
 // FindIndexOwner returns the table that has an index or primary key called name, or nil.
-func (s *Snapshot) FindIndexOwner(name string) *Relation {
+func (s *Snapshot) FindIndexOwner(schemaName, name string) *Relation {
 	for _, relation := range s.byID {
-		if table := relation.Table; table != nil && name != "" &&
+		if table := relation.Table; table != nil && name != "" && relation.Schema == schemaName &&
 			(table.PrimaryKeyName == name || slices.ContainsFunc(table.Indexes, func(index schema.Index) bool { return index.Name == name })) {
 			return relation
 		}
@@ -53,9 +70,9 @@ func (s *Snapshot) FindIndexOwner(name string) *Relation {
 	return nil
 }
 
-// HasName reports whether a relation or an index is called name.
-func (s *Snapshot) HasName(name string) bool {
-	return s.Lookup(name) != nil || s.FindIndexOwner(name) != nil
+// HasName reports whether a relation or an index of a schema is called name.
+func (s *Snapshot) HasName(schemaName, name string) bool {
+	return s.Lookup(schemaName, name) != nil || s.FindIndexOwner(schemaName, name) != nil
 }
 
 // MapKeyPrefixes returns the table that owns each key prefix, as its rows or as an index.
@@ -111,7 +128,7 @@ func (s *Snapshot) HasDefinitions(relations []*Relation) bool {
 
 // HasDataOf reports whether the names of table, an earlier definition, and of its remaining columns denote the same data in s, but for the commits of writers.
 func (s *Snapshot) HasDataOf(table *Relation) bool {
-	found := s.byName[table.Name]
+	found := s.Lookup(table.Schema, table.Name)
 	return found == table || found.hasRowsOf(table) && found.RewriteCount == table.RewriteCount &&
 		!slices.ContainsFunc(table.Table.Columns, func(column schema.Column) bool {
 			ordinal, isFound := found.Table.FindColumn(column.Name)
@@ -138,7 +155,7 @@ func (s *Snapshot) ChangesOnly(id keys.TableID) bool {
 }
 
 func (s *Snapshot) add(relation *Relation) {
-	s.byName[relation.Name], s.byID[relation.ID] = relation, relation
+	s.byName[qualifiedName{relation.Schema, relation.Name}], s.byID[relation.ID] = relation, relation
 }
 
 // cloneUncommitted returns a copy of s for an Editor to change.
@@ -152,7 +169,7 @@ func (s *Snapshot) cloneUncommitted() *Snapshot {
 func (s *Snapshot) without(id keys.TableID) *Snapshot {
 	changed := s.cloneUncommitted()
 	if relation := s.byID[id]; relation != nil {
-		delete(changed.byName, relation.Name)
+		delete(changed.byName, qualifiedName{relation.Schema, relation.Name})
 		delete(changed.byID, id)
 	}
 	return changed

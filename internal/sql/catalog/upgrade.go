@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"strings"
 
 	"tessel/internal/sql/parser"
@@ -9,6 +10,13 @@ import (
 // upgradeDefinitions keeps the meaning of the SQL in a relation that was decoded from a value with storedVersion.
 // Version 1, that of release 0.1.0, read two string literals in substring as positions, not as a pattern and an escape.
 func (r *Relation) upgradeDefinitions(storedVersion byte) {
+	// Up to version 2, there was one schema and one owner.
+	if r.Owner = cmp.Or(r.Owner, AdministratorID); r.Namespace == nil {
+		r.Schema = cmp.Or(r.Schema, PublicSchema)
+	}
+	if r.Table != nil {
+		r.Table.Schema = r.Schema
+	}
 	upgradeText := func(text *string) {
 		if storedVersion != 1 || !strings.Contains(strings.ToLower(*text), "substring") {
 			return

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"tessel/internal/expr"
 	"tessel/internal/sqlerror"
 )
 
@@ -138,24 +139,38 @@ func quoteNames(names ...string) string {
 	return strings.Join(quoted, ", ")
 }
 
-// ReplaceLiterals returns text with the string literals that findValues returns for its tree, and ignores
-// those of other trees. parse is ParseExpression or ParseQuery.
-func ReplaceLiterals(parse func(string) (*pg.Node, error), text string, findValues func(*pg.Node) map[*pg.A_Const]string) (string, error) {
+// Edits are changes of a syntax tree. Those of the nodes of other trees are ignored.
+type Edits struct {
+	// Literals has the new values of string literals.
+	Literals map[*pg.A_Const]string
+	// Relations has the new schemas of relation names.
+	Relations map[*pg.RangeVar]string
+}
+
+// EditText returns text with the edits that findEdits returns for its tree. parse is ParseExpression or ParseQuery.
+func EditText(parse func(string) (*pg.Node, error), text string, findEdits func(*pg.Node) Edits) (string, error) {
 	node, err := parse(text)
 	if err != nil {
 		return "", err
 	}
-	values, replacements := findValues(node), map[int32]string{}
-	if len(values) == 0 {
+	edits, replacements := findEdits(node), map[int32]replacement{}
+	if len(edits.Literals)+len(edits.Relations) == 0 {
 		return text, nil
 	}
 	visitLocations(node, func(message protoreflect.Message, _ protoreflect.FieldDescriptor) {
-		literal, _ := message.Interface().(*pg.A_Const)
-		if value, isReplaced := values[literal]; isReplaced {
-			literal.GetSval().Sval, replacements[literal.Location] = value, quoteLiteral(value)
+		switch edited := message.Interface().(type) {
+		case *pg.A_Const:
+			if value, isEdited := edits.Literals[edited]; isEdited {
+				edited.GetSval().Sval, replacements[edited.Location] = value, replacement{quoteLiteral(value), 1}
+			}
+		case *pg.RangeVar:
+			if name, isEdited := edits.Relations[edited]; isEdited {
+				replacements[edited.Location] = replacement{expr.QuoteIdentifier(name) + ".", 2 * min(len(edited.Schemaname), 1)}
+				edited.Schemaname = name
+			}
 		}
 	})
-	if text, err = spliceLiterals(text, replacements); err != nil {
+	if text, err = spliceTokens(text, replacements); err != nil {
 		return "", err
 	}
 	return text, checkText(parse, text, node)
@@ -169,21 +184,27 @@ func CastSubstringPositions(text string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	replacements := map[int32]string{}
+	replacements := map[int32]replacement{}
 	visitLocations(node, func(message protoreflect.Message, _ protoreflect.FieldDescriptor) {
 		call, _ := message.Interface().(*pg.FuncCall)
 		if len(call.GetArgs()) == 3 && slices.Contains(ListNames(call.Funcname), "substring") &&
 			call.Args[1].GetAConst().GetSval() != nil && call.Args[2].GetAConst().GetSval() != nil {
 			for _, argument := range call.Args[1:] {
-				replacements[argument.GetAConst().Location] = quoteLiteral(argument.GetAConst().GetSval().Sval) + "::int4"
+				replacements[argument.GetAConst().Location] = replacement{quoteLiteral(argument.GetAConst().GetSval().Sval) + "::int4", 1}
 			}
 		}
 	})
-	return spliceLiterals(text, replacements)
+	return spliceTokens(text, replacements)
 }
 
-// spliceLiterals returns text with the SQL in replacements for the string literals at those locations of its tree.
-func spliceLiterals(text string, replacements map[int32]string) (string, error) {
+// replacement is SQL that stands for tokenCount tokens.
+type replacement struct {
+	text       string
+	tokenCount int
+}
+
+// spliceTokens returns text with replacements at those locations of its tree.
+func spliceTokens(text string, replacements map[int32]replacement) (string, error) {
 	tokens, err := scanTokens(text, 0)
 	if err != nil {
 		return "", err
@@ -192,11 +213,14 @@ func spliceLiterals(text string, replacements map[int32]string) (string, error) 
 	var copiedEnd int32
 	for _, location := range slices.Sorted(maps.Keys(replacements)) {
 		index := findToken(tokens, location-int32(len(expressionPrefix)))
-		replaced.WriteString(text[copiedEnd:tokens[index].Start] + replacements[location])
-		if index+2 < len(tokens) && tokens[index+1].Token == pg.Token_UESCAPE {
-			index += 2
+		replaced.WriteString(text[copiedEnd:tokens[index].Start] + replacements[location].text)
+		copiedEnd = tokens[index].Start
+		for range replacements[location].tokenCount {
+			if index+2 < len(tokens) && tokens[index+1].Token == pg.Token_UESCAPE {
+				index += 2
+			}
+			copiedEnd, index = tokens[index].End, index+1
 		}
-		copiedEnd = tokens[index].End
 	}
 	return replaced.String() + text[copiedEnd:], nil
 }

@@ -46,11 +46,18 @@ func TestExtractViewQuery(t *testing.T) {
 	}
 }
 
-func TestReplaceLiterals(t *testing.T) {
-	actual, err := ReplaceLiterals(ParseExpression, `f(E'\'', 'kept', U&'!0061' UESCAPE '!', $$b$$)`, func(node *pg.Node) map[*pg.A_Const]string {
+func TestEditText(t *testing.T) {
+	actual, err := EditText(ParseExpression, `f(E'\'', 'kept', U&'!0061' UESCAPE '!', $$b$$)`, func(node *pg.Node) Edits {
 		arguments := node.GetFuncCall().Args
-		return map[*pg.A_Const]string{arguments[0].GetAConst(): "it's", arguments[2].GetAConst(): "", arguments[3].GetAConst(): "c", {}: "ignored"}
+		return Edits{Literals: map[*pg.A_Const]string{arguments[0].GetAConst(): "it's", arguments[2].GetAConst(): "", arguments[3].GetAConst(): "c", {}: "ignored"}}
 	})
 	require.NoError(t, err)
 	require.Equal(t, `f('it''s', 'kept', '', 'c')`, actual)
+
+	actual, err = EditText(ParseQuery, `SELECT FROM a, pg_temp . "B"`, func(node *pg.Node) Edits {
+		items := node.GetSelectStmt().FromClause
+		return Edits{Relations: map[*pg.RangeVar]string{items[0].GetRangeVar(): "Books", items[1].GetRangeVar(): "pg_temp_1"}}
+	})
+	require.NoError(t, err)
+	require.Equal(t, `SELECT FROM "Books".a, pg_temp_1. "B"`, actual)
 }

@@ -106,13 +106,19 @@ func (b *binder) bindRangeVar(outer *scope, name *pg.RangeVar) source {
 
 func (b *binder) lookupRelation(name *pg.RangeVar, required privilege.Set) *Relation {
 	rejectIf(name.Catalogname != "", "a reference with a database name")
-	found := must(b.catalog.LookupRelation(name.Schemaname, name.Relname))
+	found := b.findRelation(name.Schemaname, name.Relname)
 	if found == nil {
 		qualified := name.Relname
 		if name.Schemaname != "" {
 			qualified = name.Schemaname + "." + qualified
 		}
 		fail(sqlerror.UndefinedTable, "relation %q does not exist", qualified)
+	}
+	if found.IsSequence {
+		panic(bindFailure{sqlerror.Unsupported("using the sequence %q as a table", found.Name)})
+	}
+	if b.needsQualifier(name.Schemaname, found) {
+		b.edits.Relations[name] = found.Schema
 	}
 	if !slices.ContainsFunc(b.dependencies, found.hasSameName) {
 		b.dependencies = append(b.dependencies, found)
@@ -122,9 +128,11 @@ func (b *binder) lookupRelation(name *pg.RangeVar, required privilege.Set) *Rela
 }
 
 func (b *binder) recordAccess(relation *Relation, required privilege.Set) {
-	if len(b.expandingViews) == 0 {
-		b.accesses = append(b.accesses, Access{relation, required})
+	access := Access{Relation: relation, Privileges: required}
+	if depth := len(b.expandingViews); depth > 0 {
+		access.View = b.expandingViews[depth-1]
 	}
+	b.accesses = append(b.accesses, access)
 }
 
 func (r *Relation) hasSameName(other *Relation) bool {

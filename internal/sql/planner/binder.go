@@ -32,8 +32,13 @@ type binder struct {
 	source string
 	// current is the innermost node being bound. It gives an error its position.
 	current *pg.Node
-	// literals maps each bound literal to its node. It is nil outside normalizeLiterals.
+	// literals maps each bound literal to its node. It is nil outside normalizeText, which applies edits.
 	literals map[*expr.Expr]*pg.A_Const
+	edits    parser.Edits
+	// isStored is set within SQL that the catalog stores, in which a name without a schema is one of publicSchema.
+	isStored bool
+	// namedRelations has the regclass literals of such SQL.
+	namedRelations []QualifiedName
 
 	// deferred holds the columns that expressions refer to before any node computes them.
 	deferred  map[logical.ColumnID]deferredColumn
@@ -75,7 +80,7 @@ func runBinder[T any](catalog Catalog, source string, parameterTypes []types.Typ
 		callList: &callList{isOutput: true},
 	}
 	if catalog != nil {
-		b.resolver.Functions = catalog.GetFunctions()
+		b.resolver.Functions, b.resolver.ResolveRelationLiteral = catalog.GetFunctions(), b.resolveRelationLiteral
 		b.resolver.Monitor, _ = catalog.(types.Monitor)
 	}
 	defer func() {
@@ -174,10 +179,10 @@ func (b *binder) chargeCopies(e *expr.Expr, copyCount int) {
 // bindStored runs bind on SQL text from the catalog. An error inside it has no
 // position in the client's statement.
 func bindStored[T any](b *binder, bind func() T) T {
-	source := b.source
-	b.source = ""
+	source, wasStored := b.source, b.isStored
+	b.source, b.isStored = "", true
 	result := bind()
-	b.source = source
+	b.source, b.isStored = source, wasStored
 	return result
 }
 

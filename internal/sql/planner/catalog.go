@@ -25,6 +25,8 @@ type Relation struct {
 	OID uint32
 	// IsStored is false for the relations that the system defines.
 	IsStored bool
+	// IsSequence is set for a sequence, which only a regclass can name.
+	IsSequence bool
 	// Table is set for a stored table.
 	Table *schema.Table
 	// NewIndexIDs has the building indexes of Table that the transaction has added itself. ON CONFLICT and GROUP BY may rely on them.

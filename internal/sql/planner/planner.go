@@ -31,7 +31,13 @@ func Plan(catalog Catalog, statement parser.Statement, parameterTypes []types.Ty
 	return planStatement(catalog, statement, parameterTypes, planOptions{})
 }
 
+// PlanStored is Plan for the stored query of a view.
+func PlanStored(catalog Catalog, query *pg.Node) (*Statement, error) {
+	return planStatement(catalog, parser.Statement{Node: query}, nil, planOptions{isStoredQuery: true})
+}
+
 type planOptions struct {
+	isStoredQuery bool
 	// addsBarriers covers each view that may discard rows with a barrier.
 	addsBarriers bool
 	// recheckedTables holds the table references that read the virtual tables of RecheckSchema instead.
@@ -42,7 +48,7 @@ type planOptions struct {
 
 func planStatement(catalog Catalog, statement parser.Statement, parameterTypes []types.Type, options planOptions) (*Statement, error) {
 	return runBinder(catalog, statement.Source, parameterTypes, func(b *binder) *Statement {
-		b.planOptions = options
+		b.planOptions, b.isStored = options, options.isStoredQuery
 		bound := b.bindStatement(statement.Node)
 		hasDependentCalls := b.checkStatefulCalls(bound)
 		bound.ParameterTypes, bound.Dependencies, bound.Accesses = b.getParameterTypes(), b.dependencies, b.accesses

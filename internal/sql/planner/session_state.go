@@ -84,5 +84,5 @@ func (b *binder) findSerialSequenceName(tableName, columnName string) string {
 	if len(names) != 1 {
 		return ""
 	}
-	return names[0]
+	return names[0].Name
 }

@@ -30,7 +30,7 @@ func (b *binder) bindSharedSubquery(s *scope, link *pg.SubLink) *expr.Expr {
 	first, isRepeated := s.query.sharedSubqueries[key]
 	if isRepeated && (!first.isVolatile || slices.Contains([]string{"GROUP BY", "DISTINCT ON", "ORDER BY"}, s.clause.name)) {
 		if b.literals != nil {
-			b.bindSubquery(s, link) // normalizeLiterals must see the literals of each repetition.
+			b.bindSubquery(s, link) // normalizeText must see the literals and names of each repetition.
 		}
 		return first.value
 	}

@@ -48,6 +48,8 @@ type Statement struct {
 type Access struct {
 	Relation   *Relation
 	Privileges privilege.Set
+	// View is the innermost view whose query has the use, or nil.
+	View *Relation
 }
 
 // WriteKind is the command of a Write.

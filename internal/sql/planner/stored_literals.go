@@ -17,25 +17,27 @@ import (
 // A literal such as '2026-01-01' as a timestamptz, or 'today', depends on the time zone or the clock. In SQL that
 // the catalog stores, it must mean the same to every session, so its value at the definition replaces it.
 
-// NormalizeViewLiterals returns the text of query with such literals evaluated in environment.
-func NormalizeViewLiterals(catalog Catalog, environment *expr.Environment, query string) (string, error) {
+// NormalizeView returns the text of a new view's query with such literals evaluated in environment, and with its names qualified.
+func NormalizeView(catalog Catalog, environment *expr.Environment, query string) (string, error) {
 	return runBinder(catalog, "", nil, func(b *binder) string {
-		return b.normalizeLiterals(environment, parser.ParseQuery, query, func(node *pg.Node) { b.bindStatement(node) })
+		return b.normalizeText(environment, parser.ParseQuery, query, func(node *pg.Node) { b.bindStatement(node) })
 	})
 }
 
-// NormalizeTableLiterals binds the defaults and checks of table, and rewrites such literals in them.
-func NormalizeTableLiterals(catalog Catalog, environment *expr.Environment, table *schema.Table) error {
+// NormalizeTable is NormalizeView for the defaults and checks of table. Those that previous also has are stored SQL.
+func NormalizeTable(catalog Catalog, environment *expr.Environment, table, previous *schema.Table) error {
 	_, err := runBinder(catalog, "", nil, func(b *binder) struct{} {
 		normalize := func(text *string, bind func(*pg.Node)) {
-			*text = b.normalizeLiterals(environment, parser.ParseExpression, *text, bind)
+			*text = b.normalizeText(environment, parser.ParseExpression, *text, bind)
 		}
 		for i, column := range table.Columns {
 			if column.Default != "" {
+				b.isStored = slices.ContainsFunc(previous.Columns, func(old schema.Column) bool { return old.ID == column.ID && old.Default == column.Default })
 				normalize(&table.Columns[i].Default, func(node *pg.Node) { b.bindDefaultExpression(node, column) })
 			}
 		}
-		for i := range table.Checks {
+		for i, check := range table.Checks {
+			b.isStored = slices.ContainsFunc(previous.Checks, func(old schema.Check) bool { return old.Name == check.Name })
 			normalize(&table.Checks[i].Expression, func(node *pg.Node) { b.bindCheckCondition(table, node) })
 		}
 		return struct{}{}
@@ -43,10 +45,11 @@ func NormalizeTableLiterals(catalog Catalog, environment *expr.Environment, tabl
 	return err
 }
 
-// normalizeLiterals parses and binds text, and returns it with such literals evaluated.
-func (b *binder) normalizeLiterals(environment *expr.Environment, parse func(string) (*pg.Node, error), text string, bind func(*pg.Node)) string {
-	return must(parser.ReplaceLiterals(parse, text, func(node *pg.Node) map[*pg.A_Const]string {
+// normalizeText parses and binds text, and returns it with such literals evaluated and its names qualified.
+func (b *binder) normalizeText(environment *expr.Environment, parse func(string) (*pg.Node, error), text string, bind func(*pg.Node)) string {
+	return must(parser.EditText(parse, text, func(node *pg.Node) parser.Edits {
 		casts, values := map[*pg.A_Const][]*expr.Expr{}, map[*pg.A_Const]string{}
+		b.edits = parser.Edits{Literals: values, Relations: map[*pg.RangeVar]string{}}
 		b.literals, b.resolver.DeferredLiteralCasts = map[*expr.Expr]*pg.A_Const{}, nil
 		b.resolver.VisitLiteralCast = func(cast *expr.Expr) {
 			literal := b.literals[cast.Arguments[0]]
@@ -58,7 +61,7 @@ func (b *binder) normalizeLiterals(environment *expr.Environment, parse func(str
 				values[literal] = formatLiteral(environment, casts[literal])
 			}
 		}
-		return values
+		return b.edits
 	}))
 }
 

@@ -3,15 +3,17 @@ package planner
 import (
 	"slices"
 
-	"tessel/internal/sql/parser"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
 	"tessel/internal/sql/planner/logical"
 )
 
-// ListUsedColumns returns the sorted "table.column" names that the SELECT statement refers to, also
-// through views. They change if a name in statement resolves to another column of a table.
-func ListUsedColumns(catalog Catalog, statement parser.Statement) ([]string, error) {
-	return runBinder(catalog, statement.Source, nil, func(b *binder) (names []string) {
-		bound := b.bindStatement(statement.Node)
+// ListUsedColumns returns the sorted "table.column" names that the stored query of a view refers to, also
+// through views. They change if a name in query resolves to another column of a table.
+func ListUsedColumns(catalog Catalog, query *pg.Node) ([]string, error) {
+	return runBinder(catalog, "", nil, func(b *binder) (names []string) {
+		b.isStored = true
+		bound := b.bindStatement(query)
 		root, outputs := b.project(bound.root, bound.outputs)
 		used, nodes := logical.CollectColumns(outputs...), []*logical.Node{root}
 		for _, initPlan := range b.initPlans {
@@ -24,7 +26,7 @@ func ListUsedColumns(catalog Catalog, statement parser.Statement) ([]string, err
 			if scan, isScan := node.Operator.(logical.Scan); isScan {
 				for ordinal, column := range node.Defined {
 					if used.Contains(column.Index) {
-						names = append(names, scan.Table.Name+"."+scan.Table.Columns[ordinal].Name)
+						names = append(names, scan.Table.FormatName()+"."+scan.Table.Columns[ordinal].Name)
 					}
 				}
 			}

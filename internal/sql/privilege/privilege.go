@@ -1,4 +1,4 @@
-// Package privilege defines the privileges that a role can have on a table, a view or a sequence.
+// Package privilege defines the privileges that a role can have on a table, a view, a sequence or a schema.
 package privilege
 
 import (
@@ -19,17 +19,19 @@ const (
 	References
 	Trigger
 	Usage
+	Create
 
 	AllOnTable    = Insert | Select | Update | Delete | Truncate | References | Trigger
 	AllOnSequence = Select | Update | Usage
+	AllOnSchema   = Usage | Create
 )
 
 // letters holds the abbreviation of each privilege in an access control list.
-const letters = "arwdDxtU"
+const letters = "arwdDxtUC"
 
 // Parse returns the privilege with a name in any letter case, or 0.
 func Parse(name string) Set {
-	names := []string{"insert", "select", "update", "delete", "truncate", "references", "trigger", "usage"}
+	names := []string{"insert", "select", "update", "delete", "truncate", "references", "trigger", "usage", "create"}
 	if index := slices.Index(names, strings.ToLower(name)); index >= 0 {
 		return 1 << index
 	}

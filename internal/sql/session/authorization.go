@@ -23,17 +23,23 @@ import (
 type requirement struct {
 	relation   *catalog.Relation
 	privileges privilege.Set
+	// view is nil, or its owner needs the privileges in place of the session's role.
+	view *catalog.Relation
 }
 
 // listRequirements omits virtual tables, which restrict their own rows.
 func listRequirements(planned *planner.Statement, snapshot *catalog.Snapshot) (requirements []requirement) {
 	for _, access := range planned.Accesses {
-		if access.Relation.IsStored {
-			requirements = append(requirements, requirement{snapshot.Lookup(access.Relation.Name), access.Privileges})
+		required := requirement{relation: snapshot.Lookup(access.Relation.Schema, access.Relation.Name), privileges: access.Privileges}
+		if access.View != nil {
+			required.view = snapshot.Lookup(access.View.Schema, access.View.Name)
+		}
+		if access.Relation.IsStored && (required.view == nil || required.view.Owner != catalog.AdministratorID) && !slices.Contains(requirements, required) {
+			requirements = append(requirements, required)
 		}
 	}
 	for _, lock := range planned.ListLocks() {
-		requirements = append(requirements, requirement{snapshot.Lookup(lock.Table.Name), privilege.Update})
+		requirements = append(requirements, requirement{relation: snapshot.LookupTable(lock.Table), privileges: privilege.Update})
 	}
 	return requirements
 }
@@ -88,27 +94,50 @@ func (x *execution) requirePrivileges(requirements ...requirement) error {
 // hasPrivileges also needs SELECT in the statement's own catalog, if that is not the current one.
 // Otherwise a new grant would expose the rows, columns and view definitions removed before it.
 func (x *execution) hasPrivileges(required requirement) bool {
-	if !x.privileges.Get(required.relation.ID).Contains(required.privileges) && !x.hasPrivilegesOnDropped(required) {
-		return false
-	}
-	if x.privileges.IsSuperuser || x.snapshot == x.privileges.Snapshot || !required.privileges.Contains(privilege.Select) {
+	if x.privileges.IsSuperuser {
 		return true
 	}
-	return x.snapshot.ResolvePrivileges(x.session.roleID).Get(required.relation.ID).Contains(privilege.Select)
+	roleID, current := x.session.roleID, x.privileges
+	if required.view != nil {
+		roleID = required.view.Owner
+		current = current.Snapshot.ResolvePrivileges(roleID)
+	}
+	switch id := required.relation.ID; {
+	case x.isUncommitted(required.relation):
+		return x.snapshot.ResolvePrivileges(roleID).Get(id).Contains(required.privileges)
+	case !current.Get(id).Contains(required.privileges) && !x.hasPrivilegesOnDropped(current, required):
+		return false
+	default:
+		return current.IsSuperuser || x.snapshot == current.Snapshot || !required.privileges.Contains(privilege.Select) ||
+			x.snapshot.ResolvePrivileges(roleID).Get(id).Contains(privilege.Select)
+	}
+}
+
+// isUncommitted reports whether the transaction has created relation, so that the current catalog lacks it.
+func (x *execution) isUncommitted(relation *catalog.Relation) bool {
+	return x.snapshot.HasUncommittedChanges() && x.snapshot.WithoutUncommittedChanges().LookupID(relation.ID) == nil
+}
+
+// getPrivileges returns what the session's role may do with relation.
+func (x *execution) getPrivileges(relation *catalog.Relation) privilege.Set {
+	if !x.privileges.IsSuperuser && x.isUncommitted(relation) {
+		return x.snapshot.ResolvePrivileges(x.session.roleID).Get(relation.ID)
+	}
+	return x.privileges.Get(relation.ID)
 }
 
 // hasPrivilegesOnDropped lets open cursors and transactions go on using a dropped relation. It excludes
 // a read of the past that has started after the DROP.
-func (x *execution) hasPrivilegesOnDropped(required requirement) bool {
+func (x *execution) hasPrivilegesOnDropped(current *catalog.Privileges, required requirement) bool {
 	t := &x.session.transaction
-	return x.privileges.GetOnDropped(required.relation).Contains(required.privileges) &&
+	return current.GetOnDropped(required.relation).Contains(required.privileges) &&
 		(x.isFetched || !t.buffer.Transaction.IsReadOnly() || t.firstCatalog.LookupID(required.relation.ID) != nil)
 }
 
 // restrictPlan returns the variant of planned that reveals no row that a view hides from the role.
 func (x *execution) restrictPlan(planned *cachedPlan) *cachedPlan {
-	if planned.Restricted == nil || !slices.ContainsFunc(planned.Dependencies, func(dependency *planner.Relation) bool {
-		return dependency.Table != nil && !x.hasPrivileges(requirement{planned.relations[dependency.Name], privilege.Select})
+	if planned.Restricted == nil || !slices.ContainsFunc(planned.relations, func(used *catalog.Relation) bool {
+		return used.Table != nil && !x.hasPrivileges(requirement{relation: used, privileges: privilege.Select})
 	}) {
 		return planned
 	}
@@ -138,7 +167,7 @@ func (x *execution) authorizeFetch(source *execution) error {
 // requireSequencePrivilege passes with any of accepted, or with INSERT on the table that owns the sequence.
 func (x *execution) requireSequencePrivilege(sequence *catalog.Relation, accepted privilege.Set) error {
 	ownerID := sequence.Sequence.OwnerID
-	if x.privileges.Get(sequence.ID)&accepted != 0 || (ownerID != 0 && x.privileges.Get(ownerID).Contains(privilege.Insert)) {
+	if x.getPrivileges(sequence)&accepted != 0 || (ownerID != 0 && x.privileges.Get(ownerID).Contains(privilege.Insert)) {
 		return nil
 	}
 	return newPermissionError(sequence)
@@ -152,14 +181,17 @@ func (x *execution) RequireSuperuser(action string) error {
 	return sqlerror.New(sqlerror.InsufficientPrivilege, "permission denied: only a superuser can %s", action)
 }
 
-// authorizeCatalogChange reserves every change of the catalog for superusers, except the two that it lists.
+// authorizeCatalogChange reserves a change for superusers, unless it is listed here or ddl.Executor checks it.
 func (x *execution) authorizeCatalogChange(command string) error {
 	if x.privileges.IsSuperuser {
 		return nil
 	}
 	node := x.prepared.statement.Node
-	if truncate := node.GetTruncateStmt(); truncate != nil && !truncate.RestartSeqs {
+	if truncate := node.GetTruncateStmt(); truncate != nil {
 		return x.authorizeTruncate(truncate)
+	}
+	if ddl.ChecksPrivileges(node) {
+		return nil
 	}
 	if alter := node.GetAlterRoleStmt(); alter != nil {
 		role, err := ddl.LookupRole(x.snapshot, alter.Role, x.session.roleID)
@@ -173,11 +205,11 @@ func (x *execution) authorizeCatalogChange(command string) error {
 
 func (x *execution) authorizeTruncate(statement *pg.TruncateStmt) error {
 	for _, name := range statement.Relations {
-		relation, err := ddl.LookupRelation(x.snapshot, name.GetRangeVar(), "table")
+		relation, err := ddl.LookupRelation(x.snapshot, x.SearchPath(), name.GetRangeVar(), "table")
 		if err != nil {
 			return err
 		}
-		if err := x.requirePrivileges(requirement{relation, privilege.Truncate}); err != nil {
+		if err := x.requirePrivileges(requirement{relation: relation, privileges: privilege.Truncate}); err != nil {
 			return err
 		}
 	}

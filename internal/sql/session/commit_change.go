@@ -32,17 +32,22 @@ func (s *Session) commitChange(ctx context.Context) (commitTS protocol.Timestamp
 // prepareChange verifies the reads that have preceded the table locks, and builds the new indexes and constraints that cannot be built online.
 func (s *Session) prepareChange(ctx context.Context) error {
 	t, definitions := &s.transaction, s.engine.config.Catalog
-	if err := s.tableLocks.QueueBehindHolder(ctx, s.getWaitLimit()); err != nil || !s.tableLocks.IsHolder() {
+	if err := s.dropAtCommit(ctx); err != nil {
+		return err
+	}
+	if err := s.tableLocks.QueueBehindHolder(ctx, s.getWaitLimit()); err != nil {
 		return err
 	}
 	lockTS := s.tableLocks.GetLockTS()
-	if err := definitions.CheckUnchanged(ctx, t.snapshot, lockTS); err != nil {
-		return err
+	if s.tableLocks.IsHolder() {
+		if err := definitions.CheckUnchanged(ctx, t.snapshot, lockTS); err != nil {
+			return err
+		}
+		t.buffer.Transaction.IgnoresRowLocks = s.tableLocks.HasLockedTables()
+		if err := s.tableLocks.CheckEarlyReads(ctx, t.snapshot, t.tableReads, t.writtenTables); err != nil {
+			return err
+		}
 	}
-	if err := s.tableLocks.CheckEarlyReads(ctx, t.snapshot, t.tableReads, t.writtenTables); err != nil {
-		return err
-	}
-	t.buffer.Transaction.IgnoresRowLocks = true
 	editor := definitions.NewEditor(ctx, t.buffer.Transaction, t.snapshot)
 	err := t.countRewrites(editor)
 	if err == nil && len(ddl.ListPending(t.snapshot)) > 0 && (len(t.writtenTables) > 0 || !ddl.CanBuildOnline(t.snapshot)) {

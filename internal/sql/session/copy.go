@@ -153,11 +153,11 @@ func (x *execution) newCopyLoader(node *pg.CopyStmt) (*copyLoader, error) {
 	if err := x.acquireSnapshot(); err != nil {
 		return nil, err
 	}
-	relation, err := ddl.LookupRelation(x.snapshot, node.Relation, "table")
+	relation, err := ddl.LookupRelation(x.snapshot, x.SearchPath(), node.Relation, "table")
 	if err != nil {
 		return nil, err
 	}
-	if err := x.requirePrivileges(requirement{relation, privilege.Insert}); err != nil {
+	if err := x.requirePrivileges(requirement{relation: relation, privileges: privilege.Insert}); err != nil {
 		return nil, err
 	}
 	if isOutdated, err := x.admitStatement([]*catalog.Relation{relation}, []keys.TableID{relation.ID}, x.session.getWaitLimit()); err != nil {
@@ -170,7 +170,7 @@ func (x *execution) newCopyLoader(node *pg.CopyStmt) (*copyLoader, error) {
 	}
 	x.session.transaction.recordRewrite(relation, nil)
 	table := relation.Table
-	names := x.session.engine.newNameResolver(x.ctx, x.snapshot)
+	names := x.session.engine.newStoredResolver(x.ctx, x.snapshot)
 	checks, err := planner.BindChecks(names, table)
 	if err != nil {
 		return nil, err

@@ -35,7 +35,7 @@ func (r *statementReader) newCursorLocks(offsetRows [][]types.Datum) (*cursorLoc
 	transaction := r.session.transaction.buffer.Transaction
 	locks := &cursorLocks{planned: r.planned, transaction: transaction, view: r.rows, lockTS: transaction.GetLockTS()}
 	for _, lock := range r.planned.Locks {
-		table := r.snapshot.Lookup(lock.Table.Name)
+		table := r.snapshot.LookupTable(lock.Table)
 		locks.tables = append(locks.tables, table)
 		for _, row := range offsetRows {
 			key := encodeLockedKey(table, lock, row)

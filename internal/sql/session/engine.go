@@ -46,6 +46,9 @@ type Engine struct {
 	// parserPermits bounds the large texts that are being parsed, on the goroutines of parsers.
 	parserPermits syncutil.Semaphore
 	parsers       sync.WaitGroup
+	// temporarySchemas has the names that open sessions have claimed. hasAbandonedSchema follows the removal of one.
+	temporarySchemas   sync.Map
+	hasAbandonedSchema syncutil.Signal
 	// implicitCommit records the commits that follow the last statement of their transaction.
 	implicitCommit *activity.Statement
 
@@ -64,14 +67,15 @@ func NewEngine(config Config) *Engine {
 		Name: "tessel_sql_clock_offset_seconds", Help: "How far the database's clock, which now() reads, is ahead of this gateway's wall clock.",
 	}, func() float64 { return time.Until(config.Meta.ConvertLocalTime(time.Now())).Seconds() })
 	return &Engine{
-		config:         config,
-		statements:     statementCache{generationBytes: min(config.Memory.GetLimit()/cacheGenerationsPerPool, maxCacheGenerationBytes)},
-		preparedMemory: admission.MemoryAccount{Pool: config.Memory},
-		cursorMemory:   admission.MemoryAccount{Pool: config.Memory},
-		parserPermits:  syncutil.NewSemaphore(exec.GetMaxWorkerCount()),
-		implicitCommit: activity.NewStatement("COMMIT"),
-		registry:       system.NewRegistry(),
-		defaults:       settings.NewDefaults(config.QueryMemoryLimit),
+		config:             config,
+		statements:         statementCache{generationBytes: min(config.Memory.GetLimit()/cacheGenerationsPerPool, maxCacheGenerationBytes)},
+		preparedMemory:     admission.MemoryAccount{Pool: config.Memory},
+		cursorMemory:       admission.MemoryAccount{Pool: config.Memory},
+		parserPermits:      syncutil.NewSemaphore(exec.GetMaxWorkerCount()),
+		hasAbandonedSchema: syncutil.NewSignal(),
+		implicitCommit:     activity.NewStatement("COMMIT"),
+		registry:           system.NewRegistry(),
+		defaults:           settings.NewDefaults(config.QueryMemoryLimit),
 
 		sessionCount: factory.NewGauge(prometheus.GaugeOpts{Name: "tessel_sql_sessions", Help: "Open SQL sessions."}),
 		rerunCount: factory.NewCounter(prometheus.CounterOpts{

@@ -80,7 +80,7 @@ func (x *execution) lockPointFirst(planned *planner.Statement) (isLocked bool, e
 	if len(planned.Locks) != 1 || planned.Locks[0].Key == nil || planned.Locks[0].IsShared || x.pinned != nil || buffer.IsRepeatableRead {
 		return false, nil
 	}
-	key, err := dml.EvaluateKey(x.snapshot.Lookup(planned.Locks[0].Table.Name), planned.Locks[0].Key, &x.environment)
+	key, err := dml.EvaluateKey(x.snapshot.LookupTable(planned.Locks[0].Table), planned.Locks[0].Key, &x.environment)
 	if key == nil {
 		return false, err
 	}
@@ -204,7 +204,7 @@ func getLockMode(lock planner.Lock) protocol.RowLockMode {
 func (r *statementReader) lockChunk(candidates [][]types.Datum) ([][]lockedRow, error) {
 	buffer, lockedRows := &r.session.transaction.buffer, make([][]lockedRow, len(candidates))
 	for lockIndex, lock := range r.planned.Locks {
-		table := r.snapshot.Lookup(lock.Table.Name)
+		table := r.snapshot.LookupTable(lock.Table)
 		var rowKeys []keys.Key
 		var indexes []int
 		for i, candidate := range candidates {

@@ -24,14 +24,17 @@ func (x *execution) runVacuum(node *pg.VacuumStmt) (CommandTag, error) {
 	if err := x.acquireSnapshot(); err != nil {
 		return tag, err
 	}
-	if err := x.RequireSuperuser("run " + tag.Command); err != nil {
+	if err := x.RequireSuperuser("run " + tag.Command + " on all tables"); err != nil && len(node.Rels) == 0 {
 		return tag, err
 	}
 	var relations []*catalog.Relation
 	for _, target := range node.Rels {
-		relation, err := ddl.LookupRelation(x.snapshot, target.GetVacuumRelation().Relation, "table")
+		relation, err := ddl.LookupRelation(x.snapshot, x.SearchPath(), target.GetVacuumRelation().Relation, "table")
 		if err != nil {
 			return tag, err
+		}
+		if !x.privileges.HasRole(relation.Owner) {
+			return tag, ddl.NewOwnerError(relation)
 		}
 		relations = append(relations, relation)
 	}
@@ -39,7 +42,7 @@ func (x *execution) runVacuum(node *pg.VacuumStmt) (CommandTag, error) {
 		relations = x.snapshot.ListRelations()
 	}
 	for _, relation := range relations {
-		if relation.Table == nil || x.snapshot.IsNewTable(relation) {
+		if relation.Table == nil || !x.SearchPath().CanSee(relation.Schema) || x.snapshot.IsNewTable(relation) {
 			continue
 		}
 		if err := x.Cluster().Catalog.Analyze(x.ctx, relation.Table); err != nil {

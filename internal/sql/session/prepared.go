@@ -134,7 +134,7 @@ func (s *Session) describe(ctx context.Context, prepared *Prepared) (err error) 
 		if err != nil {
 			return err
 		}
-		planned, err := s.engine.getPlan(ctx, statement, snapshot)
+		planned, err := s.engine.getPlan(ctx, statement, snapshot, s.getSearchPath(s.settings))
 		if err != nil {
 			return err
 		}
@@ -180,7 +180,7 @@ func (s *Session) getCatalogForPrepare(ctx context.Context) (_ *catalog.Snapshot
 
 // getPreparedPlan returns the plan of prepared in snapshot, which may have changed since it was described.
 func (s *Session) getPreparedPlan(ctx context.Context, prepared *Prepared, snapshot *catalog.Snapshot) (*cachedPlan, error) {
-	planned, err := s.engine.getPlan(ctx, prepared.statement, snapshot)
+	planned, err := s.engine.getPlan(ctx, prepared.statement, snapshot, s.getSearchPath(s.settings))
 	if err != nil || planned == prepared.checkedPlan.Value() {
 		return planned, err
 	}
@@ -193,7 +193,7 @@ func (s *Session) getPreparedPlan(ctx context.Context, prepared *Prepared, snaps
 	if !slices.Equal(planned.ParameterTypes, prepared.ParameterTypes) {
 		// The client keeps sending the types that were inferred at first.
 		prepared.statement = newStatement(prepared.statement.Statement, prepared.ParameterTypes)
-		if planned, err = s.engine.getPlan(ctx, prepared.statement, snapshot); err != nil {
+		if planned, err = s.engine.getPlan(ctx, prepared.statement, snapshot, s.getSearchPath(s.settings)); err != nil {
 			return nil, err
 		}
 	}
@@ -302,7 +302,7 @@ func (x *execution) runExecute(node *pg.ExecuteStmt) (_ CommandTag, err error) {
 func (s *Session) bindArguments(ctx context.Context, nodes []*pg.Node, targetTypes, declaredTypes []types.Type) (
 	arguments []*expr.Expr, parameterTypes []types.Type, err error,
 ) {
-	names := s.engine.newNameResolver(ctx, &catalog.Snapshot{})
+	names := s.engine.newStoredResolver(ctx, &catalog.Snapshot{})
 	arguments, parameterTypes = make([]*expr.Expr, len(nodes)), declaredTypes
 	for i, node := range nodes {
 		if arguments[i], parameterTypes, err = planner.BindScalar(names, node, targetTypes[i], parameterTypes); err != nil {

@@ -78,7 +78,7 @@ func (x *execution) runPlan(planned *cachedPlan, statistics *exec.Statistics) (t
 		}
 	}
 	for _, lock := range planned.ListLocks() {
-		if err := x.beginWrite(lockCommand, x.snapshot.Lookup(lock.Table.Name)); err != nil {
+		if err := x.beginWrite(lockCommand, x.snapshot.LookupTable(lock.Table)); err != nil {
 			return tag, err
 		}
 	}
@@ -159,7 +159,7 @@ func (x *execution) newWriter(write *planner.Write, table *catalog.Relation) dml
 	t := &x.session.transaction
 	return dml.Writer{
 		Buffer: &t.buffer, Write: write, Table: table, Environment: &x.environment, IsNewTable: t.snapshot.IsNewTable(table),
-		CanRead: func() bool { return x.hasPrivileges(requirement{table, privilege.Select}) },
+		CanRead: func() bool { return x.hasPrivileges(requirement{relation: table, privileges: privilege.Select}) },
 	}
 }
 

@@ -47,13 +47,16 @@ func (x *execution) editCatalogUnchecked(command string, edit func(*catalog.Edit
 
 func (x *execution) newDDLExecutor(ctx context.Context, editor *catalog.Editor) *ddl.Executor {
 	return &ddl.Executor{
-		Editor:         editor,
-		RoleID:         x.session.roleID,
-		Catalog:        &nameResolver{ctx: ctx, engine: x.session.engine, getSnapshot: editor.Snapshot},
-		InitialCatalog: x.session.engine.newNameResolver(ctx, editor.Snapshot()),
-		Environment:    &x.environment,
-		FinishBuild:    func(ctx context.Context, pending ddl.Pending) error { return x.newBuilder().FinishBuild(ctx, pending) },
-		SendNotice:     func(notice *sqlerror.Error) { x.sendNotice(Notice, notice) },
+		Editor:               editor,
+		RoleID:               x.session.roleID,
+		Path:                 x.SearchPath(),
+		ClaimTemporarySchema: x.session.claimTemporarySchema,
+		Catalog:              &nameResolver{ctx: ctx, engine: x.session.engine, getSnapshot: editor.Snapshot, path: x.SearchPath()},
+		StoredCatalog:        &nameResolver{ctx: ctx, engine: x.session.engine, getSnapshot: editor.Snapshot, path: storedPath},
+		InitialCatalog:       x.session.engine.newStoredResolver(ctx, editor.Snapshot()),
+		Environment:          &x.environment,
+		FinishBuild:          func(ctx context.Context, pending ddl.Pending) error { return x.newBuilder().FinishBuild(ctx, pending) },
+		SendNotice:           func(notice *sqlerror.Error) { x.sendNotice(Notice, notice) },
 	}
 }
 
@@ -130,7 +133,7 @@ func (x *execution) newBuilder() *ddl.Builder {
 	engine := x.session.engine
 	return &ddl.Builder{
 		Meta: engine.config.Meta, Router: engine.config.Router, Transactions: engine.config.Transactions, Catalog: engine.config.Catalog,
-		TableLocks: engine.config.TableLocks, NewNames: engine.newNameResolver, Memory: engine.config.Memory, Environment: &x.environment,
+		TableLocks: engine.config.TableLocks, NewNames: engine.newStoredResolver, Memory: engine.config.Memory, Environment: &x.environment,
 		QueryMemoryLimit: engine.config.QueryMemoryLimit, SpillDirectory: engine.config.SpillDirectory,
 	}
 }
@@ -154,19 +157,22 @@ func (x *execution) runCreateTableAs(node *pg.CreateTableAsStmt) (CommandTag, er
 	if err != nil {
 		return tag, err
 	}
-	var isCreated bool
+	var created *catalog.Relation
 	err = x.editCatalog(tag.Command, func(editor *catalog.Editor) (err error) {
-		isCreated, err = x.newDDLExecutor(x.ctx, editor).CreateTableAs(x.ctx, node, query.Columns)
+		created, err = x.newDDLExecutor(x.ctx, editor).CreateTableAs(x.ctx, node, query.Columns)
 		return err
 	})
-	if err != nil || !isCreated || node.Into.SkipData {
+	if err != nil || created == nil || node.Into.SkipData {
 		return tag, err
 	}
 	insert := &pg.Node{Node: &pg.Node_InsertStmt{InsertStmt: &pg.InsertStmt{
-		Relation: node.Into.Rel, SelectStmt: node.Query, Override: pg.OverridingKind_OVERRIDING_NOT_SET,
+		Relation:   &pg.RangeVar{Schemaname: created.Schema, Relname: created.Name, Inh: true},
+		SelectStmt: node.Query, Override: pg.OverridingKind_OVERRIDING_NOT_SET,
 	}}}
 	statement := newStatement(parser.Statement{Node: insert, Source: x.prepared.statement.Source}, query.ParameterTypes)
-	planned, err := x.session.engine.getPlan(x.ctx, statement, x.snapshot)
+	path := x.SearchPath()
+	path.HiddenID = created.ID
+	planned, err := x.session.engine.getPlan(x.ctx, statement, x.snapshot, path)
 	if err != nil {
 		return tag, err
 	}

@@ -45,6 +45,8 @@ type Session struct {
 	spare *txn.Transaction
 	// tableLocks has the table locks and the used tables of the transaction, across its reruns.
 	tableLocks *tablelock.Participant
+	// temporarySchema is the name of the schema for the session's temporary relations, which need not exist.
+	temporarySchema string
 	// failedAttempt is nil unless the last transaction ended in a conflict.
 	failedAttempt    *failedAttempt
 	lastStatementEnd int64
@@ -83,7 +85,7 @@ func (e *Engine) NewSession(ctx context.Context, role *catalog.Role, clientAddre
 		return nil, err
 	}
 	s := &Session{
-		engine: e, clientAddress: clientAddress, startTime: e.readMonitoringTime(time.Now()), startupSettings: values,
+		engine: e, clientAddress: clientAddress, startTime: e.readMonitoringTime(time.Now()), startupSettings: values, temporarySchema: newTemporaryName(),
 		roleID: role.ID, privileges: &catalog.Privileges{Snapshot: &catalog.Snapshot{}, IsSuperuser: role.IsSuperuser},
 		prepared: map[string]*Prepared{}, portals: map[string]*Portal{},
 		connectionState: connectionState{settings: values, lastSequenceValues: map[keys.TableID]int64{}},
@@ -139,6 +141,7 @@ func (s *Session) Close() {
 	s.settleMemory()
 	s.memory.account.Clear()
 	s.tableLocks.Close()
+	s.releaseTemporarySchema()
 	s.engine.config.Activity.Unregister(s.key)
 	s.engine.sessionCount.Dec()
 }

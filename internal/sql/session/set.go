@@ -205,6 +205,9 @@ func formatSettingValue(node *pg.VariableSetStmt) (string, error) {
 func (x *execution) runDiscard(node *pg.DiscardStmt) (CommandTag, error) {
 	s := x.session
 	tag := CommandTag{Command: "DISCARD " + strings.TrimPrefix(node.Target.String(), "DISCARD_")}
+	if node.Target == pg.DiscardMode_DISCARD_TEMP {
+		return tag, x.discardTemporary()
+	}
 	if node.Target != pg.DiscardMode_DISCARD_ALL && node.Target != pg.DiscardMode_DISCARD_SEQUENCES {
 		return tag, nil
 	}
@@ -217,6 +220,9 @@ func (x *execution) runDiscard(node *pg.DiscardStmt) (CommandTag, error) {
 			x.closeNamedStatements()
 		}
 		if err := x.resetSettings(); err != nil {
+			return tag, err
+		}
+		if err := x.discardTemporary(); err != nil {
 			return tag, err
 		}
 	}

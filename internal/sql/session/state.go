@@ -167,7 +167,7 @@ func (x *execution) SetValue(sequence *catalog.Relation, value int64, isCalled b
 	if x.isSuspendable {
 		return sqlerror.Unsupported("setval() in a cursor")
 	}
-	if err := x.requirePrivileges(requirement{sequence, privilege.Update}); err != nil {
+	if err := x.requirePrivileges(requirement{relation: sequence, privileges: privilege.Update}); err != nil {
 		return err
 	}
 	if err := x.checkWritable("setval()"); err != nil {

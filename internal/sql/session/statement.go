@@ -9,7 +9,6 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"tessel/internal/admission"
 	"tessel/internal/exec"
 	"tessel/internal/expr"
 	"tessel/internal/keys"
@@ -17,8 +16,6 @@ import (
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/parser"
 	"tessel/internal/sql/planner"
-	"tessel/internal/sql/session/system"
-	"tessel/internal/sqlerror"
 	"tessel/internal/types"
 )
 
@@ -48,8 +45,11 @@ type cachedPlan struct {
 	*planner.Statement
 	// snapshot is weak, because the plan stays cached when it is outdated.
 	snapshot weak.Pointer[catalog.Snapshot]
-	// relations holds the stored Dependencies by name.
-	relations            map[string]*catalog.Relation
+	// path has given the results of lookups.
+	path    catalog.SearchPath
+	lookups []nameLookup
+	// relations holds the stored Dependencies.
+	relations            []*catalog.Relation
 	statisticsGeneration uint64
 	// tableIDs has the relation IDs of the tables among them.
 	tableIDs []keys.TableID
@@ -113,12 +113,13 @@ func (s *statement) isAllowedAfterFailure() bool {
 }
 
 // getPlan returns the plan of statement.query in snapshot.
-func (e *Engine) getPlan(ctx context.Context, statement *statement, snapshot *catalog.Snapshot) (*cachedPlan, error) {
+func (e *Engine) getPlan(ctx context.Context, statement *statement, snapshot *catalog.Snapshot, path catalog.SearchPath) (*cachedPlan, error) {
 	generation := e.config.Catalog.GetStatisticsGeneration()
-	if cached := statement.lastPlan.Load(); cached != nil && cached.snapshot.Value() == snapshot && cached.statisticsGeneration == generation {
+	if cached := statement.lastPlan.Load(); cached != nil && cached.snapshot.Value() == snapshot && cached.statisticsGeneration == generation &&
+		cached.isValidFor(snapshot, path) {
 		return cached, nil
 	}
-	names := e.newPlanningResolver(ctx, snapshot)
+	names := e.newPlanningResolver(ctx, snapshot, path)
 	defer names.memory.Clear()
 	query := parser.Statement{Node: statement.query, Source: statement.Source}
 	planned, err := planner.Plan(names, query, statement.declaredTypes)
@@ -130,19 +131,19 @@ func (e *Engine) getPlan(ctx context.Context, statement *statement, snapshot *ca
 		return nil, err
 	}
 	cached := &cachedPlan{
-		Statement: planned, snapshot: weak.Make(snapshot), relations: map[string]*catalog.Relation{},
+		Statement: planned, snapshot: weak.Make(snapshot), path: path, lookups: names.lookups,
 		statisticsGeneration: generation, requirements: listRequirements(planned, snapshot), clockReadings: planned.Query.ListClockReadings(),
 	}
 	for _, dependency := range planned.Dependencies {
 		if dependency.IsStored {
-			cached.relations[dependency.Name] = snapshot.Lookup(dependency.Name)
+			cached.relations = append(cached.relations, snapshot.Lookup(dependency.Schema, dependency.Name))
 		}
 		if dependency.IsStored && dependency.Table != nil {
-			cached.tableIDs = append(cached.tableIDs, cached.relations[dependency.Name].ID)
+			cached.tableIDs = append(cached.tableIDs, snapshot.LookupTable(dependency.Table).ID)
 		}
 	}
 	if cached.vectorNodeCount = planned.Query.CountVectorNodes(); planned.Write != nil {
-		cached.target = snapshot.Lookup(planned.Write.Table.Name)
+		cached.target = snapshot.LookupTable(planned.Write.Table)
 	}
 	statement.lastPlan.Store(cached)
 	e.statements.dropOutdatedPlans(cached)
@@ -150,70 +151,4 @@ func (e *Engine) getPlan(ctx context.Context, statement *statement, snapshot *ca
 		e.statements.addLargePlan(statement, expansionBytes)
 	}
 	return cached, nil
-}
-
-// newPlanningResolver returns a resolver that charges the planner's memory, which the caller must clear.
-func (e *Engine) newPlanningResolver(ctx context.Context, snapshot *catalog.Snapshot) *nameResolver {
-	names := &nameResolver{ctx: ctx, engine: e, getSnapshot: func() *catalog.Snapshot { return snapshot }}
-	names.memory.Pool = e.config.Memory
-	return names
-}
-
-// nameResolver implements planner.Catalog.
-type nameResolver struct {
-	// hasVolatileSettings is set for a statement that calls set_config.
-	hasVolatileSettings bool
-
-	ctx         context.Context
-	engine      *Engine
-	getSnapshot func() *catalog.Snapshot
-	// memory has what planning takes beyond the estimate of the statement's text.
-	memory admission.MemoryAccount
-}
-
-// Report implements types.Monitor.
-func (r *nameResolver) Report(growth int64) error {
-	if err := r.memory.Add(growth); err != nil {
-		return err
-	}
-	if r.ctx.Err() != nil {
-		return context.Cause(r.ctx)
-	}
-	return nil
-}
-
-func (e *Engine) newNameResolver(ctx context.Context, snapshot *catalog.Snapshot) planner.Catalog {
-	return &nameResolver{ctx: ctx, engine: e, getSnapshot: func() *catalog.Snapshot { return snapshot }}
-}
-
-func (r *nameResolver) GetFunctions() map[string][]*expr.Function {
-	if r.hasVolatileSettings {
-		return r.engine.registry.GetFunctionsWithVolatileSettings()
-	}
-	return r.engine.registry.Functions()
-}
-
-func (r *nameResolver) LookupRelation(schemaName, name string) (*planner.Relation, error) {
-	if table := r.engine.registry.LookupTable(schemaName, name); table != nil {
-		return &table.Relation, nil
-	}
-	stored := r.getSnapshot().Lookup(name)
-	if stored == nil || (schemaName != "" && schemaName != system.UserSchema) {
-		return nil, nil
-	}
-	relation := &planner.Relation{Schema: system.UserSchema, Name: name, OID: system.GetRelationOID(stored), IsStored: true, Table: stored.Table}
-	switch {
-	case stored.Table != nil:
-		relation.NewIndexIDs = r.getSnapshot().ListNewUniqueIndexes(stored)
-		estimate := r.engine.config.Catalog.GetEstimate(r.ctx, stored.Table)
-		relation.RowCount, relation.Statistics = estimate.RowCount, estimate.Statistics
-	case stored.View != nil:
-		relation.ViewQuery = stored.View.Query
-		for _, column := range stored.View.Columns {
-			relation.Columns = append(relation.Columns, planner.Column{Name: column.Name, Type: column.Type})
-		}
-	default:
-		return nil, sqlerror.Unsupported("using the sequence %q as a table", name)
-	}
-	return relation, nil
 }

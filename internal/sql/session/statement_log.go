@@ -40,7 +40,7 @@ func (o outcome) matches(first outcome, text string, snapshot *catalog.Snapshot)
 	if !slices.Equal(o.texts, first.texts) || o.digest != first.digest || (o.plan == nil) != (first.plan == nil) {
 		return false
 	}
-	return o.plan == first.plan || slices.EqualFunc(o.plan.listRelations(), first.plan.listRelations(), func(current, previous *catalog.Relation) bool {
+	return o.plan == first.plan || slices.EqualFunc(o.plan.relations, first.plan.relations, func(current, previous *catalog.Relation) bool {
 		// A relation that the transaction creates has another ID in each run.
 		if current.ID != previous.ID && snapshot.WithoutUncommittedChanges().LookupID(current.ID) != nil {
 			return false
@@ -59,16 +59,6 @@ func mayNameAddedColumn(text string, table *schema.Table, previousCount int) boo
 	return slices.ContainsFunc(table.Columns[min(previousCount, len(table.Columns)):], func(column schema.Column) bool {
 		return strings.Contains(text, strings.ToLower(column.Name)) || strings.Contains(text, `u&"`)
 	})
-}
-
-// listRelations returns the stored relations that the plan uses.
-func (p *cachedPlan) listRelations() (relations []*catalog.Relation) {
-	for _, dependency := range p.Dependencies {
-		if dependency.IsStored {
-			relations = append(relations, p.relations[dependency.Name])
-		}
-	}
-	return relations
 }
 
 // isLogged is false for the statements that end the log, and for those whose effects are outside of the transaction.

@@ -66,7 +66,7 @@ func (r *statementReader) runQuery(planned *planner.Statement, candidateCount ty
 
 // runRecheck emits what the statement yields if its locked tables have only newestRows.
 func (r *statementReader) runRecheck(newestRows [][][]types.Datum, emit func(*vector.Batch) error) error {
-	names := r.session.engine.newPlanningResolver(r.ctx, r.snapshot)
+	names := r.session.engine.newPlanningResolver(r.ctx, r.snapshot, r.plan.path)
 	defer names.memory.Clear()
 	names.hasVolatileSettings = r.planned.ChangesSettings
 	recheck, err := r.planned.PlanRecheck(names)

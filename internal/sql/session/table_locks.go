@@ -30,7 +30,7 @@ func (x *execution) admitPlan(planned *cachedPlan) (isOutdated bool, err error) 
 		targets = append(targets, planned.target)
 	}
 	for _, lock := range planned.ListLocks() {
-		targets = append(targets, planned.relations[lock.Table.Name])
+		targets = append(targets, x.snapshot.LookupTable(lock.Table))
 	}
 	return x.admitStatement(targets, planned.tableIDs, x.session.getWaitLimit())
 }
@@ -173,11 +173,11 @@ func (x *execution) listLockTargets(node *pg.LockStmt) (tables []*catalog.Relati
 		accepted |= privilege.Select
 	}
 	for _, name := range node.Relations {
-		table, err := ddl.LookupRelation(x.snapshot, name.GetRangeVar(), "table")
+		table, err := ddl.LookupRelation(x.snapshot, x.SearchPath(), name.GetRangeVar(), "table")
 		if err != nil {
 			return nil, nil, err
 		}
-		if x.privileges.Get(table.ID)&accepted == 0 {
+		if x.getPrivileges(table)&accepted == 0 {
 			return nil, nil, newPermissionError(table)
 		}
 		tables, tableIDs = append(tables, table), append(tableIDs, table.ID)

@@ -26,7 +26,7 @@ type TableRead struct {
 // now has the name, the new rows may derive from any of reads, so the same holds for all of them.
 func (p *Participant) CheckEarlyReads(ctx context.Context, snapshot *catalog.Snapshot, reads []TableRead, written []*catalog.Relation) error {
 	for _, previous := range snapshot.ListChangedTables() {
-		next := snapshot.Lookup(previous.Name)
+		next := snapshot.Lookup(previous.Schema, previous.Name)
 		if next.KeepsColumnsOf(previous) {
 			continue
 		}

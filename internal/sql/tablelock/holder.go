@@ -73,11 +73,11 @@ func (p *Participant) ReleaseLocks(mark int) {
 	}
 }
 
-// LockTables locks those of tables that p does not hold yet, and reports whether there were any.
+// LockTables locks those of tables that p does not hold yet, and reports whether there were any. A temporary table has no other writer.
 func (p *Participant) LockTables(ctx context.Context, tables []*catalog.Relation, limit WaitLimit) (isNew bool, err error) {
 	var tableIDs []keys.TableID
 	for _, table := range tables {
-		if p.getDrainedTS(table.ID) == 0 {
+		if p.getDrainedTS(table.ID) == 0 && !table.IsTemporary() {
 			tableIDs = append(tableIDs, table.ID)
 		}
 	}
@@ -188,12 +188,15 @@ func (p *Participant) checkLocksHeld(ctx context.Context) error {
 	return errLockExpired
 }
 
-// RunChange is Catalog.RunChange with a lock on table, so that the open writers of that table commit first.
-func (m *Manager) RunChange(ctx context.Context, table *catalog.Relation, edit func(context.Context, *catalog.Editor) error) error {
+// RunChange is Catalog.RunChange after the present holder. It locks tables, so that their open writers commit first.
+func (m *Manager) RunChange(ctx context.Context, edit func(context.Context, *catalog.Editor) error, tables ...*catalog.Relation) error {
 	holder := m.NewParticipant()
 	defer holder.Close()
 	defer holder.EndTransaction()
-	if _, err := holder.LockTables(ctx, []*catalog.Relation{table}, WaitLimit{}); err != nil {
+	if _, err := holder.LockTables(ctx, tables, WaitLimit{}); err != nil {
+		return err
+	}
+	if err := holder.QueueBehindHolder(ctx, WaitLimit{}); err != nil {
 		return err
 	}
 	return m.catalog.RunChange(ctx, edit)

@@ -8,6 +8,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tessel/internal/schema"
+	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/parser"
 	"tessel/internal/sql/planner"
 	"tessel/internal/sqlerror"
@@ -15,10 +16,15 @@ import (
 
 // changeTable stores the table that change builds from the named one, if that exists.
 func (e *Executor) changeTable(ctx context.Context, name *pg.RangeVar, isOptional, cascade bool, change func(*tableBuilder) error) error {
-	relation, err := e.lookupOptional(name, "table", isOptional)
+	relation, err := e.lookupOwned(name, "table", isOptional)
 	if relation == nil {
 		return err
 	}
+	return e.editTable(ctx, relation, cascade, change)
+}
+
+// editTable stores the table that change builds from relation.
+func (e *Executor) editTable(ctx context.Context, relation *catalog.Relation, cascade bool, change func(*tableBuilder) error) error {
 	builder, err := e.beginChange(ctx, relation)
 	if err != nil {
 		return err
@@ -30,19 +36,22 @@ func (e *Executor) changeTable(ctx context.Context, name *pg.RangeVar, isOptiona
 	if err := builder.finish(); err != nil {
 		return err
 	}
-	if err := e.checkDependentViews(relation.Name, cascade); err != nil {
+	if err := e.checkDependentViews(relation, cascade); err != nil {
 		return err
 	}
 	return e.checkSequenceDependents(ctx, ownedSequences, cascade)
 }
 
 func (e *Executor) alterTable(ctx context.Context, statement *pg.AlterTableStmt) error {
+	if first := statement.Cmds[0].GetAlterTableCmd(); len(statement.Cmds) == 1 && first.Subtype == pg.AlterTableType_AT_ChangeOwner {
+		return e.changeRelationOwner(statement, first.Newowner)
+	}
 	if statement.Objtype != pg.ObjectType_OBJECT_TABLE {
 		return sqlerror.Unsupported("ALTER %s", formatEnum(statement.Objtype.String(), "OBJECT_"))
 	}
 	earlier := e.Editor.Snapshot()
 	commands := slices.Clone(statement.Cmds)
-	if relation := earlier.Lookup(statement.Relation.Relname); relation != nil && relation.Table != nil && !dropsMissingObject(relation.Table, commands) {
+	if relation := e.Path.Lookup(earlier, statement.Relation.Schemaname, statement.Relation.Relname); relation != nil && relation.Table != nil && !dropsMissingObject(relation.Table, commands) {
 		slices.SortStableFunc(commands, func(a, b *pg.Node) int {
 			return getPass(a.GetAlterTableCmd()) - getPass(b.GetAlterTableCmd())
 		})
@@ -158,6 +167,12 @@ func (b *tableBuilder) addColumnToRows(ctx context.Context, definition *pg.Colum
 	}
 	ordinal := len(b.table.Columns) - 1
 	column := &b.table.Columns[ordinal]
+	// The names in the default are those of this session. A check may refer to a column that is added later.
+	withoutChecks := *b.table
+	withoutChecks.Checks = nil
+	if err := planner.NormalizeTable(b.Catalog, b.Environment, &withoutChecks, b.previous); err != nil {
+		return err
+	}
 	defaultValue, err := planner.BindDefault(b.Catalog, b.table, ordinal)
 	if err != nil {
 		return err
@@ -235,7 +250,7 @@ func (e *Executor) rename(ctx context.Context, statement *pg.RenameStmt) error {
 	case pg.ObjectType_OBJECT_TABLE:
 		return e.changeTable(ctx, statement.Relation, statement.MissingOk, false, func(builder *tableBuilder) error {
 			builder.relation.Name, builder.table.Name = statement.Newname, statement.Newname
-			_, err := e.checkNewName(&pg.RangeVar{Relname: statement.Newname}, false)
+			_, err := e.checkNewName(builder.relation.Schema, statement.Newname, false)
 			for i := 0; err == nil && i < len(builder.table.Checks); i++ {
 				check := &builder.table.Checks[i]
 				check.Expression, err = parser.RemoveQualifiers(check.Expression)

@@ -108,7 +108,7 @@ func (b *Builder) buildCommitted(ctx context.Context, pending Pending, isNew boo
 		}
 	}
 	if isNew {
-		return b.TableLocks.RunChange(ctx, pending.Relation, pending.publish)
+		return b.TableLocks.RunChange(ctx, pending.publish, pending.Relation)
 	}
 	return b.Catalog.RunChange(ctx, pending.publish)
 }

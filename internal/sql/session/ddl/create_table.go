@@ -32,16 +32,31 @@ type tableBuilder struct {
 	// relation.Table is table.
 	relation catalog.Relation
 	table    *schema.Table
+	// previous is the definition before the change, and has no columns in CREATE TABLE.
+	previous *schema.Table
 	// mayHaveRows is false in CREATE TABLE.
 	mayHaveRows bool
 	// declaredKeys holds the key constraints of a CREATE TABLE until it has all its columns.
 	declaredKeys []keyConstraint
 }
 
-func (e *Executor) beginTable(ctx context.Context, name string) (*tableBuilder, error) {
-	id, err := e.Editor.AllocateID(ctx)
-	table := &schema.Table{ID: id, Name: name, Version: schema.Version(id)}
-	return &tableBuilder{Executor: e, relation: catalog.Relation{ID: id, Name: name, Table: table}, table: table}, err
+// beginTable returns nil if the table is not to be created.
+func (e *Executor) beginTable(ctx context.Context, name *pg.RangeVar, ifNotExists bool, onCommit pg.OnCommitAction) (*tableBuilder, error) {
+	relation, err := e.beginRelation(ctx, name, ifNotExists)
+	switch {
+	case relation == nil:
+		return nil, err
+	case onCommit != pg.OnCommitAction_ONCOMMIT_NOOP && !relation.IsTemporary():
+		return nil, sqlerror.New(sqlerror.InvalidTableDefinition, "ON COMMIT can only be used on temporary tables")
+	case onCommit == pg.OnCommitAction_ONCOMMIT_DELETE_ROWS:
+		return nil, sqlerror.Unsupported("ON COMMIT DELETE ROWS")
+	}
+	if relation.ID, err = e.Editor.AllocateID(ctx); err != nil {
+		return nil, err
+	}
+	relation.Table = &schema.Table{ID: relation.ID, Schema: relation.Schema, Name: relation.Name, Version: schema.Version(relation.ID)}
+	relation.IsDroppedAtCommit = onCommit == pg.OnCommitAction_ONCOMMIT_DROP
+	return &tableBuilder{Executor: e, relation: *relation, table: relation.Table, previous: &schema.Table{}}, nil
 }
 
 // beginChange starts the next version of a table. Versions come from the ID counter, because
@@ -50,7 +65,9 @@ func (e *Executor) beginChange(ctx context.Context, relation *catalog.Relation) 
 	id, err := e.Editor.AllocateID(ctx)
 	table := relation.Table.Clone()
 	table.Version = schema.Version(id)
-	return &tableBuilder{Executor: e, relation: catalog.Relation{ID: relation.ID, Name: relation.Name, Table: table}, table: table, mayHaveRows: true}, err
+	builder := &tableBuilder{Executor: e, relation: *relation, table: table, previous: relation.Table, mayHaveRows: true}
+	builder.relation.Table = table
+	return builder, err
 }
 
 // finish validates the table and stores it.
@@ -67,9 +84,10 @@ func (b *tableBuilder) finish() error {
 	if err := b.checkLimits(); err != nil {
 		return err
 	}
-	if err := planner.NormalizeTableLiterals(b.Catalog, b.Environment, b.table); err != nil {
+	if err := planner.NormalizeTable(b.Catalog, b.Environment, b.table, b.previous); err != nil {
 		return err
 	}
+	b.removeOrphanedComments()
 	return b.Editor.Put(b.relation)
 }
 
@@ -118,17 +136,12 @@ func (e *Executor) createTable(ctx context.Context, statement *pg.CreateStmt) er
 		return sqlerror.Unsupported("INHERITS")
 	case statement.OfTypename != nil:
 		return sqlerror.Unsupported("CREATE TABLE OF")
-	case statement.Oncommit != pg.OnCommitAction_ONCOMMIT_NOOP:
-		return sqlerror.Unsupported("ON COMMIT")
 	}
 	if err := checkStorageOptions(statement.Options, statement.Tablespacename, statement.AccessMethod); err != nil {
 		return err
 	}
-	if isFree, err := e.checkNewName(statement.Relation, statement.IfNotExists); !isFree {
-		return err
-	}
-	builder, err := e.beginTable(ctx, statement.Relation.Relname)
-	if err != nil {
+	builder, err := e.beginTable(ctx, statement.Relation, statement.IfNotExists, statement.Oncommit)
+	if builder == nil {
 		return err
 	}
 	for _, element := range statement.TableElts {
@@ -150,30 +163,27 @@ func (e *Executor) createTable(ctx context.Context, statement *pg.CreateStmt) er
 	return builder.finish()
 }
 
-// CreateTableAs creates the empty table of a CREATE TABLE AS, and reports whether it did.
-func (e *Executor) CreateTableAs(ctx context.Context, statement *pg.CreateTableAsStmt, columns []planner.Column) (bool, error) {
+// CreateTableAs creates the empty table of a CREATE TABLE AS, and returns it. It returns nil if IF NOT EXISTS applies.
+func (e *Executor) CreateTableAs(ctx context.Context, statement *pg.CreateTableAsStmt, columns []planner.Column) (*catalog.Relation, error) {
 	into := statement.Into
 	if statement.Objtype != pg.ObjectType_OBJECT_TABLE {
-		return false, sqlerror.Unsupported("CREATE MATERIALIZED VIEW")
+		return nil, sqlerror.Unsupported("CREATE MATERIALIZED VIEW")
 	}
 	if err := checkStorageOptions(into.Options, into.TableSpaceName, into.AccessMethod); err != nil {
-		return false, err
+		return nil, err
 	}
-	if isFree, err := e.checkNewName(into.Rel, statement.IfNotExists); !isFree {
-		return false, err
+	builder, err := e.beginTable(ctx, into.Rel, statement.IfNotExists, into.OnCommit)
+	if builder == nil {
+		return nil, err
 	}
 	names, err := nameColumns(columns, into.ColNames)
 	if err != nil {
-		return false, err
-	}
-	builder, err := e.beginTable(ctx, into.Rel.Relname)
-	if err != nil {
-		return false, err
+		return nil, err
 	}
 	for i, column := range columns {
 		builder.table.AddColumn(schema.Column{Name: names[i], Type: column.SourceType})
 	}
-	return true, builder.finish()
+	return &builder.relation, builder.finish()
 }
 
 // nameColumns returns the names of a query's columns, of which aliases overrides the first.

@@ -9,49 +9,50 @@ import (
 
 	"tessel/internal/keys"
 	"tessel/internal/sql/catalog"
-	"tessel/internal/sql/parser"
 	"tessel/internal/sqlerror"
 )
 
-func (e *Executor) dropRelations(ctx context.Context, statement *pg.DropStmt) error {
+func (e *Executor) dropObjects(ctx context.Context, statement *pg.DropStmt) error {
 	kindName := strings.ToLower(formatEnum(statement.RemoveType.String(), "OBJECT_"))
+	if kindName == "schema" {
+		return e.dropSchemas(ctx, statement)
+	}
 	if !slices.Contains([]string{"table", "view", "sequence", "index"}, kindName) {
 		return sqlerror.Unsupported("DROP %s", strings.ToUpper(kindName))
 	}
 	var dropped []*catalog.Relation
 	for _, object := range statement.Objects {
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-		names := append([]string{"", ""}, parser.ListNames(object.GetList().GetItems())...)
-		names = names[len(names)-3:]
-		name := &pg.RangeVar{Catalogname: names[0], Schemaname: names[1], Relname: names[2]}
+		name := convertNames(object.GetList().GetItems())
 		if kindName == "index" {
 			if err := e.dropIndex(ctx, name, statement.MissingOk); err != nil {
 				return err
 			}
 			continue
 		}
-		relation, err := e.lookupOptional(name, kindName, statement.MissingOk)
+		relation, err := e.lookupOwned(name, kindName, statement.MissingOk)
 		if err != nil {
 			return err
 		}
-		if relation == nil {
-			continue
+		if relation != nil {
+			dropped = append(dropped, relation)
 		}
-		dropped = append(append(dropped, relation), e.listOwnedSequences(relation.ID)...)
+	}
+	return e.DropRelations(ctx, dropped, statement.Behavior == pg.DropBehavior_DROP_CASCADE)
+}
+
+// DropRelations drops relations with their sequences. It fails if anything else depends on them, or with cascade drops that.
+func (e *Executor) DropRelations(ctx context.Context, relations []*catalog.Relation, cascade bool) error {
+	dropped := slices.Clone(relations)
+	for _, relation := range relations {
+		dropped = append(dropped, e.listOwnedSequences(relation.ID)...)
 	}
 	for _, relation := range dropped {
 		if err := e.Editor.Drop(relation); err != nil {
 			return err
 		}
 	}
-	cascade := statement.Behavior == pg.DropBehavior_DROP_CASCADE
 	for _, relation := range dropped {
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-		if err := e.checkDependentViews(relation.Name, cascade); err != nil {
+		if err := e.checkDependentViews(relation, cascade); err != nil {
 			return err
 		}
 	}
@@ -61,7 +62,10 @@ func (e *Executor) dropRelations(ctx context.Context, statement *pg.DropStmt) er
 // truncateTables moves each table to a new key prefix. Older snapshots keep reading the old one.
 func (e *Executor) truncateTables(ctx context.Context, statement *pg.TruncateStmt) error {
 	for _, node := range statement.Relations {
-		relation, err := LookupRelation(e.Editor.Snapshot(), node.GetRangeVar(), "table")
+		relation, err := LookupRelation(e.Editor.Snapshot(), e.Path, node.GetRangeVar(), "table")
+		if err == nil && statement.RestartSeqs {
+			err = e.requireOwner(relation)
+		}
 		if err != nil {
 			return err
 		}

@@ -7,7 +7,6 @@ package ddl
 
 import (
 	"context"
-	"slices"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -22,12 +21,17 @@ import (
 // Executor runs one statement.
 type Executor struct {
 	Editor *catalog.Editor
-	// RoleID is the role of the session, which the caller has authorized.
+	// RoleID is the role of the session. The caller has authorized the statement, unless ChecksPrivileges.
 	RoleID catalog.RoleID
-	// Catalog resolves names in the current snapshot of Editor, and InitialCatalog in the one before the statement.
-	Catalog, InitialCatalog planner.Catalog
-	Environment             *expr.Environment
-	SendNotice              func(*sqlerror.Error)
+	Path   catalog.SearchPath
+	// ClaimTemporarySchema is called before Path.TemporarySchema is created, and returns its definition.
+	ClaimTemporarySchema func() catalog.Namespace
+	// Catalog resolves names by Path in the current snapshot of Editor.
+	Catalog planner.Catalog
+	// StoredCatalog is for stored SQL, which may be that of another session's temporary view. InitialCatalog is the same before the statement.
+	StoredCatalog, InitialCatalog planner.Catalog
+	Environment                   *expr.Environment
+	SendNotice                    func(*sqlerror.Error)
 	// excerpter has the statement that Execute runs.
 	excerpter *parser.Excerpter
 	// FinishBuild is Builder.FinishBuild.
@@ -47,7 +51,19 @@ func GetCommand(node *pg.Node) string {
 		return "CREATE INDEX"
 	case *pg.Node_TruncateStmt:
 		return "TRUNCATE TABLE"
-	case *pg.Node_AlterTableStmt, *pg.Node_RenameStmt:
+	case *pg.Node_CreateSchemaStmt:
+		return "CREATE SCHEMA"
+	case *pg.Node_AlterOwnerStmt:
+		return "ALTER " + formatEnum(statement.AlterOwnerStmt.ObjectType.String(), "OBJECT_")
+	case *pg.Node_ReassignOwnedStmt:
+		return "REASSIGN OWNED"
+	case *pg.Node_AlterSeqStmt:
+		return "ALTER SEQUENCE"
+	case *pg.Node_CommentStmt:
+		return "COMMENT"
+	case *pg.Node_AlterTableStmt:
+		return "ALTER " + formatEnum(statement.AlterTableStmt.Objtype.String(), "OBJECT_")
+	case *pg.Node_RenameStmt:
 		return "ALTER TABLE"
 	case *pg.Node_CreateRoleStmt:
 		return "CREATE ROLE"
@@ -63,6 +79,17 @@ func GetCommand(node *pg.Node) string {
 		return "DROP " + formatEnum(statement.DropStmt.RemoveType.String(), "OBJECT_")
 	default:
 		return ""
+	}
+}
+
+// ChecksPrivileges reports whether an Executor refuses node to a role that may not run it.
+func ChecksPrivileges(node *pg.Node) bool {
+	switch node.Node.(type) {
+	case *pg.Node_CreateStmt, *pg.Node_CreateTableAsStmt, *pg.Node_ViewStmt, *pg.Node_CreateSeqStmt, *pg.Node_IndexStmt, *pg.Node_AlterOwnerStmt,
+		*pg.Node_AlterSeqStmt, *pg.Node_CommentStmt, *pg.Node_AlterTableStmt, *pg.Node_RenameStmt, *pg.Node_GrantStmt, *pg.Node_DropStmt:
+		return true
+	default:
+		return false
 	}
 }
 
@@ -87,6 +114,16 @@ func (e *Executor) Execute(ctx context.Context, parsed parser.Statement) error {
 		return e.truncateTables(ctx, statement.TruncateStmt)
 	case *pg.Node_AlterTableStmt:
 		return e.alterTable(ctx, statement.AlterTableStmt)
+	case *pg.Node_CreateSchemaStmt:
+		return e.createSchema(ctx, statement.CreateSchemaStmt)
+	case *pg.Node_AlterOwnerStmt:
+		return e.alterOwner(statement.AlterOwnerStmt)
+	case *pg.Node_ReassignOwnedStmt:
+		return e.reassignOwned(statement.ReassignOwnedStmt)
+	case *pg.Node_AlterSeqStmt:
+		return e.alterSequence(ctx, statement.AlterSeqStmt)
+	case *pg.Node_CommentStmt:
+		return e.setComment(statement.CommentStmt)
 	case *pg.Node_RenameStmt:
 		return e.rename(ctx, statement.RenameStmt)
 	case *pg.Node_CreateRoleStmt:
@@ -100,49 +137,8 @@ func (e *Executor) Execute(ctx context.Context, parsed parser.Statement) error {
 	case *pg.Node_GrantStmt:
 		return e.grantPrivileges(statement.GrantStmt)
 	default:
-		return e.dropRelations(ctx, parsed.Node.GetDropStmt())
+		return e.dropObjects(ctx, parsed.Node.GetDropStmt())
 	}
-}
-
-// LookupRelation returns the relation of kindName ("table", "view" or "sequence") that name denotes.
-func LookupRelation(snapshot *catalog.Snapshot, name *pg.RangeVar, kindName string) (*catalog.Relation, error) {
-	if err := checkSchema(name); err != nil {
-		return nil, err
-	}
-	relation := snapshot.Lookup(name.Relname)
-	if relation == nil {
-		return nil, sqlerror.New(sqlerror.UndefinedTable, "relation %q does not exist", name.Relname)
-	}
-	if relation.GetKindName() != kindName {
-		return nil, sqlerror.New(sqlerror.WrongObjectType, "%q is not a %s", name.Relname, kindName)
-	}
-	return relation, nil
-}
-
-func checkSchema(name *pg.RangeVar) error {
-	switch {
-	case name.Catalogname != "":
-		return sqlerror.Unsupported("a relation name qualified by a database")
-	case name.Relpersistence == "t" || name.Schemaname == "pg_temp":
-		return sqlerror.Unsupported("TEMPORARY")
-	case name.Relpersistence == "u":
-		return sqlerror.Unsupported("UNLOGGED")
-	case name.Schemaname == "" || name.Schemaname == "public":
-		return nil
-	case slices.Contains([]string{"pg_catalog", "information_schema", "tessel"}, name.Schemaname):
-		return sqlerror.New(sqlerror.InsufficientPrivilege, "permission denied: schema %q is read-only", name.Schemaname)
-	default:
-		return sqlerror.New(sqlerror.InvalidSchemaName, "schema %q does not exist", name.Schemaname)
-	}
-}
-
-// lookupOptional is LookupRelation, except that with isOptional a missing relation yields a notice and nil.
-func (e *Executor) lookupOptional(name *pg.RangeVar, kindName string, isOptional bool) (*catalog.Relation, error) {
-	relation, err := LookupRelation(e.Editor.Snapshot(), name, kindName)
-	if code := sqlerror.GetCode(err); code == sqlerror.UndefinedTable || code == sqlerror.InvalidSchemaName {
-		return nil, e.skipOrFail(isOptional, sqlerror.From(err))
-	}
-	return relation, err
 }
 
 // skipOrFail returns err, or turns it into a notice after IF EXISTS or IF NOT EXISTS.
@@ -152,15 +148,4 @@ func (e *Executor) skipOrFail(isSkipped bool, err *sqlerror.Error) error {
 	}
 	e.SendNotice(sqlerror.New(err.Code, "%s, skipping", err.Message))
 	return nil
-}
-
-// checkNewName reports whether a relation called name is to be created.
-func (e *Executor) checkNewName(name *pg.RangeVar, ifNotExists bool) (isFree bool, err error) {
-	if err := checkSchema(name); err != nil {
-		return false, err
-	}
-	if !e.Editor.Snapshot().HasName(name.Relname) {
-		return true, nil
-	}
-	return false, e.skipOrFail(ifNotExists, sqlerror.New(sqlerror.DuplicateTable, "relation %q already exists", name.Relname))
 }

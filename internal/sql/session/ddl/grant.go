@@ -9,17 +9,20 @@ import (
 
 	"tessel/internal/keys"
 	"tessel/internal/sql/catalog"
-	"tessel/internal/sql/parser"
 	"tessel/internal/sql/privilege"
 	"tessel/internal/sqlerror"
 )
 
 // GetAllPrivileges returns the privileges that apply to relation.
 func GetAllPrivileges(relation *catalog.Relation) privilege.Set {
-	if relation.Sequence != nil {
+	switch {
+	case relation.Sequence != nil:
 		return privilege.AllOnSequence
+	case relation.Namespace != nil:
+		return privilege.AllOnSchema
+	default:
+		return privilege.AllOnTable
 	}
-	return privilege.AllOnTable
 }
 
 func formatGrantCommand(isGrant bool) string {
@@ -43,6 +46,13 @@ func (e *Executor) grantPrivileges(statement *pg.GrantStmt) error {
 		if changes[relation.ID], err = parsePrivileges(statement.Privileges, relation); err != nil {
 			return err
 		}
+		if !statement.IsGrant && relation.Namespace != nil && relation.Name == catalog.PublicSchema && changes[relation.ID].Contains(privilege.Usage) {
+			return sqlerror.Unsupported("revoking USAGE on the schema public")
+		}
+	}
+	changesTemporary, err := e.checkDatabaseGrant(statement)
+	if err != nil {
+		return err
 	}
 	for _, name := range statement.Grantees {
 		role := e.Editor.Snapshot().LookupRoleID(catalog.PublicID)
@@ -51,7 +61,11 @@ func (e *Executor) grantPrivileges(statement *pg.GrantStmt) error {
 				return err
 			}
 		}
-		if err := e.Editor.PutRole(changeGrants(*role, changes, statement.IsGrant)); err != nil {
+		changed := changeGrants(*role, changes, statement.IsGrant)
+		if changesTemporary {
+			changed.TemporaryGrant = new(statement.IsGrant)
+		}
+		if err := e.Editor.PutRole(changed); err != nil {
 			return err
 		}
 	}
@@ -89,48 +103,54 @@ func parsePrivileges(names []*pg.Node, relation *catalog.Relation) (privileges p
 	return privileges, nil
 }
 
+// listGrantTargets returns the relations and schemas of statement, if the role owns them all.
 func (e *Executor) listGrantTargets(statement *pg.GrantStmt) (relations []*catalog.Relation, err error) {
 	snapshot, isOnSequences := e.Editor.Snapshot(), statement.Objtype == pg.ObjectType_OBJECT_SEQUENCE
-	if !isOnSequences && statement.Objtype != pg.ObjectType_OBJECT_TABLE {
-		return nil, checkImplicitGrant(statement)
-	}
-	if statement.Targtype == pg.GrantTargetType_ACL_TARGET_ALL_IN_SCHEMA {
-		return slices.DeleteFunc(snapshot.ListRelations(), func(relation *catalog.Relation) bool {
-			return (relation.Sequence != nil) != isOnSequences
-		}), checkSchemaNames(statement.Objects)
-	}
 	for _, node := range statement.Objects {
-		name, kindName := node.GetRangeVar(), "sequence"
-		if found := snapshot.Lookup(name.Relname); found != nil && !isOnSequences {
-			kindName = found.GetKindName()
+		var found *catalog.Relation
+		switch {
+		case statement.Objtype == pg.ObjectType_OBJECT_DATABASE:
+		case statement.Objtype == pg.ObjectType_OBJECT_SCHEMA:
+			found, err = e.lookupOwnedSchema(node.GetString_().Sval, false)
+		case statement.Objtype != pg.ObjectType_OBJECT_TABLE && !isOnSequences:
+			err = sqlerror.Unsupported("%s on a %s", formatGrantCommand(statement.IsGrant), formatEnum(statement.Objtype.String(), "OBJECT_"))
+		case statement.Targtype == pg.GrantTargetType_ACL_TARGET_ALL_IN_SCHEMA:
+			_, err = lookupSchema(snapshot, e.Path, node.GetString_().Sval)
+			relations = append(relations, slices.DeleteFunc(snapshot.ListRelations(), func(relation *catalog.Relation) bool {
+				return (relation.Sequence != nil) != isOnSequences || relation.Schema != node.GetString_().Sval
+			})...)
+		case isOnSequences:
+			found, err = e.lookupOwned(node.GetRangeVar(), "sequence", false)
+		default:
+			found, err = e.lookupOwned(node.GetRangeVar(), "", false)
 		}
-		relation, err := LookupRelation(snapshot, name, kindName)
 		if err != nil {
 			return nil, err
 		}
-		relations = append(relations, relation)
+		if found != nil {
+			relations = append(relations, found)
+		}
+	}
+	privileges := e.getPrivileges()
+	if index := slices.IndexFunc(relations, func(relation *catalog.Relation) bool { return !privileges.HasRole(relation.Owner) }); index >= 0 {
+		return nil, NewOwnerError(relations[index])
 	}
 	return relations, nil
 }
 
-func checkSchemaNames(names []*pg.Node) error {
-	for _, name := range parser.ListNames(names) {
-		if err := checkSchema(&pg.RangeVar{Schemaname: name}); err != nil {
-			return err
-		}
+// checkDatabaseGrant accepts TEMPORARY on the database, and a grant of CONNECT, which every role has.
+func (e *Executor) checkDatabaseGrant(statement *pg.GrantStmt) (changesTemporary bool, err error) {
+	if statement.Objtype != pg.ObjectType_OBJECT_DATABASE {
+		return false, nil
 	}
-	return nil
-}
-
-// checkImplicitGrant accepts the grants of what every role has: USAGE on the schema and CONNECT on the database.
-func checkImplicitGrant(statement *pg.GrantStmt) error {
-	if statement.IsGrant && len(statement.Privileges) == 1 {
-		switch name := statement.Privileges[0].GetAccessPriv().PrivName; {
-		case statement.Objtype == pg.ObjectType_OBJECT_SCHEMA && name == "usage":
-			return checkSchemaNames(statement.Objects)
-		case statement.Objtype == pg.ObjectType_OBJECT_DATABASE && name == "connect":
-			return nil
-		}
+	isSupported := len(statement.Privileges) > 0
+	for _, node := range statement.Privileges {
+		name := node.GetAccessPriv().PrivName
+		isTemporary := name == "temp" || name == "temporary"
+		changesTemporary, isSupported = changesTemporary || isTemporary, isSupported && (isTemporary || name == "connect" && statement.IsGrant)
 	}
-	return sqlerror.Unsupported("this %s on a %s", formatGrantCommand(statement.IsGrant), formatEnum(statement.Objtype.String(), "OBJECT_"))
+	if !isSupported {
+		return false, sqlerror.Unsupported("this %s on a DATABASE", formatGrantCommand(statement.IsGrant))
+	}
+	return changesTemporary, e.requireSuperuser("change the privileges on the database")
 }

@@ -8,6 +8,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tessel/internal/schema"
+	"tessel/internal/sql/catalog"
 	"tessel/internal/sqlerror"
 	"tessel/internal/types"
 )
@@ -41,22 +42,26 @@ func (e *Executor) createIndex(ctx context.Context, statement *pg.IndexStmt) err
 		}
 		columnNames = append(columnNames, element.Name)
 	}
-	if isFree, err := e.checkNewName(&pg.RangeVar{Relname: statement.Idxname}, statement.IfNotExists); err != nil {
+	relation, err := e.lookupOwned(statement.Relation, "table", false)
+	if err != nil {
+		return err
+	}
+	if isFree, err := e.checkNewName(relation.Schema, statement.Idxname, statement.IfNotExists); err != nil {
 		return err
 	} else if !isFree {
-		return e.finishExistingIndex(ctx, statement.Idxname)
+		return e.finishExistingIndex(ctx, relation.Schema, statement.Idxname)
 	}
-	return e.changeTable(ctx, statement.Relation, false, false, func(builder *tableBuilder) error {
+	return e.editTable(ctx, relation, false, func(builder *tableBuilder) error {
 		return builder.addIndex(ctx, schema.Index{Name: statement.Idxname, IsUnique: statement.Unique}, columnNames)
 	})
 }
 
 // finishExistingIndex builds the index called name if another statement has left it building, because that one may
 // fail or have failed. The client of CREATE INDEX IF NOT EXISTS relies on the index.
-func (e *Executor) finishExistingIndex(ctx context.Context, name string) error {
+func (e *Executor) finishExistingIndex(ctx context.Context, schemaName, name string) error {
 	snapshot := e.Editor.Snapshot()
-	owner := snapshot.WithoutUncommittedChanges().FindIndexOwner(name)
-	if owner == nil {
+	owner := snapshot.WithoutUncommittedChanges().FindIndexOwner(schemaName, name)
+	if owner == nil || !e.getPrivileges().HasRole(owner.Owner) {
 		return nil
 	}
 	for _, index := range owner.Table.Indexes {
@@ -139,7 +144,7 @@ func (b *tableBuilder) addKey(ctx context.Context, key keyConstraint) error {
 // nameIndex returns the name of index if that is free, or a generated name if it is empty.
 func (b *tableBuilder) nameIndex(index schema.Index, suffix string, columnNames []string) (string, error) {
 	isTaken := func(name string) bool {
-		return name == b.table.PrimaryKeyName || b.Editor.Snapshot().HasName(name) ||
+		return name == b.table.PrimaryKeyName || b.isNameUsed(name) ||
 			slices.ContainsFunc(b.table.Indexes, func(other schema.Index) bool { return other.Name == name }) ||
 			index.Origin != schema.OriginCreateIndex && hasConstraint(b.table, name)
 	}
@@ -199,13 +204,23 @@ func (b *tableBuilder) removeIndex(name string) {
 	b.table.Indexes = slices.DeleteFunc(b.table.Indexes, func(index schema.Index) bool { return index.Name == name })
 }
 
-func (e *Executor) dropIndex(ctx context.Context, name *pg.RangeVar, ifExists bool) error {
-	if err := checkSchema(name); err != nil {
-		return err
+// lookupIndexOwner is lookupOwned for the table of the index called name.
+func (e *Executor) lookupIndexOwner(name *pg.RangeVar, isOptional bool) (*catalog.Relation, error) {
+	snapshot := e.Editor.Snapshot()
+	if err := checkQualifier(snapshot, e.Path, name); err != nil {
+		return e.checkOwned(nil, err, isOptional)
 	}
-	owner := e.Editor.Snapshot().FindIndexOwner(name.Relname)
+	owner := snapshot.FindIndexOwner(e.Path.FindSchema(snapshot, name.Schemaname, name.Relname), name.Relname)
 	if owner == nil {
-		return e.skipOrFail(ifExists, sqlerror.New(sqlerror.UndefinedObject, "index %q does not exist", name.Relname))
+		return nil, e.skipOrFail(isOptional, sqlerror.New(sqlerror.UndefinedObject, "index %q does not exist", name.Relname))
+	}
+	return e.checkOwned(owner, nil, false)
+}
+
+func (e *Executor) dropIndex(ctx context.Context, name *pg.RangeVar, ifExists bool) error {
+	owner, err := e.lookupIndexOwner(name, ifExists)
+	if owner == nil {
+		return err
 	}
 	if !slices.ContainsFunc(owner.Table.Indexes, func(index schema.Index) bool {
 		return index.Name == name.Relname && index.Origin == schema.OriginCreateIndex
@@ -213,7 +228,7 @@ func (e *Executor) dropIndex(ctx context.Context, name *pg.RangeVar, ifExists bo
 		return sqlerror.New(sqlerror.DependentObjectsStillExist, "cannot drop index %s because a constraint on table %s requires it", name.Relname, owner.Name).
 			WithHint("Drop the constraint instead.")
 	}
-	return e.changeTable(ctx, &pg.RangeVar{Relname: owner.Name}, false, false, func(builder *tableBuilder) error {
+	return e.editTable(ctx, owner, false, func(builder *tableBuilder) error {
 		builder.removeIndex(name.Relname)
 		return nil
 	})

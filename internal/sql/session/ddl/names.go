@@ -44,9 +44,14 @@ func hasConstraint(table *schema.Table, name string) bool {
 		slices.ContainsFunc(table.Indexes, func(index schema.Index) bool { return index.IsConstraintNamed(name) })
 }
 
-// isConstraintNameUsed reports whether any table has a constraint called name, which a generated name avoids.
+// isConstraintNameUsed reports whether any table of the schema has a constraint called name, which a generated name avoids.
 func (b *tableBuilder) isConstraintNameUsed(name string) bool {
-	return hasConstraint(b.table, name) || slices.ContainsFunc(b.Editor.Snapshot().ListRelations(), func(other *catalog.Relation) bool {
+	return hasConstraint(b.table, name) || slices.ContainsFunc(b.Editor.Snapshot().ListContents(b.relation.Schema), func(other *catalog.Relation) bool {
 		return other.Table != nil && hasConstraint(other.Table, name)
 	})
+}
+
+// isNameUsed reports whether a relation or an index of the table's schema is called name.
+func (b *tableBuilder) isNameUsed(name string) bool {
+	return b.Editor.Snapshot().HasName(b.relation.Schema, name)
 }

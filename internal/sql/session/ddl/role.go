@@ -137,6 +137,9 @@ func (e *Executor) dropRoles(statement *pg.DropRoleStmt) error {
 			err = sqlerror.New(sqlerror.ObjectInUse, "current user cannot be dropped")
 		case role.IsPredefined():
 			err = sqlerror.New(sqlerror.DependentObjectsStillExist, "cannot drop role %s because it is required by the database system", role.Name)
+		case len(e.listOwnedBy(role)) > 0:
+			err = sqlerror.New(sqlerror.DependentObjectsStillExist, "role %q cannot be dropped because it owns %s", role.Name, e.listOwnedBy(role)[0].FormatName()).
+				WithHint("Use REASSIGN OWNED first.")
 		default:
 			err = e.Editor.DropRole(role.ID)
 		}

@@ -18,14 +18,87 @@ import (
 )
 
 func (e *Executor) createSequence(ctx context.Context, statement *pg.CreateSeqStmt) error {
-	if isFree, err := e.checkNewName(statement.Sequence, statement.IfNotExists); !isFree {
+	relation, err := e.beginRelation(ctx, statement.Sequence, statement.IfNotExists)
+	if relation == nil {
 		return err
 	}
-	sequence, err := buildSequence(types.Int8, statement.Options)
+	options, ownedBy := takeOption(statement.Options, "owned_by")
+	sequence, err := buildSequence(types.Int8, options)
 	if err != nil {
 		return err
 	}
-	return e.Editor.RestartSequence(ctx, catalog.Relation{Name: statement.Sequence.Relname, Sequence: &sequence}, sequence.Start, false)
+	if relation.Sequence = &sequence; ownedBy != nil {
+		if err := e.setOwningColumn(relation, ownedBy.Arg.GetList().GetItems()); err != nil {
+			return err
+		}
+	}
+	return e.Editor.RestartSequence(ctx, *relation, sequence.Start, false)
+}
+
+// takeOption separates the option called name, which may be absent, from the others.
+func takeOption(options []*pg.Node, name string) (others []*pg.Node, taken *pg.DefElem) {
+	return slices.DeleteFunc(slices.Clone(options), func(node *pg.Node) bool {
+		if node.GetDefElem().Defname == name {
+			taken = node.GetDefElem()
+		}
+		return node.GetDefElem().Defname == name
+	}), taken
+}
+
+func (e *Executor) alterSequence(ctx context.Context, statement *pg.AlterSeqStmt) error {
+	found, err := e.lookupOwned(statement.Sequence, "sequence", statement.MissingOk)
+	if found == nil {
+		return err
+	}
+	relation := *found
+	relation.Sequence = new(*found.Sequence)
+	options, ownedBy := takeOption(statement.Options, "owned_by")
+	options, restart := takeOption(options, "restart")
+	if len(options) > 0 {
+		return sqlerror.Unsupported("ALTER SEQUENCE with the option %s", options[0].GetDefElem().Defname)
+	}
+	if ownedBy != nil {
+		if err := e.setOwningColumn(&relation, ownedBy.Arg.GetList().GetItems()); err != nil {
+			return err
+		}
+	}
+	if restart == nil {
+		return e.Editor.Put(relation)
+	}
+	origin := relation.Sequence.Start
+	if restart.Arg != nil {
+		if origin, err = parseInteger(restart.Arg); err != nil {
+			return err
+		}
+	}
+	return e.Editor.RestartSequence(ctx, relation, origin, false)
+}
+
+// setOwningColumn applies OWNED BY to a sequence that is not shared.
+func (e *Executor) setOwningColumn(relation *catalog.Relation, names []*pg.Node) error {
+	sequence := relation.Sequence
+	if owner := e.Editor.Snapshot().LookupID(sequence.OwnerID); owner != nil && slices.ContainsFunc(owner.Table.Columns, func(column schema.Column) bool {
+		return column.ID == sequence.OwnerColumnID && column.Identity != schema.IdentityNone
+	}) {
+		return sqlerror.Unsupported("changing the column that an identity sequence belongs to")
+	}
+	if len(names) == 1 && names[0].GetString_().Sval == "none" {
+		sequence.OwnerID, sequence.OwnerColumnID = 0, 0
+		return nil
+	}
+	owner, err := e.lookupOwned(convertNames(names[:len(names)-1]), "table", false)
+	if err != nil {
+		return err
+	}
+	if owner.Schema != relation.Schema || owner.Owner != relation.Owner {
+		return sqlerror.New(sqlerror.ObjectNotInPrerequisiteState, "sequence must have the same schema and owner as the table that it is linked to")
+	}
+	ordinal, findErr := (&tableBuilder{table: owner.Table}).findColumn(convertNames(names).Relname)
+	if findErr != nil {
+		return findErr
+	}
+	sequence.OwnerID, sequence.OwnerColumnID = owner.ID, owner.Table.Columns[ordinal].ID
+	return nil
 }
 
 // attachSequence makes column a serial or identity column.
@@ -35,10 +108,14 @@ func (b *tableBuilder) attachSequence(ctx context.Context, column *schema.Column
 		return err
 	}
 	sequence.OwnerID, sequence.OwnerColumnID = b.relation.ID, column.ID
-	name := chooseName(b.table.Name, []string{column.Name}, "seq", b.Editor.Snapshot().HasName)
-	column.NotNull = true
-	column.Default = "nextval('" + strings.ReplaceAll(expr.QuoteIdentifier(name), "'", "''") + "'::regclass)"
-	return b.Editor.RestartSequence(ctx, catalog.Relation{Name: name, Sequence: &sequence}, sequence.Start, false)
+	schemaName, name := b.relation.Schema, chooseName(b.table.Name, []string{column.Name}, "seq", b.isNameUsed)
+	// A name without its schema is stored only if it means the same to this session as to all.
+	text := expr.QuoteIdentifier(name)
+	if schemaName != catalog.PublicSchema || b.Path.FindSchema(b.Editor.Snapshot(), "", name) != "" {
+		text = expr.QuoteIdentifier(schemaName) + "." + text
+	}
+	column.NotNull, column.Default = true, "nextval('"+strings.ReplaceAll(text, "'", "''")+"'::regclass)"
+	return b.Editor.RestartSequence(ctx, catalog.Relation{Schema: schemaName, Name: name, Owner: b.relation.Owner, Sequence: &sequence}, sequence.Start, false)
 }
 
 func buildSequence(valueType types.Type, options []*pg.Node) (sequence catalog.Sequence, err error) {

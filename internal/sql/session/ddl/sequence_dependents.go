@@ -13,10 +13,10 @@ import (
 // checkSequenceDependents fails if a default, a CHECK constraint or a view names one of candidates
 // that is a sequence and has been dropped. With cascade, it drops those objects instead.
 func (e *Executor) checkSequenceDependents(ctx context.Context, candidates []*catalog.Relation, cascade bool) error {
-	dropped := droppedSequences{Executor: e, names: map[string]bool{}, cascade: cascade}
+	dropped := droppedSequences{Executor: e, names: map[planner.QualifiedName]bool{}, cascade: cascade}
 	for _, sequence := range candidates {
-		if sequence.Sequence != nil && !e.Editor.Snapshot().HasName(sequence.Name) {
-			dropped.names[sequence.Name] = true
+		if sequence.Sequence != nil && !e.Editor.Snapshot().HasName(sequence.Schema, sequence.Name) {
+			dropped.names[planner.QualifiedName{Schema: sequence.Schema, Name: sequence.Name}] = true
 		}
 	}
 	if len(dropped.names) == 0 {
@@ -27,7 +27,7 @@ func (e *Executor) checkSequenceDependents(ctx context.Context, candidates []*ca
 		switch {
 		case relation.Table != nil:
 			err = dropped.checkTable(ctx, relation)
-		case relation.View != nil && e.Editor.Snapshot().HasName(relation.Name):
+		case relation.View != nil && e.Editor.Snapshot().LookupID(relation.ID) != nil:
 			err = dropped.checkView(relation)
 		}
 		if err != nil {
@@ -39,7 +39,7 @@ func (e *Executor) checkSequenceDependents(ctx context.Context, candidates []*ca
 
 type droppedSequences struct {
 	*Executor
-	names   map[string]bool
+	names   map[planner.QualifiedName]bool
 	cascade bool
 }
 
@@ -55,15 +55,15 @@ func (s droppedSequences) reportDependent(sequenceName, description string) erro
 
 // findListed returns the first dropped sequence among the names in a definition, or "". A definition from an earlier
 // release that no longer binds uses no sequence.
-func (s droppedSequences) findListed(names []string, bindErr error) string {
-	if index := slices.IndexFunc(names, func(name string) bool { return s.names[name] }); bindErr == nil && index >= 0 {
-		return names[index]
+func (s droppedSequences) findListed(names []planner.QualifiedName, bindErr error) string {
+	if index := slices.IndexFunc(names, func(name planner.QualifiedName) bool { return s.names[name] }); bindErr == nil && index >= 0 {
+		return schema.FormatName(names[index].Schema, names[index].Name)
 	}
 	return ""
 }
 
 func (s droppedSequences) checkView(view *catalog.Relation) error {
-	sequenceName := s.findListed(planner.ListRelationsInView(s.Catalog, view.View.Query))
+	sequenceName := s.findListed(planner.ListRelationsInView(s.StoredCatalog, view.View.Query))
 	if sequenceName == "" {
 		return nil
 	}
@@ -73,7 +73,7 @@ func (s droppedSequences) checkView(view *catalog.Relation) error {
 	if err := s.Editor.Drop(view); err != nil {
 		return err
 	}
-	return s.checkDependentViews(view.Name, true)
+	return s.checkDependentViews(view, true)
 }
 
 func (s droppedSequences) checkTable(ctx context.Context, relation *catalog.Relation) error {
@@ -100,7 +100,7 @@ func (s droppedSequences) checkTable(ctx context.Context, relation *catalog.Rela
 
 func (s droppedSequences) findDependentDefaults(table *schema.Table) (ordinals []int, err error) {
 	for ordinal, column := range table.Columns {
-		switch sequenceName := s.findListed(planner.ListRelationsInDefault(s.Catalog, column)); {
+		switch sequenceName := s.findListed(planner.ListRelationsInDefault(s.StoredCatalog, column)); {
 		case sequenceName == "":
 		case column.Identity != schema.IdentityNone:
 			err = sqlerror.New(sqlerror.DependentObjectsStillExist, "cannot drop sequence %s because column %s of table %s requires it", sequenceName, column.Name, table.Name)
@@ -116,7 +116,7 @@ func (s droppedSequences) findDependentDefaults(table *schema.Table) (ordinals [
 
 func (s droppedSequences) findDependentChecks(table *schema.Table) (checkNames []string, err error) {
 	for _, check := range table.Checks {
-		if sequenceName := s.findListed(planner.ListRelationsInCheck(s.Catalog, table, check)); sequenceName != "" {
+		if sequenceName := s.findListed(planner.ListRelationsInCheck(s.StoredCatalog, table, check)); sequenceName != "" {
 			checkNames, err = append(checkNames, check.Name), s.reportDependent(sequenceName, "constraint "+check.Name+" on table "+table.Name)
 		}
 		if err != nil {

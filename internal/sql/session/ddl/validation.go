@@ -5,6 +5,7 @@ import (
 
 	"tessel/internal/exec"
 	"tessel/internal/expr"
+	"tessel/internal/schema"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/parser"
 	"tessel/internal/sql/planner"
@@ -25,20 +26,20 @@ func (b *Builder) validateChecks(ctx context.Context, transaction *txn.Transacti
 		if check.NotNullColumnID != 0 {
 			violation = sqlerror.New(sqlerror.NotNullViolation, "relation %q contains null values that violate %s", name, check.Expression)
 		}
-		if err := b.requireNoRow(ctx, b.newReader(transaction), snapshot, name, "NOT ("+check.Expression+")", violation); err != nil {
+		if err := b.requireNoRow(ctx, b.newReader(transaction), snapshot, table, "NOT ("+check.Expression+")", violation); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// requireNoRow fails with violation if a row of tableName satisfies condition.
-func (b *Builder) requireNoRow(ctx context.Context, tables exec.TableReader, snapshot *catalog.Snapshot, tableName, condition string, violation error) error {
-	statements, err := parser.Parse("SELECT FROM public." + expr.QuoteIdentifier(tableName) + " WHERE " + condition + " LIMIT 1")
+// requireNoRow fails with violation if a row of table satisfies condition.
+func (b *Builder) requireNoRow(ctx context.Context, tables exec.TableReader, snapshot *catalog.Snapshot, table *schema.Table, condition string, violation error) error {
+	statements, err := parser.Parse("SELECT FROM " + expr.QuoteIdentifier(table.Schema) + "." + expr.QuoteIdentifier(table.Name) + " WHERE " + condition + " LIMIT 1")
 	if err != nil {
 		return err
 	}
-	planned, err := planner.Plan(b.NewNames(ctx, snapshot), statements[0], nil)
+	planned, err := planner.PlanStored(b.NewNames(ctx, snapshot), statements[0].Node)
 	if err != nil {
 		return err
 	}

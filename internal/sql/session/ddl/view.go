@@ -8,7 +8,9 @@ import (
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
 
+	"tessel/internal/schema"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/parser"
 	"tessel/internal/sql/planner"
@@ -19,33 +21,65 @@ func (e *Executor) createView(ctx context.Context, statement *pg.ViewStmt, sourc
 	if len(statement.Options) > 0 || statement.WithCheckOption != pg.ViewCheckOption_NO_CHECK_OPTION {
 		return sqlerror.Unsupported("a view with options or WITH CHECK OPTION")
 	}
-	name := statement.View.Relname
+	planned, err := planner.Plan(e.Catalog, parser.Statement{Node: statement.Query, Source: source}, nil)
+	if err != nil {
+		return err
+	}
+	if len(planned.ParameterTypes) > 0 || len(planned.ListLocks()) > 0 {
+		return sqlerror.Unsupported("a view with parameters or FOR UPDATE")
+	}
+	viewName := proto.CloneOf(statement.View)
+	if slices.ContainsFunc(planned.Dependencies, func(used *planner.Relation) bool { return catalog.IsTemporarySchema(used.Schema) }) {
+		viewName.Relpersistence = "t"
+	}
+	schemaName, err := e.chooseSchema(ctx, viewName)
+	if err != nil {
+		return err
+	}
+	if err := e.requireReadable(planned.Accesses); err != nil {
+		return err
+	}
 	var replaced *catalog.Relation
-	if statement.Replace && e.Editor.Snapshot().Lookup(name) != nil {
-		replaced, err = LookupRelation(e.Editor.Snapshot(), statement.View, "view")
+	if statement.Replace && e.Editor.Snapshot().Lookup(schemaName, viewName.Relname) != nil {
+		replaced, err = e.lookupOwned(&pg.RangeVar{Schemaname: schemaName, Relname: viewName.Relname}, "view", false)
 	} else {
-		_, err = e.checkNewName(statement.View, false)
+		_, err = e.checkNewName(schemaName, viewName.Relname, false)
 	}
 	if err != nil {
 		return err
 	}
-	view, err := buildView(e.Catalog, parser.Statement{Node: statement.Query, Source: source}, statement.Aliases)
+	query, err := e.excerpter.ExtractViewQuery(statement)
 	if err != nil {
 		return err
 	}
-	if view.Query, err = e.excerpter.ExtractViewQuery(statement); err != nil {
+	if query, err = planner.NormalizeView(e.Catalog, e.Environment, query); err != nil {
 		return err
 	}
-	if view.Query, err = planner.NormalizeViewLiterals(e.Catalog, e.Environment, view.Query); err != nil {
+	view, err := buildView(e.StoredCatalog, query, statement.Aliases)
+	switch {
+	case err != nil:
 		return err
+	case replaced == nil:
+		return e.putNew(ctx, catalog.Relation{Schema: schemaName, Name: viewName.Relname, Owner: e.chooseOwner(schemaName), View: view})
+	default:
+		return e.replaceView(*replaced, view)
 	}
-	if replaced == nil {
-		id, err := e.Editor.AllocateID(ctx)
-		if err != nil {
-			return err
+}
+
+// requireReadable keeps a role from blocking the changes of a relation by a view that it could not use.
+func (e *Executor) requireReadable(accesses []planner.Access) error {
+	privileges := e.getPrivileges()
+	for _, access := range accesses {
+		used := e.Editor.Snapshot().Lookup(access.Relation.Schema, access.Relation.Name)
+		if used != nil && access.View == nil && !privileges.Get(used.ID).Contains(access.Privileges) {
+			return sqlerror.New(sqlerror.InsufficientPrivilege, "permission denied for %s %s", used.GetKindName(), used.Name)
 		}
-		return e.Editor.Put(catalog.Relation{ID: id, Name: name, View: view})
 	}
+	return nil
+}
+
+func (e *Executor) replaceView(replaced catalog.Relation, view *catalog.View) error {
+	name := replaced.FormatName()
 	if slices.Contains(view.Dependencies, name) {
 		return sqlerror.New(sqlerror.InvalidObjectDefinition, "view %q would depend on itself", name)
 	}
@@ -62,10 +96,11 @@ func (e *Executor) createView(ctx context.Context, statement *pg.ViewStmt, sourc
 		narrow.Query = selectLeadingColumns(view.Query, len(narrow.Columns))
 	}
 	for _, version := range []*catalog.View{&narrow, view} {
-		if err := e.Editor.Put(catalog.Relation{ID: replaced.ID, Name: name, View: version}); err != nil {
+		replaced.View = version
+		if err := e.Editor.Put(replaced); err != nil {
 			return err
 		}
-		if err := e.rebuildDependentViews(name, false, version == view); err != nil {
+		if err := e.rebuildDependentViews(&replaced, false, version == view); err != nil {
 			return err
 		}
 	}
@@ -82,20 +117,21 @@ func selectLeadingColumns(query string, columnCount int) string {
 	return fmt.Sprintf("SELECT q.%s FROM (%s) q (%s)", strings.Join(names, ", q."), query, list)
 }
 
-// buildView plans query and returns its columns and dependencies.
-func buildView(relations planner.Catalog, query parser.Statement, aliases []*pg.Node) (*catalog.View, error) {
-	planned, err := planner.Plan(relations, query, nil)
+// buildView plans the stored query text, and returns the view with its columns and dependencies.
+func buildView(relations planner.Catalog, text string, aliases []*pg.Node) (*catalog.View, error) {
+	query, err := parser.ParseQuery(text)
 	if err != nil {
 		return nil, err
 	}
-	if len(planned.ParameterTypes) > 0 || len(planned.ListLocks()) > 0 {
-		return nil, sqlerror.Unsupported("a view with parameters or FOR UPDATE")
+	planned, err := planner.PlanStored(relations, query)
+	if err != nil {
+		return nil, err
 	}
 	names, err := nameColumns(planned.Columns, aliases)
 	if err != nil {
 		return nil, err
 	}
-	view := &catalog.View{}
+	view := &catalog.View{Query: text}
 	if view.UsedColumns, err = planner.ListUsedColumns(relations, query); err != nil {
 		return nil, err
 	}
@@ -103,8 +139,8 @@ func buildView(relations planner.Catalog, query parser.Statement, aliases []*pg.
 		view.Columns = append(view.Columns, catalog.ViewColumn{Name: names[i], QueryName: column.Name, Type: column.Type})
 	}
 	for _, dependency := range planned.Dependencies {
-		if dependency.Schema == "public" {
-			view.Dependencies = append(view.Dependencies, dependency.Name)
+		if dependency.IsStored {
+			view.Dependencies = append(view.Dependencies, schema.FormatName(dependency.Schema, dependency.Name))
 		}
 	}
 	return view, nil
@@ -112,29 +148,31 @@ func buildView(relations planner.Catalog, query parser.Statement, aliases []*pg.
 
 // checkDependentViews plans the views that use the changed relation again. A view is stored as
 // text, so it breaks if it no longer binds, or uses or yields other columns. With cascade, it is dropped.
-func (e *Executor) checkDependentViews(changedName string, cascade bool) error {
-	return e.rebuildDependentViews(changedName, cascade, true)
+func (e *Executor) checkDependentViews(changed *catalog.Relation, cascade bool) error {
+	return e.rebuildDependentViews(changed, cascade, true)
 }
 
-func (e *Executor) rebuildDependentViews(changedName string, cascade, needsSameUsedColumns bool) error {
+func (e *Executor) rebuildDependentViews(changed *catalog.Relation, cascade, needsSameUsedColumns bool) error {
+	changedName := changed.FormatName()
 	for _, relation := range e.Editor.Snapshot().ListRelations() {
 		if relation.View == nil || !slices.Contains(relation.View.Dependencies, changedName) {
 			continue
 		}
 		initialColumns, wasUsable := e.listInitialColumns(relation.View)
-		rebuilt, err := rebuildView(e.Catalog, relation.View)
+		rebuilt, err := rebuildView(e.StoredCatalog, relation.View)
 		switch {
-		case !wasUsable && e.keepsUsedColumns(relation.View, changedName):
+		case !wasUsable && e.keepsUsedColumns(relation.View, changed):
 			continue
 		case err == nil && slices.Equal(rebuilt.Columns, initialColumns) &&
 			(!needsSameUsedColumns || slices.Equal(rebuilt.UsedColumns, relation.View.UsedColumns)):
-			rebuilt.Query = relation.View.Query
-			err = e.Editor.Put(catalog.Relation{ID: relation.ID, Name: relation.Name, View: rebuilt})
+			dependent := *relation
+			dependent.View = rebuilt
+			err = e.Editor.Put(dependent)
 		case cascade:
-			e.SendNotice(sqlerror.New(sqlerror.SuccessfulCompletion, "drop cascades to view %s", relation.Name))
+			e.SendNotice(sqlerror.New(sqlerror.SuccessfulCompletion, "drop cascades to view %s", relation.FormatName()))
 			err = e.Editor.Drop(relation)
 		default:
-			err = sqlerror.New(sqlerror.DependentObjectsStillExist, "cannot drop or change %s because view %s depends on it", changedName, relation.Name).
+			err = sqlerror.New(sqlerror.DependentObjectsStillExist, "cannot drop or change %s because view %s depends on it", changedName, relation.FormatName()).
 				WithHint("Drop the view first, or use DROP ... CASCADE.")
 		}
 		if err != nil {
@@ -145,11 +183,7 @@ func (e *Executor) rebuildDependentViews(changedName string, cascade, needsSameU
 }
 
 func rebuildView(relations planner.Catalog, view *catalog.View) (*catalog.View, error) {
-	statements, err := parser.Parse(view.Query)
-	if err != nil {
-		return nil, err
-	}
-	return buildView(relations, statements[0], listAliases(view))
+	return buildView(relations, view.Query, listAliases(view))
 }
 
 // listInitialColumns returns the columns of view before the statement. The stored ones may have the types
@@ -161,11 +195,11 @@ func (e *Executor) listInitialColumns(view *catalog.View) (columns []catalog.Vie
 	return view.Columns, false
 }
 
-// keepsUsedColumns reports whether the relation called name exists, with all its columns that view uses. A view never loses a column.
-func (e *Executor) keepsUsedColumns(view *catalog.View, name string) bool {
-	relation := e.Editor.Snapshot().Lookup(name)
+// keepsUsedColumns reports whether a relation has the name of changed, with all its columns that view uses. A view never loses a column.
+func (e *Executor) keepsUsedColumns(view *catalog.View, changed *catalog.Relation) bool {
+	relation := e.Editor.Snapshot().Lookup(changed.Schema, changed.Name)
 	return relation != nil && (relation.Table == nil || !slices.ContainsFunc(view.UsedColumns, func(used string) bool {
-		columnName, isOfTable := strings.CutPrefix(used, name+".")
+		columnName, isOfTable := strings.CutPrefix(used, changed.FormatName()+".")
 		_, isFound := relation.Table.FindColumn(columnName)
 		return isOfTable && !isFound
 	}))

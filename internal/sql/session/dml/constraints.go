@@ -58,7 +58,7 @@ func (w *Writer) addFailingRow(violation *sqlerror.Error, row []types.Datum) err
 			texts = append(texts, fmt.Sprintf("%.*s", maxDetailLength, types.FormatForMessage(column.Type, row[ordinal], w.Environment.TimeZone.Location)))
 		}
 	}
-	violation.TableName, violation.RelationID = w.Write.Table.Name, uint64(w.Table.ID)
+	violation.SchemaName, violation.TableName, violation.RelationID = w.Table.Schema, w.Write.Table.Name, uint64(w.Table.ID)
 	if !w.CanRead() {
 		return violation
 	}
@@ -73,6 +73,6 @@ func NewUniqueViolation(relation *catalog.Relation, key keys.Key) *sqlerror.Erro
 		name, ordinals = codec.Index.Name, codec.Index.Columns
 	}
 	violation := sqlerror.New(sqlerror.UniqueViolation, "duplicate key value violates unique constraint %q", name)
-	violation.TableName, violation.RelationID, violation.ConstraintName = table.Name, uint64(relation.ID), name
+	violation.SchemaName, violation.TableName, violation.RelationID, violation.ConstraintName = relation.Schema, table.Name, uint64(relation.ID), name
 	return violation.WithDetail("Key (%s)=%s already exists.", strings.Join(table.ListColumnNames(ordinals), ", "), relation.FormatKey(key))
 }

@@ -72,7 +72,7 @@ var definitions = []definition{
 	{"max_index_keys", "32", nil, "Maximum number of key columns.", false},
 	{"password_encryption", "scram-sha-256", acceptOnly("scram-sha-256"), "Form in which passwords are stored.", false},
 	{"row_security", "on", applyBool(nil), "Has no effect.", false},
-	{"search_path", "public", acceptList("", "$user", "public", "pg_catalog", ""), "Unqualified names resolve in pg_catalog and public.", false},
+	{"search_path", `"$user", public`, applySearchPath, "Schemas in which unqualified names resolve, after pg_catalog and the temporary one.", false},
 	{"server_encoding", "UTF8", nil, "Character set of the database.", true},
 	{"server_version", ServerVersion, nil, "PostgreSQL version whose dialect the server speaks.", true},
 	{"server_version_num", "150000", nil, "server_version as an integer.", false},

@@ -31,6 +31,8 @@ const (
 type Values struct {
 	User, Database string
 	TimeZone       *time.Location
+	// SearchPath has the elements of search_path. It is immutable.
+	SearchPath []string
 	// The timeouts are 0 for none.
 	LockTimeout              time.Duration
 	StatementTimeout         time.Duration

@@ -9,7 +9,6 @@ import (
 	"tessel/internal/keys"
 	"tessel/internal/sql/parser"
 	"tessel/internal/sql/planner"
-	"tessel/internal/sqlerror"
 	"tessel/internal/types"
 )
 
@@ -34,20 +33,17 @@ func defineCatalogFunctions() []*expr.Function {
 			func(state State, arguments []types.Datum) (any, error) {
 				return formatRelationName(state, arguments[0].Int()), nil
 			}),
-		defineFunctions("regnamespace(text) regnamespace", resolveSchemaName),
-		defineFunctions("text(regnamespace) text", formatSchemaName),
 		defineFunctions("to_regtype(text) regtype", resolveTypeName),
 		defineFunctions("pg_table_is_visible(oid) bool", func(state State, arguments []types.Datum) (any, error) {
 			if found, ok := findClass(state, arguments[0].Int()); ok {
-				return found.isVisible(), nil
+				return found.isVisible(state), nil
 			}
 			return nil, nil
 		}),
 		defineFunctions(`pg_type_is_visible(oid) bool; pg_function_is_visible(oid) bool; pg_collation_is_visible(oid) bool;
 			pg_relation_is_publishable(oid) bool`, returnConstant(true)),
 		// These describe objects that cannot exist.
-		defineFunctions(`obj_description(oid) text; obj_description(oid, name) text; shobj_description(oid, name) text;
-			col_description(oid, int4) text; pg_get_partkeydef(oid) text; pg_get_statisticsobjdef_columns(oid) text;
+		defineFunctions(`shobj_description(oid, name) text; pg_get_partkeydef(oid) text; pg_get_statisticsobjdef_columns(oid) text;
 			pg_get_triggerdef(oid) text; pg_get_triggerdef(oid, bool) text; pg_get_ruledef(oid, bool) text;
 			pg_get_function_result(oid) text; pg_get_function_arguments(oid) text; pg_tablespace_location(oid) text`, returnConstant(nil)),
 		// The catalog stores expressions as text.
@@ -74,27 +70,11 @@ func formatRelationName(state State, oid int64) string {
 	switch {
 	case !ok:
 		return strconv.FormatInt(oid, 10)
-	case found.isVisible():
+	case found.isVisible(state):
 		return expr.QuoteIdentifier(found.name)
 	default:
-		return found.schemaName + "." + expr.QuoteIdentifier(found.name)
+		return formatQualifiedName(found.schemaName, found.name)
 	}
-}
-
-func resolveSchemaName(_ State, arguments []types.Datum) (any, error) {
-	if oid, isFound := schemaOIDs[arguments[0].Text()]; isFound {
-		return oid, nil
-	}
-	return nil, sqlerror.New(sqlerror.InvalidSchemaName, "schema %q does not exist", arguments[0].Text())
-}
-
-func formatSchemaName(_ State, arguments []types.Datum) (any, error) {
-	for name, oid := range schemaOIDs {
-		if oid == arguments[0].Int() {
-			return name, nil
-		}
-	}
-	return strconv.FormatInt(arguments[0].Int(), 10), nil
 }
 
 func formatType(_ State, arguments []types.Datum) (any, error) {
@@ -156,7 +136,7 @@ func getSerialSequence(state State, arguments []types.Datum) (any, error) {
 	for _, relation := range state.Snapshot().ListRelations() {
 		sequence := relation.Sequence
 		if isFound && sequence != nil && sequence.OwnerID == owner.ID && sequence.OwnerColumnID == owner.Table.Columns[ordinal].ID {
-			return UserSchema + "." + expr.QuoteIdentifier(relation.Name), nil
+			return formatQualifiedName(relation.Schema, relation.Name), nil
 		}
 	}
 	return nil, nil

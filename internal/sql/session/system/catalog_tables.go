@@ -8,6 +8,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tessel/internal/schema"
+	"tessel/internal/sql/catalog"
 	"tessel/internal/types"
 )
 
@@ -35,8 +36,8 @@ func defineCatalogTables() []*Table {
 		return defineTable(catalogSchema, name, columnList, listRows)
 	}
 	return []*Table{
-		define("pg_namespace", `oid oid, nspname name, nspowner oid=10, nspacl _text`, listNamespaces),
-		define("pg_class", `oid oid, relname name, relnamespace oid, reltype oid=0, reloftype oid=0, relowner oid=10, relam oid=0,
+		define("pg_namespace", `oid oid, nspname name, nspowner oid, nspacl _text`, listNamespaces),
+		define("pg_class", `oid oid, relname name, relnamespace oid, reltype oid=0, reloftype oid=0, relowner oid, relam oid=0,
 			relfilenode oid=0, reltablespace oid=0, relpages int4=0, reltuples float4=-1, relallvisible int4=0, reltoastrelid oid=0,
 			relhasindex bool=f, relisshared bool=f, relpersistence char=p, relkind char, relnatts int2, relchecks int2=0,
 			relhasrules bool=f, relhastriggers bool=f, relhassubclass bool=f, relrowsecurity bool=f, relforcerowsecurity bool=f,
@@ -52,7 +53,7 @@ func defineCatalogTables() []*Table {
 			indisprimary bool, indisexclusion bool=f, indimmediate bool=t, indisclustered bool=f, indisvalid bool, indcheckxmin bool=f,
 			indisready bool=t, indislive bool=t, indisreplident bool=f, indkey int2vector, indcollation _oid, indclass _oid, indoption int2vector,
 			indexprs text, indpred text`, listForClasses(listTables, describeIndexes)),
-		define("pg_constraint", `oid oid, conname name, connamespace oid=2200, contype char, condeferrable bool=f, condeferred bool=f,
+		define("pg_constraint", `oid oid, conname name, connamespace oid, contype char, condeferrable bool=f, condeferred bool=f,
 			convalidated bool, conrelid oid, contypid oid=0, conindid oid=0, conparentid oid=0, confrelid oid=0, confupdtype char=,
 			confdeltype char=, confmatchtype char=, conislocal bool=t, coninhcount int4=0, connoinherit bool=f, conkey _int2, confkey _int2,
 			conpfeqop _oid, conppeqop _oid, conffeqop _oid, confdelsetcols _int2, conexclop _oid, conbin text`,
@@ -77,17 +78,17 @@ func defineCatalogTables() []*Table {
 		define("pg_settings", `name text, setting text, unit text, category text, short_desc text, extra_desc text, context text=user,
 			vartype text=string, source text=default`, listSettings),
 		define("pg_get_keywords", `word text, catcode char`, listKeywords),
-		define("pg_tables", `schemaname name=public, tablename name, tableowner name, tablespace name, hasindexes bool, hasrules bool=f,
-			hastriggers bool=f, rowsecurity bool=f`, listForClasses(listTables, func(_ State, table class) []row {
-			return []row{{"tablename": table.name, "tableowner": ownerName, "hasindexes": len(listIndexes(table)) > 0}}
+		define("pg_tables", `schemaname name, tablename name, tableowner name, tablespace name, hasindexes bool, hasrules bool=f,
+			hastriggers bool=f, rowsecurity bool=f`, listForClasses(listTables, func(state State, table class) []row {
+			return []row{{"schemaname": table.schemaName, "tablename": table.name, "tableowner": getRoleName(state, table.getOwnerID()), "hasindexes": len(listIndexes(table)) > 0}}
 		})),
-		define("pg_indexes", `schemaname name=public, tablename name, indexname name, tablespace name, indexdef text`,
+		define("pg_indexes", `schemaname name, tablename name, indexname name, tablespace name, indexdef text`,
 			listForClasses(listTables, describeIndexes)),
-		define("pg_views", `schemaname name=public, viewname name, viewowner name, definition text`, listViews),
-		define("pg_stat_user_tables", `relid oid, schemaname name=public, relname name, n_live_tup int8`,
+		define("pg_views", `schemaname name, viewname name, viewowner name, definition text`, listViews),
+		define("pg_stat_user_tables", `relid oid, schemaname name, relname name, n_live_tup int8`,
 			listForClasses(listTables, func(state State, table class) []row {
 				rowCount := state.Cluster().Catalog.GetEstimate(state.Context(), table.table).RowCount
-				return []row{{"relid": table.oid, "relname": table.name, "n_live_tup": int64(rowCount)}}
+				return []row{{"relid": table.oid, "schemaname": table.schemaName, "relname": table.name, "n_live_tup": int64(rowCount)}}
 			})),
 	}
 }
@@ -95,9 +96,8 @@ func defineCatalogTables() []*Table {
 // defineEmptyTables covers features that do not exist, but that clients ask about.
 func defineEmptyTables() []*Table {
 	columnLists := map[string]string{
-		"pg_depend":      `classid oid, objid oid, objsubid int4, refclassid oid, refobjid oid, refobjsubid int4, deptype char`,
-		"pg_description": `objoid oid, classoid oid, objsubid int4, description text`,
-		"pg_enum":        `oid oid, enumtypid oid, enumsortorder float4, enumlabel name`,
+		"pg_depend": `classid oid, objid oid, objsubid int4, refclassid oid, refobjid oid, refobjsubid int4, deptype char`,
+		"pg_enum":   `oid oid, enumtypid oid, enumsortorder float4, enumlabel name`,
 		"pg_extension": `oid oid, extname name, extowner oid, extnamespace oid, extrelocatable bool, extversion text, extconfig _oid,
 			extcondition _text`,
 		"pg_foreign_table":     `ftrelid oid, ftserver oid, ftoptions _text`,
@@ -128,16 +128,12 @@ func defineEmptyTables() []*Table {
 	return tables
 }
 
-func listNamespaces(State) (rows []row, err error) {
-	for _, name := range slices.Sorted(maps.Keys(schemaOIDs)) {
-		rows = append(rows, row{"oid": schemaOIDs[name], "nspname": name})
-	}
-	return rows, nil
-}
-
 func describeClass(state State, described class) []row {
-	values := row{"oid": described.oid, "relname": described.name, "relnamespace": schemaOIDs[described.schemaName],
-		"relkind": described.kind, "relnatts": len(described.columns), "relacl": formatAccessList(state, described.oid)}
+	values := row{"oid": described.oid, "relname": described.name, "relnamespace": getSchemaOID(state, described.schemaName), "relowner": int64(described.getOwnerID()),
+		"relkind": described.kind, "relnatts": len(described.columns), "relacl": formatAccessList(state, findRelation(state, described.oid))}
+	if catalog.IsTemporarySchema(described.schemaName) {
+		values["relpersistence"] = "t"
+	}
 	switch described.kind {
 	case "r":
 		values["relam"], values["relhasindex"], values["relchecks"] = heapOID, len(listIndexes(described)) > 0, len(described.table.Checks)
@@ -207,16 +203,16 @@ func describeIndexes(_ State, table class) (rows []row) {
 			"indexrelid": described.oid, "indrelid": table.oid, "indnatts": len(index.Columns), "indnkeyatts": len(index.Columns),
 			"indisunique": index.IsUnique, "indisprimary": index.Origin == schema.OriginPrimaryKey, "indisvalid": !index.IsBuilding,
 			"indkey": listKeyAttributes(described), "indcollation": zeros, "indclass": zeros, "indoption": zeros,
-			"tablename": table.name, "indexname": index.Name, "indexdef": formatIndexDefinition(described),
+			"schemaname": table.schemaName, "tablename": table.name, "indexname": index.Name, "indexdef": formatIndexDefinition(described),
 		})
 	}
 	return rows
 }
 
-func describeConstraints(_ State, table class) (rows []row) {
+func describeConstraints(state State, table class) (rows []row) {
 	for _, described := range listConstraints(table) {
 		values := row{"oid": described.oid, "conname": described.name, "contype": strings.ToLower(described.keywords[:1]),
-			"conrelid": table.oid, "convalidated": described.isValid}
+			"connamespace": getSchemaOID(state, table.schemaName), "conrelid": table.oid, "convalidated": described.isValid}
 		if described.index != nil {
 			values["conindid"], values["conkey"] = described.index.oid, listKeyAttributes(*described.index)
 		} else {
@@ -242,7 +238,7 @@ func listTypes(State) (rows []row, err error) {
 }
 
 func listSequences(state State) (rows []row, err error) {
-	for _, relation := range state.Snapshot().ListRelations() {
+	for _, relation := range listVisibleRelations(state) {
 		if sequence := relation.Sequence; sequence != nil {
 			rows = append(rows, row{"seqrelid": getOID(relation), "seqstart": sequence.Start, "seqincrement": sequence.Increment,
 				"seqmax": sequence.Maximum, "seqmin": sequence.Minimum, "seqcache": int64(max(sequence.CacheSize, 1))})
@@ -253,9 +249,10 @@ func listSequences(state State) (rows []row, err error) {
 
 // listViews serves both pg_views and information_schema.views.
 func listViews(state State) (rows []row, err error) {
-	for _, relation := range state.Snapshot().ListRelations() {
+	for _, relation := range listVisibleRelations(state) {
 		if view := relation.View; view != nil {
-			rows = append(rows, row{"viewname": relation.Name, "viewowner": ownerName, "definition": view.Query,
+			rows = append(rows, row{"schemaname": relation.Schema, "table_schema": relation.Schema,
+				"viewname": relation.Name, "viewowner": getRoleName(state, relation.Owner), "definition": view.Query,
 				"table_catalog": state.Settings().Database, "table_name": relation.Name, "view_definition": view.Query})
 		}
 	}

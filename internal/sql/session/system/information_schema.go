@@ -5,12 +5,12 @@ import (
 	"tessel/internal/types"
 )
 
-const constraintColumns = `constraint_catalog name, constraint_schema name=public, constraint_name name,
-	table_catalog name, table_schema name=public, table_name name, `
+const constraintColumns = `constraint_catalog name, constraint_schema name, constraint_name name,
+	table_catalog name, table_schema name, table_name name, `
 
 func defineInformationSchema() []*Table {
 	return []*Table{
-		defineTable(informationSchema, "schemata", `catalog_name name, schema_name name, schema_owner name`, listSchemata),
+		defineTable(informationSchema, "schemata", `catalog_name name, schema_name name, schema_owner name`, listNamespaces),
 		defineTable(informationSchema, "tables", `table_catalog name, table_schema name, table_name name, table_type varchar,
 			is_insertable_into varchar, is_typed varchar=NO`, listForClasses(listClasses, describeStandardTable)),
 		defineTable(informationSchema, "columns", `table_catalog name, table_schema name, table_name name, column_name name,
@@ -18,7 +18,7 @@ func defineInformationSchema() []*Table {
 			numeric_precision int4, numeric_scale int4, datetime_precision int4, collation_name name, domain_name name, udt_catalog name,
 			udt_schema name=pg_catalog, udt_name name, is_identity varchar, identity_generation varchar, is_generated varchar=NEVER,
 			generation_expression varchar, is_updatable varchar`, listForClasses(listClasses, describeStandardColumns)),
-		defineTable(informationSchema, "views", `table_catalog name, table_schema name=public, table_name name, view_definition varchar,
+		defineTable(informationSchema, "views", `table_catalog name, table_schema name, table_name name, view_definition varchar,
 			check_option varchar=NONE, is_updatable varchar=NO, is_insertable_into varchar=NO`, listViews),
 		defineTable(informationSchema, "table_constraints", constraintColumns+`constraint_type varchar, is_deferrable varchar=NO,
 			initially_deferred varchar=NO, enforced varchar=YES`, listForClasses(listTables, describeStandardConstraints)),
@@ -39,25 +39,20 @@ func formatYesNo(value bool) string {
 	return "NO"
 }
 
-func listSchemata(state State) ([]row, error) {
-	rows, err := listNamespaces(state)
-	for _, values := range rows {
-		values["catalog_name"], values["schema_name"], values["schema_owner"] = state.Settings().Database, values["nspname"], ownerName
-	}
-	return rows, err
-}
-
 // newStandardRow returns the columns that name a table.
 func newStandardRow(state State, described class) row {
 	database := state.Settings().Database
 	return row{"table_catalog": database, "constraint_catalog": database, "udt_catalog": database,
-		"table_schema": described.schemaName, "table_name": described.name}
+		"table_schema": described.schemaName, "constraint_schema": described.schemaName, "table_name": described.name}
 }
 
 func describeStandardTable(state State, described class) []row {
 	tableType, isListed := map[string]string{"r": "BASE TABLE", "v": "VIEW"}[described.kind]
 	if !isListed {
 		return nil
+	}
+	if described.kind == "r" && described.relation.IsTemporary() {
+		tableType = "LOCAL TEMPORARY"
 	}
 	values := newStandardRow(state, described)
 	values["table_type"], values["is_insertable_into"] = tableType, formatYesNo(described.table != nil)

@@ -18,8 +18,6 @@ const (
 	catalogSchema     = "pg_catalog"
 	informationSchema = "information_schema"
 	clusterSchema     = "tessel"
-	// UserSchema holds every stored relation.
-	UserSchema = "public"
 )
 
 // Object IDs. Those that PostgreSQL fixes have its values.
@@ -29,8 +27,6 @@ const (
 	btreeOID            = 403
 	firstSystemTableOID = 12_000
 )
-
-var schemaOIDs = map[string]int64{catalogSchema: 11, UserSchema: 2200, informationSchema: 11_000, clusterSchema: 11_001}
 
 // The object ID of a stored relation is its ID shifted left. The low bits number its parts.
 const (
@@ -48,7 +44,10 @@ func GetRelationOID(relation *catalog.Relation) uint32 { return uint32(getOID(re
 
 // findOwner returns the stored relation that the object with the ID oid is or belongs to, or nil.
 func findOwner(state State, oid int64) *catalog.Relation {
-	return state.Snapshot().LookupID(keys.TableID(oid >> partBits))
+	if relation := state.Snapshot().LookupID(keys.TableID(oid >> partBits)); relation != nil && relation.Namespace == nil && state.SearchPath().CanSee(relation.Schema) {
+		return relation
+	}
+	return nil
 }
 
 // findRelation returns the stored relation with the object ID oid, or nil.
@@ -70,6 +69,8 @@ type class struct {
 	// table is set for a stored table and for an index, which also has index.
 	table *schema.Table
 	index *schema.Index
+	// relation is the stored relation that the class is or belongs to, or nil.
+	relation *catalog.Relation
 }
 
 func listClasses(state State) []class {
@@ -77,7 +78,7 @@ func listClasses(state State) []class {
 	for _, table := range state.Registry().tables {
 		classes = append(classes, describeVirtualTable(table))
 	}
-	for _, relation := range state.Snapshot().ListRelations() {
+	for _, relation := range listVisibleRelations(state) {
 		classes = append(classes, describeRelation(state, relation)...)
 	}
 	return classes
@@ -103,7 +104,27 @@ func (c *class) addColumn(column schema.Column) {
 	c.columns = append(c.columns, column)
 }
 
-func (c *class) isVisible() bool { return c.schemaName == UserSchema || c.schemaName == catalogSchema }
+// isVisible reports whether the name of c denotes it without a schema.
+func (c *class) isVisible(state State) bool {
+	return c.schemaName == catalogSchema || c.relation != nil && state.SearchPath().FindSchema(state.Snapshot(), "", c.name) == c.schemaName
+}
+
+func (c *class) getOwnerID() catalog.RoleID {
+	if c.relation == nil {
+		return catalog.AdministratorID
+	}
+	return c.relation.Owner
+}
+
+func formatQualifiedName(schemaName, name string) string {
+	return expr.QuoteIdentifier(schemaName) + "." + expr.QuoteIdentifier(name)
+}
+
+// listVisibleRelations omits the temporary relations of other sessions.
+func listVisibleRelations(state State) []*catalog.Relation {
+	path := state.SearchPath()
+	return slices.DeleteFunc(state.Snapshot().ListRelations(), func(relation *catalog.Relation) bool { return !path.CanSee(relation.Schema) })
+}
 
 func describeVirtualTable(table *Table) class {
 	described := class{oid: int64(table.OID), schemaName: table.Schema, name: table.Name, kind: "v"}
@@ -116,7 +137,7 @@ func describeVirtualTable(table *Table) class {
 // describeRelation returns the class of relation, followed by those of its indexes.
 func describeRelation(state State, relation *catalog.Relation) []class {
 	table := ddl.GetBuiltTable(state.Snapshot(), relation)
-	described := class{oid: getOID(relation), schemaName: UserSchema, name: relation.Name, kind: "S", table: table}
+	described := class{oid: getOID(relation), relation: relation, schemaName: relation.Schema, name: relation.Name, kind: "S", table: table}
 	if relation.View != nil {
 		described.kind = "v"
 		for _, column := range relation.View.Columns {
@@ -144,7 +165,7 @@ func listIndexes(owner class) (classes []class) {
 		indexes, firstNumber = append([]schema.Index{primaryKey}, indexes...), primaryKey.Number
 	}
 	for _, index := range indexes {
-		described := class{oid: owner.oid + firstIndexPart + 2*int64(index.Number-firstNumber), schemaName: UserSchema, name: index.Name, kind: "i", table: table, index: &index}
+		described := class{oid: owner.oid + firstIndexPart + 2*int64(index.Number-firstNumber), relation: owner.relation, schemaName: owner.schemaName, name: index.Name, kind: "i", table: table, index: &index}
 		for _, ordinal := range index.Columns {
 			described.addColumn(schema.Column{Name: table.Columns[ordinal].Name, Type: table.Columns[ordinal].Type})
 		}
@@ -159,19 +180,26 @@ func listTables(state State) []class {
 }
 
 // resolveRelationName returns the object ID of a relation whose name is written as in SQL.
-func resolveRelationName(state State, text string) (int64, error) {
-	if relation := state.Snapshot().Lookup(text); relation != nil && text == strings.ToLower(text) {
-		// nextval takes this path for every row.
-		return getOID(relation), nil
+func resolveRelationName(state State, text string) (oid int64, err error) {
+	// nextval takes this path for every row.
+	names := strings.Split(text, ".")
+	if strings.Trim(text, "abcdefghijklmnopqrstuvwxyz0123456789_.") != "" || slices.Contains(names, "") {
+		if names, err = parser.ParseQualifiedName(text); err != nil {
+			return 0, err
+		}
 	}
-	names, err := parser.ParseQualifiedName(text)
-	if err != nil {
-		return 0, err
-	}
-	name := names[len(names)-1]
-	for _, candidate := range listClasses(state) {
-		if candidate.name == name && ((len(names) == 1 && candidate.isVisible()) || (len(names) == 2 && candidate.schemaName == names[0])) {
-			return candidate.oid, nil
+	if schemaName, name := strings.Join(names[:len(names)-1], "."), names[len(names)-1]; len(names) <= 2 {
+		if table := state.Registry().LookupTable(schemaName, name); table != nil {
+			return int64(table.OID), nil
+		}
+		snapshot := state.Snapshot()
+		schemaName = state.SearchPath().FindSchema(snapshot, schemaName, name)
+		if relation := snapshot.Lookup(schemaName, name); relation != nil && relation.Namespace == nil {
+			return getOID(relation), nil
+		}
+		if owner := snapshot.FindIndexOwner(schemaName, name); owner != nil {
+			classes := describeRelation(state, owner)
+			return classes[slices.IndexFunc(classes, func(candidate class) bool { return candidate.name == name })].oid, nil
 		}
 	}
 	return 0, sqlerror.New(sqlerror.UndefinedTable, "relation %q does not exist", strings.Join(names, "."))
@@ -190,7 +218,7 @@ func formatIndexDefinition(index class) string {
 	if index.index.IsUnique {
 		command = "CREATE UNIQUE INDEX "
 	}
-	return command + expr.QuoteIdentifier(index.name) + " ON public." + expr.QuoteIdentifier(index.table.Name) + " USING btree " + formatKeyColumns(index)
+	return command + expr.QuoteIdentifier(index.name) + " ON " + formatQualifiedName(index.schemaName, index.table.Name) + " USING btree " + formatKeyColumns(index)
 }
 
 // constraint is a primary key, a unique constraint or a CHECK.

@@ -6,7 +6,6 @@ import (
 	"strings"
 	"unicode"
 
-	"tessel/internal/credentials"
 	"tessel/internal/expr"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/privilege"
@@ -15,8 +14,12 @@ import (
 	"tessel/internal/types"
 )
 
-// ownerName is the role that owns every object.
-const ownerName = credentials.Administrator
+func getRoleName(state State, id catalog.RoleID) string {
+	if role := state.Snapshot().LookupRoleID(id); role != nil {
+		return role.Name
+	}
+	return "unknown (OID=" + strconv.Itoa(int(id)) + ")"
+}
 
 func defineRoleTables() []*Table {
 	return []*Table{
@@ -58,34 +61,41 @@ func listMemberships(state State) (rows []row, err error) {
 	return rows, nil
 }
 
-// formatAccessList returns pg_class.relacl of the class with the object ID oid, which is NULL without grants.
-func formatAccessList(state State, oid int64) types.Datum {
-	relation := findRelation(state, oid)
+// formatAccessList returns the access control list of relation, which may be nil. It is NULL without grants.
+func formatAccessList(state State, relation *catalog.Relation) types.Datum {
 	if relation == nil {
 		return types.Null
 	}
-	formatEntry := func(grantee string, granted privilege.Set) types.Datum {
-		if strings.ContainsFunc(grantee, func(character rune) bool {
-			return !unicode.In(character, unicode.Letter, unicode.Digit) && character != '_'
-		}) {
-			grantee = expr.QuoteIdentifier(grantee)
-		}
-		return types.NewString(grantee + "=" + granted.FormatLetters() + "/" + ownerName)
-	}
-	entries := []types.Datum{formatEntry(ownerName, ddl.GetAllPrivileges(relation))}
+	var entries []types.Datum
 	for _, role := range state.Snapshot().ListRoles() {
-		switch granted := role.Grants[relation.ID]; {
-		case granted == 0 || role.ID == catalog.AdministratorID:
-		case role.ID == catalog.PublicID:
-			entries = append(entries, formatEntry("", granted))
-		default:
-			entries = append(entries, formatEntry(role.Name, granted))
+		granted := role.Grants[relation.ID]
+		if role.ID == catalog.PublicID && relation.Namespace != nil && relation.Name == catalog.PublicSchema {
+			granted |= privilege.Usage
+		}
+		if granted != 0 && role.ID != relation.Owner {
+			entries = append(entries, formatAccessEntry(state, role.ID, granted, relation.Owner))
 		}
 	}
-	if len(entries) == 1 {
+	if len(entries) == 0 {
 		return types.Null
 	}
-	return types.NewArray(entries)
+	return types.NewArray(slices.Insert(entries, 0, formatAccessEntry(state, relation.Owner, ddl.GetAllPrivileges(relation), relation.Owner)))
+}
+
+func formatAccessEntry(state State, grantee catalog.RoleID, granted privilege.Set, grantor catalog.RoleID) types.Datum {
+	formatRole := func(id catalog.RoleID) string {
+		switch name := getRoleName(state, id); {
+		case id == catalog.PublicID:
+			return ""
+		case strings.ContainsFunc(name, func(character rune) bool {
+			return !unicode.In(character, unicode.Letter, unicode.Digit) && character != '_'
+		}):
+			return expr.QuoteIdentifier(name)
+		default:
+			return name
+		}
+	}
+	return types.NewString(formatRole(grantee) + "=" + granted.FormatLetters() + "/" + formatRole(grantor))
 }
 
 // privilegeTest reports whether role has the privilege called name, in lower case, on object, by the grants of roles.
@@ -105,26 +115,18 @@ func (test privilegeTest) checkUnrevoked(state State, role *catalog.Role, object
 }
 
 func defineRoleFunctions() []*expr.Function {
-	isSuperuserUnless := func(commonName string) privilegeTest {
-		return func(_ State, _ *catalog.Snapshot, role *catalog.Role, _ types.Datum, name string) (bool, error) {
-			return name == commonName || role.IsSuperuser, nil
-		}
-	}
 	var functions []*expr.Function
 	for _, name := range []string{"has_table_privilege", "has_sequence_privilege", "has_any_column_privilege"} {
 		functions = slices.Concat(functions,
 			definePrivilegeFunctions(name, "text", hasNamedRelationPrivilege), definePrivilegeFunctions(name, "oid", hasRelationPrivilege))
 	}
 	return slices.Concat(functions,
-		definePrivilegeFunctions("has_schema_privilege", "text", isSuperuserUnless("usage")),
-		definePrivilegeFunctions("has_schema_privilege", "oid", isSuperuserUnless("usage")),
-		definePrivilegeFunctions("has_database_privilege", "text", isSuperuserUnless("connect")),
+		definePrivilegeFunctions("has_database_privilege", "text", func(_ State, roles *catalog.Snapshot, role *catalog.Role, _ types.Datum, name string) (bool, error) {
+			return name == "connect" || role.IsSuperuser || strings.HasPrefix(name, "temp") && roles.ResolvePrivileges(role.ID).CanCreateTemporary, nil
+		}),
 		definePrivilegeFunctions("pg_has_role", "name", hasMembership),
 		defineFunctions("pg_get_userbyid(oid) name", func(state State, arguments []types.Datum) (any, error) {
-			if role := state.Snapshot().LookupRoleID(catalog.RoleID(arguments[0].Int())); role != nil {
-				return role.Name, nil
-			}
-			return "unknown (OID=" + strconv.FormatInt(arguments[0].Int(), 10) + ")", nil
+			return getRoleName(state, catalog.RoleID(arguments[0].Int())), nil
 		}))
 }
 

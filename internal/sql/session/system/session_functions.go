@@ -52,13 +52,6 @@ func defineSessionFunctions() []*expr.Function {
 	return slices.Concat(
 		defineFunctions("version() text",
 			returnConstant("PostgreSQL "+settings.ServerVersion+" (Tessel) on "+runtime.GOARCH+"-"+runtime.GOOS+", 64-bit")),
-		defineFunctions("current_schema() name", returnConstant(UserSchema)),
-		defineFunctions("current_schemas(bool) _name", func(_ State, arguments []types.Datum) (any, error) {
-			if arguments[0].Bool() {
-				return "{pg_catalog,public}", nil
-			}
-			return "{public}", nil
-		}),
 		defineFunctions("current_database() name; current_catalog() name",
 			func(state State, _ []types.Datum) (any, error) { return state.Settings().Database, nil }),
 		defineFunctions("current_user() name; session_user() name; current_role() name; user() name",

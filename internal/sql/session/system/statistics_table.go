@@ -7,7 +7,7 @@ import (
 )
 
 func defineStatisticsTable() *Table {
-	return defineTable(catalogSchema, "pg_stats", `schemaname name=public, tablename name, attname name, inherited bool=f, null_frac float4,
+	return defineTable(catalogSchema, "pg_stats", `schemaname name, tablename name, attname name, inherited bool=f, null_frac float4,
 		avg_width int4, n_distinct float4, most_common_vals text, most_common_freqs _float4, histogram_bounds text, correlation float4`,
 		listForClasses(listTables, func(state State, table class) (rows []row) {
 			if !state.IsSuperuser() {
@@ -16,14 +16,14 @@ func defineStatisticsTable() *Table {
 			sampled := state.Cluster().Catalog.GetEstimate(state.Context(), table.table).Statistics
 			for _, column := range table.table.Columns {
 				if sampled != nil && sampled.Columns[column.ID] != nil && !column.IsHidden {
-					rows = append(rows, describeStatistics(state, table.name, column, sampled.Columns[column.ID]))
+					rows = append(rows, describeStatistics(state, table, column, sampled.Columns[column.ID]))
 				}
 			}
 			return rows
 		}))
 }
 
-func describeStatistics(state State, tableName string, column schema.Column, values *statistics.Column) row {
+func describeStatistics(state State, table class, column schema.Column, values *statistics.Column) row {
 	formatList := func(list []types.Datum) any {
 		if len(list) == 0 {
 			return nil
@@ -31,7 +31,7 @@ func describeStatistics(state State, tableName string, column schema.Column, val
 		return types.NewString(types.FormatText(column.Type.WithoutModifier().Array(), types.NewArray(list), state.Settings().TimeZone))
 	}
 	described := row{
-		"tablename": tableName, "attname": column.Name, "histogram_bounds": formatList(values.Bounds),
+		"schemaname": table.schemaName, "tablename": table.name, "attname": column.Name, "histogram_bounds": formatList(values.Bounds),
 		"null_frac": float64(float32(values.NullFraction)), "n_distinct": float64(float32(values.DistinctCount)),
 	}
 	var commonValues, fractions []types.Datum

@@ -50,6 +50,7 @@ type State interface {
 	Cluster() *Cluster
 	Registry() *Registry
 	Snapshot() *catalog.Snapshot
+	SearchPath() catalog.SearchPath
 	Settings() *settings.Values
 	GetSetting(name string) (settings.Setting, error)
 	ChangeSetting(name, value string, isLocal bool) error
@@ -83,11 +84,12 @@ type Registry struct {
 func NewRegistry() *Registry {
 	registry := &Registry{functions: map[string][]*expr.Function{}, procedures: defineProcedures()}
 	registry.tables = slices.Concat(defineClusterTables(), defineCatalogTables(), defineEmptyTables(), defineInformationSchema(),
-		defineRoleTables(), []*Table{defineStatisticsTable(), defineActivityTable()})
+		defineCommentTables(), defineRoleTables(), []*Table{defineStatisticsTable(), defineActivityTable()})
 	for i, table := range registry.tables {
 		table.OID = firstSystemTableOID + uint32(i)
 	}
-	for _, function := range slices.Concat(defineSessionFunctions(), defineCatalogFunctions(), defineRoleFunctions(), defineSignalFunctions(), defineLockFunctions()) {
+	for _, function := range slices.Concat(defineSessionFunctions(), defineCatalogFunctions(), defineCommentFunctions(), defineSchemaFunctions(),
+		defineRoleFunctions(), defineSignalFunctions(), defineLockFunctions()) {
 		registry.functions[function.Name] = append(registry.functions[function.Name], function)
 	}
 	return registry
