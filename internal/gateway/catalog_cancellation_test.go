@@ -23,7 +23,7 @@ func TestCanceledEditorMakesNoFurtherChange(t *testing.T) {
 		defer cancel()
 		require.ErrorIs(t, definitions.RunChange(ctx, func(_ context.Context, editor *catalog.Editor) error {
 			initial := editor.Snapshot()
-			relation, role := initial.Lookup("constants"), initial.LookupRole("reader")
+			relation, role := initial.Lookup(catalog.PublicSchema, "constants"), initial.LookupRole("reader")
 			cancel()
 			for _, err := range []error{editor.Put(*relation), editor.Drop(relation), editor.PutRole(*role), editor.DropRole(role.ID)} {
 				assert.ErrorIs(t, err, context.Canceled)

@@ -15,7 +15,7 @@ import (
 func replaceViewQuery(t *testing.T, f fixture, name, query string) {
 	definitions := catalog.New(f.Meta, f.Router, f.Transactions, nil, slog.New(slog.DiscardHandler))
 	require.NoError(t, definitions.RunChange(t.Context(), func(_ context.Context, editor *catalog.Editor) error {
-		relation := editor.Snapshot().Lookup(name)
+		relation := editor.Snapshot().Lookup(catalog.PublicSchema, name)
 		view := *relation.View
 		view.Query = query
 		return editor.Put(catalog.Relation{ID: relation.ID, Name: name, View: &view})
