@@ -190,12 +190,13 @@ func TestMigrationsFailNoPayment(t *testing.T) {
 		for _, migration := range [][]string{
 			{addFee, backfillFee, "CREATE INDEX ON entries (fee)"},
 			{"ALTER TABLE entries ADD note text", "ALTER TABLE balances ADD note text", "CREATE UNIQUE INDEX ON balances (account, balance)"},
+			{"ALTER TABLE entries DROP note", "ALTER TABLE balances ADD code int", "UPDATE balances SET code = account", "ALTER TABLE balances ALTER code SET NOT NULL"},
 			{"ALTER TABLE entries RENAME TO old_entries", "CREATE TABLE entries (id int CONSTRAINT rotated PRIMARY KEY, account int, amount bigint)",
 				"INSERT INTO archive SELECT amount FROM old_entries", "DROP TABLE old_entries"},
 			{"LOCK entries", "INSERT INTO archive SELECT amount FROM entries", "TRUNCATE entries"},
 		} {
 			time.Sleep(100 * time.Millisecond)
-			f.first.run("BEGIN")
+			f.first.run("BEGIN; SELECT * FROM versions")
 			for _, sql := range append(migration, "UPDATE versions SET id = id + 1", "COMMIT") {
 				require.NoError(t, f.first.sendAndSleep(sql, 0)(), "%s in %s", sql, strings.Join(migration, "; "))
 			}
@@ -206,21 +207,44 @@ func TestMigrationsFailNoPayment(t *testing.T) {
 	})
 }
 
-// sendPayments pays into account until done is closed. The IDs of its entries are congruent to account modulo idStep.
-func (c client) sendPayments(done <-chan struct{}, account, idStep int) error {
-	for id := account; ; id += idStep {
+// sendPayments pays into one of two accounts until done is closed. The IDs of its entries start at firstID.
+func (c client) sendPayments(done <-chan struct{}, firstID, idStep int) error {
+	account := firstID / 2 % 2
+	for id := firstID; ; id += idStep {
 		select {
 		case <-done:
 			return nil
 		default:
 		}
 		for _, sql := range []string{
-			"BEGIN", fmt.Sprint("UPDATE balances SET balance = balance + 1 WHERE account = ", account),
+			"BEGIN", fmt.Sprint("SELECT balance FROM balances WHERE account = ", account, []string{"", " FOR UPDATE"}[firstID%2]),
+			fmt.Sprint("UPDATE balances SET balance = balance + 1 WHERE account = ", account),
 			fmt.Sprintf("INSERT INTO entries (id, account, amount) VALUES (%d, %d, 1)", id, account), "COMMIT",
 		} {
 			if err := c.sendAndSleep(sql, 0)(); err != nil {
 				return fmt.Errorf("%s: %w", sql, err)
 			}
 		}
+	}
+}
+
+// The payment holds a row of balances and waits for entries. Its first query has another result by the time of its rerun.
+func TestRerunAfterAMigrationKeepsAnEarlyQuery(t *testing.T) {
+	for change, expectedCode := range map[string]sqlerror.Code{
+		"ALTER TABLE balances ADD note int; UPDATE balances SET note = 1":           sqlerror.SuccessfulCompletion,
+		"ALTER TABLE balances ADD note int; UPDATE balances SET balance = -balance": sqlerror.SerializationFailure,
+	} {
+		t.Run(change, func(t *testing.T) {
+			runOnCluster(t, func(t *testing.T, f fixture) {
+				f.first.run(migrationSchema)
+				f.second.run("BEGIN; SELECT balance FROM balances WHERE account = 1")
+				f.first.run("UPDATE balances SET balance = 150 WHERE account = 1")
+				f.second.run("UPDATE balances SET balance = balance + 50 WHERE account = 1")
+				f.first.run("BEGIN;" + addFee)
+				waitForPayment := f.second.sendAndSleep(insertEntry+"; COMMIT", time.Second)
+				f.first.run(change + "; COMMIT")
+				require.Equal(t, expectedCode, getCode(waitForPayment()))
+			})
+		})
 	}
 }

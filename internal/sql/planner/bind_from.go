@@ -154,6 +154,7 @@ func (b *binder) bindTable(found *Relation, alias *pg.Alias) source {
 	columns := mapSlice(scan.Table.Columns, func(column schema.Column) namedValue {
 		return namedValue{column.Name, b.columns.NewColumn(column.Type), column.IsHidden}
 	})
+	b.usesAllColumns = b.usesAllColumns || len(alias.GetColnames()) > 0
 	entry := rangeEntry{schemaName: found.Schema, name: found.Name, columns: columns, table: found.Table, newIndexIDs: found.NewIndexIDs}
 	return b.recordOrigins(found, source{logical.New(scan, listValues(columns)), newNamespace(entry, alias)})
 }

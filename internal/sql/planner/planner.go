@@ -53,6 +53,7 @@ func planStatement(catalog Catalog, statement parser.Statement, parameterTypes [
 		hasDependentCalls := b.checkStatefulCalls(bound)
 		bound.ParameterTypes, bound.Dependencies, bound.Accesses = b.getParameterTypes(), b.dependencies, b.accesses
 		bound.ChangesSettings, bound.UsesAllColumns = slices.ContainsFunc(b.statefulCalls, statefulCall.isSetConfig), b.usesAllColumns
+		bound.HasStatefulCalls = len(b.statefulCalls) > 0
 		if bound.Limit != nil {
 			return b.planCandidates(statement, &bound.Statement)
 		}

@@ -26,8 +26,10 @@ type Statement struct {
 	Restricted *Statement
 	// ChangesSettings is set if the statement may call set_config, also through a view or a default.
 	ChangesSettings bool
-	// UsesAllColumns is set if the statement has a star, a whole row or a natural join.
+	// UsesAllColumns is set if the statement has a star, a whole row, a natural join or aliases for the columns of a table.
 	UsesAllColumns bool
+	// HasStatefulCalls is set if it uses a sequence or a setting.
+	HasStatefulCalls bool
 	// Query yields the result of a SELECT, followed by the key columns of Locks, or
 	// the rows that Write describes. It is nil if Write.Rows or Write.Point is set.
 	Query *plan.Node

@@ -173,7 +173,9 @@ func (s *Session) rerun(ctx context.Context, plan rerunPlan, isWhole bool) (hasS
 		}
 		var cause error
 		index := slices.IndexFunc(log, func(logged loggedStatement) bool {
-			cause = s.rerunStatement(ctx, logged)
+			if !s.keepEarlyQuery(logged) {
+				cause = s.rerunStatement(ctx, logged)
+			}
 			return cause != nil
 		})
 		if index < 0 {
@@ -234,7 +236,7 @@ func (s *Session) rerunStatement(ctx context.Context, logged loggedStatement) er
 		return err
 	case !isSent:
 		logged.writer.Complete(tag)
-	case tag != logged.tag || !x.matches(logged.outcome, x.prepared.statement.Source, s.transaction.snapshot):
+	case tag != logged.tag || !x.matches(logged.outcome, x.prepared.statement, s.transaction.snapshot):
 		return errResultChanged
 	}
 	s.transaction.logStatement(inputs, x, tag)

@@ -7,6 +7,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"tessel/internal/protocol"
 	"tessel/internal/schema"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/session/settings"
@@ -33,10 +34,12 @@ type outcome struct {
 	texts []string
 	// plan is that of the statement's query, or nil.
 	plan *cachedPlan
+	// earlyReadTS is 0, or the timestamp of a query for keepEarlyQuery.
+	earlyReadTS protocol.Timestamp
 }
 
-// matches reports whether o, the outcome of a rerun whose catalog is now snapshot, equals first. text is that of the statement.
-func (o outcome) matches(first outcome, text string, snapshot *catalog.Snapshot) bool {
+// matches reports whether o, the outcome of a rerun whose catalog is now snapshot, equals first. parsed is its statement.
+func (o outcome) matches(first outcome, parsed *statement, snapshot *catalog.Snapshot) bool {
 	if !slices.Equal(o.texts, first.texts) || o.digest != first.digest || (o.plan == nil) != (first.plan == nil) {
 		return false
 	}
@@ -46,10 +49,10 @@ func (o outcome) matches(first outcome, text string, snapshot *catalog.Snapshot)
 			return false
 		}
 		bindings, previousBindings := current.ListColumnBindings(), previous.ListColumnBindings()
-		if o.plan.Query == nil || (!o.plan.UsesAllColumns && current.Table != nil && !mayNameAddedColumn(text, current.Table, len(previousBindings))) {
+		if o.plan.Query == nil || (!o.plan.UsesAllColumns && current.Table != nil && !mayNameAddedColumn(parsed.Source, current.Table, len(previousBindings))) {
 			bindings = bindings[:min(len(bindings), len(previousBindings))]
 		}
-		return slices.Equal(bindings, previousBindings)
+		return slices.Equal(bindings, previousBindings) || !o.plan.UsesAllColumns && haveSameNamedColumns(current, previous, parsed)
 	})
 }
 

@@ -11,6 +11,7 @@ import (
 
 // recordTableReads notes the committed tables whose rows planned depends on.
 func (x *execution) recordTableReads(planned *cachedPlan) {
+	x.markEarlyQuery(planned)
 	t := &x.session.transaction
 	if write := planned.Write; write != nil && write.Kind == planner.Insert && write.OnConflict == nil && planned.Query == nil && planned.Columns == nil {
 		return

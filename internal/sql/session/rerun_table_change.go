@@ -1,0 +1,64 @@
+package session
+
+import (
+	"slices"
+	"strings"
+	"unicode"
+
+	"tessel/internal/sql/catalog"
+	"tessel/internal/sql/tablelock"
+)
+
+// A schema change should fail no writer whose statements it has not affected. These are the two cases in which a rerun
+// ignores a difference that the client could also have met without that change.
+
+// keepEarlyQuery reports whether the rerun can omit logged, a query whose rows the client had before the transaction's first write.
+// At READ COMMITTED, no lock has kept those rows current, so they need only be from the same data.
+func (s *Session) keepEarlyQuery(logged loggedStatement) bool {
+	t := &s.transaction
+	if logged.earlyReadTS == 0 || !logged.writer.IsSent() || s.tableLocks.IsHolder() ||
+		slices.ContainsFunc(logged.plan.relations, func(used *catalog.Relation) bool { return used.Table != nil && !t.snapshot.HasDataOf(used) }) {
+		return false
+	}
+	for _, used := range logged.plan.relations {
+		if used.Table != nil {
+			t.tableReads = append(t.tableReads, tablelock.TableRead{Table: used, ReadTS: logged.earlyReadTS})
+		}
+	}
+	t.logStatement(logged.call, &execution{call: logged.call, outcome: logged.outcome, writer: logged.writer}, logged.tag)
+	return true
+}
+
+// markEarlyQuery sets outcome.earlyReadTS if keepEarlyQuery may apply to the run of planned.
+func (x *execution) markEarlyQuery(planned *cachedPlan) {
+	if x.plan != nil && x.prepared.statement.isData() && planned.Write == nil && len(planned.ListLocks()) == 0 && !planned.HasStatefulCalls &&
+		!x.session.tableLocks.IsWriter() && !x.snapshot.HasUncommittedChanges() && hasStatementSnapshots(x.settings) {
+		x.earlyReadTS = x.getReadTS()
+	}
+}
+
+// maxUntruncatedNameBytes is the length from which a name may be the start of a longer word.
+const maxUntruncatedNameBytes = 60
+
+// haveSameNamedColumns reports whether two definitions of a table agree in the columns that parsed can use.
+// It requires that the plan does not use all columns.
+func haveSameNamedColumns(current, previous *catalog.Relation, parsed *statement) bool {
+	if insert := parsed.query.GetInsertStmt(); current.Table == nil || previous.Table == nil || insert != nil && len(insert.Cols) == 0 {
+		return false
+	}
+	text := strings.ToLower(parsed.Source)
+	isSeparator := func(character rune) bool {
+		return character != '_' && !unicode.IsLetter(character) && !unicode.IsDigit(character)
+	}
+	words := strings.FieldsFunc(text, isSeparator)
+	listNamedBindings := func(table *catalog.Relation) (named []string) {
+		for ordinal, binding := range table.ListColumnBindings() {
+			name := strings.ToLower(table.Table.Columns[ordinal].Name)
+			if strings.ContainsFunc(name, isSeparator) || strings.Contains(text, `u&"`) || len(name) >= maxUntruncatedNameBytes || slices.Contains(words, name) {
+				named = append(named, binding)
+			}
+		}
+		return named
+	}
+	return slices.Equal(listNamedBindings(current), listNamedBindings(previous))
+}
