@@ -28,9 +28,33 @@ The lock on the holder's key keeps migrations serial, as the catalog's version k
 - With a fixed drain of 1 s, a statement that takes longer starved beside repeated changes. Each failure now doubles its time, which replaced the reservation of lock keys.
 - Checking every table that was read before the lock failed `SELECT count(*) FROM busy; DROP TABLE idle` in each attempt. Checking only the replaced table
   lost the payment in "build new balances from the entries, then swap". The wider check now applies only if the migration fills the table that ends up with the name.
+- Alembic's downgrades still failed 1 to 4 payments each, and a payment that starts with a plain `SELECT` failed in every migration of two tables. The rerun had compared too much:
+  the columns that a statement does not name, and rows that no lock had kept current. It now ignores both.
 - An index that is built online takes the lock for both of its commits. Otherwise each fails the payments in flight.
 
+## Measurements
+
+Twenty psycopg2 clients paid into five accounts through two gateways, in five forms: one query string, and statement by statement with no query, `FOR UPDATE`, `RETURNING` or a plain `SELECT`.
+One meta node, three stores and the clients shared 4 cores of a busy machine. One run; only the counts are reliable.
+
+| Migration | Failed payments | Longest payment, s |
+| --- | --- | --- |
+| None | 0 | 0.16 |
+| Alembic: add a column, backfill, index | 0 | 1.3 |
+| Alembic: columns in both tables, backfill, `NOT NULL`, `UNIQUE`, `CHECK` | 0 | 2.4 |
+| Alembic: new table, rename a column, concurrent index | 0 | 3.3 |
+| Alembic: all three, and their downgrades | 0 | 1.4 to 3.6 |
+| Knex: migrate and roll back | 0 | 1.5, 0.26 |
+| Rotation by rename, and by copy and `TRUNCATE`, each in a block and as one string | 0 | 0.19 to 1.2 |
+
+The balances equaled the entries. Most of each wait is drains that time out: a payment that the drain counts waits for the row of one that the intent has stopped.
+With one account for each client, before row locks, the longest payment during a rotation took 0.17 s.
+If payments write the two tables in both orders, such a one can outlast the drain with a row in the table that is rotated, and gets 40001: 2 for each rotation by rename, with 12 clients.
+
 ## Cost
+
+The change deleted 1,131 lines and added 1,288, without tests. Deleted were the read checks (485), the catch-up rounds of builds, and the revalidation of pending constraints. The look-up of changed keys (155 more) lost its last caller.
+The additions include `LOCK TABLE`, `lock_timeout` and the drain, so the gain is a rule that users can predict, not less code.
 
 - Writers wait for a whole backfill, and for an index build that shares a transaction with anything else. Release 0.2.2 let them go on, with catch-up rounds.
 - An idle transaction with DDL blocks the writers of its tables, and every other schema change.

@@ -275,7 +275,7 @@ func TestDamagedBackupIsRefusedAndLeavesNothing(t *testing.T) {
 			}
 		}
 		undo := volume.editFile(t, archive.ManifestName, func(content []byte) []byte {
-			return bytes.Replace(content, []byte(`"format_version":2`), []byte(`"format_version":3`), 1)
+			return bytes.Replace(content, []byte(`"format_version":3`), []byte(`"format_version":4`), 1)
 		})
 		f.first.requireError(restoreBackup, sqlerror.FeatureNotSupported)
 		undo()

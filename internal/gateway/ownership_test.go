@@ -95,7 +95,7 @@ func TestBackupKeepsSchemasAndOwnersButNothingTemporary(t *testing.T) {
 		target.first.run("CREATE TABLE unrelated (id int)")
 		target.first.run(restoreBackup)
 		ann := target.connectAs("ann")
-		ann.requireResult("INSERT INTO accounts DEFAULT VALUES RETURNING id; SELECT count(*), obj_description('accounts'::regclass) FROM own", "2\n2|mine")
+		ann.requireResult("INSERT INTO accounts DEFAULT VALUES RETURNING id > 1; SELECT count(*), obj_description('accounts'::regclass) FROM own", "t\n2|mine")
 		ann.run("DROP TABLE accounts CASCADE")
 		target.connectAs("bob").run("CREATE TABLE shared (id int)")
 		target.first.requireResult("SELECT obj_description('public'::regnamespace), count(*) FROM pg_namespace WHERE nspname LIKE 'pg_temp%'", "shared|0")

@@ -1,0 +1,25 @@
+# Schemas, owners and temporary tables
+
+## Problem
+
+There was one schema and one owner, so only a superuser could create anything, and a staging table was visible to all. The unreleased commit `4dbd9b3` had these features,
+but on code without the later fixes of views, sequences, privileges and backups. A merge of `sql/session/ddl` and `sql/session/system` gave 68 conflicts, and mixed in
+types, computed indexes and role limits. The features were therefore written again on the present code, with that commit's new files and tests.
+
+## Decisions
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| Names in stored SQL | A name outside `public` gets its schema at the definition, and the others resolve only in `public`. Definitions of earlier releases so keep their meaning. | Storing the search path: a later table could take over a name. |
+| Cached plans | A plan records its look-ups, and is valid for a session in which they give the same relations | The search path as a part of the key: each session with a temporary table would evict the plans of all others. |
+| Temporary tables | Ordinary tables in a schema that only their session can name | Gateway memory: a second storage engine |
+| Their table locks | None | Locking them makes `TRUNCATE staging; UPDATE accounts ...` a migration, which would lock `accounts`. |
+| Dropping them after a session | Behind the holder of table locks | At once: each disconnection would fail a migration. |
+
+Sessions whose search paths give one statement different tables still share one cached plan, and replace each other's.
+
+## Not taken
+
+- The rebase of a transaction onto a newer catalog. It served long imports, and a rerun covers the other transactions.
+- The refusal of table names that `pg_catalog` has, which earlier releases accept.
+- Qualified names in `pg_get_viewdef` and `pg_get_expr`, and a sequence as a table. Only `pg_dump` needs them.
