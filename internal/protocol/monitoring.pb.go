@@ -518,6 +518,7 @@ type SessionInfo struct {
 	TransactionStartTime int64                  `protobuf:"varint,10,opt,name=transaction_start_time,json=transactionStartTime,proto3" json:"transaction_start_time,omitempty"`
 	QueryStartTime       int64                  `protobuf:"varint,11,opt,name=query_start_time,json=queryStartTime,proto3" json:"query_start_time,omitempty"`
 	StateChangeTime      int64                  `protobuf:"varint,12,opt,name=state_change_time,json=stateChangeTime,proto3" json:"state_change_time,omitempty"`
+	Progress             *CopyProgress          `protobuf:"bytes,20,opt,name=progress,proto3" json:"progress,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -636,6 +637,82 @@ func (x *SessionInfo) GetStateChangeTime() int64 {
 	return 0
 }
 
+func (x *SessionInfo) GetProgress() *CopyProgress {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
+}
+
+// CopyProgress is a row of pg_stat_progress_copy.
+type CopyProgress struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Command       string                 `protobuf:"bytes,1,opt,name=command,proto3" json:"command,omitempty"`
+	RelationId    uint32                 `protobuf:"varint,2,opt,name=relation_id,json=relationId,proto3" json:"relation_id,omitempty"`
+	RowCount      int64                  `protobuf:"varint,3,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
+	ByteCount     int64                  `protobuf:"varint,4,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyProgress) Reset() {
+	*x = CopyProgress{}
+	mi := &file_monitoring_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyProgress) ProtoMessage() {}
+
+func (x *CopyProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_monitoring_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyProgress.ProtoReflect.Descriptor instead.
+func (*CopyProgress) Descriptor() ([]byte, []int) {
+	return file_monitoring_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *CopyProgress) GetCommand() string {
+	if x != nil {
+		return x.Command
+	}
+	return ""
+}
+
+func (x *CopyProgress) GetRelationId() uint32 {
+	if x != nil {
+		return x.RelationId
+	}
+	return 0
+}
+
+func (x *CopyProgress) GetRowCount() int64 {
+	if x != nil {
+		return x.RowCount
+	}
+	return 0
+}
+
+func (x *CopyProgress) GetByteCount() int64 {
+	if x != nil {
+		return x.ByteCount
+	}
+	return 0
+}
+
 // SessionSignal cancels the statement of a session, or ends the session. The sender must be a
 // superuser, have the session's role, or know its secret key.
 type SessionSignal struct {
@@ -652,7 +729,7 @@ type SessionSignal struct {
 
 func (x *SessionSignal) Reset() {
 	*x = SessionSignal{}
-	mi := &file_monitoring_proto_msgTypes[7]
+	mi := &file_monitoring_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -664,7 +741,7 @@ func (x *SessionSignal) String() string {
 func (*SessionSignal) ProtoMessage() {}
 
 func (x *SessionSignal) ProtoReflect() protoreflect.Message {
-	mi := &file_monitoring_proto_msgTypes[7]
+	mi := &file_monitoring_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -677,7 +754,7 @@ func (x *SessionSignal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionSignal.ProtoReflect.Descriptor instead.
 func (*SessionSignal) Descriptor() ([]byte, []int) {
-	return file_monitoring_proto_rawDescGZIP(), []int{7}
+	return file_monitoring_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SessionSignal) GetProcessId() uint32 {
@@ -729,7 +806,7 @@ type StatementLatency struct {
 
 func (x *StatementLatency) Reset() {
 	*x = StatementLatency{}
-	mi := &file_monitoring_proto_msgTypes[8]
+	mi := &file_monitoring_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -741,7 +818,7 @@ func (x *StatementLatency) String() string {
 func (*StatementLatency) ProtoMessage() {}
 
 func (x *StatementLatency) ProtoReflect() protoreflect.Message {
-	mi := &file_monitoring_proto_msgTypes[8]
+	mi := &file_monitoring_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -754,7 +831,7 @@ func (x *StatementLatency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementLatency.ProtoReflect.Descriptor instead.
 func (*StatementLatency) Descriptor() ([]byte, []int) {
-	return file_monitoring_proto_rawDescGZIP(), []int{8}
+	return file_monitoring_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StatementLatency) GetText() string {
@@ -804,7 +881,7 @@ type GatewayCall struct {
 
 func (x *GatewayCall) Reset() {
 	*x = GatewayCall{}
-	mi := &file_monitoring_proto_msgTypes[9]
+	mi := &file_monitoring_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -816,7 +893,7 @@ func (x *GatewayCall) String() string {
 func (*GatewayCall) ProtoMessage() {}
 
 func (x *GatewayCall) ProtoReflect() protoreflect.Message {
-	mi := &file_monitoring_proto_msgTypes[9]
+	mi := &file_monitoring_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -829,7 +906,7 @@ func (x *GatewayCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayCall.ProtoReflect.Descriptor instead.
 func (*GatewayCall) Descriptor() ([]byte, []int) {
-	return file_monitoring_proto_rawDescGZIP(), []int{9}
+	return file_monitoring_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GatewayCall) GetCallId() uint64 {
@@ -896,7 +973,7 @@ type TableDrain struct {
 
 func (x *TableDrain) Reset() {
 	*x = TableDrain{}
-	mi := &file_monitoring_proto_msgTypes[10]
+	mi := &file_monitoring_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -908,7 +985,7 @@ func (x *TableDrain) String() string {
 func (*TableDrain) ProtoMessage() {}
 
 func (x *TableDrain) ProtoReflect() protoreflect.Message {
-	mi := &file_monitoring_proto_msgTypes[10]
+	mi := &file_monitoring_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -921,7 +998,7 @@ func (x *TableDrain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableDrain.ProtoReflect.Descriptor instead.
 func (*TableDrain) Descriptor() ([]byte, []int) {
-	return file_monitoring_proto_rawDescGZIP(), []int{10}
+	return file_monitoring_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TableDrain) GetHolderTs() uint64 {
@@ -967,7 +1044,7 @@ type GatewayAnswer struct {
 
 func (x *GatewayAnswer) Reset() {
 	*x = GatewayAnswer{}
-	mi := &file_monitoring_proto_msgTypes[11]
+	mi := &file_monitoring_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +1056,7 @@ func (x *GatewayAnswer) String() string {
 func (*GatewayAnswer) ProtoMessage() {}
 
 func (x *GatewayAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_monitoring_proto_msgTypes[11]
+	mi := &file_monitoring_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +1069,7 @@ func (x *GatewayAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayAnswer.ProtoReflect.Descriptor instead.
 func (*GatewayAnswer) Descriptor() ([]byte, []int) {
-	return file_monitoring_proto_rawDescGZIP(), []int{11}
+	return file_monitoring_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GatewayAnswer) GetCallId() uint64 {
@@ -1071,7 +1148,7 @@ type LockClaim struct {
 
 func (x *LockClaim) Reset() {
 	*x = LockClaim{}
-	mi := &file_monitoring_proto_msgTypes[12]
+	mi := &file_monitoring_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1083,7 +1160,7 @@ func (x *LockClaim) String() string {
 func (*LockClaim) ProtoMessage() {}
 
 func (x *LockClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_monitoring_proto_msgTypes[12]
+	mi := &file_monitoring_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1096,7 +1173,7 @@ func (x *LockClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockClaim.ProtoReflect.Descriptor instead.
 func (*LockClaim) Descriptor() ([]byte, []int) {
-	return file_monitoring_proto_rawDescGZIP(), []int{12}
+	return file_monitoring_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LockClaim) GetIndex() uint32 {
@@ -1129,7 +1206,7 @@ type CallGatewaysResponse struct {
 
 func (x *CallGatewaysResponse) Reset() {
 	*x = CallGatewaysResponse{}
-	mi := &file_monitoring_proto_msgTypes[13]
+	mi := &file_monitoring_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1141,7 +1218,7 @@ func (x *CallGatewaysResponse) String() string {
 func (*CallGatewaysResponse) ProtoMessage() {}
 
 func (x *CallGatewaysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_monitoring_proto_msgTypes[13]
+	mi := &file_monitoring_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1154,7 +1231,7 @@ func (x *CallGatewaysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallGatewaysResponse.ProtoReflect.Descriptor instead.
 func (*CallGatewaysResponse) Descriptor() ([]byte, []int) {
-	return file_monitoring_proto_rawDescGZIP(), []int{13}
+	return file_monitoring_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CallGatewaysResponse) GetAnswers() []*GatewayAnswer {
@@ -1175,7 +1252,7 @@ type PollGatewayCallsRequest struct {
 
 func (x *PollGatewayCallsRequest) Reset() {
 	*x = PollGatewayCallsRequest{}
-	mi := &file_monitoring_proto_msgTypes[14]
+	mi := &file_monitoring_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1187,7 +1264,7 @@ func (x *PollGatewayCallsRequest) String() string {
 func (*PollGatewayCallsRequest) ProtoMessage() {}
 
 func (x *PollGatewayCallsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_monitoring_proto_msgTypes[14]
+	mi := &file_monitoring_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1200,7 +1277,7 @@ func (x *PollGatewayCallsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollGatewayCallsRequest.ProtoReflect.Descriptor instead.
 func (*PollGatewayCallsRequest) Descriptor() ([]byte, []int) {
-	return file_monitoring_proto_rawDescGZIP(), []int{14}
+	return file_monitoring_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PollGatewayCallsRequest) GetNodeId() uint64 {
@@ -1226,7 +1303,7 @@ type PollGatewayCallsResponse struct {
 
 func (x *PollGatewayCallsResponse) Reset() {
 	*x = PollGatewayCallsResponse{}
-	mi := &file_monitoring_proto_msgTypes[15]
+	mi := &file_monitoring_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1238,7 +1315,7 @@ func (x *PollGatewayCallsResponse) String() string {
 func (*PollGatewayCallsResponse) ProtoMessage() {}
 
 func (x *PollGatewayCallsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_monitoring_proto_msgTypes[15]
+	mi := &file_monitoring_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1251,7 +1328,7 @@ func (x *PollGatewayCallsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollGatewayCallsResponse.ProtoReflect.Descriptor instead.
 func (*PollGatewayCallsResponse) Descriptor() ([]byte, []int) {
-	return file_monitoring_proto_rawDescGZIP(), []int{15}
+	return file_monitoring_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PollGatewayCallsResponse) GetCalls() []*GatewayCall {
@@ -1304,7 +1381,7 @@ const file_monitoring_proto_rawDesc = "" +
 	"\x1aGetClusterActivityResponse\x12-\n" +
 	"\x06stores\x18\x01 \x03(\v2\x15.tessel.StoreActivityR\x06stores\x12>\n" +
 	"\x0erecent_changes\x18\x02 \x03(\v2\x17.tessel.CompletedChangeR\rrecentChanges\x12+\n" +
-	"\x11unix_milliseconds\x18\x03 \x01(\x03R\x10unixMilliseconds\"\x9e\x03\n" +
+	"\x11unix_milliseconds\x18\x03 \x01(\x03R\x10unixMilliseconds\"\xd0\x03\n" +
 	"\vSessionInfo\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\rR\tprocessId\x12\x17\n" +
@@ -1320,7 +1397,15 @@ const file_monitoring_proto_rawDesc = "" +
 	"\x16transaction_start_time\x18\n" +
 	" \x01(\x03R\x14transactionStartTime\x12(\n" +
 	"\x10query_start_time\x18\v \x01(\x03R\x0equeryStartTime\x12*\n" +
-	"\x11state_change_time\x18\f \x01(\x03R\x0fstateChangeTime\"\xa9\x01\n" +
+	"\x11state_change_time\x18\f \x01(\x03R\x0fstateChangeTime\x120\n" +
+	"\bprogress\x18\x14 \x01(\v2\x14.tessel.CopyProgressR\bprogress\"\x85\x01\n" +
+	"\fCopyProgress\x12\x18\n" +
+	"\acommand\x18\x01 \x01(\tR\acommand\x12\x1f\n" +
+	"\vrelation_id\x18\x02 \x01(\rR\n" +
+	"relationId\x12\x1b\n" +
+	"\trow_count\x18\x03 \x01(\x03R\browCount\x12\x1d\n" +
+	"\n" +
+	"byte_count\x18\x04 \x01(\x03R\tbyteCount\"\xa9\x01\n" +
 	"\rSessionSignal\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\rR\tprocessId\x12\x1e\n" +
@@ -1397,7 +1482,7 @@ func file_monitoring_proto_rawDescGZIP() []byte {
 }
 
 var file_monitoring_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_monitoring_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_monitoring_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_monitoring_proto_goTypes = []any{
 	(SignalResult)(0),                  // 0: tessel.SignalResult
 	(*StoreActivity)(nil),              // 1: tessel.StoreActivity
@@ -1407,37 +1492,39 @@ var file_monitoring_proto_goTypes = []any{
 	(*GetClusterActivityRequest)(nil),  // 5: tessel.GetClusterActivityRequest
 	(*GetClusterActivityResponse)(nil), // 6: tessel.GetClusterActivityResponse
 	(*SessionInfo)(nil),                // 7: tessel.SessionInfo
-	(*SessionSignal)(nil),              // 8: tessel.SessionSignal
-	(*StatementLatency)(nil),           // 9: tessel.StatementLatency
-	(*GatewayCall)(nil),                // 10: tessel.GatewayCall
-	(*TableDrain)(nil),                 // 11: tessel.TableDrain
-	(*GatewayAnswer)(nil),              // 12: tessel.GatewayAnswer
-	(*LockClaim)(nil),                  // 13: tessel.LockClaim
-	(*CallGatewaysResponse)(nil),       // 14: tessel.CallGatewaysResponse
-	(*PollGatewayCallsRequest)(nil),    // 15: tessel.PollGatewayCallsRequest
-	(*PollGatewayCallsResponse)(nil),   // 16: tessel.PollGatewayCallsResponse
-	(*RowLockOwner)(nil),               // 17: tessel.RowLockOwner
+	(*CopyProgress)(nil),               // 8: tessel.CopyProgress
+	(*SessionSignal)(nil),              // 9: tessel.SessionSignal
+	(*StatementLatency)(nil),           // 10: tessel.StatementLatency
+	(*GatewayCall)(nil),                // 11: tessel.GatewayCall
+	(*TableDrain)(nil),                 // 12: tessel.TableDrain
+	(*GatewayAnswer)(nil),              // 13: tessel.GatewayAnswer
+	(*LockClaim)(nil),                  // 14: tessel.LockClaim
+	(*CallGatewaysResponse)(nil),       // 15: tessel.CallGatewaysResponse
+	(*PollGatewayCallsRequest)(nil),    // 16: tessel.PollGatewayCallsRequest
+	(*PollGatewayCallsResponse)(nil),   // 17: tessel.PollGatewayCallsResponse
+	(*RowLockOwner)(nil),               // 18: tessel.RowLockOwner
 }
 var file_monitoring_proto_depIdxs = []int32{
 	2,  // 0: tessel.StoreActivity.oldest_locks:type_name -> tessel.HeldLocks
 	3,  // 1: tessel.StoreActivity.follower_lags:type_name -> tessel.FollowerLag
 	1,  // 2: tessel.GetClusterActivityResponse.stores:type_name -> tessel.StoreActivity
 	4,  // 3: tessel.GetClusterActivityResponse.recent_changes:type_name -> tessel.CompletedChange
-	8,  // 4: tessel.GatewayCall.signal:type_name -> tessel.SessionSignal
-	17, // 5: tessel.GatewayCall.lock_owners:type_name -> tessel.RowLockOwner
-	11, // 6: tessel.GatewayCall.drain:type_name -> tessel.TableDrain
-	7,  // 7: tessel.GatewayAnswer.sessions:type_name -> tessel.SessionInfo
-	9,  // 8: tessel.GatewayAnswer.statements:type_name -> tessel.StatementLatency
-	0,  // 9: tessel.GatewayAnswer.signal_result:type_name -> tessel.SignalResult
-	13, // 10: tessel.GatewayAnswer.lock_claims:type_name -> tessel.LockClaim
-	12, // 11: tessel.CallGatewaysResponse.answers:type_name -> tessel.GatewayAnswer
-	12, // 12: tessel.PollGatewayCallsRequest.answers:type_name -> tessel.GatewayAnswer
-	10, // 13: tessel.PollGatewayCallsResponse.calls:type_name -> tessel.GatewayCall
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	8,  // 4: tessel.SessionInfo.progress:type_name -> tessel.CopyProgress
+	9,  // 5: tessel.GatewayCall.signal:type_name -> tessel.SessionSignal
+	18, // 6: tessel.GatewayCall.lock_owners:type_name -> tessel.RowLockOwner
+	12, // 7: tessel.GatewayCall.drain:type_name -> tessel.TableDrain
+	7,  // 8: tessel.GatewayAnswer.sessions:type_name -> tessel.SessionInfo
+	10, // 9: tessel.GatewayAnswer.statements:type_name -> tessel.StatementLatency
+	0,  // 10: tessel.GatewayAnswer.signal_result:type_name -> tessel.SignalResult
+	14, // 11: tessel.GatewayAnswer.lock_claims:type_name -> tessel.LockClaim
+	13, // 12: tessel.CallGatewaysResponse.answers:type_name -> tessel.GatewayAnswer
+	13, // 13: tessel.PollGatewayCallsRequest.answers:type_name -> tessel.GatewayAnswer
+	11, // 14: tessel.PollGatewayCallsResponse.calls:type_name -> tessel.GatewayCall
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_monitoring_proto_init() }
@@ -1452,7 +1539,7 @@ func file_monitoring_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_monitoring_proto_rawDesc), len(file_monitoring_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

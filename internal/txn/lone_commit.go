@@ -31,6 +31,8 @@ type loneCommit struct {
 	// mutations is in key order and not empty, and chunks partitions it.
 	mutations []mvcc.Mutation
 	chunks    [][]mvcc.Mutation
+	// isStaged is set for a stagedCommit. It has no second attempt, so it waits out locks and stalled regions.
+	isStaged bool
 	// stallTimes maps the protocol.RegionID of each region that has not accepted its prewrite to the time.Time of its first failure.
 	stallTimes sync.Map
 }
@@ -142,16 +144,25 @@ func (c *loneCommit) prepare(ctx context.Context, beforeCommit BeforeCommit) (pr
 }
 
 func (c *loneCommit) prewrite(ctx context.Context, method command.Method, mutations []mvcc.Mutation) error {
+	send := func() error { return c.newPrewriteSender(method, nil).Send(ctx, c.Coordinator.Commands, mutations) }
+	if c.isStaged {
+		return retryWhileLocked(ctx, send)
+	}
+	return send()
+}
+
+// newPrewriteSender returns a sender of locks or, if run is not nil, of staged rows.
+func (c *loneCommit) newPrewriteSender(method command.Method, run *protocol.StagedRun) command.Sender[mvcc.Mutation] {
 	return command.Sender[mvcc.Mutation]{
 		Method: method, GetKey: commit.GetMutationKey, EarlierOutcomes: c.transaction.earlierOutcomes,
 		OnSend: func(store *routing.Store) { c.AddStores(uint64(store.ID)) },
 		Build: func(_ *routing.Region, mutations []mvcc.Mutation) *protocol.Command {
 			prewrite := c.NewPrewrite()
-			prewrite.Mutations = commit.AppendMutations(nil, mutations)
+			prewrite.Mutations, prewrite.StagedRun = commit.AppendMutations(nil, mutations), run
 			return &protocol.Command{Operation: &protocol.Command_Prewrite{Prewrite: prewrite}}
 		},
 		OnStall: func(region *routing.Region, mutations []mvcc.Mutation) error {
-			if stallTime, _ := c.stallTimes.LoadOrStore(region.ID, time.Now()); time.Since(stallTime.(time.Time)) >= timeouts.LockTTL {
+			if stallTime, _ := c.stallTimes.LoadOrStore(region.ID, time.Now()); !c.isStaged && time.Since(stallTime.(time.Time)) >= timeouts.LockTTL {
 				return &commit.KeyFailure{Key: mutations[0].Key, Status: mvcc.StatusUnavailable, Region: region}
 			}
 			return nil
@@ -162,7 +173,7 @@ func (c *loneCommit) prewrite(ctx context.Context, method command.Method, mutati
 			}
 			return nil
 		},
-	}.Send(ctx, c.Coordinator.Commands, mutations)
+	}
 }
 
 func (c *loneCommit) resolveLocks(ctx context.Context, resolution *protocol.Resolution) error {

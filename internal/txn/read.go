@@ -28,7 +28,7 @@ func (t *Transaction) readRows(ctx context.Context, spans []keys.Span) ([]mvcc.P
 	var mutex sync.Mutex
 	var rows []mvcc.Patch
 	err := t.client.router.DispatchSpans(ctx, t.ReplicaRead, spans, func(ctx context.Context, batch routing.SpanBatch) ([]keys.Span, error) {
-		request := &protocol.RowsRequest{ReadTs: uint64(t.GetStatementTS()), ReplicaRead: t.ReplicaRead, Spans: protocol.NewSpans(batch.Spans)}
+		request := &protocol.RowsRequest{ReadTs: uint64(t.GetStatementTS()), ReplicaRead: t.ReplicaRead, Spans: protocol.NewSpans(batch.Spans), StagingIds: t.stagingIDs}
 		response, err := routing.Call(ctx, batch.Store, protocol.StoreReadRows, request)
 		if err != nil {
 			return nil, err

@@ -26,18 +26,25 @@ func (t *Transaction) Commit(ctx context.Context, beforeCommit BeforeCommit) (_ 
 		}
 	}()
 	beforeCommit, err = t.addSharedLocks(beforeCommit)
-	if err != nil || t.buffer.sizeBytes == 0 {
+	if err != nil || t.buffer.sizeBytes == 0 && t.staged == nil {
 		return 0, err
 	}
-	mutations, statementLockCount := t.buffer.mutations.Items(), t.locks.countChanges()
+	var mutations []mvcc.Mutation
+	if t.buffer.mutations != nil {
+		mutations = t.buffer.mutations.Items()
+	}
+	commitMutations, statementLockCount := t.commitMutations, t.locks.countChanges()
+	if t.staged != nil {
+		commitMutations, t.FailsOnRowLock = t.commitStaged, true
+	}
 	if t.locks != nil {
 		t.locks.claimReservation(func(keys.Key) bool { return true })
 	}
 	for firstTS := t.startTS; ; {
 		for i := 0; i < len(mutations) && (t.locks != nil || t.IgnoresRowLocks); i++ {
-			mutations[i].HasRowLock = t.IgnoresRowLocks || t.locks.get(mutations[i].Key).mode > protocol.RowLockIncrement
+			mutations[i].HasRowLock = t.passesRowLock(mutations[i].Key)
 		}
-		commitTS, err := t.commitMutations(ctx, mutations, beforeCommit)
+		commitTS, err := commitMutations(ctx, mutations, beforeCommit)
 		if duplicate, isDuplicate := errors.AsType[*DuplicateKeyError](err); isDuplicate {
 			if t.locks.get(duplicate.Key).readTS != 0 {
 				// The statement has found the key absent, under a lock that was then lost.
@@ -58,6 +65,11 @@ func (t *Transaction) Commit(ctx context.Context, beforeCommit BeforeCommit) (_ 
 			}
 		}
 	}
+}
+
+// passesRowLock returns the HasRowLock of a mutation of key.
+func (t *Transaction) passesRowLock(key keys.Key) bool {
+	return t.IgnoresRowLocks || t.locks.get(key).mode > protocol.RowLockIncrement
 }
 
 // addSharedLocks has the commit verify the shared locks. Each becomes an empty increment, whose version fails the holder of

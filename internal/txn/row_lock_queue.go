@@ -42,7 +42,7 @@ type queuedLockRequest struct {
 
 // sendRequest returns the response of store, or an error as routing.Call does.
 func (s *rowLockSet) sendRequest(ctx context.Context, store *routing.Store, request *protocol.LockRowsRequest) (*protocol.LockRowsResponse, error) {
-	if request.Mode != protocol.RowLockNone && len(request.Keys) <= maxBatchedKeyCount {
+	if request.Mode != protocol.RowLockNone && len(request.Keys) <= maxBatchedKeyCount && len(request.StagingIds) == 0 {
 		queue := s.client.getLockQueue(store)
 		if response, err := queue.submit(&queuedLockRequest{ctx: ctx, locks: s, request: request}); err != nil || len(response.GetRows()) > 0 {
 			return response, err

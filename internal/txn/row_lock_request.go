@@ -19,7 +19,7 @@ const maxVerifiedLockCount = 256
 // tryLock sets the response of each attempt, without waiting for a holder. A version above the lock timestamp is read
 // again at a later one: the oracle may not have issued its commit_ts yet, which another commit could then share.
 func (t *Transaction) tryLock(ctx context.Context, attempts []*lockAttempt, options LockOptions) error {
-	request := &protocol.LockRowsRequest{Mode: options.Mode}
+	request := &protocol.LockRowsRequest{Mode: options.Mode, StagingIds: t.stagingIDs}
 	if options.OmitsUnchanged && !t.buffer.hasIncrements {
 		request.KnownTs = uint64(options.SnapshotTS)
 	}
@@ -65,7 +65,7 @@ func (s *rowLockSet) sendRequests(ctx context.Context, template *protocol.LockRo
 	return routing.DispatchKeys(ctx, s.client.router, toLeader, attempts, func(attempt *lockAttempt) keys.Key { return attempt.key },
 		func(ctx context.Context, batch routing.KeyBatch[*lockAttempt]) (rejected []*lockAttempt, err error) {
 			sent := batch.ListItems()
-			request := &protocol.LockRowsRequest{Owner: s.owner, Mode: template.Mode, ReadTs: template.ReadTs, KnownTs: template.KnownTs}
+			request := &protocol.LockRowsRequest{Owner: s.owner, Mode: template.Mode, ReadTs: template.ReadTs, KnownTs: template.KnownTs, StagingIds: template.StagingIds}
 			for i, attempt := range sent {
 				if request.Keys = append(request.Keys, attempt.key); attempt.earlierReadTS != 0 {
 					timestamps := request.EarlierReadTimestamps

@@ -25,6 +25,10 @@ type Transaction struct {
 	client *Client
 	hold   metaclient.Hold
 	buffer writeBuffer
+	// stagingIDs is ascending and never modified. It has the ID of each finished staging, and then a timestamp
+	// from after its last row, at which reads pass their barrier. staged is nil before the first staging begins.
+	stagingIDs []uint64
+	staged     *stagedCommit
 	// statementTS is the timestamp of the reads once AdvanceSnapshot has moved it above startTS.
 	statementTS protocol.Timestamp
 	// hasRead is set once the transaction's effects or its client may depend on its snapshot.
@@ -94,7 +98,7 @@ func (t *Transaction) IsReadOnly() bool { return t.priority == 0 }
 
 // HasWrites reports whether Commit has anything to write.
 func (t *Transaction) HasWrites() bool {
-	return t.buffer.sizeBytes > 0 || (t.locks != nil && t.locks.sharedCount > 0)
+	return t.buffer.sizeBytes > 0 || t.staged != nil || (t.locks != nil && t.locks.sharedCount > 0)
 }
 
 // HasWritten reports whether Commit has a write of key.
@@ -127,6 +131,7 @@ func (t *Transaction) Close() {
 }
 
 func (t *Transaction) finish() {
+	t.rollBackStagings(0)
 	t.hold.Release()
 	t.buffer, t.isFinished = writeBuffer{}, true
 }
@@ -294,12 +299,15 @@ func (t *Transaction) chooseReadTS(mutation mvcc.Mutation) protocol.Timestamp {
 
 // Savepoint is a state of a transaction's writes and row locks.
 type Savepoint struct {
-	buffer writeBuffer
-	locks  LockMark
+	buffer       writeBuffer
+	locks        LockMark
+	stagingCount int
 }
 
 // Savepoint returns the current state, in constant time.
-func (t *Transaction) Savepoint() Savepoint { return Savepoint{t.buffer.clone(), t.MarkLocks()} }
+func (t *Transaction) Savepoint() Savepoint {
+	return Savepoint{t.buffer.clone(), t.MarkLocks(), len(t.stagingIDs)}
+}
 
 // HasChangedSince reports whether t has written key after view, a result of Freeze, even with an equal value. RewriteUnchanged does not count.
 func (t *Transaction) HasChangedSince(view *Transaction, key keys.Key) bool {
@@ -310,17 +318,23 @@ func (t *Transaction) HasChangedSince(view *Transaction, key keys.Key) bool {
 // RollbackTo undoes the writes and releases the row locks since savepoint, which stays valid. Later savepoints and results of Freeze do not.
 func (t *Transaction) RollbackTo(savepoint Savepoint) {
 	t.buffer = savepoint.buffer.clone()
+	t.rollBackStagings(savepoint.stagingCount)
 	t.locks.rollBack(int(savepoint.locks), nil)
 }
 
 // Freeze returns a read-only view of the current snapshot and the writes so far, in constant time. It may be
 // read concurrently with any method of t, until t finishes. It needs no Close, and counts as a read.
-func (t *Transaction) Freeze() *Transaction { return t.FreezeAt(Savepoint{buffer: t.buffer}) }
+func (t *Transaction) Freeze() *Transaction {
+	return t.FreezeAt(Savepoint{buffer: t.buffer, stagingCount: len(t.stagingIDs)})
+}
 
 // FreezeAt is Freeze with only the writes up to savepoint.
 func (t *Transaction) FreezeAt(savepoint Savepoint) *Transaction {
 	t.MarkRead()
-	return &Transaction{ReplicaRead: t.ReplicaRead, client: t.client, attempt: attempt{startTS: t.GetStatementTS()}, buffer: savepoint.buffer.clone()}
+	return &Transaction{
+		ReplicaRead: t.ReplicaRead, client: t.client, attempt: attempt{startTS: t.GetStatementTS()},
+		buffer: savepoint.buffer.clone(), stagingIDs: t.stagingIDs[:min(savepoint.stagingCount, len(t.stagingIDs))],
+	}
 }
 
 // MarkRead records that the caller depends on the snapshot.

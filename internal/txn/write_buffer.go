@@ -92,17 +92,26 @@ func (t *Transaction) FindWrittenRow(span keys.Span, skippedCount int64, isRever
 	return key
 }
 
-func (b *writeBuffer) add(mutation mvcc.Mutation) error {
-	sizeBytes := b.sizeBytes + mutation.GetChargedSize()
+// checkMutation fails if the transaction may not write mutation, whatever its size.
+func (b *writeBuffer) checkMutation(mutation mvcc.Mutation) error {
 	switch {
 	case len(mutation.Key) > MaxKeyBytes:
 		return &TooLargeError{Subject: "key", SizeBytes: len(mutation.Key), LimitBytes: MaxKeyBytes}
 	case len(mutation.Value) > MaxRowBytes && !b.allowsLargeRows:
 		return &TooLargeError{Subject: "row", SizeBytes: len(mutation.Value), LimitBytes: MaxRowBytes}
-	case sizeBytes > MaxTransactionBytes:
-		return &TooLargeError{Subject: "transaction", SizeBytes: sizeBytes, LimitBytes: MaxTransactionBytes}
 	case len(mutation.Key) == 0 || bytes.Compare(mutation.Key, keys.Max) >= 0:
 		return fmt.Errorf("key %s is outside the key space", keys.Format(mutation.Key))
+	default:
+		return nil
+	}
+}
+
+func (b *writeBuffer) add(mutation mvcc.Mutation) error {
+	sizeBytes := b.sizeBytes + mutation.GetChargedSize()
+	if err := b.checkMutation(mutation); err != nil {
+		return err
+	} else if sizeBytes > MaxTransactionBytes {
+		return &TooLargeError{Subject: "transaction", SizeBytes: sizeBytes, LimitBytes: MaxTransactionBytes}
 	}
 	if b.mutations == nil {
 		isLess := func(a, b mvcc.Mutation) bool { return bytes.Compare(a.Key, b.Key) < 0 }

@@ -72,6 +72,7 @@ func (g *gather) newRequest(group routing.SpanGroup, mayDecline bool) (request *
 	request = &protocol.FragmentRequest{
 		ReadTs:           uint64(g.Transaction.ReadTS()),
 		ReplicaRead:      g.Transaction.ReplicaRead,
+		StagingIds:       g.Transaction.ListStagingIDs(),
 		Fragment:         g.request.Fragment,
 		MemoryLimit:      g.MemoryLimit,
 		BypassesSegments: g.BypassesSegments,

@@ -45,7 +45,8 @@ func (s *Session) Describe() *protocol.SessionInfo {
 	info := &protocol.SessionInfo{
 		RoleId: uint32(s.roleID), User: state.settings.User, Database: parser.Truncate(state.settings.Database, maxDescribedBytes),
 		ApplicationName: parser.Truncate(applicationName.Value, maxDescribedBytes), ClientAddress: s.clientAddress,
-		State: idleStateNames[state.status], StartTime: s.startTime,
+		Progress: s.progress.Load().describe(),
+		State:    idleStateNames[state.status], StartTime: s.startTime,
 		TransactionStartTime: state.transactionStartTime, StateChangeTime: state.stateChangeTime,
 	}
 	if isWorking {

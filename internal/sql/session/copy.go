@@ -126,7 +126,8 @@ type copyLoader struct {
 	// defaults holds the value of each table column, or nil for those in ordinals.
 	defaults []*expr.Expr
 	// lines is nil unless duplicate keys are left for the commit to find.
-	lines *copyLines
+	lines    *copyLines
+	progress copyProgress
 }
 
 func (x *execution) copyFrom(node *pg.CopyStmt) (int64, error) {
@@ -145,7 +146,10 @@ func (x *execution) copyFrom(node *pg.CopyStmt) (int64, error) {
 	if err != nil {
 		return 0, err
 	}
-	err = loader.load(x.ctx, copyformat.NewReader(loader.layout, source))
+	defer x.session.publishProgress(&loader.progress, "COPY FROM", loader.writer.Table.ID)()
+	defer loader.writer.Close()
+	loader.writer.StagingThreshold, loader.writer.Lines = x.settings.StagingThreshold, &dml.Lines{AnnotateError: loader.layout.AnnotateError}
+	err = loader.load(x.ctx, copyformat.NewReader(loader.layout, countingReader{source, &loader.progress}))
 	return loader.writer.RowCount, err
 }
 
@@ -230,14 +234,16 @@ func (l *copyLoader) load(ctx context.Context, reader *copyformat.Reader) error 
 			sizeBytes += measureDatums(rows[len(lineNumbers)])
 		}
 		// The rows before a malformed one are checked first, so that the error names the first bad line.
+		l.writer.Lines.Numbers = lineNumbers
+		isBuffered := !l.writer.IsStaging()
 		if failedIndex, err := l.writer.InsertRows(ctx, rows[:len(lineNumbers)]); err != nil {
 			return l.layout.AnnotateError(convertError(ctx, err), lineNumbers[failedIndex])
 		}
-		if l.lines != nil {
+		if l.progress.rowCount.Store(l.writer.RowCount); l.lines != nil && isBuffered {
 			l.lines.addRows(&l.writer, rows, lineNumbers)
 		}
 		if errors.Is(readErr, io.EOF) {
-			return nil
+			return l.writer.FinishStaging()
 		} else if readErr != nil {
 			return readErr
 		}

@@ -158,8 +158,9 @@ func (x *execution) runSelect(planned *cachedPlan, statistics *exec.Statistics) 
 func (x *execution) newWriter(write *planner.Write, table *catalog.Relation) dml.Writer {
 	t := &x.session.transaction
 	return dml.Writer{
-		Buffer: &t.buffer, Write: write, Table: table, Environment: &x.environment, IsNewTable: t.snapshot.IsNewTable(table),
-		CanRead: func() bool { return x.hasPrivileges(requirement{relation: table, privileges: privilege.Select}) },
+		Buffer: &t.buffer, Write: write, Table: table, Environment: &x.environment,
+		IsNewTable: t.snapshot.IsNewTable(table) && len(t.buffer.Transaction.ListStagingIDs()) == 0,
+		CanRead:    func() bool { return x.hasPrivileges(requirement{relation: table, privileges: privilege.Select}) },
 	}
 }
 
@@ -176,7 +177,10 @@ func (x *execution) runWrite(planned *cachedPlan, statistics *exec.Statistics) (
 		return tag, err
 	}
 	writer := x.newWriter(planned.Write, planned.target)
-	writer.Emit = x.emitRows
+	defer writer.Close()
+	if writer.Emit = x.emitRows; planned.Write.Kind == planner.Insert && planned.Write.OnConflict == nil {
+		writer.StagingThreshold = x.settings.StagingThreshold
+	}
 	if planned.Query == nil {
 		err = writer.WriteDirect(x.ctx)
 	} else {

@@ -134,7 +134,7 @@ func (x *execution) newBuilder() *ddl.Builder {
 	return &ddl.Builder{
 		Meta: engine.config.Meta, Router: engine.config.Router, Transactions: engine.config.Transactions, Catalog: engine.config.Catalog,
 		TableLocks: engine.config.TableLocks, NewNames: engine.newStoredResolver, Memory: engine.config.Memory, Environment: &x.environment,
-		QueryMemoryLimit: engine.config.QueryMemoryLimit, SpillDirectory: engine.config.SpillDirectory,
+		QueryMemoryLimit: engine.config.QueryMemoryLimit, SpillDirectory: engine.config.SpillDirectory, StagingThreshold: x.settings.StagingThreshold,
 	}
 }
 

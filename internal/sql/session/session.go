@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tessel/internal/admission"
@@ -54,6 +55,8 @@ type Session struct {
 	writeResources   dml.Resources
 	// lockedRowMemory has the rows that the running statement has read in order to lock them.
 	lockedRowMemory admission.MemoryAccount
+	// progress is nil unless the running statement copies or inserts the rows of a query.
+	progress atomic.Pointer[copyProgress]
 	// parseDuration, which is 0 for a small text, counts toward the timeout of the next statement.
 	parseDuration time.Duration
 

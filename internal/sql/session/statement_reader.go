@@ -99,7 +99,14 @@ func (x *execution) writeQueryRows(planned *planner.Statement, writer *dml.Write
 	}
 	t := &x.session.transaction
 	writer.IsRerunnable = t.buffer.DefersChecks && len(t.log) == 0 && len(x.pipeline) == 1
-	err = reader.runQuery(planned, types.Null, statistics, func(batch *vector.Batch) error { return writer.WriteBatch(x.ctx, batch) })
+	var progress copyProgress
+	if planned.Write.Kind == planner.Insert {
+		defer x.session.publishProgress(&progress, "INSERT", writer.Table.ID)()
+	}
+	err = reader.runQuery(planned, types.Null, statistics, func(batch *vector.Batch) error {
+		defer progress.rowCount.Add(int64(batch.RowCount))
+		return writer.WriteBatch(x.ctx, batch)
+	})
 	if err != nil || len(writer.ChangedRows) == 0 {
 		return err
 	}

@@ -71,9 +71,15 @@ func (b *Builder) scanRows(
 // backfillInTransaction writes to transaction the entries of all rows that it reads.
 func (b *Builder) backfillInTransaction(ctx context.Context, transaction *txn.Transaction, relation *catalog.Relation, indexID keys.TableID) error {
 	writer, index := dml.Writer{Buffer: &dml.Buffer{Transaction: transaction}, Table: relation}, relation.FindIndex(indexID)
-	return b.scanRows(ctx, transaction, relation, index, getRowSpans(relation), func(rows [][]types.Datum) error {
+	writer.StagingThreshold = b.StagingThreshold
+	defer writer.Close()
+	err := b.scanRows(ctx, transaction.Freeze(), relation, index, getRowSpans(relation), func(rows [][]types.Datum) error {
 		return writer.Backfill(ctx, index, rows)
 	})
+	if err != nil {
+		return err
+	}
+	return writer.FinishStaging()
 }
 
 func (b *Builder) backfillOnline(ctx context.Context, pending Pending, indexID keys.TableID) (err error) {

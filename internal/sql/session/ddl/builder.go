@@ -27,11 +27,13 @@ const discardTimeout = 5 * time.Second
 // snapshot has every row that was written without it. A writer that changes an entry conflicts with the backfill on that
 // entry's key, so neither can leave a stale one.
 type Builder struct {
-	Meta         *metaclient.Client
-	Router       *routing.Router
-	Transactions *txn.Client
-	Catalog      *catalog.Catalog
-	TableLocks   *tablelock.Manager
+	// StagingThreshold is that of BuildInTransaction's dml.Writer.
+	StagingThreshold int64
+	Meta             *metaclient.Client
+	Router           *routing.Router
+	Transactions     *txn.Client
+	Catalog          *catalog.Catalog
+	TableLocks       *tablelock.Manager
 	// Memory is charged for the scans and the passes of a build.
 	Memory *admission.MemoryPool
 	// QueryMemoryLimit and SpillDirectory are for the queries that validate constraints.

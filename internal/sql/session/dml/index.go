@@ -27,7 +27,7 @@ func (w *Writer) insertEntries(ctx context.Context, row []types.Datum) error {
 
 func (w *Writer) insertEntry(ctx context.Context, entry rowcodec.Entry) error {
 	switch {
-	case entry.IsUnique:
+	case entry.IsUnique || w.staging != nil:
 		return w.insertUnique(ctx, entry.Key, entry.Value)
 	case IsWriteOnly(w.Write) && !w.needsCheck(w.Table.Table.ID):
 		// Put would conflict with commits after the snapshot, which may be stale.
@@ -121,8 +121,13 @@ func (w *Writer) updateEntries(oldRow, newRow []types.Datum) error {
 }
 
 // Backfill writes the entries of existing table rows to an index that is building. Concurrent
-// transactions may have written some of them.
+// transactions may have written some of them, unless the writer has a StagingThreshold.
 func (w *Writer) Backfill(ctx context.Context, index *rowcodec.IndexCodec, rows [][]types.Datum) error {
+	if err := w.stageIfLarge(ctx); err != nil {
+		return err
+	} else if w.staging != nil {
+		return w.stageEntries(index, rows)
+	}
 	entries := make([]rowcodec.Entry, len(rows))
 	var uniqueKeys []keys.Key
 	for i, row := range rows {

@@ -47,7 +47,7 @@ func (w *Writer) InsertRows(ctx context.Context, rows [][]types.Datum) (failedIn
 		w.Buffer.DefersChecks = false
 	}
 	w.defersConflict = w.mayDeferConflict() && !slices.ContainsFunc(w.listUniqueKeys(rows), w.Buffer.Transaction.HasWritten)
-	if w.checksAnyKey() {
+	if w.staging == nil && w.checksAnyKey() {
 		uniqueKeys, err := w.cutAtRefusedDuplicate(ctx, w.listUniqueKeys(rows))
 		if err == nil {
 			err = w.lockCheckedKeys(ctx, uniqueKeys)
@@ -57,6 +57,9 @@ func (w *Writer) InsertRows(ctx context.Context, rows [][]types.Datum) (failedIn
 		}
 	}
 	for i, row := range rows {
+		if w.Lines != nil {
+			w.position = int64(w.Lines.Numbers[i])
+		}
 		if err := w.insertRow(ctx, row); err != nil {
 			return i, err
 		}
@@ -103,6 +106,9 @@ func (w *Writer) insertRow(ctx context.Context, row []types.Datum) error {
 	if err := w.checkRow(row); err != nil {
 		return err
 	}
+	if err := w.stageIfLarge(ctx); err != nil {
+		return err
+	}
 	w.encodeRow(row)
 	if w.resolvesConflicts() {
 		if isResolved, err := w.resolveConflict(ctx, row); isResolved || err != nil {
@@ -121,6 +127,9 @@ func (w *Writer) insertRow(ctx context.Context, row []types.Datum) error {
 
 // insertUnique writes a row or an index entry whose key must be unused.
 func (w *Writer) insertUnique(ctx context.Context, key keys.Key, value []byte) error {
+	if w.staging != nil {
+		return w.stageInsert(key, value)
+	}
 	if w.needsCheck(keys.DecodeTableID(key)) {
 		locked, err := w.Buffer.lockRow(ctx, key, txn.Wait)
 		if err != nil {

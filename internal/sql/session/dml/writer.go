@@ -23,10 +23,14 @@ type Writer struct {
 	Write       *planner.Write
 	Table       *catalog.Relation
 	Environment *expr.Environment
-	// IsNewTable is set if only this transaction can have written the table.
+	// IsNewTable is set if all rows of the table are in the write buffer.
 	IsNewTable bool
 	// IsRerunnable is set if a conflict at the commit is certain to run the statement again, with IsRerunnable unset.
 	IsRerunnable bool
+	// StagingThreshold, unless 0, is the memory of the transaction's writes from which plain inserts are staged on the stores.
+	StagingThreshold int64
+	// Lines is nil unless the rows come from a file.
+	Lines *Lines
 	// CanRead reports whether errors may show row values to the role.
 	CanRead func() bool
 	// Emit receives the rows of RETURNING.
@@ -51,6 +55,12 @@ type Writer struct {
 	defersConflict bool
 	// upsertedKeys holds the keys that ON CONFLICT DO UPDATE has written.
 	upsertedKeys map[string]bool
+	// staging is nil until the transaction's writes, which took initialBytes before the statement, have reached StagingThreshold.
+	staging         *txn.Staging
+	initialBytes    int64
+	hasInitialBytes bool
+	// position is the line of the row that is being inserted, or 0.
+	position int64
 	// key and value are scratch space.
 	key, value []byte
 }
@@ -241,7 +251,7 @@ func (w *Writer) moveRow(oldKey keys.Key) error {
 // countRow counts a written row and adds it to the result of RETURNING.
 func (w *Writer) countRow(row []types.Datum) error {
 	w.RowCount++
-	if err := w.Buffer.chargeMemory(w.deferredBytes); err != nil || w.Write.Returning == nil {
+	if err := w.Buffer.chargeMemory(w.deferredBytes + w.staging.EstimateMemory()); err != nil || w.Write.Returning == nil {
 		return err
 	}
 	values, err := evaluateAll(w.Environment, w.Write.Returning, row)
@@ -265,6 +275,9 @@ func (w *Writer) countRow(row []types.Datum) error {
 // Finish completes the statement.
 func (w *Writer) Finish(ctx context.Context) error {
 	defer w.Buffer.releaseReads()
+	if err := w.FinishStaging(); err != nil {
+		return err
+	}
 	if err := w.insertDeferred(ctx); err != nil {
 		return err
 	}

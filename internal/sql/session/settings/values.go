@@ -45,6 +45,7 @@ type Values struct {
 	ReadTimestamp     protocol.Timestamp
 	ReplicaRead       protocol.ReplicaRead
 	QueryMemoryLimit  int64
+	StagingThreshold  int64
 	ExchangeThreshold int64
 	UsesSegments      bool
 	CommitFault       txn.CommitFault

@@ -84,7 +84,7 @@ type Registry struct {
 func NewRegistry() *Registry {
 	registry := &Registry{functions: map[string][]*expr.Function{}, procedures: defineProcedures()}
 	registry.tables = slices.Concat(defineClusterTables(), defineCatalogTables(), defineEmptyTables(), defineInformationSchema(),
-		defineCommentTables(), defineRoleTables(), []*Table{defineStatisticsTable(), defineActivityTable()})
+		defineCommentTables(), defineRoleTables(), []*Table{defineStatisticsTable(), defineActivityTable(), defineCopyProgressTable()})
 	for i, table := range registry.tables {
 		table.OID = firstSystemTableOID + uint32(i)
 	}

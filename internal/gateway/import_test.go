@@ -1,0 +1,200 @@
+package gateway_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tessel/internal/sqlerror"
+)
+
+const (
+	itemsSchema = `CREATE TABLE items (id bigint PRIMARY KEY, code bigint UNIQUE, kind int); CREATE INDEX ON items (kind);
+		CALL tessel.split_at('items', '500'); INSERT INTO items VALUES (0, 0, 0); SET tessel.staging_threshold = '4kB'`
+	importItems = "INSERT INTO items SELECT i, -i, i % 7 FROM generate_series(1, 1000) i"
+	// digestItems reads the table, a row and both indexes.
+	digestItems = `SELECT count(*), sum(id), (SELECT code FROM items WHERE id = 900),
+		(SELECT id FROM items WHERE code = -800), (SELECT count(*) FROM items WHERE kind = 3) FROM items`
+	itemsBefore, itemsAfter = "1|0|NULL|NULL|0", "1001|500500|-900|800|143"
+)
+
+func runWithItems(t *testing.T, test func(*testing.T, fixture)) {
+	runWithShortRetention(t, func(t *testing.T, f fixture) {
+		f.first.run(itemsSchema)
+		f.second.requireResult(digestItems, itemsBefore) // This builds segments.
+		test(t, f)
+	})
+}
+
+func (c client) requireItems(expected string) {
+	c.t.Helper()
+	for _, options := range []string{"tessel.use_segments = on", "tessel.replica_read = follower", "tessel.use_segments = off"} {
+		c.requireResult("SET LOCAL "+options+"; "+digestItems, expected)
+	}
+}
+
+// churnItems splits, moves and merges regions of the table, and restarts each store.
+func (f fixture) churnItems(splitID string) {
+	f.second.run("CALL tessel.split_at('items', '" + splitID + "')")
+	regionID := f.second.run("SELECT region_id FROM tessel.regions WHERE table_name = 'items' LIMIT 1")
+	f.second.run("CALL tessel.move_region(" + regionID + ")")
+	f.second.run("CALL tessel.merge_region(" + regionID + ")")
+	for _, name := range f.ListNames("store") {
+		f.Stop(name)
+		f.Restart(name)
+		time.Sleep(2 * time.Second)
+	}
+}
+
+func TestImportIsAtomicUnderChurnAndOutlastsCollection(t *testing.T) {
+	runWithItems(t, func(_ *testing.T, f fixture) {
+		f.first.run("BEGIN; " + importItems)
+		f.second.requireResult("SELECT count(*) FROM tessel.locks WHERE mode = 'commit'", "1")
+		f.second.run("INSERT INTO items VALUES (5000, 5000, 3); DELETE FROM items WHERE id = 5000")
+		f.second.requireResult("UPDATE items SET kind = 1 WHERE id = 900 RETURNING id", "UPDATE 0")
+		f.second.run("CALL tessel.create_snapshot('close')")
+		f.churnItems("700")
+		f.second.requireItems(itemsBefore)
+		f.first.requireResult(digestItems, itemsAfter)
+		f.first.run("COMMIT")
+		for _, splitID := range []string{"300", "600"} {
+			f.second.requireItems(itemsAfter)
+			time.Sleep(collectionTime)
+			f.churnItems(splitID)
+			f.second.requireResult(useClose+digestItems, itemsBefore)
+			f.second.run(usePresent)
+		}
+		f.second.run("CALL tessel.drop_snapshot('close')")
+		time.Sleep(collectionTime)
+		f.second.requireItems(itemsAfter)
+	})
+}
+
+func TestFailedImportLeavesNothing(t *testing.T) {
+	runWithItems(t, func(t *testing.T, f fixture) {
+		const measureTable = "SELECT sum(size_bytes) < 2000 FROM tessel.regions WHERE table_name = 'items'"
+		f.first.requireError(importItems+" UNION ALL SELECT 0, 1, 0", sqlerror.UniqueViolation)
+		f.first.requireError(importItems+" UNION ALL SELECT 2000, -900, 0", sqlerror.UniqueViolation)
+		f.first.requireError("INSERT INTO items SELECT i, -i, 1 / (200000 - i) FROM generate_series(1, 200000) i", sqlerror.DivisionByZero)
+		f.first.run("BEGIN; " + importItems + "; ROLLBACK")
+		f.first.requireError("SET LOCAL tessel.commit_fault = abandon_before_primary; "+importItems, sqlerror.TransactionRollback)
+		f.second.requireItems(itemsBefore)
+		require.Eventually(t, func() bool { return f.second.run(measureTable) == "t" }, 5*time.Minute, time.Second)
+		time.Sleep(collectionTime)
+		f.churnItems("700")
+		f.second.requireItems(itemsBefore)
+
+		f.first.run("BEGIN; " + importItems)
+		f.Stop("gateway-1")
+		f.second.run("SET tessel.staging_threshold = 1; " + importItems)
+		f.second.requireItems(itemsAfter)
+	})
+}
+
+func TestCommittedImportOfAFailedGatewayIsComplete(t *testing.T) {
+	runWithItems(t, func(_ *testing.T, f fixture) {
+		f.first.run("SET LOCAL tessel.commit_fault = abandon_after_primary; " + importItems)
+		f.second.requireItems(itemsAfter)
+		f.second.requireResult("UPDATE items SET kind = kind + 10 WHERE id = 901 RETURNING kind", "15")
+		f.second.requireError("INSERT INTO items VALUES (2000, -700, 0)", sqlerror.UniqueViolation)
+		time.Sleep(collectionTime)
+		f.second.requireItems(itemsAfter)
+	})
+}
+
+func TestTransactionContinuesAfterItsImport(t *testing.T) {
+	for _, isolation := range []string{"READ COMMITTED", "REPEATABLE READ"} {
+		t.Run(isolation, func(t *testing.T) {
+			runWithItems(t, func(_ *testing.T, f fixture) {
+				f.first.run("BEGIN ISOLATION LEVEL " + isolation + "; CREATE INDEX ON items (kind, code); " + importItems + "; SAVEPOINT imported")
+				const doubleItems = "INSERT INTO items SELECT id + 1001, id + 1001, 0 FROM items"
+				f.first.requireResult(doubleItems+"; SELECT count(*) FROM items", "2002")
+				f.first.requireError("INSERT INTO items VALUES (900, 5000, 0)", sqlerror.UniqueViolation)
+				f.first.requireResult("ROLLBACK TO imported; "+digestItems, itemsAfter)
+				f.first.run(doubleItems + " WHERE id < 500; DELETE FROM items WHERE id > 1400; UPDATE items SET kind = kind + 100 WHERE id = 900")
+				f.first.requireResult("SELECT code FROM items WHERE id = 700 FOR SHARE", "-700")
+				f.first.run("UPDATE items SET code = 7 WHERE id = 800; CREATE TABLE copied AS TABLE items; CREATE UNIQUE INDEX ON copied (code); COMMIT")
+				for _, table := range []string{"items", "copied"} {
+					f.second.requireResult("SELECT count(*), max(id), max(kind), (SELECT id FROM "+table+" WHERE code = 7) FROM "+table, "1401|1400|104|800")
+				}
+				f.second.requireResult("SELECT code FROM items WHERE kind = 104 AND code < 0", "-900")
+			})
+		})
+	}
+}
+
+func TestLaggingFollowerReturnsTheTransactionsOwnImport(t *testing.T) {
+	runWithItems(t, func(_ *testing.T, f fixture) {
+		// The first read lets the followers pass the barrier at the transaction's only snapshot.
+		f.first.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SET LOCAL tessel.replica_read = follower; " + digestItems)
+		f.first.requireResult(importItems+"; "+digestItems, itemsAfter)
+	})
+}
+
+func TestTransactionReadsAndTruncatesTheTableOfItsImport(t *testing.T) {
+	runWithItems(t, func(_ *testing.T, f fixture) {
+		f.first.run("BEGIN; SELECT count(*) FROM items")
+		f.first.run(importItems)
+		f.first.requireResult(digestItems, itemsAfter)
+		f.first.run("TRUNCATE items; COMMIT")
+		f.second.requireResult("SELECT count(*) FROM items", "0")
+
+		// Another transaction's import still counts as a write since the read.
+		f.second.run("BEGIN; SELECT count(*) FROM items")
+		f.first.run(importItems)
+		f.second.requireError("TRUNCATE items; COMMIT", sqlerror.SerializationFailure)
+	})
+}
+
+func TestWriterOfAStagedKeyFailsWithoutHarmingTheImport(t *testing.T) {
+	runWithItems(t, func(_ *testing.T, f fixture) {
+		// Only the rows of the first batch also have row locks.
+		f.first.run("BEGIN; INSERT INTO items SELECT i, -i, 0 FROM generate_series(1, 5000) i")
+		f.second.requireError("INSERT INTO items VALUES (4900, 1, 0)", sqlerror.SerializationFailure)
+		f.second.requireError("INSERT INTO items VALUES (6000, -4900, 0)", sqlerror.SerializationFailure)
+		f.first.run("COMMIT")
+		f.second.requireResult("SELECT count(*), max(id), max(code) FROM items", "5001|5000|0")
+	})
+}
+
+func TestImportShowsItsProgress(t *testing.T) {
+	runWithItems(t, func(t *testing.T, f fixture) {
+		const listProgress = "SELECT relid::regclass, command, tuples_processed FROM pg_stat_progress_copy"
+		f.second.run("BEGIN; INSERT INTO items VALUES (5000, 5000, 0)")
+		pending := f.first.send("RESET tessel.staging_threshold; INSERT INTO items SELECT i, i, 0 FROM generate_series(1, 5000) i; SELECT 1")
+		time.Sleep(time.Second)
+		f.second.requireResult(listProgress, "items|INSERT|4096")
+		f.second.run("ROLLBACK")
+		require.Equal(t, "SELECT 1\n1", pending.getResult())
+		f.second.requireResult(listProgress, "SELECT 0")
+	})
+}
+
+func TestImportIntoANewTableSurvivesUnrelatedSchemaChanges(t *testing.T) {
+	runWithItems(t, func(_ *testing.T, f fixture) {
+		// The rows of RETURNING forbid a rerun.
+		const load = "CREATE TABLE loaded (id serial PRIMARY KEY, code int UNIQUE); INSERT INTO loaded (code) SELECT generate_series(1, 1000) RETURNING 1"
+		for _, isolation := range []string{"READ COMMITTED", "REPEATABLE READ"} {
+			f.first.run("BEGIN ISOLATION LEVEL " + isolation + "; " + load)
+			f.second.run("CREATE TEMPORARY TABLE scratch (id serial); ALTER TABLE items ADD COLUMN note text")
+			f.first.requireResult("SELECT count(*) FROM loaded", "1000")
+			f.second.run("DROP TABLE scratch; ALTER TABLE items DROP COLUMN note")
+			f.first.run("COMMIT")
+			f.second.requireResult("SELECT count(*) FROM loaded", "1000")
+			f.second.requireError("TABLE scratch", sqlerror.UndefinedTable)
+			f.second.run("DROP TABLE loaded")
+		}
+		f.second.run("CREATE SCHEMA staging; CREATE SEQUENCE numbers; CREATE TYPE mood AS ENUM ('calm')")
+		for own, concurrent := range map[string]string{
+			load:                                   "CREATE TABLE loaded_code_key (id int)",
+			"CREATE TABLE staging.loaded (id int)": "DROP SCHEMA staging",
+			"CREATE TABLE numbered (id int DEFAULT nextval('numbers'))": "DROP SEQUENCE numbers",
+			"CREATE TABLE moods (mood mood)":                            "DROP TYPE mood",
+		} {
+			f.first.run("BEGIN; " + own + "; SELECT count(*) FROM items")
+			f.second.run(concurrent)
+			f.first.requireError("COMMIT", sqlerror.SerializationFailure)
+		}
+	})
+}

@@ -1,0 +1,103 @@
+package dml
+
+import (
+	"context"
+	"errors"
+
+	"tessel/internal/keys"
+	"tessel/internal/rowcodec"
+	"tessel/internal/txn"
+	"tessel/internal/types"
+)
+
+// minStagedFraction is the part of Writer.StagingThreshold that a statement buffers even in a large transaction.
+const minStagedFraction = 32
+
+// Lines names the input lines of rows in errors.
+type Lines struct {
+	// Numbers has one element for each row of the next InsertRows.
+	Numbers       []int
+	AnnotateError func(err error, lineNumber int) error
+}
+
+// IsStaging reports whether the statement's further inserts bypass the write buffer.
+func (w *Writer) IsStaging() bool { return w.staging != nil }
+
+// stageIfLarge precedes each inserted row. It starts the staging once the transaction's writes take StagingThreshold.
+func (w *Writer) stageIfLarge(ctx context.Context) (err error) {
+	// The stores cannot check an entry against those under another key prefix.
+	if w.StagingThreshold == 0 || w.staging != nil || len(w.Buffer.entryReaders) > 0 {
+		return nil
+	}
+	sizeBytes := int64(w.Buffer.Transaction.EstimateMemory())
+	if !w.hasInitialBytes {
+		w.initialBytes, w.hasInitialBytes = sizeBytes, true
+	}
+	if sizeBytes >= w.StagingThreshold && sizeBytes-w.initialBytes >= w.StagingThreshold/minStagedFraction {
+		w.staging, err = w.Buffer.Transaction.BeginStaging(ctx, w.Buffer.getStagingMemory())
+	}
+	return err
+}
+
+// getStagingMemory returns a staging's share of the gateway's pool, or 0 if the buffer has none.
+func (b *Buffer) getStagingMemory() int {
+	const stagingsPerPool = 8
+	if b.resources == nil || b.resources.writes.Pool == nil {
+		return 0
+	}
+	return int(b.resources.writes.Pool.GetLimit() / stagingsPerPool)
+}
+
+// stageInsert inserts a row or an index entry whose key must be unused.
+func (w *Writer) stageInsert(key keys.Key, value []byte) error {
+	w.Buffer.beginWrite(key)
+	return w.describeDuplicate(w.staging.Insert(key, value, w.position))
+}
+
+// stageEntries is Backfill for an index that has no entry of rows yet.
+func (w *Writer) stageEntries(index *rowcodec.IndexCodec, rows [][]types.Datum) (err error) {
+	for i := 0; i < len(rows) && err == nil; i++ {
+		entry := index.EncodeEntry(rows[i])
+		err = w.stageInsert(entry.Key, entry.Value)
+	}
+	return err
+}
+
+// describeDuplicate turns a duplicate key of the staging into a unique violation.
+func (w *Writer) describeDuplicate(err error) error {
+	if err == nil {
+		return nil
+	}
+	duplicate, isDuplicate := errors.AsType[*txn.StagedDuplicateError](err)
+	if !isDuplicate {
+		return err
+	}
+	key := duplicate.Key
+	// Entries that need not be unique contain the key of their row, which is then the duplicate.
+	if index := w.Table.FindIndex(keys.DecodeTableID(key)); index != nil && !index.IsUniqueKey(key) {
+		if key, err = index.DecodeRowKey(key, duplicate.Value); err != nil {
+			return err
+		}
+	}
+	if w.Lines != nil {
+		return w.Lines.AnnotateError(NewUniqueViolation(w.Table, key), int(duplicate.Position))
+	}
+	return NewUniqueViolation(w.Table, key)
+}
+
+// FinishStaging waits until the stores have the staged rows, if there are any.
+func (w *Writer) FinishStaging() error {
+	if w.staging == nil {
+		return nil
+	}
+	defer w.Close()
+	return w.describeDuplicate(w.staging.Finish())
+}
+
+// Close must end a statement that has a StagingThreshold, also after an error.
+func (w *Writer) Close() {
+	if w.staging != nil {
+		w.staging.Cancel()
+		w.staging = nil
+	}
+}

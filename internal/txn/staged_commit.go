@@ -1,0 +1,193 @@
+package txn
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"tessel/internal/keys"
+	"tessel/internal/mvcc"
+	"tessel/internal/protocol"
+	"tessel/internal/routing"
+	"tessel/internal/timeouts"
+	"tessel/internal/timeutil"
+	"tessel/internal/txn/command"
+	"tessel/internal/txn/commit"
+)
+
+// stagedCommit is the physical transaction of a Transaction that has staged rows. It begins with the first
+// staging, and holds only its primary lock until Commit adds the buffered writes.
+type stagedCommit struct {
+	loneCommit
+	stopHeartbeats func()
+	// unendedIDs has the stagings that have begun, except those that the stores have discarded.
+	unendedIDs []uint64
+
+	spansMutex sync.Mutex
+	// spans covers each region that was sent a staged row.
+	spans keys.SpanSet
+}
+
+func (c *stagedCommit) getPrimaryLock() mvcc.Mutation {
+	return mvcc.Mutation{Key: c.PrimaryKey, Kind: mvcc.KindLock}
+}
+
+// beginStagedCommit places the primary lock in the catalog's region, where no staged row delays its heartbeats.
+func (t *Transaction) beginStagedCommit(ctx context.Context, startTS protocol.Timestamp) error {
+	c := &stagedCommit{loneCommit: loneCommit{transaction: t, isStaged: true}}
+	c.Coordinator, c.Priority, c.StartTime = t.client.commits, t.priority, time.Now()
+	c.StartTS, c.PrimaryKey = startTS, keys.AppendBatchSuffix(keys.TablePrefix(0), uint64(t.client.Outcomes.GetGatewayID()), uint64(startTS))
+	stopHeartbeats, unregister := c.StartHeartbeats(t.client.ctx), c.RegisterCommit(t.ProcessID)
+	c.stopHeartbeats = func() {
+		stopHeartbeats()
+		unregister()
+	}
+	t.staged = c
+	return c.prewrite(ctx, protocol.StoreWrite, []mvcc.Mutation{c.getPrimaryLock()})
+}
+
+// ListStagingIDs returns the stagings whose rows the transaction's reads must ask for. The caller must not modify them.
+func (t *Transaction) ListStagingIDs() []uint64 { return t.stagingIDs }
+
+// rollBackStagings keeps the first keptCount of stagingIDs. If there are none, it waits until the stores have dropped
+// the others, so that the statement can be repeated at once. The sweepers finish what it leaves.
+func (t *Transaction) rollBackStagings(keptCount int) {
+	c := t.staged
+	if t.stagingIDs = t.stagingIDs[:keptCount:keptCount]; c == nil || keptCount > 0 {
+		return
+	}
+	t.staged = nil
+	c.stopHeartbeats()
+	_, _ = c.RollBack(t.client.ctx) // No commit was sent, so the rows can go even without a record.
+	c.resolveStagings(mvcc.NewOutcome(0, ""))
+}
+
+// resolveStagings applies a decided outcome. A staging that stays pending changes no result.
+func (c *stagedCommit) resolveStagings(outcome mvcc.Outcome) {
+	ctx, cancel := context.WithTimeout(c.Coordinator.Context(), timeouts.OrphanedLockLimit)
+	defer cancel()
+	_ = c.sendToSpans(ctx, command.NewResolve(outcome.NewResolution(c.StartTS)))
+}
+
+// endStagings discards the stagings that are not among the ascending keptIDs. With isSealing, the others become locks.
+func (c *stagedCommit) endStagings(ctx context.Context, keptIDs []uint64, isSealing bool) error {
+	isDiscarded := func(id uint64) bool {
+		_, isKept := slices.BinarySearch(keptIDs, id)
+		return !isKept
+	}
+	end := &protocol.EndStaging{DiscardedIds: slices.DeleteFunc(slices.Clone(c.unendedIDs), func(id uint64) bool { return !isDiscarded(id) })}
+	if isSealing {
+		end.SealedStartTs = uint64(c.StartTS)
+	} else if len(end.DiscardedIds) == 0 {
+		return nil
+	}
+	err := c.sendToSpans(ctx, &protocol.Command{Operation: &protocol.Command_EndStaging{EndStaging: end}})
+	if err == nil {
+		c.unendedIDs = slices.DeleteFunc(c.unendedIDs, isDiscarded)
+	}
+	return err
+}
+
+// sendToSpans runs command in regions that together cover c.spans, however they split and merge meanwhile.
+func (c *stagedCommit) sendToSpans(ctx context.Context, sent *protocol.Command) error {
+	for pending := c.spans; !pending.IsEmpty(); {
+		routes := c.Coordinator.Router.Snapshot()
+		var startKeys []keys.Key
+		for _, span := range pending.Spans() {
+			for key := span.Start; key != nil && bytes.Compare(key, span.End) < 0; {
+				region := routes.Find(key)
+				if startKeys, key = append(startKeys, key), nil; region != nil {
+					key = region.Span.End
+				}
+			}
+		}
+		var mutex sync.Mutex
+		var covered []keys.Span
+		err := command.Sender[keys.Key]{
+			Method: protocol.StoreWrite, GetKey: getKey,
+			Build: func(*routing.Region, []keys.Key) *protocol.Command { return sent },
+			Accept: func(region *routing.Region, _ []keys.Key, _ *protocol.CommandResult) error {
+				mutex.Lock()
+				defer mutex.Unlock()
+				covered = append(covered, region.Span)
+				return nil
+			},
+		}.Send(ctx, c.Coordinator.Commands, startKeys)
+		if err != nil {
+			return err
+		}
+		pending = pending.Subtract(keys.NewSpanSet(covered...))
+	}
+	return nil
+}
+
+// stageRows writes the sorted mutations as a part of run. It waits out a concurrent commit, and the stagings of a failed gateway.
+func (c *stagedCommit) stageRows(ctx context.Context, run *protocol.StagedRun, mutations []mvcc.Mutation) error {
+	sender := c.newPrewriteSender(protocol.StoreWriteBulk, run)
+	build := sender.Build
+	sender.Build = func(region *routing.Region, mutations []mvcc.Mutation) *protocol.Command {
+		c.spansMutex.Lock()
+		if !c.spans.Contains(region.Span) {
+			c.spans = keys.NewSpanSet(append(slices.Clone(c.spans.Spans()), region.Span)...)
+		}
+		c.spansMutex.Unlock()
+		return build(region, mutations)
+	}
+	send := func() error { return sender.Send(ctx, c.Coordinator.Commands, mutations) }
+	return retryWhileLocked(ctx, send)
+}
+
+// retryWhileLocked repeats send while a lock or a row lock refuses it, for up to timeouts.ConflictRetryTimeout.
+func retryWhileLocked(ctx context.Context, send func() error) error {
+	deadline := time.Now().Add(timeouts.ConflictRetryTimeout)
+	for delay := time.Duration(0); ; {
+		err := send()
+		failure, isFailure := errors.AsType[*commit.KeyFailure](err)
+		if !isFailure || (failure.Status != mvcc.StatusLocked && failure.Status != mvcc.StatusRowLocked) || time.Now().After(deadline) {
+			return err
+		}
+		if delay = conflictBackoff.GetNextDelay(delay); !timeutil.Sleep(ctx, rand.N(delay)) {
+			return ctx.Err()
+		}
+	}
+}
+
+// commitStaged commits the stagings together with mutations, which may be empty. It makes only one attempt.
+func (t *Transaction) commitStaged(ctx context.Context, mutations []mvcc.Mutation, beforeCommit BeforeCommit) (protocol.Timestamp, error) {
+	c := t.staged
+	// A buffered insert may have a key of a discarded staging.
+	err := c.endStagings(ctx, t.stagingIDs, false)
+	if err == nil && !t.LocksRows {
+		err = t.convertIncrements(ctx, mutations)
+	}
+	if err != nil {
+		return 0, err
+	}
+	for i, mutation := range mutations {
+		if mutation.Kind != mvcc.KindIncrement {
+			mutations[i].ReadTS = cmp.Or(mutation.ReadTS, t.startTS)
+		}
+	}
+	c.mutations = slices.Insert(slices.Clip(mutations), commit.SearchMutations(mutations, c.PrimaryKey), c.getPrimaryLock())
+	c.chunks = cutChunks(c.mutations)
+	afterPrewrite := t.AfterPrewrite
+	t.AfterPrewrite = func(ctx context.Context) error {
+		if err := c.endStagings(ctx, t.stagingIDs, true); err != nil || afterPrewrite == nil {
+			return err
+		}
+		return afterPrewrite(ctx)
+	}
+	// From here on a rollback is up to run, because the commit may have been sent.
+	t.staged = nil
+	commitTS, err := c.run(ctx, beforeCommit)
+	c.stopHeartbeats()
+	if _, isUnknown := errors.AsType[*UnknownOutcomeError](err); !isUnknown && t.CommitFault.Abandonment == 0 {
+		c.resolveStagings(mvcc.NewOutcome(commitTS, ""))
+	}
+	return commitTS, t.convertFailure(err)
+}
