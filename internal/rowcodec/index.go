@@ -62,10 +62,16 @@ func (c *IndexCodec) DecodeRowKey(key keys.Key, value []byte) (keys.Key, error) 
 	return c.rowCodec.AppendKey(nil, row), nil
 }
 
+// IsUniqueKey reports whether key is that of an entry with an empty tiebreaker, which only one row may have.
+func (c *IndexCodec) IsUniqueKey(key keys.Key) bool {
+	keyValues, _ := c.entryCodec.decodeKeyPrefix(key)
+	return c.Index.IsUnique && len(keyValues) > len(c.Index.Columns) && keyValues[len(c.Index.Columns)].Text() == ""
+}
+
 // FormatKey renders a key or a key prefix of the index, without an empty tiebreaker.
 func (c *IndexCodec) FormatKey(key keys.Key) string {
-	if keyValues, _ := c.entryCodec.decodeKeyPrefix(key); c.Index.IsUnique && len(keyValues) > len(c.Index.Columns) &&
-		keyValues[len(c.Index.Columns)].Text() == "" {
+	if c.IsUniqueKey(key) {
+		keyValues, _ := c.entryCodec.decodeKeyPrefix(key)
 		key = c.entryCodec.AppendKeyPrefix(nil, keyValues[:len(c.Index.Columns)])
 	}
 	return c.entryCodec.FormatKey(key)
