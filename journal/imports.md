@@ -1,7 +1,5 @@
 # Imports of any size: staged versions
 
-> This entry describes the unreleased commit `4dbd9b3`, not the product.
-
 ## Problem
 
 A gateway buffers a transaction, and each replica holds its locks in memory. So `COPY` failed at 512 MiB, and earlier on small nodes.

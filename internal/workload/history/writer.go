@@ -36,6 +36,7 @@ func listWriteKinds(block idRange) []writeKind {
 		{name: "select for update", weight: 50, write: (*transaction).lockRows},
 		{name: "range update", weight: 19, write: (*transaction).updateRange},
 		{name: "block replacement", weight: 1, isLarge: true, write: func(t *transaction, ctx context.Context) error { return t.replaceBlock(ctx, block) }},
+		{name: "import", weight: 8, isLarge: true, write: func(t *transaction, ctx context.Context) error { return t.importRows(ctx, block) }},
 	}
 }
 
