@@ -49,8 +49,10 @@ type FragmentRequest struct {
 	// An earlier response has reported has_large_output.
 	HasLargeOutput bool          `protobuf:"varint,22,opt,name=has_large_output,json=hasLargeOutput,proto3" json:"has_large_output,omitempty"`
 	OutcomeHints   *OutcomeHints `protobuf:"bytes,24,opt,name=outcome_hints,json=outcomeHints,proto3" json:"outcome_hints,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The reader's own stagings, ascending. Each ID is followed by a timestamp that was issued after its rows were written.
+	StagingIds    []uint64 `protobuf:"varint,40,rep,packed,name=staging_ids,json=stagingIds,proto3" json:"staging_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FragmentRequest) Reset() {
@@ -184,6 +186,13 @@ func (x *FragmentRequest) GetHasLargeOutput() bool {
 func (x *FragmentRequest) GetOutcomeHints() *OutcomeHints {
 	if x != nil {
 		return x.OutcomeHints
+	}
+	return nil
+}
+
+func (x *FragmentRequest) GetStagingIds() []uint64 {
+	if x != nil {
+		return x.StagingIds
 	}
 	return nil
 }
@@ -695,7 +704,7 @@ var File_fragment_proto protoreflect.FileDescriptor
 
 const file_fragment_proto_rawDesc = "" +
 	"\n" +
-	"\x0efragment.proto\x12\x06tessel\x1a\vbatch.proto\x1a\fcommon.proto\x1a\vstore.proto\"\xdf\x04\n" +
+	"\x0efragment.proto\x12\x06tessel\x1a\vbatch.proto\x1a\fcommon.proto\x1a\vstore.proto\"\x80\x05\n" +
 	"\x0fFragmentRequest\x12\x17\n" +
 	"\aread_ts\x18\x01 \x01(\x04R\x06readTs\x126\n" +
 	"\freplica_read\x18\x02 \x01(\x0e2\x13.tessel.ReplicaReadR\vreplicaRead\x12\x14\n" +
@@ -713,7 +722,9 @@ const file_fragment_proto_rawDesc = "" +
 	"\tpage_size\x18\x14 \x01(\x03R\bpageSize\x124\n" +
 	"\vassignments\x18\x15 \x03(\v2\x12.tessel.AssignmentR\vassignments\x12(\n" +
 	"\x10has_large_output\x18\x16 \x01(\bR\x0ehasLargeOutput\x129\n" +
-	"\routcome_hints\x18\x18 \x01(\v2\x14.tessel.OutcomeHintsR\foutcomeHints\"=\n" +
+	"\routcome_hints\x18\x18 \x01(\v2\x14.tessel.OutcomeHintsR\foutcomeHints\x12\x1f\n" +
+	"\vstaging_ids\x18( \x03(\x04R\n" +
+	"stagingIds\"=\n" +
 	"\n" +
 	"Assignment\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x14\n" +

@@ -199,8 +199,10 @@ type LockRowsRequest struct {
 	Sequence uint64 `protobuf:"varint,6,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// For each key, the timestamp at which the owner has already read its row under a lock, or 0. Trailing zeros are omitted.
 	EarlierReadTimestamps []uint64 `protobuf:"varint,7,rep,packed,name=earlier_read_timestamps,json=earlierReadTimestamps,proto3" json:"earlier_read_timestamps,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The reader's own stagings, ascending. Each ID is followed by a timestamp that was issued after its rows were written.
+	StagingIds    []uint64 `protobuf:"varint,40,rep,packed,name=staging_ids,json=stagingIds,proto3" json:"staging_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LockRowsRequest) Reset() {
@@ -278,6 +280,13 @@ func (x *LockRowsRequest) GetSequence() uint64 {
 func (x *LockRowsRequest) GetEarlierReadTimestamps() []uint64 {
 	if x != nil {
 		return x.EarlierReadTimestamps
+	}
+	return nil
+}
+
+func (x *LockRowsRequest) GetStagingIds() []uint64 {
+	if x != nil {
+		return x.StagingIds
 	}
 	return nil
 }
@@ -415,7 +424,7 @@ func (x *LockRowsResponse) GetRoutes() []*RegionRoute {
 	return nil
 }
 
-// LockRowBatch holds requests of different transactions. Each has a mode.
+// LockRowBatch holds requests of different transactions. Each has a mode, and none has staging_ids.
 type LockRowBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Requests      []*LockRowsRequest     `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
@@ -1279,7 +1288,7 @@ const file_rowlock_proto_rawDesc = "" +
 	"\fRowLockOwner\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
-	"process_id\x18\x02 \x01(\rR\tprocessId\"\x82\x02\n" +
+	"process_id\x18\x02 \x01(\rR\tprocessId\"\xa3\x02\n" +
 	"\x0fLockRowsRequest\x12*\n" +
 	"\x05owner\x18\x01 \x01(\v2\x14.tessel.RowLockOwnerR\x05owner\x12'\n" +
 	"\x04mode\x18\x02 \x01(\x0e2\x13.tessel.RowLockModeR\x04mode\x12\x12\n" +
@@ -1287,7 +1296,9 @@ const file_rowlock_proto_rawDesc = "" +
 	"\aread_ts\x18\x04 \x01(\x04R\x06readTs\x12\x19\n" +
 	"\bknown_ts\x18\x05 \x01(\x04R\aknownTs\x12\x1a\n" +
 	"\bsequence\x18\x06 \x01(\x04R\bsequence\x126\n" +
-	"\x17earlier_read_timestamps\x18\a \x03(\x04R\x15earlierReadTimestamps\"\xb0\x01\n" +
+	"\x17earlier_read_timestamps\x18\a \x03(\x04R\x15earlierReadTimestamps\x12\x1f\n" +
+	"\vstaging_ids\x18( \x03(\x04R\n" +
+	"stagingIds\"\xb0\x01\n" +
 	"\tLockedRow\x12,\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x16.tessel.LockedRowStateR\x05state\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1d\n" +

@@ -130,6 +130,58 @@ func (CommandStatus) EnumDescriptor() ([]byte, []int) {
 	return file_store_proto_rawDescGZIP(), []int{0}
 }
 
+type Staging_State int32
+
+const (
+	Staging_STATE_OPEN        Staging_State = 0
+	Staging_STATE_SEALED      Staging_State = 1
+	Staging_STATE_COMMITTED   Staging_State = 2
+	Staging_STATE_ROLLED_BACK Staging_State = 3
+)
+
+// Enum value maps for Staging_State.
+var (
+	Staging_State_name = map[int32]string{
+		0: "STATE_OPEN",
+		1: "STATE_SEALED",
+		2: "STATE_COMMITTED",
+		3: "STATE_ROLLED_BACK",
+	}
+	Staging_State_value = map[string]int32{
+		"STATE_OPEN":        0,
+		"STATE_SEALED":      1,
+		"STATE_COMMITTED":   2,
+		"STATE_ROLLED_BACK": 3,
+	}
+)
+
+func (x Staging_State) Enum() *Staging_State {
+	p := new(Staging_State)
+	*p = x
+	return p
+}
+
+func (x Staging_State) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Staging_State) Descriptor() protoreflect.EnumDescriptor {
+	return file_store_proto_enumTypes[1].Descriptor()
+}
+
+func (Staging_State) Type() protoreflect.EnumType {
+	return &file_store_proto_enumTypes[1]
+}
+
+func (x Staging_State) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Staging_State.Descriptor instead.
+func (Staging_State) EnumDescriptor() ([]byte, []int) {
+	return file_store_proto_rawDescGZIP(), []int{3, 0}
+}
+
 // TransactionRef names a transaction and the key whose region records its outcome.
 type TransactionRef struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -199,7 +251,9 @@ type Prewrite struct {
 	// Set by the leader: for each increment, the newest version of its row at that index, or an empty value.
 	CheckedVersions [][]byte `protobuf:"bytes,7,rep,name=checked_versions,json=checkedVersions,proto3" json:"checked_versions,omitempty"`
 	// Set for a batch: a key that cannot be locked fails alone, and the others are locked.
-	IsPartial     bool `protobuf:"varint,8,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
+	IsPartial bool `protobuf:"varint,8,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
+	// If set, the mutations are inserts with one read timestamp. They are stored as staged versions instead of locks.
+	StagedRun     *StagedRun `protobuf:"bytes,20,opt,name=staged_run,json=stagedRun,proto3" json:"staged_run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -290,6 +344,251 @@ func (x *Prewrite) GetIsPartial() bool {
 	return false
 }
 
+func (x *Prewrite) GetStagedRun() *StagedRun {
+	if x != nil {
+		return x.StagedRun
+	}
+	return nil
+}
+
+// StagedRun names a set of distinct keys of a staging.
+type StagedRun struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A timestamp of the oracle, at or above the transaction's start_ts.
+	StagingId     uint64 `protobuf:"varint,1,opt,name=staging_id,json=stagingId,proto3" json:"staging_id,omitempty"`
+	Number        uint32 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StagedRun) Reset() {
+	*x = StagedRun{}
+	mi := &file_store_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StagedRun) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StagedRun) ProtoMessage() {}
+
+func (x *StagedRun) ProtoReflect() protoreflect.Message {
+	mi := &file_store_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StagedRun.ProtoReflect.Descriptor instead.
+func (*StagedRun) Descriptor() ([]byte, []int) {
+	return file_store_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *StagedRun) GetStagingId() uint64 {
+	if x != nil {
+		return x.StagingId
+	}
+	return 0
+}
+
+func (x *StagedRun) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+// Staging is a region's stored record of one statement's staged versions.
+type Staging struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Id          uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	State       Staging_State          `protobuf:"varint,2,opt,name=state,proto3,enum=tessel.Staging_State" json:"state,omitempty"`
+	Transaction *TransactionRef        `protobuf:"bytes,3,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	// The timestamp in the versions' keys. It is below id.
+	VersionTs     uint64 `protobuf:"varint,4,opt,name=version_ts,json=versionTs,proto3" json:"version_ts,omitempty"`
+	ExpiryTs      uint64 `protobuf:"varint,5,opt,name=expiry_ts,json=expiryTs,proto3" json:"expiry_ts,omitempty"`
+	CommitTs      uint64 `protobuf:"varint,6,opt,name=commit_ts,json=commitTs,proto3" json:"commit_ts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Staging) Reset() {
+	*x = Staging{}
+	mi := &file_store_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Staging) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Staging) ProtoMessage() {}
+
+func (x *Staging) ProtoReflect() protoreflect.Message {
+	mi := &file_store_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Staging.ProtoReflect.Descriptor instead.
+func (*Staging) Descriptor() ([]byte, []int) {
+	return file_store_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Staging) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Staging) GetState() Staging_State {
+	if x != nil {
+		return x.State
+	}
+	return Staging_STATE_OPEN
+}
+
+func (x *Staging) GetTransaction() *TransactionRef {
+	if x != nil {
+		return x.Transaction
+	}
+	return nil
+}
+
+func (x *Staging) GetVersionTs() uint64 {
+	if x != nil {
+		return x.VersionTs
+	}
+	return 0
+}
+
+func (x *Staging) GetExpiryTs() uint64 {
+	if x != nil {
+		return x.ExpiryTs
+	}
+	return 0
+}
+
+func (x *Staging) GetCommitTs() uint64 {
+	if x != nil {
+		return x.CommitTs
+	}
+	return 0
+}
+
+type StagingList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Entries       []*Staging             `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StagingList) Reset() {
+	*x = StagingList{}
+	mi := &file_store_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StagingList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StagingList) ProtoMessage() {}
+
+func (x *StagingList) ProtoReflect() protoreflect.Message {
+	mi := &file_store_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StagingList.ProtoReflect.Descriptor instead.
+func (*StagingList) Descriptor() ([]byte, []int) {
+	return file_store_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *StagingList) GetEntries() []*Staging {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+// EndStaging rolls back some stagings of a transaction, and may then seal its others.
+type EndStaging struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	DiscardedIds []uint64               `protobuf:"varint,1,rep,packed,name=discarded_ids,json=discardedIds,proto3" json:"discarded_ids,omitempty"`
+	// The transaction's start_ts, or 0 to seal nothing.
+	SealedStartTs uint64 `protobuf:"varint,2,opt,name=sealed_start_ts,json=sealedStartTs,proto3" json:"sealed_start_ts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndStaging) Reset() {
+	*x = EndStaging{}
+	mi := &file_store_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndStaging) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndStaging) ProtoMessage() {}
+
+func (x *EndStaging) ProtoReflect() protoreflect.Message {
+	mi := &file_store_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndStaging.ProtoReflect.Descriptor instead.
+func (*EndStaging) Descriptor() ([]byte, []int) {
+	return file_store_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *EndStaging) GetDiscardedIds() []uint64 {
+	if x != nil {
+		return x.DiscardedIds
+	}
+	return nil
+}
+
+func (x *EndStaging) GetSealedStartTs() uint64 {
+	if x != nil {
+		return x.SealedStartTs
+	}
+	return 0
+}
+
 // Commit records that a transaction committed, if its primary lock is still present.
 type Commit struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -306,7 +605,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_store_proto_msgTypes[2]
+	mi := &file_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -318,7 +617,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[2]
+	mi := &file_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -331,7 +630,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{2}
+	return file_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Commit) GetTransaction() *TransactionRef {
@@ -374,7 +673,7 @@ type Rollback struct {
 
 func (x *Rollback) Reset() {
 	*x = Rollback{}
-	mi := &file_store_proto_msgTypes[3]
+	mi := &file_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -386,7 +685,7 @@ func (x *Rollback) String() string {
 func (*Rollback) ProtoMessage() {}
 
 func (x *Rollback) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[3]
+	mi := &file_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -399,7 +698,7 @@ func (x *Rollback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rollback.ProtoReflect.Descriptor instead.
 func (*Rollback) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{3}
+	return file_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Rollback) GetTransaction() *TransactionRef {
@@ -427,7 +726,7 @@ type ExtendLock struct {
 
 func (x *ExtendLock) Reset() {
 	*x = ExtendLock{}
-	mi := &file_store_proto_msgTypes[4]
+	mi := &file_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -439,7 +738,7 @@ func (x *ExtendLock) String() string {
 func (*ExtendLock) ProtoMessage() {}
 
 func (x *ExtendLock) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[4]
+	mi := &file_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -452,7 +751,7 @@ func (x *ExtendLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendLock.ProtoReflect.Descriptor instead.
 func (*ExtendLock) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{4}
+	return file_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ExtendLock) GetTransaction() *TransactionRef {
@@ -483,7 +782,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_store_proto_msgTypes[5]
+	mi := &file_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -495,7 +794,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[5]
+	mi := &file_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -508,7 +807,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{5}
+	return file_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Resolution) GetStartTs() uint64 {
@@ -544,7 +843,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_store_proto_msgTypes[6]
+	mi := &file_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -556,7 +855,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[6]
+	mi := &file_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -569,7 +868,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{6}
+	return file_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Resolve) GetResolutions() []*Resolution {
@@ -594,14 +893,16 @@ type Collect struct {
 	// Parts of dropped tables, whose versions are all deleted.
 	DroppedSpans []*Span `protobuf:"bytes,3,rep,name=dropped_spans,json=droppedSpans,proto3" json:"dropped_spans,omitempty"`
 	// The size of the deleted versions.
-	FreedBytes    int64 `protobuf:"varint,4,opt,name=freed_bytes,json=freedBytes,proto3" json:"freed_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FreedBytes int64 `protobuf:"varint,4,opt,name=freed_bytes,json=freedBytes,proto3" json:"freed_bytes,omitempty"`
+	// The stagings whose entries are no longer needed once the records are deleted.
+	ForgottenStagingIds []uint64 `protobuf:"varint,20,rep,packed,name=forgotten_staging_ids,json=forgottenStagingIds,proto3" json:"forgotten_staging_ids,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Collect) Reset() {
 	*x = Collect{}
-	mi := &file_store_proto_msgTypes[7]
+	mi := &file_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -613,7 +914,7 @@ func (x *Collect) String() string {
 func (*Collect) ProtoMessage() {}
 
 func (x *Collect) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[7]
+	mi := &file_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -626,7 +927,7 @@ func (x *Collect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Collect.ProtoReflect.Descriptor instead.
 func (*Collect) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{7}
+	return file_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Collect) GetSafePoint() uint64 {
@@ -657,6 +958,13 @@ func (x *Collect) GetFreedBytes() int64 {
 	return 0
 }
 
+func (x *Collect) GetForgottenStagingIds() []uint64 {
+	if x != nil {
+		return x.ForgottenStagingIds
+	}
+	return nil
+}
+
 // Command is one entry of a data region's log.
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -668,6 +976,7 @@ type Command struct {
 	//	*Command_ExtendLock
 	//	*Command_Resolve
 	//	*Command_Collect
+	//	*Command_EndStaging
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -675,7 +984,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_store_proto_msgTypes[8]
+	mi := &file_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -687,7 +996,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[8]
+	mi := &file_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -700,7 +1009,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{8}
+	return file_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Command) GetOperation() isCommand_Operation {
@@ -764,6 +1073,15 @@ func (x *Command) GetCollect() *Collect {
 	return nil
 }
 
+func (x *Command) GetEndStaging() *EndStaging {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_EndStaging); ok {
+			return x.EndStaging
+		}
+	}
+	return nil
+}
+
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -792,6 +1110,10 @@ type Command_Collect struct {
 	Collect *Collect `protobuf:"bytes,6,opt,name=collect,proto3,oneof"`
 }
 
+type Command_EndStaging struct {
+	EndStaging *EndStaging `protobuf:"bytes,20,opt,name=end_staging,json=endStaging,proto3,oneof"`
+}
+
 func (*Command_Prewrite) isCommand_Operation() {}
 
 func (*Command_Commit) isCommand_Operation() {}
@@ -803,6 +1125,8 @@ func (*Command_ExtendLock) isCommand_Operation() {}
 func (*Command_Resolve) isCommand_Operation() {}
 
 func (*Command_Collect) isCommand_Operation() {}
+
+func (*Command_EndStaging) isCommand_Operation() {}
 
 // CommandResult is the result of a Command.
 type CommandResult struct {
@@ -822,7 +1146,7 @@ type CommandResult struct {
 
 func (x *CommandResult) Reset() {
 	*x = CommandResult{}
-	mi := &file_store_proto_msgTypes[9]
+	mi := &file_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -834,7 +1158,7 @@ func (x *CommandResult) String() string {
 func (*CommandResult) ProtoMessage() {}
 
 func (x *CommandResult) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[9]
+	mi := &file_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -847,7 +1171,7 @@ func (x *CommandResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandResult.ProtoReflect.Descriptor instead.
 func (*CommandResult) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{9}
+	return file_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CommandResult) GetStatus() CommandStatus {
@@ -902,7 +1226,7 @@ type RegionCommand struct {
 
 func (x *RegionCommand) Reset() {
 	*x = RegionCommand{}
-	mi := &file_store_proto_msgTypes[10]
+	mi := &file_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -914,7 +1238,7 @@ func (x *RegionCommand) String() string {
 func (*RegionCommand) ProtoMessage() {}
 
 func (x *RegionCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[10]
+	mi := &file_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -927,7 +1251,7 @@ func (x *RegionCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionCommand.ProtoReflect.Descriptor instead.
 func (*RegionCommand) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{10}
+	return file_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RegionCommand) GetRegionId() uint64 {
@@ -974,7 +1298,7 @@ type WriteRequest struct {
 
 func (x *WriteRequest) Reset() {
 	*x = WriteRequest{}
-	mi := &file_store_proto_msgTypes[11]
+	mi := &file_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -986,7 +1310,7 @@ func (x *WriteRequest) String() string {
 func (*WriteRequest) ProtoMessage() {}
 
 func (x *WriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[11]
+	mi := &file_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -999,7 +1323,7 @@ func (x *WriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteRequest.ProtoReflect.Descriptor instead.
 func (*WriteRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{11}
+	return file_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WriteRequest) GetCommands() []*RegionCommand {
@@ -1019,7 +1343,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_store_proto_msgTypes[12]
+	mi := &file_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1031,7 +1355,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[12]
+	mi := &file_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1044,7 +1368,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{12}
+	return file_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WriteResponse) GetResults() []*CommandResult {
@@ -1066,7 +1390,7 @@ type ReadRejection struct {
 
 func (x *ReadRejection) Reset() {
 	*x = ReadRejection{}
-	mi := &file_store_proto_msgTypes[13]
+	mi := &file_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1078,7 +1402,7 @@ func (x *ReadRejection) String() string {
 func (*ReadRejection) ProtoMessage() {}
 
 func (x *ReadRejection) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[13]
+	mi := &file_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1091,7 +1415,7 @@ func (x *ReadRejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRejection.ProtoReflect.Descriptor instead.
 func (*ReadRejection) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{13}
+	return file_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReadRejection) GetSpans() []*Span {
@@ -1110,17 +1434,19 @@ func (x *ReadRejection) GetRoutes() []*RegionRoute {
 
 // RowsRequest reads the rows of sorted, disjoint spans. The store rejects what exceeds its size limit.
 type RowsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ReadTs        uint64                 `protobuf:"varint,1,opt,name=read_ts,json=readTs,proto3" json:"read_ts,omitempty"`
-	ReplicaRead   ReplicaRead            `protobuf:"varint,2,opt,name=replica_read,json=replicaRead,proto3,enum=tessel.ReplicaRead" json:"replica_read,omitempty"`
-	Spans         []*Span                `protobuf:"bytes,3,rep,name=spans,proto3" json:"spans,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	ReadTs      uint64                 `protobuf:"varint,1,opt,name=read_ts,json=readTs,proto3" json:"read_ts,omitempty"`
+	ReplicaRead ReplicaRead            `protobuf:"varint,2,opt,name=replica_read,json=replicaRead,proto3,enum=tessel.ReplicaRead" json:"replica_read,omitempty"`
+	Spans       []*Span                `protobuf:"bytes,3,rep,name=spans,proto3" json:"spans,omitempty"`
+	// The reader's own stagings, ascending. Each ID is followed by a timestamp that was issued after its rows were written.
+	StagingIds    []uint64 `protobuf:"varint,40,rep,packed,name=staging_ids,json=stagingIds,proto3" json:"staging_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RowsRequest) Reset() {
 	*x = RowsRequest{}
-	mi := &file_store_proto_msgTypes[14]
+	mi := &file_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1132,7 +1458,7 @@ func (x *RowsRequest) String() string {
 func (*RowsRequest) ProtoMessage() {}
 
 func (x *RowsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[14]
+	mi := &file_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1145,7 +1471,7 @@ func (x *RowsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowsRequest.ProtoReflect.Descriptor instead.
 func (*RowsRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{14}
+	return file_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RowsRequest) GetReadTs() uint64 {
@@ -1169,6 +1495,13 @@ func (x *RowsRequest) GetSpans() []*Span {
 	return nil
 }
 
+func (x *RowsRequest) GetStagingIds() []uint64 {
+	if x != nil {
+		return x.StagingIds
+	}
+	return nil
+}
+
 type RowsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An encoded mvcc.MutationList of puts: the rows of the spans that were not rejected.
@@ -1182,7 +1515,7 @@ type RowsResponse struct {
 
 func (x *RowsResponse) Reset() {
 	*x = RowsResponse{}
-	mi := &file_store_proto_msgTypes[15]
+	mi := &file_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1194,7 +1527,7 @@ func (x *RowsResponse) String() string {
 func (*RowsResponse) ProtoMessage() {}
 
 func (x *RowsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[15]
+	mi := &file_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1207,7 +1540,7 @@ func (x *RowsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowsResponse.ProtoReflect.Descriptor instead.
 func (*RowsResponse) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{15}
+	return file_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RowsResponse) GetRows() []byte {
@@ -1243,7 +1576,7 @@ type OutcomesRequest struct {
 
 func (x *OutcomesRequest) Reset() {
 	*x = OutcomesRequest{}
-	mi := &file_store_proto_msgTypes[16]
+	mi := &file_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1255,7 +1588,7 @@ func (x *OutcomesRequest) String() string {
 func (*OutcomesRequest) ProtoMessage() {}
 
 func (x *OutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[16]
+	mi := &file_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1268,7 +1601,7 @@ func (x *OutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomesRequest.ProtoReflect.Descriptor instead.
 func (*OutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{16}
+	return file_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *OutcomesRequest) GetReadTs() uint64 {
@@ -1300,7 +1633,7 @@ type OutcomesResponse struct {
 
 func (x *OutcomesResponse) Reset() {
 	*x = OutcomesResponse{}
-	mi := &file_store_proto_msgTypes[17]
+	mi := &file_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1312,7 +1645,7 @@ func (x *OutcomesResponse) String() string {
 func (*OutcomesResponse) ProtoMessage() {}
 
 func (x *OutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[17]
+	mi := &file_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1325,7 +1658,7 @@ func (x *OutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomesResponse.ProtoReflect.Descriptor instead.
 func (*OutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{17}
+	return file_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *OutcomesResponse) GetStatuses() []CommandStatus {
@@ -1368,7 +1701,7 @@ type DecisionsRequest struct {
 
 func (x *DecisionsRequest) Reset() {
 	*x = DecisionsRequest{}
-	mi := &file_store_proto_msgTypes[18]
+	mi := &file_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1380,7 +1713,7 @@ func (x *DecisionsRequest) String() string {
 func (*DecisionsRequest) ProtoMessage() {}
 
 func (x *DecisionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[18]
+	mi := &file_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1393,7 +1726,7 @@ func (x *DecisionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecisionsRequest.ProtoReflect.Descriptor instead.
 func (*DecisionsRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{18}
+	return file_store_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DecisionsRequest) GetCurrentTs() uint64 {
@@ -1421,7 +1754,7 @@ type LocksRequest struct {
 
 func (x *LocksRequest) Reset() {
 	*x = LocksRequest{}
-	mi := &file_store_proto_msgTypes[19]
+	mi := &file_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1433,7 +1766,7 @@ func (x *LocksRequest) String() string {
 func (*LocksRequest) ProtoMessage() {}
 
 func (x *LocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[19]
+	mi := &file_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1446,7 +1779,7 @@ func (x *LocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocksRequest.ProtoReflect.Descriptor instead.
 func (*LocksRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{19}
+	return file_store_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LocksRequest) GetReadTs() uint64 {
@@ -1474,7 +1807,7 @@ type LockInfo struct {
 
 func (x *LockInfo) Reset() {
 	*x = LockInfo{}
-	mi := &file_store_proto_msgTypes[20]
+	mi := &file_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1486,7 +1819,7 @@ func (x *LockInfo) String() string {
 func (*LockInfo) ProtoMessage() {}
 
 func (x *LockInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[20]
+	mi := &file_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1499,7 +1832,7 @@ func (x *LockInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockInfo.ProtoReflect.Descriptor instead.
 func (*LockInfo) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{20}
+	return file_store_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LockInfo) GetKey() []byte {
@@ -1533,7 +1866,7 @@ type LocksResponse struct {
 
 func (x *LocksResponse) Reset() {
 	*x = LocksResponse{}
-	mi := &file_store_proto_msgTypes[21]
+	mi := &file_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1545,7 +1878,7 @@ func (x *LocksResponse) String() string {
 func (*LocksResponse) ProtoMessage() {}
 
 func (x *LocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[21]
+	mi := &file_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1558,7 +1891,7 @@ func (x *LocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocksResponse.ProtoReflect.Descriptor instead.
 func (*LocksResponse) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{21}
+	return file_store_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LocksResponse) GetLocks() []*LockInfo {
@@ -1592,7 +1925,7 @@ type CollectGarbageRequest struct {
 
 func (x *CollectGarbageRequest) Reset() {
 	*x = CollectGarbageRequest{}
-	mi := &file_store_proto_msgTypes[22]
+	mi := &file_store_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1604,7 +1937,7 @@ func (x *CollectGarbageRequest) String() string {
 func (*CollectGarbageRequest) ProtoMessage() {}
 
 func (x *CollectGarbageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[22]
+	mi := &file_store_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1617,7 +1950,7 @@ func (x *CollectGarbageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectGarbageRequest.ProtoReflect.Descriptor instead.
 func (*CollectGarbageRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{22}
+	return file_store_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CollectGarbageRequest) GetSpans() []*Span {
@@ -1657,7 +1990,7 @@ type CollectGarbageResponse struct {
 
 func (x *CollectGarbageResponse) Reset() {
 	*x = CollectGarbageResponse{}
-	mi := &file_store_proto_msgTypes[23]
+	mi := &file_store_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1669,7 +2002,7 @@ func (x *CollectGarbageResponse) String() string {
 func (*CollectGarbageResponse) ProtoMessage() {}
 
 func (x *CollectGarbageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[23]
+	mi := &file_store_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1682,7 +2015,7 @@ func (x *CollectGarbageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectGarbageResponse.ProtoReflect.Descriptor instead.
 func (*CollectGarbageResponse) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{23}
+	return file_store_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CollectGarbageResponse) GetRejection() *ReadRejection {
@@ -1700,7 +2033,7 @@ const file_store_proto_rawDesc = "" +
 	"\x0eTransactionRef\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x1f\n" +
 	"\vprimary_key\x18\x02 \x01(\fR\n" +
-	"primaryKey\"\x8c\x02\n" +
+	"primaryKey\"\xbe\x02\n" +
 	"\bPrewrite\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x1f\n" +
 	"\vprimary_key\x18\x02 \x01(\fR\n" +
@@ -1711,7 +2044,33 @@ const file_store_proto_rawDesc = "" +
 	"\rchecked_index\x18\x06 \x01(\x04R\fcheckedIndex\x12)\n" +
 	"\x10checked_versions\x18\a \x03(\fR\x0fcheckedVersions\x12\x1d\n" +
 	"\n" +
-	"is_partial\x18\b \x01(\bR\tisPartial\"\xae\x01\n" +
+	"is_partial\x18\b \x01(\bR\tisPartial\x120\n" +
+	"\n" +
+	"staged_run\x18\x14 \x01(\v2\x11.tessel.StagedRunR\tstagedRun\"B\n" +
+	"\tStagedRun\x12\x1d\n" +
+	"\n" +
+	"staging_id\x18\x01 \x01(\x04R\tstagingId\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\rR\x06number\"\xb0\x02\n" +
+	"\aStaging\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x15.tessel.Staging.StateR\x05state\x128\n" +
+	"\vtransaction\x18\x03 \x01(\v2\x16.tessel.TransactionRefR\vtransaction\x12\x1d\n" +
+	"\n" +
+	"version_ts\x18\x04 \x01(\x04R\tversionTs\x12\x1b\n" +
+	"\texpiry_ts\x18\x05 \x01(\x04R\bexpiryTs\x12\x1b\n" +
+	"\tcommit_ts\x18\x06 \x01(\x04R\bcommitTs\"U\n" +
+	"\x05State\x12\x0e\n" +
+	"\n" +
+	"STATE_OPEN\x10\x00\x12\x10\n" +
+	"\fSTATE_SEALED\x10\x01\x12\x13\n" +
+	"\x0fSTATE_COMMITTED\x10\x02\x12\x15\n" +
+	"\x11STATE_ROLLED_BACK\x10\x03\"8\n" +
+	"\vStagingList\x12)\n" +
+	"\aentries\x18\x01 \x03(\v2\x0f.tessel.StagingR\aentries\"Y\n" +
+	"\n" +
+	"EndStaging\x12#\n" +
+	"\rdiscarded_ids\x18\x01 \x03(\x04R\fdiscardedIds\x12&\n" +
+	"\x0fsealed_start_ts\x18\x02 \x01(\x04R\rsealedStartTs\"\xae\x01\n" +
 	"\x06Commit\x128\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x16.tessel.TransactionRefR\vtransaction\x12\x1b\n" +
 	"\tcommit_ts\x18\x02 \x01(\x04R\bcommitTs\x12\"\n" +
@@ -1733,14 +2092,15 @@ const file_store_proto_rawDesc = "" +
 	"\x10excluded_members\x18\x03 \x01(\fR\x0fexcludedMembers\"S\n" +
 	"\aResolve\x124\n" +
 	"\vresolutions\x18\x01 \x03(\v2\x12.tessel.ResolutionR\vresolutions\x12\x12\n" +
-	"\x04keys\x18\x02 \x03(\fR\x04keys\"\x9f\x01\n" +
+	"\x04keys\x18\x02 \x03(\fR\x04keys\"\xd3\x01\n" +
 	"\aCollect\x12\x1d\n" +
 	"\n" +
 	"safe_point\x18\x01 \x01(\x04R\tsafePoint\x12!\n" +
 	"\fstorage_keys\x18\x02 \x03(\fR\vstorageKeys\x121\n" +
 	"\rdropped_spans\x18\x03 \x03(\v2\f.tessel.SpanR\fdroppedSpans\x12\x1f\n" +
 	"\vfreed_bytes\x18\x04 \x01(\x03R\n" +
-	"freedBytes\"\xb1\x02\n" +
+	"freedBytes\x122\n" +
+	"\x15forgotten_staging_ids\x18\x14 \x03(\x04R\x13forgottenStagingIds\"\xe8\x02\n" +
 	"\aCommand\x12.\n" +
 	"\bprewrite\x18\x01 \x01(\v2\x10.tessel.PrewriteH\x00R\bprewrite\x12(\n" +
 	"\x06commit\x18\x02 \x01(\v2\x0e.tessel.CommitH\x00R\x06commit\x12.\n" +
@@ -1748,7 +2108,9 @@ const file_store_proto_rawDesc = "" +
 	"\vextend_lock\x18\x04 \x01(\v2\x12.tessel.ExtendLockH\x00R\n" +
 	"extendLock\x12+\n" +
 	"\aresolve\x18\x05 \x01(\v2\x0f.tessel.ResolveH\x00R\aresolve\x12+\n" +
-	"\acollect\x18\x06 \x01(\v2\x0f.tessel.CollectH\x00R\acollectB\v\n" +
+	"\acollect\x18\x06 \x01(\v2\x0f.tessel.CollectH\x00R\acollect\x125\n" +
+	"\vend_staging\x18\x14 \x01(\v2\x12.tessel.EndStagingH\x00R\n" +
+	"endStagingB\v\n" +
 	"\toperation\"\xd0\x01\n" +
 	"\rCommandResult\x12-\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x15.tessel.CommandStatusR\x06status\x12\x10\n" +
@@ -1769,11 +2131,13 @@ const file_store_proto_rawDesc = "" +
 	"\aresults\x18\x01 \x03(\v2\x15.tessel.CommandResultR\aresultsJ\x04\b\x02\x10\x03\"`\n" +
 	"\rReadRejection\x12\"\n" +
 	"\x05spans\x18\x01 \x03(\v2\f.tessel.SpanR\x05spans\x12+\n" +
-	"\x06routes\x18\x02 \x03(\v2\x13.tessel.RegionRouteR\x06routes\"\x8e\x01\n" +
+	"\x06routes\x18\x02 \x03(\v2\x13.tessel.RegionRouteR\x06routes\"\xaf\x01\n" +
 	"\vRowsRequest\x12\x17\n" +
 	"\aread_ts\x18\x01 \x01(\x04R\x06readTs\x126\n" +
 	"\freplica_read\x18\x02 \x01(\x0e2\x13.tessel.ReplicaReadR\vreplicaRead\x12\"\n" +
-	"\x05spans\x18\x03 \x03(\v2\f.tessel.SpanR\x05spansJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"u\n" +
+	"\x05spans\x18\x03 \x03(\v2\f.tessel.SpanR\x05spans\x12\x1f\n" +
+	"\vstaging_ids\x18( \x03(\x04R\n" +
+	"stagingIdsJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"u\n" +
 	"\fRowsResponse\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\fR\x04rows\x123\n" +
 	"\trejection\x18\x02 \x01(\v2\x15.tessel.ReadRejectionR\trejection\x12\x1c\n" +
@@ -1843,76 +2207,86 @@ func file_store_proto_rawDescGZIP() []byte {
 	return file_store_proto_rawDescData
 }
 
-var file_store_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_store_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_store_proto_goTypes = []any{
 	(CommandStatus)(0),             // 0: tessel.CommandStatus
-	(*TransactionRef)(nil),         // 1: tessel.TransactionRef
-	(*Prewrite)(nil),               // 2: tessel.Prewrite
-	(*Commit)(nil),                 // 3: tessel.Commit
-	(*Rollback)(nil),               // 4: tessel.Rollback
-	(*ExtendLock)(nil),             // 5: tessel.ExtendLock
-	(*Resolution)(nil),             // 6: tessel.Resolution
-	(*Resolve)(nil),                // 7: tessel.Resolve
-	(*Collect)(nil),                // 8: tessel.Collect
-	(*Command)(nil),                // 9: tessel.Command
-	(*CommandResult)(nil),          // 10: tessel.CommandResult
-	(*RegionCommand)(nil),          // 11: tessel.RegionCommand
-	(*WriteRequest)(nil),           // 12: tessel.WriteRequest
-	(*WriteResponse)(nil),          // 13: tessel.WriteResponse
-	(*ReadRejection)(nil),          // 14: tessel.ReadRejection
-	(*RowsRequest)(nil),            // 15: tessel.RowsRequest
-	(*RowsResponse)(nil),           // 16: tessel.RowsResponse
-	(*OutcomesRequest)(nil),        // 17: tessel.OutcomesRequest
-	(*OutcomesResponse)(nil),       // 18: tessel.OutcomesResponse
-	(*DecisionsRequest)(nil),       // 19: tessel.DecisionsRequest
-	(*LocksRequest)(nil),           // 20: tessel.LocksRequest
-	(*LockInfo)(nil),               // 21: tessel.LockInfo
-	(*LocksResponse)(nil),          // 22: tessel.LocksResponse
-	(*CollectGarbageRequest)(nil),  // 23: tessel.CollectGarbageRequest
-	(*CollectGarbageResponse)(nil), // 24: tessel.CollectGarbageResponse
-	(*Span)(nil),                   // 25: tessel.Span
-	(*RegionError)(nil),            // 26: tessel.RegionError
-	(*RegionRoute)(nil),            // 27: tessel.RegionRoute
-	(ReplicaRead)(0),               // 28: tessel.ReplicaRead
+	(Staging_State)(0),             // 1: tessel.Staging.State
+	(*TransactionRef)(nil),         // 2: tessel.TransactionRef
+	(*Prewrite)(nil),               // 3: tessel.Prewrite
+	(*StagedRun)(nil),              // 4: tessel.StagedRun
+	(*Staging)(nil),                // 5: tessel.Staging
+	(*StagingList)(nil),            // 6: tessel.StagingList
+	(*EndStaging)(nil),             // 7: tessel.EndStaging
+	(*Commit)(nil),                 // 8: tessel.Commit
+	(*Rollback)(nil),               // 9: tessel.Rollback
+	(*ExtendLock)(nil),             // 10: tessel.ExtendLock
+	(*Resolution)(nil),             // 11: tessel.Resolution
+	(*Resolve)(nil),                // 12: tessel.Resolve
+	(*Collect)(nil),                // 13: tessel.Collect
+	(*Command)(nil),                // 14: tessel.Command
+	(*CommandResult)(nil),          // 15: tessel.CommandResult
+	(*RegionCommand)(nil),          // 16: tessel.RegionCommand
+	(*WriteRequest)(nil),           // 17: tessel.WriteRequest
+	(*WriteResponse)(nil),          // 18: tessel.WriteResponse
+	(*ReadRejection)(nil),          // 19: tessel.ReadRejection
+	(*RowsRequest)(nil),            // 20: tessel.RowsRequest
+	(*RowsResponse)(nil),           // 21: tessel.RowsResponse
+	(*OutcomesRequest)(nil),        // 22: tessel.OutcomesRequest
+	(*OutcomesResponse)(nil),       // 23: tessel.OutcomesResponse
+	(*DecisionsRequest)(nil),       // 24: tessel.DecisionsRequest
+	(*LocksRequest)(nil),           // 25: tessel.LocksRequest
+	(*LockInfo)(nil),               // 26: tessel.LockInfo
+	(*LocksResponse)(nil),          // 27: tessel.LocksResponse
+	(*CollectGarbageRequest)(nil),  // 28: tessel.CollectGarbageRequest
+	(*CollectGarbageResponse)(nil), // 29: tessel.CollectGarbageResponse
+	(*Span)(nil),                   // 30: tessel.Span
+	(*RegionError)(nil),            // 31: tessel.RegionError
+	(*RegionRoute)(nil),            // 32: tessel.RegionRoute
+	(ReplicaRead)(0),               // 33: tessel.ReplicaRead
 }
 var file_store_proto_depIdxs = []int32{
-	1,  // 0: tessel.Commit.transaction:type_name -> tessel.TransactionRef
-	1,  // 1: tessel.Rollback.transaction:type_name -> tessel.TransactionRef
-	1,  // 2: tessel.ExtendLock.transaction:type_name -> tessel.TransactionRef
-	6,  // 3: tessel.Resolve.resolutions:type_name -> tessel.Resolution
-	25, // 4: tessel.Collect.dropped_spans:type_name -> tessel.Span
-	2,  // 5: tessel.Command.prewrite:type_name -> tessel.Prewrite
-	3,  // 6: tessel.Command.commit:type_name -> tessel.Commit
-	4,  // 7: tessel.Command.rollback:type_name -> tessel.Rollback
-	5,  // 8: tessel.Command.extend_lock:type_name -> tessel.ExtendLock
-	7,  // 9: tessel.Command.resolve:type_name -> tessel.Resolve
-	8,  // 10: tessel.Command.collect:type_name -> tessel.Collect
-	0,  // 11: tessel.CommandResult.status:type_name -> tessel.CommandStatus
-	26, // 12: tessel.CommandResult.region_error:type_name -> tessel.RegionError
-	9,  // 13: tessel.RegionCommand.command:type_name -> tessel.Command
-	25, // 14: tessel.RegionCommand.span:type_name -> tessel.Span
-	6,  // 15: tessel.RegionCommand.earlier_outcomes:type_name -> tessel.Resolution
-	11, // 16: tessel.WriteRequest.commands:type_name -> tessel.RegionCommand
-	10, // 17: tessel.WriteResponse.results:type_name -> tessel.CommandResult
-	25, // 18: tessel.ReadRejection.spans:type_name -> tessel.Span
-	27, // 19: tessel.ReadRejection.routes:type_name -> tessel.RegionRoute
-	28, // 20: tessel.RowsRequest.replica_read:type_name -> tessel.ReplicaRead
-	25, // 21: tessel.RowsRequest.spans:type_name -> tessel.Span
-	14, // 22: tessel.RowsResponse.rejection:type_name -> tessel.ReadRejection
-	0,  // 23: tessel.OutcomesResponse.statuses:type_name -> tessel.CommandStatus
-	14, // 24: tessel.OutcomesResponse.rejection:type_name -> tessel.ReadRejection
-	25, // 25: tessel.LocksRequest.spans:type_name -> tessel.Span
-	21, // 26: tessel.LocksResponse.locks:type_name -> tessel.LockInfo
-	14, // 27: tessel.LocksResponse.rejection:type_name -> tessel.ReadRejection
-	25, // 28: tessel.CollectGarbageRequest.spans:type_name -> tessel.Span
-	25, // 29: tessel.CollectGarbageRequest.dropped_spans:type_name -> tessel.Span
-	14, // 30: tessel.CollectGarbageResponse.rejection:type_name -> tessel.ReadRejection
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	4,  // 0: tessel.Prewrite.staged_run:type_name -> tessel.StagedRun
+	1,  // 1: tessel.Staging.state:type_name -> tessel.Staging.State
+	2,  // 2: tessel.Staging.transaction:type_name -> tessel.TransactionRef
+	5,  // 3: tessel.StagingList.entries:type_name -> tessel.Staging
+	2,  // 4: tessel.Commit.transaction:type_name -> tessel.TransactionRef
+	2,  // 5: tessel.Rollback.transaction:type_name -> tessel.TransactionRef
+	2,  // 6: tessel.ExtendLock.transaction:type_name -> tessel.TransactionRef
+	11, // 7: tessel.Resolve.resolutions:type_name -> tessel.Resolution
+	30, // 8: tessel.Collect.dropped_spans:type_name -> tessel.Span
+	3,  // 9: tessel.Command.prewrite:type_name -> tessel.Prewrite
+	8,  // 10: tessel.Command.commit:type_name -> tessel.Commit
+	9,  // 11: tessel.Command.rollback:type_name -> tessel.Rollback
+	10, // 12: tessel.Command.extend_lock:type_name -> tessel.ExtendLock
+	12, // 13: tessel.Command.resolve:type_name -> tessel.Resolve
+	13, // 14: tessel.Command.collect:type_name -> tessel.Collect
+	7,  // 15: tessel.Command.end_staging:type_name -> tessel.EndStaging
+	0,  // 16: tessel.CommandResult.status:type_name -> tessel.CommandStatus
+	31, // 17: tessel.CommandResult.region_error:type_name -> tessel.RegionError
+	14, // 18: tessel.RegionCommand.command:type_name -> tessel.Command
+	30, // 19: tessel.RegionCommand.span:type_name -> tessel.Span
+	11, // 20: tessel.RegionCommand.earlier_outcomes:type_name -> tessel.Resolution
+	16, // 21: tessel.WriteRequest.commands:type_name -> tessel.RegionCommand
+	15, // 22: tessel.WriteResponse.results:type_name -> tessel.CommandResult
+	30, // 23: tessel.ReadRejection.spans:type_name -> tessel.Span
+	32, // 24: tessel.ReadRejection.routes:type_name -> tessel.RegionRoute
+	33, // 25: tessel.RowsRequest.replica_read:type_name -> tessel.ReplicaRead
+	30, // 26: tessel.RowsRequest.spans:type_name -> tessel.Span
+	19, // 27: tessel.RowsResponse.rejection:type_name -> tessel.ReadRejection
+	0,  // 28: tessel.OutcomesResponse.statuses:type_name -> tessel.CommandStatus
+	19, // 29: tessel.OutcomesResponse.rejection:type_name -> tessel.ReadRejection
+	30, // 30: tessel.LocksRequest.spans:type_name -> tessel.Span
+	26, // 31: tessel.LocksResponse.locks:type_name -> tessel.LockInfo
+	19, // 32: tessel.LocksResponse.rejection:type_name -> tessel.ReadRejection
+	30, // 33: tessel.CollectGarbageRequest.spans:type_name -> tessel.Span
+	30, // 34: tessel.CollectGarbageRequest.dropped_spans:type_name -> tessel.Span
+	19, // 35: tessel.CollectGarbageResponse.rejection:type_name -> tessel.ReadRejection
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_store_proto_init() }
@@ -1921,21 +2295,22 @@ func file_store_proto_init() {
 		return
 	}
 	file_common_proto_init()
-	file_store_proto_msgTypes[8].OneofWrappers = []any{
+	file_store_proto_msgTypes[12].OneofWrappers = []any{
 		(*Command_Prewrite)(nil),
 		(*Command_Commit)(nil),
 		(*Command_Rollback)(nil),
 		(*Command_ExtendLock)(nil),
 		(*Command_Resolve)(nil),
 		(*Command_Collect)(nil),
+		(*Command_EndStaging)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_store_proto_rawDesc), len(file_store_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   24,
+			NumEnums:      2,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
