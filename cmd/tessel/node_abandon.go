@@ -40,6 +40,7 @@ The command prints which regions may lack acknowledged writes, and then resumes 
 It cannot be undone: the disk of NODE can never rejoin. Start NODE instead if you can, and see the plan with --dry-run.`
 	command.Args = cobra.MinimumNArgs(1)
 	command.Flags().BoolVar(&options.IsDryRun, "dry-run", false, "only print what may be lost")
+	command.Flags().BoolVar(&options.AreDisksCurrent, "disks-are-current", false, "state that no other node runs on a restored copy of its disk, so that a power loss counts as no loss")
 	command.Flags().StringSliceVar(&options.MetaAddresses, "join", []string{server.DefaultMetaListen}, "advertised addresses of all meta nodes, separated by commas")
 	command.Flags().StringVar(&credentialsPath, "credentials-dir", "", "copy of the directory DIR/node of 'tessel credentials create'")
 	return command

@@ -42,7 +42,12 @@ func (f fixture) abandonStore(name string) {
 	f.acceptDataLoss()
 }
 
-func (f fixture) acceptDataLoss() {}
+// acceptDataLoss accepts that of each table, and of no sequence.
+func (f fixture) acceptDataLoss() {
+	operator := client{f.Connect("gateway-1"), f.first.t}
+	operator.run(operator.run(`SELECT coalesce(string_agg(format('ALTER TABLE %I SET (accept_data_loss)', name), ';'), ';')
+		FROM tessel.data_loss WHERE kind = 'table'`))
+}
 
 // requireRefusal starts nodes on disks that can never rejoin.
 func (f fixture) requireRefusal(names ...string) {
@@ -125,6 +130,7 @@ func TestZoneIsAbandonedRightAfterMetaElection(t *testing.T) {
 		require.NoError(t, abandon("meta-3:7000"))
 		require.NoError(t, abandon("store-3"))
 		require.ErrorContains(t, abandon("store-1"), "cannot be abandoned")
+		f.acceptDataLoss()
 		f.requireInsertWithin(t, 3*time.Second)
 	})
 }

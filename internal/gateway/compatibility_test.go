@@ -21,6 +21,7 @@ import (
 
 	"tessel/internal/knownbug"
 	"tessel/internal/membership"
+	"tessel/internal/membership/abandon"
 	"tessel/internal/sqlerror"
 	"tessel/internal/storage"
 	"tessel/internal/testcluster"
@@ -249,7 +250,7 @@ func TestUpgradeWithOneStoreDownServes(t *testing.T) {
 func TestUpgradeWithOneStoreDownServesAfterAbandon(t *testing.T) {
 	t.Parallel()
 	upgradeWithoutThirdStore(t, func(t *testing.T, f fixture) {
-		_, err := f.Abandon("store-3")
+		_, err := f.AbandonWithOptions(t.Context(), abandon.Options{Targets: []string{"store-3"}, AreDisksCurrent: true, Print: func(string) {}})
 		require.NoError(t, err)
 	})
 }

@@ -40,8 +40,7 @@ func runAfterCatalogLoss(t *testing.T, lostStatements []string, test func(*testi
 			f.Restart(name)
 		}
 		time.Sleep(7 * time.Second)
-		_, err := f.Abandon(catalogNames[0])
-		require.NoError(t, err)
+		f.abandonStore(catalogNames[0])
 		time.Sleep(15 * time.Second)
 		test(t, client{f.Connect("gateway-1"), t})
 	})
@@ -64,6 +63,8 @@ func TestResumedCatalogReusesNoLostID(t *testing.T) {
 	runAfterCatalogLoss(t, []string{
 		"CREATE TABLE salaries (id int PRIMARY KEY); INSERT INTO salaries VALUES (1)",
 		"ALTER TABLE events ADD note text; INSERT INTO events VALUES (1, 'abc')",
+		strings.Repeat("ALTER TABLE events ADD unused int; ALTER TABLE events DROP unused; ", 99) + "ALTER TABLE events ADD tag text",
+		"UPDATE events SET tag = 'abc'",
 	}, func(t *testing.T, c client) {
 		c.requireError("TABLE salaries", "42P01")
 		assert.Equal(t, "0", c.run("CREATE TABLE comments (id int PRIMARY KEY); SELECT count(*) FROM comments"))
@@ -118,7 +119,8 @@ func TestResumedCatalogRepeatsNoSequenceValueOfARunningGateway(t *testing.T) {
 			waits := []func() error{f.first.sendAndSleep(takeMany, 0), f.second.sendAndSleep(takeMany, time.Second)}
 			resume()
 			for _, wait := range waits {
-				assert.Equal(f.first.t, sqlerror.ObjectNotInPrerequisiteState, getCode(wait()))
+				// Its snapshot is from before the loss.
+				assert.Contains(f.first.t, []sqlerror.Code{sqlerror.ObjectNotInPrerequisiteState, sqlerror.SystemError}, getCode(wait()))
 			}
 		},
 	} {
@@ -132,6 +134,7 @@ func TestResumedCatalogRepeatsNoSequenceValueOfARunningGateway(t *testing.T) {
 					f.second.run(insert)
 				}
 				test(f, f.loseCatalogWritesBesideGateways(t, insertOnBoth))
+				f.acceptDataLoss()
 				f.second.requireError(insert, sqlerror.ObjectNotInPrerequisiteState)
 				f.first.run("SELECT setval('numbers', max(number)) FROM events")
 				for range 5 {

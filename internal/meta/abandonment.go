@@ -12,15 +12,7 @@ import (
 
 // recordAbandonment precedes the resumption of any region, so no node sees a loss that the log lacks.
 func (l *leader) recordAbandonment(ctx context.Context, abandonment *protocol.Abandonment) (*protocol.ChangeRegionsResponse, error) {
-	command := &protocol.AbandonCommand{Abandonment: abandonment}
-	if len(abandonment.LostSpans) > 0 {
-		now, err := l.getTimestamps(ctx, &protocol.GetTimestampsRequest{Count: 1})
-		if err != nil {
-			return nil, err
-		}
-		command.Timestamp = now.FirstTimestamp
-	}
-	isRecorded, err := l.propose(ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_Abandon{Abandon: command}})
+	isRecorded, err := l.propose(ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_Abandon{Abandon: abandonment}})
 	if err != nil || isRecorded.(bool) {
 		return &protocol.ChangeRegionsResponse{}, err
 	}
@@ -28,22 +20,19 @@ func (l *leader) recordAbandonment(ctx context.Context, abandonment *protocol.Ab
 }
 
 func (l *leader) getAbandonmentLog(ctx context.Context, _ *protocol.MetaAck) (log *protocol.AbandonmentLog, err error) {
-	if l.stateCheck.isPending.Load() {
-		return nil, errStateCheckPending
-	}
 	err = l.confirmTerm(ctx)
 	l.state.inspect(func() { log = cmp.Or(l.state.abandonmentLog, &protocol.AbandonmentLog{}) })
 	return log, err
 }
 
-// applyAbandonment reports whether the log has abandonment afterwards. Each gateway reads the log again once the
-// catalog watermark is at timestamp.
-func (s *state) applyAbandonment(abandonment *protocol.Abandonment, timestamp uint64) bool {
+// applyAbandonment reports whether the log has abandonment afterwards.
+func (s *state) applyAbandonment(abandonment *protocol.Abandonment) bool {
 	known := s.abandonmentLog.GetAbandonments()
 	if abandonment.Epoch <= s.abandonmentLog.GetLastEpoch() {
 		return slices.ContainsFunc(known, func(other *protocol.Abandonment) bool { return proto.Equal(other, abandonment) })
 	}
 	s.abandonmentLog = &protocol.AbandonmentLog{Abandonments: append(slices.Clip(known), abandonment)}
+	s.abandonmentEpoch.Store(abandonment.Epoch)
 	s.writer.put(abandonmentRecord, 0, s.abandonmentLog)
 	s.allocateVersion()
 	for _, id := range abandonment.NodeIds {
@@ -51,7 +40,7 @@ func (s *state) applyAbandonment(abandonment *protocol.Abandonment, timestamp ui
 			record.Node.IsAbandoned, record.Node.IsReplaced, record.Node.IsDiskLost, record.Node.IsLive, record.IsDown = true, true, true, false, true
 		})
 	}
-	if s.raiseCatalogWatermark(timestamp); abandonment.MayHaveLostCatalog() {
+	if abandonment.MayHaveLostCatalog() {
 		s.forgetDrops()
 	}
 	return true
@@ -70,7 +59,7 @@ func (s *state) checkAbandonments(request *protocol.HeartbeatRequest) protocol.H
 		return protocol.HeartbeatVerdict_HEARTBEAT_VERDICT_ABANDONED
 	}
 	for _, abandonment := range request.AbandonmentLog.GetAbandonments() {
-		s.applyAbandonment(abandonment, 0) // The check of the group's state raises the watermark.
+		s.applyAbandonment(abandonment)
 	}
 	if request.AbandonmentEpoch > s.abandonmentLog.GetLastEpoch() {
 		return protocol.HeartbeatVerdict_HEARTBEAT_VERDICT_NEEDS_ABANDONMENTS

@@ -150,6 +150,7 @@ func (l *leader) getTimestamps(ctx context.Context, request *protocol.GetTimesta
 	}
 	l.metrics.timestamps.Add(float64(request.Count))
 	response.FirstTimestamp, response.SteadyTimestamp, response.CatalogWatermark = uint64(first), uint64(steadyTS), l.state.catalogWatermark.Load()
+	response.AbandonmentEpoch = l.state.abandonmentEpoch.Load()
 	return response, nil
 }
 

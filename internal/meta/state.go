@@ -63,6 +63,8 @@ func (m stateMachine) Load(*protocol.RegionDescriptor, []byte) (replication.Regi
 type state struct {
 	// catalogWatermark mirrors cluster.CatalogWatermark, so that the oracle takes no lock.
 	catalogWatermark atomic.Uint64
+	// abandonmentEpoch mirrors the last epoch of abandonmentLog in the same way.
+	abandonmentEpoch atomic.Uint64
 	// peerAddresses maps the protocol.NodeID of a meta node to its address.
 	peerAddresses *sync.Map
 	// nodeChanges and routeChanges fire after a version has been assigned.
@@ -133,7 +135,9 @@ func (s *state) loadRecord(kind recordKind, value []byte) error {
 		return err
 	case abandonmentRecord:
 		s.abandonmentLog = &protocol.AbandonmentLog{}
-		return s.abandonmentLog.UnmarshalVT(value)
+		err := s.abandonmentLog.UnmarshalVT(value)
+		s.abandonmentEpoch.Store(s.abandonmentLog.GetLastEpoch())
+		return err
 	case nodeRecord:
 		record := &protocol.NodeRecord{}
 		if err := record.UnmarshalVT(value); err != nil {
@@ -208,7 +212,7 @@ func (s *state) Apply(batch *replication.ApplyBatch, entry replication.Command) 
 		s.markCountersUnverified()
 	case *protocol.MetaCommand_AddClockLead:
 	case *protocol.MetaCommand_Abandon:
-		result = s.applyAbandonment(kind.Abandon.Abandonment, kind.Abandon.Timestamp)
+		result = s.applyAbandonment(kind.Abandon)
 	case *protocol.MetaCommand_UpdateNodes:
 		s.applyNodeUpdates(kind.UpdateNodes)
 	case *protocol.MetaCommand_SetStoreMode:

@@ -42,6 +42,7 @@ type recentTimestamp struct {
 type timestampBatcher struct {
 	hasPending       chan struct{}
 	catalogWatermark atomic.Uint64
+	abandonmentLog   atomic.Pointer[protocol.AbandonmentLog]
 	gatewayCount     atomic.Uint32
 	// highest is at least each timestamp that a caller has received.
 	highest atomic.Uint64
@@ -201,6 +202,9 @@ func (c *Client) sendTimestampBatches(requester *timestampRequester) {
 		batch, spareCount := c.timestamps.takePendingBatch()
 		requestTime := time.Now()
 		response, err := requester.request(batch.count+spareCount, batch.creationTime)
+		if err == nil {
+			err = c.fetchAbandonmentLog(response.AbandonmentEpoch)
+		}
 		batch.first, batch.err = protocol.Timestamp(response.GetFirstTimestamp()), err
 		c.timestamps.endRequest(response, batch.count+spareCount, requestTime)
 		if err == nil && spareCount > 0 {

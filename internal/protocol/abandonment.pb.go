@@ -30,7 +30,9 @@ type Abandonment struct {
 	// The stores that have reported their replicas, if any region resumes. No other store from before may join again.
 	StoreIds []uint64 `protobuf:"varint,3,rep,packed,name=store_ids,json=storeIds,proto3" json:"store_ids,omitempty"`
 	// The key ranges of whole tables that may lack acknowledged writes.
-	LostSpans     []*Span `protobuf:"bytes,4,rep,name=lost_spans,json=lostSpans,proto3" json:"lost_spans,omitempty"`
+	LostSpans []*Span `protobuf:"bytes,4,rep,name=lost_spans,json=lostSpans,proto3" json:"lost_spans,omitempty"`
+	// The names, addresses or IDs that the operator has given.
+	Targets       []string `protobuf:"bytes,5,rep,name=targets,proto3" json:"targets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -89,6 +91,13 @@ func (x *Abandonment) GetStoreIds() []uint64 {
 func (x *Abandonment) GetLostSpans() []*Span {
 	if x != nil {
 		return x.LostSpans
+	}
+	return nil
+}
+
+func (x *Abandonment) GetTargets() []string {
+	if x != nil {
+		return x.Targets
 	}
 	return nil
 }
@@ -491,12 +500,14 @@ func (x *HaltRegionsRequest) GetRegionIds() []uint64 {
 
 // ResumeRegionsRequest makes halted replicas commit their logs, and then new memberships.
 type ResumeRegionsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ToNodeId      uint64                 `protobuf:"varint,1,opt,name=to_node_id,json=toNodeId,proto3" json:"to_node_id,omitempty"`
-	ResumeEpoch   uint64                 `protobuf:"varint,2,opt,name=resume_epoch,json=resumeEpoch,proto3" json:"resume_epoch,omitempty"`
-	Resumptions   []*Resumption          `protobuf:"bytes,3,rep,name=resumptions,proto3" json:"resumptions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	ToNodeId    uint64                 `protobuf:"varint,1,opt,name=to_node_id,json=toNodeId,proto3" json:"to_node_id,omitempty"`
+	ResumeEpoch uint64                 `protobuf:"varint,2,opt,name=resume_epoch,json=resumeEpoch,proto3" json:"resume_epoch,omitempty"`
+	Resumptions []*Resumption          `protobuf:"bytes,3,rep,name=resumptions,proto3" json:"resumptions,omitempty"`
+	// That of the descriptors, or 0 if no write is lost.
+	MinReadTimestamp uint64 `protobuf:"varint,4,opt,name=min_read_timestamp,json=minReadTimestamp,proto3" json:"min_read_timestamp,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ResumeRegionsRequest) Reset() {
@@ -548,6 +559,13 @@ func (x *ResumeRegionsRequest) GetResumptions() []*Resumption {
 		return x.Resumptions
 	}
 	return nil
+}
+
+func (x *ResumeRegionsRequest) GetMinReadTimestamp() uint64 {
+	if x != nil {
+		return x.MinReadTimestamp
+	}
+	return 0
 }
 
 // Resumption is refused unless the replica has the position of its ReplicaSummary.
@@ -706,13 +724,14 @@ var File_abandonment_proto protoreflect.FileDescriptor
 
 const file_abandonment_proto_rawDesc = "" +
 	"\n" +
-	"\x11abandonment.proto\x12\x06tessel\x1a\fcommon.proto\"\x88\x01\n" +
+	"\x11abandonment.proto\x12\x06tessel\x1a\fcommon.proto\"\xa2\x01\n" +
 	"\vAbandonment\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x19\n" +
 	"\bnode_ids\x18\x02 \x03(\x04R\anodeIds\x12\x1b\n" +
 	"\tstore_ids\x18\x03 \x03(\x04R\bstoreIds\x12+\n" +
 	"\n" +
-	"lost_spans\x18\x04 \x03(\v2\f.tessel.SpanR\tlostSpans\"I\n" +
+	"lost_spans\x18\x04 \x03(\v2\f.tessel.SpanR\tlostSpans\x12\x18\n" +
+	"\atargets\x18\x05 \x03(\tR\atargets\"I\n" +
 	"\x0eAbandonmentLog\x127\n" +
 	"\fabandonments\x18\x01 \x03(\v2\x13.tessel.AbandonmentR\fabandonments\"\x15\n" +
 	"\x13ListReplicasRequest\"\x8e\x01\n" +
@@ -744,12 +763,13 @@ const file_abandonment_proto_rawDesc = "" +
 	"to_node_id\x18\x01 \x01(\x04R\btoNodeId\x12!\n" +
 	"\fresume_epoch\x18\x02 \x01(\x04R\vresumeEpoch\x12\x1d\n" +
 	"\n" +
-	"region_ids\x18\x03 \x03(\x04R\tregionIds\"\x8d\x01\n" +
+	"region_ids\x18\x03 \x03(\x04R\tregionIds\"\xbb\x01\n" +
 	"\x14ResumeRegionsRequest\x12\x1c\n" +
 	"\n" +
 	"to_node_id\x18\x01 \x01(\x04R\btoNodeId\x12!\n" +
 	"\fresume_epoch\x18\x02 \x01(\x04R\vresumeEpoch\x124\n" +
-	"\vresumptions\x18\x03 \x03(\v2\x12.tessel.ResumptionR\vresumptions\"\x86\x01\n" +
+	"\vresumptions\x18\x03 \x03(\v2\x12.tessel.ResumptionR\vresumptions\x12,\n" +
+	"\x12min_read_timestamp\x18\x04 \x01(\x04R\x10minReadTimestamp\"\x86\x01\n" +
 	"\n" +
 	"Resumption\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x1b\n" +

@@ -42,6 +42,11 @@ func (m *Abandonment) CloneVT() *Abandonment {
 		}
 		r.LostSpans = tmpContainer
 	}
+	if rhs := m.Targets; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Targets = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -209,6 +214,7 @@ func (m *ResumeRegionsRequest) CloneVT() *ResumeRegionsRequest {
 	r := new(ResumeRegionsRequest)
 	r.ToNodeId = m.ToNodeId
 	r.ResumeEpoch = m.ResumeEpoch
+	r.MinReadTimestamp = m.MinReadTimestamp
 	if rhs := m.Resumptions; rhs != nil {
 		tmpContainer := make([]*Resumption, len(rhs))
 		for k, v := range rhs {
@@ -319,6 +325,15 @@ func (m *Abandonment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Targets) > 0 {
+		for iNdEx := len(m.Targets) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Targets[iNdEx])
+			copy(dAtA[i:], m.Targets[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Targets[iNdEx])))
+			i--
+			dAtA[i] = 0x2a
+		}
 	}
 	if len(m.LostSpans) > 0 {
 		for iNdEx := len(m.LostSpans) - 1; iNdEx >= 0; iNdEx-- {
@@ -798,6 +813,11 @@ func (m *ResumeRegionsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MinReadTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinReadTimestamp))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.Resumptions) > 0 {
 		for iNdEx := len(m.Resumptions) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Resumptions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -998,6 +1018,12 @@ func (m *Abandonment) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.Targets) > 0 {
+		for _, s := range m.Targets {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1164,6 +1190,9 @@ func (m *ResumeRegionsRequest) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.MinReadTimestamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinReadTimestamp))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1454,6 +1483,38 @@ func (m *Abandonment) UnmarshalVT(dAtA []byte) error {
 			if err := m.LostSpans[len(m.LostSpans)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Targets", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Targets = append(m.Targets, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -2491,6 +2552,25 @@ func (m *ResumeRegionsRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinReadTimestamp", wireType)
+			}
+			m.MinReadTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinReadTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -309,9 +309,11 @@ type RegionDescriptor struct {
 	// The ID of the next replica to be added.
 	NextReplicaId uint64 `protobuf:"varint,6,opt,name=next_replica_id,json=nextReplicaId,proto3" json:"next_replica_id,omitempty"`
 	// A random ID of the first region, from which this one descends. It is 0 in the meta group, and in a cluster from before 0.2.1.
-	OriginId      uint64 `protobuf:"fixed64,8,opt,name=origin_id,json=originId,proto3" json:"origin_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OriginId uint64 `protobuf:"fixed64,8,opt,name=origin_id,json=originId,proto3" json:"origin_id,omitempty"`
+	// If not 0, the region may lack writes, and serves no read below this timestamp. A later one comes with the abandonment.
+	MinReadTimestamp uint64 `protobuf:"varint,20,opt,name=min_read_timestamp,json=minReadTimestamp,proto3" json:"min_read_timestamp,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RegionDescriptor) Reset() {
@@ -389,6 +391,13 @@ func (x *RegionDescriptor) GetNextReplicaId() uint64 {
 func (x *RegionDescriptor) GetOriginId() uint64 {
 	if x != nil {
 		return x.OriginId
+	}
+	return 0
+}
+
+func (x *RegionDescriptor) GetMinReadTimestamp() uint64 {
+	if x != nil {
+		return x.MinReadTimestamp
 	}
 	return 0
 }
@@ -531,7 +540,7 @@ const file_common_proto_rawDesc = "" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12'\n" +
-	"\x04role\x18\x03 \x01(\x0e2\x13.tessel.ReplicaRoleR\x04role\"\xf3\x01\n" +
+	"\x04role\x18\x03 \x01(\x0e2\x13.tessel.ReplicaRoleR\x04role\"\xa1\x02\n" +
 	"\x10RegionDescriptor\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x1b\n" +
 	"\tstart_key\x18\x02 \x01(\fR\bstartKey\x12\x17\n" +
@@ -539,7 +548,8 @@ const file_common_proto_rawDesc = "" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12+\n" +
 	"\breplicas\x18\x05 \x03(\v2\x0f.tessel.ReplicaR\breplicas\x12&\n" +
 	"\x0fnext_replica_id\x18\x06 \x01(\x04R\rnextReplicaId\x12\x1b\n" +
-	"\torigin_id\x18\b \x01(\x06R\boriginIdJ\x04\b\a\x10\b\"\xa7\x01\n" +
+	"\torigin_id\x18\b \x01(\x06R\boriginId\x12,\n" +
+	"\x12min_read_timestamp\x18\x14 \x01(\x04R\x10minReadTimestampJ\x04\b\a\x10\b\"\xa7\x01\n" +
 	"\vRegionRoute\x120\n" +
 	"\x06region\x18\x01 \x01(\v2\x18.tessel.RegionDescriptorR\x06region\x12$\n" +
 	"\x0eleader_node_id\x18\x02 \x01(\x04R\fleaderNodeId\x12\x1f\n" +

@@ -74,6 +74,7 @@ func (m *RegionDescriptor) CloneVT() *RegionDescriptor {
 	r.Epoch = m.Epoch
 	r.NextReplicaId = m.NextReplicaId
 	r.OriginId = m.OriginId
+	r.MinReadTimestamp = m.MinReadTimestamp
 	if rhs := m.StartKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -270,6 +271,13 @@ func (m *RegionDescriptor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MinReadTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinReadTimestamp))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.OriginId != 0 {
 		i -= 8
@@ -499,6 +507,9 @@ func (m *RegionDescriptor) SizeVT() (n int) {
 	}
 	if m.OriginId != 0 {
 		n += 9
+	}
+	if m.MinReadTimestamp != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinReadTimestamp))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -972,6 +983,25 @@ func (m *RegionDescriptor) UnmarshalVT(dAtA []byte) error {
 			}
 			m.OriginId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinReadTimestamp", wireType)
+			}
+			m.MinReadTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinReadTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -953,6 +953,8 @@ type GetTimestampsResponse struct {
 	// For a witnessed_term, the other voters. The timestamps are valid only if enough of them have
 	// confirmed the term to form a majority with the leader.
 	FollowerNodeIds []uint64 `protobuf:"varint,3,rep,packed,name=follower_node_ids,json=followerNodeIds,proto3" json:"follower_node_ids,omitempty"`
+	// The epoch of the last abandonment, read after the timestamps were allocated.
+	AbandonmentEpoch uint64 `protobuf:"varint,50,opt,name=abandonment_epoch,json=abandonmentEpoch,proto3" json:"abandonment_epoch,omitempty"`
 	// From this timestamp on, the oracle's clock has advanced exactly as the leader's monotonic clock, and no timestamp
 	// was behind it or more than protocol.MaxSteadyLead ahead of it.
 	SteadyTimestamp uint64 `protobuf:"varint,10,opt,name=steady_timestamp,json=steadyTimestamp,proto3" json:"steady_timestamp,omitempty"`
@@ -1009,6 +1011,13 @@ func (x *GetTimestampsResponse) GetFollowerNodeIds() []uint64 {
 		return x.FollowerNodeIds
 	}
 	return nil
+}
+
+func (x *GetTimestampsResponse) GetAbandonmentEpoch() uint64 {
+	if x != nil {
+		return x.AbandonmentEpoch
+	}
+	return 0
 }
 
 func (x *GetTimestampsResponse) GetSteadyTimestamp() uint64 {
@@ -3218,11 +3227,12 @@ const file_meta_proto_rawDesc = "" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12%\n" +
 	"\x0ewitnessed_term\x18\x02 \x01(\x04R\rwitnessedTerm\x12'\n" +
 	"\x0fknown_timestamp\x18\n" +
-	" \x01(\x04R\x0eknownTimestamp\"\xc4\x01\n" +
+	" \x01(\x04R\x0eknownTimestamp\"\xf1\x01\n" +
 	"\x15GetTimestampsResponse\x12'\n" +
 	"\x0ffirst_timestamp\x18\x01 \x01(\x04R\x0efirstTimestamp\x12+\n" +
 	"\x11catalog_watermark\x18\x02 \x01(\x04R\x10catalogWatermark\x12*\n" +
-	"\x11follower_node_ids\x18\x03 \x03(\x04R\x0ffollowerNodeIds\x12)\n" +
+	"\x11follower_node_ids\x18\x03 \x03(\x04R\x0ffollowerNodeIds\x12+\n" +
+	"\x11abandonment_epoch\x182 \x01(\x04R\x10abandonmentEpoch\x12)\n" +
 	"\x10steady_timestamp\x18\n" +
 	" \x01(\x04R\x0fsteadyTimestamp\"(\n" +
 	"\x12WitnessTermRequest\x12\x12\n" +

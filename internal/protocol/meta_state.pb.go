@@ -666,60 +666,6 @@ func (x *UpdateNodesCommand) GetCopysets() map[uint64]uint32 {
 	return nil
 }
 
-// AbandonCommand adds an abandonment to the log.
-type AbandonCommand struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Abandonment *Abandonment           `protobuf:"bytes,1,opt,name=abandonment,proto3" json:"abandonment,omitempty"`
-	// A new timestamp if the abandonment has lost_spans, and otherwise 0.
-	Timestamp     uint64 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *AbandonCommand) Reset() {
-	*x = AbandonCommand{}
-	mi := &file_meta_state_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *AbandonCommand) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*AbandonCommand) ProtoMessage() {}
-
-func (x *AbandonCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_state_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use AbandonCommand.ProtoReflect.Descriptor instead.
-func (*AbandonCommand) Descriptor() ([]byte, []int) {
-	return file_meta_state_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *AbandonCommand) GetAbandonment() *Abandonment {
-	if x != nil {
-		return x.Abandonment
-	}
-	return nil
-}
-
-func (x *AbandonCommand) GetTimestamp() uint64 {
-	if x != nil {
-		return x.Timestamp
-	}
-	return 0
-}
-
 // MetaCommand is an entry of the meta group's log.
 type MetaCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -750,7 +696,7 @@ type MetaCommand struct {
 
 func (x *MetaCommand) Reset() {
 	*x = MetaCommand{}
-	mi := &file_meta_state_proto_msgTypes[9]
+	mi := &file_meta_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -762,7 +708,7 @@ func (x *MetaCommand) String() string {
 func (*MetaCommand) ProtoMessage() {}
 
 func (x *MetaCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_state_proto_msgTypes[9]
+	mi := &file_meta_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -775,7 +721,7 @@ func (x *MetaCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaCommand.ProtoReflect.Descriptor instead.
 func (*MetaCommand) Descriptor() ([]byte, []int) {
-	return file_meta_state_proto_rawDescGZIP(), []int{9}
+	return file_meta_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MetaCommand) GetKind() isMetaCommand_Kind {
@@ -920,7 +866,7 @@ func (x *MetaCommand) GetAddClockLead() []byte {
 	return nil
 }
 
-func (x *MetaCommand) GetAbandon() *AbandonCommand {
+func (x *MetaCommand) GetAbandon() *Abandonment {
 	if x != nil {
 		if x, ok := x.Kind.(*MetaCommand_Abandon); ok {
 			return x.Abandon
@@ -1005,7 +951,7 @@ type MetaCommand_AddClockLead struct {
 }
 
 type MetaCommand_Abandon struct {
-	Abandon *AbandonCommand `protobuf:"bytes,50,opt,name=abandon,proto3,oneof"`
+	Abandon *Abandonment `protobuf:"bytes,50,opt,name=abandon,proto3,oneof"`
 }
 
 func (*MetaCommand_SetClusterId) isMetaCommand_Kind() {}
@@ -1105,10 +1051,7 @@ const file_meta_state_proto_rawDesc = "" +
 	"\bcopysets\x18\x03 \x03(\v2(.tessel.UpdateNodesCommand.CopysetsEntryR\bcopysets\x1a;\n" +
 	"\rCopysetsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"e\n" +
-	"\x0eAbandonCommand\x125\n" +
-	"\vabandonment\x18\x01 \x01(\v2\x13.tessel.AbandonmentR\vabandonment\x12\x1c\n" +
-	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\"\xdb\a\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xd8\a\n" +
 	"\vMetaCommand\x12&\n" +
 	"\x0eset_cluster_id\x18\x01 \x01(\x04H\x00R\fsetClusterId\x124\n" +
 	"\x15raise_timestamp_limit\x18\x02 \x01(\x04H\x00R\x13raiseTimestampLimit\x128\n" +
@@ -1125,8 +1068,8 @@ const file_meta_state_proto_rawDesc = "" +
 	"\x0eset_store_mode\x18\f \x01(\v2\x1b.tessel.SetStoreModeRequestH\x00R\fsetStoreMode\x121\n" +
 	"\x14raise_last_region_id\x18\x14 \x01(\x04H\x00R\x11raiseLastRegionId\x12:\n" +
 	"\x18mark_counters_unverified\x18\x15 \x01(\bH\x00R\x16markCountersUnverified\x12&\n" +
-	"\x0eadd_clock_lead\x18\x16 \x01(\fH\x00R\faddClockLead\x122\n" +
-	"\aabandon\x182 \x01(\v2\x16.tessel.AbandonCommandH\x00R\aabandon\x12B\n" +
+	"\x0eadd_clock_lead\x18\x16 \x01(\fH\x00R\faddClockLead\x12/\n" +
+	"\aabandon\x182 \x01(\v2\x13.tessel.AbandonmentH\x00R\aabandon\x12B\n" +
 	"\x10retention_window\x18\x17 \x01(\v2\x17.tessel.RetentionWindowR\x0fretentionWindowB\x06\n" +
 	"\x04kindB\x1aZ\x18tessel/internal/protocolb\x06proto3"
 
@@ -1142,7 +1085,7 @@ func file_meta_state_proto_rawDescGZIP() []byte {
 	return file_meta_state_proto_rawDescData
 }
 
-var file_meta_state_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_meta_state_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_meta_state_proto_goTypes = []any{
 	(*NodeIdentity)(nil),         // 0: tessel.NodeIdentity
 	(*ClusterRecord)(nil),        // 1: tessel.ClusterRecord
@@ -1152,47 +1095,45 @@ var file_meta_state_proto_goTypes = []any{
 	(*RegionRecord)(nil),         // 5: tessel.RegionRecord
 	(*UpdateRegionsCommand)(nil), // 6: tessel.UpdateRegionsCommand
 	(*UpdateNodesCommand)(nil),   // 7: tessel.UpdateNodesCommand
-	(*AbandonCommand)(nil),       // 8: tessel.AbandonCommand
-	(*MetaCommand)(nil),          // 9: tessel.MetaCommand
-	nil,                          // 10: tessel.UpdateNodesCommand.CopysetsEntry
-	(*ModeChange)(nil),           // 11: tessel.ModeChange
-	(*AbandonmentLog)(nil),       // 12: tessel.AbandonmentLog
-	(*RegionChangeCounts)(nil),   // 13: tessel.RegionChangeCounts
-	(*DropSpanRequest)(nil),      // 14: tessel.DropSpanRequest
-	(*Span)(nil),                 // 15: tessel.Span
-	(*Node)(nil),                 // 16: tessel.Node
-	(*RegionStatus)(nil),         // 17: tessel.RegionStatus
-	(*Abandonment)(nil),          // 18: tessel.Abandonment
-	(*HeartbeatRequest)(nil),     // 19: tessel.HeartbeatRequest
-	(*RegionDescriptor)(nil),     // 20: tessel.RegionDescriptor
-	(*SetStoreModeRequest)(nil),  // 21: tessel.SetStoreModeRequest
+	(*MetaCommand)(nil),          // 8: tessel.MetaCommand
+	nil,                          // 9: tessel.UpdateNodesCommand.CopysetsEntry
+	(*ModeChange)(nil),           // 10: tessel.ModeChange
+	(*AbandonmentLog)(nil),       // 11: tessel.AbandonmentLog
+	(*RegionChangeCounts)(nil),   // 12: tessel.RegionChangeCounts
+	(*DropSpanRequest)(nil),      // 13: tessel.DropSpanRequest
+	(*Span)(nil),                 // 14: tessel.Span
+	(*Node)(nil),                 // 15: tessel.Node
+	(*RegionStatus)(nil),         // 16: tessel.RegionStatus
+	(*HeartbeatRequest)(nil),     // 17: tessel.HeartbeatRequest
+	(*RegionDescriptor)(nil),     // 18: tessel.RegionDescriptor
+	(*SetStoreModeRequest)(nil),  // 19: tessel.SetStoreModeRequest
+	(*Abandonment)(nil),          // 20: tessel.Abandonment
 }
 var file_meta_state_proto_depIdxs = []int32{
-	11, // 0: tessel.NodeIdentity.mode_change:type_name -> tessel.ModeChange
-	12, // 1: tessel.NodeIdentity.abandonment_log:type_name -> tessel.AbandonmentLog
-	13, // 2: tessel.ClusterRecord.change_counts:type_name -> tessel.RegionChangeCounts
+	10, // 0: tessel.NodeIdentity.mode_change:type_name -> tessel.ModeChange
+	11, // 1: tessel.NodeIdentity.abandonment_log:type_name -> tessel.AbandonmentLog
+	12, // 2: tessel.ClusterRecord.change_counts:type_name -> tessel.RegionChangeCounts
 	2,  // 3: tessel.ClusterRecord.retention_window:type_name -> tessel.RetentionWindow
-	14, // 4: tessel.GCRecord.pending_drops:type_name -> tessel.DropSpanRequest
-	15, // 5: tessel.GCRecord.dropped_spans:type_name -> tessel.Span
-	16, // 6: tessel.NodeRecord.node:type_name -> tessel.Node
-	11, // 7: tessel.NodeRecord.mode_change:type_name -> tessel.ModeChange
-	17, // 8: tessel.RegionRecord.status:type_name -> tessel.RegionStatus
-	17, // 9: tessel.UpdateRegionsCommand.regions:type_name -> tessel.RegionStatus
-	10, // 10: tessel.UpdateNodesCommand.copysets:type_name -> tessel.UpdateNodesCommand.CopysetsEntry
-	18, // 11: tessel.AbandonCommand.abandonment:type_name -> tessel.Abandonment
-	19, // 12: tessel.MetaCommand.heartbeat:type_name -> tessel.HeartbeatRequest
-	7,  // 13: tessel.MetaCommand.update_nodes:type_name -> tessel.UpdateNodesCommand
-	20, // 14: tessel.MetaCommand.create_first_region:type_name -> tessel.RegionDescriptor
-	6,  // 15: tessel.MetaCommand.update_regions:type_name -> tessel.UpdateRegionsCommand
-	14, // 16: tessel.MetaCommand.drop_span:type_name -> tessel.DropSpanRequest
-	21, // 17: tessel.MetaCommand.set_store_mode:type_name -> tessel.SetStoreModeRequest
-	8,  // 18: tessel.MetaCommand.abandon:type_name -> tessel.AbandonCommand
-	2,  // 19: tessel.MetaCommand.retention_window:type_name -> tessel.RetentionWindow
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	13, // 4: tessel.GCRecord.pending_drops:type_name -> tessel.DropSpanRequest
+	14, // 5: tessel.GCRecord.dropped_spans:type_name -> tessel.Span
+	15, // 6: tessel.NodeRecord.node:type_name -> tessel.Node
+	10, // 7: tessel.NodeRecord.mode_change:type_name -> tessel.ModeChange
+	16, // 8: tessel.RegionRecord.status:type_name -> tessel.RegionStatus
+	16, // 9: tessel.UpdateRegionsCommand.regions:type_name -> tessel.RegionStatus
+	9,  // 10: tessel.UpdateNodesCommand.copysets:type_name -> tessel.UpdateNodesCommand.CopysetsEntry
+	17, // 11: tessel.MetaCommand.heartbeat:type_name -> tessel.HeartbeatRequest
+	7,  // 12: tessel.MetaCommand.update_nodes:type_name -> tessel.UpdateNodesCommand
+	18, // 13: tessel.MetaCommand.create_first_region:type_name -> tessel.RegionDescriptor
+	6,  // 14: tessel.MetaCommand.update_regions:type_name -> tessel.UpdateRegionsCommand
+	13, // 15: tessel.MetaCommand.drop_span:type_name -> tessel.DropSpanRequest
+	19, // 16: tessel.MetaCommand.set_store_mode:type_name -> tessel.SetStoreModeRequest
+	20, // 17: tessel.MetaCommand.abandon:type_name -> tessel.Abandonment
+	2,  // 18: tessel.MetaCommand.retention_window:type_name -> tessel.RetentionWindow
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_meta_state_proto_init() }
@@ -1203,7 +1144,7 @@ func file_meta_state_proto_init() {
 	file_abandonment_proto_init()
 	file_common_proto_init()
 	file_meta_proto_init()
-	file_meta_state_proto_msgTypes[9].OneofWrappers = []any{
+	file_meta_state_proto_msgTypes[8].OneofWrappers = []any{
 		(*MetaCommand_SetClusterId)(nil),
 		(*MetaCommand_RaiseTimestampLimit)(nil),
 		(*MetaCommand_RaiseCatalogWatermark)(nil),
@@ -1227,7 +1168,7 @@ func file_meta_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_state_proto_rawDesc), len(file_meta_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

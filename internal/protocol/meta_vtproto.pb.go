@@ -215,6 +215,7 @@ func (m *GetTimestampsResponse) CloneVT() *GetTimestampsResponse {
 	r := new(GetTimestampsResponse)
 	r.FirstTimestamp = m.FirstTimestamp
 	r.CatalogWatermark = m.CatalogWatermark
+	r.AbandonmentEpoch = m.AbandonmentEpoch
 	r.SteadyTimestamp = m.SteadyTimestamp
 	if rhs := m.FollowerNodeIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
@@ -1573,6 +1574,13 @@ func (m *GetTimestampsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AbandonmentEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AbandonmentEpoch))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.SteadyTimestamp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SteadyTimestamp))
@@ -3766,6 +3774,9 @@ func (m *GetTimestampsResponse) SizeVT() (n int) {
 	if m.SteadyTimestamp != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SteadyTimestamp))
 	}
+	if m.AbandonmentEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AbandonmentEpoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5941,6 +5952,25 @@ func (m *GetTimestampsResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SteadyTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AbandonmentEpoch", wireType)
+			}
+			m.AbandonmentEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AbandonmentEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

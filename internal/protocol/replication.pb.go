@@ -1278,9 +1278,11 @@ type AdminCommand struct {
 	LeaderReplicaId uint64        `protobuf:"varint,5,opt,name=leader_replica_id,json=leaderReplicaId,proto3" json:"leader_replica_id,omitempty"`
 	Merge           *PendingMerge `protobuf:"bytes,6,opt,name=merge,proto3" json:"merge,omitempty"`
 	// For a resumption: the members that stay. The term of its entry is the new epoch.
-	ReplicaIds    []uint64 `protobuf:"varint,7,rep,packed,name=replica_ids,json=replicaIds,proto3" json:"replica_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReplicaIds []uint64 `protobuf:"varint,7,rep,packed,name=replica_ids,json=replicaIds,proto3" json:"replica_ids,omitempty"`
+	// For a resumption: that of the descriptor, or 0.
+	MinReadTimestamp uint64 `protobuf:"varint,20,opt,name=min_read_timestamp,json=minReadTimestamp,proto3" json:"min_read_timestamp,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *AdminCommand) Reset() {
@@ -1367,6 +1369,13 @@ func (x *AdminCommand) GetReplicaIds() []uint64 {
 		return x.ReplicaIds
 	}
 	return nil
+}
+
+func (x *AdminCommand) GetMinReadTimestamp() uint64 {
+	if x != nil {
+		return x.MinReadTimestamp
+	}
+	return 0
 }
 
 // MergeCheckRequest waits until a node's replicas are ready for a step of a merge.
@@ -1801,7 +1810,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x10PendingIngestion\x12\x1d\n" +
 	"\n" +
 	"file_names\x18\x01 \x03(\tR\tfileNames\x12#\n" +
-	"\rretains_files\x18\x02 \x01(\bR\fretainsFiles\"\xba\x02\n" +
+	"\rretains_files\x18\x02 \x01(\bR\fretainsFiles\"\xe8\x02\n" +
 	"\fAdminCommand\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.tessel.AdminCommandKindR\x04kind\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x122\n" +
@@ -1811,7 +1820,8 @@ const file_replication_proto_rawDesc = "" +
 	"\x11leader_replica_id\x18\x05 \x01(\x04R\x0fleaderReplicaId\x12*\n" +
 	"\x05merge\x18\x06 \x01(\v2\x14.tessel.PendingMergeR\x05merge\x12\x1f\n" +
 	"\vreplica_ids\x18\a \x03(\x04R\n" +
-	"replicaIds\"\xaa\x01\n" +
+	"replicaIds\x12,\n" +
+	"\x12min_read_timestamp\x18\x14 \x01(\x04R\x10minReadTimestamp\"\xaa\x01\n" +
 	"\x11MergeCheckRequest\x12\x1c\n" +
 	"\n" +
 	"to_node_id\x18\x01 \x01(\x04R\btoNodeId\x12$\n" +

@@ -399,6 +399,7 @@ func (m *AdminCommand) CloneVT() *AdminCommand {
 	r.MeasuredSize = m.MeasuredSize
 	r.LeaderReplicaId = m.LeaderReplicaId
 	r.Merge = m.Merge.CloneVT()
+	r.MinReadTimestamp = m.MinReadTimestamp
 	if rhs := m.Regions; rhs != nil {
 		tmpContainer := make([]*RegionDescriptor, len(rhs))
 		for k, v := range rhs {
@@ -1662,6 +1663,13 @@ func (m *AdminCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MinReadTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinReadTimestamp))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.MeasuredSize != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.MeasuredSize)<<1)^uint64((m.MeasuredSize>>63))))
 		i--
@@ -2493,6 +2501,9 @@ func (m *AdminCommand) SizeVT() (n int) {
 	}
 	if m.MeasuredSize != 0 {
 		n += 1 + protohelpers.SizeOfZigzag(uint64(m.MeasuredSize))
+	}
+	if m.MinReadTimestamp != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinReadTimestamp))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5879,6 +5890,25 @@ func (m *AdminCommand) UnmarshalVT(dAtA []byte) error {
 			}
 			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
 			m.MeasuredSize = int64(v)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinReadTimestamp", wireType)
+			}
+			m.MinReadTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinReadTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

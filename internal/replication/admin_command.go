@@ -59,7 +59,7 @@ func (a *applier) applyAdminCommand(command *protocol.AdminCommand) bool {
 	r := a.replica
 	if command.Kind == commandResume {
 		a.results = append(a.results, Result{})
-		return a.applyResumption(command.ReplicaIds)
+		return a.applyResumption(command)
 	}
 	err := checkAdminCommand(r.state, command)
 	if a.results = append(a.results, Result{Err: err}); err != nil {

@@ -107,7 +107,7 @@ func (h *Host) handleResumeRegions(ctx context.Context, request *protocol.Resume
 	var resumed []*Replica
 	for _, resumption := range request.Resumptions {
 		r := h.GetReplica(protocol.RegionID(resumption.RegionId))
-		if r == nil || !r.resume(request.ResumeEpoch, resumption) {
+		if r == nil || !r.resume(request, resumption) {
 			return nil, fmt.Errorf("the replica of region %d has changed since it was halted for epoch %d", resumption.RegionId, request.ResumeEpoch)
 		}
 		resumed = append(resumed, r)
@@ -121,29 +121,29 @@ func (h *Host) handleResumeRegions(ctx context.Context, request *protocol.Resume
 	return &protocol.RegionsAck{}, h.logWriter.sync(ctx)
 }
 
-// resume reports whether the replica is halted for resumeEpoch, at the position of resumption.
-func (r *Replica) resume(resumeEpoch uint64, resumption *protocol.Resumption) bool {
+// resume reports whether the replica is halted for the epoch of request, at the position of resumption.
+func (r *Replica) resume(request *protocol.ResumeRegionsRequest, resumption *protocol.Resumption) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	summary := r.summarizeLocked()
+	summary, resumeEpoch := r.summarizeLocked(), request.ResumeEpoch
 	if summary.ResumeEpoch != resumeEpoch || summary.LastTerm != resumption.LastTerm || summary.LastIndex != resumption.LastIndex {
 		return false
 	}
-	command, err := (&protocol.AdminCommand{Kind: commandResume, ReplicaIds: resumption.ReplicaIds}).MarshalVT()
+	command, err := (&protocol.AdminCommand{Kind: commandResume, ReplicaIds: resumption.ReplicaIds, MinReadTimestamp: request.MinReadTimestamp}).MarshalVT()
 	mustSucceed(err, "encode an admin command")
 	entry := encodeConfChangeEntry(&raftpb.ConfChangeV2{}, command)
 	entry.Term, entry.Index = new(resumeEpoch), new(summary.LastIndex+1)
-	request := r.newLocalMessage(raftpb.MsgApp, 0, resumeEpoch)
-	*request.LogTerm, *request.Index, *request.Commit = summary.LastTerm, summary.LastIndex, entry.GetIndex()
-	request.Entries = []*raftpb.Entry{entry}
-	r.stepLocalLocked(request)
+	message := r.newLocalMessage(raftpb.MsgApp, 0, resumeEpoch)
+	*message.LogTerm, *message.Index, *message.Commit = summary.LastTerm, summary.LastIndex, entry.GetIndex()
+	message.Entries = []*raftpb.Entry{entry}
+	r.stepLocalLocked(message)
 	r.schedule()
 	return true
 }
 
-// applyResumption returns false if this replica is not among replicaIDs. The entry ends any merge: a frozen region
+// applyResumption returns false if this replica does not stay. The entry ends any merge: a frozen region
 // resumes only after its left neighbor has decided.
-func (a *applier) applyResumption(replicaIDs []uint64) bool {
+func (a *applier) applyResumption(command *protocol.AdminCommand) bool {
 	r := a.replica
 	state := &protocol.RegionState{Region: r.state.Region.CloneVT(), PendingMerge: r.state.PendingMerge.CloneVT()}
 	if state.PendingMerge != nil {
@@ -151,8 +151,8 @@ func (a *applier) applyResumption(replicaIDs []uint64) bool {
 	}
 	region := state.Region
 	region.Epoch = a.entries[0].position.term
-	region.NextReplicaId = region.Epoch
-	region.Replicas = slices.DeleteFunc(region.Replicas, func(replica *protocol.Replica) bool { return !slices.Contains(replicaIDs, replica.ReplicaId) })
+	region.NextReplicaId, region.MinReadTimestamp = region.Epoch, max(region.MinReadTimestamp, command.MinReadTimestamp)
+	region.Replicas = slices.DeleteFunc(region.Replicas, func(replica *protocol.Replica) bool { return !slices.Contains(command.ReplicaIds, replica.ReplicaId) })
 	for _, replica := range region.Replicas {
 		replica.Role = roleVoter
 	}

@@ -87,8 +87,8 @@ type Table struct {
 	Indexes        []Index
 	// LastColumnID is the highest ID ever assigned, dropped columns included.
 	LastColumnID ColumnID
-	// ColumnTimeline is the timeline of the catalog in which LastColumnID was assigned.
-	ColumnTimeline uint64 `cbor:",omitempty"`
+	// AcceptedEpoch is that of the last abandonment of a node that has lost nothing of the table, or whose loss an operator has accepted.
+	AcceptedEpoch uint64 `cbor:",omitempty"`
 	// LastIndexNumber and LastCheckNumber are the numbers that AssignObjectNumbers has assigned last.
 	LastIndexNumber, LastCheckNumber ObjectNumber `cbor:",omitempty"`
 }

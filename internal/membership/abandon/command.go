@@ -20,6 +20,8 @@ type Options struct {
 	MetaAddresses []string
 	// Targets are the addresses or IDs of the nodes, or their names if the meta group has a leader.
 	Targets []string
+	// AreDisksCurrent is the operator's proof that each remaining node runs on the disk that it last ran on.
+	AreDisksCurrent bool
 	// IsDryRun makes Run only print its plan.
 	IsDryRun bool
 	// Print takes each line of the plan, before that has any effect.
@@ -126,12 +128,15 @@ func (c *command) resolveTargets(targets []string, statuses []*protocol.NodeStat
 			// A meta group on old disks may not know a voter.
 			selected, err = c.selectTarget(target, []*protocol.Node{{NodeId: id}})
 		}
+		// An abandoned node is listed only while it has replicas.
+		isRepeated := len(selected) == 0 &&
+			slices.ContainsFunc(c.log.Abandonments, func(earlier *protocol.Abandonment) bool { return slices.Contains(earlier.Targets, target) })
 		if err != nil {
 			return false, err
-		} else if len(selected) == 0 {
+		} else if len(selected) == 0 && !isRepeated {
 			return false, fmt.Errorf("no store or meta node has the name, address or ID %q", target)
 		}
-		hasStore = hasStore || slices.ContainsFunc(selected, func(node *protocol.Node) bool { return node.Role == protocol.NodeRole_NODE_ROLE_STORE })
+		hasStore = hasStore || isRepeated || slices.ContainsFunc(selected, func(node *protocol.Node) bool { return node.Role == protocol.NodeRole_NODE_ROLE_STORE })
 	}
 	return hasStore, nil
 }
@@ -142,7 +147,7 @@ func (c *command) isAbandoned(id protocol.NodeID) bool {
 
 // record adds the targets to abandonment, and that to the meta group's log, unless this is a dry run.
 func (c *command) record(ctx context.Context, abandonment *protocol.Abandonment) error {
-	if abandonment.NodeIds = c.nodeIDs; c.IsDryRun {
+	if abandonment.NodeIds, abandonment.Targets = c.nodeIDs, c.Targets; c.IsDryRun {
 		return nil
 	}
 	response, err := metaclient.Call(ctx, c.meta, protocol.RecordAbandonment, abandonment)

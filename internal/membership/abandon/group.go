@@ -29,6 +29,8 @@ type nodeGroup struct {
 	client      *transport.Client
 	addresses   map[protocol.NodeID]string
 	isAbandoned func(protocol.NodeID) bool
+	// minReadTimestamp is 0 until announce has recorded a loss.
+	minReadTimestamp protocol.Timestamp
 	// announce prints and records that regions are about to resume, and returns their new epoch. That is 0 in a dry run.
 	announce func(ctx context.Context, current *inventory, regions []*region) (epoch uint64, err error)
 }
@@ -136,7 +138,7 @@ func (g *nodeGroup) resumeHaltedRegions(ctx context.Context, regions []*region, 
 	for _, r := range regions {
 		id, resumption := r.planResumption()
 		if requests[id] == nil {
-			requests[id] = &protocol.ResumeRegionsRequest{ToNodeId: uint64(id), ResumeEpoch: epoch}
+			requests[id] = &protocol.ResumeRegionsRequest{ToNodeId: uint64(id), ResumeEpoch: epoch, MinReadTimestamp: uint64(g.minReadTimestamp)}
 		}
 		requests[id].Resumptions = append(requests[id].Resumptions, resumption)
 		replicaCount += len(resumption.ReplicaIds)

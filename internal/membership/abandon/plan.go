@@ -107,10 +107,10 @@ func listVoters(descriptor *protocol.RegionDescriptor) []protocol.NodeID {
 }
 
 // mayLoseWrites reports whether a quorum can have committed an entry without any replica that is known to have kept its log.
-func (r *region) mayLoseWrites() bool {
+func (r *region) mayLoseWrites(areDisksCurrent bool) bool {
 	isUnproven := func(member *protocol.Replica) bool {
 		summary := r.findSummary(member)
-		return summary == nil || summary.IsRecovering
+		return summary == nil || summary.IsRecovering && !areDisksCurrent
 	}
 	descriptors := append([]*protocol.RegionDescriptor{r.descriptor}, r.findMostRecentLog().summary.PendingRegions...)
 	return slices.ContainsFunc(descriptors, func(descriptor *protocol.RegionDescriptor) bool { return replication.IsQuorum(descriptor, isUnproven) })

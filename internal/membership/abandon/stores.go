@@ -14,11 +14,11 @@ import (
 func (c *command) resumeStoreRegions(ctx context.Context, nodes []*protocol.NodeStatus) (replicaCount int, err error) {
 	group := &nodeGroup{client: c.client, isAbandoned: c.isAbandoned, addresses: map[protocol.NodeID]string{}}
 	// If the meta group has lost state, it may have lost an abandonment after which such a store went on alone.
-	isLogUnverified := slices.ContainsFunc(nodes, func(status *protocol.NodeStatus) bool {
+	isLogUnverified := !c.AreDisksCurrent && slices.ContainsFunc(nodes, func(status *protocol.NodeStatus) bool {
 		return status.IsCounterUnverified && c.isAbandoned(status.Node.ID())
 	})
 	group.announce = func(ctx context.Context, current *inventory, regions []*region) (uint64, error) {
-		doubtful := slices.DeleteFunc(slices.Clone(regions), func(r *region) bool { return !isLogUnverified && !r.mayLoseWrites() })
+		doubtful := slices.DeleteFunc(slices.Clone(regions), func(r *region) bool { return !isLogUnverified && !r.mayLoseWrites(c.AreDisksCurrent) })
 		return c.announceStoreRegions(ctx, group, current, regions, doubtful)
 	}
 	for _, status := range nodes {
@@ -59,7 +59,21 @@ func (c *command) announceStoreRegions(ctx context.Context, group *nodeGroup, cu
 	if err := c.record(ctx, abandonment); err != nil || c.IsDryRun {
 		return 0, err
 	}
-	return abandonment.Epoch, nil
+	if len(doubtful) > 0 {
+		group.minReadTimestamp, err = c.announceLossToGateways(ctx)
+	}
+	return abandonment.Epoch, err
+}
+
+// announceLossToGateways returns a timestamp. With it or any later one, a gateway has the abandonment, and reads the catalog anew.
+func (c *command) announceLossToGateways(ctx context.Context) (protocol.Timestamp, error) {
+	now, err := c.meta.GetTimestamp(ctx)
+	if err != nil {
+		return 0, err
+	} else if err := c.meta.RaiseCatalogWatermark(ctx, now); err != nil {
+		return 0, err
+	}
+	return c.meta.GetTimestamp(ctx)
 }
 
 // findLostSpans returns the tables in resumedSpans, and those with locks whose outcomes are in doubtfulSpans.
@@ -80,10 +94,10 @@ func (c *command) printPlan(current *inventory, resumedCount int, doubtful []*re
 	c.printf("%d regions resume, of which %d may lack acknowledged writes", resumedCount, len(doubtful))
 	for _, r := range doubtful {
 		cause := "most of its replicas are gone"
-		if r.hasReplica((*protocol.ReplicaSummary).GetIsRecovering) {
-			cause = "a store has restarted with no proof that its disk is current"
-		} else if !r.mayLoseWrites() {
+		if !r.mayLoseWrites(false) {
 			cause = "the meta group has restarted with no proof that its disks are current"
+		} else if !r.mayLoseWrites(true) {
+			cause = "a store has restarted with no proof that its disk is current"
 		}
 		c.printf("  region %d %s: %s", r.descriptor.RegionId, r.descriptor.Span(), cause)
 	}
@@ -92,6 +106,9 @@ func (c *command) printPlan(current *inventory, resumedCount int, doubtful []*re
 	}
 	if abandonment.MayHaveLostCatalog() {
 		c.printf("the catalog may lack changes of tables, roles and privileges, and sequences may have gone back")
+	}
+	if len(doubtful) > 0 {
+		c.printf("the affected tables and sequences fail until you accept the loss; SELECT * FROM tessel.data_loss lists them")
 	}
 	if len(abandonment.StoreIds) > 0 {
 		c.printf("%d stores have reported; any other store from before this command can never rejoin", len(abandonment.StoreIds))

@@ -122,10 +122,6 @@ func (c *Catalog) GetSnapshot(ctx context.Context, readTS protocol.Timestamp) (*
 	if err != nil {
 		return nil, err
 	}
-	// A region that has resumed on old disks answers until the moved one supersedes it, so the rows may be of another version.
-	if reread, err := readVersion(ctx, reader); err != nil || reread != version {
-		return loaded, err
-	}
 	return c.recordRead(version, readTS, loaded), nil
 }
 

@@ -105,16 +105,15 @@ func (c *Catalog) getCounter(id keys.TableID) *counter {
 
 // NextRowID returns a unique hidden key. The keys of one gateway increase.
 func (c *Catalog) NextRowID(ctx context.Context) (int64, error) {
-	// No cluster takes 2^32 keys a second, so each timeline starts above those of all earlier ones.
-	rowIDs := &Sequence{CounterID: rowIDCounter, MinIndex: c.getTimeline() << 32}
 	local := c.getCounter(rowIDCounter)
 	if err := local.permit.Acquire(ctx); err != nil {
 		return 0, err
 	}
 	defer local.permit.Release()
-	if local.next = max(local.next, rowIDs.MinIndex); local.next >= local.end {
+	// No cluster takes 2^32 keys a second, so each timeline starts above those of all earlier ones. A reservation can wait for a new one.
+	for local.next >= local.end || local.next < c.getTimeline()<<32 {
 		size := local.planBlockSize()
-		block, err := c.reserveBlock(ctx, rowIDs, func(uint64) uint64 { return size })
+		block, err := c.reserveBlock(ctx, &Sequence{CounterID: rowIDCounter, MinIndex: c.getTimeline() << 32}, func(uint64) uint64 { return size })
 		if err != nil {
 			return 0, err
 		}

@@ -61,6 +61,7 @@ func (e *Editor) Put(definition Relation) error {
 	if err := e.ctx.Err(); err != nil {
 		return err
 	}
+	e.recordIntactTable(&definition)
 	encoded, err := encodeValue(definition)
 	if err != nil {
 		return err

@@ -29,7 +29,9 @@ func (c *Catalog) ReadImage(ctx context.Context, reader *txn.Transaction) (*Imag
 	counterIDs := []keys.TableID{rowIDCounter}
 	for _, relation := range snapshot.ListRelations() {
 		definition := *relation
-		if relation.Table != nil {
+		if err := c.CheckTableIntact(relation.Table); err != nil {
+			return nil, err
+		} else if relation.Table != nil {
 			table := relation.Table.Clone()
 			table.Indexes = slices.DeleteFunc(table.Indexes, func(index schema.Index) bool { return index.IsBuilding })
 			table.Checks = slices.DeleteFunc(table.Checks, func(check schema.Check) bool { return check.IsValidating })

@@ -2,29 +2,22 @@ package catalog
 
 import (
 	"context"
+	"sync"
 
 	"tessel/internal/keys"
+	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
+	"tessel/internal/routing"
+	"tessel/internal/rowcodec"
 	"tessel/internal/schema"
 	"tessel/internal/txn"
 )
 
-// The catalog's region may lose its last writes when it enters a new timeline. Other regions keep the rows, entries and
-// fields with the IDs that those writes have assigned. Their number is unknown, so each timeline skips this many.
-const (
-	skippedRelationIDCount = 1 << 16
-	skippedColumnIDCount   = 100
-)
+// After the catalog has lost writes, other regions keep the rows, entries and fields with the IDs that those have
+// assigned. So the next IDs are above the highest ones in the data.
 
-// getTimeline returns the timeline of the counters' region: 0, or the time in seconds at which it has last resumed without a voter.
-func (c *Catalog) getTimeline() uint64 {
-	if region := c.router.Snapshot().Find(countersPrefix); region != nil {
-		return uint64(region.Epoch) >> protocol.TimelineBits
-	}
-	return 0
-}
-
-var countersPrefix = keys.TablePrefix(countersTableID)
+// skippedIDCount is for the lost IDs that only the memory of a node has: those of roles, counters and versions.
+const skippedIDCount = 1 << 16
 
 // reserveIDs returns the first of count consecutive IDs that are never returned again.
 func (c *Catalog) reserveIDs(ctx context.Context, count uint64) (keys.TableID, error) {
@@ -50,18 +43,42 @@ func (c *Catalog) skipLostIDs(ctx context.Context, transaction *txn.Transaction,
 	if lastTimeline, err := readCounter(ctx, transaction, timelineCounter); err != nil || lastTimeline >= timeline {
 		return stored, err
 	}
-	// An earlier skip may be among the lost writes.
-	if region := c.router.Snapshot().FindEndingAt(keys.Max); region != nil {
-		stored = max(stored, uint64(keys.DecodeTableID(region.Span.Start)))
+	unused := keys.Span{Start: keys.TablePrefix(keys.FirstUserTableID + keys.TableID(stored)), End: keys.Max}
+	highest, err := c.findMaximum(ctx, transaction.GetStatementTS(), unused, func(row mvcc.Mutation) uint64 { return uint64(keys.DecodeTableID(row.Key)) })
+	if err != nil {
+		return 0, err
 	}
-	return stored + skippedRelationIDCount, writeCounter(transaction, timelineCounter, timeline, 0)
+	return max(stored, highest) + skippedIDCount, writeCounter(transaction, timelineCounter, timeline, 0)
 }
 
-// SkipLostColumnIDs precedes the addition of a column to table.
-func (e *Editor) SkipLostColumnIDs(table *schema.Table) {
-	timeline := e.catalog.getTimeline()
-	if table.ColumnTimeline < timeline && e.snapshot.WithoutUncommittedChanges().MapKeyPrefixes()[table.ID] != nil {
-		table.LastColumnID += min(skippedColumnIDCount, (schema.MaxColumnID-table.LastColumnID)/2)
-	}
-	table.ColumnTimeline = timeline
+func (e *Editor) skipLostColumnIDs(table *schema.Table) error {
+	getColumnID := func(row mvcc.Mutation) uint64 { return uint64(rowcodec.FindLastColumnID(row.Value)) }
+	highest, err := e.catalog.findMaximum(e.ctx, e.transaction.GetStatementTS(), keys.TableSpan(table.ID), getColumnID)
+	table.LastColumnID = max(table.LastColumnID, schema.ColumnID(highest))
+	return err
+}
+
+// findMaximum returns the highest result of measure for any row of span, or 0. It keeps one response of each store in memory.
+func (c *Catalog) findMaximum(ctx context.Context, readTS protocol.Timestamp, span keys.Span, measure func(mvcc.Mutation) uint64) (maximum uint64, err error) {
+	var mutex sync.Mutex
+	err = c.router.DispatchSpans(ctx, protocol.ReplicaRead_REPLICA_READ_ANY, []keys.Span{span}, func(ctx context.Context, batch routing.SpanBatch) ([]keys.Span, error) {
+		response, err := routing.Call(ctx, batch.Store, protocol.StoreReadRows, &protocol.RowsRequest{ReadTs: uint64(readTS), Spans: protocol.NewSpans(batch.Spans)})
+		if err != nil {
+			return nil, err
+		} else if response.IsTooOld {
+			return nil, &txn.SnapshotTooOldError{Timestamp: readTS}
+		}
+		rows, err := mvcc.ParseMutationList(response.Rows)
+		if err != nil {
+			return nil, err
+		}
+		c.router.UpdateRoutes(response.Rejection.GetRoutes())
+		mutex.Lock()
+		defer mutex.Unlock()
+		for i := range rows.Len() {
+			maximum = max(maximum, measure(rows.Get(i)))
+		}
+		return protocol.KeySpans(response.Rejection.GetSpans()), nil
+	})
+	return maximum, err
 }

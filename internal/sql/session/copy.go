@@ -159,6 +159,9 @@ func (x *execution) newCopyLoader(node *pg.CopyStmt) (*copyLoader, error) {
 	if err := x.requirePrivileges(requirement{relation, privilege.Insert}); err != nil {
 		return nil, err
 	}
+	if err := x.Cluster().Catalog.CheckTableIntact(relation.Table); err != nil {
+		return nil, err
+	}
 	if err := x.beginWrite("COPY FROM", relation); err != nil {
 		return nil, err
 	}

@@ -31,6 +31,9 @@ func (x *execution) getPlan() (*cachedPlan, error) {
 		x.writer.FailBind()
 		return nil, err
 	}
+	if err := x.checkTablesIntact(planned); err != nil {
+		return nil, err
+	}
 	x.session.transaction.setUsedTables(planned)
 	if planned.ChangesSettings {
 		x.allowTimeZoneChange()

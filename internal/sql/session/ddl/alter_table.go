@@ -98,7 +98,8 @@ func dropsMissingObject(table *schema.Table, commands []*pg.Node) bool {
 
 func isIrreversible(command *pg.Node) bool {
 	action := command.GetAlterTableCmd().Subtype
-	return action != pg.AlterTableType_AT_AddColumn && action != pg.AlterTableType_AT_AddConstraint && action != pg.AlterTableType_AT_SetNotNull
+	return action != pg.AlterTableType_AT_AddColumn && action != pg.AlterTableType_AT_AddConstraint && action != pg.AlterTableType_AT_SetNotNull &&
+		action != pg.AlterTableType_AT_SetRelOptions
 }
 
 func (b *tableBuilder) applyCommand(ctx context.Context, command *pg.AlterTableCmd) error {
@@ -108,6 +109,8 @@ func (b *tableBuilder) applyCommand(ctx context.Context, command *pg.AlterTableC
 	case pg.AlterTableType_AT_AddConstraint:
 		constraint := command.Def.GetConstraint()
 		return b.addConstraint(ctx, constraint, parser.ListNames(constraint.Keys))
+	case pg.AlterTableType_AT_SetRelOptions:
+		return b.setOptions(ctx, command)
 	case pg.AlterTableType_AT_DropConstraint:
 		return b.dropConstraint(command.Name, command.MissingOk)
 	case pg.AlterTableType_AT_DropColumn, pg.AlterTableType_AT_ColumnDefault, pg.AlterTableType_AT_SetNotNull, pg.AlterTableType_AT_DropNotNull:

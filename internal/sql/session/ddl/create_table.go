@@ -222,7 +222,9 @@ func (b *tableBuilder) addColumn(ctx context.Context, definition *pg.ColumnDef) 
 	if columnType.Kind == types.KindUnknown || columnType.Kind == types.KindVoid || columnType == types.Int2Vector {
 		return sqlerror.New(sqlerror.InvalidTableDefinition, "column %q has pseudo-type %s", definition.Colname, columnType)
 	}
-	b.Editor.SkipLostColumnIDs(b.table)
+	if err := b.Editor.CheckColumnIDsKnown(b.table); err != nil {
+		return err
+	}
 	ordinal := b.table.AddColumn(schema.Column{Name: definition.Colname, Type: columnType.WithPadding()})
 	column := &b.table.Columns[ordinal]
 	if isSerial {

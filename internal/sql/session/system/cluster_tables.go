@@ -17,6 +17,7 @@ func defineClusterTables() []*Table {
 		defineTable(clusterSchema, "nodes", `name text, role text, zone text, is_live bool, region_count int8, leader_count int8,
 			cpu_seconds float8, memory_bytes int8, node_id int8, address text, state text, disk_free_bytes int8`, listNodes),
 		defineLockTable(),
+		defineDataLossTable(),
 		defineTable(clusterSchema, "region_changes", `kind text, completed_count int8`, listRegionChanges),
 	}
 }

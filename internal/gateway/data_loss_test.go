@@ -1,0 +1,238 @@
+package gateway_test
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"tessel/internal/membership/abandon"
+	"tessel/internal/routing"
+	"tessel/internal/sqlerror"
+	"tessel/internal/testcluster"
+)
+
+const dataLoss = sqlerror.ObjectNotInPrerequisiteState
+
+// isolateRegion moves regions until the one with regionID shares at most one store with each other, and returns its stores.
+func (f fixture) isolateRegion(regionID string) []string {
+	for {
+		time.Sleep(time.Second)
+		names := strings.Split(f.first.run("SELECT array_to_string(replica_nodes, ',') FROM tessel.regions WHERE region_id = "+regionID), ",")
+		otherID := f.first.run(`SELECT coalesce(min(region_id), 0) FROM tessel.regions WHERE region_id <> ` + regionID + `
+			AND (SELECT count(*) FROM unnest(replica_nodes) n WHERE n IN ('` + strings.Join(names, "','") + `')) > 1`)
+		if otherID == "0" {
+			return names
+		}
+		f.first.run("CALL tessel.move_region(" + otherID + ")")
+	}
+}
+
+// loseWritesOfRegion leaves the writes of change to one region only on a store that is down, and returns its name.
+func (f fixture) loseWritesOfRegion(regionID string, change func()) string {
+	names := f.isolateRegion(regionID)
+	f.Network.Partition(names[1:], []string{"meta-1"})
+	oldDisks := []*vfs.MemFS{f.CopyDisk(names[1]), f.CopyDisk(names[2])}
+	change()
+	for _, name := range names {
+		f.Crash(name)
+	}
+	f.Network.Heal()
+	for i, disk := range oldDisks {
+		f.ReplaceDisk(names[i+1], disk)
+		f.Restart(names[i+1])
+	}
+	time.Sleep(7 * time.Second)
+	return names[0]
+}
+
+func (f fixture) findRegionAt(offset int) string {
+	return strings.Fields(f.first.run("SELECT region_id FROM tessel.regions ORDER BY region_id"))[offset]
+}
+
+func runDataLossTest(t *testing.T, schema string, test func(*testing.T, fixture)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, testcluster.Options{MetaCount: 1, StoreCount: 7, AllowsCommitFaults: true})
+		for sql := range strings.SplitSeq(schema, ";") {
+			f.first.run(sql)
+		}
+		test(t, f)
+	})
+}
+
+func TestTableWithLostWritesFailsUntilLossIsAccepted(t *testing.T) {
+	const schema = `CREATE TABLE debits (id int PRIMARY KEY, amount int NOT NULL CHECK (amount > 0)); CREATE TABLE notes (id serial PRIMARY KEY);
+		CREATE VIEW total AS SELECT sum(amount) FROM debits; INSERT INTO debits VALUES (1, 10)`
+	runDataLossTest(t, schema, func(t *testing.T, f fixture) {
+		const query = "SELECT sum(amount) FROM debits"
+		earlier := client{f.Connect("gateway-2"), t}
+		lostName := f.loseWritesOfRegion(f.findRegionAt(1), func() {
+			f.first.run("INSERT INTO debits VALUES (2, 20)")
+			earlier.requireResult("BEGIN ISOLATION LEVEL REPEATABLE READ; "+query, "30")
+		})
+		wait := f.second.sendAndSleep(query, 100*time.Millisecond)
+		_, err := f.Abandon(lostName)
+		require.NoError(t, err)
+		require.Error(t, wait(), "a statement that has waited for the region")
+
+		for _, sql := range []string{
+			query, "TABLE total", "INSERT INTO debits VALUES (3, 30)", "UPDATE debits SET amount = amount + 1 WHERE id = 1", "DELETE FROM debits",
+			"COPY debits TO STDOUT", "COPY debits FROM STDIN", "CREATE TABLE saved AS TABLE debits", "ALTER TABLE debits ADD note text",
+			"SELECT FROM notes WHERE id IN (SELECT id FROM debits)", "CALL tessel.create_backup('/backup')",
+			"ALTER TABLE debits RENAME TO renamed; TABLE renamed", "BEGIN; ALTER TABLE debits SET (accept_data_loss); ROLLBACK; " + query,
+		} {
+			_, err := f.first.Exec(t.Context(), sql)
+			require.Error(t, err, sql)
+			f.first.run("ROLLBACK")
+			f.second.requireError(query, dataLoss)
+		}
+		f.cyclePower("gateway-1", "meta-1")
+		f.first = client{f.Connect("gateway-1"), t}
+		f.first.requireError(query, dataLoss)
+		f.first.requireResult("INSERT INTO notes DEFAULT VALUES; TABLE tessel.data_loss", "debits|table")
+
+		f.first.run("ALTER TABLE debits SET (accept_data_loss)")
+		f.second.requireResult(query, "10")
+		f.second.requireResult("SELECT count(*) FROM tessel.data_loss", "0")
+		f.second.requireError("INSERT INTO debits VALUES (3, NULL)", sqlerror.NotNullViolation)
+		f.second.requireError("INSERT INTO debits VALUES (3, 0)", sqlerror.CheckViolation)
+		earlier.requireError(query, dataLoss)
+	})
+}
+
+func TestAcceptedLossRebuildsIndexes(t *testing.T) {
+	const schema = "CREATE TABLE cards (id int PRIMARY KEY, number int); CREATE UNIQUE INDEX by_number ON cards (number); INSERT INTO cards VALUES (1, 10)"
+	for name, test := range map[string]struct {
+		regionOffset int
+		expectedIDs  string
+	}{"rows are lost": {1, "1"}, "entries are lost": {2, "2"}} {
+		t.Run(name, func(t *testing.T) {
+			runDataLossTest(t, schema, func(t *testing.T, f fixture) {
+				const query = "SELECT id FROM cards WHERE number = 10"
+				_, err := f.Abandon(f.loseWritesOfRegion(f.findRegionAt(test.regionOffset), func() {
+					f.first.run("UPDATE cards SET number = 11; INSERT INTO cards VALUES (2, 10)")
+					f.first.run("INSERT INTO cards VALUES (3, 30)")
+					time.Sleep(time.Second)
+				}))
+				require.NoError(t, err)
+				f.first.requireError(query, dataLoss)
+				f.first.run("ALTER TABLE cards SET (accept_data_loss)")
+				f.second.requireResult(query, test.expectedIDs)
+				f.second.requireResult("SELECT count(*) FROM cards WHERE number = 30", f.second.run("SELECT count(*) FROM cards WHERE id = 3"))
+				f.second.requireError("INSERT INTO cards VALUES (4, 10)", sqlerror.UniqueViolation)
+			})
+		})
+	}
+}
+
+// The catalog has the constraints again that the rows no longer meet.
+func TestLossIsAcceptedOnlyWithConstraintsThatHold(t *testing.T) {
+	const schema = "CREATE TABLE cards (id int PRIMARY KEY, number int NOT NULL CONSTRAINT positive CHECK (number > 0) CONSTRAINT distinct_number UNIQUE)"
+	runDataLossTest(t, schema, func(t *testing.T, f fixture) {
+		drops := []string{"ALTER TABLE cards DROP CONSTRAINT positive", "ALTER TABLE cards ALTER number DROP NOT NULL", "ALTER TABLE cards DROP CONSTRAINT distinct_number"}
+		_, err := f.Abandon(f.loseWritesOfRegion("1", func() {
+			f.first.run(strings.Join(drops, ";"))
+			f.first.run("INSERT INTO cards VALUES (1, 7), (2, 7), (3, NULL), (4, -1)")
+			time.Sleep(time.Second)
+		}))
+		require.NoError(t, err)
+		for _, drop := range drops {
+			_, err := f.first.Exec(t.Context(), "ALTER TABLE cards SET (accept_data_loss)")
+			require.ErrorContains(t, err, "SQLSTATE 23")
+			f.second.requireError("TABLE cards", dataLoss)
+			f.first.run(drop)
+		}
+		f.first.run("ALTER TABLE cards SET (accept_data_loss)")
+		f.second.requireResult("SELECT count(*) FROM cards", "4")
+	})
+}
+
+// The transaction has its outcome in debits, and has left its lock in credits.
+func TestTableWithLockOfLostOutcomeFailsUntilTruncated(t *testing.T) {
+	runDataLossTest(t, "CREATE TABLE debits (id int PRIMARY KEY); CREATE TABLE credits (id int PRIMARY KEY)", func(t *testing.T, f fixture) {
+		_, err := f.Abandon(f.loseWritesOfRegion(f.findRegionAt(1), func() {
+			f.first.run("SET tessel.commit_fault = abandon_after_primary; INSERT INTO debits VALUES (1); INSERT INTO credits VALUES (1)")
+		}))
+		require.NoError(t, err)
+		f.second.requireError("TABLE credits", dataLoss)
+		f.second.requireResult("TRUNCATE credits; SELECT count(*) FROM credits", "0")
+		f.second.requireResult("DROP TABLE debits; CREATE TABLE debits (id int); SELECT count(*) FROM debits", "0")
+		f.second.requireResult("SELECT count(*) FROM tessel.data_loss", "0")
+	})
+}
+
+// losePowerBesideLostStore makes each region wait for store-2.
+func (f fixture) losePowerBesideLostStore() {
+	f.first.run("CREATE TABLE events (id int PRIMARY KEY); INSERT INTO events VALUES (1)")
+	f.first.run("CALL tessel.presplit('events', 8, '1', '100')")
+	f.Crash("store-2")
+	f.cyclePower("store-1", "store-3")
+	time.Sleep(7 * time.Second)
+}
+
+func TestPlanIsPrintedBeforeAnyChange(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		f.losePowerBesideLostStore()
+		var lines []string
+		options := abandon.Options{Targets: []string{"store-2"}, IsDryRun: true, Print: func(line string) { lines = append(lines, line) }}
+		_, err := f.AbandonWithOptions(t.Context(), options)
+		require.NoError(t, err)
+		require.Contains(t, lines, "  region 1 [/min, /100): a store has restarted with no proof that its disk is current")
+		f.requireWaitForSecondStore()
+		f.Restart("store-2")
+		f.first.requireResult("SELECT sum(id) FROM events", "1")
+	})
+}
+
+func TestOperatorVouchesForDisksAfterPowerLoss(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		f.losePowerBesideLostStore()
+		_, err := f.AbandonWithOptions(t.Context(), abandon.Options{Targets: []string{"store-2"}, AreDisksCurrent: true, Print: func(string) {}})
+		require.NoError(t, err)
+		f.first.requireResult("SELECT sum(id) FROM events", "1")
+	})
+}
+
+func TestInterruptedAbandonmentIsCompletedByNextOne(t *testing.T) {
+	for delay := 300 * time.Millisecond; delay < 2*time.Second; delay += 160 * time.Millisecond {
+		t.Run(delay.String(), func(t *testing.T) {
+			runOnCluster(t, func(t *testing.T, f fixture) {
+				f.losePowerBesideLostStore()
+				f.Network.SetDelay(func(source, _ string) time.Duration {
+					return time.Duration(strings.Count(source, "operator")) * 80 * time.Millisecond
+				})
+				ctx, cancel := context.WithTimeout(t.Context(), delay)
+				defer cancel()
+				_, _ = f.AbandonWithOptions(ctx, abandon.Options{Targets: []string{"store-2"}, Print: func(string) {}}) // It may also complete.
+				f.cyclePower("store-1", "store-3")
+				time.Sleep(5 * time.Second)
+				f.abandonStore("store-2")
+				f.first.requireResult("SELECT sum(id) FROM events", "1")
+				f.verifyReplicas(false, sqlerror.SuccessfulCompletion)
+			})
+		})
+	}
+}
+
+func TestPausedStoreKeepsItsRowsAfterItWasAbandoned(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		f.first.run("CREATE TABLE events (id int PRIMARY KEY); INSERT INTO events VALUES (1)")
+		result := f.RestartExpectingFailure("store-2")
+		time.Sleep(5 * time.Second)
+		f.Isolate("store-2")
+		f.cyclePower("store-1")
+		time.Sleep(7 * time.Second)
+		f.abandonStore("store-2")
+		f.Network.Heal()
+		require.ErrorContains(t, <-result, "its data cannot rejoin the cluster")
+		f.loadSavedRows("store-2")
+		f.first.requireResult("SELECT count(*) FROM saved WHERE tessel_decode_row(key, value)->>'table' = 'events'", "1")
+		require.False(t, slices.ContainsFunc(f.ListRegions(), func(region *routing.Region) bool { return len(region.Voters) != 2 }))
+	})
+}

@@ -1,0 +1,84 @@
+package catalog
+
+import (
+	"slices"
+
+	"tessel/internal/keys"
+	"tessel/internal/protocol"
+	"tessel/internal/schema"
+	"tessel/internal/sqlerror"
+)
+
+// An abandonment lists the tables that may lack acknowledged writes. Such a table may hold parts of transactions, and
+// its indexes may disagree with its rows. If the catalog is among them, that is true of each table: its definition may be
+// older than its rows. No statement uses the table until its definition names that abandonment as accepted.
+
+// FindDataLoss returns the last abandonment that may have lost writes of table and has not been accepted, or nil.
+func (c *Catalog) FindDataLoss(table *schema.Table) *protocol.Abandonment {
+	for _, abandonment := range slices.Backward(c.meta.GetAbandonmentLog().GetAbandonments()) {
+		if abandonment.Epoch <= table.AcceptedEpoch {
+			break
+		}
+		isLost := func(id keys.TableID) bool { return abandonment.MayHaveLost(keys.TableSpan(id)) }
+		if abandonment.MayHaveLostCatalog() || slices.ContainsFunc(table.ListStorageIDs(), isLost) {
+			return abandonment
+		}
+	}
+	return nil
+}
+
+// CheckTableIntact fails if table, which may be nil, has a data loss that has not been accepted.
+func (c *Catalog) CheckTableIntact(table *schema.Table) error {
+	if table == nil || c.FindDataLoss(table) == nil {
+		return nil
+	}
+	return sqlerror.New(sqlerror.ObjectNotInPrerequisiteState, "table %q may have lost writes when a node was abandoned: "+
+		"restore a backup, or run ALTER TABLE ... SET (accept_data_loss)", table.Name).
+		WithHint("It may hold parts of transactions. The statement rebuilds its indexes; tessel.data_loss lists all such tables and sequences.")
+}
+
+// NeedsOperator reports whether relation is a table or a sequence that fails because of a data loss.
+func (c *Catalog) NeedsOperator(relation *Relation) bool {
+	return relation.Table != nil && c.FindDataLoss(relation.Table) != nil || relation.Sequence != nil && !c.isSequenceIntact(relation.Sequence)
+}
+
+// getTimeline returns 0, or the timeline of the last abandonment that may have lost writes of the catalog, which is a time in seconds.
+func (c *Catalog) getTimeline() uint64 {
+	for _, abandonment := range slices.Backward(c.meta.GetAbandonmentLog().GetAbandonments()) {
+		if abandonment.MayHaveLostCatalog() {
+			return abandonment.Epoch >> protocol.TimelineBits
+		}
+	}
+	return 0
+}
+
+// recordIntactTable sets the AcceptedEpoch of a definition that is about to be stored, unless it keeps rows with a data
+// loss. Its new key prefixes may lie in the lost spans.
+func (e *Editor) recordIntactTable(definition *Relation) {
+	previous := e.snapshot.byID[definition.ID]
+	if table := definition.Table; table != nil && (previous == nil || previous.Table.ID != table.ID || e.catalog.FindDataLoss(previous.Table) == nil) {
+		definition.Table = new(*table)
+		definition.Table.AcceptedEpoch = e.catalog.meta.GetAbandonmentLog().GetLastEpoch()
+	}
+}
+
+// CheckColumnIDsKnown precedes the addition of a column to table. Its rows may have fields of lost columns.
+func (e *Editor) CheckColumnIDsKnown(table *schema.Table) error {
+	if e.snapshot.MapKeyPrefixes()[table.ID] == nil {
+		return nil
+	}
+	return e.catalog.CheckTableIntact(table)
+}
+
+// AcceptDataLoss changes table so that statements use it again, and reports whether it had a loss. The caller must
+// then build its indexes anew, and validate its constraints.
+func (e *Editor) AcceptDataLoss(table *schema.Table) (hadLoss bool, err error) {
+	loss := e.catalog.FindDataLoss(table)
+	if loss == nil {
+		return false, nil
+	} else if e.catalog.getTimeline() > table.AcceptedEpoch>>protocol.TimelineBits {
+		err = e.skipLostColumnIDs(table)
+	}
+	table.AcceptedEpoch = loss.Epoch
+	return true, err
+}

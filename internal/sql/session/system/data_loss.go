@@ -1,0 +1,12 @@
+package system
+
+func defineDataLossTable() *Table {
+	return defineTable(clusterSchema, "data_loss", "name text, kind text", func(state State) (rows []row, err error) {
+		for _, relation := range state.Snapshot().ListRelations() {
+			if state.Cluster().Catalog.NeedsOperator(relation) {
+				rows = append(rows, row{"name": relation.Name, "kind": relation.GetKindName()})
+			}
+		}
+		return rows, nil
+	})
+}
