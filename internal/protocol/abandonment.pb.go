@@ -186,10 +186,12 @@ func (*ListReplicasRequest) Descriptor() ([]byte, []int) {
 
 // ListReplicasResponse is a node's inventory.
 type ListReplicasResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	NodeId        uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	Replicas      []*ReplicaSummary      `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	Peers         []*PeerSummary         `protobuf:"bytes,3,rep,name=peers,proto3" json:"peers,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	NodeId   uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Replicas []*ReplicaSummary      `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	Peers    []*PeerSummary         `protobuf:"bytes,3,rep,name=peers,proto3" json:"peers,omitempty"`
+	// For each region of which a replica was removed from the node, the lowest replica ID that may be created.
+	MinReplicaIds map[uint64]uint64 `protobuf:"bytes,4,rep,name=min_replica_ids,json=minReplicaIds,proto3" json:"min_replica_ids,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -241,6 +243,13 @@ func (x *ListReplicasResponse) GetReplicas() []*ReplicaSummary {
 func (x *ListReplicasResponse) GetPeers() []*PeerSummary {
 	if x != nil {
 		return x.Peers
+	}
+	return nil
+}
+
+func (x *ListReplicasResponse) GetMinReplicaIds() map[uint64]uint64 {
+	if x != nil {
+		return x.MinReplicaIds
 	}
 	return nil
 }
@@ -734,11 +743,15 @@ const file_abandonment_proto_rawDesc = "" +
 	"\atargets\x18\x05 \x03(\tR\atargets\"I\n" +
 	"\x0eAbandonmentLog\x127\n" +
 	"\fabandonments\x18\x01 \x03(\v2\x13.tessel.AbandonmentR\fabandonments\"\x15\n" +
-	"\x13ListReplicasRequest\"\x8e\x01\n" +
+	"\x13ListReplicasRequest\"\xa9\x02\n" +
 	"\x14ListReplicasResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x122\n" +
 	"\breplicas\x18\x02 \x03(\v2\x16.tessel.ReplicaSummaryR\breplicas\x12)\n" +
-	"\x05peers\x18\x03 \x03(\v2\x13.tessel.PeerSummaryR\x05peers\"Y\n" +
+	"\x05peers\x18\x03 \x03(\v2\x13.tessel.PeerSummaryR\x05peers\x12W\n" +
+	"\x0fmin_replica_ids\x18\x04 \x03(\v2/.tessel.ListReplicasResponse.MinReplicaIdsEntryR\rminReplicaIds\x1a@\n" +
+	"\x12MinReplicaIdsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"Y\n" +
 	"\vPeerSummary\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x17\n" +
@@ -795,7 +808,7 @@ func file_abandonment_proto_rawDescGZIP() []byte {
 	return file_abandonment_proto_rawDescData
 }
 
-var file_abandonment_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_abandonment_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_abandonment_proto_goTypes = []any{
 	(*Abandonment)(nil),          // 0: tessel.Abandonment
 	(*AbandonmentLog)(nil),       // 1: tessel.AbandonmentLog
@@ -808,23 +821,25 @@ var file_abandonment_proto_goTypes = []any{
 	(*Resumption)(nil),           // 8: tessel.Resumption
 	(*RegionsAck)(nil),           // 9: tessel.RegionsAck
 	(*SpanList)(nil),             // 10: tessel.SpanList
-	(*Span)(nil),                 // 11: tessel.Span
-	(*RegionDescriptor)(nil),     // 12: tessel.RegionDescriptor
+	nil,                          // 11: tessel.ListReplicasResponse.MinReplicaIdsEntry
+	(*Span)(nil),                 // 12: tessel.Span
+	(*RegionDescriptor)(nil),     // 13: tessel.RegionDescriptor
 }
 var file_abandonment_proto_depIdxs = []int32{
-	11, // 0: tessel.Abandonment.lost_spans:type_name -> tessel.Span
+	12, // 0: tessel.Abandonment.lost_spans:type_name -> tessel.Span
 	0,  // 1: tessel.AbandonmentLog.abandonments:type_name -> tessel.Abandonment
 	5,  // 2: tessel.ListReplicasResponse.replicas:type_name -> tessel.ReplicaSummary
 	4,  // 3: tessel.ListReplicasResponse.peers:type_name -> tessel.PeerSummary
-	12, // 4: tessel.ReplicaSummary.region:type_name -> tessel.RegionDescriptor
-	12, // 5: tessel.ReplicaSummary.pending_regions:type_name -> tessel.RegionDescriptor
-	8,  // 6: tessel.ResumeRegionsRequest.resumptions:type_name -> tessel.Resumption
-	11, // 7: tessel.SpanList.spans:type_name -> tessel.Span
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	11, // 4: tessel.ListReplicasResponse.min_replica_ids:type_name -> tessel.ListReplicasResponse.MinReplicaIdsEntry
+	13, // 5: tessel.ReplicaSummary.region:type_name -> tessel.RegionDescriptor
+	13, // 6: tessel.ReplicaSummary.pending_regions:type_name -> tessel.RegionDescriptor
+	8,  // 7: tessel.ResumeRegionsRequest.resumptions:type_name -> tessel.Resumption
+	12, // 8: tessel.SpanList.spans:type_name -> tessel.Span
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_abandonment_proto_init() }
@@ -839,7 +854,7 @@ func file_abandonment_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_abandonment_proto_rawDesc), len(file_abandonment_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

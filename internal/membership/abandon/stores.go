@@ -18,7 +18,7 @@ func (c *command) resumeStoreRegions(ctx context.Context, nodes []*protocol.Node
 		return status.IsCounterUnverified && c.isAbandoned(status.Node.ID())
 	})
 	group.announce = func(ctx context.Context, current *inventory, regions []*region) (uint64, error) {
-		doubtful := slices.DeleteFunc(slices.Clone(regions), func(r *region) bool { return !isLogUnverified && !r.mayLoseWrites(c.AreDisksCurrent) })
+		doubtful := slices.DeleteFunc(slices.Clone(regions), func(r *region) bool { return !isLogUnverified && !current.mayLoseWrites(r, c.AreDisksCurrent) })
 		return c.announceStoreRegions(ctx, group, current, regions, doubtful)
 	}
 	for _, status := range nodes {
@@ -94,9 +94,9 @@ func (c *command) printPlan(current *inventory, resumedCount int, doubtful []*re
 	c.printf("%d regions resume, of which %d may lack acknowledged writes", resumedCount, len(doubtful))
 	for _, r := range doubtful {
 		cause := "most of its replicas are gone"
-		if !r.mayLoseWrites(false) {
+		if !current.mayLoseWrites(r, false) {
 			cause = "the meta group has restarted with no proof that its disks are current"
-		} else if !r.mayLoseWrites(true) {
+		} else if !current.mayLoseWrites(r, true) {
 			cause = "a store has restarted with no proof that its disk is current"
 		}
 		c.printf("  region %d %s: %s", r.descriptor.RegionId, r.descriptor.Span(), cause)
