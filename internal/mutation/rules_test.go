@@ -168,6 +168,14 @@ var mutations = []mutation{
 		"r.getNewestRegion(input).Epoch < r.state.ResumeEpoch", "false", "replication",
 	},
 	{
+		"a resumed region serves a snapshot from before its loss", "replication/barrier.go",
+		"uint64(readTS) < region.MinReadTimestamp", "false", "gateway",
+	},
+	{
+		"a table with a lost outcome is not marked", "store/agent/locked_tables.go",
+		"lostSpans.Contains(keys.PointSpan(holder.PrimaryKey))", "lostSpans.IsEmpty() && holder.StartTS == 0", "gateway",
+	},
+	{
 		"a superseded command resumes a region", "replication/resumption.go",
 		"summary.ResumeEpoch != resumeEpoch", "false", "replication",
 	},
