@@ -35,6 +35,8 @@ type command struct {
 	meta   *metaclient.Client
 	// nodeIDs holds the nodes that Targets names, as far as they are resolved.
 	nodeIDs []uint64
+	// unprinted holds those of them that no plan has named yet.
+	unprinted []*protocol.Node
 	// log is nil until the meta group has a leader.
 	log *protocol.AbandonmentLog
 }
@@ -59,6 +61,7 @@ func Run(ctx context.Context, client *transport.Client, options Options) (replic
 	if err != nil {
 		return replicaCount, err
 	} else if !hasStoreTarget {
+		c.printTargets()
 		return replicaCount, c.record(ctx, &protocol.Abandonment{Epoch: c.chooseEpoch(0)})
 	}
 	storeReplicaCount, err := c.resumeStoreRegions(ctx, nodes)
@@ -106,13 +109,21 @@ func (c *command) selectTarget(target string, nodes []*protocol.Node) (selected 
 			err = fmt.Errorf("%s: %w", target, errNodeIsLive)
 		} else if isNamedBy(node, target) {
 			selected, c.nodeIDs = append(selected, node), append(c.nodeIDs, node.NodeId)
-			c.printf("abandoning %s node %d at %s for good: its disk can never rejoin", node.Role.Label(), node.NodeId, cmp.Or(node.Address, "an unknown address"))
 		}
 	}
-	if len(selected) > 0 {
-		return selected, nil
+	if len(selected) == 0 {
+		return nil, err
 	}
-	return nil, err
+	c.unprinted = append(c.unprinted, selected...)
+	return selected, nil
+}
+
+// printTargets starts a plan, once nothing can refuse it.
+func (c *command) printTargets() {
+	for _, node := range c.unprinted {
+		c.printf("%s node %d at %s is given up: its disk can never rejoin", node.Role.Label(), node.NodeId, cmp.Or(node.Address, "an unknown address"))
+	}
+	c.unprinted = nil
 }
 
 func (c *command) resolveTargets(targets []string, statuses []*protocol.NodeStatus) (hasStore bool, err error) {

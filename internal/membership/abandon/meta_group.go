@@ -71,7 +71,8 @@ func (c *command) announceMetaGroup(_ context.Context, current *inventory, regio
 	isRemaining := func(member *protocol.Replica) bool { return !c.isAbandoned(member.Node()) }
 	if len(current.regions) == 0 || !replication.IsQuorum(current.regions[0].descriptor, isRemaining) {
 		return 0, errors.New("the meta group cannot resume without a majority of its nodes: restore a backup into a new cluster")
-	} else if len(regions) > 0 {
+	}
+	if c.printTargets(); len(regions) > 0 {
 		c.printf("the meta group resumes; it gets the timestamps and routes that it may lack from the other nodes")
 	}
 	if c.IsDryRun {

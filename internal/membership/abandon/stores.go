@@ -91,6 +91,7 @@ func (c *command) chooseEpoch(highestEpoch uint64) uint64 {
 }
 
 func (c *command) printPlan(current *inventory, resumedCount int, doubtful []*region, abandonment *protocol.Abandonment) {
+	c.printTargets()
 	c.printf("%d regions resume, of which %d may lack acknowledged writes", resumedCount, len(doubtful))
 	for _, r := range doubtful {
 		cause := "most of its replicas are gone"
