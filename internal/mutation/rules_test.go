@@ -2,8 +2,8 @@ package mutation
 
 var mutations = []mutation{
 	{
-		"schema change does not raise the catalog watermark", "txn/commit.go",
-		"committer.afterPrewrite = t.AfterPrewrite", "", "gateway",
+		"schema change does not raise the catalog watermark", "txn/lone_commit.go",
+		"afterPrewrite != nil {", "false {", "gateway",
 	},
 	{
 		"follower does not wait for the read index", "replication/barrier.go",
@@ -68,7 +68,7 @@ var mutations = []mutation{
 	{
 		"commit ignores max_read_ts", "mvcc/machine.go",
 		"max(protocol.Timestamp(operation.Commit.GetCommitTs()), minCommitTS)",
-		"protocol.Timestamp(operation.Commit.GetCommitTs())", "simulation",
+		"protocol.Timestamp(operation.Commit.GetCommitTs())", "txn PendingOutcome",
 	},
 	{
 		"commit ignores max_commit_ts", "mvcc/outcome.go",
@@ -83,21 +83,21 @@ var mutations = []mutation{
 		"header.Applied.MachineState", "nil", "replication",
 	},
 	{
-		"a prewrite overlooks the increments resolved earlier in its entry", "mvcc/machine.go",
-		"command.GetResolve() == nil", "false", "mvcc",
+		"a prewrite overlooks the increments resolved earlier in its batch", "mvcc/prewrite.go",
+		"unchecked.Len() > 0", "false", "mvcc",
 	},
 	{
 		"commit without the primary lock", "mvcc/outcome.go",
-		"if primary == nil {\n\t\t\treturn newOutcome(0)", "if false {\n\t\t\treturn newOutcome(0)", "mvcc",
+		"if primary == nil {\n\t\t\treturn Result{Status: StatusRolledBack}", "if false {\n\t\t\treturn Result{Status: StatusRolledBack}", "mvcc",
 	},
 	{
 		"no write conflict check", "mvcc/version_check.go",
-		"case commitTS > c.group.StartTS:", "case commitTS > c.group.StartTS && false:", "simulation",
+		"case commitTS > cmp.Or(mutation.ReadTS, c.group.StartTS):", "case false:", "simulation",
 	},
 	{
 		"sweeper rolls back without asking the primary", "store/sweeper.go",
-		"s.transactions.DecideOutcomes(decideCtx, transactions.list, currentTS)",
-		"slices.Repeat([]txn.Outcome{{Status: mvcc.StatusRolledBack}}, len(transactions.list)), decideCtx.Err()", "store",
+		"s.outcomes.Decide(decideCtx, transactions.list, currentTS)",
+		"slices.Repeat([]mvcc.Outcome{{Status: mvcc.StatusRolledBack}}, len(transactions.list)), decideCtx.Err()", "store",
 	},
 	{
 		"reader skips committed locks", "store/read.go",
@@ -105,7 +105,7 @@ var mutations = []mutation{
 	},
 	{
 		"outcome look-up passes no barrier", "store/read_handlers.go",
-		"len(undecided) > 0", "false", "simulation",
+		"len(undecided) > 0", "false", "txn PendingOutcome",
 	},
 	{
 		"read below the GC safe point", "store/read.go",
@@ -116,16 +116,16 @@ var mutations = []mutation{
 		"if outcome.Status == mvcc.StatusBelowSafePoint {", "if false {", "store",
 	},
 	{
-		"pending outcome is cached", "txn/outcomes.go",
+		"pending outcome is cached", "txn/outcome/cache.go",
 		"if !outcome.IsDecided() {\n\t\treturn", "if false {\n\t\treturn", "simulation",
 	},
 	{
-		"commit timestamp is taken before the prewrite", "txn/commit.go",
-		"CommitTs: uint64(oracleCommitTS)}", "CommitTs: uint64(min(oracleCommitTS, c.StartTS+1))}", "simulation",
+		"commit timestamp is taken before the prewrite", "txn/commit/committer.go",
+		"CommitTs: uint64(oracleCommitTS),", "CommitTs: uint64(min(oracleCommitTS, c.StartTS+1)),", "simulation",
 	},
 	{
-		"unknown outcome is reported as a failure", "txn/commit.go",
-		"return 0, &UnknownOutcomeError{Cause: commitErr}", "return 0, &ConflictError{}", "txn",
+		"unknown outcome is reported as a failure", "txn/commit/committer.go",
+		"keys.Span{}, &UnknownOutcomeError{Cause: commitErr}", "keys.Span{}, &KeyFailure{Status: mvcc.StatusRolledBack}", "txn",
 	},
 	{
 		"retry overlaps delivered ranges", "sql/distributor/gather.go",
@@ -197,7 +197,7 @@ var mutations = []mutation{
 	},
 	{
 		"duplicate prewrite of an increment locks again", "mvcc/version_check.go",
-		"return findIncrementVersion(iterator, c.group.StartTS)", "return Result{}, nil", "simulation",
+		"return findIncrementVersion(iterator, c.group.StartTS)", "return Result{}, nil", "mvcc ResentIncrements",
 	},
 	{
 		"late increment is added only to the newest version", "mvcc/increment.go",

@@ -61,7 +61,6 @@ type Host struct {
 	logWriter  logWriter
 	awake      workQueue[*Replica]
 	lagging    workQueue[laggingVoter]
-	deferred   workQueue[*Replica]
 	floors     workQueue[floorRequest]
 	changes    changeFeed
 	sender     snapshotSender
@@ -91,7 +90,6 @@ func Open(config Config) (*Host, error) {
 	h.termStamps.initialize()
 	h.scheduler.initialize()
 	h.floors.initialize()
-	h.deferred.initialize()
 	h.changes.initialize()
 	h.sender.initialize(h)
 	h.snapshotBlockers = make(chan *Replica, maxSnapshotBlockerCount)
@@ -121,7 +119,6 @@ func Open(config Config) (*Host, error) {
 	h.startTask(h.runReplicaTicker)
 	h.startTask(h.runFences)
 	h.startTask(h.runFloorRefresher)
-	h.startTask(h.runDeferredProposals)
 	return h, nil
 }
 

@@ -14,6 +14,7 @@ import (
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
 	"tessel/internal/testcluster"
+	"tessel/internal/timeouts"
 	"tessel/internal/txn"
 	"tessel/internal/txn/txntest"
 )
@@ -78,12 +79,12 @@ func assertCommitIsUnavailable(f *txntest.Fixture, plan outagePlan, transaction 
 	if unavailable, isUnavailable := errors.AsType[*routing.UnavailableError](err); assert.True(f.T, isUnavailable, err) {
 		assert.True(f.T, unavailable.Span.ContainsKey(txntest.EncodeKey(plan.lostRow)), err)
 	}
-	assert.WithinRange(f.T, time.Now(), start.Add(routing.UnavailableTimeout), start.Add(routing.UnavailableTimeout+3*time.Second))
+	assert.WithinRange(f.T, time.Now(), start.Add(timeouts.RegionUnavailableTimeout), start.Add(timeouts.RegionUnavailableTimeout+3*time.Second))
 }
 
 func TestCommitsOnUnavailableRegionFailInTime(t *testing.T) {
 	t.Parallel()
-	txntest.Run(t, testcluster.Options{StoreCount: outageStoreCount, GroupLimits: txn.GroupLimits{MinWindowRequestCount: 16}}, func(f *txntest.Fixture) {
+	txntest.Run(t, testcluster.Options{StoreCount: outageStoreCount}, func(f *txntest.Fixture) {
 		plan := planOutage(f, true)
 		f.Commit(f.BeginPut(f.Transactions, 1, plan.availableRow))
 		for _, name := range plan.storeNames {
@@ -123,7 +124,7 @@ func TestCommitsThatWaitedForRegionApplyOnce(t *testing.T) {
 	})
 }
 
-func TestGroupMembersOnAvailableRegionsKnowTheirOutcome(t *testing.T) {
+func TestBatchMembersOnAvailableRegionsKnowTheirOutcome(t *testing.T) {
 	if knownbug.AllowFailure(t, "K139", "the outcome of the commit is unknown") {
 		return
 	}
@@ -137,7 +138,7 @@ func TestGroupMembersOnAvailableRegionsKnowTheirOutcome(t *testing.T) {
 			}
 		}
 		for offset := range 300 {
-			// The primary key is in the region with the fewest rows of a group.
+			// The primary key is in the region with the fewest rows of the first batch.
 			if offset%3 != 0 {
 				writers.Go(func() { assert.NoError(f.T, insertRow(f, txntest.EncodeKey(plan.availableRow+offset))) })
 				continue
