@@ -1,6 +1,6 @@
 # Old disks: proofs instead of a timeout
 
-> This entry describes the unreleased commit `4dbd9b3`, not the product.
+The proofs below still hold. [A later rule](abandonment.md) has replaced the skipping of voters.
 
 ## Problem
 

@@ -153,11 +153,11 @@ func TestLossIsAcceptedOnlyWithConstraintsThatHold(t *testing.T) {
 	})
 }
 
-// The transaction has its outcome in debits, and has left its lock in credits.
+// The transaction has its outcome in debits, with its only insert, and has left its lock in credits.
 func TestTableWithLockOfLostOutcomeFailsUntilTruncated(t *testing.T) {
-	runDataLossTest(t, "CREATE TABLE debits (id int PRIMARY KEY); CREATE TABLE credits (id int PRIMARY KEY)", func(t *testing.T, f fixture) {
+	runDataLossTest(t, "CREATE TABLE debits (id int PRIMARY KEY); CREATE TABLE credits (id int PRIMARY KEY, amount int); INSERT INTO credits VALUES (1, 0)", func(t *testing.T, f fixture) {
 		_, err := f.Abandon(f.loseWritesOfRegion(f.findRegionAt(1), func() {
-			f.first.run("SET tessel.commit_fault = abandon_after_primary; INSERT INTO debits VALUES (1); INSERT INTO credits VALUES (1)")
+			f.first.run("SET tessel.commit_fault = abandon_after_primary; INSERT INTO debits VALUES (1); UPDATE credits SET amount = 1 WHERE id = 1")
 		}))
 		require.NoError(t, err)
 		f.second.requireError("TABLE credits", dataLoss)

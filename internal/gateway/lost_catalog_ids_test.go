@@ -181,3 +181,19 @@ func TestResumedCatalogCollectsTableThatWasUnavailable(t *testing.T) {
 		f.first.requireResult("SELECT count(*) FROM tessel.regions", "1")
 	})
 }
+
+func TestLostTruncationDeletesNoLaterRow(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, testcluster.Options{MetaCount: 1, StoreCount: 6, Retention: 20 * time.Second})
+		f.first.run("CREATE TABLE events (number int); INSERT INTO events VALUES (1)")
+		f.loseCatalogWritesBesideGateways(t, func() {
+			f.first.run("TRUNCATE events")
+			time.Sleep(time.Second)
+		})()
+		f.acceptDataLoss()
+		f.first.run("INSERT INTO events VALUES (2)")
+		time.Sleep(time.Minute)
+		f.first.requireResult("SELECT sum(number) FROM events", "3")
+	})
+}

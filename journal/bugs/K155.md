@@ -1,6 +1,6 @@
 # K155: Old disks from before a move supersede the current replicas
 
-Status: partly fixed
+Status: fixed
 
 - **Found by:** independent testing of the cluster
 - **Symptom:** The only meta node and two stores returned on disks from before their regions had moved away, and the third store on an empty one, or was abandoned. The three current replicas saved their rows and were replaced when their stores started.
@@ -15,4 +15,5 @@ Status: partly fixed
 - **Cost:** Writes to the resumed replicas before the meeting end up in `replaced/`. A store of the moved region takes no replica of its keys until a majority of the others has started, or it is emptied. A stale replica that learns of its removal in a later timeline waits for the next audit. A descriptor grows by about 40 bytes with each resumption. A replica that learns of a new timeline from a peer needs one more tick and call. A moved region waits up to 5 s for the split, and its stores start no move meanwhile. Timelines follow the clock in steps of 2 s instead of 1 s. The response to a snapshot has two more fields; a leader of 0.2.1 ignores them, so its move to such a store fails.
 - **Impossible:** Until a store that knows of the move starts, the disks equal those after a power loss with one lost disk, which must resume. So answers in that time lack the later rows. If both histories then have acknowledged writes, to one row for example, no state satisfies both.
 - **Not covered:** If only one replica has moved, the resumed region still wins, and that replica saves its rows. If the resumed region has no leader for the split, its unmoved part stays unavailable. That history has the same descriptors as K126, where the resumed region must win. A move back still leaves a single replica if its target knows nothing of the resumption: it is the skipped store, or has restarted since. Both groups can also resume in the same timeline. If the common store drops its replica as merged into the resumed region, and that is superseded before the other moved replicas have seen it, one of them can wait for that store without end; no row is lost. This last case was 1 of 1,400 runs after the third fix, and the others were none. It is older than that fix: its start times fail in most runs with and without it. In both builds, one of those runs also kept exchanging messages without virtual time advancing; the cause is unknown, so the case has no test. A store of 0.2.0 still passes on terms.
-- **Test:** `pending_fork_test.go` and `moved_region_test.go` in `internal/gateway`, where `TestOldDisksDoNotSupersedeSingleMovedReplica` is marked
+- **Final fix:** The old disks wait. After `tessel node abandon`, each store that has not reported is refused with its data intact, so the histories never meet; see [the rule](../abandonment.md). All of the above is deleted.
+- **Test:** `TestOldDisksDoNotSupersedeMovedRegion` and `TestStoreThatHasNotReportedCannotRejoin` in `internal/gateway`

@@ -1,6 +1,6 @@
 # K176: An empty node with a stopped store's address and name declares its disk lost
 
-Status: partly fixed
+Status: fixed
 
 - **Found by:** review of the fix of K118
 - **Symptom:** One store returned on an old disk, one lagged, and an empty node started with the address and name of the third. The regions resumed without acknowledged rows. When the third store's disk returned, its replicas saved their rows in `replaced/` and were replaced.
@@ -11,4 +11,5 @@ Status: partly fixed
 - **Cost:** 9 bytes in each Raft batch, and about 20 for each peer in a heartbeat and in the response to a write; the effect on throughput was not measured. Skipping a replaced voter waits for a silent gateway (K239). An old disk beside a disk that is really lost now needs the operator in more cases. New fields in the host's and meta's records. A store that has resumed on such a copy can count as old at a later power loss too, while a gateway or a peer remembers the lost run.
 - **Impossible:** Let A and B acknowledge a write, and let B and the gateway lose power before B's next heartbeat. A returns on a copy from just before the write, and B empty. Every disk and every memory then equals that of a run in which the power failed at the time of the copy, and B's disk was destroyed. That run must resume without an operator, so this one does. The same holds if meta is old too and the gateway has lost power. Only a third synced copy of each write, or an operator after each such power loss, would exclude it.
 - **Not covered:** The argument excludes neither of these. The lost run has the number of the current one, so it goes unnoticed if it made fewer syncs than the current one has at the check. And the third voter's marks count only once they have reached meta.
-- **Test:** `TestEmptyNodeLosesNoRowsOfLaterRunBesideOldMetaDisk`, `TestEmptyNodeWithNameOfStoppedStoreLosesNoRows` and `TestPowerLossOfStoresBesideEmptyDiskNeedsNoOperator` in `internal/gateway`; `TestEmptyNodeLosesNoRowsAfterLossOfGateway`, marked
+- **Final fix:** No replica skips a voter, so the case that "must resume" now waits for an operator; see [the rule](../abandonment.md). All of the above is deleted.
+- **Test:** `TestEmptyNodeLosesNoRowsAfterLossOfGateway`, `TestEmptyNodeLosesNoRowsOfLaterRunBesideOldMetaDisk`, `TestEmptyNodeWithNameOfStoppedStoreLosesNoRows` and `TestPowerLossOfStoresBesideEmptyDiskWaitsForOperator` in `internal/gateway`

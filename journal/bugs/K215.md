@@ -8,4 +8,5 @@ Status: fixed
 - **Fix:** Meta raises the watermark when a region of the catalog enters a new timeline, and forgets its drops. The catalog repeats those that it still has (K206).
 - **Failed attempts:** Raising it to the timestamp limit. That is in the future, so a schema change in the next 750 ms would not have raised it again.
 - **Cost:** A dropped table whose deletion was in progress may keep some of its space. So does one that 0.1.0 dropped and had not yet collected, since the catalog has no record of it.
-- **Test:** `TestGatewaysForgetSchemaChangeOfAbandonedStore` and `TestTruncationOnOldDisksDeletesNoRowOfMovedRegion` in `internal/gateway`
+- **Final fix:** Both now follow from the record of the abandonment; see [the rule](../abandonment.md).
+- **Test:** `TestGatewaysForgetSchemaChangeOfAbandonedStore` and `TestLostTruncationDeletesNoLaterRow` in `internal/gateway`

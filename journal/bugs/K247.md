@@ -1,6 +1,6 @@
 # K247: New objects get the data of lost ones after the catalog resumes
 
-Status: partly fixed
+Status: fixed
 
 - **Found by:** independent testing of the fixes
 - **Symptom:** The catalog resumed on old disks without an abandoned store. A new table then had the row of a lost one, a new column read the value of a lost one, and an insert failed on the hidden key.
@@ -12,4 +12,5 @@ Status: partly fixed
 - **Rejected for sequences,** on paper: No skip fits every range, because a `bigint` sequence may fill a `smallint` column. The maximum of the owning column misses other uses and deleted rows, needs a scan, and may be an explicit value such as 2147483647. That would exhaust the sequence after a resumption that has lost nothing.
 - **Remainder:** A sequence repeats the values that only a stopped, restarted or silent gateway has returned, or one of 0.2.1 or earlier, and those that followed a lost `setval`. Also not covered: a loss of more IDs than are skipped, column IDs after a second loss of the same writes, and a statement that precedes the gateway's notice of the new timeline.
 - **Cost:** Gaps in object IDs and column numbers, and longer hidden keys, after a resumption. Object IDs last for 255 of those. From then on, the first use of each sequence, also of a new one, waits up to 2 s for all gateways. A release that takes over 375 ms leaves a gap. With the fix of K296, 10 million calls of `nextval` took 6.1 to 6.4 s, against 4.9 to 5.5 s in 0.2.1 (three runs each, shared machine).
-- **Test:** `TestResumedCatalogReusesNoLostID`, `TestResumedCatalogRepeatsNoSequenceValueOfARunningGateway`, `TestResumedCatalogRepeatsNoSequenceValueOfAGatewayWithoutStores`, `TestResumedSequencesWaitForASilentGatewayConcurrently`, `TestSetvalDeterminesTheNextValueAfterTheCatalogResumes`, and the expected failure `TestResumedCatalogRepeatsNoSequenceValue`, in `internal/gateway`
+- **Final fix:** After the catalog may have lost writes, `nextval` fails with 55000 until a `setval`, and each table until its loss is accepted. Table and column IDs continue above the highest ones in the rows; see [the rule](../abandonment.md). That closes the remainder, and the reports of the gateways are deleted.
+- **Test:** `lost_catalog_ids_test.go` in `internal/gateway`

@@ -14,14 +14,10 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K139](K139.md) | All members of a commit group share an unknown outcome | open |
 | [K147](K147.md) | A table with an unavailable region cannot be dropped | open |
 | [K149](K149.md) | All statements fail while the catalog has no majority after a schema change | open |
-| [K155](K155.md) | Old disks from before a move supersede the current replicas | partly fixed |
-| [K176](K176.md) | An empty node with a stopped store's address and name declares its disk lost | partly fixed |
 | [K180](K180.md) | An unrelated deletion fails the update of a new row | partly fixed |
 | [K218](K218.md) | Two replicas that 0.1.0 damaged outvote the complete one | open |
 | [K238](K238.md) | An unused `setval` subquery still runs | partly fixed |
-| [K247](K247.md) | New objects get the data of lost ones after the catalog resumes | partly fixed |
 | [K254](K254.md) | A scalar subquery with `*` or `VALUES` has no column name | open |
-| [K280](K280.md) | The data on the survivor of two stores cannot be read | partly fixed |
 | [K283](K283.md) | Rows of 8 MB take a store above its memory limit | partly fixed |
 | [K294](K294.md) | A node exits when a disk write fails | open |
 | [K300](K300.md) | A joined subquery reads `currval` before the `nextval` of its row | partly fixed |
@@ -180,6 +176,7 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K152](K152.md) | Each query checks all writes of its transaction again | fixed |
 | [K153](K153.md) | Unchecked command tags before a refused COMMIT AND CHAIN | fixed |
 | [K154](K154.md) | psycopg 3 hangs on some responses over TLS | fixed |
+| [K155](K155.md) | Old disks from before a move supersede the current replicas | fixed |
 | [K156](K156.md) | A meta group of three gains a fourth voter and cannot restart | fixed |
 | [K157](K157.md) | Machine names that repeat across zones put two replicas in one zone | fixed |
 | [K158](K158.md) | `/ready` waits for a whole rebalance | fixed |
@@ -200,6 +197,7 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K173](K173.md) | Two quadratic loops of the planner ignore the timeout | fixed |
 | [K174](K174.md) | A row with a new storage key counts as inserted | fixed |
 | [K175](K175.md) | Sequence calls in VALUES and in unused subqueries | fixed |
+| [K176](K176.md) | An empty node with a stopped store's address and name declares its disk lost | fixed |
 | [K177](K177.md) | An empty meta node joins the first cluster that answers | fixed |
 | [K178](K178.md) | A canceled commit keeps its locks while its primary's region is unavailable | fixed |
 | [K179](K179.md) | A clock jump refuses a read timestamp within the retention | fixed |
@@ -267,6 +265,7 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K244](K244.md) | currval runs before the nextval of a lazy subquery | fixed |
 | [K245](K245.md) | A rerun skips the value that its setval has set | fixed |
 | [K246](K246.md) | A pipeline erases a concurrent row that violates its new constraint | fixed |
+| [K247](K247.md) | New objects get the data of lost ones after the catalog resumes | fixed |
 | [K248](K248.md) | An old meta disk and an empty store create a second first region | fixed |
 | [K249](K249.md) | A password that SASLprep prohibits locks out the commands | fixed |
 | [K250](K250.md) | A split restarts the expiry of a lock that came with a snapshot | fixed |
@@ -298,6 +297,7 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K277](K277.md) | The backup commands ignore signals while their gateway is silent | disproved |
 | [K278](K278.md) | A restore ignores READ ONLY | fixed |
 | [K279](K279.md) | A slow writer starves beside repeated changes of its table | fixed |
+| [K280](K280.md) | The data on the survivor of two stores cannot be read | fixed |
 | [K281](K281.md) | A dead store that is decommissioning raises no alert | fixed |
 | [K282](K282.md) | A backup that loses its snapshot reports 58030 | fixed |
 | [K284](K284.md) | DROP TABLE binds every default for each dropped sequence | fixed |
