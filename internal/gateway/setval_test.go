@@ -111,7 +111,7 @@ func TestValuesDrawnAfterABackwardSetvalAreUnique(t *testing.T) {
 				f.first.run(`CREATE SEQUENCE invoices; CREATE TABLE drawn (value bigint); CREATE TABLE targets (value bigint); CREATE TABLE totals AS SELECT 1 AS total`)
 				f.second.run(nextInvoice + " FROM generate_series(1, 10)")
 				f.first.run("BEGIN; INSERT INTO targets SELECT setval('invoices', 5);" + calls + "UPDATE totals SET total = total * 2")
-				f.second.run(insert + conflict)
+				f.runPastRowLocks(insert + conflict)
 				f.first.requireResult("COMMIT", "COMMIT")
 				arguments := fmt.Sprintf("('/backups/%d-%d', '', '', '')", i, j)
 				const drop = "DROP TABLE drawn, targets, totals; DROP SEQUENCE invoices"
@@ -135,6 +135,7 @@ func TestRerunKeepsASetvalForward(t *testing.T) {
 		other := client{f.Connect("gateway-1"), t}
 		f.first.run("CREATE SEQUENCE invoices; CREATE TABLE drawn (value bigint)")
 		f.first.run("BEGIN; INSERT INTO drawn SELECT setval('invoices', balance) FROM accounts WHERE id = 1;" + insert + ";" + doubleBalance)
+		f.dropRowLocks()
 		other.run(insert + ";" + addToBalance)
 		f.first.requireResult("COMMIT", "COMMIT")
 		other.run(insert)
@@ -155,7 +156,7 @@ func TestRerunReturnsTheValueOfItsSetval(t *testing.T) {
 	runOnCluster(t, func(_ *testing.T, f fixture) {
 		f.first.run("CREATE SEQUENCE invoices; CREATE TABLE drawn (value bigint)")
 		f.first.run("BEGIN; INSERT INTO drawn SELECT setval('invoices', 1000, false); INSERT INTO drawn " + nextInvoice + ";" + doubleBalance)
-		f.second.run(addToBalance)
+		f.runPastRowLocks(addToBalance)
 		f.first.requireResult("COMMIT", "COMMIT")
 		f.first.requireResult("SELECT max(value) FROM drawn", "1000")
 	})
@@ -174,7 +175,7 @@ func TestSetvalDeterminesAllLaterValuesWithAndWithoutReruns(t *testing.T) {
 			}
 			f.first.run("BEGIN;" + sql.String() + "UPDATE accounts SET balance = balance / 2 WHERE id = 1")
 			if random.IntN(2) == 0 {
-				f.second.run(addToBalance)
+				f.runPastRowLocks(addToBalance)
 			}
 			f.first.requireResult("COMMIT", "COMMIT")
 			require.Equal(t, "0", f.first.run("SELECT count(*) FROM drawn WHERE value <> expected"), sql.String())

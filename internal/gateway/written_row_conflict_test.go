@@ -16,7 +16,9 @@ func TestUpsertLocksARowThatFailsItsCondition(t *testing.T) {
 			for _, concurrent := range []string{upsert, "UPDATE named SET balance = balance + 0 WHERE id = 1", "SELECT id FROM named FOR UPDATE"} {
 				f.first.run(createNamedAccount)
 				f.first.run("BEGIN;" + upsert)
-				f.second.run(concurrent)
+				f.runBesideLockHolder(concurrent)
+				f.first.run("BEGIN;" + upsert)
+				f.runPastRowLocks(concurrent)
 				f.first.requireError("COMMIT", sqlerror.SerializationFailure)
 				f.first.run(upsert)
 				f.second.requireResult("SELECT * FROM named WHERE name = 'ann'", "1|ann|100")
@@ -31,7 +33,7 @@ func TestQueryNeverMissesAnIncrementOfItsTransaction(t *testing.T) {
 		for _, concurrent := range []string{"DELETE FROM named", "UPDATE named SET id = 2"} {
 			f.first.run(createNamedAccount)
 			f.first.run("BEGIN;" + increment)
-			f.second.run(concurrent)
+			f.runPastRowLocks(concurrent)
 			f.first.requireError(lookup, sqlerror.SerializationFailure)
 			f.first.run("ROLLBACK")
 		}

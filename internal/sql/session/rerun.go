@@ -1,17 +1,17 @@
 package session
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"maps"
 	"slices"
 	"strings"
 
+	pg "github.com/pganalyze/pg_query_go/v6"
+
 	"tessel/internal/clustererror"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/session/dml"
-	"tessel/internal/sqlerror"
 	"tessel/internal/txn"
 )
 
@@ -63,7 +63,7 @@ func isConflict(err error) bool {
 // mayHideEarlierFailure reports whether err may have occurred in place of a failure, or of another row count, that a deferred
 // check would have given to an earlier statement. A lack of resources, a cancellation or an outage would only repeat.
 func mayHideEarlierFailure(ctx context.Context, err error) bool {
-	return err != nil && ctx.Err() == nil && !hasErrorClass(err, "40", "53", "54", "57", "58")
+	return err != nil && ctx.Err() == nil && !hasErrorClass(err, "40", "53", "54", "55P03", "57", "58")
 }
 
 // hasErrorClass reports whether the SQLSTATE of err starts with one of classes.
@@ -72,20 +72,45 @@ func hasErrorClass(err error, classes ...string) bool {
 	return slices.ContainsFunc(classes, func(class string) bool { return strings.HasPrefix(code, class) })
 }
 
-// runLogged runs the statement, and logs it for a rerun. If it fails in a way that a rerun can correct, it runs again after one.
+// needsRerun reports whether a rerun may correct err, the result of a statement or of the commit.
+// Unless isWhole is set, the client waits for the result within its transaction, and gets the errors that PostgreSQL would give.
+func (s *Session) needsRerun(ctx context.Context, err error, isWhole bool) bool {
+	t := &s.transaction
+	switch {
+	case errors.Is(err, catalog.ErrTableChanged), errors.Is(err, errEstimateRefuted), t.buffer.HasUncheckedWrites && mayHideEarlierFailure(ctx, err):
+		return true
+	case clustererror.HasType[*txn.ConflictError](err):
+		return isWhole || !promisesSnapshot(s.settings.Isolation)
+	default:
+		return clustererror.HasType[*txn.DeadlockError](err) && isWhole && t.canRerunUnnoticed()
+	}
+}
+
+// mayBeWhole reports whether the client may have sent the rest of the transaction together with the statement.
+func (x *execution) mayBeWhole() bool {
+	return !x.isFinal || x.session.transaction.state == stateImplicit || slices.ContainsFunc(x.pipeline, func(request Request) bool {
+		return request.Portal.prepared.statement.getTransactionKind() == pg.TransactionStmtKind_TRANS_STMT_COMMIT
+	})
+}
+
+// runLogged runs the statement, and logs it for a rerun. While it fails in a way that a rerun can correct, it runs again after one.
 func (x *execution) runLogged() (CommandTag, error) {
 	s, t, inputs := x.session, &x.session.transaction, x.call
 	if !x.prepared.statement.isLogged() {
 		return x.runStatement()
 	}
-	tag, err := x.runStatement()
-	if t.snapshot != nil && sqlerror.GetCode(err) == sqlerror.UniqueViolation {
-		// The statement may have met the rows of a commit that FOR UPDATE or an earlier write was to exclude.
-		err = cmp.Or(t.buffer.Transaction.CheckWrites(x.ctx), err)
-	}
-	needsRerun := t.mayBeStale(err) || isConflict(err) || (t.buffer.HasUncheckedWrites && mayHideEarlierFailure(x.ctx, err))
-	if needsRerun && t.snapshot != nil && !x.writer.IsSent() && t.canRerun() {
-		if err := s.rerunBeforeStatement(x.ctx, err); err != nil {
+	first := x
+	for attempt := 1; ; attempt++ {
+		tag, err := x.runStatement()
+		needsRerun := t.mayBeStale(err) || err != nil && s.needsRerun(x.ctx, err, first.mayBeWhole())
+		if !needsRerun || attempt == maxAttemptCount || t.snapshot == nil || x.writer.IsSent() || !t.canRerunAfter(err) {
+			if err == nil {
+				t.logStatement(inputs, x, tag)
+			}
+			s.recordFailedAttempt(err)
+			return tag, err
+		}
+		if err := s.rerunBeforeStatement(x.ctx, err, first.mayBeWhole()); err != nil {
 			return CommandTag{}, err
 		}
 		x.writer.Reset()
@@ -93,25 +118,21 @@ func (x *execution) runLogged() (CommandTag, error) {
 			return CommandTag{}, err
 		}
 		x = s.newExecution(x.ctx, inputs, x.writer)
-		tag, err = x.runStatement()
 	}
-	if err == nil {
-		t.logStatement(inputs, x, tag)
-	}
-	s.recordFailedAttempt(err)
-	return tag, err
 }
 
 // rerunBeforeStatement is rerun for a transaction that goes on. If a result that the client has comes out differently,
 // the transaction returns to its previous attempt, which ROLLBACK TO may still recover.
-func (s *Session) rerunBeforeStatement(ctx context.Context, cause error) error {
+func (s *Session) rerunBeforeStatement(ctx context.Context, cause error, isWhole bool) error {
 	t := &s.transaction
-	if len(t.savepoints) == 0 {
+	plan := t.planRerun(cause)
+	if len(t.savepoints) == 0 || !plan.mayResumeAttempt {
+		t.savepoints = nil
 		t.releaseSnapshot()
 	}
 	previous := initialState{connection: s.connectionState, transaction: *t}
 	t.buffer = dml.Buffer{}
-	hasStatementFailed, err := s.rerun(ctx, cause)
+	hasStatementFailed, err := s.rerun(ctx, plan, isWhole)
 	if err == nil || hasStatementFailed {
 		previous.transaction.buffer.Close()
 		return err
@@ -130,11 +151,8 @@ func (s *Session) rerunBeforeStatement(ctx context.Context, cause error) error {
 func (s *Session) commitWithReruns(ctx context.Context) (hasStatementFailed bool, err error) {
 	t := &s.transaction
 	err = s.commitWrites(ctx)
-	for attempt := 1; err != nil && attempt < maxAttemptCount && t.canRerun(); attempt++ {
-		if !isConflict(err) && !clustererror.HasType[*txn.DuplicateKeyError](err) && (!t.buffer.HasUncheckedWrites || !mayHideEarlierFailure(ctx, err)) {
-			break
-		}
-		if hasStatementFailed, err = s.rerun(ctx, err); err != nil {
+	for attempt := 1; err != nil && attempt < maxAttemptCount && t.canRerunAfter(err) && s.needsRerun(ctx, err, true); attempt++ {
+		if hasStatementFailed, err = s.rerun(ctx, t.planRerun(err), true); err != nil {
 			return hasStatementFailed, err
 		}
 		err = s.commitWrites(ctx)
@@ -144,46 +162,55 @@ func (s *Session) commitWithReruns(ctx context.Context) (hasStatementFailed bool
 	return false, err
 }
 
-// rerun repeats the logged statements after the error cause, in one new snapshot, and defers no check to the commit.
-// If one whose result is unsent fails, its response becomes the last.
-func (s *Session) rerun(ctx context.Context, cause error) (hasStatementFailed bool, err error) {
+// rerun repeats the logged statements.
+// If one whose result is unsent fails, its response becomes the last. isWhole is that of needsRerun.
+func (s *Session) rerun(ctx context.Context, plan rerunPlan, isWhole bool) (hasStatementFailed bool, err error) {
+	t := &s.transaction
+	log, isUnnoticed := t.log, t.canRerunUnnoticed()
+	for attempt := 1; ; attempt++ {
+		if err := s.beginAttempt(ctx, plan); err != nil {
+			return false, err
+		}
+		var cause error
+		index := slices.IndexFunc(log, func(logged loggedStatement) bool {
+			cause = s.rerunStatement(ctx, logged)
+			return cause != nil
+		})
+		if index < 0 {
+			return false, nil
+		}
+		if attempt < maxAttemptCount && s.needsRerun(ctx, cause, isWhole && isUnnoticed) {
+			t.log = log
+			plan = t.planRerun(cause)
+			continue
+		}
+		writer := log[index].writer
+		if !writer.IsSent() {
+			writer.Reset()
+			writer.DiscardFollowing()
+		}
+		return !writer.IsSent(), cause
+	}
+}
+
+// beginAttempt returns to the state of the transaction's first snapshot, and takes a new one.
+func (s *Session) beginAttempt(ctx context.Context, plan rerunPlan) error {
 	s.engine.rerunCount.Inc()
 	t := &s.transaction
-	log := t.log
 	s.restoreInitialState()
-	if errors.Is(cause, catalog.ErrTableChanged) {
+	if plan.followsTableChange {
 		s.tableLocks.CountFailure()
 	}
 	if err := s.waitForUsedTables(ctx); err != nil {
-		return false, err
+		plan.locks.Release()
+		return err
 	}
-	conflict, _ := errors.AsType[*txn.ConflictError](cause)
-	opened, err := s.engine.config.Transactions.BeginRerun(ctx, cmp.Or(conflict, &txn.ConflictError{}))
-	if err != nil {
-		return false, err
+	opened, err := s.engine.config.Transactions.BeginRerunWithLocks(ctx, plan.conflict, plan.locks)
+	if err == nil {
+		err = s.adoptTransaction(ctx, opened)
 	}
-	if err := s.adoptTransaction(ctx, opened); err != nil {
-		return false, err
-	}
-	t.pipelineState = pipelineState{isPipelinePrefetched: true, keepsSnapshot: true}
-	calls := make([]call, len(log))
-	for i, logged := range log {
-		calls[i] = logged.call
-	}
-	if err := s.prefetchKeys(ctx, calls); err != nil {
-		return false, err
-	}
-	for _, logged := range log {
-		if err := s.rerunStatement(ctx, logged); err != nil {
-			if logged.writer.IsSent() {
-				return false, err
-			}
-			logged.writer.Reset()
-			logged.writer.DiscardFollowing()
-			return true, err
-		}
-	}
-	return false, nil
+	t.buffer.Deferral, t.pipelineState = plan.deferral, pipelineState{isPipelinePrepared: true, keepsSnapshot: true}
+	return err
 }
 
 // rerunStatement replaces the result of logged, or if that was sent, checks that it is the same.
@@ -201,6 +228,8 @@ func (s *Session) rerunStatement(ctx context.Context, logged loggedStatement) er
 	}
 	tag, err := x.runStatement()
 	switch {
+	case isSent && logged.hasRows && mayHideEarlierFailure(ctx, err):
+		return errResultChanged
 	case err != nil:
 		return err
 	case !isSent:

@@ -3,6 +3,7 @@ package session
 import (
 	"context"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"weak"
 
@@ -28,10 +29,12 @@ type statement struct {
 	declaredTypes []types.Type
 	// query is what the planner plans: the statement itself, or the query of an EXPLAIN, DECLARE,
 	// COPY or CREATE TABLE AS. It is nil if there is nothing to plan.
-	query    *pg.Node
-	lastPlan atomic.Pointer[cachedPlan]
-	tracked  *activity.Statement
-	history  exec.History
+	query *pg.Node
+	// hasLockingClause requires query.
+	hasLockingClause func() bool
+	lastPlan         atomic.Pointer[cachedPlan]
+	tracked          *activity.Statement
+	history          exec.History
 	// visibleText is the start of getVisibleText, in memory of its own.
 	visibleText string
 	// sizeBytes estimates the memory of the syntax tree and the plan.
@@ -73,6 +76,7 @@ func newStatement(parsed parser.Statement, declaredTypes []types.Type) *statemen
 	case *pg.Node_CopyStmt:
 		created.query = getCopyQuery(node.CopyStmt)
 	}
+	created.hasLockingClause = sync.OnceValue(func() bool { return planner.HasLockingClause(created.query) })
 	created.visibleText = strings.Clone(parser.Truncate(created.getVisibleText(), maxDescribedBytes))
 	return created
 }
@@ -83,7 +87,7 @@ func (s *statement) isData() bool { return s.query != nil && s.query == s.Node }
 // isReadOnly reports whether the statement is certain not to write rows.
 func (s *statement) isReadOnly() bool {
 	if query := s.query.GetSelectStmt(); query != nil {
-		return len(query.LockingClause) == 0 && s.Node.GetCreateTableAsStmt() == nil
+		return s.Node.GetCreateTableAsStmt() == nil && !s.hasLockingClause()
 	}
 	return s.Node.GetVariableShowStmt() != nil || s.Node.GetVariableSetStmt() != nil
 }
@@ -114,8 +118,7 @@ func (e *Engine) getPlan(ctx context.Context, statement *statement, snapshot *ca
 	if cached := statement.lastPlan.Load(); cached != nil && cached.snapshot.Value() == snapshot && cached.statisticsGeneration == generation {
 		return cached, nil
 	}
-	names := &nameResolver{ctx: ctx, engine: e, getSnapshot: func() *catalog.Snapshot { return snapshot }}
-	names.memory.Pool = e.config.Memory
+	names := e.newPlanningResolver(ctx, snapshot)
 	defer names.memory.Clear()
 	query := parser.Statement{Node: statement.query, Source: statement.Source}
 	planned, err := planner.Plan(names, query, statement.declaredTypes)
@@ -147,6 +150,13 @@ func (e *Engine) getPlan(ctx context.Context, statement *statement, snapshot *ca
 		e.statements.addLargePlan(statement, expansionBytes)
 	}
 	return cached, nil
+}
+
+// newPlanningResolver returns a resolver that charges the planner's memory, which the caller must clear.
+func (e *Engine) newPlanningResolver(ctx context.Context, snapshot *catalog.Snapshot) *nameResolver {
+	names := &nameResolver{ctx: ctx, engine: e, getSnapshot: func() *catalog.Snapshot { return snapshot }}
+	names.memory.Pool = e.config.Memory
+	return names
 }
 
 // nameResolver implements planner.Catalog.

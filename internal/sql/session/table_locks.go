@@ -29,7 +29,7 @@ func (x *execution) admitPlan(planned *cachedPlan) (isOutdated bool, err error) 
 	if planned.target != nil {
 		targets = append(targets, planned.target)
 	}
-	for _, lock := range planned.Locks {
+	for _, lock := range planned.ListLocks() {
 		targets = append(targets, planned.relations[lock.Table.Name])
 	}
 	return x.admitStatement(targets, planned.tableIDs, x.session.getWaitLimit())
@@ -40,7 +40,7 @@ func (x *execution) admitPlan(planned *cachedPlan) (isOutdated bool, err error) 
 // has a newer snapshot, and must resolve its names again.
 func (x *execution) admitStatement(targets []*catalog.Relation, tableIDs []keys.TableID, limit tablelock.WaitLimit) (isOutdated bool, err error) {
 	s, t := x.session, &x.session.transaction
-	switch {
+	switch t.buffer.Transaction.IgnoresRowLocks = s.tableLocks.HasLockedTables(); {
 	case s.tableLocks.HasLockedTables():
 		return x.lockTables(targets, limit)
 	case s.tableLocks.IsWriter():
@@ -78,9 +78,7 @@ func (x *execution) lockTables(tables []*catalog.Relation, limit tablelock.WaitL
 		return t.snapshot.WithoutUncommittedChanges().LookupID(table.ID) == nil
 	})
 	isNew, err := s.tableLocks.LockTables(x.ctx, tables, limit)
-	if s.tableLocks.HasLockedTables() {
-		t.buffer.Transaction.SetHighestPriority()
-	}
+	t.buffer.Transaction.IgnoresRowLocks = s.tableLocks.HasLockedTables()
 	if err != nil || !isNew {
 		return false, err
 	}
