@@ -175,7 +175,7 @@ class Client:
             else:
                 record["results"] += connection.run_pipeline([(SQL[operation[0]].format(operation[1]), operation[2:])])
             # This SHOW itself forbids a rerun, so it is sent only once none is allowed, or the model needs it.
-            is_recorded = operation[0] != "set_savepoint" and (not can_rerun(record) or has_ambiguous_writes(operation) or record.get("records_snapshots"))
+            is_recorded = operation[0] != "set_savepoint" and (record.get("records_snapshots", not can_rerun(record)) or has_ambiguous_writes(operation))
             record["timestamps"].append(connection.fetch_rows(SHOW_SNAPSHOT)[0][0] if is_recorded else None)
             if delay_seconds and time.monotonic() < self.deadline:
                 time.sleep(delay_seconds)
