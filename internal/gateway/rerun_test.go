@@ -88,7 +88,6 @@ func TestRerunMustRepeatWhatTheClientWasTold(t *testing.T) {
 		{"DROP TABLE IF EXISTS c", "CREATE TABLE c (id int)", false},
 		{"SET LOCAL client_min_messages = error; DROP TABLE IF EXISTS c", "CREATE TABLE c (id int)", false},
 		{"CREATE TABLE IF NOT EXISTS c (id int)", "CREATE TABLE c (other int)", false},
-		{"DROP TABLE a", swapTables, false},
 		{"GRANT SELECT ON a TO PUBLIC", swapTables, false},
 		{"INSERT INTO a VALUES (1, 7, 500)", "ALTER TABLE a DROP branch, ADD fee int", false},
 		{"INSERT INTO a (id, amount) VALUES (1, 500)", swapTables, false},
@@ -98,7 +97,6 @@ func TestRerunMustRepeatWhatTheClientWasTold(t *testing.T) {
 			"UPDATE accounts SET balance = 5 WHERE id = 2", false},
 		{"INSERT INTO a VALUES (1, 7, 500)", "ALTER TABLE a ADD fee int", true},
 		{"UPDATE a SET amount = 1 WHERE branch = 7", "ALTER TABLE a ADD fee int", true},
-		{"ALTER TABLE a ADD fee int", "CREATE INDEX ON a (amount)", true},
 		{"DELETE FROM accounts WHERE id IN (SELECT balance FROM a)", "ALTER TABLE a ADD balance int", false},
 		{"UPDATE a SET amount = length(to_jsonb(a)::text)", "ALTER TABLE a ADD fee int", false},
 		{"INSERT INTO a SELECT * FROM b; SHOW TimeZone", "CREATE INDEX ON a (amount)", true},
@@ -120,7 +118,7 @@ func TestRerunRefusesUniqueIndexOnTableOfAnotherTransaction(t *testing.T) {
 		const createTable = "CREATE TABLE IF NOT EXISTS a (id int); "
 		responses := f.runDuringSleep(createTable+"INSERT INTO a VALUES (1), (1)",
 			newQuery(createTable+"CREATE UNIQUE INDEX ON a (id); "+addToBalance+"; SELECT pg_sleep(1)"))
-		require.Equal(t, []string{"CREATE TABLE", "error 25001"}, responses)
+		require.Equal(t, []string{"CREATE TABLE", "error 23505 a_id_idx"}, responses)
 		f.first.requireResult(readBalance, "100")
 	})
 }

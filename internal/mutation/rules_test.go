@@ -27,7 +27,7 @@ var mutations = []mutation{
 	},
 	{
 		"comparison of logs trusts an old disk", "replication/barrier_comparison.go",
-		"r.recovery != nil && !r.recovery.hasRegained(r.log.getLastPosition()) {", "false {", "replication",
+		"!r.recovery.mayVoteFor(r.log.getLastPosition()) {", "false {", "replication",
 	},
 	{
 		"comparison of logs serves outcome look-ups", "replication/barrier.go",
@@ -141,7 +141,19 @@ var mutations = []mutation{
 	},
 	{
 		"new oracle ignores the previous reservation", "meta/oracle.go",
-		"next: previousLimit, limit: previousLimit, anchor: previousLimit,", "", "meta",
+		"next: previousLimit, limit: previousLimit,", "", "meta",
+	},
+	{
+		"requests to the oracle share a microsecond", "meta/oracle.go",
+		"first = protocol.NewReadTimestamp((first - 1).Time()) + 1", "", "meta",
+	},
+	{
+		"commit does not check the estimate of the time", "sql/session/clock.go",
+		"c.estimate != nil && !meta.ConfirmsEstimate", "false && !meta.ConfirmsEstimate", "gateway",
+	},
+	{
+		"estimate of the time survives a step of the clock", "metaclient/clock.go",
+		"c.timestamps.clock.Load().steadyTS <= estimate.basisTS && ", "", "metaclient",
 	},
 	{
 		"old disk is accepted", "meta/state_nodes.go",
@@ -149,7 +161,19 @@ var mutations = []mutation{
 	},
 	{
 		"restarted replica skips an unreachable voter", "replication/recovery_rule.go",
-		"report == nil && !isGone", "report == nil && state == peerLive", "replication",
+		"b.isIncomplete || report == nil", "b.isIncomplete || report == nil && input.isLive(node)", "replication",
+	},
+	{
+		"halted replica votes before its region resumes", "replication/recovery_rule.go",
+		"r.getNewestRegion(input).Epoch < r.state.ResumeEpoch", "false", "replication",
+	},
+	{
+		"a superseded command resumes a region", "replication/resumption.go",
+		"summary.ResumeEpoch != resumeEpoch", "false", "replication",
+	},
+	{
+		"a store that has not reported rejoins", "meta/abandonment.go",
+		"if isUnreported ||", "if isUnreported && false ||", "gateway",
 	},
 	{
 		"snapshot ends a recovery", "replication/snapshot_install.go",
@@ -190,6 +214,18 @@ var mutations = []mutation{
 	{
 		"segments are stored during an unjournaled batch", "segment/checkpoint.go",
 		"t.firstSequence > endSequence", "t.firstSequence > endSequence && false", "scan",
+	},
+	{
+		"a table lock does not wait for the commits in flight", "sql/tablelock/drain.go",
+		"err != nil || isDrained ||", "err != nil || isDrained || true ||", "gateway",
+	},
+	{
+		"a commit ignores the tables that it has only read", "sql/session/commit.go",
+		", Reads: t.tableReads}", "}", "gateway",
+	},
+	{
+		"a copy before the lock of its source is not checked", "sql/tablelock/early_reads.go",
+		"if err == nil && isWritten {", "if err == nil && isWritten && false {", "gateway",
 	},
 	{
 		"index backfill commits above its snapshot", "sql/session/ddl/backfill.go",

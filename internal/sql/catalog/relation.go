@@ -26,12 +26,13 @@ const (
 	rolesTableID
 	// restorationsTableID lists the restores and index builds that write rows before the catalog refers to them.
 	restorationsTableID
-	// tableLocksTableID has no rows, only the locks of TableLock.
+	// tableLocksTableID has no rows, only the locks of package tablelock.
 	tableLocksTableID
 	buildHeartbeatsTableID
 	// reportedDropsTableID has the timestamp of each drop that meta has been told of, until the safe point passes it.
 	reportedDropsTableID
-	counterBoundsTableID
+	// 0.2.2 has left rows under this ID, which nothing reads.
+	_
 )
 
 // formatVersion starts every value of the system tables. A value of version 1 decodes in the same way.
@@ -45,6 +46,9 @@ type Relation struct {
 	Table    *schema.Table `cbor:",omitempty"`
 	View     *View         `cbor:",omitempty"`
 	Sequence *Sequence     `cbor:",omitempty"`
+	// RewriteCount rises when a transaction that has locked the table writes its existing columns. LockCount rises with each LOCK TABLE.
+	RewriteCount uint64 `cbor:",omitempty"`
+	LockCount    uint64 `cbor:",omitempty"`
 
 	codec       *rowcodec.Codec
 	indexCodecs []*rowcodec.IndexCodec
@@ -82,6 +86,12 @@ type Sequence struct {
 	MinIndex uint64 `cbor:",omitempty"`
 	// Previous is set if a setval has moved the sequence back and kept Origin.
 	Previous PreviousCounter `cbor:",omitzero"`
+	// CacheSize is the n of CACHE n. 0 means 1.
+	CacheSize uint64 `cbor:",omitempty"`
+	// Timeline is that of the catalog when the counter was started.
+	Timeline uint64 `cbor:",omitempty"`
+	// NeedsSetval is set in a backup of a sequence whose counter may have lost writes, and after its restore.
+	NeedsSetval bool `cbor:",omitempty"`
 	// OwnerID and OwnerColumnID name the column that the sequence is dropped with, if not 0.
 	OwnerID       keys.TableID
 	OwnerColumnID schema.ColumnID

@@ -31,12 +31,20 @@ func (x *execution) getPlan() (*cachedPlan, error) {
 		x.writer.FailBind()
 		return nil, err
 	}
+	if err := x.requirePrivileges(planned.requirements...); err != nil {
+		return nil, err
+	}
+	if isOutdated, err := x.admitPlan(planned); err != nil {
+		return nil, err
+	} else if isOutdated {
+		return x.getPlan()
+	}
 	x.session.transaction.setUsedTables(planned)
 	if planned.ChangesSettings {
 		x.allowTimeZoneChange()
 	}
 	x.plan, x.session.transaction.followsDirectWrite = planned, planned.Query == nil
-	return x.restrictPlan(planned), x.requirePrivileges(planned.requirements...)
+	return x.restrictPlan(planned), nil
 }
 
 // runQuery runs the statement's SELECT, INSERT, UPDATE or DELETE.
@@ -61,12 +69,14 @@ func (x *execution) runPlan(planned *cachedPlan, statistics *exec.Statistics) (t
 			}
 		}
 	}
+	if err := x.readStartTimes(planned); err != nil {
+		return tag, err
+	}
 	if planned.Write != nil {
 		tag, err = x.runWrite(planned, statistics)
 	} else {
 		tag, err = x.runSelect(planned, statistics)
 	}
-	x.recordDependencies(planned, tag.RowCount)
 	if err == nil && len(x.restarts) > 0 {
 		err = x.restartSequences()
 	}
@@ -98,6 +108,7 @@ func (x *execution) runSelect(planned *cachedPlan, statistics *exec.Statistics) 
 		suspended := *x
 		suspended.ctx, x.cursor.cancelQuery = context.WithCancelCause(x.session.ctx)
 		suspended.environment.Session, suspended.isSuspendable, x.cursor.source = &suspended, true, &suspended
+		suspended.environment.Clock = &suspended
 		x.cursor.query = exec.Open(suspended.ctx, planned.Query, suspended.newOptions(planned, nil))
 		if generatesRows(planned.Query) {
 			return tag, x.cursor.chargeBatches()
@@ -162,6 +173,7 @@ func (x *execution) runWrite(planned *cachedPlan, statistics *exec.Statistics) (
 	if err := x.beginWrite(command, planned.target); err != nil {
 		return tag, err
 	}
+	x.session.transaction.recordRewrite(planned.target, planned.Write.AssignedColumns)
 	if promisesSnapshot(x.settings.Isolation) {
 		x.session.transaction.buffer.Transaction.MarkRead()
 	}

@@ -11,6 +11,7 @@ import (
 	"tessel/internal/admission"
 	"tessel/internal/exec"
 	"tessel/internal/expr"
+	"tessel/internal/keys"
 	"tessel/internal/sql/activity"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/parser"
@@ -47,10 +48,13 @@ type cachedPlan struct {
 	// relations holds the stored Dependencies by name.
 	relations            map[string]*catalog.Relation
 	statisticsGeneration uint64
+	// tableIDs has the relation IDs of the tables among them.
+	tableIDs []keys.TableID
 	// target is the table that the statement writes, or nil.
 	target          *catalog.Relation
 	requirements    []requirement
 	vectorNodeCount int
+	clockReadings   expr.ClockReading
 	// isRestricted is set if Statement is the Restricted one of the cached plan.
 	isRestricted bool
 }
@@ -124,11 +128,14 @@ func (e *Engine) getPlan(ctx context.Context, statement *statement, snapshot *ca
 	}
 	cached := &cachedPlan{
 		Statement: planned, snapshot: weak.Make(snapshot), relations: map[string]*catalog.Relation{},
-		statisticsGeneration: generation, requirements: listRequirements(planned, snapshot),
+		statisticsGeneration: generation, requirements: listRequirements(planned, snapshot), clockReadings: planned.Query.ListClockReadings(),
 	}
 	for _, dependency := range planned.Dependencies {
 		if dependency.IsStored {
 			cached.relations[dependency.Name] = snapshot.Lookup(dependency.Name)
+		}
+		if dependency.IsStored && dependency.Table != nil {
+			cached.tableIDs = append(cached.tableIDs, cached.relations[dependency.Name].ID)
 		}
 	}
 	if cached.vectorNodeCount = planned.Query.CountVectorNodes(); planned.Write != nil {

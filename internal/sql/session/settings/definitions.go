@@ -66,7 +66,8 @@ var definitions = []definition{
 	{"jit", "off", applyBool(nil), "Has no effect.", false},
 	{"lc_collate", "C", nil, "Text sorts by byte.", false},
 	{"lc_ctype", "C", nil, "Character classification.", false},
-	{"lock_timeout", "0", acceptOnly("0"), "Only COMMIT waits for locks; statement_timeout limits it.", false},
+	{"lock_timeout", "0", applyDuration(func(v *Values) *time.Duration { return &v.LockTimeout }),
+		"Cancels a statement that waits for one lock for this long. 0 disables it.", false},
 	{"max_identifier_length", "63", nil, "Maximum length of an identifier in bytes.", false},
 	{"max_index_keys", "32", nil, "Maximum number of key columns.", false},
 	{"password_encryption", "scram-sha-256", acceptOnly("scram-sha-256"), "Form in which passwords are stored.", false},
@@ -208,7 +209,7 @@ func applyReadTimestamp(values *Values, text string) (string, error) {
 		if err != nil {
 			return "", errors.New("expected a value of SHOW tessel.last_read_timestamp or a timestamptz")
 		}
-		timestamp = uint64(protocol.NewTimestamp(types.TimestampToTime(instant.Int())))
+		timestamp = uint64(protocol.NewReadTimestamp(types.TimestampToTime(instant.Int())))
 	}
 	// A time before 1970 is too old rather than unset.
 	values.ReadTimestamp = max(protocol.Timestamp(timestamp), 1)
