@@ -105,7 +105,7 @@ class Client:
             else:
                 marker = ["entry", next(self.ids), 1]
                 operations = [*operations, ["insert_row", "entry", marker[1], 1, 0, self.random.randrange(1000)]]
-        if begin == READ_COMMITTED and mode != "interactive" and self.random.random() < 0.4 and all(op[0] != "set_savepoint" for op in operations):
+        if begin == READ_COMMITTED and mode != "interactive" and self.random.random() < 0.4 and all(op[0] not in ("set_savepoint", "lock_table") for op in operations):
             begin = None
         connection = self.get_connection(settings)
         record: Record = {"type": "transaction", "id": next(self.ids), "kind": self.kind, "gateway": self.gateway, "mode": mode, "begin": begin,

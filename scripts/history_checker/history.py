@@ -44,7 +44,7 @@ class History:
         for record in records:
             self.records[record["type"]].append(dict(record))
         self.transactions, self.faults, self.run = self.records["transaction"], self.records["fault"], self.records["run"][0]
-        self.has_row_locks = not self.run["without_row_locks"]
+        self.has_row_locks = not self.run["old_release"]
         acknowledged = [record for record in self.transactions if record.get("commit_ts")]
         # The commit timestamps by the time of their acknowledgement, and by the time at which the client sent the commit.
         self.acknowledged = Timeline([(record["end"], record["commit_ts"]) for record in acknowledged])

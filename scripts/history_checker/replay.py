@@ -115,8 +115,9 @@ class Replay:
         self.history, self.report, self.database = history, report, Database()
         # (table, key), or ("item_tag", tag) -> the committed records that wrote it, in commit order.
         self.writers: dict[tuple[str, int], list[Record]] = collections.defaultdict(list)
-        # Table -> the timestamp of its last schema change.
+        # Table -> the timestamp of its last schema change, and of the last that has replaced its rows or written an older column.
         self.last_ddl_ts: dict[str, int] = collections.defaultdict(int)
+        self.last_rewrite_ts: dict[str, int] = collections.defaultdict(int)
         # Table -> the timestamp of the last commit of a transaction that has named it.
         self.last_use_ts: dict[str, int] = collections.defaultdict(int)
         # (record, written keys) of each 23505 that no snapshot of the transaction explains.
@@ -278,21 +279,27 @@ class Replay:
         statement.low_ts = max(statement.low_ts, min(min_ts, statement.high_ts))
 
     def check_table_locks(self, record: Record, statements: list[Statement]) -> None:
-        """A schema change locks its table from its statement to its commit. A writer commits only if each table that it names is unlocked and unchanged."""
-        changed_tables, locked_tables = list_changed_tables(record), set()
+        """A schema change locks its table from its statement to its commit. A writer commits only if each table that it names is unlocked and unchanged.
+
+        A query before the first write may precede a change that leaves its result as it is.
+        """
+        changed_tables, locked_tables, is_writer = list_changed_tables(record), set(), False
         for statement in statements:
             name, table = statement.operation[:2]
+            is_writer = is_writer or (name not in READ_SQL and bool((statement.result or [1])[0]))
             if name in LOCKING_CHANGES and table in changed_tables:
                 locked_tables.add(table)
             for named in list_named_tables(statement.operation) if name not in DDL_SQL else ():
                 if named in changed_tables and not is_point_write(statement.operation):
-                    # A snapshot that precedes the lock, as at REPEATABLE READ, must still have every write of the table itself.
-                    is_locked = named in locked_tables and has_statement_snapshots(record)
+                    # A snapshot that precedes the lock, as at REPEATABLE READ, must still have every write of the table itself. That of
+                    # a rebuild must have every write of the source too, which each transaction that names the table makes.
+                    is_locked = (named in locked_tables and has_statement_snapshots(record)) or name == "rebuild_new"
                     last_ts = self.last_use_ts[named] if is_locked else self.database.tables[named].commit_timestamps[-1]
                     self.raise_window("migration_sees_all_writes", record, statement, last_ts)
                 elif self.last_ddl_ts[named]:
                     is_write = named == table and name not in READ_SQL and (statement.result or [1])[0]
-                    self.raise_window("writer_conflicts_with_ddl" if is_write else "reader_conflicts_with_ddl", record, statement, self.last_ddl_ts[named])
+                    self.raise_window("writer_conflicts_with_ddl" if is_write else "reader_conflicts_with_ddl", record, statement,
+                                      self.last_ddl_ts[named] if is_writer else self.last_rewrite_ts[named])
 
     def check_later_snapshots(self, record: Record, statements: list[Statement], execution: Execution) -> None:
         """A row that FOR UPDATE returns is no use as a mutex, unless the later statements see all that its previous holder has written."""
@@ -350,6 +357,8 @@ class Replay:
                 self.last_use_ts[named] = record["commit_ts"]
             if name in REPLACING_CHANGES or (name in COLUMN_CHANGES and (f"{table}.extra", COLUMN_KEY) in writes):
                 self.last_ddl_ts[table] = record["commit_ts"]
+            if name in (*REPLACING_CHANGES, "copy_column"):
+                self.last_rewrite_ts[table] = record["commit_ts"]
 
     def replay_uncommitted(self, record: Record) -> None:
         statements = self.list_statements(record)

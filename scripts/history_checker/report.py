@@ -57,7 +57,7 @@ CHECKS = REPLAY_CHECKS | {
     "idempotency_key_has_one_winner": "ON CONFLICT DO NOTHING returns a key to one transaction",
     "read_at_reported_time": "A read at a time that the database has reported has the commits before that request, and none after it",
     "migration_commits": "A migration that locks its tables first commits, if no fault or other migration overlaps it",
-    "writer_survives_migration": "Without a fault, a migration fails no writer at READ COMMITTED",
+    "writer_survives_migration": "Without a fault, a migration fails no writer that can be rerun",
     "privilege_current": "GRANT and REVOKE apply at once",
     "statement_timeout": "statement_timeout holds",
     "documented_error": "Each error has an expected SQLSTATE",
