@@ -55,7 +55,8 @@ func TestLockingPortalLocksRowsThatItFetchesAfterARollback(t *testing.T) {
 				&pgproto3.Bind{DestinationPortal: "p"}, &pgproto3.Sync{})
 			f.first.listResponses("SAVEPOINT s", &pgproto3.Execute{Portal: "p", MaxRows: 1}, "ROLLBACK TO s", &pgproto3.Sync{})
 			require.Equal(t, []string{"2", "SELECT 1"}, f.first.listResponses(&pgproto3.Execute{Portal: "p"}, &pgproto3.Sync{}))
-			f.second.run("UPDATE accounts SET balance = balance + 1 WHERE id = 2")
+			f.second.requireError("SELECT FROM accounts WHERE id = 2 FOR UPDATE NOWAIT", sqlerror.LockNotAvailable)
+			f.runPastRowLocks("UPDATE accounts SET balance = balance + 1 WHERE id = 2")
 			f.first.requireError("COMMIT", sqlerror.SerializationFailure)
 		}
 	})

@@ -17,7 +17,6 @@ import (
 	"tessel/internal/replication"
 	"tessel/internal/storage"
 	"tessel/internal/transport"
-	"tessel/internal/txn"
 )
 
 // Defaults and limits of Config.
@@ -83,7 +82,7 @@ type Config struct {
 	SQLListen string
 	// PeerListen is the "host:port" on which a gateway serves other nodes. The default is a free port on the host of SQLListen.
 	PeerListen string
-	// MaxFanOut is the number of stores above which scans go through coordinating stores.
+	// MaxFanOut is the number of stores above which scans go through the gateways that own them. Above a quarter of it, all calls do.
 	MaxFanOut int
 	// SlowQueryThreshold is the duration from which a gateway logs a statement. With 0, it logs none.
 	SlowQueryThreshold time.Duration
@@ -114,8 +113,6 @@ type Config struct {
 	MirrorSubdirectory string
 	// Hooks lets a simulation stall the disk of a meta node or store, or pause it.
 	Hooks storage.Hooks
-	// GroupLimits lets a simulation with a few stores reach the commit paths of a large cluster.
-	GroupLimits txn.GroupLimits
 	// SegmentMemoryLimit, if not 0, replaces the share of MemoryLimit that a store's column segments get.
 	SegmentMemoryLimit int64
 	// Logger defaults to slog.Default.

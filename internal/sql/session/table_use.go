@@ -26,7 +26,6 @@ func (x *execution) recordTableReads(planned *cachedPlan) {
 			continue
 		}
 		t.tableReads = append(t.tableReads, tablelock.TableRead{Table: committed, ReadTS: x.getReadTS()})
-		t.buffer.Transaction.RecordTableRead(committed.Table.ID, committed.Table.ListStorageIDs())
 	}
 }
 
