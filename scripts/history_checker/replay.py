@@ -223,7 +223,8 @@ class Replay:
             if locks_rows and is_point_write(operation):
                 successor, result = transaction.run_operation(operation, newest)
                 if successor.written_keys:
-                    yield successor, result, 0, MAX_TIMESTAMP if name == "increment_row" or name in INSERTS else statement.lock_bound_ts
+                    is_increment = name == "increment_row" or (name == "debit_guarded" and record["mode"] != "interactive")
+                    yield successor, result, 0, MAX_TIMESTAMP if is_increment or name in INSERTS else statement.lock_bound_ts
                     if statement.result == result:
                         return
             for timestamp in self.list_snapshots(operation, max(statement.low_ts, execution.min_snapshot_ts), statement.high_ts):
@@ -397,10 +398,12 @@ class Replay:
         if record["kind"] == "allocate_id":
             # It inserts the value of a counter that it has locked, so a duplicate shows a conflict, and 40001 is due.
             return self.report.record_check("error_justified", False, record)
+        # A write that has changed nothing may have had an earlier snapshot than the statement that failed.
+        effective = [operation for operation, result in itertools.zip_longest(record["operations"], record["results"]) if operation[0] in DDL_SQL or result != [0, []]]
         writes: Writes = {}
-        for timestamp in self.list_transaction_snapshots(record, low_ts, high_ts):
+        for timestamp, operations in itertools.product(self.list_transaction_snapshots(record, low_ts, high_ts), (record["operations"], effective)):
             transaction, snapshot = Transaction(), Snapshot(self.database, timestamp)
-            for operation in record["operations"]:
+            for operation in operations:
                 transaction, result = transaction.run_operation(operation, snapshot)
                 if result[:1] == [record["error"]]:
                     return self.report.record_check("error_justified", True, record)
