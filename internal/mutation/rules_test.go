@@ -169,7 +169,7 @@ var mutations = []mutation{
 	},
 	{
 		"a resumed region serves a snapshot from before its loss", "replication/barrier.go",
-		"uint64(readTS) < region.MinReadTimestamp", "false", "gateway",
+		"region.MayHaveLostWritesAt(readTS)", "false", "gateway",
 	},
 	{
 		"a table with a lost outcome is not marked", "store/agent/locked_tables.go",

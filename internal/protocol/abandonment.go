@@ -44,3 +44,8 @@ func (x *Abandonment) MayHaveLost(span keys.Span) bool {
 func (x *Abandonment) MayHaveLostCatalog() bool {
 	return x.MayHaveLost(keys.Span{Start: keys.Min, End: keys.TablePrefix(keys.FirstUserTableID)})
 }
+
+// MayHaveLostWritesAt reports whether a reader at readTS, unless that is 0, may not know that the region lacks writes.
+func (x *RegionDescriptor) MayHaveLostWritesAt(readTS Timestamp) bool {
+	return readTS != 0 && uint64(readTS) < x.MinReadTimestamp
+}

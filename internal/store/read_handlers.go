@@ -158,7 +158,8 @@ func (s *Store) handleReadOutcomes(ctx context.Context, request *protocol.Outcom
 			}
 		}
 		lookUp := outcomeLookUp{transaction: transaction, index: i, readIndex: len(reads) - 1}
-		if len(reads) == 0 || !reads[lookUp.readIndex].Region.Span().ContainsKey(transaction.PrimaryKey) {
+		if len(reads) == 0 || !reads[lookUp.readIndex].Region.Span().ContainsKey(transaction.PrimaryKey) ||
+			reads[lookUp.readIndex].Region.MayHaveLostWritesAt(protocol.Timestamp(request.GetReadTs())) {
 			rejected = append(rejected, keys.PointSpan(transaction.PrimaryKey))
 		} else if isPending, err := readOutcome(lookUp); err != nil {
 			return nil, err

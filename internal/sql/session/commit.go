@@ -90,6 +90,11 @@ func (s *Session) commitRows(ctx context.Context) (protocol.Timestamp, error) {
 		return 0, err
 	}
 	return t.buffer.Transaction.Commit(ctx, func(ctx context.Context, oracleCommitTS protocol.Timestamp) error {
+		for _, table := range used.Written {
+			if err := definitions.CheckTableIntact(table.Table); err != nil {
+				return err
+			}
+		}
 		if err := s.engine.config.TableLocks.CheckCommit(ctx, used, oracleCommitTS); err != nil || !isProvisional {
 			return err
 		}

@@ -99,7 +99,8 @@ func (x *execution) runPlan(planned *cachedPlan, statistics *exec.Statistics) (t
 		tag, err = x.runSelect(planned, statistics)
 	}
 	if err == nil || mayHideEarlierFailure(x.ctx, err) {
-		err = cmp.Or(x.session.transaction.buffer.CheckSnapshot(), err)
+		// A statement that locks rows takes later timestamps.
+		err = cmp.Or(x.checkTablesIntact(planned), x.session.transaction.buffer.CheckSnapshot(), err)
 	}
 	if err == nil && len(x.restarts) > 0 {
 		err = x.restartSequences()
