@@ -65,6 +65,8 @@ The price is PostgreSQL's: at READ COMMITTED, a write after a plain read no long
 | Only the commit noticed a lost lock | A query checks the latest 256 | It could show half of the other commit ([K142](bugs/K142.md)). Checking all locks is K301 again. |
 | Checks were left to the commit after sent results too | Only if no result was sent | The rerun after a refused key could fail with 40001, where PostgreSQL waits |
 | `LIMIT n FOR UPDATE` first read 4n rows, and refused subqueries and `WITH TIES` | It first reads n, and takes both | The further rows' errors and side effects showed |
+| A handover was only sent before the transfer | The transfer waits for its arrival | Raft's messages took another connection. A waiter got a held row in 1 of 450 runs of one test, and in 4 of 120 with 5,000 locks. |
+| At REPEATABLE READ, an unlocked insert was checked from the time of the last lock | From the snapshot | After a wait, a pipeline inserted a key that its snapshot had |
 | An increment's overflow was reported at the commit | By the statement ([K65](bugs/K65.md)) | The lock returns the row anyway |
 
 ## Figures

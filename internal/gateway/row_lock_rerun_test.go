@@ -73,3 +73,17 @@ func TestPipelineAtRepeatableReadIsRerunBeforeItsCommitArrives(t *testing.T) {
 		f.first.requireResult(readBalance, "202")
 	})
 }
+
+// The wait for the second row lets the pipeline read later than its snapshot, which has the inserted key.
+func TestRepeatableReadNeverInsertsAKeyOfItsSnapshot(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		f.second.run("BEGIN; " + readBalance + " FOR UPDATE")
+		pipeline := f.first.send("BEGIN ISOLATION LEVEL REPEATABLE READ; INSERT INTO accounts VALUES (3, 1); " + doubleBalance + "; COMMIT")
+		require.Equal(t, waitingResult, pipeline.getResult())
+		third := client{f.Connect("gateway-2"), t}
+		third.run("DELETE FROM accounts WHERE id = 3")
+		f.second.run("ROLLBACK")
+		require.Equal(t, "COMMIT", pipeline.getResult())
+		require.GreaterOrEqual(t, f.first.run("SHOW tessel.last_read_timestamp"), third.run("SHOW tessel.last_commit_timestamp"))
+	})
+}

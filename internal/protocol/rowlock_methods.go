@@ -38,6 +38,8 @@ var (
 	StoreRowLockHandovers   = transport.NewStream[RowLockHandover]("store.RowLockHandovers", transport.ClassRaft)
 	// StorePassedRowLockNotices has the notices for locks that were handed over. It shares their connection, and so their order.
 	StorePassedRowLockNotices = transport.NewStream[RowLockNotice]("store.PassedRowLockNotices", transport.ClassRaft)
-	StoreFindRowLockBlockers  = transport.NewMethod[RowLockBlockersRequest, RowLockBlockersResponse]("store.FindRowLockBlockers", transport.ClassDefault)
-	StoreListRowLocks         = transport.NewMethod[ListRowLocksRequest, ListRowLocksResponse]("store.ListRowLocks", transport.ClassBulk)
+	// StoreAwaitRowLockHandovers shares that connection too, so its response follows the earlier handovers. Its request is empty.
+	StoreAwaitRowLockHandovers = transport.NewMethod[RowLockHandover, RowLockNoticeResponse]("store.AwaitRowLockHandovers", transport.ClassRaft)
+	StoreFindRowLockBlockers   = transport.NewMethod[RowLockBlockersRequest, RowLockBlockersResponse]("store.FindRowLockBlockers", transport.ClassDefault)
+	StoreListRowLocks          = transport.NewMethod[ListRowLocksRequest, ListRowLocksResponse]("store.ListRowLocks", transport.ClassBulk)
 )

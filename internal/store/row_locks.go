@@ -16,6 +16,9 @@ import (
 // leadershipCheckInterval is how soon a queued request learns that it waits on a former leader.
 const leadershipCheckInterval = 100 * time.Millisecond
 
+// handoverTimeout bounds the delay of a transfer of leadership, during which the region grants no row lock.
+const handoverTimeout = 500 * time.Millisecond
+
 func (s *Store) serveRowLocks(server *transport.Server) {
 	protocol.StoreLockRows.Handle(server, s.handleLockRows)
 	protocol.StoreLockRowBatch.Handle(server, s.handleLockRowBatch)
@@ -23,6 +26,9 @@ func (s *Store) serveRowLocks(server *transport.Server) {
 	protocol.StoreRowLockNotices.Handle(server, s.rowLocks.ApplyNotice)
 	protocol.StorePassedRowLockNotices.Handle(server, s.rowLocks.ApplyNotice)
 	protocol.StoreRowLockHandovers.Handle(server, s.rowLocks.TakeOver)
+	protocol.StoreAwaitRowLockHandovers.Handle(server, func(context.Context, *protocol.RowLockHandover) (*protocol.RowLockNoticeResponse, error) {
+		return &protocol.RowLockNoticeResponse{}, nil
+	})
 	protocol.StoreApplyRowLockNotice.Handle(server, func(_ context.Context, notice *protocol.RowLockNotice) (*protocol.RowLockNoticeResponse, error) {
 		s.rowLocks.ApplyNotice(notice)
 		return &protocol.RowLockNoticeResponse{}, nil
@@ -43,6 +49,24 @@ func (s *Store) handleListRowLocks(_ context.Context, request *protocol.ListRowL
 	isHandedOver := func(lock *protocol.RowLockInfo) bool { return s.findLeaderTerm(lock.Key) == 0 }
 	response.Locks = slices.DeleteFunc(response.Locks, isHandedOver)
 	return response, nil
+}
+
+// newRowLockHandover returns the replication.Config.BeforeTransfer that passes the locks of table on. The transfer waits
+// for their arrival, because Raft's messages may take another connection, and the successor would grant the same keys.
+func newRowLockHandover(table *rowlock.Table, router *routing.Router) func(keys.Span, protocol.NodeID, func()) bool {
+	return func(span keys.Span, target protocol.NodeID, proceed func()) bool {
+		if !table.HandOver(span, target) {
+			return false
+		}
+		go func() {
+			defer proceed()
+			ctx, cancel := context.WithTimeout(context.Background(), handoverTimeout)
+			defer cancel()
+			// After a failure the locks may be lost, which is safe.
+			_, _ = routing.Call(ctx, router.GetStore(target), protocol.StoreAwaitRowLockHandovers, &protocol.RowLockHandover{})
+		}()
+		return true
+	}
 }
 
 // rowLockSender implements rowlock.Sender.

@@ -142,7 +142,7 @@ func Open(config Config) (*Store, error) {
 		Address:             config.Address,
 		Engine:              config.Engine,
 		AwaitLearner:        config.AwaitLearner,
-		BeforeTransfer:      rowLocks.HandOver,
+		BeforeTransfer:      newRowLockHandover(rowLocks, config.Router),
 		StateMachine:        rows,
 		Server:              config.Server,
 		Client:              config.Client,

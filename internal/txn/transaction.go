@@ -41,6 +41,8 @@ type Transaction struct {
 	// LocksRows is set by a caller that updates rows only under row locks, and calls LockIncrementedRows
 	// before each read that an increment must precede. Other reads then keep no increment from commuting.
 	LocksRows bool
+	// IsRepeatableRead makes each write conflict with every commit since the snapshot, even if a row lock has read a later one.
+	IsRepeatableRead bool
 	// FailsOnRowLock makes Commit return a *ConflictError instead of waiting for the row lock of a key that it writes.
 	FailsOnRowLock bool
 	// IgnoresRowLocks is set while the caller excludes other writers of its rows by table locks. LockRows then only
@@ -282,6 +284,8 @@ func (t *Transaction) bufferMutation(mutation mvcc.Mutation) error {
 // chooseReadTS returns the ReadTS of a put or a deletion.
 func (t *Transaction) chooseReadTS(mutation mvcc.Mutation) protocol.Timestamp {
 	switch lock := t.locks.get(mutation.Key); {
+	case t.IsRepeatableRead:
+		return t.GetStatementTS()
 	case !t.LocksRows || t.IgnoresRowLocks || keys.DecodeTableID(mutation.Key) < keys.FirstUserTableID:
 		return t.statementTS
 	case lock.readTS != 0 || (mutation.MustNotExist && !t.HasRead()):

@@ -77,7 +77,7 @@ func (x *execution) runLockingSelect(planned *planner.Statement, statistics *exe
 // finds it among the transaction's writes and needs no read.
 func (x *execution) lockPointFirst(planned *planner.Statement) (isLocked bool, err error) {
 	buffer := &x.session.transaction.buffer
-	if len(planned.Locks) != 1 || planned.Locks[0].Key == nil || planned.Locks[0].IsShared || x.pinned != nil || buffer.IsRepeatableRead {
+	if len(planned.Locks) != 1 || planned.Locks[0].Key == nil || planned.Locks[0].IsShared || x.pinned != nil || buffer.Transaction.IsRepeatableRead {
 		return false, nil
 	}
 	key, err := dml.EvaluateKey(x.snapshot.Lookup(planned.Locks[0].Table.Name), planned.Locks[0].Key, &x.environment)

@@ -24,7 +24,7 @@ func (x *execution) preparePipeline() error {
 		if err != nil || planned.Query != nil || x.requirePrivileges(planned.requirements...) != nil {
 			break // A statement that fails reports that when it runs.
 		}
-		if t.buffer.IsRepeatableRead || !dml.IsWriteOnly(planned.Write) {
+		if t.buffer.Transaction.IsRepeatableRead || !dml.IsWriteOnly(planned.Write) {
 			writer := s.newExecution(x.ctx, call{prepared: portal.prepared, parameters: portal.parameters, settings: x.settings}, nil).newWriter(planned.Write, planned.target)
 			lockedKeys, isComplete = writer.AppendLockedKeys(lockedKeys)
 		}

@@ -26,7 +26,7 @@ type rerunPlan struct {
 func (t *transaction) planRerun(cause error) rerunPlan {
 	conflict, _ := errors.AsType[*txn.ConflictError](cause)
 	plan := rerunPlan{conflict: cmp.Or(conflict, &txn.ConflictError{}), deferral: t.planDeferral(cause), followsTableChange: errors.Is(cause, catalog.ErrTableChanged)}
-	protectsSnapshot := conflict != nil && t.buffer.IsRepeatableRead
+	protectsSnapshot := conflict != nil && t.buffer.Transaction.IsRepeatableRead
 	plan.deferral.PostponesConflicts = plan.deferral.PostponesConflicts || protectsSnapshot
 	if plan.locks, plan.mayResumeAttempt = t.buffer.DetachLocks(); t.canRerunUnnoticed() && !protectsSnapshot {
 		plan.locks.Release()

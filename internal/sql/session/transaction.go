@@ -167,7 +167,7 @@ func (x *execution) acquireSnapshot() error {
 	}
 	buffer := &s.transaction.buffer
 	buffer.Transaction.ReplicaRead, buffer.Transaction.LockTimeout = x.settings.ReplicaRead, x.settings.LockTimeout
-	buffer.IsRepeatableRead = promisesSnapshot(x.settings.Isolation)
+	buffer.Transaction.IsRepeatableRead = promisesSnapshot(x.settings.Isolation)
 	if err := x.refreshPrivileges(x.settings.ReadTimestamp != 0); err != nil {
 		return err
 	}

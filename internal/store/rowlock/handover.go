@@ -19,8 +19,8 @@ type Sender interface {
 
 // HandOver copies the locks in span to target, which is about to succeed this store as the leader. Their
 // owners do not know, so their notices are passed on. The store keeps its own copies, in case the transfer fails.
-// Waiters are not copied: their waits end, and they queue again at the new leader.
-func (t *Table) HandOver(span keys.Span, target protocol.NodeID) {
+// Waiters are not copied: their waits end, and they queue again at the new leader. It reports whether it has sent any lock.
+func (t *Table) HandOver(span keys.Span, target protocol.NodeID) (hasSent bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	handover := &protocol.RowLockHandover{}
@@ -39,7 +39,7 @@ func (t *Table) HandOver(span keys.Span, target protocol.NodeID) {
 				Key: []byte(held.key), Owner: granted.owner.RowLockOwner, Mode: granted.mode, Sequence: granted.sequence,
 				LeaseNanoseconds: int64(time.Until(granted.owner.leaseEnd)), AwaitedKey: granted.owner.awaitedKey, NoticeSequence: granted.owner.sequence,
 			})
-			if !slices.Contains(granted.owner.successors, target) {
+			if hasSent = true; !slices.Contains(granted.owner.successors, target) {
 				granted.owner.successors = append(granted.owner.successors, target)
 			}
 		}
@@ -51,6 +51,7 @@ func (t *Table) HandOver(span keys.Span, target protocol.NodeID) {
 	if len(handover.Locks) > 0 {
 		t.Sender.SendHandover(target, handover)
 	}
+	return hasSent
 }
 
 // TakeOver adds the locks of a handover, whatever else their keys have.

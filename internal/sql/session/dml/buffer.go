@@ -25,8 +25,6 @@ type Buffer struct {
 	Deferral
 	// HasUncheckedWrites is set once a statement's result assumes what only the commit verifies.
 	HasUncheckedWrites bool
-	// IsRepeatableRead makes a row that has changed since the snapshot a conflict, and forbids increments.
-	IsRepeatableRead bool
 	// entryReaders has, by ID, the building indexes whose stored entries are complete, but under another key prefix.
 	// No other transaction knows these indexes, so their entries need no locks.
 	entryReaders map[keys.TableID]ValueReader
@@ -64,7 +62,7 @@ func (b *Buffer) Close() {
 	*b = Buffer{}
 }
 
-func (b *Buffer) failsOnChange() bool { return b.IsRepeatableRead && !b.PostponesConflicts }
+func (b *Buffer) failsOnChange() bool { return b.Transaction.IsRepeatableRead && !b.PostponesConflicts }
 
 // CheckSnapshot returns the conflict that PostponesConflicts has held back, or nil.
 func (b *Buffer) CheckSnapshot() error {

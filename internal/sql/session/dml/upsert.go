@@ -29,7 +29,7 @@ func isIdempotentInsert(write *planner.Write) bool {
 
 // mayDeferConflict reports whether the statement may assume that its row is new. The commit fails if it is not.
 func (w *Writer) mayDeferConflict() bool {
-	return w.Buffer.DefersChecks && w.Buffer.DefersConditions && !w.Buffer.IsRepeatableRead && isIdempotentInsert(w.Write)
+	return w.Buffer.DefersChecks && w.Buffer.DefersConditions && !w.Buffer.Transaction.IsRepeatableRead && isIdempotentInsert(w.Write)
 }
 
 // resolvesConflicts reports whether the statement itself applies an ON CONFLICT clause.

@@ -70,7 +70,7 @@ func (w *Writer) AppendLockedKeys(rowKeys []keys.Key) (_ []keys.Key, isComplete 
 		return true
 	}
 	isComplete = true
-	if point := w.Write.Point; point != nil && (point.Increments == nil || w.Buffer.IsRepeatableRead) {
+	if point := w.Write.Point; point != nil && (point.Increments == nil || w.Buffer.Transaction.IsRepeatableRead) {
 		isComplete = appendKey(point.Key)
 	} else if point == nil && w.needsCheck(w.Write.Table.ID) && !w.mayDeferConflict() {
 		keyExpressions := make([]*expr.Expr, len(w.Write.Table.PrimaryKey))
