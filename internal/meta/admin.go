@@ -29,15 +29,6 @@ const (
 	minBulkConcurrency = 64
 	// maxFailureCount is the number of failed regions after which a round of SplitAt or Scatter ends.
 	maxFailureCount = 32
-	// maxSplitKeyCount bounds the keys of one split, and with it the size of its log entry.
-	maxSplitKeyCount = 512
-	// minSpreadKeyCount is the number of keys from which a SplitAt also spreads its regions.
-	minSpreadKeyCount = 64
-	// A seed is a region that a SplitAt scatters before it splits it further. More seeds mix the key ranges
-	// better, but each costs up to three moves.
-	maxSeedsPerStore, minRegionsPerSeed, seedGrowthFactor = 32, 8, 16
-	// maxSeedCount bounds the moves that the meta leader drives, unless there are more stores than that.
-	maxSeedCount = 4096
 )
 
 func (l *leader) changeRegions(ctx context.Context, request *protocol.ChangeRegionsRequest) (*protocol.ChangeRegionsResponse, error) {
@@ -66,7 +57,7 @@ func (l *leader) forceChange(ctx context.Context, request *protocol.ChangeRegion
 	case protocol.RegionChangeKind_REGION_CHANGE_KIND_SPLIT_AT:
 		return l.splitAndSpread(ctx, request.SplitKeys, request.SkipsSplitSeeds)
 	case protocol.RegionChangeKind_REGION_CHANGE_KIND_SCATTER:
-		return l.scatter(ctx, request.Span.KeySpan(), l.executeOperator)
+		return l.scatter(ctx, request.Span.KeySpan())
 	case protocol.RegionChangeKind_REGION_CHANGE_KIND_MERGE:
 		start = func() (*placement.Operator, error) { return scheduler.ForceMerge(id) }
 	case protocol.RegionChangeKind_REGION_CHANGE_KIND_MOVE:
@@ -143,106 +134,12 @@ func (l *leader) cloneTable() (table *routing.Table) {
 	return table
 }
 
-// splitAndSpread makes each key the start of a region. With many keys, it splits at growing samples and
-// scatters those regions first. The others then split off where they belong, and need no move.
-func (l *leader) splitAndSpread(ctx context.Context, splitKeys []keys.Key, skipsSplitSeeds bool) error {
-	for _, key := range splitKeys {
-		if len(key) < keys.TablePrefixLength || !keys.FullSpan().ContainsKey(key) {
-			return fmt.Errorf("split key %s is not in a table", keys.Format(key))
-		}
-	}
-	slices.SortFunc(splitKeys, bytes.Compare)
-	splitKeys = slices.CompactFunc(splitKeys, bytes.Equal)
-	levels := listSeedLevels(splitKeys, l.countStores())
-	if len(levels) > 0 {
-		// The stores that have split their seeds would look overloaded beside those that are about to.
-		l.state.inspect(l.state.scheduler.PauseBalancing)
-		defer l.state.inspect(l.state.scheduler.ResumeBalancing)
-	}
-	if skipsSplitSeeds {
-		table := l.cloneTable()
-		levels = slices.DeleteFunc(levels, func(seeds []keys.Key) bool {
-			return !slices.ContainsFunc(seeds, func(key keys.Key) bool { return !isRegionStart(table.Find(key), key) })
-		})
-	}
-	for _, seeds := range levels {
-		if err := l.splitAt(ctx, seeds); err != nil {
-			return err
-		}
-		// Among thousands of moves one may fail. Its seed gets a second attempt, and is then left to the balancer.
-		if span := (keys.Span{Start: splitKeys[0], End: splitKeys[len(splitKeys)-1]}); l.scatter(ctx, span, l.executeOptionalMove) != nil {
-			l.logFailure("scatter all new regions", l.scatter(ctx, span, l.executeOptionalMove))
-		}
-	}
-	return l.splitAt(ctx, splitKeys)
+func (l *leader) getBulkConcurrency() int {
+	return max(minBulkConcurrency, l.config.Meta.GetStoreCount())
 }
 
-func isRegionStart(region *routing.Region, key keys.Key) bool {
-	return region != nil && bytes.Equal(region.Span.Start, key)
-}
-
-// listSeedLevels returns samples of splitKeys, each a subset of the next. The last has the same number of keys for each store.
-// A sample grows by seedGrowthFactor, so that no store has to send more than that many regions to others.
-func listSeedLevels(splitKeys []keys.Key, storeCount int) [][]keys.Key {
-	if len(splitKeys) < minSpreadKeyCount {
-		return nil
-	}
-	seedCount := max(min(len(splitKeys)/minRegionsPerSeed/storeCount, maxSeedCount/storeCount, maxSeedsPerStore), 1) * storeCount
-	var levels [][]keys.Key
-	for seeds := sampleKeys(splitKeys, seedCount); len(seeds) > 1; seeds = sampleKeys(seeds, len(seeds)/seedGrowthFactor) {
-		levels = append(levels, seeds)
-	}
-	slices.Reverse(levels)
-	return levels
-}
-
-func (l *leader) countStores() (storeCount int) {
-	l.state.inspect(func() { storeCount = max(l.state.storesByVersion.Len(), 1) })
-	return storeCount
-}
-
-// splitAt splits in rounds until each of the ascending keys starts a region, and overwrites pending.
-// A region with too many keys is split at evenly spaced ones first, so that the next round runs in parallel.
-func (l *leader) splitAt(ctx context.Context, pending []keys.Key) error {
-	var roundErr error // A failed round is repeated if it has made progress.
-	for lastProgress := time.Now(); time.Since(lastProgress) < busyTimeout; {
-		table, previousCount := l.cloneTable(), len(pending)
-		keysByRegion := map[protocol.RegionID][]keys.Key{}
-		pending = slices.DeleteFunc(pending, func(key keys.Key) bool {
-			region := table.Find(key)
-			isDone := isRegionStart(region, key)
-			if region != nil && !isDone {
-				keysByRegion[region.ID] = append(keysByRegion[region.ID], key)
-			}
-			return isDone
-		})
-		if len(pending) == 0 {
-			return nil
-		} else if len(pending) < previousCount {
-			lastProgress = time.Now()
-		} else if roundErr != nil {
-			return roundErr
-		}
-		if len(keysByRegion) == 0 && !timeutil.Sleep(ctx, busyRetryDelay) {
-			return ctx.Err()
-		}
-		roundErr = l.changeEachRegion(ctx, maps.Keys(keysByRegion), func(ctx context.Context, id protocol.RegionID) error {
-			return l.forceSplit(ctx, id, sampleKeys(keysByRegion[id], maxSplitKeyCount))
-		})
-	}
-	return fmt.Errorf("no region contains the split key %s", keys.Format(pending[0]))
-}
-
-// sampleKeys returns at most maxCount evenly spaced elements of sorted.
-func sampleKeys(sorted []keys.Key, maxCount int) []keys.Key {
-	sample := make([]keys.Key, min(maxCount, len(sorted)))
-	for i := range sample {
-		sample[i] = sorted[i*len(sorted)/len(sample)]
-	}
-	return sample
-}
-
-func (l *leader) scatter(ctx context.Context, span keys.Span, execute func(context.Context, *placement.Operator) error) error {
+func (l *leader) scatter(ctx context.Context, span keys.Span) error {
+	defer l.pauseBalancing()()
 	var ids []protocol.RegionID
 	for _, region := range l.cloneTable().Cut(span) {
 		if region != nil {
@@ -252,7 +149,7 @@ func (l *leader) scatter(ctx context.Context, span keys.Span, execute func(conte
 	// In key order, the regions that stay where they are would all be neighbors.
 	rand.Shuffle(len(ids), func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
 	return l.changeEachRegion(ctx, slices.Values(ids), func(ctx context.Context, id protocol.RegionID) error {
-		return l.forceOperator(ctx, func() (*placement.Operator, error) { return l.state.scheduler.ForceScatter(id) }, execute)
+		return l.forceOperator(ctx, func() (*placement.Operator, error) { return l.state.scheduler.ForceScatter(id) }, l.executeOperator)
 	})
 }
 
@@ -263,7 +160,7 @@ func (l *leader) changeEachRegion(
 ) error {
 	var group errgroup.Group
 	var failureCount atomic.Int64
-	group.SetLimit(max(minBulkConcurrency, l.countStores()/2))
+	group.SetLimit(l.getBulkConcurrency())
 	for id := range ids {
 		if failureCount.Load() >= maxFailureCount {
 			break

@@ -18,7 +18,7 @@ const gatewayCallTimeout = 2 * time.Second
 // callRelay holds the calls that wait for gateways. The zero value is empty.
 type callRelay struct {
 	// arrivals fires after a call was added.
-	arrivals broadcast
+	arrivals syncutil.Broadcast
 	mutex    sync.Mutex
 	// calls is keyed by call ID. It and the calls' fields are guarded by mutex.
 	calls map[uint64]*relayedCall
@@ -80,7 +80,7 @@ func (r *callRelay) runCall(ctx context.Context, call *relayedCall) {
 	}
 	r.calls[call.CallId] = call
 	r.mutex.Unlock()
-	r.arrivals.fire()
+	r.arrivals.Fire()
 	select {
 	case <-call.isAnswered:
 	case <-time.After(gatewayCallTimeout):
@@ -95,7 +95,7 @@ func (l *leader) pollGatewayCalls(ctx context.Context, request *protocol.PollGat
 	relay, id := &l.gatewayCalls, protocol.NodeID(request.NodeId)
 	relay.recordAnswers(id, request.Answers)
 	response := &protocol.PollGatewayCallsResponse{}
-	return response, relay.arrivals.waitUntil(ctx, func() bool {
+	return response, relay.arrivals.WaitUntil(ctx, func() bool {
 		relay.mutex.Lock()
 		defer relay.mutex.Unlock()
 		for _, call := range relay.calls {

@@ -120,7 +120,7 @@ func (l *leader) collectGarbage() error {
 			if err := limiter.Wait(ctx); err != nil {
 				return nil, err
 			}
-			response, err := routing.Call(ctx, batch.Store, protocol.StoreCollectGarbage, &protocol.CollectGarbageRequest{
+			response, err := callStore(ctx, l, batch.Store, protocol.StoreCollectGarbage, &protocol.CollectGarbageRequest{
 				Spans: protocol.NewSpans(batch.Spans), SafePoint: round.SafePoint, OutcomeHorizon: round.OutcomeHorizon, DroppedSpans: round.DroppedSpans,
 			})
 			l.router.UpdateRoutes(response.GetRejection().GetRoutes())

@@ -37,7 +37,7 @@ type leader struct {
 	gatewayCalls  callRelay
 	sequencePools sequencepool.Pools
 	// operatorEnds fires after Scheduler.Finish.
-	operatorEnds broadcast
+	operatorEnds syncutil.Broadcast
 	stateCheck   stateCheck
 }
 
@@ -53,8 +53,9 @@ func (s *Service) startLeader(ctx context.Context, replica *replication.Replica,
 			}
 		}
 		s.config.Logger.Info("leading the meta group", "term", term)
+		started.startBatchers()
 		s.serving.Store(started)
-		s.leaderChanges.fire()
+		s.leaderChanges.Fire()
 		for _, task := range []func(){started.runReservations, started.runStateCheck, started.runRegistry, started.runGroupRepair, started.runScheduler, started.runGC} {
 			started.tasks.Go(task)
 		}

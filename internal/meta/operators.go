@@ -26,8 +26,6 @@ const (
 	maxStepRetryDelay = 200 * time.Millisecond
 	// blockingRetryTimeout replaces stepRetryTimeout once a split waits for the region, because statements wait for splits.
 	blockingRetryTimeout = 100 * time.Millisecond
-	// mergeHoldDuration is how long the regions of a forced split, or of one by load, are not merged automatically.
-	mergeHoldDuration = 10 * time.Minute
 )
 
 // stepPlanner returns the next step for region, or nil if none is left. It runs with the state
@@ -35,8 +33,15 @@ const (
 type stepPlanner func(region *routing.Region, hasSucceeded bool) (*protocol.ExecuteStepRequest, error)
 
 func (l *leader) runScheduler() {
+	if l.cloneTable().Len() > 0 {
+		resumeBalancing := l.pauseBalancing()
+		l.tasks.Go(func() {
+			timeutil.Sleep(l.ctx, resumeTime)
+			resumeBalancing()
+		})
+	}
 	for timeutil.Sleep(l.ctx, minScheduleInterval) {
-		hasEnded, hasChanged := l.operatorEnds.subscribe(), l.state.routeChanges.subscribe()
+		hasEnded, hasChanged := l.operatorEnds.Subscribe(), l.state.routeChanges.Subscribe()
 		var operators []*placement.Operator
 		l.state.inspect(func() { operators = l.state.scheduler.Schedule(time.Now()) })
 		for _, operator := range operators {
@@ -58,14 +63,14 @@ func (l *leader) runScheduler() {
 // finishOperator releases the operator's regions, and returns err.
 func (l *leader) finishOperator(operator *placement.Operator, err error) error {
 	l.state.inspect(func() { l.state.scheduler.Finish(operator, err == nil, time.Now()) })
-	l.operatorEnds.fire()
+	l.operatorEnds.Fire()
 	l.metrics.operators.WithLabelValues(string(operator.Purpose), strconv.FormatBool(err == nil)).Inc()
 	return err
 }
 
 func (l *leader) executeOperator(ctx context.Context, operator *placement.Operator) error {
-	if operator.SplitKey != nil {
-		return l.executeSteps(ctx, operator.Targets[0].RegionID, planSplit([]keys.Key{operator.SplitKey}))
+	if operator.SplitKeys != nil {
+		return l.executeSteps(ctx, operator.Targets[0].RegionID, planSplit(operator.SplitKeys))
 	} else if operator.Purpose == placement.PurposeBalanceReplica {
 		return l.executeOptionalMove(ctx, operator)
 	}
@@ -81,12 +86,13 @@ func (l *leader) executeOperator(ctx context.Context, operator *placement.Operat
 }
 
 // executeOptionalMove is executeOperator for one target, without retries toward a store that the region's leader cannot reach.
+// Among triples the move keeps trying, since the first packet to a machine can take seconds, and its failure then excludes the machine.
 func (l *leader) executeOptionalMove(ctx context.Context, operator *placement.Operator) error {
 	plan := l.planPlacement(operator.Targets[0], operator.Purpose)
 	return l.executeSteps(ctx, operator.Targets[0].RegionID, func(region *routing.Region, hasSucceeded bool) (*protocol.ExecuteStepRequest, error) {
 		step, err := plan(region, hasSucceeded)
 		if step != nil {
-			step.IsOptional = true
+			step.IsOptional = !l.state.scheduler.UsesTriples()
 		}
 		return step, err
 	})
@@ -97,10 +103,13 @@ func (l *leader) planPlacement(target placement.Target, purpose placement.Purpos
 	isTransferSent := false
 	return func(region *routing.Region, hasSucceeded bool) (*protocol.ExecuteStepRequest, error) {
 		step := &protocol.ExecuteStepRequest{Kind: protocol.RegionStepKind_REGION_STEP_KIND_MOVE}
-		if region.Route.Region.HasUnfinishedChange() {
+		removed, added := l.state.scheduler.SelectNextMove(region, target)
+		// An interrupted move is undone first, unless it has only added the learner that this one needs.
+		if slices.ContainsFunc(region.Route.Region.Replicas, func(replica *protocol.Replica) bool {
+			return replica.Role != protocol.ReplicaRole_REPLICA_ROLE_VOTER && (replica.Role != protocol.ReplicaRole_REPLICA_ROLE_LEARNER || replica.Node() != added)
+		}) {
 			return step, nil
 		}
-		removed, added := l.state.scheduler.SelectNextMove(region, target)
 		step.SourceNodeId, step.TargetNodeId = uint64(removed), uint64(added)
 		if step.SourceNodeId == 0 && step.TargetNodeId == 0 {
 			if target.Leader == 0 || (isTransferSent && hasSucceeded) {
@@ -201,10 +210,26 @@ func (l *leader) executeSteps(ctx context.Context, id protocol.RegionID, plan st
 			return fmt.Errorf("%w: %w", err, placement.ErrBusy) // A forced operator starts over.
 		}
 		delay := min(time.Duration(attempt*attempt)*time.Millisecond, maxStepRetryDelay)
-		if attempt++; isPermanent || time.Since(firstFailure) > stepRetryTimeout || !timeutil.Sleep(ctx, delay) {
+		if time.Since(firstFailure) > stepRetryTimeout {
+			l.recordStalledStep(region, step)
+			return err
+		}
+		if attempt++; isPermanent || !timeutil.Sleep(ctx, delay) {
 			return err
 		}
 	}
+}
+
+// recordStalledStep suspects the links to the target of a move that has come no further than its learner, or of a leader
+// transfer that a live leader could not make.
+func (l *leader) recordStalledStep(region *routing.Region, step *protocol.ExecuteStepRequest) {
+	target := region.Route.Region.FindReplica(protocol.NodeID(step.TargetNodeId))
+	isStalled := target.GetRole() == protocol.ReplicaRole_REPLICA_ROLE_LEARNER || step.Kind == protocol.RegionStepKind_REGION_STEP_KIND_TRANSFER_LEADER
+	l.state.inspect(func() {
+		if isStalled && l.state.nodes[region.Leader].GetNode().GetIsLive() {
+			l.state.scheduler.RecordUnreachable(target.Node(), time.Now())
+		}
+	})
 }
 
 // sendStep makes one attempt, and records the routes of its response.
@@ -213,13 +238,19 @@ func (l *leader) sendStep(ctx context.Context, region *routing.Region, step *pro
 	defer cancel()
 	step.RegionId, step.Epoch = uint64(region.ID), uint64(region.Epoch)
 	store := l.router.ChooseStore(region, protocol.ReplicaRead_REPLICA_READ_LEADER, attempt)
-	response, err := routing.Call(ctx, store, protocol.ExecuteStep, step)
+	response, err := callStore(ctx, l, store, protocol.ExecuteStep, step)
 	if err != nil {
 		return false, err
 	}
+	// An idle leader that is cut off from its followers does not know that it was replaced, and takes a transfer to itself for done.
+	if step.Kind == protocol.RegionStepKind_REGION_STEP_KIND_TRANSFER_LEADER && slices.ContainsFunc(response.Regions, func(status *protocol.RegionStatus) bool {
+		return status.Route.Region.ID() == region.ID && status.Route.LeaderTerm < region.Route.LeaderTerm
+	}) {
+		return false, fmt.Errorf("the replica of region %d on store %d is behind term %d", region.ID, store.ID, region.Route.LeaderTerm)
+	}
 	update := &protocol.UpdateRegionsCommand{Regions: response.Regions}
 	if step.Kind == protocol.RegionStepKind_REGION_STEP_KIND_SPLIT && response.Failure == "" {
-		update.MergeHoldEnd = time.Now().Add(mergeHoldDuration).Unix()
+		update.MergeHoldEnd = time.Now().Add(l.config.MergeHoldTime).Unix()
 	}
 	if err := l.updateRegions(ctx, update); err != nil || response.Failure == "" {
 		return false, err

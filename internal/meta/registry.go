@@ -130,7 +130,7 @@ func (l *leader) recordHeartbeat(ctx context.Context, request *protocol.Heartbea
 
 func (l *leader) watchNodes(ctx context.Context, request *protocol.WatchNodesRequest) (*protocol.WatchNodesResponse, error) {
 	response := &protocol.WatchNodesResponse{}
-	return response, l.state.nodeChanges.waitUntil(ctx, func() bool {
+	return response, l.state.nodeChanges.WaitUntil(ctx, func() bool {
 		l.state.mutex.Lock()
 		defer l.state.mutex.Unlock()
 		l.state.storesByVersion.Ascend(request.KnownVersion+1, func(version uint64, node *protocol.Node) bool {

@@ -9,17 +9,14 @@ import (
 	"tessel/internal/routing"
 )
 
-// routePageSize bounds the regions of one response, and with it the time that the state is locked.
-const routePageSize = 4096
-
 func (l *leader) watchRoutes(ctx context.Context, request *protocol.WatchRoutesRequest) (*protocol.WatchRoutesResponse, error) {
 	response := &protocol.WatchRoutesResponse{}
-	return response, l.state.routeChanges.waitUntil(ctx, func() bool {
+	return response, l.state.routeChanges.WaitUntil(ctx, func() bool {
 		l.state.mutex.Lock()
 		defer l.state.mutex.Unlock()
 		l.state.regionsByVersion.Ascend(request.KnownVersion+1, func(version uint64, record *protocol.RegionRecord) bool {
 			response.Routes, response.Version = append(response.Routes, record.Status.Route), version
-			return len(response.Routes) < routePageSize
+			return len(response.Routes) < relay.RoutePageSize
 		})
 		return len(response.Routes) > 0
 	})
@@ -28,20 +25,24 @@ func (l *leader) watchRoutes(ctx context.Context, request *protocol.WatchRoutesR
 func (l *leader) listRegions(_ context.Context, request *protocol.ListRegionsRequest) (*protocol.ListRegionsResponse, error) {
 	l.state.mutex.Lock()
 	defer l.state.mutex.Unlock()
-	response := &protocol.ListRegionsResponse{}
-	var previous *routing.Region
-	for _, span := range request.Spans {
-		for _, region := range l.state.table.Cut(span.KeySpan()) {
-			if region == nil || region == previous {
-				continue
-			}
-			if response.HasMore = len(response.Regions) == routePageSize; response.HasMore {
-				return response, nil
-			}
-			response.Regions, previous = append(response.Regions, l.state.regions[region.ID].Status), region
+	return relay.ListPage(&l.state.table, request.Spans, func(region *routing.Region) *protocol.RegionStatus { return l.state.regions[region.ID].Status }), nil
+}
+
+func (l *leader) measureTables(ctx context.Context, request *protocol.ListRegionsRequest) (*protocol.MeasureTablesResponse, error) {
+	page, err := l.listRegions(ctx, request)
+	response := &protocol.MeasureTablesResponse{Tables: map[uint32]*protocol.TableSize{}}
+	for _, status := range page.GetRegions() {
+		id := uint32(keys.DecodeTableID(status.Route.Region.StartKey))
+		if response.Tables[id] == nil {
+			response.Tables[id] = &protocol.TableSize{}
+		}
+		response.Tables[id].SizeBytes += status.SizeBytes
+		response.Tables[id].RegionCount++
+		if page.HasMore {
+			response.ResumeKey = status.Route.Region.EndKey
 		}
 	}
-	return response, nil
+	return response, err
 }
 
 // getRegion returns an empty status for an unknown ID.
@@ -70,7 +71,7 @@ func (l *leader) updateRegions(ctx context.Context, update *protocol.UpdateRegio
 	if len(update.Regions) == 0 {
 		return nil
 	}
-	_, err := l.propose(ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_UpdateRegions{UpdateRegions: update}})
+	_, err := proposeInBatch(ctx, l.changes, &protocol.MetaCommand{Kind: &protocol.MetaCommand_UpdateRegions{UpdateRegions: update}})
 	return err
 }
 
@@ -84,7 +85,7 @@ func (l *leader) allocateRegionIDs(ctx context.Context, request *protocol.Alloca
 			return nil, err
 		}
 	}
-	first, err := l.propose(ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_AllocateRegionIds{AllocateRegionIds: request.Count}})
+	first, err := proposeInBatch(ctx, l.changes, &protocol.MetaCommand{Kind: &protocol.MetaCommand_AllocateRegionIds{AllocateRegionIds: request.Count}})
 	if err != nil {
 		return nil, err
 	}

@@ -32,11 +32,15 @@ type Config struct {
 
 	RegionSizeBytes uint64
 	Retention       time.Duration
+	// MergeHoldTime is how long the regions of a forced split, or of one by load, are not merged automatically.
+	MergeHoldTime time.Duration
 	// StoreDownTime is how long a store is silent before its replicas are rebuilt.
 	StoreDownTime time.Duration
 	// InitialStoreCount is the number of stores that a new cluster waits for. If it is 0, the cluster
 	// waits for placement.ReplicaCount stores, or for fewer once none has joined for 10 s.
 	InitialStoreCount int
+	// MaxFanOut is that of routing.Router.
+	MaxFanOut int
 	// GetClockOffset, if not nil, shifts the wall clock of the oracle.
 	GetClockOffset func() time.Duration
 
@@ -65,7 +69,7 @@ type Service struct {
 
 	// serving is nil unless this node leads and is ready for requests.
 	serving       atomic.Pointer[leader]
-	leaderChanges broadcast
+	leaderChanges syncutil.Broadcast
 
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
@@ -124,6 +128,7 @@ func Open(ctx context.Context, config Config) (*Service, error) {
 	service.askPeersForCurrentState(ctx)
 	service.registerReplicaHandlers()
 	service.router = routing.NewRouter(config.Meta, config.Client)
+	service.router.MaxFanOut = config.MaxFanOut
 	ctx, service.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	service.goroutines.Go(func() { service.followLeadership(ctx) })
 	service.goroutines.Go(func() { service.followStateChecks(ctx) })
@@ -139,11 +144,13 @@ func (s *Service) Close() {
 }
 
 func (s *Service) registerReplicaHandlers() {
+	s.config.Meta.ServeStores(s.config.Server)
 	protocol.WitnessTerm.Handle(s.config.Server, s.witnessTerm)
 	handleAsLeader(s, protocol.GetTimestamps, (*leader).getTimestamps)
 	handleAsLeader(s, protocol.RaiseCatalogWatermark, (*leader).raiseCatalogWatermark)
 	handleAsLeader(s, protocol.RunPoolCommands, (*leader).runPoolCommands)
 	handleAsLeader(s, protocol.Heartbeat, (*leader).recordHeartbeat)
+	handleAsLeader(s, protocol.Heartbeats, (*leader).recordHeartbeats)
 	handleAsLeader(s, protocol.RecordAbandonment, (*leader).recordAbandonment)
 	handleAsLeader(s, protocol.GetAbandonmentLog, (*leader).getAbandonmentLog)
 	handleAsLeader(s, protocol.WatchNodes, (*leader).watchNodes)
@@ -156,6 +163,7 @@ func (s *Service) registerReplicaHandlers() {
 	handleAsLeader(s, protocol.ListStoreSpans, (*leader).listStoreSpans)
 	handleAsLeader(s, protocol.GetRetentionStart, (*leader).getRetentionStart)
 	handleAsLeader(s, protocol.ListRegions, (*leader).listRegions)
+	handleAsLeader(s, protocol.MeasureTables, (*leader).measureTables)
 	handleAsLeader(s, protocol.ReportLoad, (*leader).reportLoad)
 	handleAsLeader(s, protocol.ReportRegions, (*leader).reportRegions)
 	handleAsLeader(s, protocol.AllocateRegionIDs, (*leader).allocateRegionIDs)
@@ -205,7 +213,7 @@ func (s *Service) explainFailure(err error) error {
 
 func (s *Service) awaitLeadership(ctx context.Context, request *protocol.AwaitLeadershipRequest) (*protocol.AwaitLeadershipResponse, error) {
 	response := &protocol.AwaitLeadershipResponse{}
-	return response, s.leaderChanges.waitUntil(ctx, func() bool {
+	return response, s.leaderChanges.WaitUntil(ctx, func() bool {
 		if serving := s.serving.Load(); serving != nil {
 			response.Term = serving.term
 		}

@@ -66,7 +66,7 @@ type state struct {
 	// peerAddresses maps the protocol.NodeID of a meta node to its address.
 	peerAddresses *sync.Map
 	// nodeChanges and routeChanges fire after a version has been assigned.
-	nodeChanges, routeChanges broadcast
+	nodeChanges, routeChanges syncutil.Broadcast
 
 	// mutex guards the fields below. Messages that handlers return are replaced, never modified.
 	mutex          sync.Mutex

@@ -122,7 +122,7 @@ func (s *state) saveNode(record *protocol.NodeRecord) {
 	if record.Version = known.GetVersion(); !proto.Equal(known.GetNode(), record.Node) {
 		s.storesByVersion.Delete(record.Version)
 		record.Version = s.allocateVersion()
-		s.nodeChanges.fire()
+		s.nodeChanges.Fire()
 	}
 	s.indexNode(record)
 	s.writer.put(nodeRecord, uint64(id), record)
@@ -149,7 +149,7 @@ func (s *state) indexNode(record *protocol.NodeRecord) {
 func describeStore(record *protocol.NodeRecord) placement.StoreInfo {
 	info := placement.StoreInfo{ID: record.Node.ID(), Zone: record.Node.Zone, Copyset: placement.CopysetID(record.Copyset)}
 	info.Machine = record.Node.GetMachineName()
-	info.IsDiskFull = record.Node.IsDiskFull
+	info.IsDiskFull, info.CoreCount = record.Node.IsDiskFull, int(record.Node.CoreCount)
 	isDecommissioning := record.Node.Mode == protocol.StoreMode_STORE_MODE_DECOMMISSION
 	switch {
 	case record.IsDown, isDecommissioning && !record.Node.IsLive:

@@ -63,7 +63,7 @@ func (s *state) updateRegion(status *protocol.RegionStatus, command *protocol.Up
 	if region != nil {
 		s.countChanges(known, region, removed)
 		record.Version = s.allocateVersion()
-		s.routeChanges.fire()
+		s.routeChanges.Fire()
 	} else if region = s.findRegion(descriptor.ID()); region == nil {
 		return
 	}
@@ -88,14 +88,18 @@ func (s *state) updateRegion(status *protocol.RegionStatus, command *protocol.Up
 // countChanges counts the changes that lead from known, which may be nil, and removed to region.
 func (s *state) countChanges(known *protocol.RegionRecord, region *routing.Region, removed []*routing.Region) {
 	counts := s.cluster.ChangeCounts
+	// A child that is reported before its parent removes it. The split counts when the parent returns.
+	hasRemovedParent := false
 	for _, other := range removed {
-		if other.ID != region.ID && region.Span.ContainsKey(other.Span.Start) {
+		if other.ID != region.ID && !region.Span.ContainsKey(other.Span.Start) {
+			hasRemovedParent = hasRemovedParent || other.ID != firstRegionID
+		} else if other.ID != region.ID {
 			counts.MergeCount++
 			s.rememberChange(&protocol.CompletedChange{Kind: "merge", RegionId: uint64(region.ID), Key: other.Span.Start})
 		}
 	}
 	if known == nil {
-		if region.ID != firstRegionID {
+		if region.ID != firstRegionID && !hasRemovedParent {
 			counts.SplitCount++
 			s.rememberChange(&protocol.CompletedChange{Kind: "split", RegionId: uint64(region.ID), Key: region.Span.Start})
 		}

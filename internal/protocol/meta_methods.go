@@ -22,12 +22,14 @@ var WitnessTerm = transport.NewMethod[WitnessTermRequest, WitnessTermResponse]("
 var (
 	GetTimestamps         = transport.NewMethod[GetTimestampsRequest, GetTimestampsResponse]("meta.GetTimestamps", transport.ClassControl)
 	Heartbeat             = transport.NewMethod[HeartbeatRequest, HeartbeatResponse]("meta.Heartbeat", transport.ClassControl)
+	Heartbeats = transport.NewMethod[HeartbeatsRequest, HeartbeatsResponse]("meta.Heartbeats", transport.ClassControl)
 	RaiseCatalogWatermark = transport.NewMethod[RaiseCatalogWatermarkRequest, MetaAck]("meta.RaiseCatalogWatermark", transport.ClassDefault)
 	WatchNodes            = transport.NewMethod[WatchNodesRequest, WatchNodesResponse]("meta.WatchNodes", transport.ClassDefault)
 	WatchRoutes           = transport.NewMethod[WatchRoutesRequest, WatchRoutesResponse]("meta.WatchRoutes", transport.ClassDefault)
 	GetRegion             = transport.NewMethod[GetRegionRequest, RegionStatus]("meta.GetRegion", transport.ClassDefault)
 	ListStoreSpans        = transport.NewMethod[ListStoreSpansRequest, ListStoreSpansResponse]("meta.ListStoreSpans", transport.ClassDefault)
 	ListRegions           = transport.NewMethod[ListRegionsRequest, ListRegionsResponse]("meta.ListRegions", transport.ClassDefault)
+	MeasureTables = transport.NewMethod[ListRegionsRequest, MeasureTablesResponse]("meta.MeasureTables", transport.ClassDefault)
 	ReportRegions         = transport.NewMethod[ReportRegionsRequest, MetaAck]("meta.ReportRegions", transport.ClassDefault)
 	ReportLoad            = transport.NewMethod[ReportLoadRequest, MetaAck]("meta.ReportLoad", transport.ClassDefault)
 	AllocateRegionIDs     = transport.NewMethod[AllocateRegionIDsRequest, AllocateRegionIDsResponse]("meta.AllocateRegionIDs", transport.ClassDefault)
@@ -37,8 +39,14 @@ var (
 	SetStoreMode          = transport.NewMethod[SetStoreModeRequest, ChangeRegionsResponse]("meta.SetStoreMode", transport.ClassDefault)
 )
 
+// The methods that gateways and meta nodes answer themselves, for the stores whose calls they relay.
+var (
+	ProbeRelay  = transport.NewMethod[ProbeRelayRequest, ProbeRelayResponse]("meta.ProbeRelay", transport.ClassControl)
+	WatchStores = transport.NewMethod[WatchStoresRequest, WatchNodesResponse]("meta.WatchStores", transport.ClassControl)
+)
+
 // LoadReportInterval is how often a busy store calls ReportLoad.
-const LoadReportInterval = 3 * time.Second
+const LoadReportInterval = time.Second
 
 // GetNodeIdentity returns the identity on a store's disk.
 var GetNodeIdentity = transport.NewMethod[MetaAck, NodeIdentity]("membership.GetNodeIdentity", transport.ClassControl)

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -68,8 +69,11 @@ func (s *Scheduler) balance(now time.Time) {
 			}
 		} else {
 			pass.balanceCopyset(scope.copyset, pass.planReplicaMove)
-			pass.kind = leaderLoad
-			pass.balanceCopyset(scope.copyset, pass.planLeaderTransfer)
+			if pass.kind = leaderLoad; scope.copyset.findSoleLeader() != nil {
+				pass.gatherLeaders(scope.copyset)
+			} else {
+				pass.balanceCopyset(scope.copyset, pass.planLeaderTransfer)
+			}
 		}
 		if pass.wasLimited {
 			s.unbalanced[scope] = struct{}{}
@@ -111,7 +115,7 @@ func (p *balancePass) moveBetweenCopysets() bool {
 	}
 	var heavy []*copyset
 	for _, candidate := range p.scheduler.copysets {
-		if mean := candidate.getMeanLoad(p.table); mean-lightest.getMeanLoad(p.table) > 1+mean/toleranceDivisor {
+		if p.exceedsTolerance(candidate.getMeanLoad(p.table), lightest) {
 			heavy = append(heavy, candidate)
 		}
 	}
@@ -123,12 +127,40 @@ func (p *balancePass) moveBetweenCopysets() bool {
 		}
 		return newOperator(PurposeBalanceReplica, newTarget(region, targets))
 	}
-	for _, candidate := range heavy[:min(len(heavy), heavyCopysetCount)] {
-		if slices.ContainsFunc(p.sortByDescendingLoad(candidate.stores), func(source *store) bool { return p.unload(source, plan) }) {
+	remainingCount := heavyCopysetCount
+	for _, candidate := range heavy {
+		sources := p.sortByDescendingLoad(candidate.stores)
+		if p.scheduler.usesTriples && !p.exceedsTolerance(float64(p.countMovableRegions(sources[0])), lightest) {
+			continue
+		}
+		if slices.ContainsFunc(sources, func(source *store) bool { return p.unload(source, plan) }) {
 			return true
+		}
+		if remainingCount--; remainingCount == 0 {
+			break
 		}
 	}
 	return false
+}
+
+// exceedsTolerance reports whether a copyset with meanLoad should give a region to lightest. Random splits, merges and moves
+// change the count of a triple by about its square root, and even out over the triples of a machine.
+func (p *balancePass) exceedsTolerance(meanLoad float64, lightest *copyset) bool {
+	lightestLoad, tolerance := lightest.getMeanLoad(p.table), meanLoad/toleranceDivisor
+	if p.scheduler.usesTriples {
+		tolerance = max(tolerance, math.Sqrt(lightestLoad))
+	}
+	return meanLoad-lightestLoad > 1+tolerance
+}
+
+// countMovableRegions leaves out the regions that are placed by load, each of which would otherwise displace a cold one.
+func (p *balancePass) countMovableRegions(source *store) (count int) {
+	for region := range source.iterateRegions(p.kind, p.table) {
+		if !p.scheduler.isPlacedByLoad(region, p.now) {
+			count++
+		}
+	}
+	return count
 }
 
 // unload starts one operator for a region of source, and reports whether it found one.
@@ -142,7 +174,8 @@ func (p *balancePass) unload(source *store, plan operatorPlanner) bool {
 		if remainingCount--; remainingCount < 0 {
 			break
 		}
-		if !region.isIdle(p.now) || region.pinEnd.After(p.now) || p.scheduler.isPlacedByLoad(region) {
+		isMisplaced := p.kind == leaderLoad && source.isFollowerOnly
+		if !region.isIdle(p.now) || region.pinEnd.After(p.now) || !isMisplaced && p.scheduler.isPlacedByLoad(region, p.now) {
 			continue
 		}
 		operator := plan(region, source)

@@ -59,7 +59,7 @@ func (s *Scheduler) checkRegion(region *region, now time.Time) {
 // those moves would use up.
 func (s *Scheduler) checkGrowingEnd(region *region, now time.Time) bool {
 	isLast := region.Region.Span.Contains(keys.Span{Start: region.Region.Span.Start, End: keys.TableSpan(region.table).End})
-	if !isLast || now.Sub(region.spanChangeTime) > growthWindow || !region.isIdle(now) || region.pinEnd.After(now) {
+	if !isLast || s.balancePauseCount > 0 || now.Sub(region.spanChangeTime) > growthWindow || !region.isIdle(now) || region.pinEnd.After(now) || s.usesTriples && s.isPlacedByLoad(region, now) {
 		return false
 	}
 	lightest := s.findLightestCopyset(region.table)
@@ -132,16 +132,23 @@ func (s *Scheduler) planRepair(region *region) []*store {
 	return nil
 }
 
-// selectAdditionalStore returns a store without a replica of the region: from its copyset, unless another
-// shares fewer failure domains with kept.
+// selectAdditionalStore returns the store without a replica of the region that shares the fewest failure domains with kept.
+// It prefers the region's copyset, and then the neighbors of a triple, which bounds the peers of its members.
 func (s *Scheduler) selectAdditionalStore(region *region, kept []*store) *store {
-	member := selectStore(findHomeCopyset(region.stores).listStores(), kept, region.stores, region.table)
+	home := findHomeCopyset(region.stores)
+	member := selectStore(home.listStores(), kept, region.stores, region.table)
 	if member != nil && sumConflicts(kept)+countConflicts(member, kept) <= s.minConflicts {
 		return member
 	}
 	best := selectStore(s.listEligibleStores(), kept, region.stores, region.table)
 	if member != nil && countConflicts(member, kept) == countConflicts(best, kept) {
 		return member
+	}
+	if home != nil && s.usesTriples {
+		neighbor := selectStore(s.listNeighborStores(home), kept, region.stores, region.table)
+		if neighbor != nil && countConflicts(neighbor, kept) == countConflicts(best, kept) {
+			return neighbor
+		}
 	}
 	return best
 }

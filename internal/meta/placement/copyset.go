@@ -43,6 +43,10 @@ func (c *copyset) listStores() []*store {
 	return c.stores
 }
 
+func (c *copyset) acceptsRegions() bool {
+	return countStores(c.stores, (*store).acceptsReplicas) >= ReplicaCount
+}
+
 func (c *copyset) getMeanLoad(table keys.TableID) float64 {
 	return float64(c.replicaCounts[table]) / float64(len(c.stores))
 }
@@ -78,9 +82,13 @@ func (s *Scheduler) leaveCopyset(member *store) {
 // findLightestCopyset returns the copyset with the lowest mean load from table among those that can
 // hold a region, or nil.
 func (s *Scheduler) findLightestCopyset(table keys.TableID) *copyset {
+	return s.selectLightestCopyset(table, (*copyset).acceptsRegions)
+}
+
+func (s *Scheduler) selectLightestCopyset(table keys.TableID, isCandidate func(*copyset) bool) *copyset {
 	var lightest *copyset
 	for _, candidate := range s.copysets {
-		if len(candidate.stores) >= ReplicaCount && (lightest == nil || cmp.Or(
+		if isCandidate(candidate) && (lightest == nil || cmp.Or(
 			cmp.Compare(candidate.getMeanLoad(table), lightest.getMeanLoad(table)),
 			cmp.Compare(candidate.getMeanLoad(allTables), lightest.getMeanLoad(allTables)),
 		) < 0) {
@@ -93,6 +101,10 @@ func (s *Scheduler) findLightestCopyset(table keys.TableID) *copyset {
 // AssignCopysets returns the copysets of the live stores that have none, and of the stores whose
 // copyset has grown too large. The caller records them and passes them back through SetStore.
 func (s *Scheduler) AssignCopysets() map[protocol.NodeID]CopysetID {
+	s.needsAssignment = false
+	if s.refreshStores(); s.usesTriples {
+		return s.assignTriples()
+	}
 	members := map[CopysetID][]*store{}
 	var unassigned []*store
 	var lastID CopysetID
@@ -100,7 +112,7 @@ func (s *Scheduler) AssignCopysets() map[protocol.NodeID]CopysetID {
 		lastID = max(lastID, store.Copyset)
 		if store.Copyset == 0 && store.isLive() {
 			unassigned = append(unassigned, store)
-		} else if store.Copyset != 0 && store.State != StoreDown && store.State != StoreDecommissioning {
+		} else if store.Copyset != 0 && store.isMember() {
 			members[store.Copyset] = append(members[store.Copyset], store)
 		}
 	}
@@ -121,7 +133,6 @@ func (s *Scheduler) AssignCopysets() map[protocol.NodeID]CopysetID {
 		members[id] = append(members[id], store)
 	}
 
-	assignments := map[protocol.NodeID]CopysetID{}
 	for len(pending) > 0 {
 		id := pending[0]
 		if len(members[id]) > maxCopysetSize {
@@ -131,7 +142,21 @@ func (s *Scheduler) AssignCopysets() map[protocol.NodeID]CopysetID {
 			continue
 		}
 		pending = pending[1:]
-		for _, store := range members[id] {
+	}
+	return listChangedAssignments(members)
+}
+
+// NeedsAssignment reports whether a store has joined, left or returned since the last AssignCopysets. A spread relies on the
+// copysets, and delays it.
+func (s *Scheduler) NeedsAssignment() bool {
+	s.refreshStores()
+	return s.needsAssignment && s.usesTriples && s.balancePauseCount == 0
+}
+
+func listChangedAssignments(members map[CopysetID][]*store) map[protocol.NodeID]CopysetID {
+	assignments := map[protocol.NodeID]CopysetID{}
+	for id, stores := range members {
+		for _, store := range stores {
 			if store.Copyset != id {
 				assignments[store.ID] = id
 			}

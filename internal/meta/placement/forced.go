@@ -70,10 +70,15 @@ func (s *Scheduler) ForceMerge(id protocol.RegionID) (*Operator, error) {
 
 // ForceMove starts the move of one of the region's replicas: one whose store is not live if there
 // is one, and otherwise a random one of those whose replacement shares the fewest failure domains.
+// A healthy region of a triple moves whole, since a single replica elsewhere would give the stores further peers.
 func (s *Scheduler) ForceMove(id protocol.RegionID, now time.Time) (*Operator, error) {
 	region, err := s.findFreeRegion(id)
 	if err != nil {
 		return nil, err
+	}
+	if stores := s.selectNeighborTriple(region); stores != nil {
+		region.pinEnd = now.Add(pinDuration)
+		return s.reserve(newOperator(PurposeForced, newTarget(region, stores))), nil
 	}
 	candidates := region.stores
 	if !region.isHealthy() {

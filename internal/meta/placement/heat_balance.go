@@ -3,6 +3,7 @@ package placement
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -10,30 +11,35 @@ import (
 )
 
 const (
-	// A store is overloaded from minOverload, a tenth of a core, if it also exceeds the mean by 1/overloadDivisor.
-	minOverload     = 10_000
+	// A machine is overloaded from minOverload per core, a tenth of it, if it also exceeds the mean by 1/overloadDivisor.
+	minOverload = 10_000
 	overloadDivisor = 4
-	// A change must lower the load of its busiest store by 1/gainDivisor, which is above the noise of the reports.
-	gainDivisor = 10
-	// A region is split only if it causes 1/splitShareDivisor of its store's load.
+	// A change must leave the machines that gain load 1/gainDivisor below its source, which is above the noise of the
+	// reports. It must take 1/minReliefDivisor of the source's load, unless that is dedicated.
+	gainDivisor, minReliefDivisor = 10, 16
+	// Among triples it must also gain 1/movedGainDivisor of the moved load, so that the other regions leave a very hot one, and not it them.
+	movedGainDivisor = 3
+	// A region is split only if it causes 1/splitShareDivisor of its machine's load.
 	splitShareDivisor = 3
-	// minHeatAge keeps a burst from moving a region. loadMoveDelay lets the reports of its former stores expire.
-	minHeatAge    = protocol.LoadReportInterval * 9 / 10
+	// loadMoveDelay lets the reports of a region's former stores expire.
 	loadMoveDelay = loadReportLifetime + protocol.LoadReportInterval
-	// heatBalanceInterval separates two passes, and maxSourceCount bounds the stores of one.
-	heatBalanceInterval = time.Second
-	maxSourceCount      = 32
+	// heatBalanceInterval separates two passes, and maxSourceCount bounds the machines of one.
+	heatBalanceInterval = protocol.LoadReportInterval / 2
+	maxSourceCount = 64
+	// Among triples, a machine with dedicationFactor times the load of an overloaded one is dedicated to its hot regions
+	// for dedicationTime. The regions that have filled within that time on such a machine, or on an overloaded one, move away:
+	// each scan would wait for their rows.
+	dedicationFactor, dedicationTime = 3, 30 * time.Second
 )
 
-// heatPass reduces the load of overloaded stores. Each move lowers the highest load among the stores that it
+// heatPass reduces the load of overloaded machines. Each move lowers the highest load among the machines that it
 // changes, so a steady load causes finitely many. Each split divides a load of at least
 // minOverload/splitShareDivisor, and its parts stay too hot to merge.
 type heatPass struct {
 	scheduler *Scheduler
-	now       time.Time
-	loads     map[*store]int
-	// leastLoaded is the copyset with the lowest mean load.
-	leastLoaded *copyset
+	now time.Time
+	// threshold is the utilization from which a machine is overloaded.
+	threshold int
 }
 
 // placement is a set of stores for a region, with its leader.
@@ -47,117 +53,199 @@ func (s *Scheduler) balanceHeat(now time.Time) {
 		return
 	}
 	s.nextHeatBalanceTime = now.Add(heatBalanceInterval)
-	if s.updateHeat(now); len(s.hotRegions) == 0 || len(s.copysets) == 0 {
+	s.expireExclusions(now)
+	s.updateHeat(now)
+	loads, regionsByMachine := map[*machine]int{}, map[*machine][]*region{}
+	for hot, heat := range s.hotRegions {
+		heat.addTo(loads, 1, hot.stores, hot.leader)
+		for _, store := range hot.stores {
+			regionsByMachine[store.machine] = append(regionsByMachine[store.machine], hot)
+		}
+	}
+	for _, known := range s.machines {
+		known.load = loads[known]
+	}
+	if len(loads) == 0 {
 		return
 	}
-	pass, regionsByStore := heatPass{scheduler: s, now: now, loads: map[*store]int{}}, map[*store][]*region{}
-	for hot, heat := range s.hotRegions {
-		heat.addTo(pass.loads, 1, hot.stores, hot.leader)
-		for _, store := range hot.stores {
-			regionsByStore[store] = append(regionsByStore[store], hot)
-		}
+	mean := getMeanUtilization(s.listEligibleStores(), 0)
+	pass := heatPass{scheduler: s, now: now, threshold: max(minOverload, mean+mean/overloadDivisor)}
+	if s.usesTriples {
+		// A move copies the region to three other machines, which costs more than a smaller excess.
+		pass.threshold = max(pass.threshold, mean+minOverload)
 	}
-	meanLoad := pass.getMeanLoad(s.listEligibleStores())
-	sources := slices.SortedFunc(maps.Keys(pass.loads), func(a, b *store) int { return pass.compareStores(b, a) })
+	sources := slices.SortedFunc(maps.Keys(loads), func(a, b *machine) int { return cmp.Compare(b.getUtilization(0), a.getUtilization(0)) })
 	for _, source := range sources[:min(len(sources), maxSourceCount)] {
-		if pass.loads[source] >= max(minOverload, meanLoad+meanLoad/overloadDivisor) && s.runningCount < maxRunningCount {
-			pass.reduceLoad(source, regionsByStore[source])
+		pass.reduceLoad(source, regionsByMachine[source])
+	}
+	for _, source := range s.machines {
+		if s.usesTriples && source.getUtilization(0) >= dedicationFactor*pass.threshold {
+			source.isDedicated, source.dedicationEnd = true, now.Add(dedicationTime)
+		}
+	}
+	for _, store := range s.stores {
+		if s.usesTriples && pass.isOverloaded(store) {
+			pass.moveFilledRegion(store)
 		}
 	}
 }
 
-func (p *heatPass) compareStores(a, b *store) int {
-	return cmp.Or(cmp.Compare(p.loads[a], p.loads[b]), cmp.Compare(a.ID, b.ID))
+func (p *heatPass) isOverloaded(candidate *store) bool {
+	return candidate.machine.isDedicated || candidate.machine.getUtilization(0) >= p.threshold
 }
 
-func (p *heatPass) getMeanLoad(stores []*store) int {
+// compareStores orders stores by the load of their machines.
+func compareStores(a, b *store) int {
+	return cmp.Or(cmp.Compare(a.machine.getUtilization(0), b.machine.getUtilization(0)), cmp.Compare(a.ID, b.ID))
+}
+
+// selectLeastLoadedLeader passes over the stores that are only to follow, if there is another.
+func selectLeastLoadedLeader(stores []*store) *store {
+	if leaders := slices.DeleteFunc(slices.Clone(stores), func(candidate *store) bool { return candidate.isFollowerOnly }); len(leaders) > 0 {
+		stores = leaders
+	}
+	return slices.MinFunc(stores, compareStores)
+}
+
+func getMeanUtilization(stores []*store, addedLoad int) int {
 	sum := 0
 	for _, store := range stores {
-		sum += p.loads[store]
+		sum += store.machine.getUtilization(addedLoad)
 	}
 	return sum / max(len(stores), 1)
 }
 
-// reduceLoad starts at most one operator for the hot regions of source: a leader transfer, else a move, else a split.
-func (p *heatPass) reduceLoad(source *store, regions []*region) {
+// reduceLoad starts operators for the hot regions of source while that is overloaded. A region that dominates it, and would
+// overload any machine of its size, is split at once. Others get a leader transfer, else a move, and the hottest a split if nothing else helps.
+func (p *heatPass) reduceLoad(source *machine, regions []*region) {
 	s := p.scheduler
-	getLoad := func(hot *region) int { return s.hotRegions[hot].getLoad(hot.leader == source) }
+	getLoad := func(hot *region) int {
+		return s.hotRegions[hot].getLoad(hot.leader != nil && hot.leader.machine == source)
+	}
 	slices.SortFunc(regions, func(a, b *region) int { return cmp.Compare(getLoad(b), getLoad(a)) })
-	hottest := regions[0]
-	regions = slices.DeleteFunc(regions, func(hot *region) bool {
-		return !hot.isIdle(p.now) || hot.pinEnd.After(p.now) || s.hotRegions[hot].age < minHeatAge
-	})
-	p.leastLoaded = slices.MinFunc(slices.Collect(maps.Values(s.copysets)), func(a, b *copyset) int {
-		return cmp.Compare(p.getMeanLoad(a.stores), p.getMeanLoad(b.stores))
-	})
-	for _, listPlacements := range []func(*region, *store) []placement{p.listTransfers, p.listMoves} {
-		for _, hot := range regions {
-			for _, candidate := range listPlacements(hot, source) {
-				if p.tryPlacement(hot, source, candidate) {
-					return
-				}
-			}
+	hasStarted := false
+	for _, hot := range regions {
+		if source.getUtilization(0) < p.threshold || s.runningCount >= maxRunningCount || hot.operator != nil && hot.operator.SplitKeys != nil {
+			return
+		}
+		pieceCount := s.hotRegions[hot].leaderLoad / source.capacity / p.threshold
+		if pieceCount >= 2 && splitShareDivisor*getLoad(hot) >= source.load && p.trySplit(hot, pieceCount) {
+			return
+		}
+		if !p.isChangeable(hot) || hot.pinEnd.After(p.now) {
+			continue
+		}
+		// A transfer cannot help a triple whose followers are overloaded too.
+		prefersMove := s.usesTriples && slices.MinFunc(hot.stores, compareStores).machine.getUtilization(0) >= p.threshold
+		hasStarted = !prefersMove && p.tryTransfer(hot, source) || p.tryMove(hot, source) || prefersMove && p.tryTransfer(hot, source) || hasStarted
+	}
+	if hottest := regions[0]; !hasStarted && !hottest.pinEnd.After(p.now) && splitShareDivisor*getLoad(hottest) >= source.load {
+		p.trySplit(hottest, 2)
+	}
+}
+
+func (p *heatPass) isChangeable(hot *region) bool {
+	return hot.isIdle(p.now) && p.scheduler.hotRegions[hot].isCurrent
+}
+
+// trySplit starts a split into up to pieceCount parts of about equal load.
+func (p *heatPass) trySplit(hot *region, pieceCount int) (isStarted bool) {
+	candidates := p.scheduler.hotRegions[hot].splitKeys
+	operator := newOperator(PurposeSplitLoad, newTarget(hot, hot.stores))
+	pieceCount = min(pieceCount, len(candidates)+1)
+	for i := 1; i < pieceCount; i++ {
+		if key := candidates[i*(len(candidates)+1)/pieceCount-1]; hot.Region.Span.ContainsKey(key) {
+			operator.SplitKeys = append(operator.SplitKeys, key)
 		}
 	}
-	if len(regions) == 0 || regions[0] != hottest || splitShareDivisor*getLoad(hottest) < p.loads[source] {
+	return operator.SplitKeys != nil && p.isChangeable(hot) && p.scheduler.tryStart(operator)
+}
+
+func (p *heatPass) tryTransfer(hot *region, source *machine) (isStarted bool) {
+	return hot.leader.machine == source && p.tryPlacement(hot, source, placement{hot.stores, selectLeastLoadedLeader(hot.stores)})
+}
+
+// tryMove tries to replace the store on source within the region's copyset, and then the copyset that has most room for the region.
+func (p *heatPass) tryMove(hot *region, source *machine) (isStarted bool) {
+	isOnSource := func(store *store) bool { return store.machine == source }
+	tryCopyset := func(members *copyset, kept []*store) bool {
+		stores := addLeastLoadedStores(kept, slices.DeleteFunc(slices.Clone(members.listStores()), isOnSource), len(hot.stores))
+		if len(stores) != len(hot.stores) || sumConflicts(stores) > sumConflicts(hot.stores) {
+			return false
+		}
+		leader := hot.leader
+		if !slices.Contains(stores, leader) {
+			leader = selectLeastLoadedLeader(stores)
+		}
+		return p.tryPlacement(hot, source, placement{stores, leader})
+	}
+	return tryCopyset(findHomeCopyset(hot.stores), slices.DeleteFunc(slices.Clone(hot.stores), isOnSource)) ||
+		tryCopyset(p.findLeastLoadedCopyset(p.scheduler.hotRegions[hot].followerLoad), nil)
+}
+
+// findLeastLoadedCopyset returns the copyset whose machines have the lowest mean utilization with addedLoad, or nil.
+func (p *heatPass) findLeastLoadedCopyset(addedLoad int) (best *copyset) {
+	bestUtilization := math.MaxInt
+	for _, candidate := range p.scheduler.copysets {
+		if utilization := getMeanUtilization(candidate.stores, addedLoad); utilization < bestUtilization && candidate.acceptsRegions() {
+			best, bestUtilization = candidate, utilization
+		}
+	}
+	return best
+}
+
+// moveFilledRegion moves the largest of the cold regions that have recently split off on source.
+func (p *heatPass) moveFilledRegion(source *store) {
+	s := p.scheduler
+	var filled *region
+	for candidate := range source.iterateRegions(leaderLoad, allTables) {
+		age := p.now.Sub(candidate.spanChangeTime)
+		isFilled := candidate.SizeBytes > s.regionSizeBytes/mergeSizeDivisor && age >= loadReportLifetime && age < dedicationTime && !s.isHot(candidate)
+		if isFilled && candidate.isIdle(p.now) && (filled == nil || candidate.SizeBytes > filled.SizeBytes) {
+			filled = candidate
+		}
+	}
+	if filled == nil {
 		return
 	}
-	if splitKey := s.hotRegions[hottest].splitKey; len(splitKey) > 0 && hottest.Region.Span.ContainsKey(splitKey) {
-		operator := newOperator(PurposeSplitLoad, newTarget(hottest, hottest.stores))
-		operator.SplitKey = splitKey
-		s.tryStart(operator)
+	target := s.selectLightestCopyset(filled.table, func(candidate *copyset) bool {
+		return candidate.acceptsRegions() && !slices.ContainsFunc(candidate.stores, p.isOverloaded)
+	})
+	if stores := selectStores(target.listStores(), filled.table); len(stores) == len(filled.stores) && sumConflicts(stores) <= sumConflicts(filled.stores) {
+		s.tryStart(newOperator(PurposeMoveFilled, newTarget(filled, stores)))
 	}
-}
-
-func (p *heatPass) listTransfers(hot *region, source *store) []placement {
-	if hot.leader != source {
-		return nil
-	}
-	return []placement{{hot.stores, slices.MinFunc(hot.stores, p.compareStores)}}
-}
-
-// listMoves returns the placement that replaces source within the region's copyset, and that in the least loaded copyset.
-func (p *heatPass) listMoves(hot *region, source *store) (placements []placement) {
-	home := findHomeCopyset(hot.stores)
-	for _, target := range []struct {
-		members *copyset
-		kept    []*store
-	}{{home, removeStore(hot.stores, source)}, {p.leastLoaded, nil}} {
-		stores := p.addLeastLoadedStores(target.kept, removeStore(target.members.listStores(), source), len(hot.stores))
-		if len(stores) == len(hot.stores) && sumConflicts(stores) <= sumConflicts(hot.stores) {
-			leader := hot.leader
-			if !slices.Contains(stores, leader) {
-				leader = slices.MinFunc(stores, p.compareStores)
-			}
-			placements = append(placements, placement{stores, leader})
-		}
-	}
-	return placements
 }
 
 // addLeastLoadedStores extends stores to up to count, by the candidates that share the fewest failure domains with them.
-func (p *heatPass) addLeastLoadedStores(stores, candidates []*store, count int) []*store {
+func addLeastLoadedStores(stores, candidates []*store, count int) []*store {
 	for len(stores) < count {
-		if candidates = slices.DeleteFunc(candidates, func(other *store) bool { return other.IsDiskFull || slices.Contains(stores, other) }); len(candidates) == 0 {
+		if candidates = slices.DeleteFunc(candidates, func(other *store) bool { return !other.acceptsReplicas() || slices.Contains(stores, other) }); len(candidates) == 0 {
 			break
 		}
 		stores = append(stores, slices.MinFunc(candidates, func(a, b *store) int {
-			return cmp.Or(cmp.Compare(countConflicts(a, stores), countConflicts(b, stores)), p.compareStores(a, b))
+			return cmp.Or(cmp.Compare(countConflicts(a, stores), countConflicts(b, stores)), compareStores(a, b))
 		}))
 	}
 	return stores
 }
 
-// tryPlacement starts to give the region the placement, if that leaves source and each store that gains load well below source's load.
-func (p *heatPass) tryPlacement(hot *region, source *store, candidate placement) (isStarted bool) {
-	if candidate.leader != hot.leader && candidate.leader.isSlow {
+// tryPlacement starts to give the region the placement, if that relieves source and leaves each machine that gains load well below it.
+func (p *heatPass) tryPlacement(hot *region, source *machine, candidate placement) (isStarted bool) {
+	if candidate.leader != hot.leader && (candidate.leader.isSlow || candidate.leader.isQuarantined(hot)) {
 		return false
 	}
-	heat, changes := p.scheduler.hotRegions[hot], map[*store]int{}
+	heat, changes := p.scheduler.hotRegions[hot], map[*machine]int{}
 	heat.addTo(changes, -1, hot.stores, hot.leader)
 	heat.addTo(changes, 1, candidate.stores, candidate.leader)
-	for store, change := range changes {
-		if (store == source || change > 0) && p.loads[store]+change > p.loads[source]-p.loads[source]/gainDivisor {
+	if relief := -changes[source]; relief <= 0 || !source.isDedicated && relief < source.load/minReliefDivisor {
+		return false
+	}
+	minGain := source.load / gainDivisor
+	if p.scheduler.usesTriples {
+		minGain = max(minGain, -changes[source]/movedGainDivisor)
+	}
+	for target, change := range changes {
+		if change > 0 && (target.isUnreachable || target.getUtilization(change) > source.getUtilization(-minGain)) {
 			return false
 		}
 	}
@@ -165,8 +253,8 @@ func (p *heatPass) tryPlacement(hot *region, source *store, candidate placement)
 		return false
 	}
 	heat.isPlaced, hot.pinEnd = true, p.now.Add(loadMoveDelay)
-	for store, change := range changes {
-		p.loads[store] += change
+	for changed, change := range changes {
+		changed.load += change
 	}
 	return true
 }

@@ -1,8 +1,11 @@
 package placement
 
 import (
+	"bytes"
 	"encoding/binary"
+	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,6 +13,7 @@ import (
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
+	"tessel/internal/routing"
 )
 
 // hotRange is a write load that is uniform over the rows [start, end) of table 1.
@@ -28,42 +32,90 @@ func (m *model) listLoads(hot hotRange) map[*region]*protocol.RegionLoad {
 		start, end := binary.BigEndian.Uint32(span.Start[keys.TablePrefixLength:]), binary.BigEndian.Uint32(span.End[keys.TablePrefixLength:])
 		load := &protocol.RegionLoad{RegionId: uint64(route.ID), Epoch: uint64(route.Epoch), WriteLoad: uint64(hot.load * int(end-start) / int(hot.end-hot.start))}
 		if hot.isSplittable {
-			load.SplitKey = encodeRow((start + end) / 2)
+			for i := uint32(1); i < 16; i++ {
+				if row := start + (end-start)*i/16; row > start {
+					load.SplitKeys = slices.CompactFunc(append(load.SplitKeys, encodeRow(row)), bytes.Equal)
+				}
+			}
 		}
 		loads[m.regions[route.ID]] = load
 	}
 	return loads
 }
 
-// runLoad reports the ranges' loads with a noise of 4%, and returns the number of operators and the highest load of a store.
+// runLoad reports the ranges' loads with a noise of 4%, and returns the number of operators and the highest load of a core.
 func (m *model) runLoad(duration time.Duration, ranges ...hotRange) (operatorCount, maxLoad int) {
 	for endTime := m.now.Add(duration); m.now.Before(endTime); m.now = m.now.Add(protocol.LoadReportInterval) {
-		storeLoads := map[*store]int{}
+		m.refreshStores()
+		storeLoads := map[*machine]int{}
 		maxLoad = 0
 		for _, hot := range ranges {
 			for region, load := range m.listLoads(hot) {
 				(&heat{leaderLoad: 2 * int(load.WriteLoad), followerLoad: int(load.WriteLoad)}).addTo(storeLoads, 1, region.stores, region.leader)
 				load.WriteLoad = load.WriteLoad * (96 + rand.Uint64N(9)) / 100
-				m.RecordLoad(&protocol.ReportLoadRequest{NodeId: uint64(region.leader.ID), Regions: []*protocol.RegionLoad{load}}, m.now)
+				load.NodeId = uint64(region.leader.ID)
+				m.RecordLoad(&protocol.ReportLoadRequest{Regions: []*protocol.RegionLoad{load}}, m.now)
 			}
 		}
-		for _, load := range storeLoads {
-			maxLoad = max(maxLoad, load)
+		for loaded, load := range storeLoads {
+			maxLoad = max(maxLoad, load/loaded.capacity)
 		}
 		for _, operator := range m.Schedule(m.now) {
 			operatorCount++
-			if operator.SplitKey == nil {
+			if operator.SplitKeys == nil {
 				m.execute(operator)
 				continue
 			}
-			parent := operator.Targets[0].region.Region
-			m.lastRegionID++
-			m.putRegion(parent.ID, keys.Span{Start: parent.Span.Start, End: operator.SplitKey}, parent.Voters, parent.Leader, 1)
-			m.putRegion(protocol.RegionID(m.lastRegionID), keys.Span{Start: operator.SplitKey, End: parent.Span.End}, parent.Voters, parent.Leader, 1)
+			m.splitRegion(operator.Targets[0].region.Region, operator.SplitKeys, 1)
 			m.Finish(operator, true, m.now)
 		}
 	}
 	return operatorCount, maxLoad
+}
+
+func (m *model) splitRegion(parent *routing.Region, splitKeys []keys.Key, sizeBytes uint64) {
+	id, start := parent.ID, parent.Span.Start
+	for _, end := range append(splitKeys, parent.Span.End) {
+		m.putRegion(id, keys.Span{Start: start, End: end}, parent.Voters, parent.Leader, sizeBytes)
+		m.lastRegionID++
+		id, start = protocol.RegionID(m.lastRegionID), end
+	}
+}
+
+// newFleetModel has 300 machines with three stores each, of which the first six have four cores.
+func newFleetModel(t *testing.T) *model {
+	m := newModel(t, 0, 3)
+	for index := range 900 {
+		info := StoreInfo{ID: protocol.NodeID(index + 1), Zone: fmt.Sprint(index / 3 % 3), Machine: fmt.Sprint(index / 3), State: StoreLive, CoreCount: 1}
+		if index < 18 {
+			info.CoreCount = 4
+		}
+		m.SetStore(info)
+	}
+	m.assignCopysets()
+	m.addTable(1, 1, 1, []protocol.NodeID{100, 103, 106})
+	m.addTable(2, 3000, largeSize, m.SelectInitialStores())
+	m.settle()
+	return m
+}
+
+func TestHotRangeOfAFleetIsSpreadInAFewReports(t *testing.T) {
+	m := newFleetModel(t)
+	_, maxLoad := m.runLoad(12*protocol.LoadReportInterval, hotRange{start: 1 << 20, end: 1 << 21, load: 300_000, isSplittable: true})
+	require.Less(t, maxLoad, 3*minOverload)
+}
+
+func TestGrowingEndGetsALargeMachineAndItsFilledRegionsLeave(t *testing.T) {
+	m := newFleetModel(t)
+	const splitCount = 30
+	var end *region
+	for row := range uint32(splitCount) {
+		m.runLoad(2*protocol.LoadReportInterval, hotRange{start: row + 1, end: row + 2, load: 80_000})
+		end = m.findRegion(m.table.Find(encodeRow(row + 1)))
+		require.Equal(t, 4, end.leader.CoreCount)
+		m.splitRegion(end.Region, []keys.Key{encodeRow(row + 2)}, largeSize)
+	}
+	require.LessOrEqual(t, end.leader.countRegions(replicaLoad, 1), 4)
 }
 
 func TestHotRangeIsSplitAndSpreadUntilItCools(t *testing.T) {
@@ -97,14 +149,10 @@ func TestHotRowsAreSeparatedButNotSplit(t *testing.T) {
 	require.Zero(t, operatorCount)
 }
 
-func TestLightLoadAndBurstsChangeNothing(t *testing.T) {
+func TestLightLoadChangesNothing(t *testing.T) {
 	m := newModel(t, 6, 1)
 	m.addTable(1, 1, 1, m.SelectInitialStores())
 	m.settle()
 	operatorCount, _ := m.runLoad(5*time.Minute, hotRange{start: 1, end: 1000, load: minOverload / 3, isSplittable: true})
 	require.Zero(t, operatorCount)
-	m.runLoad(time.Minute)
-	burstCount, _ := m.runLoad(protocol.LoadReportInterval, hotRange{start: 1, end: 1000, load: 100 * minOverload, isSplittable: true})
-	operatorCount, _ = m.runLoad(time.Minute)
-	require.Zero(t, burstCount+operatorCount)
 }

@@ -11,6 +11,8 @@ import (
 const (
 	// maxRunningCount bounds the automatic operators of the whole cluster.
 	maxRunningCount = 4096
+	// smallRegionSizeBytes is the size up to which the move of a hot region counts as copying no data.
+	smallRegionSizeBytes = 1 << 20
 	// failureDelay is how long a region gets no automatic operator after one has failed.
 	failureDelay = 2 * time.Second
 	// pinDuration is how long balancing leaves the result of a forced move or leader transfer alone.
@@ -50,6 +52,7 @@ const (
 	PurposeBalanceReplica Purpose = "balance_replica"
 	PurposeBalanceLeader  Purpose = "balance_leader"
 	PurposeBalanceLoad    Purpose = "balance_load"
+	PurposeMoveFilled     Purpose = "move_filled"
 	PurposeSplitLoad      Purpose = "split_load"
 	PurposeForced         Purpose = "forced"
 )
@@ -74,8 +77,8 @@ type Operator struct {
 	// Targets has one element, or two for a merge: the left region, which absorbs the right one once
 	// both have reached their targets.
 	Targets []Target
-	// SplitKey, if not nil, makes the operator split its one region there instead.
-	SplitKey keys.Key
+	// SplitKeys, if not nil, makes the operator split its one region there instead.
+	SplitKeys []keys.Key
 
 	limits []limit
 	// isBlockingSplit is set once ForceSplit has found one of the operator's regions busy.
@@ -88,7 +91,7 @@ func newOperator(purpose Purpose, targets ...Target) *Operator {
 		sender := target.region.leader
 		kind := proposalLimit
 		for _, store := range target.stores {
-			if !slices.Contains(target.region.stores, store) {
+			if !slices.Contains(target.region.stores, store) && (purpose != PurposeBalanceLoad || target.region.SizeBytes > smallRegionSizeBytes) {
 				operator.limits = append(operator.limits, limit{store: store, kind: snapshotReceiveLimit})
 				kind = snapshotSendLimit
 			}

@@ -49,8 +49,9 @@ type region struct {
 	checkTime time.Time
 	// isWaiting tells whether the region is in Scheduler.waiting.
 	isWaiting bool
-	// spanChangeTime is when the key range last changed.
+	// spanChangeTime is when the key range last changed, and spanEpoch the epoch that it had then.
 	spanChangeTime time.Time
+	spanEpoch      protocol.Epoch
 	// retryTime, after a failed operator, delays the next. pinEnd, after a forced one or one by load, delays balancing.
 	retryTime, pinEnd time.Time
 }
@@ -63,7 +64,12 @@ type Scheduler struct {
 
 	stores   map[protocol.NodeID]*store
 	copysets map[CopysetID]*copyset
-	regions  map[protocol.RegionID]*region
+	machines map[machineKey]*machine
+	// usesTriples tells whether copysets have ReplicaCount members. It and the stores' machines are out of date while isLayoutStale.
+	usesTriples, isLayoutStale bool
+	needsAssignment bool
+
+	regions map[protocol.RegionID]*region
 	// regionCounts has the number of regions of each table. No value is 0.
 	regionCounts map[keys.TableID]int
 
@@ -96,6 +102,7 @@ func NewScheduler(table *routing.Table, regionSizeBytes uint64) *Scheduler {
 		regionSizeBytes: regionSizeBytes,
 		stores:          map[protocol.NodeID]*store{},
 		copysets:        map[CopysetID]*copyset{},
+		machines:        map[machineKey]*machine{},
 		regions:         map[protocol.RegionID]*region{},
 		regionCounts:    map[keys.TableID]int{},
 		checks: btree.NewBTreeGOptions(func(a, b *region) bool {
@@ -117,8 +124,7 @@ func (s *Scheduler) SetRegion(info RegionInfo, now time.Time) {
 		s.regionCounts[changed.table]++
 	}
 	if changed.Region == nil || !changed.Region.Span.Equal(info.Region.Span) {
-		changed.spanChangeTime = now
-		delete(s.hotRegions, changed)
+		changed.spanChangeTime, changed.spanEpoch = now, info.Region.Epoch
 	}
 	changed.RegionInfo = info
 	if changed.operator == nil {
@@ -154,6 +160,7 @@ func (s *Scheduler) SetDroppedSpans(spans keys.SpanSet, now time.Time) {
 // Schedule returns the operators to start now. The caller executes each and then calls Finish.
 func (s *Scheduler) Schedule(now time.Time) []*Operator {
 	s.started = nil
+	s.refreshStores()
 	if s.hasStoreChanged {
 		s.hasStoreChanged = false
 		s.updateMinConflicts()

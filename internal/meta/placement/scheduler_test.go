@@ -46,6 +46,10 @@ func (m *model) addStores(count, zoneCount int) {
 		}
 		m.SetStore(StoreInfo{ID: protocol.NodeID(index + 1), Zone: fmt.Sprint(machine % zoneCount), Machine: fmt.Sprint(machine), State: StoreLive})
 	}
+	m.assignCopysets()
+}
+
+func (m *model) assignCopysets() {
 	for id, copyset := range m.AssignCopysets() {
 		info := m.stores[id].StoreInfo
 		info.Copyset = copyset
@@ -132,14 +136,20 @@ func (m *model) settle() {
 	}
 }
 
-// requireBalance checks that each live store is within a fraction of the mean load, plus 2.
+// requireBalance checks that each live store is within a fraction of its share of the load, plus 2.
 func (m *model) requireBalance(table keys.TableID, fraction float64) {
 	m.t.Helper()
 	stores := m.listEligibleStores()
 	for kind := range loadKindCount {
 		mean := float64(sumLoads(stores, kind, table)) / float64(len(stores))
 		for _, store := range stores {
-			require.InDelta(m.t, mean, store.countRegions(kind, table), mean*fraction+2, "store %d, kind %d, table %d", store.ID, kind, table)
+			expected := mean
+			if kind == leaderLoad && store.isFollowerOnly {
+				expected = 0
+			} else if kind == leaderLoad && store.copyset.findSoleLeader() == store {
+				expected *= ReplicaCount
+			}
+			require.InDelta(m.t, expected, store.countRegions(kind, table), expected*fraction+2, "store %d, kind %d, table %d", store.ID, kind, table)
 		}
 	}
 }

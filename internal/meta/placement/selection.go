@@ -37,9 +37,9 @@ func sumConflicts(group []*store) int {
 
 // updateMinConflicts follows a change of the stores. If they now allow a better placement, it has the regions checked that lack it.
 func (s *Scheduler) updateMinConflicts() {
-	zones, machines := map[string]bool{}, map[[2]string]bool{}
+	zones, machines := map[string]bool{}, map[machineKey]bool{}
 	for _, store := range s.listEligibleStores() {
-		zones[store.Zone], machines[[2]string{store.Zone, store.Machine}] = true, true
+		zones[store.Zone], machines[store.getMachineKey()] = true, true
 	}
 	previous := s.minConflicts
 	if s.minConflicts = countSharingPairs(len(zones)) + machineConflictWeight*countSharingPairs(len(machines)); s.minConflicts >= previous {
@@ -65,7 +65,7 @@ func countSharingPairs(domainCount int) (pairCount int) {
 func selectStore(candidates, kept, excluded []*store, table keys.TableID) *store {
 	var best *store
 	for _, candidate := range candidates {
-		if !candidate.IsDiskFull && !slices.Contains(excluded, candidate) && (best == nil || cmp.Or(
+		if candidate.acceptsReplicas() && !slices.Contains(excluded, candidate) && (best == nil || cmp.Or(
 			cmp.Compare(countConflicts(candidate, kept), countConflicts(best, kept)),
 			compareLoads(candidate, best, replicaLoad, table),
 		) < 0) {
@@ -86,12 +86,22 @@ func selectStores(candidates []*store, table keys.TableID) []*store {
 	return selected
 }
 
-// selectLeader returns the live store of stores that leads the fewest regions, or nil. A slow store is the last choice.
+// selectLeader returns the live store of stores that is fast, is reachable, is meant to lead and leads the fewest regions, or nil.
 func selectLeader(region *region, stores []*store, table keys.TableID) *store {
+	getRank := func(candidate *store) int {
+		switch {
+		case candidate.isSlow || candidate.machine.isUnreachable:
+			return 2
+		case candidate.isFollowerOnly:
+			return 1
+		default:
+			return 0
+		}
+	}
 	var best *store
 	for _, candidate := range stores {
 		if candidate.isLive() && !candidate.isQuarantined(region) &&
-			(best == nil || best.isSlow || !candidate.isSlow && compareLoads(candidate, best, leaderLoad, table) < 0) {
+			(best == nil || cmp.Or(cmp.Compare(getRank(candidate), getRank(best)), compareLoads(candidate, best, leaderLoad, table)) < 0) {
 			best = candidate
 		}
 	}

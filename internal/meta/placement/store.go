@@ -5,6 +5,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"time"
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
@@ -28,14 +29,16 @@ const (
 
 // StoreInfo describes a store.
 type StoreInfo struct {
-	ID      protocol.NodeID
-	Zone    string
+	ID protocol.NodeID
+	Zone string
 	Machine string
 	// Copyset is 0 until the store is assigned to one. Until then it gets no replicas.
 	Copyset CopysetID
-	State   StoreState
+	State StoreState
 	// IsDiskFull keeps new replicas away.
 	IsDiskFull bool
+	// CoreCount is that of the machine, or 0 if it is unknown.
+	CoreCount int
 }
 
 // loadKind selects one of the quantities that are balanced.
@@ -51,7 +54,7 @@ const (
 type load struct {
 	// byTable has no empty set.
 	byTable map[keys.TableID]map[*region]struct{}
-	total   int
+	total int
 }
 
 type store struct {
@@ -60,14 +63,23 @@ type store struct {
 	quarantines *protocol.Node
 	// copyset is nil while the store is unassigned or not live.
 	copyset *copyset
-	loads   [loadKindCount]load
+	machine *machine
+	// isFollowerOnly is set if another store of its triple is to lead all their regions.
+	isFollowerOnly bool
+	loads [loadKindCount]load
 	// isSlow is set while the store refuses leaderships.
 	isSlow bool
+	// loadReportTime is when the last report of a hot region arrived.
+	loadReportTime time.Time
 	// operatorCounts counts the running operators that occupy the store, by kind of limit.
 	operatorCounts [limitKindCount]int
 }
 
 func (s *store) isLive() bool { return s.State == StoreLive }
+
+func (s *store) acceptsReplicas() bool {
+	return !s.IsDiskFull && !s.machine.isUnreachable && !s.machine.isDedicated
+}
 
 func (s *store) isQuarantined(region *region) bool {
 	return s.quarantines.HasQuarantinedReplica(region.Region.Span)
@@ -138,7 +150,7 @@ func newRegionSet() map[*region]struct{} { return map[*region]struct{}{} }
 func (s *Scheduler) getStore(id protocol.NodeID) *store {
 	found := s.stores[id]
 	if found == nil {
-		found = &store{StoreInfo: StoreInfo{ID: id}}
+		found = &store{StoreInfo: StoreInfo{ID: id}, machine: &machine{capacity: 1}}
 		for kind := range found.loads {
 			found.loads[kind].byTable = map[keys.TableID]map[*region]struct{}{}
 		}
@@ -163,7 +175,17 @@ func (s *Scheduler) SetStore(info StoreInfo) {
 			s.scheduleCheck(region, urgent)
 		}
 	}
-	s.hasStoreChanged = true
+	s.hasStoreChanged, s.isLayoutStale = true, true
+	s.needsAssignment = s.needsAssignment || previous.State != info.State
+}
+
+// refreshStores updates what is derived from all stores together.
+func (s *Scheduler) refreshStores() {
+	if s.isLayoutStale {
+		s.isLayoutStale, s.usesTriples = false, fitsTriples(s.listMembers())
+		s.assignMachines()
+		s.concentrateLeaders()
+	}
 }
 
 // SetQuarantines records which replicas of the store are quarantined.

@@ -1,0 +1,197 @@
+package meta
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"tessel/internal/keys"
+	"tessel/internal/meta/placement"
+	"tessel/internal/meta/relay"
+	"tessel/internal/protocol"
+	"tessel/internal/routing"
+	"tessel/internal/syncutil"
+	"tessel/internal/timeutil"
+)
+
+const (
+	// maxSplitKeyCount bounds the keys of one split, and with it the size of its log entry.
+	maxSplitKeyCount = 512
+	// minSpreadKeyCount is the number of keys from which a SplitAt also spreads its regions.
+	minSpreadKeyCount = 64
+	// spreadFanOut is the number of parts into which a level of a spread divides a range.
+	spreadFanOut = 8
+	// resumeTime is how long a new leader waits for clients to repeat their calls before it balances.
+	resumeTime = 2 * time.Second
+)
+
+// pauseBalancing is for changes during which the stores that are done would look overloaded beside the others.
+func (l *leader) pauseBalancing() (resume func()) {
+	l.state.inspect(l.state.scheduler.PauseBalancing)
+	return func() { l.state.inspect(l.state.scheduler.ResumeBalancing) }
+}
+
+// splitAndSpread makes each key the start of a region. With many keys, it first moves one region for each seed, so that
+// the others split off where they belong. All progress is in the routing table: a repeated call, at this leader or
+// the next, continues where the last one has ended. A move starts over with each leader, and so may never finish:
+// with skipsSplitSeeds, the seeds that are split off already are left to the balancer.
+func (l *leader) splitAndSpread(ctx context.Context, splitKeys []keys.Key, skipsSplitSeeds bool) error {
+	for _, key := range splitKeys {
+		if len(key) < keys.TablePrefixLength || !keys.FullSpan().ContainsKey(key) {
+			return fmt.Errorf("split key %s is not in a table", keys.Format(key))
+		}
+	}
+	slices.SortFunc(splitKeys, bytes.Compare)
+	splitKeys = slices.CompactFunc(splitKeys, bytes.Equal)
+	if len(splitKeys) >= minSpreadKeyCount {
+		defer l.pauseBalancing()()
+		if err := l.holdMerges(ctx, splitKeys); err != nil {
+			return err
+		}
+		var branches [][]placement.Seed
+		l.state.inspect(func() { branches = l.state.scheduler.PlanSpread(keys.DecodeTableID(splitKeys[0]), len(splitKeys)) })
+		// What has failed is left to splitAt, and then to the balancer.
+		job := spreadJob{leader: l, moveSlots: syncutil.NewSemaphore(l.getBulkConcurrency()), skippedSeeds: &routing.Table{}}
+		if skipsSplitSeeds {
+			job.skippedSeeds = l.cloneTable()
+		}
+		l.logFailure("spread all new regions", job.spreadParts(ctx, splitKeys, branches))
+	}
+	return l.splitAt(ctx, splitKeys)
+}
+
+// spreadJob moves seeds along a tree: a range moves to the stores of its first seed, and splits there into parts that
+// move on. No store sends to more than a few others, and a slow one delays only its subtree.
+type spreadJob struct {
+	*leader
+	moveSlots syncutil.Semaphore
+	// skippedSeeds has a region that starts at the first key of each range that is not to move.
+	skippedSeeds *routing.Table
+}
+
+// spreadParts gives each part as many of splitKeys as its seeds have regions.
+func (j spreadJob) spreadParts(ctx context.Context, splitKeys []keys.Key, parts [][]placement.Seed) error {
+	partKeys, startKeys := make([][]keys.Key, len(parts)), make([]keys.Key, len(parts))
+	for i, seeds := range parts {
+		count := 0
+		for _, seed := range seeds {
+			count += seed.RegionCount
+		}
+		startKeys[i], partKeys[i], splitKeys = splitKeys[0], splitKeys[:count], splitKeys[count:]
+	}
+	if err := j.splitAt(ctx, startKeys); err != nil {
+		return err
+	}
+	errs := make([]error, len(parts))
+	var goroutines sync.WaitGroup
+	for i, seeds := range parts {
+		goroutines.Go(func() { errs[i] = j.spreadRange(ctx, partKeys[i], seeds) })
+	}
+	goroutines.Wait()
+	return cmp.Or(errs...)
+}
+
+// spreadRange continues from where the range is if it cannot move.
+func (j spreadJob) spreadRange(ctx context.Context, splitKeys []keys.Key, seeds []placement.Seed) error {
+	table := j.cloneTable()
+	var moveErr error
+	switch region := table.Find(splitKeys[0]); {
+	case isRegionStart(j.skippedSeeds.Find(splitKeys[0]), splitKeys[0]):
+	case region != nil && region.Span.ContainsKey(splitKeys[len(splitKeys)-1]):
+		moveErr = j.moveToSeed(ctx, region.ID, seeds[0])
+	case len(seeds) == 1:
+		keysByRegion, _ := groupPendingKeys(table, splitKeys)
+		for id := range keysByRegion {
+			moveErr = errors.Join(moveErr, j.moveToSeed(ctx, id, seeds[0]))
+		}
+	}
+	if len(seeds) == 1 {
+		return cmp.Or(j.splitAt(ctx, splitKeys), moveErr)
+	}
+	return cmp.Or(j.spreadParts(ctx, splitKeys, slices.Collect(slices.Chunk(seeds, (len(seeds)+spreadFanOut-1)/spreadFanOut))), moveErr)
+}
+
+func (j spreadJob) moveToSeed(ctx context.Context, id protocol.RegionID, seed placement.Seed) error {
+	if err := j.moveSlots.Acquire(ctx); err != nil {
+		return err
+	}
+	defer j.moveSlots.Release()
+	return j.forceOperator(ctx, func() (*placement.Operator, error) { return j.state.scheduler.ForceSeed(id, seed) }, j.executeOptionalMove)
+}
+
+func isRegionStart(region *routing.Region, key keys.Key) bool {
+	return region != nil && bytes.Equal(region.Span.Start, key)
+}
+
+// groupPendingKeys returns the keys that start no region: by the region that contains them, and all of them.
+func groupPendingKeys(table *routing.Table, splitKeys []keys.Key) (keysByRegion map[protocol.RegionID][]keys.Key, pending []keys.Key) {
+	keysByRegion = map[protocol.RegionID][]keys.Key{}
+	for _, key := range splitKeys {
+		region := table.Find(key)
+		if isRegionStart(region, key) {
+			continue
+		}
+		if pending = append(pending, key); region != nil {
+			keysByRegion[region.ID] = append(keysByRegion[region.ID], key)
+		}
+	}
+	return keysByRegion, pending
+}
+
+// splitAt splits in rounds until each of the ascending keys starts a region. A region with too many keys
+// is split at evenly spaced ones first, so that the next round runs in parallel.
+func (l *leader) splitAt(ctx context.Context, splitKeys []keys.Key) error {
+	var roundErr error // A failed round is repeated if it has made progress.
+	pending := splitKeys
+	for lastProgress := time.Now(); time.Since(lastProgress) < busyTimeout; {
+		keysByRegion, remaining := groupPendingKeys(l.cloneTable(), pending)
+		if len(remaining) == 0 {
+			return l.holdMerges(ctx, splitKeys)
+		} else if len(remaining) < len(pending) {
+			pending, lastProgress = remaining, time.Now()
+		} else if roundErr != nil {
+			return roundErr
+		}
+		if len(keysByRegion) == 0 && !timeutil.Sleep(ctx, busyRetryDelay) {
+			return ctx.Err()
+		}
+		roundErr = l.changeEachRegion(ctx, maps.Keys(keysByRegion), func(ctx context.Context, id protocol.RegionID) error {
+			return l.forceSplit(ctx, id, sampleKeys(keysByRegion[id], maxSplitKeyCount))
+		})
+	}
+	return fmt.Errorf("no region contains the split key %s", keys.Format(pending[0]))
+}
+
+// holdMerges protects the regions that start at splitKeys and have no hold, because the response to their split was lost.
+func (l *leader) holdMerges(ctx context.Context, splitKeys []keys.Key) error {
+	now := time.Now()
+	for page := range slices.Chunk(splitKeys, relay.RoutePageSize) {
+		update := &protocol.UpdateRegionsCommand{MergeHoldEnd: now.Add(l.config.MergeHoldTime).Unix()}
+		l.state.inspect(func() {
+			for _, key := range page {
+				if region := l.state.table.Find(key); isRegionStart(region, key) && l.state.regions[region.ID].MergeHoldEnd < now.Unix() {
+					update.Regions = append(update.Regions, l.state.regions[region.ID].Status)
+				}
+			}
+		})
+		if err := l.updateRegions(ctx, update); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// sampleKeys returns at most maxCount evenly spaced elements of sorted.
+func sampleKeys(sorted []keys.Key, maxCount int) []keys.Key {
+	sample := make([]keys.Key, min(maxCount, len(sorted)))
+	for i := range sample {
+		sample[i] = sorted[i*len(sorted)/len(sample)]
+	}
+	return sample
+}
