@@ -65,6 +65,7 @@ func newMetaCommand() *cobra.Command {
 	addStorageFlags(command, &config.RegionSize, &config.Retention)
 	flags := command.Flags()
 	flags.StringVar(&config.Listen, "listen", server.DefaultMetaListen, "host:port on which to serve other nodes")
+	flags.DurationVar(&config.MergeHoldTime, "merge-hold-time", server.DefaultMergeHoldTime, "how long the regions of a forced split or a split by load are not merged")
 	flags.DurationVar(&config.StoreDownTime, "store-down-time", server.DefaultStoreDownTime, "how long a store is down before its replicas are replaced")
 	flags.IntVar(&config.InitialStoreCount, "initial-stores", 0, "number of stores that a new cluster waits for")
 	return command

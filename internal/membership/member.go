@@ -17,11 +17,11 @@ import (
 	"tessel/internal/protocol"
 	"tessel/internal/storage"
 	"tessel/internal/syncutil"
+	"tessel/internal/timeouts"
 	"tessel/internal/timeutil"
 )
 
 const (
-	minHeartbeatInterval = 500 * time.Millisecond
 	// maxHeartbeatRate is the number of heartbeats a second that all stores together send to the meta leader.
 	maxHeartbeatRate = 1500
 	// formatVersion is the version of a data directory's contents. Open raises an earlier one, which needs no conversion.
@@ -46,8 +46,11 @@ func (*AbandonedError) Error() string {
 func makeIdentityKey() []byte { return []byte{storage.NodeLocalPrefix, 'i'} }
 
 // GetHeartbeatInterval returns the time between a node's heartbeats in a cluster of storeCount stores.
-func GetHeartbeatInterval(storeCount int) time.Duration {
-	return max(minHeartbeatInterval, time.Duration(storeCount)*time.Second/maxHeartbeatRate)
+func GetHeartbeatInterval(role protocol.NodeRole, storeCount int) time.Duration {
+	if role != protocol.NodeRole_NODE_ROLE_STORE {
+		return timeouts.MinNodeHeartbeatInterval
+	}
+	return max(timeouts.MinNodeHeartbeatInterval, time.Duration(storeCount)*time.Second/maxHeartbeatRate)
 }
 
 // GenerateID returns a random ID for a node or a cluster. It is not 0, and is exact as a JSON number.
@@ -150,7 +153,7 @@ func (m *Member) RecordCounter(ctx context.Context) error {
 // Run sends heartbeats after Join, and passes their responses to handle. It returns when ctx ends,
 // the disk fails, meta refuses the node or handle fails.
 func (m *Member) Run(ctx context.Context, handle func(*protocol.HeartbeatResponse) error) error {
-	for timeutil.Sleep(ctx, GetHeartbeatInterval(len(*m.meta.GetDirectory()))) {
+	for timeutil.Sleep(ctx, GetHeartbeatInterval(m.node.Role, m.meta.GetStoreCount())) {
 		response, err := m.renew(ctx, false)
 		if err == nil && handle != nil {
 			err = handle(response)

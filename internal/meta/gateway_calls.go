@@ -10,6 +10,7 @@ import (
 
 	"tessel/internal/membership"
 	"tessel/internal/protocol"
+	"tessel/internal/syncutil"
 )
 
 // gatewayCallTimeout is how long a call waits for the gateways' answers.

@@ -10,6 +10,7 @@ import (
 	"tessel/internal/meta/sequencepool"
 	"tessel/internal/protocol"
 	"tessel/internal/replication"
+	"tessel/internal/syncutil"
 	"tessel/internal/timeutil"
 	"tessel/internal/transport"
 )
@@ -32,10 +33,10 @@ type leader struct {
 	// tasks holds the goroutines of the term.
 	tasks sync.WaitGroup
 
-	liveness      livenessTracker
-	heartbeats    heartbeatGate
-	gatewayCalls  callRelay
-	sequencePools sequencepool.Pools
+	liveness            livenessTracker
+	heartbeats, changes *commandBatcher
+	gatewayCalls        callRelay
+	sequencePools       sequencepool.Pools
 	// operatorEnds fires after Scheduler.Finish.
 	operatorEnds syncutil.Broadcast
 	stateCheck   stateCheck

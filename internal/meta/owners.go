@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"slices"
 
+	"tessel/internal/ownership"
 	"tessel/internal/protocol"
+	"tessel/internal/syncutil"
 )
 
 // ownerSet holds the gateways that can own stores. The zero value is empty.
@@ -13,6 +15,9 @@ type ownerSet struct {
 	nodes []*protocol.Node
 	// fingerprint is the XOR of the IDs, which are random. A gateway's addresses never change.
 	fingerprint uint64
+	// gateways is nil until rankOwners needs it.
+	gateways *ownership.Gateways
+	changes  syncutil.Broadcast
 }
 
 // recordNode adds node if it is an active gateway, and otherwise removes it.
@@ -26,6 +31,15 @@ func (s *ownerSet) recordNode(node *protocol.Node) {
 	} else {
 		s.nodes = slices.Insert(s.nodes, index, node)
 	}
+	s.gateways = nil
+	s.changes.Fire()
+}
+
+func (s *ownerSet) rankOwners(store *protocol.Node) []*protocol.Node {
+	if s.gateways == nil {
+		s.gateways = ownership.NewGateways(s.nodes)
+	}
+	return s.gateways.RankOwners(store)
 }
 
 // listIfChanged returns nil to a node that has the set with knownFingerprint.

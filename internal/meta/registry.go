@@ -3,9 +3,7 @@ package meta
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
-	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -13,15 +11,12 @@ import (
 	"tessel/internal/membership"
 	"tessel/internal/meta/placement"
 	"tessel/internal/protocol"
+	"tessel/internal/timeouts"
 	"tessel/internal/timeutil"
 )
 
 const (
 	registryInterval = 100 * time.Millisecond
-	// A node is no longer live after two heartbeat intervals and livenessMargin without a heartbeat.
-	livenessMargin = 2 * time.Second
-	// gatewayLeaseDuration is how long a silent gateway stays listed and holds the safe point.
-	gatewayLeaseDuration = 30 * time.Second
 	// joinSettleTime is how long no store must have joined before new ones get their copysets, which
 	// are better when they are chosen together. maxJoinDelay bounds that wait.
 	joinSettleTime = 500 * time.Millisecond
@@ -29,104 +24,7 @@ const (
 	// smallClusterDelay is how long no store must have joined before a new cluster starts with fewer
 	// than placement.ReplicaCount.
 	smallClusterDelay = 10 * time.Second
-	cpuSmoothingTime  = 2 * time.Second
 )
-
-type heartbeat struct {
-	time time.Time
-	// servedDuration is the reading of livenessTracker.clock at time.
-	servedDuration time.Duration
-	usage          *protocol.NodeUsage
-	// activity is the last sample of a store, which an earlier heartbeat may have carried.
-	activity *protocol.StoreActivity
-	// lag is what another store has last reported of this one, at lagTime, since this heartbeat.
-	lag     *protocol.FollowerLag
-	lagTime time.Time
-}
-
-// livenessTracker holds the last heartbeat of each node in this term.
-type livenessTracker struct {
-	startTime time.Time
-	clock     commitClock
-	// inheritedSilences has the silences of the earlier terms. It is immutable.
-	inheritedSilences map[protocol.NodeID]time.Duration
-
-	mutex      sync.Mutex
-	heartbeats map[protocol.NodeID]heartbeat
-}
-
-func (t *livenessTracker) record(id protocol.NodeID, usage *protocol.NodeUsage, activity *protocol.StoreActivity) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	now, previous := time.Now(), t.heartbeats[id]
-	if usage != nil && previous.usage != nil {
-		// A mean in which the earlier heartbeats count as cpuSmoothingTime. A restart resets the CPU time.
-		busySeconds := max(usage.CpuSeconds-previous.usage.CpuSeconds, 0) + previous.usage.BusyCoreCount*cpuSmoothingTime.Seconds()
-		usage.BusyCoreCount = busySeconds / (now.Sub(previous.time) + cpuSmoothingTime).Seconds()
-	}
-	servedDuration, _ := t.clock.read()
-	t.heartbeats[id] = heartbeat{time: now, servedDuration: servedDuration, usage: usage, activity: cmp.Or(activity, previous.activity)}
-	for _, lag := range activity.GetFollowerLags() {
-		if follower, isKnown := t.heartbeats[protocol.NodeID(lag.NodeId)]; isKnown {
-			follower.lag, follower.lagTime = lag, now
-			t.heartbeats[protocol.NodeID(lag.NodeId)] = follower
-		}
-	}
-}
-
-// findLast treats the start of the term as a heartbeat of every node that was not overdue.
-func (t *livenessTracker) findLast(id protocol.NodeID) heartbeat {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if last, ok := t.heartbeats[id]; ok {
-		return last
-	}
-	return heartbeat{servedDuration: -t.inheritedSilences[id], usage: &protocol.NodeUsage{}}
-}
-
-func (l *leader) recordHeartbeat(ctx context.Context, request *protocol.HeartbeatRequest) (*protocol.HeartbeatResponse, error) {
-	id := request.Node.ID()
-	if id == 0 {
-		return nil, errors.New("the heartbeat has no node ID")
-	}
-	l.liveness.record(id, request.Usage, request.Activity)
-	if !request.IsJoining {
-		l.heartbeats.wait(ctx)
-	}
-	addUnreportedHolds(request, l.config.Retention)
-	knownLimit := protocol.Timestamp(request.KnownTimestampLimit)
-	request.Usage, request.Activity, request.KnownTimestampLimit = nil, nil, 0
-	request.ReceiveTimeMicroseconds = uint64(time.Now().UnixMicro())
-	verdict, err := l.propose(ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_Heartbeat{Heartbeat: request}})
-	if verdict == protocol.HeartbeatVerdict_HEARTBEAT_VERDICT_ACCEPTED {
-		err = l.checkKnownLimit(ctx, id, knownLimit)
-	}
-	if err != nil {
-		return nil, err
-	}
-	l.state.mutex.Lock()
-	defer l.state.mutex.Unlock()
-	l.state.scheduler.SetSlow(id, request.IsSlow)
-	return &protocol.HeartbeatResponse{
-		Verdict:              verdict.(protocol.HeartbeatVerdict),
-		ClusterId:            l.state.cluster.ClusterId,
-		SafePoint:            l.state.gc.SafePoint,
-		RetentionNanoseconds: int64(l.config.Retention),
-		RegionSizeBytes:      l.config.RegionSizeBytes,
-		IsCounterUnverified:  l.state.nodes[id].GetIsCounterUnverified(),
-		ModeChange:           l.state.nodes[id].GetModeChange(),
-		GatewayIndex:         l.state.nodes[id].GetNode().GetGatewayIndex(),
-		BootstrapRegion:      l.state.findBootstrapRegion(id),
-		GatewayCount:         uint32(max(len(l.state.nodes)-l.state.storesByVersion.Len()-len(l.config.Addresses), 0)),
-		TimestampLimit:       l.state.cluster.TimestampLimit,
-		LastRegionId:         l.state.cluster.LastRegionId,
-		ReplicaFingerprint:   l.state.fingerprints[id],
-		AbandonmentLog:       l.state.getAbandonmentLogAfter(request.AbandonmentEpoch),
-		OriginId:             l.state.getOriginID(),
-		Owners:               l.state.owners.listIfChanged(request.OwnersFingerprint),
-		OwnersFingerprint:    l.state.owners.fingerprint,
-	}, nil
-}
 
 func (l *leader) watchNodes(ctx context.Context, request *protocol.WatchNodesRequest) (*protocol.WatchNodesResponse, error) {
 	response := &protocol.WatchNodesResponse{}
@@ -187,7 +85,7 @@ func (l *leader) runRegistry() {
 		var initialStores []protocol.NodeID
 		l.state.inspect(func() {
 			update = l.findExpiredNodes(&counts)
-			if isDue := l.isAssignmentDue(counts); isDue && counts.unassignedCount > 0 {
+			if isDue := l.isAssignmentDue(counts); isDue && (counts.unassignedCount > 0 || l.state.scheduler.NeedsAssignment()) {
 				for id, copyset := range l.state.scheduler.AssignCopysets() {
 					update.Copysets[uint64(id)] = uint32(copyset)
 				}
@@ -228,12 +126,12 @@ func (l *leader) findExpiredNodes(counts *storeCounts) *protocol.UpdateNodesComm
 	now, previousCount := time.Now(), counts.liveCount
 	servedDuration, _ := l.liveness.clock.read()
 	counts.liveCount, counts.unassignedCount = 0, 0
-	livenessTimeout := 2*membership.GetHeartbeatInterval(l.state.storesByVersion.Len()) + livenessMargin
 	for id, record := range l.state.nodes {
 		node, silence := record.Node, servedDuration-l.liveness.findLast(id).servedDuration
+		livenessTimeout := 2*membership.GetHeartbeatInterval(node.Role, l.state.storesByVersion.Len()) + timeouts.LivenessMargin
 		downTime := l.config.StoreDownTime
 		if node.Role == protocol.NodeRole_NODE_ROLE_GATEWAY {
-			downTime = gatewayLeaseDuration
+			downTime = timeouts.GatewayLease
 		}
 		// Otherwise frequent changes of leader would prevent all repairs.
 		if silence > livenessTimeout && record.SilenceTimestamp != 0 && protocol.Timestamp(record.SilenceTimestamp) <= l.inheritedLimit {

@@ -5,6 +5,8 @@ import (
 	"context"
 	"time"
 
+	"tessel/internal/keys"
+	"tessel/internal/meta/relay"
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
 )

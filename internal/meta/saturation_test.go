@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
 
-	"tessel/internal/knownbug"
 	"tessel/internal/metaclient"
 	"tessel/internal/protocol"
 	"tessel/internal/testcluster"
@@ -29,11 +28,8 @@ func (c throttledConn) Write(data []byte) (int, error) {
 	return c.Conn.Write(data)
 }
 
-// Each store downloads the list of all stores. So a tenth of 2,943 stores load a link of 10 Mbit/s as all of them load one of 1 Gbit/s.
+// If each store downloads the list of all stores, a tenth of 2,943 stores load a link of 10 Mbit/s as all of them load one of 1 Gbit/s.
 func TestMetaKeepsItsLeaderWhileStoresSaturateItsLink(t *testing.T) {
-	if knownbug.ExpectFailure(t, "K27", "the meta group has held elections") {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		const storeCount, bytesPerSecond, windowSize = 294, 10_000_000 / 8, 64 << 10 / 10
 		const throttleDuration = 10 * time.Second

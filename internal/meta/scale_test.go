@@ -31,7 +31,7 @@ const (
 	zoneCount       = 3
 )
 
-// startSimulatedStores returns stores that send heartbeats and follow the directory, and have no garbage.
+// startSimulatedStores returns stores that send heartbeats to the meta nodes, and have no garbage.
 func startSimulatedStores(b testing.TB, cluster *testcluster.Cluster, count int) []placement.StoreInfo {
 	var addresses []string
 	for _, name := range cluster.ListNames("meta") {
@@ -42,7 +42,8 @@ func startSimulatedStores(b testing.TB, cluster *testcluster.Cluster, count int)
 	for i := range stores {
 		host := fmt.Sprint("simulated-", i)
 		client := transport.NewClient(cluster.Network.Host(host))
-		meta := metaclient.New(client, addresses)
+		node := &protocol.Node{Role: protocol.NodeRole_NODE_ROLE_STORE, Name: host, Address: host + ":1", Zone: fmt.Sprint(i % zoneCount)}
+		meta := metaclient.NewForStore(client, addresses, node, routing.GetSmallClusterLimit(routing.DefaultMaxFanOut))
 		b.Cleanup(client.Close)
 		b.Cleanup(meta.Close)
 		listener, err := cluster.Network.Host(host).Listen(host + ":1")
@@ -51,7 +52,6 @@ func startSimulatedStores(b testing.TB, cluster *testcluster.Cluster, count int)
 		server.Serve(listener)
 		b.Cleanup(server.Close)
 		protocol.StoreCollectGarbage.Handle(server, collectNothing)
-		node := &protocol.Node{Name: host, Address: host + ":1", Zone: fmt.Sprint(i % zoneCount)}
 		member, err := membership.Open(node, nil, meta, slog.New(slog.DiscardHandler))
 		require.NoError(b, err)
 		stores[i] = placement.StoreInfo{ID: node.ID(), Zone: node.Zone, Machine: host, State: placement.StoreLive}

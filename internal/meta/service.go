@@ -16,6 +16,7 @@ import (
 	"tessel/internal/replication"
 	"tessel/internal/routing"
 	"tessel/internal/storage"
+	"tessel/internal/syncutil"
 	"tessel/internal/transport"
 )
 

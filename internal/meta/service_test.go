@@ -2,6 +2,7 @@ package meta_test
 
 import (
 	"context"
+	"encoding/binary"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -14,6 +15,7 @@ import (
 
 	"tessel/internal/keys"
 	"tessel/internal/membership"
+	"tessel/internal/meta/relay"
 	"tessel/internal/metaclient"
 	"tessel/internal/protocol"
 	"tessel/internal/server"
@@ -226,5 +228,25 @@ func TestNodeOfAnotherClusterIsRefused(t *testing.T) {
 		response, err := startMockStore(t).meta.SendHeartbeat(t.Context(), request)
 		require.NoError(t, err)
 		require.Equal(t, protocol.HeartbeatVerdict_HEARTBEAT_VERDICT_WRONG_CLUSTER, response.Verdict)
+	})
+}
+
+func TestMeasureTablesSumsAllPages(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const regionCount, sizeBytes = 2*relay.RoutePageSize + 1, 50 << 20
+		store, request := startMockStore(t), &protocol.ReportRegionsRequest{}
+		getKey := func(index uint64) keys.Key { return binary.BigEndian.AppendUint64(keys.TablePrefix(100), index) }
+		for index := range uint64(regionCount) {
+			descriptor := &protocol.RegionDescriptor{
+				RegionId: index + 2, Epoch: 2, StartKey: getKey(index), EndKey: getKey(index + 1), Replicas: []*protocol.Replica{{NodeId: store.nodeID}},
+			}
+			request.Regions = append(request.Regions, &protocol.RegionStatus{Route: &protocol.RegionRoute{Region: descriptor}, SizeBytes: sizeBytes})
+		}
+		_, err := metaclient.Call(t.Context(), store.meta, protocol.ReportRegions, request)
+		require.NoError(t, err)
+		sizes, err := store.meta.MeasureTables(t.Context(), keys.TableSpan(100), keys.TableSpan(101))
+		require.NoError(t, err)
+		require.Len(t, sizes, 1)
+		require.Equal(t, [2]uint64{regionCount, regionCount * sizeBytes}, [2]uint64{sizes[100].RegionCount, sizes[100].SizeBytes})
 	})
 }

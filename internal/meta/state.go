@@ -17,6 +17,7 @@ import (
 	"tessel/internal/replication"
 	"tessel/internal/routing"
 	"tessel/internal/storage"
+	"tessel/internal/syncutil"
 )
 
 // recordKind is the second byte of a record's engine key. The record's ID follows.
@@ -184,12 +185,24 @@ func (s *state) Apply(batch *replication.ApplyBatch, entry replication.Command) 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.writer = recordWriter{batch: batch.Batch}
-	previousVersion := s.cluster.LastVersion
+	if result, err = s.applyCommand(command); err != nil {
+		return nil, fmt.Errorf("apply the meta command at index %d: %w", entry.Index, err)
+	}
+	s.writer.put(clusterRecord, 0, s.cluster)
+	return result, s.writer.err
+}
+
+// applyCommand returns a []any for a batch.
+func (s *state) applyCommand(command *protocol.MetaCommand) (result any, err error) {
 	switch kind := command.Kind.(type) {
-	case *protocol.MetaCommand_Heartbeat:
-		if result = s.applyHeartbeat(kind.Heartbeat); s.cluster.LastVersion == previousVersion {
-			return result, s.writer.err
+	case *protocol.MetaCommand_Batch:
+		results := make([]any, len(kind.Batch.Commands))
+		for i := 0; i < len(results) && err == nil; i++ {
+			results[i], err = s.applyCommand(kind.Batch.Commands[i])
 		}
+		return results, err
+	case *protocol.MetaCommand_Heartbeat:
+		result = s.applyHeartbeat(kind.Heartbeat)
 	case *protocol.MetaCommand_SetClusterId:
 		if s.cluster.ClusterId == 0 {
 			s.cluster.ClusterId = kind.SetClusterId
@@ -225,10 +238,9 @@ func (s *state) Apply(batch *replication.ApplyBatch, entry replication.Command) 
 		s.gc.OutcomeHorizon = max(s.gc.OutcomeHorizon, kind.RaiseOutcomeHorizon)
 		s.writer.put(gcRecord, 0, s.gc)
 	default:
-		return nil, fmt.Errorf("the meta command at index %d is of a kind that this version does not know", entry.Index)
+		return nil, errors.New("this version does not know its kind")
 	}
-	s.writer.put(clusterRecord, 0, s.cluster)
-	return result, s.writer.err
+	return result, nil
 }
 
 func (s *state) allocateVersion() uint64 {

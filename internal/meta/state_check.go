@@ -90,7 +90,9 @@ func (l *leader) getTimestampLimit() (limit protocol.Timestamp) {
 // the limit of its last heartbeat but one.
 func (l *leader) skipLostState(ctx context.Context, known protocol.Timestamp) error {
 	var interval time.Duration
-	l.state.inspect(func() { interval = membership.GetHeartbeatInterval(l.state.storesByVersion.Len()) })
+	l.state.inspect(func() {
+		interval = membership.GetHeartbeatInterval(protocol.NodeRole_NODE_ROLE_STORE, l.state.storesByVersion.Len())
+	})
 	skipped := l.oracle.skipPast(known.Add(2*interval+reservationWindow), time.Now())
 	// No cached catalog has this version, so each gateway reads the current one.
 	if _, err := l.raiseCatalogWatermark(ctx, &protocol.RaiseCatalogWatermarkRequest{Timestamp: uint64(skipped)}); err != nil {

@@ -180,8 +180,9 @@ func (s *state) raiseTimestampLimit(limit uint64) {
 
 // listSilences returns by how long the heartbeats of nodes are overdue. The state is locked.
 func (s *state) listSilences() map[protocol.NodeID]time.Duration {
-	silences, interval := map[protocol.NodeID]time.Duration{}, membership.GetHeartbeatInterval(s.storesByVersion.Len())
+	silences := map[protocol.NodeID]time.Duration{}
 	for id, record := range s.nodes {
+		interval := membership.GetHeartbeatInterval(record.Node.Role, s.storesByVersion.Len())
 		silence := time.Duration(s.cluster.ReservationCount-record.ReservationCount)*reservationInterval - 2*interval
 		if silence > 0 && record.ReservationCount != 0 {
 			silences[id] = silence

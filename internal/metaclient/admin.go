@@ -22,9 +22,18 @@ func (c *Client) GetClusterStatus(ctx context.Context) (*protocol.GetClusterStat
 // ListRegions returns the regions that overlap spans, in key order. A long list is read in pages,
 // so it may mix descriptors from before and after a concurrent change.
 func (c *Client) ListRegions(ctx context.Context, spans ...keys.Span) ([]*protocol.RegionStatus, error) {
+	return c.listRegions(ctx, spans, false)
+}
+
+// ListCachedRegions is ListRegions, except that a store may get its owner's copy of the routes, without sizes.
+func (c *Client) ListCachedRegions(ctx context.Context, spans ...keys.Span) ([]*protocol.RegionStatus, error) {
+	return c.listRegions(ctx, spans, true)
+}
+
+func (c *Client) listRegions(ctx context.Context, spans []keys.Span, allowsCache bool) ([]*protocol.RegionStatus, error) {
 	var regions []*protocol.RegionStatus
 	for remaining := keys.NewSpanSet(spans...); !remaining.IsEmpty(); {
-		response, err := Call(ctx, c, protocol.ListRegions, &protocol.ListRegionsRequest{Spans: protocol.NewSpans(remaining.Spans())})
+		response, err := Call(ctx, c, protocol.ListRegions, &protocol.ListRegionsRequest{Spans: protocol.NewSpans(remaining.Spans()), AllowsCache: allowsCache})
 		if err != nil {
 			return nil, err
 		}
@@ -36,6 +45,26 @@ func (c *Client) ListRegions(ctx context.Context, spans ...keys.Span) ([]*protoc
 		remaining = remaining.Subtract(keys.NewSpanSet(listed))
 	}
 	return regions, nil
+}
+
+// MeasureTables sums the regions that overlap spans by the table of their start key, without sending them.
+func (c *Client) MeasureTables(ctx context.Context, spans ...keys.Span) (map[keys.TableID]*protocol.TableSize, error) {
+	sizes := map[keys.TableID]*protocol.TableSize{}
+	for remaining := keys.NewSpanSet(spans...); !remaining.IsEmpty(); {
+		response, err := Call(ctx, c, protocol.MeasureTables, &protocol.ListRegionsRequest{Spans: protocol.NewSpans(remaining.Spans())})
+		if err != nil {
+			return nil, err
+		}
+		for id, added := range response.Tables {
+			known := sizes[keys.TableID(id)]
+			sizes[keys.TableID(id)] = &protocol.TableSize{SizeBytes: known.GetSizeBytes() + added.SizeBytes, RegionCount: known.GetRegionCount() + added.RegionCount}
+		}
+		if len(response.ResumeKey) == 0 {
+			break
+		}
+		remaining = remaining.Subtract(keys.NewSpanSet(keys.Span{Start: keys.Min, End: response.ResumeKey}))
+	}
+	return sizes, nil
 }
 
 // DropSpan has the data of span deleted once the GC safe point has passed dropTimestamp. Nothing

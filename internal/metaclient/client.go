@@ -18,7 +18,8 @@ const (
 	// UnavailableTimeout is how long a call is retried while the meta group has no reachable leader.
 	UnavailableTimeout = 15 * time.Second
 	// retryDelay separates the attempts of a call while the known leader stays the same.
-	retryDelay = 100 * time.Millisecond
+	// The stores of a large cluster, which are many, back off up to maxRetryDelay.
+	retryDelay, maxRetryDelay = 100 * time.Millisecond, time.Second
 )
 
 // ErrUnavailable reports that the meta group has no reachable leader.
@@ -39,16 +40,18 @@ type Client struct {
 	refusals     refusalTracker
 	timestamps   timestampBatcher
 	holds        holdRegistry
-	directory    atomic.Pointer[Directory]
-	storeCount   atomic.Uint32
-	regionSize   atomic.Uint64
-	owners       atomic.Pointer[ownerList]
+	directory    directoryCache
+	// storeCount is that of the last heartbeat response. heartbeats fires after each.
+	storeCount atomic.Uint32
+	heartbeats syncutil.Broadcast
+	regionSize atomic.Uint64
+	owners     atomic.Pointer[ownerList]
 	// listHeartbeatRelays is nil before UseHeartbeatRelays.
 	listHeartbeatRelays atomic.Pointer[func() []string]
 	// lastWait is nil until a meta node has answered with NewWaitError.
 	lastWait atomic.Pointer[waitReport]
-	// responseCount is the number of successful calls of the leader, such as heartbeats.
-	responseCount atomic.Uint64
+	// responseTime is when the leader last answered a call such as a heartbeat, or nil.
+	responseTime atomic.Pointer[time.Time]
 }
 
 // New returns a client of the meta nodes at addresses. It does not wait for them.
@@ -60,27 +63,25 @@ func New(transportClient *transport.Client, addresses []string) *Client {
 
 // NewUnconnected returns a client that knows no leader, and so sends nothing, before Connect.
 func NewUnconnected(transportClient *transport.Client, addresses []string) *Client {
+	client := newClient(transportClient, addresses)
+	client.connect = sync.OnceFunc(func() { client.goroutines.Go(func() { client.followLeader(client.ctx, addresses) }) })
+	client.goroutines.Go(func() { client.watchAllStores(client.ctx) })
+	return client
+}
+
+func newClient(transportClient *transport.Client, addresses []string) *Client {
 	client := &Client{transport: transportClient, hasSuspicion: syncutil.NewSignal()}
 	client.ctx, client.cancel = context.WithCancel(context.Background())
 	client.replaceLeadership(nil, leadership{})
 	client.refusals = refusalTracker{addressCount: len(addresses), hasRefusal: syncutil.NewSignal(), refusals: map[string]refusal{}}
 	client.timestamps.hasPending = make(chan struct{}, 1)
 	client.holds.counts = map[protocol.Timestamp]int{}
-	client.directory.Store(&Directory{})
+	client.directory.initialize()
 	client.owners.Store(newOwnerList(nil, 0))
-	client.connect = sync.OnceFunc(func() {
-		for _, address := range addresses {
-			client.goroutines.Go(func() { client.watchLeadership(address) })
-		}
-		if len(addresses) > 1 {
-			client.goroutines.Go(func() { client.switchRelays(addresses) })
-		}
-	})
 	requester := newTimestampRequester(client, addresses)
 	for range maxTimestampRequestCount {
 		client.goroutines.Go(func() { client.sendTimestampBatches(requester) })
 	}
-	client.goroutines.Go(client.watchNodes)
 	return client
 }
 
@@ -124,15 +125,16 @@ func callWithRetries[Request, Response any](
 	}
 	var lateRepeatTime time.Time
 	for ; ; request = cmp.Or(options.repeat, request) {
-		leader, previousResponseCount := client.leader.Load(), client.responseCount.Load()
+		leader, attemptTime := client.leader.Load(), time.Now()
 		slowTimer := time.AfterFunc(slowCallTime, client.suspectLeader)
 		response, err := callLeader(attemptCtx, client, leader, method, request)
 		isSlow := !slowTimer.Stop()
 		if err == nil {
+			client.responseTime.Store(new(time.Now()))
 			return response, nil
 		}
 		client.suspectLeader()
-		if firstFailure.IsZero() || options.isLongRunning && isSlow && client.responseCount.Load() != previousResponseCount {
+		if firstFailure.IsZero() || options.isLongRunning && isSlow && client.hasResponseSince(attemptTime) {
 			firstFailure = time.Now()
 		}
 		if lateRepeatTime.IsZero() {
@@ -140,8 +142,12 @@ func callWithRetries[Request, Response any](
 		} else if time.Now().After(lateRepeatTime) {
 			options.repeat = cmp.Or(options.lateRepeat, options.repeat)
 		}
+		delay := retryDelay
+		if leader.isStorePath {
+			delay = min(max(delay, time.Since(firstFailure)/4), maxRetryDelay)
+		}
 		select {
-		case <-time.After(retryDelay):
+		case <-time.After(delay):
 		case <-leader.ctx.Done():
 		case <-ctx.Done():
 			return nil, ctx.Err()
@@ -151,6 +157,11 @@ func callWithRetries[Request, Response any](
 			return nil, fmt.Errorf("%w: %s", ErrUnavailable, client.describeOutage(firstFailure, err))
 		}
 	}
+}
+
+func (c *Client) hasResponseSince(start time.Time) bool {
+	responseTime := c.responseTime.Load()
+	return responseTime != nil && responseTime.After(start)
 }
 
 func callLeader[Request, Response any](
@@ -165,8 +176,6 @@ func callLeader[Request, Response any](
 	response, err := method.Call(ctx, client.transport, leader.address, request)
 	if err != nil {
 		client.recordWait(err)
-	} else {
-		client.responseCount.Add(1)
 	}
 	return response, err
 }

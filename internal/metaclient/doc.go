@@ -6,6 +6,9 @@
 // or cut off, and sends them again. If only this client is cut off from the leader, a follower
 // relays its calls. A call fails with ErrUnavailable if no leader has answered it for UnavailableTimeout.
 //
+// A store of a large cluster instead calls the gateway that owns it, or else its standby or a meta node; see
+// NewForStore and the package relay.
+//
 // A timestamp from GetTimestamp is greater than every timestamp that any client had received when
 // the call began. Concurrent callers share a request, but only one that has not been sent yet: a
 // request in flight may have been answered before a write that the caller has seen acknowledged.

@@ -116,6 +116,8 @@ func (c *Client) SendHeartbeat(ctx context.Context, request *protocol.HeartbeatR
 	c.timestamps.gatewayCount.Store(response.GatewayCount)
 	c.regionSize.Store(response.RegionSizeBytes)
 	c.storeCount.Store(response.StoreCount)
+	c.FindStore(request.Node.ID()) // A partial directory then follows the node's own entry.
+	defer c.heartbeats.Fire()
 	if response.OwnersFingerprint != request.OwnersFingerprint {
 		c.owners.Store(newOwnerList(response.Owners, response.OwnersFingerprint))
 	}

@@ -3,6 +3,7 @@ package metaclient
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"tessel/internal/protocol"
@@ -10,13 +11,11 @@ import (
 	"tessel/internal/transport"
 )
 
-const (
-	// slowCallTime is how long a call takes before the client checks that it can reach the leader.
-	slowCallTime = 250 * time.Millisecond
-	// The timeout of that check doubles, up to maxProbeDoublingCount times, whenever it has expired once for each meta node.
-	minProbeTimeout       = 500 * time.Millisecond
-	maxProbeDoublingCount = 3
-)
+// slowCallTime is how long a call takes before the client checks that it can reach the leader.
+const slowCallTime = 250 * time.Millisecond
+
+// probeBackoff is the timeout of that check. It doubles whenever it has expired once for each meta node.
+var probeBackoff = timeutil.Backoff{Min: 500 * time.Millisecond, Max: 4 * time.Second}
 
 // leadership is how the client reaches the leader of one term.
 type leadership struct {
@@ -24,7 +23,11 @@ type leadership struct {
 	address string
 	// isRelayed means that address need not be the leader's: that node forwards the calls.
 	isRelayed bool
-	term      uint64
+	// isStorePath means that followRelays has chosen address. It implies isRelayed.
+	isStorePath bool
+	// bypassedIDs are the store's preferred gateways that have failed it, if isStorePath is set.
+	bypassedIDs []protocol.NodeID
+	term        uint64
 	// previousAddress is that of the last leader that the client called directly before, or empty.
 	previousAddress string
 	// ctx ends when the client replaces this value, or is closed.
@@ -51,21 +54,37 @@ func (c *Client) replaceLeadership(known *leadership, next leadership) {
 	}
 }
 
+// followLeader sends the calls to the leader until ctx ends.
+func (c *Client) followLeader(ctx context.Context, addresses []string) {
+	var goroutines sync.WaitGroup
+	defer goroutines.Wait()
+	for _, address := range addresses {
+		goroutines.Go(func() { c.watchLeadership(ctx, address) })
+	}
+	if len(addresses) > 1 {
+		goroutines.Go(func() { c.switchRelays(ctx, addresses) })
+	}
+}
+
 // watchLeadership waits for the node at address to lead in a later term, or, while calls are
 // relayed, to be reachable in the known one.
-func (c *Client) watchLeadership(address string) {
-	for c.ctx.Err() == nil {
+func (c *Client) watchLeadership(ctx context.Context, address string) {
+	for ctx.Err() == nil {
 		known := c.leader.Load()
 		request := &protocol.AwaitLeadershipRequest{KnownTerm: known.term}
 		if known.isRelayed {
 			request.KnownTerm = max(known.term, 1) - 1
 		}
-		if response, err := protocol.AwaitLeadership.Call(known.ctx, c.transport, address, request); err == nil {
+		callCtx, cancel := context.WithCancel(ctx)
+		stop := context.AfterFunc(known.ctx, cancel)
+		if response, err := protocol.AwaitLeadership.Call(callCtx, c.transport, address, request); err == nil {
 			c.replaceLeadership(known, leadership{address: address, term: response.Term})
 		} else {
 			c.refusals.recordFailure(address, err)
-			timeutil.Sleep(known.ctx, retryDelay)
+			timeutil.Sleep(callCtx, retryDelay)
 		}
+		stop()
+		cancel()
 	}
 }
 
@@ -78,12 +97,12 @@ func (c *Client) suspectLeader() {
 //
 // A switch cancels the calls in flight. With a constant timeout, a client whose responses are all slower than
 // that, as in an overload, would never complete a call.
-func (c *Client) switchRelays(addresses []string) {
-	// timeoutCount is the number of probes that have timed out since the last one that was answered within minProbeTimeout.
+func (c *Client) switchRelays(ctx context.Context, addresses []string) {
+	// timeoutCount is the number of probes that have timed out since the last one that was answered within probeBackoff.Min.
 	timeoutCount := 0
-	for timeutil.Sleep(c.ctx, retryDelay) && c.hasSuspicion.Wait(c.ctx) {
+	for timeutil.Sleep(ctx, retryDelay) && c.hasSuspicion.Wait(ctx) {
 		known, start := c.leader.Load(), time.Now()
-		timeout := minProbeTimeout << min(timeoutCount/len(addresses), maxProbeDoublingCount)
+		timeout := probeBackoff.GetDelay(timeoutCount / len(addresses))
 		// The current path comes first, and then the other meta nodes in turn.
 		nextIndex := slices.Index(addresses, known.address) + 1
 		relays := slices.Concat(addresses[nextIndex:], addresses[:max(nextIndex-1, 0)])
@@ -99,11 +118,11 @@ func (c *Client) switchRelays(addresses []string) {
 		}
 		if duration := time.Since(start); duration >= timeout {
 			timeoutCount++
-		} else if isReachable && duration < minProbeTimeout {
+		} else if isReachable && duration < probeBackoff.Min {
 			timeoutCount = 0
 		}
 		if timeoutCount >= len(addresses) {
-			c.suspectLeader() // Only a further probe can restore minProbeTimeout before the next failure.
+			c.suspectLeader() // Only a further probe can restore probeBackoff.Min before the next failure.
 		}
 	}
 }

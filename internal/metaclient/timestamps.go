@@ -20,7 +20,7 @@ const (
 	requestIntervalPerGateway = 100 * time.Microsecond
 )
 
-// timestampBatch is one request to the oracle, shared by count callers.
+// timestampBatch is one request to the oracle for count timestamps, which its callers share.
 type timestampBatch struct {
 	count uint32
 	// creationTime is when the first caller began to wait.
@@ -85,13 +85,29 @@ func (c *Client) TakeSpareTimestamp() (timestamp protocol.Timestamp, requestTime
 // GetTimestamp returns a timestamp that is unique in the cluster, and greater than all that were
 // issued before the call.
 func (c *Client) GetTimestamp(ctx context.Context) (protocol.Timestamp, error) {
-	batch, index := c.timestamps.joinPendingBatch()
+	return c.RequestTimestamps(1).Wait(ctx)
+}
+
+// PendingTimestamp is the first timestamp of a request whose response may not have arrived.
+type PendingTimestamp struct {
+	batch *timestampBatch
+	index uint32
+}
+
+// RequestTimestamps starts GetTimestamp for count consecutive timestamps, so that the caller can work during the round trip.
+func (c *Client) RequestTimestamps(count uint32) PendingTimestamp {
+	batch, index := c.timestamps.joinPendingBatch(count)
+	return PendingTimestamp{batch: batch, index: index}
+}
+
+// Wait returns the timestamp once it has arrived.
+func (p PendingTimestamp) Wait(ctx context.Context) (protocol.Timestamp, error) {
 	select {
-	case <-batch.done:
-		if batch.err != nil {
-			return 0, batch.err
+	case <-p.batch.done:
+		if p.batch.err != nil {
+			return 0, p.batch.err
 		}
-		return batch.first + protocol.Timestamp(index), nil
+		return p.batch.first + protocol.Timestamp(p.index), nil
 	case <-ctx.Done():
 		return 0, ctx.Err()
 	}
@@ -125,15 +141,15 @@ func (c *Client) CatalogWatermark() protocol.Timestamp {
 	return protocol.Timestamp(c.timestamps.catalogWatermark.Load())
 }
 
-func (b *timestampBatcher) joinPendingBatch() (batch *timestampBatch, index uint32) {
+func (b *timestampBatcher) joinPendingBatch(count uint32) (batch *timestampBatch, index uint32) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.pending == nil {
 		b.pending = &timestampBatch{done: make(chan struct{}), creationTime: time.Now()}
 	}
-	b.pending.count++
+	b.pending.count += count
 	b.wakeSenderIfDue()
-	return b.pending, b.pending.count - 1
+	return b.pending, b.pending.count - count
 }
 
 // failCallers fails the waiting callers and all later ones. The senders have ended. Callers thereby need not

@@ -330,8 +330,10 @@ type Node struct {
 	IsAbandoned bool `protobuf:"varint,50,opt,name=is_abandoned,json=isAbandoned,proto3" json:"is_abandoned,omitempty"`
 	// The key ranges of a store's quarantined replicas.
 	QuarantinedSpans []*Span `protobuf:"bytes,30,rep,name=quarantined_spans,json=quarantinedSpans,proto3" json:"quarantined_spans,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The number of cores that the process may use, or 0 if it is unknown.
+	CoreCount     uint32 `protobuf:"varint,23,opt,name=core_count,json=coreCount,proto3" json:"core_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -481,6 +483,13 @@ func (x *Node) GetQuarantinedSpans() []*Span {
 		return x.QuarantinedSpans
 	}
 	return nil
+}
+
+func (x *Node) GetCoreCount() uint32 {
+	if x != nil {
+		return x.CoreCount
+	}
+	return 0
 }
 
 // NodeUsage is the resource use of a process.
@@ -1512,6 +1521,238 @@ func (x *HeartbeatResponse) GetStoreCount() uint32 {
 	return 0
 }
 
+type HeartbeatsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Heartbeats    []*HeartbeatRequest    `protobuf:"bytes,1,rep,name=heartbeats,proto3" json:"heartbeats,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeartbeatsRequest) Reset() {
+	*x = HeartbeatsRequest{}
+	mi := &file_meta_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeartbeatsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeartbeatsRequest) ProtoMessage() {}
+
+func (x *HeartbeatsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeartbeatsRequest.ProtoReflect.Descriptor instead.
+func (*HeartbeatsRequest) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *HeartbeatsRequest) GetHeartbeats() []*HeartbeatRequest {
+	if x != nil {
+		return x.Heartbeats
+	}
+	return nil
+}
+
+type HeartbeatsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the order of the request.
+	Responses     []*HeartbeatResponse `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeartbeatsResponse) Reset() {
+	*x = HeartbeatsResponse{}
+	mi := &file_meta_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeartbeatsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeartbeatsResponse) ProtoMessage() {}
+
+func (x *HeartbeatsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeartbeatsResponse.ProtoReflect.Descriptor instead.
+func (*HeartbeatsResponse) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *HeartbeatsResponse) GetResponses() []*HeartbeatResponse {
+	if x != nil {
+		return x.Responses
+	}
+	return nil
+}
+
+type ProbeRelayRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProbeRelayRequest) Reset() {
+	*x = ProbeRelayRequest{}
+	mi := &file_meta_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProbeRelayRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProbeRelayRequest) ProtoMessage() {}
+
+func (x *ProbeRelayRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProbeRelayRequest.ProtoReflect.Descriptor instead.
+func (*ProbeRelayRequest) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{17}
+}
+
+type ProbeRelayResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Whether the meta leader has answered the node recently.
+	HasLeader     bool `protobuf:"varint,1,opt,name=has_leader,json=hasLeader,proto3" json:"has_leader,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProbeRelayResponse) Reset() {
+	*x = ProbeRelayResponse{}
+	mi := &file_meta_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProbeRelayResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProbeRelayResponse) ProtoMessage() {}
+
+func (x *ProbeRelayResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProbeRelayResponse.ProtoReflect.Descriptor instead.
+func (*ProbeRelayResponse) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ProbeRelayResponse) GetHasLeader() bool {
+	if x != nil {
+		return x.HasLeader
+	}
+	return false
+}
+
+// WatchStoresRequest follows a part of the directory.
+type WatchStoresRequest struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	KnownVersion uint64                 `protobuf:"varint,1,opt,name=known_version,json=knownVersion,proto3" json:"known_version,omitempty"`
+	NodeIds      []uint64               `protobuf:"varint,2,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
+	// If not empty, the response comes at once, and includes the stores that have or had this address.
+	Address       string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchStoresRequest) Reset() {
+	*x = WatchStoresRequest{}
+	mi := &file_meta_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchStoresRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchStoresRequest) ProtoMessage() {}
+
+func (x *WatchStoresRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchStoresRequest.ProtoReflect.Descriptor instead.
+func (*WatchStoresRequest) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *WatchStoresRequest) GetKnownVersion() uint64 {
+	if x != nil {
+		return x.KnownVersion
+	}
+	return 0
+}
+
+func (x *WatchStoresRequest) GetNodeIds() []uint64 {
+	if x != nil {
+		return x.NodeIds
+	}
+	return nil
+}
+
+func (x *WatchStoresRequest) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
 type WatchNodesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	KnownVersion  uint64                 `protobuf:"varint,1,opt,name=known_version,json=knownVersion,proto3" json:"known_version,omitempty"`
@@ -1521,7 +1762,7 @@ type WatchNodesRequest struct {
 
 func (x *WatchNodesRequest) Reset() {
 	*x = WatchNodesRequest{}
-	mi := &file_meta_proto_msgTypes[15]
+	mi := &file_meta_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1533,7 +1774,7 @@ func (x *WatchNodesRequest) String() string {
 func (*WatchNodesRequest) ProtoMessage() {}
 
 func (x *WatchNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[15]
+	mi := &file_meta_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1546,7 +1787,7 @@ func (x *WatchNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchNodesRequest.ProtoReflect.Descriptor instead.
 func (*WatchNodesRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{15}
+	return file_meta_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *WatchNodesRequest) GetKnownVersion() uint64 {
@@ -1567,7 +1808,7 @@ type WatchNodesResponse struct {
 
 func (x *WatchNodesResponse) Reset() {
 	*x = WatchNodesResponse{}
-	mi := &file_meta_proto_msgTypes[16]
+	mi := &file_meta_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1579,7 +1820,7 @@ func (x *WatchNodesResponse) String() string {
 func (*WatchNodesResponse) ProtoMessage() {}
 
 func (x *WatchNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[16]
+	mi := &file_meta_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1592,7 +1833,7 @@ func (x *WatchNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchNodesResponse.ProtoReflect.Descriptor instead.
 func (*WatchNodesResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{16}
+	return file_meta_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *WatchNodesResponse) GetNodes() []*Node {
@@ -1618,7 +1859,7 @@ type WatchRoutesRequest struct {
 
 func (x *WatchRoutesRequest) Reset() {
 	*x = WatchRoutesRequest{}
-	mi := &file_meta_proto_msgTypes[17]
+	mi := &file_meta_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1630,7 +1871,7 @@ func (x *WatchRoutesRequest) String() string {
 func (*WatchRoutesRequest) ProtoMessage() {}
 
 func (x *WatchRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[17]
+	mi := &file_meta_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1643,7 +1884,7 @@ func (x *WatchRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRoutesRequest.ProtoReflect.Descriptor instead.
 func (*WatchRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{17}
+	return file_meta_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *WatchRoutesRequest) GetKnownVersion() uint64 {
@@ -1664,7 +1905,7 @@ type WatchRoutesResponse struct {
 
 func (x *WatchRoutesResponse) Reset() {
 	*x = WatchRoutesResponse{}
-	mi := &file_meta_proto_msgTypes[18]
+	mi := &file_meta_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1676,7 +1917,7 @@ func (x *WatchRoutesResponse) String() string {
 func (*WatchRoutesResponse) ProtoMessage() {}
 
 func (x *WatchRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[18]
+	mi := &file_meta_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1689,7 +1930,7 @@ func (x *WatchRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRoutesResponse.ProtoReflect.Descriptor instead.
 func (*WatchRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{18}
+	return file_meta_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *WatchRoutesResponse) GetRoutes() []*RegionRoute {
@@ -1709,14 +1950,16 @@ func (x *WatchRoutesResponse) GetVersion() uint64 {
 type ListRegionsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Sorted and disjoint.
-	Spans         []*Span `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
+	Spans []*Span `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
+	// Whether a gateway may answer from its copy of the routing table, which may lag and has no sizes.
+	AllowsCache   bool `protobuf:"varint,2,opt,name=allows_cache,json=allowsCache,proto3" json:"allows_cache,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListRegionsRequest) Reset() {
 	*x = ListRegionsRequest{}
-	mi := &file_meta_proto_msgTypes[19]
+	mi := &file_meta_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1728,7 +1971,7 @@ func (x *ListRegionsRequest) String() string {
 func (*ListRegionsRequest) ProtoMessage() {}
 
 func (x *ListRegionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[19]
+	mi := &file_meta_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1741,7 +1984,7 @@ func (x *ListRegionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRegionsRequest.ProtoReflect.Descriptor instead.
 func (*ListRegionsRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{19}
+	return file_meta_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListRegionsRequest) GetSpans() []*Span {
@@ -1749,6 +1992,13 @@ func (x *ListRegionsRequest) GetSpans() []*Span {
 		return x.Spans
 	}
 	return nil
+}
+
+func (x *ListRegionsRequest) GetAllowsCache() bool {
+	if x != nil {
+		return x.AllowsCache
+	}
+	return false
 }
 
 type ListRegionsResponse struct {
@@ -1763,7 +2013,7 @@ type ListRegionsResponse struct {
 
 func (x *ListRegionsResponse) Reset() {
 	*x = ListRegionsResponse{}
-	mi := &file_meta_proto_msgTypes[20]
+	mi := &file_meta_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1775,7 +2025,7 @@ func (x *ListRegionsResponse) String() string {
 func (*ListRegionsResponse) ProtoMessage() {}
 
 func (x *ListRegionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[20]
+	mi := &file_meta_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1788,7 +2038,7 @@ func (x *ListRegionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRegionsResponse.ProtoReflect.Descriptor instead.
 func (*ListRegionsResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{20}
+	return file_meta_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListRegionsResponse) GetRegions() []*RegionStatus {
@@ -1805,6 +2055,114 @@ func (x *ListRegionsResponse) GetHasMore() bool {
 	return false
 }
 
+// TableSize sums the regions that start in one table.
+type TableSize struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SizeBytes     uint64                 `protobuf:"varint,1,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	RegionCount   uint64                 `protobuf:"varint,2,opt,name=region_count,json=regionCount,proto3" json:"region_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TableSize) Reset() {
+	*x = TableSize{}
+	mi := &file_meta_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TableSize) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TableSize) ProtoMessage() {}
+
+func (x *TableSize) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TableSize.ProtoReflect.Descriptor instead.
+func (*TableSize) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *TableSize) GetSizeBytes() uint64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
+func (x *TableSize) GetRegionCount() uint64 {
+	if x != nil {
+		return x.RegionCount
+	}
+	return 0
+}
+
+// MeasureTablesResponse summarizes one page of a ListRegionsRequest.
+type MeasureTablesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By table ID.
+	Tables map[uint32]*TableSize `protobuf:"bytes,1,rep,name=tables,proto3" json:"tables,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Where the next page starts, or empty after the last.
+	ResumeKey     []byte `protobuf:"bytes,2,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MeasureTablesResponse) Reset() {
+	*x = MeasureTablesResponse{}
+	mi := &file_meta_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MeasureTablesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MeasureTablesResponse) ProtoMessage() {}
+
+func (x *MeasureTablesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MeasureTablesResponse.ProtoReflect.Descriptor instead.
+func (*MeasureTablesResponse) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *MeasureTablesResponse) GetTables() map[uint32]*TableSize {
+	if x != nil {
+		return x.Tables
+	}
+	return nil
+}
+
+func (x *MeasureTablesResponse) GetResumeKey() []byte {
+	if x != nil {
+		return x.ResumeKey
+	}
+	return nil
+}
+
 type ReportRegionsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Regions       []*RegionStatus        `protobuf:"bytes,1,rep,name=regions,proto3" json:"regions,omitempty"`
@@ -1814,7 +2172,7 @@ type ReportRegionsRequest struct {
 
 func (x *ReportRegionsRequest) Reset() {
 	*x = ReportRegionsRequest{}
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1826,7 +2184,7 @@ func (x *ReportRegionsRequest) String() string {
 func (*ReportRegionsRequest) ProtoMessage() {}
 
 func (x *ReportRegionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1839,7 +2197,7 @@ func (x *ReportRegionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRegionsRequest.ProtoReflect.Descriptor instead.
 func (*ReportRegionsRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{21}
+	return file_meta_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ReportRegionsRequest) GetRegions() []*RegionStatus {
@@ -1860,7 +2218,7 @@ type AllocateRegionIDsRequest struct {
 
 func (x *AllocateRegionIDsRequest) Reset() {
 	*x = AllocateRegionIDsRequest{}
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1872,7 +2230,7 @@ func (x *AllocateRegionIDsRequest) String() string {
 func (*AllocateRegionIDsRequest) ProtoMessage() {}
 
 func (x *AllocateRegionIDsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1885,7 +2243,7 @@ func (x *AllocateRegionIDsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllocateRegionIDsRequest.ProtoReflect.Descriptor instead.
 func (*AllocateRegionIDsRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{22}
+	return file_meta_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *AllocateRegionIDsRequest) GetCount() uint32 {
@@ -1912,7 +2270,7 @@ type AllocateRegionIDsResponse struct {
 
 func (x *AllocateRegionIDsResponse) Reset() {
 	*x = AllocateRegionIDsResponse{}
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1924,7 +2282,7 @@ func (x *AllocateRegionIDsResponse) String() string {
 func (*AllocateRegionIDsResponse) ProtoMessage() {}
 
 func (x *AllocateRegionIDsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1937,7 +2295,7 @@ func (x *AllocateRegionIDsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllocateRegionIDsResponse.ProtoReflect.Descriptor instead.
 func (*AllocateRegionIDsResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{23}
+	return file_meta_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *AllocateRegionIDsResponse) GetFirstRegionId() uint64 {
@@ -1958,7 +2316,7 @@ type DropSpanRequest struct {
 
 func (x *DropSpanRequest) Reset() {
 	*x = DropSpanRequest{}
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1970,7 +2328,7 @@ func (x *DropSpanRequest) String() string {
 func (*DropSpanRequest) ProtoMessage() {}
 
 func (x *DropSpanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1983,7 +2341,7 @@ func (x *DropSpanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropSpanRequest.ProtoReflect.Descriptor instead.
 func (*DropSpanRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{24}
+	return file_meta_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DropSpanRequest) GetSpan() *Span {
@@ -2010,7 +2368,7 @@ type GetClusterStatusRequest struct {
 
 func (x *GetClusterStatusRequest) Reset() {
 	*x = GetClusterStatusRequest{}
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2022,7 +2380,7 @@ func (x *GetClusterStatusRequest) String() string {
 func (*GetClusterStatusRequest) ProtoMessage() {}
 
 func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2035,7 +2393,7 @@ func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{25}
+	return file_meta_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetClusterStatusRequest) GetIncludesLostGateways() bool {
@@ -2055,7 +2413,7 @@ type GetClusterStatusResponse struct {
 
 func (x *GetClusterStatusResponse) Reset() {
 	*x = GetClusterStatusResponse{}
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2067,7 +2425,7 @@ func (x *GetClusterStatusResponse) String() string {
 func (*GetClusterStatusResponse) ProtoMessage() {}
 
 func (x *GetClusterStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2080,7 +2438,7 @@ func (x *GetClusterStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{26}
+	return file_meta_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetClusterStatusResponse) GetNodes() []*NodeStatus {
@@ -2121,7 +2479,7 @@ type ChangeRegionsRequest struct {
 
 func (x *ChangeRegionsRequest) Reset() {
 	*x = ChangeRegionsRequest{}
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2133,7 +2491,7 @@ func (x *ChangeRegionsRequest) String() string {
 func (*ChangeRegionsRequest) ProtoMessage() {}
 
 func (x *ChangeRegionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2146,7 +2504,7 @@ func (x *ChangeRegionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRegionsRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRegionsRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{27}
+	return file_meta_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ChangeRegionsRequest) GetKind() RegionChangeKind {
@@ -2221,7 +2579,7 @@ type GetRegionRequest struct {
 
 func (x *GetRegionRequest) Reset() {
 	*x = GetRegionRequest{}
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2233,7 +2591,7 @@ func (x *GetRegionRequest) String() string {
 func (*GetRegionRequest) ProtoMessage() {}
 
 func (x *GetRegionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2246,7 +2604,7 @@ func (x *GetRegionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRegionRequest.ProtoReflect.Descriptor instead.
 func (*GetRegionRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{28}
+	return file_meta_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetRegionRequest) GetRegionId() uint64 {
@@ -2265,7 +2623,7 @@ type ListStoreSpansRequest struct {
 
 func (x *ListStoreSpansRequest) Reset() {
 	*x = ListStoreSpansRequest{}
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2277,7 +2635,7 @@ func (x *ListStoreSpansRequest) String() string {
 func (*ListStoreSpansRequest) ProtoMessage() {}
 
 func (x *ListStoreSpansRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2290,7 +2648,7 @@ func (x *ListStoreSpansRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStoreSpansRequest.ProtoReflect.Descriptor instead.
 func (*ListStoreSpansRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{29}
+	return file_meta_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListStoreSpansRequest) GetNodeId() uint64 {
@@ -2310,7 +2668,7 @@ type ListStoreSpansResponse struct {
 
 func (x *ListStoreSpansResponse) Reset() {
 	*x = ListStoreSpansResponse{}
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2322,7 +2680,7 @@ func (x *ListStoreSpansResponse) String() string {
 func (*ListStoreSpansResponse) ProtoMessage() {}
 
 func (x *ListStoreSpansResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2335,7 +2693,7 @@ func (x *ListStoreSpansResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStoreSpansResponse.ProtoReflect.Descriptor instead.
 func (*ListStoreSpansResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{30}
+	return file_meta_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListStoreSpansResponse) GetSpans() []*Span {
@@ -2356,7 +2714,7 @@ type SetStoreModeRequest struct {
 
 func (x *SetStoreModeRequest) Reset() {
 	*x = SetStoreModeRequest{}
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2368,7 +2726,7 @@ func (x *SetStoreModeRequest) String() string {
 func (*SetStoreModeRequest) ProtoMessage() {}
 
 func (x *SetStoreModeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2381,7 +2739,7 @@ func (x *SetStoreModeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetStoreModeRequest.ProtoReflect.Descriptor instead.
 func (*SetStoreModeRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{31}
+	return file_meta_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SetStoreModeRequest) GetName() string {
@@ -2408,7 +2766,7 @@ type ChangeRegionsResponse struct {
 
 func (x *ChangeRegionsResponse) Reset() {
 	*x = ChangeRegionsResponse{}
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2420,7 +2778,7 @@ func (x *ChangeRegionsResponse) String() string {
 func (*ChangeRegionsResponse) ProtoMessage() {}
 
 func (x *ChangeRegionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2433,7 +2791,7 @@ func (x *ChangeRegionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRegionsResponse.ProtoReflect.Descriptor instead.
 func (*ChangeRegionsResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{32}
+	return file_meta_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ChangeRegionsResponse) GetFailure() string {
@@ -2451,7 +2809,7 @@ type PingStoreRequest struct {
 
 func (x *PingStoreRequest) Reset() {
 	*x = PingStoreRequest{}
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2463,7 +2821,7 @@ func (x *PingStoreRequest) String() string {
 func (*PingStoreRequest) ProtoMessage() {}
 
 func (x *PingStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2476,7 +2834,7 @@ func (x *PingStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PingStoreRequest.ProtoReflect.Descriptor instead.
 func (*PingStoreRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{33}
+	return file_meta_proto_rawDescGZIP(), []int{40}
 }
 
 type PingStoreResponse struct {
@@ -2488,7 +2846,7 @@ type PingStoreResponse struct {
 
 func (x *PingStoreResponse) Reset() {
 	*x = PingStoreResponse{}
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2500,7 +2858,7 @@ func (x *PingStoreResponse) String() string {
 func (*PingStoreResponse) ProtoMessage() {}
 
 func (x *PingStoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2513,7 +2871,7 @@ func (x *PingStoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PingStoreResponse.ProtoReflect.Descriptor instead.
 func (*PingStoreResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{34}
+	return file_meta_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *PingStoreResponse) GetIsDiskStalled() bool {
@@ -2535,7 +2893,7 @@ type RelayRequest struct {
 
 func (x *RelayRequest) Reset() {
 	*x = RelayRequest{}
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2547,7 +2905,7 @@ func (x *RelayRequest) String() string {
 func (*RelayRequest) ProtoMessage() {}
 
 func (x *RelayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2560,7 +2918,7 @@ func (x *RelayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayRequest.ProtoReflect.Descriptor instead.
 func (*RelayRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{35}
+	return file_meta_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *RelayRequest) GetNodeId() uint64 {
@@ -2595,7 +2953,7 @@ type RelayResponse struct {
 
 func (x *RelayResponse) Reset() {
 	*x = RelayResponse{}
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2607,7 +2965,7 @@ func (x *RelayResponse) String() string {
 func (*RelayResponse) ProtoMessage() {}
 
 func (x *RelayResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2620,7 +2978,7 @@ func (x *RelayResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayResponse.ProtoReflect.Descriptor instead.
 func (*RelayResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{36}
+	return file_meta_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *RelayResponse) GetIsAnswered() bool {
@@ -2659,7 +3017,7 @@ type ExecuteStepRequest struct {
 
 func (x *ExecuteStepRequest) Reset() {
 	*x = ExecuteStepRequest{}
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2671,7 +3029,7 @@ func (x *ExecuteStepRequest) String() string {
 func (*ExecuteStepRequest) ProtoMessage() {}
 
 func (x *ExecuteStepRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2684,7 +3042,7 @@ func (x *ExecuteStepRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecuteStepRequest.ProtoReflect.Descriptor instead.
 func (*ExecuteStepRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{37}
+	return file_meta_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ExecuteStepRequest) GetKind() RegionStepKind {
@@ -2757,7 +3115,7 @@ type ExecuteStepResponse struct {
 
 func (x *ExecuteStepResponse) Reset() {
 	*x = ExecuteStepResponse{}
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2769,7 +3127,7 @@ func (x *ExecuteStepResponse) String() string {
 func (*ExecuteStepResponse) ProtoMessage() {}
 
 func (x *ExecuteStepResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2782,7 +3140,7 @@ func (x *ExecuteStepResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecuteStepResponse.ProtoReflect.Descriptor instead.
 func (*ExecuteStepResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{38}
+	return file_meta_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ExecuteStepResponse) GetRegions() []*RegionStatus {
@@ -2815,7 +3173,7 @@ type GetMetaPeerStatusRequest struct {
 
 func (x *GetMetaPeerStatusRequest) Reset() {
 	*x = GetMetaPeerStatusRequest{}
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2827,7 +3185,7 @@ func (x *GetMetaPeerStatusRequest) String() string {
 func (*GetMetaPeerStatusRequest) ProtoMessage() {}
 
 func (x *GetMetaPeerStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2840,7 +3198,7 @@ func (x *GetMetaPeerStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMetaPeerStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetMetaPeerStatusRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{39}
+	return file_meta_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *GetMetaPeerStatusRequest) GetSender() *Node {
@@ -2876,7 +3234,7 @@ type GetMetaPeerStatusResponse struct {
 
 func (x *GetMetaPeerStatusResponse) Reset() {
 	*x = GetMetaPeerStatusResponse{}
-	mi := &file_meta_proto_msgTypes[40]
+	mi := &file_meta_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2888,7 +3246,7 @@ func (x *GetMetaPeerStatusResponse) String() string {
 func (*GetMetaPeerStatusResponse) ProtoMessage() {}
 
 func (x *GetMetaPeerStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[40]
+	mi := &file_meta_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2901,7 +3259,7 @@ func (x *GetMetaPeerStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMetaPeerStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetMetaPeerStatusResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{40}
+	return file_meta_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *GetMetaPeerStatusResponse) GetNodeId() uint64 {
@@ -2976,15 +3334,16 @@ type RegionLoad struct {
 	// Only a leader counts writes, which cost each replica about that much, and the leader twice.
 	WriteLoad uint64 `protobuf:"varint,3,opt,name=write_load,json=writeLoad,proto3" json:"write_load,omitempty"`
 	ReadLoad  uint64 `protobuf:"varint,4,opt,name=read_load,json=readLoad,proto3" json:"read_load,omitempty"`
-	// A key that has divided the load well over two reports, or empty.
-	SplitKey      []byte `protobuf:"bytes,5,opt,name=split_key,json=splitKey,proto3" json:"split_key,omitempty"`
+	NodeId    uint64 `protobuf:"varint,6,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// Ascending keys that have divided the load about evenly over two reports, or none.
+	SplitKeys     [][]byte `protobuf:"bytes,7,rep,name=split_keys,json=splitKeys,proto3" json:"split_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RegionLoad) Reset() {
 	*x = RegionLoad{}
-	mi := &file_meta_proto_msgTypes[41]
+	mi := &file_meta_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2996,7 +3355,7 @@ func (x *RegionLoad) String() string {
 func (*RegionLoad) ProtoMessage() {}
 
 func (x *RegionLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[41]
+	mi := &file_meta_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3009,7 +3368,7 @@ func (x *RegionLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionLoad.ProtoReflect.Descriptor instead.
 func (*RegionLoad) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{41}
+	return file_meta_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *RegionLoad) GetRegionId() uint64 {
@@ -3040,17 +3399,23 @@ func (x *RegionLoad) GetReadLoad() uint64 {
 	return 0
 }
 
-func (x *RegionLoad) GetSplitKey() []byte {
+func (x *RegionLoad) GetNodeId() uint64 {
 	if x != nil {
-		return x.SplitKey
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *RegionLoad) GetSplitKeys() [][]byte {
+	if x != nil {
+		return x.SplitKeys
 	}
 	return nil
 }
 
 type ReportLoadRequest struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	NodeId uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	// The store's busiest regions.
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The busiest regions of one or more stores.
 	Regions       []*RegionLoad `protobuf:"bytes,2,rep,name=regions,proto3" json:"regions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3058,7 +3423,7 @@ type ReportLoadRequest struct {
 
 func (x *ReportLoadRequest) Reset() {
 	*x = ReportLoadRequest{}
-	mi := &file_meta_proto_msgTypes[42]
+	mi := &file_meta_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3070,7 +3435,7 @@ func (x *ReportLoadRequest) String() string {
 func (*ReportLoadRequest) ProtoMessage() {}
 
 func (x *ReportLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[42]
+	mi := &file_meta_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3083,14 +3448,7 @@ func (x *ReportLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLoadRequest.ProtoReflect.Descriptor instead.
 func (*ReportLoadRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{42}
-}
-
-func (x *ReportLoadRequest) GetNodeId() uint64 {
-	if x != nil {
-		return x.NodeId
-	}
-	return 0
+	return file_meta_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ReportLoadRequest) GetRegions() []*RegionLoad {
@@ -3112,7 +3470,7 @@ type ModeChange struct {
 
 func (x *ModeChange) Reset() {
 	*x = ModeChange{}
-	mi := &file_meta_proto_msgTypes[43]
+	mi := &file_meta_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3124,7 +3482,7 @@ func (x *ModeChange) String() string {
 func (*ModeChange) ProtoMessage() {}
 
 func (x *ModeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[43]
+	mi := &file_meta_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3137,7 +3495,7 @@ func (x *ModeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModeChange.ProtoReflect.Descriptor instead.
 func (*ModeChange) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{43}
+	return file_meta_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ModeChange) GetMode() StoreMode {
@@ -3159,7 +3517,7 @@ var File_meta_proto protoreflect.FileDescriptor
 const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"meta.proto\x12\x06tessel\x1a\x11abandonment.proto\x1a\fcommon.proto\x1a\x10monitoring.proto\"\xa9\x04\n" +
+	"meta.proto\x12\x06tessel\x1a\x11abandonment.proto\x1a\fcommon.proto\x1a\x10monitoring.proto\"\xc8\x04\n" +
 	"\x04Node\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12$\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x10.tessel.NodeRoleR\x04role\x12\x12\n" +
@@ -3182,7 +3540,9 @@ const file_meta_proto_rawDesc = "" +
 	"\fis_disk_lost\x18\r \x01(\bR\n" +
 	"isDiskLost\x12!\n" +
 	"\fis_abandoned\x182 \x01(\bR\visAbandoned\x129\n" +
-	"\x11quarantined_spans\x18\x1e \x03(\v2\f.tessel.SpanR\x10quarantinedSpans\"\x9f\x01\n" +
+	"\x11quarantined_spans\x18\x1e \x03(\v2\f.tessel.SpanR\x10quarantinedSpans\x12\x1d\n" +
+	"\n" +
+	"core_count\x18\x17 \x01(\rR\tcoreCount\"\x9f\x01\n" +
 	"\tNodeUsage\x12\x1f\n" +
 	"\vcpu_seconds\x18\x01 \x01(\x01R\n" +
 	"cpuSeconds\x12!\n" +
@@ -3274,7 +3634,21 @@ const file_meta_proto_rawDesc = "" +
 	"\vstore_count\x18\x16 \x01(\rR\n" +
 	"storeCountB\f\n" +
 	"\n" +
-	"_origin_id\"8\n" +
+	"_origin_id\"M\n" +
+	"\x11HeartbeatsRequest\x128\n" +
+	"\n" +
+	"heartbeats\x18\x01 \x03(\v2\x18.tessel.HeartbeatRequestR\n" +
+	"heartbeats\"M\n" +
+	"\x12HeartbeatsResponse\x127\n" +
+	"\tresponses\x18\x01 \x03(\v2\x19.tessel.HeartbeatResponseR\tresponses\"\x13\n" +
+	"\x11ProbeRelayRequest\"3\n" +
+	"\x12ProbeRelayResponse\x12\x1d\n" +
+	"\n" +
+	"has_leader\x18\x01 \x01(\bR\thasLeader\"n\n" +
+	"\x12WatchStoresRequest\x12#\n" +
+	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\x12\x19\n" +
+	"\bnode_ids\x18\x02 \x03(\x04R\anodeIds\x12\x18\n" +
+	"\aaddress\x18\x03 \x01(\tR\aaddress\"8\n" +
 	"\x11WatchNodesRequest\x12#\n" +
 	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\"R\n" +
 	"\x12WatchNodesResponse\x12\"\n" +
@@ -3284,12 +3658,24 @@ const file_meta_proto_rawDesc = "" +
 	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\"\\\n" +
 	"\x13WatchRoutesResponse\x12+\n" +
 	"\x06routes\x18\x01 \x03(\v2\x13.tessel.RegionRouteR\x06routes\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"8\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"[\n" +
 	"\x12ListRegionsRequest\x12\"\n" +
-	"\x05spans\x18\x01 \x03(\v2\f.tessel.SpanR\x05spans\"`\n" +
+	"\x05spans\x18\x01 \x03(\v2\f.tessel.SpanR\x05spans\x12!\n" +
+	"\fallows_cache\x18\x02 \x01(\bR\vallowsCache\"`\n" +
 	"\x13ListRegionsResponse\x12.\n" +
 	"\aregions\x18\x01 \x03(\v2\x14.tessel.RegionStatusR\aregions\x12\x19\n" +
-	"\bhas_more\x18\x02 \x01(\bR\ahasMore\"F\n" +
+	"\bhas_more\x18\x02 \x01(\bR\ahasMore\"M\n" +
+	"\tTableSize\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\x01 \x01(\x04R\tsizeBytes\x12!\n" +
+	"\fregion_count\x18\x02 \x01(\x04R\vregionCount\"\xc7\x01\n" +
+	"\x15MeasureTablesResponse\x12A\n" +
+	"\x06tables\x18\x01 \x03(\v2).tessel.MeasureTablesResponse.TablesEntryR\x06tables\x12\x1d\n" +
+	"\n" +
+	"resume_key\x18\x02 \x01(\fR\tresumeKey\x1aL\n" +
+	"\vTablesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12'\n" +
+	"\x05value\x18\x02 \x01(\v2\x11.tessel.TableSizeR\x05value:\x028\x01\"F\n" +
 	"\x14ReportRegionsRequest\x12.\n" +
 	"\aregions\x18\x01 \x03(\v2\x14.tessel.RegionStatusR\aregions\"e\n" +
 	"\x18AllocateRegionIDsRequest\x12\x14\n" +
@@ -3366,18 +3752,19 @@ const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\f \x01(\x04R\tclusterId\x12#\n" +
 	"\radmits_sender\x18\r \x01(\bR\fadmitsSender\x12'\n" +
-	"\x0fgroup_addresses\x18\x0e \x03(\tR\x0egroupAddresses\"\x98\x01\n" +
+	"\x0fgroup_addresses\x18\x0e \x03(\tR\x0egroupAddresses\"\xb9\x01\n" +
 	"\n" +
 	"RegionLoad\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +
 	"write_load\x18\x03 \x01(\x04R\twriteLoad\x12\x1b\n" +
-	"\tread_load\x18\x04 \x01(\x04R\breadLoad\x12\x1b\n" +
-	"\tsplit_key\x18\x05 \x01(\fR\bsplitKey\"Z\n" +
-	"\x11ReportLoadRequest\x12\x17\n" +
-	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12,\n" +
-	"\aregions\x18\x02 \x03(\v2\x12.tessel.RegionLoadR\aregions\"Q\n" +
+	"\tread_load\x18\x04 \x01(\x04R\breadLoad\x12\x17\n" +
+	"\anode_id\x18\x06 \x01(\x04R\x06nodeId\x12\x1d\n" +
+	"\n" +
+	"split_keys\x18\a \x03(\fR\tsplitKeysJ\x04\b\x05\x10\x06\"G\n" +
+	"\x11ReportLoadRequest\x12,\n" +
+	"\aregions\x18\x02 \x03(\v2\x12.tessel.RegionLoadR\aregionsJ\x04\b\x01\x10\x02\"Q\n" +
 	"\n" +
 	"ModeChange\x12%\n" +
 	"\x04mode\x18\x01 \x01(\x0e2\x11.tessel.StoreModeR\x04mode\x12\x1c\n" +
@@ -3423,7 +3810,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
 var file_meta_proto_goTypes = []any{
 	(NodeRole)(0),                        // 0: tessel.NodeRole
 	(StoreMode)(0),                       // 1: tessel.StoreMode
@@ -3445,82 +3832,94 @@ var file_meta_proto_goTypes = []any{
 	(*RaiseCatalogWatermarkRequest)(nil), // 17: tessel.RaiseCatalogWatermarkRequest
 	(*HeartbeatRequest)(nil),             // 18: tessel.HeartbeatRequest
 	(*HeartbeatResponse)(nil),            // 19: tessel.HeartbeatResponse
-	(*WatchNodesRequest)(nil),            // 20: tessel.WatchNodesRequest
-	(*WatchNodesResponse)(nil),           // 21: tessel.WatchNodesResponse
-	(*WatchRoutesRequest)(nil),           // 22: tessel.WatchRoutesRequest
-	(*WatchRoutesResponse)(nil),          // 23: tessel.WatchRoutesResponse
-	(*ListRegionsRequest)(nil),           // 24: tessel.ListRegionsRequest
-	(*ListRegionsResponse)(nil),          // 25: tessel.ListRegionsResponse
-	(*ReportRegionsRequest)(nil),         // 26: tessel.ReportRegionsRequest
-	(*AllocateRegionIDsRequest)(nil),     // 27: tessel.AllocateRegionIDsRequest
-	(*AllocateRegionIDsResponse)(nil),    // 28: tessel.AllocateRegionIDsResponse
-	(*DropSpanRequest)(nil),              // 29: tessel.DropSpanRequest
-	(*GetClusterStatusRequest)(nil),      // 30: tessel.GetClusterStatusRequest
-	(*GetClusterStatusResponse)(nil),     // 31: tessel.GetClusterStatusResponse
-	(*ChangeRegionsRequest)(nil),         // 32: tessel.ChangeRegionsRequest
-	(*GetRegionRequest)(nil),             // 33: tessel.GetRegionRequest
-	(*ListStoreSpansRequest)(nil),        // 34: tessel.ListStoreSpansRequest
-	(*ListStoreSpansResponse)(nil),       // 35: tessel.ListStoreSpansResponse
-	(*SetStoreModeRequest)(nil),          // 36: tessel.SetStoreModeRequest
-	(*ChangeRegionsResponse)(nil),        // 37: tessel.ChangeRegionsResponse
-	(*PingStoreRequest)(nil),             // 38: tessel.PingStoreRequest
-	(*PingStoreResponse)(nil),            // 39: tessel.PingStoreResponse
-	(*RelayRequest)(nil),                 // 40: tessel.RelayRequest
-	(*RelayResponse)(nil),                // 41: tessel.RelayResponse
-	(*ExecuteStepRequest)(nil),           // 42: tessel.ExecuteStepRequest
-	(*ExecuteStepResponse)(nil),          // 43: tessel.ExecuteStepResponse
-	(*GetMetaPeerStatusRequest)(nil),     // 44: tessel.GetMetaPeerStatusRequest
-	(*GetMetaPeerStatusResponse)(nil),    // 45: tessel.GetMetaPeerStatusResponse
-	(*RegionLoad)(nil),                   // 46: tessel.RegionLoad
-	(*ReportLoadRequest)(nil),            // 47: tessel.ReportLoadRequest
-	(*ModeChange)(nil),                   // 48: tessel.ModeChange
-	(*Span)(nil),                         // 49: tessel.Span
-	(*RegionRoute)(nil),                  // 50: tessel.RegionRoute
-	(*StoreActivity)(nil),                // 51: tessel.StoreActivity
-	(*AbandonmentLog)(nil),               // 52: tessel.AbandonmentLog
-	(*RegionDescriptor)(nil),             // 53: tessel.RegionDescriptor
+	(*HeartbeatsRequest)(nil),            // 20: tessel.HeartbeatsRequest
+	(*HeartbeatsResponse)(nil),           // 21: tessel.HeartbeatsResponse
+	(*ProbeRelayRequest)(nil),            // 22: tessel.ProbeRelayRequest
+	(*ProbeRelayResponse)(nil),           // 23: tessel.ProbeRelayResponse
+	(*WatchStoresRequest)(nil),           // 24: tessel.WatchStoresRequest
+	(*WatchNodesRequest)(nil),            // 25: tessel.WatchNodesRequest
+	(*WatchNodesResponse)(nil),           // 26: tessel.WatchNodesResponse
+	(*WatchRoutesRequest)(nil),           // 27: tessel.WatchRoutesRequest
+	(*WatchRoutesResponse)(nil),          // 28: tessel.WatchRoutesResponse
+	(*ListRegionsRequest)(nil),           // 29: tessel.ListRegionsRequest
+	(*ListRegionsResponse)(nil),          // 30: tessel.ListRegionsResponse
+	(*TableSize)(nil),                    // 31: tessel.TableSize
+	(*MeasureTablesResponse)(nil),        // 32: tessel.MeasureTablesResponse
+	(*ReportRegionsRequest)(nil),         // 33: tessel.ReportRegionsRequest
+	(*AllocateRegionIDsRequest)(nil),     // 34: tessel.AllocateRegionIDsRequest
+	(*AllocateRegionIDsResponse)(nil),    // 35: tessel.AllocateRegionIDsResponse
+	(*DropSpanRequest)(nil),              // 36: tessel.DropSpanRequest
+	(*GetClusterStatusRequest)(nil),      // 37: tessel.GetClusterStatusRequest
+	(*GetClusterStatusResponse)(nil),     // 38: tessel.GetClusterStatusResponse
+	(*ChangeRegionsRequest)(nil),         // 39: tessel.ChangeRegionsRequest
+	(*GetRegionRequest)(nil),             // 40: tessel.GetRegionRequest
+	(*ListStoreSpansRequest)(nil),        // 41: tessel.ListStoreSpansRequest
+	(*ListStoreSpansResponse)(nil),       // 42: tessel.ListStoreSpansResponse
+	(*SetStoreModeRequest)(nil),          // 43: tessel.SetStoreModeRequest
+	(*ChangeRegionsResponse)(nil),        // 44: tessel.ChangeRegionsResponse
+	(*PingStoreRequest)(nil),             // 45: tessel.PingStoreRequest
+	(*PingStoreResponse)(nil),            // 46: tessel.PingStoreResponse
+	(*RelayRequest)(nil),                 // 47: tessel.RelayRequest
+	(*RelayResponse)(nil),                // 48: tessel.RelayResponse
+	(*ExecuteStepRequest)(nil),           // 49: tessel.ExecuteStepRequest
+	(*ExecuteStepResponse)(nil),          // 50: tessel.ExecuteStepResponse
+	(*GetMetaPeerStatusRequest)(nil),     // 51: tessel.GetMetaPeerStatusRequest
+	(*GetMetaPeerStatusResponse)(nil),    // 52: tessel.GetMetaPeerStatusResponse
+	(*RegionLoad)(nil),                   // 53: tessel.RegionLoad
+	(*ReportLoadRequest)(nil),            // 54: tessel.ReportLoadRequest
+	(*ModeChange)(nil),                   // 55: tessel.ModeChange
+	nil,                                  // 56: tessel.MeasureTablesResponse.TablesEntry
+	(*Span)(nil),                         // 57: tessel.Span
+	(*RegionRoute)(nil),                  // 58: tessel.RegionRoute
+	(*StoreActivity)(nil),                // 59: tessel.StoreActivity
+	(*AbandonmentLog)(nil),               // 60: tessel.AbandonmentLog
+	(*RegionDescriptor)(nil),             // 61: tessel.RegionDescriptor
 }
 var file_meta_proto_depIdxs = []int32{
 	0,  // 0: tessel.Node.role:type_name -> tessel.NodeRole
 	1,  // 1: tessel.Node.mode:type_name -> tessel.StoreMode
-	49, // 2: tessel.Node.quarantined_spans:type_name -> tessel.Span
+	57, // 2: tessel.Node.quarantined_spans:type_name -> tessel.Span
 	5,  // 3: tessel.NodeStatus.node:type_name -> tessel.Node
 	6,  // 4: tessel.NodeStatus.usage:type_name -> tessel.NodeUsage
-	50, // 5: tessel.RegionStatus.route:type_name -> tessel.RegionRoute
+	58, // 5: tessel.RegionStatus.route:type_name -> tessel.RegionRoute
 	5,  // 6: tessel.HeartbeatRequest.node:type_name -> tessel.Node
 	6,  // 7: tessel.HeartbeatRequest.usage:type_name -> tessel.NodeUsage
-	51, // 8: tessel.HeartbeatRequest.activity:type_name -> tessel.StoreActivity
-	52, // 9: tessel.HeartbeatRequest.abandonment_log:type_name -> tessel.AbandonmentLog
-	48, // 10: tessel.HeartbeatRequest.mode_change:type_name -> tessel.ModeChange
+	59, // 8: tessel.HeartbeatRequest.activity:type_name -> tessel.StoreActivity
+	60, // 9: tessel.HeartbeatRequest.abandonment_log:type_name -> tessel.AbandonmentLog
+	55, // 10: tessel.HeartbeatRequest.mode_change:type_name -> tessel.ModeChange
 	2,  // 11: tessel.HeartbeatResponse.verdict:type_name -> tessel.HeartbeatVerdict
-	53, // 12: tessel.HeartbeatResponse.bootstrap_region:type_name -> tessel.RegionDescriptor
-	48, // 13: tessel.HeartbeatResponse.mode_change:type_name -> tessel.ModeChange
-	52, // 14: tessel.HeartbeatResponse.abandonment_log:type_name -> tessel.AbandonmentLog
+	61, // 12: tessel.HeartbeatResponse.bootstrap_region:type_name -> tessel.RegionDescriptor
+	55, // 13: tessel.HeartbeatResponse.mode_change:type_name -> tessel.ModeChange
+	60, // 14: tessel.HeartbeatResponse.abandonment_log:type_name -> tessel.AbandonmentLog
 	5,  // 15: tessel.HeartbeatResponse.owners:type_name -> tessel.Node
-	5,  // 16: tessel.WatchNodesResponse.nodes:type_name -> tessel.Node
-	50, // 17: tessel.WatchRoutesResponse.routes:type_name -> tessel.RegionRoute
-	49, // 18: tessel.ListRegionsRequest.spans:type_name -> tessel.Span
-	8,  // 19: tessel.ListRegionsResponse.regions:type_name -> tessel.RegionStatus
-	8,  // 20: tessel.ReportRegionsRequest.regions:type_name -> tessel.RegionStatus
-	49, // 21: tessel.DropSpanRequest.span:type_name -> tessel.Span
-	7,  // 22: tessel.GetClusterStatusResponse.nodes:type_name -> tessel.NodeStatus
-	9,  // 23: tessel.GetClusterStatusResponse.change_counts:type_name -> tessel.RegionChangeCounts
-	3,  // 24: tessel.ChangeRegionsRequest.kind:type_name -> tessel.RegionChangeKind
-	49, // 25: tessel.ChangeRegionsRequest.span:type_name -> tessel.Span
-	53, // 26: tessel.ChangeRegionsRequest.original_region:type_name -> tessel.RegionDescriptor
-	49, // 27: tessel.ListStoreSpansResponse.spans:type_name -> tessel.Span
-	1,  // 28: tessel.SetStoreModeRequest.mode:type_name -> tessel.StoreMode
-	4,  // 29: tessel.ExecuteStepRequest.kind:type_name -> tessel.RegionStepKind
-	8,  // 30: tessel.ExecuteStepResponse.regions:type_name -> tessel.RegionStatus
-	5,  // 31: tessel.GetMetaPeerStatusRequest.sender:type_name -> tessel.Node
-	53, // 32: tessel.GetMetaPeerStatusResponse.initial_group:type_name -> tessel.RegionDescriptor
-	46, // 33: tessel.ReportLoadRequest.regions:type_name -> tessel.RegionLoad
-	1,  // 34: tessel.ModeChange.mode:type_name -> tessel.StoreMode
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	18, // 16: tessel.HeartbeatsRequest.heartbeats:type_name -> tessel.HeartbeatRequest
+	19, // 17: tessel.HeartbeatsResponse.responses:type_name -> tessel.HeartbeatResponse
+	5,  // 18: tessel.WatchNodesResponse.nodes:type_name -> tessel.Node
+	58, // 19: tessel.WatchRoutesResponse.routes:type_name -> tessel.RegionRoute
+	57, // 20: tessel.ListRegionsRequest.spans:type_name -> tessel.Span
+	8,  // 21: tessel.ListRegionsResponse.regions:type_name -> tessel.RegionStatus
+	56, // 22: tessel.MeasureTablesResponse.tables:type_name -> tessel.MeasureTablesResponse.TablesEntry
+	8,  // 23: tessel.ReportRegionsRequest.regions:type_name -> tessel.RegionStatus
+	57, // 24: tessel.DropSpanRequest.span:type_name -> tessel.Span
+	7,  // 25: tessel.GetClusterStatusResponse.nodes:type_name -> tessel.NodeStatus
+	9,  // 26: tessel.GetClusterStatusResponse.change_counts:type_name -> tessel.RegionChangeCounts
+	3,  // 27: tessel.ChangeRegionsRequest.kind:type_name -> tessel.RegionChangeKind
+	57, // 28: tessel.ChangeRegionsRequest.span:type_name -> tessel.Span
+	61, // 29: tessel.ChangeRegionsRequest.original_region:type_name -> tessel.RegionDescriptor
+	57, // 30: tessel.ListStoreSpansResponse.spans:type_name -> tessel.Span
+	1,  // 31: tessel.SetStoreModeRequest.mode:type_name -> tessel.StoreMode
+	4,  // 32: tessel.ExecuteStepRequest.kind:type_name -> tessel.RegionStepKind
+	8,  // 33: tessel.ExecuteStepResponse.regions:type_name -> tessel.RegionStatus
+	5,  // 34: tessel.GetMetaPeerStatusRequest.sender:type_name -> tessel.Node
+	61, // 35: tessel.GetMetaPeerStatusResponse.initial_group:type_name -> tessel.RegionDescriptor
+	53, // 36: tessel.ReportLoadRequest.regions:type_name -> tessel.RegionLoad
+	1,  // 37: tessel.ModeChange.mode:type_name -> tessel.StoreMode
+	31, // 38: tessel.MeasureTablesResponse.TablesEntry.value:type_name -> tessel.TableSize
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -3538,7 +3937,7 @@ func file_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   44,
+			NumMessages:   52,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -720,6 +720,51 @@ func (x *AbandonCommand) GetTimestamp() uint64 {
 	return 0
 }
 
+// MetaCommandBatch holds commands that share a log entry, and are applied in order.
+type MetaCommandBatch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Commands      []*MetaCommand         `protobuf:"bytes,1,rep,name=commands,proto3" json:"commands,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MetaCommandBatch) Reset() {
+	*x = MetaCommandBatch{}
+	mi := &file_meta_state_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MetaCommandBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MetaCommandBatch) ProtoMessage() {}
+
+func (x *MetaCommandBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_state_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MetaCommandBatch.ProtoReflect.Descriptor instead.
+func (*MetaCommandBatch) Descriptor() ([]byte, []int) {
+	return file_meta_state_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *MetaCommandBatch) GetCommands() []*MetaCommand {
+	if x != nil {
+		return x.Commands
+	}
+	return nil
+}
+
 // MetaCommand is an entry of the meta group's log.
 type MetaCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -740,6 +785,7 @@ type MetaCommand struct {
 	//	*MetaCommand_RaiseLastRegionId
 	//	*MetaCommand_MarkCountersUnverified
 	//	*MetaCommand_AddClockLead
+	//	*MetaCommand_Batch
 	//	*MetaCommand_Abandon
 	Kind isMetaCommand_Kind `protobuf_oneof:"kind"`
 	// Accompanies raise_timestamp_limit.
@@ -750,7 +796,7 @@ type MetaCommand struct {
 
 func (x *MetaCommand) Reset() {
 	*x = MetaCommand{}
-	mi := &file_meta_state_proto_msgTypes[9]
+	mi := &file_meta_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -762,7 +808,7 @@ func (x *MetaCommand) String() string {
 func (*MetaCommand) ProtoMessage() {}
 
 func (x *MetaCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_state_proto_msgTypes[9]
+	mi := &file_meta_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -775,7 +821,7 @@ func (x *MetaCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaCommand.ProtoReflect.Descriptor instead.
 func (*MetaCommand) Descriptor() ([]byte, []int) {
-	return file_meta_state_proto_rawDescGZIP(), []int{9}
+	return file_meta_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MetaCommand) GetKind() isMetaCommand_Kind {
@@ -920,6 +966,15 @@ func (x *MetaCommand) GetAddClockLead() []byte {
 	return nil
 }
 
+func (x *MetaCommand) GetBatch() *MetaCommandBatch {
+	if x != nil {
+		if x, ok := x.Kind.(*MetaCommand_Batch); ok {
+			return x.Batch
+		}
+	}
+	return nil
+}
+
 func (x *MetaCommand) GetAbandon() *AbandonCommand {
 	if x != nil {
 		if x, ok := x.Kind.(*MetaCommand_Abandon); ok {
@@ -1004,6 +1059,10 @@ type MetaCommand_AddClockLead struct {
 	AddClockLead []byte `protobuf:"bytes,22,opt,name=add_clock_lead,json=addClockLead,proto3,oneof"`
 }
 
+type MetaCommand_Batch struct {
+	Batch *MetaCommandBatch `protobuf:"bytes,24,opt,name=batch,proto3,oneof"`
+}
+
 type MetaCommand_Abandon struct {
 	Abandon *AbandonCommand `protobuf:"bytes,50,opt,name=abandon,proto3,oneof"`
 }
@@ -1037,6 +1096,8 @@ func (*MetaCommand_RaiseLastRegionId) isMetaCommand_Kind() {}
 func (*MetaCommand_MarkCountersUnverified) isMetaCommand_Kind() {}
 
 func (*MetaCommand_AddClockLead) isMetaCommand_Kind() {}
+
+func (*MetaCommand_Batch) isMetaCommand_Kind() {}
 
 func (*MetaCommand_Abandon) isMetaCommand_Kind() {}
 
@@ -1108,7 +1169,9 @@ const file_meta_state_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"e\n" +
 	"\x0eAbandonCommand\x125\n" +
 	"\vabandonment\x18\x01 \x01(\v2\x13.tessel.AbandonmentR\vabandonment\x12\x1c\n" +
-	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\"\xdb\a\n" +
+	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\"C\n" +
+	"\x10MetaCommandBatch\x12/\n" +
+	"\bcommands\x18\x01 \x03(\v2\x13.tessel.MetaCommandR\bcommands\"\x8d\b\n" +
 	"\vMetaCommand\x12&\n" +
 	"\x0eset_cluster_id\x18\x01 \x01(\x04H\x00R\fsetClusterId\x124\n" +
 	"\x15raise_timestamp_limit\x18\x02 \x01(\x04H\x00R\x13raiseTimestampLimit\x128\n" +
@@ -1125,7 +1188,8 @@ const file_meta_state_proto_rawDesc = "" +
 	"\x0eset_store_mode\x18\f \x01(\v2\x1b.tessel.SetStoreModeRequestH\x00R\fsetStoreMode\x121\n" +
 	"\x14raise_last_region_id\x18\x14 \x01(\x04H\x00R\x11raiseLastRegionId\x12:\n" +
 	"\x18mark_counters_unverified\x18\x15 \x01(\bH\x00R\x16markCountersUnverified\x12&\n" +
-	"\x0eadd_clock_lead\x18\x16 \x01(\fH\x00R\faddClockLead\x122\n" +
+	"\x0eadd_clock_lead\x18\x16 \x01(\fH\x00R\faddClockLead\x120\n" +
+	"\x05batch\x18\x18 \x01(\v2\x18.tessel.MetaCommandBatchH\x00R\x05batch\x122\n" +
 	"\aabandon\x182 \x01(\v2\x16.tessel.AbandonCommandH\x00R\aabandon\x12B\n" +
 	"\x10retention_window\x18\x17 \x01(\v2\x17.tessel.RetentionWindowR\x0fretentionWindowB\x06\n" +
 	"\x04kindB\x1aZ\x18tessel/internal/protocolb\x06proto3"
@@ -1142,7 +1206,7 @@ func file_meta_state_proto_rawDescGZIP() []byte {
 	return file_meta_state_proto_rawDescData
 }
 
-var file_meta_state_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_meta_state_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_meta_state_proto_goTypes = []any{
 	(*NodeIdentity)(nil),         // 0: tessel.NodeIdentity
 	(*ClusterRecord)(nil),        // 1: tessel.ClusterRecord
@@ -1153,46 +1217,49 @@ var file_meta_state_proto_goTypes = []any{
 	(*UpdateRegionsCommand)(nil), // 6: tessel.UpdateRegionsCommand
 	(*UpdateNodesCommand)(nil),   // 7: tessel.UpdateNodesCommand
 	(*AbandonCommand)(nil),       // 8: tessel.AbandonCommand
-	(*MetaCommand)(nil),          // 9: tessel.MetaCommand
-	nil,                          // 10: tessel.UpdateNodesCommand.CopysetsEntry
-	(*ModeChange)(nil),           // 11: tessel.ModeChange
-	(*AbandonmentLog)(nil),       // 12: tessel.AbandonmentLog
-	(*RegionChangeCounts)(nil),   // 13: tessel.RegionChangeCounts
-	(*DropSpanRequest)(nil),      // 14: tessel.DropSpanRequest
-	(*Span)(nil),                 // 15: tessel.Span
-	(*Node)(nil),                 // 16: tessel.Node
-	(*RegionStatus)(nil),         // 17: tessel.RegionStatus
-	(*Abandonment)(nil),          // 18: tessel.Abandonment
-	(*HeartbeatRequest)(nil),     // 19: tessel.HeartbeatRequest
-	(*RegionDescriptor)(nil),     // 20: tessel.RegionDescriptor
-	(*SetStoreModeRequest)(nil),  // 21: tessel.SetStoreModeRequest
+	(*MetaCommandBatch)(nil),     // 9: tessel.MetaCommandBatch
+	(*MetaCommand)(nil),          // 10: tessel.MetaCommand
+	nil,                          // 11: tessel.UpdateNodesCommand.CopysetsEntry
+	(*ModeChange)(nil),           // 12: tessel.ModeChange
+	(*AbandonmentLog)(nil),       // 13: tessel.AbandonmentLog
+	(*RegionChangeCounts)(nil),   // 14: tessel.RegionChangeCounts
+	(*DropSpanRequest)(nil),      // 15: tessel.DropSpanRequest
+	(*Span)(nil),                 // 16: tessel.Span
+	(*Node)(nil),                 // 17: tessel.Node
+	(*RegionStatus)(nil),         // 18: tessel.RegionStatus
+	(*Abandonment)(nil),          // 19: tessel.Abandonment
+	(*HeartbeatRequest)(nil),     // 20: tessel.HeartbeatRequest
+	(*RegionDescriptor)(nil),     // 21: tessel.RegionDescriptor
+	(*SetStoreModeRequest)(nil),  // 22: tessel.SetStoreModeRequest
 }
 var file_meta_state_proto_depIdxs = []int32{
-	11, // 0: tessel.NodeIdentity.mode_change:type_name -> tessel.ModeChange
-	12, // 1: tessel.NodeIdentity.abandonment_log:type_name -> tessel.AbandonmentLog
-	13, // 2: tessel.ClusterRecord.change_counts:type_name -> tessel.RegionChangeCounts
+	12, // 0: tessel.NodeIdentity.mode_change:type_name -> tessel.ModeChange
+	13, // 1: tessel.NodeIdentity.abandonment_log:type_name -> tessel.AbandonmentLog
+	14, // 2: tessel.ClusterRecord.change_counts:type_name -> tessel.RegionChangeCounts
 	2,  // 3: tessel.ClusterRecord.retention_window:type_name -> tessel.RetentionWindow
-	14, // 4: tessel.GCRecord.pending_drops:type_name -> tessel.DropSpanRequest
-	15, // 5: tessel.GCRecord.dropped_spans:type_name -> tessel.Span
-	16, // 6: tessel.NodeRecord.node:type_name -> tessel.Node
-	11, // 7: tessel.NodeRecord.mode_change:type_name -> tessel.ModeChange
-	17, // 8: tessel.RegionRecord.status:type_name -> tessel.RegionStatus
-	17, // 9: tessel.UpdateRegionsCommand.regions:type_name -> tessel.RegionStatus
-	10, // 10: tessel.UpdateNodesCommand.copysets:type_name -> tessel.UpdateNodesCommand.CopysetsEntry
-	18, // 11: tessel.AbandonCommand.abandonment:type_name -> tessel.Abandonment
-	19, // 12: tessel.MetaCommand.heartbeat:type_name -> tessel.HeartbeatRequest
-	7,  // 13: tessel.MetaCommand.update_nodes:type_name -> tessel.UpdateNodesCommand
-	20, // 14: tessel.MetaCommand.create_first_region:type_name -> tessel.RegionDescriptor
-	6,  // 15: tessel.MetaCommand.update_regions:type_name -> tessel.UpdateRegionsCommand
-	14, // 16: tessel.MetaCommand.drop_span:type_name -> tessel.DropSpanRequest
-	21, // 17: tessel.MetaCommand.set_store_mode:type_name -> tessel.SetStoreModeRequest
-	8,  // 18: tessel.MetaCommand.abandon:type_name -> tessel.AbandonCommand
-	2,  // 19: tessel.MetaCommand.retention_window:type_name -> tessel.RetentionWindow
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	15, // 4: tessel.GCRecord.pending_drops:type_name -> tessel.DropSpanRequest
+	16, // 5: tessel.GCRecord.dropped_spans:type_name -> tessel.Span
+	17, // 6: tessel.NodeRecord.node:type_name -> tessel.Node
+	12, // 7: tessel.NodeRecord.mode_change:type_name -> tessel.ModeChange
+	18, // 8: tessel.RegionRecord.status:type_name -> tessel.RegionStatus
+	18, // 9: tessel.UpdateRegionsCommand.regions:type_name -> tessel.RegionStatus
+	11, // 10: tessel.UpdateNodesCommand.copysets:type_name -> tessel.UpdateNodesCommand.CopysetsEntry
+	19, // 11: tessel.AbandonCommand.abandonment:type_name -> tessel.Abandonment
+	10, // 12: tessel.MetaCommandBatch.commands:type_name -> tessel.MetaCommand
+	20, // 13: tessel.MetaCommand.heartbeat:type_name -> tessel.HeartbeatRequest
+	7,  // 14: tessel.MetaCommand.update_nodes:type_name -> tessel.UpdateNodesCommand
+	21, // 15: tessel.MetaCommand.create_first_region:type_name -> tessel.RegionDescriptor
+	6,  // 16: tessel.MetaCommand.update_regions:type_name -> tessel.UpdateRegionsCommand
+	15, // 17: tessel.MetaCommand.drop_span:type_name -> tessel.DropSpanRequest
+	22, // 18: tessel.MetaCommand.set_store_mode:type_name -> tessel.SetStoreModeRequest
+	9,  // 19: tessel.MetaCommand.batch:type_name -> tessel.MetaCommandBatch
+	8,  // 20: tessel.MetaCommand.abandon:type_name -> tessel.AbandonCommand
+	2,  // 21: tessel.MetaCommand.retention_window:type_name -> tessel.RetentionWindow
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_meta_state_proto_init() }
@@ -1203,7 +1270,7 @@ func file_meta_state_proto_init() {
 	file_abandonment_proto_init()
 	file_common_proto_init()
 	file_meta_proto_init()
-	file_meta_state_proto_msgTypes[9].OneofWrappers = []any{
+	file_meta_state_proto_msgTypes[10].OneofWrappers = []any{
 		(*MetaCommand_SetClusterId)(nil),
 		(*MetaCommand_RaiseTimestampLimit)(nil),
 		(*MetaCommand_RaiseCatalogWatermark)(nil),
@@ -1219,6 +1286,7 @@ func file_meta_state_proto_init() {
 		(*MetaCommand_RaiseLastRegionId)(nil),
 		(*MetaCommand_MarkCountersUnverified)(nil),
 		(*MetaCommand_AddClockLead)(nil),
+		(*MetaCommand_Batch)(nil),
 		(*MetaCommand_Abandon)(nil),
 	}
 	type x struct{}
@@ -1227,7 +1295,7 @@ func file_meta_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_state_proto_rawDesc), len(file_meta_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

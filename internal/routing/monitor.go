@@ -50,7 +50,7 @@ func (r *Router) monitorStores() {
 // link only when it uses it, so one query could otherwise wait for several timeouts in a row.
 func (r *Router) renewMonitoredStores() {
 	detector, directory := r.detector.Load(), *r.meta.GetDirectory()
-	if detector == nil || len(directory) > maxMonitoredStoreCount {
+	if detector == nil || r.meta.GetStoreCount() > maxMonitoredStoreCount {
 		return
 	}
 	for _, node := range directory {

@@ -148,7 +148,7 @@ func (r *Router) ReplaceRoutes(table *Table) {
 func (r *Router) refreshRoutes(ctx context.Context, spans []keys.Span, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	regions, err := r.meta.ListRegions(ctx, spans...)
+	regions, err := r.meta.ListCachedRegions(ctx, spans...)
 	routes := make([]*protocol.RegionRoute, len(regions))
 	for i, region := range regions {
 		routes[i] = region.Route

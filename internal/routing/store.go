@@ -135,6 +135,10 @@ func CallDirectly[Request, Response any](
 ) (*Response, error) {
 	address, ok := store.resolveAddress()
 	if !ok {
+		store.router.meta.LoadStore(ctx, store.ID)
+		address, ok = store.resolveAddress()
+	}
+	if !ok {
 		return nil, &StoreError{NodeID: store.ID, Cause: errNoAddress}
 	}
 	if store.hasFailed.Load() {

@@ -15,7 +15,7 @@ const conditionInterval = 250 * time.Millisecond
 func (n *node) relayConditions(ctx context.Context, member *membership.Member, host *replication.Host) error {
 	for timeutil.Sleep(ctx, conditionInterval) {
 		member.Conditions.IsSlow.Store(host.IsSlow())
-		if member.MeasureSilence() > 2*membership.GetHeartbeatInterval(len(*n.meta.GetDirectory())) {
+		if member.MeasureSilence() > 2*membership.GetHeartbeatInterval(n.description.Role, n.meta.GetStoreCount()) {
 			host.ProbeOracle()
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"tessel/internal/credentials"
 	"tessel/internal/protocol"
 	"tessel/internal/replication"
+	"tessel/internal/routing"
 	"tessel/internal/storage"
 	"tessel/internal/transport"
 )
@@ -29,6 +30,7 @@ const (
 	DefaultRetention     = 10 * time.Minute
 	MinRetention         = 2 * time.Second
 	DefaultStoreDownTime = 30 * time.Second
+	DefaultMergeHoldTime = 10 * time.Minute
 	MinMemoryLimit       = 64 << 20
 )
 
@@ -55,6 +57,8 @@ type Config struct {
 	// MemoryLimit is the memory that the node should stay within, in bytes. It sizes caches and budgets.
 	// The default is half of the machine's memory.
 	MemoryLimit int64
+	// CoreCount is the size of the machine for placement. The default is the number of cores that the process may use.
+	CoreCount int
 	// QueryThreadCount is the number of low-priority threads on which a store runs large queries. The default is one per core.
 	QueryThreadCount int
 
@@ -74,6 +78,8 @@ type Config struct {
 	Retention time.Duration
 	// StoreDownTime is how long a store is down before its replicas are replaced. Only meta nodes use it.
 	StoreDownTime time.Duration
+	// MergeHoldTime is how long the regions of a forced split, or of one by load, are not merged. Only meta nodes use it.
+	MergeHoldTime time.Duration
 	// InitialStoreCount is the number of stores that a new cluster waits for. By default it waits
 	// for three, or for fewer once none has joined for 10 s. Only meta nodes use it.
 	InitialStoreCount int
@@ -136,6 +142,8 @@ func (c *Config) complete(role protocol.NodeRole) error {
 	c.RegionSize = cmp.Or(c.RegionSize, DefaultRegionSize)
 	c.Retention = cmp.Or(c.Retention, DefaultRetention)
 	c.StoreDownTime = cmp.Or(c.StoreDownTime, DefaultStoreDownTime)
+	c.MergeHoldTime = cmp.Or(c.MergeHoldTime, DefaultMergeHoldTime)
+	c.MaxFanOut = cmp.Or(c.MaxFanOut, routing.DefaultMaxFanOut)
 	join := DefaultMetaListen
 	switch role {
 	case protocol.NodeRole_NODE_ROLE_META:
@@ -185,6 +193,8 @@ func (c *Config) check(role protocol.NodeRole) error {
 		return fmt.Errorf("the retention is %s, but must be at least %s", c.Retention, MinRetention)
 	case c.ShutdownTimeout < 0 || c.ShutdownDelay < 0:
 		return fmt.Errorf("the shutdown timeout %s and delay %s must not be negative", c.ShutdownTimeout, c.ShutdownDelay)
+	case c.MergeHoldTime < 0:
+		return fmt.Errorf("the merge hold time %s must not be negative", c.MergeHoldTime)
 	case c.SlowQueryThreshold < 0:
 		return fmt.Errorf("the slow query threshold %s must not be negative", c.SlowQueryThreshold)
 	case c.StoreDownTime < 0 || c.InitialStoreCount < 0:

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"context"
 	"net"
 	"time"
@@ -11,6 +10,7 @@ import (
 	"tessel/internal/exec/spill"
 	"tessel/internal/gateway"
 	"tessel/internal/membership"
+	"tessel/internal/meta/relay"
 	"tessel/internal/pgwire"
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
@@ -35,8 +35,13 @@ func startGateway(ctx context.Context, node *node) error {
 	}
 	router := routing.NewRouter(node.meta, node.client)
 	node.addCleanup(router.Close)
-	router.MaxFanOut = cmp.Or(config.MaxFanOut, router.MaxFanOut)
+	router.MaxFanOut = config.MaxFanOut
 	peerServer := node.serveTransport(ctx)
+	metaRelay := relay.New(peerServer, node.meta, router)
+	node.tasks.Go(func() error {
+		metaRelay.Run(ctx)
+		return nil
+	})
 	var err error
 	if node.description.PeerAddress, err = node.findPeerAddress(ctx); err != nil {
 		return err

@@ -27,6 +27,8 @@ func startMeta(ctx context.Context, node *node) error {
 		Addresses:         config.Join,
 		RegionSizeBytes:   uint64(config.RegionSize),
 		Retention:         config.Retention,
+		MergeHoldTime:     config.MergeHoldTime,
+		MaxFanOut:         config.MaxFanOut,
 		StoreDownTime:     config.StoreDownTime,
 		InitialStoreCount: config.InitialStoreCount,
 		GetClockOffset:    config.GetClockOffset,

@@ -8,6 +8,7 @@ import (
 
 	"tessel/internal/metaclient"
 	"tessel/internal/protocol"
+	"tessel/internal/routing"
 )
 
 const foreignMetaLogInterval = 10 * time.Second
@@ -27,7 +28,11 @@ func (n *node) startMetaClient(ctx context.Context, clusterID uint64) error {
 			return err
 		}
 	}
-	n.meta = metaclient.NewUnconnected(n.client, n.config.Join)
+	if n.description.Role == protocol.NodeRole_NODE_ROLE_STORE {
+		n.meta = metaclient.NewForStore(n.client, n.config.Join, n.description, routing.GetSmallClusterLimit(n.config.MaxFanOut))
+	} else {
+		n.meta = metaclient.NewUnconnected(n.client, n.config.Join)
+	}
 	if n.client.Identity.GetClusterID() != 0 {
 		n.meta.Connect()
 	}

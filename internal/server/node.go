@@ -106,6 +106,7 @@ func (n *node) open(ctx context.Context, role protocol.NodeRole) (err error) {
 		name += "-" + hostname
 	}
 	n.description = &protocol.Node{Role: role, Name: cmp.Or(n.config.Name, name), Address: address, Zone: n.config.Zone, Machine: n.config.Machine}
+	n.description.CoreCount = uint32(cmp.Or(n.config.CoreCount, runtime.NumCPU()))
 	if n.peerListener = n.listener; role == protocol.NodeRole_NODE_ROLE_GATEWAY {
 		n.description.Listener = hostname + " " + n.listener.Addr().String()
 		if n.peerListener, err = n.listen(peerNetwork, n.config.PeerListen); err != nil {

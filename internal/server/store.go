@@ -55,7 +55,7 @@ func startStore(ctx context.Context, node *node) error {
 		return node.saveAbandonedRows(engine, err)
 	}
 	router := routing.NewRouter(node.meta, node.client)
-	router.MaxFanOut = cmp.Or(config.MaxFanOut, router.MaxFanOut)
+	router.MaxFanOut = config.MaxFanOut
 	node.addCleanup(router.Close)
 	segments, err := segment.OpenStore(segment.Config{
 		DB:          engine.DB,
@@ -101,7 +101,10 @@ func startStore(ctx context.Context, node *node) error {
 	}
 	node.addCleanup(regions.Close)
 	member.Conditions.ListQuarantinedSpans.Store(new(regions.Host().ListQuarantinedSpans))
-	router.UseFailureDetector(routing.FailureDetector{NodeID: node.description.ID(), IsSuspected: regions.Host().IsSuspected, MonitorPeer: regions.Host().MonitorPeer})
+	isSuspected := func(id protocol.NodeID) bool {
+		return regions.Host().IsSuspected(id) || node.meta.IsGatewayBypassed(id)
+	}
+	router.UseFailureDetector(routing.FailureDetector{NodeID: node.description.ID(), IsSuspected: isSuspected, MonitorPeer: regions.Host().MonitorPeer})
 	router.ServeRelay(server)
 	node.meta.UseHeartbeatRelays(server, regions.Host().ListReturnedPeers)
 	node.tasks.Go(func() error { return segments.Run(ctx, regions.Rows()) })

@@ -17,10 +17,10 @@ const (
 
 // publishLoads keeps the loads of the busiest of sorted for SampleActivity.
 func (s *Store) publishLoads(sorted []*regionLoad, getRate func(load int) uint64) {
-	share := clusterSampledRegionCount / max(len(*s.meta.GetDirectory()), 1)
+	share := clusterSampledRegionCount / max(s.meta.GetStoreCount(), 1)
 	loads := &protocol.StoreActivity{}
 	for _, load := range sorted[:min(len(sorted), max(share, minSampledRegionCount), maxSampledRegionCount)] {
-		loads.RegionIds = append(loads.RegionIds, uint64(load.id))
+		loads.RegionIds = append(loads.RegionIds, load.region.RegionId)
 		loads.WriteLoads = append(loads.WriteLoads, uint32(getRate(load.writeLoad)))
 		loads.ReadLoads = append(loads.ReadLoads, uint32(getRate(load.readLoad)))
 	}

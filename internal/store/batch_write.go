@@ -149,7 +149,11 @@ func (s *Store) preparePart(part *prewritePart) (err error) {
 	} else if len(prewrite.Mutations) == 0 {
 		return nil
 	}
-	s.loads.recordPrewrite(part.region.ID(), prewrite)
+	baseLoad := entryLoad
+	if part.sharesEntry {
+		baseLoad = 0
+	}
+	s.loads.recordPrewrite(prewrite, baseLoad)
 	if _, err = s.rows.CheckPrewrite(part.region.ID(), prewrite); err == nil {
 		part.data, err = (&protocol.Command{Operation: &protocol.Command_Prewrite{Prewrite: prewrite}}).MarshalVT()
 	}

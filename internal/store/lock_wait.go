@@ -28,7 +28,7 @@ func (s *Store) admitPrewrite(ctx context.Context, command *protocol.RegionComma
 	var waiter *lockWaiter
 	prewrite.CheckedIndex = 0
 	s.outcomes.Record(command.GetEarlierOutcomes()...)
-	s.loads.recordPrewrite(regionID, prewrite)
+	s.loads.recordPrewrite(prewrite, entryLoad)
 	for s.isLeader(regionID) {
 		if key := s.findReservedKey(prewrite); key != nil {
 			return mvcc.Result{Status: mvcc.StatusWriteConflict, Key: key}, nil

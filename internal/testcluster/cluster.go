@@ -17,10 +17,12 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"net"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -96,8 +98,8 @@ type Cluster struct {
 	metaAddresses []string
 
 	mutex sync.Mutex
-	// registries holds the metrics of every run of every node.
-	registries []*prometheus.Registry
+	// registries maps the metrics of every run of every node to the node's name.
+	registries map[*prometheus.Registry]string
 	nodes      map[string]*node
 	names      map[string][]string
 }
@@ -128,7 +130,7 @@ func StartMetaGroup(t testing.TB, options Options) *Cluster {
 		level = slog.LevelInfo
 	}
 	cluster := &Cluster{
-		Network: memnet.New(), t: t, options: options, nodes: map[string]*node{}, names: map[string][]string{},
+		Network: memnet.New(), t: t, options: options, nodes: map[string]*node{}, names: map[string][]string{}, registries: map[*prometheus.Registry]string{},
 		logger: slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: level})),
 	}
 	t.Cleanup(cluster.stopAll)
@@ -152,7 +154,7 @@ func (c *Cluster) addNode(role string, run func(context.Context, server.Config) 
 	name := fmt.Sprintf("%s-%d", role, index+1)
 	added := &node{run: run, disk: vfs.NewCrashableMem(), bootMemory: vfs.NewCrashableMem(), config: server.Config{
 		Name: name, DataDir: "/data", Listen: name + nodePort, SQLListen: name + nodePort, Join: c.metaAddresses,
-		MemoryLimit: 256 << 20, MaxFanOut: c.options.MaxFanOut, RegionSize: c.options.RegionSize, Retention: c.options.Retention,
+		MemoryLimit: 256 << 20, CoreCount: 1, MaxFanOut: c.options.MaxFanOut, RegionSize: c.options.RegionSize, Retention: c.options.Retention,
 		StoreDownTime: c.options.StoreDownTime, InitialStoreCount: c.options.StoreCount, ShutdownTimeout: c.options.ShutdownTimeout,
 		Logger: c.logger.With("node", name), IsInsecure: true, AllowsCommitFaults: c.options.AllowsCommitFaults,
 	}}
@@ -201,7 +203,7 @@ func (c *Cluster) Restart(name string) {
 	started := c.getNode(name)
 	config := started.config
 	started.network = &nodeNetwork{Network: c.Network.Host(name), wrapDialed: c.options.WrapDialed, wrapConn: c.options.WrapConn}
-	config.Network, config.NewRegistry = started.network, c.newRegistry
+	config.Network, config.NewRegistry = started.network, func() *prometheus.Registry { return c.newRegistry(name) }
 	config.Mirror.FS, config.GetClockOffset = started.bootMemory, c.options.GetClockOffset
 	config.Hooks = storage.Hooks{BeforeSync: started.syncGate.waitUntilOpen, BeforeTick: started.tickGate.waitUntilOpen, SnapshotChunkSize: c.options.SnapshotChunkSize}
 	if config.FS = started.disk; c.options.WrapFS != nil {
@@ -273,27 +275,30 @@ func (c *Cluster) ReplaceDisk(name string, disk *vfs.MemFS) {
 	c.getNode(name).disk = cmp.Or(disk, vfs.NewCrashableMem())
 }
 
-func (c *Cluster) newRegistry() *prometheus.Registry {
+func (c *Cluster) newRegistry(name string) *prometheus.Registry {
 	registry := prometheus.NewRegistry()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.registries = append(c.registries, registry)
+	c.registries[registry] = name
 	return registry
 }
 
 // SumCounters returns each counter's total over all nodes, including those that have stopped.
-func (c *Cluster) SumCounters() map[string]float64 {
-	return c.sumMetrics(func(metric *dto.Metric) float64 { return metric.GetCounter().GetValue() })
+func (c *Cluster) SumCounters() map[string]float64 { return c.SumCountersOf("") }
+
+// SumCountersOf is SumCounters for the nodes whose names start with prefix.
+func (c *Cluster) SumCountersOf(prefix string) map[string]float64 {
+	return c.sumMetrics(prefix, func(metric *dto.Metric) float64 { return metric.GetCounter().GetValue() })
 }
 
 // SumGauge returns the total of a gauge over the same nodes.
 func (c *Cluster) SumGauge(name string) float64 {
-	return c.sumMetrics(func(metric *dto.Metric) float64 { return metric.GetGauge().GetValue() })[name]
+	return c.sumMetrics("", func(metric *dto.Metric) float64 { return metric.GetGauge().GetValue() })[name]
 }
 
 // SumLabeledGauge is SumGauge for the series that have a label with labelValue.
 func (c *Cluster) SumLabeledGauge(name, labelValue string) float64 {
-	return c.sumMetrics(func(metric *dto.Metric) float64 {
+	return c.sumMetrics("", func(metric *dto.Metric) float64 {
 		if !slices.ContainsFunc(metric.GetLabel(), func(label *dto.LabelPair) bool { return label.GetValue() == labelValue }) {
 			return 0
 		}
@@ -301,12 +306,15 @@ func (c *Cluster) SumLabeledGauge(name, labelValue string) float64 {
 	})[name]
 }
 
-func (c *Cluster) sumMetrics(getValue func(*dto.Metric) float64) map[string]float64 {
+func (c *Cluster) sumMetrics(prefix string, getValue func(*dto.Metric) float64) map[string]float64 {
 	c.mutex.Lock()
-	registries := c.registries
+	registries := maps.Clone(c.registries)
 	c.mutex.Unlock()
 	totals := map[string]float64{}
-	for _, registry := range registries {
+	for registry, name := range registries {
+		if !strings.HasPrefix(name, prefix) {
+			continue
+		}
 		families, err := registry.Gather()
 		require.NoError(c.t, err)
 		for _, family := range families {

@@ -55,3 +55,17 @@ func TestLoadSplitsRandomKeysButNotIncreasingOnes(t *testing.T) {
 		require.Greater(t, len(slices.Compact(leaders)), 1)
 	})
 }
+
+func TestBurstChangesNoPlacement(t *testing.T) {
+	runCluster(t, testcluster.Options{MetaCount: 1, StoreCount: 6}, func(t *testing.T, cluster *testcluster.Cluster) {
+		countOperators := func() float64 { return cluster.SumCounters()["tessel_meta_operators_total"] }
+		splitAccounts(t, cluster, 1)
+		time.Sleep(5 * time.Second)
+		before, rowCount := countOperators(), 0
+		ctx, cancel := context.WithTimeout(t.Context(), 900*time.Millisecond)
+		defer cancel()
+		writeRows(ctx, t, cluster, func() int { rowCount++; return rand.N(1<<10)<<20 + rowCount })
+		time.Sleep(5 * time.Second)
+		require.Equal(t, before, countOperators())
+	})
+}

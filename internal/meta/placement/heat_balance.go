@@ -12,7 +12,7 @@ import (
 
 const (
 	// A machine is overloaded from minOverload per core, a tenth of it, if it also exceeds the mean by 1/overloadDivisor.
-	minOverload = 10_000
+	minOverload     = 10_000
 	overloadDivisor = 4
 	// A change must leave the machines that gain load 1/gainDivisor below its source, which is above the noise of the
 	// reports. It must take 1/minReliefDivisor of the source's load, unless that is dedicated.
@@ -25,7 +25,7 @@ const (
 	loadMoveDelay = loadReportLifetime + protocol.LoadReportInterval
 	// heatBalanceInterval separates two passes, and maxSourceCount bounds the machines of one.
 	heatBalanceInterval = protocol.LoadReportInterval / 2
-	maxSourceCount = 64
+	maxSourceCount      = 64
 	// Among triples, a machine with dedicationFactor times the load of an overloaded one is dedicated to its hot regions
 	// for dedicationTime. The regions that have filled within that time on such a machine, or on an overloaded one, move away:
 	// each scan would wait for their rows.
@@ -37,7 +37,7 @@ const (
 // minOverload/splitShareDivisor, and its parts stay too hot to merge.
 type heatPass struct {
 	scheduler *Scheduler
-	now time.Time
+	now       time.Time
 	// threshold is the utilization from which a machine is overloaded.
 	threshold int
 }

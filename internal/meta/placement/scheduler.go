@@ -67,7 +67,7 @@ type Scheduler struct {
 	machines map[machineKey]*machine
 	// usesTriples tells whether copysets have ReplicaCount members. It and the stores' machines are out of date while isLayoutStale.
 	usesTriples, isLayoutStale bool
-	needsAssignment bool
+	needsAssignment            bool
 
 	regions map[protocol.RegionID]*region
 	// regionCounts has the number of regions of each table. No value is 0.

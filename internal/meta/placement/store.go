@@ -29,12 +29,12 @@ const (
 
 // StoreInfo describes a store.
 type StoreInfo struct {
-	ID protocol.NodeID
-	Zone string
+	ID      protocol.NodeID
+	Zone    string
 	Machine string
 	// Copyset is 0 until the store is assigned to one. Until then it gets no replicas.
 	Copyset CopysetID
-	State StoreState
+	State   StoreState
 	// IsDiskFull keeps new replicas away.
 	IsDiskFull bool
 	// CoreCount is that of the machine, or 0 if it is unknown.
@@ -54,7 +54,7 @@ const (
 type load struct {
 	// byTable has no empty set.
 	byTable map[keys.TableID]map[*region]struct{}
-	total int
+	total   int
 }
 
 type store struct {
@@ -66,7 +66,7 @@ type store struct {
 	machine *machine
 	// isFollowerOnly is set if another store of its triple is to lead all their regions.
 	isFollowerOnly bool
-	loads [loadKindCount]load
+	loads          [loadKindCount]load
 	// isSlow is set while the store refuses leaderships.
 	isSlow bool
 	// loadReportTime is when the last report of a hot region arrived.

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"tessel/internal/keys"
-	"tessel/internal/protocol"
 	"tessel/internal/schema"
 	"tessel/internal/sql/statistics"
 )
@@ -121,7 +120,7 @@ func (c *Catalog) GetEstimate(ctx context.Context, table *schema.Table) Estimate
 		ctx, cancel := context.WithTimeout(ctx, firstEstimateTimeout)
 		defer cancel()
 		// After a failure, the background refresh supplies the estimate.
-		if _, err := c.loadSizes(ctx, table); err == nil {
+		if err := c.loadSizes(ctx, table); err == nil {
 			_, _ = c.loadStatistics(ctx, table)
 		}
 		entry, _ = c.estimates.getEntry(table)
@@ -146,31 +145,24 @@ func (c *Catalog) refreshSizes(ctx context.Context) error {
 		entry, _ := c.estimates.getEntry(table)
 		return time.Now().Before(entry.refreshTime)
 	})
-	_, err := c.loadSizes(ctx, dueTables...)
-	return err
+	return c.loadSizes(ctx, dueTables...)
 }
 
-// loadSizes charges each region to the table of its start key, and returns the regions.
-func (c *Catalog) loadSizes(ctx context.Context, tables ...*schema.Table) ([]*protocol.RegionStatus, error) {
+// loadSizes charges each region to the table of its start key.
+func (c *Catalog) loadSizes(ctx context.Context, tables ...*schema.Table) error {
 	spans := make([]keys.Span, len(tables))
 	for i, table := range tables {
 		spans[i] = keys.TableSpan(table.ID)
 	}
-	regions, err := c.meta.ListRegions(ctx, spans...)
+	sizes, err := c.meta.MeasureTables(ctx, spans...)
 	if err != nil {
-		return nil, err
-	}
-	sizes, regionCounts := map[keys.TableID]uint64{}, map[keys.TableID]int{}
-	for _, region := range regions {
-		id := keys.DecodeTableID(region.Route.Region.StartKey)
-		sizes[id] += region.SizeBytes
-		regionCounts[id]++
+		return err
 	}
 	for _, table := range tables {
 		c.estimates.update(table.ID, func(entry *estimateEntry) {
-			entry.sizeBytes = sizes[table.ID]
-			entry.refreshTime = time.Now().Add(minEstimateAge + time.Duration(regionCounts[table.ID])*estimateAgePerRegion)
+			entry.sizeBytes = sizes[table.ID].GetSizeBytes()
+			entry.refreshTime = time.Now().Add(minEstimateAge + time.Duration(sizes[table.ID].GetRegionCount())*estimateAgePerRegion)
 		})
 	}
-	return regions, nil
+	return nil
 }

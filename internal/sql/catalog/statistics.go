@@ -46,7 +46,10 @@ type statisticsHeader struct {
 // uses them at once, and the others within statisticsInterval.
 func (c *Catalog) Analyze(ctx context.Context, table *schema.Table) error {
 	c.estimates.getEntry(table)
-	regions, err := c.loadSizes(ctx, table)
+	if err := c.loadSizes(ctx, table); err != nil {
+		return err
+	}
+	regions, err := c.meta.ListRegions(ctx, keys.TableSpan(table.ID))
 	if err != nil {
 		return err
 	}

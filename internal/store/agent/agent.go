@@ -40,8 +40,9 @@ type Agent struct {
 	regionSizeBytes atomic.Int64
 	// highestAllocatedID and highestLocalID are the highest region IDs of any heartbeat response and of any local replica. Each has one writer.
 	highestAllocatedID, highestLocalID atomic.Uint64
-	// reports and splits hold the regions to report, and to check for a split.
-	reports, splits *regionQueue
+	// reports and splits hold the regions to report, and to check for a split. sizeReports holds those
+	// whose only change is a small one of their size.
+	reports, sizeReports, splits *regionQueue
 	// unsplittableSizes maps a protocol.RegionID to the size at which the region had no split key.
 	unsplittableSizes sync.Map
 	// moveTimes maps a protocol.RegionID to when its replicas last changed.
@@ -58,7 +59,7 @@ type Agent struct {
 
 // Start starts the agent of a store that has joined the cluster with the response joined.
 func Start(config Config, joined *protocol.HeartbeatResponse) (*Agent, error) {
-	agent := &Agent{Config: config, reports: newRegionQueue(), splits: newRegionQueue(), auditRequests: syncutil.NewSignal()}
+	agent := &Agent{Config: config, reports: newRegionQueue(), sizeReports: newRegionQueue(), splits: newRegionQueue(), auditRequests: syncutil.NewSignal()}
 	if err := agent.HandleHeartbeat(joined); err != nil {
 		return nil, err
 	}
@@ -70,7 +71,8 @@ func Start(config Config, joined *protocol.HeartbeatResponse) (*Agent, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	agent.cancel = cancel
 	agent.goroutines.Go(func() { agent.followChanges(ctx) })
-	agent.goroutines.Go(func() { agent.sendReports(ctx) })
+	agent.goroutines.Go(func() { agent.sendReports(ctx, agent.reports, reportIntervalPerStore, maxBatchSize) })
+	agent.goroutines.Go(func() { agent.sendReports(ctx, agent.sizeReports, sizeReportIntervalPerStore, maxSizeReportCount) })
 	agent.goroutines.Go(func() { agent.runAudits(ctx) })
 	agent.goroutines.Go(func() { agent.reportLoad(ctx) })
 	for range splitWorkerCount {
@@ -103,6 +105,7 @@ func (a *Agent) HandleHeartbeat(response *protocol.HeartbeatResponse) error {
 
 func (a *Agent) followChanges(ctx context.Context) {
 	descriptors := map[protocol.RegionID]*protocol.RegionDescriptor{}
+	reported := map[protocol.RegionID]reportedState{}
 	for {
 		select {
 		case <-a.Host.Changes():
@@ -121,9 +124,12 @@ func (a *Agent) followChanges(ctx context.Context) {
 			}
 			a.recordDescriptorChange(id, previous, descriptors[id])
 			if change.IsLeader {
-				a.reports.add(id)
+				reported[id] = a.queueReport(change, reported[id])
 				a.splits.add(id)
 				a.RequestSweep(id)
+			}
+			if !change.IsLeader || descriptors[id] == nil {
+				delete(reported, id)
 			}
 		}
 		a.replicaCount.Store(int64(len(descriptors)))

@@ -17,10 +17,16 @@ import (
 const (
 	// maxBatchSize bounds the regions of one report, and of one look-up of an audit.
 	maxBatchSize = 1024
-	// reportInterval is the least time between two reports, which bounds meta's load from one store.
-	reportInterval = 5 * time.Millisecond
-	// An audit starts when the fingerprints have differed for minAuditInterval plus
-	// auditIntervalPerReplica for each replica. They differ briefly during every change.
+	// Reports are minReportInterval apart, or more in a large cluster: all stores together send at most 5,000 a second.
+	minReportInterval, reportIntervalPerStore = 5 * time.Millisecond, 200 * time.Microsecond
+	// Under a wide write load every small region changes its size each second. All stores together report 3,200 such
+	// changes a second, besides those of more than 1/urgentSizeDivisor of the region size, which a merge must know, and doublings
+	// by more than minUrgentGrowthBytes, which the planner must know after a load.
+	sizeReportIntervalPerStore, maxSizeReportCount = 5 * time.Millisecond, 16
+	urgentSizeDivisor, minUrgentGrowthBytes        = 16, 4 << 10
+	// An audit starts when the fingerprints have differed for minAuditInterval, plus the intervals below for each
+	// local replica and each store. They differ briefly during every change.
+	auditIntervalPerStore   = 5 * time.Millisecond
 	minAuditInterval        = 2 * time.Second
 	auditIntervalPerReplica = time.Millisecond
 )
@@ -38,11 +44,30 @@ func (a *Agent) describeRegions(span keys.Span) []*protocol.RegionStatus {
 	return regions
 }
 
+// reportedState is a leader's status at its last report that was not only of its size.
+type reportedState struct {
+	epoch, term uint64
+	sizeBytes   int64
+}
+
+// queueReport returns the successor of last.
+func (a *Agent) queueReport(status replication.Status, last reportedState) reportedState {
+	current := reportedState{epoch: status.Region.Epoch, term: status.Term, sizeBytes: status.Attributes.SizeBytes}
+	growthBytes := current.sizeBytes - last.sizeBytes
+	isUrgent := max(growthBytes, -growthBytes) >= a.regionSizeBytes.Load()/urgentSizeDivisor || growthBytes > last.sizeBytes+minUrgentGrowthBytes
+	if current.epoch == last.epoch && current.term == last.term && !isUrgent {
+		a.sizeReports.add(status.Region.ID())
+		return last
+	}
+	a.reports.add(status.Region.ID())
+	return current
+}
+
 // sendReports reports regions whose leadership has passed on too: meta ignores what is out of date,
 // and a parent's report without its children's would leave a gap in the routing table.
-func (a *Agent) sendReports(ctx context.Context) {
-	for timeutil.Sleep(ctx, reportInterval) {
-		ids := a.reports.take(ctx, maxBatchSize)
+func (a *Agent) sendReports(ctx context.Context, queue *regionQueue, intervalPerStore time.Duration, maxCount int) {
+	for timeutil.Sleep(ctx, max(minReportInterval, time.Duration(a.Meta.GetStoreCount())*intervalPerStore)) {
+		ids := queue.take(ctx, maxCount)
 		request := &protocol.ReportRegionsRequest{}
 		for _, id := range ids {
 			if replica := a.Host.GetReplica(id); replica != nil {
@@ -53,12 +78,12 @@ func (a *Agent) sendReports(ctx context.Context) {
 		if len(request.Regions) > 0 {
 			_, err = metaclient.Call(ctx, a.Meta, protocol.ReportRegions, request)
 		}
-		a.reports.release(ids, err != nil)
+		queue.release(ids, err != nil)
 	}
 }
 
 func (a *Agent) compareFingerprint(expected uint64) {
-	interval := minAuditInterval + time.Duration(a.replicaCount.Load())*auditIntervalPerReplica
+	interval := minAuditInterval + time.Duration(a.replicaCount.Load())*auditIntervalPerReplica + time.Duration(a.Meta.GetStoreCount())*auditIntervalPerStore
 	if expected == a.fingerprint.Load() {
 		a.lastMatchTime = time.Now()
 	} else if time.Since(a.lastMatchTime) >= interval {

@@ -42,6 +42,7 @@ func (a *Agent) changeRegion(ctx context.Context, status replication.Status, ste
 	case protocol.RegionStepKind_REGION_STEP_KIND_MERGE:
 		_, err = a.Host.Merge(ctx, id, protocol.Epoch(step.Epoch), protocol.RegionID(step.RightRegionId))
 	case protocol.RegionStepKind_REGION_STEP_KIND_MOVE:
+		a.Meta.LoadStore(ctx, target)
 		_, err = a.Host.MoveReplica(ctx, id, protocol.NodeID(step.SourceNodeId), target)
 	case protocol.RegionStepKind_REGION_STEP_KIND_TRANSFER_LEADER:
 		if target != status.LeaderNodeID {
