@@ -161,7 +161,7 @@ func callWithRetries[Request, Response any](
 
 func (c *Client) hasResponseSince(start time.Time) bool {
 	responseTime := c.responseTime.Load()
-	return responseTime != nil && responseTime.After(start)
+	return responseTime != nil && !responseTime.Before(start)
 }
 
 func callLeader[Request, Response any](

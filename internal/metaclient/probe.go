@@ -35,7 +35,7 @@ func findReachablePath(ctx context.Context, pathCount int, timeout time.Duration
 			})
 		}
 	}
-	startProbes(1)
+	startProbes(min(pathCount, 1))
 	headStart := time.NewTimer(timeout / headStartDivisor)
 	defer headStart.Stop()
 	areReachable, isFirstAnswered := make([]bool, pathCount), false
