@@ -236,9 +236,11 @@ func TestMeasureTablesSumsAllPages(t *testing.T) {
 		const regionCount, sizeBytes = 2*relay.RoutePageSize + 1, 50 << 20
 		store, request := startMockStore(t), &protocol.ReportRegionsRequest{}
 		getKey := func(index uint64) keys.Key { return binary.BigEndian.AppendUint64(keys.TablePrefix(100), index) }
+		originID := store.listRegions(t)[0].Route.Region.OriginId
 		for index := range uint64(regionCount) {
 			descriptor := &protocol.RegionDescriptor{
 				RegionId: index + 2, Epoch: 2, StartKey: getKey(index), EndKey: getKey(index + 1), Replicas: []*protocol.Replica{{NodeId: store.nodeID}},
+				OriginId: originID,
 			}
 			request.Regions = append(request.Regions, &protocol.RegionStatus{Route: &protocol.RegionRoute{Region: descriptor}, SizeBytes: sizeBytes})
 		}
