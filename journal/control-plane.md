@@ -1,7 +1,5 @@
 # A control plane for 3,000 stores
 
-> This entry describes the unreleased commit `4dbd9b3`, not the product.
-
 ## The problem
 
 With 2,940 stores on 980 one-core machines, the meta group elected 17 leaders in 6 minutes and `ledger init` failed twice. Each store had three long polls open, downloaded the whole
@@ -108,3 +106,20 @@ On 90 modeled machines the busiest is within 6% of the median after 10 s. On 981
 of which their cold regions are two fifths. Moving those away would take about 460 regions for each group of three machines, and was not built.
 
 The last region of a table also moved during a presplit, as if it were growing. That made the scale test exceed its bound on moves in some runs.
+
+## On the code of 0.2.2
+
+The design above was written on 0.1.0. It came to 0.3.0 with these differences:
+
+| Part | Change | Reason |
+| --- | --- | --- |
+| Leader shifts by busy share, and the speed of machines for hot regions ("Slow machines" above) | **Not taken**: about 320 lines, a field in each heartbeat and one in the node's record | Their gain was never measured alone. A store with slow round trips already gives up its leaders; one that is only short of CPU keeps them. Commit `4dbd9b3` has the code and its six tests. |
+| A store's start | It asks all meta nodes for the leader, as in a small cluster, but loads no directory before its first heartbeat | The refusal of a foreign cluster needs the answers of a majority. The download, not those calls, is what grows with the square of the cluster. |
+| Relayed calls | Carry the highest known timestamp and region ID of each store | They are the evidence of an old meta disk ([K46](bugs/K46.md), [K47](bugs/K47.md)) |
+| Reports of an earlier cluster | No filter by registered stores, and not its test | The handshake and the origin of regions refuse them |
+| A move to an unreachable store | Ends at once in a cluster with wide copysets, and excludes the machine after 10 s among triples | An immediate end rests on a suspicion, which a slow first packet also causes |
+| A presplit that is still interrupted after 15 s | Leaves the seeds that are split off to the balancer | A move starts over with each leader, so progress in the routing table alone does not guarantee an end |
+| Machines | Are named by zone and name | [K157](bugs/K157.md) |
+
+The scale test with 90 machines then gave, in one run: 4,500 regions in 12.6 s with 1,611 moves and 46 proposals/s; when idle, 14 proposals/s, 227 packets/s at the busiest meta node, no connection between meta and a store, and two Raft peers for each store.
+With 66 real store processes and 3 gateways on 3 cores, a presplit into 1,000 regions took 3.4 s and 192 moves, the connections to the meta nodes fell from 249 to 29 within 95 s, and the kill of a gateway marked no store as silent and failed no statement.

@@ -1,7 +1,5 @@
 # Placement by load
 
-> What the unreleased commit `4dbd9b3` added to this entry describes that commit, not the product: `git diff 50e1114 4dbd9b3 -- journal/load-placement.md`.
-
 ## The problem
 
 Balancing by count cannot see load. On 90 machines, the three hottest regions of `accounts` shared the same stores. A small table
