@@ -172,7 +172,7 @@ func TestOversizedInputIsRefused(t *testing.T) {
 		const insertBlobs = "BEGIN; INSERT INTO blobs SELECT i, repeat('x', 1000000) FROM generate_series(1, 80) i"
 		f.first.run(insertBlobs)
 		neighbor := client{f.Connect("gateway-1"), f.first.t}
-		neighbor.requireError(insertBlobs, sqlerror.OutOfMemory)
+		neighbor.requireError(strings.Replace(insertBlobs, "SELECT i", "SELECT -i", 1), sqlerror.OutOfMemory)
 		f.first.run("ROLLBACK")
 		neighbor.run("ROLLBACK; " + insertBlobs)
 	})

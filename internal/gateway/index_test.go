@@ -129,10 +129,12 @@ func TestFailedAlterTableChangesNothing(t *testing.T) {
 }
 
 func TestConcurrentWritesOfOneUniqueValue(t *testing.T) {
-	runOnCluster(t, func(_ *testing.T, f fixture) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
 		f.first.run("CREATE TABLE users (id int PRIMARY KEY, email text UNIQUE); INSERT INTO users VALUES (1, 'a')")
 		f.first.run("BEGIN; UPDATE users SET email = 'b' WHERE id = 1")
-		f.second.run("INSERT INTO users VALUES (2, 'b')")
+		require.Equal(t, "error 23505", f.runBesideLockHolder("INSERT INTO users VALUES (2, 'b')"))
+		f.first.run("BEGIN; UPDATE users SET email = 'c' WHERE id = 1")
+		f.runPastRowLocks("INSERT INTO users VALUES (2, 'c')")
 		f.first.requireError("COMMIT", sqlerror.UniqueViolation)
 	})
 }

@@ -3,6 +3,7 @@ package txn
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"tessel/internal/keys"
 	"tessel/internal/mvcc"
@@ -15,11 +16,15 @@ var (
 	ErrReadOnly = errors.New("cannot write in a transaction that reads at a given timestamp")
 	// ErrFinished reports the use of a transaction after Commit or Close.
 	ErrFinished = errors.New("the transaction has finished")
+	// ErrLockNotAvailable reports a row lock that is not free, under the policy NoWait.
+	ErrLockNotAvailable = errors.New("could not obtain lock on row")
+	// ErrLockTimeout reports a wait beyond Transaction.LockTimeout.
+	ErrLockTimeout = errors.New("canceling statement due to lock timeout")
 )
 
 // ConflictError reports a transaction that did not commit because of a concurrent one.
 type ConflictError struct {
-	// Key is the contended key, or nil if the transaction was rolled back because its locks had expired.
+	// Key is the contended key, or nil if none is known, as when the locks of the transaction have expired.
 	Key keys.Key
 	// IsSole is set if the commit has found all other keys valid.
 	IsSole bool
@@ -29,12 +34,14 @@ type ConflictError struct {
 	status    mvcc.Status
 	// earlierOutcomes is that of the next attempt.
 	earlierOutcomes []*protocol.Resolution
-	reservation     reservationPlan
 }
 
 func (e *ConflictError) Error() string {
 	if e.Key == nil && e.status == mvcc.StatusRowLocked {
-		return "a row lock of the transaction was lost with its region's leader, by a stall of the gateway, or to a lock of its table"
+		return "a row lock of the transaction was lost with its region's leader, or by a stall of the gateway"
+	}
+	if e.Key == nil && e.status == mvcc.StatusWriteConflict {
+		return "a concurrent transaction has written or locked a row since the snapshot"
 	}
 	if e.Key == nil {
 		return "the transaction was rolled back because its locks expired before it could commit"
@@ -45,11 +52,22 @@ func (e *ConflictError) Error() string {
 	return "a concurrent transaction has written or locked key " + keys.Format(e.Key)
 }
 
-// IsRowLocked reports whether another transaction's row lock has refused the write of Key.
-func (e *ConflictError) IsRowLocked() bool { return e.Key != nil && e.status == mvcc.StatusRowLocked }
-
 // HasFailedGuard reports whether the guard of an increment is false on a committed version of Key.
 func (e *ConflictError) HasFailedGuard() bool { return e.status == mvcc.StatusGuardFailed }
+
+// DeadlockError ends the wait of the youngest transaction in a cycle of waits for row locks.
+type DeadlockError struct {
+	// Cycle starts with that transaction. Each waits for the next, and the last for the first.
+	Cycle []*protocol.RowLockOwner
+}
+
+func (e *DeadlockError) Error() string {
+	waits := make([]string, len(e.Cycle))
+	for i, waiter := range e.Cycle {
+		waits[i] = fmt.Sprintf("Process %d waits for a row lock of process %d.", waiter.GetProcessId(), e.Cycle[(i+1)%len(e.Cycle)].GetProcessId())
+	}
+	return strings.Join(waits, "\n")
+}
 
 // DuplicateKeyError reports an Insert of a key that has a row.
 type DuplicateKeyError struct {
@@ -57,8 +75,7 @@ type DuplicateKeyError struct {
 	// IsSole is set if the commit has found all other keys valid.
 	IsSole bool
 
-	// writer and mutations are set by Commit, for ListDuplicateKeys.
-	writer    attempt
+	// mutations is set by Commit, for ListDuplicateKeys.
 	mutations []mvcc.Mutation
 }
 

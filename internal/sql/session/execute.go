@@ -9,8 +9,10 @@ import (
 
 	"tessel/internal/expr"
 	"tessel/internal/keys"
+	"tessel/internal/protocol"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/planner"
+	"tessel/internal/sql/session/dml"
 	"tessel/internal/sqlerror"
 	"tessel/internal/types"
 	"tessel/internal/vector"
@@ -52,6 +54,8 @@ type execution struct {
 	privileges *catalog.Privileges
 	// restarts has, by ID, the sequences that setval has changed. They are stored after the query.
 	restarts map[keys.TableID]*catalog.Relation
+	// listRowLocks is nil until its first use. Session.mu guards it.
+	listRowLocks func() ([]*protocol.RowLockInfo, error)
 	// sequenceValues is nil until the statement calls nextval. Session.mu guards the pointer.
 	sequenceValues *catalog.SequenceCache
 	// currentCatalog caches the catalog of getCurrentSequence. Session.mu guards it.
@@ -65,10 +69,8 @@ func (s *Session) Execute(requests []Request, isFinal bool) error {
 	defer s.endWork()
 	defer s.settleMemory()
 	t := &s.transaction
-	t.buffer.Transaction.SetIdle(false)
 	defer func() {
-		t.pipelineState, t.buffer.DefersChecks = pipelineState{}, false
-		t.buffer.Transaction.SetIdle(true)
+		t.pipelineState, t.buffer.Deferral = pipelineState{}, dml.Deferral{}
 	}()
 	for i, request := range requests {
 		if err := s.executeRequest(ctx, requests[i:], isFinal); err != nil {
@@ -212,7 +214,10 @@ func (x *execution) beginRows(columns []planner.Column) {
 }
 
 func (x *execution) emitRows(batch *vector.Batch) error {
-	switch {
+	if err := x.session.transaction.buffer.CheckSnapshot(); err != nil {
+		return err
+	}
+	switch x.digest.addRows(batch); {
 	case x.sink != nil:
 		return x.sink(batch)
 	case x.cursor != nil:
