@@ -16,6 +16,7 @@ import (
 	"tessel/internal/rowcodec"
 	"tessel/internal/schema"
 	"tessel/internal/sqlerror"
+	"tessel/internal/timeouts"
 	"tessel/internal/types"
 )
 
@@ -92,7 +93,7 @@ func TestBuildWaitsForACommitThatPredatesTheIndex(t *testing.T) {
 				_, err := f.first.Exec(t.Context(), "CREATE INDEX ON accounts (balance)")
 				return err
 			})
-			time.Sleep(2 * time.Second)
+			time.Sleep(timeouts.CommitCheckValidity - 10*time.Millisecond) // A later commit would repeat this check.
 			return nil
 		})
 		require.NoError(t, err)
