@@ -149,3 +149,58 @@ func TestStatefulCallsInValuesAndUnusedSubqueries(t *testing.T) {
 		})
 	}
 }
+
+func TestJoinsInTheOrderOfAKeySpill(t *testing.T) {
+	t.Parallel()
+	reference, subject := startReference(t), startCluster(t).withSegments
+	for _, e := range []engine{reference, subject} {
+		mustExecute(t, e, "CREATE TABLE payments (id int PRIMARY KEY, reference text, batch int)")
+		mustExecute(t, e, "CREATE TABLE bank (reference text PRIMARY KEY, batch int)")
+		mustExecute(t, e, "CREATE TABLE lines (batch int, id int, note text, PRIMARY KEY (batch, id))")
+		mustExecute(t, e, "INSERT INTO payments SELECT i, repeat(md5(i::text), 4), i % 2 FROM generate_series(1, 30000) i")
+		mustExecute(t, e, "INSERT INTO bank SELECT repeat(md5((i * 7)::text), 4), i % 3 FROM generate_series(1, 5000) i")
+		mustExecute(t, e, "INSERT INTO lines SELECT batch, id, reference FROM payments")
+	}
+	mustExecute(t, subject, "SET tessel.query_memory_limit = '3MB'")
+	for _, sql := range []string{
+		"SELECT reference FROM bank b WHERE NOT EXISTS (SELECT FROM payments p WHERE p.reference = b.reference) ORDER BY 1",
+		"SELECT reference, id FROM bank LEFT JOIN payments USING (reference) ORDER BY 1",
+		"SELECT reference FROM bank WHERE reference NOT IN (SELECT reference FROM payments) ORDER BY 1",
+		"SELECT reference, (SELECT id FROM payments WHERE reference = b.reference) FROM bank b ORDER BY batch, 1",
+		"SELECT i, count(note), max(note) FROM (VALUES (0), (1), (2)) v (i) LEFT JOIN lines ON batch = i GROUP BY 1 ORDER BY 1",
+		"SELECT i, max(reference) FROM (VALUES (0), (9), (30000)) v (i) LEFT JOIN payments ON id > i GROUP BY 1 ORDER BY 1",
+	} {
+		query := statement{sql: sql}
+		require.Empty(t, describeDifference(query, mustExecute(t, reference, sql), subject.execute(t.Context(), query)))
+	}
+}
+
+func TestReorderedJoinsEvaluateNoExcludedRow(t *testing.T) {
+	compareOnCluster(t, "reordered_joins")
+}
+
+func TestRewritesOfAggregatesAndStoredRowsKeepResults(t *testing.T) {
+	t.Parallel()
+	reference, subject := startReference(t), startCluster(t).withSegments
+	for _, e := range []engine{reference, subject} {
+		mustExecute(t, e, "CREATE TABLE customers (id int PRIMARY KEY, name text, city text, score numeric)")
+		mustExecute(t, e, "CREATE TABLE sales (id int PRIMARY KEY, customer int, year int, kind text, amount numeric(9, 2))")
+		mustExecute(t, e, "INSERT INTO customers SELECT i, 'name' || i % 7000, nullif('city' || i % 9, 'city0'), i % 5 * 0.5 FROM generate_series(1, 11000) i")
+		mustExecute(t, e, "INSERT INTO sales SELECT i, nullif(i * 7 % 12000, 7), 2000 + i % 3, nullif('kind' || i % 4, 'kind0'), nullif(i % 1000, 5) / 7.0 FROM generate_series(1, 60000) i")
+		mustExecute(t, e, "ANALYZE")
+	}
+	const joined = " FROM sales s JOIN customers c ON c.id = s.customer "
+	for _, test := range []struct{ planPattern, sql string }{
+		{`(?s)Aggregate.*Join.*Aggregate.*Scan on sales`, "SELECT name, city, sum(amount), avg(amount), count(*), min(kind), count(amount) FILTER (WHERE year > 2000)" + joined + "GROUP BY 1, 2"},
+		{`group_value`, "SELECT c.id, name, city, score, count(s.id) FROM customers c LEFT JOIN sales s ON c.id = s.customer GROUP BY 1, 2, 3, 4"},
+		{`Work ?Table`, "SELECT year, kind, grouping(year, kind), sum(amount), avg(amount), count(*), stddev(amount) FROM sales GROUP BY CUBE (year, kind)"},
+		{`Work ?Table`, "SELECT year, kind, count(*), sum(amount) FROM sales WHERE amount + 0 < 0 GROUP BY ROLLUP (year, kind)"},
+		{`Filter: .*year = 2000.* OR .*year = 2001`, `WITH totals AS (SELECT customer, year, kind, sum(amount) FROM sales GROUP BY 1, 2, 3)
+			SELECT a.kind, a.sum, b.sum FROM totals a JOIN totals b ON b.customer = a.customer + 7 WHERE a.year = 2000 AND b.year = 2001`},
+		{`Scan on customers.*\n(.*\n)? *Filter: .* OR `, "SELECT s.id" + joined + "WHERE city = 'city1' AND year = 2000 OR city IS NULL AND kind = 'kind2'"},
+	} {
+		require.Regexp(t, test.planPattern, mustExecute(t, subject, "EXPLAIN "+test.sql).format(true), test.sql)
+		query := statement{sql: test.sql}
+		require.Empty(t, describeDifference(query, mustExecute(t, reference, test.sql), subject.execute(t.Context(), query)))
+	}
+}
