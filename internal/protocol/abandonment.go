@@ -1,7 +1,9 @@
 package protocol
 
 import (
+	"math"
 	"slices"
+	"time"
 
 	"tessel/internal/keys"
 	"tessel/internal/transport"
@@ -21,6 +23,20 @@ var (
 	GetAbandonmentLog = transport.NewMethod[MetaAck, AbandonmentLog]("meta.GetAbandonmentLog", transport.ClassDefault)
 	RecordAbandonment = transport.NewMethod[Abandonment, ChangeRegionsResponse]("meta.RecordAbandonment", transport.ClassDefault)
 )
+
+// timelineOrigin is the Unix time, in seconds, from which timelines count.
+const timelineOrigin = 946_684_800
+
+// ChooseAbandonmentEpoch returns the first epoch of a timeline after that of highestEpoch. The time puts it after
+// the timelines that only the abandoned nodes know.
+func ChooseAbandonmentEpoch(highestEpoch uint64, now time.Time) uint64 {
+	return max(highestEpoch>>TimelineBits+1, uint64(min(max(now.Unix()-timelineOrigin, 0), math.MaxInt32))) << TimelineBits
+}
+
+// GetTimelineTime returns about the time at which epoch was chosen.
+func GetTimelineTime(epoch uint64) time.Time {
+	return time.Unix(timelineOrigin+int64(epoch>>TimelineBits), 0)
+}
 
 // GetLastEpoch returns 0 for an empty log.
 func (x *AbandonmentLog) GetLastEpoch() uint64 {

@@ -174,12 +174,3 @@ func widenToTables(spans []keys.Span) []keys.Span {
 	}
 	return keys.NewSpanSet(tables...).Spans()
 }
-
-// timelineOrigin is the Unix time, in seconds, from which timelines count.
-const timelineOrigin = 946_684_800
-
-// chooseEpoch returns the first epoch of a timeline after that of highestEpoch. The time puts it after the timelines
-// that only the abandoned nodes know.
-func chooseEpoch(highestEpoch uint64, unixSeconds int64) uint64 {
-	return max(highestEpoch>>protocol.TimelineBits+1, uint64(min(max(unixSeconds-timelineOrigin, 0), 1<<31-1))) << protocol.TimelineBits
-}

@@ -87,7 +87,7 @@ func findLostSpans(ctx context.Context, group *nodeGroup, doubtfulSpans, resumed
 }
 
 func (c *command) chooseEpoch(highestEpoch uint64) uint64 {
-	return chooseEpoch(max(highestEpoch, c.log.GetLastEpoch()), time.Now().Unix())
+	return protocol.ChooseAbandonmentEpoch(max(highestEpoch, c.log.GetLastEpoch()), time.Now())
 }
 
 func (c *command) printPlan(current *inventory, resumedCount int, doubtful []*region, abandonment *protocol.Abandonment) {
