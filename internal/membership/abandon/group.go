@@ -29,6 +29,8 @@ type nodeGroup struct {
 	client      *transport.Client
 	addresses   map[protocol.NodeID]string
 	isAbandoned func(protocol.NodeID) bool
+	// minReadTimestamp is 0 until announce has recorded a loss.
+	minReadTimestamp protocol.Timestamp
 	// announce prints and records that regions are about to resume, and returns their new epoch. That is 0 in a dry run.
 	announce func(ctx context.Context, current *inventory, regions []*region) (epoch uint64, err error)
 }
@@ -61,21 +63,24 @@ func callAll[Request, Response any](
 	return responses, err
 }
 
-// takeInventory fails unless each voter of each current region has reported or is abandoned.
 func (g *nodeGroup) takeInventory(ctx context.Context) (*inventory, error) {
 	responses, err := callAll(ctx, g, protocol.ListReplicas, func(protocol.NodeID) *protocol.ListReplicasRequest { return &protocol.ListReplicasRequest{} })
 	if err != nil {
 		return nil, fmt.Errorf("each other node must report its replicas: %w", err)
 	}
-	current := newInventory(responses, g.isAbandoned)
-	for _, r := range current.regions {
+	return newInventory(responses, g.isAbandoned), nil
+}
+
+// checkVoters fails unless each voter of regions has reported or is abandoned.
+func (g *nodeGroup) checkVoters(regions []*region) error {
+	for _, r := range regions {
 		for _, id := range listVoters(r.descriptor) {
 			if g.addresses[id] == "" && !g.isAbandoned(id) {
-				return nil, newSilentNodeError(fmt.Sprint(id))
+				return newSilentNodeError(fmt.Sprint(id))
 			}
 		}
 	}
-	return current, nil
+	return nil
 }
 
 func newSilentNodeError(name string) error {
@@ -92,6 +97,14 @@ func (g *nodeGroup) resumeRegions(ctx context.Context) (replicaCount int, err er
 			return replicaCount, err
 		}
 		blocked := slices.DeleteFunc(slices.Clone(current.regions), func(r *region) bool { return !current.needsResumption(r) })
+		// A node that joins during the command can become a voter of the regions that have a quorum.
+		checked := blocked
+		if epoch == 0 {
+			checked = current.regions
+		}
+		if err := g.checkVoters(checked); err != nil {
+			return replicaCount, err
+		}
 		ready := slices.DeleteFunc(slices.Clone(blocked), func(r *region) bool { return !r.isHaltedFor(epoch) || r.isMergeUndecided })
 		leaderless := slices.IndexFunc(current.regions, func(r *region) bool {
 			return (current.hasAbandonedVoter(r) || r.descriptor.Epoch >= epoch) && !r.hasLeader()
@@ -136,7 +149,7 @@ func (g *nodeGroup) resumeHaltedRegions(ctx context.Context, regions []*region, 
 	for _, r := range regions {
 		id, resumption := r.planResumption()
 		if requests[id] == nil {
-			requests[id] = &protocol.ResumeRegionsRequest{ToNodeId: uint64(id), ResumeEpoch: epoch}
+			requests[id] = &protocol.ResumeRegionsRequest{ToNodeId: uint64(id), ResumeEpoch: epoch, MinReadTimestamp: uint64(g.minReadTimestamp)}
 		}
 		requests[id].Resumptions = append(requests[id].Resumptions, resumption)
 		replicaCount += len(resumption.ReplicaIds)

@@ -7,6 +7,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"tessel/internal/protocol"
 	"tessel/internal/schema"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/session/settings"
@@ -33,23 +34,25 @@ type outcome struct {
 	texts []string
 	// plan is that of the statement's query, or nil.
 	plan *cachedPlan
+	// earlyReadTS is 0, or the timestamp of a query for keepEarlyQuery.
+	earlyReadTS protocol.Timestamp
 }
 
-// matches reports whether o, the outcome of a rerun whose catalog is now snapshot, equals first. text is that of the statement.
-func (o outcome) matches(first outcome, text string, snapshot *catalog.Snapshot) bool {
+// matches reports whether o, the outcome of a rerun whose catalog is now snapshot, equals first. parsed is its statement.
+func (o outcome) matches(first outcome, parsed *statement, snapshot *catalog.Snapshot) bool {
 	if !slices.Equal(o.texts, first.texts) || o.digest != first.digest || (o.plan == nil) != (first.plan == nil) {
 		return false
 	}
-	return o.plan == first.plan || slices.EqualFunc(o.plan.listRelations(), first.plan.listRelations(), func(current, previous *catalog.Relation) bool {
+	return o.plan == first.plan || slices.EqualFunc(o.plan.relations, first.plan.relations, func(current, previous *catalog.Relation) bool {
 		// A relation that the transaction creates has another ID in each run.
 		if current.ID != previous.ID && snapshot.WithoutUncommittedChanges().LookupID(current.ID) != nil {
 			return false
 		}
 		bindings, previousBindings := current.ListColumnBindings(), previous.ListColumnBindings()
-		if o.plan.Query == nil || (!o.plan.UsesAllColumns && current.Table != nil && !mayNameAddedColumn(text, current.Table, len(previousBindings))) {
+		if o.plan.Query == nil || (!o.plan.UsesAllColumns && current.Table != nil && !mayNameAddedColumn(parsed.Source, current.Table, len(previousBindings))) {
 			bindings = bindings[:min(len(bindings), len(previousBindings))]
 		}
-		return slices.Equal(bindings, previousBindings)
+		return slices.Equal(bindings, previousBindings) || !o.plan.UsesAllColumns && haveSameNamedColumns(current, previous, parsed)
 	})
 }
 
@@ -59,16 +62,6 @@ func mayNameAddedColumn(text string, table *schema.Table, previousCount int) boo
 	return slices.ContainsFunc(table.Columns[min(previousCount, len(table.Columns)):], func(column schema.Column) bool {
 		return strings.Contains(text, strings.ToLower(column.Name)) || strings.Contains(text, `u&"`)
 	})
-}
-
-// listRelations returns the stored relations that the plan uses.
-func (p *cachedPlan) listRelations() (relations []*catalog.Relation) {
-	for _, dependency := range p.Dependencies {
-		if dependency.IsStored {
-			relations = append(relations, p.relations[dependency.Name])
-		}
-	}
-	return relations
 }
 
 // isLogged is false for the statements that end the log, and for those whose effects are outside of the transaction.
