@@ -69,11 +69,23 @@ AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_SESSION_TOKEN.`
 
 func newVerifyCommand() *cobra.Command {
 	var repairs bool
-	command := newAdminCommand("verify", "Compare the replicas of each region, and segments with rows", 0,
-		func(command *cobra.Command, conn *pgx.Conn, _ []string) error {
-			_, err := conn.Exec(command.Context(), "CALL tessel.verify_replicas($1)", repairs)
+	var regionID int64
+	var sourceName string
+	command := newAdminCommand("verify", "Compare the replicas of each region, segments with rows, and indexes with tables", 0,
+		func(command *cobra.Command, conn *pgx.Conn, _ []string) (err error) {
+			switch {
+			case !command.Flags().Changed("region"):
+				_, err = conn.Exec(command.Context(), "CALL tessel.verify_replicas($1)", repairs)
+			case repairs:
+				_, err = conn.Exec(command.Context(), "CALL tessel.repair_region($1, $2)", regionID, sourceName)
+			default:
+				err = errors.New("--region and --source need --repair")
+			}
 			return err
 		})
-	command.Flags().BoolVar(&repairs, "repair", false, "replace replicas that differ from their majority, and rebuild bad segments")
+	command.Flags().BoolVar(&repairs, "repair", false, "rebuild bad segments and replace quarantined replicas; with --region, repair that region instead")
+	command.Flags().Int64Var(&regionID, "region", 0, "the ID of a region whose replicas differ")
+	command.Flags().StringVar(&sourceName, "source", "", "the store whose replica of --region replaces those that differ from it")
+	command.MarkFlagsRequiredTogether("region", "source")
 	return command
 }

@@ -10,11 +10,25 @@ import (
 	"tessel/internal/testcluster"
 )
 
+// quarantineSecondStore stops the damaged replica of account 7 on store-2, as verify did before release 0.3.0.
+func (f fixture) quarantineSecondStore() {
+	t := f.first.t
+	f.damageRows("store-2", "diverged")
+	regionID := f.first.run("SELECT min(region_id) FROM tessel.regions WHERE table_name = 'accounts'")
+	for _, region := range f.ListRegions() {
+		if fmt.Sprint(uint64(region.ID)) == regionID {
+			response, err := protocol.StoreQuarantine.Call(t.Context(), f.Transport, "store-2:7000", &protocol.QuarantineRequest{Region: region.Route.Region})
+			require.NoError(t, err)
+			require.Empty(t, response.Failure)
+		}
+	}
+	require.Contains(t, f.verifyReplicas(false, sqlerror.DataCorrupted), "the replica on store-2 is quarantined")
+}
+
 func TestDrainDoesNotCountQuarantinedReplica(t *testing.T) {
 	runVerifyTest(t, 3, func(_ *testing.T, f fixture) {
 		const selectState = "SELECT state FROM tessel.nodes WHERE name = 'store-2'"
-		f.damageRows("store-2", "diverged")
-		f.verifyReplicas(false, sqlerror.DataCorrupted)
+		f.quarantineSecondStore()
 		f.first.requireError("CALL tessel.start_drain('store-1')", sqlerror.ObjectNotInPrerequisiteState)
 		f.first.requireResult(selectState, "needs repair")
 		f.verifyReplicas(true, sqlerror.SuccessfulCompletion)
@@ -25,8 +39,7 @@ func TestDrainDoesNotCountQuarantinedReplica(t *testing.T) {
 
 func TestDecommissionCompletesBesideQuarantinedReplica(t *testing.T) {
 	runVerifyTest(t, 3, func(_ *testing.T, f fixture) {
-		f.damageRows("store-2", "diverged")
-		f.verifyReplicas(false, sqlerror.DataCorrupted)
+		f.quarantineSecondStore()
 		f.first.run("CALL tessel.transfer_leader(" + f.first.run("SELECT min(region_id) FROM tessel.regions WHERE table_name = 'accounts'") + ", 'store-1')")
 		f.AddStore()
 		time.Sleep(2 * time.Second)
@@ -40,8 +53,7 @@ func TestDecommissionCompletesBesideQuarantinedReplica(t *testing.T) {
 
 func TestRepairBesideDrainedStoreFailsAtOnce(t *testing.T) {
 	runVerifyTest(t, 3, func(t *testing.T, f fixture) {
-		f.damageRows("store-2", "diverged")
-		f.verifyReplicas(false, sqlerror.DataCorrupted)
+		f.quarantineSecondStore()
 		f.first.run("CALL tessel.start_drain('store-2')")
 		startTime := time.Now()
 		f.verifyReplicas(true, sqlerror.ObjectNotInPrerequisiteState)
@@ -53,7 +65,7 @@ func TestRepairBesideDrainedStoreFailsAtOnce(t *testing.T) {
 	})
 }
 
-func TestGatewaysForgetCatalogOfQuarantinedReplica(t *testing.T) {
+func TestGatewaysForgetCatalogOfReplacedReplica(t *testing.T) {
 	runVerifyTest(t, 3, func(t *testing.T, f fixture) {
 		f.first.run("ALTER TABLE accounts ADD COLUMN currency int")
 		time.Sleep(10 * time.Second)
@@ -66,7 +78,26 @@ func TestGatewaysForgetCatalogOfQuarantinedReplica(t *testing.T) {
 		f.second.Conn = f.Connect("gateway-2")
 		f.second.run("SELECT count(diverged) FROM accounts")
 		f.verifyReplicas(false, sqlerror.DataCorrupted)
+		f.second.requireError("SELECT count(diverged) FROM accounts", sqlerror.DataCorrupted)
+		// The repair must stay possible after a restart, which needs a login.
+		f.cyclePower("gateway-1")
+		f.repairDisputedRegion("store-1")
 		f.second.requireResult("SELECT count(currency) FROM accounts", "0")
-		f.verifyReplicas(true, sqlerror.SuccessfulCompletion)
+	})
+}
+
+func TestDisputedRegionKeepsItsReplicasBesideADecommission(t *testing.T) {
+	runVerifyTest(t, 3, func(t *testing.T, f fixture) {
+		f.damageRows("store-1", "")
+		f.damageRows("store-2", "")
+		regionID := f.findDisputedRegion()
+		f.AddStore()
+		time.Sleep(2 * time.Second)
+		f.first.run("CALL tessel.start_decommission('store-3')")
+		time.Sleep(time.Minute)
+		f.first.requireResult("SELECT 'store-3' = ANY (replica_nodes) FROM tessel.regions WHERE region_id = "+regionID, "t")
+		f.first.run("CALL tessel.resume_store('store-3')")
+		f.repairDisputedRegion("store-3")
+		f.first.requireResult("SELECT note FROM accounts WHERE id = 7", "original")
 	})
 }

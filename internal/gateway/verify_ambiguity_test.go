@@ -33,7 +33,7 @@ func (f fixture) fetchUserChecksums() map[string][]byte {
 	return checksums
 }
 
-// This is the counterexample to a fix of K218: the repair that is right in the second history loses a row in the first.
+// This is why only an operator chooses the source: the repair that is right in the second history loses a row in the first.
 func TestTwoLostInsertsEqualOneLostDeletion(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
@@ -64,7 +64,7 @@ func TestTwoLostInsertsEqualOneLostDeletion(t *testing.T) {
 		time.Sleep(20 * time.Second)
 		restoreRecords("store-2")
 		require.Equal(t, lostInserts, f.fetchUserChecksums())
-		require.Contains(t, f.verifyReplicas(true, sqlerror.SuccessfulCompletion), "the replica on store-2 differs from the majority (2 rows, expected 1)")
+		f.repairDisputedRegion("store-1")
 		f.first.requireResult("SELECT id FROM notes", "2")
 	})
 }

@@ -24,6 +24,27 @@ func (f fixture) verifyReplicas(repairs bool, expected sqlerror.Code) (notices s
 	return f.collectNotices(fmt.Sprintf("CALL tessel.verify_replicas(%t)", repairs), expected)
 }
 
+// findDisputedRegion verifies the replicas, and returns the ID of the first region in which they differ.
+func (f fixture) findDisputedRegion() (regionID string) {
+	f.first.t.Helper()
+	notices := f.verifyReplicas(false, sqlerror.DataCorrupted)
+	match := regexp.MustCompile(`region (\d+): the replicas differ`).FindStringSubmatch(notices)
+	require.NotNil(f.first.t, match, notices)
+	return match[1]
+}
+
+func (f fixture) repairRegion(regionID, sourceName string, expected sqlerror.Code) (notices string) {
+	f.first.t.Helper()
+	return f.collectNotices(fmt.Sprintf("CALL tessel.repair_region(%s, '%s')", regionID, sourceName), expected)
+}
+
+// repairDisputedRegion repairs the only region whose replicas differ.
+func (f fixture) repairDisputedRegion(sourceName string) {
+	f.first.t.Helper()
+	f.repairRegion(f.findDisputedRegion(), sourceName, sqlerror.SuccessfulCompletion)
+	f.verifyReplicas(false, sqlerror.SuccessfulCompletion)
+}
+
 // collectNotices returns the notices of a statement, which must end with the expected code.
 func (f fixture) collectNotices(sql string, expected sqlerror.Code) string {
 	t := f.first.t
@@ -90,7 +111,7 @@ func TestVerifyFindsNothingUnderLoadAndChurn(t *testing.T) {
 	})
 }
 
-func TestVerifyRepairsDivergentLeaderFromTheMajority(t *testing.T) {
+func TestRegionWithDivergentLeaderAnswersNothingUntilItsRepair(t *testing.T) {
 	runVerifyTest(t, 3, func(t *testing.T, f fixture) {
 		f.damageRows("store-2", "diverged")
 		regionID := f.first.run("SELECT region_id FROM tessel.regions WHERE table_name = 'accounts' AND end_key LIKE '%100%' ORDER BY start_key LIMIT 1")
@@ -101,25 +122,38 @@ func TestVerifyRepairsDivergentLeaderFromTheMajority(t *testing.T) {
 		}
 		require.Equal(t, "diverged", readOn("store-2"))
 		notices := f.verifyReplicas(false, sqlerror.DataCorrupted)
-		require.Contains(t, notices, "region "+regionID+": the replica on store-2 differs from the majority")
-		require.Contains(t, notices, "its rows are saved there in /data/replaced/region-"+regionID)
-		f.Crash("store-2")
-		f.Restart("store-2")
+		require.Contains(t, notices, "region "+regionID+": the replicas differ")
+		require.Contains(t, notices, "the replica on store-2 are saved there in /data/replaced/region-"+regionID)
+		f.cyclePower("store-1", "store-2", "store-3")
 		time.Sleep(5 * time.Second)
+		startTime := time.Now()
 		for _, replicaRead := range []string{"leader", "follower", "any"} {
 			f.second.run("SET tessel.replica_read = '" + replicaRead + "'")
-			f.second.requireResult("SELECT note FROM accounts WHERE id = 7", "original")
+			for _, sql := range []string{
+				"SELECT note FROM accounts WHERE id = 7", "SELECT max(note) FROM accounts", "UPDATE accounts SET balance = balance + 1 WHERE id = 7",
+				"INSERT INTO accounts (id, balance) VALUES (-1, 0)", "SELECT note FROM accounts WHERE id = 7 FOR UPDATE", "DELETE FROM accounts WHERE id = 7",
+			} {
+				f.second.requireError(sql, sqlerror.DataCorrupted)
+			}
 		}
-		f.first.run("CALL tessel.split_at('accounts', '50')")
-		require.Contains(t, f.verifyReplicas(false, sqlerror.DataCorrupted), "the replica on store-2 is quarantined")
+		require.Less(t, time.Since(startTime), 2*time.Second)
+		f.second.requireResult("UPDATE accounts SET balance = balance WHERE id = 100", "UPDATE 1")
+		for _, change := range []string{"split_region", "merge_region", "move_region"} {
+			f.first.requireError("CALL tessel."+change+"("+regionID+")", sqlerror.ObjectNotInPrerequisiteState)
+		}
+		require.NotContains(t, f.verifyReplicas(true, sqlerror.DataCorrupted), "removed")
+		f.repairRegion(regionID, "store-9", sqlerror.InvalidParameterValue)
+		f.repairRegion("99999", "store-1", sqlerror.UndefinedObject)
 
+		f.repairRegion(regionID, "store-1", sqlerror.SuccessfulCompletion)
+		f.repairRegion(regionID, "store-1", sqlerror.ObjectNotInPrerequisiteState)
 		defer f.keepRunning(formatTransfer)()
-		require.Contains(t, f.verifyReplicas(true, sqlerror.SuccessfulCompletion), "all copies agree after the repair")
+		f.verifyReplicas(false, sqlerror.SuccessfulCompletion)
 		for _, name := range f.ListNames("store") {
 			require.Equal(t, "original", readOn(name))
 		}
 		f.loadSavedRows("store-2")
-		f.first.requireResult(`SELECT r->'row'->>'note' FROM (SELECT tessel_decode_row(key, value) r FROM saved) s WHERE r->'row'->>'id' = '7'`, "diverged")
+		f.first.requireResult(`SELECT DISTINCT r->'row'->>'note' FROM (SELECT tessel_decode_row(key, value) r FROM saved) s WHERE r->'row'->>'id' = '7'`, "diverged")
 	})
 }
 
@@ -133,7 +167,7 @@ func TestVerifyRepairsReplicaWithoutOlderVersion(t *testing.T) {
 		f.first.run("UPDATE notes SET note = 'updated'")
 		time.Sleep(time.Second)
 		f.damageRows("store-2", "")
-		require.Contains(t, f.verifyReplicas(true, sqlerror.SuccessfulCompletion), "the replica on store-2 differs from the majority")
+		f.repairDisputedRegion("store-1")
 		f.transferTableLeader("notes", "store-2")
 		f.first.run("SET tessel.replica_read = leader; SET tessel.read_timestamp = '" + insertTS + "'")
 		f.first.requireResult("SELECT note FROM notes WHERE id = 1", "original")
@@ -182,13 +216,12 @@ func TestVerifyResolvesLockThatOnlyFollowerHas(t *testing.T) {
 }
 
 func TestVerifyKeepsRowThatTwoReplicasHaveLost(t *testing.T) {
-	if knownbug.ExpectFailure(t, "K218", "the repair has removed the only copy") {
-		return
-	}
 	runVerifyTest(t, 3, func(t *testing.T, f fixture) {
 		f.damageRows("store-1", "")
 		f.damageRows("store-2", "")
-		f.verifyReplicas(true, sqlerror.SuccessfulCompletion)
+		f.verifyReplicas(true, sqlerror.DataCorrupted)
+		f.first.requireError("SELECT note FROM accounts WHERE id = 7", sqlerror.DataCorrupted)
+		f.repairDisputedRegion("store-3")
 		require.Equal(t, "original", f.first.run("SELECT note FROM accounts WHERE id = 7"), "the repair has removed the only copy")
 	})
 }
@@ -212,7 +245,7 @@ func TestVerifyReplacesDamagedReplicaWithAdditionalVersion(t *testing.T) {
 		f.transferTableLeader("notes", "store-2")
 		f.first.run("SET tessel.replica_read = leader")
 		f.first.requireResult("UPDATE notes SET amount = amount + 1 WHERE id = 1", "UPDATE 1")
-		require.Contains(t, f.verifyReplicas(true, sqlerror.SuccessfulCompletion), "the replica on store-2 differs from the majority")
+		f.repairDisputedRegion("store-1")
 		f.first.requireResult("SELECT id FROM notes", "2")
 	})
 }
@@ -223,16 +256,35 @@ func TestVerifyReportsRegionsWithTwoReplicas(t *testing.T) {
 	})
 }
 
-func TestVerifyRepairsNothingWithoutAMajority(t *testing.T) {
+func TestRepairNeedsAllReplicasAndNoMajority(t *testing.T) {
 	runVerifyTest(t, 3, func(t *testing.T, f fixture) {
 		f.damageRows("store-1", "diverged")
 		f.Crash("store-3")
-		notices := f.verifyReplicas(true, sqlerror.DataCorrupted)
-		require.Contains(t, notices, "no majority agrees, so none can be repaired; the replica on store-3 was not verified")
+		time.Sleep(5 * time.Second)
+		require.Contains(t, f.verifyReplicas(true, sqlerror.DataCorrupted), "the replica on store-3 was not verified")
+		require.NotContains(t, f.repairRegion(f.findDisputedRegion(), "store-2", sqlerror.ObjectNotInPrerequisiteState), "remove")
 		f.damageRows("store-3", "modified")
-		notices += f.verifyReplicas(true, sqlerror.DataCorrupted)
-		require.Contains(t, notices, "no majority agrees, so none can be repaired\n")
-		require.NotContains(t, notices, "remove")
+		f.first.requireError("SELECT note FROM accounts WHERE id = 7", sqlerror.DataCorrupted)
+		f.repairDisputedRegion("store-2")
+		f.first.requireResult("SELECT note FROM accounts WHERE id = 7", "original")
+	})
+}
+
+func TestVerifyComparesIndexesWithTheirTables(t *testing.T) {
+	runVerifyTest(t, 3, func(t *testing.T, f fixture) {
+		f.first.run(`CREATE TABLE payments (id int PRIMARY KEY, reference text, amount numeric, code bpchar, note text);
+			CREATE UNIQUE INDEX by_reference ON payments (reference); CREATE INDEX by_amount ON payments (amount, code);
+			INSERT INTO payments VALUES (1, 'a', 1.50, 'x ', 'payment1'), (2, NULL, 1.5, NULL, ''), (3, NULL, NULL, 'x', '');
+			ALTER TABLE payments ADD fee int DEFAULT 5; CREATE INDEX by_fee ON payments (fee)`)
+		require.Contains(t, f.verifyReplicas(false, sqlerror.SuccessfulCompletion), "3 indexes match their tables")
+		time.Sleep(time.Second)
+		for _, name := range f.ListNames("store") {
+			f.Stop(name)
+			testcluster.DamageRows(t, f.GetDisk(name), "/data", "payment1", "")
+			f.Restart(name)
+			time.Sleep(5 * time.Second)
+		}
+		require.Contains(t, f.verifyReplicas(true, sqlerror.IndexCorrupted), `index "by_amount" differs from table "payments" (3 entries, 2 rows)`)
 	})
 }
 

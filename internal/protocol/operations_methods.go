@@ -7,6 +7,6 @@ var (
 	StoreExport = transport.NewMethod[ExportRequest, ExportResponse]("store.Export", transport.ClassBulk)
 	// StoreChecksum computes the checksum of a replica, and compares its segments with its rows.
 	StoreChecksum = transport.NewMethod[ChecksumRequest, ChecksumResponse]("store.Checksum", transport.ClassBulk)
-	// StoreQuarantine stops a replica that differs from the majority, and saves its rows.
+	// StoreQuarantine stops a replica that differs from the source of a repair, and saves its rows.
 	StoreQuarantine = transport.NewMethod[QuarantineRequest, QuarantineResponse]("store.Quarantine", transport.ClassBulk)
 )

@@ -105,6 +105,7 @@ const (
 	SnapshotTooOld                      Code = "72000"
 	InternalError                       Code = "XX000"
 	DataCorrupted                       Code = "XX001"
+	IndexCorrupted                      Code = "XX002"
 )
 
 // IsDiskFailure reports whether c means that a node could not use its disk.

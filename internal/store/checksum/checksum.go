@@ -33,19 +33,36 @@ type service struct {
 	logger   *slog.Logger
 }
 
-// Register serves protocol.StoreChecksum and protocol.StoreQuarantine.
+// Register serves the methods that package verify calls.
 func Register(server *transport.Server, source *store.Store, segments *segment.Store, logger *slog.Logger) {
 	s := service{store: source, segments: segments, logger: logger}
 	protocol.StoreChecksum.Handle(server, s.checkReplica)
+	protocol.StoreIndexDigest.Handle(server, s.digestIndexes)
+	protocol.StoreDispute.Handle(server, s.setDisputed)
+	protocol.StoreSaveRows.Handle(server, s.saveRows)
 	protocol.StoreQuarantine.Handle(server, s.quarantineReplica)
 }
 
-func (s service) quarantineReplica(ctx context.Context, request *protocol.QuarantineRequest) (*protocol.QuarantineResponse, error) {
-	path, err := s.store.Host().Quarantine(ctx, request.Region.ID(), protocol.Epoch(request.Region.GetEpoch()))
-	if err != nil {
-		return &protocol.QuarantineResponse{Failure: err.Error()}, nil
+func (s service) setDisputed(ctx context.Context, request *protocol.DisputeRequest) (*protocol.DisputeResponse, error) {
+	if err := s.store.Host().SetDisputed(ctx, request.Region.ID(), protocol.Epoch(request.Region.GetEpoch()), request.IsDisputed); err != nil {
+		return &protocol.DisputeResponse{Failure: err.Error()}, nil
 	}
-	return &protocol.QuarantineResponse{Path: path}, nil
+	return &protocol.DisputeResponse{}, nil
+}
+
+func (s service) saveRows(ctx context.Context, request *protocol.QuarantineRequest) (*protocol.QuarantineResponse, error) {
+	return newSaveResponse(s.store.Host().SaveRows(ctx, request.Region.ID())), nil
+}
+
+func (s service) quarantineReplica(ctx context.Context, request *protocol.QuarantineRequest) (*protocol.QuarantineResponse, error) {
+	return newSaveResponse(s.store.Host().Quarantine(ctx, request.Region.ID(), protocol.Epoch(request.Region.GetEpoch()))), nil
+}
+
+func newSaveResponse(path string, err error) *protocol.QuarantineResponse {
+	if err != nil {
+		return &protocol.QuarantineResponse{Failure: err.Error()}
+	}
+	return &protocol.QuarantineResponse{Path: path}
 }
 
 func (s service) checkReplica(ctx context.Context, request *protocol.ChecksumRequest) (_ *protocol.ChecksumResponse, err error) {
@@ -54,7 +71,7 @@ func (s service) checkReplica(ctx context.Context, request *protocol.ChecksumReq
 	if slices.ContainsFunc(host.FindReplicas(request.Region.Span()), (*replication.Replica).IsQuarantined) {
 		return &protocol.ChecksumResponse{IsQuarantined: true}, nil
 	}
-	result, err := s.store.Read(ctx, store.ReadRequest{ReadTS: protocol.Timestamp(request.ReadTs), Spans: protocol.KeySpans(request.Spans)})
+	result, err := s.store.Read(ctx, store.ReadRequest{ReadTS: protocol.Timestamp(request.ReadTs), Spans: protocol.KeySpans(request.Spans), IncludesDisputed: true})
 	if err != nil {
 		return nil, err
 	}

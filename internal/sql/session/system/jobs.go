@@ -83,12 +83,21 @@ func defineRestoreProcedure() *Procedure {
 	}}
 }
 
+func newVerifyJob(cluster *Cluster, reporter *jobReporter, repairs bool) verify.Job {
+	return verify.Job{
+		Meta: cluster.Meta, Router: cluster.Router, Transactions: cluster.Transactions, Catalog: cluster.Catalog,
+		Repairs: repairs, ReportProgress: reporter.reportProgress, ReportFinding: reporter.reportFinding,
+	}
+}
+
 func verifyReplicas(state State, arguments []types.Datum) error {
-	cluster := state.Cluster()
 	return runJob(state, func(ctx context.Context, reporter *jobReporter) (string, error) {
-		return verify.Job{
-			Meta: cluster.Meta, Router: cluster.Router, Transactions: cluster.Transactions, Catalog: cluster.Catalog,
-			Repairs: arguments[0].Bool(), ReportProgress: reporter.reportProgress, ReportFinding: reporter.reportFinding,
-		}.Run(ctx)
+		return newVerifyJob(state.Cluster(), reporter, arguments[0].Bool()).Run(ctx)
+	})
+}
+
+func repairRegion(state State, arguments []types.Datum) error {
+	return runJob(state, func(ctx context.Context, reporter *jobReporter) (string, error) {
+		return newVerifyJob(state.Cluster(), reporter, true).RepairRegion(ctx, protocol.RegionID(arguments[0].Int()), arguments[1].Text())
 	})
 }

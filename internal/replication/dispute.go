@@ -1,0 +1,37 @@
+package replication
+
+import (
+	"context"
+
+	"tessel/internal/protocol"
+)
+
+// SetDisputed sets IsDisputed in the descriptor of a region that this node leads, which must be at epoch.
+// A disputed region neither splits nor merges. Its users decide what else it refuses.
+func (h *Host) SetDisputed(ctx context.Context, regionID protocol.RegionID, epoch protocol.Epoch, isDisputed bool) error {
+	command := &protocol.AdminCommand{Kind: commandEndDispute, Epoch: uint64(epoch)}
+	if isDisputed {
+		command.Kind = commandBeginDispute
+	}
+	return h.proposeAdminCommand(ctx, regionID, command)
+}
+
+// SaveRows saves the rows of a running replica, and returns their path.
+func (h *Host) SaveRows(ctx context.Context, regionID protocol.RegionID) (path string, err error) {
+	if !h.beginTask() {
+		return "", errClosed
+	}
+	defer h.tasks.Done()
+	r := h.GetReplica(regionID)
+	if r == nil {
+		return "", newNotFoundError(regionID)
+	}
+	if err := r.ownership.Acquire(ctx); err != nil {
+		return "", err
+	}
+	defer r.releaseOwnership()
+	if r.isStopped {
+		return "", newNotFoundError(regionID)
+	}
+	return h.config.SaveRows(r.state.Region)
+}

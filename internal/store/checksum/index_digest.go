@@ -1,0 +1,83 @@
+package checksum
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/fxamacker/cbor/v2"
+
+	"tessel/internal/keys"
+	"tessel/internal/mvcc"
+	"tessel/internal/protocol"
+	"tessel/internal/rowcodec"
+	"tessel/internal/schema"
+	"tessel/internal/store"
+)
+
+// indexDigester adds rows and entries of one table to response.
+type indexDigester struct {
+	codec    *rowcodec.Codec
+	indexes  []*rowcodec.IndexCodec
+	response *protocol.IndexDigestResponse
+	buffer   []byte
+}
+
+func (s service) digestIndexes(ctx context.Context, request *protocol.IndexDigestRequest) (_ *protocol.IndexDigestResponse, err error) {
+	table := &schema.Table{}
+	if err := cbor.Unmarshal(request.Table, table); err != nil {
+		return nil, err
+	}
+	result, err := s.store.Read(ctx, store.ReadRequest{ReadTS: protocol.Timestamp(request.ReadTs), Spans: protocol.KeySpans(request.Spans)})
+	if err != nil {
+		return nil, err
+	}
+	var iterator mvcc.Iterator
+	defer func() { err = errors.Join(err, iterator.Close(), result.Close()) }()
+	codec := rowcodec.New(table)
+	digester := indexDigester{codec: codec, indexes: codec.NewIndexCodecs(), response: &protocol.IndexDigestResponse{Rejection: result.Rejection}}
+	for range table.Indexes {
+		digester.response.Digests = append(digester.response.Digests, &protocol.IndexDigest{})
+	}
+	for _, view := range result.Views {
+		for iterator.Reset(view.View, view.View.Span, view.Patches, false); err == nil && iterator.Next(); {
+			storageID := keys.DecodeTableID(iterator.Key())
+			if ordinal := slices.IndexFunc(table.Indexes, func(index schema.Index) bool { return index.ID == storageID }); ordinal < 0 {
+				err = digester.addRow(iterator.Key(), iterator.Value())
+			} else {
+				err = digester.addEntry(ordinal, iterator.Key(), iterator.Value())
+			}
+		}
+		if err = errors.Join(err, iterator.Err(), ctx.Err()); err != nil {
+			return nil, err
+		}
+	}
+	return digester.response, nil
+}
+
+func (d *indexDigester) addRow(key keys.Key, value []byte) error {
+	row, err := d.codec.DecodeRow(key, value)
+	if err != nil {
+		return err
+	}
+	d.response.RowCount++
+	for ordinal, index := range d.indexes {
+		d.response.Digests[ordinal].HashDifference -= d.hashEntry(index.EncodeEntry(row).Key, key)
+	}
+	return nil
+}
+
+func (d *indexDigester) addEntry(ordinal int, key keys.Key, value []byte) error {
+	rowKey, err := d.indexes[ordinal].DecodeRowKey(key, value)
+	digest := d.response.Digests[ordinal]
+	digest.EntryCount++
+	digest.HashDifference += d.hashEntry(key, rowKey)
+	return err
+}
+
+// hashEntry ignores the entry's value, whose encoding depends on the release that has written it.
+func (d *indexDigester) hashEntry(entryKey, rowKey keys.Key) uint64 {
+	d.buffer = mvcc.AppendMutation(d.buffer[:0], mvcc.Mutation{Key: entryKey, Value: rowKey})
+	return xxhash.Sum64(d.buffer)
+}
