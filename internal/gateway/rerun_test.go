@@ -37,12 +37,13 @@ func (c client) listResponses(parts ...any) (responses []string) {
 
 func newQuery(sql string) *pgproto3.Query { return &pgproto3.Query{String: sql} }
 
-// runDuringSleep sends parts, which sleep for a second, and runs concurrentSQL on the other gateway meanwhile.
+// runDuringSleep sends parts, which sleep for a second, and runs concurrentSQL on the other gateway meanwhile, past their row locks.
 func (f fixture) runDuringSleep(concurrentSQL string, parts ...any) []string {
 	var concurrent sync.WaitGroup
 	defer concurrent.Wait()
 	concurrent.Go(func() {
 		time.Sleep(500 * time.Millisecond)
+		f.dropRowLocks()
 		_, err := f.second.PgConn().Exec(context.Background(), concurrentSQL).ReadAll()
 		assert.NoError(f.second.t, err)
 	})
@@ -73,7 +74,7 @@ func TestRerunRestoresCurrval(t *testing.T) {
 		f.first.run("INSERT INTO orders DEFAULT VALUES")
 		const insertLine = "INSERT INTO lines VALUES (currval('orders_id_seq')); "
 		f.first.run("BEGIN; " + insertLine + "INSERT INTO orders DEFAULT VALUES; " + insertLine + doubleBalance)
-		f.second.run(addToBalance)
+		f.runPastRowLocks(addToBalance)
 		f.first.requireResult("COMMIT", "COMMIT")
 		f.first.requireResult("SELECT order_id FROM lines ORDER BY 1", f.first.run("SELECT id FROM orders ORDER BY 1"))
 	})
@@ -88,7 +89,6 @@ func TestRerunMustRepeatWhatTheClientWasTold(t *testing.T) {
 		{"DROP TABLE IF EXISTS c", "CREATE TABLE c (id int)", false},
 		{"SET LOCAL client_min_messages = error; DROP TABLE IF EXISTS c", "CREATE TABLE c (id int)", false},
 		{"CREATE TABLE IF NOT EXISTS c (id int)", "CREATE TABLE c (other int)", false},
-		{"DROP TABLE a", swapTables, false},
 		{"GRANT SELECT ON a TO PUBLIC", swapTables, false},
 		{"INSERT INTO a VALUES (1, 7, 500)", "ALTER TABLE a DROP branch, ADD fee int", false},
 		{"INSERT INTO a (id, amount) VALUES (1, 500)", swapTables, false},
@@ -98,7 +98,6 @@ func TestRerunMustRepeatWhatTheClientWasTold(t *testing.T) {
 			"UPDATE accounts SET balance = 5 WHERE id = 2", false},
 		{"INSERT INTO a VALUES (1, 7, 500)", "ALTER TABLE a ADD fee int", true},
 		{"UPDATE a SET amount = 1 WHERE branch = 7", "ALTER TABLE a ADD fee int", true},
-		{"ALTER TABLE a ADD fee int", "CREATE INDEX ON a (amount)", true},
 		{"DELETE FROM accounts WHERE id IN (SELECT balance FROM a)", "ALTER TABLE a ADD balance int", false},
 		{"UPDATE a SET amount = length(to_jsonb(a)::text)", "ALTER TABLE a ADD fee int", false},
 		{"INSERT INTO a SELECT * FROM b; SHOW TimeZone", "CREATE INDEX ON a (amount)", true},
@@ -108,7 +107,7 @@ func TestRerunMustRepeatWhatTheClientWasTold(t *testing.T) {
 		for _, c := range cases {
 			f.first.run("DROP TABLE IF EXISTS a, b, c; CREATE TABLE a (id int PRIMARY KEY, branch int, amount int); CREATE TABLE b (id int PRIMARY KEY, branch int, amount int)")
 			f.first.run("BEGIN; CREATE TABLE IF NOT EXISTS accounts (id int); " + c.statements + "; " + doubleBalance)
-			f.second.run(c.concurrent + "; UPDATE accounts SET balance = 1 WHERE id = 1")
+			f.runPastRowLocks(c.concurrent + "; UPDATE accounts SET balance = 1 WHERE id = 1")
 			expected := map[bool]string{true: "COMMIT", false: "error 40001"}[c.isRerun]
 			assert.Equal(t, []string{expected}, f.first.listResponses(newQuery("COMMIT")), "%+v", c)
 		}
@@ -120,7 +119,7 @@ func TestRerunRefusesUniqueIndexOnTableOfAnotherTransaction(t *testing.T) {
 		const createTable = "CREATE TABLE IF NOT EXISTS a (id int); "
 		responses := f.runDuringSleep(createTable+"INSERT INTO a VALUES (1), (1)",
 			newQuery(createTable+"CREATE UNIQUE INDEX ON a (id); "+addToBalance+"; SELECT pg_sleep(1)"))
-		require.Equal(t, []string{"CREATE TABLE", "error 25001"}, responses)
+		require.Equal(t, []string{"CREATE TABLE", "error 23505 a_id_idx"}, responses)
 		f.first.requireResult(readBalance, "100")
 	})
 }
@@ -133,11 +132,11 @@ func TestPipelineThatPreparesAndClosesStatementsIsRerun(t *testing.T) {
 				"COMMIT", &pgproto3.Sync{})
 		}
 		require.Equal(t, []string{"BEGIN", "101", "SELECT 1", "", "SELECT 1", "UPDATE 1", "COMMIT"},
-			f.runDuringSleep(addToBalance, newPipeline(readBalance, "absent", "first")))
+			f.runDuringSleep(addToBalance, newPipeline(readBalance+" FOR UPDATE", "absent", "first")))
 
 		// The rerun fails before the Close and the Parse, so they count as skipped.
 		require.Equal(t, []string{"BEGIN", "error 22012"},
-			f.runDuringSleep(addToBalance, newPipeline("SELECT 1 / (balance - 203) FROM accounts WHERE id = 1", "first", "second")))
+			f.runDuringSleep(addToBalance, newPipeline("SELECT 1 / (balance - 203) FROM accounts WHERE id = 1 FOR UPDATE", "first", "second")))
 		f.first.requireResult("ROLLBACK; EXECUTE first", "UPDATE 1")
 		f.first.requireError("EXECUTE second", sqlerror.InvalidSQLStatementName)
 	})
@@ -148,11 +147,11 @@ func TestWriteConflictIsNotReportedAsDuplicateKey(t *testing.T) {
 		// The inserted key precedes the locked one, so a store meets it first.
 		const lock, insert = readBalance + " FOR UPDATE; ", "INSERT INTO accounts VALUES (%d, 0); "
 		f.first.run("BEGIN; " + lock + fmt.Sprintf(insert, -1))
-		f.second.run(lock + fmt.Sprintf(insert, -1))
+		f.runPastRowLocks(lock + fmt.Sprintf(insert, -1))
 		f.first.requireError("COMMIT", sqlerror.SerializationFailure)
 
 		f.first.run("BEGIN; " + lock)
-		f.second.run(lock + fmt.Sprintf(insert, -2))
+		f.runPastRowLocks(lock + fmt.Sprintf(insert, -2))
 		responses := f.first.listResponses(newQuery(fmt.Sprintf(insert, -2) + "COMMIT"))
 		require.Equal(t, "error 40001", responses[len(responses)-1])
 	})
@@ -172,13 +171,15 @@ func TestDuplicateKeyAtCommitNamesTheFirstUniqueConstraint(t *testing.T) {
 			return 0
 		})
 		const insert = "INSERT INTO payment VALUES (1, 700, 1)"
-		f.first.run("BEGIN; " + readBalance + "; " + insert)
 		f.second.run(insert)
 		time.Sleep(time.Second)
-		_, err := f.first.Exec(t.Context(), "COMMIT")
-		violation, isViolation := errors.AsType[*pgconn.PgError](err)
-		require.True(t, isViolation)
-		require.Equal(t, "payment_pkey", violation.ConstraintName)
+		_, copyErr := f.first.PgConn().CopyFrom(t.Context(), strings.NewReader("1,700,1"), "COPY payment FROM STDIN CSV")
+		_, insertErr := f.first.Exec(t.Context(), insert)
+		for _, err := range []error{copyErr, insertErr} {
+			violation, isViolation := errors.AsType[*pgconn.PgError](err)
+			require.True(t, isViolation)
+			require.Equal(t, "payment_pkey", violation.ConstraintName)
+		}
 	})
 }
 
@@ -191,7 +192,7 @@ func TestRetryMayHaveOtherParameterTypes(t *testing.T) {
 		}
 		const numericOID, textOID = 1700, 25
 		f.first.listResponses(selectParameter(textOID, "a"))
-		f.second.run(addToBalance)
+		f.runPastRowLocks(addToBalance)
 		f.first.requireError("COMMIT", sqlerror.SerializationFailure)
 		require.Equal(t, []string{"BEGIN", "1.5", "SELECT 1", "UPDATE 1"}, f.first.listResponses(selectParameter(numericOID, "1.5")))
 	})

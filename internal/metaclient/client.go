@@ -40,6 +40,7 @@ type Client struct {
 	timestamps   timestampBatcher
 	holds        holdRegistry
 	directory    atomic.Pointer[Directory]
+	storeCount   atomic.Uint32
 	regionSize   atomic.Uint64
 	owners       atomic.Pointer[ownerList]
 	// listHeartbeatRelays is nil before UseHeartbeatRelays.

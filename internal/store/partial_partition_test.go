@@ -9,14 +9,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"tessel/internal/keys"
 	"tessel/internal/metaclient"
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
 	"tessel/internal/testcluster"
 	"tessel/internal/transport"
-	"tessel/internal/txn"
 	"tessel/internal/txn/txntest"
 )
 
@@ -53,21 +51,6 @@ func TestOneCallTriesEveryRelay(t *testing.T) {
 	}
 }
 
-func TestReservationIsReleasedThroughRelay(t *testing.T) {
-	txntest.Run(t, testcluster.Options{}, func(f *txntest.Fixture) {
-		region, _ := pinLeftRegion(f)
-		leader := cutOffLeader(f, region)
-		request := &protocol.ReserveSpansRequest{Id: 1, Priority: 1, Spans: protocol.NewSpans([]keys.Span{region.Span})}
-		_, err := routing.Call(f.T.Context(), leader, protocol.StoreReserveSpans, request)
-		require.NoError(f.T, err)
-		startTime := time.Now()
-		routing.Send(leader, protocol.StoreReservationNotices, &protocol.ReservationNotice{Id: request.Id, IsReleased: true})
-		_, err = routing.Call(f.T.Context(), leader, protocol.StoreReserve, &protocol.ReserveRequest{Key: region.Span.Start, Priority: 2})
-		require.NoError(f.T, err)
-		require.Less(f.T, time.Since(startTime), txn.ReservationTTL/2)
-	})
-}
-
 func TestCutOffFollowerReportsNoTransactionAsPending(t *testing.T) {
 	txntest.Run(t, testcluster.Options{}, func(f *txntest.Fixture) {
 		region, followerIDs := pinLeftRegion(f)
@@ -75,7 +58,7 @@ func TestCutOffFollowerReportsNoTransactionAsPending(t *testing.T) {
 		writer := f.BeginPut(f.Transactions, 1, txntest.LeftRow)
 		committed := mvcc.Transaction{StartTS: writer.ReadTS(), PrimaryKey: txntest.EncodeKey(txntest.LeftRow)}
 		f.Commit(writer)
-		request := &protocol.OutcomesRequest{Transactions: []*protocol.TransactionRef{committed.Ref()}}
+		request := &protocol.OutcomesRequest{Transactions: mvcc.AppendTransaction(nil, committed)}
 		response, err := routing.Call(f.T.Context(), f.Router.GetStore(followerIDs[0]), protocol.StoreReadOutcomes, request)
 		require.NoError(f.T, err)
 		require.NotNil(f.T, response.Rejection)
@@ -90,7 +73,7 @@ func TestOutcomeIsLookedUpThroughStoreWithoutReplica(t *testing.T) {
 			IsSuspected: func(id protocol.NodeID) bool { return slices.Contains(region.Voters, id) }, MonitorPeer: func(protocol.NodeID) {},
 		})
 		pending := mvcc.Transaction{StartTS: f.GetTimestamp(), PrimaryKey: region.Span.Start}
-		outcomes, err := f.Transactions.LookUpOutcomes(f.T.Context(), []mvcc.Transaction{pending}, 0)
+		outcomes, err := f.Transactions.Outcomes.LookUp(f.T.Context(), []mvcc.Transaction{pending}, 0)
 		require.NoError(f.T, err)
 		require.Equal(f.T, mvcc.StatusPending, outcomes[0].Status)
 	})

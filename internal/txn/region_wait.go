@@ -1,77 +1,109 @@
 package txn
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"tessel/internal/keys"
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
+	"tessel/internal/timeouts"
+	"tessel/internal/txn/commit"
 )
+
+// A commit that waited for an unavailable region in its prewrite would meanwhile hold locks in its other regions, whose
+// readers might not learn its outcome. So it rolls back and waits without locks, and later commits wait before they lock.
 
 var errNoWritesAccepted = errors.New("its replicas have no leader that accepts writes")
 
-// waitForRegions returns once each region of the sorted mutations that is stalled or lacks a healthy majority has
-// accepted a command. A commit that waited in its prewrite would meanwhile hold locks in its other regions.
-// It fails with a *routing.UnavailableError when ctx ends, or routing.UnavailableTimeout after startTime.
-func (c *Client) waitForRegions(ctx context.Context, mutations []mvcc.Mutation, startTime time.Time) error {
-	for isCounted := false; len(mutations) > 0; {
-		region := c.router.Snapshot().Find(mutations[0].Key)
-		if region == nil {
-			mutations = mutations[1:]
-			continue
+// unavailableRegionSet has the regions for whose leaders commits wait. The zero value is empty.
+type unavailableRegionSet struct {
+	// startKeys has the start key of each region, as a string. count is their number.
+	startKeys sync.Map
+	count     atomic.Int64
+}
+
+func (s *unavailableRegionSet) add(startKey keys.Key) (remove func()) {
+	s.startKeys.Store(string(startKey), nil)
+	s.count.Add(1)
+	return func() {
+		s.startKeys.Delete(string(startKey))
+		s.count.Add(-1)
+	}
+}
+
+// findWrittenRegion returns a region of the set that has one of the sorted mutations, or nil.
+func (s *unavailableRegionSet) findWrittenRegion(router *routing.Router, mutations []mvcc.Mutation) *routing.Region {
+	if s.count.Load() == 0 {
+		return nil
+	}
+	for startKey := range s.startKeys.Range {
+		region := router.Snapshot().Find(keys.Key(startKey.(string)))
+		if region != nil && commit.SearchMutations(mutations, region.Span.Start) < commit.SearchMutations(mutations, region.Span.End) {
+			return region
 		}
-		if c.stalledRegions.contains(region) || !c.router.HasHealthyMajority(region) {
-			if !isCounted {
-				isCounted = true
-				c.metrics.stalledCommits.Inc()
-			}
-			if isAnswered, err := c.waitForProbe(ctx, region, startTime.Add(routing.UnavailableTimeout)); err != nil {
-				return c.router.NewUnavailableError(keys.PointSpan(mutations[0].Key), err)
-			} else if !isAnswered {
-				continue
-			}
-		}
-		mutations = mutations[searchMutations(mutations, region.Span.End):]
 	}
 	return nil
 }
 
-// waitForProbe returns the result of a call of probeRegion that all waiters for region share.
-func (c *Client) waitForProbe(ctx context.Context, region *routing.Region, deadline time.Time) (isAnswered bool, err error) {
-	probe := c.probes.DoChan(fmt.Sprint(region.ID, region.Epoch), func() (any, error) { return c.probeRegion(region), nil })
-	select {
-	case result := <-probe:
-		return result.Val.(bool), c.ctx.Err()
-	case <-ctx.Done():
-		return false, ctx.Err()
-	case <-time.After(time.Until(deadline)):
-		return false, errNoWritesAccepted
+// attemptFunc makes one attempt to commit. It fails with an unanswered *commit.KeyFailure if a region has not answered in time.
+type attemptFunc func(context.Context, []mvcc.Mutation, BeforeCommit) (protocol.Timestamp, error)
+
+// repeatUntilAnswered calls runAttempt until the regions of all keys have answered in time, or one has been unavailable
+// for timeouts.RegionUnavailableTimeout.
+func (t *Transaction) repeatUntilAnswered(
+	ctx context.Context, runAttempt attemptFunc, mutations []mvcc.Mutation, beforeCommit BeforeCommit,
+) (protocol.Timestamp, error) {
+	var retry routing.Retry
+	var deadline time.Time
+	var unavailable *routing.Region
+	for c := t.client; ; {
+		if unavailable == nil {
+			unavailable = c.unavailableRegions.findWrittenRegion(c.router, mutations)
+		}
+		if unavailable != nil {
+			if deadline.IsZero() {
+				deadline = time.Now().Add(timeouts.RegionUnavailableTimeout)
+			}
+			if err := c.waitForLeader(ctx, unavailable.Span.Start, deadline); err != nil {
+				return 0, err
+			}
+			unavailable = nil
+			continue
+		}
+		commitTS, err := runAttempt(ctx, mutations, beforeCommit)
+		failure, isFailure := errors.AsType[*commit.KeyFailure](err)
+		if !isFailure || !failure.IsUnanswered() {
+			return commitTS, err
+		}
+		if deadline.IsZero() {
+			deadline = time.Now().Add(timeouts.RegionUnavailableTimeout)
+		}
+		if err := retry.Wait(ctx, c.router, []keys.Span{keys.PointSpan(failure.Key)}, nil); err != nil {
+			return 0, err
+		}
+		if c.router.Snapshot().Find(failure.Key) == failure.Region {
+			unavailable = failure.Region
+		}
 	}
 }
 
-// probeRegion sends a command without effect through the log of region. It returns false after
-// routing.UnavailableTimeout, or if the region's bounds may have changed.
-func (c *Client) probeRegion(region *routing.Region) (isAnswered bool) {
-	ctx, cancel := context.WithCancel(c.ctx)
+// waitForLeader fails with a *routing.UnavailableError if the region of startKey has no leader until deadline or the end of ctx.
+func (c *Client) waitForLeader(ctx context.Context, startKey keys.Key, deadline time.Time) error {
+	waitCtx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	err := commandSender[keys.Key]{
-		method: protocol.StoreWrite,
-		getKey: getKey,
-		build:  func(*routing.Region, []keys.Key) *protocol.Command { return NewResolveCommand() },
-		accept: func(_ *routing.Store, current *routing.Region, _ []keys.Key, _ *protocol.CommandResult) error {
-			c.stalledRegions.remove(current)
-			return nil
-		},
-		onStall: func(current *routing.Region) {
-			if c.stalledRegions.add(current); current.ID != region.ID || current.Epoch != region.Epoch {
-				cancel()
-			}
-		},
-	}.send(ctx, c, []keys.Key{region.Span.Start})
-	_, isUnavailable := errors.AsType[*routing.UnavailableError](err)
-	return !isUnavailable && ctx.Err() == nil // The prewrite reports any other error.
+	for {
+		// The shared request may have begun earlier, and so may fail before deadline.
+		err := c.waitForKey(waitCtx, startKey, nil)
+		if _, isUnavailable := errors.AsType[*routing.UnavailableError](err); err != nil && waitCtx.Err() != nil {
+			return c.router.NewUnavailableError(keys.PointSpan(startKey), cmp.Or(ctx.Err(), errNoWritesAccepted))
+		} else if !isUnavailable || c.ctx.Err() != nil {
+			return err
+		}
+	}
 }

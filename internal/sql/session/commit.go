@@ -3,13 +3,18 @@ package session
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"tessel/internal/clustererror"
 	"tessel/internal/protocol"
+	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/session/settings"
+	"tessel/internal/sql/tablelock"
 	"tessel/internal/sqlerror"
+	"tessel/internal/txn"
 )
 
 // commit ends the transaction, except when a rerun fails in a statement whose result is unsent.
@@ -43,14 +48,17 @@ func (s *Session) commitWrites(ctx context.Context) error {
 	if err := s.checkCommitFault(s.settings); err != nil {
 		return err
 	}
-	t.buffer.Transaction.CommitFault = s.settings.CommitFault
+	t.buffer.Transaction.CommitFault, t.buffer.Transaction.FailsOnRowLock = s.settings.CommitFault, t.buffer.DefersChecks && t.canRerunUnnoticed()
 	commitTransaction := s.commitRows
 	if t.snapshot.HasUncommittedChanges() {
+		if err := t.buffer.Transaction.LockIncrementedRows(ctx); err != nil {
+			return err
+		}
 		commitTransaction = s.commitChange
 	}
 	commitTS, err := commitTransaction(ctx)
 	if err != nil {
-		return err
+		return s.attributeToTableChange(ctx, err)
 	}
 	s.lastCommitTS = cmp.Or(commitTS, s.lastCommitTS)
 	if t.isProvisional {
@@ -60,17 +68,29 @@ func (s *Session) commitWrites(ctx context.Context) error {
 	return nil
 }
 
+// attributeToTableChange replaces a write conflict that allows no rerun by catalog.ErrTableChanged, if that applies too.
+// A migration passes the row locks of the writers that wait for it.
+func (s *Session) attributeToTableChange(ctx context.Context, err error) error {
+	if t := &s.transaction; clustererror.HasType[*txn.ConflictError](err) && !t.canRerunAfter(err) && t.canRerunAfter(catalog.ErrTableChanged) {
+		if now, metaErr := s.engine.config.Meta.GetTimestamp(ctx); metaErr == nil && errors.Is(s.checkDefinitionsAt(ctx, now), catalog.ErrTableChanged) {
+			return catalog.ErrTableChanged
+		}
+	}
+	return err
+}
+
 // commitRows commits a transaction that has not changed the catalog.
 func (s *Session) commitRows(ctx context.Context) (protocol.Timestamp, error) {
 	t, definitions := &s.transaction, s.engine.config.Catalog
-	s.tableLock.Release() // A rerun may lack the change of an earlier attempt.
+	s.tableLocks.ReleaseLocks(0) // A rerun may lack the change of an earlier attempt.
+	t.buffer.Transaction.IgnoresRowLocks = false
 	// The check may run on another goroutine, also after a canceled Commit has returned.
-	snapshot, writtenTables, isProvisional, clock := t.snapshot, t.writtenTables, t.isProvisional, t.clock
-	if err := definitions.WaitForTables(ctx, writtenTables); err != nil {
+	snapshot, used, isProvisional, clock := t.snapshot, tablelock.UsedTables{Written: t.writtenTables, Reads: t.tableReads}, t.isProvisional, t.clock
+	if err := s.waitForUsedTables(ctx); err != nil {
 		return 0, err
 	}
 	return t.buffer.Transaction.Commit(ctx, func(ctx context.Context, oracleCommitTS protocol.Timestamp) error {
-		if err := definitions.CheckTablesUnchanged(ctx, writtenTables, oracleCommitTS); err != nil || !isProvisional {
+		if err := s.engine.config.TableLocks.CheckCommit(ctx, used, oracleCommitTS); err != nil || !isProvisional {
 			return err
 		}
 		return cmp.Or(definitions.CheckUnchanged(ctx, snapshot, oracleCommitTS), clock.checkEstimate(s.engine.config.Meta, oracleCommitTS))

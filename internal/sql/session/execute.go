@@ -9,8 +9,10 @@ import (
 
 	"tessel/internal/expr"
 	"tessel/internal/keys"
+	"tessel/internal/protocol"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/planner"
+	"tessel/internal/sql/session/dml"
 	"tessel/internal/sqlerror"
 	"tessel/internal/types"
 	"tessel/internal/vector"
@@ -43,13 +45,17 @@ type execution struct {
 	outcome
 	// hasSnapshot is set once acquireSnapshot has returned. pinned is that of the portal.
 	hasSnapshot bool
-	pinned      *pinnedSnapshot
+	// hasOpenedTransaction is set if the statement has taken the transaction's first snapshot.
+	hasOpenedTransaction bool
+	pinned               *pinnedSnapshot
 	// snapshot is the catalog of the statement. It is nil until the transaction has one.
 	snapshot *catalog.Snapshot
 	// privileges is current once acquireSnapshot has returned.
 	privileges *catalog.Privileges
 	// restarts has, by ID, the sequences that setval has changed. They are stored after the query.
 	restarts map[keys.TableID]*catalog.Relation
+	// listRowLocks is nil until its first use. Session.mu guards it.
+	listRowLocks func() ([]*protocol.RowLockInfo, error)
 	// sequenceValues is nil until the statement calls nextval. Session.mu guards the pointer.
 	sequenceValues *catalog.SequenceCache
 	// currentCatalog caches the catalog of getCurrentSequence. Session.mu guards it.
@@ -63,10 +69,8 @@ func (s *Session) Execute(requests []Request, isFinal bool) error {
 	defer s.endWork()
 	defer s.settleMemory()
 	t := &s.transaction
-	t.buffer.Transaction.SetIdle(false)
 	defer func() {
-		t.pipelineState, t.buffer.DefersChecks = pipelineState{}, false
-		t.buffer.Transaction.SetIdle(true)
+		t.pipelineState, t.buffer.Deferral = pipelineState{}, dml.Deferral{}
 	}()
 	for i, request := range requests {
 		if err := s.executeRequest(ctx, requests[i:], isFinal); err != nil {
@@ -176,6 +180,8 @@ func (x *execution) runStatement() (_ CommandTag, err error) {
 		return x.runCopy(node.CopyStmt)
 	case *pg.Node_CallStmt:
 		return CommandTag{Command: "CALL"}, x.runCall(node.CallStmt)
+	case *pg.Node_LockStmt:
+		return CommandTag{Command: "LOCK TABLE"}, x.runLock(node.LockStmt)
 	case *pg.Node_VacuumStmt:
 		return x.runVacuum(node.VacuumStmt)
 	case *pg.Node_ExplainStmt:
@@ -208,7 +214,10 @@ func (x *execution) beginRows(columns []planner.Column) {
 }
 
 func (x *execution) emitRows(batch *vector.Batch) error {
-	switch {
+	if err := x.session.transaction.buffer.CheckSnapshot(); err != nil {
+		return err
+	}
+	switch x.digest.addRows(batch); {
 	case x.sink != nil:
 		return x.sink(batch)
 	case x.cursor != nil:

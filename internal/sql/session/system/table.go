@@ -19,11 +19,13 @@ import (
 	"tessel/internal/exec"
 	"tessel/internal/expr"
 	"tessel/internal/metaclient"
+	"tessel/internal/protocol"
 	"tessel/internal/routing"
 	"tessel/internal/sql/activity"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/planner"
 	"tessel/internal/sql/session/settings"
+	"tessel/internal/sql/tablelock"
 	"tessel/internal/txn"
 	"tessel/internal/types"
 )
@@ -36,6 +38,7 @@ type Cluster struct {
 	FS           vfs.FS
 	Transactions *txn.Client
 	Catalog      *catalog.Catalog
+	TableLocks   *tablelock.Manager
 	Activity     *activity.Tracker
 	// Memory is charged for all connections, statements and transactions.
 	Memory *admission.MemoryPool
@@ -56,6 +59,8 @@ type State interface {
 	// A table must hide keys, row values and the queries of other roles unless IsSuperuser.
 	IsSuperuser() bool
 	RequireSuperuser(action string) error
+	// ListAwaitedRowLocks asks the stores once for each statement.
+	ListAwaitedRowLocks() ([]*protocol.RowLockInfo, error)
 	// SendProgress sends a notice at once.
 	SendProgress(text string)
 	// NextValue and GetLastValue implement nextval and currval.
@@ -82,7 +87,7 @@ func NewRegistry() *Registry {
 	for i, table := range registry.tables {
 		table.OID = firstSystemTableOID + uint32(i)
 	}
-	for _, function := range slices.Concat(defineSessionFunctions(), defineCatalogFunctions(), defineRoleFunctions(), defineSignalFunctions()) {
+	for _, function := range slices.Concat(defineSessionFunctions(), defineCatalogFunctions(), defineRoleFunctions(), defineSignalFunctions(), defineLockFunctions()) {
 		registry.functions[function.Name] = append(registry.functions[function.Name], function)
 	}
 	return registry
