@@ -31,6 +31,9 @@ func Convert(err error) *sqlerror.Error {
 		return sqlerror.Wrap(sqlerror.StatementCompletionUnknown, err).WithHint("Read the rows to find out before you retry.")
 	case HasType[*sqlerror.Error](err):
 		return sqlerror.From(err)
+	case HasType[*routing.DisputedError](err):
+		disputed, _ := errors.AsType[*routing.DisputedError](err)
+		return sqlerror.Wrap(sqlerror.DataCorrupted, disputed).WithHint("%s", routing.DescribeRepair(disputed.RegionID))
 	case HasType[*txn.ConflictError](err):
 		return NewSerializationFailure(err.Error())
 	case HasType[*txn.DeadlockError](err):

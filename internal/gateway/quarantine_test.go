@@ -1,11 +1,13 @@
 package gateway_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"tessel/internal/protocol"
 	"tessel/internal/sqlerror"
 	"tessel/internal/testcluster"
 )

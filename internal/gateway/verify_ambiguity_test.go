@@ -10,7 +10,6 @@ import (
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
-	"tessel/internal/sqlerror"
 	"tessel/internal/testcluster"
 )
 

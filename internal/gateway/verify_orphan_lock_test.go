@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"regexp"
 	"testing"
 	"testing/synctest"
 	"time"

@@ -39,6 +39,9 @@ func TablePrefix(id TableID) Key {
 	return AppendTablePrefix(make(Key, 0, TablePrefixLength), id)
 }
 
+// CatalogSpan returns the keys of all system tables.
+func CatalogSpan() Span { return Span{Start: Min, End: TablePrefix(FirstUserTableID)} }
+
 // AppendTablePrefix appends the prefix of the table's keys to buffer.
 func AppendTablePrefix(buffer []byte, id TableID) Key {
 	return binary.BigEndian.AppendUint32(buffer, uint32(id))

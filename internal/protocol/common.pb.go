@@ -308,6 +308,8 @@ type RegionDescriptor struct {
 	Replicas []*Replica `protobuf:"bytes,5,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// The ID of the next replica to be added.
 	NextReplicaId uint64 `protobuf:"varint,6,opt,name=next_replica_id,json=nextReplicaId,proto3" json:"next_replica_id,omitempty"`
+	// The replicas have had different rows, and no operator has chosen between them yet.
+	IsDisputed bool `protobuf:"varint,30,opt,name=is_disputed,json=isDisputed,proto3" json:"is_disputed,omitempty"`
 	// A random ID of the first region, from which this one descends. It is 0 in the meta group, and in a cluster from before 0.2.1.
 	OriginId      uint64 `protobuf:"fixed64,8,opt,name=origin_id,json=originId,proto3" json:"origin_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -384,6 +386,13 @@ func (x *RegionDescriptor) GetNextReplicaId() uint64 {
 		return x.NextReplicaId
 	}
 	return 0
+}
+
+func (x *RegionDescriptor) GetIsDisputed() bool {
+	if x != nil {
+		return x.IsDisputed
+	}
+	return false
 }
 
 func (x *RegionDescriptor) GetOriginId() uint64 {
@@ -531,14 +540,16 @@ const file_common_proto_rawDesc = "" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12'\n" +
-	"\x04role\x18\x03 \x01(\x0e2\x13.tessel.ReplicaRoleR\x04role\"\xf3\x01\n" +
+	"\x04role\x18\x03 \x01(\x0e2\x13.tessel.ReplicaRoleR\x04role\"\x94\x02\n" +
 	"\x10RegionDescriptor\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x1b\n" +
 	"\tstart_key\x18\x02 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x03 \x01(\fR\x06endKey\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12+\n" +
 	"\breplicas\x18\x05 \x03(\v2\x0f.tessel.ReplicaR\breplicas\x12&\n" +
-	"\x0fnext_replica_id\x18\x06 \x01(\x04R\rnextReplicaId\x12\x1b\n" +
+	"\x0fnext_replica_id\x18\x06 \x01(\x04R\rnextReplicaId\x12\x1f\n" +
+	"\vis_disputed\x18\x1e \x01(\bR\n" +
+	"isDisputed\x12\x1b\n" +
 	"\torigin_id\x18\b \x01(\x06R\boriginIdJ\x04\b\a\x10\b\"\xa7\x01\n" +
 	"\vRegionRoute\x120\n" +
 	"\x06region\x18\x01 \x01(\v2\x18.tessel.RegionDescriptorR\x06region\x12$\n" +

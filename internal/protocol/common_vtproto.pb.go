@@ -73,6 +73,7 @@ func (m *RegionDescriptor) CloneVT() *RegionDescriptor {
 	r.RegionId = m.RegionId
 	r.Epoch = m.Epoch
 	r.NextReplicaId = m.NextReplicaId
+	r.IsDisputed = m.IsDisputed
 	r.OriginId = m.OriginId
 	if rhs := m.StartKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -270,6 +271,18 @@ func (m *RegionDescriptor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsDisputed {
+		i--
+		if m.IsDisputed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.OriginId != 0 {
 		i -= 8
@@ -499,6 +512,9 @@ func (m *RegionDescriptor) SizeVT() (n int) {
 	}
 	if m.OriginId != 0 {
 		n += 9
+	}
+	if m.IsDisputed {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -972,6 +988,26 @@ func (m *RegionDescriptor) UnmarshalVT(dAtA []byte) error {
 			}
 			m.OriginId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDisputed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDisputed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -35,21 +35,25 @@ const (
 	AdminCommandKind_ADMIN_COMMAND_KIND_FREEZE          AdminCommandKind = 7
 	AdminCommandKind_ADMIN_COMMAND_KIND_UNFREEZE        AdminCommandKind = 8
 	AdminCommandKind_ADMIN_COMMAND_KIND_RESUME          AdminCommandKind = 9
+	AdminCommandKind_ADMIN_COMMAND_KIND_BEGIN_DISPUTE   AdminCommandKind = 30
+	AdminCommandKind_ADMIN_COMMAND_KIND_END_DISPUTE     AdminCommandKind = 31
 )
 
 // Enum value maps for AdminCommandKind.
 var (
 	AdminCommandKind_name = map[int32]string{
-		0: "ADMIN_COMMAND_KIND_UNSPECIFIED",
-		1: "ADMIN_COMMAND_KIND_SPLIT",
-		2: "ADMIN_COMMAND_KIND_CHANGE_REPLICAS",
-		3: "ADMIN_COMMAND_KIND_BEGIN_MERGE",
-		4: "ADMIN_COMMAND_KIND_COMMIT_MERGE",
-		5: "ADMIN_COMMAND_KIND_ABORT_MERGE",
-		6: "ADMIN_COMMAND_KIND_FORGET_MERGE",
-		7: "ADMIN_COMMAND_KIND_FREEZE",
-		8: "ADMIN_COMMAND_KIND_UNFREEZE",
-		9: "ADMIN_COMMAND_KIND_RESUME",
+		0:  "ADMIN_COMMAND_KIND_UNSPECIFIED",
+		1:  "ADMIN_COMMAND_KIND_SPLIT",
+		2:  "ADMIN_COMMAND_KIND_CHANGE_REPLICAS",
+		3:  "ADMIN_COMMAND_KIND_BEGIN_MERGE",
+		4:  "ADMIN_COMMAND_KIND_COMMIT_MERGE",
+		5:  "ADMIN_COMMAND_KIND_ABORT_MERGE",
+		6:  "ADMIN_COMMAND_KIND_FORGET_MERGE",
+		7:  "ADMIN_COMMAND_KIND_FREEZE",
+		8:  "ADMIN_COMMAND_KIND_UNFREEZE",
+		9:  "ADMIN_COMMAND_KIND_RESUME",
+		30: "ADMIN_COMMAND_KIND_BEGIN_DISPUTE",
+		31: "ADMIN_COMMAND_KIND_END_DISPUTE",
 	}
 	AdminCommandKind_value = map[string]int32{
 		"ADMIN_COMMAND_KIND_UNSPECIFIED":     0,
@@ -62,6 +66,8 @@ var (
 		"ADMIN_COMMAND_KIND_FREEZE":          7,
 		"ADMIN_COMMAND_KIND_UNFREEZE":        8,
 		"ADMIN_COMMAND_KIND_RESUME":          9,
+		"ADMIN_COMMAND_KIND_BEGIN_DISPUTE":   30,
+		"ADMIN_COMMAND_KIND_END_DISPUTE":     31,
 	}
 )
 
@@ -1837,7 +1843,7 @@ const file_replication_proto_rawDesc = "" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x04R\tsessionId\x12\x1f\n" +
 	"\vis_complete\x18\x02 \x01(\bR\n" +
-	"isCompleteJ\x04\b\x03\x10\x06*\xed\x02\n" +
+	"isCompleteJ\x04\b\x03\x10\x06*\xb7\x03\n" +
 	"\x10AdminCommandKind\x12\"\n" +
 	"\x1eADMIN_COMMAND_KIND_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18ADMIN_COMMAND_KIND_SPLIT\x10\x01\x12&\n" +
@@ -1848,7 +1854,9 @@ const file_replication_proto_rawDesc = "" +
 	"\x1fADMIN_COMMAND_KIND_FORGET_MERGE\x10\x06\x12\x1d\n" +
 	"\x19ADMIN_COMMAND_KIND_FREEZE\x10\a\x12\x1f\n" +
 	"\x1bADMIN_COMMAND_KIND_UNFREEZE\x10\b\x12\x1d\n" +
-	"\x19ADMIN_COMMAND_KIND_RESUME\x10\tB\x1aZ\x18tessel/internal/protocolb\x06proto3"
+	"\x19ADMIN_COMMAND_KIND_RESUME\x10\t\x12$\n" +
+	" ADMIN_COMMAND_KIND_BEGIN_DISPUTE\x10\x1e\x12\"\n" +
+	"\x1eADMIN_COMMAND_KIND_END_DISPUTE\x10\x1fB\x1aZ\x18tessel/internal/protocolb\x06proto3"
 
 var (
 	file_replication_proto_rawDescOnce sync.Once

@@ -19,6 +19,8 @@ const (
 	commandFreeze         = protocol.AdminCommandKind_ADMIN_COMMAND_KIND_FREEZE
 	commandUnfreeze       = protocol.AdminCommandKind_ADMIN_COMMAND_KIND_UNFREEZE
 	commandResume         = protocol.AdminCommandKind_ADMIN_COMMAND_KIND_RESUME
+	commandBeginDispute   = protocol.AdminCommandKind_ADMIN_COMMAND_KIND_BEGIN_DISPUTE
+	commandEndDispute     = protocol.AdminCommandKind_ADMIN_COMMAND_KIND_END_DISPUTE
 )
 
 // checkAdminCommand returns the rejection of command in state, or nil. It runs at proposal and at apply.
@@ -40,6 +42,8 @@ func checkAdminCommand(state *protocol.RegionState, command *protocol.AdminComma
 		return newUnavailableError(region.ID(), "a merge is in progress")
 	} else if command.Kind != commandChangeReplicas && isMoving(region) {
 		return newUnavailableError(region.ID(), "a move is in progress")
+	} else if region.IsDisputed && (command.Kind == commandSplit || command.Kind == commandBeginMerge || command.Kind == commandFreeze) {
+		return newUnavailableError(region.ID(), "its replicas differ")
 	}
 	return nil
 }
@@ -83,6 +87,9 @@ func (a *applier) applyAdminCommand(command *protocol.AdminCommand) bool {
 		r.host.metrics.mergesAborted.Inc()
 	case commandForgetMerge:
 		state.PendingMerge = nil
+	case commandBeginDispute, commandEndDispute:
+		state.Region = newNextDescriptor(state.Region)
+		state.Region.IsDisputed = command.Kind == commandBeginDispute
 	case commandFreeze:
 		state.IsFrozen = true
 	case commandUnfreeze:

@@ -67,6 +67,8 @@ func (r *Retry) pause(ctx context.Context, router *Router, key keys.Key, delay t
 func (r *Retry) Wait(ctx context.Context, router *Router, pending []keys.Span, cause error) error {
 	if r.Attempt == 0 {
 		r.firstFailure = time.Now()
+	} else if err := router.CheckUndisputed(pending[0]); err != nil && !keys.CatalogSpan().Contains(pending[0]) {
+		return &UnavailableError{Span: pending[0], Cause: err}
 	} else {
 		// The first retry is immediate, because its rejection usually brought the right route.
 		delay := min(retryBackoff.GetDelay(r.Attempt), max(failoverRetryDelay, time.Since(r.firstFailure)/retryDelayDivisor))

@@ -111,6 +111,10 @@ func (s *Store) cutPart(parts []prewritePart, part prewritePart) []prewritePart 
 		if part.region = replica.Region(); part.to < end {
 			part.to = min(max(part.mutations.Search(part.region.EndKey), part.to), end)
 		}
+		if part.region.IsDisputed && isRefusedAsDisputed(part.region, keys.PointSpan(part.mutations.GetKey(part.to-1))) {
+			part.failAll(mvcc.StatusUnavailable)
+			continue
+		}
 		parts = append(parts, part)
 	}
 	return parts

@@ -28,6 +28,8 @@ type ReadRequest struct {
 	ReplicaRead protocol.ReplicaRead
 	// Hints, which may be nil, must have been collected for ReadTS.
 	Hints *protocol.OutcomeHints
+	// IncludesDisputed lets the read see the regions whose replicas differ.
+	IncludesDisputed bool
 	// showsNewest makes the views show all versions and locks. ReadTS is then only that of the barrier, or 0 for none.
 	showsNewest bool
 }
@@ -198,7 +200,7 @@ func (s *Store) takeViews(ctx context.Context, request ReadRequest, options repl
 	}
 	for i := range result.snapshot.Views {
 		view, read := &result.snapshot.Views[i], &plan.reads[plan.readIndexes[i]]
-		if read.Err != nil || view.IsRejected {
+		if read.Err != nil || view.IsRejected || isRefusedAsDisputed(read.Region, view.Span) && !request.IncludesDisputed {
 			plan.rejected = append(plan.rejected, view.Span)
 			continue
 		}

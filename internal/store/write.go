@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
 	"tessel/internal/replication"
+	"tessel/internal/routing"
 	"tessel/internal/store/rowlock"
 	"tessel/internal/timeouts"
 )
@@ -60,6 +62,13 @@ func (s *Store) prepareProposals(
 	ctx context.Context, commands []*protocol.RegionCommand, indexes []int, results []*protocol.CommandResult, admissions *rowlock.Admissions,
 	slot *bulkSlot,
 ) (proposedIndexes []int, proposals []replication.Proposal, err error) {
+	indexes = slices.DeleteFunc(slices.Clone(indexes), func(index int) bool {
+		isRefused := s.isDisputedPrewrite(commands[index])
+		if isRefused {
+			results[index] = s.newCommandResult(commands[index], replication.Result{Err: &routing.DisputedError{}})
+		}
+		return isRefused
+	})
 	if err := slot.acquire(ctx); err != nil {
 		return nil, nil, err
 	}

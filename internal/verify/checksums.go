@@ -1,5 +1,21 @@
 package verify
 
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sort"
+	"sync"
+	"time"
+
+	"tessel/internal/keys"
+	"tessel/internal/protocol"
+	"tessel/internal/routing"
+	"tessel/internal/timeouts"
+	"tessel/internal/timeutil"
+)
+
 // fetchChecksums returns the response of each voter, which is nil for one that is down. It returns none after a rejection.
 func (v *verifier) fetchChecksums(ctx context.Context, region *routing.Region) ([]*protocol.ChecksumResponse, error) {
 	responses, err := v.fetchComparableChecksums(ctx, region)
@@ -122,4 +138,3 @@ func listOrphanRollbacks(responses []*protocol.ChecksumResponse) (rollbacks []*p
 	}
 	return rollbacks
 }
-

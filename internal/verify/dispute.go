@@ -1,5 +1,21 @@
 package verify
 
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"tessel/internal/keys"
+	"tessel/internal/protocol"
+	"tessel/internal/routing"
+	"tessel/internal/sql/catalog"
+	"tessel/internal/timeouts"
+	"tessel/internal/timeutil"
+	"tessel/internal/transport"
+)
+
 // startDispute stops the service of a region, and has each running replica save its rows.
 func (v *verifier) startDispute(ctx context.Context, found finding) error {
 	region, err := v.setDisputed(ctx, found.region, true)

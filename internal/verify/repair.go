@@ -1,5 +1,23 @@
 package verify
 
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"tessel/internal/clustererror"
+	"tessel/internal/keys"
+	"tessel/internal/metaclient"
+	"tessel/internal/protocol"
+	"tessel/internal/routing"
+	"tessel/internal/sqlerror"
+	"tessel/internal/timeutil"
+)
+
 const (
 	// maxRepairAttemptCount bounds the comparisons of one region, each of which follows the replacement of a replica.
 	maxRepairAttemptCount = 8
@@ -65,7 +83,9 @@ func (v *verifier) findReplicaToReplace(region *routing.Region, responses []*pro
 	}
 	replaced := slices.IndexFunc(responses, (*protocol.ChecksumResponse).GetIsQuarantined)
 	if replaced < 0 {
-		replaced = slices.IndexFunc(responses, func(response *protocol.ChecksumResponse) bool { return !bytes.Equal(response.Checksum, responses[source].Checksum) })
+		replaced = slices.IndexFunc(responses, func(response *protocol.ChecksumResponse) bool {
+			return !bytes.Equal(response.Checksum, responses[source].Checksum)
+		})
 	}
 	if replaced >= 0 && len(responses) < replicaCount {
 		return 0, sqlerror.New(sqlerror.ObjectNotInPrerequisiteState, "region %d needs %d replicas to keep its majority during a repair", region.ID, replicaCount).

@@ -1,5 +1,22 @@
 package verify
 
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"tessel/internal/keys"
+	"tessel/internal/protocol"
+	"tessel/internal/routing"
+	"tessel/internal/sqlerror"
+)
+
 const (
 	// Each leader's regions are verified about concurrentBytes at a time. Small ones wait mostly for round trips.
 	concurrentBytes                = 32 << 20

@@ -8,6 +8,23 @@
 // A segment is derived from its store's rows, so a bad one is dropped and built again without a choice.
 package verify
 
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tessel/internal/keys"
+	"tessel/internal/metaclient"
+	"tessel/internal/protocol"
+	"tessel/internal/routing"
+	"tessel/internal/sql/catalog"
+	"tessel/internal/sqlerror"
+	"tessel/internal/txn"
+)
+
 const (
 	// replicaCount is the number of voters of a fully replicated region.
 	replicaCount = 3

@@ -82,10 +82,13 @@ func (s *Scheduler) findRegion(route *routing.Region) *region {
 	return s.regions[route.ID]
 }
 
-// isHealthy reports whether all of the region's stores are live, with replicas that are not quarantined.
+// isHealthy reports whether all of the region's stores are live, with replicas that are neither quarantined nor disputed.
 func (r *region) isHealthy() bool {
-	return !slices.ContainsFunc(r.stores, func(s *store) bool { return !s.isLive() || s.isQuarantined(r) })
+	return !r.isDisputed() && !slices.ContainsFunc(r.stores, func(s *store) bool { return !s.isLive() || s.isQuarantined(r) })
 }
+
+// isDisputed reports whether any replica may be the only complete one, so that none may be moved.
+func (r *region) isDisputed() bool { return r.Region.Route.Region.IsDisputed }
 
 // isIdle reports whether an optional operator may start on the region.
 func (r *region) isIdle(now time.Time) bool {
@@ -114,7 +117,7 @@ func (s *Scheduler) planRepair(region *region) []*store {
 	}
 	kept := stores
 	for _, state := range []StoreState{StoreDown, StoreDecommissioning} {
-		if index := slices.IndexFunc(stores, func(store *store) bool { return store.State == state }); index >= 0 {
+		if index := slices.IndexFunc(stores, func(store *store) bool { return store.State == state }); index >= 0 && (state == StoreDown || !region.isDisputed()) {
 			kept = removeStore(stores, stores[index])
 			break
 		}
@@ -123,7 +126,7 @@ func (s *Scheduler) planRepair(region *region) []*store {
 		if added := s.selectAdditionalStore(region, kept); added != nil {
 			return append(slices.Clone(kept), added)
 		}
-	} else if improved := s.improvePlacement(region); improved != nil {
+	} else if improved := s.improvePlacement(region); improved != nil && !region.isDisputed() {
 		return improved
 	}
 	if region.Region.Route.Region.HasUnfinishedChange() {

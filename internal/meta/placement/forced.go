@@ -39,6 +39,8 @@ func (s *Scheduler) ForceSplit(id protocol.RegionID) (*Operator, error) {
 	}
 	if err != nil {
 		return nil, err
+	} else if region.isDisputed() {
+		return nil, errDisputed
 	}
 	return s.reserve(newOperator(PurposeForced, newTarget(region, region.stores))), nil
 }
@@ -48,6 +50,8 @@ func (s *Scheduler) IsBlockingSplit(id protocol.RegionID) bool {
 	region := s.regions[id]
 	return region != nil && region.operator != nil && region.operator.isBlockingSplit
 }
+
+var errDisputed = errors.New("a region whose replicas differ keeps its bounds and stores until it is repaired")
 
 // ForceMerge starts the merge of the region and its right neighbor.
 func (s *Scheduler) ForceMerge(id protocol.RegionID) (*Operator, error) {
@@ -62,6 +66,9 @@ func (s *Scheduler) ForceMerge(id protocol.RegionID) (*Operator, error) {
 	if right == nil || right.operator != nil {
 		return nil, ErrBusy
 	}
+	if left.isDisputed() || right.isDisputed() {
+		return nil, errDisputed
+	}
 	if !left.isHealthy() && !right.isHealthy() {
 		return nil, fmt.Errorf("regions %d and %d have replicas on stores that are not live", id, right.Region.ID)
 	}
@@ -74,6 +81,9 @@ func (s *Scheduler) ForceMove(id protocol.RegionID, now time.Time) (*Operator, e
 	region, err := s.findFreeRegion(id)
 	if err != nil {
 		return nil, err
+	}
+	if region.isDisputed() {
+		return nil, errDisputed
 	}
 	candidates := region.stores
 	if !region.isHealthy() {

@@ -150,6 +150,9 @@ func (s *Session) newExecution(ctx context.Context, inputs call, writer ResultWr
 func (x *execution) runStatement() (_ CommandTag, err error) {
 	defer x.returnSequenceValues()
 	defer func() { err = x.findEarlierViolation(err) }()
+	if err := x.checkCatalogUndisputed(); err != nil {
+		return CommandTag{}, err
+	}
 	switch node := x.prepared.statement.Node.GetNode().(type) {
 	case nil:
 		return CommandTag{}, nil

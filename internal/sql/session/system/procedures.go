@@ -56,7 +56,7 @@ func defineProcedures() map[string]*Procedure {
 		"tessel.check_backup":       defineBackupProcedure(backup.Job.Check),
 		"tessel.restore_backup":     defineRestoreProcedure(),
 		"tessel.verify_replicas":    {ArgumentTypes: []types.Type{types.Bool}, Run: verifyReplicas},
-		"tessel.repair_region": {ArgumentTypes: []types.Type{types.Int8, types.Text}, Run: repairRegion},
+		"tessel.repair_region":      {ArgumentTypes: []types.Type{types.Int8, types.Text}, Run: repairRegion},
 		"tessel.resume_store":       setStoreMode(protocol.StoreMode_STORE_MODE_ACTIVE),
 		"tessel.split_region":       changeRegion((*metaclient.Client).SplitRegion),
 		"tessel.merge_region":       changeRegion((*metaclient.Client).MergeRegion),
