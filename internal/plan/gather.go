@@ -87,6 +87,10 @@ type encodedFragment struct {
 	err  error
 	// clockReadings is that of the fragment's nodes.
 	clockReadings expr.ClockReading
+
+	flowsOnce sync.Once
+	// flows has the result of ListKeyFlows for each index.
+	flows [][]KeyFlow
 }
 
 // EncodeFragment returns the serialized fragment of the Gather or Stage n, without its key ranges.
