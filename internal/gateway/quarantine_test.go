@@ -83,6 +83,8 @@ func TestGatewaysForgetCatalogOfReplacedReplica(t *testing.T) {
 		f.second.requireError("SELECT count(diverged) FROM accounts", sqlerror.DataCorrupted)
 		// The repair must stay possible after a restart, which needs a login.
 		f.cyclePower("gateway-1")
+		f.first.Conn = f.Connect("gateway-1")
+		f.first.requireResult("SELECT count(*) FROM tessel.nodes WHERE role = 'store'", "3")
 		f.repairDisputedRegion("store-1")
 		f.second.requireResult("SELECT count(currency) FROM accounts", "0")
 	})

@@ -88,6 +88,7 @@ func runVerifyTest(t *testing.T, storeCount int, test func(*testing.T, fixture))
 	synctest.Test(t, func(t *testing.T) {
 		f := startFixture(t, testcluster.Options{MetaCount: 1, StoreCount: storeCount, Retention: 2 * time.Second})
 		f.first.run(wideAccounts)
+		time.Sleep(30 * time.Second) // A later sample for the statistics would copy the note into the catalog.
 		f.first.run("UPDATE accounts SET note = 'original' WHERE id = 7")
 		time.Sleep(10 * time.Second)
 		test(t, f)
@@ -113,6 +114,7 @@ func TestVerifyFindsNothingUnderLoadAndChurn(t *testing.T) {
 
 func TestRegionWithDivergentLeaderAnswersNothingUntilItsRepair(t *testing.T) {
 	runVerifyTest(t, 3, func(t *testing.T, f fixture) {
+		f.first.run("DELETE FROM accounts WHERE id = 8")
 		f.damageRows("store-2", "diverged")
 		regionID := f.first.run("SELECT region_id FROM tessel.regions WHERE table_name = 'accounts' AND end_key LIKE '%100%' ORDER BY start_key LIMIT 1")
 		readOn := func(storeName string) string {
@@ -131,13 +133,13 @@ func TestRegionWithDivergentLeaderAnswersNothingUntilItsRepair(t *testing.T) {
 			f.second.run("SET tessel.replica_read = '" + replicaRead + "'")
 			for _, sql := range []string{
 				"SELECT note FROM accounts WHERE id = 7", "SELECT max(note) FROM accounts", "UPDATE accounts SET balance = balance + 1 WHERE id = 7",
-				"INSERT INTO accounts (id, balance) VALUES (-1, 0)", "SELECT note FROM accounts WHERE id = 7 FOR UPDATE", "DELETE FROM accounts WHERE id = 7",
+				"INSERT INTO accounts (id, balance) VALUES (8, 0)", "SELECT note FROM accounts WHERE id = 7 FOR UPDATE", "DELETE FROM accounts WHERE id = 7",
 			} {
 				f.second.requireError(sql, sqlerror.DataCorrupted)
 			}
 		}
 		require.Less(t, time.Since(startTime), 2*time.Second)
-		f.second.requireResult("UPDATE accounts SET balance = balance WHERE id = 100", "UPDATE 1")
+		f.second.requireResult("UPDATE accounts SET balance = balance WHERE id = 1000", "UPDATE 1")
 		for _, change := range []string{"split_region", "merge_region", "move_region"} {
 			f.first.requireError("CALL tessel."+change+"("+regionID+")", sqlerror.ObjectNotInPrerequisiteState)
 		}
@@ -147,6 +149,7 @@ func TestRegionWithDivergentLeaderAnswersNothingUntilItsRepair(t *testing.T) {
 
 		f.repairRegion(regionID, "store-1", sqlerror.SuccessfulCompletion)
 		f.repairRegion(regionID, "store-1", sqlerror.ObjectNotInPrerequisiteState)
+		f.first.run("INSERT INTO accounts (id, balance) VALUES (8, 100)")
 		defer f.keepRunning(formatTransfer)()
 		f.verifyReplicas(false, sqlerror.SuccessfulCompletion)
 		for _, name := range f.ListNames("store") {
@@ -276,7 +279,7 @@ func TestVerifyComparesIndexesWithTheirTables(t *testing.T) {
 			CREATE UNIQUE INDEX by_reference ON payments (reference); CREATE INDEX by_amount ON payments (amount, code);
 			INSERT INTO payments VALUES (1, 'a', 1.50, 'x ', 'payment1'), (2, NULL, 1.5, NULL, ''), (3, NULL, NULL, 'x', '');
 			ALTER TABLE payments ADD fee int DEFAULT 5; CREATE INDEX by_fee ON payments (fee)`)
-		require.Contains(t, f.verifyReplicas(false, sqlerror.SuccessfulCompletion), "3 indexes match their tables")
+		require.Contains(t, f.verifyReplicas(false, sqlerror.SuccessfulCompletion), "4 indexes match their tables")
 		time.Sleep(time.Second)
 		for _, name := range f.ListNames("store") {
 			f.Stop(name)

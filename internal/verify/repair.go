@@ -25,6 +25,9 @@ const (
 	rebuildTimeout = 5 * time.Minute
 )
 
+// repairBackoff separates the attempts. Meta learns of the end of a quarantine only from a heartbeat, and refuses a second removal until then.
+var repairBackoff = timeutil.Backoff{Min: 250 * time.Millisecond, Max: 10 * time.Second}
+
 // RepairRegion replaces the replicas of a region that differ from the one on the store with sourceName, and ends the dispute.
 func (j Job) RepairRegion(ctx context.Context, id protocol.RegionID, sourceName string) (summary string, err error) {
 	v, err := j.newVerifier(ctx)
@@ -43,7 +46,7 @@ func (j Job) RepairRegion(ctx context.Context, id protocol.RegionID, sourceName 
 		return "", sqlerror.New(sqlerror.ObjectNotInPrerequisiteState, "region %d is not disputed", id).WithHint("Run tessel verify first.")
 	}
 	var rebuildErr error
-	for range maxRepairAttemptCount {
+	for attempt := range maxRepairAttemptCount {
 		region, responses, err := v.waitForChecksums(ctx, statuses[index].Route.Region.StartKey)
 		if err != nil {
 			return "", err
@@ -64,10 +67,10 @@ func (j Job) RepairRegion(ctx context.Context, id protocol.RegionID, sourceName 
 		}
 		if err != nil {
 			v.ReportFinding(fmt.Sprintf("region %d: %v", id, err))
-			timeutil.Sleep(ctx, pollInterval)
 		} else if rebuildErr = v.replaceReplica(ctx, region, region.Voters[replaced]); rebuildErr != nil && !errors.Is(rebuildErr, errNoFreeStore) {
 			return "", rebuildErr
 		}
+		timeutil.Sleep(ctx, repairBackoff.GetDelay(attempt))
 	}
 	return "", sqlerror.New(sqlerror.DataCorrupted, "the replicas of region %d still differ after %d attempts", id, maxRepairAttemptCount)
 }

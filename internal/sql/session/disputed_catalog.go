@@ -14,5 +14,19 @@ func (x *execution) checkCatalogUndisputed() error {
 	case nil, *pg.Node_CallStmt, *pg.Node_TransactionStmt, *pg.Node_VariableSetStmt, *pg.Node_VariableShowStmt:
 		return nil
 	}
-	return x.Cluster().Router.CheckUndisputed(catalogSpan)
+	err := x.Cluster().Router.CheckUndisputed(catalogSpan)
+	if err != nil && x.readsOnlyClusterState() {
+		return nil
+	}
+	return err
+}
+
+// readsOnlyClusterState reports whether the statement is a query of one table such as tessel.nodes.
+func (x *execution) readsOnlyClusterState() bool {
+	from := x.prepared.statement.Node.GetSelectStmt().GetFromClause()
+	if len(from) != 1 || from[0].GetRangeVar().GetSchemaname() != "tessel" {
+		return false
+	}
+	planned, err := x.getPlan()
+	return err == nil && len(planned.tableIDs) == 0
 }
