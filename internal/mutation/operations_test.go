@@ -22,8 +22,24 @@ var operationMutations = []mutation{
 		"markDropped(transaction, record.StorageIDs)", "nil", "gateway",
 	},
 	{
-		"verification repairs from a minority", "verify/verify.go",
-		"2*counts[string(response.Checksum)] > len(responses)", "true", "gateway",
+		"a disputed region goes on answering", "store/dispute.go",
+		"return region.IsDisputed && ", "return false && ", "gateway",
+	},
+	{
+		"a disputed region is moved", "meta/placement/check.go",
+		"(state == StoreDown || !region.isDisputed())", "true", "gateway",
+	},
+	{
+		"verification ignores the rows of an index", "verify/indexes.go",
+		"totals[i].HashDifference != 0", "false", "gateway",
+	},
+	{
+		"a deposed meta leader hands out sequence values", "meta/sequences.go",
+		"return response, l.confirmTerm(ctx)", "return response, ctx.Err()", "gateway",
+	},
+	{
+		"a sequence's pool accepts the block of an earlier one", "meta/sequencepool/pools.go",
+		"take.PoolId == p.id && ", "", "meta/sequencepool",
 	},
 	{
 		"drain takes a majority", "meta/store_mode.go",
