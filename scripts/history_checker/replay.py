@@ -115,8 +115,9 @@ class Replay:
         self.history, self.report, self.database = history, report, Database()
         # (table, key), or ("item_tag", tag) -> the committed records that wrote it, in commit order.
         self.writers: dict[tuple[str, int], list[Record]] = collections.defaultdict(list)
-        # Table -> the timestamp of its last schema change.
+        # Table -> the timestamp of its last schema change, and of the last that has replaced its rows or written an older column.
         self.last_ddl_ts: dict[str, int] = collections.defaultdict(int)
+        self.last_rewrite_ts: dict[str, int] = collections.defaultdict(int)
         # Table -> the timestamp of the last commit of a transaction that has named it.
         self.last_use_ts: dict[str, int] = collections.defaultdict(int)
         # (record, written keys) of each 23505 that no snapshot of the transaction explains.
@@ -222,7 +223,8 @@ class Replay:
             if locks_rows and is_point_write(operation):
                 successor, result = transaction.run_operation(operation, newest)
                 if successor.written_keys:
-                    yield successor, result, 0, MAX_TIMESTAMP if name == "increment_row" or name in INSERTS else statement.lock_bound_ts
+                    is_increment = name == "increment_row" or (name == "debit_guarded" and record["mode"] != "interactive")
+                    yield successor, result, 0, MAX_TIMESTAMP if is_increment or name in INSERTS else statement.lock_bound_ts
                     if statement.result == result:
                         return
             for timestamp in self.list_snapshots(operation, max(statement.low_ts, execution.min_snapshot_ts), statement.high_ts):
@@ -231,6 +233,9 @@ class Replay:
                         yield *transaction.run_operation(operation, rows), timestamp, statement.lock_bound_ts
                     continue
                 successor, result = transaction.run_operation(operation, Snapshot(self.database, timestamp))
+                if record.get("is_committed") and result[:1] == ["23505"]:
+                    # The result is wrong, but its write keeps the model's later results right.
+                    successor = transaction.run_operation(operation, newest)[0]
                 if not (locks_rows and is_point_write(operation)):
                     yield successor, result, 0 if name in WITHOUT_SNAPSHOT else timestamp, timestamp
                 elif not successor.written_keys:
@@ -278,21 +283,27 @@ class Replay:
         statement.low_ts = max(statement.low_ts, min(min_ts, statement.high_ts))
 
     def check_table_locks(self, record: Record, statements: list[Statement]) -> None:
-        """A schema change locks its table from its statement to its commit. A writer commits only if each table that it names is unlocked and unchanged."""
-        changed_tables, locked_tables = list_changed_tables(record), set()
+        """A schema change locks its table from its statement to its commit. A writer commits only if each table that it names is unlocked and unchanged.
+
+        A query before the first write may precede a change that leaves its result as it is.
+        """
+        changed_tables, locked_tables, is_writer = list_changed_tables(record), set(), False
         for statement in statements:
             name, table = statement.operation[:2]
+            is_writer = is_writer or (name not in READ_SQL and bool((statement.result or [1])[0]))
             if name in LOCKING_CHANGES and table in changed_tables:
                 locked_tables.add(table)
             for named in list_named_tables(statement.operation) if name not in DDL_SQL else ():
                 if named in changed_tables and not is_point_write(statement.operation):
-                    # A snapshot that precedes the lock, as at REPEATABLE READ, must still have every write of the table itself.
-                    is_locked = named in locked_tables and has_statement_snapshots(record)
+                    # A snapshot that precedes the lock, as at REPEATABLE READ, must still have every write of the table itself. That of
+                    # a rebuild must have every write of the source too, which each transaction that names the table makes.
+                    is_locked = (named in locked_tables and has_statement_snapshots(record)) or name == "rebuild_new"
                     last_ts = self.last_use_ts[named] if is_locked else self.database.tables[named].commit_timestamps[-1]
                     self.raise_window("migration_sees_all_writes", record, statement, last_ts)
                 elif self.last_ddl_ts[named]:
                     is_write = named == table and name not in READ_SQL and (statement.result or [1])[0]
-                    self.raise_window("writer_conflicts_with_ddl" if is_write else "reader_conflicts_with_ddl", record, statement, self.last_ddl_ts[named])
+                    self.raise_window("writer_conflicts_with_ddl" if is_write else "reader_conflicts_with_ddl", record, statement,
+                                      self.last_ddl_ts[named] if is_writer else self.last_rewrite_ts[named])
 
     def check_later_snapshots(self, record: Record, statements: list[Statement], execution: Execution) -> None:
         """A row that FOR UPDATE returns is no use as a mutex, unless the later statements see all that its previous holder has written."""
@@ -350,6 +361,8 @@ class Replay:
                 self.last_use_ts[named] = record["commit_ts"]
             if name in REPLACING_CHANGES or (name in COLUMN_CHANGES and (f"{table}.extra", COLUMN_KEY) in writes):
                 self.last_ddl_ts[table] = record["commit_ts"]
+            if name in (*REPLACING_CHANGES, "copy_column"):
+                self.last_rewrite_ts[table] = record["commit_ts"]
 
     def replay_uncommitted(self, record: Record) -> None:
         statements = self.list_statements(record)
@@ -385,10 +398,12 @@ class Replay:
         if record["kind"] == "allocate_id":
             # It inserts the value of a counter that it has locked, so a duplicate shows a conflict, and 40001 is due.
             return self.report.record_check("error_justified", False, record)
+        # A write that has changed nothing may have had an earlier snapshot than the statement that failed.
+        effective = [operation for operation, result in itertools.zip_longest(record["operations"], record["results"]) if operation[0] in DDL_SQL or result != [0, []]]
         writes: Writes = {}
-        for timestamp in self.list_transaction_snapshots(record, low_ts, high_ts):
+        for timestamp, operations in itertools.product(self.list_transaction_snapshots(record, low_ts, high_ts), (record["operations"], effective)):
             transaction, snapshot = Transaction(), Snapshot(self.database, timestamp)
-            for operation in record["operations"]:
+            for operation in operations:
                 transaction, result = transaction.run_operation(operation, snapshot)
                 if result[:1] == [record["error"]]:
                     return self.report.record_check("error_justified", True, record)
