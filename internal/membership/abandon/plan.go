@@ -29,11 +29,14 @@ type inventory struct {
 	// highestEpoch is at least each term and epoch of any replica.
 	highestEpoch uint64
 	isAbandoned  func(protocol.NodeID) bool
+	// minReplicaIDs has that of each response.
+	minReplicaIDs map[protocol.NodeID]map[uint64]uint64
 }
 
 func newInventory(responses []*protocol.ListReplicasResponse, isAbandoned func(protocol.NodeID) bool) *inventory {
-	result, byID := &inventory{isAbandoned: isAbandoned}, map[protocol.RegionID]*region{}
+	result, byID := &inventory{isAbandoned: isAbandoned, minReplicaIDs: map[protocol.NodeID]map[uint64]uint64{}}, map[protocol.RegionID]*region{}
 	for _, response := range responses {
+		result.minReplicaIDs[protocol.NodeID(response.NodeId)] = response.MinReplicaIds
 		for _, summary := range response.Replicas {
 			id := summary.Region.ID()
 			if byID[id] == nil {
@@ -107,10 +110,14 @@ func listVoters(descriptor *protocol.RegionDescriptor) []protocol.NodeID {
 }
 
 // mayLoseWrites reports whether a quorum can have committed an entry without any replica that is known to have kept its log.
-func (r *region) mayLoseWrites() bool {
+func (v *inventory) mayLoseWrites(r *region, areDisksCurrent bool) bool {
 	isUnproven := func(member *protocol.Replica) bool {
-		summary := r.findSummary(member)
-		return summary == nil || summary.IsRecovering
+		if summary := r.findSummary(member); summary != nil {
+			return summary.IsRecovering && !areDisksCurrent
+		}
+		// A current disk without the replica and its tombstone has never had it.
+		return !areDisksCurrent || v.isAbandoned(member.Node()) || slices.Contains(r.stoppedNodeIDs, member.Node()) ||
+			v.minReplicaIDs[member.Node()][r.descriptor.RegionId] > member.ReplicaId
 	}
 	descriptors := append([]*protocol.RegionDescriptor{r.descriptor}, r.findMostRecentLog().summary.PendingRegions...)
 	return slices.ContainsFunc(descriptors, func(descriptor *protocol.RegionDescriptor) bool { return replication.IsQuorum(descriptor, isUnproven) })
@@ -166,13 +173,4 @@ func widenToTables(spans []keys.Span) []keys.Span {
 		tables = append(tables, span)
 	}
 	return keys.NewSpanSet(tables...).Spans()
-}
-
-// timelineOrigin is the Unix time, in seconds, from which timelines count.
-const timelineOrigin = 946_684_800
-
-// chooseEpoch returns the first epoch of a timeline after that of highestEpoch. The time puts it after the timelines
-// that only the abandoned nodes know.
-func chooseEpoch(highestEpoch uint64, unixSeconds int64) uint64 {
-	return max(highestEpoch>>protocol.TimelineBits+1, uint64(min(max(unixSeconds-timelineOrigin, 0), 1<<31-1))) << protocol.TimelineBits
 }
