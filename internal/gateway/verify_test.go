@@ -288,6 +288,10 @@ func TestVerifyComparesIndexesWithTheirTables(t *testing.T) {
 			time.Sleep(5 * time.Second)
 		}
 		require.Contains(t, f.verifyReplicas(true, sqlerror.IndexCorrupted), `index "by_amount" differs from table "payments" (3 entries, 2 rows)`)
+		f.second.requireResult("SELECT count(*) FROM payments WHERE reference = 'a'", "0")
+		f.second.requireResult("SELECT count(*) FROM pg_index WHERE NOT indisvalid", "3")
+		f.first.run("DROP INDEX by_reference, by_amount, by_fee; CREATE UNIQUE INDEX by_reference ON payments (reference)")
+		f.verifyReplicas(false, sqlerror.SuccessfulCompletion)
 	})
 }
 

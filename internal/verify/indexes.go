@@ -3,6 +3,7 @@ package verify
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 
@@ -24,33 +25,57 @@ var digestLimits = routing.VisitLimits{Concurrency: 2, RegionCount: 16}
 // indexReport is the result of comparing all indexes with their tables.
 type indexReport struct {
 	indexCount int
-	// problems has one line for each index that differs, in the order of their names.
-	problems []string
+	// problems describes each index that differs, by its ID.
+	problems map[keys.TableID]string
 }
 
 // compareIndexes reads each table of image and its indexes at readTS, on one replica.
+// It skips a table with a data loss, which answers nothing until its indexes are rebuilt.
 func (j Job) compareIndexes(ctx context.Context, image *catalog.Image, readTS protocol.Timestamp) (report indexReport, err error) {
+	report.problems = map[keys.TableID]string{}
 	var mutex sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(tableConcurrency)
 	for _, relation := range image.Relations {
-		if table := relation.Table; table != nil && len(table.Indexes) > 0 {
+		if table := relation.Table; table != nil && len(table.Indexes) > 0 && j.Catalog.FindDataLoss(table) == nil {
 			report.indexCount += len(table.Indexes)
 			group.Go(func() error {
 				problems, err := j.compareTableIndexes(ctx, table, readTS)
 				mutex.Lock()
 				defer mutex.Unlock()
-				report.problems = append(report.problems, problems...)
+				maps.Copy(report.problems, problems)
 				return err
 			})
 		}
 	}
-	err = group.Wait()
-	slices.Sort(report.problems)
-	return report, err
+	return report, group.Wait()
 }
 
-func (j Job) compareTableIndexes(ctx context.Context, table *schema.Table, readTS protocol.Timestamp) (problems []string, err error) {
+// disableIndexes reports the problems, and keeps queries from using those indexes.
+func (j Job) disableIndexes(ctx context.Context, problems map[keys.TableID]string) error {
+	for _, problem := range slices.Sorted(maps.Values(problems)) {
+		j.ReportFinding(problem)
+	}
+	return j.Catalog.RunChange(ctx, func(_ context.Context, editor *catalog.Editor) error {
+		isNewlyDamaged := func(index schema.Index) bool { return problems[index.ID] != "" && !index.IsDamaged }
+		for _, relation := range editor.Snapshot().ListRelations() {
+			if relation.Table == nil || !slices.ContainsFunc(relation.Table.Indexes, isNewlyDamaged) {
+				continue
+			}
+			changed := *relation
+			changed.Table = relation.Table.Clone()
+			for i, index := range changed.Table.Indexes {
+				changed.Table.Indexes[i].IsDamaged = index.IsDamaged || isNewlyDamaged(index)
+			}
+			if err := editor.Put(changed); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func (j Job) compareTableIndexes(ctx context.Context, table *schema.Table, readTS protocol.Timestamp) (problems map[keys.TableID]string, err error) {
 	encoded, err := cbor.Marshal(table)
 	if err != nil {
 		return nil, err
@@ -78,11 +103,14 @@ func (j Job) compareTableIndexes(ctx context.Context, table *schema.Table, readT
 		}
 		return protocol.KeySpans(response.Rejection.GetSpans()), nil
 	})
-	for i := 0; i < len(totals) && err == nil; i++ {
-		if totals[i].HashDifference != 0 {
-			problems = append(problems,
-				fmt.Sprintf("index %q differs from table %q (%d entries, %d rows)", table.Indexes[i].Name, table.Name, totals[i].EntryCount, rowCount))
+	if err != nil {
+		return nil, err
+	}
+	problems = map[keys.TableID]string{}
+	for i, index := range table.Indexes {
+		if totals[i].HashDifference != 0 || index.IsDamaged {
+			problems[index.ID] = fmt.Sprintf("index %q differs from table %q (%d entries, %d rows)", index.Name, table.FormatName(), totals[i].EntryCount, rowCount)
 		}
 	}
-	return problems, err
+	return problems, nil
 }

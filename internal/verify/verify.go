@@ -103,12 +103,12 @@ func (j Job) Run(ctx context.Context) (summary string, err error) {
 	if err := cmp.Or(err, comparison.Wait()); err != nil {
 		return "", err
 	}
-	for _, problem := range indexes.problems {
-		j.ReportFinding(problem)
-	}
 	if len(indexes.problems) > 0 {
+		if err := j.disableIndexes(ctx, indexes.problems); err != nil {
+			return "", err
+		}
 		return "", sqlerror.New(sqlerror.IndexCorrupted, "%d indexes differ from their tables", len(indexes.problems)).
-			WithHint("Drop each one, and create it again.")
+			WithHint("Queries use them no more. Drop each one, and create it again.")
 	}
 	return fmt.Sprintf("%s, and %d indexes match their tables", summary, indexes.indexCount), nil
 }

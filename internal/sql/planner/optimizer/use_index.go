@@ -59,7 +59,7 @@ func scoreKeyRanges(scan *logical.Node, conditions []*expr.Expr, uniqueLength in
 func (l *lowering) listIndexScans(node *logical.Node, conditions []*expr.Expr, needed logical.ColumnSet) (scans []*indexScan) {
 	indexes := node.Operator.(logical.Scan).Table.Indexes
 	for i := range indexes {
-		if !indexes[i].IsBuilding {
+		if !indexes[i].IsBuilding && !indexes[i].IsDamaged {
 			scans = append(scans, l.newIndexScan(node, &indexes[i], conditions, needed))
 		}
 	}

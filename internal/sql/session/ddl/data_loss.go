@@ -25,7 +25,7 @@ func (b *tableBuilder) setOptions(ctx context.Context, command *pg.AlterTableCmd
 		if index.ID, err = b.Editor.AllocateID(ctx); err != nil {
 			return err
 		}
-		index.IsBuilding, index.AddedVersion = true, b.table.Version
+		index.IsBuilding, index.IsDamaged, index.AddedVersion = true, false, b.table.Version
 	}
 	for i := range b.table.Checks {
 		b.table.Checks[i].IsValidating, b.table.Checks[i].AddedVersion = true, b.table.Version

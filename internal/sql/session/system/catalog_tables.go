@@ -201,7 +201,7 @@ func describeIndexes(_ State, table class) (rows []row) {
 		zeros := types.NewArray(slices.Repeat([]types.Datum{types.NewInt(0)}, len(index.Columns)))
 		rows = append(rows, row{
 			"indexrelid": described.oid, "indrelid": table.oid, "indnatts": len(index.Columns), "indnkeyatts": len(index.Columns),
-			"indisunique": index.IsUnique, "indisprimary": index.Origin == schema.OriginPrimaryKey, "indisvalid": !index.IsBuilding,
+			"indisunique": index.IsUnique, "indisprimary": index.Origin == schema.OriginPrimaryKey, "indisvalid": !index.IsBuilding && !index.IsDamaged,
 			"indkey": listKeyAttributes(described), "indcollation": zeros, "indclass": zeros, "indoption": zeros,
 			"schemaname": table.schemaName, "tablename": table.name, "indexname": index.Name, "indexdef": formatIndexDefinition(described),
 		})
