@@ -22,7 +22,7 @@ import (
 func TestAbandonment(t *testing.T) {
 	runSeeds(t, *firstSeed, max(*seedCount/4, 1), func(t *testing.T, seed uint64) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		s := startSimulation(t, seed, random, testcluster.Options{StoreCount: drawItem(random, 3, 4, 5), StoreDownTime: drawItem(random, 2*time.Second, time.Minute)})
+		s := startSimulation(t, seed, random, testcluster.Options{GatewayCount: 2, StoreCount: drawItem(random, 3, 4, 5), StoreDownTime: drawItem(random, 2*time.Second, time.Minute)})
 		s.setMeanDelay(drawItem(random, 500*time.Microsecond, 2*time.Millisecond, 5*time.Millisecond))
 		s.runUnderLoad(nil, func() {
 			for range 2 {
@@ -73,7 +73,7 @@ func (s *simulation) abandonLostDisk() {
 func TestAbandonmentWithLoss(t *testing.T) {
 	runSeeds(t, *firstSeed, max(*seedCount/4, 1), func(t *testing.T, seed uint64) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		s := startSimulation(t, seed, random, testcluster.Options{MetaCount: 1, StoreCount: drawItem(random, 3, 4, 5)})
+		s := startSimulation(t, seed, random, testcluster.Options{MetaCount: 1, GatewayCount: 2, StoreCount: drawItem(random, 3, 4, 5)})
 		s.setMeanDelay(drawItem(random, 500*time.Microsecond, 5*time.Millisecond))
 		defer s.logStateIfFailed()
 		const countRows = "SELECT count(*), (SELECT count(*) FROM (SELECT code FROM cards ORDER BY code LIMIT 100000) AS entries) FROM cards"
@@ -105,7 +105,6 @@ func TestAbandonmentWithLoss(t *testing.T) {
 			_, err = s.AbandonWithOptions(t.Context(), abandon.Options{Targets: append(slices.Clone(lost), lagging), Print: func(line string) { plan = append(plan, line) }})
 		}
 		if require.NoError(t, err); strings.Contains(strings.Join(plan, "\n"), "stays unavailable") {
-			t.Log("UNCOVERED")
 			return
 		}
 
