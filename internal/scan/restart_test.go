@@ -188,3 +188,41 @@ func TestLoadedReplicaIsBuiltWithoutScan(t *testing.T) {
 		require.Equal(t, Statistics{SegmentRowCount: counterRowCount}, statistics)
 	})
 }
+
+func TestSegmentIsNotStoredDuringHeavyWrites(t *testing.T) {
+	runWithCounters(t, 1<<30, func(t *testing.T, c counters) {
+		const changeCount = counterRowCount / 4
+		for second := range 5 {
+			c.writeRange(loadTS.Add(time.Duration(second+1)*time.Second), 0, changeCount, counterRowCount)
+			waitForMaintenance()
+		}
+		duringWrites := c.copyCompleteDisk()
+		waitForCheckpoints()
+		afterWrites, expected := c.copyCompleteDisk(), listChangedValues(changeCount)
+		require.Equal(t, Statistics{SegmentRowCount: counterRowCount}, c.requireValuesAfterRestart(afterWrites, expected))
+		require.Equal(t, Statistics{RowStoreRowCount: counterRowCount}, c.requireValuesAfterRestart(duringWrites, expected))
+	})
+}
+
+func TestSegmentSurvivesRemovalOfOtherHalfOfSplit(t *testing.T) {
+	const splitID = 4500
+	for removedIndex, expected := range [][]int64{listRange(splitID, counterRowCount), listRange(0, splitID)} {
+		runWithCounters(t, 1<<30, func(t *testing.T, c counters) {
+			waitForCheckpoints()
+			c.writeRange(loadTS+10, splitID-100, splitID+100, 0)
+			c.splitAt(rowcodec.New(c.options.Table).AppendKeyPrefix(nil, []types.Datum{types.NewInt(splitID)}))
+			require.NoError(t, c.replicas[removedIndex].machine.Discard())
+			c.replicas = slices.Delete(c.replicas, removedIndex, removedIndex+1)
+			expectedStatistics := Statistics{SegmentRowCount: int64(len(expected))}
+			for range 2 {
+				values, statistics := c.readValues(laterTS, nil)
+				require.True(t, slices.Equal(expected, values))
+				require.Equal(t, expectedStatistics, statistics)
+				waitForCheckpoints()
+			}
+			require.EqualValues(t, counterRowCount, c.getMetric("built_rows_total"))
+			require.EqualValues(t, len(expected), c.getMetric("rebuilt_rows_total"))
+			require.Equal(t, expectedStatistics, c.requireValuesAfterRestart(c.copyCompleteDisk(), expected))
+		})
+	}
+}

@@ -341,3 +341,21 @@ func TestRebuildsAllowForStaleReads(t *testing.T) {
 		require.Positive(t, c.getMetric("rebuilt_rows_total"))
 	})
 }
+
+func TestSmallOverlayIsRebuiltOnlyAfterManyReads(t *testing.T) {
+	runWithCounters(t, 1<<30, func(t *testing.T, c counters) {
+		const changeCount = 350
+		c.writeRange(loadTS+10, 0, changeCount, counterRowCount)
+		readRepeatedly := func(scanCount int) {
+			for range scanCount {
+				values, _ := c.readValues(laterTS, nil)
+				require.True(t, slices.Equal(listChangedValues(changeCount), values))
+			}
+			waitForMaintenance()
+		}
+		readRepeatedly(10)
+		require.Zero(t, c.getMetric("rebuilt_rows_total"))
+		readRepeatedly(800)
+		require.EqualValues(t, counterRowCount, c.getMetric("rebuilt_rows_total"))
+	})
+}

@@ -135,7 +135,7 @@ func (t *Table) appendBuildTasks(tasks []buildTask, regions []mvcc.RegionSpan) [
 		t.mutex.RLock()
 		t.list.visitParts(region.Span, func(part keys.Span, s *Segment) {
 			switch {
-			case s != nil && (s.isPlaceholder() || !s.isSmall() || !part.Equal(s.span)):
+			case s != nil && (s.isPlaceholder() || !s.isSmall() || !part.Equal(s.validSpan)):
 				finishRun()
 			case run.IsEmpty():
 				run, isWorthBuilding = part, s == nil

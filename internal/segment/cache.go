@@ -37,6 +37,7 @@ type cacheState struct {
 
 // register counts a segment that joins its table.
 func (s *Segment) register() {
+	s.creationTime.refresh(s.table.store)
 	s.cache.fixedBytes = int64(unsafe.Sizeof(*s))
 	for ordinal := range s.columns {
 		c := &s.columns[ordinal]

@@ -12,8 +12,13 @@ import (
 	"tessel/internal/storage"
 )
 
-// checkpointInterval is short enough that most journal records are deleted in the memtable.
-const checkpointInterval = time.Second
+const (
+	// checkpointInterval is short enough that most journal records are deleted in the memtable.
+	checkpointInterval = time.Second
+	// A segment is not stored while it gains a version for each rowsPerUnstoredVersion rows between
+	// checkpoints. Storing it for some seconds would cost more than building it after a restart.
+	rowsPerUnstoredVersion = 16
+)
 
 // checkpointer brings the records in Pebble up to date with the segments in memory, and deletes the
 // journal records that this makes redundant, in one batch. It belongs to one goroutine.
@@ -125,7 +130,11 @@ func (c *checkpointer) storeTable(t *Table) error {
 	}
 	var added []*Segment
 	for _, s := range t.listSegments() {
-		if s.isPlaceholder() || s.log.isOverflowed.Load() {
+		if s.isPlaceholder() || s.isTrimmed.Load() || s.log.isOverflowed.Load() {
+			continue
+		}
+		if s.updateWriteRate() || !c.hasRoomForLog(s, stored.segments[s]) {
+			c.store.isCheckpointDue.Store(true) // The writes may end.
 			continue
 		}
 		if !c.hasRoomForLog(s, stored.segments[s]) {
@@ -146,6 +155,13 @@ func (c *checkpointer) storeTable(t *Table) error {
 	c.store.syncFiles(added)
 	// The dictionaries are read last, so they have the codes of every listed segment.
 	return errors.Join(c.deleteUnlistedSegments(stored), c.storeDictionaries(t, stored))
+}
+
+// updateWriteRate reports whether s has gained too many versions since the previous call to be worth storing.
+func (s *Segment) updateWriteRate() (isTooHigh bool) {
+	previousCount := s.log.checkpointedCount
+	s.log.checkpointedCount = len(s.log.getVersions())
+	return (s.log.checkpointedCount-previousCount)*rowsPerUnstoredVersion > s.estimateRebuildCost()
 }
 
 // hasRoomForLog reports whether the batch can take the versions of s that stored, which may be nil, lacks.

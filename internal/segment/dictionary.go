@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -56,7 +57,7 @@ type sharedDictionary struct {
 	// entries is append-only. The published vectors are prefixes of it.
 	entries vector.Vector
 	texts   vector.TextArena
-	codes   map[nullableText]uint32
+	codes   map[string]uint32
 }
 
 // CountSharedEntries returns the total length of the shared dictionaries of the columns at ordinals.
@@ -69,10 +70,8 @@ func (t *Table) CountSharedEntries(ordinals []int) (count int) {
 	return count
 }
 
-type nullableText struct {
-	text   string
-	isNull bool
-}
+// nullKey stands for NULL in sharedDictionary.codes. It is too long to be an entry.
+var nullKey = strings.Repeat("N", maxSharedValueLength+1)
 
 // extendCodes appends the codes of the rows of values after the first len(codes).
 // If their values do not all fit, it adds none of them and returns false.
@@ -83,22 +82,25 @@ func (d *sharedDictionary) extendCodes(codes []uint32, values *vector.Vector) (e
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.codes == nil {
-		d.codes, d.entries.Type = map[nullableText]uint32{}, values.Type
+		d.codes, d.entries.Type = map[string]uint32{}, values.Type
 	}
-	var added []nullableText
+	var added []string
 	sizeBytes := d.sizeBytes.Load()
 	for len(codes) < values.Length {
 		value := values.Get(len(codes))
-		key := nullableText{value.Text(), value.IsNull()}
+		key, isTooLong := value.Text(), len(value.Text()) > maxSharedValueLength
+		if value.IsNull() {
+			key = nullKey
+		}
 		code, isKnown := d.codes[key]
-		if !isKnown {
-			if sizeBytes += sharedEntryBytes + int64(len(key.text)); sizeBytes > maxSharedBytes || len(key.text) > maxSharedValueLength {
+		if !isKnown || isTooLong {
+			if sizeBytes += sharedEntryBytes + int64(len(value.Text())); sizeBytes > maxSharedBytes || isTooLong {
 				for _, entry := range added {
 					delete(d.codes, entry)
 				}
 				return nil, false
 			}
-			code, key.text = uint32(len(d.codes)), d.texts.AddString(key.text)
+			code, key = uint32(len(d.codes)), d.texts.AddString(key)
 			d.codes[key], added = code, append(added, key)
 		}
 		codes = append(codes, code)
@@ -110,10 +112,12 @@ func (d *sharedDictionary) extendCodes(codes []uint32, values *vector.Vector) (e
 	return codes, true
 }
 
-func (d *sharedDictionary) publishEntries(added []nullableText) {
+func (d *sharedDictionary) publishEntries(added []string) {
 	for _, entry := range added {
-		if d.entries.AppendDatum(types.NewString(entry.text)); entry.isNull {
-			d.entries.SetNull(d.entries.Length - 1)
+		if entry == nullKey {
+			d.entries.AppendDatum(types.Null)
+		} else {
+			d.entries.AppendDatum(types.NewString(entry))
 		}
 	}
 	prefix := d.entries.Slice(0, d.entries.Length)

@@ -19,7 +19,7 @@
 // has grown, the segment is rebuilt from its base and overlay, without Pebble.
 //
 // Segments are independent of regions: splits and merges do not touch them. They
-// are dropped when a Raft snapshot or a replica removal changes their span. Where a
+// lose the span that a Raft snapshot or a replica removal changes. Where a
 // segment is missing, newer than T or unreadable, the caller reads the row store instead.
 //
 // Segments survive a restart. A base is an immutable file. Everything else is in the

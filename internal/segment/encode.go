@@ -21,6 +21,8 @@ type columnEncoder struct {
 	codes             map[string]int64
 	// refusesPrivateDictionary is set if the store has no memory for one, which could not be evicted.
 	refusesPrivateDictionary bool
+	// skipsDictionary is set if the values are expected to repeat too rarely for one.
+	skipsDictionary bool
 }
 
 // encode fills c from values, which are flat or have codes of shared.
@@ -92,6 +94,9 @@ func (e *columnEncoder) buildDictionary(values *vector.Vector, shared *sharedDic
 			e.integers[row] = int64(code)
 		}
 		return &shared.dictionary
+	}
+	if e.skipsDictionary {
+		return nil
 	}
 	maxPrivateCount := values.Length / minRowsPerEntry
 	entries := e.listDistinctValues(values)

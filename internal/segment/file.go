@@ -20,7 +20,7 @@ import (
 const (
 	fileSuffix = ".segment"
 	// minSyncedFileSize is the size below which a sync costs more than building the segment again after a power loss.
-	minSyncedFileSize = 128 << 10
+	minSyncedFileSize = 512 << 10
 	// minPrefetchedSize is the size of a column from which reading it ahead is worth a system call.
 	minPrefetchedSize = 4 << 10
 )

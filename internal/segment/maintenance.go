@@ -30,8 +30,11 @@ const (
 func (s *Store) Run(ctx context.Context, engine *mvcc.Engine) error {
 	s.engine.Store(engine)
 	group, ctx := errgroup.WithContext(ctx)
-	runPeriodically := func(interval time.Duration, run func() error) {
+	runPeriodically := func(interval time.Duration, prepare func(), run func() error) {
 		group.Go(func() (err error) {
+			if prepare != nil {
+				prepare()
+			}
 			for err == nil && timeutil.Sleep(ctx, interval) {
 				err = run()
 			}
@@ -39,16 +42,16 @@ func (s *Store) Run(ctx context.Context, engine *mvcc.Engine) error {
 		})
 	}
 	startTime := time.Now()
-	runPeriodically(checkpointInterval, s.checkpointer.writeCheckpoint)
-	runPeriodically(emptySegmentInterval, func() error {
+	runPeriodically(checkpointInterval, s.config.PrepareThread, s.checkpointer.writeCheckpoint)
+	runPeriodically(emptySegmentInterval, nil, func() error {
 		s.revisitEmptySegments()
 		return nil
 	})
-	runPeriodically(maintenanceInterval, func() error {
+	runPeriodically(maintenanceInterval, s.config.PrepareBuildThread, func() error {
 		s.buildMissingSegments(ctx, engine)
 		return nil
 	})
-	runPeriodically(maintenanceInterval, func() error {
+	runPeriodically(maintenanceInterval, s.config.PrepareThread, func() error {
 		s.clock.Store(int64(initialClock + time.Since(startTime)))
 		s.forceLargestRebuilds()
 		runWorkers(ctx, getBackgroundWorkerCount(), s.queue.takeAll(), (*worker).maintainSegment)
@@ -75,25 +78,30 @@ var workerPool = sync.Pool{New: func() any { return new(worker) }}
 // getBackgroundWorkerCount returns a quarter of the processors, within [1, maxWorkerCount].
 func getBackgroundWorkerCount() int { return min(max(runtime.GOMAXPROCS(0)/4, 1), maxWorkerCount) }
 
-// runWorkers processes items on at most workerCount goroutines, until ctx ends.
+// runWorkers processes items on at most workerCount goroutines, the calling one included, until ctx ends.
 func runWorkers[T any](ctx context.Context, workerCount int, items []T, process func(w *worker, item T)) {
+	if len(items) == 0 {
+		return
+	}
 	pending := make(chan T, len(items))
 	for _, item := range items {
 		pending <- item
 	}
 	close(pending)
 	var group sync.WaitGroup
-	for range min(workerCount, len(items)) {
-		group.Go(func() {
-			w := workerPool.Get().(*worker)
-			defer workerPool.Put(w)
-			for item := range pending {
-				if ctx.Err() == nil {
-					process(w, item)
-				}
+	processPending := func() {
+		w := workerPool.Get().(*worker)
+		defer workerPool.Put(w)
+		for item := range pending {
+			if ctx.Err() == nil {
+				process(w, item)
 			}
-		})
+		}
 	}
+	for range min(workerCount, len(items)) - 1 {
+		group.Go(processPending)
+	}
+	processPending()
 	group.Wait()
 }
 
@@ -111,7 +119,7 @@ func (w *worker) maintainSegment(s *Segment) {
 	}
 	var err error
 	startTime, versions, isIdle := time.Now(), s.log.getVersions(), s.isIdle()
-	if mergeTS := max(table.readLag.getMergeTS(), s.baseTS); s.isRebuildDue(versions, mergeTS) {
+	if mergeTS := s.chooseMergeTS(); s.isTrimmed.Load() || s.isRebuildDue(versions, mergeTS) {
 		err = syncutil.RunRecovering(func() error { return w.rebuildSegment(s, mergeTS) })
 		store.metrics.rebuildSeconds.Add(time.Since(startTime).Seconds())
 		store.evictColumns()
@@ -128,6 +136,9 @@ func (w *worker) maintainSegment(s *Segment) {
 }
 
 func (w *worker) indexOverlay(s *Segment) (err error) {
+	if s.log.sizeBytes.Load() == 0 {
+		return nil
+	}
 	defer syncutil.RecoverError(&err)
 	startTime := time.Now()
 	defer func() { s.table.store.metrics.indexSeconds.Add(time.Since(startTime).Seconds()) }()

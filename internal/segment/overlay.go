@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"slices"
 	"sync"
 
 	"tessel/internal/kernel"
@@ -20,7 +21,7 @@ type overlay struct {
 	entries  []overlayEntry
 	versions []mvcc.Version
 	// newestEntries maps a key to its entry with the highest commit_ts.
-	newestEntries map[string]int32
+	newestEntries keyIndex
 	// decoder accumulates every column of the versions that are not deletions.
 	decoder *rowcodec.Decoder
 	// decodedRows has an element for each row of the decoder's batch.
@@ -31,6 +32,8 @@ type overlay struct {
 	// codedColumns repeats, as codes, the decoded columns that the base stores as
 	// codes of the shared dictionary. A column leaves it when a value does not fit.
 	codedColumns []codedColumn
+	// readRowCount is the total number of rows that readers have taken.
+	readRowCount int
 	// err is permanent: the overlay no longer matches the log.
 	err error
 }
@@ -69,13 +72,17 @@ func (e *overlayEntry) isLiveAt(ts protocol.Timestamp) bool {
 // catchUp extends the overlay to versions, a prefix of the log of finder's segment.
 // The caller holds the mutex.
 func (o *overlay) catchUp(versions []mvcc.Version, finder *keyFinder) error {
-	if len(o.entries) >= len(versions) {
-		return o.err
-	}
 	if o.decoder == nil {
 		o.initialize(finder.segment)
 	}
+	if o.err != nil || len(o.entries) >= len(versions) {
+		return o.err
+	}
 	for o.err == nil && len(o.entries) < len(versions) {
+		// The first row determines the storage of each column.
+		if len(o.entries) == cap(o.entries) && len(o.entries) > 0 {
+			o.reserveRows(max(len(versions)-len(o.entries), len(o.entries)))
+		}
 		if o.err = o.addEntry(&versions[len(o.entries)], finder); o.err == nil {
 			o.versions = versions[:len(o.entries)]
 		}
@@ -85,11 +92,23 @@ func (o *overlay) catchUp(versions []mvcc.Version, finder *keyFinder) error {
 }
 
 func (o *overlay) initialize(s *Segment) {
-	o.decoder, o.newestEntries = s.table.codec.NewDecoder(s.table.definition.ListOrdinals()), map[string]int32{}
+	o.decoder = s.table.codec.NewDecoder(s.table.definition.ListOrdinals())
 	o.overridden = make(kernel.Selection, kernel.CountGroups(s.rowCount))
 	for ordinal := range s.columns {
 		if s.hasSharedDictionary(ordinal) {
 			o.codedColumns = append(o.codedColumns, codedColumn{ordinal: ordinal, dictionary: &s.table.columns[ordinal].dictionary})
+		}
+	}
+}
+
+// reserveRows makes room for count more entries. Appending would grow long slices by only a quarter at a time.
+func (o *overlay) reserveRows(count int) {
+	o.entries, o.decodedRows = slices.Grow(o.entries, count), slices.Grow(o.decodedRows, count)
+	for _, values := range o.decoder.Finish().Columns {
+		if len(values.Ints) > 0 {
+			values.Ints = slices.Grow(values.Ints, count)
+		} else if len(values.Strings) > 0 {
+			values.Strings = slices.Grow(values.Strings, count)
 		}
 	}
 }
@@ -125,7 +144,8 @@ func (o *overlay) addEntry(version *mvcc.Version, finder *keyFinder) error {
 			return err
 		}
 	}
-	if entry.older = o.findNewestEntry(version.Key); entry.older != noIndex {
+	newest := o.newestEntries.addKey(version.Key, o.versions)
+	if entry.older = *newest; entry.older != noIndex {
 		entry.baseRow, entry.isInBase = o.entries[entry.older].baseRow, o.entries[entry.older].isInBase
 	} else {
 		baseRow, isInBase, err := finder.findRow(version.Key)
@@ -140,7 +160,7 @@ func (o *overlay) addEntry(version *mvcc.Version, finder *keyFinder) error {
 		newer, entry.older = entry.older, o.entries[entry.older].older
 	}
 	if newer == noIndex {
-		o.newestEntries[viewString(version.Key)] = index
+		*newest = index
 	} else {
 		o.entries[newer].older, entry.endTS = index, o.entries[newer].commitTS
 	}
@@ -197,16 +217,9 @@ func (o *overlay) selectRows(ts protocol.Timestamp, overridden, live kernel.Sele
 	return overridden, live
 }
 
-func (o *overlay) findNewestEntry(key []byte) int32 {
-	if index, isFound := o.newestEntries[string(key)]; isFound {
-		return index
-	}
-	return noIndex
-}
-
 // findLiveEntry returns the entry of key that is live at ts, or noIndex.
 func (o *overlay) findLiveEntry(key []byte, ts protocol.Timestamp) int32 {
-	index := o.findNewestEntry(key)
+	index := o.newestEntries.findKey(key, o.versions)
 	for index != noIndex && !o.entries[index].isLiveAt(ts) {
 		index = o.entries[index].older
 	}

@@ -53,7 +53,10 @@ func (l *readLag) getLag(newestTS protocol.Timestamp) time.Duration {
 }
 
 // getMergeTS returns the highest commit_ts that a rebuild should merge into a base.
-func (l *readLag) getMergeTS() protocol.Timestamp {
+func (l *readLag) getMergeTS(allowsForOldReads bool) protocol.Timestamp {
 	newestTS := protocol.Timestamp(l.newestTS.Load())
+	if !allowsForOldReads {
+		return newestTS.Add(-lagMargin)
+	}
 	return newestTS.Add(-l.getLag(newestTS) - lagMargin)
 }

@@ -1,7 +1,6 @@
 package segment
 
 import (
-	"bytes"
 	"slices"
 
 	"tessel/internal/kernel"
@@ -67,7 +66,7 @@ func (r *Reader) Open(s *Segment, span keys.Span, readTS protocol.Timestamp, pat
 	r.overridden = r.overridden[:0]
 	var err error
 	if r.columns, err = s.loadColumns(r.columns, r.ordinals, r.fileBuffers); err == nil {
-		err = r.findBaseRows(s, span)
+		r.startRow, r.endRow, err = r.finder.findRows(span)
 	}
 	if err == nil {
 		err = r.readOverlay(s, span, readTS, patches)
@@ -81,18 +80,6 @@ func (r *Reader) Open(s *Segment, span keys.Span, readTS protocol.Timestamp, pat
 	}
 	r.blockIndex = r.startRow/blockSize - 1
 	return true
-}
-
-func (r *Reader) findBaseRows(s *Segment, span keys.Span) (err error) {
-	if r.startRow = 0; !bytes.Equal(span.Start, s.span.Start) {
-		if r.startRow, _, err = r.finder.findRow(span.Start); err != nil {
-			return err
-		}
-	}
-	if r.endRow = s.rowCount; !bytes.Equal(span.End, s.span.End) {
-		r.endRow, _, err = r.finder.findRow(span.End)
-	}
-	return err
 }
 
 func (r *Reader) overridePatchedRows(patches []mvcc.Patch) error {
@@ -144,6 +131,7 @@ func (r *Reader) readOverlay(s *Segment, span keys.Span, readTS protocol.Timesta
 	if r.overlayRows.RowCount = len(r.liveRows); len(r.liveRows) == 0 {
 		return nil
 	}
+	s.recordOverlayRead(len(r.liveRows))
 	for i, ordinal := range r.ordinals {
 		output := r.overlayRows.Columns[i]
 		if o.gatherColumn(ordinal, r.liveRows, output); output.Dictionary != nil {

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"hash/crc32"
 	"slices"
+	"time"
 
 	"tessel/internal/kernel"
+	"tessel/internal/keys"
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
 	"tessel/internal/vector"
@@ -17,13 +19,34 @@ const (
 	rowsPerVersion = 32
 	// thresholdSpreadPercent is how far the threshold of one segment may be above or below that ratio.
 	thresholdSpreadPercent = 25
-	// minRebuildVersionCount amortizes the fixed cost of rebuilding a small segment.
-	minRebuildVersionCount = 16
+	// fixedCostPercent of the target row count takes as long to encode as the fixed part of a rebuild:
+	// a file that is created and deleted, its code tables, and a new overlay.
+	fixedCostPercent = 25
+	// overlayReadsPerRow is the number of overlay rows that a scan reads in the time that a rebuild takes for one row.
+	overlayReadsPerRow = 16
+	// A segment that is younger than minRebuildInterval waits for youngThresholdFactor times as many
+	// versions. Under fast writes they hold their memory only briefly, and share the cost of one rebuild.
+	minRebuildInterval   = 10 * time.Second
+	youngThresholdFactor = 8
 	// overlayPercent of the memory limit is the size of all overlays above which the largest are rebuilt early.
 	overlayPercent = 25
 	// maxEarlyRebuildCount bounds those rebuilds in one round of maintenance.
 	maxEarlyRebuildCount = 32
+	// About one in dictionaryRetryInterval rebuilds tries again to find a dictionary for a column that had none.
+	dictionaryRetryInterval = 8
 )
+
+// estimateRebuildCost returns the number of rows that take about as long to encode as a rebuild of s does.
+func (s *Segment) estimateRebuildCost() int {
+	return max(s.rowCount, s.table.store.config.TargetRowCount*fixedCostPercent/100)
+}
+
+// recordOverlayRead forces a rebuild once the overlay has cost its readers as much. The caller holds overlay.mutex.
+func (s *Segment) recordOverlayRead(rowCount int) {
+	if s.overlay.readRowCount += rowCount; s.overlay.readRowCount > overlayReadsPerRow*s.estimateRebuildCost() {
+		s.forceRebuild()
+	}
+}
 
 func (s *Segment) forceRebuild() {
 	s.log.isRebuildForced.Store(true)
@@ -36,7 +59,7 @@ func (s *Segment) getRebuildThreshold() int {
 	}
 	// Under uniform writes, equal thresholds would make all segments of a table rebuild within the same second.
 	percent := 100 - thresholdSpreadPercent + int(crc32.ChecksumIEEE(s.span.Start)%(2*thresholdSpreadPercent))
-	threshold := max(s.rowCount*percent/100/rowsPerVersion, minRebuildVersionCount)
+	threshold := max(s.estimateRebuildCost()*percent/100/rowsPerVersion, 1)
 	if s.isIdle() {
 		return 2 * threshold
 	}
@@ -65,23 +88,37 @@ func (s *Store) forceLargestRebuilds() {
 	}
 }
 
-// isRebuildDue reports whether a rebuild would merge enough of versions. Those that
-// remain are decoded again, so they must not be the majority.
+// hasLargeLog reports whether the log of s is halfway to an overflow.
+func (s *Segment) hasLargeLog() bool { return s.log.sizeBytes.Load() > maxLogBytes/2 }
+
+// chooseMergeTS returns the highest commit_ts that a rebuild of s should merge. It allows
+// for old reads only while the log is small, because an overflow would cost all reads the segment.
+func (s *Segment) chooseMergeTS() protocol.Timestamp {
+	return max(s.table.readLag.getMergeTS(!s.hasLargeLog()), s.baseTS)
+}
+
+// isRebuildDue reports whether a rebuild would merge enough of versions. Those that remain
+// are decoded again, so they must be at most a third, or half if the rebuild is urgent.
 func (s *Segment) isRebuildDue(versions []mvcc.Version, mergeTS protocol.Timestamp) bool {
-	requiredCount := max(s.getRebuildThreshold(), len(versions)/2)
-	if len(versions) < requiredCount {
-		return false
+	requiredCount := max(s.getRebuildThreshold(), len(versions)*2/3)
+	if s.hasLargeLog() || s.log.isRebuildForced.Load() {
+		requiredCount = max(s.getRebuildThreshold(), len(versions)/2)
+	} else if s.creationTime.getIdleTime(s.table.store) < minRebuildInterval {
+		requiredCount = max(youngThresholdFactor*s.getRebuildThreshold(), requiredCount)
 	}
-	for i := range versions {
-		if versions[i].CommitTS <= mergeTS {
-			requiredCount--
+	surplusCount := len(versions) - requiredCount
+	for i := len(versions) - 1; i >= 0 && surplusCount >= 0; i-- {
+		if versions[i].CommitTS > mergeTS {
+			surplusCount--
 		}
 	}
-	return requiredCount <= 0
+	return surplusCount >= 0
 }
 
 // mergePlan describes the rows of a segment at one timestamp.
 type mergePlan struct {
+	// span is the valid span of the segment.
+	span keys.Span
 	// baseTS is the highest commit_ts that the rows reflect.
 	baseTS protocol.Timestamp
 	// versionCount is the length of the prefix of the log that was considered.
@@ -113,8 +150,10 @@ func (w *worker) rebuildSegment(s *Segment, mergeTS protocol.Timestamp) error {
 	for i := range replacements {
 		replacements[i] = t.newSegment((rowCount+i)/len(replacements), plan.baseTS, s.sourceSequence)
 	}
+	defer func() { w.encoder.skipsDictionary = false }()
 	for ordinal, c := range columns {
 		w.concatenateColumn(c, s.rowCount, plan.overlayRows.Columns[ordinal])
+		w.encoder.skipsDictionary = c.encoding == encodingString && rowCount < 2*s.rowCount && s.fileNumber%dictionaryRetryInterval != 0
 		order := plan.order
 		for _, replacement := range replacements {
 			w.merged.Gather(&w.concatenation, order[:replacement.rowCount])
@@ -124,13 +163,13 @@ func (w *worker) rebuildSegment(s *Segment, mergeTS protocol.Timestamp) error {
 	}
 	for i, replacement := range replacements {
 		replacement.finishBase()
-		if replacement.span = s.span; i > 0 {
+		if replacement.span = plan.span; i > 0 {
 			replacement.span.Start, replacements[i-1].span.End = replacement.firstKeys[0], replacement.firstKeys[0]
 		}
 	}
 	isInstalled, err := t.installSegments(s, replacements, plan.versionCount)
 	if isInstalled && replacements[0].isSmall() && !s.isSmall() {
-		t.gaps.add(s.span)
+		t.gaps.add(plan.span)
 	}
 	t.store.metrics.rebuiltRows.Add(float64(rowCount))
 	return err
@@ -185,18 +224,26 @@ func (w *worker) planMerge(s *Segment, mergeTS protocol.Timestamp) (mergePlan, e
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	s.table.mutex.Lock()
-	versions := s.log.getVersions()
+	versions, span := s.log.getVersions(), s.validSpan
 	s.table.mutex.Unlock()
+	// The replacements inherit the versions above mergeTS, so those at the end need no decoding here.
+	for len(versions) > 0 && versions[len(versions)-1].CommitTS > mergeTS {
+		versions = versions[:len(versions)-1]
+	}
 	w.finder.reset(s)
 	if err := o.catchUp(versions, &w.finder); err != nil {
 		return mergePlan{}, err
 	}
+	startRow, endRow, err := w.finder.findRows(span)
+	if err != nil {
+		return mergePlan{}, err
+	}
 
-	plan := mergePlan{baseTS: s.baseTS, versionCount: len(versions)}
-	retained := kernel.SelectRange(nil, 0, s.rowCount)
+	plan := mergePlan{span: span, baseTS: s.baseTS, versionCount: len(versions)}
+	retained, isWhole := kernel.SelectRange(nil, startRow, endRow), span.Equal(s.span)
 	var liveEntries []int
 	for i, entry := range o.entries {
-		if entry.commitTS > mergeTS {
+		if entry.commitTS > mergeTS || !isWhole && !span.ContainsKey(o.versions[i].Key) {
 			continue
 		}
 		plan.baseTS = max(plan.baseTS, entry.commitTS)

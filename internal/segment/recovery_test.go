@@ -19,6 +19,7 @@ func newDefectiveSegment(log *strings.Builder) *Segment {
 	table := &Table{store: store, definition: &schema.Table{}}
 	segment := table.addPlaceholder(keys.TableSpan(1))
 	segment.baseTS, segment.log.versions = 1, make([]mvcc.Version, 1)
+	segment.log.sizeBytes.Store(versionOverheadBytes)
 	return segment
 }
 

@@ -136,6 +136,7 @@ func (r *restorer) restoreChunk(value []byte) error {
 	err := decodeChanges(value, &r.changes)
 	stored := r.getStoredTable().segments[r.segment]
 	stored.versionCount, stored.chunkCount = stored.versionCount+len(r.changes.Versions), stored.chunkCount+1
+	r.segment.log.checkpointedCount = stored.versionCount
 	for i := 0; i < len(r.changes.Versions) && !r.segment.cache.isReleased.Load(); i++ {
 		r.segment.recordVersion(&r.changes.Versions[i])
 		r.table.readLag.advance(r.changes.Versions[i].CommitTS)

@@ -1,9 +1,7 @@
 package segment
 
 import (
-	"bytes"
-	"slices"
-	"sort"
+	"sync/atomic"
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
@@ -15,6 +13,12 @@ import (
 type Segment struct {
 	table *Table
 	span  keys.Span
+	// validSpan is the part of span that the segment serves and receives versions for. Table.mutex guards it.
+	validSpan keys.Span
+	// isTrimmed is set once validSpan is smaller than span. The segment is then not stored, and due for a rebuild.
+	isTrimmed atomic.Bool
+	// creationTime is the reading of Store.clock when the segment joined its table.
+	creationTime useTime
 	// baseTS is S: at least the commit_ts of every change that the base reflects,
 	// deletions included. It is MaxTimestamp in a placeholder, which has no base
 	// and records the versions that are applied while its span is being built.
@@ -76,52 +80,6 @@ func (s *Segment) hasSharedDictionary(ordinal int) bool {
 func (s *Segment) GetRowCount() int { return s.rowCount }
 
 func (s *Segment) isPlaceholder() bool { return s.baseTS == protocol.MaxTimestamp }
-
-// keyFinder searches a segment's base by key. Keys are not stored: the finder
-// encodes the key columns of the rows that it probes.
-type keyFinder struct {
-	segment *Segment
-	// keyColumns is empty until the first search.
-	keyColumns []loadedColumn
-	buffer     []byte
-}
-
-func (f *keyFinder) reset(s *Segment) {
-	clear(f.keyColumns)
-	f.segment, f.keyColumns = s, f.keyColumns[:0]
-}
-
-// findRow returns the number of base rows that precede key, and whether the next
-// row has that key. key may be any bound within the table.
-func (f *keyFinder) findRow(key keys.Key) (row int, isFound bool, err error) {
-	s := f.segment
-	blockIndex, isFirstKey := slices.BinarySearchFunc(s.firstKeys, key, bytes.Compare)
-	if isFirstKey || blockIndex == 0 {
-		return blockIndex * blockSize, isFirstKey, nil
-	}
-	if len(f.keyColumns) == 0 {
-		if f.keyColumns, err = s.loadColumns(f.keyColumns, s.table.definition.PrimaryKey, nil); err != nil {
-			return 0, false, err
-		}
-	}
-	start := (blockIndex - 1) * blockSize
-	row, isFound = sort.Find(min(blockSize, s.rowCount-start), func(i int) int {
-		return f.compareKeyToRow(key[keys.TablePrefixLength:], start+i)
-	})
-	return start + row, isFound, nil
-}
-
-func (f *keyFinder) compareKeyToRow(suffix []byte, row int) int {
-	for _, c := range f.keyColumns {
-		f.buffer = rowcodec.AppendKeyDatum(f.buffer[:0], c.valueType, c.getDatum(row))
-		length := min(len(suffix), len(f.buffer))
-		if order := bytes.Compare(suffix[:length], f.buffer); order != 0 {
-			return order
-		}
-		suffix = suffix[length:]
-	}
-	return len(suffix)
-}
 
 func (s *Segment) sumColumnSizes() int {
 	size := 0

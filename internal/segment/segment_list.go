@@ -22,6 +22,12 @@ type inlineKey struct {
 	length uint8
 }
 
+func newInlineKey(key keys.Key) (inline inlineKey) {
+	copy(inline.prefix[:], key)
+	inline.length = uint8(min(len(key), len(inline.prefix)+1))
+	return inline
+}
+
 // search returns the index of the first segment that ends after key.
 func (l *segmentList) search(key keys.Key) int {
 	return sort.Search(len(l.ends), func(i int) bool {
@@ -30,13 +36,13 @@ func (l *segmentList) search(key keys.Key) int {
 			return bytes.Compare(end.prefix[:end.length], key) > 0
 		}
 		order := bytes.Compare(end.prefix[:], key[:min(len(key), len(end.prefix))])
-		return order > 0 || order == 0 && bytes.Compare(l.segments[i].span.End, key) > 0
+		return order > 0 || order == 0 && bytes.Compare(l.segments[i].validSpan.End, key) > 0
 	})
 }
 
 // findSegment returns the segment that covers key, or nil.
 func (l *segmentList) findSegment(key keys.Key) *Segment {
-	if i := l.search(key); i < len(l.segments) && bytes.Compare(l.segments[i].span.Start, key) <= 0 {
+	if i := l.search(key); i < len(l.segments) && bytes.Compare(l.segments[i].validSpan.Start, key) <= 0 {
 		return l.segments[i]
 	}
 	return nil
@@ -45,7 +51,7 @@ func (l *segmentList) findSegment(key keys.Key) *Segment {
 // visitParts cuts span at the bounds of the segments. A gap has a nil segment.
 func (l *segmentList) visitParts(span keys.Span, visit func(part keys.Span, s *Segment)) {
 	for _, s := range l.segments[l.search(span.Start):] {
-		part := s.span.Intersect(span) // Equal bounds are the segment's, so later comparisons read no key.
+		part := s.validSpan.Intersect(span) // Equal bounds are the segment's, so later comparisons read no key.
 		if part.IsEmpty() {
 			break
 		}
@@ -62,18 +68,25 @@ func (l *segmentList) visitParts(span keys.Span, visit func(part keys.Span, s *S
 	}
 }
 
+// trimSegment reduces the valid span of s, a member of the list, to part.
+func (l *segmentList) trimSegment(s *Segment, part keys.Span) {
+	index := l.search(s.validSpan.Start)
+	s.validSpan = keys.Span{Start: bytes.Clone(part.Start), End: bytes.Clone(part.End)}
+	l.ends[index] = newInlineKey(part.End)
+	s.isTrimmed.Store(true)
+}
+
 // splice releases the segments that overlap span, and registers added, which are in key order, in their stead.
 func (l *segmentList) splice(span keys.Span, added ...*Segment) {
 	start := l.search(span.Start)
 	end := start
-	for ; end < len(l.segments) && l.segments[end].span.Overlaps(span); end++ {
+	for ; end < len(l.segments) && l.segments[end].validSpan.Overlaps(span); end++ {
 		l.segments[end].release()
 	}
 	ends := make([]inlineKey, len(added))
 	for i, s := range added {
 		s.register()
-		copy(ends[i].prefix[:], s.span.End)
-		ends[i].length = uint8(min(len(s.span.End), len(ends[i].prefix)+1))
+		s.validSpan, ends[i] = s.span, newInlineKey(s.span.End)
 	}
 	l.segments, l.ends = slices.Replace(l.segments, start, end, added...), slices.Replace(l.ends, start, end, ends...)
 }

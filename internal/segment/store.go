@@ -36,11 +36,14 @@ type Config struct {
 	FS vfs.FS
 	// Directory holds one file for each segment.
 	Directory string
-	// MemoryLimit bounds the bytes of bases and overlays in memory.
+	// MemoryLimit bounds the bytes of bases, overlays and builds in memory.
 	MemoryLimit int64
 	// TargetRowCount is the number of rows in a new segment. The default is 65,536.
 	TargetRowCount int
-	Logger         *slog.Logger
+	// PrepareThread and PrepareBuildThread, if not nil, are called once on each goroutine of the periodic maintenance, and on
+	// that of the builds from the row store, which holds no lock that readers need.
+	PrepareThread, PrepareBuildThread func()
+	Logger                            *slog.Logger
 	// Registerer may be nil.
 	Registerer prometheus.Registerer
 }
@@ -130,7 +133,7 @@ func (s *Store) FindLayout(id keys.TableID) *schema.Table {
 	return nil
 }
 
-// DropSegments drops the segments that overlap span, also for a restart. They are built again from the rows.
+// DropSegments drops the segments' copy of span, also for a restart. It is built again from the rows.
 func (s *Store) DropSegments(span keys.Span) error { return mvcc.InvalidateSpan(s.config.DB, s, span) }
 
 func (s *Store) adoptLayout(definition *schema.Table) *Table {

@@ -83,7 +83,7 @@ func (t *Table) recordVersions(versions []mvcc.Version) {
 	for i := range versions {
 		version := &versions[i]
 		newestTS = max(newestTS, version.CommitTS)
-		if s == nil || !s.span.ContainsKey(version.Key) {
+		if s == nil || !s.validSpan.ContainsKey(version.Key) {
 			s = t.list.findSegment(version.Key)
 		}
 		if s != nil {
@@ -129,25 +129,29 @@ func (t *Table) installSegments(old *Segment, replacements []*Segment, mergedCou
 	return false, err
 }
 
-// replaceSegment substitutes replacements, which cover the same span, for old.
-// They inherit its versions, except those among the first mergedCount that are at
-// or below their baseTS. It returns false if old has been dropped or has overflowed.
+// replaceSegment substitutes replacements, which cover its valid span, for old. They inherit its
+// versions, except those among the first mergedCount that are at or below their baseTS. It returns
+// false if old has been dropped, has overflowed, or has been trimmed since they were planned.
 func (t *Table) replaceSegment(old *Segment, replacements []*Segment, mergedCount int) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.list.findSegment(old.span.Start) != old || old.log.isOverflowed.Load() {
+	span := keys.Span{Start: replacements[0].span.Start, End: replacements[len(replacements)-1].span.End}
+	if t.list.findSegment(span.Start) != old || !span.Equal(old.validSpan) || old.log.isOverflowed.Load() {
 		return false
 	}
 	for _, s := range replacements {
 		s.cache.lastUse.Store(old.cache.lastUse.Load())
 	}
-	t.spliceLocked(old.span, replacements...)
+	t.spliceLocked(span, replacements...)
 	versions, s := old.log.getVersions(), replacements[0]
 	for i := range versions {
 		if i < mergedCount && versions[i].CommitTS <= s.baseTS {
 			continue
 		}
 		if !s.span.ContainsKey(versions[i].Key) {
+			if !span.ContainsKey(versions[i].Key) {
+				continue
+			}
 			s = t.list.findSegment(versions[i].Key)
 		}
 		s.recordVersion(&versions[i])
@@ -155,15 +159,28 @@ func (t *Table) replaceSegment(old *Segment, replacements []*Segment, mergedCoun
 	return true
 }
 
-// dropSpan removes the segments that overlap span.
+// dropSpan makes no segment serve span. One that reaches beyond span keeps serving one side, so
+// that a region that moves away after a split does not take the segment of the other half with it.
 func (t *Table) dropSpan(span keys.Span) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	var overlapping []*Segment
 	t.list.visitParts(span, func(_ keys.Span, s *Segment) {
 		if s != nil {
-			t.gaps.add(s.span) // It may reach beyond span.
+			overlapping = append(overlapping, s)
 		}
 	})
+	for _, s := range overlapping {
+		t.gaps.add(s.validSpan)
+		kept := keys.Span{Start: span.End, End: s.validSpan.End}
+		if kept.IsEmpty() {
+			kept = keys.Span{Start: s.validSpan.Start, End: span.Start}
+		}
+		if !kept.IsEmpty() && !s.isPlaceholder() {
+			t.list.trimSegment(s, kept)
+			s.enqueue()
+		}
+	}
 	t.spliceLocked(span)
 }
 
@@ -171,11 +188,11 @@ func (t *Table) dropSpan(span keys.Span) {
 func (t *Table) dropSegment(s *Segment) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.list.findSegment(s.span.Start) != s {
+	if t.list.findSegment(s.validSpan.Start) != s {
 		return false
 	}
-	t.spliceLocked(s.span)
-	t.gaps.add(s.span)
+	t.spliceLocked(s.validSpan)
+	t.gaps.add(s.validSpan)
 	return true
 }
 

@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -12,6 +13,9 @@ const (
 	maxLogBytes = 64 << 20
 	// maxChunkSize is the size of the buffers that a log copies versions into.
 	maxChunkSize = 16 << 10
+	// targetRowsPerBatchedVersion makes maintenance visit a segment after each 32 versions, at the default target
+	// row count. A visit costs several versions' time in cache misses. Readers index the remainder.
+	targetRowsPerBatchedVersion = 2048
 	// versionOverheadBytes estimates the index entries of one version.
 	versionOverheadBytes = 160
 	// decodedValueBytes estimates one decoded value, without the bytes of a string.
@@ -27,12 +31,14 @@ type versionLog struct {
 	chunk    []byte
 	// sizeBytes estimates the memory of the log and of the overlay derived from it.
 	sizeBytes atomic.Int64
+	// checkpointedCount is the length of versions at the last checkpoint. It belongs to the checkpointer.
+	checkpointedCount int
 	// isQueued is set while the segment is in Store.queue.
 	isQueued atomic.Bool
 	// isOverflowed is set once a version was discarded. Readers that took their
 	// views earlier may finish; no new reader may use the segment.
 	isOverflowed atomic.Bool
-	// isRebuildForced is set if the store needs the memory of this log.
+	// isRebuildForced is set if the store needs the memory of this log, or if it has become too costly to read.
 	isRebuildForced atomic.Bool
 }
 
@@ -46,13 +52,19 @@ func (s *Segment) recordVersion(version *mvcc.Version) {
 	if !log.isOverflowed.Load() {
 		copied := *version
 		copied.Key, copied.Value = log.copyBytes(version.Key), log.copyBytes(version.Value)
+		if len(log.versions) == cap(log.versions) {
+			log.versions = slices.Grow(log.versions, len(log.versions)) // append alone adds only a quarter.
+		}
 		log.versions = append(log.versions, copied)
 		size := int64(len(copied.Key) + 2*len(copied.Value) + versionOverheadBytes + decodedValueBytes*len(s.columns))
 		log.sizeBytes.Add(size)
 		store.overlayBytes.Add(size)
 	}
+	versionCount := len(log.versions)
 	log.mutex.Unlock()
-	s.enqueue()
+	if versionCount%max(store.config.TargetRowCount/targetRowsPerBatchedVersion, 1) == 0 || log.isOverflowed.Load() {
+		s.enqueue()
+	}
 }
 
 // enqueue requests maintenance of the segment.

@@ -3,7 +3,10 @@ package storage
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"tessel/internal/timeutil"
 )
@@ -37,9 +40,21 @@ func (e *Engine) getSublevelLimit(limit BacklogLimit) int {
 
 // backlog caches how far the engine is behind, because Pebble's metrics are expensive.
 type backlog struct {
+	// eventTime is when Pebble has last reported a change of its memtables or files, in Unix nanoseconds.
+	eventTime atomic.Int64
+
 	mutex                        sync.Mutex
 	sampleTime                   time.Time
 	memTableCount, sublevelCount int
+}
+
+// listenTo makes listener report the events that change the backlog.
+func (b *backlog) listenTo(listener *pebble.EventListener) {
+	recordEvent := func() { b.eventTime.Store(time.Now().UnixNano()) }
+	listener.WALCreated = func(pebble.WALCreateInfo) { recordEvent() }
+	listener.FlushEnd = func(pebble.FlushInfo) { recordEvent() }
+	listener.CompactionEnd = func(pebble.CompactionInfo) { recordEvent() }
+	listener.TableIngested = func(pebble.TableIngestInfo) { recordEvent() }
 }
 
 // WaitForBacklog waits for a bounded time while the backlog is at limit, and reports whether it did.
@@ -51,13 +66,18 @@ func (e *Engine) WaitForBacklog(ctx context.Context, limit BacklogLimit) (hasWai
 }
 
 func (e *Engine) isBehind(limit BacklogLimit) bool {
-	b := &e.backlog
+	b := e.backlog
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if time.Since(b.sampleTime) >= backlogSampleInterval {
+	// A new log precedes its memtable, so one sample after an event would not do.
+	if time.Since(b.sampleTime) >= backlogSampleInterval && b.sampleTime.Before(time.Unix(0, b.eventTime.Load()).Add(maxBacklogWait)) {
 		metrics := e.Metrics()
 		b.sampleTime = time.Now()
 		b.memTableCount, b.sublevelCount = int(metrics.MemTable.Size/e.Options.MemTableSize), int(metrics.Levels[0].Sublevels)
+		// Pebble compacts by the overlap of files. Ascending keys stack many sublevels that hardly overlap, and no wait would end that.
+		if metrics.Compact.NumInProgress == 0 && metrics.Levels[0].FillFactor < 1 {
+			b.sublevelCount = 0
+		}
 	}
 	return b.memTableCount >= limit.MemTableCount || b.sublevelCount >= e.getSublevelLimit(limit)
 }

@@ -29,7 +29,14 @@ const (
 const (
 	defaultCacheSize = 64 << 20
 	minMemTableSize  = 1 << 20
-	maxMemTableSize  = 64 << 20
+	// maxMemTableSize bounds the log that a restart replays.
+	maxMemTableSize = 256 << 20
+	// Level 0 is compacted at up to maxCompactedSublevelCount. With random keys each compaction rewrites all of the next
+	// level, so it should bring many flushes. Each sublevel adds a seek to a range read, and a block to the memory of
+	// each iterator. A block can be as large as a row, so a small cache allows only minCompactedSublevelCount.
+	minCompactedSublevelCount, maxCompactedSublevelCount, cacheBytesPerSublevel = 2, 6, 64 << 20
+	// indexBlockSize gives a file a single index block, which saves a seek the look-up of a second one.
+	indexBlockSize = 256 << 10
 	// pebbleFormatVersion is fixed, because with FormatNewest a newer library would convert every data
 	// directory, and the previous release could not open it again.
 	pebbleFormatVersion = pebble.FormatValueSeparation
@@ -48,6 +55,8 @@ type Config struct {
 	Collectors []func() pebble.BlockPropertyCollector
 	Logger     *slog.Logger
 	Hooks      Hooks
+	// PrepareBackgroundThread, if not nil, is called on the goroutine of each flush and compaction, which ends with it.
+	PrepareBackgroundThread func()
 }
 
 // Hooks are the points at which a simulation blocks a node. It cannot block file system calls instead:
@@ -68,7 +77,7 @@ type Engine struct {
 	Options   *pebble.Options
 	Directory string
 	Hooks     Hooks
-	backlog   backlog
+	backlog   *backlog
 }
 
 // WaitBeforeSync runs Hooks.BeforeSync. The caller must hold no mutex.
@@ -98,7 +107,7 @@ func Open(config Config) (*Engine, error) {
 	cacheSize := cmp.Or(config.CacheSize, defaultCacheSize)
 	memTableSize := min(max(cacheSize/8, minMemTableSize), maxMemTableSize)
 	options := &pebble.Options{
-		FS:                          &checksumFS{FS: config.FS, directory: config.Directory},
+		FS:                          &checksumFS{FS: zeroFillingFS{config.FS}, directory: config.Directory},
 		Comparer:                    config.Comparer,
 		BlockPropertyCollectors:     config.Collectors,
 		Logger:                      Logger{config.Logger},
@@ -107,14 +116,21 @@ func Open(config Config) (*Engine, error) {
 		CacheSize:                   cacheSize,
 		MemTableSize:                uint64(memTableSize),
 		MemTableStopWritesThreshold: stopMemTableCount,
-		L0CompactionThreshold:       4,
+		L0CompactionThreshold:       2 * int(min(max(cacheSize/cacheBytesPerSublevel, minCompactedSublevelCount), maxCompactedSublevelCount)), // Pebble compacts at half of this.
 		L0StopWritesThreshold:       stopSublevelCount,
 		LBaseMaxBytes:               4 * memTableSize,
-		CompactionConcurrencyRange:  func() (int, int) { return 1, min(max(runtime.GOMAXPROCS(0)/2, 1), 4) },
+		CompactionConcurrencyRange:  func() (int, int) { return 1, min(max(min(runtime.GOMAXPROCS(0), runtime.NumCPU())/2, 1), 4) },
+	}
+	if prepare := config.PrepareBackgroundThread; prepare != nil {
+		options.EventListener.FlushBegin = func(pebble.FlushInfo) { prepare() }
+		options.EventListener.CompactionBegin = func(pebble.CompactionInfo) { prepare() }
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.SnappyCompression }
+	options.Levels[0].IndexBlockSize = indexBlockSize
 	options.TargetFileSizes[0] = 4 << 20
+	backlog := new(backlog)
+	backlog.listenTo(options.EventListener)
 	options.EnsureDefaults()
 	db, err := pebble.Open(config.Directory, options)
 	if errors.Is(err, syscall.EAGAIN) {
@@ -123,5 +139,5 @@ func Open(config Config) (*Engine, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open the engine in %s: %w", config.Directory, err)
 	}
-	return &Engine{DB: db, Options: options, Directory: config.Directory, Hooks: config.Hooks}, nil
+	return &Engine{DB: db, Options: options, Directory: config.Directory, Hooks: config.Hooks, backlog: backlog}, nil
 }

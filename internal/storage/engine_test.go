@@ -75,3 +75,20 @@ func TestWritersWaitBeforePebbleStalls(t *testing.T) {
 		require.False(t, engine.WaitForBacklog(t.Context(), limit))
 	})
 }
+
+func TestWritersDoNotWaitForSublevelsThatPebbleLeavesAlone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		engine, err := Open(Config{FS: vfs.NewMem(), Directory: "store", CacheSize: maxCompactedSublevelCount * cacheBytesPerSublevel, Logger: slog.New(slog.DiscardHandler)})
+		require.NoError(t, err)
+		defer func() { require.NoError(t, engine.Close()) }()
+		limit := BacklogLimit{MemTableCount: 3, SublevelCount: 20}
+		// Each file overlaps only the one before it.
+		for i := range byte(limit.SublevelCount + 1) {
+			first, last := []byte{MinStateMachinePrefix, i}, []byte{MinStateMachinePrefix, i + 1}
+			require.NoError(t, errors.Join(engine.Set(first, nil, pebble.NoSync), engine.Set(last, nil, pebble.NoSync), engine.Flush()))
+		}
+		time.Sleep(backlogSampleInterval)
+		require.GreaterOrEqual(t, int(engine.Metrics().Levels[0].Sublevels), limit.SublevelCount)
+		require.False(t, engine.WaitForBacklog(t.Context(), limit))
+	})
+}
