@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tessel/internal/membership"
+	"tessel/internal/meta/sequencepool"
 	"tessel/internal/protocol"
 	"tessel/internal/replication"
 	"tessel/internal/timeutil"
@@ -28,14 +29,13 @@ type leader struct {
 	retentionWindow *retentionWindow
 	// inheritedLimit is the timestamp limit of the earlier terms.
 	inheritedLimit protocol.Timestamp
-	// ownClock continues the wall clock of the last reservation of this term, however late that is applied. The lock of the state guards it.
-	ownClock clockEstimate
 	// tasks holds the goroutines of the term.
 	tasks sync.WaitGroup
 
-	liveness     livenessTracker
-	heartbeats   heartbeatGate
-	gatewayCalls callRelay
+	liveness      livenessTracker
+	heartbeats    heartbeatGate
+	gatewayCalls  callRelay
+	sequencePools sequencepool.Pools
 	// operatorEnds fires after Scheduler.Finish.
 	operatorEnds broadcast
 	stateCheck   stateCheck

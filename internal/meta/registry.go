@@ -117,6 +117,7 @@ func (l *leader) recordHeartbeat(ctx context.Context, request *protocol.Heartbea
 		TimestampLimit:       l.state.cluster.TimestampLimit,
 		LastRegionId:         l.state.cluster.LastRegionId,
 		ReplicaFingerprint:   l.state.fingerprints[id],
+		AbandonmentLog:       l.state.getAbandonmentLogAfter(request.AbandonmentEpoch),
 		OriginId:             l.state.getOriginID(),
 		Owners:               l.state.owners.listIfChanged(request.OwnersFingerprint),
 		OwnersFingerprint:    l.state.owners.fingerprint,
@@ -152,7 +153,7 @@ func (l *leader) getClusterStatus(_ context.Context, request *protocol.GetCluste
 			regionCount, leaderCount := l.state.voterCounts[id], l.state.leaderCounts[id]
 			response.Nodes = append(response.Nodes, &protocol.NodeStatus{
 				Node: record.Node, Usage: l.liveness.findLast(id).usage, RegionCount: uint64(regionCount), LeaderCount: uint64(leaderCount),
-				HasReplicas: hasReplicas,
+				HasReplicas: hasReplicas, IsCounterUnverified: record.IsCounterUnverified,
 			})
 		}
 	})

@@ -33,9 +33,11 @@ type NodeIdentity struct {
 	// The highest HeartbeatResponse.timestamp_limit.
 	TimestampLimit uint64 `protobuf:"varint,15,opt,name=timestamp_limit,json=timestampLimit,proto3" json:"timestamp_limit,omitempty"`
 	// That of the last HeartbeatResponse.
-	ModeChange    *ModeChange `protobuf:"bytes,16,opt,name=mode_change,json=modeChange,proto3" json:"mode_change,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ModeChange *ModeChange `protobuf:"bytes,16,opt,name=mode_change,json=modeChange,proto3" json:"mode_change,omitempty"`
+	// The last HeartbeatResponse.abandonment_log.
+	AbandonmentLog *AbandonmentLog `protobuf:"bytes,17,opt,name=abandonment_log,json=abandonmentLog,proto3" json:"abandonment_log,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeIdentity) Reset() {
@@ -106,6 +108,13 @@ func (x *NodeIdentity) GetTimestampLimit() uint64 {
 func (x *NodeIdentity) GetModeChange() *ModeChange {
 	if x != nil {
 		return x.ModeChange
+	}
+	return nil
+}
+
+func (x *NodeIdentity) GetAbandonmentLog() *AbandonmentLog {
+	if x != nil {
+		return x.AbandonmentLog
 	}
 	return nil
 }
@@ -277,68 +286,6 @@ func (x *RetentionWindow) GetNextAgeNanoseconds() int64 {
 	return 0
 }
 
-// ClockLead is a reading of the oracle's clock and of the wall clock, which begins a period without a step.
-type ClockLead struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	WallTimestamp uint64                 `protobuf:"varint,1,opt,name=wall_timestamp,json=wallTimestamp,proto3" json:"wall_timestamp,omitempty"`
-	Timestamp     uint64                 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	// The last reading of the oracle's clock in the previous period. Releases before 0.2.2 leave it 0.
-	PreviousTimestamp uint64 `protobuf:"varint,3,opt,name=previous_timestamp,json=previousTimestamp,proto3" json:"previous_timestamp,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
-}
-
-func (x *ClockLead) Reset() {
-	*x = ClockLead{}
-	mi := &file_meta_state_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ClockLead) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ClockLead) ProtoMessage() {}
-
-func (x *ClockLead) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_state_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ClockLead.ProtoReflect.Descriptor instead.
-func (*ClockLead) Descriptor() ([]byte, []int) {
-	return file_meta_state_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *ClockLead) GetWallTimestamp() uint64 {
-	if x != nil {
-		return x.WallTimestamp
-	}
-	return 0
-}
-
-func (x *ClockLead) GetTimestamp() uint64 {
-	if x != nil {
-		return x.Timestamp
-	}
-	return 0
-}
-
-func (x *ClockLead) GetPreviousTimestamp() uint64 {
-	if x != nil {
-		return x.PreviousTimestamp
-	}
-	return 0
-}
-
 // GCRecord is the state of garbage collection.
 type GCRecord struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -348,16 +295,14 @@ type GCRecord struct {
 	// The drops above the safe point.
 	PendingDrops []*DropSpanRequest `protobuf:"bytes,3,rep,name=pending_drops,json=pendingDrops,proto3" json:"pending_drops,omitempty"`
 	// The drops at or below the safe point, sorted and disjoint.
-	DroppedSpans []*Span `protobuf:"bytes,4,rep,name=dropped_spans,json=droppedSpans,proto3" json:"dropped_spans,omitempty"`
-	// The leads that may affect a timestamp above the safe point, oldest first.
-	ClockLeads    []*ClockLead `protobuf:"bytes,20,rep,name=clock_leads,json=clockLeads,proto3" json:"clock_leads,omitempty"`
+	DroppedSpans  []*Span `protobuf:"bytes,4,rep,name=dropped_spans,json=droppedSpans,proto3" json:"dropped_spans,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GCRecord) Reset() {
 	*x = GCRecord{}
-	mi := &file_meta_state_proto_msgTypes[4]
+	mi := &file_meta_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -369,7 +314,7 @@ func (x *GCRecord) String() string {
 func (*GCRecord) ProtoMessage() {}
 
 func (x *GCRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_state_proto_msgTypes[4]
+	mi := &file_meta_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -382,7 +327,7 @@ func (x *GCRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GCRecord.ProtoReflect.Descriptor instead.
 func (*GCRecord) Descriptor() ([]byte, []int) {
-	return file_meta_state_proto_rawDescGZIP(), []int{4}
+	return file_meta_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GCRecord) GetSafePoint() uint64 {
@@ -413,13 +358,6 @@ func (x *GCRecord) GetDroppedSpans() []*Span {
 	return nil
 }
 
-func (x *GCRecord) GetClockLeads() []*ClockLead {
-	if x != nil {
-		return x.ClockLeads
-	}
-	return nil
-}
-
 // NodeRecord is a node in the registry.
 type NodeRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -437,17 +375,15 @@ type NodeRecord struct {
 	// The timestamp limit when the node ceased to be live, or 0.
 	SilenceTimestamp uint64 `protobuf:"varint,9,opt,name=silence_timestamp,json=silenceTimestamp,proto3" json:"silence_timestamp,omitempty"`
 	// That of the ClusterRecord at the last heartbeat, or 0 if it is unknown.
-	ReservationCount uint64 `protobuf:"varint,30,opt,name=reservation_count,json=reservationCount,proto3" json:"reservation_count,omitempty"`
-	// Those of the store's heartbeats.
-	SyncMarks     map[uint64]uint64 `protobuf:"bytes,10,rep,name=sync_marks,json=syncMarks,proto3" json:"sync_marks,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
-	ModeChange    *ModeChange       `protobuf:"bytes,11,opt,name=mode_change,json=modeChange,proto3" json:"mode_change,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReservationCount uint64      `protobuf:"varint,30,opt,name=reservation_count,json=reservationCount,proto3" json:"reservation_count,omitempty"`
+	ModeChange       *ModeChange `protobuf:"bytes,11,opt,name=mode_change,json=modeChange,proto3" json:"mode_change,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_meta_state_proto_msgTypes[5]
+	mi := &file_meta_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -459,7 +395,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_state_proto_msgTypes[5]
+	mi := &file_meta_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -472,7 +408,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_meta_state_proto_rawDescGZIP(), []int{5}
+	return file_meta_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *NodeRecord) GetNode() *Node {
@@ -545,13 +481,6 @@ func (x *NodeRecord) GetReservationCount() uint64 {
 	return 0
 }
 
-func (x *NodeRecord) GetSyncMarks() map[uint64]uint64 {
-	if x != nil {
-		return x.SyncMarks
-	}
-	return nil
-}
-
 func (x *NodeRecord) GetModeChange() *ModeChange {
 	if x != nil {
 		return x.ModeChange
@@ -572,7 +501,7 @@ type RegionRecord struct {
 
 func (x *RegionRecord) Reset() {
 	*x = RegionRecord{}
-	mi := &file_meta_state_proto_msgTypes[6]
+	mi := &file_meta_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -584,7 +513,7 @@ func (x *RegionRecord) String() string {
 func (*RegionRecord) ProtoMessage() {}
 
 func (x *RegionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_state_proto_msgTypes[6]
+	mi := &file_meta_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -597,7 +526,7 @@ func (x *RegionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionRecord.ProtoReflect.Descriptor instead.
 func (*RegionRecord) Descriptor() ([]byte, []int) {
-	return file_meta_state_proto_rawDescGZIP(), []int{6}
+	return file_meta_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RegionRecord) GetStatus() *RegionStatus {
@@ -626,16 +555,14 @@ type UpdateRegionsCommand struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Regions []*RegionStatus        `protobuf:"bytes,1,rep,name=regions,proto3" json:"regions,omitempty"`
 	// If not 0, the new merge_hold_end of the regions.
-	MergeHoldEnd int64 `protobuf:"varint,2,opt,name=merge_hold_end,json=mergeHoldEnd,proto3" json:"merge_hold_end,omitempty"`
-	// A new timestamp if a region of the catalog has a fork, and otherwise 0.
-	Timestamp     uint64 `protobuf:"varint,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	MergeHoldEnd  int64 `protobuf:"varint,2,opt,name=merge_hold_end,json=mergeHoldEnd,proto3" json:"merge_hold_end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UpdateRegionsCommand) Reset() {
 	*x = UpdateRegionsCommand{}
-	mi := &file_meta_state_proto_msgTypes[7]
+	mi := &file_meta_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -647,7 +574,7 @@ func (x *UpdateRegionsCommand) String() string {
 func (*UpdateRegionsCommand) ProtoMessage() {}
 
 func (x *UpdateRegionsCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_state_proto_msgTypes[7]
+	mi := &file_meta_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -660,7 +587,7 @@ func (x *UpdateRegionsCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRegionsCommand.ProtoReflect.Descriptor instead.
 func (*UpdateRegionsCommand) Descriptor() ([]byte, []int) {
-	return file_meta_state_proto_rawDescGZIP(), []int{7}
+	return file_meta_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *UpdateRegionsCommand) GetRegions() []*RegionStatus {
@@ -673,13 +600,6 @@ func (x *UpdateRegionsCommand) GetRegions() []*RegionStatus {
 func (x *UpdateRegionsCommand) GetMergeHoldEnd() int64 {
 	if x != nil {
 		return x.MergeHoldEnd
-	}
-	return 0
-}
-
-func (x *UpdateRegionsCommand) GetTimestamp() uint64 {
-	if x != nil {
-		return x.Timestamp
 	}
 	return 0
 }
@@ -697,7 +617,7 @@ type UpdateNodesCommand struct {
 
 func (x *UpdateNodesCommand) Reset() {
 	*x = UpdateNodesCommand{}
-	mi := &file_meta_state_proto_msgTypes[8]
+	mi := &file_meta_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -709,7 +629,7 @@ func (x *UpdateNodesCommand) String() string {
 func (*UpdateNodesCommand) ProtoMessage() {}
 
 func (x *UpdateNodesCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_state_proto_msgTypes[8]
+	mi := &file_meta_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -722,7 +642,7 @@ func (x *UpdateNodesCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateNodesCommand.ProtoReflect.Descriptor instead.
 func (*UpdateNodesCommand) Descriptor() ([]byte, []int) {
-	return file_meta_state_proto_rawDescGZIP(), []int{8}
+	return file_meta_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *UpdateNodesCommand) GetSilentNodeIds() []uint64 {
@@ -746,6 +666,60 @@ func (x *UpdateNodesCommand) GetCopysets() map[uint64]uint32 {
 	return nil
 }
 
+// AbandonCommand adds an abandonment to the log.
+type AbandonCommand struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Abandonment *Abandonment           `protobuf:"bytes,1,opt,name=abandonment,proto3" json:"abandonment,omitempty"`
+	// A new timestamp if the abandonment has lost_spans, and otherwise 0.
+	Timestamp     uint64 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AbandonCommand) Reset() {
+	*x = AbandonCommand{}
+	mi := &file_meta_state_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AbandonCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AbandonCommand) ProtoMessage() {}
+
+func (x *AbandonCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_state_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AbandonCommand.ProtoReflect.Descriptor instead.
+func (*AbandonCommand) Descriptor() ([]byte, []int) {
+	return file_meta_state_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *AbandonCommand) GetAbandonment() *Abandonment {
+	if x != nil {
+		return x.Abandonment
+	}
+	return nil
+}
+
+func (x *AbandonCommand) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
 // MetaCommand is an entry of the meta group's log.
 type MetaCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -766,6 +740,7 @@ type MetaCommand struct {
 	//	*MetaCommand_RaiseLastRegionId
 	//	*MetaCommand_MarkCountersUnverified
 	//	*MetaCommand_AddClockLead
+	//	*MetaCommand_Abandon
 	Kind isMetaCommand_Kind `protobuf_oneof:"kind"`
 	// Accompanies raise_timestamp_limit.
 	RetentionWindow *RetentionWindow `protobuf:"bytes,23,opt,name=retention_window,json=retentionWindow,proto3" json:"retention_window,omitempty"`
@@ -936,10 +911,19 @@ func (x *MetaCommand) GetMarkCountersUnverified() bool {
 	return false
 }
 
-func (x *MetaCommand) GetAddClockLead() *ClockLead {
+func (x *MetaCommand) GetAddClockLead() []byte {
 	if x != nil {
 		if x, ok := x.Kind.(*MetaCommand_AddClockLead); ok {
 			return x.AddClockLead
+		}
+	}
+	return nil
+}
+
+func (x *MetaCommand) GetAbandon() *AbandonCommand {
+	if x != nil {
+		if x, ok := x.Kind.(*MetaCommand_Abandon); ok {
+			return x.Abandon
 		}
 	}
 	return nil
@@ -1016,7 +1000,12 @@ type MetaCommand_MarkCountersUnverified struct {
 }
 
 type MetaCommand_AddClockLead struct {
-	AddClockLead *ClockLead `protobuf:"bytes,22,opt,name=add_clock_lead,json=addClockLead,proto3,oneof"`
+	// Has no effect. It is in the logs of releases before 0.3.0.
+	AddClockLead []byte `protobuf:"bytes,22,opt,name=add_clock_lead,json=addClockLead,proto3,oneof"`
+}
+
+type MetaCommand_Abandon struct {
+	Abandon *AbandonCommand `protobuf:"bytes,50,opt,name=abandon,proto3,oneof"`
 }
 
 func (*MetaCommand_SetClusterId) isMetaCommand_Kind() {}
@@ -1049,12 +1038,14 @@ func (*MetaCommand_MarkCountersUnverified) isMetaCommand_Kind() {}
 
 func (*MetaCommand_AddClockLead) isMetaCommand_Kind() {}
 
+func (*MetaCommand_Abandon) isMetaCommand_Kind() {}
+
 var File_meta_state_proto protoreflect.FileDescriptor
 
 const file_meta_state_proto_rawDesc = "" +
 	"\n" +
-	"\x10meta_state.proto\x12\x06tessel\x1a\fcommon.proto\x1a\n" +
-	"meta.proto\"\xee\x01\n" +
+	"\x10meta_state.proto\x12\x06tessel\x1a\x11abandonment.proto\x1a\fcommon.proto\x1a\n" +
+	"meta.proto\"\xaf\x02\n" +
 	"\fNodeIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12\x1d\n" +
@@ -1063,7 +1054,8 @@ const file_meta_state_proto_rawDesc = "" +
 	"\fdisk_counter\x18\x04 \x01(\x04R\vdiskCounter\x12'\n" +
 	"\x0ftimestamp_limit\x18\x0f \x01(\x04R\x0etimestampLimit\x123\n" +
 	"\vmode_change\x18\x10 \x01(\v2\x12.tessel.ModeChangeR\n" +
-	"modeChange\"\xff\x02\n" +
+	"modeChange\x12?\n" +
+	"\x0fabandonment_log\x18\x11 \x01(\v2\x16.tessel.AbandonmentLogR\x0eabandonmentLog\"\xff\x02\n" +
 	"\rClusterRecord\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12'\n" +
@@ -1078,19 +1070,13 @@ const file_meta_state_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x1d\n" +
 	"\n" +
 	"next_start\x18\x02 \x01(\x04R\tnextStart\x120\n" +
-	"\x14next_age_nanoseconds\x18\x03 \x01(\x03R\x12nextAgeNanoseconds\"\x7f\n" +
-	"\tClockLead\x12%\n" +
-	"\x0ewall_timestamp\x18\x01 \x01(\x04R\rwallTimestamp\x12\x1c\n" +
-	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12-\n" +
-	"\x12previous_timestamp\x18\x03 \x01(\x04R\x11previousTimestamp\"\xf7\x01\n" +
+	"\x14next_age_nanoseconds\x18\x03 \x01(\x03R\x12nextAgeNanoseconds\"\xc9\x01\n" +
 	"\bGCRecord\x12\x1d\n" +
 	"\n" +
 	"safe_point\x18\x01 \x01(\x04R\tsafePoint\x12'\n" +
 	"\x0foutcome_horizon\x18\x02 \x01(\x04R\x0eoutcomeHorizon\x12<\n" +
 	"\rpending_drops\x18\x03 \x03(\v2\x17.tessel.DropSpanRequestR\fpendingDrops\x121\n" +
-	"\rdropped_spans\x18\x04 \x03(\v2\f.tessel.SpanR\fdroppedSpans\x122\n" +
-	"\vclock_leads\x18\x14 \x03(\v2\x11.tessel.ClockLeadR\n" +
-	"clockLeads\"\xae\x04\n" +
+	"\rdropped_spans\x18\x04 \x03(\v2\f.tessel.SpanR\fdroppedSpansJ\x04\b\x14\x10\x15\"\xb4\x03\n" +
 	"\n" +
 	"NodeRecord\x12 \n" +
 	"\x04node\x18\x01 \x01(\v2\f.tessel.NodeR\x04node\x12\x18\n" +
@@ -1102,30 +1088,27 @@ const file_meta_state_proto_rawDesc = "" +
 	"\x15is_counter_unverified\x18\a \x01(\bR\x13isCounterUnverified\x12$\n" +
 	"\x0eis_catching_up\x18\b \x01(\bR\fisCatchingUp\x12+\n" +
 	"\x11silence_timestamp\x18\t \x01(\x04R\x10silenceTimestamp\x12+\n" +
-	"\x11reservation_count\x18\x1e \x01(\x04R\x10reservationCount\x12@\n" +
-	"\n" +
-	"sync_marks\x18\n" +
-	" \x03(\v2!.tessel.NodeRecord.SyncMarksEntryR\tsyncMarks\x123\n" +
+	"\x11reservation_count\x18\x1e \x01(\x04R\x10reservationCount\x123\n" +
 	"\vmode_change\x18\v \x01(\v2\x12.tessel.ModeChangeR\n" +
-	"modeChange\x1a<\n" +
-	"\x0eSyncMarksEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"|\n" +
+	"modeChangeJ\x04\b\n" +
+	"\x10\v\"|\n" +
 	"\fRegionRecord\x12,\n" +
 	"\x06status\x18\x01 \x01(\v2\x14.tessel.RegionStatusR\x06status\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12$\n" +
-	"\x0emerge_hold_end\x18\x03 \x01(\x03R\fmergeHoldEnd\"\x8a\x01\n" +
+	"\x0emerge_hold_end\x18\x03 \x01(\x03R\fmergeHoldEnd\"r\n" +
 	"\x14UpdateRegionsCommand\x12.\n" +
 	"\aregions\x18\x01 \x03(\v2\x14.tessel.RegionStatusR\aregions\x12$\n" +
-	"\x0emerge_hold_end\x18\x02 \x01(\x03R\fmergeHoldEnd\x12\x1c\n" +
-	"\ttimestamp\x18\x03 \x01(\x04R\ttimestamp\"\xe3\x01\n" +
+	"\x0emerge_hold_end\x18\x02 \x01(\x03R\fmergeHoldEndJ\x04\b\x03\x10\x04\"\xe3\x01\n" +
 	"\x12UpdateNodesCommand\x12&\n" +
 	"\x0fsilent_node_ids\x18\x01 \x03(\x04R\rsilentNodeIds\x12\"\n" +
 	"\rdown_node_ids\x18\x02 \x03(\x04R\vdownNodeIds\x12D\n" +
 	"\bcopysets\x18\x03 \x03(\v2(.tessel.UpdateNodesCommand.CopysetsEntryR\bcopysets\x1a;\n" +
 	"\rCopysetsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xba\a\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"e\n" +
+	"\x0eAbandonCommand\x125\n" +
+	"\vabandonment\x18\x01 \x01(\v2\x13.tessel.AbandonmentR\vabandonment\x12\x1c\n" +
+	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\"\xdb\a\n" +
 	"\vMetaCommand\x12&\n" +
 	"\x0eset_cluster_id\x18\x01 \x01(\x04H\x00R\fsetClusterId\x124\n" +
 	"\x15raise_timestamp_limit\x18\x02 \x01(\x04H\x00R\x13raiseTimestampLimit\x128\n" +
@@ -1141,8 +1124,9 @@ const file_meta_state_proto_rawDesc = "" +
 	"\x15raise_outcome_horizon\x18\v \x01(\x04H\x00R\x13raiseOutcomeHorizon\x12C\n" +
 	"\x0eset_store_mode\x18\f \x01(\v2\x1b.tessel.SetStoreModeRequestH\x00R\fsetStoreMode\x121\n" +
 	"\x14raise_last_region_id\x18\x14 \x01(\x04H\x00R\x11raiseLastRegionId\x12:\n" +
-	"\x18mark_counters_unverified\x18\x15 \x01(\bH\x00R\x16markCountersUnverified\x129\n" +
-	"\x0eadd_clock_lead\x18\x16 \x01(\v2\x11.tessel.ClockLeadH\x00R\faddClockLead\x12B\n" +
+	"\x18mark_counters_unverified\x18\x15 \x01(\bH\x00R\x16markCountersUnverified\x12&\n" +
+	"\x0eadd_clock_lead\x18\x16 \x01(\fH\x00R\faddClockLead\x122\n" +
+	"\aabandon\x182 \x01(\v2\x16.tessel.AbandonCommandH\x00R\aabandon\x12B\n" +
 	"\x10retention_window\x18\x17 \x01(\v2\x17.tessel.RetentionWindowR\x0fretentionWindowB\x06\n" +
 	"\x04kindB\x1aZ\x18tessel/internal/protocolb\x06proto3"
 
@@ -1158,50 +1142,51 @@ func file_meta_state_proto_rawDescGZIP() []byte {
 	return file_meta_state_proto_rawDescData
 }
 
-var file_meta_state_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_meta_state_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_meta_state_proto_goTypes = []any{
 	(*NodeIdentity)(nil),         // 0: tessel.NodeIdentity
 	(*ClusterRecord)(nil),        // 1: tessel.ClusterRecord
 	(*RetentionWindow)(nil),      // 2: tessel.RetentionWindow
-	(*ClockLead)(nil),            // 3: tessel.ClockLead
-	(*GCRecord)(nil),             // 4: tessel.GCRecord
-	(*NodeRecord)(nil),           // 5: tessel.NodeRecord
-	(*RegionRecord)(nil),         // 6: tessel.RegionRecord
-	(*UpdateRegionsCommand)(nil), // 7: tessel.UpdateRegionsCommand
-	(*UpdateNodesCommand)(nil),   // 8: tessel.UpdateNodesCommand
+	(*GCRecord)(nil),             // 3: tessel.GCRecord
+	(*NodeRecord)(nil),           // 4: tessel.NodeRecord
+	(*RegionRecord)(nil),         // 5: tessel.RegionRecord
+	(*UpdateRegionsCommand)(nil), // 6: tessel.UpdateRegionsCommand
+	(*UpdateNodesCommand)(nil),   // 7: tessel.UpdateNodesCommand
+	(*AbandonCommand)(nil),       // 8: tessel.AbandonCommand
 	(*MetaCommand)(nil),          // 9: tessel.MetaCommand
-	nil,                          // 10: tessel.NodeRecord.SyncMarksEntry
-	nil,                          // 11: tessel.UpdateNodesCommand.CopysetsEntry
-	(*ModeChange)(nil),           // 12: tessel.ModeChange
+	nil,                          // 10: tessel.UpdateNodesCommand.CopysetsEntry
+	(*ModeChange)(nil),           // 11: tessel.ModeChange
+	(*AbandonmentLog)(nil),       // 12: tessel.AbandonmentLog
 	(*RegionChangeCounts)(nil),   // 13: tessel.RegionChangeCounts
 	(*DropSpanRequest)(nil),      // 14: tessel.DropSpanRequest
 	(*Span)(nil),                 // 15: tessel.Span
 	(*Node)(nil),                 // 16: tessel.Node
 	(*RegionStatus)(nil),         // 17: tessel.RegionStatus
-	(*HeartbeatRequest)(nil),     // 18: tessel.HeartbeatRequest
-	(*RegionDescriptor)(nil),     // 19: tessel.RegionDescriptor
-	(*SetStoreModeRequest)(nil),  // 20: tessel.SetStoreModeRequest
+	(*Abandonment)(nil),          // 18: tessel.Abandonment
+	(*HeartbeatRequest)(nil),     // 19: tessel.HeartbeatRequest
+	(*RegionDescriptor)(nil),     // 20: tessel.RegionDescriptor
+	(*SetStoreModeRequest)(nil),  // 21: tessel.SetStoreModeRequest
 }
 var file_meta_state_proto_depIdxs = []int32{
-	12, // 0: tessel.NodeIdentity.mode_change:type_name -> tessel.ModeChange
-	13, // 1: tessel.ClusterRecord.change_counts:type_name -> tessel.RegionChangeCounts
-	2,  // 2: tessel.ClusterRecord.retention_window:type_name -> tessel.RetentionWindow
-	14, // 3: tessel.GCRecord.pending_drops:type_name -> tessel.DropSpanRequest
-	15, // 4: tessel.GCRecord.dropped_spans:type_name -> tessel.Span
-	3,  // 5: tessel.GCRecord.clock_leads:type_name -> tessel.ClockLead
+	11, // 0: tessel.NodeIdentity.mode_change:type_name -> tessel.ModeChange
+	12, // 1: tessel.NodeIdentity.abandonment_log:type_name -> tessel.AbandonmentLog
+	13, // 2: tessel.ClusterRecord.change_counts:type_name -> tessel.RegionChangeCounts
+	2,  // 3: tessel.ClusterRecord.retention_window:type_name -> tessel.RetentionWindow
+	14, // 4: tessel.GCRecord.pending_drops:type_name -> tessel.DropSpanRequest
+	15, // 5: tessel.GCRecord.dropped_spans:type_name -> tessel.Span
 	16, // 6: tessel.NodeRecord.node:type_name -> tessel.Node
-	10, // 7: tessel.NodeRecord.sync_marks:type_name -> tessel.NodeRecord.SyncMarksEntry
-	12, // 8: tessel.NodeRecord.mode_change:type_name -> tessel.ModeChange
-	17, // 9: tessel.RegionRecord.status:type_name -> tessel.RegionStatus
-	17, // 10: tessel.UpdateRegionsCommand.regions:type_name -> tessel.RegionStatus
-	11, // 11: tessel.UpdateNodesCommand.copysets:type_name -> tessel.UpdateNodesCommand.CopysetsEntry
-	18, // 12: tessel.MetaCommand.heartbeat:type_name -> tessel.HeartbeatRequest
-	8,  // 13: tessel.MetaCommand.update_nodes:type_name -> tessel.UpdateNodesCommand
-	19, // 14: tessel.MetaCommand.create_first_region:type_name -> tessel.RegionDescriptor
-	7,  // 15: tessel.MetaCommand.update_regions:type_name -> tessel.UpdateRegionsCommand
+	11, // 7: tessel.NodeRecord.mode_change:type_name -> tessel.ModeChange
+	17, // 8: tessel.RegionRecord.status:type_name -> tessel.RegionStatus
+	17, // 9: tessel.UpdateRegionsCommand.regions:type_name -> tessel.RegionStatus
+	10, // 10: tessel.UpdateNodesCommand.copysets:type_name -> tessel.UpdateNodesCommand.CopysetsEntry
+	18, // 11: tessel.AbandonCommand.abandonment:type_name -> tessel.Abandonment
+	19, // 12: tessel.MetaCommand.heartbeat:type_name -> tessel.HeartbeatRequest
+	7,  // 13: tessel.MetaCommand.update_nodes:type_name -> tessel.UpdateNodesCommand
+	20, // 14: tessel.MetaCommand.create_first_region:type_name -> tessel.RegionDescriptor
+	6,  // 15: tessel.MetaCommand.update_regions:type_name -> tessel.UpdateRegionsCommand
 	14, // 16: tessel.MetaCommand.drop_span:type_name -> tessel.DropSpanRequest
-	20, // 17: tessel.MetaCommand.set_store_mode:type_name -> tessel.SetStoreModeRequest
-	3,  // 18: tessel.MetaCommand.add_clock_lead:type_name -> tessel.ClockLead
+	21, // 17: tessel.MetaCommand.set_store_mode:type_name -> tessel.SetStoreModeRequest
+	8,  // 18: tessel.MetaCommand.abandon:type_name -> tessel.AbandonCommand
 	2,  // 19: tessel.MetaCommand.retention_window:type_name -> tessel.RetentionWindow
 	20, // [20:20] is the sub-list for method output_type
 	20, // [20:20] is the sub-list for method input_type
@@ -1215,6 +1200,7 @@ func file_meta_state_proto_init() {
 	if File_meta_state_proto != nil {
 		return
 	}
+	file_abandonment_proto_init()
 	file_common_proto_init()
 	file_meta_proto_init()
 	file_meta_state_proto_msgTypes[9].OneofWrappers = []any{
@@ -1233,6 +1219,7 @@ func file_meta_state_proto_init() {
 		(*MetaCommand_RaiseLastRegionId)(nil),
 		(*MetaCommand_MarkCountersUnverified)(nil),
 		(*MetaCommand_AddClockLead)(nil),
+		(*MetaCommand_Abandon)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1240,7 +1227,7 @@ func file_meta_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_state_proto_rawDesc), len(file_meta_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1012,9 +1012,7 @@ func (x *WriteRequest) GetCommands() []*RegionCommand {
 type WriteResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each command.
-	Results []*CommandResult `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
-	// The SyncMark of the store and of its peers, by node ID, after the commands.
-	SyncMarks     map[uint64]uint64 `protobuf:"bytes,2,rep,name=sync_marks,json=syncMarks,proto3" json:"sync_marks,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	Results       []*CommandResult `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1052,13 +1050,6 @@ func (*WriteResponse) Descriptor() ([]byte, []int) {
 func (x *WriteResponse) GetResults() []*CommandResult {
 	if x != nil {
 		return x.Results
-	}
-	return nil
-}
-
-func (x *WriteResponse) GetSyncMarks() map[uint64]uint64 {
-	if x != nil {
-		return x.SyncMarks
 	}
 	return nil
 }
@@ -1995,14 +1986,9 @@ const file_store_proto_rawDesc = "" +
 	"\x04span\x18\x04 \x01(\v2\f.tessel.SpanR\x04span\x12=\n" +
 	"\x10earlier_outcomes\x18\x06 \x03(\v2\x12.tessel.ResolutionR\x0fearlierOutcomesJ\x04\b\x05\x10\x06\"A\n" +
 	"\fWriteRequest\x121\n" +
-	"\bcommands\x18\x01 \x03(\v2\x15.tessel.RegionCommandR\bcommands\"\xc3\x01\n" +
+	"\bcommands\x18\x01 \x03(\v2\x15.tessel.RegionCommandR\bcommands\"F\n" +
 	"\rWriteResponse\x12/\n" +
-	"\aresults\x18\x01 \x03(\v2\x15.tessel.CommandResultR\aresults\x12C\n" +
-	"\n" +
-	"sync_marks\x18\x02 \x03(\v2$.tessel.WriteResponse.SyncMarksEntryR\tsyncMarks\x1a<\n" +
-	"\x0eSyncMarksEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\">\n" +
+	"\aresults\x18\x01 \x03(\v2\x15.tessel.CommandResultR\aresultsJ\x04\b\x02\x10\x03\">\n" +
 	"\x0eReserveRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\x04R\bpriority\"\x11\n" +
@@ -2094,7 +2080,7 @@ func file_store_proto_rawDescGZIP() []byte {
 }
 
 var file_store_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_store_proto_goTypes = []any{
 	(CommandStatus)(0),             // 0: tessel.CommandStatus
 	(*TransactionRef)(nil),         // 1: tessel.TransactionRef
@@ -2125,18 +2111,17 @@ var file_store_proto_goTypes = []any{
 	(*LocksResponse)(nil),          // 26: tessel.LocksResponse
 	(*CollectGarbageRequest)(nil),  // 27: tessel.CollectGarbageRequest
 	(*CollectGarbageResponse)(nil), // 28: tessel.CollectGarbageResponse
-	nil,                            // 29: tessel.WriteResponse.SyncMarksEntry
-	(*Span)(nil),                   // 30: tessel.Span
-	(*RegionError)(nil),            // 31: tessel.RegionError
-	(*RegionRoute)(nil),            // 32: tessel.RegionRoute
-	(ReplicaRead)(0),               // 33: tessel.ReplicaRead
+	(*Span)(nil),                   // 29: tessel.Span
+	(*RegionError)(nil),            // 30: tessel.RegionError
+	(*RegionRoute)(nil),            // 31: tessel.RegionRoute
+	(ReplicaRead)(0),               // 32: tessel.ReplicaRead
 }
 var file_store_proto_depIdxs = []int32{
 	1,  // 0: tessel.Commit.transaction:type_name -> tessel.TransactionRef
 	1,  // 1: tessel.Rollback.transaction:type_name -> tessel.TransactionRef
 	1,  // 2: tessel.ExtendLock.transaction:type_name -> tessel.TransactionRef
 	6,  // 3: tessel.Resolve.resolutions:type_name -> tessel.Resolution
-	30, // 4: tessel.Collect.dropped_spans:type_name -> tessel.Span
+	29, // 4: tessel.Collect.dropped_spans:type_name -> tessel.Span
 	2,  // 5: tessel.Command.prewrite:type_name -> tessel.Prewrite
 	3,  // 6: tessel.Command.commit:type_name -> tessel.Commit
 	4,  // 7: tessel.Command.rollback:type_name -> tessel.Rollback
@@ -2144,32 +2129,31 @@ var file_store_proto_depIdxs = []int32{
 	7,  // 9: tessel.Command.resolve:type_name -> tessel.Resolve
 	8,  // 10: tessel.Command.collect:type_name -> tessel.Collect
 	0,  // 11: tessel.CommandResult.status:type_name -> tessel.CommandStatus
-	31, // 12: tessel.CommandResult.region_error:type_name -> tessel.RegionError
+	30, // 12: tessel.CommandResult.region_error:type_name -> tessel.RegionError
 	9,  // 13: tessel.RegionCommand.command:type_name -> tessel.Command
-	30, // 14: tessel.RegionCommand.span:type_name -> tessel.Span
+	29, // 14: tessel.RegionCommand.span:type_name -> tessel.Span
 	6,  // 15: tessel.RegionCommand.earlier_outcomes:type_name -> tessel.Resolution
 	11, // 16: tessel.WriteRequest.commands:type_name -> tessel.RegionCommand
 	10, // 17: tessel.WriteResponse.results:type_name -> tessel.CommandResult
-	29, // 18: tessel.WriteResponse.sync_marks:type_name -> tessel.WriteResponse.SyncMarksEntry
-	30, // 19: tessel.ReserveSpansRequest.spans:type_name -> tessel.Span
-	30, // 20: tessel.ReadRejection.spans:type_name -> tessel.Span
-	32, // 21: tessel.ReadRejection.routes:type_name -> tessel.RegionRoute
-	33, // 22: tessel.RowsRequest.replica_read:type_name -> tessel.ReplicaRead
-	30, // 23: tessel.RowsRequest.spans:type_name -> tessel.Span
-	18, // 24: tessel.RowsResponse.rejection:type_name -> tessel.ReadRejection
-	0,  // 25: tessel.OutcomesResponse.statuses:type_name -> tessel.CommandStatus
-	18, // 26: tessel.OutcomesResponse.rejection:type_name -> tessel.ReadRejection
-	30, // 27: tessel.LocksRequest.spans:type_name -> tessel.Span
-	25, // 28: tessel.LocksResponse.locks:type_name -> tessel.LockInfo
-	18, // 29: tessel.LocksResponse.rejection:type_name -> tessel.ReadRejection
-	30, // 30: tessel.CollectGarbageRequest.spans:type_name -> tessel.Span
-	30, // 31: tessel.CollectGarbageRequest.dropped_spans:type_name -> tessel.Span
-	18, // 32: tessel.CollectGarbageResponse.rejection:type_name -> tessel.ReadRejection
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	29, // 18: tessel.ReserveSpansRequest.spans:type_name -> tessel.Span
+	29, // 19: tessel.ReadRejection.spans:type_name -> tessel.Span
+	31, // 20: tessel.ReadRejection.routes:type_name -> tessel.RegionRoute
+	32, // 21: tessel.RowsRequest.replica_read:type_name -> tessel.ReplicaRead
+	29, // 22: tessel.RowsRequest.spans:type_name -> tessel.Span
+	18, // 23: tessel.RowsResponse.rejection:type_name -> tessel.ReadRejection
+	0,  // 24: tessel.OutcomesResponse.statuses:type_name -> tessel.CommandStatus
+	18, // 25: tessel.OutcomesResponse.rejection:type_name -> tessel.ReadRejection
+	29, // 26: tessel.LocksRequest.spans:type_name -> tessel.Span
+	25, // 27: tessel.LocksResponse.locks:type_name -> tessel.LockInfo
+	18, // 28: tessel.LocksResponse.rejection:type_name -> tessel.ReadRejection
+	29, // 29: tessel.CollectGarbageRequest.spans:type_name -> tessel.Span
+	29, // 30: tessel.CollectGarbageRequest.dropped_spans:type_name -> tessel.Span
+	18, // 31: tessel.CollectGarbageResponse.rejection:type_name -> tessel.ReadRejection
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_store_proto_init() }
@@ -2192,7 +2176,7 @@ func file_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_store_proto_rawDesc), len(file_store_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   29,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
