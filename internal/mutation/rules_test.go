@@ -216,6 +216,18 @@ var mutations = []mutation{
 		"t.firstSequence > endSequence", "t.firstSequence > endSequence && false", "scan",
 	},
 	{
+		"a table lock does not wait for the commits in flight", "sql/tablelock/drain.go",
+		"err != nil || isDrained ||", "err != nil || isDrained || true ||", "gateway",
+	},
+	{
+		"a commit ignores the tables that it has only read", "sql/session/commit.go",
+		", Reads: t.tableReads}", "}", "gateway",
+	},
+	{
+		"a copy before the lock of its source is not checked", "sql/tablelock/early_reads.go",
+		"if err == nil && isWritten {", "if err == nil && isWritten && false {", "gateway",
+	},
+	{
 		"index backfill commits above its snapshot", "sql/session/ddl/backfill.go",
 		"transaction.MarkRead()", "", "gateway",
 	},

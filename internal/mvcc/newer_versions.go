@@ -7,15 +7,18 @@ import (
 	"tessel/internal/protocol"
 )
 
-// HasVersionAfter reports whether a key of the view has a version above afterTS. A deletion is a version, and a lock is not.
+// HasVersionAfter reports whether a key of the view has a version in (afterTS, ReadTS]. A deletion is a version, and a lock is not.
 func (v *View) HasVersionAfter(ctx context.Context, afterTS protocol.Timestamp) (isFound bool, err error) {
 	iterator, err := v.newIteratorAfter(afterTS)
 	if err != nil {
 		return false, err
 	}
-	for iterator.First(); iterator.Valid() && !isFound && ctx.Err() == nil; iterator.NextPrefix() {
-		_, newestTS := decodeStorageKey(iterator.Key())
-		isFound = newestTS > afterTS
+	for isValid := iterator.First(); isValid && !isFound && ctx.Err() == nil; {
+		if _, commitTS := decodeStorageKey(iterator.Key()); commitTS > v.ReadTS {
+			isValid = iterator.Next()
+		} else {
+			isFound, isValid = commitTS > afterTS, iterator.NextPrefix()
+		}
 	}
 	return isFound, errors.Join(ctx.Err(), iterator.Close())
 }
