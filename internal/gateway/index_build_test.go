@@ -47,7 +47,7 @@ func TestUniqueBuildKeepsNoEntryOfARemovedValue(t *testing.T) {
 				remover := client{f.Connect("gateway-2"), t}
 				f.second.run("INSERT INTO payments VALUES (3, 7)")
 				remover.run("BEGIN; " + removal)
-				f.second.run("DELETE FROM payments WHERE id = 3")
+				f.runPastRowLocks("DELETE FROM payments WHERE id = 3")
 				time.Sleep(4500 * time.Millisecond)
 				remover.run("COMMIT")
 				require.NoError(t, waitForOther())

@@ -80,28 +80,19 @@ func TestSlowTransactionCommitsOnAHotRow(t *testing.T) {
 	})
 }
 
-func TestReservationOfIdleClientOrLostGatewayExpires(t *testing.T) {
-	runOnCluster(t, func(t *testing.T, f fixture) {
-		for _, isGatewayLost := range []bool{false, true} {
-			for range 2 {
-				f.first.run("BEGIN; " + readBalance + " FOR UPDATE; SELECT pg_sleep(5)")
-				f.second.run(addToBalance)
-				f.first.requireError("COMMIT", sqlerror.SerializationFailure)
+func TestWholeRepeatableReadTransactionCommitsBesideWritersOfAllItsRows(t *testing.T) {
+	runOnCluster(t, func(_ *testing.T, f fixture) {
+		const rowCount, roundCount = 3000, 5
+		f.first.run(fmt.Sprintf("INSERT INTO accounts SELECT i, 100 FROM generate_series(4, %d) i", rowCount))
+		writeCount := f.runBesideWriters(func(index int64) string {
+			return fmt.Sprintf("UPDATE accounts SET balance = balance + 1 WHERE id IN (1, 2, 3, %d)", 4+index*617%(rowCount-3))
+		}, func() {
+			for range roundCount {
+				f.first.requireResult(`BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM pg_sleep(0.1) WHERE false; `+addToBalance+`;
+					SELECT FROM accounts WHERE id = 2 AND pg_sleep(0.1) IS NULL FOR UPDATE;
+					UPDATE accounts SET balance = balance + 1 WHERE id > 1 AND (SELECT pg_sleep(0.1) IS NOT NULL); COMMIT`, "COMMIT")
 			}
-			f.first.run("BEGIN; " + readBalance + " FOR UPDATE")
-			start := time.Now()
-			f.second.run("UPDATE accounts SET balance = 0 WHERE id = 2")
-			require.Less(t, time.Since(start), 500*time.Millisecond, "other rows are not reserved")
-			if isGatewayLost {
-				f.first.sendMessages(newQuery("SELECT pg_sleep(5)"))
-				f.Network.Partition([]string{"gateway-1"}, f.ListNames("store"))
-			}
-			f.second.run(doubleBalance)
-			require.Less(t, time.Since(start), 2*time.Second)
-			if f.Network.Heal(); isGatewayLost {
-				f.first.listResponses()
-			}
-			f.first.run("ROLLBACK")
-		}
+		})
+		f.first.requireResult(sumBalances, fmt.Sprint((100+roundCount)*rowCount+4*writeCount))
 	})
 }

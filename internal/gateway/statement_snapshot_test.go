@@ -39,12 +39,17 @@ func TestStaleStatementsAtReadCommittedKeepTheirBound(t *testing.T) {
 	})
 }
 
-func TestReadCommittedLosesNoUpdate(t *testing.T) {
+// As in PostgreSQL, a plain read protects a later write only at REPEATABLE READ.
+func TestWriteAfterAPlainReadConflictsOnlyAtRepeatableRead(t *testing.T) {
 	runOnCluster(t, func(_ *testing.T, f fixture) {
-		f.first.requireResult("BEGIN; "+readBalance, "100")
+		const write = "UPDATE accounts SET balance = 90 WHERE id = 1"
+		f.first.requireResult("BEGIN ISOLATION LEVEL REPEATABLE READ; "+readBalance, "100")
 		f.second.run(addToBalance)
-		f.first.run("UPDATE accounts SET balance = 90 WHERE id = 1")
-		f.first.requireError("COMMIT", sqlerror.SerializationFailure)
+		f.first.requireError(write, sqlerror.SerializationFailure)
+		f.first.requireResult("ROLLBACK; BEGIN; "+readBalance, "101")
+		f.second.run(addToBalance)
+		f.first.run(write)
+		f.first.requireResult("COMMIT; "+readBalance, "90")
 	})
 }
 
@@ -53,19 +58,19 @@ func TestQueryNeverMergesOwnWritesWithConflictingCommit(t *testing.T) {
 	const transfer = "UPDATE accounts SET balance = balance - 30 WHERE id = 1; UPDATE accounts SET balance = balance + 30 WHERE id = 2"
 	runOnCluster(t, func(_ *testing.T, f fixture) {
 		f.first.run("BEGIN; " + doubleBalance)
-		f.second.run(transfer)
+		f.runPastRowLocks(transfer)
 		f.first.requireResult(sumBalances+"; ROLLBACK", "370")
 
 		for _, insertedCount := range []int{0, 3000} {
 			f.first.run(fmt.Sprintf("BEGIN; INSERT INTO accounts SELECT -i, 0 FROM generate_series(1, %d) i; %s FOR UPDATE", insertedCount, readBalance))
-			f.second.run(transfer)
+			f.runPastRowLocks(transfer)
 			f.first.requireError(sumBalances+" WHERE id > 0", sqlerror.SerializationFailure)
 			f.first.run("ROLLBACK")
 		}
 
 		// The rerun cannot repeat the first tag, so no savepoint may lead to a commit without that update.
 		f.first.requireResult("BEGIN; SAVEPOINT s; UPDATE accounts SET balance = 0 WHERE balance = 10; RELEASE s; SAVEPOINT s", "SAVEPOINT")
-		f.second.run(transfer)
+		f.runPastRowLocks(transfer)
 		f.first.requireError(sumBalances, sqlerror.SerializationFailure)
 		f.first.run("ROLLBACK TO s")
 		f.first.requireError("COMMIT", sqlerror.SerializationFailure)
@@ -86,7 +91,7 @@ func TestExistenceChecksAgreeWithLaterQueries(t *testing.T) {
 			f.first.requireResult("SELECT count(*) FROM users WHERE credit >= 0 AND lower(email) = '"+c.email+"'; ROLLBACK", "1")
 		}
 		f.first.run("BEGIN; INSERT INTO users VALUES (4, 'eve', 0)")
-		f.second.run("INSERT INTO users VALUES (5, 'eve', 0)")
+		f.runPastRowLocks("INSERT INTO users VALUES (5, 'eve', 0)")
 		f.first.requireError("SELECT * FROM users", sqlerror.SerializationFailure)
 	})
 }
@@ -184,7 +189,7 @@ func TestLargeTransactionNeverReadsTwoRowsWithOneUniqueValue(t *testing.T) {
 	runOnCluster(t, func(t *testing.T, f fixture) {
 		f.first.run("CREATE TABLE users (id int PRIMARY KEY, email text UNIQUE, credit int)")
 		f.first.run("BEGIN; INSERT INTO users SELECT -i FROM generate_series(1, 2000) i; INSERT INTO users VALUES (1, 'eve')")
-		f.second.run("INSERT INTO users VALUES (2, 'eve')")
+		f.runPastRowLocks("INSERT INTO users VALUES (2, 'eve')")
 		require.NotContains(t, f.first.listResponses(newQuery("SELECT * FROM users WHERE id > 0")), "SELECT 2", "the query returned both rows")
 	})
 }

@@ -21,7 +21,7 @@ const (
 func TestConflictAfterOnlyCommandTagsIsRerun(t *testing.T) {
 	runOnCluster(t, func(_ *testing.T, f fixture) {
 		f.first.requireResult("BEGIN; "+doubleBalance, "UPDATE 1")
-		f.second.run(addToBalance)
+		f.runPastRowLocks(addToBalance)
 		f.first.requireResult("COMMIT", "COMMIT")
 		f.second.requireResult(readBalance, "202")
 	})
@@ -30,7 +30,6 @@ func TestConflictAfterOnlyCommandTagsIsRerun(t *testing.T) {
 func TestConflictThatTheClientCouldNoticeFails(t *testing.T) {
 	cases := map[string]struct{ begin, concurrent, expected string }{
 		"H13 rows were sent":       {"BEGIN; " + readBalance + "; UPDATE accounts SET balance = 0 WHERE id = 1", addToBalance, "101"},
-		"increment after a read":   {"BEGIN; " + readBalance + "; " + addToBalance, addToBalance, "101"},
 		"read after an increment":  {"BEGIN; " + addToBalance + "; " + readBalance, addToBalance, "101"},
 		"repeatable read":          {"BEGIN ISOLATION LEVEL REPEATABLE READ; " + addToBalance, addToBalance, "101"},
 		"row count changes":        {"BEGIN; UPDATE accounts SET balance = 0 WHERE balance = 100", addToBalance, "101"},
@@ -43,7 +42,7 @@ func TestConflictThatTheClientCouldNoticeFails(t *testing.T) {
 			t.Log(name)
 			f.first.run("DELETE FROM accounts WHERE id = 1; INSERT INTO accounts VALUES (1, 100)")
 			f.first.run(c.begin)
-			f.second.run(c.concurrent)
+			f.runPastRowLocks(c.concurrent)
 			f.first.requireError("COMMIT", sqlerror.SerializationFailure)
 			f.first.requireResult(readBalance, c.expected)
 		}
@@ -51,16 +50,37 @@ func TestConflictThatTheClientCouldNoticeFails(t *testing.T) {
 }
 
 func TestConcurrentInsertOfOneKey(t *testing.T) {
-	runOnCluster(t, func(_ *testing.T, f fixture) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
 		f.first.run("BEGIN; INSERT INTO accounts VALUES (4, 1)")
-		f.second.run("INSERT INTO accounts VALUES (4, 2)")
-		f.first.requireError("COMMIT", sqlerror.UniqueViolation)
+		require.Equal(t, "error 23505", f.runBesideLockHolder("INSERT INTO accounts VALUES (4, 2)"))
 
 		const upsert = "INSERT INTO accounts VALUES (5, 1) ON CONFLICT (id) DO UPDATE SET balance = accounts.balance + 1"
 		f.first.run("BEGIN; " + upsert)
-		f.second.run(upsert)
-		f.first.run("COMMIT")
-		f.first.requireResult("SELECT balance FROM accounts WHERE id > 3 ORDER BY id", "2\n2")
+		f.runBesideLockHolder(upsert)
+		f.first.requireResult("SELECT balance FROM accounts WHERE id > 3 ORDER BY id", "1\n2")
+
+		f.first.run("BEGIN; INSERT INTO accounts VALUES (6, 1)")
+		f.runPastRowLocks("INSERT INTO accounts VALUES (6, 2)")
+		f.first.requireError("COMMIT", sqlerror.UniqueViolation)
+	})
+}
+
+func TestOnlyOneRequestGetsTheRowOfAnIdempotencyKey(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		f.first.run("CREATE TABLE requests (id serial PRIMARY KEY, name text UNIQUE); CREATE TABLE unkeyed (name text UNIQUE)")
+		for _, target := range []string{"accounts VALUES (4, 0)", "requests (name) VALUES ('a')", "unkeyed VALUES ('a')", "unkeyed SELECT 'b'"} {
+			insert := "INSERT INTO " + target + " ON CONFLICT DO NOTHING RETURNING 7"
+			f.first.requireResult("BEGIN; "+insert, "7")
+			loser := f.second.send("BEGIN; " + insert)
+			require.Equal(t, waitingResult, loser.getResult())
+			f.first.requireResult("ROLLBACK; BEGIN", "BEGIN")
+			require.Equal(t, "INSERT 0 1\n7", loser.getResult())
+			loser = f.first.send(insert)
+			require.Equal(t, waitingResult, loser.getResult())
+			f.second.run("COMMIT")
+			require.Equal(t, "INSERT 0 0", loser.getResult())
+			f.first.requireResult("COMMIT", "COMMIT")
+		}
 	})
 }
 
@@ -173,7 +193,8 @@ func TestForUpdateCoversTheRowsThatOffsetSkips(t *testing.T) {
 		} {
 			for id := 1; id <= 3; id++ {
 				f.first.requireResult("BEGIN; "+query+c.clause+" FOR UPDATE", c.rows)
-				f.second.run(fmt.Sprint("UPDATE accounts SET balance = 0 WHERE id = ", id))
+				require.Equal(t, id <= c.lastLockedID, f.second.run(fmt.Sprintf("SELECT id FROM accounts WHERE id = %d FOR SHARE SKIP LOCKED", id)) == "SELECT 0")
+				f.runPastRowLocks(fmt.Sprint("UPDATE accounts SET balance = 0 WHERE id = ", id))
 				expected := map[bool]string{true: "error 40001", false: "COMMIT"}[id <= c.lastLockedID]
 				require.Equal(t, []string{expected}, f.first.listResponses(newQuery("COMMIT")), "%s, id %d", c.clause, id)
 			}

@@ -42,7 +42,7 @@ func (s *Session) prepareChange(ctx context.Context) error {
 	if err := s.tableLocks.CheckEarlyReads(ctx, t.snapshot, t.tableReads, t.writtenTables); err != nil {
 		return err
 	}
-	t.buffer.Transaction.SetHighestPriority()
+	t.buffer.Transaction.IgnoresRowLocks = true
 	editor := definitions.NewEditor(ctx, t.buffer.Transaction, t.snapshot)
 	err := t.countRewrites(editor)
 	if err == nil && len(ddl.ListPending(t.snapshot)) > 0 && (len(t.writtenTables) > 0 || !ddl.CanBuildOnline(t.snapshot)) {
