@@ -168,6 +168,14 @@ var mutations = []mutation{
 		"r.getNewestRegion(input).Epoch < r.state.ResumeEpoch", "false", "replication",
 	},
 	{
+		"a resumed region serves a snapshot from before its loss", "replication/barrier.go",
+		"region.MayHaveLostWritesAt(readTS)", "false", "gateway",
+	},
+	{
+		"a table with a lost outcome is not marked", "store/agent/locked_tables.go",
+		"lostSpans.Contains(keys.PointSpan(holder.PrimaryKey))", "lostSpans.IsEmpty() && holder.StartTS == 0", "gateway",
+	},
+	{
 		"a superseded command resumes a region", "replication/resumption.go",
 		"summary.ResumeEpoch != resumeEpoch", "false", "replication",
 	},
@@ -248,7 +256,7 @@ var mutations = []mutation{
 		"if join.Kind == InnerJoin || join.Kind == RightJoin {", "if join.Kind.HasRightColumns() {", "exec",
 	},
 	{
-		"a key filter drops the unmatched rows of an outer join", "exec/key_filter.go",
-		"left == leaf && needsRightRows(node.Join.Kind)", "left == leaf", "sql/sqltest",
+		"a key filter drops the unmatched rows of an outer join", "plan/key_flow.go",
+		"if join.Kind.NeedsRightRows() {", "if true {", "exec",
 	},
 }
