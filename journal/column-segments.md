@@ -1,7 +1,5 @@
 # Column segments and their overlay
 
-> What the unreleased commit `4dbd9b3` added to this entry describes that commit, not the product: `git diff 50e1114 4dbd9b3 -- journal/column-segments.md`.
-
 ## Problem
 
 Scanning Pebble and decoding rows gives 3 million rows/s per core. The goal is 100 million or more, on tables in which

@@ -1,7 +1,5 @@
 # Locks in memory, and one conflict check instead of three
 
-> What the unreleased commit `4dbd9b3` added to this entry describes that commit, not the product: `git diff 50e1114 4dbd9b3 -- journal/lock-table.md`.
-
 ## The problem
 
 The budget is 1 ms of CPU per five-row transfer over all processes, and 1 µs of wall time per bulk-loaded row. Percolator on an LSM

@@ -1,7 +1,5 @@
 # Scans beside writes on one-core machines
 
-> This entry describes the unreleased commit `4dbd9b3`, not the product.
-
 At 278 transfers/s for each machine, the median machine was half idle, yet the scan p99 was 600 to 700 ms. Traces on 30 real machines tied slow fragments to the first touches of huge pages
 (stalls of over 10 ms), to Go's time slices behind writes and compactions, and to about 1,900 replica moves in 100 s. All figures are single runs, in ms.
 

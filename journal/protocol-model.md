@@ -1,7 +1,5 @@
 # A model of the protocol as built
 
-> What the unreleased commit `4dbd9b3` added to this entry describes that commit, not the product: `git diff 50e1114 4dbd9b3 -- journal/protocol-model.md`.
-
 ## Problem
 
 The simulation samples interleavings. Increments, commit groups and two shortcuts of the read barrier each rest on an argument about all of them.

@@ -1,7 +1,5 @@
 # The cost of keeping small and busy segments current
 
-> This entry describes the unreleased commit `4dbd9b3`, not the product.
-
 ## Problem
 
 On 90 one-core machines, with about 150 replicas of 300 to 5,000 rows on each store, rebuilds and indexing took 9 to 12% of the stores' CPU and

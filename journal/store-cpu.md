@@ -1,7 +1,5 @@
 # A store's CPU time for a write
 
-> This entry describes the unreleased commit `4dbd9b3`, not the product.
-
 ## The problem
 
 With batches and ticked links, CPU on the one-core machines limited the fleet: 1.6 ms of store CPU for a transfer on 90 machines at 23,000 transfers/s.
@@ -146,3 +144,15 @@ So they would save about **a third** of a cold store's CPU time (an estimate fro
 
 Starting the sync at the end of a round changed the timing of two tests, and landed because their failure counts before and after the change were read the wrong way round.
 Both failures were faults of the product. An election got four times a slow sync *rounded down* to ticks, and calls that had failed at a start delayed a barrier's backup probes by 125 ms long afterwards.
+
+## What 0.3.0 has of this
+
+The figures above are those of commit `4dbd9b3`. The changes were then carried over to the code of 0.2.2, except these:
+
+| Change | Why not |
+| --- | --- |
+| Huge pages for the memtables, and the thread that touches them | About a tenth in one run, for code that depends on the C library's allocator |
+| A batch's check on several goroutines | Its gain was within the noise |
+| 6 sublevels on every store | Each sublevel adds a block, which can be a row of 8 MB, to each iterator ([K283](bugs/K283.md)). A store compacts at one sublevel for each 64 MiB of its block cache, from 2 to 6. |
+
+The zeros of a log lie below the layer that records its synced length and checksum ([K43](bugs/K43.md)), so that covers only Pebble's own bytes.

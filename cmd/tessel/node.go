@@ -27,6 +27,9 @@ func newNodeCommand(role, description string, config *server.Config, run func(co
 		if config.Logger, err = server.NewLogger(command.ErrOrStderr(), level, logFormat); err != nil {
 			return err
 		}
+		if err := server.RestartWithTimerSlack(); err != nil {
+			config.Logger.Info("the node keeps the default timer slack", "cause", err)
+		}
 		if command.Flags().Changed("credentials-dir") {
 			if config.Credentials, err = credentials.LoadNode(credentialsPath); err != nil {
 				return err

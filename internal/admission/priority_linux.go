@@ -8,10 +8,7 @@ import (
 )
 
 const (
-	// niceIncrement halves a thread's share of a contended core. A lower share would freeze the node on a
-	// saturated machine: the garbage collector waits for each running goroutine. See journal/admission.md.
-	niceIncrement = 3
-	maxNice       = 19
+	maxNice = 19
 	// timeSlice is above the kernel's default. From Linux 6.12 on, a thread that wakes preempts one with
 	// a longer slice at once. Earlier kernels ignore it.
 	timeSlice = 4 * time.Millisecond
@@ -19,12 +16,12 @@ const (
 
 // LowerThreadPriority binds the calling goroutine to its thread for good, and has the kernel prefer the
 // process's other threads. It needs no privilege. The thread ends with the goroutine.
-func LowerThreadPriority() error {
+func LowerThreadPriority(niceIncrement int) error {
 	runtime.LockOSThread()
 	attributes, err := unix.SchedGetAttr(0, 0)
 	if err != nil {
 		return err
 	}
-	attributes.Nice, attributes.Runtime = min(attributes.Nice+niceIncrement, maxNice), uint64(timeSlice)
+	attributes.Nice, attributes.Runtime = min(attributes.Nice+int32(niceIncrement), maxNice), uint64(timeSlice)
 	return unix.SchedSetAttr(0, attributes, 0)
 }

@@ -5,4 +5,4 @@ package admission
 import "errors"
 
 // LowerThreadPriority fails: only Linux has a priority for each thread that Go can set without cgo.
-func LowerThreadPriority() error { return errors.ErrUnsupported }
+func LowerThreadPriority(int) error { return errors.ErrUnsupported }

@@ -2,7 +2,7 @@
 //
 //	go test ./internal/protocolmodel -v  # the state counts, and the shortest counterexample of each removed rule
 //
-// The barrier model is one region on three Raft replicas, with a change of leader, one writer and
+// The barrier model is one region on three Raft replicas, with a change of leader, a split, one writer and
 // one reader. It shows that a replica which has passed a barrier at T has the lock of each transaction that
 // commits at or before T, and, after a full barrier, its outcome too.
 //

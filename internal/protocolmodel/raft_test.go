@@ -4,7 +4,7 @@ const (
 	replicaCount = 3
 	// maxTerm allows one election. The states of a second do not fit in 24 GB.
 	maxTerm      = 2
-	maxLogLength = 5
+	maxLogLength = 6
 )
 
 type entryKind uint8
@@ -13,6 +13,8 @@ const (
 	termStartEntry entryKind = iota + 1
 	prewriteEntry
 	commitEntry
+	// splitEntry moves the key to another region, and rejects all later commands. It stands for the freeze of a merge too.
+	splitEntry
 )
 
 type entry struct {
@@ -22,17 +24,19 @@ type entry struct {
 	commitTS timestamp
 }
 
-// replica applies an entry as soon as it knows that it is committed. Indexes count from 1.
+// replica has a log whose indexes count from 1. Only a leader acts on an entry that is committed but not applied.
+// A follower that applies late is therefore one that learns the commit index late.
 type replica struct {
-	term                   uint8
-	log                    [maxLogLength]entry
-	lastIndex, commitIndex uint8
+	term                    uint8
+	log                     [maxLogLength]entry
+	lastIndex, appliedIndex uint8
 
 	// The rest is zero unless the replica leads, which it may do after a successor was elected.
 	isLeader, isFloorValid bool
 	maxReadTS              timestamp
-	// lastOrderedIndex is the last entry that a barrier waits for even if it is uncommitted.
-	lastOrderedIndex uint8
+	commitIndex            uint8
+	// Barriers wait for lastStructuralIndex, which begins the term or changes the region, and full ones for lastCommitIndex too.
+	lastStructuralIndex, lastCommitIndex uint8
 }
 
 func (r *replica) appendEntry(kind entryKind, commitTS timestamp) {
@@ -40,18 +44,22 @@ func (r *replica) appendEntry(kind entryKind, commitTS timestamp) {
 	r.lastIndex++
 }
 
-// findEntry returns the first entry of kind up to index, or the zero value.
+// findEntry returns the first entry of kind up to index that no split rejects, or the zero value.
 func (r *replica) findEntry(kind entryKind, index uint8) entry {
 	for _, candidate := range r.log[:index] {
 		if candidate.kind == kind {
 			return candidate
+		} else if candidate.kind == splitEntry {
+			break
 		}
 	}
 	return entry{}
 }
 
+func (r *replica) hasApplied(kind entryKind) bool { return r.findEntry(kind, r.appliedIndex).kind != 0 }
+
 func (r *replica) followTerm(term uint8) {
-	*r = replica{term: term, log: r.log, lastIndex: r.lastIndex, commitIndex: r.commitIndex}
+	*r = replica{term: term, log: r.log, lastIndex: r.lastIndex, appliedIndex: r.appliedIndex}
 }
 
 func (r *replica) hasLogBehind(other *replica) bool {
@@ -68,17 +76,18 @@ func (r *replica) getCommonIndex(other *replica) (index uint8) {
 }
 
 // visitRaftSteps visits what a replica can do with one other. The two are a majority.
+// Replicas 1 and 2 are symmetric, so only the first is elected.
 func (m barrierModel) visitRaftSteps(state barrierState, index, otherIndex int, visit func(step, barrierState)) {
 	self, other := &state.replicas[index], &state.replicas[otherIndex]
-	if term := max(self.term, other.term) + 1; term <= maxTerm && !self.isLeader && !self.hasLogBehind(other) {
+	if term := max(self.term, other.term) + 1; term <= maxTerm && index == 1 && !self.hasLogBehind(other) {
 		next := state
 		elected := &next.replicas[index]
 		next.replicas[otherIndex].followTerm(term)
 		elected.followTerm(term)
 		elected.appendEntry(termStartEntry, 0)
-		elected.isLeader, elected.isFloorValid = true, m.removed == ruleFloor
+		elected.isLeader, elected.isFloorValid, elected.commitIndex = true, m.removed == ruleFloor, elected.appliedIndex
 		if m.removed != ruleIndexCoversEarlierTerms {
-			elected.lastOrderedIndex = elected.lastIndex
+			elected.lastStructuralIndex = elected.lastIndex
 		}
 		visit(newStep("elect with the vote of", index, otherIndex), next)
 	}
@@ -99,9 +108,9 @@ func (m barrierModel) visitRaftSteps(state barrierState, index, otherIndex int, 
 		next.replicas[index].commitIndex = commonIndex
 		visit(newStep("commit with", index, otherIndex), next)
 	}
-	if commitIndex := min(self.commitIndex, commonIndex); other.term == self.term && commitIndex > other.commitIndex {
+	if commitIndex := min(self.commitIndex, commonIndex); other.term == self.term && commitIndex > other.appliedIndex {
 		next := state
-		next.replicas[otherIndex].commitIndex = commitIndex
-		visit(newStep("announce the commit index to", index, otherIndex), next)
+		next.replicas[otherIndex].appliedIndex = commitIndex
+		visit(newStep("announce the commit index to, and apply at", index, otherIndex), next)
 	}
 }

@@ -16,6 +16,13 @@ func getAppliedIndex(c *testCluster, nodeIndex int) uint64 {
 	return c.getHost(nodeIndex).GetReplica(firstRegionID).Status().AppliedIndex
 }
 
+func getCommitIndex(c *testCluster, nodeIndex int) uint64 {
+	r := c.getHost(nodeIndex).GetReplica(firstRegionID)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.commitIndex
+}
+
 func submitBackground(c *testCluster, key keys.Key) {
 	c.getHost(0).Submit(slices.Values([]Proposal{{
 		RegionID: firstRegionID, Epoch: protocol.Epoch(c.getRegion(0, key).Epoch), Data: encodeIncrement(key, 0), IsBackground: true,
@@ -31,8 +38,9 @@ func TestTwoWritesToIdleRegionCostTwelveMessages(t *testing.T) {
 		c.increment(makeKey(0))
 		c.increment(makeKey(0))
 		time.Sleep(5 * tickInterval)
-		require.Equal(t, getAppliedIndex(c, 0), getAppliedIndex(c, 2))
+		require.Equal(t, getAppliedIndex(c, 0), getCommitIndex(c, 2))
 		time.Sleep(2 * time.Second)
+		require.Equal(t, getAppliedIndex(c, 0), getAppliedIndex(c, 2))
 		// Each follower gets two appends and one heartbeat, and answers them.
 		require.EqualValues(t, 12, c.sumMetric(selectMessages)-before)
 	})
@@ -77,7 +85,7 @@ func TestBackgroundEntrySendsNoBatch(t *testing.T) {
 		submitBackground(c, makeKey(0))
 		time.Sleep(time.Second)
 		for nodeIndex := range 3 {
-			require.Equal(t, firstIndex+1, getAppliedIndex(c, nodeIndex))
+			require.Equal(t, firstIndex+1, getCommitIndex(c, nodeIndex))
 			for _, p := range c.getHost(nodeIndex).peers.listPeers() {
 				p.outboxMutex.Lock()
 				flushTime := p.flushTime

@@ -13,9 +13,9 @@ import (
 // A barrier at T, which the oracle issued before the barrier began, has three parts:
 //
 //  1. The leader of term t raises max_read_ts to T and takes an index, atomically. The index covers its
-//     committed entries, those of earlier terms, and each entry in flight that has a commit timestamp or
-//     changes the region. Any other entry in flight is acknowledged after T was issued, so the
-//     transaction that it belongs to either has its locks in a committed entry or commits above T.
+//     applied entries, those of earlier terms, and each later entry that has a commit timestamp or
+//     changes the region. Any other entry is acknowledged after T was issued, so the
+//     transaction that it belongs to either has its locks in an applied entry or commits above T.
 //  2. A quorum confirms that it has seen no term above t. So every later leader is elected after T was
 //     issued, and raises max_read_ts above T before it proposes a commit.
 //  3. The replica applies that index while its term is t and its epoch is unchanged. The unchanged epoch
@@ -37,8 +37,8 @@ const (
 	// rest after backupProbeDelay plus backupProbeFactor times the usual latency of the fastest peer that it
 	// asked, so that an overload adds no probes. Fewer reads share their messages so little that speed matters more.
 	minSingleProbeCount = 4
-	backupProbeFactor   = 3
-	backupProbeDelay    = 20 * time.Millisecond
+	backupProbeFactor   = 2
+	backupProbeDelay    = 5 * time.Millisecond
 	// prefetchDistance is the number of replicas whose cache misses overlap.
 	prefetchDistance = 8
 )
@@ -273,9 +273,12 @@ func (b *barrierRound) wait(ctx context.Context, timeout time.Duration) bool {
 func (r *Replica) startWaitLocked(w *barrierWait, kind barrierKind) {
 	w.term = r.term
 	if known := r.reads.confirmation; known.stamp != 0 && r.isLeader() && w.round.asksOneMember && known.peer.isLive() {
-		w.index, w.confirmations, w.probed = r.raiseMaxReadTimestampLocked(w.round.readTS), r.self, r.self
+		w.index, w.confirmations, w.probed = r.raiseMaxReadTimestampLocked(w.round.readTS, kind), r.self, r.self
 		w.queueProbe(known)
 		return
+	}
+	if r.requestApplyLocked() {
+		r.schedule()
 	}
 	if kind == dataBarrier {
 		r.compareLogLocked(w, r.self, r.reportLastIndexLocked(r.term))
@@ -289,7 +292,7 @@ func (r *Replica) startWaitLocked(w *barrierWait, kind barrierKind) {
 	if kind == leadershipCheck {
 		w.index = r.termStartIndex
 	} else if r.isLeader() {
-		w.index = r.raiseMaxReadTimestampLocked(w.round.readTS)
+		w.index = r.raiseMaxReadTimestampLocked(w.round.readTS, kind)
 	}
 	w.confirmations, w.probed = r.self, r.self
 	r.addProbesLocked(w)
@@ -304,9 +307,11 @@ func (r *Replica) findBarrierLeaderLocked() *member {
 	return nil
 }
 
-// raiseMaxReadTimestampLocked returns the index of a barrier.
-func (r *Replica) raiseMaxReadTimestampLocked(readTS protocol.Timestamp) uint64 {
-	r.reads.maxReadTS = max(r.reads.maxReadTS, readTS)
+// raiseMaxReadTimestampLocked returns the index of a barrier. A forced one also covers what only a follower has applied.
+func (r *Replica) raiseMaxReadTimestampLocked(readTS protocol.Timestamp, kind barrierKind) uint64 {
+	if r.reads.maxReadTS = max(r.reads.maxReadTS, readTS); kind != forcedReadBarrier {
+		return max(r.appliedIndex, r.reads.lastOrderedIndex)
+	}
 	return max(r.commitIndex, r.reads.lastOrderedIndex)
 }
 
@@ -327,7 +332,9 @@ func (r *Replica) advanceWaitLocked(w *barrierWait) {
 		w.finish(waitFailed)
 	case hasQuorum && !w.isConfirmed:
 		if w.isConfirmed = true; len(r.reads.waits) < maxBarrierBatchSize {
-			r.reads.waits = append(r.reads.waits, w)
+			if r.reads.waits = append(r.reads.waits, w); r.requestApplyLocked() {
+				r.schedule()
+			}
 		} else {
 			w.finish(waitFailed)
 		}

@@ -213,7 +213,7 @@ func (r *Replica) answerProbeLocked(term uint64, readTS protocol.Timestamp, outp
 	case r.isStopped || r.recovery.isWaiting() || r.term > term:
 		return answerRefused
 	case r.isLeader() && r.term == term:
-		index := r.raiseMaxReadTimestampLocked(readTS)
+		index := r.raiseMaxReadTimestampLocked(readTS, forcedReadBarrier) // A probe does not name its kind.
 		r.announceCommitLocked(index, output)
 		return index
 	}

@@ -72,6 +72,8 @@ type Config struct {
 	SendsHeartbeatEachTick bool
 	// WorkerCount is the size of the worker pool. The default is GOMAXPROCS, within [2, 16].
 	WorkerCount int
+	// PrepareSoleWorker, if not nil, replaces the pool by one worker, and is called on its goroutine.
+	PrepareSoleWorker func()
 	// SnapshotRate limits the snapshots that the node sends, in bytes a second. The default is 64 MiB.
 	SnapshotRate int
 	// MaxLogSize is the size in bytes up to which a region's log is retained for a replica that lags

@@ -15,7 +15,7 @@ func TestCommitIndexIsRepeatedAfterDiscardedAppend(t *testing.T) {
 		c.increment(makeKey(0))
 		time.Sleep(tickInterval / 4)
 		leader, follower := c.getHost(0).GetReplica(firstRegionID), c.getHost(1).GetReplica(firstRegionID)
-		require.Less(t, follower.Status().AppliedIndex, leader.Status().AppliedIndex)
+		require.Less(t, getCommitIndex(c, 1), leader.Status().AppliedIndex)
 
 		// The withheld notice becomes an append that starts below the follower's commit index.
 		output := dispatcher{host: leader.host}
@@ -27,6 +27,6 @@ func TestCommitIndexIsRepeatedAfterDiscardedAppend(t *testing.T) {
 		output.flush()
 
 		time.Sleep(2 * tickInterval)
-		require.Equal(t, leader.Status().AppliedIndex, follower.Status().AppliedIndex)
+		require.Equal(t, leader.Status().AppliedIndex, getCommitIndex(c, 1))
 	})
 }

@@ -4,13 +4,14 @@ import (
 	"slices"
 )
 
-// dispatcher lets one goroutine send messages and schedule replicas in batches. Nothing is certain
+// dispatcher lets one goroutine send messages, start a sync and schedule replicas in batches. Nothing is certain
 // to happen before flush.
 type dispatcher struct {
 	host         *Host
 	peers        []*peer
 	replicas     []*Replica
 	messageCount int
+	needsSync    bool
 }
 
 func (d *dispatcher) send(e *envelope) {
@@ -39,6 +40,10 @@ func (d *dispatcher) schedule(replica *Replica) {
 }
 
 func (d *dispatcher) flush() {
+	if d.needsSync {
+		d.needsSync = false
+		d.host.logWriter.nonEmpty.Notify()
+	}
 	for _, p := range d.peers {
 		p.outboxMutex.Lock()
 		if len(p.outbox) > 0 {

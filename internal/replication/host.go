@@ -88,7 +88,7 @@ func Open(config Config) (*Host, error) {
 	h.clock.Store(1)
 	h.isTickDue, h.isFenceChangeDue = syncutil.NewSignal(), syncutil.NewSignal()
 	h.termStamps.initialize()
-	h.scheduler.initialize()
+	h.scheduler.initialize(chooseBatchLimits(runtime.GOMAXPROCS(0)))
 	h.floors.initialize()
 	h.changes.initialize()
 	h.sender.initialize(h)
@@ -110,9 +110,7 @@ func Open(config Config) (*Host, error) {
 	}
 	h.registerIdentityHandlers()
 	h.registerResumptionHandlers()
-	for range config.WorkerCount {
-		h.startTask(h.runWorker)
-	}
+	h.startWorkers()
 	h.startTask(h.logWriter.run)
 	h.startTask(h.runCheckpoints)
 	h.startTask(h.runTicker)

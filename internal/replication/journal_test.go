@@ -42,7 +42,7 @@ func TestLoadedLogMatchesModel(t *testing.T) {
 				for i := range rapid.Uint64Range(1, 4).Draw(t, "entry_count") {
 					entries, terms = append(entries, newEntry(term, firstIndex+i, raftpb.EntryNormal, []byte{byte(term)})), append(terms, term)
 				}
-				r.writeLogLocked(entries, false, logCompletion{}, nil)
+				r.writeLogLocked(entries, false, logCompletion{}, &dispatcher{})
 			},
 			"apply": func(t *rapid.T) {
 				r.appliedIndex = rapid.Uint64Range(r.appliedIndex, r.log.lastIndex).Draw(t, "applied_index")

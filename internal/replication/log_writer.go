@@ -44,8 +44,8 @@ type logCompletion struct {
 	replica *Replica
 	local   []*raftpb.Message
 	done    syncutil.Signal
-	// isBackground lets the write wait for the next sync, instead of starting one.
-	isBackground bool
+	// isPassive lets the write wait for the next sync, instead of starting one.
+	isPassive bool
 }
 
 func (w *logWriter) initialize(host *Host, sequences []journalSequence) {
@@ -103,7 +103,7 @@ func (w *logWriter) write(addWrites func(*logWriter), completion logCompletion) 
 	addWrites(w)
 	w.completions = append(w.completions, completion)
 	w.mutex.Unlock()
-	if !completion.isBackground {
+	if !completion.isPassive {
 		w.nonEmpty.Notify()
 	}
 }

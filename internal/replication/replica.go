@@ -90,6 +90,7 @@ type Replica struct {
 	isAdminRunning   bool
 	isRemovalStarted bool
 	proposals        proposalQueue
+	backlog          applyBacklog
 	timers           timers
 	election         election
 

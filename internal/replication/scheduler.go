@@ -5,12 +5,18 @@ import (
 	"sync"
 )
 
-// A worker flushes its messages after workerBatchSize replicas, or before it exceeds maxBatchApplySize
-// bytes of entries, which take about 100 µs to apply.
-const (
-	workerBatchSize   = 16
-	maxBatchApplySize = 2 << 10
-)
+// batchLimits bounds a worker's round. It sends its messages and starts the sync of its log writes after
+// replicaCount replicas, or before it exceeds applySize bytes of entries.
+type batchLimits struct{ replicaCount, applySize int }
+
+// chooseBatchLimits keeps a round to about 100 µs if other cores can work on its results meanwhile. On one
+// core they would only interrupt it, so all appends of a request share one frame for each peer and one sync.
+func chooseBatchLimits(coreCount int) batchLimits {
+	if coreCount == 1 {
+		return batchLimits{replicaCount: 256, applySize: 32 << 10}
+	}
+	return batchLimits{replicaCount: 16, applySize: 2 << 10}
+}
 
 // The values of Replica.schedulingState.
 const (
@@ -23,13 +29,15 @@ const (
 
 // scheduler is the queue of replicas that have work. It holds each replica at most once.
 type scheduler struct {
+	limits batchLimits
+
 	mutex    sync.Mutex
 	nonEmpty sync.Cond
 	queue    []*Replica
 	isClosed bool
 }
 
-func (s *scheduler) initialize() { s.nonEmpty.L = &s.mutex }
+func (s *scheduler) initialize(limits batchLimits) { s.limits, s.nonEmpty.L = limits, &s.mutex }
 
 func (s *scheduler) push(replicas ...*Replica) {
 	s.mutex.Lock()
@@ -58,10 +66,13 @@ func (s *scheduler) pop(batch []*Replica) []*Replica {
 	if s.isClosed {
 		return nil
 	}
-	count := min(len(s.queue), workerBatchSize)
+	count := min(len(s.queue), s.limits.replicaCount)
 	batch = append(batch, s.queue[:count]...)
 	clear(s.queue[:count])
-	if s.queue = s.queue[count:]; len(s.queue) > 0 {
+	if count == len(s.queue) {
+		s.queue = s.queue[:0]
+	} else {
+		s.queue = s.queue[count:]
 		s.nonEmpty.Signal()
 	}
 	return batch
@@ -104,9 +115,22 @@ func (r *Replica) releaseOwnership() {
 	r.schedule()
 }
 
+func (h *Host) startWorkers() {
+	if prepare := h.config.PrepareSoleWorker; prepare != nil {
+		h.startTask(func() {
+			prepare()
+			h.runWorker()
+		})
+		return
+	}
+	for range h.config.WorkerCount {
+		h.startTask(h.runWorker)
+	}
+}
+
 func (h *Host) runWorker() {
 	w := worker{output: dispatcher{host: h}}
-	buffer := make([]*Replica, 0, workerBatchSize)
+	buffer := make([]*Replica, 0, h.scheduler.limits.replicaCount)
 	for w.batch = h.scheduler.pop(buffer); w.batch != nil; w.batch = h.scheduler.pop(buffer) {
 		for len(w.batch) > 0 {
 			replica := w.batch[0]

@@ -63,8 +63,12 @@ func (r *Replica) wakeLocked() {
 	if t.isIdle || !t.isListed {
 		t.isIdle, t.lastContact = false, r.host.getTick()
 	}
-	if !t.isListed {
-		t.isListed = true
+	r.listForTicksLocked()
+}
+
+func (r *Replica) listForTicksLocked() {
+	if !r.timers.isListed {
+		r.timers.isListed = true
 		r.host.awake.push(r)
 	}
 }
@@ -77,8 +81,10 @@ func (r *Replica) requestHeartbeatLocked(m *member) {
 
 // tickRound is the state of one tick.
 type tickRound struct {
-	now    tick
-	budget int
+	now tick
+	// elapsedTicks is the time since the last round, which is 1 unless ticks were skipped.
+	elapsedTicks tick
+	budget       int
 	// warningCount is the number of replicas that have logged their state.
 	warningCount int
 	output       dispatcher
@@ -145,7 +151,7 @@ func (h *Host) runReplicaTicker() {
 
 func (h *Host) tickReplicas(now tick) (waitingCounts map[protocol.NodeID]int) {
 	round := tickRound{
-		now: now, budget: tickBudget, output: dispatcher{host: h},
+		now: now, elapsedTicks: now - tick(h.lastReplicaTick.Load()), budget: tickBudget, output: dispatcher{host: h},
 		unreported: make(map[*peer][]*Replica), waitingCounts: make(map[protocol.NodeID]int),
 	}
 	var served, unserved []*Replica
@@ -179,9 +185,9 @@ func (r *Replica) tick(round *tickRound) bool {
 		// liveness is left to wake the replica.
 		r.timers.isIdle = false
 	}
-	if r.isStopped || r.timers.isIdle && r.proposals.isEmpty() {
-		r.timers.isListed = false
-		return false
+	if r.tickBacklogLocked(round); r.isStopped || r.timers.isIdle && r.proposals.isEmpty() {
+		r.timers.isListed = !r.isStopped && !r.backlog.isEmpty()
+		return r.timers.isListed
 	}
 	r.tickRecoveryLocked(round)
 	switch {

@@ -43,18 +43,20 @@ func (w *worker) process(r *Replica) {
 	// barrier cannot enter.
 	r.appendProposalsLocked()
 
-	var committed *raftpb.Message
 	if r.raft.HasReady() {
-		committed = r.handleReadyLocked(&w.output)
+		r.handleReadyLocked(&w.output)
 	}
-	if committed != nil {
+	if due := r.takeDueBacklogLocked(); !due.isEmpty() {
 		r.mutex.Unlock()
-		w.prepareForApply(committed.Entries)
+		w.prepareForApply(due.size)
 		start := time.Now()
-		w.applier.applyEntries(r, committed.Entries, &w.output)
+		w.applier.applyEntries(r, due.entries, &w.output)
 		r.host.metrics.applySeconds.Observe(time.Since(start).Seconds())
 		r.mutex.Lock()
-		r.finishApplyLocked(committed)
+		r.finishApplyLocked(due.responses)
+	}
+	if !r.backlog.isEmpty() {
+		r.listForTicksLocked()
 	}
 	r.truncateLogLocked()
 	r.completeRecoveryLocked()
@@ -62,8 +64,8 @@ func (w *worker) process(r *Replica) {
 	if r.inbox.deferCompletions(r.canDeferCompletionsLocked(hasEarlierWrites)) {
 		r.schedule()
 	}
-	if r.pendingWriteCount > 0 && r.commitIndex > r.appliedIndex {
-		r.host.logWriter.nonEmpty.Notify() // A committed entry may be in a background write.
+	if r.pendingWriteCount > 0 && r.hasUnsyncedCommitLocked() {
+		w.output.needsSync = true // A committed entry may be in a background write.
 	}
 	r.mutex.Unlock()
 }
@@ -74,15 +76,12 @@ func (r *Replica) canDeferCompletionsLocked(hasEarlierWrites bool) bool {
 	if r.isLeader() {
 		return !hasEarlierWrites && r.commitIndex == r.appliedIndex && !r.voters.isQuorum(r.self)
 	}
-	return r.role == raft.StateFollower && r.commitIndex == r.appliedIndex
+	return r.role == raft.StateFollower && !r.hasUnsyncedCommitLocked()
 }
 
 // prepareForApply keeps a long apply from delaying the worker's messages and its other replicas.
-func (w *worker) prepareForApply(entries []*raftpb.Entry) {
-	for _, entry := range entries {
-		w.appliedSize += len(entry.Data)
-	}
-	if w.appliedSize >= maxBatchApplySize {
+func (w *worker) prepareForApply(size int) {
+	if w.appliedSize += size; w.appliedSize >= w.output.host.scheduler.limits.applySize {
 		w.output.host.scheduler.putBack(w.batch)
 		w.batch = nil
 		w.flush()
@@ -94,11 +93,11 @@ func (w *worker) flush() {
 	w.appliedSize = 0
 }
 
-func (r *Replica) finishApplyLocked(committed *raftpb.Message) {
+func (r *Replica) finishApplyLocked(responses []*raftpb.Message) {
 	if r.isStopped {
 		return
 	}
-	for _, response := range committed.GetResponses() {
+	for _, response := range responses {
 		r.stepLocalLocked(response)
 	}
 	r.resumeTimeoutNowLocked()
@@ -110,8 +109,8 @@ func (r *Replica) finishApplyLocked(committed *raftpb.Message) {
 	}
 }
 
-// handleReadyLocked sends Raft's messages, starts its log write, and returns its committed entries or nil.
-func (r *Replica) handleReadyLocked(output *dispatcher) (committed *raftpb.Message) {
+// handleReadyLocked sends Raft's messages, starts its log write, and adds its committed entries to the backlog.
+func (r *Replica) handleReadyLocked(output *dispatcher) {
 	ready := r.raft.Ready()
 	hasNewVote := false
 	if state := ready.HardState; state != nil {
@@ -132,7 +131,7 @@ func (r *Replica) handleReadyLocked(output *dispatcher) (committed *raftpb.Messa
 	for _, message := range ready.Messages {
 		switch message.GetType() {
 		case raftpb.MsgStorageApply:
-			committed = message
+			r.backlog.add(message)
 		case raftpb.MsgStorageAppend:
 			for _, response := range message.Responses {
 				if response.GetType() == raftpb.MsgPreVoteResp && !response.GetReject() {
@@ -159,7 +158,6 @@ func (r *Replica) handleReadyLocked(output *dispatcher) (committed *raftpb.Messa
 			r.handleNewRoleLocked(&state)
 		}
 	}
-	return committed
 }
 
 // isRepeatedAcknowledgementLocked reports whether response tells the leader nothing new. Raft answers
@@ -210,7 +208,8 @@ func (r *Replica) writeLogLocked(entries []*raftpb.Entry, hasNewVote bool, compl
 		}
 		return
 	}
-	completion.isBackground = !hasNewVote && r.isBackgroundWriteLocked(entries)
+	completion.isPassive = true
+	output.needsSync = output.needsSync || hasNewVote || !r.isBackgroundWriteLocked(entries)
 	// The commit index is otherwise recovered from the applied index. It is written with a membership
 	// change, so that a restarted replica is never two configurations behind its log.
 	hasConfChange := slices.ContainsFunc(entries, isConfChange)

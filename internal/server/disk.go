@@ -59,7 +59,7 @@ func (n *node) openEngine(
 	n.limitHeap(ctx, cacheBytes)
 	engine, err := storage.Open(storage.Config{
 		FS: n.config.FS, Directory: n.getPath(n.description.Role.Label()), CacheSize: cacheBytes, Comparer: comparer, Logger: n.config.Logger,
-		Collectors: collectors, Hooks: n.config.Hooks,
+		Collectors: collectors, Hooks: n.config.Hooks, PrepareBackgroundThread: n.newOneCoreThreadPreparer(compactionNice),
 	})
 	if err != nil {
 		return nil, nil, err

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"errors"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -15,6 +16,8 @@ const (
 	gcPercent = 300
 	// The ballast is a sixteenth of the heap's limit, and at most maxBallastBytes.
 	ballastDivisor, maxBallastBytes = 16, 256 << 20
+	// ballastBytesPerCore bounds it on a small store, where the first touch of memory costs more than a collection.
+	ballastBytesPerCore = 16 << 20
 	// maxGatewayBallastBytes is larger, because a gateway's collection scans the stacks of thousands of
 	// connections and delays every request of its clients.
 	maxGatewayBallastBytes = 1 << 30
@@ -27,6 +30,9 @@ const (
 	// and the buffers of segment builds, apply batches and arriving pages. It takes at most 1/overheadDivisor of the limit.
 	overheadBytes, overheadDivisor = 160 << 20, 3
 )
+
+// errOneCore is why a one-core node uses small pages: the first touch of a huge page cannot be preempted, and takes over 10 ms on some guests.
+var errOneCore = errors.New("the first touch of a huge page would stop the node's only core")
 
 // FindAvailableMemory returns the bytes of the machine, or the lowest limit of the process's control group and its ancestors.
 func FindAvailableMemory() int64 {
@@ -66,7 +72,9 @@ func limitHeap(limitBytes, ballastLimitBytes int64) (ballast []byte, advised add
 	if os.Getenv("GOGC") == "" {
 		ballast, percent = make([]byte, min(limitBytes/ballastDivisor, ballastLimitBytes)), gcPercent
 	}
-	advised, adviceErr = adviseHugePages(limitBytes)
+	if adviceErr = errOneCore; runtime.NumCPU() > 1 {
+		advised, adviceErr = adviseHugePages(limitBytes)
+	}
 	runtime.KeepAlive(padding)
 	debug.SetGCPercent(percent)
 	debug.FreeOSMemory()

@@ -10,6 +10,7 @@ import (
 	"os"
 	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -48,7 +49,8 @@ type node struct {
 	// tasks holds the goroutines that use the node's components. The first error ends the run.
 	tasks *errgroup.Group
 	// cleanups run in reverse order, after tasks.
-	cleanups []func() error
+	cleanups           []func() error
+	priorityFailureLog sync.Once
 }
 
 // runNode calls start, which adds tasks and cleanups, and returns when they have ended.
@@ -196,7 +198,7 @@ func (n *node) getDivisibleMemory() int64 {
 func (n *node) limitHeap(ctx context.Context, cacheBytes int64) {
 	if n.ownsProcess() {
 		malloc.FixThresholds()
-		ballastLimitBytes := int64(maxBallastBytes)
+		ballastLimitBytes := min(int64(runtime.GOMAXPROCS(0))*ballastBytesPerCore, maxBallastBytes)
 		if n.description.Role == protocol.NodeRole_NODE_ROLE_GATEWAY {
 			ballastLimitBytes = maxGatewayBallastBytes
 		}

@@ -58,12 +58,14 @@ func startStore(ctx context.Context, node *node) error {
 	router.MaxFanOut = cmp.Or(config.MaxFanOut, router.MaxFanOut)
 	node.addCleanup(router.Close)
 	segments, err := segment.OpenStore(segment.Config{
-		DB:          engine.DB,
-		FS:          node.newSegmentFS(),
-		Directory:   node.getPath(segmentDirectory),
-		MemoryLimit: cmp.Or(config.SegmentMemoryLimit, divisibleBytes/100*segmentPercent),
-		Logger:      config.Logger,
-		Registerer:  node.registry,
+		DB:                 engine.DB,
+		FS:                 node.newSegmentFS(),
+		Directory:          node.getPath(segmentDirectory),
+		MemoryLimit:        cmp.Or(config.SegmentMemoryLimit, divisibleBytes/100*segmentPercent),
+		PrepareBuildThread: node.newOneCoreThreadPreparer(compactionNice),
+		PrepareThread:      node.newOneCoreThreadPreparer(writeNice),
+		Logger:             config.Logger,
+		Registerer:         node.registry,
 	})
 	if err != nil {
 		return err
@@ -71,16 +73,17 @@ func startStore(ctx context.Context, node *node) error {
 	memory := admission.NewMemoryPool(divisibleBytes/100*queryPercent, storeStallTimeout)
 	memory.RegisterMetrics(node.registry)
 	regions, err := store.Open(store.Config{
-		NodeID:           node.description.ID(),
-		Address:          node.description.Address,
-		Engine:           engine,
-		Server:           server,
-		Client:           node.client,
-		Meta:             node.meta,
-		Router:           router,
-		AwaitLearner:     segments.WaitForSegments,
-		FirstNewRegionID: protocol.RegionID(joined.LastRegionId + 1),
-		Mirror:           node.findMirrorDirectory(),
+		NodeID:            node.description.ID(),
+		Address:           node.description.Address,
+		Engine:            engine,
+		Server:            server,
+		Client:            node.client,
+		Meta:              node.meta,
+		Router:            router,
+		AwaitLearner:      segments.WaitForSegments,
+		PrepareSoleWorker: node.newOneCoreThreadPreparer(writeNice),
+		FirstNewRegionID:  protocol.RegionID(joined.LastRegionId + 1),
+		Mirror:            node.findMirrorDirectory(),
 		RecordDiskCounter: func(hostCtx context.Context) error {
 			// The host cannot be closed while it opens.
 			callCtx, cancel := context.WithCancel(hostCtx)

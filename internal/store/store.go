@@ -46,6 +46,8 @@ type Config struct {
 	FirstNewRegionID    protocol.RegionID
 	RecordDiskCounter   func(context.Context) error
 	Mirror              replication.MirrorDirectory
+	// PrepareSoleWorker is that of replication.Config.
+	PrepareSoleWorker func()
 	// AwaitLearner is that of replication.Config. It, Observer and Registerer may be nil.
 	AwaitLearner func(ctx context.Context, span keys.Span)
 	Observer     mvcc.Observer
@@ -142,6 +144,7 @@ func Open(config Config) (*Store, error) {
 		Address:             config.Address,
 		Engine:              config.Engine,
 		AwaitLearner:        config.AwaitLearner,
+		PrepareSoleWorker:   config.PrepareSoleWorker,
 		BeforeTransfer:      rowLocks.HandOver,
 		StateMachine:        rows,
 		Server:              config.Server,
