@@ -116,14 +116,14 @@ func planCopysetSeeds(members *copyset, table keys.TableID, seedsPerStore int) [
 }
 
 // ForceSeed starts to give the region the seed's stores and leader. It returns nil if the region has them
-// already, or if one of them can no longer take it.
+// already or is disputed, or if one of them can no longer take it.
 func (s *Scheduler) ForceSeed(id protocol.RegionID, seed Seed) (*Operator, error) {
 	region, err := s.findFreeRegion(id)
 	if err != nil {
 		return nil, err
 	}
 	isPlaced := region.leader == seed.leader && countStores(seed.stores, func(store *store) bool { return slices.Contains(region.stores, store) }) == ReplicaCount
-	if isPlaced || slices.ContainsFunc(seed.stores, func(store *store) bool { return !store.isLive() || !store.acceptsReplicas() }) {
+	if isPlaced || region.isDisputed() || slices.ContainsFunc(seed.stores, func(store *store) bool { return !store.isLive() || !store.acceptsReplicas() }) {
 		return nil, nil
 	}
 	return s.reserve(newOperator(PurposeForced, newTargetWithLeader(region, seed.stores, seed.leader))), nil
