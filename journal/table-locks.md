@@ -30,6 +30,8 @@ The lock on the holder's key keeps migrations serial, as the catalog's version k
   lost the payment in "build new balances from the entries, then swap". The wider check now applies only if the migration fills the table that ends up with the name.
 - Alembic's downgrades still failed 1 to 4 payments each, and a payment that starts with a plain `SELECT` failed in every migration of two tables. The rerun had compared too much:
   the columns that a statement does not name, and rows that no lock had kept current. It now ignores both.
+- A change without tables, such as `setval`, queues behind a holder and becomes the next. Its rerun then waited for a row whose owner waited for it, which no detector saw.
+  It now gives up its turn before it writes a shared table.
 - An index that is built online takes the lock for both of its commits. Otherwise each fails the payments in flight.
 
 ## Measurements

@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -247,4 +248,18 @@ func TestRerunAfterAMigrationKeepsAnEarlyQuery(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The first writer changes the catalog without a table, and so queues behind the migration. Its rerun needs the row of the second, which then changes the catalog too.
+func TestQueuedChangeDoesNotDeadlockWithARowLock(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		f.first.run(debitsSchema + "; CREATE SEQUENCE numbers")
+		queued := client{f.Connect("gateway-1"), t}
+		queued.run("SET statement_timeout = '20s'")
+		f.first.run("BEGIN; ALTER TABLE debits ADD note text")
+		waitForQueued := queued.sendAndSleep(readBalance+" FOR UPDATE; SELECT setval('numbers', 5)", time.Second)
+		waitForOther := f.second.sendAndSleep("BEGIN;"+readBalance+" FOR UPDATE; SELECT pg_sleep(1); CREATE TEMP TABLE staging (id int); COMMIT", time.Second)
+		f.first.run("COMMIT")
+		require.NoError(t, errors.Join(waitForQueued(), waitForOther()))
+	})
 }

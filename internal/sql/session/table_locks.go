@@ -40,6 +40,9 @@ func (x *execution) admitPlan(planned *cachedPlan) (isOutdated bool, err error) 
 // has a newer snapshot, and must resolve its names again.
 func (x *execution) admitStatement(targets []*catalog.Relation, tableIDs []keys.TableID, limit tablelock.WaitLimit) (isOutdated bool, err error) {
 	s, t := x.session, &x.session.transaction
+	if !s.tableLocks.HasLockedTables() && s.tableLocks.IsHolder() && slices.ContainsFunc(targets, t.isShared) {
+		s.tableLocks.ReleaseLocks(0) // This rerun has only queued behind a holder, and may wait for a row whose owner would wait for it.
+	}
 	switch t.buffer.Transaction.IgnoresRowLocks = s.tableLocks.HasLockedTables(); {
 	case s.tableLocks.HasLockedTables():
 		return x.lockTables(targets, limit)
@@ -63,6 +66,11 @@ func (x *execution) admitStatement(targets []*catalog.Relation, tableIDs []keys.
 	return x.renewSnapshot()
 }
 
+// isShared reports whether other transactions can write table.
+func (t *transaction) isShared(table *catalog.Relation) bool {
+	return !table.IsTemporary() && t.snapshot.WithoutUncommittedChanges().LookupID(table.ID) != nil
+}
+
 // waitForUsedTables precedes a commit or a rerun. It waits for the locks that others have taken since the transaction's statements.
 func (s *Session) waitForUsedTables(ctx context.Context) (err error) {
 	if s.tableLocks.IsWriter() && !s.tableLocks.HasLockedTables() {
@@ -74,9 +82,7 @@ func (s *Session) waitForUsedTables(ctx context.Context) (err error) {
 // lockTables locks those of tables that other transactions can write. isOutdated is as in admitStatement.
 func (x *execution) lockTables(tables []*catalog.Relation, limit tablelock.WaitLimit) (isOutdated bool, err error) {
 	s, t := x.session, &x.session.transaction
-	tables = slices.DeleteFunc(slices.Clone(tables), func(table *catalog.Relation) bool {
-		return t.snapshot.WithoutUncommittedChanges().LookupID(table.ID) == nil
-	})
+	tables = slices.DeleteFunc(slices.Clone(tables), func(table *catalog.Relation) bool { return !t.isShared(table) })
 	isNew, err := s.tableLocks.LockTables(x.ctx, tables, limit)
 	t.buffer.Transaction.IgnoresRowLocks = s.tableLocks.HasLockedTables()
 	if err != nil || !isNew {
