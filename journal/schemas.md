@@ -16,6 +16,7 @@ types, computed indexes and role limits. The features were therefore written aga
 | Their table locks | None | Locking them makes `TRUNCATE staging; UPDATE accounts ...` a migration, which would lock `accounts`. |
 | Dropping them after a session | Behind the holder of table locks | At once: each disconnection would fail a migration. |
 
+Four sessions that each created a temporary table in every transaction, statement by statement, committed 155 in 8 s and got 40001 three times: changes of the catalog are serial.
 Sessions whose search paths give one statement different tables still share one cached plan, and replace each other's.
 
 ## Not taken

@@ -50,7 +50,7 @@ One meta node, three stores and the clients shared 4 cores of a busy machine. On
 | Rotation by rename, and by copy and `TRUNCATE`, each in a block and as one string | 0 | 0.19 to 1.2 |
 
 The balances equaled the entries. Most of each wait is drains that time out: a payment that the drain counts waits for the row of one that the intent has stopped.
-With one account for each client, before row locks, the longest payment during a rotation took 0.17 s.
+In a second run with one account for each client, none failed either, and the longest payment took 0.11 to 0.51 s in each migration (0.06 s without one).
 If payments write the two tables in both orders, such a one can outlast the drain with a row in the table that is rotated, and gets 40001: 2 for each rotation by rename, with 12 clients.
 
 ## Cost
