@@ -30,6 +30,8 @@ The lock on the holder's key keeps migrations serial, as the catalog's version k
   lost the payment in "build new balances from the entries, then swap". The wider check now applies only if the migration fills the table that ends up with the name.
 - Alembic's downgrades still failed 1 to 4 payments each, and a payment that starts with a plain `SELECT` failed in every migration of two tables. The rerun had compared too much:
   the columns that a statement does not name, and rows that no lock had kept current. It now ignores both.
+- A change without tables, such as `setval`, queues behind a holder and becomes the next. Its rerun then waited for a row whose owner waited for it, which no detector saw.
+  It now gives up its turn before it writes a shared table.
 - An index that is built online takes the lock for both of its commits. Otherwise each fails the payments in flight.
 
 ## Measurements
@@ -48,7 +50,7 @@ One meta node, three stores and the clients shared 4 cores of a busy machine. On
 | Rotation by rename, and by copy and `TRUNCATE`, each in a block and as one string | 0 | 0.19 to 1.2 |
 
 The balances equaled the entries. Most of each wait is drains that time out: a payment that the drain counts waits for the row of one that the intent has stopped.
-With one account for each client, before row locks, the longest payment during a rotation took 0.17 s.
+In a second run with one account for each client, none failed either, and the longest payment took 0.11 to 0.51 s in each migration (0.06 s without one).
 If payments write the two tables in both orders, such a one can outlast the drain with a row in the table that is rotated, and gets 40001: 2 for each rotation by rename, with 12 clients.
 
 ## Cost
