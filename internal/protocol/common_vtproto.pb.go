@@ -73,6 +73,7 @@ func (m *RegionDescriptor) CloneVT() *RegionDescriptor {
 	r.RegionId = m.RegionId
 	r.Epoch = m.Epoch
 	r.NextReplicaId = m.NextReplicaId
+	r.IsDisputed = m.IsDisputed
 	r.OriginId = m.OriginId
 	r.MinReadTimestamp = m.MinReadTimestamp
 	if rhs := m.StartKey; rhs != nil {
@@ -271,6 +272,18 @@ func (m *RegionDescriptor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsDisputed {
+		i--
+		if m.IsDisputed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.MinReadTimestamp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinReadTimestamp))
@@ -510,6 +523,9 @@ func (m *RegionDescriptor) SizeVT() (n int) {
 	}
 	if m.MinReadTimestamp != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinReadTimestamp))
+	}
+	if m.IsDisputed {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1002,6 +1018,26 @@ func (m *RegionDescriptor) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDisputed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDisputed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -666,6 +666,51 @@ func (x *UpdateNodesCommand) GetCopysets() map[uint64]uint32 {
 	return nil
 }
 
+// MetaCommandBatch holds commands that share a log entry, and are applied in order.
+type MetaCommandBatch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Commands      []*MetaCommand         `protobuf:"bytes,1,rep,name=commands,proto3" json:"commands,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MetaCommandBatch) Reset() {
+	*x = MetaCommandBatch{}
+	mi := &file_meta_state_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MetaCommandBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MetaCommandBatch) ProtoMessage() {}
+
+func (x *MetaCommandBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_state_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MetaCommandBatch.ProtoReflect.Descriptor instead.
+func (*MetaCommandBatch) Descriptor() ([]byte, []int) {
+	return file_meta_state_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *MetaCommandBatch) GetCommands() []*MetaCommand {
+	if x != nil {
+		return x.Commands
+	}
+	return nil
+}
+
 // MetaCommand is an entry of the meta group's log.
 type MetaCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -686,6 +731,7 @@ type MetaCommand struct {
 	//	*MetaCommand_RaiseLastRegionId
 	//	*MetaCommand_MarkCountersUnverified
 	//	*MetaCommand_AddClockLead
+	//	*MetaCommand_Batch
 	//	*MetaCommand_Abandon
 	Kind isMetaCommand_Kind `protobuf_oneof:"kind"`
 	// Accompanies raise_timestamp_limit.
@@ -696,7 +742,7 @@ type MetaCommand struct {
 
 func (x *MetaCommand) Reset() {
 	*x = MetaCommand{}
-	mi := &file_meta_state_proto_msgTypes[8]
+	mi := &file_meta_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -708,7 +754,7 @@ func (x *MetaCommand) String() string {
 func (*MetaCommand) ProtoMessage() {}
 
 func (x *MetaCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_state_proto_msgTypes[8]
+	mi := &file_meta_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -721,7 +767,7 @@ func (x *MetaCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaCommand.ProtoReflect.Descriptor instead.
 func (*MetaCommand) Descriptor() ([]byte, []int) {
-	return file_meta_state_proto_rawDescGZIP(), []int{8}
+	return file_meta_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MetaCommand) GetKind() isMetaCommand_Kind {
@@ -866,6 +912,15 @@ func (x *MetaCommand) GetAddClockLead() []byte {
 	return nil
 }
 
+func (x *MetaCommand) GetBatch() *MetaCommandBatch {
+	if x != nil {
+		if x, ok := x.Kind.(*MetaCommand_Batch); ok {
+			return x.Batch
+		}
+	}
+	return nil
+}
+
 func (x *MetaCommand) GetAbandon() *Abandonment {
 	if x != nil {
 		if x, ok := x.Kind.(*MetaCommand_Abandon); ok {
@@ -950,6 +1005,10 @@ type MetaCommand_AddClockLead struct {
 	AddClockLead []byte `protobuf:"bytes,22,opt,name=add_clock_lead,json=addClockLead,proto3,oneof"`
 }
 
+type MetaCommand_Batch struct {
+	Batch *MetaCommandBatch `protobuf:"bytes,24,opt,name=batch,proto3,oneof"`
+}
+
 type MetaCommand_Abandon struct {
 	Abandon *Abandonment `protobuf:"bytes,50,opt,name=abandon,proto3,oneof"`
 }
@@ -983,6 +1042,8 @@ func (*MetaCommand_RaiseLastRegionId) isMetaCommand_Kind() {}
 func (*MetaCommand_MarkCountersUnverified) isMetaCommand_Kind() {}
 
 func (*MetaCommand_AddClockLead) isMetaCommand_Kind() {}
+
+func (*MetaCommand_Batch) isMetaCommand_Kind() {}
 
 func (*MetaCommand_Abandon) isMetaCommand_Kind() {}
 
@@ -1051,7 +1112,9 @@ const file_meta_state_proto_rawDesc = "" +
 	"\bcopysets\x18\x03 \x03(\v2(.tessel.UpdateNodesCommand.CopysetsEntryR\bcopysets\x1a;\n" +
 	"\rCopysetsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xd8\a\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"C\n" +
+	"\x10MetaCommandBatch\x12/\n" +
+	"\bcommands\x18\x01 \x03(\v2\x13.tessel.MetaCommandR\bcommands\"\x8a\b\n" +
 	"\vMetaCommand\x12&\n" +
 	"\x0eset_cluster_id\x18\x01 \x01(\x04H\x00R\fsetClusterId\x124\n" +
 	"\x15raise_timestamp_limit\x18\x02 \x01(\x04H\x00R\x13raiseTimestampLimit\x128\n" +
@@ -1068,7 +1131,8 @@ const file_meta_state_proto_rawDesc = "" +
 	"\x0eset_store_mode\x18\f \x01(\v2\x1b.tessel.SetStoreModeRequestH\x00R\fsetStoreMode\x121\n" +
 	"\x14raise_last_region_id\x18\x14 \x01(\x04H\x00R\x11raiseLastRegionId\x12:\n" +
 	"\x18mark_counters_unverified\x18\x15 \x01(\bH\x00R\x16markCountersUnverified\x12&\n" +
-	"\x0eadd_clock_lead\x18\x16 \x01(\fH\x00R\faddClockLead\x12/\n" +
+	"\x0eadd_clock_lead\x18\x16 \x01(\fH\x00R\faddClockLead\x120\n" +
+	"\x05batch\x18\x18 \x01(\v2\x18.tessel.MetaCommandBatchH\x00R\x05batch\x12/\n" +
 	"\aabandon\x182 \x01(\v2\x13.tessel.AbandonmentH\x00R\aabandon\x12B\n" +
 	"\x10retention_window\x18\x17 \x01(\v2\x17.tessel.RetentionWindowR\x0fretentionWindowB\x06\n" +
 	"\x04kindB\x1aZ\x18tessel/internal/protocolb\x06proto3"
@@ -1085,7 +1149,7 @@ func file_meta_state_proto_rawDescGZIP() []byte {
 	return file_meta_state_proto_rawDescData
 }
 
-var file_meta_state_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_meta_state_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_meta_state_proto_goTypes = []any{
 	(*NodeIdentity)(nil),         // 0: tessel.NodeIdentity
 	(*ClusterRecord)(nil),        // 1: tessel.ClusterRecord
@@ -1095,45 +1159,48 @@ var file_meta_state_proto_goTypes = []any{
 	(*RegionRecord)(nil),         // 5: tessel.RegionRecord
 	(*UpdateRegionsCommand)(nil), // 6: tessel.UpdateRegionsCommand
 	(*UpdateNodesCommand)(nil),   // 7: tessel.UpdateNodesCommand
-	(*MetaCommand)(nil),          // 8: tessel.MetaCommand
-	nil,                          // 9: tessel.UpdateNodesCommand.CopysetsEntry
-	(*ModeChange)(nil),           // 10: tessel.ModeChange
-	(*AbandonmentLog)(nil),       // 11: tessel.AbandonmentLog
-	(*RegionChangeCounts)(nil),   // 12: tessel.RegionChangeCounts
-	(*DropSpanRequest)(nil),      // 13: tessel.DropSpanRequest
-	(*Span)(nil),                 // 14: tessel.Span
-	(*Node)(nil),                 // 15: tessel.Node
-	(*RegionStatus)(nil),         // 16: tessel.RegionStatus
-	(*HeartbeatRequest)(nil),     // 17: tessel.HeartbeatRequest
-	(*RegionDescriptor)(nil),     // 18: tessel.RegionDescriptor
-	(*SetStoreModeRequest)(nil),  // 19: tessel.SetStoreModeRequest
-	(*Abandonment)(nil),          // 20: tessel.Abandonment
+	(*MetaCommandBatch)(nil),     // 8: tessel.MetaCommandBatch
+	(*MetaCommand)(nil),          // 9: tessel.MetaCommand
+	nil,                          // 10: tessel.UpdateNodesCommand.CopysetsEntry
+	(*ModeChange)(nil),           // 11: tessel.ModeChange
+	(*AbandonmentLog)(nil),       // 12: tessel.AbandonmentLog
+	(*RegionChangeCounts)(nil),   // 13: tessel.RegionChangeCounts
+	(*DropSpanRequest)(nil),      // 14: tessel.DropSpanRequest
+	(*Span)(nil),                 // 15: tessel.Span
+	(*Node)(nil),                 // 16: tessel.Node
+	(*RegionStatus)(nil),         // 17: tessel.RegionStatus
+	(*HeartbeatRequest)(nil),     // 18: tessel.HeartbeatRequest
+	(*RegionDescriptor)(nil),     // 19: tessel.RegionDescriptor
+	(*SetStoreModeRequest)(nil),  // 20: tessel.SetStoreModeRequest
+	(*Abandonment)(nil),          // 21: tessel.Abandonment
 }
 var file_meta_state_proto_depIdxs = []int32{
-	10, // 0: tessel.NodeIdentity.mode_change:type_name -> tessel.ModeChange
-	11, // 1: tessel.NodeIdentity.abandonment_log:type_name -> tessel.AbandonmentLog
-	12, // 2: tessel.ClusterRecord.change_counts:type_name -> tessel.RegionChangeCounts
+	11, // 0: tessel.NodeIdentity.mode_change:type_name -> tessel.ModeChange
+	12, // 1: tessel.NodeIdentity.abandonment_log:type_name -> tessel.AbandonmentLog
+	13, // 2: tessel.ClusterRecord.change_counts:type_name -> tessel.RegionChangeCounts
 	2,  // 3: tessel.ClusterRecord.retention_window:type_name -> tessel.RetentionWindow
-	13, // 4: tessel.GCRecord.pending_drops:type_name -> tessel.DropSpanRequest
-	14, // 5: tessel.GCRecord.dropped_spans:type_name -> tessel.Span
-	15, // 6: tessel.NodeRecord.node:type_name -> tessel.Node
-	10, // 7: tessel.NodeRecord.mode_change:type_name -> tessel.ModeChange
-	16, // 8: tessel.RegionRecord.status:type_name -> tessel.RegionStatus
-	16, // 9: tessel.UpdateRegionsCommand.regions:type_name -> tessel.RegionStatus
-	9,  // 10: tessel.UpdateNodesCommand.copysets:type_name -> tessel.UpdateNodesCommand.CopysetsEntry
-	17, // 11: tessel.MetaCommand.heartbeat:type_name -> tessel.HeartbeatRequest
-	7,  // 12: tessel.MetaCommand.update_nodes:type_name -> tessel.UpdateNodesCommand
-	18, // 13: tessel.MetaCommand.create_first_region:type_name -> tessel.RegionDescriptor
-	6,  // 14: tessel.MetaCommand.update_regions:type_name -> tessel.UpdateRegionsCommand
-	13, // 15: tessel.MetaCommand.drop_span:type_name -> tessel.DropSpanRequest
-	19, // 16: tessel.MetaCommand.set_store_mode:type_name -> tessel.SetStoreModeRequest
-	20, // 17: tessel.MetaCommand.abandon:type_name -> tessel.Abandonment
-	2,  // 18: tessel.MetaCommand.retention_window:type_name -> tessel.RetentionWindow
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	14, // 4: tessel.GCRecord.pending_drops:type_name -> tessel.DropSpanRequest
+	15, // 5: tessel.GCRecord.dropped_spans:type_name -> tessel.Span
+	16, // 6: tessel.NodeRecord.node:type_name -> tessel.Node
+	11, // 7: tessel.NodeRecord.mode_change:type_name -> tessel.ModeChange
+	17, // 8: tessel.RegionRecord.status:type_name -> tessel.RegionStatus
+	17, // 9: tessel.UpdateRegionsCommand.regions:type_name -> tessel.RegionStatus
+	10, // 10: tessel.UpdateNodesCommand.copysets:type_name -> tessel.UpdateNodesCommand.CopysetsEntry
+	9,  // 11: tessel.MetaCommandBatch.commands:type_name -> tessel.MetaCommand
+	18, // 12: tessel.MetaCommand.heartbeat:type_name -> tessel.HeartbeatRequest
+	7,  // 13: tessel.MetaCommand.update_nodes:type_name -> tessel.UpdateNodesCommand
+	19, // 14: tessel.MetaCommand.create_first_region:type_name -> tessel.RegionDescriptor
+	6,  // 15: tessel.MetaCommand.update_regions:type_name -> tessel.UpdateRegionsCommand
+	14, // 16: tessel.MetaCommand.drop_span:type_name -> tessel.DropSpanRequest
+	20, // 17: tessel.MetaCommand.set_store_mode:type_name -> tessel.SetStoreModeRequest
+	8,  // 18: tessel.MetaCommand.batch:type_name -> tessel.MetaCommandBatch
+	21, // 19: tessel.MetaCommand.abandon:type_name -> tessel.Abandonment
+	2,  // 20: tessel.MetaCommand.retention_window:type_name -> tessel.RetentionWindow
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_meta_state_proto_init() }
@@ -1144,7 +1211,7 @@ func file_meta_state_proto_init() {
 	file_abandonment_proto_init()
 	file_common_proto_init()
 	file_meta_proto_init()
-	file_meta_state_proto_msgTypes[8].OneofWrappers = []any{
+	file_meta_state_proto_msgTypes[9].OneofWrappers = []any{
 		(*MetaCommand_SetClusterId)(nil),
 		(*MetaCommand_RaiseTimestampLimit)(nil),
 		(*MetaCommand_RaiseCatalogWatermark)(nil),
@@ -1160,6 +1227,7 @@ func file_meta_state_proto_init() {
 		(*MetaCommand_RaiseLastRegionId)(nil),
 		(*MetaCommand_MarkCountersUnverified)(nil),
 		(*MetaCommand_AddClockLead)(nil),
+		(*MetaCommand_Batch)(nil),
 		(*MetaCommand_Abandon)(nil),
 	}
 	type x struct{}
@@ -1168,7 +1236,7 @@ func file_meta_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_state_proto_rawDesc), len(file_meta_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

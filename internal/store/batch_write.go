@@ -111,6 +111,10 @@ func (s *Store) cutPart(parts []prewritePart, part prewritePart) []prewritePart 
 		if part.region = replica.Region(); part.to < end {
 			part.to = min(max(part.mutations.Search(part.region.EndKey), part.to), end)
 		}
+		if part.region.IsDisputed && isRefusedAsDisputed(part.region, keys.PointSpan(part.mutations.GetKey(part.to-1))) {
+			part.failAll(mvcc.StatusUnavailable)
+			continue
+		}
 		parts = append(parts, part)
 	}
 	return parts
@@ -147,7 +151,11 @@ func (s *Store) preparePart(part *prewritePart) (err error) {
 	} else if len(prewrite.Mutations) == 0 {
 		return nil
 	}
-	s.loads.recordPrewrite(part.region.ID(), prewrite)
+	baseLoad := entryLoad
+	if part.sharesEntry {
+		baseLoad = 0
+	}
+	s.loads.recordPrewrite(prewrite, baseLoad)
 	if _, err = s.rows.CheckPrewrite(part.region.ID(), prewrite); err == nil {
 		part.data, err = (&protocol.Command{Operation: &protocol.Command_Prewrite{Prewrite: prewrite}}).MarshalVT()
 	}

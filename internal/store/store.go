@@ -46,6 +46,8 @@ type Config struct {
 	FirstNewRegionID    protocol.RegionID
 	RecordDiskCounter   func(context.Context) error
 	Mirror              replication.MirrorDirectory
+	// PrepareSoleWorker is that of replication.Config.
+	PrepareSoleWorker func()
 	// AwaitLearner is that of replication.Config. It, Observer and Registerer may be nil.
 	AwaitLearner func(ctx context.Context, span keys.Span)
 	Observer     mvcc.Observer
@@ -143,6 +145,7 @@ func Open(config Config) (*Store, error) {
 		Engine:              config.Engine,
 		AwaitLearner:        config.AwaitLearner,
 		BeforeTransfer:      newRowLockHandover(rowLocks, config.Router),
+		PrepareSoleWorker:   config.PrepareSoleWorker,
 		StateMachine:        rows,
 		Server:              config.Server,
 		Client:              config.Client,
