@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -35,7 +36,11 @@ func TestRowThatMovesInSeveralCommitsLosesNoUpdateAtRepeatableRead(t *testing.T)
 		} {
 			f.first.run(createRanks)
 			f.first.run("BEGIN ISOLATION LEVEL REPEATABLE READ")
-			assert.Contains(t, []string{"error 40001", "error 42P01"}, f.commitAfterSteps(steps), steps)
+			expected := "error 40001"
+			if strings.Contains(strings.Join(steps, ";"), "renamed") {
+				expected = "error 42P01"
+			}
+			assert.Equal(t, expected, f.commitAfterSteps(steps), steps)
 			f.first.run("ROLLBACK")
 		}
 	})

@@ -62,6 +62,12 @@ func TestConcurrentInsertOfOneKey(t *testing.T) {
 		f.first.run("BEGIN; INSERT INTO accounts VALUES (6, 1)")
 		f.runPastRowLocks("INSERT INTO accounts VALUES (6, 2)")
 		f.first.requireError("COMMIT", sqlerror.UniqueViolation)
+
+		f.first.run("DELETE FROM accounts WHERE id = 5")
+		f.first.run("BEGIN; " + upsert)
+		f.runPastRowLocks(upsert)
+		f.first.run("COMMIT")
+		f.first.requireResult("SELECT balance FROM accounts WHERE id = 5", "2")
 	})
 }
 

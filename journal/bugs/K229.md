@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** The fix of K167 listed a changed key once for its versions and once for each committed lock, and the response's decoder refuses a repeated key.
 - **Fix:** The store lists each key once.
 - **Cost:** None.
-- **Test:** `TestChangedKeysIncludeEachCommittedLockOnce` in `internal/mvcc`
+- **Test:** None: stores no longer list changed keys, since a migration holds a table lock.
