@@ -12,11 +12,17 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
+	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
+
+// refreshInterval is that of the console.
+const refreshInterval = 2 * time.Second
 
 // page is a tab of headless Chromium.
 type page struct {
@@ -72,12 +78,17 @@ func (p page) waitForText(selector, expected string) {
 	p.waitForValue(fmt.Sprintf("document.querySelector(%q)?.innerText", selector), expected)
 }
 
-// click uses a position, because a refresh may replace the element.
-func (p page) click(selector string) {
+func (p page) click(selector string) { p.clickFor(selector, 0) }
+
+// clickFor holds the button for duration. It uses a position, because a refresh may replace the element.
+func (p page) clickFor(selector string, duration time.Duration) {
 	center, err := chromedp.Run(p.ctx, chromedp.Evaluate[[]float64](
 		fmt.Sprintf("(box => [box.x + box.width / 2, box.y + box.height / 2])(document.querySelector(%q).getBoundingClientRect())", selector)))
 	require.NoError(p.t, err)
-	require.NoError(p.t, chromedp.Do(p.ctx, chromedp.MouseClickXY(center[0], center[1])))
+	options := []chromedp.MouseOption{chromedp.ButtonLeft, chromedp.ClickCount(1)}
+	require.NoError(p.t, chromedp.Do(p.ctx, chromedp.MouseEvent("mousePressed", center[0], center[1], options...)))
+	time.Sleep(duration)
+	require.NoError(p.t, chromedp.Do(p.ctx, chromedp.MouseEvent("mouseReleased", center[0], center[1], options...)))
 }
 
 func (p page) requireNoInjection() {
@@ -93,6 +104,7 @@ func (c monitoredCluster) testStatementsAndHeat(t *testing.T, page page) {
 	c.runSQL(t, "CREATE USER ann PASSWORD 'secret'")
 	require.Error(t, runSQL(t.Context(), c.GetSQLURLs()[1], "SELEKT 'secret'"))
 	page.waitForText("#statements", "could not be parsed")
+	page.waitForText("#statements tbody tr", "1 × 42601")
 	stop := c.repeatSQL(t, strings.Repeat(lookUp+"'secret';", 200))
 	page.waitForText("#statements", lookUp+"?")
 	page.waitForText("#statements", "CREATE USER ann PASSWORD ?")
@@ -113,13 +125,19 @@ func (c monitoredCluster) testZoom(t *testing.T, page page) {
 	page.waitForText("#node-count", "3 nodes")
 	page.waitForText(".heat-label", "wide\n256 regions")
 	page.waitForValue(`document.querySelectorAll(".cell").length`, "128")
-	page.click(".cell:nth-child(6)")
+	page.clickFor(".cell:nth-child(6)", 2*refreshInterval)
 	page.waitForText(".heat-label", "wide\n2 regions")
 	page.click(".cell:nth-child(2)")
 	page.waitForText("#cell-details", "wide, from (10000) to (11000)")
 	// The zoom keeps its keys after splits before and within them.
 	c.runSQL(t, "CALL tessel.split_at('wide', '500'); CALL tessel.split_at('wide', '10500')")
 	page.waitForText(".heat-label", "wide\n3 regions")
+	// So does the focus, and one Tab leaves the row.
+	page.waitForText("#cell-details", "wide, from (10000) to (10500)")
+	require.NoError(t, chromedp.Do(page.ctx, chromedp.KeyEvent(kb.ArrowRight)))
+	page.waitForText("#cell-details", "wide, from (10500) to (11000)")
+	require.NoError(t, chromedp.Do(page.ctx, chromedp.KeyEvent(kb.ArrowLeft+kb.Tab)))
+	page.waitForValue(`!document.activeElement.classList.contains("cell")`, "true")
 	page.click("#zoom-out")
 	page.waitForText(".heat-label", "wide\n258 regions")
 	require.NoError(t, chromedp.Do(page.ctx, chromedp.Reload()))
@@ -130,7 +148,25 @@ func (c monitoredCluster) testLocks(t *testing.T, page page) {
 	stop := c.repeatSQL(t, `SET tessel.commit_pause = '3s'; UPDATE `+quotedTable+` SET "`+markupColumn+`" = 1`)
 	page.waitForText("#locks", markupKey)
 	page.waitForText("#locks", markupTable)
+	page.waitForText("#locks", "tessel on gateway-2, pid ")
 	page.requireNoInjection()
 	stop()
+	page.waitForText("#locks", "No locks.")
+
+	// The rows are in regions of all stores.
+	c.runSQL(t, "INSERT INTO wide SELECT generate_series(1000, 250000, 1000)")
+	holder, err := pgx.Connect(t.Context(), c.GetSQLURLs()[1])
+	require.NoError(t, err)
+	_, err = holder.Exec(t.Context(), "BEGIN; SELECT FROM wide FOR UPDATE")
+	require.NoError(t, err)
+	page.waitForText("#locks tbody tr", fmt.Sprintf("250\ttessel on gateway-2, pid %d\t0", holder.PgConn().PID()))
+	page.waitForValue(`document.querySelectorAll("#locks tbody tr").length === 1`, "true")
+
+	page.waitForValue(`getSelection().selectAllChildren(document.querySelector("#locks tbody tr")) ?? "selected"`, "selected")
+	require.NoError(t, holder.Close(t.Context()))
+	page.waitForText("#totals", "Oldest lock\nnone")
+	page.waitForValue(`getSelection()`, "on gateway-2, pid ")
+	page.waitForValue(`document.getElementById("locks").className`, "frozen")
+	page.waitForValue(`getSelection().removeAllRanges() ?? "cleared"`, "cleared")
 	page.waitForText("#locks", "No locks.")
 }

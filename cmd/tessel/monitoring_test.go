@@ -60,12 +60,15 @@ func TestMonitoring(t *testing.T) {
 	c.runSQL(t, "INSERT INTO wide VALUES (1)")
 	page.waitForText("#lags", "store-3")
 	page.waitForText("#nodes tbody tr", "store-3\tstore\t\tdown")
+	page.waitForText("#warnings", "regions are under-replicated")
 	prometheus.waitForAlerts(t, "TesselFollowerLagging", "TesselNodeNotReady", "TesselNodesDown", "TesselRegionsUnderReplicated")
 	prometheus.testDocumentedMetrics(t)
 
 	c.pauseNode(t, "store-2")
 	prometheus.waitForAlerts(t, "TesselFollowerLagging", "TesselNodeNotReady", "TesselNodesDown", "TesselRegionsUnavailable")
 	page.waitForText("#totals", "4 / 6")
+	page.waitForText("#warnings", "regions are unavailable")
+	page.waitForValue(`document.querySelectorAll(".cell:not(.unavailable)").length === 0`, "true")
 	page.waitForText("#heat-map", markupTable)
 	page.requireNoInjection()
 
@@ -73,6 +76,7 @@ func TestMonitoring(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, meta.Kill())
 	page.waitForText("#warnings", "This page is out of date: the meta group has not answered")
+	page.waitForText("#warnings", "cannot reach meta-1")
 	prometheus.waitForAlerts(t, "TesselNoMetaLeader", "TesselNodeNotReady")
 }
 

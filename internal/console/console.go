@@ -1,7 +1,7 @@
 // Package console serves a gateway's read-only web page: nodes, a heat map of the key space with its
 // splits, merges and moves, the latency of statements, the oldest locks and the lag of followers.
 //
-// It works only while a page is open, and calls no store. A refresh makes three calls to the meta
+// It works only while a page is open, and calls no store. A refresh makes up to four calls to the meta
 // leader, which has the stores' samples from their heartbeats, and walks the gateway's own routing
 // table. All viewers share that work, and the size of a response does not grow with the cluster.
 //

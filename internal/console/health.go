@@ -1,6 +1,7 @@
 package console
 
 import (
+	"context"
 	"fmt"
 	"strings"
 
@@ -64,4 +65,25 @@ func (s *sample) listHealthWarnings() (warnings []string) {
 		warnings = append(warnings, "Down: "+joinNames(downNames)+".")
 	}
 	return warnings
+}
+
+// describeMetaFailure names the meta nodes that this gateway cannot reach: by address, and also by name after an earlier sample.
+func (s *sampler) describeMetaFailure(ctx context.Context, cause error) error {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	unreachable := s.Meta.ListUnreachableNodes(ctx)
+	if len(unreachable) == 0 {
+		return fmt.Errorf("the meta group has not answered, although each of its nodes is reachable: %w", cause)
+	}
+	for i, address := range unreachable {
+		if s.last == nil {
+			break
+		}
+		for _, status := range s.last.status.Nodes {
+			if status.Node.Address == address {
+				unreachable[i] = fmt.Sprintf("%s (%s)", status.Node.Name, address)
+			}
+		}
+	}
+	return fmt.Errorf("the meta group has not answered. It needs a majority of its nodes, and this gateway cannot reach %s", joinNames(unreachable))
 }

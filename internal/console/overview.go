@@ -3,8 +3,8 @@ package console
 import (
 	"cmp"
 	"encoding/base64"
+	"errors"
 	"fmt"
-	"maps"
 	"net/url"
 	"slices"
 	"strconv"
@@ -12,7 +12,6 @@ import (
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
-	"tessel/internal/sql/activity"
 	"tessel/internal/sql/parser"
 )
 
@@ -32,6 +31,8 @@ type selection struct {
 	// Unless tableID is 0, the heat map has only the regions of that table that overlap span.
 	tableID keys.TableID
 	span    keys.Span
+	// statementOrder is a key of statementMeasures.
+	statementOrder string
 }
 
 func parseSelection(parameters url.Values) (selection, error) {
@@ -41,12 +42,15 @@ func parseSelection(parameters url.Values) (selection, error) {
 	}
 	selected := selection{
 		nodeFilter: parameters.Get("node_filter"), tableFilter: parameters.Get("table_filter"),
-		tableID: keys.TableID(tableID),
+		tableID: keys.TableID(tableID), statementOrder: parameters.Get("statement_order"),
 	}
 	for name, bound := range map[string]*keys.Key{"start_key": &selected.span.Start, "end_key": &selected.span.End} {
 		if *bound, err = base64.StdEncoding.DecodeString(parameters.Get(name)); err != nil {
 			return selection{}, fmt.Errorf("the parameter %s must be base64: %w", name, err)
 		}
+	}
+	if statementMeasures[selected.statementOrder] == nil {
+		return selection{}, errors.New("the parameter statement_order must be empty, rate, p99 or errors")
 	}
 	return selected, nil
 }
@@ -62,7 +66,6 @@ type overview struct {
 	RegionCount   int               `json:"regionCount"`
 	RegionHealth  healthCounts      `json:"regionHealth"`
 	ChangeCounts  map[string]uint64 `json:"changeCounts"`
-	StatementRate float64           `json:"statementRate"`
 	LockCount     uint64            `json:"lockCount"`
 
 	HeatRows        []heatRow      `json:"heatRows"`
@@ -71,8 +74,11 @@ type overview struct {
 	Nodes           []nodeRow      `json:"nodes"`
 	NodeMatchCount  int            `json:"nodeMatchCount"`
 	Statements      []statementRow `json:"statements"`
-	Locks           []lockRow      `json:"locks"`
-	Lags            []lagRow       `json:"lags"`
+	// StatementTotal covers all StatementCount texts, also those beyond Statements.
+	StatementTotal statementRow `json:"statementTotal"`
+	StatementCount int          `json:"statementCount"`
+	Locks          []lockRow    `json:"locks"`
+	Lags           []lagRow     `json:"lags"`
 }
 
 func (s *sample) describe(selected selection) *overview {
@@ -87,7 +93,7 @@ func (s *sample) describe(selected selection) *overview {
 	}
 	described.HeatRows, described.TableMatchCount = s.describeHeatMap(selected)
 	s.describeNodes(described, selected.nodeFilter)
-	s.describeStatements(described)
+	s.describeStatements(described, selected.statementOrder)
 	s.describeLocks(described)
 	return described
 }
@@ -175,85 +181,6 @@ func (s *sample) describeChanges() (rows []changeRow) {
 		})
 	}
 	return rows
-}
-
-type statementRow struct {
-	Text       string  `json:"text"`
-	Rate       float64 `json:"rate"`
-	ErrorCount uint64  `json:"errorCount"`
-	// Concurrency is the mean number of running executions.
-	Concurrency float64 `json:"concurrency"`
-	P50Seconds  float64 `json:"p50Seconds"`
-	P99Seconds  float64 `json:"p99Seconds"`
-	MaxSeconds  float64 `json:"maxSeconds"`
-	histogram   activity.Histogram
-}
-
-// addStatementRow adds the executions of added to the row of text.
-func addStatementRow(byText map[string]statementRow, text string, added statementRow) {
-	row := byText[text]
-	row.Text, row.Rate, row.ErrorCount, row.Concurrency = text, row.Rate+added.Rate, row.ErrorCount+added.ErrorCount, row.Concurrency+added.Concurrency
-	row.histogram = row.histogram.Merge(added.histogram)
-	byText[text] = row
-}
-
-func (s *sample) describeStatements(described *overview) {
-	byText, missingCount := map[string]statementRow{}, 0
-	for _, gateway := range s.gateways {
-		if gateway.IsMissing {
-			missingCount++
-		}
-		windowSeconds := max(gateway.WindowSeconds, 1)
-		for _, latency := range gateway.Statements {
-			row := statementRow{ErrorCount: latency.ErrorCount, Concurrency: latency.TotalSeconds / windowSeconds, histogram: latency.BucketCounts}
-			row.Rate = float64(row.histogram.Count()) / windowSeconds
-			described.StatementRate += row.Rate
-			addStatementRow(byText, latency.Text, row)
-		}
-	}
-	if missingCount > 0 {
-		described.Warnings = append(described.Warnings, fmt.Sprintf("%d of %d gateways have not reported their statements.", missingCount, len(s.gateways)))
-	}
-	sortRows := func() []statementRow {
-		return slices.SortedFunc(maps.Values(byText), func(a, b statementRow) int {
-			return cmp.Or(cmp.Compare(b.Concurrency, a.Concurrency), cmp.Compare(a.Text, b.Text))
-		})
-	}
-	for index, row := range sortRows() {
-		if index >= maxStatementCount && row.Text != activity.OtherText {
-			delete(byText, row.Text)
-			addStatementRow(byText, activity.OtherText, row)
-		}
-	}
-	described.Statements = sortRows()
-	for i := range described.Statements {
-		row := &described.Statements[i]
-		getSeconds := func(quantile float64) float64 { return row.histogram.FindQuantile(quantile).Seconds() }
-		row.P50Seconds, row.P99Seconds, row.MaxSeconds = getSeconds(0.5), getSeconds(0.99), getSeconds(1)
-	}
-}
-
-type lockRow struct {
-	AgeSeconds float64 `json:"ageSeconds"`
-	Table      string  `json:"table"`
-	Key        string  `json:"key"`
-	LockCount  uint64  `json:"lockCount"`
-	// StartTS is too large for a JSON number.
-	StartTS uint64 `json:"startTs,string"`
-}
-
-func (s *sample) describeLocks(described *overview) {
-	var holders []*protocol.HeldLocks
-	for _, store := range s.activity.Stores {
-		described.LockCount += store.LockCount
-		holders = append(holders, store.OldestLocks...)
-	}
-	for _, held := range selectFirst(holders, maxLockCount, func(a, b *protocol.HeldLocks) int { return cmp.Compare(b.AgeSeconds, a.AgeSeconds) }) {
-		described.Locks = append(described.Locks, lockRow{
-			AgeSeconds: held.AgeSeconds, Table: s.formatter.GetTableName(held.FirstKey), Key: s.formatKey(held.FirstKey),
-			LockCount: held.LockCount, StartTS: held.StartTs,
-		})
-	}
 }
 
 type lagRow struct {

@@ -59,6 +59,7 @@ func summarizeWithTables(s *sample) {
 	for i := range keys.TableID(tableCount) {
 		s.formatter[keys.FirstUserTableID+i] = &catalog.Relation{Name: fmt.Sprint("table", i)}
 	}
+	s.lockHolders = selectOldestHolders(s.activity.Stores)
 	s.summarize()
 	s.formatter = nil
 }
@@ -118,14 +119,14 @@ func TestStatementTotalsIncludeThoseNotListed(t *testing.T) {
 	for i := range 2 * maxStatementCount {
 		gateway.Statements = append(gateway.Statements, &protocol.StatementLatency{Text: fmt.Sprint(i), BucketCounts: []uint64{2}, TotalSeconds: float64(i)})
 	}
-	gateway.Statements[0].ErrorCount = 2
+	gateway.Statements[0].ErrorCounts = map[string]uint64{"42601": 2}
 	s, described := &sample{gateways: []*protocol.GatewayAnswer{gateway, gateway}}, &overview{}
-	s.describeStatements(described)
-	require.Len(t, described.Statements, maxStatementCount+1)
-	other := described.Statements[0]
-	require.Equal(t, "(other statements)", other.Text)
-	require.EqualValues(t, 100, other.Rate)
-	require.EqualValues(t, 4, other.ErrorCount)
+	s.describeStatements(described, "")
+	require.Equal(t, "49", described.Statements[0].Text)
+	require.EqualValues(t, 200, described.StatementTotal.Rate)
+	require.Equal(t, map[string]uint64{"42601": 4}, described.StatementTotal.ErrorCounts)
+	s.describeStatements(described, "errors")
+	require.Equal(t, "0", described.Statements[0].Text)
 }
 
 // BenchmarkRefresh has the gateway's work for one refresh of a large cluster's page, after its calls.

@@ -2,7 +2,6 @@ package console
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,16 +18,17 @@ const (
 	// sampleLifetime is how long requests share a sample.
 	sampleLifetime = time.Second
 	metaTimeout    = 4 * time.Second
-	// catalogTimeout is short, because the console is needed most while regions are unavailable.
-	catalogTimeout = time.Second
+	// probeTimeout bounds the calls that may fail without a failure of the sample. It is short, because the console is needed most while regions are unavailable.
+	probeTimeout = time.Second
 )
 
 // sample is the state of the cluster at about one time. It is immutable.
 type sample struct {
-	status   *protocol.GetClusterStatusResponse
-	activity *protocol.GetClusterActivityResponse
-	gateways []*protocol.GatewayAnswer
-	routes   *routing.Table
+	lockHolders []lockHolder
+	status      *protocol.GetClusterStatusResponse
+	activity    *protocol.GetClusterActivityResponse
+	gateways    []*protocol.GatewayAnswer
+	routes      *routing.Table
 	// formatter is from an earlier sample, or empty, if isCatalogStale.
 	formatter      catalog.KeyFormatter
 	isCatalogStale bool
@@ -54,7 +54,7 @@ func (s *sampler) getSample(ctx context.Context) (*sample, error) {
 			// Other requests may wait for the result.
 			taken, err := s.takeSample(context.WithoutCancel(ctx))
 			if err != nil {
-				return nil, fmt.Errorf("the meta group has not answered: %w", err)
+				return nil, s.describeMetaFailure(context.WithoutCancel(ctx), err)
 			}
 			s.last, s.lastTime = taken, time.Now()
 		}
@@ -75,13 +75,16 @@ func (s *sampler) takeSample(ctx context.Context) (*sample, error) {
 	})
 	calls.Go(func() (err error) {
 		taken.activity, err = metaclient.Call(ctx, s.Meta, protocol.GetClusterActivity, &protocol.GetClusterActivityRequest{})
+		if err == nil {
+			taken.lockHolders, err = s.findLockHolders(ctx, taken.activity.Stores)
+		}
 		return err
 	})
 	calls.Go(func() (err error) {
 		taken.gateways, err = s.Activity.CallGateways(ctx, &protocol.GatewayCall{ListsStatements: true})
 		return err
 	})
-	catalogCtx, cancelCatalog := context.WithTimeout(ctx, catalogTimeout)
+	catalogCtx, cancelCatalog := context.WithTimeout(ctx, probeTimeout)
 	defer cancelCatalog()
 	if snapshot, err := s.Catalog.GetCurrentSnapshot(catalogCtx); err == nil {
 		taken.formatter = snapshot.MapKeyPrefixes()

@@ -20,7 +20,9 @@ func TestErrorsOfParseAndBindAreCounted(t *testing.T) {
 		var errorCount uint64
 		for _, answer := range response.Answers {
 			for _, statement := range answer.Statements {
-				errorCount += statement.ErrorCount
+				for _, count := range statement.ErrorCounts {
+					errorCount += count
+				}
 			}
 		}
 		require.EqualValues(t, len(failing), errorCount)

@@ -2,6 +2,8 @@ package metaclient
 
 import (
 	"context"
+	"slices"
+	"sync"
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
@@ -143,4 +145,19 @@ func convertFailure(response *protocol.ChangeRegionsResponse, err error) error {
 		return &ChangeError{Reason: response.Failure}
 	}
 	return err
+}
+
+// ListUnreachableNodes returns the addresses of the meta nodes that do not answer before ctx ends. It needs no leader.
+func (c *Client) ListUnreachableNodes(ctx context.Context) []string {
+	addresses := slices.Clone(c.addresses)
+	var pings sync.WaitGroup
+	for i, address := range c.addresses {
+		pings.Go(func() {
+			if _, err := protocol.ProbeRelay.Call(ctx, c.transport, address, &protocol.ProbeRelayRequest{}); err == nil {
+				addresses[i] = ""
+			}
+		})
+	}
+	pings.Wait()
+	return slices.DeleteFunc(addresses, func(address string) bool { return address == "" })
 }

@@ -30,6 +30,7 @@ var errNoLeaderKnown = errors.New("no meta node has announced its leadership")
 // Client is safe for concurrent use.
 type Client struct {
 	transport  *transport.Client
+	addresses  []string
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
@@ -70,7 +71,7 @@ func NewUnconnected(transportClient *transport.Client, addresses []string) *Clie
 }
 
 func newClient(transportClient *transport.Client, addresses []string) *Client {
-	client := &Client{transport: transportClient, hasSuspicion: syncutil.NewSignal()}
+	client := &Client{transport: transportClient, addresses: addresses, hasSuspicion: syncutil.NewSignal()}
 	client.ctx, client.cancel = context.WithCancel(context.Background())
 	client.replaceLeadership(nil, leadership{})
 	client.refusals = refusalTracker{addressCount: len(addresses), hasRefusal: syncutil.NewSignal(), refusals: map[string]refusal{}}

@@ -720,9 +720,10 @@ type StatementLatency struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Text  string                 `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
 	// The counts of an activity.Histogram.
-	BucketCounts  []uint64 `protobuf:"varint,2,rep,packed,name=bucket_counts,json=bucketCounts,proto3" json:"bucket_counts,omitempty"`
-	ErrorCount    uint64   `protobuf:"varint,3,opt,name=error_count,json=errorCount,proto3" json:"error_count,omitempty"`
-	TotalSeconds  float64  `protobuf:"fixed64,4,opt,name=total_seconds,json=totalSeconds,proto3" json:"total_seconds,omitempty"`
+	BucketCounts []uint64 `protobuf:"varint,2,rep,packed,name=bucket_counts,json=bucketCounts,proto3" json:"bucket_counts,omitempty"`
+	// The failed executions, by SQLSTATE.
+	ErrorCounts   map[string]uint64 `protobuf:"bytes,5,rep,name=error_counts,json=errorCounts,proto3" json:"error_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	TotalSeconds  float64           `protobuf:"fixed64,4,opt,name=total_seconds,json=totalSeconds,proto3" json:"total_seconds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -771,11 +772,11 @@ func (x *StatementLatency) GetBucketCounts() []uint64 {
 	return nil
 }
 
-func (x *StatementLatency) GetErrorCount() uint64 {
+func (x *StatementLatency) GetErrorCounts() map[string]uint64 {
 	if x != nil {
-		return x.ErrorCount
+		return x.ErrorCounts
 	}
-	return 0
+	return nil
 }
 
 func (x *StatementLatency) GetTotalSeconds() float64 {
@@ -1330,13 +1331,15 @@ const file_monitoring_proto_rawDesc = "" +
 	"\fis_superuser\x18\x03 \x01(\bR\visSuperuser\x12\x17\n" +
 	"\arole_id\x18\x04 \x01(\rR\x06roleId\x12\x1d\n" +
 	"\n" +
-	"secret_key\x18\x05 \x01(\fR\tsecretKey\"\x91\x01\n" +
+	"secret_key\x18\x05 \x01(\fR\tsecretKey\"\x84\x02\n" +
 	"\x10StatementLatency\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12#\n" +
-	"\rbucket_counts\x18\x02 \x03(\x04R\fbucketCounts\x12\x1f\n" +
-	"\verror_count\x18\x03 \x01(\x04R\n" +
-	"errorCount\x12#\n" +
-	"\rtotal_seconds\x18\x04 \x01(\x01R\ftotalSeconds\"\xbf\x02\n" +
+	"\rbucket_counts\x18\x02 \x03(\x04R\fbucketCounts\x12L\n" +
+	"\ferror_counts\x18\x05 \x03(\v2).tessel.StatementLatency.ErrorCountsEntryR\verrorCounts\x12#\n" +
+	"\rtotal_seconds\x18\x04 \x01(\x01R\ftotalSeconds\x1a>\n" +
+	"\x10ErrorCountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\x03\x10\x04\"\xbf\x02\n" +
 	"\vGatewayCall\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12#\n" +
 	"\rgateway_index\x18\x02 \x01(\rR\fgatewayIndex\x12%\n" +
@@ -1397,7 +1400,7 @@ func file_monitoring_proto_rawDescGZIP() []byte {
 }
 
 var file_monitoring_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_monitoring_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_monitoring_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_monitoring_proto_goTypes = []any{
 	(SignalResult)(0),                  // 0: tessel.SignalResult
 	(*StoreActivity)(nil),              // 1: tessel.StoreActivity
@@ -1416,28 +1419,30 @@ var file_monitoring_proto_goTypes = []any{
 	(*CallGatewaysResponse)(nil),       // 14: tessel.CallGatewaysResponse
 	(*PollGatewayCallsRequest)(nil),    // 15: tessel.PollGatewayCallsRequest
 	(*PollGatewayCallsResponse)(nil),   // 16: tessel.PollGatewayCallsResponse
-	(*RowLockOwner)(nil),               // 17: tessel.RowLockOwner
+	nil,                                // 17: tessel.StatementLatency.ErrorCountsEntry
+	(*RowLockOwner)(nil),               // 18: tessel.RowLockOwner
 }
 var file_monitoring_proto_depIdxs = []int32{
 	2,  // 0: tessel.StoreActivity.oldest_locks:type_name -> tessel.HeldLocks
 	3,  // 1: tessel.StoreActivity.follower_lags:type_name -> tessel.FollowerLag
 	1,  // 2: tessel.GetClusterActivityResponse.stores:type_name -> tessel.StoreActivity
 	4,  // 3: tessel.GetClusterActivityResponse.recent_changes:type_name -> tessel.CompletedChange
-	8,  // 4: tessel.GatewayCall.signal:type_name -> tessel.SessionSignal
-	17, // 5: tessel.GatewayCall.lock_owners:type_name -> tessel.RowLockOwner
-	11, // 6: tessel.GatewayCall.drain:type_name -> tessel.TableDrain
-	7,  // 7: tessel.GatewayAnswer.sessions:type_name -> tessel.SessionInfo
-	9,  // 8: tessel.GatewayAnswer.statements:type_name -> tessel.StatementLatency
-	0,  // 9: tessel.GatewayAnswer.signal_result:type_name -> tessel.SignalResult
-	13, // 10: tessel.GatewayAnswer.lock_claims:type_name -> tessel.LockClaim
-	12, // 11: tessel.CallGatewaysResponse.answers:type_name -> tessel.GatewayAnswer
-	12, // 12: tessel.PollGatewayCallsRequest.answers:type_name -> tessel.GatewayAnswer
-	10, // 13: tessel.PollGatewayCallsResponse.calls:type_name -> tessel.GatewayCall
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	17, // 4: tessel.StatementLatency.error_counts:type_name -> tessel.StatementLatency.ErrorCountsEntry
+	8,  // 5: tessel.GatewayCall.signal:type_name -> tessel.SessionSignal
+	18, // 6: tessel.GatewayCall.lock_owners:type_name -> tessel.RowLockOwner
+	11, // 7: tessel.GatewayCall.drain:type_name -> tessel.TableDrain
+	7,  // 8: tessel.GatewayAnswer.sessions:type_name -> tessel.SessionInfo
+	9,  // 9: tessel.GatewayAnswer.statements:type_name -> tessel.StatementLatency
+	0,  // 10: tessel.GatewayAnswer.signal_result:type_name -> tessel.SignalResult
+	13, // 11: tessel.GatewayAnswer.lock_claims:type_name -> tessel.LockClaim
+	12, // 12: tessel.CallGatewaysResponse.answers:type_name -> tessel.GatewayAnswer
+	12, // 13: tessel.PollGatewayCallsRequest.answers:type_name -> tessel.GatewayAnswer
+	10, // 14: tessel.PollGatewayCallsResponse.calls:type_name -> tessel.GatewayCall
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_monitoring_proto_init() }
@@ -1452,7 +1457,7 @@ func file_monitoring_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_monitoring_proto_rawDesc), len(file_monitoring_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -9,13 +9,18 @@ const getElement = (id) => document.getElementById(id);
 // zoomStack holds the request parameters of each zoom level of the heat map.
 const zoomStack = [];
 let isPaused = false;
+// A click is lost if its element is replaced while the button is down. So no refresh renders before clickDeadline.
+let clickDeadline = 0;
 let refreshTimer;
 let lastRequestNumber = 0;
 
 async function fetchOverview() {
   // fetch refuses a URL with a password, which the page's own may have.
   const url = new URL("overview.json", location.origin + location.pathname);
-  url.search = new URLSearchParams({ node_filter: getElement("node-filter").value, table_filter: getElement("table-filter").value, ...zoomStack.at(-1) });
+  url.search = new URLSearchParams({
+    node_filter: getElement("node-filter").value, table_filter: getElement("table-filter").value,
+    statement_order: getElement("statement-order").value, ...zoomStack.at(-1),
+  });
   const response = await fetch(url, { signal: AbortSignal.timeout(timeoutMilliseconds) });
   if (!response.ok) throw new Error(await response.text());
   const overview = await response.json();
@@ -49,7 +54,7 @@ async function refreshPage() {
   if (result instanceof Error) {
     renderWarnings([`The state of the cluster is unknown. This page is out of date: ${result.message}`], true);
     renderUnknownStatus();
-  } else {
+  } else if (performance.now() > clickDeadline) {
     renderOverview(result);
   }
 }
@@ -59,7 +64,10 @@ function scheduleRefresh() {
   refreshTimer = setTimeout(() => (isPaused || document.hidden ? scheduleRefresh() : refreshPage()), refreshMilliseconds);
 }
 
+document.onpointerdown = () => (clickDeadline = performance.now() + timeoutMilliseconds);
+document.onpointerup = document.onpointercancel = () => (clickDeadline = 0);
 getElement("node-filter").oninput = refreshPage;
+getElement("statement-order").onchange = refreshPage;
 getElement("table-filter").oninput = () => {
   zoomStack.length = 0;
   refreshPage();

@@ -10,8 +10,17 @@ export function createSpan(className, ...children) {
   return createElement("span", { className }, ...children);
 }
 
+export function hasSelection(element) {
+  const selection = getSelection();
+  return !selection.isCollapsed && selection.containsNode(element, true);
+}
+
+// setContent leaves an element with selected text as it is, and marks it while that is out of date.
 export function setContent(id, ...children) {
-  document.getElementById(id).replaceChildren(...children);
+  const element = document.getElementById(id);
+  const isFrozen = hasSelection(element);
+  element.classList.toggle("frozen", isFrozen && element.textContent !== createElement("div", {}, ...children).textContent);
+  if (!isFrozen) element.replaceChildren(...children);
 }
 
 // createBar returns text, followed by a bar that is filled to value / maxValue.
@@ -30,7 +39,7 @@ export function renderTable(id, rows, emptyText, columns) {
   const head = createElement("tr", {}, ...columns.map(([heading, className]) => createElement("th", { className }, heading)));
   const body = rows.map((row) => createElement("tr", {}, ...columns.map(([, className, createCell]) => {
     const cell = createElement("td", { className }, createCell(row));
-    return Object.assign(cell, className === "flexible" ? { title: cell.textContent } : {});
+    return Object.assign(cell, className.startsWith("flexible") ? { title: cell.textContent } : {});
   })));
   setContent(id, createElement("table", {}, createElement("thead", {}, head), createElement("tbody", {}, ...body)));
 }

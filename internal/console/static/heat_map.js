@@ -7,6 +7,9 @@ const idleLoad = 30;
 const minScaleLoad = 1000;
 const markerLifetimeSeconds = 10;
 
+// focusedCell locates the cell that last had the focus, which a refresh replaces.
+let focusedCell;
+
 const getLoad = (cell) => cell.writeLoad + cell.readLoad;
 
 function getColor(load, maxLoad) {
@@ -26,16 +29,30 @@ function describeCell(row, index) {
     + `Writes ${formatLoad(cell.writeLoad)}, look-ups ${formatLoad(cell.readLoad)}.`;
 }
 
+// A row is one stop of the Tab key: only the cell that last had the focus, or else the first, has a tabIndex of 0.
 function createCell(row, index, maxLoad, zoomIn) {
   const cell = row.cells[index];
-  const showDetails = () => setContent("cell-details", describeCell(row, index));
-  const element = createElement("div", { className: "cell", onpointerenter: showDetails, onfocus: showDetails });
+  const description = describeCell(row, index);
+  const element = createElement("div", { className: "cell", role: "img", ariaLabel: description, tabIndex: index === 0 ? 0 : -1 });
+  // The cell that a refresh puts under a resting pointer does not replace the details of the focused one.
+  element.onpointerenter = () => document.activeElement.classList.contains("cell") || setContent("cell-details", description);
+  element.onpointermove = () => setContent("cell-details", description);
+  element.onfocus = () => {
+    element.parentElement.querySelector('[tabindex="0"]').tabIndex = -1;
+    element.tabIndex = 0;
+    focusedCell = { tableId: row.tableId, index };
+    setContent("cell-details", description);
+  };
+  element.onkeydown = (event) => {
+    const step = { ArrowLeft: -1, ArrowRight: 1 }[event.key];
+    if (step) element.parentElement.children[index + step]?.focus();
+    if (event.key === "Enter") element.click();
+  };
   Object.assign(element.style, { flexGrow: cell.regionCount, backgroundColor: getColor(getLoad(cell), maxLoad) });
   element.classList.toggle("under-replicated", cell.underReplicatedCount > 0);
   element.classList.toggle("unavailable", cell.unavailableCount > 0);
   if (cell.regionCount > 1) {
-    const zoom = () => zoomIn({ table_id: row.tableId, start_key: cell.start.key, end_key: getEnd(row, index).key });
-    Object.assign(element, { role: "button", tabIndex: 0, onclick: zoom, onkeydown: (event) => event.key === "Enter" && zoom() });
+    Object.assign(element, { role: "button", onclick: () => zoomIn({ table_id: row.tableId, start_key: cell.start.key, end_key: getEnd(row, index).key }) });
   }
   return element;
 }
@@ -58,7 +75,12 @@ function createRow(row, maxLoad, zoomIn) {
 export function renderHeatMap(rows, zoomIn) {
   const maxLoad = Math.max(minScaleLoad, ...rows.flatMap((row) => row.cells.map(getLoad)));
   const content = rows.length > 0 ? rows.map((row) => createRow(row, maxLoad, zoomIn)) : [createElement("p", { className: "empty" }, "No tables.")];
+  const hasFocus = document.activeElement.classList.contains("cell");
   setContent("heat-map", ...content);
+  if (hasFocus && content[0].isConnected) {
+    const cells = content[Math.max(rows.findIndex((row) => row.tableId === focusedCell.tableId), 0)].querySelectorAll(".cell");
+    cells[Math.min(focusedCell.index, cells.length - 1)]?.focus({ preventScroll: true });
+  }
   setContent("scale-end", formatLoad(maxLoad));
   document.getElementById("scale").style.background = `linear-gradient(to right, ${colorStops})`;
 }

@@ -1,4 +1,4 @@
-import { createBar, createElement, createSpan, renderTable, setContent } from "./elements.js";
+import { createBar, createElement, createSpan, hasSelection, renderTable, setContent } from "./elements.js";
 import { formatBytes, formatCount, formatDuration, formatNumber } from "./format.js";
 
 // Locks of crashed writers are gone within 5 s.
@@ -16,10 +16,15 @@ export function describeMatches(shownCount, matchCount, noun, order) {
 export function renderTotals(overview) {
   const oldestLockSeconds = findMax(overview.locks, "ageSeconds");
   const lagSeconds = findMax(overview.lags, "lagSeconds");
+  const { unavailableCount = 0, underReplicatedCount = 0 } = overview.regionHealth;
+  const { rate, errorCount } = overview.statementTotal;
   const totals = [
     ["Live nodes", `${formatNumber(overview.liveNodeCount)} / ${formatNumber(overview.nodeCount)}`, overview.liveNodeCount < overview.nodeCount ? "bad" : "good"],
-    ["Regions", formatNumber(overview.regionCount), overview.regionHealth.unavailableCount > 0 ? "bad" : ""],
-    ["Statements per second", formatNumber(overview.statementRate), ""],
+    ["Regions", formatNumber(overview.regionCount), ""],
+    ["Unavailable", formatNumber(unavailableCount), unavailableCount > 0 ? "bad" : "good"],
+    ["Under-replicated", formatNumber(underReplicatedCount), underReplicatedCount > 0 ? "warning" : "good"],
+    ["Statements/s", formatNumber(rate), ""],
+    ["Errors, last minute", formatNumber(errorCount), errorCount > 0 ? "warning" : ""],
     ["Locks", formatNumber(overview.lockCount), ""],
     ["Oldest lock", overview.locks.length > 0 ? formatDuration(oldestLockSeconds) : "none", oldestLockSeconds > oldLockSeconds ? "warning" : ""],
     ["Follower lag", lagSeconds > 0 ? formatDuration(lagSeconds) : "none", lagSeconds > highLagSeconds ? "warning" : ""],
@@ -30,6 +35,7 @@ export function renderTotals(overview) {
 
 // renderUnknownStatus replaces what could be mistaken for the present health of the cluster.
 export function renderUnknownStatus() {
+  if (hasSelection(document.getElementById("nodes"))) getSelection().removeAllRanges();
   for (const value of document.querySelectorAll("#totals dd")) Object.assign(value, { className: "bad", textContent: "unknown" });
   setContent("node-count");
   renderTable("nodes", [], "Unknown.", []);
@@ -45,23 +51,36 @@ export function renderChanges({ changes, changeCounts }) {
   ]);
 }
 
-export function renderStatements({ statements }) {
+function describeErrors({ errorCounts }) {
+  const counts = Object.entries(errorCounts ?? {}).sort((a, b) => b[1] - a[1]);
+  return counts.length === 0 ? createSpan("muted", "0") : createSpan("bad lines", counts.map(([code, count]) => `${formatNumber(count)} × ${code}`).join("\n"));
+}
+
+export function renderStatements({ statements, statementTotal, statementCount }) {
   const maxSeconds = findMax(statements, "p99Seconds");
-  renderTable("statements", statements, "No statements in the last minute.", [
-    ["Statement", "flexible", (statement) => createCode(statement.text)],
+  setContent("statement-count", `last minute, all gateways: ${describeMatches(statements.length, statementCount, "text", "and the total of all")}`);
+  renderTable("statements", statements.length > 0 ? [statementTotal, ...statements] : [], "No statements in the last minute.", [
+    ["Statement", "flexible", (statement) => (statement === statementTotal ? createElement("strong", {}, statement.text) : createCode(statement.text))],
     ["Per second", "number", (statement) => formatNumber(statement.rate)],
     ["p50", "number", (statement) => formatDuration(statement.p50Seconds)],
     ["p99", "number", (statement) => createBar(formatDuration(statement.p99Seconds), statement.p99Seconds, maxSeconds)],
     ["Max", "number", (statement) => formatDuration(statement.maxSeconds)],
-    ["Errors", "number", (statement) => createSpan(statement.errorCount > 0 ? "bad" : "muted", formatNumber(statement.errorCount))],
+    ["Errors by SQLSTATE", "number", describeErrors],
   ]);
+}
+
+function describeLockOwner({ gateway, user, processId }) {
+  if (gateway === "") return createSpan("warning", "none: ended or abandoned");
+  return processId === 0 ? `a commit of ${gateway}` : `${user} on ${gateway}, pid ${processId}`;
 }
 
 export function renderLocks({ locks }) {
   renderTable("locks", locks, "No locks.", [
     ["Age", "number", (lock) => createSpan(lock.ageSeconds > oldLockSeconds ? "warning" : "", formatDuration(lock.ageSeconds))],
-    ["First key", "flexible", (lock) => describeInTable(lock.table, lock.key)],
+    ["First key", "flexible half", (lock) => describeInTable(lock.table, lock.key)],
     ["Locks", "number", (lock) => createElement("span", { title: `start_ts ${lock.startTs}` }, formatNumber(lock.lockCount))],
+    ["Holder", "flexible half", describeLockOwner],
+    ["Waiters", "number", (lock) => formatNumber(lock.waiterCount)],
   ]);
 }
 
@@ -71,7 +90,7 @@ export function renderNodes({ nodes, nodeMatchCount }) {
   const formatForStore = (field) => (node) => (node.role === "store" ? formatNumber(node[field]) : "");
   setContent("node-count", describeMatches(nodes.length, nodeMatchCount, "node", "those that are not active, then the busiest"));
   renderTable("nodes", nodes, "No node matches.", [
-    ["Name", "flexible", (node) => node.name],
+    ["Name", "name", (node) => node.name],
     ["Role", "", (node) => node.role],
     ["Zone", "", (node) => node.zone],
     ["State", "", (node) => createSpan(stateClasses[node.state] ?? "warning", node.state)],
@@ -85,7 +104,7 @@ export function renderNodes({ nodes, nodeMatchCount }) {
 
 export function renderLags({ lags }) {
   renderTable("lags", lags, "No follower is behind.", [
-    ["Store", "flexible", (lag) => lag.store],
+    ["Store", "name", (lag) => lag.store],
     ["Regions", "number", (lag) => formatNumber(lag.regionCount)],
     ["Lag", "number", (lag) => createSpan(lag.lagSeconds > highLagSeconds ? "warning" : "", formatDuration(lag.lagSeconds))],
   ]);

@@ -17,11 +17,11 @@ const (
 	// The statistics cover the current slot and the slotCount-1 before it: 50 to 60 s.
 	slotDuration = 10 * time.Second
 	slotCount    = 6
-	// maxStatementCount bounds the normalized texts with statistics of their own. Further ones share OtherText.
+	// maxStatementCount bounds the normalized texts with statistics of their own. Further ones share otherText.
 	maxStatementCount = 1000
-	// OtherText stands for all texts beyond the limit of a list.
-	OtherText = "(other statements)"
-	// maxSummarizedCount bounds the statements of one answer.
+	otherText         = "(other statements)"
+	unparsedText      = "(statements that could not be parsed)"
+	// maxSummarizedCount bounds the statements of one answer with the most total time, and the further ones with errors.
 	maxSummarizedCount = 100
 )
 
@@ -35,10 +35,8 @@ type Statement struct {
 // NewStatement returns the handle of a statement that the parser has accepted.
 func NewStatement(text string) *Statement { return &Statement{NormalizedText: parser.Normalize(text)} }
 
-// NewUnparsedStatement returns a handle for any text that the parser rejects, whose literals cannot be told from the rest.
-func NewUnparsedStatement() *Statement {
-	return &Statement{NormalizedText: "(statements that could not be parsed)"}
-}
+// NewUnparsedStatement returns the handle for all texts that the parser rejects. Their literals cannot be told from the rest.
+func NewUnparsedStatement() *Statement { return &Statement{NormalizedText: unparsedText} }
 
 type statementCounters struct {
 	// isEvicted is set once the table no longer has these counters.
@@ -48,8 +46,10 @@ type statementCounters struct {
 
 type slotCounters struct {
 	totalNanoseconds atomic.Int64
-	errorCount       atomic.Uint32
 	buckets          [bucketCount]atomic.Uint32
+
+	errorMutex  sync.Mutex
+	errorCounts map[sqlerror.Code]uint64
 }
 
 // statementTable holds the latencies of the last minute. An execution that ends while its text is evicted may be lost.
@@ -82,7 +82,9 @@ func (t *Tracker) RecordExecution(key Key, user string, statement *Statement, du
 	slot.buckets[findBucket(duration)].Add(1)
 	slot.totalNanoseconds.Add(int64(duration))
 	if code != "" {
-		slot.errorCount.Add(1)
+		slot.errorMutex.Lock()
+		slot.errorCounts = addCount(slot.errorCounts, code, 1)
+		slot.errorMutex.Unlock()
 	}
 	if threshold := t.config.SlowQueryThreshold; threshold > 0 && duration >= threshold {
 		t.slowLog.write("duration_ms", duration.Milliseconds(), "pid", key.ProcessID, "user", user,
@@ -95,12 +97,12 @@ func (t *statementTable) findCounters(statement *Statement) *statementCounters {
 	defer t.mutex.Unlock()
 	text := statement.NormalizedText
 	if t.byText[text] == nil && len(t.byText) >= maxStatementCount {
-		text = OtherText
+		text = otherText
 	}
 	if t.byText[text] == nil {
 		t.byText[text] = &statementCounters{}
 	}
-	if text != OtherText {
+	if text != otherText {
 		statement.counters.Store(t.byText[text])
 	}
 	return t.byText[text]
@@ -114,7 +116,9 @@ func (t *statementTable) advanceSlot() {
 	maps.DeleteFunc(t.byText, func(text string, counters *statementCounters) bool {
 		slot := &counters.slots[next]
 		slot.totalNanoseconds.Store(0)
-		slot.errorCount.Store(0)
+		slot.errorMutex.Lock()
+		slot.errorCounts = nil
+		slot.errorMutex.Unlock()
 		for i := range slot.buckets {
 			slot.buckets[i].Store(0)
 		}
@@ -125,7 +129,7 @@ func (t *statementTable) advanceSlot() {
 	t.currentSlot.Store(next)
 }
 
-// summarize returns the statements with the most total time, the sum of the others, and the time that they cover.
+// summarize returns all executions, and the time that they cover. The statements beyond maxSummarizedCount share otherText.
 func (t *statementTable) summarize() (latencies []*protocol.StatementLatency, windowSeconds float64) {
 	t.mutex.Lock()
 	byText, windowStart := maps.Clone(t.byText), t.slotStarts[(t.currentSlot.Load()+1)%slotCount]
@@ -134,16 +138,40 @@ func (t *statementTable) summarize() (latencies []*protocol.StatementLatency, wi
 		latencies = append(latencies, counters.summarize(text))
 	}
 	slices.SortFunc(latencies, func(a, b *protocol.StatementLatency) int { return cmp.Compare(b.TotalSeconds, a.TotalSeconds) })
-	if len(latencies) > maxSummarizedCount {
-		other := &protocol.StatementLatency{Text: OtherText}
-		for _, latency := range latencies[maxSummarizedCount:] {
-			other.TotalSeconds += latency.TotalSeconds
-			other.ErrorCount += latency.ErrorCount
-			other.BucketCounts = Histogram(other.BucketCounts).Merge(latency.BucketCounts)
+	var listed []*protocol.StatementLatency
+	others := &protocol.StatementLatency{Text: otherText}
+	for _, latency := range latencies {
+		hasRoom := len(listed) < maxSummarizedCount || (len(latency.ErrorCounts) > 0 && len(listed) < 2*maxSummarizedCount)
+		if hasRoom && latency.Text != otherText {
+			listed = append(listed, latency)
+		} else {
+			AddLatency(others, latency)
 		}
-		latencies = append(latencies[:maxSummarizedCount], other)
 	}
-	return latencies, time.Since(windowStart).Seconds()
+	if len(others.BucketCounts) > 0 {
+		listed = append(listed, others)
+	}
+	return listed, time.Since(windowStart).Seconds()
+}
+
+// AddLatency adds the executions of latency to sum.
+func AddLatency(sum, latency *protocol.StatementLatency) {
+	sum.TotalSeconds += latency.TotalSeconds
+	for bucket, count := range latency.BucketCounts {
+		sum.BucketCounts = Histogram(sum.BucketCounts).Add(bucket, count)
+	}
+	for code, count := range latency.ErrorCounts {
+		sum.ErrorCounts = addCount(sum.ErrorCounts, code, count)
+	}
+}
+
+// addCount allocates counts if it is nil.
+func addCount[Key comparable](counts map[Key]uint64, key Key, count uint64) map[Key]uint64 {
+	if counts == nil {
+		counts = map[Key]uint64{}
+	}
+	counts[key] += count
+	return counts
 }
 
 func (c *statementCounters) summarize(text string) *protocol.StatementLatency {
@@ -151,7 +179,11 @@ func (c *statementCounters) summarize(text string) *protocol.StatementLatency {
 	for i := range c.slots {
 		slot := &c.slots[i]
 		latency.TotalSeconds += time.Duration(slot.totalNanoseconds.Load()).Seconds()
-		latency.ErrorCount += uint64(slot.errorCount.Load())
+		slot.errorMutex.Lock()
+		for code, count := range slot.errorCounts {
+			latency.ErrorCounts = addCount(latency.ErrorCounts, string(code), count)
+		}
+		slot.errorMutex.Unlock()
 		for bucket := range slot.buckets {
 			latency.BucketCounts = Histogram(latency.BucketCounts).Add(bucket, uint64(slot.buckets[bucket].Load()))
 		}

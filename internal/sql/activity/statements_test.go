@@ -26,36 +26,39 @@ func TestStatisticsAreBoundedAndExpire(t *testing.T) {
 	first := NewStatement("SELECT 1")
 	tracker.RecordExecution(Key{}, "", first, time.Second, "")
 	tracker.RecordExecution(Key{}, "", NewStatement("SELECT 2"), time.Second, sqlerror.QueryCanceled)
+	tracker.RecordExecution(Key{}, "", NewUnparsedStatement(), time.Microsecond, sqlerror.SyntaxError)
 	for i := range maxStatementCount + 9 {
 		tracker.RecordExecution(Key{}, "", NewStatement(fmt.Sprint("SELECT column", i)), time.Millisecond, "")
 	}
 	describe := func() (lines []string) {
 		latencies, _ := tracker.statements.summarize()
-		for _, latency := range latencies[:min(len(latencies), 2)] {
-			lines = append(lines, fmt.Sprintf("%s: %d, %d failed", latency.Text, Histogram(latency.BucketCounts).Count(), latency.ErrorCount))
+		for _, latency := range latencies {
+			if !strings.Contains(latency.Text, "column") {
+				lines = append(lines, fmt.Sprintf("%s: %d, %v", latency.Text, Histogram(latency.BucketCounts).Count(), latency.ErrorCounts))
+			}
 		}
 		return lines
 	}
 	for range slotCount {
-		require.Equal(t, []string{"SELECT ?: 2, 1 failed", OtherText + ": 10, 0 failed"}, describe())
+		require.Equal(t, []string{"SELECT ?: 2, map[57014:1]", unparsedText + ": 1, map[42601:1]", otherText + ": 910, map[]"}, describe())
 		tracker.statements.advanceSlot()
 	}
 	require.Empty(t, describe())
 	tracker.RecordExecution(Key{}, "", first, time.Second, "")
-	require.Equal(t, []string{"SELECT ?: 1, 0 failed"}, describe())
+	require.Equal(t, []string{"SELECT ?: 1, map[]"}, describe())
 }
 
 func TestSummaryCountsErrorsBeyondItsLimit(t *testing.T) {
 	tracker := NewTracker(Config{})
-	for i := range 2 * maxSummarizedCount {
+	for i := range 3 * maxSummarizedCount {
 		tracker.RecordExecution(Key{}, "", NewStatement(fmt.Sprint("SELECT column", i)), time.Millisecond, sqlerror.UndefinedColumn)
 	}
 	latencies, _ := tracker.statements.summarize()
 	var errorCount uint64
 	for _, latency := range latencies {
-		errorCount += latency.ErrorCount
+		errorCount += latency.ErrorCounts[string(sqlerror.UndefinedColumn)]
 	}
-	require.EqualValues(t, 2*maxSummarizedCount, errorCount)
+	require.EqualValues(t, 3*maxSummarizedCount, errorCount)
 }
 
 func TestSlowLogIsRateLimited(t *testing.T) {
