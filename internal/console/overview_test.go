@@ -41,7 +41,7 @@ func newLargeSample() *sample {
 			store.RegionIds, store.WriteLoads, store.ReadLoads = append(store.RegionIds, 1+i+2*j*storeCount), append(store.WriteLoads, 30), append(store.ReadLoads, 0)
 		}
 		for j := range 8 {
-			store.OldestLocks = append(store.OldestLocks, &protocol.HeldLocks{FirstKey: getRegionKey(j), AgeSeconds: float64(i)})
+			store.OldestLocks = append(store.OldestLocks, &protocol.HeldLocks{StartTs: 8*(storeCount-i) + uint64(j), FirstKey: getRegionKey(j), AgeSeconds: float64(i)})
 		}
 		s.activity.Stores = append(s.activity.Stores, store)
 	}
@@ -138,4 +138,21 @@ func BenchmarkRefresh(b *testing.B) {
 		require.NoError(b, err)
 		b.ReportMetric(float64(len(encoded)), "response-bytes")
 	}
+}
+
+func TestTransactionHasOneRowOfLocks(t *testing.T) {
+	s, described := &sample{activity: &protocol.GetClusterActivityResponse{}}, &overview{}
+	for i := range 2 * maxLockCount {
+		s.activity.Stores = append(s.activity.Stores, &protocol.StoreActivity{OldestLocks: []*protocol.HeldLocks{
+			{StartTs: 1, RegionId: uint64(i + 1), FirstKey: getRegionKey(i), LockCount: 2},
+			{StartTs: 1, ProcessId: 7, FirstKey: getRegionKey(i), LockCount: 1, WaiterCount: 1},
+			{StartTs: uint64(i + 2), RegionId: uint64(i + 1), FirstKey: getRegionKey(i), LockCount: 1},
+		}})
+	}
+	s.lockHolders = selectOldestHolders(s.activity.Stores)
+	s.describeLocks(described)
+	require.Len(t, described.Locks, maxLockCount)
+	oldest := described.Locks[0]
+	require.Equal(t, []uint64{4 * maxLockCount, 2 * maxLockCount, 7}, []uint64{oldest.LockCount, uint64(oldest.WaiterCount), uint64(oldest.ProcessID)})
+	require.EqualValues(t, 2, described.Locks[1].StartTS)
 }
