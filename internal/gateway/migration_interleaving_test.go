@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -189,7 +190,20 @@ func TestUsualMigrationsCommitBesideAWriter(t *testing.T) {
 
 // The writer changes only the source of the rebuild, which PostgreSQL does not lock either.
 func TestRebuildCommitsBesideAWriterOfItsSource(t *testing.T) {
-	runOnCluster(t, func(_ *testing.T, f fixture) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
 		f.requireSerialResults([]string{"SELECT * FROM versions; TRUNCATE balances", fillBalances}, insertEntry)
+
+		// The write precedes the lock. A snapshot that precedes the write cannot tell it from one whose UPDATE of balances matched no row.
+		statements := []string{"SELECT * FROM versions", "TRUNCATE balances", fillBalances}
+		const readRebuilt = "SELECT balance FROM balances WHERE account = 1"
+		for _, isOneQuery := range []bool{false, true} {
+			f.requireInterleavedCommits(statements, 1, insertEntry, isOneQuery)
+			f.first.requireResult(readRebuilt, "150")
+		}
+		require.NoError(t, errors.Join(f.runInterleaved(statements, 1, insertEntry, "REPEATABLE READ", true)))
+		f.first.requireResult(readRebuilt, "150")
+		migrationErr, writeErr := f.runInterleaved(statements, 1, insertEntry, "REPEATABLE READ", false)
+		require.NoError(t, writeErr)
+		require.Equal(t, sqlerror.SerializationFailure, getCode(migrationErr))
 	})
 }

@@ -225,15 +225,15 @@ var mutations = []mutation{
 	},
 	{
 		"a table lock does not wait for the commits in flight", "sql/tablelock/drain.go",
-		"err != nil || isDrained ||", "err != nil || isDrained || true ||", "gateway",
+		"err != nil || isDrained ||", "err != nil || isDrained || true ||", "gateway SilentGateway|InFlight|OnlyReadsItsTable|Overtake",
 	},
 	{
 		"a commit ignores the tables that it has only read", "sql/session/commit.go",
-		", Reads: t.tableReads}", "}", "gateway",
+		", Reads: t.tableReads}", "}", "gateway OnlyReadsItsTable",
 	},
 	{
 		"a copy before the lock of its source is not checked", "sql/tablelock/early_reads.go",
-		"if err == nil && isWritten {", "if err == nil && isWritten && false {", "gateway",
+		"if err == nil && isWritten {", "if err == nil && isWritten && false {", "gateway CopyBeforeTheLock",
 	},
 	{
 		"index backfill commits above its snapshot", "sql/session/ddl/backfill.go",

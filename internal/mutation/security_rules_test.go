@@ -14,7 +14,7 @@ var securityMutations = []mutation{
 		"x.requirePrivileges(planned.requirements...)", "nil", "gateway",
 	},
 	{"view has no barrier", "sql/session/query.go", "x.restrictPlan(planned)", "planned", "gateway"},
-	{"a view has the privileges of the administrator", "sql/session/authorization.go", "required.view.Owner != catalog.AdministratorID", "false", "gateway"},
+	{"a view has the privileges of the administrator", "sql/session/authorization.go", "required.view.Owner != catalog.AdministratorID", "false", "gateway ViewHasOnly"},
 	{"grant covers older snapshots", "sql/session/authorization.go", "x.snapshot == current.Snapshot", "true", "gateway"},
 	{
 		"privileges come from the transaction's snapshot", "sql/session/authorization.go",
