@@ -10,6 +10,7 @@ import (
 	"tessel/internal/meta/sequencepool"
 	"tessel/internal/protocol"
 	"tessel/internal/replication"
+	"tessel/internal/syncutil"
 	"tessel/internal/timeutil"
 	"tessel/internal/transport"
 )
@@ -32,12 +33,12 @@ type leader struct {
 	// tasks holds the goroutines of the term.
 	tasks sync.WaitGroup
 
-	liveness      livenessTracker
-	heartbeats    heartbeatGate
-	gatewayCalls  callRelay
-	sequencePools sequencepool.Pools
+	liveness            livenessTracker
+	heartbeats, changes *commandBatcher
+	gatewayCalls        callRelay
+	sequencePools       sequencepool.Pools
 	// operatorEnds fires after Scheduler.Finish.
-	operatorEnds broadcast
+	operatorEnds syncutil.Broadcast
 	stateCheck   stateCheck
 }
 
@@ -53,8 +54,9 @@ func (s *Service) startLeader(ctx context.Context, replica *replication.Replica,
 			}
 		}
 		s.config.Logger.Info("leading the meta group", "term", term)
+		started.startBatchers()
 		s.serving.Store(started)
-		s.leaderChanges.fire()
+		s.leaderChanges.Fire()
 		for _, task := range []func(){started.runReservations, started.runStateCheck, started.runRegistry, started.runGroupRepair, started.runScheduler, started.runGC} {
 			started.tasks.Go(task)
 		}
