@@ -263,3 +263,24 @@ func TestQueuedChangeDoesNotDeadlockWithARowLock(t *testing.T) {
 		require.NoError(t, errors.Join(waitForQueued(), waitForOther()))
 	})
 }
+
+// The writer has passed its check when its gateway is cut off from the stores, and sends its commit again after the change has begun.
+func TestCheckedCommitDoesNotOvertakeAChange(t *testing.T) {
+	for _, outage := range []time.Duration{1400 * time.Millisecond, 1700 * time.Millisecond, 2200 * time.Millisecond} {
+		t.Run(outage.String(), func(t *testing.T) {
+			runWithCommitPauses(t, func(t *testing.T, f fixture) {
+				f.first.run(debitsSchema)
+				f.second.run("SELECT count(*) FROM accounts; INSERT INTO debits VALUES (-1); SET tessel.commit_pause = '50ms'")
+				waitForWrite := f.second.sendAndSleep("INSERT INTO debits SELECT count(*) FROM accounts", 25*time.Millisecond)
+				f.Network.Partition([]string{"gateway-2"}, f.ListNames("store"))
+				time.AfterFunc(outage, f.Network.Heal)
+				time.Sleep(50 * time.Millisecond)
+				f.first.run("TRUNCATE accounts")
+				// Unless the writer has committed, this read raises its timestamp above the change's.
+				hasPreceded := f.first.run("SELECT count(*) FROM debits") == "2"
+				require.NoError(t, waitForWrite())
+				f.first.requireResult("SELECT max(id) FROM debits", map[bool]string{true: "3", false: "0"}[hasPreceded])
+			})
+		})
+	}
+}

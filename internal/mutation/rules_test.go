@@ -224,8 +224,8 @@ var mutations = []mutation{
 		"t.firstSequence > endSequence", "t.firstSequence > endSequence && false", "scan",
 	},
 	{
-		"a table lock does not wait for the commits in flight", "sql/tablelock/drain.go",
-		"err != nil || isDrained ||", "err != nil || isDrained || true ||", "gateway SilentGateway|InFlight|OnlyReadsItsTable|Overtake",
+		"a table lock does not wait for the commits in flight", "sql/tablelock/holder.go",
+		"getDrainedTS := m.waitForCheckedCommits", "getDrainedTS := m.meta.GetTimestamp", "gateway CheckedCommit",
 	},
 	{
 		"a commit ignores the tables that it has only read", "sql/session/commit.go",

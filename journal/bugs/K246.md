@@ -15,4 +15,5 @@ Status: fixed
 | By another column | 0.6 | 1.3 | 1.7 | 3.1 |
 | The same, beside 100 writes a second | 0.9 | 2.2 | 2.1 | 7.4 |
 
-- **Test:** `TestPipelineKeepsConcurrentRowThatViolatesItsCheck` in `internal/gateway`
+- **Superseded:** With [table locks](../table-locks.md), the concurrent writer waits.
+- **Test:** `TestWriterFollowsThePipelineThatAddsAConstraint` in `internal/gateway`
