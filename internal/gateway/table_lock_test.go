@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -244,6 +245,41 @@ func TestRerunAfterAMigrationKeepsAnEarlyQuery(t *testing.T) {
 				waitForPayment := f.second.sendAndSleep(insertEntry+"; COMMIT", time.Second)
 				f.first.run(change + "; COMMIT")
 				require.Equal(t, expectedCode, getCode(waitForPayment()))
+			})
+		})
+	}
+}
+
+// The first writer changes the catalog without a table, and so queues behind the migration. Its rerun needs the row of the second, which then changes the catalog too.
+func TestQueuedChangeDoesNotDeadlockWithARowLock(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		f.first.run(debitsSchema + "; CREATE SEQUENCE numbers")
+		queued := client{f.Connect("gateway-1"), t}
+		queued.run("SET statement_timeout = '20s'")
+		f.first.run("BEGIN; ALTER TABLE debits ADD note text")
+		waitForQueued := queued.sendAndSleep(readBalance+" FOR UPDATE; SELECT setval('numbers', 5)", time.Second)
+		waitForOther := f.second.sendAndSleep("BEGIN;"+readBalance+" FOR UPDATE; SELECT pg_sleep(1); CREATE TEMP TABLE staging (id int); COMMIT", time.Second)
+		f.first.run("COMMIT")
+		require.NoError(t, errors.Join(waitForQueued(), waitForOther()))
+	})
+}
+
+// The writer has passed its check when its gateway is cut off from the stores, and sends its commit again after the change has begun.
+func TestCheckedCommitDoesNotOvertakeAChange(t *testing.T) {
+	for _, outage := range []time.Duration{1400 * time.Millisecond, 1700 * time.Millisecond, 2200 * time.Millisecond} {
+		t.Run(outage.String(), func(t *testing.T) {
+			runWithCommitPauses(t, func(t *testing.T, f fixture) {
+				f.first.run(debitsSchema)
+				f.second.run("SELECT count(*) FROM accounts; INSERT INTO debits VALUES (-1); SET tessel.commit_pause = '50ms'")
+				waitForWrite := f.second.sendAndSleep("INSERT INTO debits SELECT count(*) FROM accounts", 25*time.Millisecond)
+				f.Network.Partition([]string{"gateway-2"}, f.ListNames("store"))
+				time.AfterFunc(outage, f.Network.Heal)
+				time.Sleep(50 * time.Millisecond)
+				f.first.run("TRUNCATE accounts")
+				// Unless the writer has committed, this read raises its timestamp above the change's.
+				hasPreceded := f.first.run("SELECT count(*) FROM debits") == "2"
+				require.NoError(t, waitForWrite())
+				f.first.requireResult("SELECT max(id) FROM debits", map[bool]string{true: "3", false: "0"}[hasPreceded])
 			})
 		})
 	}

@@ -666,30 +666,28 @@ func (x *UpdateNodesCommand) GetCopysets() map[uint64]uint32 {
 	return nil
 }
 
-// AbandonCommand adds an abandonment to the log.
-type AbandonCommand struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Abandonment *Abandonment           `protobuf:"bytes,1,opt,name=abandonment,proto3" json:"abandonment,omitempty"`
-	// A new timestamp if the abandonment has lost_spans, and otherwise 0.
-	Timestamp     uint64 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+// MetaCommandBatch holds commands that share a log entry, and are applied in order.
+type MetaCommandBatch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Commands      []*MetaCommand         `protobuf:"bytes,1,rep,name=commands,proto3" json:"commands,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *AbandonCommand) Reset() {
-	*x = AbandonCommand{}
+func (x *MetaCommandBatch) Reset() {
+	*x = MetaCommandBatch{}
 	mi := &file_meta_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *AbandonCommand) String() string {
+func (x *MetaCommandBatch) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*AbandonCommand) ProtoMessage() {}
+func (*MetaCommandBatch) ProtoMessage() {}
 
-func (x *AbandonCommand) ProtoReflect() protoreflect.Message {
+func (x *MetaCommandBatch) ProtoReflect() protoreflect.Message {
 	mi := &file_meta_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -701,23 +699,16 @@ func (x *AbandonCommand) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use AbandonCommand.ProtoReflect.Descriptor instead.
-func (*AbandonCommand) Descriptor() ([]byte, []int) {
+// Deprecated: Use MetaCommandBatch.ProtoReflect.Descriptor instead.
+func (*MetaCommandBatch) Descriptor() ([]byte, []int) {
 	return file_meta_state_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *AbandonCommand) GetAbandonment() *Abandonment {
+func (x *MetaCommandBatch) GetCommands() []*MetaCommand {
 	if x != nil {
-		return x.Abandonment
+		return x.Commands
 	}
 	return nil
-}
-
-func (x *AbandonCommand) GetTimestamp() uint64 {
-	if x != nil {
-		return x.Timestamp
-	}
-	return 0
 }
 
 // MetaCommand is an entry of the meta group's log.
@@ -740,6 +731,7 @@ type MetaCommand struct {
 	//	*MetaCommand_RaiseLastRegionId
 	//	*MetaCommand_MarkCountersUnverified
 	//	*MetaCommand_AddClockLead
+	//	*MetaCommand_Batch
 	//	*MetaCommand_Abandon
 	Kind isMetaCommand_Kind `protobuf_oneof:"kind"`
 	// Accompanies raise_timestamp_limit.
@@ -920,7 +912,16 @@ func (x *MetaCommand) GetAddClockLead() []byte {
 	return nil
 }
 
-func (x *MetaCommand) GetAbandon() *AbandonCommand {
+func (x *MetaCommand) GetBatch() *MetaCommandBatch {
+	if x != nil {
+		if x, ok := x.Kind.(*MetaCommand_Batch); ok {
+			return x.Batch
+		}
+	}
+	return nil
+}
+
+func (x *MetaCommand) GetAbandon() *Abandonment {
 	if x != nil {
 		if x, ok := x.Kind.(*MetaCommand_Abandon); ok {
 			return x.Abandon
@@ -1004,8 +1005,12 @@ type MetaCommand_AddClockLead struct {
 	AddClockLead []byte `protobuf:"bytes,22,opt,name=add_clock_lead,json=addClockLead,proto3,oneof"`
 }
 
+type MetaCommand_Batch struct {
+	Batch *MetaCommandBatch `protobuf:"bytes,24,opt,name=batch,proto3,oneof"`
+}
+
 type MetaCommand_Abandon struct {
-	Abandon *AbandonCommand `protobuf:"bytes,50,opt,name=abandon,proto3,oneof"`
+	Abandon *Abandonment `protobuf:"bytes,50,opt,name=abandon,proto3,oneof"`
 }
 
 func (*MetaCommand_SetClusterId) isMetaCommand_Kind() {}
@@ -1037,6 +1042,8 @@ func (*MetaCommand_RaiseLastRegionId) isMetaCommand_Kind() {}
 func (*MetaCommand_MarkCountersUnverified) isMetaCommand_Kind() {}
 
 func (*MetaCommand_AddClockLead) isMetaCommand_Kind() {}
+
+func (*MetaCommand_Batch) isMetaCommand_Kind() {}
 
 func (*MetaCommand_Abandon) isMetaCommand_Kind() {}
 
@@ -1105,10 +1112,9 @@ const file_meta_state_proto_rawDesc = "" +
 	"\bcopysets\x18\x03 \x03(\v2(.tessel.UpdateNodesCommand.CopysetsEntryR\bcopysets\x1a;\n" +
 	"\rCopysetsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"e\n" +
-	"\x0eAbandonCommand\x125\n" +
-	"\vabandonment\x18\x01 \x01(\v2\x13.tessel.AbandonmentR\vabandonment\x12\x1c\n" +
-	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\"\xdb\a\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"C\n" +
+	"\x10MetaCommandBatch\x12/\n" +
+	"\bcommands\x18\x01 \x03(\v2\x13.tessel.MetaCommandR\bcommands\"\x8a\b\n" +
 	"\vMetaCommand\x12&\n" +
 	"\x0eset_cluster_id\x18\x01 \x01(\x04H\x00R\fsetClusterId\x124\n" +
 	"\x15raise_timestamp_limit\x18\x02 \x01(\x04H\x00R\x13raiseTimestampLimit\x128\n" +
@@ -1125,8 +1131,9 @@ const file_meta_state_proto_rawDesc = "" +
 	"\x0eset_store_mode\x18\f \x01(\v2\x1b.tessel.SetStoreModeRequestH\x00R\fsetStoreMode\x121\n" +
 	"\x14raise_last_region_id\x18\x14 \x01(\x04H\x00R\x11raiseLastRegionId\x12:\n" +
 	"\x18mark_counters_unverified\x18\x15 \x01(\bH\x00R\x16markCountersUnverified\x12&\n" +
-	"\x0eadd_clock_lead\x18\x16 \x01(\fH\x00R\faddClockLead\x122\n" +
-	"\aabandon\x182 \x01(\v2\x16.tessel.AbandonCommandH\x00R\aabandon\x12B\n" +
+	"\x0eadd_clock_lead\x18\x16 \x01(\fH\x00R\faddClockLead\x120\n" +
+	"\x05batch\x18\x18 \x01(\v2\x18.tessel.MetaCommandBatchH\x00R\x05batch\x12/\n" +
+	"\aabandon\x182 \x01(\v2\x13.tessel.AbandonmentH\x00R\aabandon\x12B\n" +
 	"\x10retention_window\x18\x17 \x01(\v2\x17.tessel.RetentionWindowR\x0fretentionWindowB\x06\n" +
 	"\x04kindB\x1aZ\x18tessel/internal/protocolb\x06proto3"
 
@@ -1152,7 +1159,7 @@ var file_meta_state_proto_goTypes = []any{
 	(*RegionRecord)(nil),         // 5: tessel.RegionRecord
 	(*UpdateRegionsCommand)(nil), // 6: tessel.UpdateRegionsCommand
 	(*UpdateNodesCommand)(nil),   // 7: tessel.UpdateNodesCommand
-	(*AbandonCommand)(nil),       // 8: tessel.AbandonCommand
+	(*MetaCommandBatch)(nil),     // 8: tessel.MetaCommandBatch
 	(*MetaCommand)(nil),          // 9: tessel.MetaCommand
 	nil,                          // 10: tessel.UpdateNodesCommand.CopysetsEntry
 	(*ModeChange)(nil),           // 11: tessel.ModeChange
@@ -1162,10 +1169,10 @@ var file_meta_state_proto_goTypes = []any{
 	(*Span)(nil),                 // 15: tessel.Span
 	(*Node)(nil),                 // 16: tessel.Node
 	(*RegionStatus)(nil),         // 17: tessel.RegionStatus
-	(*Abandonment)(nil),          // 18: tessel.Abandonment
-	(*HeartbeatRequest)(nil),     // 19: tessel.HeartbeatRequest
-	(*RegionDescriptor)(nil),     // 20: tessel.RegionDescriptor
-	(*SetStoreModeRequest)(nil),  // 21: tessel.SetStoreModeRequest
+	(*HeartbeatRequest)(nil),     // 18: tessel.HeartbeatRequest
+	(*RegionDescriptor)(nil),     // 19: tessel.RegionDescriptor
+	(*SetStoreModeRequest)(nil),  // 20: tessel.SetStoreModeRequest
+	(*Abandonment)(nil),          // 21: tessel.Abandonment
 }
 var file_meta_state_proto_depIdxs = []int32{
 	11, // 0: tessel.NodeIdentity.mode_change:type_name -> tessel.ModeChange
@@ -1179,20 +1186,21 @@ var file_meta_state_proto_depIdxs = []int32{
 	17, // 8: tessel.RegionRecord.status:type_name -> tessel.RegionStatus
 	17, // 9: tessel.UpdateRegionsCommand.regions:type_name -> tessel.RegionStatus
 	10, // 10: tessel.UpdateNodesCommand.copysets:type_name -> tessel.UpdateNodesCommand.CopysetsEntry
-	18, // 11: tessel.AbandonCommand.abandonment:type_name -> tessel.Abandonment
-	19, // 12: tessel.MetaCommand.heartbeat:type_name -> tessel.HeartbeatRequest
+	9,  // 11: tessel.MetaCommandBatch.commands:type_name -> tessel.MetaCommand
+	18, // 12: tessel.MetaCommand.heartbeat:type_name -> tessel.HeartbeatRequest
 	7,  // 13: tessel.MetaCommand.update_nodes:type_name -> tessel.UpdateNodesCommand
-	20, // 14: tessel.MetaCommand.create_first_region:type_name -> tessel.RegionDescriptor
+	19, // 14: tessel.MetaCommand.create_first_region:type_name -> tessel.RegionDescriptor
 	6,  // 15: tessel.MetaCommand.update_regions:type_name -> tessel.UpdateRegionsCommand
 	14, // 16: tessel.MetaCommand.drop_span:type_name -> tessel.DropSpanRequest
-	21, // 17: tessel.MetaCommand.set_store_mode:type_name -> tessel.SetStoreModeRequest
-	8,  // 18: tessel.MetaCommand.abandon:type_name -> tessel.AbandonCommand
-	2,  // 19: tessel.MetaCommand.retention_window:type_name -> tessel.RetentionWindow
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	20, // 17: tessel.MetaCommand.set_store_mode:type_name -> tessel.SetStoreModeRequest
+	8,  // 18: tessel.MetaCommand.batch:type_name -> tessel.MetaCommandBatch
+	21, // 19: tessel.MetaCommand.abandon:type_name -> tessel.Abandonment
+	2,  // 20: tessel.MetaCommand.retention_window:type_name -> tessel.RetentionWindow
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_meta_state_proto_init() }
@@ -1219,6 +1227,7 @@ func file_meta_state_proto_init() {
 		(*MetaCommand_RaiseLastRegionId)(nil),
 		(*MetaCommand_MarkCountersUnverified)(nil),
 		(*MetaCommand_AddClockLead)(nil),
+		(*MetaCommand_Batch)(nil),
 		(*MetaCommand_Abandon)(nil),
 	}
 	type x struct{}

@@ -220,13 +220,18 @@ func (m *UpdateNodesCommand) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *AbandonCommand) CloneVT() *AbandonCommand {
+func (m *MetaCommandBatch) CloneVT() *MetaCommandBatch {
 	if m == nil {
-		return (*AbandonCommand)(nil)
+		return (*MetaCommandBatch)(nil)
 	}
-	r := new(AbandonCommand)
-	r.Abandonment = m.Abandonment.CloneVT()
-	r.Timestamp = m.Timestamp
+	r := new(MetaCommandBatch)
+	if rhs := m.Commands; rhs != nil {
+		tmpContainer := make([]*MetaCommand, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Commands = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -234,7 +239,7 @@ func (m *AbandonCommand) CloneVT() *AbandonCommand {
 	return r
 }
 
-func (m *AbandonCommand) CloneMessageVT() proto.Message {
+func (m *MetaCommandBatch) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -394,6 +399,15 @@ func (m *MetaCommand_AddClockLead) CloneVT() isMetaCommand_Kind {
 		copy(tmpBytes, rhs)
 		r.AddClockLead = tmpBytes
 	}
+	return r
+}
+
+func (m *MetaCommand_Batch) CloneVT() isMetaCommand_Kind {
+	if m == nil {
+		return (*MetaCommand_Batch)(nil)
+	}
+	r := new(MetaCommand_Batch)
+	r.Batch = m.Batch.CloneVT()
 	return r
 }
 
@@ -992,7 +1006,7 @@ func (m *UpdateNodesCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *AbandonCommand) MarshalVT() (dAtA []byte, err error) {
+func (m *MetaCommandBatch) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1005,12 +1019,12 @@ func (m *AbandonCommand) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *AbandonCommand) MarshalToVT(dAtA []byte) (int, error) {
+func (m *MetaCommandBatch) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *AbandonCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *MetaCommandBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1022,20 +1036,17 @@ func (m *AbandonCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Timestamp != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Timestamp))
-		i--
-		dAtA[i] = 0x10
-	}
-	if m.Abandonment != nil {
-		size, err := m.Abandonment.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
+	if len(m.Commands) > 0 {
+		for iNdEx := len(m.Commands) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Commands[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0xa
 		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0xa
 	}
 	return len(dAtA) - i, nil
 }
@@ -1329,6 +1340,27 @@ func (m *MetaCommand_AddClockLead) MarshalToSizedBufferVT(dAtA []byte) (int, err
 	dAtA[i] = 0xb2
 	return len(dAtA) - i, nil
 }
+func (m *MetaCommand_Batch) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *MetaCommand_Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Batch != nil {
+		size, err := m.Batch.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc2
+	}
+	return len(dAtA) - i, nil
+}
 func (m *MetaCommand_Abandon) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -1582,18 +1614,17 @@ func (m *UpdateNodesCommand) SizeVT() (n int) {
 	return n
 }
 
-func (m *AbandonCommand) SizeVT() (n int) {
+func (m *MetaCommandBatch) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.Abandonment != nil {
-		l = m.Abandonment.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.Timestamp != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Timestamp))
+	if len(m.Commands) > 0 {
+		for _, e := range m.Commands {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1768,6 +1799,18 @@ func (m *MetaCommand_AddClockLead) SizeVT() (n int) {
 	_ = l
 	l = len(m.AddClockLead)
 	n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	return n
+}
+func (m *MetaCommand_Batch) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Batch != nil {
+		l = m.Batch.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	return n
 }
 func (m *MetaCommand_Abandon) SizeVT() (n int) {
@@ -3330,7 +3373,7 @@ func (m *UpdateNodesCommand) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *AbandonCommand) UnmarshalVT(dAtA []byte) error {
+func (m *MetaCommandBatch) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3353,15 +3396,15 @@ func (m *AbandonCommand) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: AbandonCommand: wiretype end group for non-group")
+			return fmt.Errorf("proto: MetaCommandBatch: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: AbandonCommand: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: MetaCommandBatch: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Abandonment", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Commands", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -3388,32 +3431,11 @@ func (m *AbandonCommand) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Abandonment == nil {
-				m.Abandonment = &Abandonment{}
-			}
-			if err := m.Abandonment.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.Commands = append(m.Commands, &MetaCommand{})
+			if err := m.Commands[len(m.Commands)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Timestamp", wireType)
-			}
-			m.Timestamp = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Timestamp |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3941,6 +3963,47 @@ func (m *MetaCommand) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 24:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Batch", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*MetaCommand_Batch); ok {
+				if err := oneof.Batch.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &MetaCommandBatch{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &MetaCommand_Batch{Batch: v}
+			}
+			iNdEx = postIndex
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Abandon", wireType)
@@ -3975,7 +4038,7 @@ func (m *MetaCommand) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 			} else {
-				v := &AbandonCommand{}
+				v := &Abandonment{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}

@@ -56,8 +56,8 @@ type Config struct {
 	// proposal sets NeedsCommitTimestamp.
 	GetTimestamp func(context.Context) (protocol.Timestamp, error)
 	// BeforeTransfer, if not nil, is called when a leader starts to transfer its leadership of span to target.
-	// It must not block or call the host.
-	BeforeTransfer func(span keys.Span, target protocol.NodeID)
+	// It must not block or call the host. If it returns isPending, the transfer waits until another goroutine calls proceed.
+	BeforeTransfer func(span keys.Span, target protocol.NodeID, proceed func()) (isPending bool)
 	// AwaitLearner, if not nil, is called after a learner has installed a snapshot of more than one
 	// chunk. The learner does not become a voter, and so serves no reads, before it returns.
 	AwaitLearner func(ctx context.Context, span keys.Span)
@@ -72,6 +72,8 @@ type Config struct {
 	SendsHeartbeatEachTick bool
 	// WorkerCount is the size of the worker pool. The default is GOMAXPROCS, within [2, 16].
 	WorkerCount int
+	// PrepareSoleWorker, if not nil, replaces the pool by one worker, and is called on its goroutine.
+	PrepareSoleWorker func()
 	// SnapshotRate limits the snapshots that the node sends, in bytes a second. The default is 64 MiB.
 	SnapshotRate int
 	// MaxLogSize is the size in bytes up to which a region's log is retained for a replica that lags

@@ -10,6 +10,7 @@ import (
 	"os"
 	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -48,7 +49,8 @@ type node struct {
 	// tasks holds the goroutines that use the node's components. The first error ends the run.
 	tasks *errgroup.Group
 	// cleanups run in reverse order, after tasks.
-	cleanups []func() error
+	cleanups           []func() error
+	priorityFailureLog sync.Once
 }
 
 // runNode calls start, which adds tasks and cleanups, and returns when they have ended.
@@ -106,6 +108,7 @@ func (n *node) open(ctx context.Context, role protocol.NodeRole) (err error) {
 		name += "-" + hostname
 	}
 	n.description = &protocol.Node{Role: role, Name: cmp.Or(n.config.Name, name), Address: address, Zone: n.config.Zone, Machine: n.config.Machine}
+	n.description.CoreCount = uint32(cmp.Or(n.config.CoreCount, runtime.NumCPU()))
 	if n.peerListener = n.listener; role == protocol.NodeRole_NODE_ROLE_GATEWAY {
 		n.description.Listener = hostname + " " + n.listener.Addr().String()
 		if n.peerListener, err = n.listen(peerNetwork, n.config.PeerListen); err != nil {
@@ -196,7 +199,7 @@ func (n *node) getDivisibleMemory() int64 {
 func (n *node) limitHeap(ctx context.Context, cacheBytes int64) {
 	if n.ownsProcess() {
 		malloc.FixThresholds()
-		ballastLimitBytes := int64(maxBallastBytes)
+		ballastLimitBytes := min(int64(runtime.GOMAXPROCS(0))*ballastBytesPerCore, maxBallastBytes)
 		if n.description.Role == protocol.NodeRole_NODE_ROLE_GATEWAY {
 			ballastLimitBytes = maxGatewayBallastBytes
 		}

@@ -46,6 +46,8 @@ type Config struct {
 	FirstNewRegionID    protocol.RegionID
 	RecordDiskCounter   func(context.Context) error
 	Mirror              replication.MirrorDirectory
+	// PrepareSoleWorker is that of replication.Config.
+	PrepareSoleWorker func()
 	// AwaitLearner is that of replication.Config. It, Observer and Registerer may be nil.
 	AwaitLearner func(ctx context.Context, span keys.Span)
 	Observer     mvcc.Observer
@@ -142,7 +144,8 @@ func Open(config Config) (*Store, error) {
 		Address:             config.Address,
 		Engine:              config.Engine,
 		AwaitLearner:        config.AwaitLearner,
-		BeforeTransfer:      rowLocks.HandOver,
+		BeforeTransfer:      newRowLockHandover(rowLocks, config.Router),
+		PrepareSoleWorker:   config.PrepareSoleWorker,
 		StateMachine:        rows,
 		Server:              config.Server,
 		Client:              config.Client,

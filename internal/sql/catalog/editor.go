@@ -64,6 +64,7 @@ func (e *Editor) Put(definition Relation) error {
 	if previous := e.snapshot.byID[definition.ID]; previous != nil {
 		definition.RewriteCount = max(definition.RewriteCount, previous.RewriteCount)
 	}
+	e.recordIntactTable(&definition)
 	encoded, err := encodeValue(definition)
 	if err != nil {
 		return err
