@@ -121,6 +121,20 @@ func TestGuardMeetsARowLock(t *testing.T) {
 	})
 }
 
+func TestPipelineWithManyFalseGuardsCommits(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		const rowCount = 300
+		f.first.run(fmt.Sprintf("TRUNCATE accounts; INSERT INTO accounts SELECT i, i %% 2 FROM generate_series(1, %d) i", rowCount))
+		var statements, expected []string
+		for id := 1; id <= rowCount; id++ {
+			statements = append(statements, fmt.Sprintf("UPDATE accounts SET balance = balance - 1 WHERE id = %d AND balance >= 1", id))
+			expected = append(expected, fmt.Sprint("UPDATE ", id%2))
+		}
+		require.Equal(t, expected, f.first.getPipelineResponses(statements...))
+		f.second.requireResult(sumBalances, "0")
+	})
+}
+
 // PostgreSQL also evaluates the constraints on the snapshot's row before it waits.
 func TestViolationInTheSnapshotWaitsForNoRowLock(t *testing.T) {
 	runOnCluster(t, func(t *testing.T, f fixture) {

@@ -37,6 +37,8 @@ type LockOptions struct {
 	// ExpectsAbsence is set for keys that are about to be inserted. Once a key has a row, the insert may fail,
 	// so the later keys are skipped rather than waited for.
 	ExpectsAbsence bool
+	// ReleasesAbsent keeps no new lock of a key without a row.
+	ReleasesAbsent bool
 }
 
 // LockedRow is the newest state of a row, or the transaction's own write of it.
@@ -89,13 +91,16 @@ func (t *Transaction) LockRows(ctx context.Context, rowKeys []keys.Key, options 
 	}
 	if len(attempts) > 0 {
 		t.MarkRead()
-		completeAttempts := t.readWithoutLocks
-		if !t.IgnoresRowLocks {
+		completeAttempts, changeCount := t.readWithoutLocks, t.locks.countChanges()
+		if t.TableLockTS == 0 {
 			t.openLockSet().claimReservation(func(key keys.Key) bool { return byKey[string(key)] != nil })
 			completeAttempts = t.lockInOrder
 		}
 		if err := completeAttempts(ctx, attempts, options); err != nil {
 			return nil, err
+		}
+		if options.ReleasesAbsent && slices.ContainsFunc(attempts, func(attempt *lockAttempt) bool { return attempt.Value == nil }) {
+			t.locks.rollBack(changeCount, func(key string) bool { return byKey[key] == nil || byKey[key].Value != nil || byKey[key].IsBuffered })
 		}
 	}
 	rows := make([]LockedRow, len(rowKeys))
@@ -105,9 +110,10 @@ func (t *Transaction) LockRows(ctx context.Context, rowKeys []keys.Key, options 
 	return rows, nil
 }
 
-// readWithoutLocks completes attempts from the snapshot.
+// readWithoutLocks completes attempts while TableLockTS is set. A row has changed if its value has.
 func (t *Transaction) readWithoutLocks(ctx context.Context, attempts []*lockAttempt, options LockOptions) error {
-	if options.OmitsUnchanged && !t.buffer.hasIncrements {
+	mayHaveChanged := options.Mode != protocol.RowLockIncrement && options.SnapshotTS < t.TableLockTS
+	if options.OmitsUnchanged && !t.buffer.hasIncrements && !mayHaveChanged {
 		for _, attempt := range attempts {
 			attempt.Value = []byte{}
 		}
@@ -117,11 +123,26 @@ func (t *Transaction) readWithoutLocks(ctx context.Context, attempts []*lockAtte
 	for i, attempt := range attempts {
 		spans[i] = keys.PointSpan(attempt.key)
 	}
-	rows, err := t.readRows(ctx, spans)
+	readRowsAt := func(readTS protocol.Timestamp) ([]mvcc.Patch, error) {
+		reader := &Transaction{ReplicaRead: t.ReplicaRead, ReadMemory: t.ReadMemory, client: t.client, attempt: attempt{startTS: readTS}}
+		return reader.readRows(ctx, spans)
+	}
+	rows, err := readRowsAt(max(t.GetStatementTS(), t.TableLockTS))
+	snapshotRows := rows
+	if err == nil && mayHaveChanged {
+		snapshotRows, err = readRowsAt(options.SnapshotTS)
+	}
 	for i := 0; i < len(attempts) && err == nil; i++ {
-		attempts[i].Value = findValue(rows, attempts[i].key)
-		if increment, isBuffered := t.buffer.get(attempts[i].key); isBuffered && options.Mode != protocol.RowLockIncrement {
-			err = t.replaceIncrement(increment, attempts[i])
+		attempt := attempts[i]
+		attempt.Value = findValue(rows, attempt.key)
+		previous := findValue(snapshotRows, attempt.key)
+		attempt.IsChanged = (attempt.Value == nil) != (previous == nil) || !bytes.Equal(attempt.Value, previous)
+		if attempt.IsChanged {
+			attempt.IsMoved = attempt.Value == nil // A read cannot tell a move from a deletion.
+			t.lockTS = max(t.lockTS, t.TableLockTS)
+		}
+		if increment, isBuffered := t.buffer.get(attempt.key); isBuffered && options.Mode != protocol.RowLockIncrement {
+			err = t.replaceIncrement(increment, attempt)
 		}
 	}
 	return err

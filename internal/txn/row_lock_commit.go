@@ -34,8 +34,8 @@ func (t *Transaction) Commit(ctx context.Context, beforeCommit BeforeCommit) (_ 
 		t.locks.claimReservation(func(keys.Key) bool { return true })
 	}
 	for firstTS := t.startTS; ; {
-		for i := 0; i < len(mutations) && (t.locks != nil || t.IgnoresRowLocks); i++ {
-			mutations[i].HasRowLock = t.IgnoresRowLocks || t.locks.get(mutations[i].Key).mode > protocol.RowLockIncrement
+		for i := 0; i < len(mutations) && (t.locks != nil || t.TableLockTS != 0); i++ {
+			mutations[i].HasRowLock = t.TableLockTS != 0 || t.locks.get(mutations[i].Key).mode > protocol.RowLockIncrement
 		}
 		commitTS, err := t.commitMutations(ctx, mutations, beforeCommit)
 		if duplicate, isDuplicate := errors.AsType[*DuplicateKeyError](err); isDuplicate {

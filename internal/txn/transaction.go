@@ -45,9 +45,9 @@ type Transaction struct {
 	IsRepeatableRead bool
 	// FailsOnRowLock makes Commit return a *ConflictError instead of waiting for the row lock of a key that it writes.
 	FailsOnRowLock bool
-	// IgnoresRowLocks is set while the caller excludes other writers of its rows by table locks. LockRows then only
-	// reads, and the commit passes the row locks of others, who find their rows changed.
-	IgnoresRowLocks bool
+	// TableLockTS is 0 unless the caller excludes other writers of its rows by table locks, and then follows their last commit.
+	// LockRows then only reads, and the commit passes the row locks of others, who find their rows changed.
+	TableLockTS protocol.Timestamp
 	// LockTimeout, unless 0, bounds each wait for a row lock.
 	LockTimeout time.Duration
 	// CheckLockTS, if not nil, runs before locked rows are read at lockTS, above the snapshot. Its error fails LockRows.
@@ -286,7 +286,7 @@ func (t *Transaction) chooseReadTS(mutation mvcc.Mutation) protocol.Timestamp {
 	switch lock := t.locks.get(mutation.Key); {
 	case t.IsRepeatableRead:
 		return t.GetStatementTS()
-	case !t.LocksRows || t.IgnoresRowLocks || keys.DecodeTableID(mutation.Key) < keys.FirstUserTableID:
+	case !t.LocksRows || t.TableLockTS != 0 || keys.DecodeTableID(mutation.Key) < keys.FirstUserTableID:
 		return t.statementTS
 	case lock.readTS != 0 || (mutation.MustNotExist && !t.HasRead()):
 		return lock.readTS

@@ -83,7 +83,7 @@ func (s *Session) attributeToTableChange(ctx context.Context, err error) error {
 func (s *Session) commitRows(ctx context.Context) (protocol.Timestamp, error) {
 	t, definitions := &s.transaction, s.engine.config.Catalog
 	s.tableLocks.ReleaseLocks(0) // A rerun may lack the change of an earlier attempt.
-	t.buffer.Transaction.IgnoresRowLocks = false
+	t.buffer.Transaction.TableLockTS = 0
 	// The check may run on another goroutine, also after a canceled Commit has returned.
 	snapshot, used, isProvisional, clock := t.snapshot, tablelock.UsedTables{Written: t.writtenTables, Reads: t.tableReads}, t.isProvisional, t.clock
 	if err := s.waitForUsedTables(ctx); err != nil {

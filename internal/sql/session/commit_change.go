@@ -43,7 +43,7 @@ func (s *Session) prepareChange(ctx context.Context) error {
 		if err := definitions.CheckUnchanged(ctx, t.snapshot, lockTS); err != nil {
 			return err
 		}
-		t.buffer.Transaction.IgnoresRowLocks = true // A holder must wait for no row, whose owner may wait for it.
+		t.buffer.Transaction.TableLockTS = lockTS // A holder must wait for no row, whose owner may wait for it.
 		if err := s.tableLocks.CheckEarlyReads(ctx, t.snapshot, t.tableReads, t.writtenTables); err != nil {
 			return err
 		}

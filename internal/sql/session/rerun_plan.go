@@ -11,6 +11,9 @@ import (
 	"tessel/internal/txn"
 )
 
+// maxRefusedKeyCount is the number of refused keys after which the next one ends the deferral. A commit reports one key, so each costs an attempt.
+const maxRefusedKeyCount = 2
+
 // rerunPlan is what a failed attempt passes to the next.
 type rerunPlan struct {
 	conflict           *txn.ConflictError
@@ -47,6 +50,7 @@ func (t *transaction) planDeferral(cause error) dml.Deferral {
 	}
 	next := t.buffer.Deferral
 	next.DefersConditions = next.DefersConditions && (refusedKey != nil || isConflict(cause)) && !next.IsRefused(refusedKey)
+	next.DefersConditions = next.DefersConditions && (refusedKey == nil || len(next.RefusedKeys) < maxRefusedKeyCount)
 	// The commit can check the rows again, except for a refused one, unless an earlier statement may have to fail first.
 	next.DefersChecks = next.DefersChecks && next.DefersConditions && isSole
 	if refusedKey != nil {

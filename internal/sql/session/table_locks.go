@@ -43,7 +43,7 @@ func (x *execution) admitStatement(targets []*catalog.Relation, tableIDs []keys.
 	if !s.tableLocks.HasLockedTables() && s.tableLocks.IsHolder() && slices.ContainsFunc(targets, t.isShared) {
 		s.tableLocks.ReleaseLocks(0) // This rerun has only queued behind a holder, and may wait for a row whose owner would wait for it.
 	}
-	switch t.buffer.Transaction.IgnoresRowLocks = s.tableLocks.HasLockedTables(); {
+	switch s.updateTableLockTS(); {
 	case s.tableLocks.HasLockedTables():
 		return x.lockTables(targets, limit)
 	case s.tableLocks.IsWriter():
@@ -66,6 +66,14 @@ func (x *execution) admitStatement(targets []*catalog.Relation, tableIDs []keys.
 	return x.renewSnapshot()
 }
 
+// updateTableLockTS tells the transaction whether table locks replace its row locks.
+func (s *Session) updateTableLockTS() {
+	transaction := s.transaction.buffer.Transaction
+	if transaction.TableLockTS = 0; s.tableLocks.HasLockedTables() {
+		transaction.TableLockTS = s.tableLocks.GetLockTS()
+	}
+}
+
 // isShared reports whether other transactions can write table.
 func (t *transaction) isShared(table *catalog.Relation) bool {
 	return !table.IsTemporary() && t.snapshot.WithoutUncommittedChanges().LookupID(table.ID) != nil
@@ -84,7 +92,7 @@ func (x *execution) lockTables(tables []*catalog.Relation, limit tablelock.WaitL
 	s, t := x.session, &x.session.transaction
 	tables = slices.DeleteFunc(slices.Clone(tables), func(table *catalog.Relation) bool { return !t.isShared(table) })
 	isNew, err := s.tableLocks.LockTables(x.ctx, tables, limit)
-	t.buffer.Transaction.IgnoresRowLocks = s.tableLocks.HasLockedTables()
+	s.updateTableLockTS()
 	if err != nil || !isNew {
 		return false, err
 	}

@@ -37,6 +37,7 @@ func (c *NewConstraints) Validate(ctx context.Context, builder *Builder, buffer 
 	}
 	transaction := buffer.Transaction
 	build := privateBuild{Builder: builder, transaction: transaction.FreezeAt(c.writes), snapshot: c.snapshot}
+	build.transaction.AdvanceSnapshot(transaction.TableLockTS) // The snapshot of REPEATABLE READ may precede the lock.
 	if err := c.defineTable(ctx, builder, transaction); err != nil {
 		return err
 	}

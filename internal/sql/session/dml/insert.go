@@ -61,7 +61,7 @@ func (w *Writer) InsertRows(ctx context.Context, rows [][]types.Datum) (failedIn
 			return i, err
 		}
 	}
-	if w.resolvesConflicts() && len(w.Write.OnConflict.AssignedColumns) == 0 {
+	if w.resolvesConflicts() {
 		w.Buffer.releaseUnwritten(w.lockMark)
 	}
 	return 0, nil

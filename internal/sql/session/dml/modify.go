@@ -102,6 +102,9 @@ func (w *Writer) lockPoint(ctx context.Context, key keys.Key, point *planner.Poi
 			return nil, err
 		}
 		if locked.IsChanged && !buffer.failsOnChange() {
+			if locked.Value == nil {
+				buffer.releaseUnwritten(mark, key)
+			}
 			return w.decodeMatch(key, locked.Value, point)
 		}
 	}
@@ -139,7 +142,7 @@ func (w *Writer) modifyBatch(ctx context.Context, batch *vector.Batch) error {
 		rowKeys[i] = w.Table.Codec().AppendKey(nil, rows[i])
 	}
 	options := w.Buffer.newLockOptions()
-	options.OmitsUnchanged = true
+	options.OmitsUnchanged, options.ReleasesAbsent = true, true
 	lockedRows, err := w.Buffer.Transaction.LockRows(ctx, rowKeys, options)
 	for i := 0; i < len(lockedRows) && err == nil; i++ {
 		switch locked := lockedRows[i]; {
