@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"runtime"
 	"sync"
 
 	"tessel/internal/syncutil"
@@ -95,6 +96,8 @@ func (q *sendQueue) writeTo(ctx context.Context, conn net.Conn) error {
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
+		// The writer is the next to run after the first sender. Those that one event has woken with it join its write.
+		runtime.Gosched()
 		q.mutex.Lock()
 		frames, q.frames = q.frames, frames[:0]
 		if q.drained != nil {

@@ -58,7 +58,15 @@ func (o *LockObservation) addLock(lock txn.Lock) {
 // ObserveLocks returns an observation for the gateway's watermark whose startTS is at least minTS. Concurrent
 // callers share one, so the load on the catalog's region does not grow with the gateway's statements.
 func (c *Catalog) ObserveLocks(ctx context.Context, minTS protocol.Timestamp) (*LockObservation, error) {
-	watermark := c.meta.CatalogWatermark()
+	return c.observeLocks(ctx, minTS, c.meta.CatalogWatermark())
+}
+
+// ObserveLocksSince is ObserveLocks for any watermark. The result may lack the locks that were placed after minTS.
+func (c *Catalog) ObserveLocksSince(ctx context.Context, minTS protocol.Timestamp) (*LockObservation, error) {
+	return c.observeLocks(ctx, max(minTS, 1), 0)
+}
+
+func (c *Catalog) observeLocks(ctx context.Context, minTS, watermark protocol.Timestamp) (*LockObservation, error) {
 	isSufficient := func(last *LockObservation) bool { return last.watermark >= watermark && last.startTS >= minTS }
 	if last := c.observation.Load(); isSufficient(last) {
 		return last, nil
@@ -112,3 +120,6 @@ func (c *Catalog) isCurrent(cached cachedVersion, watermark protocol.Timestamp) 
 	observed := c.observation.Load()
 	return cached.version == watermark || observed.isSettled && observed.watermark == watermark && cached.lastRead >= observed.EndTS
 }
+
+// GetObservedTS returns the highest minTS for which ObserveLocksSince sends no message.
+func (c *Catalog) GetObservedTS() protocol.Timestamp { return c.observation.Load().startTS }

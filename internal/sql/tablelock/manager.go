@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tessel/internal/keys"
 	"tessel/internal/metaclient"
 	"tessel/internal/protocol"
 	"tessel/internal/sql/catalog"
@@ -16,8 +17,11 @@ type Manager struct {
 	meta         *metaclient.Client
 	transactions *txn.Client
 	catalog      *catalog.Catalog
-	// intentTS is the highest protocol.TableDrain.intent_ts. An observation from then on has that intent.
+	// intentTS is the highest protocol.TableDrain.intent_ts.
 	intentTS atomic.Uint64
+	// intentTimestamps maps the keys.TableID of each table that was drained to its highest intent_ts.
+	// An observation from then on has that intent, and makes the entry obsolete.
+	intentTimestamps sync.Map
 
 	mutex        sync.Mutex
 	participants map[*Participant]struct{}
@@ -63,8 +67,26 @@ func (m *Manager) GetDrainTimeout(drain *protocol.TableDrain) (timeout time.Dura
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.intentTS.Store(max(m.intentTS.Load(), drain.IntentTs))
+	for id, intentTS := range m.intentTimestamps.Range {
+		if intentTS.(protocol.Timestamp) <= m.catalog.GetObservedTS() {
+			m.intentTimestamps.Delete(id)
+		}
+	}
+	for _, id := range drain.TableIds {
+		m.intentTimestamps.Store(keys.TableID(id), max(m.getIntentTS(keys.TableID(id)), protocol.Timestamp(drain.IntentTs)))
+	}
 	for participant := range m.participants {
 		timeout = max(timeout, participant.writer.getDrainTimeout(drain))
 	}
 	return timeout
+}
+
+// getIntentTS returns the highest of the intentTimestamps of tableIDs, or 0.
+func (m *Manager) getIntentTS(tableIDs ...keys.TableID) (intentTS protocol.Timestamp) {
+	for _, id := range tableIDs {
+		if value, isFound := m.intentTimestamps.Load(id); isFound {
+			intentTS = max(intentTS, value.(protocol.Timestamp))
+		}
+	}
+	return intentTS
 }

@@ -71,12 +71,16 @@ func (p *Participant) IsWriter() bool { return len(p.writer.tableIDs) > 0 }
 
 // UseTables precedes a statement of a transaction that writes. It returns once no other transaction has locked one of tableIDs,
 // or of the tables of earlier calls. checkedTS is above the end of those locks. p must not have locked a table.
-// It sends no message while the watermark stays the same.
+// It sends no message unless one of those tables has been drained, so the changes of other tables delay only CheckCommit.
 func (p *Participant) UseTables(ctx context.Context, tableIDs []keys.TableID, limit WaitLimit) (checkedTS protocol.Timestamp, hasWaited bool, err error) {
 	w := &p.writer
 	previousCount := len(w.tableIDs)
 	w.addTables(tableIDs) // This precedes the observation: a drain either counts the transaction or stops it.
-	return p.waitWhile(ctx, limit, func(observed *catalog.LockObservation) bool {
+	observed, err := p.manager.catalog.ObserveLocksSince(ctx, p.manager.getIntentTS(w.tableIDs...))
+	if err != nil {
+		return 0, false, err
+	}
+	return p.waitWhile(ctx, limit, observed, func(observed *catalog.LockObservation) bool {
 		isDrained := observed.HasIntentOn(w.tableIDs[:previousCount]) || w.awaitedHolder != 0 && w.awaitedHolder != observed.Holder
 		return observed.HasLockOn(w.tableIDs) || !isDrained && observed.HasIntentOn(w.tableIDs)
 	})
@@ -84,19 +88,22 @@ func (p *Participant) UseTables(ctx context.Context, tableIDs []keys.TableID, li
 
 // WaitForHolder returns once the gateway knows of no other transaction that holds a lock.
 func (p *Participant) WaitForHolder(ctx context.Context, limit WaitLimit) (hasWaited bool, err error) {
-	if !p.IsHolder() {
-		_, hasWaited, err = p.waitWhile(ctx, limit, func(observed *catalog.LockObservation) bool { return observed.Holder != 0 })
+	if p.IsHolder() {
+		return false, nil
+	}
+	observed, err := p.manager.catalog.ObserveLocks(ctx, protocol.Timestamp(p.manager.intentTS.Load()))
+	if err == nil {
+		_, hasWaited, err = p.waitWhile(ctx, limit, observed, func(observed *catalog.LockObservation) bool { return observed.Holder != 0 })
 	}
 	return hasWaited, err
 }
 
-// waitWhile returns the EndTS of the first observation for which isBlocked is false.
+// waitWhile returns the EndTS of the first observation, from observed on, for which isBlocked is false.
 func (p *Participant) waitWhile(
-	ctx context.Context, limit WaitLimit, isBlocked func(*catalog.LockObservation) bool,
+	ctx context.Context, limit WaitLimit, observed *catalog.LockObservation, isBlocked func(*catalog.LockObservation) bool,
 ) (endTS protocol.Timestamp, hasWaited bool, err error) {
 	definitions := p.manager.catalog
-	observed, err := definitions.ObserveLocks(ctx, protocol.Timestamp(p.manager.intentTS.Load()))
-	if err == nil && isBlocked(observed) {
+	if isBlocked(observed) {
 		observed, err = definitions.ObserveLocks(ctx, observed.EndTS) // The end of a lock raises no watermark.
 	}
 	var timer waitTimer
