@@ -75,6 +75,17 @@ func (x *replicaIndex) getTombstone(regionID protocol.RegionID) tombstone {
 	return x.tombstones[regionID]
 }
 
+// mapMinReplicaIDs returns that of each tombstone, by region ID.
+func (x *replicaIndex) mapMinReplicaIDs() map[uint64]uint64 {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	minReplicaIDs := make(map[uint64]uint64, len(x.tombstones))
+	for regionID, removed := range x.tombstones {
+		minReplicaIDs[uint64(regionID)] = uint64(removed.minReplicaID)
+	}
+	return minReplicaIDs
+}
+
 // listKnownRegionIDs returns the regions in [startID, endID) that have a replica or a tombstone.
 func (x *replicaIndex) listKnownRegionIDs(startID, endID protocol.RegionID) (regionIDs []uint64) {
 	x.mutex.RLock()

@@ -165,6 +165,9 @@ func (x *execution) newCopyLoader(node *pg.CopyStmt) (*copyLoader, error) {
 	} else if isOutdated {
 		return x.newCopyLoader(node)
 	}
+	if err := x.Cluster().Catalog.CheckTableIntact(relation.Table); err != nil {
+		return nil, err
+	}
 	if err := x.beginWrite("COPY FROM", relation); err != nil {
 		return nil, err
 	}
