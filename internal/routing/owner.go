@@ -36,13 +36,19 @@ func (s *Store) FindOwner() *Store {
 	if !s.router.IsLargeCluster() {
 		return nil
 	}
-	isUsable := func(gateway *Store) bool {
-		return gateway.isOwnGateway() || !gateway.hasFailed.Load() && !gateway.isSuspected()
-	}
-	if owner := s.findGateway(isUsable); !owner.isOwnGateway() {
+	if owner := s.findGateway((*Store).isUsableGateway); !owner.isOwnGateway() {
 		return owner
 	}
 	return nil
+}
+
+// FindStandby returns the gateway that would own the store if owner failed, or nil.
+func (s *Store) FindStandby(owner *Store) *Store {
+	return s.findGateway(func(gateway *Store) bool { return gateway != owner && gateway.isUsableGateway() })
+}
+
+func (s *Store) isUsableGateway() bool {
+	return s.isOwnGateway() || !s.hasFailed.Load() && !s.isSuspected()
 }
 
 // findGateway returns the first gateway in the store's order of preference that satisfies isUsable, or nil.

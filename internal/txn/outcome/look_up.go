@@ -28,8 +28,8 @@ func Encode(outcomes []mvcc.Outcome) *protocol.OutcomesResponse {
 	return response
 }
 
-// directLookUpTimeout is how long a store of a small cluster looks up outcomes itself before it asks its
-// caller, which may reach other stores, or know already which of them have failed.
+// directLookUpTimeout is how long a store waits for its first source of outcomes before it asks its caller or its
+// standby, which may reach other stores, or know already which of them have failed.
 const directLookUpTimeout = 150 * time.Millisecond
 
 // LookUp returns the outcome of each transaction, with one request per store. It writes nothing
@@ -43,7 +43,7 @@ func (f *Finder) LookUp(ctx context.Context, transactions []mvcc.Transaction, re
 	}
 	if f.gatewayID != 0 || !protocol.RelayOutcomes.IsOffered(ctx) {
 		if owner := f.findOwner(); owner != nil {
-			response, err := routing.Call(ctx, owner, protocol.OwnerLookUpOutcomes, newOutcomesRequest(transactions, missingIndexes, readTS))
+			response, err := f.askOwner(ctx, owner, newOutcomesRequest(transactions, missingIndexes, readTS))
 			if _, hasOwnerFailed := errors.AsType[*routing.StoreError](err); hasOwnerFailed {
 				return f.LookUp(ctx, transactions, readTS)
 			}
@@ -64,6 +64,20 @@ func (f *Finder) LookUp(ctx context.Context, transactions []mvcc.Transaction, re
 		}
 	}
 	return outcomes, f.askCaller(ctx, transactions, missingIndexes, readTS, outcomes)
+}
+
+// askOwner turns to the standby long before the router would give up the owner. In a partition between the store and its
+// owner, the store has just lost outcomes, and the gateways have already spent their own timeout on finding another path to it.
+func (f *Finder) askOwner(ctx context.Context, owner *routing.Store, request *protocol.OutcomesRequest) (*protocol.OutcomesResponse, error) {
+	if standby := f.ownStore.FindStandby(owner); standby != nil {
+		ownerCtx, cancel := context.WithTimeout(ctx, directLookUpTimeout)
+		defer cancel()
+		if response, err := routing.Call(ownerCtx, owner, protocol.OwnerLookUpOutcomes, request); err == nil || ownerCtx.Err() == nil {
+			return response, err
+		}
+		owner = standby
+	}
+	return routing.Call(ctx, owner, protocol.OwnerLookUpOutcomes, request)
 }
 
 // askPrimaries sets the outcomes at missingIndexes from replicas of the primary keys' regions.
