@@ -116,7 +116,7 @@ func (c *clientConnection) run(conn net.Conn) {
 	defer context.AfterFunc(c.ctx, func() { _ = conn.Close() })()
 	var writer sync.WaitGroup
 	if c.ctx.Err() == nil {
-		writer.Go(func() { c.fail(c.queue.writeTo(c.ctx, conn)) })
+		writer.Go(func() { c.fail(c.queue.writeTo(c.ctx, conn, c.countCalls)) })
 		c.fail(c.readResponses(monitoredConn{Conn: conn, activity: &c.activity}))
 	}
 	_ = conn.Close()
@@ -142,4 +142,10 @@ func (c *clientConnection) readResponses(conn net.Conn) error {
 			results <- callResult{kind: header.kind, method: header.method, payload: payload, err: identityErr}
 		}
 	}
+}
+
+func (c *clientConnection) countCalls() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return len(c.calls)
 }

@@ -87,8 +87,8 @@ func (q *sendQueue) push(ctx, connectionCtx context.Context, header frameHeader,
 	}
 }
 
-// writeTo writes queued frames to conn until ctx ends or a write fails.
-func (q *sendQueue) writeTo(ctx context.Context, conn net.Conn) error {
+// writeTo writes queued frames to conn until ctx ends or a write fails. countCalls returns the open calls of the connection.
+func (q *sendQueue) writeTo(ctx context.Context, conn net.Conn, countCalls func() int) error {
 	var frames []byte
 	for {
 		select {
@@ -97,7 +97,10 @@ func (q *sendQueue) writeTo(ctx context.Context, conn net.Conn) error {
 			return context.Cause(ctx)
 		}
 		// The writer is the next to run after the first sender. Those that one event has woken with it join its write.
-		runtime.Gosched()
+		// A lone caller would only pay for the wake-up of another thread.
+		if countCalls() > 1 {
+			runtime.Gosched()
+		}
 		q.mutex.Lock()
 		frames, q.frames = q.frames, frames[:0]
 		if q.drained != nil {

@@ -35,7 +35,7 @@ func newServerConnection(server *Server) *serverConnection {
 
 func (c *serverConnection) run(conn net.Conn) {
 	var goroutines sync.WaitGroup
-	goroutines.Go(func() { c.fail(c.queue.writeTo(c.ctx, conn)) })
+	goroutines.Go(func() { c.fail(c.queue.writeTo(c.ctx, conn, c.countCalls)) })
 	goroutines.Go(func() { c.fail(c.readRequests(conn)) })
 	<-c.ctx.Done()
 	_ = conn.Close() // The connection has failed already.
@@ -133,4 +133,10 @@ func (c *serverConnection) endCall(callID uint64) {
 	if cancel != nil {
 		cancel()
 	}
+}
+
+func (c *serverConnection) countCalls() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return len(c.calls)
 }
