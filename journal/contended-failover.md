@@ -1,7 +1,5 @@
 # Contended rows and schema changes during a failover
 
-> This entry describes the unreleased commit `4dbd9b3`, not the product.
-
 ## Problem
 
 After row locks and guards, about 2 of 32 seeds of `TestFailover` made a client wait over 1.5 s. The failover took 0.7 to 0.8 s; the rest was the slowest transaction of a burst,
@@ -75,3 +73,20 @@ No query waited for the healing of a zone. In 200 seeds of `TestSimulation` from
 
 - The batches were the main suspect, because no seed failed without them. They had only made one overflow fail its neighbors.
 - The largest gain came from the catalog, which no earlier trace had covered.
+
+## On the fixed code
+
+Row locks and guards were ported onto code with table locks, and without the catalog's shortcuts of step 3. One of the first 100 seeds failed, at 1.89 s.
+This time every seed was made hard, and an overlay attributed each millisecond of each wait over 300 ms to the innermost call. That gives thousands of samples from 40 seeds, where failures give none.
+
+| Cause | Fix | Hard seeds | Waits of a seed over 0.7 s | Over 1.0 s | Over 1.3 s |
+| --- | --- | --- | --- | --- | --- |
+| | None | 60 | 14.9 | 2.7 | 0.30 |
+| A connection's writer ran right after the first sender, so the 32 writers of a burst caused 32 writes. A late write delays all that follow it, so that delay grows with the rate of writes. | The writer yields once. | 20 | 12.4 | 0.5 | 0 |
+| After a change of any table or grant, each statement of a writer waited for a new list of the table locks: nine round trips, or twice that behind an earlier list. | A statement waits only after a drain of its own tables. The commit's check still needs the list. | 135 | 8.8 | 0.9 | 0.04 |
+| The yield cost a lone client of a real cluster about a fifth of its rate on a busy machine, probably for the wake-up of a thread. | It yields only with several open calls. | 60 | 9.7 | 0.75 | 0.05 |
+
+Each row includes the rows above it. Long waits come in clusters, so the last two columns of a small row say little: the second fix shows in the time that the traces attribute to the lists, not in those columns.
+The last row also has a fix for a rare case. A store that was cut off from its owner had lost outcomes, and asked that owner for them until its own timeout, after the gateways had spent theirs. It now asks its standby after 150 ms.
+
+What remains is diffuse: 0.55 to 0.7 s until the failure is detected, and a guarded writer that needs up to five attempts, each of which can meet a delayed write.

@@ -16,6 +16,7 @@ import (
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
 	"tessel/internal/testcluster"
+	"tessel/internal/timeouts"
 	"tessel/internal/txn"
 	"tessel/internal/txn/txntest"
 )
@@ -134,5 +135,38 @@ func TestPendingOutcomePushesTheCommitAboveTheRead(t *testing.T) {
 		require.NoError(f.T, errors.Join(err, commitErr))
 		require.Equal(f.T, mvcc.StatusPending, outcomes[0].Status)
 		require.Greater(f.T, commitTS, readTS)
+	})
+}
+
+// A store takes 100 packets a second from the gateway, a quarter of what the shortest full tick would send.
+func TestExcessCommitsWaitWithoutExpiringLocks(t *testing.T) {
+	txntest.Run(t, testcluster.Options{}, func(f *txntest.Fixture) {
+		const packetTime, arrivalInterval, transactionCount = 10 * time.Millisecond, 2 * time.Millisecond, 6000
+		writer, idleTimes := f.NewClient("writer").Transactions, map[string]time.Time{}
+		f.Network.SetDelay(func(source, destination string) time.Duration {
+			if source != "writer" || !strings.HasPrefix(destination, "store") {
+				return 200 * time.Microsecond
+			}
+			idleTimes[destination] = time.Now().Add(max(time.Until(idleTimes[destination]), 0) + packetTime)
+			return time.Until(idleTimes[destination])
+		})
+		var writers sync.WaitGroup
+		for index := range transactionCount {
+			writers.Go(func() {
+				transaction, start := f.Begin(writer), time.Now()
+				for _, row := range []int{txntest.LeftRow, txntest.RightRow} {
+					assert.NoError(f.T, transaction.Increment(txntest.EncodeKey(row), f.EncodeDeltas(1)))
+				}
+				_, err := transaction.Commit(f.T.Context(), nil)
+				assert.NoError(f.T, err)
+				if index >= transactionCount*9/10 {
+					assert.Less(f.T, time.Since(start), timeouts.LockTTL, "the tick has not grown, or the backlog has not drained")
+				}
+			})
+			time.Sleep(arrivalInterval)
+		}
+		writers.Wait()
+		f.RequireCounters(f.GetTimestamp(), 100+transactionCount, 100+transactionCount)
+		require.Zero(f.T, f.SumCounters()["tessel_store_swept_rollbacks_total"])
 	})
 }
