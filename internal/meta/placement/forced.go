@@ -142,10 +142,10 @@ func (s *Scheduler) ForceLeader(id protocol.RegionID, storeID protocol.NodeID, n
 }
 
 // ForceScatter starts to give the region the stores and the leader that have least of its table.
-// It returns nil if the region has them already.
+// It returns nil if the region has them already, or is disputed.
 func (s *Scheduler) ForceScatter(id protocol.RegionID) (*Operator, error) {
 	region, err := s.findFreeRegion(id)
-	if err != nil {
+	if err != nil || region.isDisputed() {
 		return nil, err
 	}
 	current, currentLeader := region.stores, region.leader

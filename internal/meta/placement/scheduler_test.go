@@ -319,3 +319,20 @@ func BenchmarkChange(b *testing.B) {
 		})
 	}
 }
+
+func TestScatterAndSpreadLeaveDisputedRegion(t *testing.T) {
+	m := newModel(t, 6, 3)
+	m.addTable(100, 8, 1, []protocol.NodeID{1, 2, 3})
+	branches := m.PlanSpread(100, 64)
+	for id, region := range m.regions {
+		region.Region.Route.Region.IsDisputed = true
+		operator, err := m.ForceScatter(id)
+		require.NoError(t, err)
+		require.Nil(t, operator)
+		for _, seed := range branches[0] {
+			operator, err = m.ForceSeed(id, seed)
+			require.NoError(t, err)
+			require.Nil(t, operator)
+		}
+	}
+}
