@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"runtime"
 	"sync"
 
 	"tessel/internal/syncutil"
@@ -86,14 +87,19 @@ func (q *sendQueue) push(ctx, connectionCtx context.Context, header frameHeader,
 	}
 }
 
-// writeTo writes queued frames to conn until ctx ends or a write fails.
-func (q *sendQueue) writeTo(ctx context.Context, conn net.Conn) error {
+// writeTo writes queued frames to conn until ctx ends or a write fails. countCalls returns the open calls of the connection.
+func (q *sendQueue) writeTo(ctx context.Context, conn net.Conn, countCalls func() int) error {
 	var frames []byte
 	for {
 		select {
 		case <-q.wakeWriter:
 		case <-ctx.Done():
 			return context.Cause(ctx)
+		}
+		// The writer is the next to run after the first sender. Those that one event has woken with it join its write.
+		// A lone caller would only pay for the wake-up of another thread.
+		if countCalls() > 1 {
+			runtime.Gosched()
 		}
 		q.mutex.Lock()
 		frames, q.frames = q.frames, frames[:0]

@@ -41,7 +41,7 @@ func (t *Transaction) Commit(ctx context.Context, beforeCommit BeforeCommit) (_ 
 		t.locks.claimReservation(func(keys.Key) bool { return true })
 	}
 	for firstTS := t.startTS; ; {
-		for i := 0; i < len(mutations) && (t.locks != nil || t.IgnoresRowLocks); i++ {
+		for i := 0; i < len(mutations) && (t.locks != nil || t.TableLockTS != 0); i++ {
 			mutations[i].HasRowLock = t.passesRowLock(mutations[i].Key)
 		}
 		commitTS, err := commitMutations(ctx, mutations, beforeCommit)
@@ -69,7 +69,7 @@ func (t *Transaction) Commit(ctx context.Context, beforeCommit BeforeCommit) (_ 
 
 // passesRowLock returns the HasRowLock of a mutation of key.
 func (t *Transaction) passesRowLock(key keys.Key) bool {
-	return t.IgnoresRowLocks || t.locks.get(key).mode > protocol.RowLockIncrement
+	return t.TableLockTS != 0 || t.locks.get(key).mode > protocol.RowLockIncrement
 }
 
 // addSharedLocks has the commit verify the shared locks. Each becomes an empty increment, whose version fails the holder of
