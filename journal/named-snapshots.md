@@ -1,7 +1,5 @@
 # Named snapshots
 
-> This entry describes the unreleased commit `4dbd9b3`, not the product.
-
 An end-of-day close has to be readable for days, and history ended after 10 minutes.
 
 ## Options
@@ -29,6 +27,12 @@ A region skips rounds while it has no garbage, and a spared version is none. It 
 
 A dropped table waits in the meta group while an older snapshot exists. That alone would keep every temporary table for days, so a snapshot records the end of its highest table, and tables beyond it do not wait.
 A dropped table that does wait also keeps its last rows, not only those of the snapshot.
+
+## Beside the fixes of 0.2.2
+
+- A read near the start of the retention waits for a heartbeat ([K92](bugs/K92.md)). Every read of an old snapshot would have, for up to half a second, so a timestamp that the last heartbeat lists as a snapshot does not.
+- `verify` covered versions only above the safe point ([K192](bugs/K192.md)). It now also hashes each row's commit timestamp once for each snapshot that has the row, so that a missing deletion shows too.
+  A snapshot that is dropped meanwhile may be gone on some replicas, so the comparison repeats without it.
 
 ## Building a table
 

@@ -52,7 +52,7 @@ func (s *state) applySafePoint(limit uint64) {
 
 	spans := protocol.KeySpans(s.gc.DroppedSpans)
 	s.gc.PendingDrops = slices.DeleteFunc(s.gc.PendingDrops, func(drop *protocol.DropSpanRequest) bool {
-		isDue := drop.DropTimestamp <= s.gc.SafePoint
+		isDue := drop.DropTimestamp <= s.gc.SafePoint && !s.isInSnapshot(drop)
 		if isDue {
 			spans = append(spans, drop.Span.KeySpan())
 		}
@@ -105,9 +105,11 @@ func (l *leader) collectGarbage() error {
 	}
 	var round *protocol.GCRecord
 	var table *routing.Table
+	var snapshotTimestamps []uint64
 	l.state.inspect(func() {
 		gc := l.state.gc
 		round = &protocol.GCRecord{SafePoint: gc.SafePoint, OutcomeHorizon: gc.OutcomeHorizon, DroppedSpans: gc.DroppedSpans}
+		round.DroppedSnapshotCount, snapshotTimestamps = gc.DroppedSnapshotCount, l.state.listSnapshotTimestamps()
 		table = l.state.table.Clone()
 	})
 	if table.Len() == 0 {
@@ -122,6 +124,7 @@ func (l *leader) collectGarbage() error {
 			}
 			response, err := routing.Call(ctx, batch.Store, protocol.StoreCollectGarbage, &protocol.CollectGarbageRequest{
 				Spans: protocol.NewSpans(batch.Spans), SafePoint: round.SafePoint, OutcomeHorizon: round.OutcomeHorizon, DroppedSpans: round.DroppedSpans,
+				SnapshotTimestamps: snapshotTimestamps, DroppedSnapshotCount: round.DroppedSnapshotCount,
 			})
 			l.router.UpdateRoutes(response.GetRejection().GetRoutes())
 			return protocol.KeySpans(response.GetRejection().GetSpans()), err

@@ -111,6 +111,7 @@ func (l *leader) recordHeartbeat(ctx context.Context, request *protocol.Heartbea
 		Verdict:              verdict.(protocol.HeartbeatVerdict),
 		ClusterId:            l.state.cluster.ClusterId,
 		SafePoint:            l.state.gc.SafePoint,
+		SnapshotTimestamps:   l.state.listSnapshotTimestampsFor(request.Node),
 		RetentionNanoseconds: int64(l.config.Retention),
 		RegionSizeBytes:      l.config.RegionSizeBytes,
 		IsCounterUnverified:  l.state.nodes[id].GetIsCounterUnverified(),

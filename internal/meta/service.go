@@ -161,6 +161,9 @@ func (s *Service) registerReplicaHandlers() {
 	handleAsLeader(s, protocol.AllocateRegionIDs, (*leader).allocateRegionIDs)
 	handleAsLeader(s, protocol.SetStoreMode, (*leader).setStoreMode)
 	handleAsLeader(s, protocol.DropSpan, (*leader).dropSpan)
+	handleAsLeader(s, protocol.CreateSnapshot, (*leader).createSnapshot)
+	handleAsLeader(s, protocol.DropSnapshot, (*leader).dropSnapshot)
+	handleAsLeader(s, protocol.ListSnapshots, (*leader).listSnapshots)
 	handleAsLeader(s, protocol.ChangeRegions, (*leader).changeRegions)
 }
 

@@ -223,6 +223,10 @@ func (s *state) Apply(batch *replication.ApplyBatch, entry replication.Command) 
 		s.applyRegionUpdates(kind.UpdateRegions)
 	case *protocol.MetaCommand_DropSpan:
 		s.applyDrop(kind.DropSpan)
+	case *protocol.MetaCommand_CreateSnapshot:
+		result = s.applySnapshotCreation(kind.CreateSnapshot)
+	case *protocol.MetaCommand_DropSnapshot:
+		s.applySnapshotDrop(kind.DropSnapshot)
 	case *protocol.MetaCommand_RaiseSafePoint:
 		s.applySafePoint(kind.RaiseSafePoint)
 	case *protocol.MetaCommand_RaiseOutcomeHorizon:

@@ -20,8 +20,8 @@ type holdRegistry struct {
 	mutex sync.Mutex
 	// counts has the number of holds on each timestamp. No value is 0.
 	counts map[protocol.Timestamp]int
-	// safePoint and retention are the values of the last heartbeat response.
-	safePoint protocol.Timestamp
+	// history and retention are the values of the last heartbeat response.
+	history   protocol.History
 	retention time.Duration
 	// waiters has a channel for each call of ConfirmHold. The first heartbeat that is sent after it closes it.
 	waiters []chan struct{}
@@ -35,12 +35,14 @@ type Hold struct {
 
 // HoldSafePoint keeps the versions visible at timestamp until Release. It sends no message: the
 // node's heartbeats carry its oldest hold. If they stop for long, the hold lapses, and stores
-// refuse the reads below the safe point.
+// refuse the reads below the safe point. A named snapshot below the safe point gets a zero Hold.
 func (c *Client) HoldSafePoint(timestamp protocol.Timestamp) (Hold, error) {
 	c.holds.mutex.Lock()
 	defer c.holds.mutex.Unlock()
-	if timestamp < c.holds.safePoint {
-		return Hold{}, fmt.Errorf("%w: %d < %d", ErrBelowSafePoint, timestamp, c.holds.safePoint)
+	if history := c.holds.history; !history.Contains(timestamp) {
+		return Hold{}, fmt.Errorf("%w: %d < %d", ErrBelowSafePoint, timestamp, history.SafePoint)
+	} else if timestamp < history.SafePoint {
+		return Hold{}, nil
 	}
 	c.holds.counts[timestamp]++
 	return Hold{registry: &c.holds, timestamp: timestamp}, nil
@@ -50,7 +52,14 @@ func (c *Client) HoldSafePoint(timestamp protocol.Timestamp) (Hold, error) {
 func (c *Client) GetSafePoint() protocol.Timestamp {
 	c.holds.mutex.Lock()
 	defer c.holds.mutex.Unlock()
-	return c.holds.safePoint
+	return c.holds.history.SafePoint
+}
+
+// hasSnapshotAt reports whether the last heartbeat response has a named snapshot at timestamp.
+func (c *Client) hasSnapshotAt(timestamp protocol.Timestamp) bool {
+	c.holds.mutex.Lock()
+	defer c.holds.mutex.Unlock()
+	return c.holds.history.HasSnapshotIn(timestamp, timestamp+1)
 }
 
 // GetMaxUnreportedAge returns the age of a timestamp from which ConfirmHold waits for a heartbeat.
@@ -61,6 +70,9 @@ func GetMaxUnreportedAge(retention time.Duration) time.Duration {
 // ConfirmHold follows HoldSafePoint for a timestamp of the past. If the safe point may pass that before a heartbeat
 // reports the hold, it waits for the heartbeat, and fails with ErrBelowSafePoint if that has happened.
 func (c *Client) ConfirmHold(ctx context.Context, timestamp protocol.Timestamp) error {
+	if c.hasSnapshotAt(timestamp) {
+		return nil
+	}
 	now, err := c.GetTimestamp(ctx)
 	if err != nil || timestamp > now.Add(-GetMaxUnreportedAge(c.Retention())) {
 		return err
@@ -121,7 +133,9 @@ func (c *Client) SendHeartbeat(ctx context.Context, request *protocol.HeartbeatR
 	}
 	c.holds.mutex.Lock()
 	defer c.holds.mutex.Unlock()
-	c.holds.safePoint = max(c.holds.safePoint, protocol.Timestamp(response.SafePoint))
+	if safePoint := protocol.Timestamp(response.SafePoint); safePoint >= c.holds.history.SafePoint {
+		c.holds.history = protocol.History{SafePoint: safePoint, SnapshotTimestamps: response.SnapshotTimestamps}
+	}
 	c.holds.retention = time.Duration(response.RetentionNanoseconds)
 	for _, reported := range c.holds.waiters[:waiterCount] {
 		close(reported)

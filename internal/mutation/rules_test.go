@@ -109,7 +109,19 @@ var mutations = []mutation{
 	},
 	{
 		"read below the GC safe point", "store/read.go",
-		"request.ReadTS < view.read.Attributes.GCSafePoint", "false", "store",
+		"!view.read.Attributes.GetHistory().Contains(request.ReadTS)", "false", "store",
+	},
+	{
+		"GC deletes a version of a named snapshot", "mvcc/garbage.go",
+		"isShadowed && history.HasSnapshotIn(commitTS, newerCommitTS)", "false && history.HasSnapshotIn(commitTS, newerCommitTS)", "mvcc",
+	},
+	{
+		"GC deletes a dropped table of a named snapshot", "meta/gc.go",
+		" && !s.isInSnapshot(drop)", "", "gateway NamedSnapshot",
+	},
+	{
+		"GC uncovers a deleted row of a named snapshot", "mvcc/garbage.go",
+		"deletions = deletions[:0] // They hide", "// They hide", "mvcc",
 	},
 	{
 		"reader skips a lock whose outcome was collected", "store/read.go",

@@ -22,29 +22,35 @@ const (
 
 var errPauseDue = errors.New("the iterator has visited recordsPerIterator records")
 
-// minTimestamp is the lowest timestamp that was reported since the last reset.
-type minTimestamp struct{ value atomic.Uint64 }
+// minimum is the lowest value that was reported since the last reset.
+type minimum[T ~uint64] struct{ value atomic.Uint64 }
 
-func (m *minTimestamp) get() protocol.Timestamp { return protocol.Timestamp(m.value.Load()) }
+type minTimestamp = minimum[protocol.Timestamp]
 
-func (m *minTimestamp) reset() { m.value.Store(uint64(protocol.MaxTimestamp)) }
+func (m *minimum[T]) get() T { return T(m.value.Load()) }
 
-func (m *minTimestamp) lowerTo(ts protocol.Timestamp) {
-	for current := m.value.Load(); uint64(ts) < current && !m.value.CompareAndSwap(current, uint64(ts)); {
+func (m *minimum[T]) reset() { m.value.Store(uint64(protocol.MaxTimestamp)) }
+
+func (m *minimum[T]) lowerTo(value T) {
+	for current := m.value.Load(); uint64(value) < current && !m.value.CompareAndSwap(current, uint64(value)); {
 		current = m.value.Load()
 	}
 }
 
-func (m *minTimestamp) lowerToUnlessZero(ts protocol.Timestamp) {
-	if ts != 0 {
-		m.lowerTo(ts)
+func (m *minimum[T]) lowerToUnlessZero(value T) {
+	if value != 0 {
+		m.lowerTo(value)
 	}
 }
 
 // Collection describes one round of garbage collection.
 type Collection struct {
-	// SafePoint is the lowest timestamp that stays readable. No lock at or below it may be left.
+	// SafePoint and all later timestamps stay readable. No lock at or below it may be left.
 	SafePoint protocol.Timestamp
+	// SnapshotTimestamps is ascending. These stay readable too.
+	SnapshotTimestamps []uint64
+	// DroppedSnapshotCount grows whenever a timestamp leaves SnapshotTimestamps.
+	DroppedSnapshotCount uint64
 	// OutcomeHorizon is a safe point at or below which the whole cluster has no lock of a committed transaction.
 	OutcomeHorizon protocol.Timestamp
 	DroppedSpans   []keys.Span
@@ -75,7 +81,7 @@ type collector struct {
 func (e *Engine) MayHaveGarbage(id protocol.RegionID, collection Collection) bool {
 	r := e.getRegion(id)
 	return r != nil && (r.versionGarbageTS.get() <= collection.SafePoint || r.outcomeGarbageTS.get() <= collection.OutcomeHorizon ||
-		slices.ContainsFunc(collection.DroppedSpans, r.Span.Overlaps))
+		r.retainingDropCount.get() < collection.DroppedSnapshotCount || slices.ContainsFunc(collection.DroppedSpans, r.Span.Overlaps))
 }
 
 // CollectGarbage finds the garbage of a region and passes it to propose, in commands that must be
@@ -84,6 +90,10 @@ func (e *Engine) CollectGarbage(id protocol.RegionID, collection Collection, pro
 	c := collector{Collection: collection, engine: e, region: e.getRegion(id), propose: propose}
 	if c.region == nil {
 		return nil
+	}
+	if c.region.retainingDropCount.get() < c.DroppedSnapshotCount {
+		c.region.versionGarbageTS.lowerTo(0)
+		c.region.retainingDropCount.reset()
 	}
 	err := c.collectDroppedSpans()
 	if err == nil {
@@ -135,7 +145,7 @@ func (c *collector) flush() error {
 	if len(c.command.StorageKeys) == 0 && len(c.command.DroppedSpans) == 0 && c.command.FreedBytes == 0 {
 		return nil
 	}
-	c.command.SafePoint = uint64(c.SafePoint)
+	c.command.SafePoint, c.command.SnapshotTimestamps = uint64(c.SafePoint), c.SnapshotTimestamps
 	defer c.command.Reset()
 	if err := c.propose(&c.command); err != nil {
 		return err
@@ -198,22 +208,28 @@ func (c *collector) collectDroppedSpans() error {
 	return c.flush()
 }
 
-// collectVersions deletes, for each key, the versions behind the newest one at or below the safe point.
-// If that one is a deletion, it is deleted last, so that no crash or failure uncovers an older row.
+type deletedRecord struct {
+	storageKey []byte
+	sizeBytes  int64
+}
+
+// collectVersions deletes, for each key, the versions behind the newest one at or below the safe point, except those
+// that are visible in a named snapshot. A visible deletion at or below the safe point is garbage too if no older row
+// stays. It is deleted last, so that no crash or failure uncovers an older row.
 func (c *collector) collectVersions() (protocol.Timestamp, error) {
-	nextGarbageTS := protocol.MaxTimestamp
-	var currentKey, deletionKey []byte
-	var deletionSizeBytes int64
+	nextGarbageTS, history := protocol.MaxTimestamp, protocol.History{SnapshotTimestamps: c.SnapshotTimestamps}
+	var currentKey []byte
+	var deletions []deletedRecord
 	var newerCommitTS protocol.Timestamp // Of the previous version of currentKey, or 0.
 	// These bound the size at the start. A version above the safe point may have been written since.
 	var minSizeBytes, maxSizeBytes int64
 	var maxCommitTS protocol.Timestamp
-	finishKey := func() error {
-		storageKey := deletionKey
-		if deletionKey = nil; storageKey == nil {
-			return nil
+	finishKey := func() (err error) {
+		for i := 0; i < len(deletions) && err == nil; i++ {
+			err = c.deleteRecord(deletions[i].storageKey, deletions[i].sizeBytes)
 		}
-		return c.deleteRecord(storageKey, deletionSizeBytes)
+		deletions = deletions[:0]
+		return err
 	}
 	err := c.visitRegion(versionKeyspace, func(storageKey, stored []byte) (err error) {
 		key, commitTS := decodeStorageKey(storageKey)
@@ -232,16 +248,20 @@ func (c *collector) collectVersions() (protocol.Timestamp, error) {
 		// A version is garbage once the next newer one is visible, and a deletion once it is visible itself.
 		garbageTS := newerCommitTS
 		isShadowed := newerCommitTS != 0 && newerCommitTS <= c.SafePoint
+		isInSnapshot := isShadowed && history.HasSnapshotIn(commitTS, newerCommitTS)
 		if newerCommitTS = commitTS; isDeletion(stored) {
 			garbageTS = commitTS
 		}
 		switch {
-		case isShadowed:
+		case isInSnapshot && !isDeletion(stored):
+			deletions = deletions[:0] // They hide this row from later reads.
+			c.region.retainingDropCount.lowerTo(c.DroppedSnapshotCount)
+		case isShadowed && !isInSnapshot:
 			err = errors.Join(err, c.deleteRecord(storageKey, getVersionSize(storageKey, stored)))
 		case garbageTS > c.SafePoint:
 			nextGarbageTS = min(nextGarbageTS, garbageTS)
 		case garbageTS != 0:
-			deletionKey, deletionSizeBytes = bytes.Clone(storageKey), sizeBytes
+			deletions = append(deletions, deletedRecord{bytes.Clone(storageKey), sizeBytes})
 		}
 		return err
 	})
@@ -274,7 +294,7 @@ func (m *machine) applyCollect(collect *protocol.Collect) (Result, error) {
 		return Result{Status: StatusInvalid}, nil
 	}
 	attributes := &m.batch.Attributes
-	attributes.GCSafePoint = max(attributes.GCSafePoint, protocol.Timestamp(collect.GetSafePoint()))
+	attributes.RestrictHistory(protocol.History{SafePoint: protocol.Timestamp(collect.GetSafePoint()), SnapshotTimestamps: collect.GetSnapshotTimestamps()})
 	attributes.SizeBytes = max(attributes.SizeBytes-collect.GetFreedBytes(), 0)
 	for _, storageKey := range collect.GetStorageKeys() {
 		if err := m.batch.Delete(storageKey, nil); err != nil {

@@ -10,21 +10,27 @@ import (
 	"tessel/internal/protocol"
 )
 
-// VisitHistory visits, by key and newest first, each write that a read between fromTS and ReadTS can return or that hides
-// such a write. It makes no difference which locks are resolved, or which garbage up to fromTS is collected.
-// outcomes is as in BuildPatches.
-func (v *View) VisitHistory(ctx context.Context, fromTS protocol.Timestamp, outcomes map[protocol.Timestamp]Outcome,
+// VisitHistory visits, by key and newest first, each write that a read between history.SafePoint and ReadTS can return or
+// that hides such a write, and each older row once for each named snapshot that has it. It makes no difference which locks
+// are resolved, or which garbage outside history is collected. outcomes is as in BuildPatches.
+func (v *View) VisitHistory(ctx context.Context, history protocol.History, outcomes map[protocol.Timestamp]Outcome,
 	visit func(key keys.Key, commitTS protocol.Timestamp),
 ) error {
 	var lastKey keys.Key
 	var lastTS protocol.Timestamp
 	addWrite := func(key keys.Key, commitTS protocol.Timestamp, isDeleted bool) {
-		if bytes.Equal(key, lastKey) && (commitTS == lastTS || lastTS <= fromTS) {
-			return
+		if !bytes.Equal(key, lastKey) {
+			lastKey, lastTS = append(lastKey[:0], key...), protocol.MaxTimestamp
 		}
-		if lastKey, lastTS = append(lastKey[:0], key...), commitTS; commitTS > fromTS || !isDeleted {
+		if commitTS != lastTS && lastTS > history.SafePoint && (commitTS > history.SafePoint || !isDeleted) {
 			visit(key, commitTS)
 		}
+		for _, snapshotTS := range history.SnapshotTimestamps {
+			if !isDeleted && commitTS <= protocol.Timestamp(snapshotTS) && protocol.Timestamp(snapshotTS) < min(lastTS, history.SafePoint) {
+				visit(key, commitTS)
+			}
+		}
+		lastTS = commitTS
 	}
 	locks, err := v.listCommittedLocks(outcomes)
 	if err != nil {

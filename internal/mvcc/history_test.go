@@ -66,8 +66,11 @@ type history struct {
 	unappliedEntries map[protocol.RegionID][]testEntry
 	observed         versionRecorder
 	clock, safePoint timestamp
-	transactions     []*historyTransaction
-	prewrites        []checkedPrewrite
+	// snapshotTimestamps is ascending.
+	snapshotTimestamps   []uint64
+	droppedSnapshotCount uint64
+	transactions         []*historyTransaction
+	prewrites            []checkedPrewrite
 }
 
 func (h *history) apply(t *rapid.T, key keys.Key, commands ...*protocol.Command) []mvcc.Result {
@@ -246,6 +249,7 @@ func (h *history) reshape(t *rapid.T) {
 
 func (h *history) collectGarbage(t *rapid.T) {
 	collection := mvcc.Collection{OutcomeHorizon: h.safePoint, SafePoint: max(h.safePoint, h.clock-min(h.clock, 8))}
+	collection.SnapshotTimestamps, collection.DroppedSnapshotCount = slices.Clone(h.snapshotTimestamps), h.droppedSnapshotCount
 	for _, holder := range h.listHolders(collection.SafePoint) {
 		outcome := h.apply(t, holder.PrimaryKey, newRollback(holder, 0))[0]
 		for _, region := range h.leader.regions {
@@ -256,6 +260,19 @@ func (h *history) collectGarbage(t *rapid.T) {
 		h.apply(t, region.descriptor.GetStartKey(), h.leader.listGarbage(region.descriptor.GetStartKey(), collection)...)
 	}
 	h.safePoint = collection.SafePoint
+}
+
+func (h *history) createSnapshot(t *rapid.T) {
+	h.snapshotTimestamps = append(h.snapshotTimestamps, rapid.Uint64Range(uint64(h.safePoint), uint64(h.clock)).Draw(t, "snapshot_ts"))
+	slices.Sort(h.snapshotTimestamps)
+}
+
+func (h *history) dropSnapshot(t *rapid.T) {
+	if count := len(h.snapshotTimestamps); count > 2 {
+		index := rapid.IntRange(0, count-1).Draw(t, "snapshot_index")
+		h.snapshotTimestamps = slices.Delete(h.snapshotTimestamps, index, index+1)
+		h.droppedSnapshotCount++
+	}
 }
 
 func (h *history) getExpectedRows(readTS timestamp) map[string]int64 {
@@ -299,6 +316,12 @@ func (h *history) listExpectedRows(readTS timestamp, span keys.Span) (rows []tes
 
 func (h *history) checkReads(t *rapid.T) {
 	readTS := timestamp(rapid.Uint64Range(uint64(h.safePoint), uint64(h.clock)+1).Draw(t, "read_ts"))
+	if len(h.snapshotTimestamps) > 0 && rapid.Bool().Draw(t, "reads_snapshot") {
+		readTS = timestamp(rapid.SampledFrom(h.snapshotTimestamps).Draw(t, "snapshot_ts"))
+	}
+	for _, region := range slices.Concat(h.leader.regions, h.follower.regions) {
+		require.True(t, region.attributes.GetHistory().Contains(readTS), "read_ts %d", readTS)
+	}
 	key := drawHistoryKey(t)
 	for _, span := range []keys.Span{keys.FullSpan(), keys.PointSpan(key), {Start: keys.Next(key), End: keys.Max}} {
 		expected := h.listExpectedRows(readTS, span)
@@ -306,31 +329,52 @@ func (h *history) checkReads(t *rapid.T) {
 		require.Equal(t, expected, h.follower.readSnapshot(h.follower.takeSnapshot(readTS, span), true))
 		require.Equal(t, expected, h.follower.readSnapshot(h.follower.takeSnapshot(readTS, span), false))
 	}
-	h.checkVisitedHistory(t, timestamp(rapid.Uint64Range(uint64(h.safePoint), uint64(readTS)).Draw(t, "from_ts")), readTS)
+	if readTS >= h.safePoint {
+		h.checkVisitedHistory(t, timestamp(rapid.Uint64Range(uint64(h.safePoint), uint64(readTS)).Draw(t, "from_ts")), readTS)
+	}
+}
+
+// getRowTimestamps returns the commit_ts of each row that is visible at readTS.
+func (h *history) getRowTimestamps(readTS timestamp) map[string]timestamp {
+	rows, commitTimestamps := h.getExpectedRows(readTS), map[string]timestamp{}
+	for _, transaction := range h.transactions {
+		for _, mutation := range transaction.mutations {
+			key := string(mutation.Key)
+			if _, exists := rows[key]; exists && transaction.commitTS <= readTS {
+				commitTimestamps[key] = max(commitTimestamps[key], transaction.commitTS)
+			}
+		}
+	}
+	return commitTimestamps
 }
 
 func (h *history) checkVisitedHistory(t *rapid.T, fromTS, readTS timestamp) {
 	expected, actual := map[string][]timestamp{}, map[string][]timestamp{}
-	baseRows, baseTimestamps := h.getExpectedRows(fromTS), map[string]timestamp{}
 	for _, transaction := range h.transactions {
 		for _, mutation := range transaction.mutations {
-			if key := string(mutation.Key); transaction.commitTS <= fromTS {
-				baseTimestamps[key] = max(baseTimestamps[key], transaction.commitTS)
-			} else if transaction.commitTS <= readTS {
+			if key := string(mutation.Key); fromTS < transaction.commitTS && transaction.commitTS <= readTS {
 				expected[key] = append(expected[key], transaction.commitTS)
 			}
 		}
 	}
-	for key := range baseRows {
-		expected[key] = append(expected[key], baseTimestamps[key])
+	for key, commitTS := range h.getRowTimestamps(fromTS) {
+		expected[key] = append(expected[key], commitTS)
 	}
 	for key, list := range expected {
 		expected[key] = slices.Compact(slices.Sorted(slices.Values(list)))
 	}
+	history := protocol.History{SafePoint: fromTS, SnapshotTimestamps: h.snapshotTimestamps}
+	for _, snapshotTS := range h.snapshotTimestamps {
+		if timestamp(snapshotTS) < fromTS {
+			for key, commitTS := range h.getRowTimestamps(timestamp(snapshotTS)) {
+				expected[key] = slices.Sorted(slices.Values(append(expected[key], commitTS)))
+			}
+		}
+	}
 	snapshot := h.follower.takeSnapshot(readTS, keys.FullSpan())
 	for i := range snapshot.Views {
 		view := &snapshot.Views[i]
-		require.NoError(t, view.VisitHistory(t.Context(), fromTS, h.follower.readOutcomes(view), func(key keys.Key, commitTS timestamp) {
+		require.NoError(t, view.VisitHistory(t.Context(), history, h.follower.readOutcomes(view), func(key keys.Key, commitTS timestamp) {
 			actual[string(key)] = slices.Insert(actual[string(key)], 0, commitTS)
 		}))
 	}
@@ -342,6 +386,8 @@ func (h *history) checkVisitedHistory(t *rapid.T, fromTS, readTS timestamp) {
 func (h *history) checkFinalState(t *rapid.T) {
 	lastTS := h.clock + 1
 	h.clock += 10
+	h.collectGarbage(t)
+	h.snapshotTimestamps, h.droppedSnapshotCount = nil, h.droppedSnapshotCount+1
 	h.collectGarbage(t)
 	h.applyLazily(t)
 	require.Zero(t, h.leader.countLocks()+h.follower.countLocks())
@@ -378,7 +424,7 @@ func TestRandomHistoriesMatchCommitOrder(t *testing.T) {
 		}
 		actions := []func(*rapid.T){
 			runTransaction, h.checkPrewrites, h.commit, h.resolve, runTransaction, h.checkPrewrites, h.commit, h.resolve,
-			h.checkReads, h.rollBack, h.reshape, h.collectGarbage,
+			h.checkReads, h.rollBack, h.reshape, h.collectGarbage, h.createSnapshot, h.dropSnapshot,
 			func(t *rapid.T) {
 				if len(h.prewrites) > 0 {
 					h.applyPrewrite(t, rapid.SampledFrom(h.prewrites).Draw(t, "prewrite"))

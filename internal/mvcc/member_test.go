@@ -118,7 +118,7 @@ func TestExcludedMembersAndMereLocksAreNoChanges(t *testing.T) {
 	view := &snapshot.Views[1]
 	require.Equal(t, 3, view.CountLocks())
 	var historyKeys []string
-	require.NoError(t, view.VisitHistory(t.Context(), 10, s.readOutcomes(view), func(key keys.Key, _ timestamp) { historyKeys = append(historyKeys, string(key)) }))
+	require.NoError(t, view.VisitHistory(t.Context(), protocol.History{SafePoint: 10}, s.readOutcomes(view), func(key keys.Key, _ timestamp) { historyKeys = append(historyKeys, string(key)) }))
 	require.Equal(t, []string{"n"}, historyKeys)
 	require.NoError(t, snapshot.Close())
 }

@@ -154,7 +154,7 @@ func (s *testStore) merge(leftIndex int) {
 	s.index++
 	left, right := s.regions[leftIndex], s.regions[leftIndex+1]
 	left.descriptor = newDescriptor(left.descriptor.GetRegionId(), keys.Span{Start: left.descriptor.GetStartKey(), End: right.descriptor.GetEndKey()})
-	left.attributes.GCSafePoint = max(left.attributes.GCSafePoint, right.attributes.GCSafePoint)
+	left.attributes.RestrictHistory(right.attributes.GetHistory())
 	left.attributes.SizeBytes += right.attributes.SizeBytes
 	s.runBatch(left, func(batch *replication.ApplyBatch) {
 		require.NoError(s.t, left.machine.Merge(batch, left.descriptor, right.machine))
@@ -167,7 +167,7 @@ func (s *testStore) merge(leftIndex int) {
 func (s *testStore) listGarbage(key keys.Key, collection mvcc.Collection) (commands []*protocol.Command) {
 	require.NoError(s.t, s.engine.CollectGarbage(s.findRegion(key).descriptor.ID(), collection, func(collect *protocol.Collect) error {
 		copied := &protocol.Collect{
-			SafePoint: collect.GetSafePoint(), StorageKeys: collect.GetStorageKeys(),
+			SafePoint: collect.GetSafePoint(), SnapshotTimestamps: collect.GetSnapshotTimestamps(), StorageKeys: collect.GetStorageKeys(),
 			DroppedSpans: collect.GetDroppedSpans(), FreedBytes: collect.GetFreedBytes(),
 		}
 		commands = append(commands, &protocol.Command{Operation: &protocol.Command_Collect{Collect: copied}})

@@ -1361,8 +1361,10 @@ type HeartbeatResponse struct {
 	Owners            []*Node `protobuf:"bytes,20,rep,name=owners,proto3" json:"owners,omitempty"`
 	OwnersFingerprint uint64  `protobuf:"fixed64,21,opt,name=owners_fingerprint,json=ownersFingerprint,proto3" json:"owners_fingerprint,omitempty"`
 	StoreCount        uint32  `protobuf:"varint,22,opt,name=store_count,json=storeCount,proto3" json:"store_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// For a gateway: the ascending timestamps of the named snapshots, which stay readable below safe_point.
+	SnapshotTimestamps []uint64 `protobuf:"fixed64,30,rep,packed,name=snapshot_timestamps,json=snapshotTimestamps,proto3" json:"snapshot_timestamps,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *HeartbeatResponse) Reset() {
@@ -1519,6 +1521,13 @@ func (x *HeartbeatResponse) GetStoreCount() uint32 {
 		return x.StoreCount
 	}
 	return 0
+}
+
+func (x *HeartbeatResponse) GetSnapshotTimestamps() []uint64 {
+	if x != nil {
+		return x.SnapshotTimestamps
+	}
+	return nil
 }
 
 type WatchNodesRequest struct {
@@ -3259,7 +3268,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x0fabandonment_log\x183 \x01(\v2\x16.tessel.AbandonmentLogR\x0eabandonmentLog\x123\n" +
 	"\vmode_change\x18\x19 \x01(\v2\x12.tessel.ModeChangeR\n" +
 	"modeChange\x12-\n" +
-	"\x12owners_fingerprint\x18( \x01(\x06R\x11ownersFingerprintJ\x04\b\x18\x10\x19\"\xc5\x06\n" +
+	"\x12owners_fingerprint\x18( \x01(\x06R\x11ownersFingerprintJ\x04\b\x18\x10\x19\"\xf6\x06\n" +
 	"\x11HeartbeatResponse\x122\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x18.tessel.HeartbeatVerdictR\averdict\x12\x1d\n" +
 	"\n" +
@@ -3282,7 +3291,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x06owners\x18\x14 \x03(\v2\f.tessel.NodeR\x06owners\x12-\n" +
 	"\x12owners_fingerprint\x18\x15 \x01(\x06R\x11ownersFingerprint\x12\x1f\n" +
 	"\vstore_count\x18\x16 \x01(\rR\n" +
-	"storeCountB\f\n" +
+	"storeCount\x12/\n" +
+	"\x13snapshot_timestamps\x18\x1e \x03(\x06R\x12snapshotTimestampsB\f\n" +
 	"\n" +
 	"_origin_id\"8\n" +
 	"\x11WatchNodesRequest\x12#\n" +

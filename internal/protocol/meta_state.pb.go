@@ -292,12 +292,15 @@ type GCRecord struct {
 	SafePoint uint64                 `protobuf:"varint,1,opt,name=safe_point,json=safePoint,proto3" json:"safe_point,omitempty"`
 	// The safe point of the last round that covered the whole key space.
 	OutcomeHorizon uint64 `protobuf:"varint,2,opt,name=outcome_horizon,json=outcomeHorizon,proto3" json:"outcome_horizon,omitempty"`
-	// The drops above the safe point.
+	// The drops above the safe point, and those whose rows a named snapshot may read.
 	PendingDrops []*DropSpanRequest `protobuf:"bytes,3,rep,name=pending_drops,json=pendingDrops,proto3" json:"pending_drops,omitempty"`
-	// The drops at or below the safe point, sorted and disjoint.
-	DroppedSpans  []*Span `protobuf:"bytes,4,rep,name=dropped_spans,json=droppedSpans,proto3" json:"dropped_spans,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The other drops, sorted and disjoint.
+	DroppedSpans []*Span `protobuf:"bytes,4,rep,name=dropped_spans,json=droppedSpans,proto3" json:"dropped_spans,omitempty"`
+	// By ascending timestamp.
+	Snapshots            []*NamedSnapshot `protobuf:"bytes,5,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
+	DroppedSnapshotCount uint64           `protobuf:"varint,6,opt,name=dropped_snapshot_count,json=droppedSnapshotCount,proto3" json:"dropped_snapshot_count,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *GCRecord) Reset() {
@@ -356,6 +359,20 @@ func (x *GCRecord) GetDroppedSpans() []*Span {
 		return x.DroppedSpans
 	}
 	return nil
+}
+
+func (x *GCRecord) GetSnapshots() []*NamedSnapshot {
+	if x != nil {
+		return x.Snapshots
+	}
+	return nil
+}
+
+func (x *GCRecord) GetDroppedSnapshotCount() uint64 {
+	if x != nil {
+		return x.DroppedSnapshotCount
+	}
+	return 0
 }
 
 // NodeRecord is a node in the registry.
@@ -683,6 +700,8 @@ type MetaCommand struct {
 	//	*MetaCommand_RaiseSafePoint
 	//	*MetaCommand_RaiseOutcomeHorizon
 	//	*MetaCommand_SetStoreMode
+	//	*MetaCommand_CreateSnapshot
+	//	*MetaCommand_DropSnapshot
 	//	*MetaCommand_RaiseLastRegionId
 	//	*MetaCommand_MarkCountersUnverified
 	//	*MetaCommand_AddClockLead
@@ -839,6 +858,24 @@ func (x *MetaCommand) GetSetStoreMode() *SetStoreModeRequest {
 	return nil
 }
 
+func (x *MetaCommand) GetCreateSnapshot() *NamedSnapshot {
+	if x != nil {
+		if x, ok := x.Kind.(*MetaCommand_CreateSnapshot); ok {
+			return x.CreateSnapshot
+		}
+	}
+	return nil
+}
+
+func (x *MetaCommand) GetDropSnapshot() *NamedSnapshot {
+	if x != nil {
+		if x, ok := x.Kind.(*MetaCommand_DropSnapshot); ok {
+			return x.DropSnapshot
+		}
+	}
+	return nil
+}
+
 func (x *MetaCommand) GetRaiseLastRegionId() uint64 {
 	if x != nil {
 		if x, ok := x.Kind.(*MetaCommand_RaiseLastRegionId); ok {
@@ -936,6 +973,14 @@ type MetaCommand_SetStoreMode struct {
 	SetStoreMode *SetStoreModeRequest `protobuf:"bytes,12,opt,name=set_store_mode,json=setStoreMode,proto3,oneof"`
 }
 
+type MetaCommand_CreateSnapshot struct {
+	CreateSnapshot *NamedSnapshot `protobuf:"bytes,13,opt,name=create_snapshot,json=createSnapshot,proto3,oneof"`
+}
+
+type MetaCommand_DropSnapshot struct {
+	DropSnapshot *NamedSnapshot `protobuf:"bytes,14,opt,name=drop_snapshot,json=dropSnapshot,proto3,oneof"`
+}
+
 type MetaCommand_RaiseLastRegionId struct {
 	RaiseLastRegionId uint64 `protobuf:"varint,20,opt,name=raise_last_region_id,json=raiseLastRegionId,proto3,oneof"`
 }
@@ -978,6 +1023,10 @@ func (*MetaCommand_RaiseOutcomeHorizon) isMetaCommand_Kind() {}
 
 func (*MetaCommand_SetStoreMode) isMetaCommand_Kind() {}
 
+func (*MetaCommand_CreateSnapshot) isMetaCommand_Kind() {}
+
+func (*MetaCommand_DropSnapshot) isMetaCommand_Kind() {}
+
 func (*MetaCommand_RaiseLastRegionId) isMetaCommand_Kind() {}
 
 func (*MetaCommand_MarkCountersUnverified) isMetaCommand_Kind() {}
@@ -991,7 +1040,7 @@ var File_meta_state_proto protoreflect.FileDescriptor
 const file_meta_state_proto_rawDesc = "" +
 	"\n" +
 	"\x10meta_state.proto\x12\x06tessel\x1a\x11abandonment.proto\x1a\fcommon.proto\x1a\n" +
-	"meta.proto\"\xaf\x02\n" +
+	"meta.proto\x1a\x14named_snapshot.proto\"\xaf\x02\n" +
 	"\fNodeIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12\x1d\n" +
@@ -1016,13 +1065,15 @@ const file_meta_state_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x1d\n" +
 	"\n" +
 	"next_start\x18\x02 \x01(\x04R\tnextStart\x120\n" +
-	"\x14next_age_nanoseconds\x18\x03 \x01(\x03R\x12nextAgeNanoseconds\"\xc9\x01\n" +
+	"\x14next_age_nanoseconds\x18\x03 \x01(\x03R\x12nextAgeNanoseconds\"\xb4\x02\n" +
 	"\bGCRecord\x12\x1d\n" +
 	"\n" +
 	"safe_point\x18\x01 \x01(\x04R\tsafePoint\x12'\n" +
 	"\x0foutcome_horizon\x18\x02 \x01(\x04R\x0eoutcomeHorizon\x12<\n" +
 	"\rpending_drops\x18\x03 \x03(\v2\x17.tessel.DropSpanRequestR\fpendingDrops\x121\n" +
-	"\rdropped_spans\x18\x04 \x03(\v2\f.tessel.SpanR\fdroppedSpansJ\x04\b\x14\x10\x15\"\xb4\x03\n" +
+	"\rdropped_spans\x18\x04 \x03(\v2\f.tessel.SpanR\fdroppedSpans\x123\n" +
+	"\tsnapshots\x18\x05 \x03(\v2\x15.tessel.NamedSnapshotR\tsnapshots\x124\n" +
+	"\x16dropped_snapshot_count\x18\x06 \x01(\x04R\x14droppedSnapshotCountJ\x04\b\x14\x10\x15\"\xb4\x03\n" +
 	"\n" +
 	"NodeRecord\x12 \n" +
 	"\x04node\x18\x01 \x01(\v2\f.tessel.NodeR\x04node\x12\x18\n" +
@@ -1051,7 +1102,7 @@ const file_meta_state_proto_rawDesc = "" +
 	"\bcopysets\x18\x03 \x03(\v2(.tessel.UpdateNodesCommand.CopysetsEntryR\bcopysets\x1a;\n" +
 	"\rCopysetsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xd8\a\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xd8\b\n" +
 	"\vMetaCommand\x12&\n" +
 	"\x0eset_cluster_id\x18\x01 \x01(\x04H\x00R\fsetClusterId\x124\n" +
 	"\x15raise_timestamp_limit\x18\x02 \x01(\x04H\x00R\x13raiseTimestampLimit\x128\n" +
@@ -1065,7 +1116,9 @@ const file_meta_state_proto_rawDesc = "" +
 	"\x10raise_safe_point\x18\n" +
 	" \x01(\x04H\x00R\x0eraiseSafePoint\x124\n" +
 	"\x15raise_outcome_horizon\x18\v \x01(\x04H\x00R\x13raiseOutcomeHorizon\x12C\n" +
-	"\x0eset_store_mode\x18\f \x01(\v2\x1b.tessel.SetStoreModeRequestH\x00R\fsetStoreMode\x121\n" +
+	"\x0eset_store_mode\x18\f \x01(\v2\x1b.tessel.SetStoreModeRequestH\x00R\fsetStoreMode\x12@\n" +
+	"\x0fcreate_snapshot\x18\r \x01(\v2\x15.tessel.NamedSnapshotH\x00R\x0ecreateSnapshot\x12<\n" +
+	"\rdrop_snapshot\x18\x0e \x01(\v2\x15.tessel.NamedSnapshotH\x00R\fdropSnapshot\x121\n" +
 	"\x14raise_last_region_id\x18\x14 \x01(\x04H\x00R\x11raiseLastRegionId\x12:\n" +
 	"\x18mark_counters_unverified\x18\x15 \x01(\bH\x00R\x16markCountersUnverified\x12&\n" +
 	"\x0eadd_clock_lead\x18\x16 \x01(\fH\x00R\faddClockLead\x12/\n" +
@@ -1102,12 +1155,13 @@ var file_meta_state_proto_goTypes = []any{
 	(*RegionChangeCounts)(nil),   // 12: tessel.RegionChangeCounts
 	(*DropSpanRequest)(nil),      // 13: tessel.DropSpanRequest
 	(*Span)(nil),                 // 14: tessel.Span
-	(*Node)(nil),                 // 15: tessel.Node
-	(*RegionStatus)(nil),         // 16: tessel.RegionStatus
-	(*HeartbeatRequest)(nil),     // 17: tessel.HeartbeatRequest
-	(*RegionDescriptor)(nil),     // 18: tessel.RegionDescriptor
-	(*SetStoreModeRequest)(nil),  // 19: tessel.SetStoreModeRequest
-	(*Abandonment)(nil),          // 20: tessel.Abandonment
+	(*NamedSnapshot)(nil),        // 15: tessel.NamedSnapshot
+	(*Node)(nil),                 // 16: tessel.Node
+	(*RegionStatus)(nil),         // 17: tessel.RegionStatus
+	(*HeartbeatRequest)(nil),     // 18: tessel.HeartbeatRequest
+	(*RegionDescriptor)(nil),     // 19: tessel.RegionDescriptor
+	(*SetStoreModeRequest)(nil),  // 20: tessel.SetStoreModeRequest
+	(*Abandonment)(nil),          // 21: tessel.Abandonment
 }
 var file_meta_state_proto_depIdxs = []int32{
 	10, // 0: tessel.NodeIdentity.mode_change:type_name -> tessel.ModeChange
@@ -1116,24 +1170,27 @@ var file_meta_state_proto_depIdxs = []int32{
 	2,  // 3: tessel.ClusterRecord.retention_window:type_name -> tessel.RetentionWindow
 	13, // 4: tessel.GCRecord.pending_drops:type_name -> tessel.DropSpanRequest
 	14, // 5: tessel.GCRecord.dropped_spans:type_name -> tessel.Span
-	15, // 6: tessel.NodeRecord.node:type_name -> tessel.Node
-	10, // 7: tessel.NodeRecord.mode_change:type_name -> tessel.ModeChange
-	16, // 8: tessel.RegionRecord.status:type_name -> tessel.RegionStatus
-	16, // 9: tessel.UpdateRegionsCommand.regions:type_name -> tessel.RegionStatus
-	9,  // 10: tessel.UpdateNodesCommand.copysets:type_name -> tessel.UpdateNodesCommand.CopysetsEntry
-	17, // 11: tessel.MetaCommand.heartbeat:type_name -> tessel.HeartbeatRequest
-	7,  // 12: tessel.MetaCommand.update_nodes:type_name -> tessel.UpdateNodesCommand
-	18, // 13: tessel.MetaCommand.create_first_region:type_name -> tessel.RegionDescriptor
-	6,  // 14: tessel.MetaCommand.update_regions:type_name -> tessel.UpdateRegionsCommand
-	13, // 15: tessel.MetaCommand.drop_span:type_name -> tessel.DropSpanRequest
-	19, // 16: tessel.MetaCommand.set_store_mode:type_name -> tessel.SetStoreModeRequest
-	20, // 17: tessel.MetaCommand.abandon:type_name -> tessel.Abandonment
-	2,  // 18: tessel.MetaCommand.retention_window:type_name -> tessel.RetentionWindow
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	15, // 6: tessel.GCRecord.snapshots:type_name -> tessel.NamedSnapshot
+	16, // 7: tessel.NodeRecord.node:type_name -> tessel.Node
+	10, // 8: tessel.NodeRecord.mode_change:type_name -> tessel.ModeChange
+	17, // 9: tessel.RegionRecord.status:type_name -> tessel.RegionStatus
+	17, // 10: tessel.UpdateRegionsCommand.regions:type_name -> tessel.RegionStatus
+	9,  // 11: tessel.UpdateNodesCommand.copysets:type_name -> tessel.UpdateNodesCommand.CopysetsEntry
+	18, // 12: tessel.MetaCommand.heartbeat:type_name -> tessel.HeartbeatRequest
+	7,  // 13: tessel.MetaCommand.update_nodes:type_name -> tessel.UpdateNodesCommand
+	19, // 14: tessel.MetaCommand.create_first_region:type_name -> tessel.RegionDescriptor
+	6,  // 15: tessel.MetaCommand.update_regions:type_name -> tessel.UpdateRegionsCommand
+	13, // 16: tessel.MetaCommand.drop_span:type_name -> tessel.DropSpanRequest
+	20, // 17: tessel.MetaCommand.set_store_mode:type_name -> tessel.SetStoreModeRequest
+	15, // 18: tessel.MetaCommand.create_snapshot:type_name -> tessel.NamedSnapshot
+	15, // 19: tessel.MetaCommand.drop_snapshot:type_name -> tessel.NamedSnapshot
+	21, // 20: tessel.MetaCommand.abandon:type_name -> tessel.Abandonment
+	2,  // 21: tessel.MetaCommand.retention_window:type_name -> tessel.RetentionWindow
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_meta_state_proto_init() }
@@ -1144,6 +1201,7 @@ func file_meta_state_proto_init() {
 	file_abandonment_proto_init()
 	file_common_proto_init()
 	file_meta_proto_init()
+	file_named_snapshot_proto_init()
 	file_meta_state_proto_msgTypes[8].OneofWrappers = []any{
 		(*MetaCommand_SetClusterId)(nil),
 		(*MetaCommand_RaiseTimestampLimit)(nil),
@@ -1157,6 +1215,8 @@ func file_meta_state_proto_init() {
 		(*MetaCommand_RaiseSafePoint)(nil),
 		(*MetaCommand_RaiseOutcomeHorizon)(nil),
 		(*MetaCommand_SetStoreMode)(nil),
+		(*MetaCommand_CreateSnapshot)(nil),
+		(*MetaCommand_DropSnapshot)(nil),
 		(*MetaCommand_RaiseLastRegionId)(nil),
 		(*MetaCommand_MarkCountersUnverified)(nil),
 		(*MetaCommand_AddClockLead)(nil),

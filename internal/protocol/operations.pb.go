@@ -266,9 +266,11 @@ type ChecksumRequest struct {
 	Region           *RegionDescriptor `protobuf:"bytes,3,opt,name=region,proto3" json:"region,omitempty"`
 	DropsBadSegments bool              `protobuf:"varint,4,opt,name=drops_bad_segments,json=dropsBadSegments,proto3" json:"drops_bad_segments,omitempty"`
 	// The lowest history_ts that the response may have.
-	MinHistoryTs  uint64 `protobuf:"varint,5,opt,name=min_history_ts,json=minHistoryTs,proto3" json:"min_history_ts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MinHistoryTs uint64 `protobuf:"varint,5,opt,name=min_history_ts,json=minHistoryTs,proto3" json:"min_history_ts,omitempty"`
+	// The ascending timestamps of the named snapshots to cover.
+	SnapshotTimestamps []uint64 `protobuf:"fixed64,20,rep,packed,name=snapshot_timestamps,json=snapshotTimestamps,proto3" json:"snapshot_timestamps,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ChecksumRequest) Reset() {
@@ -336,12 +338,19 @@ func (x *ChecksumRequest) GetMinHistoryTs() uint64 {
 	return 0
 }
 
+func (x *ChecksumRequest) GetSnapshotTimestamps() []uint64 {
+	if x != nil {
+		return x.SnapshotTimestamps
+	}
+	return nil
+}
+
 // ChecksumResponse has either a rejection or the other fields.
 type ChecksumResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Rejection *ReadRejection         `protobuf:"bytes,1,opt,name=rejection,proto3" json:"rejection,omitempty"`
 	// The SHA-256 of the keys and values that are visible at read_ts, and of the keys and commit timestamps of the
-	// versions that are visible between history_ts and read_ts.
+	// versions that are visible between history_ts and read_ts, or at snapshot_timestamps.
 	Checksum []byte `protobuf:"bytes,2,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	RowCount int64  `protobuf:"varint,3,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
 	// The segments that were compared with the rows, and those of them that differ.
@@ -355,8 +364,10 @@ type ChecksumResponse struct {
 	Resolutions []*Resolution `protobuf:"bytes,8,rep,name=resolutions,proto3" json:"resolutions,omitempty"`
 	// With a rejection: the start_ts of the transactions whose locks the replica has, and whose outcomes are collected.
 	CollectedHolders []uint64 `protobuf:"varint,9,rep,packed,name=collected_holders,json=collectedHolders,proto3" json:"collected_holders,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Those of the request at which the replica is readable. Only checksums with the same ones are comparable.
+	SnapshotTimestamps []uint64 `protobuf:"fixed64,20,rep,packed,name=snapshot_timestamps,json=snapshotTimestamps,proto3" json:"snapshot_timestamps,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ChecksumResponse) Reset() {
@@ -448,6 +459,13 @@ func (x *ChecksumResponse) GetResolutions() []*Resolution {
 func (x *ChecksumResponse) GetCollectedHolders() []uint64 {
 	if x != nil {
 		return x.CollectedHolders
+	}
+	return nil
+}
+
+func (x *ChecksumResponse) GetSnapshotTimestamps() []uint64 {
+	if x != nil {
+		return x.SnapshotTimestamps
 	}
 	return nil
 }
@@ -574,13 +592,14 @@ const file_operations_proto_rawDesc = "" +
 	"\trow_count\x18\x05 \x01(\x03R\browCount\x12\x1b\n" +
 	"\trow_bytes\x18\x06 \x01(\x03R\browBytes\x12\x16\n" +
 	"\x06sha256\x18\a \x01(\tR\x06sha256\x12!\n" +
-	"\fregion_count\x18\b \x01(\x03R\vregionCount\"\xd4\x01\n" +
+	"\fregion_count\x18\b \x01(\x03R\vregionCount\"\x85\x02\n" +
 	"\x0fChecksumRequest\x12\x17\n" +
 	"\aread_ts\x18\x01 \x01(\x04R\x06readTs\x12\"\n" +
 	"\x05spans\x18\x02 \x03(\v2\f.tessel.SpanR\x05spans\x120\n" +
 	"\x06region\x18\x03 \x01(\v2\x18.tessel.RegionDescriptorR\x06region\x12,\n" +
 	"\x12drops_bad_segments\x18\x04 \x01(\bR\x10dropsBadSegments\x12$\n" +
-	"\x0emin_history_ts\x18\x05 \x01(\x04R\fminHistoryTs\"\xfa\x02\n" +
+	"\x0emin_history_ts\x18\x05 \x01(\x04R\fminHistoryTs\x12/\n" +
+	"\x13snapshot_timestamps\x18\x14 \x03(\x06R\x12snapshotTimestamps\"\xab\x03\n" +
 	"\x10ChecksumResponse\x123\n" +
 	"\trejection\x18\x01 \x01(\v2\x15.tessel.ReadRejectionR\trejection\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\fR\bchecksum\x12\x1b\n" +
@@ -591,7 +610,8 @@ const file_operations_proto_rawDesc = "" +
 	"\n" +
 	"history_ts\x18\a \x01(\x04R\thistoryTs\x124\n" +
 	"\vresolutions\x18\b \x03(\v2\x12.tessel.ResolutionR\vresolutions\x12+\n" +
-	"\x11collected_holders\x18\t \x03(\x04R\x10collectedHolders\"E\n" +
+	"\x11collected_holders\x18\t \x03(\x04R\x10collectedHolders\x12/\n" +
+	"\x13snapshot_timestamps\x18\x14 \x03(\x06R\x12snapshotTimestamps\"E\n" +
 	"\x11QuarantineRequest\x120\n" +
 	"\x06region\x18\x01 \x01(\v2\x18.tessel.RegionDescriptorR\x06region\"B\n" +
 	"\x12QuarantineResponse\x12\x12\n" +

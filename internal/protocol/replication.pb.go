@@ -854,8 +854,10 @@ type AppliedState struct {
 	OutcomeHorizon uint64                 `protobuf:"varint,4,opt,name=outcome_horizon,json=outcomeHorizon,proto3" json:"outcome_horizon,omitempty"`
 	SizeBytes      int64                  `protobuf:"zigzag64,5,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	MachineState   []byte                 `protobuf:"bytes,6,opt,name=machine_state,json=machineState,proto3" json:"machine_state,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The ascending timestamps below gc_safe_point at which the region is still readable.
+	SnapshotTimestamps []uint64 `protobuf:"fixed64,10,rep,packed,name=snapshot_timestamps,json=snapshotTimestamps,proto3" json:"snapshot_timestamps,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *AppliedState) Reset() {
@@ -926,6 +928,13 @@ func (x *AppliedState) GetSizeBytes() int64 {
 func (x *AppliedState) GetMachineState() []byte {
 	if x != nil {
 		return x.MachineState
+	}
+	return nil
+}
+
+func (x *AppliedState) GetSnapshotTimestamps() []uint64 {
+	if x != nil {
+		return x.SnapshotTimestamps
 	}
 	return nil
 }
@@ -1777,7 +1786,7 @@ const file_replication_proto_rawDesc = "" +
 	"\vRegionState\x120\n" +
 	"\x06region\x18\x01 \x01(\v2\x18.tessel.RegionDescriptorR\x06region\x12\x1b\n" +
 	"\tis_frozen\x18\x02 \x01(\bR\bisFrozen\x129\n" +
-	"\rpending_merge\x18\x03 \x01(\v2\x14.tessel.PendingMergeR\fpendingMerge\"\xe7\x01\n" +
+	"\rpending_merge\x18\x03 \x01(\v2\x14.tessel.PendingMergeR\fpendingMerge\"\x98\x02\n" +
 	"\fAppliedState\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12!\n" +
 	"\fapplied_term\x18\x02 \x01(\x04R\vappliedTerm\x12\"\n" +
@@ -1785,7 +1794,9 @@ const file_replication_proto_rawDesc = "" +
 	"\x0foutcome_horizon\x18\x04 \x01(\x04R\x0eoutcomeHorizon\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x05 \x01(\x12R\tsizeBytes\x12#\n" +
-	"\rmachine_state\x18\x06 \x01(\fR\fmachineState\"\xf4\x01\n" +
+	"\rmachine_state\x18\x06 \x01(\fR\fmachineState\x12/\n" +
+	"\x13snapshot_timestamps\x18\n" +
+	" \x03(\x06R\x12snapshotTimestamps\"\xf4\x01\n" +
 	"\tVoteState\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x12\n" +

@@ -594,9 +594,11 @@ type Collect struct {
 	// Parts of dropped tables, whose versions are all deleted.
 	DroppedSpans []*Span `protobuf:"bytes,3,rep,name=dropped_spans,json=droppedSpans,proto3" json:"dropped_spans,omitempty"`
 	// The size of the deleted versions.
-	FreedBytes    int64 `protobuf:"varint,4,opt,name=freed_bytes,json=freedBytes,proto3" json:"freed_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FreedBytes int64 `protobuf:"varint,4,opt,name=freed_bytes,json=freedBytes,proto3" json:"freed_bytes,omitempty"`
+	// The ascending timestamps below safe_point whose reads need none of the records either.
+	SnapshotTimestamps []uint64 `protobuf:"fixed64,5,rep,packed,name=snapshot_timestamps,json=snapshotTimestamps,proto3" json:"snapshot_timestamps,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Collect) Reset() {
@@ -655,6 +657,13 @@ func (x *Collect) GetFreedBytes() int64 {
 		return x.FreedBytes
 	}
 	return 0
+}
+
+func (x *Collect) GetSnapshotTimestamps() []uint64 {
+	if x != nil {
+		return x.SnapshotTimestamps
+	}
+	return nil
 }
 
 // Command is one entry of a data region's log.
@@ -1585,9 +1594,13 @@ type CollectGarbageRequest struct {
 	// The safe point of an earlier round that covered the whole key space, or 0. Older outcomes are deleted.
 	OutcomeHorizon uint64 `protobuf:"varint,3,opt,name=outcome_horizon,json=outcomeHorizon,proto3" json:"outcome_horizon,omitempty"`
 	// The tables dropped at or before safe_point.
-	DroppedSpans  []*Span `protobuf:"bytes,4,rep,name=dropped_spans,json=droppedSpans,proto3" json:"dropped_spans,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DroppedSpans []*Span `protobuf:"bytes,4,rep,name=dropped_spans,json=droppedSpans,proto3" json:"dropped_spans,omitempty"`
+	// The ascending timestamps of the named snapshots, which stay readable.
+	SnapshotTimestamps []uint64 `protobuf:"fixed64,5,rep,packed,name=snapshot_timestamps,json=snapshotTimestamps,proto3" json:"snapshot_timestamps,omitempty"`
+	// The number of named snapshots that the cluster has ever dropped.
+	DroppedSnapshotCount uint64 `protobuf:"varint,6,opt,name=dropped_snapshot_count,json=droppedSnapshotCount,proto3" json:"dropped_snapshot_count,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *CollectGarbageRequest) Reset() {
@@ -1646,6 +1659,20 @@ func (x *CollectGarbageRequest) GetDroppedSpans() []*Span {
 		return x.DroppedSpans
 	}
 	return nil
+}
+
+func (x *CollectGarbageRequest) GetSnapshotTimestamps() []uint64 {
+	if x != nil {
+		return x.SnapshotTimestamps
+	}
+	return nil
+}
+
+func (x *CollectGarbageRequest) GetDroppedSnapshotCount() uint64 {
+	if x != nil {
+		return x.DroppedSnapshotCount
+	}
+	return 0
 }
 
 type CollectGarbageResponse struct {
@@ -1733,14 +1760,15 @@ const file_store_proto_rawDesc = "" +
 	"\x10excluded_members\x18\x03 \x01(\fR\x0fexcludedMembers\"S\n" +
 	"\aResolve\x124\n" +
 	"\vresolutions\x18\x01 \x03(\v2\x12.tessel.ResolutionR\vresolutions\x12\x12\n" +
-	"\x04keys\x18\x02 \x03(\fR\x04keys\"\x9f\x01\n" +
+	"\x04keys\x18\x02 \x03(\fR\x04keys\"\xd0\x01\n" +
 	"\aCollect\x12\x1d\n" +
 	"\n" +
 	"safe_point\x18\x01 \x01(\x04R\tsafePoint\x12!\n" +
 	"\fstorage_keys\x18\x02 \x03(\fR\vstorageKeys\x121\n" +
 	"\rdropped_spans\x18\x03 \x03(\v2\f.tessel.SpanR\fdroppedSpans\x12\x1f\n" +
 	"\vfreed_bytes\x18\x04 \x01(\x03R\n" +
-	"freedBytes\"\xb1\x02\n" +
+	"freedBytes\x12/\n" +
+	"\x13snapshot_timestamps\x18\x05 \x03(\x06R\x12snapshotTimestamps\"\xb1\x02\n" +
 	"\aCommand\x12.\n" +
 	"\bprewrite\x18\x01 \x01(\v2\x10.tessel.PrewriteH\x00R\bprewrite\x12(\n" +
 	"\x06commit\x18\x02 \x01(\v2\x0e.tessel.CommitH\x00R\x06commit\x12.\n" +
@@ -1801,13 +1829,15 @@ const file_store_proto_rawDesc = "" +
 	"primaryKey\"l\n" +
 	"\rLocksResponse\x12&\n" +
 	"\x05locks\x18\x01 \x03(\v2\x10.tessel.LockInfoR\x05locks\x123\n" +
-	"\trejection\x18\x02 \x01(\v2\x15.tessel.ReadRejectionR\trejection\"\xb6\x01\n" +
+	"\trejection\x18\x02 \x01(\v2\x15.tessel.ReadRejectionR\trejection\"\x9d\x02\n" +
 	"\x15CollectGarbageRequest\x12\"\n" +
 	"\x05spans\x18\x01 \x03(\v2\f.tessel.SpanR\x05spans\x12\x1d\n" +
 	"\n" +
 	"safe_point\x18\x02 \x01(\x04R\tsafePoint\x12'\n" +
 	"\x0foutcome_horizon\x18\x03 \x01(\x04R\x0eoutcomeHorizon\x121\n" +
-	"\rdropped_spans\x18\x04 \x03(\v2\f.tessel.SpanR\fdroppedSpans\"M\n" +
+	"\rdropped_spans\x18\x04 \x03(\v2\f.tessel.SpanR\fdroppedSpans\x12/\n" +
+	"\x13snapshot_timestamps\x18\x05 \x03(\x06R\x12snapshotTimestamps\x124\n" +
+	"\x16dropped_snapshot_count\x18\x06 \x01(\x04R\x14droppedSnapshotCount\"M\n" +
 	"\x16CollectGarbageResponse\x123\n" +
 	"\trejection\x18\x01 \x01(\v2\x15.tessel.ReadRejectionR\trejection*\xbb\x04\n" +
 	"\rCommandStatus\x12\x15\n" +

@@ -5,6 +5,7 @@
 package protocol
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -218,6 +219,11 @@ func (m *Collect) CloneVT() *Collect {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.DroppedSpans = tmpContainer
+	}
+	if rhs := m.SnapshotTimestamps; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.SnapshotTimestamps = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -645,6 +651,7 @@ func (m *CollectGarbageRequest) CloneVT() *CollectGarbageRequest {
 	r := new(CollectGarbageRequest)
 	r.SafePoint = m.SafePoint
 	r.OutcomeHorizon = m.OutcomeHorizon
+	r.DroppedSnapshotCount = m.DroppedSnapshotCount
 	if rhs := m.Spans; rhs != nil {
 		tmpContainer := make([]*Span, len(rhs))
 		for k, v := range rhs {
@@ -658,6 +665,11 @@ func (m *CollectGarbageRequest) CloneVT() *CollectGarbageRequest {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.DroppedSpans = tmpContainer
+	}
+	if rhs := m.SnapshotTimestamps; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.SnapshotTimestamps = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1107,6 +1119,15 @@ func (m *Collect) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.SnapshotTimestamps) > 0 {
+		for iNdEx := len(m.SnapshotTimestamps) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SnapshotTimestamps[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SnapshotTimestamps)*8))
+		i--
+		dAtA[i] = 0x2a
 	}
 	if m.FreedBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FreedBytes))
@@ -2072,6 +2093,20 @@ func (m *CollectGarbageRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DroppedSnapshotCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DroppedSnapshotCount))
+		i--
+		dAtA[i] = 0x30
+	}
+	if len(m.SnapshotTimestamps) > 0 {
+		for iNdEx := len(m.SnapshotTimestamps) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SnapshotTimestamps[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SnapshotTimestamps)*8))
+		i--
+		dAtA[i] = 0x2a
+	}
 	if len(m.DroppedSpans) > 0 {
 		for iNdEx := len(m.DroppedSpans) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.DroppedSpans[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2331,6 +2366,9 @@ func (m *Collect) SizeVT() (n int) {
 	}
 	if m.FreedBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FreedBytes))
+	}
+	if len(m.SnapshotTimestamps) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.SnapshotTimestamps)*8)) + len(m.SnapshotTimestamps)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2727,6 +2765,12 @@ func (m *CollectGarbageRequest) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if len(m.SnapshotTimestamps) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.SnapshotTimestamps)*8)) + len(m.SnapshotTimestamps)*8
+	}
+	if m.DroppedSnapshotCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DroppedSnapshotCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3840,6 +3884,58 @@ func (m *Collect) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 5:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.SnapshotTimestamps = append(m.SnapshotTimestamps, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.SnapshotTimestamps) == 0 {
+					m.SnapshotTimestamps = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.SnapshotTimestamps = append(m.SnapshotTimestamps, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field SnapshotTimestamps", wireType)
 			}
 		default:
 			iNdEx = preIndex
@@ -6071,6 +6167,77 @@ func (m *CollectGarbageRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.SnapshotTimestamps = append(m.SnapshotTimestamps, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.SnapshotTimestamps) == 0 {
+					m.SnapshotTimestamps = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.SnapshotTimestamps = append(m.SnapshotTimestamps, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field SnapshotTimestamps", wireType)
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DroppedSnapshotCount", wireType)
+			}
+			m.DroppedSnapshotCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DroppedSnapshotCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -130,12 +130,13 @@ func newStoredReplica(state *protocol.RegionState, applied *protocol.AppliedStat
 
 func newAppliedState(position logPosition, attributes Attributes) *protocol.AppliedState {
 	return &protocol.AppliedState{
-		AppliedIndex:   position.index,
-		AppliedTerm:    position.term,
-		GcSafePoint:    uint64(attributes.GCSafePoint),
-		OutcomeHorizon: uint64(attributes.OutcomeHorizon),
-		SizeBytes:      attributes.SizeBytes,
-		MachineState:   attributes.MachineState,
+		AppliedIndex:       position.index,
+		AppliedTerm:        position.term,
+		GcSafePoint:        uint64(attributes.GCSafePoint),
+		SnapshotTimestamps: attributes.SnapshotTimestamps,
+		OutcomeHorizon:     uint64(attributes.OutcomeHorizon),
+		SizeBytes:          attributes.SizeBytes,
+		MachineState:       attributes.MachineState,
 	}
 }
 

@@ -198,10 +198,12 @@ func (a *applier) applyMerge(command *protocol.AdminCommand) bool {
 		return false
 	}
 	merged := command.Regions[0]
+	history := r.attributes.GetHistory().Intersect(right.attributes.GetHistory())
 	a.batch.Attributes = Attributes{
-		GCSafePoint:    max(r.attributes.GCSafePoint, right.attributes.GCSafePoint),
-		OutcomeHorizon: max(r.attributes.OutcomeHorizon, right.attributes.OutcomeHorizon),
-		SizeBytes:      r.attributes.SizeBytes + right.attributes.SizeBytes,
+		GCSafePoint:        history.SafePoint,
+		SnapshotTimestamps: history.SnapshotTimestamps,
+		OutcomeHorizon:     max(r.attributes.OutcomeHorizon, right.attributes.OutcomeHorizon),
+		SizeBytes:          r.attributes.SizeBytes + right.attributes.SizeBytes,
 	}
 	mustSucceed(r.machine.Merge(&a.batch, merged, right.machine), "merge the state machines")
 	right.deleteRecords(a.batch.Batch, mergedTombstone)

@@ -63,13 +63,26 @@ type Command struct {
 
 // Attributes is replicated state of a region that belongs to no key. It survives restarts and travels
 // in snapshots. A split copies the timestamps and divides the size; a merge takes the higher
-// timestamps and adds the sizes.
+// timestamps, intersects the histories and adds the sizes.
 type Attributes struct {
-	GCSafePoint    protocol.Timestamp
-	OutcomeHorizon protocol.Timestamp
+	GCSafePoint protocol.Timestamp
+	// SnapshotTimestamps is immutable. It has the timestamps below GCSafePoint that are still readable, in ascending order.
+	SnapshotTimestamps []uint64
+	OutcomeHorizon     protocol.Timestamp
 	// SizeBytes is approximate.
 	SizeBytes int64
 	// MachineState is immutable, and is passed to StateMachine.Load. Replicas may have different ones
 	// for the same logical state. A split or a merge empties it.
 	MachineState []byte
+}
+
+// GetHistory returns the timestamps at which the region is readable.
+func (a *Attributes) GetHistory() protocol.History {
+	return protocol.History{SafePoint: a.GCSafePoint, SnapshotTimestamps: a.SnapshotTimestamps}
+}
+
+// RestrictHistory makes the region unreadable at the timestamps that history lacks.
+func (a *Attributes) RestrictHistory(history protocol.History) {
+	history = history.Intersect(a.GetHistory())
+	a.GCSafePoint, a.SnapshotTimestamps = history.SafePoint, history.SnapshotTimestamps
 }

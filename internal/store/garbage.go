@@ -21,9 +21,11 @@ func (s *Store) handleCollectGarbage(
 		return nil, err
 	}
 	collection := mvcc.Collection{
-		SafePoint:      protocol.Timestamp(request.GetSafePoint()),
-		OutcomeHorizon: protocol.Timestamp(request.GetOutcomeHorizon()),
-		DroppedSpans:   protocol.KeySpans(request.GetDroppedSpans()),
+		SafePoint:            protocol.Timestamp(request.GetSafePoint()),
+		SnapshotTimestamps:   request.GetSnapshotTimestamps(),
+		DroppedSnapshotCount: request.GetDroppedSnapshotCount(),
+		OutcomeHorizon:       protocol.Timestamp(request.GetOutcomeHorizon()),
+		DroppedSpans:         protocol.KeySpans(request.GetDroppedSpans()),
 	}
 	if collection.OutcomeHorizon > collection.SafePoint {
 		return nil, fmt.Errorf("outcome_horizon %d is above safe_point %d", collection.OutcomeHorizon, collection.SafePoint)

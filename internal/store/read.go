@@ -67,18 +67,18 @@ type ReadResult struct {
 // Close releases the views.
 func (r *ReadResult) Close() error { return r.snapshot.Close() }
 
-// GetGCSafePoint returns the lowest timestamp at which all regions of the views can be read.
-func (r *ReadResult) GetGCSafePoint() (safePoint protocol.Timestamp) {
+// GetHistory returns the timestamps at which all regions of the views can be read.
+func (r *ReadResult) GetHistory() (history protocol.History) {
 	for _, view := range r.Views {
-		safePoint = max(safePoint, view.read.Attributes.GCSafePoint)
+		history = history.Intersect(view.read.Attributes.GetHistory())
 	}
-	return safePoint
+	return history
 }
 
 // VisitHistory calls mvcc.View.VisitHistory on each view.
-func (r *ReadResult) VisitHistory(ctx context.Context, fromTS protocol.Timestamp, visit func(keys.Key, protocol.Timestamp)) (err error) {
+func (r *ReadResult) VisitHistory(ctx context.Context, history protocol.History, visit func(keys.Key, protocol.Timestamp)) (err error) {
 	for i := 0; i < len(r.Views) && err == nil; i++ {
-		err = r.Views[i].View.VisitHistory(ctx, fromTS, r.outcomes, visit)
+		err = r.Views[i].View.VisitHistory(ctx, history, r.outcomes, visit)
 	}
 	return err
 }
@@ -99,7 +99,7 @@ func (s *Store) Read(ctx context.Context, request ReadRequest) (*ReadResult, err
 		if err != nil {
 			return nil, err
 		}
-		if slices.ContainsFunc(result.Views, func(view ReadView) bool { return request.ReadTS < view.read.Attributes.GCSafePoint }) {
+		if slices.ContainsFunc(result.Views, func(view ReadView) bool { return !view.read.Attributes.GetHistory().Contains(request.ReadTS) }) {
 			err = &txn.SnapshotTooOldError{Timestamp: request.ReadTS}
 		} else {
 			err = s.patchViews(ctx, result, request)

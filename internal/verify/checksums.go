@@ -74,6 +74,7 @@ func (v *verifier) fetchComparableChecksums(ctx context.Context, region *routing
 		return nil, err
 	}
 	request := &protocol.ChecksumRequest{ReadTs: uint64(readTS), Region: region.Route.Region, DropsBadSegments: v.Repairs}
+	request.SnapshotTimestamps = v.snapshotTimestamps
 	first := sort.Search(len(v.liveSpans), func(i int) bool { return slices.Compare(v.liveSpans[i].End, region.Span.Start) > 0 })
 	for spans := v.liveSpans[first:]; len(spans) > 0 && spans[0].Overlaps(region.Span); spans = spans[1:] {
 		request.Spans = append(request.Spans, protocol.NewSpan(spans[0].Intersect(region.Span)))
@@ -83,9 +84,13 @@ func (v *verifier) fetchComparableChecksums(ctx context.Context, region *routing
 		responses, err := v.callVoters(ctx, region, request)
 		for _, response := range responses {
 			request.MinHistoryTs = max(request.MinHistoryTs, response.GetHistoryTs())
+			if response.GetChecksum() != nil {
+				isDropped := func(ts uint64) bool { return !slices.Contains(response.SnapshotTimestamps, ts) }
+				request.SnapshotTimestamps = slices.DeleteFunc(slices.Clone(request.SnapshotTimestamps), isDropped)
+			}
 		}
 		if err != nil || !slices.ContainsFunc(responses, func(response *protocol.ChecksumResponse) bool {
-			return response.GetChecksum() != nil && response.HistoryTs != request.MinHistoryTs
+			return response.GetChecksum() != nil && (response.HistoryTs != request.MinHistoryTs || !slices.Equal(response.SnapshotTimestamps, request.SnapshotTimestamps))
 		}) {
 			return responses, err
 		}

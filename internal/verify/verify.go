@@ -56,10 +56,16 @@ type verifier struct {
 	image  *catalog.Image
 	// liveSpans has the sorted spans of the tables that exist. Replicas delete those of dropped ones at different times.
 	liveSpans []keys.Span
+	// snapshotTimestamps has those of the named snapshots.
+	snapshotTimestamps []uint64
 }
 
 // newVerifier returns a verifier whose reader the caller must close.
 func (j Job) newVerifier(ctx context.Context) (*verifier, error) {
+	snapshotTimestamps, err := j.Meta.ListSnapshotTimestamps(ctx)
+	if err != nil {
+		return nil, err
+	}
 	reader, err := j.Transactions.Begin(ctx)
 	if err != nil {
 		return nil, err
@@ -69,7 +75,8 @@ func (j Job) newVerifier(ctx context.Context) (*verifier, error) {
 		reader.Close()
 		return nil, err
 	}
-	return &verifier{Job: j, reader: reader, image: image, liveSpans: append([]keys.Span{keys.CatalogSpan()}, image.ListSpans()...)}, nil
+	liveSpans := append([]keys.Span{keys.CatalogSpan()}, image.ListSpans()...)
+	return &verifier{Job: j, reader: reader, image: image, liveSpans: liveSpans, snapshotTimestamps: snapshotTimestamps}, nil
 }
 
 // refreshRoutes passes meta's routes of spans to the router.

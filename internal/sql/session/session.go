@@ -80,7 +80,7 @@ type connectionState struct {
 // NewSession returns a session of an authenticated role with the startup parameters of a connection.
 // Its statements end with ctx.
 func (e *Engine) NewSession(ctx context.Context, role *catalog.Role, clientAddress string, parameters map[string]string) (*Session, error) {
-	values, err := applyStartupParameters(e.defaults.WithIdentity(role.Name, cmp.Or(parameters["database"], role.Name), role.IsSuperuser), parameters)
+	values, err := e.applyStartupParameters(ctx, e.defaults.WithIdentity(role.Name, cmp.Or(parameters["database"], role.Name), role.IsSuperuser), parameters)
 	if err != nil {
 		return nil, err
 	}
@@ -103,7 +103,7 @@ func (e *Engine) NewSession(ctx context.Context, role *catalog.Role, clientAddre
 	return s, nil
 }
 
-func applyStartupParameters(values *settings.Values, parameters map[string]string) (_ *settings.Values, err error) {
+func (e *Engine) applyStartupParameters(ctx context.Context, values *settings.Values, parameters map[string]string) (_ *settings.Values, err error) {
 	assignments := parseStartupOptions(parameters["options"])
 	for _, name := range slices.Sorted(maps.Keys(parameters)) {
 		if name != "user" && name != "database" && name != "options" {
@@ -113,6 +113,9 @@ func applyStartupParameters(values *settings.Values, parameters map[string]strin
 	for _, assignment := range assignments {
 		name, text, _ := strings.Cut(assignment, "=")
 		name = strings.ReplaceAll(name, "-", "_")
+		if text, err = e.resolveSnapshotName(ctx, name, text); err != nil {
+			return nil, convertError(ctx, err)
+		}
 		if values, err = values.With(name, text); err != nil {
 			return nil, err
 		}

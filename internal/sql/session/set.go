@@ -60,6 +60,10 @@ func (x *execution) ChangeSetting(name, text string, isLocal bool) error {
 		return sqlerror.Unsupported("set_config() in a cursor")
 	}
 	s, t := x.session, &x.session.transaction
+	text, err := s.engine.resolveSnapshotName(x.ctx, name, text)
+	if err != nil {
+		return err
+	}
 	changed, err := s.settings.With(name, text)
 	if err != nil {
 		return err

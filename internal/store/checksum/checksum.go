@@ -86,9 +86,12 @@ func (s service) checkReplica(ctx context.Context, request *protocol.ChecksumReq
 			return nil, err
 		}
 	}
-	response.HistoryTs = max(request.MinHistoryTs, uint64(result.GetGCSafePoint()))
+	history := result.GetHistory()
+	response.HistoryTs = max(request.MinHistoryTs, uint64(history.SafePoint))
+	response.SnapshotTimestamps = slices.DeleteFunc(request.SnapshotTimestamps, func(ts uint64) bool { return !history.Contains(protocol.Timestamp(ts)) })
+	history = protocol.History{SafePoint: protocol.Timestamp(response.HistoryTs), SnapshotTimestamps: response.SnapshotTimestamps}
 	var encoded []byte
-	err = result.VisitHistory(ctx, protocol.Timestamp(response.HistoryTs), func(key keys.Key, commitTS protocol.Timestamp) {
+	err = result.VisitHistory(ctx, history, func(key keys.Key, commitTS protocol.Timestamp) {
 		encoded = binary.BigEndian.AppendUint64(mvcc.AppendMutation(encoded[:0], mvcc.Mutation{Key: key}), uint64(commitTS))
 		digest.Write(encoded)
 	})

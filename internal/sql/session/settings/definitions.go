@@ -207,7 +207,7 @@ func applyReadTimestamp(values *Values, text string) (string, error) {
 	if err != nil {
 		instant, err := types.ParseText(types.TimestampTZ, text, values.TimeZone)
 		if err != nil {
-			return "", errors.New("expected a value of SHOW tessel.last_read_timestamp or a timestamptz")
+			return "", errors.New("expected a value of SHOW tessel.last_read_timestamp, a timestamptz or snapshot:NAME")
 		}
 		timestamp = uint64(protocol.NewReadTimestamp(types.TimestampToTime(instant.Int())))
 	}

@@ -19,6 +19,7 @@ func defineClusterTables() []*Table {
 		defineLockTable(),
 		defineDataLossTable(),
 		defineTable(clusterSchema, "region_changes", `kind text, completed_count int8`, listRegionChanges),
+		defineTable(clusterSchema, "snapshots", `name text, read_time timestamptz, read_timestamp int8`, listSnapshots),
 	}
 }
 

@@ -55,6 +55,8 @@ func defineProcedures() map[string]*Procedure {
 		"tessel.create_backup":      defineBackupProcedure(backup.Job.Create),
 		"tessel.check_backup":       defineBackupProcedure(backup.Job.Check),
 		"tessel.restore_backup":     defineRestoreProcedure(),
+		"tessel.create_snapshot":    {ArgumentTypes: []types.Type{types.Text}, Run: createSnapshot},
+		"tessel.drop_snapshot":      {ArgumentTypes: []types.Type{types.Text}, Run: dropSnapshot},
 		"tessel.verify_replicas":    {ArgumentTypes: []types.Type{types.Bool}, Run: verifyReplicas},
 		"tessel.repair_region":      {ArgumentTypes: []types.Type{types.Int8, types.Text}, Run: repairRegion},
 		"tessel.resume_store":       setStoreMode(protocol.StoreMode_STORE_MODE_ACTIVE),
