@@ -1,0 +1,215 @@
+package session
+
+import (
+	"context"
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
+
+	"tessel/internal/keys"
+	"tessel/internal/protocol"
+	"tessel/internal/sql/catalog"
+	"tessel/internal/sql/parser"
+	"tessel/internal/sql/planner"
+	"tessel/internal/sql/session/ddl"
+	"tessel/internal/sql/session/settings"
+	"tessel/internal/sqlerror"
+	"tessel/internal/txn"
+	"tessel/internal/types"
+)
+
+// The query of a CREATE TABLE AS or an INSERT may read a named snapshot, while its table is written in the present.
+
+// sourceSnapshot is such a snapshot.
+type sourceSnapshot struct {
+	// rows is read-only, and must be closed.
+	rows    *txn.Transaction
+	catalog *catalog.Snapshot
+}
+
+// getSourceName returns the name of the snapshot that the query of statement reads, or "".
+func getSourceName(statement *statement, values *settings.Values) (string, error) {
+	create := statement.Node.GetCreateTableAsStmt()
+	options := create.GetInto().GetOptions()
+	if index := slices.IndexFunc(options, parser.IsSnapshotOption); index >= 0 {
+		name := options[index].GetDefElem().Arg.GetString_().GetSval()
+		if name == "" || slices.ContainsFunc(options[index+1:], parser.IsSnapshotOption) {
+			return "", sqlerror.New(sqlerror.InvalidParameterValue, `parameter "snapshot" must be specified once, with a string constant`)
+		}
+		return name, nil
+	}
+	if values.SourceSnapshot == "" || create == nil && statement.query.GetInsertStmt().GetSelectStmt() == nil {
+		return "", nil
+	}
+	return values.SourceSnapshot, nil
+}
+
+// openSourceSnapshot returns nil for a statement that reads none.
+func (e *Engine) openSourceSnapshot(ctx context.Context, statement *statement, values *settings.Values) (*sourceSnapshot, error) {
+	name, err := getSourceName(statement, values)
+	if name == "" {
+		return nil, err
+	}
+	named, err := e.config.FindSnapshot(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	rows, err := e.config.Transactions.BeginInPast(ctx, protocol.Timestamp(named.Timestamp))
+	if err != nil {
+		return nil, err
+	}
+	rows.ReplicaRead = values.ReplicaRead
+	source := &sourceSnapshot{rows: rows}
+	if source.catalog, err = e.config.Catalog.GetSnapshot(ctx, rows.ReadTS()); err != nil {
+		rows.Close()
+		return nil, err
+	}
+	return source, nil
+}
+
+func (x *execution) closeSource() {
+	if x.source != nil {
+		x.source.rows.Close()
+		x.source = nil
+	}
+}
+
+// targetSchemaName cannot occur in SQL text. So the target of a copy may have the name of one of its sources.
+const targetSchemaName = "\x00"
+
+// copyResolver resolves names in a named snapshot, except that of the table that is written.
+type copyResolver struct {
+	*nameResolver
+	target *planner.Relation
+}
+
+func (r copyResolver) LookupRelation(schemaName, name string) (*planner.Relation, error) {
+	if schemaName == targetSchemaName {
+		return r.target, nil
+	}
+	return r.nameResolver.LookupRelation(schemaName, name)
+}
+
+// copyPlan is the plan of an INSERT whose query reads a named snapshot. Its cachedPlan names only the target.
+type copyPlan struct {
+	*cachedPlan
+	// reads has the same Statement, with the relations and requirements in the snapshot.
+	reads *cachedPlan
+}
+
+// planCopy plans statement, an INSERT, with its table in present and its query in past.
+func (e *Engine) planCopy(
+	ctx context.Context, statement parser.Statement, parameterTypes []types.Type, past, present *catalog.Snapshot, path catalog.SearchPath,
+) (copyPlan, error) {
+	insert := proto.CloneOf(statement.Node.GetInsertStmt())
+	stored, err := ddl.LookupRelation(present, path, insert.Relation, "table")
+	if err != nil {
+		return copyPlan{}, err
+	}
+	names := copyResolver{nameResolver: e.newPlanningResolver(ctx, past, path)}
+	defer names.memory.Clear()
+	if names.target, err = e.newStoredResolver(ctx, present).LookupRelation(stored.Schema, stored.Name); err != nil {
+		return copyPlan{}, err
+	}
+	insert.Relation.Schemaname, statement.Node = targetSchemaName, &pg.Node{Node: &pg.Node_InsertStmt{InsertStmt: insert}}
+	planned, err := planner.Plan(names, statement, parameterTypes)
+	if err != nil {
+		return copyPlan{}, err
+	} else if len(planned.ListLocks()) > 0 || planned.ChangesSettings {
+		return copyPlan{}, sqlerror.Unsupported("a locking clause or set_config() in a query of a named snapshot")
+	}
+	writes := &cachedPlan{
+		Statement: planned, path: path, target: stored, tableIDs: []keys.TableID{stored.ID},
+		clockReadings: planned.Query.ListClockReadings(), vectorNodeCount: planned.Query.CountVectorNodes(),
+	}
+	var pastAccesses planner.Statement
+	for _, access := range planned.Accesses {
+		if access.Relation == names.target {
+			writes.requirements = append(writes.requirements, requirement{relation: stored, privileges: access.Privileges})
+		} else {
+			pastAccesses.Accesses = append(pastAccesses.Accesses, access)
+		}
+	}
+	reads := &cachedPlan{Statement: planned, requirements: listRequirements(&pastAccesses, past)}
+	for _, dependency := range planned.Dependencies {
+		if dependency.IsStored && dependency != names.target {
+			reads.relations = append(reads.relations, past.Lookup(dependency.Schema, dependency.Name))
+		}
+	}
+	return copyPlan{writes, reads}, nil
+}
+
+// authorizeSource checks a plan of x.source like a read at its timestamp, and returns the variant that the role may run.
+func (x *execution) authorizeSource(planned *cachedPlan) (*cachedPlan, error) {
+	past := *x
+	past.snapshot = x.source.catalog
+	return past.restrictPlan(planned), past.requirePrivileges(planned.requirements...)
+}
+
+// getCopyPlan returns the plan of statement, an INSERT, with its query in x.source, if the role may run it.
+func (x *execution) getCopyPlan(statement parser.Statement, parameterTypes []types.Type) (*cachedPlan, error) {
+	planned, err := x.session.engine.planCopy(x.ctx, statement, parameterTypes, x.source.catalog, x.snapshot, x.SearchPath())
+	if err != nil {
+		return nil, err
+	}
+	if count := len(planned.ParameterTypes); count > len(x.parameters) {
+		return nil, sqlerror.New(sqlerror.UndefinedParameter, "there is no parameter $%d", count)
+	}
+	if err := x.requirePrivileges(planned.requirements...); err != nil {
+		return nil, err
+	}
+	reads, err := x.authorizeSource(planned.reads)
+	if err != nil {
+		return nil, err
+	}
+	planned.Statement = reads.Statement
+	return planned.cachedPlan, x.checkTablesIntact(planned.cachedPlan)
+}
+
+// getSourcePlan is getPlan for a statement that reads x.source. For a CREATE TABLE AS it plans only the query.
+func (x *execution) getSourcePlan() (*cachedPlan, error) {
+	statement := x.prepared.statement
+	if statement.query.GetInsertStmt() == nil {
+		planned, err := x.session.getPreparedPlan(x.ctx, x.prepared, x.source.catalog)
+		if err != nil {
+			return nil, err
+		}
+		return x.authorizeSource(planned)
+	}
+	planned, err := x.getCopyPlan(parser.Statement{Node: statement.query, Source: statement.Source}, x.prepared.ParameterTypes)
+	if err == nil && statement.isData() {
+		err = x.checkColumns(planned.Columns)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if isOutdated, err := x.admitPlan(planned); err != nil {
+		return nil, err
+	} else if isOutdated {
+		return x.getPlan()
+	}
+	x.plan = planned
+	return planned, nil
+}
+
+// planForDescription returns the plan of a statement that is being prepared.
+func (s *Session) planForDescription(ctx context.Context, statement *statement) (*cachedPlan, error) {
+	present, err := s.getCatalogForPrepare(ctx)
+	if err != nil {
+		return nil, err
+	}
+	path := s.getSearchPath(s.settings)
+	source, err := s.engine.openSourceSnapshot(ctx, statement, s.settings)
+	if err != nil {
+		return nil, err
+	} else if source == nil {
+		return s.engine.getPlan(ctx, statement, present, path)
+	}
+	defer source.rows.Close()
+	if statement.query.GetInsertStmt() == nil {
+		return s.engine.getPlan(ctx, statement, source.catalog, path)
+	}
+	planned, err := s.engine.planCopy(ctx, parser.Statement{Node: statement.query, Source: statement.Source}, statement.declaredTypes, source.catalog, present, path)
+	return planned.cachedPlan, err
+}
