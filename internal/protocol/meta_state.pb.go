@@ -683,6 +683,51 @@ func (x *UpdateNodesCommand) GetCopysets() map[uint64]uint32 {
 	return nil
 }
 
+// MetaCommandBatch holds commands that share a log entry, and are applied in order.
+type MetaCommandBatch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Commands      []*MetaCommand         `protobuf:"bytes,1,rep,name=commands,proto3" json:"commands,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MetaCommandBatch) Reset() {
+	*x = MetaCommandBatch{}
+	mi := &file_meta_state_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MetaCommandBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MetaCommandBatch) ProtoMessage() {}
+
+func (x *MetaCommandBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_state_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MetaCommandBatch.ProtoReflect.Descriptor instead.
+func (*MetaCommandBatch) Descriptor() ([]byte, []int) {
+	return file_meta_state_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *MetaCommandBatch) GetCommands() []*MetaCommand {
+	if x != nil {
+		return x.Commands
+	}
+	return nil
+}
+
 // MetaCommand is an entry of the meta group's log.
 type MetaCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -705,6 +750,7 @@ type MetaCommand struct {
 	//	*MetaCommand_RaiseLastRegionId
 	//	*MetaCommand_MarkCountersUnverified
 	//	*MetaCommand_AddClockLead
+	//	*MetaCommand_Batch
 	//	*MetaCommand_Abandon
 	Kind isMetaCommand_Kind `protobuf_oneof:"kind"`
 	// Accompanies raise_timestamp_limit.
@@ -715,7 +761,7 @@ type MetaCommand struct {
 
 func (x *MetaCommand) Reset() {
 	*x = MetaCommand{}
-	mi := &file_meta_state_proto_msgTypes[8]
+	mi := &file_meta_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -727,7 +773,7 @@ func (x *MetaCommand) String() string {
 func (*MetaCommand) ProtoMessage() {}
 
 func (x *MetaCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_state_proto_msgTypes[8]
+	mi := &file_meta_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -740,7 +786,7 @@ func (x *MetaCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaCommand.ProtoReflect.Descriptor instead.
 func (*MetaCommand) Descriptor() ([]byte, []int) {
-	return file_meta_state_proto_rawDescGZIP(), []int{8}
+	return file_meta_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MetaCommand) GetKind() isMetaCommand_Kind {
@@ -903,6 +949,15 @@ func (x *MetaCommand) GetAddClockLead() []byte {
 	return nil
 }
 
+func (x *MetaCommand) GetBatch() *MetaCommandBatch {
+	if x != nil {
+		if x, ok := x.Kind.(*MetaCommand_Batch); ok {
+			return x.Batch
+		}
+	}
+	return nil
+}
+
 func (x *MetaCommand) GetAbandon() *Abandonment {
 	if x != nil {
 		if x, ok := x.Kind.(*MetaCommand_Abandon); ok {
@@ -995,6 +1050,10 @@ type MetaCommand_AddClockLead struct {
 	AddClockLead []byte `protobuf:"bytes,22,opt,name=add_clock_lead,json=addClockLead,proto3,oneof"`
 }
 
+type MetaCommand_Batch struct {
+	Batch *MetaCommandBatch `protobuf:"bytes,24,opt,name=batch,proto3,oneof"`
+}
+
 type MetaCommand_Abandon struct {
 	Abandon *Abandonment `protobuf:"bytes,50,opt,name=abandon,proto3,oneof"`
 }
@@ -1032,6 +1091,8 @@ func (*MetaCommand_RaiseLastRegionId) isMetaCommand_Kind() {}
 func (*MetaCommand_MarkCountersUnverified) isMetaCommand_Kind() {}
 
 func (*MetaCommand_AddClockLead) isMetaCommand_Kind() {}
+
+func (*MetaCommand_Batch) isMetaCommand_Kind() {}
 
 func (*MetaCommand_Abandon) isMetaCommand_Kind() {}
 
@@ -1102,7 +1163,9 @@ const file_meta_state_proto_rawDesc = "" +
 	"\bcopysets\x18\x03 \x03(\v2(.tessel.UpdateNodesCommand.CopysetsEntryR\bcopysets\x1a;\n" +
 	"\rCopysetsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xd8\b\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"C\n" +
+	"\x10MetaCommandBatch\x12/\n" +
+	"\bcommands\x18\x01 \x03(\v2\x13.tessel.MetaCommandR\bcommands\"\x8a\t\n" +
 	"\vMetaCommand\x12&\n" +
 	"\x0eset_cluster_id\x18\x01 \x01(\x04H\x00R\fsetClusterId\x124\n" +
 	"\x15raise_timestamp_limit\x18\x02 \x01(\x04H\x00R\x13raiseTimestampLimit\x128\n" +
@@ -1121,7 +1184,8 @@ const file_meta_state_proto_rawDesc = "" +
 	"\rdrop_snapshot\x18\x0e \x01(\v2\x15.tessel.NamedSnapshotH\x00R\fdropSnapshot\x121\n" +
 	"\x14raise_last_region_id\x18\x14 \x01(\x04H\x00R\x11raiseLastRegionId\x12:\n" +
 	"\x18mark_counters_unverified\x18\x15 \x01(\bH\x00R\x16markCountersUnverified\x12&\n" +
-	"\x0eadd_clock_lead\x18\x16 \x01(\fH\x00R\faddClockLead\x12/\n" +
+	"\x0eadd_clock_lead\x18\x16 \x01(\fH\x00R\faddClockLead\x120\n" +
+	"\x05batch\x18\x18 \x01(\v2\x18.tessel.MetaCommandBatchH\x00R\x05batch\x12/\n" +
 	"\aabandon\x182 \x01(\v2\x13.tessel.AbandonmentH\x00R\aabandon\x12B\n" +
 	"\x10retention_window\x18\x17 \x01(\v2\x17.tessel.RetentionWindowR\x0fretentionWindowB\x06\n" +
 	"\x04kindB\x1aZ\x18tessel/internal/protocolb\x06proto3"
@@ -1138,7 +1202,7 @@ func file_meta_state_proto_rawDescGZIP() []byte {
 	return file_meta_state_proto_rawDescData
 }
 
-var file_meta_state_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_meta_state_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_meta_state_proto_goTypes = []any{
 	(*NodeIdentity)(nil),         // 0: tessel.NodeIdentity
 	(*ClusterRecord)(nil),        // 1: tessel.ClusterRecord
@@ -1148,49 +1212,52 @@ var file_meta_state_proto_goTypes = []any{
 	(*RegionRecord)(nil),         // 5: tessel.RegionRecord
 	(*UpdateRegionsCommand)(nil), // 6: tessel.UpdateRegionsCommand
 	(*UpdateNodesCommand)(nil),   // 7: tessel.UpdateNodesCommand
-	(*MetaCommand)(nil),          // 8: tessel.MetaCommand
-	nil,                          // 9: tessel.UpdateNodesCommand.CopysetsEntry
-	(*ModeChange)(nil),           // 10: tessel.ModeChange
-	(*AbandonmentLog)(nil),       // 11: tessel.AbandonmentLog
-	(*RegionChangeCounts)(nil),   // 12: tessel.RegionChangeCounts
-	(*DropSpanRequest)(nil),      // 13: tessel.DropSpanRequest
-	(*Span)(nil),                 // 14: tessel.Span
-	(*NamedSnapshot)(nil),        // 15: tessel.NamedSnapshot
-	(*Node)(nil),                 // 16: tessel.Node
-	(*RegionStatus)(nil),         // 17: tessel.RegionStatus
-	(*HeartbeatRequest)(nil),     // 18: tessel.HeartbeatRequest
-	(*RegionDescriptor)(nil),     // 19: tessel.RegionDescriptor
-	(*SetStoreModeRequest)(nil),  // 20: tessel.SetStoreModeRequest
-	(*Abandonment)(nil),          // 21: tessel.Abandonment
+	(*MetaCommandBatch)(nil),     // 8: tessel.MetaCommandBatch
+	(*MetaCommand)(nil),          // 9: tessel.MetaCommand
+	nil,                          // 10: tessel.UpdateNodesCommand.CopysetsEntry
+	(*ModeChange)(nil),           // 11: tessel.ModeChange
+	(*AbandonmentLog)(nil),       // 12: tessel.AbandonmentLog
+	(*RegionChangeCounts)(nil),   // 13: tessel.RegionChangeCounts
+	(*DropSpanRequest)(nil),      // 14: tessel.DropSpanRequest
+	(*Span)(nil),                 // 15: tessel.Span
+	(*NamedSnapshot)(nil),        // 16: tessel.NamedSnapshot
+	(*Node)(nil),                 // 17: tessel.Node
+	(*RegionStatus)(nil),         // 18: tessel.RegionStatus
+	(*HeartbeatRequest)(nil),     // 19: tessel.HeartbeatRequest
+	(*RegionDescriptor)(nil),     // 20: tessel.RegionDescriptor
+	(*SetStoreModeRequest)(nil),  // 21: tessel.SetStoreModeRequest
+	(*Abandonment)(nil),          // 22: tessel.Abandonment
 }
 var file_meta_state_proto_depIdxs = []int32{
-	10, // 0: tessel.NodeIdentity.mode_change:type_name -> tessel.ModeChange
-	11, // 1: tessel.NodeIdentity.abandonment_log:type_name -> tessel.AbandonmentLog
-	12, // 2: tessel.ClusterRecord.change_counts:type_name -> tessel.RegionChangeCounts
+	11, // 0: tessel.NodeIdentity.mode_change:type_name -> tessel.ModeChange
+	12, // 1: tessel.NodeIdentity.abandonment_log:type_name -> tessel.AbandonmentLog
+	13, // 2: tessel.ClusterRecord.change_counts:type_name -> tessel.RegionChangeCounts
 	2,  // 3: tessel.ClusterRecord.retention_window:type_name -> tessel.RetentionWindow
-	13, // 4: tessel.GCRecord.pending_drops:type_name -> tessel.DropSpanRequest
-	14, // 5: tessel.GCRecord.dropped_spans:type_name -> tessel.Span
-	15, // 6: tessel.GCRecord.snapshots:type_name -> tessel.NamedSnapshot
-	16, // 7: tessel.NodeRecord.node:type_name -> tessel.Node
-	10, // 8: tessel.NodeRecord.mode_change:type_name -> tessel.ModeChange
-	17, // 9: tessel.RegionRecord.status:type_name -> tessel.RegionStatus
-	17, // 10: tessel.UpdateRegionsCommand.regions:type_name -> tessel.RegionStatus
-	9,  // 11: tessel.UpdateNodesCommand.copysets:type_name -> tessel.UpdateNodesCommand.CopysetsEntry
-	18, // 12: tessel.MetaCommand.heartbeat:type_name -> tessel.HeartbeatRequest
-	7,  // 13: tessel.MetaCommand.update_nodes:type_name -> tessel.UpdateNodesCommand
-	19, // 14: tessel.MetaCommand.create_first_region:type_name -> tessel.RegionDescriptor
-	6,  // 15: tessel.MetaCommand.update_regions:type_name -> tessel.UpdateRegionsCommand
-	13, // 16: tessel.MetaCommand.drop_span:type_name -> tessel.DropSpanRequest
-	20, // 17: tessel.MetaCommand.set_store_mode:type_name -> tessel.SetStoreModeRequest
-	15, // 18: tessel.MetaCommand.create_snapshot:type_name -> tessel.NamedSnapshot
-	15, // 19: tessel.MetaCommand.drop_snapshot:type_name -> tessel.NamedSnapshot
-	21, // 20: tessel.MetaCommand.abandon:type_name -> tessel.Abandonment
-	2,  // 21: tessel.MetaCommand.retention_window:type_name -> tessel.RetentionWindow
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	14, // 4: tessel.GCRecord.pending_drops:type_name -> tessel.DropSpanRequest
+	15, // 5: tessel.GCRecord.dropped_spans:type_name -> tessel.Span
+	16, // 6: tessel.GCRecord.snapshots:type_name -> tessel.NamedSnapshot
+	17, // 7: tessel.NodeRecord.node:type_name -> tessel.Node
+	11, // 8: tessel.NodeRecord.mode_change:type_name -> tessel.ModeChange
+	18, // 9: tessel.RegionRecord.status:type_name -> tessel.RegionStatus
+	18, // 10: tessel.UpdateRegionsCommand.regions:type_name -> tessel.RegionStatus
+	10, // 11: tessel.UpdateNodesCommand.copysets:type_name -> tessel.UpdateNodesCommand.CopysetsEntry
+	9,  // 12: tessel.MetaCommandBatch.commands:type_name -> tessel.MetaCommand
+	19, // 13: tessel.MetaCommand.heartbeat:type_name -> tessel.HeartbeatRequest
+	7,  // 14: tessel.MetaCommand.update_nodes:type_name -> tessel.UpdateNodesCommand
+	20, // 15: tessel.MetaCommand.create_first_region:type_name -> tessel.RegionDescriptor
+	6,  // 16: tessel.MetaCommand.update_regions:type_name -> tessel.UpdateRegionsCommand
+	14, // 17: tessel.MetaCommand.drop_span:type_name -> tessel.DropSpanRequest
+	21, // 18: tessel.MetaCommand.set_store_mode:type_name -> tessel.SetStoreModeRequest
+	16, // 19: tessel.MetaCommand.create_snapshot:type_name -> tessel.NamedSnapshot
+	16, // 20: tessel.MetaCommand.drop_snapshot:type_name -> tessel.NamedSnapshot
+	8,  // 21: tessel.MetaCommand.batch:type_name -> tessel.MetaCommandBatch
+	22, // 22: tessel.MetaCommand.abandon:type_name -> tessel.Abandonment
+	2,  // 23: tessel.MetaCommand.retention_window:type_name -> tessel.RetentionWindow
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_meta_state_proto_init() }
@@ -1202,7 +1269,7 @@ func file_meta_state_proto_init() {
 	file_common_proto_init()
 	file_meta_proto_init()
 	file_named_snapshot_proto_init()
-	file_meta_state_proto_msgTypes[8].OneofWrappers = []any{
+	file_meta_state_proto_msgTypes[9].OneofWrappers = []any{
 		(*MetaCommand_SetClusterId)(nil),
 		(*MetaCommand_RaiseTimestampLimit)(nil),
 		(*MetaCommand_RaiseCatalogWatermark)(nil),
@@ -1220,6 +1287,7 @@ func file_meta_state_proto_init() {
 		(*MetaCommand_RaiseLastRegionId)(nil),
 		(*MetaCommand_MarkCountersUnverified)(nil),
 		(*MetaCommand_AddClockLead)(nil),
+		(*MetaCommand_Batch)(nil),
 		(*MetaCommand_Abandon)(nil),
 	}
 	type x struct{}
@@ -1228,7 +1296,7 @@ func file_meta_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_state_proto_rawDesc), len(file_meta_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -48,6 +48,8 @@ type execution struct {
 	// hasOpenedTransaction is set if the statement has taken the transaction's first snapshot.
 	hasOpenedTransaction bool
 	pinned               *pinnedSnapshot
+	// source is nil, or the named snapshot that the query of a write reads.
+	source *pinnedSnapshot
 	// snapshot is the catalog of the statement. It is nil until the transaction has one.
 	snapshot *catalog.Snapshot
 	// privileges is current once acquireSnapshot has returned.
@@ -149,6 +151,7 @@ func (s *Session) newExecution(ctx context.Context, inputs call, writer ResultWr
 
 func (x *execution) runStatement() (_ CommandTag, err error) {
 	defer x.returnSequenceValues()
+	defer x.closeSource()
 	defer func() { err = x.findEarlierViolation(err) }()
 	if err := x.checkCatalogUndisputed(); err != nil {
 		return CommandTag{}, err

@@ -15,18 +15,10 @@ import (
 	"tessel/internal/sql/session/ddl"
 	"tessel/internal/sql/session/settings"
 	"tessel/internal/sqlerror"
-	"tessel/internal/txn"
 	"tessel/internal/types"
 )
 
 // The query of a CREATE TABLE AS or an INSERT may read a named snapshot, while its table is written in the present.
-
-// sourceSnapshot is such a snapshot.
-type sourceSnapshot struct {
-	// rows is read-only, and must be closed.
-	rows    *txn.Transaction
-	catalog *catalog.Snapshot
-}
 
 // getSourceName returns the name of the snapshot that the query of statement reads, or "".
 func getSourceName(statement *statement, values *settings.Values) (string, error) {
@@ -45,8 +37,8 @@ func getSourceName(statement *statement, values *settings.Values) (string, error
 	return values.SourceSnapshot, nil
 }
 
-// openSourceSnapshot returns nil for a statement that reads none.
-func (e *Engine) openSourceSnapshot(ctx context.Context, statement *statement, values *settings.Values) (*sourceSnapshot, error) {
+// openSourceSnapshot returns nil for a statement that reads none. The caller closes the rows.
+func (e *Engine) openSourceSnapshot(ctx context.Context, statement *statement, values *settings.Values) (*pinnedSnapshot, error) {
 	name, err := getSourceName(statement, values)
 	if name == "" {
 		return nil, err
@@ -60,12 +52,20 @@ func (e *Engine) openSourceSnapshot(ctx context.Context, statement *statement, v
 		return nil, err
 	}
 	rows.ReplicaRead = values.ReplicaRead
-	source := &sourceSnapshot{rows: rows}
+	source := &pinnedSnapshot{rows: rows}
 	if source.catalog, err = e.config.Catalog.GetSnapshot(ctx, rows.ReadTS()); err != nil {
 		rows.Close()
 		return nil, err
 	}
 	return source, nil
+}
+
+// SourceCatalog implements system.State.
+func (x *execution) SourceCatalog() *catalog.Snapshot {
+	if x.source == nil {
+		return nil
+	}
+	return x.source.catalog
 }
 
 func (x *execution) closeSource() {

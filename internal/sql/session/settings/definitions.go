@@ -92,6 +92,7 @@ var definitions = []definition{
 	{queryMemoryLimitName, "1GB", applySize(64<<10, func(v *Values) *int64 { return &v.QueryMemoryLimit }),
 		"Memory budget of one query on each node.", false},
 	{ReadTimestamp, "", applyReadTimestamp, "Fixed time at which the session reads.", false},
+	{"tessel.source_snapshot", "", applySourceSnapshot, "Named snapshot that the queries of INSERT and CREATE TABLE AS read.", false},
 	{"tessel.replica_read", "any", applyEnum(setReplicaRead, "any", "leader", "follower"), "Replicas that serve reads.", false},
 	{"tessel.use_segments", "on", applyBool(func(v *Values, isOn bool) { v.UsesSegments = isOn }),
 		"Whether scans may read column segments. The answer is the same.", false},
@@ -195,6 +196,11 @@ func applyTimeZone(values *Values, text string) (string, error) {
 	}
 	values.TimeZone = zone
 	return zone.String(), nil
+}
+
+func applySourceSnapshot(values *Values, text string) (string, error) {
+	values.SourceSnapshot = text
+	return text, nil
 }
 
 // applyReadTimestamp accepts an oracle timestamp in decimal, a timestamptz, or the empty string for none.
