@@ -259,6 +259,9 @@ func (s *Session) checkReadTimestamp(ctx context.Context, readTS protocol.Timest
 		if start, err := metaclient.Call(ctx, meta, protocol.GetRetentionStart, &protocol.MetaAck{}); err != nil || uint64(readTS) >= start.Timestamp {
 			return err
 		}
+		if timestamps, err := meta.ListSnapshotTimestamps(ctx); err != nil || slices.Contains(timestamps, uint64(readTS)) {
+			return err
+		}
 		return sqlerror.New(sqlerror.SnapshotTooOld, "snapshot too old: %s %d (%s) is beyond the retention of %s",
 			settings.ReadTimestamp, readTS, readTS.Time().UTC().Format(time.RFC3339), meta.Retention())
 	default:
