@@ -169,7 +169,7 @@ func (e *Executor) CreateTableAs(ctx context.Context, statement *pg.CreateTableA
 	if statement.Objtype != pg.ObjectType_OBJECT_TABLE {
 		return nil, sqlerror.Unsupported("CREATE MATERIALIZED VIEW")
 	}
-	if err := checkStorageOptions(into.Options, into.TableSpaceName, into.AccessMethod); err != nil {
+	if err := checkStorageOptions(slices.DeleteFunc(slices.Clone(into.Options), parser.IsSnapshotOption), into.TableSpaceName, into.AccessMethod); err != nil {
 		return nil, err
 	}
 	builder, err := e.beginTable(ctx, into.Rel, statement.IfNotExists, into.OnCommit)

@@ -92,6 +92,7 @@ var definitions = []definition{
 	{queryMemoryLimitName, "1GB", applySize(64<<10, func(v *Values) *int64 { return &v.QueryMemoryLimit }),
 		"Memory budget of one query on each node.", false},
 	{ReadTimestamp, "", applyReadTimestamp, "Fixed time at which the session reads.", false},
+	{"tessel.source_snapshot", "", applySourceSnapshot, "Named snapshot that the queries of INSERT and CREATE TABLE AS read.", false},
 	{"tessel.replica_read", "any", applyEnum(setReplicaRead, "any", "leader", "follower"), "Replicas that serve reads.", false},
 	{"tessel.staging_threshold", "32MB", applySize(1, func(v *Values) *int64 { return &v.StagingThreshold }),
 		"Memory of a transaction's writes from which an import stages its rows on the stores.", false},
@@ -199,6 +200,11 @@ func applyTimeZone(values *Values, text string) (string, error) {
 	return zone.String(), nil
 }
 
+func applySourceSnapshot(values *Values, text string) (string, error) {
+	values.SourceSnapshot = text
+	return text, nil
+}
+
 // applyReadTimestamp accepts an oracle timestamp in decimal, a timestamptz, or the empty string for none.
 func applyReadTimestamp(values *Values, text string) (string, error) {
 	values.ReadTimestamp = 0
@@ -209,7 +215,7 @@ func applyReadTimestamp(values *Values, text string) (string, error) {
 	if err != nil {
 		instant, err := types.ParseText(types.TimestampTZ, text, values.TimeZone)
 		if err != nil {
-			return "", errors.New("expected a value of SHOW tessel.last_read_timestamp or a timestamptz")
+			return "", errors.New("expected a value of SHOW tessel.last_read_timestamp, a timestamptz or snapshot:NAME")
 		}
 		timestamp = uint64(protocol.NewReadTimestamp(types.TimestampToTime(instant.Int())))
 	}
