@@ -74,6 +74,11 @@ func (j Job) Create(ctx context.Context) (summary string, err error) {
 	if err != nil {
 		return "", err
 	}
+	for _, relation := range image.Relations {
+		if err := j.Catalog.CheckTableIntact(relation.Table); err != nil {
+			return "", err
+		}
+	}
 	encodedImage, err := image.Encode()
 	if err != nil {
 		return "", err

@@ -1,7 +1,9 @@
 package protocol
 
 import (
+	"math"
 	"slices"
+	"time"
 
 	"tessel/internal/keys"
 	"tessel/internal/transport"
@@ -21,6 +23,20 @@ var (
 	GetAbandonmentLog = transport.NewMethod[MetaAck, AbandonmentLog]("meta.GetAbandonmentLog", transport.ClassDefault)
 	RecordAbandonment = transport.NewMethod[Abandonment, ChangeRegionsResponse]("meta.RecordAbandonment", transport.ClassDefault)
 )
+
+// timelineOrigin is the Unix time, in seconds, from which timelines count.
+const timelineOrigin = 946_684_800
+
+// ChooseAbandonmentEpoch returns the first epoch of a timeline after that of highestEpoch. The time puts it after
+// the timelines that only the abandoned nodes know.
+func ChooseAbandonmentEpoch(highestEpoch uint64, now time.Time) uint64 {
+	return max(highestEpoch>>TimelineBits+1, uint64(min(max(now.Unix()-timelineOrigin, 0), math.MaxInt32))) << TimelineBits
+}
+
+// GetTimelineTime returns about the time at which epoch was chosen.
+func GetTimelineTime(epoch uint64) time.Time {
+	return time.Unix(timelineOrigin+int64(epoch>>TimelineBits), 0)
+}
 
 // GetLastEpoch returns 0 for an empty log.
 func (x *AbandonmentLog) GetLastEpoch() uint64 {
@@ -43,4 +59,9 @@ func (x *Abandonment) MayHaveLost(span keys.Span) bool {
 // MayHaveLostCatalog reports whether the system tables may lack writes from before the abandonment.
 func (x *Abandonment) MayHaveLostCatalog() bool {
 	return x.MayHaveLost(keys.Span{Start: keys.Min, End: keys.TablePrefix(keys.FirstUserTableID)})
+}
+
+// MayHaveLostWritesAt reports whether a reader at readTS, unless that is 0, may not know that the region lacks writes.
+func (x *RegionDescriptor) MayHaveLostWritesAt(readTS Timestamp) bool {
+	return readTS != 0 && uint64(readTS) < x.MinReadTimestamp
 }

@@ -35,21 +35,25 @@ const (
 	AdminCommandKind_ADMIN_COMMAND_KIND_FREEZE          AdminCommandKind = 7
 	AdminCommandKind_ADMIN_COMMAND_KIND_UNFREEZE        AdminCommandKind = 8
 	AdminCommandKind_ADMIN_COMMAND_KIND_RESUME          AdminCommandKind = 9
+	AdminCommandKind_ADMIN_COMMAND_KIND_BEGIN_DISPUTE   AdminCommandKind = 30
+	AdminCommandKind_ADMIN_COMMAND_KIND_END_DISPUTE     AdminCommandKind = 31
 )
 
 // Enum value maps for AdminCommandKind.
 var (
 	AdminCommandKind_name = map[int32]string{
-		0: "ADMIN_COMMAND_KIND_UNSPECIFIED",
-		1: "ADMIN_COMMAND_KIND_SPLIT",
-		2: "ADMIN_COMMAND_KIND_CHANGE_REPLICAS",
-		3: "ADMIN_COMMAND_KIND_BEGIN_MERGE",
-		4: "ADMIN_COMMAND_KIND_COMMIT_MERGE",
-		5: "ADMIN_COMMAND_KIND_ABORT_MERGE",
-		6: "ADMIN_COMMAND_KIND_FORGET_MERGE",
-		7: "ADMIN_COMMAND_KIND_FREEZE",
-		8: "ADMIN_COMMAND_KIND_UNFREEZE",
-		9: "ADMIN_COMMAND_KIND_RESUME",
+		0:  "ADMIN_COMMAND_KIND_UNSPECIFIED",
+		1:  "ADMIN_COMMAND_KIND_SPLIT",
+		2:  "ADMIN_COMMAND_KIND_CHANGE_REPLICAS",
+		3:  "ADMIN_COMMAND_KIND_BEGIN_MERGE",
+		4:  "ADMIN_COMMAND_KIND_COMMIT_MERGE",
+		5:  "ADMIN_COMMAND_KIND_ABORT_MERGE",
+		6:  "ADMIN_COMMAND_KIND_FORGET_MERGE",
+		7:  "ADMIN_COMMAND_KIND_FREEZE",
+		8:  "ADMIN_COMMAND_KIND_UNFREEZE",
+		9:  "ADMIN_COMMAND_KIND_RESUME",
+		30: "ADMIN_COMMAND_KIND_BEGIN_DISPUTE",
+		31: "ADMIN_COMMAND_KIND_END_DISPUTE",
 	}
 	AdminCommandKind_value = map[string]int32{
 		"ADMIN_COMMAND_KIND_UNSPECIFIED":     0,
@@ -62,6 +66,8 @@ var (
 		"ADMIN_COMMAND_KIND_FREEZE":          7,
 		"ADMIN_COMMAND_KIND_UNFREEZE":        8,
 		"ADMIN_COMMAND_KIND_RESUME":          9,
+		"ADMIN_COMMAND_KIND_BEGIN_DISPUTE":   30,
+		"ADMIN_COMMAND_KIND_END_DISPUTE":     31,
 	}
 )
 
@@ -1278,9 +1284,11 @@ type AdminCommand struct {
 	LeaderReplicaId uint64        `protobuf:"varint,5,opt,name=leader_replica_id,json=leaderReplicaId,proto3" json:"leader_replica_id,omitempty"`
 	Merge           *PendingMerge `protobuf:"bytes,6,opt,name=merge,proto3" json:"merge,omitempty"`
 	// For a resumption: the members that stay. The term of its entry is the new epoch.
-	ReplicaIds    []uint64 `protobuf:"varint,7,rep,packed,name=replica_ids,json=replicaIds,proto3" json:"replica_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReplicaIds []uint64 `protobuf:"varint,7,rep,packed,name=replica_ids,json=replicaIds,proto3" json:"replica_ids,omitempty"`
+	// For a resumption: that of the descriptor, or 0.
+	MinReadTimestamp uint64 `protobuf:"varint,20,opt,name=min_read_timestamp,json=minReadTimestamp,proto3" json:"min_read_timestamp,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *AdminCommand) Reset() {
@@ -1367,6 +1375,13 @@ func (x *AdminCommand) GetReplicaIds() []uint64 {
 		return x.ReplicaIds
 	}
 	return nil
+}
+
+func (x *AdminCommand) GetMinReadTimestamp() uint64 {
+	if x != nil {
+		return x.MinReadTimestamp
+	}
+	return 0
 }
 
 // MergeCheckRequest waits until a node's replicas are ready for a step of a merge.
@@ -1801,7 +1816,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x10PendingIngestion\x12\x1d\n" +
 	"\n" +
 	"file_names\x18\x01 \x03(\tR\tfileNames\x12#\n" +
-	"\rretains_files\x18\x02 \x01(\bR\fretainsFiles\"\xba\x02\n" +
+	"\rretains_files\x18\x02 \x01(\bR\fretainsFiles\"\xe8\x02\n" +
 	"\fAdminCommand\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.tessel.AdminCommandKindR\x04kind\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x122\n" +
@@ -1811,7 +1826,8 @@ const file_replication_proto_rawDesc = "" +
 	"\x11leader_replica_id\x18\x05 \x01(\x04R\x0fleaderReplicaId\x12*\n" +
 	"\x05merge\x18\x06 \x01(\v2\x14.tessel.PendingMergeR\x05merge\x12\x1f\n" +
 	"\vreplica_ids\x18\a \x03(\x04R\n" +
-	"replicaIds\"\xaa\x01\n" +
+	"replicaIds\x12,\n" +
+	"\x12min_read_timestamp\x18\x14 \x01(\x04R\x10minReadTimestamp\"\xaa\x01\n" +
 	"\x11MergeCheckRequest\x12\x1c\n" +
 	"\n" +
 	"to_node_id\x18\x01 \x01(\x04R\btoNodeId\x12$\n" +
@@ -1837,7 +1853,7 @@ const file_replication_proto_rawDesc = "" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x04R\tsessionId\x12\x1f\n" +
 	"\vis_complete\x18\x02 \x01(\bR\n" +
-	"isCompleteJ\x04\b\x03\x10\x06*\xed\x02\n" +
+	"isCompleteJ\x04\b\x03\x10\x06*\xb7\x03\n" +
 	"\x10AdminCommandKind\x12\"\n" +
 	"\x1eADMIN_COMMAND_KIND_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18ADMIN_COMMAND_KIND_SPLIT\x10\x01\x12&\n" +
@@ -1848,7 +1864,9 @@ const file_replication_proto_rawDesc = "" +
 	"\x1fADMIN_COMMAND_KIND_FORGET_MERGE\x10\x06\x12\x1d\n" +
 	"\x19ADMIN_COMMAND_KIND_FREEZE\x10\a\x12\x1f\n" +
 	"\x1bADMIN_COMMAND_KIND_UNFREEZE\x10\b\x12\x1d\n" +
-	"\x19ADMIN_COMMAND_KIND_RESUME\x10\tB\x1aZ\x18tessel/internal/protocolb\x06proto3"
+	"\x19ADMIN_COMMAND_KIND_RESUME\x10\t\x12$\n" +
+	" ADMIN_COMMAND_KIND_BEGIN_DISPUTE\x10\x1e\x12\"\n" +
+	"\x1eADMIN_COMMAND_KIND_END_DISPUTE\x10\x1fB\x1aZ\x18tessel/internal/protocolb\x06proto3"
 
 var (
 	file_replication_proto_rawDescOnce sync.Once
