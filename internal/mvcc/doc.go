@@ -8,6 +8,8 @@
 //   - Outcomes, keyed by (primary key, start_ts) and written once: committed at commit_ts, except for
 //     some members of a batch, or rolled back.
 //
+// The inserts of a large statement skip the locks: see staging.go.
+//
 // The commands of a region's log change these records, with results that depend only on the log.
 // The leader's check of a prewrite, its filters of keys and the replicas' caches save Pebble reads, but never change a result.
 //

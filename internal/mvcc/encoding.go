@@ -130,7 +130,9 @@ func isDeletion(stored []byte) bool { return MutationKind(stored[0]) == KindDele
 
 // decodeVersion splits a stored version into the packed start timestamps of its increments and its row.
 func decodeVersion(stored []byte) (incrementStarts, row []byte) {
-	if MutationKind(stored[0]) != KindIncrement {
+	if isStaged(stored) {
+		return nil, stored[stagedHeaderLength:]
+	} else if MutationKind(stored[0]) != KindIncrement {
 		return nil, stored[1:]
 	}
 	count, width := binary.Uvarint(stored[1:])

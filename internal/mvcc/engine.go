@@ -37,6 +37,8 @@ type Engine struct {
 
 	// lockedRegions has the regions that hold locks, so that a sweep costs nothing for the others.
 	lockedRegions regionSet
+	// stagingRegions has the regions with open or sealed stagings.
+	stagingRegions regionSet
 
 	// filteredRegions has the regions with a keyFilter, which take filterBytes.
 	filteredRegions                 regionSet
@@ -101,6 +103,7 @@ func isRegionLess(a, b *region) bool {
 func (e *Engine) retireRegion(old *region) {
 	old.retire()
 	e.lockedRegions.setMember(old, false)
+	e.stagingRegions.setMember(old, false)
 	e.dropFilter(old)
 }
 
@@ -120,6 +123,7 @@ func (e *Engine) replaceRegions(removed []*region, added ...*region) {
 			e.regionsByEnd.Delete(old)
 		}
 		e.lockedRegions.setMember(created, !created.locks.isEmpty())
+		e.stagingRegions.setMember(created, len(created.stagings.Load().listPending()) > 0)
 		e.regions[created.RegionID] = created
 		e.regionsByEnd.Set(created)
 	}

@@ -81,7 +81,8 @@ type collector struct {
 func (e *Engine) MayHaveGarbage(id protocol.RegionID, collection Collection) bool {
 	r := e.getRegion(id)
 	return r != nil && (r.versionGarbageTS.get() <= collection.SafePoint || r.outcomeGarbageTS.get() <= collection.OutcomeHorizon ||
-		r.retainingDropCount.get() < collection.DroppedSnapshotCount || slices.ContainsFunc(collection.DroppedSpans, r.Span.Overlaps))
+		r.retainingDropCount.get() < collection.DroppedSnapshotCount || slices.ContainsFunc(collection.DroppedSpans, r.Span.Overlaps) ||
+		len(r.stagings.Load().listExpired(collection)) > 0)
 }
 
 // CollectGarbage finds the garbage of a region and passes it to propose, in commands that must be
@@ -95,6 +96,7 @@ func (e *Engine) CollectGarbage(id protocol.RegionID, collection Collection, pro
 		c.region.versionGarbageTS.lowerTo(0)
 		c.region.retainingDropCount.reset()
 	}
+	c.command.ForgottenStagingIds = c.region.stagings.Load().listExpired(collection)
 	err := c.collectDroppedSpans()
 	if err == nil {
 		err = c.collectIfDue(&c.region.versionGarbageTS, c.SafePoint, c.collectVersions)
@@ -142,7 +144,7 @@ func (c *collector) deleteRecord(storageKey []byte, freedBytes int64) error {
 }
 
 func (c *collector) flush() error {
-	if len(c.command.StorageKeys) == 0 && len(c.command.DroppedSpans) == 0 && c.command.FreedBytes == 0 {
+	if len(c.command.StorageKeys) == 0 && len(c.command.DroppedSpans) == 0 && c.command.FreedBytes == 0 && len(c.command.ForgottenStagingIds) == 0 {
 		return nil
 	}
 	c.command.SafePoint, c.command.SnapshotTimestamps = uint64(c.SafePoint), c.SnapshotTimestamps
@@ -224,6 +226,7 @@ func (c *collector) collectVersions() (protocol.Timestamp, error) {
 	// These bound the size at the start. A version above the safe point may have been written since.
 	var minSizeBytes, maxSizeBytes int64
 	var maxCommitTS protocol.Timestamp
+	stagings, hasKeptDeletion := c.region.stagings.Load(), false
 	finishKey := func() (err error) {
 		for i := 0; i < len(deletions) && err == nil; i++ {
 			err = c.deleteRecord(deletions[i].storageKey, deletions[i].sizeBytes)
@@ -249,11 +252,13 @@ func (c *collector) collectVersions() (protocol.Timestamp, error) {
 		garbageTS := newerCommitTS
 		isShadowed := newerCommitTS != 0 && newerCommitTS <= c.SafePoint
 		isInSnapshot := isShadowed && history.HasSnapshotIn(commitTS, newerCommitTS)
-		if newerCommitTS = commitTS; isDeletion(stored) {
+		isDeleted := isDeletion(stored) || stagings.isRolledBack(stored)
+		if newerCommitTS = commitTS; isDeleted {
 			garbageTS = commitTS
 		}
 		switch {
-		case isInSnapshot && !isDeletion(stored):
+		case isInSnapshot && !isDeleted:
+			hasKeptDeletion = hasKeptDeletion || len(deletions) > 0
 			deletions = deletions[:0] // They hide this row from later reads.
 			c.region.retainingDropCount.lowerTo(c.DroppedSnapshotCount)
 		case isShadowed && !isInSnapshot:
@@ -267,6 +272,7 @@ func (c *collector) collectVersions() (protocol.Timestamp, error) {
 	})
 	if err == nil {
 		err = finishKey()
+		nextGarbageTS = min(nextGarbageTS, c.forgetRolledBack(stagings, hasKeptDeletion))
 	}
 	c.command.FreedBytes += max(c.SizeBytes-maxSizeBytes, 0)
 	if maxSizeBytes-minSizeBytes > maxSizeBytes/uncertainSizeDivisor {
@@ -312,7 +318,7 @@ func (m *machine) applyCollect(collect *protocol.Collect) (Result, error) {
 			return Result{}, err
 		}
 	}
-	return Result{}, nil
+	return Result{}, m.forgetStagings(collect.GetForgottenStagingIds())
 }
 
 // containsGarbage reports whether everything that collect deletes belongs to the region.

@@ -52,15 +52,24 @@ func (v *View) VisitHistory(ctx context.Context, history protocol.History, outco
 		return err
 	}
 	for iterator.First(); iterator.Valid() && ctx.Err() == nil; iterator.Next() {
-		key, commitTS := decodeStorageKey(iterator.Key())
+		key, versionTS := decodeStorageKey(iterator.Key())
 		stored, err := iterator.ValueAndErr()
 		if err != nil {
 			return errors.Join(err, iterator.Close())
 		}
-		if commitTS <= v.ReadTS {
-			addLocksBefore(key, commitTS)
-			addWrite(key, commitTS, isDeletion(stored))
+		if versionTS > v.ReadTS {
+			continue
 		}
+		addLocksBefore(key, versionTS)
+		switch commitTS, isDeleted := v.stagings.interpret(stored, versionTS, v.ReadTS); {
+		case isStaged(stored) && isDeleted: // Another replica may not have the version yet.
+		case commitTS > history.SafePoint:
+			addWrite(key, commitTS, isDeleted)
+		default: // Another replica may have forgotten the commit_ts of a staging.
+			addWrite(key, versionTS, isDeleted)
+		}
+		// Until its commit, a staged version hides the older ones like a deletion.
+		lastKey, lastTS = append(lastKey[:0], key...), versionTS
 	}
 	addLocksBefore(v.Span.End, 0)
 	return errors.Join(ctx.Err(), iterator.Close())

@@ -112,6 +112,7 @@ type storedRows struct {
 	snapshot *Snapshot
 	source   *pebble.Iterator
 	readTS   protocol.Timestamp
+	stagings *stagingList
 	// isPoint is set if the span holds one key, which allows a seek through the bloom filters.
 	isPoint, isReverse, isStarted bool
 	lowerBound, upperBound        []byte
@@ -134,7 +135,7 @@ func isPointSpan(span keys.Span) bool {
 func (s *storedRows) reset(view *View, span keys.Span, isReverse bool) {
 	s.readTS, s.isPoint, s.isReverse, s.isStarted = view.ReadTS, isPointSpan(span), isReverse, false
 	s.key, s.maxCommitTS, s.hasMarkedDeletion, s.err = append(s.key[:0], span.Start...), 0, false, nil
-	if span.IsEmpty() {
+	if s.stagings = view.stagings; span.IsEmpty() {
 		span.End = span.Start
 	}
 	s.lowerBound = versionKeyspace.appendPrefix(s.lowerBound[:0], span.Start)
@@ -176,15 +177,15 @@ func (s *storedRows) advance(maxDeletionCount int) bool {
 			s.err = errors.Join(s.err, s.source.Error())
 			break
 		}
-		s.maxCommitTS = max(s.maxCommitTS, s.commitTS)
-		if s.isDeletion = isDeletion(stored); !s.isDeletion {
+		s.commitTS, s.isDeletion = s.stagings.interpret(stored, s.commitTS, s.readTS)
+		if s.maxCommitTS = max(s.maxCommitTS, s.commitTS); !s.isDeletion {
 			_, s.value = decodeVersion(stored)
 			return true
 		} else if deletionCount == maxDeletionCount {
 			s.value = nil
 			return true
 		}
-		s.hasMarkedDeletion = len(stored) > 1
+		s.hasMarkedDeletion = len(stored) > 1 && !isStaged(stored)
 	}
 	return false
 }

@@ -40,6 +40,8 @@ type lockGroup struct {
 	isCopied bool
 	// absentKeyBits has bit i set only if no key has the hash i modulo 64. It may be 0.
 	absentKeyBits uint64
+	// run is nil, unless the mutations are to be staged. Such a group enters no lock table.
+	run *protocol.StagedRun
 	// isResolved is set when a command writes the group's resolution to its batch. From then on
 	// commands ignore the group, but readers see it until the batch is committed.
 	isResolved atomic.Bool
@@ -62,6 +64,7 @@ func newLockGroup(prewrite *protocol.Prewrite) (*lockGroup, error) {
 		priority:    protocol.Timestamp(prewrite.GetPriority()),
 		mutations:   mutations,
 		loadTime:    time.Now(),
+		run:         prewrite.GetStagedRun(),
 	}
 	if mutations.Len() <= maxTreeGroupSize {
 		group.absentKeyBits = math.MaxUint64

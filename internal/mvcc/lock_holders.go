@@ -42,6 +42,9 @@ func (s *regionSet) list() []*region {
 
 // FindOldestLock returns the lowest start_ts of any lock, or 0 if there is none.
 func (e *Engine) FindOldestLock() (oldestTS protocol.Timestamp) {
+	e.visitPendingStagings(func(_ protocol.RegionID, entry *protocol.Staging) {
+		oldestTS = getMinUnlessZero(oldestTS, protocol.Timestamp(entry.Transaction.GetStartTs()))
+	})
 	for _, candidate := range e.lockedRegions.list() {
 		candidate.mutex.RLock()
 		if !candidate.locks.isEmpty() {
@@ -52,30 +55,38 @@ func (e *Engine) FindOldestLock() (oldestTS protocol.Timestamp) {
 	return oldestTS
 }
 
-// IsLocked reports whether any transaction has a lock in the region.
+// IsLocked reports whether any transaction has a lock or a pending staging in the region.
 func (e *Engine) IsLocked(regionID protocol.RegionID) bool {
-	return e.checkLocks(regionID, func(locks *lockTable) bool { return len(locks.groups) > 0 })
+	return e.checkRegion(regionID, func(r *region) bool { return !r.locks.isEmpty() || len(r.stagings.Load().listPending()) > 0 })
 }
 
-// HasLocks reports whether the transaction at startTS has a lock in the region.
+// HasLocks reports whether the transaction at startTS has a lock or a pending staging in the region.
 func (e *Engine) HasLocks(regionID protocol.RegionID, startTS protocol.Timestamp) bool {
-	return e.checkLocks(regionID, func(locks *lockTable) bool { return len(locks.findGroups(startTS)) > 0 })
+	isOwn := func(entry *protocol.Staging) bool { return entry.Transaction.GetStartTs() == uint64(startTS) }
+	return e.checkRegion(regionID, func(r *region) bool {
+		return len(r.locks.findGroups(startTS)) > 0 || slices.ContainsFunc(r.stagings.Load().listPending(), isOwn)
+	})
 }
 
-func (e *Engine) checkLocks(regionID protocol.RegionID, condition func(*lockTable) bool) bool {
+func (e *Engine) checkRegion(regionID protocol.RegionID, condition func(*region) bool) bool {
 	owner := e.getRegion(regionID)
 	if owner == nil {
 		return false
 	}
 	owner.mutex.RLock()
 	defer owner.mutex.RUnlock()
-	return condition(&owner.locks)
+	return condition(owner)
 }
 
 // ListExpiredHolders returns, for each region that satisfies isSelected, the transactions that have a
 // lock whose own expiry is at or before currentTS. Only the primary lock's expiry is authoritative.
 func (e *Engine) ListExpiredHolders(currentTS protocol.Timestamp, isSelected func(protocol.RegionID) bool) []LockHolder {
 	var holders []LockHolder
+	e.visitPendingStagings(func(regionID protocol.RegionID, entry *protocol.Staging) {
+		if protocol.Timestamp(entry.ExpiryTs) <= currentTS && isSelected(regionID) {
+			holders = append(holders, LockHolder{Transaction: NewTransaction(entry.Transaction), RegionID: regionID})
+		}
+	})
 	isExpired := func(group *lockGroup) bool { return protocol.Timestamp(group.expiryTS.Load()) <= currentTS }
 	for _, candidate := range e.lockedRegions.list() {
 		if !isSelected(candidate.RegionID) {

@@ -15,6 +15,9 @@ func (v *View) VisitFirstLocks(maxCount int, visit func(key keys.Key, holder Tra
 		holder *Transaction
 	}
 	var candidates []candidate
+	for _, entry := range v.stagingLocks {
+		candidates = append(candidates, candidate{v.Span.Start, new(NewTransaction(entry.Transaction))})
+	}
 	truncateCandidates := func() {
 		slices.SortFunc(candidates, func(a, b candidate) int { return bytes.Compare(a.key, b.key) })
 		for i := maxCount; i < len(candidates); i++ {

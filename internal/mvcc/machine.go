@@ -87,6 +87,7 @@ type machine struct {
 
 	// The effects of the current batch, for Publish.
 	report           *Report            // From the engine's pool, or nil.
+	stagings         *stagingList       // nil if unchanged.
 	versionGarbageTS protocol.Timestamp // 0 if none.
 	outcomeGarbageTS protocol.Timestamp // 0 if none.
 
@@ -150,6 +151,8 @@ func (m *machine) applyCommand(command *protocol.Command, minCommitTS protocol.T
 		return m.applyResolve(operation.Resolve)
 	case *protocol.Command_Collect:
 		return m.applyCollect(operation.Collect)
+	case *protocol.Command_EndStaging:
+		return m.applyEndStaging(operation.EndStaging)
 	default:
 		return Result{Status: StatusInvalid}, nil
 	}
@@ -160,7 +163,7 @@ func (m *machine) Publish() {
 		return // The batch has only a change of the region.
 	}
 	m.maintainCheckState()
-	m.publishChanges()
+	m.publishStagings(m.publishChanges)
 	published := m.region
 	published.versionGarbageTS.lowerToUnlessZero(m.versionGarbageTS)
 	published.outcomeGarbageTS.lowerToUnlessZero(m.outcomeGarbageTS)

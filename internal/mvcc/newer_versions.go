@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"bytes"
 	"context"
 	"errors"
 
@@ -13,10 +14,24 @@ func (v *View) HasVersionAfter(ctx context.Context, afterTS protocol.Timestamp) 
 	if err != nil {
 		return false, err
 	}
+	// stagedKey has a staged version at stagedTS that the view does not show, the last one that was visited.
+	var stagedKey []byte
+	var stagedTS protocol.Timestamp
 	for isValid := iterator.First(); isValid && !isFound && ctx.Err() == nil; {
-		if _, commitTS := decodeStorageKey(iterator.Key()); commitTS > v.ReadTS {
+		key, versionTS := decodeStorageKey(iterator.Key())
+		stored, err := iterator.ValueAndErr()
+		if err != nil {
+			return false, errors.Join(err, iterator.Close())
+		}
+		switch commitTS, isDeleted := v.stagings.interpret(stored, versionTS, v.ReadTS); {
+		case versionTS > v.ReadTS:
 			isValid = iterator.Next()
-		} else {
+		case isDeleted && isStaged(stored):
+			stagedKey, stagedTS = append(stagedKey[:0], key...), versionTS
+			isValid = iterator.Next()
+		case !isDeleted && bytes.Equal(key, stagedKey): // The staged version has replaced a deletion with its own timestamp.
+			isFound, isValid = stagedTS > afterTS, iterator.NextPrefix()
+		default:
 			isFound, isValid = commitTS > afterTS, iterator.NextPrefix()
 		}
 	}

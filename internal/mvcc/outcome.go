@@ -101,6 +101,9 @@ func (m *machine) applyExtendLock(extension *protocol.ExtendLock) (Result, error
 func (m *machine) applyResolve(resolve *protocol.Resolve) (Result, error) {
 	resolvedBytes := 0
 	for _, resolution := range resolve.GetResolutions() {
+		if err := m.resolveStagings(resolution); err != nil {
+			return Result{}, err
+		}
 		groups := m.region.locks.findGroups(protocol.Timestamp(resolution.GetStartTs()))
 		if len(groups) > 1 {
 			// Replicas hold the groups in different orders, but must stop at the same one.

@@ -83,8 +83,9 @@ func (v *View) listCommittedLocks(outcomes map[protocol.Timestamp]Outcome) (comm
 }
 
 // BuildPatches returns the rows that the view's locks have written at or before ReadTS.
-// outcomes has, by start_ts, at least the holders that committed by then.
+// outcomes has, by start_ts, at least the holders that committed by then. It also adds their staged rows to the view.
 func (v *View) BuildPatches(outcomes map[protocol.Timestamp]Outcome) (patches []Patch, err error) {
+	v.showCommittedStagings(outcomes)
 	committed, err := v.listCommittedLocks(outcomes)
 	patches = make([]Patch, 0, len(committed))
 	var iterator Iterator

@@ -41,7 +41,7 @@ func (e *Engine) CheckPrewrite(regionID protocol.RegionID, prewrite *protocol.Pr
 	checked.mutex.RUnlock()
 
 	checker := versionChecker{
-		group:  group,
+		group: group, stagings: checked.stagings.Load(),
 		filter: checked.checks.filter.Load(), cache: &e.versionCache, cacheID: e.beginCheck(checked, group.mutations),
 	}
 	checker.skipsRangeSeeks = checked.checks.rangeSeekBackoff.Add(-int64(group.mutations.Len())) > 0
@@ -76,13 +76,13 @@ func (e *Engine) WatchBlockers(regionID protocol.RegionID, mutations MutationLis
 	if watched == nil {
 		return nil, nil
 	}
-	return watched.watchBlockers(&lockGroup{mutations: mutations})
+	return watched.watchBlockers(&lockGroup{mutations: mutations}, e.appendStagingBlockers(nil, watched.stagings.Load(), mutations)...)
 }
 
-func (r *region) watchBlockers(group *lockGroup) ([]Blocker, <-chan struct{}) {
+func (r *region) watchBlockers(group *lockGroup, stagingBlockers ...Blocker) ([]Blocker, <-chan struct{}) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	blockers := r.locks.findBlockers(group)
+	blockers := append(r.locks.findBlockers(group), stagingBlockers...)
 	if len(blockers) == 0 || r.isRetired.Load() {
 		return nil, nil
 	}
@@ -99,6 +99,9 @@ func (m *machine) applyPrewrite(prewrite *protocol.Prewrite) (Result, error) {
 	}
 	if group.StartTS <= m.batch.Attributes.GCSafePoint {
 		return Result{Status: StatusBelowSafePoint}, nil
+	}
+	if status := m.checkStaging(group.run); status != StatusOK {
+		return Result{Status: status}, nil
 	}
 	locks := &m.region.locks
 	failures := m.findUnlockableKeys(group)
@@ -119,7 +122,7 @@ func (m *machine) applyPrewrite(prewrite *protocol.Prewrite) (Result, error) {
 		}
 	}
 	checker := versionChecker{
-		group: group, locks: locks, isPartial: prewrite.IsPartial, newestVersions: newestVersions,
+		group: group, locks: locks, stagings: m.getStagings(), isPartial: prewrite.IsPartial, newestVersions: newestVersions,
 		filter: m.region.checks.filter.Load(), cache: &m.engine.versionCache, cacheID: m.region.checks.cacheID.Load(),
 	}
 	if result, err := checker.check(m.batch, unchecked); err != nil || result.Status != StatusOK {
@@ -128,6 +131,9 @@ func (m *machine) applyPrewrite(prewrite *protocol.Prewrite) (Result, error) {
 	failures = append(failures, checker.failures...)
 	if group.mutations = group.mutations.removeFailed(checker.failures); group.mutations.Len() == 0 {
 		return Result{Failures: failures}, nil
+	}
+	if group.run != nil {
+		return m.stageRows(group)
 	}
 	if locks.isEmpty() {
 		m.engine.lockedRegions.setMember(m.region, true)

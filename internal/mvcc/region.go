@@ -31,6 +31,8 @@ type region struct {
 	// retainingDropCount is the lowest Collection.DroppedSnapshotCount at which a version was kept for a named snapshot.
 	// versionGarbageTS ignores such versions.
 	retainingDropCount minimum[uint64]
+	// stagings never returns to an earlier value. Only the region's machine writes it.
+	stagings atomic.Pointer[stagingList]
 
 	mutex sync.RWMutex
 	// locks is written only by the region's machine, which reads it without the mutex.
@@ -70,7 +72,10 @@ func (r *region) retire() {
 // Load reads the locks of a replica that was opened, bootstrapped or restored from a Raft snapshot.
 func (e *Engine) Load(descriptor *protocol.RegionDescriptor, machineState []byte) (replication.RegionMachine, error) {
 	loaded := newRegion(descriptor)
-	err := visitRecords(e.db, lockKeyspace, loaded.Span, func(_, value []byte) error {
+	err := visitRecords(e.db, lockKeyspace, loaded.Span, func(storageKey, value []byte) error {
+		if _, startTS := decodeStorageKey(storageKey); startTS == stagingsRecordTS {
+			return loaded.loadStagings(value)
+		}
 		group, err := loaded.loadLocks(value)
 		if err == nil {
 			group.hasRecord = true
@@ -152,6 +157,9 @@ func (e *Engine) reshapeRegions(
 			}
 		}
 		newRegions[i] = created
+	}
+	if err := inheritStagings(batch, oldRegions, newRegions); err != nil {
+		return nil, err
 	}
 	e.replaceRegions(oldRegions, newRegions...)
 	return newRegions, nil

@@ -39,7 +39,7 @@ func (v *View) IsOverwrittenAfter(afterTS protocol.Timestamp) (isOverwritten boo
 		if err != nil {
 			return true, err
 		}
-		if commitTS > afterTS && MutationKind(stored[0]) != KindIncrement {
+		if commitTS, _ = v.stagings.interpret(stored, commitTS, protocol.MaxTimestamp); commitTS > afterTS && MutationKind(stored[0]) != KindIncrement {
 			return true, nil
 		}
 		if _, row := decodeVersion(stored); isFirst {

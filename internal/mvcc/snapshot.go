@@ -33,6 +33,9 @@ type View struct {
 	snapshot *Snapshot
 	region   *region
 	locks    []lockRun // The locks in Span with start_ts <= ReadTS.
+	stagings *stagingList
+	// stagingLocks has the stagings that each count as one more lock, at the start of Span.
+	stagingLocks []*protocol.Staging
 }
 
 // NewSnapshot takes a view of each span at readTS. With protocol.MaxTimestamp, the views show the
@@ -54,6 +57,7 @@ func (e *Engine) NewSnapshot(readTS protocol.Timestamp, spans []RegionSpan) (*Sn
 			view.region.mutex.RLock()
 			view.locks = view.region.locks.appendRuns(nil, view.Span, readTS)
 			view.region.mutex.RUnlock()
+			view.takeStagings()
 		}
 	}
 	var err error
@@ -65,6 +69,12 @@ func (e *Engine) NewSnapshot(readTS protocol.Timestamp, spans []RegionSpan) (*Sn
 	for i := range snapshot.Views {
 		view := &snapshot.Views[i]
 		view.IsRejected = view.IsRejected || view.region.isRetired.Load()
+		if view.lacksStaging() {
+			if err := snapshot.Close(); err != nil {
+				return nil, err
+			}
+			return e.NewSnapshot(readTS, spans)
+		}
 	}
 	return snapshot, nil
 }
@@ -81,7 +91,7 @@ func (v *View) GetSequence() uint64 { return v.snapshot.sequence }
 
 // CountLocks returns the number of locks in the view's span with start_ts <= ReadTS.
 func (v *View) CountLocks() int {
-	lockCount := 0
+	lockCount := len(v.stagingLocks)
 	for _, run := range v.locks {
 		lockCount += run.to - run.from
 	}
@@ -90,6 +100,9 @@ func (v *View) CountLocks() int {
 
 // VisitLocks calls visit for each lock that CountLocks counts, in no particular order.
 func (v *View) VisitLocks(visit func(key keys.Key, holder Transaction)) {
+	for _, entry := range v.stagingLocks {
+		visit(v.Span.Start, NewTransaction(entry.Transaction))
+	}
 	for _, run := range v.locks {
 		for i := run.from; i < run.to; i++ {
 			visit(run.group.mutations.GetKey(i), run.group.Transaction)
@@ -99,6 +112,9 @@ func (v *View) VisitLocks(visit func(key keys.Key, holder Transaction)) {
 
 // VisitLockHolders calls visit at least once for each transaction that CountLocks counts a lock of.
 func (v *View) VisitLockHolders(visit func(holder Transaction)) {
+	for _, entry := range v.stagingLocks {
+		visit(NewTransaction(entry.Transaction))
+	}
 	for _, run := range v.locks {
 		visit(run.group.Transaction)
 	}
@@ -113,5 +129,5 @@ func (v *View) HasExclusiveLock() bool {
 			}
 		}
 	}
-	return false
+	return len(v.stagingLocks) > 0
 }

@@ -35,6 +35,9 @@ func (commitTSMapper) MapRangeKeys(sstable.Span) (sstable.BlockInterval, error) 
 // newIteratorAfter returns an iterator with all of the view's versions above afterTS, and with any subset of the others.
 func (v *View) newIteratorAfter(afterTS protocol.Timestamp) (*pebble.Iterator, error) {
 	options := versionKeyspace.newIterOptions(v.Span)
-	options.PointKeyFilters = []pebble.BlockPropertyFilter{sstable.NewBlockIntervalFilter(commitTSPropertyName, uint64(afterTS)+1, math.MaxUint64, nil)}
+	// The key of a staged version has a timestamp below its commit_ts.
+	if len(v.stagings.listEntries()) == 0 {
+		options.PointKeyFilters = []pebble.BlockPropertyFilter{sstable.NewBlockIntervalFilter(commitTSPropertyName, uint64(afterTS)+1, math.MaxUint64, nil)}
+	}
 	return v.snapshot.newIterator(options)
 }

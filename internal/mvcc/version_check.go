@@ -20,7 +20,8 @@ const maxCheckedVersionBytes = 512
 type versionChecker struct {
 	group *lockGroup
 	// locks supplies the pending increments. It is nil in the leader's check, which ignores them.
-	locks *lockTable
+	locks    *lockTable
+	stagings *stagingList
 	// checkedVersions is the result for protocol.Prewrite's field of that name.
 	checkedVersions [][]byte
 	// newestVersions replaces it in the check at apply.
@@ -116,12 +117,19 @@ func (c *versionChecker) findCachedVersion(mutation Mutation) []byte {
 
 // checkNewestVersion tests a mutation against the newest version of its key, which the iterator is on.
 func (c *versionChecker) checkNewestVersion(iterator *pebble.Iterator, mutation Mutation) (Result, error) {
-	_, commitTS := decodeStorageKey(iterator.Key())
+	_, versionTS := decodeStorageKey(iterator.Key())
 	stored, err := iterator.ValueAndErr()
 	if err != nil {
 		return Result{}, err
 	}
-	isDeleted := isDeletion(stored)
+	commitTS, isDeleted := c.stagings.interpret(stored, versionTS, protocol.MaxTimestamp)
+	if isDeleted && isStaged(stored) {
+		if status, isDecided, isOwn := c.checkStagedVersion(stored, mutation); isDecided {
+			return Result{Status: status}, nil
+		} else if isOwn {
+			commitTS, isDeleted = ownCommitTS, false
+		}
+	}
 	switch {
 	case mutation.Kind == KindIncrement && isDeleted:
 		return Result{Status: StatusMissingRow}, nil
@@ -129,7 +137,7 @@ func (c *versionChecker) checkNewestVersion(iterator *pebble.Iterator, mutation 
 		if status := c.checkIncrement(mutation, stored); status != StatusOK {
 			return Result{Status: status}, nil
 		}
-		c.keepVersion(mutation.Key, encodeCheckedVersion(commitTS, stored))
+		c.keepVersion(mutation.Key, encodeCheckedVersion(versionTS, stored))
 		return findIncrementVersion(iterator, c.group.StartTS)
 	case mutation.MustNotExist && !isDeleted:
 		return Result{Status: StatusDuplicateKey}, nil

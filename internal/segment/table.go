@@ -67,7 +67,7 @@ func (t *Table) VisitSegments(view *mvcc.View, visit func(part keys.Span, s *Seg
 	t.list.visitParts(view.Span, func(part keys.Span, s *Segment) {
 		if s == nil {
 			t.gaps.add(part)
-		} else if s.isPlaceholder() || s.baseTS > view.ReadTS || s.sourceSequence > view.GetSequence() || s.log.isOverflowed.Load() {
+		} else if s.isPlaceholder() || s.baseTS > view.ReadTS || s.sourceSequence > view.GetSequence() || s.log.isOverflowed.Load() || view.HasUnobservedRows() {
 			s = nil
 		}
 		visit(part, s)

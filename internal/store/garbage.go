@@ -66,6 +66,7 @@ func (s *Store) findLockFreeRegions(
 	var regions []*protocol.RegionDescriptor
 	var holders []mvcc.LockHolder
 	for _, view := range result.Views {
+		view.View.CountOpenStagingsAsLocks()
 		view.View.VisitLockHolders(func(holder mvcc.Transaction) {
 			holders = append(holders, mvcc.LockHolder{Transaction: holder, RegionID: view.View.RegionID})
 		})

@@ -18,6 +18,8 @@ import (
 // errOutcomeCollected means that a view has a lock whose transaction's outcome record may have been deleted.
 var errOutcomeCollected = errors.New("the outcome of a lock is below the GC safe point")
 
+var errStagingRolledBack = errors.New("the rows that the transaction has imported were rolled back because its locks expired")
+
 // ReadRequest describes a read.
 type ReadRequest struct {
 	// ReadTS must not be above the oracle's last timestamp.
@@ -30,6 +32,8 @@ type ReadRequest struct {
 	Hints *protocol.OutcomeHints
 	// IncludesDisputed lets the read see the regions whose replicas differ.
 	IncludesDisputed bool
+	// StagingIDs is as in protocol.RowsRequest. The views have the rows of these stagings.
+	StagingIDs []uint64
 	// showsNewest makes the views show all versions and locks. ReadTS is then only that of the barrier, or 0 for none.
 	showsNewest bool
 }
@@ -183,8 +187,13 @@ func (p *readPlan) takePiece(readIndex int, span keys.Span) keys.Span {
 func (s *Store) takeViews(ctx context.Context, request ReadRequest, options replication.BarrierOptions) (*ReadResult, error) {
 	plan := s.planRead(request)
 	barrierStart := time.Now()
-	if request.ReadTS != 0 || !request.showsNewest {
-		s.host.PassBarrier(ctx, request.ReadTS, plan.reads, options)
+	barrierTS := request.ReadTS
+	if count := len(request.StagingIDs); count > 0 {
+		// A replica may have passed the barrier at ReadTS before the rows were staged.
+		barrierTS = max(barrierTS, protocol.Timestamp(request.StagingIDs[count-1]))
+	}
+	if barrierTS != 0 || !request.showsNewest {
+		s.host.PassBarrier(ctx, barrierTS, plan.reads, options)
 	}
 	if request.showsNewest {
 		request.ReadTS = protocol.MaxTimestamp
@@ -206,6 +215,9 @@ func (s *Store) takeViews(ctx context.Context, request ReadRequest, options repl
 		}
 		if len(result.Views) == 0 || result.Views[len(result.Views)-1].read != read {
 			result.RegionCount++
+		}
+		if len(request.StagingIDs) > 0 && !view.ShowOwnStagings(request.StagingIDs) {
+			return nil, errors.Join(errStagingRolledBack, result.Close())
 		}
 		view.RegionSizeBytes = read.Attributes.SizeBytes
 		result.LockCount += view.CountLocks()

@@ -70,7 +70,7 @@ func (s *Store) readRows(ctx context.Context, request *protocol.RowsRequest, try
 	if err != nil {
 		return nil, err
 	}
-	result, err := s.Read(ctx, ReadRequest{ReadTS: protocol.Timestamp(request.GetReadTs()), Spans: spans, ReplicaRead: request.GetReplicaRead()})
+	result, err := s.Read(ctx, ReadRequest{ReadTS: protocol.Timestamp(request.GetReadTs()), Spans: spans, ReplicaRead: request.GetReplicaRead(), StagingIDs: request.GetStagingIds()})
 	if _, isTooOld := errors.AsType[*txn.SnapshotTooOldError](err); isTooOld {
 		return &protocol.RowsResponse{IsTooOld: true}, nil
 	}

@@ -161,7 +161,7 @@ func (s *Store) releaseUnreturnedLocks(call *lockCall, hasFailed bool) {
 	}
 }
 
-// readNewestRows sets the state of rows, which are sorted and may repeat a key, with the barrier
+// readNewestRows sets the state of rows, which are sorted and may repeat a key, with the barrier and the stagings
 // of scope. A row that a prewrite has locked is busy, and one that the store cannot serve is rejected.
 func (s *Store) readNewestRows(ctx context.Context, scope *protocol.LockRowsRequest, rows []requestedRow) error {
 	if len(rows) == 0 {
@@ -169,7 +169,7 @@ func (s *Store) readNewestRows(ctx context.Context, scope *protocol.LockRowsRequ
 	}
 	request := ReadRequest{
 		ReadTS: protocol.Timestamp(scope.GetReadTs()), ReplicaRead: protocol.ReplicaRead_REPLICA_READ_LEADER,
-		Spans: make([]keys.Span, 0, len(rows)), showsNewest: true,
+		Spans: make([]keys.Span, 0, len(rows)), StagingIDs: scope.GetStagingIds(), showsNewest: true,
 	}
 	for i, row := range rows {
 		if row.State = protocol.RowRejected; i == 0 || !bytes.Equal(rows[i-1].key, row.key) {

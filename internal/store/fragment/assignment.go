@@ -98,7 +98,7 @@ func (r assignmentReader) requestPage(ctx context.Context, batch routing.SpanBat
 		ReadTs: request.ReadTs, ReplicaRead: request.ReplicaRead, Spans: keys.PackSpans(batch.Spans), Fragment: request.Fragment,
 		MemoryLimit: request.MemoryLimit, BypassesSegments: request.BypassesSegments, MayDecline: request.MayDecline,
 		PageSize: getChildPageSize(request), HasLargeOutput: request.HasLargeOutput,
-		OutcomeHints: r.transactions.AddQueuedOutcomes(request.OutcomeHints, batch.Store),
+		OutcomeHints: r.transactions.AddQueuedOutcomes(request.OutcomeHints, batch.Store), StagingIds: request.StagingIds,
 	})
 	if err != nil {
 		return nil, err

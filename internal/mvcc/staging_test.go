@@ -1,0 +1,90 @@
+package mvcc_test
+
+import (
+	"context"
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"tessel/internal/keys"
+	"tessel/internal/mvcc"
+	"tessel/internal/protocol"
+)
+
+// stageRow stages one row of importer at versionTS. The staging's ID is importer's start_ts.
+func (s *testStore) stageRow(importer mvcc.Transaction, versionTS timestamp, row mvcc.Mutation) {
+	row.MustNotExist, row.ReadTS = true, versionTS
+	command := newPrewrite(importer, row)
+	command.GetPrewrite().StagedRun = &protocol.StagedRun{StagingId: uint64(importer.StartTS)}
+	require.Equal(s.t, mvcc.StatusOK, s.apply(row.Key, command).Status)
+}
+
+// commitStaging commits importer, and seals its staging in the region of key without resolving it.
+func (s *testStore) commitStaging(importer mvcc.Transaction, key string, commitTS timestamp) {
+	s.lockEach(importer, mvcc.Mutation{Key: importer.PrimaryKey, Kind: mvcc.KindLock})
+	s.apply(keys.Key(key), &protocol.Command{Operation: &protocol.Command_EndStaging{EndStaging: &protocol.EndStaging{SealedStartTs: uint64(importer.StartTS)}}})
+	require.Equal(s.t, mvcc.StatusCommitted, s.commit(importer, commitTS).Status)
+}
+
+func (s *testStore) listHistory(history protocol.History) (writes []string) {
+	snapshot := s.takeSnapshot(100, keys.FullSpan())
+	view := &snapshot.Views[1]
+	_, err := view.BuildPatches(s.readOutcomes(view))
+	require.NoError(s.t, err)
+	require.NoError(s.t, view.VisitHistory(context.Background(), history, s.readOutcomes(view), func(key keys.Key, commitTS timestamp) {
+		writes = append(writes, fmt.Sprintf("%s@%d", key, uint64(commitTS)))
+	}))
+	require.NoError(s.t, snapshot.Close())
+	return writes
+}
+
+// verify compares replicas that differ in the staged rows, resolutions and collections that they have applied.
+func TestHistoryDoesNotDependOnTheProgressOfAStaging(t *testing.T) {
+	s, importer := openSplitStore(t), newTransaction(31, "a")
+	s.write(10, s.newPut("n", 1))
+	s.write(20, mvcc.Mutation{Key: keys.Key("n"), Kind: mvcc.KindDelete})
+	collect := func(safePoint timestamp) {
+		for _, command := range s.listGarbage(keys.Key("n"), mvcc.Collection{SafePoint: safePoint, OutcomeHorizon: safePoint - 5, SnapshotTimestamps: []uint64{15}}) {
+			s.apply(keys.Key("n"), command)
+		}
+	}
+	during, after := protocol.History{SafePoint: 35, SnapshotTimestamps: []uint64{15}}, protocol.History{SafePoint: 50, SnapshotTimestamps: []uint64{15}}
+	require.Equal(t, []string{"n@10"}, s.listHistory(during))
+	s.stageRow(importer, 30, s.newPut("n", 2))
+	require.Equal(t, []string{"n@10"}, s.listHistory(during), "open")
+
+	s.commitStaging(importer, "n", 40)
+	require.Equal(t, []string{"n@40", "n@10"}, s.listHistory(during), "sealed")
+	s.apply(keys.Key("n"), newResolve(newResolution(importer, 40)))
+	require.Equal(t, []string{"n@40", "n@10"}, s.listHistory(during), "committed")
+	collect(35)
+	require.Equal(t, []string{"n@40", "n@10"}, s.listHistory(during), "without the deletion")
+	require.Empty(t, s.readAll(39))
+
+	expected := s.listHistory(after)
+	collect(50)
+	require.Equal(t, expected, s.listHistory(after), "without the entry")
+	require.Equal(t, []testRow{{"n", 2}}, s.readAll(50))
+	require.Equal(t, []testRow{{"n", 1}}, s.readAll(15))
+}
+
+func TestStagedRowIsAVersionFromItsCommit(t *testing.T) {
+	s, importer := openSplitStore(t), newTransaction(31, "a")
+	hasVersion := func(afterTS, readTS timestamp) bool {
+		snapshot := s.takeSnapshot(readTS, keys.FullSpan())
+		isFound, err := snapshot.Views[1].HasVersionAfter(t.Context(), afterTS)
+		require.NoError(t, err)
+		require.NoError(t, snapshot.Close())
+		return isFound
+	}
+	s.stageRow(importer, 30, s.newPut("n", 2))
+	require.NoError(t, s.db.Flush()) // The file's timestamps are below the commit_ts.
+	require.False(t, hasVersion(20, 50))
+	s.commitStaging(importer, "n", 40)
+	require.True(t, s.engine.HasLocks(s.regions[1].descriptor.ID(), importer.StartTS))
+	s.apply(keys.Key("n"), newResolve(newResolution(importer, 40)))
+	require.True(t, hasVersion(35, 50))
+	require.False(t, hasVersion(20, 39))
+	require.False(t, hasVersion(40, 50))
+}
