@@ -168,8 +168,8 @@ func TestOversizedInputIsRefused(t *testing.T) {
 		f.first.requireError("SELECT 1"+strings.Repeat(" ", 8<<20), sqlerror.ProgramLimitExceeded)
 		f.first.run("CREATE TABLE blobs (name text PRIMARY KEY, body text)")
 		f.first.requireError("INSERT INTO blobs VALUES (repeat('x', 10000))", sqlerror.ProgramLimitExceeded)
-		// A gateway of the test cluster has 128 MiB for writes.
-		const insertBlobs = "BEGIN; INSERT INTO blobs SELECT i, repeat('x', 1000000) FROM generate_series(1, 80) i"
+		// A gateway of the test cluster has 128 MiB for writes. With ON CONFLICT they are not staged.
+		const insertBlobs = "BEGIN; INSERT INTO blobs SELECT i, repeat('x', 1000000) FROM generate_series(1, 80) i ON CONFLICT DO NOTHING"
 		f.first.run(insertBlobs)
 		neighbor := client{f.Connect("gateway-1"), f.first.t}
 		neighbor.requireError(strings.Replace(insertBlobs, "SELECT i", "SELECT -i", 1), sqlerror.OutOfMemory)

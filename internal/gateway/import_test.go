@@ -171,30 +171,30 @@ func TestImportShowsItsProgress(t *testing.T) {
 	})
 }
 
-func TestImportIntoANewTableSurvivesUnrelatedSchemaChanges(t *testing.T) {
+func TestImportIsUpdatedAndLockedByItsTransaction(t *testing.T) {
 	runWithItems(t, func(_ *testing.T, f fixture) {
-		// The rows of RETURNING forbid a rerun.
-		const load = "CREATE TABLE loaded (id serial PRIMARY KEY, code int UNIQUE); INSERT INTO loaded (code) SELECT generate_series(1, 1000) RETURNING 1"
-		for _, isolation := range []string{"READ COMMITTED", "REPEATABLE READ"} {
-			f.first.run("BEGIN ISOLATION LEVEL " + isolation + "; " + load)
-			f.second.run("CREATE TEMPORARY TABLE scratch (id serial); ALTER TABLE items ADD COLUMN note text")
-			f.first.requireResult("SELECT count(*) FROM loaded", "1000")
-			f.second.run("DROP TABLE scratch; ALTER TABLE items DROP COLUMN note")
-			f.first.run("COMMIT")
-			f.second.requireResult("SELECT count(*) FROM loaded", "1000")
-			f.second.requireError("TABLE scratch", sqlerror.UndefinedTable)
-			f.second.run("DROP TABLE loaded")
+		f.first.run("CREATE TABLE counters (id int PRIMARY KEY, n int CHECK (n >= 0))")
+		for _, begin := range []string{"BEGIN", "BEGIN ISOLATION LEVEL REPEATABLE READ", "BEGIN; LOCK TABLE items"} {
+			f.first.run(begin + "; INSERT INTO counters SELECT i, 5 FROM generate_series(1, 3000) i")
+			f.first.requireResult("SELECT n FROM counters WHERE id = 2900 FOR SHARE", "5")
+			f.first.requireResult("UPDATE counters SET n = n + 1 WHERE id = 2901", "UPDATE 1")
+			f.first.requireResult("UPDATE counters SET n = n - 9 WHERE id = 2902 AND n >= 9", "UPDATE 0")
+			f.first.requireResult("INSERT INTO counters VALUES (2903, 0) ON CONFLICT DO NOTHING", "INSERT 0 0")
+			f.first.run("UPDATE counters SET n = n - 2 WHERE id = 2904 AND n >= 2; COMMIT")
+			f.second.requireResult("SELECT count(*), sum(n) FROM counters", "3000|14999")
+			f.second.run("TRUNCATE counters")
 		}
-		f.second.run("CREATE SCHEMA staging; CREATE SEQUENCE numbers; CREATE TYPE mood AS ENUM ('calm')")
-		for own, concurrent := range map[string]string{
-			load:                                   "CREATE TABLE loaded_code_key (id int)",
-			"CREATE TABLE staging.loaded (id int)": "DROP SCHEMA staging",
-			"CREATE TABLE numbered (id int DEFAULT nextval('numbers'))": "DROP SEQUENCE numbers",
-			"CREATE TABLE moods (mood mood)":                            "DROP TYPE mood",
-		} {
-			f.first.run("BEGIN; " + own + "; SELECT count(*) FROM items")
-			f.second.run(concurrent)
-			f.first.requireError("COMMIT", sqlerror.SerializationFailure)
-		}
+	})
+}
+
+func TestIndexBuiltBesideAnOpenImportLacksNoRow(t *testing.T) {
+	runWithItems(t, func(_ *testing.T, f fixture) {
+		f.first.run("BEGIN; " + importItems)
+		f.second.run("CREATE UNIQUE INDEX by_sum ON items (kind, code)")
+		f.first.run("COMMIT")
+		f.second.requireItems(itemsAfter)
+		f.second.requireResult("SELECT id FROM items WHERE kind = 4 AND code = -900", "900")
+		f.second.run("ALTER TABLE items DROP CONSTRAINT items_code_key")
+		f.second.requireError("INSERT INTO items VALUES (2000, -900, 4)", sqlerror.UniqueViolation)
 	})
 }

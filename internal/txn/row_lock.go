@@ -124,7 +124,7 @@ func (t *Transaction) readWithoutLocks(ctx context.Context, attempts []*lockAtte
 		spans[i] = keys.PointSpan(attempt.key)
 	}
 	readRowsAt := func(readTS protocol.Timestamp) ([]mvcc.Patch, error) {
-		reader := &Transaction{ReplicaRead: t.ReplicaRead, ReadMemory: t.ReadMemory, client: t.client, attempt: attempt{startTS: readTS}}
+		reader := &Transaction{ReplicaRead: t.ReplicaRead, ReadMemory: t.ReadMemory, client: t.client, attempt: attempt{startTS: readTS}, stagingIDs: t.stagingIDs}
 		return reader.readRows(ctx, spans)
 	}
 	rows, err := readRowsAt(max(t.GetStatementTS(), t.TableLockTS))
