@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/require"
@@ -25,6 +26,15 @@ func TestHolderOfATableLockFindsRowsChangedSinceItsSnapshot(t *testing.T) {
 				f.first.run("ROLLBACK")
 			}
 		}
+	})
+}
+
+func TestHolderOfATableLockReadsItsIncrementAfterACollection(t *testing.T) {
+	runWithShortRetention(t, func(_ *testing.T, f fixture) {
+		f.first.run("CREATE TABLE counters (id int PRIMARY KEY, n int); INSERT INTO counters VALUES (1, 5)")
+		time.Sleep(collectionTime)
+		f.first.run("BEGIN; LOCK TABLE counters; UPDATE counters SET n = n + 1 WHERE id = 1")
+		f.first.requireResult("SELECT sum(n) FROM counters", "6")
 	})
 }
 

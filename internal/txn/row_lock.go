@@ -28,7 +28,7 @@ const (
 type LockOptions struct {
 	Mode   protocol.RowLockMode
 	Policy WaitPolicy
-	// SnapshotTS is what LockedRow.IsChanged refers to.
+	// SnapshotTS is what LockedRow.IsChanged refers to, or 0 if the caller ignores that.
 	SnapshotTS protocol.Timestamp
 	// FailsOnChange returns a *ConflictError rather than wait, if a row up to the one that is not free has changed.
 	FailsOnChange bool
@@ -112,7 +112,7 @@ func (t *Transaction) LockRows(ctx context.Context, rowKeys []keys.Key, options 
 
 // readWithoutLocks completes attempts while TableLockTS is set. A row has changed if its value has.
 func (t *Transaction) readWithoutLocks(ctx context.Context, attempts []*lockAttempt, options LockOptions) error {
-	mayHaveChanged := options.Mode != protocol.RowLockIncrement && options.SnapshotTS < t.TableLockTS
+	mayHaveChanged := options.SnapshotTS != 0 && options.SnapshotTS < t.TableLockTS
 	if options.OmitsUnchanged && !t.buffer.hasIncrements && !mayHaveChanged {
 		for _, attempt := range attempts {
 			attempt.Value = []byte{}
