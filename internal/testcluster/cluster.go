@@ -68,6 +68,8 @@ type Options struct {
 	WrapDialed func(net.Conn) net.Conn
 	// WrapConn, if not nil, wraps each connection that a node dials or accepts.
 	WrapConn func(net.Conn) net.Conn
+	// ConfigureNode, if not nil, changes a node's configuration at each start.
+	ConfigureNode func(*server.Config)
 }
 
 type node struct {
@@ -211,6 +213,9 @@ func (c *Cluster) Restart(name string) {
 	}
 	if c.options.BackupVolume != nil {
 		config.FS = mountedFS{config.FS, c.options.BackupVolume}
+	}
+	if c.options.ConfigureNode != nil {
+		c.options.ConfigureNode(&config)
 	}
 	ctx, cancel := context.WithCancelCause(context.Background())
 	hasEnded := make(chan struct{})
