@@ -193,7 +193,7 @@ var mutations = []mutation{
 	},
 	{
 		"every region counts as newer than the process", "replication/disk_proof.go",
-		"return uint64(regionID) < max(d.state.LostRegionIdLimit, d.reportedRegionIDLimit.Load())", "return false", "replication",
+		"return uint64(regionID) < d.getLostRegionIDLimit()", "return false", "replication",
 	},
 	{
 		"duplicate prewrite of an increment locks again", "mvcc/version_check.go",

@@ -192,8 +192,10 @@ type ListReplicasResponse struct {
 	Peers    []*PeerSummary         `protobuf:"bytes,3,rep,name=peers,proto3" json:"peers,omitempty"`
 	// For each region of which a replica was removed from the node, the lowest replica ID that may be created.
 	MinReplicaIds map[uint64]uint64 `protobuf:"bytes,4,rep,name=min_replica_ids,json=minReplicaIds,proto3" json:"min_replica_ids,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The disk may have lost whole replicas of the regions with lower IDs.
+	LostRegionIdLimit uint64 `protobuf:"varint,5,opt,name=lost_region_id_limit,json=lostRegionIdLimit,proto3" json:"lost_region_id_limit,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ListReplicasResponse) Reset() {
@@ -252,6 +254,13 @@ func (x *ListReplicasResponse) GetMinReplicaIds() map[uint64]uint64 {
 		return x.MinReplicaIds
 	}
 	return nil
+}
+
+func (x *ListReplicasResponse) GetLostRegionIdLimit() uint64 {
+	if x != nil {
+		return x.LostRegionIdLimit
+	}
+	return 0
 }
 
 // PeerSummary is what a node knows about another with which it shares a region.
@@ -743,12 +752,13 @@ const file_abandonment_proto_rawDesc = "" +
 	"\atargets\x18\x05 \x03(\tR\atargets\"I\n" +
 	"\x0eAbandonmentLog\x127\n" +
 	"\fabandonments\x18\x01 \x03(\v2\x13.tessel.AbandonmentR\fabandonments\"\x15\n" +
-	"\x13ListReplicasRequest\"\xa9\x02\n" +
+	"\x13ListReplicasRequest\"\xda\x02\n" +
 	"\x14ListReplicasResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x122\n" +
 	"\breplicas\x18\x02 \x03(\v2\x16.tessel.ReplicaSummaryR\breplicas\x12)\n" +
 	"\x05peers\x18\x03 \x03(\v2\x13.tessel.PeerSummaryR\x05peers\x12W\n" +
-	"\x0fmin_replica_ids\x18\x04 \x03(\v2/.tessel.ListReplicasResponse.MinReplicaIdsEntryR\rminReplicaIds\x1a@\n" +
+	"\x0fmin_replica_ids\x18\x04 \x03(\v2/.tessel.ListReplicasResponse.MinReplicaIdsEntryR\rminReplicaIds\x12/\n" +
+	"\x14lost_region_id_limit\x18\x05 \x01(\x04R\x11lostRegionIdLimit\x1a@\n" +
 	"\x12MinReplicaIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"Y\n" +

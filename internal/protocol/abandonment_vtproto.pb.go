@@ -103,6 +103,7 @@ func (m *ListReplicasResponse) CloneVT() *ListReplicasResponse {
 	}
 	r := new(ListReplicasResponse)
 	r.NodeId = m.NodeId
+	r.LostRegionIdLimit = m.LostRegionIdLimit
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]*ReplicaSummary, len(rhs))
 		for k, v := range rhs {
@@ -509,6 +510,11 @@ func (m *ListReplicasResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LostRegionIdLimit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostRegionIdLimit))
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.MinReplicaIds) > 0 {
 		for k := range m.MinReplicaIds {
@@ -1104,6 +1110,9 @@ func (m *ListReplicasResponse) SizeVT() (n int) {
 			mapEntrySize := 1 + protohelpers.SizeOfVarint(uint64(k)) + 1 + protohelpers.SizeOfVarint(uint64(v))
 			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
+	}
+	if m.LostRegionIdLimit != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LostRegionIdLimit))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1919,6 +1928,25 @@ func (m *ListReplicasResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.MinReplicaIds[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostRegionIdLimit", wireType)
+			}
+			m.LostRegionIdLimit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostRegionIdLimit |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

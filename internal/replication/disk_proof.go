@@ -160,7 +160,11 @@ func (d *diskProof) close() {
 
 // mayHaveLostReplica reports whether the node may have had a replica of the region on a disk state that was lost.
 func (d *diskProof) mayHaveLostReplica(regionID protocol.RegionID) bool {
-	return uint64(regionID) < max(d.state.LostRegionIdLimit, d.reportedRegionIDLimit.Load())
+	return uint64(regionID) < d.getLostRegionIDLimit()
+}
+
+func (d *diskProof) getLostRegionIDLimit() uint64 {
+	return max(d.state.LostRegionIdLimit, d.reportedRegionIDLimit.Load())
 }
 
 // raiseReportedRegionIDLimit is durable with the next sync.

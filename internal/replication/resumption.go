@@ -32,7 +32,7 @@ func (h *Host) handleListReplicas(context.Context, *protocol.ListReplicasRequest
 		return nil, errClosed
 	}
 	defer h.tasks.Done()
-	response := &protocol.ListReplicasResponse{NodeId: uint64(h.config.NodeID), MinReplicaIds: h.index.mapMinReplicaIDs()}
+	response := &protocol.ListReplicasResponse{NodeId: uint64(h.config.NodeID), MinReplicaIds: h.index.mapMinReplicaIDs(), LostRegionIdLimit: h.disk.getLostRegionIDLimit()}
 	for _, r := range h.index.listReplicas() {
 		r.mutex.Lock()
 		response.Replicas = append(response.Replicas, r.summarizeLocked())

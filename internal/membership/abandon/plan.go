@@ -29,14 +29,13 @@ type inventory struct {
 	// highestEpoch is at least each term and epoch of any replica.
 	highestEpoch uint64
 	isAbandoned  func(protocol.NodeID) bool
-	// minReplicaIDs has that of each response.
-	minReplicaIDs map[protocol.NodeID]map[uint64]uint64
+	responses    map[protocol.NodeID]*protocol.ListReplicasResponse
 }
 
 func newInventory(responses []*protocol.ListReplicasResponse, isAbandoned func(protocol.NodeID) bool) *inventory {
-	result, byID := &inventory{isAbandoned: isAbandoned, minReplicaIDs: map[protocol.NodeID]map[uint64]uint64{}}, map[protocol.RegionID]*region{}
+	result, byID := &inventory{isAbandoned: isAbandoned, responses: map[protocol.NodeID]*protocol.ListReplicasResponse{}}, map[protocol.RegionID]*region{}
 	for _, response := range responses {
-		result.minReplicaIDs[protocol.NodeID(response.NodeId)] = response.MinReplicaIds
+		result.responses[protocol.NodeID(response.NodeId)] = response
 		for _, summary := range response.Replicas {
 			id := summary.Region.ID()
 			if byID[id] == nil {
@@ -90,14 +89,15 @@ func (r *region) isHaltedFor(epoch uint64) bool {
 	return r.descriptor.Epoch < epoch && !r.hasReplica(func(summary *protocol.ReplicaSummary) bool { return summary.ResumeEpoch != epoch })
 }
 
-// needsResumption is false if the remaining voters form a quorum by themselves. One that has no replica gets a snapshot.
+// needsResumption is false if the remaining voters form a quorum by themselves. One that has no replica does not count:
+// its snapshot may wait for another region to resume, and the first plan must name all that may be lost.
 func (v *inventory) needsResumption(r *region) bool {
 	if r.hasReplica(func(summary *protocol.ReplicaSummary) bool { return summary.ResumeEpoch > r.descriptor.Epoch }) {
 		return true
 	}
 	return v.hasAbandonedVoter(r) && !replication.IsQuorum(r.descriptor, func(member *protocol.Replica) bool {
-		return !v.isAbandoned(member.Node()) && !slices.Contains(r.stoppedNodeIDs, member.Node()) &&
-			!slices.ContainsFunc(r.findSummary(member).GetAwaitedNodeIds(), func(id uint64) bool { return v.isAbandoned(protocol.NodeID(id)) })
+		summary := r.findSummary(member)
+		return summary != nil && !slices.ContainsFunc(summary.AwaitedNodeIds, func(id uint64) bool { return v.isAbandoned(protocol.NodeID(id)) })
 	})
 }
 
@@ -116,8 +116,9 @@ func (v *inventory) mayLoseWrites(r *region, areDisksCurrent bool) bool {
 			return summary.IsRecovering && !areDisksCurrent
 		}
 		// A current disk without the replica and its tombstone has never had it.
-		return !areDisksCurrent || v.isAbandoned(member.Node()) || slices.Contains(r.stoppedNodeIDs, member.Node()) ||
-			v.minReplicaIDs[member.Node()][r.descriptor.RegionId] > member.ReplicaId
+		node, regionID := v.responses[member.Node()], r.descriptor.RegionId
+		return node == nil || slices.Contains(r.stoppedNodeIDs, member.Node()) || node.MinReplicaIds[regionID] > member.ReplicaId ||
+			regionID < node.LostRegionIdLimit && !areDisksCurrent
 	}
 	descriptors := append([]*protocol.RegionDescriptor{r.descriptor}, r.findMostRecentLog().summary.PendingRegions...)
 	return slices.ContainsFunc(descriptors, func(descriptor *protocol.RegionDescriptor) bool { return replication.IsQuorum(descriptor, isUnproven) })
