@@ -29,7 +29,7 @@ No replica skips a voter. The command changes the membership, for good, after it
 | | **Tables, by key ranges and by locks** | Chosen. The record comes with each timestamp, so a statement pays one atomic load while there is none. |
 | What about statements in flight? | Raise the region's GC safe point | Rejected. Outcome look-ups below it have no answer, so the locks of the lost transactions would stay. |
 | | Check again at the end, under a lease | Rejected. Stale reads would need the meta group. |
-| | **A lowest read timestamp in the descriptor** | Chosen. |
+| | **A lowest read timestamp in the descriptor** | Chosen. As a rejection by the read barrier, it made old readers retry for 10 s and stopped garbage collection, so the store reports a snapshot that is too old. |
 | Which IDs are unused? | Skip 65,536 tables and 100 columns | It was a guess. Now the highest IDs come from the rows: the table is read anyway for its indexes. The first margin stays, for IDs that only a node's memory has. |
 
 ## What the tests found
@@ -43,7 +43,6 @@ No replica skips a voter. The command changes the membership, for good, after it
 - A power loss beside a dead disk needs the operator, also if an empty node has replaced that. So does the meta group. None of 200 seeds of `TestSimulation` needed it, because that repairs a disk before the next fault.
 - No node can tell that case from a restored copy. So the tables fail until their indexes are rebuilt, unless the operator passes `--disks-are-current`.
 - Each other store must be up or be given up too, and an abandoned store returns only as an empty one.
-- A region that may have lost writes collects no garbage for one retention.
 - A range whose only replicas are overlapped by a newer region stays unavailable. 0.2.2 split such a region in some cases.
 - On processes, the command took 0.8 and 1.0 s for 3 and 5 regions, and 3.7 s for the meta group (one run each, on a shared machine).
 

@@ -120,7 +120,7 @@ func TestResumedCatalogRepeatsNoSequenceValueOfARunningGateway(t *testing.T) {
 			resume()
 			for _, wait := range waits {
 				// Its snapshot is from before the loss.
-				assert.Contains(f.first.t, []sqlerror.Code{sqlerror.ObjectNotInPrerequisiteState, sqlerror.SystemError}, getCode(wait()))
+				assert.Contains(f.first.t, []sqlerror.Code{sqlerror.ObjectNotInPrerequisiteState, sqlerror.SnapshotTooOld}, getCode(wait()))
 			}
 		},
 	} {

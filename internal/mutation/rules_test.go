@@ -168,8 +168,8 @@ var mutations = []mutation{
 		"r.getNewestRegion(input).Epoch < r.state.ResumeEpoch", "false", "replication",
 	},
 	{
-		"a resumed region serves a snapshot from before its loss", "replication/barrier.go",
-		"region.MayHaveLostWritesAt(readTS)", "false", "gateway",
+		"a resumed region serves a snapshot from before its loss", "store/read.go",
+		"view.read.Region.MayHaveLostWritesAt(request.ReadTS)", "false", "gateway",
 	},
 	{
 		"a table with a lost outcome is not marked", "store/agent/locked_tables.go",

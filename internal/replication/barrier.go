@@ -143,9 +143,7 @@ type BarrierOptions struct {
 func (h *Host) PassBarrier(ctx context.Context, readTS protocol.Timestamp, reads []Read, options BarrierOptions) {
 	pending := make([]*Read, 0, len(reads))
 	for i := range reads {
-		if region := reads[i].Region; reads[i].Err == nil && region.MayHaveLostWritesAt(readTS) {
-			reads[i].Err = newUnavailableError(region.ID(), "it may have lost writes since the read's timestamp")
-		} else if reads[i].Err == nil {
+		if reads[i].Err == nil {
 			pending = append(pending, &reads[i])
 		}
 	}

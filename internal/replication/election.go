@@ -197,6 +197,10 @@ func (r *Replica) acceptVoteRequestLocked(request *raftpb.Message, candidate *me
 	if candidate == r.leader && request.GetTerm() > r.term || request.GetTerm() > r.term+1 {
 		r.forgetLeaderLocked()
 	}
+	if r.isLeader() {
+		// No response deposes a leader whose other voters have been replaced or have failed.
+		r.raiseTermLocked(request.GetTerm() - 1)
+	}
 	position := logPosition{request.GetLogTerm(), request.GetIndex()}
 	if request.GetType() == raftpb.MsgPreVote {
 		// One node's connectivity problem must not cause an election. But a replica that lags may follow a node

@@ -87,3 +87,23 @@ func TestFollowerDoesNotProtectLeaderThatItDoesNotMonitor(t *testing.T) {
 		require.Equal(t, 1, c.countLeaders(1))
 	})
 }
+
+// Node 0 has led the region before it was cut off. Its descriptor lacks node 3, and has node 1, which is live.
+func TestDeposedLeaderVotesForMemberThatItDoesNotKnow(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		c.increment(makeKey(0))
+		c.isolate(0)
+		c.waitUntil("the voter is replaced", func() bool {
+			_, err := c.getHost(2).MoveReplica(t.Context(), firstRegionID, c.nodes[1].id, c.nodes[3].id)
+			if err != nil {
+				_ = c.getHost(1).TransferLeader(t.Context(), firstRegionID, c.nodes[2].id) // It fails until node 1 leads.
+			}
+			return err == nil
+		})
+		time.Sleep(failoverTime)
+		c.crash(2)
+		c.network.Reset("node0")
+		c.network.Heal()
+		c.waitUntil("node 3 leads", func() bool { return c.countLeaders(3) == 1 })
+	})
+}

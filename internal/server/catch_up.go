@@ -79,9 +79,6 @@ func (n *node) newCatchUpCheck(ctx context.Context, host *replication.Host) func
 		if slices.ContainsFunc(reads, func(read replication.Read) bool { return read.Replica.Status().IsRecovering }) {
 			return false
 		}
-		for _, read := range reads {
-			readTS = max(readTS, protocol.Timestamp(read.Region.MinReadTimestamp))
-		}
 		host.PassBarrier(ctx, readTS, reads, replication.BarrierOptions{IsDataOnly: true})
 		spans := slices.Clone(current.Spans())
 		for _, read := range reads {

@@ -99,7 +99,9 @@ func (s *Store) Read(ctx context.Context, request ReadRequest) (*ReadResult, err
 		if err != nil {
 			return nil, err
 		}
-		if slices.ContainsFunc(result.Views, func(view ReadView) bool { return request.ReadTS < view.read.Attributes.GCSafePoint }) {
+		if slices.ContainsFunc(result.Views, func(view ReadView) bool {
+			return request.ReadTS < view.read.Attributes.GCSafePoint || view.read.Region.MayHaveLostWritesAt(request.ReadTS)
+		}) {
 			err = &txn.SnapshotTooOldError{Timestamp: request.ReadTS}
 		} else {
 			err = s.patchViews(ctx, result, request)

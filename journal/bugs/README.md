@@ -353,3 +353,4 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K340](K340.md) | After an upgrade, a read at a repeated time in an earlier outage of meta misses commits | fixed |
 | [K341](K341.md) | A `FOR UPDATE` portal returns unlocked rows after `ROLLBACK TO` | fixed |
 | [K342](K342.md) | A read at a timestamptz is wrong while a step of the clock is recorded | fixed |
+| [K360](K360.md) | A deposed leader blocks the election of a member that it does not know | fixed |
