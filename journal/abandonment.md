@@ -41,6 +41,7 @@ No replica skips a voter. The command changes the membership, for good, after it
 ## Cost
 
 - A power loss beside a dead disk needs the operator, also if an empty node has replaced that. So does the meta group. None of 200 seeds of `TestSimulation` needed it, because that repairs a disk before the next fault.
+- A meta group without a proof waits for each store, where half sufficed. Otherwise old meta disks and a clock that is behind could repeat timestamps. Refusing the repeated range when a late store reveals it was rejected: its peers serve the same rows before they hear of that.
 - No node can tell that case from a restored copy. So the tables fail until their indexes are rebuilt, unless the operator passes `--disks-are-current`.
 - Each other store must be up or be given up too, and an abandoned store returns only as an empty one.
 - A range whose only replicas are overlapped by a newer region stays unavailable. 0.2.2 split such a region in some cases.

@@ -253,3 +253,29 @@ func TestOldMetaDiskCollectsDroppedTable(t *testing.T) {
 		f.first.requireResult("SELECT count(*) FROM tessel.regions", "1")
 	})
 }
+
+// Only store-3 knows of the lost timestamps. The regions would have a majority without it.
+func TestOldMetaDiskIssuesNoTimestampBeforeEachStoreHasReported(t *testing.T) {
+	runOldMetaDiskTest(t, 1, func(t *testing.T, f *oldMetaDisks) {
+		f.copyDisks("meta-1")
+		f.Network.Partition([]string{"store-1", "store-2"}, append(f.ListNames("gateway"), "meta-1", "store-3"))
+		f.jumpClock(2 * time.Second)
+		lost, err := f.Meta.GetTimestamp(t.Context())
+		require.NoError(t, err)
+		for _, name := range []string{"store-3", "gateway-1", "gateway-2"} {
+			f.Crash(name)
+		}
+		f.restoreDisks()
+		for _, name := range []string{"store-1", "store-2"} {
+			f.Network.Reset(name)
+		}
+		f.Network.Heal()
+		other := f.NewClient("other").Meta
+		_, err = other.GetTimestamp(t.Context())
+		require.ErrorContains(t, err, "tessel node abandon store-3:7000")
+		f.Restart("store-3")
+		now, err := other.GetTimestamp(t.Context())
+		require.NoError(t, err)
+		require.Greater(t, now, lost)
+	})
+}

@@ -38,7 +38,7 @@ func (s *state) applyAbandonment(abandonment *protocol.Abandonment) bool {
 	s.cluster.LastVersion = skipLostValues(s.cluster.LastVersion, uint64(protocol.GetTimelineTime(abandonment.Epoch).UnixMicro()))
 	for _, id := range abandonment.NodeIds {
 		s.updateNode(protocol.NodeID(id), func(record *protocol.NodeRecord) {
-			record.Node.IsAbandoned, record.Node.IsReplaced, record.Node.IsDiskLost, record.Node.IsLive, record.IsDown = true, true, true, false, true
+			record.Node.IsAbandoned, record.Node.IsReplaced, record.Node.IsLive, record.IsDown = true, true, false, true
 		})
 	}
 	if abandonment.MayHaveLostCatalog() {

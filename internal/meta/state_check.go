@@ -3,12 +3,14 @@ package meta
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"tessel/internal/membership"
+	"tessel/internal/metaclient"
 	"tessel/internal/protocol"
 	"tessel/internal/timeutil"
 )
@@ -17,8 +19,8 @@ import (
 // a voter. It would then issue timestamps again, and tell the gateways that an old catalog is current.
 //
 // So the other nodes keep a record outside the group: stores sync the timestamp limit of their last heartbeat, and
-// every client repeats its highest timestamp. A leader that cannot rule out a loss issues no timestamp before half
-// of the stores have reported. It then continues above all that they know, and raises the catalog watermark.
+// every client repeats its highest timestamp. A leader that cannot rule out a loss issues no timestamp before each
+// store with replicas has reported or was abandoned. It then continues above all that they know, and raises the catalog watermark.
 
 const (
 	stateCheckInterval = 20 * time.Millisecond
@@ -26,11 +28,11 @@ const (
 	stateCheckPollInterval = 100 * time.Millisecond
 )
 
-var errStateCheckPending = errors.New("the meta group may have restarted on old disks, and issues no timestamp before half of the stores have sent a heartbeat")
-
 // stateCheck is a leader's state for that check.
 type stateCheck struct {
 	isPending atomic.Bool
+	// awaited is one of the stores that have yet to report, or nil.
+	awaited atomic.Pointer[protocol.Node]
 	// reporters has the protocol.NodeID of each node whose limit was checked while the check was pending.
 	reporters sync.Map
 }
@@ -55,7 +57,7 @@ func (s *state) markCountersUnverified() {
 // checkKnownTimestamp returns nil once the oracle may serve a client that has received known.
 func (l *leader) checkKnownTimestamp(ctx context.Context, known protocol.Timestamp) error {
 	if l.stateCheck.isPending.Load() {
-		return errStateCheckPending
+		return l.stateCheck.describeWait()
 	} else if known == 0 || l.oracle.hasPassed(known) {
 		return nil
 	}
@@ -104,7 +106,7 @@ func (l *leader) skipLostState(ctx context.Context, known protocol.Timestamp) er
 // runStateCheck completes a pending check. It skips even if no store has shown a loss, which may be shorter than a heartbeat interval.
 func (l *leader) runStateCheck() {
 	for limit := l.getTimestampLimit(); l.stateCheck.isPending.Load(); {
-		if l.hasHalfOfStoresReported() && l.skipLostState(l.ctx, limit) == nil {
+		if l.hasEachStoreReported() && l.skipLostState(l.ctx, limit) == nil {
 			l.stateCheck.isPending.Store(false)
 		} else if !timeutil.Sleep(l.ctx, stateCheckInterval) {
 			return
@@ -112,21 +114,34 @@ func (l *leader) runStateCheck() {
 	}
 }
 
-// hasHalfOfStoresReported counts the stores with replicas, which no timeout changes. A state without any may
-// be from before the first store joined.
-func (l *leader) hasHalfOfStoresReported() bool {
-	storeCount, reporterCount := 0, 0
+// hasEachStoreReported also sets awaited. Any store with replicas may be the only node that knows of the lost
+// timestamps, and no timeout changes that. A state without one may be from before the first store joined.
+func (l *leader) hasEachStoreReported() bool {
+	var awaited *protocol.Node
+	hasReporter := false
 	l.state.inspect(func() {
-		for id, record := range l.state.nodes {
-			if l.state.fingerprints[id] != 0 && !record.Node.IsDiskLost {
-				storeCount++
-				if _, hasReported := l.stateCheck.reporters.Load(id); hasReported {
-					reporterCount++
-				}
+		for _, store := range l.state.storesByVersion.Values() {
+			if l.state.fingerprints[store.ID()] == 0 || store.IsAbandoned {
+				continue
+			} else if _, hasReported := l.stateCheck.reporters.Load(store.ID()); hasReported {
+				hasReporter = true
+			} else if awaited == nil {
+				awaited = store
 			}
 		}
 	})
-	return 2*reporterCount >= max(storeCount, 1)
+	l.stateCheck.awaited.Store(awaited)
+	return hasReporter && awaited == nil
+}
+
+func (c *stateCheck) describeWait() error {
+	const cause = "the meta group has restarted with no proof that its disks are current"
+	store := c.awaited.Load()
+	if store == nil {
+		return errors.New(cause + ", and issues no timestamp before the stores have sent a heartbeat")
+	}
+	return metaclient.NewWaitError(fmt.Sprintf("it waits for node %s, which may know of later timestamps, because %s; start the node, or run 'tessel node abandon %[1]s'",
+		store.Address, cause))
 }
 
 func (s *Service) isStateCurrent() bool {

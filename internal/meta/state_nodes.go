@@ -62,8 +62,6 @@ func (s *state) applyHeartbeat(request *protocol.HeartbeatRequest) protocol.Hear
 	if previousID, ok := s.endpoints[getEndpoint(request.Node)]; ok && previousID != id && (!isGateway || known == nil) {
 		s.updateNode(previousID, func(record *protocol.NodeRecord) {
 			record.Node.IsLive, record.Node.IsReplaced, record.IsDown = false, true, !isGateway
-			// An address alone can pass to any other node, while its previous owner is down with an intact disk.
-			record.Node.IsDiskLost = known == nil && request.DiskCounter == 0 && record.Node.Name == request.Node.Name
 		})
 	}
 	if isGateway {

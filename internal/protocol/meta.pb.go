@@ -324,9 +324,7 @@ type Node struct {
 	Listener string `protobuf:"bytes,20,opt,name=listener,proto3" json:"listener,omitempty"`
 	// For a gateway, the "host:port" at which it serves other nodes. Its address is that of SQL.
 	PeerAddress string `protobuf:"bytes,22,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
-	// Whether that node has the same name, and joined with an empty disk.
-	IsDiskLost bool `protobuf:"varint,13,opt,name=is_disk_lost,json=isDiskLost,proto3" json:"is_disk_lost,omitempty"`
-	// Whether an operator has abandoned the node. It then also counts as replaced, with a lost disk.
+	// Whether an operator has abandoned the node. It then also counts as replaced.
 	IsAbandoned bool `protobuf:"varint,50,opt,name=is_abandoned,json=isAbandoned,proto3" json:"is_abandoned,omitempty"`
 	// The key ranges of a store's quarantined replicas.
 	QuarantinedSpans []*Span `protobuf:"bytes,30,rep,name=quarantined_spans,json=quarantinedSpans,proto3" json:"quarantined_spans,omitempty"`
@@ -462,13 +460,6 @@ func (x *Node) GetPeerAddress() string {
 		return x.PeerAddress
 	}
 	return ""
-}
-
-func (x *Node) GetIsDiskLost() bool {
-	if x != nil {
-		return x.IsDiskLost
-	}
-	return false
 }
 
 func (x *Node) GetIsAbandoned() bool {
@@ -3526,7 +3517,7 @@ var File_meta_proto protoreflect.FileDescriptor
 const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"meta.proto\x12\x06tessel\x1a\x11abandonment.proto\x1a\fcommon.proto\x1a\x10monitoring.proto\"\xc8\x04\n" +
+	"meta.proto\x12\x06tessel\x1a\x11abandonment.proto\x1a\fcommon.proto\x1a\x10monitoring.proto\"\xac\x04\n" +
 	"\x04Node\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12$\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x10.tessel.NodeRoleR\x04role\x12\x12\n" +
@@ -3545,13 +3536,11 @@ const file_meta_proto_rawDesc = "" +
 	"isDiskFull\x12#\n" +
 	"\rgateway_index\x18\f \x01(\rR\fgatewayIndex\x12\x1a\n" +
 	"\blistener\x18\x14 \x01(\tR\blistener\x12!\n" +
-	"\fpeer_address\x18\x16 \x01(\tR\vpeerAddress\x12 \n" +
-	"\fis_disk_lost\x18\r \x01(\bR\n" +
-	"isDiskLost\x12!\n" +
+	"\fpeer_address\x18\x16 \x01(\tR\vpeerAddress\x12!\n" +
 	"\fis_abandoned\x182 \x01(\bR\visAbandoned\x129\n" +
 	"\x11quarantined_spans\x18\x1e \x03(\v2\f.tessel.SpanR\x10quarantinedSpans\x12\x1d\n" +
 	"\n" +
-	"core_count\x18\x17 \x01(\rR\tcoreCount\"\x9f\x01\n" +
+	"core_count\x18\x17 \x01(\rR\tcoreCountJ\x04\b\r\x10\x0e\"\x9f\x01\n" +
 	"\tNodeUsage\x12\x1f\n" +
 	"\vcpu_seconds\x18\x01 \x01(\x01R\n" +
 	"cpuSeconds\x12!\n" +

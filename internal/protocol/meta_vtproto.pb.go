@@ -40,7 +40,6 @@ func (m *Node) CloneVT() *Node {
 	r.GatewayIndex = m.GatewayIndex
 	r.Listener = m.Listener
 	r.PeerAddress = m.PeerAddress
-	r.IsDiskLost = m.IsDiskLost
 	r.IsAbandoned = m.IsAbandoned
 	r.CoreCount = m.CoreCount
 	if rhs := m.QuarantinedSpans; rhs != nil {
@@ -1211,16 +1210,6 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa2
-	}
-	if m.IsDiskLost {
-		i--
-		if m.IsDiskLost {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x68
 	}
 	if m.GatewayIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GatewayIndex))
@@ -4092,9 +4081,6 @@ func (m *Node) SizeVT() (n int) {
 	if m.GatewayIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.GatewayIndex))
 	}
-	if m.IsDiskLost {
-		n += 2
-	}
 	l = len(m.Listener)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -5446,26 +5432,6 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 13:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsDiskLost", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsDiskLost = bool(v != 0)
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Listener", wireType)
