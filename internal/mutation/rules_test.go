@@ -224,16 +224,16 @@ var mutations = []mutation{
 		"t.firstSequence > endSequence", "t.firstSequence > endSequence && false", "scan",
 	},
 	{
-		"a table lock does not wait for the commits in flight", "sql/tablelock/drain.go",
-		"err != nil || isDrained ||", "err != nil || isDrained || true ||", "gateway",
+		"a table lock does not wait for the commits in flight", "sql/tablelock/holder.go",
+		"getDrainedTS := m.waitForCheckedCommits", "getDrainedTS := m.meta.GetTimestamp", "gateway CheckedCommit",
 	},
 	{
 		"a commit ignores the tables that it has only read", "sql/session/commit.go",
-		", Reads: t.tableReads}", "}", "gateway",
+		", Reads: t.tableReads}", "}", "gateway OnlyReadsItsTable",
 	},
 	{
 		"a copy before the lock of its source is not checked", "sql/tablelock/early_reads.go",
-		"if err == nil && isWritten {", "if err == nil && isWritten && false {", "gateway",
+		"if err == nil && isWritten {", "if err == nil && isWritten && false {", "gateway CopyBeforeTheLock",
 	},
 	{
 		"index backfill commits above its snapshot", "sql/session/ddl/backfill.go",
