@@ -2,7 +2,9 @@ package gateway_test
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -12,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tessel/internal/membership/abandon"
+	"tessel/internal/protocol"
 	"tessel/internal/routing"
 	"tessel/internal/sqlerror"
 	"tessel/internal/testcluster"
@@ -19,18 +22,38 @@ import (
 
 const dataLoss = sqlerror.ObjectNotInPrerequisiteState
 
-// isolateRegion moves regions until the one with regionID shares at most one store with each other, and returns its stores.
-func (f fixture) isolateRegion(regionID string) []string {
-	for {
-		time.Sleep(time.Second)
-		names := strings.Split(f.first.run("SELECT array_to_string(replica_nodes, ',') FROM tessel.regions WHERE region_id = "+regionID), ",")
-		otherID := f.first.run(`SELECT coalesce(min(region_id), 0) FROM tessel.regions WHERE region_id <> ` + regionID + `
-			AND (SELECT count(*) FROM unnest(replica_nodes) n WHERE n IN ('` + strings.Join(names, "','") + `')) > 1`)
-		if otherID == "0" {
-			return names
-		}
-		f.first.run("CALL tessel.move_region(" + otherID + ")")
+// isolateRegion moves the replicas of all other regions off the stores of one, and returns those.
+func (f fixture) isolateRegion(regionID string) (names []string) {
+	var storeIDs []protocol.NodeID
+	for _, id := range strings.Fields(f.first.run("SELECT node_id FROM tessel.nodes WHERE role = 'store'")) {
+		parsed, err := strconv.ParseUint(id, 10, 64)
+		require.NoError(f.first.t, err)
+		storeIDs = append(storeIDs, protocol.NodeID(parsed))
 	}
+	f.WaitUntil("the region shares no store with another", func() bool {
+		time.Sleep(time.Second)
+		regions := f.ListRegions()
+		isolated := regions[slices.IndexFunc(regions, func(region *routing.Region) bool { return fmt.Sprint(region.ID) == regionID })]
+		isShared := func(id protocol.NodeID) bool { return slices.Contains(isolated.Voters, id) }
+		for _, region := range regions {
+			if region.Route.Region.HasUnfinishedChange() || region.Leader == 0 {
+				return false
+			} else if source := slices.IndexFunc(region.Voters, isShared); source >= 0 && region != isolated {
+				target := slices.IndexFunc(storeIDs, func(id protocol.NodeID) bool { return !isShared(id) && !slices.Contains(region.Voters, id) })
+				// It only transfers the leadership if the source has that.
+				_, _ = protocol.ExecuteStep.Call(f.first.t.Context(), f.Transport, f.GetStoreName(region.Leader)+":7000", &protocol.ExecuteStepRequest{
+					Kind: protocol.RegionStepKind_REGION_STEP_KIND_MOVE, RegionId: uint64(region.ID), Epoch: uint64(region.Epoch),
+					SourceNodeId: uint64(region.Voters[source]), TargetNodeId: uint64(storeIDs[target]),
+				})
+				return false
+			}
+		}
+		for _, id := range isolated.Voters {
+			names = append(names, f.GetStoreName(id))
+		}
+		return true
+	})
+	return names
 }
 
 // loseWritesOfRegion leaves the writes of change to one region only on a store that is down, and returns its name.
@@ -58,7 +81,7 @@ func (f fixture) findRegionAt(offset int) string {
 func runDataLossTest(t *testing.T, schema string, test func(*testing.T, fixture)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		f := startFixture(t, testcluster.Options{MetaCount: 1, StoreCount: 7, AllowsCommitFaults: true})
+		f := startFixture(t, testcluster.Options{MetaCount: 1, StoreCount: 6, AllowsCommitFaults: true})
 		for sql := range strings.SplitSeq(schema, ";") {
 			f.first.run(sql)
 		}

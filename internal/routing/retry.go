@@ -104,17 +104,29 @@ func (r *Retry) Wait(ctx context.Context, router *Router, pending []keys.Span, c
 func (r *Router) NewUnavailableError(pending keys.Span, cause error) error {
 	if region := r.Snapshot().Find(pending.Start); region != nil {
 		pending = region.Span
-		if reason, isWaiting := r.waitReasons.Load(region.ID); isWaiting {
+		if reason := r.findWaitReason(region); reason != "" {
 			cause = fmt.Errorf("%w: %s", cause, reason)
 		}
 	}
 	return &UnavailableError{Span: pending, Cause: cause}
 }
 
+// findWaitReason also takes that of a region which still exists, and whose replicas have yet to apply the split that creates region.
+func (r *Router) findWaitReason(region *Region) (reason string) {
+	r.waitReasons.Range(func(_, value any) bool {
+		route := value.(*protocol.RegionRoute)
+		if current := r.Snapshot().Find(route.Region.StartKey); current != nil && current.ID == route.Region.ID() && route.Region.Span().Overlaps(region.Span) {
+			reason = route.WaitReason
+		}
+		return reason == ""
+	})
+	return reason
+}
+
 func (r *Router) recordWaitReasons(routes []*protocol.RegionRoute) {
 	for _, route := range routes {
 		if route.WaitReason != "" {
-			r.waitReasons.Store(route.Region.ID(), route.WaitReason)
+			r.waitReasons.Store(route.Region.ID(), route)
 		} else if route.LeaderNodeId != 0 {
 			r.waitReasons.Delete(route.Region.ID())
 		}

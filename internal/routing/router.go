@@ -32,7 +32,7 @@ type Router struct {
 	snapshot atomic.Pointer[Table]
 	// stores maps the protocol.NodeID of a store or a gateway to its *Store.
 	stores sync.Map
-	// waitReasons maps a protocol.RegionID to the last RegionRoute.WaitReason since the region had a leader.
+	// waitReasons maps a protocol.RegionID to the last *protocol.RegionRoute with a WaitReason since the region had a leader.
 	waitReasons sync.Map
 	// peerAddress is empty unless the router is a gateway's.
 	peerAddress string

@@ -101,7 +101,7 @@ func TestAbandonmentWithLoss(t *testing.T) {
 		_, err = s.AbandonWithOptions(t.Context(), abandon.Options{Targets: lost, Print: func(line string) { plan = append(plan, line) }})
 		s.logf("%s lags: %s", lagging, strings.Join(plan, "\n"))
 		if err != nil {
-			require.ErrorContains(t, err, "node "+lagging+" is down too", "meta has found its disk old")
+			require.ErrorContains(t, err, "the earlier disk of "+lagging, "meta has found its disk old")
 			_, err = s.AbandonWithOptions(t.Context(), abandon.Options{Targets: append(slices.Clone(lost), lagging), Print: func(line string) { plan = append(plan, line) }})
 		}
 		if require.NoError(t, err); strings.Contains(strings.Join(plan, "\n"), "stays unavailable") {

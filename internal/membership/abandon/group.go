@@ -107,7 +107,7 @@ func (g *nodeGroup) resumeRegions(ctx context.Context) (replicaCount int, err er
 		}
 		ready := slices.DeleteFunc(slices.Clone(blocked), func(r *region) bool { return !r.isHaltedFor(epoch) || r.isMergeUndecided })
 		leaderless := slices.IndexFunc(current.regions, func(r *region) bool {
-			return (current.hasAbandonedVoter(r) || r.descriptor.Epoch >= epoch) && !r.hasLeader()
+			return (current.hasAbandonedVoter(r) || r.descriptor.Epoch >= epoch) && !r.isServing()
 		})
 		switch {
 		case len(ready) > 0:

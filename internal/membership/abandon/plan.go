@@ -74,7 +74,13 @@ func (r *region) hasReplica(matches func(*protocol.ReplicaSummary) bool) bool {
 	return slices.ContainsFunc(slices.Collect(maps.Values(r.replicas)), matches)
 }
 
-func (r *region) hasLeader() bool { return r.hasReplica((*protocol.ReplicaSummary).GetIsActiveLeader) }
+// isServing is false while the leader counts on a replica that may yet turn out to wait.
+func (r *region) isServing() bool {
+	return r.hasReplica((*protocol.ReplicaSummary).GetIsActiveLeader) && replication.IsQuorum(r.descriptor, func(member *protocol.Replica) bool {
+		summary := r.findSummary(member)
+		return summary != nil && !summary.IsRecovering
+	})
+}
 
 // findSummary returns nil unless the node of member runs that replica, and not an earlier one of the region.
 func (r *region) findSummary(member *protocol.Replica) *protocol.ReplicaSummary {

@@ -2,6 +2,7 @@ package abandon
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -26,6 +27,8 @@ func (c *command) resumeStoreRegions(ctx context.Context, nodes []*protocol.Node
 		case node.Role != protocol.NodeRole_NODE_ROLE_STORE || c.isAbandoned(node.ID()):
 		case node.IsLive:
 			group.addresses[node.ID()] = node.Address
+		case status.HasReplicas && node.IsReplaced:
+			return 0, newSilentNodeError(fmt.Sprintf("%d, the earlier disk of %s,", node.NodeId, node.Name))
 		case status.HasReplicas:
 			return 0, newSilentNodeError(node.Name)
 		}
