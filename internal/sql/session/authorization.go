@@ -130,7 +130,7 @@ func (x *execution) getPrivileges(relation *catalog.Relation) privilege.Set {
 // a read of the past that has started after the DROP.
 func (x *execution) hasPrivilegesOnDropped(current *catalog.Privileges, required requirement) bool {
 	t := &x.session.transaction
-	return current.GetOnDropped(required.relation).Contains(required.privileges) &&
+	return x.source == nil && current.GetOnDropped(required.relation).Contains(required.privileges) &&
 		(x.isFetched || !t.buffer.Transaction.IsReadOnly() || t.firstCatalog.LookupID(required.relation.ID) != nil)
 }
 

@@ -130,11 +130,7 @@ func (p *Prepared) getLiteralEnvironment() *expr.Environment {
 func (s *Session) describe(ctx context.Context, prepared *Prepared) (err error) {
 	statement := prepared.statement
 	if statement.query != nil {
-		snapshot, err := s.getCatalogForPrepare(ctx)
-		if err != nil {
-			return err
-		}
-		planned, err := s.engine.getPlan(ctx, statement, snapshot, s.getSearchPath(s.settings))
+		planned, err := s.planForDescription(ctx, statement)
 		if err != nil {
 			return err
 		}

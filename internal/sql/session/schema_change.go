@@ -170,9 +170,14 @@ func (x *execution) runCreateTableAs(node *pg.CreateTableAsStmt) (CommandTag, er
 		SelectStmt: node.Query, Override: pg.OverridingKind_OVERRIDING_NOT_SET,
 	}}}
 	statement := newStatement(parser.Statement{Node: insert, Source: x.prepared.statement.Source}, query.ParameterTypes)
-	path := x.SearchPath()
-	path.HiddenID = created.ID
-	planned, err := x.session.engine.getPlan(x.ctx, statement, x.snapshot, path)
+	var planned *cachedPlan
+	if x.source != nil {
+		planned, err = x.getCopyPlan(statement.Statement, query.ParameterTypes)
+	} else {
+		path := x.SearchPath()
+		path.HiddenID = created.ID
+		planned, err = x.session.engine.getPlan(x.ctx, statement, x.snapshot, path)
+	}
 	if err != nil {
 		return tag, err
 	}

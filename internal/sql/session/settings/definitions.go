@@ -92,6 +92,7 @@ var definitions = []definition{
 	{queryMemoryLimitName, "1GB", applySize(64<<10, func(v *Values) *int64 { return &v.QueryMemoryLimit }),
 		"Memory budget of one query on each node.", false},
 	{ReadTimestamp, "", applyReadTimestamp, "Fixed time at which the session reads.", false},
+	{"tessel.source_snapshot", "", applySourceSnapshot, "Named snapshot that the queries of INSERT and CREATE TABLE AS read.", false},
 	{"tessel.replica_read", "any", applyEnum(setReplicaRead, "any", "leader", "follower"), "Replicas that serve reads.", false},
 	{"tessel.use_segments", "on", applyBool(func(v *Values, isOn bool) { v.UsesSegments = isOn }),
 		"Whether scans may read column segments. The answer is the same.", false},
@@ -197,6 +198,11 @@ func applyTimeZone(values *Values, text string) (string, error) {
 	return zone.String(), nil
 }
 
+func applySourceSnapshot(values *Values, text string) (string, error) {
+	values.SourceSnapshot = text
+	return text, nil
+}
+
 // applyReadTimestamp accepts an oracle timestamp in decimal, a timestamptz, or the empty string for none.
 func applyReadTimestamp(values *Values, text string) (string, error) {
 	values.ReadTimestamp = 0
@@ -207,7 +213,7 @@ func applyReadTimestamp(values *Values, text string) (string, error) {
 	if err != nil {
 		instant, err := types.ParseText(types.TimestampTZ, text, values.TimeZone)
 		if err != nil {
-			return "", errors.New("expected a value of SHOW tessel.last_read_timestamp or a timestamptz")
+			return "", errors.New("expected a value of SHOW tessel.last_read_timestamp, a timestamptz or snapshot:NAME")
 		}
 		timestamp = uint64(protocol.NewReadTimestamp(types.TimestampToTime(instant.Int())))
 	}

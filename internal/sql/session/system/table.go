@@ -50,6 +50,8 @@ type State interface {
 	Cluster() *Cluster
 	Registry() *Registry
 	Snapshot() *catalog.Snapshot
+	// SourceCatalog returns the catalog of the named snapshot that the query of a write reads, or nil.
+	SourceCatalog() *catalog.Snapshot
 	SearchPath() catalog.SearchPath
 	Settings() *settings.Values
 	GetSetting(name string) (settings.Setting, error)
