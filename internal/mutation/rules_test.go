@@ -180,8 +180,8 @@ var mutations = []mutation{
 		"r.getNewestRegion(input).Epoch < r.state.ResumeEpoch", "false", "replication",
 	},
 	{
-		"a resumed region serves a snapshot from before its loss", "replication/barrier.go",
-		"region.MayHaveLostWritesAt(readTS)", "false", "gateway",
+		"a resumed region serves a snapshot from before its loss", "store/read.go",
+		"view.read.Region.MayHaveLostWritesAt(request.ReadTS)", "false", "gateway",
 	},
 	{
 		"a table with a lost outcome is not marked", "store/agent/locked_tables.go",
@@ -205,7 +205,7 @@ var mutations = []mutation{
 	},
 	{
 		"every region counts as newer than the process", "replication/disk_proof.go",
-		"return uint64(regionID) < max(d.state.LostRegionIdLimit, d.reportedRegionIDLimit.Load())", "return false", "replication",
+		"return uint64(regionID) < d.getLostRegionIDLimit()", "return false", "replication",
 	},
 	{
 		"duplicate prewrite of an increment locks again", "mvcc/version_check.go",
