@@ -28,8 +28,6 @@ Only inserts are staged. So no live row lies below a staged version, and one tha
 A transaction missed some of its own staged rows, in 1 of 48 seeds. A replica had passed the barrier at the transaction's snapshot before the rows were written, and answered without another.
 The first tests passed because they read at a new snapshot. Reads now pass the barrier at a timestamp from after the last row.
 
-A transaction with a new table failed after any other change of the catalog, such as a temporary table. That was harmless for short transactions. New tables, sequences and schemas are now rebased at each snapshot and at the commit.
-
 ## Speed
 
 With runs of 8 MiB, 3 GB in rows of 1,000 bytes with a scattered unique index and a second index took 39, 39 and 42 s on an idle machine of 32 cores.
@@ -40,7 +38,7 @@ Ascending keys all go to one region's log, which splitting ahead of the import w
 `CREATE TABLE AS` fell to about 2 MB/s after 3 GB, with idle stores. Each flush of ascending keys overlaps only the one before it, so level 0 had 21 sublevels but no depth.
 Pebble compacts by depth, and did nothing. The stores throttled by the count of sublevels, and made each chunk wait its full second. They now ignore sublevels that Pebble leaves alone.
 
-## Multi-row INSERT
+## On the code of 0.2.2
 
-Parsing took 77% of the gateway, mostly to pass the tree through protobuf. Rows of plain constants are now parsed in Go, and libpg_query gets the text with spaces in their place, which keeps all locations.
-It takes 13% in a load of 1,000 rows a statement. A random test requires the same tree as from the full parser.
+The figures above are from the first implementation. Two of its parts were not restored: the rebase of new tables after a concurrent schema change, and a parser in Go for the constants of a multi-row `INSERT`.
+A transaction that has added a unique index stages nothing, because the stores cannot check an entry against that index's private copy.
