@@ -6,6 +6,7 @@ import (
 
 	"tessel/internal/admission"
 	"tessel/internal/metaclient"
+	"tessel/internal/protocol"
 	"tessel/internal/routing"
 	"tessel/internal/sqlerror"
 	"tessel/internal/txn"
@@ -29,6 +30,8 @@ func Convert(err error) *sqlerror.Error {
 	switch {
 	case HasType[*txn.UnknownOutcomeError](err):
 		return sqlerror.Wrap(sqlerror.StatementCompletionUnknown, err).WithHint("Read the rows to find out before you retry.")
+	case err != nil && protocol.IsStagingRolledBack(err) && sqlerror.From(err).Code == sqlerror.InternalError:
+		return NewSerializationFailure(protocol.ErrStagingRolledBack.Error())
 	case HasType[*sqlerror.Error](err):
 		return sqlerror.From(err)
 	case HasType[*routing.DisputedError](err):

@@ -2,11 +2,13 @@ package gateway_test
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"tessel/internal/sqlerror"
+	"tessel/internal/testcluster"
 )
 
 const (
@@ -168,6 +170,35 @@ func TestImportShowsItsProgress(t *testing.T) {
 		f.second.run("ROLLBACK")
 		require.Equal(t, "SELECT 1\n1", pending.getResult())
 		f.second.requireResult(listProgress, "SELECT 0")
+	})
+}
+
+func TestImportIntoTheFirstRegionCommits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startFixture(t, testcluster.Options{MetaCount: 1}).first
+		c.run("SET tessel.staging_threshold = '4kB'; BEGIN; CREATE TABLE loaded (id int PRIMARY KEY); INSERT INTO loaded SELECT generate_series(1, 3000); COMMIT")
+		c.requireResult("SELECT count(*) FROM loaded", "3000")
+	})
+}
+
+func TestExpiredImportIsRerunOrFails(t *testing.T) {
+	runWithItems(t, func(_ *testing.T, f fixture) {
+		expireImport := func(sql string) {
+			f.first.run("BEGIN; " + sql)
+			f.Network.Partition([]string{"gateway-1"}, f.ListNames("store"))
+			time.Sleep(20 * time.Second)
+			f.Network.Heal()
+			time.Sleep(5 * time.Second)
+		}
+		for _, sql := range []string{"SELECT sum(id) FROM items", "SELECT FROM items WHERE id = 900", "DELETE FROM items WHERE id = 900", "COMMIT"} {
+			expireImport(importItems + " RETURNING id") // The returned rows forbid a rerun.
+			f.first.requireError(sql, sqlerror.SerializationFailure)
+			f.first.run("ROLLBACK")
+			f.second.requireItems(itemsBefore)
+		}
+		expireImport(importItems)
+		f.first.run("COMMIT")
+		f.second.requireItems(itemsAfter)
 	})
 }
 

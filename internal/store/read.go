@@ -18,8 +18,6 @@ import (
 // errOutcomeCollected means that a view has a lock whose transaction's outcome record may have been deleted.
 var errOutcomeCollected = errors.New("the outcome of a lock is below the GC safe point")
 
-var errStagingRolledBack = errors.New("the rows that the transaction has imported were rolled back because its locks expired")
-
 // ReadRequest describes a read.
 type ReadRequest struct {
 	// ReadTS must not be above the oracle's last timestamp.
@@ -219,7 +217,7 @@ func (s *Store) takeViews(ctx context.Context, request ReadRequest, options repl
 			result.RegionCount++
 		}
 		if len(request.StagingIDs) > 0 && !view.ShowOwnStagings(request.StagingIDs) {
-			return nil, errors.Join(errStagingRolledBack, result.Close())
+			return nil, errors.Join(protocol.ErrStagingRolledBack, result.Close())
 		}
 		view.RegionSizeBytes = read.Attributes.SizeBytes
 		result.LockCount += view.CountLocks()

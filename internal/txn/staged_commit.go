@@ -99,11 +99,13 @@ func (c *stagedCommit) sendToSpans(ctx context.Context, sent *protocol.Command) 
 		routes := c.Coordinator.Router.Snapshot()
 		var startKeys []keys.Key
 		for _, span := range pending.Spans() {
-			for key := span.Start; key != nil && bytes.Compare(key, span.End) < 0; {
+			for key := span.Start; bytes.Compare(key, span.End) < 0; {
+				startKeys = append(startKeys, key)
 				region := routes.Find(key)
-				if startKeys, key = append(startKeys, key), nil; region != nil {
-					key = region.Span.End
+				if region == nil {
+					break
 				}
+				key = region.Span.End
 			}
 		}
 		var mutex sync.Mutex
@@ -118,7 +120,7 @@ func (c *stagedCommit) sendToSpans(ctx context.Context, sent *protocol.Command) 
 				return nil
 			},
 		}.Send(ctx, c.Coordinator.Commands, startKeys)
-		if err != nil {
+		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return err
 		}
 		pending = pending.Subtract(keys.NewSpanSet(covered...))
