@@ -36,11 +36,12 @@ No replica skips a voter. The command changes the membership, for good, after it
 
 - Two stores, each abandoned in turn around an old meta disk. The survivor had a proof and was in each quorum, so the plan said that nothing was lost. A store that an unverified meta state lists now makes each resumed region doubtful.
 - `TestAbandonment` loses a disk amid splits, merges, moves and power losses. 11 of its first 100 seeds failed. In ten, a store that had not yet applied a split counted as a lost replica of the new region, which marked tables for nothing; the tombstones now tell the two apart. In one, the resumed meta group gained a voter before the command had finished.
+- Further seeds showed [K360](bugs/K360.md), and two faults of the plan. A voter without a replica counted toward a quorum, although its snapshot was blocked by a stale neighbor. And the child of a split inherited its parent's halt, which never ended if the child had a quorum elsewhere.
 - An abandoned store's last writes are often only in its log, so it applies that before it saves its rows.
 
 ## Cost
 
-- A power loss beside a dead disk needs the operator, also if an empty node has replaced that. So does the meta group. None of 200 seeds of `TestSimulation` needed it, because that repairs a disk before the next fault.
+- A power loss beside a dead disk needs the operator, also if an empty node has replaced that. So does the meta group. 1 of 400 seeds of `TestSimulation` needed it, where a disk was lost 160 ms after a power loss.
 - A meta group without a proof waits for each store, where half sufficed. Otherwise old meta disks and a clock that is behind could repeat timestamps. Refusing the repeated range when a late store reveals it was rejected: its peers serve the same rows before they hear of that.
 - No node can tell that case from a restored copy. So the tables fail until their indexes are rebuilt, unless the operator passes `--disks-are-current`.
 - Each other store must be up or be given up too, and an abandoned store returns only as an empty one.

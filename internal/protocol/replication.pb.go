@@ -1175,7 +1175,9 @@ type RecoveryState struct {
 	// The nodes that it had fenced before the lost writes.
 	ExemptNodeIds []uint64 `protobuf:"varint,1,rep,packed,name=exempt_node_ids,json=exemptNodeIds,proto3" json:"exempt_node_ids,omitempty"`
 	// If not 0, an operator has halted the replica until its region has reached this epoch.
-	ResumeEpoch   uint64 `protobuf:"varint,2,opt,name=resume_epoch,json=resumeEpoch,proto3" json:"resume_epoch,omitempty"`
+	ResumeEpoch uint64 `protobuf:"varint,2,opt,name=resume_epoch,json=resumeEpoch,proto3" json:"resume_epoch,omitempty"`
+	// The replica has lost nothing: it had no recovery when it was halted, and a proof at each start since.
+	IsOnlyHalted  bool `protobuf:"varint,3,opt,name=is_only_halted,json=isOnlyHalted,proto3" json:"is_only_halted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1222,6 +1224,13 @@ func (x *RecoveryState) GetResumeEpoch() uint64 {
 		return x.ResumeEpoch
 	}
 	return 0
+}
+
+func (x *RecoveryState) GetIsOnlyHalted() bool {
+	if x != nil {
+		return x.IsOnlyHalted
+	}
+	return false
 }
 
 // PendingIngestion lists the files of a snapshot whose installation was decided.
@@ -1820,10 +1829,11 @@ const file_replication_proto_rawDesc = "" +
 	" \x01(\bR\x12mayHaveLostCommits\x12&\n" +
 	"\x0fmirrored_run_id\x18\v \x01(\x06R\rmirroredRunId\x127\n" +
 	"\x18reported_region_id_limit\x18\f \x01(\x04R\x15reportedRegionIdLimitJ\x04\b\t\x10\n" +
-	"J\x04\b\r\x10\x0e\"Z\n" +
+	"J\x04\b\r\x10\x0e\"\x80\x01\n" +
 	"\rRecoveryState\x12&\n" +
 	"\x0fexempt_node_ids\x18\x01 \x03(\x04R\rexemptNodeIds\x12!\n" +
-	"\fresume_epoch\x18\x02 \x01(\x04R\vresumeEpoch\"V\n" +
+	"\fresume_epoch\x18\x02 \x01(\x04R\vresumeEpoch\x12$\n" +
+	"\x0eis_only_halted\x18\x03 \x01(\bR\fisOnlyHalted\"V\n" +
 	"\x10PendingIngestion\x12\x1d\n" +
 	"\n" +
 	"file_names\x18\x01 \x03(\tR\tfileNames\x12#\n" +

@@ -356,6 +356,7 @@ func (m *RecoveryState) CloneVT() *RecoveryState {
 	}
 	r := new(RecoveryState)
 	r.ResumeEpoch = m.ResumeEpoch
+	r.IsOnlyHalted = m.IsOnlyHalted
 	if rhs := m.ExemptNodeIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1567,6 +1568,16 @@ func (m *RecoveryState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsOnlyHalted {
+		i--
+		if m.IsOnlyHalted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.ResumeEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResumeEpoch))
 		i--
@@ -2453,6 +2464,9 @@ func (m *RecoveryState) SizeVT() (n int) {
 	}
 	if m.ResumeEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ResumeEpoch))
+	}
+	if m.IsOnlyHalted {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5503,6 +5517,26 @@ func (m *RecoveryState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOnlyHalted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOnlyHalted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

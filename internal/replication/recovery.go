@@ -198,7 +198,8 @@ func (r *Replica) deriveChildRecoveryState(childID protocol.RegionID, position l
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.host.disk.mayHaveLostReplica(childID) && r.recovery.mayHaveApplied(position) {
-		return r.recovery.state
+		// A halt is not passed on: the child may have a quorum elsewhere, and then never resumes.
+		return &protocol.RecoveryState{ExemptNodeIds: r.recovery.state.ExemptNodeIds}
 	}
 	return nil
 }

@@ -88,9 +88,12 @@ func (r *recovery) mayVoteFor(position logPosition) bool {
 	return r == nil || r.isVoting && !position.isBefore(r.floor)
 }
 
+// mayHaveLostWrites is false for a replica that is only halted.
+func (r *recovery) mayHaveLostWrites() bool { return r != nil && !r.state.IsOnlyHalted }
+
 // mayHaveApplied reports whether the replica may have applied the committed entry at position on the lost disk state.
 func (r *recovery) mayHaveApplied(position logPosition) bool {
-	return r != nil && (!r.isVoting || !r.floor.isBefore(position))
+	return r.mayHaveLostWrites() && (!r.isVoting || !r.floor.isBefore(position))
 }
 
 // listAwaited returns the unreachable voters that block the replica's vote, as of the last advance.

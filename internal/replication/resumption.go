@@ -52,7 +52,7 @@ func (r *Replica) summarizeLocked() *protocol.ReplicaSummary {
 		return summary // Its successor may own the recovery.
 	}
 	summary.IsActiveLeader = r.isLeader() && r.hasLiveQuorumLocked() && r.appliedIndex >= r.termStartIndex
-	summary.IsRecovering, summary.ResumeEpoch = r.recovery != nil, r.recovery.getState().GetResumeEpoch()
+	summary.IsRecovering, summary.ResumeEpoch = r.recovery.mayHaveLostWrites(), r.recovery.getState().GetResumeEpoch()
 	for _, nodeID := range r.recovery.listAwaited() {
 		summary.AwaitedNodeIds = append(summary.AwaitedNodeIds, uint64(nodeID))
 	}
@@ -95,7 +95,7 @@ func (r *Replica) halt(resumeEpoch uint64) {
 	if r.isStopped || max(r.recovery.getState().GetResumeEpoch(), r.term) >= resumeEpoch {
 		return
 	}
-	r.recovery = newRecovery(r.host.config.NodeID, &protocol.RecoveryState{ResumeEpoch: resumeEpoch})
+	r.recovery = newRecovery(r.host.config.NodeID, &protocol.RecoveryState{ResumeEpoch: resumeEpoch, IsOnlyHalted: !r.recovery.mayHaveLostWrites()})
 	r.recovery.hasPredecessor = true
 	r.raiseTermLocked(r.term + 1)
 	r.writeLocked(r.putVoteStateLocked, logCompletion{})

@@ -104,3 +104,19 @@ func TestRemovedVoterPassesNoBarrierByComparison(t *testing.T) {
 		}
 	})
 }
+
+// Node 1 applies a split only after its region has resumed. The child has a quorum without it.
+func TestChildOfHaltedReplicaIsNotHalted(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		c.isolate(1)
+		c.splitEvenly(2)
+		c.restart(1)
+		c.haltRegion(testResumeEpoch, 0, 1, 2)
+		c.network.Heal()
+		require.NoError(t, c.resumeOn(0, testResumeEpoch, 0, 1, 2))
+		c.waitUntil("both replicas of node 1 vote", func() bool {
+			replicas := c.getHost(1).index.listReplicas()
+			return len(replicas) == 2 && !replicas[0].Status().IsRecovering && !replicas[1].Status().IsRecovering
+		})
+	})
+}

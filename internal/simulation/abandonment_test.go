@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tessel/internal/membership/abandon"
+	"tessel/internal/protocol"
 	"tessel/internal/testcluster"
 	"tessel/internal/timeutil"
 )
@@ -56,7 +57,7 @@ func (s *simulation) abandonLostDisk() {
 		s.Restart(name)
 	}
 	time.Sleep(7 * time.Second)
-	_, err := s.AbandonWithOptions(s.t.Context(), abandon.Options{Targets: []string{lost + ":7000"}, AreDisksCurrent: true, Print: func(line string) { s.logf("%s", line) }})
+	err := s.abandonBesideCurrentDisks(lost)
 	if isReplacedAtOnce && err != nil {
 		require.ErrorContains(s.t, err, "cannot be abandoned", "no region has waited, so only the new node is left")
 	} else {
@@ -65,7 +66,41 @@ func (s *simulation) abandonLostDisk() {
 	if !isReplacedAtOnce {
 		s.Restart(lost)
 	}
-	s.waitForRepair()
+	time.Sleep(2 * time.Second)
+	s.waitForFullReplication()
+}
+
+func (s *simulation) abandonBesideCurrentDisks(name string) error {
+	_, err := s.AbandonWithOptions(s.t.Context(), abandon.Options{
+		Targets: []string{name + ":7000"}, AreDisksCurrent: true, Print: func(line string) { s.logf("%s", line) },
+	})
+	return err
+}
+
+// abandonIfAwaited acts as the operator if the node has lost its disk before others had recovered from a power loss.
+func (s *simulation) abandonIfAwaited(name string) {
+	for range 10 {
+		if !s.isAnyNodeAwaited() {
+			return
+		}
+		time.Sleep(time.Second)
+	}
+	require.NoError(s.t, s.abandonBesideCurrentDisks(name))
+}
+
+// isAnyNodeAwaited reports whether a restarted replica, or the oracle, waits.
+func (s *simulation) isAnyNodeAwaited() bool {
+	ctx, cancel := context.WithTimeout(s.t.Context(), 3*time.Second)
+	defer cancel()
+	for _, name := range append(s.ListNames("meta"), s.ListNames("store")...) {
+		// A node that is starting has no replicas yet.
+		response, _ := protocol.ListReplicas.Call(ctx, s.Transport, name+":7000", &protocol.ListReplicasRequest{})
+		if slices.ContainsFunc(response.GetReplicas(), func(replica *protocol.ReplicaSummary) bool { return len(replica.AwaitedNodeIds) > 0 }) {
+			return true
+		}
+	}
+	_, err := s.Meta.GetTimestamp(ctx)
+	return err != nil
 }
 
 // Two stores are lost amid splits, merges and moves, while a third lags or returns on an old disk. Unless the command has

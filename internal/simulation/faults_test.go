@@ -260,12 +260,13 @@ func (s *simulation) replaceDisk() {
 	s.Crash(name)
 	s.ReplaceDisk(name, disk)
 	s.Restart(name)
-	s.waitForRepair()
+	s.waitForRepair(name)
 }
 
 // waitForRepair gives a node with an old disk the time to catch up, or to register under a new ID.
-func (s *simulation) waitForRepair() {
+func (s *simulation) waitForRepair(name string) {
 	time.Sleep(2 * time.Second)
+	s.abandonIfAwaited(name)
 	s.waitForFullReplication()
 }
 
@@ -310,7 +311,7 @@ func (s *simulation) rollBackDisk(copyDisk func(name, lagging string) *vfs.MemFS
 	waitDuringOutage()
 	s.logf("heal")
 	s.Network.Heal()
-	s.waitForRepair()
+	s.waitForRepair(name)
 }
 
 // waitForFullReplication waits until every node is live under one ID, and every region has a leader and three live voters.
