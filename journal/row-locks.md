@@ -68,6 +68,14 @@ The price is PostgreSQL's: at READ COMMITTED, a write after a plain read no long
 | A handover was only sent before the transfer | The transfer waits for its arrival | Raft's messages took another connection. A waiter got a held row in 1 of 450 runs of one test, and in 4 of 120 with 5,000 locks. |
 | At REPEATABLE READ, an unlocked insert was checked from the time of the last lock | From the snapshot | After a wait, a pipeline inserted a key that its snapshot had |
 | An increment's overflow was reported at the commit | By the statement ([K65](bugs/K65.md)) | The lock returns the row anyway |
+| Each false guard of a pipeline cost an attempt | The third ends the deferral | 100 false guards always failed with 40001 |
+
+A holder of a table lock takes no row locks, so it compares a row's values at its snapshot and at the lock. The first version of that read at timestamp 0 for callers without a snapshot. Only a cluster after its first garbage collection showed it.
+
+**Statement by statement, this is about 20% slower than `4dbd9b3`.** On an idle machine of 32 cores, three alternating runs gave 11,000 to 16,700 payments a second against 14,500 to 20,500; pipelined, 25,700 to 25,900 against 26,000 to 29,200.
+On 3 busy cores, two runs each took 591 and 562 µs of the gateway against 477 and 463, 878 and 796 µs of the stores against 591 and 582, and 155 and 142 µs of the meta node against 110 and 102.
+The likely cause is the table's first row: the insert and the credit each need a timestamp and a barrier again. It was not measured by itself.
+Untried: skip both when the statement's result is only a tag that the commit verifies, and rerun if it was wrong.
 
 ## Figures
 
