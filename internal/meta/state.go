@@ -95,6 +95,8 @@ type state struct {
 	voterCounts, leaderCounts map[protocol.NodeID]int
 	// recentChanges is oldest first. It is not part of the stored state.
 	recentChanges []*protocol.CompletedChange
+	// removedParents has the split regions whose child was reported first, until their own report. It affects only recentChanges.
+	removedParents map[protocol.RegionID]bool
 	// retentionSamples has the last two values of cluster.RetentionWindow, as of when this replica applied or loaded them.
 	// The last reservation of a term may be applied only after the next election.
 	retentionSamples [2][]retentionSample
@@ -107,17 +109,18 @@ type state struct {
 
 func newState(regionSizeBytes uint64, peerAddresses *sync.Map) *state {
 	created := &state{
-		peerAddresses: peerAddresses,
-		cluster:       &protocol.ClusterRecord{ChangeCounts: &protocol.RegionChangeCounts{}},
-		gc:            &protocol.GCRecord{},
-		nodes:         map[protocol.NodeID]*protocol.NodeRecord{},
-		endpoints:     map[endpoint]protocol.NodeID{},
-		regions:       map[protocol.RegionID]*protocol.RegionRecord{},
-		fingerprints:  map[protocol.NodeID]uint64{},
-		lostGateways:  lostGateways{},
-		gcRoundTime:   time.Now(),
-		voterCounts:   map[protocol.NodeID]int{},
-		leaderCounts:  map[protocol.NodeID]int{},
+		peerAddresses:  peerAddresses,
+		cluster:        &protocol.ClusterRecord{ChangeCounts: &protocol.RegionChangeCounts{}},
+		gc:             &protocol.GCRecord{},
+		nodes:          map[protocol.NodeID]*protocol.NodeRecord{},
+		endpoints:      map[endpoint]protocol.NodeID{},
+		regions:        map[protocol.RegionID]*protocol.RegionRecord{},
+		removedParents: map[protocol.RegionID]bool{},
+		fingerprints:   map[protocol.NodeID]uint64{},
+		lostGateways:   lostGateways{},
+		gcRoundTime:    time.Now(),
+		voterCounts:    map[protocol.NodeID]int{},
+		leaderCounts:   map[protocol.NodeID]int{},
 	}
 	created.scheduler = placement.NewScheduler(&created.table, regionSizeBytes)
 	return created

@@ -93,6 +93,7 @@ func (s *state) countChanges(known *protocol.RegionRecord, region *routing.Regio
 	for _, other := range removed {
 		if other.ID != region.ID && !region.Span.ContainsKey(other.Span.Start) {
 			hasRemovedParent = hasRemovedParent || other.ID != firstRegionID
+			s.removedParents[other.ID] = true
 		} else if other.ID != region.ID {
 			counts.MergeCount++
 			s.rememberChange(&protocol.CompletedChange{Kind: "merge", RegionId: uint64(region.ID), Key: other.Span.Start})
@@ -101,8 +102,12 @@ func (s *state) countChanges(known *protocol.RegionRecord, region *routing.Regio
 	if known == nil {
 		if region.ID != firstRegionID && !hasRemovedParent {
 			counts.SplitCount++
+		}
+		// Only the child starts at the split key.
+		if region.ID != firstRegionID && !s.removedParents[region.ID] {
 			s.rememberChange(&protocol.CompletedChange{Kind: "split", RegionId: uint64(region.ID), Key: region.Span.Start})
 		}
+		delete(s.removedParents, region.ID)
 		return
 	}
 	before, after := listSettledVoters(known.Status.Route.Region), listSettledVoters(region.Route.Region)
