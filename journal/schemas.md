@@ -23,4 +23,3 @@ Sessions whose search paths give one statement different tables still share one 
 
 - The rebase of a transaction onto a newer catalog. It served long imports, and a rerun covers the other transactions.
 - The refusal of table names that `pg_catalog` has, which earlier releases accept.
-- Qualified names in `pg_get_viewdef` and `pg_get_expr`, and a sequence as a table. Only `pg_dump` needs them.

@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"net/url"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -52,4 +53,26 @@ func TestPgbench(t *testing.T) {
 	output := runClient(t, serverURL, pgtest.FindProgram(t, "psql"), "-XAt", "-c", `SELECT count(*),
 		sum(delta) = (SELECT sum(abalance) FROM pgbench_accounts), sum(delta) = (SELECT sum(bbalance) FROM pgbench_branches) FROM pgbench_history`)
 	require.Equal(t, "60|t|t", strings.TrimSpace(output))
+}
+
+func TestDumpRestoresIntoPostgreSQLAndTessel(t *testing.T) {
+	t.Parallel()
+	psql, sourceURL, dumpPath := pgtest.FindProgram(t, "psql"), startLoopbackCluster(t), filepath.Join(t.TempDir(), "ledger.dump")
+	runPsql := func(serverURL string, arguments ...string) string {
+		return runClient(t, serverURL, psql, append([]string{"-XqAt", "-v", "ON_ERROR_STOP=1"}, arguments...)...)
+	}
+	describe := func(serverURL string) string {
+		return runPsql(serverURL, "-c", `SELECT * FROM ledger.payments ORDER BY id; SELECT state, "Fees" FROM a_view ORDER BY 1; TABLE altered; COPY without_key TO STDOUT;
+			SELECT indexname FROM pg_indexes WHERE schemaname = 'ledger' ORDER BY 1; SELECT col_description('ledger.payments'::regclass, 7);
+			SELECT has_table_privilege('auditor', 'ledger.totals', 'select'), has_table_privilege('auditor', 'ledger.payments', 'select');
+			INSERT INTO ledger.payments (amount) VALUES (100) RETURNING id > 20, line > 20, reference > 119, status, fee, created`)
+	}
+	runPsql(sourceURL, "-f", "testdata/drivers/dump.psql")
+	runClient(t, sourceURL, pgtest.FindProgram(t, "pg_dump"), "--format=custom", "--file", dumpPath)
+	expected := describe(sourceURL)
+	for _, targetURL := range []string{pgtest.Start(t).URL, startLoopbackCluster(t)} {
+		runPsql(targetURL, "-c", "CREATE ROLE auditor")
+		runClient(t, targetURL, pgtest.FindProgram(t, "pg_restore"), "--no-owner", "--exit-on-error", "--dbname", targetURL, dumpPath)
+		require.Equal(t, expected, describe(targetURL))
+	}
 }

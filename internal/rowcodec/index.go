@@ -33,11 +33,17 @@ func (c *Codec) NewIndexCodecs() []*IndexCodec {
 }
 
 // EncodeEntry returns the entry of a table row, of which it reads only Entries.SourceOrdinals.
-func (c *IndexCodec) EncodeEntry(row []types.Datum) Entry {
+// expressionValues holds the value of each of Index.Expressions.
+func (c *IndexCodec) EncodeEntry(row []types.Datum, expressionValues ...types.Datum) Entry {
 	var stackBuffer [8]types.Datum
 	values, isUnique := stackBuffer[:0], c.Index.IsUnique
-	for _, ordinal := range c.Entries.SourceOrdinals {
-		values, isUnique = append(values, row[ordinal]), isUnique && !row[ordinal].IsNull()
+	for i, ordinal := range c.Entries.SourceOrdinals {
+		if ordinal < 0 {
+			values = append(values, expressionValues[schema.ToExpressionOrdinal(ordinal)])
+		} else {
+			values = append(values, row[ordinal])
+		}
+		isUnique = isUnique && (i >= len(c.Index.Columns) || !values[i].IsNull())
 	}
 	if isUnique {
 		values = append(values, types.NewString(""))
@@ -57,7 +63,9 @@ func (c *IndexCodec) DecodeRowKey(key keys.Key, value []byte) (keys.Key, error) 
 	}
 	row := make([]types.Datum, len(c.rowCodec.table.Columns))
 	for i, ordinal := range c.Entries.SourceOrdinals {
-		row[ordinal] = values[i]
+		if ordinal >= 0 {
+			row[ordinal] = values[i]
+		}
 	}
 	return c.rowCodec.AppendKey(nil, row), nil
 }

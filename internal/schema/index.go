@@ -23,9 +23,14 @@ type Index struct {
 	ID       keys.TableID
 	Name     string
 	IsUnique bool
-	// Columns holds the ordinals of the indexed columns, in key order.
-	Columns []int
-	Origin  IndexOrigin
+	// Columns holds the ordinals of the indexed columns, in key order. For an expression, it holds ToExpressionOrdinal of its index.
+	Columns     []int
+	Expressions []IndexExpression `cbor:",omitempty"`
+	// Included holds the ordinals of the columns of INCLUDE.
+	Included []int `cbor:",omitempty"`
+	// Predicate is the SQL text of a partial index's WHERE.
+	Predicate string `cbor:",omitempty"`
+	Origin    IndexOrigin
 	// IsBuilding is set while older rows may lack entries. Writes maintain the index, and queries ignore it.
 	IsBuilding bool
 	// IsDamaged is set once a verification has found that the entries differ from the rows. Queries ignore the index.
@@ -35,29 +40,60 @@ type Index struct {
 	Number       ObjectNumber `cbor:",omitempty"`
 }
 
+// IndexExpression is a computed key column of an index.
+type IndexExpression struct {
+	// Text is SQL over the table's column names.
+	Text string
+	Type types.Type
+}
+
+// ToExpressionOrdinal converts an index of Index.Expressions to a negative ordinal, and back.
+func ToExpressionOrdinal(number int) int { return -1 - number }
+
+// IsComputed reports whether the index has expressions or a predicate.
+func (i Index) IsComputed() bool { return len(i.Expressions) > 0 || i.Predicate != "" }
+
+// StoresColumn reports whether the column at ordinal is indexed or included.
+func (i Index) StoresColumn(ordinal int) bool {
+	return slices.Contains(i.Columns, ordinal) || slices.Contains(i.Included, ordinal)
+}
+
+// GetIndexColumn returns the name and the type for an element of index.Columns or index.Included.
+func (t *Table) GetIndexColumn(index *Index, ordinal int) Column {
+	if ordinal < 0 {
+		expression := index.Expressions[ToExpressionOrdinal(ordinal)]
+		return Column{Name: expression.Text, Type: expression.Type}
+	}
+	return Column{Name: t.Columns[ordinal].Name, Type: t.Columns[ordinal].Type}
+}
+
 // EntryTable describes the entries of an index as a table, so that they are scanned like rows.
 // Unlike those of a real table, its key columns may be NULL.
 //
 // An entry has the indexed columns and the table's other key columns, and these are its key. In
 // a unique index, the key is instead the indexed columns and a last, bytea column: the tiebreaker.
 // It is empty, so that equal values have one key, unless an indexed value is NULL, which equals
-// nothing. It is then the row's key.
+// nothing. It is then the row's key. The included columns are never in the key.
 type EntryTable struct {
 	*Table
-	// SourceOrdinals holds the table ordinal of each column except the tiebreaker.
+	// SourceOrdinals holds the table ordinal or expression ordinal of each column except the tiebreaker.
 	SourceOrdinals []int
 }
 
 // NewEntryTable returns the entries of one of t's indexes.
 func (t *Table) NewEntryTable(index *Index) EntryTable {
 	entries := EntryTable{Table: &Table{ID: index.ID, Name: index.Name, Version: t.Version, PrimaryKeyName: index.Name}}
-	for _, ordinal := range slices.Concat(index.Columns, t.PrimaryKey) {
-		if !slices.Contains(entries.SourceOrdinals, ordinal) {
-			entries.SourceOrdinals = append(entries.SourceOrdinals, ordinal)
-			entries.AddColumn(Column{Name: t.Columns[ordinal].Name, Type: t.Columns[ordinal].Type})
+	addColumns := func(ordinals []int) {
+		for _, ordinal := range ordinals {
+			if !slices.Contains(entries.SourceOrdinals, ordinal) {
+				entries.SourceOrdinals = append(entries.SourceOrdinals, ordinal)
+				entries.AddColumn(t.GetIndexColumn(index, ordinal))
+			}
 		}
 	}
+	addColumns(slices.Concat(index.Columns, t.PrimaryKey))
 	entries.PrimaryKey = entries.ListOrdinals()
+	addColumns(index.Included)
 	if index.IsUnique {
 		tiebreaker := entries.AddColumn(Column{Name: "tiebreaker", Type: types.Bytea, IsHidden: true})
 		entries.PrimaryKey = append(entries.PrimaryKey[:len(index.Columns)], tiebreaker)
@@ -74,11 +110,11 @@ func (t *Table) ListStorageIDs() []keys.TableID {
 	return ids
 }
 
-// ListColumnNames returns the names of the columns at ordinals.
-func (t *Table) ListColumnNames(ordinals []int) []string {
-	names := make([]string, len(ordinals))
-	for i, ordinal := range ordinals {
-		names[i] = t.Columns[ordinal].Name
+// ListColumnNames returns the names of the key columns of index, or the texts of its expressions.
+func (t *Table) ListColumnNames(index *Index) []string {
+	names := make([]string, len(index.Columns))
+	for i, ordinal := range index.Columns {
+		names[i] = t.GetIndexColumn(index, ordinal).Name
 	}
 	return names
 }

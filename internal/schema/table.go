@@ -46,6 +46,8 @@ type Column struct {
 	// Default is the SQL text of the default expression, or empty for NULL.
 	Default  string
 	Identity Identity
+	// Generated is the SQL text of GENERATED ALWAYS AS, over the table's other column names.
+	Generated string `cbor:",omitempty"`
 	// MissingValue is the value of the column in rows written before the column
 	// was added. It is constant for the lifetime of ID.
 	MissingValue types.Datum
@@ -152,7 +154,8 @@ func (t *Table) Clone() *Table {
 	clone.Checks = slices.Clone(t.Checks)
 	clone.Indexes = slices.Clone(t.Indexes)
 	for i := range clone.Indexes {
-		clone.Indexes[i].Columns = slices.Clone(clone.Indexes[i].Columns)
+		index := &clone.Indexes[i]
+		index.Columns, index.Expressions, index.Included = slices.Clone(index.Columns), slices.Clone(index.Expressions), slices.Clone(index.Included)
 	}
 	return &clone
 }
@@ -160,6 +163,23 @@ func (t *Table) Clone() *Table {
 // HasNotNullCheck reports whether a validating check is to make the column with columnID NotNull.
 func (t *Table) HasNotNullCheck(columnID ColumnID) bool {
 	return slices.ContainsFunc(t.Checks, func(check Check) bool { return check.NotNullColumnID == columnID })
+}
+
+// ListRowExpressions returns the SQL texts that may refer to the table's columns.
+func (t *Table) ListRowExpressions() (texts []*string) {
+	for i := range t.Columns {
+		texts = append(texts, &t.Columns[i].Generated)
+	}
+	for i := range t.Checks {
+		texts = append(texts, &t.Checks[i].Expression)
+	}
+	for i := range t.Indexes {
+		texts = append(texts, &t.Indexes[i].Predicate)
+		for j := range t.Indexes[i].Expressions {
+			texts = append(texts, &t.Indexes[i].Expressions[j].Text)
+		}
+	}
+	return slices.DeleteFunc(texts, func(text *string) bool { return *text == "" })
 }
 
 // Validate checks the invariants that the row format depends on.

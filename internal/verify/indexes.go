@@ -15,6 +15,8 @@ import (
 	"tessel/internal/routing"
 	"tessel/internal/schema"
 	"tessel/internal/sql/catalog"
+	"tessel/internal/sql/planner"
+	"tessel/internal/store/checksum"
 )
 
 // tableConcurrency is the number of tables whose indexes are compared at a time.
@@ -76,7 +78,11 @@ func (j Job) disableIndexes(ctx context.Context, problems map[keys.TableID]strin
 }
 
 func (j Job) compareTableIndexes(ctx context.Context, table *schema.Table, readTS protocol.Timestamp) (problems map[keys.TableID]string, err error) {
-	encoded, err := cbor.Marshal(table)
+	computed, err := planner.BindComputedValues(table)
+	if err != nil {
+		return nil, err
+	}
+	encoded, err := cbor.Marshal(checksum.IndexedTable{Table: table, Expressions: computed.Indexes})
 	if err != nil {
 		return nil, err
 	}

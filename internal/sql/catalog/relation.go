@@ -7,9 +7,11 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"tessel/internal/expr"
 	"tessel/internal/keys"
 	"tessel/internal/rowcodec"
 	"tessel/internal/schema"
+	"tessel/internal/sql/planner"
 	"tessel/internal/txn"
 	"tessel/internal/types"
 )
@@ -58,8 +60,9 @@ type Relation struct {
 	RewriteCount uint64 `cbor:",omitempty"`
 	LockCount    uint64 `cbor:",omitempty"`
 
-	codec       *rowcodec.Codec
-	indexCodecs []*rowcodec.IndexCodec
+	codec    *rowcodec.Codec
+	indexes  []*expr.IndexEncoder
+	computed planner.ComputedValues
 	// encoded is the stored form. Snapshots share a relation while it is unchanged.
 	encoded string
 }
@@ -115,12 +118,12 @@ type PreviousCounter struct {
 // Codec returns the row codec of a table.
 func (r *Relation) Codec() *rowcodec.Codec { return r.codec }
 
-// IndexCodecs returns the codec of each of a table's indexes.
-func (r *Relation) IndexCodecs() []*rowcodec.IndexCodec { return r.indexCodecs }
+// Indexes returns the encoder of each of a table's indexes.
+func (r *Relation) Indexes() []*expr.IndexEncoder { return r.indexes }
 
 // FindIndex returns the table's index with the key prefix id, or nil.
-func (r *Relation) FindIndex(id keys.TableID) *rowcodec.IndexCodec {
-	for _, codec := range r.indexCodecs {
+func (r *Relation) FindIndex(id keys.TableID) *expr.IndexEncoder {
+	for _, codec := range r.indexes {
 		if codec.Index.ID == id {
 			return codec
 		}
@@ -224,8 +227,7 @@ func decodeRelation(encoded []byte) (*Relation, error) {
 		for i, column := range relation.Table.Columns {
 			relation.Table.Columns[i].Type = column.Type.WithPadding() // Release 0.1.0 stored a bpchar as KindChar.
 		}
-		relation.codec = rowcodec.New(relation.Table)
-		relation.indexCodecs = relation.codec.NewIndexCodecs()
+		return relation, relation.bindTable()
 	}
 	return relation, nil
 }

@@ -55,7 +55,9 @@ func (c *Catalog) BeginRestoration(ctx context.Context, image *Image) (*Restorat
 	for i, id := range oldIDs {
 		r.newIDs[id] = recordID + 1 + keys.TableID(i)
 	}
-	r.prepareTranslators()
+	if err := r.prepareTranslators(); err != nil {
+		return nil, err
+	}
 	var record restorationRecord
 	for _, id := range image.listStorageIDs() {
 		record.StorageIDs = append(record.StorageIDs, r.newIDs[id])

@@ -3,6 +3,7 @@ package catalog
 import (
 	"slices"
 
+	"tessel/internal/expr"
 	"tessel/internal/keys"
 	"tessel/internal/rowcodec"
 	"tessel/internal/schema"
@@ -14,27 +15,30 @@ const OIDPartBits = 8
 
 // rowTranslator encodes the rows of a table with regclass columns again, because a restore changes the IDs of relations.
 type rowTranslator struct {
-	oldCodec, newCodec *rowcodec.Codec
-	indexCodecs        []*rowcodec.IndexCodec
+	oldCodec *rowcodec.Codec
+	restored *Relation
 }
 
 func isRegClass(column schema.Column) bool { return column.Type.Element() == types.RegClass }
 
 // prepareTranslators sets translators and oldIDs from newIDs.
-func (r *Restoration) prepareTranslators() {
+func (r *Restoration) prepareTranslators() error {
 	r.translators, r.oldIDs = map[keys.TableID]*rowTranslator{}, map[keys.TableID]keys.TableID{}
 	for oldID, newID := range r.newIDs {
 		r.oldIDs[newID] = oldID
 	}
 	for _, relation := range r.image.Relations {
 		if table := relation.Table; table != nil && slices.ContainsFunc(table.Columns, isRegClass) {
-			newCodec := rowcodec.New(r.translateTable(table))
-			translator := &rowTranslator{rowcodec.New(table), newCodec, newCodec.NewIndexCodecs()}
+			translator := &rowTranslator{rowcodec.New(table), &Relation{Table: r.translateTable(table)}}
+			if err := translator.restored.bindTable(); err != nil {
+				return err
+			}
 			for _, id := range table.ListStorageIDs() {
 				r.translators[id] = translator
 			}
 		}
 	}
+	return nil
 }
 
 // translateTable returns the definition that a table of the image has in this cluster.
@@ -92,11 +96,17 @@ func (r *Restoration) TranslateRow(key keys.Key, value []byte, put func(keys.Key
 	for i, column := range translator.oldCodec.Table().Columns {
 		row[i] = r.translateValue(column, row[i])
 	}
-	for _, index := range translator.indexCodecs {
-		entry := index.EncodeEntry(row)
-		if err := put(entry.Key, entry.Value); err != nil {
+	if err := translator.restored.GenerateColumns(&expr.Environment{}, row); err != nil {
+		return err
+	}
+	for _, index := range translator.restored.indexes {
+		entry, err := index.ComputeEntry(&expr.Environment{}, row)
+		if err == nil && entry.Key != nil {
+			err = put(entry.Key, entry.Value)
+		}
+		if err != nil {
 			return err
 		}
 	}
-	return put(translator.newCodec.AppendKey(nil, row), translator.newCodec.AppendValue(nil, row))
+	return put(translator.restored.codec.AppendKey(nil, row), translator.restored.codec.AppendValue(nil, row))
 }

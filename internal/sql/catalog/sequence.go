@@ -78,6 +78,20 @@ func (c *Catalog) NextValue(ctx context.Context, relation *Relation, cache *Sequ
 	return sequence.Origin + int64(index)*sequence.Increment, nil
 }
 
+// ReadLastValue returns the last value that any session has taken from a sequence, or without isCalled its next one.
+// The values that a failover of meta has skipped count as taken.
+func (c *Catalog) ReadLastValue(ctx context.Context, relation *Relation) (value int64, isCalled bool, err error) {
+	if err := c.checkSequenceIntact(relation); err != nil {
+		return 0, false, err
+	}
+	sequence := relation.Sequence
+	usedCount, err := c.releasePool(ctx, sequence.CounterID, sequence.Previous)
+	if usedCount = max(usedCount, sequence.MinIndex); sequence.IsOriginUsed {
+		usedCount++
+	}
+	return sequence.Origin + int64(min(max(usedCount, 1)-1, sequence.getLastIndex()))*sequence.Increment, usedCount > 0, err
+}
+
 // RestartSequence stores a sequence that continues from origin. An ID of 0 creates the relation.
 func (e *Editor) RestartSequence(ctx context.Context, relation Relation, origin int64, isOriginUsed bool) error {
 	restarted, err := e.startCounter(ctx, relation, origin, isOriginUsed)

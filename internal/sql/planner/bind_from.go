@@ -114,9 +114,6 @@ func (b *binder) lookupRelation(name *pg.RangeVar, required privilege.Set) *Rela
 		}
 		fail(sqlerror.UndefinedTable, "relation %q does not exist", qualified)
 	}
-	if found.IsSequence {
-		panic(bindFailure{sqlerror.Unsupported("using the sequence %q as a table", found.Name)})
-	}
 	if b.needsQualifier(name.Schemaname, found) {
 		b.edits.Relations[name] = found.Schema
 	}
@@ -145,8 +142,11 @@ func (b *binder) bindTable(found *Relation, alias *pg.Alias) source {
 	if found.Table == nil {
 		scan = logical.Scan{Table: &schema.Table{Name: found.Name}, VirtualSchema: found.Schema, RowCount: defaultVirtualRowCount}
 		for _, column := range found.Columns {
-			scan.Table.AddColumn(schema.Column{Name: column.Name, Type: column.Type})
+			scan.Table.AddColumn(schema.Column{Name: column.Name, Type: column.Type, IsHidden: column.Name == TableOIDColumn})
 		}
+	}
+	if slices.ContainsFunc(scan.Table.Indexes, schema.Index.IsComputed) {
+		scan.Indexes = must(BindComputedValues(scan.Table)).Indexes
 	}
 	if found.RowCount > 0 {
 		scan.RowCount = found.RowCount

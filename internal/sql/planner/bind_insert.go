@@ -6,6 +6,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tessel/internal/expr"
+	"tessel/internal/keys"
 	"tessel/internal/schema"
 	"tessel/internal/sql/planner/logical"
 	"tessel/internal/sql/privilege"
@@ -126,7 +127,7 @@ func (b *binder) bindOnConflict(target writeTarget, node *pg.OnConflictClause) *
 	table := target.relation.Table
 	result := &OnConflict{}
 	if node.Infer != nil {
-		result.KeyColumns = findConflictKey(target.relation, node.Infer)
+		result.ArbiterIDs = b.findArbiters(target.relation, node.Infer)
 	}
 	if node.Action != pg.OnConflictAction_ONCONFLICT_UPDATE {
 		return result
@@ -144,25 +145,44 @@ func (b *binder) bindOnConflict(target writeTarget, node *pg.OnConflictClause) *
 	return result
 }
 
-// findConflictKey returns the columns of the primary key or unique index that target names.
-func findConflictKey(relation *Relation, target *pg.InferClause) []int {
+// findArbiters returns the key prefixes of the primary key and unique indexes that target names.
+func (b *binder) findArbiters(relation *Relation, target *pg.InferClause) (arbiterIDs []keys.TableID) {
 	table := relation.Table
-	rejectIf(target.WhereClause != nil, "WHERE in a conflict target")
-	ordinals := mapSlice(target.IndexElems, func(node *pg.Node) int {
+	newColumn := func(ordinal int) *expr.Expr { return expr.NewColumn(ordinal, table.Columns[ordinal].Type) }
+	elements := mapSlice(target.IndexElems, func(node *pg.Node) *expr.Expr {
 		element := node.GetIndexElem()
-		rejectIf(element.Name == "" || len(element.Collation) > 0 || len(element.Opclass) > 0 ||
+		rejectIf(len(element.Collation) > 0 || len(element.Opclass) > 0 ||
 			element.Ordering != pg.SortByDir_SORTBY_DEFAULT || element.NullsOrdering != pg.SortByNulls_SORTBY_NULLS_DEFAULT,
-			"a conflict target other than column names")
-		return findTargetColumn(table, &pg.ResTarget{Name: element.Name})
-	})
-	slices.Sort(ordinals)
-	primaryKey := schema.Index{Name: table.PrimaryKeyName, IsUnique: true, Columns: table.PrimaryKey, Origin: schema.OriginPrimaryKey}
-	for _, index := range append([]schema.Index{primaryKey}, table.Indexes...) {
-		isUsable := !index.IsBuilding || slices.Contains(relation.NewIndexIDs, index.ID)
-		isNamed := target.Conname != "" && index.IsConstraintNamed(target.Conname)
-		if index.IsUnique && isUsable && (isNamed || slices.Equal(ordinals, slices.Sorted(slices.Values(index.Columns)))) {
-			return index.Columns
+			"a collation, an operator class or an order in a conflict target")
+		if element.Expr != nil {
+			return b.bindRowExpression(table, element.Expr)
 		}
+		return newColumn(findTargetColumn(table, &pg.ResTarget{Name: element.Name}))
+	})
+	var conditions []*expr.Expr
+	if target.WhereClause != nil {
+		conditions = b.bindRowExpression(table, target.WhereClause).Conjuncts()
+	}
+	containsAll := func(superset, subset []*expr.Expr) bool {
+		return !slices.ContainsFunc(subset, func(e *expr.Expr) bool { return !slices.ContainsFunc(superset, e.Equal) })
+	}
+	primaryKey := schema.Index{ID: table.ID, Name: table.PrimaryKeyName, IsUnique: true, Columns: table.PrimaryKey, Origin: schema.OriginPrimaryKey}
+	expressions := append([]expr.IndexExpressions{{}}, must(BindComputedValues(table)).Indexes...)
+	for i, index := range append([]schema.Index{primaryKey}, table.Indexes...) {
+		indexKeys := slices.Clone(expressions[i].Keys)
+		for _, ordinal := range index.Columns {
+			if ordinal >= 0 {
+				indexKeys = append(indexKeys, newColumn(ordinal))
+			}
+		}
+		isNamed := target.Conname != "" && index.IsConstraintNamed(target.Conname)
+		isInferred := containsAll(indexKeys, elements) && containsAll(elements, indexKeys) && containsAll(conditions, expressions[i].Predicate.Conjuncts())
+		if index.IsUnique && (!index.IsBuilding || slices.Contains(relation.NewIndexIDs, index.ID)) && (isNamed || isInferred) {
+			arbiterIDs = append(arbiterIDs, index.ID)
+		}
+	}
+	if arbiterIDs != nil {
+		return arbiterIDs
 	}
 	if target.Conname != "" {
 		fail(sqlerror.UndefinedObject, "constraint %q for table %q does not exist", target.Conname, table.Name)

@@ -27,8 +27,17 @@ func (b *binder) bindRangeFunction(s *scope, item *pg.RangeFunction) source {
 	if returnsRecords != (len(item.Coldeflist) > 0) {
 		fail(sqlerror.SyntaxError, "a column definition list is required for functions that return records, and not allowed for others")
 	}
+	listsOptions := call != nil && name == "pg_options_to_table" && len(call.Args) == 1
+	if listsOptions {
+		node = pg.MakeFuncCallNode([]*pg.Node{pg.MakeStrNode(string(plan.Unnest))}, call.Args, call.Location)
+	}
 	query, position := b.bindFunctionRows(s, node, name, item.Ordinality)
 	switch value := query.columns[0].value; {
+	case listsOptions:
+		extract := func(pattern string) *expr.Expr {
+			return must(b.resolver.Call("substring", value, expr.NewConstant(types.NewString(pattern), types.Text)))
+		}
+		query.columns = []namedValue{{name: "option_name", value: extract("^[^=]*")}, {name: "option_value", value: extract("=(.*)")}}
 	case returnsRecords:
 		query.columns = b.bindRecordFields(value, item.Coldeflist)
 	case call != nil && isJSONFunction(name, "each", "each_text"):

@@ -252,6 +252,9 @@ func (b *binder) bindSubscript(s *scope, node *pg.A_Indirection) *expr.Expr {
 			rejectIf(indices.IsSlice, "a slice of an int2vector")
 			position := must(b.resolver.Operator("+", b.bindArrayIndex(s, indices.Uidx, 0), newInteger(1)))
 			value = must(b.resolver.Call("subscript", value, position))
+		case value.Type == types.Name && !indices.IsSlice:
+			position := must(b.resolver.Operator("+", b.bindArrayIndex(s, indices.Uidx, 0), newInteger(1)))
+			value = must(b.resolver.Coerce(must(b.resolver.Call("substr", value, position, newInteger(1))), types.InternalChar, expr.Explicit))
 		case value.Type == types.JSONB && !indices.IsSlice:
 			value = must(b.resolver.Call("jsonb_extract_path", value, b.bindJSONSubscript(s, indices.Uidx)))
 		case value.Type.IsArray:

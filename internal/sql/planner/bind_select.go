@@ -197,6 +197,9 @@ func (b *binder) bindTargets(s *scope, targets []*pg.Node) []namedValue {
 		target := node.GetResTarget()
 		if reference := target.Val.GetColumnRef(); isStar(reference) {
 			columns, b.usesAllColumns = append(columns, s.expandStar(reference)...), true
+			if target.Name == CopyStarName {
+				columns = omitGeneratedColumns(columns, s.entries[0].table)
+			}
 		} else {
 			columns = append(columns, namedValue{value: b.bindExpression(s, target.Val), name: getTargetName(target)})
 		}

@@ -70,9 +70,10 @@ func (b *binder) matchIncrements(write *Write) []Increment {
 		return nil
 	}
 	var increments []Increment
+	computed := must(BindComputedValues(write.Table))
 	for i, ordinal := range write.AssignedColumns {
-		isConstrained := write.Table.IsKeyColumn(ordinal) ||
-			slices.ContainsFunc(write.Table.Indexes, func(index schema.Index) bool { return slices.Contains(index.Columns, ordinal) })
+		isConstrained := write.Table.IsKeyColumn(ordinal) || computed.ReadsColumn(ordinal) ||
+			slices.ContainsFunc(write.Table.Indexes, func(index schema.Index) bool { return index.StoresColumn(ordinal) })
 		increment, matches := b.matchIncrement(ordinal, write.Table.Columns[ordinal].Type, write.Point.Values[i])
 		if isConstrained || !matches {
 			return nil

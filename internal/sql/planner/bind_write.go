@@ -70,6 +70,9 @@ func (b *binder) bindDefaultExpression(node *pg.Node, column schema.Column) *exp
 
 // coerceExplicitValue converts a value that the statement, not a DEFAULT, supplies for column.
 func (b *binder) coerceExplicitValue(value *expr.Expr, column schema.Column) *expr.Expr {
+	if column.Generated != "" {
+		fail(sqlerror.GeneratedAlways, "column %q is a generated column and accepts only DEFAULT", column.Name)
+	}
 	if column.Identity == schema.IdentityAlways {
 		fail(sqlerror.GeneratedAlways, "column %q is GENERATED ALWAYS and accepts only DEFAULT, or an INSERT with OVERRIDING SYSTEM VALUE", column.Name)
 	}
@@ -100,15 +103,14 @@ func (b *binder) bindChecks(table *schema.Table) []Check {
 
 // bindCheckCondition returns node as an expression over a row of table.
 func (b *binder) bindCheckCondition(table *schema.Table, node *pg.Node) *expr.Expr {
-	row := b.bindTable(&Relation{Name: table.Name, Table: table}, nil)
-	s := &scope{namespace: row.namespace, clause: clause{name: "check constraints"}}
-	return toRowExpression(row.node.Defined, rejectParameters(b.bindCondition(s, "CHECK", node)))
+	s, row := b.enterRowScope(table, "check constraints")
+	return toRowExpression(row, rejectParameters(b.bindCondition(s, "CHECK", node)))
 }
 
 // rejectParameters returns stored, an expression that outlives its statement, unless it has a parameter.
 func rejectParameters(stored *expr.Expr) *expr.Expr {
 	if stored.Contains(func(node *expr.Expr) bool { return node.Kind == expr.KindParameter }) {
-		fail(sqlerror.UndefinedParameter, "a default or a check constraint cannot have a parameter")
+		fail(sqlerror.UndefinedParameter, "a stored expression cannot have a parameter")
 	}
 	return stored
 }

@@ -37,6 +37,8 @@ type binder struct {
 	edits    parser.Edits
 	// isStored is set within SQL that the catalog stores, in which a name without a schema is one of publicSchema.
 	isStored bool
+	// qualifiesPublic makes normalizeText name that schema too.
+	qualifiesPublic bool
 	// namedRelations has the regclass literals of such SQL.
 	namedRelations []QualifiedName
 

@@ -25,8 +25,6 @@ type Relation struct {
 	OID uint32
 	// IsStored is false for the relations that the system defines.
 	IsStored bool
-	// IsSequence is set for a sequence, which only a regclass can name.
-	IsSequence bool
 	// Table is set for a stored table.
 	Table *schema.Table
 	// NewIndexIDs has the building indexes of Table that the transaction has added itself. ON CONFLICT and GROUP BY may rely on them.
@@ -41,6 +39,9 @@ type Relation struct {
 	// Statistics may be nil.
 	Statistics *statistics.Table
 }
+
+// TableOIDColumn is hidden in a virtual table.
+const TableOIDColumn = "tableoid"
 
 // Column is a column of a virtual table or of a result.
 type Column struct {

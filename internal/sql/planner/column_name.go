@@ -1,6 +1,8 @@
 package planner
 
 import (
+	"cmp"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tessel/internal/sql/parser"
@@ -81,4 +83,10 @@ func deriveSubqueryName(link *pg.SubLink) string {
 		}
 	}
 	return ""
+}
+
+// NameExpression returns the name that an index gives to a column with the expression node.
+func NameExpression(node *pg.Node) string {
+	name, _ := deriveName(node)
+	return cmp.Or(name, "expr")
 }

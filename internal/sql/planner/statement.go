@@ -2,6 +2,7 @@ package planner
 
 import (
 	"tessel/internal/expr"
+	"tessel/internal/keys"
 	"tessel/internal/plan"
 	"tessel/internal/schema"
 	"tessel/internal/sql/privilege"
@@ -127,9 +128,8 @@ type Increment struct {
 
 // OnConflict is the ON CONFLICT clause of an Insert.
 type OnConflict struct {
-	// KeyColumns holds the ordinals of the primary key or unique index whose
-	// conflicts are handled. It is nil if those of every one are (DO NOTHING only).
-	KeyColumns []int
+	// ArbiterIDs holds the key prefixes of the primary key and the unique indexes whose conflicts the clause handles. It is nil for all.
+	ArbiterIDs []keys.TableID
 	// AssignedColumns is empty for DO NOTHING.
 	AssignedColumns []int
 	// Values and Filter (nil: true) are evaluated over the existing table row

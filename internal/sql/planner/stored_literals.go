@@ -24,28 +24,60 @@ func NormalizeView(catalog Catalog, environment *expr.Environment, query string)
 	})
 }
 
-// NormalizeTable is NormalizeView for the defaults and checks of table. Those that previous also has are stored SQL.
+// NormalizeTable is NormalizeView for the expressions of table. Those that previous also has are stored SQL.
 func NormalizeTable(catalog Catalog, environment *expr.Environment, table, previous *schema.Table) error {
-	_, err := runBinder(catalog, "", nil, func(b *binder) struct{} {
-		normalize := func(text *string, bind func(*pg.Node)) {
-			*text = b.normalizeText(environment, parser.ParseExpression, *text, bind)
-		}
-		for i, column := range table.Columns {
-			if column.Default != "" {
-				b.isStored = slices.ContainsFunc(previous.Columns, func(old schema.Column) bool { return old.ID == column.ID && old.Default == column.Default })
-				normalize(&table.Columns[i].Default, func(node *pg.Node) { b.bindDefaultExpression(node, column) })
-			}
-		}
-		for i, check := range table.Checks {
-			b.isStored = slices.ContainsFunc(previous.Checks, func(old schema.Check) bool { return old.Name == check.Name })
-			normalize(&table.Checks[i].Expression, func(node *pg.Node) { b.bindCheckCondition(table, node) })
-		}
-		return struct{}{}
-	})
+	_, err := runBinder(catalog, "", nil, func(b *binder) struct{} { return b.normalizeTable(environment, table, previous) })
 	return err
 }
 
-// normalizeText parses and binds text, and returns it with such literals evaluated and its names qualified.
+// QualifyView returns the stored query of a view with every name qualified.
+func QualifyView(catalog Catalog, query string) (string, error) {
+	return runBinder(catalog, "", nil, func(b *binder) string {
+		b.isStored, b.qualifiesPublic = true, true
+		return b.normalizeText(nil, parser.ParseQuery, query, func(node *pg.Node) { b.bindStatement(node) })
+	})
+}
+
+// QualifyTable is QualifyView for a copy of a stored table.
+func QualifyTable(catalog Catalog, table *schema.Table) (*schema.Table, error) {
+	return runBinder(catalog, "", nil, func(b *binder) *schema.Table {
+		qualified := table.Clone()
+		b.qualifiesPublic = true
+		b.normalizeTable(nil, qualified, table)
+		return qualified
+	})
+}
+
+func (b *binder) normalizeTable(environment *expr.Environment, table, previous *schema.Table) struct{} {
+	normalize := func(text *string, isStored bool, bind func(*pg.Node)) {
+		if b.isStored = isStored; *text != "" {
+			*text = b.normalizeText(environment, parser.ParseExpression, *text, bind)
+		}
+	}
+	for i, column := range table.Columns {
+		isStored := slices.ContainsFunc(previous.Columns, func(old schema.Column) bool { return old.ID == column.ID && old.Default == column.Default })
+		normalize(&table.Columns[i].Default, isStored, func(node *pg.Node) { b.bindDefaultExpression(node, column) })
+		normalize(&table.Columns[i].Generated, column.ID <= previous.LastColumnID, func(node *pg.Node) {
+			b.coerceToColumn(b.bindRowExpression(table, node), column)
+		})
+	}
+	for i := range table.Indexes {
+		index, bind := &table.Indexes[i], func(node *pg.Node) { b.bindRowExpression(table, node) }
+		isStored := slices.ContainsFunc(previous.Indexes, func(old schema.Index) bool { return old.Name == index.Name })
+		normalize(&index.Predicate, isStored, bind)
+		for j := range index.Expressions {
+			normalize(&index.Expressions[j].Text, isStored, bind)
+		}
+	}
+	for i, check := range table.Checks {
+		normalize(&table.Checks[i].Expression,
+			slices.ContainsFunc(previous.Checks, func(old schema.Check) bool { return old.Name == check.Name }),
+			func(node *pg.Node) { b.bindCheckCondition(table, node) })
+	}
+	return struct{}{}
+}
+
+// normalizeText parses and binds text, and returns it with such literals evaluated, unless environment is nil, and its names qualified.
 func (b *binder) normalizeText(environment *expr.Environment, parse func(string) (*pg.Node, error), text string, bind func(*pg.Node)) string {
 	return must(parser.EditText(parse, text, func(node *pg.Node) parser.Edits {
 		casts, values := map[*pg.A_Const][]*expr.Expr{}, map[*pg.A_Const]string{}
@@ -57,7 +89,7 @@ func (b *binder) normalizeText(environment *expr.Environment, parse func(string)
 		}
 		bind(node)
 		for _, cast := range b.resolver.DeferredLiteralCasts {
-			if literal := b.literals[cast.Arguments[0]]; literal.GetSval() != nil && values[literal] == "" {
+			if literal := b.literals[cast.Arguments[0]]; literal.GetSval() != nil && values[literal] == "" && environment != nil {
 				values[literal] = formatLiteral(environment, casts[literal])
 			}
 		}

@@ -31,7 +31,7 @@ func (b *binder) findRelation(schemaName, name string) *Relation {
 
 // needsQualifier reports whether normalizeText is to add the schema of found to a name that was written with schemaName.
 func (b *binder) needsQualifier(schemaName string, found *Relation) bool {
-	return b.literals != nil && found.IsStored && schemaName != found.Schema && found.Schema != publicSchema
+	return b.literals != nil && found.IsStored && schemaName != found.Schema && (found.Schema != publicSchema || b.qualifiesPublic)
 }
 
 // resolveRelationLiteral implements expr.Resolver.ResolveRelationLiteral.

@@ -40,6 +40,9 @@ func getCopyQuery(node *pg.CopyStmt) *pg.Node {
 	for _, field := range fields {
 		query.TargetList = append(query.TargetList, pg.MakeResTargetNodeWithVal(pg.MakeColumnRefNode([]*pg.Node{field}, -1), -1))
 	}
+	if len(node.Attlist) == 0 {
+		query.TargetList[0].GetResTarget().Name = planner.CopyStarName
+	}
 	return &pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: query}}
 }
 
@@ -202,15 +205,20 @@ func (x *execution) newCopyLoader(node *pg.CopyStmt) (*copyLoader, error) {
 	return loader, err
 }
 
-// resolveCopyColumns returns the ordinals of names, or without names those of all visible columns.
+// resolveCopyColumns returns the ordinals of names, or without names those of all visible columns that are not generated.
 func resolveCopyColumns(table *schema.Table, names []string) (ordinals []int, err error) {
 	if len(names) == 0 {
-		return slices.DeleteFunc(table.ListOrdinals(), func(ordinal int) bool { return table.Columns[ordinal].IsHidden }), nil
+		return slices.DeleteFunc(table.ListOrdinals(), func(ordinal int) bool {
+			return table.Columns[ordinal].IsHidden || table.Columns[ordinal].Generated != ""
+		}), nil
 	}
 	for _, name := range names {
 		ordinal, isFound := table.FindColumn(name)
 		if !isFound {
 			return nil, sqlerror.New(sqlerror.UndefinedColumn, "column %q of relation %q does not exist", name, table.Name)
+		}
+		if table.Columns[ordinal].Generated != "" {
+			return nil, sqlerror.New(sqlerror.InvalidColumnReference, "column %q is a generated column, which COPY cannot write", name)
 		}
 		if slices.Contains(ordinals, ordinal) {
 			return nil, sqlerror.New(sqlerror.DuplicateColumn, "column %q specified more than once", name)

@@ -22,6 +22,11 @@ func (s *Session) getSearchPath(values *settings.Values) catalog.SearchPath {
 // SearchPath implements system.State.
 func (x *execution) SearchPath() catalog.SearchPath { return x.session.getSearchPath(x.settings) }
 
+// Names implements system.State.
+func (x *execution) Names() planner.Catalog {
+	return x.session.engine.newStoredResolver(x.ctx, x.snapshot)
+}
+
 // nameLookup is a name with the relation that it has denoted, or nil.
 type nameLookup struct {
 	schemaName, name string
@@ -107,7 +112,7 @@ func (r *nameResolver) LookupRelation(schemaName, name string) (*planner.Relatio
 			relation.Columns = append(relation.Columns, planner.Column{Name: column.Name, Type: column.Type})
 		}
 	default:
-		relation.IsSequence = true
+		relation.Columns = system.SequenceColumns
 	}
 	return relation, nil
 }

@@ -50,7 +50,14 @@ func (x *execution) ListAwaitedRowLocks() ([]*protocol.RowLockInfo, error) {
 
 // ReadVirtualTable implements exec.VirtualTableReader.
 func (x *execution) ReadVirtualTable(_ context.Context, schemaName, tableName string, visit func([]types.Datum) error) error {
-	return x.Registry().LookupTable(schemaName, tableName).Read(x, visit)
+	if table := x.Registry().LookupTable(schemaName, tableName); table != nil {
+		return table.Read(x, visit)
+	}
+	lastValue, isCalled, err := x.Cluster().Catalog.ReadLastValue(x.ctx, x.snapshot.Lookup(schemaName, tableName))
+	if err != nil {
+		return err
+	}
+	return visit([]types.Datum{types.NewInt(lastValue), types.NewInt(0), types.NewBool(isCalled)})
 }
 
 func (x *execution) NextValue(sequence *catalog.Relation) (int64, error) {

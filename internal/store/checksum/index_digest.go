@@ -6,29 +6,37 @@ import (
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
-	"github.com/fxamacker/cbor/v2"
 
+	"tessel/internal/expr"
 	"tessel/internal/keys"
 	"tessel/internal/mvcc"
+	"tessel/internal/plan"
 	"tessel/internal/protocol"
 	"tessel/internal/rowcodec"
 	"tessel/internal/schema"
 	"tessel/internal/store"
 )
 
+// IndexedTable is the CBOR value of IndexDigestRequest.Table.
+type IndexedTable struct {
+	Table       *schema.Table
+	Expressions []expr.IndexExpressions
+}
+
 // indexDigester adds rows and entries of one table to response.
 type indexDigester struct {
 	codec    *rowcodec.Codec
-	indexes  []*rowcodec.IndexCodec
+	indexes  []*expr.IndexEncoder
 	response *protocol.IndexDigestResponse
 	buffer   []byte
 }
 
 func (s service) digestIndexes(ctx context.Context, request *protocol.IndexDigestRequest) (_ *protocol.IndexDigestResponse, err error) {
-	table := &schema.Table{}
-	if err := cbor.Unmarshal(request.Table, table); err != nil {
+	var indexed IndexedTable
+	if err := plan.DecodeDeep(request.Table, &indexed); err != nil {
 		return nil, err
 	}
+	table := indexed.Table
 	result, err := s.store.Read(ctx, store.ReadRequest{ReadTS: protocol.Timestamp(request.ReadTs), Spans: protocol.KeySpans(request.Spans)})
 	if err != nil {
 		return nil, err
@@ -36,7 +44,7 @@ func (s service) digestIndexes(ctx context.Context, request *protocol.IndexDiges
 	var iterator mvcc.Iterator
 	defer func() { err = errors.Join(err, iterator.Close(), result.Close()) }()
 	codec := rowcodec.New(table)
-	digester := indexDigester{codec: codec, indexes: codec.NewIndexCodecs(), response: &protocol.IndexDigestResponse{Rejection: result.Rejection}}
+	digester := indexDigester{codec: codec, indexes: expr.NewIndexEncoders(codec, indexed.Expressions), response: &protocol.IndexDigestResponse{Rejection: result.Rejection}}
 	for range table.Indexes {
 		digester.response.Digests = append(digester.response.Digests, &protocol.IndexDigest{})
 	}
@@ -63,7 +71,12 @@ func (d *indexDigester) addRow(key keys.Key, value []byte) error {
 	}
 	d.response.RowCount++
 	for ordinal, index := range d.indexes {
-		d.response.Digests[ordinal].HashDifference -= d.hashEntry(index.EncodeEntry(row).Key, key)
+		entry, err := index.ComputeEntry(&expr.Environment{}, row)
+		if err != nil {
+			return err
+		} else if entry.Key != nil {
+			d.response.Digests[ordinal].HashDifference -= d.hashEntry(entry.Key, key)
+		}
 	}
 	return nil
 }

@@ -43,10 +43,10 @@ type domain struct {
 	source *Node
 }
 
-// listKeys returns the primary key and the indexes of the Scan node n.
+// listKeys returns the primary key and the indexes without expressions or a predicate of the Scan node n.
 func (n *Node) listKeys() []schema.Index {
 	table := n.Operator.(Scan).Table
-	return append([]schema.Index{{Columns: table.PrimaryKey, IsUnique: true}}, table.Indexes...)
+	return append([]schema.Index{{Columns: table.PrimaryKey, IsUnique: true}}, slices.DeleteFunc(slices.Clone(table.Indexes), schema.Index.IsComputed)...)
 }
 
 func (n *Node) estimateDomain(e *expr.Expr) domain {

@@ -60,6 +60,8 @@ type Scan struct {
 	RowCount      float64
 	// Statistics may be nil.
 	Statistics *statistics.Table
+	// Indexes has an element for each index of Table, or is nil if none is computed.
+	Indexes []expr.IndexExpressions
 }
 
 // Values defines a column for each element of a row.

@@ -20,14 +20,19 @@ const (
 	uniqueScore = 1000
 )
 
+// indexedExpressionSelectivity is assumed for a value of an index's expression, which has no statistics.
+const indexedExpressionSelectivity = 1e-4
+
 // indexScan is a way to read a table through a secondary index.
 type indexScan struct {
 	// entries is a Scan node of the index. It shares its column IDs with the scan of the table.
 	entries *logical.Node
 	// entryConditions can be evaluated on entries, and rowConditions needs the rows.
 	entryConditions, rowConditions []*expr.Expr
-	isCovering                     bool
-	score                          int
+	// predicate holds the conjuncts of a partial index, over the columns of the table.
+	predicate  []*expr.Expr
+	isCovering bool
+	score      int
 }
 
 // scoreKeyRanges scores the ranges that conditions select in scan. A unique key has uniqueLength columns.
@@ -57,13 +62,35 @@ func scoreKeyRanges(scan *logical.Node, conditions []*expr.Expr, uniqueLength in
 
 // listIndexScans returns a way to read the Scan node through each of its complete indexes.
 func (l *lowering) listIndexScans(node *logical.Node, conditions []*expr.Expr, needed logical.ColumnSet) (scans []*indexScan) {
-	indexes := node.Operator.(logical.Scan).Table.Indexes
-	for i := range indexes {
-		if !indexes[i].IsBuilding && !indexes[i].IsDamaged {
-			scans = append(scans, l.newIndexScan(node, &indexes[i], conditions, needed))
+	operator := node.Operator.(logical.Scan)
+	toScanColumns := func(e *expr.Expr) *expr.Expr {
+		return e.MapColumns(func(ordinal int) int { return node.Defined[ordinal].Index })
+	}
+	for i := range operator.Table.Indexes {
+		var expressions expr.IndexExpressions
+		if operator.Indexes != nil {
+			expressions.Predicate = toScanColumns(operator.Indexes[i].Predicate)
+			for _, key := range operator.Indexes[i].Keys {
+				expressions.Keys = append(expressions.Keys, toScanColumns(key))
+			}
+		}
+		isUnproven := func(conjunct *expr.Expr) bool { return !isImplied(conjunct, conditions) }
+		if index := &operator.Table.Indexes[i]; !index.IsBuilding && !index.IsDamaged && !slices.ContainsFunc(expressions.Predicate.Conjuncts(), isUnproven) {
+			scans = append(scans, l.newIndexScan(node, index, expressions, conditions, needed))
 		}
 	}
 	return scans
+}
+
+// isImplied reports whether conjunct is among conditions, or is IS NOT NULL of a column for which one of them rejects NULL.
+func isImplied(conjunct *expr.Expr, conditions []*expr.Expr) bool {
+	isNull := func(column int) bool {
+		return conjunct.Kind == expr.KindNot && conjunct.Arguments[0].Kind == expr.KindIsNull &&
+			conjunct.Arguments[0].Arguments[0].Kind == expr.KindColumn && conjunct.Arguments[0].Arguments[0].Index == column
+	}
+	return slices.ContainsFunc(conditions, func(condition *expr.Expr) bool {
+		return condition.Equal(conjunct) || logical.CollectColumns(conjunct).IsUsedBy(condition) && condition.PropagatesNull(isNull)
+	})
 }
 
 // chooseIndex returns the index that narrows the Scan node more than its primary
@@ -92,9 +119,9 @@ func (l *lowering) chooseIndex(node *logical.Node, conditions []*expr.Expr, r re
 func chooseIndexByCost(node *logical.Node, conditions []*expr.Expr, r request, candidates []*indexScan) (best *indexScan) {
 	resultCount := max(node.RowCount*node.EstimateSelectivity(conditions...), 1)
 	// estimateReadCount returns the rows or entries that a scan of source reads, which a limit can end early.
-	estimateReadCount := func(source *logical.Node, conditions []*expr.Expr, order []plan.SortKey, canStop bool) (readCount, topNCost float64) {
+	estimateReadCount := func(source *logical.Node, conditions, predicate []*expr.Expr, order []plan.SortKey, canStop bool) (readCount, topNCost float64) {
 		ranges, _ := deriveKeyRanges(source, conditions)
-		readCount = node.RowCount * estimateRangeSelectivity(node, source.ListKeyColumns(), ranges)
+		readCount = node.RowCount * estimateRangeSelectivity(node, source.ListKeyColumns(), ranges) * node.EstimateSelectivity(predicate...)
 		if hasOrder, _ := matchKeyOrder(source, conditions, order); canStop && r.limit != nil && (hasOrder || len(r.order) == 0) {
 			return readCount * min(logical.EstimateLimit(r.limit.Count)/resultCount, 1), 0
 		} else if r.limit != nil {
@@ -102,13 +129,13 @@ func chooseIndexByCost(node *logical.Node, conditions []*expr.Expr, r request, c
 		}
 		return readCount, 0
 	}
-	readCount, topNCost := estimateReadCount(node, conditions, r.order, true)
+	readCount, topNCost := estimateReadCount(node, conditions, nil, r.order, true)
 	bestCost := minScanCost + readCount + topNCost
 	for _, candidate := range candidates {
 		if candidate.score == uniqueScore {
 			return candidate
 		}
-		readCount, topNCost = estimateReadCount(candidate.entries, candidate.entryConditions, getIndexOrder(node, r.order), len(candidate.rowConditions) == 0)
+		readCount, topNCost = estimateReadCount(candidate.entries, candidate.entryConditions, candidate.predicate, getIndexOrder(node, r.order), len(candidate.rowConditions) == 0)
 		cost := readCount*lookupCost + topNCost
 		if candidate.isCovering {
 			cost = minScanCost + readCount + topNCost
@@ -129,7 +156,12 @@ func estimateRangeSelectivity(node *logical.Node, keyColumns []*expr.Expr, range
 	sum := 0.0
 	for _, keyRange := range ranges {
 		var conditions []*expr.Expr
+		factor := 1.0
 		for i, value := range keyRange.Prefix {
+			if !node.Outputs.Contains(keyColumns[i].Index) && keyColumns[i].Type != types.Bool {
+				factor *= indexedExpressionSelectivity
+				continue
+			}
 			conditions = append(conditions, newMembershipTest(keyColumns[i], value))
 		}
 		if len(keyRange.Low) > 0 {
@@ -138,7 +170,7 @@ func estimateRangeSelectivity(node *logical.Node, keyColumns []*expr.Expr, range
 		if len(keyRange.High) > 0 {
 			conditions = append(conditions, expr.NewCompare(expr.LessOrEqual, keyColumns[len(keyRange.Prefix)], keyRange.High[0]))
 		}
-		sum += node.EstimateSelectivity(conditions...)
+		sum += factor * node.EstimateSelectivity(conditions...)
 	}
 	return min(sum, 1)
 }
@@ -161,12 +193,19 @@ func getIndexOrder(node *logical.Node, order []plan.SortKey) []plan.SortKey {
 	return order
 }
 
-func (l *lowering) newIndexScan(node *logical.Node, index *schema.Index, conditions []*expr.Expr, needed logical.ColumnSet) *indexScan {
+func (l *lowering) newIndexScan(
+	node *logical.Node, index *schema.Index, expressions expr.IndexExpressions, conditions []*expr.Expr, needed logical.ColumnSet,
+) *indexScan {
 	operator := node.Operator.(logical.Scan)
 	entryTable := operator.Table.NewEntryTable(index)
-	var columns []*expr.Expr
+	var columns, expressionColumns []*expr.Expr
 	for _, ordinal := range entryTable.SourceOrdinals {
-		columns = append(columns, node.Defined[ordinal])
+		if ordinal >= 0 {
+			columns = append(columns, node.Defined[ordinal])
+			continue
+		}
+		column := l.columns.NewColumn(expressions.Keys[len(expressionColumns)].Type)
+		columns, expressionColumns = append(columns, column), append(expressionColumns, column)
 	}
 	uniqueLength := len(entryTable.PrimaryKey)
 	if index.IsUnique {
@@ -174,11 +213,16 @@ func (l *lowering) newIndexScan(node *logical.Node, index *schema.Index, conditi
 	}
 	scan := &indexScan{entries: logical.New(logical.Scan{Table: entryTable.Table, RowCount: operator.RowCount}, columns)}
 	rowColumns := node.Outputs.Subtract(scan.entries.Outputs)
-	followsRowCondition := false
-	scan.rowConditions, scan.entryConditions = partition(conditions, func(condition *expr.Expr) bool {
-		followsRowCondition = followsRowCondition || rowColumns.IsUsedBy(condition)
-		return rowColumns.IsUsedBy(condition) || followsRowCondition && logical.NeedsGuard(condition, node.Outputs)
-	})
+	scan.predicate = expressions.Predicate.Conjuncts()
+	for _, condition := range conditions {
+		switch overEntries := replaceExpressions(condition, expressions.Keys, expressionColumns); {
+		case slices.ContainsFunc(scan.predicate, condition.Equal):
+		case rowColumns.IsUsedBy(overEntries) || len(scan.rowConditions) > 0 && logical.NeedsGuard(overEntries, node.Outputs.Union(scan.entries.Outputs)):
+			scan.rowConditions = append(scan.rowConditions, condition)
+		default:
+			scan.entryConditions = append(scan.entryConditions, overEntries)
+		}
+	}
 	scan.isCovering = len(scan.rowConditions) == 0 && !needed.Intersects(rowColumns)
 	scan.score = scoreKeyRanges(scan.entries, scan.entryConditions, uniqueLength)
 	switch {
@@ -190,7 +234,26 @@ func (l *lowering) newIndexScan(node *logical.Node, index *schema.Index, conditi
 		// A range may hold most rows, and reading each by key costs as much as scanning lookupCost.
 		scan.score = 0
 	}
+	if scan.predicate != nil && scan.score != uniqueScore {
+		scan.score += boundScore
+	}
 	return scan
+}
+
+// replaceExpressions returns e with each occurrence of expressions[i] replaced by columns[i].
+func replaceExpressions(e *expr.Expr, expressions, columns []*expr.Expr) *expr.Expr {
+	if i := slices.IndexFunc(expressions, e.Equal); i >= 0 {
+		return columns[i]
+	}
+	if len(expressions) == 0 || len(e.Arguments) == 0 {
+		return e
+	}
+	replaced := *e
+	replaced.Arguments = make([]*expr.Expr, len(e.Arguments))
+	for i, argument := range e.Arguments {
+		replaced.Arguments[i] = replaceExpressions(argument, expressions, columns)
+	}
+	return &replaced
 }
 
 // lowerIndexScan reads the entries of scan, and then their rows in the Scan node unless the entries suffice.

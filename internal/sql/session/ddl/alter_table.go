@@ -120,6 +120,8 @@ func (b *tableBuilder) applyCommand(ctx context.Context, command *pg.AlterTableC
 		return b.addConstraint(ctx, constraint, parser.ListNames(constraint.Keys))
 	case pg.AlterTableType_AT_SetRelOptions:
 		return b.setOptions(ctx, command)
+	case pg.AlterTableType_AT_AddIdentity:
+		return b.addIdentity(ctx, command.Name, command.Def.GetConstraint())
 	case pg.AlterTableType_AT_DropConstraint:
 		return b.dropConstraint(command.Name, command.MissingOk)
 	case pg.AlterTableType_AT_DropColumn, pg.AlterTableType_AT_ColumnDefault, pg.AlterTableType_AT_SetNotNull, pg.AlterTableType_AT_DropNotNull:
@@ -152,6 +154,8 @@ func (b *tableBuilder) alterColumn(command *pg.AlterTableCmd, ordinal int) (err 
 		}
 		column.NotNull = false
 		b.table.Checks = slices.DeleteFunc(b.table.Checks, func(check schema.Check) bool { return check.NotNullColumnID == column.ID })
+	case column.Generated != "":
+		return sqlerror.New(sqlerror.SyntaxError, "column %q of relation %q is a generated column", column.Name, b.table.Name)
 	case command.Def == nil:
 		column.Default = ""
 	default:
@@ -203,6 +207,18 @@ func (b *tableBuilder) dropColumn(ordinal int) error {
 	if err != nil {
 		return err
 	}
+	computed, err := planner.BindComputedValues(b.table)
+	if err != nil {
+		return err
+	}
+	if computed.IsGeneratedFrom(ordinal) {
+		return sqlerror.New(sqlerror.DependentObjectsStillExist, "cannot drop column %q because a generated column uses it", b.table.Columns[ordinal].Name)
+	}
+	for i, index := range slices.Clone(b.table.Indexes) {
+		if index.StoresColumn(ordinal) || computed.Indexes[i].ReadsColumn(ordinal) {
+			b.removeIndex(index.Name)
+		}
+	}
 	for _, check := range checks {
 		if slices.Contains(check.Condition.Columns(), ordinal) {
 			b.removeCheck(check.Name)
@@ -216,10 +232,10 @@ func (b *tableBuilder) dropColumn(ordinal int) error {
 		}
 	}
 	b.table.Columns = slices.Delete(b.table.Columns, ordinal, ordinal+1)
-	b.table.Indexes = slices.DeleteFunc(b.table.Indexes, func(index schema.Index) bool { return slices.Contains(index.Columns, ordinal) })
 	shiftOrdinals(b.table.PrimaryKey, ordinal)
 	for _, index := range b.table.Indexes {
 		shiftOrdinals(index.Columns, ordinal)
+		shiftOrdinals(index.Included, ordinal)
 	}
 	return nil
 }
@@ -254,9 +270,10 @@ func (e *Executor) rename(ctx context.Context, statement *pg.RenameStmt) error {
 		return e.changeTable(ctx, statement.Relation, statement.MissingOk, false, func(builder *tableBuilder) error {
 			builder.relation.Name, builder.table.Name = statement.Newname, statement.Newname
 			_, err := e.checkNewName(builder.relation.Schema, statement.Newname, false)
-			for i := 0; err == nil && i < len(builder.table.Checks); i++ {
-				check := &builder.table.Checks[i]
-				check.Expression, err = parser.RemoveQualifiers(check.Expression)
+			for _, text := range builder.table.ListRowExpressions() {
+				if err == nil {
+					*text, err = parser.RemoveQualifiers(*text)
+				}
 			}
 			return err
 		})
@@ -282,6 +299,9 @@ func (b *tableBuilder) renameColumn(oldName, newName string) error {
 		if check.NotNullColumnID == b.table.Columns[ordinal].ID {
 			b.table.Checks[i].Expression = formatNotNullCheck(newName)
 		}
+	}
+	if _, err := planner.BindComputedValues(b.table); err != nil {
+		return sqlerror.Unsupported("renaming a column that an index expression or a generated column uses")
 	}
 	if _, err := planner.BindChecks(b.Catalog, b.table); err != nil {
 		return sqlerror.Unsupported("renaming a column that a CHECK constraint uses")

@@ -12,6 +12,7 @@ import (
 
 	"tessel/internal/admission"
 	"tessel/internal/clustererror"
+	"tessel/internal/expr"
 	"tessel/internal/keys"
 	"tessel/internal/plan"
 	"tessel/internal/rowcodec"
@@ -50,10 +51,11 @@ func getRowSpans(relation *catalog.Relation) keys.SpanSet {
 
 // scanRows passes the rows of spans to consume, in key order. They have only the columns of index, and are reused.
 func (b *Builder) scanRows(
-	ctx context.Context, transaction *txn.Transaction, relation *catalog.Relation, index *rowcodec.IndexCodec, spans keys.SpanSet,
+	ctx context.Context, transaction *txn.Transaction, relation *catalog.Relation, index *expr.IndexEncoder, spans keys.SpanSet,
 	consume func(rows [][]types.Datum) error,
 ) error {
-	scan := plan.Scan{Table: relation.Table, Columns: index.Entries.SourceOrdinals, IsOrdered: true}
+	ordinals := slices.DeleteFunc(relation.Table.ListOrdinals(), func(ordinal int) bool { return !index.ReadsColumn(ordinal) })
+	scan := plan.Scan{Table: relation.Table, Columns: ordinals, IsOrdered: true}
 	var rows [][]types.Datum
 	return tablescan.Scanner{Reader: b.newReader(transaction)}.Scan(ctx, scan, spans, 0, func(batch *vector.Batch) error {
 		if len(rows) < batch.RowCount {
@@ -70,7 +72,7 @@ func (b *Builder) scanRows(
 
 // backfillInTransaction writes to transaction the entries of all rows that it reads.
 func (b *Builder) backfillInTransaction(ctx context.Context, transaction *txn.Transaction, relation *catalog.Relation, indexID keys.TableID) error {
-	writer, index := dml.Writer{Buffer: &dml.Buffer{Transaction: transaction}, Table: relation}, relation.FindIndex(indexID)
+	writer, index := dml.Writer{Buffer: &dml.Buffer{Transaction: transaction}, Table: relation, Environment: b.Environment}, relation.FindIndex(indexID)
 	return b.scanRows(ctx, transaction, relation, index, getRowSpans(relation), func(rows [][]types.Datum) error {
 		return writer.Backfill(ctx, index, rows)
 	})
@@ -159,7 +161,12 @@ func (b *Builder) collectEntries(
 	index, resumeKey, sizeBytes := relation.FindIndex(indexID), keys.Max, 0
 	err = b.scanRows(ctx, transaction, relation, index, spans, func(rows [][]types.Datum) error {
 		for _, row := range rows {
-			entry := index.EncodeEntry(row)
+			entry, err := index.ComputeEntry(b.Environment, row)
+			if err != nil {
+				return err
+			} else if entry.Key == nil {
+				continue
+			}
 			entries = append(entries, entry)
 			sizeBytes += len(entry.Key) + len(entry.Value) + entryOverheadBytes
 			if err := memory.Resize(ctx, int64(sizeBytes)); err != nil && (ctx.Err() != nil || sizeBytes < admission.MaxUnadmittedSize) {
@@ -246,7 +253,7 @@ func (b *Builder) repeatRun(ctx context.Context, pending Pending, indexID keys.T
 	for entryLimit, conflictCount := runEntryCount, 0; len(run) > 0; {
 		part := run[:min(entryLimit, len(run))]
 		err := b.runTransaction(ctx, pending, func(transaction *txn.Transaction, snapshot *catalog.Snapshot) error {
-			return backfillRowsOfEntries(ctx, transaction, pending.findTable(snapshot), indexID, part)
+			return b.backfillRowsOfEntries(ctx, transaction, pending.findTable(snapshot), indexID, part)
 		})
 		switch {
 		case err == nil:
@@ -260,7 +267,7 @@ func (b *Builder) repeatRun(ctx context.Context, pending Pending, indexID keys.T
 	return nil
 }
 
-func backfillRowsOfEntries(
+func (b *Builder) backfillRowsOfEntries(
 	ctx context.Context, transaction *txn.Transaction, relation *catalog.Relation, indexID keys.TableID, entries []rowcodec.Entry,
 ) (err error) {
 	index, rowKeys := relation.FindIndex(indexID), make([]keys.Key, len(entries))
@@ -284,6 +291,6 @@ func backfillRowsOfEntries(
 		}
 		rows = append(rows, row)
 	}
-	writer := dml.Writer{Buffer: &dml.Buffer{Transaction: transaction}, Table: relation}
+	writer := dml.Writer{Buffer: &dml.Buffer{Transaction: transaction}, Table: relation, Environment: b.Environment}
 	return writer.Backfill(ctx, index, rows)
 }

@@ -87,6 +87,9 @@ func (b *tableBuilder) finish() error {
 	if err := planner.NormalizeTable(b.Catalog, b.Environment, b.table, b.previous); err != nil {
 		return err
 	}
+	if err := b.checkComputedValues(); err != nil {
+		return err
+	}
 	b.removeOrphanedComments()
 	return b.Editor.Put(b.relation)
 }
@@ -258,19 +261,22 @@ func (b *tableBuilder) addColumnConstraint(ctx context.Context, column *schema.C
 		}
 	case pg.ConstrType_CONSTR_NOTNULL:
 		column.NotNull = true
-	case pg.ConstrType_CONSTR_DEFAULT, pg.ConstrType_CONSTR_IDENTITY:
-		if column.Default != "" {
+	case pg.ConstrType_CONSTR_DEFAULT, pg.ConstrType_CONSTR_IDENTITY, pg.ConstrType_CONSTR_GENERATED:
+		if column.Default != "" || column.Generated != "" {
 			return sqlerror.New(sqlerror.SyntaxError, "multiple default values specified for column %q", column.Name)
+		}
+		if constraint.Contype == pg.ConstrType_CONSTR_GENERATED {
+			if b.mayHaveRows {
+				return sqlerror.Unsupported("adding a generated column to an existing table")
+			}
+			column.Generated, err = b.excerpter.ExtractExpression(constraint.RawExpr)
+			return err
 		}
 		if constraint.Contype == pg.ConstrType_CONSTR_DEFAULT {
 			column.Default, err = b.excerpter.ExtractExpression(constraint.RawExpr)
 			return err
 		}
-		column.Identity = schema.IdentityByDefault
-		if constraint.GeneratedWhen == "a" {
-			column.Identity = schema.IdentityAlways
-		}
-		return b.attachSequence(ctx, column, constraint.Options)
+		return b.makeIdentity(ctx, column, constraint)
 	default:
 		return b.addConstraint(ctx, constraint, []string{column.Name})
 	}

@@ -9,6 +9,7 @@ import (
 
 	"tessel/internal/schema"
 	"tessel/internal/sql/catalog"
+	"tessel/internal/sql/planner"
 	"tessel/internal/sqlerror"
 	"tessel/internal/types"
 )
@@ -21,26 +22,45 @@ const (
 	maxKeyColumnCount = 32
 )
 
-func (e *Executor) createIndex(ctx context.Context, statement *pg.IndexStmt) error {
+func (e *Executor) createIndex(ctx context.Context, statement *pg.IndexStmt) (err error) {
 	switch {
 	case statement.AccessMethod != "btree":
-		return sqlerror.Unsupported("the index method %s", statement.AccessMethod)
-	case statement.WhereClause != nil:
-		return sqlerror.Unsupported("a partial index")
-	case len(statement.IndexIncludingParams) > 0 || statement.NullsNotDistinct:
-		return sqlerror.Unsupported("INCLUDE or NULLS NOT DISTINCT in an index")
+		return sqlerror.Unsupported("the index method %s", statement.AccessMethod).WithHint("Index the expressions that queries compare, with btree.")
+	case statement.NullsNotDistinct:
+		return sqlerror.Unsupported("NULLS NOT DISTINCT in an index")
 	}
 	if err := checkStorageOptions(statement.Options, statement.TableSpace, ""); err != nil {
 		return err
 	}
-	var columnNames []string
-	for _, node := range statement.IndexParams {
+	index := schema.Index{Name: statement.Idxname, IsUnique: statement.Unique}
+	// nameParts has a name for each of columnNames and includedNames.
+	var columnNames, includedNames, nameParts []string
+	for i, node := range slices.Concat(statement.IndexParams, statement.IndexIncludingParams) {
 		// ASC, DESC and NULLS FIRST are accepted: they only tell which sorts the index could save.
 		element := node.GetIndexElem()
-		if element.Expr != nil || len(element.Collation) > 0 || len(element.Opclass) > 0 {
-			return sqlerror.Unsupported("an index on an expression, or with a collation or operator class")
+		nameParts = append(nameParts, element.Name)
+		switch isIncluded := i >= len(statement.IndexParams); {
+		case len(element.Collation) > 0 || len(element.Opclass) > 0:
+			return sqlerror.Unsupported("an index with a collation or operator class")
+		case isIncluded && element.Expr != nil:
+			return sqlerror.Unsupported("an expression in INCLUDE")
+		case isIncluded:
+			includedNames = append(includedNames, element.Name)
+			continue
+		case element.Expr != nil:
+			text, err := e.excerpter.ExtractExpression(element.Expr)
+			if err != nil {
+				return err
+			}
+			nameParts[i] = planner.NameExpression(element.Expr)
+			index.Expressions = append(index.Expressions, schema.IndexExpression{Text: text})
 		}
 		columnNames = append(columnNames, element.Name)
+	}
+	if statement.WhereClause != nil {
+		if index.Predicate, err = e.excerpter.ExtractExpression(statement.WhereClause); err != nil {
+			return err
+		}
 	}
 	relation, err := e.lookupOwned(statement.Relation, "table", false)
 	if err != nil {
@@ -52,7 +72,10 @@ func (e *Executor) createIndex(ctx context.Context, statement *pg.IndexStmt) err
 		return e.finishExistingIndex(ctx, relation.Schema, statement.Idxname)
 	}
 	return e.editTable(ctx, relation, false, func(builder *tableBuilder) error {
-		return builder.addIndex(ctx, schema.Index{Name: statement.Idxname, IsUnique: statement.Unique}, columnNames)
+		if index.Name, err = builder.nameIndex(index, "idx", numberRepeatedNames(nameParts)); err != nil {
+			return err
+		}
+		return builder.addIndex(ctx, index, columnNames, includedNames...)
 	})
 }
 
@@ -72,12 +95,17 @@ func (e *Executor) finishExistingIndex(ctx context.Context, schemaName, name str
 	return nil
 }
 
-// resolveKeyColumns returns the ordinals of the columns of a primary key or index.
+// resolveKeyColumns returns the ordinals of the columns of a primary key or index. An empty name stands for the next expression.
 func (b *tableBuilder) resolveKeyColumns(columnNames []string) (ordinals []int, err error) {
 	if len(columnNames) > maxKeyColumnCount {
 		return nil, sqlerror.New(sqlerror.TooManyColumns, "cannot use more than %d columns in an index", maxKeyColumnCount)
 	}
+	expressionCount := 0
 	for _, name := range columnNames {
+		if name == "" {
+			ordinals, expressionCount = append(ordinals, schema.ToExpressionOrdinal(expressionCount)), expressionCount+1
+			continue
+		}
 		ordinal, err := b.findColumn(name)
 		if err != nil {
 			return nil, err
@@ -91,6 +119,26 @@ func (b *tableBuilder) resolveKeyColumns(columnNames []string) (ordinals []int, 
 		ordinals = append(ordinals, ordinal)
 	}
 	return ordinals, nil
+}
+
+// checkComputedValues validates the normalized expressions of the table, and sets the types of those of its indexes.
+func (b *tableBuilder) checkComputedValues() error {
+	computed, err := planner.BindComputedValues(b.table)
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(computed.GeneratedOrdinals, b.table.IsKeyColumn) {
+		return sqlerror.Unsupported("a generated column in the primary key")
+	}
+	for i, index := range computed.Indexes {
+		for j, key := range index.Keys {
+			if slices.Contains([]types.Kind{types.KindJSON, types.KindJSONB, types.KindChar, types.KindVoid}, key.Type.WithoutPadding().Kind) {
+				return sqlerror.Unsupported("an index on an expression of type %s", key.Type)
+			}
+			b.table.Indexes[i].Expressions[j].Type = key.Type
+		}
+	}
+	return nil
 }
 
 // keyConstraint is a PRIMARY KEY or UNIQUE constraint. Its name may be empty.
@@ -158,18 +206,21 @@ func (b *tableBuilder) nameIndex(index schema.Index, suffix string, columnNames 
 }
 
 // addIndex completes index and adds it.
-func (b *tableBuilder) addIndex(ctx context.Context, index schema.Index, columnNames []string) (err error) {
+func (b *tableBuilder) addIndex(ctx context.Context, index schema.Index, columnNames []string, includedNames ...string) (err error) {
 	if len(b.table.Indexes) == MaxIndexCount {
 		return sqlerror.New(sqlerror.ProgramLimitExceeded, "a table can have at most %d indexes", MaxIndexCount)
 	}
 	if index.Columns, err = b.resolveKeyColumns(columnNames); err != nil {
 		return err
 	}
-	suffix := "idx"
-	if index.Origin == schema.OriginUniqueConstraint {
-		suffix = "key"
+	for _, name := range includedNames {
+		ordinal, err := b.findColumn(name)
+		if err != nil {
+			return err
+		}
+		index.Included = append(index.Included, ordinal)
 	}
-	if index.Name, err = b.nameIndex(index, suffix, columnNames); err != nil {
+	if index.Name, err = b.nameIndex(index, "key", columnNames); err != nil {
 		return err
 	}
 	index.IsBuilding, index.AddedVersion = b.mayHaveRows, b.table.Version

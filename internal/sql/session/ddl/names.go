@@ -55,3 +55,15 @@ func (b *tableBuilder) isConstraintNameUsed(name string) bool {
 func (b *tableBuilder) isNameUsed(name string) bool {
 	return b.Editor.Snapshot().HasName(b.relation.Schema, name)
 }
+
+// numberRepeatedNames turns lower, lower into lower, lower1.
+func numberRepeatedNames(names []string) (unique []string) {
+	for _, name := range names {
+		candidate := name
+		for number := 1; slices.Contains(unique, candidate); number++ {
+			candidate = name + strconv.Itoa(number)
+		}
+		unique = append(unique, candidate)
+	}
+	return unique
+}

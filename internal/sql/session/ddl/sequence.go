@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strconv"
@@ -101,14 +102,43 @@ func (e *Executor) setOwningColumn(relation *catalog.Relation, names []*pg.Node)
 	return nil
 }
 
+// addIdentity runs ALTER COLUMN ... ADD GENERATED.
+func (b *tableBuilder) addIdentity(ctx context.Context, name string, constraint *pg.Constraint) error {
+	ordinal, err := b.findColumn(name)
+	if err != nil {
+		return err
+	}
+	if column := &b.table.Columns[ordinal]; column.NotNull && column.Default == "" {
+		return b.makeIdentity(ctx, column, constraint)
+	}
+	return sqlerror.New(sqlerror.ObjectNotInPrerequisiteState, "column %q of relation %q must be NOT NULL and have no default before identity can be added", name, b.table.Name)
+}
+
+func (b *tableBuilder) makeIdentity(ctx context.Context, column *schema.Column, constraint *pg.Constraint) error {
+	if column.Identity = schema.IdentityByDefault; constraint.GeneratedWhen == "a" {
+		column.Identity = schema.IdentityAlways
+	}
+	return b.attachSequence(ctx, column, constraint.Options)
+}
+
 // attachSequence makes column a serial or identity column.
 func (b *tableBuilder) attachSequence(ctx context.Context, column *schema.Column, options []*pg.Node) error {
+	options, nameOption := takeOption(options, "sequence_name")
 	sequence, err := buildSequence(column.Type, options)
 	if err != nil {
 		return err
 	}
 	sequence.OwnerID, sequence.OwnerColumnID = b.relation.ID, column.ID
 	schemaName, name := b.relation.Schema, chooseName(b.table.Name, []string{column.Name}, "seq", b.isNameUsed)
+	if nameOption != nil {
+		written := convertNames(nameOption.Arg.GetList().GetItems())
+		if name = written.Relname; cmp.Or(written.Schemaname, schemaName) != schemaName {
+			return sqlerror.New(sqlerror.ObjectNotInPrerequisiteState, "sequence must be in the same schema as the table that it is linked to")
+		}
+		if _, err := b.checkNewName(schemaName, name, false); err != nil {
+			return err
+		}
+	}
 	// A name without its schema is stored only if it means the same to this session as to all.
 	text := expr.QuoteIdentifier(name)
 	if schemaName != catalog.PublicSchema || b.Path.FindSchema(b.Editor.Snapshot(), "", name) != "" {

@@ -13,9 +13,9 @@ import (
 	"maps"
 	"slices"
 
+	"tessel/internal/expr"
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
-	"tessel/internal/rowcodec"
 	"tessel/internal/txn"
 )
 
@@ -46,7 +46,7 @@ func (b *Buffer) SetEntryReader(indexID keys.TableID, read ValueReader) {
 }
 
 // mayLackEntries reports whether b may read a row and not its entry in index.
-func (b *Buffer) mayLackEntries(index *rowcodec.IndexCodec) bool {
+func (b *Buffer) mayLackEntries(index *expr.IndexEncoder) bool {
 	return index.Index.IsBuilding && b.entryReaders[index.Index.ID] == nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"tessel/internal/keys"
+	"tessel/internal/schema"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sqlerror"
 	"tessel/internal/txn"
@@ -68,11 +69,11 @@ func (w *Writer) addFailingRow(violation *sqlerror.Error, row []types.Datum) err
 // NewUniqueViolation returns the error for inserting key, which exists in the table or in one of its indexes.
 func NewUniqueViolation(relation *catalog.Relation, key keys.Key) *sqlerror.Error {
 	table := relation.Table
-	name, ordinals := table.PrimaryKeyName, table.PrimaryKey
+	index := &schema.Index{Name: table.PrimaryKeyName, Columns: table.PrimaryKey}
 	if codec := relation.FindIndex(keys.DecodeTableID(key)); codec != nil {
-		name, ordinals = codec.Index.Name, codec.Index.Columns
+		index = codec.Index
 	}
-	violation := sqlerror.New(sqlerror.UniqueViolation, "duplicate key value violates unique constraint %q", name)
-	violation.SchemaName, violation.TableName, violation.RelationID, violation.ConstraintName = relation.Schema, table.Name, uint64(relation.ID), name
-	return violation.WithDetail("Key (%s)=%s already exists.", strings.Join(table.ListColumnNames(ordinals), ", "), relation.FormatKey(key))
+	violation := sqlerror.New(sqlerror.UniqueViolation, "duplicate key value violates unique constraint %q", index.Name)
+	violation.SchemaName, violation.TableName, violation.RelationID, violation.ConstraintName = relation.Schema, table.Name, uint64(relation.ID), index.Name
+	return violation.WithDetail("Key (%s)=%s already exists.", strings.Join(table.ListColumnNames(index), ", "), relation.FormatKey(key))
 }

@@ -2,23 +2,57 @@ package dml
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 
 	"tessel/internal/clustererror"
+	"tessel/internal/expr"
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
 	"tessel/internal/rowcodec"
+	"tessel/internal/sqlerror"
 	"tessel/internal/txn"
 	"tessel/internal/types"
 	"tessel/internal/vector"
 )
 
+// computeEntry is ComputeEntry, whose error may quote a stored value.
+func (w *Writer) computeEntry(index *expr.IndexEncoder, row []types.Datum) (rowcodec.Entry, error) {
+	entry, err := index.ComputeEntry(w.Environment, row)
+	return entry, w.hideRowValues(err)
+}
+
+func (w *Writer) hideRowValues(err error) error {
+	if err != nil && w.CanRead != nil && !w.CanRead() {
+		return sqlerror.New(sqlerror.GetCode(err), "an index expression or a generated column of relation %q could not be evaluated", w.Table.Name)
+	}
+	return err
+}
+
+// deleteEntries removes a row from every index.
+func (w *Writer) deleteEntries(row []types.Datum) error {
+	for _, index := range w.Table.Indexes() {
+		entry, err := w.computeEntry(index, row)
+		if err == nil {
+			err = w.deleteEntry(index, entry, row)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // insertEntries adds a new row to every index.
 func (w *Writer) insertEntries(ctx context.Context, row []types.Datum) error {
-	for _, index := range w.Table.IndexCodecs() {
-		if err := w.insertEntry(ctx, index.EncodeEntry(row)); err != nil {
+	for _, index := range w.Table.Indexes() {
+		entry, err := w.computeEntry(index, row)
+		if err == nil && entry.Key != nil {
+			err = w.insertEntry(ctx, entry)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -39,12 +73,15 @@ func (w *Writer) insertEntry(ctx context.Context, entry rowcodec.Entry) error {
 
 // removedEntry is an entry of a unique index, with the key of its row.
 type removedEntry struct {
-	index       *rowcodec.IndexCodec
+	index       *expr.IndexEncoder
 	key, rowKey keys.Key
 }
 
 // deleteEntry removes the entry of row, or keeps a unique one for deleteRemoved.
-func (w *Writer) deleteEntry(index *rowcodec.IndexCodec, entry rowcodec.Entry, row []types.Datum) error {
+func (w *Writer) deleteEntry(index *expr.IndexEncoder, entry rowcodec.Entry, row []types.Datum) error {
+	if entry.Key == nil {
+		return nil
+	}
 	if entry.IsUnique && w.Buffer.entryReaders[index.Index.ID] == nil {
 		removed := removedEntry{index, entry.Key, w.Table.Codec().AppendKey(nil, row)}
 		w.removed, w.deferredBytes = append(w.removed, removed), w.deferredBytes+len(removed.key)+len(removed.rowKey)
@@ -90,12 +127,12 @@ func (w *Writer) deleteLockedEntry(entry removedEntry, value []byte) error {
 
 // newBuildingArbiterError is the result of ON CONFLICT for a row that only a building index refuses.
 // To skip the row would lose it if the build fails.
-func newBuildingArbiterError(index *rowcodec.IndexCodec) error {
+func newBuildingArbiterError(index *expr.IndexEncoder) error {
 	return clustererror.NewSerializationFailure(fmt.Sprintf("The row conflicts in the unique index %q, whose build has not finished.", index.Index.Name))
 }
 
 // isTakenByOtherRow takes the value of entryKey, which is nil if it has no entry.
-func isTakenByOtherRow(index *rowcodec.IndexCodec, entryKey keys.Key, value []byte, rowKey keys.Key) (bool, error) {
+func isTakenByOtherRow(index *expr.IndexEncoder, entryKey keys.Key, value []byte, rowKey keys.Key) (bool, error) {
 	if value == nil {
 		return false, nil
 	}
@@ -105,13 +142,20 @@ func isTakenByOtherRow(index *rowcodec.IndexCodec, entryKey keys.Key, value []by
 
 // updateEntries deletes the entries of oldRow that differ in newRow, and keeps the new ones for Finish.
 func (w *Writer) updateEntries(oldRow, newRow []types.Datum) error {
-	for _, index := range w.Table.IndexCodecs() {
-		oldEntry, newEntry := index.EncodeEntry(oldRow), index.EncodeEntry(newRow)
+	for _, index := range w.Table.Indexes() {
+		oldEntry, oldErr := w.computeEntry(index, oldRow)
+		newEntry, newErr := w.computeEntry(index, newRow)
+		if err := cmp.Or(oldErr, newErr); err != nil {
+			return err
+		}
 		if bytes.Equal(oldEntry.Key, newEntry.Key) && bytes.Equal(oldEntry.Value, newEntry.Value) {
 			continue
 		}
 		if err := w.deleteEntry(index, oldEntry, oldRow); err != nil {
 			return err
+		}
+		if newEntry.Key == nil {
+			continue
 		}
 		if err := w.deferInsert(newEntry); err != nil {
 			return err
@@ -122,11 +166,13 @@ func (w *Writer) updateEntries(oldRow, newRow []types.Datum) error {
 
 // Backfill writes the entries of existing table rows to an index that is building. Concurrent
 // transactions may have written some of them.
-func (w *Writer) Backfill(ctx context.Context, index *rowcodec.IndexCodec, rows [][]types.Datum) error {
+func (w *Writer) Backfill(ctx context.Context, index *expr.IndexEncoder, rows [][]types.Datum) (err error) {
 	entries := make([]rowcodec.Entry, len(rows))
 	var uniqueKeys []keys.Key
 	for i, row := range rows {
-		if entries[i] = index.EncodeEntry(row); entries[i].IsUnique {
+		if entries[i], err = w.computeEntry(index, row); err != nil {
+			return err
+		} else if entries[i].IsUnique {
 			uniqueKeys = append(uniqueKeys, entries[i].Key)
 		}
 	}
@@ -135,6 +181,9 @@ func (w *Writer) Backfill(ctx context.Context, index *rowcodec.IndexCodec, rows 
 		return err
 	}
 	for i, entry := range entries {
+		if entry.Key == nil {
+			continue
+		}
 		if entry.IsUnique {
 			if err := w.checkBackfilledEntry(ctx, index, entry.Key, values[0], rows[i]); err != nil {
 				return err
@@ -149,7 +198,7 @@ func (w *Writer) Backfill(ctx context.Context, index *rowcodec.IndexCodec, rows 
 }
 
 // checkBackfilledEntry fails if another row has the unique entry of row. value is that of entryKey before the current batch.
-func (w *Writer) checkBackfilledEntry(ctx context.Context, index *rowcodec.IndexCodec, entryKey keys.Key, value []byte, row []types.Datum) (err error) {
+func (w *Writer) checkBackfilledEntry(ctx context.Context, index *expr.IndexEncoder, entryKey keys.Key, value []byte, row []types.Datum) (err error) {
 	if w.Buffer.Transaction.HasWritten(entryKey) {
 		if value, err = w.Buffer.Transaction.Get(ctx, entryKey); err != nil {
 			return err

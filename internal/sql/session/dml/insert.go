@@ -24,11 +24,12 @@ func (w *Writer) needsCheck(id keys.TableID) bool {
 // AppendUniqueKeys appends the keys of a table row that no other row may have.
 func (w *Writer) AppendUniqueKeys(uniqueKeys []keys.Key, row []types.Datum) []keys.Key {
 	uniqueKeys = append(uniqueKeys, w.Table.Codec().AppendKey(make([]byte, 0, typicalKeyBytes), row))
-	for _, index := range w.Table.IndexCodecs() {
+	for _, index := range w.Table.Indexes() {
 		if !index.Index.IsUnique {
 			continue
 		}
-		if entry := index.EncodeEntry(row); entry.IsUnique {
+		// The insert of the row reports an error.
+		if entry, _ := index.ComputeEntry(w.Environment, row); entry.IsUnique {
 			uniqueKeys = append(uniqueKeys, entry.Key)
 		}
 	}
@@ -42,6 +43,11 @@ func (w *Writer) lockCheckedKeys(ctx context.Context, uniqueKeys []keys.Key) err
 // InsertRows inserts table rows. On an error, failedIndex is the row that caused it.
 func (w *Writer) InsertRows(ctx context.Context, rows [][]types.Datum) (failedIndex int, err error) {
 	defer w.Buffer.releaseReads()
+	for i, row := range rows {
+		if err := w.Table.GenerateColumns(w.Environment, row); err != nil {
+			return i, err
+		}
+	}
 	w.lockMark = w.Buffer.Transaction.MarkLocks()
 	if len(w.Buffer.RefusedKeys) > 0 && slices.ContainsFunc(w.listUniqueKeys(rows), w.Buffer.IsRefused) {
 		w.Buffer.DefersChecks = false

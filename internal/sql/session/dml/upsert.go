@@ -5,8 +5,8 @@ import (
 	"context"
 	"slices"
 
+	"tessel/internal/expr"
 	"tessel/internal/keys"
-	"tessel/internal/rowcodec"
 	"tessel/internal/sql/planner"
 	"tessel/internal/sqlerror"
 	"tessel/internal/txn"
@@ -16,7 +16,7 @@ import (
 // conflict is a key of a proposed row that a stored row has.
 type conflict struct {
 	// index is nil for the primary key.
-	index *rowcodec.IndexCodec
+	index *expr.IndexEncoder
 	key   keys.Key
 	txn.LockedRow
 }
@@ -37,16 +37,18 @@ func (w *Writer) resolvesConflicts() bool { return w.Write.OnConflict != nil && 
 
 // findConflict returns nil if ON CONFLICT does not apply to proposed, whose key is w.key.
 func (w *Writer) findConflict(ctx context.Context, proposed []types.Datum) (_ *conflict, err error) {
-	isArbiter := func(ordinals []int) bool {
-		return w.Write.OnConflict.KeyColumns == nil || slices.Equal(w.Write.OnConflict.KeyColumns, ordinals)
+	isArbiter := func(id keys.TableID) bool {
+		return w.Write.OnConflict.ArbiterIDs == nil || slices.Contains(w.Write.OnConflict.ArbiterIDs, id)
 	}
 	var candidates []conflict
-	if table := w.Table.Table; isArbiter(table.PrimaryKey) && w.needsCheck(table.ID) {
+	if table := w.Table.Table; isArbiter(table.ID) && w.needsCheck(table.ID) {
 		candidates = append(candidates, conflict{key: w.key})
 	}
-	for _, index := range w.Table.IndexCodecs() {
-		if index.Index.IsUnique && isArbiter(index.Index.Columns) {
-			if entry := index.EncodeEntry(proposed); entry.IsUnique {
+	for _, index := range w.Table.Indexes() {
+		if index.Index.IsUnique && isArbiter(index.Index.ID) {
+			if entry, err := w.computeEntry(index, proposed); err != nil {
+				return nil, err
+			} else if entry.IsUnique {
 				candidates = append(candidates, conflict{index: index, key: entry.Key})
 			}
 		}
@@ -105,8 +107,8 @@ func (w *Writer) lockConflictingRow(ctx context.Context, found *conflict) ([]typ
 	if err != nil {
 		return nil, err
 	}
-	if !bytes.Equal(found.index.EncodeEntry(existing).Key, found.key) {
-		return nil, nil
+	if entry, err := w.computeEntry(found.index, existing); !bytes.Equal(entry.Key, found.key) {
+		return nil, err
 	}
 	return existing, nil
 }

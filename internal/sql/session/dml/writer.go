@@ -200,15 +200,16 @@ func (w *Writer) deleteRow(row []types.Datum) error {
 	if err := w.Buffer.beginWrite(w.key).Delete(w.key); err != nil {
 		return err
 	}
-	for _, index := range w.Table.IndexCodecs() {
-		if err := w.deleteEntry(index, index.EncodeEntry(row), row); err != nil {
-			return err
-		}
+	if err := w.deleteEntries(row); err != nil {
+		return err
 	}
 	return w.countRow(row)
 }
 
 func (w *Writer) updateRow(oldRow, newRow []types.Datum) (err error) {
+	if err := w.Table.GenerateColumns(w.Environment, newRow); err != nil {
+		return w.hideRowValues(err)
+	}
 	if err := w.checkRow(newRow); err != nil {
 		return err
 	}

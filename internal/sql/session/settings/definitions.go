@@ -80,6 +80,7 @@ var definitions = []definition{
 	{"standard_conforming_strings", "on", acceptOnly("on", "true"), "Backslashes in string literals are ordinary characters.", true},
 	{"statement_timeout", "0", applyDuration(func(v *Values) *time.Duration { return &v.StatementTimeout }),
 		"Cancels a statement that runs for this long. 0 disables it.", false},
+	{"synchronize_seqscans", "on", applyBool(nil), "Has no effect.", false},
 	{"synchronous_commit", "on", applyEnum(nil, "on", "off", "local", "remote_write", "remote_apply"), "Has no effect: every commit is durable.", false},
 	{"tessel.commit_fault", "none", applyEnum(setAbandonment, abandonmentNames...),
 		"For tests: the point at which commits stop as if the gateway had died.", false},

@@ -4,9 +4,11 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"strings"
 
 	"tessel/internal/expr"
 	"tessel/internal/keys"
+	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/parser"
 	"tessel/internal/sql/planner"
 	"tessel/internal/types"
@@ -33,6 +35,7 @@ func defineCatalogFunctions() []*expr.Function {
 			func(state State, arguments []types.Datum) (any, error) {
 				return formatRelationName(state, arguments[0].Int()), nil
 			}),
+		defineFunctions("acldefault(char, oid) _text", formatDefaultAccessList),
 		defineFunctions("to_regtype(text) regtype", resolveTypeName),
 		defineFunctions("pg_table_is_visible(oid) bool", func(state State, arguments []types.Datum) (any, error) {
 			if found, ok := findClass(state, arguments[0].Int()); ok {
@@ -53,7 +56,8 @@ func defineCatalogFunctions() []*expr.Function {
 		defineFunctions("pg_get_constraintdef(oid) text; pg_get_constraintdef(oid, bool) text", getConstraintDefinition),
 		defineFunctions("pg_get_viewdef(oid) text; pg_get_viewdef(oid, bool) text", func(state State, arguments []types.Datum) (any, error) {
 			if relation := findRelation(state, arguments[0].Int()); relation != nil && relation.View != nil {
-				return " " + relation.View.Query + ";", nil
+				query, err := formatViewQuery(state, relation)
+				return " " + query + ";", err
 			}
 			return nil, nil
 		}),
@@ -63,6 +67,26 @@ func defineCatalogFunctions() []*expr.Function {
 			func(state State, _ []types.Datum) (any, error) { return sumRegionSizes(state, keys.FullSpan()) }),
 		defineFunctions("pg_size_pretty(int8) text", formatSize),
 	)
+}
+
+// needsQualifiedNames reports whether the session may resolve the names in stored SQL otherwise than the catalog does.
+func needsQualifiedNames(state State) bool {
+	return state.SearchPath().FindCurrentSchema(state.Snapshot()) != catalog.PublicSchema
+}
+
+// formatViewQuery returns a query whose columns have the names of the view's.
+func formatViewQuery(state State, relation *catalog.Relation) (query string, err error) {
+	if query = relation.View.Query; needsQualifiedNames(state) {
+		query, err = planner.QualifyView(state.Names(), query)
+	}
+	if !slices.ContainsFunc(relation.View.Columns, func(column catalog.ViewColumn) bool { return column.Name != column.QueryName }) {
+		return query, err
+	}
+	var names []string
+	for _, column := range relation.View.Columns {
+		names = append(names, expr.QuoteIdentifier(column.Name))
+	}
+	return "SELECT * FROM (" + query + ") renamed (" + strings.Join(names, ", ") + ")", err
 }
 
 func formatRelationName(state State, oid int64) string {
@@ -87,6 +111,9 @@ func formatType(_ State, arguments []types.Datum) (any, error) {
 	}
 	if typmod := arguments[1]; !typmod.IsNull() && typmod.Int() >= 0 {
 		found.Modifier = int32(typmod.Int()) + 1
+	} else if !typmod.IsNull() && found.Element().WithoutPadding().Kind == types.KindChar {
+		// The name character would imply the length 1.
+		return strings.Replace(found.String(), "character", "bpchar", 1), nil
 	}
 	return found.String(), nil
 }
@@ -108,17 +135,18 @@ func getIndexDefinition(state State, arguments []types.Datum) (any, error) {
 	case !ok || index.kind != "i":
 		return nil, nil
 	case len(arguments) == 1 || arguments[1].Int() == 0:
-		return formatIndexDefinition(index), nil
+		classes := describeRelation(state, qualifyTable(state, index.relation))
+		return formatIndexDefinition(classes[slices.IndexFunc(classes, func(candidate class) bool { return candidate.oid == index.oid })]), nil
 	case arguments[1].Int() < 0 || arguments[1].Int() > int64(len(index.columns)):
 		return "", nil
 	default:
-		return expr.QuoteIdentifier(index.columns[arguments[1].Int()-1].Name), nil
+		return formatIndexColumn(index, int(arguments[1].Int()-1)), nil
 	}
 }
 
 func getConstraintDefinition(state State, arguments []types.Datum) (any, error) {
 	if relation := findOwner(state, arguments[0].Int()); relation != nil && relation.Table != nil {
-		for _, candidate := range listConstraints(describeRelation(state, relation)[0]) {
+		for _, candidate := range listConstraints(describeRelation(state, qualifyTable(state, relation))[0]) {
 			if candidate.oid == arguments[0].Int() {
 				return candidate.keywords + " " + candidate.argument, nil
 			}

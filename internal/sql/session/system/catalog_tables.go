@@ -1,6 +1,8 @@
 package system
 
 import (
+	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -9,10 +11,15 @@ import (
 
 	"tessel/internal/schema"
 	"tessel/internal/sql/catalog"
+	"tessel/internal/sql/parser"
 	"tessel/internal/types"
 )
 
-const defaultCollationOID = 100
+const (
+	defaultCollationOID = 100
+	// keywordsTableName is that of a function, whose result the planner reads as a table.
+	keywordsTableName = "pg_get_keywords"
+)
 
 // identityCodes holds pg_attribute.attidentity.
 var identityCodes = map[schema.Identity]string{schema.IdentityByDefault: "d", schema.IdentityAlways: "a"}
@@ -77,7 +84,7 @@ func defineCatalogTables() []*Table {
 		}),
 		define("pg_settings", `name text, setting text, unit text, category text, short_desc text, extra_desc text, context text=user,
 			vartype text=string, source text=default`, listSettings),
-		define("pg_get_keywords", `word text, catcode char`, listKeywords),
+		define(keywordsTableName, `word text, catcode char`, listKeywords),
 		define("pg_tables", `schemaname name, tablename name, tableowner name, tablespace name, hasindexes bool, hasrules bool=f,
 			hastriggers bool=f, rowsecurity bool=f`, listForClasses(listTables, func(state State, table class) []row {
 			return []row{{"schemaname": table.schemaName, "tablename": table.name, "tableowner": getRoleName(state, table.getOwnerID()), "hasindexes": len(listIndexes(table)) > 0}}
@@ -96,13 +103,32 @@ func defineCatalogTables() []*Table {
 // defineEmptyTables covers features that do not exist, but that clients ask about.
 func defineEmptyTables() []*Table {
 	columnLists := map[string]string{
-		"pg_depend": `classid oid, objid oid, objsubid int4, refclassid oid, refobjid oid, refobjsubid int4, deptype char`,
-		"pg_enum":   `oid oid, enumtypid oid, enumsortorder float4, enumlabel name`,
-		"pg_extension": `oid oid, extname name, extowner oid, extnamespace oid, extrelocatable bool, extversion text, extconfig _oid,
-			extcondition _text`,
-		"pg_foreign_table":     `ftrelid oid, ftserver oid, ftoptions _text`,
-		"pg_inherits":          `inhrelid oid, inhparent oid, inhseqno int4, inhdetachpending bool`,
-		"pg_language":          `oid oid, lanname name, lanowner oid, lanispl bool, lanpltrusted bool`,
+		"pg_enum":                 `oid oid, enumtypid oid, enumsortorder float4, enumlabel name`,
+		"pg_foreign_table":        `ftrelid oid, ftserver oid, ftoptions _text`,
+		"pg_inherits":             `inhrelid oid, inhparent oid, inhseqno int4, inhdetachpending bool`,
+		"pg_language":             `oid oid, lanname name, lanowner oid, lanispl bool, lanpltrusted bool, lanplcallfoid oid, laninline oid, lanvalidator oid, lanacl _text`,
+		"pg_amop":                 `oid oid, amopfamily oid`,
+		"pg_amproc":               `oid oid, amprocfamily oid`,
+		"pg_cast":                 `oid oid, castsource oid, casttarget oid, castfunc oid, castcontext char, castmethod char`,
+		"pg_conversion":           `oid oid, conname name, connamespace oid, conowner oid`,
+		"pg_db_role_setting":      `setdatabase oid, setrole oid, setconfig _text`,
+		"pg_default_acl":          `oid oid, defaclrole oid, defaclnamespace oid, defaclobjtype char, defaclacl _text`,
+		"pg_event_trigger":        `oid oid, evtname name, evtevent name, evtowner oid, evtfoid oid, evtenabled char, evttags _text`,
+		"pg_foreign_data_wrapper": `oid oid, fdwname name, fdwowner oid, fdwhandler oid, fdwvalidator oid, fdwacl _text, fdwoptions _text`,
+		"pg_foreign_server":       `oid oid, srvname name, srvowner oid, srvfdw oid, srvtype text, srvversion text, srvacl _text, srvoptions _text`,
+		"pg_init_privs":           `objoid oid, classoid oid, objsubid int4, privtype char, initprivs _text`,
+		"pg_largeobject_metadata": `oid oid, lomowner oid, lomacl _text`,
+		"pg_operator":             `oid oid, oprname name, oprnamespace oid, oprowner oid, oprkind char, oprleft oid, oprright oid, oprcode oid`,
+		"pg_opfamily":             `oid oid, opfmethod oid, opfname name, opfnamespace oid, opfowner oid`,
+		"pg_seclabels":            `objoid oid, classoid oid, objsubid int4, provider text, label text`,
+		"pg_shseclabel":           `objoid oid, classoid oid, provider text, label text`,
+		"pg_subscription": `oid oid, subdbid oid, subname name, subowner oid, subbinary bool, substream bool, subtwophasestate char,
+			subdisableonerr bool, subconninfo text, subslotname name, subsynccommit text, subpublications _text`,
+		"pg_transform":         `oid oid, trftype oid, trflang oid, trffromsql oid, trftosql oid`,
+		"pg_ts_config":         `oid oid, cfgname name, cfgnamespace oid, cfgowner oid, cfgparser oid`,
+		"pg_ts_dict":           `oid oid, dictname name, dictnamespace oid, dictowner oid, dicttemplate oid, dictinitoption text`,
+		"pg_ts_parser":         `oid oid, prsname name, prsnamespace oid, prsstart oid, prstoken oid, prsend oid, prsheadline oid, prslextype oid`,
+		"pg_ts_template":       `oid oid, tmplname name, tmplnamespace oid, tmplinit oid, tmpllexize oid`,
 		"pg_matviews":          `schemaname name, matviewname name, matviewowner name, tablespace name, hasindexes bool, ispopulated bool, definition text`,
 		"pg_opclass":           `oid oid, opcmethod oid, opcname name, opcnamespace oid, opcowner oid, opcfamily oid, opcintype oid, opcdefault bool, opckeytype oid`,
 		"pg_partitioned_table": `partrelid oid, partstrat char, partnatts int2, partdefid oid, partattrs _int2, partclass _oid, partcollation _oid, partexprs text`,
@@ -130,7 +156,7 @@ func defineEmptyTables() []*Table {
 
 func describeClass(state State, described class) []row {
 	values := row{"oid": described.oid, "relname": described.name, "relnamespace": getSchemaOID(state, described.schemaName), "relowner": int64(described.getOwnerID()),
-		"relkind": described.kind, "relnatts": len(described.columns), "relacl": formatAccessList(state, findRelation(state, described.oid))}
+		"relkind": described.kind, "relnatts": countAttributes(described), "relacl": formatAccessList(state, findRelation(state, described.oid))}
 	if catalog.IsTemporarySchema(described.schemaName) {
 		values["relpersistence"] = "t"
 	}
@@ -162,34 +188,66 @@ func getVisibleDefault(column schema.Column) string {
 	if column.Identity != schema.IdentityNone {
 		return ""
 	}
-	return column.Default
+	return cmp.Or(column.Generated, column.Default)
+}
+
+// countAttributes includes the dropped columns before the last one.
+func countAttributes(described class) int {
+	if len(described.columns) == 0 {
+		return 0
+	}
+	return int(described.columns[len(described.columns)-1].ID)
 }
 
 func describeAttributes(_ State, described class) (rows []row) {
 	for _, column := range described.columns {
+		// The numbers have no gaps, on which pg_dump relies.
+		for number := len(rows) + 1; number < int(column.ID); number++ {
+			rows = append(rows, row{
+				"attrelid": described.oid, "attname": fmt.Sprintf("........pg.dropped.%d........", number), "attnum": number, "attisdropped": true,
+				"atttypid": 0, "attlen": 0, "atttypmod": -1, "attstorage": "p", "attnotnull": false, "atthasdef": false, "atthasmissing": false,
+				"attidentity": "", "attgenerated": "", "attcollation": 0,
+			})
+		}
 		rows = append(rows, row{
 			"attrelid": described.oid, "attname": column.Name, "attnum": int(column.ID), "atttypid": int64(column.Type.OID()),
 			"attlen": int(column.Type.Size()), "atttypmod": int(column.Type.Typmod()), "attstorage": getStorageCode(column.Type),
 			"attnotnull": column.NotNull, "atthasdef": getVisibleDefault(column) != "", "atthasmissing": !column.MissingValue.IsNull(),
-			"attidentity": identityCodes[column.Identity], "attcollation": getCollationOID(column.Type),
+			"attidentity": identityCodes[column.Identity], "attgenerated": "s"[:min(len(column.Generated), 1)], "attcollation": getCollationOID(column.Type),
 		})
 	}
 	return rows
 }
 
+// getDefaultOID takes the index of a default among the visible ones of table. The result is unique only within pg_attrdef.
+func getDefaultOID(table class, index int) int64 { return table.oid + int64(index)%(1<<partBits) }
+
+// parenthesizeDefault returns a form of text that may follow DEFAULT in a column definition.
+func parenthesizeDefault(text string) string {
+	node, _ := parser.ParseExpression(text)
+	if node.GetAConst() != nil || node.GetTypeCast() != nil || node.GetSqlvalueFunction() != nil ||
+		node.GetFuncCall().GetFuncformat() == pg.CoercionForm_COERCE_EXPLICIT_CALL {
+		return text
+	}
+	return "(" + text + ")"
+}
+
 func describeDefaults(_ State, table class) (rows []row) {
 	for _, column := range table.columns {
 		if text := getVisibleDefault(column); text != "" {
-			rows = append(rows, row{"oid": table.oid + defaultPart, "adrelid": table.oid, "adnum": int(column.ID), "adbin": text})
+			rows = append(rows, row{"oid": getDefaultOID(table, len(rows)), "adrelid": table.oid, "adnum": int(column.ID), "adbin": parenthesizeDefault(text)})
 		}
 	}
 	return rows
 }
 
-func listKeyAttributes(index class) types.Datum {
-	numbers := make([]types.Datum, len(index.columns))
-	for i, ordinal := range index.index.Columns {
-		numbers[i] = types.NewInt(int64(index.table.GetAttributeNumber(ordinal)))
+// listAttributeNumbers has 0 for an expression.
+func listAttributeNumbers(table *schema.Table, ordinals []int) types.Datum {
+	numbers := slices.Repeat([]types.Datum{types.NewInt(0)}, len(ordinals))
+	for i, ordinal := range ordinals {
+		if ordinal >= 0 {
+			numbers[i] = types.NewInt(int64(table.GetAttributeNumber(ordinal)))
+		}
 	}
 	return types.NewArray(numbers)
 }
@@ -198,11 +256,16 @@ func listKeyAttributes(index class) types.Datum {
 func describeIndexes(_ State, table class) (rows []row) {
 	for _, described := range listIndexes(table) {
 		index := described.index
+		var expressions []string
+		for _, expression := range index.Expressions {
+			expressions = append(expressions, expression.Text)
+		}
 		zeros := types.NewArray(slices.Repeat([]types.Datum{types.NewInt(0)}, len(index.Columns)))
 		rows = append(rows, row{
-			"indexrelid": described.oid, "indrelid": table.oid, "indnatts": len(index.Columns), "indnkeyatts": len(index.Columns),
+			"indexrelid": described.oid, "indrelid": table.oid, "indnatts": len(described.columns), "indnkeyatts": len(index.Columns),
 			"indisunique": index.IsUnique, "indisprimary": index.Origin == schema.OriginPrimaryKey, "indisvalid": !index.IsBuilding && !index.IsDamaged,
-			"indkey": listKeyAttributes(described), "indcollation": zeros, "indclass": zeros, "indoption": zeros,
+			"indkey":   listAttributeNumbers(table.table, slices.Concat(index.Columns, index.Included)),
+			"indexprs": nullIfEmpty(strings.Join(expressions, ", ")), "indpred": nullIfEmpty(index.Predicate), "indcollation": zeros, "indclass": zeros, "indoption": zeros,
 			"schemaname": table.schemaName, "tablename": table.name, "indexname": index.Name, "indexdef": formatIndexDefinition(described),
 		})
 	}
@@ -214,7 +277,7 @@ func describeConstraints(state State, table class) (rows []row) {
 		values := row{"oid": described.oid, "conname": described.name, "contype": strings.ToLower(described.keywords[:1]),
 			"connamespace": getSchemaOID(state, table.schemaName), "conrelid": table.oid, "convalidated": described.isValid}
 		if described.index != nil {
-			values["conindid"], values["conkey"] = described.index.oid, listKeyAttributes(*described.index)
+			values["conindid"], values["conkey"] = described.index.oid, listAttributeNumbers(table.table, described.index.index.Columns)
 		} else {
 			values["conbin"] = described.argument
 		}

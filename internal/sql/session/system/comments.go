@@ -57,7 +57,7 @@ func defineCommentTables() []*Table {
 		for _, relation := range slices.Concat(state.Snapshot().ListSchemas(), listVisibleRelations(state)) {
 			for _, found := range listComments(state, relation) {
 				rows = append(rows, row{
-					"objoid": found.oid, "classoid": int64(state.Registry().LookupTable(catalogSchema, found.catalogName).OID),
+					"objoid": found.oid, "classoid": state.Registry().LookupTable(catalogSchema, found.catalogName).getOID(),
 					"objsubid": found.columnNumber, "description": found.text,
 				})
 			}

@@ -67,6 +67,9 @@ func describeStandardColumns(state State, described class) (rows []row) {
 		values := newStandardRow(state, described)
 		values["column_name"], values["ordinal_position"] = column.Name, int(column.ID)
 		values["column_default"], values["is_nullable"] = nullIfEmpty(getVisibleDefault(column)), formatYesNo(!column.NotNull)
+		if column.Generated != "" {
+			values["column_default"], values["is_generated"], values["generation_expression"] = nil, "ALWAYS", column.Generated
+		}
 		values["is_identity"], values["is_updatable"] = formatYesNo(column.Identity != schema.IdentityNone), formatYesNo(described.table != nil)
 		values["identity_generation"] = map[schema.Identity]any{schema.IdentityByDefault: "BY DEFAULT", schema.IdentityAlways: "ALWAYS"}[column.Identity]
 		describeStandardType(values, column.Type)
@@ -104,7 +107,7 @@ func describeKeyColumns(state State, table class) (rows []row) {
 		if described.index == nil {
 			continue
 		}
-		for i, column := range described.index.columns {
+		for i, column := range described.index.columns[:len(described.index.index.Columns)] {
 			values := newStandardRow(state, table)
 			values["constraint_name"], values["column_name"], values["ordinal_position"] = described.name, column.Name, i+1
 			rows = append(rows, values)

@@ -9,8 +9,10 @@ import (
 	"tessel/internal/schema"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/parser"
+	"tessel/internal/sql/planner"
 	"tessel/internal/sql/session/ddl"
 	"tessel/internal/sqlerror"
+	"tessel/internal/types"
 )
 
 // The schemas.
@@ -28,10 +30,19 @@ const (
 	firstSystemTableOID = 12_000
 )
 
+// fixedTableOIDs holds the tables of pg_catalog whose object IDs pg_dump has as constants.
+var fixedTableOIDs = map[string]uint32{
+	"pg_type": 1247, "pg_class": 1259, "pg_attrdef": 2604, "pg_constraint": 2606, "pg_namespace": 2615, "pg_extension": 3079, "pg_collation": 3456,
+}
+
+// SequenceColumns describes the one row of a sequence.
+var SequenceColumns = []planner.Column{{Name: "last_value", Type: types.Int8}, {Name: "log_cnt", Type: types.Int8}, {Name: "is_called", Type: types.Bool}}
+
+func (t *Table) getOID() int64 { return int64(t.OID) }
+
 // The object ID of a stored relation is its ID shifted left. The low bits number its parts.
 const (
 	partBits       = catalog.OIDPartBits
-	defaultPart    = 1
 	firstCheckPart = 2
 	// Each index has two parts: itself and its constraint.
 	firstIndexPart = firstCheckPart + ddl.MaxCheckCount
@@ -86,7 +97,7 @@ func listClasses(state State) []class {
 
 // findClass returns the class with the object ID oid.
 func findClass(state State, oid int64) (class, bool) {
-	if index := oid - firstSystemTableOID; index >= 0 && index < int64(len(state.Registry().tables)) {
+	if index := slices.IndexFunc(state.Registry().tables, func(table *Table) bool { return table.getOID() == oid }); index >= 0 {
 		return describeVirtualTable(state.Registry().tables[index]), true
 	}
 	if relation := findOwner(state, oid); relation != nil {
@@ -127,9 +138,11 @@ func listVisibleRelations(state State) []*catalog.Relation {
 }
 
 func describeVirtualTable(table *Table) class {
-	described := class{oid: int64(table.OID), schemaName: table.Schema, name: table.Name, kind: "v"}
+	described := class{oid: table.getOID(), schemaName: table.Schema, name: table.Name, kind: "v"}
 	for _, column := range table.Columns {
-		described.addColumn(schema.Column{Name: column.Name, Type: column.Type})
+		if column.Name != planner.TableOIDColumn {
+			described.addColumn(schema.Column{Name: column.Name, Type: column.Type})
+		}
 	}
 	return described
 }
@@ -166,8 +179,8 @@ func listIndexes(owner class) (classes []class) {
 	}
 	for _, index := range indexes {
 		described := class{oid: owner.oid + firstIndexPart + 2*int64(index.Number-firstNumber), relation: owner.relation, schemaName: owner.schemaName, name: index.Name, kind: "i", table: table, index: &index}
-		for _, ordinal := range index.Columns {
-			described.addColumn(schema.Column{Name: table.Columns[ordinal].Name, Type: table.Columns[ordinal].Type})
+		for _, ordinal := range slices.Concat(index.Columns, index.Included) {
+			described.addColumn(table.GetIndexColumn(&index, ordinal))
 		}
 		classes = append(classes, described)
 	}
@@ -176,7 +189,23 @@ func listIndexes(owner class) (classes []class) {
 
 // listTables returns the classes of the stored tables.
 func listTables(state State) []class {
-	return slices.DeleteFunc(listClasses(state), func(candidate class) bool { return candidate.kind != "r" })
+	tables := slices.DeleteFunc(listClasses(state), func(candidate class) bool { return candidate.kind != "r" })
+	for i, table := range tables {
+		tables[i] = describeRelation(state, qualifyTable(state, table.relation))[0]
+	}
+	return tables
+}
+
+// qualifyTable returns a table with expressions that the session can resolve. One that no longer binds stays as it is stored.
+func qualifyTable(state State, relation *catalog.Relation) *catalog.Relation {
+	if needsQualifiedNames(state) {
+		if table, err := planner.QualifyTable(state.Names(), relation.Table); err == nil {
+			qualified := *relation
+			qualified.Table = table
+			return &qualified
+		}
+	}
+	return relation
 }
 
 // resolveRelationName returns the object ID of a relation whose name is written as in SQL.
@@ -190,7 +219,7 @@ func resolveRelationName(state State, text string) (oid int64, err error) {
 	}
 	if schemaName, name := strings.Join(names[:len(names)-1], "."), names[len(names)-1]; len(names) <= 2 {
 		if table := state.Registry().LookupTable(schemaName, name); table != nil {
-			return int64(table.OID), nil
+			return table.getOID(), nil
 		}
 		snapshot := state.Snapshot()
 		schemaName = state.SearchPath().FindSchema(snapshot, schemaName, name)
@@ -207,10 +236,22 @@ func resolveRelationName(state State, text string) (oid int64, err error) {
 
 func formatKeyColumns(index class) string {
 	names := make([]string, len(index.columns))
-	for i, column := range index.columns {
-		names[i] = expr.QuoteIdentifier(column.Name)
+	for i := range names {
+		names[i] = formatIndexColumn(index, i)
 	}
-	return "(" + strings.Join(names, ", ") + ")"
+	keyCount := len(index.index.Columns)
+	text := "(" + strings.Join(names[:keyCount], ", ") + ")"
+	if keyCount < len(names) {
+		text += " INCLUDE (" + strings.Join(names[keyCount:], ", ") + ")"
+	}
+	return text
+}
+
+func formatIndexColumn(index class, position int) string {
+	if position < len(index.index.Columns) && index.index.Columns[position] < 0 {
+		return "(" + index.columns[position].Name + ")"
+	}
+	return expr.QuoteIdentifier(index.columns[position].Name)
 }
 
 func formatIndexDefinition(index class) string {
@@ -218,7 +259,11 @@ func formatIndexDefinition(index class) string {
 	if index.index.IsUnique {
 		command = "CREATE UNIQUE INDEX "
 	}
-	return command + expr.QuoteIdentifier(index.name) + " ON " + formatQualifiedName(index.schemaName, index.table.Name) + " USING btree " + formatKeyColumns(index)
+	command += expr.QuoteIdentifier(index.name) + " ON " + formatQualifiedName(index.schemaName, index.table.Name) + " USING btree " + formatKeyColumns(index)
+	if index.index.Predicate != "" {
+		command += " WHERE (" + index.index.Predicate + ")"
+	}
+	return command
 }
 
 // constraint is a primary key, a unique constraint or a CHECK.

@@ -7,6 +7,7 @@
 package system
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -51,6 +52,8 @@ type State interface {
 	Registry() *Registry
 	Snapshot() *catalog.Snapshot
 	SearchPath() catalog.SearchPath
+	// Names resolves the names in stored SQL.
+	Names() planner.Catalog
 	Settings() *settings.Values
 	GetSetting(name string) (settings.Setting, error)
 	ChangeSetting(name, value string, isLocal bool) error
@@ -84,9 +87,12 @@ type Registry struct {
 func NewRegistry() *Registry {
 	registry := &Registry{functions: map[string][]*expr.Function{}, procedures: defineProcedures()}
 	registry.tables = slices.Concat(defineClusterTables(), defineCatalogTables(), defineEmptyTables(), defineInformationSchema(),
-		defineCommentTables(), defineRoleTables(), []*Table{defineStatisticsTable(), defineActivityTable()})
+		defineCommentTables(), defineDependencyTables(), defineRoleTables(), []*Table{defineStatisticsTable(), defineActivityTable()})
 	for i, table := range registry.tables {
-		table.OID = firstSystemTableOID + uint32(i)
+		if table.OID = cmp.Or(fixedTableOIDs[table.Name], firstSystemTableOID+uint32(i)); table.Schema == catalogSchema && table.Name != keywordsTableName {
+			table.Columns = append(table.Columns, planner.Column{Name: planner.TableOIDColumn, Type: types.OID})
+			table.defaults = append(table.defaults, types.NewInt(table.getOID()))
+		}
 	}
 	for _, function := range slices.Concat(defineSessionFunctions(), defineCatalogFunctions(), defineCommentFunctions(), defineSchemaFunctions(),
 		defineRoleFunctions(), defineSignalFunctions(), defineLockFunctions()) {
