@@ -72,7 +72,7 @@ func TestDumpRestoresIntoPostgreSQLAndTessel(t *testing.T) {
 	expected := describe(sourceURL)
 	for _, targetURL := range []string{pgtest.Start(t).URL, startLoopbackCluster(t)} {
 		runPsql(targetURL, "-c", "CREATE ROLE auditor")
-		runClient(t, targetURL, pgtest.FindProgram(t, "pg_restore"), "--no-owner", "--exit-on-error", "--dbname", targetURL, dumpPath)
+		runClient(t, targetURL, pgtest.FindProgram(t, "pg_restore"), "--no-owner", "--exit-on-error", dumpPath, "--dbname")
 		require.Equal(t, expected, describe(targetURL))
 	}
 }
