@@ -61,6 +61,7 @@ func (l *leader) newHeartbeatResponse(request *protocol.HeartbeatRequest, verdic
 		StoreCount:           uint32(l.state.storesByVersion.Len()),
 		ClusterId:            l.state.cluster.ClusterId,
 		SafePoint:            l.state.gc.SafePoint,
+		SnapshotTimestamps:   l.state.listSnapshotTimestampsFor(request.Node),
 		RetentionNanoseconds: int64(l.config.Retention),
 		RegionSizeBytes:      l.config.RegionSizeBytes,
 		IsCounterUnverified:  l.state.nodes[id].GetIsCounterUnverified(),

@@ -109,7 +109,19 @@ var mutations = []mutation{
 	},
 	{
 		"read below the GC safe point", "store/read.go",
-		"request.ReadTS < view.read.Attributes.GCSafePoint", "false", "store",
+		"!view.read.Attributes.GetHistory().Contains(request.ReadTS)", "false", "store",
+	},
+	{
+		"GC deletes a version of a named snapshot", "mvcc/garbage.go",
+		"isShadowed && history.HasSnapshotIn(commitTS, newerCommitTS)", "false && history.HasSnapshotIn(commitTS, newerCommitTS)", "mvcc",
+	},
+	{
+		"GC deletes a dropped table of a named snapshot", "meta/gc.go",
+		" && !s.isInSnapshot(drop)", "", "gateway NamedSnapshot",
+	},
+	{
+		"GC uncovers a deleted row of a named snapshot", "mvcc/garbage.go",
+		"deletions = deletions[:0] // They hide", "// They hide", "mvcc",
 	},
 	{
 		"reader skips a lock whose outcome was collected", "store/read.go",
@@ -168,8 +180,8 @@ var mutations = []mutation{
 		"r.getNewestRegion(input).Epoch < r.state.ResumeEpoch", "false", "replication",
 	},
 	{
-		"a resumed region serves a snapshot from before its loss", "replication/barrier.go",
-		"region.MayHaveLostWritesAt(readTS)", "false", "gateway",
+		"a resumed region serves a snapshot from before its loss", "store/read.go",
+		"view.read.Region.MayHaveLostWritesAt(request.ReadTS)", "false", "gateway",
 	},
 	{
 		"a table with a lost outcome is not marked", "store/agent/locked_tables.go",
@@ -193,7 +205,7 @@ var mutations = []mutation{
 	},
 	{
 		"every region counts as newer than the process", "replication/disk_proof.go",
-		"return uint64(regionID) < max(d.state.LostRegionIdLimit, d.reportedRegionIDLimit.Load())", "return false", "replication",
+		"return uint64(regionID) < d.getLostRegionIDLimit()", "return false", "replication",
 	},
 	{
 		"duplicate prewrite of an increment locks again", "mvcc/version_check.go",

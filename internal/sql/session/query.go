@@ -25,6 +25,15 @@ func (x *execution) getPlan() (*cachedPlan, error) {
 	if err := x.acquireSnapshot(); err != nil {
 		return nil, err
 	}
+	if x.source == nil {
+		var err error
+		if x.source, err = x.session.engine.openSourceSnapshot(x.ctx, x.prepared.statement, x.settings); err != nil {
+			return nil, err
+		}
+	}
+	if x.source != nil {
+		return x.getSourcePlan()
+	}
 	planned, err := x.session.getPreparedPlan(x.ctx, x.prepared, x.snapshot)
 	if err == nil && planned.Query != nil && len(planned.requirements) > 0 && x.session.transaction.buffer.Transaction.HasIncrements() {
 		if err := x.lockIncrementedRows(); err != nil {

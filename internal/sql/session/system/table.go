@@ -51,6 +51,8 @@ type State interface {
 	Cluster() *Cluster
 	Registry() *Registry
 	Snapshot() *catalog.Snapshot
+	// SourceCatalog returns the catalog of the named snapshot that the query of a write reads, or nil.
+	SourceCatalog() *catalog.Snapshot
 	SearchPath() catalog.SearchPath
 	// Names resolves the names in stored SQL.
 	Names() planner.Catalog
