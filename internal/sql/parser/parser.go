@@ -42,12 +42,12 @@ func Parse(sql string) ([]Statement, error) {
 	if !utf8.ValidString(sql) || strings.IndexByte(sql, 0) >= 0 {
 		return nil, sqlerror.New(sqlerror.CharacterNotInRepertoire, `invalid byte sequence for encoding "UTF8"`)
 	}
-	if err := checkDepth(sql); err != nil {
-		return nil, err
-	}
-	tree, err := pg.Parse(sql)
-	if err != nil {
-		return nil, convertError(err)
+	tree := parseWithLiteralRows(sql, parseTree)
+	if tree == nil {
+		var err error
+		if tree, err = parseTree(sql); err != nil {
+			return nil, err
+		}
 	}
 	statements := make([]Statement, len(tree.Stmts))
 	for i, raw := range tree.Stmts {
@@ -62,6 +62,17 @@ func Parse(sql string) ([]Statement, error) {
 		}
 	}
 	return statements, nil
+}
+
+func parseTree(sql string) (*pg.ParseResult, error) {
+	if err := checkDepth(sql); err != nil {
+		return nil, err
+	}
+	tree, err := pg.Parse(sql)
+	if err != nil {
+		return nil, convertError(err)
+	}
+	return tree, nil
 }
 
 // convertSelectInto returns the CREATE TABLE AS that a SELECT INTO stands for, or any other node unchanged.
