@@ -6,25 +6,15 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 
 | Bug | Title | Status |
 | --- | --- | --- |
-| [K27](K27.md) | Meta loses its leader with thousands of stores, and a presplit stalls | open |
 | [K34](K34.md) | Recovery can take over 1.5 s | open |
 | [K35](K35.md) | Unexplained waits of 3 to 6.5 s after faults | open |
 | [K128](K128.md) | After an upgrade from 0.1.0 with one node down, nothing answers | open |
 | [K138](K138.md) | A subquery or a join key runs before its guard | partly fixed |
-| [K139](K139.md) | All members of a commit group share an unknown outcome | open |
-| [K147](K147.md) | A table with an unavailable region cannot be dropped | open |
+| [K139](K139.md) | All members of a batch share an unknown outcome | open |
 | [K149](K149.md) | All statements fail while the catalog has no majority after a schema change | open |
-| [K180](K180.md) | An unrelated deletion fails the update of a new row | partly fixed |
-| [K218](K218.md) | Two replicas that 0.1.0 damaged outvote the complete one | open |
-| [K238](K238.md) | An unused `setval` subquery still runs | partly fixed |
 | [K254](K254.md) | A scalar subquery with `*` or `VALUES` has no column name | open |
 | [K283](K283.md) | Rows of 8 MB take a store above its memory limit | partly fixed |
 | [K294](K294.md) | A node exits when a disk write fails | open |
-| [K300](K300.md) | A joined subquery reads `currval` before the `nextval` of its row | partly fixed |
-| [K301](K301.md) | min of a key checks all writes if they are deletions or lie far from it | open |
-| [K332](K332.md) | A rebuild loses a write whose UPDATE matched no row | partly fixed |
-| [K336](K336.md) | Harmless migrations always conflict beside inserts | partly fixed |
-| [K337](K337.md) | A writer misses both a backfill and the migration's write of another table | open |
 
 ## Closed
 
@@ -56,6 +46,7 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K24](K24.md) | A large update never commits beside small ones | fixed |
 | [K25](K25.md) | A forgotten transaction holds back garbage collection for ever, and empty segments pile up | fixed |
 | [K26](K26.md) | A query waits until the partition of a zone ends | fixed |
+| [K27](K27.md) | Meta loses its leader with thousands of stores, and a presplit stalls | fixed |
 | [K28](K28.md) | Nested EXISTS and LATERAL are slow on small tables | disproved as a hang; the plan is still slow |
 | [K29](K29.md) | An open cursor survives REVOKE | fixed |
 | [K30](K30.md) | The expiry alert ignores the authority, and SASLprep differs from libpq's | fixed |
@@ -170,6 +161,7 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K144](K144.md) | ROLLBACK TO does not recover after a failed rerun | fixed |
 | [K145](K145.md) | A rerun is refused after an unrelated schema change | fixed |
 | [K146](K146.md) | A cursor is denied after its table is dropped | fixed |
+| [K147](K147.md) | A table with an unavailable region cannot be dropped | fixed |
 | [K148](K148.md) | A failed schema change disables the catalog cache | fixed |
 | [K150](K150.md) | Frequent meta failovers prevent all repair | fixed |
 | [K151](K151.md) | A clock jump fails snapshots within the retention | fixed |
@@ -201,6 +193,7 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K177](K177.md) | An empty meta node joins the first cluster that answers | fixed |
 | [K178](K178.md) | A canceled commit keeps its locks while its primary's region is unavailable | fixed |
 | [K179](K179.md) | A clock jump refuses a read timestamp within the retention | fixed |
+| [K180](K180.md) | An unrelated deletion fails the update of a new row | fixed |
 | [K181](K181.md) | An update is lost if its row changes its key in several commits | fixed |
 | [K182](K182.md) | A filter fails on rows that its guard on another table excludes | fixed |
 | [K183](K183.md) | A stale transaction is denied after its table is dropped | fixed |
@@ -238,6 +231,7 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K215](K215.md) | Running gateways keep a schema change that was lost with an abandoned store | fixed |
 | [K216](K216.md) | DISCARD ALL runs among other statements | disproved |
 | [K217](K217.md) | `node abandon` of a dead store is refused right after a meta election | fixed |
+| [K218](K218.md) | Two replicas that 0.1.0 damaged outvote the complete one | fixed |
 | [K219](K219.md) | A pipeline sees its own new constraint as unfinished | fixed |
 | [K220](K220.md) | A follower learns a commit index up to 1 s late | fixed |
 | [K221](K221.md) | Each node waits 100 ms for the previous meta leader | fixed |
@@ -257,6 +251,7 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K235](K235.md) | A rerun turns a forward setval into a backward one | fixed |
 | [K236](K236.md) | A constraint that its pipeline removes is never validated | fixed |
 | [K237](K237.md) | A sequence over the whole bigint range repeats its last value | fixed |
+| [K238](K238.md) | An unused `setval` subquery still runs | fixed |
 | [K239](K239.md) | A paused gateway counts as knowing of no later sync | fixed |
 | [K240](K240.md) | A restart through a symbolic link counts as a power loss | fixed |
 | [K241](K241.md) | Timestamps resume up to 0.86 s after the loss of the meta leader | fixed |
@@ -315,6 +310,8 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K297](K297.md) | A rejected password of exactly 64 bytes locks out the commands | fixed |
 | [K298](K298.md) | Abandoning each of two stores in turn deletes rows without saving them | fixed |
 | [K299](K299.md) | A guard reads a stale lazy subquery | fixed |
+| [K300](K300.md) | A joined subquery reads `currval` before the `nextval` of its row | fixed |
+| [K301](K301.md) | min of a key checks all writes if they are deletions or lie far from it | fixed |
 | [K302](K302.md) | Hash keys of over 100,000 digits delay a cancellation by seconds | fixed |
 | [K303](K303.md) | A repair replaces two complete replicas with the damaged one | fixed |
 | [K304](K304.md) | A guard runs for each pair of rows | fixed |
@@ -345,11 +342,17 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K329](K329.md) | The catalog's version goes back on a new cluster | fixed |
 | [K330](K330.md) | An insert meets truncated rows with a restarted sequence | fixed |
 | [K331](K331.md) | A migration reports a writer's rows as its own error | fixed |
+| [K332](K332.md) | A rebuild loses a write whose UPDATE matched no row | fixed |
 | [K333](K333.md) | A query of an idle table makes a later backfill conflict | fixed |
 | [K334](K334.md) | An update of one table blocks the writers of another during its build | fixed |
 | [K335](K335.md) | While meta's disks are slow, a read at a timestamptz shows later commits | fixed |
+| [K336](K336.md) | Harmless migrations always conflict beside inserts | fixed |
+| [K337](K337.md) | A writer misses both a backfill and the migration's write of another table | fixed |
 | [K338](K338.md) | After a step back of the clock, a read at a time in a failover of meta with slow disks misses commits | fixed |
 | [K339](K339.md) | If the clock steps back while meta's disks stall, reads at times before the step are refused | fixed |
 | [K340](K340.md) | After an upgrade, a read at a repeated time in an earlier outage of meta misses commits | fixed |
 | [K341](K341.md) | A `FOR UPDATE` portal returns unlocked rows after `ROLLBACK TO` | fixed |
 | [K342](K342.md) | A read at a timestamptz is wrong while a step of the clock is recorded | fixed |
+| [K343](K343.md) | Sequences ignore CACHE 1 | fixed |
+| [K370](K370.md) | A meta group without a majority looks healthy, and its return looks like an outage | fixed |
+| [K380](K380.md) | A join that keeps the order of a key cannot spill | fixed |
