@@ -292,12 +292,15 @@ type GCRecord struct {
 	SafePoint uint64                 `protobuf:"varint,1,opt,name=safe_point,json=safePoint,proto3" json:"safe_point,omitempty"`
 	// The safe point of the last round that covered the whole key space.
 	OutcomeHorizon uint64 `protobuf:"varint,2,opt,name=outcome_horizon,json=outcomeHorizon,proto3" json:"outcome_horizon,omitempty"`
-	// The drops above the safe point.
+	// The drops above the safe point, and those whose rows a named snapshot may read.
 	PendingDrops []*DropSpanRequest `protobuf:"bytes,3,rep,name=pending_drops,json=pendingDrops,proto3" json:"pending_drops,omitempty"`
-	// The drops at or below the safe point, sorted and disjoint.
-	DroppedSpans  []*Span `protobuf:"bytes,4,rep,name=dropped_spans,json=droppedSpans,proto3" json:"dropped_spans,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The other drops, sorted and disjoint.
+	DroppedSpans []*Span `protobuf:"bytes,4,rep,name=dropped_spans,json=droppedSpans,proto3" json:"dropped_spans,omitempty"`
+	// By ascending timestamp.
+	Snapshots            []*NamedSnapshot `protobuf:"bytes,5,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
+	DroppedSnapshotCount uint64           `protobuf:"varint,6,opt,name=dropped_snapshot_count,json=droppedSnapshotCount,proto3" json:"dropped_snapshot_count,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *GCRecord) Reset() {
@@ -356,6 +359,20 @@ func (x *GCRecord) GetDroppedSpans() []*Span {
 		return x.DroppedSpans
 	}
 	return nil
+}
+
+func (x *GCRecord) GetSnapshots() []*NamedSnapshot {
+	if x != nil {
+		return x.Snapshots
+	}
+	return nil
+}
+
+func (x *GCRecord) GetDroppedSnapshotCount() uint64 {
+	if x != nil {
+		return x.DroppedSnapshotCount
+	}
+	return 0
 }
 
 // NodeRecord is a node in the registry.
@@ -728,6 +745,8 @@ type MetaCommand struct {
 	//	*MetaCommand_RaiseSafePoint
 	//	*MetaCommand_RaiseOutcomeHorizon
 	//	*MetaCommand_SetStoreMode
+	//	*MetaCommand_CreateSnapshot
+	//	*MetaCommand_DropSnapshot
 	//	*MetaCommand_RaiseLastRegionId
 	//	*MetaCommand_MarkCountersUnverified
 	//	*MetaCommand_AddClockLead
@@ -885,6 +904,24 @@ func (x *MetaCommand) GetSetStoreMode() *SetStoreModeRequest {
 	return nil
 }
 
+func (x *MetaCommand) GetCreateSnapshot() *NamedSnapshot {
+	if x != nil {
+		if x, ok := x.Kind.(*MetaCommand_CreateSnapshot); ok {
+			return x.CreateSnapshot
+		}
+	}
+	return nil
+}
+
+func (x *MetaCommand) GetDropSnapshot() *NamedSnapshot {
+	if x != nil {
+		if x, ok := x.Kind.(*MetaCommand_DropSnapshot); ok {
+			return x.DropSnapshot
+		}
+	}
+	return nil
+}
+
 func (x *MetaCommand) GetRaiseLastRegionId() uint64 {
 	if x != nil {
 		if x, ok := x.Kind.(*MetaCommand_RaiseLastRegionId); ok {
@@ -991,6 +1028,14 @@ type MetaCommand_SetStoreMode struct {
 	SetStoreMode *SetStoreModeRequest `protobuf:"bytes,12,opt,name=set_store_mode,json=setStoreMode,proto3,oneof"`
 }
 
+type MetaCommand_CreateSnapshot struct {
+	CreateSnapshot *NamedSnapshot `protobuf:"bytes,13,opt,name=create_snapshot,json=createSnapshot,proto3,oneof"`
+}
+
+type MetaCommand_DropSnapshot struct {
+	DropSnapshot *NamedSnapshot `protobuf:"bytes,14,opt,name=drop_snapshot,json=dropSnapshot,proto3,oneof"`
+}
+
 type MetaCommand_RaiseLastRegionId struct {
 	RaiseLastRegionId uint64 `protobuf:"varint,20,opt,name=raise_last_region_id,json=raiseLastRegionId,proto3,oneof"`
 }
@@ -1037,6 +1082,10 @@ func (*MetaCommand_RaiseOutcomeHorizon) isMetaCommand_Kind() {}
 
 func (*MetaCommand_SetStoreMode) isMetaCommand_Kind() {}
 
+func (*MetaCommand_CreateSnapshot) isMetaCommand_Kind() {}
+
+func (*MetaCommand_DropSnapshot) isMetaCommand_Kind() {}
+
 func (*MetaCommand_RaiseLastRegionId) isMetaCommand_Kind() {}
 
 func (*MetaCommand_MarkCountersUnverified) isMetaCommand_Kind() {}
@@ -1052,7 +1101,7 @@ var File_meta_state_proto protoreflect.FileDescriptor
 const file_meta_state_proto_rawDesc = "" +
 	"\n" +
 	"\x10meta_state.proto\x12\x06tessel\x1a\x11abandonment.proto\x1a\fcommon.proto\x1a\n" +
-	"meta.proto\"\xaf\x02\n" +
+	"meta.proto\x1a\x14named_snapshot.proto\"\xaf\x02\n" +
 	"\fNodeIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12\x1d\n" +
@@ -1077,13 +1126,15 @@ const file_meta_state_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x1d\n" +
 	"\n" +
 	"next_start\x18\x02 \x01(\x04R\tnextStart\x120\n" +
-	"\x14next_age_nanoseconds\x18\x03 \x01(\x03R\x12nextAgeNanoseconds\"\xc9\x01\n" +
+	"\x14next_age_nanoseconds\x18\x03 \x01(\x03R\x12nextAgeNanoseconds\"\xb4\x02\n" +
 	"\bGCRecord\x12\x1d\n" +
 	"\n" +
 	"safe_point\x18\x01 \x01(\x04R\tsafePoint\x12'\n" +
 	"\x0foutcome_horizon\x18\x02 \x01(\x04R\x0eoutcomeHorizon\x12<\n" +
 	"\rpending_drops\x18\x03 \x03(\v2\x17.tessel.DropSpanRequestR\fpendingDrops\x121\n" +
-	"\rdropped_spans\x18\x04 \x03(\v2\f.tessel.SpanR\fdroppedSpansJ\x04\b\x14\x10\x15\"\xb4\x03\n" +
+	"\rdropped_spans\x18\x04 \x03(\v2\f.tessel.SpanR\fdroppedSpans\x123\n" +
+	"\tsnapshots\x18\x05 \x03(\v2\x15.tessel.NamedSnapshotR\tsnapshots\x124\n" +
+	"\x16dropped_snapshot_count\x18\x06 \x01(\x04R\x14droppedSnapshotCountJ\x04\b\x14\x10\x15\"\xb4\x03\n" +
 	"\n" +
 	"NodeRecord\x12 \n" +
 	"\x04node\x18\x01 \x01(\v2\f.tessel.NodeR\x04node\x12\x18\n" +
@@ -1114,7 +1165,7 @@ const file_meta_state_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"C\n" +
 	"\x10MetaCommandBatch\x12/\n" +
-	"\bcommands\x18\x01 \x03(\v2\x13.tessel.MetaCommandR\bcommands\"\x8a\b\n" +
+	"\bcommands\x18\x01 \x03(\v2\x13.tessel.MetaCommandR\bcommands\"\x8a\t\n" +
 	"\vMetaCommand\x12&\n" +
 	"\x0eset_cluster_id\x18\x01 \x01(\x04H\x00R\fsetClusterId\x124\n" +
 	"\x15raise_timestamp_limit\x18\x02 \x01(\x04H\x00R\x13raiseTimestampLimit\x128\n" +
@@ -1128,7 +1179,9 @@ const file_meta_state_proto_rawDesc = "" +
 	"\x10raise_safe_point\x18\n" +
 	" \x01(\x04H\x00R\x0eraiseSafePoint\x124\n" +
 	"\x15raise_outcome_horizon\x18\v \x01(\x04H\x00R\x13raiseOutcomeHorizon\x12C\n" +
-	"\x0eset_store_mode\x18\f \x01(\v2\x1b.tessel.SetStoreModeRequestH\x00R\fsetStoreMode\x121\n" +
+	"\x0eset_store_mode\x18\f \x01(\v2\x1b.tessel.SetStoreModeRequestH\x00R\fsetStoreMode\x12@\n" +
+	"\x0fcreate_snapshot\x18\r \x01(\v2\x15.tessel.NamedSnapshotH\x00R\x0ecreateSnapshot\x12<\n" +
+	"\rdrop_snapshot\x18\x0e \x01(\v2\x15.tessel.NamedSnapshotH\x00R\fdropSnapshot\x121\n" +
 	"\x14raise_last_region_id\x18\x14 \x01(\x04H\x00R\x11raiseLastRegionId\x12:\n" +
 	"\x18mark_counters_unverified\x18\x15 \x01(\bH\x00R\x16markCountersUnverified\x12&\n" +
 	"\x0eadd_clock_lead\x18\x16 \x01(\fH\x00R\faddClockLead\x120\n" +
@@ -1167,12 +1220,13 @@ var file_meta_state_proto_goTypes = []any{
 	(*RegionChangeCounts)(nil),   // 13: tessel.RegionChangeCounts
 	(*DropSpanRequest)(nil),      // 14: tessel.DropSpanRequest
 	(*Span)(nil),                 // 15: tessel.Span
-	(*Node)(nil),                 // 16: tessel.Node
-	(*RegionStatus)(nil),         // 17: tessel.RegionStatus
-	(*HeartbeatRequest)(nil),     // 18: tessel.HeartbeatRequest
-	(*RegionDescriptor)(nil),     // 19: tessel.RegionDescriptor
-	(*SetStoreModeRequest)(nil),  // 20: tessel.SetStoreModeRequest
-	(*Abandonment)(nil),          // 21: tessel.Abandonment
+	(*NamedSnapshot)(nil),        // 16: tessel.NamedSnapshot
+	(*Node)(nil),                 // 17: tessel.Node
+	(*RegionStatus)(nil),         // 18: tessel.RegionStatus
+	(*HeartbeatRequest)(nil),     // 19: tessel.HeartbeatRequest
+	(*RegionDescriptor)(nil),     // 20: tessel.RegionDescriptor
+	(*SetStoreModeRequest)(nil),  // 21: tessel.SetStoreModeRequest
+	(*Abandonment)(nil),          // 22: tessel.Abandonment
 }
 var file_meta_state_proto_depIdxs = []int32{
 	11, // 0: tessel.NodeIdentity.mode_change:type_name -> tessel.ModeChange
@@ -1181,26 +1235,29 @@ var file_meta_state_proto_depIdxs = []int32{
 	2,  // 3: tessel.ClusterRecord.retention_window:type_name -> tessel.RetentionWindow
 	14, // 4: tessel.GCRecord.pending_drops:type_name -> tessel.DropSpanRequest
 	15, // 5: tessel.GCRecord.dropped_spans:type_name -> tessel.Span
-	16, // 6: tessel.NodeRecord.node:type_name -> tessel.Node
-	11, // 7: tessel.NodeRecord.mode_change:type_name -> tessel.ModeChange
-	17, // 8: tessel.RegionRecord.status:type_name -> tessel.RegionStatus
-	17, // 9: tessel.UpdateRegionsCommand.regions:type_name -> tessel.RegionStatus
-	10, // 10: tessel.UpdateNodesCommand.copysets:type_name -> tessel.UpdateNodesCommand.CopysetsEntry
-	9,  // 11: tessel.MetaCommandBatch.commands:type_name -> tessel.MetaCommand
-	18, // 12: tessel.MetaCommand.heartbeat:type_name -> tessel.HeartbeatRequest
-	7,  // 13: tessel.MetaCommand.update_nodes:type_name -> tessel.UpdateNodesCommand
-	19, // 14: tessel.MetaCommand.create_first_region:type_name -> tessel.RegionDescriptor
-	6,  // 15: tessel.MetaCommand.update_regions:type_name -> tessel.UpdateRegionsCommand
-	14, // 16: tessel.MetaCommand.drop_span:type_name -> tessel.DropSpanRequest
-	20, // 17: tessel.MetaCommand.set_store_mode:type_name -> tessel.SetStoreModeRequest
-	8,  // 18: tessel.MetaCommand.batch:type_name -> tessel.MetaCommandBatch
-	21, // 19: tessel.MetaCommand.abandon:type_name -> tessel.Abandonment
-	2,  // 20: tessel.MetaCommand.retention_window:type_name -> tessel.RetentionWindow
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	16, // 6: tessel.GCRecord.snapshots:type_name -> tessel.NamedSnapshot
+	17, // 7: tessel.NodeRecord.node:type_name -> tessel.Node
+	11, // 8: tessel.NodeRecord.mode_change:type_name -> tessel.ModeChange
+	18, // 9: tessel.RegionRecord.status:type_name -> tessel.RegionStatus
+	18, // 10: tessel.UpdateRegionsCommand.regions:type_name -> tessel.RegionStatus
+	10, // 11: tessel.UpdateNodesCommand.copysets:type_name -> tessel.UpdateNodesCommand.CopysetsEntry
+	9,  // 12: tessel.MetaCommandBatch.commands:type_name -> tessel.MetaCommand
+	19, // 13: tessel.MetaCommand.heartbeat:type_name -> tessel.HeartbeatRequest
+	7,  // 14: tessel.MetaCommand.update_nodes:type_name -> tessel.UpdateNodesCommand
+	20, // 15: tessel.MetaCommand.create_first_region:type_name -> tessel.RegionDescriptor
+	6,  // 16: tessel.MetaCommand.update_regions:type_name -> tessel.UpdateRegionsCommand
+	14, // 17: tessel.MetaCommand.drop_span:type_name -> tessel.DropSpanRequest
+	21, // 18: tessel.MetaCommand.set_store_mode:type_name -> tessel.SetStoreModeRequest
+	16, // 19: tessel.MetaCommand.create_snapshot:type_name -> tessel.NamedSnapshot
+	16, // 20: tessel.MetaCommand.drop_snapshot:type_name -> tessel.NamedSnapshot
+	8,  // 21: tessel.MetaCommand.batch:type_name -> tessel.MetaCommandBatch
+	22, // 22: tessel.MetaCommand.abandon:type_name -> tessel.Abandonment
+	2,  // 23: tessel.MetaCommand.retention_window:type_name -> tessel.RetentionWindow
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_meta_state_proto_init() }
@@ -1211,6 +1268,7 @@ func file_meta_state_proto_init() {
 	file_abandonment_proto_init()
 	file_common_proto_init()
 	file_meta_proto_init()
+	file_named_snapshot_proto_init()
 	file_meta_state_proto_msgTypes[9].OneofWrappers = []any{
 		(*MetaCommand_SetClusterId)(nil),
 		(*MetaCommand_RaiseTimestampLimit)(nil),
@@ -1224,6 +1282,8 @@ func file_meta_state_proto_init() {
 		(*MetaCommand_RaiseSafePoint)(nil),
 		(*MetaCommand_RaiseOutcomeHorizon)(nil),
 		(*MetaCommand_SetStoreMode)(nil),
+		(*MetaCommand_CreateSnapshot)(nil),
+		(*MetaCommand_DropSnapshot)(nil),
 		(*MetaCommand_RaiseLastRegionId)(nil),
 		(*MetaCommand_MarkCountersUnverified)(nil),
 		(*MetaCommand_AddClockLead)(nil),

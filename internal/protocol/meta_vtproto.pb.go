@@ -40,7 +40,6 @@ func (m *Node) CloneVT() *Node {
 	r.GatewayIndex = m.GatewayIndex
 	r.Listener = m.Listener
 	r.PeerAddress = m.PeerAddress
-	r.IsDiskLost = m.IsDiskLost
 	r.IsAbandoned = m.IsAbandoned
 	r.CoreCount = m.CoreCount
 	if rhs := m.QuarantinedSpans; rhs != nil {
@@ -347,6 +346,11 @@ func (m *HeartbeatResponse) CloneVT() *HeartbeatResponse {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Owners = tmpContainer
+	}
+	if rhs := m.SnapshotTimestamps; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.SnapshotTimestamps = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1211,16 +1215,6 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa2
-	}
-	if m.IsDiskLost {
-		i--
-		if m.IsDiskLost {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x68
 	}
 	if m.GatewayIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GatewayIndex))
@@ -2099,6 +2093,17 @@ func (m *HeartbeatResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x92
+	}
+	if len(m.SnapshotTimestamps) > 0 {
+		for iNdEx := len(m.SnapshotTimestamps) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SnapshotTimestamps[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SnapshotTimestamps)*8))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf2
 	}
 	if m.StoreCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoreCount))
@@ -4092,9 +4097,6 @@ func (m *Node) SizeVT() (n int) {
 	if m.GatewayIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.GatewayIndex))
 	}
-	if m.IsDiskLost {
-		n += 2
-	}
 	l = len(m.Listener)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -4451,6 +4453,9 @@ func (m *HeartbeatResponse) SizeVT() (n int) {
 	}
 	if m.StoreCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StoreCount))
+	}
+	if len(m.SnapshotTimestamps) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.SnapshotTimestamps)*8)) + len(m.SnapshotTimestamps)*8
 	}
 	if m.AbandonmentLog != nil {
 		l = m.AbandonmentLog.SizeVT()
@@ -5446,26 +5451,6 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 13:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsDiskLost", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsDiskLost = bool(v != 0)
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Listener", wireType)
@@ -7662,6 +7647,58 @@ func (m *HeartbeatResponse) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 30:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.SnapshotTimestamps = append(m.SnapshotTimestamps, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.SnapshotTimestamps) == 0 {
+					m.SnapshotTimestamps = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.SnapshotTimestamps = append(m.SnapshotTimestamps, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field SnapshotTimestamps", wireType)
 			}
 		case 50:
 			if wireType != 2 {

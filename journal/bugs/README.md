@@ -354,5 +354,6 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K341](K341.md) | A `FOR UPDATE` portal returns unlocked rows after `ROLLBACK TO` | fixed |
 | [K342](K342.md) | A read at a timestamptz is wrong while a step of the clock is recorded | fixed |
 | [K343](K343.md) | Sequences ignore CACHE 1 | fixed |
+| [K360](K360.md) | A deposed leader blocks the election of a member that it does not know | fixed |
 | [K370](K370.md) | A meta group without a majority looks healthy, and its return looks like an outage | fixed |
 | [K380](K380.md) | A join that keeps the order of a key cannot spill | fixed |

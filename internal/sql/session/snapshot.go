@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -122,7 +123,8 @@ func (x *execution) CheckSequenceExists(sequence *catalog.Relation) (err error) 
 	return err
 }
 
-// pinnedSnapshot is what a query reads whose Execute message did not directly follow its Bind.
+// pinnedSnapshot is what a query reads instead of the transaction's state: a named snapshot, or that of its Bind
+// message if its Execute message did not follow directly.
 type pinnedSnapshot struct {
 	rows    *txn.Transaction
 	catalog *catalog.Snapshot
@@ -158,8 +160,8 @@ func (s *Session) PinSnapshot(name string) (err error) {
 // freezeRows returns the statement's snapshot with the transaction's writes as they are now. So a statement
 // does not see its own writes, and a cursor does not see those of later statements.
 func (x *execution) freezeRows() *txn.Transaction {
-	if x.pinned != nil {
-		return x.pinned.rows
+	if fixed := cmp.Or(x.source, x.pinned); fixed != nil {
+		return fixed.rows
 	}
 	return x.session.transaction.buffer.Transaction.Freeze()
 }
