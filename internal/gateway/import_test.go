@@ -202,6 +202,17 @@ func TestExpiredImportIsRerunOrFails(t *testing.T) {
 	})
 }
 
+func TestImportFillsPartialAndExpressionIndexes(t *testing.T) {
+	runWithItems(t, func(_ *testing.T, f fixture) {
+		f.first.run("CREATE UNIQUE INDEX ON items ((id % 1000)) WHERE kind = 3")
+		f.first.requireError(importItems+" UNION ALL SELECT 1997, 1, 3", sqlerror.UniqueViolation)
+		f.first.run("BEGIN; " + importItems + "; CREATE UNIQUE INDEX ON items ((code % 1000)) WHERE kind = 4; COMMIT")
+		f.second.requireError("INSERT INTO items VALUES (1997, 1, 3)", sqlerror.UniqueViolation)
+		f.second.requireError("INSERT INTO items VALUES (2000, -1900, 4)", sqlerror.UniqueViolation)
+		f.second.run("INSERT INTO items VALUES (1998, 1, 3), (2000, -1901, 4)")
+	})
+}
+
 func TestImportIsUpdatedAndLockedByItsTransaction(t *testing.T) {
 	runWithItems(t, func(_ *testing.T, f fixture) {
 		f.first.run("CREATE TABLE counters (id int PRIMARY KEY, n int CHECK (n >= 0))")

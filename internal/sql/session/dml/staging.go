@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"tessel/internal/expr"
 	"tessel/internal/keys"
 	"tessel/internal/rowcodec"
 	"tessel/internal/txn"
@@ -55,10 +56,12 @@ func (w *Writer) stageInsert(key keys.Key, value []byte) error {
 }
 
 // stageEntries is Backfill for an index that has no entry of rows yet.
-func (w *Writer) stageEntries(index *rowcodec.IndexCodec, rows [][]types.Datum) (err error) {
+func (w *Writer) stageEntries(index *expr.IndexEncoder, rows [][]types.Datum) (err error) {
 	for i := 0; i < len(rows) && err == nil; i++ {
-		entry := index.EncodeEntry(rows[i])
-		err = w.stageInsert(entry.Key, entry.Value)
+		var entry rowcodec.Entry
+		if entry, err = w.computeEntry(index, rows[i]); err == nil && entry.Key != nil {
+			err = w.stageInsert(entry.Key, entry.Value)
+		}
 	}
 	return err
 }
