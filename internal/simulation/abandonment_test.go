@@ -14,6 +14,7 @@ import (
 
 	"tessel/internal/membership/abandon"
 	"tessel/internal/protocol"
+	"tessel/internal/routing"
 	"tessel/internal/testcluster"
 	"tessel/internal/timeutil"
 )
@@ -151,6 +152,15 @@ func TestAbandonmentWithLoss(t *testing.T) {
 		} else {
 			require.ErrorContains(t, err, "accept_data_loss")
 		}
+		// verify fails for a region that had a quorum, until its abandoned voter is replaced.
+		s.AddStore()
+		_, err = s.Meta.GetTimestamp(t.Context()) // It brings the log.
+		require.NoError(t, err)
+		s.WaitUntil("no abandoned store is a voter", func() bool {
+			return !slices.ContainsFunc(s.ListRegions(), func(region *routing.Region) bool {
+				return slices.ContainsFunc(region.Voters, s.Meta.GetAbandonmentLog().HasNode)
+			})
+		})
 		for _, sql := range []string{"ALTER TABLE cards SET (accept_data_loss)", "UPDATE cards SET code = -code", "CALL tessel.verify_replicas(false)"} {
 			_, err = connection.Exec(t.Context(), sql)
 			require.NoError(t, err, sql)
