@@ -37,6 +37,7 @@ No replica skips a voter. The command changes the membership, for good, after it
 - Two stores, each abandoned in turn around an old meta disk. The survivor had a proof and was in each quorum, so the plan said that nothing was lost. A store that an unverified meta state lists now makes each resumed region doubtful.
 - `TestAbandonment` loses a disk amid splits, merges, moves and power losses. 11 of its first 100 seeds failed. In ten, a store that had not yet applied a split counted as a lost replica of the new region, which marked tables for nothing; the tombstones now tell the two apart. In one, the resumed meta group gained a voter before the command had finished.
 - Further seeds showed [K360](bugs/K360.md), and two faults of the plan. A voter without a replica counted toward a quorum, although its snapshot was blocked by a stale neighbor. And the child of a split inherited its parent's halt, which never ended if the child had a quorum elsewhere.
+- An old disk can have the only replica left of a region that has since moved to the abandoned stores. Its descriptor names none of them, so the tombstones of its former members now show that it must resume.
 - An abandoned store's last writes are often only in its log, so it applies that before it saves its rows.
 
 ## Cost
@@ -45,7 +46,7 @@ No replica skips a voter. The command changes the membership, for good, after it
 - A meta group without a proof waits for each store, where half sufficed. Otherwise old meta disks and a clock that is behind could repeat timestamps. Refusing the repeated range when a late store reveals it was rejected: its peers serve the same rows before they hear of that.
 - No node can tell that case from a restored copy. So the tables fail until their indexes are rebuilt, unless the operator passes `--disks-are-current`.
 - Each other store must be up or be given up too, and an abandoned store returns only as an empty one.
-- A range whose only replicas are overlapped by a newer region stays unavailable. 0.2.2 split such a region in some cases.
+- A range whose only replicas are overlapped by a newer region stays unavailable, although they have its earlier rows. That takes the loss of two replicas while the third lags by a split and a move. With ranges that had no replica at all, it was 59 of 600 seeds of `TestAbandonmentWithLoss`, which moves several regions a second. 0.2.2 split such a region in some cases.
 - On processes, the command took 0.8 and 1.0 s for 3 and 5 regions, and 3.7 s for the meta group (one run each, on a shared machine).
 
 The first change deleted 1,276 lines of source, 798 of them in `replication`, and added 1,409, of which 318 are in `replication`; the rest are mostly the command, outside the Raft path. The marks of tables added 347 and deleted 96.

@@ -2,6 +2,8 @@ package gateway_test
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -277,5 +279,20 @@ func TestOldMetaDiskIssuesNoTimestampBeforeEachStoreHasReported(t *testing.T) {
 		now, err := other.GetTimestamp(t.Context())
 		require.NoError(t, err)
 		require.Greater(t, now, lost)
+	})
+}
+
+// The store joins before any heartbeat has shown the loss.
+func TestRunningNodeLearnsOfStoreThatJoinsOldMetaDisk(t *testing.T) {
+	runOldMetaDiskTest(t, 1, func(_ *testing.T, f *oldMetaDisks) {
+		f.copyDisks("meta-1")
+		f.first.run("CALL tessel.presplit('payments', 20, '1', '100')")
+		f.first.run("CALL tessel.start_drain('store-1')")
+		time.Sleep(time.Second)
+		f.Network.Partition(f.ListNames("store"), []string{"meta-1"})
+		f.restoreDisks()
+		name := f.AddStore()
+		time.Sleep(time.Second)
+		require.True(f.first.t, slices.ContainsFunc(slices.Collect(maps.Values(*f.Meta.GetDirectory())), func(store *protocol.Node) bool { return store.Name == name }))
 	})
 }

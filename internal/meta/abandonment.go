@@ -34,8 +34,6 @@ func (s *state) applyAbandonment(abandonment *protocol.Abandonment) bool {
 	s.abandonmentLog = &protocol.AbandonmentLog{Abandonments: append(slices.Clip(known), abandonment)}
 	s.abandonmentEpoch.Store(abandonment.Epoch)
 	s.writer.put(abandonmentRecord, 0, s.abandonmentLog)
-	// If the stores' disks are as old as the group's, no heartbeat shows a loss, while a gateway watches from a lost version.
-	s.cluster.LastVersion = skipLostValues(s.cluster.LastVersion, uint64(protocol.GetTimelineTime(abandonment.Epoch).UnixMicro()))
 	for _, id := range abandonment.NodeIds {
 		s.updateNode(protocol.NodeID(id), func(record *protocol.NodeRecord) {
 			record.Node.IsAbandoned, record.Node.IsReplaced, record.Node.IsLive, record.IsDown = true, true, false, true

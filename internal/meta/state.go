@@ -222,7 +222,7 @@ func (s *state) applyCommand(command *protocol.MetaCommand) (result any, err err
 	case *protocol.MetaCommand_RaiseLastRegionId:
 		s.cluster.LastRegionId = max(s.cluster.LastRegionId, kind.RaiseLastRegionId)
 	case *protocol.MetaCommand_MarkCountersUnverified:
-		s.markCountersUnverified()
+		s.markCountersUnverified(command.TimeMicroseconds)
 	case *protocol.MetaCommand_AddClockLead:
 	case *protocol.MetaCommand_Abandon:
 		result = s.applyAbandonment(kind.Abandon)

@@ -43,12 +43,16 @@ func (l *leader) beginStateCheck() error {
 		return nil
 	}
 	l.stateCheck.isPending.Store(true)
-	_, err := l.propose(l.ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_MarkCountersUnverified{MarkCountersUnverified: true}})
+	_, err := l.propose(l.ctx, &protocol.MetaCommand{
+		Kind: &protocol.MetaCommand_MarkCountersUnverified{MarkCountersUnverified: true}, TimeMicroseconds: uint64(time.Now().UnixMicro()),
+	})
 	return err
 }
 
 // markCountersUnverified records that an old disk of any store may pass the check of its counter.
-func (s *state) markCountersUnverified() {
+func (s *state) markCountersUnverified(nowMicroseconds uint64) {
+	// A running node may watch from a lost version, and would miss each change before a heartbeat shows the loss.
+	s.cluster.LastVersion = skipLostValues(s.cluster.LastVersion, nowMicroseconds)
 	for _, store := range s.storesByVersion.Values() {
 		s.updateNode(store.ID(), func(record *protocol.NodeRecord) { record.IsCounterUnverified = true })
 	}

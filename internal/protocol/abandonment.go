@@ -33,11 +33,6 @@ func ChooseAbandonmentEpoch(highestEpoch uint64, now time.Time) uint64 {
 	return max(highestEpoch>>TimelineBits+1, uint64(min(max(now.Unix()-timelineOrigin, 0), math.MaxInt32))) << TimelineBits
 }
 
-// GetTimelineTime returns about the time at which epoch was chosen.
-func GetTimelineTime(epoch uint64) time.Time {
-	return time.Unix(timelineOrigin+int64(epoch>>TimelineBits), 0)
-}
-
 // GetLastEpoch returns 0 for an empty log.
 func (x *AbandonmentLog) GetLastEpoch() uint64 {
 	if count := len(x.GetAbandonments()); count > 0 {

@@ -755,8 +755,10 @@ type MetaCommand struct {
 	Kind isMetaCommand_Kind `protobuf_oneof:"kind"`
 	// Accompanies raise_timestamp_limit.
 	RetentionWindow *RetentionWindow `protobuf:"bytes,23,opt,name=retention_window,json=retentionWindow,proto3" json:"retention_window,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Accompanies mark_counters_unverified: the wall clock of the leader, in microseconds since 1970.
+	TimeMicroseconds uint64 `protobuf:"varint,51,opt,name=time_microseconds,json=timeMicroseconds,proto3" json:"time_microseconds,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *MetaCommand) Reset() {
@@ -974,6 +976,13 @@ func (x *MetaCommand) GetRetentionWindow() *RetentionWindow {
 	return nil
 }
 
+func (x *MetaCommand) GetTimeMicroseconds() uint64 {
+	if x != nil {
+		return x.TimeMicroseconds
+	}
+	return 0
+}
+
 type isMetaCommand_Kind interface {
 	isMetaCommand_Kind()
 }
@@ -1165,7 +1174,7 @@ const file_meta_state_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"C\n" +
 	"\x10MetaCommandBatch\x12/\n" +
-	"\bcommands\x18\x01 \x03(\v2\x13.tessel.MetaCommandR\bcommands\"\x8a\t\n" +
+	"\bcommands\x18\x01 \x03(\v2\x13.tessel.MetaCommandR\bcommands\"\xb7\t\n" +
 	"\vMetaCommand\x12&\n" +
 	"\x0eset_cluster_id\x18\x01 \x01(\x04H\x00R\fsetClusterId\x124\n" +
 	"\x15raise_timestamp_limit\x18\x02 \x01(\x04H\x00R\x13raiseTimestampLimit\x128\n" +
@@ -1187,7 +1196,8 @@ const file_meta_state_proto_rawDesc = "" +
 	"\x0eadd_clock_lead\x18\x16 \x01(\fH\x00R\faddClockLead\x120\n" +
 	"\x05batch\x18\x18 \x01(\v2\x18.tessel.MetaCommandBatchH\x00R\x05batch\x12/\n" +
 	"\aabandon\x182 \x01(\v2\x13.tessel.AbandonmentH\x00R\aabandon\x12B\n" +
-	"\x10retention_window\x18\x17 \x01(\v2\x17.tessel.RetentionWindowR\x0fretentionWindowB\x06\n" +
+	"\x10retention_window\x18\x17 \x01(\v2\x17.tessel.RetentionWindowR\x0fretentionWindow\x12+\n" +
+	"\x11time_microseconds\x183 \x01(\x04R\x10timeMicrosecondsB\x06\n" +
 	"\x04kindB\x1aZ\x18tessel/internal/protocolb\x06proto3"
 
 var (

@@ -257,6 +257,7 @@ func (m *MetaCommand) CloneVT() *MetaCommand {
 	}
 	r := new(MetaCommand)
 	r.RetentionWindow = m.RetentionWindow.CloneVT()
+	r.TimeMicroseconds = m.TimeMicroseconds
 	if m.Kind != nil {
 		r.Kind = m.Kind.(interface{ CloneVT() isMetaCommand_Kind }).CloneVT()
 	}
@@ -1133,6 +1134,13 @@ func (m *MetaCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.TimeMicroseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeMicroseconds))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.RetentionWindow != nil {
 		size, err := m.RetentionWindow.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1732,6 +1740,9 @@ func (m *MetaCommand) SizeVT() (n int) {
 	if m.RetentionWindow != nil {
 		l = m.RetentionWindow.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.TimeMicroseconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TimeMicroseconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4294,6 +4305,25 @@ func (m *MetaCommand) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &MetaCommand_Abandon{Abandon: v}
 			}
 			iNdEx = postIndex
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeMicroseconds", wireType)
+			}
+			m.TimeMicroseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimeMicroseconds |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -101,10 +101,20 @@ func (v *inventory) needsResumption(r *region) bool {
 	if r.hasReplica(func(summary *protocol.ReplicaSummary) bool { return summary.ResumeEpoch > r.descriptor.Epoch }) {
 		return true
 	}
-	return v.hasAbandonedVoter(r) && !replication.IsQuorum(r.descriptor, func(member *protocol.Replica) bool {
-		summary := r.findSummary(member)
-		return summary != nil && !slices.ContainsFunc(summary.AwaitedNodeIds, func(id uint64) bool { return v.isAbandoned(protocol.NodeID(id)) })
+	// The descriptor that has removed a voter is then only on abandoned nodes, and a restarted replica waits for it.
+	isOutdated := slices.ContainsFunc(r.descriptor.Replicas, func(member *protocol.Replica) bool {
+		return member.Role != protocol.ReplicaRole_REPLICA_ROLE_LEARNER && v.isRemoved(r, member)
 	})
+	return (isOutdated || v.hasAbandonedVoter(r)) && !replication.IsQuorum(r.descriptor, func(member *protocol.Replica) bool {
+		summary := r.findSummary(member)
+		return summary != nil && (!isOutdated || !summary.IsRecovering) &&
+			!slices.ContainsFunc(summary.AwaitedNodeIds, func(id uint64) bool { return v.isAbandoned(protocol.NodeID(id)) })
+	})
+}
+
+// isRemoved reports whether the node of member has destroyed that replica.
+func (v *inventory) isRemoved(r *region, member *protocol.Replica) bool {
+	return r.findSummary(member) == nil && v.responses[member.Node()].GetMinReplicaIds()[r.descriptor.RegionId] > member.ReplicaId
 }
 
 func (v *inventory) hasAbandonedVoter(r *region) bool {
@@ -123,7 +133,7 @@ func (v *inventory) mayLoseWrites(r *region, areDisksCurrent bool) bool {
 		}
 		// A current disk without the replica and its tombstone has never had it.
 		node, regionID := v.responses[member.Node()], r.descriptor.RegionId
-		return node == nil || slices.Contains(r.stoppedNodeIDs, member.Node()) || node.MinReplicaIds[regionID] > member.ReplicaId ||
+		return node == nil || slices.Contains(r.stoppedNodeIDs, member.Node()) || v.isRemoved(r, member) ||
 			regionID < node.LostRegionIdLimit && !areDisksCurrent
 	}
 	descriptors := append([]*protocol.RegionDescriptor{r.descriptor}, r.findMostRecentLog().summary.PendingRegions...)

@@ -55,6 +55,16 @@ func TestPlanOfOneRegion(t *testing.T) {
 	}
 }
 
+// The region has moved on to abandoned nodes since the disk of node 1 was copied.
+func TestRegionWithoutAbandonedVoterResumesIfItIsOutdated(t *testing.T) {
+	old := &protocol.ReplicaSummary{Region: newDescriptor(5, 1, keys.Min, keys.Max, 1, 2, 3), IsRecovering: true}
+	removed := &protocol.ListReplicasResponse{NodeId: 3, MinReplicaIds: map[uint64]uint64{5: 4}}
+	current := newTestInventory(newResponse(1, old), newResponse(2, old), removed)
+	require.True(t, current.needsResumption(current.regions[0]))
+	current = newTestInventory(newResponse(1, old), newResponse(2, old), newResponse(3))
+	require.False(t, current.needsResumption(current.regions[0]))
+}
+
 func TestMostRecentLogIsTheSource(t *testing.T) {
 	descriptor := newDescriptor(5, 1, keys.Min, keys.Max, 1, 2, lostNode)
 	current := newTestInventory(
