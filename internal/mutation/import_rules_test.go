@@ -1,9 +1,25 @@
 package mutation
 
-// importMutations break the gateway's rules for imports.
+// importMutations break the rules for imports.
 var importMutations = []mutation{
 	{
 		"import commits without sealing its rows", "txn/staged_commit.go",
 		"c.endStagings(ctx, t.stagingIDs, true)", "c.endStagings(ctx, t.stagingIDs, false)", "gateway Import",
+	},
+	{
+		"reads of an own import keep an earlier barrier", "store/read.go",
+		"max(barrierTS, protocol.Timestamp(request.StagingIDs[count-1]))", "max(barrierTS, 1)", "gateway Import",
+	},
+	{
+		"segments miss the rows of a committed import", "mvcc/staging_commands.go",
+		"append(changes.InvalidSpans, m.region.Span)", "append(changes.InvalidSpans)", "gateway Import",
+	},
+	{
+		"GC forgets a rolled-back import whose rows stay", "mvcc/garbage.go",
+		"isDeletion(stored) || stagings.isRolledBack(stored)", "isDeletion(stored)", "gateway Import",
+	},
+	{
+		"GC forgets when an import has committed despite a named snapshot", "mvcc/staging_commands.go",
+		"!history.HasSnapshotIn(protocol.Timestamp(entry.VersionTs), commitTS)", "!history.HasSnapshotIn(commitTS, commitTS)", "gateway Import",
 	},
 }
