@@ -2,9 +2,9 @@ package mutation
 
 // rowLockMutations break the gateway's rules for row locks.
 var rowLockMutations = []mutation{
-	{"FOR UPDATE leaves nothing to verify", "sql/session/dml/buffer.go", "&& options.Mode == protocol.RowLockExclusive:", "&& false:", "gateway Lost"},
-	{"lock that replaces a lost one hides a write", "txn/row_lock_request.go", "if response.IsOverwritten {", "if false {", "gateway Lost"},
-	{"lost shared lock passes", "txn/row_lock_request.go", " || row.IsOverwritten {", " {", "gateway Lost"},
+	{"FOR UPDATE leaves nothing to verify", "sql/session/dml/buffer.go", "&& options.Mode == protocol.RowLockExclusive:", "&& false:", "gateway LostLock|LostSharedLock|Sharer"},
+	{"lock that replaces a lost one hides a write", "txn/row_lock_request.go", "if response.IsOverwritten {", "if false {", "gateway LostLock|LostSharedLock|Sharer"},
+	{"lost shared lock passes", "txn/row_lock_request.go", " || row.IsOverwritten {", " {", "gateway LostLock|LostSharedLock|Sharer"},
 	{
 		"a row is checked at a timestamp that another key has advanced", "txn/row_lock_request.go",
 		"recordRead(attempt.key, attempt.readTS,", "recordRead(attempt.key, t.GetLockTS(),", "txn OwnRead",
@@ -14,10 +14,10 @@ var rowLockMutations = []mutation{
 		"row.State == protocol.RowBusy || row.IsOverwritten", "row.IsOverwritten", "txn Sharer",
 	},
 	{"a sharer ignores a row that FOR UPDATE has written back", "mvcc/sharer.go", "MutationKind(stored[0]) != KindIncrement", "false", "gateway Sharer"},
-	{"a sharer ignores a committed increment", "mvcc/sharer.go", "!bytes.Equal(row, newestRow)", "false", "gateway Lost"},
+	{"a sharer ignores a committed increment", "mvcc/sharer.go", "!bytes.Equal(row, newestRow)", "false", "gateway LostLock|LostSharedLock|Sharer"},
 	{
 		"a shared lock is not verified after an upgrade", "txn/row_lock.go",
-		"return lock.isShared }", "return lock.mode == protocol.RowLockShared }", "gateway Lost",
+		"return lock.isShared }", "return lock.mode == protocol.RowLockShared }", "gateway LostLock|LostSharedLock|Sharer",
 	},
 	{"a query does not check its row locks", "txn/row_lock_request.go", "if len(rowKeys) == 0 {", "if true {", "gateway NeverMerges"},
 	{"a rerun does not compare the rows", "sql/session/statement_log.go", "o.digest != first.digest", "false", "gateway RerunAfterATableChange"},
