@@ -202,8 +202,8 @@ func TestUnsupportedRoleSyntaxIsRefused(t *testing.T) {
 	runOnCluster(t, func(_ *testing.T, f fixture) {
 		f.first.run("CREATE USER ann")
 		for _, sql := range []string{
-			"ALTER ROLE ann VALID UNTIL '2030-01-01'", "ALTER ROLE ann CREATEROLE", "ALTER ROLE ann NOINHERIT", "ALTER ROLE ann CONNECTION LIMIT 5",
-			"ALTER ROLE ann PASSWORD 'md5900150983cd24fb0d6963f7d28e17f72'", "ALTER ROLE ann RENAME TO bob", "ALTER ROLE ann SET statement_timeout = 1",
+			"ALTER ROLE ann VALID UNTIL '2030-01-01'", "ALTER ROLE ann CREATEROLE", "ALTER ROLE ann NOINHERIT", "ALTER ROLE ALL SET statement_timeout = 1",
+			"ALTER ROLE ann PASSWORD 'md5900150983cd24fb0d6963f7d28e17f72'", "ALTER ROLE ann RENAME TO bob", "ALTER ROLE ann IN DATABASE tessel SET statement_timeout = 1",
 			"GRANT SELECT (id) ON accounts TO ann", "GRANT SELECT ON accounts TO ann WITH GRANT OPTION", "GRANT tessel TO ann",
 			"GRANT pg_read_all_data TO ann WITH ADMIN OPTION", "REVOKE USAGE ON SCHEMA public FROM ann",
 			"ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO ann",

@@ -45,6 +45,10 @@ type Role struct {
 	Grants map[keys.TableID]privilege.Set `cbor:",omitempty"`
 	// DropTimestamps has, for dropped relations in Grants, a timestamp from which no snapshot has the relation.
 	DropTimestamps map[keys.TableID]protocol.Timestamp `cbor:",omitempty"`
+	// ConnectionLimit, if not nil, bounds the role's sessions on each gateway.
+	ConnectionLimit *int32 `cbor:",omitempty"`
+	// Settings holds the values with which its sessions start, by canonical name.
+	Settings map[string]string `cbor:",omitempty"`
 }
 
 // NewAdministrator returns the role AdministratorID.

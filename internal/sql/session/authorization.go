@@ -12,6 +12,7 @@ import (
 	"tessel/internal/sql/planner"
 	"tessel/internal/sql/privilege"
 	"tessel/internal/sql/session/ddl"
+	"tessel/internal/sql/session/settings"
 	"tessel/internal/sqlerror"
 )
 
@@ -197,6 +198,11 @@ func (x *execution) authorizeCatalogChange(command string) error {
 		role, err := ddl.LookupRole(x.snapshot, alter.Role, x.session.roleID)
 		changesMore := slices.ContainsFunc(alter.Options, func(option *pg.Node) bool { return option.GetDefElem().Defname != "password" })
 		if err != nil || (role.ID == x.session.roleID && !changesMore) {
+			return err
+		}
+	}
+	if alter := node.GetAlterRoleSetStmt(); alter.GetRole() != nil && alter.Setstmt.Kind != pg.VariableSetKind_VAR_RESET_ALL && !settings.IsCeiling(alter.Setstmt.Name) {
+		if role, err := ddl.LookupRole(x.snapshot, alter.Role, x.session.roleID); err != nil || role.ID == x.session.roleID {
 			return err
 		}
 	}

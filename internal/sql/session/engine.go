@@ -52,6 +52,7 @@ type Engine struct {
 	// implicitCommit records the commits that follow the last statement of their transaction.
 	implicitCommit *activity.Statement
 
+	roleSessions    roleSessionCounts
 	sessionCount    prometheus.Gauge
 	rerunCount      prometheus.Counter
 	errorCounts     *prometheus.CounterVec

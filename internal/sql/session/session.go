@@ -83,7 +83,10 @@ type connectionState struct {
 // NewSession returns a session of an authenticated role with the startup parameters of a connection.
 // Its statements end with ctx.
 func (e *Engine) NewSession(ctx context.Context, role *catalog.Role, clientAddress string, parameters map[string]string) (*Session, error) {
-	values, err := e.applyStartupParameters(ctx, e.defaults.WithIdentity(role.Name, cmp.Or(parameters["database"], role.Name), role.IsSuperuser), parameters)
+	values, err := e.getRoleSettings(ctx, role, cmp.Or(parameters["database"], role.Name))
+	if err == nil {
+		values, err = e.applyStartupParameters(ctx, values, parameters)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -95,6 +98,9 @@ func (e *Engine) NewSession(ctx context.Context, role *catalog.Role, clientAddre
 	}
 	if err := s.checkReadTimestamp(ctx, values.ReadTimestamp); err != nil {
 		return nil, convertError(ctx, err)
+	}
+	if err := e.roleSessions.add(role); err != nil {
+		return nil, err
 	}
 	s.writeResources.Initialize(e.config.Memory, e.config.Throttle)
 	s.memory.account.Pool, s.lockedRowMemory.Pool = e.config.Memory, e.config.Memory
@@ -149,6 +155,7 @@ func (s *Session) Close() {
 	s.tableLocks.Close()
 	s.releaseTemporarySchema()
 	s.engine.config.Activity.Unregister(s.key)
+	s.engine.roleSessions.remove(s.roleID)
 	s.engine.sessionCount.Dec()
 }
 

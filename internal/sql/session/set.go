@@ -127,7 +127,7 @@ func (x *execution) runSet(node *pg.VariableSetStmt) (CommandTag, error) {
 	}
 	switch node.Kind {
 	case pg.VariableSetKind_VAR_SET_VALUE:
-		text, err := formatSettingValue(node)
+		text, err := settings.FormatAssignment(node)
 		if err != nil {
 			return tag, err
 		}
@@ -173,37 +173,11 @@ func (x *execution) resetSettings() error {
 func (x *execution) applyTransactionModes(options []*pg.Node, prefix string) error {
 	for _, node := range options {
 		option := node.GetDefElem()
-		if err := x.ChangeSetting(prefix+option.Defname, formatConstant(option.Arg.GetAConst()), prefix == ""); err != nil {
+		if err := x.ChangeSetting(prefix+option.Defname, settings.FormatConstant(option.Arg.GetAConst()), prefix == ""); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-func formatConstant(constant *pg.A_Const) string {
-	switch value := constant.Val.(type) {
-	case *pg.A_Const_Ival:
-		return strconv.Itoa(int(value.Ival.Ival))
-	case *pg.A_Const_Fval:
-		return value.Fval.Fval
-	default:
-		return constant.GetSval().GetSval()
-	}
-}
-
-func formatSettingValue(node *pg.VariableSetStmt) (string, error) {
-	texts := make([]string, len(node.Args))
-	for i, argument := range node.Args {
-		constant := argument.GetAConst()
-		if constant == nil {
-			return "", sqlerror.Unsupported("SET %s to an expression", node.Name)
-		}
-		texts[i] = formatConstant(constant)
-		if node.Name == "search_path" {
-			texts[i] = expr.QuoteIdentifier(texts[i])
-		}
-	}
-	return strings.Join(texts, ", "), nil
 }
 
 func (x *execution) runDiscard(node *pg.DiscardStmt) (CommandTag, error) {

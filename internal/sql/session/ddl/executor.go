@@ -67,7 +67,7 @@ func GetCommand(node *pg.Node) string {
 		return "ALTER TABLE"
 	case *pg.Node_CreateRoleStmt:
 		return "CREATE ROLE"
-	case *pg.Node_AlterRoleStmt:
+	case *pg.Node_AlterRoleStmt, *pg.Node_AlterRoleSetStmt:
 		return "ALTER ROLE"
 	case *pg.Node_DropRoleStmt:
 		return "DROP ROLE"
@@ -130,6 +130,8 @@ func (e *Executor) Execute(ctx context.Context, parsed parser.Statement) error {
 		return e.createRole(ctx, statement.CreateRoleStmt)
 	case *pg.Node_AlterRoleStmt:
 		return e.alterRole(statement.AlterRoleStmt)
+	case *pg.Node_AlterRoleSetStmt:
+		return e.alterRoleSetting(statement.AlterRoleSetStmt)
 	case *pg.Node_DropRoleStmt:
 		return e.dropRoles(statement.DropRoleStmt)
 	case *pg.Node_GrantRoleStmt:

@@ -18,7 +18,7 @@ var md5HashPattern = regexp.MustCompile(`^md5[0-9a-f]{32}$`)
 
 // fixedRoleOptions holds the only supported value of each of these attributes.
 var fixedRoleOptions = map[string]string{
-	"inherit": "true", "createdb": "false", "createrole": "false", "isreplication": "false", "bypassrls": "false", "connectionlimit": "-1",
+	"inherit": "true", "createdb": "false", "createrole": "false", "isreplication": "false", "bypassrls": "false",
 }
 
 // LookupRole returns the role that name denotes in a session of the role currentID.
@@ -55,18 +55,38 @@ func (e *Executor) createRole(ctx context.Context, statement *pg.CreateRoleStmt)
 	return e.applyRoleOptions(role, statement.Options, true)
 }
 
-func (e *Executor) alterRole(statement *pg.AlterRoleStmt) error {
-	role, err := e.lookupRole(statement.Role)
+func (e *Executor) lookupAlterableRole(name *pg.RoleSpec) (*catalog.Role, error) {
+	role, err := e.lookupRole(name)
 	switch {
 	case err != nil:
-		return err
+		return nil, err
 	case role.ID == catalog.AdministratorID:
-		return sqlerror.New(sqlerror.ReservedName, "role %q cannot be altered", role.Name).
+		return nil, sqlerror.New(sqlerror.ReservedName, "role %q cannot be altered", role.Name).
 			WithHint("Its password is in the cluster's credentials. Change it there, or create another role with SUPERUSER.")
 	case role.IsPredefined():
-		return sqlerror.New(sqlerror.ReservedName, "role %q cannot be altered", role.Name)
+		return nil, sqlerror.New(sqlerror.ReservedName, "role %q cannot be altered", role.Name)
 	default:
-		return e.applyRoleOptions(*role, statement.Options, statement.Action >= 0)
+		return role, nil
+	}
+}
+
+func (e *Executor) alterRole(statement *pg.AlterRoleStmt) error {
+	role, err := e.lookupAlterableRole(statement.Role)
+	if err != nil {
+		return err
+	}
+	return e.applyRoleOptions(*role, statement.Options, statement.Action >= 0)
+}
+
+// parseConnectionLimit returns nil for -1, which means no limit.
+func parseConnectionLimit(limit int32) (*int32, error) {
+	switch {
+	case limit < -1:
+		return nil, sqlerror.New(sqlerror.InvalidParameterValue, "invalid connection limit: %d", limit)
+	case limit == -1:
+		return nil, nil
+	default:
+		return &limit, nil
 	}
 }
 
@@ -85,6 +105,10 @@ func (e *Executor) applyRoleOptions(role catalog.Role, options []*pg.Node, addsM
 			role.CanLogin = option.Arg.GetBoolean().GetBoolval()
 		case "superuser":
 			role.IsSuperuser = option.Arg.GetBoolean().GetBoolval()
+		case "connectionlimit":
+			if role.ConnectionLimit, err = parseConnectionLimit(option.Arg.GetInteger().GetIval()); err != nil {
+				return err
+			}
 		case "password":
 			if role.Verifier, err = buildVerifier(option.Arg.GetString_().GetSval()); err != nil {
 				return err

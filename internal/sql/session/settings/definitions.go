@@ -21,6 +21,13 @@ const (
 	transactionReadOnly  = "transaction_read_only"
 	ReadTimestamp        = "tessel.read_timestamp"
 	queryMemoryLimitName = "tessel.query_memory_limit"
+	sourceSnapshotName   = "tessel.source_snapshot"
+	idleTimeoutName      = "idle_in_transaction_session_timeout"
+	statementTimeoutName = "statement_timeout"
+
+	maxIdleTimeoutName      = "tessel.max_idle_in_transaction_session_timeout"
+	maxQueryMemoryLimitName = "tessel.max_query_memory_limit"
+	maxStatementTimeoutName = "tessel.max_statement_timeout"
 )
 
 // ServerVersion is the PostgreSQL version whose behavior clients should expect.
@@ -57,7 +64,7 @@ var definitions = []definition{
 	{"default_transaction_isolation", string(ReadCommitted), applyEnum(nil, isolationNames...), "Isolation level of new transactions.", false},
 	{"default_transaction_read_only", "off", applyBool(nil), "Whether new transactions are read-only.", true},
 	{"extra_float_digits", "1", acceptOnly("1", "2", "3"), "Floats are always printed in their shortest exact form.", false},
-	{"idle_in_transaction_session_timeout", "1h", applyDuration(func(v *Values) *time.Duration { return &v.IdleInTransactionTimeout }),
+	{idleTimeoutName, "1h", applyDuration(func(v *Values) *time.Duration { return &v.IdleInTransactionTimeout }),
 		"Closes a connection that is idle in a transaction for this long. 0 disables it.", false},
 	{"in_hot_standby", "off", nil, "Always off.", true},
 	{"integer_datetimes", "on", nil, "Times are integers.", true},
@@ -78,7 +85,7 @@ var definitions = []definition{
 	{"server_version_num", "150000", nil, "server_version as an integer.", false},
 	{"session_authorization", "", nil, "User name of the session.", true},
 	{"standard_conforming_strings", "on", acceptOnly("on", "true"), "Backslashes in string literals are ordinary characters.", true},
-	{"statement_timeout", "0", applyDuration(func(v *Values) *time.Duration { return &v.StatementTimeout }),
+	{statementTimeoutName, "0", applyDuration(func(v *Values) *time.Duration { return &v.StatementTimeout }),
 		"Cancels a statement that runs for this long. 0 disables it.", false},
 	{"synchronize_seqscans", "on", applyBool(nil), "Has no effect.", false},
 	{"synchronous_commit", "on", applyEnum(nil, "on", "off", "local", "remote_write", "remote_apply"), "Has no effect: every commit is durable.", false},
@@ -88,12 +95,15 @@ var definitions = []definition{
 		"For tests: how long commits hold their locks.", false},
 	{"tessel.exchange_threshold", "256kB", applySize(1, func(v *Values) *int64 { return &v.ExchangeThreshold }),
 		"Size of an intermediate result from which it stays on the stores. The answer is the same.", false},
+	{maxIdleTimeoutName, "0", nil, "Ceiling of idle_in_transaction_session_timeout, from ALTER ROLE. 0 is none.", false},
+	{maxQueryMemoryLimitName, "0", nil, "Ceiling of tessel.query_memory_limit, from ALTER ROLE. 0 is none.", false},
 	{"tessel.max_staleness", "0", applyDuration(func(v *Values) *time.Duration { return &v.MaxStaleness }),
 		"How old the snapshot of a read-only transaction may be. 0 reads fresh.", false},
+	{maxStatementTimeoutName, "0", nil, "Ceiling of statement_timeout, from ALTER ROLE. 0 is none.", false},
 	{queryMemoryLimitName, "1GB", applySize(64<<10, func(v *Values) *int64 { return &v.QueryMemoryLimit }),
 		"Memory budget of one query on each node.", false},
 	{ReadTimestamp, "", applyReadTimestamp, "Fixed time at which the session reads.", false},
-	{"tessel.source_snapshot", "", applySourceSnapshot, "Named snapshot that the queries of INSERT and CREATE TABLE AS read.", false},
+	{sourceSnapshotName, "", applySourceSnapshot, "Named snapshot that the queries of INSERT and CREATE TABLE AS read.", false},
 	{"tessel.replica_read", "any", applyEnum(setReplicaRead, "any", "leader", "follower"), "Replicas that serve reads.", false},
 	{"tessel.staging_threshold", "32MB", applySize(1, func(v *Values) *int64 { return &v.StagingThreshold }),
 		"Memory of a transaction's writes from which an import stages its rows on the stores.", false},

@@ -184,6 +184,9 @@ func (v *Values) With(name, text string) (*Values, error) {
 	}
 	changed.texts[index] = canonical
 	changed.addedBytes += len(canonical) - len(v.texts[index])
+	if slices.ContainsFunc(ceilings, func(c ceiling) bool { return c.boundedName == definition.name }) {
+		changed.applyCeilings()
+	}
 	return changed, nil
 }
 

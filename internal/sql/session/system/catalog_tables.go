@@ -111,7 +111,6 @@ func defineEmptyTables() []*Table {
 		"pg_amproc":               `oid oid, amprocfamily oid`,
 		"pg_cast":                 `oid oid, castsource oid, casttarget oid, castfunc oid, castcontext char, castmethod char`,
 		"pg_conversion":           `oid oid, conname name, connamespace oid, conowner oid`,
-		"pg_db_role_setting":      `setdatabase oid, setrole oid, setconfig _text`,
 		"pg_default_acl":          `oid oid, defaclrole oid, defaclnamespace oid, defaclobjtype char, defaclacl _text`,
 		"pg_event_trigger":        `oid oid, evtname name, evtevent name, evtowner oid, evtfoid oid, evtenabled char, evttags _text`,
 		"pg_foreign_data_wrapper": `oid oid, fdwname name, fdwowner oid, fdwhandler oid, fdwvalidator oid, fdwacl _text, fdwoptions _text`,

@@ -1,6 +1,7 @@
 package system
 
 import (
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -26,6 +27,7 @@ func defineRoleTables() []*Table {
 		defineTable(catalogSchema, "pg_roles", `rolname name, rolsuper bool, rolinherit bool=t, rolcreaterole bool=f, rolcreatedb bool=f,
 			rolcanlogin bool, rolreplication bool=f, rolconnlimit int4=-1, rolpassword text=********, rolvaliduntil timestamptz,
 			rolbypassrls bool=f, rolconfig _text, oid oid`, listRoles),
+		defineTable(catalogSchema, "pg_db_role_setting", `setdatabase oid=0, setrole oid, setconfig _text`, listRoleSettings),
 		defineTable(catalogSchema, "pg_user", `usename name, usesysid oid, usecreatedb bool=f, usesuper bool, userepl bool=f,
 			usebypassrls bool=f, passwd text=********, valuntil timestamptz, useconfig _text`, listUsers),
 		defineTable(catalogSchema, "pg_auth_members", `roleid oid, member oid, grantor oid=10, admin_option bool=f`, listMemberships),
@@ -35,7 +37,11 @@ func defineRoleTables() []*Table {
 func listRoles(state State) (rows []row, err error) {
 	for _, role := range state.Snapshot().ListRoles() {
 		if role.ID != catalog.PublicID {
-			rows = append(rows, row{"oid": int64(role.ID), "rolname": role.Name, "rolcanlogin": role.CanLogin, "rolsuper": role.IsSuperuser})
+			described := row{"oid": int64(role.ID), "rolname": role.Name, "rolcanlogin": role.CanLogin, "rolsuper": role.IsSuperuser, "rolconfig": formatSettings(role)}
+			if role.ConnectionLimit != nil {
+				described["rolconnlimit"] = int64(*role.ConnectionLimit)
+			}
+			rows = append(rows, described)
 		}
 	}
 	return rows, nil
@@ -44,7 +50,7 @@ func listRoles(state State) (rows []row, err error) {
 func listUsers(state State) (rows []row, err error) {
 	for _, role := range state.Snapshot().ListRoles() {
 		if role.CanLogin {
-			rows = append(rows, row{"usesysid": int64(role.ID), "usename": role.Name, "usesuper": role.IsSuperuser})
+			rows = append(rows, row{"usesysid": int64(role.ID), "usename": role.Name, "usesuper": role.IsSuperuser, "useconfig": formatSettings(role)})
 		}
 	}
 	return rows, nil
@@ -196,4 +202,25 @@ func hasMembership(state State, roles *catalog.Snapshot, role *catalog.Role, gro
 		return false, err
 	}
 	return role.IsSuperuser || ((name == "member" || name == "usage") && roles.ListInheritedRoles(role.ID)[group.ID] != nil), nil
+}
+
+// formatSettings returns an array of name=value, or NULL if role has no settings.
+func formatSettings(role *catalog.Role) types.Datum {
+	if len(role.Settings) == 0 {
+		return types.Null
+	}
+	var assignments []types.Datum
+	for _, name := range slices.Sorted(maps.Keys(role.Settings)) {
+		assignments = append(assignments, types.NewString(name+"="+role.Settings[name]))
+	}
+	return types.NewArray(assignments)
+}
+
+func listRoleSettings(state State) (rows []row, err error) {
+	for _, role := range state.Snapshot().ListRoles() {
+		if len(role.Settings) > 0 {
+			rows = append(rows, row{"setrole": int64(role.ID), "setconfig": formatSettings(role)})
+		}
+	}
+	return rows, nil
 }

@@ -1,0 +1,100 @@
+package gateway_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgproto3"
+	"github.com/stretchr/testify/require"
+
+	"tessel/internal/sqlerror"
+)
+
+func TestRoleSettingsApplyAtLogin(t *testing.T) {
+	runOnCluster(t, func(_ *testing.T, f fixture) {
+		f.first.run("CREATE USER ann; CREATE USER bob; ALTER ROLE ann SET statement_timeout = 60000; ALTER ROLE ann SET timezone TO 'Asia/Tokyo'")
+		f.first.requireResult("SELECT rolconfig FROM pg_roles WHERE rolname = 'ann'", "{TimeZone=Asia/Tokyo,statement_timeout=1min}")
+		f.first.requireError("ALTER ROLE ann SET statement_timeout = 'soon'", sqlerror.InvalidParameterValue)
+		f.first.requireError("ALTER ROLE ann SET no_such_setting = 1", sqlerror.UndefinedObject)
+		f.first.requireError("ALTER ROLE ann SET tessel.read_timestamp = 1", sqlerror.CantChangeRuntimeParameter)
+
+		ann := f.connectAs("ann")
+		ann.requireResult("SET statement_timeout = 0; SHOW statement_timeout; RESET statement_timeout; SHOW statement_timeout; SHOW timezone", "0\n1min\nAsia/Tokyo")
+		ann.requireDenied("ALTER ROLE bob SET statement_timeout = 1")
+		ann.run("ALTER ROLE ann RESET timezone")
+		f.connectAs("ann").requireResult("SHOW timezone", "UTC")
+		f.first.run("ALTER ROLE ann RESET ALL")
+		f.connectAs("ann").requireResult("SHOW statement_timeout", "0")
+	})
+}
+
+func TestRoleCannotRaiseItsCeilingsOrThoseOfItsGroups(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		f.first.run(`CREATE ROLE analysts; CREATE USER ann IN ROLE analysts; ALTER ROLE analysts SET tessel.max_statement_timeout = '2s';
+			ALTER ROLE analysts SET tessel.max_query_memory_limit = '1GB'; ALTER ROLE ann SET tessel.max_query_memory_limit = '64kB';
+			ALTER ROLE ann SET tessel.max_statement_timeout = '1h'; ALTER ROLE ann SET tessel.max_idle_in_transaction_session_timeout = '5s'`)
+		ann := f.connectAs("ann")
+		for _, change := range []string{
+			"SELECT", "SET statement_timeout = 0", "SET statement_timeout = '1d'", "RESET ALL", "SELECT set_config('statement_timeout', '0', false)",
+		} {
+			ann.run(change)
+			ann.requireResult("SHOW statement_timeout", "2s")
+		}
+		ann.requireResult("SET statement_timeout = '1s'; SHOW statement_timeout", "1s")
+		ann.requireError("SELECT pg_sleep(3)", sqlerror.QueryCanceled)
+		ann.requireError("SET tessel.query_memory_limit = '1GB'; SELECT count(DISTINCT i) FROM generate_series(1, 100000) i", sqlerror.OutOfMemory)
+		ann.requireError("SET tessel.max_statement_timeout = 0", sqlerror.CantChangeRuntimeParameter)
+		ann.requireDenied("ALTER ROLE ann RESET tessel.max_query_memory_limit", "ALTER ROLE ann SET tessel.max_query_memory_limit = '1GB'", "ALTER ROLE ann RESET ALL")
+
+		ann.run("ALTER ROLE ann SET statement_timeout = 0")
+		config := f.NewConnConfig("gateway-1")
+		config.User, config.RuntimeParams["idle_in_transaction_session_timeout"] = "ann", "0"
+		connection, err := pgx.ConnectConfig(t.Context(), config)
+		require.NoError(t, err)
+		client{connection, t}.requireResult("SHOW statement_timeout; SHOW idle_in_transaction_session_timeout", "2s\n5s")
+		require.NoError(t, connection.Close(t.Context()))
+	})
+}
+
+func TestConnectionLimitCountsTheSessionsOfAGateway(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		f.first.requireError("CREATE USER ann CONNECTION LIMIT -2", sqlerror.InvalidParameterValue)
+		f.first.requireResult("CREATE USER ann CONNECTION LIMIT 1; SELECT rolconnlimit FROM pg_roles WHERE rolname = 'ann'", "1")
+		ann, config := f.connectAs("ann"), f.NewConnConfig("gateway-2")
+		config.User = "ann"
+		_, err := pgx.ConnectConfig(t.Context(), config)
+		require.Equal(t, sqlerror.TooManyConnections, getCode(err))
+
+		require.NoError(t, ann.Close(t.Context()))
+		time.Sleep(time.Second)
+		f.connectAs("ann")
+		f.first.run("ALTER ROLE ann CONNECTION LIMIT -1")
+		f.connectAs("ann")
+	})
+}
+
+func TestForgottenTransactionsEndByDefault(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		f.first.requireResult("SHOW idle_in_transaction_session_timeout", "1h")
+		const countOpen = "SELECT count(*) FROM pg_stat_activity WHERE xact_start IS NOT NULL AND pid <> pg_backend_pid()"
+		unread, unsynced := client{f.Connect("gateway-1"), t}, client{f.Connect("gateway-1"), t}
+		for _, c := range []client{unread, unsynced} {
+			c.run("SET idle_in_transaction_session_timeout = '10s'")
+		}
+		unread.PgConn().Exec(t.Context(), "SELECT repeat('x', 1000) FROM accounts, generate_series(1, 100000)")
+		frontend := unsynced.PgConn().Frontend()
+		frontend.SendParse(&pgproto3.Parse{Query: "SELECT * FROM accounts"})
+		frontend.SendBind(&pgproto3.Bind{})
+		frontend.SendExecute(&pgproto3.Execute{})
+		frontend.Send(&pgproto3.Flush{})
+		require.NoError(t, frontend.Flush())
+
+		time.Sleep(5 * time.Second)
+		f.first.requireResult(countOpen, "2")
+		time.Sleep(10 * time.Second)
+		f.first.requireResult(countOpen, "1")
+		time.Sleep(time.Minute)
+		f.first.requireResult(countOpen, "0")
+	})
+}
