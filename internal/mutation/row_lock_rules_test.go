@@ -17,7 +17,7 @@ var rowLockMutations = []mutation{
 	{"a sharer ignores a committed increment", "mvcc/sharer.go", "!bytes.Equal(row, newestRow)", "false", "gateway LostLock|LostSharedLock|Sharer"},
 	{
 		"a shared lock is not verified after an upgrade", "txn/row_lock.go",
-		"return lock.isShared }", "return lock.mode == protocol.RowLockShared }", "gateway LostLock|LostSharedLock|Sharer",
+		"return lock.isShared }", "return lock.mode == protocol.RowLockShared }", "txn LostSharedLock",
 	},
 	{"a query does not check its row locks", "txn/row_lock_request.go", "if len(rowKeys) == 0 {", "if true {", "gateway NeverMerges"},
 	{"a rerun does not compare the rows", "sql/session/statement_log.go", "o.digest != first.digest", "false", "gateway RerunAfterATableChange"},

@@ -586,8 +586,10 @@ func (x *AwaitRowLockRequest) GetSequence() uint64 {
 type AwaitRowLockResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// False if the store has stopped leading the key's region, or the owner's lease has expired.
-	IsGranted     bool           `protobuf:"varint,1,opt,name=is_granted,json=isGranted,proto3" json:"is_granted,omitempty"`
-	Routes        []*RegionRoute `protobuf:"bytes,2,rep,name=routes,proto3" json:"routes,omitempty"`
+	IsGranted bool           `protobuf:"varint,1,opt,name=is_granted,json=isGranted,proto3" json:"is_granted,omitempty"`
+	Routes    []*RegionRoute `protobuf:"bytes,2,rep,name=routes,proto3" json:"routes,omitempty"`
+	// The owner's mode after a grant. It is stronger than the owner expects if the store has missed a notice that lowered it.
+	HeldMode      RowLockMode `protobuf:"varint,3,opt,name=held_mode,json=heldMode,proto3,enum=tessel.RowLockMode" json:"held_mode,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -634,6 +636,13 @@ func (x *AwaitRowLockResponse) GetRoutes() []*RegionRoute {
 		return x.Routes
 	}
 	return nil
+}
+
+func (x *AwaitRowLockResponse) GetHeldMode() RowLockMode {
+	if x != nil {
+		return x.HeldMode
+	}
+	return RowLockMode_ROW_LOCK_MODE_NONE
 }
 
 // RowLockNotice renews the lease of an owner's locks on one store, or ends it.
@@ -1317,11 +1326,12 @@ const file_rowlock_proto_rawDesc = "" +
 	"\x05owner\x18\x01 \x01(\v2\x14.tessel.RowLockOwnerR\x05owner\x12'\n" +
 	"\x04mode\x18\x02 \x01(\x0e2\x13.tessel.RowLockModeR\x04mode\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\fR\x03key\x12\x1a\n" +
-	"\bsequence\x18\x04 \x01(\x04R\bsequence\"b\n" +
+	"\bsequence\x18\x04 \x01(\x04R\bsequence\"\x94\x01\n" +
 	"\x14AwaitRowLockResponse\x12\x1d\n" +
 	"\n" +
 	"is_granted\x18\x01 \x01(\bR\tisGranted\x12+\n" +
-	"\x06routes\x18\x02 \x03(\v2\x13.tessel.RegionRouteR\x06routes\"\xe5\x01\n" +
+	"\x06routes\x18\x02 \x03(\v2\x13.tessel.RegionRouteR\x06routes\x120\n" +
+	"\theld_mode\x18\x03 \x01(\x0e2\x13.tessel.RowLockModeR\bheldMode\"\xe5\x01\n" +
 	"\rRowLockNotice\x12\x19\n" +
 	"\bowner_id\x18\x01 \x01(\x04R\aownerId\x12\x1f\n" +
 	"\vis_finished\x18\x02 \x01(\bR\n" +
@@ -1427,23 +1437,24 @@ var file_rowlock_proto_depIdxs = []int32{
 	2,  // 7: tessel.AwaitRowLockRequest.owner:type_name -> tessel.RowLockOwner
 	0,  // 8: tessel.AwaitRowLockRequest.mode:type_name -> tessel.RowLockMode
 	21, // 9: tessel.AwaitRowLockResponse.routes:type_name -> tessel.RegionRoute
-	0,  // 10: tessel.RowLockNotice.lowered_modes:type_name -> tessel.RowLockMode
-	2,  // 11: tessel.RowLockBlocker.owner:type_name -> tessel.RowLockOwner
-	13, // 12: tessel.RowLockBlockersResponse.blockers:type_name -> tessel.RowLockBlocker
-	16, // 13: tessel.ListRowLocksRequest.start:type_name -> tessel.RowLockPosition
-	2,  // 14: tessel.RowLockInfo.owner:type_name -> tessel.RowLockOwner
-	0,  // 15: tessel.RowLockInfo.mode:type_name -> tessel.RowLockMode
-	2,  // 16: tessel.RowLockInfo.waiters:type_name -> tessel.RowLockOwner
-	17, // 17: tessel.ListRowLocksResponse.locks:type_name -> tessel.RowLockInfo
-	16, // 18: tessel.ListRowLocksResponse.next:type_name -> tessel.RowLockPosition
-	2,  // 19: tessel.HandedLock.owner:type_name -> tessel.RowLockOwner
-	0,  // 20: tessel.HandedLock.mode:type_name -> tessel.RowLockMode
-	19, // 21: tessel.RowLockHandover.locks:type_name -> tessel.HandedLock
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	0,  // 10: tessel.AwaitRowLockResponse.held_mode:type_name -> tessel.RowLockMode
+	0,  // 11: tessel.RowLockNotice.lowered_modes:type_name -> tessel.RowLockMode
+	2,  // 12: tessel.RowLockBlocker.owner:type_name -> tessel.RowLockOwner
+	13, // 13: tessel.RowLockBlockersResponse.blockers:type_name -> tessel.RowLockBlocker
+	16, // 14: tessel.ListRowLocksRequest.start:type_name -> tessel.RowLockPosition
+	2,  // 15: tessel.RowLockInfo.owner:type_name -> tessel.RowLockOwner
+	0,  // 16: tessel.RowLockInfo.mode:type_name -> tessel.RowLockMode
+	2,  // 17: tessel.RowLockInfo.waiters:type_name -> tessel.RowLockOwner
+	17, // 18: tessel.ListRowLocksResponse.locks:type_name -> tessel.RowLockInfo
+	16, // 19: tessel.ListRowLocksResponse.next:type_name -> tessel.RowLockPosition
+	2,  // 20: tessel.HandedLock.owner:type_name -> tessel.RowLockOwner
+	0,  // 21: tessel.HandedLock.mode:type_name -> tessel.RowLockMode
+	19, // 22: tessel.RowLockHandover.locks:type_name -> tessel.HandedLock
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_rowlock_proto_init() }

@@ -208,6 +208,7 @@ func (m *AwaitRowLockResponse) CloneVT() *AwaitRowLockResponse {
 	}
 	r := new(AwaitRowLockResponse)
 	r.IsGranted = m.IsGranted
+	r.HeldMode = m.HeldMode
 	if rhs := m.Routes; rhs != nil {
 		tmpContainer := make([]*RegionRoute, len(rhs))
 		for k, v := range rhs {
@@ -954,6 +955,11 @@ func (m *AwaitRowLockResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HeldMode != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeldMode))
+		i--
+		dAtA[i] = 0x18
 	}
 	if len(m.Routes) > 0 {
 		for iNdEx := len(m.Routes) - 1; iNdEx >= 0; iNdEx-- {
@@ -1763,6 +1769,9 @@ func (m *AwaitRowLockResponse) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.HeldMode != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HeldMode))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3125,6 +3134,25 @@ func (m *AwaitRowLockResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldMode", wireType)
+			}
+			m.HeldMode = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeldMode |= RowLockMode(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

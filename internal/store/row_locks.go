@@ -94,7 +94,7 @@ func (s *Store) handleAwaitRowLock(ctx context.Context, request *protocol.AwaitR
 		s.metrics.rowLockWaits.Inc()
 		waiter := s.rowLocks.Enqueue(request.GetOwner(), request.GetMode(), rowlock.Request{Key: key, Sequence: request.GetSequence()})
 		if s.waitForGrant(ctx, waiter, key) && s.waitForPrewrites(ctx, request.GetMode(), key) {
-			return &protocol.AwaitRowLockResponse{IsGranted: true}, nil
+			return &protocol.AwaitRowLockResponse{IsGranted: true, HeldMode: request.GetMode().Combine(waiter.PreviousMode)}, nil
 		}
 		s.rowLocks.Cancel(waiter)
 	}

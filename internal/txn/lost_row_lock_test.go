@@ -1,6 +1,7 @@
 package txn_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -124,5 +125,44 @@ func TestRowIsCheckedAtTheTimeOfItsOwnRead(t *testing.T) {
 		f.Network.Heal()
 		require.ErrorAs(f.T, <-result, new(*txn.ConflictError))
 		f.RequireCounters(f.GetTimestamp(), 101, 1)
+	})
+}
+
+// A store keeps an exclusive lock if the notice that lowers it is lost, or a later request overtakes it.
+func TestIncrementCommitsPastItsOwnExclusiveLock(t *testing.T) {
+	txntest.Run(t, testcluster.Options{}, func(f *txntest.Fixture) {
+		ctx, cancel := context.WithTimeout(f.T.Context(), 2*time.Second)
+		defer cancel()
+		key, holder := txntest.EncodeKey(txntest.RightRow), f.Begin(f.Transactions)
+		holder.LocksRows = true
+		_, err := holder.LockRows(ctx, []keys.Key{key}, txn.LockOptions{Mode: protocol.RowLockIncrement})
+		require.NoError(f.T, err)
+		request := &protocol.LockRowsRequest{Owner: &protocol.RowLockOwner{Id: uint64(holder.ReadTS())}, Mode: protocol.RowLockExclusive, Keys: [][]byte{key}}
+		f.WaitUntil("the exclusive lock is granted", func() bool {
+			response, err := routing.Call(ctx, f.Router.GetStore(f.FindRegionWithLeader(key).Leader), protocol.StoreLockRows, request)
+			return err == nil && response.Rows[0].State == protocol.RowPresent
+		})
+		require.NoError(f.T, holder.Increment(key, f.EncodeDeltas(1)))
+		_, err = holder.Commit(ctx, nil)
+		require.NoError(f.T, err)
+		f.RequireCounters(f.GetTimestamp(), 100, 101)
+	})
+}
+
+func TestLostSharedLockIsVerifiedAfterAnUpgradeWithoutAWrite(t *testing.T) {
+	txntest.Run(t, testcluster.Options{}, func(f *txntest.Fixture) {
+		key, sharer := txntest.EncodeKey(txntest.RightRow), f.Begin(f.Transactions)
+		sharer.LocksRows = true
+		for _, mode := range []protocol.RowLockMode{protocol.RowLockShared, protocol.RowLockExclusive} {
+			_, err := sharer.LockRows(f.T.Context(), []keys.Key{key}, txn.LockOptions{Mode: mode})
+			require.NoError(f.T, err)
+		}
+		for _, name := range f.ListNames("store") {
+			f.Crash(name)
+			f.Restart(name)
+		}
+		f.Commit(f.BeginPut(f.Transactions, 1, txntest.RightRow))
+		_, err := sharer.Commit(f.T.Context(), nil)
+		require.ErrorAs(f.T, err, new(*txn.ConflictError))
 	})
 }

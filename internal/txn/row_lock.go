@@ -253,7 +253,7 @@ func (t *Transaction) lockInOrder(ctx context.Context, pending []*lockAttempt, o
 			return nil
 		}
 		pending = pending[busyIndex:]
-		if err := t.waitForLock(ctx, pending[0].key, options.Mode); err != nil {
+		if _, err := t.waitForLock(ctx, pending[0].key, options.Mode); err != nil {
 			return err
 		}
 		t.locks.add(pending[0].key, options.Mode)

@@ -13,6 +13,9 @@ import (
 	"tessel/internal/rowcodec"
 )
 
+// maxRepeatedRefusalCount bounds the prewrites of a commit that row locks refuse, beyond one for each mutation.
+const maxRepeatedRefusalCount = 1000
+
 // Commit makes the writes durable and visible, atomically, and finishes the transaction whatever the
 // result. It returns the commit timestamp, or 0 if there was nothing to write. beforeCommit may be nil.
 // After a failure with LocksRows, the row locks remain until Close or DetachLocks.
@@ -40,7 +43,7 @@ func (t *Transaction) Commit(ctx context.Context, beforeCommit BeforeCommit) (_ 
 	if t.locks != nil {
 		t.locks.claimReservation(func(keys.Key) bool { return true })
 	}
-	for firstTS := t.startTS; ; {
+	for firstTS, refusalCount := t.startTS, 0; ; refusalCount++ {
 		for i := 0; i < len(mutations) && (t.locks != nil || t.TableLockTS != 0); i++ {
 			mutations[i].HasRowLock = t.passesRowLock(mutations[i].Key)
 		}
@@ -53,7 +56,8 @@ func (t *Transaction) Commit(ctx context.Context, beforeCommit BeforeCommit) (_ 
 			duplicate.mutations = mutations
 		}
 		conflict, isConflict := errors.AsType[*ConflictError](err)
-		if !isConflict || conflict.status != mvcc.StatusRowLocked || conflict.Key == nil || t.FailsOnRowLock || t.AfterPrewrite != nil {
+		if !isConflict || conflict.status != mvcc.StatusRowLocked || conflict.Key == nil || t.FailsOnRowLock || t.AfterPrewrite != nil ||
+			refusalCount == len(mutations)+maxRepeatedRefusalCount {
 			return commitTS, err
 		}
 		if err := t.prepareRetry(ctx, mutations, conflict, statementLockCount); err != nil {
@@ -111,10 +115,11 @@ func (t *Transaction) prepareRetry(ctx context.Context, mutations []mvcc.Mutatio
 		if mutations[index].Kind == mvcc.KindIncrement {
 			mode = cmp.Or(locks.get(key).mode, protocol.RowLockIncrement)
 		}
-		if err := t.waitForLock(ctx, key, mode); err != nil {
+		heldMode, err := t.waitForLock(ctx, key, mode)
+		if err != nil {
 			return err
 		}
-		locks.add(key, mode)
+		locks.add(key, heldMode) // If that is exclusive, it would otherwise refuse the transaction's own increment.
 	}
 	return nil
 }

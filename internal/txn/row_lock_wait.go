@@ -26,7 +26,7 @@ const (
 const maxReservationWait = time.Second
 
 // waitForLock returns when the leader of key has granted the lock. The caller records it.
-func (t *Transaction) waitForLock(ctx context.Context, key keys.Key, mode protocol.RowLockMode) error {
+func (t *Transaction) waitForLock(ctx context.Context, key keys.Key, mode protocol.RowLockMode) (heldMode protocol.RowLockMode, err error) {
 	locks, key := t.openLockSet(), bytes.Clone(key)
 	t.hasWaitedForLock = true
 	locks.setAwaitedKey(key)
@@ -49,21 +49,20 @@ func (t *Transaction) waitForLock(ctx context.Context, key keys.Key, mode protoc
 		})
 	}
 	request := &protocol.AwaitRowLockRequest{Owner: locks.owner, Mode: mode, Key: key}
-	err := t.client.awaitRowLock(waitCtx, locks, request)
-	if err == nil {
-		return nil
+	if heldMode, err = t.client.awaitRowLock(waitCtx, locks, request); err == nil {
+		return heldMode, nil
 	}
 	// The grant may have crossed the cancellation.
 	changeCount := locks.countChanges()
 	locks.add(key, mode)
 	locks.rollBack(changeCount, nil)
 	if waitCtx.Err() != nil && ctx.Err() == nil {
-		return context.Cause(waitCtx)
+		err = context.Cause(waitCtx)
 	}
-	return err
+	return protocol.RowLockNone, err
 }
 
-func (c *Client) awaitRowLock(ctx context.Context, locks *rowLockSet, request *protocol.AwaitRowLockRequest) (err error) {
+func (c *Client) awaitRowLock(ctx context.Context, locks *rowLockSet, request *protocol.AwaitRowLockRequest) (heldMode protocol.RowLockMode, err error) {
 	// A wait that a leader has accepted does not count toward the time after which the region is unavailable.
 	for isInterrupted := true; isInterrupted && err == nil; {
 		isInterrupted = false
@@ -73,6 +72,7 @@ func (c *Client) awaitRowLock(ctx context.Context, locks *rowLockSet, request *p
 				start := time.Now()
 				response, err := routing.Call(ctx, batch.Store, protocol.StoreAwaitRowLock, request)
 				if response.GetIsGranted() {
+					heldMode = response.HeldMode
 					return nil, nil
 				}
 				c.router.UpdateRoutes(response.GetRoutes())
@@ -82,7 +82,7 @@ func (c *Client) awaitRowLock(ctx context.Context, locks *rowLockSet, request *p
 				return batch.ListItems(), err
 			})
 	}
-	return err
+	return heldMode, err
 }
 
 // findCycle follows the waits from that of waiter for key, and returns the owners on a path back to it, or nil. It
@@ -122,7 +122,7 @@ func (c *Client) findBlockers(ctx context.Context, waiterID uint64, key keys.Key
 // reserveRow locks key until the transaction asks for it or for a lock that is not free, and then renews the snapshot.
 func (t *Transaction) reserveRow(ctx context.Context, key keys.Key) error {
 	t.LockTimeout = maxReservationWait
-	err := t.waitForLock(ctx, key, protocol.RowLockExclusive)
+	_, err := t.waitForLock(ctx, key, protocol.RowLockExclusive)
 	if t.LockTimeout = 0; err == nil {
 		t.locks.setReservedKey(key)
 	} else if !errors.Is(err, ErrLockTimeout) {
