@@ -1,7 +1,5 @@
 # Scans of thousands of stores
 
-> What the unreleased commit `4dbd9b3` added to this entry describes that commit, not the product: `git diff 50e1114 4dbd9b3 -- journal/fan-out.md`.
-
 The coordinators are now [the stores' owners](fleet-runs.md#where-a-scans-time-went).
 
 ## Problem

@@ -1,6 +1,6 @@
 # The fleet profile on real machines
 
-> This entry describes the unreleased commit `4dbd9b3`, not the product.
+These runs measured `4dbd9b3` and its ancestors, before that code was ported to the product.
 
 All runs used `scripts/run-fleet` on virtual machines of shared hosts, connected through software tunnels that use their cores: 3 meta nodes of 2 cores, 4 gateways of 8 cores
 with the load generators, and 90 one-core machines with 3 stores each. The ledger had 2 million transfers in 15,000 regions, with TLS, 67 queries/s and 400 forced region changes a minute.

@@ -1,7 +1,5 @@
 # Showing that the tests can fail
 
-> What the unreleased commit `4dbd9b3` added to this entry describes that commit, not the product: `git diff 50e1114 4dbd9b3 -- journal/mutations.md`.
-
 ## Problem
 
 Thousands of passing fault runs prove nothing if the checks cannot see a broken rule.

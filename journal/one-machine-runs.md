@@ -1,6 +1,6 @@
 # The new write path on one machine
 
-> This entry describes the unreleased commit `4dbd9b3`, not the product.
+These runs measured `4dbd9b3` and its ancestors, before that code was ported to the product.
 
 Batches and owners were built for many machines. On six stores of one idle 32-core machine they gain nothing. These are three alternating runs of each build on 4 million transfers;
 [Performance](../docs/performance.md) has the later runs at full size.

@@ -1,7 +1,5 @@
 # Simulating the whole cluster
 
-> What the unreleased commit `4dbd9b3` added to this entry describes that commit, not the product: `git diff 50e1114 4dbd9b3 -- journal/simulation.md`.
-
 ## Problem
 
 Real processes reach a few hundred faults an hour per machine, and `kill -9` never loses an unsynced write. Rare interleavings of

@@ -1,7 +1,5 @@
 # Ninety one-core machines, and the run on a thousand that did not happen
 
-> What the unreleased commit `4dbd9b3` added to this entry describes that commit, not the product: `git diff 50e1114 4dbd9b3 -- journal/small-machines.md`.
-
 [Later runs](fleet-runs.md) follow the rebuilt write path.
 
 ## Set-up

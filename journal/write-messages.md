@@ -1,7 +1,5 @@
 # The packets and fsyncs of a write on a large cluster
 
-> What the unreleased commit `4dbd9b3` added to this entry describes that commit, not the product: `git diff 50e1114 4dbd9b3 -- journal/write-messages.md`.
-
 [Batches](batches.md) have since replaced the deferred resolutions and the random primary key of a group.
 
 ## The problem
