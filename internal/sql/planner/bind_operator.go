@@ -123,6 +123,10 @@ func (b *binder) compareWithList(s *scope, operand *expr.Expr, list []*expr.Expr
 		}
 		itemsByType[itemType] = append(itemsByType[itemType], item)
 	}
+	if len(list) > 1 && (len(indexes) < len(list) || len(listTypes) > 1) && operand.Contains(hasSideEffect) {
+		// PostgreSQL may evaluate the operand once for each item.
+		rejectCall("a side effect before IN, unless its items have one type and no column", withItemHint)
+	}
 	b.chargeCopies(operand, len(listTypes)-1)
 	return expr.NewOr(mapSlice(listTypes, func(itemType types.Type) *expr.Expr { return must(b.resolver.In(operand, itemsByType[itemType]...)) })...)
 }

@@ -145,7 +145,13 @@ func negateIf(isNegated bool, condition *expr.Expr) *expr.Expr {
 
 func (b *binder) bindConnective(s *scope, connective *pg.BoolExpr) *expr.Expr {
 	keyword := strings.TrimSuffix(connective.Boolop.String(), "_EXPR")
+	firstCallIndex := len(b.statefulCalls)
 	operands := mapSlice(connective.Args, func(node *pg.Node) *expr.Expr { return b.bindCondition(s, keyword, node) })
+	for _, call := range b.statefulCalls[firstCallIndex:] {
+		if !call.isRead() && len(operands) > 1 {
+			b.callList.detach(call.name, len(b.statefulCalls)) // A constant operand lets PostgreSQL skip the earlier ones.
+		}
+	}
 	switch connective.Boolop {
 	case pg.BoolExprType_AND_EXPR:
 		return expr.NewAnd(operands...)

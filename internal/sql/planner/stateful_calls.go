@@ -198,7 +198,7 @@ func (b *binder) checkStatefulCalls(bound boundStatement) (hasDependentCalls boo
 		switch call.name {
 		case "setval", "set_config":
 			if call.list == nil || !call.list.isOutput {
-				rejectCall(call.name+"() in a subquery, condition, join, key or aggregate, or beside a set-returning function", separateStatementHint)
+				rejectCall(call.name+"() in a subquery, condition, AND, OR, join, key or aggregate, or beside a set-returning function", separateStatementHint)
 			}
 		case "pg_cancel_backend", "pg_terminate_backend":
 			if call.isInSubquery {

@@ -160,6 +160,8 @@ func TestUnorderedSideEffectsAreRefusedAndChangeNothing(t *testing.T) {
 		`SELECT nextval('public."s"'), last_id FROM last_id, items`,
 		"SELECT nextval(lower('S')) FROM items WHERE id = currval('s')",
 		"INSERT INTO items (code) SELECT code + 2 FROM items WHERE id = currval(pg_get_serial_sequence('items', 'id'))",
+		"SELECT setval('s', 500) > 3 AND 1 > 3",
+		"SELECT nextval('s') IN (id, 101) FROM items",
 		"UPDATE items SET code = f FROM setval('s', 9) f",
 		"SELECT (SELECT pg_terminate_backend(pg_backend_pid())) FROM items WHERE id < 0",
 	} {
