@@ -176,7 +176,12 @@ func TestDuplicateKeyAtCommitNamesTheFirstUniqueConstraint(t *testing.T) {
 		const insert = "INSERT INTO payment VALUES (1, 700, 1)"
 		f.second.run(insert)
 		time.Sleep(time.Second)
-		_, copyErr := f.first.PgConn().CopyFrom(t.Context(), strings.NewReader("1,700,1"), "COPY payment FROM STDIN CSV")
+		// pgx's CopyFrom can wait for a mutex, and so stop the virtual clock.
+		results := f.first.PgConn().Exec(t.Context(), "COPY payment FROM STDIN CSV")
+		f.first.PgConn().Frontend().Send(&pgproto3.CopyData{Data: []byte("1,700,1")})
+		f.first.PgConn().Frontend().Send(&pgproto3.CopyDone{})
+		require.NoError(t, f.first.PgConn().Frontend().Flush())
+		copyErr := results.Close()
 		_, insertErr := f.first.Exec(t.Context(), insert)
 		for _, err := range []error{copyErr, insertErr} {
 			violation, isViolation := errors.AsType[*pgconn.PgError](err)
