@@ -140,7 +140,7 @@ class Transaction:
         self.writes: Writes = {}
         self.saved_writes: Writes = {}
         self.cursor_rows: ResultRows = []
-        # The keys that the current statement has written.
+        # The keys that the current statement has written or locked.
         self.written_keys: set[tuple[str, int]] = set()
 
     def run_operation(self, operation: Operation, view: View) -> tuple["Transaction", Result]:
@@ -259,6 +259,15 @@ class Transaction:
     def lock_range(self, table: str, low: int, high: int) -> ResultRows:
         self.increment_range(table, low, high, 0)
         return self.scan_range(table, low, high)
+
+    def share_range(self, table: str, low: int, high: int) -> ResultRows:
+        """The rows conflict with other transactions' writes, but not with their shared locks."""
+        rows = self.scan_range(table, low, high)
+        self.written_keys = {(table, row[0]) for row in rows}
+        return rows
+
+    def lock_next(self, table: str) -> None:
+        return None
 
     def set_balance(self, table: str, key: int, balance: int) -> int:
         if not (row := self.read_row(table, key)):

@@ -331,8 +331,9 @@ class Replay:
         self.check_later_snapshots(record, statements, execution)
         writes = execution.transaction.writes
         if not is_write_only(record):
-            conflicts = [key for key in execution.conflicts if key in writes] + self.find_first_snapshot_conflicts(record, statements, writes)
-            is_locking = any(operation[0] == "lock_range" for operation in record["operations"])
+            conflicts = [key for key in execution.conflicts if key in writes or ["restore_savepoint", ""] not in record["operations"]]
+            conflicts += self.find_first_snapshot_conflicts(record, statements, writes)
+            is_locking = any(operation[0] in ("lock_range", "share_range") for operation in record["operations"])
             self.report.record_check("locked_row_conflicts" if is_locking else "first_committer_wins", not conflicts, record,
                                      [(key, self.writers[key][-1]["id"]) for key in conflicts[:5]])
         self.apply_commit(record, writes)
