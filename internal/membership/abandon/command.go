@@ -20,6 +20,8 @@ type Options struct {
 	MetaAddresses []string
 	// Targets are the addresses or IDs of the nodes, or their names if the meta group has a leader.
 	Targets []string
+	// AreDisksCurrent is the operator's proof that each remaining node runs on the disk that it last ran on.
+	AreDisksCurrent bool
 	// IsDryRun makes Run only print its plan.
 	IsDryRun bool
 	// Print takes each line of the plan, before that has any effect.
@@ -33,6 +35,8 @@ type command struct {
 	meta   *metaclient.Client
 	// nodeIDs holds the nodes that Targets names, as far as they are resolved.
 	nodeIDs []uint64
+	// unprinted holds those of them that no plan has named yet.
+	unprinted []*protocol.Node
 	// log is nil until the meta group has a leader.
 	log *protocol.AbandonmentLog
 }
@@ -57,6 +61,7 @@ func Run(ctx context.Context, client *transport.Client, options Options) (replic
 	if err != nil {
 		return replicaCount, err
 	} else if !hasStoreTarget {
+		c.printTargets()
 		return replicaCount, c.record(ctx, &protocol.Abandonment{Epoch: c.chooseEpoch(0)})
 	}
 	storeReplicaCount, err := c.resumeStoreRegions(ctx, nodes)
@@ -104,13 +109,21 @@ func (c *command) selectTarget(target string, nodes []*protocol.Node) (selected 
 			err = fmt.Errorf("%s: %w", target, errNodeIsLive)
 		} else if isNamedBy(node, target) {
 			selected, c.nodeIDs = append(selected, node), append(c.nodeIDs, node.NodeId)
-			c.printf("abandoning %s node %d at %s for good: its disk can never rejoin", node.Role.Label(), node.NodeId, cmp.Or(node.Address, "an unknown address"))
 		}
 	}
-	if len(selected) > 0 {
-		return selected, nil
+	if len(selected) == 0 {
+		return nil, err
 	}
-	return nil, err
+	c.unprinted = append(c.unprinted, selected...)
+	return selected, nil
+}
+
+// printTargets starts a plan, once nothing can refuse it.
+func (c *command) printTargets() {
+	for _, node := range c.unprinted {
+		c.printf("%s node %d at %s is given up: its disk can never rejoin", node.Role.Label(), node.NodeId, cmp.Or(node.Address, "an unknown address"))
+	}
+	c.unprinted = nil
 }
 
 func (c *command) resolveTargets(targets []string, statuses []*protocol.NodeStatus) (hasStore bool, err error) {
@@ -126,12 +139,15 @@ func (c *command) resolveTargets(targets []string, statuses []*protocol.NodeStat
 			// A meta group on old disks may not know a voter.
 			selected, err = c.selectTarget(target, []*protocol.Node{{NodeId: id}})
 		}
+		// An abandoned node is listed only while it has replicas.
+		isRepeated := len(selected) == 0 &&
+			slices.ContainsFunc(c.log.Abandonments, func(earlier *protocol.Abandonment) bool { return slices.Contains(earlier.Targets, target) })
 		if err != nil {
 			return false, err
-		} else if len(selected) == 0 {
+		} else if len(selected) == 0 && !isRepeated {
 			return false, fmt.Errorf("no store or meta node has the name, address or ID %q", target)
 		}
-		hasStore = hasStore || slices.ContainsFunc(selected, func(node *protocol.Node) bool { return node.Role == protocol.NodeRole_NODE_ROLE_STORE })
+		hasStore = hasStore || isRepeated || slices.ContainsFunc(selected, func(node *protocol.Node) bool { return node.Role == protocol.NodeRole_NODE_ROLE_STORE })
 	}
 	return hasStore, nil
 }
@@ -142,7 +158,7 @@ func (c *command) isAbandoned(id protocol.NodeID) bool {
 
 // record adds the targets to abandonment, and that to the meta group's log, unless this is a dry run.
 func (c *command) record(ctx context.Context, abandonment *protocol.Abandonment) error {
-	if abandonment.NodeIds = c.nodeIDs; c.IsDryRun {
+	if abandonment.NodeIds, abandonment.Targets = c.nodeIDs, c.Targets; c.IsDryRun {
 		return nil
 	}
 	response, err := metaclient.Call(ctx, c.meta, protocol.RecordAbandonment, abandonment)

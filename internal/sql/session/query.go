@@ -45,6 +45,9 @@ func (x *execution) getPlan() (*cachedPlan, error) {
 	} else if isOutdated {
 		return x.getPlan()
 	}
+	if err := x.checkTablesIntact(planned); err != nil {
+		return nil, err
+	}
 	if planned.ChangesSettings {
 		x.allowTimeZoneChange()
 	}
@@ -78,7 +81,7 @@ func (x *execution) runPlan(planned *cachedPlan, statistics *exec.Statistics) (t
 		}
 	}
 	for _, lock := range planned.ListLocks() {
-		if err := x.beginWrite(lockCommand, x.snapshot.Lookup(lock.Table.Name)); err != nil {
+		if err := x.beginWrite(lockCommand, x.snapshot.LookupTable(lock.Table)); err != nil {
 			return tag, err
 		}
 	}
@@ -96,7 +99,8 @@ func (x *execution) runPlan(planned *cachedPlan, statistics *exec.Statistics) (t
 		tag, err = x.runSelect(planned, statistics)
 	}
 	if err == nil || mayHideEarlierFailure(x.ctx, err) {
-		err = cmp.Or(x.session.transaction.buffer.CheckSnapshot(), err)
+		// A statement that locks rows takes later timestamps.
+		err = cmp.Or(x.checkTablesIntact(planned), x.session.transaction.buffer.CheckSnapshot(), err)
 	}
 	if err == nil && len(x.restarts) > 0 {
 		err = x.restartSequences()
@@ -159,7 +163,7 @@ func (x *execution) newWriter(write *planner.Write, table *catalog.Relation) dml
 	t := &x.session.transaction
 	return dml.Writer{
 		Buffer: &t.buffer, Write: write, Table: table, Environment: &x.environment, IsNewTable: t.snapshot.IsNewTable(table),
-		CanRead: func() bool { return x.hasPrivileges(requirement{table, privilege.Select}) },
+		CanRead: func() bool { return x.hasPrivileges(requirement{relation: table, privileges: privilege.Select}) },
 	}
 }
 
