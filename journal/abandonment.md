@@ -29,21 +29,22 @@ No replica skips a voter. The command changes the membership, for good, after it
 | | **Tables, by key ranges and by locks** | Chosen. The record comes with each timestamp, so a statement pays one atomic load while there is none. |
 | What about statements in flight? | Raise the region's GC safe point | Rejected. Outcome look-ups below it have no answer, so the locks of the lost transactions would stay. |
 | | Check again at the end, under a lease | Rejected. Stale reads would need the meta group. |
-| | **A lowest read timestamp in the descriptor** | Chosen. |
+| | **A lowest read timestamp in the descriptor** | Chosen. As a rejection by the read barrier, it made old readers retry for 10 s and stopped garbage collection, so the store reports a snapshot that is too old. |
 | Which IDs are unused? | Skip 65,536 tables and 100 columns | It was a guess. Now the highest IDs come from the rows: the table is read anyway for its indexes. The first margin stays, for IDs that only a node's memory has. |
 
 ## What the tests found
 
 - Two stores, each abandoned in turn around an old meta disk. The survivor had a proof and was in each quorum, so the plan said that nothing was lost. A store that an unverified meta state lists now makes each resumed region doubtful.
 - `TestAbandonment` loses a disk amid splits, merges, moves and power losses. 11 of its first 100 seeds failed. In ten, a store that had not yet applied a split counted as a lost replica of the new region, which marked tables for nothing; the tombstones now tell the two apart. In one, the resumed meta group gained a voter before the command had finished.
+- Further seeds showed [K360](bugs/K360.md), and two faults of the plan. A voter without a replica counted toward a quorum, although its snapshot was blocked by a stale neighbor. And the child of a split inherited its parent's halt, which never ended if the child had a quorum elsewhere.
 - An abandoned store's last writes are often only in its log, so it applies that before it saves its rows.
 
 ## Cost
 
-- A power loss beside a dead disk needs the operator, also if an empty node has replaced that. So does the meta group. None of 200 seeds of `TestSimulation` needed it, because that repairs a disk before the next fault.
+- A power loss beside a dead disk needs the operator, also if an empty node has replaced that. So does the meta group. 1 of 400 seeds of `TestSimulation` needed it, where a disk was lost 160 ms after a power loss.
+- A meta group without a proof waits for each store, where half sufficed. Otherwise old meta disks and a clock that is behind could repeat timestamps. Refusing the repeated range when a late store reveals it was rejected: its peers serve the same rows before they hear of that.
 - No node can tell that case from a restored copy. So the tables fail until their indexes are rebuilt, unless the operator passes `--disks-are-current`.
 - Each other store must be up or be given up too, and an abandoned store returns only as an empty one.
-- A region that may have lost writes collects no garbage for one retention.
 - A range whose only replicas are overlapped by a newer region stays unavailable. 0.2.2 split such a region in some cases.
 - On processes, the command took 0.8 and 1.0 s for 3 and 5 regions, and 3.7 s for the meta group (one run each, on a shared machine).
 

@@ -62,8 +62,6 @@ func (s *state) applyHeartbeat(request *protocol.HeartbeatRequest) protocol.Hear
 	if previousID, ok := s.endpoints[getEndpoint(request.Node)]; ok && previousID != id && (!isGateway || known == nil) {
 		s.updateNode(previousID, func(record *protocol.NodeRecord) {
 			record.Node.IsLive, record.Node.IsReplaced, record.IsDown = false, true, !isGateway
-			// An address alone can pass to any other node, while its previous owner is down with an intact disk.
-			record.Node.IsDiskLost = known == nil && request.DiskCounter == 0 && record.Node.Name == request.Node.Name
 		})
 	}
 	if isGateway {
@@ -122,7 +120,7 @@ func (s *state) saveNode(record *protocol.NodeRecord) {
 	if record.Version = known.GetVersion(); !proto.Equal(known.GetNode(), record.Node) {
 		s.storesByVersion.Delete(record.Version)
 		record.Version = s.allocateVersion()
-		s.nodeChanges.fire()
+		s.nodeChanges.Fire()
 	}
 	s.indexNode(record)
 	s.writer.put(nodeRecord, uint64(id), record)
@@ -149,7 +147,7 @@ func (s *state) indexNode(record *protocol.NodeRecord) {
 func describeStore(record *protocol.NodeRecord) placement.StoreInfo {
 	info := placement.StoreInfo{ID: record.Node.ID(), Zone: record.Node.Zone, Copyset: placement.CopysetID(record.Copyset)}
 	info.Machine = record.Node.GetMachineName()
-	info.IsDiskFull = record.Node.IsDiskFull
+	info.IsDiskFull, info.CoreCount = record.Node.IsDiskFull, int(record.Node.CoreCount)
 	isDecommissioning := record.Node.Mode == protocol.StoreMode_STORE_MODE_DECOMMISSION
 	switch {
 	case record.IsDown, isDecommissioning && !record.Node.IsLive:
@@ -180,8 +178,9 @@ func (s *state) raiseTimestampLimit(limit uint64) {
 
 // listSilences returns by how long the heartbeats of nodes are overdue. The state is locked.
 func (s *state) listSilences() map[protocol.NodeID]time.Duration {
-	silences, interval := map[protocol.NodeID]time.Duration{}, membership.GetHeartbeatInterval(s.storesByVersion.Len())
+	silences := map[protocol.NodeID]time.Duration{}
 	for id, record := range s.nodes {
+		interval := membership.GetHeartbeatInterval(record.Node.Role, s.storesByVersion.Len())
 		silence := time.Duration(s.cluster.ReservationCount-record.ReservationCount)*reservationInterval - 2*interval
 		if silence > 0 && record.ReservationCount != 0 {
 			silences[id] = silence

@@ -854,8 +854,10 @@ type AppliedState struct {
 	OutcomeHorizon uint64                 `protobuf:"varint,4,opt,name=outcome_horizon,json=outcomeHorizon,proto3" json:"outcome_horizon,omitempty"`
 	SizeBytes      int64                  `protobuf:"zigzag64,5,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	MachineState   []byte                 `protobuf:"bytes,6,opt,name=machine_state,json=machineState,proto3" json:"machine_state,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The ascending timestamps below gc_safe_point at which the region is still readable.
+	SnapshotTimestamps []uint64 `protobuf:"fixed64,10,rep,packed,name=snapshot_timestamps,json=snapshotTimestamps,proto3" json:"snapshot_timestamps,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *AppliedState) Reset() {
@@ -926,6 +928,13 @@ func (x *AppliedState) GetSizeBytes() int64 {
 func (x *AppliedState) GetMachineState() []byte {
 	if x != nil {
 		return x.MachineState
+	}
+	return nil
+}
+
+func (x *AppliedState) GetSnapshotTimestamps() []uint64 {
+	if x != nil {
+		return x.SnapshotTimestamps
 	}
 	return nil
 }
@@ -1166,7 +1175,9 @@ type RecoveryState struct {
 	// The nodes that it had fenced before the lost writes.
 	ExemptNodeIds []uint64 `protobuf:"varint,1,rep,packed,name=exempt_node_ids,json=exemptNodeIds,proto3" json:"exempt_node_ids,omitempty"`
 	// If not 0, an operator has halted the replica until its region has reached this epoch.
-	ResumeEpoch   uint64 `protobuf:"varint,2,opt,name=resume_epoch,json=resumeEpoch,proto3" json:"resume_epoch,omitempty"`
+	ResumeEpoch uint64 `protobuf:"varint,2,opt,name=resume_epoch,json=resumeEpoch,proto3" json:"resume_epoch,omitempty"`
+	// The replica has lost nothing: it had no recovery when it was halted, and a proof at each start since.
+	IsOnlyHalted  bool `protobuf:"varint,3,opt,name=is_only_halted,json=isOnlyHalted,proto3" json:"is_only_halted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1213,6 +1224,13 @@ func (x *RecoveryState) GetResumeEpoch() uint64 {
 		return x.ResumeEpoch
 	}
 	return 0
+}
+
+func (x *RecoveryState) GetIsOnlyHalted() bool {
+	if x != nil {
+		return x.IsOnlyHalted
+	}
+	return false
 }
 
 // PendingIngestion lists the files of a snapshot whose installation was decided.
@@ -1777,7 +1795,7 @@ const file_replication_proto_rawDesc = "" +
 	"\vRegionState\x120\n" +
 	"\x06region\x18\x01 \x01(\v2\x18.tessel.RegionDescriptorR\x06region\x12\x1b\n" +
 	"\tis_frozen\x18\x02 \x01(\bR\bisFrozen\x129\n" +
-	"\rpending_merge\x18\x03 \x01(\v2\x14.tessel.PendingMergeR\fpendingMerge\"\xe7\x01\n" +
+	"\rpending_merge\x18\x03 \x01(\v2\x14.tessel.PendingMergeR\fpendingMerge\"\x98\x02\n" +
 	"\fAppliedState\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12!\n" +
 	"\fapplied_term\x18\x02 \x01(\x04R\vappliedTerm\x12\"\n" +
@@ -1785,7 +1803,9 @@ const file_replication_proto_rawDesc = "" +
 	"\x0foutcome_horizon\x18\x04 \x01(\x04R\x0eoutcomeHorizon\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x05 \x01(\x12R\tsizeBytes\x12#\n" +
-	"\rmachine_state\x18\x06 \x01(\fR\fmachineState\"\xf4\x01\n" +
+	"\rmachine_state\x18\x06 \x01(\fR\fmachineState\x12/\n" +
+	"\x13snapshot_timestamps\x18\n" +
+	" \x03(\x06R\x12snapshotTimestamps\"\xf4\x01\n" +
 	"\tVoteState\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x12\n" +
@@ -1809,10 +1829,11 @@ const file_replication_proto_rawDesc = "" +
 	" \x01(\bR\x12mayHaveLostCommits\x12&\n" +
 	"\x0fmirrored_run_id\x18\v \x01(\x06R\rmirroredRunId\x127\n" +
 	"\x18reported_region_id_limit\x18\f \x01(\x04R\x15reportedRegionIdLimitJ\x04\b\t\x10\n" +
-	"J\x04\b\r\x10\x0e\"Z\n" +
+	"J\x04\b\r\x10\x0e\"\x80\x01\n" +
 	"\rRecoveryState\x12&\n" +
 	"\x0fexempt_node_ids\x18\x01 \x03(\x04R\rexemptNodeIds\x12!\n" +
-	"\fresume_epoch\x18\x02 \x01(\x04R\vresumeEpoch\"V\n" +
+	"\fresume_epoch\x18\x02 \x01(\x04R\vresumeEpoch\x12$\n" +
+	"\x0eis_only_halted\x18\x03 \x01(\bR\fisOnlyHalted\"V\n" +
 	"\x10PendingIngestion\x12\x1d\n" +
 	"\n" +
 	"file_names\x18\x01 \x03(\tR\tfileNames\x12#\n" +

@@ -280,6 +280,11 @@ func (m *AppliedState) CloneVT() *AppliedState {
 		copy(tmpBytes, rhs)
 		r.MachineState = tmpBytes
 	}
+	if rhs := m.SnapshotTimestamps; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.SnapshotTimestamps = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -351,6 +356,7 @@ func (m *RecoveryState) CloneVT() *RecoveryState {
 	}
 	r := new(RecoveryState)
 	r.ResumeEpoch = m.ResumeEpoch
+	r.IsOnlyHalted = m.IsOnlyHalted
 	if rhs := m.ExemptNodeIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1295,6 +1301,15 @@ func (m *AppliedState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.SnapshotTimestamps) > 0 {
+		for iNdEx := len(m.SnapshotTimestamps) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SnapshotTimestamps[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SnapshotTimestamps)*8))
+		i--
+		dAtA[i] = 0x52
+	}
 	if len(m.MachineState) > 0 {
 		i -= len(m.MachineState)
 		copy(dAtA[i:], m.MachineState)
@@ -1552,6 +1567,16 @@ func (m *RecoveryState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsOnlyHalted {
+		i--
+		if m.IsOnlyHalted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.ResumeEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResumeEpoch))
@@ -2338,6 +2363,9 @@ func (m *AppliedState) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.SnapshotTimestamps) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.SnapshotTimestamps)*8)) + len(m.SnapshotTimestamps)*8
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2436,6 +2464,9 @@ func (m *RecoveryState) SizeVT() (n int) {
 	}
 	if m.ResumeEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ResumeEpoch))
+	}
+	if m.IsOnlyHalted {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4785,6 +4816,58 @@ func (m *AppliedState) UnmarshalVT(dAtA []byte) error {
 				m.MachineState = []byte{}
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.SnapshotTimestamps = append(m.SnapshotTimestamps, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.SnapshotTimestamps) == 0 {
+					m.SnapshotTimestamps = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.SnapshotTimestamps = append(m.SnapshotTimestamps, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field SnapshotTimestamps", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5434,6 +5517,26 @@ func (m *RecoveryState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOnlyHalted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOnlyHalted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -32,7 +32,7 @@ type Router struct {
 	snapshot atomic.Pointer[Table]
 	// stores maps the protocol.NodeID of a store or a gateway to its *Store.
 	stores sync.Map
-	// waitReasons maps a protocol.RegionID to the last RegionRoute.WaitReason since the region had a leader.
+	// waitReasons maps a protocol.RegionID to the last *protocol.RegionRoute with a WaitReason since the region had a leader.
 	waitReasons sync.Map
 	// peerAddress is empty unless the router is a gateway's.
 	peerAddress string
@@ -148,7 +148,7 @@ func (r *Router) ReplaceRoutes(table *Table) {
 func (r *Router) refreshRoutes(ctx context.Context, spans []keys.Span, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	regions, err := r.meta.ListRegions(ctx, spans...)
+	regions, err := r.meta.ListCachedRegions(ctx, spans...)
 	routes := make([]*protocol.RegionRoute, len(regions))
 	for i, region := range regions {
 		routes[i] = region.Route

@@ -41,11 +41,13 @@ type Transaction struct {
 	// LocksRows is set by a caller that updates rows only under row locks, and calls LockIncrementedRows
 	// before each read that an increment must precede. Other reads then keep no increment from commuting.
 	LocksRows bool
+	// IsRepeatableRead makes each write conflict with every commit since the snapshot, even if a row lock has read a later one.
+	IsRepeatableRead bool
 	// FailsOnRowLock makes Commit return a *ConflictError instead of waiting for the row lock of a key that it writes.
 	FailsOnRowLock bool
-	// IgnoresRowLocks is set while the caller excludes other writers of its rows by table locks. LockRows then only
-	// reads, and the commit passes the row locks of others, who find their rows changed.
-	IgnoresRowLocks bool
+	// TableLockTS is 0 unless the caller excludes other writers of its rows by table locks, and then follows their last commit.
+	// LockRows then only reads, and the commit passes the row locks of others, who find their rows changed.
+	TableLockTS protocol.Timestamp
 	// LockTimeout, unless 0, bounds each wait for a row lock.
 	LockTimeout time.Duration
 	// CheckLockTS, if not nil, runs before locked rows are read at lockTS, above the snapshot. Its error fails LockRows.
@@ -282,7 +284,9 @@ func (t *Transaction) bufferMutation(mutation mvcc.Mutation) error {
 // chooseReadTS returns the ReadTS of a put or a deletion.
 func (t *Transaction) chooseReadTS(mutation mvcc.Mutation) protocol.Timestamp {
 	switch lock := t.locks.get(mutation.Key); {
-	case !t.LocksRows || t.IgnoresRowLocks || keys.DecodeTableID(mutation.Key) < keys.FirstUserTableID:
+	case t.IsRepeatableRead:
+		return t.GetStatementTS()
+	case !t.LocksRows || t.TableLockTS != 0 || keys.DecodeTableID(mutation.Key) < keys.FirstUserTableID:
 		return t.statementTS
 	case lock.readTS != 0 || (mutation.MustNotExist && !t.HasRead()):
 		return lock.readTS

@@ -167,7 +167,7 @@ func (x *execution) acquireSnapshot() error {
 	}
 	buffer := &s.transaction.buffer
 	buffer.Transaction.ReplicaRead, buffer.Transaction.LockTimeout = x.settings.ReplicaRead, x.settings.LockTimeout
-	buffer.IsRepeatableRead = promisesSnapshot(x.settings.Isolation)
+	buffer.Transaction.IsRepeatableRead = promisesSnapshot(x.settings.Isolation)
 	if err := x.refreshPrivileges(x.settings.ReadTimestamp != 0); err != nil {
 		return err
 	}
@@ -257,6 +257,9 @@ func (s *Session) checkReadTimestamp(ctx context.Context, readTS protocol.Timest
 	case meta.Retention() > 0 && readTS < now.Add(-meta.Retention()):
 		// The oracle's time may have jumped.
 		if start, err := metaclient.Call(ctx, meta, protocol.GetRetentionStart, &protocol.MetaAck{}); err != nil || uint64(readTS) >= start.Timestamp {
+			return err
+		}
+		if timestamps, err := meta.ListSnapshotTimestamps(ctx); err != nil || slices.Contains(timestamps, uint64(readTS)) {
 			return err
 		}
 		return sqlerror.New(sqlerror.SnapshotTooOld, "snapshot too old: %s %d (%s) is beyond the retention of %s",

@@ -13,9 +13,9 @@ import (
 	"maps"
 	"slices"
 
+	"tessel/internal/expr"
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
-	"tessel/internal/rowcodec"
 	"tessel/internal/txn"
 )
 
@@ -25,8 +25,6 @@ type Buffer struct {
 	Deferral
 	// HasUncheckedWrites is set once a statement's result assumes what only the commit verifies.
 	HasUncheckedWrites bool
-	// IsRepeatableRead makes a row that has changed since the snapshot a conflict, and forbids increments.
-	IsRepeatableRead bool
 	// entryReaders has, by ID, the building indexes whose stored entries are complete, but under another key prefix.
 	// No other transaction knows these indexes, so their entries need no locks.
 	entryReaders map[keys.TableID]ValueReader
@@ -48,7 +46,7 @@ func (b *Buffer) SetEntryReader(indexID keys.TableID, read ValueReader) {
 }
 
 // mayLackEntries reports whether b may read a row and not its entry in index.
-func (b *Buffer) mayLackEntries(index *rowcodec.IndexCodec) bool {
+func (b *Buffer) mayLackEntries(index *expr.IndexEncoder) bool {
 	return index.Index.IsBuilding && b.entryReaders[index.Index.ID] == nil
 }
 
@@ -64,7 +62,7 @@ func (b *Buffer) Close() {
 	*b = Buffer{}
 }
 
-func (b *Buffer) failsOnChange() bool { return b.IsRepeatableRead && !b.PostponesConflicts }
+func (b *Buffer) failsOnChange() bool { return b.Transaction.IsRepeatableRead && !b.PostponesConflicts }
 
 // CheckSnapshot returns the conflict that PostponesConflicts has held back, or nil.
 func (b *Buffer) CheckSnapshot() error {
@@ -213,7 +211,7 @@ func (b *Buffer) beginWrite(key keys.Key) *txn.Transaction {
 // LockRows locks the rows of a SELECT ... FOR UPDATE or FOR SHARE. With options.FailsOnChange, any changed row is a conflict.
 func (b *Buffer) LockRows(ctx context.Context, rowKeys []keys.Key, options txn.LockOptions) ([]txn.LockedRow, error) {
 	defer b.releaseReads()
-	options.FailsOnChange = options.FailsOnChange || b.failsOnChange()
+	options.FailsOnChange, options.ReleasesAbsent = options.FailsOnChange || b.failsOnChange(), true
 	rows, err := b.Transaction.LockRows(ctx, rowKeys, options)
 	for i := 0; i < len(rows) && err == nil; i++ {
 		switch row := rows[i]; {

@@ -70,7 +70,7 @@ func (w *Writer) AppendLockedKeys(rowKeys []keys.Key) (_ []keys.Key, isComplete 
 		return true
 	}
 	isComplete = true
-	if point := w.Write.Point; point != nil && (point.Increments == nil || w.Buffer.IsRepeatableRead) {
+	if point := w.Write.Point; point != nil && (point.Increments == nil || w.Buffer.Transaction.IsRepeatableRead) {
 		isComplete = appendKey(point.Key)
 	} else if point == nil && w.needsCheck(w.Write.Table.ID) && !w.mayDeferConflict() {
 		keyExpressions := make([]*expr.Expr, len(w.Write.Table.PrimaryKey))
@@ -200,15 +200,16 @@ func (w *Writer) deleteRow(row []types.Datum) error {
 	if err := w.Buffer.beginWrite(w.key).Delete(w.key); err != nil {
 		return err
 	}
-	for _, index := range w.Table.IndexCodecs() {
-		if err := w.deleteEntry(index, index.EncodeEntry(row), row); err != nil {
-			return err
-		}
+	if err := w.deleteEntries(row); err != nil {
+		return err
 	}
 	return w.countRow(row)
 }
 
 func (w *Writer) updateRow(oldRow, newRow []types.Datum) (err error) {
+	if err := w.Table.GenerateColumns(w.Environment, newRow); err != nil {
+		return w.hideRowValues(err)
+	}
 	if err := w.checkRow(newRow); err != nil {
 		return err
 	}

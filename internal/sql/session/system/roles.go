@@ -107,6 +107,14 @@ func (test privilegeTest) checkUnrevoked(state State, role *catalog.Role, object
 	if isHeld, err := test(state, state.Snapshot(), role, object, name); err != nil || !isHeld || state.IsSuperuser() {
 		return isHeld, err
 	}
+	// The statement's catalog is the present one, and a later grant must not reveal the rows of the past.
+	if source := state.SourceCatalog(); source != nil {
+		if source.LookupRoleID(role.ID) == nil {
+			return false, nil
+		} else if isHeld, err := test(state, source, source.LookupRoleID(role.ID), object, name); !isHeld {
+			return false, err
+		}
+	}
 	current, err := state.Cluster().Catalog.GetCurrentSnapshot(state.Context())
 	if err != nil || current.LookupRoleID(role.ID) == nil {
 		return false, err
