@@ -8,7 +8,7 @@ import threading
 import time
 from typing import Any, ClassVar
 
-from operations import QUERY_WRITES, RANGE_WRITES, READ_SQL, RETURNING_WRITES, SQL, TABLES, WITHOUT_SNAPSHOT, Operation, format_literal
+from operations import MARKER_COUNT, QUERY_WRITES, RANGE_WRITES, READ_SQL, RETURNING_WRITES, SQL, TABLES, WITHOUT_SNAPSHOT, Operation, format_literal
 from pgclient import CONNECTION_LOST, Connection, SqlError
 
 # One line of a history file.
@@ -97,14 +97,17 @@ class Client:
 
         A transaction that writes gets a marker write, from which an unknown outcome and its commit timestamp are read later.
         """
-        mode, settings, marker = mode or self.random.choice(MODES), settings or {}, None
+        mode, settings = mode or self.random.choice(MODES), settings or {}
+        marker: list[Any] | None = None
         if any(callable(operation) or operation[0] not in READ_SQL for operation in operations):
+            # A schema change locks each table that it writes, so it would delay all writers through their markers.
+            is_schema_change = self.kind in ("change_schema", "run_migration")
             if self.marker_offset < MARKERS_PER_CLIENT and self.random.random() < 0.5:
-                marker = ["marker", self.index * MARKERS_PER_CLIENT + self.marker_offset, self.marker_value + 1]
-                operations = [*operations, ["increment_row", "marker", marker[1], 1]]
+                marker = ["version" if is_schema_change else "marker", self.index * MARKERS_PER_CLIENT + self.marker_offset, self.marker_value + 1]
+                operations = [*operations, ["increment_row", *marker[:2], 1]]
             else:
-                marker = ["entry", next(self.ids), 1]
-                operations = [*operations, ["insert_row", "entry", marker[1], 1, 0, self.random.randrange(1000)]]
+                marker = ["version" if is_schema_change else "entry", next(self.ids), 1]
+                operations = [*operations, ["insert_row", *marker[:2], 1, 0, self.random.randrange(1000)]]
         if begin == READ_COMMITTED and mode != "interactive" and self.random.random() < 0.4 and all(op[0] not in ("set_savepoint", "lock_table") for op in operations):
             begin = None
         connection = self.get_connection(settings)
@@ -127,10 +130,10 @@ class Client:
         self.recorder.append_record(record)
         if marker and record.get("is_commit_sent") and record["error"] in (None, *UNKNOWN_CODES):
             if "commit_ts" in record:
-                self.marker_value += marker[0] == "marker"
+                self.marker_value += marker[1] < MARKER_COUNT
                 Client.recent_commits.append((record["commit_ts"], record["start"]))
             else:
-                if marker[0] == "marker":
+                if marker[1] < MARKER_COUNT:
                     self.marker_offset, self.marker_value = self.marker_offset + 1, 0
                 self.resolvers.append(threading.Thread(target=self.resolve_outcome, args=[record, earlier_ts]))
                 self.resolvers[-1].start()

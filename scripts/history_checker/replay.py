@@ -33,6 +33,10 @@ def is_write_only(record: Record) -> bool:
                                                               for operation in record["operations"])
 
 
+def get_requested_timestamp(record: Record) -> int | None:
+    return None if "time_request" in record else record["settings"].get("tessel.read_timestamp")
+
+
 def is_rerun(record: Record, history: History) -> bool:
     """Report whether the last snapshot has a commit that was requested after the transaction's last statement."""
     return bool(record["marker"]) and "send_times" in record and can_rerun(record) and (
@@ -155,14 +159,14 @@ class Replay:
         timestamps = record["timestamps"] + [None] * (len(operations) - len(record["timestamps"]))
         send_times = record.get("send_times") or [record["start"]] * (len(operations) + 1)
         if not has_statement_snapshots(record):
-            timestamps = [record.get("read_ts") or next(filter(None, timestamps), None)] * len(operations)
+            timestamps = [record.get("read_ts") or next(filter(None, timestamps), get_requested_timestamp(record))] * len(operations)
         elif not record["error"] and not timestamps[-1] and not record["marker"]:
             timestamps[-1] = record.get("read_ts")
         locks_rows, statements = self.locks_rows(record), []
         high_ts = last_ts if locks_rows or record["error"] else min(record.get("read_ts", last_ts), last_ts)
         for index in reversed(range(len(operations))):
             operation, timestamp = operations[index], timestamps[index]
-            send_time = send_times[index] if has_statement_snapshots(record) else record["start"]
+            send_time = send_times[index] if has_statement_snapshots(record) else record.get("past_time", record["start"])
             low_ts = history.acknowledged.get_maximum_before(send_time - get_staleness_seconds(record))
             # A recorded timestamp shows that no rerun has followed the statement.
             is_final = timestamp and "send_times" in record and index + 1 < len(send_times)
