@@ -332,7 +332,7 @@ class Transaction:
     def insert_series(self, table: str, low: int, high: int, balance: int) -> int:
         return sum(self.insert_row(table, key, balance, key, key % 10) for key in range(low, high + 1))
 
-    copy_series = insert_series
+    copy_series = import_series = insert_series
 
     def copy_rows(self, source: str, target: str) -> int:
         return sum(self.insert_row(target, key, *row) for key, row in self.read_table(source).items())

@@ -13,13 +13,13 @@ import itertools
 from collections.abc import Iterator
 
 from client import READ_COMMITTED, Record, can_rerun, get_staleness_seconds, has_statement_snapshots
-from history import MAX_TIMESTAMP, History
+from history import MAX_TIMESTAMP, History, get_commit_request_time
 from model import COLUMN_KEY, Database, LockedRows, Result, Snapshot, Transaction, Writes
 from operations import COLUMN_CHANGES, DDL_SQL, LOCKING_CHANGES, QUERY_WRITES, RANGE_WRITES, READ_SQL, REPLACING_CHANGES, SOURCE_TABLES, WITHOUT_SNAPSHOT, Operation, Row
 from report import Report
 
 INDEX_READS = ("find_tag", "scan_tag_index", "sum_bucket_index", "find_bucket")
-INSERTS = ("insert_row", "insert_if_absent", "insert_series", "copy_series", "insert_time", "claim_key")
+INSERTS = ("insert_row", "insert_if_absent", "insert_series", "copy_series", "import_series", "insert_time", "claim_key")
 DATA_ERROR_CODES = ("22003", "23505", "23514", "42701", "42703")
 # Above this number of rows that a range write may or may not have skipped, only all and none of them are tried.
 MAX_OPTIONAL_ROW_COUNT = 6
@@ -38,9 +38,9 @@ def get_requested_timestamp(record: Record) -> int | None:
 
 
 def is_rerun(record: Record, history: History) -> bool:
-    """Report whether the last snapshot has a commit that was requested after the transaction's last statement."""
-    return bool(record["marker"]) and "send_times" in record and can_rerun(record) and (
-        record.get("read_ts", 0) >= history.requested.get_minimum_after(record["send_times"][-1]))
+    """Report whether a transaction at REPEATABLE READ, or one whose statements have ended, has a snapshot with a commit that was requested later."""
+    return bool(record["marker"]) and can_rerun(record) and ("send_times" in record or not has_statement_snapshots(record)) and (
+        record.get("read_ts", 0) >= history.requested.get_minimum_after(get_commit_request_time(record)))
 
 
 def is_point_write(operation: Operation) -> bool:
@@ -68,7 +68,7 @@ def list_changed_tables(record: Record) -> set[str]:
 def list_inserted_keys(operation: Operation) -> list[tuple[str, int]]:
     """Return the primary keys, and the tags of the table item, that operation may insert."""
     name, table, *arguments = operation
-    if name in ("insert_series", "copy_series"):
+    if name in ("insert_series", "copy_series", "import_series"):
         return [(table, key) for key in range(arguments[0], arguments[1] + 1)]
     if name in ("insert_row", "insert_if_absent", "upsert_row"):
         return [(table, arguments[0]), (f"{table}_tag", arguments[2])]
@@ -166,7 +166,7 @@ class Replay:
         high_ts = last_ts if locks_rows or record["error"] else min(record.get("read_ts", last_ts), last_ts)
         for index in reversed(range(len(operations))):
             operation, timestamp = operations[index], timestamps[index]
-            send_time = send_times[index] if has_statement_snapshots(record) else record.get("past_time", record["start"])
+            send_time = send_times[index] if has_statement_snapshots(record) else record.get("time_request", [record["start"]])[0]
             low_ts = history.acknowledged.get_maximum_before(send_time - get_staleness_seconds(record))
             # A recorded timestamp shows that no rerun has followed the statement.
             is_final = timestamp and "send_times" in record and index + 1 < len(send_times)
