@@ -140,7 +140,7 @@ class Transaction:
         self.writes: Writes = {}
         self.saved_writes: Writes = {}
         self.cursor_rows: ResultRows = []
-        # The keys that the current statement has written.
+        # The keys that the current statement has written or locked.
         self.written_keys: set[tuple[str, int]] = set()
 
     def run_operation(self, operation: Operation, view: View) -> tuple["Transaction", Result]:
@@ -260,6 +260,15 @@ class Transaction:
         self.increment_range(table, low, high, 0)
         return self.scan_range(table, low, high)
 
+    def share_range(self, table: str, low: int, high: int) -> ResultRows:
+        """The rows conflict with other transactions' writes, but not with their shared locks."""
+        rows = self.scan_range(table, low, high)
+        self.written_keys = {(table, row[0]) for row in rows}
+        return rows
+
+    def lock_next(self, table: str) -> None:
+        return None
+
     def set_balance(self, table: str, key: int, balance: int) -> int:
         if not (row := self.read_row(table, key)):
             return 0
@@ -323,7 +332,7 @@ class Transaction:
     def insert_series(self, table: str, low: int, high: int, balance: int) -> int:
         return sum(self.insert_row(table, key, balance, key, key % 10) for key in range(low, high + 1))
 
-    copy_series = insert_series
+    copy_series = import_series = insert_series
 
     def copy_rows(self, source: str, target: str) -> int:
         return sum(self.insert_row(target, key, *row) for key, row in self.read_table(source).items())
