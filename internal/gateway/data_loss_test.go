@@ -129,6 +129,22 @@ func TestTableWithLostWritesFailsUntilLossIsAccepted(t *testing.T) {
 	})
 }
 
+// The gateway cannot learn of the loss from meta, so the store has to refuse the read.
+func TestSnapshotFromBeforeLossIsRefusedByStore(t *testing.T) {
+	runDataLossTest(t, "CREATE TABLE debits (id int PRIMARY KEY, amount int); INSERT INTO debits VALUES (1, 10)", func(t *testing.T, f fixture) {
+		const query = "SELECT sum(amount) FROM debits"
+		lostName := f.loseWritesOfRegion(f.findRegionAt(1), func() {
+			f.first.run("INSERT INTO debits VALUES (2, 20)")
+			f.second.requireResult("BEGIN ISOLATION LEVEL REPEATABLE READ; "+query, "30")
+		})
+		f.Network.Partition([]string{"gateway-2"}, []string{"meta-1"})
+		_, err := f.Abandon(lostName)
+		require.NoError(t, err)
+		f.second.requireError(query, sqlerror.SnapshotTooOld)
+		f.Network.Heal()
+	})
+}
+
 func TestAcceptedLossRebuildsIndexes(t *testing.T) {
 	const schema = "CREATE TABLE cards (id int PRIMARY KEY, number int); CREATE UNIQUE INDEX by_number ON cards (number); INSERT INTO cards VALUES (1, 10)"
 	for name, test := range map[string]struct {

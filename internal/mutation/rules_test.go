@@ -181,7 +181,7 @@ var mutations = []mutation{
 	},
 	{
 		"a resumed region serves a snapshot from before its loss", "store/read.go",
-		"view.read.Region.MayHaveLostWritesAt(request.ReadTS)", "false", "gateway",
+		"view.read.Region.MayHaveLostWritesAt(request.ReadTS)", "false", "gateway TestSnapshotFromBeforeLoss",
 	},
 	{
 		"a table with a lost outcome is not marked", "store/agent/locked_tables.go",
