@@ -74,6 +74,8 @@ A holder of a table lock takes no row locks, so it compares a row's values at it
 
 A request can overtake the notice that lowers its key, and the store then keeps an exclusive lock that the gateway takes for an increment's. The commit was refused by its own lock forever, with 299 clients behind it. A grant now returns the store's mode.
 
+A waiting `DELETE` took any newer version of a key for its row, and so deleted a part of a later transaction's inserts. The leader now looks for a deletion since the query's snapshot.
+
 **Statement by statement, this is about 20% slower than `4dbd9b3`.** On an idle machine of 32 cores, three alternating runs gave 11,000 to 16,700 payments a second against 14,500 to 20,500; pipelined, 25,700 to 25,900 against 26,000 to 29,200.
 On 3 busy cores, two runs each took 591 and 562 µs of the gateway against 477 and 463, 878 and 796 µs of the stores against 591 and 582, and 155 and 142 µs of the meta node against 110 and 102.
 The likely cause is the table's first row: the insert and the credit each need a timestamp and a barrier again. It was not measured by itself.

@@ -199,6 +199,8 @@ type LockRowsRequest struct {
 	Sequence uint64 `protobuf:"varint,6,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// For each key, the timestamp at which the owner has already read its row under a lock, or 0. Trailing zeros are omitted.
 	EarlierReadTimestamps []uint64 `protobuf:"varint,7,rep,packed,name=earlier_read_timestamps,json=earlierReadTimestamps,proto3" json:"earlier_read_timestamps,omitempty"`
+	// If not 0, a query at this timestamp has found the rows, and the response has is_reinserted.
+	QueryTs uint64 `protobuf:"varint,8,opt,name=query_ts,json=queryTs,proto3" json:"query_ts,omitempty"`
 	// The reader's own stagings, ascending. Each ID is followed by a timestamp that was issued after its rows were written.
 	StagingIds    []uint64 `protobuf:"varint,40,rep,packed,name=staging_ids,json=stagingIds,proto3" json:"staging_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -284,6 +286,13 @@ func (x *LockRowsRequest) GetEarlierReadTimestamps() []uint64 {
 	return nil
 }
 
+func (x *LockRowsRequest) GetQueryTs() uint64 {
+	if x != nil {
+		return x.QueryTs
+	}
+	return 0
+}
+
 func (x *LockRowsRequest) GetStagingIds() []uint64 {
 	if x != nil {
 		return x.StagingIds
@@ -299,8 +308,10 @@ type LockedRow struct {
 	VersionTs uint64 `protobuf:"varint,3,opt,name=version_ts,json=versionTs,proto3" json:"version_ts,omitempty"`
 	// Whether a transaction other than a sharer has written the row after its earlier read, so the lock of that read was lost.
 	IsOverwritten bool `protobuf:"varint,4,opt,name=is_overwritten,json=isOverwritten,proto3" json:"is_overwritten,omitempty"`
-	// Whether an absent row was last deleted by a change of its primary key.
-	IsMoved       bool `protobuf:"varint,5,opt,name=is_moved,json=isMoved,proto3" json:"is_moved,omitempty"`
+	// Whether an absent or reinserted row was deleted by a change of its primary key.
+	IsMoved bool `protobuf:"varint,5,opt,name=is_moved,json=isMoved,proto3" json:"is_moved,omitempty"`
+	// Whether the key has a deletion after query_ts, so that its row is not the one that the query has found.
+	IsReinserted  bool `protobuf:"varint,6,opt,name=is_reinserted,json=isReinserted,proto3" json:"is_reinserted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -366,6 +377,13 @@ func (x *LockedRow) GetIsOverwritten() bool {
 func (x *LockedRow) GetIsMoved() bool {
 	if x != nil {
 		return x.IsMoved
+	}
+	return false
+}
+
+func (x *LockedRow) GetIsReinserted() bool {
+	if x != nil {
+		return x.IsReinserted
 	}
 	return false
 }
@@ -1297,7 +1315,7 @@ const file_rowlock_proto_rawDesc = "" +
 	"\fRowLockOwner\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
-	"process_id\x18\x02 \x01(\rR\tprocessId\"\xa3\x02\n" +
+	"process_id\x18\x02 \x01(\rR\tprocessId\"\xbe\x02\n" +
 	"\x0fLockRowsRequest\x12*\n" +
 	"\x05owner\x18\x01 \x01(\v2\x14.tessel.RowLockOwnerR\x05owner\x12'\n" +
 	"\x04mode\x18\x02 \x01(\x0e2\x13.tessel.RowLockModeR\x04mode\x12\x12\n" +
@@ -1305,16 +1323,18 @@ const file_rowlock_proto_rawDesc = "" +
 	"\aread_ts\x18\x04 \x01(\x04R\x06readTs\x12\x19\n" +
 	"\bknown_ts\x18\x05 \x01(\x04R\aknownTs\x12\x1a\n" +
 	"\bsequence\x18\x06 \x01(\x04R\bsequence\x126\n" +
-	"\x17earlier_read_timestamps\x18\a \x03(\x04R\x15earlierReadTimestamps\x12\x1f\n" +
+	"\x17earlier_read_timestamps\x18\a \x03(\x04R\x15earlierReadTimestamps\x12\x19\n" +
+	"\bquery_ts\x18\b \x01(\x04R\aqueryTs\x12\x1f\n" +
 	"\vstaging_ids\x18( \x03(\x04R\n" +
-	"stagingIds\"\xb0\x01\n" +
+	"stagingIds\"\xd5\x01\n" +
 	"\tLockedRow\x12,\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x16.tessel.LockedRowStateR\x05state\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1d\n" +
 	"\n" +
 	"version_ts\x18\x03 \x01(\x04R\tversionTs\x12%\n" +
 	"\x0eis_overwritten\x18\x04 \x01(\bR\risOverwritten\x12\x19\n" +
-	"\bis_moved\x18\x05 \x01(\bR\aisMoved\"f\n" +
+	"\bis_moved\x18\x05 \x01(\bR\aisMoved\x12#\n" +
+	"\ris_reinserted\x18\x06 \x01(\bR\fisReinserted\"f\n" +
 	"\x10LockRowsResponse\x12%\n" +
 	"\x04rows\x18\x01 \x03(\v2\x11.tessel.LockedRowR\x04rows\x12+\n" +
 	"\x06routes\x18\x02 \x03(\v2\x13.tessel.RegionRouteR\x06routes\"C\n" +

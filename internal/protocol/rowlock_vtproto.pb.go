@@ -47,6 +47,7 @@ func (m *LockRowsRequest) CloneVT() *LockRowsRequest {
 	r.ReadTs = m.ReadTs
 	r.KnownTs = m.KnownTs
 	r.Sequence = m.Sequence
+	r.QueryTs = m.QueryTs
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -86,6 +87,7 @@ func (m *LockedRow) CloneVT() *LockedRow {
 	r.VersionTs = m.VersionTs
 	r.IsOverwritten = m.IsOverwritten
 	r.IsMoved = m.IsMoved
+	r.IsReinserted = m.IsReinserted
 	if rhs := m.Value; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -587,6 +589,11 @@ func (m *LockRowsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
+	if m.QueryTs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueryTs))
+		i--
+		dAtA[i] = 0x40
+	}
 	if len(m.EarlierReadTimestamps) > 0 {
 		var pksize4 int
 		for _, num := range m.EarlierReadTimestamps {
@@ -678,6 +685,16 @@ func (m *LockedRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsReinserted {
+		i--
+		if m.IsReinserted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.IsMoved {
 		i--
@@ -1640,6 +1657,9 @@ func (m *LockRowsRequest) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.QueryTs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.QueryTs))
+	}
 	if len(m.StagingIds) > 0 {
 		l = 0
 		for _, e := range m.StagingIds {
@@ -1671,6 +1691,9 @@ func (m *LockedRow) SizeVT() (n int) {
 		n += 2
 	}
 	if m.IsMoved {
+		n += 2
+	}
+	if m.IsReinserted {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2342,6 +2365,25 @@ func (m *LockRowsRequest) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field EarlierReadTimestamps", wireType)
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueryTs", wireType)
+			}
+			m.QueryTs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueryTs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType == 0 {
 				var v uint64
@@ -2581,6 +2623,26 @@ func (m *LockedRow) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsMoved = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsReinserted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsReinserted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -207,6 +207,9 @@ func (r requestedRow) readNewestVersion(iterator *mvcc.Iterator, view *mvcc.View
 		r.State, r.Value = protocol.RowBusy, nil
 	}
 	err := iterator.Err()
+	if queryTS := r.request.GetQueryTs(); queryTS != 0 && r.VersionTs > queryTS && r.State == protocol.RowPresent && err == nil {
+		r.IsReinserted, r.IsMoved, err = view.FindDeletionAfter(protocol.Timestamp(queryTS))
+	}
 	if r.earlierReadTS != 0 && protocol.Timestamp(r.VersionTs) > r.earlierReadTS && err == nil {
 		r.IsOverwritten, err = view.IsOverwrittenAfter(r.earlierReadTS)
 	}

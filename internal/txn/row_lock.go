@@ -37,8 +37,9 @@ type LockOptions struct {
 	// ExpectsAbsence is set for keys that are about to be inserted. Once a key has a row, the insert may fail,
 	// so the later keys are skipped rather than waited for.
 	ExpectsAbsence bool
-	// ReleasesAbsent keeps no new lock of a key without a row.
-	ReleasesAbsent bool
+	// FollowsQuery is set for rows that a query has found at SnapshotTS. One that was deleted since is absent, even if
+	// its key has another row now, and keeps no new lock.
+	FollowsQuery bool
 }
 
 // LockedRow is the newest state of a row, or the transaction's own write of it.
@@ -99,7 +100,7 @@ func (t *Transaction) LockRows(ctx context.Context, rowKeys []keys.Key, options 
 		if err := completeAttempts(ctx, attempts, options); err != nil {
 			return nil, err
 		}
-		if options.ReleasesAbsent && slices.ContainsFunc(attempts, func(attempt *lockAttempt) bool { return attempt.Value == nil }) {
+		if options.FollowsQuery && slices.ContainsFunc(attempts, func(attempt *lockAttempt) bool { return attempt.Value == nil }) {
 			t.locks.rollBack(changeCount, func(key string) bool { return byKey[key] == nil || byKey[key].Value != nil || byKey[key].IsBuffered })
 		}
 	}

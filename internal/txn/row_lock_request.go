@@ -23,6 +23,9 @@ func (t *Transaction) tryLock(ctx context.Context, attempts []*lockAttempt, opti
 	if options.OmitsUnchanged && !t.buffer.hasIncrements {
 		request.KnownTs = uint64(options.SnapshotTS)
 	}
+	if options.FollowsQuery && options.SnapshotTS != protocol.MaxTimestamp {
+		request.QueryTs = uint64(options.SnapshotTS)
+	}
 	attempts = slices.Clone(attempts)
 	slices.SortFunc(attempts, func(a, b *lockAttempt) int { return bytes.Compare(a.key, b.key) })
 	for _, attempt := range attempts {
@@ -66,6 +69,7 @@ func (s *rowLockSet) sendRequests(ctx context.Context, template *protocol.LockRo
 		func(ctx context.Context, batch routing.KeyBatch[*lockAttempt]) (rejected []*lockAttempt, err error) {
 			sent := batch.ListItems()
 			request := &protocol.LockRowsRequest{Owner: s.owner, Mode: template.Mode, ReadTs: template.ReadTs, KnownTs: template.KnownTs, StagingIds: template.StagingIds}
+			request.QueryTs = template.QueryTs
 			for i, attempt := range sent {
 				if request.Keys = append(request.Keys, attempt.key); attempt.earlierReadTS != 0 {
 					timestamps := request.EarlierReadTimestamps
@@ -99,6 +103,9 @@ func (t *Transaction) acceptRows(attempts []*lockAttempt, options LockOptions) e
 	for _, attempt := range attempts {
 		response := attempt.response
 		versionTS := protocol.Timestamp(response.VersionTs)
+		if response.IsReinserted && response.State == protocol.RowPresent && !attempt.IsBuffered {
+			response.State = protocol.RowAbsent
+		}
 		attempt.IsChanged, attempt.IsMoved = versionTS > options.SnapshotTS, response.IsMoved && response.State == protocol.RowAbsent
 		if attempt.IsSkipped = response.State == protocol.RowBusy; response.State == protocol.RowPresent {
 			if attempt.Value = response.Value; attempt.Value == nil {

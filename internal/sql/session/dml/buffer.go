@@ -211,7 +211,7 @@ func (b *Buffer) beginWrite(key keys.Key) *txn.Transaction {
 // LockRows locks the rows of a SELECT ... FOR UPDATE or FOR SHARE. With options.FailsOnChange, any changed row is a conflict.
 func (b *Buffer) LockRows(ctx context.Context, rowKeys []keys.Key, options txn.LockOptions) ([]txn.LockedRow, error) {
 	defer b.releaseReads()
-	options.FailsOnChange, options.ReleasesAbsent = options.FailsOnChange || b.failsOnChange(), true
+	options.FailsOnChange, options.FollowsQuery = options.FailsOnChange || b.failsOnChange(), true
 	rows, err := b.Transaction.LockRows(ctx, rowKeys, options)
 	for i := 0; i < len(rows) && err == nil; i++ {
 		switch row := rows[i]; {

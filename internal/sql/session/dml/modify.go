@@ -142,7 +142,7 @@ func (w *Writer) modifyBatch(ctx context.Context, batch *vector.Batch) error {
 		rowKeys[i] = w.Table.Codec().AppendKey(nil, rows[i])
 	}
 	options := w.Buffer.newLockOptions()
-	options.OmitsUnchanged, options.ReleasesAbsent = true, true
+	options.OmitsUnchanged, options.FollowsQuery = true, true
 	lockedRows, err := w.Buffer.Transaction.LockRows(ctx, rowKeys, options)
 	for i := 0; i < len(lockedRows) && err == nil; i++ {
 		switch locked := lockedRows[i]; {
