@@ -16,6 +16,7 @@ import (
 	"tessel/internal/membership/abandon"
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
+	"tessel/internal/server"
 	"tessel/internal/sqlerror"
 	"tessel/internal/testcluster"
 )
@@ -81,7 +82,10 @@ func (f fixture) findRegionAt(offset int) string {
 func runDataLossTest(t *testing.T, schema string, test func(*testing.T, fixture)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		f := startFixture(t, testcluster.Options{MetaCount: 1, StoreCount: 6, AllowsCommitFaults: true})
+		// Placement would move a region back into its copyset between the moves of isolateRegion.
+		f := startFixture(t, testcluster.Options{
+			MetaCount: 1, StoreCount: 6, AllowsCommitFaults: true, ConfigureNode: func(config *server.Config) { config.DisablesPlacement = true },
+		})
 		for sql := range strings.SplitSeq(schema, ";") {
 			f.first.run(sql)
 		}

@@ -33,6 +33,9 @@ const (
 type stepPlanner func(region *routing.Region, hasSucceeded bool) (*protocol.ExecuteStepRequest, error)
 
 func (l *leader) runScheduler() {
+	if l.config.DisablesPlacement {
+		return
+	}
 	if l.cloneTable().Len() > 0 {
 		resumeBalancing := l.pauseBalancing()
 		l.tasks.Go(func() {

@@ -31,6 +31,7 @@ func startMeta(ctx context.Context, node *node) error {
 		MaxFanOut:         config.MaxFanOut,
 		StoreDownTime:     config.StoreDownTime,
 		InitialStoreCount: config.InitialStoreCount,
+		DisablesPlacement: config.DisablesPlacement,
 		GetClockOffset:    config.GetClockOffset,
 		Engine:            engine,
 		Mirror:            node.findMirrorDirectory(),
