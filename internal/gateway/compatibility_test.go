@@ -10,6 +10,7 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -53,6 +54,11 @@ var releaseStatements = []string{
 	`CREATE TABLE events (text text); INSERT INTO events VALUES ('first'), (NULL); CREATE TABLE gone (id int); INSERT INTO gone VALUES (1);
 		CREATE VIEW totals AS SELECT sum(balance) AS balance, sum(fees) AS fees FROM accounts;
 		CREATE ROLE auditors; CREATE USER ann PASSWORD 'secret' IN ROLE auditors; GRANT SELECT ON totals TO auditors`,
+	`CREATE SCHEMA archive AUTHORIZATION ann; CREATE SEQUENCE archive.numbers CACHE 10; ALTER ROLE ann SET statement_timeout = '1min';
+		CREATE TABLE archive.lines (id int PRIMARY KEY, name text, doubled int GENERATED ALWAYS AS (id * 2) STORED);
+		CREATE UNIQUE INDEX ON archive.lines (lower(name)) WHERE id > 10; COMMENT ON TABLE archive.lines IS 'imported'`,
+	`SET LOCAL tessel.staging_threshold = '16kB'; INSERT INTO archive.lines SELECT i, 'Line ' || i FROM generate_series(1, 1000) i`,
+	`CALL tessel.create_snapshot('closing')`,
 	`DROP TABLE gone`,
 	`ANALYZE accounts`,
 }
@@ -66,6 +72,9 @@ var releaseQueries = []string{
 	"SELECT id FROM payments WHERE paid_at = '2024-02-29 12:05:00+00'",
 	"SELECT * FROM events ORDER BY 1",
 	"SELECT attname, null_frac, n_distinct FROM pg_stats WHERE tablename = 'accounts' ORDER BY 1",
+	"SELECT count(*), sum(doubled), obj_description('archive.lines'::regclass, 'pg_class') FROM archive.lines",
+	"SELECT id FROM archive.lines WHERE lower(name) = 'line 20' AND id > 10",
+	"SELECT seqcache, rolconfig FROM pg_sequence, pg_roles WHERE seqrelid = 'archive.numbers'::regclass AND rolname = 'ann'",
 }
 
 // TestWriteReleaseArchive records a cluster that stops with segments, their overlays, and the locks of a committed
@@ -211,6 +220,10 @@ func TestDataDirectoriesOfEachReleaseOpen(t *testing.T) {
 			require.Positive(t, counters["tessel_"+name+"_total"], name)
 		}
 		require.Zero(t, counters["tessel_segment_failures_total"])
+		for name := range strings.FieldsSeq(f.first.run("SELECT coalesce(string_agg(name, ' '), '') FROM tessel.snapshots")) {
+			f.second.run("SET tessel.read_timestamp = 'snapshot:" + name + "'")
+			f.second.requireResult("SELECT id FROM gone", "1")
+		}
 		return f
 	})
 }
