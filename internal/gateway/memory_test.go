@@ -229,6 +229,7 @@ func TestTransactionThatAStoreCannotHoldIsRolledBack(t *testing.T) {
 		f.EditConfig("store-1", func(config *server.Config) { config.MemoryLimit = 128 << 20 })
 		f.Restart("store-1")
 		f.first.run("CREATE TABLE documents (id int PRIMARY KEY, body text)")
+		f.first.run("SET tessel.staging_threshold = '1GB'") // Staged rows need no memory on the store.
 		f.first.requireError("INSERT INTO documents SELECT i, repeat('x', 500000) FROM generate_series(1, 150) i", sqlerror.OutOfMemory)
 		f.first.requireResult("INSERT INTO documents SELECT i, repeat('x', 500000) FROM generate_series(1, 10) i", "INSERT 0 10")
 		f.second.requireResult("SELECT count(*) FROM documents", "10")

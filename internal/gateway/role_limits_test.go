@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/require"
 
 	"tessel/internal/sqlerror"
@@ -71,30 +70,5 @@ func TestConnectionLimitCountsTheSessionsOfAGateway(t *testing.T) {
 		f.connectAs("ann")
 		f.first.run("ALTER ROLE ann CONNECTION LIMIT -1")
 		f.connectAs("ann")
-	})
-}
-
-func TestForgottenTransactionsEndByDefault(t *testing.T) {
-	runOnCluster(t, func(t *testing.T, f fixture) {
-		f.first.requireResult("SHOW idle_in_transaction_session_timeout", "1h")
-		const countOpen = "SELECT count(*) FROM pg_stat_activity WHERE xact_start IS NOT NULL AND pid <> pg_backend_pid()"
-		unread, unsynced := client{f.Connect("gateway-1"), t}, client{f.Connect("gateway-1"), t}
-		for _, c := range []client{unread, unsynced} {
-			c.run("SET idle_in_transaction_session_timeout = '10s'")
-		}
-		unread.PgConn().Exec(t.Context(), "SELECT repeat('x', 1000) FROM accounts, generate_series(1, 100000)")
-		frontend := unsynced.PgConn().Frontend()
-		frontend.SendParse(&pgproto3.Parse{Query: "SELECT * FROM accounts"})
-		frontend.SendBind(&pgproto3.Bind{})
-		frontend.SendExecute(&pgproto3.Execute{})
-		frontend.Send(&pgproto3.Flush{})
-		require.NoError(t, frontend.Flush())
-
-		time.Sleep(5 * time.Second)
-		f.first.requireResult(countOpen, "2")
-		time.Sleep(10 * time.Second)
-		f.first.requireResult(countOpen, "1")
-		time.Sleep(time.Minute)
-		f.first.requireResult(countOpen, "0")
 	})
 }

@@ -97,7 +97,8 @@ func (n *Node) ListKeyTargets(key *expr.Expr) (targets []KeyTarget) {
 		for _, leaf := range traceKey(owner.Inputs[0], traced.key) {
 			targets = append(targets, owner.resolveLeaf(leaf)...)
 		}
-		if len(targets) == countBefore && owner.Kind == KindGather && CanPartitionBy([]*expr.Expr{traced.key}) {
+		// A Gather with a broadcast may be replaced by one of the same Scan with another output.
+		if len(targets) == countBefore && owner.Kind == KindGather && len(owner.Inputs) == 1 && CanPartitionBy([]*expr.Expr{traced.key}) {
 			targets = append(targets, KeyTarget{Scan: owner.FindScan(), Key: traced.key, IsOnOutput: true})
 		}
 	}

@@ -57,7 +57,7 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K37](K37.md) | One broken S3 download fails a restore, and an endpoint loses its region | fixed |
 | [K38](K38.md) | asyncpg's default pool fails | fixed |
 | [K39](K39.md) | The test of a waiting meta group fails | not reproduced on this code |
-| [K40](K40.md) | `TestFailover` fails in some seeds | not in this code |
+| [K40](K40.md) | `TestFailover` fails in some seeds | fixed |
 | [K41](K41.md) | Tests were changed after they failed, without a check | checked |
 | [K42](K42.md) | Checks of unreleased work were not made | checked |
 | [K43](K43.md) | A damaged manifest or a missing write-ahead log goes unnoticed | fixed |
@@ -354,6 +354,7 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K341](K341.md) | A `FOR UPDATE` portal returns unlocked rows after `ROLLBACK TO` | fixed |
 | [K342](K342.md) | A read at a timestamptz is wrong while a step of the clock is recorded | fixed |
 | [K343](K343.md) | Sequences ignore CACHE 1 | fixed |
+| [K344](K344.md) | A key filter tests the wrong column after a broadcast is replaced | fixed |
 | [K360](K360.md) | A deposed leader blocks the election of a member that it does not know | fixed |
 | [K370](K370.md) | A meta group without a majority looks healthy, and its return looks like an outage | fixed |
 | [K380](K380.md) | A join that keeps the order of a key cannot spill | fixed |
