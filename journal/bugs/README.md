@@ -15,6 +15,7 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K254](K254.md) | A scalar subquery with `*` or `VALUES` has no column name | open |
 | [K283](K283.md) | Rows of 8 MB take a store above its memory limit | partly fixed |
 | [K294](K294.md) | A node exits when a disk write fails | open |
+| [K361](K361.md) | A lock outlived its bound after a power loss of all nodes | open |
 
 ## Closed
 
