@@ -98,7 +98,7 @@ func (f fixture) requireNoAnswer(sql string) {
 		_, err = connection.Exec(ctx, sql)
 		require.NoError(f.first.t, connection.Close(ctx))
 	}
-	require.Error(f.first.t, err)
+	require.ErrorContains(f.first.t, err, "tessel node abandon")
 }
 
 // The routing table is too old to list the stores with the later history.

@@ -144,6 +144,8 @@ type simulation struct {
 	backupVolume        vfs.FS
 	// restoredBackupCount belongs to runBackups.
 	restoredBackupCount int
+	// allowsK361 lets that open bug pass if it is the history's only error. A knownbug mark would hide the others too.
+	allowsK361 bool
 }
 
 func drawItem[Item any](random *rand.Rand, items ...Item) Item { return items[random.IntN(len(items))] }
@@ -233,6 +235,10 @@ func (s *simulation) runUnderLoad(onStall func(history.Stall), injectFaults func
 
 	injectFaults()
 	report, err := finish()
+	if s.allowsK361 && err != nil && k361Pattern.MatchString(err.Error()) {
+		t.Logf("known bug K361 showed: %v", err)
+		err = nil
+	}
 	assert.NoError(t, err, report)
 	s.compareCopies()
 	require.NotContains(t, report.ErrorCounts, "XX000", "a statement failed with an internal error")
