@@ -20,6 +20,18 @@ Each gateway reserved a block of values, so a later `nextval` could return a low
 
 One request for each row would make a load wait for a round trip each time. A statement therefore takes half of what it has used so far, and gives the rest back at its end. That succeeds unless another take has followed. If the gateway's last two statements used equally many values, the first request asks for that many, so uniform inserts of several rows need one request and leave no gap.
 
+## Cost
+
+Single-row inserts a second from 512 clients on two gateways and six stores, on 32 cores; three runs of 6 s each. A hidden key takes the gateway's own block.
+
+| Code | Serial key | `CACHE 1000` | Hidden key |
+| --- | --- | --- | --- |
+| 0.2.2 | 54,300 to 59,600 | | |
+| With the pool only (`ae8f456`) | 50,900 to 53,600 | 44,700 to 52,100 | 58,100 to 60,300 |
+| With commit batches too (`3cf6763`) | 38,300 to 41,100 | 41,000 to 45,000 | 45,300 to 46,100 |
+
+The pool keeps 84 to 89% of a hidden key's rate in the same run. The larger loss came with the later changes, and affects hidden keys too; its cause is not traced. Three million values in one statement took 1.8 to 3.0 s, against 2.7 to 5.6 s, on a busy machine.
+
 ## Wrong guesses
 
 - Without a release of the pool at `setval`, the counter would never be rewound. But the values up to the block's end would then count as used, and a backward `setval` that is rolled back would leave a gap.

@@ -51,6 +51,28 @@ func TestPortalOfATableLockHolderReturnsTheNewestRow(t *testing.T) {
 	})
 }
 
+func TestPortalOfATableLockHolderReturnsTheNewestVersionOfARowThatItHasLockedSince(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		f.first.run("CREATE TABLE other (id int)")
+		f.first.run("BEGIN; LOCK TABLE other")
+		f.first.listResponses(&pgproto3.Parse{Query: "SELECT balance FROM accounts ORDER BY id LIMIT 1 FOR UPDATE"},
+			&pgproto3.Bind{DestinationPortal: "p"}, &pgproto3.Sync{})
+		f.second.run("UPDATE accounts SET balance = balance + 50")
+		f.first.run("SELECT FROM accounts FOR UPDATE")
+		require.Equal(t, []string{"150", "SELECT 1"}, f.first.listResponses(&pgproto3.Execute{Portal: "p"}, &pgproto3.Sync{}))
+		f.first.run("COMMIT")
+	})
+}
+
+func TestTableLockHolderRewritesItsOwnRowsAtRepeatableRead(t *testing.T) {
+	runOnCluster(t, func(_ *testing.T, f fixture) {
+		f.first.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+		f.first.run("LOCK TABLE accounts; INSERT INTO accounts VALUES (9, 1); UPDATE accounts SET balance = balance * 2")
+		f.first.run("UPDATE accounts SET balance = balance * 2; DELETE FROM accounts WHERE id = 1")
+		f.first.requireResult("COMMIT; SELECT sum(balance) FROM accounts", "804")
+	})
+}
+
 func TestUncommittedUniqueIndexLacksRowsDeletedSinceTheSnapshot(t *testing.T) {
 	runOnCluster(t, func(_ *testing.T, f fixture) {
 		f.first.run("UPDATE accounts SET balance = id")

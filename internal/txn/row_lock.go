@@ -85,7 +85,7 @@ func (t *Transaction) LockRows(ctx context.Context, rowKeys []keys.Key, options 
 		if byKey[string(key)] == nil {
 			attempt := t.newLockAttempt(key, options)
 			attempt.followsOwnRow, hasOwnRow = hasOwnRow, hasOwnRow || attempt.Value != nil
-			if byKey[string(key)] = attempt; !attempt.isDone {
+			if byKey[string(key)] = attempt; !attempt.isDone || t.precedesTableLock(options.SnapshotTS) {
 				attempts = append(attempts, attempt)
 			}
 		}
@@ -111,9 +111,14 @@ func (t *Transaction) LockRows(ctx context.Context, rowKeys []keys.Key, options 
 	return rows, nil
 }
 
+// precedesTableLock reports whether rows may have changed between snapshotTS, which may be 0, and the transaction's table locks.
+func (t *Transaction) precedesTableLock(snapshotTS protocol.Timestamp) bool {
+	return snapshotTS != 0 && snapshotTS < t.TableLockTS
+}
+
 // readWithoutLocks completes attempts while TableLockTS is set. A row has changed if its value has.
 func (t *Transaction) readWithoutLocks(ctx context.Context, attempts []*lockAttempt, options LockOptions) error {
-	mayHaveChanged := options.SnapshotTS != 0 && options.SnapshotTS < t.TableLockTS
+	mayHaveChanged := t.precedesTableLock(options.SnapshotTS)
 	if options.OmitsUnchanged && !t.buffer.hasIncrements && !mayHaveChanged {
 		for _, attempt := range attempts {
 			attempt.Value = []byte{}
@@ -135,10 +140,12 @@ func (t *Transaction) readWithoutLocks(ctx context.Context, attempts []*lockAtte
 	}
 	for i := 0; i < len(attempts) && err == nil; i++ {
 		attempt := attempts[i]
-		attempt.Value = findValue(rows, attempt.key)
-		previous := findValue(snapshotRows, attempt.key)
-		attempt.IsChanged = (attempt.Value == nil) != (previous == nil) || !bytes.Equal(attempt.Value, previous)
-		if attempt.IsChanged {
+		value, previous := findValue(rows, attempt.key), findValue(snapshotRows, attempt.key)
+		attempt.IsChanged = (value == nil) != (previous == nil) || !bytes.Equal(value, previous)
+		if attempt.isDone {
+			continue // It has the transaction's own write.
+		}
+		if attempt.Value = value; attempt.IsChanged {
 			attempt.IsMoved = attempt.Value == nil // A read cannot tell a move from a deletion.
 			t.lockTS = max(t.lockTS, t.TableLockTS)
 		}
