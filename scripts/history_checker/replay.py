@@ -200,7 +200,7 @@ class Replay:
         return [operation, ["insert_if_unique", *operation[1:]]] if may_exist else [operation]
 
     def list_locked_rows(self, transaction: Transaction, statement: Statement, snapshot_ts: int, newest: Snapshot) -> Iterator[LockedRows]:
-        """A range write locks the rows that match in its snapshot, and skips those whose locked version no longer does."""
+        """A range write locks the rows that match in its snapshot, and skips those that were deleted since, or whose locked version no longer matches."""
         operation, table = statement.operation, statement.operation[1]
         required, optional = {}, {}
         for _, key in sorted(transaction.run_operation(operation, Snapshot(self.database, snapshot_ts))[0].written_keys):
@@ -210,7 +210,8 @@ class Replay:
                 continue
             if all(matches_condition(operation, key, version) for version in versions):
                 required[key] = row or versions[-1]
-            elif matches_condition(operation, key, row):
+            elif matches_condition(operation, key, row) and all(
+                    version for _, version in self.database.tables[table].list_versions(key, snapshot_ts, max(newest.timestamp, snapshot_ts))):
                 optional[key] = row
         for count in range(len(optional), -1, -1) if len(optional) <= MAX_OPTIONAL_ROW_COUNT else (len(optional), 0):
             for keys in itertools.combinations(optional, count):

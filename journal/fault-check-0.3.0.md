@@ -1,0 +1,147 @@
+# The fault check of 0.3.0
+
+Independent testing ran [`scripts/history_checker`](../scripts/history_checker/README.md) on real processes while the release was being built, on 4 cores of an overloaded machine. The faults were kills, pauses, partitions, old and empty disks, slow meta disks and steps of the meta nodes' clocks, under region churn. [Its model was rewritten](history-checker-flags.md) for statement snapshots and row locks. The workload gained migrations of several statements, overdraft guards, `FOR SHARE`, `SKIP LOCKED`, idempotency keys, reads at reported times, imports and named snapshots.
+
+## Finds
+
+All four came with the row locks, no release had them, and each is fixed.
+
+| | Find | Cause | Fixed by |
+| --- | --- | --- | --- |
+| 1 | A `REPEATABLE READ` transaction that arrived whole got 40001: 97 of 4,462 whole transactions on hot rows. | Its reruns did not keep their row locks. | `22b115f` |
+| 2 | A `REPEATABLE READ` pipeline inserted a key that its snapshot had, once another transaction had deleted it. | The commit checked only the newest version. | `95f12b8` |
+| 3 | Each migration with an increment failed with 72000, once garbage collection had run. | It read the row at timestamp 0. Only a short retention shows that in a test. | `17d5797` |
+| 4 | A waiting `DELETE` removed a part of the rows that a later transaction had inserted. | It took a new row under the key of a deleted one for that row. | `086877b` |
+
+## The promises, after those fixes
+
+The last 2 runs below had 38,113 transactions, 21 faults and 4,617 region changes. 0 results were skipped near a commit whose timestamp was lost.
+
+| Promise | Checked | Violations |
+| --- | --- | --- |
+| P1, P4: a result equals the model at the statement's snapshot | 71,261 | 0 |
+| The same at a follower | 20,769 | 0 |
+| The same through an index | 6,456 | 0 |
+| The same at a given timestamp | 5,327 | 0 |
+| The same with max_staleness | 5,205 | 0 |
+| The same for a cursor | 0 | 0 |
+| The same around ROLLBACK TO | 0 | 0 |
+| The same on the table of transactions above 512 KiB | 8,531 | 0 |
+| The same for the catalog | 483 | 0 |
+| The same on a table that is truncated, dropped and replaced | 2,665 | 0 |
+| The same on the tables of backfills and rebuilds | 1,422 | 0 |
+| The same on balances that may not become negative | 456 | 0 |
+| P6: the same around a disk fault | 14,538 | 0 |
+| The same for a transaction whose late snapshot suggests a rerun | 801 | 0 |
+| P3: the same for all rows at the end | 192 | 0 |
+| No commit overwrites a version that it has not seen | 5,794 | 0 |
+| No commit changes a row that FOR UPDATE or FOR SHARE holds | 239 | 0 |
+| A statement sees the commit that wrote a row that its transaction holds | 42 | 0 |
+| No schema change of a table lies between a write of it and the commit | 0 | 0 |
+| The same for a writer that only reads the table, or matches no row of it | 0 | 0 |
+| A migration reads every commit that has used a table that it changes | 0 | 0 |
+| A valid unique index has no duplicate | 0 | 0 |
+| A data or constraint error has a cause in the model | 1,828 | 0 |
+| P3, P5: an acknowledged commit is stored | 14,302 | 0 |
+| A failed commit is absent | 2,605 | 0 |
+| P2: a first statement is fresh | 18,862 | 0 |
+| P2: so is each later one at READ COMMITTED | 5,821 | 0 |
+| The snapshots of a transaction are equal, or at READ COMMITTED do not decrease | 12,122 | 0 |
+| P2: commit timestamps follow real time | 14,304 | 0 |
+| P2: max_staleness holds | 4,454 | 0 |
+| A read uses the given timestamp | 1,905 | 0 |
+| A future or expired timestamp is refused | 0 | 0 |
+| A write at a given timestamp is refused | 0 | 0 |
+| A write at SERIALIZABLE is refused | 0 | 0 |
+| No 72000 within the retention | 38,113 | 0 |
+| No rerun after the client has rows | 6,401 | 0 |
+| No 40001 for a transaction that arrives whole | 6,964 | 0 |
+| No 40001 for increments | 6,412 | 0 |
+| With row locks, no 40001 at READ COMMITTED without a fault | 1,605 | 0 |
+| 23505 names a unique index | 1,792 | 0 |
+| An abandoned commit has the documented outcome | 57 | 0 |
+| P5: a dead writer's locks end within 5 s | 12 | 0 |
+| Sequence values are unique | 0 | 0 |
+| A sequence value exceeds those that any gateway has returned before its request | 0 | 0 |
+| ON CONFLICT DO NOTHING returns a key to one transaction | 0 | 0 |
+| A worker that commits has deleted the row that SKIP LOCKED returned | 0 | 0 |
+| A read at a reported time or a named snapshot has the commits before that request, and none after it | 649 | 0 |
+| A migration that locks its tables first commits, if no fault or other migration overlaps it | 0 | 0 |
+| Without a fault, a migration fails no writer that can be rerun | 0 | 0 |
+| GRANT and REVOKE apply at once | 0 | 0 |
+| statement_timeout holds | 755 | 0 |
+| Each error has an expected SQLSTATE | 38,113 | 0 |
+| No outage or unknown outcome without a fault | 10,603 | 0 |
+| A read takes under 2 s without a fault | 3,985 | 0 |
+| Clients resume within 1.5 s after the loss of a node | 2 | 0 |
+| Clients resume within 3 s in the partition of a zone | 1 | 0 |
+| A statement on an unavailable range fails in time | 0 | 0 |
+| The cluster recovers from each fault | 23 | 0 |
+| No node exits | 2 | 0 |
+| P6: a node with an old or empty disk gets a new ID | 2 | 0 |
+| tessel verify succeeds | 2 | 0 |
+
+## The runs
+
+| Commit | Seed | Profile | Transactions | Faults | Results checked | Violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| `22b115f` | 41 | `locks` | 23,398 | 12 | 53,612 | 1 false alarm (a) |
+| `22b115f` | 42 | `items` `--max-fan-out 1` | 23,223 | 10 | 44,851 | **1** (find 2), 1 false alarm (b) |
+| `22b115f` | 43 | `clock`, some kinds of fault | 27,717 | 15 | 45,542 | 0 |
+| `22b115f` | 44 | `parallel_migrations` | 21,319 | 12 | 44,214 | 0 |
+| `22b115f` | 45 | `locks`, some kinds of fault | 26,189 | 21 | 58,661 | **1** late resumption |
+| `22b115f` | 46 | `storm` `--max-fan-out 1` | 23,823 | 13 | 49,715 | 0 |
+| `22b115f` | 47 | `bulk` | 18,253 | 8 | 40,024 | 0 |
+| `22b115f` | 48 | `schema` | 21,823 | 12 | 38,205 | **1** (find 2) |
+| `664f3fc` | 51 | `mixed` | 19,418 | 16 | 39,238 | **1** late resumption |
+| `664f3fc` | 52 | `mixed` `--max-fan-out 2` | 31,422 | 20 | 64,624 | 0 |
+| `664f3fc` | 53 | `locks` `--max-fan-out 1` `--hold-seconds 35` `--retention-seconds 8`, some kinds of fault | 30,863 | 5 | 72,830 | 0 |
+| `1ea5ebe` | 54 | `mixed` | 89,286 | 43 | 185,092 | **21** (find 3), **6** late resumptions, 1 false alarm (c) |
+| `1ea5ebe` | 55 | `light` `--hold-seconds 4`, some kinds of fault | 24,079 | 14 | 51,201 | 0 |
+| `e038f81` | 56 | `mixed` `--hold-seconds 4`, some kinds of fault | 37,969 | 15 | 80,650 | 0 |
+| `36d910a` | 57 | `imports` `--retention-seconds 12` | 14,672 | 12 | 26,298 | **3** (find 4) |
+| `f1c790e` | 58 | `parallel_migrations` `--retention-seconds 8` | 13,413 | 10 | 27,764 | 0 |
+| `f1c790e` | 59 | `items` `--retention-seconds 8` | 18,755 | 10 | 36,049 | **156**, from 2 statements (find 4) |
+| `f1c790e` | 60 | `storm` `--stores 18`, some kinds of fault | 21,159 | 13 | 44,386 | 0 |
+| `f1c790e` | 62 | `clock` `--retention-seconds 12` `--max-fan-out 1` | 37,047 | 14 | 53,108 | 0 |
+| `086877b` | 63 | `items` `--retention-seconds 8` | 23,242 | 12 | 44,728 | 0 |
+| `086877b` | 64 | `imports` `--retention-seconds 12` | 14,871 | 9 | 26,533 | 0 |
+
+A late resumption took 1.5 to 3.3 s after the loss of a node, on saturated cores ([K34](bugs/K34.md)). Until seed 54, the migrations also locked the table that the probes write. With the profile `light`, 14 such faults took at most 0.87 s, and 0.97 s in 0.2.2.
+
+The checker was corrected after each false alarm:
+
+- (a) A guarded debit in a pipeline is an increment, so it may share a commit timestamp with another.
+- (b) A `DELETE` had found no row, and the next statement met one that was inserted in between.
+- (c) A read at a given timestamp had lost its connection before it reported its snapshot.
+
+Three clusters of 0.2.2 were killed under load and restarted with `1dbeddc`, while the clients went on. No result was wrong, and no commit was lost.
+
+## The new checks fail on 0.2.2
+
+One `mixed` run of `a6c79c1`, with 35 faults:
+
+| Check | Checked | Violations |
+| --- | --- | --- |
+| A migration reads every commit that has used its table | 68 | 10 |
+| No schema change lies between a writer's read and its commit | 4,039 | 7 |
+| Results on migrated tables, such as a rebuild that lacked a payment ([K332](bugs/K332.md)) | 4,836 | 72 |
+| A sequence value exceeds the earlier ones of any gateway | 3,543 | 2,128 |
+| An idempotency key has one winner | 1,130 | 143 |
+| A read at a reported time | 354 | 99 |
+
+The self-test corrupts one record for each check, and detected 71 of 71 corruptions.
+
+## Variations
+
+| Subject | Method | Result |
+| --- | --- | --- |
+| Migrations (K332, K336, K337) | 1,814 random interleavings of one of 52 migrations (4 of them unsupported) and one of 29 writers, at both levels, whole and statement by statement, also with writers that outlast the wait of 1 s. The final tables must equal a serial order. | All did but one, which equals PostgreSQL's result: at `REPEATABLE READ`, a backfill after a later lock missed a row, as documented. 191 had a 40001 that PostgreSQL does not give; those that were read are documented conflicts. On 0.2.2, 3 of 150 were not serial, one of them unlike in PostgreSQL, and 28 had such a 40001. |
+| A table without a majority (K147) | `TRUNCATE`, `DROP` and `RENAME`, beside a paused commit | Each committed in 3 to 7 s, and the writer's rows arrived in the new table. |
+| One clock | 21 ways to obtain a time, 12 times each, after steps of the clock | Each read showed the commit before, and not the one after. |
+| Sequences | 9 forms of statement on 3 gateways; `setval`, `RESTART` and `RESTART IDENTITY` | Ordered |
+| `tessel node abandon` | 16 losses of one or two stores under load, with lagging, old and empty disks | Each table gave an error or all acknowledged rows. After `accept_data_loss`, the indexes equaled their tables. No abandoned node rejoined. |
+
+## Not tested
+
+Unsynced writes, TLS, full and damaged disks, backups, steps of the stores' and gateways' clocks, an abandoned meta node, and separate machines.
