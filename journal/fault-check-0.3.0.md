@@ -15,71 +15,71 @@ All four came with the row locks, no release had them, and each is fixed.
 
 ## The promises, after those fixes
 
-The last 2 runs below had 38,113 transactions, 21 faults and 4,617 region changes. 0 results were skipped near a commit whose timestamp was lost.
+The last 7 runs below had 167,385 transactions, 80 faults and 15,465 region changes. 0 results were skipped near a commit whose timestamp was lost.
 
 | Promise | Checked | Violations |
 | --- | --- | --- |
-| P1, P4: a result equals the model at the statement's snapshot | 71,261 | 0 |
-| The same at a follower | 20,769 | 0 |
-| The same through an index | 6,456 | 0 |
-| The same at a given timestamp | 5,327 | 0 |
-| The same with max_staleness | 5,205 | 0 |
-| The same for a cursor | 0 | 0 |
-| The same around ROLLBACK TO | 0 | 0 |
-| The same on the table of transactions above 512 KiB | 8,531 | 0 |
-| The same for the catalog | 483 | 0 |
-| The same on a table that is truncated, dropped and replaced | 2,665 | 0 |
-| The same on the tables of backfills and rebuilds | 1,422 | 0 |
-| The same on balances that may not become negative | 456 | 0 |
-| P6: the same around a disk fault | 14,538 | 0 |
-| The same for a transaction whose late snapshot suggests a rerun | 801 | 0 |
-| P3: the same for all rows at the end | 192 | 0 |
-| No commit overwrites a version that it has not seen | 5,794 | 0 |
-| No commit changes a row that FOR UPDATE or FOR SHARE holds | 239 | 0 |
-| A statement sees the commit that wrote a row that its transaction holds | 42 | 0 |
-| No schema change of a table lies between a write of it and the commit | 0 | 0 |
-| The same for a writer that only reads the table, or matches no row of it | 0 | 0 |
-| A migration reads every commit that has used a table that it changes | 0 | 0 |
-| A valid unique index has no duplicate | 0 | 0 |
-| A data or constraint error has a cause in the model | 1,828 | 0 |
-| P3, P5: an acknowledged commit is stored | 14,302 | 0 |
-| A failed commit is absent | 2,605 | 0 |
-| P2: a first statement is fresh | 18,862 | 0 |
-| P2: so is each later one at READ COMMITTED | 5,821 | 0 |
-| The snapshots of a transaction are equal, or at READ COMMITTED do not decrease | 12,122 | 0 |
-| P2: commit timestamps follow real time | 14,304 | 0 |
-| P2: max_staleness holds | 4,454 | 0 |
-| A read uses the given timestamp | 1,905 | 0 |
-| A future or expired timestamp is refused | 0 | 0 |
-| A write at a given timestamp is refused | 0 | 0 |
-| A write at SERIALIZABLE is refused | 0 | 0 |
-| No 72000 within the retention | 38,113 | 0 |
-| No rerun after the client has rows | 6,401 | 0 |
-| No 40001 for a transaction that arrives whole | 6,964 | 0 |
-| No 40001 for increments | 6,412 | 0 |
-| With row locks, no 40001 at READ COMMITTED without a fault | 1,605 | 0 |
-| 23505 names a unique index | 1,792 | 0 |
-| An abandoned commit has the documented outcome | 57 | 0 |
-| P5: a dead writer's locks end within 5 s | 12 | 0 |
-| Sequence values are unique | 0 | 0 |
-| A sequence value exceeds those that any gateway has returned before its request | 0 | 0 |
-| ON CONFLICT DO NOTHING returns a key to one transaction | 0 | 0 |
-| A worker that commits has deleted the row that SKIP LOCKED returned | 0 | 0 |
-| A read at a reported time or a named snapshot has the commits before that request, and none after it | 649 | 0 |
-| A migration that locks its tables first commits, if no fault or other migration overlaps it | 0 | 0 |
-| Without a fault, a migration fails no writer that can be rerun | 0 | 0 |
-| GRANT and REVOKE apply at once | 0 | 0 |
-| statement_timeout holds | 755 | 0 |
-| Each error has an expected SQLSTATE | 38,113 | 0 |
-| No outage or unknown outcome without a fault | 10,603 | 0 |
-| A read takes under 2 s without a fault | 3,985 | 0 |
-| Clients resume within 1.5 s after the loss of a node | 2 | 0 |
-| Clients resume within 3 s in the partition of a zone | 1 | 0 |
-| A statement on an unavailable range fails in time | 0 | 0 |
-| The cluster recovers from each fault | 23 | 0 |
-| No node exits | 2 | 0 |
-| P6: a node with an old or empty disk gets a new ID | 2 | 0 |
-| tessel verify succeeds | 2 | 0 |
+| P1, P4: a result equals the model at the statement's snapshot | 344,059 | 0 |
+| The same at a follower | 83,262 | 0 |
+| The same through an index | 24,732 | 0 |
+| The same at a given timestamp | 20,555 | 0 |
+| The same with max_staleness | 17,684 | 0 |
+| The same for a cursor | 2,002 | 0 |
+| The same around ROLLBACK TO | 4,769 | 0 |
+| The same on the table of transactions above 512 KiB | 19,958 | 0 |
+| The same for the catalog | 1,655 | 0 |
+| The same on a table that is truncated, dropped and replaced | 20,839 | 0 |
+| The same on the tables of backfills and rebuilds | 17,111 | 0 |
+| The same on balances that may not become negative | 7,273 | 0 |
+| P6: the same around a disk fault | 64,508 | 0 |
+| The same for a transaction whose late snapshot suggests a rerun | 3,997 | 0 |
+| P3: the same for all rows at the end | 672 | 0 |
+| No commit overwrites a version that it has not seen | 30,900 | 0 |
+| No commit changes a row that FOR UPDATE or FOR SHARE holds | 4,447 | 0 |
+| A statement sees the commit that wrote a row that its transaction holds | 531 | 0 |
+| No schema change of a table lies between a write of it and the commit | 12,903 | 0 |
+| The same for a writer that only reads the table, or matches no row of it | 6,123 | 0 |
+| A migration reads every commit that has used a table that it changes | 70 | 0 |
+| A valid unique index has no duplicate | 59 | 0 |
+| A data or constraint error has a cause in the model | 5,530 | 0 |
+| P3, P5: an acknowledged commit is stored | 76,351 | 0 |
+| A failed commit is absent | 9,689 | 0 |
+| P2: a first statement is fresh | 77,188 | 0 |
+| P2: so is each later one at READ COMMITTED | 26,422 | 0 |
+| The snapshots of a transaction are equal, or at READ COMMITTED do not decrease | 59,674 | 0 |
+| P2: commit timestamps follow real time | 76,364 | 0 |
+| P2: max_staleness holds | 15,060 | 0 |
+| A read uses the given timestamp | 8,149 | 0 |
+| A future or expired timestamp is refused | 346 | 0 |
+| A write at a given timestamp is refused | 175 | 0 |
+| A write at SERIALIZABLE is refused | 158 | 0 |
+| No 72000 within the retention | 167,385 | 0 |
+| No rerun after the client has rows | 31,359 | 0 |
+| No 40001 for a transaction that arrives whole | 31,661 | **1** |
+| No 40001 for increments | 31,410 | 0 |
+| With row locks, no 40001 at READ COMMITTED without a fault | 12,314 | 0 |
+| 23505 names a unique index | 4,465 | 0 |
+| An abandoned commit has the documented outcome | 390 | 0 |
+| P5: a dead writer's locks end within 5 s | 148 | 0 |
+| Sequence values are unique | 4,027 | 0 |
+| A sequence value exceeds those that any gateway has returned before its request | 4,027 | 0 |
+| ON CONFLICT DO NOTHING returns a key to one transaction | 1,063 | 0 |
+| A worker that commits has deleted the row that SKIP LOCKED returned | 2,951 | 0 |
+| A read at a reported time or a named snapshot has the commits before that request, and none after it | 1,782 | 0 |
+| A migration that locks its tables first commits, if no fault or other migration overlaps it | 7 | 0 |
+| Without a fault, a migration fails no writer that can be rerun | 1,036 | 0 |
+| GRANT and REVOKE apply at once | 3,784 | 0 |
+| statement_timeout holds | 3,265 | 0 |
+| Each error has an expected SQLSTATE | 167,385 | 0 |
+| No outage or unknown outcome without a fault | 49,423 | 0 |
+| A read takes under 2 s without a fault | 15,019 | 0 |
+| Clients resume within 1.5 s after the loss of a node | 9 | 0 |
+| Clients resume within 3 s in the partition of a zone | 3 | 0 |
+| A statement on an unavailable range fails in time | 28 | 0 |
+| The cluster recovers from each fault | 87 | 0 |
+| No node exits | 7 | 0 |
+| P6: a node with an old or empty disk gets a new ID | 5 | 0 |
+| tessel verify succeeds | 7 | 0 |
 
 ## The runs
 
@@ -106,6 +106,11 @@ The last 2 runs below had 38,113 transactions, 21 faults and 4,617 region change
 | `f1c790e` | 62 | `clock` `--retention-seconds 12` `--max-fan-out 1` | 37,047 | 14 | 53,108 | 0 |
 | `086877b` | 63 | `items` `--retention-seconds 8` | 23,242 | 12 | 44,728 | 0 |
 | `086877b` | 64 | `imports` `--retention-seconds 12` | 14,871 | 9 | 26,533 | 0 |
+| `c81d03d` | 65 | `mixed` | 70,186 | 23 | 151,224 | 0 |
+| `c81d03d` | 66 | `migrations` `--retention-seconds 10` | 13,409 | 11 | 28,154 | 0 |
+| `c81d03d` | 67 | `locks` `--max-fan-out 2` | 11,364 | 11 | 25,317 | 0 |
+| `5b83dd8` | 68 | `schema` `--retention-seconds 10` | 23,220 | 6 | 43,576 | **1** (d) |
+| `5b83dd8` | 69 | `bulk` `--retention-seconds 10` | 11,093 | 8 | 24,527 | 0 |
 
 A late resumption took 1.5 to 3.3 s after the loss of a node, on saturated cores ([K34](bugs/K34.md)). Until seed 54, the migrations also locked the table that the probes write. With the profile `light`, 14 such faults took at most 0.87 s, and 0.97 s in 0.2.2.
 
@@ -114,6 +119,8 @@ The checker was corrected after each false alarm:
 - (a) A guarded debit in a pipeline is an increment, so it may share a commit timestamp with another.
 - (b) A `DELETE` had found no row, and the next statement met one that was inserted in between.
 - (c) A read at a given timestamp had lost its connection before it reported its snapshot.
+
+(d) is a documented error, which the check does not exempt: a whole `TRUNCATE` got 40001 and no rerun, because the catalog's region was unavailable while it reserved an ID. It committed nothing.
 
 Three clusters of 0.2.2 were killed under load and restarted with `1dbeddc`, while the clients went on. No result was wrong, and no commit was lost.
 
