@@ -11,12 +11,13 @@ import (
 
 	"tessel/internal/protocol"
 	"tessel/internal/syncutil"
+	"tessel/internal/timeouts"
 	"tessel/internal/transport"
 )
 
 const (
 	// UnavailableTimeout is how long a call is retried while the meta group has no reachable leader.
-	UnavailableTimeout = 15 * time.Second
+	UnavailableTimeout = timeouts.MetaUnavailableTimeout
 	// retryDelay separates the attempts of a call while the known leader stays the same.
 	// The stores of a large cluster, which are many, back off up to maxRetryDelay.
 	retryDelay, maxRetryDelay = 100 * time.Millisecond, time.Second

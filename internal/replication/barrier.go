@@ -8,6 +8,7 @@ import (
 
 	"tessel/internal/protocol"
 	"tessel/internal/syncutil"
+	"tessel/internal/timeouts"
 )
 
 // A barrier at T, which the oracle issued before the barrier began, has three parts:
@@ -28,7 +29,7 @@ import (
 
 const (
 	// barrierTimeout bounds a barrier. stragglerTimeout replaces it if some of its reads have passed.
-	barrierTimeout   = time.Second
+	barrierTimeout   = timeouts.BarrierTimeout
 	stragglerTimeout = 250 * time.Millisecond
 	// refusalTimeout replaces it if rounds fail. The replica may be cut off from a leader that others reach.
 	refusalTimeout = 100 * time.Millisecond

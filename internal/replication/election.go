@@ -3,15 +3,17 @@ package replication
 import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"tessel/internal/timeouts"
 )
 
 const (
 	// campaignStaggerTicks separates the first campaigns of a region's voters, so that one usually suffices.
 	campaignStaggerTicks = 1
 	// preVoteTicks is the time that a round of pre-votes gets. Unlike an election, it waits for no sync.
-	preVoteTicks = 2
+	preVoteTicks = timeouts.PreVoteTicks
 	// electionTicks is the time that an election gets before the next one starts.
-	electionTicks = 5
+	electionTicks = timeouts.ElectionTicks
 	// electionSyncCount is the number of syncs that it gets at least. The candidate and then a voter each
 	// wait for the sync in progress and for their own.
 	electionSyncCount = 4
@@ -20,7 +22,7 @@ const (
 	// maxCampaignBackoffTicks bounds the interval between the campaigns of one replica.
 	maxCampaignBackoffTicks = 7 * campaignBackoffTicks
 	// leaderSilenceTicks is how long a follower that is not idle trusts a silent leader on a live node.
-	leaderSilenceTicks = 50
+	leaderSilenceTicks = timeouts.LeaderSilenceTicks
 )
 
 // election is a replica's state for choosing a leader. Followers are not ticked in Raft; they campaign

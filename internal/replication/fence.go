@@ -1,13 +1,16 @@
 package replication
 
-import "tessel/internal/protocol"
+import (
+	"tessel/internal/protocol"
+	"tessel/internal/timeouts"
+)
 
 // A store fences a peer that has long been silent: it drops the peer's Raft messages, and records that on its
 // disk. After a power loss, its replicas then need no report from that peer. See recovery_rule.go.
 
 // fenceTicks is the silence after which a peer is fenced. The end of a fence costs a write at meta, which a
 // false suspicion in an overload must not cause.
-const fenceTicks = 50
+const fenceTicks = timeouts.FenceTicks
 
 // restoreFences makes the peers that the last run had fenced stay so until they send a heartbeat.
 func (h *Host) restoreFences() {

@@ -7,14 +7,15 @@ import (
 	"time"
 
 	"tessel/internal/protocol"
+	"tessel/internal/timeouts"
 )
 
 const (
-	peerHeartbeatTicks = 2
+	peerHeartbeatTicks = timeouts.PeerHeartbeatTicks
 	// suspicionTicks is the silence after which a peer is suspected, on a node that is not overloaded.
-	suspicionTicks = 6
+	suspicionTicks = timeouts.SuspicionTicks
 	// maxGraceTicks bounds the time that is added to suspicionTicks on an overloaded node.
-	maxGraceTicks = 24
+	maxGraceTicks = timeouts.MaxGraceTicks
 	// diskProbeTicks is the interval of the synced write that detects a stalled disk.
 	diskProbeTicks = 5
 	// slowSyncTicks is the duration of a sync after which busy regions replace this node as their leader.

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"tessel/internal/protocol"
+	"tessel/internal/timeouts"
 )
 
 // tick is a time or a duration in units of tickInterval. A node that is paused or starved of CPU skips
@@ -15,10 +16,10 @@ import (
 type tick int64
 
 const (
-	tickInterval = 100 * time.Millisecond
+	tickInterval = timeouts.ReplicationTick
 	neverTick    = tick(math.MaxInt64)
 	// heartbeatTicks is the longest silence of a leader that is not idle.
-	heartbeatTicks = 10
+	heartbeatTicks = timeouts.LeaderHeartbeatTicks
 	// stuckWarningTicks is the time without service after which a replica logs its state.
 	stuckWarningTicks  = 150
 	maxWarningsPerTick = 8
