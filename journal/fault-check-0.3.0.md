@@ -15,71 +15,71 @@ All four came with the row locks, no release had them, and each is fixed.
 
 ## The promises, after those fixes
 
-The last 7 runs below had 167,385 transactions, 80 faults and 15,465 region changes. 0 results were skipped near a commit whose timestamp was lost.
+The last 11 runs below had 243,207 transactions, 125 faults and 22,897 region changes. 0 results were skipped near a commit whose timestamp was lost.
 
 | Promise | Checked | Violations |
 | --- | --- | --- |
-| P1, P4: a result equals the model at the statement's snapshot | 344,059 | 0 |
-| The same at a follower | 83,262 | 0 |
-| The same through an index | 24,732 | 0 |
-| The same at a given timestamp | 20,555 | 0 |
-| The same with max_staleness | 17,684 | 0 |
-| The same for a cursor | 2,002 | 0 |
-| The same around ROLLBACK TO | 4,769 | 0 |
-| The same on the table of transactions above 512 KiB | 19,958 | 0 |
-| The same for the catalog | 1,655 | 0 |
-| The same on a table that is truncated, dropped and replaced | 20,839 | 0 |
-| The same on the tables of backfills and rebuilds | 17,111 | 0 |
-| The same on balances that may not become negative | 7,273 | 0 |
-| P6: the same around a disk fault | 64,508 | 0 |
-| The same for a transaction whose late snapshot suggests a rerun | 3,997 | 0 |
-| P3: the same for all rows at the end | 672 | 0 |
-| No commit overwrites a version that it has not seen | 30,900 | 0 |
-| No commit changes a row that FOR UPDATE or FOR SHARE holds | 4,447 | 0 |
-| A statement sees the commit that wrote a row that its transaction holds | 531 | 0 |
-| No schema change of a table lies between a write of it and the commit | 12,903 | 0 |
-| The same for a writer that only reads the table, or matches no row of it | 6,123 | 0 |
-| A migration reads every commit that has used a table that it changes | 70 | 0 |
+| P1, P4: a result equals the model at the statement's snapshot | 500,012 | 0 |
+| The same at a follower | 119,201 | 0 |
+| The same through an index | 34,993 | 0 |
+| The same at a given timestamp | 36,254 | 0 |
+| The same with max_staleness | 24,589 | 0 |
+| The same for a cursor | 2,564 | 0 |
+| The same around ROLLBACK TO | 7,074 | 0 |
+| The same on the table of transactions above 512 KiB | 24,088 | 0 |
+| The same for the catalog | 2,346 | 0 |
+| The same on a table that is truncated, dropped and replaced | 29,641 | 0 |
+| The same on the tables of backfills and rebuilds | 25,576 | 0 |
+| The same on balances that may not become negative | 10,907 | 0 |
+| P6: the same around a disk fault | 116,361 | 0 |
+| The same for a transaction whose late snapshot suggests a rerun | 5,661 | 0 |
+| P3: the same for all rows at the end | 1,056 | 0 |
+| No commit overwrites a version that it has not seen | 42,384 | 0 |
+| No commit changes a row that FOR UPDATE or FOR SHARE holds | 6,428 | 0 |
+| A statement sees the commit that wrote a row that its transaction holds | 790 | 0 |
+| No schema change of a table lies between a write of it and the commit | 17,983 | 0 |
+| The same for a writer that only reads the table, or matches no row of it | 9,047 | 0 |
+| A migration reads every commit that has used a table that it changes | 103 | 0 |
 | A valid unique index has no duplicate | 59 | 0 |
-| A data or constraint error has a cause in the model | 5,530 | 0 |
-| P3, P5: an acknowledged commit is stored | 76,351 | 0 |
-| A failed commit is absent | 9,689 | 0 |
-| P2: a first statement is fresh | 77,188 | 0 |
-| P2: so is each later one at READ COMMITTED | 26,422 | 0 |
-| The snapshots of a transaction are equal, or at READ COMMITTED do not decrease | 59,674 | 0 |
-| P2: commit timestamps follow real time | 76,364 | 0 |
-| P2: max_staleness holds | 15,060 | 0 |
-| A read uses the given timestamp | 8,149 | 0 |
-| A future or expired timestamp is refused | 346 | 0 |
-| A write at a given timestamp is refused | 175 | 0 |
-| A write at SERIALIZABLE is refused | 158 | 0 |
-| No 72000 within the retention | 167,385 | 0 |
-| No rerun after the client has rows | 31,359 | 0 |
-| No 40001 for a transaction that arrives whole | 31,661 | **1** |
-| No 40001 for increments | 31,410 | 0 |
-| With row locks, no 40001 at READ COMMITTED without a fault | 12,314 | 0 |
-| 23505 names a unique index | 4,465 | 0 |
-| An abandoned commit has the documented outcome | 390 | 0 |
-| P5: a dead writer's locks end within 5 s | 148 | 0 |
-| Sequence values are unique | 4,027 | 0 |
-| A sequence value exceeds those that any gateway has returned before its request | 4,027 | 0 |
-| ON CONFLICT DO NOTHING returns a key to one transaction | 1,063 | 0 |
-| A worker that commits has deleted the row that SKIP LOCKED returned | 2,951 | 0 |
-| A read at a reported time or a named snapshot has the commits before that request, and none after it | 1,782 | 0 |
+| A data or constraint error has a cause in the model | 7,376 | 0 |
+| P3, P5: an acknowledged commit is stored | 112,545 | 0 |
+| A failed commit is absent | 13,877 | 0 |
+| P2: a first statement is fresh | 104,468 | 0 |
+| P2: so is each later one at READ COMMITTED | 36,208 | 0 |
+| The snapshots of a transaction are equal, or at READ COMMITTED do not decrease | 85,361 | 0 |
+| P2: commit timestamps follow real time | 112,562 | 0 |
+| P2: max_staleness holds | 20,903 | 0 |
+| A read uses the given timestamp | 14,001 | 0 |
+| A future or expired timestamp is refused | 597 | 0 |
+| A write at a given timestamp is refused | 314 | 0 |
+| A write at SERIALIZABLE is refused | 310 | 0 |
+| No 72000 within the retention | 243,207 | 0 |
+| No rerun after the client has rows | 44,334 | 0 |
+| No 40001 for a transaction that arrives whole | 43,004 | **1** |
+| No 40001 for increments | 51,040 | 0 |
+| With row locks, no 40001 at READ COMMITTED without a fault | 18,941 | 0 |
+| 23505 names a unique index | 5,828 | 0 |
+| An abandoned commit has the documented outcome | 1,190 | 0 |
+| P5: a dead writer's locks end within 5 s | 447 | 0 |
+| Sequence values are unique | 8,247 | 0 |
+| A sequence value exceeds those that any gateway has returned before its request | 8,247 | 0 |
+| ON CONFLICT DO NOTHING returns a key to one transaction | 1,789 | 0 |
+| A worker that commits has deleted the row that SKIP LOCKED returned | 3,973 | 0 |
+| A read at a reported time or a named snapshot has the commits before that request, and none after it | 3,668 | 0 |
 | A migration that locks its tables first commits, if no fault or other migration overlaps it | 7 | 0 |
-| Without a fault, a migration fails no writer that can be rerun | 1,036 | 0 |
-| GRANT and REVOKE apply at once | 3,784 | 0 |
-| statement_timeout holds | 3,265 | 0 |
-| Each error has an expected SQLSTATE | 167,385 | 0 |
-| No outage or unknown outcome without a fault | 49,423 | 0 |
-| A read takes under 2 s without a fault | 15,019 | 0 |
-| Clients resume within 1.5 s after the loss of a node | 9 | 0 |
+| Without a fault, a migration fails no writer that can be rerun | 1,285 | 0 |
+| GRANT and REVOKE apply at once | 4,977 | 0 |
+| statement_timeout holds | 4,757 | 0 |
+| Each error has an expected SQLSTATE | 243,207 | 0 |
+| No outage or unknown outcome without a fault | 67,689 | 0 |
+| A read takes under 2 s without a fault | 20,029 | 0 |
+| Clients resume within 1.5 s after the loss of a node | 13 | 0 |
 | Clients resume within 3 s in the partition of a zone | 3 | 0 |
-| A statement on an unavailable range fails in time | 28 | 0 |
-| The cluster recovers from each fault | 87 | 0 |
-| No node exits | 7 | 0 |
-| P6: a node with an old or empty disk gets a new ID | 5 | 0 |
-| tessel verify succeeds | 7 | 0 |
+| A statement on an unavailable range fails in time | 38 | 0 |
+| The cluster recovers from each fault | 136 | 0 |
+| No node exits | 11 | 0 |
+| P6: a node with an old or empty disk gets a new ID | 10 | 0 |
+| tessel verify succeeds | 11 | 0 |
 
 ## The runs
 
@@ -111,6 +111,10 @@ The last 7 runs below had 167,385 transactions, 80 faults and 15,465 region chan
 | `c81d03d` | 67 | `locks` `--max-fan-out 2` | 11,364 | 11 | 25,317 | 0 |
 | `5b83dd8` | 68 | `schema` `--retention-seconds 10` | 23,220 | 6 | 43,576 | **1** (d) |
 | `5b83dd8` | 69 | `bulk` `--retention-seconds 10` | 11,093 | 8 | 24,527 | 0 |
+| `8a0da9e` | 70 | `mixed` | 45,876 | 22 | 97,593 | 0 |
+| `8a0da9e` | 71 | `clock`, some kinds of fault | 15,299 | 10 | 27,061 | 0 |
+| `8a0da9e` | 72 | `storm` | 8,222 | 7 | 17,958 | 0 |
+| `8a0da9e` | 73 | `parallel_migrations` | 6,425 | 6 | 13,341 | 0 |
 
 A late resumption took 1.5 to 3.3 s after the loss of a node, on saturated cores ([K34](bugs/K34.md)). Until seed 54, the migrations also locked the table that the probes write. With the profile `light`, 14 such faults took at most 0.87 s, and 0.97 s in 0.2.2.
 
