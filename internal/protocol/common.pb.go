@@ -314,8 +314,10 @@ type RegionDescriptor struct {
 	OriginId uint64 `protobuf:"fixed64,8,opt,name=origin_id,json=originId,proto3" json:"origin_id,omitempty"`
 	// If not 0, the region may lack writes, and serves no read below this timestamp. A later one comes with the abandonment.
 	MinReadTimestamp uint64 `protobuf:"varint,20,opt,name=min_read_timestamp,json=minReadTimestamp,proto3" json:"min_read_timestamp,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set once a repair has replaced replicas that hold a part of an indexed table.
+	RepairFence   *ReadFence `protobuf:"bytes,31,opt,name=repair_fence,json=repairFence,proto3" json:"repair_fence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RegionDescriptor) Reset() {
@@ -411,6 +413,67 @@ func (x *RegionDescriptor) GetMinReadTimestamp() uint64 {
 	return 0
 }
 
+func (x *RegionDescriptor) GetRepairFence() *ReadFence {
+	if x != nil {
+		return x.RepairFence
+	}
+	return nil
+}
+
+// ReadFence refuses the snapshots in which a table and its indexes may differ.
+type ReadFence struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	MinTimestamp uint64                 `protobuf:"varint,1,opt,name=min_timestamp,json=minTimestamp,proto3" json:"min_timestamp,omitempty"`
+	// The timestamps below min_timestamp that are still served.
+	ExemptTimestamps []uint64 `protobuf:"varint,2,rep,packed,name=exempt_timestamps,json=exemptTimestamps,proto3" json:"exempt_timestamps,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *ReadFence) Reset() {
+	*x = ReadFence{}
+	mi := &file_common_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadFence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadFence) ProtoMessage() {}
+
+func (x *ReadFence) ProtoReflect() protoreflect.Message {
+	mi := &file_common_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadFence.ProtoReflect.Descriptor instead.
+func (*ReadFence) Descriptor() ([]byte, []int) {
+	return file_common_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ReadFence) GetMinTimestamp() uint64 {
+	if x != nil {
+		return x.MinTimestamp
+	}
+	return 0
+}
+
+func (x *ReadFence) GetExemptTimestamps() []uint64 {
+	if x != nil {
+		return x.ExemptTimestamps
+	}
+	return nil
+}
+
 // RegionRoute is a descriptor with a hint of its leader.
 type RegionRoute struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -427,7 +490,7 @@ type RegionRoute struct {
 
 func (x *RegionRoute) Reset() {
 	*x = RegionRoute{}
-	mi := &file_common_proto_msgTypes[3]
+	mi := &file_common_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -439,7 +502,7 @@ func (x *RegionRoute) String() string {
 func (*RegionRoute) ProtoMessage() {}
 
 func (x *RegionRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[3]
+	mi := &file_common_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -452,7 +515,7 @@ func (x *RegionRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionRoute.ProtoReflect.Descriptor instead.
 func (*RegionRoute) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{3}
+	return file_common_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RegionRoute) GetRegion() *RegionDescriptor {
@@ -495,7 +558,7 @@ type RegionError struct {
 
 func (x *RegionError) Reset() {
 	*x = RegionError{}
-	mi := &file_common_proto_msgTypes[4]
+	mi := &file_common_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -507,7 +570,7 @@ func (x *RegionError) String() string {
 func (*RegionError) ProtoMessage() {}
 
 func (x *RegionError) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[4]
+	mi := &file_common_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -520,7 +583,7 @@ func (x *RegionError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionError.ProtoReflect.Descriptor instead.
 func (*RegionError) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{4}
+	return file_common_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RegionError) GetCode() RegionErrorCode {
@@ -549,7 +612,7 @@ const file_common_proto_rawDesc = "" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12'\n" +
-	"\x04role\x18\x03 \x01(\x0e2\x13.tessel.ReplicaRoleR\x04role\"\xc2\x02\n" +
+	"\x04role\x18\x03 \x01(\x0e2\x13.tessel.ReplicaRoleR\x04role\"\xf8\x02\n" +
 	"\x10RegionDescriptor\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x1b\n" +
 	"\tstart_key\x18\x02 \x01(\fR\bstartKey\x12\x17\n" +
@@ -560,7 +623,11 @@ const file_common_proto_rawDesc = "" +
 	"\vis_disputed\x18\x1e \x01(\bR\n" +
 	"isDisputed\x12\x1b\n" +
 	"\torigin_id\x18\b \x01(\x06R\boriginId\x12,\n" +
-	"\x12min_read_timestamp\x18\x14 \x01(\x04R\x10minReadTimestampJ\x04\b\a\x10\b\"\xa7\x01\n" +
+	"\x12min_read_timestamp\x18\x14 \x01(\x04R\x10minReadTimestamp\x124\n" +
+	"\frepair_fence\x18\x1f \x01(\v2\x11.tessel.ReadFenceR\vrepairFenceJ\x04\b\a\x10\b\"]\n" +
+	"\tReadFence\x12#\n" +
+	"\rmin_timestamp\x18\x01 \x01(\x04R\fminTimestamp\x12+\n" +
+	"\x11exempt_timestamps\x18\x02 \x03(\x04R\x10exemptTimestamps\"\xa7\x01\n" +
 	"\vRegionRoute\x120\n" +
 	"\x06region\x18\x01 \x01(\v2\x18.tessel.RegionDescriptorR\x06region\x12$\n" +
 	"\x0eleader_node_id\x18\x02 \x01(\x04R\fleaderNodeId\x12\x1f\n" +
@@ -599,7 +666,7 @@ func file_common_proto_rawDescGZIP() []byte {
 }
 
 var file_common_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_common_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_common_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_common_proto_goTypes = []any{
 	(ReplicaRole)(0),         // 0: tessel.ReplicaRole
 	(RegionErrorCode)(0),     // 1: tessel.RegionErrorCode
@@ -607,20 +674,22 @@ var file_common_proto_goTypes = []any{
 	(*Span)(nil),             // 3: tessel.Span
 	(*Replica)(nil),          // 4: tessel.Replica
 	(*RegionDescriptor)(nil), // 5: tessel.RegionDescriptor
-	(*RegionRoute)(nil),      // 6: tessel.RegionRoute
-	(*RegionError)(nil),      // 7: tessel.RegionError
+	(*ReadFence)(nil),        // 6: tessel.ReadFence
+	(*RegionRoute)(nil),      // 7: tessel.RegionRoute
+	(*RegionError)(nil),      // 8: tessel.RegionError
 }
 var file_common_proto_depIdxs = []int32{
 	0, // 0: tessel.Replica.role:type_name -> tessel.ReplicaRole
 	4, // 1: tessel.RegionDescriptor.replicas:type_name -> tessel.Replica
-	5, // 2: tessel.RegionRoute.region:type_name -> tessel.RegionDescriptor
-	1, // 3: tessel.RegionError.code:type_name -> tessel.RegionErrorCode
-	6, // 4: tessel.RegionError.routes:type_name -> tessel.RegionRoute
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	6, // 2: tessel.RegionDescriptor.repair_fence:type_name -> tessel.ReadFence
+	5, // 3: tessel.RegionRoute.region:type_name -> tessel.RegionDescriptor
+	1, // 4: tessel.RegionError.code:type_name -> tessel.RegionErrorCode
+	7, // 5: tessel.RegionError.routes:type_name -> tessel.RegionRoute
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_common_proto_init() }
@@ -634,7 +703,7 @@ func file_common_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_common_proto_rawDesc), len(file_common_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

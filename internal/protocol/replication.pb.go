@@ -1305,8 +1305,10 @@ type AdminCommand struct {
 	ReplicaIds []uint64 `protobuf:"varint,7,rep,packed,name=replica_ids,json=replicaIds,proto3" json:"replica_ids,omitempty"`
 	// For a resumption: that of the descriptor, or 0.
 	MinReadTimestamp uint64 `protobuf:"varint,20,opt,name=min_read_timestamp,json=minReadTimestamp,proto3" json:"min_read_timestamp,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// For the end of a dispute: if set, it is added to the descriptor's repair_fence.
+	RepairFence   *ReadFence `protobuf:"bytes,21,opt,name=repair_fence,json=repairFence,proto3" json:"repair_fence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AdminCommand) Reset() {
@@ -1400,6 +1402,13 @@ func (x *AdminCommand) GetMinReadTimestamp() uint64 {
 		return x.MinReadTimestamp
 	}
 	return 0
+}
+
+func (x *AdminCommand) GetRepairFence() *ReadFence {
+	if x != nil {
+		return x.RepairFence
+	}
+	return nil
 }
 
 // MergeCheckRequest waits until a node's replicas are ready for a step of a merge.
@@ -1837,7 +1846,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x10PendingIngestion\x12\x1d\n" +
 	"\n" +
 	"file_names\x18\x01 \x03(\tR\tfileNames\x12#\n" +
-	"\rretains_files\x18\x02 \x01(\bR\fretainsFiles\"\xe8\x02\n" +
+	"\rretains_files\x18\x02 \x01(\bR\fretainsFiles\"\x9e\x03\n" +
 	"\fAdminCommand\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.tessel.AdminCommandKindR\x04kind\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x122\n" +
@@ -1848,7 +1857,8 @@ const file_replication_proto_rawDesc = "" +
 	"\x05merge\x18\x06 \x01(\v2\x14.tessel.PendingMergeR\x05merge\x12\x1f\n" +
 	"\vreplica_ids\x18\a \x03(\x04R\n" +
 	"replicaIds\x12,\n" +
-	"\x12min_read_timestamp\x18\x14 \x01(\x04R\x10minReadTimestamp\"\xaa\x01\n" +
+	"\x12min_read_timestamp\x18\x14 \x01(\x04R\x10minReadTimestamp\x124\n" +
+	"\frepair_fence\x18\x15 \x01(\v2\x11.tessel.ReadFenceR\vrepairFence\"\xaa\x01\n" +
 	"\x11MergeCheckRequest\x12\x1c\n" +
 	"\n" +
 	"to_node_id\x18\x01 \x01(\x04R\btoNodeId\x12$\n" +
@@ -1927,6 +1937,7 @@ var file_replication_proto_goTypes = []any{
 	(*SnapshotChunkResponse)(nil), // 20: tessel.SnapshotChunkResponse
 	nil,                           // 21: tessel.LogPositionsResponse.PrefetchedEntry
 	(*RegionDescriptor)(nil),      // 22: tessel.RegionDescriptor
+	(*ReadFence)(nil),             // 23: tessel.ReadFence
 }
 var file_replication_proto_depIdxs = []int32{
 	7,  // 0: tessel.LogPositionsResponse.reports:type_name -> tessel.LogPositionReport
@@ -1938,16 +1949,17 @@ var file_replication_proto_depIdxs = []int32{
 	0,  // 6: tessel.AdminCommand.kind:type_name -> tessel.AdminCommandKind
 	22, // 7: tessel.AdminCommand.regions:type_name -> tessel.RegionDescriptor
 	8,  // 8: tessel.AdminCommand.merge:type_name -> tessel.PendingMerge
-	8,  // 9: tessel.MergeCheckRequest.merge:type_name -> tessel.PendingMerge
-	9,  // 10: tessel.SnapshotHeader.state:type_name -> tessel.RegionState
-	10, // 11: tessel.SnapshotHeader.applied:type_name -> tessel.AppliedState
-	18, // 12: tessel.SnapshotChunk.header:type_name -> tessel.SnapshotHeader
-	7,  // 13: tessel.LogPositionsResponse.PrefetchedEntry.value:type_name -> tessel.LogPositionReport
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	23, // 9: tessel.AdminCommand.repair_fence:type_name -> tessel.ReadFence
+	8,  // 10: tessel.MergeCheckRequest.merge:type_name -> tessel.PendingMerge
+	9,  // 11: tessel.SnapshotHeader.state:type_name -> tessel.RegionState
+	10, // 12: tessel.SnapshotHeader.applied:type_name -> tessel.AppliedState
+	18, // 13: tessel.SnapshotChunk.header:type_name -> tessel.SnapshotHeader
+	7,  // 14: tessel.LogPositionsResponse.PrefetchedEntry.value:type_name -> tessel.LogPositionReport
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_replication_proto_init() }

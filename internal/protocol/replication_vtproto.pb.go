@@ -406,6 +406,7 @@ func (m *AdminCommand) CloneVT() *AdminCommand {
 	r.LeaderReplicaId = m.LeaderReplicaId
 	r.Merge = m.Merge.CloneVT()
 	r.MinReadTimestamp = m.MinReadTimestamp
+	r.RepairFence = m.RepairFence.CloneVT()
 	if rhs := m.Regions; rhs != nil {
 		tmpContainer := make([]*RegionDescriptor, len(rhs))
 		for k, v := range rhs {
@@ -1688,6 +1689,18 @@ func (m *AdminCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RepairFence != nil {
+		size, err := m.RepairFence.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xaa
+	}
 	if m.MinReadTimestamp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinReadTimestamp))
 		i--
@@ -2535,6 +2548,10 @@ func (m *AdminCommand) SizeVT() (n int) {
 	}
 	if m.MinReadTimestamp != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinReadTimestamp))
+	}
+	if m.RepairFence != nil {
+		l = m.RepairFence.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6012,6 +6029,42 @@ func (m *AdminCommand) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 21:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RepairFence", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.RepairFence == nil {
+				m.RepairFence = &ReadFence{}
+			}
+			if err := m.RepairFence.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -89,6 +89,8 @@ type IndexDigestResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Rejection *ReadRejection         `protobuf:"bytes,1,opt,name=rejection,proto3" json:"rejection,omitempty"`
 	RowCount  int64                  `protobuf:"varint,2,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
+	// The store does not serve read_ts. The other fields are then empty.
+	IsSnapshotTooOld bool `protobuf:"varint,4,opt,name=is_snapshot_too_old,json=isSnapshotTooOld,proto3" json:"is_snapshot_too_old,omitempty"`
 	// One for each index of the table.
 	Digests       []*IndexDigest `protobuf:"bytes,3,rep,name=digests,proto3" json:"digests,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -137,6 +139,13 @@ func (x *IndexDigestResponse) GetRowCount() int64 {
 		return x.RowCount
 	}
 	return 0
+}
+
+func (x *IndexDigestResponse) GetIsSnapshotTooOld() bool {
+	if x != nil {
+		return x.IsSnapshotTooOld
+	}
+	return false
 }
 
 func (x *IndexDigestResponse) GetDigests() []*IndexDigest {
@@ -204,8 +213,10 @@ func (x *IndexDigest) GetHashDifference() uint64 {
 type DisputeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The replica must have this descriptor.
-	Region        *RegionDescriptor `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
-	IsDisputed    bool              `protobuf:"varint,2,opt,name=is_disputed,json=isDisputed,proto3" json:"is_disputed,omitempty"`
+	Region     *RegionDescriptor `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
+	IsDisputed bool              `protobuf:"varint,2,opt,name=is_disputed,json=isDisputed,proto3" json:"is_disputed,omitempty"`
+	// If set, it is added to the descriptor's repair_fence.
+	RepairFence   *ReadFence `protobuf:"bytes,3,opt,name=repair_fence,json=repairFence,proto3" json:"repair_fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -252,6 +263,13 @@ func (x *DisputeRequest) GetIsDisputed() bool {
 		return x.IsDisputed
 	}
 	return false
+}
+
+func (x *DisputeRequest) GetRepairFence() *ReadFence {
+	if x != nil {
+		return x.RepairFence
+	}
+	return nil
 }
 
 // DisputeResponse is empty, or has the reason of a failure.
@@ -307,19 +325,21 @@ const file_verification_proto_rawDesc = "" +
 	"\x12IndexDigestRequest\x12\x17\n" +
 	"\aread_ts\x18\x01 \x01(\x04R\x06readTs\x12\"\n" +
 	"\x05spans\x18\x02 \x03(\v2\f.tessel.SpanR\x05spans\x12\x14\n" +
-	"\x05table\x18\x03 \x01(\fR\x05table\"\x96\x01\n" +
+	"\x05table\x18\x03 \x01(\fR\x05table\"\xc5\x01\n" +
 	"\x13IndexDigestResponse\x123\n" +
 	"\trejection\x18\x01 \x01(\v2\x15.tessel.ReadRejectionR\trejection\x12\x1b\n" +
 	"\trow_count\x18\x02 \x01(\x03R\browCount\x12-\n" +
+	"\x13is_snapshot_too_old\x18\x04 \x01(\bR\x10isSnapshotTooOld\x12-\n" +
 	"\adigests\x18\x03 \x03(\v2\x13.tessel.IndexDigestR\adigests\"W\n" +
 	"\vIndexDigest\x12\x1f\n" +
 	"\ventry_count\x18\x01 \x01(\x03R\n" +
 	"entryCount\x12'\n" +
-	"\x0fhash_difference\x18\x02 \x01(\x06R\x0ehashDifference\"c\n" +
+	"\x0fhash_difference\x18\x02 \x01(\x06R\x0ehashDifference\"\x99\x01\n" +
 	"\x0eDisputeRequest\x120\n" +
 	"\x06region\x18\x01 \x01(\v2\x18.tessel.RegionDescriptorR\x06region\x12\x1f\n" +
 	"\vis_disputed\x18\x02 \x01(\bR\n" +
-	"isDisputed\"+\n" +
+	"isDisputed\x124\n" +
+	"\frepair_fence\x18\x03 \x01(\v2\x11.tessel.ReadFenceR\vrepairFence\"+\n" +
 	"\x0fDisputeResponse\x12\x18\n" +
 	"\afailure\x18\x01 \x01(\tR\afailureB\x1aZ\x18tessel/internal/protocolb\x06proto3"
 
@@ -345,17 +365,19 @@ var file_verification_proto_goTypes = []any{
 	(*Span)(nil),                // 5: tessel.Span
 	(*ReadRejection)(nil),       // 6: tessel.ReadRejection
 	(*RegionDescriptor)(nil),    // 7: tessel.RegionDescriptor
+	(*ReadFence)(nil),           // 8: tessel.ReadFence
 }
 var file_verification_proto_depIdxs = []int32{
 	5, // 0: tessel.IndexDigestRequest.spans:type_name -> tessel.Span
 	6, // 1: tessel.IndexDigestResponse.rejection:type_name -> tessel.ReadRejection
 	2, // 2: tessel.IndexDigestResponse.digests:type_name -> tessel.IndexDigest
 	7, // 3: tessel.DisputeRequest.region:type_name -> tessel.RegionDescriptor
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	8, // 4: tessel.DisputeRequest.repair_fence:type_name -> tessel.ReadFence
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_verification_proto_init() }

@@ -56,6 +56,7 @@ func (m *IndexDigestResponse) CloneVT() *IndexDigestResponse {
 	r := new(IndexDigestResponse)
 	r.Rejection = m.Rejection.CloneVT()
 	r.RowCount = m.RowCount
+	r.IsSnapshotTooOld = m.IsSnapshotTooOld
 	if rhs := m.Digests; rhs != nil {
 		tmpContainer := make([]*IndexDigest, len(rhs))
 		for k, v := range rhs {
@@ -99,6 +100,7 @@ func (m *DisputeRequest) CloneVT() *DisputeRequest {
 	r := new(DisputeRequest)
 	r.Region = m.Region.CloneVT()
 	r.IsDisputed = m.IsDisputed
+	r.RepairFence = m.RepairFence.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -214,6 +216,16 @@ func (m *IndexDigestResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsSnapshotTooOld {
+		i--
+		if m.IsSnapshotTooOld {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.Digests) > 0 {
 		for iNdEx := len(m.Digests) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Digests[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -317,6 +329,16 @@ func (m *DisputeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RepairFence != nil {
+		size, err := m.RepairFence.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1a
 	}
 	if m.IsDisputed {
 		i--
@@ -423,6 +445,9 @@ func (m *IndexDigestResponse) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.IsSnapshotTooOld {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -455,6 +480,10 @@ func (m *DisputeRequest) SizeVT() (n int) {
 	}
 	if m.IsDisputed {
 		n += 2
+	}
+	if m.RepairFence != nil {
+		l = m.RepairFence.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -730,6 +759,26 @@ func (m *IndexDigestResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSnapshotTooOld", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSnapshotTooOld = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -917,6 +966,42 @@ func (m *DisputeRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDisputed = bool(v != 0)
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RepairFence", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.RepairFence == nil {
+				m.RepairFence = &ReadFence{}
+			}
+			if err := m.RepairFence.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

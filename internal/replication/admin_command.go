@@ -90,6 +90,7 @@ func (a *applier) applyAdminCommand(command *protocol.AdminCommand) bool {
 	case commandBeginDispute, commandEndDispute:
 		state.Region = newNextDescriptor(state.Region)
 		state.Region.IsDisputed = command.Kind == commandBeginDispute
+		state.Region.RepairFence = state.Region.RepairFence.Combine(command.RepairFence)
 	case commandFreeze:
 		state.IsFrozen = true
 	case commandUnfreeze:

@@ -6,14 +6,14 @@ import (
 	"tessel/internal/protocol"
 )
 
-// SetDisputed sets IsDisputed in the descriptor of a region that this node leads, which must be at epoch.
+// SetDisputed changes the descriptor of a region that this node leads, which must be at the epoch of request.Region.
 // A disputed region neither splits nor merges. Its users decide what else it refuses.
-func (h *Host) SetDisputed(ctx context.Context, regionID protocol.RegionID, epoch protocol.Epoch, isDisputed bool) error {
-	command := &protocol.AdminCommand{Kind: commandEndDispute, Epoch: uint64(epoch)}
-	if isDisputed {
+func (h *Host) SetDisputed(ctx context.Context, request *protocol.DisputeRequest) error {
+	command := &protocol.AdminCommand{Kind: commandEndDispute, Epoch: request.Region.GetEpoch(), RepairFence: request.RepairFence}
+	if request.IsDisputed {
 		command.Kind = commandBeginDispute
 	}
-	return h.proposeAdminCommand(ctx, regionID, command)
+	return h.proposeAdminCommand(ctx, request.Region.ID(), command)
 }
 
 // SaveRows saves the rows of a running replica, and returns their path.

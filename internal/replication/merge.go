@@ -66,6 +66,7 @@ func (h *Host) Merge(
 	merged := leftRegion.CloneVT()
 	merged.EndKey, merged.Epoch = rightRegion.EndKey, max(leftRegion.Epoch, rightRegion.Epoch)+1
 	merged.MinReadTimestamp = max(leftRegion.MinReadTimestamp, rightRegion.MinReadTimestamp)
+	merged.RepairFence = leftRegion.RepairFence.Combine(rightRegion.RepairFence)
 	err = h.proposeAdminCommand(ctx, leftID, &protocol.AdminCommand{
 		Kind: commandCommitMerge, Epoch: leftRegion.Epoch, Merge: merge, Regions: []*protocol.RegionDescriptor{merged},
 	})

@@ -34,6 +34,7 @@ type Index struct {
 	// IsBuilding is set while older rows may lack entries. Writes maintain the index, and queries ignore it.
 	IsBuilding bool
 	// IsDamaged is set once a verification has found that the entries differ from the rows. Queries ignore the index.
+	// If it is unique, the table accepts no INSERT or UPDATE.
 	IsDamaged bool `cbor:",omitempty"`
 	// AddedVersion is the version of the table that has added the index, or 0 if release 0.1.0 has.
 	AddedVersion Version      `cbor:",omitempty"`

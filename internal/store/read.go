@@ -102,7 +102,8 @@ func (s *Store) Read(ctx context.Context, request ReadRequest) (*ReadResult, err
 			return nil, err
 		}
 		if slices.ContainsFunc(result.Views, func(view ReadView) bool {
-			return !view.read.Attributes.GetHistory().Contains(request.ReadTS) || view.read.Region.MayHaveLostWritesAt(request.ReadTS)
+			return !view.read.Attributes.GetHistory().Contains(request.ReadTS) || view.read.Region.MayHaveLostWritesAt(request.ReadTS) ||
+				view.read.Region.RepairFence.Refuses(request.ReadTS)
 		}) {
 			err = &txn.SnapshotTooOldError{Timestamp: request.ReadTS}
 		} else {

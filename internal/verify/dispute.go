@@ -7,10 +7,8 @@ import (
 	"fmt"
 	"time"
 
-	"tessel/internal/keys"
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
-	"tessel/internal/sql/catalog"
 	"tessel/internal/timeouts"
 	"tessel/internal/timeutil"
 	"tessel/internal/transport"
@@ -18,7 +16,7 @@ import (
 
 // startDispute stops the service of a region, and has each running replica save its rows.
 func (v *verifier) startDispute(ctx context.Context, found finding) error {
-	region, err := v.setDisputed(ctx, found.region, true)
+	region, err := v.setDisputed(ctx, found.region, true, nil)
 	if err != nil {
 		return err
 	}
@@ -31,19 +29,8 @@ func (v *verifier) startDispute(ctx context.Context, found finding) error {
 	return nil
 }
 
-func (v *verifier) endDispute(ctx context.Context, region *routing.Region) error {
-	if region.Span.Overlaps(keys.CatalogSpan()) {
-		// Gateways may have cached the catalog of a replaced replica. A new version makes them read it again.
-		if err := v.Catalog.RunChange(ctx, func(context.Context, *catalog.Editor) error { return nil }); err != nil {
-			return err
-		}
-	}
-	_, err := v.setDisputed(ctx, region, false)
-	return err
-}
-
 // setDisputed returns the region with the new value. It follows moves, and fails after a split or a merge.
-func (v *verifier) setDisputed(ctx context.Context, verified *routing.Region, isDisputed bool) (*routing.Region, error) {
+func (v *verifier) setDisputed(ctx context.Context, verified *routing.Region, isDisputed bool, fence *protocol.ReadFence) (*routing.Region, error) {
 	for deadline := time.Now().Add(timeouts.RegionUnavailableTimeout); ; {
 		if _, err := v.refreshRoutes(ctx, verified.Span); err != nil {
 			return nil, err
@@ -54,7 +41,7 @@ func (v *verifier) setDisputed(ctx context.Context, verified *routing.Region, is
 		} else if region.Route.Region.IsDisputed == isDisputed {
 			return region, nil
 		}
-		request := &protocol.DisputeRequest{Region: region.Route.Region, IsDisputed: isDisputed}
+		request := &protocol.DisputeRequest{Region: region.Route.Region, IsDisputed: isDisputed, RepairFence: fence}
 		response, err := routing.Call(ctx, v.Router.GetStore(cmp.Or(region.Leader, region.Voters[0])), protocol.StoreDispute, request)
 		if err == nil && response.Failure != "" {
 			err = errors.New(response.Failure)

@@ -16,7 +16,9 @@ import (
 	"tessel/internal/schema"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/planner"
+	"tessel/internal/sqlerror"
 	"tessel/internal/store/checksum"
+	"tessel/internal/txn"
 )
 
 // tableConcurrency is the number of tables whose indexes are compared at a time.
@@ -31,14 +33,14 @@ type indexReport struct {
 	problems map[keys.TableID]string
 }
 
-// compareIndexes reads each table of image and its indexes at readTS, on one replica.
+// compareIndexes reads each of relations that is an indexed table, and its indexes, at readTS, on one replica.
 // It skips a table with a data loss, which answers nothing until its indexes are rebuilt.
-func (j Job) compareIndexes(ctx context.Context, image *catalog.Image, readTS protocol.Timestamp) (report indexReport, err error) {
+func (j Job) compareIndexes(ctx context.Context, relations []catalog.Relation, readTS protocol.Timestamp) (report indexReport, err error) {
 	report.problems = map[keys.TableID]string{}
 	var mutex sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(tableConcurrency)
-	for _, relation := range image.Relations {
+	for _, relation := range relations {
 		if table := relation.Table; table != nil && len(table.Indexes) > 0 && j.Catalog.FindDataLoss(table) == nil {
 			report.indexCount += len(table.Indexes)
 			group.Go(func() error {
@@ -53,8 +55,20 @@ func (j Job) compareIndexes(ctx context.Context, image *catalog.Image, readTS pr
 	return report, group.Wait()
 }
 
+// newError returns nil if no index differs.
+func (r indexReport) newError() error {
+	if len(r.problems) == 0 {
+		return nil
+	}
+	return sqlerror.New(sqlerror.IndexCorrupted, "%d indexes differ from their tables", len(r.problems)).
+		WithHint("Queries use them no more. ALTER TABLE ... SET (accept_data_loss) builds them again from the rows.")
+}
+
 // disableIndexes reports the problems, and keeps queries from using those indexes.
 func (j Job) disableIndexes(ctx context.Context, problems map[keys.TableID]string) error {
+	if len(problems) == 0 {
+		return nil
+	}
 	for _, problem := range slices.Sorted(maps.Values(problems)) {
 		j.ReportFinding(problem)
 	}
@@ -98,6 +112,8 @@ func (j Job) compareTableIndexes(ctx context.Context, table *schema.Table, readT
 		response, err := routing.Call(ctx, store, protocol.StoreIndexDigest, request)
 		if err != nil {
 			return spans, err
+		} else if response.IsSnapshotTooOld {
+			return nil, &txn.SnapshotTooOldError{Timestamp: readTS}
 		}
 		j.Router.UpdateRoutes(response.Rejection.GetRoutes())
 		mutex.Lock()

@@ -56,10 +56,12 @@ func (j Job) RepairRegion(ctx context.Context, id protocol.RegionID, sourceName 
 		case err != nil:
 			return "", cmp.Or(rebuildErr, err)
 		case replaced < 0:
-			if err := v.endDispute(ctx, region); err != nil {
-				return "", err
+			blocker, err := j.endDisputes(ctx, region)
+			if blocker != nil {
+				const format = "region %d has the rows of %s, and serves them once region %d is repaired too, because they share an indexed table"
+				return fmt.Sprintf(format, id, sourceName, blocker.ID), rebuildErr
 			}
-			return fmt.Sprintf("region %d serves the rows of %s again; run tessel verify to compare its indexes", id, sourceName), rebuildErr
+			return fmt.Sprintf("region %d serves the rows of %s again", id, sourceName), cmp.Or(err, rebuildErr)
 		}
 		// The leader sends the snapshot of a new replica.
 		if err = v.Meta.TransferLeader(ctx, id, sourceName); err == nil && !responses[replaced].IsQuarantined {

@@ -3,7 +3,8 @@
 // Each voter returns the checksum of its rows at one timestamp. If two differ, no rule can tell which is right: two replicas
 // that have lost an insert have the same records as two that have applied a deletion which the third has lost. So the region
 // becomes disputed. It then serves no rows, keeps its bounds and replicas, and waits for an operator to name the source.
-// The repair quarantines each replica that differs from that one, removes it, and copies the region again.
+// The repair quarantines each replica that differs from that one, removes it, and copies the region again. Before the region
+// serves, the repair compares the indexes of its tables with their rows, and disables those that differ.
 //
 // A segment is derived from its store's rows, so a bad one is dropped and built again without a choice.
 package verify
@@ -21,7 +22,6 @@ import (
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
 	"tessel/internal/sql/catalog"
-	"tessel/internal/sqlerror"
 	"tessel/internal/txn"
 )
 
@@ -100,7 +100,7 @@ func (j Job) Run(ctx context.Context) (summary string, err error) {
 	indexCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	comparison.Go(func() (err error) {
-		indexes, err = j.compareIndexes(indexCtx, v.image, v.reader.ReadTS())
+		indexes, err = j.compareIndexes(indexCtx, v.image.Relations, v.reader.ReadTS())
 		return err
 	})
 	// The comparison of the indexes has read any one replica, so it counts only if they agree.
@@ -110,12 +110,8 @@ func (j Job) Run(ctx context.Context) (summary string, err error) {
 	if err := cmp.Or(err, comparison.Wait()); err != nil {
 		return "", err
 	}
-	if len(indexes.problems) > 0 {
-		if err := j.disableIndexes(ctx, indexes.problems); err != nil {
-			return "", err
-		}
-		return "", sqlerror.New(sqlerror.IndexCorrupted, "%d indexes differ from their tables", len(indexes.problems)).
-			WithHint("Queries use them no more. Drop each one, and create it again.")
+	if err := cmp.Or(j.disableIndexes(ctx, indexes.problems), indexes.newError()); err != nil {
+		return "", err
 	}
 	return fmt.Sprintf("%s, and %d indexes match their tables", summary, indexes.indexCount), nil
 }

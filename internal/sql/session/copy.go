@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"hash/maphash"
@@ -172,7 +173,7 @@ func (x *execution) newCopyLoader(node *pg.CopyStmt) (*copyLoader, error) {
 	} else if isOutdated {
 		return x.newCopyLoader(node)
 	}
-	if err := x.Cluster().Catalog.CheckTableIntact(relation.Table); err != nil {
+	if err := cmp.Or(x.Cluster().Catalog.CheckTableIntact(relation.Table), checkUniqueIndexesIntact(relation.Table)); err != nil {
 		return nil, err
 	}
 	if err := x.beginWrite("COPY FROM", relation); err != nil {

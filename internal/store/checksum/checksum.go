@@ -44,7 +44,7 @@ func Register(server *transport.Server, source *store.Store, segments *segment.S
 }
 
 func (s service) setDisputed(ctx context.Context, request *protocol.DisputeRequest) (*protocol.DisputeResponse, error) {
-	if err := s.store.Host().SetDisputed(ctx, request.Region.ID(), protocol.Epoch(request.Region.GetEpoch()), request.IsDisputed); err != nil {
+	if err := s.store.Host().SetDisputed(ctx, request); err != nil {
 		return &protocol.DisputeResponse{Failure: err.Error()}, nil
 	}
 	return &protocol.DisputeResponse{}, nil

@@ -15,6 +15,7 @@ import (
 	"tessel/internal/rowcodec"
 	"tessel/internal/schema"
 	"tessel/internal/store"
+	"tessel/internal/txn"
 )
 
 // IndexedTable is the CBOR value of IndexDigestRequest.Table.
@@ -37,8 +38,10 @@ func (s service) digestIndexes(ctx context.Context, request *protocol.IndexDiges
 		return nil, err
 	}
 	table := indexed.Table
-	result, err := s.store.Read(ctx, store.ReadRequest{ReadTS: protocol.Timestamp(request.ReadTs), Spans: protocol.KeySpans(request.Spans)})
-	if err != nil {
+	result, err := s.store.Read(ctx, store.ReadRequest{ReadTS: protocol.Timestamp(request.ReadTs), Spans: protocol.KeySpans(request.Spans), IncludesDisputed: true})
+	if _, isTooOld := errors.AsType[*txn.SnapshotTooOldError](err); isTooOld {
+		return &protocol.IndexDigestResponse{IsSnapshotTooOld: true}, nil
+	} else if err != nil {
 		return nil, err
 	}
 	var iterator mvcc.Iterator

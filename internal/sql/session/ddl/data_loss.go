@@ -10,6 +10,7 @@ import (
 
 // setOptions runs ALTER TABLE ... SET (...), whose only option is accept_data_loss. That makes each index and
 // constraint of a table with a data loss pending again, so the change commits only if all agree with the rows.
+// In any other table, it builds the damaged indexes again.
 func (b *tableBuilder) setOptions(ctx context.Context, command *pg.AlterTableCmd) error {
 	for _, option := range command.Def.GetList().GetItems() {
 		if element := option.GetDefElem(); element.Defname != "accept_data_loss" || element.Defnamespace != "" || element.Arg != nil {
@@ -17,15 +18,21 @@ func (b *tableBuilder) setOptions(ctx context.Context, command *pg.AlterTableCmd
 		}
 	}
 	hadLoss, err := b.Editor.AcceptDataLoss(b.table)
-	if !hadLoss || err != nil {
+	if err != nil {
 		return err
 	}
 	for i := range b.table.Indexes {
 		index := &b.table.Indexes[i]
+		if !hadLoss && !index.IsDamaged {
+			continue
+		}
 		if index.ID, err = b.Editor.AllocateID(ctx); err != nil {
 			return err
 		}
 		index.IsBuilding, index.IsDamaged, index.AddedVersion = true, false, b.table.Version
+	}
+	if !hadLoss {
+		return nil
 	}
 	for i := range b.table.Checks {
 		b.table.Checks[i].IsValidating, b.table.Checks[i].AddedVersion = true, b.table.Version
