@@ -183,6 +183,25 @@ func TestVerifyRepairsReplicaUnderLoad(t *testing.T) {
 	stopTransfers()
 }
 
+func TestRepairFromReplicaWithoutRowDisablesIndex(t *testing.T) {
+	t.Parallel()
+	cluster := startProcessCluster(t, 1, 3)
+	require.NoError(t, cluster.runSQL(`CREATE TABLE notes (id int PRIMARY KEY, code int UNIQUE, text text); INSERT INTO notes VALUES (1, 7, 'original')`))
+	requireSuccess(t, cluster.withURL("verify")...) // Each replica has applied the insert.
+	cluster.stopNode("store-3")
+	testcluster.DamageRows(t, vfs.Default, cluster.getDataDirectory("store-3"), "original", "")
+	cluster.startNode("store-3")
+	cluster.waitForStatus(`store-3 +store +active`)
+	requireFailure(t, "the replicas differ", cluster.withURL("verify")...)
+	regionID := cluster.queryText("SELECT max(region_id) FROM tessel.regions WHERE table_name = 'notes'")
+	requireFailure(t, "1 indexes differ", cluster.withURL("verify --repair --source store-3 --region", regionID)...)
+	require.Equal(t, "0", cluster.queryText("SELECT count(*) FROM notes WHERE code = 7"))
+	require.ErrorContains(t, cluster.runSQL("INSERT INTO notes VALUES (2, 7)"), "XX002")
+	require.NoError(t, cluster.runSQL("ALTER TABLE notes SET (accept_data_loss)"))
+	require.NoError(t, cluster.runSQL("INSERT INTO notes VALUES (2, 7)"))
+	requireSuccess(t, cluster.withURL("verify")...)
+}
+
 // backUpLedger writes a backup to location, under load and churn, and returns its cluster.
 func backUpLedger(t *testing.T, location string) *processCluster {
 	source := startProcessCluster(t, 1, 4)

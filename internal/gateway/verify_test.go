@@ -24,11 +24,13 @@ func (f fixture) verifyReplicas(repairs bool, expected sqlerror.Code) (notices s
 	return f.collectNotices(fmt.Sprintf("CALL tessel.verify_replicas(%t)", repairs), expected)
 }
 
+var differingRegionPattern = regexp.MustCompile(`region (\d+): the replicas differ`)
+
 // findDisputedRegion verifies the replicas, and returns the ID of the first region in which they differ.
 func (f fixture) findDisputedRegion() (regionID string) {
 	f.first.t.Helper()
 	notices := f.verifyReplicas(false, sqlerror.DataCorrupted)
-	match := regexp.MustCompile(`region (\d+): the replicas differ`).FindStringSubmatch(notices)
+	match := differingRegionPattern.FindStringSubmatch(notices)
 	require.NotNil(f.first.t, match, notices)
 	return match[1]
 }

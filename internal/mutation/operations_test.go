@@ -34,6 +34,14 @@ var operationMutations = []mutation{
 		"totals[i].HashDifference != 0", "false", "gateway",
 	},
 	{
+		"a repaired region serves beside an index that differs", "verify/end_dispute.go",
+		"err = v.disableIndexes(ctx, indexes.problems)", "err = ctx.Err()", "gateway TestRepairDisablesIndexes",
+	},
+	{
+		"a repaired region serves a snapshot in which an index differs", "store/read.go",
+		"view.read.Region.RepairFence.Refuses(request.ReadTS)", "false", "gateway TestRepairDisablesIndexes",
+	},
+	{
 		"a deposed meta leader hands out sequence values", "meta/sequences.go",
 		"return response, l.confirmTerm(ctx)", "return response, ctx.Err()", "gateway",
 	},
