@@ -61,7 +61,7 @@ The opposite error, a partitioned input that is tiny, sends its keys with the sc
 
 ## Tests
 
-`TestH38ExchangeSurvivesTheLossOfAStore` and its counterpart for a chain of stages crash or isolate a store at 20 points of a query, and assert that key ranges and
+`TestExchangeSurvivesTheLossOfAStore` and its counterpart for a chain of stages crash or isolate a store at 20 points of a query, and assert that key ranges and
 tasks were run again. The in-memory database of the differential tests retains random pages and cuts random regions and tasks. Half of the history workload's
 readers force every result through an exchange, in the simulation and in the chaos runs.
 

@@ -56,7 +56,7 @@ On 100 machines that rule moved the meta leader about once a minute. The meta le
 leadership. The period matches the round of garbage collection, which called all stores at once; that cause was inferred, not traced. The
 round is now paced. The meta group needs 5 s of high latency instead of 0.6 s, and hands over at most once in 10 minutes.
 
-A hedge made `TestH41TimeoutIsAnErrorAndNotAShortResult` return the complete answer before its timeout, so that test now reads from leaders only.
+A hedge made `TestTimeoutIsAnErrorAndNotAShortResult` return the complete answer before its timeout, so that test now reads from leaders only.
 
 ## Bugs
 

@@ -22,17 +22,17 @@ Thousands of passing fault runs prove nothing if the checks cannot see a broken 
 
 | Broken rule | Caught by |
 | --- | --- |
-| new oracle ignores the previous reservation | `meta`: TestH02OracleStartsAboveLimitWithClockSetBack |
-| oracle does not confirm its term | `meta`: TestH01LeaderWithoutQuorumIssuesNothing |
+| new oracle ignores the previous reservation | `meta`: TestOracleStartsAboveLimitWithClockSetBack |
+| oracle does not confirm its term | `meta`: TestLeaderWithoutQuorumIssuesNothing |
 | commit without the primary lock | `mvcc`: TestCommitWithoutPrimaryLockRollsBack |
-| follower does not wait for the read index | `replication`: TestH21NewLeaderWaitsForItsOwnTerm |
-| merge keeps the higher safe_ts | `replication`: TestH27SafeTimestampIsInheritedMergedAndReset |
-| no epoch check after the barrier | `replication`: TestH24SplitAfterBarrierRejectsCapture |
+| follower does not wait for the read index | `replication`: TestNewLeaderWaitsForItsOwnTerm |
+| merge keeps the higher safe_ts | `replication`: TestSafeTimestampIsInheritedMergedAndReset |
+| no epoch check after the barrier | `replication`: TestSplitAfterBarrierRejectsCapture |
 | no max_read_ts refresh after a term or epoch change | `replication`: TestCommitTimestampExceedsEarlierReads |
-| replica confirms an old term | `replication`: TestH26DeposedLeaderAndItsMinorityServeNothing |
-| leader confirms itself without a quorum | `replication`: TestH26DeposedLeaderAndItsMinorityServeNothing |
+| replica confirms an old term | `replication`: TestDeposedLeaderAndItsMinorityServeNothing |
+| leader confirms itself without a quorum | `replication`: TestDeposedLeaderAndItsMinorityServeNothing |
 | barrier does not raise max_read_ts | `replication`: TestCommitTimestampExceedsEarlierReads |
-| barrier ignores entries in flight | `replication`: TestH21NewLeaderWaitsForItsOwnTerm |
+| barrier ignores entries in flight | `replication`: TestNewLeaderWaitsForItsOwnTerm |
 | no epoch check at apply | `replication`: an assertion at apply, in the package's tests |
 | segments survive the loss of their range | `scan`: TestSegmentsAgreeWithRowStore |
 | commit ignores max_read_ts | `simulation`: TestSimulation |
@@ -42,13 +42,13 @@ Thousands of passing fault runs prove nothing if the checks cannot see a broken 
 | outcome look-up passes no barrier | `simulation`: TestSimulation |
 | reader skips committed locks | `simulation`: TestSimulation |
 | no fsync of the Raft log | `simulation`: a panic in meta, after a region ID was issued twice |
-| retry overlaps delivered ranges | `sql/distributor`: TestH37PagedScanDeliversEachRowOnceAcrossChanges |
-| ordered pages are delivered as they arrive | `sql/distributor`: TestH37PagedScanDeliversEachRowOnceAcrossChanges |
-| sweeper rolls back without asking the primary | `store`: TestH16LiveWriterOutlastsItsTTLAndIsolatedWriterDoesNot |
-| read below the GC safe point | `store`: TestH17H18GarbageCollectionResolvesLocksBeforeItDeletesOutcomes |
-| reader skips a lock whose outcome was collected | `store`: TestH19LockWithCollectedOutcomeIsReadAgainAfterItsRemoval |
-| old disk is accepted | `testcluster`: TestH42EmptyOrOldDiskRejoinsAsNewNode |
-| unknown outcome is reported as a failure | `txn`: TestH10LostCommitResponseIsNeverReportedAsFailure |
+| retry overlaps delivered ranges | `sql/distributor`: TestPagedScanDeliversEachRowOnceAcrossChanges |
+| ordered pages are delivered as they arrive | `sql/distributor`: TestPagedScanDeliversEachRowOnceAcrossChanges |
+| sweeper rolls back without asking the primary | `store`: TestLiveWriterOutlastsItsTTLAndIsolatedWriterDoesNot |
+| read below the GC safe point | `store`: TestGarbageCollectionResolvesLocksBeforeItDeletesOutcomes |
+| reader skips a lock whose outcome was collected | `store`: TestLockWithCollectedOutcomeIsReadAgainAfterItsRemoval |
+| old disk is accepted | `testcluster`: TestEmptyOrOldDiskRejoinsAsNewNode |
+| unknown outcome is reported as a failure | `txn`: TestLostCommitResponseIsNeverReportedAsFailure |
 
 ## Batches, owners, row locks and guards
 

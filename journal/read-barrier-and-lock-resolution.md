@@ -33,7 +33,7 @@ What follows from this, and is easy to get wrong:
 - A decided outcome needs no barrier at all: it is written once, and any replica that has it is right. `handleReadOutcomes`
   looks first and passes the barrier only for the regions of undecided transactions.
 - `max_read_ts` is lost with the leader and means nothing for keys gained in a merge. After either, the leader takes a fresh
-  oracle timestamp before its next primary commit. `TestH08H14SkippedLockCommitsAboveTheReader` pauses a writer after it has its
+  oracle timestamp before its next primary commit. `TestSkippedLockCommitsAboveTheReader` pauses a writer after it has its
   oracle timestamp, reads, and then splits, merges, transfers or crashes before the writer resumes.
 
 ## Where the epoch comes in
@@ -54,7 +54,7 @@ equal epoch, the region holds exactly the keys that the gateway thinks it holds.
 Fact 2 says "has its outcome record here", and GC deletes outcome records. A reader may hold a lock in its view that has since
 been resolved and whose record has since been deleted. So "no record" is trusted only if `start_ts` is above the region's safe point,
 which is raised in the same log entry as the deletion and read *after* the record. Otherwise the reader takes a new barrier and a
-new view (`TestH19...`). The sweeper draws the opposite conclusion from the same answer, and rolls the lock back. That is safe because it
+new view (`Test...`). The sweeper draws the opposite conclusion from the same answer, and rolls the lock back. That is safe because it
 acts through the log: if the transaction had committed, the round of GC before the deletion resolved all its locks, and a
 resolution of a lock that is gone does nothing.
 

@@ -56,7 +56,7 @@ func newNodeCommand(role, description string, config *server.Config, run func(co
 	flags.StringVar(&logFormat, "log-format", server.TextLogFormat, "text (key=value) or json")
 	flags.StringVar(&faultPath, "fault-file", "", "file that makes the node's network, disk and clock fail, for chaos runs")
 	cobra.CheckErr(flags.MarkHidden("fault-file"))
-	flags.StringVar(&config.MirrorSubdirectory, "mirror-subdirectory", "", "directory of the node's file in /dev/shm, for local clusters")
+	flags.StringVar(&config.SyncCounterSubdirectory, "mirror-subdirectory", "", "directory of the node's file in /dev/shm, for local clusters")
 	cobra.CheckErr(flags.MarkHidden("mirror-subdirectory"))
 	return command
 }

@@ -11,7 +11,7 @@ import (
 	"tessel/internal/sqlerror"
 )
 
-func TestH16ClientRetriesOfOneRowCommitInTurn(t *testing.T) {
+func TestClientRetriesOfOneRowCommitInTurn(t *testing.T) {
 	runOnCluster(t, func(t *testing.T, f fixture) {
 		const clientCount, commitCount, maxAttemptCount = 16, 4, 4
 		f.Network.SetDelay(func(string, string) time.Duration { return time.Millisecond })

@@ -35,7 +35,7 @@ func TestCommitFaultsNeedTheOperatorsConsent(t *testing.T) {
 	})
 }
 
-func TestH49PausedAndAbandonedCommitsAreReadAndSwept(t *testing.T) {
+func TestPausedAndAbandonedCommitsAreReadAndSwept(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		cluster := testcluster.Start(t, testcluster.Options{MetaCount: 1, GatewayCount: 1, AllowsCommitFaults: true})

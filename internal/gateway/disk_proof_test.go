@@ -36,7 +36,7 @@ func TestOldStoreDiskWaitsForVoterWhoseAddressWasTaken(t *testing.T) {
 	})
 }
 
-func TestSealedCopyIsNoProofBesideOldMetaDisk(t *testing.T) {
+func TestCopyWithShutdownMarkerIsNoProofBesideOldMetaDisk(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := startFixture(t, testcluster.Options{MetaCount: 1})

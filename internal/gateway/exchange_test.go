@@ -54,7 +54,7 @@ func TestStoresFinishALargeAggregate(t *testing.T) {
 
 // The time of a fault sweeps over the round trips of the query, which take 10 ms each. A group
 // passes HAVING only if each of its rows was counted once.
-func TestH38ExchangeSurvivesTheLossOfAStore(t *testing.T) {
+func TestExchangeSurvivesTheLossOfAStore(t *testing.T) {
 	runOnCluster(t, func(t *testing.T, f fixture) {
 		loadEvents(f)
 		query := fmt.Sprintf("SELECT count(*) FROM events GROUP BY label HAVING count(*) = 4 AND sum(id) = 4 * min(id) + 6 * %d", exchangeKeyCount)
@@ -62,7 +62,7 @@ func TestH38ExchangeSurvivesTheLossOfAStore(t *testing.T) {
 	})
 }
 
-func TestH38ChainOfStagesSurvivesTheLossOfAStore(t *testing.T) {
+func TestChainOfStagesSurvivesTheLossOfAStore(t *testing.T) {
 	runOnCluster(t, func(t *testing.T, f fixture) {
 		loadEvents(f)
 		f.first.run("ANALYZE events")

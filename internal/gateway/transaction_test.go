@@ -29,7 +29,7 @@ func TestConflictAfterOnlyCommandTagsIsRerun(t *testing.T) {
 
 func TestConflictThatTheClientCouldNoticeFails(t *testing.T) {
 	cases := map[string]struct{ begin, concurrent, expected string }{
-		"H13 rows were sent":       {"BEGIN; " + readBalance + "; UPDATE accounts SET balance = 0 WHERE id = 1", addToBalance, "101"},
+		"rows were sent":           {"BEGIN; " + readBalance + "; UPDATE accounts SET balance = 0 WHERE id = 1", addToBalance, "101"},
 		"read after an increment":  {"BEGIN; " + addToBalance + "; " + readBalance, addToBalance, "101"},
 		"repeatable read":          {"BEGIN ISOLATION LEVEL REPEATABLE READ; " + addToBalance, addToBalance, "101"},
 		"row count changes":        {"BEGIN; UPDATE accounts SET balance = 0 WHERE balance = 100", addToBalance, "101"},

@@ -39,8 +39,8 @@ type Cluster struct {
 	Version int     `json:"version"`
 	Options Options `json:"options"`
 	Nodes   []*Node `json:"nodes"`
-	// MirrorName is the cluster's directory in /dev/shm. Release 0.1.0 left it empty.
-	MirrorName string `json:"mirror_name,omitempty"`
+	// SyncCounterDirectoryName is the cluster's directory in /dev/shm. Release 0.1.0 left it empty.
+	SyncCounterDirectoryName string `json:"mirror_name,omitempty"`
 
 	directory string
 }
@@ -78,7 +78,7 @@ func Create(directory string, options Options) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	cluster := &Cluster{Version: manifestVersion, Options: options, Nodes: options.buildNodes(directory), MirrorName: generateMirrorName(), directory: directory}
+	cluster := &Cluster{Version: manifestVersion, Options: options, Nodes: options.buildNodes(directory), SyncCounterDirectoryName: generateSyncCounterDirectoryName(), directory: directory}
 	for _, node := range cluster.Nodes {
 		if err := node.checkPorts(); err != nil {
 			return nil, err
@@ -87,7 +87,7 @@ func Create(directory string, options Options) (*Cluster, error) {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}
-	removeOrphanedMirrors()
+	removeOrphanedSyncCounters()
 	return cluster, cluster.save()
 }
 
@@ -122,7 +122,7 @@ func (c *Cluster) update(change func() error) (err error) {
 func (c *Cluster) Start(ctx context.Context, executable string) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	c.linkMirrorDirectory()
+	c.linkSyncCounterDirectory()
 	var started []*Node
 	err := c.update(func() error {
 		if err := c.prepareCredentials(); err != nil {
@@ -152,7 +152,7 @@ func (c *Cluster) Restart(executable, name string) error {
 	if err != nil {
 		return err
 	}
-	c.linkMirrorDirectory()
+	c.linkSyncCounterDirectory()
 	return c.update(func() error {
 		if err := c.prepareCredentials(node); err != nil {
 			return err

@@ -154,7 +154,7 @@ func (c *Cluster) getArguments(node *Node) []string {
 	arguments := []string{
 		string(node.Role), "--name", node.Name, "--data-dir", node.DataDir, "--listen", node.Address,
 		"--http-listen", node.getHTTPAddress(), "--join", strings.Join(metaAddresses, ","),
-		"--memory-limit", strconv.FormatInt(c.getMemoryLimit(node), 10), "--mirror-subdirectory", c.MirrorName,
+		"--memory-limit", strconv.FormatInt(c.getMemoryLimit(node), 10), "--mirror-subdirectory", c.SyncCounterDirectoryName,
 	}
 	if node.Role == RoleMeta {
 		arguments = append(arguments, "--region-size", strconv.FormatInt(c.Options.RegionSize, 10),

@@ -32,9 +32,9 @@ func (c *databaseClock) readWallClock(now time.Time) protocol.Timestamp {
 	return c.wall.AddPrecisely(max(now.Sub(c.wallTime), 0))
 }
 
-// synchronize takes the wall clock's reading at now, and advances the clock to at least floor.
-func (c *databaseClock) synchronize(wall, floor protocol.Timestamp, now time.Time) (hasWallClockStepped bool) {
-	c.anchor, c.anchorTime = max(c.read(now), floor), now
+// synchronize takes the wall clock's reading at now, and advances the clock to at least lowerBound.
+func (c *databaseClock) synchronize(wall, lowerBound protocol.Timestamp, now time.Time) (hasWallClockStepped bool) {
+	c.anchor, c.anchorTime = max(c.read(now), lowerBound), now
 	hasWallClockStepped = wall.Sub(c.readWallClock(now)).Abs() > minWallClockStep
 	if hasWallClockStepped {
 		c.wall, c.wallTime = wall, now

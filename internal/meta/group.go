@@ -47,8 +47,8 @@ func (s *Service) getPeerStatus(_ context.Context, request *protocol.GetMetaPeer
 	hasState, stateErr := storage.ReadRecord(db, encodeRecordKey(clusterRecord, 0), &protocol.ClusterRecord{})
 	_, senderErr := storage.ReadRecord(db, encodeRecordKey(nodeRecord, request.Sender.GetNodeId()), sender)
 	response := &protocol.GetMetaPeerStatusResponse{NodeId: s.config.Node.NodeId, HasState: hasState, RecordedDiskCounter: sender.DiskCounter}
-	_, witnessed, witnessErr := replication.ReadIncarnations(s.config.Engine, request.Sender.ID())
-	response.WitnessedIncarnation, response.IsStateCurrent = witnessed, s.isStateCurrent()
+	_, recorded, incarnationErr := replication.ReadIncarnations(s.config.Engine, request.Sender.ID())
+	response.RecordedIncarnation, response.IsStateCurrent = recorded, s.isStateCurrent()
 	response.ClusterId = s.config.Client.Identity.GetClusterID()
 	if s.serving.Load() != nil {
 		response.GroupAddresses = s.config.Addresses
@@ -57,7 +57,7 @@ func (s *Service) getPeerStatus(_ context.Context, request *protocol.GetMetaPeer
 	if hasGroup {
 		response.InitialGroup = group
 	}
-	return response, errors.Join(groupErr, stateErr, senderErr, witnessErr)
+	return response, errors.Join(groupErr, stateErr, senderErr, incarnationErr)
 }
 
 // peerCall returns the status of the node at Config.Addresses[index].
@@ -109,7 +109,7 @@ func (s *Service) joinGroup(ctx context.Context) (*protocol.RegionDescriptor, er
 		var initialGroup *protocol.RegionDescriptor
 		groupExists := false
 		for _, status := range statuses {
-			if status.RecordedDiskCounter > s.config.DiskCounter || status.WitnessedIncarnation > incarnation {
+			if status.RecordedDiskCounter > s.config.DiskCounter || status.RecordedIncarnation > incarnation {
 				return nil, membership.ErrOldDisk
 			}
 			if status.InitialGroup.FindReplica(s.config.Node.ID()) != nil {

@@ -140,8 +140,8 @@ func (l *leader) getTimestamps(ctx context.Context, request *protocol.GetTimesta
 	}
 	response := &protocol.GetTimestampsResponse{}
 	first, steadyTS, err := l.oracle.allocate(request.Count, time.Now())
-	if err == nil && request.WitnessedTerm != 0 {
-		response.FollowerNodeIds, err = l.listWitnesses(request.WitnessedTerm)
+	if err == nil && request.TermToConfirm != 0 {
+		response.FollowerNodeIds, err = l.listConfirmers(request.TermToConfirm)
 	} else if err == nil {
 		// Without this, a leader that was paused would issue timestamps below those of its successor.
 		err = l.confirmTerm(ctx)
@@ -155,8 +155,8 @@ func (l *leader) getTimestamps(ctx context.Context, request *protocol.GetTimesta
 	return response, nil
 }
 
-// listWitnesses confirms term for this node, and returns the other voters.
-func (l *leader) listWitnesses(term uint64) (nodeIDs []uint64, err error) {
+// listConfirmers confirms term for this node, and returns the other voters.
+func (l *leader) listConfirmers(term uint64) (nodeIDs []uint64, err error) {
 	group := l.replica.Region()
 	if term != l.term || group.HasUnfinishedChange() || !l.replica.ConfirmsTerm(term) {
 		return nil, errTermNotConfirmed
@@ -169,11 +169,11 @@ func (l *leader) listWitnesses(term uint64) (nodeIDs []uint64, err error) {
 	return nodeIDs, nil
 }
 
-func (s *Service) witnessTerm(_ context.Context, request *protocol.WitnessTermRequest) (*protocol.WitnessTermResponse, error) {
+func (s *Service) handleConfirmTerm(_ context.Context, request *protocol.ConfirmTermRequest) (*protocol.ConfirmTermResponse, error) {
 	if replica := s.host.GetReplica(firstRegionID); replica == nil || !replica.ConfirmsTerm(request.Term) {
 		return nil, errTermNotConfirmed
 	}
-	return &protocol.WitnessTermResponse{NodeId: s.config.Node.NodeId}, nil
+	return &protocol.ConfirmTermResponse{NodeId: s.config.Node.NodeId}, nil
 }
 
 func (l *leader) raiseCatalogWatermark(ctx context.Context, request *protocol.RaiseCatalogWatermarkRequest) (*protocol.MetaAck, error) {

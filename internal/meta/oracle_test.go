@@ -9,7 +9,7 @@ import (
 	"tessel/internal/protocol"
 )
 
-func TestH02OracleStartsAboveLimitWithClockSetBack(t *testing.T) {
+func TestOracleStartsAboveLimitWithClockSetBack(t *testing.T) {
 	now := time.Unix(1e9, 0)
 	previousLimit := protocol.NewTimestamp(now.Add(time.Hour))
 	oracle := newOracle(previousLimit, now)

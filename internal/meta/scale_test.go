@@ -183,7 +183,7 @@ func BenchmarkSimulatedFleet(b *testing.B) {
 			seconds, _ = measure(b, func() {
 				cluster.Restart(leader)
 				cluster.WaitUntil("the node has rejoined", func() bool {
-					_, err := protocol.WitnessTerm.Call(b.Context(), cluster.Transport, leader+":7000", &protocol.WitnessTermRequest{Term: 1 << 32})
+					_, err := protocol.ConfirmTerm.Call(b.Context(), cluster.Transport, leader+":7000", &protocol.ConfirmTermRequest{Term: 1 << 32})
 					return err == nil
 				})
 			})

@@ -47,10 +47,10 @@ type Config struct {
 	// GetClockOffset, if not nil, shifts the wall clock of the oracle.
 	GetClockOffset func() time.Duration
 
-	Engine *storage.Engine
-	Mirror replication.MirrorDirectory
-	Server *transport.Server
-	Client *transport.Client
+	Engine      *storage.Engine
+	SyncCounter replication.SyncCounterDirectory
+	Server      *transport.Server
+	Client      *transport.Client
 	// Meta is this node's own client of the group.
 	Meta   *metaclient.Client
 	Logger *slog.Logger
@@ -108,7 +108,7 @@ func Open(ctx context.Context, config Config) (*Service, error) {
 		Address:        config.Node.Address,
 		Engine:         config.Engine,
 		StateMachine:   stateMachine{engine: config.Engine, regionSizeBytes: config.RegionSizeBytes, peerAddresses: &service.peerAddresses},
-		Mirror:         config.Mirror,
+		SyncCounter:    config.SyncCounter,
 		Server:         config.Server,
 		Client:         config.Client,
 		ResolveAddress: service.resolvePeer,
@@ -148,7 +148,7 @@ func (s *Service) Close() {
 
 func (s *Service) registerReplicaHandlers() {
 	s.config.Meta.ServeStores(s.config.Server)
-	protocol.WitnessTerm.Handle(s.config.Server, s.witnessTerm)
+	protocol.ConfirmTerm.Handle(s.config.Server, s.handleConfirmTerm)
 	handleAsLeader(s, protocol.GetTimestamps, (*leader).getTimestamps)
 	handleAsLeader(s, protocol.RaiseCatalogWatermark, (*leader).raiseCatalogWatermark)
 	handleAsLeader(s, protocol.RunPoolCommands, (*leader).runPoolCommands)

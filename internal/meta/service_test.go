@@ -32,7 +32,7 @@ func getTimestamp(t *testing.T, client *metaclient.Client) protocol.Timestamp {
 	return timestamp
 }
 
-func TestH01LeaderWithoutQuorumIssuesNothing(t *testing.T) {
+func TestLeaderWithoutQuorumIssuesNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := testcluster.Start(t, testcluster.Options{StoreCount: 1})
 		minority := cluster.NewClient("minority")
@@ -46,7 +46,7 @@ func TestH01LeaderWithoutQuorumIssuesNothing(t *testing.T) {
 	})
 }
 
-func TestH01FollowersRefuseToWitnessFormerLeader(t *testing.T) {
+func TestFollowersRefuseToConfirmFormerLeader(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := testcluster.Start(t, testcluster.Options{StoreCount: 1})
 		former := cluster.GetMetaLeaderName()
@@ -58,7 +58,7 @@ func TestH01FollowersRefuseToWitnessFormerLeader(t *testing.T) {
 		require.NoError(t, err)
 		for _, status := range listed.Nodes {
 			if node := status.Node; node.Role == protocol.NodeRole_NODE_ROLE_META && node.Name != former {
-				_, err = protocol.WitnessTerm.Call(t.Context(), cluster.Transport, node.Address, &protocol.WitnessTermRequest{Term: announced.Term})
+				_, err = protocol.ConfirmTerm.Call(t.Context(), cluster.Transport, node.Address, &protocol.ConfirmTermRequest{Term: announced.Term})
 				require.ErrorContains(t, err, "cannot confirm the term")
 			}
 		}
@@ -70,7 +70,7 @@ func TestH01FollowersRefuseToWitnessFormerLeader(t *testing.T) {
 	})
 }
 
-func TestH02TimestampsIncreaseAcrossLeaders(t *testing.T) {
+func TestTimestampsIncreaseAcrossLeaders(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := testcluster.Start(t, testcluster.Options{StoreCount: 1})
 		var last protocol.Timestamp
@@ -151,7 +151,7 @@ func (s *mockStore) report(t *testing.T, id, epoch uint64, start, end keys.Key) 
 	require.NoError(t, err)
 }
 
-func TestH17HorizonWaitsForWholeKeySpace(t *testing.T) {
+func TestHorizonWaitsForWholeKeySpace(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := startMockStore(t)
 		boundary := keys.TablePrefix(100)
@@ -191,7 +191,7 @@ func collectNothing(context.Context, *protocol.CollectGarbageRequest) (*protocol
 	return &protocol.CollectGarbageResponse{}, nil
 }
 
-func TestH18HoldKeepsSafePointBack(t *testing.T) {
+func TestHoldKeepsSafePointBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := startMockStore(t)
 		protocol.StoreCollectGarbage.Handle(store.server, collectNothing)
@@ -208,7 +208,7 @@ func TestH18HoldKeepsSafePointBack(t *testing.T) {
 	})
 }
 
-func TestH31DelayedReportIsIgnored(t *testing.T) {
+func TestDelayedReportIsIgnored(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := startMockStore(t)
 		boundary := keys.TablePrefix(100)

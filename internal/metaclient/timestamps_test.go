@@ -34,7 +34,7 @@ func startSlowOracle(t *testing.T) (*slowOracle, *metaclient.Client) {
 	return oracle, mock.Client
 }
 
-func TestH03CallerDoesNotJoinRequestInFlight(t *testing.T) {
+func TestCallerDoesNotJoinRequestInFlight(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		oracle, client := startSlowOracle(t)
 		var callers sync.WaitGroup
@@ -58,7 +58,7 @@ func TestH03CallerDoesNotJoinRequestInFlight(t *testing.T) {
 	})
 }
 
-func TestH04StaleTimestampComesFromOracleWithinBound(t *testing.T) {
+func TestStaleTimestampComesFromOracleWithinBound(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		oracle, client := startSlowOracle(t)
 		const bound, stepCount = time.Second, 10

@@ -54,8 +54,8 @@ var mutations = []mutation{
 		"protocol.Epoch(input.readUvarint())", "protocol.Epoch(max(input.readUvarint(), a.replica.state.Region.Epoch))", "replication",
 	},
 	{
-		"no max_read_ts refresh after a term or epoch change", "replication/floor.go",
-		"s.isFloorValid = false", "", "replication",
+		"no max_read_ts refresh after a term or epoch change", "replication/read_lower_bound.go",
+		"s.isLowerBoundValid = false", "", "replication",
 	},
 	{
 		"merge keeps the higher safe_ts", "replication/merge.go",
@@ -95,7 +95,7 @@ var mutations = []mutation{
 		"case commitTS > cmp.Or(mutation.ReadTS, c.group.StartTS):", "case false:", "simulation",
 	},
 	{
-		"sweeper rolls back without asking the primary", "store/sweeper.go",
+		"lock resolver rolls back without asking the primary", "store/lock_resolver.go",
 		"s.outcomes.Decide(decideCtx, transactions.list, currentTS)",
 		"slices.Repeat([]mvcc.Outcome{{Status: mvcc.StatusRolledBack}}, len(transactions.list)), decideCtx.Err()", "store",
 	},

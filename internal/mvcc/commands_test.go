@@ -56,7 +56,7 @@ func (s *testStore) write(commitTS timestamp, mutations ...mvcc.Mutation) {
 	require.Equal(s.t, mvcc.StatusCommitted, s.commit(transaction, commitTS).Status)
 }
 
-func TestH06ExpiredSecondaryOfCommittedPrimaryRollsForward(t *testing.T) {
+func TestExpiredSecondaryOfCommittedPrimaryRollsForward(t *testing.T) {
 	s, transaction := openSplitStore(t), newTransaction(10, "a")
 	s.lockEach(transaction, s.newPut("a", 1), s.newPut("z", 2))
 	s.commit(transaction, 20)
@@ -79,7 +79,7 @@ func TestExtendedPrimaryLockSurvivesRestartAndPreventsRollback(t *testing.T) {
 	require.Equal(t, mvcc.StatusRolledBack, s.commit(transaction, 600).Status)
 }
 
-func TestH07RollbackRecordRefusesLatePrimaryPrewrite(t *testing.T) {
+func TestRollbackRecordRefusesLatePrimaryPrewrite(t *testing.T) {
 	s, transaction := openSplitStore(t), newTransaction(10, "a")
 	s.write(5, s.newPut("a", 0))
 	s.lockEach(transaction, s.newPut("z", 2))
@@ -98,7 +98,7 @@ func TestCommitWithoutPrimaryLockRollsBack(t *testing.T) {
 	require.Empty(t, s.readAll(30))
 }
 
-func TestH11DuplicatePrewriteAfterCommitLocksNothing(t *testing.T) {
+func TestDuplicatePrewriteAfterCommitLocksNothing(t *testing.T) {
 	s, transaction := openSplitStore(t), newTransaction(10, "a")
 	s.write(5, s.newPut("y", 100))
 	mutations := []mvcc.Mutation{s.newPut("a", 1), s.newIncrement("y", 7), s.newPut("z", 2)}
@@ -117,7 +117,7 @@ func TestH11DuplicatePrewriteAfterCommitLocksNothing(t *testing.T) {
 	require.Equal(t, []testRow{{"a", 3}, {"y", 108}, {"z", 2}}, s.readAll(50))
 }
 
-func TestH15SnapshotKeepsLockThatIsResolvedDuringTheRead(t *testing.T) {
+func TestSnapshotKeepsLockThatIsResolvedDuringTheRead(t *testing.T) {
 	s, transaction := openSplitStore(t), newTransaction(10, "a")
 	s.write(5, s.newPut("y", 100))
 	s.lockEach(transaction, s.newPut("a", 1), s.newIncrement("y", 7), s.newPut("z", 2))
@@ -127,7 +127,7 @@ func TestH15SnapshotKeepsLockThatIsResolvedDuringTheRead(t *testing.T) {
 	require.Equal(t, []testRow{{"a", 1}, {"y", 107}, {"z", 2}}, s.readSnapshot(snapshot, false))
 }
 
-func TestH19CollectedOutcomeIsNeverDecidedAgain(t *testing.T) {
+func TestCollectedOutcomeIsNeverDecidedAgain(t *testing.T) {
 	s, transaction := openSplitStore(t), newTransaction(10, "a")
 	s.write(11, s.newPut("a", 1))
 	s.applyAll(keys.Key("a"), s.listGarbage(keys.Key("a"), mvcc.Collection{SafePoint: 30, OutcomeHorizon: 20})...)
@@ -137,7 +137,7 @@ func TestH19CollectedOutcomeIsNeverDecidedAgain(t *testing.T) {
 	require.Equal(t, mvcc.StatusBelowSafePoint, s.prewrite(transaction, s.newPut("b", 1)))
 }
 
-func TestH20DeletedRowStaysDeletedAfterEachCollectCommand(t *testing.T) {
+func TestDeletedRowStaysDeletedAfterEachCollectCommand(t *testing.T) {
 	s := openSplitStore(t)
 	const versionCount = 3000
 	for i := range timestamp(versionCount) {
@@ -229,7 +229,7 @@ func (s *testStore) newCheckedPrewrite(transaction mvcc.Transaction, mutation mv
 	return command
 }
 
-func TestH11CheckedDuplicateOfAHotIncrementLocksNothing(t *testing.T) {
+func TestCheckedDuplicateOfAHotIncrementLocksNothing(t *testing.T) {
 	s, transaction := openSplitStore(t), newTransaction(10, "a")
 	s.write(5, s.newPut("z", 100))
 	s.lockEach(newTransaction(9, "b"), s.newIncrement("z", 1))

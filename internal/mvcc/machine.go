@@ -112,8 +112,8 @@ func (m *machine) Apply(batch *replication.ApplyBatch, entry replication.Command
 	if m.batch, m.index = batch, entry.Index; m.batchBuffers == nil {
 		m.batchBuffers = m.engine.batchBuffers.Get().(*batchBuffers)
 	}
-	if m.region.recentWrites.floorIndex == 0 {
-		m.region.recentWrites.floorIndex = max(entry.Index-1, 1)
+	if m.region.recentWrites.baseIndex == 0 {
+		m.region.recentWrites.baseIndex = max(entry.Index-1, 1)
 	}
 	var command protocol.Command
 	if err := command.UnmarshalVT(entry.Data); err != nil {

@@ -21,9 +21,9 @@ const (
 // the Pebble reads of a prewrite that the leader has checked at that index. A false positive only
 // repeats the check, so replicas with different contents reach the same result.
 type recentWrites struct {
-	// floorIndex is 0 until the region applies a command. Then writes has every write after it.
-	floorIndex uint64
-	writes     []recentWrite // In log order.
+	// baseIndex is 0 until the region applies a command. Then writes has every write after it.
+	baseIndex uint64
+	writes    []recentWrite // In log order.
 }
 
 type recentWrite struct {
@@ -37,14 +37,14 @@ var keyHashSeed = maphash.MakeSeed()
 func hashKey(key keys.Key) uint64 { return maphash.Bytes(keyHashSeed, key) }
 
 func (w *recentWrites) isComplete(sinceIndex uint64) bool {
-	return sinceIndex != 0 && sinceIndex >= w.floorIndex
+	return sinceIndex != 0 && sinceIndex >= w.baseIndex
 }
 
 func (w *recentWrites) add(index, hash uint64) {
 	if len(w.writes) == maxRecentWriteCount {
 		w.forgetThrough(w.writes[maxRecentWriteCount/2].index)
 	}
-	if index > w.floorIndex {
+	if index > w.baseIndex {
 		w.writes = append(w.writes, recentWrite{index: index, hash: hash})
 	}
 }
@@ -54,8 +54,8 @@ func (w *recentWrites) getSince(index uint64) []recentWrite {
 }
 
 func (w *recentWrites) forgetThrough(index uint64) {
-	if index > w.floorIndex {
-		w.floorIndex, w.writes = index, w.getSince(index)
+	if index > w.baseIndex {
+		w.baseIndex, w.writes = index, w.getSince(index)
 	}
 }
 

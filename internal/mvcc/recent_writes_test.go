@@ -9,7 +9,7 @@ import (
 func TestShrinkKeepsEveryWriteAfterACompleteIndex(t *testing.T) {
 	const lastIndex, writesPerEntry = 100, 5
 	for regionSizeBytes, maxWriteCount := range map[int64]int{96 << 10: minRetainedWriteCount, 96 << 20: (lastIndex - 1) * writesPerEntry} {
-		recent := recentWrites{floorIndex: 1}
+		recent := recentWrites{baseIndex: 1}
 		for index := uint64(2); index <= lastIndex; index++ {
 			for hash := range uint64(writesPerEntry) {
 				recent.add(index, hash)

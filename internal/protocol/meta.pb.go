@@ -886,7 +886,7 @@ type GetTimestampsRequest struct {
 	Count uint32                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
 	// If not 0, the term that the caller has other voters confirm. The leader then asks none itself,
 	// and refuses the request in any other term.
-	WitnessedTerm uint64 `protobuf:"varint,2,opt,name=witnessed_term,json=witnessedTerm,proto3" json:"witnessed_term,omitempty"`
+	TermToConfirm uint64 `protobuf:"varint,2,opt,name=term_to_confirm,json=termToConfirm,proto3" json:"term_to_confirm,omitempty"`
 	// The highest timestamp that the caller has received.
 	KnownTimestamp uint64 `protobuf:"varint,10,opt,name=known_timestamp,json=knownTimestamp,proto3" json:"known_timestamp,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -930,9 +930,9 @@ func (x *GetTimestampsRequest) GetCount() uint32 {
 	return 0
 }
 
-func (x *GetTimestampsRequest) GetWitnessedTerm() uint64 {
+func (x *GetTimestampsRequest) GetTermToConfirm() uint64 {
 	if x != nil {
-		return x.WitnessedTerm
+		return x.TermToConfirm
 	}
 	return 0
 }
@@ -950,7 +950,7 @@ type GetTimestampsResponse struct {
 	FirstTimestamp uint64 `protobuf:"varint,1,opt,name=first_timestamp,json=firstTimestamp,proto3" json:"first_timestamp,omitempty"`
 	// Read after the timestamps were allocated.
 	CatalogWatermark uint64 `protobuf:"varint,2,opt,name=catalog_watermark,json=catalogWatermark,proto3" json:"catalog_watermark,omitempty"`
-	// For a witnessed_term, the other voters. The timestamps are valid only if enough of them have
+	// For a term_to_confirm, the other voters. The timestamps are valid only if enough of them have
 	// confirmed the term to form a majority with the leader.
 	FollowerNodeIds []uint64 `protobuf:"varint,3,rep,packed,name=follower_node_ids,json=followerNodeIds,proto3" json:"follower_node_ids,omitempty"`
 	// The epoch of the last abandonment, read after the timestamps were allocated.
@@ -1027,27 +1027,27 @@ func (x *GetTimestampsResponse) GetSteadyTimestamp() uint64 {
 	return 0
 }
 
-type WitnessTermRequest struct {
+type ConfirmTermRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *WitnessTermRequest) Reset() {
-	*x = WitnessTermRequest{}
+func (x *ConfirmTermRequest) Reset() {
+	*x = ConfirmTermRequest{}
 	mi := &file_meta_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *WitnessTermRequest) String() string {
+func (x *ConfirmTermRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*WitnessTermRequest) ProtoMessage() {}
+func (*ConfirmTermRequest) ProtoMessage() {}
 
-func (x *WitnessTermRequest) ProtoReflect() protoreflect.Message {
+func (x *ConfirmTermRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_meta_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1059,40 +1059,40 @@ func (x *WitnessTermRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use WitnessTermRequest.ProtoReflect.Descriptor instead.
-func (*WitnessTermRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use ConfirmTermRequest.ProtoReflect.Descriptor instead.
+func (*ConfirmTermRequest) Descriptor() ([]byte, []int) {
 	return file_meta_proto_rawDescGZIP(), []int{10}
 }
 
-func (x *WitnessTermRequest) GetTerm() uint64 {
+func (x *ConfirmTermRequest) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
 	}
 	return 0
 }
 
-// WitnessTermResponse confirms that a meta node has not voted in a later term.
-type WitnessTermResponse struct {
+// ConfirmTermResponse confirms that a meta node has not voted in a later term.
+type ConfirmTermResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	NodeId        uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *WitnessTermResponse) Reset() {
-	*x = WitnessTermResponse{}
+func (x *ConfirmTermResponse) Reset() {
+	*x = ConfirmTermResponse{}
 	mi := &file_meta_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *WitnessTermResponse) String() string {
+func (x *ConfirmTermResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*WitnessTermResponse) ProtoMessage() {}
+func (*ConfirmTermResponse) ProtoMessage() {}
 
-func (x *WitnessTermResponse) ProtoReflect() protoreflect.Message {
+func (x *ConfirmTermResponse) ProtoReflect() protoreflect.Message {
 	mi := &file_meta_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1104,12 +1104,12 @@ func (x *WitnessTermResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use WitnessTermResponse.ProtoReflect.Descriptor instead.
-func (*WitnessTermResponse) Descriptor() ([]byte, []int) {
+// Deprecated: Use ConfirmTermResponse.ProtoReflect.Descriptor instead.
+func (*ConfirmTermResponse) Descriptor() ([]byte, []int) {
 	return file_meta_proto_rawDescGZIP(), []int{11}
 }
 
-func (x *WitnessTermResponse) GetNodeId() uint64 {
+func (x *ConfirmTermResponse) GetNodeId() uint64 {
 	if x != nil {
 		return x.NodeId
 	}
@@ -3228,7 +3228,7 @@ type GetMetaPeerStatusResponse struct {
 	// The sender's last recorded disk counter.
 	RecordedDiskCounter uint64 `protobuf:"varint,4,opt,name=recorded_disk_counter,json=recordedDiskCounter,proto3" json:"recorded_disk_counter,omitempty"`
 	// The highest number of starts with which the sender has asked this node for reports.
-	WitnessedIncarnation uint64 `protobuf:"varint,10,opt,name=witnessed_incarnation,json=witnessedIncarnation,proto3" json:"witnessed_incarnation,omitempty"`
+	RecordedIncarnation uint64 `protobuf:"varint,10,opt,name=recorded_incarnation,json=recordedIncarnation,proto3" json:"recorded_incarnation,omitempty"`
 	// The node runs its replica, and has no reason to doubt its disk.
 	IsStateCurrent bool `protobuf:"varint,11,opt,name=is_state_current,json=isStateCurrent,proto3" json:"is_state_current,omitempty"`
 	// 0 if the node does not know it yet.
@@ -3299,9 +3299,9 @@ func (x *GetMetaPeerStatusResponse) GetRecordedDiskCounter() uint64 {
 	return 0
 }
 
-func (x *GetMetaPeerStatusResponse) GetWitnessedIncarnation() uint64 {
+func (x *GetMetaPeerStatusResponse) GetRecordedIncarnation() uint64 {
 	if x != nil {
-		return x.WitnessedIncarnation
+		return x.RecordedIncarnation
 	}
 	return 0
 }
@@ -3580,10 +3580,10 @@ const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"known_term\x18\x01 \x01(\x04R\tknownTerm\"-\n" +
 	"\x17AwaitLeadershipResponse\x12\x12\n" +
-	"\x04term\x18\x01 \x01(\x04R\x04term\"|\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\"}\n" +
 	"\x14GetTimestampsRequest\x12\x14\n" +
-	"\x05count\x18\x01 \x01(\rR\x05count\x12%\n" +
-	"\x0ewitnessed_term\x18\x02 \x01(\x04R\rwitnessedTerm\x12'\n" +
+	"\x05count\x18\x01 \x01(\rR\x05count\x12&\n" +
+	"\x0fterm_to_confirm\x18\x02 \x01(\x04R\rtermToConfirm\x12'\n" +
 	"\x0fknown_timestamp\x18\n" +
 	" \x01(\x04R\x0eknownTimestamp\"\xf1\x01\n" +
 	"\x15GetTimestampsResponse\x12'\n" +
@@ -3593,9 +3593,9 @@ const file_meta_proto_rawDesc = "" +
 	"\x11abandonment_epoch\x182 \x01(\x04R\x10abandonmentEpoch\x12)\n" +
 	"\x10steady_timestamp\x18\n" +
 	" \x01(\x04R\x0fsteadyTimestamp\"(\n" +
-	"\x12WitnessTermRequest\x12\x12\n" +
+	"\x12ConfirmTermRequest\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\".\n" +
-	"\x13WitnessTermResponse\x12\x17\n" +
+	"\x13ConfirmTermResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\"<\n" +
 	"\x1cRaiseCatalogWatermarkRequest\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\"\x9f\x05\n" +
@@ -3749,14 +3749,14 @@ const file_meta_proto_rawDesc = "" +
 	"\afailure\x18\x02 \x01(\tR\afailure\x12!\n" +
 	"\fis_permanent\x18\x03 \x01(\bR\visPermanent\"@\n" +
 	"\x18GetMetaPeerStatusRequest\x12$\n" +
-	"\x06sender\x18\x01 \x01(\v2\f.tessel.NodeR\x06sender\"\x90\x03\n" +
+	"\x06sender\x18\x01 \x01(\v2\f.tessel.NodeR\x06sender\"\x8e\x03\n" +
 	"\x19GetMetaPeerStatusResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12=\n" +
 	"\rinitial_group\x18\x02 \x01(\v2\x18.tessel.RegionDescriptorR\finitialGroup\x12\x1b\n" +
 	"\thas_state\x18\x03 \x01(\bR\bhasState\x122\n" +
-	"\x15recorded_disk_counter\x18\x04 \x01(\x04R\x13recordedDiskCounter\x123\n" +
-	"\x15witnessed_incarnation\x18\n" +
-	" \x01(\x04R\x14witnessedIncarnation\x12(\n" +
+	"\x15recorded_disk_counter\x18\x04 \x01(\x04R\x13recordedDiskCounter\x121\n" +
+	"\x14recorded_incarnation\x18\n" +
+	" \x01(\x04R\x13recordedIncarnation\x12(\n" +
 	"\x10is_state_current\x18\v \x01(\bR\x0eisStateCurrent\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\f \x01(\x04R\tclusterId\x12#\n" +
@@ -3836,8 +3836,8 @@ var file_meta_proto_goTypes = []any{
 	(*AwaitLeadershipResponse)(nil),      // 12: tessel.AwaitLeadershipResponse
 	(*GetTimestampsRequest)(nil),         // 13: tessel.GetTimestampsRequest
 	(*GetTimestampsResponse)(nil),        // 14: tessel.GetTimestampsResponse
-	(*WitnessTermRequest)(nil),           // 15: tessel.WitnessTermRequest
-	(*WitnessTermResponse)(nil),          // 16: tessel.WitnessTermResponse
+	(*ConfirmTermRequest)(nil),           // 15: tessel.ConfirmTermRequest
+	(*ConfirmTermResponse)(nil),          // 16: tessel.ConfirmTermResponse
 	(*RaiseCatalogWatermarkRequest)(nil), // 17: tessel.RaiseCatalogWatermarkRequest
 	(*HeartbeatRequest)(nil),             // 18: tessel.HeartbeatRequest
 	(*HeartbeatResponse)(nil),            // 19: tessel.HeartbeatResponse

@@ -14,8 +14,8 @@ import (
 // AwaitLeadership returns once the called meta node leads in a term above the known one.
 var AwaitLeadership = transport.NewMethod[AwaitLeadershipRequest, AwaitLeadershipResponse]("meta.AwaitLeadership", transport.ClassControl)
 
-// WitnessTerm fails unless the called meta node confirms the term.
-var WitnessTerm = transport.NewMethod[WitnessTermRequest, WitnessTermResponse]("meta.WitnessTerm", transport.ClassControl)
+// ConfirmTerm fails unless the called meta node confirms the term.
+var ConfirmTerm = transport.NewMethod[ConfirmTermRequest, ConfirmTermResponse]("meta.ConfirmTerm", transport.ClassControl)
 
 // The methods of the meta leader. Each tolerates duplicates. A handler's error means that the node
 // cannot serve as the leader now; definitive refusals are fields of the response.

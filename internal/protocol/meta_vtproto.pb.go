@@ -195,7 +195,7 @@ func (m *GetTimestampsRequest) CloneVT() *GetTimestampsRequest {
 	}
 	r := new(GetTimestampsRequest)
 	r.Count = m.Count
-	r.WitnessedTerm = m.WitnessedTerm
+	r.TermToConfirm = m.TermToConfirm
 	r.KnownTimestamp = m.KnownTimestamp
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -233,11 +233,11 @@ func (m *GetTimestampsResponse) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *WitnessTermRequest) CloneVT() *WitnessTermRequest {
+func (m *ConfirmTermRequest) CloneVT() *ConfirmTermRequest {
 	if m == nil {
-		return (*WitnessTermRequest)(nil)
+		return (*ConfirmTermRequest)(nil)
 	}
-	r := new(WitnessTermRequest)
+	r := new(ConfirmTermRequest)
 	r.Term = m.Term
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -246,15 +246,15 @@ func (m *WitnessTermRequest) CloneVT() *WitnessTermRequest {
 	return r
 }
 
-func (m *WitnessTermRequest) CloneMessageVT() proto.Message {
+func (m *ConfirmTermRequest) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *WitnessTermResponse) CloneVT() *WitnessTermResponse {
+func (m *ConfirmTermResponse) CloneVT() *ConfirmTermResponse {
 	if m == nil {
-		return (*WitnessTermResponse)(nil)
+		return (*ConfirmTermResponse)(nil)
 	}
-	r := new(WitnessTermResponse)
+	r := new(ConfirmTermResponse)
 	r.NodeId = m.NodeId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -263,7 +263,7 @@ func (m *WitnessTermResponse) CloneVT() *WitnessTermResponse {
 	return r
 }
 
-func (m *WitnessTermResponse) CloneMessageVT() proto.Message {
+func (m *ConfirmTermResponse) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -1044,7 +1044,7 @@ func (m *GetMetaPeerStatusResponse) CloneVT() *GetMetaPeerStatusResponse {
 	r.InitialGroup = m.InitialGroup.CloneVT()
 	r.HasState = m.HasState
 	r.RecordedDiskCounter = m.RecordedDiskCounter
-	r.WitnessedIncarnation = m.WitnessedIncarnation
+	r.RecordedIncarnation = m.RecordedIncarnation
 	r.IsStateCurrent = m.IsStateCurrent
 	r.ClusterId = m.ClusterId
 	r.AdmitsSender = m.AdmitsSender
@@ -1687,8 +1687,8 @@ func (m *GetTimestampsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i--
 		dAtA[i] = 0x50
 	}
-	if m.WitnessedTerm != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WitnessedTerm))
+	if m.TermToConfirm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TermToConfirm))
 		i--
 		dAtA[i] = 0x10
 	}
@@ -1775,7 +1775,7 @@ func (m *GetTimestampsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	return len(dAtA) - i, nil
 }
 
-func (m *WitnessTermRequest) MarshalVT() (dAtA []byte, err error) {
+func (m *ConfirmTermRequest) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1788,12 +1788,12 @@ func (m *WitnessTermRequest) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *WitnessTermRequest) MarshalToVT(dAtA []byte) (int, error) {
+func (m *ConfirmTermRequest) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *WitnessTermRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *ConfirmTermRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1813,7 +1813,7 @@ func (m *WitnessTermRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *WitnessTermResponse) MarshalVT() (dAtA []byte, err error) {
+func (m *ConfirmTermResponse) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1826,12 +1826,12 @@ func (m *WitnessTermResponse) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *WitnessTermResponse) MarshalToVT(dAtA []byte) (int, error) {
+func (m *ConfirmTermResponse) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *WitnessTermResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *ConfirmTermResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -3858,8 +3858,8 @@ func (m *GetMetaPeerStatusResponse) MarshalToSizedBufferVT(dAtA []byte) (int, er
 		i--
 		dAtA[i] = 0x58
 	}
-	if m.WitnessedIncarnation != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WitnessedIncarnation))
+	if m.RecordedIncarnation != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecordedIncarnation))
 		i--
 		dAtA[i] = 0x50
 	}
@@ -4254,8 +4254,8 @@ func (m *GetTimestampsRequest) SizeVT() (n int) {
 	if m.Count != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Count))
 	}
-	if m.WitnessedTerm != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.WitnessedTerm))
+	if m.TermToConfirm != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TermToConfirm))
 	}
 	if m.KnownTimestamp != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.KnownTimestamp))
@@ -4293,7 +4293,7 @@ func (m *GetTimestampsResponse) SizeVT() (n int) {
 	return n
 }
 
-func (m *WitnessTermRequest) SizeVT() (n int) {
+func (m *ConfirmTermRequest) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -4306,7 +4306,7 @@ func (m *WitnessTermRequest) SizeVT() (n int) {
 	return n
 }
 
-func (m *WitnessTermResponse) SizeVT() (n int) {
+func (m *ConfirmTermResponse) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -5053,8 +5053,8 @@ func (m *GetMetaPeerStatusResponse) SizeVT() (n int) {
 	if m.RecordedDiskCounter != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecordedDiskCounter))
 	}
-	if m.WitnessedIncarnation != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.WitnessedIncarnation))
+	if m.RecordedIncarnation != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecordedIncarnation))
 	}
 	if m.IsStateCurrent {
 		n += 2
@@ -6377,9 +6377,9 @@ func (m *GetTimestampsRequest) UnmarshalVT(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WitnessedTerm", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field TermToConfirm", wireType)
 			}
-			m.WitnessedTerm = 0
+			m.TermToConfirm = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -6389,7 +6389,7 @@ func (m *GetTimestampsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.WitnessedTerm |= uint64(b&0x7F) << shift
+				m.TermToConfirm |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6638,7 +6638,7 @@ func (m *GetTimestampsResponse) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *WitnessTermRequest) UnmarshalVT(dAtA []byte) error {
+func (m *ConfirmTermRequest) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -6661,10 +6661,10 @@ func (m *WitnessTermRequest) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: WitnessTermRequest: wiretype end group for non-group")
+			return fmt.Errorf("proto: ConfirmTermRequest: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: WitnessTermRequest: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: ConfirmTermRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -6708,7 +6708,7 @@ func (m *WitnessTermRequest) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *WitnessTermResponse) UnmarshalVT(dAtA []byte) error {
+func (m *ConfirmTermResponse) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -6731,10 +6731,10 @@ func (m *WitnessTermResponse) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: WitnessTermResponse: wiretype end group for non-group")
+			return fmt.Errorf("proto: ConfirmTermResponse: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: WitnessTermResponse: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: ConfirmTermResponse: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -11217,9 +11217,9 @@ func (m *GetMetaPeerStatusResponse) UnmarshalVT(dAtA []byte) error {
 			}
 		case 10:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WitnessedIncarnation", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordedIncarnation", wireType)
 			}
-			m.WitnessedIncarnation = 0
+			m.RecordedIncarnation = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -11229,7 +11229,7 @@ func (m *GetMetaPeerStatusResponse) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.WitnessedIncarnation |= uint64(b&0x7F) << shift
+				m.RecordedIncarnation |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1047,15 +1047,15 @@ type HostState struct {
 	// The number of group commits in this run.
 	SyncCount uint64 `protobuf:"varint,5,opt,name=sync_count,json=syncCount,proto3" json:"sync_count,omitempty"`
 	// The host has closed, and so has promised nothing after this record.
-	IsSealed bool `protobuf:"varint,6,opt,name=is_sealed,json=isSealed,proto3" json:"is_sealed,omitempty"`
+	HasShutdownMarker bool `protobuf:"varint,6,opt,name=has_shutdown_marker,json=hasShutdownMarker,proto3" json:"has_shutdown_marker,omitempty"`
 	// The nodes from which the host takes no Raft message after this record.
 	FencedNodeIds []uint64 `protobuf:"varint,7,rep,packed,name=fenced_node_ids,json=fencedNodeIds,proto3" json:"fenced_node_ids,omitempty"`
 	// The disk may have lost whole replicas of the regions with lower IDs.
 	LostRegionIdLimit uint64 `protobuf:"varint,8,opt,name=lost_region_id_limit,json=lostRegionIdLimit,proto3" json:"lost_region_id_limit,omitempty"`
 	// See Host.MayHaveLostCommits.
 	MayHaveLostCommits bool `protobuf:"varint,10,opt,name=may_have_lost_commits,json=mayHaveLostCommits,proto3" json:"may_have_lost_commits,omitempty"`
-	// The run that the mirror had at this run's start.
-	MirroredRunId uint64 `protobuf:"fixed64,11,opt,name=mirrored_run_id,json=mirroredRunId,proto3" json:"mirrored_run_id,omitempty"`
+	// The run that the sync counter had at this run's start.
+	SyncCounterRunId uint64 `protobuf:"fixed64,11,opt,name=sync_counter_run_id,json=syncCounterRunId,proto3" json:"sync_counter_run_id,omitempty"`
 	// Raises lost_region_id_limit to what the peers have seen.
 	ReportedRegionIdLimit uint64 `protobuf:"varint,12,opt,name=reported_region_id_limit,json=reportedRegionIdLimit,proto3" json:"reported_region_id_limit,omitempty"`
 	unknownFields         protoimpl.UnknownFields
@@ -1127,9 +1127,9 @@ func (x *HostState) GetSyncCount() uint64 {
 	return 0
 }
 
-func (x *HostState) GetIsSealed() bool {
+func (x *HostState) GetHasShutdownMarker() bool {
 	if x != nil {
-		return x.IsSealed
+		return x.HasShutdownMarker
 	}
 	return false
 }
@@ -1155,9 +1155,9 @@ func (x *HostState) GetMayHaveLostCommits() bool {
 	return false
 }
 
-func (x *HostState) GetMirroredRunId() uint64 {
+func (x *HostState) GetSyncCounterRunId() uint64 {
 	if x != nil {
-		return x.MirroredRunId
+		return x.SyncCounterRunId
 	}
 	return 0
 }
@@ -1814,20 +1814,20 @@ const file_replication_proto_rawDesc = "" +
 	"\fcommit_index\x18\x04 \x01(\x04R\vcommitIndex\x12#\n" +
 	"\rjournal_start\x18\x05 \x01(\x04R\fjournalStart\x121\n" +
 	"\brecovery\x18\x06 \x01(\v2\x15.tessel.RecoveryStateR\brecovery\x12%\n" +
-	"\x0eis_quarantined\x18\a \x01(\bR\risQuarantined\"\xb9\x03\n" +
+	"\x0eis_quarantined\x18\a \x01(\bR\risQuarantined\"\xd3\x03\n" +
 	"\tHostState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\x04R\rformatVersion\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\x12\x15\n" +
 	"\x06run_id\x18\x04 \x01(\x06R\x05runId\x12\x1d\n" +
 	"\n" +
-	"sync_count\x18\x05 \x01(\x04R\tsyncCount\x12\x1b\n" +
-	"\tis_sealed\x18\x06 \x01(\bR\bisSealed\x12&\n" +
+	"sync_count\x18\x05 \x01(\x04R\tsyncCount\x12.\n" +
+	"\x13has_shutdown_marker\x18\x06 \x01(\bR\x11hasShutdownMarker\x12&\n" +
 	"\x0ffenced_node_ids\x18\a \x03(\x04R\rfencedNodeIds\x12/\n" +
 	"\x14lost_region_id_limit\x18\b \x01(\x04R\x11lostRegionIdLimit\x121\n" +
 	"\x15may_have_lost_commits\x18\n" +
-	" \x01(\bR\x12mayHaveLostCommits\x12&\n" +
-	"\x0fmirrored_run_id\x18\v \x01(\x06R\rmirroredRunId\x127\n" +
+	" \x01(\bR\x12mayHaveLostCommits\x12-\n" +
+	"\x13sync_counter_run_id\x18\v \x01(\x06R\x10syncCounterRunId\x127\n" +
 	"\x18reported_region_id_limit\x18\f \x01(\x04R\x15reportedRegionIdLimitJ\x04\b\t\x10\n" +
 	"J\x04\b\r\x10\x0e\"\x80\x01\n" +
 	"\rRecoveryState\x12&\n" +

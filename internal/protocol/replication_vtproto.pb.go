@@ -329,10 +329,10 @@ func (m *HostState) CloneVT() *HostState {
 	r.Incarnation = m.Incarnation
 	r.RunId = m.RunId
 	r.SyncCount = m.SyncCount
-	r.IsSealed = m.IsSealed
+	r.HasShutdownMarker = m.HasShutdownMarker
 	r.LostRegionIdLimit = m.LostRegionIdLimit
 	r.MayHaveLostCommits = m.MayHaveLostCommits
-	r.MirroredRunId = m.MirroredRunId
+	r.SyncCounterRunId = m.SyncCounterRunId
 	r.ReportedRegionIdLimit = m.ReportedRegionIdLimit
 	if rhs := m.FencedNodeIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
@@ -1458,9 +1458,9 @@ func (m *HostState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x60
 	}
-	if m.MirroredRunId != 0 {
+	if m.SyncCounterRunId != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MirroredRunId))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SyncCounterRunId))
 		i--
 		dAtA[i] = 0x59
 	}
@@ -1499,9 +1499,9 @@ func (m *HostState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x3a
 	}
-	if m.IsSealed {
+	if m.HasShutdownMarker {
 		i--
-		if m.IsSealed {
+		if m.HasShutdownMarker {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -2423,7 +2423,7 @@ func (m *HostState) SizeVT() (n int) {
 	if m.SyncCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SyncCount))
 	}
-	if m.IsSealed {
+	if m.HasShutdownMarker {
 		n += 2
 	}
 	if len(m.FencedNodeIds) > 0 {
@@ -2439,7 +2439,7 @@ func (m *HostState) SizeVT() (n int) {
 	if m.MayHaveLostCommits {
 		n += 2
 	}
-	if m.MirroredRunId != 0 {
+	if m.SyncCounterRunId != 0 {
 		n += 9
 	}
 	if m.ReportedRegionIdLimit != 0 {
@@ -5209,7 +5209,7 @@ func (m *HostState) UnmarshalVT(dAtA []byte) error {
 			}
 		case 6:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsSealed", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field HasShutdownMarker", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -5226,7 +5226,7 @@ func (m *HostState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.IsSealed = bool(v != 0)
+			m.HasShutdownMarker = bool(v != 0)
 		case 7:
 			if wireType == 0 {
 				var v uint64
@@ -5344,13 +5344,13 @@ func (m *HostState) UnmarshalVT(dAtA []byte) error {
 			m.MayHaveLostCommits = bool(v != 0)
 		case 11:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MirroredRunId", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SyncCounterRunId", wireType)
 			}
-			m.MirroredRunId = 0
+			m.SyncCounterRunId = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.MirroredRunId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.SyncCounterRunId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 12:
 			if wireType != 0 {

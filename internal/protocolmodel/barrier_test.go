@@ -8,8 +8,8 @@ import (
 const (
 	ruleTimestampAfterPrewrite  rule = "the commit timestamp is requested after the prewrite is acknowledged"
 	ruleRaiseMaxReadTS          rule = "a barrier raises max_read_ts"
-	ruleFloor                   rule = "a new leader raises max_read_ts to an oracle timestamp"
-	ruleFloorAfterSplit         rule = "a new region raises max_read_ts to an oracle timestamp"
+	ruleLowerBound              rule = "a new leader raises max_read_ts to an oracle timestamp"
+	ruleLowerBoundAfterSplit    rule = "a new region raises max_read_ts to an oracle timestamp"
 	ruleIndexCoversCommits      rule = "the barrier's index covers a commit in flight"
 	ruleIndexCoversEarlierTerms rule = "the barrier's index covers the entries of earlier terms"
 	ruleIndexCoversSplits       rule = "the barrier's index covers a split that the leader has not applied"
@@ -46,9 +46,9 @@ func TestBarrierModel(t *testing.T) {
 			ruleIndexCoversEarlierTerms, ruleIndexCoversApplied, ruleQuorumConfirms, ruleWaitForIndex, ruleOwnLogApplied, ruleOtherLogCovered,
 			ruleTimestampAfterPrewrite, ruleAcknowledgeAfterApply, ruleOnlyLeaderAcknowledges, ruleTwoPhases),
 		newScenario("outcome", barrierModel{readsOutcome: true}, []string{caseSkippedPrewrite, caseSkippedCommitted, casePushedCommit, caseDeposedLeader},
-			ruleRaiseMaxReadTS, ruleFloor, ruleIndexCoversCommits, ruleIndexCoversEarlierTerms, ruleQuorumConfirms, ruleWaitForIndex, ruleComparisonOnlyForRows),
+			ruleRaiseMaxReadTS, ruleLowerBound, ruleIndexCoversCommits, ruleIndexCoversEarlierTerms, ruleQuorumConfirms, ruleWaitForIndex, ruleComparisonOnlyForRows),
 		newScenario("rows and split", barrierModel{hasSplit: true}, []string{caseSplitCommit}, ruleIndexCoversSplits),
-		newScenario("outcome and split", barrierModel{readsOutcome: true, hasSplit: true}, []string{caseSplitCommit}, ruleIndexCoversSplits, ruleFloorAfterSplit),
+		newScenario("outcome and split", barrierModel{readsOutcome: true, hasSplit: true}, []string{caseSplitCommit}, ruleIndexCoversSplits, ruleLowerBoundAfterSplit),
 	})
 }
 
@@ -100,7 +100,7 @@ func (barrierModel) getInitialState() (state barrierState) {
 		state.replicas[i] = replica{term: 1, appliedIndex: 1}
 		state.replicas[i].appendEntry(termStartEntry, 0)
 	}
-	state.replicas[0].isLeader, state.replicas[0].isFloorValid, state.replicas[0].commitIndex = true, true, 1
+	state.replicas[0].isLeader, state.replicas[0].isLowerBoundValid, state.replicas[0].commitIndex = true, true, 1
 	return state
 }
 
@@ -162,7 +162,7 @@ func (m barrierModel) visitWriteSteps(state barrierState, index int, visit func(
 		w.isPrewriteAcknowledged = leader.hasApplied(prewriteEntry) ||
 			m.removed == ruleAcknowledgeAfterApply && leader.findEntry(prewriteEntry, leader.commitIndex).kind != 0
 		visit(newStep("acknowledge the prewrite at", index), next)
-	case w.oracleCommitTS != 0 && !isSplitting && leader.isFloorValid && leader.findEntry(commitEntry, leader.lastIndex).kind == 0:
+	case w.oracleCommitTS != 0 && !isSplitting && leader.isLowerBoundValid && leader.findEntry(commitEntry, leader.lastIndex).kind == 0:
 		leader.appendEntry(commitEntry, max(w.oracleCommitTS, leader.maxReadTS+1))
 		if m.removed != ruleIndexCoversCommits {
 			leader.lastCommitIndex = leader.lastIndex
@@ -172,9 +172,9 @@ func (m barrierModel) visitWriteSteps(state barrierState, index int, visit func(
 		w.acknowledgedTS = leader.findEntry(commitEntry, leader.appliedIndex).commitTS
 		visit(newStep("acknowledge the commit at", index), next)
 	}
-	if next = state; !leader.isFloorValid {
-		leader.maxReadTS, leader.isFloorValid = max(leader.maxReadTS, next.oracle.issueTimestamp()), true
-		visit(newStep("raise the floor at", index), next)
+	if next = state; !leader.isLowerBoundValid {
+		leader.maxReadTS, leader.isLowerBoundValid = max(leader.maxReadTS, next.oracle.issueTimestamp()), true
+		visit(newStep("raise the lower bound at", index), next)
 	}
 	if next = state; leader.appliedIndex < leader.commitIndex {
 		leader.appliedIndex++
@@ -195,7 +195,7 @@ func (m barrierModel) visitChildSteps(state barrierState, index int, visit func(
 		w.isPrewriteAcknowledged = true
 		visit(newStep("prewrite in the new region at", index), state)
 	case w.oracleCommitTS != 0 && state.getCommitTS() == 0:
-		if w.childCommitTS = w.oracleCommitTS; m.removed != ruleFloorAfterSplit {
+		if w.childCommitTS = w.oracleCommitTS; m.removed != ruleLowerBoundAfterSplit {
 			w.childCommitTS = state.oracle.issueTimestamp() + 1
 		}
 		visit(newStep("commit in the new region at", index), state)

@@ -8,7 +8,7 @@
 //
 // The transaction model takes that for granted: each region is one copy with a max_read_ts. It has one
 // hot row with increments, exclusive writes, batches, duplicate prewrites, late resolutions, a
-// sweeper and garbage collection. It shows that each read equals the committed transactions in timestamp
+// lock resolver and garbage collection. It shows that each read equals the committed transactions in timestamp
 // order, that no update is lost, that the row never overflows, and that a failed member has no effect.
 //
 // The guard model is one balance with batches of credits, guarded debits and unguarded ones, lost responses, and any

@@ -11,8 +11,8 @@ const (
 	votesAtReportedLogEnd  rule = "it votes only for a log that reaches each reported log end"
 	dropsFencedMessages    rule = "a node takes no message from a fenced peer"
 	recordsBeforeUnfencing rule = "meta records a higher counter before a fence ends"
-	recordsBeforeUnsealing rule = "meta records a higher counter before a sealed disk is used"
-	comparesSyncCount      rule = "the disk must have reached the mirrored sync count"
+	recordsBeforeMarkerUse rule = "meta records a higher counter before a disk with a shutdown marker is used"
+	comparesSyncCount      rule = "the disk must have reached the shared-memory sync counter"
 	persistsRecovery       rule = "an unfinished recovery survives a restart with a proof"
 )
 
@@ -48,7 +48,7 @@ type voterState struct {
 
 // diskRecords is what the restored replica's disk holds besides voterState.
 type diskRecords struct {
-	isFenced, isSealed bool
+	isFenced, hasShutdownMarker bool
 	// isRecovering is set until the log has reached the reported ends. isExempt waives the report of fenceable.
 	isRecovering, isExempt bool
 }
@@ -77,8 +77,8 @@ type oldDiskState struct {
 	records  diskRecords
 	process  processState
 	copy     diskCopy
-	// hasMirror is false after a reboot. isBehindMirror means that the disk has a lower sync count than the mirror.
-	hasMirror, isBehindMirror bool
+	// hasSyncCounter is false after a reboot. isBehindSyncCounter means that the disk has a lower sync count than the sync counter.
+	hasSyncCounter, isBehindSyncCounter bool
 
 	// The rest is history.
 	committed     shortLog
@@ -91,7 +91,7 @@ type oldDiskState struct {
 type oldDiskModel struct{ removed rule }
 
 func (oldDiskModel) getInitialState() oldDiskState {
-	return oldDiskState{process: processState{isRunning: true}, hasMirror: true}
+	return oldDiskState{process: processState{isRunning: true}, hasSyncCounter: true}
 }
 
 func (m oldDiskModel) canExchange(s oldDiskState, first, second int) bool {
@@ -207,30 +207,30 @@ func (m oldDiskModel) visitRecovery(s oldDiskState, visit func(step, oldDiskStat
 func (oldDiskModel) visitStop(s oldDiskState, visit func(step, oldDiskState)) {
 	s.process, s.isLeader[restored] = processState{}, false
 	visit(newStep("crash"), s)
-	s.records.isSealed = true
-	visit(newStep("stop and seal"), s)
+	s.records.hasShutdownMarker = true
+	visit(newStep("stop cleanly"), s)
 }
 
 func (m oldDiskModel) visitStart(s oldDiskState, visit func(step, oldDiskState)) {
 	rebooted := s
-	rebooted.hasMirror, rebooted.isBehindMirror = false, false
+	rebooted.hasSyncCounter, rebooted.isBehindSyncCounter = false, false
 	visit(newStep("reboot"), rebooted)
 	// A node whose copy meta refuses never uses its ID again.
 	if s.copy.exists && !s.copy.isRefused {
 		next := s
-		next.isBehindMirror = s.hasMirror && (s.voters[restored] != s.copy.voter || s.records != s.copy.records)
+		next.isBehindSyncCounter = s.hasSyncCounter && (s.voters[restored] != s.copy.voter || s.records != s.copy.records)
 		next.voters[restored], next.records, next.copy, next.hasRolledBack = s.copy.voter, s.copy.records, diskCopy{}, true
 		visit(newStep("restore the copy"), next)
 	}
 
 	records := &s.records
-	if hasProof := records.isSealed || s.hasMirror && (!s.isBehindMirror || m.removed == comparesSyncCount); !hasProof {
+	if hasProof := records.hasShutdownMarker || s.hasSyncCounter && (!s.isBehindSyncCounter || m.removed == comparesSyncCount); !hasProof {
 		records.isRecovering, records.isExempt = true, records.isFenced && (records.isExempt || !records.isRecovering)
 	} else if m.removed == persistsRecovery {
 		records.isRecovering, records.isExempt = false, false
 	}
-	s.copy.isRefused = s.copy.isRefused || s.copy.exists && m.removed != recordsBeforeUnsealing
-	records.isSealed, s.hasMirror, s.isBehindMirror = false, true, false
+	s.copy.isRefused = s.copy.isRefused || s.copy.exists && m.removed != recordsBeforeMarkerUse
+	records.hasShutdownMarker, s.hasSyncCounter, s.isBehindSyncCounter = false, true, false
 	s.process = processState{isRunning: true, isWaiting: records.isRecovering, dropsMessages: records.isFenced}
 	visit(newStep("start"), s)
 }
@@ -252,7 +252,7 @@ func TestOldDisk(t *testing.T) {
 		rareCases: []string{"an old disk votes", "an old disk votes without a report of its fenced peer"},
 		neededRules: []rule{
 			needsEveryReport, abstainsInReportedTerm, votesAtReportedLogEnd, dropsFencedMessages,
-			recordsBeforeUnfencing, recordsBeforeUnsealing, comparesSyncCount, persistsRecovery,
+			recordsBeforeUnfencing, recordsBeforeMarkerUse, comparesSyncCount, persistsRecovery,
 		},
 	}})
 }

@@ -32,9 +32,9 @@ type replica struct {
 	lastIndex, appliedIndex uint8
 
 	// The rest is zero unless the replica leads, which it may do after a successor was elected.
-	isLeader, isFloorValid bool
-	maxReadTS              timestamp
-	commitIndex            uint8
+	isLeader, isLowerBoundValid bool
+	maxReadTS                   timestamp
+	commitIndex                 uint8
 	// Barriers wait for lastStructuralIndex, which begins the term or changes the region, and full ones for lastCommitIndex too.
 	lastStructuralIndex, lastCommitIndex uint8
 }
@@ -85,7 +85,7 @@ func (m barrierModel) visitRaftSteps(state barrierState, index, otherIndex int, 
 		next.replicas[otherIndex].followTerm(term)
 		elected.followTerm(term)
 		elected.appendEntry(termStartEntry, 0)
-		elected.isLeader, elected.isFloorValid, elected.commitIndex = true, m.removed == ruleFloor, elected.appliedIndex
+		elected.isLeader, elected.isLowerBoundValid, elected.commitIndex = true, m.removed == ruleLowerBound, elected.appliedIndex
 		if m.removed != ruleIndexCoversEarlierTerms {
 			elected.lastStructuralIndex = elected.lastIndex
 		}

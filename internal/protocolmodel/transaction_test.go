@@ -218,7 +218,7 @@ func (m transactionModel) visitStoreSteps(state transactionState, index int, vis
 	}
 	if next = state; current.commitTS == 0 {
 		current.isRolledBack = true
-		visit(newStep("have the sweeper roll back", index), next)
+		visit(newStep("have the lock resolver roll back", index), next)
 	}
 	if next = state; current.commitTS != 0 || current.isRolledBack || current.phase == abandoned {
 		m.applyResolution(&next, index, current.commitTS)

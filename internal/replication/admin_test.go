@@ -42,7 +42,7 @@ func TestInvalidAdminRequestsAreRefused(t *testing.T) {
 	})
 }
 
-func TestH31EpochsAndAttributesAcrossSplitAndMerge(t *testing.T) {
+func TestEpochsAndAttributesAcrossSplitAndMerge(t *testing.T) {
 	runVoters(t, func(t *testing.T, c *testCluster) {
 		getAttributes := func(key keys.Key) Attributes { return c.getHost(0).FindReplica(key).Status().Attributes }
 		c.incrementWithPadding(makeKey(0), 1000)
@@ -64,7 +64,7 @@ func TestH31EpochsAndAttributesAcrossSplitAndMerge(t *testing.T) {
 	})
 }
 
-func TestH32ChildThatIsMissingDoesNotVote(t *testing.T) {
+func TestChildThatIsMissingDoesNotVote(t *testing.T) {
 	runVoters(t, func(t *testing.T, c *testCluster) {
 		resume := c.pause(2, firstRegionID)
 		child := c.split(makeKey(1))[1]
@@ -94,7 +94,7 @@ func (c *testCluster) beginMerge() (left, right *protocol.RegionDescriptor, comm
 	}
 }
 
-func TestH25FrozenRegionServesNothingEvenAfterRestart(t *testing.T) {
+func TestFrozenRegionServesNothingEvenAfterRestart(t *testing.T) {
 	runVoters(t, func(t *testing.T, c *testCluster) {
 		_, right, _ := c.beginMerge()
 		c.restart(2)
@@ -109,7 +109,7 @@ func TestH25FrozenRegionServesNothingEvenAfterRestart(t *testing.T) {
 	})
 }
 
-func TestH34MergeIsAbortedWhenItsCoordinatorFails(t *testing.T) {
+func TestMergeIsAbortedWhenItsCoordinatorFails(t *testing.T) {
 	runVoters(t, func(t *testing.T, c *testCluster) {
 		left, right, commit := c.beginMerge()
 		c.crash(0)
@@ -142,7 +142,7 @@ func TestRetriedMergeDoesNotDelayTheAbortOfTheLastAttempt(t *testing.T) {
 	})
 }
 
-func TestH34RightRegionStaysFrozenWhileLeftLogIsUndecided(t *testing.T) {
+func TestRightRegionStaysFrozenWhileLeftLogIsUndecided(t *testing.T) {
 	runVoters(t, func(t *testing.T, c *testCluster) {
 		left, right, commit := c.beginMerge()
 		// Nodes 1 and 2 are a majority of the right region, and have no news of the left one.
@@ -159,7 +159,7 @@ func TestH34RightRegionStaysFrozenWhileLeftLogIsUndecided(t *testing.T) {
 	})
 }
 
-func TestH34OneNodeWithoutRightReplicaProvesNothing(t *testing.T) {
+func TestOneNodeWithoutRightReplicaProvesNothing(t *testing.T) {
 	runVoters(t, func(t *testing.T, c *testCluster) {
 		left, _, commit := c.beginMerge()
 		state := &protocol.RegionState{Region: left, PendingMerge: commit.Merge}
@@ -170,7 +170,7 @@ func TestH34OneNodeWithoutRightReplicaProvesNothing(t *testing.T) {
 	})
 }
 
-func TestH35MergeNeedsEveryRightReplica(t *testing.T) {
+func TestMergeNeedsEveryRightReplica(t *testing.T) {
 	runVoters(t, func(t *testing.T, c *testCluster) {
 		right := c.splitEvenly(2)[1]
 		resume := c.pause(2, right.ID())
@@ -182,7 +182,7 @@ func TestH35MergeNeedsEveryRightReplica(t *testing.T) {
 	})
 }
 
-func TestH35FrozenReplicaIsKeptForLaggingLeftReplica(t *testing.T) {
+func TestFrozenReplicaIsKeptForLaggingLeftReplica(t *testing.T) {
 	runVoters(t, func(t *testing.T, c *testCluster) {
 		left, right, commit := c.beginMerge()
 		resume := c.pause(2, left.ID())
@@ -197,7 +197,7 @@ func TestH35FrozenReplicaIsKeptForLaggingLeftReplica(t *testing.T) {
 	})
 }
 
-func TestH35SnapshotReplacesBothMergedReplicas(t *testing.T) {
+func TestSnapshotReplacesBothMergedReplicas(t *testing.T) {
 	runWithShortLog(t, func(t *testing.T, c *testCluster) {
 		left, right, commit := c.beginMerge()
 		c.crash(2)
@@ -221,7 +221,7 @@ func (c *testCluster) addLearner() {
 	c.read(3, makeKey(0))
 }
 
-func TestH36LearnerCountsInNoQuorum(t *testing.T) {
+func TestLearnerCountsInNoQuorum(t *testing.T) {
 	runVoters(t, func(t *testing.T, c *testCluster) {
 		c.addLearner()
 		c.increment(makeKey(0))
@@ -233,7 +233,7 @@ func TestH36LearnerCountsInNoQuorum(t *testing.T) {
 	})
 }
 
-func TestH36RegionElectsWhenOnlyDemotedReplicaKnowsOfCommit(t *testing.T) {
+func TestRegionElectsWhenOnlyDemotedReplicaKnowsOfCommit(t *testing.T) {
 	runVoters(t, func(t *testing.T, c *testCluster) {
 		const source, target = 2, 3
 		c.addLearner()

@@ -46,11 +46,11 @@ const (
 
 // readState is a replica's state for reads.
 type readState struct {
-	// maxReadTS never falls. On a leader with isFloorValid, it is at least the T of every barrier that
+	// maxReadTS never falls. On a leader with isLowerBoundValid, it is at least the T of every barrier that
 	// any replica of the region's keys has passed or will pass without the entries that follow.
-	maxReadTS                      protocol.Timestamp
-	isFloorValid, isFloorRequested bool
-	floorGeneration                uint64
+	maxReadTS                                protocol.Timestamp
+	isLowerBoundValid, isLowerBoundRequested bool
+	lowerBoundGeneration                     uint64
 	// lastOrderedIndex is, on a leader, the last entry that a barrier waits for even if it is uncommitted.
 	lastOrderedIndex uint64
 	// safeTS is the highest T whose barrier this replica has passed.

@@ -11,7 +11,7 @@ import (
 	"tessel/internal/protocol"
 )
 
-func TestH21NewLeaderWaitsForItsOwnTerm(t *testing.T) {
+func TestNewLeaderWaitsForItsOwnTerm(t *testing.T) {
 	runVoters(t, func(t *testing.T, c *testCluster) {
 		key := makeKey(0)
 		expected := c.increment(key)
@@ -31,7 +31,7 @@ func TestH21NewLeaderWaitsForItsOwnTerm(t *testing.T) {
 	})
 }
 
-func TestH22BarrierDoesNotJoinEarlierRound(t *testing.T) {
+func TestBarrierDoesNotJoinEarlierRound(t *testing.T) {
 	runVoters(t, func(t *testing.T, c *testCluster) {
 		key := makeKey(0)
 		require.Equal(t, c.increment(key), c.read(2, key))
@@ -53,7 +53,7 @@ func TestH22BarrierDoesNotJoinEarlierRound(t *testing.T) {
 	})
 }
 
-func TestH23FollowerWaitsUntilItHasApplied(t *testing.T) {
+func TestFollowerWaitsUntilItHasApplied(t *testing.T) {
 	runVoters(t, func(t *testing.T, c *testCluster) {
 		resume := c.pause(2, firstRegionID)
 		expected := c.increment(makeKey(0))
@@ -64,7 +64,7 @@ func TestH23FollowerWaitsUntilItHasApplied(t *testing.T) {
 	})
 }
 
-func TestH23RemovedReplicaServesNothing(t *testing.T) {
+func TestRemovedReplicaServesNothing(t *testing.T) {
 	runVoters(t, func(t *testing.T, c *testCluster) {
 		host := c.getHost(2)
 		reads := newReads(host.FindReplicas(keys.FullSpan()))
@@ -127,7 +127,7 @@ func TestBarrierIsRepeatedAfterTermChange(t *testing.T) {
 	})
 }
 
-func TestH24SplitDuringWaitRejectsRead(t *testing.T) {
+func TestSplitDuringWaitRejectsRead(t *testing.T) {
 	runVoters(t, func(t *testing.T, c *testCluster) {
 		key := makeKey(5)
 		resume := c.pause(2, firstRegionID)
@@ -147,7 +147,7 @@ func TestH24SplitDuringWaitRejectsRead(t *testing.T) {
 	})
 }
 
-func TestH24SplitAfterBarrierRejectsCapture(t *testing.T) {
+func TestSplitAfterBarrierRejectsCapture(t *testing.T) {
 	runVoters(t, func(t *testing.T, c *testCluster) {
 		host := c.getHost(0)
 		reads := newReads(host.FindReplicas(keys.FullSpan()))
@@ -157,7 +157,7 @@ func TestH24SplitAfterBarrierRejectsCapture(t *testing.T) {
 	})
 }
 
-func TestH26DeposedLeaderAndItsMinorityServeNothing(t *testing.T) {
+func TestDeposedLeaderAndItsMinorityServeNothing(t *testing.T) {
 	runCluster(t, clusterOptions{nodeCount: 5, voterCount: 5}, func(t *testing.T, c *testCluster) {
 		key := makeKey(0)
 		c.increment(key)
@@ -177,7 +177,7 @@ func TestH26DeposedLeaderAndItsMinorityServeNothing(t *testing.T) {
 	})
 }
 
-func TestH27SafeTimestampIsInheritedMergedAndReset(t *testing.T) {
+func TestSafeTimestampIsInheritedMergedAndReset(t *testing.T) {
 	runVoters(t, func(t *testing.T, c *testCluster) {
 		left, right := makeKey(0), makeKey(1)
 		isSafe := func(key keys.Key, readTS protocol.Timestamp) bool {
@@ -206,7 +206,7 @@ func TestH27SafeTimestampIsInheritedMergedAndReset(t *testing.T) {
 	})
 }
 
-func TestH28SafeTimestampNeedsNoMessageUnlessIgnored(t *testing.T) {
+func TestSafeTimestampNeedsNoMessageUnlessIgnored(t *testing.T) {
 	runVoters(t, func(t *testing.T, c *testCluster) {
 		host, readTS := c.getHost(2), c.getTimestamp()
 		_, err := c.tryRead(2, makeKey(0), readTS)
@@ -244,7 +244,7 @@ func newReads(replicas []*Replica) []Read {
 	return reads
 }
 
-func TestH26TermStampsDoNotConfirmDeposedLeader(t *testing.T) {
+func TestTermStampsDoNotConfirmDeposedLeader(t *testing.T) {
 	runVoters(t, func(t *testing.T, c *testCluster) {
 		c.splitEvenly(4 * minSingleProbeCount)
 		c.waitUntilIdle()

@@ -150,7 +150,7 @@ func (c *testCluster) start(index int) {
 	node.config = Config{
 		NodeID: node.id, Address: node.name + ":1", Engine: engine, StateMachine: counterStore{engine},
 		Server: transport.NewServer(logger), Client: transport.NewClient(c.network.Host(node.name)),
-		Logger: logger, WorkerCount: 2, Mirror: MirrorDirectory{FS: node.bootMemory},
+		Logger: logger, WorkerCount: 2, SyncCounter: SyncCounterDirectory{FS: node.bootMemory},
 		RecordDiskCounter: func(context.Context) error {
 			if node.isMetaDown.Load() {
 				return errors.New("meta is down")

@@ -14,14 +14,14 @@ import (
 	"tessel/internal/transport"
 )
 
-// MirrorDirectory holds the mirror of a node's sync count. It must outlive the process but not the boot, and no
+// SyncCounterDirectory holds the shared-memory sync counter. It must outlive the process but not the boot, and no
 // restore of the data directory may touch it. With a nil FS, a crashed process asks all other voters for reports.
-type MirrorDirectory struct {
+type SyncCounterDirectory struct {
 	FS   vfs.FS
 	Path string
 }
 
-func (d MirrorDirectory) getPath(nodeID protocol.NodeID) string {
+func (d SyncCounterDirectory) getPath(nodeID protocol.NodeID) string {
 	return d.FS.PathJoin(d.Path, strconv.FormatUint(uint64(nodeID), 10))
 }
 
@@ -44,12 +44,12 @@ type Config struct {
 	// cannot have lost any state of the regions from it on. 0 means that no such bound is known.
 	FirstNewRegionID protocol.RegionID
 	// RecordDiskCounter, if not nil, syncs a higher disk counter and returns once meta has recorded it durably.
-	// Meta must have accepted the counter that the node found at its start. Only then do seals and fences count.
+	// Meta must have accepted the counter that the node found at its start. Only then do shutdown markers and fences count.
 	RecordDiskCounter func(context.Context) error
 	// IsCounterUnverified means that meta may have lost state since the node's last run. Its acceptance of the
 	// counter then proves nothing, and FirstNewRegionID may be too low.
 	IsCounterUnverified bool
-	Mirror              MirrorDirectory
+	SyncCounter         SyncCounterDirectory
 	// SaveRows, if not nil, durably copies the data of a replica that has diverged, before that is deleted.
 	SaveRows func(*protocol.RegionDescriptor) (path string, err error)
 	// GetTimestamp returns an oracle timestamp issued after the call began. It may be nil if no

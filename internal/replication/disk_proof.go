@@ -19,8 +19,8 @@ import (
 	"tessel/internal/storage"
 )
 
-// mirrorState is the copy of a host's sync count outside its disk. A syncCount of 0 stands for none.
-type mirrorState struct{ runID, syncCount uint64 }
+// syncCounterState is the copy of a host's sync count outside its disk. A syncCount of 0 stands for none.
+type syncCounterState struct{ runID, syncCount uint64 }
 
 // startProof is what a starting node knows about the writes that its last run had synced.
 type startProof struct {
@@ -31,15 +31,15 @@ type startProof struct {
 }
 
 // findProof examines the stored state of a host. isCounterChecked tells whether meta has accepted the disk counter.
-func findProof(stored *protocol.HostState, mirror mirrorState, isCounterChecked bool) startProof {
+func findProof(stored *protocol.HostState, syncCounter syncCounterState, isCounterChecked bool) startProof {
 	isNew := stored.Incarnation == 0
-	// A run that has ended before its first write to the mirror has promised nothing.
-	hasEndedInStart := mirror.runID != 0 && mirror.runID == stored.MirroredRunId && stored.SyncCount == 1
-	hasReachedMirror := hasEndedInStart || stored.RunId != 0 && mirror.runID == stored.RunId && stored.SyncCount >= mirror.syncCount
+	// A run that has ended before its first write to the sync counter has promised nothing.
+	hasEndedInStart := syncCounter.runID != 0 && syncCounter.runID == stored.SyncCounterRunId && stored.SyncCount == 1
+	hasReachedSyncCounter := hasEndedInStart || stored.RunId != 0 && syncCounter.runID == stored.RunId && stored.SyncCount >= syncCounter.syncCount
 	if !isCounterChecked {
-		return startProof{isComplete: isNew || hasReachedMirror}
+		return startProof{isComplete: isNew || hasReachedSyncCounter}
 	}
-	return startProof{isComplete: isNew || hasReachedMirror || stored.IsSealed, fencedNodeIDs: stored.FencedNodeIds}
+	return startProof{isComplete: isNew || hasReachedSyncCounter || stored.HasShutdownMarker, fencedNodeIDs: stored.FencedNodeIds}
 }
 
 // deriveRecoveryState returns the state with which a replica starts, or nil if it needs no recovery.
@@ -57,15 +57,15 @@ func (p startProof) deriveRecoveryState(unfinished *protocol.RecoveryState) *pro
 type diskProof struct {
 	// state is written with every group commit. logWriter.mutex guards SyncCount, FencedNodeIds and MayHaveLostCommits.
 	state *protocol.HostState
-	// mirror is nil if the node has none.
-	mirror vfs.File
+	// syncCounter is nil if the node has none.
+	syncCounter vfs.File
 	// isRegionIDLimitUnverified means that LostRegionIdLimit may come from a meta group that has lost state.
 	isRegionIDLimitUnverified bool
 	// reportedRegionIDLimit is the next value of ReportedRegionIdLimit. Its writers hold logWriter.mutex.
 	reportedRegionIDLimit atomic.Uint64
 }
 
-const mirrorSize = 16
+const syncCounterSize = 16
 
 func makeHostStateKey() []byte { return []byte{hostPrefix, hostStateTag} }
 
@@ -81,14 +81,14 @@ func (d *diskProof) load(config *Config) (startProof, error) {
 	} else if stored.Incarnation > 0 && protocol.NodeID(stored.NodeId) != config.NodeID {
 		return startProof{}, fmt.Errorf("engine belongs to node %d", stored.NodeId)
 	}
-	mirror, err := d.openMirror(config)
+	syncCounter, err := d.openSyncCounter(config)
 	if err != nil {
 		d.close()
-		config.Logger.Warn("the node cannot mirror its sync count, so a crash of its process counts as a power loss", "error", err)
+		config.Logger.Warn("the node cannot copy its sync count to shared memory, so a crash of its process counts as a power loss", "error", err)
 	}
-	proof := findProof(stored, mirror, config.RecordDiskCounter != nil && !config.IsCounterUnverified)
+	proof := findProof(stored, syncCounter, config.RecordDiskCounter != nil && !config.IsCounterUnverified)
 	d.state = &protocol.HostState{
-		FormatVersion: formatVersion, NodeId: uint64(config.NodeID), Incarnation: stored.Incarnation + 1, RunId: generateRunID(), MirroredRunId: mirror.runID,
+		FormatVersion: formatVersion, NodeId: uint64(config.NodeID), Incarnation: stored.Incarnation + 1, RunId: generateRunID(), SyncCounterRunId: syncCounter.runID,
 		FencedNodeIds: proof.fencedNodeIDs, LostRegionIdLimit: max(stored.LostRegionIdLimit, stored.ReportedRegionIdLimit),
 		MayHaveLostCommits: stored.MayHaveLostCommits,
 	}
@@ -100,25 +100,25 @@ func (d *diskProof) load(config *Config) (startProof, error) {
 	return proof, nil
 }
 
-func (d *diskProof) openMirror(config *Config) (mirror mirrorState, err error) {
-	if config.Mirror.FS == nil {
-		return mirror, nil
-	} else if d.mirror, err = config.Mirror.FS.OpenReadWrite(config.Mirror.getPath(config.NodeID), vfs.WriteCategoryUnspecified); err != nil {
-		return mirror, err
+func (d *diskProof) openSyncCounter(config *Config) (syncCounter syncCounterState, err error) {
+	if config.SyncCounter.FS == nil {
+		return syncCounter, nil
+	} else if d.syncCounter, err = config.SyncCounter.FS.OpenReadWrite(config.SyncCounter.getPath(config.NodeID), vfs.WriteCategoryUnspecified); err != nil {
+		return syncCounter, err
 	}
-	var content [mirrorSize]byte
-	if _, err := d.mirror.ReadAt(content[:], 0); err != nil && !errors.Is(err, io.EOF) {
-		return mirror, err
+	var content [syncCounterSize]byte
+	if _, err := d.syncCounter.ReadAt(content[:], 0); err != nil && !errors.Is(err, io.EOF) {
+		return syncCounter, err
 	}
-	if content == [mirrorSize]byte{} {
+	if content == [syncCounterSize]byte{} {
 		binary.BigEndian.PutUint64(content[:], generateRunID())
 	}
 	// This allocates the file's memory, so that no later write fails.
-	_, err = d.mirror.WriteAt(content[:], 0)
-	return mirrorState{runID: binary.BigEndian.Uint64(content[:]), syncCount: binary.BigEndian.Uint64(content[8:])}, err
+	_, err = d.syncCounter.WriteAt(content[:], 0)
+	return syncCounterState{runID: binary.BigEndian.Uint64(content[:]), syncCount: binary.BigEndian.Uint64(content[8:])}, err
 }
 
-// countSync adds the state to a batch that is about to be synced, and returns the count for writeMirror.
+// countSync adds the state to a batch that is about to be synced, and returns the count for writeSyncCounter.
 func (d *diskProof) countSync(batch *pebble.Batch) (syncCount uint64) {
 	d.state.SyncCount++
 	d.state.ReportedRegionIdLimit = d.reportedRegionIDLimit.Load()
@@ -126,12 +126,12 @@ func (d *diskProof) countSync(batch *pebble.Batch) (syncCount uint64) {
 	return d.state.SyncCount
 }
 
-// writeMirror must follow the sync, and precede the messages that depend on it.
-func (d *diskProof) writeMirror(syncCount uint64) {
-	if d.mirror != nil {
-		content := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(make([]byte, 0, mirrorSize), d.state.RunId), syncCount)
-		_, err := d.mirror.WriteAt(content, 0)
-		mustSucceed(err, "write the mirror of the sync count")
+// writeSyncCounter must follow the sync, and precede the messages that depend on it.
+func (d *diskProof) writeSyncCounter(syncCount uint64) {
+	if d.syncCounter != nil {
+		content := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(make([]byte, 0, syncCounterSize), d.state.RunId), syncCount)
+		_, err := d.syncCounter.WriteAt(content, 0)
+		mustSucceed(err, "write the shared-memory sync counter")
 	}
 }
 
@@ -139,22 +139,22 @@ func (d *diskProof) writeMirror(syncCount uint64) {
 func (d *diskProof) commitState(batch *pebble.Batch) {
 	syncCount := d.countSync(batch)
 	commitBatch(batch, pebble.Sync)
-	d.writeMirror(syncCount)
+	d.writeSyncCounter(syncCount)
 }
 
-// seal records that the host, which has stopped all its tasks, promises nothing more.
-func (d *diskProof) seal(config *Config) {
+// writeShutdownMarker records that the host, which has stopped all its tasks, promises nothing more.
+func (d *diskProof) writeShutdownMarker(config *Config) {
 	if config.RecordDiskCounter == nil {
 		return
 	}
-	d.state.IsSealed = true
+	d.state.HasShutdownMarker = true
 	d.commitState(config.Engine.NewBatch())
 }
 
 func (d *diskProof) close() {
-	if d.mirror != nil {
-		_ = d.mirror.Close() // The file is in memory.
-		d.mirror = nil
+	if d.syncCounter != nil {
+		_ = d.syncCounter.Close() // The file is in memory.
+		d.syncCounter = nil
 	}
 }
 
@@ -189,33 +189,33 @@ func (h *Host) SetMayHaveLostCommits(mayHaveLost bool) {
 	h.disk.state.MayHaveLostCommits = mayHaveLost
 }
 
-// A mirror shows only that the disk has all of one run. A later run may have used a copy of the disk on another
+// A sync counter shows only that the disk has all of one run. A later run may have used a copy of the disk on another
 // machine. A store's disk counter reveals that. For a meta node, the voters that such a run had to ask remember it.
 
-func makeWitnessKey(nodeID protocol.NodeID) []byte {
-	return binary.BigEndian.AppendUint64([]byte{hostPrefix, witnessTag}, uint64(nodeID))
+func makePeerIncarnationKey(nodeID protocol.NodeID) []byte {
+	return binary.BigEndian.AppendUint64([]byte{hostPrefix, peerIncarnationTag}, uint64(nodeID))
 }
 
-// witnessIncarnation durably records the incarnation of a node that has asked for reports.
-func (h *Host) witnessIncarnation(ctx context.Context, nodeID protocol.NodeID, incarnation uint64) error {
+// recordPeerIncarnation durably records the incarnation of a node that has asked for reports.
+func (h *Host) recordPeerIncarnation(ctx context.Context, nodeID protocol.NodeID, incarnation uint64) error {
 	if h.config.RecordDiskCounter != nil {
 		return nil
 	}
-	_, witnessed, err := ReadIncarnations(h.config.Engine, nodeID)
-	if err != nil || witnessed >= incarnation {
+	_, recorded, err := ReadIncarnations(h.config.Engine, nodeID)
+	if err != nil || recorded >= incarnation {
 		return err
 	}
 	h.logWriter.write(func(w *logWriter) {
-		putRecord(w.batch, makeWitnessKey(nodeID), &protocol.HostState{Incarnation: incarnation})
+		putRecord(w.batch, makePeerIncarnationKey(nodeID), &protocol.HostState{Incarnation: incarnation})
 	}, logCompletion{})
 	return h.logWriter.sync(ctx)
 }
 
 // ReadIncarnations returns the number of starts that engine has had, and the highest such number with which the
-// node peerID has asked it for reports. A disk is old if a peer has witnessed more starts than it has had.
-func ReadIncarnations(engine *storage.Engine, peerID protocol.NodeID) (own, witnessed uint64, err error) {
+// node peerID has asked it for reports. A disk is old if a peer has recorded more starts than it has had.
+func ReadIncarnations(engine *storage.Engine, peerID protocol.NodeID) (own, recorded uint64, err error) {
 	ownState, peerState := &protocol.HostState{}, &protocol.HostState{}
 	_, ownErr := storage.ReadRecord(engine, makeHostStateKey(), ownState)
-	_, peerErr := storage.ReadRecord(engine, makeWitnessKey(peerID), peerState)
+	_, peerErr := storage.ReadRecord(engine, makePeerIncarnationKey(peerID), peerState)
 	return ownState.Incarnation, peerState.Incarnation, errors.Join(ownErr, peerErr)
 }

@@ -10,20 +10,20 @@ import (
 	"tessel/internal/storage"
 )
 
-func TestCrashBeforeFirstMirrorWriteKeepsProof(t *testing.T) {
+func TestCrashBeforeFirstSyncCounterWriteKeepsProof(t *testing.T) {
 	engine, err := storage.Open(storage.Config{FS: vfs.NewMem(), Directory: "/data", CacheSize: 8 << 20, Logger: discardLogger()})
 	require.NoError(t, err)
 	defer func() { require.NoError(t, engine.Close()) }()
-	config := &Config{NodeID: 1, Engine: engine, Mirror: MirrorDirectory{FS: vfs.NewMem()}, Logger: discardLogger()}
-	for startIndex, writesMirror := range []bool{false, true, false, false, true} {
+	config := &Config{NodeID: 1, Engine: engine, SyncCounter: SyncCounterDirectory{FS: vfs.NewMem()}, Logger: discardLogger()}
+	for startIndex, writesSyncCounter := range []bool{false, true, false, false, true} {
 		var disk diskProof
 		proof, err := disk.load(config)
 		require.NoError(t, err)
 		require.Equal(t, startProof{isComplete: true}, proof, "start %d", startIndex)
 		batch := engine.NewBatch()
 		syncCount := disk.countSync(batch)
-		if commitBatch(batch, pebble.Sync); writesMirror {
-			disk.writeMirror(syncCount)
+		if commitBatch(batch, pebble.Sync); writesSyncCounter {
+			disk.writeSyncCounter(syncCount)
 		}
 		disk.close()
 	}

@@ -23,12 +23,12 @@ const hostPrefix = storage.ReplicationPrefix
 
 // The second byte of a key below hostPrefix.
 const (
-	hostStateTag byte = 'h'
-	ingestionTag byte = 'i'
-	journalTag   byte = 'j' // Followed by the sequence.
-	replicaTag   byte = 'r' // Followed by the region ID and a record suffix.
-	tombstoneTag byte = 't' // Followed by the region ID. The value is a tombstone.
-	witnessTag   byte = 'w' // Followed by a node ID.
+	hostStateTag       byte = 'h'
+	ingestionTag       byte = 'i'
+	journalTag         byte = 'j' // Followed by the sequence.
+	replicaTag         byte = 'r' // Followed by the region ID and a record suffix.
+	tombstoneTag       byte = 't' // Followed by the region ID. The value is a tombstone.
+	peerIncarnationTag byte = 'w' // Followed by a node ID.
 )
 
 // The suffixes of a replica's records, in key order.

@@ -49,22 +49,22 @@ type Host struct {
 	// hasSlowLink is true while the node's latency is far above its peers'. The ticker writes it.
 	hasSlowLink atomic.Bool
 	startTime   time.Time
-	// floorWaitStart is the tick since which the oracle has answered no request for a floor, or 0.
-	floorWaitStart atomic.Int64
+	// lowerBoundWaitStart is the tick since which the oracle has answered no request for a lower bound, or 0.
+	lowerBoundWaitStart atomic.Int64
 	// replicaCount counts the handles that were ever created.
 	replicaCount atomic.Uint64
 
-	termStamps termStamps
-	index      replicaIndex
-	peers      peerTable
-	scheduler  scheduler
-	logWriter  logWriter
-	awake      workQueue[*Replica]
-	lagging    workQueue[laggingVoter]
-	floors     workQueue[floorRequest]
-	changes    changeFeed
-	sender     snapshotSender
-	receiver   snapshotReceiver
+	termStamps  termStamps
+	index       replicaIndex
+	peers       peerTable
+	scheduler   scheduler
+	logWriter   logWriter
+	awake       workQueue[*Replica]
+	lagging     workQueue[laggingVoter]
+	lowerBounds workQueue[lowerBoundRequest]
+	changes     changeFeed
+	sender      snapshotSender
+	receiver    snapshotReceiver
 	// snapshotBlockers is the channel of SnapshotBlockers.
 	snapshotBlockers chan *Replica
 	// lifecycle is held to create or destroy a replica other than by a split or a merge.
@@ -89,7 +89,7 @@ func Open(config Config) (*Host, error) {
 	h.isTickDue, h.isFenceChangeDue = syncutil.NewSignal(), syncutil.NewSignal()
 	h.termStamps.initialize()
 	h.scheduler.initialize(chooseBatchLimits(runtime.GOMAXPROCS(0)))
-	h.floors.initialize()
+	h.lowerBounds.initialize()
 	h.changes.initialize()
 	h.sender.initialize(h)
 	h.snapshotBlockers = make(chan *Replica, maxSnapshotBlockerCount)
@@ -116,7 +116,7 @@ func Open(config Config) (*Host, error) {
 	h.startTask(h.runTicker)
 	h.startTask(h.runReplicaTicker)
 	h.startTask(h.runFences)
-	h.startTask(h.runFloorRefresher)
+	h.startTask(h.runLowerBoundRefresher)
 	return h, nil
 }
 
@@ -167,7 +167,7 @@ func (h *Host) loadReplicas() error {
 	if h.config.RecordDiskCounter == nil {
 		return nil
 	}
-	// Meta must refuse each copy of the disk that still has the seal, before a replica promises anything.
+	// Meta must refuse each copy of the disk that still has the shutdown marker, before a replica promises anything.
 	return h.config.RecordDiskCounter(h.ctx)
 }
 
@@ -182,7 +182,7 @@ func (h *Host) Close() {
 	for _, replica := range h.index.listReplicas() {
 		replica.stop()
 	}
-	h.disk.seal(&h.config)
+	h.disk.writeShutdownMarker(&h.config)
 	h.disk.close()
 }
 

@@ -58,7 +58,7 @@ func TestLoadedLogMatchesModel(t *testing.T) {
 				previous = w.takeCheckpoint()
 			},
 			"": func(t *rapid.T) {
-				w.sealRecordLocked()
+				w.finishRecordLocked()
 				commitBatch(w.batch, pebble.NoSync)
 				w.batch = engine.NewBatch()
 				replicas, _, err := readStoredReplicas(engine)

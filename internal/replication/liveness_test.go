@@ -28,7 +28,7 @@ func (c *testCluster) countLeaders(indexes ...int) (count int) {
 	return count
 }
 
-func TestH46IdleRegionsSendNothingEvenDuringReads(t *testing.T) {
+func TestIdleRegionsSendNothingEvenDuringReads(t *testing.T) {
 	runVoters(t, func(t *testing.T, c *testCluster) {
 		c.splitEvenly(100)
 		c.waitUntilIdle()
@@ -49,7 +49,7 @@ func TestH46IdleRegionsSendNothingEvenDuringReads(t *testing.T) {
 	})
 }
 
-func TestH47IdleRegionsElectAfterLeaderFails(t *testing.T) {
+func TestIdleRegionsElectAfterLeaderFails(t *testing.T) {
 	for name, fail := range map[string]func(*testCluster){
 		"crash":     func(c *testCluster) { c.crash(0) },
 		"restart":   func(c *testCluster) { c.restart(0) },
@@ -101,7 +101,7 @@ func TestSimultaneousCampaignsElectInFirstTerm(t *testing.T) {
 	})
 }
 
-func TestH47DelayedHeartbeatDoesNotIdleFollowersOfSuspectedLeader(t *testing.T) {
+func TestDelayedHeartbeatDoesNotIdleFollowersOfSuspectedLeader(t *testing.T) {
 	runVoters(t, func(t *testing.T, c *testCluster) {
 		leader := c.getHost(0).GetReplica(firstRegionID)
 		c.crash(0)
@@ -120,7 +120,7 @@ func TestH47DelayedHeartbeatDoesNotIdleFollowersOfSuspectedLeader(t *testing.T) 
 	})
 }
 
-func TestH47StaleFollowerMakesCurrentOneCampaign(t *testing.T) {
+func TestStaleFollowerMakesCurrentOneCampaign(t *testing.T) {
 	runVoters(t, func(t *testing.T, c *testCluster) {
 		c.crash(1)
 		expected := c.increment(makeKey(0))
@@ -151,7 +151,7 @@ func TestFollowerThatMissedTermDoesNotProtectItsLeader(t *testing.T) {
 	})
 }
 
-func TestH48ElectionsArePaced(t *testing.T) {
+func TestElectionsArePaced(t *testing.T) {
 	runVoters(t, func(t *testing.T, c *testCluster) {
 		const regionCount = 3 * tickBudget
 		c.splitEvenly(regionCount)
@@ -195,7 +195,7 @@ func TestFollowerThatIsCutOffDoesNotDeposeLeader(t *testing.T) {
 	})
 }
 
-func TestH44LeaderWithStalledDiskIsReplaced(t *testing.T) {
+func TestLeaderWithStalledDiskIsReplaced(t *testing.T) {
 	runVoters(t, func(t *testing.T, c *testCluster) {
 		c.waitUntilIdle()
 		c.stallDisk(0)
@@ -233,7 +233,7 @@ func TestSlowDisksOfAllVotersCauseNoElection(t *testing.T) {
 	})
 }
 
-func TestH42EmptyDiskAtOldAddressDoesNotVote(t *testing.T) {
+func TestEmptyDiskAtOldAddressDoesNotVote(t *testing.T) {
 	runVoters(t, func(t *testing.T, c *testCluster) {
 		c.isolate(2)
 		expected := c.increment(makeKey(0))

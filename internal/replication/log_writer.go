@@ -60,8 +60,8 @@ func (w *logWriter) journalLocked(r *Replica, entries []*raftpb.Entry) {
 	w.checkpoint.lastIndexes[r] = max(w.checkpoint.lastIndexes[r], entries[len(entries)-1].GetIndex())
 }
 
-// sealRecordLocked moves the next record into the batch.
-func (w *logWriter) sealRecordLocked() {
+// finishRecordLocked moves the next record into the batch.
+func (w *logWriter) finishRecordLocked() {
 	if len(w.record) == 0 {
 		return
 	}
@@ -79,7 +79,7 @@ func (w *logWriter) sealRecordLocked() {
 func (w *logWriter) startRecord() journalSequence {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.sealRecordLocked()
+	w.finishRecordLocked()
 	return w.sequence
 }
 
@@ -87,7 +87,7 @@ func (w *logWriter) startRecord() journalSequence {
 func (w *logWriter) takeCheckpoint() checkpoint {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.sealRecordLocked()
+	w.finishRecordLocked()
 	taken := w.checkpoint
 	w.checkpoint, w.journalSize = checkpoint{lastIndexes: make(map[*Replica]uint64, len(taken.lastIndexes))}, 0
 	select {
@@ -150,7 +150,7 @@ func (w *logWriter) run() {
 	for w.nonEmpty.Wait(h.ctx) {
 		batch := h.config.Engine.NewBatch()
 		w.mutex.Lock()
-		w.sealRecordLocked()
+		w.finishRecordLocked()
 		var syncCount uint64
 		if !w.batch.Empty() {
 			syncCount = h.disk.countSync(w.batch)
@@ -164,7 +164,7 @@ func (w *logWriter) run() {
 		h.config.Engine.WaitBeforeSync()
 		commitBatch(batch, pebble.Sync)
 		if w.syncStart.Store(0); !isEmpty {
-			h.disk.writeMirror(syncCount)
+			h.disk.writeSyncCounter(syncCount)
 			duration := time.Since(start)
 			w.lastSyncDuration.Store(int64(duration))
 			h.metrics.syncSeconds.Observe(duration.Seconds())

@@ -47,7 +47,7 @@ func getCounter(reader pebble.Reader, key keys.Key) (counter, error) {
 	return decodeCounter(value), closer.Close()
 }
 
-// counterStore is a StateMachine whose machines mirror their counters in memory.
+// counterStore is a StateMachine whose machines copy their counters in memory.
 type counterStore struct{ engine *storage.Engine }
 
 func (counterStore) EngineSpans(span keys.Span) (spans []keys.Span) {

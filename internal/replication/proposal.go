@@ -229,7 +229,7 @@ func (r *Replica) appendProposalsLocked() {
 			proposal.done(Result{Err: err})
 		} else if now > proposal.deadline {
 			proposal.done(Result{Err: newUnavailableError(r.regionID, "timed out before it could append the proposal")})
-		} else if !isLeading || status.LeadTransferee != raft.None || proposal.NeedsCommitTimestamp && !r.ensureFloorLocked() {
+		} else if !isLeading || status.LeadTransferee != raft.None || proposal.NeedsCommitTimestamp && !r.ensureLowerBoundLocked() {
 			retained = append(retained, proposal)
 		} else {
 			if proposal.admin != nil {

@@ -67,7 +67,7 @@ func TestProposalWithoutQuorumHasUnknownOutcome(t *testing.T) {
 	})
 }
 
-func TestH29WriteBehindSplitIsRejectedAtApply(t *testing.T) {
+func TestWriteBehindSplitIsRejectedAtApply(t *testing.T) {
 	runVoters(t, func(t *testing.T, c *testCluster) {
 		key := makeKey(5)
 		c.increment(key)
@@ -81,7 +81,7 @@ func TestH29WriteBehindSplitIsRejectedAtApply(t *testing.T) {
 	})
 }
 
-func TestH30RequestAheadOfReplicaIsRejected(t *testing.T) {
+func TestRequestAheadOfReplicaIsRejected(t *testing.T) {
 	runVoters(t, func(t *testing.T, c *testCluster) {
 		host, ahead := c.getHost(0), newNextDescriptor(c.getRegion(0, makeKey(0)))
 		requireRejection(t, (<-c.submitIncrement(0, ahead, makeKey(0))).Err, codeStaleEpoch)
@@ -104,7 +104,7 @@ func TestCommitTimestampExceedsEarlierReads(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runVoters(t, func(t *testing.T, c *testCluster) {
-				// Both regions, and the next leader, have valid floors from before the read.
+				// Both regions, and the next leader, have valid lower bounds from before the read.
 				right := c.splitEvenly(2)[1]
 				for _, index := range []int{1, 0} {
 					c.setLeader(right.ID(), index)
@@ -121,7 +121,7 @@ func TestCommitTimestampExceedsEarlierReads(t *testing.T) {
 	}
 }
 
-func TestLateFloorDoesNotLowerMaxReadTimestamp(t *testing.T) {
+func TestLateLowerBoundDoesNotLowerMaxReadTimestamp(t *testing.T) {
 	runVoters(t, func(t *testing.T, c *testCluster) {
 		c.closeOracleGate()
 		results := c.submitIncrement(0, c.getRegion(0, makeKey(0)), makeKey(0))
@@ -134,7 +134,7 @@ func TestLateFloorDoesNotLowerMaxReadTimestamp(t *testing.T) {
 	})
 }
 
-func TestFloorRequestedInEarlierTermIsDiscarded(t *testing.T) {
+func TestLowerBoundRequestedInEarlierTermIsDiscarded(t *testing.T) {
 	runVoters(t, func(t *testing.T, c *testCluster) {
 		region := c.getRegion(0, makeKey(0))
 		c.closeOracleGate()

@@ -118,7 +118,7 @@ func (h *Host) handleReportLogPositions(
 	if request.NeedsRegionIdLimit {
 		response.RegionIdLimit = uint64(h.index.findHighestRegionID()) + 1
 	}
-	return response, h.witnessIncarnation(ctx, protocol.NodeID(request.FromNodeId), request.Incarnation)
+	return response, h.recordPeerIncarnation(ctx, protocol.NodeID(request.FromNodeId), request.Incarnation)
 }
 
 func (h *Host) makeReports(regionIDs []uint64) []*protocol.LogPositionReport {

@@ -16,14 +16,14 @@ import (
 //
 // A needs no report if it has a proof that its disk holds all that it has promised:
 //
-//   - The mirror: A copies the count of its syncs to memory that outlives the process but not the boot, and the
+//   - The sync counter: A copies the count of its syncs to memory that outlives the process but not the boot, and the
 //     disk has reached that count. This covers a crash of the process.
-//   - The seal: the disk has the record of a clean shutdown.
+//   - The shutdown marker: the disk has the record of a clean shutdown.
 //   - A fence, for one peer: the disk has a record that A had stopped taking that peer's messages.
 //
-// Before A resumes after a seal or a fence, it deletes the record and has meta store a higher disk counter. So meta
+// Before A resumes after a shutdown marker or a fence, it deletes the record and has meta store a higher disk counter. So meta
 // refuses every copy of the disk whose record is no longer true. Neither counts if meta may have lost that counter,
-// and meta's own nodes have only the mirror.
+// and meta's own nodes have only the sync counter.
 //
 // Nothing else ends the wait: an empty disk at B's address does not show that B's own is gone. Only an operator removes B
 // from the region; see resumption.go.
@@ -59,8 +59,8 @@ type recovery struct {
 	newest *protocol.RegionDescriptor
 	// isVoting is false while the replica ignores Raft messages and confirms no terms.
 	isVoting bool
-	// floor is at or after each committed entry that the replica may have lost.
-	floor logPosition
+	// minVotePosition is at or after each committed entry that the replica may have lost.
+	minVotePosition logPosition
 	// awaited holds the voters that are not live and without which the replica cannot vote.
 	awaited []protocol.NodeID
 }
@@ -85,7 +85,7 @@ func (r *recovery) isWaiting() bool { return r != nil && !r.isVoting }
 
 // mayVoteFor reports whether the replica may help to elect a log that ends at position, its own included.
 func (r *recovery) mayVoteFor(position logPosition) bool {
-	return r == nil || r.isVoting && !position.isBefore(r.floor)
+	return r == nil || r.isVoting && !position.isBefore(r.minVotePosition)
 }
 
 // mayHaveLostWrites is false for a replica that is only halted.
@@ -93,7 +93,7 @@ func (r *recovery) mayHaveLostWrites() bool { return r != nil && !r.state.IsOnly
 
 // mayHaveApplied reports whether the replica may have applied the committed entry at position on the lost disk state.
 func (r *recovery) mayHaveApplied(position logPosition) bool {
-	return r.mayHaveLostWrites() && (!r.isVoting || !r.floor.isBefore(position))
+	return r.mayHaveLostWrites() && (!r.isVoting || !r.minVotePosition.isBefore(position))
 }
 
 // listAwaited returns the unreachable voters that block the replica's vote, as of the last advance.
@@ -171,7 +171,7 @@ type adoptedTerm struct {
 // advance evaluates the reports and the states of the peers.
 func (r *recovery) advance(input recoveryInput) adoptedTerm {
 	bounds := r.collectBounds(input)
-	r.floor, r.awaited = bounds.floor, bounds.awaited
+	r.minVotePosition, r.awaited = bounds.minVotePosition, bounds.awaited
 	if r.isVoting || bounds.isIncomplete || r.isOutdated(input) {
 		return adoptedTerm{}
 	}
@@ -189,9 +189,9 @@ func (r *recovery) advance(input recoveryInput) adoptedTerm {
 }
 
 type voteBounds struct {
-	floor        logPosition
-	isIncomplete bool
-	awaited      []protocol.NodeID
+	minVotePosition logPosition
+	isIncomplete    bool
+	awaited         []protocol.NodeID
 }
 
 func (r *recovery) collectBounds(input recoveryInput) (b voteBounds) {
@@ -211,7 +211,7 @@ func (r *recovery) collectBounds(input recoveryInput) (b voteBounds) {
 			continue
 		}
 		bound := getLogEnd(report)
-		b.floor, b.isIncomplete = getLater(b.floor, bound), b.isIncomplete || report == nil
+		b.minVotePosition, b.isIncomplete = getLater(b.minVotePosition, bound), b.isIncomplete || report == nil
 		if !input.isLive(node) && (report == nil || reachable.isBefore(bound)) {
 			b.awaited = append(b.awaited, node)
 		}

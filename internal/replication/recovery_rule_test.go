@@ -133,25 +133,25 @@ func TestSilentVoterWhoseLogSurvivesIsNotAwaited(t *testing.T) {
 
 func TestFindProof(t *testing.T) {
 	fenced := []uint64{2, 3}
-	newState := func(isSealed bool) *protocol.HostState {
-		return &protocol.HostState{Incarnation: 1, RunId: 7, SyncCount: 100, IsSealed: isSealed, FencedNodeIds: fenced}
+	newState := func(hasShutdownMarker bool) *protocol.HostState {
+		return &protocol.HostState{Incarnation: 1, RunId: 7, SyncCount: 100, HasShutdownMarker: hasShutdownMarker, FencedNodeIds: fenced}
 	}
 	for name, c := range map[string]struct {
 		stored           *protocol.HostState
-		mirror           mirrorState
+		syncCounter      syncCounterState
 		isCounterChecked bool
 		expected         startProof
 	}{
-		"new disk":               {&protocol.HostState{}, mirrorState{}, true, startProof{isComplete: true}},
-		"disk of release 0.1.0":  {&protocol.HostState{Incarnation: 1}, mirrorState{}, true, startProof{}},
-		"process crash":          {newState(false), mirrorState{7, 100}, false, startProof{isComplete: true}},
-		"crash before the write": {newState(false), mirrorState{7, 99}, false, startProof{isComplete: true}},
-		"old disk":               {newState(false), mirrorState{7, 101}, true, startProof{fencedNodeIDs: fenced}},
-		"disk of another run":    {newState(false), mirrorState{8, 1}, false, startProof{}},
-		"sealed store":           {newState(true), mirrorState{}, true, startProof{isComplete: true, fencedNodeIDs: fenced}},
-		"sealed meta node":       {newState(true), mirrorState{}, false, startProof{}},
+		"new disk":                         {&protocol.HostState{}, syncCounterState{}, true, startProof{isComplete: true}},
+		"disk of release 0.1.0":            {&protocol.HostState{Incarnation: 1}, syncCounterState{}, true, startProof{}},
+		"process crash":                    {newState(false), syncCounterState{7, 100}, false, startProof{isComplete: true}},
+		"crash before the write":           {newState(false), syncCounterState{7, 99}, false, startProof{isComplete: true}},
+		"old disk":                         {newState(false), syncCounterState{7, 101}, true, startProof{fencedNodeIDs: fenced}},
+		"disk of another run":              {newState(false), syncCounterState{8, 1}, false, startProof{}},
+		"store with a shutdown marker":     {newState(true), syncCounterState{}, true, startProof{isComplete: true, fencedNodeIDs: fenced}},
+		"meta node with a shutdown marker": {newState(true), syncCounterState{}, false, startProof{}},
 	} {
-		require.Equal(t, c.expected, findProof(c.stored, c.mirror, c.isCounterChecked), name)
+		require.Equal(t, c.expected, findProof(c.stored, c.syncCounter, c.isCounterChecked), name)
 	}
 }
 

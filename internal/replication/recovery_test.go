@@ -41,8 +41,8 @@ func (c *testCluster) getWaitReason(index int) string {
 
 func TestProofOfCurrentDiskReplacesReportOfLostVoter(t *testing.T) {
 	for name, stop := range map[string]func(*testCluster){
-		"mirror": func(c *testCluster) { c.kill(1) },
-		"seal":   func(c *testCluster) { c.stop(1) },
+		"sync counter":    func(c *testCluster) { c.kill(1) },
+		"shutdown marker": func(c *testCluster) { c.stop(1) },
 		"fence": func(c *testCluster) {
 			time.Sleep(2 * fenceTicks * tickInterval)
 			c.restart(1)
@@ -61,7 +61,7 @@ func TestProofOfCurrentDiskReplacesReportOfLostVoter(t *testing.T) {
 	}
 }
 
-func TestMirrorRevealsOldDisk(t *testing.T) {
+func TestSyncCounterRevealsOldDisk(t *testing.T) {
 	runVoters(t, func(t *testing.T, c *testCluster) {
 		bootMemory := c.nodes[1].bootMemory
 		c.loseAcknowledgedWrite()
@@ -142,7 +142,7 @@ func TestFenceEndsOnlyAfterMetaHasRecordedCounter(t *testing.T) {
 	})
 }
 
-func TestStartRecordsCounterAfterDeletingSeal(t *testing.T) {
+func TestStartRecordsCounterAfterDeletingShutdownMarker(t *testing.T) {
 	runVoters(t, func(t *testing.T, c *testCluster) {
 		c.stop(1)
 		var stored *protocol.HostState
@@ -155,7 +155,7 @@ func TestStartRecordsCounterAfterDeletingSeal(t *testing.T) {
 		}
 		c.start(1)
 		require.EqualValues(t, 2, stored.GetIncarnation())
-		require.False(t, stored.IsSealed)
+		require.False(t, stored.HasShutdownMarker)
 	})
 }
 
@@ -275,16 +275,16 @@ func TestDivergedReplicaPassesNoBarrierOfNewLeader(t *testing.T) {
 	})
 }
 
-func TestVotersWitnessIncarnationOfNodeWithoutDiskCounter(t *testing.T) {
+func TestVotersRecordIncarnationOfNodeWithoutDiskCounter(t *testing.T) {
 	runCluster(t, clusterOptions{3, 3, func(config *Config) { config.RecordDiskCounter = nil }}, func(t *testing.T, c *testCluster) {
 		c.stop(1)
 		c.start(1)
 		c.read(1, makeKey(0))
 		for _, index := range []int{0, 2} {
 			c.restart(index)
-			_, witnessed, err := ReadIncarnations(c.nodes[index].config.Engine, c.nodes[1].id)
+			_, recorded, err := ReadIncarnations(c.nodes[index].config.Engine, c.nodes[1].id)
 			require.NoError(t, err)
-			require.EqualValues(t, 2, witnessed)
+			require.EqualValues(t, 2, recorded)
 		}
 	})
 }

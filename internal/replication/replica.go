@@ -194,7 +194,7 @@ func (r *Replica) setStateLocked(state *protocol.RegionState) {
 	if state.Region != r.state.GetRegion() {
 		r.region.Store(state.Region)
 		r.setMembersLocked(state.Region)
-		r.reads.invalidateFloor()
+		r.reads.invalidateLowerBound()
 		r.reads.dataSafeTS = 0
 		r.reads.confirmation = stampedConfirmation{}
 	}

@@ -80,7 +80,7 @@ func TestSnapshotOverSplitsRestoresAllChildren(t *testing.T) {
 	})
 }
 
-func TestH32SnapshotKeepsTermAndVote(t *testing.T) {
+func TestSnapshotKeepsTermAndVote(t *testing.T) {
 	runVoters(t, func(t *testing.T, c *testCluster) {
 		c.isolate(2)
 		c.increment(makeKey(0))
@@ -133,7 +133,7 @@ func TestSnapshotOfMissingVoterNeedsRecoveryUnlessRegionIsNew(t *testing.T) {
 	}
 }
 
-func TestH33SnapshotOfChildIsRejectedUntilParentSplits(t *testing.T) {
+func TestSnapshotOfChildIsRejectedUntilParentSplits(t *testing.T) {
 	runVoters(t, func(t *testing.T, c *testCluster) {
 		resume := c.pause(2, firstRegionID)
 		child := c.split(makeKey(1))[1]
@@ -150,7 +150,7 @@ func TestH33SnapshotOfChildIsRejectedUntilParentSplits(t *testing.T) {
 	})
 }
 
-func TestH33LateSplitDoesNotReviveRemovedChild(t *testing.T) {
+func TestLateSplitDoesNotReviveRemovedChild(t *testing.T) {
 	runVoters(t, func(t *testing.T, c *testCluster) {
 		c.increment(makeKey(1))
 		c.isolate(2)
@@ -193,7 +193,7 @@ func TestMalformedSnapshotChangesNothing(t *testing.T) {
 	})
 }
 
-func TestH43AcknowledgedWritesSurvivePowerLossOfAllNodes(t *testing.T) {
+func TestAcknowledgedWritesSurvivePowerLossOfAllNodes(t *testing.T) {
 	runWithShortLog(t, func(t *testing.T, c *testCluster) {
 		c.splitEvenly(2)
 		c.move(makeKey(1), 2, 3)
@@ -224,7 +224,7 @@ func (c *testCluster) copyDiskAtEachSyncOfInstallation() []*vfs.MemFS {
 	return crashedDisks.takeAll()
 }
 
-func TestH43InstallationSurvivesCrashAtEveryStep(t *testing.T) {
+func TestInstallationSurvivesCrashAtEveryStep(t *testing.T) {
 	runWithShortLog(t, func(t *testing.T, c *testCluster) {
 		node, hasResumed := c.nodes[2], false
 		for _, crashedDisk := range c.copyDiskAtEachSyncOfInstallation() {
@@ -253,7 +253,7 @@ func hasPendingIngestion(t *testing.T, disk *vfs.MemFS) bool {
 	return len(pending.FileNames) > 0
 }
 
-func TestH50LogIsRetainedDuringRateLimitedSnapshot(t *testing.T) {
+func TestLogIsRetainedDuringRateLimitedSnapshot(t *testing.T) {
 	options := clusterOptions{4, 3, func(config *Config) { config.SnapshotRate = snapshotChunkSize }}
 	runCluster(t, options, func(t *testing.T, c *testCluster) {
 		c.writeLargeRegion()
@@ -292,7 +292,7 @@ func TestMoveWaitsForLearnerThatHasCaughtUp(t *testing.T) {
 	})
 }
 
-func TestH50InterruptedSnapshotIsSentAgain(t *testing.T) {
+func TestInterruptedSnapshotIsSentAgain(t *testing.T) {
 	options := clusterOptions{3, 3, func(config *Config) { config.SnapshotRate, config.MaxLogSize = snapshotChunkSize, 256 }}
 	runCluster(t, options, func(t *testing.T, c *testCluster) {
 		c.crash(2)

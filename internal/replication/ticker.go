@@ -242,7 +242,7 @@ func (r *Replica) tickLeaderLocked(round *tickRound) {
 	if r.isFrozen && r.timers.transferee == nil {
 		r.tickFrozenLeaderLocked()
 	}
-	r.tickFloorLocked(round.now)
+	r.tickLowerBoundLocked(round.now)
 	t, lastIndex := &r.timers, r.log.lastIndex
 	isDue := t.isHeartbeatRequested || r.hasWithheldNoticeLocked() || round.now-max(t.lastAppend, t.lastHeartbeat) >= heartbeatTicks
 	if t.proposedIdleIndex == lastIndex && t.lastHeartbeat < t.lastAppend && !isDue && t.transferee == nil {

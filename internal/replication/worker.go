@@ -242,7 +242,7 @@ func (r *Replica) writeLocked(addWrites func(*logWriter), completion logCompleti
 func (r *Replica) handleNewTermLocked() {
 	r.host.termStamps.invalidate(r.regionID)
 	r.reads.confirmation = stampedConfirmation{}
-	r.reads.invalidateFloor()
+	r.reads.invalidateLowerBound()
 	r.reads.failWaits()
 	r.host.changes.add(r)
 }

@@ -68,7 +68,7 @@ func newLedRoute(id, epoch uint64, span keys.Span, leader uint64) *protocol.Regi
 	return withLeader(newRoute(id, epoch, span, 1, 2, 3), leader, epoch)
 }
 
-func TestH37H40SpansAreCoveredOnceAcrossMergeAndGap(t *testing.T) {
+func TestSpansAreCoveredOnceAcrossMergeAndGap(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cached := []*protocol.RegionRoute{newLedRoute(1, 2, newSpan(0, 3), 1), newLedRoute(2, 2, newSpan(3, 6), 2)}
 		router, _ := startRouter(t, cached, newLedRoute(3, 2, newSpan(6, 9), 3))
@@ -89,7 +89,7 @@ func TestH37H40SpansAreCoveredOnceAcrossMergeAndGap(t *testing.T) {
 	})
 }
 
-func TestH40GapIsAnErrorThatNamesItsRange(t *testing.T) {
+func TestGapIsAnErrorThatNamesItsRange(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		router, _ := startRouter(t, []*protocol.RegionRoute{newLedRoute(1, 2, newSpan(0, 3), 1)})
 		accept := func(context.Context, routing.SpanBatch) ([]keys.Span, error) { return nil, nil }

@@ -36,7 +36,7 @@ func listOwners(table *routing.Table, span keys.Span) []protocol.RegionID {
 	return ids
 }
 
-func TestH31DelayedDescriptorDoesNotReplaceNewerOnes(t *testing.T) {
+func TestDelayedDescriptorDoesNotReplaceNewerOnes(t *testing.T) {
 	var table routing.Table
 	parent, left, right := newRoute(1, 1, newSpan(0, 9)), newRoute(1, 2, newSpan(0, 5)), newRoute(2, 2, newSpan(5, 9))
 	for _, route := range []*protocol.RegionRoute{left, right, parent, withLeader(parent, 7, 9)} {
@@ -51,7 +51,7 @@ func TestH31DelayedDescriptorDoesNotReplaceNewerOnes(t *testing.T) {
 	require.Equal(t, []protocol.RegionID{1}, listOwners(&table, newSpan(0, 9)))
 }
 
-func TestH40CutReportsUnreportedChildAsGap(t *testing.T) {
+func TestCutReportsUnreportedChildAsGap(t *testing.T) {
 	var table routing.Table
 	table.Insert(newRoute(1, 1, keys.FullSpan()))
 	table.Insert(newRoute(1, 2, keys.Span{Start: keys.Min, End: keys.Key{5}}))

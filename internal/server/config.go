@@ -115,10 +115,10 @@ type Config struct {
 	WrapPeerNetwork func(transport.Network) transport.Network
 	// GetClockOffset, if not nil, shifts the wall clock of a meta node's timestamp oracle, for fault tests.
 	GetClockOffset func() time.Duration
-	// Mirror replaces the directory in /dev/shm that outlives the process, for a node on an in-memory network.
-	Mirror replication.MirrorDirectory
-	// MirrorSubdirectory, if not empty, holds the node's file within CreateBootDirectory.
-	MirrorSubdirectory string
+	// SyncCounter replaces the directory in /dev/shm that outlives the process, for a node on an in-memory network.
+	SyncCounter replication.SyncCounterDirectory
+	// SyncCounterSubdirectory, if not empty, holds the node's file within CreateBootDirectory.
+	SyncCounterSubdirectory string
 	// Hooks lets a simulation stall the disk of a meta node or store, or pause it.
 	Hooks storage.Hooks
 	// SegmentMemoryLimit, if not 0, replaces the share of MemoryLimit that a store's column segments get.

@@ -34,7 +34,7 @@ func startMeta(ctx context.Context, node *node) error {
 		DisablesPlacement: config.DisablesPlacement,
 		GetClockOffset:    config.GetClockOffset,
 		Engine:            engine,
-		Mirror:            node.findMirrorDirectory(),
+		SyncCounter:       node.findSyncCounterDirectory(),
 		Server:            node.serveTransport(ctx),
 		Client:            node.client,
 		Meta:              node.meta,

@@ -83,7 +83,7 @@ func startStore(ctx context.Context, node *node) error {
 		AwaitLearner:      segments.WaitForSegments,
 		PrepareSoleWorker: node.newOneCoreThreadPreparer(writeNice),
 		FirstNewRegionID:  protocol.RegionID(joined.LastRegionId + 1),
-		Mirror:            node.findMirrorDirectory(),
+		SyncCounter:       node.findSyncCounterDirectory(),
 		RecordDiskCounter: func(hostCtx context.Context) error {
 			// The host cannot be closed while it opens.
 			callCtx, cancel := context.WithCancel(hostCtx)
@@ -123,7 +123,7 @@ func startStore(ctx context.Context, node *node) error {
 	export.Register(server, regions, node.newReservingFS())
 	checksum.Register(server, regions, segments, config.Logger)
 	storeAgent, err := agent.Start(agent.Config{
-		NodeID: node.description.ID(), TakeRegionLoads: regions.TakeRegionLoads, RequestSweep: regions.RequestSweep,
+		NodeID: node.description.ID(), TakeRegionLoads: regions.TakeRegionLoads, RequestLockResolution: regions.RequestLockResolution,
 		Host: regions.Host(), Rows: regions.Rows(), Meta: node.meta, Server: server, IsDiskStalled: member.IsDiskStalled, Logger: config.Logger,
 	}, joined)
 	if err != nil {

@@ -8,5 +8,5 @@
 //
 // Writes go to leaders, which also keep the row locks of package rowlock. A prewrite that meets a lock removes it if its transaction is decided.
 // Otherwise the older of the two transactions waits and the younger fails (wait-die), so no cycle of
-// waits can form. The sweeper resolves expired locks that nobody meets.
+// waits can form. The lock resolver resolves expired locks that nobody meets.
 package store

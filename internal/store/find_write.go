@@ -34,7 +34,7 @@ func (s *Store) handleFindWrite(ctx context.Context, request *protocol.FindWrite
 }
 
 // removeDecidedLocks resolves those of the first locks in views whose transactions have an outcome. Their
-// resolution may have been lost or have preceded the prewrite, and the sweeper waits for their expiry.
+// resolution may have been lost or have preceded the prewrite, and the lock resolver waits for their expiry.
 func (s *Store) removeDecidedLocks(ctx context.Context, views []ReadView) {
 	const maxLockCount = 16
 	var blockers []mvcc.Blocker

@@ -47,9 +47,9 @@ func (t *liveWriterTable) contains(startTS protocol.Timestamp) bool {
 
 // runExpiry removes the expired notices, until ctx ends.
 func (t *liveWriterTable) runExpiry(ctx context.Context) {
-	for timeutil.Sleep(ctx, timeouts.SweepInterval) {
+	for timeutil.Sleep(ctx, timeouts.LockResolverInterval) {
 		t.mutex.Lock()
-		t.elapsed += timeouts.SweepInterval
+		t.elapsed += timeouts.LockResolverInterval
 		maps.DeleteFunc(t.noticeTimes, func(_ protocol.Timestamp, noticeTime time.Duration) bool {
 			return t.elapsed-noticeTime >= timeouts.LockTTL
 		})

@@ -109,7 +109,7 @@ func (s *Store) Read(ctx context.Context, request ReadRequest) (*ReadResult, err
 			err = s.patchViews(ctx, result, request)
 		}
 		// The leader has resolved such a lock if its transaction committed, so a new barrier removes
-		// it from the view. If it is still there, the sweeper is about to roll it back.
+		// it from the view. If it is still there, the lock resolver is about to roll it back.
 		isCollected := errors.Is(err, errOutcomeCollected)
 		if isCollected && options.IgnoreSafeTimestamp {
 			result.Views, result.Rejection, err = nil, s.newRejection(request.Spans), nil

@@ -41,11 +41,11 @@ type Config struct {
 	LockMemoryLimit int64
 	// CheckCacheBytes is that of mvcc.Engine.
 	CheckCacheBytes int64
-	// IsCounterUnverified, FirstNewRegionID, RecordDiskCounter and Mirror are those of replication.Config.
+	// IsCounterUnverified, FirstNewRegionID, RecordDiskCounter and SyncCounter are those of replication.Config.
 	IsCounterUnverified bool
 	FirstNewRegionID    protocol.RegionID
 	RecordDiskCounter   func(context.Context) error
-	Mirror              replication.MirrorDirectory
+	SyncCounter         replication.SyncCounterDirectory
 	// PrepareSoleWorker is that of replication.Config.
 	PrepareSoleWorker func()
 	// AwaitLearner is that of replication.Config. It, Observer and Registerer may be nil.
@@ -57,22 +57,22 @@ type Config struct {
 
 // Store serves the regions of one node. It is safe for concurrent use.
 type Store struct {
-	host          *replication.Host
-	engine        *storage.Engine
-	bulkSlots     syncutil.Semaphore
-	lockMemory    lockMemory
-	memory        *admission.MemoryPool
-	rows          *mvcc.Engine
-	meta          *metaclient.Client
-	outcomes      *outcome.Finder
-	resolver      *resolver
-	rowLocks      *rowlock.Table
-	liveWriters   liveWriterTable
-	sweepRequests syncutil.Signal
-	loads         loadTracker
-	logger        *slog.Logger
-	metrics       metrics
-	collections   collectionQueue
+	host               *replication.Host
+	engine             *storage.Engine
+	bulkSlots          syncutil.Semaphore
+	lockMemory         lockMemory
+	memory             *admission.MemoryPool
+	rows               *mvcc.Engine
+	meta               *metaclient.Client
+	outcomes           *outcome.Finder
+	resolver           *resolver
+	rowLocks           *rowlock.Table
+	liveWriters        liveWriterTable
+	resolutionRequests syncutil.Signal
+	loads              loadTracker
+	logger             *slog.Logger
+	metrics            metrics
+	collections        collectionQueue
 
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
@@ -82,7 +82,7 @@ type metrics struct {
 	locksMet, lockWaits, conflicts, collectedRecords prometheus.Counter
 	duplicatePrewrites, overflows, backlogWaits      prometheus.Counter
 	guardFailures                                    prometheus.Counter
-	sweeperDecisions, abortedAttempts                prometheus.Counter
+	resolverDecisions, abortedAttempts               prometheus.Counter
 	sweptCommits, sweptRollbacks, outcomeCollections prometheus.Counter
 	rowLockWaits                                     prometheus.Counter
 	barrierSeconds, outcomeSeconds                   prometheus.Histogram
@@ -113,9 +113,9 @@ func newMetrics(registerer prometheus.Registerer, rows *mvcc.Engine) metrics {
 		overflows:          newCounter("increment_overflows_total", "Prewrites whose increments might have overflowed with the pending ones."),
 		guardFailures:      newCounter("guard_failures_total", "Prewrites with an increment that could have violated a CHECK or a condition, together with the pending ones."),
 		backlogWaits:       newCounter("backlog_waits_total", "Write requests that have waited for flushes or compactions."),
-		sweeperDecisions:   newCounter("sweeper_decisions_total", "Transactions whose primary's region the sweeper or GC has asked to decide."),
-		sweptCommits:       newCounter("swept_commits_total", "Transactions whose locks in one region the sweeper or GC has rolled forward."),
-		sweptRollbacks:     newCounter("swept_rollbacks_total", "Transactions whose locks in one region the sweeper or GC has rolled back."),
+		resolverDecisions:  newCounter("sweeper_decisions_total", "Transactions whose primary's region the lock resolver or GC has asked to decide."),
+		sweptCommits:       newCounter("swept_commits_total", "Transactions whose locks in one region the lock resolver or GC has rolled forward."),
+		sweptRollbacks:     newCounter("swept_rollbacks_total", "Transactions whose locks in one region the lock resolver or GC has rolled back."),
 		outcomeCollections: newCounter("outcome_collections_total", "GC commands that have deleted outcome records behind the horizon."),
 		collectedRecords:   newCounter("collected_records_total", "Versions and outcome records that GC has deleted."),
 	}
@@ -134,7 +134,7 @@ func (m metrics) countPrewrite(status mvcc.Status) {
 	}
 }
 
-// Open loads the node's replicas, registers the data services on config.Server and starts the lock sweeper and the garbage collector.
+// Open loads the node's replicas, registers the data services on config.Server and starts the lock lock resolver and the garbage collector.
 func Open(config Config) (*Store, error) {
 	rows := mvcc.NewEngine(config.Engine.DB, config.Observer)
 	rows.CheckCacheBytes = config.CheckCacheBytes
@@ -154,7 +154,7 @@ func Open(config Config) (*Store, error) {
 		IsCounterUnverified: config.IsCounterUnverified,
 		FirstNewRegionID:    config.FirstNewRegionID,
 		RecordDiskCounter:   config.RecordDiskCounter,
-		Mirror:              config.Mirror,
+		SyncCounter:         config.SyncCounter,
 		SaveRows: func(region *protocol.RegionDescriptor) (string, error) {
 			return salvage.SaveRows(config.Engine, rows, region)
 		},
@@ -167,20 +167,20 @@ func Open(config Config) (*Store, error) {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	s := &Store{
-		sweepRequests: syncutil.NewSignal(),
-		host:          host,
-		engine:        config.Engine,
-		bulkSlots:     newBulkSlots(),
-		lockMemory:    lockMemory{limitBytes: config.LockMemoryLimit},
-		memory:        config.Memory,
-		rows:          rows,
-		rowLocks:      rowLocks,
-		meta:          config.Meta,
-		outcomes:      outcome.NewFinder(config.Meta, &command.Client{Router: config.Router}),
-		logger:        config.Logger,
-		metrics:       newMetrics(config.Registerer, rows),
-		collections:   collectionQueue{signal: syncutil.NewSignal()},
-		cancel:        cancel,
+		resolutionRequests: syncutil.NewSignal(),
+		host:               host,
+		engine:             config.Engine,
+		bulkSlots:          newBulkSlots(),
+		lockMemory:         lockMemory{limitBytes: config.LockMemoryLimit},
+		memory:             config.Memory,
+		rows:               rows,
+		rowLocks:           rowLocks,
+		meta:               config.Meta,
+		outcomes:           outcome.NewFinder(config.Meta, &command.Client{Router: config.Router}),
+		logger:             config.Logger,
+		metrics:            newMetrics(config.Registerer, rows),
+		collections:        collectionQueue{signal: syncutil.NewSignal()},
+		cancel:             cancel,
 	}
 	s.resolver = newResolver(s)
 	s.outcomes.UseOwnerOf(config.NodeID)
@@ -196,7 +196,7 @@ func Open(config Config) (*Store, error) {
 	protocol.StoreFindWrite.Handle(config.Server, s.handleFindWrite)
 	protocol.StoreCollectGarbage.Handle(config.Server, s.handleCollectGarbage)
 	s.goroutines.Go(func() { s.resolver.run(ctx) })
-	s.goroutines.Go(func() { s.runSweeper(ctx) })
+	s.goroutines.Go(func() { s.runLockResolver(ctx) })
 	s.goroutines.Go(func() { s.runCollector(ctx) })
 	return s, nil
 }

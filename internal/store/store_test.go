@@ -83,7 +83,7 @@ func orphanLocks(f *txntest.Fixture, firstPrimaryRow, firstSecondaryRow, count, 
 	return transactions
 }
 
-func TestH08H14SkippedLockCommitsAboveTheReader(t *testing.T) {
+func TestSkippedLockCommitsAboveTheReader(t *testing.T) {
 	changes := map[string]func(f *txntest.Fixture, primaryRegion *routing.Region) error{
 		"no change": func(*txntest.Fixture, *routing.Region) error { return nil },
 		"split": func(f *txntest.Fixture, _ *routing.Region) error {
@@ -124,7 +124,7 @@ func TestH08H14SkippedLockCommitsAboveTheReader(t *testing.T) {
 	}
 }
 
-func TestH28ReaderUsesCommittedLockWithoutResolvingIt(t *testing.T) {
+func TestReaderUsesCommittedLockWithoutResolvingIt(t *testing.T) {
 	txntest.Run(t, testcluster.Options{}, func(f *txntest.Fixture) {
 		beforeTS := f.GetTimestamp()
 		orphanLocks(f, txntest.LeftRow, txntest.RightRow, 1, 1, time.Hour)
@@ -137,7 +137,7 @@ func TestH28ReaderUsesCommittedLockWithoutResolvingIt(t *testing.T) {
 	})
 }
 
-func TestH09PendingOutcomeIsNotReusedByALaterReader(t *testing.T) {
+func TestPendingOutcomeIsNotReusedByALaterReader(t *testing.T) {
 	txntest.Run(t, testcluster.Options{}, func(f *txntest.Fixture) {
 		transaction := orphanLocks(f, txntest.LeftRow, txntest.RightRow, 1, 0, time.Hour)[0]
 		f.RequireCounters(f.GetTimestamp(), 100, 100)
@@ -147,7 +147,7 @@ func TestH09PendingOutcomeIsNotReusedByALaterReader(t *testing.T) {
 	})
 }
 
-func TestH16LiveWriterOutlastsItsTTLAndIsolatedWriterDoesNot(t *testing.T) {
+func TestLiveWriterOutlastsItsTTLAndIsolatedWriterDoesNot(t *testing.T) {
 	txntest.Run(t, testcluster.Options{}, func(f *txntest.Fixture) {
 		writer := f.NewClient("writer").Transactions
 		commit := f.StartCommit(f.BeginPut(writer, 1, txntest.LeftRow, txntest.RightRow)).WaitUntilPaused()
@@ -167,7 +167,7 @@ func TestH16LiveWriterOutlastsItsTTLAndIsolatedWriterDoesNot(t *testing.T) {
 	})
 }
 
-func TestH49ThousandsOfOrphanedLocksAreReadAndThenSwept(t *testing.T) {
+func TestThousandsOfOrphanedLocksAreReadAndThenSwept(t *testing.T) {
 	txntest.Run(t, testcluster.Options{}, func(f *txntest.Fixture) {
 		const count, committedCount = 5000, 2000
 		orphanLocks(f, txntest.LeftRow+1, txntest.BoundaryRow, count, committedCount, timeouts.LockTTL)
@@ -182,7 +182,7 @@ func TestH49ThousandsOfOrphanedLocksAreReadAndThenSwept(t *testing.T) {
 	})
 }
 
-func TestH17H18GarbageCollectionResolvesLocksBeforeItDeletesOutcomes(t *testing.T) {
+func TestGarbageCollectionResolvesLocksBeforeItDeletesOutcomes(t *testing.T) {
 	txntest.Run(t, testcluster.Options{Retention: 2 * time.Second}, func(f *txntest.Fixture) {
 		oldReader := f.Begin(f.Transactions)
 		transactions := orphanLocks(f, txntest.LeftRow, txntest.RightRow, 2, 1, time.Hour)
@@ -203,7 +203,7 @@ func TestH17H18GarbageCollectionResolvesLocksBeforeItDeletesOutcomes(t *testing.
 	})
 }
 
-func TestH17RegionIsAcceptedOnlyOnceItHasNoOldLock(t *testing.T) {
+func TestRegionIsAcceptedOnlyOnceItHasNoOldLock(t *testing.T) {
 	txntest.Run(t, testcluster.Options{}, func(f *txntest.Fixture) {
 		orphanLocks(f, txntest.LeftRow, txntest.RightRow, 1, 1, time.Hour)
 		key, safePoint := txntest.EncodeKey(txntest.RightRow), f.GetTimestamp()
@@ -257,7 +257,7 @@ func TestQueuedCollectionSkipsRegionThatHasMerged(t *testing.T) {
 	}
 }
 
-func TestH19LockWithCollectedOutcomeIsReadAgainAfterItsRemoval(t *testing.T) {
+func TestLockWithCollectedOutcomeIsReadAgainAfterItsRemoval(t *testing.T) {
 	txntest.Run(t, testcluster.Options{}, func(f *txntest.Fixture) {
 		orphanLocks(f, txntest.LeftRow, txntest.RightRow, 1, 0, timeouts.LockTTL)
 		safePoint := f.GetTimestamp()
@@ -283,7 +283,7 @@ func TestUnsortedSpansAreRefused(t *testing.T) {
 	})
 }
 
-func TestOverlappingSlowCommitsDoNotDelayTheSweepOfAnOrphan(t *testing.T) {
+func TestOverlappingSlowCommitsDoNotDelayTheResolutionOfAnOrphan(t *testing.T) {
 	txntest.Run(t, testcluster.Options{}, func(f *txntest.Fixture) {
 		const slowCommitCount, orphanRow = 40, txntest.LeftRow
 		var writers sync.WaitGroup
@@ -311,7 +311,7 @@ func TestOverlappingSlowCommitsDoNotDelayTheSweepOfAnOrphan(t *testing.T) {
 	})
 }
 
-func TestSweepersDoNotAskAboutALiveWriter(t *testing.T) {
+func TestLockResolversDoNotAskAboutALiveWriter(t *testing.T) {
 	txntest.Run(t, testcluster.Options{}, func(f *txntest.Fixture) {
 		for i, row := range []int{txntest.LeftRow, txntest.RightRow} {
 			require.NoError(f.T, f.Meta.TransferLeader(f.T.Context(), f.FindRegion(txntest.EncodeKey(row)).ID, f.ListNames("store")[i]))

@@ -206,7 +206,7 @@ func (c *Cluster) Restart(name string) {
 	config := started.config
 	started.network = &nodeNetwork{Network: c.Network.Host(name), wrapDialed: c.options.WrapDialed, wrapConn: c.options.WrapConn}
 	config.Network, config.NewRegistry = started.network, func() *prometheus.Registry { return c.newRegistry(name) }
-	config.Mirror.FS, config.GetClockOffset = started.bootMemory, c.options.GetClockOffset
+	config.SyncCounter.FS, config.GetClockOffset = started.bootMemory, c.options.GetClockOffset
 	config.Hooks = storage.Hooks{BeforeSync: started.syncGate.waitUntilOpen, BeforeTick: started.tickGate.waitUntilOpen, SnapshotChunkSize: c.options.SnapshotChunkSize}
 	if config.FS = started.disk; c.options.WrapFS != nil {
 		config.FS = c.options.WrapFS(name, config.FS)
@@ -257,7 +257,7 @@ func (c *Cluster) Kill(name string, loss vfs.CrashCloneCfg) {
 	// The node must not acknowledge a write that the copy lacks.
 	c.getNode(name).network.disconnect()
 	c.Network.Reset(name)
-	// The node runs until ReplaceDisk, and its mirror must not count a sync that the copy lacks.
+	// The node runs until ReplaceDisk, and its sync counter must not count a sync that the copy lacks.
 	c.getNode(name).bootMemory = c.getNode(name).bootMemory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})
 	c.ReplaceDisk(name, c.getNode(name).disk.CrashClone(loss))
 }

@@ -155,7 +155,7 @@ func TestDownStoreIsReplacedAndRejoins(t *testing.T) {
 	})
 }
 
-func TestH42EmptyOrOldDiskRejoinsAsNewNode(t *testing.T) {
+func TestEmptyOrOldDiskRejoinsAsNewNode(t *testing.T) {
 	for _, role := range []string{"meta", "store"} {
 		for diskName, isEmpty := range map[string]bool{"empty": true, "old": false} {
 			t.Run(diskName+" "+role, func(t *testing.T) {
@@ -182,7 +182,7 @@ func TestH42EmptyOrOldDiskRejoinsAsNewNode(t *testing.T) {
 }
 
 // A store that lacks a write, and one that has confirmed it and then lost it, must not form a majority.
-func TestH42LostWriteIsNotOutvoted(t *testing.T) {
+func TestLostWriteIsNotOutvoted(t *testing.T) {
 	for diskName, isEmpty := range map[string]bool{"empty": true, "old": false} {
 		t.Run(diskName, func(t *testing.T) {
 			runCluster(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {

@@ -107,7 +107,7 @@ func TestLossOfAnOwnerFailsOnlyItsOwnClients(t *testing.T) {
 		transferCount := f.checkTotals(reader)
 		assert.GreaterOrEqual(t, transferCount, committedCount)
 		assert.LessOrEqual(t, transferCount, committedCount+failedCount)
-		// The sweepers now decide the batches of the crashed gateway.
+		// The lock resolvers now decide the batches of the crashed gateway.
 		for range 6 {
 			time.Sleep(500 * time.Millisecond)
 			assert.Equal(t, transferCount, f.checkTotals(reader))

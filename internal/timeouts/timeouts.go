@@ -14,9 +14,9 @@ const (
 	LockHeartbeatInterval = 500 * time.Millisecond
 	// LivenessNoticeInterval separates the notices of a slow commit to the stores with its locks. Each is valid for LockTTL.
 	LivenessNoticeInterval = time.Second
-	// SweepInterval separates a store's searches for expired locks.
-	SweepInterval = 250 * time.Millisecond
-	// MinSweptLockAge is how long a lock stays before the sweeper asks the oracle whether it has expired.
+	// LockResolverInterval separates a store's searches for expired locks.
+	LockResolverInterval = 250 * time.Millisecond
+	// MinSweptLockAge is how long a lock stays before the lock resolver asks the oracle whether it has expired.
 	// Under load every store has young locks, and their requests would outnumber the gateways'.
 	MinSweptLockAge = time.Second
 	// DecideTimeout bounds how long one unavailable primary region delays the decisions of other transactions.

@@ -13,7 +13,7 @@ func TestInequalitiesHold(t *testing.T) {
 		failoverTime           = (SuspicionTicks + PreVoteTicks + ElectionTicks) * ReplicationTick
 		overloadedFailoverTime = failoverTime + MaxGraceTicks*ReplicationTick
 		// sweepTime runs from the crash of a gateway to the resolution of its locks.
-		sweepTime             = LockTTL + SweepInterval + DecideTimeout + MaxResolutionDelay
+		sweepTime             = LockTTL + LockResolverInterval + DecideTimeout + MaxResolutionDelay
 		livenessTimeout       = 2*MinNodeHeartbeatInterval + LivenessMargin
 		connectionFailureTime = (PingTicks + PongTicks) * ConnectionTick
 	)
@@ -22,9 +22,9 @@ func TestInequalitiesHold(t *testing.T) {
 		reason          string
 	}{
 		{sweepTime, OrphanedLockLimit,
-			"the sweeper must meet P5, also behind one decision that times out"},
-		{MinSweptLockAge + SweepInterval, LockTTL,
-			"the sweeper must know the oracle's time before a lock expires, or the minimum age adds to sweepTime"},
+			"the lock resolver must meet P5, also behind one decision that times out"},
+		{MinSweptLockAge + LockResolverInterval, LockTTL,
+			"the lock resolver must know the oracle's time before a lock expires, or the minimum age adds to sweepTime"},
 		{LockHeartbeatInterval + failoverTime, LockTTL,
 			"a live commit must keep its locks across a failover of its primary's region or of meta"},
 		{2 * LivenessNoticeInterval, LockTTL,

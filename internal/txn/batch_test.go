@@ -125,7 +125,7 @@ func TestHintsOmitALoneCommitThatHasItsTimestamp(t *testing.T) {
 
 func TestPendingOutcomePushesTheCommitAboveTheRead(t *testing.T) {
 	txntest.Run(t, testcluster.Options{}, func(f *txntest.Fixture) {
-		// A leader's first commit takes a new floor, which would push it too.
+		// A leader's first commit takes a new lower bound, which would push it too.
 		time.Sleep(10 * time.Second)
 		f.Commit(f.BeginPut(f.Transactions, 0, txntest.LeftRow))
 		commit := f.StartCommit(f.BeginPut(f.Transactions, 1, txntest.LeftRow)).WaitUntilPaused()

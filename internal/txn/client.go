@@ -46,7 +46,7 @@ func NewClient(meta *metaclient.Client, router *routing.Router, logger *slog.Log
 	return &Client{Outcomes: commits.Outcomes, meta: meta, router: router, commits: commits, batches: batch.NewQueue(commits), ctx: commits.Context()}
 }
 
-// Close stops the background work. The stores' sweepers resolve the locks that it leaves.
+// Close stops the background work. The stores' lock resolvers resolve the locks that it leaves.
 func (c *Client) Close() { c.commits.Close() }
 
 // ServeAsOwner makes a gateway's server forward the batches of other gateways, and answer for outcomes. It must precede all other calls.

@@ -11,9 +11,9 @@ type Abandonment int
 // The points of abandonment.
 const (
 	AbandonNever Abandonment = iota
-	// AbandonBeforePrimary leaves all locks, and fails with ErrAbandoned. The sweepers roll them back.
+	// AbandonBeforePrimary leaves all locks, and fails with ErrAbandoned. The lock resolvers roll them back.
 	AbandonBeforePrimary
-	// AbandonAfterPrimary succeeds, and leaves the locks outside the primary's region. The sweepers roll them forward.
+	// AbandonAfterPrimary succeeds, and leaves the locks outside the primary's region. The lock resolvers roll them forward.
 	AbandonAfterPrimary
 )
 
@@ -21,7 +21,7 @@ const (
 var ErrAbandoned = errors.New("the commit was abandoned before its primary key, as tessel.commit_fault requests")
 
 // CommitFault makes a commit behave like that of a slow or failed gateway, to test readers and
-// sweepers. The zero value changes nothing. A transaction with a fault joins no batch.
+// lock resolvers. The zero value changes nothing. A transaction with a fault joins no batch.
 type CommitFault struct {
 	// Pause is how long the transaction holds and extends its locks before it commits the primary key.
 	Pause       time.Duration

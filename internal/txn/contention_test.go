@@ -43,7 +43,7 @@ func transfer(f *txntest.Fixture, client *txn.Client, from, to int, amount int64
 	return attemptCount, err
 }
 
-func TestH16OpposingReadModifyWritesAllCommitAfterFewAttempts(t *testing.T) {
+func TestOpposingReadModifyWritesAllCommitAfterFewAttempts(t *testing.T) {
 	txntest.Run(t, testcluster.Options{}, func(f *txntest.Fixture) {
 		const workerCount, transferCount = 16, 10
 		clients := []*txn.Client{f.Transactions, f.NewClient("writer").Transactions}

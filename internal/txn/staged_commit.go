@@ -55,7 +55,7 @@ func (t *Transaction) beginStagedCommit(ctx context.Context, startTS protocol.Ti
 func (t *Transaction) ListStagingIDs() []uint64 { return t.stagingIDs }
 
 // rollBackStagings keeps the first keptCount of stagingIDs. If there are none, it waits until the stores have dropped
-// the others, so that the statement can be repeated at once. The sweepers finish what it leaves.
+// the others, so that the statement can be repeated at once. The lock resolvers finish what it leaves.
 func (t *Transaction) rollBackStagings(keptCount int) {
 	c := t.staged
 	if t.stagingIDs = t.stagingIDs[:keptCount:keptCount]; c == nil || keptCount > 0 {

@@ -123,7 +123,7 @@ func TestLargeTransactionIsAtomicAndReadInPages(t *testing.T) {
 	})
 }
 
-func TestH05CommitTimestampFollowsTheLastPrewrite(t *testing.T) {
+func TestCommitTimestampFollowsTheLastPrewrite(t *testing.T) {
 	txntest.Run(t, testcluster.Options{}, func(f *txntest.Fixture) {
 		older := f.BeginPut(f.Transactions, 1, txntest.LeftRow, txntest.RightRow)
 		blocker := f.StartCommit(f.BeginPut(f.Transactions, 2, txntest.RightRow)).WaitUntilPaused()
@@ -139,7 +139,7 @@ func TestH05CommitTimestampFollowsTheLastPrewrite(t *testing.T) {
 	})
 }
 
-func TestH10LostCommitResponseIsNeverReportedAsFailure(t *testing.T) {
+func TestLostCommitResponseIsNeverReportedAsFailure(t *testing.T) {
 	txntest.Run(t, testcluster.Options{}, func(f *txntest.Fixture) {
 		// The scheduler finishes its leader transfers. Without responses, the writer could not find a new leader, and would rightly abort.
 		time.Sleep(2 * time.Second)
@@ -159,7 +159,7 @@ func TestH10LostCommitResponseIsNeverReportedAsFailure(t *testing.T) {
 	})
 }
 
-func TestH13FirstCommitterWinsOverWritesAndLocks(t *testing.T) {
+func TestFirstCommitterWinsOverWritesAndLocks(t *testing.T) {
 	txntest.Run(t, testcluster.Options{}, func(f *txntest.Fixture) {
 		loser, locker := f.BeginPut(f.Transactions, 1, txntest.LeftRow, txntest.RightRow), f.Begin(f.Transactions)
 		require.NoError(f.T, locker.RewriteUnchanged(txntest.EncodeKey(txntest.RightRow), f.EncodeRow(txntest.InitialCounter)))

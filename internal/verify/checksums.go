@@ -49,7 +49,7 @@ func (v *verifier) waitForChecksums(ctx context.Context, key keys.Key) (*routing
 var errChecksumsRejected = errors.New("its replicas have rejected each request for their checksums")
 
 // listResolutions returns those of the committed locks of all replicas. The checksums count such a lock as a version,
-// but no sweeper would resolve one that only a follower has, and it would outlast its outcome record.
+// but no lock resolver would resolve one that only a follower has, and it would outlast its outcome record.
 func listResolutions(responses []*protocol.ChecksumResponse) (resolutions []*protocol.Resolution) {
 	for _, response := range responses {
 		resolutions = append(resolutions, response.GetResolutions()...)

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** The new run's ID reached the disk before the mirror, so the next start took the disk for an old one.
 - **Fix:** The disk also records the run that the mirror had. If the mirror still has it, the last run has promised nothing.
 - **Cost:** One field in the host record.
-- **Test:** `TestCrashBeforeFirstMirrorWriteKeepsProof` in `internal/replication`
+- **Test:** `TestCrashBeforeFirstSyncCounterWriteKeepsProof` in `internal/replication`

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** After a change of its term or epoch, a leader needs one timestamp before it commits. It waited 0.9 s for that before it handed over, and the wait began only after the gateway's own 0.7 s.
 - **Fix:** After 100 ms, the leader also has a peer request the timestamp.
 - **Cost:** One more request when the oracle is late.
-- **Test:** `TestLeaderWithoutOracleGetsFloorFromPeer` in `internal/replication`
+- **Test:** `TestLeaderWithoutOracleGetsLowerBoundFromPeer` in `internal/replication`

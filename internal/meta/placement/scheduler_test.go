@@ -168,7 +168,7 @@ func TestBalancesEachTableAndTheTotal(t *testing.T) {
 	}
 }
 
-func TestH45CopysetsBoundPeersAndSpanZones(t *testing.T) {
+func TestCopysetsBoundPeersAndSpanZones(t *testing.T) {
 	m := newModel(t, 90, 3)
 	m.addTable(100, 3000, largeSize, m.SelectInitialStores())
 	m.settle()

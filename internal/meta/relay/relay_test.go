@@ -31,7 +31,7 @@ func runWithRelay(t *testing.T, test func(t *testing.T, cluster *testcluster.Clu
 }
 
 // A request of the gateway that is in flight has older timestamps than those that another client gets meanwhile.
-func TestH03RelayedTimestampFollowsAllEarlierOnes(t *testing.T) {
+func TestRelayedTimestampFollowsAllEarlierOnes(t *testing.T) {
 	runWithRelay(t, func(t *testing.T, cluster *testcluster.Cluster, address string) {
 		var callers sync.WaitGroup
 		var issued sync.Map

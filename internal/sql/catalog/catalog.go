@@ -49,9 +49,9 @@ type Catalog struct {
 	mu       sync.Mutex
 	// loadPermit lets one caller at a time read all relations. The others then find its result.
 	loadPermit syncutil.Semaphore
-	// observation is replaced by the holder of observationPermit.
-	observation       atomic.Pointer[LockObservation]
-	observationPermit syncutil.Semaphore
+	// lockSnapshot is replaced by the holder of lockSnapshotPermit.
+	lockSnapshot       atomic.Pointer[LockSnapshot]
+	lockSnapshotPermit syncutil.Semaphore
 
 	// watermarkTime is when the last answered request of TrackWatermark began, in nanoseconds since startTime.
 	watermarkTime atomic.Int64
@@ -75,12 +75,12 @@ type cachedVersion struct {
 func New(meta *metaclient.Client, router *routing.Router, transactions *txn.Client, memory *admission.MemoryPool, logger *slog.Logger) *Catalog {
 	c := &Catalog{
 		meta: meta, router: router, transactions: transactions, memory: memory, logger: logger, startTime: time.Now(),
-		loadPermit: syncutil.NewSemaphore(1), observationPermit: syncutil.NewSemaphore(1), dropSignal: syncutil.NewSignal(),
+		loadPermit: syncutil.NewSemaphore(1), lockSnapshotPermit: syncutil.NewSemaphore(1), dropSignal: syncutil.NewSignal(),
 		poolBatcher: newPoolBatcher(meta),
 	}
 	c.estimates.entries = map[keys.TableID]*estimateEntry{}
 	c.versions.Store(&[]cachedVersion{})
-	c.observation.Store(&LockObservation{})
+	c.lockSnapshot.Store(&LockSnapshot{})
 	return c
 }
 

@@ -46,7 +46,7 @@ func (c *Catalog) Run(ctx context.Context) {
 // preloadSnapshots keeps the cache of an idle gateway current, so that its next statement needs no region of the catalog.
 func (c *Catalog) preloadSnapshots(ctx context.Context) {
 	for timeutil.Sleep(ctx, watermarkInterval) {
-		err := c.refreshObservation(ctx)
+		err := c.refreshLockSnapshot(ctx)
 		if err == nil {
 			_, err = c.GetCurrentSnapshot(ctx)
 		}

@@ -84,7 +84,7 @@ func listIDs() (ids []int64) {
 }
 
 // Each result row has 100 kB, so a region takes several pages, and the scan is under way when the regions change.
-func TestH37PagedScanDeliversEachRowOnceAcrossChanges(t *testing.T) {
+func TestPagedScanDeliversEachRowOnceAcrossChanges(t *testing.T) {
 	changes := map[string]func(*fixture){
 		"merge": func(f *fixture) {
 			for range regionCount - 1 {
@@ -124,7 +124,7 @@ func TestH37PagedScanDeliversEachRowOnceAcrossChanges(t *testing.T) {
 }
 
 // One store leads all regions, so it fails after it has delivered a page and before its last one.
-func TestH37RetryOmitsPagesOfFailedStore(t *testing.T) {
+func TestRetryOmitsPagesOfFailedStore(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := startFixture(t, testcluster.Options{GatewayCount: 1}, regionCount)
@@ -140,7 +140,7 @@ func TestH37RetryOmitsPagesOfFailedStore(t *testing.T) {
 	})
 }
 
-func TestH38PartialSumWithLostResponseCountsOnce(t *testing.T) {
+func TestPartialSumWithLostResponseCountsOnce(t *testing.T) {
 	runWithTable(t, func(t *testing.T, f *fixture) {
 		f.Network.Block(f.GetStoreName(f.listRegions()[0].Leader), gatewayName)
 		// The held-back response arrives after the gateway has turned to another replica.
@@ -149,7 +149,7 @@ func TestH38PartialSumWithLostResponseCountsOnce(t *testing.T) {
 	})
 }
 
-func TestH39OrderedLimitWithStaleRoutes(t *testing.T) {
+func TestOrderedLimitWithStaleRoutes(t *testing.T) {
 	runWithTable(t, func(t *testing.T, f *fixture) {
 		f.exec("BEGIN; SELECT count(*) FROM items")
 		f.Network.Partition(f.ListNames("meta"), []string{gatewayName})
@@ -167,7 +167,7 @@ func TestH39OrderedLimitWithStaleRoutes(t *testing.T) {
 	})
 }
 
-func TestH41TimeoutIsAnErrorAndNotAShortResult(t *testing.T) {
+func TestTimeoutIsAnErrorAndNotAShortResult(t *testing.T) {
 	runWithTable(t, func(t *testing.T, f *fixture) {
 		// Otherwise a hedge would complete the answer from the followers.
 		f.exec("SET tessel.replica_read = 'leader'; SET statement_timeout = '200ms'; BEGIN; SELECT count(*) FROM items")

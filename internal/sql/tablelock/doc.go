@@ -6,14 +6,14 @@
 // # Safety
 //
 // A lock is the prewrite of a transaction that never commits. So it is replicated, its gateway extends
-// it, and the sweeper removes it after that gateway has failed. Each side announces itself and then looks for the other:
+// it, and the lock resolver removes it after that gateway has failed. Each side announces itself and then looks for the other:
 //
 //	Holder                                      Writer
 //	1. Prewrites the lock.                      1. Prewrites its rows.
 //	2. Raises the catalog watermark, and        2. Takes a timestamp W, and with it the watermark.
-//	   takes a timestamp H.                     3. Fails if the observation of that watermark has a
+//	   takes a timestamp H.                     3. Fails if the lock snapshot of that watermark has a
 //	3. Waits until no row has a lock older         lock on a table, or if the table has changed
-//	   than H, or until H + CommitCheckValidity.   after the observation.
+//	   than H, or until H + CommitCheckValidity.   after the lock snapshot.
 //	4. Reads and writes, above that time.       4. Commits at W + CommitCheckValidity or below,
 //	5. Prewrites, which extends the lock.          or returns to step 2.
 //	6. Fails if the lock has expired.
@@ -21,7 +21,7 @@
 //
 // If the writer's watermark is below the holder's, its rows were locked before H, and W is below H. Either
 // condition of the holder's step 3 then puts the writer's commit below step 4. That step covers all tables, because a
-// writer need not have a lock in a table that it has used. Otherwise the observation began after the holder's step 1. It
+// writer need not have a lock in a table that it has used. Otherwise the lock snapshot began after the holder's step 1. It
 // lists the table locks twice, and then reads the definitions. By step 6, each of lock, extension and new
 // definition is there before the previous one goes, so the writer finds one, unless the holder has
 // failed. While the watermark stays the same, the writer sends no message.

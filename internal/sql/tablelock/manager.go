@@ -20,7 +20,7 @@ type Manager struct {
 	// intentTS is the highest protocol.TableDrain.intent_ts.
 	intentTS atomic.Uint64
 	// intentTimestamps maps the keys.TableID of each table that was drained to its highest intent_ts.
-	// An observation from then on has that intent, and makes the entry obsolete.
+	// A lock snapshot from then on has that intent, and makes the entry obsolete.
 	intentTimestamps sync.Map
 
 	mutex        sync.Mutex
@@ -68,7 +68,7 @@ func (m *Manager) GetDrainTimeout(drain *protocol.TableDrain) (timeout time.Dura
 	defer m.mutex.Unlock()
 	m.intentTS.Store(max(m.intentTS.Load(), drain.IntentTs))
 	for id, intentTS := range m.intentTimestamps.Range {
-		if intentTS.(protocol.Timestamp) <= m.catalog.GetObservedTS() {
+		if intentTS.(protocol.Timestamp) <= m.catalog.GetLockSnapshotTS() {
 			m.intentTimestamps.Delete(id)
 		}
 	}

@@ -75,12 +75,12 @@ func (p *Participant) IsWriter() bool { return len(p.writer.tableIDs) > 0 }
 func (p *Participant) UseTables(ctx context.Context, tableIDs []keys.TableID, limit WaitLimit) (checkedTS protocol.Timestamp, hasWaited bool, err error) {
 	w := &p.writer
 	previousCount := len(w.tableIDs)
-	w.addTables(tableIDs) // This precedes the observation: a drain either counts the transaction or stops it.
-	observed, err := p.manager.catalog.ObserveLocksSince(ctx, p.manager.getIntentTS(w.tableIDs...))
+	w.addTables(tableIDs) // This precedes the lock snapshot: a drain either counts the transaction or stops it.
+	observed, err := p.manager.catalog.LoadLockSnapshotSince(ctx, p.manager.getIntentTS(w.tableIDs...))
 	if err != nil {
 		return 0, false, err
 	}
-	return p.waitWhile(ctx, limit, observed, func(observed *catalog.LockObservation) bool {
+	return p.waitWhile(ctx, limit, observed, func(observed *catalog.LockSnapshot) bool {
 		isDrained := observed.HasIntentOn(w.tableIDs[:previousCount]) || w.awaitedHolder != 0 && w.awaitedHolder != observed.Holder
 		return observed.HasLockOn(w.tableIDs) || !isDrained && observed.HasIntentOn(w.tableIDs)
 	})
@@ -91,20 +91,20 @@ func (p *Participant) WaitForHolder(ctx context.Context, limit WaitLimit) (hasWa
 	if p.IsHolder() {
 		return false, nil
 	}
-	observed, err := p.manager.catalog.ObserveLocks(ctx, protocol.Timestamp(p.manager.intentTS.Load()))
+	observed, err := p.manager.catalog.LoadLockSnapshot(ctx, protocol.Timestamp(p.manager.intentTS.Load()))
 	if err == nil {
-		_, hasWaited, err = p.waitWhile(ctx, limit, observed, func(observed *catalog.LockObservation) bool { return observed.Holder != 0 })
+		_, hasWaited, err = p.waitWhile(ctx, limit, observed, func(observed *catalog.LockSnapshot) bool { return observed.Holder != 0 })
 	}
 	return hasWaited, err
 }
 
-// waitWhile returns the EndTS of the first observation, from observed on, for which isBlocked is false.
+// waitWhile returns the EndTS of the first lock snapshot, from observed on, for which isBlocked is false.
 func (p *Participant) waitWhile(
-	ctx context.Context, limit WaitLimit, observed *catalog.LockObservation, isBlocked func(*catalog.LockObservation) bool,
+	ctx context.Context, limit WaitLimit, observed *catalog.LockSnapshot, isBlocked func(*catalog.LockSnapshot) bool,
 ) (endTS protocol.Timestamp, hasWaited bool, err error) {
 	definitions := p.manager.catalog
 	if isBlocked(observed) {
-		observed, err = definitions.ObserveLocks(ctx, observed.EndTS) // The end of a lock raises no watermark.
+		observed, err = definitions.LoadLockSnapshot(ctx, observed.EndTS) // The end of a lock raises no watermark.
 	}
 	var timer waitTimer
 	for err == nil && isBlocked(observed) {
@@ -113,7 +113,7 @@ func (p *Participant) waitWhile(
 		}
 		p.writer.setAwaitedHolder(cmp.Or(observed.Holder, p.writer.awaitedHolder))
 		if err = timer.sleep(ctx); err == nil {
-			observed, err = definitions.ObserveLocks(ctx, observed.EndTS)
+			observed, err = definitions.LoadLockSnapshot(ctx, observed.EndTS)
 		}
 	}
 	if err != nil {
@@ -137,7 +137,7 @@ func (u UsedTables) Check(current *catalog.Snapshot) error {
 	return nil
 }
 
-func (u UsedTables) isLocked(observed *catalog.LockObservation) bool {
+func (u UsedTables) isLocked(observed *catalog.LockSnapshot) bool {
 	isLocked := func(table *catalog.Relation) bool { return observed.HasLockOn([]keys.TableID{table.ID}) }
 	return slices.ContainsFunc(u.Written, isLocked) || slices.ContainsFunc(u.Reads, func(read TableRead) bool { return isLocked(read.Table) })
 }
@@ -145,9 +145,9 @@ func (u UsedTables) isLocked(observed *catalog.LockObservation) bool {
 // CheckCommit fails with catalog.ErrTableChanged if one of used is locked or has changed. The transaction's
 // rows must have been locked before oracleCommitTS was requested.
 func (m *Manager) CheckCommit(ctx context.Context, used UsedTables, oracleCommitTS protocol.Timestamp) error {
-	observed, err := m.catalog.ObserveLocks(ctx, 0)
+	observed, err := m.catalog.LoadLockSnapshot(ctx, 0)
 	if err == nil && used.isLocked(observed) {
-		observed, err = m.catalog.ObserveLocks(ctx, oracleCommitTS) // The lock may have ended.
+		observed, err = m.catalog.LoadLockSnapshot(ctx, oracleCommitTS) // The lock may have ended.
 	}
 	if err != nil {
 		return err

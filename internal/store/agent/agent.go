@@ -26,9 +26,9 @@ type Config struct {
 	TakeRegionLoads func(elapsed time.Duration) []*protocol.RegionLoad
 	// IsDiskStalled answers pings.
 	IsDiskStalled func() bool
-	// RequestSweep is called after each change of a region that the store leads, and must not block.
-	RequestSweep func(protocol.RegionID)
-	Logger       *slog.Logger
+	// RequestLockResolution is called after each change of a region that the store leads, and must not block.
+	RequestLockResolution func(protocol.RegionID)
+	Logger                *slog.Logger
 }
 
 // Agent is the consumer of its host's changes.
@@ -126,7 +126,7 @@ func (a *Agent) followChanges(ctx context.Context) {
 			if change.IsLeader {
 				reported[id] = a.queueReport(change, reported[id])
 				a.splits.add(id)
-				a.RequestSweep(id)
+				a.RequestLockResolution(id)
 			}
 			if !change.IsLeader || descriptors[id] == nil {
 				delete(reported, id)

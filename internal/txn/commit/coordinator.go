@@ -63,7 +63,7 @@ func (c *Coordinator) Context() context.Context { return c.ctx }
 // Go runs task on a goroutine that Close waits for.
 func (c *Coordinator) Go(task func()) { c.goroutines.Go(task) }
 
-// Close stops the background work. The stores' sweepers resolve the locks that it leaves.
+// Close stops the background work. The stores' lock resolvers resolve the locks that it leaves.
 func (c *Coordinator) Close() {
 	c.cancel()
 	c.Links.Close()

@@ -102,7 +102,7 @@ func (c *Coordinator) runHeartbeats() {
 				c.logger.Debug("cannot extend all primary locks", "commit_count", len(commits), "error", err)
 			}
 		})
-		// The notices keep the sweepers of the locked stores from asking the primary's region, which may be the slow one.
+		// The notices keep the lock resolvers of the locked stores from asking the primary's region, which may be the slow one.
 		for i := 0; i < len(commits) && round%roundsPerNotice == 0; i++ {
 			commits[i].sendLivenessNotice()
 		}

@@ -9,6 +9,6 @@
 // An owner decides nothing. It reports what a store has answered, or that it knows no answer; a key that
 // is not reported as locked may still be. Only a batch's outcome record tells which members have committed.
 //
-// Outcomes wait for the store's next request, and may be lost. Their locks are then left to the sweeper,
+// Outcomes wait for the store's next request, and may be lost. Their locks are then left to the lock resolver,
 // or to the next writer that meets them.
 package link

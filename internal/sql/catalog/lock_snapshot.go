@@ -9,8 +9,8 @@ import (
 	"tessel/internal/txn"
 )
 
-// LockObservation lists the table locks that a gateway has found after it received a watermark. It is immutable.
-type LockObservation struct {
+// LockSnapshot lists the table locks that a gateway has found after it received a watermark. It is immutable.
+type LockSnapshot struct {
 	watermark protocol.Timestamp
 	// startTS was issued before the look-ups, and EndTS after them.
 	startTS, EndTS protocol.Timestamp
@@ -21,7 +21,7 @@ type LockObservation struct {
 	isSettled bool
 }
 
-// RaiseWatermark raises the watermark to a new timestamp, so that every gateway makes a new observation.
+// RaiseWatermark raises the watermark to a new timestamp, so that every gateway makes a new lock snapshot.
 func (c *Catalog) RaiseWatermark(ctx context.Context) error {
 	now, err := c.meta.GetTimestamp(ctx)
 	if err != nil {
@@ -31,12 +31,12 @@ func (c *Catalog) RaiseWatermark(ctx context.Context) error {
 }
 
 // HasLockOn reports whether one of the tables with the relation IDs tableIDs is locked.
-func (o *LockObservation) HasLockOn(tableIDs []keys.TableID) bool {
+func (o *LockSnapshot) HasLockOn(tableIDs []keys.TableID) bool {
 	return haveCommonID(o.lockedIDs, tableIDs)
 }
 
 // HasIntentOn is HasLockOn for the announcements of locks.
-func (o *LockObservation) HasIntentOn(tableIDs []keys.TableID) bool {
+func (o *LockSnapshot) HasIntentOn(tableIDs []keys.TableID) bool {
 	return haveCommonID(o.intendedIDs, tableIDs)
 }
 
@@ -44,7 +44,7 @@ func haveCommonID(a, b []keys.TableID) bool {
 	return slices.ContainsFunc(a, func(id keys.TableID) bool { return slices.Contains(b, id) })
 }
 
-func (o *LockObservation) addLock(lock txn.Lock) {
+func (o *LockSnapshot) addLock(lock txn.Lock) {
 	switch id := getSystemKeyID(lock.Key); {
 	case id == 0:
 		o.Holder = lock.StartTS
@@ -55,34 +55,34 @@ func (o *LockObservation) addLock(lock txn.Lock) {
 	}
 }
 
-// ObserveLocks returns an observation for the gateway's watermark whose startTS is at least minTS. Concurrent
+// LoadLockSnapshot returns a lock snapshot for the gateway's watermark whose startTS is at least minTS. Concurrent
 // callers share one, so the load on the catalog's region does not grow with the gateway's statements.
-func (c *Catalog) ObserveLocks(ctx context.Context, minTS protocol.Timestamp) (*LockObservation, error) {
+func (c *Catalog) LoadLockSnapshot(ctx context.Context, minTS protocol.Timestamp) (*LockSnapshot, error) {
 	return c.observeLocks(ctx, minTS, c.meta.CatalogWatermark())
 }
 
-// ObserveLocksSince is ObserveLocks for any watermark. The result may lack the locks that were placed after minTS.
-func (c *Catalog) ObserveLocksSince(ctx context.Context, minTS protocol.Timestamp) (*LockObservation, error) {
+// LoadLockSnapshotSince is LoadLockSnapshot for any watermark. The result may lack the locks that were placed after minTS.
+func (c *Catalog) LoadLockSnapshotSince(ctx context.Context, minTS protocol.Timestamp) (*LockSnapshot, error) {
 	return c.observeLocks(ctx, max(minTS, 1), 0)
 }
 
-func (c *Catalog) observeLocks(ctx context.Context, minTS, watermark protocol.Timestamp) (*LockObservation, error) {
-	isSufficient := func(last *LockObservation) bool { return last.watermark >= watermark && last.startTS >= minTS }
-	if last := c.observation.Load(); isSufficient(last) {
+func (c *Catalog) observeLocks(ctx context.Context, minTS, watermark protocol.Timestamp) (*LockSnapshot, error) {
+	isSufficient := func(last *LockSnapshot) bool { return last.watermark >= watermark && last.startTS >= minTS }
+	if last := c.lockSnapshot.Load(); isSufficient(last) {
 		return last, nil
 	}
-	if err := c.observationPermit.Acquire(ctx); err != nil {
+	if err := c.lockSnapshotPermit.Acquire(ctx); err != nil {
 		return nil, err
 	}
-	defer c.observationPermit.Release()
-	if last := c.observation.Load(); isSufficient(last) {
+	defer c.lockSnapshotPermit.Release()
+	if last := c.lockSnapshot.Load(); isSufficient(last) {
 		return last, nil
 	}
 	now, err := c.meta.GetTimestamp(ctx)
 	if err != nil {
 		return nil, err
 	}
-	next := &LockObservation{watermark: c.meta.CatalogWatermark(), startTS: now, EndTS: now}
+	next := &LockSnapshot{watermark: c.meta.CatalogWatermark(), startTS: now, EndTS: now}
 	versionLocks, err := c.transactions.ListTableLocks(ctx, keys.PointSpan(getVersionKey()), max(now, next.watermark))
 	if err != nil {
 		return nil, err
@@ -101,25 +101,25 @@ func (c *Catalog) observeLocks(ctx context.Context, minTS, watermark protocol.Ti
 			return nil, err
 		}
 	}
-	c.observation.Store(next)
+	c.lockSnapshot.Store(next)
 	return next, nil
 }
 
-// refreshObservation observes a new watermark, and the end of a lock, which raises none.
-func (c *Catalog) refreshObservation(ctx context.Context) error {
+// refreshLockSnapshot observes a new watermark, and the end of a lock, which raises none.
+func (c *Catalog) refreshLockSnapshot(ctx context.Context) error {
 	var minTS protocol.Timestamp
-	if last := c.observation.Load(); last.Holder != 0 || len(last.lockedIDs)+len(last.intendedIDs) > 0 || !last.isSettled {
+	if last := c.lockSnapshot.Load(); last.Holder != 0 || len(last.lockedIDs)+len(last.intendedIDs) > 0 || !last.isSettled {
 		minTS = last.EndTS
 	}
-	_, err := c.ObserveLocks(ctx, minTS)
+	_, err := c.LoadLockSnapshot(ctx, minTS)
 	return err
 }
 
 // isCurrent reports whether no change follows cached at any timestamp that came with watermark.
 func (c *Catalog) isCurrent(cached cachedVersion, watermark protocol.Timestamp) bool {
-	observed := c.observation.Load()
+	observed := c.lockSnapshot.Load()
 	return cached.version == watermark || observed.isSettled && observed.watermark == watermark && cached.lastRead >= observed.EndTS
 }
 
-// GetObservedTS returns the highest minTS for which ObserveLocksSince sends no message.
-func (c *Catalog) GetObservedTS() protocol.Timestamp { return c.observation.Load().startTS }
+// GetLockSnapshotTS returns the highest minTS for which LoadLockSnapshotSince sends no message.
+func (c *Catalog) GetLockSnapshotTS() protocol.Timestamp { return c.lockSnapshot.Load().startTS }

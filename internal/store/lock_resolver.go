@@ -14,14 +14,14 @@ import (
 	"tessel/internal/txn/command"
 )
 
-// maxSweepBatchSize bounds the lock holders of one round of requests.
-const maxSweepBatchSize = 2048
+// maxResolutionBatchSize bounds the lock holders of one round of requests.
+const maxResolutionBatchSize = 2048
 
-// sweepResolveTimeout bounds how long the locks of a large transaction delay the decision on others.
-const sweepResolveTimeout = time.Second
+// lockResolutionTimeout bounds how long the locks of a large transaction delay the decision on others.
+const lockResolutionTimeout = time.Second
 
-// runSweeper resolves the expired locks of the regions that the store leads, until ctx ends.
-func (s *Store) runSweeper(ctx context.Context) {
+// runLockResolver resolves the expired locks of the regions that the store leads, until ctx ends.
+func (s *Store) runLockResolver(ctx context.Context) {
 	var expiry sync.WaitGroup
 	defer expiry.Wait()
 	expiry.Go(func() { s.liveWriters.runExpiry(ctx) })
@@ -50,7 +50,7 @@ func (s *Store) runSweeper(ctx context.Context) {
 		issuedTS, err := s.meta.GetTimestamp(ctx)
 		if err == nil {
 			currentTS, currentTime = issuedTS, requestTime
-			err = s.resolveHolders(ctx, s.listSweptHolders(currentTS), currentTS, s.runSweeperCommands)
+			err = s.resolveHolders(ctx, s.listSweptHolders(currentTS), currentTS, s.runResolverCommands)
 		}
 		if err != nil && ctx.Err() == nil {
 			s.logger.Debug("cannot resolve all expired locks", "error", err)
@@ -58,18 +58,18 @@ func (s *Store) runSweeper(ctx context.Context) {
 	}
 }
 
-// RequestSweep starts a sweep at once if the region has locks: its leadership may end before the next regular one.
-func (s *Store) RequestSweep(regionID protocol.RegionID) {
+// RequestLockResolution starts a sweep at once if the region has locks: its leadership may end before the next regular one.
+func (s *Store) RequestLockResolution(regionID protocol.RegionID) {
 	if s.rows.IsLocked(regionID) {
-		s.sweepRequests.Notify()
+		s.resolutionRequests.Notify()
 	}
 }
 
 // awaitSweep returns false if ctx ends before the next sweep is due.
 func (s *Store) awaitSweep(ctx context.Context) bool {
-	intervalCtx, cancel := context.WithTimeout(ctx, timeouts.SweepInterval)
+	intervalCtx, cancel := context.WithTimeout(ctx, timeouts.LockResolverInterval)
 	defer cancel()
-	s.sweepRequests.Wait(intervalCtx)
+	s.resolutionRequests.Wait(intervalCtx)
 	return ctx.Err() == nil
 }
 
@@ -91,13 +91,13 @@ func (s *Store) resolveHolders(
 	ctx context.Context, holders []mvcc.LockHolder, currentTS protocol.Timestamp, runCommands func(context.Context, ...*protocol.RegionCommand) error,
 ) (err error) {
 	for len(holders) > 0 {
-		batch := holders[:min(len(holders), maxSweepBatchSize)]
+		batch := holders[:min(len(holders), maxResolutionBatchSize)]
 		holders = holders[len(batch):]
 		var transactions transactionSet
 		for _, holder := range batch {
 			transactions.add(holder.Transaction)
 		}
-		s.metrics.sweeperDecisions.Add(float64(len(transactions.list)))
+		s.metrics.resolverDecisions.Add(float64(len(transactions.list)))
 		decideCtx, cancel := context.WithTimeout(ctx, timeouts.DecideTimeout)
 		outcomes, decideErr := s.outcomes.Decide(decideCtx, transactions.list, currentTS)
 		cancel()
@@ -131,9 +131,9 @@ func (s *Store) resolveHolders(
 	return err
 }
 
-// runSweeperCommands leaves the rest of a large resolution to the next sweep.
-func (s *Store) runSweeperCommands(ctx context.Context, commands ...*protocol.RegionCommand) error {
-	ctx, cancel := context.WithTimeout(ctx, sweepResolveTimeout)
+// runResolverCommands leaves the rest of a large resolution to the next sweep.
+func (s *Store) runResolverCommands(ctx context.Context, commands ...*protocol.RegionCommand) error {
+	ctx, cancel := context.WithTimeout(ctx, lockResolutionTimeout)
 	defer cancel()
 	return s.runOwnCommands(ctx, commands...)
 }

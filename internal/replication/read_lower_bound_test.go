@@ -24,11 +24,11 @@ func delayOracle(isCutOff func(nodeID uint64) bool) func(*Config) {
 	}
 }
 
-// refuseRelayedTimestamps fails the requests for a peer. Only a node's own request has the whole floorTimeout left.
+// refuseRelayedTimestamps fails the requests for a peer. Only a node's own request has the whole lowerBoundTimeout left.
 func refuseRelayedTimestamps(config *Config) {
 	getTimestamp := config.GetTimestamp
 	config.GetTimestamp = func(ctx context.Context) (protocol.Timestamp, error) {
-		if deadline, _ := ctx.Deadline(); time.Until(deadline) < floorTimeout {
+		if deadline, _ := ctx.Deadline(); time.Until(deadline) < lowerBoundTimeout {
 			return 0, context.DeadlineExceeded
 		}
 		return getTimestamp(ctx)
@@ -57,7 +57,7 @@ func TestLeadershipReachesOnlyVoterWithOracle(t *testing.T) {
 	})
 }
 
-func TestLeaderWithoutOracleGetsFloorFromPeer(t *testing.T) {
+func TestLeaderWithoutOracleGetsLowerBoundFromPeer(t *testing.T) {
 	var disconnectedID atomic.Uint64
 	configure := delayOracle(func(nodeID uint64) bool { return disconnectedID.Load() == nodeID })
 	runCluster(t, clusterOptions{3, 3, configure}, func(t *testing.T, c *testCluster) {

@@ -15,19 +15,19 @@ import (
 // The nodes of a cluster keep their files in one directory of /dev/shm, with a link to the manifest. Errors are
 // ignored here: a node runs without /dev/shm, and a directory that stays takes a few pages until the next boot.
 
-func generateMirrorName() string { return "cluster-" + rand.Text() }
+func generateSyncCounterDirectoryName() string { return "cluster-" + rand.Text() }
 
-func (c *Cluster) linkMirrorDirectory() {
+func (c *Cluster) linkSyncCounterDirectory() {
 	parent, parentErr := server.CreateBootDirectory()
 	manifestPath, err := filepath.EvalSymlinks(filepath.Join(c.directory, manifestName))
-	if parentErr == nil && err == nil && c.MirrorName != "" {
-		path := filepath.Join(parent, c.MirrorName)
+	if parentErr == nil && err == nil && c.SyncCounterDirectoryName != "" {
+		path := filepath.Join(parent, c.SyncCounterDirectoryName)
 		_ = errors.Join(os.MkdirAll(path, 0o700), renameio.Symlink(manifestPath, filepath.Join(path, manifestName)))
 	}
 }
 
-// removeOrphanedMirrors removes the directories of the clusters that were deleted.
-func removeOrphanedMirrors() {
+// removeOrphanedSyncCounters removes the directories of the clusters that were deleted.
+func removeOrphanedSyncCounters() {
 	parent, err := server.CreateBootDirectory()
 	if err != nil {
 		return

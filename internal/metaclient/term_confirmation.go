@@ -13,22 +13,22 @@ import (
 )
 
 const (
-	// witnessTimeout bounds a request whose term the client has followers confirm.
-	witnessTimeout = 100 * time.Millisecond
+	// confirmationTimeout bounds a request whose term the client has followers confirm.
+	confirmationTimeout = 100 * time.Millisecond
 	// fallbackDuration is how long the leader confirms its own term after such a request has failed.
 	fallbackDuration = time.Second
 )
 
-var errTooFewWitnesses = errors.New("too few followers have confirmed the term")
+var errTooFewConfirmations = errors.New("too few followers have confirmed the term")
 
 // timestampRequester sends one client's requests to the oracle. It is safe for concurrent use.
 type timestampRequester struct {
 	client    *Client
 	addresses []string
-	choice    atomic.Pointer[witnessChoice]
+	choice    atomic.Pointer[confirmerChoice]
 }
 
-type witnessChoice struct {
+type confirmerChoice struct {
 	// rotation selects the followers to ask, from fallbackEnd on.
 	rotation    int
 	fallbackEnd time.Time
@@ -38,12 +38,12 @@ type witnessChoice struct {
 
 func newTimestampRequester(client *Client, addresses []string) *timestampRequester {
 	requester := &timestampRequester{client: client, addresses: addresses}
-	requester.choice.Store(&witnessChoice{rotation: int(rand.Int32() / 2)})
+	requester.choice.Store(&confirmerChoice{rotation: int(rand.Int32() / 2)})
 	return requester
 }
 
-func (r *timestampRequester) newRequest(count uint32, witnessedTerm uint64) *protocol.GetTimestampsRequest {
-	return &protocol.GetTimestampsRequest{Count: count, WitnessedTerm: witnessedTerm, KnownTimestamp: r.client.timestamps.highest.Load()}
+func (r *timestampRequester) newRequest(count uint32, termToConfirm uint64) *protocol.GetTimestampsRequest {
+	return &protocol.GetTimestampsRequest{Count: count, TermToConfirm: termToConfirm, KnownTimestamp: r.client.timestamps.highest.Load()}
 }
 
 // request fails at the latest UnavailableTimeout after waitStart.
@@ -57,34 +57,34 @@ func (r *timestampRequester) request(count uint32, waitStart time.Time) (*protoc
 	return response, err
 }
 
-// requestFrom tries witnesses for leader, and then any leader without them until ctx ends.
+// requestFrom tries confirmations for leader, and then any leader without them until ctx ends.
 func (r *timestampRequester) requestFrom(ctx context.Context, leader *leadership, count uint32, waitStart time.Time) (*protocol.GetTimestampsResponse, error) {
 	if choice := r.choice.Load(); leader.address != "" && !leader.isRelayed && (choice.failedTerm != leader.term || time.Now().After(choice.fallbackEnd)) {
-		response, err := r.requestWithWitnesses(leader, choice, count)
+		response, err := r.requestWithConfirmations(leader, choice, count)
 		if err == nil {
 			return response, nil
 		}
 		r.client.suspectLeader()
-		r.choice.Store(&witnessChoice{rotation: choice.rotation + 1, fallbackEnd: time.Now().Add(fallbackDuration), failedTerm: leader.term})
+		r.choice.Store(&confirmerChoice{rotation: choice.rotation + 1, fallbackEnd: time.Now().Add(fallbackDuration), failedTerm: leader.term})
 	}
 	return callWithRetries(ctx, r.client, protocol.GetTimestamps, r.newRequest(count, 0), retryOptions[protocol.GetTimestampsRequest]{waitStart: waitStart})
 }
 
-func (r *timestampRequester) requestWithWitnesses(leader *leadership, choice *witnessChoice, count uint32) (*protocol.GetTimestampsResponse, error) {
-	ctx, cancel := context.WithTimeout(leader.ctx, witnessTimeout)
+func (r *timestampRequester) requestWithConfirmations(leader *leadership, choice *confirmerChoice, count uint32) (*protocol.GetTimestampsResponse, error) {
+	ctx, cancel := context.WithTimeout(leader.ctx, confirmationTimeout)
 	defer cancel()
 	followers := slices.DeleteFunc(slices.Clone(r.addresses), func(address string) bool { return address == leader.address })
-	witnessIDs := make([]uint64, len(r.addresses)/2)
-	if choice.failedTerm != leader.term && len(followers) > len(witnessIDs) {
+	confirmerIDs := make([]uint64, len(r.addresses)/2)
+	if choice.failedTerm != leader.term && len(followers) > len(confirmerIDs) {
 		// The previous leader has probably failed, and each node would wait for it once.
 		followers = slices.DeleteFunc(followers, func(address string) bool { return address == leader.previousAddress })
 	}
 	var calls sync.WaitGroup
-	for i := range witnessIDs {
+	for i := range confirmerIDs {
 		address := followers[(choice.rotation+i)%len(followers)]
 		calls.Go(func() {
-			response, _ := protocol.WitnessTerm.Call(ctx, r.client.transport, address, &protocol.WitnessTermRequest{Term: leader.term})
-			witnessIDs[i] = response.GetNodeId() // 0 after a failure.
+			response, _ := protocol.ConfirmTerm.Call(ctx, r.client.transport, address, &protocol.ConfirmTermRequest{Term: leader.term})
+			confirmerIDs[i] = response.GetNodeId() // 0 after a failure.
 		})
 	}
 	response, err := protocol.GetTimestamps.Call(ctx, r.client.transport, leader.address, r.newRequest(count, leader.term))
@@ -94,12 +94,12 @@ func (r *timestampRequester) requestWithWitnesses(leader *leadership, choice *wi
 	}
 	voterCount, confirmationCount := 1+len(response.FollowerNodeIds), 1
 	for _, id := range response.FollowerNodeIds {
-		if slices.Contains(witnessIDs, id) {
+		if slices.Contains(confirmerIDs, id) {
 			confirmationCount++
 		}
 	}
 	if 2*confirmationCount <= voterCount {
-		return nil, errTooFewWitnesses
+		return nil, errTooFewConfirmations
 	}
 	return response, nil
 }

@@ -29,7 +29,7 @@ func TestTimestampsDoNotWaitForPreviousMetaLeader(t *testing.T) {
 	})
 }
 
-func TestTimestampsResumeWithWitnessesAfterMetaFailover(t *testing.T) {
+func TestTimestampsResumeWithTermConfirmationsAfterMetaFailover(t *testing.T) {
 	runCluster(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
 		// The leader fails just after its heartbeats have arrived.
 		time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(2*time.Second + 20*time.Millisecond)))

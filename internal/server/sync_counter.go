@@ -12,21 +12,21 @@ import (
 	"tessel/internal/replication"
 )
 
-// findMirrorDirectory returns Config.Mirror, or for a node with a process of its own a directory in shared memory.
-func (n *node) findMirrorDirectory() replication.MirrorDirectory {
-	if n.config.Mirror.FS != nil || !n.ownsProcess() {
-		return n.config.Mirror
+// findSyncCounterDirectory returns Config.SyncCounter, or for a node with a process of its own a directory in shared memory.
+func (n *node) findSyncCounterDirectory() replication.SyncCounterDirectory {
+	if n.config.SyncCounter.FS != nil || !n.ownsProcess() {
+		return n.config.SyncCounter
 	}
 	path, err := CreateBootDirectory()
 	if err == nil {
-		path = filepath.Join(path, n.config.MirrorSubdirectory)
+		path = filepath.Join(path, n.config.SyncCounterSubdirectory)
 		err = os.MkdirAll(path, 0o700)
 	}
 	if err != nil {
 		n.config.Logger.Warn("the node has no directory in /dev/shm, so a crash of its process counts as a power loss", "error", err)
-		return replication.MirrorDirectory{}
+		return replication.SyncCounterDirectory{}
 	}
-	return replication.MirrorDirectory{FS: vfs.Default, Path: path}
+	return replication.SyncCounterDirectory{FS: vfs.Default, Path: path}
 }
 
 // CreateBootDirectory returns a directory that is private to the user, and whose name changes with every boot.
