@@ -469,4 +469,4 @@ The secure runs use TLS on every connection, and a role without `SUPERUSER`. CPU
 | Its share on the gateway | 1.39 ms (1.37 to 1.57) | 1.68 ms (1.48 to 1.69) | +20% |
 
 Only the ranges of the second row do not overlap. The tables are small, so a query's fixed costs weigh more than on a full ledger.
-In a profile of `go test ./internal/gateway -bench 'PipelinedTransfer|PointRead'`, privilege checks take 0.5% of the connection's CPU time.
+In a profile of `go test ./internal/integration/... -bench 'PipelinedTransfer|PointRead'`, privilege checks take 0.5% of the connection's CPU time.

@@ -4,22 +4,22 @@ package mutation
 var importMutations = []mutation{
 	{
 		"import commits without sealing its rows", "txn/staged_commit.go",
-		"c.endStagings(ctx, t.stagingIDs, true)", "c.endStagings(ctx, t.stagingIDs, false)", "gateway Import",
+		"c.endStagings(ctx, t.stagingIDs, true)", "c.endStagings(ctx, t.stagingIDs, false)", "integration/queries Import",
 	},
 	{
 		"reads of an own import keep an earlier barrier", "store/read.go",
-		"max(barrierTS, protocol.Timestamp(request.StagingIDs[count-1]))", "max(barrierTS, 1)", "gateway Import",
+		"max(barrierTS, protocol.Timestamp(request.StagingIDs[count-1]))", "max(barrierTS, 1)", "integration/queries Import",
 	},
 	{
 		"segments miss the rows of a committed import", "mvcc/staging_commands.go",
-		"append(changes.InvalidSpans, m.region.Span)", "append(changes.InvalidSpans)", "gateway Import",
+		"append(changes.InvalidSpans, m.region.Span)", "append(changes.InvalidSpans)", "integration/queries Import",
 	},
 	{
 		"GC forgets a rolled-back import whose rows stay", "mvcc/garbage.go",
-		"isDeletion(stored) || stagings.isRolledBack(stored)", "isDeletion(stored)", "gateway Import",
+		"isDeletion(stored) || stagings.isRolledBack(stored)", "isDeletion(stored)", "integration/queries Import",
 	},
 	{
 		"GC forgets when an import has committed despite a named snapshot", "mvcc/staging_commands.go",
-		"!history.HasSnapshotIn(protocol.Timestamp(entry.VersionTs), commitTS)", "!history.HasSnapshotIn(commitTS, commitTS)", "gateway Import",
+		"!history.HasSnapshotIn(protocol.Timestamp(entry.VersionTs), commitTS)", "!history.HasSnapshotIn(commitTS, commitTS)", "integration/queries Import",
 	},
 }

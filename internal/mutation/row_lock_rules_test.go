@@ -2,9 +2,9 @@ package mutation
 
 // rowLockMutations break the gateway's rules for row locks.
 var rowLockMutations = []mutation{
-	{"FOR UPDATE leaves nothing to verify", "sql/session/dml/buffer.go", "&& options.Mode == protocol.RowLockExclusive:", "&& false:", "gateway LostLock|LostSharedLock|Sharer"},
-	{"lock that replaces a lost one hides a write", "txn/row_lock_request.go", "if response.IsOverwritten {", "if false {", "gateway LostLock|LostSharedLock|Sharer"},
-	{"lost shared lock passes", "txn/row_lock_request.go", " || row.IsOverwritten {", " {", "gateway LostLock|LostSharedLock|Sharer"},
+	{"FOR UPDATE leaves nothing to verify", "sql/session/dml/buffer.go", "&& options.Mode == protocol.RowLockExclusive:", "&& false:", "integration/isolation LostLock|LostSharedLock|Sharer"},
+	{"lock that replaces a lost one hides a write", "txn/row_lock_request.go", "if response.IsOverwritten {", "if false {", "integration/isolation LostLock|LostSharedLock|Sharer"},
+	{"lost shared lock passes", "txn/row_lock_request.go", " || row.IsOverwritten {", " {", "integration/isolation LostLock|LostSharedLock|Sharer"},
 	{
 		"a row is checked at a timestamp that another key has advanced", "txn/row_lock_request.go",
 		"recordRead(attempt.key, attempt.readTS,", "recordRead(attempt.key, t.GetLockTS(),", "txn OwnRead",
@@ -13,12 +13,12 @@ var rowLockMutations = []mutation{
 		"a sharer ignores the pending increment of a writer", "txn/row_lock_request.go",
 		"row.State == protocol.RowBusy || row.IsOverwritten", "row.IsOverwritten", "txn Sharer",
 	},
-	{"a sharer ignores a row that FOR UPDATE has written back", "mvcc/sharer.go", "MutationKind(stored[0]) != KindIncrement", "false", "gateway Sharer"},
-	{"a sharer ignores a committed increment", "mvcc/sharer.go", "!bytes.Equal(row, newestRow)", "false", "gateway LostLock|LostSharedLock|Sharer"},
+	{"a sharer ignores a row that FOR UPDATE has written back", "mvcc/sharer.go", "MutationKind(stored[0]) != KindIncrement", "false", "integration/isolation Sharer"},
+	{"a sharer ignores a committed increment", "mvcc/sharer.go", "!bytes.Equal(row, newestRow)", "false", "integration/isolation LostLock|LostSharedLock|Sharer"},
 	{
 		"a shared lock is not verified after an upgrade", "txn/row_lock.go",
 		"return lock.isShared }", "return lock.mode == protocol.RowLockShared }", "txn LostSharedLock",
 	},
-	{"a query does not check its row locks", "txn/row_lock_request.go", "if len(rowKeys) == 0 {", "if true {", "gateway NeverMerges"},
-	{"a rerun does not compare the rows", "sql/session/statement_log.go", "o.digest != first.digest", "false", "gateway RerunAfterATableChange"},
+	{"a query does not check its row locks", "txn/row_lock_request.go", "if len(rowKeys) == 0 {", "if true {", "integration/isolation NeverMerges"},
+	{"a rerun does not compare the rows", "sql/session/statement_log.go", "o.digest != first.digest", "false", "integration/isolation RerunAfterATableChange"},
 }

@@ -3,7 +3,7 @@ package mutation
 var mutations = []mutation{
 	{
 		"schema change does not raise the catalog watermark", "txn/lone_commit.go",
-		"afterPrewrite != nil {", "false {", "gateway",
+		"afterPrewrite != nil {", "false {", "integration/...",
 	},
 	{
 		"follower does not wait for the read index", "replication/barrier.go",
@@ -117,7 +117,7 @@ var mutations = []mutation{
 	},
 	{
 		"GC deletes a dropped table of a named snapshot", "meta/gc.go",
-		" && !s.isInSnapshot(drop)", "", "gateway NamedSnapshot",
+		" && !s.isInSnapshot(drop)", "", "integration/... NamedSnapshot",
 	},
 	{
 		"GC uncovers a deleted row of a named snapshot", "mvcc/garbage.go",
@@ -161,7 +161,7 @@ var mutations = []mutation{
 	},
 	{
 		"commit does not check the estimate of the time", "sql/session/clock.go",
-		"c.estimate != nil && !meta.ConfirmsEstimate", "false && !meta.ConfirmsEstimate", "gateway",
+		"c.estimate != nil && !meta.ConfirmsEstimate", "false && !meta.ConfirmsEstimate", "integration/...",
 	},
 	{
 		"estimate of the time survives a step of the clock", "metaclient/clock.go",
@@ -181,11 +181,11 @@ var mutations = []mutation{
 	},
 	{
 		"a resumed region serves a snapshot from before its loss", "store/read.go",
-		"view.read.Region.MayHaveLostWritesAt(request.ReadTS)", "false", "gateway TestSnapshotFromBeforeLoss",
+		"view.read.Region.MayHaveLostWritesAt(request.ReadTS)", "false", "integration/recovery TestSnapshotFromBeforeLoss",
 	},
 	{
 		"a table with a lost outcome is not marked", "store/agent/locked_tables.go",
-		"lostSpans.Contains(keys.PointSpan(holder.PrimaryKey))", "lostSpans.IsEmpty() && holder.StartTS == 0", "gateway",
+		"lostSpans.Contains(keys.PointSpan(holder.PrimaryKey))", "lostSpans.IsEmpty() && holder.StartTS == 0", "integration/...",
 	},
 	{
 		"a superseded command resumes a region", "replication/resumption.go",
@@ -193,7 +193,7 @@ var mutations = []mutation{
 	},
 	{
 		"a store that has not reported rejoins", "meta/abandonment.go",
-		"if isUnreported ||", "if isUnreported && false ||", "gateway",
+		"if isUnreported ||", "if isUnreported && false ||", "integration/...",
 	},
 	{
 		"snapshot ends a recovery", "replication/snapshot_install.go",
@@ -237,31 +237,31 @@ var mutations = []mutation{
 	},
 	{
 		"a table lock does not wait for the commits in flight", "sql/tablelock/holder.go",
-		"getDrainedTS := m.waitForCheckedCommits", "getDrainedTS := m.meta.GetTimestamp", "gateway CheckedCommit",
+		"getDrainedTS := m.waitForCheckedCommits", "getDrainedTS := m.meta.GetTimestamp", "integration/ddl CheckedCommit",
 	},
 	{
 		"a commit ignores the tables that it has only read", "sql/session/commit.go",
-		", Reads: t.tableReads}", "}", "gateway OnlyReadsItsTable",
+		", Reads: t.tableReads}", "}", "integration/ddl OnlyReadsItsTable",
 	},
 	{
 		"a copy before the lock of its source is not checked", "sql/tablelock/early_reads.go",
-		"if err == nil && isWritten {", "if err == nil && isWritten && false {", "gateway CopyBeforeTheLock",
+		"if err == nil && isWritten {", "if err == nil && isWritten && false {", "integration/ddl CopyBeforeTheLock",
 	},
 	{
 		"index backfill commits above its snapshot", "sql/session/ddl/backfill.go",
-		"transaction.MarkRead()", "", "gateway",
+		"transaction.MarkRead()", "", "integration/...",
 	},
 	{
 		"lost outputs of an exchange are not produced again", "sql/distributor/exchange.go",
-		"return o.reproduce(ctx, &lost)", "return nil", "gateway",
+		"return o.reproduce(ctx, &lost)", "return nil", "integration/...",
 	},
 	{
 		"lost outputs stay among the sources of a task", "sql/distributor/exchange.go",
-		"delete(o.shares, id)", "s.spans, s.tasks = nil, nil", "gateway",
+		"delete(o.shares, id)", "s.spans, s.tasks = nil, nil", "integration/...",
 	},
 	{
 		"volatile rows of an exchange are produced again", "exec/stage.go",
-		"request.IsRepeatable = gather.IsRepeatable(input.partitioning.Keys...)", "request.IsRepeatable = true", "gateway",
+		"request.IsRepeatable = gather.IsRepeatable(input.partitioning.Keys...)", "request.IsRepeatable = true", "integration/...",
 	},
 	{
 		"a NULL-extended column counts as the partitioning key", "plan/distribute.go",

@@ -52,7 +52,7 @@ var writeMutations = []mutation{
 	},
 	{
 		"a silent owner counts as an acknowledgement", "txn/link/links.go",
-		"return newResults(len(batch.StoreIds), mvcc.StatusUnavailable)", "return newResults(len(batch.StoreIds), mvcc.StatusOK)", "gateway SilentOwner",
+		"return newResults(len(batch.StoreIds), mvcc.StatusUnavailable)", "return newResults(len(batch.StoreIds), mvcc.StatusOK)", "integration/... SilentOwner",
 	},
 	{
 		"a batch is pending while its commit timestamp is on its way", "txn/batch/batch.go",

@@ -5,13 +5,8 @@ import (
 	"net"
 	"time"
 
-	"tessel/internal/admission"
-	"tessel/internal/exec"
-	"tessel/internal/exec/spill"
-	"tessel/internal/gateway"
 	"tessel/internal/membership"
 	"tessel/internal/meta/relay"
-	"tessel/internal/pgwire"
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
 	"tessel/internal/timeutil"
@@ -67,20 +62,7 @@ func startGateway(ctx context.Context, node *node) error {
 		case <-ctx.Done():
 		}
 	})
-	var spillDirectory *spill.Directory
-	if config.DataDir != "" {
-		spillDirectory = &spill.Directory{FS: node.newReservingFS(), Path: config.DataDir, Limit: spillLimit}
-	}
-	var throttle *admission.Throttle
-	if node.ownsProcess() {
-		throttle = admission.NewThrottle(exec.GetMaxWorkerCount())
-	}
-	return gateway.Serve(ctx, gateway.Config{
-		Shutdown: pgwire.Shutdown{Start: stopping, Delay: config.ShutdownDelay}, FS: config.FS, Server: peerServer, Scheduler: node.startScheduler(),
-		SpillDirectory: spillDirectory, Credentials: config.Credentials, AllowsCommitFaults: config.AllowsCommitFaults,
-		AdminHandlers: &node.adminHandlers, Version: config.Version, Node: node.description, SlowQueryThreshold: config.SlowQueryThreshold,
-		Meta: node.meta, Router: router, MemoryLimit: node.getDivisibleMemory(), Throttle: throttle, Logger: config.Logger, Registerer: node.registry,
-	}, node.listener)
+	return node.serveSQL(ctx, router, peerServer, stopping)
 }
 
 // findPeerAddress returns the address at which other nodes reach a gateway's peerListener. If that listens on all

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** A probe passed no read barrier.
 - **Fix:** As in K56: probes are removed.
 - **Cost:** That of K56.
-- **Test:** `TestExistenceChecksAgreeWithLaterQueries` in `internal/gateway` fails with probes. `TestDeposedLeaderDoesNotAnswerExistenceCheck` covers the partition, but does not hit the race, and so also passes with them.
+- **Test:** `TestExistenceChecksAgreeWithLaterQueries` in `internal/integration/isolation` fails with probes. `TestDeposedLeaderDoesNotAnswerExistenceCheck` covers the partition, but does not hit the race, and so also passes with them.

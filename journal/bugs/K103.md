@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** `Delta.Apply` checked only the column's modifier.
 - **Fix:** It also checks the range of `numeric`.
 - **Cost:** None known.
-- **Test:** `TestIncrementStaysWithinTheDigitsOfNumeric` in `internal/gateway`
+- **Test:** `TestIncrementStaysWithinTheDigitsOfNumeric` in `internal/integration/isolation`

@@ -9,4 +9,4 @@ Status: fixed
 - **Failed attempts:** A new leader that waits for the wall clock was rejected on paper: it adds up to 750 ms to a failover.
 - **Cost:** One call to meta for each such `SET`, and a new field in meta's record. The time is that of the meta leader's clock. Leads from before the upgrade are unknown.
 - **Since 0.3.0:** [One clock](../one-clock.md) has replaced the conversion of times by a fixed function.
-- **Test:** `TestReadAtWallTimeSeesExactlyEarlierCommits` in `internal/gateway`
+- **Test:** `TestReadAtWallTimeSeesExactlyEarlierCommits` in `internal/integration/timetravel`

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** A rerun's turn at the row ended after 100 ms. A client's retry lost its priority if the transaction had used a cursor or `COPY`.
 - **Fix:** The reservation of K24 lasts as long as the attempt, also for a client's retry. A retry is recognized by its first statement even if the transaction has no log.
 - **Cost:** That of K24.
-- **Test:** `TestSlowTransactionCommitsOnAHotRow` in `internal/gateway`
+- **Test:** `TestSlowTransactionCommitsOnAHotRow` in `internal/integration/isolation`

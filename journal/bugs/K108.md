@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** The catalog stores these expressions as text, and the binder accepted a parameter in any expression.
 - **Fix:** Binding a default or a check with a parameter fails with 42P02, as in PostgreSQL. That also applies to a definition that 0.1.0 stored.
 - **Cost:** Writes that use such a stored definition fail until it is replaced.
-- **Test:** `TestStoredDefinitionsRefuseParameters` in `internal/gateway`
+- **Test:** `TestStoredDefinitionsRefuseParameters` in `internal/integration/ddl`

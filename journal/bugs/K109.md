@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** A fatal error discarded all unsent responses.
 - **Fix:** It discards only those from the first statement that has not run.
 - **Cost:** None known.
-- **Test:** `TestFatalErrorFollowsTheResultOfACommit` in `internal/gateway`
+- **Test:** `TestFatalErrorFollowsTheResultOfACommit` in `internal/integration/protocol`

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** A rerun kept the results of `currval` that the first attempt had left.
 - **Fix:** As in K44: a rerun starts from a copy of the whole state.
 - **Cost:** None known.
-- **Test:** `TestRerunRestoresCurrval` in `internal/gateway`
+- **Test:** `TestRerunRestoresCurrval` in `internal/integration/isolation`

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** The session locked the rows of the result.
 - **Fix:** The plan also yields the skipped rows, and the session locks and then drops them.
 - **Cost:** The skipped rows count as writes.
-- **Test:** `TestForUpdateCoversTheRowsThatOffsetSkips` in `internal/gateway`
+- **Test:** `TestForUpdateCoversTheRowsThatOffsetSkips` in `internal/integration/isolation`

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** They read only the statement's catalog, while statements are authorized by the current one.
 - **Fix:** For a role that is not a superuser, they are true only if both catalogs grant the privilege.
 - **Cost:** At an old snapshot, such a role cannot ask what a role was allowed at that time.
-- **Test:** `TestPrivilegeFunctionsFollowRevocationAtOldSnapshot` in `internal/gateway`
+- **Test:** `TestPrivilegeFunctionsFollowRevocationAtOldSnapshot` in `internal/integration/auth`

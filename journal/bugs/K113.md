@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** The check looked only at whether the transaction had a snapshot.
 - **Fix:** As in PostgreSQL, both are refused with 25001 while a savepoint exists. `RELEASE` ends a `READ ONLY` that was set inside the savepoint, which is a part of K86.
 - **Cost:** None known.
-- **Test:** `TestMatchesPostgres/session_modes.sql` in `internal/gateway`
+- **Test:** `TestMatchesPostgres/session_modes.sql` in `internal/integration/protocol`

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** A seal or a fence is true only if meta refuses older disk counters, and an old meta disk has the old counter. It also gave the store too low a bound for the IDs of its lost replicas.
 - **Fix:** A meta leader without a proof of its state marks each store's counter as unverified, until that store's next regular heartbeat. A store that starts meanwhile uses neither seal nor fence, and takes the bound from its peers' reports too.
 - **Cost:** After a reboot of the whole cluster, also a clean one, a region waits for all of its stores or for the operator. New fields in the node and host records.
-- **Test:** `TestCopyWithShutdownMarkerIsNoProofBesideOldMetaDisk` in `internal/gateway`; `TestPeersRaiseRegionIDLimitOfOldMetaState` in `internal/replication`
+- **Test:** `TestCopyWithShutdownMarkerIsNoProofBesideOldMetaDisk` in `internal/integration/recovery`; `TestPeersRaiseRegionIDLimitOfOldMetaState` in `internal/replication`

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** The first failure of any store ended the prewrite, and the inserted key could come first.
 - **Fix:** Before a commit or a statement reports a duplicate, it asks the stores whether a row that the transaction has updated, deleted or locked has a later commit. If so, the error is a conflict.
 - **Cost:** A duplicate key that is not rerun costs a timestamp and a read of the written keys. Not measured.
-- **Test:** `TestWriteConflictIsNotReportedAsDuplicateKey` in `internal/gateway`
+- **Test:** `TestWriteConflictIsNotReportedAsDuplicateKey` in `internal/integration/isolation`

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** That fix gave every expression without a declared length a representation that keeps trailing spaces, and refused it in operators that compare datums directly.
 - **Fix:** Those operators compare the values without their trailing spaces.
 - **Cost:** None.
-- **Test:** `padding.sql` in `TestMatchesPostgres`, `internal/gateway`
+- **Test:** `padding.sql` in `TestMatchesPostgres`, `internal/integration/protocol`

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** The stored column types were compared with those of the present binder, which other fixes had changed.
 - **Fix:** The comparison is with the view as it plans just before the statement. One that no longer plans depends on its stored relations and columns, and on no sequence.
 - **Cost:** A schema change plans each dependent view twice.
-- **Test:** `TestViewOfAnEarlierReleaseDependsOnlyOnWhatItUses` in `internal/gateway`
+- **Test:** `TestViewOfAnEarlierReleaseDependsOnlyOnWhatItUses` in `internal/integration/upgrade`

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** Translating a row stores the defaults of its added columns and its index entries, and all rows of a file went into one transaction.
 - **Fix:** A restore commits whenever its buffer reaches 4 MiB.
 - **Cost:** More transactions for each file. Speed was not measured.
-- **Test:** `TestRestoreOfFileWhoseRowsGrowBeyondTransactionLimit` in `internal/gateway`
+- **Test:** `TestRestoreOfFileWhoseRowsGrowBeyondTransactionLimit` in `internal/integration/backup`

@@ -10,4 +10,4 @@ Status: fixed
 - **Cost:** A resumed region shows an epoch of about 19 digits. After a start with stale replicas, skipping a voter waits for the audit, which takes 2 s and 1 ms for each replica. A tombstone has one more field.
 - **Not covered:** If meta is old too and does not yet know that a region has moved away, and a majority of its former replicas return on old disks and skip the last, they supersede the moved region. Its replicas save their rows.
 - **Final fix:** The abandoned store is refused, and the command chooses the epoch; see [the rule](../abandonment.md).
-- **Test:** `TestLostRegionChangeOfAbandonedStoreDeletesNoLaterWrite` in `internal/gateway`
+- **Test:** `TestLostRegionChangeOfAbandonedStoreDeletesNoLaterWrite` in `internal/integration/recovery`

@@ -11,4 +11,4 @@ Status: open
   - Meta's record that C was silent. C may have been cut off from meta only.
   - Trusting each directory of 0.1.0 once. Every old copy from before the upgrade is such a directory.
 - **Workaround:** Upgrade with all nodes running, as `docs/formats.md` now says. Otherwise run `tessel node abandon`, which loses nothing if the others have started on the disks that they stopped on.
-- **Test:** `TestUpgradeWithOneStoreDownServes`, an expected failure, and `TestUpgradeWithOneStoreDownServesAfterAbandon` in `internal/gateway`
+- **Test:** `TestUpgradeWithOneStoreDownServes`, an expected failure, and `TestUpgradeWithOneStoreDownServesAfterAbandon` in `internal/integration/upgrade`

@@ -8,4 +8,4 @@ Status: fixed
 - **Fix:** Heartbeats carry the quarantined key ranges, and a quarantine returns after meta has them. Drains, the choice of a leader, balancing, merges, the regions' health, the node's state and `/ready` use them. They are key ranges because the replica misses later splits.
 - **Rejected:** Treating the whole store as draining. With two quarantined replicas on one of three stores, the first repair would have no target.
 - **Cost:** A new field in heartbeats and node records. `/ready` fails until the repair.
-- **Test:** `TestDrainDoesNotCountQuarantinedReplica` and `TestDecommissionCompletesBesideQuarantinedReplica` in `internal/gateway`
+- **Test:** `TestDrainDoesNotCountQuarantinedReplica` and `TestDecommissionCompletesBesideQuarantinedReplica` in `internal/integration/recovery`

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** A portal took its snapshot at its first `Execute`.
 - **Fix:** If any message other than `Describe` or the portal's `Execute` follows the `Bind` of a `SELECT`, the portal keeps the snapshot and the writes of that moment.
 - **Cost:** Such a transaction is not rerun, like one with a cursor.
-- **Test:** `TestPortalReadsTheSnapshotOfItsBind` in `internal/gateway`
+- **Test:** `TestPortalReadsTheSnapshotOfItsBind` in `internal/integration/isolation`

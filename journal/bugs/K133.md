@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** The catalog stored the client's text unchanged.
 - **Fix:** Unquoted names and boolean constants are stored in lower case. The text is still checked to parse to the same tree.
 - **Cost:** None known.
-- **Test:** `TestCatalogReportsDefaultsInLowerCase` in `internal/gateway`
+- **Test:** `TestCatalogReportsDefaultsInLowerCase` in `internal/integration/ddl`

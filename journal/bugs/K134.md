@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** A fence ends only after meta has recorded a higher disk counter, and a heartbeat needed a direct link to a meta node.
 - **Fix:** While a fenced peer has returned, a slow heartbeat also goes through that peer. The rule for fences is unchanged.
 - **Cost:** A new method between stores. After such a heartbeat, meta counts the store as live for 3 s. A fence still lasts while neither store reaches meta.
-- **Test:** `TestStoresCutOffFromMetaTakeBackFencedPeer` in `internal/gateway`
+- **Test:** `TestStoresCutOffFromMetaTakeBackFencedPeer` in `internal/integration/recovery`

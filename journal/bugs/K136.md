@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** Both counted as constant during a statement.
 - **Fix:** In a statement that calls `set_config`, `current_setting` is volatile, so it is evaluated row by row as in K62. Its expressions and result rows follow the new zone, and its literals keep the old one.
 - **Cost:** Such a statement is planned twice.
-- **Test:** `TestMatchesPostgres/session_modes.sql` in `internal/gateway`
+- **Test:** `TestMatchesPostgres/session_modes.sql` in `internal/integration/protocol`

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** Buffered writes take no locks. Above that threshold, a query checked only the written keys that it read against its snapshot.
 - **Fix:** The threshold is deleted: a query checks all written keys of its tables.
 - **Cost:** The time of a transaction that alternates writes and queries of one table is quadratic. After 10,000 inserts, 200 look-ups by key took 9.1 s of CPU time in place of 0.14 s (one run, in one process). `REPEATABLE READ` is not affected. [K186](K186.md) removes that cost for look-ups.
-- **Test:** `TestLargeTransactionNeverReadsTwoRowsWithOneUniqueValue` in `internal/gateway`
+- **Test:** `TestLargeTransactionNeverReadsTwoRowsWithOneUniqueValue` in `internal/integration/isolation`

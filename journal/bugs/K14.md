@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** The job always began a transaction of its own at a new timestamp.
 - **Fix:** It reads at the session's `tessel.read_timestamp`, if that is set.
 - **Cost:** None known.
-- **Test:** `TestBackupSavesTheStateAtTheReadTimestamp` in `internal/gateway`
+- **Test:** `TestBackupSavesTheStateAtTheReadTimestamp` in `internal/integration/isolation`

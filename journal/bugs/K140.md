@@ -8,4 +8,4 @@ Status: fixed
 - **Fix:** If the value may lie in the last block, A has all gateways return their unused values, through the meta leader. A forward move then shares the counter, as in K62. The block of a gateway that has restarted or does not answer counts as used, so a `setval` into it is a move back ([K227](K227.md)).
 - **Cost:** Such a `setval` waits for all gateways, up to 2 s, and the blocks before the last one leave gaps. `GatewayCall` and `GatewayAnswer` have a new field each.
 - **Failed attempts:** Sharing the counter whenever the value may lie in an open block passed this bug's test, but ignored a `setval` that goes back: `TestSetvalDeterminesTheNextValueOnEachGateway` got 11 in place of 7.
-- **Test:** `TestUncommittedSetvalInsideAnotherGatewaysBlockRepeatsNoValue` in `internal/gateway`
+- **Test:** `TestUncommittedSetvalInsideAnotherGatewaysBlockRepeatsNoValue` in `internal/integration/isolation`

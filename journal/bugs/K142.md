@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** Only the frozen view of a query checked the buffered writes against its snapshot.
 - **Fix:** The reads of writes make the same check.
 - **Cost:** One more round trip for such a write after an earlier one. Not measured.
-- **Test:** `TestPointWriteNeverMergesOwnWritesWithConflictingCommit` in `internal/gateway`
+- **Test:** `TestPointWriteNeverMergesOwnWritesWithConflictingCommit` in `internal/integration/isolation`

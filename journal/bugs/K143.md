@@ -9,4 +9,4 @@ Status: fixed
 - **Failed attempt:** The first version did this only after a write conflict. A prewrite can also fail on a lock of the new row, which made the test fail now and then.
 - **Cost:** Such a commit prewrites twice and reads its keys in between. Not measured.
 - **Since 0.3.0:** [Row locks](../row-locks.md#on-the-code-of-022) replace this fix.
-- **Test:** `TestRowInsertedAfterTheFirstStatementCanBeWritten` in `internal/gateway`
+- **Test:** `TestRowInsertedAfterTheFirstStatementCanBeWritten` in `internal/integration/isolation`

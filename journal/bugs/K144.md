@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** A rerun before a statement discarded the first attempt before it had succeeded.
 - **Fix:** A transaction with savepoints keeps that attempt, and returns to it if the rerun fails.
 - **Cost:** Both attempts count against the memory budget during the rerun.
-- **Test:** `TestSavepointSurvivesAFailedRerun` in `internal/gateway`
+- **Test:** `TestSavepointSurvivesAFailedRerun` in `internal/integration/isolation`

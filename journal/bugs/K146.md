@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** `DROP` removes the grants that each fetch checks.
 - **Fix:** For a dropped relation, a fetch checks the relation that now has its name, if there is one.
 - **Cost:** This fix caused K169, and left K170.
-- **Test:** `TestCursorOutlastsTheReplacementOfItsTable` in `internal/gateway`
+- **Test:** `TestCursorOutlastsTheReplacementOfItsTable` in `internal/integration/isolation`

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** A query sent all written keys to the stores.
 - **Fix:** It checks only the writes of the tables that it uses, and of their indexes.
 - **Cost:** A query of a written table still checks the written keys in the ranges that it scans.
-- **Test:** `TestQueryChecksOnlyTheWritesOfItsTables` in `internal/gateway`
+- **Test:** `TestQueryChecksOnlyTheWritesOfItsTables` in `internal/integration/isolation`

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** It counted as a commit, so the checks were left to it.
 - **Fix:** It no longer counts as one there.
 - **Cost:** None known.
-- **Test:** `TestMatchesPostgres/session_modes.sql` in `internal/gateway`
+- **Test:** `TestMatchesPostgres/session_modes.sql` in `internal/integration/protocol`

@@ -16,4 +16,4 @@ Status: fixed
 - **Impossible:** Until a store that knows of the move starts, the disks equal those after a power loss with one lost disk, which must resume. So answers in that time lack the later rows. If both histories then have acknowledged writes, to one row for example, no state satisfies both.
 - **Not covered:** If only one replica has moved, the resumed region still wins, and that replica saves its rows. If the resumed region has no leader for the split, its unmoved part stays unavailable. That history has the same descriptors as K126, where the resumed region must win. A move back still leaves a single replica if its target knows nothing of the resumption: it is the skipped store, or has restarted since. Both groups can also resume in the same timeline. If the common store drops its replica as merged into the resumed region, and that is superseded before the other moved replicas have seen it, one of them can wait for that store without end; no row is lost. This last case was 1 of 1,400 runs after the third fix, and the others were none. It is older than that fix: its start times fail in most runs with and without it. In both builds, one of those runs also kept exchanging messages without virtual time advancing; the cause is unknown, so the case has no test. A store of 0.2.0 still passes on terms.
 - **Final fix:** The old disks wait. After `tessel node abandon`, each store that has not reported is refused with its data intact, so the histories never meet; see [the rule](../abandonment.md). All of the above is deleted.
-- **Test:** `TestOldDisksDoNotSupersedeMovedRegion` and `TestStoreThatHasNotReportedCannotRejoin` in `internal/gateway`
+- **Test:** `TestOldDisksDoNotSupersedeMovedRegion` and `TestStoreThatHasNotReportedCannotRejoin` in `internal/integration/isolation`

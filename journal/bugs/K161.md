@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** A split by a pattern was charged for one match at each byte. Each call with a JSON argument was charged for decoding it, although most only scan its text. Commas within strings counted as elements, and a search in an array was charged like building one.
 - **Fix:** Matches are charged as they are found. Only calls and casts that decode a document are charged for that, and those that list its members for the top level. The estimate skips quoted strings. Subscripts, `ANY`, `ALL` and `array_position` are charged for the list of elements alone. `regexp_matches`, `regexp_split_to_table` and `string_to_table`, whose elements had no charge, now have one.
 - **Cost:** The estimate reads a long document byte by byte. Speed was not measured.
-- **Test:** `TestCallsAreNotChargedForElementsThatTheyDoNotDecode` in `internal/gateway`
+- **Test:** `TestCallsAreNotChargedForElementsThatTheyDoNotDecode` in `internal/integration/memory`

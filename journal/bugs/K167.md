@@ -9,4 +9,4 @@ Status: fixed
 - **Failed attempts:** A reservation on the leaders alone was lost when the balancer moved one, and the migration got 40001. It now goes to all voters. A last round that read all keys of the table stopped a writer for 2.0 to 3.3 s in builds of 30 to 36 s (5 million rows, two cores of a busy machine, three runs). With a filter on Pebble's blocks, it waited 0.24 to 0.45 s in builds of 15 to 20 s.
 - **Cost:** Pebble records the range of commit timestamps of each block. Each round still reads all keys in the files that 0.1.0 has written. A transaction that replaces data that it has read (K2) still locks first, because any write during the build would fail it.
 - **Superseded:** With [table locks](../table-locks.md), writers wait for such a build again. Only a build by itself blocks none.
-- **Test:** `TestLoneBuildBlocksNoWriter`, `TestWriterWaitsForABuildBesideAnotherChange`, `TestBuildBeforeCommitCoversConcurrentWrites`, `TestBuildBeforeCommitCoversAnUpdateOfAllRows`, `TestOnlineBuildDoesNotFailALongerMigration` and `TestConflictingStatementsWaitForABuildBeforeCommit` in `internal/gateway`
+- **Test:** `TestLoneBuildBlocksNoWriter`, `TestWriterWaitsForABuildBesideAnotherChange`, `TestBuildBeforeCommitCoversConcurrentWrites`, `TestBuildBeforeCommitCoversAnUpdateOfAllRows`, `TestOnlineBuildDoesNotFailALongerMigration` and `TestConflictingStatementsWaitForABuildBeforeCommit` in `internal/integration/ddl`

@@ -8,4 +8,4 @@ Status: fixed
 - **Fix:** A build commits a heartbeat every 5 s, in the background. A gateway that has read the same heartbeat and the same invalid definition for six intervals removes the definition. A wrong guess is harmless: the build then fails as after a concurrent `DROP`. What 0.1.0 has left stays, because its manual promised that.
 - **Follow-up:** At first a build did not wait for its last heartbeat, whose rollback then outlived the gateway in 1 of about 20 test runs.
 - **Cost:** The definition restricts writes for about 40 s after the failure. A build whose gateway is paused or cut off for over 30 s fails with 55000. A build below 5 s sends no further message.
-- **Test:** `TestBuildOfACrashedGatewayRestrictsNoWrite`, `TestLongBuildDoesNotCountAsAbandoned` and `TestAbandonedBuildOfTheFirstReleaseIsKept` in `internal/gateway`
+- **Test:** `TestBuildOfACrashedGatewayRestrictsNoWrite`, `TestLongBuildDoesNotCountAsAbandoned` and `TestAbandonedBuildOfTheFirstReleaseIsKept` in `internal/integration/ddl`

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** A fetch checks only the current catalog, which did not tell whether a grant ended with its table or was revoked before.
 - **Fix:** A role keeps its grants on a dropped relation until no snapshot can have it, and a fetch requires them, through the current memberships.
 - **Cost:** A role's catalog value holds these grants, with a timestamp, until a change of the role after the retention time.
-- **Test:** `TestDropDoesNotHideARevocationFromACursor` and `TestRevocationAppliesToADroppedTable` in `internal/gateway`
+- **Test:** `TestDropDoesNotHideARevocationFromACursor` and `TestRevocationAppliesToADroppedTable` in `internal/integration/auth`

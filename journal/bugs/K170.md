@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** A statement is checked against the current catalog, in which a dropped table had no grants.
 - **Fix:** An open transaction uses the grants that the table had at its `DROP`, as a cursor does (K169).
 - **Cost:** The query is still denied if a new table of that name lacks the grant. [K183](K183.md) covers reads of the past.
-- **Test:** `TestRepeatableReadKeepsTheGrantsOfADroppedTable` and `TestGrantOnADroppedTableOutlastsLaterGrants` in `internal/gateway`
+- **Test:** `TestRepeatableReadKeepsTheGrantsOfADroppedTable` and `TestGrantOnADroppedTableOutlastsLaterGrants` in `internal/integration/auth`

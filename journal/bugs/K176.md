@@ -12,4 +12,4 @@ Status: fixed
 - **Impossible:** Let A and B acknowledge a write, and let B and the gateway lose power before B's next heartbeat. A returns on a copy from just before the write, and B empty. Every disk and every memory then equals that of a run in which the power failed at the time of the copy, and B's disk was destroyed. That run must resume without an operator, so this one does. The same holds if meta is old too and the gateway has lost power. Only a third synced copy of each write, or an operator after each such power loss, would exclude it.
 - **Not covered:** The argument excludes neither of these. The lost run has the number of the current one, so it goes unnoticed if it made fewer syncs than the current one has at the check. And the third voter's marks count only once they have reached meta.
 - **Final fix:** No replica skips a voter, so the case that "must resume" now waits for an operator; see [the rule](../abandonment.md). All of the above is deleted.
-- **Test:** `TestEmptyNodeLosesNoRowsAfterLossOfGateway`, `TestEmptyNodeLosesNoRowsOfLaterRunBesideOldMetaDisk`, `TestEmptyNodeWithNameOfStoppedStoreLosesNoRows` and `TestPowerLossOfStoresBesideEmptyDiskWaitsForOperator` in `internal/gateway`
+- **Test:** `TestEmptyNodeLosesNoRowsAfterLossOfGateway`, `TestEmptyNodeLosesNoRowsOfLaterRunBesideOldMetaDisk`, `TestEmptyNodeWithNameOfStoppedStoreLosesNoRows` and `TestPowerLossOfStoresBesideEmptyDiskWaitsForOperator` in `internal/integration/recovery`

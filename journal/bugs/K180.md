@@ -10,4 +10,4 @@ Status: fixed
 - **Rejected:** Exempting reads without columns, such as `count(*)`, would pass the remaining test and no query that returns a value. Comparing the deleted row with the new one misses a copy that changes values.
 - **Fix:** [Row locks](../row-locks.md) replace the rules for new rows. A write conflicts only with commits after the read of its own key.
 - **Cost:** As in PostgreSQL, a plain read at `READ COMMITTED` no longer protects a later write.
-- **Test:** `TestUpdateOfNewRowCommitsBesideUnrelatedDeletion` and `TestUpdateOfNewRowCommitsBesideDeletionInAReadRange` in `internal/gateway`
+- **Test:** `TestUpdateOfNewRowCommitsBesideUnrelatedDeletion` and `TestUpdateOfNewRowCommitsBesideDeletionInAReadRange` in `internal/integration/isolation`

@@ -10,4 +10,4 @@ Status: fixed
 - **Failed attempt:** Ignoring changes after the key's last version let K180's case commit. It lost an update if a row was copied, the copy updated, and the original deleted last.
 - **Cost:** At `READ COMMITTED`, each read copies its key or bounds, up to 64 KiB for a transaction. Not measured.
 - **Since 0.3.0:** [Row locks](../row-locks.md#on-the-code-of-022) replace this fix.
-- **Test:** `TestRowThatMovesInSeveralCommitsLosesNoUpdateAtRepeatableRead` in `internal/gateway`
+- **Test:** `TestRowThatMovesInSeveralCommitsLosesNoUpdateAtRepeatableRead` in `internal/integration/isolation`

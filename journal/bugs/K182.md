@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** The early copy of a guarded filter suppressed only errors of class 22.
 - **Fix:** It suppresses every class that operands can cause: 0A, 21, 22, 3F, 42 and 54. The guarded copy raises them again.
 - **Cost:** None.
-- **Test:** `TestGuardOnAnotherTableCoversEveryError` in `internal/gateway`
+- **Test:** `TestGuardOnAnotherTableCoversEveryError` in `internal/integration/isolation`

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** The fix of K170 excluded all reads of the past, because one can start at any time after the `DROP`.
 - **Fix:** Such a transaction keeps the grants if the table still existed at its first query.
 - **Cost:** None.
-- **Test:** `TestStaleTransactionKeepsGrantsOfDroppedTable` in `internal/gateway`
+- **Test:** `TestStaleTransactionKeepsGrantsOfDroppedTable` in `internal/integration/isolation`

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** Since the fix of K36, a replica expires no lock that it has had for less than the TTL, and a new replica started that time anew.
 - **Fix:** For a lock that came with a snapshot, that protection ends 1.25 s after the lock's expiry. A store that has just started keeps the full time.
 - **Cost:** A live writer gets 40001 if it has extended nothing for 3.75 s and its primary's region is led by a replica that none of its notices has reached yet.
-- **Test:** `TestAbandonedLockExpiresWhileItsRegionMoves` in `internal/gateway`
+- **Test:** `TestAbandonedLockExpiresWhileItsRegionMoves` in `internal/integration/isolation`

@@ -17,4 +17,4 @@ Status: fixed
 
   A large scan, or a read of a row that others keep changing, still checks all writes.
 - **Since 0.3.0:** [Row locks](../row-locks.md#on-the-code-of-022) replace this fix.
-- **Test:** `TestLookUpAfterManyWritesFailsOnlyAfterALockIsLost` in `internal/gateway`
+- **Test:** `TestLookUpAfterManyWritesFailsOnlyAfterALockIsLost` in `internal/integration/isolation`

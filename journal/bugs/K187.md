@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** A lock stays when its resolution is lost, or precedes a canceled prewrite. Writers remove such a lock when they meet it. A schema change only polled for it, until the sweeper removed it at its expiry.
 - **Fix:** A store that finds locks for that poll resolves those whose transactions have an outcome.
 - **Cost:** One look-up of outcomes for each poll that finds a lock.
-- **Test:** `TestSchemaChangeDoesNotWaitForLocksOfDecidedTransaction` in `internal/gateway`
+- **Test:** `TestSchemaChangeDoesNotWaitForLocksOfDecidedTransaction` in `internal/integration/ddl`

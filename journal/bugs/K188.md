@@ -8,4 +8,4 @@ Status: fixed
 - **Fix:** The first `ON CONFLICT` writes the entries of all rows to the transaction's buffer, and may use the index. `DROP NOT NULL` and `RENAME COLUMN` apply to the pending check too.
 - **Cost:** Those entries count toward the transaction's memory and size, so a table of millions of rows needs a Sync after the index. The commit builds the index again.
 - **Later:** The fix of [K246](K246.md) replaced the backfill.
-- **Test:** `TestPipelineUsesItsOwnPendingConstraints` in `internal/gateway`
+- **Test:** `TestPipelineUsesItsOwnPendingConstraints` in `internal/integration/isolation`

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** A gateway caches the catalog by its version, which the diverged replica shared with the others. The verification also took its list of tables from that catalog.
 - **Fix:** Whenever a verification quarantines a replica of the catalog, or finds one quarantined, it commits a new version. A repair then lists the tables again, and verifies all regions.
 - **Cost:** Such a repair reads all rows twice. A read at a timestamp before it can still use the cached catalog.
-- **Test:** `TestGatewaysForgetCatalogOfReplacedReplica` in `internal/gateway`
+- **Test:** `TestGatewaysForgetCatalogOfReplacedReplica` in `internal/integration/recovery`

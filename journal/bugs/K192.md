@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** The checksum covered only the rows visible at one new timestamp.
 - **Fix:** It also covers the key and commit timestamp of each version that is readable above the GC safe point, with committed locks counted as versions. If the replicas' safe points differ, all repeat the checksum from the highest.
 - **Cost:** A second pass over each region's versions.
-- **Test:** `TestVerifyRepairsReplicaWithoutOlderVersion` in `internal/gateway`, and `TestRandomHistoriesMatchCommitOrder` in `internal/mvcc`
+- **Test:** `TestVerifyRepairsReplicaWithoutOlderVersion` in `internal/integration/recovery`, and `TestRandomHistoriesMatchCommitOrder` in `internal/mvcc`

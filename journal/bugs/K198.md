@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** It waited for a new replica, which meta places only on an active store with free disk space.
 - **Fix:** It waits only while there is such a store. Otherwise it removes the other bad replicas too, and fails with a hint.
 - **Cost:** None.
-- **Test:** `TestRepairBesideDrainedStoreFailsAtOnce` in `internal/gateway`
+- **Test:** `TestRepairBesideDrainedStoreFailsAtOnce` in `internal/integration/recovery`

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** The check of the state waits for half of the known stores, and there were none.
 - **Fix:** It waits for at least one store with replicas.
 - **Cost:** A new cluster whose meta group has lost power issues no timestamp before its first region exists.
-- **Test:** `TestMetaDiskFromBeforeFirstStoreIssuesNoOldTimestamp` in `internal/gateway`
+- **Test:** `TestMetaDiskFromBeforeFirstStoreIssuesNoOldTimestamp` in `internal/integration/recovery`

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** `ROLLBACK TO` restored the savepoint's catalog, but kept the newer read timestamp, which the two writes shared (K5).
 - **Fix:** A savepoint stores a catalog only if the transaction has changed it. The committed catalog cannot change under such a transaction.
 - **Cost:** None.
-- **Test:** `TestRollbackToSavepointKeepsTheCurrentCatalog` in `internal/gateway`
+- **Test:** `TestRollbackToSavepointKeepsTheCurrentCatalog` in `internal/integration/isolation`

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** The checksum counts a committed lock as its version, and only leaders sweep locks.
 - **Fix:** Each replica reports its committed locks, and `verify` resolves them through the region's log. Comparing the locks instead would need a common log position.
 - **Cost:** One log entry for each region that has such locks.
-- **Test:** `TestVerifyResolvesLockThatOnlyFollowerHas` in `internal/gateway`
+- **Test:** `TestVerifyResolvesLockThatOnlyFollowerHas` in `internal/integration/recovery`

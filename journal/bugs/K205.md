@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** A statement was recorded only when it ran or had a syntax error. Planning at `Parse` and decoding at `Bind` precede that.
 - **Fix:** A failure of either message counts as a failed execution of its statement.
 - **Cost:** None known.
-- **Test:** `TestErrorsOfParseAndBindAreCounted` in `internal/gateway`
+- **Test:** `TestErrorsOfParseAndBindAreCounted` in `internal/integration/operations`

@@ -8,4 +8,4 @@ Status: fixed
 - **Fix:** One-way messages take the relay too.
 - **Cost:** A new kind of message between nodes.
 - **Since 0.3.0:** [Row locks](../row-locks.md#on-the-code-of-022) replace the reservations.
-- **Test:** `TestRowLockIsReleasedThroughRelayAfterLinkBreaks` in `internal/gateway`
+- **Test:** `TestRowLockIsReleasedThroughRelayAfterLinkBreaks` in `internal/integration/isolation`

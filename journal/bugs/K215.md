@@ -9,4 +9,4 @@ Status: fixed
 - **Failed attempts:** Raising it to the timestamp limit. That is in the future, so a schema change in the next 750 ms would not have raised it again.
 - **Cost:** A dropped table whose deletion was in progress may keep some of its space. So does one that 0.1.0 dropped and had not yet collected, since the catalog has no record of it.
 - **Final fix:** Both now follow from the record of the abandonment; see [the rule](../abandonment.md).
-- **Test:** `TestGatewaysForgetSchemaChangeOfAbandonedStore` and `TestLostTruncationDeletesNoLaterRow` in `internal/gateway`
+- **Test:** `TestGatewaysForgetSchemaChangeOfAbandonedStore` and `TestLostTruncationDeletesNoLaterRow` in `internal/integration`

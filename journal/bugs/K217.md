@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** A new meta leader counts the start of its term as a heartbeat of every node. `AbandonNode` took that for a real one, both for its target and for the nodes that it calls.
 - **Fix:** The command waits until each node has either sent the leader a heartbeat or stopped being live. Relying on the stores' own check alone was rejected: it would abandon a running store that only they cannot reach.
 - **Cost:** Right after an election, the command takes up to the liveness timeout of 3 s longer.
-- **Test:** `TestZoneIsAbandonedRightAfterMetaElection` in `internal/gateway`
+- **Test:** `TestZoneIsAbandonedRightAfterMetaElection` in `internal/integration/recovery`

@@ -11,4 +11,4 @@ Status: fixed
 - **Rejected:** Only reporting the mismatch, which lets a bad replica answer ([K4](K4.md)). Quarantining all replicas, because the repair would then have to force a membership. A mark on each store, which a move would not copy and a stopped store would miss. A mark on the table, which would stop all of its regions. The row counts, because a majority can also have lost a deletion or an update.
 - **Wrong guesses:** A disputed catalog cannot refuse reads at its stores, since the operator could not log in. The gateways refuse the statements instead, except procedures and queries of one `tessel` table. Two replacements cannot follow each other at once: meta counts the first store as quarantined until its next heartbeat.
 - **Cost:** One bad replica stops its region until an operator has run one command; before, the other two went on. Each statement makes one look-up in the routing table. The comparison of indexes reads each indexed table once more, on one replica. The vote was 12 lines; the dispute and the repair add about 330, and the indexes 170.
-- **Test:** `TestVerifyKeepsRowThatTwoReplicasHaveLost`, `TestRegionWithDivergentLeaderAnswersNothingUntilItsRepair`, `TestDisputedRegionKeepsItsReplicasBesideADecommission`, `TestGatewaysForgetCatalogOfReplacedReplica` and `TestVerifyComparesIndexesWithTheirTables` in `internal/gateway`; `TestVerifyRepairsReplicaUnderLoad` on processes
+- **Test:** `TestVerifyKeepsRowThatTwoReplicasHaveLost`, `TestRegionWithDivergentLeaderAnswersNothingUntilItsRepair`, `TestDisputedRegionKeepsItsReplicasBesideADecommission`, `TestGatewaysForgetCatalogOfReplacedReplica` and `TestVerifyComparesIndexesWithTheirTables` in `internal/integration/recovery`; `TestVerifyRepairsReplicaUnderLoad` on processes

@@ -8,4 +8,4 @@ Status: fixed
 - **Fix:** That of [K246](K246.md) completes the index before the table is used. The catalogs and `GROUP BY` take the transaction's own definitions as built, and a pending `NOT NULL` reports 23502 to every writer.
 - **Check:** Of 369 random pipelines, one had another result than in PostgreSQL 15, against 18 of 176 in 0.2.0. It has two errors, and the later one comes first because it occurs in a Parse message.
 - **Cost:** That of K246.
-- **Test:** `TestPipelineReportsViolationOfItsNotNull`, `TestPipelineSeesItsConstraintsAsValid` and `TestPipelineUsesItsOwnPendingConstraints` in `internal/gateway`
+- **Test:** `TestPipelineReportsViolationOfItsNotNull`, `TestPipelineSeesItsConstraintsAsValid` and `TestPipelineUsesItsOwnPendingConstraints` in `internal/integration/isolation`

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** The first fix of [K186](K186.md) checked only the writes that a read meets. The other commit's new entry lay in a range without any.
 - **Fix:** A read skips the check of all writes only if its spans have no commit since the last one.
 - **Cost:** That of K186.
-- **Test:** `TestLargeTransactionReadsNoCommitThatContradictsItsWrites` in `internal/gateway`
+- **Test:** `TestLargeTransactionReadsNoCommitThatContradictsItsWrites` in `internal/integration/isolation`

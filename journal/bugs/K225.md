@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** The fix of K61 moved the drop of a missing object behind all additions, to keep `ADD x DEFAULT 1, ALTER x DROP DEFAULT` working.
 - **Fix:** A statement with such a drop, which PostgreSQL always refuses, runs in the written order, as in 0.1.0.
 - **Cost:** None.
-- **Test:** `TestDropOfAMissingObjectRemovesNoLaterAddition` in `internal/gateway`
+- **Test:** `TestDropOfAMissingObjectRemovesNoLaterAddition` in `internal/integration/ddl`

@@ -9,4 +9,4 @@ Status: fixed
 - **Cost:** The stored sequence has a new field, a backup has both counters, and such a block writes two keys. A gateway of 0.2.0 ignores the field, and still has the bug. Speed was not measured.
 - **Rejected:** Taking the call for a move forward would ignore a reset after each restart. So would a gateway of 0.2.0, if the new field named the new counter and not the old one.
 - **Not covered:** A gateway that the call has not reached is [K296](K296.md). A move back to the first value, or by 65,536 values or more, asks no gateway, so each can use the rest of its block until the commit.
-- **Test:** `TestUncommittedSetvalInsideAStoppedGatewaysBlockRepeatsNoValue` and `TestValuesDrawnAfterABackwardSetvalAreUnique` in `internal/gateway`. On processes, 1,500 random transactions with `setval`, other sessions' `nextval` and killed gateways repeated no value; 0.2.0 failed 133 checks.
+- **Test:** `TestUncommittedSetvalInsideAStoppedGatewaysBlockRepeatsNoValue` and `TestValuesDrawnAfterABackwardSetvalAreUnique` in `internal/integration/isolation`. On processes, 1,500 random transactions with `setval`, other sessions' `nextval` and killed gateways repeated no value; 0.2.0 failed 133 checks.

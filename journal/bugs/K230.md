@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** Only the current leaders on live stores report lag.
 - **Fix:** Meta keeps the last reported lag of a store that is down, until it sends a heartbeat or has no replicas.
 - **Cost:** None.
-- **Test:** `TestLagOfDownStoreOutlastsItsLeaders` in `internal/gateway`
+- **Test:** `TestLagOfDownStoreOutlastsItsLeaders` in `internal/integration/recovery`

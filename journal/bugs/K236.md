@@ -8,4 +8,4 @@ Status: fixed
 - **Fix:** The next write or DDL statement first validates the new constraints in the transaction's snapshot. If one is then removed, that counts as a read of the table (K2), so a concurrent write is not dropped unchecked.
 - **Cost:** Such a pipeline reads the table once more for each constraint.
 - **Later:** The fix of [K246](K246.md) replaced the single validation.
-- **Test:** `TestPipelineValidatesAConstraintBeforeItsNextChange` in `internal/gateway`
+- **Test:** `TestPipelineValidatesAConstraintBeforeItsNextChange` in `internal/integration/isolation`

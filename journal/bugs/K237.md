@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** The shared counter (K62) had to advance by 2^64, which overflowed to 0.
 - **Fix:** A `setval` of over 2^63 steps starts a new counter.
 - **Cost:** None.
-- **Test:** `TestSetvalAtTheEndOfTheFullRangeRepeatsNoValue` in `internal/gateway`
+- **Test:** `TestSetvalAtTheEndOfTheFullRangeRepeatsNoValue` in `internal/integration/isolation`

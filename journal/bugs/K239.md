@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** The fix of K176 took a missing answer for a negative one.
 - **Fix:** The store asks again until each gateway has answered, has been replaced or has left `tessel.nodes`.
 - **Cost:** After a power loss with one lost disk, a gateway that stays down delays those regions by its lease of 30 s. One that is silent for longer counts as lost (K176).
-- **Test:** `TestEmptyNodeWithNameOfStoppedStoreLosesNoRows` in `internal/gateway`
+- **Test:** `TestEmptyNodeWithNameOfStoppedStoreLosesNoRows` in `internal/integration/recovery`

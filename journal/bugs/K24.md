@@ -8,4 +8,4 @@ Status: fixed
 - **Fix:** After a second failure, the next attempt reserves all keys that it wrote at their leaders, waits for the locks on them, and then takes its snapshot. The gateway renews the reservation while it works. Younger prewrites fail rather than wait, so there is no deadlock. A store may lose a reservation, which costs one more attempt.
 - **Cost:** Younger writers of those rows wait for the whole attempt, or get 40001 if they cannot be rerun. A lost gateway's reservation lasts up to 1 s. The stores have two new methods.
 - **Since 0.3.0:** [Row locks](../row-locks.md#on-the-code-of-022) replace the reservations.
-- **Test:** `TestLargeUpdateCommitsBesideSmallOnes` and `TestRowLocksLastAsLongAsTheirGateway` in `internal/gateway`
+- **Test:** `TestLargeUpdateCommitsBesideSmallOnes` and `TestRowLocksLastAsLongAsTheirGateway` in `internal/integration/isolation`

@@ -9,4 +9,4 @@ Status: fixed
 - **Fix:** Each reservation of timestamps replicates the start of the window. Every meta node notes on its monotonic clock when it has applied that, and a new leader continues from there.
 - **Failed attempts:** The last reservation alone missed the time without a leader, because it can be applied after the election. The one before it is now used too. The first test measured its second of margin from a commit timestamp, which is up to 0.75 s ahead after an election; it now uses the clock.
 - **Cost:** About 30 bytes in each reservation, which 0.2.0 ignores. The time in which all meta nodes are stopped still does not count: on their disks it equals a clock jump, after which [K151](K151.md) requires the read to succeed.
-- **Test:** `TestNewMetaLeaderRefusesTimestampBeyondRetention` and `TestRetentionWindowContinuesAcrossMetaLeaders` in `internal/gateway`
+- **Test:** `TestNewMetaLeaderRefusesTimestampBeyondRetention` and `TestRetentionWindowContinuesAcrossMetaLeaders` in `internal/integration/timetravel`

@@ -9,4 +9,4 @@ Status: fixed
 - **Failed attempts:** 0.2.0 made all InitPlans eager in some statements, which missed set-returning functions and ran untaken branches. Running at the first use alone broke sorts, unions and correlated subqueries that the eager order had got right; a comparison of 480 statements with PostgreSQL and both releases showed that. 108 that were wrong in 0.2.0 are right, and 55 still differ, 7 of which 0.1.0 got right: see [K300](K300.md), the rest of K238, and the order of calls in the manual.
 - **Cost:** That of K238.
 - **Later:** [One rule](../side-effect-order.md) replaced this fix: no InitPlan is lazy, and a statement whose plan could decide the order is refused.
-- **Test:** `TestCurrvalBesideAConditionalSubqueryIsRefused` in `internal/gateway`; `TestStatefulCallsInSubqueries` in `internal/sql/sqltest`
+- **Test:** `TestCurrvalBesideAConditionalSubqueryIsRefused` in `internal/integration/isolation`; `TestStatefulCallsInSubqueries` in `internal/sql/sqltest`

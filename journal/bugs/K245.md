@@ -8,4 +8,4 @@ Status: fixed
 - **Fix:** Each `setval` records the consecutive values that the transaction takes after it, and a rerun returns those again. The record ends where another session has taken a value.
 - **Cost:** Two integers per call. A rerun that takes fewer values leaves a gap, as a rollback does.
 - **Rejected:** A new counter for the rerun, as in [K227](K227.md), needs less code. But a gateway of 0.2.0 would then show K235 during an upgrade.
-- **Test:** `TestRerunReturnsTheValueOfItsSetval` and `TestSetvalDeterminesAllLaterValuesWithAndWithoutReruns` in `internal/gateway`
+- **Test:** `TestRerunReturnsTheValueOfItsSetval` and `TestSetvalDeterminesAllLaterValuesWithAndWithoutReruns` in `internal/integration/isolation`

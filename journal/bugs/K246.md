@@ -16,4 +16,4 @@ Status: fixed
 | The same, beside 100 writes a second | 0.9 | 2.2 | 2.1 | 7.4 |
 
 - **Superseded:** With [table locks](../table-locks.md), the concurrent writer waits.
-- **Test:** `TestWriterFollowsThePipelineThatAddsAConstraint` in `internal/gateway`
+- **Test:** `TestWriterFollowsThePipelineThatAddsAConstraint` in `internal/integration/isolation`

@@ -13,4 +13,4 @@ Status: fixed
 - **Remainder:** A sequence repeats the values that only a stopped, restarted or silent gateway has returned, or one of 0.2.1 or earlier, and those that followed a lost `setval`. Also not covered: a loss of more IDs than are skipped, column IDs after a second loss of the same writes, and a statement that precedes the gateway's notice of the new timeline.
 - **Cost:** Gaps in object IDs and column numbers, and longer hidden keys, after a resumption. Object IDs last for 255 of those. From then on, the first use of each sequence, also of a new one, waits up to 2 s for all gateways. A release that takes over 375 ms leaves a gap. With the fix of K296, 10 million calls of `nextval` took 6.1 to 6.4 s, against 4.9 to 5.5 s in 0.2.1 (three runs each, shared machine).
 - **Final fix:** After the catalog may have lost writes, `nextval` fails with 55000 until a `setval`, and each table until its loss is accepted. Table and column IDs continue above the highest ones in the rows; see [the rule](../abandonment.md). That closes the remainder, and the reports of the gateways are deleted.
-- **Test:** `lost_catalog_ids_test.go` in `internal/gateway`
+- **Test:** `lost_catalog_ids_test.go` in `internal/integration`

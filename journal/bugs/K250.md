@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** A split that cut a group of locks dropped the mark of [K184](K184.md).
 - **Fix:** Each part of the group keeps it.
 - **Cost:** None.
-- **Test:** `TestAbandonedLockExpiresWhileItsRegionMovesAndSplits` in `internal/gateway`
+- **Test:** `TestAbandonedLockExpiresWhileItsRegionMovesAndSplits` in `internal/integration/isolation`

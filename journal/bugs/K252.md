@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** Their input was parsed without the catalog. `COPY TO` wrote the name in every format, and `COPY FROM` read an object ID.
 - **Fix:** Both resolve names as a cast does, also for arrays and `regnamespace`. A binary `COPY` of a table writes object IDs, as PostgreSQL does.
 - **Cost:** A program that reads such a column of a binary `COPY table TO` as text must use `COPY (SELECT ...) TO`, whose result keeps the documented type text.
-- **Test:** `TestCopyReadsTheRegclassValuesThatItWrites` and `TestProtocolSequencesMatchPostgres` in `internal/gateway`
+- **Test:** `TestCopyReadsTheRegclassValuesThatItWrites` and `TestProtocolSequencesMatchPostgres` in `internal/integration/protocol`

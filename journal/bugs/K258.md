@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** The store waited only for its leaders to move, and took intermediate rows with it that could differ if they were computed again.
 - **Fix:** Requests mark such rows. A stopping store waits until all of them are released, and then retains no more. Reads prefer other replicas meanwhile.
 - **Cost:** A stop can take up to `--shutdown-timeout`, and a query that runs for longer still fails. Two requests have a new field, so both the gateway and the store need the fix.
-- **Test:** `TestRollingRestartFailsNoQueryWithUnrepeatableOutputs` in `internal/gateway`
+- **Test:** `TestRollingRestartFailsNoQueryWithUnrepeatableOutputs` in `internal/integration/queries`

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** The validation planned the expression's original text against the current catalog.
 - **Fix:** It takes the expression from the catalog that it plans against.
 - **Cost:** None.
-- **Test:** `TestNotNullValidatesItsColumnAfterAConcurrentRename` in `internal/gateway`
+- **Test:** `TestNotNullValidatesItsColumnAfterAConcurrentRename` in `internal/integration/ddl`

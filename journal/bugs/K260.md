@@ -9,4 +9,4 @@ Status: fixed
 - **Failed attempts:** Comparing with the next clock alone missed a correction in two steps. Comparing with later clocks must allow for the decay of their lead.
 - **Cost:** A time that the clock has shown twice still means the later moment.
 - **Since 0.3.0:** [One clock](../one-clock.md) has replaced the conversion of times by a fixed function.
-- **Test:** `TestReadAtReportedTimeSurvivesClockSteps` in `internal/gateway`
+- **Test:** `TestReadAtReportedTimeSurvivesClockSteps` in `internal/integration/timetravel`

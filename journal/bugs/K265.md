@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** The statement skipped such a row. PostgreSQL locks it.
 - **Fix:** It writes the row back unchanged, as `FOR UPDATE` does.
 - **Cost:** An upsert that skips unchanged rows now writes them, without their index entries, and conflicts with their other writers. They count toward the size limit of a transaction. In one run on three busy cores, six clients that upsert the same two unchanged rows fell from about 1,040 to 80 statements a second. With a returned row in each transaction, half of them got 40001, and none did before. `DO NOTHING` locks nothing.
-- **Test:** `TestUpsertLocksARowThatFailsItsCondition` in `internal/gateway`
+- **Test:** `TestUpsertLocksARowThatFailsItsCondition` in `internal/integration/isolation`

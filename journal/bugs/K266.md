@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** The check of a statement's snapshot against the buffered writes skipped increments.
 - **Fix:** It checks them too, as the commit of a transaction that has read does. The statement then causes a rerun, or fails with 40001.
 - **Cost:** A read after only increments of its table makes one more request. Speed was not measured.
-- **Test:** `TestQueryNeverMissesAnIncrementOfItsTransaction` in `internal/gateway`
+- **Test:** `TestQueryNeverMissesAnIncrementOfItsTransaction` in `internal/integration/isolation`

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** Budgets counted stored bytes. Columns share one value, and padding and zeros are not stored. The results of percentiles and of window aggregates, the digits of numeric sums, and nested groups of a regular expression were not counted at all.
 - **Fix:** Each is charged or checked before it is built, or as it grows: result rows in `encodeInParts`, calls in `Call.apply`, intermediate rows in `emitInParts`, written rows in `checkRow`, the copies of many aggregates between their calls. An `INSERT` stops listing its keys at one that is too long. Error details and `EXPLAIN` print `...` for a value that would grow by over 16 MiB.
 - **Cost:** Such a statement fails with 53200 where it used to exceed the budget, and a row above 1 GiB with 54000. A `numeric` aggregate with long digits may spill earlier.
-- **Test:** `TestValuesThatAreLongerThanTheirStorageAreCharged` and `TestOneLongValueIsNotCopiedForEachOfItsUses` in `internal/gateway`
+- **Test:** `TestValuesThatAreLongerThanTheirStorageAreCharged` and `TestOneLongValueIsNotCopiedForEachOfItsUses` in `internal/integration/memory`

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** A cached plan referred to its whole catalog snapshot, also when that was outdated, and the cache counted only the statement.
 - **Fix:** A plan refers to its snapshot weakly, and keeps only the relations that it uses. Whenever new plans have used a cache generation's size in definitions, the cache drops the plans of other snapshots. After 2,000 pairs, the gateway had 276 MiB of its 512 MiB.
 - **Cost:** A transaction on an older catalog may plan a statement again. Speed was not measured.
-- **Test:** `TestCachedPlansDoNotRetainOutdatedDefinitions` in `internal/gateway`
+- **Test:** `TestCachedPlansDoNotRetainOutdatedDefinitions` in `internal/integration/memory`

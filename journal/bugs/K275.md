@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** The plan shares the constant, but its text repeats it, and was not charged.
 - **Fix:** Each expression node and each line is charged to the pool when it is formatted.
 - **Cost:** An `EXPLAIN` whose text exceeds about half of the free pool fails with 53200.
-- **Test:** `TestExplainIsChargedForEachUseOfAConstant` in `internal/gateway`
+- **Test:** `TestExplainIsChargedForEachUseOfAConstant` in `internal/integration/memory`

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** The text of a `CASE` was copied for each branch. `CREATE TABLE` compared each name with all earlier ones, and checked its limits only at the end. Neither checked for a cancellation.
 - **Fix:** The branches are joined once, and `EXPLAIN` checks at each node. `CREATE TABLE` checks its limits before each column and constraint, and for a cancellation before each constraint.
 - **Cost:** A statement beyond a limit reports that, and no longer an error in a later element.
-- **Test:** `TestCreateTableStopsAtTheLimitOfItsElements` in `internal/gateway`
+- **Test:** `TestCreateTableStopsAtTheLimitOfItsElements` in `internal/integration/ddl`

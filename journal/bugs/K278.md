@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** It runs transactions of its own, and did not check the session's mode.
 - **Fix:** It fails with 25006 there. The procedures that change regions or stores change no rows, and still run.
 - **Cost:** None.
-- **Test:** `TestRestoreIsRefusedInReadOnlySession` in `internal/gateway`
+- **Test:** `TestRestoreIsRefusedInReadOnlySession` in `internal/integration/isolation`

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** The metric took the state of `tessel.nodes`, in which `decommissioning` precedes `down`.
 - **Fix:** The metric counts a silent store with replicas as `down`. `tessel.nodes` keeps its state, which `tessel node decommission` follows.
 - **Cost:** None.
-- **Test:** `TestDeadStoreCountsAsDownWhileItIsDecommissioning` in `internal/gateway`
+- **Test:** `TestDeadStoreCountsAsDownWhileItIsDecommissioning` in `internal/integration/operations`

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** Every error of a store's export counted as one of the storage.
 - **Fix:** The gateway recognizes the error of a collected snapshot, and reports 72000. It compares the text, because a gateway of 0.2.0 would ignore a new field and repeat its request forever.
 - **Cost:** None.
-- **Test:** `TestBackupThatLosesItsSnapshotReportsThat` in `internal/gateway`
+- **Test:** `TestBackupThatLosesItsSnapshotReportsThat` in `internal/integration/backup`

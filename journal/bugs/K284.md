@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** The search for dependent defaults, checks and views ran once for each sequence.
 - **Fix:** One search covers all sequences of the statement.
 - **Cost:** None. A statement that drops a sequence still binds each definition once.
-- **Test:** `TestDropBindsEachDefaultOnce` in `internal/gateway`
+- **Test:** `TestDropBindsEachDefaultOnce` in `internal/integration/ddl`

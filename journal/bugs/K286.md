@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** A failed build whose goal another transaction had reached skipped its clean-up. But each `SET NOT NULL` has a check of its own.
 - **Fix:** Such a build removes its pending checks.
 - **Cost:** None.
-- **Test:** `TestCanceledSetNotNullLeavesNoCheckAfterConcurrentOne` in `internal/gateway`
+- **Test:** `TestCanceledSetNotNullLeavesNoCheckAfterConcurrentOne` in `internal/integration/ddl`

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** Every `RETURNING` list counted as a read. The field of the error was never set.
 - **Fix:** Only a list that uses a column needs `SELECT`. An error with a table has the schema `public`.
 - **Cost:** None.
-- **Test:** `TestWriterWithoutSelectGetsConstantsAndConstraintNames` in `internal/gateway`
+- **Test:** `TestWriterWithoutSelectGetsConstantsAndConstraintNames` in `internal/integration/auth`

@@ -8,4 +8,4 @@ Status: fixed
 - **Fix:** The catalog keeps the record, and repeats the drop each minute, while a region of the span has no majority. The cost of K215 remains for a deletion that is in progress.
 - **Rejected:** Dropping every key prefix that a resumed catalog does not refer to. A catalog on old disks would delete the tables of a history that can still replace it (K155).
 - **Cost:** One call of meta a minute from each gateway, for each such table or index.
-- **Test:** `TestResumedCatalogCollectsTableThatWasUnavailable` in `internal/gateway`
+- **Test:** `TestResumedCatalogCollectsTableThatWasUnavailable` in `internal/integration/recovery`

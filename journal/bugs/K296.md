@@ -11,4 +11,4 @@ Status: fixed
 - **Cost:** A `setval` that goes back by less than 65,536 values, and not to the first one, makes one more commit and one more write in meta. It took 45 to 65 ms, against 41 to 46 ms in 0.2.1 (three runs each, shared machine). Each gateway scans a new system table once for each watermark. Gateways of 0.2.0 and 0.2.1 ignore the bound, and still have the bug.
 - **Cost in availability:** The raised watermark opens the 2 s of [K149](K149.md), also if the `setval` is rolled back. Independent testing of the fix paused two of the catalog's stores just after one: 12 of 12 statements on another table timed out, and none in 0.2.1. Storing the bound only if a gateway has not answered would narrow this. It was rejected on paper, because meta's answers omit a stopping or replaced gateway that is not live, which could then repeat values.
 - **Checked:** A dead gateway's lock on the table of bounds delays no commit, because a reader waits for no writer. In a Go test, an insert after an abandoned lock and a new watermark did not wait.
-- **Test:** `TestUncommittedSetvalInsideAnUnreachableGatewaysBlockRepeatsNoValue`, `TestWriteOnlyPipelineAfterAnUnseenSetvalRepeatsNoValue` and `TestSetvalDeterminesTheNextValueAfterAnUnseenOneRollsBack` in `internal/gateway`. On processes with a paused gateway, 0.2.1 repeated 11 values in each of three runs; now none.
+- **Test:** `TestUncommittedSetvalInsideAnUnreachableGatewaysBlockRepeatsNoValue`, `TestWriteOnlyPipelineAfterAnUnseenSetvalRepeatsNoValue` and `TestSetvalDeterminesTheNextValueAfterAnUnseenOneRollsBack` in `internal/integration/isolation`. On processes with a paused gateway, 0.2.1 repeated 11 values in each of three runs; now none.

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** The removal of [K280](K280.md) started no timeline, so one history took the other for an ordinary stale replica.
 - **Fix:** The survivor enters a new timeline. The later one wins, and the other store saves its rows, as after any other use of the command.
 - **Cost:** One election for each region. An abandoned store that returns saves its rows even if none was lost.
-- **Test:** `TestSurvivorThatIsAbandonedInTurnSavesItsRows` in `internal/gateway`
+- **Test:** `TestSurvivorThatIsAbandonedInTurnSavesItsRows` in `internal/integration/recovery`

@@ -8,4 +8,4 @@ Status: fixed
 - **Failed attempt:** Checking up to 1,024 consecutive writes as one span brought this to 15 and 19 ms. Scans after scattered writes became 8% to 36% slower, because a span with over 4,096 rows counts as changed. It was removed.
 - **Fix:** [Row locks](../row-locks.md) keep other commits off the written keys. A query checks only whether one of the latest 256 locks was lost.
 - **Cost:** One request for a query of a table that its transaction has written.
-- **Test:** `TestMinimumOfAKeyDoesNotCheckDistantWrites` in `internal/gateway`
+- **Test:** `TestMinimumOfAKeyDoesNotCheckDistantWrites` in `internal/integration/isolation`

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** An attempt at [K218](K218.md) took each recent version for a committed write. Each replica checks a prewrite when it applies it, so only the damaged one had that of the increment.
 - **Fix:** The attempt was undone. An operator now chooses the source.
 - **Cost:** None.
-- **Test:** `TestVerifyReplacesDamagedReplicaWithAdditionalVersion` in `internal/gateway`
+- **Test:** `TestVerifyReplacesDamagedReplicaWithAdditionalVersion` in `internal/integration/recovery`

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** An attempt at [K147](K147.md) waited for the commits on all other tables instead. It took a missed write of dropped rows for harmless, but a new table of that name makes the drop a `TRUNCATE`. Its rerun also kept the wait for an outdated list of tables.
 - **Fix:** The attempt is reverted.
 - **Cost:** K147 is open again.
-- **Test:** `TestWriterOfAnUnavailableRegionDoesNotOvertakeADrop` in `internal/gateway`
+- **Test:** `TestWriterOfAnUnavailableRegionDoesNotOvertakeADrop` in `internal/integration/ddl`

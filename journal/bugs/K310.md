@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** The fix of [K269](K269.md) charged for all keys and then waited for an admission, so waiters filled the pool. That of [K270](K270.md) charged for the results of a whole window partition.
 - **Fix:** Keys need no admission, and are charged only beyond 16 MiB and the size of the longest list. A window computes its results 256 rows at a time, and emits long ones at once.
 - **Cost:** That part of the keys is outside the pool, as all of them were in 0.2.0. `string_agg` or `array_agg` over a whole partition of 800,000 rows takes 657 ms instead of 269.
-- **Test:** `TestConcurrentKeyListsDoNotFillThePool` and `TestWindowResultsNeedNotFitInMemoryTogether` in `internal/gateway`
+- **Test:** `TestConcurrentKeyListsDoNotFillThePool` and `TestWindowResultsNeedNotFitInMemoryTogether` in `internal/integration/memory`

@@ -10,4 +10,4 @@ Status: fixed
 - **Cost:** After a write of a changed table, the commit scans the recent keys of the queried tables while it holds the lock. Such a migration fails with 40001 if it cannot be rerun. Beside four busy writers, a rebuild from 20,000 rows in one query string committed in 0.11 s, against 0.07 s before, in one run each.
 - **Limits:** K332 is about a transaction that writes no row of the changed table. K331, K333, K334 and K336 correct this fix and that of K315. K336 lists the migrations that 0.2.1 commits beside inserts, and that now get 40001.
 - **Superseded:** [Table locks](../table-locks.md) have replaced this fix.
-- **Test:** `TestRebuildFromAnotherTableLosesNoWrite`, `TestMigrationBesideAWriterHasASerialResult`, `TestGeneratedMigrationBesideAWriterHasASerialResult` and `TestRebuildCommitsBesideAWriterOfItsSource` in `internal/gateway`
+- **Test:** `TestRebuildFromAnotherTableLosesNoWrite`, `TestMigrationBesideAWriterHasASerialResult`, `TestGeneratedMigrationBesideAWriterHasASerialResult` and `TestRebuildCommitsBesideAWriterOfItsSource` in `internal/integration/ddl`

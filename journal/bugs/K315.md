@@ -9,4 +9,4 @@ Status: fixed
 - **Rejected:** Removing the second order. A backfill that is sent statement by statement would always fail beside inserts.
 - **Cost:** Beside busy writers, a migration that cannot be rerun now gets 40001 if it queries a written table in two snapshots, as two backfills at `READ COMMITTED` do, or updates older columns by a query after its change. In the latter case a build on that table also holds its lock.
 - **Superseded:** [Table locks](../table-locks.md) have replaced this fix.
-- **Test:** `TestMigrationDoesNotClearARowThatItHasNotCopied` and `TestUsualMigrationsCommitBesideAWriter` in `internal/gateway`, and those of K314
+- **Test:** `TestMigrationDoesNotClearARowThatItHasNotCopied` and `TestUsualMigrationsCommitBesideAWriter` in `internal/integration/ddl`, and those of K314

@@ -8,4 +8,4 @@ Status: fixed
 - **Fix:** `COMMIT`, `ROLLBACK` and `ROLLBACK TO` have no such charge: they drop everything that refers to those settings.
 - **Failed attempt:** The first test filled the pool with queries, and passed without the fix. A refused query's own reservation had made the pool look full. It now uses `SET`.
 - **Cost:** None.
-- **Test:** `TestEndOfTransactionNeedsNoMemoryForItsSettings` in `internal/gateway`
+- **Test:** `TestEndOfTransactionNeedsNoMemoryForItsSettings` in `internal/integration/memory`

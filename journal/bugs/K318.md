@@ -8,4 +8,4 @@ Status: fixed
 - **Fix:** In a stale snapshot, `nextval` reads the current definition. If the sequence is gone, or for a `setval`, the transaction is rerun in a fresh snapshot. Both functions are refused with `tessel.read_timestamp`, and no other function changes stored data.
 - **Regression:** Independent testing of the fix found that `currval` still used the dropped sequence: it returned 1 after `nextval` had returned 9000. It now makes the same check as `nextval`.
 - **Cost:** Such a statement, also one with only `currval`, takes one timestamp, and so waits while meta is unavailable. It gets 40001 if it needs a rerun after rows of its transaction were sent.
-- **Test:** `TestSequenceCallsIgnoreMaxStaleness` and `TestCurrvalMatchesNextvalUnderMaxStaleness` in `internal/gateway`
+- **Test:** `TestSequenceCallsIgnoreMaxStaleness` and `TestCurrvalMatchesNextvalUnderMaxStaleness` in `internal/integration/isolation`

@@ -9,4 +9,4 @@ Status: fixed
 - **Failed attempt:** Comparing with the buffer as of the end of the query. Independent testing showed that asyncpg binds a portal without executing it, so changes before the first fetch were missed. Dropping those rows at the first fetch then lost one whose change `ROLLBACK TO` undid later.
 - **Rejected:** Running the query lazily. With `LIMIT`, PostgreSQL returns a further row in place of a skipped one, which needs that. Such a fetch now fails with 0A000 where it returned the changed row.
 - **Cost:** One look-up in the write buffer for each fetched row and locked table; not measured. A cursor keeps the rows of its `OFFSET` until the first fetch.
-- **Test:** `TestMatchesPostgres/locking_cursors.sql` and `locking_cursor_test.go` in `internal/gateway`
+- **Test:** `TestMatchesPostgres/locking_cursors.sql` and `locking_cursor_test.go` in `internal/integration/protocol`

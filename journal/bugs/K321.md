@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** The end of the data was returned before the header was compared.
 - **Fix:** With `HEADER MATCH`, data without a header line fails with 22P04. Plain `HEADER` still accepts it, as in PostgreSQL.
 - **Cost:** None.
-- **Test:** `TestMatchesPostgres/copy.sql` in `internal/gateway`
+- **Test:** `TestMatchesPostgres/copy.sql` in `internal/integration/protocol`

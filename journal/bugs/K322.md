@@ -9,4 +9,4 @@ Status: fixed
 - **Failed attempts:** On paper, the nearest period as the meaning of a skipped time: during an outage, that can be an earlier period with a wrong clock.
 - **Cost:** A new field in meta's record, which earlier releases ignore, and a record for each reservation that is over 500 ms late. The leader measures its clock every 250 ms, so the moment of a step is no more precise. Steps forward from before the upgrade are unknown. After a step back, a time that the clock has never reached is a future time.
 - **Since 0.3.0:** [One clock](../one-clock.md) has replaced the conversion of times by a fixed function.
-- **Test:** `TestReadAtReportedTimeAfterRandomClockFaults` in `internal/gateway`
+- **Test:** `TestReadAtReportedTimeAfterRandomClockFaults` in `internal/integration/timetravel`

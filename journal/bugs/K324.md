@@ -8,4 +8,4 @@ Status: fixed
 - **Fix:** The rejection names those transactions. If a majority of the voters return a checksum without them, `verify` rolls their locks back, as a sweeper would, and compares again. After an error, it still handles the findings that it has.
 - **Rejected:** Quarantining the replica that rejects, or ignoring the lock in its checksum. A healthy replica has such a lock for a moment before the sweeper's rollback.
 - **Cost:** One more write and one more comparison for such a region. The rolled-back values are missing from the saved rows of the damaged replica; the majority has them. A region still fails if no majority returns a checksum.
-- **Test:** `verify_orphan_lock_test.go` in `internal/gateway`
+- **Test:** `verify_orphan_lock_test.go` in `internal/integration`

@@ -8,4 +8,4 @@ Status: fixed
 - **Fix:** If a task's query cannot compute its inputs again, the peer pings such a store at once, and fetches if it answers.
 - **Failed attempt:** Marking single sources. A report names a store, so an unsent fetch of a repeatable input also dropped that store's share of the unrepeatable one.
 - **Cost:** After a real loss, such a query fails up to 0.6 s later. A request has a new field, so both the gateway and the stores need the fix.
-- **Test:** `TestQueryWithUnrepeatableOutputsUsesStoreThatHasJustStarted` in `internal/gateway`
+- **Test:** `TestQueryWithUnrepeatableOutputsUsesStoreThatHasJustStarted` in `internal/integration/queries`

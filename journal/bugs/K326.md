@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** Such a migration writes no row, so no key conflicts, and the write compared only the table's storage with that of earlier reads.
 - **Fix:** The write also compares the column that each name refers to. It is rerun, or fails with 40001.
 - **Cost:** That also happens if the transaction has read only other columns of the table.
-- **Test:** `TestWriteFailsIfAColumnWasReplacedSinceARead` in `internal/gateway`
+- **Test:** `TestWriteFailsIfAColumnWasReplacedSinceARead` in `internal/integration/ddl`

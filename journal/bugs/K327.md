@@ -8,4 +8,4 @@ Status: fixed
 - **Fix:** It also releases them after a call that failed or whose response it dropped. A store retains nothing more for an exchange that it has released within the last minute.
 - **Failed attempt:** Retaining nothing for a canceled request. The release uses another connection, and overtook the cancellation: independent testing still saw 3 of 12 stops take 30 s.
 - **Cost:** Such a query can end up to 1 s later if one of its stores has just fallen silent. The rows of a gateway that crashes still expire only after a minute.
-- **Test:** `TestCanceledQueriesDoNotDelayTheStopOfAStore` in `internal/gateway`
+- **Test:** `TestCanceledQueriesDoNotDelayTheStopOfAStore` in `internal/integration/queries`

@@ -9,4 +9,4 @@ Status: fixed
 - **Failed attempts:** On paper, treating each gap at a change of the leader as an outage: a leader with a correct clock that follows one with a wrong clock leaves the same gap, and the earlier period has shown those times once.
 - **Cost:** None in format or messages. Which times the clock has shown is known to 1 s around a step. A node that was down cannot tell an outage from a step forward: if it leads next, a repeated time in that outage means the earlier moment.
 - **Since 0.3.0:** [One clock](../one-clock.md) has replaced the conversion of times by a fixed function.
-- **Test:** `TestReadAtReportedTimeAfterRandomClockFaults` in `internal/gateway`
+- **Test:** `TestReadAtReportedTimeAfterRandomClockFaults` in `internal/integration/timetravel`

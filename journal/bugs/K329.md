@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** The version key was a new row, so it did not conflict. The transaction stored the timestamp of its first snapshot, which was below the previous version, and `CheckUnchanged` looks for a higher one.
 - **Fix:** The version is at least the timestamp of the transaction's last snapshot, which has the previous version.
 - **Cost:** None.
-- **Test:** `TestChangeThatBeganOnAnEmptyCatalogIsNoticed` in `internal/gateway`
+- **Test:** `TestChangeThatBeganOnAnEmptyCatalogIsNoticed` in `internal/integration/ddl`

@@ -8,4 +8,4 @@ Status: fixed
 - **Fix:** Once `nextval` has found a restarted sequence, a write of a table that was truncated or dropped by then is rerun, or fails with 40001. Its commit would have failed too.
 - **Cost:** The 40001 comes at the statement instead of the commit.
 - **Limits:** Rows that a concurrent `DELETE` has removed are still in the snapshot, so an insert collides with them whether its key is a constant or from a restarted sequence.
-- **Test:** `TestInsertConflictsWithARestartingTruncate` in `internal/gateway`
+- **Test:** `TestInsertConflictsWithARestartingTruncate` in `internal/integration/ddl`

@@ -8,4 +8,4 @@ Status: fixed
 - **Fix:** After an error of class 21, 22 or 23, the statement runs the commit's check up to its own snapshot. If that fails, the transaction is rerun, or fails with 40001.
 - **Cost:** A failed statement of a migration scans the recent keys of its tables. A true violation may show only in the retry.
 - **Superseded:** [Table locks](../table-locks.md) have replaced this fix.
-- **Test:** `TestMigrationDoesNotFailWithTheErrorOfAWritersRow` in `internal/gateway`
+- **Test:** `TestMigrationDoesNotFailWithTheErrorOfAWritersRow` in `internal/integration/ddl`

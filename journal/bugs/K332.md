@@ -11,4 +11,4 @@ Status: fixed
 - **Failed attempt:** The same check for every migration. It fixes the first open case, but a rebuild that cannot be rerun then fails after any write of its source, which PostgreSQL allows: `TestRebuildCommitsBesideAWriterOfItsSource` got 40001.
 - **Rejected:** A stored marker for each statement that uses a table without writing it. That adds a key, and often a region, to ordinary commits.
 - **Fix:** The table is locked from the statement on, and a writer checks every table that it has used. See [table locks](../table-locks.md).
-- **Test:** `TestRebuildInOneQueryLosesNoUnmatchedUpdate`, `TestRebuildInABlockLosesNoUnmatchedUpdate` and `TestChangeCommitsAfterAWriterThatOnlyReadsItsTable` in `internal/gateway`
+- **Test:** `TestRebuildInOneQueryLosesNoUnmatchedUpdate`, `TestRebuildInABlockLosesNoUnmatchedUpdate` and `TestChangeCommitsAfterAWriterThatOnlyReadsItsTable` in `internal/integration/ddl`

@@ -8,4 +8,4 @@ Status: fixed
 - **Fix:** It also tries the state of the changed table's first query. The tables that were queried earlier must be unwritten until then.
 - **Cost:** A commit whose first check fails scans those tables' recent keys.
 - **Superseded:** [Table locks](../table-locks.md) have replaced this fix.
-- **Test:** `TestBackfillAfterAQueryOfAnIdleTableCommits` in `internal/gateway`
+- **Test:** `TestBackfillAfterAQueryOfAnIdleTableCommits` in `internal/integration/ddl`

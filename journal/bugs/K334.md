@@ -8,4 +8,4 @@ Status: fixed
 - **Fix:** That reason counts only if it holds for every table with a build.
 - **Cost:** A write of the small table during the build causes a rerun, or 40001.
 - **Superseded:** [Table locks](../table-locks.md) have replaced this fix.
-- **Test:** `TestWriterWaitsForABuildBesideAnotherChange` in `internal/gateway`
+- **Test:** `TestWriterWaitsForABuildBesideAnotherChange` in `internal/integration/ddl`

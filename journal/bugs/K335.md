@@ -11,4 +11,4 @@ Status: fixed
 - **Failed attempts:** The samples alone left 7 of 100 reads up to 0.2 s late. An oracle that refuses timestamps until the reservation has arrived passed the case, with 0 of 100 wrong reads. But a reservation that takes longer than its 750 ms has expired when it arrives. In one run each, a client made 12 updates in 12 s instead of 199 at 300 ms for each sync, and none instead of 89 at 800 ms. On paper: a window that grows with the delay breaks the bound on lost state, and the other users of the fixed window.
 - **Corrected test:** With three meta nodes, the test of the fix failed 6 of 600 runs. Of 300 runs that recorded the term, the only one that failed was the only one whose stall had ended it, which is the open part. The test now has one meta node.
 - **Fix:** [One clock](../one-clock.md) has replaced the conversion of times by a fixed function.
-- **Test:** `TestReadAtReportedTimeOmitsCommitsAfterLateReservation` and `TestNextMetaLeaderOmitsCommitsAfterLateReservation` in `internal/gateway`
+- **Test:** `TestReadAtReportedTimeOmitsCommitsAfterLateReservation` and `TestNextMetaLeaderOmitsCommitsAfterLateReservation` in `internal/integration/timetravel`

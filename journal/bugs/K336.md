@@ -22,4 +22,4 @@ Status: fixed
   - After a backfill beside inserts, a true error of class 21, 22 or 23 in a savepoint can arrive as 40001, although `ROLLBACK TO` and the commit then succeed. The check of K331 counts the failed statement. Without that, an error that a writer's row has caused would pass as the migration's own, and the client might skip the statement and commit.
 - **Failed attempt:** No such rerun if the string writes only the new columns of one table, because no other table gains a row. But a swap by `RENAME` gives a name other rows, and independent testing lost a payment that way. It was undone.
 - **Fix:** Writers wait, so no order has to be found for them. All these rules are deleted. See [table locks](../table-locks.md).
-- **Test:** `TestHarmlessMigrationsCommitBesideAnInsert`, `TestMigrationPrecedesAnInsertThatItHasNotSeen`, `TestChangeOfAnIdleTableCausesNoRerunOfABackfill`, `TestUpdateOfAnotherRangeCommitsBesideAnInsert`, `TestBackfillWithAnUnrelatedStatementCommitsBesideAnInsert` and `TestErrorInASavepointKeepsItsCodeBesideAnInsert` in `internal/gateway`
+- **Test:** `TestHarmlessMigrationsCommitBesideAnInsert`, `TestMigrationPrecedesAnInsertThatItHasNotSeen`, `TestChangeOfAnIdleTableCausesNoRerunOfABackfill`, `TestUpdateOfAnotherRangeCommitsBesideAnInsert`, `TestBackfillWithAnUnrelatedStatementCommitsBesideAnInsert` and `TestErrorInASavepointKeepsItsCodeBesideAnInsert` in `internal/integration/ddl`

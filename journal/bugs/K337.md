@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** The writer is ordered after the migration (K315), although it has read a row that the migration writes. Readers leave no record, so the commit cannot find that.
 - **Failed attempt:** No such order after any write of another table. It fixes the case, but a tool's update of its version table has the same form, so every backfill by such a tool fails beside inserts: `TestUsualMigrationsCommitBesideAWriter` got 40001.
 - **Fix:** The writer waits for the lock of the altered table, and then takes its snapshot. See [table locks](../table-locks.md).
-- **Test:** `TestWriterDoesNotMissBothABackfillAndASetting` in `internal/gateway`
+- **Test:** `TestWriterDoesNotMissBothABackfillAndASetting` in `internal/integration/ddl`

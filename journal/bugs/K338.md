@@ -11,4 +11,4 @@ Status: fixed
 - **Cost of the first fix:** A step forward of up to 2 s at a change of the leader counts as an outage. A time that it skips then means the moment of the step, even if the clock has shown it earlier.
 - **It also left:** With syncs of 700 ms that begin after the step, `TestReadAtRepeatedTimeInOutageAfterSlowSyncs` still fails in about 1 of 100 runs, with and without the fix of [K342](K342.md). The cause was not traced, and that test is marked as a race.
 - **Fix:** [One clock](../one-clock.md) has replaced the conversion of times by a fixed function.
-- **Test:** `TestReadAtRepeatedTimeInOutageAfterSlowSyncs`, `TestReadAtRepeatedTimeInOutageAfterStepDuringSlowSyncs` and `TestReadAtRepeatedTimeInOutageAfterStepDuringStalls` in `internal/gateway`
+- **Test:** `TestReadAtRepeatedTimeInOutageAfterSlowSyncs`, `TestReadAtRepeatedTimeInOutageAfterStepDuringSlowSyncs` and `TestReadAtRepeatedTimeInOutageAfterStepDuringStalls` in `internal/integration/timetravel`

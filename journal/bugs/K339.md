@@ -11,4 +11,4 @@ Status: fixed
 - **Cost of the first fix:** The moment of a step in a stall is still known only to the length of the stall, as in each release. The earlier period is assumed to last throughout it.
 - **Corrected test:** With three meta nodes, the test of the fix got the refusal in 6 of 900 runs, probably because its stall had ended the term. It now has one meta node, and passed 840 runs.
 - **Fix:** [One clock](../one-clock.md) has replaced the conversion of times by a fixed function. Before that, the expected failure was made to restart the leader after the stall, and showed the bug in 20 of 20 runs instead of 1 of 90.
-- **Test:** `TestReadAtTimeInStallBeforeStepBack` and `TestReadAtTimeInStallBeforeStepBackAndFailover` in `internal/gateway`
+- **Test:** `TestReadAtTimeInStallBeforeStepBack` and `TestReadAtTimeInStallBeforeStepBackAndFailover` in `internal/integration/timetravel`

@@ -8,4 +8,4 @@ Status: fixed
 - **Fix:** A gap before such a record counts as an outage if the oracle's lead after it is at least as long as the gap. 0.2.1 gave the end of such a gap too.
 - **Cost:** As on 0.2.1, this is a guess for history from before the upgrade: a step forward that corrects at most about half of a lead also counts as an outage, and an outage that is longer than the remaining lead does not.
 - **Since 0.3.0:** [One clock](../one-clock.md) has replaced the conversion of times by a fixed function.
-- **Test:** `TestReadAtReportedTimeAfterRandomClockFaults` in `internal/gateway`
+- **Test:** `TestReadAtReportedTimeAfterRandomClockFaults` in `internal/integration/timetravel`

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** The first fetch locks all rows. `ROLLBACK TO` undid those locks, and kept the portal, which was older than the savepoint.
 - **Fix:** A fetch locks its rows again if the transaction no longer has their locks.
 - **Cost:** One look-up in the write buffer for each fetched row and locked table; not measured. The commit gets 40001 if another transaction has changed such a row while it was unlocked, and the fetch gets 25006 if the transaction has become read-only.
-- **Test:** `TestLockingPortalLocksRowsThatItFetchesAfterARollback` in `internal/gateway`
+- **Test:** `TestLockingPortalLocksRowsThatItFetchesAfterARollback` in `internal/integration/isolation`

@@ -8,4 +8,4 @@ Status: fixed
 - **Fix:** It takes such a reading once the record is applied.
 - **Cost:** None.
 - **Since 0.3.0:** [One clock](../one-clock.md) has replaced the conversion of times by a fixed function.
-- **Test:** `TestReadAtReportedTimeAfterCorrectionOfClockInStall` in `internal/gateway`
+- **Test:** `TestReadAtReportedTimeAfterCorrectionOfClockInStall` in `internal/integration/timetravel`

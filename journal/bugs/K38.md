@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** The pool sends `pg_advisory_unlock_all()` and `UNLISTEN *`, which were unsupported.
 - **Fix:** Both succeed. No session can hold an advisory lock or listen, so they have nothing to do.
 - **Cost:** None known.
-- **Test:** `TestMatchesPostgres/session_modes.sql` in `internal/gateway`
+- **Test:** `TestMatchesPostgres/session_modes.sql` in `internal/integration/protocol`

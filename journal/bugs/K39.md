@@ -7,4 +7,4 @@ Status: not reproduced on this code
 - **Cause:** Not established for that commit.
 - **Fix:** The test came with the fix of K3, and passes on this code.
 - **Cost:** None.
-- **Test:** That test, in `internal/gateway`
+- **Test:** That test, in `internal/integration`

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** The inner rollback removed each written definition that was not the savepoint's, including the committed one of an earlier write.
 - **Fix:** A savepoint records the length of the list of written definitions, and a rollback truncates the list to it.
 - **Cost:** None.
-- **Test:** `TestCommitChecksATableAfterNestedRollbacks` in `internal/gateway`
+- **Test:** `TestCommitChecksATableAfterNestedRollbacks` in `internal/integration/ddl`

@@ -8,5 +8,5 @@ Status: fixed
 - **Fix:** A byte or an escape without a character is an error that names the line. Date and interval text is cut at PostgreSQL's token boundaries, and each field may occur once. Options keep their text, `PREPARE` drops modifiers, and conflicting template fields raise 22007.
 - **Cost:** Text that runs fields together without a separator is now refused. Speed was not measured.
 - **Failed attempts:** Patching the single-pass date parser: of 120,000 generated inputs that both accepted, 375 distinct ones had another value than in PostgreSQL, in too many forms. Refusing all that PostgreSQL refuses would have broken readable input such as `Tue 2024-02-27`.
-- **Test:** `TestAcceptedDateTimeInputMatchesPostgreSQL` and `TestIrregularInputIsReadWholeOrRefused` in `internal/types`; `TestMatchesPostgres/input_values.sql` in `internal/gateway`
+- **Test:** `TestAcceptedDateTimeInputMatchesPostgreSQL` and `TestIrregularInputIsReadWholeOrRefused` in `internal/types`; `TestMatchesPostgres/input_values.sql` in `internal/integration/protocol`
 - **Same kind:** A final `\.` without a line ending was dropped from CSV input. It is a value, as in PostgreSQL 15.

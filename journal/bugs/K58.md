@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** It restored the settings and kept the snapshot.
 - **Fix:** It releases the snapshot if `tessel.read_timestamp` changes. A snapshot is stale only if the settings of every open savepoint allow that. As in PostgreSQL, the isolation level and `READ WRITE` cannot be set after a savepoint.
 - **Cost:** None known.
-- **Test:** `TestRollbackToSavepointEndsPastAndStaleReads` and `testdata/session_modes.sql` in `internal/gateway`
+- **Test:** `TestRollbackToSavepointEndsPastAndStaleReads` and `testdata/session_modes.sql` in `internal/integration/isolation`

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** A `DELETE` or `UPDATE` wrote nothing to a building unique index if the key belonged to another row. Once that row had gone, the backfill wrote the entry without a conflict.
 - **Fix:** The writer locks the entry's key in that case.
 - **Cost:** One more written key, only beside a duplicate during a build.
-- **Test:** `TestUniqueBuildKeepsNoEntryOfARemovedValue` in `internal/gateway`
+- **Test:** `TestUniqueBuildKeepsNoEntryOfARemovedValue` in `internal/integration/ddl`

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** A pending check was identified by its name and text. `TRUNCATE` completed pending indexes but not pending checks. The builds after a commit stopped at the first failure.
 - **Fix:** A check records the table version that added it. `TRUNCATE` completes both, and the waiting statement then succeeds. Builds on several tables run before the commit (K15).
 - **Cost:** One more optional field in the stored definition of a check.
-- **Test:** `TestBuildDoesNotPublishALaterCheckOfTheSameName`, `TestTruncateCompletesTheBuildOfAPrimaryKey` and `TestFailedBuildInACommitCommitsNothing` in `internal/gateway`
+- **Test:** `TestBuildDoesNotPublishALaterCheckOfTheSameName`, `TestTruncateCompletesTheBuildOfAPrimaryKey` and `TestFailedBuildInACommitCommitsNothing` in `internal/integration/ddl`

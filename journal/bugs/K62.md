@@ -15,4 +15,4 @@ Status: fixed
 - **Cause:** `setval` started a new counter, while older snapshots drew from the old one.
 - **Fix:** A `setval` above every reserved value keeps the counter and raises its lower bound. The gateway first returns the rest of its own block. `nextval` uses the current definition at every isolation level. K140 is what remains.
 - **Cost:** One more timestamp for a statement with `nextval` at REPEATABLE READ, and a new field in the stored sequence.
-- **Test:** `TestSetvalAppliesToAnOlderSnapshot` and `TestUncommittedSetvalRepeatsNoValue` in `internal/gateway`
+- **Test:** `TestSetvalAppliesToAnOlderSnapshot` and `TestUncommittedSetvalRepeatsNoValue` in `internal/integration/isolation`

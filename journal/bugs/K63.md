@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** The function was strict, so it was not called.
 - **Fix:** A NULL value resets the setting, a NULL `is_local` is false, and a NULL name is an error.
 - **Cost:** None known.
-- **Test:** `TestMatchesPostgres/session_modes.sql` in `internal/gateway`
+- **Test:** `TestMatchesPostgres/session_modes.sql` in `internal/integration/protocol`

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** They were summed like those of different transactions, with the positive amounts first.
 - **Fix:** They are chained in their order, shortened to the steps to the highest and the lowest running sum and to the total. A statement that reads its row also reports an overflow itself.
 - **Cost:** None known.
-- **Test:** `TestOwnIncrementsApplyInTheirOrder` in `internal/gateway`, `TestChainedDeltasEqualSequentialOnes` in `internal/rowcodec`
+- **Test:** `TestOwnIncrementsApplyInTheirOrder` in `internal/integration/isolation`, `TestChainedDeltasEqualSequentialOnes` in `internal/rowcodec`

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** The commit reported whichever key a store rejected first.
 - **Fix:** It reads which inserted keys exist, and reports the first by table, with the primary key before the indexes.
 - **Cost:** That of K12.
-- **Test:** `TestDuplicateKeyAtCommitNamesTheFirstUniqueConstraint` in `internal/gateway`
+- **Test:** `TestDuplicateKeyAtCommitNamesTheFirstUniqueConstraint` in `internal/integration/isolation`

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** A segment ended by the stored size of its rows, in which a default has no bytes. Builds were in no budget.
 - **Fix:** A table with more than 1 KiB of such defaults has no segments. Smaller ones, and repeated dictionary entries, count toward a segment's size. Builds are charged to the segments' share, and a panic in one drops only that segment.
 - **Cost:** Scans of such a table read the row store. Stores with little memory build smaller segments.
-- **Test:** `TestWideDefaultKeepsItsTableOutOfSegments` in `internal/gateway`
+- **Test:** `TestWideDefaultKeepsItsTableOutOfSegments` in `internal/integration/memory`

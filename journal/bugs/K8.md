@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** The templates were interpreted by rules inferred from a few samples.
 - **Fix:** The readers and writers follow PostgreSQL's rules for widths, separators, signs and `FX`. Generated templates are compared with PostgreSQL. Patterns that 0.1.0 refused are still refused.
 - **Cost:** Input that does not match a number template is now read as PostgreSQL reads it, where 0.1.0 refused it. Speed was not measured.
-- **Test:** `TestAgainstPostgreSQL/date_templates` and `/number_templates` in `internal/expr`; `TestMatchesPostgres/input_values.sql` in `internal/gateway`
+- **Test:** `TestAgainstPostgreSQL/date_templates` and `/number_templates` in `internal/expr`; `TestMatchesPostgres/input_values.sql` in `internal/integration/protocol`

@@ -15,6 +15,6 @@ Status: fixed
 - **Cause:** The stored text was bound under the new name.
 - **Fix:** The rename removes the qualifiers.
 - **Cost:** None.
-- **Test:** `TestRenameTableWithQualifiedCheck` in `internal/gateway`
+- **Test:** `TestRenameTableWithQualifiedCheck` in `internal/integration/ddl`
 
 [K113](K113.md) has the write that failed after `RELEASE`.

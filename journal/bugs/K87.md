@@ -8,4 +8,4 @@ Status: fixed
 - **Fix:** A changed result names `RevalidateCachedQuery`, and a parameter that no longer fits its column `transformAssignedExpr`, as in PostgreSQL. An error of planning replaces the response to `Bind`.
 - **Failed attempts:** The routine alone was enough for asyncpg. postgres.js 4.4 still failed, because it retries nothing after `BindComplete`.
 - **Cost:** None known.
-- **Test:** `TestErrorOfOutdatedStatementNamesTheRoutineThatDriversExpect` and the sequence "outdated statement fails at its Bind" in `internal/gateway`
+- **Test:** `TestErrorOfOutdatedStatementNamesTheRoutineThatDriversExpect` and the sequence "outdated statement fails at its Bind" in `internal/integration/protocol`

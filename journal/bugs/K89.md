@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** The timeout was a deadline on receiving any whole message inside a transaction.
 - **Fix:** It bounds only the time without input, and does not apply during `COPY`.
 - **Cost:** As in PostgreSQL, it no longer ends a `COPY` whose client has stalled.
-- **Test:** `TestSessionThatSendsDataIsNotIdle` in `internal/gateway`
+- **Test:** `TestSessionThatSendsDataIsNotIdle` in `internal/integration/protocol`

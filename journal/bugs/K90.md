@@ -7,7 +7,7 @@ Status: fixed
 - **Cause:** They were the column IDs, one of which the hidden key takes.
 - **Fix:** `Table.GetAttributeNumber` leaves it out, for all catalogs and for RowDescription.
 - **Cost:** None.
-- **Test:** `TestAttributeNumbersOmitHiddenKey` in `internal/gateway`
+- **Test:** `TestAttributeNumbersOmitHiddenKey` in `internal/integration/ddl`
 
 ## RowDescription has no table or column number
 
@@ -15,4 +15,4 @@ Status: fixed
 - **Cause:** The planner did not record where a result column came from.
 - **Fix:** It records that for the columns of tables and views, also through subqueries and grouping.
 - **Cost:** None known.
-- **Test:** `TestRowDescriptionNamesTheOriginOfEachColumn` in `internal/gateway`
+- **Test:** `TestRowDescriptionNamesTheOriginOfEachColumn` in `internal/integration/protocol`

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** An absent field counted as a version.
 - **Fix:** A version below 1 is damage. A flip that turns the digit into a higher one cannot be told from a newer format, so that error's hint names both causes.
 - **Cost:** None known.
-- **Test:** `TestManifestWithoutFormatVersionIsDamaged` in `internal/gateway`
+- **Test:** `TestManifestWithoutFormatVersionIsDamaged` in `internal/integration/backup`

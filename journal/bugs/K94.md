@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** A store applies an increment without the limit on a row's size, and the restore wrote each row under that limit.
 - **Fix:** A restore writes rows of any size, so backups that exist already become usable.
 - **Cost:** None known.
-- **Test:** `TestRestoreAcceptsRowThatIncrementGrewBeyondLimit` in `internal/gateway`
+- **Test:** `TestRestoreAcceptsRowThatIncrementGrewBeyondLimit` in `internal/integration/backup`

@@ -8,4 +8,4 @@ Status: fixed
 - **Fix:** Each backup writes its catalog file under a recognizable name and then lists such files. It continues only if it finds no other.
 - **Cost:** One more listing for each backup. Two backups that start at the same moment can both fail with 55006.
 - **Failed attempts:** Not built: an exclusive write of the manifest. Some S3 servers ignore `If-None-Match`, and some mounts have no hard links.
-- **Test:** `TestAtMostOneOfTwoBackupsToOneLocationSucceeds` in `internal/gateway`
+- **Test:** `TestAtMostOneOfTwoBackupsToOneLocationSucceeds` in `internal/integration/backup`

@@ -8,4 +8,4 @@ Status: fixed
 - **Fix:** The rows of a table with such a column are decoded and translated, and their keys and index entries built again. The translation is a permutation, so no two keys become one.
 - **Cost:** Such tables restore more slowly; not measured.
 - **Failed attempts:** The first test passed without the fix, because its tables happened to get their old IDs again.
-- **Test:** `TestRestoredRegclassValuesNameTheSameRelations` in `internal/gateway`
+- **Test:** `TestRestoredRegclassValuesNameTheSameRelations` in `internal/integration/backup`

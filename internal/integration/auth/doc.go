@@ -1,0 +1,2 @@
+// Package auth tests roles, privileges and their limits.
+package auth

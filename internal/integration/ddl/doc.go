@@ -1,0 +1,2 @@
+// Package ddl tests schema changes, table locks and index builds beside other sessions.
+package ddl

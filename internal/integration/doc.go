@@ -1,0 +1,2 @@
+// Package integration has the tests that drive a whole cluster through SQL, in one package for each topic.
+package integration

@@ -1,0 +1,2 @@
+// Package isolation tests transactions through SQL: snapshots, row locks, guards, reruns and sequences.
+package isolation

@@ -1,0 +1,29 @@
+package memory_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"tessel/internal/integration/harness"
+	"tessel/internal/testcluster"
+)
+
+func TestCachedPlansDoNotRetainOutdatedDefinitions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const roundCount, defaultBytes = 200, 500_000
+		f := harness.StartFixture(t, testcluster.Options{MetaCount: 1})
+		f.First.Run("CREATE TABLE narrow (id int PRIMARY KEY); CREATE TABLE wide (id int PRIMARY KEY, body text DEFAULT '" + strings.Repeat("x", defaultBytes) + "')")
+		// A plan reaches the definition of wide through its snapshot, or directly.
+		for _, table := range []string{"narrow", "wide"} {
+			initialBytes := harness.ReadHeapStatistics().HeapAlloc
+			for i := range roundCount {
+				f.First.Run(fmt.Sprintf("BEGIN; ALTER TABLE wide ADD COLUMN added int; SELECT id FROM %s WHERE id = %d; ROLLBACK", table, i))
+			}
+			require.Less(t, harness.ReadHeapStatistics().HeapAlloc, initialBytes+roundCount*defaultBytes/2, table)
+		}
+	})
+}

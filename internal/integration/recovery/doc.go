@@ -1,0 +1,2 @@
+// Package recovery tests what SQL returns after outages, lost and old disks, abandoned nodes and repairs.
+package recovery

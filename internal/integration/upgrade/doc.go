@@ -1,0 +1,2 @@
+// Package upgrade opens the data and the backups of each release.
+package upgrade
