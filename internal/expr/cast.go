@@ -79,7 +79,7 @@ func getCastContext(source, target types.Type) CastContext {
 		return context
 	}
 	switch {
-	case source == target || isUnknown(source):
+	case source == target || isUnknown(source) || source.IsSameEnum(target):
 		return Implicit
 	case source.IsArray && target.IsArray:
 		return getCastContext(source.Element(), target.Element())
@@ -162,9 +162,11 @@ func convertValue(environment *Environment, source, target types.Type, value typ
 		return convertValue(environment, textArray, target, texts)
 	case source == types.Bool && isTextual(target) && target != types.Name:
 		return types.NewString(strconv.FormatBool(value.Bool())), nil
+	case source == types.Inet && isTextual(target) && target != types.Name:
+		return parseValue(environment, target, string(types.AppendAddress(nil, value.Inet().Addr()))+"/"+strconv.Itoa(value.Inet().Bits()))
 	case isTextual(source) || (isJSON(source) && isJSON(target)):
 		return parseValue(environment, target, value.Text())
-	case isTextual(target):
+	case isTextual(target) || target.Kind == types.KindEnum:
 		return parseValue(environment, target, types.FormatText(source, value, environment.getLocation()))
 	case source == types.JSONB:
 		return convertJSONScalar(target, value)
@@ -181,7 +183,7 @@ var relativeDays = map[string]int64{"yesterday": -1, "today": 0, "tomorrow": 1}
 
 // parseValue extends types.ParseText by the words that refer to the transaction time.
 func parseValue(environment *Environment, target types.Type, text string) (types.Datum, error) {
-	value, err := types.ParseMonitoredText(target, text, environment.getLocation(), environment.Monitor)
+	value, err := environment.GetInputSettings().ParseText(target, text)
 	if err == nil || target.Category() != types.CategoryDateTime {
 		return value, err
 	}

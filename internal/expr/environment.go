@@ -22,6 +22,7 @@ type Environment struct {
 	Literals *Environment `cbor:"5,keyasint,omitempty"`
 	// ParameterErrors holds, by index, the errors of subqueries that have failed to set their parameter.
 	ParameterErrors map[int]*sqlerror.Error `cbor:"6,keyasint,omitempty"`
+	DateOrder       types.DateOrder         `cbor:"7,keyasint,omitempty"`
 	// StartTime is the timestamptz at which the statement began, by its gateway's wall clock. It only orders the work of statements.
 	StartTime int64 `cbor:"20,keyasint,omitempty"`
 	// Clock may be nil.
@@ -40,6 +41,11 @@ type TimeZone struct {
 	Location *time.Location
 	// Changed is nil unless the statement may set the zone. Once it has, this replaces Location.
 	Changed *atomic.Pointer[time.Location]
+}
+
+// GetInputSettings returns the settings with which e reads text.
+func (e *Environment) GetInputSettings() types.InputSettings {
+	return types.InputSettings{Zone: e.getLocation(), DateOrder: e.DateOrder, Monitor: e.Monitor}
 }
 
 func (e *Environment) getLocation() *time.Location { return e.TimeZone.getLocation() }

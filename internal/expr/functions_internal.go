@@ -30,6 +30,8 @@ const (
 	RowKey = "row_key"
 	// CheckedRowCount returns the row count of FETCH ... WITH TIES, which must not be negative. NULL means no limit.
 	CheckedRowCount = "checked_row_count"
+	// Require takes a value, a condition, a SQLSTATE and a message. It returns the value, or fails if the condition is false.
+	Require = "require"
 	// HashFraction maps a bytea to a float8 in [0, 1), and SampleFraction converts the percentage of TABLESAMPLE.
 	HashFraction   = "hash_fraction"
 	SampleFraction = "sample_fraction"
@@ -54,6 +56,12 @@ func (r *registry) defineInternal() {
 		})
 		r.define(SampleFraction+"(float8) float8", convertSamplePercentage, acceptingNull)
 		r.define(CheckedRowCount+"(int8) int8", checkRowCount, acceptingNull)
+		r.define(Require+"(anyelement, bool, text, text) anyelement", func(_ *Call, arguments []datum) (datum, error) {
+			if holds := arguments[1]; !holds.IsNull() && !holds.Bool() {
+				return types.Null, sqlerror.New(sqlerror.Code(arguments[2].Text()), "%s", arguments[3].Text())
+			}
+			return arguments[0], nil
+		}, acceptingNull)
 		r.defineRegression()
 		r.define(nullIfConverted+"(anyelement, any) anyelement", nullifyIfConvertedEquals, acceptingNull)
 		r.define(ScalarSubquery+"(anyarray) anyelement", getOnlyElement)

@@ -234,6 +234,10 @@ func SelectCommonType(construct string, inputs ...types.Type) (types.Type, error
 		case isUnknown(input) || input == common:
 		case isUnknown(common):
 			common = input
+		case input.IsSameEnum(common):
+			if len(input.Enum.Labels) > len(common.Enum.Labels) {
+				common = input
+			}
 		case input.Category() != common.Category():
 			return common, sqlerror.New(sqlerror.DatatypeMismatch, "%s types %s and %s cannot be matched", construct, common, input)
 		case !isPreferred(common) && CanCast(common, input, Implicit) && !CanCast(input, common, Implicit):

@@ -40,6 +40,7 @@ func newRegistry() *registry {
 	r.defineJSON()
 	r.defineJSONEditing()
 	r.defineOverlaps()
+	r.defineNetwork()
 	return r
 }
 

@@ -25,16 +25,28 @@ type Resolver struct {
 	Monitor types.Monitor
 	// DeferredLiteralCasts receives the casts of literals that depend on the Environment.
 	DeferredLiteralCasts []*Expr
+	// CheckedLiteralCasts receives those of them that are invalid in some date order.
+	CheckedLiteralCasts []*Expr
+	// IgnoresDateOrder, unless nil, reports whether ambiguous dates in literals are month first in every Environment.
+	IgnoresDateOrder func() bool
 	// VisitLiteralCast, unless nil, receives every cast of a literal of unknown type.
 	VisitLiteralCast func(cast *Expr)
 	// ResolveRelationLiteral, unless nil, may replace each literal that is read as a regclass.
 	ResolveRelationLiteral func(literal *Expr) *Expr
+	// labelTargets has, by index, the type in which each parameter of types.KindEnumLabel is read.
+	labelTargets map[int]types.Type
 }
 
 // Parameter returns a reference to parameter $(index+1).
 func (r *Resolver) Parameter(index int) *Expr {
 	for len(r.ParameterTypes) <= index {
 		r.ParameterTypes = append(r.ParameterTypes, types.Unknown)
+	}
+	if declared := r.ParameterTypes[index]; declared.Kind == types.KindEnumLabel {
+		if target, isKnown := r.labelTargets[index]; isKnown {
+			return &Expr{Kind: KindCast, Type: target, Arguments: []*Expr{NewParameter(index, declared)}}
+		}
+		return NewParameter(index, types.Unknown)
 	}
 	r.ParameterTypes[index] = r.ParameterTypes[index].WithPadding()
 	return NewParameter(index, r.ParameterTypes[index])
@@ -66,11 +78,7 @@ func (r *Resolver) Coerce(e *Expr, target types.Type, context CastContext) (*Exp
 	}
 	if e.Kind == KindParameter && isUnknown(e.Type) {
 		if isUnknown(r.getType(e)) {
-			r.ParameterTypes[e.Index] = target.WithoutModifier()
-			if IsCatalogReference(target.Element()) {
-				// Only a function with access to the catalog can read the name.
-				r.ParameterTypes[e.Index] = types.Type{Kind: types.KindText, IsArray: target.IsArray}
-			}
+			r.inferParameterType(e.Index, target.WithoutModifier())
 		}
 		e = r.Parameter(e.Index)
 	}
@@ -106,6 +114,23 @@ func (r *Resolver) Coerce(e *Expr, target types.Type, context CastContext) (*Exp
 	return r.foldCast(&Expr{Kind: KindCast, Type: target, Arguments: []*Expr{e}, IsExplicit: context == Explicit && target.MaxLength() > 0})
 }
 
+func (r *Resolver) inferParameterType(index int, target types.Type) {
+	switch declared := &r.ParameterTypes[index]; {
+	case target.Kind == types.KindEnum || declared.Kind == types.KindEnumLabel:
+		if r.labelTargets == nil {
+			r.labelTargets = map[int]types.Type{}
+		}
+		if r.labelTargets[index] = target; isUnknown(*declared) {
+			*declared = types.Type{Kind: types.KindEnumLabel, IsArray: target.IsArray}
+		}
+	case IsCatalogReference(target.Element()):
+		// Only a function with access to the catalog can read the name.
+		*declared = types.Type{Kind: types.KindText, IsArray: target.IsArray}
+	default:
+		*declared = target
+	}
+}
+
 // foldCast replaces the cast of a constant by its result, unless that depends on
 // the Environment. Only an invalid literal is an error here, because other casts
 // may be guarded by a CASE.
@@ -118,24 +143,41 @@ func (r *Resolver) foldCast(cast *Expr) (*Expr, error) {
 		r.VisitLiteralCast(cast)
 	}
 	value, err := cast.Evaluate(&Environment{Monitor: r.Monitor}, nil)
-	if err != nil {
-		if isUnknown(source.Type) {
-			return nil, err
-		}
-		return cast, nil
-	}
 	if source.Type.Element().Category() == types.CategoryDateTime || cast.Type.Element().Category() == types.CategoryDateTime {
-		// Any dependence on the clock or the zone shows in an environment where both differ.
-		// A cast of a timestamptz to a date could agree in both by chance.
-		other := Environment{TransactionTime: 3*types.MicrosecondsPerDay + types.MicrosecondsPerHour, TimeZone: TimeZone{Location: time.FixedZone("", 3600)}}
-		if otherValue, err := cast.Evaluate(&other, nil); err != nil || otherValue != value || source.Type.Kind == types.KindTimestampTZ {
+		// A cast of a timestamptz to a date could agree in all environments by chance.
+		if differs, mayFail := r.compareEnvironments(cast, value, err != nil); differs || source.Type.Kind == types.KindTimestampTZ {
 			if isUnknown(source.Type) {
-				r.DeferredLiteralCasts = append(r.DeferredLiteralCasts, cast)
+				if r.DeferredLiteralCasts = append(r.DeferredLiteralCasts, cast); mayFail {
+					r.CheckedLiteralCasts = append(r.CheckedLiteralCasts, cast)
+				}
 			}
-			return cast, nil //nolint:nilerr // The error recurs at execution if it applies to that environment.
+			return cast, nil
 		}
 	}
-	return NewConstant(value, cast.Type), nil
+	switch {
+	case err == nil:
+		return NewConstant(value, cast.Type), nil
+	case isUnknown(source.Type):
+		return nil, err
+	}
+	return cast, nil
+}
+
+var hourEastOfUTC = TimeZone{Location: time.FixedZone("", 3600)}
+
+// compareEnvironments reports whether another clock, zone or date order changes the outcome of cast, and whether it fails in any.
+func (r *Resolver) compareEnvironments(cast *Expr, value types.Datum, hasFailed bool) (differs, mayFail bool) {
+	orders := []types.DateOrder{types.DayFirst, types.YearFirst}
+	if r.IgnoresDateOrder != nil && r.IgnoresDateOrder() && isUnknown(cast.Arguments[0].Type) {
+		orders = []types.DateOrder{types.MonthFirst}
+	}
+	mayFail = hasFailed
+	for _, order := range orders {
+		other := Environment{TransactionTime: 3*types.MicrosecondsPerDay + types.MicrosecondsPerHour, TimeZone: hourEastOfUTC, DateOrder: order, Monitor: r.Monitor}
+		otherValue, err := cast.Evaluate(&other, nil)
+		differs, mayFail = differs || (err != nil) != hasFailed || err == nil && otherValue != value, mayFail || err != nil
+	}
+	return differs, mayFail
 }
 
 // coerceOperand coerces e to the declared type of an argument. It omits a cast

@@ -73,6 +73,9 @@ func (f AggregateFunction) IsOrderedSet() bool {
 // arguments. The caller then sets Filter, IsDistinct and OrderBy.
 func ResolveAggregate(resolver *expr.Resolver, name string, arguments []*expr.Expr) (AggregateCall, error) {
 	function := lookupAggregate(name)
+	if (function == Min || function == Max) && len(arguments) == 1 && arguments[0].Type.Category() == types.CategoryEnum {
+		return AggregateCall{Function: function, Type: arguments[0].Type, Arguments: arguments}, nil
+	}
 	overload, err := resolver.SelectOverload(name, function.listSignatures(), arguments)
 	return AggregateCall{Function: function, Type: overload.Result, Arguments: overload.Arguments}, err
 }
@@ -115,7 +118,7 @@ func (f AggregateFunction) listSignatures() []expr.Signature {
 	case Min, Max:
 		return listTypePreserving(types.Int2, types.Int4, types.Int8, types.Float4, types.Float8, types.NumericType,
 			types.Text, types.Char, types.OID, types.Date, types.Time, types.Timestamp, types.TimestampTZ,
-			types.IntervalType, expr.AnyArray)
+			types.IntervalType, types.Inet, expr.AnyArray)
 	case BoolAnd, BoolOr:
 		return listTypePreserving(types.Bool)
 	case BitAnd, BitOr:

@@ -48,6 +48,8 @@ type Column struct {
 	Identity Identity
 	// Generated is the SQL text of GENERATED ALWAYS AS, over the table's other column names.
 	Generated string `cbor:",omitempty"`
+	// Domain is a copy of the domain that the column is declared with, or nil. Type is its base type.
+	Domain *UserType `cbor:",omitempty"`
 	// MissingValue is the value of the column in rows written before the column
 	// was added. It is constant for the lifetime of ID.
 	MissingValue types.Datum

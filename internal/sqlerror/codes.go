@@ -67,6 +67,7 @@ const (
 	UndefinedColumn                     Code = "42703"
 	UndefinedObject                     Code = "42704"
 	DuplicateObject                     Code = "42710"
+	AmbiguousAlias                      Code = "42P09"
 	DuplicateAlias                      Code = "42712"
 	AmbiguousFunction                   Code = "42725"
 	GroupingError                       Code = "42803"

@@ -27,8 +27,8 @@ func newMultidimensionalError() error {
 	return sqlerror.Unsupported("an array with several dimensions or explicit bounds")
 }
 
-func parseArray(t Type, text string, zone *time.Location, monitor Monitor) (Datum, error) {
-	meter := parseMeter{monitor: monitor}
+func parseArray(t Type, text string, settings InputSettings) (Datum, error) {
+	meter := parseMeter{monitor: settings.Monitor}
 	body, hasOpeningBrace := strings.CutPrefix(trimSpace(text), "{")
 	if strings.HasPrefix(trimSpace(body), "{") || (strings.HasPrefix(body, "[") && strings.Contains(body, "]={")) {
 		return Null, newMultidimensionalError()
@@ -52,7 +52,7 @@ func parseArray(t Type, text string, zone *time.Location, monitor Monitor) (Datu
 		if element.IsNull() {
 			continue
 		}
-		parsed, err := parseUnmodifiedText(t.Element(), element.text, zone, monitor)
+		parsed, err := parseUnmodifiedText(t.Element(), element.text, settings)
 		if err = cmp.Or(err, meter.addElement(len(element.text), len(parsed.text))); err != nil {
 			return Null, err
 		}

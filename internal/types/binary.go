@@ -55,7 +55,7 @@ func appendInt(buffer []byte, value int64, size int16) []byte {
 // The result shares no memory with data.
 func ParseBinary(t Type, data []byte) (Datum, error) { return ParseMonitoredBinary(t, data, nil) }
 
-// ParseMonitoredBinary is the counterpart of ParseMonitoredText.
+// ParseMonitoredBinary is ParseBinary with the Monitor of InputSettings.
 func ParseMonitoredBinary(t Type, data []byte, monitor Monitor) (Datum, error) {
 	reader := binaryReader{data: data, meter: parseMeter{monitor: monitor}}
 	d, err := reader.readDatum(t)
@@ -72,7 +72,7 @@ func (r *binaryReader) readDatum(t Type) (Datum, error) {
 	switch {
 	case t.IsArray:
 		return r.readArray(t.Element())
-	case t.Class() == ClassInt:
+	case t.Class() == ClassInt && t.Kind != KindEnum:
 		return checkBinaryInt(t, r.readInt(t.Size()))
 	}
 	switch t.Kind {
@@ -84,10 +84,12 @@ func (r *binaryReader) readDatum(t Type) (Datum, error) {
 		return NewNumeric(r.readNumeric()), nil
 	case KindInterval:
 		return NewInterval(Interval{Microseconds: r.readInt(8), Days: int32(r.readInt(4)), Months: int32(r.readInt(4))}), nil
+	case KindInet:
+		return r.readInet(), nil
 	case KindUUID:
 		return NewString(string(r.readBytes(uuidLength))), nil
 	case KindInternalChar:
-		return parseUnmodifiedText(t, strings.TrimSuffix(string(r.readBytes(1)), "\x00"), nil, nil)
+		return parseUnmodifiedText(t, strings.TrimSuffix(string(r.readBytes(1)), "\x00"), InputSettings{})
 	case KindJSONB:
 		if r.readInt(1) != jsonbBinaryVersion {
 			r.isInvalid = true
@@ -98,7 +100,7 @@ func (r *binaryReader) readDatum(t Type) (Datum, error) {
 	if t.Kind == KindBytea {
 		return NewString(text), nil
 	}
-	return parseUnmodifiedText(t, text, nil, r.meter.monitor)
+	return parseUnmodifiedText(t, text, InputSettings{Monitor: r.meter.monitor})
 }
 
 func checkBinaryInt(t Type, value int64) (d Datum, err error) {
@@ -188,7 +190,7 @@ func AppendBinary(buffer []byte, t Type, d Datum) []byte {
 		return appendTupleBinary(buffer, t, d)
 	case t.IsArray:
 		return appendArrayBinary(buffer, t.Element(), d.Elements())
-	case t.Class() == ClassInt || t.Kind == KindFloat8:
+	case t.Class() == ClassInt && t.Kind != KindEnum || t.Kind == KindFloat8:
 		return appendInt(buffer, d.bits, t.Size())
 	}
 	switch t.Kind {
@@ -199,7 +201,9 @@ func AppendBinary(buffer []byte, t Type, d Datum) []byte {
 	case KindInterval:
 		value := d.Interval()
 		return appendInt(appendInt(appendInt(buffer, value.Microseconds, 8), int64(value.Days), 4), int64(value.Months), 4)
-	case KindChar:
+	case KindInet:
+		return appendInetBinary(buffer, d.Inet())
+	case KindChar, KindEnum:
 		return AppendText(buffer, t, d, nil)
 	case KindJSONB:
 		buffer = append(buffer, jsonbBinaryVersion)

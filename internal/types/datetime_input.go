@@ -12,6 +12,16 @@ import (
 // maxFieldDigits keeps every parsed field far from integer overflow.
 const maxFieldDigits = 9
 
+// DateOrder is the order of the fields in an ambiguous date such as 01/02/03.
+type DateOrder uint8
+
+// The date orders.
+const (
+	MonthFirst DateOrder = iota
+	DayFirst
+	YearFirst
+)
+
 // fieldSet is a set of the parts of a date and time, each of which may occur once.
 type fieldSet uint8
 
@@ -28,9 +38,9 @@ const (
 	dateFields = yearField | monthField | dayField
 )
 
-// dateTimeParser collects the fields of a date, time or timestamp.
-// Ambiguous numeric dates are month, day, year. ISO input does not allocate.
+// dateTimeParser collects the fields of a date, time or timestamp. ISO input does not allocate.
 type dateTimeParser struct {
+	order DateOrder
 	// isTimeOnly makes a lone number HHMMSS instead of YYMMDD.
 	isTimeOnly bool
 	kind       Kind
@@ -38,6 +48,8 @@ type dateTimeParser struct {
 
 	year, month, day          int64
 	isShortYear, hasMonthName bool
+	// dayOfYear, unless 0, replaces month and day.
+	dayOfYear int64
 
 	hour, minute, second, microsecond int64
 	// meridiem is "am", "pm" or empty.
@@ -52,8 +64,9 @@ type dateTimeParser struct {
 }
 
 // parseDateTime parses a value of type date, time, timestamp or timestamptz.
-func parseDateTime(t Type, text string, zone *time.Location) (int64, error) {
-	parser := dateTimeParser{isTimeOnly: t.Kind == KindTime, kind: t.Kind}
+func parseDateTime(t Type, text string, settings InputSettings) (int64, error) {
+	zone := settings.Zone
+	parser := dateTimeParser{order: settings.DateOrder, isTimeOnly: t.Kind == KindTime, kind: t.Kind}
 	if special, ok := parseSpecialTimestamp(trimSpace(text)); ok && t.Kind != KindTime {
 		if t.Kind == KindDate {
 			return TimestampToDate(special), nil
@@ -189,17 +202,23 @@ func (p *dateTimeParser) parsePackedTime(token string) bool {
 	return rest == "" && p.claim(timeField)
 }
 
-// addDateField assigns digits to the year, month or day, by its length and the fields before it.
+// addDateField assigns digits to the year, month or day, by its length, the date order and the fields before it.
 func (p *dateTimeParser) addDateField(digits string, hasMonthName bool) bool {
 	value, isLong := parseDigits(digits), len(digits) > 2
 	switch seen := p.seen & dateFields; {
-	case seen == dateFields || seen == yearField|dayField || seen == yearField && len(digits) == len("366"):
-		// A day of the year is not supported.
+	case seen == dateFields || seen == yearField|dayField:
 		return false
-	case seen == monthField|dayField, (seen == 0 || seen == monthField && hasMonthName) && isLong:
+	case seen == yearField && len(digits) == len("366") && value >= 1 && value <= 366:
+		p.dayOfYear = value
+		return p.claim(monthField | dayField)
+	case seen == monthField|dayField, (seen == 0 || seen == monthField && hasMonthName) && (isLong || p.order == YearFirst):
 		p.year, p.isShortYear = value, !isLong
 		return p.claim(yearField)
-	case seen&monthField != 0:
+	case seen == yearField|monthField && hasMonthName && isLong && p.isShortYear:
+		// What seemed to be the year is the day.
+		p.year, p.day, p.isShortYear = value, p.year, false
+		return p.claim(dayField)
+	case seen&monthField != 0 || seen == 0 && p.order == DayFirst:
 		p.day = value
 		return p.claim(dayField)
 	default:
@@ -401,6 +420,9 @@ func (p *dateTimeParser) getDate() (date int64, ok bool) {
 	}
 	if p.isBC {
 		year = 1 - year
+	}
+	if p.dayOfYear != 0 {
+		return MakeDate(year, time.January, 1) + p.dayOfYear - 1, true
 	}
 	return MakeDate(year, month, day), IsValidDay(year, month, day)
 }

@@ -18,30 +18,39 @@ import (
 // string result shares memory with text. zone, which is nil for UTC, applies to
 // a timestamptz without an offset.
 func ParseText(t Type, text string, zone *time.Location) (Datum, error) {
-	return ParseMonitoredText(t, text, zone, nil)
+	return InputSettings{Zone: zone}.ParseText(t, text)
 }
 
-// ParseMonitoredText is ParseText, except that monitor, which may be nil, can end the parsing of an array or a JSON document.
-func ParseMonitoredText(t Type, text string, zone *time.Location, monitor Monitor) (Datum, error) {
-	d, err := parseUnmodifiedText(t, text, zone, monitor)
+// InputSettings holds the settings of a session that change the meaning of text input.
+type InputSettings struct {
+	// Zone is nil for UTC.
+	Zone      *time.Location
+	DateOrder DateOrder
+	// Monitor, unless nil, can end the parsing of an array or a JSON document.
+	Monitor Monitor
+}
+
+// ParseText is the function ParseText with the settings s.
+func (s InputSettings) ParseText(t Type, text string) (Datum, error) {
+	d, err := parseUnmodifiedText(t, text, s)
 	if err != nil {
 		return Null, err
 	}
 	return ApplyModifier(t, d, false)
 }
 
-func parseUnmodifiedText(t Type, text string, zone *time.Location, monitor Monitor) (Datum, error) {
+func parseUnmodifiedText(t Type, text string, settings InputSettings) (Datum, error) {
 	if t == Int2Vector {
 		text = "{" + strings.Join(strings.Fields(text), ",") + "}"
 	}
 	if t.IsArray {
-		return parseArray(t, text, zone, monitor)
+		return parseArray(t, text, settings)
 	}
 	switch t.Kind {
 	case KindBool:
 		return parseBool(text)
 	case KindRegProc:
-		return ParseText(Text, strings.TrimPrefix(text, "pg_catalog."), zone)
+		return ParseText(Text, strings.TrimPrefix(text, "pg_catalog."), nil)
 	case KindRegType:
 		if named, ok := lookupTypeSpelling(text); ok {
 			return NewInt(int64(named.OID())), nil
@@ -58,13 +67,17 @@ func parseUnmodifiedText(t Type, text string, zone *time.Location, monitor Monit
 		value, err := ParseNumeric(text)
 		return NewNumeric(value), err
 	case KindDate, KindTime, KindTimestamp, KindTimestampTZ:
-		value, err := parseDateTime(t, text, zone)
+		value, err := parseDateTime(t, text, settings)
 		return NewInt(value), err
 	case KindInterval:
 		value, err := ParseInterval(text, UnitSecond)
 		return NewInterval(value), err
 	case KindUUID:
 		return parseUUID(text)
+	case KindInet:
+		return parseInet(text)
+	case KindEnum:
+		return parseEnum(t, text)
 	case KindBytea:
 		return parseBytea(text)
 	}
@@ -73,7 +86,7 @@ func parseUnmodifiedText(t Type, text string, zone *time.Location, monitor Monit
 	}
 	switch t.Kind {
 	case KindJSON, KindJSONB:
-		return parseJSON(t, text, monitor)
+		return parseJSON(t, text, settings.Monitor)
 	case KindChar:
 		text = strings.TrimRight(text, " ")
 	case KindName:
@@ -255,6 +268,10 @@ func AppendText(buffer []byte, t Type, d Datum, zone *time.Location) []byte {
 		return d.Interval().Append(buffer)
 	case KindUUID:
 		return appendUUID(buffer, viewBytes(d.text))
+	case KindInet:
+		return appendInetText(buffer, d.Inet())
+	case KindEnum:
+		return append(buffer, t.Enum.getLabel(d.bits)...)
 	case KindBytea:
 		return hex.AppendEncode(append(buffer, `\x`...), viewBytes(d.text))
 	case KindInternalChar:

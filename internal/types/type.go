@@ -49,6 +49,11 @@ const (
 	// KindPaddedChar is the type bpchar of a column, parameter or expression whose values may differ in length. Unlike those of KindChar,
 	// its datums include their trailing spaces, so they do not compare as SQL does.
 	KindPaddedChar
+	KindInet
+	// KindEnum holds the index of a label of Type.Enum. On the wire it is text.
+	KindEnum
+	// KindEnumLabel is the type of a parameter that is read as an enum. It holds text, so it outlasts a change of the labels.
+	KindEnumLabel
 	kindCount
 )
 
@@ -74,6 +79,7 @@ type Type struct {
 	// Modifier is PostgreSQL's typmod plus 1, so that 0 means no modifier.
 	// Set it with WithModifiers.
 	Modifier int32 `cbor:"3,keyasint,omitempty"`
+	Enum     Enum  `cbor:"4,keyasint,omitzero"`
 }
 
 // The scalar types without modifiers. Never assign to them.
@@ -104,6 +110,7 @@ var (
 	RegClass     = Type{Kind: KindRegClass}
 	RegType      = Type{Kind: KindRegType}
 	RegNamespace = Type{Kind: KindRegNamespace}
+	Inet         = Type{Kind: KindInet}
 	Void         = Type{Kind: KindVoid}
 )
 
@@ -115,6 +122,8 @@ const (
 	CategoryArray    Category = 'A'
 	CategoryBoolean  Category = 'B'
 	CategoryDateTime Category = 'D'
+	CategoryEnum     Category = 'E'
+	CategoryNetwork  Category = 'I'
 	CategoryNumeric  Category = 'N'
 	CategoryPseudo   Category = 'P'
 	CategoryString   Category = 'S'
@@ -163,6 +172,9 @@ var kinds = [kindCount]kindProperties{
 	KindInt2Vector:      {"int2vector", "int2vector", 0, 22, -1, ClassDatum, CategoryArray},
 	KindExpandedElement: {"record", "record", 0, 2249, -1, ClassDatum, CategoryArray},
 	KindRegProc:         {"regproc", "regproc", 24, 1008, 4, ClassString, CategoryString},
+	KindInet:            {"inet", "inet", 869, 1041, -1, ClassString, CategoryNetwork},
+	KindEnum:            {"anyenum", "anyenum", 25, 1009, -1, ClassInt, CategoryEnum},
+	KindEnumLabel:       {"text", "text", 25, 1009, -1, ClassString, CategoryString},
 	KindVoid:            {"void", "void", 2278, 0, 4, ClassString, CategoryPseudo},
 }
 
@@ -175,12 +187,12 @@ func ListTypes() []Type {
 			all = append(all, Type{Kind: kind, IsArray: true})
 		}
 	}
-	return all
+	return append(all, Inet, Inet.Array())
 }
 
 // LookupOID returns the type with PostgreSQL's object ID oid.
 func LookupOID(oid uint32) (Type, bool) {
-	for kind := range kindCount {
+	for kind := range KindEnum {
 		if properties := &kinds[kind]; oid != 0 && (oid == properties.oid || oid == properties.arrayOID) {
 			return Type{Kind: kind, IsArray: oid == properties.arrayOID}, true
 		}
@@ -193,7 +205,7 @@ func LookupOID(oid uint32) (Type, bool) {
 func LookupName(name string) (Type, bool) {
 	name, hasBrackets := strings.CutSuffix(name, "[]")
 	name, hasUnderscore := strings.CutPrefix(name, "_")
-	for kind := range kindCount {
+	for kind := range KindEnum {
 		if name == kinds[kind].catalogName || name == kinds[kind].sqlName {
 			found := Type{Kind: kind, IsArray: hasBrackets || hasUnderscore || kind == KindInt2Vector}
 			return found, found.OID() != 0
@@ -237,7 +249,10 @@ func (t Type) Size() int16 {
 // CatalogName returns pg_type.typname, such as "int4" or "_int4".
 func (t Type) CatalogName() string {
 	if t.IsArray && !t.isTuple() {
-		return "_" + kinds[t.Kind].catalogName
+		return "_" + t.Element().CatalogName()
+	}
+	if t.Kind == KindEnum {
+		return t.Enum.Name
 	}
 	return kinds[t.Kind].catalogName
 }
@@ -248,6 +263,8 @@ func (t Type) String() string {
 	switch {
 	case t.IsArray && !t.isTuple():
 		return t.Element().String() + "[]"
+	case t.Kind == KindEnum:
+		return t.Enum.Name
 	case t.Modifier == 0:
 		return name
 	case t.Kind == KindNumeric:

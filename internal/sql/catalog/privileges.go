@@ -64,7 +64,7 @@ func (p *Privileges) HasRole(id RoleID) bool { return p.IsSuperuser || p.roles[i
 
 const allPrivileges = privilege.AllOnTable | privilege.AllOnSequence | privilege.AllOnSchema
 
-// Get returns the privileges on the relation with the ID id. Its owner has all, and nobody has any without USAGE on its schema.
+// Get returns the privileges on the relation with the ID id. Nobody has any without USAGE on its schema.
 func (p *Privileges) Get(id keys.TableID) privilege.Set {
 	if p.IsSuperuser {
 		return allPrivileges
@@ -74,23 +74,28 @@ func (p *Privileges) Get(id keys.TableID) privilege.Set {
 		return p.onAll
 	case relation.Namespace == nil && !p.Get(p.Snapshot.LookupSchema(relation.Schema).ID).Contains(privilege.Usage):
 		return 0
-	case p.HasRole(relation.Owner):
-		return allPrivileges
 	case relation.Namespace == nil:
-		return p.onAll | p.byRelation[id]
+		return p.getAsOwner(relation) | p.onAll | p.byRelation[id]
 	case p.onAll != 0 || id == publicSchemaID && p.roles != nil:
-		return privilege.Usage | p.byRelation[id]
+		return p.getAsOwner(relation) | privilege.Usage | p.byRelation[id]
 	default:
-		return p.byRelation[id]
+		return p.getAsOwner(relation) | p.byRelation[id]
 	}
+}
+
+func (p *Privileges) getAsOwner(relation *Relation) privilege.Set {
+	if !p.HasRole(relation.Owner) {
+		return 0
+	}
+	return allPrivileges &^ relation.RevokedFromOwner
 }
 
 // GetOnDropped returns the grants that relation had when it was dropped, or none if it exists. They cannot
 // be revoked any more, so they are limited to those on the relation that now has its name, if there is one.
 func (p *Privileges) GetOnDropped(relation *Relation) privilege.Set {
 	granted := p.byDroppedRelation[relation.ID]
-	if p.Snapshot.byID[relation.ID] == nil && p.HasRole(relation.Owner) {
-		granted = allPrivileges
+	if p.Snapshot.byID[relation.ID] == nil {
+		granted |= p.getAsOwner(relation)
 	}
 	if replacement := p.Snapshot.Lookup(relation.Schema, relation.Name); replacement != nil {
 		granted &= p.Get(replacement.ID)

@@ -12,6 +12,7 @@ import (
 	"tessel/internal/rowcodec"
 	"tessel/internal/schema"
 	"tessel/internal/sql/planner"
+	"tessel/internal/sql/privilege"
 	"tessel/internal/txn"
 	"tessel/internal/types"
 )
@@ -40,18 +41,21 @@ const (
 // formatVersion starts every value of the system tables. A value of an earlier version decodes in the same way.
 const formatVersion = 3
 
-// Relation is a table, a view, a sequence or a schema. Exactly one of these fields is set. It is immutable.
+// Relation is a table, a view, a sequence, a schema or a type. Exactly one of these fields is set. It is immutable.
 type Relation struct {
 	// ID is the relation's object ID. Table.ID, its key prefix, starts equal and changes at TRUNCATE.
 	ID keys.TableID
 	// Schema is empty for a schema.
 	Schema    string `cbor:",omitempty"`
 	Name      string
-	Table     *schema.Table `cbor:",omitempty"`
-	View      *View         `cbor:",omitempty"`
-	Sequence  *Sequence     `cbor:",omitempty"`
-	Namespace *Namespace    `cbor:",omitempty"`
-	Owner     RoleID        `cbor:",omitempty"`
+	Table     *schema.Table    `cbor:",omitempty"`
+	View      *View            `cbor:",omitempty"`
+	Sequence  *Sequence        `cbor:",omitempty"`
+	Namespace *Namespace       `cbor:",omitempty"`
+	UserType  *schema.UserType `cbor:",omitempty"`
+	Owner     RoleID           `cbor:",omitempty"`
+	// RevokedFromOwner holds the privileges that ownership does not give any more.
+	RevokedFromOwner privilege.Set `cbor:",omitempty"`
 	// Comments is keyed by "" for the relation itself, and otherwise by a result of FormatPartKey.
 	Comments map[string]string `cbor:",omitempty"`
 	// IsDroppedAtCommit is set for a temporary table with ON COMMIT DROP, which is never stored.
@@ -155,7 +159,10 @@ func FormatPartKey(kindName string, identifier any) string {
 // FormatName returns the name for messages, with the schema unless that is PublicSchema.
 func (r *Relation) FormatName() string { return schema.FormatName(r.Schema, r.Name) }
 
-// GetKindName returns "table", "view", "sequence" or "schema".
+// HasColumns reports whether r is a table, a view or a sequence.
+func (r *Relation) HasColumns() bool { return r.Namespace == nil && r.UserType == nil }
+
+// GetKindName returns "table", "view", "sequence", "schema" or "type".
 func (r *Relation) GetKindName() string {
 	switch {
 	case r.Table != nil:
@@ -164,6 +171,8 @@ func (r *Relation) GetKindName() string {
 		return "view"
 	case r.Namespace != nil:
 		return "schema"
+	case r.UserType != nil:
+		return "type"
 	default:
 		return "sequence"
 	}

@@ -51,12 +51,17 @@ func (s *Snapshot) LookupID(id keys.TableID) *Relation { return s.byID[id] }
 
 // ListRelations returns all tables, views and sequences, sorted by ID.
 func (s *Snapshot) ListRelations() []*Relation {
-	return slices.DeleteFunc(s.ListObjects(), func(relation *Relation) bool { return relation.Namespace != nil })
+	return slices.DeleteFunc(s.ListObjects(), func(relation *Relation) bool { return !relation.HasColumns() })
 }
 
-// ListObjects is ListRelations with the schemas.
+// ListObjects is ListRelations with the schemas and the types.
 func (s *Snapshot) ListObjects() []*Relation {
 	return slices.SortedFunc(maps.Values(s.byID), func(a, b *Relation) int { return cmp.Compare(a.ID, b.ID) })
+}
+
+// ListUserTypes returns all enums and domains, sorted by ID.
+func (s *Snapshot) ListUserTypes() []*Relation {
+	return slices.DeleteFunc(s.ListObjects(), func(relation *Relation) bool { return relation.UserType == nil })
 }
 
 // FindIndexOwner returns the table that has an index or primary key called name, or nil.

@@ -145,6 +145,8 @@ type Edits struct {
 	Literals map[*pg.A_Const]string
 	// Relations has the new schemas of relation names.
 	Relations map[*pg.RangeVar]string
+	// Types has the schemas of unqualified type names.
+	Types map[*pg.TypeName]string
 }
 
 // EditText returns text with the edits that findEdits returns for its tree. parse is ParseExpression or ParseQuery.
@@ -154,7 +156,7 @@ func EditText(parse func(string) (*pg.Node, error), text string, findEdits func(
 		return "", err
 	}
 	edits, replacements := findEdits(node), map[int32]replacement{}
-	if len(edits.Literals)+len(edits.Relations) == 0 {
+	if len(edits.Literals)+len(edits.Relations)+len(edits.Types) == 0 {
 		return text, nil
 	}
 	visitLocations(node, func(message protoreflect.Message, _ protoreflect.FieldDescriptor) {
@@ -162,6 +164,11 @@ func EditText(parse func(string) (*pg.Node, error), text string, findEdits func(
 		case *pg.A_Const:
 			if value, isEdited := edits.Literals[edited]; isEdited {
 				edited.GetSval().Sval, replacements[edited.Location] = value, replacement{quoteLiteral(value), 1}
+			}
+		case *pg.TypeName:
+			if name, isEdited := edits.Types[edited]; isEdited {
+				replacements[edited.Location] = replacement{expr.QuoteIdentifier(name) + ".", 0}
+				edited.Names = slices.Insert(edited.Names, 0, pg.MakeStrNode(name))
 			}
 		case *pg.RangeVar:
 			if name, isEdited := edits.Relations[edited]; isEdited {

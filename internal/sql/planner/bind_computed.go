@@ -27,7 +27,7 @@ type ComputedValues struct {
 func BindComputedValues(table *schema.Table) (ComputedValues, error) {
 	computed := ComputedValues{Indexes: make([]expr.IndexExpressions, len(table.Indexes))}
 	return runBinder(nil, "", nil, func(b *binder) ComputedValues {
-		b.isStored = true
+		b.isStored, b.rowTable = true, table
 		bind := func(text string, convert func(*expr.Expr) *expr.Expr) *expr.Expr {
 			value := convert(b.bindRowExpression(table, must(parser.ParseExpression(text))))
 			if value.Contains(isMutable) || !value.IsSerializable() || value.ListClockReadings() != 0 {
@@ -82,6 +82,15 @@ func (c ComputedValues) ReadsColumn(ordinal int) bool {
 	return c.IsGeneratedFrom(ordinal) || slices.ContainsFunc(c.Indexes, func(index expr.IndexExpressions) bool { return index.ReadsColumn(ordinal) })
 }
 
+// CheckConversion fails unless node, the USING of a change of type, yields one value from a row of table alone.
+func CheckConversion(catalog Catalog, table *schema.Table, node *pg.Node) error {
+	_, err := runBinder(catalog, "", nil, func(b *binder) *expr.Expr {
+		s, _ := b.enterRowScope(table, "transform expressions")
+		return rejectParameters(b.bindExpression(s, node))
+	})
+	return err
+}
+
 // bindRowExpression returns node as an expression over a row of table.
 func (b *binder) bindRowExpression(table *schema.Table, node *pg.Node) *expr.Expr {
 	s, row := b.enterRowScope(table, "index and column generation expressions")
@@ -98,8 +107,12 @@ func (b *binder) enterRowScope(table *schema.Table, clauseName string) (*scope, 
 // clockFunctions read the clock although they may have arguments.
 var clockFunctions = []string{"age", "localtime", "localtimestamp"}
 
-// isMutable reports whether the node e may depend on the clock or the time zone.
+// isMutable reports whether the node e may depend on the clock, the time zone or the labels of an enum.
 func isMutable(e *expr.Expr) bool {
+	if isEnum := func(e *expr.Expr) bool { return e.Type.Kind == types.KindEnum }; e.Kind == expr.KindCast && isEnum(e) ||
+		(e.Kind == expr.KindCast || e.Kind == expr.KindCall) && e.Type.Element().Class() == types.ClassString && slices.ContainsFunc(e.Arguments, isEnum) {
+		return true
+	}
 	return dependsOnTimeZone(e) || e.Kind == expr.KindCall && (e.Function.Volatility == expr.Volatile || len(e.Arguments) == 0)
 }
 

@@ -81,7 +81,7 @@ func (b *binder) newSource(query relation, entry rangeEntry, alias *pg.Alias) so
 	values := listValues(query.columns)
 	for i, value := range values {
 		if logical.FindColumn(values[:i], value.Index) >= 0 {
-			values[i] = b.columns.NewColumn(value.Type)
+			values[i] = b.inheritDomain(b.columns.NewColumn(value.Type), value)
 			copies, originals = append(copies, values[i]), append(originals, value)
 		}
 	}
@@ -152,7 +152,7 @@ func (b *binder) bindTable(found *Relation, alias *pg.Alias) source {
 		scan.RowCount = found.RowCount
 	}
 	columns := mapSlice(scan.Table.Columns, func(column schema.Column) namedValue {
-		return namedValue{column.Name, b.columns.NewColumn(column.Type), column.IsHidden}
+		return namedValue{column.Name, b.recordDomain(b.columns.NewColumn(column.Type), column.Domain), column.IsHidden}
 	})
 	b.usesAllColumns = b.usesAllColumns || len(alias.GetColnames()) > 0
 	entry := rangeEntry{schemaName: found.Schema, name: found.Name, columns: columns, table: found.Table, newIndexIDs: found.NewIndexIDs}

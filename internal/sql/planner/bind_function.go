@@ -46,7 +46,10 @@ func (b *binder) bindFunction(s *scope, call *pg.FuncCall) *expr.Expr {
 		return b.bindRegression(s, name, call)
 	case name == "pg_typeof" && len(call.Args) == 1:
 		requireScalarSyntax(name, call)
-		return expr.NewConstant(types.NewString(b.bindExpression(s, call.Args[0]).Type.WithoutModifier().String()), types.Text)
+		return expr.NewConstant(types.NewString(b.formatTypeOf(b.bindExpression(s, call.Args[0]))), types.Text)
+	case slices.Contains(enumFunctions, name) && len(call.Args) == 1:
+		requireScalarSyntax(name, call)
+		return bindEnumFunction(name, b.bindExpression(s, call.Args[0]).Type)
 	}
 	b.rejectMissingFunction(name)
 	if call.AggStar && name != string(plan.Count) && plan.IsAggregate(name) {

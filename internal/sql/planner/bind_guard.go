@@ -51,9 +51,9 @@ func matchGuards(write *Write, increments []Increment) (matches bool) {
 			}
 		}
 	}
-	for i, check := range write.Checks {
+	for _, check := range write.Checks {
 		source := GuardFromInvariant
-		if write.Table.Checks[i].IsValidating {
+		if check.IsValidating {
 			source = GuardFromCheck
 		}
 		for _, condition := range check.Condition.Conjuncts() {

@@ -97,7 +97,7 @@ func isJSONFunction(name string, suffixes ...string) bool {
 func (b *binder) bindRecordFields(object *expr.Expr, definitions []*pg.Node) []namedValue {
 	return mapSlice(definitions, func(node *pg.Node) namedValue {
 		definition := node.GetColumnDef()
-		key, columnType := expr.NewConstant(types.NewString(definition.Colname), types.Text), bindTypeName(definition.TypeName)
+		key, columnType := expr.NewConstant(types.NewString(definition.Colname), types.Text), b.bindTypeName(definition.TypeName).Type
 		rejectIf(columnType.IsArray, "an array in a column definition list")
 		member := must(b.resolver.Operator("->>", object, key))
 		if columnType == types.JSON || columnType == types.JSONB {

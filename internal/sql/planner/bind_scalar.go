@@ -77,9 +77,11 @@ func (b *binder) dispatchExpression(s *scope, node *pg.Node) *expr.Expr {
 	case *pg.Node_CaseExpr:
 		return b.bindCase(s, n.CaseExpr)
 	case *pg.Node_CoalesceExpr:
-		return must(b.resolver.Coalesce(b.bindExpressions(s.enterConditional(), n.CoalesceExpr.Args)...))
+		operands := b.bindExpressions(s.enterConditional(), n.CoalesceExpr.Args)
+		return b.inheritDomain(must(b.resolver.Coalesce(operands...)), operands...)
 	case *pg.Node_MinMaxExpr:
-		return must(b.resolver.Call(getMinMaxName(n.MinMaxExpr), b.bindExpressions(s, n.MinMaxExpr.Args)...))
+		operands := b.bindExpressions(s, n.MinMaxExpr.Args)
+		return b.inheritDomain(must(b.resolver.Call(getMinMaxName(n.MinMaxExpr), operands...)), operands...)
 	case *pg.Node_FuncCall:
 		return b.bindFunction(s, n.FuncCall)
 	case *pg.Node_SqlvalueFunction:
@@ -184,15 +186,16 @@ func (b *binder) bindBooleanTest(s *scope, test *pg.BooleanTest) *expr.Expr {
 }
 
 func (b *binder) bindCast(s *scope, cast *pg.TypeCast) *expr.Expr {
-	target := bindTypeName(cast.TypeName)
+	declared := b.bindTypeName(cast.TypeName)
+	target := declared.Type
 	if array := cast.Arg.GetAArrayExpr(); array != nil && target.IsArray {
-		return must(b.resolver.Array(target, b.bindExpressions(s, array.Elements)...))
+		return b.castToDomain(s, must(b.resolver.Array(target, b.bindExpressions(s, array.Elements)...)), declared)
 	}
 	operand := b.bindExpression(s, cast.Arg)
 	if field, hasField := getIntervalField(cast.TypeName); hasField {
 		operand = applyIntervalField(operand, field)
 	}
-	return must(b.resolver.Coerce(operand, target, expr.Explicit))
+	return b.castToDomain(s, must(b.resolver.Coerce(b.convertRegType(operand, target), target, expr.Explicit)), declared)
 }
 
 func (b *binder) bindCase(s *scope, node *pg.CaseExpr) *expr.Expr {
@@ -212,7 +215,7 @@ func (b *binder) bindCase(s *scope, node *pg.CaseExpr) *expr.Expr {
 	if node.Defresult != nil {
 		elseResult = b.bindExpression(s, node.Defresult)
 	}
-	return must(b.resolver.Case(conditions, results, elseResult))
+	return b.inheritDomain(must(b.resolver.Case(conditions, results, elseResult)), append(results, elseResult)...)
 }
 
 func getMinMaxName(node *pg.MinMaxExpr) string {

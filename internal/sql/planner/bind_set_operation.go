@@ -53,6 +53,9 @@ func (b *binder) combineRelations(operation logical.SetOperation, keyword string
 	rows := [][]*expr.Expr{listValues(left.columns), listValues(right.columns)}
 	b.unifyRows(keyword, rows)
 	node := b.newSetOperation(operation, rows, left.node, right.node)
+	for i, column := range node.Defined {
+		b.inheritDomain(column, left.columns[i].value, right.columns[i].value)
+	}
 	return relation{node: node, columns: replaceValues(left.columns, node.Defined)}
 }
 
@@ -96,6 +99,7 @@ func (b *binder) bindValues(outer *scope, lists []*pg.Node) relation {
 	b.unifyRows("VALUES", rows)
 	result := relation{node: b.newValues(rows)}
 	for i, column := range result.node.Defined {
+		b.inheritDomain(column, mapSlice(rows, func(row []*expr.Expr) *expr.Expr { return row[i] })...)
 		result.columns = append(result.columns, namedValue{name: fmt.Sprintf("column%d", i+1), value: column})
 	}
 	return result

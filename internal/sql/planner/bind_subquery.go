@@ -148,7 +148,7 @@ func (b *binder) project(input *logical.Node, values []*expr.Expr) (*logical.Nod
 			return value
 		}
 		value = b.resolveUnknown(value)
-		defined, computed = append(defined, b.columns.NewColumn(value.Type)), append(computed, value)
+		defined, computed = append(defined, b.inheritDomain(b.columns.NewColumn(value.Type), value)), append(computed, value)
 		return defined[len(defined)-1]
 	})
 	if len(defined) == 0 {

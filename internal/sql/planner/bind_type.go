@@ -6,12 +6,13 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tessel/internal/expr"
+	"tessel/internal/schema"
 	"tessel/internal/sqlerror"
 	"tessel/internal/types"
 )
 
 // unsupportedTypes lists built-in types of PostgreSQL that Tessel lacks.
-const unsupportedTypes = " bit varbit timetz money inet cidr macaddr xml point line box circle polygon path" +
+const unsupportedTypes = " bit varbit timetz money cidr macaddr xml point line box circle polygon path" +
 	" tsvector tsquery int4range int8range numrange tsrange tstzrange daterange record "
 
 // intervalFields maps the parser's bit mask of INTERVAL '1' DAY to the unit.
@@ -19,12 +20,16 @@ var intervalFields = map[int32]string{1 << 1: "month", 1 << 2: "year", 1 << 3: "
 
 const allIntervalFields = 0x7FFF
 
-func bindTypeName(typeName *pg.TypeName) types.Type {
+// bindTypeName returns a built-in type, or an array, as a UserType with only a Type.
+func (b *binder) bindTypeName(typeName *pg.TypeName) *schema.UserType {
 	rejectIf(typeName.Setof, "SETOF")
 	rejectIf(typeName.PctType, "%TYPE")
 	name := getBuiltinName(typeName.Names)
 	found, exists := types.LookupName(name)
 	if !exists {
+		if userType := b.bindUserType(typeName); userType != nil {
+			return userType
+		}
 		rejectIf(strings.Contains(unsupportedTypes, " "+name+" "), "type "+name)
 		fail(sqlerror.UndefinedObject, "type %q does not exist", name)
 	}
@@ -39,9 +44,9 @@ func bindTypeName(typeName *pg.TypeName) types.Type {
 	}
 	found = must(found.WithModifiers(modifiers...))
 	if len(typeName.ArrayBounds) > 0 {
-		return found.Array()
+		found = found.Array()
 	}
-	return found
+	return &schema.UserType{Type: found}
 }
 
 // getIntervalField returns the unit of a type such as INTERVAL DAY.

@@ -117,6 +117,9 @@ func (b *binder) bindCommonTableReference(table *commonTable) relation {
 // readWorkTable returns the rows of table as new columns with the names and types of columns.
 func (b *binder) readWorkTable(table logical.WorkTable, columns []namedValue) relation {
 	node := logical.New(table, b.columns.NewColumns(listValues(columns)))
+	for i, column := range node.Defined {
+		b.inheritDomain(column, columns[i].value)
+	}
 	return relation{node, replaceValues(columns, node.Defined)}
 }
 

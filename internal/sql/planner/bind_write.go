@@ -56,6 +56,9 @@ func (b *binder) coerceToColumn(value *expr.Expr, column schema.Column) *expr.Ex
 }
 
 func (b *binder) bindDefault(column schema.Column) *expr.Expr {
+	if column.Default == "" && column.Domain != nil && column.Generated == "" {
+		column.Default = column.Domain.Default
+	}
 	if column.Default == "" {
 		return newNull(column.Type)
 	}
@@ -90,15 +93,20 @@ func (b *binder) bindColumnValue(s *scope, node *pg.Node, column schema.Column) 
 	return value
 }
 
-func (b *binder) bindChecks(table *schema.Table) []Check {
-	if len(table.Checks) == 0 {
-		return nil
+// bindChecks binds the checks of the domains of the columns of table, and then its own.
+func (b *binder) bindChecks(table *schema.Table) (checks []Check) {
+	for ordinal, column := range table.Columns {
+		if column.Domain != nil {
+			checks = append(checks, b.bindDomainChecks(column.Domain, expr.NewColumn(ordinal, column.Type))...)
+		}
 	}
-	return mapSlice(table.Checks, func(check schema.Check) Check {
-		return bindStored(b, func() Check {
-			return Check{check.Name, b.bindCheckCondition(table, must(parser.ParseExpression(b.chargeStoredText(check.Expression))))}
-		})
-	})
+	for _, check := range table.Checks {
+		checks = append(checks, bindStored(b, func() Check {
+			condition := b.bindCheckCondition(table, must(parser.ParseExpression(b.chargeStoredText(check.Expression))))
+			return Check{Name: check.Name, Condition: condition, IsValidating: check.IsValidating}
+		}))
+	}
+	return checks
 }
 
 // bindCheckCondition returns node as an expression over a row of table.

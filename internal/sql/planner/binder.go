@@ -5,6 +5,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"tessel/internal/expr"
+	"tessel/internal/schema"
 	"tessel/internal/sql/parser"
 	"tessel/internal/sql/planner/logical"
 	"tessel/internal/sqlerror"
@@ -57,6 +58,12 @@ type binder struct {
 	outputSource *pg.Node
 	// origins has the columns of tables and views, by the index of their expression.
 	origins map[int]Origin
+	// domains has the bound expressions whose type is a domain.
+	domains map[*expr.Expr]*schema.UserType
+	// rowTable is the table of BindComputedValues, whose columns have the only user types that it knows.
+	rowTable *schema.Table
+	// namedTypes has the user types that casts name.
+	namedTypes []QualifiedName
 	// lockingSubqueries holds the subqueries with a locking clause.
 	lockingSubqueries []*pg.SelectStmt
 	// expandingViews holds the views whose definitions are being bound, outermost first.
@@ -81,6 +88,7 @@ func runBinder[T any](catalog Catalog, source string, parameterTypes []types.Typ
 		deferred: map[logical.ColumnID]deferredColumn{},
 		callList: &callList{isOutput: true},
 	}
+	b.resolver.IgnoresDateOrder = func() bool { return b.isStored }
 	if catalog != nil {
 		b.resolver.Functions, b.resolver.ResolveRelationLiteral = catalog.GetFunctions(), b.resolveRelationLiteral
 		b.resolver.Monitor, _ = catalog.(types.Monitor)

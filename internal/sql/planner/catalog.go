@@ -18,6 +18,13 @@ type Catalog interface {
 	GetFunctions() map[string][]*expr.Function
 }
 
+// TypeCatalog is a Catalog with enums and domains.
+type TypeCatalog interface {
+	// LookupType returns nil if there is no such type. An empty schemaName means the search path.
+	LookupType(schemaName, name string) *schema.UserType
+	HasUserTypes() bool
+}
+
 // Relation is a stored table, a virtual table or a view.
 type Relation struct {
 	Schema, Name string
@@ -50,4 +57,6 @@ type Column struct {
 	// Origin and SourceType are set only in a result. SourceType is the type before a regclass is converted to its name.
 	Origin     Origin
 	SourceType types.Type
+	// Domain is nil, or that of the values of a result.
+	Domain *schema.UserType
 }

@@ -30,8 +30,9 @@ func (b *binder) getOrigin(value *expr.Expr) Origin {
 	return b.origins[value.Index]
 }
 
-// copyOrigin gives column the origin of value.
+// copyOrigin gives column the origin and the domain of value.
 func (b *binder) copyOrigin(column, value *expr.Expr) {
+	b.inheritDomain(column, value)
 	if origin := b.getOrigin(value); origin != (Origin{}) {
 		b.origins[column.Index] = origin
 	}

@@ -30,3 +30,20 @@ func listNamedRelations(catalog Catalog, bind func(*binder)) ([]QualifiedName, e
 		return b.namedRelations
 	})
 }
+
+// ListTypesInTable returns the user types that the expressions of table name.
+func ListTypesInTable(catalog Catalog, table *schema.Table) ([]QualifiedName, error) {
+	return runBinder(catalog, "", nil, func(b *binder) []QualifiedName {
+		b.normalizeTable(nil, table.Clone(), table)
+		return b.namedTypes
+	})
+}
+
+// ListTypesInView returns the user types that the query of a view names, also through other views.
+func ListTypesInView(catalog Catalog, query string) ([]QualifiedName, error) {
+	return runBinder(catalog, "", nil, func(b *binder) []QualifiedName {
+		b.isStored = true
+		b.bindStatement(must(parser.ParseQuery(query)))
+		return b.namedTypes
+	})
+}

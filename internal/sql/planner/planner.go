@@ -53,7 +53,7 @@ func planStatement(catalog Catalog, statement parser.Statement, parameterTypes [
 		hasDependentCalls := b.checkStatefulCalls(bound)
 		bound.ParameterTypes, bound.Dependencies, bound.Accesses = b.getParameterTypes(), b.dependencies, b.accesses
 		bound.ChangesSettings, bound.UsesAllColumns = slices.ContainsFunc(b.statefulCalls, statefulCall.isSetConfig), b.usesAllColumns
-		bound.HasStatefulCalls = len(b.statefulCalls) > 0
+		bound.HasStatefulCalls, bound.CheckedLiterals = len(b.statefulCalls) > 0, b.resolver.CheckedLiteralCasts
 		if bound.Limit != nil {
 			return b.planCandidates(statement, &bound.Statement)
 		}
@@ -73,12 +73,12 @@ func planStatement(catalog Catalog, statement parser.Statement, parameterTypes [
 	})
 }
 
-// BindType resolves a type name.
-func BindType(typeName *pg.TypeName) (types.Type, error) {
-	return runBinder(nil, "", nil, func(*binder) types.Type {
+// BindType resolves a type name. For a built-in type or an array, the result has only a Type. catalog may be nil.
+func BindType(catalog Catalog, typeName *pg.TypeName) (*schema.UserType, error) {
+	return runBinder(catalog, "", nil, func(b *binder) *schema.UserType {
 		_, hasField := getIntervalField(typeName)
 		rejectIf(hasField, "declaring an interval type with a field")
-		return bindTypeName(typeName)
+		return b.bindTypeName(typeName)
 	})
 }
 
@@ -147,14 +147,14 @@ func (b *binder) bindSelectStatement(statement *pg.SelectStmt) boundStatement {
 
 // resolveOutput converts a regclass or regnamespace to text, because the wire formats have no catalog to name it.
 func (b *binder) resolveOutput(value *expr.Expr) *expr.Expr {
-	return must(b.resolver.ResolveCatalogNames(b.resolveUnknown(value)))
+	return must(b.resolver.ResolveCatalogNames(b.nameRegType(b.resolveUnknown(value))))
 }
 
 // describeColumns returns the names of columns with the types of values.
 func (b *binder) describeColumns(columns []namedValue, values []*expr.Expr) []Column {
 	described := make([]Column, len(columns))
 	for i, column := range columns {
-		described[i] = Column{column.name, values[i].Type.WithoutPadding(), b.getOrigin(column.value), b.resolveUnknown(column.value).Type}
+		described[i] = Column{column.name, values[i].Type.WithoutPadding(), b.getOrigin(column.value), b.resolveUnknown(column.value).Type, b.domains[column.value]}
 	}
 	return described
 }

@@ -50,10 +50,15 @@ type namespace struct {
 	columns []namedValue
 }
 
+// conflictsWith reports whether one FROM clause cannot have both e and other. It can have two relations of one name without aliases.
+func (e *rangeEntry) conflictsWith(other *rangeEntry) bool {
+	return e.name == other.name && (e.schemaName == "" || other.schemaName == "" || e.schemaName == other.schemaName)
+}
+
 // merge returns the names of both namespaces.
 func (n namespace) merge(other namespace) namespace {
 	for _, entry := range other.entries {
-		if entry.name != "" && slices.ContainsFunc(n.entries, func(existing *rangeEntry) bool { return existing.name == entry.name }) {
+		if entry.name != "" && slices.ContainsFunc(n.entries, entry.conflictsWith) {
 			fail(sqlerror.DuplicateAlias, "table name %q specified more than once", entry.name)
 		}
 	}
@@ -135,11 +140,15 @@ func findColumn(columns []namedValue, name string) *expr.Expr {
 // findEntry returns the innermost FROM item that qualifier names, or nil.
 func (s *scope) findEntry(qualifier []string) *rangeEntry {
 	rejectIf(len(qualifier) > 2, "a reference with a database name")
+	matches := func(entry *rangeEntry) bool {
+		return entry.name == qualifier[len(qualifier)-1] && (len(qualifier) == 1 || entry.schemaName == qualifier[0])
+	}
 	for ; s != nil; s = s.parent {
-		for _, entry := range s.entries {
-			if entry.name == qualifier[len(qualifier)-1] && (len(qualifier) == 1 || entry.schemaName == qualifier[0]) {
-				return entry
+		if index := slices.IndexFunc(s.entries, matches); index >= 0 {
+			if slices.ContainsFunc(s.entries[index+1:], matches) {
+				fail(sqlerror.AmbiguousAlias, "table reference %q is ambiguous", s.entries[index].name)
 			}
+			return s.entries[index]
 		}
 	}
 	return nil

@@ -31,6 +31,8 @@ type Statement struct {
 	UsesAllColumns bool
 	// HasStatefulCalls is set if it uses a sequence or a setting.
 	HasStatefulCalls bool
+	// CheckedLiterals holds the casts of literals that are invalid in some date order. They are evaluated first.
+	CheckedLiterals []*expr.Expr
 	// Query yields the result of a SELECT, followed by the key columns of Locks, or
 	// the rows that Write describes. It is nil if Write.Rows or Write.Point is set.
 	Query *plan.Node
@@ -98,6 +100,10 @@ type Write struct {
 type Check struct {
 	Name      string
 	Condition *expr.Expr
+	// IsValidating is set if older rows may violate the check.
+	IsValidating bool
+	// Domain is nil for a constraint of the table.
+	Domain *schema.UserType
 }
 
 // PointWrite is an Update or Delete of at most one row.

@@ -14,7 +14,7 @@ import (
 	"tessel/internal/types"
 )
 
-// A literal such as '2026-01-01' as a timestamptz, or 'today', depends on the time zone or the clock. In SQL that
+// A literal such as '2026-01-01' as a timestamptz, or 'today', depends on the time zone, the clock or the date order. In SQL that
 // the catalog stores, it must mean the same to every session, so its value at the definition replaces it.
 
 // NormalizeView returns the text of a new view's query with such literals evaluated in environment, and with its names qualified.
@@ -81,7 +81,7 @@ func (b *binder) normalizeTable(environment *expr.Environment, table, previous *
 func (b *binder) normalizeText(environment *expr.Environment, parse func(string) (*pg.Node, error), text string, bind func(*pg.Node)) string {
 	return must(parser.EditText(parse, text, func(node *pg.Node) parser.Edits {
 		casts, values := map[*pg.A_Const][]*expr.Expr{}, map[*pg.A_Const]string{}
-		b.edits = parser.Edits{Literals: values, Relations: map[*pg.RangeVar]string{}}
+		b.edits = parser.Edits{Literals: values, Relations: map[*pg.RangeVar]string{}, Types: map[*pg.TypeName]string{}}
 		b.literals, b.resolver.DeferredLiteralCasts = map[*expr.Expr]*pg.A_Const{}, nil
 		b.resolver.VisitLiteralCast = func(cast *expr.Expr) {
 			literal := b.literals[cast.Arguments[0]]

@@ -9,7 +9,7 @@ import (
 
 // parseCatalogReference parses a regclass or regnamespace, or an array of them, from names or object IDs.
 func (x *execution) parseCatalogReference(valueType types.Type, text string) (types.Datum, error) {
-	if value, err := types.ParseMonitoredText(valueType, text, nil, &x.monitor); err == nil {
+	if value, err := x.environment.GetInputSettings().ParseText(valueType, text); err == nil {
 		return value, nil
 	}
 	if err := types.CheckEncoding(text); err != nil {

@@ -74,7 +74,7 @@ func (x *execution) copyTo(node *pg.CopyStmt) (int64, error) {
 	for i, column := range planned.Columns {
 		columns[i] = copyformat.Column{Name: column.Name, Type: column.Type}
 	}
-	layout, err := copyformat.NewLayout(node, columns, x.settings.TimeZone)
+	layout, err := copyformat.NewLayout(node, columns, x.settings.GetInputSettings(nil))
 	if err != nil {
 		return 0, err
 	}
@@ -205,7 +205,7 @@ func (x *execution) newCopyLoader(node *pg.CopyStmt) (*copyLoader, error) {
 			columns[i].ParseText = x.parseCatalogReference
 		}
 	}
-	loader.layout, err = copyformat.NewLayout(node, columns, x.settings.TimeZone)
+	loader.layout, err = copyformat.NewLayout(node, columns, x.settings.GetInputSettings(nil))
 	return loader, err
 }
 

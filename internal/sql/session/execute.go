@@ -142,6 +142,7 @@ func (s *Session) newExecution(ctx context.Context, inputs call, writer ResultWr
 		Monitor:    &x.monitor,
 		Parameters: inputs.parameters,
 		TimeZone:   expr.TimeZone{Location: inputs.settings.TimeZone},
+		DateOrder:  inputs.settings.DateOrder,
 		Literals:   inputs.prepared.getLiteralEnvironment(),
 		Session:    x,
 	}

@@ -141,7 +141,7 @@ func (s *Session) DecodeParameter(parameterType types.Type, data []byte, isBinar
 		if isBinary {
 			return types.ParseMonitoredBinary(parameterType, data, monitor)
 		}
-		return types.ParseMonitoredText(parameterType, string(data), s.settings.TimeZone, monitor)
+		return s.settings.GetInputSettings(monitor).ParseText(parameterType, string(data))
 	}
 	needsCatalog := !isBinary && expr.IsCatalogReference(parameterType.Element())
 	if len(data) < minChargedParameterBytes && !needsCatalog {

@@ -6,6 +6,7 @@ import (
 
 	"tessel/internal/admission"
 	"tessel/internal/expr"
+	"tessel/internal/schema"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/planner"
 	"tessel/internal/sql/session/settings"
@@ -25,6 +26,11 @@ func (x *execution) SearchPath() catalog.SearchPath { return x.session.getSearch
 // Names implements system.State.
 func (x *execution) Names() planner.Catalog {
 	return x.session.engine.newStoredResolver(x.ctx, x.snapshot)
+}
+
+// SessionNames implements system.State.
+func (x *execution) SessionNames() planner.Catalog {
+	return x.session.engine.newNameResolver(x.ctx, x.snapshot, x.SearchPath())
 }
 
 // nameLookup is a name with the relation that it has denoted, or nil.
@@ -89,15 +95,31 @@ func (r *nameResolver) GetFunctions() map[string][]*expr.Function {
 	return r.engine.registry.Functions()
 }
 
-func (r *nameResolver) LookupRelation(schemaName, name string) (*planner.Relation, error) {
-	if table := r.engine.registry.LookupTable(schemaName, name); table != nil {
-		return &table.Relation, nil
-	}
+func (r *nameResolver) lookupStored(schemaName, name string) *catalog.Relation {
 	stored := r.path.Lookup(r.getSnapshot(), schemaName, name)
 	if lookup := (nameLookup{schemaName, name, stored}); !slices.Contains(r.lookups, lookup) {
 		r.lookups = append(r.lookups, lookup)
 	}
-	if stored == nil {
+	return stored
+}
+
+// LookupType implements planner.TypeCatalog.
+func (r *nameResolver) LookupType(schemaName, name string) *schema.UserType {
+	if stored := r.lookupStored(schemaName, name); stored != nil {
+		return stored.UserType
+	}
+	return nil
+}
+
+// HasUserTypes implements planner.TypeCatalog.
+func (r *nameResolver) HasUserTypes() bool { return len(r.getSnapshot().ListUserTypes()) > 0 }
+
+func (r *nameResolver) LookupRelation(schemaName, name string) (*planner.Relation, error) {
+	if table := r.engine.registry.LookupTable(schemaName, name); table != nil {
+		return &table.Relation, nil
+	}
+	stored := r.lookupStored(schemaName, name)
+	if stored == nil || !stored.HasColumns() {
 		return nil, nil
 	}
 	relation := &planner.Relation{Schema: stored.Schema, Name: name, OID: system.GetRelationOID(stored), IsStored: true, Table: stored.Table}

@@ -95,7 +95,7 @@ func (s *Session) prepareStatement(ctx context.Context, name string, statement *
 		if err != nil {
 			return err
 		}
-		prepared.literals = &expr.Environment{TransactionTime: literalTime, TimeZone: expr.TimeZone{Location: s.settings.TimeZone}}
+		prepared.literals = &expr.Environment{TransactionTime: literalTime, TimeZone: expr.TimeZone{Location: s.settings.TimeZone}, DateOrder: s.settings.DateOrder}
 	}
 	if last := len(s.memory.largeStatements) - 1; name != "" && last >= 0 && statement.sizeBytes > maxSmallStatementBytes {
 		s.memory.largeStatements[last].Clear() // The prepared statement takes over the charge.
@@ -205,7 +205,9 @@ func (s *Session) getPreparedPlan(ctx context.Context, prepared *Prepared, snaps
 
 // hasSameResultType ignores the origins, which change when a table is created again.
 func hasSameResultType(first, second []planner.Column) bool {
-	return slices.EqualFunc(first, second, func(a, b planner.Column) bool { return a.Name == b.Name && a.Type == b.Type })
+	return slices.EqualFunc(first, second, func(a, b planner.Column) bool {
+		return a.Name == b.Name && (a.Type == b.Type || a.Type.IsSameEnum(b.Type))
+	})
 }
 
 // errChangedResultType has the message and the routine by which drivers know to prepare the statement again.
@@ -254,14 +256,30 @@ func (s *Session) RestorePrepared(name string, prepared *Prepared) {
 func (x *execution) runPrepare(node *pg.PrepareStmt) (err error) {
 	declaredTypes := make([]types.Type, len(node.Argtypes))
 	for i, typeName := range node.Argtypes {
-		if declaredTypes[i], err = planner.BindType(typeName.GetTypeName()); err != nil {
+		if declaredTypes[i], err = x.bindParameterType(typeName.GetTypeName()); err != nil {
 			return err
 		}
-		declaredTypes[i] = declaredTypes[i].WithoutModifier()
 	}
 	x.writer.SavePrepared(node.Name)
 	outer := x.prepared.statement
 	return x.session.prepareStatement(x.ctx, node.Name, newInnerStatement(outer, node, declaredTypes), preparedSource{sql: outer.Text, isPrepareCommand: true})
+}
+
+func (x *execution) bindParameterType(typeName *pg.TypeName) (types.Type, error) {
+	declared, err := planner.BindType(nil, typeName)
+	if sqlerror.GetCode(err) == sqlerror.UndefinedObject {
+		snapshot, snapshotErr := x.session.getCatalogForPrepare(x.ctx)
+		if snapshotErr != nil {
+			return types.Unknown, snapshotErr
+		}
+		declared, err = planner.BindType(x.session.engine.newNameResolver(x.ctx, snapshot, x.SearchPath()), typeName)
+	}
+	if err != nil {
+		return types.Unknown, err
+	} else if declared.HasConstraints() {
+		return types.Unknown, sqlerror.Unsupported("a parameter of a domain with constraints").WithHint("Declare the base type, and cast the parameter.")
+	}
+	return declared.Type.WithoutModifier(), nil
 }
 
 // runExecute continues the execution as that of the named statement.

@@ -102,6 +102,11 @@ func (x *execution) runPlan(planned *cachedPlan, statistics *exec.Statistics) (t
 	if err := x.readStartTimes(planned); err != nil {
 		return tag, err
 	}
+	for _, literal := range planned.CheckedLiterals {
+		if _, err := literal.Evaluate(&x.environment, nil); err != nil {
+			return tag, err
+		}
+	}
 	if planned.Write != nil {
 		tag, err = x.runWrite(planned, statistics)
 	} else {

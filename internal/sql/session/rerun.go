@@ -246,8 +246,8 @@ func (s *Session) rerunStatement(ctx context.Context, logged loggedStatement) er
 // refreshCall returns inputs with the settings that the rerun has computed.
 func (s *Session) refreshCall(inputs call) (call, error) {
 	hasParsedValues := len(inputs.parameters) > 0 || inputs.prepared.literals != nil || inputs.executed != nil
-	if hasParsedValues && s.settings.TimeZone.String() != inputs.settings.TimeZone.String() {
-		return call{}, errResultChanged // The parameters and literals may have been read in the other zone.
+	if hasParsedValues && (s.settings.TimeZone.String() != inputs.settings.TimeZone.String() || s.settings.DateOrder != inputs.settings.DateOrder) {
+		return call{}, errResultChanged // The parameters and literals may have been read in the other zone or date order.
 	}
 	inputs.settings = s.settings
 	return inputs, nil

@@ -71,10 +71,14 @@ func (x *execution) runDDL() (CommandTag, error) {
 		return CommandTag{}, sqlerror.Unsupported("%s", cmp.Or(strings.ToUpper(leadingKeywords.FindString(statement.Text)), nodeName))
 	}
 	var earlier *catalog.Snapshot
+	var executor *ddl.Executor
 	err := x.changeTables(command, func(editor *catalog.Editor) error {
-		earlier = editor.Snapshot()
-		return x.newDDLExecutor(x.ctx, editor).Execute(x.ctx, statement.Statement)
+		earlier, executor = editor.Snapshot(), x.newDDLExecutor(x.ctx, editor)
+		return executor.Execute(x.ctx, statement.Statement)
 	})
+	if err == nil && len(executor.Rewrites) > 0 {
+		err = x.rewriteTables(earlier, executor.Rewrites)
+	}
 	if err == nil {
 		err = x.validateChange(earlier)
 	}

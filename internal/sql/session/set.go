@@ -91,7 +91,7 @@ func (x *execution) ChangeSetting(name, text string, isLocal bool) error {
 // allowTimeZoneChange lets set_config change the zone of the rest of the statement, except that of its literals.
 func (x *execution) allowTimeZoneChange() {
 	if x.environment.Literals == nil {
-		x.environment.Literals = &expr.Environment{Clock: x, TimeZone: x.environment.TimeZone}
+		x.environment.Literals = &expr.Environment{Clock: x, TimeZone: x.environment.TimeZone, DateOrder: x.environment.DateOrder}
 	}
 	x.environment.TimeZone.Changed = &atomic.Pointer[time.Location]{}
 }

@@ -23,7 +23,7 @@ var testOptions = []string{
 func newTestLayout(t require.TestingT, options string) *Layout {
 	statements, err := parser.Parse("COPY t FROM STDIN (" + options + ")")
 	require.NoError(t, err)
-	layout, err := NewLayout(statements[0].Node.GetCopyStmt(), []Column{{Name: "name", Type: types.Text}, {Name: "id", Type: types.Int4}}, time.UTC)
+	layout, err := NewLayout(statements[0].Node.GetCopyStmt(), []Column{{Name: "name", Type: types.Text}, {Name: "id", Type: types.Int4}}, types.InputSettings{})
 	require.NoError(t, err)
 	return layout
 }

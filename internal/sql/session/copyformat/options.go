@@ -12,7 +12,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"golang.org/x/text/encoding/charmap"
@@ -48,7 +47,7 @@ type Layout struct {
 	Columns []Column
 
 	tableName string
-	zone      *time.Location
+	settings  types.InputSettings
 	delimiter byte
 	null      string
 	// quote and escape apply to CSV.
@@ -72,8 +71,8 @@ var charsets = map[string]*charmap.Charmap{
 }
 
 // NewLayout validates the options of statement. It takes ownership of columns.
-func NewLayout(statement *pg.CopyStmt, columns []Column, zone *time.Location) (*Layout, error) {
-	layout := &Layout{Format: Text, Columns: columns, tableName: statement.Relation.GetRelname(), zone: zone,
+func NewLayout(statement *pg.CopyStmt, columns []Column, settings types.InputSettings) (*Layout, error) {
+	layout := &Layout{Format: Text, Columns: columns, tableName: statement.Relation.GetRelname(), settings: settings,
 		delimiter: '\t', null: `\N`, quote: '"'}
 	options := map[string]*pg.Node{}
 	for _, node := range statement.Options {
@@ -148,7 +147,7 @@ func (l *Layout) applyHeader(text string, isInput bool) error {
 		l.hasHeader, l.matchesHeader = true, true
 		return nil
 	}
-	value, err := types.ParseText(types.Bool, text, l.zone)
+	value, err := types.ParseText(types.Bool, text, nil)
 	if err != nil {
 		return sqlerror.New(sqlerror.SyntaxError, `COPY header requires a Boolean value, or "match" for input`)
 	}

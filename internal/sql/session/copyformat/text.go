@@ -40,7 +40,8 @@ func (r *Reader) readTextRow(row []types.Datum) error {
 		return err
 	}
 	columns := r.layout.Columns
-	if len(r.fields) > len(columns) {
+	isEmptyRow := len(columns) == 0 && len(r.fields) == 1 && r.fields[0].text == ""
+	if len(r.fields) > len(columns) && !isEmptyRow {
 		return newFormatError("extra data after last expected column").WithHint("%s", r.describeFieldCount())
 	}
 	for i := range columns {
@@ -56,7 +57,7 @@ func (r *Reader) readTextRow(row []types.Datum) error {
 		if column.ParseText != nil {
 			row[i], err = column.ParseText(column.Type, value.text)
 		} else {
-			row[i], err = types.ParseText(column.Type, value.text, r.layout.zone)
+			row[i], err = r.layout.settings.ParseText(column.Type, value.text)
 		}
 		if err != nil {
 			if len(r.fields) < len(columns) {

@@ -48,7 +48,7 @@ func (w *Writer) WriteRow(row []types.Datum) error {
 		if row[i].IsNull() {
 			w.line = append(w.line, w.layout.null...)
 		} else {
-			w.value = types.AppendText(w.value[:0], column.Type, row[i], w.layout.zone)
+			w.value = types.AppendText(w.value[:0], column.Type, row[i], w.layout.settings.Zone)
 			w.appendField(w.value, column.forceQuote)
 		}
 	}

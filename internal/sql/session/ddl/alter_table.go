@@ -50,8 +50,9 @@ func (e *Executor) alterTable(ctx context.Context, statement *pg.AlterTableStmt)
 		return sqlerror.Unsupported("ALTER %s", formatEnum(statement.Objtype.String(), "OBJECT_"))
 	}
 	earlier := e.Editor.Snapshot()
-	commands := slices.Clone(statement.Cmds)
-	if relation := e.Path.Lookup(earlier, statement.Relation.Schemaname, statement.Relation.Relname); relation != nil && relation.Table != nil && !dropsMissingObject(relation.Table, commands) {
+	commands, change := slices.Clone(statement.Cmds), rowChange{}
+	relation := e.Path.Lookup(earlier, statement.Relation.Schemaname, statement.Relation.Relname)
+	if relation != nil && relation.Table != nil && !dropsMissingObject(relation.Table, commands) {
 		slices.SortStableFunc(commands, func(a, b *pg.Node) int {
 			return getPass(a.GetAlterTableCmd()) - getPass(b.GetAlterTableCmd())
 		})
@@ -59,10 +60,16 @@ func (e *Executor) alterTable(ctx context.Context, statement *pg.AlterTableStmt)
 	for _, node := range commands {
 		command := node.GetAlterTableCmd()
 		err := e.changeTable(ctx, statement.Relation, statement.MissingOk, command.Behavior == pg.DropBehavior_DROP_CASCADE,
-			func(builder *tableBuilder) error { return builder.applyCommand(ctx, command) })
+			func(builder *tableBuilder) error {
+				builder.rowChange, change.previous = &change, relation.Table
+				return builder.applyCommand(ctx, command)
+			})
 		if err != nil {
 			return err
 		}
+	}
+	if change.needsRewrite {
+		return e.rewriteTable(ctx, relation, change.values)
 	}
 	if slices.ContainsFunc(statement.Cmds, isIrreversible) && FindNewConstraints(earlier, e.Editor.Snapshot()) != nil {
 		return sqlerror.Unsupported("an ALTER TABLE that both adds a constraint and drops or changes something").
@@ -74,6 +81,7 @@ func (e *Executor) alterTable(ctx context.Context, statement *pg.AlterTableStmt)
 // The actions of an ALTER TABLE run in PostgreSQL's passes.
 const (
 	dropPass = iota
+	changeTypePass
 	addColumnPass
 	addKeyPass
 	lastPass
@@ -81,6 +89,8 @@ const (
 
 func getPass(command *pg.AlterTableCmd) int {
 	switch action := command.Subtype; {
+	case action == pg.AlterTableType_AT_AlterColumnType:
+		return changeTypePass
 	case action == pg.AlterTableType_AT_AddColumn:
 		return addColumnPass
 	case len(command.Def.GetConstraint().GetKeys()) > 0:
@@ -118,6 +128,8 @@ func (b *tableBuilder) applyCommand(ctx context.Context, command *pg.AlterTableC
 	case pg.AlterTableType_AT_AddConstraint:
 		constraint := command.Def.GetConstraint()
 		return b.addConstraint(ctx, constraint, parser.ListNames(constraint.Keys))
+	case pg.AlterTableType_AT_AlterColumnType:
+		return b.changeColumnType(command.Name, command.Def.GetColumnDef())
 	case pg.AlterTableType_AT_SetRelOptions:
 		return b.setOptions(ctx, command)
 	case pg.AlterTableType_AT_AddIdentity:
@@ -164,7 +176,7 @@ func (b *tableBuilder) alterColumn(command *pg.AlterTableCmd, ordinal int) (err 
 	return err
 }
 
-// addColumnToRows adds a column whose value in the existing rows is its default, evaluated once.
+// addColumnToRows adds a column whose value in the existing rows is its default, evaluated once unless it is volatile.
 func (b *tableBuilder) addColumnToRows(ctx context.Context, definition *pg.ColumnDef, ifNotExists bool) error {
 	if b.hasColumn(definition.Colname) {
 		return b.skipOrFail(ifNotExists, b.newColumnExistsError(definition.Colname))
@@ -184,8 +196,10 @@ func (b *tableBuilder) addColumnToRows(ctx context.Context, definition *pg.Colum
 	if err != nil {
 		return err
 	}
-	if defaultValue.IsVolatile() {
-		return sqlerror.Unsupported("ADD COLUMN with a volatile default or a sequence")
+	b.rowChange.recordNewColumn(*column, definition)
+	if defaultValue.IsVolatile() || column.Generated != "" || column.Domain.HasConstraints() {
+		b.rowChange.needsRewrite = true
+		return nil
 	}
 	if column.MissingValue, err = defaultValue.Evaluate(b.Environment, nil); err != nil {
 		return err
@@ -220,7 +234,7 @@ func (b *tableBuilder) dropColumn(ordinal int) error {
 		}
 	}
 	for _, check := range checks {
-		if slices.Contains(check.Condition.Columns(), ordinal) {
+		if check.Domain == nil && slices.Contains(check.Condition.Columns(), ordinal) {
 			b.removeCheck(check.Name)
 		}
 	}
@@ -254,7 +268,8 @@ func (b *tableBuilder) removeCheck(name string) {
 
 func (b *tableBuilder) dropConstraint(name string, ifExists bool) error {
 	if name == b.table.PrimaryKeyName {
-		return sqlerror.Unsupported("dropping a primary key")
+		b.table.PrimaryKey, b.table.PrimaryKeyName, b.rowChange.needsRewrite = nil, "", true // finish adds a hidden key.
+		return nil
 	}
 	if !hasConstraint(b.table, name) {
 		return b.skipOrFail(ifExists, sqlerror.New(sqlerror.UndefinedObject, "constraint %q of relation %q does not exist", name, b.table.Name))
@@ -281,6 +296,14 @@ func (e *Executor) rename(ctx context.Context, statement *pg.RenameStmt) error {
 		return e.changeTable(ctx, statement.Relation, statement.MissingOk, false, func(builder *tableBuilder) error {
 			return builder.renameColumn(statement.Subname, statement.Newname)
 		})
+	case pg.ObjectType_OBJECT_INDEX:
+		return e.renameIndex(ctx, statement)
+	case pg.ObjectType_OBJECT_TABCONSTRAINT:
+		return e.changeTable(ctx, statement.Relation, statement.MissingOk, false, func(builder *tableBuilder) error {
+			return builder.renameConstraint(statement.Subname, statement.Newname)
+		})
+	case pg.ObjectType_OBJECT_TYPE:
+		return e.renameEnum(ctx, statement)
 	default:
 		return sqlerror.Unsupported("RENAME for the object type %s", formatEnum(statement.RenameType.String(), "OBJECT_"))
 	}

@@ -33,6 +33,8 @@ func (e *Executor) findCommentTarget(statement *pg.CommentStmt) (relation *catal
 		relation, err = e.lookupOwnedSchema(statement.Object.GetString_().Sval, false)
 	case "table", "view", "sequence":
 		relation, err = e.lookupOwned(convertNames(names), kindName, false)
+	case "type", "domain":
+		relation, err = e.lookupOwnedType(statement.Object.GetTypeName().Names, statement.Objtype, false)
 	case "index":
 		relation, err = e.lookupIndexOwner(convertNames(names), false)
 		key = catalog.FormatPartKey("index", convertNames(names).Relname)

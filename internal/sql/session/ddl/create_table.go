@@ -38,6 +38,8 @@ type tableBuilder struct {
 	mayHaveRows bool
 	// declaredKeys holds the key constraints of a CREATE TABLE until it has all its columns.
 	declaredKeys []keyConstraint
+	// rowChange is nil except in ALTER TABLE.
+	rowChange *rowChange
 }
 
 // beginTable returns nil if the table is not to be created.
@@ -184,7 +186,12 @@ func (e *Executor) CreateTableAs(ctx context.Context, statement *pg.CreateTableA
 		return nil, err
 	}
 	for i, column := range columns {
-		builder.table.AddColumn(schema.Column{Name: names[i], Type: column.SourceType})
+		definition := schema.Column{Name: names[i], Type: column.SourceType, Domain: column.Domain}
+		if !e.hasTypeOf(definition) {
+			return nil, sqlerror.New(sqlerror.UndefinedObject, "the type of column %q has been dropped or changed since the snapshot", names[i]).
+				WithHint("Cast the column to text or to its base type.")
+		}
+		builder.table.AddColumn(definition)
 	}
 	return &builder.relation, builder.finish()
 }
@@ -220,25 +227,18 @@ func (b *tableBuilder) addColumn(ctx context.Context, definition *pg.ColumnDef) 
 	if definition.Compression != "" || definition.StorageName != "" {
 		return sqlerror.Unsupported("COMPRESSION or STORAGE of a column")
 	}
-	if collation := parser.ListNames(definition.CollClause.GetCollname()); len(collation) > 0 {
-		if name := collation[len(collation)-1]; name != "C" && name != "POSIX" && name != "default" {
-			return sqlerror.Unsupported("the collation %q", name)
-		}
-	}
 	typeNames := parser.ListNames(definition.TypeName.Names)
-	columnType, isSerial := serialTypes[typeNames[0]]
+	serialType, isSerial := serialTypes[typeNames[0]]
+	declared := schema.Column{Name: definition.Colname, Type: serialType}
 	if isSerial = isSerial && len(typeNames) == 1 && definition.TypeName.ArrayBounds == nil; !isSerial {
-		if columnType, err = planner.BindType(definition.TypeName); err != nil {
+		if err := b.bindColumnType(&declared, definition.TypeName, definition.CollClause); err != nil {
 			return err
 		}
-	}
-	if columnType.Kind == types.KindUnknown || columnType.Kind == types.KindVoid || columnType == types.Int2Vector {
-		return sqlerror.New(sqlerror.InvalidTableDefinition, "column %q has pseudo-type %s", definition.Colname, columnType)
 	}
 	if err := b.Editor.CheckColumnIDsKnown(b.table); err != nil {
 		return err
 	}
-	ordinal := b.table.AddColumn(schema.Column{Name: definition.Colname, Type: columnType.WithPadding()})
+	ordinal := b.table.AddColumn(declared)
 	column := &b.table.Columns[ordinal]
 	if isSerial {
 		if err := b.attachSequence(ctx, column, nil); err != nil {
@@ -266,9 +266,6 @@ func (b *tableBuilder) addColumnConstraint(ctx context.Context, column *schema.C
 			return sqlerror.New(sqlerror.SyntaxError, "multiple default values specified for column %q", column.Name)
 		}
 		if constraint.Contype == pg.ConstrType_CONSTR_GENERATED {
-			if b.mayHaveRows {
-				return sqlerror.Unsupported("adding a generated column to an existing table")
-			}
 			column.Generated, err = b.excerpter.ExtractExpression(constraint.RawExpr)
 			return err
 		}
@@ -288,15 +285,15 @@ func (b *tableBuilder) addConstraint(ctx context.Context, constraint *pg.Constra
 	if err := cmp.Or(b.checkLimits(), context.Cause(ctx)); err != nil {
 		return err
 	}
-	if constraint.Deferrable || len(constraint.Including) > 0 || constraint.NullsNotDistinct || constraint.SkipValidation || constraint.Indexname != "" {
-		return sqlerror.Unsupported("DEFERRABLE, INCLUDE, NULLS NOT DISTINCT, NOT VALID or USING INDEX in a constraint")
+	if constraint.Deferrable || constraint.NullsNotDistinct || constraint.SkipValidation || constraint.Indexname != "" {
+		return sqlerror.Unsupported("DEFERRABLE, NULLS NOT DISTINCT, NOT VALID or USING INDEX in a constraint")
 	}
 	if err := checkStorageOptions(constraint.Options, constraint.Indexspace, ""); err != nil {
 		return err
 	}
 	switch constraint.Contype {
 	case pg.ConstrType_CONSTR_PRIMARY, pg.ConstrType_CONSTR_UNIQUE:
-		return b.declareKey(ctx, keyConstraint{constraint.Conname, columnNames, constraint.Contype == pg.ConstrType_CONSTR_PRIMARY})
+		return b.declareKey(ctx, keyConstraint{constraint.Conname, columnNames, parser.ListNames(constraint.Including), constraint.Contype == pg.ConstrType_CONSTR_PRIMARY})
 	case pg.ConstrType_CONSTR_CHECK:
 		return b.addCheck(constraint)
 	case pg.ConstrType_CONSTR_ATTR_NOT_DEFERRABLE, pg.ConstrType_CONSTR_ATTR_IMMEDIATE:
@@ -309,8 +306,8 @@ func (b *tableBuilder) addConstraint(ctx context.Context, constraint *pg.Constra
 }
 
 func (b *tableBuilder) addCheck(constraint *pg.Constraint) error {
-	if constraint.Conname != "" && hasConstraint(b.table, constraint.Conname) {
-		return sqlerror.New(sqlerror.DuplicateObject, "constraint %q for relation %q already exists", constraint.Conname, b.table.Name)
+	if err := b.checkNewConstraintName(constraint.Conname); err != nil && constraint.Conname != "" {
+		return err
 	}
 	columnNames := parser.ListColumnNames(constraint.RawExpr)
 	if len(columnNames) > 1 {

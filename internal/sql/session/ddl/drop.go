@@ -7,7 +7,6 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"tessel/internal/keys"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sqlerror"
 )
@@ -16,6 +15,9 @@ func (e *Executor) dropObjects(ctx context.Context, statement *pg.DropStmt) erro
 	kindName := strings.ToLower(formatEnum(statement.RemoveType.String(), "OBJECT_"))
 	if kindName == "schema" {
 		return e.dropSchemas(ctx, statement)
+	}
+	if kindName == "type" || kindName == "domain" {
+		return e.dropTypes(ctx, statement)
 	}
 	if !slices.Contains([]string{"table", "view", "sequence", "index"}, kindName) {
 		return sqlerror.Unsupported("DROP %s", strings.ToUpper(kindName))
@@ -56,6 +58,9 @@ func (e *Executor) DropRelations(ctx context.Context, relations []*catalog.Relat
 			return err
 		}
 	}
+	if err := e.checkDroppedTypes(dropped); err != nil {
+		return err
+	}
 	return e.checkSequenceDependents(ctx, dropped, cascade)
 }
 
@@ -73,16 +78,9 @@ func (e *Executor) truncateTables(ctx context.Context, statement *pg.TruncateStm
 		if err != nil {
 			return err
 		}
-		// The new version is an unused ID.
-		builder.table.ID = keys.TableID(builder.table.Version)
-		for i := range builder.table.Indexes {
-			index := &builder.table.Indexes[i]
-			if index.ID, err = e.Editor.AllocateID(ctx); err != nil {
-				return err
-			}
+		if err := builder.replaceStorage(ctx); err != nil {
+			return err
 		}
-		// Without rows, whatever is being built is complete.
-		Pending{Indexes: builder.table.Indexes, Checks: slices.Clone(builder.table.Checks)}.markValid(builder.table)
 		if err := builder.finish(); err != nil {
 			return err
 		}

@@ -1,7 +1,7 @@
 // Package ddl runs the statements that change the catalog.
 //
 // An Executor edits descriptors inside the statement's transaction, and neither reads
-// nor rewrites rows. An index or constraint that it adds to an existing table is pending:
+// nor writes rows: it returns a Rewrite for that. An index or constraint that it adds to an existing table is pending:
 // writes obey it, and queries do not rely on it until a Builder has covered the older rows.
 package ddl
 
@@ -36,6 +36,8 @@ type Executor struct {
 	excerpter *parser.Excerpter
 	// FinishBuild is Builder.FinishBuild.
 	FinishBuild func(context.Context, Pending) error
+	// Rewrites is set by Execute. The caller runs them once it has locked the tables.
+	Rewrites []Rewrite
 }
 
 // GetCommand returns the command tag of node, or "" if this package does not run it.
@@ -53,6 +55,12 @@ func GetCommand(node *pg.Node) string {
 		return "TRUNCATE TABLE"
 	case *pg.Node_CreateSchemaStmt:
 		return "CREATE SCHEMA"
+	case *pg.Node_CreateEnumStmt:
+		return "CREATE TYPE"
+	case *pg.Node_AlterEnumStmt:
+		return "ALTER TYPE"
+	case *pg.Node_CreateDomainStmt:
+		return "CREATE DOMAIN"
 	case *pg.Node_AlterOwnerStmt:
 		return "ALTER " + formatEnum(statement.AlterOwnerStmt.ObjectType.String(), "OBJECT_")
 	case *pg.Node_ReassignOwnedStmt:
@@ -64,6 +72,9 @@ func GetCommand(node *pg.Node) string {
 	case *pg.Node_AlterTableStmt:
 		return "ALTER " + formatEnum(statement.AlterTableStmt.Objtype.String(), "OBJECT_")
 	case *pg.Node_RenameStmt:
+		if kind := statement.RenameStmt.RenameType; kind == pg.ObjectType_OBJECT_INDEX || kind == pg.ObjectType_OBJECT_TYPE {
+			return "ALTER " + formatEnum(kind.String(), "OBJECT_")
+		}
 		return "ALTER TABLE"
 	case *pg.Node_CreateRoleStmt:
 		return "CREATE ROLE"
@@ -86,7 +97,8 @@ func GetCommand(node *pg.Node) string {
 func ChecksPrivileges(node *pg.Node) bool {
 	switch node.Node.(type) {
 	case *pg.Node_CreateStmt, *pg.Node_CreateTableAsStmt, *pg.Node_ViewStmt, *pg.Node_CreateSeqStmt, *pg.Node_IndexStmt, *pg.Node_AlterOwnerStmt,
-		*pg.Node_AlterSeqStmt, *pg.Node_CommentStmt, *pg.Node_AlterTableStmt, *pg.Node_RenameStmt, *pg.Node_GrantStmt, *pg.Node_DropStmt:
+		*pg.Node_AlterSeqStmt, *pg.Node_CommentStmt, *pg.Node_AlterTableStmt, *pg.Node_RenameStmt, *pg.Node_GrantStmt, *pg.Node_DropStmt,
+		*pg.Node_CreateEnumStmt, *pg.Node_AlterEnumStmt, *pg.Node_CreateDomainStmt:
 		return true
 	default:
 		return false
@@ -116,6 +128,12 @@ func (e *Executor) Execute(ctx context.Context, parsed parser.Statement) error {
 		return e.alterTable(ctx, statement.AlterTableStmt)
 	case *pg.Node_CreateSchemaStmt:
 		return e.createSchema(ctx, statement.CreateSchemaStmt)
+	case *pg.Node_CreateEnumStmt:
+		return e.createEnum(ctx, statement.CreateEnumStmt)
+	case *pg.Node_AlterEnumStmt:
+		return e.alterEnum(ctx, statement.AlterEnumStmt)
+	case *pg.Node_CreateDomainStmt:
+		return e.createDomain(ctx, statement.CreateDomainStmt)
 	case *pg.Node_AlterOwnerStmt:
 		return e.alterOwner(statement.AlterOwnerStmt)
 	case *pg.Node_ReassignOwnedStmt:

@@ -61,12 +61,31 @@ func (e *Executor) grantPrivileges(statement *pg.GrantStmt) error {
 				return err
 			}
 		}
+		if err := e.changeOwnerPrivileges(role.ID, relations, changes, statement.IsGrant); err != nil {
+			return err
+		}
 		changed := changeGrants(*role, changes, statement.IsGrant)
 		if changesTemporary {
 			changed.TemporaryGrant = new(statement.IsGrant)
 		}
 		if err := e.Editor.PutRole(changed); err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+// changeOwnerPrivileges applies changes to those of relations that the role with the ID roleID owns.
+func (e *Executor) changeOwnerPrivileges(roleID catalog.RoleID, relations []*catalog.Relation, changes map[keys.TableID]privilege.Set, isGrant bool) error {
+	for _, relation := range relations {
+		changed := *e.Editor.Snapshot().LookupID(relation.ID)
+		if changed.RevokedFromOwner |= changes[relation.ID]; isGrant {
+			changed.RevokedFromOwner &^= changes[relation.ID]
+		}
+		if relation.Owner == roleID && changed.RevokedFromOwner != relation.RevokedFromOwner {
+			if err := e.Editor.Put(changed); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

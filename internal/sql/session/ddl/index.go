@@ -143,9 +143,9 @@ func (b *tableBuilder) checkComputedValues() error {
 
 // keyConstraint is a PRIMARY KEY or UNIQUE constraint. Its name may be empty.
 type keyConstraint struct {
-	name        string
-	columnNames []string
-	isPrimary   bool
+	name                       string
+	columnNames, includedNames []string
+	isPrimary                  bool
 }
 
 func (b *tableBuilder) declareKey(ctx context.Context, key keyConstraint) error {
@@ -167,7 +167,9 @@ func (b *tableBuilder) addDeclaredKeys(ctx context.Context) error {
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
-		index := slices.IndexFunc(distinct, func(other keyConstraint) bool { return slices.Equal(other.columnNames, key.columnNames) })
+		index := slices.IndexFunc(distinct, func(other keyConstraint) bool {
+			return slices.Equal(other.columnNames, key.columnNames) && slices.Equal(other.includedNames, key.includedNames)
+		})
 		if index < 0 || key.isPrimary {
 			distinct = append(distinct, key)
 		} else {
@@ -184,9 +186,9 @@ func (b *tableBuilder) addDeclaredKeys(ctx context.Context) error {
 
 func (b *tableBuilder) addKey(ctx context.Context, key keyConstraint) error {
 	if key.isPrimary {
-		return b.addPrimaryKey(ctx, key.name, key.columnNames)
+		return b.addPrimaryKey(ctx, key.name, key.columnNames, key.includedNames)
 	}
-	return b.addIndex(ctx, schema.Index{Name: key.name, IsUnique: true, Origin: schema.OriginUniqueConstraint}, key.columnNames)
+	return b.addIndex(ctx, schema.Index{Name: key.name, IsUnique: true, Origin: schema.OriginUniqueConstraint}, key.columnNames, key.includedNames...)
 }
 
 // nameIndex returns the name of index if that is free, or a generated name if it is empty.
@@ -220,7 +222,7 @@ func (b *tableBuilder) addIndex(ctx context.Context, index schema.Index, columnN
 		}
 		index.Included = append(index.Included, ordinal)
 	}
-	if index.Name, err = b.nameIndex(index, "key", columnNames); err != nil {
+	if index.Name, err = b.nameIndex(index, "key", numberRepeatedNames(slices.Concat(columnNames, includedNames))); err != nil {
 		return err
 	}
 	index.IsBuilding, index.AddedVersion = b.mayHaveRows, b.table.Version
@@ -230,7 +232,7 @@ func (b *tableBuilder) addIndex(ctx context.Context, index schema.Index, columnN
 }
 
 // addPrimaryKey sets the key of a new table. An existing one keeps its hidden key and gets a unique index.
-func (b *tableBuilder) addPrimaryKey(ctx context.Context, name string, columnNames []string) error {
+func (b *tableBuilder) addPrimaryKey(ctx context.Context, name string, columnNames, includedNames []string) error {
 	if b.table.PrimaryKeyName != "" || slices.ContainsFunc(b.table.Indexes, func(index schema.Index) bool { return index.Origin == schema.OriginPrimaryKey }) {
 		return sqlerror.New(sqlerror.InvalidTableDefinition, "multiple primary keys for table %q are not allowed", b.table.Name)
 	}
@@ -245,7 +247,13 @@ func (b *tableBuilder) addPrimaryKey(ctx context.Context, name string, columnNam
 		b.setNotNull(ordinal)
 	}
 	if b.mayHaveRows {
-		return b.addIndex(ctx, schema.Index{Name: name, IsUnique: true, Origin: schema.OriginPrimaryKey}, columnNames)
+		return b.addIndex(ctx, schema.Index{Name: name, IsUnique: true, Origin: schema.OriginPrimaryKey}, columnNames, includedNames...)
+	}
+	// The rows are stored under the key, which therefore includes every column.
+	for _, includedName := range includedNames {
+		if _, err := b.findColumn(includedName); err != nil {
+			return err
+		}
 	}
 	b.table.PrimaryKey, b.table.PrimaryKeyName = ordinals, name
 	return nil

@@ -22,7 +22,7 @@ func LookupRelation(snapshot *catalog.Snapshot, path catalog.SearchPath, name *p
 		return nil, err
 	}
 	relation := path.Lookup(snapshot, name.Schemaname, name.Relname)
-	if relation == nil {
+	if relation == nil || !relation.HasColumns() {
 		return nil, sqlerror.New(sqlerror.UndefinedTable, "relation %q does not exist", schema.FormatName(name.Schemaname, name.Relname))
 	}
 	if kindName != "" && relation.GetKindName() != kindName {
@@ -99,7 +99,7 @@ func (e *Executor) lookupOwnedSchema(name string, isOptional bool) (*catalog.Rel
 }
 
 func (e *Executor) checkOwned(relation *catalog.Relation, lookupErr error, isOptional bool) (*catalog.Relation, error) {
-	if code := sqlerror.GetCode(lookupErr); code == sqlerror.UndefinedTable || code == sqlerror.InvalidSchemaName {
+	if code := sqlerror.GetCode(lookupErr); code == sqlerror.UndefinedTable || code == sqlerror.UndefinedObject || code == sqlerror.InvalidSchemaName {
 		return nil, e.skipOrFail(isOptional, sqlerror.From(lookupErr))
 	} else if lookupErr != nil {
 		return nil, lookupErr

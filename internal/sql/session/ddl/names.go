@@ -44,10 +44,11 @@ func hasConstraint(table *schema.Table, name string) bool {
 		slices.ContainsFunc(table.Indexes, func(index schema.Index) bool { return index.IsConstraintNamed(name) })
 }
 
-// isConstraintNameUsed reports whether any table of the schema has a constraint called name, which a generated name avoids.
+// isConstraintNameUsed reports whether any table or domain of the schema has a constraint called name, which a generated name avoids.
 func (b *tableBuilder) isConstraintNameUsed(name string) bool {
 	return hasConstraint(b.table, name) || slices.ContainsFunc(b.Editor.Snapshot().ListContents(b.relation.Schema), func(other *catalog.Relation) bool {
-		return other.Table != nil && hasConstraint(other.Table, name)
+		table := GetDefiningTable(other)
+		return table != nil && hasConstraint(table, name)
 	})
 }
 

@@ -10,11 +10,16 @@ import (
 	"tessel/internal/sqlerror"
 )
 
-func (e *Executor) alterOwner(statement *pg.AlterOwnerStmt) error {
-	if statement.ObjectType != pg.ObjectType_OBJECT_SCHEMA {
-		return sqlerror.Unsupported("ALTER %s", formatEnum(statement.ObjectType.String(), "OBJECT_"))
+func (e *Executor) alterOwner(statement *pg.AlterOwnerStmt) (err error) {
+	var found *catalog.Relation
+	switch statement.ObjectType {
+	case pg.ObjectType_OBJECT_SCHEMA:
+		found, err = e.lookupOwnedSchema(statement.Object.GetString_().Sval, false)
+	case pg.ObjectType_OBJECT_TYPE, pg.ObjectType_OBJECT_DOMAIN:
+		found, err = e.lookupOwnedType(statement.Object.GetList().GetItems(), statement.ObjectType, false)
+	default:
+		err = sqlerror.Unsupported("ALTER %s", formatEnum(statement.ObjectType.String(), "OBJECT_"))
 	}
-	found, err := e.lookupOwnedSchema(statement.Object.GetString_().Sval, false)
 	if err != nil {
 		return err
 	}

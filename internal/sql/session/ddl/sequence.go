@@ -55,6 +55,16 @@ func (e *Executor) alterSequence(ctx context.Context, statement *pg.AlterSeqStmt
 	relation.Sequence = new(*found.Sequence)
 	options, ownedBy := takeOption(statement.Options, "owned_by")
 	options, restart := takeOption(options, "restart")
+	options, declaredType := takeOption(options, "as")
+	if declaredType != nil {
+		valueType, err := bindBuiltinType(declaredType.Arg.GetTypeName())
+		if err == nil {
+			err = changeSequenceType(relation.Sequence, valueType)
+		}
+		if err != nil {
+			return err
+		}
+	}
 	if len(options) > 0 {
 		return sqlerror.Unsupported("ALTER SEQUENCE with the option %s", options[0].GetDefElem().Defname)
 	}
@@ -73,6 +83,38 @@ func (e *Executor) alterSequence(ctx context.Context, statement *pg.AlterSeqStmt
 		}
 	}
 	return e.Editor.RestartSequence(ctx, relation, origin, false)
+}
+
+var errIdentityType = sqlerror.New(sqlerror.InvalidParameterValue, "identity column type must be smallint, integer, or bigint")
+
+func bindBuiltinType(name *pg.TypeName) (types.Type, error) {
+	declared, err := planner.BindType(nil, name)
+	if err != nil {
+		return types.Unknown, err
+	}
+	return declared.Type, nil
+}
+
+// changeSequenceType moves each bound of sequence that is the bound of an integer type to that of valueType.
+func changeSequenceType(sequence *catalog.Sequence, valueType types.Type) error {
+	if !valueType.IsInteger() {
+		return sqlerror.New(sqlerror.InvalidParameterValue, "sequence type must be smallint, integer, or bigint, not %s", valueType)
+	}
+	minimum, maximum := valueType.IntRange()
+	for _, previousType := range []types.Type{types.Int2, types.Int4, types.Int8} {
+		previousMinimum, previousMaximum := previousType.IntRange()
+		if sequence.Minimum == previousMinimum {
+			sequence.Minimum = minimum
+		}
+		if sequence.Maximum == previousMaximum {
+			sequence.Maximum = maximum
+		}
+	}
+	if !slices.IsSorted([]int64{minimum, sequence.Minimum, sequence.Origin, sequence.Maximum, maximum}) {
+		return sqlerror.New(sqlerror.InvalidParameterValue, "the values of the sequence, %d to %d from %d, are out of range for type %s",
+			sequence.Minimum, sequence.Maximum, sequence.Origin, valueType)
+	}
+	return nil
 }
 
 // setOwningColumn applies OWNED BY to a sequence that is not shared.
@@ -108,13 +150,16 @@ func (b *tableBuilder) addIdentity(ctx context.Context, name string, constraint 
 	if err != nil {
 		return err
 	}
-	if column := &b.table.Columns[ordinal]; column.NotNull && column.Default == "" {
+	if column := &b.table.Columns[ordinal]; column.NotNull && column.Default == "" && column.Generated == "" {
 		return b.makeIdentity(ctx, column, constraint)
 	}
 	return sqlerror.New(sqlerror.ObjectNotInPrerequisiteState, "column %q of relation %q must be NOT NULL and have no default before identity can be added", name, b.table.Name)
 }
 
 func (b *tableBuilder) makeIdentity(ctx context.Context, column *schema.Column, constraint *pg.Constraint) error {
+	if column.Domain != nil {
+		return errIdentityType
+	}
 	if column.Identity = schema.IdentityByDefault; constraint.GeneratedWhen == "a" {
 		column.Identity = schema.IdentityAlways
 	}
@@ -153,7 +198,7 @@ func buildSequence(valueType types.Type, options []*pg.Node) (sequence catalog.S
 	for _, node := range options {
 		switch option := node.GetDefElem(); option.Defname {
 		case "as":
-			valueType, err = planner.BindType(option.Arg.GetTypeName())
+			valueType, err = bindBuiltinType(option.Arg.GetTypeName())
 		case "start", "increment", "minvalue", "maxvalue", "cache":
 			if option.Arg != nil {
 				numbers[option.Defname], err = parseInteger(option.Arg)

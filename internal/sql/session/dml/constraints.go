@@ -7,6 +7,7 @@ import (
 	"tessel/internal/keys"
 	"tessel/internal/schema"
 	"tessel/internal/sql/catalog"
+	"tessel/internal/sql/planner"
 	"tessel/internal/sqlerror"
 	"tessel/internal/txn"
 	"tessel/internal/types"
@@ -30,6 +31,8 @@ func (w *Writer) checkRow(row []types.Datum) error {
 				column.Name, table.Name)
 			violation.ColumnName = column.Name
 			return w.addFailingRow(violation, row)
+		} else if row[ordinal].IsNull() && column.Domain != nil && column.Domain.NotNull {
+			return planner.NewDomainViolation(column.Domain, "")
 		}
 	}
 	for _, check := range w.Write.Checks {
@@ -40,6 +43,9 @@ func (w *Writer) checkRow(row []types.Datum) error {
 			return err
 		}
 		if !holds.IsNull() && !holds.Bool() {
+			if check.Domain != nil {
+				return planner.NewDomainViolation(check.Domain, check.Name)
+			}
 			violation := sqlerror.New(sqlerror.CheckViolation, "new row for relation %q violates check constraint %q", table.Name, check.Name)
 			violation.ConstraintName = check.Name
 			return w.addFailingRow(violation, row)

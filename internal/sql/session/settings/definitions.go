@@ -57,7 +57,7 @@ var definitions = []definition{
 	{"client_min_messages", "notice", applyEnum(func(v *Values, text string) { v.ClientMinMessages = text },
 		"debug5", "debug4", "debug3", "debug2", "debug1", "debug", "log", "notice", "warning", "error"),
 		"Lowest severity of the messages sent to the client.", false},
-	{"DateStyle", "ISO, MDY", acceptList("ISO, MDY", "iso", "mdy", "us"), "Format of dates.", true},
+	{"DateStyle", "ISO, MDY", applyDateStyle, "Format of dates, and order of the fields in ambiguous input.", true},
 	{"default_table_access_method", "heap", acceptOnly("heap"), "Has no effect.", false},
 	{"default_tablespace", "", acceptOnly(""), "Has no effect.", false},
 	{"default_transaction_deferrable", "off", applyBool(nil), "Has no effect.", false},
@@ -224,7 +224,7 @@ func applyReadTimestamp(values *Values, text string) (string, error) {
 	}
 	timestamp, err := strconv.ParseUint(text, 10, 64)
 	if err != nil {
-		instant, err := types.ParseText(types.TimestampTZ, text, values.TimeZone)
+		instant, err := values.GetInputSettings(nil).ParseText(types.TimestampTZ, text)
 		if err != nil {
 			return "", errors.New("expected a value of SHOW tessel.last_read_timestamp, a timestamptz or snapshot:NAME")
 		}

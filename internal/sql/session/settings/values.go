@@ -14,6 +14,7 @@ import (
 	"tessel/internal/protocol"
 	"tessel/internal/sqlerror"
 	"tessel/internal/txn"
+	"tessel/internal/types"
 )
 
 // Isolation is a transaction isolation level, by its SQL name.
@@ -31,6 +32,7 @@ const (
 type Values struct {
 	User, Database string
 	TimeZone       *time.Location
+	DateOrder      types.DateOrder
 	// SearchPath has the elements of search_path. It is immutable.
 	SearchPath []string
 	// The timeouts are 0 for none.

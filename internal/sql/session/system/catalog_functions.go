@@ -9,7 +9,6 @@ import (
 	"tessel/internal/expr"
 	"tessel/internal/keys"
 	"tessel/internal/sql/catalog"
-	"tessel/internal/sql/parser"
 	"tessel/internal/sql/planner"
 	"tessel/internal/types"
 )
@@ -36,14 +35,14 @@ func defineCatalogFunctions() []*expr.Function {
 				return formatRelationName(state, arguments[0].Int()), nil
 			}),
 		defineFunctions("acldefault(char, oid) _text", formatDefaultAccessList),
-		defineFunctions("to_regtype(text) regtype", resolveTypeName),
+		defineTypeFunctions(),
 		defineFunctions("pg_table_is_visible(oid) bool", func(state State, arguments []types.Datum) (any, error) {
 			if found, ok := findClass(state, arguments[0].Int()); ok {
 				return found.isVisible(state), nil
 			}
 			return nil, nil
 		}),
-		defineFunctions(`pg_type_is_visible(oid) bool; pg_function_is_visible(oid) bool; pg_collation_is_visible(oid) bool;
+		defineFunctions(`pg_function_is_visible(oid) bool; pg_collation_is_visible(oid) bool;
 			pg_relation_is_publishable(oid) bool`, returnConstant(true)),
 		// These describe objects that cannot exist.
 		defineFunctions(`shobj_description(oid, name) text; pg_get_partkeydef(oid) text; pg_get_statisticsobjdef_columns(oid) text;
@@ -101,9 +100,12 @@ func formatRelationName(state State, oid int64) string {
 	}
 }
 
-func formatType(_ State, arguments []types.Datum) (any, error) {
+func formatType(state State, arguments []types.Datum) (any, error) {
 	if arguments[0].IsNull() {
 		return nil, nil
+	}
+	if relation := findUserType(state, arguments[0].Int()); relation != nil {
+		return formatUserType(state, relation, arguments[0].Int()), nil
 	}
 	found, ok := types.LookupOID(uint32(arguments[0].Int()))
 	if !ok {
@@ -116,17 +118,6 @@ func formatType(_ State, arguments []types.Datum) (any, error) {
 		return strings.Replace(found.String(), "character", "bpchar", 1), nil
 	}
 	return found.String(), nil
-}
-
-func resolveTypeName(_ State, arguments []types.Datum) (any, error) {
-	node, err := parser.ParseName("NULL::", arguments[0].Text())
-	if err != nil || node.GetTypeCast() == nil {
-		return nil, err
-	}
-	if found, err := planner.BindType(node.GetTypeCast().TypeName); err == nil {
-		return int64(found.OID()), nil
-	}
-	return nil, nil
 }
 
 func getIndexDefinition(state State, arguments []types.Datum) (any, error) {
@@ -145,11 +136,15 @@ func getIndexDefinition(state State, arguments []types.Datum) (any, error) {
 }
 
 func getConstraintDefinition(state State, arguments []types.Datum) (any, error) {
+	var candidates []constraint
 	if relation := findOwner(state, arguments[0].Int()); relation != nil && relation.Table != nil {
-		for _, candidate := range listConstraints(describeRelation(state, qualifyTable(state, relation))[0]) {
-			if candidate.oid == arguments[0].Int() {
-				return candidate.keywords + " " + candidate.argument, nil
-			}
+		candidates = listConstraints(describeRelation(state, qualifyTable(state, relation))[0])
+	} else if relation := findTypeOwner(state, arguments[0].Int()); relation != nil {
+		candidates = listDomainConstraints(state, relation)
+	}
+	for _, candidate := range candidates {
+		if candidate.oid == arguments[0].Int() {
+			return candidate.keywords + " " + candidate.argument, nil
 		}
 	}
 	return nil, nil

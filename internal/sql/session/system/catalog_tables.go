@@ -64,7 +64,8 @@ func defineCatalogTables() []*Table {
 			convalidated bool, conrelid oid, contypid oid=0, conindid oid=0, conparentid oid=0, confrelid oid=0, confupdtype char=,
 			confdeltype char=, confmatchtype char=, conislocal bool=t, coninhcount int4=0, connoinherit bool=f, conkey _int2, confkey _int2,
 			conpfeqop _oid, conppeqop _oid, conffeqop _oid, confdelsetcols _int2, conexclop _oid, conbin text`,
-			listForClasses(listTables, describeConstraints)),
+			listAllConstraints),
+		define("pg_enum", `oid oid, enumtypid oid, enumsortorder float4, enumlabel name`, listEnumLabels),
 		define("pg_type", `oid oid, typname name, typnamespace oid=11, typowner oid=10, typlen int2, typbyval bool=f, typtype char=b,
 			typcategory char, typispreferred bool=f, typisdefined bool=t, typdelim char, typrelid oid=0, typelem oid=0, typarray oid=0,
 			typinput regproc, typoutput text, typreceive text, typsend text, typalign char=i, typstorage char, typnotnull bool=f,
@@ -103,7 +104,6 @@ func defineCatalogTables() []*Table {
 // defineEmptyTables covers features that do not exist, but that clients ask about.
 func defineEmptyTables() []*Table {
 	columnLists := map[string]string{
-		"pg_enum":                 `oid oid, enumtypid oid, enumsortorder float4, enumlabel name`,
 		"pg_foreign_table":        `ftrelid oid, ftserver oid, ftoptions _text`,
 		"pg_inherits":             `inhrelid oid, inhparent oid, inhseqno int4, inhdetachpending bool`,
 		"pg_language":             `oid oid, lanname name, lanowner oid, lanispl bool, lanpltrusted bool, lanplcallfoid oid, laninline oid, lanvalidator oid, lanacl _text`,
@@ -198,7 +198,7 @@ func countAttributes(described class) int {
 	return int(described.columns[len(described.columns)-1].ID)
 }
 
-func describeAttributes(_ State, described class) (rows []row) {
+func describeAttributes(state State, described class) (rows []row) {
 	for _, column := range described.columns {
 		// The numbers have no gaps, on which pg_dump relies.
 		for number := len(rows) + 1; number < int(column.ID); number++ {
@@ -209,8 +209,8 @@ func describeAttributes(_ State, described class) (rows []row) {
 			})
 		}
 		rows = append(rows, row{
-			"attrelid": described.oid, "attname": column.Name, "attnum": int(column.ID), "atttypid": int64(column.Type.OID()),
-			"attlen": int(column.Type.Size()), "atttypmod": int(column.Type.Typmod()), "attstorage": getStorageCode(column.Type),
+			"attrelid": described.oid, "attname": column.Name, "attnum": int(column.ID), "atttypid": getColumnTypeOID(state, column),
+			"attlen": int(column.Type.Size()), "atttypmod": getColumnTypmod(column), "attstorage": getStorageCode(column.Type),
 			"attnotnull": column.NotNull, "atthasdef": getVisibleDefault(column) != "", "atthasmissing": !column.MissingValue.IsNull(),
 			"attidentity": identityCodes[column.Identity], "attgenerated": "s"[:min(len(column.Generated), 1)], "attcollation": getCollationOID(column.Type),
 		})
@@ -285,7 +285,7 @@ func describeConstraints(state State, table class) (rows []row) {
 	return rows
 }
 
-func listTypes(State) (rows []row, err error) {
+func listTypes(state State) (rows []row, err error) {
 	for _, listed := range types.ListTypes() {
 		values := row{"oid": int64(listed.OID()), "typname": listed.CatalogName(), "typlen": int(listed.Size()), "typdelim": ",",
 			"typcategory": string(rune(listed.Category())), "typstorage": getStorageCode(listed), "typcollation": getCollationOID(listed)}
@@ -295,6 +295,9 @@ func listTypes(State) (rows []row, err error) {
 			values["typarray"], values["typinput"] = int64(listed.Array().OID()), listed.CatalogName()+"in"
 		}
 		rows = append(rows, values)
+	}
+	for _, relation := range state.Snapshot().ListUserTypes() {
+		rows = append(rows, describeUserType(state, relation)...)
 	}
 	return rows, nil
 }

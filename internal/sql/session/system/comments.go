@@ -1,6 +1,7 @@
 package system
 
 import (
+	"cmp"
 	"slices"
 
 	"tessel/internal/expr"
@@ -31,6 +32,10 @@ func listComments(state State, relation *catalog.Relation) (comments []comment) 
 		add("", comment{oid: getSchemaOID(state, relation.Name), catalogName: "pg_namespace"})
 		return comments
 	}
+	if relation.UserType != nil {
+		add("", comment{oid: getOID(relation), catalogName: "pg_type"})
+		return comments
+	}
 	classes := describeRelation(state, relation)
 	add("", comment{oid: classes[0].oid, catalogName: "pg_class"})
 	for _, column := range classes[0].columns {
@@ -54,7 +59,7 @@ func listComments(state State, relation *catalog.Relation) (comments []comment) 
 
 func defineCommentTables() []*Table {
 	return []*Table{defineTable(catalogSchema, "pg_description", `objoid oid, classoid oid, objsubid int4, description text`, func(state State) (rows []row, err error) {
-		for _, relation := range slices.Concat(state.Snapshot().ListSchemas(), listVisibleRelations(state)) {
+		for _, relation := range slices.Concat(state.Snapshot().ListSchemas(), state.Snapshot().ListUserTypes(), listVisibleRelations(state)) {
 			for _, found := range listComments(state, relation) {
 				rows = append(rows, row{
 					"objoid": found.oid, "classoid": state.Registry().LookupTable(catalogSchema, found.catalogName).getOID(),
@@ -68,7 +73,7 @@ func defineCommentTables() []*Table {
 
 func defineCommentFunctions() []*expr.Function {
 	find := func(state State, oid, columnNumber int64) (any, error) {
-		relation := findOwner(state, oid)
+		relation := cmp.Or(findOwner(state, oid), findTypeOwner(state, oid))
 		if relation == nil {
 			relation = state.Snapshot().LookupSchema(findSchemaName(state, oid))
 		}

@@ -52,6 +52,9 @@ func (l *dependencyList) add(dependent, referenced objectAddress, kind string) {
 }
 
 func getAddress(relation *catalog.Relation) objectAddress {
+	if relation.UserType != nil {
+		return objectAddress{catalogName: "pg_type", oid: getOID(relation)}
+	}
 	return objectAddress{catalogName: "pg_class", oid: getOID(relation)}
 }
 
@@ -68,6 +71,14 @@ func (l *dependencyList) addNames(dependent objectAddress) func([]planner.Qualif
 
 func (l *dependencyList) addRelation(relation *catalog.Relation, all []*catalog.Relation) {
 	address := getAddress(relation)
+	l.addNames(address)(ddl.ListNamedTypes(l.state.Names(), relation))
+	if table := ddl.GetDefiningTable(relation); table != nil {
+		for _, column := range table.Columns {
+			if used := findUserType(l.state, getColumnTypeOID(l.state, column)); used != nil {
+				l.add(address, getAddress(used), normalDependency)
+			}
+		}
+	}
 	switch {
 	case relation.Sequence != nil && relation.Sequence.OwnerID != 0:
 		owner, kind := l.state.Snapshot().LookupID(relation.Sequence.OwnerID), ownedDependency
@@ -79,7 +90,7 @@ func (l *dependencyList) addRelation(relation *catalog.Relation, all []*catalog.
 	case relation.View != nil:
 		l.addNames(address)(planner.ListRelationsInView(l.state.Names(), relation.View.Query))
 		for _, used := range all {
-			if used.Namespace == nil && slices.Contains(relation.View.Dependencies, used.FormatName()) {
+			if used.HasColumns() && slices.Contains(relation.View.Dependencies, used.FormatName()) {
 				l.add(address, getAddress(used), normalDependency)
 			}
 		}

@@ -15,7 +15,7 @@ func defineInformationSchema() []*Table {
 			is_insertable_into varchar, is_typed varchar=NO`, listForClasses(listClasses, describeStandardTable)),
 		defineTable(informationSchema, "columns", `table_catalog name, table_schema name, table_name name, column_name name,
 			ordinal_position int4, column_default varchar, is_nullable varchar, data_type varchar, character_maximum_length int4,
-			numeric_precision int4, numeric_scale int4, datetime_precision int4, collation_name name, domain_name name, udt_catalog name,
+			numeric_precision int4, numeric_scale int4, datetime_precision int4, collation_name name, domain_schema name, domain_name name, udt_catalog name,
 			udt_schema name=pg_catalog, udt_name name, is_identity varchar, identity_generation varchar, is_generated varchar=NEVER,
 			generation_expression varchar, is_updatable varchar`, listForClasses(listClasses, describeStandardColumns)),
 		defineTable(informationSchema, "views", `table_catalog name, table_schema name, table_name name, view_definition varchar,
@@ -66,13 +66,15 @@ func describeStandardColumns(state State, described class) (rows []row) {
 	for _, column := range described.columns {
 		values := newStandardRow(state, described)
 		values["column_name"], values["ordinal_position"] = column.Name, int(column.ID)
-		values["column_default"], values["is_nullable"] = nullIfEmpty(getVisibleDefault(column)), formatYesNo(!column.NotNull)
+		values["column_default"], values["is_nullable"] = nullIfEmpty(getVisibleDefault(column)), formatYesNo(!column.NotNull && (column.Domain == nil || !column.Domain.NotNull))
 		if column.Generated != "" {
 			values["column_default"], values["is_generated"], values["generation_expression"] = nil, "ALWAYS", column.Generated
 		}
 		values["is_identity"], values["is_updatable"] = formatYesNo(column.Identity != schema.IdentityNone), formatYesNo(described.table != nil)
 		values["identity_generation"] = map[schema.Identity]any{schema.IdentityByDefault: "BY DEFAULT", schema.IdentityAlways: "ALWAYS"}[column.Identity]
-		describeStandardType(values, column.Type)
+		if describeStandardType(values, column.Type); column.Domain != nil {
+			values["domain_schema"], values["domain_name"] = column.Domain.Schema, column.Domain.Name
+		}
 		rows = append(rows, values)
 	}
 	return rows
@@ -80,6 +82,9 @@ func describeStandardColumns(state State, described class) (rows []row) {
 
 func describeStandardType(values row, columnType types.Type) {
 	values["data_type"], values["udt_name"] = columnType.WithoutModifier().String(), columnType.CatalogName()
+	if columnType.Kind == types.KindEnum {
+		values["data_type"], values["udt_schema"] = "USER-DEFINED", columnType.Enum.Schema
+	}
 	precision, scale, hasPrecision := columnType.PrecisionAndScale()
 	switch {
 	case columnType.IsArray:

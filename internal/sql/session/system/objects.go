@@ -55,7 +55,7 @@ func GetRelationOID(relation *catalog.Relation) uint32 { return uint32(getOID(re
 
 // findOwner returns the stored relation that the object with the ID oid is or belongs to, or nil.
 func findOwner(state State, oid int64) *catalog.Relation {
-	if relation := state.Snapshot().LookupID(keys.TableID(oid >> partBits)); relation != nil && relation.Namespace == nil && state.SearchPath().CanSee(relation.Schema) {
+	if relation := state.Snapshot().LookupID(keys.TableID(oid >> partBits)); relation != nil && relation.HasColumns() && state.SearchPath().CanSee(relation.Schema) {
 		return relation
 	}
 	return nil
@@ -223,7 +223,7 @@ func resolveRelationName(state State, text string) (oid int64, err error) {
 		}
 		snapshot := state.Snapshot()
 		schemaName = state.SearchPath().FindSchema(snapshot, schemaName, name)
-		if relation := snapshot.Lookup(schemaName, name); relation != nil && relation.Namespace == nil {
+		if relation := snapshot.Lookup(schemaName, name); relation != nil && relation.HasColumns() {
 			return getOID(relation), nil
 		}
 		if owner := snapshot.FindIndexOwner(schemaName, name); owner != nil {

@@ -82,10 +82,17 @@ func formatAccessList(state State, relation *catalog.Relation) types.Datum {
 			entries = append(entries, formatAccessEntry(state, role.ID, granted, relation.Owner))
 		}
 	}
-	if len(entries) == 0 {
+	if len(entries) == 0 && relation.RevokedFromOwner == 0 {
 		return types.Null
 	}
-	return types.NewArray(slices.Insert(entries, 0, formatAccessEntry(state, relation.Owner, ddl.GetAllPrivileges(relation), relation.Owner)))
+	owned := ddl.GetAllPrivileges(relation) &^ relation.RevokedFromOwner
+	if owner := state.Snapshot().LookupRoleID(relation.Owner); owner != nil {
+		owned |= owner.Grants[relation.ID]
+	}
+	if owned != 0 {
+		entries = slices.Insert(entries, 0, formatAccessEntry(state, relation.Owner, owned, relation.Owner))
+	}
+	return types.NewArray(entries)
 }
 
 func formatAccessEntry(state State, grantee catalog.RoleID, granted privilege.Set, grantor catalog.RoleID) types.Datum {

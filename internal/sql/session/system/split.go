@@ -50,7 +50,7 @@ func splitAtKeys(state State, arguments []types.Datum) error {
 	for keyIndex := range splitKeys {
 		for i, array := range arrays {
 			columnType := table.Columns[table.PrimaryKey[i]].Type
-			if keyValues[i], err = types.ParseText(columnType, array[keyIndex].Text(), state.Settings().TimeZone); err != nil {
+			if keyValues[i], err = state.Settings().GetInputSettings(nil).ParseText(columnType, array[keyIndex].Text()); err != nil {
 				return err
 			}
 		}
@@ -83,7 +83,7 @@ func presplitTable(state State, arguments []types.Datum) error {
 	}
 	var bounds [2]uint64
 	for i, argument := range arguments[2:] {
-		value, err := types.ParseText(column.Type, argument.Text(), state.Settings().TimeZone)
+		value, err := state.Settings().GetInputSettings(nil).ParseText(column.Type, argument.Text())
 		if err != nil {
 			return err
 		}

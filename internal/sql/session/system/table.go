@@ -56,6 +56,8 @@ type State interface {
 	SearchPath() catalog.SearchPath
 	// Names resolves the names in stored SQL.
 	Names() planner.Catalog
+	// SessionNames resolves names by SearchPath.
+	SessionNames() planner.Catalog
 	Settings() *settings.Values
 	GetSetting(name string) (settings.Setting, error)
 	ChangeSetting(name, value string, isLocal bool) error

@@ -1,0 +1,99 @@
+package ddl
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"tessel/internal/keys"
+	"tessel/internal/schema"
+	"tessel/internal/sql/catalog"
+	"tessel/internal/types"
+)
+
+// Rewrite copies the rows of a table, whose definition has changed, to its new key prefix. The writer of the
+// copy enforces every constraint and fills every index, so nothing of the table is pending.
+type Rewrite struct {
+	// Previous is the table before the statement.
+	Previous *catalog.Relation
+	// Insert has the new table as its target. Its query must be planned in the catalog before the statement.
+	Insert *pg.Node
+}
+
+// rowChange collects what the actions of one ALTER TABLE do to the existing rows.
+type rowChange struct {
+	// previous is the table before the statement.
+	previous     *schema.Table
+	needsRewrite bool
+	// values has, by ID, the expressions over the previous row for the new and the converted columns. A column with nil takes its default.
+	values map[schema.ColumnID]*pg.Node
+}
+
+func (c *rowChange) setValue(id schema.ColumnID, value *pg.Node) {
+	if c.values == nil {
+		c.values = map[schema.ColumnID]*pg.Node{}
+	}
+	c.values[id] = value
+}
+
+// recordNewColumn keeps the default of definition, which a later action may replace.
+func (c *rowChange) recordNewColumn(column schema.Column, definition *pg.ColumnDef) {
+	var value *pg.Node
+	if column.Default == "" && (column.Domain == nil || column.Domain.Default == "") {
+		value = &pg.Node{Node: &pg.Node_AConst{AConst: &pg.A_Const{Isnull: true}}}
+	}
+	for _, node := range definition.Constraints {
+		if constraint := node.GetConstraint(); constraint.Contype == pg.ConstrType_CONSTR_DEFAULT {
+			value = constraint.RawExpr
+		}
+	}
+	c.setValue(column.ID, value)
+}
+
+func newColumnReference(name string) *pg.Node {
+	return pg.MakeColumnRefNode([]*pg.Node{pg.MakeStrNode(name)}, -1)
+}
+
+// replaceStorage gives the table and its indexes new key prefixes, without rows. Older snapshots keep reading the old ones.
+func (b *tableBuilder) replaceStorage(ctx context.Context) (err error) {
+	// The new version is an unused ID.
+	b.table.ID = keys.TableID(b.table.Version)
+	for i := range b.table.Indexes {
+		if b.table.Indexes[i].ID, err = b.Editor.AllocateID(ctx); err != nil {
+			return err
+		}
+	}
+	// Without rows, whatever is being built is complete.
+	Pending{Indexes: b.table.Indexes, Checks: slices.Clone(b.table.Checks)}.markValid(b.table)
+	return nil
+}
+
+// rewriteTable replaces the storage of the table that was previous, and adds its Rewrite. values is rowChange.values.
+func (e *Executor) rewriteTable(ctx context.Context, previous *catalog.Relation, values map[schema.ColumnID]*pg.Node) error {
+	builder, err := e.beginChange(ctx, e.Editor.Snapshot().LookupID(previous.ID))
+	if err != nil {
+		return err
+	}
+	if err := builder.replaceStorage(ctx); err != nil {
+		return err
+	}
+	name := &pg.RangeVar{Schemaname: previous.Schema, Relname: previous.Name, Inh: true}
+	query := &pg.SelectStmt{Op: pg.SetOperation_SETOP_NONE, FromClause: []*pg.Node{{Node: &pg.Node_RangeVar{RangeVar: name}}}}
+	insert := &pg.InsertStmt{
+		Relation: &pg.RangeVar{Schemaname: previous.Schema, Relname: previous.Name, Inh: true}, Override: pg.OverridingKind_OVERRIDING_SYSTEM_VALUE,
+		SelectStmt: &pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: query}},
+	}
+	for i, column := range builder.table.Columns {
+		builder.table.Columns[i].MissingValue = types.Null
+		value, isChanged := values[column.ID]
+		if column.IsHidden || column.Generated != "" || isChanged && value == nil {
+			continue
+		}
+		insert.Cols = append(insert.Cols, pg.MakeResTargetNodeWithName(column.Name, -1))
+		query.TargetList = append(query.TargetList, pg.MakeResTargetNodeWithVal(cmp.Or(value, newColumnReference(column.Name)), -1))
+	}
+	e.Rewrites = append(e.Rewrites, Rewrite{Previous: previous, Insert: &pg.Node{Node: &pg.Node_InsertStmt{InsertStmt: insert}}})
+	return builder.finish()
+}
