@@ -1,0 +1,102 @@
+# Journal
+
+One file for each key decision, with its options, figures and failures. An entry describes the code of its day; [the manual](../README.md#documentation) describes today's. The [bugs](bugs/README.md) have an index of their own.
+
+## Reads and scans
+
+- [Keeping queries from delaying payments](admission.md)
+- [Two shortcuts of the read barrier](barrier-without-leader.md)
+- [Exchanges: joins and aggregates between the stores](exchange.md)
+- [Scans of thousands of stores](fan-out.md)
+- [Aggregates with millions of groups](large-aggregates.md)
+- [One memory pool for each node, and finishing work in an overload](memory.md)
+- [Scans beside writes on one-core machines](one-core-priorities.md)
+- [Retrying and ordering fragments by key range](range-retry.md)
+- [How lock resolution, the read barrier and epoch checks fit together](read-barrier-and-lock-resolution.md)
+- [The gateway's cost per region of a scan](scan-cost-per-region.md)
+- [SIMD in the operators](simd-operators.md)
+- [Scans during the partition of a zone](zone-partition.md)
+
+## Commits and locks
+
+- [Batches whose members fail alone](batches.md)
+- [Two stalls of commits, and faults on the commit paths of large clusters](commit-stalls.md)
+- [Group commit, and what a transfer costs](group-commit.md)
+- [Overdraft checks and idempotency keys without row locks](guards.md)
+- [Imports of any size: staged versions](imports.md)
+- [Increments are stored as complete rows](increments.md)
+- [Locks in memory, and one conflict check instead of three](lock-table.md)
+- [Round trips of a payment, and the look-ups of a lock storm](payment-speed.md)
+- [Row locks and statement snapshots](row-locks.md)
+- [Ordering schema changes against writes](schema-order.md)
+- [Sequences in order](sequences.md)
+- [A store's CPU time for a write](store-cpu.md)
+- [Table locks from the statement to the commit](table-locks.md)
+- [Pipelines and transaction reruns](transaction-reruns.md)
+- [The packets and fsyncs of a write on a large cluster](write-messages.md)
+
+## Storage
+
+- [Backup, restore and verification](backup.md)
+- [Column segments and their overlay](column-segments.md)
+- [Named snapshots](named-snapshots.md)
+- [Row format](row-format.md)
+- [Scans after a store restart](scans-after-restart.md)
+- [The size of segments on disk](segment-file-size.md)
+- [The cost of keeping small and busy segments current](segment-maintenance.md)
+
+## Replication and the control plane
+
+- [Only an operator takes a voter out of a region](abandonment.md)
+- [Contended rows and schema changes during a failover](contended-failover.md)
+- [A control plane for 3,000 stores](control-plane.md)
+- [Failover within 1.5 s, every time](failover.md)
+- [Placement by load](load-placement.md)
+- [Multi-Raft: what runs per node instead of per region](multi-raft.md)
+- [Old disks: proofs instead of a timeout](old-disks.md)
+- [One clock](one-clock.md)
+- [The routing table and placement](placement.md)
+- [The cost of a proposal](raft-log.md)
+- [The timestamp oracle and finding the meta leader](timestamp-oracle.md)
+- [The transport between nodes](transport.md)
+
+## SQL
+
+- [Catalog cache](catalog-cache.md)
+- [Dumps and computed values](dumps.md)
+- [Expression evaluation](expression-evaluation.md)
+- [Joins that nobody tuned for](joins.md)
+- [Secondary indexes and online builds](online-indexes.md)
+- [Finding silent differences from PostgreSQL](postgresql-answers.md)
+- [Query planning: one logical algebra, fixed passes, generic plans](query-planning.md)
+- [Schemas, owners and temporary tables](schemas.md)
+- [Credentials and privileges](security.md)
+- [The order of side effects](side-effect-order.md)
+- [Column statistics](statistics.md)
+- [Definitions stored as SQL text, and failed schema changes](stored-sql.md)
+- [Zones, templates, regular expressions and char(n)](text-semantics.md)
+
+## Measurements
+
+- [The baseline](baseline.md)
+- [Measuring a query's CPU time beside writes](duckdb-comparison.md)
+- [The figures of release 0.1.0](figures-of-0.1.0.md)
+- [What the fixes of 0.2.2 cost](figures-of-0.2.2.md)
+- [The fleet profile on real machines](fleet-runs.md)
+- [The new write path on one machine](one-machine-runs.md)
+- [Ninety one-core machines, and the run on a thousand that did not happen](small-machines.md)
+- [150,000 regions on one machine](wide-profile.md)
+
+## Tests and structure
+
+- [The review of the structure before the first release](design-review.md)
+- [The fault check of 0.2.0](fault-check-0.2.0.md)
+- [The fault check of 0.2.1](fault-check-0.2.1.md)
+- [The fault check of 0.2.2](fault-check-0.2.2.md)
+- [The fault check of 0.3.0](fault-check-0.3.0.md)
+- [Fault testing on real processes](fault-testing.md)
+- [The history checker's flags on 0.2.2](history-checker-flags.md)
+- [The contracts of etcd raft, Pebble and the PostgreSQL protocol](library-contracts.md)
+- [Showing that the tests can fail](mutations.md)
+- [A model of the protocol as built](protocol-model.md)
+- [Simulating the whole cluster](simulation.md)
