@@ -30,7 +30,7 @@ func Convert(err error) *sqlerror.Error {
 	switch {
 	case HasType[*txn.UnknownOutcomeError](err):
 		return sqlerror.Wrap(sqlerror.StatementCompletionUnknown, err).WithHint("Read the rows to find out before you retry.")
-	case err != nil && protocol.IsStagingRolledBack(err) && sqlerror.From(err).Code == sqlerror.InternalError:
+	case errors.Is(err, protocol.ErrStagingRolledBack):
 		return NewSerializationFailure(protocol.ErrStagingRolledBack.Error())
 	case HasType[*sqlerror.Error](err):
 		return sqlerror.From(err)

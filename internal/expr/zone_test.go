@@ -92,3 +92,14 @@ func TestZonePeriodsHaveOneOffset(t *testing.T) {
 		}
 	}
 }
+
+func TestStoredLiteralsIgnoreDateOrder(t *testing.T) {
+	for ignoresDateOrder, expected := range map[bool]string{true: "2024-01-02", false: "2024-02-01"} {
+		resolver := Resolver{IgnoresDateOrder: func() bool { return ignoresDateOrder }}
+		literal, err := resolver.Coerce(NewConstant(types.NewString("01/02/2024"), types.Unknown), types.Date, Explicit)
+		require.NoError(t, err)
+		value, err := literal.Evaluate(&Environment{DateOrder: types.DayFirst}, nil)
+		require.NoError(t, err)
+		require.Equal(t, expected, types.FormatText(types.Date, value, nil))
+	}
+}

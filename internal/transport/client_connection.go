@@ -81,7 +81,7 @@ func (c *clientConnection) call(ctx context.Context, target endpoint, request me
 					return nil, c.cancelCall(callID, err)
 				}
 			default:
-				return nil, &RemoteError{Message: string(result.payload)}
+				return nil, decodeRemoteError(result.payload)
 			}
 		case <-ctx.Done():
 			return nil, c.cancelCall(callID, ctx.Err())

@@ -32,7 +32,7 @@ type frameKind uint8
 const (
 	frameRequest frameKind = iota + 1
 	frameResponse
-	frameError     // The payload is the text of the handler's error.
+	frameError     // The payload is the ErrorCode and the text of the handler's error.
 	frameUnhandled // The server has no handler for the method.
 	frameCancel
 	frameStream

@@ -21,13 +21,6 @@ const (
 // ErrNotSent marks a failed call whose request certainly did not reach the server.
 var ErrNotSent = errors.New("request not sent")
 
-// RemoteError is the error that a handler returned.
-type RemoteError struct {
-	Message string
-}
-
-func (e *RemoteError) Error() string { return e.Message }
-
 // message is the part of vtprotobuf's generated code that frames need.
 type message interface {
 	SizeVT() int

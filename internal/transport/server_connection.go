@@ -120,7 +120,7 @@ func (c *serverConnection) startCall(header frameHeader, payload []byte) {
 		}
 		if err != nil && ctx.Err() == nil {
 			// If this fails too, the caller or the connection is gone.
-			_ = c.queue.push(ctx, c.ctx, frameHeader{kind: frameError, callID: header.callID}, textPayload(err.Error()))
+			_ = c.queue.push(ctx, c.ctx, frameHeader{kind: frameError, callID: header.callID}, encodeRemoteError(err))
 		}
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"tessel/internal/pgtest"
 	"tessel/internal/types"
@@ -43,20 +44,23 @@ func drawIntervalText(random *rand.Rand) (text string) {
 // Each of Tessel and PostgreSQL accepts some irregular input that the other refuses. What both accept has one value.
 func TestAcceptedDateTimeInputMatchesPostgreSQL(t *testing.T) {
 	connection, random := pgtest.Start(t).Connect(t).PgConn(), rand.New(rand.NewPCG(1, 0))
-	for comparedCount := 0; comparedCount < 8000; {
+	orderNames := []string{types.MonthFirst: "MDY", types.DayFirst: "DMY", types.YearFirst: "YMD"}
+	for comparedCount := 0; comparedCount < 12000; {
 		valueType := []types.Type{types.Date, types.TimestampTZ, types.TimestampTZ, types.Time, types.IntervalType}[random.IntN(5)]
 		text := drawDateTimeText(random)
 		if valueType == types.IntervalType {
 			text = drawIntervalText(random)
 		}
-		value, err := types.ParseText(valueType, text, nil)
+		order := random.IntN(len(orderNames))
+		value, err := types.InputSettings{DateOrder: types.DateOrder(order)}.ParseText(valueType, text)
 		if err != nil {
 			continue
 		}
+		require.NoError(t, connection.Exec(t.Context(), "SET DateStyle = "+orderNames[order]).Close())
 		result := connection.ExecParams(t.Context(), "SELECT $1", [][]byte{[]byte(text)}, []uint32{valueType.OID()}, nil, nil).Read()
 		if result.Err == nil {
 			comparedCount++
-			assert.Equal(t, string(result.Rows[0][0]), types.FormatText(valueType, value, nil), "%s %q", valueType.CatalogName(), text)
+			assert.Equal(t, string(result.Rows[0][0]), types.FormatText(valueType, value, nil), "%s %s %q", orderNames[order], valueType.CatalogName(), text)
 		}
 	}
 }

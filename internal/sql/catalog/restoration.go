@@ -81,14 +81,8 @@ func checkNamesUnused(ctx context.Context, image *Image, snapshot *Snapshot) err
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		names := []string{relation.Name}
-		if relation.Table != nil {
-			names = append(names, relation.Table.PrimaryKeyName)
-			for _, index := range relation.Table.Indexes {
-				names = append(names, index.Name)
-			}
-		}
-		if index := slices.IndexFunc(names, func(name string) bool { return name != "" && snapshot.HasName(relation.Schema, name) }); index >= 0 && relation.ID != publicSchemaID {
+		names := relation.listNames()
+		if index := slices.IndexFunc(names, func(name string) bool { return snapshot.HasName(relation.Schema, name) }); index >= 0 && relation.ID != publicSchemaID {
 			return sqlerror.New(sqlerror.DuplicateTable, "relation %q of the backup already exists", schema.FormatName(relation.Schema, names[index])).WithHint(hint)
 		}
 	}

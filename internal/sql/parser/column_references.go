@@ -23,13 +23,15 @@ func getColumnName(reference *pg.ColumnRef) string {
 	return reference.Fields[len(reference.Fields)-1].GetString_().GetSval()
 }
 
-// ListColumnNames returns the distinct, unqualified names of the columns in the expression node.
+// ListColumnNames returns the distinct, unqualified names of the columns in the expression node, in the order of the text.
 func ListColumnNames(node *pg.Node) (names []string) {
+	isListed := map[string]bool{}
 	for _, reference := range listColumnReferences(node) {
-		names = append(names, getColumnName(reference))
+		if name := getColumnName(reference); !isListed[name] {
+			names, isListed[name] = append(names, name), true
+		}
 	}
-	slices.Sort(names)
-	return slices.Compact(names)
+	return names
 }
 
 // RemoveQualifiers returns the expression text without the table and schema names before its columns.

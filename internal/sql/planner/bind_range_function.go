@@ -97,7 +97,9 @@ func isJSONFunction(name string, suffixes ...string) bool {
 func (b *binder) bindRecordFields(object *expr.Expr, definitions []*pg.Node) []namedValue {
 	return mapSlice(definitions, func(node *pg.Node) namedValue {
 		definition := node.GetColumnDef()
-		key, columnType := expr.NewConstant(types.NewString(definition.Colname), types.Text), b.bindTypeName(definition.TypeName).Type
+		declared := b.bindTypeName(definition.TypeName)
+		rejectIf(declared.HasConstraints(), "a domain with constraints in a column definition list")
+		key, columnType := expr.NewConstant(types.NewString(definition.Colname), types.Text), declared.Type
 		rejectIf(columnType.IsArray, "an array in a column definition list")
 		member := must(b.resolver.Operator("->>", object, key))
 		if columnType == types.JSON || columnType == types.JSONB {

@@ -229,10 +229,15 @@ func (b *binder) bindRowSubquery(s *scope, link *pg.SubLink, fieldCount int) []*
 
 // bindScalarSubquery binds a subquery of one value. A subquery runs even where its value is not needed,
 // so a select list that can fail moves to the enclosing expression, whose CASE, AND or OR then guards it.
-func (b *binder) bindScalarSubquery(s *scope, link *pg.SubLink) *expr.Expr {
+func (b *binder) bindScalarSubquery(s *scope, link *pg.SubLink) (result *expr.Expr) {
 	query, isInlined := b.bindSubqueryRows(s, link, true)
 	requireColumnCount(query, 1)
 	subquery, value := query.node, query.columns[0].value
+	defer func() {
+		if result != nil {
+			b.inheritDomain(result, value)
+		}
+	}()
 	if isInlined {
 		return b.resolveUnknown(value)
 	}

@@ -2,18 +2,20 @@ package session
 
 import (
 	"context"
+	"slices"
 
 	"tessel/internal/protocol"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/session/ddl"
+	"tessel/internal/sql/tablelock"
 )
 
 // An index or constraint of an existing table is built in one of two ways. If the transaction does nothing
 // else, the definition commits first, the build blocks no writer, and a failure removes the definition.
 // Otherwise nothing may commit before the build has succeeded, so it runs first, under the lock on the table.
 
-// commitChange commits a transaction that has changed the catalog. It conflicts with every concurrent
-// change, so the tables that it has written need no check. After a failure, its rerun finds the tables locked.
+// commitChange commits a transaction that has changed the catalog. It conflicts with every change
+// after its last rebase, so the tables that it has written need no check. After a failure, its rerun finds the tables locked.
 func (s *Session) commitChange(ctx context.Context) (commitTS protocol.Timestamp, err error) {
 	t, definitions := &s.transaction, s.engine.config.Catalog
 	if err = s.prepareChange(ctx); err == nil {
@@ -38,11 +40,11 @@ func (s *Session) prepareChange(ctx context.Context) error {
 	if err := s.tableLocks.QueueBehindHolder(ctx, s.getWaitLimit()); err != nil {
 		return err
 	}
+	if err := s.rebaseBeforeCommit(ctx); err != nil {
+		return err
+	}
 	lockTS := s.tableLocks.GetLockTS()
 	if s.tableLocks.IsHolder() {
-		if err := definitions.CheckUnchanged(ctx, t.snapshot, lockTS); err != nil {
-			return err
-		}
 		t.buffer.Transaction.TableLockTS = lockTS // A holder must wait for no row, whose owner may wait for it.
 		if err := s.tableLocks.CheckEarlyReads(ctx, t.snapshot, t.tableReads, t.writtenTables); err != nil {
 			return err
@@ -55,6 +57,37 @@ func (s *Session) prepareChange(ctx context.Context) error {
 		err = s.newCommitBuilder(ctx, t.snapshot).BuildBeforeCommit(ctx, t.buffer.Transaction, editor)
 	}
 	t.snapshot = editor.Snapshot()
+	return err
+}
+
+// rebaseCatalog returns current with the transaction's changes of the catalog. It fails unless these and the transaction's use of tables fit current.
+func (s *Session) rebaseCatalog(current *catalog.Snapshot) (*catalog.Snapshot, error) {
+	t := &s.transaction
+	rebased := t.snapshot.Rebase(current, s.roleID)
+	if rebased == t.snapshot {
+		return rebased, nil
+	}
+	committed := t.snapshot.WithoutUncommittedChanges()
+	written := slices.DeleteFunc(slices.Clone(t.writtenTables), func(table *catalog.Relation) bool { return committed.LookupID(table.ID) == nil })
+	if rebased == nil || !current.HasDefinitions(written) {
+		return nil, catalog.ErrTableChanged
+	}
+	return rebased, tablelock.UsedTables{Reads: t.tableReads}.Check(current)
+}
+
+// rebaseBeforeCommit moves the transaction past the changes of the catalog that have committed since its last statement.
+// No statement follows, so any isolation level may advance.
+func (s *Session) rebaseBeforeCommit(ctx context.Context) error {
+	t := &s.transaction
+	now, err := s.engine.config.Meta.GetTimestamp(ctx)
+	if err != nil {
+		return err
+	}
+	rebased, err := s.getCatalogAt(ctx, now)
+	if err == nil && rebased != t.snapshot {
+		t.buffer.AdvanceSnapshot(now)
+		t.snapshot = rebased
+	}
 	return err
 }
 

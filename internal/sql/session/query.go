@@ -57,6 +57,11 @@ func (x *execution) getPlan() (*cachedPlan, error) {
 	if err := x.checkTablesIntact(planned); err != nil {
 		return nil, err
 	}
+	for _, literal := range planned.CheckedLiterals {
+		if _, err := literal.Evaluate(&x.environment, nil); err != nil {
+			return nil, err
+		}
+	}
 	if planned.ChangesSettings {
 		x.allowTimeZoneChange()
 	}
@@ -101,11 +106,6 @@ func (x *execution) runPlan(planned *cachedPlan, statistics *exec.Statistics) (t
 	defer x.session.lockedRowMemory.Clear()
 	if err := x.readStartTimes(planned); err != nil {
 		return tag, err
-	}
-	for _, literal := range planned.CheckedLiterals {
-		if _, err := literal.Evaluate(&x.environment, nil); err != nil {
-			return tag, err
-		}
 	}
 	if planned.Write != nil {
 		tag, err = x.runWrite(planned, statistics)

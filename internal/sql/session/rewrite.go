@@ -18,8 +18,9 @@ func (x *execution) rewriteTables(earlier *catalog.Snapshot, rewrites []ddl.Rewr
 			return err
 		}
 		transaction := x.session.transaction.buffer.Transaction
-		x.source = &pinnedSnapshot{rows: transaction.Freeze(), catalog: earlier}
-		x.source.rows.AdvanceSnapshot(transaction.TableLockTS) // The snapshot of REPEATABLE READ may precede the lock.
+		rows := transaction.Freeze()
+		rows.AdvanceSnapshot(transaction.TableLockTS)                     // The snapshot of REPEATABLE READ may precede the lock.
+		x.source = &pinnedSnapshot{rows: rows.Freeze(), catalog: earlier} // A query reads at the first snapshot of its view.
 		if _, err := x.runPlan(planned.cachedPlan, nil); err != nil {
 			return err
 		}

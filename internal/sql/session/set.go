@@ -142,6 +142,8 @@ func (x *execution) runSet(node *pg.VariableSetStmt) (CommandTag, error) {
 	switch node.Name {
 	case "TRANSACTION":
 		return tag, x.applyTransactionModes(node.Args, "")
+	case "TRANSACTION SNAPSHOT":
+		return tag, x.importSnapshot(node.Args[0].GetAConst().GetSval().GetSval())
 	case "SESSION CHARACTERISTICS":
 		return tag, x.applyTransactionModes(node.Args, "default_")
 	default:

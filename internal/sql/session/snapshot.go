@@ -48,14 +48,17 @@ func (x *execution) advanceSnapshot() error {
 // getCatalogAt returns the transaction's catalog at readTS. It fails like the commit if the buffered writes do not fit that.
 func (s *Session) getCatalogAt(ctx context.Context, readTS protocol.Timestamp) (*catalog.Snapshot, error) {
 	t, definitions := &s.transaction, s.engine.config.Catalog
-	if t.snapshot.HasUncommittedChanges() {
-		return t.snapshot, definitions.CheckUnchanged(ctx, t.snapshot, readTS)
-	}
 	current, err := definitions.GetSnapshot(ctx, readTS)
-	if err == nil && !current.HasDefinitions(t.writtenTables) {
-		err = catalog.ErrTableChanged
+	switch {
+	case err != nil:
+		return nil, err
+	case t.snapshot.HasUncommittedChanges():
+		return s.rebaseCatalog(current)
+	case !current.HasDefinitions(t.writtenTables):
+		return nil, catalog.ErrTableChanged
+	default:
+		return current, nil
 	}
-	return current, err
 }
 
 // checkDefinitionsAt precedes a read of locked rows at lockTS. A statement that has waited for a row

@@ -150,11 +150,11 @@ func (e *memoryEngine) createTable(create *pg.CreateStmt) error {
 	table := &schema.Table{ID: keys.TableID(100 + len(e.relations)), Name: create.Relation.Relname}
 	for _, element := range create.TableElts {
 		if column := element.GetColumnDef(); column != nil {
-			columnType, err := planner.BindType(column.TypeName)
+			declared, err := planner.BindType(nil, column.TypeName)
 			if err != nil {
 				return err
 			}
-			table.AddColumn(schema.Column{Name: column.Colname, Type: columnType})
+			table.AddColumn(schema.Column{Name: column.Colname, Type: declared.Type})
 		}
 		for _, name := range parser.ListNames(element.GetConstraint().GetKeys()) {
 			ordinal, _ := table.FindColumn(name)

@@ -119,6 +119,7 @@ func defineEmptyTables() []*Table {
 		"pg_largeobject_metadata": `oid oid, lomowner oid, lomacl _text`,
 		"pg_operator":             `oid oid, oprname name, oprnamespace oid, oprowner oid, oprkind char, oprleft oid, oprright oid, oprcode oid`,
 		"pg_opfamily":             `oid oid, opfmethod oid, opfname name, opfnamespace oid, opfowner oid`,
+		"pg_parameter_acl":        `oid oid, parname text, paracl _text`,
 		"pg_seclabels":            `objoid oid, classoid oid, objsubid int4, provider text, label text`,
 		"pg_shseclabel":           `objoid oid, classoid oid, provider text, label text`,
 		"pg_subscription": `oid oid, subdbid oid, subname name, subowner oid, subbinary bool, substream bool, subtwophasestate char,
@@ -176,7 +177,7 @@ func getCollationOID(valueType types.Type) int {
 }
 
 func getStorageCode(valueType types.Type) string {
-	if valueType.Size() < 0 {
+	if valueType.Size() < 0 && valueType.Category() != types.CategoryEnum {
 		return "x"
 	}
 	return "p"
@@ -275,8 +276,11 @@ func describeConstraints(state State, table class) (rows []row) {
 	for _, described := range listConstraints(table) {
 		values := row{"oid": described.oid, "conname": described.name, "contype": strings.ToLower(described.keywords[:1]),
 			"connamespace": getSchemaOID(state, table.schemaName), "conrelid": table.oid, "convalidated": described.isValid}
+		if ordinals := described.listOrdinals(table.table); len(ordinals) > 0 {
+			values["conkey"] = listAttributeNumbers(table.table, ordinals)
+		}
 		if described.index != nil {
-			values["conindid"], values["conkey"] = described.index.oid, listAttributeNumbers(table.table, described.index.index.Columns)
+			values["conindid"] = described.index.oid
 		} else {
 			values["conbin"] = described.argument
 		}

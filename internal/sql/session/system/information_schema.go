@@ -23,9 +23,9 @@ func defineInformationSchema() []*Table {
 		defineTable(informationSchema, "table_constraints", constraintColumns+`constraint_type varchar, is_deferrable varchar=NO,
 			initially_deferred varchar=NO, enforced varchar=YES`, listForClasses(listTables, describeStandardConstraints)),
 		defineTable(informationSchema, "key_column_usage", constraintColumns+`column_name name, ordinal_position int4,
-			position_in_unique_constraint int4`, listForClasses(listTables, describeKeyColumns)),
+			position_in_unique_constraint int4`, listForClasses(listTables, describeConstraintColumns(false))),
 		defineTable(informationSchema, "constraint_column_usage", constraintColumns+`column_name name`,
-			listForClasses(listTables, describeKeyColumns)),
+			listForClasses(listTables, describeConstraintColumns(true))),
 		defineTable(informationSchema, "referential_constraints", `constraint_catalog name, constraint_schema name, constraint_name name,
 			unique_constraint_catalog name, unique_constraint_schema name, unique_constraint_name name, match_option varchar,
 			update_rule varchar, delete_rule varchar`, nil),
@@ -93,6 +93,15 @@ func describeStandardType(values row, columnType types.Type) {
 		values["character_maximum_length"] = columnType.MaxLength()
 	case columnType.IsInteger():
 		values["numeric_precision"], values["numeric_scale"] = 8*int(columnType.Size()), 0
+	case columnType.Class() == types.ClassFloat:
+		values["numeric_precision"] = map[types.Kind]int{types.KindFloat4: 24, types.KindFloat8: 53}[columnType.Kind]
+	case columnType.Kind == types.KindDate:
+		values["datetime_precision"] = 0
+	case columnType.Category() == types.CategoryDateTime || columnType.Category() == types.CategoryTimespan:
+		// The low 16 bits of a modifier are the digits of a second.
+		if values["datetime_precision"] = 6; columnType.Typmod() >= 0 {
+			values["datetime_precision"] = int(uint16(columnType.Typmod()))
+		}
 	case hasPrecision:
 		values["numeric_precision"], values["numeric_scale"] = precision, scale
 	}
@@ -107,16 +116,18 @@ func describeStandardConstraints(state State, table class) (rows []row) {
 	return rows
 }
 
-func describeKeyColumns(state State, table class) (rows []row) {
-	for _, described := range listConstraints(table) {
-		if described.index == nil {
-			continue
+func describeConstraintColumns(includesChecks bool) func(State, class) []row {
+	return func(state State, table class) (rows []row) {
+		for _, described := range listConstraints(table) {
+			if described.index == nil && !includesChecks {
+				continue
+			}
+			for i, ordinal := range described.listOrdinals(table.table) {
+				values := newStandardRow(state, table)
+				values["constraint_name"], values["column_name"], values["ordinal_position"] = described.name, table.table.Columns[ordinal].Name, i+1
+				rows = append(rows, values)
+			}
 		}
-		for i, column := range described.index.columns[:len(described.index.index.Columns)] {
-			values := newStandardRow(state, table)
-			values["constraint_name"], values["column_name"], values["ordinal_position"] = described.name, column.Name, i+1
-			rows = append(rows, values)
-		}
+		return rows
 	}
-	return rows
 }

@@ -290,3 +290,20 @@ func listConstraints(table class) (constraints []constraint) {
 	}
 	return constraints
 }
+
+// listOrdinals returns the columns of table that c constrains.
+func (c constraint) listOrdinals(table *schema.Table) (ordinals []int) {
+	if c.index != nil {
+		return c.index.index.Columns
+	}
+	node, err := parser.ParseExpression(c.argument)
+	if err != nil {
+		return nil
+	}
+	for _, name := range parser.ListColumnNames(node) {
+		if ordinal, isFound := table.FindColumn(name); isFound {
+			ordinals = append(ordinals, ordinal)
+		}
+	}
+	return ordinals
+}

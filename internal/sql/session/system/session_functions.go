@@ -57,6 +57,7 @@ func defineSessionFunctions() []*expr.Function {
 		defineFunctions("current_user() name; session_user() name; current_role() name; user() name",
 			func(state State, _ []types.Datum) (any, error) { return state.Settings().User, nil }),
 		defineFunctions("pg_backend_pid() int4", func(state State, _ []types.Datum) (any, error) { return int64(state.ProcessID()), nil }),
+		defineFunctions("pg_export_snapshot() text", func(state State, _ []types.Datum) (any, error) { return state.ExportSnapshot(), nil }),
 		defineFunctions("tessel_decode_row(bytea, bytea) jsonb", decodeRow),
 		defineFunctions("pg_is_in_recovery() bool", returnConstant(false)),
 		defineFunctions("pg_encoding_to_char(int4) name; pg_client_encoding() name; getdatabaseencoding() name", returnConstant("UTF8")),

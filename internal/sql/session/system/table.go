@@ -62,6 +62,8 @@ type State interface {
 	GetSetting(name string) (settings.Setting, error)
 	ChangeSetting(name, value string, isLocal bool) error
 	ResetSetting(name string, isLocal bool) error
+	// ExportSnapshot returns the argument with which SET TRANSACTION SNAPSHOT reads what the statement reads, without its own writes.
+	ExportSnapshot() string
 	ProcessID() uint32
 	RoleID() catalog.RoleID
 	// A table must hide keys, row values and the queries of other roles unless IsSuperuser.

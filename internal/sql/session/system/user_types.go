@@ -96,7 +96,8 @@ func describeUserType(state State, relation *catalog.Relation) []row {
 	}
 	array := maps.Clone(values)
 	array["oid"], array["typname"], array["typcategory"], array["typinput"], array["typelem"] = oid+arrayTypePart, "_"+relation.Name, "A", "array_in", oid
-	values["typtype"], values["typinput"], values["typarray"], values["typlen"], values["typstorage"] = "e", "enum_in", oid+arrayTypePart, enumSize, "p"
+	array["typstorage"] = "x"
+	values["typtype"], values["typinput"], values["typarray"], values["typlen"] = "e", "enum_in", oid+arrayTypePart, enumSize
 	return []row{values, array}
 }
 

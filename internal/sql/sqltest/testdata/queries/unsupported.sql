@@ -7,7 +7,7 @@ SELECT * FROM ts_debug('x');
 -- unsupported
 SELECT B'01';
 -- unsupported
-SELECT '1.2.3.4'::inet;
+SELECT '1.2.3.4'::cidr;
 -- unsupported
 SELECT t COLLATE "en_US" FROM a;
 -- unsupported
