@@ -24,10 +24,11 @@ type fleet struct {
 	network *fleetNetwork
 }
 
-func startFleet(t *testing.T, machineCount, gatewayCount int) *fleet {
+// startFleet takes a maxFanOut of 0 for the default.
+func startFleet(t *testing.T, machineCount, gatewayCount, maxFanOut int) *fleet {
 	network := newFleetNetwork(machineCount)
 	cluster := testcluster.StartMetaGroup(t, testcluster.Options{
-		StoreCount: storesPerMachine * machineCount, MachineCount: machineCount, ZoneCount: 3, WrapDialed: network.wrapDialed,
+		StoreCount: storesPerMachine * machineCount, MachineCount: machineCount, ZoneCount: 3, MaxFanOut: maxFanOut, WrapDialed: network.wrapDialed,
 		// The default, crashable file system copies a whole file at each sync.
 		WrapFS: func(string, vfs.FS) vfs.FS { return vfs.NewMem() },
 	})
@@ -123,7 +124,7 @@ func (f *fleet) requireEvenSpread() {
 
 func runFleet(t *testing.T, machineCount, gatewayCount int, test func(*testing.T, *fleet)) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) { test(t, startFleet(t, machineCount, gatewayCount)) })
+	synctest.Test(t, func(t *testing.T) { test(t, startFleet(t, machineCount, gatewayCount, 0)) })
 }
 
 func (f *fleet) listStoresOf(machine string) []string {

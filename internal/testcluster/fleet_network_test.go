@@ -33,14 +33,17 @@ type fleetNetwork struct {
 	mutex sync.Mutex
 	// busyTimes has the time until which each machine works off its packets.
 	busyTimes map[string]time.Time
-	links     map[hostPair]*machineLink
+	// stallEndTimes has the time until which each machine neither sends nor receives.
+	stallEndTimes map[string]time.Time
+	links         map[hostPair]*machineLink
+	areLinksSetUp bool
 	// packetCounts is keyed by nodes, as is connectionCounts, which counts the open ones.
 	packetCounts, connectionCounts map[hostPair]int
 }
 
 func newFleetNetwork(machineCount int) *fleetNetwork {
 	return &fleetNetwork{
-		machineCount: machineCount, busyTimes: map[string]time.Time{}, links: map[hostPair]*machineLink{},
+		machineCount: machineCount, busyTimes: map[string]time.Time{}, stallEndTimes: map[string]time.Time{}, links: map[hostPair]*machineLink{},
 		packetCounts: map[hostPair]int{}, connectionCounts: map[hostPair]int{},
 	}
 }
@@ -67,6 +70,9 @@ func (n *fleetNetwork) getDelay(source, destination string) time.Duration {
 		n.links[machines] = link
 	}
 	link.lastUseTime = now
+	if n.areLinksSetUp {
+		link.readyTime = now
+	}
 	delay := link.readyTime.Sub(now)
 	for _, host := range []string{source, destination} {
 		machine, cost := n.getMachine(host), packetCost
@@ -74,9 +80,24 @@ func (n *fleetNetwork) getDelay(source, destination string) time.Duration {
 			cost /= largeMachineSpeedup
 		}
 		queueTime := max(n.busyTimes[machine].Sub(now), 0) + cost
-		n.busyTimes[machine], delay = now.Add(queueTime), max(delay, queueTime)
+		n.busyTimes[machine], delay = now.Add(queueTime), max(delay, queueTime, n.stallEndTimes[machine].Sub(now))
 	}
 	return delay + linkDelay
+}
+
+// stall holds back the packets of a machine or a gateway for duration, and returns when that has passed.
+func (n *fleetNetwork) stall(machine string, duration time.Duration) {
+	n.mutex.Lock()
+	n.stallEndTimes[machine] = time.Now().Add(duration)
+	n.mutex.Unlock()
+	time.Sleep(duration)
+}
+
+// setUpLinks ends the setup of all links, as continuous traffic between all machines would.
+func (n *fleetNetwork) setUpLinks() {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.areLinksSetUp = true
 }
 
 type countedConn struct {
