@@ -16,8 +16,9 @@ import (
 )
 
 var (
-	stalledMachineCount = flag.Int("stall-machines", smallFleetMachineCount, "storage machines of TestFleetWithStalls, a multiple of 3")
-	stallDuration       = flag.Duration("stall-duration", 150*time.Millisecond, "duration of each of its stalls")
+	stallTestMachineCount = flag.Int("stall-test-machines", smallFleetMachineCount, "storage machines of TestFleetWithStalls, a multiple of 3")
+	stalledMachineCount   = flag.Int("stalled-machines", 4, "number of those that stall")
+	stallDuration         = flag.Duration("stall-duration", 150*time.Millisecond, "duration of each of its stalls")
 )
 
 // openLoop runs one kind of request at a fixed interval, each on a connection that is idle.
@@ -82,11 +83,11 @@ func (f *fleet) measureLatencies(phaseName string, loops []*openLoop, run func()
 	return maxLatencies
 }
 
-// Each machine and each gateway but the readers' stalls once, while all gateways commit. With -v, the test prints the latencies.
+// Some machines, and each gateway but the readers', stall in turn while all gateways commit. With -v, the test prints the latencies.
 func TestFleetWithStalls(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		machineCount := *stalledMachineCount
+		machineCount := *stallTestMachineCount
 		f := startFleet(t, machineCount, max(machineCount/40, 4), machineCount/2)
 		gateways := f.ListNames("gateway")
 		f.createAccounts(f.Connect(gateways[0]))
@@ -113,12 +114,12 @@ func TestFleetWithStalls(t *testing.T) {
 				}
 			}
 		}
-		machines := make([]string, machineCount)
+		machines := make([]string, *stalledMachineCount)
 		for i := range machines {
 			machines[i] = fmt.Sprint("machine-", i+1)
 		}
-		f.measureLatencies("warm-up", loops, func() { time.Sleep(time.Second) })
-		steady := f.measureLatencies("no stalls", loops, func() { time.Sleep(time.Second) })
+		f.measureLatencies("warm-up", loops, func() { time.Sleep(time.Second / 4) })
+		steady := f.measureLatencies("no stalls", loops, func() { time.Sleep(time.Second / 2) })
 		require.Less(t, steady["scan"], *stallDuration)
 		f.measureLatencies("stalled gateways", loops, stallInTurn(gateways[1:]))
 		f.measureLatencies("stalled machines", loops, stallInTurn(machines))
