@@ -63,6 +63,7 @@ One file for each key decision, with its options, figures and failures. An entry
 ## SQL
 
 - [Catalog cache](catalog-cache.md)
+- [Enums, domains, date orders and changes of type](column-types.md)
 - [Dumps and computed values](dumps.md)
 - [Expression evaluation](expression-evaluation.md)
 - [Joins that nobody tuned for](joins.md)

@@ -7,6 +7,7 @@
 - A verification sends the bound expressions to the stores, which have no parser.
 - `pg_dump` omits the schema `tessel` because `pg_depend` makes it part of a built-in extension. It also needs PostgreSQL's object IDs for some catalogs.
 
-## Not taken from the unreleased commit `4dbd9b3`
+- `pg_dump --jobs` needs an exported snapshot. A timestamp is one already, so the import is `tessel.read_timestamp`. `pg_restore --clean` drops each primary key before its table,
+  which is a [rewrite](column-types.md). `pg_dumpall` reads passwords from `pg_authid`, which was left out so that no query shows a verifier.
 
-Enums, domains, `inet`, other orders of `DateStyle`, wider types in `ALTER COLUMN`, and `INCLUDE` in constraints. The time did not suffice to review them.
+Sessions whose search paths give one statement different tables still share one cached plan, and replace each other's.

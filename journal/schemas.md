@@ -21,5 +21,10 @@ Sessions whose search paths give one statement different tables still share one 
 
 ## Not taken
 
-- The rebase of a transaction onto a newer catalog. It served long imports, and a rerun covers the other transactions.
 - The refusal of table names that `pg_catalog` has, which earlier releases accept.
+
+## Rebasing new tables
+
+All changes of the catalog conflict on one key, so `CREATE TABLE` and a long `COPY` in one block failed with 40001 after any temporary table of another session.
+A transaction that has only added tables, sequences and schemas now moves onto the newer catalog at each statement and before its commit (`Snapshot.Rebase`). It checks what the key had checked for free:
+the names, the objects that the new ones may refer to, the tables that it has written or read, and its role's right to create. `4dbd9b3` lacked the last two. A change between the last rebase and the commit still conflicts.

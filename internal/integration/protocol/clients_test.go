@@ -68,11 +68,15 @@ func TestDumpRestoresIntoPostgreSQLAndTessel(t *testing.T) {
 			INSERT INTO ledger.payments (amount) VALUES (100) RETURNING id > 20, line > 20, reference > 119, status, fee, created`)
 	}
 	runPsql(sourceURL, "-f", "testdata/drivers/dump.psql")
-	runClient(t, sourceURL, pgtest.FindProgram(t, "pg_dump"), "--format=custom", "--file", dumpPath)
+	runClient(t, sourceURL, pgtest.FindProgram(t, "pg_dump"), "--format=directory", "--jobs=3", "--file", dumpPath)
+	require.Contains(t, runClient(t, sourceURL, pgtest.FindProgram(t, "pg_dumpall"), "--no-role-passwords", "--dbname"), "CREATE ROLE auditor;")
 	expected := describe(sourceURL)
 	for _, targetURL := range []string{pgtest.Start(t).URL, startLoopbackCluster(t)} {
 		runPsql(targetURL, "-c", "CREATE ROLE auditor")
 		runClient(t, targetURL, pgtest.FindProgram(t, "pg_restore"), "--no-owner", "--exit-on-error", dumpPath, "--dbname")
 		require.Equal(t, expected, describe(targetURL))
 	}
+	// describe has inserted a row, and the primary key is not an added index here.
+	runClient(t, sourceURL, pgtest.FindProgram(t, "pg_restore"), "--clean", "--exit-on-error", dumpPath, "--dbname")
+	require.Equal(t, expected, describe(sourceURL))
 }

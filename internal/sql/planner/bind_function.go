@@ -112,7 +112,7 @@ func (b *binder) callFunction(name string, arguments []*expr.Expr) *expr.Expr {
 	if result.Function != nil && result.Function.Volatility == expr.Volatile {
 		b.volatileCallCount++
 	}
-	if (name == "array_lower" || name == "array_upper") && arguments[0].Type == types.Int2Vector {
+	if (name == "array_lower" || name == "array_upper" || name == "array_position" && len(arguments) == 2) && arguments[0].Type == types.Int2Vector {
 		return must(b.resolver.Operator("-", result, newInteger(1)))
 	}
 	return result

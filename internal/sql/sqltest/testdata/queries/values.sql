@@ -38,7 +38,7 @@ SELECT percentile_disc(k / 10.0) WITHIN GROUP (ORDER BY id) FROM b;
 SELECT id, ntile(CASE WHEN id > 0 THEN 3 END) OVER (ORDER BY id) FROM a;
 -- Transcendental functions have the digits of the C library.
 SELECT power(1.05::float8, id * 7), exp(id / 3::float8), ln(id + 3), log(id + 3), acos(1 - (id + 2) * 1e-6), cbrt(id), tan(id), atan2(id, 3) FROM a;
-SELECT pg_typeof(n)::text, (VALUES (1)) FROM a;
+SELECT pg_typeof(n)::text, (VALUES (1)) AS one FROM a;
 -- A subquery that GROUP BY, DISTINCT ON or ORDER BY repeats is the one of the select list.
 SELECT (SELECT max(k) FROM b), count(*) FROM a GROUP BY ROLLUP ((SELECT max(k) FROM b));
 SELECT count(*), 1 + (SELECT max(s) FROM b WHERE b.k = a.k) FROM a GROUP BY 1 + (SELECT max(s) FROM b WHERE b.k = a.k);
