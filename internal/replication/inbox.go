@@ -141,7 +141,7 @@ func (r *Replica) stepLocked(e *envelope, output *dispatcher) {
 	if sender == nil {
 		return
 	} else if r.recovery.isWaiting() {
-		if e.kind == raftMessage && len(r.recovery.listAwaited()) > 0 {
+		if r.recovery.noteEpoch(uint64(e.epoch)); e.kind == raftMessage && len(r.recovery.listAwaited()) > 0 {
 			r.sendNoticeLocked(replicaWaiting, sender, output)
 		}
 		return

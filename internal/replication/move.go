@@ -2,6 +2,7 @@ package replication
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -19,6 +20,10 @@ const (
 	// abandonedMoveTicks is the time after which a leader cleans up a move that has no coordinator.
 	abandonedMoveTicks = 30
 )
+
+// errLearnerIsWaiting makes a move start again with a new learner, which needs no recovery. The voter that the
+// restarted one waits for may be the one that the move is to replace.
+var errLearnerIsWaiting = errors.New("the learner waits for the report of an unreachable voter")
 
 // MoveReplica replaces the replica on node source by one on node target, in a region that this node
 // leads. Either may be 0, to only add or only remove a voter. It first completes or undoes what an
@@ -48,7 +53,10 @@ func (h *Host) MoveReplica(
 		} else if next == nil {
 			return region, nil
 		}
-		if err := r.prepareMoveStep(ctx, region, next, source); err != nil {
+		if err = r.prepareMoveStep(ctx, region, next, source); errors.Is(err, errLearnerIsWaiting) {
+			next, err = planMoveStep(region, 0, 0)
+		}
+		if err != nil {
 			return nil, err
 		}
 		command := &protocol.AdminCommand{Kind: commandChangeReplicas, Epoch: region.Epoch, Regions: []*protocol.RegionDescriptor{next}}
@@ -142,6 +150,8 @@ func (r *Replica) checkJointConsensusLocked(next *protocol.RegionDescriptor) (bo
 	incoming := findRole(next, roleIncoming)
 	if incoming != nil && !r.findMember(incoming.ReplicaId).peer.isLive() {
 		return false, newUnavailableError(r.regionID, fmt.Sprintf("node %d is not live", incoming.NodeId))
+	} else if incoming != nil && r.findMember(incoming.ReplicaId).isWaiting {
+		return false, errLearnerIsWaiting
 	} else if !newVoterSets(next).isQuorum(r.getLiveMembersLocked()) {
 		return false, newUnavailableError(r.regionID, "the new voters would have no live majority")
 	} else if incoming == nil {

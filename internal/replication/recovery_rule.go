@@ -57,6 +57,8 @@ type recovery struct {
 	reports map[protocol.NodeID]*protocol.LogPositionReport
 	// newest is the descriptor with the highest epoch in any report, or nil.
 	newest *protocol.RegionDescriptor
+	// announcedEpoch is the highest epoch in any message from a peer.
+	announcedEpoch uint64
 	// isVoting is false while the replica ignores Raft messages and confirms no terms.
 	isVoting bool
 	// floor is at or after each committed entry that the replica may have lost.
@@ -118,6 +120,9 @@ func (r *recovery) addReport(node protocol.NodeID, report *protocol.LogPositionR
 	}
 }
 
+// noteEpoch takes the epoch of a peer's message. A later descriptor than the reported ones may lack an awaited voter.
+func (r *recovery) noteEpoch(epoch uint64) { r.announcedEpoch = max(r.announcedEpoch, epoch) }
+
 func (r *recovery) getNewestRegion(input recoveryInput) *protocol.RegionDescriptor {
 	if r.newest.GetEpoch() > input.region.Epoch {
 		return r.newest
@@ -146,7 +151,7 @@ func (r *recovery) isOutdated(input recoveryInput) bool {
 
 // listNodesToAsk returns the nodes whose report, or next report, may let the replica vote for more logs.
 func (r *recovery) listNodesToAsk(input recoveryInput) (nodes []protocol.NodeID) {
-	isOutdated := r.isOutdated(input)
+	isOutdated := r.isOutdated(input) || r.getNewestRegion(input).Epoch < r.announcedEpoch
 	for _, member := range r.listMembers(input) {
 		report := r.reports[member.Node()]
 		if member.Node() != r.self && (!r.isVoting && (report == nil || isOutdated) || r.isVoting && input.last.isBefore(getLogEnd(report))) {

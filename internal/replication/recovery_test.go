@@ -288,3 +288,45 @@ func TestVotersWitnessIncarnationOfNodeWithoutDiskCounter(t *testing.T) {
 		}
 	})
 }
+
+// restartLearnerBesideLostVoter leaves node 3 as a learner that is caught up, and that waits for the report of node 2.
+func (c *testCluster) restartLearnerBesideLostVoter() {
+	_, leader := c.waitForLeader(makeKey(0))
+	next, err := planMoveStep(leader.Region, c.nodes[2].id, c.nodes[3].id)
+	require.NoError(c.t, err)
+	command := &protocol.AdminCommand{Kind: commandChangeReplicas, Epoch: leader.Region.Epoch, Regions: []*protocol.RegionDescriptor{next}}
+	require.NoError(c.t, c.getHost(0).proposeAdminCommand(c.t.Context(), firstRegionID, command))
+	c.waitUntil("the learner has its snapshot", func() bool { return c.getHost(3).GetReplica(firstRegionID) != nil })
+	time.Sleep(settleTime)
+	c.crash(2)
+	c.restart(3)
+}
+
+func TestWaitingLearnerDoesNotBlockReplacementOfLostVoter(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		c.restartLearnerBesideLostVoter()
+		c.setLeader(firstRegionID, 1) // The new leader has no acknowledgement from the learner.
+		previous := c.increment(makeKey(0))
+		ctx, cancel := context.WithTimeout(t.Context(), longOutage)
+		defer cancel()
+		_, err := c.getHost(1).MoveReplica(ctx, firstRegionID, c.nodes[2].id, c.nodes[3].id)
+		require.NoError(t, err)
+		c.kill(0)
+		c.requireCommitsAtOnce(previous)
+	})
+}
+
+func TestWaitEndsWhenLostVoterLeavesRegion(t *testing.T) {
+	runCluster(t, clusterOptions{nodeCount: 5, voterCount: 5}, func(t *testing.T, c *testCluster) {
+		previous := c.increment(makeKey(0))
+		c.crash(4)
+		c.restart(3)
+		c.waitUntil("node 3 waits for node 4", func() bool { return c.getWaitReason(3) != "" })
+		_, err := c.getHost(0).MoveReplica(t.Context(), firstRegionID, c.nodes[4].id, 0)
+		require.NoError(t, err)
+		time.Sleep(2 * failoverTime)
+		require.Empty(t, c.getWaitReason(3))
+		c.kill(1)
+		c.requireCommitsAtOnce(previous)
+	})
+}
