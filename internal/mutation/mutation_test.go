@@ -43,7 +43,11 @@ func TestMutationsAreCaught(t *testing.T) {
 			}
 			overlayPath := writeOverlay(t, path, strings.Replace(string(source), m.original, m.replacement, 1))
 			checkPackage, pattern, _ := strings.Cut(m.check, " ")
-			output, _ := exec.Command("go", "test", "-overlay", overlayPath, "-vet=off", "-failfast", "-run", pattern, "../"+checkPackage).CombinedOutput()
+			arguments := []string{"test", "-overlay", overlayPath, "-vet=off", "-failfast", "-run", pattern, "../" + checkPackage}
+			if checkPackage == "simulation" {
+				arguments = append(arguments, "-replay=false") // A replay builds its own binary, without the overlay.
+			}
+			output, _ := exec.Command("go", arguments...).CombinedOutput()
 			failure := failurePattern.FindSubmatch(output)
 			require.NotNil(t, failure, "no test has failed:\n%s", output)
 			if name, _, _ := strings.Cut(string(failure[1]), " "); strings.HasPrefix(name, "Test") {

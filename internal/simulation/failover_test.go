@@ -147,15 +147,12 @@ func (l *longestStall) take() (stall history.Stall) {
 // TestFailover bounds the longest wait of any client, from a fault until after its healing. The times are
 // virtual: they show timeouts and round trips, and do not depend on the machine.
 func TestFailover(t *testing.T) {
-	var mutex sync.Mutex
 	stalls := map[string][]time.Duration{}
-	runSeeds(t, *firstSeed, max(*seedCount/8, 1), func(t *testing.T, seed uint64) {
-		runFailovers(t, seed, func(name string, stall time.Duration) {
-			mutex.Lock()
-			defer mutex.Unlock()
-			stalls[name] = append(stalls[name], stall.Round(time.Millisecond))
-		})
-	})
+	for _, seedStalls := range collectSeedResults(t, *firstSeed, max(*seedCount/8, 1), runFailovers) {
+		for name, durations := range seedStalls {
+			stalls[name] = append(stalls[name], durations...)
+		}
+	}
 	for _, name := range slices.Sorted(maps.Keys(stalls)) {
 		sorted := slices.Sorted(slices.Values(stalls[name]))
 		count := len(sorted)
@@ -163,7 +160,9 @@ func TestFailover(t *testing.T) {
 	}
 }
 
-func runFailovers(t *testing.T, seed uint64, recordStall func(name string, stall time.Duration)) {
+// runFailovers returns the longest wait during each fault, by the fault's name.
+func runFailovers(t *testing.T, seed uint64) map[string][]time.Duration {
+	stalls := map[string][]time.Duration{}
 	random := rand.New(rand.NewPCG(seed, 0))
 	s := startSimulation(t, seed, random, testcluster.Options{StoreCount: drawItem(random, 3, 6, 6, 9), ZoneCount: zoneCount, GatewayCount: 2})
 	s.setMeanDelay(drawItem(random, 200*time.Microsecond, time.Millisecond))
@@ -182,7 +181,7 @@ func runFailovers(t *testing.T, seed uint64, recordStall func(name string, stall
 			s.waitForFullReplication()
 			time.Sleep(failoverSettleTime)
 			stall := longest.take()
-			recordStall(name, stall.Duration)
+			stalls[name] = append(stalls[name], stall.Duration.Round(time.Millisecond))
 			assert.LessOrEqual(t, stall.Duration, failovers[name].bound, "%s stalled a client: %+v", name, stall)
 		}
 	})
@@ -190,4 +189,5 @@ func runFailovers(t *testing.T, seed uint64, recordStall func(name string, stall
 		// The writers lock rows in random order, so some of them deadlock.
 		assert.Contains(t, []string{"40001", "40P01", "23505", "23514", "22003"}, code, "a statement failed for a reason other than a conflict")
 	}
+	return stalls
 }

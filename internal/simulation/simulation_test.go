@@ -3,17 +3,13 @@ package simulation
 import (
 	"context"
 	"errors"
-	"flag"
-	"fmt"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -27,12 +23,6 @@ import (
 	"tessel/internal/testcluster"
 	"tessel/internal/timeutil"
 	"tessel/internal/workload/history"
-)
-
-var (
-	firstSeed = flag.Int("first-seed", 1, "first seed to simulate")
-	seedCount = flag.Int("seeds", 8*runtime.GOMAXPROCS(0), "number of seeds to simulate")
-	schedule  = flag.Int("schedule", 0, "number of the runtime's random numbers to skip, which varies a seed under scripts/simulate")
 )
 
 const (
@@ -79,47 +69,23 @@ var rarePathCounters = []string{
 	"checked_sequence_values",
 }
 
-// runSeeds runs count seeds in parallel, each in a bubble of its own.
-func runSeeds(t *testing.T, first, count int, runSeed func(t *testing.T, seed uint64)) {
-	testName := t.Name()
-	t.Run("seeds", func(t *testing.T) {
-		for seed := first; seed < first+count; seed++ {
-			t.Run(fmt.Sprint(seed), func(t *testing.T) {
-				t.Parallel()
-				t.Cleanup(func() {
-					if t.Failed() {
-						t.Logf("replay: go test ./internal/simulation -run %s -first-seed %d -seeds 1 -count 20 -failfast, with the same faults", testName, seed)
-					}
-				})
-				synctest.Test(t, func(t *testing.T) {
-					// pgx drains a failed connection in the background for up to 15 s, which must end inside the bubble.
-					t.Cleanup(func() { time.Sleep(time.Minute) })
-					runSeed(t, uint64(seed))
-				})
-			})
-		}
-	})
-}
-
 func TestSimulation(t *testing.T) {
-	var mutex sync.Mutex
 	totals := map[string]float64{}
-	runSeed := func(t *testing.T, seed uint64) {
-		counters := runSimulation(t, seed)
-		mutex.Lock()
-		defer mutex.Unlock()
-		for name, value := range counters {
-			totals[name] += value
+	addSeeds := func(first, count int) {
+		for _, counters := range collectSeedResults(t, first, count, runSimulation) {
+			for name, value := range counters {
+				totals[name] += value
+			}
 		}
 	}
 	isMissing := func(name string) bool { return totals[name] == 0 }
 
-	runSeeds(t, *firstSeed, *seedCount, runSeed)
+	addSeeds(*firstSeed, *seedCount)
 	if *seedCount < minCoverageSeedCount {
 		return
 	}
 	for count := *seedCount; slices.ContainsFunc(rarePathCounters, isMissing) && count < maxCoverageSeedCount; count += minCoverageSeedCount {
-		runSeeds(t, *firstSeed+count, minCoverageSeedCount, runSeed)
+		addSeeds(*firstSeed+count, minCoverageSeedCount)
 	}
 	for _, name := range slices.Sorted(maps.Keys(totals)) {
 		t.Logf("%s %.0f", name, totals[name])
@@ -156,9 +122,6 @@ func drawDuration(random *rand.Rand, limit time.Duration) time.Duration {
 
 // startSimulation starts a cluster with the nodes of options, and draws its other options.
 func startSimulation(t *testing.T, seed uint64, random *rand.Rand, options testcluster.Options) *simulation {
-	for range *schedule {
-		rand.Uint64()
-	}
 	s := &simulation{t: t, seed: seed, random: random, messages: newMessageFaults(seed), backupVolume: vfs.NewMem()}
 	options.BackupVolume, options.ShutdownTimeout = s.backupVolume, shutdownTimeout
 	options.WrapDialed = s.messages.wrapConn

@@ -18,7 +18,7 @@ func TestRecoveryUnderContention(t *testing.T) {
 	if knownbug.AllowFailure(t, "K34", "stalled a client") {
 		return
 	}
-	runSeeds(t, contendedSeed, 1, func(t *testing.T, seed uint64) { runFailovers(t, seed, func(string, time.Duration) {}) })
+	collectSeedResults(t, contendedSeed, 1, runFailovers)
 }
 
 func TestConsecutiveLossesOfMetaLeader(t *testing.T) {
