@@ -28,8 +28,12 @@ var (
 	schedule  = flag.Int("schedule", 0, "number of the fixed schedule")
 )
 
-// childExitTime is what a seed's process has for printing its goroutines before the test's timeout.
-const childExitTime = 10 * time.Second
+const (
+	// seedTimeout is in virtual time.
+	seedTimeout = 30 * time.Minute
+	// childExitTime is what a seed's process has for printing its goroutines before the test's timeout.
+	childExitTime = 10 * time.Second
+)
 
 var (
 	resultPattern = regexp.MustCompile(`(?m)^ +\S+ seed result (.+)\n`)
@@ -99,6 +103,7 @@ func collectSeedResults[Result any](t *testing.T, first, count int, runSeed func
 				synctest.Test(t, func(t *testing.T) {
 					// pgx drains a failed connection in the background for up to 15 s, which must end inside the bubble.
 					t.Cleanup(func() { time.Sleep(time.Minute) })
+					defer time.AfterFunc(seedTimeout, func() { panic(fmt.Sprintf("seed %d of %s has not ended after %s", seed, testName, seedTimeout)) }).Stop()
 					for range *schedule {
 						rand.Uint64()
 					}

@@ -64,5 +64,5 @@ func goyield() {`},
 	{"runtime/os_linux.go", "numCPUStartup = getCPUCount()", "numCPUStartup = 1"},
 	{"syscall/syscall_linux.go", "return openat(_AT_FDCWD, path, mode|O_LARGEFILE, perm)", "return -1, ENOENT"},
 	{"runtime/cgroup_linux.go", "func defaultGOMAXPROCSInit() {", "func defaultGOMAXPROCSInit() {\n\tif true {\n\t\treturn\n\t}"},
-	{"syscall/zsyscall_linux_" + runtime.GOARCH + ".go", "RawSyscall(SYS_GETRUSAGE, uintptr(who), uintptr(unsafe.Pointer(rusage)), 0)", "0, 0, ENOSYS"},
+	{"syscall/zsyscall_linux_" + runtime.GOARCH + ".go", "_, _, e1 := RawSyscall(SYS_GETRUSAGE, uintptr(who), uintptr(unsafe.Pointer(rusage)), 0)", "var e1 Errno\n\trusage.Utime.Sec = 1"},
 }
