@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/xml"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"net"
@@ -80,7 +82,7 @@ func openBucket(location *protocol.BackupLocation) (*bucket, error) {
 	}
 	opened.client, err = minio.New(endpoint.Host, &minio.Options{
 		Creds:  credentials.NewStaticV4(location.GetAccessKeyId(), location.GetSecretAccessKey(), location.GetSessionToken()),
-		Secure: isSecure, Region: region, Transport: opened.transport,
+		Secure: isSecure, Region: region, Transport: listingChecker{opened.transport},
 	})
 	if err != nil {
 		return nil, newLocationError(err.Error())
@@ -154,6 +156,29 @@ func (b *bucket) read(ctx context.Context, name string) (content []byte, err err
 		return err != nil, err
 	})
 	return content, err
+}
+
+// listingChecker fails a successful response to a listing that is some other document, such as a proxy's login page.
+// The client would decode that as an empty listing.
+type listingChecker struct{ http.RoundTripper }
+
+func (c listingChecker) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := c.RoundTripper.RoundTrip(request)
+	if err != nil || response.StatusCode != http.StatusOK || !request.URL.Query().Has("list-type") {
+		return response, err
+	}
+	body, err := io.ReadAll(response.Body)
+	if err = errors.Join(err, response.Body.Close()); err != nil {
+		return nil, err
+	}
+	var listing struct {
+		XMLName xml.Name `xml:"ListBucketResult"`
+	}
+	if err := xml.Unmarshal(body, &listing); err != nil {
+		return nil, fmt.Errorf("the response is not an S3 listing: %w", err)
+	}
+	response.Body = io.NopCloser(bytes.NewReader(body))
+	return response, nil
 }
 
 // idleTimeoutConn fails its pending reads and writes once neither has begun for timeout.

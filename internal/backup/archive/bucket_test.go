@@ -108,6 +108,15 @@ func TestInterruptedListingIsRepeated(t *testing.T) {
 	require.True(t, isFound)
 }
 
+func TestWebPageIsNoEmptyListing(t *testing.T) {
+	t.Parallel()
+	opened := openServedBucket(t, func(response http.ResponseWriter, _ *http.Request) {
+		_, _ = io.WriteString(response, "<html><body>Sign in to the network</body></html>")
+	})
+	_, err := opened.hasFile(t.Context(), "", "")
+	require.ErrorContains(t, err, "not an S3 listing")
+}
+
 func TestRegionDefaultsToThatOfTheEndpoint(t *testing.T) {
 	open := func(options string) (*bucket, error) {
 		return openBucket(&protocol.BackupLocation{Url: "s3://backups?" + options, AccessKeyId: "key", SecretAccessKey: "secret"})
