@@ -71,7 +71,20 @@ So `scripts/simulate` patches a few lines of the runtime through `-overlay`, as 
 The last was found by printing an address at the start: a race created one thread more or less, whose stack shifted the heap, and with it the order of maps with pointer keys.
 Then 23 of 24 seeds, and 2 of 2 seeds of `TestFailover`, gave the same digest twice. The cause of the one miss is unknown.
 
-The price is fewer schedules. A lost update that `go test` showed twice in about 50 runs of one seed did not occur in 60 fixed schedules of it, so `go test` stays the default.
+The price was fewer schedules. A lost update that `go test` showed twice in about 50 runs of one seed did not occur in 60 fixed schedules of it, so `go test` stayed the default.
+
+### Replay as the default
+
+CI then refused three releases, each for a rare failure. Each run drew about 400 new schedules, so a bug with a rate of 1 in 2,000 failed one run in five, also after the same commit had passed several times.
+Now the default run replays, and only runs with `-seeds` or `-first-seed` draw schedules. The script became `internal/simulation/replay`, with these changes:
+
+| Problem | Change |
+| --- | --- |
+| Without a collector, a seed took up to 3 GiB | With `gcstoptheworld=2`, only the pacer's trigger and the scavenger read the clock. Both are patched out, and the largest process took under 1 GiB. At most 16 run at once. |
+| Without the system monitor, the run queue is strictly first in, first out, which may be why that lost update never showed | A goroutine enters the queue at a seeded index, and yields before 1 in 32 locks. |
+| One product file was patched, for `/proc/self/statm`, and other readers of the machine's state could be added unnoticed | The process can open no real file, has one CPU, and a constant CPU time. A CPU time of 0 was a wrong guess: `node abandon` takes an empty usage for a missing heartbeat, and waited for ever. A seed now fails after 30 virtual minutes. |
+
+`CGO_ENABLED=0` is not possible: the product needs cgo. `TestSeedReplaysExactly` runs one seed three times, so that a new source of nondeterminism is noticed.
 
 ## Tests that were changed after they failed
 

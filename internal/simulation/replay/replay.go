@@ -22,6 +22,8 @@ const (
 	childVariable = "TESSEL_IS_REPLAY"
 	// goRelease is the release that runtimePatches was written for.
 	goRelease = "go1.26."
+	// maxProcessCount keeps the simulation, whose processes take up to 1 GiB each, within a machine of 24 GiB.
+	maxProcessCount = 16
 )
 
 // IsChild reports whether Binary.Run has started this process.
@@ -54,7 +56,11 @@ func getGoVariable(name string) (string, error) {
 }
 
 // Binary is a test binary with the patched runtime.
-type Binary struct{ directory string }
+type Binary struct {
+	directory string
+	// processSlots has an element for each running process.
+	processSlots chan struct{}
+}
 
 // Build compiles the tests of the package in the working directory into outputDirectory, with the build tag invariants.
 func Build(outputDirectory string) (*Binary, error) {
@@ -68,7 +74,7 @@ func Build(outputDirectory string) (*Binary, error) {
 	if output, err := build.CombinedOutput(); err != nil {
 		return nil, fmt.Errorf("build the tests with the patched runtime: %w\n%s", err, output)
 	}
-	return &Binary{outputDirectory}, nil
+	return &Binary{outputDirectory, make(chan struct{}, maxProcessCount)}, nil
 }
 
 func writeOverlay(directory string) (overlayPath string, err error) {
@@ -103,6 +109,8 @@ func writeOverlay(directory string) (overlayPath string, err error) {
 // Run returns the binary's output. The binary sees only the variables in environment. If ctx ends, it prints its
 // goroutines and exits.
 func (b *Binary) Run(ctx context.Context, environment []string, arguments ...string) ([]byte, error) {
+	b.processSlots <- struct{}{}
+	defer func() { <-b.processSlots }()
 	command := exec.CommandContext(ctx, "./"+binaryName, arguments...)
 	command.Dir = b.directory
 	command.Env = append([]string{childVariable + "=1", "GOMAXPROCS=1", "GODEBUG=gcstoptheworld=2"}, environment...)
