@@ -1,7 +1,6 @@
 package settings
 
 import (
-	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -127,18 +126,6 @@ func acceptOnly(canonical string, synonyms ...string) applyFunc {
 			return canonical, nil
 		}
 		return "", sqlerror.New(sqlerror.FeatureNotSupported, "The supported value is %q.", canonical)
-	}
-}
-
-// acceptList accepts a comma-separated list of elements. An empty canonical keeps the text.
-func acceptList(canonical string, elements ...string) applyFunc {
-	return func(_ *Values, text string) (string, error) {
-		for element := range strings.SplitSeq(strings.ToLower(text), ",") {
-			if !slices.Contains(elements, strings.Trim(element, ` "`)) {
-				return "", sqlerror.New(sqlerror.FeatureNotSupported, "The supported elements are %q.", elements)
-			}
-		}
-		return cmp.Or(canonical, text), nil
 	}
 }
 
