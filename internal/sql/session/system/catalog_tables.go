@@ -64,7 +64,8 @@ func defineCatalogTables() []*Table {
 			convalidated bool, conrelid oid, contypid oid=0, conindid oid=0, conparentid oid=0, confrelid oid=0, confupdtype char=,
 			confdeltype char=, confmatchtype char=, conislocal bool=t, coninhcount int4=0, connoinherit bool=f, conkey _int2, confkey _int2,
 			conpfeqop _oid, conppeqop _oid, conffeqop _oid, confdelsetcols _int2, conexclop _oid, conbin text`,
-			listForClasses(listTables, describeConstraints)),
+			listAllConstraints),
+		define("pg_enum", `oid oid, enumtypid oid, enumsortorder float4, enumlabel name`, listEnumLabels),
 		define("pg_type", `oid oid, typname name, typnamespace oid=11, typowner oid=10, typlen int2, typbyval bool=f, typtype char=b,
 			typcategory char, typispreferred bool=f, typisdefined bool=t, typdelim char, typrelid oid=0, typelem oid=0, typarray oid=0,
 			typinput regproc, typoutput text, typreceive text, typsend text, typalign char=i, typstorage char, typnotnull bool=f,
@@ -103,7 +104,6 @@ func defineCatalogTables() []*Table {
 // defineEmptyTables covers features that do not exist, but that clients ask about.
 func defineEmptyTables() []*Table {
 	columnLists := map[string]string{
-		"pg_enum":                 `oid oid, enumtypid oid, enumsortorder float4, enumlabel name`,
 		"pg_foreign_table":        `ftrelid oid, ftserver oid, ftoptions _text`,
 		"pg_inherits":             `inhrelid oid, inhparent oid, inhseqno int4, inhdetachpending bool`,
 		"pg_language":             `oid oid, lanname name, lanowner oid, lanispl bool, lanpltrusted bool, lanplcallfoid oid, laninline oid, lanvalidator oid, lanacl _text`,
@@ -119,6 +119,7 @@ func defineEmptyTables() []*Table {
 		"pg_largeobject_metadata": `oid oid, lomowner oid, lomacl _text`,
 		"pg_operator":             `oid oid, oprname name, oprnamespace oid, oprowner oid, oprkind char, oprleft oid, oprright oid, oprcode oid`,
 		"pg_opfamily":             `oid oid, opfmethod oid, opfname name, opfnamespace oid, opfowner oid`,
+		"pg_parameter_acl":        `oid oid, parname text, paracl _text`,
 		"pg_seclabels":            `objoid oid, classoid oid, objsubid int4, provider text, label text`,
 		"pg_shseclabel":           `objoid oid, classoid oid, provider text, label text`,
 		"pg_subscription": `oid oid, subdbid oid, subname name, subowner oid, subbinary bool, substream bool, subtwophasestate char,
@@ -176,7 +177,7 @@ func getCollationOID(valueType types.Type) int {
 }
 
 func getStorageCode(valueType types.Type) string {
-	if valueType.Size() < 0 {
+	if valueType.Size() < 0 && valueType.Category() != types.CategoryEnum {
 		return "x"
 	}
 	return "p"
@@ -198,7 +199,7 @@ func countAttributes(described class) int {
 	return int(described.columns[len(described.columns)-1].ID)
 }
 
-func describeAttributes(_ State, described class) (rows []row) {
+func describeAttributes(state State, described class) (rows []row) {
 	for _, column := range described.columns {
 		// The numbers have no gaps, on which pg_dump relies.
 		for number := len(rows) + 1; number < int(column.ID); number++ {
@@ -209,8 +210,8 @@ func describeAttributes(_ State, described class) (rows []row) {
 			})
 		}
 		rows = append(rows, row{
-			"attrelid": described.oid, "attname": column.Name, "attnum": int(column.ID), "atttypid": int64(column.Type.OID()),
-			"attlen": int(column.Type.Size()), "atttypmod": int(column.Type.Typmod()), "attstorage": getStorageCode(column.Type),
+			"attrelid": described.oid, "attname": column.Name, "attnum": int(column.ID), "atttypid": getColumnTypeOID(state, column),
+			"attlen": int(column.Type.Size()), "atttypmod": getColumnTypmod(column), "attstorage": getStorageCode(column.Type),
 			"attnotnull": column.NotNull, "atthasdef": getVisibleDefault(column) != "", "atthasmissing": !column.MissingValue.IsNull(),
 			"attidentity": identityCodes[column.Identity], "attgenerated": "s"[:min(len(column.Generated), 1)], "attcollation": getCollationOID(column.Type),
 		})
@@ -275,8 +276,11 @@ func describeConstraints(state State, table class) (rows []row) {
 	for _, described := range listConstraints(table) {
 		values := row{"oid": described.oid, "conname": described.name, "contype": strings.ToLower(described.keywords[:1]),
 			"connamespace": getSchemaOID(state, table.schemaName), "conrelid": table.oid, "convalidated": described.isValid}
+		if ordinals := described.listOrdinals(table.table); len(ordinals) > 0 {
+			values["conkey"] = listAttributeNumbers(table.table, ordinals)
+		}
 		if described.index != nil {
-			values["conindid"], values["conkey"] = described.index.oid, listAttributeNumbers(table.table, described.index.index.Columns)
+			values["conindid"] = described.index.oid
 		} else {
 			values["conbin"] = described.argument
 		}
@@ -285,7 +289,7 @@ func describeConstraints(state State, table class) (rows []row) {
 	return rows
 }
 
-func listTypes(State) (rows []row, err error) {
+func listTypes(state State) (rows []row, err error) {
 	for _, listed := range types.ListTypes() {
 		values := row{"oid": int64(listed.OID()), "typname": listed.CatalogName(), "typlen": int(listed.Size()), "typdelim": ",",
 			"typcategory": string(rune(listed.Category())), "typstorage": getStorageCode(listed), "typcollation": getCollationOID(listed)}
@@ -295,6 +299,9 @@ func listTypes(State) (rows []row, err error) {
 			values["typarray"], values["typinput"] = int64(listed.Array().OID()), listed.CatalogName()+"in"
 		}
 		rows = append(rows, values)
+	}
+	for _, relation := range state.Snapshot().ListUserTypes() {
+		rows = append(rows, describeUserType(state, relation)...)
 	}
 	return rows, nil
 }
