@@ -35,11 +35,11 @@ var operationMutations = []mutation{
 	},
 	{
 		"a repaired region serves beside an index that differs", "verify/end_dispute.go",
-		"err = v.disableIndexes(ctx, indexes.problems)", "err = ctx.Err()", "gateway TestRepairDisablesIndexes",
+		"err = v.disableIndexes(ctx, indexes.problems)", "err = ctx.Err()", "integration/recovery TestRepairDisablesIndexes",
 	},
 	{
 		"a repaired region serves a snapshot in which an index differs", "store/read.go",
-		"view.read.Region.RepairFence.Refuses(request.ReadTS)", "false", "gateway TestRepairDisablesIndexes",
+		"view.read.Region.RepairFence.Refuses(request.ReadTS)", "false", "integration/recovery TestRepairDisablesIndexes",
 	},
 	{
 		"a deposed meta leader hands out sequence values", "meta/sequences.go",

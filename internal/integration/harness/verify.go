@@ -22,11 +22,14 @@ func (f Fixture) VerifyReplicas(repairs bool, expected sqlerror.Code) (notices s
 	return f.CollectNotices(fmt.Sprintf("CALL tessel.verify_replicas(%t)", repairs), expected)
 }
 
+// DifferingRegionPattern captures the ID of a region from the notices of a verification.
+var DifferingRegionPattern = regexp.MustCompile(`region (\d+): the replicas differ`)
+
 // FindDisputedRegion verifies the replicas, and returns the ID of the first region in which they differ.
 func (f Fixture) FindDisputedRegion() (regionID string) {
 	f.First.T.Helper()
 	notices := f.VerifyReplicas(false, sqlerror.DataCorrupted)
-	match := regexp.MustCompile(`region (\d+): the replicas differ`).FindStringSubmatch(notices)
+	match := DifferingRegionPattern.FindStringSubmatch(notices)
 	require.NotNil(f.First.T, match, notices)
 	return match[1]
 }

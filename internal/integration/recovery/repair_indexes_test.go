@@ -1,4 +1,4 @@
-package gateway_test
+package recovery_test
 
 import (
 	"testing"
@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"tessel/internal/integration/harness"
 	"tessel/internal/sqlerror"
 	"tessel/internal/testcluster"
 )
@@ -18,18 +19,18 @@ const (
 
 // runIndexRepairTest removes from store-2 each record of payments whose value has one of lostValues: "row-text" for the row,
 // and "entry-text" for its index entry. The snapshot "empty" precedes that row, and "filled" follows it.
-func runIndexRepairTest(t *testing.T, lostValues []string, test func(f fixture, filledTS string)) {
+func runIndexRepairTest(t *testing.T, lostValues []string, test func(f harness.Fixture, filledTS string)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		f := startFixture(t, testcluster.Options{MetaCount: 1, StoreCount: 3})
-		f.first.run("CREATE TABLE payments (id text PRIMARY KEY, reference text, note text)")
-		f.first.run("CREATE UNIQUE INDEX by_reference ON payments (reference)")
-		f.first.run("CALL tessel.split_at('payments', 'a')")
-		f.first.run("CALL tessel.split_at('payments', 'z')")
-		f.first.run("CALL tessel.create_snapshot('empty')")
-		f.first.run("INSERT INTO payments VALUES ('entry-text', 'a', 'row-text')")
-		filledTS := f.first.run("SHOW tessel.last_commit_timestamp")
-		f.first.run("CALL tessel.create_snapshot('filled')")
+		f := harness.StartFixture(t, testcluster.Options{MetaCount: 1, StoreCount: 3})
+		f.First.Run("CREATE TABLE payments (id text PRIMARY KEY, reference text, note text)")
+		f.First.Run("CREATE UNIQUE INDEX by_reference ON payments (reference)")
+		f.First.Run("CALL tessel.split_at('payments', 'a')")
+		f.First.Run("CALL tessel.split_at('payments', 'z')")
+		f.First.Run("CALL tessel.create_snapshot('empty')")
+		f.First.Run("INSERT INTO payments VALUES ('entry-text', 'a', 'row-text')")
+		filledTS := f.First.Run("SHOW tessel.last_commit_timestamp")
+		f.First.Run("CALL tessel.create_snapshot('filled')")
 		time.Sleep(time.Second)
 		f.Stop("store-2")
 		for _, value := range lostValues {
@@ -41,72 +42,72 @@ func runIndexRepairTest(t *testing.T, lostValues []string, test func(f fixture, 
 	})
 }
 
-func (c client) requireCounts(expected string) {
-	c.t.Helper()
-	c.requireResult(countByIndex, expected)
-	c.requireResult(countByTable, expected)
+func requireCounts(c harness.Client, expected string) {
+	c.T.Helper()
+	c.RequireResult(countByIndex, expected)
+	c.RequireResult(countByTable, expected)
 }
 
 func TestRepairDisablesIndexesThatDiffer(t *testing.T) {
 	for lostValue, expectedCount := range map[string]string{"row-text": "0", "entry-text": "1"} {
 		t.Run(lostValue, func(t *testing.T) {
-			runIndexRepairTest(t, []string{lostValue}, func(f fixture, filledTS string) {
-				require.Contains(f.first.t, f.second.run("EXPLAIN "+countByIndex), "by_reference")
-				f.repairRegion(f.findDisputedRegion(), "store-2", sqlerror.IndexCorrupted)
-				f.second.requireCounts(expectedCount)
-				f.second.requireError("INSERT INTO payments VALUES ('other', 'a') ON CONFLICT DO NOTHING", sqlerror.IndexCorrupted)
-				f.second.requireError("UPDATE payments SET reference = 'b'", sqlerror.IndexCorrupted)
+			runIndexRepairTest(t, []string{lostValue}, func(f harness.Fixture, filledTS string) {
+				require.Contains(f.First.T, f.Second.Run("EXPLAIN "+countByIndex), "by_reference")
+				f.RepairRegion(f.FindDisputedRegion(), "store-2", sqlerror.IndexCorrupted)
+				requireCounts(f.Second, expectedCount)
+				f.Second.RequireError("INSERT INTO payments VALUES ('other', 'a') ON CONFLICT DO NOTHING", sqlerror.IndexCorrupted)
+				f.Second.RequireError("UPDATE payments SET reference = 'b'", sqlerror.IndexCorrupted)
 
 				damagedQuery := map[string]string{"row-text": countByTable, "entry-text": countByIndex}[lostValue]
 				for _, past := range []string{filledTS, "snapshot:filled"} {
-					f.second.run("SET tessel.read_timestamp = '" + past + "'")
-					f.second.requireError(damagedQuery, sqlerror.SnapshotTooOld)
+					f.Second.Run("SET tessel.read_timestamp = '" + past + "'")
+					f.Second.RequireError(damagedQuery, sqlerror.SnapshotTooOld)
 				}
-				f.second.run("SET tessel.read_timestamp = 'snapshot:empty'")
-				f.second.requireCounts("0")
-				f.second.run("RESET tessel.read_timestamp")
+				f.Second.Run("SET tessel.read_timestamp = 'snapshot:empty'")
+				requireCounts(f.Second, "0")
+				f.Second.Run("RESET tessel.read_timestamp")
 
-				f.first.run("ALTER TABLE payments SET (accept_data_loss)")
-				require.Contains(f.first.t, f.second.run("EXPLAIN "+countByIndex), "by_reference")
-				f.second.run("INSERT INTO payments VALUES ('other', 'a') ON CONFLICT DO NOTHING")
-				f.second.requireCounts("1")
-				f.verifyReplicas(false, sqlerror.SuccessfulCompletion)
+				f.First.Run("ALTER TABLE payments SET (accept_data_loss)")
+				require.Contains(f.First.T, f.Second.Run("EXPLAIN "+countByIndex), "by_reference")
+				f.Second.Run("INSERT INTO payments VALUES ('other', 'a') ON CONFLICT DO NOTHING")
+				requireCounts(f.Second, "1")
+				f.VerifyReplicas(false, sqlerror.SuccessfulCompletion)
 			})
 		})
 	}
 }
 
 func TestRegionsOfAnIndexedTableServeAfterTheLastRepair(t *testing.T) {
-	runIndexRepairTest(t, []string{"row-text", "entry-text"}, func(f fixture, _ string) {
-		matches := differingRegionPattern.FindAllStringSubmatch(f.verifyReplicas(false, sqlerror.DataCorrupted), -1)
-		require.Len(f.first.t, matches, 2)
-		require.Contains(f.first.t, f.repairRegion(matches[0][1], "store-1", sqlerror.SuccessfulCompletion), "once region "+matches[1][1]+" is repaired")
-		f.second.requireError(countByIndex, sqlerror.DataCorrupted)
-		f.second.requireError(countByTable, sqlerror.DataCorrupted)
-		f.repairRegion(matches[1][1], "store-3", sqlerror.SuccessfulCompletion)
-		f.second.requireCounts("1")
-		f.second.requireResult("SELECT count(*) FROM pg_index WHERE NOT indisvalid", "0")
-		f.second.run("SET tessel.read_timestamp = 'snapshot:filled'")
-		f.second.requireCounts("1")
+	runIndexRepairTest(t, []string{"row-text", "entry-text"}, func(f harness.Fixture, _ string) {
+		matches := harness.DifferingRegionPattern.FindAllStringSubmatch(f.VerifyReplicas(false, sqlerror.DataCorrupted), -1)
+		require.Len(f.First.T, matches, 2)
+		require.Contains(f.First.T, f.RepairRegion(matches[0][1], "store-1", sqlerror.SuccessfulCompletion), "once region "+matches[1][1]+" is repaired")
+		f.Second.RequireError(countByIndex, sqlerror.DataCorrupted)
+		f.Second.RequireError(countByTable, sqlerror.DataCorrupted)
+		f.RepairRegion(matches[1][1], "store-3", sqlerror.SuccessfulCompletion)
+		requireCounts(f.Second, "1")
+		f.Second.RequireResult("SELECT count(*) FROM pg_index WHERE NOT indisvalid", "0")
+		f.Second.Run("SET tessel.read_timestamp = 'snapshot:filled'")
+		requireCounts(f.Second, "1")
 	})
 }
 
 // The gateway crashes a little later in each attempt, until one completes.
 func TestInterruptedRepairShowsNoDifferenceBetweenTableAndIndex(t *testing.T) {
-	runIndexRepairTest(t, []string{"row-text"}, func(f fixture, _ string) {
-		t, regionID := f.first.t, f.findDisputedRegion()
+	runIndexRepairTest(t, []string{"row-text"}, func(f harness.Fixture, _ string) {
+		t, regionID := f.First.T, f.FindDisputedRegion()
 		for delay := time.Millisecond; ; delay += delay / 4 {
 			require.Less(t, delay, time.Minute)
-			wait := client{f.Connect("gateway-1"), t}.sendAndSleep("CALL tessel.repair_region("+regionID+", 'store-2')", delay)
+			wait := harness.Client{Conn: f.Connect("gateway-1"), T: t}.SendAndSleep("CALL tessel.repair_region("+regionID+", 'store-2')", delay)
 			f.Crash("gateway-1")
 			f.Restart("gateway-1")
 			_ = wait() // The connection may have failed.
 			time.Sleep(time.Second)
-			if err := f.second.sendPipeline(countByTable); getCode(err) != sqlerror.DataCorrupted {
+			if err := f.Second.SendPipeline(countByTable); harness.GetCode(err) != sqlerror.DataCorrupted {
 				break
 			}
 		}
-		f.second.requireCounts("0")
-		require.NotContains(t, f.second.run("EXPLAIN "+countByIndex), "by_reference")
+		requireCounts(f.Second, "0")
+		require.NotContains(t, f.Second.Run("EXPLAIN "+countByIndex), "by_reference")
 	})
 }
