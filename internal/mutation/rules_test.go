@@ -27,7 +27,7 @@ var mutations = []mutation{
 	},
 	{
 		"comparison of logs trusts an old disk", "replication/barrier_comparison.go",
-		"!r.recovery.mayVoteFor(r.log.getLastPosition()) {", "false {", "replication",
+		"!r.recovery.MayVoteFor(r.log.GetLastPosition()) {", "false {", "replication",
 	},
 	{
 		"comparison of logs serves outcome look-ups", "replication/barrier.go",
@@ -51,7 +51,7 @@ var mutations = []mutation{
 	},
 	{
 		"no epoch check at apply", "replication/apply.go",
-		"protocol.Epoch(input.readUvarint())", "protocol.Epoch(max(input.readUvarint(), a.replica.state.Region.Epoch))", "replication",
+		"protocol.Epoch(input.ReadUvarint())", "protocol.Epoch(max(input.ReadUvarint(), a.replica.state.Region.Epoch))", "replication",
 	},
 	{
 		"no max_read_ts refresh after a term or epoch change", "replication/read_lower_bound.go",
@@ -172,12 +172,12 @@ var mutations = []mutation{
 		"request.DiskCounter < known.GetDiskCounter()", "false", "testcluster",
 	},
 	{
-		"restarted replica skips an unreachable voter", "replication/recovery_rule.go",
-		"b.isIncomplete || report == nil", "b.isIncomplete || report == nil && input.isLive(node)", "replication",
+		"restarted replica skips an unreachable voter", "replication/recovery/rule.go",
+		"b.isIncomplete || report == nil", "b.isIncomplete || report == nil && input.IsLive(node)", "replication",
 	},
 	{
-		"halted replica votes before its region resumes", "replication/recovery_rule.go",
-		"r.getNewestRegion(input).Epoch < r.state.ResumeEpoch", "false", "replication",
+		"halted replica votes before its region resumes", "replication/recovery/rule.go",
+		"r.getNewestRegion(input).Epoch < r.state.ResumeEpoch", "false", "replication/recovery",
 	},
 	{
 		"a resumed region serves a snapshot from before its loss", "store/read.go",
@@ -200,12 +200,12 @@ var mutations = []mutation{
 		"replica.recovery = predecessor.recovery", "replica.recovery = nil", "replication",
 	},
 	{
-		"a stopped replica's successor uses a prefetched report", "replication/report_prefetch.go",
-		"!p.isLive() && !r.recovery.hasPredecessor", "!p.isLive()", "replication",
+		"a stopped replica's successor uses a prefetched report", "replication/recovery/rule.go",
+		"!r.hasPredecessor && ", "", "replication",
 	},
 	{
-		"every region counts as newer than the process", "replication/disk_proof.go",
-		"return uint64(regionID) < d.getLostRegionIDLimit()", "return false", "replication",
+		"every region counts as newer than the process", "replication/recovery/disk.go",
+		"return uint64(regionID) < d.GetLostRegionIDLimit()", "return false", "replication",
 	},
 	{
 		"duplicate prewrite of an increment locks again", "mvcc/version_check.go",

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"tessel/internal/protocol"
+	"tessel/internal/replication/layout"
 )
 
 const (
@@ -95,7 +96,7 @@ func (a *applier) applyAdminCommand(command *protocol.AdminCommand) bool {
 	case commandUnfreeze:
 		// The new epoch also invalidates a freeze that is still in flight.
 		state.Region, state.IsFrozen = newNextDescriptor(state.Region), false
-		state = enterTimeline(state, a.entries[0].position.term)
+		state = enterTimeline(state, a.entries[0].position.Term)
 	default:
 		panic(fmt.Sprintf("region %d: unknown admin command kind %d", r.regionID, command.Kind))
 	}
@@ -108,7 +109,7 @@ func (a *applier) applyAdminCommand(command *protocol.AdminCommand) bool {
 
 // commitState commits the open batch with a new state. publishLocked must call setStateLocked.
 func (a *applier) commitState(state *protocol.RegionState, publishLocked func()) {
-	putRecord(a.batch.Batch, makeRecordKey(a.replica.regionID, regionStateSuffix), state)
+	putRecord(a.batch.Batch, layout.MakeRecordKey(a.replica.regionID, layout.RegionStateSuffix), state)
 	a.commit(publishLocked)
 }
 

@@ -8,6 +8,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tessel/internal/protocol"
+	"tessel/internal/replication/codec"
+	"tessel/internal/replication/layout"
+	"tessel/internal/replication/raftlog"
 )
 
 // applier applies the committed entries of one replica at a time. It runs with the replica's ownership.
@@ -24,7 +27,7 @@ type applier struct {
 }
 
 type appliedEntry struct {
-	position    logPosition
+	position    raftlog.Position
 	resultCount int
 }
 
@@ -32,12 +35,12 @@ type appliedEntry struct {
 func (a *applier) applyEntries(replica *Replica, entries []*raftpb.Entry, output *dispatcher) {
 	a.replica, a.output = replica, output
 	for _, entry := range entries {
-		position := logPosition{entry.GetTerm(), entry.GetIndex()}
+		position := raftlog.Position{Term: entry.GetTerm(), Index: entry.GetIndex()}
 		command := decodeAdminEntry(entry)
 		if command == nil {
 			a.beginBatch()
 			a.entries = append(a.entries, appliedEntry{position, a.applyCommands(entry)})
-			if state := enterTimeline(replica.state, position.term); state != replica.state {
+			if state := enterTimeline(replica.state, position.Term); state != replica.state {
 				a.commitState(state, func() { replica.setStateLocked(state) })
 			} else if a.batch.Len() >= maxApplySize {
 				// Raft bounds the size of the entries, but a short one that resolves locks writes all of their rows.
@@ -91,16 +94,16 @@ func (a *applier) applyCommands(entry *raftpb.Entry) (count int) {
 	} else if entry.Data[0] != commandsFormat {
 		panic(fmt.Sprintf("region %d: entry %d has unknown format %d", a.replica.regionID, entry.GetIndex(), entry.Data[0]))
 	}
-	input := decoder{input: entry.Data[1:]}
-	rejection := a.replica.checkServing(protocol.Epoch(input.readUvarint()))
-	minCommitTS := protocol.Timestamp(input.readUvarint())
-	for ; len(input.input) > 0; count++ {
+	input := codec.Decoder{Input: entry.Data[1:]}
+	rejection := a.replica.checkServing(protocol.Epoch(input.ReadUvarint()))
+	minCommitTS := protocol.Timestamp(input.ReadUvarint())
+	for ; len(input.Input) > 0; count++ {
 		command := Command{Index: entry.GetIndex()}
-		if input.readUvarint() != 0 {
+		if input.ReadUvarint() != 0 {
 			command.MinCommitTimestamp = minCommitTS
 		}
-		command.Data = input.readBytes()
-		mustSucceed(input.err, "decode a command")
+		command.Data = input.ReadBytes()
+		mustSucceed(input.Err, "decode a command")
 		result := Result{Err: rejection}
 		if rejection == nil {
 			var err error
@@ -124,13 +127,13 @@ func (a *applier) commit(publishLocked func()) {
 		mustSucceed(r.machine.FinishBatch(&a.batch), "finish a batch")
 	}
 	position := a.entries[len(a.entries)-1].position
-	putRecord(a.batch.Batch, makeRecordKey(r.regionID, appliedStateSuffix), newAppliedState(position, a.batch.Attributes))
+	putRecord(a.batch.Batch, layout.MakeRecordKey(r.regionID, layout.AppliedStateSuffix), newAppliedState(position, a.batch.Attributes))
 
 	r.viewMutex.Lock()
 	commitBatch(a.batch.Batch, pebble.NoSync)
 	r.machine.Publish()
 	r.mutex.Lock()
-	r.appliedIndex, r.attributes = position.index, a.batch.Attributes
+	r.appliedIndex, r.attributes = position.Index, a.batch.Attributes
 	if publishLocked != nil {
 		publishLocked()
 	}

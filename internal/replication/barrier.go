@@ -282,7 +282,7 @@ func (r *Replica) startWaitLocked(w *barrierWait, kind barrierKind) {
 	if kind == dataBarrier {
 		r.compareLogLocked(w, r.self, r.reportLastIndexLocked(r.term))
 	}
-	if r.recovery.isWaiting() || r.findBarrierLeaderLocked() == nil {
+	if r.recovery.IsWaiting() || r.findBarrierLeaderLocked() == nil {
 		if r.election.isUrgent = true; !r.mayPassByComparison(w) {
 			w.finish(waitFailed)
 			return

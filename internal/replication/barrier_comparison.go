@@ -15,10 +15,10 @@ package replication
 // reportLastIndexLocked returns an index that no entry which the replica has ever acknowledged, and
 // which is committed, exceeds. It returns 0 if the replica cannot tell, or if readerTerm is in another timeline.
 func (r *Replica) reportLastIndexLocked(readerTerm uint64) uint64 {
-	if r.isStopped || getTimeline(readerTerm) != getTimeline(r.term) || !r.recovery.mayVoteFor(r.log.getLastPosition()) {
+	if r.isStopped || getTimeline(readerTerm) != getTimeline(r.term) || !r.recovery.MayVoteFor(r.log.GetLastPosition()) {
 		return 0
 	}
-	return r.log.lastIndex
+	return r.log.GetLastIndex()
 }
 
 // compareLogLocked records that member has reported lastIndex, which may be 0.

@@ -210,7 +210,7 @@ func (r *Replica) ConfirmsTerm(term uint64) bool {
 
 func (r *Replica) answerProbeLocked(term uint64, readTS protocol.Timestamp, output *dispatcher) uint64 {
 	switch {
-	case r.isStopped || r.recovery.isWaiting() || r.term > term:
+	case r.isStopped || r.recovery.IsWaiting() || r.term > term:
 		return answerRefused
 	case r.isLeader() && r.term == term:
 		index := r.raiseMaxReadTimestampLocked(readTS, forcedReadBarrier) // A probe does not name its kind.

@@ -17,6 +17,7 @@ import (
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
+	"tessel/internal/replication/codec"
 	"tessel/internal/storage"
 	"tessel/internal/transport"
 )
@@ -118,7 +119,7 @@ func BenchmarkPropose(b *testing.B) {
 				clients.Go(func() {
 					for commandCount.Add(1) <= int64(b.N) {
 						i := rand.IntN(len(regions))
-						data := appendUvarints(append([]byte{counterPrefix}, makeKey(i)...), rand.Uint64())
+						data := codec.AppendUvarints(append([]byte{counterPrefix}, makeKey(i)...), rand.Uint64())
 						data = append(data, make([]byte, 200-len(data))...)
 						proposal := Proposal{RegionID: regions[i].ID(), Epoch: protocol.Epoch(regions[i].Epoch), Data: data}
 						if _, err := c.getHost(i%3).Propose(b.Context(), proposal); err != nil {

@@ -23,6 +23,7 @@ import (
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
+	"tessel/internal/replication/raftlog"
 	"tessel/internal/storage"
 	"tessel/internal/syncutil"
 	"tessel/internal/transport"
@@ -232,7 +233,7 @@ func (c *testCluster) describeReplicas() string {
 		for _, r := range c.getHost(i).index.listReplicas() {
 			r.mutex.Lock()
 			fmt.Fprintf(&text, "node %d: %v role=%v term=%d log=%v..%d applied=%d idle=%t stopped=%t recovery=%+v\n", i, r.state,
-				r.role, r.term, r.log.truncated, r.log.lastIndex, r.appliedIndex, r.timers.isIdle, r.isStopped, r.recovery)
+				r.role, r.term, r.log.GetTruncatedIndex(), r.log.GetLastIndex(), r.appliedIndex, r.timers.isIdle, r.isStopped, r.recovery)
 			r.mutex.Unlock()
 		}
 	}
@@ -245,7 +246,7 @@ func (c *testCluster) findLeader(key keys.Key) (index int, leader Status) {
 	for i := range c.nodes {
 		if r := c.getHost(i).FindReplica(key); r != nil {
 			status := r.Status()
-			isNewer := index < 0 || (logPosition{leader.Region.Epoch, leader.Term}).isBefore(logPosition{status.Region.Epoch, status.Term})
+			isNewer := index < 0 || (raftlog.Position{Term: leader.Region.Epoch, Index: leader.Term}).IsBefore(raftlog.Position{Term: status.Region.Epoch, Index: status.Term})
 			if status.IsLeader && isNewer {
 				index, leader = i, status
 			}

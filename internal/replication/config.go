@@ -3,27 +3,18 @@ package replication
 import (
 	"context"
 	"log/slog"
-	"strconv"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
+	"tessel/internal/replication/recovery"
 	"tessel/internal/storage"
 	"tessel/internal/transport"
 )
 
-// SyncCounterDirectory holds the shared-memory sync counter. It must outlive the process but not the boot, and no
-// restore of the data directory may touch it. With a nil FS, a crashed process asks all other voters for reports.
-type SyncCounterDirectory struct {
-	FS   vfs.FS
-	Path string
-}
-
-func (d SyncCounterDirectory) getPath(nodeID protocol.NodeID) string {
-	return d.FS.PathJoin(d.Path, strconv.FormatUint(uint64(nodeID), 10))
-}
+// SyncCounterDirectory holds the shared-memory sync counter.
+type SyncCounterDirectory = recovery.SyncCounterDirectory
 
 // Config configures Open.
 type Config struct {

@@ -16,7 +16,7 @@ func (r *Replica) mayHaveDivergedLocked() bool {
 
 // getAppliedTimeline requires the mutex.
 func (r *Replica) getAppliedTimeline() uint64 {
-	return getTimeline(r.log.getPosition(r.appliedIndex).term)
+	return getTimeline(r.log.GetPosition(r.appliedIndex).Term)
 }
 
 // detectDivergenceLocked reports whether the log of the sender of an append may lack the replica's last committed
@@ -25,10 +25,10 @@ func (r *Replica) detectDivergenceLocked(request *raftpb.Message) bool {
 	if request.GetIndex() >= r.commitIndex {
 		return false // Raft compares the entry at that index.
 	}
-	committed := r.log.getPosition(r.commitIndex)
-	hasDiverged := getTimeline(request.GetTerm()) != getTimeline(committed.term)
-	if offset := committed.index - request.GetIndex() - 1; offset < uint64(len(request.Entries)) {
-		hasDiverged = request.Entries[offset].GetTerm() != committed.term
+	committed := r.log.GetPosition(r.commitIndex)
+	hasDiverged := getTimeline(request.GetTerm()) != getTimeline(committed.Term)
+	if offset := committed.Index - request.GetIndex() - 1; offset < uint64(len(request.Entries)) {
+		hasDiverged = request.Entries[offset].GetTerm() != committed.Term
 	}
 	if hasDiverged {
 		r.stopDivergedLocked(request.GetTerm())
@@ -38,9 +38,9 @@ func (r *Replica) detectDivergenceLocked(request *raftpb.Message) bool {
 
 // stopDivergedLocked starts to stop the replica and to save its rows.
 func (r *Replica) stopDivergedLocked(leaderTerm uint64) {
-	h, committed := r.host, r.log.getPosition(r.commitIndex)
+	h, committed := r.host, r.log.GetPosition(r.commitIndex)
 	h.config.Logger.Error("replica has diverged from its leader, and serves nothing until a snapshot replaces it",
-		"region_id", r.regionID, "commit_term", committed.term, "commit_index", committed.index, "leader_term", leaderTerm)
+		"region_id", r.regionID, "commit_term", committed.Term, "commit_index", committed.Index, "leader_term", leaderTerm)
 	h.startTask(func() {
 		if r.ownership.Acquire(h.ctx) == nil {
 			defer r.releaseOwnership()

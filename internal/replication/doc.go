@@ -22,4 +22,11 @@
 // One goroutine, timer or fsync per region does not scale to thousands of regions a node. So a fixed
 // pool of workers steps all groups, one goroutine syncs all logs, messages travel in batches per node
 // pair, and failure detection is per node pair, which lets an idle region stop all activity.
+//
+// This package has the Raft loop, the read barrier, and the changes of regions. Its subpackages own the rest:
+//
+//   - raftlog: each replica's log, and the journal that one group commit writes for all of them.
+//   - recovery: when a restarted replica may vote, and the proofs that a disk is current.
+//   - snapshot: the chunks of a snapshot, and its staged files.
+//   - layout and codec: the keys and the encoding that they share.
 package replication

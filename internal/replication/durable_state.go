@@ -9,39 +9,9 @@ import (
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
+	"tessel/internal/replication/layout"
+	"tessel/internal/replication/raftlog"
 	"tessel/internal/storage"
-)
-
-// formatVersion is the version of all keys and values below hostPrefix.
-const formatVersion = 3
-
-// minFormatVersion is that of release 0.1.0, whose records only lack some fields.
-const minFormatVersion = 2
-
-// hostPrefix starts all keys of this package.
-const hostPrefix = storage.ReplicationPrefix
-
-// The second byte of a key below hostPrefix.
-const (
-	hostStateTag       byte = 'h'
-	ingestionTag       byte = 'i'
-	journalTag         byte = 'j' // Followed by the sequence.
-	replicaTag         byte = 'r' // Followed by the region ID and a record suffix.
-	tombstoneTag       byte = 't' // Followed by the region ID. The value is a tombstone.
-	peerIncarnationTag byte = 'w' // Followed by a node ID.
-)
-
-// The suffixes of a replica's records, in key order.
-const (
-	appliedStateSuffix byte = 'a'
-	regionStateSuffix  byte = 'd'
-	voteStateSuffix    byte = 'h'
-	logEntrySuffix     byte = 'l' // Followed by the log index.
-)
-
-const (
-	regionKeyLength = 10
-	logKeyLength    = regionKeyLength + 9
 )
 
 // A new region starts with a truncated log, so that a replica added later begins with a snapshot.
@@ -54,18 +24,6 @@ const (
 // deletion slows all reads of the memtable that holds it.
 const maxPointDeletions = 2048
 
-func appendRegionKey(buffer []byte, tag byte, regionID protocol.RegionID) []byte {
-	return binary.BigEndian.AppendUint64(append(buffer, hostPrefix, tag), uint64(regionID))
-}
-
-func makeRecordKey(regionID protocol.RegionID, suffix byte) []byte {
-	return append(appendRegionKey(make([]byte, 0, regionKeyLength+1), replicaTag, regionID), suffix)
-}
-
-func appendLogKey(buffer []byte, regionID protocol.RegionID, index uint64) []byte {
-	return binary.BigEndian.AppendUint64(append(appendRegionKey(buffer, replicaTag, regionID), logEntrySuffix), index)
-}
-
 // mustSucceed stops the process after a failure of the engine or the state machine. A replica cannot
 // skip a committed entry or a log write, and its peers take over.
 func mustSucceed(err error, action string) {
@@ -74,24 +32,8 @@ func mustSucceed(err error, action string) {
 	}
 }
 
-type record interface {
-	SizeVT() int
-	MarshalToSizedBufferVT([]byte) (int, error)
-}
-
-func putRecord(batch *pebble.Batch, key []byte, value record) {
-	operation := batch.SetDeferred(len(key), value.SizeVT())
-	copy(operation.Key, key)
-	_, err := value.MarshalToSizedBufferVT(operation.Value)
-	mustSucceed(errors.Join(err, operation.Finish()), "write a record")
-}
-
-func deleteLogEntries(batch *pebble.Batch, regionID protocol.RegionID, firstIndex, lastIndex uint64) {
-	for index := firstIndex; index <= lastIndex; index++ {
-		operation := batch.DeleteDeferred(logKeyLength)
-		appendLogKey(operation.Key[:0], regionID, index)
-		mustSucceed(operation.Finish(), "delete a log entry")
-	}
+func putRecord(batch *pebble.Batch, key []byte, value layout.Record) {
+	mustSucceed(layout.PutRecord(batch, key, value), "write a record")
 }
 
 func commitBatch(batch *pebble.Batch, options *pebble.WriteOptions) {
@@ -120,18 +62,22 @@ type storedReplica struct {
 	state   *protocol.RegionState
 	applied *protocol.AppliedState
 	vote    *protocol.VoteState
-	log     raftLog
+	log     raftlog.Log
 }
 
 // newStoredReplica returns a replica whose log is empty and ends at the applied position.
 func newStoredReplica(state *protocol.RegionState, applied *protocol.AppliedState, vote *protocol.VoteState) *storedReplica {
-	return &storedReplica{state: state, applied: applied, vote: vote, log: newRaftLog(getAppliedPosition(applied))}
+	return &storedReplica{state: state, applied: applied, vote: vote, log: raftlog.NewLog(state.Region.ID(), getAppliedPosition(applied))}
 }
 
-func newAppliedState(position logPosition, attributes Attributes) *protocol.AppliedState {
+func getAppliedPosition(applied *protocol.AppliedState) raftlog.Position {
+	return raftlog.Position{Term: applied.AppliedTerm, Index: applied.AppliedIndex}
+}
+
+func newAppliedState(position raftlog.Position, attributes Attributes) *protocol.AppliedState {
 	return &protocol.AppliedState{
-		AppliedIndex:       position.index,
-		AppliedTerm:        position.term,
+		AppliedIndex:       position.Index,
+		AppliedTerm:        position.Term,
 		GcSafePoint:        uint64(attributes.GCSafePoint),
 		SnapshotTimestamps: attributes.SnapshotTimestamps,
 		OutcomeHorizon:     uint64(attributes.OutcomeHorizon),
@@ -141,37 +87,38 @@ func newAppliedState(position logPosition, attributes Attributes) *protocol.Appl
 }
 
 func newInitialReplica(region *protocol.RegionDescriptor, attributes Attributes, vote *protocol.VoteState) *storedReplica {
-	applied := newAppliedState(logPosition{initialTerm, initialIndex}, attributes)
+	applied := newAppliedState(raftlog.Position{Term: initialTerm, Index: initialIndex}, attributes)
 	return newStoredReplica(&protocol.RegionState{Region: region}, applied, vote)
 }
 
 func (s *storedReplica) writeTo(batch *pebble.Batch) {
 	regionID := s.state.Region.ID()
-	putRecord(batch, makeRecordKey(regionID, appliedStateSuffix), s.applied)
-	putRecord(batch, makeRecordKey(regionID, regionStateSuffix), s.state)
-	putRecord(batch, makeRecordKey(regionID, voteStateSuffix), s.vote)
+	putRecord(batch, layout.MakeRecordKey(regionID, layout.AppliedStateSuffix), s.applied)
+	putRecord(batch, layout.MakeRecordKey(regionID, layout.RegionStateSuffix), s.state)
+	putRecord(batch, layout.MakeRecordKey(regionID, layout.VoteStateSuffix), s.vote)
 }
 
 // readStoredReplicas reads all replicas, and the sequences of the journal's records.
-func readStoredReplicas(engine *storage.Engine) (replicas []*storedReplica, sequences []journalSequence, err error) {
-	err = storage.ScanSpan(engine.DB, keys.PrefixSpan([]byte{hostPrefix, replicaTag}), func(key, value []byte) error {
-		suffix := key[regionKeyLength]
-		if suffix == appliedStateSuffix {
+func readStoredReplicas(engine *storage.Engine) (replicas []*storedReplica, sequences []raftlog.Sequence, err error) {
+	err = storage.ScanSpan(engine.DB, keys.PrefixSpan([]byte{layout.HostPrefix, layout.ReplicaTag}), func(key, value []byte) error {
+		suffix := key[layout.RegionKeyLength]
+		if suffix == layout.AppliedStateSuffix {
 			replicas = append(replicas, &storedReplica{
 				state: new(protocol.RegionState), applied: new(protocol.AppliedState), vote: new(protocol.VoteState),
+				log: raftlog.NewLog(protocol.RegionID(binary.BigEndian.Uint64(key[2:])), raftlog.Position{}),
 			})
 		} else if len(replicas) == 0 {
 			return fmt.Errorf("record %x belongs to no replica", key)
 		}
 		switch replica := replicas[len(replicas)-1]; suffix {
-		case appliedStateSuffix:
+		case layout.AppliedStateSuffix:
 			return replica.applied.UnmarshalVT(value)
-		case regionStateSuffix:
+		case layout.RegionStateSuffix:
 			return replica.state.UnmarshalVT(value)
-		case voteStateSuffix:
+		case layout.VoteStateSuffix:
 			return replica.vote.UnmarshalVT(value)
 		default:
-			return replica.log.loadSpilled(binary.BigEndian.Uint64(key[regionKeyLength+1:]), value)
+			return replica.log.LoadSpilled(binary.BigEndian.Uint64(key[layout.RegionKeyLength+1:]), value)
 		}
 	})
 	if err == nil {
@@ -179,10 +126,23 @@ func readStoredReplicas(engine *storage.Engine) (replicas []*storedReplica, sequ
 	}
 	for _, replica := range replicas {
 		if err == nil {
-			if err = replica.log.finishLoading(getAppliedPosition(replica.applied)); err != nil {
+			if err = replica.log.FinishLoading(getAppliedPosition(replica.applied)); err != nil {
 				err = fmt.Errorf("region %d: %w", replica.state.Region.ID(), err)
 			}
 		}
 	}
 	return replicas, sequences, err
+}
+
+func replayJournal(engine *storage.Engine, replicas []*storedReplica) ([]raftlog.Sequence, error) {
+	byRegion := make(map[protocol.RegionID]*storedReplica, len(replicas))
+	for _, replica := range replicas {
+		byRegion[replica.state.Region.ID()] = replica
+	}
+	return raftlog.ReplayJournal(engine.DB, func(regionID protocol.RegionID, sequence raftlog.Sequence) *raftlog.Log {
+		if replica := byRegion[regionID]; replica != nil && uint64(sequence) >= replica.vote.JournalStart {
+			return &replica.log
+		}
+		return nil
+	})
 }

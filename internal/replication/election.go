@@ -4,6 +4,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"tessel/internal/replication/raftlog"
 	"tessel/internal/timeouts"
 )
 
@@ -127,7 +128,7 @@ func (r *Replica) isFitToLeadLocked() bool {
 }
 
 func (r *Replica) mayCampaignLocked() bool {
-	return r.findMemberOnPeer(nil).isVoter() && r.isLogElectableLocked(r.log.getLastPosition())
+	return r.findMemberOnPeer(nil).isVoter() && r.isLogElectableLocked(r.log.GetLastPosition())
 }
 
 // campaignLocked asks for pre-votes if the replica may lead, and otherwise only tells the others that it has no leader.
@@ -178,16 +179,16 @@ func (r *Replica) handleInquiryLocked(inquiry *raftpb.Message, sender *member) {
 	if r.requestHeartbeatLocked(sender); sender == r.leader && inquiry.GetTerm() >= r.term {
 		r.forgetLeaderLocked()
 	}
-	committed := logPosition{inquiry.GetLogTerm(), inquiry.GetIndex()}
-	if r.isLeader() || r.hasLiveLeaderLocked() || committed.index <= r.commitIndex || committed.index > r.log.lastIndex ||
-		r.log.getPosition(committed.index) != committed {
+	committed := raftlog.Position{Term: inquiry.GetLogTerm(), Index: inquiry.GetIndex()}
+	if r.isLeader() || r.hasLiveLeaderLocked() || committed.Index <= r.commitIndex || committed.Index > r.log.GetLastIndex() ||
+		r.log.GetPosition(committed.Index) != committed {
 		return
 	}
 	// r.log is as of the last Ready, so the sender must repeat the inquiry if Raft has a newer state.
 	// The sender's term keeps out the leaders from before the commit.
 	if !r.raft.HasReady() {
 		heartbeat := r.newLocalMessage(raftpb.MsgHeartbeat, 0, max(r.term, inquiry.GetTerm()))
-		*heartbeat.Commit = committed.index
+		*heartbeat.Commit = committed.Index
 		r.stepLocalLocked(heartbeat)
 	}
 }
@@ -203,7 +204,7 @@ func (r *Replica) acceptVoteRequestLocked(request *raftpb.Message, candidate *me
 		// No response deposes a leader whose other voters have been replaced or have failed.
 		r.raiseTermLocked(request.GetTerm() - 1)
 	}
-	position := logPosition{request.GetLogTerm(), request.GetIndex()}
+	position := raftlog.Position{Term: request.GetLogTerm(), Index: request.GetIndex()}
 	if request.GetType() == raftpb.MsgPreVote {
 		// One node's connectivity problem must not cause an election. But a replica that lags may follow a node
 		// that shares no region with its own, and whose failure it would not detect.
@@ -220,9 +221,9 @@ func (r *Replica) acceptVoteRequestLocked(request *raftpb.Message, candidate *me
 
 // yieldToCandidateLocked decides which of two replicas without a leader goes ahead. candidate asks for a
 // pre-vote in term, with a log that ends at position. The result is false if it must get no answer.
-func (r *Replica) yieldToCandidateLocked(candidate *member, position logPosition, term uint64, output *dispatcher) bool {
-	e, now, last := &r.election, r.host.getTick(), r.log.getLastPosition()
-	if position.isBefore(last) {
+func (r *Replica) yieldToCandidateLocked(candidate *member, position raftlog.Position, term uint64, output *dispatcher) bool {
+	e, now, last := &r.election, r.host.getTick(), r.log.GetLastPosition()
+	if position.IsBefore(last) {
 		// The candidate cannot get this vote, so waiting for this replica's turn would only lose time.
 		if now >= e.preVoteDeadline && r.role != raft.StateCandidate && r.isFitToLeadLocked() {
 			r.campaignLocked(output)

@@ -62,18 +62,6 @@ func newMessage(values messageValues) *raftpb.Message {
 	return m
 }
 
-// newEntry allocates an entry together with the targets of its pointer fields.
-func newEntry(term, index uint64, entryType raftpb.EntryType, data []byte) *raftpb.Entry {
-	block := &struct {
-		entry       raftpb.Entry
-		term, index uint64
-		entryType   raftpb.EntryType
-	}{term: term, index: index, entryType: entryType}
-	entry := &block.entry
-	entry.Term, entry.Index, entry.Type, entry.Data = &block.term, &block.index, &block.entryType, data
-	return entry
-}
-
 // newLocalMessage returns a message to this replica that stands for something it learned outside Raft.
 func (r *Replica) newLocalMessage(messageType raftpb.MessageType, from, term uint64) *raftpb.Message {
 	return newMessage(messageValues{messageType: messageType, from: from, to: uint64(r.replicaID), term: term})
@@ -86,9 +74,9 @@ func newNotice(kind envelopeKind, request *envelope) envelope {
 }
 
 func (r *Replica) sendNoticeLocked(kind envelopeKind, receiver *member, output *dispatcher) {
-	committed := r.log.getPosition(r.commitIndex)
+	committed := r.log.GetPosition(r.commitIndex)
 	e := r.newEnvelope(newMessage(messageValues{
-		from: uint64(r.replicaID), to: receiver.replicaID, term: r.term, logTerm: committed.term, index: committed.index,
+		from: uint64(r.replicaID), to: receiver.replicaID, term: r.term, logTerm: committed.Term, index: committed.Index,
 	}))
 	e.kind, e.peer = kind, receiver.peer
 	output.send(&e)

@@ -6,15 +6,15 @@ import (
 )
 
 // A store fences a peer that has long been silent: it drops the peer's Raft messages, and records that on its
-// disk. After a power loss, its replicas then need no report from that peer. See recovery_rule.go.
+// disk. After a power loss, its replicas then need no report from that peer. See package recovery.
 
 // fenceTicks is the silence after which a peer is fenced. The end of a fence costs a write at meta, which a
 // false suspicion in an overload must not cause.
 const fenceTicks = timeouts.FenceTicks
 
 // restoreFences makes the peers that the last run had fenced stay so until they send a heartbeat.
-func (h *Host) restoreFences() {
-	for _, nodeID := range h.disk.state.FencedNodeIds {
+func (h *Host) restoreFences(nodeIDs []uint64) {
+	for _, nodeID := range nodeIDs {
 		l := &h.peers.getPeer(protocol.NodeID(nodeID)).liveness
 		l.silentTicks = fenceTicks + 1
 		l.needsFence.Store(true)
@@ -43,7 +43,7 @@ func (h *Host) runFences() {
 				r.Status()
 			}
 		}
-		h.logWriter.write(func(*logWriter) { h.disk.state.FencedNodeIds = fencedIDs }, logCompletion{})
+		h.disk.SetFencedNodes(fencedIDs)
 		// After an error, the next tick repeats the attempt.
 		if h.logWriter.sync(h.ctx) == nil && len(returned) > 0 && h.config.RecordDiskCounter(h.ctx) == nil {
 			for _, p := range returned {

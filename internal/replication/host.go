@@ -14,6 +14,9 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"tessel/internal/protocol"
+	"tessel/internal/replication/layout"
+	"tessel/internal/replication/recovery"
+	"tessel/internal/replication/snapshot"
 	"tessel/internal/syncutil"
 )
 
@@ -29,9 +32,11 @@ type Host struct {
 	config  Config
 	metrics *metrics
 	// incarnation increases at every start.
-	incarnation      uint64
-	disk             diskProof
-	isFenceChangeDue syncutil.Signal
+	incarnation uint64
+	disk        *recovery.Disk
+	// isRegionIDLimitUnverified means that the lost region ID limit may come from a meta group that has lost state.
+	isRegionIDLimitUnverified bool
+	isFenceChangeDue          syncutil.Signal
 	// originID is that of the descriptors of all replicas, or nil before the first.
 	originID atomic.Pointer[uint64]
 	// mayHaveQuarantine is false until a replica is quarantined.
@@ -64,7 +69,7 @@ type Host struct {
 	lowerBounds workQueue[lowerBoundRequest]
 	changes     changeFeed
 	sender      snapshotSender
-	receiver    snapshotReceiver
+	stager      *snapshot.Stager
 	// snapshotBlockers is the channel of SnapshotBlockers.
 	snapshotBlockers chan *Replica
 	// lifecycle is held to create or destroy a replica other than by a split or a merge.
@@ -95,7 +100,7 @@ func Open(config Config) (*Host, error) {
 	h.snapshotBlockers = make(chan *Replica, maxSnapshotBlockerCount)
 	if err := h.loadReplicas(); err != nil {
 		h.cancel()
-		h.disk.close()
+		h.disk.Close()
 		return nil, fmt.Errorf("load the replicas of node %d: %w", config.NodeID, err)
 	}
 
@@ -104,7 +109,7 @@ func Open(config Config) (*Host, error) {
 	protocol.ConfirmTerms.Handle(config.Server, guardHandler(h, h.handleConfirmTerms))
 	protocol.ReportLogPositions.Handle(config.Server, guardHandler(h, h.handleReportLogPositions))
 	protocol.CheckMerge.Handle(config.Server, guardHandler(h, h.handleCheckMerge))
-	protocol.SendSnapshotChunk.Handle(config.Server, guardHandler(h, h.receiver.handleChunk))
+	protocol.SendSnapshotChunk.Handle(config.Server, guardHandler(h, h.handleSnapshotChunk))
 	if config.GetTimestamp != nil {
 		protocol.RelayTimestamp.Handle(config.Server, h.handleRelayTimestamp)
 	}
@@ -122,15 +127,15 @@ func Open(config Config) (*Host, error) {
 
 func (h *Host) loadReplicas() error {
 	engine := h.config.Engine
-	proof, err := h.disk.load(&h.config)
+	proof, err := h.openDisk()
 	if err != nil {
 		return err
 	}
-	h.incarnation = h.disk.state.Incarnation
+	h.incarnation = h.disk.GetIncarnation()
 	h.peers.initialize(h)
-	h.restoreFences()
+	h.restoreFences(proof.ListFencedNodes())
 
-	if err := h.receiver.initialize(h); err != nil {
+	if h.stager, err = snapshot.OpenStager(engine, h.incarnation, h.config.Logger); err != nil {
 		return err
 	}
 	tombstones, err := readTombstones(engine)
@@ -144,7 +149,7 @@ func (h *Host) loadReplicas() error {
 	}
 	h.logWriter.initialize(h, sequences)
 	hasUnfinishedRecovery := slices.ContainsFunc(storedReplicas, func(stored *storedReplica) bool { return stored.vote.Recovery != nil })
-	h.disk.isRegionIDLimitUnverified = h.config.IsCounterUnverified && !proof.isComplete || hasUnfinishedRecovery
+	h.isRegionIDLimitUnverified = h.config.IsCounterUnverified && !proof.IsComplete() || hasUnfinishedRecovery
 	batch := engine.NewBatch()
 	for _, stored := range storedReplicas {
 		machine, err := h.config.StateMachine.Load(stored.state.Region, stored.applied.MachineState)
@@ -152,10 +157,10 @@ func (h *Host) loadReplicas() error {
 			return errors.Join(err, batch.Close())
 		}
 		// The next start may have a proof, which covers only this run.
-		stored.vote.Recovery = proof.deriveRecoveryState(stored.vote.Recovery)
-		putRecord(batch, makeRecordKey(stored.state.Region.ID(), voteStateSuffix), stored.vote)
+		stored.vote.Recovery = proof.DeriveState(stored.vote.Recovery)
+		putRecord(batch, layout.MakeRecordKey(stored.state.Region.ID(), layout.VoteStateSuffix), stored.vote)
 		replica := h.newReplica(stored, machine)
-		h.logWriter.checkpoint.lastIndexes[replica] = stored.log.lastIndex
+		h.logWriter.journal.AddLog(replica, &stored.log)
 		h.index.update(func() { h.index.addLocked(replica) })
 		if replica.start(); replica.IsQuarantined() {
 			h.mayHaveQuarantine.Store(true)
@@ -163,7 +168,7 @@ func (h *Host) loadReplicas() error {
 			replica.stop()
 		}
 	}
-	h.disk.commitState(batch)
+	mustSucceed(h.disk.Commit(batch), "record the start")
 	if h.config.RecordDiskCounter == nil {
 		return nil
 	}
@@ -178,12 +183,14 @@ func (h *Host) Close() {
 	h.tasksMutex.Unlock()
 	h.scheduler.close()
 	h.tasks.Wait()
-	h.receiver.expireSessions(neverTick)
+	h.stager.ExpireSessions(int64(neverTick))
 	for _, replica := range h.index.listReplicas() {
 		replica.stop()
 	}
-	h.disk.writeShutdownMarker(&h.config)
-	h.disk.close()
+	if h.config.RecordDiskCounter != nil {
+		mustSucceed(h.disk.WriteShutdownMarker(), "record the shutdown")
+	}
+	h.disk.Close()
 }
 
 // Bootstrap creates this node's replica of a cluster's first region. Every initial voter calls it with
@@ -205,7 +212,7 @@ func (h *Host) Bootstrap(region *protocol.RegionDescriptor) error {
 		return err
 	}
 	stored := newInitialReplica(region, Attributes{}, &protocol.VoteState{ReplicaId: self.ReplicaId, Term: initialTerm})
-	if h.disk.mayHaveLostReplica(region.ID()) {
+	if h.disk.MayHaveLostReplica(region.ID()) {
 		stored.vote.Recovery = &protocol.RecoveryState{}
 	}
 	batch := h.config.Engine.NewBatch()

@@ -3,10 +3,12 @@ package replication
 import (
 	"sync"
 
-	"tessel/internal/protocol"
-	"tessel/internal/transport"
-
 	"go.etcd.io/raft/v3/raftpb"
+
+	"tessel/internal/protocol"
+	"tessel/internal/replication/codec"
+	"tessel/internal/replication/raftlog"
+	"tessel/internal/transport"
 )
 
 // maxInboxLength bounds the messages that wait for one replica. Raft repeats those that are dropped.
@@ -85,10 +87,10 @@ func (h *Host) handleRaftBatch(batch *protocol.RaftBatch, path *transport.ReplyP
 func (h *Host) receiveEnvelopes(source *peer, envelopes []byte) {
 	output := dispatcher{host: h}
 	defer output.flush()
-	for input := (decoder{input: envelopes}); len(input.input) > 0; {
-		e := input.readEnvelope()
-		if input.err != nil {
-			h.config.Logger.Error("dropped a malformed Raft batch", "from_node_id", source.nodeID, "error", input.err)
+	for input := (codec.Decoder{Input: envelopes}); len(input.Input) > 0; {
+		e := readEnvelope(&input)
+		if input.Err != nil {
+			h.config.Logger.Error("dropped a malformed Raft batch", "from_node_id", source.nodeID, "error", input.Err)
 			return
 		}
 		e.peer = source
@@ -140,8 +142,8 @@ func (r *Replica) stepLocked(e *envelope, output *dispatcher) {
 	sender := r.identifySenderLocked(e, output)
 	if sender == nil {
 		return
-	} else if r.recovery.isWaiting() {
-		if r.recovery.noteEpoch(uint64(e.epoch)); e.kind == raftMessage && len(r.recovery.listAwaited()) > 0 {
+	} else if r.recovery.IsWaiting() {
+		if r.recovery.NoteEpoch(uint64(e.epoch)); e.kind == raftMessage && len(r.recovery.ListAwaited()) > 0 {
 			r.sendNoticeLocked(replicaWaiting, sender, output)
 		}
 		return
@@ -198,8 +200,8 @@ func (r *Replica) acceptMessageLocked(e *envelope, sender *member, output *dispa
 		} else if r.detectLostEntriesLocked(message) {
 			return false
 		}
-		r.lastAcknowledgement = logPosition{}
-		r.timers.isIdle = e.idleIndex == r.log.lastIndex && e.idleIndex == message.GetCommit()
+		r.lastAcknowledgement = raftlog.Position{}
+		r.timers.isIdle = e.idleIndex == r.log.GetLastIndex() && e.idleIndex == message.GetCommit()
 	case raftpb.MsgAppResp:
 		if r.isLeader() && !message.GetReject() {
 			r.recordAcknowledgementLocked(sender, message.GetIndex())

@@ -95,7 +95,7 @@ func (r *Replica) resumeTimeoutNowLocked() {
 	message := r.election.deferredTimeoutNow
 	if message != nil && r.appliedIndex >= r.raft.BasicStatus().GetCommit() {
 		r.election.deferredTimeoutNow = nil
-		if r.isLogElectableLocked(r.log.getLastPosition()) {
+		if r.isLogElectableLocked(r.log.GetLastPosition()) {
 			r.stepLocalLocked(message)
 		}
 	}

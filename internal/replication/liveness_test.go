@@ -143,7 +143,7 @@ func TestFollowerThatMissedTermDoesNotProtectItsLeader(t *testing.T) {
 		candidate := r.findMemberOnPeer(r.host.peers.getPeer(c.nodes[1].id))
 		isAccepted := func(candidateTerm uint64) bool {
 			request := r.newLocalMessage(raftpb.MsgPreVote, candidate.replicaID, candidateTerm+1)
-			*request.LogTerm, *request.Index = candidateTerm, r.log.lastIndex
+			*request.LogTerm, *request.Index = candidateTerm, r.log.GetLastIndex()
 			return r.acceptVoteRequestLocked(request, candidate, &dispatcher{host: r.host})
 		}
 		require.False(t, isAccepted(r.term))

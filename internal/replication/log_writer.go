@@ -6,10 +6,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tessel/internal/syncutil"
-
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"tessel/internal/replication/raftlog"
+	"tessel/internal/syncutil"
 )
 
 // logWriter is the group commit of all Raft logs. Workers add to a shared batch and continue; one
@@ -29,12 +30,7 @@ type logWriter struct {
 	mutex       sync.Mutex
 	batch       *pebble.Batch
 	completions []logCompletion
-	// record is the next journal record, and sequence its sequence.
-	record   []byte
-	sequence journalSequence
-	// checkpoint describes the records since the last checkpoint, and journalSize is their size in bytes.
-	checkpoint  checkpoint
-	journalSize int
+	journal     raftlog.Journal[*Replica]
 }
 
 // logCompletion is what happens after a write and all earlier ones are durable. All fields are optional.
@@ -48,39 +44,25 @@ type logCompletion struct {
 	isPassive bool
 }
 
-func (w *logWriter) initialize(host *Host, sequences []journalSequence) {
+func (w *logWriter) initialize(host *Host, sequences []raftlog.Sequence) {
 	w.host, w.nonEmpty, w.isCheckpointDue, w.batch = host, syncutil.NewSignal(), syncutil.NewSignal(), host.config.Engine.NewBatch()
-	w.sequence = journalSequence(host.incarnation << sequenceBits)
-	w.checkpoint = checkpoint{sequences, make(map[*Replica]uint64)}
-}
-
-// journalLocked adds an append to the next record.
-func (w *logWriter) journalLocked(r *Replica, entries []*raftpb.Entry) {
-	w.record = appendJournalOperation(w.record, r.regionID, r.log.getPosition(entries[0].GetIndex()-1), entries)
-	w.checkpoint.lastIndexes[r] = max(w.checkpoint.lastIndexes[r], entries[len(entries)-1].GetIndex())
+	w.journal = raftlog.NewJournal[*Replica](host.incarnation, sequences)
 }
 
 // finishRecordLocked moves the next record into the batch.
 func (w *logWriter) finishRecordLocked() {
-	if len(w.record) == 0 {
-		return
-	}
-	mustSucceed(w.batch.Set(makeJournalKey(w.sequence), w.record, nil), "write a journal record")
-	w.checkpoint.sequences = append(w.checkpoint.sequences, w.sequence)
-	if w.journalSize += len(w.record); w.journalSize >= checkpointSize {
+	isCheckpointDue, err := w.journal.FinishRecord(w.batch)
+	if mustSucceed(err, "write a journal record"); isCheckpointDue {
 		w.isCheckpointDue.Notify()
-	}
-	if w.sequence, w.record = w.sequence+1, w.record[:0]; cap(w.record) > maxAppendSize {
-		w.record = nil
 	}
 }
 
 // startRecord returns a sequence that is above those of all earlier appends, and at most those of later ones.
-func (w *logWriter) startRecord() journalSequence {
+func (w *logWriter) startRecord() raftlog.Sequence {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.finishRecordLocked()
-	return w.sequence
+	return w.journal.GetNextSequence()
 }
 
 // takeCheckpoint returns the part of the journal since the last call.
@@ -88,13 +70,11 @@ func (w *logWriter) takeCheckpoint() checkpoint {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.finishRecordLocked()
-	taken := w.checkpoint
-	w.checkpoint, w.journalSize = checkpoint{lastIndexes: make(map[*Replica]uint64, len(taken.lastIndexes))}, 0
 	select {
 	case <-w.isCheckpointDue:
 	default:
 	}
-	return taken
+	return w.journal.TakeCheckpoint()
 }
 
 // write calls addWrites with the mutex held.
@@ -153,7 +133,9 @@ func (w *logWriter) run() {
 		w.finishRecordLocked()
 		var syncCount uint64
 		if !w.batch.Empty() {
-			syncCount = h.disk.countSync(w.batch)
+			var err error
+			syncCount, err = h.disk.CountSync(w.batch)
+			mustSucceed(err, "count a sync")
 		}
 		batch, w.batch = w.batch, batch
 		completions, w.completions = w.completions, completions[:0]
@@ -164,7 +146,7 @@ func (w *logWriter) run() {
 		h.config.Engine.WaitBeforeSync()
 		commitBatch(batch, pebble.Sync)
 		if w.syncStart.Store(0); !isEmpty {
-			h.disk.writeSyncCounter(syncCount)
+			mustSucceed(h.disk.WriteSyncCounter(syncCount), "write the shared-memory sync counter")
 			duration := time.Since(start)
 			w.lastSyncDuration.Store(int64(duration))
 			h.metrics.syncSeconds.Observe(duration.Seconds())

@@ -11,6 +11,7 @@ import (
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
+	"tessel/internal/replication/codec"
 	"tessel/internal/storage"
 )
 
@@ -34,7 +35,7 @@ func makeKey(number int) keys.Key { return binary.BigEndian.AppendUint32(nil, ui
 
 // encodeIncrement returns a command that increments key and stores paddingSize bytes beside it.
 func encodeIncrement(key keys.Key, paddingSize int) []byte {
-	return append(appendBytes(nil, key), make([]byte, paddingSize)...)
+	return append(codec.AppendBytes(nil, key), make([]byte, paddingSize)...)
 }
 
 func getCounter(reader pebble.Reader, key keys.Key) (counter, error) {
@@ -75,8 +76,8 @@ type counterMachine struct {
 }
 
 func (m *counterMachine) Apply(batch *ApplyBatch, command Command) (any, error) {
-	input := decoder{input: command.Data}
-	key := input.readBytes()
+	input := codec.Decoder{Input: command.Data}
+	key := input.ReadBytes()
 	if !batch.Region.Span().ContainsKey(key) {
 		return nil, errors.New("key is outside the region")
 	}
@@ -87,7 +88,7 @@ func (m *counterMachine) Apply(batch *ApplyBatch, command Command) (any, error) 
 	batch.Attributes.GCSafePoint = max(batch.Attributes.GCSafePoint, command.MinCommitTimestamp)
 	encoded := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, value.count), uint64(value.commitTS))
 	return value, errors.Join(err, batch.Set(append([]byte{counterPrefix}, key...), encoded, nil),
-		batch.Set(append([]byte{paddingPrefix}, key...), input.input, nil))
+		batch.Set(append([]byte{paddingPrefix}, key...), input.Input, nil))
 }
 
 func (*counterMachine) FinishBatch(*ApplyBatch) error { return nil }

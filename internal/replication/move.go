@@ -164,8 +164,8 @@ func (r *Replica) checkJointConsensusLocked(next *protocol.RegionDescriptor) (bo
 // isCaughtUpLocked reports whether a member is receiving the log, and lacks at most maxLag bytes of it.
 func (r *Replica) isCaughtUpLocked(replicaID uint64, maxLag int64) bool {
 	progress := r.raft.Status().Progress[replicaID]
-	return progress.State == tracker.StateReplicate && progress.Match >= r.log.truncated.index &&
-		r.log.estimateSizeAfter(progress.Match) <= maxLag
+	return progress.State == tracker.StateReplicate && progress.Match >= r.log.GetTruncatedIndex() &&
+		r.log.EstimateSizeAfter(progress.Match) <= maxLag
 }
 
 // applyMembership takes the changes that lead Raft's configuration to state. It returns false if they remove this replica.

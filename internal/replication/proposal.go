@@ -14,6 +14,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tessel/internal/protocol"
+	"tessel/internal/replication/codec"
+	"tessel/internal/replication/raftlog"
 	"tessel/internal/syncutil"
 )
 
@@ -65,7 +67,7 @@ type queuedProposal struct {
 
 // appendedEntry is an entry that this replica appended as the leader. Its position identifies it.
 type appendedEntry struct {
-	position  logPosition
+	position  raftlog.Position
 	callbacks []func(Result)
 	deadline  tick
 	start     time.Time
@@ -209,7 +211,7 @@ func (r *Replica) appendProposalsLocked() {
 	if len(q.queued) == 0 {
 		return
 	}
-	now, lastIndex := r.host.getTick(), r.log.lastIndex
+	now, lastIndex := r.host.getTick(), r.log.GetLastIndex()
 	status := r.raft.BasicStatus()
 	isLeading := r.isLeader() && status.RaftState == raft.StateLeader && status.GetTerm() == r.term
 	if isLeading && r.isAccumulatingLocked(status.GetCommit()) && now <= q.queued[0].deadline {
@@ -275,7 +277,7 @@ func (r *Replica) appendEntryLocked(group []queuedProposal, dataSize int, lastIn
 		}
 	}
 	r.proposals.appended = append(r.proposals.appended,
-		appendedEntry{logPosition{r.term, *lastIndex}, callbacks, r.host.getTick() + proposalTimeoutTicks, r.proposals.queuedSince})
+		appendedEntry{raftlog.Position{Term: r.term, Index: *lastIndex}, callbacks, r.host.getTick() + proposalTimeoutTicks, r.proposals.queuedSince})
 	r.host.metrics.proposals.Add(float64(len(group)))
 	r.host.metrics.entries.Inc()
 	return true
@@ -283,9 +285,9 @@ func (r *Replica) appendEntryLocked(group []queuedProposal, dataSize int, lastIn
 
 func encodeCommands(group []queuedProposal, dataSize int, minCommitTS protocol.Timestamp) []byte {
 	data := make([]byte, 0, dataSize+(len(group)+3)*binary.MaxVarintLen64)
-	data = appendUvarints(append(data, commandsFormat), uint64(group[0].Epoch), uint64(minCommitTS))
+	data = codec.AppendUvarints(append(data, commandsFormat), uint64(group[0].Epoch), uint64(minCommitTS))
 	for i := range group {
-		data = appendBytes(appendUvarints(data, encodeBool(group[i].NeedsCommitTimestamp)), group[i].Data)
+		data = codec.AppendBytes(codec.AppendUvarints(data, encodeBool(group[i].NeedsCommitTimestamp)), group[i].Data)
 	}
 	return data
 }
@@ -309,9 +311,9 @@ func encodeConfChangeEntry(change *raftpb.ConfChangeV2, command []byte) *raftpb.
 
 // completeProposalsLocked reports the outcomes that are known once the entry at position is applied.
 // results are those of that entry's commands.
-func (r *Replica) completeProposalsLocked(position logPosition, results []Result) {
+func (r *Replica) completeProposalsLocked(position raftlog.Position, results []Result) {
 	q, regionID := &r.proposals, r.regionID
-	for len(q.appended) > 0 && !position.isBefore(q.appended[0].position) {
+	for len(q.appended) > 0 && !position.IsBefore(q.appended[0].position) {
 		entry := q.popAppended()
 		r.host.metrics.entrySeconds.Observe(time.Since(entry.start).Seconds())
 		for i, done := range entry.callbacks {

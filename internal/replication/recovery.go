@@ -9,27 +9,29 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"tessel/internal/protocol"
+	"tessel/internal/replication/raftlog"
+	"tessel/internal/replication/recovery"
 )
 
-// This file connects a replica to its recovery; see recovery_rule.go.
+// This file connects a replica to its recovery; see package recovery.
 
 const reportTimeout = 2 * time.Second
 
-func (r *Replica) getRecoveryInputLocked() recoveryInput {
-	return recoveryInput{region: r.state.Region, term: r.term, last: r.log.getLastPosition(), isLive: r.host.isPeerLive}
+func (r *Replica) getRecoveryInputLocked() recovery.Input {
+	return recovery.Input{Region: r.state.Region, Term: r.term, Last: r.log.GetLastPosition(), IsLive: r.host.isPeerLive}
 }
 
 func (h *Host) isPeerLive(nodeID protocol.NodeID) bool { return h.peers.getPeer(nodeID).isLive() }
 
 // tickRecoveryLocked asks for the reports that the replica lacks, or that have blocked a campaign.
 func (r *Replica) tickRecoveryLocked(round *tickRound) {
-	if r.recovery == nil || !r.recovery.isWaiting() && (r.hasLiveLeaderLocked() || r.election.attemptCount == 0 && r.hasLiveQuorumLocked()) {
+	if r.recovery == nil || !r.recovery.IsWaiting() && (r.hasLiveLeaderLocked() || r.election.attemptCount == 0 && r.hasLiveQuorumLocked()) {
 		return
 	}
 	round.output.schedule(r)
-	nodeIDs := r.recovery.listNodesToAsk(r.getRecoveryInputLocked())
+	nodeIDs := r.recovery.ListNodesToAsk(r.getRecoveryInputLocked())
 	// If no known member has the newest descriptor, a newer member gets in touch.
-	if r.outsider != nil && r.recovery.isWaiting() && !slices.Contains(nodeIDs, r.outsider.nodeID) {
+	if r.outsider != nil && r.recovery.IsWaiting() && !slices.Contains(nodeIDs, r.outsider.nodeID) {
 		nodeIDs = append(nodeIDs, r.outsider.nodeID)
 	}
 	for _, nodeID := range nodeIDs {
@@ -37,7 +39,7 @@ func (r *Replica) tickRecoveryLocked(round *tickRound) {
 		r.usePrefetchedReportLocked(p)
 		round.unreported[p] = append(round.unreported[p], r)
 	}
-	if awaited := r.recovery.listAwaited(); len(awaited) > 0 {
+	if awaited := r.recovery.ListAwaited(); len(awaited) > 0 {
 		round.waitingCounts[awaited[0]]++
 	}
 }
@@ -45,7 +47,7 @@ func (r *Replica) tickRecoveryLocked(round *tickRound) {
 func (r *Replica) addReportLocked(p *peer, report *protocol.LogPositionReport) {
 	report = report.CloneVT()
 	report.MinReplicaId = uint64(tombstone{protocol.ReplicaID(report.MinReplicaId), report.TombstoneTimeline}.getMinReplicaID(r.state.Region.Epoch))
-	r.recovery.addReport(p.nodeID, report)
+	r.recovery.AddReport(p.nodeID, report)
 	if protocol.ReplicaID(report.MinReplicaId) == mergedTombstone {
 		r.startRemovalLocked(true)
 	} else if report.Region.GetEpoch() > r.state.Region.Epoch && report.Region.FindReplica(r.host.config.NodeID).ID() != r.replicaID {
@@ -83,13 +85,13 @@ func (h *Host) requestReports(p *peer, replicas []*Replica) {
 
 // fetchReports returns a report for each region, or nil if the call fails.
 func (p *peer) fetchReports(regionIDs []uint64) []*protocol.LogPositionReport {
-	needsLimit := p.host.disk.isRegionIDLimitUnverified && !p.hasReportedRegionIDLimit.Load()
+	needsLimit := p.host.isRegionIDLimitUnverified && !p.hasReportedRegionIDLimit.Load()
 	response, err := p.callForReports(&protocol.LogPositionsRequest{RegionIds: regionIDs, NeedsRegionIdLimit: needsLimit})
 	if err != nil || len(response.Reports) != len(regionIDs) {
 		return nil
 	}
 	if needsLimit {
-		p.host.raiseReportedRegionIDLimit(response.RegionIdLimit)
+		p.host.disk.RaiseLostRegionIDLimit(response.RegionIdLimit)
 		p.hasReportedRegionIDLimit.Store(true)
 	}
 	return response.Reports
@@ -129,7 +131,7 @@ func (h *Host) makeReports(regionIDs []uint64) []*protocol.LogPositionReport {
 		if reports[i] = report; r != nil {
 			r.mutex.Lock()
 			report.Term, report.IsLeader, report.Region = r.term, r.isLeader(), r.state.Region
-			report.LastTerm, report.LastIndex = r.log.getLastPosition().term, r.log.lastIndex
+			report.LastTerm, report.LastIndex = r.log.GetLastPosition().Term, r.log.GetLastIndex()
 			report.IsProvisional = r.hasUnappliedConfChangeLocked()
 			r.mutex.Unlock()
 		}
@@ -159,23 +161,23 @@ func (r *Replica) advanceRecoveryLocked() {
 	if r.recovery == nil {
 		return
 	}
-	adoption := r.recovery.advance(r.getRecoveryInputLocked())
-	if adoption.term == 0 {
+	adoption := r.recovery.Advance(r.getRecoveryInputLocked())
+	if adoption.Term == 0 {
 		return
 	}
 	// The replica votes for itself without being a candidate, so it durably casts no new vote in the term.
-	abstention := r.newLocalMessage(raftpb.MsgVote, uint64(r.replicaID), adoption.term)
+	abstention := r.newLocalMessage(raftpb.MsgVote, uint64(r.replicaID), adoption.Term)
 	*abstention.LogTerm = math.MaxUint64
 	r.stepLocalLocked(abstention)
-	if leader := r.findSender(adoption.leader.GetReplicaId()); leader != nil {
-		r.stepLocalLocked(r.newLocalMessage(raftpb.MsgHeartbeat, leader.replicaID, adoption.term))
+	if leader := r.findSender(adoption.Leader.GetReplicaId()); leader != nil {
+		r.stepLocalLocked(r.newLocalMessage(raftpb.MsgHeartbeat, leader.replicaID, adoption.Term))
 		r.timers.lastContact = r.host.getTick()
 	}
 }
 
 // completeRecoveryLocked runs after a Ready, so that the record without the recovery has the adopted term.
 func (r *Replica) completeRecoveryLocked() {
-	if r.recovery != nil && !r.isStopped && r.recovery.mayVoteFor(r.log.getPosition(r.appliedIndex)) {
+	if r.recovery != nil && !r.isStopped && r.recovery.MayVoteFor(r.log.GetPosition(r.appliedIndex)) {
 		r.recovery = nil
 		r.writeLocked(r.putVoteStateLocked, logCompletion{})
 	}
@@ -189,17 +191,16 @@ func (r *Replica) raiseTermLocked(term uint64) {
 }
 
 // isLogElectableLocked reports whether this replica may vote for a log that ends at position.
-func (r *Replica) isLogElectableLocked(position logPosition) bool {
-	return r.recovery.mayVoteFor(position)
+func (r *Replica) isLogElectableLocked(position raftlog.Position) bool {
+	return r.recovery.MayVoteFor(position)
 }
 
 // deriveChildRecoveryState returns nil unless the child of the split at position may have existed on a lost disk state.
-func (r *Replica) deriveChildRecoveryState(childID protocol.RegionID, position logPosition) *protocol.RecoveryState {
+func (r *Replica) deriveChildRecoveryState(childID protocol.RegionID, position raftlog.Position) *protocol.RecoveryState {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.host.disk.mayHaveLostReplica(childID) && r.recovery.mayHaveApplied(position) {
-		// A halt is not passed on: the child may have a quorum elsewhere, and then never resumes.
-		return &protocol.RecoveryState{ExemptNodeIds: r.recovery.state.ExemptNodeIds}
+	if r.host.disk.MayHaveLostReplica(childID) {
+		return r.recovery.DeriveChildState(position)
 	}
 	return nil
 }
@@ -209,12 +210,12 @@ func (r *Replica) deriveChildRecoveryState(childID protocol.RegionID, position l
 // moves to the next term, which makes the leader step down.
 func (r *Replica) detectLostEntriesLocked(heartbeat *raftpb.Message) bool {
 	commitIndex := heartbeat.GetCommit()
-	isLost := commitIndex > r.log.lastIndex ||
-		r.recovery != nil && commitIndex > r.commitIndex && r.log.getLastPosition().term != heartbeat.GetTerm() &&
+	isLost := commitIndex > r.log.GetLastIndex() ||
+		r.recovery != nil && commitIndex > r.commitIndex && r.log.GetLastPosition().Term != heartbeat.GetTerm() &&
 			commitIndex > r.raft.BasicStatus().GetCommit()
 	if isLost {
 		r.host.config.Logger.Warn("leader counts log entries that this replica may have lost",
-			"region_id", r.regionID, "leader_commit_index", commitIndex, "last_index", r.log.lastIndex)
+			"region_id", r.regionID, "leader_commit_index", commitIndex, "last_index", r.log.GetLastIndex())
 		r.raiseTermLocked(heartbeat.GetTerm() + 1)
 	}
 	return isLost

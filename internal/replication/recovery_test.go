@@ -12,6 +12,7 @@ import (
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
+	"tessel/internal/replication/layout"
 	"tessel/internal/storage"
 )
 
@@ -149,7 +150,7 @@ func TestStartRecordsCounterAfterDeletingShutdownMarker(t *testing.T) {
 		c.configure = func(config *Config) {
 			config.RecordDiskCounter = func(context.Context) error {
 				stored = &protocol.HostState{}
-				_, err := storage.ReadRecord(config.Engine, makeHostStateKey(), stored)
+				_, err := storage.ReadRecord(config.Engine, layout.MakeHostStateKey(), stored)
 				return err
 			}
 		}

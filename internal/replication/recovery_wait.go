@@ -21,7 +21,7 @@ func (h *Host) describeWait(waitingAddress string, nodeID protocol.NodeID) strin
 func (r *Replica) describeWaitLocked() string {
 	if r.isStopped {
 		return "" // Its successor may own the recovery.
-	} else if awaited := r.recovery.listAwaited(); len(awaited) > 0 && !r.hasLiveLeaderLocked() {
+	} else if awaited := r.recovery.ListAwaited(); len(awaited) > 0 && !r.hasLiveLeaderLocked() {
 		return fmt.Sprintf("region %d %s", r.regionID, r.host.describeWait(r.host.config.Address, awaited[0]))
 	}
 	return ""

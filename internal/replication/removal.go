@@ -8,6 +8,7 @@ import (
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
+	"tessel/internal/replication/layout"
 )
 
 const maxSnapshotBlockerCount = 16
@@ -115,7 +116,7 @@ func (r *Replica) stopAndDrain() error {
 	r.stop()
 	r.mutex.Lock()
 	// A checkpoint then has nothing to write for the replica, and a crash before its deletion loses nothing.
-	r.spillThroughLocked(r.log.lastIndex)
+	r.spillThroughLocked(r.log.GetLastIndex())
 	hasPendingWrites := r.pendingWriteCount > 0
 	r.mutex.Unlock()
 	if hasPendingWrites {
@@ -127,10 +128,10 @@ func (r *Replica) stopAndDrain() error {
 // deleteRecords replaces the records of a drained replica by a tombstone.
 func (r *Replica) deleteRecords(batch *pebble.Batch, minReplicaID protocol.ReplicaID) {
 	engine := r.host.config.Engine
-	for _, suffix := range []byte{appliedStateSuffix, regionStateSuffix, voteStateSuffix} {
-		mustSucceed(batch.Delete(makeRecordKey(r.regionID, suffix), nil), "delete a record")
+	for _, suffix := range []byte{layout.AppliedStateSuffix, layout.RegionStateSuffix, layout.VoteStateSuffix} {
+		mustSucceed(batch.Delete(layout.MakeRecordKey(r.regionID, suffix), nil), "delete a record")
 	}
-	clearSpan(engine.DB, batch, keys.PrefixSpan(makeRecordKey(r.regionID, logEntrySuffix)))
+	clearSpan(engine.DB, batch, keys.PrefixSpan(layout.MakeRecordKey(r.regionID, layout.LogEntrySuffix)))
 	putTombstone(batch, r.regionID, r.newTombstone(minReplicaID))
 }
 

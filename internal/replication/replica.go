@@ -11,6 +11,8 @@ import (
 
 	"tessel/internal/kernel"
 	"tessel/internal/protocol"
+	"tessel/internal/replication/raftlog"
+	"tessel/internal/replication/recovery"
 	"tessel/internal/storage"
 	"tessel/internal/syncutil"
 )
@@ -62,7 +64,7 @@ type Replica struct {
 	role                    raft.StateType
 	leader                  *member // nil if unknown.
 	// recovery is nil unless the replica may lack entries or votes that it has promised.
-	recovery *recovery
+	recovery *recovery.Machine
 	// members are those of state.Region, in the same order.
 	members []*member
 	reads   readState
@@ -70,13 +72,13 @@ type Replica struct {
 	termStartIndex uint64
 
 	raft *raft.RawNode
-	log  raftLog
+	log  raftlog.Log
 	// outsider is the last sender that is in a newer descriptor than state.Region.
 	outsider *member
 	// pendingWriteCount is the number of writes in the log writer whose completion was not processed.
 	pendingWriteCount int
 	// lastAcknowledgement is the term and the index of the last response to an append since a heartbeat.
-	lastAcknowledgement logPosition
+	lastAcknowledgement raftlog.Position
 	background          backgroundState
 	// promptCommitIndex is, on a leader, the last entry whose commit notice must not be withheld.
 	promptCommitIndex uint64
@@ -98,7 +100,7 @@ type Replica struct {
 
 	host *Host
 	// journalStart is the sequence of the first journal record that may hold entries of this replica.
-	journalStart journalSequence
+	journalStart raftlog.Sequence
 	// ownership is held by the worker that processes the replica, or by whoever destroys it.
 	ownership       syncutil.Semaphore
 	schedulingState atomic.Int32
@@ -127,11 +129,11 @@ func (h *Host) newReplica(stored *storedReplica, machine RegionMachine) *Replica
 		},
 		reportedSize: stored.applied.SizeBytes,
 		log:          stored.log,
-		journalStart: journalSequence(stored.vote.JournalStart),
+		journalStart: raftlog.Sequence(stored.vote.JournalStart),
 		term:         stored.vote.Term,
 		vote:         stored.vote.Vote,
 		commitIndex:  max(stored.vote.CommitIndex, stored.applied.AppliedIndex),
-		recovery:     newRecovery(h.config.NodeID, stored.vote.Recovery),
+		recovery:     recovery.New(h.config.NodeID, stored.vote.Recovery),
 		areRowsSaved: stored.vote.IsQuarantined,
 	}
 	h.originID.CompareAndSwap(nil, new(stored.state.Region.OriginId))
@@ -258,7 +260,7 @@ func (r *Replica) getStatusLocked() Status {
 		Term:         r.term,
 		IsLeader:     r.isLeader(),
 		IsFrozen:     r.state.IsFrozen,
-		IsRecovering: !r.isStopped && r.recovery.isWaiting(),
+		IsRecovering: !r.isStopped && r.recovery.IsWaiting(),
 		WaitReason:   r.describeWaitLocked(),
 		IsRemoved:    r.isStopped,
 		AppliedIndex: r.appliedIndex,

@@ -20,7 +20,7 @@ const maxPrefetchedReportCount = 1 << 16
 
 // getPrefetchRange returns the region IDs in [startID, endID).
 func (h *Host) getPrefetchRange() (startID, endID uint64) {
-	if endID = h.disk.state.LostRegionIdLimit; endID == math.MaxUint64 {
+	if endID = h.disk.GetInitialLostRegionIDLimit(); endID == math.MaxUint64 {
 		endID = maxPrefetchedReportCount // The newest IDs are unknown.
 	}
 	return endID - min(endID, maxPrefetchedReportCount), endID
@@ -52,7 +52,7 @@ func (h *Host) makePrefetchedReports(request *protocol.LogPositionsRequest) map[
 func (r *Replica) usePrefetchedReportLocked(p *peer) {
 	startID, endID := r.host.getPrefetchRange()
 	regionID, response := uint64(r.regionID), p.prefetchedReports.Load()
-	if response != nil && !p.isLive() && !r.recovery.hasPredecessor && !r.recovery.hasReport(p.nodeID) && startID <= regionID && regionID < endID {
+	if response != nil && !p.isLive() && r.recovery.AcceptsEarlierReport(p.nodeID) && startID <= regionID && regionID < endID {
 		// A peer that had no replica has taken part in nothing.
 		r.addReportLocked(p, cmp.Or(response.Prefetched[regionID], &protocol.LogPositionReport{}))
 	}

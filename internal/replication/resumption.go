@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"tessel/internal/protocol"
+	"tessel/internal/replication/recovery"
 )
 
 // A region that has no quorum without an abandoned node resumes in three steps, which an operator's command takes:
@@ -32,7 +33,7 @@ func (h *Host) handleListReplicas(context.Context, *protocol.ListReplicasRequest
 		return nil, errClosed
 	}
 	defer h.tasks.Done()
-	response := &protocol.ListReplicasResponse{NodeId: uint64(h.config.NodeID), MinReplicaIds: h.index.mapMinReplicaIDs(), LostRegionIdLimit: h.disk.getLostRegionIDLimit()}
+	response := &protocol.ListReplicasResponse{NodeId: uint64(h.config.NodeID), MinReplicaIds: h.index.mapMinReplicaIDs(), LostRegionIdLimit: h.disk.GetLostRegionIDLimit()}
 	for _, r := range h.index.listReplicas() {
 		r.mutex.Lock()
 		response.Replicas = append(response.Replicas, r.summarizeLocked())
@@ -52,26 +53,26 @@ func (r *Replica) summarizeLocked() *protocol.ReplicaSummary {
 		return summary // Its successor may own the recovery.
 	}
 	summary.IsActiveLeader = r.isLeader() && r.hasLiveQuorumLocked() && r.appliedIndex >= r.termStartIndex
-	summary.IsRecovering, summary.ResumeEpoch = r.recovery.mayHaveLostWrites(), r.recovery.getState().GetResumeEpoch()
-	for _, nodeID := range r.recovery.listAwaited() {
+	summary.IsRecovering, summary.ResumeEpoch = r.recovery.MayHaveLostWrites(), r.recovery.GetState().GetResumeEpoch()
+	for _, nodeID := range r.recovery.ListAwaited() {
 		summary.AwaitedNodeIds = append(summary.AwaitedNodeIds, uint64(nodeID))
 	}
 	if merge := r.state.PendingMerge; !merge.GetIsAborted() {
 		summary.MergingRegionId = merge.GetRightRegionId()
 	}
-	last := r.log.getLastPosition()
-	for _, entry := range r.readUnappliedEntriesLocked(r.log.lastIndex) {
+	last := r.log.GetLastPosition()
+	for _, entry := range r.readUnappliedEntriesLocked(r.log.GetLastIndex()) {
 		if !isConfChange(entry) {
 			continue
 		}
 		regions := decodeAdminEntry(entry).Regions
 		summary.PendingRegions = append(summary.PendingRegions, regions...)
 		if len(regions) > 0 && regions[0].FindReplica(r.host.config.NodeID) == nil {
-			last = r.log.getPosition(entry.GetIndex() - 1)
+			last = r.log.GetPosition(entry.GetIndex() - 1)
 			break
 		}
 	}
-	summary.LastTerm, summary.LastIndex = last.term, last.index
+	summary.LastTerm, summary.LastIndex = last.Term, last.Index
 	return summary
 }
 
@@ -92,11 +93,11 @@ func (h *Host) handleHaltRegions(ctx context.Context, request *protocol.HaltRegi
 func (r *Replica) halt(resumeEpoch uint64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.isStopped || max(r.recovery.getState().GetResumeEpoch(), r.term) >= resumeEpoch {
+	if r.isStopped || max(r.recovery.GetState().GetResumeEpoch(), r.term) >= resumeEpoch {
 		return
 	}
-	r.recovery = newRecovery(r.host.config.NodeID, &protocol.RecoveryState{ResumeEpoch: resumeEpoch, IsOnlyHalted: !r.recovery.mayHaveLostWrites()})
-	r.recovery.hasPredecessor = true
+	r.recovery = recovery.New(r.host.config.NodeID, &protocol.RecoveryState{ResumeEpoch: resumeEpoch, IsOnlyHalted: !r.recovery.MayHaveLostWrites()})
+	r.recovery.NotePredecessor()
 	r.raiseTermLocked(r.term + 1)
 	r.writeLocked(r.putVoteStateLocked, logCompletion{})
 	r.wakeLocked()
@@ -150,7 +151,7 @@ func (a *applier) applyResumption(command *protocol.AdminCommand) bool {
 		state.PendingMerge.IsAborted = true
 	}
 	region := state.Region
-	region.Epoch = a.entries[0].position.term
+	region.Epoch = a.entries[0].position.Term
 	region.NextReplicaId, region.MinReadTimestamp = region.Epoch, max(region.MinReadTimestamp, command.MinReadTimestamp)
 	region.Replicas = slices.DeleteFunc(region.Replicas, func(replica *protocol.Replica) bool { return !slices.Contains(command.ReplicaIds, replica.ReplicaId) })
 	for _, replica := range region.Replicas {

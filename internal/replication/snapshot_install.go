@@ -8,6 +8,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"tessel/internal/protocol"
+	"tessel/internal/replication/raftlog"
+	"tessel/internal/replication/snapshot"
 )
 
 // checkSnapshot reports whether the snapshot is to replace the overlapping replicas. It returns false
@@ -42,11 +44,11 @@ func (h *Host) checkSnapshot(header *protocol.SnapshotHeader, overlapping []*Rep
 
 // hasEntry reports whether the replica can reach the committed position from its own log. If not, its
 // log holds nothing after position that can ever be committed.
-func (r *Replica) hasEntry(position logPosition) bool {
+func (r *Replica) hasEntry(position raftlog.Position) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return !r.log.getPosition(r.appliedIndex).isBefore(position) ||
-		!r.isStopped && position.index <= r.log.lastIndex && r.log.getPosition(position.index) == position
+	return !r.log.GetPosition(r.appliedIndex).IsBefore(position) ||
+		!r.isStopped && position.Index <= r.log.GetLastIndex() && r.log.GetPosition(position.Index) == position
 }
 
 // installSnapshot replaces the overlapping replicas by a new one, whose data is in records or in staged
@@ -96,8 +98,8 @@ func (h *Host) installSnapshot(ctx context.Context, header *protocol.SnapshotHea
 		}
 	}
 	if isPredecessorIntact {
-		vote.Recovery = predecessor.recovery.getState()
-	} else if hasExisted || region.FindReplica(h.config.NodeID).Role != roleLearner && h.disk.mayHaveLostReplica(region.ID()) {
+		vote.Recovery = predecessor.recovery.GetState()
+	} else if hasExisted || region.FindReplica(h.config.NodeID).Role != roleLearner && h.disk.MayHaveLostReplica(region.ID()) {
 		// The replica may have voted or acknowledged entries before, on a disk state that was lost.
 		vote.Recovery = &protocol.RecoveryState{}
 	}
@@ -107,11 +109,11 @@ func (h *Host) installSnapshot(ctx context.Context, header *protocol.SnapshotHea
 	writeRecord := func(_ uint64, key, value []byte) error { return batch.Set(key, value, nil) }
 	mustSucceed(h.visitRecords(header, records, writeRecord), "write a snapshot")
 	if len(fileNames) > 0 {
-		putRecord(batch, []byte{hostPrefix, ingestionTag}, &protocol.PendingIngestion{FileNames: fileNames, RetainsFiles: true})
+		mustSucceed(snapshot.PutPendingIngestion(batch, fileNames), "record an ingestion")
 	}
 	commitBatch(batch, pebble.Sync)
 	if len(fileNames) > 0 {
-		mustSucceed(h.receiver.ingestFiles(fileNames), "ingest a snapshot")
+		mustSucceed(h.stager.IngestFiles(fileNames), "ingest a snapshot")
 	}
 
 	machine, err := h.config.StateMachine.Load(region, header.Applied.MachineState)
@@ -121,7 +123,7 @@ func (h *Host) installSnapshot(ctx context.Context, header *protocol.SnapshotHea
 		// The predecessor has accounted for any lost disk state, or is still doing so.
 		replica.recovery = predecessor.recovery
 	} else if hasExisted {
-		replica.recovery.hasPredecessor = true
+		replica.recovery.NotePredecessor()
 	}
 	replica.postponeCampaignLocked(electionTicks)
 	h.index.update(func() {

@@ -1,20 +1,16 @@
 package replication
 
 import (
-	"cmp"
-	"errors"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
-	"golang.org/x/time/rate"
 
 	"tessel/internal/protocol"
-	"tessel/internal/storage"
+	"tessel/internal/replication/snapshot"
 )
 
 const (
-	snapshotChunkSize    = 1 << 20
 	snapshotChunkTimeout = 30 * time.Second
 	maxSnapshotSends     = 4
 	snapshotRetryTicks   = 3
@@ -23,14 +19,12 @@ const (
 	missingVoterTicks = 3
 )
 
-var errSnapshotComplete = errors.New("receiver needs no more chunks")
-
 // snapshotSender streams snapshots. Any replica may send one, since applied state is committed: a
 // region whose other voter has no replica could otherwise never elect a leader.
 type snapshotSender struct {
-	host    *Host
-	limiter *rate.Limiter
-	jobs    batchRunner[snapshotJob]
+	host     *Host
+	streamer *snapshot.Streamer
+	jobs     batchRunner[snapshotJob]
 }
 
 type snapshotJob struct {
@@ -39,7 +33,7 @@ type snapshotJob struct {
 }
 
 func (s *snapshotSender) initialize(host *Host) {
-	s.host, s.limiter = host, rate.NewLimiter(rate.Limit(host.config.SnapshotRate), snapshotChunkSize)
+	s.host, s.streamer = host, snapshot.NewStreamer(host.config.SnapshotRate, host.config.Engine.Hooks.SnapshotChunkSize)
 	s.jobs.host, s.jobs.maxRunning, s.jobs.maxBatchSize = host, maxSnapshotSends, 1
 	s.jobs.runBatch = func(jobs []snapshotJob) { s.runJob(jobs[0]) }
 }
@@ -72,7 +66,7 @@ func (s *snapshotSender) runJob(job snapshotJob) {
 	if header != nil {
 		err := s.streamSnapshot(receiver.peer, header, view)
 		mustSucceed(view.Close(), "close an engine snapshot")
-		if isComplete = errors.Is(err, errSnapshotComplete); !isComplete {
+		if isComplete = err == nil; !isComplete {
 			h.config.Logger.Debug("snapshot failed", "region_id", r.regionID, "to_node_id", receiver.nodeID, "error", err)
 		}
 	}
@@ -121,49 +115,17 @@ func (r *Replica) captureSnapshot(receiver *member) (*protocol.SnapshotHeader, *
 		ToReplicaId: receiver.replicaID,
 		SenderTerm:  r.term,
 		State:       r.state,
-		Applied:     newAppliedState(r.log.getPosition(r.appliedIndex), r.attributes),
+		Applied:     newAppliedState(r.log.GetPosition(r.appliedIndex), r.attributes),
 	}, r.host.config.Engine.NewSnapshot()
 }
 
-// streamSnapshot returns errSnapshotComplete on success.
 func (s *snapshotSender) streamSnapshot(receiver *peer, header *protocol.SnapshotHeader, view *pebble.Snapshot) error {
-	chunk := &protocol.SnapshotChunk{ToNodeId: uint64(receiver.nodeID), Header: header}
-	for spanIndex, span := range s.host.config.StateMachine.EngineSpans(header.State.Region.Span()) {
-		err := storage.ScanSpan(view, span, func(key, value []byte) error {
-			chunk.Records = appendSnapshotRecord(chunk.Records, spanIndex, key, value)
-			if len(chunk.Records) < cmp.Or(s.host.config.Engine.Hooks.SnapshotChunkSize, snapshotChunkSize) {
-				return nil
-			}
-			return s.sendChunk(receiver, chunk)
-		})
-		if err != nil {
-			return err
-		}
-	}
-	chunk.IsLast = true
-	return s.sendChunk(receiver, chunk)
-}
-
-func appendSnapshotRecord(records []byte, spanIndex int, key, value []byte) []byte {
-	return appendBytes(appendBytes(appendUvarints(records, uint64(spanIndex)), key), value)
-}
-
-// sendChunk sends chunk and resets it to be the next one.
-func (s *snapshotSender) sendChunk(receiver *peer, chunk *protocol.SnapshotChunk) error {
 	h := s.host
-	for size := len(chunk.Records); size > 0; size -= snapshotChunkSize {
-		if err := s.limiter.WaitN(h.ctx, min(size, snapshotChunkSize)); err != nil {
-			return err
-		}
-	}
-	ctx, cancel := receiver.newCallContext(snapshotChunkTimeout)
-	defer cancel()
-	response, err := protocol.SendSnapshotChunk.Call(ctx, h.config.Client, receiver.getAddress(), chunk)
-	if err != nil {
-		return err
-	} else if response.IsComplete {
-		return errSnapshotComplete
-	}
-	chunk.Header, chunk.SessionId, chunk.Records = nil, response.SessionId, chunk.Records[:0]
-	return nil
+	spans := h.config.StateMachine.EngineSpans(header.State.Region.Span())
+	return s.streamer.Stream(h.ctx, header, view, spans, func(chunk *protocol.SnapshotChunk) (*protocol.SnapshotChunkResponse, error) {
+		ctx, cancel := receiver.newCallContext(snapshotChunkTimeout)
+		defer cancel()
+		chunk.ToNodeId = uint64(receiver.nodeID)
+		return protocol.SendSnapshotChunk.Call(ctx, h.config.Client, receiver.getAddress(), chunk)
+	})
 }

@@ -11,13 +11,15 @@ import (
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
+	"tessel/internal/replication/layout"
+	"tessel/internal/replication/snapshot"
 	"tessel/internal/storage"
 )
 
 // largeKeyCount keys with largePaddingSize make a snapshot of several chunks.
 const (
 	largeKeyCount    = 12
-	largePaddingSize = snapshotChunkSize / 4
+	largePaddingSize = snapshot.ChunkSize / 4
 )
 
 func (c *testCluster) writeLargeRegion() {
@@ -35,7 +37,7 @@ func (c *testCluster) requireLargeRegion(index int, expectedCount uint64) {
 		require.Len(c.t, padding, largePaddingSize)
 		require.NoError(c.t, closer.Close())
 	}
-	names, err := c.nodes[index].disk.List(c.getHost(index).receiver.directory)
+	names, err := c.nodes[index].disk.List("engine/snapshots")
 	require.NoError(c.t, err)
 	require.Empty(c.t, names)
 }
@@ -50,7 +52,7 @@ func (c *testCluster) captureChunk(regionID protocol.RegionID, index int) *proto
 	chunk := &protocol.SnapshotChunk{Header: header, IsLast: true}
 	for spanIndex, span := range (counterStore{}).EngineSpans(header.State.Region.Span()) {
 		require.NoError(c.t, storage.ScanSpan(view, span, func(key, value []byte) error {
-			chunk.Records = appendSnapshotRecord(chunk.Records, spanIndex, key, value)
+			chunk.Records = snapshot.AppendRecord(chunk.Records, spanIndex, key, value)
 			return nil
 		}))
 	}
@@ -59,7 +61,7 @@ func (c *testCluster) captureChunk(regionID protocol.RegionID, index int) *proto
 }
 
 func (c *testCluster) deliverChunk(index int, chunk *protocol.SnapshotChunk) error {
-	_, err := c.getHost(index).receiver.handleChunk(c.t.Context(), chunk)
+	_, err := c.getHost(index).handleSnapshotChunk(c.t.Context(), chunk)
 	return err
 }
 
@@ -177,7 +179,7 @@ func TestMalformedSnapshotChangesNothing(t *testing.T) {
 		for _, corrupt := range []func(*protocol.SnapshotChunk){
 			func(chunk *protocol.SnapshotChunk) { chunk.Records = chunk.Records[:len(chunk.Records)-3] },
 			func(chunk *protocol.SnapshotChunk) {
-				chunk.Records = appendSnapshotRecord(nil, 0, append([]byte{counterPrefix}, makeKey(1)...), nil)
+				chunk.Records = snapshot.AppendRecord(nil, 0, append([]byte{counterPrefix}, makeKey(1)...), nil)
 			},
 			func(chunk *protocol.SnapshotChunk) { chunk.Header.ToReplicaId++ },
 			func(chunk *protocol.SnapshotChunk) { chunk.Header.State = nil },
@@ -247,14 +249,14 @@ func hasPendingIngestion(t *testing.T, disk *vfs.MemFS) bool {
 	db, err := pebble.Open("engine", &pebble.Options{FS: disk, ReadOnly: true, Logger: storage.Logger{Destination: discardLogger()}})
 	require.NoError(t, err)
 	pending := &protocol.PendingIngestion{}
-	_, err = storage.ReadRecord(db, []byte{hostPrefix, ingestionTag}, pending)
+	_, err = storage.ReadRecord(db, []byte{layout.HostPrefix, layout.IngestionTag}, pending)
 	require.NoError(t, err)
 	require.NoError(t, db.Close())
 	return len(pending.FileNames) > 0
 }
 
 func TestLogIsRetainedDuringRateLimitedSnapshot(t *testing.T) {
-	options := clusterOptions{4, 3, func(config *Config) { config.SnapshotRate = snapshotChunkSize }}
+	options := clusterOptions{4, 3, func(config *Config) { config.SnapshotRate = snapshot.ChunkSize }}
 	runCluster(t, options, func(t *testing.T, c *testCluster) {
 		c.writeLargeRegion()
 		start, moved := time.Now(), make(chan struct{})
@@ -293,7 +295,7 @@ func TestMoveWaitsForLearnerThatHasCaughtUp(t *testing.T) {
 }
 
 func TestInterruptedSnapshotIsSentAgain(t *testing.T) {
-	options := clusterOptions{3, 3, func(config *Config) { config.SnapshotRate, config.MaxLogSize = snapshotChunkSize, 256 }}
+	options := clusterOptions{3, 3, func(config *Config) { config.SnapshotRate, config.MaxLogSize = snapshot.ChunkSize, 256 }}
 	runCluster(t, options, func(t *testing.T, c *testCluster) {
 		c.crash(2)
 		c.writeLargeRegion()
@@ -316,7 +318,7 @@ func TestLogIsSpilledForLaggingReplicaAndThenDeleted(t *testing.T) {
 			}))
 			return count
 		}
-		journalPrefix, spilledPrefix := []byte{hostPrefix, journalTag}, makeRecordKey(firstRegionID, logEntrySuffix)
+		journalPrefix, spilledPrefix := []byte{layout.HostPrefix, layout.JournalTag}, layout.MakeRecordKey(firstRegionID, layout.LogEntrySuffix)
 		c.writeLargeRegion()
 		c.waitUntilIdle()
 		c.crash(2)

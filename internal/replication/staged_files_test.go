@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"tessel/internal/replication/snapshot"
 	"tessel/internal/storage"
 )
 
@@ -26,8 +27,7 @@ func TestOpenRefusesPendingIngestionWithoutItsFiles(t *testing.T) {
 			config := c.nodes[2].config
 			config.Engine, err = storage.Open(storage.Config{FS: disk, Directory: "engine", CacheSize: 8 << 20, Logger: discardLogger()})
 			require.NoError(t, err)
-			host := &Host{config: config}
-			err = host.receiver.initialize(host)
+			_, err = snapshot.OpenStager(config.Engine, 1, config.Logger)
 			require.NoError(t, config.Engine.Close())
 			require.ErrorContains(t, err, "-0.sst of an installed snapshot is missing")
 			refusedCount++

@@ -7,13 +7,14 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"tessel/internal/protocol"
+	"tessel/internal/replication/layout"
 	"tessel/internal/storage"
 )
 
 // ReadDescriptor returns the descriptor that the replica in engine has applied, or nil if there is no replica. It needs no Host.
 func ReadDescriptor(engine *storage.Engine, regionID protocol.RegionID) (*protocol.RegionDescriptor, error) {
 	state := &protocol.RegionState{}
-	_, err := storage.ReadRecord(engine, makeRecordKey(regionID, regionStateSuffix), state)
+	_, err := storage.ReadRecord(engine, layout.MakeRecordKey(regionID, layout.RegionStateSuffix), state)
 	return state.Region, err
 }
 
@@ -34,7 +35,7 @@ func ReplayStoredReplicas(config Config) (regions []*protocol.RegionDescriptor, 
 			return nil, err
 		}
 		r := h.newReplica(stored, machine)
-		entries := r.readUnappliedEntriesLocked(r.log.lastIndex)
+		entries := r.readUnappliedEntriesLocked(r.log.GetLastIndex())
 		if i := slices.IndexFunc(entries, func(entry *raftpb.Entry) bool { return decodeAdminEntry(entry) != nil }); i >= 0 {
 			entries = entries[:i]
 		}

@@ -119,7 +119,7 @@ func (h *Host) runTicker() {
 		detector.checkPeers(now, due)
 		h.isTickDue.Notify()
 		if now%snapshotSessionTicks == 0 {
-			h.startTask(func() { h.receiver.expireSessions(now) })
+			h.startTask(func() { h.stager.ExpireSessions(int64(now)) })
 		}
 		current := time.Now()
 		due = current.Add(tickInterval - time.Duration(current.UnixNano())%tickInterval)
@@ -148,6 +148,7 @@ func (h *Host) runReplicaTicker() {
 		}
 		if now/diskProbeTicks != tick(h.lastReplicaTick.Swap(int64(now)))/diskProbeTicks {
 			h.logWriter.requestSync(nil)
+			h.disk.RestoreSyncCounter()
 		}
 	}
 }
@@ -194,7 +195,7 @@ func (r *Replica) tick(round *tickRound) bool {
 	}
 	r.tickRecoveryLocked(round)
 	switch {
-	case r.recovery.isWaiting():
+	case r.recovery.IsWaiting():
 	case r.isLeader() && r.isDiskStragglerLocked(nil):
 		r.notifyFollowersLocked(slowLeader, &round.output)
 	case r.isLeader() && !r.hasLiveQuorumLocked() && isJoint(r.state.Region):
@@ -223,7 +224,7 @@ func (r *Replica) tick(round *tickRound) bool {
 
 func (r *Replica) warnIfStuckLocked(round *tickRound) {
 	t := &r.timers
-	isCommitBlocked := r.isLeader() && r.commitIndex < r.log.lastIndex && r.commitIndex == t.previousCommitIndex
+	isCommitBlocked := r.isLeader() && r.commitIndex < r.log.GetLastIndex() && r.commitIndex == t.previousCommitIndex
 	t.previousCommitIndex = r.commitIndex
 	if t.stuckTicks++; r.hasLiveLeaderLocked() && !r.isFrozen && r.state.PendingMerge == nil && !isCommitBlocked {
 		t.stuckTicks = 0
@@ -231,9 +232,9 @@ func (r *Replica) warnIfStuckLocked(round *tickRound) {
 		round.warningCount++
 		r.host.config.Logger.Warn("replica has been unable to serve for 15 s",
 			"region_id", r.regionID, "epoch", r.epoch, "replicas", r.state.Region.Replicas, "has_live_quorum", r.hasLiveQuorumLocked(),
-			"is_frozen", r.isFrozen, "pending_merge", r.state.PendingMerge, "is_recovering", r.recovery.isWaiting(),
-			"role", r.role, "term", r.term, "last_index", r.log.lastIndex, "commit_index", r.commitIndex,
-			"is_log_electable", r.isLogElectableLocked(r.log.getLastPosition()))
+			"is_frozen", r.isFrozen, "pending_merge", r.state.PendingMerge, "is_recovering", r.recovery.IsWaiting(),
+			"role", r.role, "term", r.term, "last_index", r.log.GetLastIndex(), "commit_index", r.commitIndex,
+			"is_log_electable", r.isLogElectableLocked(r.log.GetLastPosition()))
 	}
 }
 
@@ -243,7 +244,7 @@ func (r *Replica) tickLeaderLocked(round *tickRound) {
 		r.tickFrozenLeaderLocked()
 	}
 	r.tickLowerBoundLocked(round.now)
-	t, lastIndex := &r.timers, r.log.lastIndex
+	t, lastIndex := &r.timers, r.log.GetLastIndex()
 	isDue := t.isHeartbeatRequested || r.hasWithheldNoticeLocked() || round.now-max(t.lastAppend, t.lastHeartbeat) >= heartbeatTicks
 	if t.proposedIdleIndex == lastIndex && t.lastHeartbeat < t.lastAppend && !isDue && t.transferee == nil {
 		return // All followers are caught up, and the heartbeat that proposes to go idle is not due.
@@ -259,7 +260,7 @@ func (r *Replica) tickLeaderLocked(round *tickRound) {
 		isLagging = isLagging || progress.Match < min(t.previousLastIndex, r.background.urgentIndex) || progress.State != tracker.StateReplicate
 		isCaughtUp = isCaughtUp && progress.Match == lastIndex
 		haveAllAgreed = haveAllAgreed && m.idleIndex == lastIndex
-		if progress.RecentActive && progress.Next <= r.log.truncated.index {
+		if progress.RecentActive && progress.Next <= r.log.GetTruncatedIndex() {
 			r.requestSnapshotLocked(m)
 		}
 	})

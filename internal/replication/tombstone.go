@@ -8,6 +8,7 @@ import (
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
+	"tessel/internal/replication/layout"
 	"tessel/internal/storage"
 )
 
@@ -36,12 +37,12 @@ func (t tombstone) getMinReplicaID(epoch uint64) protocol.ReplicaID {
 
 func putTombstone(batch *pebble.Batch, regionID protocol.RegionID, t tombstone) {
 	value := binary.AppendUvarint(binary.BigEndian.AppendUint64(nil, uint64(t.minReplicaID)), t.timeline)
-	mustSucceed(batch.Set(appendRegionKey(nil, tombstoneTag, regionID), value, nil), "write a tombstone")
+	mustSucceed(batch.Set(layout.AppendRegionKey(nil, layout.TombstoneTag, regionID), value, nil), "write a tombstone")
 }
 
 func readTombstones(engine *storage.Engine) (map[protocol.RegionID]tombstone, error) {
 	tombstones := make(map[protocol.RegionID]tombstone)
-	err := storage.ScanSpan(engine.DB, keys.PrefixSpan([]byte{hostPrefix, tombstoneTag}), func(key, value []byte) error {
+	err := storage.ScanSpan(engine.DB, keys.PrefixSpan([]byte{layout.HostPrefix, layout.TombstoneTag}), func(key, value []byte) error {
 		timeline, _ := binary.Uvarint(value[8:]) // Format version 2 has none, which gives 0.
 		tombstones[protocol.RegionID(binary.BigEndian.Uint64(key[2:]))] = tombstone{protocol.ReplicaID(binary.BigEndian.Uint64(value)), timeline}
 		return nil

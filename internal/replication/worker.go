@@ -9,6 +9,8 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"tessel/internal/protocol"
+	"tessel/internal/replication/layout"
+	"tessel/internal/replication/raftlog"
 )
 
 // worker holds the buffers of one goroutine of the pool.
@@ -104,7 +106,7 @@ func (r *Replica) finishApplyLocked(responses []*raftpb.Message) {
 	if r.isLeader() {
 		r.updateRetentionLocked()
 	}
-	if r.raft.HasReady() || len(r.proposals.queued) > 0 && r.appliedIndex == r.log.lastIndex {
+	if r.raft.HasReady() || len(r.proposals.queued) > 0 && r.appliedIndex == r.log.GetLastIndex() {
 		r.schedule()
 	}
 }
@@ -168,10 +170,10 @@ func (r *Replica) isRepeatedAcknowledgementLocked(response *raftpb.Message) bool
 		return false
 	}
 	previous := r.lastAcknowledgement
-	if r.lastAcknowledgement = (logPosition{response.GetTerm(), response.GetIndex()}); response.GetReject() {
-		r.lastAcknowledgement = logPosition{}
+	if r.lastAcknowledgement = (raftlog.Position{Term: response.GetTerm(), Index: response.GetIndex()}); response.GetReject() {
+		r.lastAcknowledgement = raftlog.Position{}
 	}
-	return previous == r.lastAcknowledgement && previous.index != 0
+	return previous == r.lastAcknowledgement && previous.Index != 0
 }
 
 func (r *Replica) newEnvelope(message *raftpb.Message) envelope {
@@ -185,7 +187,7 @@ func (r *Replica) newEnvelope(message *raftpb.Message) envelope {
 		e.idleIndex = r.timers.proposedIdleIndex
 	case raftpb.MsgHeartbeatResp:
 		if r.timers.isIdle {
-			e.idleIndex = r.log.lastIndex
+			e.idleIndex = r.log.GetLastIndex()
 		}
 	}
 	return e
@@ -215,9 +217,7 @@ func (r *Replica) writeLogLocked(entries []*raftpb.Entry, hasNewVote bool, compl
 	hasConfChange := slices.ContainsFunc(entries, isConfChange)
 	r.writeLocked(func(w *logWriter) {
 		if len(entries) > 0 {
-			r.log.deleteSpilledOutside(w.batch, r.regionID, 1, entries[0].GetIndex()-1)
-			r.log.append(entries)
-			w.journalLocked(r, entries)
+			mustSucceed(w.journal.Append(w.batch, r, &r.log, entries), "append log entries")
 		}
 		if hasNewVote || hasConfChange {
 			r.putVoteStateLocked(w)
@@ -226,9 +226,9 @@ func (r *Replica) writeLogLocked(entries []*raftpb.Entry, hasNewVote bool, compl
 }
 
 func (r *Replica) putVoteStateLocked(w *logWriter) {
-	putRecord(w.batch, makeRecordKey(r.regionID, voteStateSuffix), &protocol.VoteState{
+	putRecord(w.batch, layout.MakeRecordKey(r.regionID, layout.VoteStateSuffix), &protocol.VoteState{
 		ReplicaId: uint64(r.replicaID), Term: r.term, Vote: r.vote, CommitIndex: r.commitIndex, JournalStart: uint64(r.journalStart),
-		Recovery: r.recovery.getState(), IsQuarantined: r.IsQuarantined(),
+		Recovery: r.recovery.GetState(), IsQuarantined: r.IsQuarantined(),
 	})
 }
 
@@ -254,12 +254,12 @@ func (r *Replica) handleNewRoleLocked(state *raft.SoftState) {
 		r.election.reset()
 	}
 	if r.isLeader() {
-		r.termStartIndex, r.reads.lastOrderedIndex, r.promptCommitIndex = r.log.lastIndex, r.log.lastIndex, r.log.lastIndex
+		r.termStartIndex, r.reads.lastOrderedIndex, r.promptCommitIndex = r.log.GetLastIndex(), r.log.GetLastIndex(), r.log.GetLastIndex()
 	}
 	if r.isLeader() || r.leader == nil {
 		r.wakeLocked()
 	}
-	r.background = backgroundState{urgentIndex: r.log.lastIndex}
+	r.background = backgroundState{urgentIndex: r.log.GetLastIndex()}
 	r.host.changes.add(r)
 	if len(r.proposals.queued) > 0 {
 		r.schedule()
@@ -277,7 +277,7 @@ func (r *Replica) updateRetentionLocked() {
 		if !m.peer.isLive() {
 			limit = min(max(r.attributes.SizeBytes, maxLogSize/64), maxLogSize)
 		}
-		if r.log.estimateSizeAfter(heldIndex) <= limit {
+		if r.log.EstimateSizeAfter(heldIndex) <= limit {
 			r.truncationIndex = min(r.truncationIndex, heldIndex)
 		}
 	})
@@ -286,10 +286,10 @@ func (r *Replica) updateRetentionLocked() {
 // truncateLogLocked needs no sync: the applied state precedes the deletions in the write-ahead log.
 func (r *Replica) truncateLogLocked() {
 	index := min(r.truncationIndex, r.appliedIndex)
-	if r.isStopped || index <= r.log.truncated.index {
+	if r.isStopped || index <= r.log.GetTruncatedIndex() {
 		return
 	}
-	if r.log.truncateThrough(index); r.log.lastSpilledIndex != 0 {
-		r.writeLocked(func(w *logWriter) { r.log.deleteSpilledOutside(w.batch, r.regionID, index+1, r.log.lastIndex) }, logCompletion{})
+	if r.log.TruncateThrough(index) {
+		r.writeLocked(func(w *logWriter) { mustSucceed(r.log.DeleteTruncated(w.batch), "delete log entries") }, logCompletion{})
 	}
 }

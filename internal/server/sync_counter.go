@@ -17,16 +17,24 @@ func (n *node) findSyncCounterDirectory() replication.SyncCounterDirectory {
 	if n.config.SyncCounter.FS != nil || !n.ownsProcess() {
 		return n.config.SyncCounter
 	}
-	path, err := CreateBootDirectory()
-	if err == nil {
-		path = filepath.Join(path, n.config.SyncCounterSubdirectory)
-		err = os.MkdirAll(path, 0o700)
-	}
+	path, err := n.createSyncCounterDirectory()
 	if err != nil {
 		n.config.Logger.Warn("the node has no directory in /dev/shm, so a crash of its process counts as a power loss", "error", err)
 		return replication.SyncCounterDirectory{}
 	}
-	return replication.SyncCounterDirectory{FS: vfs.Default, Path: path}
+	return replication.SyncCounterDirectory{FS: vfs.Default, Path: path, Create: func() error {
+		_, err := n.createSyncCounterDirectory()
+		return err
+	}}
+}
+
+func (n *node) createSyncCounterDirectory() (string, error) {
+	path, err := CreateBootDirectory()
+	if err != nil {
+		return "", err
+	}
+	path = filepath.Join(path, n.config.SyncCounterSubdirectory)
+	return path, os.MkdirAll(path, 0o700)
 }
 
 // CreateBootDirectory returns a directory that is private to the user, and whose name changes with every boot.
