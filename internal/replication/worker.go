@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"tessel/internal/invariants"
 	"tessel/internal/protocol"
 	"tessel/internal/replication/layout"
 	"tessel/internal/replication/raftlog"
@@ -68,6 +69,9 @@ func (w *worker) process(r *Replica) {
 	}
 	if r.pendingWriteCount > 0 && r.hasUnsyncedCommitLocked() {
 		w.output.needsSync = true // A committed entry may be in a background write.
+	}
+	if invariants.Enabled {
+		r.checkInvariantsLocked()
 	}
 	r.mutex.Unlock()
 }

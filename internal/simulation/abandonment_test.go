@@ -3,7 +3,6 @@ package simulation
 import (
 	"context"
 	"math/rand/v2"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -20,8 +19,6 @@ import (
 	"tessel/internal/timeutil"
 )
 
-var k361Pattern = regexp.MustCompile(`^expired lock: the transaction with start_ts \d+ has held locks for \S+, above the bound of 5s$`)
-
 // A node loses its disk while others lose power, amid splits, merges and moves. Their disks are current, so the
 // history has no loss after the operator has abandoned that node.
 func TestAbandonment(t *testing.T) {
@@ -29,7 +26,6 @@ func TestAbandonment(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		s := startSimulation(t, seed, random, testcluster.Options{GatewayCount: 2, StoreCount: drawItem(random, 3, 4, 5), StoreDownTime: drawItem(random, 2*time.Second, time.Minute)})
 		s.setMeanDelay(drawItem(random, 500*time.Microsecond, 2*time.Millisecond, 5*time.Millisecond))
-		s.allowsK361 = true
 		s.runUnderLoad(nil, func() {
 			for range 2 {
 				time.Sleep(time.Second + drawDuration(random, 3*time.Second))

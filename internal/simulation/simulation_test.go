@@ -110,8 +110,6 @@ type simulation struct {
 	backupVolume        vfs.FS
 	// restoredBackupCount belongs to runBackups.
 	restoredBackupCount int
-	// allowsK361 lets that open bug pass if it is the history's only error. A knownbug mark would hide the others too.
-	allowsK361 bool
 }
 
 func drawItem[Item any](random *rand.Rand, items ...Item) Item { return items[random.IntN(len(items))] }
@@ -198,10 +196,6 @@ func (s *simulation) runUnderLoad(onStall func(history.Stall), injectFaults func
 
 	injectFaults()
 	report, err := finish()
-	if s.allowsK361 && err != nil && k361Pattern.MatchString(err.Error()) {
-		t.Logf("known bug K361 showed: %v", err)
-		err = nil
-	}
 	assert.NoError(t, err, report)
 	s.compareCopies()
 	require.NotContains(t, report.ErrorCounts, "XX000", "a statement failed with an internal error")
@@ -247,6 +241,11 @@ func (s *simulation) logStateIfFailed() {
 	s.t.Logf("nodes: %v %v", status.GetNodes(), errors.Join(statusErr, regionsErr))
 	for _, region := range regions {
 		s.t.Logf("%s: %v", region.Route.Region.Span(), region.Route)
+	}
+	if conn, err := pgx.ConnectConfig(ctx, s.NewConnConfig("gateway-1")); err == nil {
+		rows, _ := conn.Query(ctx, "SELECT to_json(l)::text FROM tessel.locks l LIMIT 20") // CollectRows reports the error.
+		locks, err := pgx.CollectRows(rows, pgx.RowTo[string])
+		s.t.Logf("locks: %v %v", locks, errors.Join(err, conn.Close(ctx)))
 	}
 }
 
