@@ -91,6 +91,7 @@ One file for each key decision, with its options, figures and failures. An entry
 ## Tests and structure
 
 - [The review of the structure before the first release](design-review.md)
+- [The tests of `4dbd9b3` that the product lacks](port.md)
 - [The fault check of 0.2.0](fault-check-0.2.0.md)
 - [The fault check of 0.2.1](fault-check-0.2.1.md)
 - [The fault check of 0.2.2](fault-check-0.2.2.md)

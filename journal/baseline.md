@@ -1,7 +1,5 @@
 # The baseline
 
-> What the unreleased commit `4dbd9b3` added to this entry describes that commit, not the product: `git diff 50e1114 4dbd9b3 -- journal/baseline.md`.
-
 Commit `d420d84`, tagged `baseline`, is the first on which the main job runs from start to finish. It scans the row store, with operators
 that work on column batches, in parallel across regions. It already has increments, group commit and the SIMD operator loops, so the
 comparison below is mostly, but not only, the gain of column segments.

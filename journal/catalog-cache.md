@@ -1,7 +1,5 @@
 # Catalog cache
 
-> What the unreleased commit `4dbd9b3` added to this entry describes that commit, not the product: `git diff 50e1114 4dbd9b3 -- journal/catalog-cache.md`.
-
 ## Problem
 
 The catalog is versioned data, read at the transaction's timestamp T. Read for every transaction, it puts 25,000 reads
@@ -63,3 +61,7 @@ The restored fault then failed once more, with a timeout that named no key range
 | Each system table got a region of its own, and balancing spread them, so the loss of almost any two stores took a part of the catalog | They stay in one region |
 | A change that also inserted rows had its primary key in that table, so readers of the catalog needed that region too | The version key is the primary |
 | A statement that waited for another's load of the catalog, or for the outcome of a lock, timed out without a key range | Any such timeout names a region without a majority, if there is one |
+
+## What the port of `4dbd9b3` did not take
+
+The watermark that is always a new timestamp. The watermark is the version of a change where it can be, so a gateway that has that version reads nothing; only a table lock or a failed change raises it to a new timestamp.

@@ -1,7 +1,5 @@
 # Measuring a query's CPU time beside writes
 
-> What the unreleased commit `4dbd9b3` added to this entry describes that commit, not the product: `git diff 50e1114 4dbd9b3 -- journal/duckdb-comparison.md`.
-
 ## Problem
 
 The comparison with DuckDB counts all CPU time of all nodes while transfers run. At 10,000 transfers/s, those take 16 cores and a query takes 10 to 100 ms.

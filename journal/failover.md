@@ -1,7 +1,5 @@
 # Failover within 1.5 s, every time
 
-> What the unreleased commit `4dbd9b3` added to this entry describes that commit, not the product: `git diff 50e1114 4dbd9b3 -- journal/failover.md`.
-
 ## Problem
 
 After the loss of a store, the longest wait of any client had a median of 0.9 s, but 23 of 87 losses took over 1.5 s. A stalled disk
@@ -155,3 +153,8 @@ was in the queue of a row lock while the holders before it met such delays or th
 
 **A needless election.** A test of the journal failed in some runs on one core, because the leader changed 5 s after a restart. Both followers had woken, by a pre-vote and by a change of liveness, just as
 the leader went idle, and took its silence for a failure. A follower that is awake now asks its leader after 2 s.
+
+## What the port of `4dbd9b3` did not take
+
+"Partial partitions, and two old seeds" has the figures of that commit, which missed the bound. The fixes of 0.2.x for the same causes were kept where both had one, with their tests.
+Not taken: the choice of the relay with the oldest failure ([batches](batches.md)), and the split of `replication` into packages, which would have replaced the code of the old-disk fixes.

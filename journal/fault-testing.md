@@ -1,7 +1,5 @@
 # Fault testing on real processes
 
-> What the unreleased commit `4dbd9b3` added to this entry describes that commit, not the product: `git diff 50e1114 4dbd9b3 -- journal/fault-testing.md`.
-
 The checker was written from the promises and the user documents, as a PostgreSQL client. The engine's code was read to inject
 faults and to diagnose failures.
 

@@ -1,7 +1,5 @@
 # The figures of release 0.1.0
 
-> This entry describes the unreleased commit `4dbd9b3`, not the product.
-
 These runs are of release 0.1.0 and of commits before it, against the targets of that release. [Performance](../docs/performance.md) has the current figures.
 
 Unless a section says otherwise, the machine is an otherwise idle virtual machine with 32 vCPUs of an AMD EPYC (AVX2, no AVX-512) and

@@ -1,7 +1,5 @@
 # One memory pool for each node, and finishing work in an overload
 
-> This entry describes the unreleased commit `4dbd9b3`, not the product.
-
 Figures are single runs on three cores of a machine with a load average of 40 to 107. Memory is a process's peak resident size.
 
 ## The problem
@@ -163,3 +161,8 @@ in the last seconds of a period time out. Fewer admissions in an overload should
 ## Not covered
 
 Raft entries, network frames and Pebble's large batches are bounded by their own limits, not by the pool. Parsing and planning cannot be interrupted.
+
+## What the port of `4dbd9b3` did not take
+
+The figures are of that commit. The releases 0.2.x had taken its pools, admission and cohorts already, and fixed their faults, so that code stayed.
+Not taken: the seeded generator on real processes and `BenchmarkOverload`. The generator asserts peaks of resident memory that a busy machine exceeds by chance, as above; `internal/integration/memory` checks the same charges on virtual time.

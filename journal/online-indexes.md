@@ -1,7 +1,5 @@
 # Secondary indexes and online builds
 
-> What the unreleased commit `4dbd9b3` added to this entry describes that commit, not the product: `git diff 50e1114 4dbd9b3 -- journal/online-indexes.md`.
-
 ## Entries are rows
 
 An index is described to the planner and the stores as a table whose key is the indexed columns and the row's key. Scans,

@@ -1,7 +1,5 @@
 # Finding silent differences from PostgreSQL
 
-> This entry describes the unreleased commit `4dbd9b3`, not the product.
-
 A few wrong answers were reported for grouping sets, frames, subscripts and numerics. Three methods looked for the others, each against PostgreSQL 15.18 and a running cluster.
 
 | Method | Found |
@@ -56,3 +54,13 @@ Three runs on a busy machine, in ns per value:
 | `power`, one call per value | 53 to 79 | 46 to 73 |
 
 A square stays a multiplication unless its rounding is close. Nodes with different C libraries can differ in the last digit.
+
+## What the port of `4dbd9b3` did not take
+
+The checks above ran on that commit. Its scripts are now among the tests, except for the lines that [the port](port.md) lists. Not taken, because the releases 0.2.x have a rule of their own:
+
+- A `setval` that outlasts a rollback. It is a schema change, and a rollback undoes it ([sequences](sequences.md)).
+- Its refusals of side effects, and its evaluation of session functions row by row. [The order of side effects](side-effect-order.md) has the rule.
+- The refusal of a cursor's fetch after a change of a setting. A cursor keeps the settings of its declaration.
+- A `LOCK` that fails only some writers. Writers now wait ([table locks](table-locks.md)).
+- The refusal of set-returning functions in `CASE` and of `FETCH FIRST NULL ROWS WITH TIES`, and `regtype` as the type of `pg_typeof`. Programs for 0.2.x may rely on those.

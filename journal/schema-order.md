@@ -1,7 +1,5 @@
 # Ordering schema changes against writes
 
-> This entry describes the unreleased commit `4dbd9b3`. Its lock is still in use, but [table locks](table-locks.md) has the present rule for when it is taken and who waits.
-
 ## Problem
 
 A writer compared its tables' definitions at its oracle timestamp. The region of its primary key could then raise the commit above a `TRUNCATE`, so
@@ -65,3 +63,8 @@ The balances equaled the ledger in both runs, and no migration and no other tran
 | Its first write waits too | 78 | 9,981 | 173 |
 
 The rest were in flight when the lock came. PostgreSQL makes the migration wait for those; here that would need a record of every open writer of a table.
+
+## What the port of `4dbd9b3` did not take
+
+The lock of this entry is still in use, and its figures are of that commit. "When to lock" was not taken: a change now locks its table at its statement, as in PostgreSQL.
+[Table locks](table-locks.md) has the present rule for when it is taken and who waits. `TestSchemaChangeModel` modeled the earlier rule, and was not taken either.

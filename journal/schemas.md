@@ -2,7 +2,7 @@
 
 ## Problem
 
-There was one schema and one owner, so only a superuser could create anything, and a staging table was visible to all. The unreleased commit `4dbd9b3` had these features,
+There was one schema and one owner, so only a superuser could create anything, and a staging table was visible to all. Commit `4dbd9b3` had these features,
 but on code without the later fixes of views, sequences, privileges and backups. A merge of `sql/session/ddl` and `sql/session/system` gave 68 conflicts, and mixed in
 types, computed indexes and role limits. The features were therefore written again on the present code, with that commit's new files and tests.
 

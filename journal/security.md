@@ -1,7 +1,5 @@
 # Credentials and privileges
 
-> What the unreleased commit `4dbd9b3` added to this entry describes that commit, not the product: `git diff 50e1114 4dbd9b3 -- journal/security.md`.
-
 Tessel had no authentication. The aim was to close every port by default, keep `cluster start` one command, and add
 nothing measurable to a statement.
 

@@ -1,7 +1,5 @@
 # Definitions stored as SQL text, and failed schema changes
 
-> What the unreleased commit `4dbd9b3` added to this entry describes that commit, not the product: `git diff 50e1114 4dbd9b3 -- journal/stored-sql.md`.
-
 Views, defaults and checks are stored as SQL text and bound again by each statement. That keeps syntax trees and plans out of the disk
 format. PostgreSQL stores bound trees, and a comparison with scripts found where the text means less than the tree.
 

@@ -1,7 +1,5 @@
 # Zones, templates, regular expressions and char(n)
 
-> This entry describes the unreleased commit `4dbd9b3`, not the product.
-
 ## Problem
 
 Outside checks found wrong answers in time zones and templates, and the manual excused others in regular expressions and `char(n)`.
@@ -33,3 +31,8 @@ A longer run of generated patterns found two bugs that the first 4,000 had misse
 
 Storing the padding would have changed the format of keys and slowed every comparison. Refusing mixed lengths would have broken working queries such as `coalesce(code, 'x')`.
 Instead only such expressions have a second kind, `KindPaddedChar`, and they are sorted and grouped through the comparison keys that `jsonb` already uses.
+
+## What the port of `4dbd9b3` did not take
+
+This entry is from that commit. The releases 0.2.x fixed the same faults with their own versions of this code, which have had independent testing, so those stayed.
+Not taken: lookaround in regular expressions, and POSIX zones with daylight saving rules. Both are refused. [Date orders](column-types.md#date-orders) were written again on the released code.

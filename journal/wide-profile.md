@@ -1,7 +1,5 @@
 # 150,000 regions on one machine
 
-> What the unreleased commit `4dbd9b3` added to this entry describes that commit, not the product: `git diff 50e1114 4dbd9b3 -- journal/wide-profile.md`.
-
 ## Problem
 
 The wide profile misses three targets: a scan p99 of 200 ms, a lookup p99 of 10 ms, and 20 KB for an idle replica. [The record of 0.1.0](figures-of-0.1.0.md#failover-and-many-regions) has the figures.

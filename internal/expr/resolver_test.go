@@ -162,3 +162,14 @@ func TestMonitorEndsABatchEarly(t *testing.T) {
 	_, err = Compile(digest, environment).Evaluate(batch)
 	require.ErrorIs(t, err, context.Canceled)
 }
+
+func TestLongNumbersAreNotFolded(t *testing.T) {
+	for digitCount, expectedErr := range map[int]error{30: nil, 1000: errNotFoldable} {
+		value, err := types.ParseText(types.NumericType, strings.Repeat("7", digitCount), nil)
+		require.NoError(t, err)
+		root, err := new(Resolver).Call("sqrt", NewConstant(value, types.NumericType))
+		require.NoError(t, err)
+		_, err = root.Evaluate(NewFoldingEnvironment(), nil)
+		require.ErrorIs(t, err, expectedErr, "%d digits", digitCount)
+	}
+}
