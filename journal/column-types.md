@@ -26,3 +26,8 @@ The first version lost the rows that were committed between a `REPEATABLE READ` 
 
 Sessions share plans, so a literal that another order reads differently stays a cast. One that is invalid in some order is evaluated before the query, because no row may reach it.
 SQL that earlier releases have stored is always read month first.
+
+## An added primary key
+
+`ADD PRIMARY KEY` used to keep the hidden key and add a unique index, which blocked no writer. But every dump adds its keys that way, so a restored ledger silently had no increments, no key order, and one region for all inserts.
+It is now a rewrite, which blocks writers as PostgreSQL does. `USING INDEX` keeps the online way.

@@ -93,6 +93,8 @@ type Table struct {
 	Indexes        []Index
 	// LastColumnID is the highest ID ever assigned, dropped columns included.
 	LastColumnID ColumnID
+	// FormerHiddenIDs has the hidden keys that a primary key has replaced.
+	FormerHiddenIDs []ColumnID `cbor:",omitempty"`
 	// AcceptedEpoch is that of the last abandonment of a node that has lost nothing of the table, or whose loss an operator has accepted.
 	AcceptedEpoch uint64 `cbor:",omitempty"`
 	// LastIndexNumber and LastCheckNumber are the numbers that AssignObjectNumbers has assigned last.
@@ -110,9 +112,11 @@ func (t *Table) AddColumn(column Column) int {
 	return len(t.Columns) - 1
 }
 
-// GetAttributeNumber returns the number that clients see for the column at ordinal. It does not count the hidden key.
+// GetAttributeNumber returns the number that clients see for the column at ordinal. It does not count hidden keys.
 func (t *Table) GetAttributeNumber(ordinal int) ColumnID {
 	id := t.Columns[ordinal].ID
+	formerCount, _ := slices.BinarySearch(t.FormerHiddenIDs, id)
+	id -= ColumnID(formerCount)
 	if slices.ContainsFunc(t.Columns[:ordinal], func(column Column) bool { return column.IsHidden }) {
 		return id - 1
 	}

@@ -120,7 +120,7 @@ func TestNotNullValidatesItsColumnAfterAConcurrentRename(t *testing.T) {
 
 func TestTruncateCompletesTheBuildOfAPrimaryKey(t *testing.T) {
 	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
-		f.First.Run("CREATE TABLE staging (id int); INSERT INTO staging VALUES (1)")
+		f.First.Run("CREATE TABLE staging (number int, id int GENERATED ALWAYS AS (number) STORED); INSERT INTO staging VALUES (1)")
 		waitForBuild := f.First.SendAndSleep("ALTER TABLE staging ADD PRIMARY KEY (id), ADD CHECK (pg_sleep(2)::text = '')", time.Second)
 		f.Second.Run("TRUNCATE staging")
 		require.NoError(t, waitForBuild())

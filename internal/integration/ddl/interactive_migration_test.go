@@ -59,7 +59,6 @@ func TestWriterThatHasSeenRowsCommitsAfterTheLockIsReleased(t *testing.T) {
 		for i, end := range []string{"COMMIT", "ROLLBACK", "SELECT 1 / 0"} {
 			f.Second.Run("BEGIN; INSERT INTO accounts VALUES (" + strconv.Itoa(4+i) + ", 0) RETURNING id")
 			f.First.Run("BEGIN; LOCK accounts IN SHARE MODE")
-			f.Second.Run("SELECT 1") // Its timestamp tells the idle gateway of the lock.
 			waitForWriter := f.Second.SendAndSleep("COMMIT", time.Second)
 			f.First.RequireResult("SELECT count(*) FROM accounts", strconv.Itoa(3+i))
 			require.Equal(t, end == "SELECT 1 / 0", f.First.SendAndSleep(end, time.Second)() != nil)

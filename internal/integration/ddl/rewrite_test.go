@@ -1,6 +1,8 @@
 package ddl_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -63,5 +65,13 @@ func TestPreparedStatementReadsANewEnumLabel(t *testing.T) {
 			require.Equal(t, label, returned)
 		}
 		f.First.RequireResult("SELECT array_agg(state ORDER BY state) FROM orders", "{paid,held}")
+	})
+}
+
+func TestAddedPrimaryKeyOrdersTheRows(t *testing.T) {
+	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
+		f.First.Run("CREATE TABLE restored (id bigint, balance bigint); INSERT INTO restored TABLE accounts; ALTER TABLE restored ADD PRIMARY KEY (id)")
+		const explain = "EXPLAIN UPDATE %s SET balance = balance + 1 WHERE id = 1"
+		require.Equal(t, f.Second.Run(fmt.Sprintf(explain, "accounts")), strings.ReplaceAll(f.Second.Run(fmt.Sprintf(explain, "restored")), "restored", "accounts"))
 	})
 }

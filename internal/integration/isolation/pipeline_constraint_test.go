@@ -83,7 +83,8 @@ func TestPipelineSeesItsConstraintsAsValid(t *testing.T) {
 			"SELECT note FROM notes GROUP BY id": "a",
 			harness.CountUnfinished:              "0",
 		} {
-			f.First.Run("DROP TABLE IF EXISTS notes; CREATE TABLE notes (id int, note text); INSERT INTO notes VALUES (1, 'a')")
+			f.First.Run("DROP TABLE IF EXISTS notes; CREATE TABLE notes (id int GENERATED ALWAYS AS (1) STORED, note text); INSERT INTO notes (note) VALUES ('a')")
+			// A key on a generated column is built as an index.
 			results, err := f.First.RunPipeline("ALTER TABLE notes ADD PRIMARY KEY (id), ADD CHECK (id > 0)", query)
 			require.NoError(t, err, query)
 			assert.Equal(t, expected, string(results[1].Rows[0][0]), query)

@@ -71,3 +71,17 @@ SELECT has_table_privilege('keeper', 'journal', 'insert'), has_table_privilege('
 GRANT DELETE ON journal TO keeper; SELECT has_table_privilege('keeper', 'journal', 'delete'), relacl::text FROM pg_class WHERE relname = 'journal'
 REVOKE ALL ON journal FROM keeper; SELECT has_table_privilege('keeper', 'journal', 'select'), relacl::text FROM pg_class WHERE relname = 'journal'
 DROP TABLE journal; DROP ROLE keeper
+CREATE TABLE restored (id int, note text); INSERT INTO restored VALUES (2, 'b'), (1, 'a'), (1, NULL), (NULL, 'c'); ALTER TABLE restored ADD balance int DEFAULT 5; CREATE INDEX ON restored (balance) INCLUDE (note); COMMENT ON COLUMN restored.balance IS 'kept'
+ALTER TABLE restored ADD PRIMARY KEY (note)
+DELETE FROM restored WHERE id IS NULL
+ALTER TABLE restored ADD PRIMARY KEY (id)
+DELETE FROM restored WHERE note IS NULL; ALTER TABLE ONLY restored ADD CONSTRAINT restored_key PRIMARY KEY (id)
+UPDATE restored SET balance = balance + 1 WHERE id = 2; SELECT * FROM restored WHERE balance > 0 ORDER BY id
+ALTER TABLE restored DROP CONSTRAINT restored_key, ADD line serial, ADD PRIMARY KEY (note, line)
+INSERT INTO restored VALUES (1, 'a') RETURNING line
+SELECT attname, attnum, attnotnull, col_description(attrelid, attnum) FROM pg_attribute WHERE attrelid = 'restored'::regclass AND attnum > 0 ORDER BY attnum
+ALTER TABLE restored DROP CONSTRAINT restored_pkey; CREATE UNIQUE INDEX by_line ON restored (line); CREATE UNIQUE INDEX by_both ON restored (id, line)
+ALTER TABLE restored ADD PRIMARY KEY USING INDEX restored_balance_note_idx
+ALTER TABLE restored ADD CONSTRAINT line_key PRIMARY KEY USING INDEX by_line, ADD UNIQUE USING INDEX by_both
+ALTER TABLE restored ADD UNIQUE USING INDEX line_key
+SELECT conname, pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = 'restored'::regclass ORDER BY 1; DROP TABLE restored

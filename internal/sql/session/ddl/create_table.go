@@ -285,14 +285,17 @@ func (b *tableBuilder) addConstraint(ctx context.Context, constraint *pg.Constra
 	if err := cmp.Or(b.checkLimits(), context.Cause(ctx)); err != nil {
 		return err
 	}
-	if constraint.Deferrable || constraint.NullsNotDistinct || constraint.SkipValidation || constraint.Indexname != "" {
-		return sqlerror.Unsupported("DEFERRABLE, NULLS NOT DISTINCT, NOT VALID or USING INDEX in a constraint")
+	if constraint.Deferrable || constraint.NullsNotDistinct || constraint.SkipValidation {
+		return sqlerror.Unsupported("DEFERRABLE, NULLS NOT DISTINCT or NOT VALID in a constraint")
 	}
 	if err := checkStorageOptions(constraint.Options, constraint.Indexspace, ""); err != nil {
 		return err
 	}
 	switch constraint.Contype {
 	case pg.ConstrType_CONSTR_PRIMARY, pg.ConstrType_CONSTR_UNIQUE:
+		if constraint.Indexname != "" {
+			return b.adoptIndex(constraint)
+		}
 		return b.declareKey(ctx, keyConstraint{constraint.Conname, columnNames, parser.ListNames(constraint.Including), constraint.Contype == pg.ConstrType_CONSTR_PRIMARY})
 	case pg.ConstrType_CONSTR_CHECK:
 		return b.addCheck(constraint)

@@ -231,10 +231,10 @@ func (b *tableBuilder) addIndex(ctx context.Context, index schema.Index, columnN
 	return err
 }
 
-// addPrimaryKey sets the key of a new table. An existing one keeps its hidden key and gets a unique index.
+// addPrimaryKey sets the key of a new table. An existing one is rewritten under that key, unless it has a generated column, and so must be an index.
 func (b *tableBuilder) addPrimaryKey(ctx context.Context, name string, columnNames, includedNames []string) error {
-	if b.table.PrimaryKeyName != "" || slices.ContainsFunc(b.table.Indexes, func(index schema.Index) bool { return index.Origin == schema.OriginPrimaryKey }) {
-		return sqlerror.New(sqlerror.InvalidTableDefinition, "multiple primary keys for table %q are not allowed", b.table.Name)
+	if err := b.checkNoPrimaryKey(); err != nil {
+		return err
 	}
 	ordinals, err := b.resolveKeyColumns(columnNames)
 	if err != nil {
@@ -243,20 +243,16 @@ func (b *tableBuilder) addPrimaryKey(ctx context.Context, name string, columnNam
 	if name, err = b.nameIndex(schema.Index{Name: name, Origin: schema.OriginPrimaryKey}, "pkey", nil); err != nil {
 		return err
 	}
+	if b.mayHaveRows && !slices.ContainsFunc(ordinals, func(ordinal int) bool { return b.table.Columns[ordinal].Generated != "" }) {
+		return b.replaceHiddenKey(name, ordinals, includedNames)
+	}
 	for _, ordinal := range ordinals {
 		b.setNotNull(ordinal)
 	}
 	if b.mayHaveRows {
 		return b.addIndex(ctx, schema.Index{Name: name, IsUnique: true, Origin: schema.OriginPrimaryKey}, columnNames, includedNames...)
 	}
-	// The rows are stored under the key, which therefore includes every column.
-	for _, includedName := range includedNames {
-		if _, err := b.findColumn(includedName); err != nil {
-			return err
-		}
-	}
-	b.table.PrimaryKey, b.table.PrimaryKeyName = ordinals, name
-	return nil
+	return b.setPrimaryKey(name, ordinals, includedNames)
 }
 
 func (b *tableBuilder) removeIndex(name string) {

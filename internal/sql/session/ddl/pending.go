@@ -100,7 +100,8 @@ func CanBuildOnline(snapshot *catalog.Snapshot) bool {
 	committed, undone := snapshot.WithoutUncommittedChanges().LookupID(all[0].Relation.ID).Table, all[0].Relation.Table.Clone()
 	all[0].removeFrom(undone)
 	return undone.Name == committed.Name && undone.LastColumnID == committed.LastColumnID && reflect.DeepEqual(undone.Columns, committed.Columns) &&
-		slices.Equal(undone.Checks, committed.Checks) && slices.Equal(undone.ListStorageIDs(), committed.ListStorageIDs())
+		slices.Equal(undone.Checks, committed.Checks) && undone.ID == committed.ID && undone.PrimaryKeyName == committed.PrimaryKeyName &&
+		slices.EqualFunc(undone.Indexes, committed.Indexes, func(a, b schema.Index) bool { return a.ID == b.ID && a.Name == b.Name && a.Origin == b.Origin })
 }
 
 // CanBeViolated reports whether existing rows can make the build fail.
