@@ -1,0 +1,23 @@
+package session
+
+import (
+	"tessel/internal/sqlerror"
+	"tessel/internal/subscription"
+)
+
+// runSubscriptionCommand runs a statement that changes the publisher too, and so cannot be rolled back.
+func (x *execution) runSubscriptionCommand(command string) error {
+	if err := x.checkWritable(command); err != nil {
+		return err
+	}
+	t := &x.session.transaction
+	if t.state != stateImplicit || t.snapshot != nil || len(x.pipeline) > 1 {
+		return sqlerror.New(sqlerror.ActiveSQLTransaction, "%s cannot run inside a transaction block", command)
+	}
+	if err := x.RequireSuperuser("run " + command); err != nil {
+		return err
+	}
+	t.forbidRerun()
+	executor := subscription.Executor{Catalog: x.Cluster().Catalog, SendNotice: func(notice *sqlerror.Error) { x.sendNotice(Notice, notice) }}
+	return executor.Execute(x.ctx, x.prepared.statement.Node)
+}

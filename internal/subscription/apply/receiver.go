@@ -1,0 +1,172 @@
+package apply
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/jackc/pglogrepl"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
+	"golang.org/x/sync/semaphore"
+
+	"tessel/internal/sql/catalog"
+)
+
+const (
+	// statusInterval is the time between the confirmations to the source, each of which asks for a keepalive.
+	statusInterval = 200 * time.Millisecond
+	// silenceTimeout is PostgreSQL's default of wal_receiver_timeout.
+	silenceTimeout = time.Minute
+	// maxQueuedBytes bounds the messages that wait for the applier. A part counts as at least minPartBytes.
+	maxQueuedBytes, minPartBytes = 4 * maxBatchBytes, 256
+)
+
+// part holds consecutive messages of one source transaction. One without messages only advances the LSN.
+type part struct {
+	// commitLSN is the start of the transaction's commit record.
+	commitLSN pglogrepl.LSN
+	messages  []pglogrepl.Message
+	sizeBytes int64
+	// isFirst is set if no earlier part has messages of the transaction.
+	isFirst bool
+	// changesDefinitions is set if the part describes or truncates a table.
+	changesDefinitions bool
+	// endLSN is 0 unless the transaction ends here. All that the source had committed at endTime, unless that is zero, is then complete.
+	endLSN  pglogrepl.LSN
+	endTime time.Time
+}
+
+func (p *part) getWeight() int64 { return min(max(p.sizeBytes, minPartBytes), maxQueuedBytes) }
+
+// receiver decodes the stream of a slot while the previous parts are applied.
+type receiver struct {
+	*worker
+	connection *pgconn.PgConn
+	parts      chan *part
+	// queueSpace is acquired for each element of parts, and released by the applier.
+	queueSpace *semaphore.Weighted
+	// current is nil between transactions.
+	current                  *part
+	receivedLSN, lastPartLSN pglogrepl.LSN
+	sendTime                 time.Time
+	// hasMessage is set by each message, and hasKeepalive by a keepalive that has become a part. sendStatus clears both.
+	hasMessage, hasKeepalive    bool
+	receiptTime, nextStatusTime time.Time
+}
+
+func (r *receiver) run(ctx context.Context) error {
+	// A context for each message would cost more than its decoding.
+	defer context.AfterFunc(ctx, func() { _ = r.connection.Conn().Close() })()
+	for r.receiptTime = time.Now(); ; {
+		if !time.Now().Before(r.nextStatusTime) {
+			if err := r.sendStatus(); err != nil {
+				return err
+			}
+		}
+		received, err := r.connection.ReceiveMessage(context.Background())
+		if pgconn.Timeout(err) && (r.hasMessage || time.Since(r.receiptTime) < silenceTimeout) {
+			continue
+		} else if err != nil {
+			return fmt.Errorf("receiving from the publisher: %w", err)
+		}
+		switch message := received.(type) {
+		case *pgproto3.CopyData:
+			r.hasMessage, err = true, r.handleData(ctx, message.Data)
+		case *pgproto3.ErrorResponse:
+			err = fmt.Errorf("the publisher has ended the stream: %w", pgconn.ErrorResponseToPgError(message))
+		case *pgproto3.NoticeResponse, *pgproto3.ParameterStatus:
+		default:
+			err = fmt.Errorf("the publisher has ended the stream with the message %T", message)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (r *receiver) sendStatus() error {
+	now := time.Now()
+	if r.hasMessage {
+		r.receiptTime = now
+	}
+	status := r.updateStatus(func(status *catalog.SubscriptionStatus) {
+		if r.hasMessage {
+			status.ReceivedLSN, status.SendTime, status.ReceiptTime = uint64(r.receivedLSN), r.sendTime.UnixMicro(), now.UnixMicro()
+		}
+	})
+	r.hasMessage, r.hasKeepalive, r.nextStatusTime = false, false, now.Add(statusInterval)
+	if err := r.connection.Conn().SetReadDeadline(r.nextStatusTime); err != nil {
+		return err
+	}
+	return pglogrepl.SendStandbyStatusUpdate(context.Background(), r.connection,
+		pglogrepl.StandbyStatusUpdate{WALWritePosition: pglogrepl.LSN(status.AppliedLSN), ReplyRequested: true})
+}
+
+func (r *receiver) handleData(ctx context.Context, data []byte) error {
+	if len(data) > 0 && data[0] == pglogrepl.PrimaryKeepaliveMessageByteID {
+		return r.handleKeepalive(ctx, data[1:])
+	} else if len(data) == 0 || data[0] != pglogrepl.XLogDataByteID {
+		return fmt.Errorf("the publisher has sent a message of an unknown type: %.1q", data)
+	}
+	record, err := pglogrepl.ParseXLogData(data[1:])
+	if err != nil {
+		return err
+	}
+	// The decoded values refer to the bytes, which the connection reuses.
+	decoded, err := pglogrepl.Parse(append([]byte(nil), record.WALData...))
+	if err != nil {
+		return err
+	}
+	r.receivedLSN, r.sendTime = max(r.receivedLSN, record.WALStart), record.ServerTime
+	if begin, isBegin := decoded.(*pglogrepl.BeginMessage); isBegin {
+		r.current = &part{commitLSN: begin.FinalLSN, isFirst: true}
+		return nil
+	} else if r.current == nil {
+		return fmt.Errorf("the publisher has sent the message %s outside a transaction", decoded.Type())
+	}
+	finished := r.current
+	switch message := decoded.(type) {
+	case *pglogrepl.CommitMessage:
+		r.current, finished.endLSN, finished.endTime = nil, message.TransactionEndLSN, message.CommitTime
+		return r.enqueue(ctx, finished)
+	case *pglogrepl.RelationMessage, *pglogrepl.TruncateMessage:
+		finished.changesDefinitions = true
+	}
+	if finished.messages, finished.sizeBytes = append(finished.messages, decoded), finished.sizeBytes+int64(len(data)); finished.sizeBytes < maxBatchBytes {
+		return nil
+	}
+	r.current = &part{commitLSN: finished.commitLSN}
+	return r.enqueue(ctx, finished)
+}
+
+// handleKeepalive passes the LSN on, so that the source can delete the log of unpublished tables.
+func (r *receiver) handleKeepalive(ctx context.Context, data []byte) error {
+	keepalive, err := pglogrepl.ParsePrimaryKeepaliveMessage(data)
+	if err != nil || r.current != nil || r.hasKeepalive || keepalive.ServerWALEnd < r.lastPartLSN {
+		return err
+	}
+	r.hasKeepalive, r.receivedLSN, r.sendTime = true, max(r.receivedLSN, keepalive.ServerWALEnd), keepalive.ServerTime
+	empty := &part{isFirst: true, endLSN: keepalive.ServerWALEnd}
+	// The LSN is how far the source has decoded, which may be long ago. If it stands still, the source has nothing to decode.
+	if keepalive.ServerWALEnd == r.lastPartLSN {
+		empty.endTime = keepalive.ServerTime
+	}
+	return r.enqueue(ctx, empty)
+}
+
+// enqueue keeps the connection alive while it waits for the applier.
+func (r *receiver) enqueue(ctx context.Context, finished *part) error {
+	for isAcquired := r.queueSpace.TryAcquire(finished.getWeight()); !isAcquired; {
+		waitCtx, cancel := context.WithDeadline(ctx, r.nextStatusTime)
+		isAcquired = r.queueSpace.Acquire(waitCtx, finished.getWeight()) == nil
+		if cancel(); !isAcquired {
+			if err := r.sendStatus(); err != nil {
+				return err
+			}
+		}
+	}
+	r.lastPartLSN = max(r.lastPartLSN, finished.endLSN)
+	r.parts <- finished
+	return nil
+}
