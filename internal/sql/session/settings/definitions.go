@@ -1,7 +1,6 @@
 package settings
 
 import (
-	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -57,7 +56,7 @@ var definitions = []definition{
 	{"client_min_messages", "notice", applyEnum(func(v *Values, text string) { v.ClientMinMessages = text },
 		"debug5", "debug4", "debug3", "debug2", "debug1", "debug", "log", "notice", "warning", "error"),
 		"Lowest severity of the messages sent to the client.", false},
-	{"DateStyle", "ISO, MDY", acceptList("ISO, MDY", "iso", "mdy", "us"), "Format of dates.", true},
+	{"DateStyle", "ISO, MDY", applyDateStyle, "Format of dates, and order of the fields in ambiguous input.", true},
 	{"default_table_access_method", "heap", acceptOnly("heap"), "Has no effect.", false},
 	{"default_tablespace", "", acceptOnly(""), "Has no effect.", false},
 	{"default_transaction_deferrable", "off", applyBool(nil), "Has no effect.", false},
@@ -127,18 +126,6 @@ func acceptOnly(canonical string, synonyms ...string) applyFunc {
 			return canonical, nil
 		}
 		return "", sqlerror.New(sqlerror.FeatureNotSupported, "The supported value is %q.", canonical)
-	}
-}
-
-// acceptList accepts a comma-separated list of elements. An empty canonical keeps the text.
-func acceptList(canonical string, elements ...string) applyFunc {
-	return func(_ *Values, text string) (string, error) {
-		for element := range strings.SplitSeq(strings.ToLower(text), ",") {
-			if !slices.Contains(elements, strings.Trim(element, ` "`)) {
-				return "", sqlerror.New(sqlerror.FeatureNotSupported, "The supported elements are %q.", elements)
-			}
-		}
-		return cmp.Or(canonical, text), nil
 	}
 }
 
@@ -224,7 +211,7 @@ func applyReadTimestamp(values *Values, text string) (string, error) {
 	}
 	timestamp, err := strconv.ParseUint(text, 10, 64)
 	if err != nil {
-		instant, err := types.ParseText(types.TimestampTZ, text, values.TimeZone)
+		instant, err := values.GetInputSettings(nil).ParseText(types.TimestampTZ, text)
 		if err != nil {
 			return "", errors.New("expected a value of SHOW tessel.last_read_timestamp, a timestamptz or snapshot:NAME")
 		}

@@ -56,10 +56,14 @@ type State interface {
 	SearchPath() catalog.SearchPath
 	// Names resolves the names in stored SQL.
 	Names() planner.Catalog
+	// SessionNames resolves names by SearchPath.
+	SessionNames() planner.Catalog
 	Settings() *settings.Values
 	GetSetting(name string) (settings.Setting, error)
 	ChangeSetting(name, value string, isLocal bool) error
 	ResetSetting(name string, isLocal bool) error
+	// ExportSnapshot returns the argument with which SET TRANSACTION SNAPSHOT reads what the statement reads, without its own writes.
+	ExportSnapshot() string
 	ProcessID() uint32
 	RoleID() catalog.RoleID
 	// A table must hide keys, row values and the queries of other roles unless IsSuperuser.
