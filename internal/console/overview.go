@@ -75,10 +75,11 @@ type overview struct {
 	NodeMatchCount  int            `json:"nodeMatchCount"`
 	Statements      []statementRow `json:"statements"`
 	// StatementTotal covers all StatementCount texts, also those beyond Statements.
-	StatementTotal statementRow `json:"statementTotal"`
-	StatementCount int          `json:"statementCount"`
-	Locks          []lockRow    `json:"locks"`
-	Lags           []lagRow     `json:"lags"`
+	StatementTotal statementRow      `json:"statementTotal"`
+	StatementCount int               `json:"statementCount"`
+	Locks          []lockRow         `json:"locks"`
+	Lags           []lagRow          `json:"lags"`
+	Subscriptions  []subscriptionRow `json:"subscriptions"`
 }
 
 func (s *sample) describe(selected selection) *overview {
@@ -95,6 +96,7 @@ func (s *sample) describe(selected selection) *overview {
 	s.describeNodes(described, selected.nodeFilter)
 	s.describeStatements(described, selected.statementOrder)
 	s.describeLocks(described)
+	s.describeSubscriptions(described)
 	return described
 }
 

@@ -32,6 +32,9 @@ type sample struct {
 	// formatter is from an earlier sample, or empty, if isCatalogStale.
 	formatter      catalog.KeyFormatter
 	isCatalogStale bool
+	// subscriptions were read at subscriptionTime. They are missing while the catalog is unavailable.
+	subscriptions    []*catalog.Subscription
+	subscriptionTime time.Time
 
 	// summarize derives these from the fields above.
 	nodes        map[protocol.NodeID]*protocol.Node
@@ -86,6 +89,12 @@ func (s *sampler) takeSample(ctx context.Context) (*sample, error) {
 	})
 	catalogCtx, cancelCatalog := context.WithTimeout(ctx, probeTimeout)
 	defer cancelCatalog()
+	calls.Go(func() error {
+		if subscriptions, now, err := s.Catalog.ListSubscriptions(catalogCtx); err == nil {
+			taken.subscriptions, taken.subscriptionTime = subscriptions, now
+		}
+		return nil
+	})
 	if snapshot, err := s.Catalog.GetCurrentSnapshot(catalogCtx); err == nil {
 		taken.formatter = snapshot.MapKeyPrefixes()
 	} else if taken.isCatalogStale = true; s.last != nil {

@@ -39,7 +39,8 @@ type Server struct {
 
 // Start starts a server, which takes about a second. It fails the test if
 // PostgreSQL is not installed. It cannot be used inside a synctest bubble.
-func Start(t testing.TB) *Server {
+// Each of settings has the form "--name=value".
+func Start(t testing.TB, settings ...string) *Server {
 	t.Helper()
 	binaryDirectory := findBinaryDirectory(t)
 	// The parents of t.TempDir are not accessible to another user.
@@ -57,8 +58,8 @@ func Start(t testing.TB) *Server {
 	require.NoError(t, err, "initdb failed: %s", output)
 
 	port := findFreePort(t)
-	postgres := newCommand("postgres", "--listen_addresses=127.0.0.1", "--port="+port, "--unix_socket_directories=",
-		"--timezone=UTC", "--fsync=off", "--jit=off", "--log_min_messages=fatal")
+	postgres := newCommand("postgres", append([]string{"--listen_addresses=127.0.0.1", "--port=" + port, "--unix_socket_directories=",
+		"--timezone=UTC", "--fsync=off", "--jit=off", "--log_min_messages=fatal"}, settings...)...)
 	log, err := os.Create(filepath.Join(dataDirectory, "server.log"))
 	require.NoError(t, err)
 	postgres.Stderr = log

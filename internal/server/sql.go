@@ -18,6 +18,7 @@ import (
 	"tessel/internal/sql/session/system"
 	"tessel/internal/sql/tablelock"
 	"tessel/internal/store/fragment"
+	"tessel/internal/subscription/apply"
 	"tessel/internal/transport"
 	"tessel/internal/txn"
 )
@@ -87,6 +88,10 @@ func (n *node) serveSQL(ctx context.Context, router *routing.Router, peerServer 
 	})
 	defer engine.Close()
 	background.Go(func() { engine.DropAbandonedSchemas(ctx) })
+	stopSubscriptions := apply.Start(ctx, apply.Config{
+		Catalog: definitions, Engine: engine, GatewayName: n.description.Name, Logger: config.Logger, Registerer: n.registry,
+	})
+	defer stopSubscriptions()
 	defer fragments.Drain(ctx)
 	return pgwire.NewServer(engine, config.Credentials, config.Logger).Serve(ctx, n.listener, pgwire.Shutdown{Start: stopping, Delay: config.ShutdownDelay})
 }

@@ -202,7 +202,9 @@ func (e *Executor) alter(ctx context.Context, node *pg.AlterSubscriptionStmt) er
 		if err != nil {
 			return err
 		}
-		edit = func(subscription *catalog.Subscription) { subscription.SlotName = given.getSlotName(subscription.SlotName) }
+		edit = func(subscription *catalog.Subscription) {
+			subscription.SlotName = given.getSlotName(subscription.SlotName)
+		}
 	case pg.AlterSubscriptionType_ALTER_SUBSCRIPTION_REFRESH, pg.AlterSubscriptionType_ALTER_SUBSCRIPTION_SET_PUBLICATION:
 		return e.refresh(ctx, node)
 	case pg.AlterSubscriptionType_ALTER_SUBSCRIPTION_SKIP:

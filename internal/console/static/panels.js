@@ -13,6 +13,11 @@ export function describeMatches(shownCount, matchCount, noun, order) {
   return shownCount < matchCount ? `${formatNumber(shownCount)} of ${formatCount(matchCount, noun)}, ${order}` : formatCount(matchCount, noun);
 }
 
+function describeSubscription({ name, state, lagSeconds }) {
+  if (state !== "streaming" || lagSeconds === null) return [`Subscription ${name}`, state, state === "stopped" ? "bad" : "warning"];
+  return [`Lag of ${name}`, formatDuration(lagSeconds), lagSeconds > highLagSeconds ? "warning" : "good"];
+}
+
 export function renderTotals(overview) {
   const oldestLockSeconds = findMax(overview.locks, "ageSeconds");
   const lagSeconds = findMax(overview.lags, "lagSeconds");
@@ -28,6 +33,7 @@ export function renderTotals(overview) {
     ["Locks", formatNumber(overview.lockCount), ""],
     ["Oldest lock", overview.locks.length > 0 ? formatDuration(oldestLockSeconds) : "none", oldestLockSeconds > oldLockSeconds ? "warning" : ""],
     ["Follower lag", lagSeconds > 0 ? formatDuration(lagSeconds) : "none", lagSeconds > highLagSeconds ? "warning" : ""],
+    ...overview.subscriptions.map(describeSubscription),
   ];
   setContent("totals", ...totals.map(([name, value, className]) =>
     createElement("div", {}, createElement("dt", {}, name), createElement("dd", { className }, value))));

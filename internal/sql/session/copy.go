@@ -140,7 +140,7 @@ func (x *execution) copyFrom(node *pg.CopyStmt) (int64, error) {
 	}
 	t := &x.session.transaction
 	remaining, isCommitted := x.listUntilCommit()
-	if t.buffer.DefersChecks = isCommitted && len(remaining) == 1 && t.state == stateImplicit; t.buffer.DefersChecks {
+	if t.buffer.DefersChecks = isCommitted && len(remaining) == 1 && t.state == stateImplicit || x.session.isReplica; t.buffer.DefersChecks {
 		loader.lines = &copyLines{layout: loader.layout, seed: maphash.MakeSeed()}
 		t.lastCopy = loader.lines
 	}

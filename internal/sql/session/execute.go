@@ -14,6 +14,7 @@ import (
 	"tessel/internal/sql/planner"
 	"tessel/internal/sql/session/dml"
 	"tessel/internal/sqlerror"
+	"tessel/internal/subscription"
 	"tessel/internal/types"
 	"tessel/internal/vector"
 )
@@ -198,6 +199,9 @@ func (x *execution) runStatement() (_ CommandTag, err error) {
 	}
 	if x.prepared.statement.isData() {
 		return x.runQuery()
+	}
+	if command := subscription.GetCommand(x.prepared.statement.Node); command != "" {
+		return CommandTag{Command: command}, x.runSubscriptionCommand(command)
 	}
 	return x.runDDL()
 }

@@ -18,7 +18,7 @@ func (x *execution) preparePipeline() error {
 	t.isPipelinePrepared, t.buffer.DefersChecks, t.buffer.DefersConditions = true, mayDefer, mayDefer
 	var lockedKeys []keys.Key
 	// The locks keep the order of the statements, so the batch ends before a key that is not known yet.
-	for i, isComplete := 0, mayDefer && len(requests) > 1; i < len(requests) && isComplete; i++ {
+	for i, isComplete := 0, (mayDefer || s.isReplica) && len(requests) > 1; i < len(requests) && isComplete; i++ {
 		portal := requests[i].Portal
 		planned, err := s.getPreparedPlan(x.ctx, portal.prepared, t.snapshot)
 		if err != nil || planned.Query != nil || x.requirePrivileges(planned.requirements...) != nil {

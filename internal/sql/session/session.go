@@ -28,6 +28,8 @@ type Session struct {
 	clientAddress string
 	startTime     int64
 	roleID        catalog.RoleID
+	// isReplica is set for the session of a Replica.
+	isReplica bool
 	// privileges is from the catalog that the last statement has checked.
 	privileges *catalog.Privileges
 	// ctx ends with the connection, or by terminate.

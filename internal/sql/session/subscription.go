@@ -14,6 +14,9 @@ func (x *execution) runSubscriptionCommand(command string) error {
 	if t.state != stateImplicit || t.snapshot != nil || len(x.pipeline) > 1 {
 		return sqlerror.New(sqlerror.ActiveSQLTransaction, "%s cannot run inside a transaction block", command)
 	}
+	if err := x.acquireSnapshot(); err != nil {
+		return err
+	}
 	if err := x.RequireSuperuser("run " + command); err != nil {
 		return err
 	}

@@ -56,7 +56,9 @@ func (w *worker) applyStream(ctx context.Context, source *subscription.Source, c
 	if err != nil {
 		return fmt.Errorf("starting the stream of replication slot %q: %w", current.SlotName, err)
 	}
-	w.updateStatus(func(status *catalog.SubscriptionStatus) { status.IsStreaming, status.AppliedLSN = true, uint64(appliedLSN) })
+	w.updateStatus(func(status *catalog.SubscriptionStatus) {
+		status.IsStreaming, status.AppliedLSN = true, uint64(appliedLSN)
+	})
 
 	tasks, ctx := errgroup.WithContext(ctx)
 	replica, err := w.newReplica(ctx)

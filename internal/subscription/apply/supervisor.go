@@ -46,8 +46,8 @@ type supervisor struct {
 	emptyCatalog *catalog.Snapshot
 }
 
-// Run runs each enabled subscription that no other gateway runs, until ctx ends.
-func Run(ctx context.Context, config Config) {
+// Start runs each enabled subscription that no other gateway runs. stop returns once all their sessions have ended.
+func Start(ctx context.Context, config Config) (stop func()) {
 	newGauge := func(name, help string) *prometheus.GaugeVec {
 		return promauto.With(config.Registerer).NewGaugeVec(prometheus.GaugeOpts{Name: name, Help: help}, []string{"subscription"})
 	}
@@ -56,11 +56,17 @@ func Run(ctx context.Context, config Config) {
 		lags:    newGauge("tessel_subscription_lag_seconds", "How far the tables of an enabled subscription are behind its publisher."),
 		stopped: newGauge("tessel_subscription_stopped", "1 if an error has stopped the subscription until an operator enables it."),
 	}
-	defer s.workers.Wait()
-	for timeutil.Sleep(ctx, pollInterval) {
-		if err := s.poll(ctx); err != nil && ctx.Err() == nil {
-			s.Logger.Debug("cannot list the subscriptions", "error", err)
+	ctx, cancel := context.WithCancel(ctx)
+	s.workers.Go(func() {
+		for timeutil.Sleep(ctx, pollInterval) {
+			if err := s.poll(ctx); err != nil && ctx.Err() == nil {
+				s.Logger.Debug("cannot list the subscriptions", "error", err)
+			}
 		}
+	})
+	return func() {
+		cancel()
+		s.workers.Wait()
 	}
 }
 

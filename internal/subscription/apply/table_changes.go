@@ -157,4 +157,6 @@ func (t *tableChanges) hasSameKey(a, b row) bool {
 	return !slices.ContainsFunc(t.keyIndexes, func(index int) bool { return !bytes.Equal(a[index].Data, b[index].Data) })
 }
 
-func isUnchanged(value *pglogrepl.TupleDataColumn) bool { return value.DataType == pglogrepl.TupleDataTypeToast }
+func isUnchanged(value *pglogrepl.TupleDataColumn) bool {
+	return value.DataType == pglogrepl.TupleDataTypeToast
+}

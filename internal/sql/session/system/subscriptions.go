@@ -37,9 +37,13 @@ func listSubscriptionRows(describe func(State, *catalog.Subscription, time.Time)
 }
 
 func describeSubscription(state State, subscription *catalog.Subscription, _ time.Time) row {
+	var publications []types.Datum
+	for _, name := range subscription.Publications {
+		publications = append(publications, types.NewString(name))
+	}
 	described := row{
 		"oid": getSubscriptionOID(subscription), "subdbid": databaseOID, "subname": subscription.Name, "subowner": int64(catalog.AdministratorID),
-		"subenabled": subscription.IsEnabled, "subslotname": nullIfEmpty(subscription.SlotName), "subpublications": newTextArray(subscription.Publications),
+		"subenabled": subscription.IsEnabled, "subslotname": nullIfEmpty(subscription.SlotName), "subpublications": types.NewArray(publications),
 	}
 	if state.IsSuperuser() {
 		described["subconninfo"] = subscription.ConnectionString

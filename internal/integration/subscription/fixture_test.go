@@ -1,0 +1,83 @@
+package subscription_test
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/require"
+
+	"tessel/internal/integration/harness"
+	"tessel/internal/pgtest"
+	"tessel/internal/testcluster"
+)
+
+const password = "secret-of-the-source"
+
+// fixture is a cluster and a PostgreSQL server with the same schema and the publication "all_tables".
+type fixture struct {
+	*testcluster.Cluster
+	t              *testing.T
+	server         *pgtest.Server
+	source, target harness.Client
+}
+
+func startFixture(t *testing.T, schema string) *fixture {
+	t.Parallel()
+	server := pgtest.Start(t, "--wal_level=logical", "--max_replication_slots=20", "--max_wal_senders=20")
+	cluster := testcluster.Start(t, testcluster.Options{MetaCount: 1, GatewayCount: 2})
+	f := &fixture{cluster, t, server, harness.Client{Conn: server.Connect(t), T: t}, harness.Client{Conn: cluster.Connect("gateway-1"), T: t}}
+	f.runOnBoth(schema)
+	f.source.Run("CREATE PUBLICATION all_tables FOR ALL TABLES")
+	return f
+}
+
+func (f *fixture) runOnBoth(sql string) {
+	f.t.Helper()
+	f.source.Run(sql)
+	f.target.Run(sql)
+}
+
+func (f *fixture) formatCreate(publications string) string {
+	return fmt.Sprintf("CREATE SUBSCRIPTION follower CONNECTION '%s&password=%s' PUBLICATION %s", f.server.URL, password, publications)
+}
+
+// waitForResult repeats a query on the cluster, also after an error, until it returns true.
+func (f *fixture) waitForResult(sql string) {
+	f.t.Helper()
+	f.WaitUntil(sql, func() (isMet bool) { return f.target.QueryRow(f.t.Context(), sql).Scan(&isMet) == nil && isMet })
+}
+
+// requireEqualTables waits until the subscription has applied all that the source has committed, and compares the tables.
+func (f *fixture) requireEqualTables(names ...string) {
+	f.t.Helper()
+	endLSN := f.source.Run("SELECT pg_current_wal_flush_lsn()")
+	f.WaitUntil("the subscription reaches "+endLSN, func() bool {
+		var state, appliedLSN, message string
+		err := f.target.QueryRow(f.t.Context(), "SELECT state, coalesce(applied_lsn, '0/0'), coalesce(error, '') FROM tessel.subscriptions").Scan(&state, &appliedLSN, &message)
+		require.NotEqual(f.t, "stopped", state, message)
+		return err == nil && state == "streaming" && f.source.Run(fmt.Sprintf("SELECT '%s'::pg_lsn >= '%s'", appliedLSN, endLSN)) == "t"
+	})
+	for _, name := range names {
+		query := "SELECT * FROM " + name + " ORDER BY 1, 2"
+		require.Equal(f.t, strings.Split(f.source.Run(query), "\n"), strings.Split(f.target.Run(query), "\n"), name)
+	}
+}
+
+// requireStop waits until the subscription has stopped with a message that has each of parts.
+func (f *fixture) requireStop(parts ...string) {
+	f.t.Helper()
+	f.waitForResult("SELECT state = 'stopped' FROM tessel.subscriptions")
+	message := f.target.Run("SELECT error FROM tessel.subscriptions")
+	for _, part := range parts {
+		require.Contains(f.t, message, part)
+	}
+}
+
+// connectOnce returns a connection for one use, or nil while the gateway is down.
+func (f *fixture) connectOnce(ctx context.Context, gatewayName string) *pgx.Conn {
+	connection, _ := pgx.ConnectConfig(ctx, f.NewConnConfig(gatewayName))
+	return connection
+}
