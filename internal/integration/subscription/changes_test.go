@@ -66,7 +66,6 @@ func TestValuesOfEachTypeArriveUnchanged(t *testing.T) {
 	const insert = "INSERT INTO " + table + ` VALUES (DEFAULT, '2024-02-03 04:05:06.789+02', '2024-02-03', '-1 day +2 hours', 0.1 + 0.2::float8, 1.5, '\x005c0a',
 		'{"a": "b\n"}', '{"x y",NULL,"\\"}', 'é', gen_random_uuid())`
 	f.source.Run("ALTER ROLE tessel SET DateStyle = 'SQL, DMY'; ALTER ROLE tessel SET extra_float_digits = -3; ALTER ROLE tessel SET IntervalStyle = sql_standard")
-	f.target.Run("ALTER ROLE tessel SET default_transaction_read_only = on")
 	f.source.Run(insert)
 	f.target.Run(f.formatCreate("all_tables"))
 	f.requireEqualTables(table)
@@ -92,7 +91,6 @@ func TestPublicationsSelectRowsColumnsAndPartitions(t *testing.T) {
 
 func TestTransactionOfSeveralPartsAppearsAtOnce(t *testing.T) {
 	f := startFixture(t, "CREATE TABLE items (id int PRIMARY KEY, note text)")
-	f.target.Run("ALTER ROLE tessel SET tessel.staging_threshold = '1MB'")
 	f.target.Run(f.formatCreate("all_tables"))
 	f.requireEqualTables("items")
 	f.source.Run(`INSERT INTO items SELECT i, repeat('x', 1000) FROM generate_series(1, 10000) i;

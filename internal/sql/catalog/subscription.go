@@ -136,24 +136,29 @@ func (e *Editor) PutSubscription(subscription *Subscription) error {
 func (e *Editor) DropSubscription(id keys.TableID) error {
 	err := e.transaction.Delete(newSystemKey(subscriptionsTableID, id))
 	for i := 0; i < SubscriptionWriterCount && err == nil; i++ {
-		err = e.transaction.Delete(getProgressKey(id, i))
+		if _, err = lockProgress(e.ctx, e.transaction, getProgressKey(id, i)); err == nil {
+			err = e.transaction.Delete(getProgressKey(id, i))
+		}
 	}
 	return err
 }
 
 // beginEpoch stores subscription with the next epoch and the applied LSN. The other writers start at position 0.
 func beginEpoch(ctx context.Context, transaction *txn.Transaction, subscription *Subscription) error {
-	stream, err := lockProgress(ctx, transaction, getProgressKey(subscription.ID, StreamWriter))
-	subscription.Epoch, subscription.Status.AppliedLSN = subscription.Epoch+1, stream.Position
-	for i := 0; i < SubscriptionWriterCount && err == nil; i++ {
-		progress := writerProgress{Epoch: subscription.Epoch}
-		if i == StreamWriter {
-			progress.Position = stream.Position
+	subscription.Epoch++
+	for i := range SubscriptionWriterCount {
+		key := getProgressKey(subscription.ID, i)
+		previous, err := lockProgress(ctx, transaction, key)
+		if err != nil {
+			return err
 		}
-		err = writeValue(transaction, getProgressKey(subscription.ID, i), progress)
-	}
-	if err != nil {
-		return err
+		next := writerProgress{Epoch: subscription.Epoch}
+		if i == StreamWriter {
+			next.Position, subscription.Status.AppliedLSN = previous.Position, previous.Position
+		}
+		if err := writeValue(transaction, key, next); err != nil {
+			return err
+		}
 	}
 	return writeValue(transaction, newSystemKey(subscriptionsTableID, subscription.ID), subscription)
 }

@@ -48,7 +48,7 @@ func (s *Session) commitWrites(ctx context.Context) error {
 	if err := s.checkCommitFault(s.settings); err != nil {
 		return err
 	}
-	t.buffer.Transaction.CommitFault, t.buffer.Transaction.FailsOnRowLock = s.settings.CommitFault, t.buffer.DefersChecks && t.canRerunUnnoticed()
+	t.buffer.Transaction.CommitFault, t.buffer.Transaction.FailsOnRowLock = s.settings.CommitFault, t.buffer.DefersChecks && t.canRerunUnnoticed() || s.isReplica
 	commitTransaction := s.commitRows
 	if t.snapshot.HasUncommittedChanges() {
 		if err := t.buffer.Transaction.LockIncrementedRows(ctx); err != nil {

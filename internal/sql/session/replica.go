@@ -16,14 +16,8 @@ import (
 // maxReplicaStatementCount bounds the prepared statements of a Replica.
 const maxReplicaStatementCount = 256
 
-// replicaSettings override those of the administrator's role.
-var replicaSettings = map[string]string{
-	"statement_timeout": "0", "lock_timeout": "0", "default_transaction_read_only": "off", "default_transaction_isolation": "read committed",
-	"TimeZone": "UTC", "search_path": "pg_catalog",
-}
-
 // Replica is a session without a connection, which writes rows that another database has already accepted. Nobody sees
-// its results before its commit, so that checks its inserted keys. It runs as the administrator.
+// its results before its commit, so that checks its inserted keys, and fails rather than wait for a row lock. It runs as the administrator.
 type Replica struct {
 	session *Session
 }
@@ -36,11 +30,7 @@ type Call struct {
 
 // NewReplica returns a session that pg_stat_activity lists under applicationName. Its statements end with ctx.
 func (e *Engine) NewReplica(ctx context.Context, applicationName string) (*Replica, error) {
-	parameters := map[string]string{"application_name": applicationName}
-	for name, value := range replicaSettings {
-		parameters[name] = value
-	}
-	s, err := e.NewSession(ctx, catalog.NewAdministrator(), "", parameters)
+	s, err := e.NewSession(ctx, catalog.NewAdministrator(), "", map[string]string{"application_name": applicationName})
 	if err != nil {
 		return nil, err
 	}

@@ -220,7 +220,7 @@ func (c *tableCopy) copyChunk(ctx context.Context, source *subscription.Source, 
 	loader.Go(func() (err error) {
 		rowCount, err = c.runInTransaction(replica, writerIndex, position, formatCopyFrom(name, table.Columns), reader)
 		_, _ = io.Copy(io.Discard, reader) // The other end reports its own error.
-		return err
+		return addTableName(err, table.Name)
 	})
 	_, sourceErr = source.PgConn().CopyTo(ctx, writer,
 		fmt.Sprintf("COPY (SELECT %s FROM %s %s WHERE (%s) AND %s) TO STDOUT", columnList, only, name, table.Filter, c.chunks[position-1].condition))

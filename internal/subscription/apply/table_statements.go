@@ -34,7 +34,7 @@ func (t *tableChanges) write(replica *session.Replica) error {
 		}
 		rowCounts, err := replica.RunAll(calls)
 		if err != nil {
-			return t.addTableName(err)
+			return addTableName(err, t.relation.RelationName)
 		}
 		if index := slices.IndexFunc(rowCounts, func(rowCount int64) bool { return rowCount != 1 }); index >= 0 {
 			return t.newMissingRowError(modifications[index], rowCounts[index])
@@ -45,7 +45,7 @@ func (t *tableChanges) write(replica *session.Replica) error {
 		return nil
 	}
 	_, err := replica.Run(formatCopyFrom(t.quotedName, t.columns), data)
-	return t.addTableName(err)
+	return addTableName(err, t.relation.RelationName)
 }
 
 func (t *tableChanges) encodeInserts() *bytes.Buffer {
@@ -145,14 +145,4 @@ func (t *tableChanges) newMissingRowError(modification *change, rowCount int64) 
 	}
 	return sqlerror.New(sqlerror.ObjectNotInPrerequisiteState, "the publisher has changed the row (%s)=(%s) of table %s, which has %d such rows here",
 		strings.Join(names, ", "), strings.Join(values, ", "), t.quotedName, rowCount).WithHint("Insert that row as the publisher had it, or delete its duplicates.")
-}
-
-// addTableName names the table in an error that an operator must correct.
-func (t *tableChanges) addTableName(err error) error {
-	if err == nil || !needsOperator(err) {
-		return err
-	}
-	named := *sqlerror.From(err)
-	named.TableName, named.Context = t.relation.RelationName, "" // A line number would be that of the merged inserts.
-	return &named
 }

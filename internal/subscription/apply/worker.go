@@ -63,6 +63,16 @@ func needsOperator(err error) bool {
 	return strings.Contains("0A 22 23 42 54", code[:2]) || code == string(sqlerror.ObjectNotInPrerequisiteState)
 }
 
+// addTableName names the table in an error that an operator must correct.
+func addTableName(err error, name string) error {
+	if err == nil || !needsOperator(err) {
+		return err
+	}
+	named := *sqlerror.From(err)
+	named.TableName = name
+	return &named
+}
+
 func describeFailure(err error) string {
 	if !needsOperator(err) {
 		return err.Error()
@@ -72,7 +82,8 @@ func describeFailure(err error) string {
 		failure = failure.WithHint("Correct the rows or the constraints of table %q.", failure.TableName)
 	}
 	parts := []string{failure.Message + "."}
-	for _, part := range []string{failure.Detail, failure.Context, failure.Hint} {
+	// The context of a COPY has a line number that means nothing to the operator.
+	for _, part := range []string{failure.Detail, failure.Hint} {
 		if part != "" {
 			parts = append(parts, strings.TrimSuffix(part, ".")+".")
 		}
