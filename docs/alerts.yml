@@ -130,13 +130,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has dropped a column segment after an I/O or checksum error. Check its disk."
       - alert: TesselSubscriptionStopped
-        expr: max by (subscription) (tessel_subscription_stopped) == 1
+        expr: max(tessel_subscriptions_stopped) > 0
         labels: {severity: critical}
         annotations:
-          summary: "Subscription {{ $labels.subscription }} has stopped, and its publisher keeps all its log. tessel.subscriptions has the remedy."
+          summary: "A subscription has stopped, and its publisher keeps all its log. tessel.subscriptions has the remedy."
       - alert: TesselSubscriptionLagging
-        expr: min by (subscription) (tessel_subscription_lag_seconds) > 60
+        expr: max(tessel_subscription_lag_seconds) > 60
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "Subscription {{ $labels.subscription }} is over a minute behind its publisher."
+          summary: "A subscription is over a minute behind its publisher."

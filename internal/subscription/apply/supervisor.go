@@ -38,7 +38,7 @@ type Config struct {
 
 type supervisor struct {
 	Config
-	lags, stopped *prometheus.GaugeVec
+	maxLag, stoppedCount prometheus.Gauge
 	// running has the IDs of the subscriptions that have a worker on this gateway.
 	running sync.Map
 	workers sync.WaitGroup
@@ -48,13 +48,13 @@ type supervisor struct {
 
 // Start runs each enabled subscription that no other gateway runs. stop returns once all their sessions have ended.
 func Start(ctx context.Context, config Config) (stop func()) {
-	newGauge := func(name, help string) *prometheus.GaugeVec {
-		return promauto.With(config.Registerer).NewGaugeVec(prometheus.GaugeOpts{Name: name, Help: help}, []string{"subscription"})
+	newGauge := func(name, help string) prometheus.Gauge {
+		return promauto.With(config.Registerer).NewGauge(prometheus.GaugeOpts{Name: name, Help: help})
 	}
 	s := &supervisor{
-		Config:  config,
-		lags:    newGauge("tessel_subscription_lag_seconds", "How far the tables of an enabled subscription are behind its publisher."),
-		stopped: newGauge("tessel_subscription_stopped", "1 if an error has stopped the subscription until an operator enables it."),
+		Config:       config,
+		maxLag:       newGauge("tessel_subscription_lag_seconds", "The highest lag of an enabled subscription behind its publisher."),
+		stoppedCount: newGauge("tessel_subscriptions_stopped", "Subscriptions that an error has stopped until an operator enables them."),
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	s.workers.Go(func() {
@@ -81,20 +81,22 @@ func (s *supervisor) poll(ctx context.Context) error {
 	} else if len(subscriptions) == 0 {
 		s.emptyCatalog = snapshot
 	}
-	s.lags.Reset()
-	s.stopped.Reset()
+	var maxLag time.Duration
+	stoppedCount := 0
 	for _, subscription := range subscriptions {
-		if gauge := s.stopped.WithLabelValues(subscription.Name); subscription.GetState() == "stopped" {
-			gauge.Set(1)
+		if subscription.GetState() == "stopped" {
+			stoppedCount++
 		}
 		if lag, isKnown := subscription.GetLag(now); isKnown && subscription.IsEnabled {
-			s.lags.WithLabelValues(subscription.Name).Set(lag.Seconds())
+			maxLag = max(maxLag, lag)
 		}
 		status := subscription.Status
 		if subscription.IsEnabled && (status.GatewayName == "" || status.GatewayName == s.GatewayName || now.Sub(status.HeartbeatTS.Time()) > takeoverDelay) {
 			s.startWorker(ctx, subscription)
 		}
 	}
+	s.maxLag.Set(maxLag.Seconds())
+	s.stoppedCount.Set(float64(stoppedCount))
 	return nil
 }
 
