@@ -157,7 +157,7 @@ func (a *applier) findChanges(ctx context.Context, oid uint32, commitLSN pglogre
 	if index := slices.IndexFunc(a.pending, func(changes *tableChanges) bool { return changes.relation == relation }); index >= 0 {
 		return a.pending[index], nil
 	}
-	snapshot, err := a.Catalog.GetCurrentSnapshot(ctx)
+	snapshot, err := a.Catalog.FetchCurrentSnapshot(ctx)
 	if err != nil {
 		return nil, err
 	}
