@@ -23,7 +23,7 @@ A keepalive's LSN is how far the source has decoded, with the present time. Take
 ## Failures
 
 - A writer held the row lock of its progress key while its commit waited for a client's row lock, so `DISABLE` failed with 40001. A replica's commit now fails instead of waiting, and is retried.
-- Tables were matched against the cached catalog, which may be a second old on an idle gateway. A column that had just been added through another gateway then stopped the subscription, in 7 of 10 runs under load.
+- Tables were matched against the cached catalog, which may be a second old on an idle gateway. A column that had just been added through another gateway then stopped the subscription, in 7 runs of its test under load.
 - The first measurement loaded its schema with `pg_dump`, and applied almost nothing in three minutes. `ADD PRIMARY KEY` had left a hidden key, so each `UPDATE` was an index query that first verified the transaction's earlier row locks.
 
 ## Not built
