@@ -57,3 +57,17 @@ Column B counts the flags that vanished in step 3. Each of the others, except C,
 The checker became stricter in four ways. Every later statement must be fresh, not only a point read. A write that matched no row is compared too. A written key may have no commit since the first snapshot, where it used the last. And a 23505 needs a concurrent writer of an inserted key: any written key had been enough, as a new corruption of the self-test showed.
 
 Under row locks, the client cannot see at which timestamp a write has read its row. It need not: the lock is held until the commit, so the version must be the one just before the commit timestamp.
+
+## A review of the checker
+
+A model that had not written it found these gaps. For each, `self_test.py` has a corrupted record that passed before and is flagged now.
+
+| It accepted | Because | Now |
+| --- | --- | --- |
+| A stale snapshot in a transaction that later failed or got 40003 | Only successful transactions were checked for freshness. | Every recorded snapshot is checked. |
+| Any result of a failed writer that could be rerun, or ran during a fault | Its writes cannot be modeled without its locks. | Its queries of rows that it has not written are compared. |
+| 23505 against an insert that `ROLLBACK TO` had undone | The search dropped each operation without rows, savepoints included. | It keeps them, and ends at the failed statement. A concurrent commit explains a duplicate only if the key exists beside it. The workload now sends such transactions. |
+| A guarded debit at the commit timestamp of an exclusive lock's holder | Each whole transaction's guarded debit counted as an increment. | Only in a transaction of increments and inserts, and only beside increments |
+| 72000 for a young timestamp of a slow commit, or for a young transaction during a long fault | The age counted from the start of the commit's transaction, with 4 s of slack. | It counts from the last commit request at or below the timestamp, with 1 s. |
+
+One flag was false: a connection that had been idle since before a kill of its gateway reported its loss after the recovery. That is now excused if the transaction has no result yet.

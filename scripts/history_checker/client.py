@@ -68,6 +68,7 @@ class Client:
         self.gateway, self.user, self.kind = index % len(ports), "tessel", "final"
         self.connection: Connection | None = None
         self.settings: Record = {}
+        self.last_use_time = 0.0
         self.ids = itertools.count((index + 1) * IDS_PER_CLIENT)
         self.marker_offset = self.marker_value = self.last_read_ts = 0
         self.resolvers: list[threading.Thread] = []
@@ -88,7 +89,7 @@ class Client:
         changes += [f"SET {name} = '{value}'" for name, value in settings.items() if self.settings.get(name) != value]
         if changes:
             self.connection.run_simple("; ".join(changes))
-        self.settings = settings
+        self.settings, self.last_use_time = settings, time.monotonic()
         return self.connection
 
     def run_transaction(self, operations: list[Any], mode: str | None = None, begin: str | None = READ_COMMITTED, settings: Record | None = None,
@@ -110,9 +111,11 @@ class Client:
                 operations = [*operations, ["insert_row", *marker[:2], 1, 0, self.random.randrange(1000)]]
         if begin == READ_COMMITTED and mode != "interactive" and self.random.random() < 0.4 and all(op[0] not in ("set_savepoint", "lock_table") for op in operations):
             begin = None
+        idle_since = self.last_use_time if self.connection else time.monotonic()
         connection = self.get_connection(settings)
         record: Record = {"type": "transaction", "id": next(self.ids), "kind": self.kind, "gateway": self.gateway, "mode": mode, "begin": begin,
-                  "settings": settings, "marker": marker, "operations": [], "results": [], "timestamps": [], "error": None, **extra_fields, "start": time.monotonic()}
+                  "settings": settings, "marker": marker, "operations": [], "results": [], "timestamps": [], "error": None, **extra_fields,
+                  "idle_since": idle_since, "start": time.monotonic()}
         canceler, earlier_ts = None, self.get_recent_timestamp()
         if record.get("is_canceled"):
             canceler = threading.Timer(self.random.random() * 0.015, connection.send_cancel, [self.random.choice(self.ports)])

@@ -56,6 +56,11 @@ class History:
     def list_faults(self, start: float, end: float, margin_seconds: float = 0) -> list[Record]:
         return [fault for fault in self.faults if fault["kind"] != "none" and fault["start"] <= end and start <= fault["end"] + margin_seconds]
 
+    def get_last_request_time(self, timestamp: int) -> float:
+        """Return the last time at which a client has sent a commit that was acknowledged at or below timestamp, or 0."""
+        count = bisect.bisect_right(self.requested.minima, timestamp)
+        return self.requested.times[count - 1] if count else 0
+
     def decide_outcomes(self, report: Report) -> None:
         final = next((record for record in self.transactions if record["kind"] == "final" and not record["error"]), None)
         report.record_check("recovery_in_90s", final is not None, {}, "the final scan failed")

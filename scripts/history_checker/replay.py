@@ -15,11 +15,14 @@ from collections.abc import Iterator
 from client import READ_COMMITTED, Record, can_rerun, get_staleness_seconds, has_statement_snapshots
 from history import MAX_TIMESTAMP, History, get_commit_request_time
 from model import COLUMN_KEY, Database, LockedRows, Result, Snapshot, Transaction, Writes
-from operations import COLUMN_CHANGES, DDL_SQL, LOCKING_CHANGES, QUERY_WRITES, RANGE_WRITES, READ_SQL, REPLACING_CHANGES, SOURCE_TABLES, WITHOUT_SNAPSHOT, Operation, Row
+from operations import COLUMN_CHANGES, DDL_SQL, LOCKING_CHANGES, MAX_BIGINT, QUERY_WRITES, RANGE_WRITES, READ_SQL, REPLACING_CHANGES, SOURCE_TABLES, WITHOUT_SNAPSHOT, Operation, Row
 from report import Report
 
 INDEX_READS = ("find_tag", "scan_tag_index", "sum_bucket_index", "find_bucket")
 INSERTS = ("insert_row", "insert_if_absent", "insert_series", "copy_series", "import_series", "insert_time", "claim_key")
+BY_KEY_READS = ("get_row", "scan_range", "scan_backward", "sum_range", "declare_cursor")
+BY_KEY_WRITES = ("increment_row", "increment_returning", "debit_guarded", "set_balance", "insert_row", "insert_if_absent", "upsert_row", "set_tag", "delete_row")
+INCREMENTS = ("increment_row", "debit_guarded")
 DATA_ERROR_CODES = ("22003", "23505", "23514", "42701", "42703")
 # Above this number of rows that a range write may or may not have skipped, only all and none of them are tried.
 MAX_OPTIONAL_ROW_COUNT = 6
@@ -112,6 +115,28 @@ class Execution:
 
     def count_violations(self) -> tuple[int, int]:
         return len(self.mismatches), len(self.conflicts)
+
+
+def list_independent_queries(statements: list[Statement]) -> list[Statement]:
+    """Return the queries that read no row which an earlier statement may have written. Their results depend on their snapshots alone."""
+    queries, written_tables, written_keys = [], set(), set()
+    has_independent_cursor = False
+    for statement in statements:
+        name, table, *arguments = statement.operation
+        if name in BY_KEY_WRITES:
+            written_keys.add((table, arguments[0]))
+        elif name in DDL_SQL:
+            break
+        elif name not in READ_SQL:
+            written_tables.add(table)
+        else:
+            tables = list_named_tables(statement.operation)
+            low, high = (arguments[0], arguments[-1]) if name in BY_KEY_READS else (-MAX_BIGINT, MAX_BIGINT)
+            is_independent = not written_tables.intersection(tables) and not any(written in tables and low <= key <= high for written, key in written_keys)
+            has_independent_cursor = is_independent if name == "declare_cursor" else has_independent_cursor
+            if has_independent_cursor if name == "fetch_cursor" else is_independent:
+                queries.append(statement)
+    return queries
 
 
 class Replay:
@@ -228,7 +253,7 @@ class Replay:
             if locks_rows and is_point_write(operation):
                 successor, result = transaction.run_operation(operation, newest)
                 if successor.written_keys:
-                    is_increment = name == "increment_row" or (name == "debit_guarded" and record["mode"] != "interactive")
+                    is_increment = name == "increment_row" or (name == "debit_guarded" and self.may_share_timestamp(record, operation))
                     yield successor, result, 0, MAX_TIMESTAMP if is_increment or name in INSERTS else statement.lock_bound_ts
                     if statement.result == result:
                         return
@@ -252,6 +277,12 @@ class Replay:
                     yield successor, result, 0, MAX_TIMESTAMP
                 elif not successor.written_keys:
                     yield successor, result, 0, -1
+
+    def may_share_timestamp(self, record: Record, debit: Operation) -> bool:
+        """A guarded debit takes no row lock in a whole transaction of increments and inserts. It then shares a timestamp only with increments of its row."""
+        sharers = itertools.takewhile(lambda writer: writer["commit_ts"] == record.get("commit_ts"), reversed(self.writers.get((debit[1], debit[2]), ())))
+        return record["mode"] != "interactive" and all(name in (*INCREMENTS, "insert_row") for name, *_ in record["operations"]) and all(
+            name in INCREMENTS for sharer in sharers for name, table, *_ in sharer["operations"] if table == debit[1])
 
     def extend_execution(self, record: Record, execution: Execution, statement: Statement, newest: Snapshot) -> Iterator[Execution]:
         for transaction, result, snapshot_ts, seen_ts in self.list_steps(record, execution, statement, newest):
@@ -380,9 +411,14 @@ class Replay:
             return
         if record["error"] in DATA_ERROR_CODES:
             self.check_error(record, low_ts, high_ts if has_statement_snapshots(record) or "read_ts" not in record else low_ts)
-        # A failed rerun has other snapshots than its results, and a fault may have ended the row locks.
+        if can_rerun(record):
+            # It may be that of a later attempt than the results.
+            record = {name: value for name, value in record.items() if name != "read_ts"}
+            statements = self.list_statements(record)
+        # The tags of a rerunnable transaction's writes are provisional, and a fault may have ended the row locks.
         if can_rerun(record) or (self.locks_rows(record) and self.history.list_faults(record["start"], record["end"], 1)):
-            return
+            statements = list_independent_queries(statements[:len(record["results"])])
+            return self.compare_results(record, statements, self.find_executions(record, statements, Snapshot(self.database, high_ts))[0])
         statements = statements[:len(record["results"])]
         # All rows and tables that it had locked were in their newest versions at one time.
         lock_timestamps = self.list_transaction_snapshots(record, low_ts, high_ts) if self.locks_rows(record) or list_changed_tables(record) else [high_ts]
@@ -405,9 +441,11 @@ class Replay:
             # It inserts the value of a counter that it has locked, so a duplicate shows a conflict, and 40001 is due.
             return self.report.record_check("error_justified", False, record)
         # A write that has changed nothing may have had an earlier snapshot than the statement that failed.
-        effective = [operation for operation, result in itertools.zip_longest(record["operations"], record["results"]) if operation[0] in DDL_SQL or result != [0, []]]
+        executed = record["operations"][:len(record["results"]) + 1]
+        effective = [operation for operation, result in itertools.zip_longest(executed, record["results"])
+                     if operation[0] in (*DDL_SQL, *WITHOUT_SNAPSHOT) or result != [0, []]]
         writes: Writes = {}
-        for timestamp, operations in itertools.product(self.list_transaction_snapshots(record, low_ts, high_ts), (record["operations"], effective)):
+        for timestamp, operations in itertools.product(self.list_transaction_snapshots(record, low_ts, high_ts), (executed, effective)):
             transaction, snapshot = Transaction(), Snapshot(self.database, timestamp)
             for operation in operations:
                 transaction, result = transaction.run_operation(operation, snapshot)
@@ -420,15 +458,19 @@ class Replay:
             self.unexplained_duplicates.append((record, writes))
 
     def check_duplicate_errors(self) -> None:
-        """23505 without a duplicate in any one snapshot needs a concurrent writer of a key that the transaction inserted."""
+        """23505 without a duplicate in any one snapshot needs a concurrent commit before or after which a key that the transaction inserted exists."""
         for record, writes in self.unexplained_duplicates:
             keys = [*(("item_tag", row[1]) for (table, _), row in writes.items() if table == "item" and row),
                     *(key for operation in record["operations"] for key in list_inserted_keys(operation))]
             low_ts = self.history.acknowledged.get_maximum_before(record["start"])
             has_concurrent_writer = any((writer["commit_ts"] > low_ts or writer["end"] > record["start"]) and writer["start"] < record["end"]
-                                        for key in keys for writer in self.writers.get(key, ()))
+                                        and self.has_key_at(key, writer["commit_ts"]) for key in keys for writer in self.writers.get(key, ()))
             self.report.statistics["duplicates that only a concurrent writer explains"] += has_concurrent_writer
             self.report.record_check("error_justified", has_concurrent_writer, record)
+
+    def has_key_at(self, key: tuple[str, int], commit_ts: int) -> bool:
+        """Report whether key exists just before or after commit_ts. A tag has a writer only where it does."""
+        return key[0] == "item_tag" or any(row for _, row in self.database.tables[key[0]].list_versions(key[1], commit_ts - 1, commit_ts))
 
     def check_unique_index(self, record: Record, statements: list[Statement]) -> None:
         """The table has no duplicate tag in the snapshot of the statement that saw the valid index."""
