@@ -33,9 +33,6 @@ const (
 type stepPlanner func(region *routing.Region, hasSucceeded bool) (*protocol.ExecuteStepRequest, error)
 
 func (l *leader) runScheduler() {
-	if l.config.DisablesPlacement {
-		return
-	}
 	if l.cloneTable().Len() > 0 {
 		resumeBalancing := l.pauseBalancing()
 		l.tasks.Go(func() {
@@ -44,6 +41,9 @@ func (l *leader) runScheduler() {
 		})
 	}
 	for timeutil.Sleep(l.ctx, minScheduleInterval) {
+		if l.config.IsPlacementPaused != nil && l.config.IsPlacementPaused() {
+			continue
+		}
 		hasEnded, hasChanged := l.operatorEnds.Subscribe(), l.state.routeChanges.Subscribe()
 		var operators []*placement.Operator
 		l.state.inspect(func() { operators = l.state.scheduler.Schedule(time.Now()) })

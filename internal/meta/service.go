@@ -40,8 +40,8 @@ type Config struct {
 	// InitialStoreCount is the number of stores that a new cluster waits for. If it is 0, the cluster
 	// waits for placement.ReplicaCount stores, or for fewer once none has joined for 10 s.
 	InitialStoreCount int
-	// DisablesPlacement turns off the automatic repair, balancing and merging of regions.
-	DisablesPlacement bool
+	// IsPlacementPaused, if not nil, can suspend the automatic repair, balancing and merging of regions.
+	IsPlacementPaused func() bool
 	// MaxFanOut is that of routing.Router.
 	MaxFanOut int
 	// GetClockOffset, if not nil, shifts the wall clock of the oracle.

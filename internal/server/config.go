@@ -83,8 +83,8 @@ type Config struct {
 	// InitialStoreCount is the number of stores that a new cluster waits for. By default it waits
 	// for three, or for fewer once none has joined for 10 s. Only meta nodes use it.
 	InitialStoreCount int
-	// DisablesPlacement is for tests that place replicas themselves. Only meta nodes use it.
-	DisablesPlacement bool
+	// IsPlacementPaused is for tests that place replicas themselves. Only meta nodes use it.
+	IsPlacementPaused func() bool
 
 	// SQLListen is the "host:port" on which a gateway serves the PostgreSQL protocol.
 	SQLListen string

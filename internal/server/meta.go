@@ -31,7 +31,7 @@ func startMeta(ctx context.Context, node *node) error {
 		MaxFanOut:         config.MaxFanOut,
 		StoreDownTime:     config.StoreDownTime,
 		InitialStoreCount: config.InitialStoreCount,
-		DisablesPlacement: config.DisablesPlacement,
+		IsPlacementPaused: config.IsPlacementPaused,
 		GetClockOffset:    config.GetClockOffset,
 		Engine:            engine,
 		SyncCounter:       node.findSyncCounterDirectory(),

@@ -24,6 +24,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -93,6 +94,8 @@ type Cluster struct {
 	Network *memnet.Network
 	// Client is a client on the host "client".
 	*Client
+	// IsPlacementPaused suspends meta's repair, balancing and merging of regions.
+	IsPlacementPaused atomic.Bool
 
 	t             testing.TB
 	options       Options
@@ -214,6 +217,7 @@ func (c *Cluster) Restart(name string) {
 	if c.options.BackupVolume != nil {
 		config.FS = mountedFS{config.FS, c.options.BackupVolume}
 	}
+	config.IsPlacementPaused = c.IsPlacementPaused.Load
 	if c.options.ConfigureNode != nil {
 		c.options.ConfigureNode(&config)
 	}

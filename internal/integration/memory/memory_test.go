@@ -206,12 +206,6 @@ func TestShortInputsWithHugeResultsAreRefused(t *testing.T) {
 	})
 }
 
-func TestForgottenTransactionEndsByDefault(t *testing.T) {
-	harness.RunOnCluster(t, func(_ *testing.T, f harness.Fixture) {
-		f.First.RequireResult("SHOW idle_in_transaction_session_timeout", "1h")
-	})
-}
-
 func TestWideDefaultKeepsItsTableOutOfSegments(t *testing.T) {
 	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
 		f.First.Run("ALTER TABLE accounts ADD COLUMN terms text[] DEFAULT '{" + strings.Repeat("x", 48<<10) + "}'")
@@ -234,5 +228,9 @@ func TestTransactionThatAStoreCannotHoldIsRolledBack(t *testing.T) {
 		f.First.RequireError("INSERT INTO documents SELECT i, repeat('x', 500000) FROM generate_series(1, 150) i", sqlerror.OutOfMemory)
 		f.First.RequireResult("INSERT INTO documents SELECT i, repeat('x', 500000) FROM generate_series(1, 10) i", "INSERT 0 10")
 		f.Second.RequireResult("SELECT count(*) FROM documents", "10")
+
+		f.Second.RequireResult("INSERT INTO documents SELECT i, repeat('x', 500000) FROM generate_series(11, 160) i", "INSERT 0 150")
+		f.Second.RequireError("UPDATE documents SET body = repeat('y', 500000)", sqlerror.OutOfMemory)
+		f.First.RequireResult("SELECT count(*) FROM documents WHERE body LIKE 'x%'", "160")
 	})
 }

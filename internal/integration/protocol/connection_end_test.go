@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -12,6 +13,7 @@ import (
 
 	"tessel/internal/integration/harness"
 	"tessel/internal/sqlerror"
+	"tessel/internal/testcluster"
 )
 
 func TestFatalErrorFollowsTheResultOfACommit(t *testing.T) {
@@ -67,6 +69,24 @@ func TestSessionThatSendsDataIsNotIdle(t *testing.T) {
 		}
 		require.Equal(t, []string{"304", "SELECT 1"}, f.First.ListResponses())
 		requireFatalError(t, f.First, sqlerror.IdleInTransactionSessionTimeout)
+	})
+}
+
+func TestForgottenTransactionsEndByDefault(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := harness.StartFixture(t, testcluster.Options{MetaCount: 1, StoreCount: 1})
+		const countOpen = "SELECT count(*) FROM pg_stat_activity WHERE xact_start IS NOT NULL AND pid <> pg_backend_pid()"
+		connect := func() harness.Client { return harness.Client{Conn: f.Connect("gateway-1"), T: t} }
+		f.First.Run("CREATE TABLE numbers AS SELECT 1 AS n")
+		connect().Run("BEGIN; TABLE numbers")
+		connect().PgConn().Exec(t.Context(), "SELECT repeat('x', 1000) FROM numbers, generate_series(1, 100000)") // The client reads no row.
+		connect().SendMessages(harness.NewExecution("TABLE numbers"), &pgproto3.Flush{})
+
+		time.Sleep(time.Hour - 5*time.Second)
+		f.First.RequireResult(countOpen, "3")
+		time.Sleep(time.Minute)
+		f.First.RequireResult(countOpen, "0")
 	})
 }
 

@@ -17,7 +17,6 @@ import (
 	"tessel/internal/membership/abandon"
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
-	"tessel/internal/server"
 	"tessel/internal/sqlerror"
 	"tessel/internal/testcluster"
 )
@@ -60,6 +59,8 @@ func isolateRegion(f harness.Fixture, regionID string) (names []string) {
 
 // loseWritesOfRegion leaves the writes of change to one region only on a store that is down, and returns its name.
 func loseWritesOfRegion(f harness.Fixture, regionID string, change func()) string {
+	// Placement would move a region back into its copyset between the moves of isolateRegion.
+	f.IsPlacementPaused.Store(true)
 	names := isolateRegion(f, regionID)
 	f.Network.Partition(names[1:], []string{"meta-1"})
 	oldDisks := []*vfs.MemFS{f.CopyDisk(names[1]), f.CopyDisk(names[2])}
@@ -68,6 +69,7 @@ func loseWritesOfRegion(f harness.Fixture, regionID string, change func()) strin
 		f.Crash(name)
 	}
 	f.Network.Heal()
+	f.IsPlacementPaused.Store(false)
 	for i, disk := range oldDisks {
 		f.ReplaceDisk(names[i+1], disk)
 		f.Restart(names[i+1])
@@ -83,10 +85,7 @@ func findRegionAt(f harness.Fixture, offset int) string {
 func runDataLossTest(t *testing.T, schema string, test func(*testing.T, harness.Fixture)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		// Placement would move a region back into its copyset between the moves of isolateRegion.
-		f := harness.StartFixture(t, testcluster.Options{
-			MetaCount: 1, StoreCount: 6, AllowsCommitFaults: true, ConfigureNode: func(config *server.Config) { config.DisablesPlacement = true },
-		})
+		f := harness.StartFixture(t, testcluster.Options{MetaCount: 1, StoreCount: 6, AllowsCommitFaults: true})
 		for sql := range strings.SplitSeq(schema, ";") {
 			f.First.Run(sql)
 		}
