@@ -42,6 +42,9 @@ type Fragment struct {
 	// evaluatorSize is the bytes of the compiled expressions of one worker, or 0 if they are few.
 	evaluatorSize int64
 
+	// partitions is nil unless the table is partitioned.
+	partitions *partitionList
+
 	keyFilters []keyFilter
 	rowFilters []rowFilter
 	// outputFilter is nil, or applies the rowFilters with IsOnOutput.
@@ -79,7 +82,7 @@ func decodeFragment(ctx context.Context, encoded []byte, budget *Budget) (*Fragm
 	f := &Fragment{
 		execution:    x,
 		nodes:        []*plan.Node{root},
-		partitioning: message.Partitioning, rowFilters: message.RowFilters, output: newPartitionSet(budget),
+		partitioning: message.Partitioning, rowFilters: message.RowFilters, output: newPartitionSet(budget), partitions: message.Partitions,
 	}
 	vectorNodeCount := root.CountVectorNodes()
 	for _, key := range f.partitioning.Keys {

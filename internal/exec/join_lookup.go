@@ -33,7 +33,7 @@ func (x *execution) runLookupJoin(node *plan.Node, next sink) error {
 			return x.joinOnce(node, next, newBatchProducer(left), func(out consumer) error {
 				out, stopTimer := x.statistics.observe(right, out)
 				defer stopTimer()
-				return x.readSpans(right, spans, out)
+				return x.withPartitionSpans(right.FindScan(), spans, func(stored []keys.Span) error { return x.readSpans(right, stored, out) })
 			})
 		})
 	}

@@ -36,6 +36,16 @@ type spanBuilder struct {
 
 // withSpans passes the spans of the scan's ranges to use, and charges the pool for them until that returns.
 func (x *execution) withSpans(scan *plan.Scan, use func(spans []keys.Span, isExact bool) error) error {
+	if scan.Partitions == nil {
+		return x.withTableSpans(scan, use)
+	}
+	return x.withTableSpans(scan, func(spans []keys.Span, isExact bool) error {
+		return x.withPartitionSpans(scan, spans, func(stored []keys.Span) error { return use(stored, isExact) })
+	})
+}
+
+// withTableSpans is withSpans under the key prefix of scan.Table.
+func (x *execution) withTableSpans(scan *plan.Scan, use func(spans []keys.Span, isExact bool) error) error {
 	if len(scan.Ranges) == 0 {
 		return use([]keys.Span{keys.TableSpan(scan.Table.ID)}, true)
 	}

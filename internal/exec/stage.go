@@ -232,7 +232,7 @@ func (r *stageRun) newRequest(stage *preparedStage, output partitioning) (reques
 		input.isFinal = true
 		request.Inputs = append(request.Inputs, StageInput{Delivered: input.rows, Outputs: input.outputs})
 	}
-	request.Fragment, err = r.encodeFragment(stage.node, stage.broadcasts, output)
+	request.Fragment, err = r.encodeFragment(stage.node, stage.broadcasts, output, nil)
 	return request, err
 }
 

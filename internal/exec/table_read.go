@@ -37,6 +37,9 @@ func (x *execution) readSpans(node *plan.Node, spans []keys.Span, out consumer) 
 	if node.Kind == plan.KindGet {
 		return x.runGet(node, spans, out.newSink())
 	}
+	if partitions := node.FindScan().Partitions; partitions != nil && partitions.FirstRows != nil && partitions.FirstRows.IsByBound {
+		return x.gatherFirstPartitions(node, spans, out)
+	}
 	return x.runGather(node, spans, out)
 }
 
@@ -46,11 +49,15 @@ func (x *execution) runGet(node *plan.Node, spans []keys.Span, next sink) error 
 	for i, span := range spans {
 		rowKeys[i] = span.Start
 	}
-	slices.SortFunc(rowKeys, bytes.Compare)
+	if scan.Partitions != nil && scan.IsOrdered {
+		slices.SortFunc(rowKeys, compareKeySuffixes)
+	} else {
+		slices.SortFunc(rowKeys, bytes.Compare)
+	}
 	if rowKeys = slices.CompactFunc(rowKeys, bytes.Equal); scan.IsReverse {
 		slices.Reverse(rowKeys)
 	}
-	decoder, next := x.newRowDecoder(node, next)
+	emit := x.newRowEmitter(scan, next)
 	memory := &admission.MemoryAccount{Pool: x.budget.account.Pool, Limit: maxGetSize}
 	defer memory.Clear()
 	for keyCount, isReserved := vector.BatchSize, false; len(rowKeys) > 0; {
@@ -69,12 +76,25 @@ func (x *execution) runGet(node *plan.Node, spans []keys.Span, next sink) error 
 		case memory.GetUsed() < vector.MaxBatchBytes:
 			keyCount = min(2*keyCount, vector.BatchSize)
 		}
-		if err := x.emitStoredRows(decoder, chunk, values, next); err != nil {
+		if err := emit(chunk, values); err != nil {
 			return err
 		}
 		rowKeys, _ = rowKeys[len(chunk):], memory.Resize(0) // Only growth fails.
 	}
 	return nil
+}
+
+// rowEmitter decodes and filters the rows of a Get. A value is nil if its key has no row.
+type rowEmitter func(rowKeys []keys.Key, values [][]byte) error
+
+func (x *execution) newRowEmitter(scan *plan.Scan, next sink) rowEmitter {
+	if scan.Partitions != nil {
+		return x.newPartitionEmitter(scan, next)
+	}
+	decoder, next := x.newRowDecoder(scan, next)
+	return func(rowKeys []keys.Key, values [][]byte) error {
+		return x.emitStoredRows(decoder, rowKeys, values, next)
+	}
 }
 
 // emitStoredRows passes the rows whose values are not nil to next.
@@ -97,15 +117,14 @@ func (x *execution) emitStoredRows(decoder *rowcodec.Decoder, rowKeys []keys.Key
 }
 
 // newRowDecoder returns the decoder of a Get, and the sink that filters its batches.
-func (x *execution) newRowDecoder(node *plan.Node, next sink) (*rowcodec.Decoder, sink) {
-	scan := node.Scan
+func (x *execution) newRowDecoder(scan *plan.Scan, next sink) (*rowcodec.Decoder, sink) {
 	codec := rowcodec.New(scan.Table)
 	if scan.Filter == nil {
 		return codec.NewDecoder(scan.Columns), next
 	}
 	ordinals := slices.Concat(scan.Columns, scan.Filter.Columns())
 	filter := scan.Filter.MapColumns(func(ordinal int) int { return slices.Index(ordinals, ordinal) })
-	predicate, output := expr.Compile(filter, x.environment), vector.NewBatch(node.Types)
+	predicate, output := expr.Compile(filter, x.environment), vector.NewBatch(scan.Table.ListTypes(scan.Columns))
 	return codec.NewDecoder(ordinals), func(batch *vector.Batch) error {
 		rows, err := predicate.Select(batch, nil)
 		if err != nil {
@@ -202,6 +221,6 @@ func (x *execution) newGatherRequest(node *plan.Node, spans []keys.Span, output 
 			return nil, err
 		}
 	}
-	request.Fragment, err = x.encodeFragment(node, broadcasts, output)
+	request.Fragment, err = x.encodeFragment(node, broadcasts, output, x.listPartitions(node, spans))
 	return request, err
 }

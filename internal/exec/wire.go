@@ -28,11 +28,13 @@ type fragmentMessage struct {
 	// Partitioning is that of the stage that receives the output. It has no keys if the gateway does.
 	Partitioning partitioning `cbor:"6,keyasint,omitzero"`
 	RowFilters   []rowFilter  `cbor:"7,keyasint,omitempty"`
+	// Partitions is nil unless the fragment scans a partitioned table.
+	Partitions *partitionList `cbor:"12,keyasint,omitempty"`
 }
 
 // encodeFragment returns the message for a Gather or a Stage node.
-func (x *execution) encodeFragment(node *plan.Node, broadcasts [][]byte, output partitioning) (encoded []byte, err error) {
-	message := fragmentMessage{Version: wireVersion, Broadcasts: broadcasts, CountsRows: x.statistics != nil, Partitioning: output}
+func (x *execution) encodeFragment(node *plan.Node, broadcasts [][]byte, output partitioning, partitions *partitionList) (encoded []byte, err error) {
+	message := fragmentMessage{Version: wireVersion, Broadcasts: broadcasts, CountsRows: x.statistics != nil, Partitioning: output, Partitions: partitions}
 	if node.Kind == plan.KindGather {
 		message.RowFilters = x.rowFilters[node.FindScan()]
 		x.annotateRowFilters(node)

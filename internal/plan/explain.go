@@ -129,6 +129,9 @@ func (d *description) describeScan(node *Node) {
 	for _, keyRange := range scan.Ranges {
 		d.addProperty("Key Range", d.formatRange(keyColumns, keyRange))
 	}
+	if scan.Partitions != nil {
+		d.describePartitions(scan.Partitions)
+	}
 	d.addProperty("Filter", d.format(tableColumns, scan.Filter))
 }
 

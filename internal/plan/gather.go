@@ -74,7 +74,7 @@ func (n *Node) IsGroupedByKeyPrefix() bool {
 		source = source.Inputs[0]
 	}
 	keys, scan := n.Aggregate.GroupBy, source.Scan
-	return scan != nil && len(keys) <= len(scan.Table.PrimaryKey) && !slices.ContainsFunc(keys, func(key *expr.Expr) bool {
+	return scan != nil && scan.Partitions == nil && len(keys) <= len(scan.Table.PrimaryKey) && !slices.ContainsFunc(keys, func(key *expr.Expr) bool {
 		column, isFound := n.Inputs[0].FindScanColumn(key)
 		return !isFound || !slices.Contains(scan.Table.PrimaryKey[:len(keys)], scan.Columns[column])
 	})

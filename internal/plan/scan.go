@@ -22,6 +22,8 @@ type Scan struct {
 	// Filter, Project, Join and Limit in the fragment, and the Gather, retain it.
 	IsOrdered bool `cbor:"4,keyasint,omitempty"`
 	IsReverse bool `cbor:"5,keyasint,omitempty"`
+	// Partitions is nil unless the table is partitioned.
+	Partitions *Partitions `cbor:"6,keyasint,omitempty"`
 	// RowCount estimates the output, and DistinctCounts the values in the table of each of Columns. 0 is unknown.
 	RowCount       float64   `cbor:"-"`
 	DistinctCounts []float64 `cbor:"-"`

@@ -13,6 +13,7 @@
 package rowcodec
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -28,11 +29,11 @@ import (
 type Codec struct {
 	table    *schema.Table
 	keyTypes []types.Type
-	// valueOrdinals lists the columns that values store, in ascending order.
+	// valueOrdinals lists the columns that values store, by ascending column ID.
 	valueOrdinals []int
 }
 
-// New returns the codec of table, which must be valid.
+// New returns the codec of table, which must be valid, except that its columns may be in any order.
 func New(table *schema.Table) *Codec {
 	c := &Codec{
 		table:         table,
@@ -44,6 +45,7 @@ func New(table *schema.Table) *Codec {
 			c.valueOrdinals = append(c.valueOrdinals, ordinal)
 		}
 	}
+	slices.SortFunc(c.valueOrdinals, func(a, b int) int { return cmp.Compare(table.Columns[a].ID, table.Columns[b].ID) })
 	return c
 }
 

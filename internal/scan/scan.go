@@ -17,6 +17,7 @@ package scan
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 
@@ -49,6 +50,8 @@ type Options struct {
 	RowCountHint int
 	// Segments, if not nil, serves the scan wherever it has a segment.
 	Segments *segment.Store
+	// Partitions is nil unless Table is partitioned.
+	Partitions *PartitionOptions
 }
 
 // Scan is a prepared scan. It is safe for concurrent use.
@@ -63,10 +66,16 @@ type Scan struct {
 	segments *segment.Table
 	// isShort is set if it could read segments, but expects the row store to be faster.
 	isShort bool
+	// partitions is nil for a plain table. Otherwise the scan only delegates to them; segmentedPart is one with segments, or nil.
+	partitions    map[keys.TableID]*partitionScan
+	segmentedPart *Scan
 }
 
 // New prepares a scan.
 func New(options Options) *Scan {
+	if options.Partitions != nil {
+		return newPartitioned(options)
+	}
 	s := &Scan{options: options, codec: rowcodec.New(options.Table), ordinals: slices.Clone(options.Columns)}
 	s.filter = options.Filter.MapColumns(func(ordinal int) int {
 		if !slices.Contains(s.ordinals, ordinal) {
@@ -85,12 +94,15 @@ func New(options Options) *Scan {
 }
 
 // UsesSegments reports whether the scan reads column segments wherever they exist.
-func (s *Scan) UsesSegments() bool { return s.segments != nil }
+func (s *Scan) UsesSegments() bool { return s.segments != nil || s.segmentedPart != nil }
 
 // BuildSegments builds the missing segments of the regions within spans, on up to workerCount
 // goroutines. They serve only views that are taken afterwards. It does nothing for a scan that
 // is ordered or may stop early, because such a scan reads few of those regions per request.
 func (s *Scan) BuildSegments(ctx context.Context, spans []keys.Span, workerCount int) (wasMissing bool) {
+	if s.partitions != nil {
+		return s.buildPartitionSegments(ctx, spans, workerCount)
+	}
 	return s.segments != nil && !s.options.IsOrdered && s.options.RowCountHint <= 0 && s.segments.BuildRegions(ctx, spans, workerCount)
 }
 
@@ -108,7 +120,7 @@ type Morsel struct {
 
 // LacksSegment reports whether morsel reads the row store although the scan could use segments.
 func (s *Scan) LacksSegment(morsel *Morsel) bool {
-	return s.segments != nil && !s.options.IsOrdered && morsel.segment == nil
+	return s.getPart(morsel.Span).segments != nil && !s.options.IsOrdered && morsel.segment == nil
 }
 
 // EstimateCost returns about the number of bytes of the row store that take as long to
@@ -125,7 +137,7 @@ func (m *Morsel) EstimateCost() int64 {
 // its predicates and operators process every entry of a dictionary once.
 func (s *Scan) EstimateWorkerCost() int64 {
 	const bytesPerEntry = 256
-	if s.segments == nil {
+	if s = cmp.Or(s.segmentedPart, s); s.segments == nil {
 		return 0
 	}
 	return int64(s.segments.CountSharedEntries(s.ordinals)) * bytesPerEntry
@@ -137,7 +149,7 @@ func (s *Scan) EstimateWorkerCost() int64 {
 // keys outside the span.
 func (s *Scan) AppendMorsels(morsels []Morsel, view *mvcc.View, patches []mvcc.Patch) []Morsel {
 	whole := Morsel{Span: view.Span, view: view, patches: mvcc.SelectPatches(patches, view.Span)}
-	if s.segments == nil || s.options.IsOrdered {
+	if s = s.getPart(view.Span); s.segments == nil || s.options.IsOrdered {
 		return append(morsels, whole)
 	}
 	s.segments.VisitSegments(view, func(span keys.Span, source *segment.Segment) {

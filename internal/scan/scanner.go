@@ -45,10 +45,15 @@ type Scanner struct {
 	blocks *blockScanner
 	// merger is nil until the first ordered block.
 	merger *blockMerger
+	// partitioned replaces all the state above if the table is partitioned.
+	partitioned *partitionScanner
 }
 
 // NewScanner returns a scanner, which must be closed before the views that it has read.
 func (s *Scan) NewScanner() *Scanner {
+	if s.partitions != nil {
+		return &Scanner{scan: s, partitioned: &partitionScanner{}}
+	}
 	scanner := &Scanner{scan: s, decoder: s.codec.NewDecoder(s.ordinals), iterator: mvcc.Iterator{MaxDeletionCount: maxDeletionCount}}
 	if s.filter != nil {
 		scanner.filter = expr.Compile(s.filter, s.options.Environment)
@@ -62,6 +67,9 @@ func (s *Scan) NewScanner() *Scanner {
 // non-empty prefix of that span, or a suffix in a reverse scan. An unordered morsel
 // that reads a segment is short and always runs to its end.
 func (s *Scanner) Run(ctx context.Context, morsel *Morsel, consume Consumer) (covered keys.Span, err error) {
+	if s.partitioned != nil {
+		return s.runPartition(ctx, morsel, consume)
+	}
 	if s.scan.segments != nil && s.scan.options.IsOrdered {
 		return s.runOrdered(ctx, morsel, consume)
 	}
@@ -75,11 +83,19 @@ func (s *Scanner) isPastDeadline() bool { return !s.Deadline.IsZero() && time.No
 
 // Close releases the scanner's hold on the views that it has read.
 func (s *Scanner) Close() error {
+	if s.partitioned != nil && s.partitioned.current != nil {
+		return s.partitioned.current.Close()
+	}
+	s.releaseBlocks()
+	return s.iterator.Close()
+}
+
+// releaseBlocks drops the state that belongs to the segments of one table.
+func (s *Scanner) releaseBlocks() {
 	if s.blocks != nil {
 		decodedPool.Put(s.blocks.decoded)
 		s.blocks = nil
 	}
-	return s.iterator.Close()
 }
 
 // filterAndDeliver passes the rows of batch that satisfy the filter to consume.

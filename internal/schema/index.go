@@ -38,6 +38,8 @@ type Index struct {
 	// AddedVersion is the version of the table that has added the index, or 0 if release 0.1.0 has.
 	AddedVersion Version      `cbor:",omitempty"`
 	Number       ObjectNumber `cbor:",omitempty"`
+	// ParentNumber, if not 0, is the Number of the partitioned table's index to which this one of a partition is attached.
+	ParentNumber ObjectNumber `cbor:",omitempty"`
 }
 
 // IndexExpression is a computed key column of an index.

@@ -95,6 +95,9 @@ type Table struct {
 	AcceptedEpoch uint64 `cbor:",omitempty"`
 	// LastIndexNumber and LastCheckNumber are the numbers that AssignObjectNumbers has assigned last.
 	LastIndexNumber, LastCheckNumber ObjectNumber `cbor:",omitempty"`
+	// At most one of PartitionKey and PartitionOf is set.
+	PartitionKey *PartitionKey   `cbor:",omitempty"`
+	PartitionOf  *PartitionBound `cbor:",omitempty"`
 }
 
 // MaxColumnID limits the columns of a table, dropped ones included, as in PostgreSQL.

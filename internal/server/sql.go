@@ -87,6 +87,7 @@ func (n *node) serveSQL(ctx context.Context, router *routing.Router, peerServer 
 	})
 	defer engine.Close()
 	background.Go(func() { engine.DropAbandonedSchemas(ctx) })
+	background.Go(func() { engine.MaintainPartitions(ctx) })
 	defer fragments.Drain(ctx)
 	return pgwire.NewServer(engine, config.Credentials, config.Logger).Serve(ctx, n.listener, pgwire.Shutdown{Start: stopping, Delay: config.ShutdownDelay})
 }

@@ -8,6 +8,7 @@ import (
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
 	"tessel/internal/txn"
+	"tessel/internal/types"
 )
 
 // TrySplitAt waits for at most splitTimeout, and for the statement's remaining time divided by splitTimeoutDivisor.
@@ -32,6 +33,11 @@ func (c *Catalog) NewEditor(ctx context.Context, transaction *txn.Transaction, s
 
 // Snapshot returns the catalog with the changes so far.
 func (e *Editor) Snapshot() *Snapshot { return e.snapshot }
+
+// GetTime returns the time of the transaction's snapshot, as a timestamptz.
+func (e *Editor) GetTime() int64 {
+	return types.TimestampFromTime(e.transaction.GetStatementTS().Time())
+}
 
 // AllocateID returns an ID that is never returned again, even if the transaction rolls back.
 func (e *Editor) AllocateID(ctx context.Context) (keys.TableID, error) {

@@ -150,19 +150,37 @@ func (c *Catalog) refreshSizes(ctx context.Context) error {
 
 // loadSizes charges each region to the table of its start key.
 func (c *Catalog) loadSizes(ctx context.Context, tables ...*schema.Table) error {
-	spans := make([]keys.Span, len(tables))
+	snapshot, storageIDs := c.getNewestSnapshot(), make([][]keys.TableID, len(tables))
+	var spans []keys.Span
 	for i, table := range tables {
-		spans[i] = keys.TableSpan(table.ID)
+		storageIDs[i] = listRowStorageIDs(table, snapshot.findPartitioned(table))
+		for _, id := range storageIDs[i] {
+			spans = append(spans, keys.TableSpan(id))
+		}
 	}
 	sizes, err := c.meta.MeasureTables(ctx, spans...)
 	if err != nil {
 		return err
 	}
-	for _, table := range tables {
+	for i, table := range tables {
 		c.estimates.update(table.ID, func(entry *estimateEntry) {
-			entry.sizeBytes = sizes[table.ID].GetSizeBytes()
-			entry.refreshTime = time.Now().Add(minEstimateAge + time.Duration(sizes[table.ID].GetRegionCount())*estimateAgePerRegion)
+			entry.sizeBytes, entry.refreshTime = 0, time.Now().Add(minEstimateAge)
+			for _, id := range storageIDs[i] {
+				entry.sizeBytes += sizes[id].GetSizeBytes()
+				entry.refreshTime = entry.refreshTime.Add(time.Duration(sizes[id].GetRegionCount()) * estimateAgePerRegion)
+			}
 		})
 	}
 	return nil
+}
+
+// listRowStorageIDs returns the key prefixes of the rows of table. partitioned is nil, or its partitions.
+func listRowStorageIDs(table *schema.Table, partitioned *Partitioned) (ids []keys.TableID) {
+	if partitioned == nil {
+		return []keys.TableID{table.ID}
+	}
+	for _, member := range partitioned.Members {
+		ids = append(ids, member.Table.ID)
+	}
+	return ids
 }

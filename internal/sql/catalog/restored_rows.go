@@ -45,6 +45,10 @@ func (r *Restoration) prepareTranslators() error {
 func (r *Restoration) translateTable(old *schema.Table) *schema.Table {
 	table := old.Clone()
 	table.ID = r.newIDs[table.ID]
+	if old.PartitionOf != nil {
+		table.PartitionOf = new(*old.PartitionOf)
+		table.PartitionOf.ParentID = r.newIDs[old.PartitionOf.ParentID]
+	}
 	for i := range table.Indexes {
 		table.Indexes[i].ID = r.newIDs[table.Indexes[i].ID]
 	}

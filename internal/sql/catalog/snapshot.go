@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sync"
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
@@ -19,6 +20,8 @@ type Snapshot struct {
 	roles   map[RoleID]*Role
 	// base is set if the snapshot has uncommitted changes, to the state without them.
 	base *Snapshot
+	// partitioned caches GetPartitioned, by the relation ID.
+	partitioned sync.Map
 }
 
 // qualifiedName has no schemaName for a schema.
@@ -91,7 +94,9 @@ func (s *Snapshot) HasUncommittedChanges() bool { return s.base != nil }
 
 // ListNewUniqueIndexes returns the IDs of the building unique indexes that the uncommitted changes have added to table.
 func (s *Snapshot) ListNewUniqueIndexes(table *Relation) (indexIDs []keys.TableID) {
-	if s.base == nil || s.IsNewTable(table) {
+	if s.base != nil && table.IsPartitioned() {
+		return s.listNewUniqueIndexes(s.GetPartitioned(table))
+	} else if s.base == nil || s.IsNewTable(table) {
 		return nil
 	}
 	for _, index := range table.Table.Indexes {

@@ -49,9 +49,16 @@ func (c *Catalog) Analyze(ctx context.Context, table *schema.Table) error {
 	if err := c.loadSizes(ctx, table); err != nil {
 		return err
 	}
-	regions, err := c.meta.ListRegions(ctx, keys.TableSpan(table.ID))
-	if err != nil {
-		return err
+	source, partitioned := tablescan.Source{Table: table}, c.getNewestSnapshot().findPartitioned(table)
+	if partitioned != nil {
+		table, source.Table, source.Partitions = partitioned.Parent.Table, partitioned.Table, partitioned.Set
+	}
+	for _, id := range listRowStorageIDs(table, partitioned) {
+		regions, err := c.meta.ListRegions(ctx, keys.TableSpan(id))
+		if err != nil {
+			return err
+		}
+		source.Parts = append(source.Parts, regions)
 	}
 	entry, _ := c.estimates.getEntry(table)
 	reader, err := c.transactions.Begin(ctx)
@@ -63,7 +70,7 @@ func (c *Catalog) Analyze(ctx context.Context, table *schema.Table) error {
 	scanner := tablescan.Scanner{Reader: &distributor.Reader{Router: c.router, Transaction: reader, MemoryPool: c.memory, BypassesSegments: true}}
 	memory := c.memory.NewBoundedAccount(maxSampleBytes)
 	defer memory.Clear()
-	sample, err := scanner.Sample(ctx, table, statistics.ListOrdinals(table), regions, float64(entry.sizeBytes)/entry.rowBytes, memory)
+	sample, err := scanner.Sample(ctx, source, statistics.ListOrdinals(table), float64(entry.sizeBytes)/entry.rowBytes, memory)
 	if err != nil {
 		return err
 	}

@@ -101,6 +101,10 @@ func (b *binder) bindRangeVar(outer *scope, name *pg.RangeVar) source {
 	if found.ViewQuery != "" {
 		return b.recordOrigins(found, b.newSource(b.bindView(found), rangeEntry{schemaName: found.Schema, name: found.Name}, name.Alias))
 	}
+	if found.Partitions != nil && !name.Inh {
+		found = new(*found)
+		found.Partitions = found.Partitions.WithoutMembers() // ONLY
+	}
 	return b.bindNamedTable(found, name)
 }
 
@@ -138,7 +142,7 @@ func (r *Relation) hasSameName(other *Relation) bool {
 
 // bindTable returns the scan of a stored or virtual table.
 func (b *binder) bindTable(found *Relation, alias *pg.Alias) source {
-	scan := logical.Scan{Table: found.Table, RowCount: defaultTableRowCount, Statistics: found.Statistics}
+	scan := logical.Scan{Table: found.Table, RowCount: defaultTableRowCount, Statistics: found.Statistics, Partitions: found.Partitions}
 	if found.Table == nil {
 		scan = logical.Scan{Table: &schema.Table{Name: found.Name}, VirtualSchema: found.Schema, RowCount: defaultVirtualRowCount}
 		for _, column := range found.Columns {

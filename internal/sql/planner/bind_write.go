@@ -22,6 +22,7 @@ type writeTarget struct {
 func (b *binder) bindWriteTarget(name *pg.RangeVar, required privilege.Set) writeTarget {
 	found := b.lookupRelation(name, required)
 	rejectIf(found.ViewQuery != "", "a write to a view")
+	rejectIf(found.Partitions != nil && !name.Inh, "a write to ONLY a partitioned table")
 	if found.Table == nil {
 		fail(sqlerror.InsufficientPrivilege, "system table %q is read-only", found.Name)
 	}

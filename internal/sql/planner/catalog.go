@@ -1,10 +1,13 @@
 package planner
 
 import (
+	"slices"
+
 	"tessel/internal/expr"
 	"tessel/internal/keys"
 	"tessel/internal/schema"
 	"tessel/internal/sql/statistics"
+	"tessel/internal/tablepartition"
 	"tessel/internal/types"
 )
 
@@ -27,6 +30,8 @@ type Relation struct {
 	IsStored bool
 	// Table is set for a stored table.
 	Table *schema.Table
+	// Partitions is set for a partitioned table. Table is then its Table.
+	Partitions *tablepartition.Set
 	// NewIndexIDs has the building indexes of Table that the transaction has added itself. ON CONFLICT and GROUP BY may rely on them.
 	NewIndexIDs []keys.TableID
 	// ViewQuery is the SELECT statement of a view.
@@ -41,7 +46,7 @@ type Relation struct {
 }
 
 // TableOIDColumn is hidden in a virtual table.
-const TableOIDColumn = "tableoid"
+const TableOIDColumn = tablepartition.OIDColumn
 
 // Column is a column of a virtual table or of a result.
 type Column struct {
@@ -50,4 +55,24 @@ type Column struct {
 	// Origin and SourceType are set only in a result. SourceType is the type before a regclass is converted to its name.
 	Origin     Origin
 	SourceType types.Type
+}
+
+// VisitStoredTables passes Table and its partitions to visit, if r is a stored table. It returns the first error.
+func (r *Relation) VisitStoredTables(visit func(*schema.Table) error) error {
+	if r.Table == nil || !r.IsStored {
+		return nil
+	}
+	err := visit(r.Table)
+	for i := 0; r.Partitions != nil && i < len(r.Partitions.Members) && err == nil; i++ {
+		err = visit(r.Partitions.Members[i].Table)
+	}
+	return err
+}
+
+// HasStorageID reports whether the key prefix id has rows or index entries of r.
+func (r *Relation) HasStorageID(id keys.TableID) bool {
+	if r.Partitions != nil {
+		return r.Partitions.FindStorageID(id) != tablepartition.NotFound
+	}
+	return r.Table != nil && slices.Contains(r.Table.ListStorageIDs(), id)
 }

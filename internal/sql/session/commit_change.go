@@ -44,7 +44,7 @@ func (s *Session) prepareChange(ctx context.Context) error {
 			return err
 		}
 		t.buffer.Transaction.TableLockTS = lockTS // A holder must wait for no row, whose owner may wait for it.
-		if err := s.tableLocks.CheckEarlyReads(ctx, t.snapshot, t.tableReads, t.writtenTables); err != nil {
+		if err := s.tableLocks.CheckEarlyReads(ctx, t.snapshot, addPartitionReads(t.snapshot.WithoutUncommittedChanges(), t.tableReads), t.writtenTables); err != nil {
 			return err
 		}
 	}

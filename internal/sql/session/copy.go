@@ -179,7 +179,7 @@ func (x *execution) newCopyLoader(node *pg.CopyStmt) (*copyLoader, error) {
 		return nil, err
 	}
 	x.session.transaction.recordRewrite(relation, nil)
-	table := relation.Table
+	table := x.snapshot.GetRowFormat(relation).GetDefinition()
 	names := x.session.engine.newStoredResolver(x.ctx, x.snapshot)
 	checks, err := planner.BindChecks(names, table)
 	if err != nil {

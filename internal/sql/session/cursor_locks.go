@@ -21,7 +21,7 @@ var errUnreplacedRow = sqlerror.Unsupported("a change of an unfetched row within
 type cursorLocks struct {
 	planned *planner.Statement
 	// tables has the table of each of planned.Locks.
-	tables      []*catalog.Relation
+	tables      []catalog.RowFormat
 	transaction *txn.Transaction
 	// view is the state of transaction that the query has read.
 	view *txn.Transaction
@@ -35,7 +35,7 @@ func (r *statementReader) newCursorLocks(offsetRows [][]types.Datum) (*cursorLoc
 	transaction := r.session.transaction.buffer.Transaction
 	locks := &cursorLocks{planned: r.planned, transaction: transaction, view: r.rows, lockTS: transaction.GetLockTS()}
 	for _, lock := range r.planned.Locks {
-		table := r.snapshot.LookupTable(lock.Table)
+		table := r.getLockedFormat(lock)
 		locks.tables = append(locks.tables, table)
 		for _, row := range offsetRows {
 			key := encodeLockedKey(table, lock, row)
@@ -101,7 +101,7 @@ func (x *execution) restoreLocks(locks *cursorLocks, batch *vector.Batch) error 
 		if rowKeys == nil {
 			continue
 		}
-		if err := x.beginWrite(lockCommand, locks.tables[i]); err != nil {
+		if err := x.beginWrite(lockCommand, locks.tables[i].Table); err != nil {
 			return err
 		}
 		locks.transaction.LockTimeout = x.settings.LockTimeout

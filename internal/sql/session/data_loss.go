@@ -7,7 +7,7 @@ func (x *execution) checkTablesIntact(planned *cachedPlan) error {
 		return nil
 	}
 	for _, dependency := range planned.Dependencies {
-		if err := cluster.Catalog.CheckTableIntact(dependency.Table); err != nil && dependency.IsStored {
+		if err := dependency.VisitStoredTables(cluster.Catalog.CheckTableIntact); err != nil {
 			return err
 		}
 	}

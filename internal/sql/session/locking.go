@@ -80,8 +80,11 @@ func (x *execution) lockPointFirst(planned *planner.Statement) (isLocked bool, e
 	if len(planned.Locks) != 1 || planned.Locks[0].Key == nil || planned.Locks[0].IsShared || x.pinned != nil || buffer.Transaction.IsRepeatableRead {
 		return false, nil
 	}
-	key, err := dml.EvaluateKey(x.snapshot.LookupTable(planned.Locks[0].Table), planned.Locks[0].Key, &x.environment)
+	table := x.getLockedFormat(planned.Locks[0])
+	key, err := dml.EvaluateKey(table, planned.Locks[0].Key, &x.environment)
 	if key == nil {
+		return false, err
+	} else if err := x.useOwners(table, key); err != nil {
 		return false, err
 	}
 	mark := buffer.Transaction.MarkLocks()
@@ -180,17 +183,17 @@ func (r *statementReader) lockCandidates(candidates [][]types.Datum, neededCount
 // lockedRow is the row of one table in a row of a query.
 type lockedRow struct {
 	txn.LockedRow
-	table *catalog.Relation
+	table catalog.RowFormat
 	key   keys.Key
 }
 
 // encodeLockedKey returns the key of the row of table in a row of a query.
-func encodeLockedKey(table *catalog.Relation, lock planner.Lock, row []types.Datum) keys.Key {
+func encodeLockedKey(table catalog.RowFormat, lock planner.Lock, row []types.Datum) keys.Key {
 	keyValues := make([]types.Datum, len(lock.KeyColumns))
 	for i, column := range lock.KeyColumns {
 		keyValues[i] = row[column]
 	}
-	return table.Codec().AppendKeyPrefix(nil, keyValues)
+	return table.AppendKey(nil, keyValues)
 }
 
 func getLockMode(lock planner.Lock) protocol.RowLockMode {
@@ -204,13 +207,16 @@ func getLockMode(lock planner.Lock) protocol.RowLockMode {
 func (r *statementReader) lockChunk(candidates [][]types.Datum) ([][]lockedRow, error) {
 	buffer, lockedRows := &r.session.transaction.buffer, make([][]lockedRow, len(candidates))
 	for lockIndex, lock := range r.planned.Locks {
-		table := r.snapshot.LookupTable(lock.Table)
+		table := r.getLockedFormat(lock)
 		var rowKeys []keys.Key
 		var indexes []int
 		for i, candidate := range candidates {
 			if len(lockedRows[i]) == lockIndex {
 				rowKeys, indexes = append(rowKeys, encodeLockedKey(table, lock, candidate)), append(indexes, i)
 			}
+		}
+		if err := r.useOwners(table, rowKeys...); err != nil {
+			return nil, err
 		}
 		options := txn.LockOptions{Mode: getLockMode(lock), Policy: waitPolicies[lock.WaitPolicy], SnapshotTS: r.rows.GetStatementTS(), FailsOnChange: r.runsOnce()}
 		rows, err := buffer.LockRows(r.ctx, rowKeys, options)
@@ -238,7 +244,7 @@ func (r *statementReader) recheckCandidate(locked []lockedRow, recheckedKeys map
 	var combinedKey []byte
 	newestRows := make([][][]types.Datum, len(locked))
 	for i, row := range locked {
-		newest, err := row.table.Codec().DecodeRow(row.key, row.Value)
+		newest, err := row.table.DecodeRow(row.key, row.Value)
 		if err != nil {
 			return err
 		}

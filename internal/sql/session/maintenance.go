@@ -36,7 +36,7 @@ func (x *execution) runVacuum(node *pg.VacuumStmt) (CommandTag, error) {
 		if !x.privileges.HasRole(relation.Owner) {
 			return tag, ddl.NewOwnerError(relation)
 		}
-		relations = append(relations, relation)
+		relations = append(relations, x.snapshot.AddPartitions([]*catalog.Relation{relation})...)
 	}
 	if relations == nil {
 		relations = x.snapshot.ListRelations()

@@ -103,6 +103,9 @@ func (r *nameResolver) LookupRelation(schemaName, name string) (*planner.Relatio
 	relation := &planner.Relation{Schema: stored.Schema, Name: name, OID: system.GetRelationOID(stored), IsStored: true, Table: stored.Table}
 	switch {
 	case stored.Table != nil:
+		if partitioned := r.getSnapshot().GetPartitioned(stored); partitioned != nil {
+			relation.Table, relation.Partitions = partitioned.Table, partitioned.Set
+		}
 		relation.NewIndexIDs = r.getSnapshot().ListNewUniqueIndexes(stored)
 		estimate := r.engine.config.Catalog.GetEstimate(r.ctx, stored.Table)
 		relation.RowCount, relation.Statistics = estimate.RowCount, estimate.Statistics

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tessel/internal/exec"
+	"tessel/internal/schema"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/distributor"
 	"tessel/internal/sql/planner"
@@ -83,8 +84,8 @@ func (x *execution) runQuery() (CommandTag, error) {
 func (x *execution) runPlan(planned *cachedPlan, statistics *exec.Statistics) (tag CommandTag, err error) {
 	x.recordTableReads(planned)
 	for _, dependency := range planned.Dependencies {
-		if dependency.Table != nil && dependency.IsStored {
-			if err := x.validateNewConstraints(dependency.Table.ID); err != nil {
+		if len(x.session.transaction.newConstraints) > 0 {
+			if err := dependency.VisitStoredTables(func(table *schema.Table) error { return x.validateNewConstraints(table.ID) }); err != nil {
 				return tag, err
 			}
 		}
@@ -171,8 +172,8 @@ func (x *execution) runSelect(planned *cachedPlan, statistics *exec.Statistics) 
 func (x *execution) newWriter(write *planner.Write, table *catalog.Relation) dml.Writer {
 	t := &x.session.transaction
 	return dml.Writer{
-		Buffer: &t.buffer, Write: write, Table: table, Environment: &x.environment,
-		IsNewTable: t.snapshot.IsNewTable(table) && len(t.buffer.Transaction.ListStagingIDs()) == 0,
+		Buffer: &t.buffer, Write: write, Table: table, Environment: &x.environment, Routing: x.newRouting(table),
+		IsNewTable: t.snapshot.IsNewTable(table) && !table.IsPartitioned() && len(t.buffer.Transaction.ListStagingIDs()) == 0,
 		CanRead:    func() bool { return x.hasPrivileges(requirement{relation: table, privileges: privilege.Select}) },
 	}
 }

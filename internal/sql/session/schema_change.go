@@ -9,6 +9,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"tessel/internal/expr"
 	"tessel/internal/keys"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/parser"
@@ -71,10 +72,14 @@ func (x *execution) runDDL() (CommandTag, error) {
 		return CommandTag{}, sqlerror.Unsupported("%s", cmp.Or(strings.ToUpper(leadingKeywords.FindString(statement.Text)), nodeName))
 	}
 	var earlier *catalog.Snapshot
+	var executor *ddl.Executor
 	err := x.changeTables(command, func(editor *catalog.Editor) error {
-		earlier = editor.Snapshot()
-		return x.newDDLExecutor(x.ctx, editor).Execute(x.ctx, statement.Statement)
+		earlier, executor = editor.Snapshot(), x.newDDLExecutor(x.ctx, editor)
+		return executor.Execute(x.ctx, statement.Statement)
 	})
+	if err == nil {
+		err = x.newBuilder().ValidateBounds(x.ctx, x.session.transaction.buffer.Transaction, x.snapshot, executor.BoundChecks)
+	}
 	if err == nil {
 		err = x.validateChange(earlier)
 	}
@@ -89,8 +94,8 @@ func (x *execution) validateChange(earlier *catalog.Snapshot) error {
 	t := &x.session.transaction
 	// The commit will not validate a removed constraint.
 	tables, previousConstraints := ddl.ListUnconstrainedTables(earlier, t.snapshot), t.newConstraints
-	if pending := ddl.FindNewConstraints(earlier, t.snapshot); pending != nil {
-		t.newConstraints = append(t.newConstraints, ddl.RecordConstraints(t.buffer.Transaction, t.snapshot, *pending))
+	for _, pending := range ddl.ListNewConstraints(earlier, t.snapshot) {
+		t.newConstraints = append(t.newConstraints, ddl.RecordConstraints(t.buffer.Transaction, t.snapshot, pending))
 		// If the commit may be next, it can validate without blocking writers.
 		if t.state != stateImplicit || !x.isLast {
 			tables = append(tables, pending.Relation)
@@ -130,11 +135,14 @@ func (x *execution) findEarlierViolation(err error) error {
 }
 
 func (x *execution) newBuilder() *ddl.Builder {
-	engine := x.session.engine
+	return x.session.engine.newBuilder(&x.environment, x.settings.StagingThreshold)
+}
+
+func (e *Engine) newBuilder(environment *expr.Environment, stagingThreshold int64) *ddl.Builder {
 	return &ddl.Builder{
-		Meta: engine.config.Meta, Router: engine.config.Router, Transactions: engine.config.Transactions, Catalog: engine.config.Catalog,
-		TableLocks: engine.config.TableLocks, NewNames: engine.newStoredResolver, Memory: engine.config.Memory, Environment: &x.environment,
-		QueryMemoryLimit: engine.config.QueryMemoryLimit, SpillDirectory: engine.config.SpillDirectory, StagingThreshold: x.settings.StagingThreshold,
+		Meta: e.config.Meta, Router: e.config.Router, Transactions: e.config.Transactions, Catalog: e.config.Catalog,
+		TableLocks: e.config.TableLocks, NewNames: e.newStoredResolver, Memory: e.config.Memory, Environment: environment,
+		QueryMemoryLimit: e.config.QueryMemoryLimit, SpillDirectory: e.config.SpillDirectory, StagingThreshold: stagingThreshold,
 	}
 }
 

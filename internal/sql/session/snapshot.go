@@ -73,9 +73,7 @@ func (x *execution) checkRowLocks(planned *cachedPlan) error {
 		return nil
 	}
 	return x.session.transaction.buffer.Transaction.CheckRowLocks(x.ctx, func(storageID keys.TableID) bool {
-		return slices.ContainsFunc(planned.Dependencies, func(used *planner.Relation) bool {
-			return used.Table != nil && slices.Contains(used.Table.ListStorageIDs(), storageID)
-		})
+		return slices.ContainsFunc(planned.Dependencies, func(used *planner.Relation) bool { return used.HasStorageID(storageID) })
 	})
 }
 

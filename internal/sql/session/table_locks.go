@@ -45,7 +45,7 @@ func (x *execution) admitStatement(targets []*catalog.Relation, tableIDs []keys.
 	}
 	switch s.updateTableLockTS(); {
 	case s.tableLocks.HasLockedTables():
-		return x.lockTables(targets, limit)
+		return x.lockTables(t.snapshot.AddPartitions(targets), limit)
 	case s.tableLocks.IsWriter():
 	case len(targets) == 0 || x.checkWritable("") != nil:
 		return false, nil
@@ -194,7 +194,12 @@ func (x *execution) listLockTargets(node *pg.LockStmt) (tables []*catalog.Relati
 		if x.getPrivileges(table)&accepted == 0 {
 			return nil, nil, newPermissionError(table)
 		}
-		tables, tableIDs = append(tables, table), append(tableIDs, table.ID)
+		if tables = append(tables, table); name.GetRangeVar().Inh {
+			tables = append(tables, x.snapshot.ListPartitions(table)...)
+		}
+	}
+	for _, table := range tables {
+		tableIDs = append(tableIDs, table.ID)
 	}
 	return tables, tableIDs, nil
 }

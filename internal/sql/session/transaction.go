@@ -288,8 +288,12 @@ func (x *execution) beginWrite(command string, table *catalog.Relation) error {
 	if err := x.checkWritable(command); err != nil {
 		return err
 	}
-	if err := x.validateNewConstraints(table.Table.ID); err != nil {
-		return err
+	if len(t.newConstraints) > 0 {
+		for _, stored := range t.snapshot.AddPartitions([]*catalog.Relation{table}) {
+			if err := x.validateNewConstraints(stored.Table.ID); err != nil {
+				return err
+			}
+		}
 	}
 	// The write may depend on a table or column that another transaction has replaced, with which no key would conflict.
 	if err := (tablelock.UsedTables{Reads: t.tableReads}).Check(t.snapshot.WithoutUncommittedChanges()); err != nil {

@@ -12,6 +12,7 @@ import (
 	"tessel/internal/protocol"
 	"tessel/internal/schema"
 	"tessel/internal/sql/statistics"
+	"tessel/internal/tablepartition"
 	"tessel/internal/types"
 	"tessel/internal/vector"
 )
@@ -28,6 +29,24 @@ const (
 
 var errSampleFull = errors.New("the sample has reached its size limit")
 
+// Source is a table to sample.
+type Source struct {
+	Table *schema.Table
+	// Partitions is nil unless Table is its Table.
+	Partitions *tablepartition.Set
+	// Parts has the regions of Table in key order, or those of each partition.
+	Parts [][]*protocol.RegionStatus
+}
+
+// getScan returns the scan of the columns at ordinals in the part at index.
+func (s Source) getScan(index int, ordinals []int) plan.Scan {
+	if s.Partitions == nil {
+		return plan.Scan{Table: s.Table, Columns: ordinals}
+	}
+	member := &s.Partitions.Members[index]
+	return plan.Scan{Table: member.Table, Columns: member.Project(ordinals, nil).Columns}
+}
+
 // sampler takes one sample.
 type sampler struct {
 	Scanner
@@ -39,21 +58,24 @@ type sampler struct {
 }
 
 // Sample reads about targetRowCount rows of the columns at ordinals, or as many as fit in memory, which it
-// charges. regions holds the table's regions in key order, and estimatedRowCount may be 0. Its cost is bounded for any table size.
+// charges. estimatedRowCount may be 0. Its cost is bounded for any table size.
 func (s Scanner) Sample(
-	ctx context.Context, table *schema.Table, ordinals []int, regions []*protocol.RegionStatus, estimatedRowCount float64, memory *admission.BoundedAccount,
+	ctx context.Context, source Source, ordinals []int, estimatedRowCount float64, memory *admission.BoundedAccount,
 ) (*statistics.Sample, error) {
-	maxRowCount := int(min(memory.GetLimit()/statistics.EstimateSampledRowBytes(table, ordinals), maxExcessRatio*targetRowCount))
+	maxRowCount := int(min(memory.GetLimit()/statistics.EstimateSampledRowBytes(source.Table, ordinals), maxExcessRatio*targetRowCount))
 	taken := sampler{
-		Scanner: s, sample: &statistics.Sample{Ordinals: ordinals}, scan: plan.Scan{Table: table, Columns: ordinals}, memory: memory,
+		Scanner: s, sample: &statistics.Sample{Ordinals: ordinals}, scan: plan.Scan{Table: source.Table, Columns: ordinals}, memory: memory,
 		rowCount: min(maxRowCount/minExcessRatio, targetRowCount), maxRowCount: maxRowCount,
 	}
+	if set := source.Partitions; set != nil {
+		taken.scan.Partitions = &plan.Partitions{Set: set, Layouts: set.Layouts}
+	}
 	var sizeBytes uint64
-	for _, region := range regions {
+	for _, region := range slices.Concat(source.Parts...) {
 		sizeBytes += region.SizeBytes
 	}
 	if sizeBytes > maxReadBytes {
-		return taken.sample, taken.sampleBlocks(ctx, chooseBlockStarts(regions, sizeBytes), estimatedRowCount)
+		return taken.sample, taken.sampleBlocks(ctx, chooseBlocks(source, ordinals, sizeBytes), estimatedRowCount)
 	}
 	for probability := min(float64(taken.rowCount)/estimatedRowCount, 1); ; probability /= maxExcessRatio {
 		if err := taken.sampleUniformly(ctx, probability); !errors.Is(err, errSampleFull) {
@@ -72,7 +94,7 @@ func (s sampler) sampleUniformly(ctx context.Context, probability float64) error
 	}
 	scan.Filter = expr.NewCompare(expr.Less, random, expr.NewConstant(types.NewFloat(probability), types.Float8))
 	var rows [][]types.Datum
-	err = s.Scan(ctx, scan, keys.NewSpanSet(keys.TableSpan(scan.Table.ID)), 0, func(batch *vector.Batch) (err error) {
+	err = s.Scan(ctx, scan, keys.NewSpanSet(keys.FullSpan()), 0, func(batch *vector.Batch) (err error) {
 		if len(rows)+batch.RowCount > s.maxRowCount {
 			return errSampleFull
 		}
@@ -83,29 +105,41 @@ func (s sampler) sampleUniformly(ctx context.Context, probability float64) error
 	return err
 }
 
-// chooseBlockStarts returns the start keys of up to maxBlockCount regions, at equal distances in bytes.
-func chooseBlockStarts(regions []*protocol.RegionStatus, sizeBytes uint64) (starts []keys.Key) {
-	stride := sizeBytes/maxBlockCount + 1
-	var offset, nextOffset uint64
-	for _, region := range regions {
-		if offset += region.SizeBytes; offset > nextOffset {
-			starts, nextOffset = append(starts, region.Route.Region.StartKey), ((offset-1)/stride+1)*stride
-		}
-	}
-	return starts
+// blockRead reads the first rows of a scan within span.
+type blockRead struct {
+	scan plan.Scan
+	span keys.Span
 }
 
-// sampleBlocks reads the rows after each of starts, and the last rows of the table, which often are the newest.
-func (s sampler) sampleBlocks(ctx context.Context, starts []keys.Key, estimatedRowCount float64) error {
-	sample, scan := s.sample, s.scan
-	tableSpan, blockCount, sampledCount := keys.TableSpan(scan.Table.ID), len(starts)+1, 0
-	starts = append(starts, tableSpan.End)
-	for i := range blockCount {
-		span := keys.Span{Start: starts[min(i, blockCount-2)], End: starts[min(i+1, blockCount-1)]}
-		scan.IsOrdered, scan.IsReverse = true, i == blockCount-1
+// chooseBlocks returns the starts of up to maxBlockCount regions, at equal distances in bytes, and the end of the table, which often has the newest rows.
+func chooseBlocks(source Source, ordinals []int, sizeBytes uint64) (blocks []blockRead) {
+	stride := sizeBytes/maxBlockCount + 1
+	var offset, nextOffset uint64
+	for i, regions := range source.Parts {
+		scan := source.getScan(i, ordinals)
+		scan.IsOrdered = true
+		for _, region := range regions {
+			if offset += region.SizeBytes; offset <= nextOffset {
+				continue
+			}
+			span := keys.Span{Start: region.Route.Region.StartKey, End: keys.Max}.Intersect(keys.TableSpan(scan.Table.ID))
+			if last := len(blocks) - 1; last >= 0 && blocks[last].scan.Table == scan.Table {
+				blocks[last].span.End = span.Start
+			}
+			blocks, nextOffset = append(blocks, blockRead{scan, span}), ((offset-1)/stride+1)*stride
+		}
+	}
+	end := blocks[len(blocks)-1]
+	end.scan.IsReverse = true
+	return append(blocks, end)
+}
+
+func (s sampler) sampleBlocks(ctx context.Context, reads []blockRead, estimatedRowCount float64) error {
+	sample, blockCount, sampledCount := s.sample, len(reads), 0
+	for _, read := range reads {
 		var block [][]types.Datum
 		remainingBytes := maxReadBytes / blockCount
-		err := s.Scan(ctx, scan, keys.NewSpanSet(span.Intersect(tableSpan)), int64(max(s.rowCount/blockCount, 1)), func(batch *vector.Batch) (err error) {
+		err := s.Scan(ctx, read.scan, keys.NewSpanSet(read.span), int64(max(s.rowCount/blockCount, 1)), func(batch *vector.Batch) (err error) {
 			var sizeBytes int
 			block, sizeBytes, err = s.appendRows(ctx, block, batch)
 			if remainingBytes -= sizeBytes; remainingBytes < 0 && err == nil {

@@ -55,11 +55,11 @@ func NewAnnouncer(nodeID protocol.NodeID, router *routing.Router) *Announcer {
 	return &Announcer{nodeID: nodeID, router: router, queue: make(chan announcement, maxQueuedAnnouncementCount), dueTimes: map[recipient]time.Time{}}
 }
 
-// announceScan queues an announcement for each peer of views that has had none recently. request scans table.
-func (a *Announcer) announceScan(request *protocol.FragmentRequest, table *schema.Table, views []store.ReadView) {
+// announceScan queues an announcement for each peer of views that has had none recently. request scans the table with tableID.
+func (a *Announcer) announceScan(request *protocol.FragmentRequest, tableID keys.TableID, version schema.Version, views []store.ReadView) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	target, now := recipient{a.nodeID, table.ID, table.Version}, time.Now()
+	target, now := recipient{a.nodeID, tableID, version}, time.Now()
 	if len(views) == 0 || now.Before(a.dueTimes[target]) {
 		return
 	}

@@ -38,6 +38,7 @@ type execution struct {
 	fragment  *exec.Fragment
 	scan      *scan.Scan
 	isOrdered bool
+	isReverse bool
 	// morsels is in scan order if isOrdered.
 	morsels         []scan.Morsel
 	nextMorselIndex atomic.Int64

@@ -149,11 +149,15 @@ func (s *Service) runFragment(ctx context.Context, request *protocol.FragmentReq
 	if request.HasLargeOutput {
 		segments, rowCountHint = nil, 1
 	}
-	e := &execution{spans: spans, pageSize: request.PageSize, scheduler: s.scheduler, fragment: fragment, isOrdered: description.IsOrdered, memory: memory}
-	e.scan = scan.New(scan.Options{
+	options := scan.Options{
 		Table: description.Table, Columns: description.Columns, Filter: description.Filter, Environment: fragment.Environment(),
 		IsOrdered: description.IsOrdered, IsReverse: description.IsReverse, RowCountHint: rowCountHint, Segments: segments,
-	})
+	}
+	if err := addPartitions(&options, fragment); err != nil {
+		return nil, err
+	}
+	e := &execution{pageSize: request.PageSize, scheduler: s.scheduler, fragment: fragment, memory: memory, scan: scan.New(options)}
+	e.spans, e.isOrdered, e.isReverse = e.scan.SplitSpans(spans), options.IsOrdered, options.IsReverse
 	result, views, err := s.loadMorsels(ctx, request, e)
 	if err != nil {
 		return nil, err
@@ -164,7 +168,7 @@ func (s *Service) runFragment(ctx context.Context, request *protocol.FragmentReq
 		}
 	}()
 	if e.scan.UsesSegments() && request.ReplicaRead != protocol.ReplicaRead_REPLICA_READ_FOLLOWER {
-		s.announcer.announceScan(request, description.Table, views)
+		s.announcer.announceScan(request, description.Table.ID, e.scan.GetVersion(), views)
 	}
 	var declined []keys.Span
 	if request.MayDecline {
@@ -222,7 +226,7 @@ func (s *Service) loadMorsels(ctx context.Context, request *protocol.FragmentReq
 	}
 	views := result.Views
 	if e.isOrdered {
-		views = selectLeadingViews(views, protocol.KeySpans(result.Rejection.GetSpans()), e.fragment.Scan().IsReverse)
+		views = selectLeadingViews(views, protocol.KeySpans(result.Rejection.GetSpans()), e.isReverse)
 	}
 	ownWrites := make([]mvcc.Patch, len(request.Patches))
 	for i, patch := range request.Patches {
@@ -232,6 +236,7 @@ func (s *Service) loadMorsels(ctx context.Context, request *protocol.FragmentReq
 	for _, view := range views {
 		e.addView(view.View, mvcc.MergePatches(view.Patches, mvcc.SelectPatches(ownWrites, view.View.Span)))
 	}
+	e.scan.SortMorsels(e.morsels)
 	return result, views, nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"tessel/internal/plan"
 	"tessel/internal/schema"
 	"tessel/internal/sql/statistics"
+	"tessel/internal/tablepartition"
 )
 
 // Operator is one of the operator types in this file.
@@ -62,6 +63,10 @@ type Scan struct {
 	Statistics *statistics.Table
 	// Indexes has an element for each index of Table, or is nil if none is computed.
 	Indexes []expr.IndexExpressions
+	// Partitions is nil unless Table is its Table.
+	Partitions *tablepartition.Set
+	// PartitionRanges is set only during the lowering of an index, whose entries may lack the partition key.
+	PartitionRanges []plan.KeyRange
 }
 
 // Values defines a column for each element of a row.

@@ -20,7 +20,7 @@ type keyRangeBuilder struct {
 // deriveKeyRanges returns the ranges that contain the rows that satisfy conditions
 // (none for the whole table), and the conditions that the ranges do not imply.
 func deriveKeyRanges(scan *logical.Node, conditions []*expr.Expr) (ranges []plan.KeyRange, remaining []*expr.Expr) {
-	builder := keyRangeBuilder{scan.ListKeyColumns(), scan.Outputs}
+	builder := keyRangeBuilder{listStoredKeyColumns(scan), scan.Outputs}
 	ranges, unused := builder.buildRanges(nil, builder.addImpliedBounds(conditions))
 	isUnused := make(map[*expr.Expr]bool, len(unused))
 	for _, condition := range unused {

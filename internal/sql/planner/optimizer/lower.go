@@ -30,6 +30,8 @@ type request struct {
 	order []plan.SortKey
 	// limit is nil, or a partial limit on the rows that the parent uses if they have order.
 	limit *plan.Limit
+	// usesTable keeps a scan from choosing an index, after that choice has been made.
+	usesTable bool
 }
 
 // withColumns returns r extended by columns.
@@ -299,7 +301,11 @@ func (l *lowering) lowerAggregate(node *logical.Node, aggregate logical.Aggregat
 		return l.lower(logical.NewSingleRow(), request{})
 	}
 	node = logical.New(aggregate, defined, node.Inputs[0])
-	input := l.lower(node.Inputs[0], request{columns: node.Used, order: findExtremeOrder(aggregate)})
+	inputRequest := request{columns: node.Used, order: findExtremeOrder(aggregate)}
+	if inputRequest.order != nil && isPartitioned(node.Inputs[0]) {
+		inputRequest.limit = &plan.Limit{Count: expr.NewBigint(1), IsPartial: true} // Such a scan has no order without a limit.
+	}
+	input := l.lower(node.Inputs[0], inputRequest)
 	if input.isOrdered && input.isFragment {
 		input = input.limit(plan.Limit{Count: expr.NewBigint(1)}, node.Used)
 	}

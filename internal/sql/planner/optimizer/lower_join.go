@@ -79,7 +79,7 @@ func (k *lookup) isCheaperThanScan(kind plan.JoinKind, left, right *logical.Node
 	} else if kind != plan.InnerJoin {
 		scanCost += matchCount * transferCost
 	}
-	keyCount := left.RowCount
+	keyCount := left.RowCount * estimateProbeCount(k.scan, k.keyCount)
 	if k.rows != nil {
 		keyCount += matchCount
 	}

@@ -5,7 +5,6 @@ import (
 
 	"tessel/internal/expr"
 	"tessel/internal/plan"
-	"tessel/internal/schema"
 	"tessel/internal/sql/planner/logical"
 	"tessel/internal/types"
 )
@@ -76,7 +75,7 @@ func (l *lowering) listIndexScans(node *logical.Node, conditions []*expr.Expr, n
 		}
 		isUnproven := func(conjunct *expr.Expr) bool { return !isImplied(conjunct, conditions) }
 		if index := &operator.Table.Indexes[i]; !index.IsBuilding && !index.IsDamaged && !slices.ContainsFunc(expressions.Predicate.Conjuncts(), isUnproven) {
-			scans = append(scans, l.newIndexScan(node, index, expressions, conditions, needed))
+			scans = append(scans, l.newIndexScan(node, i, expressions, conditions, needed))
 		}
 	}
 	return scans
@@ -97,7 +96,7 @@ func isImplied(conjunct *expr.Expr, conditions []*expr.Expr) bool {
 // key does, or that alone has the order of a top-N query. Otherwise it returns nil.
 func (l *lowering) chooseIndex(node *logical.Node, conditions []*expr.Expr, r request) (best *indexScan) {
 	candidates := l.listIndexScans(node, conditions, r.columns)
-	if len(candidates) == 0 {
+	if len(candidates) == 0 || r.usesTable {
 		return nil
 	}
 	bestScore := scoreKeyRanges(node, conditions, len(node.ListKeyColumns()))
@@ -194,9 +193,10 @@ func getIndexOrder(node *logical.Node, order []plan.SortKey) []plan.SortKey {
 }
 
 func (l *lowering) newIndexScan(
-	node *logical.Node, index *schema.Index, expressions expr.IndexExpressions, conditions []*expr.Expr, needed logical.ColumnSet,
+	node *logical.Node, position int, expressions expr.IndexExpressions, conditions []*expr.Expr, needed logical.ColumnSet,
 ) *indexScan {
 	operator := node.Operator.(logical.Scan)
+	index := &operator.Table.Indexes[position]
 	entryTable := operator.Table.NewEntryTable(index)
 	var columns, expressionColumns []*expr.Expr
 	for _, ordinal := range entryTable.SourceOrdinals {
@@ -211,7 +211,11 @@ func (l *lowering) newIndexScan(
 	if index.IsUnique {
 		columns, uniqueLength = append(columns, l.columns.NewColumn(types.Bytea)), len(index.Columns)
 	}
-	scan := &indexScan{entries: logical.New(logical.Scan{Table: entryTable.Table, RowCount: operator.RowCount}, columns)}
+	entries := logical.Scan{Table: entryTable.Table, RowCount: operator.RowCount}
+	if operator.Partitions != nil {
+		entries.Partitions, entries.PartitionRanges = operator.Partitions.GetEntries(position), derivePartitionRanges(node, conditions)
+	}
+	scan := &indexScan{entries: logical.New(entries, columns)}
 	rowColumns := node.Outputs.Subtract(scan.entries.Outputs)
 	scan.predicate = expressions.Predicate.Conjuncts()
 	for _, condition := range conditions {

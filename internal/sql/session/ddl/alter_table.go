@@ -20,11 +20,19 @@ func (e *Executor) changeTable(ctx context.Context, name *pg.RangeVar, isOptiona
 	if relation == nil {
 		return err
 	}
+	e.isOnly = !name.Inh
 	return e.editTable(ctx, relation, cascade, change)
 }
 
-// editTable stores the table that change builds from relation.
+// editTable stores the table that change builds from relation, and changes its partitions likewise.
 func (e *Executor) editTable(ctx context.Context, relation *catalog.Relation, cascade bool, change func(*tableBuilder) error) error {
+	if err := e.editOneTable(ctx, relation, cascade, change); err != nil {
+		return err
+	}
+	return e.propagateChange(ctx, relation, cascade)
+}
+
+func (e *Executor) editOneTable(ctx context.Context, relation *catalog.Relation, cascade bool, change func(*tableBuilder) error) error {
 	builder, err := e.beginChange(ctx, relation)
 	if err != nil {
 		return err
@@ -45,6 +53,8 @@ func (e *Executor) editTable(ctx context.Context, relation *catalog.Relation, ca
 func (e *Executor) alterTable(ctx context.Context, statement *pg.AlterTableStmt) error {
 	if first := statement.Cmds[0].GetAlterTableCmd(); len(statement.Cmds) == 1 && first.Subtype == pg.AlterTableType_AT_ChangeOwner {
 		return e.changeRelationOwner(statement, first.Newowner)
+	} else if first.Subtype == pg.AlterTableType_AT_AttachPartition || first.Subtype == pg.AlterTableType_AT_DetachPartition {
+		return e.alterPartitions(ctx, statement, first)
 	}
 	if statement.Objtype != pg.ObjectType_OBJECT_TABLE {
 		return sqlerror.Unsupported("ALTER %s", formatEnum(statement.Objtype.String(), "OBJECT_"))
@@ -64,9 +74,12 @@ func (e *Executor) alterTable(ctx context.Context, statement *pg.AlterTableStmt)
 			return err
 		}
 	}
-	if slices.ContainsFunc(statement.Cmds, isIrreversible) && FindNewConstraints(earlier, e.Editor.Snapshot()) != nil {
+	if slices.ContainsFunc(statement.Cmds, isIrreversible) && len(ListNewConstraints(earlier, e.Editor.Snapshot())) > 0 {
 		return sqlerror.Unsupported("an ALTER TABLE that both adds a constraint and drops or changes something").
 			WithHint("Send the actions as separate statements.")
+	}
+	if changed := e.Path.Lookup(earlier, statement.Relation.Schemaname, statement.Relation.Relname); changed.IsPartitioned() && slices.ContainsFunc(commands, setsOptions) {
+		return e.createPolicyPartitions(ctx, changed.ID)
 	}
 	return nil
 }
@@ -105,6 +118,10 @@ func dropsMissingObject(table *schema.Table, commands []*pg.Node) bool {
 	})
 }
 
+func setsOptions(command *pg.Node) bool {
+	return command.GetAlterTableCmd().Subtype == pg.AlterTableType_AT_SetRelOptions
+}
+
 func isIrreversible(command *pg.Node) bool {
 	action := command.GetAlterTableCmd().Subtype
 	return action != pg.AlterTableType_AT_AddColumn && action != pg.AlterTableType_AT_AddConstraint && action != pg.AlterTableType_AT_SetNotNull &&
@@ -118,7 +135,7 @@ func (b *tableBuilder) applyCommand(ctx context.Context, command *pg.AlterTableC
 	case pg.AlterTableType_AT_AddConstraint:
 		constraint := command.Def.GetConstraint()
 		return b.addConstraint(ctx, constraint, parser.ListNames(constraint.Keys))
-	case pg.AlterTableType_AT_SetRelOptions:
+	case pg.AlterTableType_AT_SetRelOptions, pg.AlterTableType_AT_ResetRelOptions:
 		return b.setOptions(ctx, command)
 	case pg.AlterTableType_AT_AddIdentity:
 		return b.addIdentity(ctx, command.Name, command.Def.GetConstraint())
@@ -147,13 +164,7 @@ func (b *tableBuilder) alterColumn(command *pg.AlterTableCmd, ordinal int) (err 
 	case column.Identity != schema.IdentityNone:
 		return sqlerror.New(sqlerror.SyntaxError, "column %q of relation %q is an identity column", column.Name, b.table.Name)
 	case command.Subtype == pg.AlterTableType_AT_DropNotNull:
-		if slices.ContainsFunc(b.table.Indexes, func(index schema.Index) bool {
-			return index.Origin == schema.OriginPrimaryKey && slices.Contains(index.Columns, ordinal)
-		}) {
-			return sqlerror.New(sqlerror.InvalidTableDefinition, "column %q is in a primary key", column.Name)
-		}
-		column.NotNull = false
-		b.table.Checks = slices.DeleteFunc(b.table.Checks, func(check schema.Check) bool { return check.NotNullColumnID == column.ID })
+		return b.dropNotNull(ordinal)
 	case column.Generated != "":
 		return sqlerror.New(sqlerror.SyntaxError, "column %q of relation %q is a generated column", column.Name, b.table.Name)
 	case command.Def == nil:
@@ -162,6 +173,18 @@ func (b *tableBuilder) alterColumn(command *pg.AlterTableCmd, ordinal int) (err 
 		column.Default, err = b.excerpter.ExtractExpression(command.Def)
 	}
 	return err
+}
+
+func (b *tableBuilder) dropNotNull(ordinal int) error {
+	column := &b.table.Columns[ordinal]
+	if slices.ContainsFunc(b.table.Indexes, func(index schema.Index) bool {
+		return index.Origin == schema.OriginPrimaryKey && slices.Contains(index.Columns, ordinal)
+	}) {
+		return sqlerror.New(sqlerror.InvalidTableDefinition, "column %q is in a primary key", column.Name)
+	}
+	column.NotNull = false
+	b.table.Checks = slices.DeleteFunc(b.table.Checks, func(check schema.Check) bool { return check.NotNullColumnID == column.ID })
+	return nil
 }
 
 // addColumnToRows adds a column whose value in the existing rows is its default, evaluated once.

@@ -81,7 +81,7 @@ func (b *tableBuilder) finish() error {
 			Name: name, Type: types.Int8, NotNull: true, IsHidden: true, Default: RowIDFunction + "()",
 		})}
 	}
-	if err := b.checkLimits(); err != nil {
+	if err := cmp.Or(b.checkLimits(), b.finishPartitioned()); err != nil {
 		return err
 	}
 	if err := planner.NormalizeTable(b.Catalog, b.Environment, b.table, b.previous); err != nil {
@@ -133,19 +133,25 @@ func checkStorageOptions(options []*pg.Node, tablespace, accessMethod string) er
 
 func (e *Executor) createTable(ctx context.Context, statement *pg.CreateStmt) error {
 	switch {
-	case statement.Partspec != nil || statement.Partbound != nil:
-		return sqlerror.Unsupported("PARTITION")
-	case len(statement.InhRelations) > 0:
+	case statement.Partspec != nil && statement.Partbound != nil:
+		return sqlerror.Unsupported("a partition that is itself partitioned")
+	case len(statement.InhRelations) > 0 && statement.Partbound == nil:
 		return sqlerror.Unsupported("INHERITS")
 	case statement.OfTypename != nil:
 		return sqlerror.Unsupported("CREATE TABLE OF")
 	}
-	if err := checkStorageOptions(statement.Options, statement.Tablespacename, statement.AccessMethod); err != nil {
+	policyOptions, storageOptions := splitPolicyOptions(statement.Options)
+	if err := checkStorageOptions(storageOptions, statement.Tablespacename, statement.AccessMethod); err != nil {
 		return err
 	}
 	builder, err := e.beginTable(ctx, statement.Relation, statement.IfNotExists, statement.Oncommit)
 	if builder == nil {
 		return err
+	}
+	if statement.Partbound != nil {
+		if err := builder.beginPartitionOf(ctx, statement); err != nil {
+			return err
+		}
 	}
 	for _, element := range statement.TableElts {
 		if element.GetTableLikeClause() != nil {
@@ -153,6 +159,8 @@ func (e *Executor) createTable(ctx context.Context, statement *pg.CreateStmt) er
 		}
 		if constraint := element.GetConstraint(); constraint != nil {
 			err = builder.addConstraint(ctx, constraint, parser.ListNames(constraint.Keys))
+		} else if statement.Partbound != nil {
+			err = builder.addColumnOptions(ctx, element.GetColumnDef())
 		} else {
 			err = builder.addColumn(ctx, element.GetColumnDef())
 		}
@@ -163,7 +171,15 @@ func (e *Executor) createTable(ctx context.Context, statement *pg.CreateStmt) er
 	if err := builder.addDeclaredKeys(ctx); err != nil {
 		return err
 	}
-	return builder.finish()
+	if statement.Partspec != nil {
+		if err := builder.setPartitionKey(statement.Partspec); err != nil {
+			return err
+		}
+	}
+	if err := cmp.Or(builder.setPolicy(policyOptions, false), builder.finish()); err != nil {
+		return err
+	}
+	return e.createPolicyPartitions(ctx, builder.relation.ID)
 }
 
 // CreateTableAs creates the empty table of a CREATE TABLE AS, and returns it. It returns nil if IF NOT EXISTS applies.

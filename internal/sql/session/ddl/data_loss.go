@@ -8,12 +8,17 @@ import (
 	"tessel/internal/sqlerror"
 )
 
-// setOptions runs ALTER TABLE ... SET (...), whose only option is accept_data_loss. That makes each index and
+// setOptions runs ALTER TABLE ... SET (...), which sets a partition policy or has accept_data_loss. That makes each index and
 // constraint of a table with a data loss pending again, so the change commits only if all agree with the rows.
 func (b *tableBuilder) setOptions(ctx context.Context, command *pg.AlterTableCmd) error {
-	for _, option := range command.Def.GetList().GetItems() {
-		if element := option.GetDefElem(); element.Defname != "accept_data_loss" || element.Defnamespace != "" || element.Arg != nil {
-			return sqlerror.Unsupported("ALTER TABLE ... SET with another option than accept_data_loss, or with a value")
+	isReset := command.Subtype == pg.AlterTableType_AT_ResetRelOptions
+	policyOptions, options := splitPolicyOptions(command.Def.GetList().GetItems())
+	if err := b.setPolicy(policyOptions, isReset); err != nil || len(options) == 0 {
+		return err
+	}
+	for _, option := range options {
+		if element := option.GetDefElem(); element.Defname != "accept_data_loss" || element.Defnamespace != "" || element.Arg != nil || isReset {
+			return sqlerror.Unsupported("ALTER TABLE ... with another option than a partition policy, or than SET (accept_data_loss) without a value")
 		}
 	}
 	hadLoss, err := b.Editor.AcceptDataLoss(b.table)

@@ -40,8 +40,9 @@ func (e *Executor) dropObjects(ctx context.Context, statement *pg.DropStmt) erro
 	return e.DropRelations(ctx, dropped, statement.Behavior == pg.DropBehavior_DROP_CASCADE)
 }
 
-// DropRelations drops relations with their sequences. It fails if anything else depends on them, or with cascade drops that.
+// DropRelations drops relations with their partitions and sequences. It fails if anything else depends on them, or with cascade drops that.
 func (e *Executor) DropRelations(ctx context.Context, relations []*catalog.Relation, cascade bool) error {
+	relations = e.Editor.Snapshot().AddPartitions(relations)
 	dropped := slices.Clone(relations)
 	for _, relation := range relations {
 		dropped = append(dropped, e.listOwnedSequences(relation.ID)...)
@@ -69,30 +70,39 @@ func (e *Executor) truncateTables(ctx context.Context, statement *pg.TruncateStm
 		if err != nil {
 			return err
 		}
-		builder, err := e.beginChange(ctx, relation)
-		if err != nil {
-			return err
+		if relation.IsPartitioned() && !node.GetRangeVar().Inh {
+			return sqlerror.New(sqlerror.WrongObjectType, "cannot truncate only a partitioned table")
 		}
-		// The new version is an unused ID.
-		builder.table.ID = keys.TableID(builder.table.Version)
-		for i := range builder.table.Indexes {
-			index := &builder.table.Indexes[i]
-			if index.ID, err = e.Editor.AllocateID(ctx); err != nil {
+		for _, table := range e.Editor.Snapshot().AddPartitions([]*catalog.Relation{relation}) {
+			if err := e.truncateTable(ctx, table, statement.RestartSeqs); err != nil {
 				return err
 			}
 		}
-		// Without rows, whatever is being built is complete.
-		Pending{Indexes: builder.table.Indexes, Checks: slices.Clone(builder.table.Checks)}.markValid(builder.table)
-		if err := builder.finish(); err != nil {
+	}
+	return nil
+}
+
+func (e *Executor) truncateTable(ctx context.Context, relation *catalog.Relation, restartsSequences bool) error {
+	builder, err := e.beginChange(ctx, relation)
+	if err != nil {
+		return err
+	}
+	// The new version is an unused ID.
+	builder.table.ID = keys.TableID(builder.table.Version)
+	for i := range builder.table.Indexes {
+		index := &builder.table.Indexes[i]
+		if index.ID, err = e.Editor.AllocateID(ctx); err != nil {
 			return err
 		}
-		if !statement.RestartSeqs {
-			continue
-		}
-		for _, owned := range e.listOwnedSequences(relation.ID) {
-			if err := e.Editor.RestartSequence(ctx, *owned, owned.Sequence.Start, false); err != nil {
-				return err
-			}
+	}
+	// Without rows, whatever is being built is complete.
+	Pending{Indexes: builder.table.Indexes, Checks: slices.Clone(builder.table.Checks)}.markValid(builder.table)
+	if err := builder.finish(); err != nil || !restartsSequences {
+		return err
+	}
+	for _, owned := range e.listOwnedSequences(relation.ID) {
+		if err := e.Editor.RestartSequence(ctx, *owned, owned.Sequence.Start, false); err != nil {
+			return err
 		}
 	}
 	return nil

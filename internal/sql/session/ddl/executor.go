@@ -36,6 +36,10 @@ type Executor struct {
 	excerpter *parser.Excerpter
 	// FinishBuild is Builder.FinishBuild.
 	FinishBuild func(context.Context, Pending) error
+	// BoundChecks is a result of Execute, which the caller passes to Builder.ValidateBounds.
+	BoundChecks []BoundCheck
+	// isOnly is set if the statement names its table with ONLY.
+	isOnly bool
 }
 
 // GetCommand returns the command tag of node, or "" if this package does not run it.

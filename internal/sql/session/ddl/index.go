@@ -66,6 +66,10 @@ func (e *Executor) createIndex(ctx context.Context, statement *pg.IndexStmt) (er
 	if err != nil {
 		return err
 	}
+	if e.isOnly = !statement.Relation.Inh; statement.Concurrent && relation.IsPartitioned() {
+		return sqlerror.New(sqlerror.FeatureNotSupported, "cannot create index on partitioned table %q concurrently", relation.Name).
+			WithHint("Create it ON ONLY the table and on each partition, and run ALTER INDEX ... ATTACH PARTITION.")
+	}
 	if isFree, err := e.checkNewName(relation.Schema, statement.Idxname, statement.IfNotExists); err != nil {
 		return err
 	} else if !isFree {
@@ -229,7 +233,7 @@ func (b *tableBuilder) addIndex(ctx context.Context, index schema.Index, columnN
 	return err
 }
 
-// addPrimaryKey sets the key of a new table. An existing one keeps its hidden key and gets a unique index.
+// addPrimaryKey sets the key of a new table. An existing one, or a partition, keeps its hidden key and gets a unique index.
 func (b *tableBuilder) addPrimaryKey(ctx context.Context, name string, columnNames []string) error {
 	if b.table.PrimaryKeyName != "" || slices.ContainsFunc(b.table.Indexes, func(index schema.Index) bool { return index.Origin == schema.OriginPrimaryKey }) {
 		return sqlerror.New(sqlerror.InvalidTableDefinition, "multiple primary keys for table %q are not allowed", b.table.Name)
@@ -244,7 +248,7 @@ func (b *tableBuilder) addPrimaryKey(ctx context.Context, name string, columnNam
 	for _, ordinal := range ordinals {
 		b.setNotNull(ordinal)
 	}
-	if b.mayHaveRows {
+	if len(b.table.PrimaryKey) > 0 {
 		return b.addIndex(ctx, schema.Index{Name: name, IsUnique: true, Origin: schema.OriginPrimaryKey}, columnNames)
 	}
 	b.table.PrimaryKey, b.table.PrimaryKeyName = ordinals, name

@@ -23,14 +23,11 @@ func ListPending(snapshot *catalog.Snapshot) []Pending {
 	return listPendingSince(snapshot.WithoutUncommittedChanges(), snapshot)
 }
 
-// FindNewConstraints returns what is pending in snapshot and absent from earlier, if older rows can violate it, or nil.
-func FindNewConstraints(earlier, snapshot *catalog.Snapshot) *Pending {
-	for _, pending := range listPendingSince(earlier, snapshot) {
-		if pending.CanBeViolated() && !snapshot.IsNewTable(pending.Relation) {
-			return &pending
-		}
-	}
-	return nil
+// ListNewConstraints returns what is pending in snapshot and absent from earlier, if older rows can violate it.
+func ListNewConstraints(earlier, snapshot *catalog.Snapshot) []Pending {
+	return slices.DeleteFunc(listPendingSince(earlier, snapshot), func(pending Pending) bool {
+		return !pending.CanBeViolated() || snapshot.IsNewTable(pending.Relation)
+	})
 }
 
 // GetBuiltTable returns relation.Table as it is once the builds of the uncommitted changes of snapshot have succeeded.
@@ -99,8 +96,13 @@ func CanBuildOnline(snapshot *catalog.Snapshot) bool {
 	}
 	committed, undone := snapshot.WithoutUncommittedChanges().LookupID(all[0].Relation.ID).Table, all[0].Relation.Table.Clone()
 	all[0].removeFrom(undone)
-	return undone.Name == committed.Name && undone.LastColumnID == committed.LastColumnID && reflect.DeepEqual(undone.Columns, committed.Columns) &&
+	return undone.Name == committed.Name && reflect.DeepEqual(undone.PartitionOf, committed.PartitionOf) && hasSameParentIndexes(undone, committed) &&
+		undone.LastColumnID == committed.LastColumnID && reflect.DeepEqual(undone.Columns, committed.Columns) &&
 		slices.Equal(undone.Checks, committed.Checks) && slices.Equal(undone.ListStorageIDs(), committed.ListStorageIDs())
+}
+
+func hasSameParentIndexes(a, b *schema.Table) bool {
+	return slices.EqualFunc(a.Indexes, b.Indexes, func(x, y schema.Index) bool { return x.ParentNumber == y.ParentNumber })
 }
 
 // CanBeViolated reports whether existing rows can make the build fail.

@@ -20,7 +20,7 @@ const maxEncodedRowBytes = 8 * txn.MaxRowBytes
 
 // checkRow enforces the NOT NULL and CHECK constraints.
 func (w *Writer) checkRow(row []types.Datum) error {
-	table, sizeBytes := w.Write.Table, 0
+	table, sizeBytes := w.Table.Table, 0
 	for ordinal := range table.Columns {
 		if sizeBytes += len(row[ordinal].Text()); sizeBytes > maxEncodedRowBytes {
 			return &txn.TooLargeError{Subject: "row", SizeBytes: sizeBytes, LimitBytes: txn.MaxRowBytes}
@@ -32,7 +32,7 @@ func (w *Writer) checkRow(row []types.Datum) error {
 			return w.addFailingRow(violation, row)
 		}
 	}
-	for _, check := range w.Write.Checks {
+	for _, check := range w.listChecks() {
 		holds, err := check.Condition.Evaluate(w.Environment, row)
 		if err != nil && !w.CanRead() {
 			return sqlerror.New(sqlerror.GetCode(err), "check constraint %q of relation %q could not be evaluated", check.Name, table.Name)
@@ -45,25 +45,33 @@ func (w *Writer) checkRow(row []types.Datum) error {
 			return w.addFailingRow(violation, row)
 		}
 	}
-	return nil
+	return w.checkBound(row)
 }
 
 func (w *Writer) addFailingRow(violation *sqlerror.Error, row []types.Datum) error {
 	var texts []string
 	for ordinal, column := range w.Write.Table.Columns {
-		switch {
-		case column.IsHidden:
-		case row[ordinal].IsNull():
-			texts = append(texts, "null")
-		default:
-			texts = append(texts, fmt.Sprintf("%.*s", maxDetailLength, types.FormatForMessage(column.Type, row[ordinal], w.Environment.TimeZone.Location)))
+		if !column.IsHidden {
+			texts = append(texts, w.formatValue(column.Type, row[ordinal]))
 		}
 	}
-	violation.SchemaName, violation.TableName, violation.RelationID = w.Table.Schema, w.Write.Table.Name, uint64(w.Table.ID)
+	return w.addRowDetail(violation, w.Table, "Failing row contains (%s).", strings.Join(texts, ", "))
+}
+
+func (w *Writer) formatValue(valueType types.Type, value types.Datum) string {
+	if value.IsNull() {
+		return "null"
+	}
+	return fmt.Sprintf("%.*s", maxDetailLength, types.FormatForMessage(valueType, value, w.Environment.TimeZone.Location))
+}
+
+// addRowDetail names table in violation, and adds a detail with row values if the role may read the statement's target.
+func (w *Writer) addRowDetail(violation *sqlerror.Error, table *catalog.Relation, format string, arguments ...any) error {
+	violation.SchemaName, violation.TableName, violation.RelationID = table.Schema, table.Name, uint64(w.getFormat().Table.ID)
 	if !w.CanRead() {
 		return violation
 	}
-	return violation.WithDetail("Failing row contains (%s).", strings.Join(texts, ", "))
+	return violation.WithDetail(format, arguments...)
 }
 
 // NewUniqueViolation returns the error for inserting key, which exists in the table or in one of its indexes.

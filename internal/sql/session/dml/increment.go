@@ -21,7 +21,7 @@ func IsWriteOnly(write *planner.Write) bool {
 // encodeDeltas returns the increments of a point update with their guards, or nil if it has to read its row instead.
 func (w *Writer) encodeDeltas(key keys.Key) (encoded []byte, hasGuard bool) {
 	increments := w.Write.Point.Increments
-	if increments == nil || w.Buffer.Transaction.IsRepeatableRead || w.Buffer.Transaction.HasSharedRow(key) {
+	if increments == nil || w.current != nil && w.current.HasOwnConstraints || w.Buffer.Transaction.IsRepeatableRead || w.Buffer.Transaction.HasSharedRow(key) {
 		return nil, false
 	}
 	deltas := make([]rowcodec.Delta, 0, 4)

@@ -16,13 +16,15 @@ import (
 
 // needsCheck reports whether the statement itself looks for a stored row or entry with a key that it inserts.
 func (w *Writer) needsCheck(id keys.TableID) bool {
-	table := w.Table.Table
-	isKeyGenerated := id == table.ID && table.Columns[table.PrimaryKey[0]].IsHidden
+	isKeyGenerated := w.Table.Table.HasHiddenKey() && id == w.findStoredTable(id).ID
 	return !isKeyGenerated && (w.resolvesConflicts() || w.Buffer.entryReaders[id] != nil || (!w.Buffer.DefersChecks && !w.IsNewTable))
 }
 
 // AppendUniqueKeys appends the keys of a table row that no other row may have.
 func (w *Writer) AppendUniqueKeys(uniqueKeys []keys.Key, row []types.Datum) []keys.Key {
+	if w.routeRow(row) != nil {
+		return uniqueKeys // The insert of the row reports the error.
+	}
 	uniqueKeys = append(uniqueKeys, w.Table.Codec().AppendKey(make([]byte, 0, typicalKeyBytes), row))
 	for _, index := range w.Table.Indexes() {
 		if !index.Index.IsUnique {
@@ -43,10 +45,8 @@ func (w *Writer) lockCheckedKeys(ctx context.Context, uniqueKeys []keys.Key) err
 // InsertRows inserts table rows. On an error, failedIndex is the row that caused it.
 func (w *Writer) InsertRows(ctx context.Context, rows [][]types.Datum) (failedIndex int, err error) {
 	defer w.Buffer.releaseReads()
-	for i, row := range rows {
-		if err := w.Table.GenerateColumns(w.Environment, row); err != nil {
-			return i, err
-		}
+	if preparedCount, err := w.prepareInserts(rows); err != nil {
+		return preparedCount, err
 	}
 	w.lockMark = w.Buffer.Transaction.MarkLocks()
 	if len(w.Buffer.RefusedKeys) > 0 && slices.ContainsFunc(w.listUniqueKeys(rows), w.Buffer.IsRefused) {
@@ -109,6 +109,9 @@ func (w *Writer) checksAnyKey() bool {
 }
 
 func (w *Writer) insertRow(ctx context.Context, row []types.Datum) error {
+	if err := w.routeRow(row); err != nil {
+		return err
+	}
 	if err := w.checkRow(row); err != nil {
 		return err
 	}
@@ -143,7 +146,7 @@ func (w *Writer) insertUnique(ctx context.Context, key keys.Key, value []byte) e
 		}
 		if locked.Value != nil {
 			// The key may be derived from a row whose lock was lost.
-			return cmp.Or(w.Buffer.Transaction.CheckRowLocks(ctx, func(keys.TableID) bool { return true }), error(NewUniqueViolation(w.Table, key)))
+			return cmp.Or(w.Buffer.Transaction.CheckRowLocks(ctx, func(keys.TableID) bool { return true }), error(NewUniqueViolation(w.getFormat().FindOwner(key), key)))
 		}
 		if err := w.Buffer.checkUnchanged(key, locked); err != nil {
 			return err
@@ -153,7 +156,7 @@ func (w *Writer) insertUnique(ctx context.Context, key keys.Key, value []byte) e
 	}
 	err := w.Buffer.beginWrite(key).Insert(key, value)
 	if _, isDuplicate := errors.AsType[*txn.DuplicateKeyError](err); isDuplicate {
-		return NewUniqueViolation(w.Table, key)
+		return NewUniqueViolation(w.getFormat().FindOwner(key), key)
 	}
 	return err
 }

@@ -12,8 +12,11 @@ import (
 
 // writePoint runs an UPDATE or DELETE by primary key.
 func (w *Writer) writePoint(ctx context.Context, point *planner.PointWrite) error {
-	key, err := EvaluateKey(w.Table, point.Key, w.Environment)
+	key, err := EvaluateKey(w.getFormat(), point.Key, w.Environment)
 	if key == nil {
+		return err
+	}
+	if err := w.routeKey(key); err != nil {
 		return err
 	}
 	if isDone, err := w.checkRefusedRow(ctx, key, point); isDone || err != nil {
@@ -119,7 +122,7 @@ func (w *Writer) decodeMatch(key keys.Key, value []byte, point *planner.PointWri
 	if value == nil {
 		return nil, nil
 	}
-	row, err := w.Table.Codec().DecodeRow(key, value)
+	row, err := w.getFormat().DecodeRow(key, value)
 	if err != nil {
 		return nil, err
 	}
@@ -139,6 +142,9 @@ func (w *Writer) modifyBatch(ctx context.Context, batch *vector.Batch) error {
 	rows, rowKeys := NewRows(batch.RowCount, len(batch.Columns)), make([]keys.Key, batch.RowCount)
 	for i := range rows {
 		rows[i] = batch.GetRow(i, rows[i])
+		if err := w.routeRow(rows[i]); err != nil {
+			return err
+		}
 		rowKeys[i] = w.Table.Codec().AppendKey(nil, rows[i])
 	}
 	options := w.Buffer.newLockOptions()
@@ -152,7 +158,7 @@ func (w *Writer) modifyBatch(ctx context.Context, batch *vector.Batch) error {
 			err = w.Buffer.checkQueriedRow(rowKeys[i], locked)
 		default:
 			var newest []types.Datum
-			newest, err = w.Table.Codec().DecodeRow(rowKeys[i], locked.Value)
+			newest, err = w.getFormat().DecodeRow(rowKeys[i], locked.Value)
 			w.ChangedRows, w.deferredBytes = append(w.ChangedRows, newest), w.deferredBytes+len(rowKeys[i])+len(locked.Value)
 		}
 	}
@@ -171,6 +177,9 @@ func (w *Writer) WriteUnchecked(batch *vector.Batch) (err error) {
 
 // modifyRow writes a row of the statement's query.
 func (w *Writer) modifyRow(row []types.Datum) error {
+	if err := w.routeRow(row); err != nil {
+		return err
+	}
 	if w.Write.Kind == planner.Delete {
 		return w.deleteRow(row)
 	}

@@ -75,17 +75,17 @@ func (w *Writer) describeDuplicate(err error) error {
 	if !isDuplicate {
 		return err
 	}
-	key := duplicate.Key
+	key, table := duplicate.Key, w.getFormat().FindOwner(duplicate.Key)
 	// Entries that need not be unique contain the key of their row, which is then the duplicate.
-	if index := w.Table.FindIndex(keys.DecodeTableID(key)); index != nil && !index.IsUniqueKey(key) {
+	if index := table.FindIndex(keys.DecodeTableID(key)); index != nil && !index.IsUniqueKey(key) {
 		if key, err = index.DecodeRowKey(key, duplicate.Value); err != nil {
 			return err
 		}
 	}
 	if w.Lines != nil {
-		return w.Lines.AnnotateError(NewUniqueViolation(w.Table, key), int(duplicate.Position))
+		return w.Lines.AnnotateError(NewUniqueViolation(table, key), int(duplicate.Position))
 	}
-	return NewUniqueViolation(w.Table, key)
+	return NewUniqueViolation(table, key)
 }
 
 // FinishStaging waits until the stores have the staged rows, if there are any.

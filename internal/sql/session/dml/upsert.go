@@ -37,15 +37,12 @@ func (w *Writer) resolvesConflicts() bool { return w.Write.OnConflict != nil && 
 
 // findConflict returns nil if ON CONFLICT does not apply to proposed, whose key is w.key.
 func (w *Writer) findConflict(ctx context.Context, proposed []types.Datum) (_ *conflict, err error) {
-	isArbiter := func(id keys.TableID) bool {
-		return w.Write.OnConflict.ArbiterIDs == nil || slices.Contains(w.Write.OnConflict.ArbiterIDs, id)
-	}
 	var candidates []conflict
-	if table := w.Table.Table; isArbiter(table.ID) && w.needsCheck(table.ID) {
+	if w.isArbiter(nil) && w.needsCheck(w.Table.Table.ID) {
 		candidates = append(candidates, conflict{key: w.key})
 	}
 	for _, index := range w.Table.Indexes() {
-		if index.Index.IsUnique && isArbiter(index.Index.ID) {
+		if index.Index.IsUnique && w.isArbiter(index.Index) {
 			if entry, err := w.computeEntry(index, proposed); err != nil {
 				return nil, err
 			} else if entry.IsUnique {
@@ -88,7 +85,7 @@ func (w *Writer) resolveConflict(ctx context.Context, proposed []types.Datum) (i
 // lockConflictingRow returns nil if the row has lost the conflicting key while the statement was waiting for it.
 func (w *Writer) lockConflictingRow(ctx context.Context, found *conflict) ([]types.Datum, error) {
 	if found.index == nil {
-		return w.Table.Codec().DecodeRow(found.key, found.Value)
+		return w.getFormat().DecodeRow(found.key, found.Value)
 	}
 	rowKey, err := found.index.DecodeRowKey(found.key, found.Value)
 	if err != nil {
@@ -103,7 +100,7 @@ func (w *Writer) lockConflictingRow(ctx context.Context, found *conflict) ([]typ
 	if locked.Value == nil || err != nil {
 		return nil, err
 	}
-	existing, err := w.Table.Codec().DecodeRow(rowKey, locked.Value)
+	existing, err := w.getFormat().DecodeRow(rowKey, locked.Value)
 	if err != nil {
 		return nil, err
 	}
@@ -132,6 +129,10 @@ func (w *Writer) updateConflictingRow(ctx context.Context, existing, proposed []
 	updated, err := w.assignColumns(input, clause.AssignedColumns, clause.Values)
 	if err != nil {
 		return err
+	}
+	if w.changesPartition(existing, updated) {
+		return sqlerror.New(sqlerror.FeatureNotSupported, "invalid ON UPDATE specification").
+			WithDetail("The result tuple would appear in a different partition than the original tuple.")
 	}
 	if err := w.updateRow(existing, updated); err != nil {
 		return err

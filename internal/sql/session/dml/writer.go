@@ -19,10 +19,12 @@ import (
 // Writer runs one execution of a write. The caller supplies its rows through WriteDirect,
 // WriteBatch or InsertRows, and then calls Finish.
 type Writer struct {
-	Buffer      *Buffer
-	Write       *planner.Write
+	Buffer *Buffer
+	Write  *planner.Write
+	// Table is the target. If that is partitioned, it becomes the aligned partition of each row.
 	Table       *catalog.Relation
 	Environment *expr.Environment
+	Routing
 	// IsNewTable is set if all rows of the table are in the write buffer.
 	IsNewTable bool
 	// IsRerunnable is set if a conflict at the commit is certain to run the statement again, with IsRerunnable unset.
@@ -72,7 +74,7 @@ func (w *Writer) AppendLockedKeys(rowKeys []keys.Key) (_ []keys.Key, isComplete 
 		if slices.ContainsFunc(keyExpressions, (*expr.Expr).HasStatefulCall) || slices.ContainsFunc(keyExpressions, (*expr.Expr).IsVolatile) {
 			return false
 		}
-		key, _ := EvaluateKey(w.Table, keyExpressions, w.Environment)
+		key, _ := EvaluateKey(w.getFormat(), keyExpressions, w.Environment)
 		if key == nil || len(key) > txn.MaxKeyBytes {
 			return false
 		}
@@ -94,13 +96,13 @@ func (w *Writer) AppendLockedKeys(rowKeys []keys.Key) (_ []keys.Key, isComplete 
 	return rowKeys, isComplete
 }
 
-// EvaluateKey returns a key of table, or nil if a key column is NULL.
-func EvaluateKey(table *catalog.Relation, keyExpressions []*expr.Expr, environment *expr.Environment) (keys.Key, error) {
+// EvaluateKey returns a key of table, or nil if a key column is NULL or no partition can have the row.
+func EvaluateKey(table catalog.RowFormat, keyExpressions []*expr.Expr, environment *expr.Environment) (keys.Key, error) {
 	values, err := evaluateAll(environment, keyExpressions, nil)
 	if err != nil || slices.ContainsFunc(values, types.Datum.IsNull) {
 		return nil, err
 	}
-	return table.Codec().AppendKeyPrefix(make([]byte, 0, typicalKeyBytes), values), nil
+	return table.AppendKey(make([]byte, 0, typicalKeyBytes), values), nil
 }
 
 // Initial capacities that most keys and values fit in.
@@ -219,6 +221,9 @@ func (w *Writer) deleteRow(row []types.Datum) error {
 func (w *Writer) updateRow(oldRow, newRow []types.Datum) (err error) {
 	if err := w.Table.GenerateColumns(w.Environment, newRow); err != nil {
 		return w.hideRowValues(err)
+	}
+	if w.changesPartition(oldRow, newRow) {
+		return w.moveToPartition(oldRow, newRow)
 	}
 	if err := w.checkRow(newRow); err != nil {
 		return err

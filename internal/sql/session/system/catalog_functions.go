@@ -46,7 +46,7 @@ func defineCatalogFunctions() []*expr.Function {
 		defineFunctions(`pg_type_is_visible(oid) bool; pg_function_is_visible(oid) bool; pg_collation_is_visible(oid) bool;
 			pg_relation_is_publishable(oid) bool`, returnConstant(true)),
 		// These describe objects that cannot exist.
-		defineFunctions(`shobj_description(oid, name) text; pg_get_partkeydef(oid) text; pg_get_statisticsobjdef_columns(oid) text;
+		defineFunctions(`shobj_description(oid, name) text; pg_get_statisticsobjdef_columns(oid) text;
 			pg_get_triggerdef(oid) text; pg_get_triggerdef(oid, bool) text; pg_get_ruledef(oid, bool) text;
 			pg_get_function_result(oid) text; pg_get_function_arguments(oid) text; pg_tablespace_location(oid) text`, returnConstant(nil)),
 		// The catalog stores expressions as text.

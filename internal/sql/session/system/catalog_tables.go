@@ -105,7 +105,6 @@ func defineEmptyTables() []*Table {
 	columnLists := map[string]string{
 		"pg_enum":                 `oid oid, enumtypid oid, enumsortorder float4, enumlabel name`,
 		"pg_foreign_table":        `ftrelid oid, ftserver oid, ftoptions _text`,
-		"pg_inherits":             `inhrelid oid, inhparent oid, inhseqno int4, inhdetachpending bool`,
 		"pg_language":             `oid oid, lanname name, lanowner oid, lanispl bool, lanpltrusted bool, lanplcallfoid oid, laninline oid, lanvalidator oid, lanacl _text`,
 		"pg_amop":                 `oid oid, amopfamily oid`,
 		"pg_amproc":               `oid oid, amprocfamily oid`,
@@ -123,15 +122,14 @@ func defineEmptyTables() []*Table {
 		"pg_shseclabel":           `objoid oid, classoid oid, provider text, label text`,
 		"pg_subscription": `oid oid, subdbid oid, subname name, subowner oid, subbinary bool, substream bool, subtwophasestate char,
 			subdisableonerr bool, subconninfo text, subslotname name, subsynccommit text, subpublications _text`,
-		"pg_transform":         `oid oid, trftype oid, trflang oid, trffromsql oid, trftosql oid`,
-		"pg_ts_config":         `oid oid, cfgname name, cfgnamespace oid, cfgowner oid, cfgparser oid`,
-		"pg_ts_dict":           `oid oid, dictname name, dictnamespace oid, dictowner oid, dicttemplate oid, dictinitoption text`,
-		"pg_ts_parser":         `oid oid, prsname name, prsnamespace oid, prsstart oid, prstoken oid, prsend oid, prsheadline oid, prslextype oid`,
-		"pg_ts_template":       `oid oid, tmplname name, tmplnamespace oid, tmplinit oid, tmpllexize oid`,
-		"pg_matviews":          `schemaname name, matviewname name, matviewowner name, tablespace name, hasindexes bool, ispopulated bool, definition text`,
-		"pg_opclass":           `oid oid, opcmethod oid, opcname name, opcnamespace oid, opcowner oid, opcfamily oid, opcintype oid, opcdefault bool, opckeytype oid`,
-		"pg_partitioned_table": `partrelid oid, partstrat char, partnatts int2, partdefid oid, partattrs _int2, partclass _oid, partcollation _oid, partexprs text`,
-		"pg_policy":            `oid oid, polname name, polrelid oid, polcmd char, polpermissive bool, polroles _oid, polqual text, polwithcheck text`,
+		"pg_transform":   `oid oid, trftype oid, trflang oid, trffromsql oid, trftosql oid`,
+		"pg_ts_config":   `oid oid, cfgname name, cfgnamespace oid, cfgowner oid, cfgparser oid`,
+		"pg_ts_dict":     `oid oid, dictname name, dictnamespace oid, dictowner oid, dicttemplate oid, dictinitoption text`,
+		"pg_ts_parser":   `oid oid, prsname name, prsnamespace oid, prsstart oid, prstoken oid, prsend oid, prsheadline oid, prslextype oid`,
+		"pg_ts_template": `oid oid, tmplname name, tmplnamespace oid, tmplinit oid, tmpllexize oid`,
+		"pg_matviews":    `schemaname name, matviewname name, matviewowner name, tablespace name, hasindexes bool, ispopulated bool, definition text`,
+		"pg_opclass":     `oid oid, opcmethod oid, opcname name, opcnamespace oid, opcowner oid, opcfamily oid, opcintype oid, opcdefault bool, opckeytype oid`,
+		"pg_policy":      `oid oid, polname name, polrelid oid, polcmd char, polpermissive bool, polroles _oid, polqual text, polwithcheck text`,
 		"pg_proc": `oid oid, proname name, pronamespace oid, proowner oid, prolang oid, prokind char, prosecdef bool, proisstrict bool,
 			proretset bool, provolatile char, pronargs int2, prorettype oid, proargtypes _oid, proallargtypes _oid, proargmodes _char,
 			proargnames _text, prosrc text, proacl _text`,
@@ -165,6 +163,7 @@ func describeClass(state State, described class) []row {
 	case "i":
 		values["relam"] = btreeOID
 	}
+	describePartitioning(state, described, values)
 	return []row{values}
 }
 
@@ -214,6 +213,9 @@ func describeAttributes(_ State, described class) (rows []row) {
 			"attnotnull": column.NotNull, "atthasdef": getVisibleDefault(column) != "", "atthasmissing": !column.MissingValue.IsNull(),
 			"attidentity": identityCodes[column.Identity], "attgenerated": "s"[:min(len(column.Generated), 1)], "attcollation": getCollationOID(column.Type),
 		})
+		if described.kind == "r" && described.table.PartitionOf != nil {
+			rows[len(rows)-1]["attislocal"], rows[len(rows)-1]["attinhcount"] = false, 1
+		}
 	}
 	return rows
 }
@@ -280,6 +282,7 @@ func describeConstraints(state State, table class) (rows []row) {
 		} else {
 			values["conbin"] = described.argument
 		}
+		describeInheritedConstraint(state, table, described, values)
 		rows = append(rows, values)
 	}
 	return rows

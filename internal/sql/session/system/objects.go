@@ -48,7 +48,7 @@ const (
 	firstIndexPart = firstCheckPart + ddl.MaxCheckCount
 )
 
-func getOID(relation *catalog.Relation) int64 { return int64(relation.ID) << partBits }
+func getOID(relation *catalog.Relation) int64 { return relation.GetOID() }
 
 // GetRelationOID returns the pg_class.oid of relation.
 func GetRelationOID(relation *catalog.Relation) uint32 { return uint32(getOID(relation)) }
@@ -149,7 +149,7 @@ func describeVirtualTable(table *Table) class {
 
 // describeRelation returns the class of relation, followed by those of its indexes.
 func describeRelation(state State, relation *catalog.Relation) []class {
-	table := ddl.GetBuiltTable(state.Snapshot(), relation)
+	table := getDisplayedTable(state.Snapshot(), relation)
 	described := class{oid: getOID(relation), relation: relation, schemaName: relation.Schema, name: relation.Name, kind: "S", table: table}
 	if relation.View != nil {
 		described.kind = "v"
@@ -259,7 +259,10 @@ func formatIndexDefinition(index class) string {
 	if index.index.IsUnique {
 		command = "CREATE UNIQUE INDEX "
 	}
-	command += expr.QuoteIdentifier(index.name) + " ON " + formatQualifiedName(index.schemaName, index.table.Name) + " USING btree " + formatKeyColumns(index)
+	if command += expr.QuoteIdentifier(index.name) + " ON "; index.isPartitioned() {
+		command += "ONLY "
+	}
+	command += formatQualifiedName(index.schemaName, index.table.Name) + " USING btree " + formatKeyColumns(index)
 	if index.index.Predicate != "" {
 		command += " WHERE (" + index.index.Predicate + ")"
 	}

@@ -45,6 +45,11 @@ type Cluster struct {
 	Memory *admission.MemoryPool
 }
 
+// GetTime estimates the database's clock, as a timestamptz.
+func (c *Cluster) GetTime() int64 {
+	return types.TimestampFromTime(c.Meta.ConvertLocalTime(time.Now()))
+}
+
 // State is the running statement. It is the Session of an expr.Environment.
 type State interface {
 	Context() context.Context
@@ -89,7 +94,7 @@ type Registry struct {
 func NewRegistry() *Registry {
 	registry := &Registry{functions: map[string][]*expr.Function{}, procedures: defineProcedures()}
 	registry.tables = slices.Concat(defineClusterTables(), defineCatalogTables(), defineEmptyTables(), defineInformationSchema(),
-		defineCommentTables(), defineDependencyTables(), defineRoleTables(), []*Table{defineStatisticsTable(), defineActivityTable(), defineCopyProgressTable()})
+		defineCommentTables(), defineDependencyTables(), defineRoleTables(), definePartitionTables(), []*Table{defineStatisticsTable(), defineActivityTable(), defineCopyProgressTable()})
 	for i, table := range registry.tables {
 		if table.OID = cmp.Or(fixedTableOIDs[table.Name], firstSystemTableOID+uint32(i)); table.Schema == catalogSchema && table.Name != keywordsTableName {
 			table.Columns = append(table.Columns, planner.Column{Name: planner.TableOIDColumn, Type: types.OID})
@@ -97,7 +102,7 @@ func NewRegistry() *Registry {
 		}
 	}
 	for _, function := range slices.Concat(defineSessionFunctions(), defineCatalogFunctions(), defineCommentFunctions(), defineSchemaFunctions(),
-		defineRoleFunctions(), defineSignalFunctions(), defineLockFunctions()) {
+		defineRoleFunctions(), defineSignalFunctions(), defineLockFunctions(), definePartitionFunctions()) {
 		registry.functions[function.Name] = append(registry.functions[function.Name], function)
 	}
 	return registry

@@ -1,0 +1,102 @@
+package ddl
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"tessel/internal/keys"
+	"tessel/internal/sql/catalog"
+	"tessel/internal/tablepartition"
+	"tessel/internal/timeutil"
+	"tessel/internal/txn"
+	"tessel/internal/types"
+)
+
+const (
+	// A gateway looks for due changes about every maintenanceInterval, at random times, so that one usually precedes the others.
+	maintenanceInterval = time.Second
+	// maintenanceTimeout bounds one change. maintenanceRetryDelay follows one that has failed for another reason than a conflict.
+	maintenanceTimeout, maintenanceRetryDelay = 5 * time.Minute, 10 * time.Second
+)
+
+// PartitionMaintainer carries out the partition policies. Every gateway runs one. Each change is derived from the catalog of its own
+// transaction, and all changes of the catalog conflict, so it happens once.
+type PartitionMaintainer struct {
+	Builder *Builder
+	// NewExecutor returns an executor with the administrator's privileges.
+	NewExecutor func(context.Context, *catalog.Editor) *Executor
+	// IsConflict reports whether an error is due to another transaction.
+	IsConflict func(error) bool
+	Logger     *slog.Logger
+
+	// retryTimes has the earliest next attempt of the changes that have failed.
+	retryTimes map[policyChange]time.Time
+}
+
+// policyChange is the drop of a partition, or the creation of one. Each may fail by itself, as for rows in the default partition.
+type policyChange struct {
+	// relationID is that of the dropped partition, or of the parent of missing.
+	relationID keys.TableID
+	isDrop     bool
+	missing    tablepartition.MissingRange
+}
+
+// Run returns when ctx ends.
+func (m *PartitionMaintainer) Run(ctx context.Context) {
+	for timeutil.Sleep(ctx, maintenanceInterval/2+rand.N(maintenanceInterval)) {
+		snapshot, err := m.Builder.Catalog.GetCurrentSnapshot(ctx)
+		if err != nil {
+			continue
+		}
+		previous := m.retryTimes
+		m.retryTimes = map[policyChange]time.Time{}
+		for _, change := range listDueChanges(snapshot, types.TimestampFromTime(m.Builder.Meta.ConvertLocalTime(time.Now()))) {
+			if time.Now().Before(previous[change]) {
+				m.retryTimes[change] = previous[change]
+			} else if err := m.runChange(ctx, change); err != nil && ctx.Err() == nil && !m.IsConflict(err) {
+				m.retryTimes[change] = time.Now().Add(maintenanceRetryDelay)
+				m.Logger.Warn("a partition policy failed and will be repeated", "table", snapshot.LookupID(change.relationID).FormatName(), "error", err)
+			}
+		}
+	}
+}
+
+// listDueChanges puts the creations first, because writers need them.
+func listDueChanges(snapshot *catalog.Snapshot, now int64) []policyChange {
+	var creations, drops []policyChange
+	for _, table := range snapshot.ListPartitioned() {
+		if table.Table.PartitionKey.Policy == nil {
+			continue
+		}
+		for _, missing := range table.ListMissingRanges(now) {
+			creations = append(creations, policyChange{relationID: table.Parent.ID, missing: missing})
+		}
+		for _, expired := range table.Partitions[:table.CountExpired(now)] {
+			drops = append(drops, policyChange{relationID: expired.ID, isDrop: true})
+		}
+	}
+	return append(creations, drops...)
+}
+
+// runChange does nothing if change is not due in its transaction.
+func (m *PartitionMaintainer) runChange(ctx context.Context, change policyChange) error {
+	ctx, cancel := context.WithTimeout(ctx, maintenanceTimeout)
+	defer cancel()
+	var executor *Executor
+	return m.Builder.TableLocks.RunLockedChange(ctx, func(editor *catalog.Editor) error {
+		executor = m.NewExecutor(ctx, editor)
+		switch {
+		case !slices.Contains(listDueChanges(editor.Snapshot(), editor.GetTime()), change):
+			return nil
+		case change.isDrop:
+			return executor.DropRelations(ctx, []*catalog.Relation{editor.Snapshot().LookupID(change.relationID)}, false)
+		default:
+			return executor.createPolicyPartition(ctx, editor.Snapshot().LookupID(change.relationID), change.missing)
+		}
+	}, func(transaction *txn.Transaction, snapshot *catalog.Snapshot) error {
+		return m.Builder.ValidateBounds(ctx, transaction, snapshot, executor.BoundChecks)
+	})
+}
