@@ -179,6 +179,15 @@ func (s *Set) FindDefault() int {
 	return s.rangeCount
 }
 
+// FindOverlap returns the index of a member that keeps a partition with bound from being added, or NotFound.
+func (s *Set) FindOverlap(bound *schema.PartitionBound) int {
+	if bound.IsDefault {
+		return s.FindDefault()
+	}
+	values := EncodeBound(s.KeyType, bound)
+	return slices.IndexFunc(s.Members, func(member Member) bool { return member.Values.Overlaps(values) })
+}
+
 // FindValue returns the index of the member that has the rows whose partition key is value, or NotFound.
 func (s *Set) FindValue(value types.Datum) int {
 	var stackBuffer [32]byte

@@ -81,6 +81,12 @@ func (s *Snapshot) ListPartitioned() (tables []*Partitioned) {
 	return tables
 }
 
+// canAddPartition reports whether added, if it is a partition of a table of s, shares no value with the partitions that s has.
+func (s *Snapshot) canAddPartition(added *Relation) bool {
+	siblings := s.GetPartitioned(s.byID[added.GetParentID()])
+	return siblings == nil || siblings.FindDefault() == tablepartition.NotFound && siblings.FindOverlap(added.Table.PartitionOf) == tablepartition.NotFound
+}
+
 // findPartitioned returns nil unless table is partitioned and is in s.
 func (s *Snapshot) findPartitioned(table *schema.Table) *Partitioned {
 	if table.PartitionKey == nil {

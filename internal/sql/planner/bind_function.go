@@ -46,7 +46,10 @@ func (b *binder) bindFunction(s *scope, call *pg.FuncCall) *expr.Expr {
 		return b.bindRegression(s, name, call)
 	case name == "pg_typeof" && len(call.Args) == 1:
 		requireScalarSyntax(name, call)
-		return expr.NewConstant(types.NewString(b.bindExpression(s, call.Args[0]).Type.WithoutModifier().String()), types.Text)
+		return expr.NewConstant(types.NewString(b.formatTypeOf(b.bindExpression(s, call.Args[0]))), types.Text)
+	case slices.Contains(enumFunctions, name) && len(call.Args) == 1:
+		requireScalarSyntax(name, call)
+		return bindEnumFunction(name, b.bindExpression(s, call.Args[0]).Type)
 	}
 	b.rejectMissingFunction(name)
 	if call.AggStar && name != string(plan.Count) && plan.IsAggregate(name) {
@@ -109,7 +112,7 @@ func (b *binder) callFunction(name string, arguments []*expr.Expr) *expr.Expr {
 	if result.Function != nil && result.Function.Volatility == expr.Volatile {
 		b.volatileCallCount++
 	}
-	if (name == "array_lower" || name == "array_upper") && arguments[0].Type == types.Int2Vector {
+	if (name == "array_lower" || name == "array_upper" || name == "array_position" && len(arguments) == 2) && arguments[0].Type == types.Int2Vector {
 		return must(b.resolver.Operator("-", result, newInteger(1)))
 	}
 	return result
@@ -244,7 +247,7 @@ func replaceFunction(call *pg.FuncCall, function plan.AggregateFunction, argumen
 // isSetFunction reports whether name is a set-returning function, of the executor or with an array form.
 func isSetFunction(name string) bool {
 	return plan.IsTableFunction(name) || isJSONFunction(name, "array_elements", "array_elements_text", "object_keys") ||
-		slices.Contains([]string{"string_to_table", "regexp_split_to_table", "regexp_matches"}, name)
+		slices.Contains([]string{"string_to_table", "regexp_split_to_table", "regexp_matches"}, name) || isPartitionFunction(name)
 }
 
 // convertSetElement returns the result of a set-returning function, given an element of its array form.
@@ -267,7 +270,9 @@ func (b *binder) bindTableFunction(s *scope, call *pg.FuncCall, hasOrdinality bo
 			b.callFunction("array_lower", arguments), b.callFunction("array_upper", arguments),
 		}
 	}
-	if !plan.IsTableFunction(name) {
+	if isPartitionFunction(name) {
+		name, arguments = string(plan.Unnest), []*expr.Expr{b.callFunction(partitionArrayFunctions[name], arguments)}
+	} else if !plan.IsTableFunction(name) {
 		elements := must(b.resolver.CallInternal(name, arguments...))
 		if isJSONFunction(name, "to_record") {
 			// It does not return a set, so NULL has one row too.

@@ -77,6 +77,9 @@ func (x *execution) runDDL() (CommandTag, error) {
 		earlier, executor = editor.Snapshot(), x.newDDLExecutor(x.ctx, editor)
 		return executor.Execute(x.ctx, statement.Statement)
 	})
+	if err == nil && len(executor.Rewrites) > 0 {
+		err = x.rewriteTables(earlier, executor.Rewrites)
+	}
 	if err == nil {
 		err = x.newBuilder().ValidateBounds(x.ctx, x.session.transaction.buffer.Transaction, x.snapshot, executor.BoundChecks)
 	}

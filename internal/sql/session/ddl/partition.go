@@ -54,6 +54,8 @@ func (b *tableBuilder) finishPartitioned() error {
 	case keyOrdinal < 0:
 		return sqlerror.New(sqlerror.InvalidTableDefinition, "cannot drop column %q because it is part of the partition key of relation %q",
 			b.previous.Columns[b.previous.GetPartitionKeyOrdinal()].Name, table.Name)
+	case len(b.previous.PrimaryKey) > 0 && table.HasHiddenKey() != b.previous.HasHiddenKey():
+		return sqlerror.Unsupported("dropping the primary key of a partitioned table")
 	case b.hasColumn(tablepartition.OIDColumn):
 		return sqlerror.New(sqlerror.DuplicateColumn, "column name %q conflicts with a system column name", tablepartition.OIDColumn)
 	case table.LastColumnID == schema.MaxColumnID:
@@ -234,7 +236,7 @@ func checkAttachable(parent, table *schema.Table) error {
 		case expected.IsHidden:
 		case ordinals[i] < 0:
 			return mismatch("child table is missing column %q", expected.Name)
-		case table.Columns[ordinals[i]].Type != expected.Type:
+		case !hasSameType(table.Columns[ordinals[i]], expected):
 			return mismatch("child table %q has different type for column %q", table.Name, expected.Name)
 		case expected.NotNull && !table.Columns[ordinals[i]].NotNull:
 			return mismatch("column %q in child table must be marked NOT NULL", expected.Name)

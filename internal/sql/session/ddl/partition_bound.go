@@ -71,15 +71,14 @@ func (e *Executor) evaluateBound(node *pg.Node, keyType types.Type, unboundedNam
 
 // checkOverlap fails if the partition called name with bound would share a value with one of siblings.
 func checkOverlap(siblings *catalog.Partitioned, name string, bound *schema.PartitionBound) error {
-	values := tablepartition.EncodeBound(siblings.KeyType, bound)
-	for i, member := range siblings.Members {
-		if bound.IsDefault && i == siblings.FindDefault() {
-			return sqlerror.New(sqlerror.InvalidObjectDefinition, "partition %q conflicts with existing default partition %q", name, member.Table.Name)
-		} else if !bound.IsDefault && member.Values.Overlaps(values) {
-			return sqlerror.New(sqlerror.InvalidObjectDefinition, "partition %q would overlap partition %q", name, member.Table.Name)
-		}
+	switch index := siblings.FindOverlap(bound); {
+	case index == tablepartition.NotFound:
+		return nil
+	case bound.IsDefault:
+		return sqlerror.New(sqlerror.InvalidObjectDefinition, "partition %q conflicts with existing default partition %q", name, siblings.Partitions[index].Name)
+	default:
+		return sqlerror.New(sqlerror.InvalidObjectDefinition, "partition %q would overlap partition %q", name, siblings.Partitions[index].Name)
 	}
-	return nil
 }
 
 var unquotedPatterns = map[types.Kind]*regexp.Regexp{types.KindInt4: regexp.MustCompile(`^\d+$`), types.KindNumeric: regexp.MustCompile(`^\d+\.\d+$`)}

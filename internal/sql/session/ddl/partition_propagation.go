@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 
+	pg "github.com/pganalyze/pg_query_go/v6"
+
 	"tessel/internal/schema"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/parser"
@@ -40,6 +42,23 @@ func (e *Executor) propagateChange(ctx context.Context, previous *catalog.Relati
 		}
 	}
 	return nil
+}
+
+// rewriteWithPartitions is rewriteTable for previous, a table of the catalog earlier, or for each of its partitions.
+func (e *Executor) rewriteWithPartitions(ctx context.Context, earlier *catalog.Snapshot, previous *catalog.Relation, values map[schema.ColumnID]*pg.Node) error {
+	parent := e.Editor.Snapshot().LookupID(previous.ID).Table
+	for _, partition := range earlier.ListPartitions(previous) {
+		table, ownValues := e.Editor.Snapshot().LookupID(partition.ID).Table, map[schema.ColumnID]*pg.Node{}
+		for i, ordinal := range tablepartition.MatchColumns(parent, table) {
+			if value, isChanged := values[parent.Columns[i].ID]; isChanged {
+				ownValues[table.Columns[ordinal].ID] = value
+			}
+		}
+		if err := e.rewriteTable(ctx, partition, ownValues); err != nil {
+			return err
+		}
+	}
+	return e.rewriteTable(ctx, previous, values)
 }
 
 // markExpressionsStored keeps finish from resolving the names of inherited expressions in the session's search path.
@@ -114,8 +133,14 @@ func (c parentChange) changeColumns(b *tableBuilder) error {
 // changeColumn applies the change from old to next to the partition's column at ordinal.
 func (c parentChange) changeColumn(b *tableBuilder, ordinal int, old, next schema.Column) error {
 	column := &b.table.Columns[ordinal]
-	if next.Type != old.Type || next.Generated != old.Generated && !isSameExpression(next.Generated, old.Generated) {
-		return sqlerror.Unsupported("changing the type or the generation expression of a column of a partitioned table")
+	if next.Type != old.Type || !next.Domain.IsSame(old.Domain) {
+		if err := c.requirePartitions(); err != nil {
+			return err
+		}
+		// Unless the type is only wider, the statement rewrites the rows.
+		if column.Type, column.Domain = next.Type, next.Domain; !isWidening(old.Type, next.Type) {
+			column.MissingValue = types.Null
+		}
 	}
 	if next.Default != old.Default && next.Identity == schema.IdentityNone && !c.isOnly {
 		column.Default = next.Default
@@ -250,12 +275,14 @@ func (b *tableBuilder) inheritIndex(ctx context.Context, parent *schema.Table, e
 
 // checkInheritedParts fails if the change of a partition from previous to next alters what it has from parent.
 func checkInheritedParts(parent, previous, next *schema.Table) error {
-	if next.LastColumnID != previous.LastColumnID {
+	if next.PrimaryKeyName != previous.PrimaryKeyName {
+		return newInheritedConstraintError(previous.PrimaryKeyName, next)
+	} else if next.LastColumnID != previous.LastColumnID {
 		return sqlerror.New(sqlerror.WrongObjectType, "cannot add column to a partition")
 	}
 	for i, ordinal := range tablepartition.MatchColumns(parent, next) {
 		switch column := parent.Columns[i]; {
-		case ordinal < 0 || next.Columns[ordinal].Type != column.Type || !isSameExpression(next.Columns[ordinal].Generated, column.Generated):
+		case ordinal < 0 || !hasSameType(next.Columns[ordinal], column):
 			return sqlerror.New(sqlerror.InvalidTableDefinition, "cannot drop, rename or alter inherited column %q", column.Name)
 		case column.NotNull && !next.Columns[ordinal].NotNull && !next.HasNotNullCheck(next.Columns[ordinal].ID):
 			return sqlerror.New(sqlerror.InvalidTableDefinition, "column %q is marked NOT NULL in parent table", column.Name)
@@ -276,6 +303,8 @@ func checkInheritedParts(parent, previous, next *schema.Table) error {
 	}
 	return nil
 }
+
+func hasSameType(a, b schema.Column) bool { return a.Type == b.Type && a.Domain.IsSame(b.Domain) }
 
 func newInheritedConstraintError(name string, table *schema.Table) error {
 	return sqlerror.New(sqlerror.InvalidTableDefinition, "cannot drop inherited constraint %q of relation %q", name, table.Name)

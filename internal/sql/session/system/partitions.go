@@ -180,6 +180,7 @@ func definePartitionFunctions() []*expr.Function {
 			return nullIfEmpty(ddl.FormatPartitionConstraint(state.Snapshot(), c.relation, state.Settings().TimeZone))
 		}),
 		define("pg_partition_root(regclass) regclass", func(_ State, _ class, ancestors []class) any { return ancestors[len(ancestors)-1].oid }),
+		define("tessel_is_partition_leaf(regclass) bool", func(_ State, c class, _ []class) any { return !c.isPartitioned() }),
 		define("tessel_partition_ancestors(regclass) _regclass", func(_ State, _ class, ancestors []class) any { return listOIDs(ancestors) }),
 		define("tessel_partition_tree(regclass) _regclass", func(state State, c class, _ []class) any {
 			return listOIDs(append([]class{c}, listChildren(state, c)...))
