@@ -11,6 +11,7 @@ One file for each key decision, with its options, figures and failures. An entry
 - [Aggregates with millions of groups](large-aggregates.md)
 - [One memory pool for each node, and finishing work in an overload](memory.md)
 - [Scans beside writes on one-core machines](one-core-priorities.md)
+- [Partitions as one scan over several key prefixes](partitions.md)
 - [Retrying and ordering fragments by key range](range-retry.md)
 - [How lock resolution, the read barrier and epoch checks fit together](read-barrier-and-lock-resolution.md)
 - [The gateway's cost per region of a scan](scan-cost-per-region.md)

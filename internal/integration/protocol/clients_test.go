@@ -80,3 +80,29 @@ func TestDumpRestoresIntoPostgreSQLAndTessel(t *testing.T) {
 	runClient(t, sourceURL, pgtest.FindProgram(t, "pg_restore"), "--clean", "--exit-on-error", dumpPath, "--dbname")
 	require.Equal(t, expected, describe(sourceURL))
 }
+
+func TestPartitionsSurviveDumpsInBothDirections(t *testing.T) {
+	t.Parallel()
+	runPsql := func(serverURL string, arguments ...string) string {
+		return runClient(t, serverURL, pgtest.FindProgram(t, "psql"), append([]string{"-XqAt", "-v", "ON_ERROR_STOP=1"}, arguments...)...)
+	}
+	describe := func(serverURL string) string {
+		return runPsql(serverURL, "-c", "SET TimeZone = 'UTC'", "-c", `\d+ events`, "-c", `\d+ early`, "-c", `\d events_note`, "-c",
+			`SELECT tableoid::regclass, * FROM events ORDER BY id; SELECT inhrelid::regclass::text, inhparent::regclass FROM pg_inherits ORDER BY 1;
+			SELECT bool_and(indisvalid) FROM pg_index`)
+	}
+	sourceURL := startLoopbackCluster(t)
+	runPsql(sourceURL, "-c", `CREATE TABLE events (id bigserial, at timestamptz, note text, PRIMARY KEY (id, at), UNIQUE (note, at)) PARTITION BY RANGE (at);
+		CREATE INDEX events_note ON events (note);
+		CREATE TABLE early PARTITION OF events (note NOT NULL) FOR VALUES FROM (MINVALUE) TO ('2024-01-02 00:00+00');
+		CREATE TABLE rest PARTITION OF events DEFAULT;
+		INSERT INTO events (at, note) VALUES ('2023-01-01 00:00+00', 'a'), ('2025-01-01 00:00+00', NULL)`)
+	expected := describe(sourceURL)
+	for _, targetURL := range []string{pgtest.Start(t).URL, startLoopbackCluster(t)} {
+		dumpPath := filepath.Join(t.TempDir(), "events.sql")
+		runClient(t, sourceURL, pgtest.FindProgram(t, "pg_dump"), "--no-owner", "--file", dumpPath)
+		runPsql(targetURL, "-f", dumpPath)
+		require.Equal(t, expected, describe(targetURL))
+		sourceURL = targetURL
+	}
+}

@@ -64,7 +64,13 @@ func defineCatalogFunctions() []*expr.Function {
 		defineFunctions("pg_table_size(regclass) int8; pg_relation_size(regclass) int8; pg_total_relation_size(regclass) int8", getTableSize),
 		defineFunctions("pg_database_size(name) int8",
 			func(state State, _ []types.Datum) (any, error) { return sumRegionSizes(state, keys.FullSpan()) }),
-		defineFunctions("pg_size_pretty(int8) text", formatSize),
+		defineFunctions("pg_size_pretty(int8) text", func(_ State, arguments []types.Datum) (any, error) {
+			return formatSize(float64(arguments[0].Int())), nil
+		}),
+		defineFunctions("pg_size_pretty(numeric) text", func(_ State, arguments []types.Datum) (any, error) {
+			size, err := strconv.ParseFloat(types.FormatText(types.NumericType, arguments[0], nil), 64)
+			return formatSize(size), err
+		}),
 	)
 }
 
@@ -183,10 +189,10 @@ func sumRegionSizes(state State, span keys.Span) (size int64, err error) {
 }
 
 // formatSize uses the smallest unit in which the size is below 10240.
-func formatSize(_ State, arguments []types.Datum) (any, error) {
-	size, units := float64(arguments[0].Int()), []string{"bytes", "kB", "MB", "GB", "TB", "PB"}
+func formatSize(size float64) string {
+	units := []string{"bytes", "kB", "MB", "GB", "TB", "PB"}
 	for math.Abs(math.Round(size)) >= 10<<10 && len(units) > 1 {
 		size, units = size/(1<<10), units[1:]
 	}
-	return strconv.FormatFloat(math.Round(size), 'f', 0, 64) + " " + units[0], nil
+	return strconv.FormatFloat(math.Round(size), 'f', 0, 64) + " " + units[0]
 }

@@ -1,0 +1,79 @@
+package partitions_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tessel/internal/integration/harness"
+	"tessel/internal/sqlerror"
+)
+
+const listPartitions = "SELECT relname FROM pg_class WHERE relispartition AND relkind = 'r' ORDER BY 1"
+
+// Virtual time starts on 1 January 2000.
+func TestPolicyCreatesAndDropsPartitionsOnceWithSeveralGateways(t *testing.T) {
+	harness.RunWithShortRetention(t, func(t *testing.T, f harness.Fixture) {
+		f.AddGateway()
+		f.First.Run(`CREATE TABLE ticks (id serial, at timestamptz DEFAULT now(), PRIMARY KEY (id, at)) PARTITION BY RANGE (at)
+			WITH (partition_interval = '5 seconds', partition_retention = '10 seconds', partition_premake = 2); CREATE INDEX ON ticks (at)`)
+		regionCount := 0
+		for i := range 240 {
+			f.Second.Run("INSERT INTO ticks DEFAULT VALUES")
+			time.Sleep(250 * time.Millisecond)
+			if i == 160 {
+				f.Crash("gateway-3")
+				regionCount = len(f.ListRegions())
+			}
+		}
+		// The rows of the retention are all there, and the oldest is at most one interval and one round of maintenance older.
+		f.First.RequireResult(`SELECT count(*) = max(id) - min(id) + 1, max(id), now() - min(at) BETWEEN '9.7 s' AND '18 s' FROM ticks`, "t|240|t")
+		f.First.RequireResult(`SELECT count(*) BETWEEN 4 AND 6, bool_and(relname ~ '^ticks_p20000101_\d{5}[05]$') FROM (`+listPartitions+`) p`, "t|t")
+		f.First.RequireResult("SELECT partition_interval, partition_retention, partition_premake, covered_until > now() + '5 s' FROM tessel.partition_policies", "00:00:05|00:00:10|2|t")
+		f.First.Run("ALTER TABLE ticks RESET (partition_interval)")
+		before := f.First.Run(listPartitions)
+		f.WaitUntil("the merge of the dropped regions", func() bool { return len(f.ListRegions()) <= regionCount })
+		time.Sleep(20 * time.Second)
+		f.First.RequireResult(listPartitions, before)
+	})
+}
+
+func TestPolicyFillsTheGapsBetweenPartitions(t *testing.T) {
+	harness.RunOnCluster(t, func(_ *testing.T, f harness.Fixture) {
+		f.First.Run(`CREATE TABLE months (day date) PARTITION BY RANGE (day);
+			CREATE TABLE expired PARTITION OF months FOR VALUES FROM (MINVALUE) TO ('1998-12-01');
+			CREATE TABLE kept PARTITION OF months FOR VALUES FROM ('1998-12-01') TO ('1999-02-01');
+			CREATE TABLE own PARTITION OF months FOR VALUES FROM ('2000-02-10') TO ('2000-05-10')`)
+		f.First.Run("ALTER TABLE months SET (partition_interval = '3 months', partition_retention = '1 year', partition_premake = 2)")
+		f.WaitUntil("the drop", func() bool { return f.First.Run("SELECT to_regclass('expired') IS NULL") == "t" })
+		f.First.RequireResult("SELECT relname, pg_get_expr(relpartbound, oid) FROM pg_class WHERE relname ~ '^(kept|months_)' ORDER BY 1",
+			"kept|FOR VALUES FROM ('1998-12-01') TO ('1999-02-01')\nmonths_p20000101|FOR VALUES FROM ('2000-01-01') TO ('2000-02-10')\n"+
+				"months_p20000510|FOR VALUES FROM ('2000-05-10') TO ('2000-07-01')\nmonths_p20000701|FOR VALUES FROM ('2000-07-01') TO ('2000-10-01')")
+		for _, options := range []string{
+			"partition_interval = '1 hour'", "partition_interval = 1", "partition_interval = '1 month 1 day'", "partition_interval = '-1 day'",
+			"partition_retention = '0 days'", "partition_retention = 'never'", "partition_premake = 0", "partition_interval = '11 years'",
+		} {
+			f.First.RequireError("ALTER TABLE months SET ("+options+")", sqlerror.InvalidParameterValue)
+		}
+		f.First.RequireError("ALTER TABLE accounts SET (partition_interval = '1 day')", sqlerror.InvalidParameterValue)
+		f.First.RequireError("CREATE TABLE n (id int) PARTITION BY RANGE (id) WITH (partition_interval = '1 day')", sqlerror.InvalidParameterValue)
+		f.First.RequireError("CREATE TABLE n (day date) PARTITION BY RANGE (day) WITH (partition_retention = '1 day')", sqlerror.InvalidParameterValue)
+	})
+}
+
+func TestPolicyGoesOnAfterAChangeThatFails(t *testing.T) {
+	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
+		f.First.Run(`CREATE TABLE ticks (at timestamp) PARTITION BY RANGE (at); CREATE TABLE rest PARTITION OF ticks DEFAULT;
+			CREATE TABLE viewed PARTITION OF ticks FOR VALUES FROM (MINVALUE) TO ('1999-01-01'); CREATE VIEW of_partition AS TABLE viewed;
+			CREATE TABLE expired PARTITION OF ticks FOR VALUES FROM ('1999-01-01') TO ('1999-02-01');
+			INSERT INTO ticks VALUES ('2000-01-01 00:00:45');
+			ALTER TABLE ticks SET (partition_interval = '10 s', partition_retention = '1 day', partition_premake = 1)`)
+		f.WaitUntil("a later partition", func() bool { return f.First.Run("SELECT to_regclass('ticks_p20000101_000050') IS NULL") == "f" })
+		partitions := f.First.Run(listPartitions)
+		require.Contains(t, partitions, "viewed")
+		require.NotContains(t, partitions, "expired")
+		require.NotContains(t, partitions, "000040")
+		f.First.RequireResult("SELECT tableoid::regclass FROM ticks WHERE at = '2000-01-01 00:00:45'", "rest")
+	})
+}

@@ -1,0 +1,29 @@
+package mutation
+
+// partitionMutations break the rules for partitioned tables.
+var partitionMutations = []mutation{
+	{
+		"a writer does not depend on its partitions", "sql/session/partitions.go",
+		"t.writtenTables = append(t.writtenTables, table)", "t.writtenTables = append(t.writtenTables)", "integration/partitions Detached",
+	},
+	{
+		"a new partition leaves the default one unlocked", "sql/session/ddl/partition.go",
+		"return editTable(ctx, b.Editor, fallback, func(*schema.Table) {})", "return nil", "integration/partitions OpenWriterOfTheDefault",
+	},
+	{
+		"bounds are validated on a snapshot before the lock", "sql/session/ddl/partition_bound.go",
+		"transaction.TableLockTS > rows.GetStatementTS()", "false", "integration/partitions OpenWriterOfTheDefault",
+	},
+	{
+		"a rebase adds an overlapping partition", "sql/catalog/rebase.go",
+		" || !current.canAddPartition(added)", "", "integration/partitions NeverOverlap",
+	},
+	{
+		"a holder writes partitions without their locks", "sql/session/table_locks.go",
+		"t.snapshot.AddPartitions(targets)", "targets", "integration/partitions LockOnTheParent",
+	},
+	{
+		"an early read of the parent does not cover a dropped partition", "sql/session/partitions.go",
+		"all = append(all, tablelock.TableRead{Table: partition, ReadTS: read.ReadTS})", "_ = partition", "integration/partitions BeforeADrop",
+	},
+}
