@@ -185,7 +185,7 @@ func TestReadersAndWritersBesideChangingPartitions(t *testing.T) {
 		})
 		for range roundCount {
 			for _, change := range []string{
-				"ALTER TABLE events DETACH PARTITION old; INSERT INTO events TABLE old; DROP TABLE old",
+				"ALTER TABLE events DETACH PARTITION old; INSERT INTO events SELECT id, day, amount FROM old; DROP TABLE old",
 				`CREATE TABLE old (amount bigint NOT NULL, day int, id int, PRIMARY KEY (id, day)); LOCK TABLE rest;
 				INSERT INTO old SELECT amount, day, id FROM rest WHERE day < 10; DELETE FROM rest WHERE day < 10;
 				ALTER TABLE events ATTACH PARTITION old FOR VALUES FROM (0) TO (10)`,
@@ -199,6 +199,6 @@ func TestReadersAndWritersBesideChangingPartitions(t *testing.T) {
 		isStopped.Store(true)
 		workers.Wait()
 		f.First.RequireResult("SELECT sum(amount) FROM events WHERE amount > 0", fmt.Sprint(transferCount.Load()))
-		f.VerifyReplicas(false, "")
+		f.VerifyReplicas(false, sqlerror.SuccessfulCompletion)
 	})
 }

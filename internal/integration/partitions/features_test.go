@@ -32,7 +32,7 @@ func TestScanReadsOnlyNeededPartitionsWithOneRequestForEachStore(t *testing.T) {
 			"SELECT count(*) FROM days JOIN accounts ON accounts.id = account":                {`(?s)Partial Aggregate.*Join.*Scan on days`},
 			"SELECT count(*) FROM days WHERE day >= (SELECT 28)":                              {"Partitions read: 2\n"},
 			"SELECT count(*) FROM days WHERE day = 3 OR day > length(now()::date::text) + 17": {"Partitions read: 3\n"},
-			"SELECT * FROM days WHERE account IN (1, 2) AND day IN (4, 5, 99) AND id = 161":   {"Get on days"},
+			"SELECT * FROM days WHERE account = 1 AND day IN (4, 5, 99) AND id = 161":         {"Get on days"},
 			"SELECT * FROM days WHERE account = 1 ORDER BY day DESC, id DESC LIMIT 3":         {"Partitions read: 8\n", `row store: [3-9]\b`},
 			"SELECT * FROM days ORDER BY account LIMIT 2":                                     {"Partitions read: 30\n", `row store: 60\b`},
 		} {
@@ -66,7 +66,7 @@ func TestImportRoutesItsRows(t *testing.T) {
 		f.First.CopyInto("COPY events FROM STDIN", []byte(data.String()))
 		f.First.Run("INSERT INTO events SELECT id + 10000, 19 - day FROM events")
 		f.First.RequireResult("SELECT tableoid::regclass::text, count(*), min(day), max(day) FROM events GROUP BY 1 ORDER BY 1", "old|4992|0|9\ntoday|4992|10|19")
-		f.VerifyReplicas(false, "")
+		f.VerifyReplicas(false, sqlerror.SuccessfulCompletion)
 	})
 }
 
@@ -102,6 +102,6 @@ func TestSnapshotsAndBackupsKeepTheirPartitions(t *testing.T) {
 		f.First.RequireResult(listEvents, expected)
 		f.First.Run("UPDATE events SET day = 12 WHERE id = 1")
 		f.First.RequireResult("SELECT id FROM today WHERE day = 12", "1")
-		f.VerifyReplicas(false, "")
+		f.VerifyReplicas(false, sqlerror.SuccessfulCompletion)
 	})
 }

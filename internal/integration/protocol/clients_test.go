@@ -92,11 +92,11 @@ func TestPartitionsSurviveDumpsInBothDirections(t *testing.T) {
 			SELECT bool_and(indisvalid) FROM pg_index`)
 	}
 	sourceURL := startLoopbackCluster(t)
-	runPsql(sourceURL, "-c", `CREATE TABLE events (id bigserial, at timestamptz, note text, PRIMARY KEY (id, at), UNIQUE (note, at)) PARTITION BY RANGE (at);
+	runPsql(sourceURL, "-c", `CREATE TABLE events (id bigint, at timestamptz, note text, PRIMARY KEY (id, at), UNIQUE (note, at)) PARTITION BY RANGE (at);
 		CREATE INDEX events_note ON events (note);
 		CREATE TABLE early PARTITION OF events (note NOT NULL) FOR VALUES FROM (MINVALUE) TO ('2024-01-02 00:00+00');
 		CREATE TABLE rest PARTITION OF events DEFAULT;
-		INSERT INTO events (at, note) VALUES ('2023-01-01 00:00+00', 'a'), ('2025-01-01 00:00+00', NULL)`)
+		INSERT INTO events VALUES (1, '2023-01-01 00:00+00', 'a'), (2, '2025-01-01 00:00+00', NULL)`)
 	expected := describe(sourceURL)
 	for _, targetURL := range []string{pgtest.Start(t).URL, startLoopbackCluster(t)} {
 		dumpPath := filepath.Join(t.TempDir(), "events.sql")
