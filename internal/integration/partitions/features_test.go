@@ -26,7 +26,7 @@ func createDays(f harness.Fixture, dayCount, rowsPerDay int) {
 func TestScanReadsOnlyNeededPartitionsWithOneRequestForEachStore(t *testing.T) {
 	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
 		createDays(f, 30, 40)
-		f.First.Run("SET tessel.use_segments = off; SELECT count(*) FROM days")
+		f.First.Run("SET tessel.use_segments = off; ANALYZE days, accounts")
 		for query, patterns := range map[string][]string{
 			"SELECT account, sum(id) FROM days GROUP BY 1":                                    {"Partial Aggregate", "Partitions read: 30\n", "Requests: [123] "},
 			"SELECT count(*) FROM days JOIN accounts ON accounts.id = account":                {`(?s)Partial Aggregate.*Join.*Scan on days`},

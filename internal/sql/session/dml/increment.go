@@ -30,7 +30,7 @@ func (w *Writer) encodeDeltas(key keys.Key) (encoded []byte, hasGuard bool) {
 		if err != nil || amount.IsNull() || !w.Table.Codec().CanIncrement(increment.Column) {
 			return nil, false
 		}
-		column := &w.Write.Table.Columns[increment.Column]
+		column := &w.Table.Table.Columns[increment.Column] // A partition has its own column IDs.
 		amount, isValid := signAmount(amount, column.Type, increment.IsSubtraction)
 		if addition := (rowcodec.Delta{Column: column.ID, Type: column.Type, Amount: amount}); isValid {
 			deltas, isValid = w.appendGuards(append(deltas, addition), addition, increment.Guards)

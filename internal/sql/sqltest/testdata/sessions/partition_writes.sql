@@ -109,3 +109,10 @@ COMMIT;
 -- fails
 INSERT INTO fresh1 (day) VALUES (1);
 SELECT w.id, fresh.id FROM w JOIN fresh ON fresh.day = w.day + 2;
+-- An increment names its column by the ID that the partition has for it.
+CREATE TABLE counters (gone int, id int PRIMARY KEY, first int, second int) PARTITION BY RANGE (id);
+ALTER TABLE counters DROP COLUMN gone;
+CREATE TABLE counters1 PARTITION OF counters DEFAULT;
+INSERT INTO counters VALUES (1, 10, 20);
+UPDATE counters SET first = first + 1 WHERE id = 1;
+SELECT * FROM counters;
