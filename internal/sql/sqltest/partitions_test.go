@@ -58,9 +58,9 @@ func TestQueriesOnPartitionedTables(t *testing.T) {
 			"c": listPartitionedTableStatements("c", varcharColumns, ", PRIMARY KEY (t, d, s)", "t", "'a'", "'ab'", "'b'", "MAXVALUE"),
 		},
 		"hidden keys": {
-			"a": append(listPartitionedTableStatements("a", generatedColumns, "", "id", "1", "5", "8", "20"), "ALTER TABLE a ADD PRIMARY KEY (id)"),
-			"b": append(listPartitionedTableStatements("b", generatedColumns, "", "k", "0", "1", "3", "4"), "ALTER TABLE b ADD PRIMARY KEY (k, ts, id)"),
-			"c": append(listPartitionedTableStatements("c", varcharColumns, "", "d", "'2024-01-01'", "'2024-01-02'", "'2024-01-04'"), "ALTER TABLE c ADD PRIMARY KEY (t, d, s)"),
+			"a": append(listPartitionedTableStatements("a", generatedColumns, "", "id", "1", "5", "8", "20"), "CREATE UNIQUE INDEX ON a (id)"),
+			"b": append(listPartitionedTableStatements("b", generatedColumns, "", "k", "0", "1", "3", "4"), "CREATE UNIQUE INDEX ON b (k, ts, id)"),
+			"c": append(listPartitionedTableStatements("c", varcharColumns, "", "d", "'2024-01-01'", "'2024-01-02'", "'2024-01-04'"), "CREATE UNIQUE INDEX ON c (t, d, s)"),
 		},
 	}
 	for i, name := range slices.Sorted(maps.Keys(layouts)) {
@@ -82,7 +82,9 @@ func TestQueriesOnPartitionedTables(t *testing.T) {
 			}
 			c.waitForSegments(t, "a", "b", "c")
 			for _, path := range listFiles(t, "testdata/queries/*.sql") {
-				runScript(t, path, reference, c.withSegments, c.withoutSegments)
+				if name == "declared keys" { // The scripts group by primary keys.
+					runScript(t, path, reference, c.withSegments, c.withoutSegments)
+				}
 			}
 			count := *queryCount / 10
 			first := 2**queryCount + uint64(i)*2*count

@@ -54,7 +54,7 @@ func (b *tableBuilder) finishPartitioned() error {
 	case keyOrdinal < 0:
 		return sqlerror.New(sqlerror.InvalidTableDefinition, "cannot drop column %q because it is part of the partition key of relation %q",
 			b.previous.Columns[b.previous.GetPartitionKeyOrdinal()].Name, table.Name)
-	case len(b.previous.PrimaryKey) > 0 && table.HasHiddenKey() != b.previous.HasHiddenKey():
+	case b.previous.PrimaryKeyName != "" && table.HasHiddenKey():
 		return sqlerror.Unsupported("dropping the primary key of a partitioned table")
 	case b.hasColumn(tablepartition.OIDColumn):
 		return sqlerror.New(sqlerror.DuplicateColumn, "column name %q conflicts with a system column name", tablepartition.OIDColumn)
@@ -211,16 +211,22 @@ func (e *Executor) attachPartition(ctx context.Context, parent *catalog.Relation
 	}
 	err = e.editOneTable(ctx, relation, false, func(builder *tableBuilder) error {
 		defer builder.markExpressionsStored()
+		if err := builder.inheritPrimaryKey(parent.Table); err != nil {
+			return err
+		}
 		return builder.joinParent(ctx, parent, bound)
 	})
-	if err == nil {
-		snapshot := e.Editor.Snapshot()
-		e.BoundChecks = append(e.BoundChecks, newAttachmentCheck(snapshot, snapshot.LookupID(relation.ID)))
+	if err != nil {
+		return err
+	} else if relation.Table.HasHiddenKey() != parent.Table.HasHiddenKey() {
+		return e.rewriteTable(ctx, relation, nil) // Its writer checks the bound.
 	}
-	return err
+	snapshot := e.Editor.Snapshot()
+	e.BoundChecks = append(e.BoundChecks, newAttachmentCheck(snapshot, snapshot.LookupID(relation.ID)))
+	return nil
 }
 
-// checkAttachable fails unless table has the columns, the checks and the storage key of parent.
+// checkAttachable fails unless table has the columns, and the checks of parent, and no other storage key.
 func checkAttachable(parent, table *schema.Table) error {
 	mismatch := func(format string, arguments ...any) error {
 		return sqlerror.New(sqlerror.DatatypeMismatch, format, arguments...)
@@ -251,11 +257,15 @@ func checkAttachable(parent, table *schema.Table) error {
 			return mismatch("child table %q has different definition for check constraint %q", table.Name, expected.Name)
 		}
 	}
-	if !slices.Equal(translateOrdinals(parent.PrimaryKey, ordinals), table.PrimaryKey) {
-		return sqlerror.Unsupported("attaching a table whose CREATE TABLE has declared another primary key than that of %q", parent.Name).
-			WithHint("The key determines how rows are stored. Declare the same one, or none, in both tables.")
+	switch {
+	case table.HasHiddenKey() || slices.Equal(translateOrdinals(parent.PrimaryKey, ordinals), table.PrimaryKey):
+		return nil
+	case parent.HasHiddenKey():
+		return sqlerror.Unsupported("attaching a table with a primary key to a table without one").
+			WithHint("The key determines how rows are stored. Drop it first, and add it to the partition afterwards.")
+	default:
+		return sqlerror.New(sqlerror.InvalidTableDefinition, "multiple primary keys for table %q are not allowed", table.Name)
 	}
-	return nil
 }
 
 // attachIndex runs ALTER INDEX ... ATTACH PARTITION.
@@ -274,7 +284,7 @@ func (e *Executor) attachIndex(ctx context.Context, parentName, name *pg.RangeVa
 	}
 	parentPosition, position := findIndex(parent.Table, parentName.Relname), findIndex(owner.Table, name.Relname)
 	if parentPosition < 0 && position < 0 {
-		return nil // The primary keys of CREATE TABLE are always attached.
+		return nil // The storage keys are always attached.
 	} else if parentPosition < 0 || position < 0 || !isSameIndex(parent.Table, parent.Table.Indexes[parentPosition], owner.Table, owner.Table.Indexes[position]) {
 		refusal.Code = sqlerror.InvalidObjectDefinition
 		return refusal.WithDetail("The index definitions do not match.")

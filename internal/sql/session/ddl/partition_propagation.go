@@ -65,7 +65,7 @@ func (e *Executor) rewriteWithPartitions(ctx context.Context, earlier *catalog.S
 func (b *tableBuilder) markExpressionsStored() { b.previous = b.table.Clone() }
 
 func (c parentChange) apply(ctx context.Context, b *tableBuilder) error {
-	for _, step := range []func(*tableBuilder) error{c.dropIndexes, c.dropChecks, c.changeColumns, c.addColumns, c.addChecks} {
+	for _, step := range []func(*tableBuilder) error{c.dropIndexes, c.dropChecks, c.changeColumns, c.addColumns, c.addPrimaryKey, c.addChecks} {
 		if err := step(b); err != nil {
 			return err
 		}
@@ -199,6 +199,43 @@ func (c parentChange) addChecks(b *tableBuilder) error {
 	return nil
 }
 
+// addPrimaryKey ignores ONLY, because all partitions must be stored under one key.
+func (c parentChange) addPrimaryKey(b *tableBuilder) error { return b.inheritPrimaryKey(c.next) }
+
+// inheritPrimaryKey replaces the table's hidden key if parent has a declared one. The caller must then rewrite the table.
+func (b *tableBuilder) inheritPrimaryKey(parent *schema.Table) (err error) {
+	if parent.HasHiddenKey() || !b.table.HasHiddenKey() {
+		return nil
+	}
+	ordinals, name := translateOrdinals(parent.PrimaryKey, tablepartition.MatchColumns(parent, b.table)), ""
+	if position := slices.IndexFunc(b.table.Indexes, func(index schema.Index) bool {
+		return index.Origin == schema.OriginPrimaryKey && slices.Equal(index.Columns, ordinals)
+	}); position >= 0 {
+		name = b.table.Indexes[position].Name
+		b.removeIndex(name)
+	} else if err = b.checkNoPrimaryKey(); err == nil {
+		name, err = b.nameIndex(schema.Index{Origin: schema.OriginPrimaryKey}, "pkey", nil)
+	}
+	if err != nil {
+		return err
+	}
+	b.rowChange = &rowChange{}
+	return b.replaceHiddenKey(name, ordinals, nil)
+}
+
+// isInheritedKey reports whether the statement adds to ONLY a partition the key that this has from its parent, as a dump does.
+func (b *tableBuilder) isInheritedKey(columnNames []string) bool {
+	return b.isOnly && b.table.PartitionOf != nil && b.table.PrimaryKeyName != "" &&
+		slices.Equal(columnNames, b.table.ListColumnNames(&schema.Index{Columns: b.table.PrimaryKey}))
+}
+
+func (b *tableBuilder) nameInheritedKey(name string) error {
+	if name == "" || name == b.table.PrimaryKeyName {
+		return nil
+	}
+	return b.renameIndex(b.table.PrimaryKeyName, name)
+}
+
 // removeQualifiers rewrites each of texts that is not empty, so that it names no table.
 func removeQualifiers(texts ...*string) (err error) {
 	for i := 0; i < len(texts) && err == nil; i++ {
@@ -275,7 +312,7 @@ func (b *tableBuilder) inheritIndex(ctx context.Context, parent *schema.Table, e
 
 // checkInheritedParts fails if the change of a partition from previous to next alters what it has from parent.
 func checkInheritedParts(parent, previous, next *schema.Table) error {
-	if next.PrimaryKeyName != previous.PrimaryKeyName {
+	if next.HasHiddenKey() != previous.HasHiddenKey() {
 		return newInheritedConstraintError(previous.PrimaryKeyName, next)
 	} else if next.LastColumnID != previous.LastColumnID {
 		return sqlerror.New(sqlerror.WrongObjectType, "cannot add column to a partition")

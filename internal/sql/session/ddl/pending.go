@@ -96,13 +96,12 @@ func CanBuildOnline(snapshot *catalog.Snapshot) bool {
 	}
 	committed, undone := snapshot.WithoutUncommittedChanges().LookupID(all[0].Relation.ID).Table, all[0].Relation.Table.Clone()
 	all[0].removeFrom(undone)
-	return undone.Name == committed.Name && reflect.DeepEqual(undone.PartitionOf, committed.PartitionOf) && hasSameParentIndexes(undone, committed) &&
-		undone.LastColumnID == committed.LastColumnID && reflect.DeepEqual(undone.Columns, committed.Columns) &&
-		slices.Equal(undone.Checks, committed.Checks) && slices.Equal(undone.ListStorageIDs(), committed.ListStorageIDs())
-}
-
-func hasSameParentIndexes(a, b *schema.Table) bool {
-	return slices.EqualFunc(a.Indexes, b.Indexes, func(x, y schema.Index) bool { return x.ParentNumber == y.ParentNumber })
+	return undone.Name == committed.Name && undone.LastColumnID == committed.LastColumnID && reflect.DeepEqual(undone.Columns, committed.Columns) &&
+		slices.Equal(undone.Checks, committed.Checks) && undone.ID == committed.ID && undone.PrimaryKeyName == committed.PrimaryKeyName &&
+		slices.EqualFunc(undone.Indexes, committed.Indexes, func(a, b schema.Index) bool {
+			return a.ID == b.ID && a.Name == b.Name && a.Origin == b.Origin && a.ParentNumber == b.ParentNumber
+		}) &&
+		reflect.DeepEqual(undone.PartitionOf, committed.PartitionOf)
 }
 
 // CanBeViolated reports whether existing rows can make the build fail.

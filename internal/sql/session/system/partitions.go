@@ -33,7 +33,7 @@ func findParent(state State, c class) (parent class, isFound bool) {
 		if c.index == nil || candidate.index == nil {
 			return c.index == candidate.index
 		}
-		// A primary key of CREATE TABLE has no number, and both tables have it.
+		// A storage key has no number, and both tables have it.
 		return c.index.ParentNumber == candidate.index.Number && (c.index.Number == 0 || c.index.ParentNumber != 0)
 	})
 	if position < 0 {

@@ -221,3 +221,32 @@ ALTER TABLE i ADD COLUMN state state DEFAULT 'closed';
 INSERT INTO i (n) VALUES (1), (2);
 ALTER TYPE state ADD VALUE 'held' BEFORE 'closed';
 SELECT n, state::text FROM i WHERE state > 'held';
+-- All partitions are stored under a primary key that is added later, as in a dump.
+CREATE TABLE k (id int NOT NULL, day int NOT NULL, note text) PARTITION BY RANGE (day);
+CREATE INDEX ON k (note);
+CREATE TABLE k1 PARTITION OF k FOR VALUES FROM (0) TO (10);
+CREATE TABLE k2 PARTITION OF k FOR VALUES FROM (10) TO (20);
+INSERT INTO k VALUES (1, 1, 'a'), (2, 11, 'b'), (2, 11, 'c');
+-- fails
+ALTER TABLE k ADD PRIMARY KEY (id, day);
+-- fails
+ALTER TABLE k ADD PRIMARY KEY (id);
+DELETE FROM k WHERE note = 'c';
+ALTER TABLE ONLY k1 ADD CONSTRAINT first_key PRIMARY KEY (id, day);
+ALTER TABLE ONLY k ADD CONSTRAINT k_pkey PRIMARY KEY (id, day);
+ALTER TABLE ONLY k2 ADD CONSTRAINT second_key PRIMARY KEY (id, day);
+ALTER INDEX k_pkey ATTACH PARTITION first_key;
+ALTER INDEX k_pkey ATTACH PARTITION second_key;
+CREATE TABLE k3 (note text, day int NOT NULL, id int NOT NULL);
+INSERT INTO k3 VALUES ('d', 21, 3), ('e', 31, 4);
+-- fails
+ALTER TABLE k ATTACH PARTITION k3 FOR VALUES FROM (20) TO (30);
+ALTER TABLE k ATTACH PARTITION k3 FOR VALUES FROM (20) TO (40);
+-- fails
+INSERT INTO k VALUES (3, 21);
+ALTER INDEX k3_pkey RENAME TO third_key;
+SELECT tableoid::regclass::text, * FROM k WHERE note IN ('a', 'b', 'e');
+SELECT * FROM described;
+SELECT * FROM constraints;
+-- unsupported
+ALTER TABLE k DROP CONSTRAINT k_pkey;
