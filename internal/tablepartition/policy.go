@@ -23,8 +23,8 @@ const (
 
 // CheckPolicy fails unless a table whose partition key has keyType can have policy.
 func CheckPolicy(policy *schema.PartitionPolicy, keyType types.Type) error {
-	interval, reason := policy.Interval, ""
-	switch {
+	var reason string
+	switch interval := policy.Interval; {
 	case !isTime(keyType):
 		reason = "a partition key of type date, timestamp or timestamptz"
 	case interval == types.Interval{}:
