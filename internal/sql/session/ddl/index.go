@@ -66,6 +66,10 @@ func (e *Executor) createIndex(ctx context.Context, statement *pg.IndexStmt) (er
 	if err != nil {
 		return err
 	}
+	if e.isOnly = !statement.Relation.Inh; statement.Concurrent && relation.IsPartitioned() {
+		return sqlerror.New(sqlerror.FeatureNotSupported, "cannot create index on partitioned table %q concurrently", relation.Name).
+			WithHint("Create it ON ONLY the table and on each partition, and run ALTER INDEX ... ATTACH PARTITION.")
+	}
 	if isFree, err := e.checkNewName(relation.Schema, statement.Idxname, statement.IfNotExists); err != nil {
 		return err
 	} else if !isFree {
@@ -231,9 +235,12 @@ func (b *tableBuilder) addIndex(ctx context.Context, index schema.Index, columnN
 	return err
 }
 
-// addPrimaryKey sets the key of a new table. An existing one is rewritten under that key, unless it has a generated column, and so must be an index.
+// addPrimaryKey sets the key of a new table. An existing one is rewritten under that key, unless the key has a generated
+// column, or the table is a partition and so has the storage key of its parent. The key is then an index.
 func (b *tableBuilder) addPrimaryKey(ctx context.Context, name string, columnNames, includedNames []string) error {
-	if err := b.checkNoPrimaryKey(); err != nil {
+	if b.isInheritedKey(columnNames) {
+		return b.nameInheritedKey(name)
+	} else if err := b.checkNoPrimaryKey(); err != nil {
 		return err
 	}
 	ordinals, err := b.resolveKeyColumns(columnNames)
@@ -243,13 +250,13 @@ func (b *tableBuilder) addPrimaryKey(ctx context.Context, name string, columnNam
 	if name, err = b.nameIndex(schema.Index{Name: name, Origin: schema.OriginPrimaryKey}, "pkey", nil); err != nil {
 		return err
 	}
-	if b.mayHaveRows && !slices.ContainsFunc(ordinals, func(ordinal int) bool { return b.table.Columns[ordinal].Generated != "" }) {
+	if b.mayHaveRows && b.table.PartitionOf == nil && !slices.ContainsFunc(ordinals, func(ordinal int) bool { return b.table.Columns[ordinal].Generated != "" }) {
 		return b.replaceHiddenKey(name, ordinals, includedNames)
 	}
 	for _, ordinal := range ordinals {
 		b.setNotNull(ordinal)
 	}
-	if b.mayHaveRows {
+	if len(b.table.PrimaryKey) > 0 {
 		return b.addIndex(ctx, schema.Index{Name: name, IsUnique: true, Origin: schema.OriginPrimaryKey}, columnNames, includedNames...)
 	}
 	return b.setPrimaryKey(name, ordinals, includedNames)

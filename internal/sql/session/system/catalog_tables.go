@@ -105,7 +105,6 @@ func defineCatalogTables() []*Table {
 func defineEmptyTables() []*Table {
 	columnLists := map[string]string{
 		"pg_foreign_table":        `ftrelid oid, ftserver oid, ftoptions _text`,
-		"pg_inherits":             `inhrelid oid, inhparent oid, inhseqno int4, inhdetachpending bool`,
 		"pg_language":             `oid oid, lanname name, lanowner oid, lanispl bool, lanpltrusted bool, lanplcallfoid oid, laninline oid, lanvalidator oid, lanacl _text`,
 		"pg_amop":                 `oid oid, amopfamily oid`,
 		"pg_amproc":               `oid oid, amprocfamily oid`,
@@ -129,7 +128,6 @@ func defineEmptyTables() []*Table {
 		"pg_ts_template":          `oid oid, tmplname name, tmplnamespace oid, tmplinit oid, tmpllexize oid`,
 		"pg_matviews":             `schemaname name, matviewname name, matviewowner name, tablespace name, hasindexes bool, ispopulated bool, definition text`,
 		"pg_opclass":              `oid oid, opcmethod oid, opcname name, opcnamespace oid, opcowner oid, opcfamily oid, opcintype oid, opcdefault bool, opckeytype oid`,
-		"pg_partitioned_table":    `partrelid oid, partstrat char, partnatts int2, partdefid oid, partattrs _int2, partclass _oid, partcollation _oid, partexprs text`,
 		"pg_policy":               `oid oid, polname name, polrelid oid, polcmd char, polpermissive bool, polroles _oid, polqual text, polwithcheck text`,
 		"pg_proc": `oid oid, proname name, pronamespace oid, proowner oid, prolang oid, prokind char, prosecdef bool, proisstrict bool,
 			proretset bool, provolatile char, pronargs int2, prorettype oid, proargtypes _oid, proallargtypes _oid, proargmodes _char,
@@ -164,6 +162,7 @@ func describeClass(state State, described class) []row {
 	case "i":
 		values["relam"] = btreeOID
 	}
+	describePartitioning(state, described, values)
 	return []row{values}
 }
 
@@ -213,6 +212,9 @@ func describeAttributes(state State, described class) (rows []row) {
 			"attnotnull": column.NotNull, "atthasdef": getVisibleDefault(column) != "", "atthasmissing": !column.MissingValue.IsNull(),
 			"attidentity": identityCodes[column.Identity], "attgenerated": "s"[:min(len(column.Generated), 1)], "attcollation": getCollationOID(column.Type),
 		})
+		if described.kind == "r" && described.table.PartitionOf != nil {
+			rows[len(rows)-1]["attislocal"], rows[len(rows)-1]["attinhcount"] = false, 1
+		}
 	}
 	return rows
 }
@@ -282,6 +284,7 @@ func describeConstraints(state State, table class) (rows []row) {
 		} else {
 			values["conbin"] = described.argument
 		}
+		describeInheritedConstraint(state, table, described, values)
 		rows = append(rows, values)
 	}
 	return rows
