@@ -37,8 +37,21 @@ func (s SpanSet) IsEmpty() bool { return len(s.spans) == 0 }
 
 // Contains reports whether every key of the non-empty span is in the set.
 func (s SpanSet) Contains(span Span) bool {
-	index := sort.Search(len(s.spans), func(i int) bool { return bytes.Compare(s.spans[i].End, span.Start) > 0 })
-	return index < len(s.spans) && s.spans[index].Contains(span)
+	return s.findFirstEndingAfter(span.Start).Contains(span)
+}
+
+// ContainsKey reports whether key is in the set.
+func (s SpanSet) ContainsKey(key Key) bool { return s.findFirstEndingAfter(key).ContainsKey(key) }
+
+// Overlaps reports whether any key of span is in the set.
+func (s SpanSet) Overlaps(span Span) bool { return s.findFirstEndingAfter(span.Start).Overlaps(span) }
+
+// findFirstEndingAfter returns an empty span if there is none.
+func (s SpanSet) findFirstEndingAfter(key Key) Span {
+	if index := sort.Search(len(s.spans), func(i int) bool { return bytes.Compare(s.spans[i].End, key) > 0 }); index < len(s.spans) {
+		return s.spans[index]
+	}
+	return Span{}
 }
 
 // ContainsSet reports whether every key of other is in the set.

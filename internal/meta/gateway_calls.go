@@ -11,6 +11,7 @@ import (
 	"tessel/internal/membership"
 	"tessel/internal/protocol"
 	"tessel/internal/syncutil"
+	"tessel/internal/timeouts"
 )
 
 // gatewayCallTimeout is how long a call waits for the gateways' answers.
@@ -88,6 +89,8 @@ func (r *callRelay) runCall(ctx context.Context, call *relayedCall) {
 	timeout := gatewayCallTimeout
 	if len(call.LockOwners) > 0 {
 		timeout = lockOwnerTimeout
+	} else if call.RowLockRecovery != nil {
+		timeout = timeouts.RowLockReportTimeout
 	}
 	select {
 	case <-call.isAnswered:

@@ -874,10 +874,11 @@ type GatewayCall struct {
 	ListsStatements bool           `protobuf:"varint,4,opt,name=lists_statements,json=listsStatements,proto3" json:"lists_statements,omitempty"`
 	Signal          *SessionSignal `protobuf:"bytes,5,opt,name=signal,proto3" json:"signal,omitempty"`
 	// The owners of locks, for each gateway to claim its own.
-	LockOwners    []*RowLockOwner `protobuf:"bytes,12,rep,name=lock_owners,json=lockOwners,proto3" json:"lock_owners,omitempty"`
-	Drain         *TableDrain     `protobuf:"bytes,20,opt,name=drain,proto3" json:"drain,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LockOwners      []*RowLockOwner  `protobuf:"bytes,12,rep,name=lock_owners,json=lockOwners,proto3" json:"lock_owners,omitempty"`
+	Drain           *TableDrain      `protobuf:"bytes,20,opt,name=drain,proto3" json:"drain,omitempty"`
+	RowLockRecovery *RowLockRecovery `protobuf:"bytes,21,opt,name=row_lock_recovery,json=rowLockRecovery,proto3" json:"row_lock_recovery,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GatewayCall) Reset() {
@@ -955,6 +956,13 @@ func (x *GatewayCall) GetLockOwners() []*RowLockOwner {
 func (x *GatewayCall) GetDrain() *TableDrain {
 	if x != nil {
 		return x.Drain
+	}
+	return nil
+}
+
+func (x *GatewayCall) GetRowLockRecovery() *RowLockRecovery {
+	if x != nil {
+		return x.RowLockRecovery
 	}
 	return nil
 }
@@ -1037,8 +1045,9 @@ type GatewayAnswer struct {
 	WindowSeconds float64      `protobuf:"fixed64,6,opt,name=window_seconds,json=windowSeconds,proto3" json:"window_seconds,omitempty"`
 	SignalResult  SignalResult `protobuf:"varint,7,opt,name=signal_result,json=signalResult,proto3,enum=tessel.SignalResult" json:"signal_result,omitempty"`
 	// How long GatewayCall.drain should wait for the gateway's open writers, from its start. It is 0 if there are none.
-	DrainTimeoutMs uint64       `protobuf:"varint,20,opt,name=drain_timeout_ms,json=drainTimeoutMs,proto3" json:"drain_timeout_ms,omitempty"`
-	LockClaims     []*LockClaim `protobuf:"bytes,12,rep,name=lock_claims,json=lockClaims,proto3" json:"lock_claims,omitempty"`
+	DrainTimeoutMs uint64             `protobuf:"varint,20,opt,name=drain_timeout_ms,json=drainTimeoutMs,proto3" json:"drain_timeout_ms,omitempty"`
+	LockClaims     []*LockClaim       `protobuf:"bytes,12,rep,name=lock_claims,json=lockClaims,proto3" json:"lock_claims,omitempty"`
+	RowLocks       *RowLockReportPage `protobuf:"bytes,21,opt,name=row_locks,json=rowLocks,proto3" json:"row_locks,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1132,6 +1141,13 @@ func (x *GatewayAnswer) GetDrainTimeoutMs() uint64 {
 func (x *GatewayAnswer) GetLockClaims() []*LockClaim {
 	if x != nil {
 		return x.LockClaims
+	}
+	return nil
+}
+
+func (x *GatewayAnswer) GetRowLocks() *RowLockReportPage {
+	if x != nil {
+		return x.RowLocks
 	}
 	return nil
 }
@@ -1424,7 +1440,7 @@ const file_monitoring_proto_rawDesc = "" +
 	"\rtotal_seconds\x18\x04 \x01(\x01R\ftotalSeconds\x1a>\n" +
 	"\x10ErrorCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\x03\x10\x04\"\xbf\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\x03\x10\x04\"\x84\x03\n" +
 	"\vGatewayCall\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12#\n" +
 	"\rgateway_index\x18\x02 \x01(\rR\fgatewayIndex\x12%\n" +
@@ -1433,13 +1449,14 @@ const file_monitoring_proto_rawDesc = "" +
 	"\x06signal\x18\x05 \x01(\v2\x15.tessel.SessionSignalR\x06signal\x125\n" +
 	"\vlock_owners\x18\f \x03(\v2\x14.tessel.RowLockOwnerR\n" +
 	"lockOwners\x12(\n" +
-	"\x05drain\x18\x14 \x01(\v2\x12.tessel.TableDrainR\x05drainJ\x04\b\x06\x10\aJ\x04\b\n" +
+	"\x05drain\x18\x14 \x01(\v2\x12.tessel.TableDrainR\x05drain\x12C\n" +
+	"\x11row_lock_recovery\x18\x15 \x01(\v2\x17.tessel.RowLockRecoveryR\x0frowLockRecoveryJ\x04\b\x06\x10\aJ\x04\b\n" +
 	"\x10\vJ\x04\b\v\x10\f\"c\n" +
 	"\n" +
 	"TableDrain\x12\x1b\n" +
 	"\tholder_ts\x18\x01 \x01(\x04R\bholderTs\x12\x1b\n" +
 	"\tintent_ts\x18\x02 \x01(\x04R\bintentTs\x12\x1b\n" +
-	"\ttable_ids\x18\x03 \x03(\rR\btableIds\"\xa7\x03\n" +
+	"\ttable_ids\x18\x03 \x03(\rR\btableIds\"\xdf\x03\n" +
 	"\rGatewayAnswer\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12!\n" +
 	"\fgateway_name\x18\x02 \x01(\tR\vgatewayName\x12\x1d\n" +
@@ -1453,7 +1470,8 @@ const file_monitoring_proto_rawDesc = "" +
 	"\rsignal_result\x18\a \x01(\x0e2\x14.tessel.SignalResultR\fsignalResult\x12(\n" +
 	"\x10drain_timeout_ms\x18\x14 \x01(\x04R\x0edrainTimeoutMs\x122\n" +
 	"\vlock_claims\x18\f \x03(\v2\x11.tessel.LockClaimR\n" +
-	"lockClaimsJ\x04\b\b\x10\tJ\x04\b\n" +
+	"lockClaims\x126\n" +
+	"\trow_locks\x18\x15 \x01(\v2\x19.tessel.RowLockReportPageR\browLocksJ\x04\b\b\x10\tJ\x04\b\n" +
 	"\x10\vJ\x04\b\v\x10\f\"T\n" +
 	"\tLockClaim\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x1d\n" +
@@ -1507,6 +1525,8 @@ var file_monitoring_proto_goTypes = []any{
 	(*PollGatewayCallsResponse)(nil),   // 17: tessel.PollGatewayCallsResponse
 	nil,                                // 18: tessel.StatementLatency.ErrorCountsEntry
 	(*RowLockOwner)(nil),               // 19: tessel.RowLockOwner
+	(*RowLockRecovery)(nil),            // 20: tessel.RowLockRecovery
+	(*RowLockReportPage)(nil),          // 21: tessel.RowLockReportPage
 }
 var file_monitoring_proto_depIdxs = []int32{
 	2,  // 0: tessel.StoreActivity.oldest_locks:type_name -> tessel.HeldLocks
@@ -1518,18 +1538,20 @@ var file_monitoring_proto_depIdxs = []int32{
 	9,  // 6: tessel.GatewayCall.signal:type_name -> tessel.SessionSignal
 	19, // 7: tessel.GatewayCall.lock_owners:type_name -> tessel.RowLockOwner
 	12, // 8: tessel.GatewayCall.drain:type_name -> tessel.TableDrain
-	7,  // 9: tessel.GatewayAnswer.sessions:type_name -> tessel.SessionInfo
-	10, // 10: tessel.GatewayAnswer.statements:type_name -> tessel.StatementLatency
-	0,  // 11: tessel.GatewayAnswer.signal_result:type_name -> tessel.SignalResult
-	14, // 12: tessel.GatewayAnswer.lock_claims:type_name -> tessel.LockClaim
-	13, // 13: tessel.CallGatewaysResponse.answers:type_name -> tessel.GatewayAnswer
-	13, // 14: tessel.PollGatewayCallsRequest.answers:type_name -> tessel.GatewayAnswer
-	11, // 15: tessel.PollGatewayCallsResponse.calls:type_name -> tessel.GatewayCall
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	20, // 9: tessel.GatewayCall.row_lock_recovery:type_name -> tessel.RowLockRecovery
+	7,  // 10: tessel.GatewayAnswer.sessions:type_name -> tessel.SessionInfo
+	10, // 11: tessel.GatewayAnswer.statements:type_name -> tessel.StatementLatency
+	0,  // 12: tessel.GatewayAnswer.signal_result:type_name -> tessel.SignalResult
+	14, // 13: tessel.GatewayAnswer.lock_claims:type_name -> tessel.LockClaim
+	21, // 14: tessel.GatewayAnswer.row_locks:type_name -> tessel.RowLockReportPage
+	13, // 15: tessel.CallGatewaysResponse.answers:type_name -> tessel.GatewayAnswer
+	13, // 16: tessel.PollGatewayCallsRequest.answers:type_name -> tessel.GatewayAnswer
+	11, // 17: tessel.PollGatewayCallsResponse.calls:type_name -> tessel.GatewayCall
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_monitoring_proto_init() }

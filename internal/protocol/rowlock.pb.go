@@ -311,7 +311,9 @@ type LockedRow struct {
 	// Whether an absent or reinserted row was deleted by a change of its primary key.
 	IsMoved bool `protobuf:"varint,5,opt,name=is_moved,json=isMoved,proto3" json:"is_moved,omitempty"`
 	// Whether the key has a deletion after query_ts, so that its row is not the one that the query has found.
-	IsReinserted  bool `protobuf:"varint,6,opt,name=is_reinserted,json=isReinserted,proto3" json:"is_reinserted,omitempty"`
+	IsReinserted bool `protobuf:"varint,6,opt,name=is_reinserted,json=isReinserted,proto3" json:"is_reinserted,omitempty"`
+	// The leadership that has granted the lock.
+	LeaderVersion *LeaderVersion `protobuf:"bytes,7,opt,name=leader_version,json=leaderVersion,proto3" json:"leader_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -386,6 +388,13 @@ func (x *LockedRow) GetIsReinserted() bool {
 		return x.IsReinserted
 	}
 	return false
+}
+
+func (x *LockedRow) GetLeaderVersion() *LeaderVersion {
+	if x != nil {
+		return x.LeaderVersion
+	}
+	return nil
 }
 
 type LockRowsResponse struct {
@@ -607,7 +616,8 @@ type AwaitRowLockResponse struct {
 	IsGranted bool           `protobuf:"varint,1,opt,name=is_granted,json=isGranted,proto3" json:"is_granted,omitempty"`
 	Routes    []*RegionRoute `protobuf:"bytes,2,rep,name=routes,proto3" json:"routes,omitempty"`
 	// The owner's mode after a grant. It is stronger than the owner expects if the store has missed a notice that lowered it.
-	HeldMode      RowLockMode `protobuf:"varint,3,opt,name=held_mode,json=heldMode,proto3,enum=tessel.RowLockMode" json:"held_mode,omitempty"`
+	HeldMode      RowLockMode    `protobuf:"varint,3,opt,name=held_mode,json=heldMode,proto3,enum=tessel.RowLockMode" json:"held_mode,omitempty"`
+	LeaderVersion *LeaderVersion `protobuf:"bytes,4,opt,name=leader_version,json=leaderVersion,proto3" json:"leader_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -661,6 +671,13 @@ func (x *AwaitRowLockResponse) GetHeldMode() RowLockMode {
 		return x.HeldMode
 	}
 	return RowLockMode_ROW_LOCK_MODE_NONE
+}
+
+func (x *AwaitRowLockResponse) GetLeaderVersion() *LeaderVersion {
+	if x != nil {
+		return x.LeaderVersion
+	}
+	return nil
 }
 
 // RowLockNotice renews the lease of an owner's locks on one store, or ends it.
@@ -1168,35 +1185,29 @@ func (x *ListRowLocksResponse) GetNext() *RowLockPosition {
 	return nil
 }
 
-type HandedLock struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Key      []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Owner    *RowLockOwner          `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"`
-	Mode     RowLockMode            `protobuf:"varint,3,opt,name=mode,proto3,enum=tessel.RowLockMode" json:"mode,omitempty"`
-	Sequence uint64                 `protobuf:"varint,5,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	// The rest of the owner's lease. A full one would let handovers keep the locks of a crashed gateway.
-	LeaseNanoseconds int64 `protobuf:"varint,6,opt,name=lease_nanoseconds,json=leaseNanoseconds,proto3" json:"lease_nanoseconds,omitempty"`
-	// The awaited key and the sequence number of the owner's last notice.
-	AwaitedKey     []byte `protobuf:"bytes,7,opt,name=awaited_key,json=awaitedKey,proto3" json:"awaited_key,omitempty"`
-	NoticeSequence uint64 `protobuf:"varint,8,opt,name=notice_sequence,json=noticeSequence,proto3" json:"notice_sequence,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+// LeaderVersion orders the leaderships of a key, by epoch and then by term.
+type LeaderVersion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
-func (x *HandedLock) Reset() {
-	*x = HandedLock{}
+func (x *LeaderVersion) Reset() {
+	*x = LeaderVersion{}
 	mi := &file_rowlock_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *HandedLock) String() string {
+func (x *LeaderVersion) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*HandedLock) ProtoMessage() {}
+func (*LeaderVersion) ProtoMessage() {}
 
-func (x *HandedLock) ProtoReflect() protoreflect.Message {
+func (x *LeaderVersion) ProtoReflect() protoreflect.Message {
 	mi := &file_rowlock_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1208,83 +1219,244 @@ func (x *HandedLock) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use HandedLock.ProtoReflect.Descriptor instead.
-func (*HandedLock) Descriptor() ([]byte, []int) {
+// Deprecated: Use LeaderVersion.ProtoReflect.Descriptor instead.
+func (*LeaderVersion) Descriptor() ([]byte, []int) {
 	return file_rowlock_proto_rawDescGZIP(), []int{17}
 }
 
-func (x *HandedLock) GetKey() []byte {
+func (x *LeaderVersion) GetEpoch() uint64 {
 	if x != nil {
-		return x.Key
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *LeaderVersion) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+// LedSpan is a region that a store has begun to lead, or whose epoch has changed.
+type LedSpan struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Span          *Span                  `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
+	Version       *LeaderVersion         `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LedSpan) Reset() {
+	*x = LedSpan{}
+	mi := &file_rowlock_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LedSpan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LedSpan) ProtoMessage() {}
+
+func (x *LedSpan) ProtoReflect() protoreflect.Message {
+	mi := &file_rowlock_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LedSpan.ProtoReflect.Descriptor instead.
+func (*LedSpan) Descriptor() ([]byte, []int) {
+	return file_rowlock_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *LedSpan) GetSpan() *Span {
+	if x != nil {
+		return x.Span
 	}
 	return nil
 }
 
-func (x *HandedLock) GetOwner() *RowLockOwner {
+func (x *LedSpan) GetVersion() *LeaderVersion {
+	if x != nil {
+		return x.Version
+	}
+	return nil
+}
+
+// RowLockRecovery asks a gateway for its row locks in some regions. It then refuses the grants of their earlier leaderships.
+type RowLockRecovery struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	StoreId uint64                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	Regions []*LedSpan             `protobuf:"bytes,2,rep,name=regions,proto3" json:"regions,omitempty"`
+	// The lowest key to report.
+	StartKey      []byte `protobuf:"bytes,3,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RowLockRecovery) Reset() {
+	*x = RowLockRecovery{}
+	mi := &file_rowlock_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RowLockRecovery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RowLockRecovery) ProtoMessage() {}
+
+func (x *RowLockRecovery) ProtoReflect() protoreflect.Message {
+	mi := &file_rowlock_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RowLockRecovery.ProtoReflect.Descriptor instead.
+func (*RowLockRecovery) Descriptor() ([]byte, []int) {
+	return file_rowlock_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *RowLockRecovery) GetStoreId() uint64 {
+	if x != nil {
+		return x.StoreId
+	}
+	return 0
+}
+
+func (x *RowLockRecovery) GetRegions() []*LedSpan {
+	if x != nil {
+		return x.Regions
+	}
+	return nil
+}
+
+func (x *RowLockRecovery) GetStartKey() []byte {
+	if x != nil {
+		return x.StartKey
+	}
+	return nil
+}
+
+// RowLockReport has locks of one owner.
+type RowLockReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Owner *RowLockOwner          `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
+	// keys and modes are parallel.
+	Keys  [][]byte      `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	Modes []RowLockMode `protobuf:"varint,3,rep,packed,name=modes,proto3,enum=tessel.RowLockMode" json:"modes,omitempty"`
+	// The awaited key and the sequence number of the owner's last notice.
+	AwaitedKey    []byte `protobuf:"bytes,4,opt,name=awaited_key,json=awaitedKey,proto3" json:"awaited_key,omitempty"`
+	Sequence      uint64 `protobuf:"varint,5,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RowLockReport) Reset() {
+	*x = RowLockReport{}
+	mi := &file_rowlock_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RowLockReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RowLockReport) ProtoMessage() {}
+
+func (x *RowLockReport) ProtoReflect() protoreflect.Message {
+	mi := &file_rowlock_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RowLockReport.ProtoReflect.Descriptor instead.
+func (*RowLockReport) Descriptor() ([]byte, []int) {
+	return file_rowlock_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *RowLockReport) GetOwner() *RowLockOwner {
 	if x != nil {
 		return x.Owner
 	}
 	return nil
 }
 
-func (x *HandedLock) GetMode() RowLockMode {
+func (x *RowLockReport) GetKeys() [][]byte {
 	if x != nil {
-		return x.Mode
+		return x.Keys
 	}
-	return RowLockMode_ROW_LOCK_MODE_NONE
+	return nil
 }
 
-func (x *HandedLock) GetSequence() uint64 {
+func (x *RowLockReport) GetModes() []RowLockMode {
 	if x != nil {
-		return x.Sequence
+		return x.Modes
 	}
-	return 0
+	return nil
 }
 
-func (x *HandedLock) GetLeaseNanoseconds() int64 {
-	if x != nil {
-		return x.LeaseNanoseconds
-	}
-	return 0
-}
-
-func (x *HandedLock) GetAwaitedKey() []byte {
+func (x *RowLockReport) GetAwaitedKey() []byte {
 	if x != nil {
 		return x.AwaitedKey
 	}
 	return nil
 }
 
-func (x *HandedLock) GetNoticeSequence() uint64 {
+func (x *RowLockReport) GetSequence() uint64 {
 	if x != nil {
-		return x.NoticeSequence
+		return x.Sequence
 	}
 	return 0
 }
 
-// RowLockHandover carries locks from a leader to the store that it transfers its leadership to.
-type RowLockHandover struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Locks         []*HandedLock          `protobuf:"bytes,1,rep,name=locks,proto3" json:"locks,omitempty"`
+// RowLockReportPage answers a RowLockRecovery.
+type RowLockReportPage struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Reports []*RowLockReport       `protobuf:"bytes,1,rep,name=reports,proto3" json:"reports,omitempty"`
+	// The lowest key that the page omits, or empty.
+	NextKey       []byte `protobuf:"bytes,2,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *RowLockHandover) Reset() {
-	*x = RowLockHandover{}
-	mi := &file_rowlock_proto_msgTypes[18]
+func (x *RowLockReportPage) Reset() {
+	*x = RowLockReportPage{}
+	mi := &file_rowlock_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *RowLockHandover) String() string {
+func (x *RowLockReportPage) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*RowLockHandover) ProtoMessage() {}
+func (*RowLockReportPage) ProtoMessage() {}
 
-func (x *RowLockHandover) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_proto_msgTypes[18]
+func (x *RowLockReportPage) ProtoReflect() protoreflect.Message {
+	mi := &file_rowlock_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1295,14 +1467,21 @@ func (x *RowLockHandover) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use RowLockHandover.ProtoReflect.Descriptor instead.
-func (*RowLockHandover) Descriptor() ([]byte, []int) {
-	return file_rowlock_proto_rawDescGZIP(), []int{18}
+// Deprecated: Use RowLockReportPage.ProtoReflect.Descriptor instead.
+func (*RowLockReportPage) Descriptor() ([]byte, []int) {
+	return file_rowlock_proto_rawDescGZIP(), []int{21}
 }
 
-func (x *RowLockHandover) GetLocks() []*HandedLock {
+func (x *RowLockReportPage) GetReports() []*RowLockReport {
 	if x != nil {
-		return x.Locks
+		return x.Reports
+	}
+	return nil
+}
+
+func (x *RowLockReportPage) GetNextKey() []byte {
+	if x != nil {
+		return x.NextKey
 	}
 	return nil
 }
@@ -1326,7 +1505,7 @@ const file_rowlock_proto_rawDesc = "" +
 	"\x17earlier_read_timestamps\x18\a \x03(\x04R\x15earlierReadTimestamps\x12\x19\n" +
 	"\bquery_ts\x18\b \x01(\x04R\aqueryTs\x12\x1f\n" +
 	"\vstaging_ids\x18( \x03(\x04R\n" +
-	"stagingIds\"\xd5\x01\n" +
+	"stagingIds\"\x93\x02\n" +
 	"\tLockedRow\x12,\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x16.tessel.LockedRowStateR\x05state\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1d\n" +
@@ -1334,7 +1513,8 @@ const file_rowlock_proto_rawDesc = "" +
 	"version_ts\x18\x03 \x01(\x04R\tversionTs\x12%\n" +
 	"\x0eis_overwritten\x18\x04 \x01(\bR\risOverwritten\x12\x19\n" +
 	"\bis_moved\x18\x05 \x01(\bR\aisMoved\x12#\n" +
-	"\ris_reinserted\x18\x06 \x01(\bR\fisReinserted\"f\n" +
+	"\ris_reinserted\x18\x06 \x01(\bR\fisReinserted\x12<\n" +
+	"\x0eleader_version\x18\a \x01(\v2\x15.tessel.LeaderVersionR\rleaderVersion\"f\n" +
 	"\x10LockRowsResponse\x12%\n" +
 	"\x04rows\x18\x01 \x03(\v2\x11.tessel.LockedRowR\x04rows\x12+\n" +
 	"\x06routes\x18\x02 \x03(\v2\x13.tessel.RegionRouteR\x06routes\"C\n" +
@@ -1346,12 +1526,13 @@ const file_rowlock_proto_rawDesc = "" +
 	"\x05owner\x18\x01 \x01(\v2\x14.tessel.RowLockOwnerR\x05owner\x12'\n" +
 	"\x04mode\x18\x02 \x01(\x0e2\x13.tessel.RowLockModeR\x04mode\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\fR\x03key\x12\x1a\n" +
-	"\bsequence\x18\x04 \x01(\x04R\bsequence\"\x94\x01\n" +
+	"\bsequence\x18\x04 \x01(\x04R\bsequence\"\xd2\x01\n" +
 	"\x14AwaitRowLockResponse\x12\x1d\n" +
 	"\n" +
 	"is_granted\x18\x01 \x01(\bR\tisGranted\x12+\n" +
 	"\x06routes\x18\x02 \x03(\v2\x13.tessel.RegionRouteR\x06routes\x120\n" +
-	"\theld_mode\x18\x03 \x01(\x0e2\x13.tessel.RowLockModeR\bheldMode\"\xe5\x01\n" +
+	"\theld_mode\x18\x03 \x01(\x0e2\x13.tessel.RowLockModeR\bheldMode\x12<\n" +
+	"\x0eleader_version\x18\x04 \x01(\v2\x15.tessel.LeaderVersionR\rleaderVersion\"\xe5\x01\n" +
 	"\rRowLockNotice\x12\x19\n" +
 	"\bowner_id\x18\x01 \x01(\x04R\aownerId\x12\x1f\n" +
 	"\vis_finished\x18\x02 \x01(\bR\n" +
@@ -1384,19 +1565,27 @@ const file_rowlock_proto_rawDesc = "" +
 	"\awaiters\x18\x04 \x03(\v2\x14.tessel.RowLockOwnerR\awaiters\"n\n" +
 	"\x14ListRowLocksResponse\x12)\n" +
 	"\x05locks\x18\x01 \x03(\v2\x13.tessel.RowLockInfoR\x05locks\x12+\n" +
-	"\x04next\x18\x02 \x01(\v2\x17.tessel.RowLockPositionR\x04next\"\x86\x02\n" +
-	"\n" +
-	"HandedLock\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\fR\x03key\x12*\n" +
-	"\x05owner\x18\x02 \x01(\v2\x14.tessel.RowLockOwnerR\x05owner\x12'\n" +
-	"\x04mode\x18\x03 \x01(\x0e2\x13.tessel.RowLockModeR\x04mode\x12\x1a\n" +
-	"\bsequence\x18\x05 \x01(\x04R\bsequence\x12+\n" +
-	"\x11lease_nanoseconds\x18\x06 \x01(\x03R\x10leaseNanoseconds\x12\x1f\n" +
-	"\vawaited_key\x18\a \x01(\fR\n" +
-	"awaitedKey\x12'\n" +
-	"\x0fnotice_sequence\x18\b \x01(\x04R\x0enoticeSequence\";\n" +
-	"\x0fRowLockHandover\x12(\n" +
-	"\x05locks\x18\x01 \x03(\v2\x12.tessel.HandedLockR\x05locks*y\n" +
+	"\x04next\x18\x02 \x01(\v2\x17.tessel.RowLockPositionR\x04next\"9\n" +
+	"\rLeaderVersion\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\\\n" +
+	"\aLedSpan\x12 \n" +
+	"\x04span\x18\x01 \x01(\v2\f.tessel.SpanR\x04span\x12/\n" +
+	"\aversion\x18\x02 \x01(\v2\x15.tessel.LeaderVersionR\aversion\"t\n" +
+	"\x0fRowLockRecovery\x12\x19\n" +
+	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12)\n" +
+	"\aregions\x18\x02 \x03(\v2\x0f.tessel.LedSpanR\aregions\x12\x1b\n" +
+	"\tstart_key\x18\x03 \x01(\fR\bstartKey\"\xb7\x01\n" +
+	"\rRowLockReport\x12*\n" +
+	"\x05owner\x18\x01 \x01(\v2\x14.tessel.RowLockOwnerR\x05owner\x12\x12\n" +
+	"\x04keys\x18\x02 \x03(\fR\x04keys\x12)\n" +
+	"\x05modes\x18\x03 \x03(\x0e2\x13.tessel.RowLockModeR\x05modes\x12\x1f\n" +
+	"\vawaited_key\x18\x04 \x01(\fR\n" +
+	"awaitedKey\x12\x1a\n" +
+	"\bsequence\x18\x05 \x01(\x04R\bsequence\"_\n" +
+	"\x11RowLockReportPage\x12/\n" +
+	"\areports\x18\x01 \x03(\v2\x15.tessel.RowLockReportR\areports\x12\x19\n" +
+	"\bnext_key\x18\x02 \x01(\fR\anextKey*y\n" +
 	"\vRowLockMode\x12\x16\n" +
 	"\x12ROW_LOCK_MODE_NONE\x10\x00\x12\x1b\n" +
 	"\x17ROW_LOCK_MODE_INCREMENT\x10\x01\x12\x18\n" +
@@ -1421,7 +1610,7 @@ func file_rowlock_proto_rawDescGZIP() []byte {
 }
 
 var file_rowlock_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_rowlock_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_rowlock_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_rowlock_proto_goTypes = []any{
 	(RowLockMode)(0),                // 0: tessel.RowLockMode
 	(LockedRowState)(0),             // 1: tessel.LockedRowState
@@ -1442,39 +1631,48 @@ var file_rowlock_proto_goTypes = []any{
 	(*RowLockPosition)(nil),         // 16: tessel.RowLockPosition
 	(*RowLockInfo)(nil),             // 17: tessel.RowLockInfo
 	(*ListRowLocksResponse)(nil),    // 18: tessel.ListRowLocksResponse
-	(*HandedLock)(nil),              // 19: tessel.HandedLock
-	(*RowLockHandover)(nil),         // 20: tessel.RowLockHandover
-	(*RegionRoute)(nil),             // 21: tessel.RegionRoute
+	(*LeaderVersion)(nil),           // 19: tessel.LeaderVersion
+	(*LedSpan)(nil),                 // 20: tessel.LedSpan
+	(*RowLockRecovery)(nil),         // 21: tessel.RowLockRecovery
+	(*RowLockReport)(nil),           // 22: tessel.RowLockReport
+	(*RowLockReportPage)(nil),       // 23: tessel.RowLockReportPage
+	(*RegionRoute)(nil),             // 24: tessel.RegionRoute
+	(*Span)(nil),                    // 25: tessel.Span
 }
 var file_rowlock_proto_depIdxs = []int32{
 	2,  // 0: tessel.LockRowsRequest.owner:type_name -> tessel.RowLockOwner
 	0,  // 1: tessel.LockRowsRequest.mode:type_name -> tessel.RowLockMode
 	1,  // 2: tessel.LockedRow.state:type_name -> tessel.LockedRowState
-	4,  // 3: tessel.LockRowsResponse.rows:type_name -> tessel.LockedRow
-	21, // 4: tessel.LockRowsResponse.routes:type_name -> tessel.RegionRoute
-	3,  // 5: tessel.LockRowBatch.requests:type_name -> tessel.LockRowsRequest
-	5,  // 6: tessel.LockRowBatchResponse.responses:type_name -> tessel.LockRowsResponse
-	2,  // 7: tessel.AwaitRowLockRequest.owner:type_name -> tessel.RowLockOwner
-	0,  // 8: tessel.AwaitRowLockRequest.mode:type_name -> tessel.RowLockMode
-	21, // 9: tessel.AwaitRowLockResponse.routes:type_name -> tessel.RegionRoute
-	0,  // 10: tessel.AwaitRowLockResponse.held_mode:type_name -> tessel.RowLockMode
-	0,  // 11: tessel.RowLockNotice.lowered_modes:type_name -> tessel.RowLockMode
-	2,  // 12: tessel.RowLockBlocker.owner:type_name -> tessel.RowLockOwner
-	13, // 13: tessel.RowLockBlockersResponse.blockers:type_name -> tessel.RowLockBlocker
-	16, // 14: tessel.ListRowLocksRequest.start:type_name -> tessel.RowLockPosition
-	2,  // 15: tessel.RowLockInfo.owner:type_name -> tessel.RowLockOwner
-	0,  // 16: tessel.RowLockInfo.mode:type_name -> tessel.RowLockMode
-	2,  // 17: tessel.RowLockInfo.waiters:type_name -> tessel.RowLockOwner
-	17, // 18: tessel.ListRowLocksResponse.locks:type_name -> tessel.RowLockInfo
-	16, // 19: tessel.ListRowLocksResponse.next:type_name -> tessel.RowLockPosition
-	2,  // 20: tessel.HandedLock.owner:type_name -> tessel.RowLockOwner
-	0,  // 21: tessel.HandedLock.mode:type_name -> tessel.RowLockMode
-	19, // 22: tessel.RowLockHandover.locks:type_name -> tessel.HandedLock
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	19, // 3: tessel.LockedRow.leader_version:type_name -> tessel.LeaderVersion
+	4,  // 4: tessel.LockRowsResponse.rows:type_name -> tessel.LockedRow
+	24, // 5: tessel.LockRowsResponse.routes:type_name -> tessel.RegionRoute
+	3,  // 6: tessel.LockRowBatch.requests:type_name -> tessel.LockRowsRequest
+	5,  // 7: tessel.LockRowBatchResponse.responses:type_name -> tessel.LockRowsResponse
+	2,  // 8: tessel.AwaitRowLockRequest.owner:type_name -> tessel.RowLockOwner
+	0,  // 9: tessel.AwaitRowLockRequest.mode:type_name -> tessel.RowLockMode
+	24, // 10: tessel.AwaitRowLockResponse.routes:type_name -> tessel.RegionRoute
+	0,  // 11: tessel.AwaitRowLockResponse.held_mode:type_name -> tessel.RowLockMode
+	19, // 12: tessel.AwaitRowLockResponse.leader_version:type_name -> tessel.LeaderVersion
+	0,  // 13: tessel.RowLockNotice.lowered_modes:type_name -> tessel.RowLockMode
+	2,  // 14: tessel.RowLockBlocker.owner:type_name -> tessel.RowLockOwner
+	13, // 15: tessel.RowLockBlockersResponse.blockers:type_name -> tessel.RowLockBlocker
+	16, // 16: tessel.ListRowLocksRequest.start:type_name -> tessel.RowLockPosition
+	2,  // 17: tessel.RowLockInfo.owner:type_name -> tessel.RowLockOwner
+	0,  // 18: tessel.RowLockInfo.mode:type_name -> tessel.RowLockMode
+	2,  // 19: tessel.RowLockInfo.waiters:type_name -> tessel.RowLockOwner
+	17, // 20: tessel.ListRowLocksResponse.locks:type_name -> tessel.RowLockInfo
+	16, // 21: tessel.ListRowLocksResponse.next:type_name -> tessel.RowLockPosition
+	25, // 22: tessel.LedSpan.span:type_name -> tessel.Span
+	19, // 23: tessel.LedSpan.version:type_name -> tessel.LeaderVersion
+	20, // 24: tessel.RowLockRecovery.regions:type_name -> tessel.LedSpan
+	2,  // 25: tessel.RowLockReport.owner:type_name -> tessel.RowLockOwner
+	0,  // 26: tessel.RowLockReport.modes:type_name -> tessel.RowLockMode
+	22, // 27: tessel.RowLockReportPage.reports:type_name -> tessel.RowLockReport
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_rowlock_proto_init() }
@@ -1489,7 +1687,7 @@ func file_rowlock_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rowlock_proto_rawDesc), len(file_rowlock_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   19,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

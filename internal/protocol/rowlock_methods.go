@@ -1,6 +1,11 @@
 package protocol
 
-import "tessel/internal/transport"
+import (
+	"bytes"
+
+	"tessel/internal/keys"
+	"tessel/internal/transport"
+)
 
 // The row lock modes.
 const (
@@ -26,6 +31,32 @@ func (m RowLockMode) Combine(other RowLockMode) RowLockMode {
 	return RowLockExclusive
 }
 
+// IsBefore reports whether v is an earlier leadership than other. nil is the earliest.
+func (v *LeaderVersion) IsBefore(other *LeaderVersion) bool {
+	return v.GetEpoch() < other.GetEpoch() || v.GetEpoch() == other.GetEpoch() && v.GetTerm() < other.GetTerm()
+}
+
+// GetSpans returns the keys of the regions.
+func (r *RowLockRecovery) GetSpans() keys.SpanSet {
+	spans := make([]keys.Span, len(r.GetRegions()))
+	for i, region := range r.GetRegions() {
+		spans[i] = region.GetSpan().KeySpan()
+	}
+	return keys.NewSpanSet(spans...)
+}
+
+// CutAt removes the locks from endKey on.
+func (r *RowLockReport) CutAt(endKey keys.Key) {
+	keptCount := 0
+	for i := range min(len(r.Keys), len(r.Modes)) {
+		if bytes.Compare(r.Keys[i], endKey) < 0 {
+			r.Keys[keptCount], r.Modes[keptCount] = r.Keys[i], r.Modes[i]
+			keptCount++
+		}
+	}
+	r.Keys, r.Modes = r.Keys[:keptCount], r.Modes[:keptCount]
+}
+
 // The row lock services of a store.
 var (
 	StoreLockRows     = transport.NewMethod[LockRowsRequest, LockRowsResponse]("store.LockRows", transport.ClassDefault)
@@ -33,13 +64,8 @@ var (
 	// StoreAwaitRowLock may take any time, which must not pass for the response time of the store's other calls.
 	StoreAwaitRowLock = transport.NewMethod[AwaitRowLockRequest, AwaitRowLockResponse]("store.AwaitRowLock", transport.ClassControl)
 	// StoreRowLockNotices needs a direct connection. StoreApplyRowLockNotice is for a store that is reached through another node.
-	StoreRowLockNotices     = transport.NewStream[RowLockNotice]("store.RowLockNotices", transport.ClassDefault)
-	StoreApplyRowLockNotice = transport.NewMethod[RowLockNotice, RowLockNoticeResponse]("store.ApplyRowLockNotice", transport.ClassDefault)
-	StoreRowLockHandovers   = transport.NewStream[RowLockHandover]("store.RowLockHandovers", transport.ClassRaft)
-	// StorePassedRowLockNotices has the notices for locks that were handed over. It shares their connection, and so their order.
-	StorePassedRowLockNotices = transport.NewStream[RowLockNotice]("store.PassedRowLockNotices", transport.ClassRaft)
-	// StoreAwaitRowLockHandovers shares that connection too, so its response follows the earlier handovers. Its request is empty.
-	StoreAwaitRowLockHandovers = transport.NewMethod[RowLockHandover, RowLockNoticeResponse]("store.AwaitRowLockHandovers", transport.ClassRaft)
-	StoreFindRowLockBlockers   = transport.NewMethod[RowLockBlockersRequest, RowLockBlockersResponse]("store.FindRowLockBlockers", transport.ClassDefault)
-	StoreListRowLocks          = transport.NewMethod[ListRowLocksRequest, ListRowLocksResponse]("store.ListRowLocks", transport.ClassBulk)
+	StoreRowLockNotices      = transport.NewStream[RowLockNotice]("store.RowLockNotices", transport.ClassDefault)
+	StoreApplyRowLockNotice  = transport.NewMethod[RowLockNotice, RowLockNoticeResponse]("store.ApplyRowLockNotice", transport.ClassDefault)
+	StoreFindRowLockBlockers = transport.NewMethod[RowLockBlockersRequest, RowLockBlockersResponse]("store.FindRowLockBlockers", transport.ClassDefault)
+	StoreListRowLocks        = transport.NewMethod[ListRowLocksRequest, ListRowLocksResponse]("store.ListRowLocks", transport.ClassBulk)
 )

@@ -55,9 +55,6 @@ type Config struct {
 	// GetTimestamp returns an oracle timestamp issued after the call began. It may be nil if no
 	// proposal sets NeedsCommitTimestamp.
 	GetTimestamp func(context.Context) (protocol.Timestamp, error)
-	// BeforeTransfer, if not nil, is called when a leader starts to transfer its leadership of span to target.
-	// It must not block or call the host. If it returns isPending, the transfer waits until another goroutine calls proceed.
-	BeforeTransfer func(span keys.Span, target protocol.NodeID, proceed func()) (isPending bool)
 	// AwaitLearner, if not nil, is called after a learner has installed a snapshot of more than one
 	// chunk. The learner does not become a voter, and so serves no reads, before it returns.
 	AwaitLearner func(ctx context.Context, span keys.Span)

@@ -51,25 +51,11 @@ func (r *Replica) transferLeaderLocked(transferee *member) {
 			r.requestHeartbeatLocked(transferee)
 			return
 		}
-		if beforeTransfer := r.host.config.BeforeTransfer; beforeTransfer != nil && r.timers.transferee != transferee && transferee.peer != nil {
-			r.timers.isHandingOver = beforeTransfer(r.state.Region.Span(), transferee.nodeID, func() { r.finishHandover(transferee) })
-		}
-		if r.timers.transferee = transferee; r.timers.isHandingOver {
-			return
-		}
+		r.timers.transferee = transferee
 	}
 	r.wakeLocked()
 	r.raft.TransferLeader(transferee.replicaID)
 	r.schedule()
-}
-
-// finishHandover starts the transfer that Config.BeforeTransfer has delayed.
-func (r *Replica) finishHandover(transferee *member) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.timers.isHandingOver = false; !r.isStopped && r.isLeader() && r.timers.transferee == transferee {
-		r.transferLeaderLocked(transferee)
-	}
 }
 
 // tickTransferLocked notices the end of a transfer, and aborts one to a node that has failed.
@@ -78,7 +64,7 @@ func (r *Replica) tickTransferLocked() {
 	if t.transferee != nil && !r.host.isResponsive(t.transferee.peer) {
 		r.raft.TransferLeader(uint64(r.replicaID))
 	}
-	if t.transferee != nil && !t.isHandingOver && r.raft.BasicStatus().LeadTransferee == raft.None {
+	if t.transferee != nil && r.raft.BasicStatus().LeadTransferee == raft.None {
 		t.transferee = nil
 	}
 }

@@ -41,6 +41,8 @@ type Proposal struct {
 	RegionID protocol.RegionID
 	Epoch    protocol.Epoch
 	Data     []byte
+	// Term, unless 0, makes the replica reject the proposal in any other term.
+	Term uint64
 	// NeedsCommitTimestamp asks for Command.MinCommitTimestamp.
 	NeedsCommitTimestamp bool
 	// IsBackground lets the command's entry wait up to half a second to share packets and fsyncs with others.
@@ -192,8 +194,8 @@ func (r *Replica) checkProposalLocked(proposal *queuedProposal) error {
 	} else {
 		err = r.checkServing(proposal.Epoch)
 	}
-	mayLead := r.isLeader() || r.role == raft.StateCandidate || r.election.isDesignated
-	if err == nil && (!mayLead || !r.hasLiveQuorumLocked() || r.isDiskStragglerLocked(nil)) {
+	mayLead := r.isLeader() || r.isCampaigningLocked()
+	if err == nil && (!mayLead || proposal.Term != 0 && proposal.Term != r.term || !r.hasLiveQuorumLocked() || r.isDiskStragglerLocked(nil)) {
 		if r.election.isUrgent = true; mayLead {
 			r.wakeLocked()
 		}

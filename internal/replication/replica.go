@@ -282,17 +282,35 @@ func (r *Replica) isActiveLeaderLocked() bool {
 	return r.isLeader() && r.hasLiveQuorumLocked() && !r.isDiskStragglerLocked(nil)
 }
 
-// GetSettledTerm returns the term of an active leader that is not transferring its leadership, and otherwise 0.
-func (r *Replica) GetSettledTerm() uint64 {
+// GetLeadership returns the current descriptor, and the term of an active leader, or otherwise 0.
+func (r *Replica) GetLeadership() (region *protocol.RegionDescriptor, term uint64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.isLeader() && r.isDiskStragglerLocked(nil) {
 		r.wakeLocked() // The caller has work for the region, so it needs another leader.
 	}
-	if r.timers.transferee != nil || !r.isActiveLeaderLocked() {
-		return 0
+	if r.isStopped || !r.isActiveLeaderLocked() {
+		return r.state.Region, 0
 	}
-	return r.term
+	return r.state.Region, r.term
+}
+
+// IsCampaigning reports whether the replica is about to lead or to follow.
+func (r *Replica) IsCampaigning() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return !r.isStopped && r.isCampaigningLocked() && r.hasLiveQuorumLocked()
+}
+
+func (r *Replica) isCampaigningLocked() bool {
+	return !r.isLeader() && (r.role == raft.StateCandidate || r.election.isDesignated)
+}
+
+// WaitForCampaign returns once IsCampaigning is false, the replica has stopped, or ctx has ended.
+func (r *Replica) WaitForCampaign(ctx context.Context) {
+	if r.IsCampaigning() {
+		_ = r.waitUntil(ctx, func() (bool, error) { return !r.isCampaigningLocked() || !r.hasLiveQuorumLocked(), nil })
+	}
 }
 
 // Region returns the replica's current descriptor, without locking.

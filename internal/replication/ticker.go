@@ -47,8 +47,6 @@ type timers struct {
 	// The rest is for leaders.
 	// transferee is nil unless a transfer of the leadership may be in progress.
 	transferee *member
-	// isHandingOver is set while the transfer waits for Config.BeforeTransfer.
-	isHandingOver bool
 	// isHeartbeatRequested makes the next tick send a heartbeat.
 	isHeartbeatRequested bool
 	proposedIdleIndex    uint64

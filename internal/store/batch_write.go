@@ -25,7 +25,10 @@ type prewritePart struct {
 	// rowLockedIndexes has the mutations of the whole prewrite that a row lock refuses.
 	rowLockedIndexes []int
 	// region has the keys of a part that cutPart has returned.
-	region *protocol.RegionDescriptor
+	region  *protocol.RegionDescriptor
+	replica *replication.Replica
+	// term is the replication.Proposal.Term of a part that admitParts has admitted.
+	term uint64
 	// sharesEntry is set if an earlier part of the request has the same region.
 	sharesEntry bool
 	// data is the command, or nil if all keys are refused.
@@ -74,20 +77,20 @@ func (s *Store) handleWriteBatches(ctx context.Context, request *protocol.BatchW
 		}
 		response.Results[i] = &protocol.PrewriteResult{}
 		pending[i] = prewritePart{prewrite: prewrite, mutations: mutations, result: response.Results[i], to: mutations.Len()}
-		pending[i].rowLockedIndexes = s.rowLocks.AdmitPrewrite(mutations, &admissions)
 	}
 	for attempt := 1; len(pending) > 0; attempt++ {
 		var parts []prewritePart
 		for _, part := range pending {
 			parts = s.cutPart(parts, part)
 		}
-		markSharedEntries(parts)
 		if ctx.Err() != nil {
 			for i := range parts {
 				parts[i].failAll(mvcc.StatusPending)
 			}
 			break
 		}
+		parts, deferred := s.admitParts(parts, &admissions)
+		markSharedEntries(parts)
 		err := visitInRuns(len(parts),
 			func(i int) int { return len(parts[i].mutations.GetEncoded(parts[i].from, parts[i].to)) },
 			func(i int) error { return s.preparePart(&parts[i]) })
@@ -95,8 +98,33 @@ func (s *Store) handleWriteBatches(ctx context.Context, request *protocol.BatchW
 			return nil, err
 		}
 		pending = s.proposeParts(ctx, parts, attempt < maxEpochAttemptCount)
+		if admissions.Finish(); len(deferred) > 0 {
+			s.rowLockRecoverer.waitForLeadership(ctx, deferred[0].replica)
+			pending = append(pending, deferred...)
+		}
 	}
 	return response, nil
+}
+
+// admitParts checks parts against the row locks, except those whose regions do not know their locks yet.
+func (s *Store) admitParts(parts []prewritePart, admissions *rowlock.Admissions) (admitted, deferred []prewritePart) {
+	admitted = parts[:0]
+	for _, part := range parts {
+		if leader, isKnown := s.rowLockRecoverer.tryLeadership(part.replica); isKnown {
+			part.term = leader.getProposalTerm()
+			admitted = append(admitted, part)
+		} else {
+			deferred = append(deferred, part)
+		}
+	}
+	for i := range admitted {
+		if i > 0 && admitted[i].prewrite == admitted[i-1].prewrite {
+			admitted[i].rowLockedIndexes = admitted[i-1].rowLockedIndexes
+		} else {
+			admitted[i].rowLockedIndexes = s.rowLocks.AdmitPrewrite(admitted[i].mutations, admissions)
+		}
+	}
+	return admitted, deferred
 }
 
 // cutPart appends the pieces of part that lie in the store's replicas, and fails the rest.
@@ -108,7 +136,7 @@ func (s *Store) cutPart(parts []prewritePart, part prewritePart) []prewritePart 
 			part.failAll(mvcc.StatusUnavailable)
 			continue
 		}
-		if part.region = replica.Region(); part.to < end {
+		if part.replica, part.region = replica, replica.Region(); part.to < end {
 			part.to = min(max(part.mutations.Search(part.region.EndKey), part.to), end)
 		}
 		if part.region.IsDisputed && isRefusedAsDisputed(part.region, keys.PointSpan(part.mutations.GetKey(part.to-1))) {
@@ -189,7 +217,7 @@ func (s *Store) proposeParts(ctx context.Context, parts []prewritePart, mayRetry
 	resolutionCount := len(proposals)
 	for i := range parts {
 		if part := &parts[i]; part.data != nil {
-			proposals = append(proposals, replication.Proposal{RegionID: part.region.ID(), Epoch: protocol.Epoch(part.region.Epoch), Data: part.data})
+			proposals = append(proposals, replication.Proposal{RegionID: part.region.ID(), Epoch: protocol.Epoch(part.region.Epoch), Term: part.term, Data: part.data})
 		}
 	}
 	results := s.host.ProposeAll(ctx, proposals)

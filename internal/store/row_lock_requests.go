@@ -18,8 +18,8 @@ import (
 type requestedRow struct {
 	key     keys.Key
 	request *protocol.LockRowsRequest
-	// term is that of the region's leader when the request arrived.
-	term uint64
+	// leader is the region's leadership when the request arrived.
+	leader *leadership
 	// earlierReadTS is 0 unless the owner has already read the row under a lock.
 	earlierReadTS protocol.Timestamp
 	*protocol.LockedRow
@@ -34,15 +34,17 @@ type lockCall struct {
 	grants []rowlock.Result
 }
 
-func (s *Store) newLockCall(request *protocol.LockRowsRequest) (lockCall, error) {
+// newLockCall omits the keys for which findLeadership returns nil.
+func newLockCall(request *protocol.LockRowsRequest, findLeadership func(keys.Key) *leadership) (lockCall, error) {
 	call := lockCall{request: request, response: &protocol.LockRowsResponse{Rows: make([]*protocol.LockedRow, len(request.GetKeys()))}}
 	for i, key := range request.GetKeys() {
 		if i > 0 && bytes.Compare(request.Keys[i-1], key) >= 0 {
 			return call, errors.New("the keys to lock are not strictly ascending")
 		}
 		call.response.Rows[i] = &protocol.LockedRow{}
-		if term := s.findLeaderTerm(key); term != 0 {
-			row := requestedRow{key: key, request: request, term: term, LockedRow: call.response.Rows[i]}
+		if leader := findLeadership(key); leader != nil {
+			row := requestedRow{key: key, request: request, leader: leader, LockedRow: call.response.Rows[i]}
+			row.LeaderVersion = leader.version
 			if i < len(request.GetEarlierReadTimestamps()) {
 				row.earlierReadTS = protocol.Timestamp(request.EarlierReadTimestamps[i])
 			}
@@ -53,7 +55,7 @@ func (s *Store) newLockCall(request *protocol.LockRowsRequest) (lockCall, error)
 }
 
 func (s *Store) handleLockRows(ctx context.Context, request *protocol.LockRowsRequest) (*protocol.LockRowsResponse, error) {
-	call, err := s.newLockCall(request)
+	call, err := newLockCall(request, func(key keys.Key) *leadership { return s.waitForLeadership(ctx, key) })
 	if err != nil {
 		return nil, err
 	}
@@ -67,19 +69,24 @@ func (s *Store) handleLockRows(ctx context.Context, request *protocol.LockRowsRe
 }
 
 // handleLockRowBatch serves the requests of many transactions with one barrier and one snapshot. It waits for no
-// prewrite: a request that would has no effect, and gets a response without rows.
+// prewrite or recovery: a request that would has no effect, and gets a response without rows.
 func (s *Store) handleLockRowBatch(ctx context.Context, batch *protocol.LockRowBatch) (*protocol.LockRowBatchResponse, error) {
 	calls, barrier := make([]lockCall, len(batch.GetRequests())), &protocol.LockRowsRequest{}
+	rows, mustWait := make([]requestedRow, 0, len(calls)), make([]bool, len(calls))
 	for i, request := range batch.GetRequests() {
 		var err error
-		if calls[i], err = s.newLockCall(request); err != nil {
+		calls[i], err = newLockCall(request, func(key keys.Key) *leadership {
+			leader, isKnown := s.rowLockRecoverer.tryLeadership(s.host.FindReplica(key))
+			mustWait[i] = mustWait[i] || !isKnown
+			return leader
+		})
+		if err != nil {
 			return nil, err
 		}
 		barrier.ReadTs = max(barrier.ReadTs, request.GetReadTs())
 	}
-	rows, mustWait := make([]requestedRow, 0, len(calls)), make([]bool, len(calls))
 	for i := range calls {
-		if mustWait[i] = len(s.acquireLocks(&calls[i])) > 0; !mustWait[i] {
+		if mustWait[i] = mustWait[i] || len(s.acquireLocks(&calls[i])) > 0; !mustWait[i] {
 			rows = append(rows, calls[i].rows...)
 		}
 	}
@@ -152,8 +159,8 @@ func (c *lockCall) applyGrants() (committing []requestedRow) {
 func (s *Store) releaseUnreturnedLocks(call *lockCall, hasFailed bool) {
 	for i, grant := range call.grants {
 		row := call.rows[i]
-		if s.findLeaderTerm(row.key) != row.term {
-			row.State = protocol.RowRejected // The grant may have missed a handover.
+		if s.findLeadership(row.key) != row.leader {
+			row.State = protocol.RowRejected // Another leader may have granted the lock before the row was read.
 		}
 		if grant.IsGranted && (row.State < protocol.RowAbsent || hasFailed) {
 			s.rowLocks.Lower(call.request.GetOwner().GetId(), row.key, grant.PreviousMode)

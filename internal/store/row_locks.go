@@ -8,7 +8,6 @@ import (
 	"tessel/internal/keys"
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
-	"tessel/internal/routing"
 	"tessel/internal/store/rowlock"
 	"tessel/internal/transport"
 )
@@ -16,19 +15,11 @@ import (
 // leadershipCheckInterval is how soon a queued request learns that it waits on a former leader.
 const leadershipCheckInterval = 100 * time.Millisecond
 
-// handoverTimeout bounds the delay of a transfer of leadership, during which the region grants no row lock.
-const handoverTimeout = 500 * time.Millisecond
-
 func (s *Store) serveRowLocks(server *transport.Server) {
 	protocol.StoreLockRows.Handle(server, s.handleLockRows)
 	protocol.StoreLockRowBatch.Handle(server, s.handleLockRowBatch)
 	protocol.StoreAwaitRowLock.Handle(server, s.handleAwaitRowLock)
 	protocol.StoreRowLockNotices.Handle(server, s.rowLocks.ApplyNotice)
-	protocol.StorePassedRowLockNotices.Handle(server, s.rowLocks.ApplyNotice)
-	protocol.StoreRowLockHandovers.Handle(server, s.rowLocks.TakeOver)
-	protocol.StoreAwaitRowLockHandovers.Handle(server, func(context.Context, *protocol.RowLockHandover) (*protocol.RowLockNoticeResponse, error) {
-		return &protocol.RowLockNoticeResponse{}, nil
-	})
 	protocol.StoreApplyRowLockNotice.Handle(server, func(_ context.Context, notice *protocol.RowLockNotice) (*protocol.RowLockNoticeResponse, error) {
 		s.rowLocks.ApplyNotice(notice)
 		return &protocol.RowLockNoticeResponse{}, nil
@@ -39,62 +30,36 @@ func (s *Store) serveRowLocks(server *transport.Server) {
 	protocol.StoreListRowLocks.Handle(server, s.handleListRowLocks)
 }
 
-func (s *Store) handleListRowLocks(_ context.Context, request *protocol.ListRowLocksRequest) (*protocol.ListRowLocksResponse, error) {
+func (s *Store) handleListRowLocks(ctx context.Context, request *protocol.ListRowLocksRequest) (*protocol.ListRowLocksResponse, error) {
+	s.rowLockRecoverer.waitForAll(ctx)
 	response := &protocol.ListRowLocksResponse{}
 	if request.GetIsOnlyAwaited() {
 		response.Locks = s.rowLocks.ListAwaited()
 	} else {
 		response.Locks, response.Next = s.rowLocks.ListPage(request.GetStart())
 	}
-	isHandedOver := func(lock *protocol.RowLockInfo) bool { return s.findLeaderTerm(lock.Key) == 0 }
-	response.Locks = slices.DeleteFunc(response.Locks, isHandedOver)
+	isObsolete := func(lock *protocol.RowLockInfo) bool { return s.findLeadership(lock.Key) == nil }
+	response.Locks = slices.DeleteFunc(response.Locks, isObsolete)
 	return response, nil
 }
 
-// newRowLockHandover returns the replication.Config.BeforeTransfer that passes the locks of table on. The transfer waits
-// for their arrival, because Raft's messages may take another connection, and the successor would grant the same keys.
-func newRowLockHandover(table *rowlock.Table, router *routing.Router) func(keys.Span, protocol.NodeID, func()) bool {
-	return func(span keys.Span, target protocol.NodeID, proceed func()) bool {
-		if !table.HandOver(span, target) {
-			return false
-		}
-		go func() {
-			defer proceed()
-			ctx, cancel := context.WithTimeout(context.Background(), handoverTimeout)
-			defer cancel()
-			// After a failure the locks may be lost, which is safe.
-			_, _ = routing.Call(ctx, router.GetStore(target), protocol.StoreAwaitRowLockHandovers, &protocol.RowLockHandover{})
-		}()
-		return true
-	}
+// findLeadership returns nil unless the store leads the region of key.
+func (s *Store) findLeadership(key keys.Key) *leadership {
+	return s.rowLockRecoverer.findLeadership(s.host.FindReplica(key))
 }
 
-// rowLockSender implements rowlock.Sender.
-type rowLockSender struct{ router *routing.Router }
-
-func (s rowLockSender) SendHandover(target protocol.NodeID, handover *protocol.RowLockHandover) {
-	routing.Send(s.router.GetStore(target), protocol.StoreRowLockHandovers, handover)
-}
-
-func (s rowLockSender) SendNotice(target protocol.NodeID, notice *protocol.RowLockNotice) {
-	routing.Send(s.router.GetStore(target), protocol.StorePassedRowLockNotices, notice)
-}
-
-// findLeaderTerm returns the term in which the store leads the region of key, or 0 if it does not, or has handed its locks over.
-func (s *Store) findLeaderTerm(key keys.Key) uint64 {
-	if replica := s.host.FindReplica(key); replica != nil {
-		return replica.GetSettledTerm()
-	}
-	return 0
+// waitForLeadership returns nil unless the store leads the region of key, and knows its row locks before ctx ends.
+func (s *Store) waitForLeadership(ctx context.Context, key keys.Key) *leadership {
+	return s.rowLockRecoverer.waitForLeadership(ctx, s.host.FindReplica(key))
 }
 
 func (s *Store) handleAwaitRowLock(ctx context.Context, request *protocol.AwaitRowLockRequest) (*protocol.AwaitRowLockResponse, error) {
 	key := request.GetKey()
-	if s.findLeaderTerm(key) != 0 {
+	if leader := s.waitForLeadership(ctx, key); leader != nil {
 		s.metrics.rowLockWaits.Inc()
 		waiter := s.rowLocks.Enqueue(request.GetOwner(), request.GetMode(), rowlock.Request{Key: key, Sequence: request.GetSequence()})
 		if s.waitForGrant(ctx, waiter, key) && s.waitForPrewrites(ctx, request.GetMode(), key) {
-			return &protocol.AwaitRowLockResponse{IsGranted: true, HeldMode: request.GetMode().Combine(waiter.PreviousMode)}, nil
+			return &protocol.AwaitRowLockResponse{IsGranted: true, HeldMode: request.GetMode().Combine(waiter.PreviousMode), LeaderVersion: leader.version}, nil
 		}
 		s.rowLocks.Cancel(waiter)
 	}
@@ -111,7 +76,7 @@ func (s *Store) waitForGrant(ctx context.Context, waiter *rowlock.Waiter, key ke
 		case <-ctx.Done():
 			return false
 		case <-ticker.C:
-			if s.findLeaderTerm(key) == 0 {
+			if s.findLeadership(key) == nil {
 				return false
 			}
 		}

@@ -67,6 +67,7 @@ type Store struct {
 	outcomes           *outcome.Finder
 	resolver           *resolver
 	rowLocks           *rowlock.Table
+	rowLockRecoverer   *rowLockRecoverer
 	liveWriters        liveWriterTable
 	resolutionRequests syncutil.Signal
 	loads              loadTracker
@@ -138,13 +139,12 @@ func (m metrics) countPrewrite(status mvcc.Status) {
 func Open(config Config) (*Store, error) {
 	rows := mvcc.NewEngine(config.Engine.DB, config.Observer)
 	rows.CheckCacheBytes = config.CheckCacheBytes
-	rowLocks := &rowlock.Table{Sender: rowLockSender{config.Router}, MemoryLimit: config.LockMemoryLimit / 2}
+	rowLocks := &rowlock.Table{MemoryLimit: config.LockMemoryLimit / 2}
 	host, err := replication.Open(replication.Config{
 		NodeID:              config.NodeID,
 		Address:             config.Address,
 		Engine:              config.Engine,
 		AwaitLearner:        config.AwaitLearner,
-		BeforeTransfer:      newRowLockHandover(rowLocks, config.Router),
 		PrepareSoleWorker:   config.PrepareSoleWorker,
 		StateMachine:        rows,
 		Server:              config.Server,
@@ -183,6 +183,7 @@ func Open(config Config) (*Store, error) {
 		cancel:             cancel,
 	}
 	s.resolver = newResolver(s)
+	s.rowLockRecoverer = &rowLockRecoverer{ctx: ctx, nodeID: config.NodeID, host: host, meta: config.Meta, table: rowLocks}
 	s.outcomes.UseOwnerOf(config.NodeID)
 	protocol.StoreWrite.Handle(config.Server, s.handleWrite)
 	protocol.StoreWriteBulk.Handle(config.Server, s.handleWriteBulk)

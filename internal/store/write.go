@@ -69,6 +69,12 @@ func (s *Store) prepareProposals(
 		}
 		return isRefused
 	})
+	terms := make([]uint64, len(commands))
+	for _, index := range indexes {
+		if replica := s.host.GetReplica(protocol.RegionID(commands[index].GetRegionId())); replica != nil && commands[index].GetCommand().GetPrewrite() != nil {
+			terms[index] = s.rowLockRecoverer.waitForLeadership(ctx, replica).getProposalTerm()
+		}
+	}
 	if err := slot.acquire(ctx); err != nil {
 		return nil, nil, err
 	}
@@ -109,6 +115,7 @@ func (s *Store) prepareProposals(
 		proposals = append(proposals, replication.Proposal{
 			RegionID:             protocol.RegionID(command.GetRegionId()),
 			Epoch:                protocol.Epoch(command.GetEpoch()),
+			Term:                 terms[index],
 			Data:                 data,
 			NeedsCommitTimestamp: command.GetCommand().GetCommit() != nil,
 		})

@@ -37,6 +37,10 @@ const (
 	RowLockLease = 2500 * time.Millisecond
 	// RowLockRenewalInterval separates the renewals of that lease.
 	RowLockRenewalInterval = RowLockLease / 5
+	// RowLockReportTimeout is how long a new leader waits for a gateway to report its row locks.
+	RowLockReportTimeout = 500 * time.Millisecond
+	// RowLockRecoveryTimeout bounds that recovery while the meta group, which relays it, is unreachable.
+	RowLockRecoveryTimeout = 3 * time.Second
 )
 
 // A router's view of the stores.

@@ -36,6 +36,10 @@ func TestInequalitiesHold(t *testing.T) {
 
 		{RowLockRenewalInterval + StoreFailureDetectionTime, RowLockLease,
 			"a renewal on a broken link must reach its store through a relay before the lease ends"},
+		{failoverTime + RowLockReportTimeout, RowLockRecoveryTimeout,
+			"row locks must outlast the failure of a machine with their leader, the meta leader and another gateway"},
+		{RowLockRecoveryTimeout + overloadedFailoverTime, RegionUnavailableTimeout,
+			"a leader that cannot reach meta must accept prewrites before they fail"},
 		{RowLockLease, OrphanedLockLimit,
 			"P5 covers the row locks of a crashed gateway"},
 

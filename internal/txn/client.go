@@ -34,6 +34,7 @@ type Client struct {
 	batches            *batch.Queue
 	keyWaits           singleflight.Group
 	unavailableRegions unavailableRegionSet
+	rowLocks           rowLockRegistry
 	// lockQueues maps a *routing.Store to its *lockQueue.
 	lockQueues sync.Map
 	// ctx ends at Close.

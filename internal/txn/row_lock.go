@@ -183,6 +183,8 @@ func (t *Transaction) DetachLocks() (_ DetachedLocks, canCommit bool) {
 		return DetachedLocks{}, true
 	}
 	set := t.locks
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
 	t.locks, canCommit = nil, set.sharedCount == 0
 	for key, lock := range set.held {
 		set.held[key] = heldLock{mode: lock.mode}
@@ -261,10 +263,10 @@ func (t *Transaction) lockInOrder(ctx context.Context, pending []*lockAttempt, o
 			return nil
 		}
 		pending = pending[busyIndex:]
-		if _, err := t.waitForLock(ctx, pending[0].key, options.Mode); err != nil {
+		record := func(protocol.RowLockMode) { t.locks.addLocked(pending[0].key, options.Mode) }
+		if err := t.waitForLock(ctx, pending[0].key, options.Mode, record); err != nil {
 			return err
 		}
-		t.locks.add(pending[0].key, options.Mode)
 		if err := t.advanceLockTS(ctx); err != nil {
 			return err
 		}

@@ -115,11 +115,10 @@ func (t *Transaction) prepareRetry(ctx context.Context, mutations []mvcc.Mutatio
 		if mutations[index].Kind == mvcc.KindIncrement {
 			mode = cmp.Or(locks.get(key).mode, protocol.RowLockIncrement)
 		}
-		heldMode, err := t.waitForLock(ctx, key, mode)
-		if err != nil {
+		// If heldMode is exclusive, it would otherwise refuse the transaction's own increment.
+		if err := t.waitForLock(ctx, key, mode, func(heldMode protocol.RowLockMode) { locks.addLocked(key, heldMode) }); err != nil {
 			return err
 		}
-		locks.add(key, heldMode) // If that is exclusive, it would otherwise refuse the transaction's own increment.
 	}
 	return nil
 }

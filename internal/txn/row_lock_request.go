@@ -34,13 +34,7 @@ func (t *Transaction) tryLock(ctx context.Context, attempts []*lockAttempt, opti
 	for len(attempts) > 0 {
 		// Without the barrier at this timestamp, a deposed leader could answer.
 		request.ReadTs = uint64(t.GetLockTS())
-		err := t.locks.sendRequests(ctx, request, attempts, t.ReadMemory)
-		for _, attempt := range attempts {
-			if attempt.response.GetState() >= protocol.RowAbsent {
-				t.locks.add(attempt.key, options.Mode)
-			}
-		}
-		if err != nil {
+		if err := t.locks.sendRequests(ctx, request, attempts, t.ReadMemory); err != nil {
 			return err
 		}
 		isBehind := false
@@ -63,7 +57,7 @@ func (t *Transaction) tryLock(ctx context.Context, attempts []*lockAttempt, opti
 	return nil
 }
 
-// sendRequests sends template with the keys of the sorted attempts. memory is nil, or is charged for the rows.
+// sendRequests sends template with the keys of the sorted attempts, and records the grants. memory is nil, or is charged for the rows.
 func (s *rowLockSet) sendRequests(ctx context.Context, template *protocol.LockRowsRequest, attempts []*lockAttempt, memory *admission.MemoryAccount) error {
 	return routing.DispatchKeys(ctx, s.client.router, toLeader, attempts, func(attempt *lockAttempt) keys.Key { return attempt.key },
 		func(ctx context.Context, batch routing.KeyBatch[*lockAttempt]) (rejected []*lockAttempt, err error) {
@@ -85,7 +79,8 @@ func (s *rowLockSet) sendRequests(ctx context.Context, template *protocol.LockRo
 				return nil, fmt.Errorf("store %d returned %d rows for %d keys to lock", batch.Store.ID, len(response.GetRows()), len(sent))
 			}
 			for i, row := range response.GetRows() {
-				if row.State == protocol.RowRejected {
+				isGranted := row.State >= protocol.RowAbsent && request.Mode != protocol.RowLockNone
+				if row.State == protocol.RowRejected || isGranted && !s.acceptGrant(sent[i].key, row.LeaderVersion, func() { s.addLocked(sent[i].key, request.Mode) }) {
 					rejected = append(rejected, sent[i])
 					continue
 				}

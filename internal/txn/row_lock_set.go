@@ -19,7 +19,8 @@ const rowLockOverheadBytes = 96
 type rowLockSet struct {
 	client *Client
 	owner  *protocol.RowLockOwner
-	held   map[string]heldLock
+	// held is modified with mutex, because a report reads it.
+	held map[string]heldLock
 	// changes has each grant that has added to held, oldest first.
 	changes   []lockChange
 	sizeBytes int
@@ -30,9 +31,8 @@ type rowLockSet struct {
 	mutex sync.Mutex
 	// stores has every store that may know the owner.
 	stores []*routing.Store
-	// regions has the routes by which locks were requested. routes is the table with which they were last compared.
+	// regions has the routes by which locks were requested.
 	regions    map[*routing.Region]struct{}
-	routes     *routing.Table
 	awaitedKey keys.Key
 	// sequence is that of the last notice.
 	sequence uint64
@@ -56,7 +56,8 @@ type lockChange struct {
 }
 
 func newRowLockSet(client *Client, owner *protocol.RowLockOwner) *rowLockSet {
-	s := &rowLockSet{client: client, owner: owner, held: map[string]heldLock{}, regions: map[*routing.Region]struct{}{}, routes: client.router.Snapshot()}
+	s := &rowLockSet{client: client, owner: owner, held: map[string]heldLock{}, regions: map[*routing.Region]struct{}{}}
+	client.rowLocks.add(s)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.renewal = time.AfterFunc(timeouts.RowLockRenewalInterval, s.renewLease)
@@ -78,17 +79,17 @@ func (s *rowLockSet) countChanges() int {
 	return len(s.changes)
 }
 
-// add records a grant of mode.
-func (s *rowLockSet) add(key keys.Key, mode protocol.RowLockMode) {
+// addLocked records a grant of mode.
+func (s *rowLockSet) addLocked(key keys.Key, mode protocol.RowLockMode) {
 	lock := s.held[string(key)]
 	if mode = mode.Combine(lock.mode); mode != lock.mode {
 		change := lockChange{string(key), lock.mode}
 		s.changes, s.sizeBytes = append(s.changes, change), s.sizeBytes+len(key)+rowLockOverheadBytes
-		s.setMode(change.key, mode)
+		s.setModeLocked(change.key, mode)
 	}
 }
 
-func (s *rowLockSet) setMode(key string, mode protocol.RowLockMode) {
+func (s *rowLockSet) setModeLocked(key string, mode protocol.RowLockMode) {
 	lock := s.held[key]
 	if mode <= protocol.RowLockIncrement {
 		// Others may now write the row, so an earlier read is no longer protected.
@@ -105,6 +106,8 @@ func (s *rowLockSet) setMode(key string, mode protocol.RowLockMode) {
 
 // recordRead notes that the row of key, which is locked, was read at readTS.
 func (s *rowLockSet) recordRead(key keys.Key, readTS, versionTS protocol.Timestamp, isShared bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	lock := s.held[string(key)]
 	if lock.readTS, lock.versionTS = readTS, versionTS; isShared && !lock.isShared {
 		lock.isShared = true
@@ -118,21 +121,28 @@ func (s *rowLockSet) rollBack(changeCount int, isKept func(key string) bool) {
 	if s.countChanges() <= changeCount {
 		return
 	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	notice := &protocol.RowLockNotice{}
 	isUndone := func(change lockChange) bool { return isKept == nil || !isKept(change.key) }
 	for _, change := range slices.Backward(s.changes[changeCount:]) {
 		if isUndone(change) {
-			s.setMode(change.key, change.previousMode)
+			s.setModeLocked(change.key, change.previousMode)
 			s.sizeBytes -= len(change.key) + rowLockOverheadBytes
 			notice.LoweredKeys, notice.LoweredModes = append(notice.LoweredKeys, []byte(change.key)), append(notice.LoweredModes, change.previousMode)
 		}
 	}
 	s.changes = s.changes[:changeCount+len(slices.DeleteFunc(s.changes[changeCount:], isUndone))]
 	if len(notice.LoweredKeys) > 0 {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
 		s.sendNoticeLocked(notice)
 	}
+}
+
+// discardGrant lowers the lock of key to the recorded mode, in case a store has granted more.
+func (s *rowLockSet) discardGrant(key keys.Key) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.sendNoticeLocked(&protocol.RowLockNotice{LoweredKeys: [][]byte{key}, LoweredModes: []protocol.RowLockMode{s.get(key).mode}})
 }
 
 // beginRequest precedes the request for batch, and returns its sequence number.
@@ -152,27 +162,8 @@ func (s *rowLockSet) addStoreLocked(store *routing.Store) {
 	}
 }
 
-// addSuccessorsLocked adds the voters of the locks' regions whose routes have changed, because each may have a copy from a
-// handover. The store that has handed locks over passes their notices on, but it may have stopped or failed since.
-func (s *rowLockSet) addSuccessorsLocked() {
-	router := s.client.router
-	routes := router.Snapshot()
-	if routes == s.routes {
-		return
-	}
-	s.routes = routes
-	for requested := range s.regions {
-		for _, region := range routes.Cut(requested.Span) {
-			for i := 0; region != nil && region != requested && i < len(region.Voters); i++ {
-				s.addStoreLocked(router.GetStore(region.Voters[i]))
-			}
-		}
-	}
-}
-
 // sendNoticeLocked does not wait. If the store cannot be reached at all, the locks last until the end of the lease.
 func (s *rowLockSet) sendNoticeLocked(notice *protocol.RowLockNotice) {
-	s.addSuccessorsLocked()
 	s.sequence++
 	notice.OwnerId, notice.AwaitedKey, notice.Sequence = s.owner.Id, s.awaitedKey, s.sequence
 	for _, store := range s.stores {
@@ -204,15 +195,16 @@ func (s *rowLockSet) endReservationLocked() *protocol.RowLockNotice {
 func (s *rowLockSet) setAwaitedKey(key keys.Key) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.awaitedKey = key
-	if notice := s.endReservationLocked(); len(s.held) > 0 || notice.LoweredKeys != nil {
+	notice := &protocol.RowLockNotice{}
+	if s.awaitedKey = key; key != nil {
+		notice = s.endReservationLocked()
+	}
+	if len(s.held) > 0 || notice.LoweredKeys != nil {
 		s.sendNoticeLocked(notice)
 	}
 }
 
-func (s *rowLockSet) setReservedKey(key keys.Key) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+func (s *rowLockSet) setReservedKeyLocked(key keys.Key) {
 	if s.reservedKey = key; s.renewal != nil {
 		s.renewal.Reset(timeouts.RowLockRenewalInterval)
 	}
@@ -223,7 +215,7 @@ func (s *rowLockSet) claimReservation(isClaimed func(keys.Key) bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.reservedKey != nil && isClaimed(s.reservedKey) {
-		s.add(s.reservedKey, protocol.RowLockExclusive)
+		s.addLocked(s.reservedKey, protocol.RowLockExclusive)
 		s.reservedKey = nil
 	}
 }
@@ -249,6 +241,7 @@ func (s *rowLockSet) release() {
 	if s.renewal != nil {
 		s.renewal.Stop()
 		s.renewal = nil
+		s.client.rowLocks.remove(s)
 		s.sendNoticeLocked(&protocol.RowLockNotice{IsFinished: true})
 	}
 }

@@ -25,8 +25,8 @@ const (
 // maxReservationWait bounds the wait of a rerun for a row that it may not need.
 const maxReservationWait = time.Second
 
-// waitForLock returns when the leader of key has granted the lock. The caller records it.
-func (t *Transaction) waitForLock(ctx context.Context, key keys.Key, mode protocol.RowLockMode) (heldMode protocol.RowLockMode, err error) {
+// waitForLock returns when the leader of key has granted the lock. record then runs with the mutex of the lock set.
+func (t *Transaction) waitForLock(ctx context.Context, key keys.Key, mode protocol.RowLockMode, record func(heldMode protocol.RowLockMode)) error {
 	locks, key := t.openLockSet(), bytes.Clone(key)
 	t.hasWaitedForLock = true
 	locks.setAwaitedKey(key)
@@ -49,20 +49,18 @@ func (t *Transaction) waitForLock(ctx context.Context, key keys.Key, mode protoc
 		})
 	}
 	request := &protocol.AwaitRowLockRequest{Owner: locks.owner, Mode: mode, Key: key}
-	if heldMode, err = t.client.awaitRowLock(waitCtx, locks, request); err == nil {
-		return heldMode, nil
+	err := t.client.awaitRowLock(waitCtx, locks, request, record)
+	if err == nil {
+		return nil
 	}
-	// The grant may have crossed the cancellation.
-	changeCount := locks.countChanges()
-	locks.add(key, mode)
-	locks.rollBack(changeCount, nil)
+	locks.discardGrant(key) // It may have crossed the cancellation.
 	if waitCtx.Err() != nil && ctx.Err() == nil {
 		err = context.Cause(waitCtx)
 	}
-	return protocol.RowLockNone, err
+	return err
 }
 
-func (c *Client) awaitRowLock(ctx context.Context, locks *rowLockSet, request *protocol.AwaitRowLockRequest) (heldMode protocol.RowLockMode, err error) {
+func (c *Client) awaitRowLock(ctx context.Context, locks *rowLockSet, request *protocol.AwaitRowLockRequest, record func(protocol.RowLockMode)) (err error) {
 	// A wait that a leader has accepted does not count toward the time after which the region is unavailable.
 	for isInterrupted := true; isInterrupted && err == nil; {
 		isInterrupted = false
@@ -71,8 +69,7 @@ func (c *Client) awaitRowLock(ctx context.Context, locks *rowLockSet, request *p
 				request.Sequence = beginRequest(locks, batch)
 				start := time.Now()
 				response, err := routing.Call(ctx, batch.Store, protocol.StoreAwaitRowLock, request)
-				if response.GetIsGranted() {
-					heldMode = response.HeldMode
+				if response.GetIsGranted() && locks.acceptGrant(request.Key, response.LeaderVersion, func() { record(response.HeldMode) }) {
 					return nil, nil
 				}
 				c.router.UpdateRoutes(response.GetRoutes())
@@ -82,7 +79,7 @@ func (c *Client) awaitRowLock(ctx context.Context, locks *rowLockSet, request *p
 				return batch.ListItems(), err
 			})
 	}
-	return heldMode, err
+	return err
 }
 
 // findCycle follows the waits from that of waiter for key, and returns the owners on a path back to it, or nil. It
@@ -122,10 +119,8 @@ func (c *Client) findBlockers(ctx context.Context, waiterID uint64, key keys.Key
 // reserveRow locks key until the transaction asks for it or for a lock that is not free, and then renews the snapshot.
 func (t *Transaction) reserveRow(ctx context.Context, key keys.Key) error {
 	t.LockTimeout = maxReservationWait
-	_, err := t.waitForLock(ctx, key, protocol.RowLockExclusive)
-	if t.LockTimeout = 0; err == nil {
-		t.locks.setReservedKey(key)
-	} else if !errors.Is(err, ErrLockTimeout) {
+	err := t.waitForLock(ctx, key, protocol.RowLockExclusive, func(protocol.RowLockMode) { t.locks.setReservedKeyLocked(key) })
+	if t.LockTimeout = 0; err != nil && !errors.Is(err, ErrLockTimeout) {
 		return err
 	}
 	return t.client.renewAttempt(ctx, &t.attempt)

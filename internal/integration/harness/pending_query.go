@@ -2,13 +2,17 @@ package harness
 
 import (
 	"context"
+	"slices"
 	"strings"
+	"sync"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
+	"tessel/internal/timeutil"
 )
 
 // SettleTime is the virtual time in which a statement that waits for no lock ends, a deadlock's victim included.
@@ -47,27 +51,42 @@ func (p PendingQuery) GetResult() string {
 	}
 }
 
-// DropRowLocks makes the stores forget all row locks, as a failure of their leaders would.
-func (f Fixture) DropRowLocks() {
-	t := f.First.T
-	for locks, err := range f.Transactions.IterateRowLocks(t.Context()) {
-		require.NoError(t, err)
-		for i, lock := range locks {
-			if i > 0 && lock.Owner.Id == locks[i-1].Owner.Id {
-				continue
-			}
-			for _, store := range f.Router.ListHealthyStores() {
-				_, err := routing.Call(t.Context(), store, protocol.StoreApplyRowLockNotice, &protocol.RowLockNotice{OwnerId: lock.Owner.Id, IsFinished: true})
-				require.NoError(t, err)
-			}
+// DropRowLocks makes the stores forget all row locks, as the end of their leases would, and returns the IDs of their owners.
+// The next leader of a region learns its locks again.
+func (f Fixture) DropRowLocks() (ownerIDs []uint64) {
+	for locks, err := range f.Transactions.IterateRowLocks(f.First.T.Context()) {
+		require.NoError(f.First.T, err)
+		for _, lock := range locks {
+			ownerIDs = append(ownerIDs, lock.Owner.Id)
+		}
+	}
+	ownerIDs = slices.Compact(ownerIDs)
+	f.endRowLockLeases(ownerIDs)
+	return ownerIDs
+}
+
+func (f Fixture) endRowLockLeases(ownerIDs []uint64) {
+	for _, id := range ownerIDs {
+		for _, store := range f.Router.ListHealthyStores() {
+			_, err := routing.Call(f.First.T.Context(), store, protocol.StoreApplyRowLockNotice, &protocol.RowLockNotice{OwnerId: id, IsFinished: true})
+			assert.NoError(f.First.T, err)
 		}
 	}
 }
 
-// RunPastRowLocks runs sql on the second gateway after DropRowLocks.
+// RunPastRowLocks runs sql on the second gateway after DropRowLocks. It drops the locks again while sql waits, because placement may move their leaders.
 func (f Fixture) RunPastRowLocks(sql string) {
 	f.First.T.Helper()
-	f.DropRowLocks()
+	ownerIDs := f.DropRowLocks()
+	ctx, cancel := context.WithCancel(f.First.T.Context())
+	var dropper sync.WaitGroup
+	defer dropper.Wait()
+	defer cancel()
+	dropper.Go(func() {
+		for timeutil.Sleep(ctx, SettleTime/10) {
+			f.endRowLockLeases(ownerIDs)
+		}
+	})
 	f.Second.Run(sql)
 }
 

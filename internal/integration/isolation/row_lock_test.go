@@ -25,16 +25,10 @@ import (
 
 const firstRegion = "FROM tessel.regions WHERE table_name = 'accounts' LIMIT 1"
 
-// loseRowLocks restarts all stores, because meta may not know yet which one leads the first account.
+// loseRowLocks first lets placement move the leaders of new regions, each of which would learn the locks again.
 func loseRowLocks(f harness.Fixture) {
-	stores := f.ListNames("store")
-	for _, store := range stores {
-		f.Crash(store)
-	}
-	for _, store := range stores {
-		f.Restart(store)
-	}
-	time.Sleep(3 * time.Second)
+	time.Sleep(5 * time.Second)
+	f.DropRowLocks()
 }
 
 func TestRowLocksFollowTheirRegion(t *testing.T) {

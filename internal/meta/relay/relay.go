@@ -45,6 +45,7 @@ func New(server *transport.Server, meta *metaclient.Client, router *routing.Rout
 	protocol.ListRegions.Handle(server, r.listRegions)
 	forwardCalls(server, meta, protocol.GetClusterStatus)
 	forwardCalls(server, meta, protocol.ListStoreSpans)
+	forwardCalls(server, meta, protocol.CallGateways)
 	protocol.Heartbeat.Handle(server, mergeCalls(r, 0, r.sendHeartbeats))
 	protocol.ReportRegions.Handle(server, mergeCalls(r, reportBatchInterval, r.sendRegionReports))
 	protocol.ReportLoad.Handle(server, mergeCalls(r, reportBatchInterval, r.sendLoadReports))

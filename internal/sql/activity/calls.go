@@ -67,6 +67,9 @@ func (t *Tracker) answerCall(call *protocol.GatewayCall) *protocol.GatewayAnswer
 	if call.Drain != nil {
 		answer.DrainTimeoutMs = uint64(t.config.GetDrainTimeout(call.Drain).Milliseconds())
 	}
+	if call.RowLockRecovery != nil {
+		answer.RowLocks = t.config.ReportRowLocks(call.RowLockRecovery)
+	}
 	if call.ListsStatements {
 		answer.Statements, answer.WindowSeconds = t.statements.summarize()
 	}

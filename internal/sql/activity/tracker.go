@@ -33,6 +33,8 @@ type Config struct {
 	Node *protocol.Node
 	// GetDrainTimeout answers the drain of a protocol.GatewayCall, without a request.
 	GetDrainTimeout func(*protocol.TableDrain) time.Duration
+	// ReportRowLocks is that of the gateway's txn.Client.
+	ReportRowLocks func(*protocol.RowLockRecovery) *protocol.RowLockReportPage
 	// SlowQueryThreshold is the duration from which a statement is logged, or 0 for no log.
 	SlowQueryThreshold time.Duration
 	Logger             *slog.Logger

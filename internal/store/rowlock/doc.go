@@ -1,11 +1,13 @@
 // Package rowlock holds the row locks that statements take on the regions that a store leads.
 //
-// The locks are in memory only. They order transactions so that each reads the newest version of a row and
-// then commits without a conflict, but no stored result depends on them: a prewrite checks each key against
-// the timestamp at which it was read, and a sharer checks the row's versions after its prewrite. A grant proves nothing,
-// because the holder of a lost lock is still admitted. A lock that is lost with its leader or its lease fails one of
-// the two transactions that believe they hold it. Replicating the locks would cost a log entry for each statement.
-// A leader that transfers its leadership hands its locks over, so that only a failure loses them.
+// The locks are in memory only, and the gateways have the authoritative copy. Each new leadership of a region, which is a new
+// term or epoch, starts with a Recovery from the gateways' reports, and grants and admits nothing before. So a lock is lost
+// only if its gateway is silent. Replicating the locks would cost a log entry for each statement.
+//
+// The locks order transactions so that each reads the newest version of a row and then commits without a conflict, but no
+// stored result depends on them: a prewrite checks each key against the timestamp at which it was read, and a sharer checks
+// the row's versions after its prewrite. A grant proves nothing, because the holder of a lost lock is still admitted.
+// A lost lock fails one of the two transactions that believe they hold it.
 //
 // Requests for a key are granted in the order of their arrival, except that a holder may strengthen its lock
 // first. Increments commute, so any number of owners may hold an increment lock. One of them that then reads

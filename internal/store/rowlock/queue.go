@@ -6,12 +6,11 @@ import (
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
-	"tessel/internal/timeouts"
 )
 
 // Waiter is a queued request.
 type Waiter struct {
-	// Done is closed when the lock is granted or handed over, or the owner's lease has ended.
+	// Done is closed when the lock is granted, or the owner's lease has ended.
 	Done chan struct{}
 	// Result is final once Done is closed.
 	Result
@@ -26,7 +25,7 @@ type Waiter struct {
 func (t *Table) Enqueue(identity *protocol.RowLockOwner, mode protocol.RowLockMode, request Request) *Waiter {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	requester := t.openOwnerLocked(identity, timeouts.RowLockLease)
+	requester := t.openOwnerLocked(identity)
 	t.cancelWaitLocked(requester.waiter)
 	waiter := &Waiter{Done: make(chan struct{}), Result: t.tryAcquireLocked(requester, mode, request), owner: requester, mode: mode, request: request}
 	if waiter.IsGranted {

@@ -19,9 +19,8 @@ const (
 	maxVisitedCount = 1 << 12
 )
 
-// Table is safe for concurrent use. It needs only Sender to be set.
+// Table is safe for concurrent use. The zero value is empty.
 type Table struct {
-	Sender Sender
 	// MemoryLimit, if not 0, is the bytes from which locks are granted but not recorded. That has the effect of losing them.
 	MemoryLimit int64
 
@@ -30,6 +29,7 @@ type Table struct {
 	owners map[uint64]*owner
 	// admissions holds the prewrites that have passed the table and are not applied yet.
 	admissions map[*admission]struct{}
+	recoveries []*Recovery
 }
 
 // owner is a transaction with a lease.
@@ -43,11 +43,8 @@ type owner struct {
 	awaitedKey keys.Key
 	// sequence is that of the notice with awaitedKey.
 	sequence uint64
-	// expiry fires at leaseEnd.
-	leaseEnd time.Time
-	expiry   *time.Timer
-	// successors has the stores to which some of locks were handed over.
-	successors []protocol.NodeID
+	// expiry ends the lease.
+	expiry *time.Timer
 }
 
 type grant struct {
@@ -122,25 +119,17 @@ func (l *lock) addGrant(holder *owner, mode protocol.RowLockMode, request Reques
 	l.grants, holder.locks = append(l.grants, grant{holder, mode, uint32(len(holder.locks)), request.Sequence}), append(holder.locks, l)
 }
 
-// extendLease makes the lease last for at least duration.
-func (o *owner) extendLease(duration time.Duration) {
-	if end := time.Now().Add(duration); end.After(o.leaseEnd) {
-		o.leaseEnd = end
-		o.expiry.Reset(duration)
-	}
-}
-
-// openOwnerLocked returns the owner, which it creates if necessary, with a lease of at least duration.
-func (t *Table) openOwnerLocked(identity *protocol.RowLockOwner, duration time.Duration) *owner {
+// openOwnerLocked returns the owner, which it creates if necessary, with a new lease.
+func (t *Table) openOwnerLocked(identity *protocol.RowLockOwner) *owner {
 	if known := t.owners[identity.GetId()]; known != nil {
-		known.extendLease(duration)
+		known.expiry.Reset(timeouts.RowLockLease)
 		return known
 	}
 	if t.owners == nil {
 		t.owners, t.locks = map[uint64]*owner{}, map[string]*lock{}
 	}
-	created := &owner{RowLockOwner: identity, leaseEnd: time.Now().Add(duration)}
-	created.expiry = time.AfterFunc(duration, func() {
+	created := &owner{RowLockOwner: identity}
+	created.expiry = time.AfterFunc(timeouts.RowLockLease, func() {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
 		t.removeOwnerLocked(created)
@@ -181,7 +170,7 @@ func (t *Table) TryAcquire(identity *protocol.RowLockOwner, mode protocol.RowLoc
 	results := make([]Result, len(requests))
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	requester := t.openOwnerLocked(identity, timeouts.RowLockLease)
+	requester := t.openOwnerLocked(identity)
 	var admissions Admissions
 	for i, request := range requests {
 		if results[i] = t.tryAcquireLocked(requester, mode, request); results[i].IsGranted {
@@ -233,6 +222,11 @@ func (t *Table) lowerLocked(held *lock, holder *owner, mode protocol.RowLockMode
 	case held.grants[index].mode == protocol.RowLockExclusive:
 		held.grants[index].mode = mode
 	}
+	t.settleLocked(held)
+}
+
+// settleLocked follows a change of the grants of held.
+func (t *Table) settleLocked(held *lock) {
 	if held.grantQueued(); len(held.grants) == 0 {
 		delete(t.locks, held.key)
 	}
@@ -242,16 +236,22 @@ func (t *Table) lowerLocked(held *lock, holder *owner, mode protocol.RowLockMode
 func (t *Table) ApplyNotice(notice *protocol.RowLockNotice) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	for _, recovery := range t.recoveries {
+		recovery.notices = append(recovery.notices, notice)
+	}
+	t.applyNoticeLocked(notice)
+}
+
+func (t *Table) applyNoticeLocked(notice *protocol.RowLockNotice) {
 	sender := t.owners[notice.GetOwnerId()]
 	if sender == nil {
 		return
 	}
 	if notice.GetIsFinished() {
-		t.passOnLocked(sender, notice)
 		t.removeOwnerLocked(sender)
 		return
 	}
-	sender.extendLease(timeouts.RowLockLease)
+	sender.expiry.Reset(timeouts.RowLockLease)
 	for i := range min(len(notice.GetLoweredKeys()), len(notice.GetLoweredModes())) {
 		if held := t.locks[string(notice.LoweredKeys[i])]; held != nil {
 			if index := held.findGrant(sender); index >= 0 && held.grants[index].sequence < notice.GetSequence() {
@@ -263,7 +263,6 @@ func (t *Table) ApplyNotice(notice *protocol.RowLockNotice) {
 		return
 	}
 	sender.sequence = notice.GetSequence()
-	t.passOnLocked(sender, notice)
 	wasWaiting := len(sender.awaitedKey) > 0
 	if sender.awaitedKey = notice.GetAwaitedKey(); len(sender.awaitedKey) > 0 && !wasWaiting {
 		// Its increment locks no longer hold back another one's upgrade.

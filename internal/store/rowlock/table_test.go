@@ -124,62 +124,52 @@ func TestLargeTransactionIsBoundedAndReleasedInSteps(t *testing.T) {
 	})
 }
 
-// directSender delivers to one table.
-type directSender struct{ target *Table }
-
-func (s directSender) SendHandover(_ protocol.NodeID, handover *protocol.RowLockHandover) {
-	s.target.TakeOver(handover)
+func newReport(ownerID uint64, mode protocol.RowLockMode, sequence uint64) *protocol.RowLockReport {
+	return &protocol.RowLockReport{Owner: &protocol.RowLockOwner{Id: ownerID}, Keys: [][]byte{row.Key}, Modes: []protocol.RowLockMode{mode}, Sequence: sequence}
 }
 
-func (s directSender) SendNotice(_ protocol.NodeID, notice *protocol.RowLockNotice) {
-	s.target.ApplyNotice(notice)
+func beginRecovery(table *Table) *Recovery {
+	return table.BeginRecovery(keys.NewSpanSet(keys.PointSpan(row.Key)))
 }
 
-func TestHandedLocksFollowTheNoticesToTheirFormerLeader(t *testing.T) {
+func TestRecoveredLocksFollowTheNoticesThatHaveOvertakenTheirReports(t *testing.T) {
 	runOnTable(t, func(t *testing.T, table *Table) {
-		successor := &Table{}
-		table.Sender = directSender{target: successor}
-		enqueue(table, 1, shared)
-		table.TryAcquire(&protocol.RowLockOwner{Id: 2}, shared, []Request{{Key: keys.Key("outside")}})
-		table.HandOver(keys.PointSpan(row.Key), 7)
-		for sequence := range uint64(3) {
-			time.Sleep(timeouts.RowLockLease / 2)
-			table.ApplyNotice(&protocol.RowLockNotice{OwnerId: 1, Sequence: sequence + 1})
-		}
-		require.Equal(t, []uint64{1}, listHolders(successor))
+		recovery := beginRecovery(table)
 		finish(table, 1)
-		require.Empty(t, listGrants(successor))
+		for _, ownerID := range []uint64{2, 3} {
+			table.ApplyNotice(&protocol.RowLockNotice{OwnerId: ownerID, Sequence: 5, LoweredKeys: [][]byte{row.Key}, LoweredModes: []protocol.RowLockMode{protocol.RowLockNone}})
+		}
+		table.FinishRecovery(recovery, []*protocol.RowLockReport{newReport(1, shared, 0), newReport(2, shared, 4), newReport(3, shared, 5)}, true)
+		require.Equal(t, []uint64{3}, listHolders(table))
+		time.Sleep(timeouts.RowLockLease + time.Millisecond)
+		require.Empty(t, listGrants(table))
 	})
 }
 
-func TestHandoverEndsTheWaitsAndKeepsDeadlocksVisible(t *testing.T) {
+func TestRecoveryKeepsTheWaitersAndShowsDeadlocks(t *testing.T) {
 	runOnTable(t, func(t *testing.T, table *Table) {
-		successor := &Table{}
-		defer successor.Close()
-		table.Sender = directSender{target: successor}
 		enqueue(table, 1, exclusive)
-		waiter := enqueue(table, 2, exclusive)
-		table.ApplyNotice(&protocol.RowLockNotice{OwnerId: 1, Sequence: 1, AwaitedKey: []byte("other")})
-		table.HandOver(keys.PointSpan(row.Key), 7)
-		<-waiter.Done
-		require.False(t, waiter.IsGranted)
-		enqueue(successor, 2, exclusive)
-		blockers := successor.FindBlockers(2, row.Key)
+		waiter, report := enqueue(table, 2, exclusive), newReport(3, exclusive, 1)
+		report.AwaitedKey = []byte("other")
+		table.FinishRecovery(beginRecovery(table), []*protocol.RowLockReport{report}, false)
+		require.Equal(t, []uint64{3}, listHolders(table))
+		blockers := table.FindBlockers(2, row.Key)
 		require.Len(t, blockers, 1)
 		require.Equal(t, "other", string(blockers[0].AwaitedKey))
+		finish(table, 3)
+		<-waiter.Done
+		require.True(t, waiter.IsGranted)
 	})
 }
 
-func TestHandoverDoesNotExtendTheLease(t *testing.T) {
+func TestOnlyACompleteRecoveryRemovesTheLocksOfUnreportedKeys(t *testing.T) {
 	runOnTable(t, func(t *testing.T, table *Table) {
-		successor := &Table{}
-		table.Sender = directSender{target: successor}
 		enqueue(table, 1, exclusive)
-		time.Sleep(timeouts.RowLockLease - time.Millisecond)
-		table.HandOver(keys.PointSpan(row.Key), 7)
-		require.Equal(t, []uint64{1}, listHolders(successor))
-		time.Sleep(2 * time.Millisecond)
-		require.Empty(t, listGrants(successor))
+		table.TryAcquire(&protocol.RowLockOwner{Id: 2}, shared, []Request{{Key: keys.Key("outside")}})
+		table.FinishRecovery(beginRecovery(table), nil, false)
+		require.Equal(t, []uint64{1, 2}, listHolders(table))
+		table.FinishRecovery(beginRecovery(table), nil, true)
+		require.Equal(t, []uint64{2}, listHolders(table))
 	})
 }
 
