@@ -30,7 +30,7 @@ The reruns' reservations and the probes of inserts and increments were two separ
 ## What went wrong
 
 - The first version let a transfer of leadership drop the locks, since that is safe. Five of the first scripted tests then failed on a healthy cluster: placement moves leaders within seconds of each split.
-  A leader now sends its locks to its successor, and passes their owners' notices on. Having the new leader fetch them would cost a round trip after every election, with or without locks.
+  A leader then sent its locks to its successor. The [recovery](#locks-that-outlast-their-leader) has replaced that.
 - A handover first gave each lock a new lease, so moves could keep a crashed gateway's locks. It now carries the rest of the old one.
 - The comparison with PostgreSQL found that REPEATABLE READ waited for a row that had already changed, where PostgreSQL fails at once, and that an insert with a certain duplicate waited for its other
   unique key, and could deadlock.
@@ -80,6 +80,24 @@ A waiting `DELETE` took any newer version of a key for its row, and so deleted a
 On 3 busy cores, two runs each took 591 and 562 µs of the gateway against 477 and 463, 878 and 796 µs of the stores against 591 and 582, and 155 and 142 µs of the meta node against 110 and 102.
 The likely cause is the table's first row: the insert and the credit each need a timestamp and a barrier again. It was not measured by itself.
 Untried: skip both when the statement's result is only a tag that the commit verifies, and rerun if it was wrong.
+
+## Locks that outlast their leader
+
+A failed leader lost its locks, so two live transactions could both get the row of one idempotency key, and one failed only at `COMMIT` ([K470](bugs/K470.md)).
+
+| Option | Result |
+| --- | --- |
+| Replicate the lock of `ON CONFLICT ... RETURNING` before the statement answers | Rejected on paper. It costs a log entry and an fsync in each payment, and leaves `FOR UPDATE SKIP LOCKED` with two winners. |
+| A grace period in which the gateways reclaim their locks | Rejected on paper. Each failover would last at least one renewal interval longer, with or without locks. |
+| Keep the handover for transfers, and ask the gateways only after a failure | Rejected. It needs a proof that no term lay in between, and keeps two mechanisms. |
+| **Each new term or epoch asks the gateways, through meta** | Chosen. Nothing is paid while leaders stay. It deletes the handover, its two streams, the relay of notices, the delay of transfers and the repeated release. |
+
+- A grant of the former leader can arrive after the report. A deposed leader can even grant later, because it has already passed the barrier at the request's timestamp. So each grant names its epoch and term,
+  and the gateway refuses one below the last that has asked for the key. The routing table was the first choice for that record, but it forgets a range when a sibling arrives.
+- Prewrites without row locks wait for the recovery too. Otherwise a pipelined insert takes the key. Their proposals name the term, because a candidate accepts proposals.
+- A store's list of gateways is as old as its last heartbeat, and omits those that are stopping. Meta's is exact, so meta relays the call.
+- A release can overtake the report, which waits for the slowest gateway. The table repeats the notices of that time.
+- The price: a gateway that has just failed adds 0.5 s to each change of leader, until meta marks it as not live.
 
 ## Figures
 

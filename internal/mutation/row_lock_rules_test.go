@@ -20,5 +20,8 @@ var rowLockMutations = []mutation{
 		"return lock.isShared }", "return lock.mode == protocol.RowLockShared }", "txn LostSharedLock",
 	},
 	{"a query does not check its row locks", "txn/row_lock_request.go", "if len(rowKeys) == 0 {", "if true {", "integration/isolation NeverMerges"},
+	{"a new leader grants before its recovery", "store/row_lock_recovery.go", "return found, found.isReady()", "return found, true", "integration/isolation OneWinner"},
+	{"a gateway accepts the grant of a former leader", "txn/row_lock_registry.go", "!version.IsBefore(r.getMinVersionLocked(string(key)))", "true", "integration/isolation GrantThatArrives"},
+	{"a finished owner is granted a lock", "store/rowlock/table.go", "if notice.GetHasUnansweredRequest() {", "if false {", "integration/isolation PartitionHasDelayed"},
 	{"a rerun does not compare the rows", "sql/session/statement_log.go", "o.digest != first.digest", "false", "integration/isolation RerunAfterATableChange"},
 }

@@ -691,9 +691,11 @@ type RowLockNotice struct {
 	LoweredKeys  [][]byte      `protobuf:"bytes,4,rep,name=lowered_keys,json=loweredKeys,proto3" json:"lowered_keys,omitempty"`
 	LoweredModes []RowLockMode `protobuf:"varint,5,rep,packed,name=lowered_modes,json=loweredModes,proto3,enum=tessel.RowLockMode" json:"lowered_modes,omitempty"`
 	// It rises with each notice. A notice that a later request or notice has overtaken does not undo that.
-	Sequence      uint64 `protobuf:"varint,6,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Sequence uint64 `protobuf:"varint,6,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// With is_finished: a request of the owner has had no response, so it may still arrive, and must then lock nothing.
+	HasUnansweredRequest bool `protobuf:"varint,7,opt,name=has_unanswered_request,json=hasUnansweredRequest,proto3" json:"has_unanswered_request,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *RowLockNotice) Reset() {
@@ -766,6 +768,13 @@ func (x *RowLockNotice) GetSequence() uint64 {
 		return x.Sequence
 	}
 	return 0
+}
+
+func (x *RowLockNotice) GetHasUnansweredRequest() bool {
+	if x != nil {
+		return x.HasUnansweredRequest
+	}
+	return false
 }
 
 type RowLockNoticeResponse struct {
@@ -1532,7 +1541,7 @@ const file_rowlock_proto_rawDesc = "" +
 	"is_granted\x18\x01 \x01(\bR\tisGranted\x12+\n" +
 	"\x06routes\x18\x02 \x03(\v2\x13.tessel.RegionRouteR\x06routes\x120\n" +
 	"\theld_mode\x18\x03 \x01(\x0e2\x13.tessel.RowLockModeR\bheldMode\x12<\n" +
-	"\x0eleader_version\x18\x04 \x01(\v2\x15.tessel.LeaderVersionR\rleaderVersion\"\xe5\x01\n" +
+	"\x0eleader_version\x18\x04 \x01(\v2\x15.tessel.LeaderVersionR\rleaderVersion\"\x9b\x02\n" +
 	"\rRowLockNotice\x12\x19\n" +
 	"\bowner_id\x18\x01 \x01(\x04R\aownerId\x12\x1f\n" +
 	"\vis_finished\x18\x02 \x01(\bR\n" +
@@ -1541,7 +1550,8 @@ const file_rowlock_proto_rawDesc = "" +
 	"awaitedKey\x12!\n" +
 	"\flowered_keys\x18\x04 \x03(\fR\vloweredKeys\x128\n" +
 	"\rlowered_modes\x18\x05 \x03(\x0e2\x13.tessel.RowLockModeR\floweredModes\x12\x1a\n" +
-	"\bsequence\x18\x06 \x01(\x04R\bsequence\"\x17\n" +
+	"\bsequence\x18\x06 \x01(\x04R\bsequence\x124\n" +
+	"\x16has_unanswered_request\x18\a \x01(\bR\x14hasUnansweredRequest\"\x17\n" +
 	"\x15RowLockNoticeResponse\"G\n" +
 	"\x16RowLockBlockersRequest\x12\x1b\n" +
 	"\twaiter_id\x18\x01 \x01(\x04R\bwaiterId\x12\x10\n" +

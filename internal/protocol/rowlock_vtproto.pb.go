@@ -239,6 +239,7 @@ func (m *RowLockNotice) CloneVT() *RowLockNotice {
 	r.OwnerId = m.OwnerId
 	r.IsFinished = m.IsFinished
 	r.Sequence = m.Sequence
+	r.HasUnansweredRequest = m.HasUnansweredRequest
 	if rhs := m.AwaitedKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1130,6 +1131,16 @@ func (m *RowLockNotice) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasUnansweredRequest {
+		i--
+		if m.HasUnansweredRequest {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.Sequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Sequence))
@@ -2105,6 +2116,9 @@ func (m *RowLockNotice) SizeVT() (n int) {
 	}
 	if m.Sequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Sequence))
+	}
+	if m.HasUnansweredRequest {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3866,6 +3880,26 @@ func (m *RowLockNotice) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUnansweredRequest", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUnansweredRequest = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

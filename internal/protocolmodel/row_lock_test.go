@@ -65,7 +65,7 @@ func TestRowLockModel(t *testing.T) {
 	})
 }
 
-// rowLockModel is one row. Any grant may be lost at any time, which covers failovers, leases, handovers and the memory limit.
+// rowLockModel is one row. Any grant may be lost at any time, which covers silent gateways, leases and the memory limit.
 type rowLockModel struct {
 	programs []program
 	removed  rule

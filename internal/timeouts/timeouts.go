@@ -37,6 +37,8 @@ const (
 	RowLockLease = 2500 * time.Millisecond
 	// RowLockRenewalInterval separates the renewals of that lease.
 	RowLockRenewalInterval = RowLockLease / 5
+	// FinishedOwnerRetention is how long a store refuses the delayed lock requests of a transaction that has ended.
+	FinishedOwnerRetention = 30 * time.Second
 	// RowLockReportTimeout is how long a new leader waits for a gateway to report its row locks.
 	RowLockReportTimeout = 500 * time.Millisecond
 	// RowLockRecoveryTimeout bounds that recovery while the meta group, which relays it, is unreachable.

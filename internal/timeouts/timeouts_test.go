@@ -40,6 +40,8 @@ func TestInequalitiesHold(t *testing.T) {
 			"row locks must outlast the failure of a machine with their leader, the meta leader and another gateway"},
 		{RowLockRecoveryTimeout + overloadedFailoverTime, RegionUnavailableTimeout,
 			"a leader that cannot reach meta must accept prewrites before they fail"},
+		{2 * connectionFailureTime, FinishedOwnerRetention,
+			"a request that a partition has delayed, also on its way through a relay, must not lock a row for a transaction that has ended"},
 		{RowLockLease, OrphanedLockLimit,
 			"P5 covers the row locks of a crashed gateway"},
 

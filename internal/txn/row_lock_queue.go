@@ -32,7 +32,6 @@ type lockQueue struct {
 
 type queuedLockRequest struct {
 	ctx     context.Context
-	locks   *rowLockSet
 	request *protocol.LockRowsRequest
 	// done is closed once response or err is set.
 	done     chan struct{}
@@ -44,7 +43,7 @@ type queuedLockRequest struct {
 func (s *rowLockSet) sendRequest(ctx context.Context, store *routing.Store, request *protocol.LockRowsRequest) (*protocol.LockRowsResponse, error) {
 	if request.Mode != protocol.RowLockNone && len(request.Keys) <= maxBatchedKeyCount && len(request.StagingIds) == 0 {
 		queue := s.client.getLockQueue(store)
-		if response, err := queue.submit(&queuedLockRequest{ctx: ctx, locks: s, request: request}); err != nil || len(response.GetRows()) > 0 {
+		if response, err := queue.submit(&queuedLockRequest{ctx: ctx, request: request}); err != nil || len(response.GetRows()) > 0 {
 			return response, err
 		}
 	}
@@ -100,9 +99,7 @@ func (q *lockQueue) drain(batch []*queuedLockRequest) {
 	for ; batch != nil; batch = q.takeBatch() {
 		q.sendBatch(q.client.ctx, batch)
 		for _, finished := range batch {
-			if close(finished.done); finished.ctx.Err() != nil {
-				finished.locks.repeatRelease()
-			}
+			close(finished.done)
 		}
 	}
 }
@@ -120,14 +117,5 @@ func (q *lockQueue) sendBatch(ctx context.Context, batch []*queuedLockRequest) {
 		if queued.err = err; err == nil {
 			queued.response = response.Responses[i]
 		}
-	}
-}
-
-// repeatRelease follows the response to a canceled request, which the store may have served after the release of its transaction.
-func (s *rowLockSet) repeatRelease() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.renewal == nil {
-		s.sendNoticeLocked(&protocol.RowLockNotice{IsFinished: true})
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tessel/internal/keys"
@@ -26,6 +27,8 @@ type rowLockSet struct {
 	sizeBytes int
 	// sharedCount is the number of locks with isShared.
 	sharedCount int
+	// hasUnansweredRequest is set once the call of a request has failed or was canceled.
+	hasUnansweredRequest atomic.Bool
 
 	// mutex guards the fields below, which the renewal of the lease uses too.
 	mutex sync.Mutex
@@ -242,6 +245,6 @@ func (s *rowLockSet) release() {
 		s.renewal.Stop()
 		s.renewal = nil
 		s.client.rowLocks.remove(s)
-		s.sendNoticeLocked(&protocol.RowLockNotice{IsFinished: true})
+		s.sendNoticeLocked(&protocol.RowLockNotice{IsFinished: true, HasUnansweredRequest: s.hasUnansweredRequest.Load()})
 	}
 }

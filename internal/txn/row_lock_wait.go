@@ -72,7 +72,9 @@ func (c *Client) awaitRowLock(ctx context.Context, locks *rowLockSet, request *p
 				if response.GetIsGranted() && locks.acceptGrant(request.Key, response.LeaderVersion, func() { record(response.HeldMode) }) {
 					return nil, nil
 				}
-				c.router.UpdateRoutes(response.GetRoutes())
+				if c.router.UpdateRoutes(response.GetRoutes()); err != nil {
+					locks.hasUnansweredRequest.Store(true)
+				}
 				if isInterrupted = ctx.Err() == nil && time.Since(start) > timeouts.RowLockLease; isInterrupted {
 					return nil, nil
 				}

@@ -133,3 +133,15 @@ func TestEachKeyHasOneWinnerUnderStoreFaults(t *testing.T) {
 		})
 	})
 }
+
+func TestRequestThatAPartitionHasDelayedLocksNothingAfterItsTransaction(t *testing.T) {
+	runWithThreeMetaNodes(t, func(t *testing.T, f harness.Fixture) {
+		f.First.Run(harness.DoubleBalance)
+		f.Network.Partition([]string{"gateway-1"}, []string{f.Second.Run("SELECT leader_node " + firstRegion)})
+		f.First.Run("BEGIN; " + harness.DoubleBalance + "; ROLLBACK")
+		time.Sleep(time.Second)
+		f.Network.Heal()
+		time.Sleep(500 * time.Millisecond)
+		f.Second.RequireResult(harness.ReadBalance+" FOR UPDATE NOWAIT", "200")
+	})
+}

@@ -25,6 +25,11 @@ type Waiter struct {
 func (t *Table) Enqueue(identity *protocol.RowLockOwner, mode protocol.RowLockMode, request Request) *Waiter {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if t.hasFinishedLocked(identity) {
+		refused := &Waiter{Done: make(chan struct{}), owner: &owner{}}
+		close(refused.Done)
+		return refused
+	}
 	requester := t.openOwnerLocked(identity)
 	t.cancelWaitLocked(requester.waiter)
 	waiter := &Waiter{Done: make(chan struct{}), Result: t.tryAcquireLocked(requester, mode, request), owner: requester, mode: mode, request: request}

@@ -30,6 +30,8 @@ type Table struct {
 	// admissions holds the prewrites that have passed the table and are not applied yet.
 	admissions map[*admission]struct{}
 	recoveries []*Recovery
+	// finishedOwners has the IDs of the owners that have ended with an unanswered request. They are granted nothing.
+	finishedOwners map[uint64]struct{}
 }
 
 // owner is a transaction with a lease.
@@ -170,6 +172,9 @@ func (t *Table) TryAcquire(identity *protocol.RowLockOwner, mode protocol.RowLoc
 	results := make([]Result, len(requests))
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if t.hasFinishedLocked(identity) {
+		return results, nil
+	}
 	requester := t.openOwnerLocked(identity)
 	var admissions Admissions
 	for i, request := range requests {
@@ -239,7 +244,27 @@ func (t *Table) ApplyNotice(notice *protocol.RowLockNotice) {
 	for _, recovery := range t.recoveries {
 		recovery.notices = append(recovery.notices, notice)
 	}
+	if notice.GetHasUnansweredRequest() {
+		t.addFinishedOwnerLocked(notice.GetOwnerId())
+	}
 	t.applyNoticeLocked(notice)
+}
+
+func (t *Table) addFinishedOwnerLocked(ownerID uint64) {
+	if t.finishedOwners == nil {
+		t.finishedOwners = map[uint64]struct{}{}
+	}
+	t.finishedOwners[ownerID] = struct{}{}
+	time.AfterFunc(timeouts.FinishedOwnerRetention, func() {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		delete(t.finishedOwners, ownerID)
+	})
+}
+
+func (t *Table) hasFinishedLocked(identity *protocol.RowLockOwner) bool {
+	_, hasFinished := t.finishedOwners[identity.GetId()]
+	return hasFinished
 }
 
 func (t *Table) applyNoticeLocked(notice *protocol.RowLockNotice) {

@@ -124,6 +124,20 @@ func TestLargeTransactionIsBoundedAndReleasedInSteps(t *testing.T) {
 	})
 }
 
+func TestDelayedRequestsOfAFinishedOwnerLockNothing(t *testing.T) {
+	runOnTable(t, func(t *testing.T, table *Table) {
+		table.ApplyNotice(&protocol.RowLockNotice{OwnerId: 1, IsFinished: true, HasUnansweredRequest: true})
+		results, _ := table.TryAcquire(&protocol.RowLockOwner{Id: 1}, exclusive, []Request{row})
+		waiter := enqueue(table, 1, exclusive)
+		<-waiter.Done
+		table.Cancel(waiter)
+		require.False(t, results[0].IsGranted || waiter.IsGranted)
+		require.Empty(t, listGrants(table))
+		time.Sleep(timeouts.FinishedOwnerRetention + time.Millisecond)
+		require.True(t, enqueue(table, 1, exclusive).IsGranted)
+	})
+}
+
 func newReport(ownerID uint64, mode protocol.RowLockMode, sequence uint64) *protocol.RowLockReport {
 	return &protocol.RowLockReport{Owner: &protocol.RowLockOwner{Id: ownerID}, Keys: [][]byte{row.Key}, Modes: []protocol.RowLockMode{mode}, Sequence: sequence}
 }
