@@ -1031,6 +1031,70 @@ func (x *TableDrain) GetTableIds() []uint32 {
 	return nil
 }
 
+// TableDrainStatus answers a TableDrain.
+type TableDrainStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The open writers that the drain waits for.
+	WriterCount uint32 `protobuf:"varint,1,opt,name=writer_count,json=writerCount,proto3" json:"writer_count,omitempty"`
+	// How long the drain should wait for the next of them to end.
+	TimeoutMs uint64 `protobuf:"varint,2,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	// The relation IDs of the other tables in which writers that the intent has stopped may hold row locks.
+	BlockingTableIds []uint32 `protobuf:"varint,3,rep,packed,name=blocking_table_ids,json=blockingTableIds,proto3" json:"blocking_table_ids,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *TableDrainStatus) Reset() {
+	*x = TableDrainStatus{}
+	mi := &file_monitoring_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TableDrainStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TableDrainStatus) ProtoMessage() {}
+
+func (x *TableDrainStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_monitoring_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TableDrainStatus.ProtoReflect.Descriptor instead.
+func (*TableDrainStatus) Descriptor() ([]byte, []int) {
+	return file_monitoring_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *TableDrainStatus) GetWriterCount() uint32 {
+	if x != nil {
+		return x.WriterCount
+	}
+	return 0
+}
+
+func (x *TableDrainStatus) GetTimeoutMs() uint64 {
+	if x != nil {
+		return x.TimeoutMs
+	}
+	return 0
+}
+
+func (x *TableDrainStatus) GetBlockingTableIds() []uint32 {
+	if x != nil {
+		return x.BlockingTableIds
+	}
+	return nil
+}
+
 // GatewayAnswer is one gateway's response to a GatewayCall.
 type GatewayAnswer struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1042,19 +1106,18 @@ type GatewayAnswer struct {
 	Sessions   []*SessionInfo      `protobuf:"bytes,4,rep,name=sessions,proto3" json:"sessions,omitempty"`
 	Statements []*StatementLatency `protobuf:"bytes,5,rep,name=statements,proto3" json:"statements,omitempty"`
 	// The time that statements covers.
-	WindowSeconds float64      `protobuf:"fixed64,6,opt,name=window_seconds,json=windowSeconds,proto3" json:"window_seconds,omitempty"`
-	SignalResult  SignalResult `protobuf:"varint,7,opt,name=signal_result,json=signalResult,proto3,enum=tessel.SignalResult" json:"signal_result,omitempty"`
-	// How long GatewayCall.drain should wait for the gateway's open writers, from its start. It is 0 if there are none.
-	DrainTimeoutMs uint64             `protobuf:"varint,20,opt,name=drain_timeout_ms,json=drainTimeoutMs,proto3" json:"drain_timeout_ms,omitempty"`
-	LockClaims     []*LockClaim       `protobuf:"bytes,12,rep,name=lock_claims,json=lockClaims,proto3" json:"lock_claims,omitempty"`
-	RowLocks       *RowLockReportPage `protobuf:"bytes,21,opt,name=row_locks,json=rowLocks,proto3" json:"row_locks,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	WindowSeconds float64            `protobuf:"fixed64,6,opt,name=window_seconds,json=windowSeconds,proto3" json:"window_seconds,omitempty"`
+	SignalResult  SignalResult       `protobuf:"varint,7,opt,name=signal_result,json=signalResult,proto3,enum=tessel.SignalResult" json:"signal_result,omitempty"`
+	DrainStatus   *TableDrainStatus  `protobuf:"bytes,20,opt,name=drain_status,json=drainStatus,proto3" json:"drain_status,omitempty"`
+	LockClaims    []*LockClaim       `protobuf:"bytes,12,rep,name=lock_claims,json=lockClaims,proto3" json:"lock_claims,omitempty"`
+	RowLocks      *RowLockReportPage `protobuf:"bytes,21,opt,name=row_locks,json=rowLocks,proto3" json:"row_locks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GatewayAnswer) Reset() {
 	*x = GatewayAnswer{}
-	mi := &file_monitoring_proto_msgTypes[12]
+	mi := &file_monitoring_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1066,7 +1129,7 @@ func (x *GatewayAnswer) String() string {
 func (*GatewayAnswer) ProtoMessage() {}
 
 func (x *GatewayAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_monitoring_proto_msgTypes[12]
+	mi := &file_monitoring_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1079,7 +1142,7 @@ func (x *GatewayAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayAnswer.ProtoReflect.Descriptor instead.
 func (*GatewayAnswer) Descriptor() ([]byte, []int) {
-	return file_monitoring_proto_rawDescGZIP(), []int{12}
+	return file_monitoring_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GatewayAnswer) GetCallId() uint64 {
@@ -1131,11 +1194,11 @@ func (x *GatewayAnswer) GetSignalResult() SignalResult {
 	return SignalResult_SIGNAL_RESULT_NO_SESSION
 }
 
-func (x *GatewayAnswer) GetDrainTimeoutMs() uint64 {
+func (x *GatewayAnswer) GetDrainStatus() *TableDrainStatus {
 	if x != nil {
-		return x.DrainTimeoutMs
+		return x.DrainStatus
 	}
-	return 0
+	return nil
 }
 
 func (x *GatewayAnswer) GetLockClaims() []*LockClaim {
@@ -1165,7 +1228,7 @@ type LockClaim struct {
 
 func (x *LockClaim) Reset() {
 	*x = LockClaim{}
-	mi := &file_monitoring_proto_msgTypes[13]
+	mi := &file_monitoring_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1177,7 +1240,7 @@ func (x *LockClaim) String() string {
 func (*LockClaim) ProtoMessage() {}
 
 func (x *LockClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_monitoring_proto_msgTypes[13]
+	mi := &file_monitoring_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1190,7 +1253,7 @@ func (x *LockClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockClaim.ProtoReflect.Descriptor instead.
 func (*LockClaim) Descriptor() ([]byte, []int) {
-	return file_monitoring_proto_rawDescGZIP(), []int{13}
+	return file_monitoring_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LockClaim) GetIndex() uint32 {
@@ -1223,7 +1286,7 @@ type CallGatewaysResponse struct {
 
 func (x *CallGatewaysResponse) Reset() {
 	*x = CallGatewaysResponse{}
-	mi := &file_monitoring_proto_msgTypes[14]
+	mi := &file_monitoring_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1235,7 +1298,7 @@ func (x *CallGatewaysResponse) String() string {
 func (*CallGatewaysResponse) ProtoMessage() {}
 
 func (x *CallGatewaysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_monitoring_proto_msgTypes[14]
+	mi := &file_monitoring_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1248,7 +1311,7 @@ func (x *CallGatewaysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallGatewaysResponse.ProtoReflect.Descriptor instead.
 func (*CallGatewaysResponse) Descriptor() ([]byte, []int) {
-	return file_monitoring_proto_rawDescGZIP(), []int{14}
+	return file_monitoring_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CallGatewaysResponse) GetAnswers() []*GatewayAnswer {
@@ -1269,7 +1332,7 @@ type PollGatewayCallsRequest struct {
 
 func (x *PollGatewayCallsRequest) Reset() {
 	*x = PollGatewayCallsRequest{}
-	mi := &file_monitoring_proto_msgTypes[15]
+	mi := &file_monitoring_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1281,7 +1344,7 @@ func (x *PollGatewayCallsRequest) String() string {
 func (*PollGatewayCallsRequest) ProtoMessage() {}
 
 func (x *PollGatewayCallsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_monitoring_proto_msgTypes[15]
+	mi := &file_monitoring_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1294,7 +1357,7 @@ func (x *PollGatewayCallsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollGatewayCallsRequest.ProtoReflect.Descriptor instead.
 func (*PollGatewayCallsRequest) Descriptor() ([]byte, []int) {
-	return file_monitoring_proto_rawDescGZIP(), []int{15}
+	return file_monitoring_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PollGatewayCallsRequest) GetNodeId() uint64 {
@@ -1320,7 +1383,7 @@ type PollGatewayCallsResponse struct {
 
 func (x *PollGatewayCallsResponse) Reset() {
 	*x = PollGatewayCallsResponse{}
-	mi := &file_monitoring_proto_msgTypes[16]
+	mi := &file_monitoring_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1332,7 +1395,7 @@ func (x *PollGatewayCallsResponse) String() string {
 func (*PollGatewayCallsResponse) ProtoMessage() {}
 
 func (x *PollGatewayCallsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_monitoring_proto_msgTypes[16]
+	mi := &file_monitoring_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1345,7 +1408,7 @@ func (x *PollGatewayCallsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollGatewayCallsResponse.ProtoReflect.Descriptor instead.
 func (*PollGatewayCallsResponse) Descriptor() ([]byte, []int) {
-	return file_monitoring_proto_rawDescGZIP(), []int{16}
+	return file_monitoring_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PollGatewayCallsResponse) GetCalls() []*GatewayCall {
@@ -1456,7 +1519,12 @@ const file_monitoring_proto_rawDesc = "" +
 	"TableDrain\x12\x1b\n" +
 	"\tholder_ts\x18\x01 \x01(\x04R\bholderTs\x12\x1b\n" +
 	"\tintent_ts\x18\x02 \x01(\x04R\bintentTs\x12\x1b\n" +
-	"\ttable_ids\x18\x03 \x03(\rR\btableIds\"\xdf\x03\n" +
+	"\ttable_ids\x18\x03 \x03(\rR\btableIds\"\x82\x01\n" +
+	"\x10TableDrainStatus\x12!\n" +
+	"\fwriter_count\x18\x01 \x01(\rR\vwriterCount\x12\x1d\n" +
+	"\n" +
+	"timeout_ms\x18\x02 \x01(\x04R\ttimeoutMs\x12,\n" +
+	"\x12blocking_table_ids\x18\x03 \x03(\rR\x10blockingTableIds\"\xf2\x03\n" +
 	"\rGatewayAnswer\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12!\n" +
 	"\fgateway_name\x18\x02 \x01(\tR\vgatewayName\x12\x1d\n" +
@@ -1467,8 +1535,8 @@ const file_monitoring_proto_rawDesc = "" +
 	"statements\x18\x05 \x03(\v2\x18.tessel.StatementLatencyR\n" +
 	"statements\x12%\n" +
 	"\x0ewindow_seconds\x18\x06 \x01(\x01R\rwindowSeconds\x129\n" +
-	"\rsignal_result\x18\a \x01(\x0e2\x14.tessel.SignalResultR\fsignalResult\x12(\n" +
-	"\x10drain_timeout_ms\x18\x14 \x01(\x04R\x0edrainTimeoutMs\x122\n" +
+	"\rsignal_result\x18\a \x01(\x0e2\x14.tessel.SignalResultR\fsignalResult\x12;\n" +
+	"\fdrain_status\x18\x14 \x01(\v2\x18.tessel.TableDrainStatusR\vdrainStatus\x122\n" +
 	"\vlock_claims\x18\f \x03(\v2\x11.tessel.LockClaimR\n" +
 	"lockClaims\x126\n" +
 	"\trow_locks\x18\x15 \x01(\v2\x19.tessel.RowLockReportPageR\browLocksJ\x04\b\b\x10\tJ\x04\b\n" +
@@ -1503,7 +1571,7 @@ func file_monitoring_proto_rawDescGZIP() []byte {
 }
 
 var file_monitoring_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_monitoring_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_monitoring_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_monitoring_proto_goTypes = []any{
 	(SignalResult)(0),                  // 0: tessel.SignalResult
 	(*StoreActivity)(nil),              // 1: tessel.StoreActivity
@@ -1518,15 +1586,16 @@ var file_monitoring_proto_goTypes = []any{
 	(*StatementLatency)(nil),           // 10: tessel.StatementLatency
 	(*GatewayCall)(nil),                // 11: tessel.GatewayCall
 	(*TableDrain)(nil),                 // 12: tessel.TableDrain
-	(*GatewayAnswer)(nil),              // 13: tessel.GatewayAnswer
-	(*LockClaim)(nil),                  // 14: tessel.LockClaim
-	(*CallGatewaysResponse)(nil),       // 15: tessel.CallGatewaysResponse
-	(*PollGatewayCallsRequest)(nil),    // 16: tessel.PollGatewayCallsRequest
-	(*PollGatewayCallsResponse)(nil),   // 17: tessel.PollGatewayCallsResponse
-	nil,                                // 18: tessel.StatementLatency.ErrorCountsEntry
-	(*RowLockOwner)(nil),               // 19: tessel.RowLockOwner
-	(*RowLockRecovery)(nil),            // 20: tessel.RowLockRecovery
-	(*RowLockReportPage)(nil),          // 21: tessel.RowLockReportPage
+	(*TableDrainStatus)(nil),           // 13: tessel.TableDrainStatus
+	(*GatewayAnswer)(nil),              // 14: tessel.GatewayAnswer
+	(*LockClaim)(nil),                  // 15: tessel.LockClaim
+	(*CallGatewaysResponse)(nil),       // 16: tessel.CallGatewaysResponse
+	(*PollGatewayCallsRequest)(nil),    // 17: tessel.PollGatewayCallsRequest
+	(*PollGatewayCallsResponse)(nil),   // 18: tessel.PollGatewayCallsResponse
+	nil,                                // 19: tessel.StatementLatency.ErrorCountsEntry
+	(*RowLockOwner)(nil),               // 20: tessel.RowLockOwner
+	(*RowLockRecovery)(nil),            // 21: tessel.RowLockRecovery
+	(*RowLockReportPage)(nil),          // 22: tessel.RowLockReportPage
 }
 var file_monitoring_proto_depIdxs = []int32{
 	2,  // 0: tessel.StoreActivity.oldest_locks:type_name -> tessel.HeldLocks
@@ -1534,24 +1603,25 @@ var file_monitoring_proto_depIdxs = []int32{
 	1,  // 2: tessel.GetClusterActivityResponse.stores:type_name -> tessel.StoreActivity
 	4,  // 3: tessel.GetClusterActivityResponse.recent_changes:type_name -> tessel.CompletedChange
 	8,  // 4: tessel.SessionInfo.progress:type_name -> tessel.CopyProgress
-	18, // 5: tessel.StatementLatency.error_counts:type_name -> tessel.StatementLatency.ErrorCountsEntry
+	19, // 5: tessel.StatementLatency.error_counts:type_name -> tessel.StatementLatency.ErrorCountsEntry
 	9,  // 6: tessel.GatewayCall.signal:type_name -> tessel.SessionSignal
-	19, // 7: tessel.GatewayCall.lock_owners:type_name -> tessel.RowLockOwner
+	20, // 7: tessel.GatewayCall.lock_owners:type_name -> tessel.RowLockOwner
 	12, // 8: tessel.GatewayCall.drain:type_name -> tessel.TableDrain
-	20, // 9: tessel.GatewayCall.row_lock_recovery:type_name -> tessel.RowLockRecovery
+	21, // 9: tessel.GatewayCall.row_lock_recovery:type_name -> tessel.RowLockRecovery
 	7,  // 10: tessel.GatewayAnswer.sessions:type_name -> tessel.SessionInfo
 	10, // 11: tessel.GatewayAnswer.statements:type_name -> tessel.StatementLatency
 	0,  // 12: tessel.GatewayAnswer.signal_result:type_name -> tessel.SignalResult
-	14, // 13: tessel.GatewayAnswer.lock_claims:type_name -> tessel.LockClaim
-	21, // 14: tessel.GatewayAnswer.row_locks:type_name -> tessel.RowLockReportPage
-	13, // 15: tessel.CallGatewaysResponse.answers:type_name -> tessel.GatewayAnswer
-	13, // 16: tessel.PollGatewayCallsRequest.answers:type_name -> tessel.GatewayAnswer
-	11, // 17: tessel.PollGatewayCallsResponse.calls:type_name -> tessel.GatewayCall
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	13, // 13: tessel.GatewayAnswer.drain_status:type_name -> tessel.TableDrainStatus
+	15, // 14: tessel.GatewayAnswer.lock_claims:type_name -> tessel.LockClaim
+	22, // 15: tessel.GatewayAnswer.row_locks:type_name -> tessel.RowLockReportPage
+	14, // 16: tessel.CallGatewaysResponse.answers:type_name -> tessel.GatewayAnswer
+	14, // 17: tessel.PollGatewayCallsRequest.answers:type_name -> tessel.GatewayAnswer
+	11, // 18: tessel.PollGatewayCallsResponse.calls:type_name -> tessel.GatewayCall
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_monitoring_proto_init() }
@@ -1566,7 +1636,7 @@ func file_monitoring_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_monitoring_proto_rawDesc), len(file_monitoring_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

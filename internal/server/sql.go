@@ -62,7 +62,7 @@ func (n *node) serveSQL(ctx context.Context, router *routing.Router, peerServer 
 		Meta: n.meta, Router: router, FS: config.FS, Transactions: transactions, Memory: memory,
 		Catalog: definitions, TableLocks: tableLocks,
 		Activity: activity.NewTracker(activity.Config{
-			GetDrainTimeout: tableLocks.GetDrainTimeout, FindCommit: transactions.FindCommit, ReportRowLocks: transactions.ReportRowLocks,
+			GetDrainStatus: tableLocks.GetDrainStatus, FindCommit: transactions.FindCommit, ReportRowLocks: transactions.ReportRowLocks,
 			Meta: n.meta, Node: n.description, SlowQueryThreshold: config.SlowQueryThreshold, Logger: config.Logger, Registerer: n.registry,
 		}),
 	}

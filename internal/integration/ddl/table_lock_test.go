@@ -3,7 +3,9 @@ package ddl_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -200,6 +202,63 @@ func TestMigrationsFailNoPayment(t *testing.T) {
 		close(done)
 		require.NoError(t, writers.Wait())
 		f.First.RequireResult("SELECT sum(amount) = (SELECT sum(balance) FROM balances) FROM (SELECT amount FROM entries UNION ALL TABLE archive) e", "t")
+	})
+}
+
+func TestMigrationsFailNoPaymentThatWritesItsTablesInEitherOrder(t *testing.T) {
+	const createEntries = "CREATE TABLE entries (id bigint DEFAULT nextval('entry_ids'), account int, amount bigint)"
+	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
+		f.First.Run("CREATE SEQUENCE entry_ids; CREATE TABLE archive (amount bigint); CREATE TABLE balances (account int PRIMARY KEY, balance bigint);" +
+			"INSERT INTO balances VALUES (0, 0), (1, 0);" + createEntries)
+		f.Network.SetDelay(func(_, _ string) time.Duration { return time.Millisecond })
+		var writers errgroup.Group
+		var isDone atomic.Bool
+		for index := range 16 {
+			writer, account := harness.Client{Conn: f.Connect(fmt.Sprint("gateway-", index%2+1)), T: t}, index/4%2
+			statements := []string{
+				"BEGIN", fmt.Sprintf("UPDATE balances SET balance = balance + 1 WHERE account = %d RETURNING account", account),
+				fmt.Sprintf("INSERT INTO entries (account, amount) VALUES (%d, 1) RETURNING id", account), "COMMIT",
+			}
+			if index/2%2 == 0 {
+				slices.Reverse(statements[1:3])
+			}
+			writers.Go(func() (err error) {
+				for i := 0; err == nil && (i%len(statements) != 0 || !isDone.Load()); i++ {
+					err = writer.SendAndSleep(statements[i%len(statements)], 0)()
+				}
+				return err
+			})
+		}
+		rotation := []string{"ALTER TABLE entries RENAME TO old_entries", createEntries, "INSERT INTO archive SELECT amount FROM old_entries", "DROP TABLE old_entries"}
+		for _, migration := range [][]string{
+			rotation, rotation, {strings.Join(rotation, "; ")},
+			{"ALTER TABLE balances ADD note text", "ALTER TABLE entries ADD note text"},
+			{"ALTER TABLE entries DROP note", "ALTER TABLE balances DROP note"},
+		} {
+			time.Sleep(300 * time.Millisecond)
+			for _, sql := range slices.Concat([]string{"BEGIN"}, migration, []string{"COMMIT"}) {
+				require.NoError(t, f.First.SendAndSleep(sql, 0)(), sql)
+			}
+		}
+		isDone.Store(true)
+		require.NoError(t, writers.Wait())
+		f.First.RequireResult("SELECT sum(amount) = (SELECT sum(balance) FROM balances) FROM (SELECT amount FROM entries UNION ALL TABLE archive) e", "t")
+		f.First.RequireResult("SELECT count(*) = count(DISTINCT id) FROM entries", "t")
+	})
+}
+
+func TestRerunAfterAMigrationRepeatsAReturnedSequenceValueUnlessItWasSet(t *testing.T) {
+	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
+		f.First.Run("CREATE TABLE entries (id serial PRIMARY KEY)")
+		f.First.RequireResult("BEGIN; INSERT INTO entries DEFAULT VALUES RETURNING id", "1")
+		f.Second.Run("ALTER TABLE entries ADD note text")
+		f.Second.RequireResult("INSERT INTO entries DEFAULT VALUES RETURNING id", "2")
+		f.First.Run("COMMIT")
+		f.First.RequireResult("SELECT id FROM entries ORDER BY id", "1\n2")
+
+		f.First.RequireResult("BEGIN; INSERT INTO entries DEFAULT VALUES RETURNING id", "3")
+		f.Second.Run("ALTER TABLE entries DROP note; SELECT setval('entries_id_seq', 100)")
+		f.First.RequireError("COMMIT", sqlerror.SerializationFailure)
 	})
 }
 

@@ -65,7 +65,7 @@ func (t *Tracker) answerCall(call *protocol.GatewayCall) *protocol.GatewayAnswer
 		answer.Sessions = t.describeSessions()
 	}
 	if call.Drain != nil {
-		answer.DrainTimeoutMs = uint64(t.config.GetDrainTimeout(call.Drain).Milliseconds())
+		answer.DrainStatus = t.config.GetDrainStatus(call.Drain)
 	}
 	if call.RowLockRecovery != nil {
 		answer.RowLocks = t.config.ReportRowLocks(call.RowLockRecovery)

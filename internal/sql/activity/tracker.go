@@ -31,8 +31,8 @@ type Config struct {
 	Meta       *metaclient.Client
 	// Node describes this gateway, which has joined the cluster.
 	Node *protocol.Node
-	// GetDrainTimeout answers the drain of a protocol.GatewayCall, without a request.
-	GetDrainTimeout func(*protocol.TableDrain) time.Duration
+	// GetDrainStatus answers the drain of a protocol.GatewayCall, without a request.
+	GetDrainStatus func(*protocol.TableDrain) *protocol.TableDrainStatus
 	// ReportRowLocks is that of the gateway's txn.Client.
 	ReportRowLocks func(*protocol.RowLockRecovery) *protocol.RowLockReportPage
 	// SlowQueryThreshold is the duration from which a statement is logged, or 0 for no log.

@@ -61,6 +61,8 @@ type execution struct {
 	listRowLocks func() ([]*protocol.RowLockInfo, error)
 	// sequenceValues is nil until the statement calls nextval. Session.mu guards the pointer.
 	sequenceValues *catalog.SequenceCache
+	// repeatedValues has the results of nextval that a rerun has yet to repeat. Session.mu guards it.
+	repeatedValues []drawnValue
 	// currentCatalog caches the catalog of getCurrentSequence. Session.mu guards it.
 	currentCatalog *catalog.Snapshot
 }

@@ -224,7 +224,9 @@ func (s *Session) rerunStatement(ctx context.Context, logged loggedStatement) er
 	isSent := logged.writer.IsSent()
 	x := s.newExecution(ctx, inputs, logged.writer)
 	if isSent {
-		x.isMuted, x.sink = true, discardRows
+		if x.isMuted, x.sink = true, discardRows; logged.hasRows {
+			x.repeatedValues = logged.drawnValues
+		}
 	} else {
 		logged.writer.Reset()
 	}

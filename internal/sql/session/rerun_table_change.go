@@ -9,8 +9,8 @@ import (
 	"tessel/internal/sql/tablelock"
 )
 
-// A schema change should fail no writer whose statements it has not affected. These are the two cases in which a rerun
-// ignores a difference that the client could also have met without that change.
+// A schema change should fail no writer whose statements it has not affected. So a rerun ignores the differences that the
+// client could also have met without that change, and repeats the sequence values that the client may have received.
 
 // keepEarlyQuery reports whether the rerun can omit logged, a query whose rows the client had before the transaction's first write.
 // At READ COMMITTED, no lock has kept those rows current, so they need only be from the same data.
@@ -35,6 +35,35 @@ func (x *execution) markEarlyQuery(planned *cachedPlan) {
 		!x.session.tableLocks.IsWriter() && !x.snapshot.HasUncommittedChanges() && hasStatementSnapshots(x.settings) {
 		x.earlyReadTS = x.getReadTS()
 	}
+}
+
+// maxDrawnValueCount bounds the results of nextval that the rerun of one statement repeats.
+const maxDrawnValueCount = 256
+
+type drawnValue struct {
+	sequence *catalog.Relation
+	value    int64
+}
+
+func (x *execution) recordDrawnValue(sequence *catalog.Relation, value int64) {
+	x.session.mu.Lock()
+	defer x.session.mu.Unlock()
+	if len(x.drawnValues) < maxDrawnValueCount {
+		x.drawnValues = append(x.drawnValues, drawnValue{sequence, value})
+	}
+}
+
+// takeRepeatedValue returns the next value of the statement's first run, if that is from sequence and no setval or change has followed.
+// No other transaction has received that value.
+func (x *execution) takeRepeatedValue(sequence *catalog.Relation) (value int64, isRepeated bool) {
+	x.session.mu.Lock()
+	defer x.session.mu.Unlock()
+	if len(x.repeatedValues) == 0 {
+		return 0, false
+	}
+	drawn := x.repeatedValues[0]
+	x.repeatedValues = x.repeatedValues[1:]
+	return drawn.value, drawn.sequence.ID == sequence.ID && x.snapshot.WithoutUncommittedChanges().HasDefinitions([]*catalog.Relation{drawn.sequence, sequence})
 }
 
 // maxUntruncatedNameBytes is the length from which a name may be the start of a longer word.

@@ -71,6 +71,18 @@ func (x *execution) NextValue(sequence *catalog.Relation) (int64, error) {
 	if err != nil {
 		return 0, err
 	}
+	value, isRepeated := x.takeRepeatedValue(sequence)
+	if !isRepeated {
+		if value, err = x.drawValue(sequence); err != nil {
+			return 0, err
+		}
+	}
+	x.recordDrawnValue(sequence, value)
+	x.session.setLastValue(sequence, value)
+	return value, nil
+}
+
+func (x *execution) drawValue(sequence *catalog.Relation) (int64, error) {
 	cache := &x.session.cachedSequenceValues
 	x.session.mu.Lock()
 	if sequence.Sequence.CacheSize <= 1 {
@@ -81,11 +93,7 @@ func (x *execution) NextValue(sequence *catalog.Relation) (int64, error) {
 	}
 	setval := x.session.transaction.lastSetvals[sequence.ID]
 	x.session.mu.Unlock()
-	value, err := x.Cluster().Catalog.NextValue(x.ctx, sequence, cache, setval)
-	if err == nil {
-		x.session.setLastValue(sequence, value)
-	}
-	return value, err
+	return x.Cluster().Catalog.NextValue(x.ctx, sequence, cache, setval)
 }
 
 // returnSequenceValues gives back the values that the statement has taken ahead and not used.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"unsafe"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -36,6 +37,8 @@ type outcome struct {
 	plan *cachedPlan
 	// earlyReadTS is 0, or the timestamp of a query for keepEarlyQuery.
 	earlyReadTS protocol.Timestamp
+	// drawnValues has the first results of nextval. Session.mu guards it while the statement runs.
+	drawnValues []drawnValue
 }
 
 // matches reports whether o, the outcome of a rerun whose catalog is now snapshot, equals first. parsed is its statement.
@@ -82,7 +85,7 @@ func (t *transaction) logStatement(inputs call, x *execution, tag CommandTag) {
 	}
 	if t.snapshot != nil && !t.isRerunForbidden {
 		inputs.executed = x.executed
-		t.logBytes += objectBytes + measureDatums(inputs.parameters)
+		t.logBytes += objectBytes + measureDatums(inputs.parameters) + int64(cap(x.drawnValues))*int64(unsafe.Sizeof(drawnValue{}))
 		if statement := inputs.prepared.statement; statement.holderCount.Load() == 0 && (len(t.log) == 0 || t.log[len(t.log)-1].prepared.statement != statement) {
 			t.logBytes += statement.sizeBytes
 		}

@@ -29,8 +29,8 @@
 // # Progress
 //
 // The lock alone would fail each open writer of the table. So the holder first prewrites an intent, which stops
-// only new writers, and asks the gateways until the open ones have ended, or a timeout has passed. Safety depends on
-// none of that.
+// only new writers, and asks the gateways until the open ones have ended, or none has for a timeout. The intent spreads to the
+// tables in which stopped writers hold rows, because the open ones may need those. Safety depends on none of that.
 //
 // No wait forms a cycle. One transaction at a time holds locks. It locks each table whose rows it writes, so
 // it needs no row locks, and it does not wait for a writer that waits for it.

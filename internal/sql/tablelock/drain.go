@@ -2,47 +2,89 @@ package tablelock
 
 import (
 	"context"
+	"math"
+	"slices"
 	"time"
 
 	"tessel/internal/keys"
 	"tessel/internal/metaclient"
 	"tessel/internal/protocol"
+	"tessel/internal/sql/catalog"
 	"tessel/internal/timeouts"
 	"tessel/internal/timeutil"
 )
 
-// drainTimeout is how long a schema change waits for the open writers of its tables. New writers wait meanwhile.
-const drainTimeout = time.Second
+const (
+	// drainTimeout is how long a schema change waits for the next open writer of its tables to end. New writers wait meanwhile.
+	drainTimeout = time.Second
+	// wideningDelay is the time in which a drain usually ends if none of its writers waits for a row of a stopped one.
+	wideningDelay = 50 * time.Millisecond
+)
 
-// drainWriters follows the intent of holder on tableIDs. It returns once their open writers have ended or wait for holder, or after their timeout.
-func (m *Manager) drainWriters(ctx context.Context, holder protocol.Timestamp, tableIDs []keys.TableID, limit WaitLimit) error {
-	intentTS, err := m.meta.GetTimestamp(ctx)
-	if err != nil {
-		return err
+// drainAndLock follows the intent of holder on tableIDs. It locks them once their open writers have ended or wait for holder, or after their timeout.
+//
+// An open writer may need a row, in another table, of a writer that the intent has stopped. So a drain that lasts puts an intent on
+// such tables too. That lets the stopped writer finish, and stops later ones before they lock any row.
+func (m *Manager) drainAndLock(ctx context.Context, holder protocol.Timestamp, tableIDs []keys.TableID, limit WaitLimit) (*heldPrewrite, error) {
+	drain, addedIDs, timer := &protocol.TableDrain{HolderTs: uint64(holder)}, tableIDs, limit.start()
+	for len(addedIDs) > 0 {
+		if len(drain.TableIds) > 0 {
+			intent, err := m.holdKeys(ctx, listKeys(addedIDs, catalog.GetTableIntentKey))
+			if err != nil {
+				return nil, err
+			}
+			defer intent.release()
+		}
+		intentTS, err := m.meta.GetTimestamp(ctx)
+		if err != nil {
+			return nil, err
+		}
+		drain.IntentTs = uint64(intentTS)
+		for _, id := range addedIDs {
+			drain.TableIds = append(drain.TableIds, uint32(id))
+		}
+		if addedIDs, err = m.waitForWriters(ctx, drain, timer); err != nil {
+			return nil, err
+		}
 	}
-	drain := &protocol.TableDrain{HolderTs: uint64(holder), IntentTs: uint64(intentTS)}
-	for _, id := range tableIDs {
-		drain.TableIds = append(drain.TableIds, uint32(id))
-	}
-	for timer := limit.start(); ; {
-		if time.Since(timer.startTime) >= m.requestDrainTimeout(ctx, drain) {
-			return ctx.Err()
+	return m.holdKeys(ctx, listKeys(tableIDs, catalog.GetTableLockKey))
+}
+
+// waitForWriters returns at the end of drain, or with the sorted tables by which it must be widened.
+func (m *Manager) waitForWriters(ctx context.Context, drain *protocol.TableDrain, timer waitTimer) (blockingIDs []keys.TableID, _ error) {
+	minCount, progressTime := uint32(math.MaxUint32), time.Now()
+	for {
+		status := m.requestDrainStatus(ctx, drain)
+		if status.WriterCount < minCount {
+			minCount, progressTime = status.WriterCount, time.Now()
+		}
+		if status.WriterCount > 0 && len(status.BlockingTableIds) > 0 && time.Since(timer.startTime) >= wideningDelay {
+			for _, id := range slices.Compact(slices.Sorted(slices.Values(status.BlockingTableIds))) {
+				blockingIDs = append(blockingIDs, keys.TableID(id))
+			}
+			return blockingIDs, nil
+		}
+		if time.Since(progressTime) >= time.Duration(status.TimeoutMs)*time.Millisecond {
+			return nil, ctx.Err()
 		}
 		if err := timer.sleep(ctx); err != nil {
-			return err
+			return nil, err
 		}
 	}
 }
 
-// requestDrainTimeout returns the highest result of GetDrainTimeout. A gateway that does not answer only risks the reruns of its writers.
-func (m *Manager) requestDrainTimeout(ctx context.Context, drain *protocol.TableDrain) (timeout time.Duration) {
+// requestDrainStatus combines the results of GetDrainStatus. A gateway that does not answer only risks the reruns of its writers.
+func (m *Manager) requestDrainStatus(ctx context.Context, drain *protocol.TableDrain) *protocol.TableDrainStatus {
 	ctx, cancel := context.WithTimeout(ctx, drainTimeout)
 	defer cancel()
 	response, _ := metaclient.Call(ctx, m.meta, protocol.CallGateways, &protocol.GatewayCall{Drain: drain})
+	total := &protocol.TableDrainStatus{}
 	for _, answer := range response.GetAnswers() {
-		timeout = max(timeout, time.Duration(answer.DrainTimeoutMs)*time.Millisecond)
+		status := answer.GetDrainStatus()
+		total.WriterCount, total.TimeoutMs = total.WriterCount+status.GetWriterCount(), max(total.TimeoutMs, status.GetTimeoutMs())
+		total.BlockingTableIds = append(total.BlockingTableIds, status.GetBlockingTableIds()...)
 	}
-	return timeout
+	return total
 }
 
 // waitForCheckedCommits follows the raise of the watermark. It returns a timestamp at or below which every writer commits that has missed it.

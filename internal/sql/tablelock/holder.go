@@ -115,11 +115,8 @@ func (p *Participant) addGrant(ctx context.Context, tableIDs []keys.TableID, lim
 	if p.IsHolder() {
 		holder = p.grants[0].intent.startTS
 	}
-	if p.writer.setAwaitedHolder(holder); len(tableIDs) > 0 {
-		if err = m.drainWriters(ctx, holder, tableIDs, limit); err != nil {
-			return err
-		}
-		if added.lock, err = m.holdKeys(ctx, listKeys(tableIDs, catalog.GetTableLockKey)); err != nil {
+	if p.writer.setBlocker(holder, blockedByHolder); len(tableIDs) > 0 {
+		if added.lock, err = m.drainAndLock(ctx, holder, tableIDs, limit); err != nil {
 			return err
 		}
 	}

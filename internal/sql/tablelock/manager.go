@@ -3,7 +3,6 @@ package tablelock
 import (
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"tessel/internal/keys"
 	"tessel/internal/metaclient"
@@ -62,8 +61,8 @@ func (p *Participant) Close() {
 	delete(p.manager.participants, p)
 }
 
-// GetDrainTimeout returns how long drain waits for the gateway's open writers, or 0 if there are none. Those that begin later find its intent.
-func (m *Manager) GetDrainTimeout(drain *protocol.TableDrain) (timeout time.Duration) {
+// GetDrainStatus describes the gateway's open writers to drain. Those that begin later find its intent.
+func (m *Manager) GetDrainStatus(drain *protocol.TableDrain) *protocol.TableDrainStatus {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.intentTS.Store(max(m.intentTS.Load(), drain.IntentTs))
@@ -75,10 +74,11 @@ func (m *Manager) GetDrainTimeout(drain *protocol.TableDrain) (timeout time.Dura
 	for _, id := range drain.TableIds {
 		m.intentTimestamps.Store(keys.TableID(id), max(m.getIntentTS(keys.TableID(id)), protocol.Timestamp(drain.IntentTs)))
 	}
+	status := &protocol.TableDrainStatus{}
 	for participant := range m.participants {
-		timeout = max(timeout, participant.writer.getDrainTimeout(drain))
+		participant.writer.addToDrainStatus(drain, status)
 	}
-	return timeout
+	return status
 }
 
 // getIntentTS returns the highest of the intentTimestamps of tableIDs, or 0.

@@ -5,11 +5,21 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"time"
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
 	"tessel/internal/sql/catalog"
+)
+
+// blocker is what keeps a transaction waiting.
+type blocker uint8
+
+const (
+	notBlocked blocker = iota
+	// blockedByIntent ends with an intent on one of the tables that the transaction has been admitted to.
+	blockedByIntent
+	// blockedByHolder lasts as long as the holder's lock. The holder itself has it too.
+	blockedByHolder
 )
 
 // writerState is what a drain knows of a transaction. Only the session modifies it, so only that may read it without mutex.
@@ -17,8 +27,12 @@ type writerState struct {
 	mutex sync.Mutex
 	// tableIDs has the relation IDs of the tables that the transaction uses. It is empty until its first write.
 	tableIDs []keys.TableID
+	// admittedCount is the number of tableIDs, from the first, that the transaction has been admitted to.
+	admittedCount int
 	// awaitedHolder is the last holder for which the transaction has waited, or the transaction itself as a holder, or 0.
 	awaitedHolder protocol.Timestamp
+	// blocker tells whether it still waits for that holder.
+	blocker blocker
 	// failureCount is the number of its attempts that schema changes have failed.
 	failureCount int
 }
@@ -26,7 +40,7 @@ type writerState struct {
 func (w *writerState) reset() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.tableIDs, w.awaitedHolder, w.failureCount = w.tableIDs[:0], 0, 0
+	w.tableIDs, w.admittedCount, w.awaitedHolder, w.blocker, w.failureCount = w.tableIDs[:0], 0, 0, notBlocked, 0
 }
 
 func (w *writerState) addTables(tableIDs []keys.TableID) {
@@ -39,24 +53,37 @@ func (w *writerState) addTables(tableIDs []keys.TableID) {
 	}
 }
 
-func (w *writerState) setAwaitedHolder(holder protocol.Timestamp) {
+func (w *writerState) setBlocker(holder protocol.Timestamp, cause blocker) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.awaitedHolder = holder
+	w.awaitedHolder, w.blocker = cmp.Or(holder, w.awaitedHolder), cause
 }
 
-// getDrainTimeout returns 0 unless drain waits for the transaction. So that a series of schema changes starves no writer,
+func (w *writerState) admitTables() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.admittedCount = len(w.tableIDs)
+}
+
+// addToDrainStatus counts the transaction if drain waits for it. So that a series of schema changes starves no writer,
 // one that has waited for an earlier holder precedes the next, whatever its tables now are, and each failure doubles its time.
-func (w *writerState) getDrainTimeout(drain *protocol.TableDrain) time.Duration {
+func (w *writerState) addToDrainStatus(drain *protocol.TableDrain, status *protocol.TableDrainStatus) {
 	const maxDoublingCount = 12
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if uint64(w.awaitedHolder) == drain.HolderTs || !slices.ContainsFunc(w.tableIDs, func(id keys.TableID) bool {
-		return w.awaitedHolder != 0 || slices.Contains(drain.TableIds, uint32(id))
-	}) {
-		return 0
+	isDrained := func(id keys.TableID) bool { return slices.Contains(drain.TableIds, uint32(id)) }
+	switch isAwaiting := uint64(w.awaitedHolder) == drain.HolderTs; {
+	case isAwaiting && w.blocker == blockedByHolder:
+	case isAwaiting && w.blocker == blockedByIntent && !slices.ContainsFunc(w.tableIDs[:w.admittedCount], isDrained):
+		for _, id := range w.tableIDs[:w.admittedCount] {
+			if !slices.Contains(status.BlockingTableIds, uint32(id)) {
+				status.BlockingTableIds = append(status.BlockingTableIds, uint32(id))
+			}
+		}
+	case slices.ContainsFunc(w.tableIDs, isDrained), len(w.tableIDs) > 0 && w.awaitedHolder != 0 && !isAwaiting:
+		status.WriterCount++
+		status.TimeoutMs = max(status.TimeoutMs, uint64(drainTimeout.Milliseconds())<<min(w.failureCount, maxDoublingCount))
 	}
-	return drainTimeout << min(w.failureCount, maxDoublingCount)
 }
 
 // CountFailure precedes a rerun after catalog.ErrTableChanged.
@@ -74,16 +101,26 @@ func (p *Participant) IsWriter() bool { return len(p.writer.tableIDs) > 0 }
 // It sends no message unless one of those tables has been drained, so the changes of other tables delay only CheckCommit.
 func (p *Participant) UseTables(ctx context.Context, tableIDs []keys.TableID, limit WaitLimit) (checkedTS protocol.Timestamp, hasWaited bool, err error) {
 	w := &p.writer
-	previousCount := len(w.tableIDs)
 	w.addTables(tableIDs) // This precedes the lock snapshot: a drain either counts the transaction or stops it.
 	observed, err := p.manager.catalog.LoadLockSnapshotSince(ctx, p.manager.getIntentTS(w.tableIDs...))
 	if err != nil {
 		return 0, false, err
 	}
-	return p.waitWhile(ctx, limit, observed, func(observed *catalog.LockSnapshot) bool {
-		isDrained := observed.HasIntentOn(w.tableIDs[:previousCount]) || w.awaitedHolder != 0 && w.awaitedHolder != observed.Holder
-		return observed.HasLockOn(w.tableIDs) || !isDrained && observed.HasIntentOn(w.tableIDs)
+	checkedTS, hasWaited, err = p.waitWhile(ctx, limit, observed, func(observed *catalog.LockSnapshot) blocker {
+		isDrained := observed.HasIntentOn(w.tableIDs[:w.admittedCount]) || w.awaitedHolder != 0 && w.awaitedHolder != observed.Holder
+		switch {
+		case observed.HasLockOn(w.tableIDs):
+			return blockedByHolder
+		case !isDrained && observed.HasIntentOn(w.tableIDs):
+			return blockedByIntent
+		default:
+			return notBlocked
+		}
 	})
+	if err == nil && w.admittedCount < len(w.tableIDs) {
+		w.admitTables()
+	}
+	return checkedTS, hasWaited, err
 }
 
 // WaitForHolder returns once the gateway knows of no other transaction that holds a lock.
@@ -93,28 +130,36 @@ func (p *Participant) WaitForHolder(ctx context.Context, limit WaitLimit) (hasWa
 	}
 	observed, err := p.manager.catalog.LoadLockSnapshot(ctx, protocol.Timestamp(p.manager.intentTS.Load()))
 	if err == nil {
-		_, hasWaited, err = p.waitWhile(ctx, limit, observed, func(observed *catalog.LockSnapshot) bool { return observed.Holder != 0 })
+		_, hasWaited, err = p.waitWhile(ctx, limit, observed, func(observed *catalog.LockSnapshot) blocker {
+			if observed.Holder == 0 {
+				return notBlocked
+			}
+			return blockedByHolder
+		})
 	}
 	return hasWaited, err
 }
 
-// waitWhile returns the EndTS of the first lock snapshot, from observed on, for which isBlocked is false.
+// waitWhile returns the EndTS of the first lock snapshot, from observed on, for which findBlocker returns notBlocked.
 func (p *Participant) waitWhile(
-	ctx context.Context, limit WaitLimit, observed *catalog.LockSnapshot, isBlocked func(*catalog.LockSnapshot) bool,
+	ctx context.Context, limit WaitLimit, observed *catalog.LockSnapshot, findBlocker func(*catalog.LockSnapshot) blocker,
 ) (endTS protocol.Timestamp, hasWaited bool, err error) {
 	definitions := p.manager.catalog
-	if isBlocked(observed) {
+	if findBlocker(observed) != notBlocked {
 		observed, err = definitions.LoadLockSnapshot(ctx, observed.EndTS) // The end of a lock raises no watermark.
 	}
 	var timer waitTimer
-	for err == nil && isBlocked(observed) {
+	for err == nil && findBlocker(observed) != notBlocked {
 		if !hasWaited {
 			hasWaited, timer = true, limit.start()
 		}
-		p.writer.setAwaitedHolder(cmp.Or(observed.Holder, p.writer.awaitedHolder))
+		p.writer.setBlocker(observed.Holder, findBlocker(observed))
 		if err = timer.sleep(ctx); err == nil {
 			observed, err = definitions.LoadLockSnapshot(ctx, observed.EndTS)
 		}
+	}
+	if hasWaited {
+		p.writer.setBlocker(0, notBlocked)
 	}
 	if err != nil {
 		return 0, hasWaited, err
