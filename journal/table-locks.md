@@ -53,6 +53,21 @@ The balances equaled the entries. Most of each wait is drains that time out: a p
 In a second run with one account for each client, none failed either, and the longest payment took 0.11 to 0.51 s in each migration (0.06 s without one).
 If payments write the two tables in both orders, such a one can outlast the drain with a row in the table that is rotated, and gets 40001: 2 for each rotation by rename, with 12 clients.
 
+## Payments that write their tables in both orders
+
+The last two sentences above describe a cycle ([K472](bugs/K472.md)): the drain waits for a writer of `entries`, which waits for a row of `accounts`, whose holder the intent has stopped.
+
+| Option | Result |
+| --- | --- |
+| The migration gives up its intent at the timeout, and tries again | Rejected on paper. With hot accounts most attempts form the cycle, and each stops the payments for 1 s. |
+| A stopped writer passes if a counted one waits for it | Rejected on paper. Each that passes is counted and may queue again, so the drain need not end. |
+| The rerun may write to the table that now has the name | Rejected. It would hide a swap of two tables from a client that has written to one. |
+| Stop the new writers of all tables | Rejected. One idle transaction would stop the whole database for 1 s. |
+| **After 50 ms, spread the intent to the tables that the stopped writers have used** | Chosen. They then finish, later ones stop before their first row lock, and so the set to drain is finite and has no cycle. |
+
+The timeout now counts from the last writer that has ended, because the queue of a hot row can take longer than 1 s. A payment between the two locks of one migration is still rerun, and failed if it
+had returned a `serial` value. The rerun now repeats that value, unless the sequence has changed. The price: beside an idle writer, those other tables also stop for up to 1 s.
+
 ## Cost
 
 The change deleted 1,131 lines and added 1,288, without tests. Deleted were the read checks (485), the catch-up rounds of builds, and the revalidation of pending constraints. The look-up of changed keys (155 more) lost its last caller.

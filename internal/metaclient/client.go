@@ -48,7 +48,7 @@ type Client struct {
 	heartbeats syncutil.Broadcast
 	regionSize atomic.Uint64
 	owners     atomic.Pointer[ownerList]
-	// listHeartbeatRelays is nil before UseHeartbeatRelays.
+	// listHeartbeatRelays is nil before UseStoreRelays.
 	listHeartbeatRelays atomic.Pointer[func() []string]
 	// lastWait is nil until a meta node has answered with NewWaitError.
 	lastWait atomic.Pointer[waitReport]

@@ -23,5 +23,7 @@ var rowLockMutations = []mutation{
 	{"a new leader grants before its recovery", "store/row_lock_recovery.go", "return found, found.isReady()", "return found, true", "integration/isolation OneWinner"},
 	{"a gateway accepts the grant of a former leader", "txn/row_lock_registry.go", "!version.IsBefore(r.getMinVersionLocked(string(key)))", "true", "integration/isolation GrantThatArrives"},
 	{"a finished owner is granted a lock", "store/rowlock/table.go", "if notice.GetHasUnansweredRequest() {", "if false {", "integration/isolation PartitionHasDelayed"},
+	{"a drain does not spread", "sql/tablelock/drain.go", "len(status.BlockingTableIds) > 0", "false", "integration/ddl EitherOrder"},
+	{"a rerun repeats a sequence value from before a setval", "sql/session/rerun_table_change.go", "{drawn.sequence, sequence}", "{}", "integration/ddl ReturnedSequenceValue"},
 	{"a rerun does not compare the rows", "sql/session/statement_log.go", "o.digest != first.digest", "false", "integration/isolation RerunAfterATableChange"},
 }

@@ -143,3 +143,6 @@ func (x NodeRole) Label() string {
 		return "store"
 	}
 }
+
+// RelayGatewayCall is RelayHeartbeat for CallGateways.
+var RelayGatewayCall = transport.NewMethod[GatewayCall, CallGatewaysResponse]("store.RelayGatewayCall", transport.ClassBulk)

@@ -109,7 +109,7 @@ func startStore(ctx context.Context, node *node) error {
 	}
 	router.UseFailureDetector(routing.FailureDetector{NodeID: node.description.ID(), IsSuspected: isSuspected, MonitorPeer: regions.Host().MonitorPeer})
 	router.ServeRelay(server)
-	node.meta.UseHeartbeatRelays(server, regions.Host().ListReturnedPeers)
+	node.meta.UseStoreRelays(server, regions.Host().ListReturnedPeers)
 	node.tasks.Go(func() error { return segments.Run(ctx, regions.Rows()) })
 	announcer := fragment.NewAnnouncer(node.description.ID(), router)
 	node.tasks.Go(func() error { return announcer.Run(ctx) })

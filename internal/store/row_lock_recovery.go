@@ -133,19 +133,26 @@ func (r *rowLockRecoverer) recoverNewLeaderships(requested *replication.Replica)
 		request.StoreId = uint64(r.nodeID)
 		go func() { // It ends with ctx.
 			defer close(isRecovered)
-			r.recoverLocks(request)
+			r.recoverLocks(request, requested.Region())
 		}()
 	}
 }
 
 // recoverLocks gives up on the gateways that do not answer. Their locks are then lost, which the commits detect.
-func (r *rowLockRecoverer) recoverLocks(request *protocol.RowLockRecovery) {
+// The other stores of region serve as relays to meta.
+func (r *rowLockRecoverer) recoverLocks(request *protocol.RowLockRecovery, region *protocol.RegionDescriptor) {
+	var relayAddresses []string
+	for _, replica := range region.GetReplicas() {
+		if address, isKnown := r.meta.ResolveStore(replica.Node()); isKnown && replica.Node() != r.nodeID {
+			relayAddresses = append(relayAddresses, address)
+		}
+	}
 	ctx, cancel := context.WithTimeout(r.ctx, timeouts.RowLockRecoveryTimeout)
 	defer cancel()
 	recovery := r.table.BeginRecovery(request.GetSpans())
 	var reports []*protocol.RowLockReport
 	for isComplete := true; ; {
-		response, err := metaclient.Call(ctx, r.meta, protocol.CallGateways, &protocol.GatewayCall{RowLockRecovery: request})
+		response, err := r.meta.CallGatewaysFromStore(ctx, &protocol.GatewayCall{RowLockRecovery: request}, relayAddresses)
 		isComplete = isComplete && err == nil && !slices.ContainsFunc(response.GetAnswers(), (*protocol.GatewayAnswer).GetIsMissing)
 		var page []*protocol.RowLockReport
 		if page, request.StartKey = mergeReportPages(response.GetAnswers()); request.StartKey == nil {
