@@ -10,6 +10,7 @@ from operations import TABLES
 from report import Report
 
 MAX_TIMESTAMP = 2**63
+STORE_FAULTS = ("store_kill", "store_pause", "store_isolation", "majority_kill", "segment_deletion", "empty_store_disk")
 
 
 def load_records(directory: pathlib.Path) -> list[Record]:
@@ -55,6 +56,10 @@ class History:
 
     def list_faults(self, start: float, end: float, margin_seconds: float = 0) -> list[Record]:
         return [fault for fault in self.faults if fault["kind"] != "none" and fault["start"] <= end and start <= fault["end"] + margin_seconds]
+
+    def may_have_lost_locks(self, record: Record) -> bool:
+        """Row locks outlast the faults of stores."""
+        return any(fault["kind"] not in STORE_FAULTS for fault in self.list_faults(record["start"], record["end"], 1))
 
     def get_last_request_time(self, timestamp: int) -> float:
         """Return the last time at which a client has sent a commit that was acknowledged at or below timestamp, or 0."""

@@ -416,7 +416,7 @@ class Replay:
             record = {name: value for name, value in record.items() if name != "read_ts"}
             statements = self.list_statements(record)
         # The tags of a rerunnable transaction's writes are provisional, and a fault may have ended the row locks.
-        if can_rerun(record) or (self.locks_rows(record) and self.history.list_faults(record["start"], record["end"], 1)):
+        if can_rerun(record) or (self.locks_rows(record) and self.history.may_have_lost_locks(record)):
             statements = list_independent_queries(statements[:len(record["results"])])
             return self.compare_results(record, statements, self.find_executions(record, statements, Snapshot(self.database, high_ts))[0])
         statements = statements[:len(record["results"])]

@@ -48,7 +48,7 @@ CHECKS = REPLAY_CHECKS | {
     "no_rerun_after_rows": "No rerun after the client has rows",
     "whole_transaction_rerun": "No 40001 for a transaction that arrives whole",
     "increments_do_not_conflict": "No 40001 for increments",
-    "writer_waits_for_lock": "With row locks, no 40001 at READ COMMITTED without a fault",
+    "writer_waits_for_lock": "With row locks, no 40001 at READ COMMITTED unless a gateway or meta has a fault",
     "violated_constraint_is_unique": "23505 names a unique index",
     "commit_fault_outcome": "An abandoned commit has the documented outcome",
     "locks_resolved_in_5s": "P5: a dead writer's locks end within 5 s",

@@ -83,7 +83,14 @@ func TestForgottenTransactionsEndByDefault(t *testing.T) {
 		connect().PgConn().Exec(t.Context(), "SELECT repeat('x', 1000) FROM numbers, generate_series(1, 100000)") // The client reads no row.
 		connect().SendMessages(harness.NewExecution("TABLE numbers"), &pgproto3.Flush{})
 
-		time.Sleep(time.Hour - 5*time.Second)
+		time.Sleep(time.Second)
+		f.Stop("gateway-2")
+		f.Crash("store-1") // An hour of their heartbeats would take long.
+		f.Crash("meta-1")
+		time.Sleep(time.Hour - 30*time.Second)
+		f.Restart("meta-1")
+		f.Restart("store-1")
+		time.Sleep(20 * time.Second)
 		f.First.RequireResult(countOpen, "3")
 		time.Sleep(time.Minute)
 		f.First.RequireResult(countOpen, "0")
