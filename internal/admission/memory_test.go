@@ -149,6 +149,7 @@ func TestBoundedAccountsTakeTurns(t *testing.T) {
 		time.AfterFunc(time.Second, first.Clear)
 		require.NoError(t, second.Resize(t.Context(), 3*mebibyte))
 		require.Equal(t, time.Second, time.Since(startTime))
+		synctest.Wait() // first.Clear has returned.
 
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()

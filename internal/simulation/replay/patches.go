@@ -25,12 +25,18 @@ func replayRand() uint64 {
 	{"runtime/time.go", "cheaprand()", "rand32()"},
 	// These caches allocate at random, which would change later addresses, and so the order of maps with pointer keys.
 	{"runtime/iface.go", "cheaprand()", "rand32()"},
-	{"crypto/internal/sysrand/rand.go", "var urandomErr error", "var urandomErr error\nvar replayState uint64"},
-	{"crypto/internal/sysrand/rand.go", "if err := read(b); err", `for i := range b {
+	{"crypto/internal/sysrand/rand.go", "if err := read(b); err", "if err := replayRead(b); err"},
+	{"crypto/internal/sysrand/rand.go", "var urandomErr error", `var urandomErr error
+var replayState uint64
+
+//go:norace
+func replayRead(b []byte) error {
+	for i := range b {
 		replayState = replayState*6364136223846793005 + 1442695040888963407
 		b[i] = byte(replayState >> 56)
 	}
-	if err := error(nil); err`},
+	return nil
+}`},
 
 	// Preemption and the starvation mode of a mutex depend on the real clock.
 	{"runtime/proc.go", `const haveSysmon = GOARCH != "wasm"`, "const haveSysmon = false"},
