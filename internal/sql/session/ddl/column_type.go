@@ -46,6 +46,8 @@ func (b *tableBuilder) changeColumnType(name string, definition *pg.ColumnDef) e
 		return err
 	}
 	switch {
+	case ordinal == b.table.GetPartitionKeyOrdinal():
+		return sqlerror.New(sqlerror.InvalidTableDefinition, "cannot alter column %q because it is part of the partition key of relation %q", name, b.table.Name)
 	case b.rowChange.values[column.ID] != nil:
 		return sqlerror.New(sqlerror.FeatureNotSupported, "cannot alter type of column %q twice", name)
 	case computed.IsGeneratedFrom(ordinal):

@@ -23,14 +23,11 @@ func ListPending(snapshot *catalog.Snapshot) []Pending {
 	return listPendingSince(snapshot.WithoutUncommittedChanges(), snapshot)
 }
 
-// FindNewConstraints returns what is pending in snapshot and absent from earlier, if older rows can violate it, or nil.
-func FindNewConstraints(earlier, snapshot *catalog.Snapshot) *Pending {
-	for _, pending := range listPendingSince(earlier, snapshot) {
-		if pending.CanBeViolated() && !snapshot.IsNewTable(pending.Relation) {
-			return &pending
-		}
-	}
-	return nil
+// ListNewConstraints returns what is pending in snapshot and absent from earlier, if older rows can violate it.
+func ListNewConstraints(earlier, snapshot *catalog.Snapshot) []Pending {
+	return slices.DeleteFunc(listPendingSince(earlier, snapshot), func(pending Pending) bool {
+		return !pending.CanBeViolated() || snapshot.IsNewTable(pending.Relation)
+	})
 }
 
 // GetBuiltTable returns relation.Table as it is once the builds of the uncommitted changes of snapshot have succeeded.
@@ -101,7 +98,10 @@ func CanBuildOnline(snapshot *catalog.Snapshot) bool {
 	all[0].removeFrom(undone)
 	return undone.Name == committed.Name && undone.LastColumnID == committed.LastColumnID && reflect.DeepEqual(undone.Columns, committed.Columns) &&
 		slices.Equal(undone.Checks, committed.Checks) && undone.ID == committed.ID && undone.PrimaryKeyName == committed.PrimaryKeyName &&
-		slices.EqualFunc(undone.Indexes, committed.Indexes, func(a, b schema.Index) bool { return a.ID == b.ID && a.Name == b.Name && a.Origin == b.Origin })
+		slices.EqualFunc(undone.Indexes, committed.Indexes, func(a, b schema.Index) bool {
+			return a.ID == b.ID && a.Name == b.Name && a.Origin == b.Origin && a.ParentNumber == b.ParentNumber
+		}) &&
+		reflect.DeepEqual(undone.PartitionOf, committed.PartitionOf)
 }
 
 // CanBeViolated reports whether existing rows can make the build fail.
