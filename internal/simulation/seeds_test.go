@@ -26,6 +26,8 @@ var (
 	seedCount = flag.Int("seeds", 8*runtime.GOMAXPROCS(0), "number of seeds to simulate")
 	isReplay  = flag.Bool("replay", true, "give each seed a fixed schedule, in a process of its own; -first-seed or -seeds makes the default false")
 	schedule  = flag.Int("schedule", 0, "number of the fixed schedule")
+	// With go test -race, the detector itself can crash on the timers of a bubble that has several threads.
+	detectsRaces = flag.Bool("replay-race", false, "build the processes of a replay with the race detector")
 )
 
 const (
@@ -60,7 +62,7 @@ func TestMain(m *testing.M) {
 		if directory, err = os.MkdirTemp("", "replay"); err != nil {
 			return nil, err
 		}
-		return replay.Build(directory)
+		return replay.Build(directory, *detectsRaces)
 	})
 	m.Run()
 }
@@ -125,7 +127,7 @@ func logRepeatCommand(t *testing.T, testName string, seed int) {
 	switch {
 	case !t.Failed() || replay.IsChild():
 	case *isReplay:
-		t.Logf("replay, with the same faults: %s -replay -schedule %d", command, *schedule)
+		t.Logf("replay, with the same faults: %s -replay -schedule %d -replay-race=%t", command, *schedule, *detectsRaces)
 	default:
 		t.Logf("repeat, with the same faults: %s -count 20 -failfast", command)
 	}

@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"strconv"
 	"strings"
 	"syscall"
 )
@@ -63,12 +64,13 @@ type Binary struct {
 }
 
 // Build compiles the tests of the package in the working directory into outputDirectory, with the build tag invariants.
-func Build(outputDirectory string) (*Binary, error) {
+func Build(outputDirectory string, detectsRaces bool) (*Binary, error) {
 	overlayPath, err := writeOverlay(outputDirectory)
 	if err != nil {
 		return nil, err
 	}
-	build := exec.Command("go", "test", "-c", "-tags", "invariants,osusergo", "-vet=off", "-overlay", overlayPath, "-o", filepath.Join(outputDirectory, binaryName))
+	build := exec.Command("go", "test", "-c", "-tags", "invariants,osusergo", "-vet=off", "-race="+strconv.FormatBool(detectsRaces),
+		"-overlay", overlayPath, "-o", filepath.Join(outputDirectory, binaryName))
 	// Paths in the binary would shift its addresses, and so the order of maps with pointer keys.
 	build.Env = append(os.Environ(), "GOFLAGS=-trimpath -buildvcs=false")
 	if output, err := build.CombinedOutput(); err != nil {
