@@ -20,6 +20,21 @@ A transaction that describes a table begins a new batch. Otherwise a renamed col
 
 A keepalive's LSN is how far the source has decoded, with the present time. Taken as "complete at that time", it would show no lag during a backlog. Its time counts only if the LSN stands still.
 
+## Rates
+
+`TRANSFERS=500000 SECONDS_PER_RUN=8 WRITE_RATE=25000 scripts/measure-subscription`, three runs on an idle 32-core machine, at `97722aa6`. The subscriber is
+PostgreSQL 15 without replicas and with its default asynchronous commit; Tessel has six stores and three replicas.
+
+| | Tessel | PostgreSQL |
+| --- | --- | --- |
+| Copy of 1.7 million rows, s | 8.7, 4.7, 5.1 | 5.6, 3.7, 3.6 |
+| Backlog, transfers/s | 18,300, 19,200, 16,900 | 12,800, 12,900, 13,400 |
+| Lag beside 19,000 to 22,000 transfers/s offered for 8 s: maximum, s | 0.2, 3.0, 3.0 | |
+
+That is 1.3 to 1.5 times PostgreSQL's rate, against a target of 2. On a busy machine, a batch of 6,600 transfers took 50 ms to merge, 265 ms for its 8,700 updates, 120 ms for its
+19,900 inserts and 170 ms to commit. An update takes only 6 µs of the gateway's CPU, so most of its 30 µs is a wait for the stores: one request locks and reads 4,096 rows of a table that is
+one region, probably after the previous batch's locks there are resolved. The steps are serial, so the gateway's 20 µs of CPU for a transfer allow at most 50,000/s.
+
 ## Failures
 
 - A writer held the row lock of its progress key while its commit waited for a client's row lock, so `DISABLE` failed with 40001. A replica's commit now fails instead of waiting, and is retried.

@@ -33,7 +33,7 @@ type applier struct {
 	startLSNs map[uint32]uint64
 	relations map[uint32]*pglogrepl.RelationMessage
 
-	// pending has the changes that are not yet written, in the order of each table's first one.
+	// pending has the changes that are not yet written.
 	pending      []*tableChanges
 	pendingBytes int64
 	// isOpen is set if the replica has begun a transaction.
@@ -197,6 +197,8 @@ func (a *applier) beginTransaction() (err error) {
 }
 
 func (a *applier) writePending() error {
+	// An update may wait for the stores to resolve the locks of the previous batch, so the tables with only inserts go first.
+	slices.SortStableFunc(a.pending, func(a, b *tableChanges) int { return len(a.modifications) - len(b.modifications) })
 	for _, changes := range a.pending {
 		if changes.isEmpty() {
 			continue
