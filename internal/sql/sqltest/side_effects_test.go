@@ -6,7 +6,9 @@ import (
 	"math/rand/v2"
 	"regexp"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -187,13 +189,19 @@ func TestUnneededSubqueryWithNextvalLeavesOneGap(t *testing.T) {
 	}
 }
 
+// The test is not parallel, so the CPU time of the process is its own, whatever else the machine runs.
 func TestManyStatefulCallsAreNotComparedInPairs(t *testing.T) {
-	t.Parallel()
 	subject := startCluster(t).withSegments
 	calls := make([]string, 30_000)
 	for i := range calls {
 		calls[i] = fmt.Sprintf("nextval('s%d')", i)
 	}
-	mustExecute(t, subject, "SET statement_timeout = '20s'")
+	getCPUTime := func() time.Duration {
+		var usage syscall.Rusage
+		require.NoError(t, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+		return time.Duration(usage.Utime.Nano())
+	}
+	startTime := getCPUTime()
 	mustExecute(t, subject, "EXPLAIN SELECT ARRAY["+strings.Join(calls, ", ")+"] FROM generate_series(1, 2) ORDER BY 1")
+	require.Less(t, getCPUTime()-startTime, 20*time.Second)
 }
