@@ -13,11 +13,16 @@ func AppendBatchSuffix(rowKey Key, gatewayID, startTS uint64) Key {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(append(slices.Clip(rowKey), batchMarker), gatewayID), startTS)
 }
 
+// IsBatchKey reports whether primaryKey is that of the batch at startTS.
+func IsBatchKey(primaryKey Key, startTS uint64) bool {
+	suffix := primaryKey[max(len(primaryKey)-batchSuffixLength, 0):]
+	return len(suffix) == batchSuffixLength && suffix[0] == batchMarker && binary.BigEndian.Uint64(suffix[9:]) == startTS
+}
+
 // DecodeBatchGateway returns the gateway that primaryKey names, or 0 if it is not that of the batch at startTS.
 func DecodeBatchGateway(primaryKey Key, startTS uint64) (gatewayID uint64) {
-	suffix := primaryKey[max(len(primaryKey)-batchSuffixLength, 0):]
-	if len(suffix) < batchSuffixLength || suffix[0] != batchMarker || binary.BigEndian.Uint64(suffix[9:]) != startTS {
+	if !IsBatchKey(primaryKey, startTS) {
 		return 0
 	}
-	return binary.BigEndian.Uint64(suffix[1:])
+	return binary.BigEndian.Uint64(primaryKey[len(primaryKey)-batchSuffixLength+1:])
 }

@@ -5,8 +5,8 @@
 //   - Versions, keyed by (key, commit_ts): a complete row or a deletion.
 //   - Locks: the mutations of transactions between prewrite and resolution. They live in memory and
 //     are stored only for restarts and Raft snapshots: one record per prewrite, or the newest inline.
-//   - Outcomes, keyed by (primary key, start_ts) and written once: committed at commit_ts, except for
-//     some members of a batch, or rolled back.
+//   - Outcomes, keyed by (primary key, start_ts): committed at commit_ts, or rolled back. That of a
+//     batch grows by decisions about some of its members until it is closed.
 //
 // The inserts of a large statement skip the locks: see staging.go.
 //

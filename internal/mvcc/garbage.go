@@ -285,7 +285,7 @@ func (c *collector) collectOutcomes() (protocol.Timestamp, error) {
 	nextGarbageTS := protocol.MaxTimestamp
 	err := c.visitRegion(outcomeKeyspace, func(storageKey, value []byte) error {
 		_, startTS := decodeStorageKey(storageKey)
-		garbageTS := max(startTS, decodeTimestamp(value))
+		garbageTS := max(startTS, decodeOutcomeRecord(value).getLastCommitTS())
 		if garbageTS <= c.OutcomeHorizon {
 			return c.deleteRecord(storageKey, 0)
 		}

@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"bytes"
 	"fmt"
 	"math"
 	"sync/atomic"
@@ -28,6 +29,9 @@ func (t Transaction) Ref() *protocol.TransactionRef {
 	return &protocol.TransactionRef{StartTs: uint64(t.StartTS), PrimaryKey: t.PrimaryKey}
 }
 
+// isBatch reports whether the transaction may have an outcome record beside its primary lock.
+func (t Transaction) isBatch() bool { return keys.IsBatchKey(t.PrimaryKey, uint64(t.StartTS)) }
+
 // lockGroup is the locks that one prewrite placed in one region.
 type lockGroup struct {
 	Transaction
@@ -45,8 +49,13 @@ type lockGroup struct {
 	// isResolved is set when a command writes the group's resolution to its batch. From then on
 	// commands ignore the group, but readers see it until the batch is committed.
 	isResolved atomic.Bool
-	// resolutionTime is when the leader has proposed the group's resolution, in Unix nanoseconds, or 0.
-	resolutionTime atomic.Int64
+	// The resolution of an open outcome replaces a group by a remainder, whose generation is one higher. Commands see that
+	// at once, but it isHidden from readers until the batch is committed. The region's mutex guards isHidden.
+	generation int32
+	isHidden   bool
+	// resolutionTime is when the leader has last claimed a resolution of the group, in Unix nanoseconds, or 0.
+	// claimedRevision is that of its outcome.
+	resolutionTime, claimedRevision atomic.Int64
 	// hasRecord is false while the group is stored inline. Only the region's machine uses it.
 	hasRecord bool
 }
@@ -82,6 +91,10 @@ func (g *lockGroup) withMutations(mutations MutationList) *lockGroup {
 	group.expiryTS.Store(g.expiryTS.Load())
 	return group
 }
+
+func (g *lockGroup) isPrimaryKey(key keys.Key) bool { return bytes.Equal(key, g.PrimaryKey) }
+
+func (g *lockGroup) getFullRun() lockRun { return lockRun{group: g, to: g.mutations.Len()} }
 
 func (g *lockGroup) isWithin(span keys.Span) bool {
 	return span.ContainsKey(g.mutations.GetKey(0)) && span.ContainsKey(g.mutations.getLastKey())

@@ -35,14 +35,16 @@ type lockEntry struct {
 	key   keys.Key
 	group *lockGroup
 	// rank is the start_ts, with the top bit set for an increment, so that a key's exclusive locks come first.
-	rank  uint64
-	index int
+	rank uint64
+	// generation is that of the group. It keeps the entries of a remainder apart from those of its predecessor.
+	generation int32
+	index      int32
 }
 
 const incrementRank = 1 << 63
 
 func newLockEntry(group *lockGroup, index int) lockEntry {
-	entry := lockEntry{key: group.mutations.GetKey(index), group: group, rank: uint64(group.StartTS), index: index}
+	entry := lockEntry{key: group.mutations.GetKey(index), group: group, rank: uint64(group.StartTS), generation: group.generation, index: int32(index)}
 	if group.mutations.getKind(index) == KindIncrement {
 		entry.rank |= incrementRank
 	}
@@ -51,7 +53,7 @@ func newLockEntry(group *lockGroup, index int) lockEntry {
 
 func isLockEntryLess(a, b lockEntry) bool {
 	order := bytes.Compare(a.key, b.key)
-	return order < 0 || order == 0 && a.rank < b.rank
+	return order < 0 || order == 0 && (a.rank < b.rank || a.rank == b.rank && a.generation < b.generation)
 }
 
 // lockTable holds a region's locks. The zero value is empty, and an empty table holds no memory.
@@ -223,7 +225,7 @@ func (t *lockTable) appendRuns(runs []lockRun, span keys.Span, maxStartTS protoc
 			return false
 		}
 		if entry.group.StartTS <= maxStartTS {
-			runs = append(runs, lockRun{group: entry.group, from: entry.index, to: entry.index + 1})
+			runs = append(runs, lockRun{group: entry.group, from: int(entry.index), to: int(entry.index) + 1})
 		}
 		return true
 	})
@@ -248,7 +250,7 @@ func (t *lockTable) findBlockers(group *lockGroup) (blockers []Blocker) {
 	}
 	addBlocker := func(holder *lockGroup, key keys.Key) {
 		if holder.StartTS != group.StartTS && !holder.isResolved.Load() {
-			blockers = append(blockers, Blocker{Transaction: holder.Transaction, Key: key, Priority: holder.priority})
+			blockers = append(blockers, Blocker{Transaction: holder.Transaction, Key: key, Priority: holder.priority, group: holder})
 		}
 	}
 	mayMeetHashedGroup := false

@@ -42,9 +42,10 @@ type Result struct {
 	Status Status
 	// Key is the key that failed a prewrite.
 	Key keys.Key
-	// CommitTS and Excluded are set with StatusCommitted.
-	CommitTS protocol.Timestamp
-	Excluded MemberSet
+	// CommitTS, Decisions and Excluded are those of an Outcome.
+	CommitTS  protocol.Timestamp
+	Decisions DecisionList
+	Excluded  MemberSet
 	// Failures has the keys that a partial prewrite with StatusOK has not locked.
 	Failures []KeyFailure
 }
@@ -58,12 +59,12 @@ type KeyFailure struct {
 }
 
 func newResult(outcome Outcome) Result {
-	return Result{Status: outcome.Status, CommitTS: outcome.CommitTS, Excluded: outcome.Excluded}
+	return Result{Status: outcome.Status, CommitTS: outcome.CommitTS, Decisions: outcome.Decisions, Excluded: outcome.Excluded}
 }
 
 // GetOutcome returns the outcome in the result of a commit, a rollback or a look-up.
 func (r Result) GetOutcome() Outcome {
-	return Outcome{Status: r.Status, CommitTS: r.CommitTS, Excluded: r.Excluded}
+	return Outcome{Status: r.Status, CommitTS: r.CommitTS, Decisions: r.Decisions, Excluded: r.Excluded}
 }
 
 // machine is the replication.RegionMachine of one replica.
@@ -102,7 +103,9 @@ type batchBuffers struct {
 	// increments are resolved but not written, so that they rewrite the newer versions of a hot row once.
 	increments     []committedLock
 	resolvedGroups []*lockGroup
-	keyBuffer      []byte
+	// remainders has the hidden groups.
+	remainders []*lockGroup
+	keyBuffer  []byte
 }
 
 // okResult saves most commands an allocation.
@@ -171,6 +174,9 @@ func (m *machine) Publish() {
 	published.mutex.Lock()
 	if len(m.resolvedGroups) > 0 {
 		published.locks.removeAll(m.resolvedGroups)
+		for _, remainder := range m.remainders {
+			remainder.isHidden = false
+		}
 		published.notifyWaitersLocked()
 	}
 	published.publishedIndex = max(published.publishedIndex, m.index)
@@ -182,7 +188,8 @@ func (m *machine) Publish() {
 
 	// An idle replica keeps no buffers.
 	clear(m.resolvedGroups)
-	m.resolvedGroups = m.resolvedGroups[:0]
+	clear(m.remainders)
+	m.resolvedGroups, m.remainders = m.resolvedGroups[:0], m.remainders[:0]
 	m.engine.batchBuffers.Put(m.batchBuffers)
 	*m = machine{engine: m.engine, region: m.region}
 }
@@ -197,7 +204,7 @@ func (m *machine) recordTransaction(startTS protocol.Timestamp) {
 	m.region.recentWrites.add(m.index, uint64(startTS))
 }
 
-// readOutcome returns StatusCommitted, StatusRolledBack or, without a record, StatusPending.
+// readOutcome returns StatusCommitted, StatusRolledBack or, without a record or with an open one, StatusPending.
 func readOutcome(reader pebble.Reader, transaction Transaction) (Result, error) {
 	value, closer, err := reader.Get(outcomeKeyspace.appendKey(nil, transaction.PrimaryKey, transaction.StartTS))
 	if errors.Is(err, pebble.ErrNotFound) {
@@ -206,13 +213,13 @@ func readOutcome(reader pebble.Reader, transaction Transaction) (Result, error) 
 	if err != nil {
 		return Result{}, err
 	}
-	return newResult(NewOutcome(decodeTimestamp(value), MemberSet(value[timestampLength:]))), closer.Close()
+	return newResult(decodeOutcomeRecord(value)), closer.Close()
 }
 
 // ReadOutcome returns the outcome that this store has recorded for the transaction, whose primary key
-// lies in the region, or StatusPending. A decided outcome is final on any replica at any time.
+// lies in the region, or StatusPending. What it says about a member is final on any replica at any time.
 func (e *Engine) ReadOutcome(regionID protocol.RegionID, transaction Transaction) (Result, error) {
-	if owner := e.getRegion(regionID); owner != nil && owner.hasPrimaryLock(transaction.StartTS) {
+	if owner := e.getRegion(regionID); owner != nil && !transaction.isBatch() && owner.hasPrimaryLock(transaction.StartTS) {
 		return Result{Status: StatusPending}, nil
 	}
 	return readOutcome(e.db, transaction)

@@ -3,12 +3,11 @@ package mvcc
 import (
 	"encoding/binary"
 	"iter"
-
-	"tessel/internal/protocol"
+	"math/bits"
 )
 
 // A batch is one physical transaction for the writes of many members. Each lock names its member, and the
-// one outcome record names the members that did not commit, whose locks have no effect.
+// outcome tells for each member whether and when it has committed.
 
 // MemberSet is an immutable bitmap of members. The zero value is empty.
 type MemberSet string
@@ -37,7 +36,18 @@ func (s MemberSet) add(member uint32) MemberSet {
 	return MemberSet(bitmap)
 }
 
-func (s MemberSet) unite(other MemberSet) MemberSet {
+func (s MemberSet) count() (memberCount int) {
+	for i := range len(s) {
+		memberCount += bits.OnesCount8(s[i])
+	}
+	return memberCount
+}
+
+// Unite returns the members that are in either set.
+func (s MemberSet) Unite(other MemberSet) MemberSet {
+	if other == "" || other == s {
+		return s
+	}
 	bitmap := make([]byte, max(len(s), len(other)))
 	copy(bitmap, s)
 	for i := range len(other) {
@@ -45,37 +55,6 @@ func (s MemberSet) unite(other MemberSet) MemberSet {
 	}
 	return MemberSet(bitmap)
 }
-
-// Outcome is the state of a transaction at its primary key's region.
-type Outcome struct {
-	// Status is StatusCommitted, StatusRolledBack, StatusPending or StatusBelowSafePoint. The last
-	// means that the transaction can no longer commit, and that its record, if it had one, is collected.
-	Status Status
-	// CommitTS is 0 and Excluded is empty unless Status is StatusCommitted.
-	CommitTS protocol.Timestamp
-	Excluded MemberSet
-}
-
-// NewOutcome returns the outcome of a transaction that committed at commitTS, or rolled back if it is 0.
-func NewOutcome(commitTS protocol.Timestamp, excluded MemberSet) Outcome {
-	if commitTS == 0 {
-		return Outcome{Status: StatusRolledBack}
-	}
-	return Outcome{Status: StatusCommitted, CommitTS: commitTS, Excluded: excluded}
-}
-
-// DecodeResolution returns the outcome that resolution states.
-func DecodeResolution(resolution *protocol.Resolution) Outcome {
-	return NewOutcome(protocol.Timestamp(resolution.GetCommitTs()), MemberSet(resolution.GetExcludedMembers()))
-}
-
-// NewResolution returns the resolution of the transaction at startTS, which is a rollback unless it has committed.
-func (o Outcome) NewResolution(startTS protocol.Timestamp) *protocol.Resolution {
-	return &protocol.Resolution{StartTs: uint64(startTS), CommitTs: uint64(o.CommitTS), ExcludedMembers: []byte(o.Excluded)}
-}
-
-// IsDecided reports whether the transaction is known to have committed or rolled back.
-func (o Outcome) IsDecided() bool { return o.Status == StatusCommitted || o.Status == StatusRolledBack }
 
 // CombineIncrements returns one increment for those of several members, which have the same key.
 func CombineIncrements(increments []Mutation) (combined Mutation, err error) {
@@ -106,29 +85,14 @@ func (m *Mutation) IterateParts() iter.Seq2[uint32, []byte] {
 	}
 }
 
-// removeMembers returns the combined increment without the members in removed, which are not all of its own.
-func (m *Mutation) removeMembers(removed MemberSet) Mutation {
+// removeMembers returns the combined increment without the members that satisfy isRemoved, which are not all of its own.
+func (m *Mutation) removeMembers(isRemoved func(member uint32) bool) Mutation {
 	var kept []Mutation
 	for member, deltas := range m.IterateParts() {
-		if !removed.Contains(member) {
+		if !isRemoved(member) {
 			kept = append(kept, Mutation{Key: m.Key, Value: deltas, Member: member})
 		}
 	}
 	combined, _ := CombineIncrements(kept) // The prewrite's range check has decoded the deltas.
 	return combined
-}
-
-// exclude removes the effect of members from the mutation, and reports whether it still changes its row.
-func (m *Mutation) exclude(members MemberSet) (hasEffect bool, err error) {
-	if members == "" || m.Parts == nil {
-		return m.Kind != KindLock && !members.Contains(m.Member), nil
-	}
-	var included [][]byte
-	for member, deltas := range m.IterateParts() {
-		if !members.Contains(member) {
-			included = append(included, deltas)
-		}
-	}
-	m.Value, err = SumDeltas(included...)
-	return len(included) > 0, err
 }

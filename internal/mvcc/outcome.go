@@ -12,31 +12,40 @@ import (
 // It bounds how long a large transaction delays the region's other commands and its read barriers.
 const MaxResolveBytes = 512 << 10
 
-// A transaction's primary lock is present only while it has no outcome record: the record is written
+// A transaction's primary lock is present only while it has no closed outcome record: the record is closed
 // together with the lock's resolution, and a prewrite of the primary key is refused after it.
 
 func (m *machine) applyCommit(commit *protocol.Commit, commitTS protocol.Timestamp) (Result, error) {
-	transaction := NewTransaction(commit.GetTransaction())
-	if commitTS <= transaction.StartTS {
+	transaction, members := NewTransaction(commit.GetTransaction()), MemberSet(commit.GetMembers())
+	if commitTS <= transaction.StartTS || members != "" && !transaction.isBatch() {
 		return Result{Status: StatusInvalid}, nil
 	}
-	return m.decideOutcome(transaction, func(primary *lockGroup) Result {
+	return m.decideOutcome(transaction, func(recorded Outcome, primary *lockGroup) Outcome {
 		if primary == nil {
-			return Result{Status: StatusRolledBack}
+			return recorded.Close(0)
 		}
 		if commit.GetMaxCommitTs() != 0 && uint64(commitTS) > commit.GetMaxCommitTs() {
-			return Result{Status: StatusPending}
+			return recorded
 		}
-		return newResult(NewOutcome(commitTS, MemberSet(commit.GetExcludedMembers())))
+		if recorded.Excluded = recorded.Excluded.Unite(MemberSet(commit.GetExcludedMembers())); members == "" {
+			return recorded.Close(commitTS)
+		}
+		for _, listed := range recorded.Decisions.iterate() {
+			if listed == members {
+				return recorded // The command is a duplicate.
+			}
+		}
+		recorded.Decisions = recorded.Decisions.Append(commitTS, members)
+		return recorded
 	})
 }
 
 func (m *machine) applyRollback(rollback *protocol.Rollback) (Result, error) {
-	return m.decideOutcome(NewTransaction(rollback.GetTransaction()), func(primary *lockGroup) Result {
+	return m.decideOutcome(NewTransaction(rollback.GetTransaction()), func(recorded Outcome, primary *lockGroup) Outcome {
 		if primary != nil && primary.outlasts(rollback) {
-			return Result{Status: StatusPending}
+			return recorded
 		}
-		return Result{Status: StatusRolledBack}
+		return recorded.Close(0)
 	})
 }
 
@@ -45,47 +54,51 @@ func (g *lockGroup) outlasts(rollback *protocol.Rollback) bool {
 	return rollback.GetCurrentTs() != 0 && g.expiryTS.Load() > rollback.GetCurrentTs()
 }
 
-// decideOutcome returns the transaction's recorded outcome. If there is none, it records the one that
-// decide returns for the primary lock, which may be nil. It then resolves the transaction's locks in
+// decideOutcome returns the transaction's recorded outcome. Unless that is closed, it first records the one that
+// decide returns for it and for the primary lock, which may be nil. It then resolves the transaction's locks in
 // the region, up to MaxResolveBytes.
-func (m *machine) decideOutcome(transaction Transaction, decide func(primary *lockGroup) Result) (Result, error) {
+func (m *machine) decideOutcome(transaction Transaction, decide func(recorded Outcome, primary *lockGroup) Outcome) (Result, error) {
 	if !m.region.Span.ContainsKey(transaction.PrimaryKey) {
 		return Result{Status: StatusInvalid}, nil
 	}
 	primary := m.region.locks.findPrimaryGroup(transaction)
-	outcome := Result{Status: StatusPending}
-	var err error
-	if primary == nil {
-		if outcome, err = readOutcome(m.batch, transaction); err != nil {
+	outcome := Outcome{Status: StatusPending}
+	if primary == nil || transaction.isBatch() {
+		result, err := readOutcome(m.batch, transaction)
+		if outcome = result.GetOutcome(); err != nil {
 			return Result{}, err
 		}
 	}
-	if outcome.Status == StatusPending {
-		// The record may have been collected, so none may be written in its stead.
-		if transaction.StartTS <= m.batch.Attributes.GCSafePoint {
+	if recorded := outcome; !recorded.IsDecided() {
+		switch {
+		case transaction.StartTS > m.batch.Attributes.GCSafePoint:
+			outcome = decide(recorded, primary)
+		case recorded.HasCommit():
+			outcome = recorded.Close(0) // StatusBelowSafePoint would have the committed members rolled back.
+		default:
+			// The record may have been collected, so none may be written in its stead.
 			return Result{Status: StatusBelowSafePoint}, nil
 		}
-		if outcome = decide(primary); outcome.Status == StatusPending {
-			return outcome, nil
-		}
-		if err := m.writeOutcome(transaction, outcome.GetOutcome()); err != nil {
+		if outcome == recorded {
+			return newResult(outcome), nil
+		} else if err := m.writeOutcome(transaction, outcome); err != nil {
 			return Result{}, err
 		}
 	}
 	if primary != nil {
-		if err := m.resolveGroup(primary, outcome.GetOutcome()); err != nil {
+		if err := m.resolveGroup(primary, outcome); err != nil {
 			return Result{}, err
 		}
 	}
-	_, err = m.applyResolve(&protocol.Resolve{Resolutions: []*protocol.Resolution{outcome.GetOutcome().NewResolution(transaction.StartTS)}})
-	return outcome, err
+	_, err := m.applyResolve(&protocol.Resolve{Resolutions: []*protocol.Resolution{outcome.NewResolution(transaction.StartTS)}})
+	return newResult(outcome), err
 }
 
 func (m *machine) writeOutcome(transaction Transaction, outcome Outcome) error {
 	m.recordTransaction(transaction.StartTS)
-	m.outcomeGarbageTS = getMinUnlessZero(m.outcomeGarbageTS, max(transaction.StartTS, outcome.CommitTS))
+	m.outcomeGarbageTS = getMinUnlessZero(m.outcomeGarbageTS, max(transaction.StartTS, outcome.getLastCommitTS()))
 	m.keyBuffer = outcomeKeyspace.appendKey(m.keyBuffer[:0], transaction.PrimaryKey, transaction.StartTS)
-	return m.batch.Set(m.keyBuffer, append(encodeTimestamp(outcome.CommitTS), outcome.Excluded...), nil)
+	return m.batch.Set(m.keyBuffer, outcome.encodeRecord(), nil)
 }
 
 func (m *machine) applyExtendLock(extension *protocol.ExtendLock) (Result, error) {
@@ -104,7 +117,7 @@ func (m *machine) applyResolve(resolve *protocol.Resolve) (Result, error) {
 		if err := m.resolveStagings(resolution); err != nil {
 			return Result{}, err
 		}
-		groups := m.region.locks.findGroups(protocol.Timestamp(resolution.GetStartTs()))
+		groups, outcome := m.region.locks.findGroups(protocol.Timestamp(resolution.GetStartTs())), DecodeResolution(resolution)
 		if len(groups) > 1 {
 			// Replicas hold the groups in different orders, but must stop at the same one.
 			groups = slices.SortedFunc(slices.Values(groups), func(a, b *lockGroup) int {
@@ -113,14 +126,14 @@ func (m *machine) applyResolve(resolve *protocol.Resolve) (Result, error) {
 		}
 		for _, group := range groups {
 			isLocked := func(key []byte) bool { return group.mutations.containsKey(key) }
-			if group.isResolved.Load() || len(resolve.GetKeys()) > 0 && !slices.ContainsFunc(resolve.GetKeys(), isLocked) {
+			if group.isResolved.Load() || len(resolve.GetKeys()) > 0 && !slices.ContainsFunc(resolve.GetKeys(), isLocked) || !outcome.releasesLock(group.getFullRun()) {
 				continue
 			}
 			groupBytes := group.mutations.estimateChargedSize()
 			if resolvedBytes > 0 && resolvedBytes+groupBytes > MaxResolveBytes {
 				return Result{Status: StatusIncomplete}, nil
 			}
-			if err := m.resolveGroup(group, DecodeResolution(resolution)); err != nil {
+			if err := m.resolveGroup(group, outcome); err != nil {
 				return Result{}, err
 			}
 			resolvedBytes += groupBytes
@@ -129,9 +142,11 @@ func (m *machine) applyResolve(resolve *protocol.Resolve) (Result, error) {
 	return Result{}, nil
 }
 
-// resolveGroup turns the locks of the group's committed members into versions, and drops the others.
-func (m *machine) resolveGroup(group *lockGroup, outcome Outcome) error {
-	commitTS := outcome.CommitTS
+// resolveGroup turns the locks of the group's committed members into versions, keeps those of its undecided ones, and drops the others.
+func (m *machine) resolveGroup(group *lockGroup, outcome Outcome) (err error) {
+	if !outcome.releasesLock(group.getFullRun()) {
+		return nil
+	}
 	group.isResolved.Store(true)
 	m.resolvedGroups = append(m.resolvedGroups, group)
 	if group.hasRecord {
@@ -140,37 +155,58 @@ func (m *machine) resolveGroup(group *lockGroup, outcome Outcome) error {
 			return err
 		}
 	}
-	if commitTS == 0 {
+	if !outcome.IsDecided() {
+		m.addRemainder(group, outcome.selectUndecided(group))
+	}
+	if !outcome.HasCommit() {
 		return nil
 	}
 	m.recordTransaction(group.StartTS)
-	for i := range group.mutations.Len() {
-		mutation := group.mutations.Get(i)
-		if hasEffect, err := mutation.exclude(outcome.Excluded); err != nil {
-			return err
-		} else if !hasEffect {
-			continue
+	var buffer [1]committedLock
+	for i := 0; i < group.mutations.Len() && err == nil; i++ {
+		var commits []committedLock
+		commits, err = outcome.appendCommits(buffer[:0], group.mutations.Get(i), group.StartTS, protocol.MaxTimestamp)
+		for j := 0; j < len(commits) && err == nil; j++ {
+			err = m.addCommit(&commits[j])
 		}
-		m.recordWrite(mutation.Key)
-		if !mutation.MustNotExist || mutation.Kind == KindDelete {
-			m.versionGarbageTS = getMinUnlessZero(m.versionGarbageTS, commitTS)
-		}
-		if mutation.Kind == KindIncrement {
-			m.increments = append(m.increments, committedLock{mutation, group.StartTS, commitTS})
-			m.hasUncachedIncrement = m.hasUncachedIncrement || m.region.locks.incrementedRows.getNewest(mutation.Key).stored == nil
-			continue
-		}
-		if row := m.region.locks.incrementedRows[string(mutation.Key)]; row != nil {
-			// The row's unwritten increments precede this version, and must not be added to it.
-			if err := m.writeResolvedLocks(); err != nil {
-				return err
-			}
-			row.newest = storedVersion{}
-		}
-		m.reportVersion(Version{Key: mutation.Key, Value: mutation.Value, CommitTS: commitTS, IsDeleted: mutation.Kind == KindDelete})
-		m.unwrittenCount++
 	}
 	m.unwrittenBytes += group.mutations.estimateChargedSize()
+	return err
+}
+
+// addRemainder keeps the locks of a resolved group that are in remaining, which may be empty.
+func (m *machine) addRemainder(resolved *lockGroup, remaining MutationList) {
+	if remaining.Len() == 0 {
+		return
+	}
+	remainder := resolved.withMutations(remaining)
+	remainder.generation, remainder.isHidden, remainder.absentKeyBits = resolved.generation+1, true, resolved.absentKeyBits
+	remainder.resolutionTime.Store(resolved.resolutionTime.Load())
+	remainder.claimedRevision.Store(resolved.claimedRevision.Load())
+	m.remainders = append(m.remainders, remainder)
+	m.addGroup(remainder)
+}
+
+// addCommit queues the version of a committed lock for writeResolvedLocks.
+func (m *machine) addCommit(lock *committedLock) error {
+	m.recordWrite(lock.Key)
+	if !lock.MustNotExist || lock.Kind == KindDelete {
+		m.versionGarbageTS = getMinUnlessZero(m.versionGarbageTS, lock.commitTS)
+	}
+	if lock.Kind == KindIncrement {
+		m.increments = append(m.increments, *lock)
+		m.hasUncachedIncrement = m.hasUncachedIncrement || m.region.locks.incrementedRows.getNewest(lock.Key).stored == nil
+		return nil
+	}
+	if row := m.region.locks.incrementedRows[string(lock.Key)]; row != nil {
+		// The row's unwritten increments precede this version, and must not be added to it.
+		if err := m.writeResolvedLocks(); err != nil {
+			return err
+		}
+		row.newest = storedVersion{}
+	}
+	m.reportVersion(Version{Key: lock.Key, Value: lock.Value, CommitTS: lock.commitTS, IsDeleted: lock.Kind == KindDelete})
+	m.unwrittenCount++
 	return nil
 }
 

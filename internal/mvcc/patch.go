@@ -62,19 +62,13 @@ func compareCommittedLocks(a, b committedLock) int {
 }
 
 // listCommittedLocks returns the view's locks that have changed a row by ReadTS, sorted by key and commit_ts.
-// That leaves out the excluded members of a batch, and KindLock.
+// That leaves out the members of a batch that have not committed, and KindLock.
 func (v *View) listCommittedLocks(outcomes map[protocol.Timestamp]Outcome) (committed []committedLock, err error) {
 	for _, run := range v.locks {
 		outcome := outcomes[run.group.StartTS]
-		if outcome.CommitTS == 0 || outcome.CommitTS > v.ReadTS {
-			continue
-		}
-		for i := run.from; i < run.to; i++ {
-			mutation := run.group.mutations.Get(i)
-			if hasEffect, err := mutation.exclude(outcome.Excluded); err != nil {
+		for i := run.from; i < run.to && outcome.HasCommit(); i++ {
+			if committed, err = outcome.appendCommits(committed, run.group.mutations.Get(i), run.group.StartTS, v.ReadTS); err != nil {
 				return nil, err
-			} else if hasEffect {
-				committed = append(committed, committedLock{mutation, run.group.StartTS, outcome.CommitTS})
 			}
 		}
 	}

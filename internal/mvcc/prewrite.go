@@ -12,6 +12,18 @@ type Blocker struct {
 	Transaction
 	Key      keys.Key
 	Priority protocol.Timestamp
+
+	// group has the lock. It may be nil.
+	group *lockGroup
+}
+
+// IsReleasedBy reports whether the resolution of outcome removes the lock, or one of its members.
+func (b Blocker) IsReleasedBy(outcome Outcome) bool {
+	if b.group == nil {
+		return outcome.IsDecided()
+	}
+	index := b.group.mutations.Search(b.Key)
+	return outcome.releasesLock(lockRun{group: b.group, from: index, to: index + 1})
 }
 
 // PrewriteCheck is the leader's prediction of a prewrite's result.
@@ -135,20 +147,25 @@ func (m *machine) applyPrewrite(prewrite *protocol.Prewrite) (Result, error) {
 	if group.run != nil {
 		return m.stageRows(group)
 	}
-	if locks.isEmpty() {
-		m.engine.lockedRegions.setMember(m.region, true)
-	}
-	m.region.mutex.Lock()
-	locks.add(group)
-	m.region.mutex.Unlock()
+	m.addGroup(group)
 	for _, newest := range checker.newestVersions {
 		// A cached version may have advanced since verifyLeaderCheck.
 		if locks.incrementedRows.getNewest(newest.key).stored == nil {
 			locks.incrementedRows.setNewest(newest.key, newest.version)
 		}
 	}
-	m.region.inlineGroups = append(m.region.inlineGroups, group)
 	return Result{Failures: failures}, nil
+}
+
+// addGroup puts group into the lock table. FinishBatch stores it.
+func (m *machine) addGroup(group *lockGroup) {
+	if m.region.locks.isEmpty() {
+		m.engine.lockedRegions.setMember(m.region, true)
+	}
+	m.region.mutex.Lock()
+	m.region.locks.add(group)
+	m.region.mutex.Unlock()
+	m.region.inlineGroups = append(m.region.inlineGroups, group)
 }
 
 // findUnlockableKeys returns the keys of group that another transaction has locked, and those whose
@@ -177,13 +194,13 @@ func (l MutationList) removeFailed(failures []KeyFailure) (kept MutationList) {
 		if failure.Members == "" {
 			isFailed[string(failure.Key)] = true
 		} else {
-			refusedMembers[string(failure.Key)] = failure.Members.unite(refusedMembers[string(failure.Key)])
+			refusedMembers[string(failure.Key)] = failure.Members.Unite(refusedMembers[string(failure.Key)])
 		}
 	}
 	for i := range l.Len() {
 		if mutation := l.Get(i); !isFailed[string(mutation.Key)] {
 			if refused := refusedMembers[string(mutation.Key)]; refused != "" {
-				mutation = mutation.removeMembers(refused)
+				mutation = mutation.removeMembers(refused.Contains)
 			}
 			kept.add(mutation)
 		}

@@ -1,6 +1,8 @@
 package mvcc
 
 import (
+	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -10,11 +12,11 @@ import (
 // minIncrementalHolderCount is the number of a region's lock holders from which a claim may skip those without a new outcome.
 const minIncrementalHolderCount = 32
 
-// ResolutionSource has the decided outcomes that a store knows.
+// ResolutionSource has the outcomes that a store knows.
 type ResolutionSource interface {
-	// FindResolution returns the outcome of the transaction at startTS, or nil.
-	FindResolution(startTS protocol.Timestamp) *protocol.Resolution
-	// ListDecidedSince returns the start_ts of each outcome that was added at or after position, and the position of
+	// Find returns what is known about the transaction at startTS, which is at least that it is pending.
+	Find(startTS protocol.Timestamp) Outcome
+	// ListDecidedSince returns the start_ts of each outcome that has decided more members at or after position, and the position of
 	// the next outcome. If there are more than maxCount, or some are no longer known, it lists none and isComplete is false.
 	ListDecidedSince(position uint64, maxCount int) (decided []protocol.Timestamp, nextPosition uint64, isComplete bool)
 }
@@ -52,10 +54,17 @@ func (e *Engine) ClaimResolutions(regionID protocol.RegionID, claimedAfter time.
 		return nil
 	}
 	claimHolder := func(startTS protocol.Timestamp, groups []*lockGroup) {
-		if newest := groups[len(groups)-1]; newest.resolutionTime.Load() <= claimedAfter.UnixNano() {
-			if resolution := source.FindResolution(startTS); resolution != nil {
-				newest.resolutionTime.Store(time.Now().UnixNano())
-				resolutions = append(resolutions, resolution)
+		newest, claimedRevision := groups[len(groups)-1], int64(0)
+		if newest.resolutionTime.Load() > claimedAfter.UnixNano() {
+			if claimedRevision = newest.claimedRevision.Load(); claimedRevision == math.MaxInt64 {
+				return
+			}
+		}
+		if outcome := source.Find(startTS); outcome.GetRevision() > claimedRevision {
+			newest.resolutionTime.Store(time.Now().UnixNano())
+			newest.claimedRevision.Store(outcome.GetRevision())
+			if slices.ContainsFunc(groups, func(group *lockGroup) bool { return outcome.releasesLock(group.getFullRun()) }) {
+				resolutions = append(resolutions, outcome.NewResolution(startTS))
 			}
 		}
 	}

@@ -7,19 +7,19 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"tessel/internal/protocol"
+	"tessel/internal/mvcc"
 	"tessel/internal/txn/outcome"
 )
 
-// countingSource is a store's outcome cache that counts the calls of FindResolution.
+// countingSource is a store's outcome cache that counts the calls of Find.
 type countingSource struct {
 	outcome.Cache
 	lookupCount int
 }
 
-func (s *countingSource) FindResolution(startTS timestamp) *protocol.Resolution {
+func (s *countingSource) Find(startTS timestamp) mvcc.Outcome {
 	s.lookupCount++
-	return s.Cache.FindResolution(startTS)
+	return s.Cache.Find(startTS)
 }
 
 func TestClaimAmongManyHoldersChecksOnlyNewOutcomes(t *testing.T) {

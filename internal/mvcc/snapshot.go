@@ -1,6 +1,8 @@
 package mvcc
 
 import (
+	"slices"
+
 	"github.com/cockroachdb/pebble/v2"
 
 	"tessel/internal/kernel"
@@ -55,7 +57,7 @@ func (e *Engine) NewSnapshot(readTS protocol.Timestamp, spans []RegionSpan) (*Sn
 		view := &snapshot.Views[i]
 		if view.IsRejected = view.region == nil || !view.region.Span.Contains(view.Span); !view.IsRejected {
 			view.region.mutex.RLock()
-			view.locks = view.region.locks.appendRuns(nil, view.Span, readTS)
+			view.locks = slices.DeleteFunc(view.region.locks.appendRuns(nil, view.Span, readTS), func(run lockRun) bool { return run.group.isHidden })
 			view.region.mutex.RUnlock()
 			view.takeStagings()
 		}
@@ -117,6 +119,20 @@ func (v *View) VisitLockHolders(visit func(holder Transaction)) {
 	}
 	for _, run := range v.locks {
 		visit(run.group.Transaction)
+	}
+}
+
+// VisitUndecidedHolders calls visit at least once for each transaction with a lock that its outcome in known, which is by start_ts, does not decide.
+func (v *View) VisitUndecidedHolders(known map[protocol.Timestamp]Outcome, visit func(holder Transaction)) {
+	for _, entry := range v.stagingLocks {
+		if holder := NewTransaction(entry.Transaction); !known[holder.StartTS].IsDecided() {
+			visit(holder)
+		}
+	}
+	for _, run := range v.locks {
+		if !known[run.group.StartTS].decidesAll(run) {
+			visit(run.group.Transaction)
+		}
 	}
 }
 

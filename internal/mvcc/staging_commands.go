@@ -131,7 +131,7 @@ func (m *machine) resolveStagings(resolution *protocol.Resolution) error {
 	list := m.getStagings()
 	for _, entry := range list.listPending() {
 		switch {
-		case entry.Transaction.GetStartTs() != resolution.GetStartTs():
+		case entry.Transaction.GetStartTs() != resolution.GetStartTs() || resolution.GetIsOpen():
 		case resolution.GetCommitTs() == 0:
 			list = list.withState(entry, stagingRolledBack, 0)
 			m.versionGarbageTS = getMinUnlessZero(m.versionGarbageTS, protocol.Timestamp(entry.Id))

@@ -26,7 +26,7 @@ type CommandStatus int32
 
 const (
 	CommandStatus_COMMAND_STATUS_OK CommandStatus = 0
-	// The transaction has no outcome yet.
+	// The transaction has no outcome yet, or an open one.
 	CommandStatus_COMMAND_STATUS_PENDING     CommandStatus = 1
 	CommandStatus_COMMAND_STATUS_COMMITTED   CommandStatus = 2
 	CommandStatus_COMMAND_STATUS_ROLLED_BACK CommandStatus = 3
@@ -599,8 +599,10 @@ type Commit struct {
 	MaxCommitTs uint64 `protobuf:"varint,3,opt,name=max_commit_ts,json=maxCommitTs,proto3" json:"max_commit_ts,omitempty"`
 	// The mvcc.MemberSet of the batch's members that do not commit.
 	ExcludedMembers []byte `protobuf:"bytes,10,opt,name=excluded_members,json=excludedMembers,proto3" json:"excluded_members,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// If not empty, the mvcc.MemberSet that commits, and the outcome stays open. Otherwise all undecided members commit.
+	Members       []byte `protobuf:"bytes,11,opt,name=members,proto3" json:"members,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Commit) Reset() {
@@ -661,7 +663,14 @@ func (x *Commit) GetExcludedMembers() []byte {
 	return nil
 }
 
-// Rollback records that a transaction rolled back, unless it already has an outcome.
+func (x *Commit) GetMembers() []byte {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+// Rollback records that a transaction rolled back, unless its outcome is closed. The committed members of a batch stay so.
 type Rollback struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Transaction *TransactionRef        `protobuf:"bytes,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
@@ -768,7 +777,7 @@ func (x *ExtendLock) GetExpiryTs() uint64 {
 	return 0
 }
 
-// Resolution is a decided outcome.
+// Resolution is an mvcc.Outcome.
 type Resolution struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	StartTs uint64                 `protobuf:"varint,1,opt,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`
@@ -776,8 +785,12 @@ type Resolution struct {
 	CommitTs uint64 `protobuf:"varint,2,opt,name=commit_ts,json=commitTs,proto3" json:"commit_ts,omitempty"`
 	// As in Commit.
 	ExcludedMembers []byte `protobuf:"bytes,3,opt,name=excluded_members,json=excludedMembers,proto3" json:"excluded_members,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The mvcc.DecisionList of the members that have committed while the outcome was open.
+	Decisions []byte `protobuf:"bytes,4,opt,name=decisions,proto3" json:"decisions,omitempty"`
+	// If set, the locks of all other members stay.
+	IsOpen        bool `protobuf:"varint,5,opt,name=is_open,json=isOpen,proto3" json:"is_open,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Resolution) Reset() {
@@ -829,6 +842,20 @@ func (x *Resolution) GetExcludedMembers() []byte {
 		return x.ExcludedMembers
 	}
 	return nil
+}
+
+func (x *Resolution) GetDecisions() []byte {
+	if x != nil {
+		return x.Decisions
+	}
+	return nil
+}
+
+func (x *Resolution) GetIsOpen() bool {
+	if x != nil {
+		return x.IsOpen
+	}
+	return false
 }
 
 // Resolve applies outcomes to all locks that their transactions hold in the region.
@@ -1147,8 +1174,9 @@ type CommandResult struct {
 	CommitTs uint64 `protobuf:"varint,3,opt,name=commit_ts,json=commitTs,proto3" json:"commit_ts,omitempty"`
 	// If set, the other fields are not, and the command should be sent again. It may have been applied.
 	RegionError *RegionError `protobuf:"bytes,4,opt,name=region_error,json=regionError,proto3" json:"region_error,omitempty"`
-	// As in Commit. Set with COMMITTED.
+	// As in Resolution.
 	ExcludedMembers []byte `protobuf:"bytes,10,opt,name=excluded_members,json=excludedMembers,proto3" json:"excluded_members,omitempty"`
+	Decisions       []byte `protobuf:"bytes,11,opt,name=decisions,proto3" json:"decisions,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1214,6 +1242,13 @@ func (x *CommandResult) GetRegionError() *RegionError {
 func (x *CommandResult) GetExcludedMembers() []byte {
 	if x != nil {
 		return x.ExcludedMembers
+	}
+	return nil
+}
+
+func (x *CommandResult) GetDecisions() []byte {
+	if x != nil {
+		return x.Decisions
 	}
 	return nil
 }
@@ -1634,10 +1669,12 @@ type OutcomesResponse struct {
 	CommitTimestamps []uint64        `protobuf:"varint,2,rep,packed,name=commit_timestamps,json=commitTimestamps,proto3" json:"commit_timestamps,omitempty"`
 	// Covers the primary keys whose status is not valid.
 	Rejection *ReadRejection `protobuf:"bytes,3,opt,name=rejection,proto3" json:"rejection,omitempty"`
-	// One for each transaction, as in Commit.
-	ExcludedMembers [][]byte `protobuf:"bytes,4,rep,name=excluded_members,json=excludedMembers,proto3" json:"excluded_members,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// One for each transaction, as in mvcc.Outcome.
+	ExcludedMembers           [][]byte `protobuf:"bytes,4,rep,name=excluded_members,json=excludedMembers,proto3" json:"excluded_members,omitempty"`
+	Decisions                 [][]byte `protobuf:"bytes,5,rep,name=decisions,proto3" json:"decisions,omitempty"`
+	CompleteThroughTimestamps []uint64 `protobuf:"varint,6,rep,packed,name=complete_through_timestamps,json=completeThroughTimestamps,proto3" json:"complete_through_timestamps,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *OutcomesResponse) Reset() {
@@ -1694,6 +1731,20 @@ func (x *OutcomesResponse) GetRejection() *ReadRejection {
 func (x *OutcomesResponse) GetExcludedMembers() [][]byte {
 	if x != nil {
 		return x.ExcludedMembers
+	}
+	return nil
+}
+
+func (x *OutcomesResponse) GetDecisions() [][]byte {
+	if x != nil {
+		return x.Decisions
+	}
+	return nil
+}
+
+func (x *OutcomesResponse) GetCompleteThroughTimestamps() []uint64 {
+	if x != nil {
+		return x.CompleteThroughTimestamps
 	}
 	return nil
 }
@@ -2097,13 +2148,14 @@ const file_store_proto_rawDesc = "" +
 	"\n" +
 	"EndStaging\x12#\n" +
 	"\rdiscarded_ids\x18\x01 \x03(\x04R\fdiscardedIds\x12&\n" +
-	"\x0fsealed_start_ts\x18\x02 \x01(\x04R\rsealedStartTs\"\xae\x01\n" +
+	"\x0fsealed_start_ts\x18\x02 \x01(\x04R\rsealedStartTs\"\xc8\x01\n" +
 	"\x06Commit\x128\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x16.tessel.TransactionRefR\vtransaction\x12\x1b\n" +
 	"\tcommit_ts\x18\x02 \x01(\x04R\bcommitTs\x12\"\n" +
 	"\rmax_commit_ts\x18\x03 \x01(\x04R\vmaxCommitTs\x12)\n" +
 	"\x10excluded_members\x18\n" +
-	" \x01(\fR\x0fexcludedMembers\"c\n" +
+	" \x01(\fR\x0fexcludedMembers\x12\x18\n" +
+	"\amembers\x18\v \x01(\fR\amembers\"c\n" +
 	"\bRollback\x128\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x16.tessel.TransactionRefR\vtransaction\x12\x1d\n" +
 	"\n" +
@@ -2111,12 +2163,14 @@ const file_store_proto_rawDesc = "" +
 	"\n" +
 	"ExtendLock\x128\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x16.tessel.TransactionRefR\vtransaction\x12\x1b\n" +
-	"\texpiry_ts\x18\x02 \x01(\x04R\bexpiryTs\"o\n" +
+	"\texpiry_ts\x18\x02 \x01(\x04R\bexpiryTs\"\xa6\x01\n" +
 	"\n" +
 	"Resolution\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x1b\n" +
 	"\tcommit_ts\x18\x02 \x01(\x04R\bcommitTs\x12)\n" +
-	"\x10excluded_members\x18\x03 \x01(\fR\x0fexcludedMembers\"S\n" +
+	"\x10excluded_members\x18\x03 \x01(\fR\x0fexcludedMembers\x12\x1c\n" +
+	"\tdecisions\x18\x04 \x01(\fR\tdecisions\x12\x17\n" +
+	"\ais_open\x18\x05 \x01(\bR\x06isOpen\"S\n" +
 	"\aResolve\x124\n" +
 	"\vresolutions\x18\x01 \x03(\v2\x12.tessel.ResolutionR\vresolutions\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\"\x84\x02\n" +
@@ -2139,14 +2193,15 @@ const file_store_proto_rawDesc = "" +
 	"\acollect\x18\x06 \x01(\v2\x0f.tessel.CollectH\x00R\acollect\x125\n" +
 	"\vend_staging\x18\x14 \x01(\v2\x12.tessel.EndStagingH\x00R\n" +
 	"endStagingB\v\n" +
-	"\toperation\"\xd0\x01\n" +
+	"\toperation\"\xee\x01\n" +
 	"\rCommandResult\x12-\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x15.tessel.CommandStatusR\x06status\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1b\n" +
 	"\tcommit_ts\x18\x03 \x01(\x04R\bcommitTs\x126\n" +
 	"\fregion_error\x18\x04 \x01(\v2\x13.tessel.RegionErrorR\vregionError\x12)\n" +
 	"\x10excluded_members\x18\n" +
-	" \x01(\fR\x0fexcludedMembers\"\xd4\x01\n" +
+	" \x01(\fR\x0fexcludedMembers\x12\x1c\n" +
+	"\tdecisions\x18\v \x01(\fR\tdecisions\"\xd4\x01\n" +
 	"\rRegionCommand\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12)\n" +
@@ -2173,12 +2228,14 @@ const file_store_proto_rawDesc = "" +
 	"is_too_old\x18\x03 \x01(\bR\bisTooOld\"T\n" +
 	"\x0fOutcomesRequest\x12\x17\n" +
 	"\aread_ts\x18\x01 \x01(\x04R\x06readTs\x12\"\n" +
-	"\ftransactions\x18\x03 \x01(\fR\ftransactionsJ\x04\b\x02\x10\x03\"\xd2\x01\n" +
+	"\ftransactions\x18\x03 \x01(\fR\ftransactionsJ\x04\b\x02\x10\x03\"\xb0\x02\n" +
 	"\x10OutcomesResponse\x121\n" +
 	"\bstatuses\x18\x01 \x03(\x0e2\x15.tessel.CommandStatusR\bstatuses\x12+\n" +
 	"\x11commit_timestamps\x18\x02 \x03(\x04R\x10commitTimestamps\x123\n" +
 	"\trejection\x18\x03 \x01(\v2\x15.tessel.ReadRejectionR\trejection\x12)\n" +
-	"\x10excluded_members\x18\x04 \x03(\fR\x0fexcludedMembers\"U\n" +
+	"\x10excluded_members\x18\x04 \x03(\fR\x0fexcludedMembers\x12\x1c\n" +
+	"\tdecisions\x18\x05 \x03(\fR\tdecisions\x12>\n" +
+	"\x1bcomplete_through_timestamps\x18\x06 \x03(\x04R\x19completeThroughTimestamps\"U\n" +
 	"\x10DecisionsRequest\x12\x1d\n" +
 	"\n" +
 	"current_ts\x18\x01 \x01(\x04R\tcurrentTs\x12\"\n" +

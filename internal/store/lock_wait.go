@@ -54,14 +54,24 @@ func (s *Store) admitPrewrite(ctx context.Context, command *protocol.RegionComma
 	return mvcc.Result{}, nil
 }
 
-// listKnownResolutions returns the cached outcomes of the blockers.
-func (s *Store) listKnownResolutions(blockers []mvcc.Blocker) (resolutions []*protocol.Resolution) {
-	for _, holder := range listHolders(blockers) {
-		if resolution := s.outcomes.FindResolution(holder.StartTS); resolution != nil {
-			resolutions = append(resolutions, resolution)
+// listKnownResolutions returns the cached outcomes that release one of the blockers.
+func (s *Store) listKnownResolutions(blockers []mvcc.Blocker) []*protocol.Resolution {
+	resolutions := listResolutions(blockers, s.outcomes.Find)
+	s.metrics.abortedAttempts.Add(float64(len(resolutions)))
+	return resolutions
+}
+
+// listResolutions returns the outcomes from findOutcome that release one of the blockers.
+func listResolutions(blockers []mvcc.Blocker, findOutcome func(startTS protocol.Timestamp) mvcc.Outcome) (resolutions []*protocol.Resolution) {
+	var released transactionSet
+	for _, blocker := range blockers {
+		if released.contains(blocker.StartTS) {
+			continue
+		} else if outcome := findOutcome(blocker.StartTS); blocker.IsReleasedBy(outcome) {
+			released.add(blocker.Transaction)
+			resolutions = append(resolutions, outcome.NewResolution(blocker.StartTS))
 		}
 	}
-	s.metrics.abortedAttempts.Add(float64(len(resolutions)))
 	return resolutions
 }
 
@@ -140,12 +150,11 @@ func (w *lockWaiter) removeDecided(ctx context.Context, blockers []mvcc.Blocker)
 		return time.Now().Before(w.deadline)
 	}
 	w.pauseAfterFailure(err)
-	var resolutions []*protocol.Resolution
+	found := make(map[protocol.Timestamp]mvcc.Outcome, len(outcomes))
 	for i, outcome := range outcomes {
-		if outcome.IsDecided() {
-			resolutions = append(resolutions, outcome.NewResolution(holders[i].StartTS))
-		}
+		found[holders[i].StartTS] = outcome
 	}
+	resolutions := listResolutions(blockers, func(startTS protocol.Timestamp) mvcc.Outcome { return found[startTS] })
 	return len(resolutions) > 0 && w.resolveLocks(ctx, blockers, resolutions)
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -275,7 +276,15 @@ func (s *Store) patchViews(ctx context.Context, result *ReadResult, request Read
 		view.View.VisitLockHolders(holders.add)
 	}
 	s.outcomes.Record(request.Hints.GetOutcomes()...)
-	lookedUp := slices.DeleteFunc(holders.list, func(holder mvcc.Transaction) bool {
+	known := make(map[protocol.Timestamp]mvcc.Outcome, len(holders.list))
+	for _, holder := range holders.list {
+		known[holder.StartTS] = s.outcomes.Find(holder.StartTS)
+	}
+	var undecided transactionSet
+	for _, view := range result.Views {
+		view.View.VisitUndecidedHolders(known, undecided.add)
+	}
+	lookedUp := slices.DeleteFunc(undecided.list, func(holder mvcc.Transaction) bool {
 		_, isPending := slices.BinarySearch(request.Hints.GetPendingStartTimestamps(), uint64(holder.StartTS))
 		return isPending
 	})
@@ -284,21 +293,19 @@ func (s *Store) patchViews(ctx context.Context, result *ReadResult, request Read
 	if s.metrics.outcomeSeconds.Observe(time.Since(start).Seconds()); err != nil {
 		return err
 	}
-	committed := map[protocol.Timestamp]mvcc.Outcome{}
 	for i, outcome := range outcomes {
 		if outcome.Status == mvcc.StatusBelowSafePoint {
 			result.CollectedHolders = append(result.CollectedHolders, uint64(lookedUp[i].StartTS))
 		}
-		if outcome.Status == mvcc.StatusCommitted {
-			committed[lookedUp[i].StartTS] = outcome
-		}
+		known[lookedUp[i].StartTS] = outcome
 	}
 	if len(result.CollectedHolders) > 0 {
 		return errOutcomeCollected
 	}
-	result.outcomes = committed
-	for i := 0; i < len(result.Views) && len(committed) > 0 && err == nil; i++ {
-		result.Views[i].Patches, err = result.Views[i].View.BuildPatches(committed)
+	maps.DeleteFunc(known, func(_ protocol.Timestamp, outcome mvcc.Outcome) bool { return !outcome.HasCommit() })
+	result.outcomes = known
+	for i := 0; i < len(result.Views) && len(known) > 0 && err == nil; i++ {
+		result.Views[i].Patches, err = result.Views[i].View.BuildPatches(known)
 	}
 	return err
 }

@@ -182,8 +182,10 @@ func (s *Store) handleReadOutcomes(ctx context.Context, request *protocol.Outcom
 			case outcomes[lookUp.index].Status != mvcc.StatusPending:
 			case read.Err != nil:
 				rejected = append(rejected, keys.PointSpan(lookUp.transaction.PrimaryKey))
-			case lookUp.transaction.StartTS <= read.Attributes.GCSafePoint:
+			case lookUp.transaction.StartTS <= read.Attributes.GCSafePoint && !outcomes[lookUp.index].HasCommit():
 				outcomes[lookUp.index].Status = mvcc.StatusBelowSafePoint
+			default:
+				outcomes[lookUp.index].CompleteThroughTS = readTS
 			}
 		}
 	}

@@ -111,7 +111,7 @@ func (s *Store) resolveHolders(
 		for _, holder := range batch {
 			if outcome := outcomes[transactions.indexes[holder.StartTS]]; outcome.Status != mvcc.StatusPending {
 				resolutions[holder.RegionID] = append(resolutions[holder.RegionID], outcome.NewResolution(holder.StartTS))
-				if outcome.Status == mvcc.StatusCommitted {
+				if outcome.HasCommit() {
 					s.metrics.sweptCommits.Inc()
 				} else {
 					s.metrics.sweptRollbacks.Inc()

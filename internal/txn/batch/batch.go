@@ -90,7 +90,7 @@ func (b *batch) run(ctx context.Context) (*protocol.Resolution, error) {
 	if slices.ContainsFunc(b.members, func(candidate *member) bool { return candidate.err == nil && candidate.BeforeCommit != nil }) {
 		check = b.repeatChecks
 	}
-	outcome, resolvedSpan, err := b.Commit(ctx, oracleCommitTS, excluded, check)
+	outcome, resolvedSpan, err := b.Commit(ctx, b.progress.BeginDecision(oracleCommitTS), excluded, check)
 	b.reviseOutcomeRange(err != nil)
 	if outcome.Status == mvcc.StatusRolledBack && b.refusedMember != nil {
 		b.refusedMember.err, err = err, &commit.KeyFailure{Key: b.PrimaryKey, Status: mvcc.StatusPending}
@@ -231,12 +231,10 @@ func (b *batch) claimMembers(ctx context.Context) (protocol.Timestamp, error) {
 	if !slices.ContainsFunc(b.members, isIncluded) {
 		return 0, b.members[0].err
 	}
-	b.progress.BeginCommit()
 	oracleCommitTS, err := b.Coordinator.Meta.GetTimestamp(ctx)
 	if err != nil {
 		return 0, err
 	}
-	b.progress.SetCommitTS(oracleCommitTS)
 	for _, candidate := range b.members {
 		if isIncluded(candidate) && candidate.BeforeCommit != nil {
 			candidate.err = candidate.BeforeCommit(ctx, oracleCommitTS)

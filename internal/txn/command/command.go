@@ -158,5 +158,8 @@ func NewResolve(resolutions ...*protocol.Resolution) *protocol.Command {
 
 // DecodeOutcome returns the outcome in the result of a commit or a rollback.
 func DecodeOutcome(result *protocol.CommandResult) mvcc.Outcome {
-	return mvcc.Outcome{Status: result.GetStatus(), CommitTS: protocol.Timestamp(result.GetCommitTs()), Excluded: mvcc.MemberSet(result.GetExcludedMembers())}
+	return mvcc.Outcome{
+		Status: result.GetStatus(), CommitTS: protocol.Timestamp(result.GetCommitTs()),
+		Decisions: mvcc.DecisionList(result.GetDecisions()), Excluded: mvcc.MemberSet(result.GetExcludedMembers()),
+	}
 }

@@ -12,54 +12,61 @@ const (
 	recentOutcomeCount = 1024
 )
 
-// Cache holds at least the last generationSize decided outcomes. "Pending" is never cached: it
-// holds only for the read timestamp at which it was found. The zero value is empty.
+// Cache holds at least the last generationSize outcomes. The zero value is empty.
 type Cache struct {
 	mutex sync.Mutex
 	// Both generations are by start_ts.
 	current, previous map[protocol.Timestamp]mvcc.Outcome
-	// recent is a ring buffer with the start_ts of the last outcomes, of addedCount in all.
+	// recent is a ring buffer with the start_ts of the last outcomes that have decided more members, of addedCount in all.
 	recent     [recentOutcomeCount]protocol.Timestamp
 	addedCount uint64
 }
 
-// Add caches outcome if it is decided.
+// Add merges outcome into the cache, if it is closed or pending.
 func (c *Cache) Add(startTS protocol.Timestamp, outcome mvcc.Outcome) {
-	if !outcome.IsDecided() {
+	if !outcome.IsDecided() && (outcome.Status != mvcc.StatusPending || outcome == mvcc.Outcome{Status: mvcc.StatusPending}) {
 		return
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	known := c.findLocked(startTS)
+	if outcome = known.Merge(outcome); outcome == known {
+		return
+	}
 	if c.current == nil || len(c.current) == generationSize {
 		c.current, c.previous = map[protocol.Timestamp]mvcc.Outcome{}, c.current
 	}
-	c.current[startTS] = outcome
-	c.recent[c.addedCount%recentOutcomeCount] = startTS
-	c.addedCount++
+	if c.current[startTS] = outcome; outcome.GetRevision() > known.GetRevision() {
+		c.recent[c.addedCount%recentOutcomeCount] = startTS
+		c.addedCount++
+	}
 }
 
-func (c *Cache) find(startTS protocol.Timestamp) (outcome mvcc.Outcome, isFound bool) {
+// Find returns what is known about the transaction at startTS, which is at least that it is pending.
+func (c *Cache) Find(startTS protocol.Timestamp) mvcc.Outcome {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.findLocked(startTS)
 }
 
-func (c *Cache) findLocked(startTS protocol.Timestamp) (outcome mvcc.Outcome, isFound bool) {
-	if outcome, isFound = c.current[startTS]; !isFound {
-		outcome, isFound = c.previous[startTS]
+func (c *Cache) findLocked(startTS protocol.Timestamp) mvcc.Outcome {
+	outcome, isFound := c.current[startTS]
+	if !isFound {
+		if outcome, isFound = c.previous[startTS]; !isFound {
+			outcome.Status = mvcc.StatusPending
+		}
 	}
-	return outcome, isFound
+	return outcome
 }
 
-// findAll returns the outcome of each transaction that is cached, and the indexes of the others, which are pending.
-func (c *Cache) findAll(transactions []mvcc.Transaction) (outcomes []mvcc.Outcome, missingIndexes []int) {
+// findAll returns what is known about each transaction, and the indexes of those for which that is incomplete at readTS.
+func (c *Cache) findAll(transactions []mvcc.Transaction, readTS protocol.Timestamp) (outcomes []mvcc.Outcome, missingIndexes []int) {
 	outcomes = make([]mvcc.Outcome, len(transactions))
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for i, transaction := range transactions {
-		var isFound bool
-		if outcomes[i], isFound = c.findLocked(transaction.StartTS); !isFound {
-			outcomes[i].Status, missingIndexes = mvcc.StatusPending, append(missingIndexes, i)
+		if outcomes[i] = c.findLocked(transaction.StartTS); !outcomes[i].IsCompleteAt(readTS) {
+			missingIndexes = append(missingIndexes, i)
 		}
 	}
 	return outcomes, missingIndexes
@@ -70,14 +77,6 @@ func (c *Cache) Record(resolutions ...*protocol.Resolution) {
 	for _, resolution := range resolutions {
 		c.Add(protocol.Timestamp(resolution.GetStartTs()), mvcc.DecodeResolution(resolution))
 	}
-}
-
-// FindResolution returns the cached outcome of the transaction at startTS, or nil.
-func (c *Cache) FindResolution(startTS protocol.Timestamp) *protocol.Resolution {
-	if outcome, isFound := c.find(startTS); isFound {
-		return outcome.NewResolution(startTS)
-	}
-	return nil
 }
 
 // ListDecidedSince implements mvcc.ResolutionSource.

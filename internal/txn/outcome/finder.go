@@ -1,7 +1,7 @@
 // Package outcome finds out whether the transactions whose locks a node meets have committed.
 //
-// The outcome record in the region of a transaction's primary key is the only authority. A decided outcome never
-// changes, so any node may cache it and pass it on. "Pending" holds only for the read timestamp at which it was found.
+// The outcome record in the region of a transaction's primary key is the only authority. What it says about a member never
+// changes, so any node may cache it and pass it on. An open outcome is complete only through the timestamp that it names.
 // To spare that region, a Finder tries its cache, the caller of the current request, its owner and the gateway that runs the commit.
 package outcome
 

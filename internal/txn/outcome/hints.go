@@ -46,7 +46,7 @@ func (f *Finder) ListCommits(ctx context.Context, request *protocol.OutcomesRequ
 		if startTS := key.(protocol.Timestamp); uint64(startTS) <= request.ReadTs {
 			if outcome := f.findOwnOutcome(ctx, startTS, protocol.Timestamp(request.ReadTs)); outcome.IsDecided() {
 				hints.Outcomes = append(hints.Outcomes, outcome.NewResolution(startTS))
-			} else if outcome.Status != statusUnknown {
+			} else if outcome.Status != statusUnknown && !outcome.HasCommit() {
 				hints.PendingStartTimestamps = append(hints.PendingStartTimestamps, uint64(startTS))
 			}
 		}

@@ -21,9 +21,11 @@ func Encode(outcomes []mvcc.Outcome) *protocol.OutcomesResponse {
 	count := len(outcomes)
 	response := &protocol.OutcomesResponse{
 		Statuses: make([]protocol.CommandStatus, count), CommitTimestamps: make([]uint64, count), ExcludedMembers: make([][]byte, count),
+		Decisions: make([][]byte, count), CompleteThroughTimestamps: make([]uint64, count),
 	}
 	for i, outcome := range outcomes {
 		response.Statuses[i], response.CommitTimestamps[i], response.ExcludedMembers[i] = outcome.Status, uint64(outcome.CommitTS), []byte(outcome.Excluded)
+		response.Decisions[i], response.CompleteThroughTimestamps[i] = []byte(outcome.Decisions), uint64(outcome.CompleteThroughTS)
 	}
 	return response
 }
@@ -33,11 +35,11 @@ func Encode(outcomes []mvcc.Outcome) *protocol.OutcomesResponse {
 const directLookUpTimeout = 150 * time.Millisecond
 
 // LookUp returns the outcome of each transaction, with one request per store. It writes nothing
-// and waits for no writer. A pending transaction can only commit above readTS, which must not be above
+// and waits for no writer. The undecided members of a pending transaction can only commit above readTS, which must not be above
 // the oracle's last timestamp. With a readTS of 0 there is no such guarantee, and no read barrier.
 // In a store's handler whose caller runs a Relay, it asks that caller instead of the stores.
 func (f *Finder) LookUp(ctx context.Context, transactions []mvcc.Transaction, readTS protocol.Timestamp) ([]mvcc.Outcome, error) {
-	outcomes, missingIndexes := f.findAll(transactions)
+	outcomes, missingIndexes := f.findAll(transactions, readTS)
 	if len(missingIndexes) == 0 {
 		return outcomes, nil
 	}
@@ -119,12 +121,14 @@ func newOutcomesRequest(transactions []mvcc.Transaction, indexes []int, readTS p
 
 // acceptOutcomes sets and caches the outcomes at indexes, which response lists in that order.
 func (f *Finder) acceptOutcomes(response *protocol.OutcomesResponse, transactions []mvcc.Transaction, indexes []int, outcomes []mvcc.Outcome) error {
-	if len(response.GetStatuses()) != len(indexes) || len(response.GetCommitTimestamps()) != len(indexes) || len(response.GetExcludedMembers()) != len(indexes) {
+	if len(response.GetStatuses()) != len(indexes) || len(response.GetCommitTimestamps()) != len(indexes) || len(response.GetExcludedMembers()) != len(indexes) ||
+		len(response.GetDecisions()) != len(indexes) || len(response.GetCompleteThroughTimestamps()) != len(indexes) {
 		return fmt.Errorf("a response has %d outcomes for %d transactions", len(response.GetStatuses()), len(indexes))
 	}
 	for i, index := range indexes {
 		outcomes[index] = mvcc.Outcome{
 			Status: response.Statuses[i], CommitTS: protocol.Timestamp(response.CommitTimestamps[i]), Excluded: mvcc.MemberSet(response.ExcludedMembers[i]),
+			Decisions: mvcc.DecisionList(response.Decisions[i]), CompleteThroughTS: protocol.Timestamp(response.CompleteThroughTimestamps[i]),
 		}
 		f.Add(transactions[index].StartTS, outcomes[index])
 	}
@@ -135,7 +139,7 @@ func (f *Finder) acceptOutcomes(response *protocol.OutcomesResponse, transaction
 // expired at currentTS; with a currentTS of 0, whatever its expiry. It returns the outcomes. After an
 // error, those that it could not learn are pending.
 func (f *Finder) Decide(ctx context.Context, transactions []mvcc.Transaction, currentTS protocol.Timestamp) ([]mvcc.Outcome, error) {
-	outcomes, missingIndexes := f.findAll(transactions)
+	outcomes, missingIndexes := f.findAll(transactions, 0)
 	if owner := f.findOwner(); owner != nil && len(missingIndexes) > 0 {
 		request := &protocol.DecisionsRequest{CurrentTs: uint64(currentTS), Transactions: newOutcomesRequest(transactions, missingIndexes, 0).Transactions}
 		response, err := routing.Call(ctx, owner, protocol.OwnerDecideOutcomes, request)

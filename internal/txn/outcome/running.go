@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -26,48 +25,15 @@ const gatewayLookUpTimeout = 100 * time.Millisecond
 // statusUnknown is a gateway's answer for a batch that only the primary's region can tell about.
 const statusUnknown = mvcc.StatusOK
 
-// Progress is what a running batch tells readers.
-type Progress struct {
-	// isCommitting is set before the batch requests oracleCommitTS, which is 0 until it arrives.
-	isCommitting   atomic.Bool
-	oracleCommitTS atomic.Uint64
-	// done is closed after the outcome, if it is known, was added to the cache.
-	done chan struct{}
-}
-
-// BeginCommit must precede the request for the commit timestamp.
-func (p *Progress) BeginCommit() { p.isCommitting.Store(true) }
-
-// SetCommitTS records the timestamp from the oracle.
-func (p *Progress) SetCommitTS(oracleCommitTS protocol.Timestamp) {
-	p.oracleCommitTS.Store(uint64(oracleCommitTS))
-}
-
-// Track lets readers find the batch at startTS until finish is called.
-func (f *Finder) Track(startTS protocol.Timestamp) (progress *Progress, finish func()) {
-	progress = &Progress{done: make(chan struct{})}
-	f.runningBatches.Store(startTS, progress)
-	return progress, sync.OnceFunc(func() {
-		f.runningBatches.Delete(startTS)
-		close(progress.done)
-	})
-}
-
 // findOwnOutcome returns the outcome of one of the gateway's batches, as LookUp does, or statusUnknown.
-// It waits only for a commit that is in flight, as the read barrier would.
+// It waits only for a decision that is in flight, as the read barrier would.
 func (f *Finder) findOwnOutcome(ctx context.Context, startTS, readTS protocol.Timestamp) mvcc.Outcome {
 	if value, isRunning := f.runningBatches.Load(startTS); isRunning {
-		// A timestamp that is requested from now on is above readTS.
-		progress := value.(*Progress)
-		if !progress.isCommitting.Load() || protocol.Timestamp(progress.oracleCommitTS.Load()) > readTS {
-			return mvcc.Outcome{Status: mvcc.StatusPending}
-		}
-		select {
-		case <-progress.done:
-		case <-ctx.Done():
+		if outcome, isKnown := value.(*Progress).readOutcome(ctx, readTS); isKnown {
+			return outcome
 		}
 	}
-	if outcome, isFound := f.find(startTS); isFound {
+	if outcome := f.Find(startTS); outcome.IsDecided() {
 		return outcome
 	}
 	return mvcc.Outcome{Status: statusUnknown}
