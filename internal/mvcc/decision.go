@@ -20,6 +20,16 @@ func (l DecisionList) Append(commitTS protocol.Timestamp, members MemberSet) Dec
 	return DecisionList(appendField(binary.BigEndian.AppendUint64([]byte(l), uint64(commitTS)), []byte(members)))
 }
 
+// Contains reports whether one of the decisions has exactly members.
+func (l DecisionList) Contains(members MemberSet) bool {
+	for _, listed := range l.iterate() {
+		if listed == members {
+			return true
+		}
+	}
+	return false
+}
+
 // cut returns the first decision of a list that is not empty. A truncated one has no members.
 func (l DecisionList) cut() (commitTS protocol.Timestamp, members MemberSet, rest DecisionList) {
 	var header [timestampLength + binary.MaxVarintLen32]byte

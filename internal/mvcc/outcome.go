@@ -30,12 +30,9 @@ func (m *machine) applyCommit(commit *protocol.Commit, commitTS protocol.Timesta
 		if recorded.Excluded = recorded.Excluded.Unite(MemberSet(commit.GetExcludedMembers())); members == "" {
 			return recorded.Close(commitTS)
 		}
-		for _, listed := range recorded.Decisions.iterate() {
-			if listed == members {
-				return recorded // The command is a duplicate.
-			}
+		if !recorded.Decisions.Contains(members) { // Otherwise the command is a duplicate.
+			recorded.Decisions = recorded.Decisions.Append(commitTS, members)
 		}
-		recorded.Decisions = recorded.Decisions.Append(commitTS, members)
 		return recorded
 	})
 }

@@ -151,7 +151,7 @@ func (x *BatchResults) GetResults() []*PrewriteResult {
 // PrewriteResult tells which keys of a batch's prewrite are not known to be locked.
 type PrewriteResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// If not OK, it applies to all keys. PENDING means that the timeout has passed.
+	// If not OK, it applies to all keys. PENDING, also for some keys, means that there is no answer yet.
 	Status   CommandStatus `protobuf:"varint,1,opt,name=status,proto3,enum=tessel.CommandStatus" json:"status,omitempty"`
 	Failures []*KeyFailure `protobuf:"bytes,2,rep,name=failures,proto3" json:"failures,omitempty"`
 	// What the store knows of the regions of the unavailable keys.
@@ -293,8 +293,10 @@ type ForwardedBatch struct {
 	EarlierOutcomes    []*Resolution `protobuf:"bytes,4,rep,name=earlier_outcomes,json=earlierOutcomes,proto3" json:"earlier_outcomes,omitempty"`
 	TimeoutNanoseconds int64         `protobuf:"varint,5,opt,name=timeout_nanoseconds,json=timeoutNanoseconds,proto3" json:"timeout_nanoseconds,omitempty"`
 	TickNanoseconds    int64         `protobuf:"varint,6,opt,name=tick_nanoseconds,json=tickNanoseconds,proto3" json:"tick_nanoseconds,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The sender, which gets an OwnerReport while the call is unfinished.
+	GatewayId     uint64 `protobuf:"varint,7,opt,name=gateway_id,json=gatewayId,proto3" json:"gateway_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ForwardedBatch) Reset() {
@@ -369,6 +371,127 @@ func (x *ForwardedBatch) GetTickNanoseconds() int64 {
 	return 0
 }
 
+func (x *ForwardedBatch) GetGatewayId() uint64 {
+	if x != nil {
+		return x.GatewayId
+	}
+	return 0
+}
+
+// OwnerReport has the results that an owner has received for one gateway since its last report.
+type OwnerReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	OwnerId       uint64                 `protobuf:"varint,1,opt,name=owner_id,json=ownerId,proto3" json:"owner_id,omitempty"`
+	Batches       []*BatchProgress       `protobuf:"bytes,2,rep,name=batches,proto3" json:"batches,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OwnerReport) Reset() {
+	*x = OwnerReport{}
+	mi := &file_batch_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OwnerReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OwnerReport) ProtoMessage() {}
+
+func (x *OwnerReport) ProtoReflect() protoreflect.Message {
+	mi := &file_batch_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OwnerReport.ProtoReflect.Descriptor instead.
+func (*OwnerReport) Descriptor() ([]byte, []int) {
+	return file_batch_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *OwnerReport) GetOwnerId() uint64 {
+	if x != nil {
+		return x.OwnerId
+	}
+	return 0
+}
+
+func (x *OwnerReport) GetBatches() []*BatchProgress {
+	if x != nil {
+		return x.Batches
+	}
+	return nil
+}
+
+type BatchProgress struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	StartTs uint64                 `protobuf:"varint,1,opt,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`
+	// store_ids and results are parallel, and may be empty.
+	StoreIds      []uint64          `protobuf:"varint,2,rep,packed,name=store_ids,json=storeIds,proto3" json:"store_ids,omitempty"`
+	Results       []*PrewriteResult `protobuf:"bytes,3,rep,name=results,proto3" json:"results,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchProgress) Reset() {
+	*x = BatchProgress{}
+	mi := &file_batch_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchProgress) ProtoMessage() {}
+
+func (x *BatchProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_batch_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchProgress.ProtoReflect.Descriptor instead.
+func (*BatchProgress) Descriptor() ([]byte, []int) {
+	return file_batch_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *BatchProgress) GetStartTs() uint64 {
+	if x != nil {
+		return x.StartTs
+	}
+	return 0
+}
+
+func (x *BatchProgress) GetStoreIds() []uint64 {
+	if x != nil {
+		return x.StoreIds
+	}
+	return nil
+}
+
+func (x *BatchProgress) GetResults() []*PrewriteResult {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
 // ForwardedNotice asks the owner of stores to tell them of an outcome, or else that a transaction is still committing.
 type ForwardedNotice struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -382,7 +505,7 @@ type ForwardedNotice struct {
 
 func (x *ForwardedNotice) Reset() {
 	*x = ForwardedNotice{}
-	mi := &file_batch_proto_msgTypes[5]
+	mi := &file_batch_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -394,7 +517,7 @@ func (x *ForwardedNotice) String() string {
 func (*ForwardedNotice) ProtoMessage() {}
 
 func (x *ForwardedNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_batch_proto_msgTypes[5]
+	mi := &file_batch_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -407,7 +530,7 @@ func (x *ForwardedNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedNotice.ProtoReflect.Descriptor instead.
 func (*ForwardedNotice) Descriptor() ([]byte, []int) {
-	return file_batch_proto_rawDescGZIP(), []int{5}
+	return file_batch_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ForwardedNotice) GetStoreIds() []uint64 {
@@ -450,7 +573,7 @@ type WaitForKeyRequest struct {
 
 func (x *WaitForKeyRequest) Reset() {
 	*x = WaitForKeyRequest{}
-	mi := &file_batch_proto_msgTypes[6]
+	mi := &file_batch_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -462,7 +585,7 @@ func (x *WaitForKeyRequest) String() string {
 func (*WaitForKeyRequest) ProtoMessage() {}
 
 func (x *WaitForKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_batch_proto_msgTypes[6]
+	mi := &file_batch_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -475,7 +598,7 @@ func (x *WaitForKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitForKeyRequest.ProtoReflect.Descriptor instead.
 func (*WaitForKeyRequest) Descriptor() ([]byte, []int) {
-	return file_batch_proto_rawDescGZIP(), []int{6}
+	return file_batch_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WaitForKeyRequest) GetKey() []byte {
@@ -501,7 +624,7 @@ type WaitForKeyResponse struct {
 
 func (x *WaitForKeyResponse) Reset() {
 	*x = WaitForKeyResponse{}
-	mi := &file_batch_proto_msgTypes[7]
+	mi := &file_batch_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -513,7 +636,7 @@ func (x *WaitForKeyResponse) String() string {
 func (*WaitForKeyResponse) ProtoMessage() {}
 
 func (x *WaitForKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_batch_proto_msgTypes[7]
+	mi := &file_batch_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -526,7 +649,7 @@ func (x *WaitForKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitForKeyResponse.ProtoReflect.Descriptor instead.
 func (*WaitForKeyResponse) Descriptor() ([]byte, []int) {
-	return file_batch_proto_rawDescGZIP(), []int{7}
+	return file_batch_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WaitForKeyResponse) GetRegionError() *RegionError {
@@ -548,7 +671,7 @@ type OutcomeHints struct {
 
 func (x *OutcomeHints) Reset() {
 	*x = OutcomeHints{}
-	mi := &file_batch_proto_msgTypes[8]
+	mi := &file_batch_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -560,7 +683,7 @@ func (x *OutcomeHints) String() string {
 func (*OutcomeHints) ProtoMessage() {}
 
 func (x *OutcomeHints) ProtoReflect() protoreflect.Message {
-	mi := &file_batch_proto_msgTypes[8]
+	mi := &file_batch_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -573,7 +696,7 @@ func (x *OutcomeHints) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeHints.ProtoReflect.Descriptor instead.
 func (*OutcomeHints) Descriptor() ([]byte, []int) {
-	return file_batch_proto_rawDescGZIP(), []int{8}
+	return file_batch_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *OutcomeHints) GetPendingStartTimestamps() []uint64 {
@@ -612,14 +735,23 @@ const file_batch_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\rR\x02to\x12-\n" +
 	"\x06status\x18\x03 \x01(\x0e2\x15.tessel.CommandStatusR\x06status\x12\x18\n" +
-	"\amembers\x18\x04 \x01(\fR\amembers\"\x90\x02\n" +
+	"\amembers\x18\x04 \x01(\fR\amembers\"\xaf\x02\n" +
 	"\x0eForwardedBatch\x12(\n" +
 	"\x06header\x18\x01 \x01(\v2\x10.tessel.PrewriteR\x06header\x12\x1b\n" +
 	"\tstore_ids\x18\x02 \x03(\x04R\bstoreIds\x12\x1c\n" +
 	"\tmutations\x18\x03 \x03(\fR\tmutations\x12=\n" +
 	"\x10earlier_outcomes\x18\x04 \x03(\v2\x12.tessel.ResolutionR\x0fearlierOutcomes\x12/\n" +
 	"\x13timeout_nanoseconds\x18\x05 \x01(\x03R\x12timeoutNanoseconds\x12)\n" +
-	"\x10tick_nanoseconds\x18\x06 \x01(\x03R\x0ftickNanoseconds\"\xab\x01\n" +
+	"\x10tick_nanoseconds\x18\x06 \x01(\x03R\x0ftickNanoseconds\x12\x1d\n" +
+	"\n" +
+	"gateway_id\x18\a \x01(\x04R\tgatewayId\"Y\n" +
+	"\vOwnerReport\x12\x19\n" +
+	"\bowner_id\x18\x01 \x01(\x04R\aownerId\x12/\n" +
+	"\abatches\x18\x02 \x03(\v2\x15.tessel.BatchProgressR\abatches\"y\n" +
+	"\rBatchProgress\x12\x19\n" +
+	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x1b\n" +
+	"\tstore_ids\x18\x02 \x03(\x04R\bstoreIds\x120\n" +
+	"\aresults\x18\x03 \x03(\v2\x16.tessel.PrewriteResultR\aresults\"\xab\x01\n" +
 	"\x0fForwardedNotice\x12\x1b\n" +
 	"\tstore_ids\x18\x01 \x03(\x04R\bstoreIds\x12,\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x12.tessel.ResolutionR\aoutcome\x12\"\n" +
@@ -646,41 +778,45 @@ func file_batch_proto_rawDescGZIP() []byte {
 	return file_batch_proto_rawDescData
 }
 
-var file_batch_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_batch_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_batch_proto_goTypes = []any{
 	(*BatchWrites)(nil),        // 0: tessel.BatchWrites
 	(*BatchResults)(nil),       // 1: tessel.BatchResults
 	(*PrewriteResult)(nil),     // 2: tessel.PrewriteResult
 	(*KeyFailure)(nil),         // 3: tessel.KeyFailure
 	(*ForwardedBatch)(nil),     // 4: tessel.ForwardedBatch
-	(*ForwardedNotice)(nil),    // 5: tessel.ForwardedNotice
-	(*WaitForKeyRequest)(nil),  // 6: tessel.WaitForKeyRequest
-	(*WaitForKeyResponse)(nil), // 7: tessel.WaitForKeyResponse
-	(*OutcomeHints)(nil),       // 8: tessel.OutcomeHints
-	(*Prewrite)(nil),           // 9: tessel.Prewrite
-	(*Resolution)(nil),         // 10: tessel.Resolution
-	(CommandStatus)(0),         // 11: tessel.CommandStatus
-	(*RegionRoute)(nil),        // 12: tessel.RegionRoute
-	(*RegionError)(nil),        // 13: tessel.RegionError
+	(*OwnerReport)(nil),        // 5: tessel.OwnerReport
+	(*BatchProgress)(nil),      // 6: tessel.BatchProgress
+	(*ForwardedNotice)(nil),    // 7: tessel.ForwardedNotice
+	(*WaitForKeyRequest)(nil),  // 8: tessel.WaitForKeyRequest
+	(*WaitForKeyResponse)(nil), // 9: tessel.WaitForKeyResponse
+	(*OutcomeHints)(nil),       // 10: tessel.OutcomeHints
+	(*Prewrite)(nil),           // 11: tessel.Prewrite
+	(*Resolution)(nil),         // 12: tessel.Resolution
+	(CommandStatus)(0),         // 13: tessel.CommandStatus
+	(*RegionRoute)(nil),        // 14: tessel.RegionRoute
+	(*RegionError)(nil),        // 15: tessel.RegionError
 }
 var file_batch_proto_depIdxs = []int32{
-	9,  // 0: tessel.BatchWrites.prewrites:type_name -> tessel.Prewrite
-	10, // 1: tessel.BatchWrites.outcomes:type_name -> tessel.Resolution
+	11, // 0: tessel.BatchWrites.prewrites:type_name -> tessel.Prewrite
+	12, // 1: tessel.BatchWrites.outcomes:type_name -> tessel.Resolution
 	2,  // 2: tessel.BatchResults.results:type_name -> tessel.PrewriteResult
-	11, // 3: tessel.PrewriteResult.status:type_name -> tessel.CommandStatus
+	13, // 3: tessel.PrewriteResult.status:type_name -> tessel.CommandStatus
 	3,  // 4: tessel.PrewriteResult.failures:type_name -> tessel.KeyFailure
-	12, // 5: tessel.PrewriteResult.routes:type_name -> tessel.RegionRoute
-	11, // 6: tessel.KeyFailure.status:type_name -> tessel.CommandStatus
-	9,  // 7: tessel.ForwardedBatch.header:type_name -> tessel.Prewrite
-	10, // 8: tessel.ForwardedBatch.earlier_outcomes:type_name -> tessel.Resolution
-	10, // 9: tessel.ForwardedNotice.outcome:type_name -> tessel.Resolution
-	13, // 10: tessel.WaitForKeyResponse.region_error:type_name -> tessel.RegionError
-	10, // 11: tessel.OutcomeHints.outcomes:type_name -> tessel.Resolution
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	14, // 5: tessel.PrewriteResult.routes:type_name -> tessel.RegionRoute
+	13, // 6: tessel.KeyFailure.status:type_name -> tessel.CommandStatus
+	11, // 7: tessel.ForwardedBatch.header:type_name -> tessel.Prewrite
+	12, // 8: tessel.ForwardedBatch.earlier_outcomes:type_name -> tessel.Resolution
+	6,  // 9: tessel.OwnerReport.batches:type_name -> tessel.BatchProgress
+	2,  // 10: tessel.BatchProgress.results:type_name -> tessel.PrewriteResult
+	12, // 11: tessel.ForwardedNotice.outcome:type_name -> tessel.Resolution
+	15, // 12: tessel.WaitForKeyResponse.region_error:type_name -> tessel.RegionError
+	12, // 13: tessel.OutcomeHints.outcomes:type_name -> tessel.Resolution
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_batch_proto_init() }
@@ -696,7 +832,7 @@ func file_batch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_batch_proto_rawDesc), len(file_batch_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

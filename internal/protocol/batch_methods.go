@@ -16,6 +16,12 @@ var GatewayReadBatches = transport.NewMethod[OutcomesRequest, OutcomesResponse](
 // GatewayListCommits asks a gateway about all of its running commits.
 var GatewayListCommits = transport.NewMethod[OutcomesRequest, OutcomeHints]("gateway.ListCommits", transport.ClassControl)
 
+// GatewayAcceptReport carries an owner's results for the batches of a gateway.
+var GatewayAcceptReport = transport.NewStream[OwnerReport]("gateway.AcceptReport", transport.ClassDefault)
+
+// OwnerAcceptEarlyResults lets the handler of StoreWriteBatches report the regions that are done while others are slow. The response is empty.
+var OwnerAcceptEarlyResults = transport.NewCallback[BatchResults, BatchResults]("owner.AcceptEarlyResults")
+
 // The services of a gateway as the owner of stores.
 var (
 	OwnerForwardBatch  = transport.NewMethod[ForwardedBatch, BatchResults]("owner.ForwardBatch", transport.ClassDefault)

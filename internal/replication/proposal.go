@@ -14,7 +14,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tessel/internal/protocol"
-	"tessel/internal/syncutil"
 )
 
 const (
@@ -114,17 +113,32 @@ func (h *Host) proposeAndWait(ctx context.Context, proposal queuedProposal) (any
 
 // ProposeAll is Propose for many proposals at once. The results are in the order of proposals.
 func (h *Host) ProposeAll(ctx context.Context, proposals []Proposal) []Result {
-	var mutex sync.Mutex
-	results, pendingCount, done := make([]Result, len(proposals)), len(proposals), syncutil.NewSignal()
+	return h.StartProposals(proposals).Wait(ctx)
+}
+
+// RunningProposals collects the results of StartProposals.
+type RunningProposals struct {
+	mutex        sync.Mutex
+	results      []Result
+	pendingCount int
+	done         chan struct{}
+}
+
+// StartProposals is ProposeAll without the wait.
+func (h *Host) StartProposals(proposals []Proposal) *RunningProposals {
+	p := &RunningProposals{results: make([]Result, len(proposals)), pendingCount: len(proposals), done: make(chan struct{})}
+	if len(proposals) == 0 {
+		close(p.done)
+	}
 	output := dispatcher{host: h}
 	for i, proposal := range proposals {
-		results[i].Err = ErrOutcomeUnknown
+		p.results[i].Err = ErrUnfinished
 		replica := h.enqueueProposal(queuedProposal{Proposal: proposal, done: func(result Result) {
-			mutex.Lock()
-			defer mutex.Unlock()
-			results[i] = result
-			if pendingCount--; pendingCount == 0 {
-				done.Notify()
+			p.mutex.Lock()
+			defer p.mutex.Unlock()
+			p.results[i] = result
+			if p.pendingCount--; p.pendingCount == 0 {
+				close(p.done)
 			}
 		}})
 		if replica != nil {
@@ -132,12 +146,22 @@ func (h *Host) ProposeAll(ctx context.Context, proposals []Proposal) []Result {
 		}
 	}
 	output.flush()
-	if len(proposals) == 0 || done.Wait(ctx) {
-		return results
+	return p
+}
+
+// ErrUnfinished is the error of a proposal that has no result yet.
+var ErrUnfinished = fmt.Errorf("%w: the proposal has no result yet", ErrOutcomeUnknown)
+
+// Wait returns the results once all have arrived or ctx has ended. It may be called again.
+func (p *RunningProposals) Wait(ctx context.Context) []Result {
+	select {
+	case <-p.done:
+		return p.results
+	case <-ctx.Done():
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		return slices.Clone(p.results)
 	}
-	mutex.Lock()
-	defer mutex.Unlock()
-	return slices.Clone(results)
 }
 
 // enqueueProposal returns the replica to schedule, or nil.

@@ -61,6 +61,9 @@ func (s *Store) getRelays() *relayList {
 	return nil
 }
 
+// HasRelays reports whether Call would send its request through another store.
+func (s *Store) HasRelays() bool { return s.getRelays() != nil }
+
 // chooseRelays reports whether s, which has failed or is suspected, has relays. If it has none, it takes them from candidateIDs.
 func (s *Store) chooseRelays(candidateIDs []protocol.NodeID) bool {
 	if s.isAwaited.Store(true); s.relays.Load() != nil {

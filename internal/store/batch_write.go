@@ -13,15 +13,21 @@ import (
 	"tessel/internal/store/rowlock"
 )
 
-// maxEpochAttemptCount bounds the proposals of a prewrite that splits and moves overtake.
-const maxEpochAttemptCount = 3
+const (
+	// maxEpochAttemptCount bounds the proposals of a prewrite that splits and moves overtake.
+	maxEpochAttemptCount = 3
+	// slowRegionTimeout is how long the results of a request wait for its slowest region before they are reported without it.
+	slowRegionTimeout = 30 * time.Millisecond
+)
 
 // prewritePart is the mutations of a batch's prewrite at the indexes [from, to).
 type prewritePart struct {
 	prewrite  *protocol.Prewrite
 	mutations mvcc.MutationList
-	result    *protocol.PrewriteResult
-	from, to  int
+	// result is that of the whole prewrite, at resultIndex of the response.
+	result      *protocol.PrewriteResult
+	resultIndex int
+	from, to    int
 	// rowLockedIndexes has the mutations of the whole prewrite that a row lock refuses.
 	rowLockedIndexes []int
 	// region has the keys of a part that cutPart has returned.
@@ -29,8 +35,9 @@ type prewritePart struct {
 	// sharesEntry is set if an earlier part of the request has the same region.
 	sharesEntry bool
 	// data is the command, or nil if all keys are refused.
-	data     []byte
-	refusals []mvcc.KeyFailure
+	data          []byte
+	refusals      []mvcc.KeyFailure
+	proposalIndex int
 }
 
 func (p *prewritePart) failAll(status mvcc.Status) {
@@ -73,7 +80,7 @@ func (s *Store) handleWriteBatches(ctx context.Context, request *protocol.BatchW
 			return nil, err
 		}
 		response.Results[i] = &protocol.PrewriteResult{}
-		pending[i] = prewritePart{prewrite: prewrite, mutations: mutations, result: response.Results[i], to: mutations.Len()}
+		pending[i] = prewritePart{prewrite: prewrite, mutations: mutations, result: response.Results[i], resultIndex: i, to: mutations.Len()}
 		pending[i].rowLockedIndexes = s.rowLocks.AdmitPrewrite(mutations, &admissions)
 	}
 	for attempt := 1; len(pending) > 0; attempt++ {
@@ -94,7 +101,7 @@ func (s *Store) handleWriteBatches(ctx context.Context, request *protocol.BatchW
 		if err != nil {
 			return nil, err
 		}
-		pending = s.proposeParts(ctx, parts, attempt < maxEpochAttemptCount)
+		pending = s.proposeParts(ctx, response, parts, attempt < maxEpochAttemptCount)
 	}
 	return response, nil
 }
@@ -177,7 +184,7 @@ func (p *prewritePart) findRefusal(index int, mutation *mvcc.Mutation, isDiskFul
 
 // proposeParts records the results of the parts, except of those that it returns to be cut again. Each
 // region's entry starts with the resolutions that the store knows, so they need no entry of their own.
-func (s *Store) proposeParts(ctx context.Context, parts []prewritePart, mayRetry bool) (overtaken []prewritePart) {
+func (s *Store) proposeParts(ctx context.Context, response *protocol.BatchResults, parts []prewritePart, mayRetry bool) (overtaken []prewritePart) {
 	proposals := make([]replication.Proposal, 0, 2*len(parts))
 	for i := range parts {
 		if parts[i].sharesEntry {
@@ -187,29 +194,52 @@ func (s *Store) proposeParts(ctx context.Context, parts []prewritePart, mayRetry
 		}
 	}
 	resolutionCount := len(proposals)
-	for i := range parts {
-		if part := &parts[i]; part.data != nil {
-			proposals = append(proposals, replication.Proposal{RegionID: part.region.ID(), Epoch: protocol.Epoch(part.region.Epoch), Data: part.data})
-		}
-	}
-	results := s.host.ProposeAll(ctx, proposals)
-	for _, result := range results[:resolutionCount] {
-		s.resolver.acceptResult(result)
-	}
-	results = results[resolutionCount:]
+	unfinished := parts[:0]
 	for _, part := range parts {
-		if part.data == nil {
+		if part.proposalIndex = len(proposals); part.data == nil {
 			part.failKeys(part.refusals)
 			continue
 		}
-		result := results[0]
-		if results = results[1:]; mayRetry && isStaleEpoch(result.Err) {
-			overtaken = append(overtaken, part)
-		} else {
-			s.recordPartResult(ctx, &part, result)
+		unfinished = append(unfinished, part)
+		proposals = append(proposals, replication.Proposal{RegionID: part.region.ID(), Epoch: protocol.Epoch(part.region.Epoch), Data: part.data})
+	}
+	for running := s.host.StartProposals(proposals); ; {
+		waitCtx, cancel := context.WithTimeout(ctx, slowRegionTimeout)
+		results, previousCount := running.Wait(waitCtx), len(unfinished)
+		cancel()
+		hasTimedOut := ctx.Err() != nil
+		unfinished = slices.DeleteFunc(unfinished, func(part prewritePart) bool {
+			switch result := results[part.proposalIndex]; {
+			case errors.Is(result.Err, replication.ErrUnfinished) && !hasTimedOut:
+				return false
+			case mayRetry && isStaleEpoch(result.Err):
+				overtaken = append(overtaken, part)
+			default:
+				s.recordPartResult(&part, result)
+			}
+			return true
+		})
+		if len(unfinished) == 0 {
+			for _, result := range results[:resolutionCount] {
+				s.resolver.acceptResult(result)
+			}
+			return overtaken
+		} else if len(unfinished) < previousCount {
+			reportEarlyResults(ctx, response, slices.Concat(unfinished, overtaken))
 		}
 	}
-	return overtaken
+}
+
+// reportEarlyResults sends the caller, if that accepts it, the response in which the keys of unfinished are pending.
+func reportEarlyResults(ctx context.Context, response *protocol.BatchResults, unfinished []prewritePart) {
+	if protocol.OwnerAcceptEarlyResults.IsOffered(ctx) {
+		early := response.CloneVT()
+		for _, part := range unfinished {
+			part.result = early.Results[part.resultIndex]
+			part.failAll(mvcc.StatusPending)
+		}
+		_, _ = protocol.OwnerAcceptEarlyResults.Call(ctx, early) // The response repeats it.
+	}
 }
 
 func isStaleEpoch(err error) bool {
@@ -217,11 +247,11 @@ func isStaleEpoch(err error) bool {
 	return isRejected && rejection.Code == protocol.RegionErrorCode_REGION_ERROR_CODE_STALE_EPOCH
 }
 
-func (s *Store) recordPartResult(ctx context.Context, part *prewritePart, proposed replication.Result) {
+func (s *Store) recordPartResult(part *prewritePart, proposed replication.Result) {
 	part.failKeys(part.refusals)
 	applied, _ := proposed.Value.(mvcc.Result)
 	switch {
-	case errors.Is(proposed.Err, replication.ErrOutcomeUnknown) && ctx.Err() != nil:
+	case errors.Is(proposed.Err, replication.ErrUnfinished):
 		part.failAll(mvcc.StatusPending)
 	// A region that has split between the look-up of its replica and that of its descriptor finds the keys invalid.
 	case proposed.Err != nil || applied.Status == mvcc.StatusInvalid:

@@ -10,6 +10,8 @@ const (
 	OrphanedLockLimit = 5 * time.Second
 	// LockTTL is how long after a prewrite or a heartbeat others may roll a transaction back.
 	LockTTL = 2500 * time.Millisecond
+	// BatchPrewriteTimeout is how long a member of a batch holds its other locks while a store does not answer for one of its keys.
+	BatchPrewriteTimeout = LockTTL
 	// LockHeartbeatInterval separates the extensions of a primary lock.
 	LockHeartbeatInterval = 500 * time.Millisecond
 	// LivenessNoticeInterval separates the notices of a slow commit to the stores with its locks. Each is valid for LockTTL.

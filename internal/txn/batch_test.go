@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -77,49 +76,6 @@ func TestRetryOfARolledBackAttemptHasAnotherStartTimestamp(t *testing.T) {
 		_, err = commit.Resume(nil)
 		require.NoError(f.T, err)
 		f.RequireCounters(f.GetTimestamp(), 100, 1, 100, 1)
-	})
-}
-
-func TestHintsCallACommitPendingOnlyIfItCannotPrecedeTheRead(t *testing.T) {
-	txntest.Run(t, testcluster.Options{}, func(f *txntest.Fixture) {
-		writer := f.NewClient("writer").Transactions
-		// Afterwards the leaders are balanced and the writer has its routes, so its next prewrite needs no answer of meta.
-		time.Sleep(10 * time.Second)
-		f.Commit(f.BeginPut(writer, 0, txntest.LeftRow))
-		transaction := f.Begin(writer)
-		require.NoError(f.T, transaction.Increment(txntest.EncodeKey(txntest.LeftRow), f.EncodeDeltas(1)))
-		isPending := func(readTS protocol.Timestamp) bool {
-			hints, err := writer.Outcomes.ListCommits(f.T.Context(), &protocol.OutcomesRequest{ReadTs: uint64(readTS)})
-			require.NoError(f.T, err)
-			require.Empty(f.T, hints.Outcomes)
-			return len(hints.PendingStartTimestamps) > 0
-		}
-		delayWrites(f, 200*time.Millisecond, func(source, destination string) bool {
-			return strings.HasPrefix(source, "meta") && destination == "writer"
-		})
-		commit := f.StartCommit(transaction)
-		f.WaitUntil("the row is locked", func() bool { return len(f.ListLocks()) > 0 })
-		time.Sleep(20 * time.Millisecond)
-		assert.False(f.T, isPending(f.GetTimestamp()), "the commit timestamp may be issued, and on its way")
-
-		oracleCommitTS := commit.WaitUntilPaused().OracleCommitTS
-		assert.True(f.T, isPending(oracleCommitTS-1))
-		assert.False(f.T, isPending(oracleCommitTS))
-		_, err := commit.Resume(nil)
-		require.NoError(f.T, err)
-	})
-}
-
-// A lone commit may pause for long after it has its timestamp, so its gateway stops answering for it.
-func TestHintsOmitALoneCommitThatHasItsTimestamp(t *testing.T) {
-	txntest.Run(t, testcluster.Options{}, func(f *txntest.Fixture) {
-		transaction := f.BeginPut(f.Transactions, 1, txntest.LeftRow)
-		transaction.HasLowestKeyAsPrimary = true
-		commit := f.StartCommit(transaction).WaitUntilPaused()
-		hints, err := f.Transactions.Outcomes.ListCommits(f.T.Context(), &protocol.OutcomesRequest{ReadTs: uint64(f.GetTimestamp())})
-		assert.Empty(f.T, hints.GetPendingStartTimestamps())
-		_, commitErr := commit.Resume(nil)
-		require.NoError(f.T, errors.Join(err, commitErr))
 	})
 }
 

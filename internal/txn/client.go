@@ -52,7 +52,7 @@ func (c *Client) Close() { c.commits.Close() }
 // ServeAsOwner makes a gateway's server forward the batches of other gateways, and answer for outcomes. It must precede all other calls.
 func (c *Client) ServeAsOwner(server *transport.Server, gatewayID protocol.NodeID) {
 	c.Outcomes.Serve(server, gatewayID)
-	c.commits.Links.Serve(server)
+	c.commits.Links.Serve(server, gatewayID)
 }
 
 // FindCommit is that of the client's commit.Coordinator.

@@ -130,15 +130,14 @@ func (t *Transaction) commitWriteOnly(ctx context.Context, mutations []mvcc.Muta
 
 // commitInBatch is an attemptFunc.
 func (t *Transaction) commitInBatch(ctx context.Context, mutations []mvcc.Mutation, beforeCommit BeforeCommit) (protocol.Timestamp, error) {
-	resolution, err := t.client.batches.Commit(ctx, batch.Request{
+	commitTS, resolution, err := t.client.batches.Commit(ctx, batch.Request{
 		Start: t.getStart(), Priority: t.priority, EarlierOutcomes: t.earlierOutcomes, ProcessID: t.ProcessID,
 		Mutations: mutations, SizeBytes: t.buffer.sizeBytes, BeforeCommit: beforeCommit, IsUrgent: t.hasWaitedForLock,
 	})
 	if err != nil {
 		t.recordFailedAttempt(resolution)
-		return 0, err
 	}
-	return protocol.Timestamp(resolution.GetCommitTs()), nil
+	return commitTS, err
 }
 
 func (a *attempt) getStart() commit.Start {

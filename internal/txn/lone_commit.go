@@ -88,7 +88,7 @@ func (c *loneCommit) run(ctx context.Context, beforeCommit BeforeCommit) (protoc
 	case abandonment == AbandonBeforePrimary:
 		return 0, ErrAbandoned
 	default:
-		if outcome, _, err = c.Commit(ctx, oracleCommitTS, "", beforeCommit); !outcome.IsDecided() || abandonment == AbandonAfterPrimary {
+		if outcome, _, err = c.Commit(ctx, commit.Decision{OracleCommitTS: oracleCommitTS, Check: beforeCommit}); !outcome.IsDecided() || abandonment == AbandonAfterPrimary {
 			return outcome.CommitTS, err
 		}
 	}

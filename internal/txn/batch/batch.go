@@ -1,8 +1,8 @@
 package batch
 
 import (
-	"bytes"
 	"context"
+	"errors"
 	"math"
 	"slices"
 	"time"
@@ -10,106 +10,48 @@ import (
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
-	"tessel/internal/timeouts"
 	"tessel/internal/txn/commit"
-	"tessel/internal/txn/outcome"
 )
 
 const (
-	// fullBatchBytes is the size at which a batch takes no more members.
-	fullBatchBytes = 2 << 20
 	// batchPriority makes every other transaction wait for a batch's locks. A batch waits for none, so no cycle can form.
 	batchPriority = math.MaxUint64
+	// stragglerTimeout is how long a member whose keys are locked waits for the others, to share their decision.
+	stragglerTimeout = 10 * time.Millisecond
 )
 
-// batch commits the members that were queued during one tick as one physical transaction. Each member whose
-// keys are all locked by the deadline commits, and the outcome record excludes the others. So a conflict, a
-// slow store or an unavailable region fails only the members that write there.
+// batch commits the members that were queued during one tick as one physical transaction. It decides about each member soon after the
+// stores have answered for its keys. So a conflict, a slow store or an unavailable region affects only the members that write there.
 type batch struct {
 	commit.Committer
-	queue    *Queue
-	members  []*member
-	progress *outcome.Progress
+	prewriteState
+	queue   *Queue
+	members []*member
+	grants  grantSet
 	// mutations has those of all members in key order, with one for each key.
 	mutations []mvcc.Mutation
-	// shares has the mutations that were sent to each store.
-	shares []routing.KeyBatch[mvcc.Mutation]
-	// hasOwnPrimary is set if the primary key is no member's.
-	hasOwnPrimary bool
-	// primaryFailure is set if the primary key is not known to be locked.
-	primaryFailure *commit.KeyFailure
-	// refusedMember, if not nil, has failed the repetition of its check.
-	refusedMember *member
+	// outcomeRange has the primary key. It is nil if that is a key of the only member.
+	outcomeRange *outcomeRange
+	sendTime     time.Time
+	// outcome has the decisions whose results have arrived, and the members that have failed.
+	outcome mvcc.Outcome
 }
 
 // commitBatch finishes every member.
-func (q *Queue) commitBatch(members []*member, tick time.Duration) {
-	commit.ObserveSince(q.Metrics.QueueSeconds, members[0].queueTime)
+func (q *Queue) commitBatch(members []*member, tick time.Duration, grants grantSet) {
+	defer q.credits.release(grants)
 	q.Metrics.BatchSize.Observe(float64(len(members)))
-	b := &batch{members: members}
-	b.Coordinator, b.Tick, b.queue = q.Coordinator, tick, q
-	outcome, err := b.run(q.Context())
-	for _, finished := range members {
-		if finished.err == nil {
-			finished.err = err
-		} else if outcome.GetCommitTs() != 0 {
-			q.Metrics.ExcludedMembers.Inc()
-		}
-		finished.outcome = outcome
-		close(finished.done)
+	b := &batch{queue: q, members: members, grants: grants, outcome: mvcc.Outcome{Status: mvcc.StatusPending}}
+	b.Coordinator, b.Tick = q.Coordinator, tick
+	for index, added := range members {
+		added.index = uint32(index)
 	}
-}
-
-// run returns the outcome, if it has sent a prewrite and knows one, and the error of the members that have none of their own.
-func (b *batch) run(ctx context.Context) (*protocol.Resolution, error) {
-	if err := b.prepare(ctx); err != nil || len(b.mutations) == 0 {
-		return nil, err
+	if err := b.prepare(q.Context()); err != nil || len(b.mutations) == 0 {
+		failMembers(members, err)
+		b.finishMembers(members, nil)
+		return
 	}
-	progress, finish := b.Coordinator.Outcomes.Track(b.StartTS)
-	defer finish()
-	b.progress = progress
-	processID := b.members[0].ProcessID
-	if len(b.members) > 1 {
-		processID = 0
-	}
-	defer b.RegisterCommit(processID)()
-	stopHeartbeats := b.StartHeartbeats(ctx)
-	defer stopHeartbeats()
-	start := time.Now()
-	b.prewrite()
-	prewriteEnd := commit.ObserveSince(b.Coordinator.Metrics.PrewriteSeconds, start)
-	oracleCommitTS, err := b.claimMembers(ctx)
-	if err != nil {
-		// No commit was sent, so the locks can be rolled back even if the primary's region does not answer.
-		b.Coordinator.Go(func() { _, _ = b.RollBack(ctx) })
-		return b.publishOutcome(mvcc.NewOutcome(0, "")), err
-	}
-	commit.ObserveSince(b.Coordinator.Metrics.TimestampSeconds, prewriteEnd)
-	excluded := mvcc.NewMemberSet(len(b.members), func(index int) bool { return b.members[index].err != nil })
-	var check commit.Check
-	if slices.ContainsFunc(b.members, func(candidate *member) bool { return candidate.err == nil && candidate.BeforeCommit != nil }) {
-		check = b.repeatChecks
-	}
-	outcome, resolvedSpan, err := b.Commit(ctx, b.progress.BeginDecision(oracleCommitTS), excluded, check)
-	b.reviseOutcomeRange(err != nil)
-	if outcome.Status == mvcc.StatusRolledBack && b.refusedMember != nil {
-		b.refusedMember.err, err = err, &commit.KeyFailure{Key: b.PrimaryKey, Status: mvcc.StatusPending}
-	}
-	switch {
-	case !outcome.IsDecided():
-		return nil, err
-	case resolvedSpan.ContainsKey(b.mutations[0].Key) && resolvedSpan.ContainsKey(b.mutations[len(b.mutations)-1].Key):
-		return outcome.NewResolution(b.StartTS), err
-	default:
-		return b.publishOutcome(outcome), err
-	}
-}
-
-func (b *batch) publishOutcome(outcome mvcc.Outcome) *protocol.Resolution {
-	b.Coordinator.Outcomes.Add(b.StartTS, outcome)
-	resolution := outcome.NewResolution(b.StartTS)
-	b.NotifyStores(resolution)
-	return resolution
+	b.run(q.Context())
 }
 
 // prepare sets the mutations and the identity of the transaction.
@@ -123,13 +65,12 @@ func (b *batch) prepare(ctx context.Context) (err error) {
 			newest = candidate.Start
 		}
 	}
-	if !newest.IsUsable(b.mutations) || len(b.members) > 1 && b.Coordinator.Outcomes.IsHinted(newest.Timestamp) {
+	if !newest.IsUsable(b.mutations) {
 		if newest, err = b.Coordinator.TakeStart(ctx); err != nil {
 			return err
 		}
 	}
-	b.StartTS, b.StartTime = newest.Timestamp, newest.Time
-	if b.hasOwnPrimary = len(b.members) > 1; b.hasOwnPrimary {
+	if b.StartTS, b.StartTime = newest.Timestamp, newest.Time; len(b.members) > 1 {
 		b.Priority = batchPriority
 		b.addPrimaryLock()
 	} else {
@@ -138,129 +79,192 @@ func (b *batch) prepare(ctx context.Context) (err error) {
 	return nil
 }
 
-// prewrite fails each member that has a key that is not known to be locked.
-func (b *batch) prewrite() {
-	router, timeout := b.Coordinator.Router, b.queue.deadlines.getTimeout(b.Tick)
-	if len(b.members) == 1 {
-		timeout = max(timeout, timeouts.LockTTL) // It delays nobody.
-	}
-	request := &protocol.ForwardedBatch{Header: b.NewPrewrite(), TimeoutNanoseconds: int64(timeout), TickNanoseconds: int64(b.Tick)}
-	for _, retried := range b.members {
-		if earlier := retried.EarlierOutcomes; len(earlier) > 0 && !slices.Contains(request.EarlierOutcomes, earlier[len(earlier)-1]) {
-			request.EarlierOutcomes = append(request.EarlierOutcomes, earlier[len(earlier)-1])
-		}
-	}
-	// As in a second attempt, a leader that only meta suspects gets its keys. Members do not choose other replicas.
-	shares, unrouted := routing.GroupKeys(router, b.mutations, commit.GetMutationKey, protocol.ReplicaRead_REPLICA_READ_LEADER, 1)
-	for i := range unrouted {
-		b.failMutation(&unrouted[i], &commit.KeyFailure{Key: unrouted[i].Key, Status: mvcc.StatusUnavailable})
-	}
-	b.shares, request.StoreIds, request.Mutations = shares, make([]uint64, len(shares)), make([][]byte, len(shares))
-	for i, share := range shares {
-		request.StoreIds[i] = uint64(share.Store.ID)
-		for _, region := range share.Regions {
-			request.Mutations[i] = commit.AppendMutations(request.Mutations[i], region.Items)
-		}
-	}
-	b.AddStores(request.StoreIds...)
-	start := time.Now()
-	for i, result := range b.Coordinator.Links.Prewrite(request) {
-		b.acceptResult(shares[i], result)
-	}
-	lateCount := 0
-	for _, candidate := range b.members {
-		if failure, isFailure := candidate.err.(*commit.KeyFailure); isFailure && failure.Status == mvcc.StatusPending { //nolint:errorlint // It is never wrapped.
-			lateCount++
-		}
-	}
-	b.Coordinator.Metrics.LateMembers.Add(float64(lateCount))
-	latency := time.Since(start)
+func (b *batch) run(ctx context.Context) {
+	progress, finishTracking := b.Coordinator.Outcomes.Track(b.StartTS)
+	defer finishTracking()
+	b.Progress = progress
+	processID := b.members[0].ProcessID
 	if len(b.members) > 1 {
-		b.queue.deadlines.recordLateShare(timeout, float64(lateCount)/float64(len(b.members)))
-	} else {
-		// A lone member's wait for one slow store shows no overload, but its quick answer shows that one has ended.
-		latency = min(latency, b.queue.deadlines.getLatency())
+		processID = 0
 	}
-	b.queue.deadlines.recordLatency(latency)
-}
-
-func (b *batch) acceptResult(share routing.KeyBatch[mvcc.Mutation], result *protocol.PrewriteResult) {
-	failures := result.Failures
-	if result.Status != mvcc.StatusOK {
-		failures = []*protocol.KeyFailure{{To: math.MaxUint32, Status: result.Status}}
-	}
-	if len(result.Routes) > 0 {
-		b.Coordinator.Router.UpdateRoutes(result.Routes)
-	}
-	for _, failure := range failures {
-		offset := 0
-		for _, group := range share.Regions {
-			for i := max(int(failure.From)-offset, 0); i < min(int(failure.To)-offset, len(group.Items)); i++ {
-				failed := &commit.KeyFailure{Key: group.Items[i].Key, Status: failure.Status, Members: mvcc.MemberSet(failure.Members)}
-				if failure.Status == mvcc.StatusUnavailable {
-					failed.Region = group.Region
-				}
-				b.failMutation(&group.Items[i], failed)
+	defer b.RegisterCommit(processID)()
+	defer b.StartHeartbeats(ctx)()
+	defer b.startPrewrite()()
+	for isLast := false; !isLast; {
+		var settled []*member
+		settled, isLast = b.awaitMembers(ctx)
+		needsNotice, err := b.decide(ctx, settled, isLast)
+		if !isLast && (err != nil || b.outcome.IsDecided()) {
+			// The batch takes no further decision. The others have certainly not committed.
+			b.failPendingKeys()
+			rest, _ := b.awaitMembers(ctx)
+			failMembers(rest, b.newRetryFailure())
+			settled, isLast = append(settled, rest...), true
+			b.exclude(rest)
+		}
+		var resolution *protocol.Resolution
+		if b.outcome.GetRevision() > 0 {
+			if resolution = b.outcome.NewResolution(b.StartTS); needsNotice {
+				b.Coordinator.Outcomes.Add(b.StartTS, b.outcome)
+				b.notifyStores(resolution, settled)
 			}
-			offset += len(group.Items)
+		}
+		if isLast {
+			b.reviseOutcomeRange(err != nil)
+		}
+		b.finishMembers(settled, resolution)
+	}
+}
+
+// newRetryFailure returns the error of a member that may join a later batch at once, because that has another primary key.
+func (b *batch) newRetryFailure() error {
+	return &commit.KeyFailure{Key: b.PrimaryKey, Status: mvcc.StatusPending}
+}
+
+// failMembers gives err to those of members that have no error.
+func failMembers(members []*member, err error) {
+	for _, candidate := range members {
+		if candidate.err == nil {
+			candidate.err = err
 		}
 	}
 }
 
-func (b *batch) failMutation(mutation *mvcc.Mutation, failure *commit.KeyFailure) {
-	if b.hasOwnPrimary && bytes.Equal(mutation.Key, b.PrimaryKey) {
-		b.primaryFailure = failure
-		return
-	}
-	for index := range mutation.IterateParts() {
-		if failure.Members == "" || failure.Members.Contains(index) {
-			b.members[index].fail(failure)
-		}
-	}
+func listIncluded(members []*member) []*member {
+	return slices.DeleteFunc(slices.Clone(members), func(candidate *member) bool { return candidate.err != nil })
 }
 
-// claimMembers takes the commit timestamp, and fails the members that cannot commit at it. The others can no
-// longer be canceled. It returns an error if none is left.
-func (b *batch) claimMembers(ctx context.Context) (protocol.Timestamp, error) {
+// selectMembers returns the set of those of members that satisfy isSelected.
+func (b *batch) selectMembers(members []*member, isSelected func(*member) bool) mvcc.MemberSet {
+	flags := make([]bool, len(b.members))
+	for _, candidate := range members {
+		flags[candidate.index] = isSelected(candidate)
+	}
+	return mvcc.NewMemberSet(len(flags), func(index int) bool { return flags[index] })
+}
+
+// exclude adds those of members that have an error to the outcome. No commit may have been sent for them.
+func (b *batch) exclude(members []*member) {
+	excluded := b.selectMembers(members, func(candidate *member) bool { return candidate.err != nil })
+	b.outcome = b.outcome.Merge(mvcc.Outcome{Status: mvcc.StatusPending, Excluded: excluded})
+}
+
+// decide gives each of settled a commitTS or an error, and updates the outcome. It returns the error of the commit, if it
+// has sent one. needsNotice is false if that has resolved all locks.
+func (b *batch) decide(ctx context.Context, settled []*member, isLast bool) (needsNotice bool, err error) {
+	oracleCommitTS := b.claimMembers(ctx, settled)
+	b.exclude(settled)
+	included := listIncluded(settled)
+	if len(included) == 0 {
+		if isLast {
+			b.abandon(ctx)
+		}
+		return true, nil
+	}
+	decision := commit.Decision{OracleCommitTS: oracleCommitTS, Excluded: b.outcome.Excluded}
+	if !isLast {
+		decision.Members = b.selectMembers(included, func(*member) bool { return true })
+	}
+	var refused *member
+	if slices.ContainsFunc(included, func(candidate *member) bool { return candidate.BeforeCommit != nil }) {
+		// One failure rolls back all of them: a duplicate of the first commit, which includes that member, may still be on its way.
+		decision.Check = func(ctx context.Context, oracleCommitTS protocol.Timestamp) (err error) {
+			refused, err = repeatChecks(ctx, included, oracleCommitTS)
+			return err
+		}
+	}
+	recorded, resolvedSpan, err := b.Commit(ctx, decision)
+	if err == nil || recorded.IsDecided() {
+		b.outcome = b.outcome.Merge(recorded)
+	}
+	switch {
+	case err == nil:
+		commitTS, _ := recorded.FindMember(included[0].index)
+		for _, committed := range included {
+			committed.commitTS = commitTS
+		}
+		b.Coordinator.Metrics.Decisions.Inc()
+	case errors.Is(err, commit.ErrNotSent):
+		b.abandon(ctx)
+		failMembers(included, b.newRetryFailure())
+	case refused != nil && recorded.IsDecided():
+		refused.err = err
+		failMembers(included, b.newRetryFailure())
+	default:
+		failMembers(included, err)
+	}
+	return !recorded.IsDecided() || !resolvedSpan.ContainsKey(b.mutations[0].Key) || !resolvedSpan.ContainsKey(b.mutations[len(b.mutations)-1].Key), err
+}
+
+// abandon closes the outcome. No commit may be in flight, so the locks can be rolled back even if the primary's region does not answer.
+func (b *batch) abandon(ctx context.Context) {
+	b.outcome = b.outcome.Close(0)
+	b.Progress.FinishDecision(b.outcome)
+	b.Coordinator.Go(func() { _, _ = b.RollBack(ctx) })
+}
+
+// claimMembers takes a commit timestamp, and fails those of settled that cannot commit at it. The others can no longer be canceled.
+func (b *batch) claimMembers(ctx context.Context, settled []*member) protocol.Timestamp {
 	if b.primaryFailure != nil {
 		b.reviseOutcomeRange(true)
-		// The members need not wait for the primary's region, because the next batch uses another.
-		return 0, &commit.KeyFailure{Key: b.PrimaryKey, Status: mvcc.StatusPending}
+		failMembers(settled, b.newRetryFailure())
 	}
-	isIncluded := func(candidate *member) bool { return candidate.err == nil }
-	if !slices.ContainsFunc(b.members, isIncluded) {
-		return 0, b.members[0].err
+	locked := listIncluded(settled)
+	if len(locked) == 0 {
+		return 0
 	}
+	defer commit.ObserveSince(b.Coordinator.Metrics.TimestampSeconds, time.Now())
 	oracleCommitTS, err := b.Coordinator.Meta.GetTimestamp(ctx)
-	if err != nil {
-		return 0, err
-	}
-	for _, candidate := range b.members {
-		if isIncluded(candidate) && candidate.BeforeCommit != nil {
+	for _, candidate := range locked {
+		if candidate.err = err; err == nil && candidate.BeforeCommit != nil {
 			candidate.err = candidate.BeforeCommit(ctx, oracleCommitTS)
 		}
 	}
-	for _, candidate := range b.members {
-		if isIncluded(candidate) && (candidate.ctx.Err() != nil || !candidate.isClaimed.CompareAndSwap(false, true)) {
+	for _, candidate := range locked {
+		if candidate.err == nil && (candidate.ctx.Err() != nil || !candidate.isClaimed.CompareAndSwap(false, true)) {
 			candidate.err = b.queue.explainTimeout(candidate)
 		}
 	}
-	if !slices.ContainsFunc(b.members, isIncluded) {
-		return 0, b.members[0].err
-	}
-	return oracleCommitTS, nil
+	return oracleCommitTS
 }
 
-// repeatChecks is the commit.Check of the included members. One failure rolls back all of them, and the others join a later
-// batch: a duplicate of the first commit, which includes that member, may still be on its way.
-func (b *batch) repeatChecks(ctx context.Context, oracleCommitTS protocol.Timestamp) error {
-	for _, candidate := range b.members {
-		if candidate.err == nil && candidate.BeforeCommit != nil {
+// repeatChecks returns the first of members that fails its check.
+func repeatChecks(ctx context.Context, members []*member, oracleCommitTS protocol.Timestamp) (refused *member, err error) {
+	for _, candidate := range members {
+		if candidate.BeforeCommit != nil {
 			if err := candidate.BeforeCommit(ctx, oracleCommitTS); err != nil {
-				b.refusedMember = candidate
-				return err
+				return candidate, err
 			}
 		}
 	}
-	return nil
+	return nil, nil
+}
+
+// notifyStores sends resolution to the stores that have keys of members, and to that of a primary lock that it releases.
+func (b *batch) notifyStores(resolution *protocol.Resolution, members []*member) {
+	decided, storeIDs := b.selectMembers(members, func(*member) bool { return true }), make([]uint64, 0, len(b.shares))
+	for i := range b.shares {
+		isAffected := false
+		b.shares[i].visitMutations(0, math.MaxInt32, func(_ int, mutation *mvcc.Mutation, _ *routing.Region) {
+			isAffected = isAffected || b.isOwnPrimary(mutation) && b.outcome.Status == mvcc.StatusRolledBack
+			b.visitMembers(mutation, func(index uint32, _ *member) { isAffected = isAffected || decided.Contains(index) })
+		})
+		if isAffected {
+			storeIDs = append(storeIDs, uint64(b.shares[i].Store.ID))
+		}
+	}
+	b.Coordinator.Links.Notify(&protocol.ForwardedNotice{StoreIds: storeIDs, Outcome: resolution, TickNanoseconds: int64(b.Tick)})
+}
+
+// finishMembers wakes members, each of which has a commitTS or an error.
+func (b *batch) finishMembers(members []*member, resolution *protocol.Resolution) {
+	b.recordMetrics(members)
+	if !members[0].IsUrgent {
+		b.queue.memberCount.Add(-int64(len(members)))
+		defer b.queue.mayStartBatch.Notify() // The tick may be shorter now.
+	}
+	for _, finished := range members {
+		finished.outcome = resolution
+		close(finished.done)
+	}
 }

@@ -36,16 +36,24 @@ type member struct {
 	Request
 	ctx       context.Context
 	queueTime time.Time
-	// isClaimed is set by the batch before it includes the member in its commit, or by the member after ctx has ended.
+	// isClaimed is set by the batch before it includes the member in a commit, or by the member after ctx has ended.
 	isClaimed atomic.Bool
 
-	// The rest belongs to the batch until it closes done.
+	// The rest belongs to the queue and then to the batch, until that closes done.
 	done chan struct{}
+	// storeIDs has the leader of each mutation when the member arrived, or 0.
+	storeIDs []protocol.NodeID
+	index    uint32
+	// The member is settled at settleTime, when the answer of lastStoreID brings pendingKeyCount to 0. Until then the batch's mutex guards it.
+	pendingKeyCount int
+	settleTime      time.Time
+	lastStoreID     protocol.NodeID
 	// err excludes the member from the commit.
 	err error
 	// hasSeveralFailures is set if err does not name the only key that is not locked.
 	hasSeveralFailures bool
-	// outcome is that of the batch, or nil if it is unknown or the batch has sent nothing.
+	commitTS           protocol.Timestamp
+	// outcome is what the batch knew when it finished the member, or nil.
 	outcome *protocol.Resolution
 }
 
@@ -60,28 +68,28 @@ func (m *member) fail(err error) {
 	}
 }
 
-// Commit runs request in one batch. It returns the batch's outcome, which is nil if that has sent nothing or the call
-// has not waited for it. The transaction has committed if err is nil, and has not unless that is a *commit.UnknownOutcomeError.
-func (q *Queue) Commit(ctx context.Context, request Request) (*protocol.Resolution, error) {
+// Commit runs request in one batch. The transaction has committed if err is nil, and has not unless that is a *commit.UnknownOutcomeError.
+// After a failure, outcome releases its locks. That is nil if the batch has sent nothing or the call has not waited for it.
+func (q *Queue) Commit(ctx context.Context, request Request) (commitTS protocol.Timestamp, outcome *protocol.Resolution, err error) {
 	queued := &member{Request: request, ctx: ctx, queueTime: time.Now(), done: make(chan struct{})}
 	if err := q.waitForBatch(queued); err != nil {
-		return nil, err
+		return 0, nil, err
 	}
 	if failure, isFailure := errors.AsType[*commit.KeyFailure](queued.err); isFailure {
 		// The members of a combined increment share their failure.
-		return queued.outcome, &commit.KeyFailure{Key: failure.Key, Status: failure.Status, Region: failure.Region, IsSole: !queued.hasSeveralFailures}
+		return 0, queued.outcome, &commit.KeyFailure{Key: failure.Key, Status: failure.Status, Region: failure.Region, IsSole: !queued.hasSeveralFailures}
 	}
-	return queued.outcome, queued.err
+	return queued.commitTS, queued.outcome, queued.err
 }
 
 // waitForBatch queues the member, and returns nil when it is done.
 func (q *Queue) waitForBatch(queued *member) error {
-	queue := q.batches.queue
-	if queued.IsUrgent {
-		queue = q.urgentBatches.queue
-	}
-	if submit(queued.ctx, q.Context(), queue, queued, queued.done) == nil {
-		return nil
+	if q.enqueue(queued) {
+		select {
+		case <-queued.done:
+			return nil
+		case <-queued.ctx.Done():
+		}
 	}
 	err := q.explainTimeout(queued)
 	if queued.isClaimed.CompareAndSwap(false, true) {
@@ -95,12 +103,6 @@ func (q *Queue) waitForBatch(queued *member) error {
 	case <-timer.C:
 		return &commit.UnknownOutcomeError{Cause: err}
 	}
-}
-
-// abandonMember fails a member that was still queued when the coordinator was closed.
-func (q *Queue) abandonMember(queued *member) {
-	queued.err = q.explainTimeout(queued)
-	close(queued.done)
 }
 
 // explainTimeout returns the error of a member that stops waiting, with the key range that it probably waited for.

@@ -1,62 +1,164 @@
 package batch
 
 import (
-	"bytes"
 	"cmp"
+	"context"
 	"slices"
+	"sync"
+	"time"
 
 	"tessel/internal/keys"
 	"tessel/internal/mvcc"
+	"tessel/internal/protocol"
 	"tessel/internal/routing"
+	"tessel/internal/timeouts"
+	"tessel/internal/txn/command"
 	"tessel/internal/txn/commit"
 )
 
 // A gateway writes the outcomes of its batches next to one key. Each of its commits, and each reader that meets a
-// batch in its commit, waits for that key's region. So the key is on one of the fastest stores that the gateway
-// reaches directly.
+// decision in flight, waits for that key's region. So the key is on one of the fastest stores that the gateway
+// reaches directly, and new batches take another key when that region stalls.
 
-// maxOutcomeLatencyRatio is how many times slower than the fastest store the store of the outcomes may be.
-const maxOutcomeLatencyRatio = 1.5
+const (
+	// maxOutcomeLatencyRatio is how many times slower than the fastest store the store of the outcomes may be.
+	maxOutcomeLatencyRatio = 1.5
+	// slowPrimaryTimeout is how long a member may wait for the primary lock alone before new batches leave its range.
+	// After stalledPrimaryTimeout, the members join those batches.
+	slowPrimaryTimeout, stalledPrimaryTimeout = 30 * time.Millisecond, 200 * time.Millisecond
+	// maxDecisionRequestCount bounds the requests in flight to one range. Further decisions share the next one.
+	maxDecisionRequestCount = 2
+)
+
+// outcomeRange is the primary keys that start with one prefix. It is safe for concurrent use.
+type outcomeRange struct {
+	coordinator *commit.Coordinator
+	keyPrefix   keys.Key
+
+	mutex        sync.Mutex
+	queued       []*queuedDecision
+	requestCount int
+}
+
+// queuedDecision is the commit command of one batch. done is closed once its result is set.
+type queuedDecision struct {
+	transaction mvcc.Transaction
+	command     *protocol.Command
+	done        chan struct{}
+	hasResult   bool
+
+	outcome    mvcc.Outcome
+	regionSpan keys.Span
+	err        error
+}
+
+// sendDecision is a commit.SendFunc. It does not wait for long behind requests that the range does not answer.
+func (r *outcomeRange) sendDecision(ctx context.Context, transaction mvcc.Transaction, command *protocol.Command) (mvcc.Outcome, keys.Span, error) {
+	decision := &queuedDecision{transaction: transaction, command: command, done: make(chan struct{})}
+	r.mutex.Lock()
+	if r.queued = append(r.queued, decision); r.requestCount < maxDecisionRequestCount {
+		r.requestCount++
+		r.coordinator.Go(func() { r.sendQueued(ctx) })
+	}
+	r.mutex.Unlock()
+	timer := time.NewTimer(timeouts.BatchPrewriteTimeout)
+	defer timer.Stop()
+	select {
+	case <-decision.done:
+	case <-timer.C:
+		if r.withdraw(decision) {
+			return mvcc.Outcome{}, keys.Span{}, commit.ErrNotSent
+		}
+		<-decision.done
+	}
+	return decision.outcome, decision.regionSpan, decision.err
+}
+
+// withdraw reports whether decision was still queued.
+func (r *outcomeRange) withdraw(decision *queuedDecision) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	index := slices.Index(r.queued, decision)
+	if index >= 0 {
+		r.queued = slices.Delete(r.queued, index, index+1)
+	}
+	return index >= 0
+}
+
+// takeQueued ends the caller's turn if it returns none.
+func (r *outcomeRange) takeQueued() (decisions []*queuedDecision) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if decisions, r.queued = r.queued, nil; len(decisions) == 0 {
+		r.requestCount--
+	}
+	return decisions
+}
+
+func (r *outcomeRange) sendQueued(ctx context.Context) {
+	for decisions := r.takeQueued(); len(decisions) > 0; decisions = r.takeQueued() {
+		err := command.Sender[*queuedDecision]{
+			Method: protocol.StoreWrite, IsOnePerItem: true,
+			GetKey: func(decision *queuedDecision) keys.Key { return decision.transaction.PrimaryKey },
+			Build:  func(_ *routing.Region, sent []*queuedDecision) *protocol.Command { return sent[0].command },
+			Accept: func(region *routing.Region, sent []*queuedDecision, result *protocol.CommandResult) error {
+				sent[0].outcome, sent[0].regionSpan, sent[0].hasResult = command.DecodeOutcome(result), region.Span, true
+				close(sent[0].done)
+				return nil
+			},
+		}.Send(ctx, r.coordinator.Commands, decisions)
+		for _, decision := range decisions {
+			if !decision.hasResult {
+				decision.err = err
+				close(decision.done)
+			}
+		}
+	}
+}
+
+func (q *Queue) newOutcomeRange(mutations []mvcc.Mutation) *outcomeRange {
+	return &outcomeRange{coordinator: q.Coordinator, keyPrefix: slices.Clone(commit.ChoosePrimaryKey(q.Router.Snapshot(), mutations))}
+}
 
 // addPrimaryLock adds a lock on a key of its own, in the range that holds the gateway's outcomes.
 func (b *batch) addPrimaryLock() {
-	prefix := b.queue.outcomeKeyPrefix.Load()
-	if prefix == nil {
-		prefix = new(slices.Clone(commit.ChoosePrimaryKey(b.Coordinator.Router.Snapshot(), b.mutations)))
-		b.queue.outcomeKeyPrefix.Store(prefix)
+	if b.outcomeRange = b.queue.outcomeRange.Load(); b.outcomeRange == nil {
+		b.outcomeRange = b.queue.newOutcomeRange(b.mutations)
+		b.queue.outcomeRange.Store(b.outcomeRange)
 	}
-	b.PrimaryKey = keys.AppendBatchSuffix(*prefix, uint64(b.Coordinator.Outcomes.GetGatewayID()), uint64(b.StartTS))
+	b.SendCommit = b.outcomeRange.sendDecision
+	b.PrimaryKey = keys.AppendBatchSuffix(b.outcomeRange.keyPrefix, uint64(b.Coordinator.Outcomes.GetGatewayID()), uint64(b.StartTS))
 	b.mutations = slices.Insert(b.mutations, commit.SearchMutations(b.mutations, b.PrimaryKey), mvcc.Mutation{Key: b.PrimaryKey, Kind: mvcc.KindLock})
 }
 
-// reviseOutcomeRange moves the later outcomes to the fastest store that has locked keys of this batch, if the
-// primary's region has failed or its store is much slower.
-func (b *batch) reviseOutcomeRange(hasPrimaryFailed bool) {
-	current := b.queue.outcomeKeyPrefix.Load()
-	if !b.hasOwnPrimary || current == nil || !bytes.HasPrefix(b.PrimaryKey, *current) {
-		return
+// reviseOutcomeRange moves the later outcomes to the fastest store that has locked its keys of this batch, if the
+// primary's region has failed or stalled, or if its store is much slower. It reports whether they have another range.
+func (b *batch) reviseOutcomeRange(hasPrimaryFailed bool) (hasMoved bool) {
+	if current := b.queue.outcomeRange.Load(); b.outcomeRange == nil || current != b.outcomeRange {
+		return current != nil
 	}
-	links, routes := b.Coordinator.Links, b.Coordinator.Router.Snapshot()
+	links := b.Coordinator.Links
 	var primaryStore *routing.Store
-	if region := routes.Find(b.PrimaryKey); region != nil {
+	if region := b.Coordinator.Router.Snapshot().Find(b.PrimaryKey); region != nil {
 		primaryStore = b.Coordinator.Router.GetStore(region.Leader)
 	}
-	candidates := slices.DeleteFunc(slices.Clone(b.shares), func(share routing.KeyBatch[mvcc.Mutation]) bool {
-		return share.Store == primaryStore || !hasPrimaryFailed && links.GetLatency(share.Store)*maxOutcomeLatencyRatio >= links.GetLatency(primaryStore)
+	primaryLatency := links.GetLatency(primaryStore)
+	b.mutex.Lock()
+	candidates := slices.DeleteFunc(slices.Clone(b.shares), func(candidate share) bool {
+		return candidate.Store == primaryStore || candidate.pendingCount > 0 || candidate.isUnavailable ||
+			!hasPrimaryFailed && links.GetLatency(candidate.Store)*maxOutcomeLatencyRatio >= primaryLatency
 	})
-	slices.SortFunc(candidates, func(x, y routing.KeyBatch[mvcc.Mutation]) int {
-		return cmp.Compare(links.GetLatency(x.Store), links.GetLatency(y.Store))
-	})
-	for _, share := range candidates {
-		locked := slices.DeleteFunc(share.ListItems(), func(mutation mvcc.Mutation) bool {
-			return mutation.Kind == mvcc.KindLock || mutation.Parts != nil || b.members[mutation.Member].err != nil
-		})
-		if len(locked) > 0 {
-			b.queue.outcomeKeyPrefix.CompareAndSwap(current, new(slices.Clone(commit.ChoosePrimaryKey(routes, locked))))
-			return
+	b.mutex.Unlock()
+	slices.SortFunc(candidates, func(x, y share) int { return cmp.Compare(links.GetLatency(x.Store), links.GetLatency(y.Store)) })
+	for _, candidate := range candidates {
+		coldMutations := slices.DeleteFunc(candidate.ListItems(), func(mutation mvcc.Mutation) bool { return mutation.Kind == mvcc.KindLock || mutation.Parts != nil })
+		if len(coldMutations) > 0 {
+			b.queue.outcomeRange.CompareAndSwap(b.outcomeRange, b.queue.newOutcomeRange(coldMutations))
+			return true
 		}
 	}
 	if hasPrimaryFailed {
-		b.queue.outcomeKeyPrefix.CompareAndSwap(current, nil)
+		b.queue.outcomeRange.CompareAndSwap(b.outcomeRange, nil)
 	}
+	return false
 }

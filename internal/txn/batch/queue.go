@@ -1,46 +1,134 @@
 // Package batch commits the small transactions of one tick as one physical transaction.
 //
-// A batch's outcome record excludes each member that a store has refused or not answered by the deadline, so a member
-// fails alone. No prewrite of a batch waits for a lock. The caller decides whether a failed member joins a later batch.
+// A batch prewrites once and decides several times: each member commits as soon as its own keys are locked, and fails
+// alone. No prewrite of a batch waits for a lock. The caller decides whether a failed member joins a later batch.
 package batch
 
 import (
+	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
-	"tessel/internal/keys"
+	"golang.org/x/time/rate"
+
+	"tessel/internal/syncutil"
 	"tessel/internal/txn/commit"
+)
+
+// The tick is the least time between two batches of a gateway, and between two requests of an owner to a
+// store. The journal's batches.md has the measurements behind the constants.
+const (
+	// The tick of a busy cluster is minFullTick plus tickPerStore for each store, up to maxFullTick: the more stores, the
+	// longer it takes until each has enough rows to be worth its packets and fsyncs.
+	minFullTick, tickPerStore, maxFullTick = 4 * time.Millisecond, 250 * time.Microsecond, 25 * time.Millisecond
+	// A cluster with fewer than promptConcurrency transactions in progress has no tick, and one with busyConcurrency the full one.
+	promptConcurrency, busyConcurrency = 16, 256
 )
 
 // Queue forms the batches of one gateway. It is safe for concurrent use.
 type Queue struct {
 	*commit.Coordinator
-	batches batcher[*member]
-	// urgentBatches have one member each, and no tick.
-	urgentBatches batcher[*member]
-	deadlines     deadlineController
-	// outcomeKeyPrefix starts the primary keys of the batches. If it is nil, the next batch chooses one.
-	outcomeKeyPrefix atomic.Pointer[keys.Key]
+	credits creditTable
+	// outcomeRange has the primary keys of new batches. If it is nil, the next batch chooses one.
+	outcomeRange atomic.Pointer[outcomeRange]
+	// memberCount is the number of unfinished members, apart from the urgent ones.
+	memberCount atomic.Int64
+	// mayStartBatch wakes run after an arrival in an empty queue, or a decision.
+	mayStartBatch syncutil.Signal
+	slowCommitLog rate.Sometimes
+
+	mutex sync.Mutex
+	// arrivals has the members that run has not seen, and isClosed is set once it takes no more.
+	arrivals []*member
+	isClosed bool
+	batches  sync.WaitGroup
 }
 
 // NewQueue returns a queue that runs until coordinator is closed.
 func NewQueue(coordinator *commit.Coordinator) *Queue {
-	q := &Queue{Coordinator: coordinator}
-	q.batches = batcher[*member]{
-		queue: make(chan *member, maxQueuedItemCount), getSize: func(queued *member) int { return queued.SizeBytes }, fullSize: fullBatchBytes,
-		getTick:  func(count int) time.Duration { return q.getTick(count, q.deadlines.getLatency()) },
-		runBatch: q.commitBatch, abandon: q.abandonMember,
-	}
-	q.urgentBatches = batcher[*member]{
-		queue: make(chan *member), getSize: q.batches.getSize, getTick: func(int) time.Duration { return 0 },
-		runBatch: q.commitBatch, abandon: q.abandonMember,
-	}
-	q.Go(func() { q.batches.run(q.Context()) })
-	q.Go(func() { q.urgentBatches.run(q.Context()) })
+	q := &Queue{Coordinator: coordinator, mayStartBatch: syncutil.NewSignal(), slowCommitLog: rate.Sometimes{Interval: slowCommitLogInterval}}
+	q.Go(func() { q.run(q.Context()) })
 	return q
 }
 
-// getTick assumes that each gateway has as many items in progress as this one.
-func (q *Queue) getTick(itemCount int, latency time.Duration) time.Duration {
-	return computeTick(itemCount*max(q.Router.CountGateways(), 1), q.Router.CountStores(), latency)
+// computeTick returns the tick for a cluster in which concurrency other transactions are in progress.
+func computeTick(concurrency, storeCount int) time.Duration {
+	if concurrency < promptConcurrency {
+		return 0
+	}
+	fullTick := min(minFullTick+time.Duration(storeCount)*tickPerStore, maxFullTick)
+	return fullTick * time.Duration(min(concurrency, busyConcurrency)) / busyConcurrency
+}
+
+// enqueue reports false if the queue is closed.
+func (q *Queue) enqueue(queued *member) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	switch {
+	case q.isClosed:
+		return false
+	case queued.IsUrgent:
+		q.batches.Go(func() { q.commitBatch([]*member{queued}, 0, nil) })
+	default:
+		q.memberCount.Add(1)
+		if q.arrivals = append(q.arrivals, queued); len(q.arrivals) == 1 {
+			q.mayStartBatch.Notify()
+		}
+	}
+	return true
+}
+
+func (q *Queue) hasArrivals() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return len(q.arrivals) > 0
+}
+
+// takeArrivals appends the arrivals to waiting.
+func (q *Queue) takeArrivals(waiting []*member, isLast bool) []*member {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	waiting, q.isClosed = append(waiting, q.arrivals...), isLast
+	clear(q.arrivals)
+	q.arrivals = q.arrivals[:0]
+	return waiting
+}
+
+// run forms batches until ctx ends, and then waits for the running ones.
+func (q *Queue) run(ctx context.Context) {
+	// waiting has the members without credits, oldest first.
+	var waiting []*member
+	var lastStartTime time.Time
+	timer := time.NewTimer(maxFullTick)
+	defer timer.Stop()
+	for ctx.Err() == nil {
+		timer.Stop()
+		if len(waiting) > 0 || q.hasArrivals() {
+			// The tick assumes that each gateway has as many transactions in progress as this one.
+			gatewayCount := max(q.Router.CountGateways(), 1)
+			tick := computeTick((int(q.memberCount.Load())-1)*gatewayCount, q.Router.CountStores())
+			delay := tick - time.Since(lastStartTime)
+			if delay <= 0 {
+				waiting = q.takeArrivals(waiting, false)
+				findStores(q.Router.Snapshot(), waiting)
+				admitted, rest, grants := q.credits.admit(waiting, gatewayCount, time.Now())
+				if waiting, lastStartTime, delay = rest, time.Now(), max(tick, minFullTick); len(admitted) > 0 {
+					q.batches.Go(func() { q.commitBatch(admitted, tick, grants) })
+					continue
+				}
+			}
+			timer.Reset(delay)
+		}
+		select {
+		case <-q.mayStartBatch:
+		case <-timer.C:
+		case <-ctx.Done():
+		}
+	}
+	for _, queued := range q.takeArrivals(waiting, true) {
+		queued.err = q.explainTimeout(queued)
+		close(queued.done)
+	}
+	q.batches.Wait()
 }

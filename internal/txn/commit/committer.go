@@ -2,6 +2,7 @@ package commit
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -11,10 +12,36 @@ import (
 	"tessel/internal/protocol"
 	"tessel/internal/timeouts"
 	"tessel/internal/txn/command"
+	"tessel/internal/txn/outcome"
 )
 
 // RollbackTimeout bounds the attempt to record the outcome of a failed commit.
 const RollbackTimeout = time.Second
+
+// ErrNotSent is the error of a SendFunc whose command has certainly not left the node.
+var ErrNotSent = errors.New("the commit was not sent")
+
+// SendFunc runs command in the region of the transaction's primary key, whose span it also returns.
+type SendFunc func(ctx context.Context, transaction mvcc.Transaction, command *protocol.Command) (mvcc.Outcome, keys.Span, error)
+
+// Decision commits a transaction, or some members of a batch.
+type Decision struct {
+	// OracleCommitTS must have been requested after the prewrites of those members were acknowledged. Otherwise a reader
+	// above it could pass a key whose lock is still on its way.
+	OracleCommitTS protocol.Timestamp
+	// Members and Excluded are those of protocol.Commit.
+	Members, Excluded mvcc.MemberSet
+	// Check, if not nil, has passed at OracleCommitTS. It is repeated at a new timestamp if that result expires.
+	Check Check
+}
+
+// isCommittedIn reports whether recorded has the decision.
+func (d Decision) isCommittedIn(recorded mvcc.Outcome) bool {
+	if d.Members == "" {
+		return recorded.Status == mvcc.StatusCommitted
+	}
+	return recorded.Decisions.Contains(d.Members)
+}
 
 // Committer keeps the locks of one physical transaction alive, and decides its outcome.
 type Committer struct {
@@ -25,6 +52,10 @@ type Committer struct {
 	StartTime time.Time
 	// Tick is that of the transaction's batch, or 0.
 	Tick time.Duration
+	// Progress, if not nil, tells readers about the decisions.
+	Progress *outcome.Progress
+	// SendCommit, if not nil, replaces command.Client.SendToPrimary for the commit commands.
+	SendCommit SendFunc
 
 	mutex sync.Mutex
 	// storeIDs has the stores that were sent a prewrite, possibly more than once.
@@ -49,64 +80,68 @@ func (c *Committer) AddStores(ids ...uint64) {
 }
 
 // NotifyStores sends the outcome to the stores that may have locks.
-func (c *Committer) NotifyStores(outcome *protocol.Resolution) { c.sendNotice(outcome, c.Tick) }
+func (c *Committer) NotifyStores(resolution *protocol.Resolution) { c.sendNotice(resolution, c.Tick) }
 
-// sendNotice may wait a few ticks to share a request. With a nil outcome, it tells the stores that the transaction lives.
-func (c *Committer) sendNotice(outcome *protocol.Resolution, tick time.Duration) {
+// sendNotice may wait a few ticks to share a request. With a nil resolution, it tells the stores that the transaction lives.
+func (c *Committer) sendNotice(resolution *protocol.Resolution, tick time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	slices.Sort(c.storeIDs)
 	c.storeIDs = slices.Compact(c.storeIDs)
-	c.Coordinator.Links.Notify(&protocol.ForwardedNotice{StoreIds: c.storeIDs, Outcome: outcome, LiveStartTs: uint64(c.StartTS), TickNanoseconds: int64(tick)})
+	c.Coordinator.Links.Notify(&protocol.ForwardedNotice{StoreIds: c.storeIDs, Outcome: resolution, LiveStartTs: uint64(c.StartTS), TickNanoseconds: int64(tick)})
 }
 
-// Commit records that the transaction has committed without the excluded members. oracleCommitTS must have been
-// requested after the prewrites of all other members were acknowledged. Otherwise a reader above it could
-// pass a key whose lock is still on its way.
-//
-// check, if not nil, has passed at oracleCommitTS. It is repeated at a new timestamp if that result expires.
-//
-// The outcome is decided unless err is an *UnknownOutcomeError, and is a commit if err is nil. Locks in
-// resolvedSpan need no resolution.
-func (c *Committer) Commit(
-	ctx context.Context, oracleCommitTS protocol.Timestamp, excluded mvcc.MemberSet, check Check,
-) (outcome mvcc.Outcome, resolvedSpan keys.Span, err error) {
+// Commit records decision. It has committed if err is nil, and may have if that is an *UnknownOutcomeError.
+// After ErrNotSent the outcome is unchanged, and after any other error it is closed. Locks in resolvedSpan need no resolution for it.
+func (c *Committer) Commit(ctx context.Context, decision Decision) (recorded mvcc.Outcome, resolvedSpan keys.Span, err error) {
 	defer ObserveSince(c.Coordinator.Metrics.outcomeSeconds, time.Now())
-	outcome, resolvedSpan, commitErr := c.commitPrimary(ctx, oracleCommitTS, excluded, check)
-	if commitErr != nil {
+	recorded, resolvedSpan, commitErr := c.commitPrimary(ctx, decision)
+	if errors.Is(commitErr, ErrNotSent) {
+		return mvcc.Outcome{}, keys.Span{}, commitErr
+	} else if commitErr != nil {
 		// The commit may have been applied. The rollback returns whichever outcome came first.
-		if outcome, err = c.RollBack(ctx); err != nil {
+		if recorded, err = c.RollBack(ctx); err != nil {
 			return mvcc.Outcome{}, keys.Span{}, &UnknownOutcomeError{Cause: commitErr}
 		}
 	}
-	c.Coordinator.Outcomes.Add(c.StartTS, outcome)
+	if !recorded.IsDecided() && !decision.isCommittedIn(recorded) {
+		return recorded, keys.Span{}, &UnknownOutcomeError{Cause: &SnapshotTooOldError{Timestamp: c.StartTS}}
+	}
+	if c.Coordinator.Outcomes.Add(c.StartTS, recorded); c.Progress != nil {
+		c.Progress.FinishDecision(recorded)
+	}
 	switch {
-	case !outcome.IsDecided():
-		return outcome, keys.Span{}, &UnknownOutcomeError{Cause: &SnapshotTooOldError{Timestamp: c.StartTS}}
-	case outcome.Status == mvcc.StatusCommitted:
-		return outcome, resolvedSpan, nil
+	case decision.isCommittedIn(recorded):
+		return recorded, resolvedSpan, nil
 	case commitErr != nil:
-		return outcome, keys.Span{}, commitErr
+		return recorded, keys.Span{}, commitErr
 	default:
-		return outcome, keys.Span{}, &KeyFailure{Status: mvcc.StatusRolledBack}
+		return recorded, keys.Span{}, &KeyFailure{Status: mvcc.StatusRolledBack}
 	}
 }
 
-func (c *Committer) commitPrimary(
-	ctx context.Context, oracleCommitTS protocol.Timestamp, excluded mvcc.MemberSet, check Check,
-) (mvcc.Outcome, keys.Span, error) {
-	for {
-		commit := &protocol.Commit{Transaction: c.Ref(), CommitTs: uint64(oracleCommitTS), ExcludedMembers: []byte(excluded)}
-		if check != nil {
+// commitPrimary fails with ErrNotSent only if it has sent no command.
+func (c *Committer) commitPrimary(ctx context.Context, decision Decision) (mvcc.Outcome, keys.Span, error) {
+	send := c.SendCommit
+	for oracleCommitTS := decision.OracleCommitTS; ; send = nil {
+		commit := &protocol.Commit{
+			Transaction: c.Ref(), CommitTs: uint64(oracleCommitTS), Members: []byte(decision.Members), ExcludedMembers: []byte(decision.Excluded),
+		}
+		if decision.Check != nil {
 			commit.MaxCommitTs = uint64(oracleCommitTS.Add(timeouts.CommitCheckValidity))
 		}
-		outcome, resolvedSpan, err := c.Coordinator.Commands.SendToPrimary(ctx, c.Transaction,
-			&protocol.Command{Operation: &protocol.Command_Commit{Commit: commit}})
-		if err != nil || outcome.Status != mvcc.StatusPending {
-			return outcome, resolvedSpan, err
+		if c.Progress != nil {
+			commit.CommitTs = uint64(c.Progress.BeginDecision(oracleCommitTS))
+		}
+		if send == nil {
+			send = c.Coordinator.Commands.SendToPrimary
+		}
+		recorded, resolvedSpan, err := send(ctx, c.Transaction, &protocol.Command{Operation: &protocol.Command_Commit{Commit: commit}})
+		if err != nil || recorded.Status != mvcc.StatusPending || decision.isCommittedIn(recorded) {
+			return recorded, resolvedSpan, err
 		}
 		if oracleCommitTS, err = c.Coordinator.Meta.GetTimestamp(ctx); err == nil {
-			err = check(ctx, oracleCommitTS)
+			err = decision.Check(ctx, oracleCommitTS)
 		}
 		if err != nil {
 			return mvcc.Outcome{}, keys.Span{}, err
@@ -119,8 +154,8 @@ func (c *Committer) commitPrimary(
 func (c *Committer) RollBack(ctx context.Context) (mvcc.Outcome, error) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), RollbackTimeout)
 	defer cancel()
-	outcome, _, err := c.Coordinator.Commands.SendToPrimary(ctx, c.Transaction, command.NewRollback(c.Transaction, 0))
-	return outcome, err
+	recorded, _, err := c.Coordinator.Commands.SendToPrimary(ctx, c.Transaction, command.NewRollback(c.Transaction, 0))
+	return recorded, err
 }
 
 // AppendMutations appends the encoding of mutations to encoded.

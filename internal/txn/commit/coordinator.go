@@ -35,7 +35,7 @@ type Coordinator struct {
 	Commands *command.Client
 	Outcomes *outcome.Finder
 	Metrics  Metrics
-	logger   *slog.Logger
+	Logger   *slog.Logger
 
 	slowCommits slowCommitSet
 	// runningCommits maps a protocol.Timestamp to a uint32, as FindCommit describes.
@@ -49,10 +49,12 @@ type Coordinator struct {
 
 // NewCoordinator returns a coordinator, which must be closed before meta and router. registerer may be nil.
 func NewCoordinator(meta *metaclient.Client, router *routing.Router, logger *slog.Logger, registerer prometheus.Registerer) *Coordinator {
-	c := &Coordinator{Meta: meta, Router: router, logger: logger, Metrics: newMetrics(registerer)}
+	c := &Coordinator{Meta: meta, Router: router, Logger: logger, Metrics: newMetrics(registerer)}
 	c.Commands = &command.Client{Router: router, RequestSeconds: c.Metrics.storeRequestSeconds, Rejections: c.Metrics.rejectedCommands}
 	c.Outcomes = outcome.NewFinder(meta, c.Commands)
-	c.Links = link.New(link.Config{Router: router, RecordOutcomes: c.Outcomes.Record, RequestSeconds: c.Metrics.storeRequestSeconds})
+	c.Links = link.New(link.Config{
+		Router: router, RecordOutcomes: c.Outcomes.Record, RequestSeconds: c.Metrics.storeRequestSeconds, StandbyPrewrites: c.Metrics.standbyPrewrites,
+	})
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	return c
 }

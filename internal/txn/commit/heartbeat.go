@@ -99,7 +99,7 @@ func (c *Coordinator) runHeartbeats() {
 		}
 		rounds.Go(func() {
 			if err := c.extendPrimaryLocks(commits); err != nil && c.ctx.Err() == nil {
-				c.logger.Debug("cannot extend all primary locks", "commit_count", len(commits), "error", err)
+				c.Logger.Debug("cannot extend all primary locks", "commit_count", len(commits), "error", err)
 			}
 		})
 		// The notices keep the lock resolvers of the locked stores from asking the primary's region, which may be the slow one.

@@ -6,8 +6,9 @@
 //
 //	gateway --batch--> owner --tick--> store
 //
-// An owner decides nothing. It reports what a store has answered, or that it knows no answer; a key that
+// An owner decides nothing. It reports what each store has answered, without waiting for the others; a key that
 // is not reported as locked may still be. Only a batch's outcome record tells which members have committed.
+// If an owner is silent, the gateway sends its part again through the standbys of those stores.
 //
 // Outcomes wait for the store's next request, and may be lost. Their locks are then left to the lock resolver,
 // or to the next writer that meets them.

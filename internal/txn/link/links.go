@@ -2,13 +2,10 @@ package link
 
 import (
 	"context"
-	"fmt"
 	"sync"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
 	"tessel/internal/transport"
@@ -21,11 +18,17 @@ type Config struct {
 	RecordOutcomes func(...*protocol.Resolution)
 	// RequestSeconds receives the duration of each request with prewrites.
 	RequestSeconds prometheus.Observer
+	// StandbyPrewrites counts the prewrites that are sent again through a standby.
+	StandbyPrewrites prometheus.Counter
 }
 
 // Links is one node's end of all links. It is safe for concurrent use.
 type Links struct {
 	config Config
+	// gatewayID is 0 unless the links are a gateway's.
+	gatewayID protocol.NodeID
+	// prewrites maps the start_ts of a batch of this gateway to its *prewriteCall, and reporters another gateway's ID to its *reporter.
+	prewrites, reporters sync.Map
 	// outboxes maps a machine's name to its *outbox.
 	outboxes sync.Map
 	// latencies maps a *routing.Store to an *atomic.Int64 of nanoseconds.
@@ -63,14 +66,11 @@ func (l *Links) startTask(task func()) {
 	}
 }
 
-// Serve makes server forward the batches of other gateways.
-func (l *Links) Serve(server *transport.Server) {
-	protocol.OwnerForwardBatch.Handle(server, func(ctx context.Context, batch *protocol.ForwardedBatch) (*protocol.BatchResults, error) {
-		if len(batch.StoreIds) != len(batch.Mutations) {
-			return nil, fmt.Errorf("the batch has %d stores and %d lists of mutations", len(batch.StoreIds), len(batch.Mutations))
-		}
-		return &protocol.BatchResults{Results: l.deliverBatch(ctx, batch)}, nil
-	})
+// Serve makes server, which is that of the gateway with gatewayID, forward the batches of other gateways. It must precede all other calls.
+func (l *Links) Serve(server *transport.Server, gatewayID protocol.NodeID) {
+	l.gatewayID = gatewayID
+	protocol.OwnerForwardBatch.Handle(server, l.handleBatch)
+	protocol.GatewayAcceptReport.Handle(server, l.acceptReport)
 	protocol.OwnerForwardNotice.Handle(server, l.deliverNotice)
 }
 
@@ -94,52 +94,6 @@ func selectItems[Item any](items []Item, indexes []int) []Item {
 		selected[i] = items[index]
 	}
 	return selected
-}
-
-// Prewrite sends a batch, and returns the result of each of its stores within the batch's timeout.
-func (l *Links) Prewrite(batch *protocol.ForwardedBatch) []*protocol.PrewriteResult {
-	ctx, cancel := context.WithTimeout(l.ctx, time.Duration(batch.TimeoutNanoseconds))
-	defer cancel()
-	results := make([]*protocol.PrewriteResult, len(batch.StoreIds))
-	var calls sync.WaitGroup
-	for owner, indexes := range l.groupByOwner(batch.StoreIds) {
-		calls.Go(func() {
-			part := &protocol.ForwardedBatch{
-				Header: batch.Header, StoreIds: selectItems(batch.StoreIds, indexes), Mutations: selectItems(batch.Mutations, indexes),
-				EarlierOutcomes: batch.EarlierOutcomes, TimeoutNanoseconds: batch.TimeoutNanoseconds, TickNanoseconds: batch.TickNanoseconds,
-			}
-			for i, result := range l.forwardBatch(ctx, owner, part) {
-				results[indexes[i]] = result
-			}
-		})
-	}
-	calls.Wait()
-	return results
-}
-
-func (l *Links) forwardBatch(ctx context.Context, owner *routing.Store, batch *protocol.ForwardedBatch) []*protocol.PrewriteResult {
-	if owner == nil {
-		return l.deliverBatch(ctx, batch)
-	}
-	batch.TimeoutNanoseconds = int64(shortenForNextHop(time.Duration(batch.TimeoutNanoseconds)))
-	response, err := routing.Call(ctx, owner, protocol.OwnerForwardBatch, batch)
-	if err == nil && len(response.Results) == len(batch.StoreIds) {
-		return response.Results
-	} else if ctx.Err() != nil {
-		return newResults(len(batch.StoreIds), mvcc.StatusPending)
-	}
-	return newResults(len(batch.StoreIds), mvcc.StatusUnavailable)
-}
-
-// shortenForNextHop returns a timeout that leaves time for the way back.
-func shortenForNextHop(timeout time.Duration) time.Duration { return timeout - timeout/8 }
-
-func newResults(count int, status mvcc.Status) []*protocol.PrewriteResult {
-	results, shared := make([]*protocol.PrewriteResult, count), &protocol.PrewriteResult{Status: status}
-	for i := range results {
-		results[i] = shared
-	}
-	return results
 }
 
 // Notify sends notice to its stores without waiting.

@@ -4,7 +4,9 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -35,6 +37,8 @@ type fixture struct {
 	// requests has those that acceptingStore has received, and recorded the outcomes that have passed the links.
 	requests chan *protocol.BatchWrites
 	recorded chan *protocol.Resolution
+	// lastResultTime is when prewrite has last received a result.
+	lastResultTime atomic.Pointer[time.Time]
 }
 
 // runOnLinks makes the cluster a large one if it has any owners.
@@ -65,7 +69,8 @@ func runOnLinks(t *testing.T, owners []*protocol.Node, test func(*fixture)) {
 		defer f.router.Close()
 		f.Links = link.New(link.Config{
 			Router: f.router, RequestSeconds: prometheus.ObserverFunc(func(float64) {}),
-			RecordOutcomes: func(outcomes ...*protocol.Resolution) { f.recorded <- outcomes[0] },
+			StandbyPrewrites: prometheus.NewCounter(prometheus.CounterOpts{}),
+			RecordOutcomes:   func(outcomes ...*protocol.Resolution) { f.recorded <- outcomes[0] },
 		})
 		defer f.Close()
 		test(f)
@@ -98,8 +103,20 @@ func (f *fixture) prewrite(startTS uint64, storeIDs ...uint64) (statuses []mvcc.
 	for _, id := range storeIDs {
 		batch.Mutations = append(batch.Mutations, []byte{byte(id)})
 	}
-	for _, result := range f.Prewrite(batch) {
-		statuses = append(statuses, result.Status)
+	type indexedStatus struct {
+		index  int
+		status mvcc.Status
+	}
+	results, timeout := make(chan indexedStatus, 16), time.After(batchTimeout)
+	defer f.Prewrite(batch, func(index int, result *protocol.PrewriteResult) { results <- indexedStatus{index, result.Status} })()
+	for statuses = slices.Repeat([]mvcc.Status{mvcc.StatusPending}, len(storeIDs)); slices.Contains(statuses, mvcc.StatusPending); {
+		select {
+		case result := <-results:
+			statuses[result.index] = result.status
+			f.lastResultTime.Store(new(time.Now()))
+		case <-timeout:
+			return statuses
+		}
 	}
 	return statuses
 }
@@ -112,15 +129,15 @@ func newOwner(id uint64) *protocol.Node {
 	return &protocol.Node{NodeId: id, Name: fmt.Sprint("owner-", id), PeerAddress: fmt.Sprint("owner-", id, ":1"), IsLive: true}
 }
 
-func TestSilentStoreCostsOnlyTheTimeoutAndItsOwnKeys(t *testing.T) {
+func TestSilentStoreDelaysOnlyItsOwnKeys(t *testing.T) {
 	runOnLinks(t, nil, func(f *fixture) {
 		start := time.Now()
 		require.Equal(t, []mvcc.Status{mvcc.StatusPending, mvcc.StatusOK, mvcc.StatusDiskFull}, f.prewrite(7, silentStore, acceptingStore, refusingStore))
-		require.Equal(t, batchTimeout, time.Since(start))
+		require.Equal(t, start, *f.lastResultTime.Load())
 		request := <-f.requests
 		require.Equal(t, []byte{acceptingStore}, request.Prewrites[0].Mutations)
 		require.EqualValues(t, 7, request.Prewrites[0].StartTs)
-		require.Less(t, time.Duration(request.TimeoutNanoseconds), batchTimeout, "the store's answer must arrive before the timeout")
+		require.Equal(t, batchTimeout, time.Duration(request.TimeoutNanoseconds))
 	})
 }
 

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"time"
@@ -33,8 +34,8 @@ type storeRequest struct {
 
 // waiter is the destination of a prewrite's result.
 type waiter struct {
-	delivery *delivery
-	index    int
+	accept func(index int, result *protocol.PrewriteResult, isFinal bool)
+	index  int
 }
 
 // updateRequests calls update with the next request to each store. update returns when its addition is due.
@@ -102,11 +103,12 @@ func (o *outbox) sendDueRequests() {
 }
 
 func (l *Links) sendRequest(store *routing.Store, request *storeRequest) {
-	for _, w := range request.waiters {
-		request.writes.TimeoutNanoseconds = max(request.writes.TimeoutNanoseconds, int64(shortenForNextHop(time.Until(w.delivery.deadline))))
+	ctx, call, start := l.ctx, routing.Call[protocol.BatchWrites, protocol.BatchResults], time.Now()
+	// No relay passes the callback on. A standby must not call through the owner, which has been silent.
+	if !store.HasFailed() && !store.HasRelays() {
+		call, ctx = routing.CallDirectly, protocol.OwnerAcceptEarlyResults.Offer(ctx, request.acceptEarlyResults)
 	}
-	start := time.Now()
-	response, err := routing.Call(l.ctx, store, protocol.StoreWriteBatches, &request.writes)
+	response, err := call(ctx, store, protocol.StoreWriteBatches, &request.writes)
 	if len(request.waiters) > 0 {
 		l.recordLatency(store, time.Since(start))
 	}
@@ -115,8 +117,15 @@ func (l *Links) sendRequest(store *routing.Store, request *storeRequest) {
 		results = newResults(len(request.waiters), mvcc.StatusUnavailable)
 	}
 	for i, w := range request.waiters {
-		w.delivery.setResult(w.index, results[i])
+		w.accept(w.index, results[i], true)
 	}
+}
+
+func (r *storeRequest) acceptEarlyResults(_ context.Context, early *protocol.BatchResults) (*protocol.BatchResults, error) {
+	for i := 0; i < len(early.Results) && len(early.Results) == len(r.waiters); i++ {
+		r.waiters[i].accept(r.waiters[i].index, early.Results[i], false)
+	}
+	return &protocol.BatchResults{}, nil
 }
 
 // ListQueuedOutcomes returns the outcomes that wait for the next request to store.
