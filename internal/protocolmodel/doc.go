@@ -11,6 +11,9 @@
 // lock resolver and garbage collection. It shows that each read equals the committed transactions in timestamp
 // order, that no update is lost, that the row never overflows, and that a failed member has no effect.
 //
+// The decision model is one batch that commits two members in turn, with exclusions, a rollback, resolutions from stale
+// outcomes, and a reader that asks a cache, the gateway or the record. It shows that each member counts once, from its commit on.
+//
 // The guard model is one balance with batches of credits, guarded debits and unguarded ones, lost responses, and any
 // subset of a batch excluded. It shows that each guard holds in commit order, and that no committed member is lost.
 //

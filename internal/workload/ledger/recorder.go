@@ -53,12 +53,13 @@ func newRecorder() *recorder {
 	}
 }
 
-func (r *recorder) recordTransfer(latency time.Duration, retryCount int, err error) {
+func (r *recorder) recordTransfer(latency, connectionWait time.Duration, retryCount int, err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.report.TransferRetryCount += int64(retryCount)
 	r.commitGaps.record(err)
 	r.recordLatencyLocked(latency, err, transferSeries)
+	r.total.getSeries(connectionWaitSeries).record(connectionWait, nil)
 	r.recordErrorLocked(transferSeries, err)
 }
 

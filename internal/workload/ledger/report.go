@@ -20,7 +20,9 @@ type Report struct {
 	Classes         []Latency `json:"classes"`
 	AllQueries      Latency   `json:"all_queries"`
 	Transfers       Latency   `json:"transfers"`
-	TransferRate    float64   `json:"transfers_per_second"`
+	// ConnectionWaits is the part of the transfers' latency that passes in the load generator, before they have a connection.
+	ConnectionWaits Latency `json:"connection_waits"`
+	TransferRate    float64 `json:"transfers_per_second"`
 	// TransferRetryCount counts the serialization failures that the client retried.
 	TransferRetryCount int64          `json:"transfer_retry_count"`
 	LongestAnswerGap   int64          `json:"longest_answer_gap_ms"`
@@ -69,7 +71,7 @@ type ErrorSummary struct {
 }
 
 func (r *Report) getLatencies() []Latency {
-	return slices.Concat(r.Queries, r.Classes, []Latency{r.AllQueries, r.Transfers})
+	return slices.Concat(r.Queries, r.Classes, []Latency{r.AllQueries, r.Transfers, r.ConnectionWaits})
 }
 
 // String renders the report as text.

@@ -25,7 +25,7 @@ const (
 	postgresWriteConnectionCount, postgresQueryConnectionCount = 48, 32
 	// Tessel gets a connection for each arrival of connectionHeadroom. With fewer, a short stall would
 	// queue arrivals in this process, and cap the size of the batches that work the queue off.
-	connectionHeadroom                                 = 250 * time.Millisecond
+	connectionHeadroom                                 = 500 * time.Millisecond
 	minTesselConnectionCount, maxTesselConnectionCount = 128, 4096
 )
 
@@ -187,8 +187,8 @@ func (r *runner) sendLoad(ctx context.Context, mix []*query, controlPool *client
 		client.RunOpenLoop(arrivalCtx, r.options.WriteRate, r.generator.forkStream(r.options.Seed, streamTransferArrivals).random, func(arrivalTime time.Time) func() {
 			t := source.startTransfer()
 			return func() {
-				retryCount, err := r.sendTransfer(ctx, r.writePool, "", source, t)
-				r.recorder.recordTransfer(time.Since(arrivalTime), retryCount, err)
+				connectionTime, retryCount, err := r.sendTransfer(ctx, r.writePool, "", source, t)
+				r.recorder.recordTransfer(time.Since(arrivalTime), connectionTime.Sub(arrivalTime), retryCount, err)
 			}
 		})
 	})
@@ -251,10 +251,13 @@ func withConnection(ctx context.Context, pool *client.Pool, use func(context.Con
 }
 
 // sendTransfer commits a transfer, after settingsSQL unless that is empty, and records its outcome.
-func (r *runner) sendTransfer(ctx context.Context, pool *client.Pool, settingsSQL string, source *transferSource, t transfer) (retryCount int, err error) {
+// connectionTime is when it has got a connection, or given up.
+func (r *runner) sendTransfer(
+	ctx context.Context, pool *client.Pool, settingsSQL string, source *transferSource, t transfer,
+) (connectionTime time.Time, retryCount int, err error) {
 	result := outcomeFailed
 	err = withConnection(ctx, pool, func(ctx context.Context, conn *pgxpool.Conn) (err error) {
-		if settingsSQL != "" {
+		if connectionTime = time.Now(); settingsSQL != "" {
 			if _, err := conn.Exec(ctx, settingsSQL); err != nil {
 				return err
 			}
@@ -267,7 +270,7 @@ func (r *runner) sendTransfer(ctx context.Context, pool *client.Pool, settingsSQ
 	if result == outcomeCommitted {
 		r.history.recordCommit(t)
 	}
-	return retryCount, err
+	return cmp.Or(connectionTime, time.Now()), retryCount, err
 }
 
 func (r *runner) runQuery(ctx context.Context, q *query, p parameters, arrivalTime time.Time) {

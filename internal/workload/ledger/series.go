@@ -49,11 +49,12 @@ func (s *series) summarize(name string) Latency {
 }
 
 const (
-	transferSeries   = "transfer"
-	allQueriesSeries = "all queries"
+	transferSeries       = "transfer"
+	connectionWaitSeries = "connection wait"
+	allQueriesSeries     = "all queries"
 )
 
-// seriesSet holds a series per name: of a query, of a class, transferSeries or allQueriesSeries.
+// seriesSet holds a series per name: of a query, of a class, transferSeries, connectionWaitSeries or allQueriesSeries.
 type seriesSet struct {
 	digitCount int
 	byName     map[string]*series
@@ -85,6 +86,7 @@ func (set *seriesSet) merge(summaries []Latency) error {
 // fillReport sets the latencies and the transfer rate of a report that has its duration.
 func (set *seriesSet) fillReport(report *Report) {
 	report.Transfers, report.AllQueries = set.summarize(transferSeries), set.summarize(allQueriesSeries)
+	report.ConnectionWaits = set.summarize(connectionWaitSeries)
 	report.TransferRate = float64(report.Transfers.Count) / report.DurationSeconds
 	for _, q := range queries {
 		report.Queries = append(report.Queries, set.summarize(q.name))

@@ -113,7 +113,7 @@ func (s *storm) run(ctx, arrivalCtx context.Context) {
 }
 
 func (s *storm) runTransfer(ctx context.Context, kind stormKind, source *transferSource, t transfer) {
-	_, err := s.sendTransfer(ctx, s.pool, kind.formatSettings(), source, t)
+	_, _, err := s.sendTransfer(ctx, s.pool, kind.formatSettings(), source, t)
 	if err != nil && client.GetSQLState(err) != sqlStateAbandoned {
 		s.recorder.recordError("storm transfer", err)
 		return

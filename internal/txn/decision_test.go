@@ -1,0 +1,62 @@
+package txn_test
+
+import (
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"tessel/internal/testcluster"
+	"tessel/internal/txn"
+	"tessel/internal/txn/txntest"
+)
+
+// commitTogether commits 40 transactions at once, so that all but the first few share a batch. Each adds 1 to the rows
+// that getRows returns for its index. It returns their latencies.
+func commitTogether(f *txntest.Fixture, client *txn.Client, getRows func(index int) []int) []time.Duration {
+	latencies, start := make([]time.Duration, 40), time.Now().Add(time.Second)
+	var members sync.WaitGroup
+	for index := range latencies {
+		transaction := f.Begin(client)
+		for _, row := range getRows(index) {
+			require.NoError(f.T, transaction.Increment(txntest.EncodeKey(row), f.EncodeDeltas(1)))
+		}
+		members.Go(func() {
+			time.Sleep(time.Until(start))
+			_, err := transaction.Commit(f.T.Context(), nil)
+			assert.NoError(f.T, err)
+			latencies[index] = time.Since(start)
+		})
+	}
+	members.Wait()
+	return latencies
+}
+
+// All members share one row, and the odd ones also write to a slow region.
+func TestMemberWaitsOnlyForItsOwnRegions(t *testing.T) {
+	const slowDelay, fastLatency = 400 * time.Millisecond, 100 * time.Millisecond
+	for name, isLeaderSlow := range map[string]bool{"slow leader": true, "slow followers": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			txntest.Run(t, testcluster.Options{StoreCount: outageStoreCount}, func(f *txntest.Fixture) {
+				plan, writer := planOutage(f, isLeaderSlow), f.NewClient("writer").Transactions
+				f.Commit(f.BeginPut(writer, 0, plan.lostRow, plan.availableRow))
+				// This batch puts the gateway's outcomes into the fast region.
+				commitTogether(f, writer, func(int) []int { return []int{plan.availableRow} })
+				delayWrites(f, slowDelay, func(source, destination string) bool {
+					return (destination == plan.storeNames[0] || destination == plan.storeNames[1]) && !strings.HasPrefix(source, "meta")
+				})
+				latencies := commitTogether(f, writer, func(index int) []int { return []int{plan.availableRow, plan.lostRow}[:1+index%2] })
+				for index := 0; index < len(latencies); index += 2 {
+					assert.Less(f.T, latencies[index], fastLatency, "member %d", index)
+				}
+				assert.Greater(f.T, latencies[1], slowDelay)
+				delayWrites(f, 0, func(string, string) bool { return false })
+				f.RequireCounters(f.GetTimestamp(), 100, 20, 80, 100)
+			})
+		})
+	}
+}
