@@ -76,7 +76,9 @@ func (set *seriesSet) summarize(name string) Latency { return set.getSeries(name
 
 func (set *seriesSet) merge(summaries []Latency) error {
 	for _, summary := range summaries {
-		if err := set.getSeries(summary.Name).merge(summary); err != nil {
+		if summary.Name == "" {
+			continue // The report of an earlier release lacks the series.
+		} else if err := set.getSeries(summary.Name).merge(summary); err != nil {
 			return err
 		}
 	}
