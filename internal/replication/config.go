@@ -3,27 +3,18 @@ package replication
 import (
 	"context"
 	"log/slog"
-	"strconv"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
+	"tessel/internal/replication/recovery"
 	"tessel/internal/storage"
 	"tessel/internal/transport"
 )
 
-// SyncCounterDirectory holds the shared-memory sync counter. It must outlive the process but not the boot, and no
-// restore of the data directory may touch it. With a nil FS, a crashed process asks all other voters for reports.
-type SyncCounterDirectory struct {
-	FS   vfs.FS
-	Path string
-}
-
-func (d SyncCounterDirectory) getPath(nodeID protocol.NodeID) string {
-	return d.FS.PathJoin(d.Path, strconv.FormatUint(uint64(nodeID), 10))
-}
+// SyncCounterDirectory holds the shared-memory sync counter.
+type SyncCounterDirectory = recovery.SyncCounterDirectory
 
 // Config configures Open.
 type Config struct {
@@ -55,9 +46,6 @@ type Config struct {
 	// GetTimestamp returns an oracle timestamp issued after the call began. It may be nil if no
 	// proposal sets NeedsCommitTimestamp.
 	GetTimestamp func(context.Context) (protocol.Timestamp, error)
-	// BeforeTransfer, if not nil, is called when a leader starts to transfer its leadership of span to target.
-	// It must not block or call the host. If it returns isPending, the transfer waits until another goroutine calls proceed.
-	BeforeTransfer func(span keys.Span, target protocol.NodeID, proceed func()) (isPending bool)
 	// AwaitLearner, if not nil, is called after a learner has installed a snapshot of more than one
 	// chunk. The learner does not become a voter, and so serves no reads, before it returns.
 	AwaitLearner func(ctx context.Context, span keys.Span)

@@ -14,6 +14,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tessel/internal/protocol"
+	"tessel/internal/replication/codec"
+	"tessel/internal/replication/raftlog"
 )
 
 const (
@@ -40,6 +42,8 @@ type Proposal struct {
 	RegionID protocol.RegionID
 	Epoch    protocol.Epoch
 	Data     []byte
+	// Term, unless 0, makes the replica reject the proposal in any other term.
+	Term uint64
 	// NeedsCommitTimestamp asks for Command.MinCommitTimestamp.
 	NeedsCommitTimestamp bool
 	// IsBackground lets the command's entry wait up to half a second to share packets and fsyncs with others.
@@ -64,7 +68,7 @@ type queuedProposal struct {
 
 // appendedEntry is an entry that this replica appended as the leader. Its position identifies it.
 type appendedEntry struct {
-	position  logPosition
+	position  raftlog.Position
 	callbacks []func(Result)
 	deadline  tick
 	start     time.Time
@@ -216,8 +220,8 @@ func (r *Replica) checkProposalLocked(proposal *queuedProposal) error {
 	} else {
 		err = r.checkServing(proposal.Epoch)
 	}
-	mayLead := r.isLeader() || r.role == raft.StateCandidate || r.election.isDesignated
-	if err == nil && (!mayLead || !r.hasLiveQuorumLocked() || r.isDiskStragglerLocked(nil)) {
+	mayLead := r.isLeader() || r.isCampaigningLocked()
+	if err == nil && (!mayLead || proposal.Term != 0 && proposal.Term != r.term || !r.hasLiveQuorumLocked() || r.isDiskStragglerLocked(nil)) {
 		if r.election.isUrgent = true; mayLead {
 			r.wakeLocked()
 		}
@@ -233,7 +237,7 @@ func (r *Replica) appendProposalsLocked() {
 	if len(q.queued) == 0 {
 		return
 	}
-	now, lastIndex := r.host.getTick(), r.log.lastIndex
+	now, lastIndex := r.host.getTick(), r.log.GetLastIndex()
 	status := r.raft.BasicStatus()
 	isLeading := r.isLeader() && status.RaftState == raft.StateLeader && status.GetTerm() == r.term
 	if isLeading && r.isAccumulatingLocked(status.GetCommit()) && now <= q.queued[0].deadline {
@@ -299,7 +303,7 @@ func (r *Replica) appendEntryLocked(group []queuedProposal, dataSize int, lastIn
 		}
 	}
 	r.proposals.appended = append(r.proposals.appended,
-		appendedEntry{logPosition{r.term, *lastIndex}, callbacks, r.host.getTick() + proposalTimeoutTicks, r.proposals.queuedSince})
+		appendedEntry{raftlog.Position{Term: r.term, Index: *lastIndex}, callbacks, r.host.getTick() + proposalTimeoutTicks, r.proposals.queuedSince})
 	r.host.metrics.proposals.Add(float64(len(group)))
 	r.host.metrics.entries.Inc()
 	return true
@@ -307,9 +311,9 @@ func (r *Replica) appendEntryLocked(group []queuedProposal, dataSize int, lastIn
 
 func encodeCommands(group []queuedProposal, dataSize int, minCommitTS protocol.Timestamp) []byte {
 	data := make([]byte, 0, dataSize+(len(group)+3)*binary.MaxVarintLen64)
-	data = appendUvarints(append(data, commandsFormat), uint64(group[0].Epoch), uint64(minCommitTS))
+	data = codec.AppendUvarints(append(data, commandsFormat), uint64(group[0].Epoch), uint64(minCommitTS))
 	for i := range group {
-		data = appendBytes(appendUvarints(data, encodeBool(group[i].NeedsCommitTimestamp)), group[i].Data)
+		data = codec.AppendBytes(codec.AppendUvarints(data, encodeBool(group[i].NeedsCommitTimestamp)), group[i].Data)
 	}
 	return data
 }
@@ -333,9 +337,9 @@ func encodeConfChangeEntry(change *raftpb.ConfChangeV2, command []byte) *raftpb.
 
 // completeProposalsLocked reports the outcomes that are known once the entry at position is applied.
 // results are those of that entry's commands.
-func (r *Replica) completeProposalsLocked(position logPosition, results []Result) {
+func (r *Replica) completeProposalsLocked(position raftlog.Position, results []Result) {
 	q, regionID := &r.proposals, r.regionID
-	for len(q.appended) > 0 && !position.isBefore(q.appended[0].position) {
+	for len(q.appended) > 0 && !position.IsBefore(q.appended[0].position) {
 		entry := q.popAppended()
 		r.host.metrics.entrySeconds.Observe(time.Since(entry.start).Seconds())
 		for i, done := range entry.callbacks {

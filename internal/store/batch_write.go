@@ -31,7 +31,10 @@ type prewritePart struct {
 	// rowLockedIndexes has the mutations of the whole prewrite that a row lock refuses.
 	rowLockedIndexes []int
 	// region has the keys of a part that cutPart has returned.
-	region *protocol.RegionDescriptor
+	region  *protocol.RegionDescriptor
+	replica *replication.Replica
+	// term is the replication.Proposal.Term of a part that admitParts has admitted.
+	term uint64
 	// sharesEntry is set if an earlier part of the request has the same region.
 	sharesEntry bool
 	// data is the command, or nil if all keys are refused.
@@ -81,29 +84,55 @@ func (s *Store) handleWriteBatches(ctx context.Context, request *protocol.BatchW
 		}
 		response.Results[i] = &protocol.PrewriteResult{}
 		pending[i] = prewritePart{prewrite: prewrite, mutations: mutations, result: response.Results[i], resultIndex: i, to: mutations.Len()}
-		pending[i].rowLockedIndexes = s.rowLocks.AdmitPrewrite(mutations, &admissions)
 	}
 	for attempt := 1; len(pending) > 0; attempt++ {
 		var parts []prewritePart
 		for _, part := range pending {
 			parts = s.cutPart(parts, part)
 		}
-		markSharedEntries(parts)
 		if ctx.Err() != nil {
 			for i := range parts {
 				parts[i].failAll(mvcc.StatusPending)
 			}
 			break
 		}
+		parts, deferred := s.admitParts(parts, &admissions)
+		markSharedEntries(parts)
 		err := visitInRuns(len(parts),
 			func(i int) int { return len(parts[i].mutations.GetEncoded(parts[i].from, parts[i].to)) },
 			func(i int) error { return s.preparePart(&parts[i]) })
 		if err != nil {
 			return nil, err
 		}
-		pending = s.proposeParts(ctx, response, parts, attempt < maxEpochAttemptCount)
+		pending = s.proposeParts(ctx, response, parts, deferred, attempt < maxEpochAttemptCount)
+		if admissions.Finish(); len(deferred) > 0 {
+			reportEarlyResults(ctx, response, slices.Concat(pending, deferred))
+			s.rowLockRecoverer.waitForLeadership(ctx, deferred[0].replica)
+			pending = append(pending, deferred...)
+		}
 	}
 	return response, nil
+}
+
+// admitParts checks parts against the row locks, except those whose regions do not know their locks yet.
+func (s *Store) admitParts(parts []prewritePart, admissions *rowlock.Admissions) (admitted, deferred []prewritePart) {
+	admitted = parts[:0]
+	for _, part := range parts {
+		if leader, isKnown := s.rowLockRecoverer.tryLeadership(part.replica); isKnown {
+			part.term = leader.getProposalTerm()
+			admitted = append(admitted, part)
+		} else {
+			deferred = append(deferred, part)
+		}
+	}
+	for i := range admitted {
+		if i > 0 && admitted[i].prewrite == admitted[i-1].prewrite {
+			admitted[i].rowLockedIndexes = admitted[i-1].rowLockedIndexes
+		} else {
+			admitted[i].rowLockedIndexes = s.rowLocks.AdmitPrewrite(admitted[i].mutations, admissions)
+		}
+	}
+	return admitted, deferred
 }
 
 // cutPart appends the pieces of part that lie in the store's replicas, and fails the rest.
@@ -115,7 +144,7 @@ func (s *Store) cutPart(parts []prewritePart, part prewritePart) []prewritePart 
 			part.failAll(mvcc.StatusUnavailable)
 			continue
 		}
-		if part.region = replica.Region(); part.to < end {
+		if part.replica, part.region = replica, replica.Region(); part.to < end {
 			part.to = min(max(part.mutations.Search(part.region.EndKey), part.to), end)
 		}
 		if part.region.IsDisputed && isRefusedAsDisputed(part.region, keys.PointSpan(part.mutations.GetKey(part.to-1))) {
@@ -184,7 +213,8 @@ func (p *prewritePart) findRefusal(index int, mutation *mvcc.Mutation, isDiskFul
 
 // proposeParts records the results of the parts, except of those that it returns to be cut again. Each
 // region's entry starts with the resolutions that the store knows, so they need no entry of their own.
-func (s *Store) proposeParts(ctx context.Context, response *protocol.BatchResults, parts []prewritePart, mayRetry bool) (overtaken []prewritePart) {
+// deferred has the other parts of response that have no result yet.
+func (s *Store) proposeParts(ctx context.Context, response *protocol.BatchResults, parts, deferred []prewritePart, mayRetry bool) (overtaken []prewritePart) {
 	proposals := make([]replication.Proposal, 0, 2*len(parts))
 	for i := range parts {
 		if parts[i].sharesEntry {
@@ -201,7 +231,7 @@ func (s *Store) proposeParts(ctx context.Context, response *protocol.BatchResult
 			continue
 		}
 		unfinished = append(unfinished, part)
-		proposals = append(proposals, replication.Proposal{RegionID: part.region.ID(), Epoch: protocol.Epoch(part.region.Epoch), Data: part.data})
+		proposals = append(proposals, replication.Proposal{RegionID: part.region.ID(), Epoch: protocol.Epoch(part.region.Epoch), Term: part.term, Data: part.data})
 	}
 	for running := s.host.StartProposals(proposals); ; {
 		waitCtx, cancel := context.WithTimeout(ctx, slowRegionTimeout)
@@ -225,7 +255,7 @@ func (s *Store) proposeParts(ctx context.Context, response *protocol.BatchResult
 			}
 			return overtaken
 		} else if len(unfinished) < previousCount {
-			reportEarlyResults(ctx, response, slices.Concat(unfinished, overtaken))
+			reportEarlyResults(ctx, response, slices.Concat(unfinished, overtaken, deferred))
 		}
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"tessel/internal/sql/planner"
 	"tessel/internal/sql/session/dml"
 	"tessel/internal/sqlerror"
+	"tessel/internal/subscription"
 	"tessel/internal/types"
 	"tessel/internal/vector"
 )
@@ -60,6 +61,8 @@ type execution struct {
 	listRowLocks func() ([]*protocol.RowLockInfo, error)
 	// sequenceValues is nil until the statement calls nextval. Session.mu guards the pointer.
 	sequenceValues *catalog.SequenceCache
+	// repeatedValues has the results of nextval that a rerun has yet to repeat. Session.mu guards it.
+	repeatedValues []drawnValue
 	// currentCatalog caches the catalog of getCurrentSequence. Session.mu guards it.
 	currentCatalog *catalog.Snapshot
 }
@@ -198,6 +201,9 @@ func (x *execution) runStatement() (_ CommandTag, err error) {
 	}
 	if x.prepared.statement.isData() {
 		return x.runQuery()
+	}
+	if command := subscription.GetCommand(x.prepared.statement.Node); command != "" {
+		return CommandTag{Command: command}, x.runSubscriptionCommand(command)
 	}
 	return x.runDDL()
 }

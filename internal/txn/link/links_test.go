@@ -204,6 +204,64 @@ func TestBatchGoesToTheOwnerInOneCall(t *testing.T) {
 	})
 }
 
+// serveOwners makes the fixture a gateway with the ID 10, and serves the owners 11 and 12. It returns the ID of acceptingStore's owner.
+func (f *fixture) serveOwners(handle func(ctx context.Context, isOwner bool, batch *protocol.ForwardedBatch) (*protocol.BatchResults, error)) protocol.NodeID {
+	server := f.mock.StartServer(f.t, "gateway")
+	f.router.ServeAsOwner(server, "gateway:1")
+	f.Serve(server, 10)
+	ownerID := f.router.GetStore(acceptingStore).FindOwner().ID
+	for _, id := range []protocol.NodeID{11, 12} {
+		protocol.OwnerForwardBatch.Handle(f.mock.StartServer(f.t, fmt.Sprint("owner-", id)), func(ctx context.Context, batch *protocol.ForwardedBatch) (*protocol.BatchResults, error) {
+			return handle(ctx, id == ownerID, batch)
+		})
+	}
+	return ownerID
+}
+
+func TestStandbyTakesOverOnlyFromASilentOwner(t *testing.T) {
+	runOnLinks(t, []*protocol.Node{newOwner(11), newOwner(12)}, func(f *fixture) {
+		const silentTS, reportedTS = 7, 8
+		var ownerID protocol.NodeID
+		ownerID = f.serveOwners(func(ctx context.Context, isOwner bool, batch *protocol.ForwardedBatch) (*protocol.BatchResults, error) {
+			if !isOwner {
+				return &protocol.BatchResults{Results: []*protocol.PrewriteResult{{}}}, nil
+			} else if batch.Header.StartTs == reportedTS {
+				protocol.GatewayAcceptReport.Send(f.mock.Transport, "gateway:1", &protocol.OwnerReport{OwnerId: uint64(ownerID), Batches: []*protocol.BatchProgress{{StartTs: reportedTS}}})
+			}
+			<-ctx.Done()
+			return nil, ctx.Err()
+		})
+		require.Equal(t, []mvcc.Status{mvcc.StatusPending}, f.prewrite(reportedTS, acceptingStore))
+		require.Equal(t, []mvcc.Status{mvcc.StatusOK}, f.prewrite(silentTS, acceptingStore))
+	})
+}
+
+func TestKeysFailWithTheirOwnerAndItsStandby(t *testing.T) {
+	runOnLinks(t, []*protocol.Node{newOwner(11), newOwner(12)}, func(f *fixture) {
+		f.serveOwners(func(context.Context, bool, *protocol.ForwardedBatch) (*protocol.BatchResults, error) {
+			return nil, assert.AnError
+		})
+		require.Equal(t, []mvcc.Status{mvcc.StatusUnavailable}, f.prewrite(7, acceptingStore))
+	})
+}
+
+func TestOwnerReportsAStoreWithoutWaitingForOthers(t *testing.T) {
+	runOnLinks(t, []*protocol.Node{newOwner(11), newOwner(12)}, func(f *fixture) {
+		f.Serve(f.mock.StartServer(f.t, "owner-11"), 11)
+		reports := make(chan *protocol.OwnerReport, 1)
+		protocol.GatewayAcceptReport.Handle(f.mock.StartServer(f.t, "owner-12"), func(report *protocol.OwnerReport) { reports <- report.CloneVT() })
+		ctx, cancel := context.WithTimeout(f.t.Context(), batchTimeout)
+		defer cancel()
+		_, err := protocol.OwnerForwardBatch.Call(ctx, f.mock.Transport, "owner-11:1", &protocol.ForwardedBatch{
+			Header: &protocol.Prewrite{StartTs: 7}, StoreIds: []uint64{silentStore, refusingStore}, Mutations: make([][]byte, 2), GatewayId: 12,
+		})
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		progress := (<-reports).Batches[0]
+		require.Equal(t, []uint64{refusingStore}, progress.StoreIds)
+		require.Equal(t, mvcc.StatusDiskFull, progress.Results[0].Status)
+	})
+}
+
 func TestLatencyIsKnownOnlyForStoresThatHaveAnswered(t *testing.T) {
 	runOnLinks(t, nil, func(f *fixture) {
 		f.prewrite(7, acceptingStore) // It opens the connection.

@@ -72,6 +72,9 @@ func (b *tableBuilder) replaceStorage(ctx context.Context) (err error) {
 
 // rewriteTable replaces the storage of the table that was previous, and adds its Rewrite. values is rowChange.values.
 func (e *Executor) rewriteTable(ctx context.Context, previous *catalog.Relation, values map[schema.ColumnID]*pg.Node) error {
+	if previous.IsPartitioned() {
+		return nil // Only its partitions have rows.
+	}
 	builder, err := e.beginChange(ctx, e.Editor.Snapshot().LookupID(previous.ID))
 	if err != nil {
 		return err
