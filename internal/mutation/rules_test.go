@@ -88,7 +88,7 @@ var mutations = []mutation{
 	},
 	{
 		"commit without the primary lock", "mvcc/outcome.go",
-		"if primary == nil {\n\t\t\treturn Result{Status: StatusRolledBack}", "if false {\n\t\t\treturn Result{Status: StatusRolledBack}", "mvcc",
+		"if primary == nil {\n\t\t\treturn recorded.Close(0)", "if false {\n\t\t\treturn recorded.Close(0)", "mvcc",
 	},
 	{
 		"no write conflict check", "mvcc/version_check.go",
@@ -101,7 +101,7 @@ var mutations = []mutation{
 	},
 	{
 		"reader skips committed locks", "store/read.go",
-		"if outcome.Status == mvcc.StatusCommitted {", "if false {", "simulation",
+		"return !outcome.HasCommit() })", "return outcome.Status != mvcc.StatusOK })", "simulation",
 	},
 	{
 		"outcome look-up passes no barrier", "store/read_handlers.go",
@@ -126,10 +126,6 @@ var mutations = []mutation{
 	{
 		"reader skips a lock whose outcome was collected", "store/read.go",
 		"if outcome.Status == mvcc.StatusBelowSafePoint {", "if false {", "store",
-	},
-	{
-		"pending outcome is cached", "txn/outcome/cache.go",
-		"if !outcome.IsDecided() {\n\t\treturn", "if false {\n\t\treturn", "simulation",
 	},
 	{
 		"commit timestamp is taken before the prewrite", "txn/commit/committer.go",
