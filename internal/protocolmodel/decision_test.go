@@ -128,7 +128,8 @@ func (m decisionModel) visitGatewaySteps(state decisionState, visit func(step, d
 		decision := sentDecision{members: gateway.selected, commitTS: max(gateway.oracleCommitTS, gateway.maxReadTS+1)}
 		if m.removed == ruleGatewayRaisesDecision {
 			decision.commitTS = gateway.oracleCommitTS
-		} else if m.removed == ruleDecisionHasLockedMembers {
+		}
+		if m.removed == ruleDecisionHasLockedMembers {
 			decision.members |= undecided & state.remoteLocks
 		}
 		gateway.sent[gateway.sentCount], gateway.isInFlight, gateway.selected, gateway.oracleCommitTS = decision, true, 0, 0
