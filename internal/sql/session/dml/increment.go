@@ -2,6 +2,7 @@ package dml
 
 import (
 	"context"
+	"errors"
 
 	"tessel/internal/keys"
 	"tessel/internal/mvcc"
@@ -72,7 +73,9 @@ func (w *Writer) incrementRow(ctx context.Context, key keys.Key) (isDone bool, e
 		return false, nil
 	}
 	if !w.Buffer.DefersChecks {
-		if isApplicable, err := w.lockForIncrement(ctx, key, deltas); !isApplicable {
+		if isApplicable, err := w.lockForIncrement(ctx, key, deltas); errors.Is(err, errMayOverflow) {
+			return false, nil
+		} else if !isApplicable {
 			return !hasGuard, err
 		}
 	}
@@ -83,6 +86,10 @@ func (w *Writer) incrementRow(ctx context.Context, key keys.Key) (isDone bool, e
 	}
 	return true, w.Buffer.chargeMemory(0)
 }
+
+// errMayOverflow makes a statement read its row under an exclusive lock. The row that an increment lock returns lacks the
+// increments that are still locks, committed or not, so its overflow proves nothing.
+var errMayOverflow = errors.New("the increment may overflow")
 
 // lockForIncrement reports whether it has locked a row of key. It does not wait for a row that is absent
 // from the snapshot, or violates a guard of deltas there.
@@ -113,5 +120,9 @@ func (w *Writer) lockForIncrement(ctx context.Context, key keys.Key, deltas []by
 	if err == nil && !mvcc.HasGuard(deltas) {
 		_, err = rowcodec.AddDeltas(nil, row, deltas)
 	}
-	return err == nil, err
+	if err != nil {
+		w.Buffer.releaseUnwritten(mark, key)
+		return false, errMayOverflow
+	}
+	return true, nil
 }
