@@ -41,6 +41,7 @@ func newRegistry() *registry {
 	r.defineJSONEditing()
 	r.defineOverlaps()
 	r.defineNetwork()
+	r.defineHashes()
 	return r
 }
 

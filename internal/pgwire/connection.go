@@ -120,14 +120,14 @@ func (c *connection) serve(ctx context.Context) (err error) {
 		// The queued statements fail, and the client learns the results of the earlier ones, such as a COMMIT.
 		c.runQueue(false)
 		c.flushOutput()
-		return session.ErrTerminated
+		return context.Cause(c.session.Context())
 	}
 	return errors.Join(c.fatalError, c.output.err)
 }
 
 func (c *connection) isTerminated() bool {
 	ctx := c.session.Context()
-	return ctx.Err() != nil && errors.Is(context.Cause(ctx), session.ErrTerminated)
+	return ctx.Err() != nil && (errors.Is(context.Cause(ctx), session.ErrTerminated) || errors.Is(context.Cause(ctx), session.ErrAdvisoryLocksLost))
 }
 
 // interrupt ends the wait of a terminated session for input, so that its client gets the reason. It

@@ -37,6 +37,10 @@ const (
 	RowLockLease = 2500 * time.Millisecond
 	// RowLockRenewalInterval separates the renewals of that lease.
 	RowLockRenewalInterval = RowLockLease / 5
+	// AdvisoryLockLease is how long after its last renewal the advisory locks of a session may be taken by others.
+	AdvisoryLockLease = 10 * time.Second
+	// AdvisoryLockRenewalInterval separates the renewals of that lease, and the searches for a deadlock.
+	AdvisoryLockRenewalInterval = time.Second
 )
 
 // A router's view of the stores.

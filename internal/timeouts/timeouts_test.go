@@ -36,6 +36,8 @@ func TestInequalitiesHold(t *testing.T) {
 
 		{RowLockRenewalInterval + StoreFailureDetectionTime, RowLockLease,
 			"a renewal on a broken link must reach its store through a relay before the lease ends"},
+		{AdvisoryLockRenewalInterval + CommitCheckValidity + 2*StoreFailureDetectionTime, AdvisoryLockLease,
+			"neither a failover nor a commit may need a renewal of advisory locks out of turn"},
 		{RowLockLease, OrphanedLockLimit,
 			"P5 covers the row locks of a crashed gateway"},
 

@@ -23,8 +23,6 @@ import (
 const (
 	// maxCachedVersionCount bounds the snapshots kept for reads of older times.
 	maxCachedVersionCount = 8
-	// maxAttemptCount bounds the runs of one of the catalog's own transactions.
-	maxAttemptCount = 200
 )
 
 // ErrTableChanged fails the commit of a transaction whose table has a newer definition.
@@ -180,23 +178,6 @@ func (c *Catalog) CheckUnchanged(ctx context.Context, snapshot *Snapshot, commit
 	current, err := c.GetSnapshot(ctx, commitTS)
 	if err == nil && current.version > snapshot.version {
 		return ErrTableChanged
-	}
-	return err
-}
-
-// runTransaction commits what body writes, and runs it again after a conflict.
-func (c *Catalog) runTransaction(ctx context.Context, body func(*txn.Transaction) error) error {
-	transaction, err := c.transactions.Begin(ctx)
-	for attempt := 1; err == nil; attempt++ {
-		if err = body(transaction); err == nil {
-			_, err = transaction.Commit(ctx, nil)
-		}
-		transaction.Close()
-		conflict, isConflict := errors.AsType[*txn.ConflictError](err)
-		if !isConflict || attempt == maxAttemptCount {
-			break
-		}
-		transaction, err = c.transactions.BeginRerun(ctx, conflict)
 	}
 	return err
 }

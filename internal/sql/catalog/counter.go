@@ -73,7 +73,7 @@ func (c *Catalog) advanceCounter(ctx context.Context, id keys.TableID, getCount 
 
 // runReservation runs reserve, which advances counters, in a transaction of its own.
 func (c *Catalog) runReservation(ctx context.Context, reserve func(*txn.Transaction) error) error {
-	err := c.runTransaction(ctx, reserve)
+	err := c.transactions.RunTransaction(ctx, reserve)
 	if unknown, isUnknown := errors.AsType[*txn.UnknownOutcomeError](err); isUnknown {
 		// The caller's own transaction has not committed, whatever became of this one.
 		return sqlerror.New(sqlerror.SerializationFailure, "cannot reserve values of a sequence: %v", unknown.Cause)

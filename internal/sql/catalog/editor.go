@@ -46,7 +46,7 @@ func (e *Editor) ReserveStorage(ctx context.Context) (keys.TableID, error) {
 		return 0, err
 	}
 	record := restorationRecord{HeldTS: e.transaction.ReadTS(), StorageIDs: []keys.TableID{id}}
-	err = e.catalog.runTransaction(ctx, func(transaction *txn.Transaction) error {
+	err = e.catalog.transactions.RunTransaction(ctx, func(transaction *txn.Transaction) error {
 		return writeValue(transaction, newSystemKey(restorationsTableID, id), record)
 	})
 	if err != nil {
@@ -117,7 +117,7 @@ func subtractStorage(relation, other *Relation) []keys.TableID {
 // It locks no table, so a write under the previous definitions must remain valid after the change.
 func (c *Catalog) RunChange(ctx context.Context, edit func(context.Context, *Editor) error) error {
 	var editor *Editor
-	err := c.runTransaction(ctx, func(transaction *txn.Transaction) error {
+	err := c.transactions.RunTransaction(ctx, func(transaction *txn.Transaction) error {
 		snapshot, err := c.GetSnapshot(ctx, transaction.ReadTS())
 		if err != nil {
 			return err

@@ -62,7 +62,7 @@ func (c *Catalog) signalDrop() {
 
 // deleteDroppedSpans hands the spans of dropped tables to meta, and deletes their statistics.
 func (c *Catalog) deleteDroppedSpans(ctx context.Context) error {
-	return c.runTransaction(ctx, func(transaction *txn.Transaction) error {
+	return c.transactions.RunTransaction(ctx, func(transaction *txn.Transaction) error {
 		rows, err := transaction.Scan(ctx, keys.TableSpan(droppedTableID))
 		if err != nil {
 			return err
@@ -90,7 +90,7 @@ func (c *Catalog) deleteDroppedSpans(ctx context.Context) error {
 
 // repeatDueDrops hands each span to meta once more when its deletion is due, because an old meta disk forgets it.
 func (c *Catalog) repeatDueDrops(ctx context.Context) error {
-	return c.runTransaction(ctx, func(transaction *txn.Transaction) error {
+	return c.transactions.RunTransaction(ctx, func(transaction *txn.Transaction) error {
 		rows, err := transaction.Scan(ctx, keys.TableSpan(reportedDropsTableID))
 		if err != nil {
 			return err

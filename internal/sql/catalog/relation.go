@@ -36,6 +36,8 @@ const (
 	reportedDropsTableID
 	// 0.2.2 has left rows under this ID, which nothing reads.
 	_
+	// AdvisoryLocksTableID has the rows of package advisory.
+	AdvisoryLocksTableID
 )
 
 // formatVersion starts every value of the system tables. A value of an earlier version decodes in the same way.

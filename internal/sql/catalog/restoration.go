@@ -62,7 +62,7 @@ func (c *Catalog) BeginRestoration(ctx context.Context, image *Image) (*Restorat
 	for _, id := range image.listStorageIDs() {
 		record.StorageIDs = append(record.StorageIDs, r.newIDs[id])
 	}
-	err = c.runTransaction(ctx, func(transaction *txn.Transaction) (err error) {
+	err = c.transactions.RunTransaction(ctx, func(transaction *txn.Transaction) (err error) {
 		r.hold.Release()
 		record.HeldTS = transaction.ReadTS()
 		r.hold, err = c.meta.HoldSafePoint(record.HeldTS)
@@ -188,7 +188,7 @@ func (r *Restoration) putRole(editor *Editor, old Role) error {
 // Close has the rows deleted unless they were published. If it fails, the maintenance of any gateway does so later.
 func (r *Restoration) Close(ctx context.Context) {
 	defer r.hold.Release()
-	err := r.catalog.runTransaction(ctx, func(transaction *txn.Transaction) error {
+	err := r.catalog.transactions.RunTransaction(ctx, func(transaction *txn.Transaction) error {
 		var record restorationRecord
 		if err := readValue(ctx, transaction, r.recordKey, &record); err != nil || record.HeldTS == 0 {
 			return err

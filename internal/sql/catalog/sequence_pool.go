@@ -124,7 +124,7 @@ func (c *Catalog) releasePool(ctx context.Context, id keys.TableID, previous Pre
 		}
 		return first, writeCounter(transaction, id, first, 0)
 	}
-	err = c.runTransaction(ctx, func(transaction *txn.Transaction) (err error) {
+	err = c.transactions.RunTransaction(ctx, func(transaction *txn.Transaction) (err error) {
 		if reservedCount, err = rewindCounter(transaction, id, 0); err == nil && previous.ID != 0 {
 			_, err = rewindCounter(transaction, previous.ID, previous.SharedIndex)
 		}

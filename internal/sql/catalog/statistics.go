@@ -68,7 +68,7 @@ func (c *Catalog) Analyze(ctx context.Context, table *schema.Table) error {
 		return err
 	}
 	stored := storedStatistics{SampleTS: reader.ReadTS(), SizeBytes: entry.sizeBytes, Table: sample.Summarize(table)}
-	err = c.runTransaction(ctx, func(transaction *txn.Transaction) error { return writeStatistics(transaction, table.ID, stored) })
+	err = c.transactions.RunTransaction(ctx, func(transaction *txn.Transaction) error { return writeStatistics(transaction, table.ID, stored) })
 	if err == nil {
 		c.estimates.update(table.ID, func(entry *estimateEntry) { entry.stored = stored })
 	}
@@ -140,7 +140,7 @@ func (e *estimateEntry) isOutdated(now protocol.Timestamp) bool {
 func (c *Catalog) analyzeUnlessClaimed(ctx context.Context, table *schema.Table) error {
 	entry, _ := c.estimates.getEntry(table)
 	key, isClaimed := newSystemKey(statisticsHeadersTableID, table.ID), false
-	err := c.runTransaction(ctx, func(transaction *txn.Transaction) error {
+	err := c.transactions.RunTransaction(ctx, func(transaction *txn.Transaction) error {
 		var header statisticsHeader
 		err := readValue(ctx, transaction, key, &header)
 		if isClaimed = header.SampleTS > entry.stored.SampleTS || header.ClaimTS.Add(claimDuration) > transaction.ReadTS(); isClaimed || err != nil {

@@ -12,9 +12,15 @@ import (
 const (
 	sequenceKind = "sequence"
 	settingKind  = "setting"
+	advisoryKind = "advisory lock"
 )
 
-// sessionState is the sequence or the setting that a statefulCall uses. It is zero for neither.
+// IsAdvisoryFunction reports whether the function called name takes or releases advisory locks.
+func IsAdvisoryFunction(name string) bool {
+	return strings.HasPrefix(name, "pg_advisory_") || strings.HasPrefix(name, "pg_try_advisory_")
+}
+
+// sessionState is the sequence, the setting or the lock that a statefulCall uses. It is zero for none.
 type sessionState struct {
 	kind string
 	// name is empty if only the execution computes it. That of a sequence has no schema.
@@ -33,9 +39,11 @@ func (b *binder) identifyState(c statefulCall) sessionState {
 		return sessionState{settingKind, strings.ToLower(getConstantText(c.call.Arguments[0]))}
 	case settingsTableName:
 		return sessionState{kind: settingKind}
-	default:
-		return sessionState{}
 	}
+	if IsAdvisoryFunction(c.name) {
+		return sessionState{kind: advisoryKind}
+	}
+	return sessionState{}
 }
 
 // getConstantText returns the value of e if it is a string constant, and otherwise "".

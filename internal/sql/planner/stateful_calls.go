@@ -195,12 +195,12 @@ func (b *binder) checkStatefulCalls(bound boundStatement) (hasDependentCalls boo
 	b.applyDetachments(0)
 	calls := b.statefulCalls
 	for _, call := range calls {
-		switch call.name {
-		case "setval", "set_config":
+		switch {
+		case call.name == "setval" || call.isSetConfig() || IsAdvisoryFunction(call.name):
 			if call.list == nil || !call.list.isOutput {
 				rejectCall(call.name+"() in a subquery, condition, AND, OR, join, key or aggregate, or beside a set-returning function", separateStatementHint)
 			}
-		case "pg_cancel_backend", "pg_terminate_backend":
+		case call.name == "pg_cancel_backend" || call.name == "pg_terminate_backend":
 			if call.isInSubquery {
 				rejectCall(call.name+"() in a subquery", "Call it in the outermost select list.")
 			}

@@ -86,10 +86,14 @@ func (s *Session) commitRows(ctx context.Context) (protocol.Timestamp, error) {
 	t.buffer.Transaction.TableLockTS = 0
 	// The check may run on another goroutine, also after a canceled Commit has returned.
 	snapshot, used, isProvisional, clock := t.snapshot, tablelock.UsedTables{Written: t.writtenTables, Reads: t.tableReads}, t.isProvisional, t.clock
+	advisoryLocks := s.advisoryLocks
 	if err := s.waitForUsedTables(ctx); err != nil {
 		return 0, err
 	}
 	return t.buffer.Transaction.Commit(ctx, func(ctx context.Context, oracleCommitTS protocol.Timestamp) error {
+		if err := advisoryLocks.CheckCommit(ctx, oracleCommitTS); err != nil {
+			return err
+		}
 		for _, table := range used.Written {
 			if err := definitions.CheckTableIntact(table.Table); err != nil {
 				return err

@@ -22,7 +22,7 @@ func (s *Session) commitChange(ctx context.Context) (commitTS protocol.Timestamp
 		err = s.tableLocks.PrepareCommit(t.buffer.Transaction)
 	}
 	if err == nil {
-		commitTS, err = t.buffer.Transaction.Commit(ctx, nil)
+		commitTS, err = t.buffer.Transaction.Commit(ctx, s.advisoryLocks.CheckCommit)
 	}
 	if err == nil {
 		s.tableLocks.EndTransaction()

@@ -23,6 +23,7 @@ type savepoint struct {
 	// writtenTableCount is the length of transaction.writtenTables.
 	writtenTableCount int
 	tableLockMark     int
+	advisoryCallCount int
 }
 
 func isBegin(kind pg.TransactionStmtKind) bool {
@@ -96,7 +97,7 @@ func (s *Session) addSavepoint(name string) error {
 	if len(t.savepoints) >= maxNamedObjectCount {
 		return sqlerror.New(sqlerror.ProgramLimitExceeded, "a transaction can have at most %d savepoints", maxNamedObjectCount)
 	}
-	added := savepoint{name: name, settings: s.settings, sessionSettings: t.sessionSettings, portalCount: t.portalCount}
+	added := savepoint{name: name, settings: s.settings, sessionSettings: t.sessionSettings, portalCount: t.portalCount, advisoryCallCount: t.advisoryCallCount}
 	if t.snapshot != nil {
 		added.writes, added.writtenTableCount = t.buffer.Transaction.Savepoint(), len(t.writtenTables)
 		added.tableLockMark = s.tableLocks.MarkLocks()
@@ -157,5 +158,6 @@ func (s *Session) rollBackToSavepoint(name string) error {
 		t.writtenTables = t.writtenTables[:target.writtenTableCount]
 	}
 	s.tableLocks.ReleaseLocks(target.tableLockMark)
+	s.advisoryLocks.ReleaseTransactionLocks(target.advisoryCallCount)
 	return nil
 }

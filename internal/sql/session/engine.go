@@ -3,6 +3,7 @@ package session
 import (
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -49,6 +50,7 @@ type Engine struct {
 	// temporarySchemas has the names that open sessions have claimed. hasAbandonedSchema follows the removal of one.
 	temporarySchemas   sync.Map
 	hasAbandonedSchema syncutil.Signal
+	usesAdvisoryLocks  atomic.Bool
 	// implicitCommit records the commits that follow the last statement of their transaction.
 	implicitCommit *activity.Statement
 

@@ -143,7 +143,7 @@ func (x *execution) runSelect(planned *cachedPlan, statistics *exec.Statistics) 
 	tag, previousSettings := newCountTag("SELECT", 0), x.settings
 	hasLocks := len(planned.ListLocks()) > 0
 	isLazy := x.cursor != nil && x.sink == nil && !hasLocks
-	if isLazy && (x.cursor.firstRowLimit == 0 || !planned.ChangesSettings && !callsSetval(planned.Query)) {
+	if isLazy && (x.cursor.firstRowLimit == 0 || !planned.ChangesSettings && !hasLastingCall(planned.Query)) {
 		// The query outlives this execution, so it gets a copy with a context of its own.
 		suspended := *x
 		suspended.ctx, x.cursor.cancelQuery = context.WithCancelCause(x.session.ctx)
@@ -156,11 +156,12 @@ func (x *execution) runSelect(planned *cachedPlan, statistics *exec.Statistics) 
 		return tag, nil
 	}
 	defer observeDuration(x.session.engine.queryDurations, time.Now())
+	advisoryCallCount := x.session.transaction.advisoryCallCount
 	consume := func(batch *vector.Batch) error {
 		tag.RowCount += int64(batch.RowCount)
-		if isLazy && tag.RowCount > x.cursor.firstRowLimit && (x.settings != previousSettings || len(x.restarts) > 0) {
+		if isLazy && tag.RowCount > x.cursor.firstRowLimit && (x.settings != previousSettings || len(x.restarts) > 0 || x.session.transaction.advisoryCallCount != advisoryCallCount) {
 			// The calls for rows that the client may never fetch must not take effect.
-			return sqlerror.Unsupported("set_config() or setval() in a query with more rows than its row limit of %d", x.cursor.firstRowLimit)
+			return sqlerror.Unsupported("set_config(), setval() or an advisory lock in a query with more rows than its row limit of %d", x.cursor.firstRowLimit)
 		}
 		return x.emitRows(batch)
 	}

@@ -27,6 +27,8 @@ type initialState struct {
 	transaction transaction
 	// setvalResults has the latest result of each call of setval, by its index in the attempt. It outlasts reruns.
 	setvalResults map[int]*catalog.SetvalCall
+	// advisoryResults is the same for the functions of advisory locks.
+	advisoryResults map[int]advisoryResult
 }
 
 // clone returns a copy that shares nothing mutable with i.

@@ -14,6 +14,7 @@ import (
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
 	"tessel/internal/sql/activity"
+	"tessel/internal/sql/advisory"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/session/dml"
 	"tessel/internal/sql/session/settings"
@@ -46,6 +47,9 @@ type Session struct {
 	spare *txn.Transaction
 	// tableLocks has the table locks and the used tables of the transaction, across its reruns.
 	tableLocks *tablelock.Participant
+	// advisoryLocks is nil until its first use. advisoryMutex orders the calls of a query.
+	advisoryLocks *advisory.Holder
+	advisoryMutex sync.Mutex
 	// temporarySchema is the name of the schema for the session's temporary relations, which need not exist.
 	temporarySchema string
 	// failedAttempt is nil unless the last transaction ended in a conflict.
@@ -153,6 +157,7 @@ func (s *Session) Close() {
 	s.settleMemory()
 	s.memory.account.Clear()
 	s.tableLocks.Close()
+	s.advisoryLocks.Close()
 	s.releaseTemporarySchema()
 	s.engine.config.Activity.Unregister(s.key)
 	s.engine.roleSessions.remove(s.roleID)
@@ -168,7 +173,7 @@ func (s *Session) DiscardSpareSnapshot() {
 	}
 }
 
-// Context ends with the connection, or with the cause ErrTerminated.
+// Context ends with the connection, or with the cause ErrTerminated or ErrAdvisoryLocksLost.
 func (s *Session) Context() context.Context { return s.ctx }
 
 // Cancel fails the running statement, if there is one.

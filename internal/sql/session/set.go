@@ -198,6 +198,7 @@ func (x *execution) runDiscard(node *pg.DiscardStmt) (CommandTag, error) {
 		if x.pipeline != nil {
 			// A rerun must keep the statements that were prepared since.
 			x.closeNamedStatements()
+			s.advisoryLocks.ReleaseSessionLocks()
 		}
 		if err := x.resetSettings(); err != nil {
 			return tag, err

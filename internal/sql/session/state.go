@@ -12,6 +12,7 @@ import (
 	"tessel/internal/plan"
 	"tessel/internal/protocol"
 	"tessel/internal/sql/catalog"
+	"tessel/internal/sql/planner"
 	"tessel/internal/sql/privilege"
 	"tessel/internal/sql/session/settings"
 	"tessel/internal/sql/session/system"
@@ -212,10 +213,12 @@ func (x *execution) SetValue(sequence *catalog.Relation, value int64, isCalled b
 	return nil
 }
 
-// callsSetval reports whether node or one of its inputs calls setval for a row.
-func callsSetval(node *plan.Node) bool {
-	return slices.ContainsFunc(node.Inputs, callsSetval) || slices.ContainsFunc(append(slices.Concat(node.Rows...), node.ListExpressions()...), func(e *expr.Expr) bool {
-		return e.Contains(func(e *expr.Expr) bool { return e.Kind == expr.KindCall && e.Function.Name == "setval" })
+// hasLastingCall reports whether node or one of its inputs calls setval or a function of advisory locks for a row.
+func hasLastingCall(node *plan.Node) bool {
+	return slices.ContainsFunc(node.Inputs, hasLastingCall) || slices.ContainsFunc(append(slices.Concat(node.Rows...), node.ListExpressions()...), func(e *expr.Expr) bool {
+		return e.Contains(func(e *expr.Expr) bool {
+			return e.Kind == expr.KindCall && (e.Function.Name == "setval" || planner.IsAdvisoryFunction(e.Function.Name))
+		})
 	})
 }
 

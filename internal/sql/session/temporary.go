@@ -69,7 +69,7 @@ func (e *Engine) newSystemExecutor(ctx context.Context, editor *catalog.Editor) 
 	}
 }
 
-// DropAbandonedSchemas drops the temporary schemas of the sessions that have ended, until ctx ends.
+// DropAbandonedSchemas drops the temporary schemas and the advisory locks of the sessions that have ended, until ctx ends.
 func (e *Engine) DropAbandonedSchemas(ctx context.Context) {
 	ticker := time.NewTicker(abandonedSchemaInterval)
 	defer ticker.Stop()
@@ -81,6 +81,7 @@ func (e *Engine) DropAbandonedSchemas(ctx context.Context) {
 		case <-e.hasAbandonedSchema:
 		case <-ticker.C:
 			includesOtherGateways = true
+			e.removeExpiredAdvisoryLocks(ctx)
 		}
 		if err := e.dropAbandonedSchemas(ctx, includesOtherGateways); err != nil && ctx.Err() == nil {
 			e.config.Logger.Warn("dropping abandoned temporary schemas failed and will be repeated", "error", err)

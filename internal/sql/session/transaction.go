@@ -71,8 +71,9 @@ type transaction struct {
 	logBytes, replacedSettingsBytes int64
 	pipelineState
 	// setvalCount is the number of calls of setval in this attempt. lastSetvals has the last one of each sequence. Session.mu guards both.
-	setvalCount int
-	lastSetvals map[keys.TableID]*catalog.SetvalCall
+	setvalCount       int
+	lastSetvals       map[keys.TableID]*catalog.SetvalCall
+	advisoryCallCount int
 	// lastCopy names the line of a duplicate key that only the commit finds.
 	lastCopy *copyLines
 }
@@ -104,6 +105,7 @@ func (s *Session) endTransaction(isCommitted bool) {
 	s.DiscardSpareSnapshot()
 	t.releaseSnapshot()
 	s.tableLocks.EndTransaction()
+	s.advisoryLocks.ReleaseTransactionLocks(0)
 	s.settings = t.initialSettings
 	if isCommitted && t.sessionSettings != t.initialSettings {
 		s.settings = t.sessionSettings.WithTransactionDefaults()
@@ -132,7 +134,9 @@ func (s *Session) FailTransaction() {
 		s.closePortals()
 		t.releaseSnapshot()
 		s.tableLocks.EndTransaction()
+		s.advisoryLocks.ReleaseTransactionLocks(0)
 	} else if t.snapshot != nil {
+		s.advisoryLocks.ReleaseTransactionLocks(t.savepoints[len(t.savepoints)-1].advisoryCallCount)
 		// Other writers need not wait for the ROLLBACK TO.
 		t.buffer.RollbackTo(t.savepoints[len(t.savepoints)-1].writes)
 	}

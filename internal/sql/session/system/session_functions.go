@@ -63,8 +63,7 @@ func defineSessionFunctions() []*expr.Function {
 		defineFunctions("pg_encoding_to_char(int4) name; pg_client_encoding() name; getdatabaseencoding() name", returnConstant("UTF8")),
 		defineFunctions("current_setting(text) text; current_setting(text, bool) text", getCurrentSetting),
 		defineSetConfig(),
-		// No session can hold an advisory lock, but connection pools release them.
-		defineFunctions("pg_advisory_unlock_all() void!", returnConstant(types.NewString(""))),
+		defineAdvisoryFunctions(),
 		defineFunctions("pg_sleep(float8) void!", func(state State, arguments []types.Datum) (any, error) {
 			const maxSeconds = 1e9
 			timeutil.Sleep(state.Context(), time.Duration(min(arguments[0].Float(), maxSeconds)*float64(time.Second)))

@@ -78,6 +78,8 @@ type State interface {
 	GetLastValue(sequence *catalog.Relation) (int64, error)
 	// CheckSequenceExists precedes GetLastValue, so that currval uses the same sequence as nextval in a stale snapshot.
 	CheckSequenceExists(sequence *catalog.Relation) error
+	// CallAdvisory reports whether the lock was taken or released.
+	CallAdvisory(call AdvisoryCall) (bool, error)
 	// SetValue implements setval.
 	SetValue(sequence *catalog.Relation, value int64, isCalled bool) error
 }
@@ -93,7 +95,7 @@ type Registry struct {
 func NewRegistry() *Registry {
 	registry := &Registry{functions: map[string][]*expr.Function{}, procedures: defineProcedures()}
 	registry.tables = slices.Concat(defineClusterTables(), defineCatalogTables(), defineEmptyTables(), defineInformationSchema(),
-		defineCommentTables(), defineDependencyTables(), defineRoleTables(), []*Table{defineStatisticsTable(), defineActivityTable(), defineCopyProgressTable()})
+		defineCommentTables(), defineDependencyTables(), defineRoleTables(), []*Table{defineStatisticsTable(), defineActivityTable(), defineCopyProgressTable(), defineAdvisoryLockTable()})
 	for i, table := range registry.tables {
 		if table.OID = cmp.Or(fixedTableOIDs[table.Name], firstSystemTableOID+uint32(i)); table.Schema == catalogSchema && table.Name != keywordsTableName {
 			table.Columns = append(table.Columns, planner.Column{Name: planner.TableOIDColumn, Type: types.OID})

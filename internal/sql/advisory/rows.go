@@ -1,0 +1,178 @@
+package advisory
+
+import (
+	"context"
+	"encoding/binary"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"tessel/internal/keys"
+	"tessel/internal/protocol"
+	"tessel/internal/sql/catalog"
+	"tessel/internal/timeouts"
+	"tessel/internal/txn"
+)
+
+// Key names a lock. The pair of two integers is another lock than the bigint with the same bits.
+type Key struct {
+	Value  int64
+	IsPair bool `cbor:",omitempty"`
+}
+
+// Mode is ordered by strength. The zero value is no lock.
+type Mode uint8
+
+// The modes.
+const (
+	Shared Mode = iota + 1
+	Exclusive
+)
+
+// Lock is a key in a mode.
+type Lock struct {
+	Key  Key
+	Mode Mode
+}
+
+// leaseID is the start timestamp of the transaction that has created the lease.
+type leaseID uint64
+
+// lockRow is absent if it has no holders.
+type lockRow struct {
+	Key     Key
+	Holders map[leaseID]Mode
+}
+
+// conflictsWith reports whether a holder in the mode held keeps another session from l.
+func (l Lock) conflictsWith(held Mode) bool { return l.Mode == Exclusive || held == Exclusive }
+
+type leaseRow struct {
+	RenewalTS protocol.Timestamp
+	ProcessID uint32
+	// Awaited has no Mode unless the session waits.
+	Awaited Lock `cbor:",omitzero"`
+}
+
+func (l *leaseRow) getEndTS() protocol.Timestamp { return l.RenewalTS.Add(timeouts.AdvisoryLockLease) }
+
+// The byte that follows the table's prefix.
+const (
+	leaseTag = 'e'
+	lockTag  = 'l'
+	// queueTag has no rows, only row locks.
+	queueTag = 'q'
+)
+
+func getTagSpan(tag byte) keys.Span {
+	return keys.Span{Start: append(keys.TablePrefix(catalog.AdvisoryLocksTableID), tag), End: append(keys.TablePrefix(catalog.AdvisoryLocksTableID), tag+1)}
+}
+
+func (id leaseID) encode() keys.Key {
+	return binary.BigEndian.AppendUint64(getTagSpan(leaseTag).Start, uint64(id))
+}
+
+func (k Key) encode(tag byte) keys.Key {
+	encoded := binary.BigEndian.AppendUint64(getTagSpan(tag).Start, uint64(k.Value))
+	if k.IsPair {
+		return append(encoded, 1)
+	}
+	return encoded
+}
+
+// table reads and writes the rows in one transaction.
+type table struct {
+	ctx         context.Context
+	transaction *txn.Transaction
+}
+
+// readLease returns nil for an absent lease.
+func (t table) readLease(id leaseID) (*leaseRow, error) {
+	value, err := t.transaction.Get(t.ctx, id.encode())
+	if value == nil {
+		return nil, err
+	}
+	lease := &leaseRow{}
+	return lease, cbor.Unmarshal(value, lease)
+}
+
+// readLocks returns a row for each of lockKeys.
+func (t table) readLocks(lockKeys ...Key) ([]lockRow, error) {
+	rowKeys, rows := make([]keys.Key, len(lockKeys)), make([]lockRow, len(lockKeys))
+	for i, key := range lockKeys {
+		rowKeys[i], rows[i] = key.encode(lockTag), lockRow{key, map[leaseID]Mode{}}
+	}
+	values, err := t.transaction.BatchGet(t.ctx, rowKeys)
+	for i := 0; i < len(values) && err == nil; i++ {
+		if values[i] != nil {
+			err = cbor.Unmarshal(values[i], &rows[i])
+		}
+	}
+	return rows, err
+}
+
+func (t table) writeRow(key keys.Key, row any) error {
+	value, err := cbor.Marshal(row)
+	if err != nil {
+		return err
+	}
+	return t.transaction.Put(key, value)
+}
+
+func (t table) writeLock(row lockRow) error {
+	if len(row.Holders) == 0 {
+		return t.transaction.Delete(row.Key.encode(lockTag))
+	}
+	return t.writeRow(row.Key.encode(lockTag), row)
+}
+
+// removeIfExpired removes a holder from row, which the caller must write, unless its lease is valid.
+func (t table) removeIfExpired(row lockRow, id leaseID) (isRemoved bool, err error) {
+	lease, err := t.readLease(id)
+	if err != nil || lease != nil && lease.getEndTS() >= t.transaction.ReadTS() {
+		return false, err
+	}
+	if delete(row.Holders, id); lease == nil {
+		return true, nil
+	}
+	return true, t.transaction.Delete(id.encode())
+}
+
+// scanLocks returns the rows of all locks.
+func (t table) scanLocks() ([]lockRow, error) {
+	stored, err := t.transaction.Scan(t.ctx, getTagSpan(lockTag))
+	rows := make([]lockRow, len(stored))
+	for i := 0; i < len(rows) && err == nil; i++ {
+		err = cbor.Unmarshal(stored[i].Value, &rows[i])
+	}
+	return rows, err
+}
+
+// isInDeadlock reports whether the wait of waiter for awaited is part of a cycle. It passes only older leases, so the youngest alone finds it.
+func (t table) isInDeadlock(waiter leaseID, awaited Lock) (bool, error) {
+	type wait struct {
+		id   leaseID
+		lock Lock
+	}
+	isVisited := map[leaseID]bool{}
+	for waits := []wait{{waiter, awaited}}; len(waits) > 0; waits = waits[1:] {
+		rows, err := t.readLocks(waits[0].lock.Key)
+		if err != nil {
+			return false, err
+		}
+		for id, mode := range rows[0].Holders {
+			if id == waits[0].id || id > waiter || isVisited[id] || !waits[0].lock.conflictsWith(mode) {
+				continue
+			} else if id == waiter {
+				return true, nil
+			}
+			lease, err := t.readLease(id)
+			if err != nil {
+				return false, err
+			}
+			if isVisited[id] = true; lease != nil && lease.Awaited.Mode != 0 {
+				waits = append(waits, wait{id, lease.Awaited})
+			}
+		}
+	}
+	return false, nil
+}

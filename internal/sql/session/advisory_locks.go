@@ -1,0 +1,77 @@
+package session
+
+import (
+	"context"
+
+	"tessel/internal/sql/advisory"
+	"tessel/internal/sql/session/system"
+	"tessel/internal/sqlerror"
+)
+
+// ErrAdvisoryLocksLost is the cause of the end of a session whose advisory locks have expired.
+var ErrAdvisoryLocksLost = advisory.ErrLost
+
+// advisoryResult lets a rerun repeat a call without its effect, which no rollback has undone.
+type advisoryResult struct {
+	call   system.AdvisoryCall
+	isDone bool
+}
+
+// CallAdvisory implements system.State.
+func (x *execution) CallAdvisory(call system.AdvisoryCall) (isDone bool, err error) {
+	s, t := x.session, &x.session.transaction
+	// A lock of the transaction level is also a row lock, which the statement's own must not release.
+	if x.isSuspendable || x.plan == nil || !x.prepared.IsQuery() || len(x.plan.ListLocks()) > 0 {
+		return false, sqlerror.Unsupported("an advisory lock in a cursor, with a locking clause or outside a SELECT").WithHint("Take it in a SELECT of its own.")
+	}
+	s.advisoryMutex.Lock()
+	defer s.advisoryMutex.Unlock()
+	call.Position = t.advisoryCallCount
+	if earlier, isRepeated := t.initial.advisoryResults[call.Position]; !isRepeated {
+		isDone, err = x.applyAdvisoryCall(call)
+	} else if isDone = earlier.isDone; earlier.call != call {
+		err = errResultChanged
+	}
+	if err != nil {
+		return false, err
+	}
+	if t.advisoryCallCount++; len(x.plan.relations) > 0 {
+		t.forbidRerun() // Other rows would cause other calls.
+	} else if !t.isRerunForbidden {
+		if t.initial.advisoryResults == nil {
+			t.initial.advisoryResults = map[int]advisoryResult{}
+		}
+		t.initial.advisoryResults[call.Position] = advisoryResult{call, isDone}
+	}
+	if call.IsUnlock && !isDone {
+		x.sendNotice(Warning, sqlerror.New(sqlerror.Warning, "the session holds no such advisory lock at the session level"))
+	}
+	return isDone, nil
+}
+
+func (x *execution) applyAdvisoryCall(call system.AdvisoryCall) (isDone bool, err error) {
+	s := x.session
+	if call.Mode == 0 {
+		s.advisoryLocks.ReleaseSessionLocks()
+		return true, nil
+	}
+	if s.advisoryLocks == nil {
+		s.advisoryLocks = advisory.NewHolder(s.engine.config.Transactions, s.key.ProcessID, s.terminate)
+		s.engine.usesAdvisoryLocks.Store(true)
+	}
+	if call.IsUnlock {
+		return s.advisoryLocks.Release(call.Lock), nil
+	}
+	s.DiscardSpareSnapshot() // The next statement must see the commits of the previous holder.
+	return s.advisoryLocks.Acquire(x.ctx, s.transaction.buffer.Transaction, call.Request)
+}
+
+// removeExpiredAdvisoryLocks deletes the rows that no later request for their locks has deleted.
+func (e *Engine) removeExpiredAdvisoryLocks(ctx context.Context) {
+	if !e.usesAdvisoryLocks.Load() {
+		return
+	}
+	if err := advisory.RemoveExpired(ctx, e.config.Transactions); err != nil && ctx.Err() == nil {
+		e.config.Logger.Warn("removing expired advisory locks failed and will be repeated", "error", err)
+	}
+}
