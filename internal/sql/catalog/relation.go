@@ -36,6 +36,8 @@ const (
 	reportedDropsTableID
 	// 0.2.2 has left rows under this ID, which nothing reads.
 	_
+	subscriptionsTableID
+	subscriptionProgressTableID
 	// AdvisoryLocksTableID has the rows of package advisory.
 	AdvisoryLocksTableID
 )
