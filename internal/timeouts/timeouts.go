@@ -41,6 +41,12 @@ const (
 	AdvisoryLockLease = 10 * time.Second
 	// AdvisoryLockRenewalInterval separates the renewals of that lease, and the searches for a deadlock.
 	AdvisoryLockRenewalInterval = time.Second
+	// FinishedOwnerRetention is how long a store refuses the delayed lock requests of a transaction that has ended.
+	FinishedOwnerRetention = 30 * time.Second
+	// RowLockReportTimeout is how long a new leader waits for a gateway to report its row locks.
+	RowLockReportTimeout = 500 * time.Millisecond
+	// RowLockRecoveryTimeout bounds that recovery while the meta group, which relays it, is unreachable.
+	RowLockRecoveryTimeout = 3 * time.Second
 )
 
 // A router's view of the stores.

@@ -76,7 +76,7 @@ func (c *Catalog) runReservation(ctx context.Context, reserve func(*txn.Transact
 	err := c.transactions.RunTransaction(ctx, reserve)
 	if unknown, isUnknown := errors.AsType[*txn.UnknownOutcomeError](err); isUnknown {
 		// The caller's own transaction has not committed, whatever became of this one.
-		return sqlerror.New(sqlerror.SerializationFailure, "cannot reserve values of a sequence: %v", unknown.Cause)
+		return sqlerror.New(sqlerror.SystemError, "cannot reserve values of a sequence: %v", unknown.Cause)
 	}
 	return err
 }

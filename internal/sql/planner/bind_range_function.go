@@ -38,6 +38,11 @@ func (b *binder) bindRangeFunction(s *scope, item *pg.RangeFunction) source {
 			return must(b.resolver.Call("substring", value, expr.NewConstant(types.NewString(pattern), types.Text)))
 		}
 		query.columns = []namedValue{{name: "option_name", value: extract("^[^=]*")}, {name: "option_value", value: extract("=(.*)")}}
+	case call != nil && name == "pg_partition_tree":
+		query.columns = listPartitionTreeColumns(b.resolver, value, b.callFunction("pg_partition_root", []*expr.Expr{value}), b.bindTyped(s, call.Args[0]),
+			b.callFunction("tessel_is_partition_leaf", []*expr.Expr{value}))
+	case call != nil && name == "pg_partition_ancestors":
+		query.columns[0].name = "relid"
 	case returnsRecords:
 		query.columns = b.bindRecordFields(value, item.Coldeflist)
 	case call != nil && isJSONFunction(name, "each", "each_text"):
