@@ -4,7 +4,9 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -35,6 +37,8 @@ type fixture struct {
 	// requests has those that acceptingStore has received, and recorded the outcomes that have passed the links.
 	requests chan *protocol.BatchWrites
 	recorded chan *protocol.Resolution
+	// lastResultTime is when prewrite has last received a result.
+	lastResultTime atomic.Pointer[time.Time]
 }
 
 // runOnLinks makes the cluster a large one if it has any owners.
@@ -65,7 +69,8 @@ func runOnLinks(t *testing.T, owners []*protocol.Node, test func(*fixture)) {
 		defer f.router.Close()
 		f.Links = link.New(link.Config{
 			Router: f.router, RequestSeconds: prometheus.ObserverFunc(func(float64) {}),
-			RecordOutcomes: func(outcomes ...*protocol.Resolution) { f.recorded <- outcomes[0] },
+			StandbyPrewrites: prometheus.NewCounter(prometheus.CounterOpts{}),
+			RecordOutcomes:   func(outcomes ...*protocol.Resolution) { f.recorded <- outcomes[0] },
 		})
 		defer f.Close()
 		test(f)
@@ -98,8 +103,20 @@ func (f *fixture) prewrite(startTS uint64, storeIDs ...uint64) (statuses []mvcc.
 	for _, id := range storeIDs {
 		batch.Mutations = append(batch.Mutations, []byte{byte(id)})
 	}
-	for _, result := range f.Prewrite(batch) {
-		statuses = append(statuses, result.Status)
+	type indexedStatus struct {
+		index  int
+		status mvcc.Status
+	}
+	results, timeout := make(chan indexedStatus, 16), time.After(batchTimeout)
+	defer f.Prewrite(batch, func(index int, result *protocol.PrewriteResult) { results <- indexedStatus{index, result.Status} })()
+	for statuses = slices.Repeat([]mvcc.Status{mvcc.StatusPending}, len(storeIDs)); slices.Contains(statuses, mvcc.StatusPending); {
+		select {
+		case result := <-results:
+			statuses[result.index] = result.status
+			f.lastResultTime.Store(new(time.Now()))
+		case <-timeout:
+			return statuses
+		}
 	}
 	return statuses
 }
@@ -112,15 +129,15 @@ func newOwner(id uint64) *protocol.Node {
 	return &protocol.Node{NodeId: id, Name: fmt.Sprint("owner-", id), PeerAddress: fmt.Sprint("owner-", id, ":1"), IsLive: true}
 }
 
-func TestSilentStoreCostsOnlyTheTimeoutAndItsOwnKeys(t *testing.T) {
+func TestSilentStoreDelaysOnlyItsOwnKeys(t *testing.T) {
 	runOnLinks(t, nil, func(f *fixture) {
 		start := time.Now()
 		require.Equal(t, []mvcc.Status{mvcc.StatusPending, mvcc.StatusOK, mvcc.StatusDiskFull}, f.prewrite(7, silentStore, acceptingStore, refusingStore))
-		require.Equal(t, batchTimeout, time.Since(start))
+		require.Equal(t, start, *f.lastResultTime.Load())
 		request := <-f.requests
 		require.Equal(t, []byte{acceptingStore}, request.Prewrites[0].Mutations)
 		require.EqualValues(t, 7, request.Prewrites[0].StartTs)
-		require.Less(t, time.Duration(request.TimeoutNanoseconds), batchTimeout, "the store's answer must arrive before the timeout")
+		require.Equal(t, batchTimeout, time.Duration(request.TimeoutNanoseconds))
 	})
 }
 
@@ -184,6 +201,64 @@ func TestBatchGoesToTheOwnerInOneCall(t *testing.T) {
 		require.Equal(t, []uint64{refusingStore, acceptingStore}, <-forwarded)
 		require.Empty(t, f.requests)
 		require.Equal(t, []mvcc.Status{mvcc.StatusPending, mvcc.StatusPending}, f.prewrite(8, refusingStore, acceptingStore), "a silent owner's keys may be locked")
+	})
+}
+
+// serveOwners makes the fixture a gateway with the ID 10, and serves the owners 11 and 12. It returns the ID of acceptingStore's owner.
+func (f *fixture) serveOwners(handle func(ctx context.Context, isOwner bool, batch *protocol.ForwardedBatch) (*protocol.BatchResults, error)) protocol.NodeID {
+	server := f.mock.StartServer(f.t, "gateway")
+	f.router.ServeAsOwner(server, "gateway:1")
+	f.Serve(server, 10)
+	ownerID := f.router.GetStore(acceptingStore).FindOwner().ID
+	for _, id := range []protocol.NodeID{11, 12} {
+		protocol.OwnerForwardBatch.Handle(f.mock.StartServer(f.t, fmt.Sprint("owner-", id)), func(ctx context.Context, batch *protocol.ForwardedBatch) (*protocol.BatchResults, error) {
+			return handle(ctx, id == ownerID, batch)
+		})
+	}
+	return ownerID
+}
+
+func TestStandbyTakesOverOnlyFromASilentOwner(t *testing.T) {
+	runOnLinks(t, []*protocol.Node{newOwner(11), newOwner(12)}, func(f *fixture) {
+		const silentTS, reportedTS = 7, 8
+		var ownerID protocol.NodeID
+		ownerID = f.serveOwners(func(ctx context.Context, isOwner bool, batch *protocol.ForwardedBatch) (*protocol.BatchResults, error) {
+			if !isOwner {
+				return &protocol.BatchResults{Results: []*protocol.PrewriteResult{{}}}, nil
+			} else if batch.Header.StartTs == reportedTS {
+				protocol.GatewayAcceptReport.Send(f.mock.Transport, "gateway:1", &protocol.OwnerReport{OwnerId: uint64(ownerID), Batches: []*protocol.BatchProgress{{StartTs: reportedTS}}})
+			}
+			<-ctx.Done()
+			return nil, ctx.Err()
+		})
+		require.Equal(t, []mvcc.Status{mvcc.StatusPending}, f.prewrite(reportedTS, acceptingStore))
+		require.Equal(t, []mvcc.Status{mvcc.StatusOK}, f.prewrite(silentTS, acceptingStore))
+	})
+}
+
+func TestKeysFailWithTheirOwnerAndItsStandby(t *testing.T) {
+	runOnLinks(t, []*protocol.Node{newOwner(11), newOwner(12)}, func(f *fixture) {
+		f.serveOwners(func(context.Context, bool, *protocol.ForwardedBatch) (*protocol.BatchResults, error) {
+			return nil, assert.AnError
+		})
+		require.Equal(t, []mvcc.Status{mvcc.StatusUnavailable}, f.prewrite(7, acceptingStore))
+	})
+}
+
+func TestOwnerReportsAStoreWithoutWaitingForOthers(t *testing.T) {
+	runOnLinks(t, []*protocol.Node{newOwner(11), newOwner(12)}, func(f *fixture) {
+		f.Serve(f.mock.StartServer(f.t, "owner-11"), 11)
+		reports := make(chan *protocol.OwnerReport, 1)
+		protocol.GatewayAcceptReport.Handle(f.mock.StartServer(f.t, "owner-12"), func(report *protocol.OwnerReport) { reports <- report.CloneVT() })
+		ctx, cancel := context.WithTimeout(f.t.Context(), batchTimeout)
+		defer cancel()
+		_, err := protocol.OwnerForwardBatch.Call(ctx, f.mock.Transport, "owner-11:1", &protocol.ForwardedBatch{
+			Header: &protocol.Prewrite{StartTs: 7}, StoreIds: []uint64{silentStore, refusingStore}, Mutations: make([][]byte, 2), GatewayId: 12,
+		})
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		progress := (<-reports).Batches[0]
+		require.Equal(t, []uint64{refusingStore}, progress.StoreIds)
+		require.Equal(t, mvcc.StatusDiskFull, progress.Results[0].Status)
 	})
 }
 
