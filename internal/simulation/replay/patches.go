@@ -69,6 +69,10 @@ func goyield() {`},
 	// The process learns nothing about the machine, the user or its own use of resources.
 	{"runtime/os_linux.go", "numCPUStartup = getCPUCount()", "numCPUStartup = 1"},
 	{"syscall/syscall_linux.go", "return openat(_AT_FDCWD, path, mode|O_LARGEFILE, perm)", "return -1, ENOENT"},
+	{"os/stat_unix.go", "syscall.Stat(name, &fs.sys)", "syscall.ENOENT"},
+	// The length of the binary's own path would select a size class, and so shift later addresses.
+	{"os/file_unix.go", "syscall.Readlink(name, b)", "0, syscall.ENOENT"},
+	{"os/sys_linux.go", "err = syscall.Uname(&un)", "un.Nodename[0] = 'h'"},
 	{"runtime/cgroup_linux.go", "func defaultGOMAXPROCSInit() {", "func defaultGOMAXPROCSInit() {\n\tif true {\n\t\treturn\n\t}"},
 	{"syscall/zsyscall_linux_" + runtime.GOARCH + ".go", "_, _, e1 := RawSyscall(SYS_GETRUSAGE, uintptr(who), uintptr(unsafe.Pointer(rusage)), 0)", "var e1 Errno\n\trusage.Utime.Sec = 1"},
 }
