@@ -84,6 +84,14 @@ Now the default run replays, and only runs with `-seeds` or `-first-seed` draw s
 | Without the system monitor, the run queue is strictly first in, first out, which may be why that lost update never showed | A goroutine enters the queue at a seeded index, and yields before 1 in 32 locks. |
 | One product file was patched, for `/proc/self/statm`, and other readers of the machine's state could be added unnoticed | The process can open no real file, has one CPU, and a constant CPU time. A CPU time of 0 was a wrong guess: `node abandon` takes an empty usage for a missing heartbeat, and waited for ever. A seed now fails after 30 virtual minutes. |
 
+55 seeds of all tests gave equal digests in two checkouts, on 8 cores and on 4. That was luck: both had temporary directories of about the same length. From a longer path, 2 of 12 seeds took another course,
+because a library reads `/proc/self/exe`, and the length of that string selects a size class. `strace` showed that call, a `stat` and the host name. With those hidden, 30 of 30 seeds agreed between two paths and users.
+
+Any edit gives a seed another course, so a log line cannot be added to a failed replay. `gdb` changes nothing: a breakpoint with a condition on the bubble's time (`((runtime.g *) $r14)->bubble->now`) and `signal SIGQUIT` dump the goroutines at any moment.
+That found [K431](bugs/K431.md) and a late request for a row lock, in three runs each.
+
+Under `go test -race`, ThreadSanitizer failed one of its own checks in `internal/txn`, probably on the timers of a bubble with several threads, and `internal/replication` took 270 s instead of 20. So CI runs the detector only in six replayed seeds.
+
 `CGO_ENABLED=0` is not possible: the product needs cgo. `TestSeedReplaysExactly` runs one seed three times, so that a new source of nondeterminism is noticed.
 
 ## Tests that were changed after they failed
