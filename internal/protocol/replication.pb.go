@@ -319,6 +319,9 @@ type BarrierRequest struct {
 	Terms           []uint64               `protobuf:"varint,4,rep,packed,name=terms,proto3" json:"terms,omitempty"`
 	ReadTimestamps  []uint64               `protobuf:"fixed64,5,rep,packed,name=read_timestamps,json=readTimestamps,proto3" json:"read_timestamps,omitempty"`
 	NeedsTermStamps bool                   `protobuf:"varint,6,opt,name=needs_term_stamps,json=needsTermStamps,proto3" json:"needs_term_stamps,omitempty"`
+	// Asks for answers of 2.
+	NeedsSyncedLogs bool   `protobuf:"varint,7,opt,name=needs_synced_logs,json=needsSyncedLogs,proto3" json:"needs_synced_logs,omitempty"`
+	FromNodeId      uint64 `protobuf:"varint,8,opt,name=from_node_id,json=fromNodeId,proto3" json:"from_node_id,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -395,10 +398,25 @@ func (x *BarrierRequest) GetNeedsTermStamps() bool {
 	return false
 }
 
+func (x *BarrierRequest) GetNeedsSyncedLogs() bool {
+	if x != nil {
+		return x.NeedsSyncedLogs
+	}
+	return false
+}
+
+func (x *BarrierRequest) GetFromNodeId() uint64 {
+	if x != nil {
+		return x.FromNodeId
+	}
+	return 0
+}
+
 // BarrierResponse has one answer for each region of the request.
 type BarrierResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// 0: not confirmed. 1: the replica has seen no higher term. Otherwise it leads in the term, has
+	// 0: not confirmed. 1: the replica has seen no higher term. 2: it is in the term, and has synced its
+	// last entry, which is of that term. Otherwise it leads in the term, has
 	// raised max_read_ts, and this is the index that the requester must apply.
 	Answers []uint64 `protobuf:"varint,1,rep,packed,name=answers,proto3" json:"answers,omitempty"`
 	// The end of the replica's log, or 0 if there is no such replica or it may have lost entries.
@@ -1739,7 +1757,7 @@ const file_replication_proto_rawDesc = "" +
 	" \x01(\x03R\alatency\x12 \n" +
 	"\fis_link_slow\x18\v \x01(\bR\n" +
 	"isLinkSlow\x122\n" +
-	"\x15is_oracle_unreachable\x18\r \x01(\bR\x13isOracleUnreachableJ\x04\b\x0f\x10\x10\"\xd9\x01\n" +
+	"\x15is_oracle_unreachable\x18\r \x01(\bR\x13isOracleUnreachableJ\x04\b\x0f\x10\x10\"\xa7\x02\n" +
 	"\x0eBarrierRequest\x12\x1c\n" +
 	"\n" +
 	"to_node_id\x18\x01 \x01(\x04R\btoNodeId\x12\x1d\n" +
@@ -1749,7 +1767,10 @@ const file_replication_proto_rawDesc = "" +
 	"replicaIds\x12\x14\n" +
 	"\x05terms\x18\x04 \x03(\x04R\x05terms\x12'\n" +
 	"\x0fread_timestamps\x18\x05 \x03(\x06R\x0ereadTimestamps\x12*\n" +
-	"\x11needs_term_stamps\x18\x06 \x01(\bR\x0fneedsTermStamps\"o\n" +
+	"\x11needs_term_stamps\x18\x06 \x01(\bR\x0fneedsTermStamps\x12*\n" +
+	"\x11needs_synced_logs\x18\a \x01(\bR\x0fneedsSyncedLogs\x12 \n" +
+	"\ffrom_node_id\x18\b \x01(\x04R\n" +
+	"fromNodeId\"o\n" +
 	"\x0fBarrierResponse\x12\x18\n" +
 	"\aanswers\x18\x01 \x03(\x04R\aanswers\x12!\n" +
 	"\flast_indexes\x18\x02 \x03(\x04R\vlastIndexes\x12\x1f\n" +

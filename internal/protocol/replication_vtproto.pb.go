@@ -83,6 +83,8 @@ func (m *BarrierRequest) CloneVT() *BarrierRequest {
 	r := new(BarrierRequest)
 	r.ToNodeId = m.ToNodeId
 	r.NeedsTermStamps = m.NeedsTermStamps
+	r.NeedsSyncedLogs = m.NeedsSyncedLogs
+	r.FromNodeId = m.FromNodeId
 	if rhs := m.RegionIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -739,6 +741,21 @@ func (m *BarrierRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FromNodeId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FromNodeId))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.NeedsSyncedLogs {
+		i--
+		if m.NeedsSyncedLogs {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.NeedsTermStamps {
 		i--
@@ -2165,6 +2182,12 @@ func (m *BarrierRequest) SizeVT() (n int) {
 	if m.NeedsTermStamps {
 		n += 2
 	}
+	if m.NeedsSyncedLogs {
+		n += 2
+	}
+	if m.FromNodeId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FromNodeId))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3444,6 +3467,45 @@ func (m *BarrierRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NeedsTermStamps = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsSyncedLogs", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsSyncedLogs = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FromNodeId", wireType)
+			}
+			m.FromNodeId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FromNodeId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -20,7 +20,7 @@ const (
 	ruleQuorumConfirms          rule = "a quorum confirms the leader's term"
 	ruleWaitForIndex            rule = "the replica applies the barrier's index"
 	ruleComparisonOnlyForRows   rule = "an outcome look-up does not pass by a comparison of logs"
-	ruleOwnLogApplied           rule = "a comparison needs the replica to have applied its whole log"
+	ruleOwnLogApplied           rule = "a comparison needs the replica to apply the log that it had at the start"
 	ruleOtherLogCovered         rule = "a comparison fails on a longer log"
 )
 
@@ -90,6 +90,8 @@ type barrierReader struct {
 	// These describe the barrier in progress. term is 0 if there is none, and index until a leader has answered.
 	replicaIndex, term, index  uint8
 	confirmations, coveredLogs replicaSet
+	// ownLastIndex is the end of the replica's log when the barrier began.
+	ownLastIndex uint8
 
 	// These are what the reader has seen after the barrier.
 	hasRead, hasSeenPrewrite, hasSeenCommit bool
@@ -208,9 +210,8 @@ func (m barrierModel) visitReadSteps(state barrierState, index int, visit func(s
 	r, reader, bit := &next.replicas[index], &next.reader, replicaSet(1<<index)
 	if reader.term == 0 {
 		reader.replicaIndex, reader.term, reader.confirmations = uint8(index), r.term, bit
-		mayCompare := !m.readsOutcome || m.removed == ruleComparisonOnlyForRows
-		if mayCompare && (r.appliedIndex == r.lastIndex || m.removed == ruleOwnLogApplied) {
-			reader.coveredLogs = bit
+		if !m.readsOutcome || m.removed == ruleComparisonOnlyForRows {
+			reader.coveredLogs, reader.ownLastIndex = bit, r.lastIndex
 		}
 		m.answerProbe(r, reader)
 		visit(newStep("begin the barrier at", index), next)
@@ -233,7 +234,8 @@ func (m barrierModel) visitReadSteps(state barrierState, index int, visit func(s
 		return // The epoch has changed.
 	}
 	isConfirmed := reader.index != 0 && own.term == reader.term && (reader.confirmations.isQuorum() || m.removed == ruleQuorumConfirms)
-	if isConfirmed && (own.appliedIndex >= reader.index || m.removed == ruleWaitForIndex) || reader.coveredLogs.isQuorum() {
+	isCompared := reader.coveredLogs.isQuorum() && (own.appliedIndex >= reader.ownLastIndex || m.removed == ruleOwnLogApplied)
+	if isConfirmed && (own.appliedIndex >= reader.index || m.removed == ruleWaitForIndex) || isCompared {
 		*reader = barrierReader{
 			readTS: reader.readTS, hasRead: true,
 			hasSeenPrewrite: own.hasApplied(prewriteEntry) || own.hasApplied(commitEntry),

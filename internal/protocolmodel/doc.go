@@ -22,6 +22,9 @@
 // peer, and returns with any earlier copy of its disk. It shows that the rule of a recovery keeps one
 // leader a term and every committed entry, with no timeout.
 //
+// The follower commit model is one region with elections, unsynced appends, crashes, a fence and an old disk. It shows
+// that each later leader has an entry that two followers have committed without their leader.
+//
 // A model that passes may only be too weak. So each rule is also removed in turn, which must produce a
 // violation, and each scenario must reach the rare states that it is meant for.
 //

@@ -91,10 +91,16 @@ func (m barrierModel) visitRaftSteps(state barrierState, index, otherIndex int, 
 		}
 		visit(newStep("elect with the vote of", index, otherIndex), next)
 	}
+	commonIndex := self.getCommonIndex(other)
 	if !self.isLeader {
+		// The follower commit model shows that such an entry is committed.
+		if other.term == self.term && commonIndex > self.appliedIndex && self.log[commonIndex-1].term == self.term {
+			next := state
+			next.replicas[index].appliedIndex = commonIndex
+			visit(newStep("commit as a follower with, and apply at", otherIndex, index), next)
+		}
 		return
 	}
-	commonIndex := self.getCommonIndex(other)
 	if other.term <= self.term && commonIndex < self.lastIndex {
 		next := state
 		follower := &next.replicas[otherIndex]

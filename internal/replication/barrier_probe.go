@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tessel/internal/protocol"
+	"tessel/internal/replication/readindex"
 )
 
 const (
@@ -20,6 +21,8 @@ const (
 const (
 	answerRefused uint64 = iota
 	answerConfirmed
+	// answerSynced is answerConfirmed with readindex.Answer.IsSynced.
+	answerSynced
 )
 
 // barrierProbe asks one member about the term of one wait. It is sent after it is queued, so a barrier
@@ -27,48 +30,21 @@ const (
 type barrierProbe struct {
 	wait     *barrierWait
 	regionID protocol.RegionID
+	// ownSyncedIndex is 0, or as in readindex.Wait.InferCommit.
+	ownSyncedIndex uint64
 	// stampedConfirmation names the member at the wait's epoch. If it has a stamp, comparing that is enough.
 	stampedConfirmation
 }
 
-// addProbesLocked asks those members that can help w and were not asked before.
-func (r *Replica) addProbesLocked(w *barrierWait) {
-	leader := r.findBarrierLeaderLocked()
-	// Only the leader helps a follower that cannot compare logs, unless the two are no quorum.
-	if leader != nil && leader.bit != r.self && !r.mayPassByComparison(w) && r.voters.isQuorum(r.self|leader.bit) {
-		w.addProbe(leader)
-		return
-	}
-	var fastest *member
-	for _, m := range r.members {
-		switch {
-		case m.peer == nil || !m.peer.isLive() || !m.isVoter() && m != leader:
-		case !w.round.asksOneMember || !r.voters.isQuorum(r.self|m.bit):
-			w.addProbe(m)
-		case fastest == nil || m.peer.probeLatency.Load() < fastest.peer.probeLatency.Load():
-			fastest = m
-		}
-	}
-	if fastest != nil {
-		w.addProbe(fastest)
-	}
-}
-
-func (w *barrierWait) addProbe(m *member) {
-	if w.probed&m.bit == 0 {
-		w.queueProbe(stampedConfirmation{peer: m.peer, replicaID: m.replicaID, bit: m.bit})
-	}
-}
-
-func (w *barrierWait) queueProbe(target stampedConfirmation) {
+func (w *barrierWait) queueProbe(target stampedConfirmation, ownSyncedIndex uint64) {
 	round := w.round
 	i := slices.IndexFunc(round.probes, func(group peerProbes) bool { return group.peer == target.peer })
 	if i < 0 {
 		i, round.probes = len(round.probes), append(round.probes, peerProbes{peer: target.peer})
 	}
-	round.probes[i].probes = append(round.probes[i].probes, barrierProbe{w, w.replica.regionID, target})
+	round.probes[i].probes = append(round.probes[i].probes, barrierProbe{w, w.replica.regionID, ownSyncedIndex, target})
 	w.probed |= target.bit
-	w.unansweredCount++
+	w.AddProbe()
 }
 
 func (b *barrierRound) sendProbes() {
@@ -81,14 +57,17 @@ func (b *barrierRound) sendProbes() {
 	b.probes = nil
 }
 
-// sendBackupProbes asks the remaining members for the waits that have no quorum yet.
-func (b *barrierRound) sendBackupProbes(waits []barrierWait) {
+// sendBackupProbes asks the remaining members for the waits that are pending.
+func (b *barrierRound) sendBackupProbes(waits []barrierWait, isLeaderStalled bool) {
 	b.asksOneMember = false
 	for i := range waits {
 		if w, r := &waits[i], waits[i].replica; w.outcome.Load() == waitPending {
 			r.mutex.Lock()
-			if w.epoch == r.epoch && !w.isConfirmed {
+			if w.Epoch == r.epoch && (!w.isQueued || r.needsInferredCommitLocked(w)) {
 				r.addProbesLocked(w)
+			}
+			if isLeaderStalled && !w.HasIndex() && w.Term == r.term {
+				r.replaceStalledLeaderLocked()
 			}
 			r.mutex.Unlock()
 		}
@@ -108,12 +87,15 @@ func (p *peer) confirmTerms(probes []barrierProbe) {
 	if len(probes) == 0 {
 		return
 	}
-	request := &protocol.BarrierRequest{ToNodeId: uint64(p.nodeID), NeedsTermStamps: len(probes) >= minStampedProbeCount}
+	request := &protocol.BarrierRequest{
+		FromNodeId: uint64(p.host.config.NodeID), ToNodeId: uint64(p.nodeID), NeedsTermStamps: len(probes) >= minStampedProbeCount,
+	}
 	isListed := func(probe *barrierProbe) bool { return probe.stamp == 0 || !request.NeedsTermStamps }
 	for i := range probes {
 		if probe := &probes[i]; isListed(probe) {
 			request.RegionIds, request.ReplicaIds = append(request.RegionIds, uint64(probe.regionID)), append(request.ReplicaIds, probe.replicaID)
-			request.Terms, request.ReadTimestamps = append(request.Terms, probe.wait.term), append(request.ReadTimestamps, uint64(probe.wait.round.readTS))
+			request.Terms, request.ReadTimestamps = append(request.Terms, probe.wait.Term), append(request.ReadTimestamps, uint64(probe.wait.round.readTS))
+			request.NeedsSyncedLogs = request.NeedsSyncedLogs || probe.ownSyncedIndex != 0
 		}
 	}
 	response := p.requestConfirmations(request)
@@ -155,25 +137,31 @@ func (p *peer) requestConfirmations(request *protocol.BarrierRequest) *protocol.
 // probeAnswer is one probe's part of a protocol.BarrierResponse. stamp is 0 if that has none.
 type probeAnswer struct{ value, lastIndex, stamp uint64 }
 
-func (r *Replica) handleAnswer(probe *barrierProbe, answer probeAnswer) {
+func (a probeAnswer) decode() readindex.Answer {
+	answer := readindex.Answer{IsConfirmed: a.value != answerRefused, LastIndex: a.lastIndex, IsSynced: a.value == answerSynced}
+	if a.value > answerSynced {
+		answer.Index = a.value
+	}
+	return answer
+}
+
+func (r *Replica) handleAnswer(probe *barrierProbe, received probeAnswer) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	w, known := probe.wait, &r.reads.confirmation
-	w.unansweredCount--
-	if answer.value != answerRefused {
-		w.confirmations |= probe.bit
-	} else if known.peer == probe.peer {
+	w, known, answer, state := probe.wait, &r.reads.confirmation, received.decode(), r.getReadStateLocked()
+	isCurrent := r.isLeader() && w.Term == r.term && w.Epoch == r.epoch
+	if !answer.IsConfirmed && known.peer == probe.peer {
 		known.stamp = 0
-	}
-	if answer.value > answerConfirmed {
-		w.index = answer.value
-	}
-	isCurrent := r.isLeader() && w.term == r.term && w.epoch == r.epoch
-	if answer.value == answerConfirmed && answer.stamp != 0 && isCurrent && r.voters.isQuorum(r.self|probe.bit) {
+	} else if answer.IsConfirmed && received.stamp != 0 && isCurrent && r.voters.IsQuorum(r.self|probe.bit) {
 		*known = probe.stampedConfirmation
-		known.stamp = answer.stamp
+		known.stamp = received.stamp
 	}
-	r.compareLogLocked(w, probe.bit, answer.lastIndex)
+	w.AcceptAnswer(&state, probe.bit, answer)
+	if index := w.InferCommit(&state, probe.bit, answer, probe.ownSyncedIndex); index != 0 && probe.peer.mayAcknowledge() && r.commitAsFollowerLocked(index) {
+		w.RecordCommit(index)
+	} else if answer.IsConfirmed && answer.Index == 0 && r.needsInferredCommitLocked(w) {
+		w.probed &^= probe.bit // One of the two logs may be synced or longer by the next backup probe.
+	}
 	r.advanceWaitLocked(w)
 }
 
@@ -188,11 +176,18 @@ func (h *Host) handleConfirmTerms(_ context.Context, request *protocol.BarrierRe
 	}
 	output := dispatcher{host: h}
 	defer output.flush()
+	var sender *peer
+	if request.NeedsSyncedLogs {
+		sender = h.peers.getPeer(protocol.NodeID(request.FromNodeId))
+	}
 	for i, r := range h.index.getReplicas(request.RegionIds) {
 		if r != nil && uint64(r.replicaID) == request.ReplicaIds[i] {
 			r.mutex.Lock()
 			response.Answers[i] = r.answerProbeLocked(request.Terms[i], protocol.Timestamp(request.ReadTimestamps[i]), &output)
 			response.LastIndexes[i] = r.reportLastIndexLocked(request.Terms[i])
+			if response.Answers[i] == answerConfirmed && sender != nil && sender.mayAcknowledge() && r.reportSyncedIndexLocked(request.Terms[i]) != 0 {
+				response.Answers[i] = answerSynced
+			}
 			r.mutex.Unlock()
 		}
 	}
@@ -213,7 +208,7 @@ func (r *Replica) answerProbeLocked(term uint64, readTS protocol.Timestamp, outp
 	case r.isStopped || r.recovery.isWaiting() || r.term > term:
 		return answerRefused
 	case r.isLeader() && r.term == term:
-		index := r.raiseMaxReadTimestampLocked(readTS, forcedReadBarrier) // A probe does not name its kind.
+		index := r.reads.TakeIndex(readTS, r.commitIndex)
 		r.announceCommitLocked(index, output)
 		return index
 	}

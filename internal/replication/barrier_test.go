@@ -9,6 +9,7 @@ import (
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
+	"tessel/internal/replication/readindex"
 )
 
 func TestNewLeaderWaitsForItsOwnTerm(t *testing.T) {
@@ -184,7 +185,7 @@ func TestSafeTimestampIsInheritedMergedAndReset(t *testing.T) {
 			r := c.getHost(2).FindReplica(key)
 			r.mutex.Lock()
 			defer r.mutex.Unlock()
-			return readTS <= r.reads.safeTS
+			return r.reads.HasPassed(readTS, readindex.Full)
 		}
 		c.read(2, left)
 		beforeSplit := protocol.Timestamp(c.clock.Load())

@@ -4,6 +4,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"tessel/internal/replication/quorum"
 	"tessel/internal/timeouts"
 )
 
@@ -61,13 +62,13 @@ func (r *Replica) isDiskStragglerLocked(p *peer) bool {
 	if !r.host.isDiskSlow(p) {
 		return false
 	}
-	var responsive memberSet
+	var responsive quorum.MemberSet
 	for _, m := range r.members {
 		if r.host.isResponsive(m.peer) {
 			responsive |= m.bit
 		}
 	}
-	return r.voters.isQuorum(responsive)
+	return r.voters.IsQuorum(responsive)
 }
 
 func (r *Replica) forgetLeaderLocked() {

@@ -51,6 +51,13 @@ func (b *inbox) deferCompletions(isDeferred bool) (needsWorker bool) {
 	return !isDeferred && b.completionCount > 0
 }
 
+// countCompletions returns the number of completed log writes that take has not returned.
+func (b *inbox) countCompletions() int {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.completionCount
+}
+
 // take appends the envelopes to buffer.
 func (b *inbox) take(buffer []envelope) (envelopes []envelope, completionCount int) {
 	b.mutex.Lock()

@@ -1,12 +1,12 @@
 package replication
 
 import (
-	"math/bits"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"tessel/internal/protocol"
+	"tessel/internal/replication/quorum"
 )
 
 const (
@@ -25,7 +25,7 @@ type member struct {
 	peer *peer
 	role protocol.ReplicaRole
 	// bit is the set of only this member. It is empty if the member is not in the descriptor.
-	bit memberSet
+	bit quorum.MemberSet
 	// idleIndex is the log index at which the member has agreed to be idle, or 0.
 	idleIndex uint64
 	// missingSince is the tick since which the member's node has reported no replica, or 0.
@@ -62,7 +62,7 @@ func (r *Replica) setMembersLocked(region *protocol.RegionDescriptor) {
 	}
 	countMembers(members, 1)
 	countMembers(r.members, -1)
-	r.members, r.voters = members, newVoterSets(region)
+	r.members, r.voters = members, quorum.NewVoters(region)
 }
 
 func countMembers(members []*member, delta int64) {
@@ -105,32 +105,7 @@ func (r *Replica) findMemberOnPeer(p *peer) *member {
 
 func (m *member) isVoter() bool { return m != nil && m.role != roleLearner }
 
-// memberSet has a bit for each position in a descriptor's list of replicas.
-type memberSet uint16
-
-// voterSets holds the old and the new voters. Outside joint consensus, they are the same.
-type voterSets struct{ old, new memberSet }
-
-func newVoterSets(region *protocol.RegionDescriptor) (sets voterSets) {
-	for position, replica := range region.Replicas {
-		if replica.Role == roleVoter || replica.Role == roleOutgoing {
-			sets.old |= 1 << position
-		}
-		if replica.Role == roleVoter || replica.Role == roleIncoming {
-			sets.new |= 1 << position
-		}
-	}
-	return sets
-}
-
-func (v voterSets) isQuorum(members memberSet) bool {
-	isMajority := func(voters memberSet) bool {
-		return 2*bits.OnesCount16(uint16(members&voters)) > bits.OnesCount16(uint16(voters))
-	}
-	return isMajority(v.old) && isMajority(v.new)
-}
-
-func (r *Replica) getLiveMembersLocked() (live memberSet) {
+func (r *Replica) getLiveMembersLocked() (live quorum.MemberSet) {
 	for _, m := range r.members {
 		if m.peer.isLive() && (!m.isWaiting || !r.isLeader()) {
 			live |= m.bit
@@ -139,7 +114,7 @@ func (r *Replica) getLiveMembersLocked() (live memberSet) {
 	return live
 }
 
-func (r *Replica) hasLiveQuorumLocked() bool { return r.voters.isQuorum(r.getLiveMembersLocked()) }
+func (r *Replica) hasLiveQuorumLocked() bool { return r.voters.IsQuorum(r.getLiveMembersLocked()) }
 
 func findRole(region *protocol.RegionDescriptor, roles ...protocol.ReplicaRole) *protocol.Replica {
 	for _, replica := range region.Replicas {

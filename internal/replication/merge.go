@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tessel/internal/protocol"
+	"tessel/internal/replication/quorum"
 	"tessel/internal/timeutil"
 )
 
@@ -208,11 +209,11 @@ func (a *applier) applyMerge(command *protocol.AdminCommand) bool {
 	mustSucceed(r.machine.Merge(&a.batch, merged, right.machine), "merge the state machines")
 	right.deleteRecords(a.batch.Batch, mergedTombstone)
 	right.mutex.Lock()
-	rightSafeTS := right.reads.safeTS
+	rightReads := right.reads.State
 	right.mutex.Unlock()
 	state := &protocol.RegionState{Region: merged}
 	a.commitState(state, func() {
-		r.reads.safeTS = min(r.reads.safeTS, rightSafeTS)
+		r.reads.MergeWith(&rightReads)
 		h.index.update(func() {
 			h.index.removeLocked(right, mergedTombstone)
 			r.setStateLocked(state)
@@ -261,7 +262,7 @@ func (r *Replica) tickFrozenLeaderLocked() {
 // hasRightRegionAdvanced asks the other nodes, for a node that has no right replica. All had one at the
 // merge's epoch, so an absence means a later epoch, unless that node's disk has lost the replica.
 func (h *Host) hasRightRegionAdvanced(left *protocol.RegionState) bool {
-	var advanced memberSet
+	var advanced quorum.MemberSet
 	for position, replica := range left.Region.Replicas {
 		if replica.Node() == h.config.NodeID {
 			advanced |= 1 << position
@@ -272,7 +273,7 @@ func (h *Host) hasRightRegionAdvanced(left *protocol.RegionState) bool {
 			}
 		}
 	}
-	return newVoterSets(left.Region).isQuorum(advanced)
+	return quorum.NewVoters(left.Region).IsQuorum(advanced)
 }
 
 // isAwaitedByMerge reports whether the local left neighbor may still apply a merge that takes over r.

@@ -9,10 +9,11 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"tessel/internal/protocol"
+	"tessel/internal/replication/quorum"
 )
 
 const (
-	// maxVoterCount keeps the voters and a learner within a memberSet.
+	// maxVoterCount keeps the voters and a learner within a quorum.MemberSet.
 	maxVoterCount = 15
 	// maxPromotionLag is the size in bytes of the log that a learner may lack when it becomes a voter.
 	maxPromotionLag = 1 << 20
@@ -142,7 +143,7 @@ func (r *Replica) checkJointConsensusLocked(next *protocol.RegionDescriptor) (bo
 	incoming := findRole(next, roleIncoming)
 	if incoming != nil && !r.findMember(incoming.ReplicaId).peer.isLive() {
 		return false, newUnavailableError(r.regionID, fmt.Sprintf("node %d is not live", incoming.NodeId))
-	} else if !newVoterSets(next).isQuorum(r.getLiveMembersLocked()) {
+	} else if !quorum.NewVoters(next).IsQuorum(r.getLiveMembersLocked()) {
 		return false, newUnavailableError(r.regionID, "the new voters would have no live majority")
 	} else if incoming == nil {
 		return true, nil

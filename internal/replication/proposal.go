@@ -255,7 +255,7 @@ func (r *Replica) appendEntryLocked(group []queuedProposal, dataSize int, lastIn
 	if admin := group[0].admin; admin != nil {
 		entry = encodeAdminEntry(r.state.Region, admin)
 	} else {
-		entry.Data = encodeCommands(group, dataSize, r.reads.maxReadTS+1)
+		entry.Data = encodeCommands(group, dataSize, r.reads.GetMinCommitTS())
 	}
 	message := newMessage(messageValues{messageType: raftpb.MsgProp, from: uint64(r.replicaID)})
 	message.Entries = []*raftpb.Entry{entry}
@@ -271,7 +271,7 @@ func (r *Replica) appendEntryLocked(group []queuedProposal, dataSize int, lastIn
 	callbacks := make([]func(Result), len(group))
 	for i := range group {
 		if callbacks[i] = group[i].done; group[i].NeedsCommitTimestamp || group[i].admin != nil {
-			r.reads.lastOrderedIndex = *lastIndex
+			r.reads.AddOrderedEntry(*lastIndex)
 		}
 	}
 	r.proposals.appended = append(r.proposals.appended,

@@ -20,27 +20,18 @@ const (
 	oracleOutageTicks = 10
 )
 
-// lowerBoundRequest asks to raise a leader's max_read_ts to an oracle timestamp. Earlier leaders, and the
-// regions that this one was split from or merged with, served reads that it does not know of; all their
-// timestamps were issued before the request.
+// lowerBoundRequest asks for the oracle timestamp that readindex.State.RequestLowerBound needs.
 type lowerBoundRequest struct {
 	replica    *Replica
 	generation uint64
 }
 
-// ensureLowerBoundLocked reports whether maxReadTS is valid. If not, the replica is scheduled when it may be.
+// ensureLowerBoundLocked reports whether max_read_ts is valid. If not, the replica is scheduled when it may be.
 func (r *Replica) ensureLowerBoundLocked() bool {
-	if !r.reads.isLowerBoundValid && !r.reads.isLowerBoundRequested {
-		r.reads.isLowerBoundRequested = true
-		r.host.lowerBounds.push(lowerBoundRequest{r, r.reads.lowerBoundGeneration})
+	if generation, isNeeded := r.reads.RequestLowerBound(); isNeeded {
+		r.host.lowerBounds.push(lowerBoundRequest{r, generation})
 	}
-	return r.reads.isLowerBoundValid
-}
-
-// invalidateLowerBound is called when the term or the epoch changes.
-func (s *readState) invalidateLowerBound() {
-	s.isLowerBoundValid = false
-	s.lowerBoundGeneration++
+	return r.reads.HasLowerBound()
 }
 
 func (h *Host) isOracleUnreachable(now tick) bool {
@@ -66,7 +57,7 @@ func (h *Host) tickOracleOutage(now tick) {
 // tickLowerBoundLocked hands over the leadership while commits wait for a lower bound that this node cannot get.
 // The node may be the only one that is cut off from the oracle.
 func (r *Replica) tickLowerBoundLocked(now tick) {
-	if r.host.isOracleUnreachable(now) && r.reads.isLowerBoundRequested && len(r.proposals.queued) > 0 && r.timers.transferee == nil {
+	if r.host.isOracleUnreachable(now) && r.reads.IsLowerBoundRequested() && len(r.proposals.queued) > 0 && r.timers.transferee == nil {
 		if successor := r.chooseSuccessorLocked(); successor != nil && !successor.peer.liveness.isOracleUnreachable.Load() {
 			r.transferLeaderLocked(successor)
 		}
@@ -133,10 +124,7 @@ func (h *Host) runLowerBoundRefresher() {
 		for _, request := range requests {
 			r := request.replica
 			r.mutex.Lock()
-			r.reads.isLowerBoundRequested = false
-			if lowerBound != 0 && request.generation == r.reads.lowerBoundGeneration {
-				r.reads.maxReadTS, r.reads.isLowerBoundValid = max(r.reads.maxReadTS, lowerBound), true
-			}
+			r.reads.AcceptLowerBound(request.generation, lowerBound)
 			r.mutex.Unlock()
 			// After an error, the replica's next tick repeats the request.
 			if lowerBound != 0 {

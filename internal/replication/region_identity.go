@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"tessel/internal/protocol"
+	"tessel/internal/replication/quorum"
 )
 
 // Region IDs come from meta, which can repeat one after it has lost state. A tombstone may then belong to
@@ -81,7 +82,7 @@ func (h *Host) CheckNewRegionIDs(ctx context.Context, parent *protocol.RegionDes
 			answers <- answer{position, response.GetRegionId(), err}
 		})
 	}
-	var accepting memberSet
+	var accepting quorum.MemberSet
 	for range parent.Replicas {
 		select {
 		case next := <-answers:
@@ -95,7 +96,7 @@ func (h *Host) CheckNewRegionIDs(ctx context.Context, parent *protocol.RegionDes
 		case <-h.ctx.Done():
 			return newUnavailableError(parent.ID(), errClosed.Error())
 		}
-		if newVoterSets(parent).isQuorum(accepting) {
+		if quorum.NewVoters(parent).IsQuorum(accepting) {
 			return nil
 		}
 	}

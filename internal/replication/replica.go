@@ -11,6 +11,7 @@ import (
 
 	"tessel/internal/kernel"
 	"tessel/internal/protocol"
+	"tessel/internal/replication/quorum"
 	"tessel/internal/storage"
 	"tessel/internal/syncutil"
 )
@@ -54,8 +55,8 @@ type Replica struct {
 	// These are guarded by mutex.
 
 	// self is the local member.
-	self   memberSet
-	voters voterSets
+	self   quorum.MemberSet
+	voters quorum.Voters
 	// term, vote, commitIndex, role and leader are as of Raft's last Ready. No message that the replica
 	// has sent reveals a later state.
 	term, vote, commitIndex uint64
@@ -194,8 +195,7 @@ func (r *Replica) setStateLocked(state *protocol.RegionState) {
 	if state.Region != r.state.GetRegion() {
 		r.region.Store(state.Region)
 		r.setMembersLocked(state.Region)
-		r.reads.invalidateLowerBound()
-		r.reads.dataSafeTS = 0
+		r.reads.EnterEpoch()
 		r.reads.confirmation = stampedConfirmation{}
 	}
 	r.state, r.epoch, r.isFrozen = state, protocol.Epoch(state.Region.Epoch), state.IsFrozen

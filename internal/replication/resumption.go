@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"tessel/internal/protocol"
+	"tessel/internal/replication/quorum"
 )
 
 // A region that has no quorum without an abandoned node resumes in three steps, which an operator's command takes:
@@ -180,11 +181,11 @@ func listResumptionChanges(before, after *protocol.RegionDescriptor) (changes []
 
 // IsQuorum reports whether the members of region for which isIncluded is true can commit an entry.
 func IsQuorum(region *protocol.RegionDescriptor, isIncluded func(*protocol.Replica) bool) bool {
-	var members memberSet
+	var members quorum.MemberSet
 	for position, replica := range region.Replicas {
 		if isIncluded(replica) {
 			members |= 1 << position
 		}
 	}
-	return newVoterSets(region).isQuorum(members)
+	return quorum.NewVoters(region).IsQuorum(members)
 }

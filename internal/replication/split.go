@@ -101,8 +101,7 @@ func (a *applier) applySplit(command *protocol.AdminCommand) {
 	a.commitState(state, func() {
 		for _, child := range children {
 			child.machine.Publish()
-			// No barrier has completed since the split was applied, so safeTS holds for the whole parent.
-			child.reads.safeTS = r.reads.safeTS
+			child.reads.SplitFrom(&r.reads.State)
 		}
 		h.index.update(func() {
 			r.setStateLocked(state)

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"tessel/internal/protocol"
+	"tessel/internal/replication/quorum"
 )
 
 // Term stamps let one small answer of a peer confirm the terms of thousands of regions.
@@ -47,5 +48,5 @@ type stampedConfirmation struct {
 	stamp     uint64
 	peer      *peer
 	replicaID uint64
-	bit       memberSet
+	bit       quorum.MemberSet
 }

@@ -74,7 +74,7 @@ func (w *worker) process(r *Replica) {
 // writes until it gets a message. hasEarlierWrites tells whether a write precedes the current step.
 func (r *Replica) canDeferCompletionsLocked(hasEarlierWrites bool) bool {
 	if r.isLeader() {
-		return !hasEarlierWrites && r.commitIndex == r.appliedIndex && !r.voters.isQuorum(r.self)
+		return !hasEarlierWrites && r.commitIndex == r.appliedIndex && !r.voters.IsQuorum(r.self)
 	}
 	return r.role == raft.StateFollower && !r.hasUnsyncedCommitLocked()
 }
@@ -242,7 +242,7 @@ func (r *Replica) writeLocked(addWrites func(*logWriter), completion logCompleti
 func (r *Replica) handleNewTermLocked() {
 	r.host.termStamps.invalidate(r.regionID)
 	r.reads.confirmation = stampedConfirmation{}
-	r.reads.invalidateLowerBound()
+	r.reads.EnterTerm()
 	r.reads.failWaits()
 	r.host.changes.add(r)
 }
@@ -254,7 +254,8 @@ func (r *Replica) handleNewRoleLocked(state *raft.SoftState) {
 		r.election.reset()
 	}
 	if r.isLeader() {
-		r.termStartIndex, r.reads.lastOrderedIndex, r.promptCommitIndex = r.log.lastIndex, r.log.lastIndex, r.log.lastIndex
+		r.termStartIndex, r.promptCommitIndex = r.log.lastIndex, r.log.lastIndex
+		r.reads.AddOrderedEntry(r.log.lastIndex)
 	}
 	if r.isLeader() || r.leader == nil {
 		r.wakeLocked()

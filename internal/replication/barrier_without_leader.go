@@ -1,0 +1,79 @@
+package replication
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// A leader that stalls for less than the timeout of the failure detector must not delay reads. A data barrier then passes
+// between two followers, as package readindex describes. A full barrier needs a leader, so it may replace that of its region.
+
+// minStalledLeaderTicks is the least duration of a term whose leader a barrier replaces. It bounds the elections in an overload.
+const minStalledLeaderTicks = 10
+
+// reportLastIndexLocked returns the replica's readindex.Answer.LastIndex for a reader in readerTerm.
+func (r *Replica) reportLastIndexLocked(readerTerm uint64) uint64 {
+	if r.isStopped || getTimeline(readerTerm) != getTimeline(r.term) || !r.recovery.mayVoteFor(r.log.getLastPosition()) {
+		return 0
+	}
+	return r.log.lastIndex
+}
+
+// needsInferredCommitLocked reports whether w could use another follower's word that the end of the log is committed.
+func (r *Replica) needsInferredCommitLocked(w *barrierWait) bool {
+	return w.MayCompare() && r.role == raft.StateFollower && r.commitIndex < r.log.lastIndex
+}
+
+// reportSyncedIndexLocked returns the last index if readindex.Answer.IsSynced holds for term, and otherwise 0.
+func (r *Replica) reportSyncedIndexLocked(term uint64) uint64 {
+	if r.term != term || r.log.getLastPosition().term != term || r.recovery != nil || r.isStopped {
+		return 0
+	} else if r.pendingWriteCount > r.inbox.countCompletions() {
+		r.host.logWriter.nonEmpty.Notify() // A background write would wait for the next urgent one.
+		return 0
+	}
+	return r.log.lastIndex
+}
+
+// mayAcknowledge reports whether the synced entries of this node and of p may count toward one commit. A restart
+// after a fence assumes that none have since.
+func (p *peer) mayAcknowledge() bool {
+	return !p.liveness.isFenced.Load() && !p.host.isAbandoned(p.nodeID)
+}
+
+// commitAsFollowerLocked takes a result of readindex.Wait.InferCommit, and reports whether the entry is committed.
+func (r *Replica) commitAsFollowerLocked(index uint64) bool {
+	status, firstCachedIndex := r.raft.BasicStatus(), r.log.getFirstCachedIndex()
+	if status.RaftState != raft.StateFollower || status.GetTerm() != r.term || r.log.getPosition(index).term != r.term || firstCachedIndex > r.appliedIndex+1 {
+		return false
+	}
+	changesRegion := func(entry *raftpb.Entry) bool {
+		return isConfChange(entry) || len(entry.Data) > 0 && entry.Data[0] != commandsFormat
+	}
+	if slices.ContainsFunc(r.log.cache[r.appliedIndex+1-firstCachedIndex:index+1-firstCachedIndex], changesRegion) {
+		return false
+	}
+	heartbeat := r.newLocalMessage(raftpb.MsgHeartbeat, status.Lead, r.term)
+	*heartbeat.Commit = index
+	r.stepLocalLocked(heartbeat)
+	r.schedule()
+	return true
+}
+
+// replaceStalledLeaderLocked asks for pre-votes, which only the voters grant that have given up on the leader too. It is
+// repeated while the barrier waits, because the first request may reach them just before they do.
+func (r *Replica) replaceStalledLeaderLocked() {
+	status := r.raft.BasicStatus()
+	hasNoVote := status.GetTerm() == r.term && (status.RaftState == raft.StateFollower || status.RaftState == raft.StatePreCandidate)
+	isOldTerm := r.election.voteTick == 0 || r.host.getTick() >= r.election.voteTick+minStalledLeaderTicks
+	if !hasNoVote || !isOldTerm || r.isStopped || r.recovery != nil || !r.isFitToLeadLocked() || !r.mayCampaignLocked() {
+		return
+	}
+	output := dispatcher{host: r.host}
+	defer output.flush()
+	r.forgetLeaderLocked()
+	r.election.reset()
+	r.campaignLocked(&output)
+}
