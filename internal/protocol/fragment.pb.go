@@ -47,8 +47,7 @@ type FragmentRequest struct {
 	// Makes the store a coordinator: it sends the request on to these stores, and combines their pages.
 	Assignments []*Assignment `protobuf:"bytes,21,rep,name=assignments,proto3" json:"assignments,omitempty"`
 	// An earlier response has reported has_large_output.
-	HasLargeOutput bool          `protobuf:"varint,22,opt,name=has_large_output,json=hasLargeOutput,proto3" json:"has_large_output,omitempty"`
-	OutcomeHints   *OutcomeHints `protobuf:"bytes,24,opt,name=outcome_hints,json=outcomeHints,proto3" json:"outcome_hints,omitempty"`
+	HasLargeOutput bool `protobuf:"varint,22,opt,name=has_large_output,json=hasLargeOutput,proto3" json:"has_large_output,omitempty"`
 	// The reader's own stagings, ascending. Each ID is followed by a timestamp that was issued after its rows were written.
 	StagingIds    []uint64 `protobuf:"varint,40,rep,packed,name=staging_ids,json=stagingIds,proto3" json:"staging_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -181,13 +180,6 @@ func (x *FragmentRequest) GetHasLargeOutput() bool {
 		return x.HasLargeOutput
 	}
 	return false
-}
-
-func (x *FragmentRequest) GetOutcomeHints() *OutcomeHints {
-	if x != nil {
-		return x.OutcomeHints
-	}
-	return nil
 }
 
 func (x *FragmentRequest) GetStagingIds() []uint64 {
@@ -704,7 +696,7 @@ var File_fragment_proto protoreflect.FileDescriptor
 
 const file_fragment_proto_rawDesc = "" +
 	"\n" +
-	"\x0efragment.proto\x12\x06tessel\x1a\vbatch.proto\x1a\fcommon.proto\x1a\vstore.proto\"\x80\x05\n" +
+	"\x0efragment.proto\x12\x06tessel\x1a\fcommon.proto\x1a\vstore.proto\"\xcb\x04\n" +
 	"\x0fFragmentRequest\x12\x17\n" +
 	"\aread_ts\x18\x01 \x01(\x04R\x06readTs\x126\n" +
 	"\freplica_read\x18\x02 \x01(\x0e2\x13.tessel.ReplicaReadR\vreplicaRead\x12\x14\n" +
@@ -721,10 +713,9 @@ const file_fragment_proto_rawDesc = "" +
 	"mayDecline\x12\x1b\n" +
 	"\tpage_size\x18\x14 \x01(\x03R\bpageSize\x124\n" +
 	"\vassignments\x18\x15 \x03(\v2\x12.tessel.AssignmentR\vassignments\x12(\n" +
-	"\x10has_large_output\x18\x16 \x01(\bR\x0ehasLargeOutput\x129\n" +
-	"\routcome_hints\x18\x18 \x01(\v2\x14.tessel.OutcomeHintsR\foutcomeHints\x12\x1f\n" +
+	"\x10has_large_output\x18\x16 \x01(\bR\x0ehasLargeOutput\x12\x1f\n" +
 	"\vstaging_ids\x18( \x03(\x04R\n" +
-	"stagingIds\"=\n" +
+	"stagingIdsJ\x04\b\x18\x10\x19\"=\n" +
 	"\n" +
 	"Assignment\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x14\n" +
@@ -793,24 +784,22 @@ var file_fragment_proto_goTypes = []any{
 	(*FragmentStatistics)(nil), // 6: tessel.FragmentStatistics
 	(*RetainedOutput)(nil),     // 7: tessel.RetainedOutput
 	(ReplicaRead)(0),           // 8: tessel.ReplicaRead
-	(*OutcomeHints)(nil),       // 9: tessel.OutcomeHints
-	(*ReadRejection)(nil),      // 10: tessel.ReadRejection
+	(*ReadRejection)(nil),      // 9: tessel.ReadRejection
 }
 var file_fragment_proto_depIdxs = []int32{
-	8,  // 0: tessel.FragmentRequest.replica_read:type_name -> tessel.ReplicaRead
-	3,  // 1: tessel.FragmentRequest.patches:type_name -> tessel.RowPatch
-	1,  // 2: tessel.FragmentRequest.assignments:type_name -> tessel.Assignment
-	9,  // 3: tessel.FragmentRequest.outcome_hints:type_name -> tessel.OutcomeHints
-	10, // 4: tessel.Remainder.rejection:type_name -> tessel.ReadRejection
-	2,  // 5: tessel.FragmentResponse.remainders:type_name -> tessel.Remainder
-	5,  // 6: tessel.FragmentResponse.error:type_name -> tessel.QueryError
-	6,  // 7: tessel.FragmentResponse.statistics:type_name -> tessel.FragmentStatistics
-	7,  // 8: tessel.FragmentResponse.output:type_name -> tessel.RetainedOutput
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	8, // 0: tessel.FragmentRequest.replica_read:type_name -> tessel.ReplicaRead
+	3, // 1: tessel.FragmentRequest.patches:type_name -> tessel.RowPatch
+	1, // 2: tessel.FragmentRequest.assignments:type_name -> tessel.Assignment
+	9, // 3: tessel.Remainder.rejection:type_name -> tessel.ReadRejection
+	2, // 4: tessel.FragmentResponse.remainders:type_name -> tessel.Remainder
+	5, // 5: tessel.FragmentResponse.error:type_name -> tessel.QueryError
+	6, // 6: tessel.FragmentResponse.statistics:type_name -> tessel.FragmentStatistics
+	7, // 7: tessel.FragmentResponse.output:type_name -> tessel.RetainedOutput
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_fragment_proto_init() }
@@ -818,7 +807,6 @@ func file_fragment_proto_init() {
 	if File_fragment_proto != nil {
 		return
 	}
-	file_batch_proto_init()
 	file_common_proto_init()
 	file_store_proto_init()
 	type x struct{}

@@ -35,7 +35,6 @@ func (m *FragmentRequest) CloneVT() *FragmentRequest {
 	r.MayDecline = m.MayDecline
 	r.PageSize = m.PageSize
 	r.HasLargeOutput = m.HasLargeOutput
-	r.OutcomeHints = m.OutcomeHints.CloneVT()
 	if rhs := m.Spans; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -304,18 +303,6 @@ func (m *FragmentRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
 		i--
 		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0xc2
-	}
-	if m.OutcomeHints != nil {
-		size, err := m.OutcomeHints.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xc2
 	}
@@ -964,10 +951,6 @@ func (m *FragmentRequest) SizeVT() (n int) {
 	if m.IsUnrepeatable {
 		n += 3
 	}
-	if m.OutcomeHints != nil {
-		l = m.OutcomeHints.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
 	if len(m.StagingIds) > 0 {
 		l = 0
 		for _, e := range m.StagingIds {
@@ -1520,42 +1503,6 @@ func (m *FragmentRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsUnrepeatable = bool(v != 0)
-		case 24:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OutcomeHints", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.OutcomeHints == nil {
-				m.OutcomeHints = &OutcomeHints{}
-			}
-			if err := m.OutcomeHints.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		case 40:
 			if wireType == 0 {
 				var v uint64

@@ -127,7 +127,9 @@ func (s *Store) isSlow() bool {
 }
 
 // isAvoided reports whether reads prefer other replicas.
-func (s *Store) isAvoided() bool { return s.isSlow() || s.router.meta.FindStore(s.ID).GetIsStopping() }
+func (s *Store) isAvoided() bool {
+	return s.isSlow() || s.IsStalled() || s.router.meta.FindStore(s.ID).GetIsStopping()
+}
 
 func (s *Store) isResponsive() bool { return s.isHealthy() && !s.isAvoided() }
 

@@ -27,8 +27,6 @@ type ReadRequest struct {
 	Spans []keys.Span
 	// ReplicaRead, if it is REPLICA_READ_LEADER, rejects the regions that this store does not lead.
 	ReplicaRead protocol.ReplicaRead
-	// Hints, which may be nil, must have been collected for ReadTS.
-	Hints *protocol.OutcomeHints
 	// IncludesDisputed lets the read see the regions whose replicas differ.
 	IncludesDisputed bool
 	// StagingIDs is as in protocol.RowsRequest. The views have the rows of these stagings.
@@ -275,7 +273,6 @@ func (s *Store) patchViews(ctx context.Context, result *ReadResult, request Read
 	for _, view := range result.Views {
 		view.View.VisitLockHolders(holders.add)
 	}
-	s.outcomes.Record(request.Hints.GetOutcomes()...)
 	known := make(map[protocol.Timestamp]mvcc.Outcome, len(holders.list))
 	for _, holder := range holders.list {
 		known[holder.StartTS] = s.outcomes.Find(holder.StartTS)
@@ -284,10 +281,7 @@ func (s *Store) patchViews(ctx context.Context, result *ReadResult, request Read
 	for _, view := range result.Views {
 		view.View.VisitUndecidedHolders(known, undecided.add)
 	}
-	lookedUp := slices.DeleteFunc(undecided.list, func(holder mvcc.Transaction) bool {
-		_, isPending := slices.BinarySearch(request.Hints.GetPendingStartTimestamps(), uint64(holder.StartTS))
-		return isPending
-	})
+	lookedUp := undecided.list
 	start := time.Now()
 	outcomes, err := s.lookUpHolders(ctx, lookedUp, request.ReadTS, func() bool { return s.hasUnresolvedLocks(result.Views) })
 	if s.metrics.outcomeSeconds.Observe(time.Since(start).Seconds()); err != nil {

@@ -9,18 +9,14 @@ import (
 // requestHedged requests one page for group, from other stores too if it becomes a straggler. The loser's pages
 // are dropped whole, so the answers cover the group's spans exactly once.
 func (g *gather) requestHedged(ctx context.Context, group routing.SpanGroup, mayDecline bool) ([]*answer, error) {
-	if group.IsDelegated() && g.hintCollection.Acquire(ctx) == nil {
-		if g.outcomeHints.Load() == nil {
-			g.outcomeHints.Store(g.Transaction.CollectOutcomeHints(ctx))
-		}
-		g.hintCollection.Release()
-	}
 	answers, isHedged, err := routing.Hedger[*answer]{
 		Router: g.Router, ReplicaRead: g.Transaction.ReplicaRead, GetLastBusyTime: g.relay.GetLastBusyTime,
 		Request: func(ctx context.Context, group routing.SpanGroup) (*answer, error) {
 			return g.requestPage(ctx, group, mayDecline)
 		},
-		IsRefusal: func(result *answer) bool { return len(result.declined)+len(result.rejected) > 0 },
+		// The pages of two stores may interleave, and each would wait for the other.
+		NeedsOneResult: g.request.IsOrdered,
+		IsRefusal:      func(result *answer) bool { return len(result.declined)+len(result.rejected) > 0 },
 	}.Call(ctx, group)
 	if isHedged {
 		g.statistics.recordHedge()

@@ -57,6 +57,11 @@ func (x *execution) getPlan() (*cachedPlan, error) {
 	if err := x.checkTablesIntact(planned); err != nil {
 		return nil, err
 	}
+	for _, literal := range planned.CheckedLiterals {
+		if _, err := literal.Evaluate(&x.environment, nil); err != nil {
+			return nil, err
+		}
+	}
 	if planned.ChangesSettings {
 		x.allowTimeZoneChange()
 	}

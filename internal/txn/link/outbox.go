@@ -2,7 +2,6 @@ package link
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -126,15 +125,4 @@ func (r *storeRequest) acceptEarlyResults(_ context.Context, early *protocol.Bat
 		r.waiters[i].accept(r.waiters[i].index, early.Results[i], false)
 	}
 	return &protocol.BatchResults{}, nil
-}
-
-// ListQueuedOutcomes returns the outcomes that wait for the next request to store.
-func (l *Links) ListQueuedOutcomes(store *routing.Store) []*protocol.Resolution {
-	o := l.getOutbox(store.GetMachineName())
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	if request := o.requests[store]; request != nil {
-		return slices.Clone(request.writes.Outcomes)
-	}
-	return nil
 }

@@ -89,7 +89,7 @@ func (f *Finder) askPrimaries(
 	getKey := func(index int) keys.Key { return transactions[index].PrimaryKey }
 	send := func(ctx context.Context, batch routing.KeyBatch[int]) (rejectedIndexes []int, err error) {
 		indexes := batch.ListItems()
-		response, err := routing.Call(ctx, batch.Store, protocol.StoreReadOutcomes, newOutcomesRequest(transactions, indexes, readTS))
+		response, err := requestOutcomes(ctx, batch, newOutcomesRequest(transactions, indexes, readTS))
 		if err == nil {
 			err = f.acceptOutcomes(response, transactions, indexes, outcomes)
 		}
@@ -105,6 +105,25 @@ func (f *Finder) askPrimaries(
 		return rejectedIndexes, nil
 	}
 	return routing.DispatchKeys(ctx, f.router, protocol.ReplicaRead_REPLICA_READ_ANY, missingIndexes, getKey, send)
+}
+
+// requestOutcomes asks the other replicas too if the batch's store stalls, or is slow to apply a decision.
+func requestOutcomes(ctx context.Context, batch routing.KeyBatch[int], request *protocol.OutcomesRequest) (*protocol.OutcomesResponse, error) {
+	return routing.ReplicaRace[protocol.OutcomesResponse]{
+		Store: batch.Store, WaitUntilLate: routing.WaitStragglerMargin,
+		ListRegions: func() (regions []*routing.Region) {
+			for _, group := range batch.Regions {
+				regions = append(regions, group.Region)
+			}
+			return regions
+		},
+		Call: func(ctx context.Context, store *routing.Store, isHedge bool) (*protocol.OutcomesResponse, error) {
+			return routing.Call(ctx, store, protocol.StoreReadOutcomes, &protocol.OutcomesRequest{
+				ReadTs: request.ReadTs, Transactions: request.Transactions, IsLeaderStalled: isHedge && batch.Store.IsStalled(),
+			})
+		},
+		IsComplete: func(response *protocol.OutcomesResponse) bool { return response.Rejection == nil },
+	}.Run(ctx)
 }
 
 func newOutcomesRequest(transactions []mvcc.Transaction, indexes []int, readTS protocol.Timestamp) *protocol.OutcomesRequest {
