@@ -569,6 +569,7 @@ type FragmentStatistics struct {
 	BarrierWaitNanoseconds int64                  `protobuf:"varint,3,opt,name=barrier_wait_nanoseconds,json=barrierWaitNanoseconds,proto3" json:"barrier_wait_nanoseconds,omitempty"`
 	SegmentRowCount        int64                  `protobuf:"varint,4,opt,name=segment_row_count,json=segmentRowCount,proto3" json:"segment_row_count,omitempty"`
 	RowStoreRowCount       int64                  `protobuf:"varint,5,opt,name=row_store_row_count,json=rowStoreRowCount,proto3" json:"row_store_row_count,omitempty"`
+	Slowest                *FragmentTiming        `protobuf:"bytes,6,opt,name=slowest,proto3" json:"slowest,omitempty"`
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
@@ -638,6 +639,92 @@ func (x *FragmentStatistics) GetRowStoreRowCount() int64 {
 	return 0
 }
 
+func (x *FragmentStatistics) GetSlowest() *FragmentTiming {
+	if x != nil {
+		return x.Slowest
+	}
+	return nil
+}
+
+// FragmentTiming describes the request to one store.
+type FragmentTiming struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	StoreId uint64                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	// As the coordinator has measured it, with a hedge. Without a coordinator, the sum of the others.
+	TotalNanoseconds   int64 `protobuf:"varint,2,opt,name=total_nanoseconds,json=totalNanoseconds,proto3" json:"total_nanoseconds,omitempty"`
+	BarrierNanoseconds int64 `protobuf:"varint,3,opt,name=barrier_nanoseconds,json=barrierNanoseconds,proto3" json:"barrier_nanoseconds,omitempty"`
+	OutcomeNanoseconds int64 `protobuf:"varint,4,opt,name=outcome_nanoseconds,json=outcomeNanoseconds,proto3" json:"outcome_nanoseconds,omitempty"`
+	// The rest of the time on the store, with the wait for a thread.
+	RunNanoseconds int64 `protobuf:"varint,5,opt,name=run_nanoseconds,json=runNanoseconds,proto3" json:"run_nanoseconds,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *FragmentTiming) Reset() {
+	*x = FragmentTiming{}
+	mi := &file_fragment_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FragmentTiming) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FragmentTiming) ProtoMessage() {}
+
+func (x *FragmentTiming) ProtoReflect() protoreflect.Message {
+	mi := &file_fragment_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FragmentTiming.ProtoReflect.Descriptor instead.
+func (*FragmentTiming) Descriptor() ([]byte, []int) {
+	return file_fragment_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *FragmentTiming) GetStoreId() uint64 {
+	if x != nil {
+		return x.StoreId
+	}
+	return 0
+}
+
+func (x *FragmentTiming) GetTotalNanoseconds() int64 {
+	if x != nil {
+		return x.TotalNanoseconds
+	}
+	return 0
+}
+
+func (x *FragmentTiming) GetBarrierNanoseconds() int64 {
+	if x != nil {
+		return x.BarrierNanoseconds
+	}
+	return 0
+}
+
+func (x *FragmentTiming) GetOutcomeNanoseconds() int64 {
+	if x != nil {
+		return x.OutcomeNanoseconds
+	}
+	return 0
+}
+
+func (x *FragmentTiming) GetRunNanoseconds() int64 {
+	if x != nil {
+		return x.RunNanoseconds
+	}
+	return 0
+}
+
 // RetainedOutput describes rows that a store holds for an exchange.
 type RetainedOutput struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -650,7 +737,7 @@ type RetainedOutput struct {
 
 func (x *RetainedOutput) Reset() {
 	*x = RetainedOutput{}
-	mi := &file_fragment_proto_msgTypes[7]
+	mi := &file_fragment_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -662,7 +749,7 @@ func (x *RetainedOutput) String() string {
 func (*RetainedOutput) ProtoMessage() {}
 
 func (x *RetainedOutput) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[7]
+	mi := &file_fragment_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -675,7 +762,7 @@ func (x *RetainedOutput) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainedOutput.ProtoReflect.Descriptor instead.
 func (*RetainedOutput) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{7}
+	return file_fragment_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RetainedOutput) GetId() uint64 {
@@ -749,14 +836,21 @@ const file_fragment_proto_rawDesc = "" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x16\n" +
 	"\x06detail\x18\x03 \x01(\tR\x06detail\x12\x12\n" +
-	"\x04hint\x18\x04 \x01(\tR\x04hint\"\xeb\x01\n" +
+	"\x04hint\x18\x04 \x01(\tR\x04hint\"\x9d\x02\n" +
 	"\x12FragmentStatistics\x12!\n" +
 	"\fregion_count\x18\x01 \x01(\x03R\vregionCount\x12\x1d\n" +
 	"\n" +
 	"lock_count\x18\x02 \x01(\x03R\tlockCount\x128\n" +
 	"\x18barrier_wait_nanoseconds\x18\x03 \x01(\x03R\x16barrierWaitNanoseconds\x12*\n" +
 	"\x11segment_row_count\x18\x04 \x01(\x03R\x0fsegmentRowCount\x12-\n" +
-	"\x13row_store_row_count\x18\x05 \x01(\x03R\x10rowStoreRowCount\"I\n" +
+	"\x13row_store_row_count\x18\x05 \x01(\x03R\x10rowStoreRowCount\x120\n" +
+	"\aslowest\x18\x06 \x01(\v2\x16.tessel.FragmentTimingR\aslowest\"\xe3\x01\n" +
+	"\x0eFragmentTiming\x12\x19\n" +
+	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12+\n" +
+	"\x11total_nanoseconds\x18\x02 \x01(\x03R\x10totalNanoseconds\x12/\n" +
+	"\x13barrier_nanoseconds\x18\x03 \x01(\x03R\x12barrierNanoseconds\x12/\n" +
+	"\x13outcome_nanoseconds\x18\x04 \x01(\x03R\x12outcomeNanoseconds\x12'\n" +
+	"\x0frun_nanoseconds\x18\x05 \x01(\x03R\x0erunNanoseconds\"I\n" +
 	"\x0eRetainedOutput\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x0fpartition_sizes\x18\x02 \x03(\x03R\x0epartitionSizesB\x1aZ\x18tessel/internal/protocolb\x06proto3"
@@ -773,7 +867,7 @@ func file_fragment_proto_rawDescGZIP() []byte {
 	return file_fragment_proto_rawDescData
 }
 
-var file_fragment_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_fragment_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_fragment_proto_goTypes = []any{
 	(*FragmentRequest)(nil),    // 0: tessel.FragmentRequest
 	(*Assignment)(nil),         // 1: tessel.Assignment
@@ -782,24 +876,26 @@ var file_fragment_proto_goTypes = []any{
 	(*FragmentResponse)(nil),   // 4: tessel.FragmentResponse
 	(*QueryError)(nil),         // 5: tessel.QueryError
 	(*FragmentStatistics)(nil), // 6: tessel.FragmentStatistics
-	(*RetainedOutput)(nil),     // 7: tessel.RetainedOutput
-	(ReplicaRead)(0),           // 8: tessel.ReplicaRead
-	(*ReadRejection)(nil),      // 9: tessel.ReadRejection
+	(*FragmentTiming)(nil),     // 7: tessel.FragmentTiming
+	(*RetainedOutput)(nil),     // 8: tessel.RetainedOutput
+	(ReplicaRead)(0),           // 9: tessel.ReplicaRead
+	(*ReadRejection)(nil),      // 10: tessel.ReadRejection
 }
 var file_fragment_proto_depIdxs = []int32{
-	8, // 0: tessel.FragmentRequest.replica_read:type_name -> tessel.ReplicaRead
-	3, // 1: tessel.FragmentRequest.patches:type_name -> tessel.RowPatch
-	1, // 2: tessel.FragmentRequest.assignments:type_name -> tessel.Assignment
-	9, // 3: tessel.Remainder.rejection:type_name -> tessel.ReadRejection
-	2, // 4: tessel.FragmentResponse.remainders:type_name -> tessel.Remainder
-	5, // 5: tessel.FragmentResponse.error:type_name -> tessel.QueryError
-	6, // 6: tessel.FragmentResponse.statistics:type_name -> tessel.FragmentStatistics
-	7, // 7: tessel.FragmentResponse.output:type_name -> tessel.RetainedOutput
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	9,  // 0: tessel.FragmentRequest.replica_read:type_name -> tessel.ReplicaRead
+	3,  // 1: tessel.FragmentRequest.patches:type_name -> tessel.RowPatch
+	1,  // 2: tessel.FragmentRequest.assignments:type_name -> tessel.Assignment
+	10, // 3: tessel.Remainder.rejection:type_name -> tessel.ReadRejection
+	2,  // 4: tessel.FragmentResponse.remainders:type_name -> tessel.Remainder
+	5,  // 5: tessel.FragmentResponse.error:type_name -> tessel.QueryError
+	6,  // 6: tessel.FragmentResponse.statistics:type_name -> tessel.FragmentStatistics
+	8,  // 7: tessel.FragmentResponse.output:type_name -> tessel.RetainedOutput
+	7,  // 8: tessel.FragmentStatistics.slowest:type_name -> tessel.FragmentTiming
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_fragment_proto_init() }
@@ -815,7 +911,7 @@ func file_fragment_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fragment_proto_rawDesc), len(file_fragment_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

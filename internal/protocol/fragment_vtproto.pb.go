@@ -221,6 +221,7 @@ func (m *FragmentStatistics) CloneVT() *FragmentStatistics {
 	r.BarrierWaitNanoseconds = m.BarrierWaitNanoseconds
 	r.SegmentRowCount = m.SegmentRowCount
 	r.RowStoreRowCount = m.RowStoreRowCount
+	r.Slowest = m.Slowest.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -229,6 +230,27 @@ func (m *FragmentStatistics) CloneVT() *FragmentStatistics {
 }
 
 func (m *FragmentStatistics) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *FragmentTiming) CloneVT() *FragmentTiming {
+	if m == nil {
+		return (*FragmentTiming)(nil)
+	}
+	r := new(FragmentTiming)
+	r.StoreId = m.StoreId
+	r.TotalNanoseconds = m.TotalNanoseconds
+	r.BarrierNanoseconds = m.BarrierNanoseconds
+	r.OutcomeNanoseconds = m.OutcomeNanoseconds
+	r.RunNanoseconds = m.RunNanoseconds
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *FragmentTiming) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -808,6 +830,16 @@ func (m *FragmentStatistics) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Slowest != nil {
+		size, err := m.Slowest.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x32
+	}
 	if m.RowStoreRowCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RowStoreRowCount))
 		i--
@@ -830,6 +862,64 @@ func (m *FragmentStatistics) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.RegionCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RegionCount))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *FragmentTiming) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *FragmentTiming) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *FragmentTiming) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RunNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RunNanoseconds))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.OutcomeNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutcomeNanoseconds))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.BarrierNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BarrierNanoseconds))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.TotalNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TotalNanoseconds))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.StoreId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoreId))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -1119,6 +1209,35 @@ func (m *FragmentStatistics) SizeVT() (n int) {
 	}
 	if m.RowStoreRowCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RowStoreRowCount))
+	}
+	if m.Slowest != nil {
+		l = m.Slowest.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *FragmentTiming) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.StoreId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StoreId))
+	}
+	if m.TotalNanoseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TotalNanoseconds))
+	}
+	if m.BarrierNanoseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BarrierNanoseconds))
+	}
+	if m.OutcomeNanoseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OutcomeNanoseconds))
+	}
+	if m.RunNanoseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RunNanoseconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2670,6 +2789,188 @@ func (m *FragmentStatistics) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RowStoreRowCount |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Slowest", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Slowest == nil {
+				m.Slowest = &FragmentTiming{}
+			}
+			if err := m.Slowest.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *FragmentTiming) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: FragmentTiming: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: FragmentTiming: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoreId", wireType)
+			}
+			m.StoreId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StoreId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TotalNanoseconds", wireType)
+			}
+			m.TotalNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TotalNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BarrierNanoseconds", wireType)
+			}
+			m.BarrierNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BarrierNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutcomeNanoseconds", wireType)
+			}
+			m.OutcomeNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutcomeNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunNanoseconds", wireType)
+			}
+			m.RunNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RunNanoseconds |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -57,6 +57,7 @@ type ReadResult struct {
 	RegionCount int
 	LockCount   int
 	BarrierWait time.Duration
+	OutcomeWait time.Duration
 	// CollectedHolders has the start_ts of each lock holder for whose collected outcome all spans were rejected.
 	CollectedHolders []uint64
 
@@ -284,7 +285,8 @@ func (s *Store) patchViews(ctx context.Context, result *ReadResult, request Read
 	lookedUp := undecided.list
 	start := time.Now()
 	outcomes, err := s.lookUpHolders(ctx, lookedUp, request.ReadTS, func() bool { return s.hasUnresolvedLocks(result.Views) })
-	if s.metrics.outcomeSeconds.Observe(time.Since(start).Seconds()); err != nil {
+	result.OutcomeWait = time.Since(start)
+	if s.metrics.outcomeSeconds.Observe(result.OutcomeWait.Seconds()); err != nil {
 		return err
 	}
 	for i, outcome := range outcomes {

@@ -12,6 +12,7 @@ import (
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
+	"tessel/internal/server"
 	"tessel/internal/testcluster"
 )
 
@@ -24,11 +25,11 @@ type fleet struct {
 	network *fleetNetwork
 }
 
-// startFleet takes a maxFanOut of 0 for the default.
-func startFleet(t *testing.T, machineCount, gatewayCount, maxFanOut int) *fleet {
+// startFleet takes a configureNode that may be nil.
+func startFleet(t *testing.T, machineCount, gatewayCount int, configureNode func(*server.Config)) *fleet {
 	network := newFleetNetwork(machineCount)
 	cluster := testcluster.StartMetaGroup(t, testcluster.Options{
-		StoreCount: storesPerMachine * machineCount, MachineCount: machineCount, ZoneCount: 3, MaxFanOut: maxFanOut, WrapDialed: network.wrapDialed,
+		StoreCount: storesPerMachine * machineCount, MachineCount: machineCount, ZoneCount: 3, ConfigureNode: configureNode, WrapDialed: network.wrapDialed,
 		// The default, crashable file system copies a whole file at each sync.
 		WrapFS: func(string, vfs.FS) vfs.FS { return vfs.NewMem() },
 	})
@@ -124,7 +125,7 @@ func (f *fleet) requireEvenSpread() {
 
 func runFleet(t *testing.T, machineCount, gatewayCount int, test func(*testing.T, *fleet)) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) { test(t, startFleet(t, machineCount, gatewayCount, 0)) })
+	synctest.Test(t, func(t *testing.T) { test(t, startFleet(t, machineCount, gatewayCount, nil)) })
 }
 
 func (f *fleet) listStoresOf(machine string) []string {

@@ -5,10 +5,13 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"tessel/internal/server"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/assert"
@@ -88,7 +91,14 @@ func TestFleetWithStalls(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		machineCount := *stallTestMachineCount
-		f := startFleet(t, machineCount, max(machineCount/40, 4), machineCount/2)
+		f := startFleet(t, machineCount, max(machineCount/40, 4), func(config *server.Config) {
+			if strings.HasPrefix(config.Name, "gateway") {
+				config.MaxFanOut = machineCount / 2 // Scans go through the owners, as in a large fleet.
+			}
+			if config.Name == "gateway-1" {
+				config.SlowQueryThreshold = *stallDuration * 2 / 3
+			}
+		})
 		gateways := f.ListNames("gateway")
 		f.createAccounts(f.Connect(gateways[0]))
 		f.network.setUpLinks()

@@ -2,6 +2,7 @@ package activity
 
 import (
 	"cmp"
+	"log/slog"
 	"maps"
 	"slices"
 	"sync"
@@ -70,7 +71,8 @@ func (t *statementTable) initialize() {
 }
 
 // RecordExecution counts one execution of statement by the session with key. code is empty after a success.
-func (t *Tracker) RecordExecution(key Key, user string, statement *Statement, duration time.Duration, code sqlerror.Code) {
+// scans describes the statement's scans in the slow query log.
+func (t *Tracker) RecordExecution(key Key, user string, statement *Statement, duration time.Duration, code sqlerror.Code, scans slog.LogValuer) {
 	if statement.NormalizedText == "" {
 		return
 	}
@@ -88,7 +90,7 @@ func (t *Tracker) RecordExecution(key Key, user string, statement *Statement, du
 	}
 	if threshold := t.config.SlowQueryThreshold; threshold > 0 && duration >= threshold {
 		t.slowLog.write("duration_ms", duration.Milliseconds(), "pid", key.ProcessID, "user", user,
-			"sqlstate", string(cmp.Or(code, sqlerror.SuccessfulCompletion)), "query", statement.NormalizedText)
+			"sqlstate", string(cmp.Or(code, sqlerror.SuccessfulCompletion)), "scan", scans, "query", statement.NormalizedText)
 	}
 }
 

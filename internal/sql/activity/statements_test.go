@@ -24,11 +24,11 @@ func TestQuantilesAreWithinAnEighth(t *testing.T) {
 func TestStatisticsAreBoundedAndExpire(t *testing.T) {
 	tracker := NewTracker(Config{})
 	first := NewStatement("SELECT 1")
-	tracker.RecordExecution(Key{}, "", first, time.Second, "")
-	tracker.RecordExecution(Key{}, "", NewStatement("SELECT 2"), time.Second, sqlerror.QueryCanceled)
-	tracker.RecordExecution(Key{}, "", NewUnparsedStatement(), time.Microsecond, sqlerror.SyntaxError)
+	tracker.RecordExecution(Key{}, "", first, time.Second, "", noScans{})
+	tracker.RecordExecution(Key{}, "", NewStatement("SELECT 2"), time.Second, sqlerror.QueryCanceled, noScans{})
+	tracker.RecordExecution(Key{}, "", NewUnparsedStatement(), time.Microsecond, sqlerror.SyntaxError, noScans{})
 	for i := range maxStatementCount + 9 {
-		tracker.RecordExecution(Key{}, "", NewStatement(fmt.Sprint("SELECT column", i)), time.Millisecond, "")
+		tracker.RecordExecution(Key{}, "", NewStatement(fmt.Sprint("SELECT column", i)), time.Millisecond, "", noScans{})
 	}
 	describe := func() (lines []string) {
 		latencies, _ := tracker.statements.summarize()
@@ -44,14 +44,14 @@ func TestStatisticsAreBoundedAndExpire(t *testing.T) {
 		tracker.statements.advanceSlot()
 	}
 	require.Empty(t, describe())
-	tracker.RecordExecution(Key{}, "", first, time.Second, "")
+	tracker.RecordExecution(Key{}, "", first, time.Second, "", noScans{})
 	require.Equal(t, []string{"SELECT ?: 1, map[]"}, describe())
 }
 
 func TestSummaryCountsErrorsBeyondItsLimit(t *testing.T) {
 	tracker := NewTracker(Config{})
 	for i := range 3 * maxSummarizedCount {
-		tracker.RecordExecution(Key{}, "", NewStatement(fmt.Sprint("SELECT column", i)), time.Millisecond, sqlerror.UndefinedColumn)
+		tracker.RecordExecution(Key{}, "", NewStatement(fmt.Sprint("SELECT column", i)), time.Millisecond, sqlerror.UndefinedColumn, noScans{})
 	}
 	latencies, _ := tracker.statements.summarize()
 	var errorCount uint64
@@ -66,13 +66,13 @@ func TestSlowLogIsRateLimited(t *testing.T) {
 		var output strings.Builder
 		tracker := NewTracker(Config{SlowQueryThreshold: time.Second, Logger: slog.New(slog.NewTextHandler(&output, nil))})
 		statement := NewStatement("SELECT 'secret'")
-		tracker.RecordExecution(Key{}, "ann", statement, time.Second-1, "")
+		tracker.RecordExecution(Key{}, "ann", statement, time.Second-1, "", noScans{})
 		require.Empty(t, output.String())
 		for range slowLogBurst + 7 {
-			tracker.RecordExecution(Key{ProcessID: 5}, "ann", statement, time.Second, "")
+			tracker.RecordExecution(Key{ProcessID: 5}, "ann", statement, time.Second, "", noScans{})
 		}
 		time.Sleep(time.Second)
-		tracker.RecordExecution(Key{ProcessID: 5}, "ann", statement, time.Minute, sqlerror.QueryCanceled)
+		tracker.RecordExecution(Key{ProcessID: 5}, "ann", statement, time.Minute, sqlerror.QueryCanceled, noScans{})
 		require.Equal(t, slowLogBurst+1, strings.Count(output.String(), "\n"))
 		require.Contains(t, output.String(), `msg="slow query" duration_ms=60000 pid=5 user=ann sqlstate=57014 query="SELECT ?" skipped_count=7`)
 	})
@@ -82,7 +82,11 @@ func BenchmarkRecordExecution(b *testing.B) {
 	tracker, statement := NewTracker(Config{SlowQueryThreshold: time.Second}), NewStatement("BEGIN")
 	b.RunParallel(func(iterations *testing.PB) {
 		for iterations.Next() {
-			tracker.RecordExecution(Key{}, "", statement, time.Millisecond, "")
+			tracker.RecordExecution(Key{}, "", statement, time.Millisecond, "", noScans{})
 		}
 	})
 }
+
+type noScans struct{}
+
+func (noScans) LogValue() slog.Value { return slog.GroupValue() }

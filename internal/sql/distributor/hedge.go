@@ -2,6 +2,7 @@ package distributor
 
 import (
 	"context"
+	"time"
 
 	"tessel/internal/routing"
 )
@@ -9,6 +10,7 @@ import (
 // requestHedged requests one page for group, from other stores too if it becomes a straggler. The loser's pages
 // are dropped whole, so the answers cover the group's spans exactly once.
 func (g *gather) requestHedged(ctx context.Context, group routing.SpanGroup, mayDecline bool) ([]*answer, error) {
+	startTime := time.Now()
 	answers, isHedged, err := routing.Hedger[*answer]{
 		Router: g.Router, ReplicaRead: g.Transaction.ReplicaRead, GetLastBusyTime: g.relay.GetLastBusyTime,
 		Request: func(ctx context.Context, group routing.SpanGroup) (*answer, error) {
@@ -21,5 +23,9 @@ func (g *gather) requestHedged(ctx context.Context, group routing.SpanGroup, may
 	if isHedged {
 		g.statistics.recordHedge()
 	}
+	if err != nil {
+		answers = nil
+	}
+	g.Trace.recordRequest(g.startTime, startTime, group.Store, answers, isHedged)
 	return answers, err
 }

@@ -25,6 +25,8 @@ type Reader struct {
 	// ExchangeThreshold is the size of a result, in bytes, from which a store retains it for an
 	// exchange. With 0, DefaultExchangeThreshold applies.
 	ExchangeThreshold int64
+	// Trace may be nil.
+	Trace *Trace
 }
 
 // Get returns the row of each key, or nil where there is none.

@@ -92,7 +92,8 @@ func (s *Session) recordExecution(statement *activity.Statement, startTime time.
 	}
 	duration := time.Since(startTime)
 	s.lastStatementEnd = s.engine.readMonitoringTime(startTime.Add(duration))
-	s.engine.config.Activity.RecordExecution(s.key, s.settings.User, statement, duration, code)
+	s.engine.config.Activity.RecordExecution(s.key, s.settings.User, statement, duration, code, &s.scanTrace)
+	s.scanTrace.Reset()
 }
 
 // RecordFailure counts err, unless it is nil, as a failed execution of prepared. It is for the messages that precede Execute.

@@ -130,6 +130,7 @@ func (x *execution) newOptions(vectorNodeCount int, rows *txn.Transaction, stati
 		MemoryPool:        x.session.engine.config.Memory,
 		BypassesSegments:  !x.settings.UsesSegments,
 		ExchangeThreshold: x.settings.ExchangeThreshold,
+		Trace:             &x.session.scanTrace,
 	}
 	return exec.Options{
 		Environment: &x.environment, Tables: reader, Exchanger: reader, VirtualTables: x, Statistics: statistics,

@@ -15,6 +15,7 @@ import (
 	"tessel/internal/protocol"
 	"tessel/internal/sql/activity"
 	"tessel/internal/sql/catalog"
+	"tessel/internal/sql/distributor"
 	"tessel/internal/sql/session/dml"
 	"tessel/internal/sql/session/settings"
 	"tessel/internal/sql/tablelock"
@@ -59,6 +60,8 @@ type Session struct {
 	progress atomic.Pointer[copyProgress]
 	// parseDuration, which is 0 for a small text, counts toward the timeout of the next statement.
 	parseDuration time.Duration
+	// scanTrace is that of the running statement, for the slow query log.
+	scanTrace distributor.Trace
 
 	// mu guards the fields below.
 	mu sync.Mutex

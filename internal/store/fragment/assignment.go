@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
@@ -42,6 +43,13 @@ func (r assignmentReader) readAssignment(ctx context.Context, index int, round *
 	if result.err = err; err != nil {
 		return result
 	}
+	defer func(startTime time.Time) {
+		for _, response := range result.responses {
+			if timing := response.GetStatistics().GetSlowest(); timing != nil {
+				timing.TotalNanoseconds = int64(time.Since(startTime))
+			}
+		}
+	}(time.Now())
 	child := r.router.GetStore(protocol.NodeID(assignment.StoreId))
 	result.responses, result.isHedged, result.err = routing.Hedger[*protocol.FragmentResponse]{
 		Router: r.router, ReplicaRead: r.request.ReplicaRead, GetLastBusyTime: r.relay.GetLastBusyTime,

@@ -15,6 +15,7 @@ import (
 	"errors"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"tessel/internal/admission"
 	"tessel/internal/clustererror"
@@ -94,7 +95,12 @@ func (s *Service) handleRequest(ctx context.Context, request *protocol.FragmentR
 	if s.store == nil {
 		run = s.coordinate
 	}
+	startTime := time.Now()
 	response, err := run(ctx, request)
+	if timing := response.GetStatistics().GetSlowest(); timing != nil && s.store != nil {
+		timing.TotalNanoseconds = int64(time.Since(startTime))
+		timing.RunNanoseconds = timing.TotalNanoseconds - timing.BarrierNanoseconds - timing.OutcomeNanoseconds
+	}
 	switch {
 	case ctx.Err() != nil:
 		// The caller has stopped waiting, or the store is closing and has closed the connection.
@@ -187,6 +193,7 @@ func (s *Service) runFragment(ctx context.Context, request *protocol.FragmentReq
 	response := &protocol.FragmentResponse{HasLargeOutput: request.HasLargeOutput, Statistics: &protocol.FragmentStatistics{
 		LockCount: int64(result.LockCount), BarrierWaitNanoseconds: int64(result.BarrierWait),
 		SegmentRowCount: e.statistics.SegmentRowCount, RowStoreRowCount: e.statistics.RowStoreRowCount,
+		Slowest: &protocol.FragmentTiming{StoreId: uint64(s.nodeID), BarrierNanoseconds: int64(result.BarrierWait), OutcomeNanoseconds: int64(result.OutcomeWait)},
 	}}
 	// The rows that a LIMIT cuts off cannot be part of the query's result.
 	if fragment.IsSatisfied() {
