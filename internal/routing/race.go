@@ -94,7 +94,8 @@ func (r ReplicaRace[Response]) callOtherReplicas(ctx context.Context) (_ *Respon
 	otherIDs := slices.DeleteFunc(slices.Clone(regions[0].Voters), func(id protocol.NodeID) bool {
 		return id == r.Store.ID || !router.GetStore(id).isHealthy() || slices.ContainsFunc(regions, func(region *Region) bool { return !slices.Contains(region.Voters, id) })
 	})
-	if len(otherIDs) == 0 || !router.spendHedgeCredit() {
+	// The hedges of these small requests need a credit only if they could add to an overload.
+	if len(otherIDs) == 0 || !r.Store.IsStalled() && !router.spendHedgeCredit() {
 		return nil, false
 	}
 	var calls sync.WaitGroup

@@ -19,7 +19,7 @@ const (
 
 	// Each request earns one credit and a hedge costs hedgeCost, so hedges add at most 5% to an overload.
 	hedgeCost    = 20
-	maxHedgeDebt = 10 * hedgeCost
+	maxHedgeDebt = 32 * hedgeCost
 )
 
 // avoidanceBackoff is how long reads avoid a slow store. It doubles each time that the store is still slow afterwards.
