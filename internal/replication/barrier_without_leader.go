@@ -71,9 +71,22 @@ func (r *Replica) replaceStalledLeaderLocked() {
 	if !hasNoVote || !isOldTerm || r.isStopped || r.recovery != nil || !r.isFitToLeadLocked() || !r.mayCampaignLocked() {
 		return
 	}
+	r.forgetLeaderLocked()
+	r.restartCampaignLocked()
+	r.election.isReplacingStalledLeader = true
+}
+
+// handleLostElectionLocked covers a stalled leader that has resumed, and sent an entry to the other voter, between the
+// pre-vote and the vote. The region then has no leader. Another pre-vote makes a voter with a longer log campaign at once.
+func (r *Replica) handleLostElectionLocked() {
+	if r.election.isReplacingStalledLeader {
+		r.restartCampaignLocked()
+	}
+}
+
+func (r *Replica) restartCampaignLocked() {
 	output := dispatcher{host: r.host}
 	defer output.flush()
-	r.forgetLeaderLocked()
 	r.election.reset()
 	r.campaignLocked(&output)
 }

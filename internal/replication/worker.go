@@ -248,7 +248,11 @@ func (r *Replica) handleNewTermLocked() {
 }
 
 func (r *Replica) handleNewRoleLocked(state *raft.SoftState) {
+	wasCandidate := r.role == raft.StateCandidate
 	r.role, r.leader = state.RaftState, r.findSender(state.Lead)
+	if wasCandidate && r.role == raft.StateFollower && r.leader == nil {
+		r.handleLostElectionLocked()
+	}
 	r.timers.transferee = nil
 	if r.leader != nil {
 		r.election.reset()

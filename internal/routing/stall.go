@@ -25,7 +25,8 @@ const (
 
 // stallProbe is one ping, which all reads of a node share.
 type stallProbe struct {
-	startTime time.Time
+	// The node is stalled from deadline until the ping ends.
+	startTime, deadline time.Time
 	// done is closed when the ping has ended, after isAnswered is set.
 	done       chan struct{}
 	isAnswered bool
@@ -51,16 +52,15 @@ func (d *stallDetector) recordPing(latency time.Duration) {
 // Only WaitUntilStalled sends those.
 func (s *Store) IsStalled() bool {
 	probe := s.stallProbe.Load()
-	return probe != nil && time.Since(probe.startTime) >= s.router.stalls.getTimeout()
+	return probe != nil && !time.Now().Before(probe.deadline)
 }
 
 // WaitUntilStalled pings the node for a request that began at startTime. It returns true once the node is stalled, and false if ctx ends first.
 // A request that has run for long needs a longer stall, because its repetition would take long too.
 func (s *Store) WaitUntilStalled(ctx context.Context, startTime time.Time) bool {
 	for {
-		probe := s.startStallProbe()
-		timeout := max(s.router.stalls.getTimeout(), probe.startTime.Sub(startTime)/2)
-		timer := time.NewTimer(time.Until(probe.startTime.Add(timeout)))
+		probe := s.startStallProbe(s.router.stalls.getTimeout())
+		timer := time.NewTimer(max(time.Until(probe.deadline), probe.startTime.Sub(startTime)/2-time.Since(probe.startTime)))
 		select {
 		case <-timer.C:
 			return ctx.Err() == nil
@@ -77,16 +77,17 @@ func (s *Store) WaitUntilStalled(ctx context.Context, startTime time.Time) bool 
 }
 
 // startStallProbe returns the ping in flight, or starts one.
-func (s *Store) startStallProbe() *stallProbe {
-	probe := &stallProbe{startTime: time.Now(), done: make(chan struct{})}
+func (s *Store) startStallProbe(timeout time.Duration) *stallProbe {
+	forwarder := s.FindForwarder()
+	if forwarder != nil {
+		forwarder.startStallProbe(timeout) // If it is the cause, a hedge takes another.
+	}
+	now := time.Now()
+	probe := &stallProbe{startTime: now, deadline: now.Add(timeout), done: make(chan struct{})}
 	for !s.stallProbe.CompareAndSwap(nil, probe) {
 		if running := s.stallProbe.Load(); running != nil {
 			return running
 		}
-	}
-	forwarder := s.FindForwarder()
-	if forwarder != nil {
-		forwarder.startStallProbe() // If it is the cause, a hedge takes another.
 	}
 	go func() {
 		ctx, cancel := context.WithTimeout(s.router.ctx, timeouts.StoreFailureDetectionTime)

@@ -44,10 +44,12 @@ func (r assignmentReader) readAssignment(ctx context.Context, index int, round *
 		return result
 	}
 	defer func(startTime time.Time) {
+		var totals protocol.FragmentStatistics
 		for _, response := range result.responses {
-			if timing := response.GetStatistics().GetSlowest(); timing != nil {
-				timing.TotalNanoseconds = int64(time.Since(startTime))
-			}
+			totals.Add(response.GetStatistics())
+		}
+		if totals.Slowest != nil {
+			totals.Slowest.TotalNanoseconds = int64(time.Since(startTime))
 		}
 	}(time.Now())
 	child := r.router.GetStore(protocol.NodeID(assignment.StoreId))
