@@ -319,11 +319,13 @@ type BarrierRequest struct {
 	Terms           []uint64               `protobuf:"varint,4,rep,packed,name=terms,proto3" json:"terms,omitempty"`
 	ReadTimestamps  []uint64               `protobuf:"fixed64,5,rep,packed,name=read_timestamps,json=readTimestamps,proto3" json:"read_timestamps,omitempty"`
 	NeedsTermStamps bool                   `protobuf:"varint,6,opt,name=needs_term_stamps,json=needsTermStamps,proto3" json:"needs_term_stamps,omitempty"`
-	// Asks for answers of 2.
-	NeedsSyncedLogs bool   `protobuf:"varint,7,opt,name=needs_synced_logs,json=needsSyncedLogs,proto3" json:"needs_synced_logs,omitempty"`
-	FromNodeId      uint64 `protobuf:"varint,8,opt,name=from_node_id,json=fromNodeId,proto3" json:"from_node_id,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// For each region the sender's last index if it wants an answer of 2, and otherwise 0.
+	LastIndexes []uint64 `protobuf:"varint,7,rep,packed,name=last_indexes,json=lastIndexes,proto3" json:"last_indexes,omitempty"`
+	// The receiver forwards the leader's entries that follow last_indexes.
+	NeedsEntries  bool   `protobuf:"varint,9,opt,name=needs_entries,json=needsEntries,proto3" json:"needs_entries,omitempty"`
+	FromNodeId    uint64 `protobuf:"varint,8,opt,name=from_node_id,json=fromNodeId,proto3" json:"from_node_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BarrierRequest) Reset() {
@@ -398,9 +400,16 @@ func (x *BarrierRequest) GetNeedsTermStamps() bool {
 	return false
 }
 
-func (x *BarrierRequest) GetNeedsSyncedLogs() bool {
+func (x *BarrierRequest) GetLastIndexes() []uint64 {
 	if x != nil {
-		return x.NeedsSyncedLogs
+		return x.LastIndexes
+	}
+	return nil
+}
+
+func (x *BarrierRequest) GetNeedsEntries() bool {
+	if x != nil {
+		return x.NeedsEntries
 	}
 	return false
 }
@@ -1757,7 +1766,7 @@ const file_replication_proto_rawDesc = "" +
 	" \x01(\x03R\alatency\x12 \n" +
 	"\fis_link_slow\x18\v \x01(\bR\n" +
 	"isLinkSlow\x122\n" +
-	"\x15is_oracle_unreachable\x18\r \x01(\bR\x13isOracleUnreachableJ\x04\b\x0f\x10\x10\"\xa7\x02\n" +
+	"\x15is_oracle_unreachable\x18\r \x01(\bR\x13isOracleUnreachableJ\x04\b\x0f\x10\x10\"\xc3\x02\n" +
 	"\x0eBarrierRequest\x12\x1c\n" +
 	"\n" +
 	"to_node_id\x18\x01 \x01(\x04R\btoNodeId\x12\x1d\n" +
@@ -1767,8 +1776,9 @@ const file_replication_proto_rawDesc = "" +
 	"replicaIds\x12\x14\n" +
 	"\x05terms\x18\x04 \x03(\x04R\x05terms\x12'\n" +
 	"\x0fread_timestamps\x18\x05 \x03(\x06R\x0ereadTimestamps\x12*\n" +
-	"\x11needs_term_stamps\x18\x06 \x01(\bR\x0fneedsTermStamps\x12*\n" +
-	"\x11needs_synced_logs\x18\a \x01(\bR\x0fneedsSyncedLogs\x12 \n" +
+	"\x11needs_term_stamps\x18\x06 \x01(\bR\x0fneedsTermStamps\x12!\n" +
+	"\flast_indexes\x18\a \x03(\x04R\vlastIndexes\x12#\n" +
+	"\rneeds_entries\x18\t \x01(\bR\fneedsEntries\x12 \n" +
 	"\ffrom_node_id\x18\b \x01(\x04R\n" +
 	"fromNodeId\"o\n" +
 	"\x0fBarrierResponse\x12\x18\n" +

@@ -83,7 +83,7 @@ func (m *BarrierRequest) CloneVT() *BarrierRequest {
 	r := new(BarrierRequest)
 	r.ToNodeId = m.ToNodeId
 	r.NeedsTermStamps = m.NeedsTermStamps
-	r.NeedsSyncedLogs = m.NeedsSyncedLogs
+	r.NeedsEntries = m.NeedsEntries
 	r.FromNodeId = m.FromNodeId
 	if rhs := m.RegionIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
@@ -104,6 +104,11 @@ func (m *BarrierRequest) CloneVT() *BarrierRequest {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.ReadTimestamps = tmpContainer
+	}
+	if rhs := m.LastIndexes; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.LastIndexes = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -742,20 +747,40 @@ func (m *BarrierRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.FromNodeId != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FromNodeId))
+	if m.NeedsEntries {
 		i--
-		dAtA[i] = 0x40
-	}
-	if m.NeedsSyncedLogs {
-		i--
-		if m.NeedsSyncedLogs {
+		if m.NeedsEntries {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
 		}
 		i--
-		dAtA[i] = 0x38
+		dAtA[i] = 0x48
+	}
+	if m.FromNodeId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FromNodeId))
+		i--
+		dAtA[i] = 0x40
+	}
+	if len(m.LastIndexes) > 0 {
+		var pksize2 int
+		for _, num := range m.LastIndexes {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.LastIndexes {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x3a
 	}
 	if m.NeedsTermStamps {
 		i--
@@ -777,33 +802,13 @@ func (m *BarrierRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2a
 	}
 	if len(m.Terms) > 0 {
-		var pksize2 int
-		for _, num := range m.Terms {
-			pksize2 += protohelpers.SizeOfVarint(uint64(num))
-		}
-		i -= pksize2
-		j1 := i
-		for _, num := range m.Terms {
-			for num >= 1<<7 {
-				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
-				num >>= 7
-				j1++
-			}
-			dAtA[j1] = uint8(num)
-			j1++
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
-		i--
-		dAtA[i] = 0x22
-	}
-	if len(m.ReplicaIds) > 0 {
 		var pksize4 int
-		for _, num := range m.ReplicaIds {
+		for _, num := range m.Terms {
 			pksize4 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize4
 		j3 := i
-		for _, num := range m.ReplicaIds {
+		for _, num := range m.Terms {
 			for num >= 1<<7 {
 				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -814,16 +819,16 @@ func (m *BarrierRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
 		i--
-		dAtA[i] = 0x1a
+		dAtA[i] = 0x22
 	}
-	if len(m.RegionIds) > 0 {
+	if len(m.ReplicaIds) > 0 {
 		var pksize6 int
-		for _, num := range m.RegionIds {
+		for _, num := range m.ReplicaIds {
 			pksize6 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize6
 		j5 := i
-		for _, num := range m.RegionIds {
+		for _, num := range m.ReplicaIds {
 			for num >= 1<<7 {
 				dAtA[j5] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -833,6 +838,26 @@ func (m *BarrierRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			j5++
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize6))
+		i--
+		dAtA[i] = 0x1a
+	}
+	if len(m.RegionIds) > 0 {
+		var pksize8 int
+		for _, num := range m.RegionIds {
+			pksize8 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize8
+		j7 := i
+		for _, num := range m.RegionIds {
+			for num >= 1<<7 {
+				dAtA[j7] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j7++
+			}
+			dAtA[j7] = uint8(num)
+			j7++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize8))
 		i--
 		dAtA[i] = 0x12
 	}
@@ -2182,11 +2207,18 @@ func (m *BarrierRequest) SizeVT() (n int) {
 	if m.NeedsTermStamps {
 		n += 2
 	}
-	if m.NeedsSyncedLogs {
-		n += 2
+	if len(m.LastIndexes) > 0 {
+		l = 0
+		for _, e := range m.LastIndexes {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	if m.FromNodeId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FromNodeId))
+	}
+	if m.NeedsEntries {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3468,25 +3500,81 @@ func (m *BarrierRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.NeedsTermStamps = bool(v != 0)
 		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NeedsSyncedLogs", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
 				}
-				if iNdEx >= l {
+				m.LastIndexes = append(m.LastIndexes, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
 					return io.ErrUnexpectedEOF
 				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
 				}
+				elementCount = count
+				if elementCount != 0 && len(m.LastIndexes) == 0 {
+					m.LastIndexes = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.LastIndexes = append(m.LastIndexes, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastIndexes", wireType)
 			}
-			m.NeedsSyncedLogs = bool(v != 0)
 		case 8:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FromNodeId", wireType)
@@ -3506,6 +3594,26 @@ func (m *BarrierRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsEntries", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsEntries = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

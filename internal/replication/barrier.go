@@ -23,7 +23,7 @@ const (
 	maxRetryDelay  = 32 * time.Millisecond
 	// A first round of at least minSingleProbeCount reads asks only one other member of each region, and the
 	// rest after backupProbeDelay plus backupProbeFactor times the usual latency of the fastest peer that it
-	// asked, so that an overload adds no probes. That delay then doubles. Fewer reads share their messages so little that speed matters more.
+	// asked, so that an overload adds no probes. That delay then grows. Fewer reads share their messages so little that speed matters more.
 	minSingleProbeCount = 4
 	backupProbeFactor   = 2
 	backupProbeDelay    = 5 * time.Millisecond
@@ -36,6 +36,8 @@ type barrierRound struct {
 	readTS protocol.Timestamp
 	// asksOneMember limits each wait to one probe at a time, if that can complete a quorum.
 	asksOneMember bool
+	// isBackup is set once the first probes are late.
+	isBackup bool
 	// minPeerLatency is the lowest answerLatency of the peers that the last sendProbes asked.
 	minPeerLatency time.Duration
 	pendingCount   atomic.Int64
@@ -96,7 +98,7 @@ func (h *Host) PassBarrier(ctx context.Context, readTS protocol.Timestamp, reads
 			elapsed := time.Since(start)
 			return elapsed >= barrierTimeout || hasPassed && elapsed >= stragglerTimeout || ctx.Err() != nil || h.isDiskSlow(nil)
 		}
-		for delay := backupProbeDelay + backupProbeFactor*round.minPeerLatency; !round.wait(ctx, min(delay, stragglerTimeout/2)) && !isExpired(); delay *= 2 {
+		for delay := backupProbeDelay + backupProbeFactor*round.minPeerLatency; !round.wait(ctx, min(delay, stragglerTimeout/2)) && !isExpired(); delay += delay / 2 {
 			round.sendBackupProbes(waits, options.IsLeaderStalled)
 		}
 		if firstFailure.IsZero() {

@@ -30,19 +30,26 @@ const (
 type barrierProbe struct {
 	wait     *barrierWait
 	regionID protocol.RegionID
-	// ownSyncedIndex is 0, or as in readindex.Wait.InferCommit.
-	ownSyncedIndex uint64
+	ownLog   probedLog
 	// stampedConfirmation names the member at the wait's epoch. If it has a stamp, comparing that is enough.
 	stampedConfirmation
 }
 
-func (w *barrierWait) queueProbe(target stampedConfirmation, ownSyncedIndex uint64) {
+// probedLog is the log of a follower before it probes another, or else the zero value.
+type probedLog struct {
+	lastIndex uint64
+	isSynced  bool
+	// mayForward lets the follower with the longer log send its last entries to the other.
+	mayForward bool
+}
+
+func (w *barrierWait) queueProbe(target stampedConfirmation, ownLog probedLog) {
 	round := w.round
 	i := slices.IndexFunc(round.probes, func(group peerProbes) bool { return group.peer == target.peer })
 	if i < 0 {
 		i, round.probes = len(round.probes), append(round.probes, peerProbes{peer: target.peer})
 	}
-	round.probes[i].probes = append(round.probes[i].probes, barrierProbe{w, w.replica.regionID, ownSyncedIndex, target})
+	round.probes[i].probes = append(round.probes[i].probes, barrierProbe{w, w.replica.regionID, ownLog, target})
 	w.probed |= target.bit
 	w.AddProbe()
 }
@@ -59,11 +66,11 @@ func (b *barrierRound) sendProbes() {
 
 // sendBackupProbes asks the remaining members for the waits that are pending.
 func (b *barrierRound) sendBackupProbes(waits []barrierWait, isLeaderStalled bool) {
-	b.asksOneMember = false
+	b.asksOneMember, b.isBackup = false, true
 	for i := range waits {
 		if w, r := &waits[i], waits[i].replica; w.outcome.Load() == waitPending {
 			r.mutex.Lock()
-			if w.Epoch == r.epoch && (!w.isQueued || r.needsInferredCommitLocked(w)) {
+			if w.Epoch == r.epoch && (!w.isQueued || r.mayInferCommitLocked(w)) {
 				r.addProbesLocked(w)
 			}
 			if isLeaderStalled && !w.HasIndex() && w.Term == r.term {
@@ -95,11 +102,12 @@ func (p *peer) confirmTerms(probes []barrierProbe) {
 		if probe := &probes[i]; isListed(probe) {
 			request.RegionIds, request.ReplicaIds = append(request.RegionIds, uint64(probe.regionID)), append(request.ReplicaIds, probe.replicaID)
 			request.Terms, request.ReadTimestamps = append(request.Terms, probe.wait.Term), append(request.ReadTimestamps, uint64(probe.wait.round.readTS))
-			request.NeedsSyncedLogs = request.NeedsSyncedLogs || probe.ownSyncedIndex != 0
+			request.LastIndexes, request.NeedsEntries = append(request.LastIndexes, probe.ownLog.lastIndex), request.NeedsEntries || probe.ownLog.mayForward
 		}
 	}
 	response := p.requestConfirmations(request)
-	listedCount := 0
+	listedCount, output := 0, dispatcher{host: p.host}
+	defer output.flush()
 	for i := range probes {
 		probe, answer := &probes[i], probeAnswer{}
 		if len(response.TermStamps) == termStampCount {
@@ -112,7 +120,7 @@ func (p *peer) confirmTerms(probes []barrierProbe) {
 			answer.value = answerConfirmed
 		}
 		if probe.wait.outcome.Load() == waitPending {
-			probe.wait.replica.handleAnswer(probe, answer)
+			probe.wait.replica.handleAnswer(probe, answer, &output)
 		}
 	}
 }
@@ -145,7 +153,7 @@ func (a probeAnswer) decode() readindex.Answer {
 	return answer
 }
 
-func (r *Replica) handleAnswer(probe *barrierProbe, received probeAnswer) {
+func (r *Replica) handleAnswer(probe *barrierProbe, received probeAnswer, output *dispatcher) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	w, known, answer, state := probe.wait, &r.reads.confirmation, received.decode(), r.getReadStateLocked()
@@ -157,9 +165,15 @@ func (r *Replica) handleAnswer(probe *barrierProbe, received probeAnswer) {
 		known.stamp = received.stamp
 	}
 	w.AcceptAnswer(&state, probe.bit, answer)
-	if index := w.InferCommit(&state, probe.bit, answer, probe.ownSyncedIndex); index != 0 && probe.peer.mayAcknowledge() && r.commitAsFollowerLocked(index) {
-		w.RecordCommit(index)
-	} else if answer.IsConfirmed && answer.Index == 0 && r.needsInferredCommitLocked(w) {
+	if probe.ownLog.lastIndex != 0 && answer.IsConfirmed && probe.peer.mayAcknowledge() {
+		if index := w.InferCommit(&state, probe.bit, answer, probe.ownLog.lastIndex); probe.ownLog.isSynced && index != 0 && r.commitAsFollowerLocked(index) {
+			w.RecordCommit(index)
+		}
+		if probe.ownLog.mayForward && answer.LastIndex != 0 {
+			r.forwardEntriesLocked(r.findMember(probe.replicaID), w.Term, answer.LastIndex, output)
+		}
+	}
+	if answer.IsConfirmed && answer.Index == 0 && r.mayInferCommitLocked(w) {
 		w.probed &^= probe.bit // One of the two logs may be synced or longer by the next backup probe.
 	}
 	r.advanceWaitLocked(w)
@@ -167,7 +181,7 @@ func (r *Replica) handleAnswer(probe *barrierProbe, received probeAnswer) {
 
 func (h *Host) handleConfirmTerms(_ context.Context, request *protocol.BarrierRequest) (*protocol.BarrierResponse, error) {
 	count := len(request.RegionIds)
-	if len(request.ReplicaIds) != count || len(request.Terms) != count || len(request.ReadTimestamps) != count {
+	if len(request.ReplicaIds) != count || len(request.Terms) != count || len(request.ReadTimestamps) != count || len(request.LastIndexes) != count {
 		return nil, errors.New("lists of a barrier request differ in length")
 	}
 	response := &protocol.BarrierResponse{Answers: make([]uint64, count), LastIndexes: make([]uint64, count)}
@@ -176,22 +190,29 @@ func (h *Host) handleConfirmTerms(_ context.Context, request *protocol.BarrierRe
 	}
 	output := dispatcher{host: h}
 	defer output.flush()
-	var sender *peer
-	if request.NeedsSyncedLogs {
-		sender = h.peers.getPeer(protocol.NodeID(request.FromNodeId))
-	}
 	for i, r := range h.index.getReplicas(request.RegionIds) {
 		if r != nil && uint64(r.replicaID) == request.ReplicaIds[i] {
 			r.mutex.Lock()
 			response.Answers[i] = r.answerProbeLocked(request.Terms[i], protocol.Timestamp(request.ReadTimestamps[i]), &output)
 			response.LastIndexes[i] = r.reportLastIndexLocked(request.Terms[i])
-			if response.Answers[i] == answerConfirmed && sender != nil && sender.mayAcknowledge() && r.reportSyncedIndexLocked(request.Terms[i]) != 0 {
+			if request.LastIndexes[i] != 0 && response.Answers[i] == answerConfirmed && r.answerFollowerLocked(request, i, &output) {
 				response.Answers[i] = answerSynced
 			}
 			r.mutex.Unlock()
 		}
 	}
 	return response, nil
+}
+
+// answerFollowerLocked serves the probe at index i of another follower, and returns readindex.Answer.IsSynced.
+func (r *Replica) answerFollowerLocked(request *protocol.BarrierRequest, i int, output *dispatcher) (isSynced bool) {
+	sender := r.findMember(r.state.Region.FindReplica(protocol.NodeID(request.FromNodeId)).GetReplicaId())
+	if sender == nil || sender.peer == nil || !sender.peer.mayAcknowledge() {
+		return false
+	} else if request.NeedsEntries {
+		r.forwardEntriesLocked(sender, request.Terms[i], request.LastIndexes[i], output)
+	}
+	return r.isLogSyncedLocked(request.Terms[i])
 }
 
 // ConfirmsTerm reports whether the replica may count toward a quorum that confirms the leader of term.

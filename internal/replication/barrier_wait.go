@@ -49,7 +49,7 @@ func (r *Replica) startWaitLocked(w *barrierWait, kind readindex.Kind) {
 	w.Wait, w.probed = readindex.NewWait(&state), r.self
 	if known := r.reads.confirmation; known.stamp != 0 && r.isLeader() && w.round.asksOneMember && known.peer.isLive() {
 		r.takeIndexLocked(w, kind)
-		w.queueProbe(known, 0)
+		w.queueProbe(known, probedLog{})
 		return
 	}
 	if r.requestApplyLocked() {
@@ -95,7 +95,7 @@ func (r *Replica) addProbesLocked(w *barrierWait) {
 	leader := r.findBarrierLeaderLocked()
 	// A follower needs its leader, unless it can compare logs. If the two are a quorum, the leader is also the
 	// first choice of one that does not know which of its entries are committed.
-	if leader != nil && leader.bit != r.self && r.voters.IsQuorum(r.self|leader.bit) && (!w.MayCompare() || w.round.asksOneMember && r.needsInferredCommitLocked(w)) {
+	if leader != nil && leader.bit != r.self && r.voters.IsQuorum(r.self|leader.bit) && (!w.MayCompare() || w.round.asksOneMember && r.commitIndex < r.log.lastIndex) {
 		r.addProbeLocked(w, leader)
 		return
 	}
@@ -118,11 +118,11 @@ func (r *Replica) addProbeLocked(w *barrierWait, m *member) {
 	if w.probed&m.bit != 0 {
 		return
 	}
-	var ownSyncedIndex uint64
-	if m != r.leader && r.needsInferredCommitLocked(w) {
-		ownSyncedIndex = r.reportSyncedIndexLocked(w.Term)
+	var ownLog probedLog
+	if m != r.leader && r.mayInferCommitLocked(w) && (w.round.isBackup || r.commitIndex < r.log.lastIndex) {
+		ownLog = probedLog{lastIndex: r.log.lastIndex, isSynced: r.isLogSyncedLocked(w.Term), mayForward: w.round.isBackup}
 	}
-	w.queueProbe(stampedConfirmation{peer: m.peer, replicaID: m.replicaID, bit: m.bit}, ownSyncedIndex)
+	w.queueProbe(stampedConfirmation{peer: m.peer, replicaID: m.replicaID, bit: m.bit}, ownLog)
 }
 
 // advanceWaitLocked finishes w if its outcome is known, and queues it once it needs only the applied index.

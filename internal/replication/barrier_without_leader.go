@@ -11,7 +11,7 @@ import (
 // between two followers, as package readindex describes. A full barrier needs a leader, so it may replace that of its region.
 
 // minStalledLeaderTicks is the least duration of a term whose leader a barrier replaces. It bounds the elections in an overload.
-const minStalledLeaderTicks = 10
+const minStalledLeaderTicks = 5
 
 // reportLastIndexLocked returns the replica's readindex.Answer.LastIndex for a reader in readerTerm.
 func (r *Replica) reportLastIndexLocked(readerTerm uint64) uint64 {
@@ -21,20 +21,23 @@ func (r *Replica) reportLastIndexLocked(readerTerm uint64) uint64 {
 	return r.log.lastIndex
 }
 
-// needsInferredCommitLocked reports whether w could use another follower's word that the end of the log is committed.
-func (r *Replica) needsInferredCommitLocked(w *barrierWait) bool {
-	return w.MayCompare() && r.role == raft.StateFollower && r.commitIndex < r.log.lastIndex
+// mayInferCommitLocked reports whether another follower can take the place of the leader for w.
+func (r *Replica) mayInferCommitLocked(w *barrierWait) bool {
+	return w.MayCompare() && r.role == raft.StateFollower
 }
 
-// reportSyncedIndexLocked returns the last index if readindex.Answer.IsSynced holds for term, and otherwise 0.
-func (r *Replica) reportSyncedIndexLocked(term uint64) uint64 {
-	if r.term != term || r.log.getLastPosition().term != term || r.recovery != nil || r.isStopped {
-		return 0
-	} else if r.pendingWriteCount > r.inbox.countCompletions() {
+// endsInTermLocked reports whether the replica and its last entry are of term, and it has no reason to doubt its log.
+func (r *Replica) endsInTermLocked(term uint64) bool {
+	return r.term == term && r.log.getLastPosition().term == term && r.recovery == nil && !r.isStopped
+}
+
+// isLogSyncedLocked returns readindex.Answer.IsSynced for a reader in term.
+func (r *Replica) isLogSyncedLocked(term uint64) bool {
+	isSynced := r.pendingWriteCount <= r.inbox.countCompletions()
+	if !isSynced {
 		r.host.logWriter.nonEmpty.Notify() // A background write would wait for the next urgent one.
-		return 0
 	}
-	return r.log.lastIndex
+	return isSynced && r.endsInTermLocked(term)
 }
 
 // mayAcknowledge reports whether the synced entries of this node and of p may count toward one commit. A restart
@@ -60,6 +63,22 @@ func (r *Replica) commitAsFollowerLocked(index uint64) bool {
 	r.stepLocalLocked(heartbeat)
 	r.schedule()
 	return true
+}
+
+// forwardEntriesLocked sends the entries after lastIndex to another follower in term, as a copy of an append of the
+// leader. An entry that only one follower has may be acknowledged, so neither can pass a barrier until both have it.
+func (r *Replica) forwardEntriesLocked(receiver *member, term, lastIndex uint64, output *dispatcher) {
+	leader, firstCachedIndex := r.findBarrierLeaderLocked(), r.log.getFirstCachedIndex()
+	// With a last entry of the current term, the whole log is a prefix of the leader's.
+	if receiver == nil || leader == nil || leader == receiver || r.role != raft.StateFollower || !r.endsInTermLocked(term) ||
+		lastIndex >= r.log.lastIndex || lastIndex+1 < firstCachedIndex || r.log.estimateSizeAfter(lastIndex) > maxAppendSize {
+		return
+	}
+	message := newMessage(messageValues{
+		messageType: raftpb.MsgApp, from: leader.replicaID, to: receiver.replicaID, term: term, index: lastIndex, logTerm: r.log.getPosition(lastIndex).term,
+	})
+	message.Entries = r.log.cache[lastIndex+1-firstCachedIndex:]
+	output.send(&envelope{regionID: r.regionID, epoch: r.epoch, truncationIndex: r.truncationIndex, message: message, peer: receiver.peer})
 }
 
 // replaceStalledLeaderLocked asks for pre-votes, which only the voters grant that have given up on the leader too. It is

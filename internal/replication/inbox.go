@@ -145,8 +145,8 @@ func (r *Replica) stepLocked(e *envelope, output *dispatcher) {
 		return
 	}
 	sender := r.identifySenderLocked(e, output)
-	if sender == nil {
-		return
+	if sender == nil || sender.peer != e.peer && sender.peer != nil && !sender.peer.mayAcknowledge() {
+		return // A follower may forward an append of a leader that this node has fenced.
 	} else if r.recovery.isWaiting() {
 		if r.recovery.noteEpoch(uint64(e.epoch)); e.kind == raftMessage && len(r.recovery.listAwaited()) > 0 {
 			r.sendNoticeLocked(replicaWaiting, sender, output)

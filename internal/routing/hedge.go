@@ -20,12 +20,14 @@ type Hedger[Result any] struct {
 	IsRefusal func(Result) bool
 	// NeedsOneResult rules out an alternative of several groups.
 	NeedsOneResult bool
+	// IsDirect is set if the first request uses CallDirectly.
+	IsDirect bool
 }
 
 // Call returns the result of group, or, with isHedged, those of other groups that cover its spans exactly once.
 func (h Hedger[Result]) Call(ctx context.Context, group SpanGroup) (results []Result, isHedged bool, err error) {
 	race := Race[[]Result]{
-		Node: group.Store,
+		Node: group.Store, IsDirect: h.IsDirect,
 		Request: func(ctx context.Context) ([]Result, error) {
 			original, err := h.Request(ctx, group)
 			return []Result{original}, err

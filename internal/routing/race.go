@@ -13,6 +13,8 @@ import (
 // Race runs a read that depends on one node, and an alternative if that node stalls. The first result counts.
 type Race[Result any] struct {
 	Node *Store
+	// IsDirect is set if Request uses CallDirectly.
+	IsDirect bool
 	// WaitUntilLate, if not nil, starts the alternative without a stall. It returns false if ctx ends first.
 	WaitUntilLate func(ctx context.Context) bool
 	Request       func(context.Context) (Result, error)
@@ -27,9 +29,13 @@ func (r Race[Result]) Run(ctx context.Context) (result Result, isAlternative boo
 	if r.Node.IsStalled() {
 		delay = 0
 	}
+	var forwarder *Store
+	if !r.IsDirect {
+		forwarder = r.Node.FindForwarder()
+	}
 	timer := time.AfterFunc(delay, func() {
 		defer close(done)
-		if r.waitForTrigger(ctx, startTime) {
+		if r.waitForTrigger(ctx, forwarder, startTime) {
 			if result, isAlternative = r.Alternative(ctx); isAlternative {
 				endRace()
 			}
@@ -45,7 +51,7 @@ func (r Race[Result]) Run(ctx context.Context) (result Result, isAlternative boo
 	return original, false, err
 }
 
-func (r Race[Result]) waitForTrigger(ctx context.Context, startTime time.Time) bool {
+func (r Race[Result]) waitForTrigger(ctx context.Context, forwarder *Store, startTime time.Time) bool {
 	waitCtx, endWait := context.WithCancel(ctx)
 	var lateness sync.WaitGroup
 	if r.WaitUntilLate != nil {
@@ -54,7 +60,7 @@ func (r Race[Result]) waitForTrigger(ctx context.Context, startTime time.Time) b
 			endWait()
 		})
 	}
-	r.Node.WaitUntilStalled(waitCtx, startTime)
+	r.Node.waitUntilStalled(waitCtx, forwarder, startTime)
 	endWait()
 	lateness.Wait()
 	return ctx.Err() == nil

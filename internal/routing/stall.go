@@ -49,41 +49,43 @@ func (d *stallDetector) recordPing(latency time.Duration) {
 }
 
 // IsStalled reports whether the node, or the gateway that forwards its calls, is late with the answer to a ping.
-// Only WaitUntilStalled sends those.
+// Only a Race sends those.
 func (s *Store) IsStalled() bool {
 	probe := s.stallProbe.Load()
 	return probe != nil && !time.Now().Before(probe.deadline)
 }
 
-// WaitUntilStalled pings the node for a request that began at startTime. It returns true once the node is stalled, and false if ctx ends first.
-// A request that has run for long needs a longer stall, because its repetition would take long too.
-func (s *Store) WaitUntilStalled(ctx context.Context, startTime time.Time) bool {
+// waitUntilStalled pings the node for a request that began at startTime through forwarder, which may be nil. It returns once one
+// of the two is stalled, or ctx ends. A request that has run for long needs a longer stall, because its repetition would take long too.
+func (s *Store) waitUntilStalled(ctx context.Context, forwarder *Store, startTime time.Time) {
 	for {
-		probe := s.startStallProbe(s.router.stalls.getTimeout())
+		if forwarder != nil {
+			// If it is the cause, a hedge takes another.
+			if forwarder.startStallProbe(nil); forwarder.IsStalled() {
+				return
+			}
+		}
+		probe := s.startStallProbe(forwarder)
 		timer := time.NewTimer(max(time.Until(probe.deadline), probe.startTime.Sub(startTime)/2-time.Since(probe.startTime)))
 		select {
 		case <-timer.C:
-			return ctx.Err() == nil
+			return
 		case <-ctx.Done():
 		case <-probe.done:
 			if !probe.isAnswered {
-				return ctx.Err() == nil
+				return
 			}
 		}
 		if timer.Stop(); !timeutil.Sleep(ctx, max(stallProbeDelay, time.Since(startTime)/2)) {
-			return false
+			return
 		}
 	}
 }
 
 // startStallProbe returns the ping in flight, or starts one.
-func (s *Store) startStallProbe(timeout time.Duration) *stallProbe {
-	forwarder := s.FindForwarder()
-	if forwarder != nil {
-		forwarder.startStallProbe(timeout) // If it is the cause, a hedge takes another.
-	}
+func (s *Store) startStallProbe(forwarder *Store) *stallProbe {
 	now := time.Now()
-	probe := &stallProbe{startTime: now, deadline: now.Add(timeout), done: make(chan struct{})}
+	probe := &stallProbe{startTime: now, deadline: now.Add(s.router.stalls.getTimeout()), done: make(chan struct{})}
 	for !s.stallProbe.CompareAndSwap(nil, probe) {
 		if running := s.stallProbe.Load(); running != nil {
 			return running

@@ -64,17 +64,23 @@ func (l *openLoop) run(done <-chan struct{}) {
 	}
 }
 
-// measureLatencies runs the loops while run runs, and returns the longest latency of each.
-func (f *fleet) measureLatencies(phaseName string, loops []*openLoop, run func()) map[string]time.Duration {
-	var running sync.WaitGroup
-	done := make(chan struct{})
+// measureLatencies runs the loops during each of periods, and returns the longest latency of each loop.
+// Leaders return to their stores between two periods.
+func (f *fleet) measureLatencies(phaseName string, loops []*openLoop, periods ...func()) map[string]time.Duration {
 	for _, loop := range loops {
 		loop.latencies = nil
-		running.Go(func() { loop.run(done) })
 	}
-	run()
-	close(done)
-	running.Wait()
+	for _, period := range periods {
+		var running sync.WaitGroup
+		done := make(chan struct{})
+		for _, loop := range loops {
+			running.Go(func() { loop.run(done) })
+		}
+		period()
+		close(done)
+		running.Wait()
+		time.Sleep(2 * time.Second)
+	}
 	maxLatencies, line := map[string]time.Duration{}, phaseName+", p50/p90/max in ms:"
 	for _, loop := range loops {
 		slices.Sort(loop.latencies)
@@ -116,13 +122,14 @@ func TestFleetWithStalls(t *testing.T) {
 				assert.NoError(t, connection.QueryRow(t.Context(), "SELECT balance FROM accounts WHERE id = $1", rand.N(fleetAccountCount)).Scan(&balance))
 			}),
 		}
-		stallInTurn := func(machines []string) func() {
-			return func() {
-				for _, machine := range machines {
-					time.Sleep(*stallDuration)
+		stallInTurn := func(machines []string) (periods []func()) {
+			for _, machine := range machines {
+				periods = append(periods, func() {
+					time.Sleep(100 * time.Millisecond)
 					f.network.stall(machine, *stallDuration)
-				}
+				})
 			}
+			return periods
 		}
 		machines := make([]string, *stalledMachineCount)
 		for i := range machines {
@@ -131,7 +138,7 @@ func TestFleetWithStalls(t *testing.T) {
 		f.measureLatencies("warm-up", loops, func() { time.Sleep(time.Second / 4) })
 		steady := f.measureLatencies("no stalls", loops, func() { time.Sleep(time.Second / 2) })
 		require.Less(t, steady["scan"], *stallDuration)
-		f.measureLatencies("stalled gateways", loops, stallInTurn(gateways[1:]))
-		f.measureLatencies("stalled machines", loops, stallInTurn(machines))
+		f.measureLatencies("stalled gateways", loops, stallInTurn(gateways[1:])...)
+		f.measureLatencies("stalled machines", loops, stallInTurn(machines)...)
 	})
 }

@@ -36,4 +36,5 @@
 // quorum, are both in term t, and have both synced an entry of term t, then that entry is committed: the leader would
 // conclude the same from their acknowledgements. The follower must have had the entry before it sent its probe. If the
 // other member then returns with an old disk, the follower's report to it includes the entry, as a leader's would.
+// If their logs differ, the follower with the longer one forwards the leader's entries, which Raft takes for a delayed append.
 package readindex

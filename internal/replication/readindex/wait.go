@@ -88,7 +88,7 @@ func (w *Wait) AcceptAnswer(replica *Replica, member quorum.MemberSet, answer An
 
 // InferCommit returns the index of an entry that is committed if it is of the wait's term and no unapplied entry before it
 // changes the members. It returns 0 if answer shows no new one. ownSyncedIndex is the replica's LastIndex from
-// before the probe, if IsSynced held for it. The caller commits the entry, and calls RecordCommit.
+// before the probe, when IsSynced must have held for it. The caller commits the entry, and calls RecordCommit.
 func (w *Wait) InferCommit(replica *Replica, member quorum.MemberSet, answer Answer, ownSyncedIndex uint64) uint64 {
 	index := min(ownSyncedIndex, answer.LastIndex)
 	isCurrent := w.Term == replica.Term && w.Epoch == replica.Epoch && replica.IsServing

@@ -54,7 +54,7 @@ func (r assignmentReader) readAssignment(ctx context.Context, index int, round *
 	}(time.Now())
 	child := r.router.GetStore(protocol.NodeID(assignment.StoreId))
 	result.responses, result.isHedged, result.err = routing.Hedger[*protocol.FragmentResponse]{
-		Router: r.router, ReplicaRead: r.request.ReplicaRead, GetLastBusyTime: r.relay.GetLastBusyTime,
+		Router: r.router, ReplicaRead: r.request.ReplicaRead, GetLastBusyTime: r.relay.GetLastBusyTime, IsDirect: true,
 		Request: func(ctx context.Context, group routing.SpanGroup) (*protocol.FragmentResponse, error) {
 			return r.requestPage(ctx, group.Batches[0], group.Store == child)
 		},
