@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -23,7 +24,12 @@ func (r *Replica) reportLastIndexLocked(readerTerm uint64) uint64 {
 
 // mayInferCommitLocked reports whether another follower can take the place of the leader for w.
 func (r *Replica) mayInferCommitLocked(w *barrierWait) bool {
-	return w.MayCompare() && r.role == raft.StateFollower
+	return w.MayCompare() && r.isFollowingLocked(r.role)
+}
+
+// isFollowingLocked reports whether role is that of a follower, which may have asked in vain to replace a stalled leader.
+func (r *Replica) isFollowingLocked(role raft.StateType) bool {
+	return role == raft.StateFollower || role == raft.StatePreCandidate && r.election.stalledLeader != nil
 }
 
 // endsInTermLocked reports whether the replica and its last entry are of term, and it has no reason to doubt its log.
@@ -49,7 +55,7 @@ func (p *peer) mayAcknowledge() bool {
 // commitAsFollowerLocked takes a result of readindex.Wait.InferCommit, and reports whether the entry is committed.
 func (r *Replica) commitAsFollowerLocked(index uint64) bool {
 	status, firstCachedIndex := r.raft.BasicStatus(), r.log.getFirstCachedIndex()
-	if status.RaftState != raft.StateFollower || status.GetTerm() != r.term || r.log.getPosition(index).term != r.term || firstCachedIndex > r.appliedIndex+1 {
+	if !r.isFollowingLocked(status.RaftState) || status.GetTerm() != r.term || r.log.getPosition(index).term != r.term || firstCachedIndex > r.appliedIndex+1 {
 		return false
 	}
 	changesRegion := func(entry *raftpb.Entry) bool {
@@ -57,6 +63,9 @@ func (r *Replica) commitAsFollowerLocked(index uint64) bool {
 	}
 	if slices.ContainsFunc(r.log.cache[r.appliedIndex+1-firstCachedIndex:index+1-firstCachedIndex], changesRegion) {
 		return false
+	}
+	if leader := r.election.stalledLeader; leader != nil {
+		status.Lead = leader.replicaID
 	}
 	heartbeat := r.newLocalMessage(raftpb.MsgHeartbeat, status.Lead, r.term)
 	*heartbeat.Commit = index
@@ -68,9 +77,9 @@ func (r *Replica) commitAsFollowerLocked(index uint64) bool {
 // forwardEntriesLocked sends the entries after lastIndex to another follower in term, as a copy of an append of the
 // leader. An entry that only one follower has may be acknowledged, so neither can pass a barrier until both have it.
 func (r *Replica) forwardEntriesLocked(receiver *member, term, lastIndex uint64, output *dispatcher) {
-	leader, firstCachedIndex := r.findBarrierLeaderLocked(), r.log.getFirstCachedIndex()
+	leader, firstCachedIndex := cmp.Or(r.findBarrierLeaderLocked(), r.election.stalledLeader), r.log.getFirstCachedIndex()
 	// With a last entry of the current term, the whole log is a prefix of the leader's.
-	if receiver == nil || leader == nil || leader == receiver || r.role != raft.StateFollower || !r.endsInTermLocked(term) ||
+	if receiver == nil || leader == nil || leader == receiver || !r.isFollowingLocked(r.role) || !r.endsInTermLocked(term) ||
 		lastIndex >= r.log.lastIndex || lastIndex+1 < firstCachedIndex || r.log.estimateSizeAfter(lastIndex) > maxAppendSize {
 		return
 	}
@@ -90,15 +99,16 @@ func (r *Replica) replaceStalledLeaderLocked() {
 	if !hasNoVote || !isOldTerm || r.isStopped || r.recovery != nil || !r.isFitToLeadLocked() || !r.mayCampaignLocked() {
 		return
 	}
+	leader := cmp.Or(r.leader, r.election.stalledLeader)
 	r.forgetLeaderLocked()
 	r.restartCampaignLocked()
-	r.election.isReplacingStalledLeader = true
+	r.election.stalledLeader = leader
 }
 
 // handleLostElectionLocked covers a stalled leader that has resumed, and sent an entry to the other voter, between the
 // pre-vote and the vote. The region then has no leader. Another pre-vote makes a voter with a longer log campaign at once.
 func (r *Replica) handleLostElectionLocked() {
-	if r.election.isReplacingStalledLeader {
+	if r.election.stalledLeader != nil {
 		r.restartCampaignLocked()
 	}
 }

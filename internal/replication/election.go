@@ -38,8 +38,8 @@ type election struct {
 	voteTick tick
 	// isUrgent exempts the next campaign from pacing, because a request is waiting for a leader.
 	isUrgent bool
-	// isReplacingStalledLeader is set from the first campaign of replaceStalledLeaderLocked until the replica has a leader or has lost.
-	isReplacingStalledLeader bool
+	// stalledLeader is nil except from the first campaign of replaceStalledLeaderLocked until the replica has a leader or has lost.
+	stalledLeader *member
 	// isDesignated is true from a split until the replica that the split names has become the leader.
 	isDesignated       bool
 	deferredTimeoutNow *raftpb.Message
@@ -47,7 +47,7 @@ type election struct {
 
 // reset is called while the replica has a leader.
 func (e *election) reset() {
-	e.campaignTick, e.attemptCount, e.isUrgent, e.isDesignated, e.isReplacingStalledLeader = 0, 0, false, false, false
+	e.campaignTick, e.attemptCount, e.isUrgent, e.isDesignated, e.stalledLeader = 0, 0, false, false, nil
 }
 
 func (r *Replica) hasLiveLeaderLocked() bool {
