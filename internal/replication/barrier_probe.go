@@ -70,12 +70,7 @@ func (b *barrierRound) sendBackupProbes(waits []barrierWait, isLeaderStalled boo
 	for i := range waits {
 		if w, r := &waits[i], waits[i].replica; w.outcome.Load() == waitPending {
 			r.mutex.Lock()
-			if w.Epoch == r.epoch && (!w.isQueued || r.mayInferCommitLocked(w)) {
-				r.addProbesLocked(w)
-			}
-			if isLeaderStalled && !w.HasIndex() && w.Term == r.term {
-				r.replaceStalledLeaderLocked()
-			}
+			r.resumeWaitLocked(w, isLeaderStalled)
 			r.mutex.Unlock()
 		}
 	}

@@ -14,7 +14,7 @@ type readState struct {
 	confirmation stampedConfirmation
 	// hasBarrierTimedOut is set from the timeout of a barrier until a leader confirms another.
 	hasBarrierTimedOut bool
-	// waits are the barriers that need only the applied index.
+	// waits are the barriers that the next apply or term may end.
 	waits []*barrierWait
 }
 
@@ -125,20 +125,42 @@ func (r *Replica) addProbeLocked(w *barrierWait, m *member) {
 	w.queueProbe(stampedConfirmation{peer: m.peer, replicaID: m.replicaID, bit: m.bit}, ownLog)
 }
 
+// resumeWaitLocked is called while the answers to the probes of w are late.
+func (r *Replica) resumeWaitLocked(w *barrierWait, isLeaderStalled bool) {
+	if r.advanceWaitLocked(w); w.outcome.Load() != waitPending {
+		return // The term or the epoch has changed.
+	}
+	if !w.isQueued || r.mayInferCommitLocked(w) {
+		r.addProbesLocked(w)
+	}
+	if isLeaderStalled && !w.HasIndex() {
+		r.replaceStalledLeaderLocked()
+		r.queueWaitLocked(w) // A new term then ends it at once.
+	}
+}
+
 // advanceWaitLocked finishes w if its outcome is known, and queues it once it needs only the applied index.
 func (r *Replica) advanceWaitLocked(w *barrierWait) {
 	state := r.getReadStateLocked()
-	switch verdict := r.reads.Advance(&w.Wait, w.round.readTS, &state); {
-	case verdict == readindex.Passed:
+	switch r.reads.Advance(&w.Wait, w.round.readTS, &state) {
+	case readindex.Passed:
 		r.reads.hasBarrierTimedOut = r.reads.hasBarrierTimedOut && !w.HasIndex()
 		w.finish(waitPassed)
-	case verdict == readindex.NeedsAnswers || verdict == readindex.NeedsApply && w.isQueued:
-	case verdict == readindex.Failed || len(r.reads.waits) >= maxBarrierBatchSize:
+	case readindex.Failed:
 		w.finish(waitFailed)
-	default:
-		if w.isQueued, r.reads.waits = true, append(r.reads.waits, w); r.requestApplyLocked() {
-			r.schedule()
-		}
+	case readindex.NeedsApply:
+		r.queueWaitLocked(w)
+	case readindex.NeedsAnswers:
+	}
+}
+
+func (r *Replica) queueWaitLocked(w *barrierWait) {
+	if w.isQueued {
+		return
+	} else if len(r.reads.waits) >= maxBarrierBatchSize {
+		w.finish(waitFailed)
+	} else if w.isQueued, r.reads.waits = true, append(r.reads.waits, w); r.requestApplyLocked() {
+		r.schedule()
 	}
 }
 

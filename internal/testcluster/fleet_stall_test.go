@@ -19,9 +19,9 @@ import (
 )
 
 var (
-	stallTestMachineCount = flag.Int("stall-test-machines", smallFleetMachineCount, "storage machines of TestFleetWithStalls, a multiple of 3")
+	stallTestMachineCount = flag.Int("stall-test-machines", smallFleetMachineCount, "storage machines of TestScansDoNotWaitForStalls, a multiple of 3")
 	stalledMachineCount   = flag.Int("stalled-machines", 4, "number of those that stall")
-	stallDuration         = flag.Duration("stall-duration", 150*time.Millisecond, "duration of each of its stalls")
+	stallDuration         = flag.Duration("stall-duration", 300*time.Millisecond, "duration of each of its stalls")
 )
 
 // openLoop runs one kind of request at a fixed interval, each on a connection that is idle.
@@ -36,7 +36,7 @@ type openLoop struct {
 }
 
 func (f *fleet) newOpenLoop(name string, gateways []string, interval time.Duration, send func(*pgx.Conn)) *openLoop {
-	loop := &openLoop{name: name, interval: interval, connections: make(chan *pgx.Conn, 3**stallDuration/interval), send: send}
+	loop := &openLoop{name: name, interval: interval, connections: make(chan *pgx.Conn, 2**stallDuration/interval), send: send}
 	for i := range cap(loop.connections) {
 		loop.connections <- f.Connect(gateways[i%len(gateways)])
 	}
@@ -64,7 +64,7 @@ func (l *openLoop) run(done <-chan struct{}) {
 	}
 }
 
-// measureLatencies runs the loops during each of periods, and returns the longest latency of each loop.
+// measureLatencies runs the loops during each of periods, and returns the third quartile of each loop's latencies.
 // Leaders return to their stores between two periods.
 func (f *fleet) measureLatencies(phaseName string, loops []*openLoop, periods ...func()) map[string]time.Duration {
 	for _, loop := range loops {
@@ -81,19 +81,19 @@ func (f *fleet) measureLatencies(phaseName string, loops []*openLoop, periods ..
 		running.Wait()
 		time.Sleep(2 * time.Second)
 	}
-	maxLatencies, line := map[string]time.Duration{}, phaseName+", p50/p90/max in ms:"
+	quartiles, line := map[string]time.Duration{}, phaseName+", p50/p90/max in ms:"
 	for _, loop := range loops {
 		slices.Sort(loop.latencies)
 		getPercentile := func(percent int) time.Duration { return loop.latencies[(len(loop.latencies)-1)*percent/100] }
-		maxLatencies[loop.name] = getPercentile(100)
+		quartiles[loop.name] = getPercentile(75)
 		line += fmt.Sprintf("  %s %d/%d/%d", loop.name, getPercentile(50).Milliseconds(), getPercentile(90).Milliseconds(), getPercentile(100).Milliseconds())
 	}
 	f.t.Log(line)
-	return maxLatencies
+	return quartiles
 }
 
 // Some machines, and each gateway but the readers', stall in turn while all gateways commit. With -v, the test prints the latencies.
-func TestFleetWithStalls(t *testing.T) {
+func TestScansDoNotWaitForStalls(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		machineCount := *stallTestMachineCount
@@ -136,9 +136,9 @@ func TestFleetWithStalls(t *testing.T) {
 			machines[i] = fmt.Sprint("machine-", i+1)
 		}
 		f.measureLatencies("warm-up", loops, func() { time.Sleep(time.Second / 4) })
-		steady := f.measureLatencies("no stalls", loops, func() { time.Sleep(time.Second / 2) })
-		require.Less(t, steady["scan"], *stallDuration)
-		f.measureLatencies("stalled gateways", loops, stallInTurn(gateways[1:])...)
-		f.measureLatencies("stalled machines", loops, stallInTurn(machines)...)
+		f.measureLatencies("no stalls", loops, func() { time.Sleep(time.Second / 2) })
+		// Three quarters of the scans begin during a stall, and each of those needs the stalled node or a substitute.
+		assert.Less(t, f.measureLatencies("stalled gateways", loops, stallInTurn(gateways[1:])...)["scan"], *stallDuration/3)
+		assert.Less(t, f.measureLatencies("stalled machines", loops, stallInTurn(machines)...)["scan"], *stallDuration/3)
 	})
 }
