@@ -6,36 +6,56 @@ var mutations = []mutation{
 		"afterPrewrite != nil {", "false {", "integration/...",
 	},
 	{
-		"follower does not wait for the read index", "replication/barrier.go",
-		"case hasQuorum && w.index <= r.appliedIndex:", "case hasQuorum:", "replication",
+		"follower does not wait for the read index", "replication/readindex/wait.go",
+		"case isConfirmed && w.index <= replica.AppliedIndex:", "case isConfirmed:", "replication",
 	},
 	{
-		"barrier ignores entries in flight", "replication/barrier.go",
-		"return max(r.commitIndex, r.reads.lastOrderedIndex)", "return r.appliedIndex", "replication",
+		"barrier ignores entries in flight", "replication/readindex/state.go",
+		"return max(knownIndex, s.lastOrderedIndex)", "return knownIndex", "replication",
 	},
 	{
-		"barrier does not raise max_read_ts", "replication/barrier.go",
-		"r.reads.maxReadTS = max(r.reads.maxReadTS, readTS)", "", "replication",
+		"barrier does not raise max_read_ts", "replication/readindex/state.go",
+		"s.maxReadTS = max(s.maxReadTS, readTS)", "", "replication",
 	},
 	{
-		"leader confirms itself without a quorum", "replication/barrier.go",
-		"r.voters.isQuorum(w.confirmations)", "(r.isLeader() || r.voters.isQuorum(w.confirmations))", "replication",
+		"leader confirms itself without a quorum", "replication/readindex/wait.go",
+		"w.index != 0 && replica.Voters.IsQuorum(w.confirmations)", "w.index != 0", "replication",
 	},
 	{
-		"comparison of logs ignores a longer log", "replication/barrier_comparison.go",
-		"lastIndex != 0 && lastIndex <= r.appliedIndex", "lastIndex != 0", "replication",
+		"comparison of logs ignores a longer log", "replication/readindex/wait.go",
+		"max(w.ownLastIndex, answer.LastIndex)", "w.ownLastIndex", "replication",
 	},
 	{
-		"comparison of logs trusts an old disk", "replication/barrier_comparison.go",
+		"comparison of logs trusts an old disk", "replication/barrier_without_leader.go",
 		"!r.recovery.mayVoteFor(r.log.getLastPosition()) {", "false {", "replication",
 	},
 	{
-		"comparison of logs serves outcome look-ups", "replication/barrier.go",
-		"r.reads.dataSafeTS = max(r.reads.dataSafeTS, w.round.readTS)", "r.reads.safeTS = max(r.reads.safeTS, w.round.readTS)", "replication",
+		"comparison of logs serves outcome look-ups", "replication/readindex/wait.go",
+		"s.dataSafeTS = max(s.dataSafeTS, readTS)", "s.safeTS = max(s.safeTS, readTS)", "replication",
 	},
 	{
-		"comparison of logs survives a merge", "replication/replica.go",
-		"r.reads.dataSafeTS = 0", "", "replication",
+		"comparison of logs survives a merge", "replication/readindex/state.go",
+		"s.dataSafeTS = 0", "", "replication",
+	},
+	{
+		"comparison of logs ignores the replica's own log", "replication/readindex/wait.go",
+		"case isCompared && w.comparedIndex <= replica.AppliedIndex:", "case isCompared:", "replication WithoutItsLeader",
+	},
+	{
+		"follower commits an entry that the other has not synced", "replication/readindex/wait.go",
+		"!answer.IsSynced || ", "", "replication FollowersCommit",
+	},
+	{
+		"follower commits an entry that it has not synced", "replication/barrier_probe.go",
+		"probe.ownLog.isSynced && ", "", "replication FollowersCommit",
+	},
+	{
+		"follower commits with a peer that it has fenced", "replication/barrier_probe.go",
+		" && probe.peer.mayAcknowledge()", "", "replication FollowersCommit",
+	},
+	{
+		"follower reports a synced entry to a peer that it has fenced", "replication/barrier_probe.go",
+		" || !sender.peer.mayAcknowledge()", "", "replication FollowersCommit",
 	},
 	{
 		"term stamp survives a new term", "replication/worker.go",
@@ -54,12 +74,12 @@ var mutations = []mutation{
 		"protocol.Epoch(input.readUvarint())", "protocol.Epoch(max(input.readUvarint(), a.replica.state.Region.Epoch))", "replication",
 	},
 	{
-		"no max_read_ts refresh after a term or epoch change", "replication/read_lower_bound.go",
+		"no max_read_ts refresh after a term or epoch change", "replication/readindex/state.go",
 		"s.isLowerBoundValid = false", "", "replication",
 	},
 	{
-		"merge keeps the higher safe_ts", "replication/merge.go",
-		"min(r.reads.safeTS, rightSafeTS)", "max(r.reads.safeTS, rightSafeTS)", "replication",
+		"merge keeps the higher safe_ts", "replication/readindex/state.go",
+		"min(s.safeTS, right.safeTS)", "max(s.safeTS, right.safeTS)", "replication",
 	},
 	{
 		"no fsync of the Raft log", "replication/log_writer.go",
