@@ -58,7 +58,7 @@ func (r *Replica) startWaitLocked(w *barrierWait, kind readindex.Kind) {
 	if kind == readindex.Data {
 		w.AllowComparison(&state, r.reportLastIndexLocked(r.term))
 	}
-	if r.recovery.isWaiting() || r.findBarrierLeaderLocked() == nil {
+	if r.recovery.IsWaiting() || r.findBarrierLeaderLocked() == nil {
 		if r.election.isUrgent = true; !w.MayCompare() {
 			w.finish(waitFailed)
 			return
@@ -95,7 +95,7 @@ func (r *Replica) addProbesLocked(w *barrierWait) {
 	leader := r.findBarrierLeaderLocked()
 	// A follower needs its leader, unless it can compare logs. If the two are a quorum, the leader is also the
 	// first choice of one that does not know which of its entries are committed.
-	if leader != nil && leader.bit != r.self && r.voters.IsQuorum(r.self|leader.bit) && (!w.MayCompare() || w.round.asksOneMember && r.commitIndex < r.log.lastIndex) {
+	if leader != nil && leader.bit != r.self && r.voters.IsQuorum(r.self|leader.bit) && (!w.MayCompare() || w.round.asksOneMember && r.commitIndex < r.log.GetLastIndex()) {
 		r.addProbeLocked(w, leader)
 		return
 	}
@@ -119,8 +119,8 @@ func (r *Replica) addProbeLocked(w *barrierWait, m *member) {
 		return
 	}
 	var ownLog probedLog
-	if m != r.leader && r.mayInferCommitLocked(w) && (w.round.isBackup || r.commitIndex < r.log.lastIndex) {
-		ownLog = probedLog{lastIndex: r.log.lastIndex, isSynced: r.isLogSyncedLocked(w.Term), mayForward: w.round.isBackup}
+	if m != r.leader && r.mayInferCommitLocked(w) && (w.round.isBackup || r.commitIndex < r.log.GetLastIndex()) {
+		ownLog = probedLog{lastIndex: r.log.GetLastIndex(), isSynced: r.isLogSyncedLocked(w.Term), mayForward: w.round.isBackup}
 	}
 	w.queueProbe(stampedConfirmation{peer: m.peer, replicaID: m.replicaID, bit: m.bit}, ownLog)
 }

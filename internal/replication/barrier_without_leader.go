@@ -16,10 +16,10 @@ const minStalledLeaderTicks = 5
 
 // reportLastIndexLocked returns the replica's readindex.Answer.LastIndex for a reader in readerTerm.
 func (r *Replica) reportLastIndexLocked(readerTerm uint64) uint64 {
-	if r.isStopped || getTimeline(readerTerm) != getTimeline(r.term) || !r.recovery.mayVoteFor(r.log.getLastPosition()) {
+	if r.isStopped || getTimeline(readerTerm) != getTimeline(r.term) || !r.recovery.MayVoteFor(r.log.GetLastPosition()) {
 		return 0
 	}
-	return r.log.lastIndex
+	return r.log.GetLastIndex()
 }
 
 // mayInferCommitLocked reports whether another follower can take the place of the leader for w.
@@ -34,7 +34,7 @@ func (r *Replica) isFollowingLocked(role raft.StateType) bool {
 
 // endsInTermLocked reports whether the replica and its last entry are of term, and it has no reason to doubt its log.
 func (r *Replica) endsInTermLocked(term uint64) bool {
-	return r.term == term && r.log.getLastPosition().term == term && r.recovery == nil && !r.isStopped
+	return r.term == term && r.log.GetLastPosition().Term == term && r.recovery == nil && !r.isStopped
 }
 
 // isLogSyncedLocked returns readindex.Answer.IsSynced for a reader in term.
@@ -54,14 +54,14 @@ func (p *peer) mayAcknowledge() bool {
 
 // commitAsFollowerLocked takes a result of readindex.Wait.InferCommit, and reports whether the entry is committed.
 func (r *Replica) commitAsFollowerLocked(index uint64) bool {
-	status, firstCachedIndex := r.raft.BasicStatus(), r.log.getFirstCachedIndex()
-	if !r.isFollowingLocked(status.RaftState) || status.GetTerm() != r.term || r.log.getPosition(index).term != r.term || firstCachedIndex > r.appliedIndex+1 {
+	status, unapplied := r.raft.BasicStatus(), r.log.ListCachedAfter(r.appliedIndex)
+	if !r.isFollowingLocked(status.RaftState) || status.GetTerm() != r.term || r.log.GetPosition(index).Term != r.term || unapplied == nil {
 		return false
 	}
 	changesRegion := func(entry *raftpb.Entry) bool {
 		return isConfChange(entry) || len(entry.Data) > 0 && entry.Data[0] != commandsFormat
 	}
-	if slices.ContainsFunc(r.log.cache[r.appliedIndex+1-firstCachedIndex:index+1-firstCachedIndex], changesRegion) {
+	if slices.ContainsFunc(unapplied[:index-r.appliedIndex], changesRegion) {
 		return false
 	}
 	if leader := r.election.stalledLeader; leader != nil {
@@ -77,16 +77,16 @@ func (r *Replica) commitAsFollowerLocked(index uint64) bool {
 // forwardEntriesLocked sends the entries after lastIndex to another follower in term, as a copy of an append of the
 // leader. An entry that only one follower has may be acknowledged, so neither can pass a barrier until both have it.
 func (r *Replica) forwardEntriesLocked(receiver *member, term, lastIndex uint64, output *dispatcher) {
-	leader, firstCachedIndex := cmp.Or(r.findBarrierLeaderLocked(), r.election.stalledLeader), r.log.getFirstCachedIndex()
+	leader, entries := cmp.Or(r.findBarrierLeaderLocked(), r.election.stalledLeader), r.log.ListCachedAfter(lastIndex)
 	// With a last entry of the current term, the whole log is a prefix of the leader's.
 	if receiver == nil || leader == nil || leader == receiver || !r.isFollowingLocked(r.role) || !r.endsInTermLocked(term) ||
-		lastIndex >= r.log.lastIndex || lastIndex+1 < firstCachedIndex || r.log.estimateSizeAfter(lastIndex) > maxAppendSize {
+		entries == nil || r.log.EstimateSizeAfter(lastIndex) > maxAppendSize {
 		return
 	}
 	message := newMessage(messageValues{
-		messageType: raftpb.MsgApp, from: leader.replicaID, to: receiver.replicaID, term: term, index: lastIndex, logTerm: r.log.getPosition(lastIndex).term,
+		messageType: raftpb.MsgApp, from: leader.replicaID, to: receiver.replicaID, term: term, index: lastIndex, logTerm: r.log.GetPosition(lastIndex).Term,
 	})
-	message.Entries = r.log.cache[lastIndex+1-firstCachedIndex:]
+	message.Entries = entries
 	output.send(&envelope{regionID: r.regionID, epoch: r.epoch, truncationIndex: r.truncationIndex, message: message, peer: receiver.peer})
 }
 

@@ -175,7 +175,7 @@ func (c *testCluster) requireNoCommitByProbes(index int) {
 	require.Error(c.t, reads[0].Err)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	require.Less(c.t, r.commitIndex, r.log.lastIndex)
+	require.Less(c.t, r.commitIndex, r.log.GetLastIndex())
 }
 
 // startStalledLeaderRead begins a full barrier whose caller has found the leader silent.
