@@ -58,6 +58,14 @@ var mutations = []mutation{
 		" || !sender.peer.mayAcknowledge()", "", "replication FollowersCommit",
 	},
 	{
+		"frozen region serves rows without a barrier of the left one", "replication/barrier_frozen.go",
+		"left.Err == nil && ", "", "replication FrozenRegionServes",
+	},
+	{
+		"frozen region serves rows after its merge was aborted", "replication/barrier_frozen.go",
+		"left.Replica.isMerging(read.Region)", "true", "replication FrozenRegionServes",
+	},
+	{
 		"term stamp survives a new term", "replication/worker.go",
 		"r.host.termStamps.invalidate(r.regionID)", "", "replication",
 	},

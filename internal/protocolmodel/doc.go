@@ -28,8 +28,10 @@
 // The follower commit model is one region with elections, unsynced appends, crashes, a fence and an old disk. It shows
 // that each later leader has an entry that two followers have committed without their leader.
 //
+// The frozen read model is one merge on a node whose two replicas lag. It shows that the frozen one misses no write while it serves reads.
+//
 // A model that passes may only be too weak. So each rule is also removed in turn, which must produce a
 // violation, and each scenario must reach the rare states that it is meant for.
 //
-// Splits, merges, moves and liveness are not modeled. Package simulation covers them.
+// Moves, liveness and the rest of splits and merges are not modeled. Package simulation covers them.
 package protocolmodel

@@ -61,6 +61,8 @@ type Read struct {
 	// Attributes and AppliedIndex are set by Capture.
 	Attributes   Attributes
 	AppliedIndex uint64
+	// mayBeFrozen is set by a data barrier, whose result a later freeze does not change.
+	mayBeFrozen bool
 }
 
 // BarrierOptions modifies PassBarrier.
@@ -77,6 +79,12 @@ type BarrierOptions struct {
 // PassBarrier waits until each replica may serve reads at readTS, which the oracle must have issued.
 // It sets Err on the reads that did not pass within a bounded time.
 func (h *Host) PassBarrier(ctx context.Context, readTS protocol.Timestamp, reads []Read, options BarrierOptions) {
+	if h.runBarrierRounds(ctx, readTS, reads, options); options.IsDataOnly && !options.IgnoreSafeTimestamp {
+		h.passFrozenReads(ctx, readTS, reads)
+	}
+}
+
+func (h *Host) runBarrierRounds(ctx context.Context, readTS protocol.Timestamp, reads []Read, options BarrierOptions) {
 	pending := make([]*Read, 0, len(reads))
 	for i := range reads {
 		if reads[i].Err == nil {

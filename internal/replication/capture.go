@@ -8,7 +8,7 @@ import (
 	"tessel/internal/protocol"
 )
 
-// Capture rejects the reads whose replica has changed its epoch, is frozen or was removed, and calls
+// Capture rejects the reads whose replica has changed its epoch or was removed, or is frozen and has passed no data barrier. It calls
 // capture while none of the others is between committing a batch and publishing it. capture takes an
 // engine snapshot or iterator and the machines' published state. It must be quick and must not block.
 // reads may be in any order and may repeat a replica.
@@ -38,7 +38,9 @@ func (h *Host) Capture(reads []Read, capture func()) {
 	for i := range reads {
 		if read := &reads[i]; read.Err == nil {
 			r := read.Replica
-			read.Err = r.checkServing(protocol.Epoch(read.Region.Epoch))
+			if read.Err = r.checkEpoch(protocol.Epoch(read.Region.Epoch)); read.Err == nil && !read.mayBeFrozen {
+				read.Err = r.checkServing(r.epoch)
+			}
 			read.Attributes, read.AppliedIndex = r.attributes, r.appliedIndex
 		}
 	}

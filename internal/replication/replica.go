@@ -213,13 +213,19 @@ func (r *Replica) isLeader() bool { return r.role == raft.StateLeader }
 
 // checkServing returns the rejection of a read or a write at epoch, or nil. It requires any one lock.
 func (r *Replica) checkServing(epoch protocol.Epoch) error {
-	switch {
-	case r.isStopped:
-		return newNotFoundError(r.regionID)
-	case epoch != r.epoch:
-		return newStaleEpochError(r.state.Region, epoch)
-	case r.isFrozen:
+	err := r.checkEpoch(epoch)
+	if err == nil && r.isFrozen {
 		return newUnavailableError(r.regionID, "frozen for a merge")
+	}
+	return err
+}
+
+// checkEpoch is checkServing for a read that a freeze does not affect.
+func (r *Replica) checkEpoch(epoch protocol.Epoch) error {
+	if r.isStopped {
+		return newNotFoundError(r.regionID)
+	} else if epoch != r.epoch {
+		return newStaleEpochError(r.state.Region, epoch)
 	}
 	return nil
 }

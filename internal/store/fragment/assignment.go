@@ -71,8 +71,8 @@ func (r assignmentReader) readAssignment(ctx context.Context, index int, round *
 	return result
 }
 
-// followRejection reads the spans that have left source at their new leaders, while other stores still work on
-// their pages. It makes one attempt, and leaves in remainder what it has not read.
+// followRejection reads the spans that source has rejected at their leaders, while other stores still work on
+// their pages. After a split or a merge, that is usually source again. It makes one attempt, and leaves in remainder what it has not read.
 func (r assignmentReader) followRejection(ctx context.Context, source *routing.Store, remainder *protocol.Remainder) (responses []*protocol.FragmentResponse) {
 	if remainder.Rejection == nil {
 		return nil
@@ -84,9 +84,7 @@ func (r assignmentReader) followRejection(ctx context.Context, source *routing.S
 	defer cancel()
 	var calls sync.WaitGroup
 	for i, batch := range batches {
-		if batch.Store != source {
-			calls.Go(func() { responses[i], _ = r.requestPage(ctx, batch, false) })
-		}
+		calls.Go(func() { responses[i], _ = r.requestPage(ctx, batch, batch.Store == source) })
 	}
 	calls.Wait()
 	for i, batch := range batches {
