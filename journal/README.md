@@ -5,9 +5,10 @@ One file for each key decision, with its options, figures and failures. An entry
 ## Reads and scans
 
 - [Keeping queries from delaying payments](admission.md)
-- [Two shortcuts of the read barrier](barrier-without-leader.md)
+- [Shortcuts of the read barrier](barrier-without-leader.md)
 - [Exchanges: joins and aggregates between the stores](exchange.md)
 - [Scans of thousands of stores](fan-out.md)
+- [Reads that pass a stalled node](stalls.md)
 - [Aggregates with millions of groups](large-aggregates.md)
 - [One memory pool for each node, and finishing work in an overload](memory.md)
 - [Scans beside writes on one-core machines](one-core-priorities.md)

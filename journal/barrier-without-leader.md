@@ -1,4 +1,4 @@
-# Two shortcuts of the read barrier
+# Shortcuts of the read barrier
 
 ## Rows need no leader
 
@@ -6,8 +6,8 @@ The barrier gives two facts: the replica has every lock or version that commits 
 an outcome look-up needs the second. The first needs only the entries that were acknowledged before T was issued, because a transaction
 requests its commit timestamp after all its prewrites. So a read of rows passes if
 
-1. the replica has applied its whole log when the barrier begins,
-2. afterwards a quorum, with it, reports last indexes that it has applied, and
+1. the replica applies the log that it had when the barrier began,
+2. after that beginning a quorum, with it, reports last indexes that it has applied, and
 3. its epoch is unchanged.
 
 Suppose that an entry above its applied index was committed before the barrier began, and take the first such commit. That leader had applied
@@ -36,3 +36,21 @@ need none, and a change costs a second round for a 64th of the regions that the 
 
 A batch also asks one member of each region instead of two, the one that has recently answered faster, and the other after 20 ms plus three
 times the usual latency. With a fixed 20 ms, an overload would have doubled the probes.
+
+## Commits by followers
+
+Under load nearly every region is busy, and a follower does not know that its last entry is committed, because [the notice is withheld](write-messages.md). So the comparison failed just when a stalled leader made it necessary.
+Now the replica may apply its log during the barrier, and learns the commit from the other follower: an entry of term t is committed if both are in term t and have synced it.
+
+The plan asked for three voters, equal epochs and no recovery. The model, with crashes, a fence and an old disk, needs three more rules:
+
+| Rule | Without it |
+| --- | --- |
+| The follower had synced the entry before it sent its probe | The other follower answers, returns with an old disk, and takes this one's report. A delayed append then completes a commit that no quorum has. |
+| A node reports no synced entry to a peer that it has fenced | Its old disk, which has the fence, needs no report of that peer |
+| A node ignores the synced entries of such a peer | The same, for the follower that commits |
+
+The plan left unequal logs to the leader. They were no exception: in about one stall of four on virtual time, some region had an entry on only one follower, probably because background entries leave with each peer's next packet.
+The follower with the longer log now sends them on, as an append with the leader's name. To Raft that is a delayed message, and the receiver drops it if it has fenced that leader.
+
+A follower can now be ahead of its leader's commit index, so a forced barrier no longer covers all that a follower has applied. Its callers need only what was acknowledged.
