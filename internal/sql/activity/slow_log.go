@@ -13,22 +13,27 @@ import (
 const slowLogRate, slowLogBurst = 10, 100
 
 type slowLog struct {
-	logger  *slog.Logger
-	limiter *rate.Limiter
-	total   prometheus.Counter
+	logger *slog.Logger
+	// Statements that have scanned a table have a limit of their own, because they are far fewer than commits.
+	limiter, scanLimiter *rate.Limiter
+	total                prometheus.Counter
 	// skippedCount counts the statements since the last line that the limiter has refused.
 	skippedCount atomic.Int64
 }
 
 func (l *slowLog) initialize(config Config) {
-	l.logger, l.limiter = config.Logger, rate.NewLimiter(slowLogRate, slowLogBurst)
+	l.logger, l.limiter, l.scanLimiter = config.Logger, rate.NewLimiter(slowLogRate, slowLogBurst), rate.NewLimiter(slowLogRate, slowLogBurst)
 	l.total = promauto.With(config.Registerer).NewCounter(prometheus.CounterOpts{
 		Name: "tessel_sql_slow_queries_total", Help: "Statements that took at least --slow-query-threshold.",
 	})
 }
 
-func (l *slowLog) write(attributes ...any) {
-	if l.total.Inc(); !l.limiter.Allow() {
+func (l *slowLog) write(hasScanned bool, attributes ...any) {
+	limiter := l.limiter
+	if hasScanned {
+		limiter = l.scanLimiter
+	}
+	if l.total.Inc(); !limiter.Allow() {
 		l.skippedCount.Add(1)
 		return
 	}

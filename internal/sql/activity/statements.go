@@ -71,7 +71,7 @@ func (t *statementTable) initialize() {
 }
 
 // RecordExecution counts one execution of statement by the session with key. code is empty after a success.
-// scans describes the statement's scans in the slow query log.
+// scans is a group that describes the statement's scans in the slow query log.
 func (t *Tracker) RecordExecution(key Key, user string, statement *Statement, duration time.Duration, code sqlerror.Code, scans slog.LogValuer) {
 	if statement.NormalizedText == "" {
 		return
@@ -89,8 +89,9 @@ func (t *Tracker) RecordExecution(key Key, user string, statement *Statement, du
 		slot.errorMutex.Unlock()
 	}
 	if threshold := t.config.SlowQueryThreshold; threshold > 0 && duration >= threshold {
-		t.slowLog.write("duration_ms", duration.Milliseconds(), "pid", key.ProcessID, "user", user,
-			"sqlstate", string(cmp.Or(code, sqlerror.SuccessfulCompletion)), "scan", scans, "query", statement.NormalizedText)
+		trace := scans.LogValue()
+		t.slowLog.write(len(trace.Group()) > 0, "duration_ms", duration.Milliseconds(), "pid", key.ProcessID, "user", user,
+			"sqlstate", string(cmp.Or(code, sqlerror.SuccessfulCompletion)), "scan", trace, "query", statement.NormalizedText)
 	}
 }
 
