@@ -101,7 +101,7 @@ func TestScansDoNotWaitForStalls(t *testing.T) {
 				config.MaxFanOut = machineCount / 2 // Scans go through the owners, as in a large fleet.
 			}
 			if config.Name == "gateway-1" {
-				config.SlowQueryThreshold = *stallDuration * 2 / 3
+				config.SlowQueryThreshold = 100 * time.Millisecond
 			}
 		})
 		gateways := f.ListNames("gateway")
