@@ -1,6 +1,7 @@
 package txn_test
 
 import (
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -9,6 +10,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"tessel/internal/keys"
+	"tessel/internal/protocol"
 	"tessel/internal/testcluster"
 	"tessel/internal/txn"
 	"tessel/internal/txn/txntest"
@@ -59,4 +62,48 @@ func TestMemberWaitsOnlyForItsOwnRegions(t *testing.T) {
 			})
 		})
 	}
+}
+
+// One store leads both regions, and only the followers of one are slow. The members that write there must wait for their locks.
+func TestSlowRegionDoesNotDelayTheOtherRegionsOfItsStore(t *testing.T) {
+	txntest.Run(t, testcluster.Options{StoreCount: outageStoreCount}, func(f *txntest.Fixture) {
+		const slowDelay, fastLatency = 300 * time.Millisecond, 100 * time.Millisecond
+		const regionCount = 24
+		var splitKeys []keys.Key
+		var rows []int
+		for i := range regionCount {
+			rows = append(rows, (i+1)*outageRegionRowCount)
+			splitKeys = append(splitKeys, txntest.EncodeKey(rows[i]))
+		}
+		require.NoError(f.T, f.Meta.SplitAt(f.T.Context(), splitKeys...))
+		writer := f.NewClient("writer").Transactions
+		f.Commit(f.BeginPut(writer, 0, rows...))
+		var slowRow, fastRow int
+		var slowStores []string
+		f.WaitUntil("two regions share their leader, but not both followers", func() bool {
+			time.Sleep(20 * time.Second)
+			for _, slowRow = range rows {
+				for _, fastRow = range rows {
+					slow, fast := f.FindRegionWithLeader(txntest.EncodeKey(slowRow)), f.FindRegionWithLeader(txntest.EncodeKey(fastRow))
+					if slow.Leader == fast.Leader && slices.ContainsFunc(fast.Voters, func(id protocol.NodeID) bool { return !slices.Contains(slow.Voters, id) }) {
+						for _, id := range slow.Voters {
+							if id != slow.Leader {
+								slowStores = append(slowStores, f.GetStoreName(id))
+							}
+						}
+						return true
+					}
+				}
+			}
+			_ = f.Meta.MoveRegion(f.T.Context(), f.FindRegion(splitKeys[0]).ID) // The next round tries again.
+			return false
+		})
+		commitTogether(f, writer, func(int) []int { return []int{fastRow} })
+		delayWrites(f, slowDelay, func(_, destination string) bool { return slices.Contains(slowStores, destination) })
+		latencies := commitTogether(f, writer, func(index int) []int { return []int{fastRow, slowRow}[:1+index%2] })
+		for index := 0; index < len(latencies); index += 2 {
+			assert.Less(f.T, latencies[index], fastLatency, "member %d", index)
+			assert.Greater(f.T, latencies[index+1], slowDelay, "member %d", index+1)
+		}
+	})
 }
