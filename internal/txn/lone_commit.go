@@ -107,9 +107,6 @@ func (c *loneCommit) run(ctx context.Context, beforeCommit BeforeCommit) (protoc
 // prepare locks all keys and then takes a commit timestamp.
 func (c *loneCommit) prepare(ctx context.Context, beforeCommit BeforeCommit) (protocol.Timestamp, error) {
 	start := time.Now()
-	// Readers ask the primary's region once the timestamp is requested, because much time may pass until the commit.
-	_, stopTracking := c.Coordinator.Outcomes.Track(c.StartTS)
-	defer stopTracking()
 	// The first chunk has the primary key. Were it late, the other chunks' locks could expire without it.
 	if err := c.prewrite(ctx, protocol.StoreWrite, c.chunks[0]); err != nil {
 		return 0, err
@@ -132,7 +129,6 @@ func (c *loneCommit) prepare(ctx context.Context, beforeCommit BeforeCommit) (pr
 		}
 	}
 	defer commit.ObserveSince(c.Coordinator.Metrics.TimestampSeconds, commit.ObserveSince(c.Coordinator.Metrics.PrewriteSeconds, start))
-	stopTracking()
 	oracleCommitTS, err := c.Coordinator.Meta.GetTimestamp(ctx)
 	if pause := c.transaction.CommitFault.Pause; pause > 0 && !timeutil.Sleep(ctx, pause) {
 		return 0, ctx.Err()
