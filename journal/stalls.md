@@ -59,3 +59,21 @@ A frozen replica now serves rows if its left neighbor passes the barrier with th
 
 ## Results
 
+`scripts/measure-stalls steady:10 stalls:30` on 32 quiet cores, with 24 machines, 4 gateways and 6,670 transfers a second. Three runs each, alternately; p99 in ms.
+
+| | Scan | Scan with stalls | Lookup | Lookup with stalls |
+| --- | --- | --- | --- | --- |
+| `37112d7b` | 77, 33, 31 | 179, 172, 159 | 17, 9.5, 9.3 | 104, 96, 101 |
+| `715d9463` | 32, 34, 34 | 83, 77, 69 | 9.9, 8.7, 10 | 22, 20, 22 |
+
+That is 2.0 to 2.6 times the p99 without stalls, so the target of 2 is missed. Half of the slowest percent is sent to a gateway that is itself paused, and a run has only about 850 scans. The stores' CPU time did not change measurably.
+
+The steps were measured alone only on virtual time, with stalls of 150 ms; p50 and maximum in ms, one or more runs each:
+
+| After | No stalls | Stalled gateways | Stalled machines |
+| --- | --- | --- | --- |
+| The start | 27; 30 | 42; 169 | 35; 172 |
+| No hints, pings, commits by followers and elections | 17; 21 | 16; 148 | 19; 164, and once 518 |
+| Hedges of small reads without a credit, and the repeated election | | 18; 44 to 56 | 19; 148 to 164 |
+| Forwarded entries, and the lone candidate | | 19; 44 to 47 | 20; 65 to 139 |
+| The end of waits of an old term; stalls of 1.2 s | 20; 23 | 19; 47 | 18; 58 |

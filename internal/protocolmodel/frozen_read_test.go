@@ -82,7 +82,9 @@ func (m frozenReadModel) visitSuccessors(s frozenReadState, visit func(step, fro
 	visitIf(!s.isWritten && left.hasCommitted(commitMerge), "write in the merged region", func(s *frozenReadState) { s.isWritten = true })
 	visitIf(left.appliedCount < left.length, "apply in the left replica", func(s *frozenReadState) { s.left.appliedCount++ })
 	visitIf(right.appliedCount < right.length, "apply in the right replica", func(s *frozenReadState) { s.right.appliedCount++ })
-	visitIf(!s.hasBegun, "begin the read", func(s *frozenReadState) { s.hasBegun, s.mustSeeWrite, s.barrierIndex = true, s.isWritten, s.left.length })
+	visitIf(!s.hasBegun, "begin the read", func(s *frozenReadState) {
+		s.hasBegun, s.mustSeeWrite, s.barrierIndex = true, s.isWritten, s.left.length
+	})
 
 	mayRead := s.hasBegun && !s.hasRead && right.hasApplied(freezeRight) && !right.hasApplied(unfreezeRight) &&
 		(left.appliedCount >= s.barrierIndex || m.removed == ruleLeftPassesBarrier) &&
