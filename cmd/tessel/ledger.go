@@ -63,6 +63,7 @@ func newLedgerRunCommand() *cobra.Command {
 	flags.Float64Var(&options.DeleteRate, "delete-rate", 0, "loaded transfers per second that retention deletes, oldest first")
 	flags.IntVar(&options.StormLockCount, "storm-locks", 0, "locks of live and crashed transfers to keep on the 10 hottest accounts and their entries")
 	flags.BoolVar(&options.ChecksOverdrafts, "overdraft-check", false, "guard each debit with a CHECK on the balance; a writing run without this flag drops the CHECK")
+	flags.BoolVar(&options.SendsPayments, "payments", false, "send each transfer statement by statement, with an idempotency key and FOR UPDATE")
 	flags.Int64Var(&startUnixTime, "start-at", 0, "Unix time at which the load starts (default: at once)")
 	flags.BoolVar(&options.SkipsVerification, "no-verify", false, "leave the exact check at the end to the verify command")
 	flags.Int64Var(&options.Seed, "seed", 1, "seed of the transfers and query parameters")

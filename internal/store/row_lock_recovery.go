@@ -3,8 +3,8 @@ package store
 import (
 	"bytes"
 	"context"
+	"log/slog"
 	"math"
-	"slices"
 	"sync"
 
 	"tessel/internal/keys"
@@ -37,6 +37,7 @@ type rowLockRecoverer struct {
 	host   *replication.Host
 	meta   *metaclient.Client
 	table  *rowlock.Table
+	logger *slog.Logger
 
 	mutex       sync.RWMutex
 	leaderships map[protocol.RegionID]*leadership
@@ -153,7 +154,10 @@ func (r *rowLockRecoverer) recoverLocks(request *protocol.RowLockRecovery, regio
 	var reports []*protocol.RowLockReport
 	for isComplete := true; ; {
 		response, err := r.meta.CallGatewaysFromStore(ctx, &protocol.GatewayCall{RowLockRecovery: request}, relayAddresses)
-		isComplete = isComplete && err == nil && !slices.ContainsFunc(response.GetAnswers(), (*protocol.GatewayAnswer).GetIsMissing)
+		if silentNames := listSilentGateways(response); (err != nil || len(silentNames) > 0) && r.ctx.Err() == nil {
+			isComplete = false
+			r.logger.Warn("the row locks of silent gateways are lost", "gateways", silentNames, "region_count", len(request.Regions), "error", err)
+		}
 		var page []*protocol.RowLockReport
 		if page, request.StartKey = mergeReportPages(response.GetAnswers()); request.StartKey == nil {
 			r.table.FinishRecovery(recovery, append(reports, page...), isComplete)
@@ -161,6 +165,15 @@ func (r *rowLockRecoverer) recoverLocks(request *protocol.RowLockRecovery, regio
 		}
 		reports = append(reports, page...)
 	}
+}
+
+func listSilentGateways(response *protocol.CallGatewaysResponse) (names []string) {
+	for _, answer := range response.GetAnswers() {
+		if answer.IsMissing {
+			names = append(names, answer.GatewayName)
+		}
+	}
+	return names
 }
 
 // mergeReportPages returns the locks of answers that precede nextKey, the lowest key that any gateway has omitted, or nil.

@@ -60,7 +60,7 @@ func (s *Store) handleLockRows(ctx context.Context, request *protocol.LockRowsRe
 		return nil, err
 	}
 	if request.GetMode() == protocol.RowLockNone {
-		err = s.readNewestRows(ctx, request, call.rows)
+		err = s.verifyRows(ctx, &call)
 	} else {
 		err = s.lockRows(ctx, &call)
 	}
@@ -114,6 +114,16 @@ func (s *Store) addRoutes(call *lockCall) {
 		}
 	}
 	call.response.Routes = s.newRejection(rejected).GetRoutes()
+}
+
+// verifyRows serves a request without a mode. The prewrite of a transaction that has given up may arrive after a grant, and shows no loss of it.
+func (s *Store) verifyRows(ctx context.Context, call *lockCall) error {
+	err := s.readNewestRows(ctx, call.request, call.rows)
+	committing := slices.DeleteFunc(slices.Clone(call.rows), func(row requestedRow) bool { return row.State != protocol.RowBusy })
+	if err == nil && s.resolveDecided(ctx, protocol.RowLockExclusive, committing) {
+		err = s.readNewestRows(ctx, call.request, committing)
+	}
+	return err
 }
 
 // lockRows keeps only the locks whose rows it returns.

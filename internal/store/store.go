@@ -183,7 +183,7 @@ func Open(config Config) (*Store, error) {
 		cancel:             cancel,
 	}
 	s.resolver = newResolver(s)
-	s.rowLockRecoverer = &rowLockRecoverer{ctx: ctx, nodeID: config.NodeID, host: host, meta: config.Meta, table: rowLocks}
+	s.rowLockRecoverer = &rowLockRecoverer{ctx: ctx, nodeID: config.NodeID, host: host, meta: config.Meta, table: rowLocks, logger: config.Logger}
 	s.outcomes.UseOwnerOf(config.NodeID)
 	protocol.StoreWrite.Handle(config.Server, s.handleWrite)
 	protocol.StoreWriteBulk.Handle(config.Server, s.handleWriteBulk)

@@ -44,6 +44,25 @@ func TestModelAgreesWithPostgreSQL(t *testing.T) {
 	}
 }
 
+func TestExactCheckFindsADamagedPayment(t *testing.T) {
+	urls := []string{pgtest.Start(t).URL}
+	conn, err := pgx.Connect(t.Context(), urls[0])
+	require.NoError(t, err)
+	defer func() { require.NoError(t, conn.Close(t.Context())) }()
+	_, err = Load(t.Context(), LoadOptions{URLs: urls, Dataset: testDataset, ConnectionCount: 2, Progress: io.Discard})
+	require.NoError(t, err)
+
+	for _, damage := range []string{"DELETE FROM payments", "UPDATE payments SET amount = amount + 1"} {
+		report, err := Run(t.Context(), RunOptions{URLs: urls, Duration: time.Second, WriteRate: 200, WriteConnectionCount: 8, SendsPayments: true, Progress: io.Discard})
+		require.NoError(t, err)
+		require.Empty(t, report.Errors)
+		require.Positive(t, report.Transfers.Count)
+		_, err = conn.Exec(t.Context(), damage+" WHERE transfer_id = $1", report.TransferLogs[0].getTransferID(0))
+		require.NoError(t, err)
+		require.ErrorIs(t, Verify(t.Context(), urls, report, 1), ErrWrongAnswer, damage)
+	}
+}
+
 func TestOverdraftCheckDeclinesTransfers(t *testing.T) {
 	server := pgtest.Start(t)
 	urls, dataset := []string{server.URL}, Dataset{Seed: 7, MerchantCount: 1, AccountCount: 5, TransferCount: 5000, EndTime: testDataset.EndTime}

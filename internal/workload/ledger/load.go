@@ -89,7 +89,7 @@ func Load(ctx context.Context, options LoadOptions) (rowCount int64, err error) 
 func (l *loader) createTables(ctx context.Context, dropsExisting bool) error {
 	statements := schemaSQL
 	if dropsExisting {
-		statements = "DROP TABLE IF EXISTS ledger_dataset, merchants, accounts, transfers, entries;" + statements
+		statements = "DROP TABLE IF EXISTS ledger_dataset, merchants, accounts, transfers, entries, payments;" + statements
 	}
 	if err := l.pool.Exec(ctx, statements); err != nil {
 		return fmt.Errorf("create tables: %w", err)

@@ -66,11 +66,6 @@ func (r *recorder) recordTransfer(latency, connectionWait time.Duration, retryCo
 func (r *recorder) recordQuery(q *query, isLocked bool, latency time.Duration, err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if errors.Is(err, ErrWrongAnswer) {
-		if r.report.WrongAnswerCount++; r.firstWrongAnswer == nil {
-			r.firstWrongAnswer = err
-		}
-	}
 	r.answerGaps.record(err)
 	r.recordLatencyLocked(latency, err, string(q.class), q.name, allQueriesSeries)
 	r.recordErrorLocked(q.name, err)
@@ -104,6 +99,11 @@ func (r *recorder) recordLatencyLocked(latency time.Duration, err error, names .
 }
 
 func (r *recorder) recordErrorLocked(operation string, err error) {
+	if errors.Is(err, ErrWrongAnswer) {
+		if r.report.WrongAnswerCount++; r.firstWrongAnswer == nil {
+			r.firstWrongAnswer = err
+		}
+	}
 	if err != nil {
 		r.report.addErrors(ErrorSummary{Operation: operation, SQLState: client.GetSQLState(err), Count: 1, FirstMessage: err.Error()})
 	}

@@ -46,6 +46,8 @@ type RunOptions struct {
 	StormLockCount int
 	// ChecksOverdrafts puts a CHECK on the accounts' balances. A run that writes without it drops that constraint.
 	ChecksOverdrafts bool
+	// SendsPayments sends each transfer as a payment, statement by statement.
+	SendsPayments bool
 	// StartTime delays the load, so that several runs start together.
 	StartTime time.Time
 	// SkipsVerification leaves the exact check to a later Verify.
@@ -95,6 +97,11 @@ func Run(ctx context.Context, options RunOptions) (*Report, error) {
 	}
 	if options.WriteRate > 0 {
 		if err := controlPool.WithConnection(ctx, func(conn *pgxpool.Conn) error { return setOverdraftCheck(ctx, conn, options.ChecksOverdrafts) }); err != nil {
+			return nil, err
+		}
+	}
+	if options.WriteRate > 0 && options.SendsPayments {
+		if err := controlPool.WithConnection(ctx, func(conn *pgxpool.Conn) error { return createPaymentTable(ctx, conn, isTessel) }); err != nil {
 			return nil, err
 		}
 	}
@@ -183,12 +190,18 @@ func (r *runner) sendLoad(ctx context.Context, mix []*query, controlPool *client
 	arrivalCtx, stopArrivals := context.WithCancel(ctx)
 	var loops, background sync.WaitGroup
 	source := newTransferSource(r.generator, r.options.Seed, time.Now().UnixMicro(), r.options.WriteRate)
+	source.log.HasPayments = r.options.SendsPayments
 	loops.Go(func() {
 		client.RunOpenLoop(arrivalCtx, r.options.WriteRate, r.generator.forkStream(r.options.Seed, streamTransferArrivals).random, func(arrivalTime time.Time) func() {
 			t := source.startTransfer()
 			return func() {
 				connectionTime, retryCount, err := r.sendTransfer(ctx, r.writePool, "", source, t)
 				r.recorder.recordTransfer(time.Since(arrivalTime), connectionTime.Sub(arrivalTime), retryCount, err)
+				if r.options.SendsPayments && err == nil && t.ID%repeatedPaymentInterval == 0 {
+					r.recorder.recordError("repeated payment", withConnection(ctx, r.writePool, func(ctx context.Context, conn *pgxpool.Conn) error {
+						return repeatPayment(ctx, conn.Conn(), t)
+					}))
+				}
 			}
 		})
 	})
@@ -255,14 +268,17 @@ func withConnection(ctx context.Context, pool *client.Pool, use func(context.Con
 func (r *runner) sendTransfer(
 	ctx context.Context, pool *client.Pool, settingsSQL string, source *transferSource, t transfer,
 ) (connectionTime time.Time, retryCount int, err error) {
-	result := outcomeFailed
+	result, send := outcomeFailed, sendPipeline
+	if source.log.HasPayments {
+		send = sendPayment
+	}
 	err = withConnection(ctx, pool, func(ctx context.Context, conn *pgxpool.Conn) (err error) {
 		if connectionTime = time.Now(); settingsSQL != "" {
 			if _, err := conn.Exec(ctx, settingsSQL); err != nil {
 				return err
 			}
 		}
-		retryCount, err = commitTransfer(ctx, conn.Conn(), t)
+		retryCount, err = commitTransfer(ctx, conn.Conn(), t, send)
 		result = classifyOutcome(err)
 		return err
 	})

@@ -15,14 +15,15 @@ import (
 
 const (
 	sqlStateSerializationFailure = "40001"
+	sqlStateCheckViolation       = "23514"
 	sqlStateOutcomeUnknown       = "40003"
 	maxTransferAttemptCount      = 10
 )
 
-// commitTransfer sends the transaction as one pipeline, and again after each serialization failure.
-func commitTransfer(ctx context.Context, conn *pgx.Conn, t transfer) (retryCount int, err error) {
+// commitTransfer calls send, and again after each serialization failure.
+func commitTransfer(ctx context.Context, conn *pgx.Conn, t transfer, send func(context.Context, *pgx.Conn, transfer) error) (retryCount int, err error) {
 	for {
-		err := conn.SendBatch(ctx, buildTransferBatch(t)).Close()
+		err := send(ctx, conn, t)
 		if err == nil {
 			return retryCount, nil
 		}
@@ -34,21 +35,31 @@ func commitTransfer(ctx context.Context, conn *pgx.Conn, t transfer) (retryCount
 	}
 }
 
-func buildTransferBatch(t transfer) *pgx.Batch {
+// sendPipeline sends the transaction of t as one pipeline.
+func sendPipeline(ctx context.Context, conn *pgx.Conn, t transfer) error {
+	batch := &pgx.Batch{}
+	batch.Queue("BEGIN")
+	batch.Queue("UPDATE accounts SET balance = balance - $1 WHERE account_id = $2", t.Amount, t.DebitAccountID)
+	batch.QueuedQueries = append(append(batch.QueuedQueries, buildCredit(t)), buildTransferInserts(t)...)
+	batch.Queue("COMMIT")
+	return conn.SendBatch(ctx, batch).Close()
+}
+
+func buildCredit(t transfer) *pgx.QueuedQuery {
+	return &pgx.QueuedQuery{SQL: "UPDATE accounts SET balance = balance + $1 WHERE account_id = $2", Arguments: []any{t.Amount, t.MerchantID}}
+}
+
+func buildTransferInserts(t transfer) []*pgx.QueuedQuery {
 	createdAt := time.UnixMicro(t.CreatedAt)
 	fee := pgtype.Numeric{Int: big.NewInt(t.Fee), Exp: -numericScale, Valid: true}
 	cardCountry := pgtype.Text{String: t.CardCountry, Valid: t.CardCountry != ""}
 	batch := &pgx.Batch{}
-	batch.Queue("BEGIN")
-	batch.Queue("UPDATE accounts SET balance = balance - $1 WHERE account_id = $2", t.Amount, t.DebitAccountID)
-	batch.Queue("UPDATE accounts SET balance = balance + $1 WHERE account_id = $2", t.Amount, t.MerchantID)
 	batch.Queue("INSERT INTO transfers VALUES ($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, $13)",
 		t.MerchantID, createdAt, t.ID, t.DebitAccountID, t.MerchantID, t.Amount, fee,
 		t.Currency, t.Channel, t.Status, cardCountry, t.RiskScore, string(t.Reference[:]))
 	batch.Queue("INSERT INTO entries VALUES ($1, $2, $3, 0 - $4::bigint, $5), ($6, $2, $3, $4, $5)",
 		t.DebitAccountID, createdAt, t.ID, t.Amount, t.Currency, t.MerchantID)
-	batch.Queue("COMMIT")
-	return batch
+	return batch.QueuedQueries
 }
 
 // classifyOutcome returns what the result of commitTransfer says about the transaction.

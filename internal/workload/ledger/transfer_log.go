@@ -30,6 +30,8 @@ type TransferLog struct {
 	Count         int64   `json:"count"`
 	// HotMerchantCount, if not 0, makes the transfers credit that many of the hottest merchants in turn.
 	HotMerchantCount int64 `json:"hot_merchant_count,omitempty"`
+	// HasPayments is set if each transfer has a row in payments.
+	HasPayments bool `json:"has_payments,omitempty"`
 	// The index lists are sorted. All other transfers were acknowledged.
 	FailedIndexes  []int64 `json:"failed_indexes"`
 	UnknownIndexes []int64 `json:"unknown_indexes"`

@@ -26,6 +26,8 @@ func Verify(ctx context.Context, urls []string, report *Report, seed int64) erro
 			return err
 		} else if err := added.checkCompleteness(); err != nil {
 			return err
+		} else if err := added.checkPayments(ctx, tx, g); err != nil {
+			return err
 		}
 		report.VerifiedAnswerCount, err = compareAnswers(ctx, tx, &model{generator: g, added: added}, g.forkStream(seed, streamVerification))
 		return err
