@@ -39,6 +39,10 @@ const (
 	RowLockLease = 2500 * time.Millisecond
 	// RowLockRenewalInterval separates the renewals of that lease.
 	RowLockRenewalInterval = RowLockLease / 5
+	// AdvisoryLockLease is how long after its last renewal the advisory locks of a session may be taken by others.
+	AdvisoryLockLease = 10 * time.Second
+	// AdvisoryLockRenewalInterval separates the renewals of that lease, and the searches for a deadlock.
+	AdvisoryLockRenewalInterval = time.Second
 	// FinishedOwnerRetention is how long a store refuses the delayed lock requests of a transaction that has ended.
 	FinishedOwnerRetention = 30 * time.Second
 	// RowLockReportTimeout is how long a new leader waits for a gateway to report its row locks.
