@@ -187,7 +187,7 @@ func (s *Subscription) AdvanceWriter(ctx context.Context, transaction *txn.Trans
 
 // CommitWriterPosition is AdvanceWriter in a transaction of its own. No earlier transaction of the writer commits afterwards.
 func (c *Catalog) CommitWriterPosition(ctx context.Context, subscription *Subscription, writerIndex int, position uint64) (previous uint64, err error) {
-	err = c.runTransaction(ctx, func(transaction *txn.Transaction) (err error) {
+	err = c.transactions.RunTransaction(ctx, func(transaction *txn.Transaction) (err error) {
 		previous, err = subscription.AdvanceWriter(ctx, transaction, writerIndex, position)
 		return err
 	})
@@ -216,7 +216,7 @@ func (c *Catalog) UpdateSubscription(ctx context.Context, claimed *Subscription,
 }
 
 func (c *Catalog) rewriteSubscription(ctx context.Context, seen *Subscription, rewrite func(*txn.Transaction, *Subscription) error) (stored *Subscription, err error) {
-	err = c.runTransaction(ctx, func(transaction *txn.Transaction) error {
+	err = c.transactions.RunTransaction(ctx, func(transaction *txn.Transaction) error {
 		stored = &Subscription{}
 		if err := readValue(ctx, transaction, newSystemKey(subscriptionsTableID, seen.ID), stored); err != nil {
 			return err
