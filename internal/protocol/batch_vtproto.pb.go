@@ -296,22 +296,16 @@ func (m *WaitForKeyResponse) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *OutcomeHints) CloneVT() *OutcomeHints {
+func (m *BatchOutcomes) CloneVT() *BatchOutcomes {
 	if m == nil {
-		return (*OutcomeHints)(nil)
+		return (*BatchOutcomes)(nil)
 	}
-	r := new(OutcomeHints)
-	if rhs := m.PendingStartTimestamps; rhs != nil {
+	r := new(BatchOutcomes)
+	r.Outcomes = m.Outcomes.CloneVT()
+	if rhs := m.OtherStartTimestamps; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
-		r.PendingStartTimestamps = tmpContainer
-	}
-	if rhs := m.Outcomes; rhs != nil {
-		tmpContainer := make([]*Resolution, len(rhs))
-		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
-		}
-		r.Outcomes = tmpContainer
+		r.OtherStartTimestamps = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -320,7 +314,7 @@ func (m *OutcomeHints) CloneVT() *OutcomeHints {
 	return r
 }
 
-func (m *OutcomeHints) CloneMessageVT() proto.Message {
+func (m *BatchOutcomes) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -955,7 +949,7 @@ func (m *WaitForKeyResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *OutcomeHints) MarshalVT() (dAtA []byte, err error) {
+func (m *BatchOutcomes) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -968,12 +962,12 @@ func (m *OutcomeHints) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *OutcomeHints) MarshalToVT(dAtA []byte) (int, error) {
+func (m *BatchOutcomes) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *OutcomeHints) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *BatchOutcomes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -985,24 +979,22 @@ func (m *OutcomeHints) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Outcomes) > 0 {
-		for iNdEx := len(m.Outcomes) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Outcomes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x12
-		}
-	}
-	if len(m.PendingStartTimestamps) > 0 {
-		for iNdEx := len(m.PendingStartTimestamps) - 1; iNdEx >= 0; iNdEx-- {
+	if len(m.OtherStartTimestamps) > 0 {
+		for iNdEx := len(m.OtherStartTimestamps) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
-			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.PendingStartTimestamps[iNdEx]))
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.OtherStartTimestamps[iNdEx]))
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PendingStartTimestamps)*8))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OtherStartTimestamps)*8))
+		i--
+		dAtA[i] = 0x12
+	}
+	if m.Outcomes != nil {
+		size, err := m.Outcomes.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -1254,20 +1246,18 @@ func (m *WaitForKeyResponse) SizeVT() (n int) {
 	return n
 }
 
-func (m *OutcomeHints) SizeVT() (n int) {
+func (m *BatchOutcomes) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if len(m.PendingStartTimestamps) > 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.PendingStartTimestamps)*8)) + len(m.PendingStartTimestamps)*8
+	if m.Outcomes != nil {
+		l = m.Outcomes.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if len(m.Outcomes) > 0 {
-		for _, e := range m.Outcomes {
-			l = e.SizeVT()
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
+	if len(m.OtherStartTimestamps) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.OtherStartTimestamps)*8)) + len(m.OtherStartTimestamps)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2848,7 +2838,7 @@ func (m *WaitForKeyResponse) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *OutcomeHints) UnmarshalVT(dAtA []byte) error {
+func (m *BatchOutcomes) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -2871,65 +2861,13 @@ func (m *OutcomeHints) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: OutcomeHints: wiretype end group for non-group")
+			return fmt.Errorf("proto: BatchOutcomes: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: OutcomeHints: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: BatchOutcomes: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
-			if wireType == 1 {
-				var v uint64
-				if (iNdEx + 8) > l {
-					return io.ErrUnexpectedEOF
-				}
-				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-				iNdEx += 8
-				m.PendingStartTimestamps = append(m.PendingStartTimestamps, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.PendingStartTimestamps) == 0 {
-					m.PendingStartTimestamps = make([]uint64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint64
-					if (iNdEx + 8) > l {
-						return io.ErrUnexpectedEOF
-					}
-					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-					iNdEx += 8
-					m.PendingStartTimestamps = append(m.PendingStartTimestamps, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field PendingStartTimestamps", wireType)
-			}
-		case 2:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Outcomes", wireType)
 			}
@@ -2958,11 +2896,65 @@ func (m *OutcomeHints) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Outcomes = append(m.Outcomes, &Resolution{})
-			if err := m.Outcomes[len(m.Outcomes)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if m.Outcomes == nil {
+				m.Outcomes = &OutcomesResponse{}
+			}
+			if err := m.Outcomes.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.OtherStartTimestamps = append(m.OtherStartTimestamps, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.OtherStartTimestamps) == 0 {
+					m.OtherStartTimestamps = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.OtherStartTimestamps = append(m.OtherStartTimestamps, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field OtherStartTimestamps", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -80,7 +80,7 @@ func (w *worker) process(r *Replica) {
 // writes until it gets a message. hasEarlierWrites tells whether a write precedes the current step.
 func (r *Replica) canDeferCompletionsLocked(hasEarlierWrites bool) bool {
 	if r.isLeader() {
-		return !hasEarlierWrites && r.commitIndex == r.appliedIndex && !r.voters.isQuorum(r.self)
+		return !hasEarlierWrites && r.commitIndex == r.appliedIndex && !r.voters.IsQuorum(r.self)
 	}
 	return r.role == raft.StateFollower && !r.hasUnsyncedCommitLocked()
 }
@@ -246,19 +246,24 @@ func (r *Replica) writeLocked(addWrites func(*logWriter), completion logCompleti
 func (r *Replica) handleNewTermLocked() {
 	r.host.termStamps.invalidate(r.regionID)
 	r.reads.confirmation = stampedConfirmation{}
-	r.reads.invalidateLowerBound()
+	r.reads.EnterTerm()
 	r.reads.failWaits()
 	r.host.changes.add(r)
 }
 
 func (r *Replica) handleNewRoleLocked(state *raft.SoftState) {
+	wasCandidate := r.role == raft.StateCandidate
 	r.role, r.leader = state.RaftState, r.findSender(state.Lead)
+	if wasCandidate && r.role == raft.StateFollower && r.leader == nil {
+		r.handleLostElectionLocked()
+	}
 	r.timers.transferee = nil
 	if r.leader != nil {
 		r.election.reset()
 	}
 	if r.isLeader() {
-		r.termStartIndex, r.reads.lastOrderedIndex, r.promptCommitIndex = r.log.GetLastIndex(), r.log.GetLastIndex(), r.log.GetLastIndex()
+		r.termStartIndex, r.promptCommitIndex = r.log.GetLastIndex(), r.log.GetLastIndex()
+		r.reads.AddOrderedEntry(r.log.GetLastIndex())
 	}
 	if r.isLeader() || r.leader == nil {
 		r.wakeLocked()

@@ -169,7 +169,7 @@ func (s *Store) handleReadOutcomes(ctx context.Context, request *protocol.Outcom
 	}
 	if readTS := protocol.Timestamp(request.GetReadTs()); len(undecided) > 0 {
 		reads = selectReads(reads, undecided)
-		s.host.PassBarrier(ctx, readTS, reads, replication.BarrierOptions{IgnoreSafeTimestamp: readTS == 0})
+		s.host.PassBarrier(ctx, readTS, reads, replication.BarrierOptions{IgnoreSafeTimestamp: readTS == 0, IsLeaderStalled: request.IsLeaderStalled})
 		for _, lookUp := range undecided {
 			if _, err := readOutcome(lookUp); err != nil {
 				return nil, err

@@ -61,13 +61,6 @@ func (c *Client) FindCommit(startTS protocol.Timestamp) (processID uint32, isFou
 	return c.commits.FindCommit(startTS)
 }
 
-// AddQueuedOutcomes returns hints with the outcomes that this gateway has yet to send to store. hints may be nil.
-func (c *Client) AddQueuedOutcomes(hints *protocol.OutcomeHints, store *routing.Store) *protocol.OutcomeHints {
-	return &protocol.OutcomeHints{
-		PendingStartTimestamps: hints.GetPendingStartTimestamps(), Outcomes: append(c.commits.Links.ListQueuedOutcomes(store), hints.GetOutcomes()...),
-	}
-}
-
 // Begin starts a transaction that sees every write acknowledged before the call.
 func (c *Client) Begin(ctx context.Context) (*Transaction, error) {
 	startTS, err := c.meta.GetTimestamp(ctx)

@@ -16,6 +16,7 @@ import (
 	"tessel/internal/sql/activity"
 	"tessel/internal/sql/advisory"
 	"tessel/internal/sql/catalog"
+	"tessel/internal/sql/distributor"
 	"tessel/internal/sql/session/dml"
 	"tessel/internal/sql/session/settings"
 	"tessel/internal/sql/tablelock"
@@ -65,6 +66,8 @@ type Session struct {
 	progress atomic.Pointer[copyProgress]
 	// parseDuration, which is 0 for a small text, counts toward the timeout of the next statement.
 	parseDuration time.Duration
+	// scanTrace is that of the running statement, for the slow query log.
+	scanTrace distributor.Trace
 
 	// mu guards the fields below.
 	mu sync.Mutex

@@ -8,7 +8,6 @@ package outcome
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 
 	"tessel/internal/metaclient"
 	"tessel/internal/mvcc"
@@ -30,8 +29,8 @@ type Finder struct {
 	ownStore  *routing.Store
 	// runningBatches maps a start_ts to its *Progress.
 	runningBatches sync.Map
-	// lastHintTS is the highest read timestamp for which the gateway has listed them.
-	lastHintTS atomic.Uint64
+	// sharedCalls maps a sharedCallKey to a channel that is closed when that call has ended.
+	sharedCalls sync.Map
 }
 
 // NewFinder returns a finder with an empty cache.
@@ -48,7 +47,6 @@ func (f *Finder) GetGatewayID() protocol.NodeID { return f.gatewayID }
 func (f *Finder) Serve(server *transport.Server, gatewayID protocol.NodeID) {
 	f.gatewayID = gatewayID
 	protocol.GatewayReadBatches.Handle(server, f.handleReadBatches)
-	protocol.GatewayListCommits.Handle(server, f.ListCommits)
 	protocol.OwnerLookUpOutcomes.Handle(server, func(ctx context.Context, request *protocol.OutcomesRequest) (*protocol.OutcomesResponse, error) {
 		transactions, err := mvcc.ParseTransactions(request.GetTransactions())
 		if err != nil {
