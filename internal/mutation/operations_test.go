@@ -38,8 +38,12 @@ var operationMutations = []mutation{
 		"err = v.disableIndexes(ctx, indexes.problems)", "err = ctx.Err()", "integration/recovery TestRepairDisablesIndexes",
 	},
 	{
+		"an earlier snapshot reads a disabled index", "verify/indexes.go",
+		"err := v.fenceIndex(ctx, id);", "err := context.Cause(ctx); id == 0 &&", "integration/recovery TestDisabledIndex",
+	},
+	{
 		"a repaired region serves a snapshot in which an index differs", "store/read.go",
-		"view.read.Region.RepairFence.Refuses(request.ReadTS)", "false", "integration/recovery TestRepairDisablesIndexes",
+		"view.read.Region.RepairFence.Refuses(request.ReadTS, view.View.Span)", "false", "integration/recovery TestRepairDisablesIndexes",
 	},
 	{
 		"a deposed meta leader hands out sequence values", "meta/sequences.go",

@@ -314,7 +314,7 @@ type RegionDescriptor struct {
 	OriginId uint64 `protobuf:"fixed64,8,opt,name=origin_id,json=originId,proto3" json:"origin_id,omitempty"`
 	// If not 0, the region may lack writes, and serves no read below this timestamp. A later one comes with the abandonment.
 	MinReadTimestamp uint64 `protobuf:"varint,20,opt,name=min_read_timestamp,json=minReadTimestamp,proto3" json:"min_read_timestamp,omitempty"`
-	// Set once a repair has replaced replicas that hold a part of an indexed table.
+	// Set once a repair has replaced replicas that hold a part of an indexed table, or the region holds a damaged index.
 	RepairFence   *ReadFence `protobuf:"bytes,31,opt,name=repair_fence,json=repairFence,proto3" json:"repair_fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -425,7 +425,8 @@ type ReadFence struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	MinTimestamp uint64                 `protobuf:"varint,1,opt,name=min_timestamp,json=minTimestamp,proto3" json:"min_timestamp,omitempty"`
 	// The timestamps below min_timestamp that are still served.
-	ExemptTimestamps []uint64 `protobuf:"varint,2,rep,packed,name=exempt_timestamps,json=exemptTimestamps,proto3" json:"exempt_timestamps,omitempty"`
+	ExemptTimestamps []uint64      `protobuf:"varint,2,rep,packed,name=exempt_timestamps,json=exemptTimestamps,proto3" json:"exempt_timestamps,omitempty"`
+	Indexes          []*IndexFence `protobuf:"bytes,3,rep,name=indexes,proto3" json:"indexes,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -474,6 +475,66 @@ func (x *ReadFence) GetExemptTimestamps() []uint64 {
 	return nil
 }
 
+func (x *ReadFence) GetIndexes() []*IndexFence {
+	if x != nil {
+		return x.Indexes
+	}
+	return nil
+}
+
+// IndexFence refuses the entries of a damaged index to the snapshots whose catalog may lack its mark.
+type IndexFence struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	IndexId       uint32                 `protobuf:"varint,1,opt,name=index_id,json=indexId,proto3" json:"index_id,omitempty"`
+	MinTimestamp  uint64                 `protobuf:"varint,2,opt,name=min_timestamp,json=minTimestamp,proto3" json:"min_timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IndexFence) Reset() {
+	*x = IndexFence{}
+	mi := &file_common_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexFence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexFence) ProtoMessage() {}
+
+func (x *IndexFence) ProtoReflect() protoreflect.Message {
+	mi := &file_common_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexFence.ProtoReflect.Descriptor instead.
+func (*IndexFence) Descriptor() ([]byte, []int) {
+	return file_common_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *IndexFence) GetIndexId() uint32 {
+	if x != nil {
+		return x.IndexId
+	}
+	return 0
+}
+
+func (x *IndexFence) GetMinTimestamp() uint64 {
+	if x != nil {
+		return x.MinTimestamp
+	}
+	return 0
+}
+
 // RegionRoute is a descriptor with a hint of its leader.
 type RegionRoute struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -490,7 +551,7 @@ type RegionRoute struct {
 
 func (x *RegionRoute) Reset() {
 	*x = RegionRoute{}
-	mi := &file_common_proto_msgTypes[4]
+	mi := &file_common_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -502,7 +563,7 @@ func (x *RegionRoute) String() string {
 func (*RegionRoute) ProtoMessage() {}
 
 func (x *RegionRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[4]
+	mi := &file_common_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -515,7 +576,7 @@ func (x *RegionRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionRoute.ProtoReflect.Descriptor instead.
 func (*RegionRoute) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{4}
+	return file_common_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RegionRoute) GetRegion() *RegionDescriptor {
@@ -558,7 +619,7 @@ type RegionError struct {
 
 func (x *RegionError) Reset() {
 	*x = RegionError{}
-	mi := &file_common_proto_msgTypes[5]
+	mi := &file_common_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -570,7 +631,7 @@ func (x *RegionError) String() string {
 func (*RegionError) ProtoMessage() {}
 
 func (x *RegionError) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[5]
+	mi := &file_common_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -583,7 +644,7 @@ func (x *RegionError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionError.ProtoReflect.Descriptor instead.
 func (*RegionError) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{5}
+	return file_common_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RegionError) GetCode() RegionErrorCode {
@@ -624,10 +685,15 @@ const file_common_proto_rawDesc = "" +
 	"isDisputed\x12\x1b\n" +
 	"\torigin_id\x18\b \x01(\x06R\boriginId\x12,\n" +
 	"\x12min_read_timestamp\x18\x14 \x01(\x04R\x10minReadTimestamp\x124\n" +
-	"\frepair_fence\x18\x1f \x01(\v2\x11.tessel.ReadFenceR\vrepairFenceJ\x04\b\a\x10\b\"]\n" +
+	"\frepair_fence\x18\x1f \x01(\v2\x11.tessel.ReadFenceR\vrepairFenceJ\x04\b\a\x10\b\"\x8b\x01\n" +
 	"\tReadFence\x12#\n" +
 	"\rmin_timestamp\x18\x01 \x01(\x04R\fminTimestamp\x12+\n" +
-	"\x11exempt_timestamps\x18\x02 \x03(\x04R\x10exemptTimestamps\"\xa7\x01\n" +
+	"\x11exempt_timestamps\x18\x02 \x03(\x04R\x10exemptTimestamps\x12,\n" +
+	"\aindexes\x18\x03 \x03(\v2\x12.tessel.IndexFenceR\aindexes\"L\n" +
+	"\n" +
+	"IndexFence\x12\x19\n" +
+	"\bindex_id\x18\x01 \x01(\rR\aindexId\x12#\n" +
+	"\rmin_timestamp\x18\x02 \x01(\x04R\fminTimestamp\"\xa7\x01\n" +
 	"\vRegionRoute\x120\n" +
 	"\x06region\x18\x01 \x01(\v2\x18.tessel.RegionDescriptorR\x06region\x12$\n" +
 	"\x0eleader_node_id\x18\x02 \x01(\x04R\fleaderNodeId\x12\x1f\n" +
@@ -666,7 +732,7 @@ func file_common_proto_rawDescGZIP() []byte {
 }
 
 var file_common_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_common_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_common_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_common_proto_goTypes = []any{
 	(ReplicaRole)(0),         // 0: tessel.ReplicaRole
 	(RegionErrorCode)(0),     // 1: tessel.RegionErrorCode
@@ -675,21 +741,23 @@ var file_common_proto_goTypes = []any{
 	(*Replica)(nil),          // 4: tessel.Replica
 	(*RegionDescriptor)(nil), // 5: tessel.RegionDescriptor
 	(*ReadFence)(nil),        // 6: tessel.ReadFence
-	(*RegionRoute)(nil),      // 7: tessel.RegionRoute
-	(*RegionError)(nil),      // 8: tessel.RegionError
+	(*IndexFence)(nil),       // 7: tessel.IndexFence
+	(*RegionRoute)(nil),      // 8: tessel.RegionRoute
+	(*RegionError)(nil),      // 9: tessel.RegionError
 }
 var file_common_proto_depIdxs = []int32{
 	0, // 0: tessel.Replica.role:type_name -> tessel.ReplicaRole
 	4, // 1: tessel.RegionDescriptor.replicas:type_name -> tessel.Replica
 	6, // 2: tessel.RegionDescriptor.repair_fence:type_name -> tessel.ReadFence
-	5, // 3: tessel.RegionRoute.region:type_name -> tessel.RegionDescriptor
-	1, // 4: tessel.RegionError.code:type_name -> tessel.RegionErrorCode
-	7, // 5: tessel.RegionError.routes:type_name -> tessel.RegionRoute
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	7, // 3: tessel.ReadFence.indexes:type_name -> tessel.IndexFence
+	5, // 4: tessel.RegionRoute.region:type_name -> tessel.RegionDescriptor
+	1, // 5: tessel.RegionError.code:type_name -> tessel.RegionErrorCode
+	8, // 6: tessel.RegionError.routes:type_name -> tessel.RegionRoute
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_common_proto_init() }
@@ -703,7 +771,7 @@ func file_common_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_common_proto_rawDesc), len(file_common_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,19 +1,47 @@
 package protocol
 
-import "slices"
+import (
+	"slices"
 
-// Refuses reports whether x, which may be nil, refuses a read at readTS. 0 stands for a read of the newest versions.
-func (x *ReadFence) Refuses(readTS Timestamp) bool {
-	return readTS != 0 && uint64(readTS) < x.GetMinTimestamp() && !slices.Contains(x.ExemptTimestamps, uint64(readTS))
+	"tessel/internal/keys"
+)
+
+// Refuses reports whether x, which may be nil, refuses a read of span at readTS. 0 stands for a read of the newest versions.
+func (x *ReadFence) Refuses(readTS Timestamp, span keys.Span) bool {
+	if x == nil || readTS == 0 {
+		return false
+	}
+	for _, index := range x.Indexes {
+		if uint64(readTS) < index.MinTimestamp && span.Overlaps(keys.TableSpan(keys.TableID(index.IndexId))) {
+			return true
+		}
+	}
+	return x.refusesAllKeys(uint64(readTS))
 }
 
-// Combine returns a fence that refuses what x or other refuses. Each may be nil.
+func (x *ReadFence) refusesAllKeys(readTS uint64) bool {
+	return readTS < x.MinTimestamp && !slices.Contains(x.ExemptTimestamps, readTS)
+}
+
+// HasIndex reports whether x, which may be nil, refuses the older entries of the index with the ID id.
+func (x *ReadFence) HasIndex(id keys.TableID) bool {
+	return slices.ContainsFunc(x.GetIndexes(), func(index *IndexFence) bool { return keys.TableID(index.IndexId) == id })
+}
+
+// Combine returns a fence that refuses what x or other refuses. Each may be nil. Of two fences of one index, either suffices.
 func (x *ReadFence) Combine(other *ReadFence) *ReadFence {
-	if x.GetMinTimestamp() < other.GetMinTimestamp() {
-		return other.Combine(x)
-	} else if other == nil {
+	switch {
+	case other == nil:
 		return x
+	case x == nil || x.MinTimestamp < other.MinTimestamp:
+		return other.Combine(x)
 	}
-	exempt := slices.DeleteFunc(slices.Clone(x.GetExemptTimestamps()), func(ts uint64) bool { return other.Refuses(Timestamp(ts)) })
-	return &ReadFence{MinTimestamp: x.GetMinTimestamp(), ExemptTimestamps: exempt}
+	combined := x.CloneVT()
+	combined.ExemptTimestamps = slices.DeleteFunc(combined.ExemptTimestamps, other.refusesAllKeys)
+	for _, index := range other.Indexes {
+		if !combined.HasIndex(keys.TableID(index.IndexId)) {
+			combined.Indexes = append(combined.Indexes, index)
+		}
+	}
+	return combined
 }

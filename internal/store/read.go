@@ -104,7 +104,7 @@ func (s *Store) Read(ctx context.Context, request ReadRequest) (*ReadResult, err
 		}
 		if slices.ContainsFunc(result.Views, func(view ReadView) bool {
 			return !view.read.Attributes.GetHistory().Contains(request.ReadTS) || view.read.Region.MayHaveLostWritesAt(request.ReadTS) ||
-				view.read.Region.RepairFence.Refuses(request.ReadTS)
+				view.read.Region.RepairFence.Refuses(request.ReadTS, view.View.Span)
 		}) {
 			err = &txn.SnapshotTooOldError{Timestamp: request.ReadTS}
 		} else {

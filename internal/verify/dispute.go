@@ -41,16 +41,22 @@ func (v *verifier) setDisputed(ctx context.Context, verified *routing.Region, is
 		} else if region.Route.Region.IsDisputed == isDisputed {
 			return region, nil
 		}
-		request := &protocol.DisputeRequest{Region: region.Route.Region, IsDisputed: isDisputed, RepairFence: fence}
-		response, err := routing.Call(ctx, v.Router.GetStore(cmp.Or(region.Leader, region.Voters[0])), protocol.StoreDispute, request)
-		if err == nil && response.Failure != "" {
-			err = errors.New(response.Failure)
-		}
+		err := v.sendDispute(ctx, region, isDisputed, fence)
 		// The loop ends only once meta has the descriptor, which it passes to the other gateways.
 		if time.Now().After(deadline) || !timeutil.Sleep(ctx, pollInterval) {
 			return nil, v.Router.NewUnavailableError(region.Span, cmp.Or(ctx.Err(), err, context.DeadlineExceeded))
 		}
 	}
+}
+
+// sendDispute changes the descriptor of region, unless it has another epoch.
+func (v *verifier) sendDispute(ctx context.Context, region *routing.Region, isDisputed bool, fence *protocol.ReadFence) error {
+	request := &protocol.DisputeRequest{Region: region.Route.Region, IsDisputed: isDisputed, RepairFence: fence}
+	response, err := routing.Call(ctx, v.Router.GetStore(cmp.Or(region.Leader, region.Voters[0])), protocol.StoreDispute, request)
+	if err == nil && response.Failure != "" {
+		err = errors.New(response.Failure)
+	}
+	return err
 }
 
 var errRegionChanged = errors.New("the region was split or merged after its comparison")

@@ -22,7 +22,7 @@ import (
 //  1. The replicas of all disputed regions that share an indexed table agree.
 //  2. The indexes of those tables are compared with the rows, and the catalog marks those that differ.
 //  3. The regions serve again, behind a fence. It refuses each older snapshot, whose catalog lacks the marks,
-//     except the named ones in which all those indexes match.
+//     except the named ones in which all other indexes match.
 
 // endDisputes takes these steps for repaired, whose replicas agree. It returns a region that must be repaired first, if there is one.
 // Its error is XX002 if the regions serve, but an index was disabled.
@@ -142,8 +142,8 @@ func (v *verifier) compareIndexesAt(ctx context.Context, regions []*routing.Regi
 	}
 	tables := listIndexedTables(image, regions)
 	for _, relation := range tables {
-		// No query of that snapshot uses them.
-		relation.Table.Indexes = slices.DeleteFunc(relation.Table.Indexes, func(index schema.Index) bool { return index.IsDamaged })
+		// No query of that snapshot reads them.
+		relation.Table.Indexes = slices.DeleteFunc(relation.Table.Indexes, func(index schema.Index) bool { return index.IsDamaged || v.isIndexFenced(index.ID) })
 	}
 	return v.compareDisputedIndexes(ctx, tables, readTS)
 }

@@ -65,13 +65,25 @@ func (r indexReport) newError() error {
 }
 
 // disableIndexes reports the problems, and keeps queries from using those indexes.
-func (j Job) disableIndexes(ctx context.Context, problems map[keys.TableID]string) error {
+func (v *verifier) disableIndexes(ctx context.Context, problems map[keys.TableID]string) error {
 	if len(problems) == 0 {
 		return nil
 	}
 	for _, problem := range slices.Sorted(maps.Values(problems)) {
-		j.ReportFinding(problem)
+		v.ReportFinding(problem)
 	}
+	if err := v.markIndexes(ctx, problems); err != nil {
+		return err
+	}
+	for _, id := range slices.Sorted(maps.Keys(problems)) {
+		if err := v.fenceIndex(ctx, id); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (j Job) markIndexes(ctx context.Context, problems map[keys.TableID]string) error {
 	return j.Catalog.RunChange(ctx, func(_ context.Context, editor *catalog.Editor) error {
 		isNewlyDamaged := func(index schema.Index) bool { return problems[index.ID] != "" && !index.IsDamaged }
 		for _, relation := range editor.Snapshot().ListRelations() {

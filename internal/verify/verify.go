@@ -110,7 +110,7 @@ func (j Job) Run(ctx context.Context) (summary string, err error) {
 	if err := cmp.Or(err, comparison.Wait()); err != nil {
 		return "", err
 	}
-	if err := cmp.Or(j.disableIndexes(ctx, indexes.problems), indexes.newError()); err != nil {
+	if err := cmp.Or(v.disableIndexes(ctx, indexes.problems), indexes.newError()); err != nil {
 		return "", err
 	}
 	return fmt.Sprintf("%s, and %d indexes match their tables", summary, indexes.indexCount), nil

@@ -14,7 +14,7 @@ import (
 
 const (
 	countByIndex = "SELECT count(*) FROM payments WHERE reference = 'a'"
-	countByTable = "SELECT count(*) FROM payments WHERE reference || '' = 'a'"
+	countByTable = "SELECT count(*) FROM payments WHERE concat(reference, left(note, 0)) = 'a'"
 )
 
 // runIndexRepairTest removes from store-2 each record of payments whose value has one of lostValues: "row-text" for the row,
@@ -58,13 +58,14 @@ func TestRepairDisablesIndexesThatDiffer(t *testing.T) {
 				f.Second.RequireError("INSERT INTO payments VALUES ('other', 'a') ON CONFLICT DO NOTHING", sqlerror.IndexCorrupted)
 				f.Second.RequireError("UPDATE payments SET reference = 'b'", sqlerror.IndexCorrupted)
 
-				damagedQuery := map[string]string{"row-text": countByTable, "entry-text": countByIndex}[lostValue]
-				for _, past := range []string{filledTS, "snapshot:filled"} {
-					f.Second.Run("SET tessel.read_timestamp = '" + past + "'")
-					f.Second.RequireError(damagedQuery, sqlerror.SnapshotTooOld)
+				f.Second.Run("SET tessel.read_timestamp = '" + filledTS + "'")
+				f.Second.RequireError(countByIndex, sqlerror.SnapshotTooOld)
+				if lostValue == "row-text" {
+					f.Second.RequireError(countByTable, sqlerror.SnapshotTooOld)
 				}
-				f.Second.Run("SET tessel.read_timestamp = 'snapshot:empty'")
-				requireCounts(f.Second, "0")
+				f.Second.Run("SET tessel.read_timestamp = 'snapshot:filled'")
+				f.Second.RequireError(countByIndex, sqlerror.SnapshotTooOld)
+				f.Second.RequireResult(countByTable, expectedCount)
 				f.Second.Run("RESET tessel.read_timestamp")
 
 				f.First.Run("ALTER TABLE payments SET (accept_data_loss)")
@@ -75,6 +76,44 @@ func TestRepairDisablesIndexesThatDiffer(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The table and its index agree again after the deletion, but not in the snapshot "filled".
+func TestRepairedRegionRefusesNamedSnapshotWhoseIndexDiffers(t *testing.T) {
+	runIndexRepairTest(t, []string{"row-text"}, func(f harness.Fixture, _ string) {
+		f.First.Run("CALL tessel.start_drain('store-2')")
+		time.Sleep(5 * time.Second)
+		f.First.RequireResult("SET tessel.replica_read = leader; DELETE FROM payments", "DELETE 1")
+		f.First.Run("CALL tessel.resume_store('store-2')")
+		time.Sleep(5 * time.Second)
+		f.RepairRegion(f.FindDisputedRegion(), "store-2", sqlerror.SuccessfulCompletion)
+		f.Second.Run("SET tessel.read_timestamp = 'snapshot:filled'")
+		f.Second.RequireError(countByTable, sqlerror.SnapshotTooOld)
+		f.Second.Run("SET tessel.read_timestamp = 'snapshot:empty'")
+		requireCounts(f.Second, "0")
+	})
+}
+
+func TestDisabledIndexAnswersAtNoEarlierSnapshot(t *testing.T) {
+	runIndexRepairTest(t, []string{"row-text"}, func(f harness.Fixture, _ string) {
+		for _, name := range []string{"store-1", "store-3"} {
+			f.Stop(name)
+			testcluster.DamageRows(f.First.T, f.GetDisk(name), "/data", "row-text", "")
+			f.Restart(name)
+			time.Sleep(5 * time.Second)
+		}
+		f.Second.Run("SET tessel.use_segments = off") // A segment may still have the row.
+		f.Second.RequireResult("BEGIN ISOLATION LEVEL REPEATABLE READ; "+countByTable, "0")
+		f.VerifyReplicas(true, sqlerror.IndexCorrupted)
+		f.Second.RequireError(countByIndex, sqlerror.SnapshotTooOld)
+		f.Second.Run("ROLLBACK")
+		requireCounts(f.Second, "0")
+
+		f.First.Run("DROP TABLE payments")
+		f.Second.Run("SET tessel.read_timestamp = 'snapshot:filled'")
+		f.Second.RequireError(countByIndex, sqlerror.SnapshotTooOld)
+		f.Second.RequireResult(countByTable, "0")
+	})
 }
 
 func TestRegionsOfAnIndexedTableServeAfterTheLastRepair(t *testing.T) {
