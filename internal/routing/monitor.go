@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"tessel/internal/protocol"
 	"tessel/internal/timeouts"
 	"tessel/internal/timeutil"
 )
@@ -118,7 +117,7 @@ func (s *Store) isNewlySuspected() bool { return !s.hasFailed.Load() && s.isSusp
 func (s *Store) RecheckFailure(ctx context.Context) (isAnswered bool) {
 	ctx, cancel := context.WithTimeout(ctx, timeouts.StoreSilenceIntervalCount*timeouts.StoreMonitorInterval)
 	defer cancel()
-	if isAnswered = s.callPing(ctx); isAnswered {
+	if isAnswered = s.callPing(ctx, s.findPingForwarder()); isAnswered {
 		s.recordAnsweredPing()
 	}
 	return isAnswered
@@ -129,23 +128,17 @@ func (s *Store) recordAnsweredPing() {
 	s.relays.Store(nil)
 }
 
-func (s *Store) callPing(ctx context.Context) (isAnswered bool) {
-	// A ping that no failure has caused watches the direct calls, which a gateway also makes for other gateways.
-	if owner := s.FindForwarder(); owner != nil && s.hasFailed.Load() {
-		response, err := forwardCall(ctx, s, owner, protocol.PingStore, &protocol.PingStoreRequest{})
-		return err == nil && !response.IsDiskStalled
+// findPingForwarder is nil for a ping that no failure has caused. That watches the direct calls, which a gateway also makes for other gateways.
+func (s *Store) findPingForwarder() *Store {
+	if !s.hasFailed.Load() {
+		return nil
 	}
-	address, hasAddress := s.resolveAddress()
-	if !hasAddress {
-		return false
-	}
-	response, err := protocol.PingStore.ToNode(uint64(s.ID)).Call(ctx, s.router.transport, address, &protocol.PingStoreRequest{})
-	return err == nil && !response.IsDiskStalled
+	return s.FindForwarder()
 }
 
 func (s *Store) ping(ctx context.Context) {
 	defer s.isPinging.Store(false)
-	if s.callPing(ctx) {
+	if s.callPing(ctx, s.findPingForwarder()) {
 		s.recordAnsweredPing()
 	} else {
 		s.hasFailed.Store(true)

@@ -59,6 +59,8 @@ type Store struct {
 	overduePing atomic.Pointer[context.CancelFunc]
 	// relayScope is that of the relayed calls.
 	relayScope atomic.Pointer[callScope]
+	// stallProbe is nil unless such a ping is in flight.
+	stallProbe atomic.Pointer[stallProbe]
 	// avoidance is nil until the store has been slow.
 	avoidance atomic.Pointer[avoidance]
 	// deliveryMutex guards deliveries, the latest window, and the retries of all windows.

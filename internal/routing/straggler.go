@@ -19,7 +19,7 @@ const (
 
 	// Each request earns one credit and a hedge costs hedgeCost, so hedges add at most 5% to an overload.
 	hedgeCost    = 20
-	maxHedgeDebt = 10 * hedgeCost
+	maxHedgeDebt = 32 * hedgeCost
 )
 
 // avoidanceBackoff is how long reads avoid a slow store. It doubles each time that the store is still slow afterwards.
@@ -127,7 +127,9 @@ func (s *Store) isSlow() bool {
 }
 
 // isAvoided reports whether reads prefer other replicas.
-func (s *Store) isAvoided() bool { return s.isSlow() || s.router.meta.FindStore(s.ID).GetIsStopping() }
+func (s *Store) isAvoided() bool {
+	return s.isSlow() || s.IsStalled() || s.router.meta.FindStore(s.ID).GetIsStopping()
+}
 
 func (s *Store) isResponsive() bool { return s.isHealthy() && !s.isAvoided() }
 

@@ -29,7 +29,7 @@ func (t *Transaction) readRows(ctx context.Context, spans []keys.Span) ([]mvcc.P
 	var rows []mvcc.Patch
 	err := t.client.router.DispatchSpans(ctx, t.ReplicaRead, spans, func(ctx context.Context, batch routing.SpanBatch) ([]keys.Span, error) {
 		request := &protocol.RowsRequest{ReadTs: uint64(t.GetStatementTS()), ReplicaRead: t.ReplicaRead, Spans: protocol.NewSpans(batch.Spans), StagingIds: t.stagingIDs}
-		response, err := routing.Call(ctx, batch.Store, protocol.StoreReadRows, request)
+		response, err := t.requestRows(ctx, batch, request)
 		if err != nil {
 			return nil, err
 		}
@@ -60,9 +60,19 @@ func (t *Transaction) NewOutcomeRelay(ctx context.Context) *outcome.Relay {
 	return t.client.Outcomes.NewRelay(ctx, t.GetStatementTS())
 }
 
-// CollectOutcomeHints returns what the gateways know about their running commits at the transaction's read timestamp.
-func (t *Transaction) CollectOutcomeHints(ctx context.Context) *protocol.OutcomeHints {
-	return t.client.Outcomes.CollectHints(ctx, t.ReadTS())
+// requestRows asks the other replicas too if the batch's store stalls.
+func (t *Transaction) requestRows(ctx context.Context, batch routing.SpanBatch, request *protocol.RowsRequest) (*protocol.RowsResponse, error) {
+	if t.ReplicaRead != protocol.ReplicaRead_REPLICA_READ_ANY {
+		return routing.Call(ctx, batch.Store, protocol.StoreReadRows, request)
+	}
+	return routing.ReplicaRace[protocol.RowsResponse]{
+		Store:       batch.Store,
+		ListRegions: func() []*routing.Region { return t.client.router.Snapshot().ListRegions(batch.Spans) },
+		Call: func(ctx context.Context, store *routing.Store, _ bool) (*protocol.RowsResponse, error) {
+			return routing.Call(ctx, store, protocol.StoreReadRows, request)
+		},
+		IsComplete: func(response *protocol.RowsResponse) bool { return response.Rejection == nil },
+	}.Run(ctx)
 }
 
 // chargeRead adds the size of a response to memory, which may be nil.

@@ -82,7 +82,6 @@ func (g *gather) newRequest(group routing.SpanGroup, mayDecline bool) (request *
 		MayDecline:       mayDecline,
 		PageSize:         pageSize,
 		HasLargeOutput:   g.hasLargeOutput.Load(),
-		OutcomeHints:     g.outcomeHints.Load(),
 	}
 	if g.exchangeID != 0 && g.minRetainedSize <= pageSize {
 		request.PageSize = retainedPageSize
