@@ -21,6 +21,7 @@ One file for each key decision, with its options, figures and failures. An entry
 ## Commits and locks
 
 - [Advisory locks](advisory-locks.md)
+- [Foreign keys that do not serialize on a parent row](foreign-keys.md)
 - [Batches whose members fail alone](batches.md)
 - [Two stalls of commits, and faults on the commit paths of large clusters](commit-stalls.md)
 - [Group commit, and what a transfer costs](group-commit.md)

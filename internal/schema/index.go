@@ -16,6 +16,9 @@ const (
 	OriginUniqueConstraint
 	// OriginPrimaryKey is a primary key that was added to a table with a hidden key.
 	OriginPrimaryKey
+	// OriginReferencedKey repeats a primary key to which a foreign key refers. Clients and queries do not see it.
+	// Checks lock its entries, which no update of the other columns touches.
+	OriginReferencedKey
 )
 
 // Index is a secondary index, stored under its own key prefix.

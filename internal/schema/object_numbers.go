@@ -12,7 +12,7 @@ const (
 	MaxCheckNumber = 120
 )
 
-// AssignObjectNumbers numbers the indexes and checks that have no number, in order. The result depends only on t.
+// AssignObjectNumbers numbers the indexes, checks and foreign keys that have no number, in order. The result depends only on t.
 func (t *Table) AssignObjectNumbers() {
 	var indexNumbers, checkNumbers []*ObjectNumber
 	for i := range t.Indexes {
@@ -20,6 +20,9 @@ func (t *Table) AssignObjectNumbers() {
 	}
 	for i := range t.Checks {
 		checkNumbers = append(checkNumbers, &t.Checks[i].Number)
+	}
+	for i := range t.ForeignKeys {
+		checkNumbers = append(checkNumbers, &t.ForeignKeys[i].Number)
 	}
 	assignNumbers(indexNumbers, &t.LastIndexNumber, MaxIndexNumber)
 	assignNumbers(checkNumbers, &t.LastCheckNumber, MaxCheckNumber)

@@ -57,7 +57,7 @@ type Column struct {
 
 // IsConstraintNamed reports whether the index belongs to the constraint called name.
 func (i Index) IsConstraintNamed(name string) bool {
-	return i.Name == name && i.Origin != OriginCreateIndex
+	return i.Name == name && i.Origin != OriginCreateIndex && !i.IsReferencedKey()
 }
 
 // Check is a CHECK constraint.
@@ -91,6 +91,7 @@ type Table struct {
 	PrimaryKeyName string
 	Checks         []Check
 	Indexes        []Index
+	ForeignKeys    []ForeignKey `cbor:",omitempty"`
 	// LastColumnID is the highest ID ever assigned, dropped columns included.
 	LastColumnID ColumnID
 	// FormerHiddenIDs has the hidden keys that a primary key has replaced.
@@ -161,6 +162,7 @@ func (t *Table) Clone() *Table {
 	clone.Columns = slices.Clone(t.Columns)
 	clone.PrimaryKey = slices.Clone(t.PrimaryKey)
 	clone.Checks = slices.Clone(t.Checks)
+	clone.ForeignKeys = slices.Clone(t.ForeignKeys)
 	clone.Indexes = slices.Clone(t.Indexes)
 	for i := range clone.Indexes {
 		index := &clone.Indexes[i]

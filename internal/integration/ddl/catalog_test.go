@@ -107,7 +107,7 @@ func TestSequenceValuesAreUniqueAcrossGateways(t *testing.T) {
 func TestUnsupportedStatementsAreNamed(t *testing.T) {
 	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
 		for sql, construct := range map[string]string{
-			"CREATE TABLE t (a int REFERENCES accounts)":   "FOREIGN KEY",
+			"CREATE TABLE t (a int UNIQUE DEFERRABLE)":     "DEFERRABLE",
 			"CREATE UNLOGGED TABLE t (a int)":              "UNLOGGED",
 			"CREATE TABLE t (a int) PARTITION BY HASH (a)": "PARTITION",
 			"create extension other":                       "CREATE EXTENSION",

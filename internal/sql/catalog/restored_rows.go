@@ -49,6 +49,9 @@ func (r *Restoration) translateTable(old *schema.Table) *schema.Table {
 		table.PartitionOf = new(*old.PartitionOf)
 		table.PartitionOf.ParentID = r.newIDs[old.PartitionOf.ParentID]
 	}
+	for i, key := range table.ForeignKeys {
+		table.ForeignKeys[i].ParentID = r.newIDs[key.ParentID]
+	}
 	for i := range table.Indexes {
 		table.Indexes[i].ID = r.newIDs[table.Indexes[i].ID]
 	}

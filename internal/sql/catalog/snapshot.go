@@ -22,6 +22,8 @@ type Snapshot struct {
 	base *Snapshot
 	// partitioned caches GetPartitioned, by the relation ID.
 	partitioned sync.Map
+	// foreignKeys caches ListForeignKeys.
+	foreignKeys foreignKeyCache
 }
 
 // qualifiedName has no schemaName for a schema.
@@ -71,7 +73,7 @@ func (s *Snapshot) ListUserTypes() []*Relation {
 func (s *Snapshot) FindIndexOwner(schemaName, name string) *Relation {
 	for _, relation := range s.byID {
 		if table := relation.Table; table != nil && name != "" && relation.Schema == schemaName &&
-			(table.PrimaryKeyName == name || slices.ContainsFunc(table.Indexes, func(index schema.Index) bool { return index.Name == name })) {
+			(table.PrimaryKeyName == name || slices.ContainsFunc(table.Indexes, func(index schema.Index) bool { return index.Name == name && !index.IsReferencedKey() })) {
 			return relation
 		}
 	}

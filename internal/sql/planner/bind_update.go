@@ -72,7 +72,7 @@ func (b *binder) matchIncrements(write *Write) []Increment {
 	var increments []Increment
 	computed := must(BindComputedValues(write.Table))
 	for i, ordinal := range write.AssignedColumns {
-		isConstrained := write.Table.IsKeyColumn(ordinal) || ordinal == write.Table.GetPartitionKeyOrdinal() || computed.ReadsColumn(ordinal) ||
+		isConstrained := write.Table.IsKeyColumn(ordinal) || ordinal == write.Table.GetPartitionKeyOrdinal() || computed.ReadsColumn(ordinal) || write.Table.IsForeignKeyColumn(ordinal) ||
 			slices.ContainsFunc(write.Table.Indexes, func(index schema.Index) bool { return index.StoresColumn(ordinal) })
 		increment, matches := b.matchIncrement(ordinal, write.Table.Columns[ordinal].Type, write.Point.Values[i])
 		if isConstrained || !matches {

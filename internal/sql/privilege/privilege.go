@@ -9,7 +9,7 @@ import (
 // Set is a set of privileges. The catalog stores its bits.
 type Set uint16
 
-// The privileges, in the order in which PostgreSQL prints them. References and Trigger permit nothing.
+// The privileges, in the order in which PostgreSQL prints them. Trigger permits nothing.
 const (
 	Insert Set = 1 << iota
 	Select

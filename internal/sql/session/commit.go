@@ -48,6 +48,9 @@ func (s *Session) commitWrites(ctx context.Context) error {
 	if err := s.checkCommitFault(s.settings); err != nil {
 		return err
 	}
+	if err := s.finishForeignKeys(ctx); err != nil {
+		return err
+	}
 	t.buffer.Transaction.CommitFault, t.buffer.Transaction.FailsOnRowLock = s.settings.CommitFault, t.buffer.DefersChecks && t.canRerunUnnoticed() || s.isReplica
 	commitTransaction := s.commitRows
 	if t.snapshot.HasUncommittedChanges() {

@@ -14,6 +14,7 @@ import (
 
 // savepoint is the state that ROLLBACK TO restores.
 type savepoint struct {
+	foreignKeys               foreignKeyState
 	name                      string
 	settings, sessionSettings *settings.Values
 	writes                    txn.Savepoint
@@ -97,7 +98,7 @@ func (s *Session) addSavepoint(name string) error {
 	if len(t.savepoints) >= maxNamedObjectCount {
 		return sqlerror.New(sqlerror.ProgramLimitExceeded, "a transaction can have at most %d savepoints", maxNamedObjectCount)
 	}
-	added := savepoint{name: name, settings: s.settings, sessionSettings: t.sessionSettings, portalCount: t.portalCount, advisoryCallCount: t.advisoryCallCount}
+	added := savepoint{name: name, settings: s.settings, sessionSettings: t.sessionSettings, portalCount: t.portalCount, advisoryCallCount: t.advisoryCallCount, foreignKeys: t.foreignKeys}
 	if t.snapshot != nil {
 		added.writes, added.writtenTableCount = t.buffer.Transaction.Savepoint(), len(t.writtenTables)
 		added.tableLockMark = s.tableLocks.MarkLocks()
@@ -149,7 +150,7 @@ func (s *Session) rollBackToSavepoint(name string) error {
 		// The setting can only change before the first query, so every read and write followed the savepoint.
 		t.releaseSnapshot()
 	}
-	t.state, s.settings, t.sessionSettings = stateExplicit, target.settings, target.sessionSettings
+	t.state, s.settings, t.sessionSettings, t.foreignKeys = stateExplicit, target.settings, target.sessionSettings, target.foreignKeys
 	// The client may have acted on what the undone statements told it.
 	t.forbidRerun()
 	if t.snapshot != nil {

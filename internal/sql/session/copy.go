@@ -145,6 +145,9 @@ func (x *execution) copyFrom(node *pg.CopyStmt) (int64, error) {
 		loader.lines = &copyLines{layout: loader.layout, seed: maphash.MakeSeed()}
 		t.lastCopy = loader.lines
 	}
+	if err := x.trackChanges(&loader.writer); err != nil {
+		return 0, err
+	}
 	x.session.writeResources.BeginStream()
 	source, err := x.writer.BeginCopyIn(loader.layout.Format == copyformat.Binary, len(loader.ordinals))
 	if err != nil {
@@ -154,6 +157,9 @@ func (x *execution) copyFrom(node *pg.CopyStmt) (int64, error) {
 	defer loader.writer.Close()
 	loader.writer.StagingThreshold, loader.writer.Lines = x.settings.StagingThreshold, &dml.Lines{AnnotateError: loader.layout.AnnotateError}
 	err = loader.load(x.ctx, copyformat.NewReader(loader.layout, countingReader{source, &loader.progress}))
+	if err == nil {
+		err = x.enforceForeignKeys()
+	}
 	return loader.writer.RowCount, err
 }
 
@@ -168,7 +174,7 @@ func (x *execution) newCopyLoader(node *pg.CopyStmt) (*copyLoader, error) {
 	if err := x.requirePrivileges(requirement{relation: relation, privileges: privilege.Insert}); err != nil {
 		return nil, err
 	}
-	if isOutdated, err := x.admitStatement([]*catalog.Relation{relation}, []keys.TableID{relation.ID}, x.session.getWaitLimit()); err != nil {
+	if isOutdated, err := x.admitWithRelated([]*catalog.Relation{relation}, []keys.TableID{relation.ID}, x.snapshot.ListRelatedTables(relation, false)); err != nil {
 		return nil, err
 	} else if isOutdated {
 		return x.newCopyLoader(node)

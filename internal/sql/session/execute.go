@@ -13,6 +13,7 @@ import (
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/planner"
 	"tessel/internal/sql/session/dml"
+	"tessel/internal/sql/session/foreignkey"
 	"tessel/internal/sqlerror"
 	"tessel/internal/subscription"
 	"tessel/internal/types"
@@ -65,6 +66,11 @@ type execution struct {
 	repeatedValues []drawnValue
 	// currentCatalog caches the catalog of getCurrentSequence. Session.mu guards it.
 	currentCatalog *catalog.Snapshot
+	// changes has the writes whose foreign keys are not enforced yet. With isNested, the outer statement enforces them.
+	changes  []*foreignkey.Changes
+	isNested bool
+	// isRewrite is set while the statement copies the rows of a table.
+	isRewrite bool
 }
 
 // Execute runs requests in order. With isFinal, it then commits the implicit transaction. After an
@@ -156,6 +162,8 @@ func (s *Session) newExecution(ctx context.Context, inputs call, writer ResultWr
 func (x *execution) runStatement() (_ CommandTag, err error) {
 	defer x.returnSequenceValues()
 	defer x.closeSource()
+	x.session.foreignKeyMemory.Limit = x.settings.QueryMemoryLimit
+	defer x.session.releaseForeignKeyMemory()
 	defer func() { err = x.findEarlierViolation(err) }()
 	if err := x.checkCatalogUndisputed(); err != nil {
 		return CommandTag{}, err
@@ -169,6 +177,8 @@ func (x *execution) runStatement() (_ CommandTag, err error) {
 		return x.runSet(node.VariableSetStmt)
 	case *pg.Node_VariableShowStmt:
 		return CommandTag{Command: "SHOW"}, x.runShow(node.VariableShowStmt)
+	case *pg.Node_ConstraintsSetStmt:
+		return CommandTag{Command: "SET CONSTRAINTS"}, x.runSetConstraints(node.ConstraintsSetStmt)
 	case *pg.Node_DiscardStmt:
 		return x.runDiscard(node.DiscardStmt)
 	case *pg.Node_UnlistenStmt:

@@ -113,6 +113,9 @@ func (x *execution) runPlan(planned *cachedPlan, statistics *exec.Statistics) (t
 	} else {
 		tag, err = x.runSelect(planned, statistics)
 	}
+	if err == nil && !x.isNested {
+		err = x.enforceForeignKeys()
+	}
 	if err == nil || mayHideEarlierFailure(x.ctx, err) {
 		// A statement that locks rows takes later timestamps.
 		err = cmp.Or(x.checkTablesIntact(planned), x.session.transaction.buffer.CheckSnapshot(), err)
@@ -198,6 +201,9 @@ func (x *execution) runWrite(planned *cachedPlan, statistics *exec.Statistics) (
 	}
 	writer := x.newWriter(planned.Write, planned.target)
 	defer writer.Close()
+	if err := x.trackChanges(&writer); err != nil {
+		return tag, err
+	}
 	if writer.Emit = x.emitRows; planned.Write.Kind == planner.Insert && planned.Write.OnConflict == nil {
 		writer.StagingThreshold = x.settings.StagingThreshold
 	}

@@ -8,7 +8,8 @@ import (
 
 // rewriteTables runs the rewrites of a statement that has locked their tables. earlier is the catalog before it.
 func (x *execution) rewriteTables(earlier *catalog.Snapshot, rewrites []ddl.Rewrite) error {
-	defer func() { x.source = nil }()
+	x.isRewrite = true
+	defer func() { x.source, x.isRewrite = nil, false }()
 	for _, rewrite := range rewrites {
 		if err := x.Cluster().Catalog.CheckTableIntact(rewrite.Previous.Table); err != nil {
 			return err

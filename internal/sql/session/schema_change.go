@@ -71,12 +71,23 @@ func (x *execution) runDDL() (CommandTag, error) {
 		nodeName := strings.TrimPrefix(fmt.Sprintf("%T", statement.Node.Node), "*pg_query.Node_")
 		return CommandTag{}, sqlerror.Unsupported("%s", cmp.Or(strings.ToUpper(leadingKeywords.FindString(statement.Text)), nodeName))
 	}
+	// A deferred check that passes now does not keep the statement from changing its tables.
+	if err := x.checkAllDeferred(); err != nil && sqlerror.GetCode(err) != sqlerror.ForeignKeyViolation {
+		return CommandTag{}, err
+	}
+	var validated []*catalog.ForeignKey
 	var earlier *catalog.Snapshot
 	var executor *ddl.Executor
 	err := x.changeTables(command, func(editor *catalog.Editor) error {
 		earlier, executor = editor.Snapshot(), x.newDDLExecutor(x.ctx, editor)
-		return executor.Execute(x.ctx, statement.Statement)
+		if err := executor.Execute(x.ctx, statement.Statement); err != nil {
+			return err
+		}
+		return x.validateEnforcedKeys(earlier, executor.Validations, &validated)
 	})
+	if err == nil {
+		err = x.session.transaction.requireNoDeferredChecks()
+	}
 	if err == nil && len(executor.Rewrites) > 0 {
 		err = x.rewriteTables(earlier, executor.Rewrites)
 	}
@@ -85,6 +96,9 @@ func (x *execution) runDDL() (CommandTag, error) {
 	}
 	if err == nil {
 		err = x.validateChange(earlier)
+	}
+	if err == nil {
+		err = x.validateNewKeys(executor.Validations)
 	}
 	if err == nil {
 		err = x.editCatalogUnchecked(command, x.buildPending)

@@ -31,13 +31,17 @@ func (x *execution) needsNewSnapshot() bool {
 
 // advanceSnapshot moves the transaction to a snapshot with every write that was acknowledged before the statement.
 func (x *execution) advanceSnapshot() error {
-	s, t := x.session, &x.session.transaction
 	readTS, err := x.getStatementTimestamp()
 	if err != nil {
 		return err
 	}
-	readTS = max(readTS, t.buffer.Transaction.GetLockTS())
-	current, err := s.getCatalogAt(x.ctx, readTS)
+	return x.session.moveSnapshot(x.ctx, max(readTS, x.session.transaction.buffer.Transaction.GetLockTS()))
+}
+
+// moveSnapshot makes the transaction read its rows and its catalog at readTS.
+func (s *Session) moveSnapshot(ctx context.Context, readTS protocol.Timestamp) error {
+	t := &s.transaction
+	current, err := s.getCatalogAt(ctx, readTS)
 	if err == nil {
 		t.buffer.AdvanceSnapshot(readTS)
 		t.snapshot, s.lastReadTS = current, readTS

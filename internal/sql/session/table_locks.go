@@ -25,14 +25,22 @@ func (s *Session) getWaitLimit() tablelock.WaitLimit {
 
 // admitPlan is admitStatement for planned.
 func (x *execution) admitPlan(planned *cachedPlan) (isOutdated bool, err error) {
-	var targets []*catalog.Relation
+	var targets, related []*catalog.Relation
 	if planned.target != nil {
-		targets = append(targets, planned.target)
+		targets, related = append(targets, planned.target), x.listRelatedTables(planned.target, planned.Write)
 	}
 	for _, lock := range planned.ListLocks() {
 		targets = append(targets, x.snapshot.LookupTable(lock.Table))
 	}
-	return x.admitStatement(targets, planned.tableIDs, x.session.getWaitLimit())
+	return x.admitWithRelated(targets, planned.tableIDs, related)
+}
+
+// admitWithRelated is admitStatement for a statement whose foreign keys also lock or write rows of related.
+func (x *execution) admitWithRelated(targets []*catalog.Relation, tableIDs []keys.TableID, related []*catalog.Relation) (isOutdated bool, err error) {
+	for _, table := range related {
+		targets, tableIDs = append(targets, table), append(slices.Clip(tableIDs), table.ID)
+	}
+	return x.admitStatement(targets, tableIDs, x.session.getWaitLimit())
 }
 
 // admitStatement precedes a statement that writes or locks rows of targets, and uses the tables with the relation IDs tableIDs.

@@ -62,6 +62,7 @@ type transaction struct {
 	// tableReads must have the same data when the transaction commits. See recordRewrite for rewrittenIDs.
 	tableReads   []tablelock.TableRead
 	rewrittenIDs []keys.TableID
+	foreignKeys  foreignKeyState
 
 	// initial is the state before the first snapshot, and log holds the statements since then, unless isRerunForbidden.
 	initial          *initialState
@@ -104,6 +105,7 @@ func (s *Session) endTransaction(isCommitted bool) {
 	s.closePortals()
 	s.DiscardSpareSnapshot()
 	t.releaseSnapshot()
+	s.releaseForeignKeyMemory()
 	s.tableLocks.EndTransaction()
 	s.advisoryLocks.ReleaseTransactionLocks(0)
 	s.settings = t.initialSettings
@@ -116,6 +118,7 @@ func (s *Session) endTransaction(isCommitted bool) {
 
 func (t *transaction) releaseSnapshot() {
 	t.newConstraints, t.restartCatalog, t.rewrittenIDs = nil, nil, nil
+	t.foreignKeys = foreignKeyState{modes: t.foreignKeys.modes}
 	t.buffer.Close()
 	t.snapshot, t.firstCatalog, t.writtenTables, t.tableReads, t.isProvisional = nil, nil, nil, nil, false
 }

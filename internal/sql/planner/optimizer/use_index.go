@@ -74,7 +74,7 @@ func (l *lowering) listIndexScans(node *logical.Node, conditions []*expr.Expr, n
 			}
 		}
 		isUnproven := func(conjunct *expr.Expr) bool { return !isImplied(conjunct, conditions) }
-		if index := &operator.Table.Indexes[i]; !index.IsBuilding && !index.IsDamaged && !slices.ContainsFunc(expressions.Predicate.Conjuncts(), isUnproven) {
+		if index := &operator.Table.Indexes[i]; !index.IsBuilding && !index.IsDamaged && !index.IsReferencedKey() && !slices.ContainsFunc(expressions.Predicate.Conjuncts(), isUnproven) {
 			scans = append(scans, l.newIndexScan(node, i, expressions, conditions, needed))
 		}
 	}

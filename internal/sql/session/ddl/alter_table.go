@@ -60,7 +60,7 @@ func (e *Executor) alterTable(ctx context.Context, statement *pg.AlterTableStmt)
 		return sqlerror.Unsupported("ALTER %s", formatEnum(statement.Objtype.String(), "OBJECT_"))
 	}
 	earlier := e.Editor.Snapshot()
-	commands, change := slices.Clone(statement.Cmds), rowChange{}
+	commands, change := slices.Clone(statement.Cmds), rowChange{actionCount: len(statement.Cmds)}
 	relation := e.Path.Lookup(earlier, statement.Relation.Schemaname, statement.Relation.Relname)
 	if relation != nil && relation.Table != nil && !dropsMissingObject(relation.Table, commands) {
 		slices.SortStableFunc(commands, func(a, b *pg.Node) int {
@@ -108,7 +108,7 @@ func getPass(command *pg.AlterTableCmd) int {
 		return addColumnPass
 	case len(command.Def.GetConstraint().GetKeys()) > 0:
 		return addKeyPass
-	case action == pg.AlterTableType_AT_SetNotNull || command.Def != nil:
+	case action == pg.AlterTableType_AT_SetNotNull || action == pg.AlterTableType_AT_ValidateConstraint || command.Def != nil:
 		return lastPass
 	default:
 		return dropPass
@@ -151,6 +151,8 @@ func (b *tableBuilder) applyCommand(ctx context.Context, command *pg.AlterTableC
 		return b.setOptions(ctx, command)
 	case pg.AlterTableType_AT_AddIdentity:
 		return b.addIdentity(ctx, command.Name, command.Def.GetConstraint())
+	case pg.AlterTableType_AT_ValidateConstraint:
+		return b.validateConstraint(command.Name, b.rowChange.actionCount == 1)
 	case pg.AlterTableType_AT_DropConstraint:
 		return b.dropConstraint(command.Name, command.MissingOk)
 	case pg.AlterTableType_AT_DropColumn, pg.AlterTableType_AT_ColumnDefault, pg.AlterTableType_AT_SetNotNull, pg.AlterTableType_AT_DropNotNull:
@@ -298,6 +300,7 @@ func (b *tableBuilder) dropConstraint(name string, ifExists bool) error {
 		return b.skipOrFail(ifExists, sqlerror.New(sqlerror.UndefinedObject, "constraint %q of relation %q does not exist", name, b.table.Name))
 	}
 	b.removeCheck(name)
+	b.removeForeignKey(name)
 	b.table.Indexes = slices.DeleteFunc(b.table.Indexes, func(index schema.Index) bool { return index.IsConstraintNamed(name) })
 	return nil
 }

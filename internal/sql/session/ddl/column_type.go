@@ -65,6 +65,9 @@ func (b *tableBuilder) changeColumnType(name string, definition *pg.ColumnDef) e
 			return sqlerror.New(sqlerror.FeatureNotSupported, "cannot alter type of column %q, which view %s uses", name, relation.FormatName())
 		}
 	}
+	if conversion != nil || !previous.Type.IsInteger() || !column.Type.IsInteger() {
+		b.revalidateForeignKeys(column.ID)
+	}
 	if conversion != nil {
 		if err := planner.CheckConversion(b.Catalog, b.rowChange.previous, conversion); err != nil {
 			return err

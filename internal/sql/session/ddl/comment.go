@@ -83,6 +83,9 @@ func (b *tableBuilder) removeOrphanedComments() {
 	for _, check := range b.table.Checks {
 		keys = append(keys, catalog.FormatPartKey("constraint", check.Name))
 	}
+	for _, key := range b.table.ForeignKeys {
+		keys = append(keys, catalog.FormatPartKey("constraint", key.Name))
+	}
 	b.relation.Comments = maps.Clone(b.relation.Comments)
 	maps.DeleteFunc(b.relation.Comments, func(key, _ string) bool { return !slices.Contains(keys, key) })
 }

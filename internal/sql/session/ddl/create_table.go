@@ -38,6 +38,8 @@ type tableBuilder struct {
 	mayHaveRows bool
 	// declaredKeys holds the key constraints of a CREATE TABLE until it has all its columns.
 	declaredKeys []keyConstraint
+	// declaredForeignKeys are added by finish.
+	declaredForeignKeys []declaredForeignKey
 	// rowChange is nil except in ALTER TABLE.
 	rowChange *rowChange
 }
@@ -83,6 +85,11 @@ func (b *tableBuilder) finish() error {
 			Name: name, Type: types.Int8, NotNull: true, IsHidden: true, Default: RowIDFunction + "()",
 		})}
 	}
+	for _, declared := range b.declaredForeignKeys {
+		if err := cmp.Or(b.checkLimits(), b.addForeignKey(declared)); err != nil {
+			return err
+		}
+	}
 	if err := cmp.Or(b.checkLimits(), b.finishPartitioned()); err != nil {
 		return err
 	}
@@ -101,8 +108,8 @@ func (b *tableBuilder) checkLimits() error {
 	if b.table.LastColumnID > schema.MaxColumnID {
 		return sqlerror.New(sqlerror.TooManyColumns, "tables can have at most %d columns", schema.MaxColumnID)
 	}
-	if len(b.table.Checks) > MaxCheckCount {
-		return sqlerror.New(sqlerror.ProgramLimitExceeded, "a table can have at most %d CHECK constraints", MaxCheckCount)
+	if len(b.table.Checks)+len(b.table.ForeignKeys) > MaxCheckCount {
+		return sqlerror.New(sqlerror.ProgramLimitExceeded, "a table can have at most %d CHECK constraints and foreign keys", MaxCheckCount)
 	}
 	return nil
 }
@@ -261,8 +268,14 @@ func (b *tableBuilder) addColumn(ctx context.Context, definition *pg.ColumnDef) 
 			return err
 		}
 	}
+	followsForeignKey := false
 	for _, node := range definition.Constraints {
-		if err := b.addColumnConstraint(ctx, column, node.GetConstraint()); err != nil {
+		constraint := node.GetConstraint()
+		if followsForeignKey && b.applyTiming(constraint.Contype) {
+			continue
+		}
+		followsForeignKey = constraint.Contype == pg.ConstrType_CONSTR_FOREIGN || followsForeignKey && constraint.Contype == pg.ConstrType_CONSTR_ATTR_IMMEDIATE
+		if err := b.addColumnConstraint(ctx, column, constraint); err != nil {
 			return err
 		}
 	}
@@ -301,8 +314,12 @@ func (b *tableBuilder) addConstraint(ctx context.Context, constraint *pg.Constra
 	if err := cmp.Or(b.checkLimits(), context.Cause(ctx)); err != nil {
 		return err
 	}
+	if constraint.Contype == pg.ConstrType_CONSTR_FOREIGN {
+		b.declareForeignKey(constraint, columnNames)
+		return nil
+	}
 	if constraint.Deferrable || constraint.NullsNotDistinct || constraint.SkipValidation {
-		return sqlerror.Unsupported("DEFERRABLE, NULLS NOT DISTINCT or NOT VALID in a constraint")
+		return sqlerror.Unsupported("DEFERRABLE, NULLS NOT DISTINCT or NOT VALID in a constraint other than a foreign key")
 	}
 	if err := checkStorageOptions(constraint.Options, constraint.Indexspace, ""); err != nil {
 		return err
@@ -317,8 +334,6 @@ func (b *tableBuilder) addConstraint(ctx context.Context, constraint *pg.Constra
 		return b.addCheck(constraint)
 	case pg.ConstrType_CONSTR_ATTR_NOT_DEFERRABLE, pg.ConstrType_CONSTR_ATTR_IMMEDIATE:
 		return nil
-	case pg.ConstrType_CONSTR_FOREIGN:
-		return sqlerror.Unsupported("FOREIGN KEY")
 	default:
 		return sqlerror.Unsupported("the constraint %s", strings.TrimPrefix(formatEnum(constraint.Contype.String(), "CONSTR_"), "ATTR "))
 	}

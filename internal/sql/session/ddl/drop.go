@@ -59,6 +59,9 @@ func (e *Executor) DropRelations(ctx context.Context, relations []*catalog.Relat
 			return err
 		}
 	}
+	if err := e.reconcileForeignKeys(ctx, cascade); err != nil {
+		return err
+	}
 	if err := e.checkDroppedTypes(dropped); err != nil {
 		return err
 	}
@@ -67,6 +70,7 @@ func (e *Executor) DropRelations(ctx context.Context, relations []*catalog.Relat
 
 // truncateTables moves each table to a new key prefix. Older snapshots keep reading the old one.
 func (e *Executor) truncateTables(ctx context.Context, statement *pg.TruncateStmt) error {
+	var named []*catalog.Relation
 	for _, node := range statement.Relations {
 		relation, err := LookupRelation(e.Editor.Snapshot(), e.Path, node.GetRangeVar(), "table")
 		if err == nil && statement.RestartSeqs {
@@ -78,13 +82,18 @@ func (e *Executor) truncateTables(ctx context.Context, statement *pg.TruncateStm
 		if relation.IsPartitioned() && !node.GetRangeVar().Inh {
 			return sqlerror.New(sqlerror.WrongObjectType, "cannot truncate only a partitioned table")
 		}
-		for _, table := range e.Editor.Snapshot().AddPartitions([]*catalog.Relation{relation}) {
-			if err := e.truncateTable(ctx, table, statement.RestartSeqs); err != nil {
-				return err
-			}
+		named = append(named, relation)
+	}
+	tables, err := e.addReferringTables(e.Editor.Snapshot().AddPartitions(named), statement.Behavior == pg.DropBehavior_DROP_CASCADE)
+	for i := 0; i < len(tables) && err == nil; i++ {
+		if statement.RestartSeqs && tables[i].Table.PartitionOf == nil {
+			err = e.requireOwner(tables[i])
+		}
+		if err == nil {
+			err = e.truncateTable(ctx, e.Editor.Snapshot().LookupID(tables[i].ID), statement.RestartSeqs)
 		}
 	}
-	return nil
+	return err
 }
 
 func (e *Executor) truncateTable(ctx context.Context, relation *catalog.Relation, restartsSequences bool) error {

@@ -7,11 +7,13 @@ package ddl
 
 import (
 	"context"
+	"slices"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tessel/internal/expr"
+	"tessel/internal/keys"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/parser"
 	"tessel/internal/sql/planner"
@@ -40,6 +42,10 @@ type Executor struct {
 	Rewrites []Rewrite
 	// BoundChecks is a result of Execute, which the caller passes to Builder.ValidateBounds.
 	BoundChecks []BoundCheck
+	// Validations is a result of Execute, which the caller runs.
+	Validations []Validation
+	// newParentIDs has the tables that need a new version because of a foreign key of another table.
+	newParentIDs []keys.TableID
 	// isOnly is set if the statement names its table with ONLY.
 	isOnly bool
 }
@@ -117,6 +123,17 @@ func formatEnum(name, prefix string) string {
 // Execute runs parsed, for which GetCommand is not "".
 func (e *Executor) Execute(ctx context.Context, parsed parser.Statement) error {
 	e.excerpter = parser.NewExcerpter(parsed)
+	if err := e.executeStatement(ctx, parsed); err != nil {
+		return err
+	}
+	cascade := parsed.Node.GetDropStmt().GetBehavior() == pg.DropBehavior_DROP_CASCADE ||
+		slices.ContainsFunc(parsed.Node.GetAlterTableStmt().GetCmds(), func(command *pg.Node) bool {
+			return command.GetAlterTableCmd().Behavior == pg.DropBehavior_DROP_CASCADE
+		})
+	return e.reconcileForeignKeys(ctx, cascade)
+}
+
+func (e *Executor) executeStatement(ctx context.Context, parsed parser.Statement) error {
 	switch statement := parsed.Node.Node.(type) {
 	case *pg.Node_CreateStmt:
 		return e.createTable(ctx, statement.CreateStmt)

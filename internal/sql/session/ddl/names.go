@@ -39,7 +39,7 @@ func chooseName(tableName string, columnNames []string, suffix string, isTaken f
 
 // hasConstraint reports whether table has a constraint called name. An index from CREATE INDEX is none.
 func hasConstraint(table *schema.Table, name string) bool {
-	return name == table.PrimaryKeyName ||
+	return name == table.PrimaryKeyName || table.FindForeignKey(name) >= 0 ||
 		slices.ContainsFunc(table.Checks, func(check schema.Check) bool { return check.Name == name }) ||
 		slices.ContainsFunc(table.Indexes, func(index schema.Index) bool { return index.IsConstraintNamed(name) })
 }

@@ -91,6 +91,9 @@ func findPendingSince(earlier *catalog.Snapshot, relation *catalog.Relation) *Pe
 // one table. They can then commit before their build, because a failure can undo them.
 func CanBuildOnline(snapshot *catalog.Snapshot) bool {
 	all := ListPending(snapshot)
+	if len(all) == 1 && !snapshot.IsNewTable(all[0].Relation) && len(all[0].Checks) == 0 && len(all[0].Indexes) == 1 && all[0].Indexes[0].IsReferencedKey() {
+		return true // Foreign keys work without that index, so nothing has to be undone.
+	}
 	if len(all) != 1 || snapshot.IsNewTable(all[0].Relation) || !snapshot.ChangesOnly(all[0].Relation.ID) {
 		return false
 	}
@@ -101,12 +104,12 @@ func CanBuildOnline(snapshot *catalog.Snapshot) bool {
 		slices.EqualFunc(undone.Indexes, committed.Indexes, func(a, b schema.Index) bool {
 			return a.ID == b.ID && a.Name == b.Name && a.Origin == b.Origin && a.ParentNumber == b.ParentNumber
 		}) &&
-		reflect.DeepEqual(undone.PartitionOf, committed.PartitionOf)
+		reflect.DeepEqual(undone.ForeignKeys, committed.ForeignKeys) && reflect.DeepEqual(undone.PartitionOf, committed.PartitionOf)
 }
 
 // CanBeViolated reports whether existing rows can make the build fail.
 func (p Pending) CanBeViolated() bool {
-	return len(p.Checks) > 0 || slices.ContainsFunc(p.Indexes, func(index schema.Index) bool { return index.IsUnique })
+	return len(p.Checks) > 0 || slices.ContainsFunc(p.Indexes, func(index schema.Index) bool { return index.IsUnique && !index.IsReferencedKey() })
 }
 
 var errChangedDuringBuild = sqlerror.New(sqlerror.ObjectNotInPrerequisiteState,

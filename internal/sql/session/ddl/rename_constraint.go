@@ -49,15 +49,19 @@ func (b *tableBuilder) renameConstraint(oldName, newName string) error {
 	switch {
 	case !hasConstraint(b.table, oldName):
 		return sqlerror.New(sqlerror.UndefinedObject, "constraint %q for table %q does not exist", oldName, b.table.Name)
-	case position < 0:
+	case position < 0 && b.table.FindForeignKey(oldName) < 0:
 		return b.renameIndex(oldName, newName)
-	case b.table.Checks[position].IsValidating:
+	case position >= 0 && b.table.Checks[position].IsValidating:
 		return sqlerror.Unsupported("renaming the constraint %q while it is being validated", oldName)
 	}
 	if err := b.checkNewConstraintName(newName); err != nil {
 		return err
 	}
 	b.moveComment("constraint", oldName, newName)
+	if position < 0 {
+		b.table.ForeignKeys[b.table.FindForeignKey(oldName)].Name = newName
+		return nil
+	}
 	b.table.Checks[position].Name = newName
 	b.previous = b.table.Clone() // The expression is stored SQL, under any name.
 	return nil

@@ -27,6 +27,7 @@ type rowChange struct {
 	// previous is the table before the statement.
 	previous     *schema.Table
 	needsRewrite bool
+	actionCount  int
 	// values has, by ID, the expressions over the previous row for the new and the converted columns. A column with nil takes its default.
 	values map[schema.ColumnID]*pg.Node
 }

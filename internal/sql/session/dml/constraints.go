@@ -84,7 +84,7 @@ func (w *Writer) addRowDetail(violation *sqlerror.Error, table *catalog.Relation
 func NewUniqueViolation(relation *catalog.Relation, key keys.Key) *sqlerror.Error {
 	table := relation.Table
 	index := &schema.Index{Name: table.PrimaryKeyName, Columns: table.PrimaryKey}
-	if codec := relation.FindIndex(keys.DecodeTableID(key)); codec != nil {
+	if codec := relation.FindIndex(keys.DecodeTableID(key)); codec != nil && !codec.Index.IsReferencedKey() {
 		index = codec.Index
 	}
 	violation := sqlerror.New(sqlerror.UniqueViolation, "duplicate key value violates unique constraint %q", index.Name)

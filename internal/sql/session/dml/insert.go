@@ -131,7 +131,7 @@ func (w *Writer) insertRow(ctx context.Context, row []types.Datum) error {
 	if err := w.insertEntries(ctx, row); err != nil {
 		return err
 	}
-	return w.countRow(row)
+	return w.countRow(nil, row)
 }
 
 // insertUnique writes a row or an index entry whose key must be unused.

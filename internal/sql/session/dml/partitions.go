@@ -151,7 +151,7 @@ func (w *Writer) moveToPartition(oldRow, newRow []types.Datum) error {
 	if err := w.Buffer.beginWrite(oldKey).MoveAway(oldKey); err != nil {
 		return err
 	}
-	return w.countRow(newRow)
+	return w.countRow(oldRow, newRow)
 }
 
 // findStoredTable returns the table that has the key prefix id, for its rows or an index.

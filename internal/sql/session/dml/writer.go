@@ -37,6 +37,8 @@ type Writer struct {
 	CanRead func() bool
 	// Emit receives the rows of RETURNING.
 	Emit func(*vector.Batch) error
+	// RecordChange, unless nil, receives each written row. oldRow is nil for an insert, and newRow for a deletion.
+	RecordChange func(oldRow, newRow []types.Datum) error
 	// RowCount is the number of rows written so far.
 	RowCount int64
 	// ChangedRows holds the newest versions of the query's rows that have changed since the snapshot. The caller
@@ -215,7 +217,7 @@ func (w *Writer) deleteRow(row []types.Datum) error {
 	if err := w.deleteEntries(row); err != nil {
 		return err
 	}
-	return w.countRow(row)
+	return w.countRow(row, nil)
 }
 
 func (w *Writer) updateRow(oldRow, newRow []types.Datum) (err error) {
@@ -243,7 +245,7 @@ func (w *Writer) updateRow(oldRow, newRow []types.Datum) (err error) {
 	if err := w.updateEntries(oldRow, newRow); err != nil {
 		return err
 	}
-	return w.countRow(newRow)
+	return w.countRow(oldRow, newRow)
 }
 
 // moveRow deletes oldKey, and keeps w.key and w.value for Finish.
@@ -255,8 +257,16 @@ func (w *Writer) moveRow(oldKey keys.Key) error {
 }
 
 // countRow counts a written row and adds it to the result of RETURNING.
-func (w *Writer) countRow(row []types.Datum) error {
-	w.RowCount++
+func (w *Writer) countRow(oldRow, newRow []types.Datum) error {
+	if w.RowCount++; w.RecordChange != nil {
+		if err := w.RecordChange(oldRow, newRow); err != nil {
+			return err
+		}
+	}
+	row := newRow
+	if row == nil {
+		row = oldRow
+	}
 	if err := w.Buffer.chargeMemory(w.deferredBytes + w.staging.EstimateMemory()); err != nil || w.Write.Returning == nil {
 		return err
 	}

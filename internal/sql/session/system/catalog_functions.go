@@ -144,7 +144,7 @@ func getIndexDefinition(state State, arguments []types.Datum) (any, error) {
 func getConstraintDefinition(state State, arguments []types.Datum) (any, error) {
 	var candidates []constraint
 	if relation := findOwner(state, arguments[0].Int()); relation != nil && relation.Table != nil {
-		candidates = listConstraints(describeRelation(state, qualifyTable(state, relation))[0])
+		candidates = listConstraints(state, describeRelation(state, qualifyTable(state, relation))[0])
 	} else if relation := findTypeOwner(state, arguments[0].Int()); relation != nil {
 		candidates = listDomainConstraints(state, relation)
 	}

@@ -159,6 +159,8 @@ func describeClass(state State, described class) []row {
 	switch described.kind {
 	case "r":
 		values["relam"], values["relhasindex"], values["relchecks"] = heapOID, len(listIndexes(described)) > 0, len(described.table.Checks)
+		// Clients look for foreign keys only in tables with triggers, by which PostgreSQL enforces them.
+		values["relhastriggers"] = described.relation != nil && len(state.Snapshot().ListForeignKeys(described.relation.ID)) > 0
 	case "i":
 		values["relam"] = btreeOID
 	}
@@ -273,7 +275,7 @@ func describeIndexes(_ State, table class) (rows []row) {
 }
 
 func describeConstraints(state State, table class) (rows []row) {
-	for _, described := range listConstraints(table) {
+	for _, described := range listConstraints(state, table) {
 		values := row{"oid": described.oid, "conname": described.name, "contype": strings.ToLower(described.keywords[:1]),
 			"connamespace": getSchemaOID(state, table.schemaName), "conrelid": table.oid, "convalidated": described.isValid}
 		if ordinals := described.listOrdinals(table.table); len(ordinals) > 0 {
@@ -281,6 +283,8 @@ func describeConstraints(state State, table class) (rows []row) {
 		}
 		if described.index != nil {
 			values["conindid"] = described.index.oid
+		} else if described.foreignKey != nil {
+			describeForeignKey(state, described.foreignKey, values)
 		} else {
 			values["conbin"] = described.argument
 		}

@@ -50,7 +50,7 @@ func listComments(state State, relation *catalog.Relation) (comments []comment) 
 		add(catalog.FormatPartKey("index", index.name), comment{oid: index.oid, catalogName: "pg_class"})
 	}
 	if relation.Table != nil {
-		for _, described := range listConstraints(classes[0]) {
+		for _, described := range listConstraints(state, classes[0]) {
 			add(catalog.FormatPartKey("constraint", described.name), comment{oid: described.oid, catalogName: "pg_constraint"})
 		}
 	}

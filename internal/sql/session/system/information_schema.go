@@ -1,6 +1,8 @@
 package system
 
 import (
+	"slices"
+
 	"tessel/internal/schema"
 	"tessel/internal/types"
 )
@@ -28,7 +30,7 @@ func defineInformationSchema() []*Table {
 			listForClasses(listTables, describeConstraintColumns(true))),
 		defineTable(informationSchema, "referential_constraints", `constraint_catalog name, constraint_schema name, constraint_name name,
 			unique_constraint_catalog name, unique_constraint_schema name, unique_constraint_name name, match_option varchar,
-			update_rule varchar, delete_rule varchar`, nil),
+			update_rule varchar, delete_rule varchar`, listForClasses(listTables, describeReferentialConstraints)),
 	}
 }
 
@@ -108,9 +110,12 @@ func describeStandardType(values row, columnType types.Type) {
 }
 
 func describeStandardConstraints(state State, table class) (rows []row) {
-	for _, described := range listConstraints(table) {
+	for _, described := range listConstraints(state, table) {
 		values := newStandardRow(state, table)
 		values["constraint_name"], values["constraint_type"] = described.name, described.keywords
+		if key := described.foreignKey; key != nil {
+			values["is_deferrable"], values["initially_deferred"] = formatYesNo(key.IsDeferrable), formatYesNo(key.IsInitiallyDeferred)
+		}
 		rows = append(rows, values)
 	}
 	return rows
@@ -118,13 +123,18 @@ func describeStandardConstraints(state State, table class) (rows []row) {
 
 func describeConstraintColumns(includesChecks bool) func(State, class) []row {
 	return func(state State, table class) (rows []row) {
-		for _, described := range listConstraints(table) {
-			if described.index == nil && !includesChecks {
+		for _, described := range listConstraints(state, table) {
+			if described.keywords == "CHECK" && !includesChecks {
 				continue
 			}
 			for i, ordinal := range described.listOrdinals(table.table) {
 				values := newStandardRow(state, table)
 				values["constraint_name"], values["column_name"], values["ordinal_position"] = described.name, table.table.Columns[ordinal].Name, i+1
+				if key := described.foreignKey; key != nil && includesChecks {
+					values["table_schema"], values["table_name"], values["column_name"] = key.Parent.Schema, key.Parent.Name, key.Parent.Table.Columns[key.ParentOrdinals[i]].Name
+				} else if key != nil {
+					values["position_in_unique_constraint"] = slices.Index(findReferencedIndex(state, key).index.Columns, key.ParentOrdinals[i]) + 1
+				}
 				rows = append(rows, values)
 			}
 		}

@@ -178,6 +178,9 @@ func listIndexes(owner class) (classes []class) {
 		indexes, firstNumber = append([]schema.Index{primaryKey}, indexes...), primaryKey.Number
 	}
 	for _, index := range indexes {
+		if index.IsReferencedKey() {
+			continue
+		}
 		described := class{oid: owner.oid + firstIndexPart + 2*int64(index.Number-firstNumber), relation: owner.relation, schemaName: owner.schemaName, name: index.Name, kind: "i", table: table, index: &index}
 		for _, ordinal := range slices.Concat(index.Columns, index.Included) {
 			described.addColumn(table.GetIndexColumn(&index, ordinal))
@@ -269,27 +272,32 @@ func formatIndexDefinition(index class) string {
 	return command
 }
 
-// constraint is a primary key, a unique constraint or a CHECK.
+// constraint is a primary key, a unique constraint, a CHECK or a foreign key.
 type constraint struct {
 	oid  int64
 	name string
-	// keywords is PRIMARY KEY, UNIQUE or CHECK. argument follows it in the definition.
+	// keywords is PRIMARY KEY, UNIQUE, CHECK or FOREIGN KEY. argument follows it in the definition.
 	keywords, argument string
 	isValid            bool
-	// index is set except for a CHECK.
-	index *class
+	// index is set for a primary key and a unique constraint.
+	index      *class
+	foreignKey *catalog.ForeignKey
 }
 
-func listConstraints(table class) (constraints []constraint) {
+func listConstraints(state State, table class) (constraints []constraint) {
 	for _, index := range listIndexes(table) {
 		keywords := map[schema.IndexOrigin]string{schema.OriginPrimaryKey: "PRIMARY KEY", schema.OriginUniqueConstraint: "UNIQUE"}[index.index.Origin]
 		if keywords != "" {
-			constraints = append(constraints, constraint{index.oid + 1, index.name, keywords, formatKeyColumns(index), !index.index.IsBuilding, &index})
+			constraints = append(constraints, constraint{index.oid + 1, index.name, keywords, formatKeyColumns(index), !index.index.IsBuilding, &index, nil})
 		}
 	}
 	for _, check := range table.table.Checks {
 		oid := table.oid + firstCheckPart + int64(check.Number-1)
-		constraints = append(constraints, constraint{oid, check.Name, "CHECK", "(" + check.Expression + ")", !check.IsValidating, nil})
+		constraints = append(constraints, constraint{oid, check.Name, "CHECK", "(" + check.Expression + ")", !check.IsValidating, nil, nil})
+	}
+	for _, stored := range table.table.ForeignKeys {
+		key := state.Snapshot().FindForeignKey(table.relation.ID, stored.Name)
+		constraints = append(constraints, constraint{table.oid + firstCheckPart + int64(key.Number-1), key.Name, "FOREIGN KEY", formatForeignKey(state, key), !key.IsNotValid, nil, key})
 	}
 	return constraints
 }
@@ -298,6 +306,8 @@ func listConstraints(table class) (constraints []constraint) {
 func (c constraint) listOrdinals(table *schema.Table) (ordinals []int) {
 	if c.index != nil {
 		return c.index.index.Columns
+	} else if c.foreignKey != nil {
+		return c.foreignKey.ChildOrdinals
 	}
 	node, err := parser.ParseExpression(c.argument)
 	if err != nil {

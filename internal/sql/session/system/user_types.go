@@ -102,7 +102,7 @@ func describeUserType(state State, relation *catalog.Relation) []row {
 }
 
 func listDomainConstraints(state State, relation *catalog.Relation) []constraint {
-	return listConstraints(class{oid: getOID(relation), table: qualifyDomain(state, relation)})
+	return listConstraints(state, class{oid: getOID(relation), table: qualifyDomain(state, relation)})
 }
 
 // listAllConstraints serves pg_constraint.

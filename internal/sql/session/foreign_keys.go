@@ -1,0 +1,194 @@
+package session
+
+import (
+	"slices"
+
+	"tessel/internal/expr"
+	"tessel/internal/keys"
+	"tessel/internal/schema"
+	"tessel/internal/sql/catalog"
+	"tessel/internal/sql/parser"
+	"tessel/internal/sql/planner"
+	"tessel/internal/sql/session/dml"
+	"tessel/internal/sql/session/foreignkey"
+	"tessel/internal/types"
+	"tessel/internal/vector"
+)
+
+// A statement enforces its foreign keys after its last row. A new reference locks the parent's entry in a unique index,
+// which whoever removes the key locks exclusively before it searches for referring rows.
+
+const foreignKeyCommand = "a foreign key check"
+
+// foreignKeyState is the part of a transaction that a savepoint copies. Its slices only grow, or are replaced.
+type foreignKeyState struct {
+	// references has the index entries that the commit verifies.
+	references []keys.Key
+	// deferred has the events whose checks are left for the commit.
+	deferred []foreignkey.Event
+	// stagedIDs has the relations that may have rows of the transaction outside its write buffer.
+	stagedIDs []keys.TableID
+	modes     []constraintMode
+}
+
+// listRelatedTables is that of the snapshot for write.
+func (x *execution) listRelatedTables(target *catalog.Relation, write *planner.Write) []*catalog.Relation {
+	return x.snapshot.ListRelatedTables(target, write.Kind != planner.Insert || write.OnConflict != nil && len(write.OnConflict.AssignedColumns) > 0)
+}
+
+// trackChanges makes writer record its rows for enforceForeignKeys. A replica and a rewrite repeat rows that have been checked.
+func (x *execution) trackChanges(writer *dml.Writer) error {
+	foreignKeys := x.snapshot.ListForeignKeys(writer.Table.ID)
+	if len(foreignKeys) == 0 || x.session.isReplica || x.isRewrite {
+		return nil
+	}
+	for _, related := range x.listRelatedTables(writer.Table, writer.Write) {
+		if err := x.beginWrite(foreignKeyCommand, related); err != nil {
+			return err
+		}
+	}
+	changes := &foreignkey.Changes{Table: writer.Table, Keys: foreignKeys, ChargeMemory: x.session.foreignKeyMemory.Add}
+	x.changes, writer.RecordChange = append(x.changes, changes), changes.Record
+	return nil
+}
+
+// enforceForeignKeys follows the writes of a statement. It performs all actions, and those that they cause, before any check.
+func (x *execution) enforceForeignKeys() error {
+	t := &x.session.transaction
+	var checks []foreignkey.Event
+	// A reference is certain to be still there if only one write has run.
+	isOnlyWrite := len(x.changes) == 1
+	for ; len(x.changes) > 0; x.changes = x.changes[1:] {
+		if id := x.changes[0].Table.ID; len(t.buffer.Transaction.ListStagingIDs()) > 0 && !slices.Contains(t.foreignKeys.stagedIDs, id) {
+			t.foreignKeys.stagedIDs = append(t.foreignKeys.stagedIDs, id)
+		}
+		for _, event := range x.changes[0].ListEvents() {
+			action := event.GetAction()
+			if catalog.WritesChildren(action) {
+				isOnlyWrite = false
+				if _, err := x.runForeignKeyQuery(foreignkey.NewActionQuery(event)); err != nil {
+					return err
+				}
+			}
+			switch {
+			case action == schema.NoAction && t.foreignKeys.isDeferred(event.Key):
+				t.foreignKeys.deferred = append(t.foreignKeys.deferred, event)
+			case action != schema.Cascade && action != schema.SetNull: // The default of SET DEFAULT may be the removed key.
+				checks = append(checks, event)
+			}
+		}
+	}
+	for _, event := range checks {
+		if err := x.checkEvent(event, isOnlyWrite); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkEvent fails if a child row has one of the values of event and the parent has not, or for RESTRICT regardless of the parent.
+func (x *execution) checkEvent(event foreignkey.Event, isOnlyWrite bool) (err error) {
+	const queryValueCount = 16 * vector.BatchSize
+	key, zone := event.Key, x.settings.TimeZone
+	for values := range slices.Chunk(event.Values, queryValueCount) {
+		if event.GetAction() != schema.Restrict {
+			if values, err = x.lockParents(key, values); err != nil {
+				return err
+			} else if len(values) == 0 {
+				continue
+			}
+		}
+		if event.Kind != foreignkey.Referenced || !isOnlyWrite {
+			if values, err = x.runForeignKeyQuery(foreignkey.NewChildQuery(key, values)); err != nil {
+				return err
+			}
+		}
+		if len(values) > 0 && event.Kind == foreignkey.Referenced {
+			return foreignkey.NewMissingParentError(key, values[0], zone)
+		} else if len(values) > 0 {
+			return foreignkey.NewReferencedError(key, values[0], zone)
+		}
+	}
+	return nil
+}
+
+// lockParents keeps those of values that the parent has from being removed until the transaction ends, and returns the others.
+func (x *execution) lockParents(key *catalog.ForeignKey, values [][]types.Datum) (missing [][]types.Datum, err error) {
+	t, index := &x.session.transaction, foreignkey.FindIndex(key)
+	if index == nil || t.snapshot.IsNewTable(key.Parent) || !t.snapshot.WithoutUncommittedChanges().HasDefinitions([]*catalog.Relation{key.Parent}) ||
+		slices.Contains(t.foreignKeys.stagedIDs, key.ParentID) {
+		return x.lockParentRows(key, values)
+	}
+	for chunk := range slices.Chunk(values, vector.BatchSize) {
+		entryKeys := foreignkey.EncodeEntryKeys(key, index, chunk)
+		exists, err := t.buffer.LockReferences(x.ctx, entryKeys)
+		if err != nil {
+			return nil, err
+		}
+		for i := range chunk {
+			if exists[i] {
+				t.foreignKeys.references = append(t.foreignKeys.references, entryKeys[i])
+			} else {
+				missing = append(missing, chunk[i])
+			}
+		}
+	}
+	return missing, nil
+}
+
+// lockParentRows is lockParents with FOR SHARE, for a parent whose index entries cannot be used.
+func (x *execution) lockParentRows(key *catalog.ForeignKey, values [][]types.Datum) (missing [][]types.Datum, err error) {
+	rows, err := x.runForeignKeyQuery(foreignkey.NewParentQuery(key, values))
+	found := make(map[string]bool, len(rows))
+	for _, row := range rows {
+		found[foreignkey.EncodeValues(key, row)] = true
+	}
+	return slices.DeleteFunc(slices.Clone(values), func(row []types.Datum) bool { return found[foreignkey.EncodeValues(key, row)] }), err
+}
+
+// newNestedExecution returns an execution of query, with its plan, inside the statement. It needs no privileges.
+func (x *execution) newNestedExecution(query foreignkey.Query) (*execution, error) {
+	parsed, err := parser.Parse(query.Text)
+	if err != nil {
+		return nil, err
+	}
+	nested := &execution{
+		session: x.session, ctx: x.ctx, snapshot: x.session.transaction.snapshot, hasSnapshot: true, privileges: x.privileges,
+		call: call{prepared: &Prepared{statement: newStatement(parsed[0], query.ParameterTypes)}, parameters: query.Parameters, settings: x.settings},
+	}
+	nested.environment = expr.Environment{
+		Monitor: x.environment.Monitor, Parameters: query.Parameters, TimeZone: x.environment.TimeZone, DateOrder: x.environment.DateOrder, Session: x,
+	}
+	nested.startClock()
+	nested.plan, err = x.session.engine.getPlan(x.ctx, nested.prepared.statement, nested.snapshot, storedPath)
+	return nested, err
+}
+
+// runForeignKeyQuery returns the rows of query. At READ COMMITTED it sees every commit that a lock of the transaction has followed.
+// Otherwise the commit of a removed key fails if a reference to it has committed since the snapshot.
+func (x *execution) runForeignKeyQuery(query foreignkey.Query) (rows [][]types.Datum, err error) {
+	transaction := x.session.transaction.buffer.Transaction
+	if err := transaction.LockIncrementedRows(x.ctx); err != nil {
+		return nil, err
+	}
+	if transaction.IsSnapshotBehind() && hasStatementSnapshots(x.settings) {
+		if err := x.session.moveSnapshot(x.ctx, transaction.GetLockTS()); err != nil {
+			return nil, err
+		}
+	}
+	nested, err := x.newNestedExecution(query)
+	if err != nil {
+		return nil, err
+	}
+	nested.sink, nested.isNested = nested.collectRows(&rows), true
+	_, err = nested.runPlan(nested.plan, nil)
+	x.changes = append(x.changes, nested.changes...)
+	return rows, err
+}
+
+// releaseForeignKeyMemory follows each statement and transaction. The values of deferred checks stay charged.
+func (s *Session) releaseForeignKeyMemory() {
+	if len(s.transaction.foreignKeys.deferred) == 0 {
+		s.foreignKeyMemory.Clear()
+	}
+}
