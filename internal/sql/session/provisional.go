@@ -18,7 +18,7 @@ func (x *execution) isWriteOnlyPipeline() bool {
 	return mayDefer && !promisesSnapshot(x.settings.Isolation) &&
 		!slices.ContainsFunc(requests, func(request Request) bool {
 			planned := request.Portal.prepared.statement.lastPlan.Load()
-			return planned == nil || !dml.IsWriteOnly(planned.Write)
+			return planned == nil || !dml.IsWriteOnly(planned.Write) || len(planned.Write.Table.ForeignKeys) > 0
 		})
 }
 
