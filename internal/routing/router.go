@@ -48,6 +48,7 @@ type Router struct {
 	wideScanSlots syncutil.Semaphore
 	// hedgeDebt is the cost of the hedges that later requests have not earned back.
 	hedgeDebt atomic.Int64
+	stalls    stallDetector
 
 	mutex sync.Mutex
 	table Table
