@@ -41,8 +41,8 @@ func (c *testCluster) getWaitReason(index int) string {
 
 func TestProofOfCurrentDiskReplacesReportOfLostVoter(t *testing.T) {
 	for name, stop := range map[string]func(*testCluster){
-		"mirror": func(c *testCluster) { c.kill(1) },
-		"seal":   func(c *testCluster) { c.stop(1) },
+		"sync counter":    func(c *testCluster) { c.kill(1) },
+		"shutdown marker": func(c *testCluster) { c.stop(1) },
 		"fence": func(c *testCluster) {
 			time.Sleep(2 * fenceTicks * tickInterval)
 			c.restart(1)
@@ -61,7 +61,7 @@ func TestProofOfCurrentDiskReplacesReportOfLostVoter(t *testing.T) {
 	}
 }
 
-func TestMirrorRevealsOldDisk(t *testing.T) {
+func TestSyncCounterRevealsOldDisk(t *testing.T) {
 	runVoters(t, func(t *testing.T, c *testCluster) {
 		bootMemory := c.nodes[1].bootMemory
 		c.loseAcknowledgedWrite()
@@ -142,7 +142,7 @@ func TestFenceEndsOnlyAfterMetaHasRecordedCounter(t *testing.T) {
 	})
 }
 
-func TestStartRecordsCounterAfterDeletingSeal(t *testing.T) {
+func TestStartRecordsCounterAfterDeletingShutdownMarker(t *testing.T) {
 	runVoters(t, func(t *testing.T, c *testCluster) {
 		c.stop(1)
 		var stored *protocol.HostState
@@ -155,7 +155,7 @@ func TestStartRecordsCounterAfterDeletingSeal(t *testing.T) {
 		}
 		c.start(1)
 		require.EqualValues(t, 2, stored.GetIncarnation())
-		require.False(t, stored.IsSealed)
+		require.False(t, stored.HasShutdownMarker)
 	})
 }
 
@@ -275,16 +275,58 @@ func TestDivergedReplicaPassesNoBarrierOfNewLeader(t *testing.T) {
 	})
 }
 
-func TestVotersWitnessIncarnationOfNodeWithoutDiskCounter(t *testing.T) {
+func TestVotersRecordIncarnationOfNodeWithoutDiskCounter(t *testing.T) {
 	runCluster(t, clusterOptions{3, 3, func(config *Config) { config.RecordDiskCounter = nil }}, func(t *testing.T, c *testCluster) {
 		c.stop(1)
 		c.start(1)
 		c.read(1, makeKey(0))
 		for _, index := range []int{0, 2} {
 			c.restart(index)
-			_, witnessed, err := ReadIncarnations(c.nodes[index].config.Engine, c.nodes[1].id)
+			_, recorded, err := ReadIncarnations(c.nodes[index].config.Engine, c.nodes[1].id)
 			require.NoError(t, err)
-			require.EqualValues(t, 2, witnessed)
+			require.EqualValues(t, 2, recorded)
 		}
+	})
+}
+
+// restartLearnerBesideLostVoter leaves node 3 as a learner that is caught up, and that waits for the report of node 2.
+func (c *testCluster) restartLearnerBesideLostVoter() {
+	_, leader := c.waitForLeader(makeKey(0))
+	next, err := planMoveStep(leader.Region, c.nodes[2].id, c.nodes[3].id)
+	require.NoError(c.t, err)
+	command := &protocol.AdminCommand{Kind: commandChangeReplicas, Epoch: leader.Region.Epoch, Regions: []*protocol.RegionDescriptor{next}}
+	require.NoError(c.t, c.getHost(0).proposeAdminCommand(c.t.Context(), firstRegionID, command))
+	c.waitUntil("the learner has its snapshot", func() bool { return c.getHost(3).GetReplica(firstRegionID) != nil })
+	time.Sleep(settleTime)
+	c.crash(2)
+	c.restart(3)
+}
+
+func TestWaitingLearnerDoesNotBlockReplacementOfLostVoter(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		c.restartLearnerBesideLostVoter()
+		c.setLeader(firstRegionID, 1) // The new leader has no acknowledgement from the learner.
+		previous := c.increment(makeKey(0))
+		ctx, cancel := context.WithTimeout(t.Context(), longOutage)
+		defer cancel()
+		_, err := c.getHost(1).MoveReplica(ctx, firstRegionID, c.nodes[2].id, c.nodes[3].id)
+		require.NoError(t, err)
+		c.kill(0)
+		c.requireCommitsAtOnce(previous)
+	})
+}
+
+func TestWaitEndsWhenLostVoterLeavesRegion(t *testing.T) {
+	runCluster(t, clusterOptions{nodeCount: 5, voterCount: 5}, func(t *testing.T, c *testCluster) {
+		previous := c.increment(makeKey(0))
+		c.crash(4)
+		c.restart(3)
+		c.waitUntil("node 3 waits for node 4", func() bool { return c.getWaitReason(3) != "" })
+		_, err := c.getHost(0).MoveReplica(t.Context(), firstRegionID, c.nodes[4].id, 0)
+		require.NoError(t, err)
+		time.Sleep(2 * failoverTime)
+		require.Empty(t, c.getWaitReason(3))
+		c.kill(1)
+		c.requireCommitsAtOnce(previous)
 	})
 }
