@@ -21,17 +21,17 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// StoredSegment describes the base of a column segment, whose columns are in a file.
+// StoredSegment describes a column segment without its overlay.
 type StoredSegment struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Span      *Span                  `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
-	BaseTs    uint64                 `protobuf:"varint,2,opt,name=base_ts,json=baseTs,proto3" json:"base_ts,omitempty"`
-	RowCount  uint32                 `protobuf:"varint,3,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
-	FirstKeys [][]byte               `protobuf:"bytes,4,rep,name=first_keys,json=firstKeys,proto3" json:"first_keys,omitempty"`
-	// columns is indexed by ordinal, and is in file order.
-	Columns       []*StoredColumn `protobuf:"bytes,5,rep,name=columns,proto3" json:"columns,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Span   *Span                  `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
+	BaseTs uint64                 `protobuf:"varint,2,opt,name=base_ts,json=baseTs,proto3" json:"base_ts,omitempty"`
+	// layers holds the base, and the delta if there is one.
+	Layers []*StoredLayer `protobuf:"bytes,6,rep,name=layers,proto3" json:"layers,omitempty"`
+	// deleted_row_gaps has the difference of each deleted row of the base from the previous one, or from 0.
+	DeletedRowGaps []uint32 `protobuf:"varint,7,rep,packed,name=deleted_row_gaps,json=deletedRowGaps,proto3" json:"deleted_row_gaps,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StoredSegment) Reset() {
@@ -78,21 +78,84 @@ func (x *StoredSegment) GetBaseTs() uint64 {
 	return 0
 }
 
-func (x *StoredSegment) GetRowCount() uint32 {
+func (x *StoredSegment) GetLayers() []*StoredLayer {
+	if x != nil {
+		return x.Layers
+	}
+	return nil
+}
+
+func (x *StoredSegment) GetDeletedRowGaps() []uint32 {
+	if x != nil {
+		return x.DeletedRowGaps
+	}
+	return nil
+}
+
+// StoredLayer describes rows whose columns are in one file.
+type StoredLayer struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	FileNumber uint64                 `protobuf:"varint,1,opt,name=file_number,json=fileNumber,proto3" json:"file_number,omitempty"`
+	RowCount   uint32                 `protobuf:"varint,2,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
+	FirstKeys  [][]byte               `protobuf:"bytes,3,rep,name=first_keys,json=firstKeys,proto3" json:"first_keys,omitempty"`
+	// columns is indexed by ordinal, and is in file order.
+	Columns       []*StoredColumn `protobuf:"bytes,4,rep,name=columns,proto3" json:"columns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredLayer) Reset() {
+	*x = StoredLayer{}
+	mi := &file_segment_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredLayer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredLayer) ProtoMessage() {}
+
+func (x *StoredLayer) ProtoReflect() protoreflect.Message {
+	mi := &file_segment_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredLayer.ProtoReflect.Descriptor instead.
+func (*StoredLayer) Descriptor() ([]byte, []int) {
+	return file_segment_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *StoredLayer) GetFileNumber() uint64 {
+	if x != nil {
+		return x.FileNumber
+	}
+	return 0
+}
+
+func (x *StoredLayer) GetRowCount() uint32 {
 	if x != nil {
 		return x.RowCount
 	}
 	return 0
 }
 
-func (x *StoredSegment) GetFirstKeys() [][]byte {
+func (x *StoredLayer) GetFirstKeys() [][]byte {
 	if x != nil {
 		return x.FirstKeys
 	}
 	return nil
 }
 
-func (x *StoredSegment) GetColumns() []*StoredColumn {
+func (x *StoredLayer) GetColumns() []*StoredColumn {
 	if x != nil {
 		return x.Columns
 	}
@@ -105,18 +168,20 @@ type StoredColumn struct {
 	Encoding uint32                 `protobuf:"varint,1,opt,name=encoding,proto3" json:"encoding,omitempty"`
 	Scale    uint32                 `protobuf:"varint,2,opt,name=scale,proto3" json:"scale,omitempty"`
 	Size     uint32                 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
-	FileSize uint32                 `protobuf:"varint,4,opt,name=file_size,json=fileSize,proto3" json:"file_size,omitempty"`
-	Checksum uint32                 `protobuf:"fixed32,5,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	Blocks   []*StoredBlock         `protobuf:"bytes,6,rep,name=blocks,proto3" json:"blocks,omitempty"`
 	// private_dictionary is empty unless the column has a dictionary of its own.
-	PrivateDictionary []byte `protobuf:"bytes,7,opt,name=private_dictionary,json=privateDictionary,proto3" json:"private_dictionary,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	PrivateDictionary   []byte  `protobuf:"bytes,7,opt,name=private_dictionary,json=privateDictionary,proto3" json:"private_dictionary,omitempty"`
+	PredictionKind      uint32  `protobuf:"varint,8,opt,name=prediction_kind,json=predictionKind,proto3" json:"prediction_kind,omitempty"`
+	PredictionReference uint32  `protobuf:"varint,9,opt,name=prediction_reference,json=predictionReference,proto3" json:"prediction_reference,omitempty"`
+	PredictionOrigin    int64   `protobuf:"zigzag64,10,opt,name=prediction_origin,json=predictionOrigin,proto3" json:"prediction_origin,omitempty"`
+	PredictionSlope     float64 `protobuf:"fixed64,11,opt,name=prediction_slope,json=predictionSlope,proto3" json:"prediction_slope,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *StoredColumn) Reset() {
 	*x = StoredColumn{}
-	mi := &file_segment_proto_msgTypes[1]
+	mi := &file_segment_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -128,7 +193,7 @@ func (x *StoredColumn) String() string {
 func (*StoredColumn) ProtoMessage() {}
 
 func (x *StoredColumn) ProtoReflect() protoreflect.Message {
-	mi := &file_segment_proto_msgTypes[1]
+	mi := &file_segment_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -141,7 +206,7 @@ func (x *StoredColumn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredColumn.ProtoReflect.Descriptor instead.
 func (*StoredColumn) Descriptor() ([]byte, []int) {
-	return file_segment_proto_rawDescGZIP(), []int{1}
+	return file_segment_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *StoredColumn) GetEncoding() uint32 {
@@ -165,20 +230,6 @@ func (x *StoredColumn) GetSize() uint32 {
 	return 0
 }
 
-func (x *StoredColumn) GetFileSize() uint32 {
-	if x != nil {
-		return x.FileSize
-	}
-	return 0
-}
-
-func (x *StoredColumn) GetChecksum() uint32 {
-	if x != nil {
-		return x.Checksum
-	}
-	return 0
-}
-
 func (x *StoredColumn) GetBlocks() []*StoredBlock {
 	if x != nil {
 		return x.Blocks
@@ -193,6 +244,34 @@ func (x *StoredColumn) GetPrivateDictionary() []byte {
 	return nil
 }
 
+func (x *StoredColumn) GetPredictionKind() uint32 {
+	if x != nil {
+		return x.PredictionKind
+	}
+	return 0
+}
+
+func (x *StoredColumn) GetPredictionReference() uint32 {
+	if x != nil {
+		return x.PredictionReference
+	}
+	return 0
+}
+
+func (x *StoredColumn) GetPredictionOrigin() int64 {
+	if x != nil {
+		return x.PredictionOrigin
+	}
+	return 0
+}
+
+func (x *StoredColumn) GetPredictionSlope() float64 {
+	if x != nil {
+		return x.PredictionSlope
+	}
+	return 0
+}
+
 // StoredBlock mirrors the type block of package segment.
 type StoredBlock struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -204,13 +283,15 @@ type StoredBlock struct {
 	MinLength     uint32                 `protobuf:"varint,6,opt,name=min_length,json=minLength,proto3" json:"min_length,omitempty"`
 	Width         uint32                 `protobuf:"varint,7,opt,name=width,proto3" json:"width,omitempty"`
 	HasNulls      bool                   `protobuf:"varint,8,opt,name=has_nulls,json=hasNulls,proto3" json:"has_nulls,omitempty"`
+	FileEnd       uint32                 `protobuf:"varint,9,opt,name=file_end,json=fileEnd,proto3" json:"file_end,omitempty"`
+	Checksum      uint32                 `protobuf:"fixed32,10,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoredBlock) Reset() {
 	*x = StoredBlock{}
-	mi := &file_segment_proto_msgTypes[2]
+	mi := &file_segment_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -222,7 +303,7 @@ func (x *StoredBlock) String() string {
 func (*StoredBlock) ProtoMessage() {}
 
 func (x *StoredBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_segment_proto_msgTypes[2]
+	mi := &file_segment_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -235,7 +316,7 @@ func (x *StoredBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredBlock.ProtoReflect.Descriptor instead.
 func (*StoredBlock) Descriptor() ([]byte, []int) {
-	return file_segment_proto_rawDescGZIP(), []int{2}
+	return file_segment_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StoredBlock) GetMinimum() int64 {
@@ -294,26 +375,48 @@ func (x *StoredBlock) GetHasNulls() bool {
 	return false
 }
 
+func (x *StoredBlock) GetFileEnd() uint32 {
+	if x != nil {
+		return x.FileEnd
+	}
+	return 0
+}
+
+func (x *StoredBlock) GetChecksum() uint32 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
+}
+
 var File_segment_proto protoreflect.FileDescriptor
 
 const file_segment_proto_rawDesc = "" +
 	"\n" +
-	"\rsegment.proto\x12\x06tessel\x1a\fcommon.proto\"\xb6\x01\n" +
+	"\rsegment.proto\x12\x06tessel\x1a\fcommon.proto\"\xa7\x01\n" +
 	"\rStoredSegment\x12 \n" +
 	"\x04span\x18\x01 \x01(\v2\f.tessel.SpanR\x04span\x12\x17\n" +
-	"\abase_ts\x18\x02 \x01(\x04R\x06baseTs\x12\x1b\n" +
-	"\trow_count\x18\x03 \x01(\rR\browCount\x12\x1d\n" +
+	"\abase_ts\x18\x02 \x01(\x04R\x06baseTs\x12+\n" +
+	"\x06layers\x18\x06 \x03(\v2\x13.tessel.StoredLayerR\x06layers\x12(\n" +
+	"\x10deleted_row_gaps\x18\a \x03(\rR\x0edeletedRowGapsJ\x04\b\x03\x10\x06\"\x9a\x01\n" +
+	"\vStoredLayer\x12\x1f\n" +
+	"\vfile_number\x18\x01 \x01(\x04R\n" +
+	"fileNumber\x12\x1b\n" +
+	"\trow_count\x18\x02 \x01(\rR\browCount\x12\x1d\n" +
 	"\n" +
-	"first_keys\x18\x04 \x03(\fR\tfirstKeys\x12.\n" +
-	"\acolumns\x18\x05 \x03(\v2\x14.tessel.StoredColumnR\acolumns\"\xe9\x01\n" +
+	"first_keys\x18\x03 \x03(\fR\tfirstKeys\x12.\n" +
+	"\acolumns\x18\x04 \x03(\v2\x14.tessel.StoredColumnR\acolumns\"\xf0\x02\n" +
 	"\fStoredColumn\x12\x1a\n" +
 	"\bencoding\x18\x01 \x01(\rR\bencoding\x12\x14\n" +
 	"\x05scale\x18\x02 \x01(\rR\x05scale\x12\x12\n" +
-	"\x04size\x18\x03 \x01(\rR\x04size\x12\x1b\n" +
-	"\tfile_size\x18\x04 \x01(\rR\bfileSize\x12\x1a\n" +
-	"\bchecksum\x18\x05 \x01(\aR\bchecksum\x12+\n" +
+	"\x04size\x18\x03 \x01(\rR\x04size\x12+\n" +
 	"\x06blocks\x18\x06 \x03(\v2\x13.tessel.StoredBlockR\x06blocks\x12-\n" +
-	"\x12private_dictionary\x18\a \x01(\fR\x11privateDictionary\"\xfc\x01\n" +
+	"\x12private_dictionary\x18\a \x01(\fR\x11privateDictionary\x12'\n" +
+	"\x0fprediction_kind\x18\b \x01(\rR\x0epredictionKind\x121\n" +
+	"\x14prediction_reference\x18\t \x01(\rR\x13predictionReference\x12+\n" +
+	"\x11prediction_origin\x18\n" +
+	" \x01(\x12R\x10predictionOrigin\x12)\n" +
+	"\x10prediction_slope\x18\v \x01(\x01R\x0fpredictionSlopeJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xb3\x02\n" +
 	"\vStoredBlock\x12\x18\n" +
 	"\aminimum\x18\x01 \x01(\x12R\aminimum\x12\x18\n" +
 	"\amaximum\x18\x02 \x01(\x12R\amaximum\x12!\n" +
@@ -324,7 +427,10 @@ const file_segment_proto_rawDesc = "" +
 	"\n" +
 	"min_length\x18\x06 \x01(\rR\tminLength\x12\x14\n" +
 	"\x05width\x18\a \x01(\rR\x05width\x12\x1b\n" +
-	"\thas_nulls\x18\b \x01(\bR\bhasNullsB\x1aZ\x18tessel/internal/protocolb\x06proto3"
+	"\thas_nulls\x18\b \x01(\bR\bhasNulls\x12\x19\n" +
+	"\bfile_end\x18\t \x01(\rR\afileEnd\x12\x1a\n" +
+	"\bchecksum\x18\n" +
+	" \x01(\aR\bchecksumB\x1aZ\x18tessel/internal/protocolb\x06proto3"
 
 var (
 	file_segment_proto_rawDescOnce sync.Once
@@ -338,22 +444,24 @@ func file_segment_proto_rawDescGZIP() []byte {
 	return file_segment_proto_rawDescData
 }
 
-var file_segment_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_segment_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_segment_proto_goTypes = []any{
 	(*StoredSegment)(nil), // 0: tessel.StoredSegment
-	(*StoredColumn)(nil),  // 1: tessel.StoredColumn
-	(*StoredBlock)(nil),   // 2: tessel.StoredBlock
-	(*Span)(nil),          // 3: tessel.Span
+	(*StoredLayer)(nil),   // 1: tessel.StoredLayer
+	(*StoredColumn)(nil),  // 2: tessel.StoredColumn
+	(*StoredBlock)(nil),   // 3: tessel.StoredBlock
+	(*Span)(nil),          // 4: tessel.Span
 }
 var file_segment_proto_depIdxs = []int32{
-	3, // 0: tessel.StoredSegment.span:type_name -> tessel.Span
-	1, // 1: tessel.StoredSegment.columns:type_name -> tessel.StoredColumn
-	2, // 2: tessel.StoredColumn.blocks:type_name -> tessel.StoredBlock
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	4, // 0: tessel.StoredSegment.span:type_name -> tessel.Span
+	1, // 1: tessel.StoredSegment.layers:type_name -> tessel.StoredLayer
+	2, // 2: tessel.StoredLayer.columns:type_name -> tessel.StoredColumn
+	3, // 3: tessel.StoredColumn.blocks:type_name -> tessel.StoredBlock
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_segment_proto_init() }
@@ -368,7 +476,7 @@ func file_segment_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_segment_proto_rawDesc), len(file_segment_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

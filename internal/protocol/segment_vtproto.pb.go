@@ -11,6 +11,7 @@ import (
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
+	math "math"
 )
 
 const (
@@ -27,6 +28,35 @@ func (m *StoredSegment) CloneVT() *StoredSegment {
 	r := new(StoredSegment)
 	r.Span = m.Span.CloneVT()
 	r.BaseTs = m.BaseTs
+	if rhs := m.Layers; rhs != nil {
+		tmpContainer := make([]*StoredLayer, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Layers = tmpContainer
+	}
+	if rhs := m.DeletedRowGaps; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.DeletedRowGaps = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *StoredSegment) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *StoredLayer) CloneVT() *StoredLayer {
+	if m == nil {
+		return (*StoredLayer)(nil)
+	}
+	r := new(StoredLayer)
+	r.FileNumber = m.FileNumber
 	r.RowCount = m.RowCount
 	if rhs := m.FirstKeys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
@@ -51,7 +81,7 @@ func (m *StoredSegment) CloneVT() *StoredSegment {
 	return r
 }
 
-func (m *StoredSegment) CloneMessageVT() proto.Message {
+func (m *StoredLayer) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -63,8 +93,10 @@ func (m *StoredColumn) CloneVT() *StoredColumn {
 	r.Encoding = m.Encoding
 	r.Scale = m.Scale
 	r.Size = m.Size
-	r.FileSize = m.FileSize
-	r.Checksum = m.Checksum
+	r.PredictionKind = m.PredictionKind
+	r.PredictionReference = m.PredictionReference
+	r.PredictionOrigin = m.PredictionOrigin
+	r.PredictionSlope = m.PredictionSlope
 	if rhs := m.Blocks; rhs != nil {
 		tmpContainer := make([]*StoredBlock, len(rhs))
 		for k, v := range rhs {
@@ -101,6 +133,8 @@ func (m *StoredBlock) CloneVT() *StoredBlock {
 	r.MinLength = m.MinLength
 	r.Width = m.Width
 	r.HasNulls = m.HasNulls
+	r.FileEnd = m.FileEnd
+	r.Checksum = m.Checksum
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -142,31 +176,37 @@ func (m *StoredSegment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Columns) > 0 {
-		for iNdEx := len(m.Columns) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Columns[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.DeletedRowGaps) > 0 {
+		var pksize2 int
+		for _, num := range m.DeletedRowGaps {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.DeletedRowGaps {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x3a
+	}
+	if len(m.Layers) > 0 {
+		for iNdEx := len(m.Layers) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Layers[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
 			i -= size
 			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
-			dAtA[i] = 0x2a
+			dAtA[i] = 0x32
 		}
-	}
-	if len(m.FirstKeys) > 0 {
-		for iNdEx := len(m.FirstKeys) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.FirstKeys[iNdEx])
-			copy(dAtA[i:], m.FirstKeys[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FirstKeys[iNdEx])))
-			i--
-			dAtA[i] = 0x22
-		}
-	}
-	if m.RowCount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RowCount))
-		i--
-		dAtA[i] = 0x18
 	}
 	if m.BaseTs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BaseTs))
@@ -182,6 +222,70 @@ func (m *StoredSegment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *StoredLayer) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *StoredLayer) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *StoredLayer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Columns) > 0 {
+		for iNdEx := len(m.Columns) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Columns[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x22
+		}
+	}
+	if len(m.FirstKeys) > 0 {
+		for iNdEx := len(m.FirstKeys) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.FirstKeys[iNdEx])
+			copy(dAtA[i:], m.FirstKeys[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FirstKeys[iNdEx])))
+			i--
+			dAtA[i] = 0x1a
+		}
+	}
+	if m.RowCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RowCount))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.FileNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FileNumber))
+		i--
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -216,6 +320,27 @@ func (m *StoredColumn) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PredictionSlope != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.PredictionSlope))))
+		i--
+		dAtA[i] = 0x59
+	}
+	if m.PredictionOrigin != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.PredictionOrigin)<<1)^uint64((m.PredictionOrigin>>63))))
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.PredictionReference != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PredictionReference))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.PredictionKind != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PredictionKind))
+		i--
+		dAtA[i] = 0x40
+	}
 	if len(m.PrivateDictionary) > 0 {
 		i -= len(m.PrivateDictionary)
 		copy(dAtA[i:], m.PrivateDictionary)
@@ -234,17 +359,6 @@ func (m *StoredColumn) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0x32
 		}
-	}
-	if m.Checksum != 0 {
-		i -= 4
-		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.Checksum))
-		i--
-		dAtA[i] = 0x2d
-	}
-	if m.FileSize != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FileSize))
-		i--
-		dAtA[i] = 0x20
 	}
 	if m.Size != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Size))
@@ -293,6 +407,17 @@ func (m *StoredBlock) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Checksum != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.Checksum))
+		i--
+		dAtA[i] = 0x55
+	}
+	if m.FileEnd != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FileEnd))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.HasNulls {
 		i--
@@ -355,6 +480,32 @@ func (m *StoredSegment) SizeVT() (n int) {
 	if m.BaseTs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BaseTs))
 	}
+	if len(m.Layers) > 0 {
+		for _, e := range m.Layers {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.DeletedRowGaps) > 0 {
+		l = 0
+		for _, e := range m.DeletedRowGaps {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *StoredLayer) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.FileNumber != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FileNumber))
+	}
 	if m.RowCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RowCount))
 	}
@@ -389,12 +540,6 @@ func (m *StoredColumn) SizeVT() (n int) {
 	if m.Size != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Size))
 	}
-	if m.FileSize != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.FileSize))
-	}
-	if m.Checksum != 0 {
-		n += 5
-	}
 	if len(m.Blocks) > 0 {
 		for _, e := range m.Blocks {
 			l = e.SizeVT()
@@ -404,6 +549,18 @@ func (m *StoredColumn) SizeVT() (n int) {
 	l = len(m.PrivateDictionary)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.PredictionKind != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PredictionKind))
+	}
+	if m.PredictionReference != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PredictionReference))
+	}
+	if m.PredictionOrigin != 0 {
+		n += 1 + protohelpers.SizeOfZigzag(uint64(m.PredictionOrigin))
+	}
+	if m.PredictionSlope != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -438,6 +595,12 @@ func (m *StoredBlock) SizeVT() (n int) {
 	}
 	if m.HasNulls {
 		n += 2
+	}
+	if m.FileEnd != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FileEnd))
+	}
+	if m.Checksum != 0 {
+		n += 5
 	}
 	n += len(m.unknownFields)
 	return n
@@ -527,7 +690,187 @@ func (m *StoredSegment) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 3:
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Layers", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Layers = append(m.Layers, &StoredLayer{})
+			if err := m.Layers[len(m.Layers)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 7:
+			if wireType == 0 {
+				var v uint32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.DeletedRowGaps = append(m.DeletedRowGaps, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.DeletedRowGaps) == 0 {
+					m.DeletedRowGaps = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.DeletedRowGaps = append(m.DeletedRowGaps, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeletedRowGaps", wireType)
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *StoredLayer) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: StoredLayer: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: StoredLayer: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FileNumber", wireType)
+			}
+			m.FileNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FileNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RowCount", wireType)
 			}
@@ -546,7 +889,7 @@ func (m *StoredSegment) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 4:
+		case 3:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FirstKeys", wireType)
 			}
@@ -578,7 +921,7 @@ func (m *StoredSegment) UnmarshalVT(dAtA []byte) error {
 			m.FirstKeys = append(m.FirstKeys, make([]byte, postIndex-iNdEx))
 			copy(m.FirstKeys[len(m.FirstKeys)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 5:
+		case 4:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Columns", wireType)
 			}
@@ -720,35 +1063,6 @@ func (m *StoredColumn) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FileSize", wireType)
-			}
-			m.FileSize = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.FileSize |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 5:
-			if wireType != 5 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Checksum", wireType)
-			}
-			m.Checksum = 0
-			if (iNdEx + 4) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Checksum = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-			iNdEx += 4
 		case 6:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Blocks", wireType)
@@ -817,6 +1131,76 @@ func (m *StoredColumn) UnmarshalVT(dAtA []byte) error {
 				m.PrivateDictionary = []byte{}
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PredictionKind", wireType)
+			}
+			m.PredictionKind = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PredictionKind |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PredictionReference", wireType)
+			}
+			m.PredictionReference = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PredictionReference |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PredictionOrigin", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			m.PredictionOrigin = int64(v)
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PredictionSlope", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.PredictionSlope = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1025,6 +1409,35 @@ func (m *StoredBlock) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasNulls = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FileEnd", wireType)
+			}
+			m.FileEnd = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FileEnd |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Checksum", wireType)
+			}
+			m.Checksum = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Checksum = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -24,6 +24,7 @@ import (
 	"tessel/internal/schema/schematest"
 	"tessel/internal/segment"
 	"tessel/internal/types"
+	"tessel/internal/vector"
 )
 
 var seedCount = flag.Uint64("seeds", 40, "number of seeds of TestSegmentsAgreeWithRowStore")
@@ -41,6 +42,9 @@ func TestSegmentsAgreeWithRowStore(t *testing.T) {
 		require.Greater(t, totals.segmentRowCount.Load(), totals.rowStoreRowCount.Load())
 		require.Positive(t, totals.rebuiltRowCount)
 		require.Positive(t, totals.restoredRowCount)
+		require.Positive(t, totals.deltaCount)
+		require.Positive(t, totals.largeDeltaCount)
+		require.Positive(t, totals.largeLoadedBytes)
 		require.Positive(t, totals.loadedBytes)
 	}
 }
@@ -50,6 +54,9 @@ type coverage struct {
 	historyCount                                   uint64
 	segmentRowCount, rowStoreRowCount              atomic.Int64
 	rebuiltRowCount, restoredRowCount, loadedBytes float64
+	deltaCount                                     float64
+	// These count only histories whose segments have several blocks.
+	largeDeltaCount, largeLoadedBytes float64
 }
 
 type history struct {
@@ -61,6 +68,8 @@ type history struct {
 	counterOrdinal int
 	// rows is the pool from which keys and filter operands are drawn.
 	rows [][]types.Datum
+	// maxMutationCount bounds the rows of a transaction.
+	maxMutationCount int
 	// unresolved holds the start_ts of the transactions that may have locks.
 	unresolved []protocol.Timestamp
 	// lastTS and safePoint change under the fixture's mutex.
@@ -71,18 +80,36 @@ type history struct {
 }
 
 func newHistory(t *testing.T, seed uint64, totals *coverage) *history {
-	h := &history{random: schematest.NewRandom(seed), totals: totals}
+	h := &history{random: schematest.NewRandom(seed), totals: totals, maxMutationCount: 15}
 	rowCount, config := 600, segment.Config{MemoryLimit: 1 << 30, TargetRowCount: 20 + h.random.IntN(300)}
 	switch seed % 8 {
 	case 0:
-		rowCount, config.TargetRowCount = 12000, 0
+		rowCount, config.TargetRowCount, h.maxMutationCount = 12000, 0, 300
 	case 1, 2:
 		config.MemoryLimit = 40 << 10
+	case 3:
+		// Most blocks are read from files, and full overlays are merged into deltas.
+		rowCount, config.TargetRowCount, config.MemoryLimit, h.maxMutationCount = 16000, 3*vector.BatchSize, 512<<10, 100
+	case 4:
+		h.maxMutationCount = 3
+	}
+	if seed%16 < 8 || seed%8 == 3 {
+		config.MaxDeltaPercent = 300
 	}
 	h.fixture, h.table = newFixture(t, config), h.random.NextTable(keys.FirstUserTableID)
+	if seed%8 == 3 {
+		// Few distinct keys would make the segments small.
+		h.table.PrimaryKey = append(h.table.PrimaryKey, h.table.AddColumn(schema.Column{Type: types.Int8, NotNull: true}))
+	}
 	h.counterOrdinal = h.table.AddColumn(schema.Column{Type: types.Int8, NotNull: true})
 	for range rowCount {
 		h.rows = append(h.rows, h.random.NextRow(h.table))
+	}
+	if seed%8 == 3 {
+		// The rows that are not loaded lie above the bounds of the last key column.
+		for i, row := range h.rows {
+			row[h.counterOrdinal-1] = types.NewInt(int64(i) << 20)
+		}
 	}
 	h.safePoint = h.issueTimestamp()
 	h.writeRows(h.table, h.issueTimestamp(), h.rows[:rowCount*3/4])
@@ -94,6 +121,9 @@ func (h *history) run() {
 	defer h.readers.Wait()
 	frequentSteps := []func(){h.beginTransaction, h.beginIncrements, h.commitTransaction, h.resolveTransaction, h.sleep, h.startScan}
 	rareSteps := []func(){h.split, h.merge, h.collectGarbage, h.reloadReplica, h.addColumn, h.saveDisk, h.crash, h.crash}
+	if h.config.MaxDeltaPercent > 0 {
+		frequentSteps = append(frequentSteps, h.commitDirectly, h.startScan)
+	}
 	for range 480 {
 		steps := frequentSteps
 		if h.random.IntN(25) == 0 {
@@ -109,6 +139,11 @@ func (h *history) addMetrics() {
 	h.totals.rebuiltRowCount += h.getMetric("rebuilt_rows_total")
 	h.totals.restoredRowCount += h.getMetric("restored_rows_total")
 	h.totals.loadedBytes += h.getMetric("loaded_bytes_total")
+	h.totals.deltaCount += h.getMetric("delta_merges_total")
+	if len(h.rows) > 2*vector.BatchSize {
+		h.totals.largeDeltaCount += h.getMetric("delta_merges_total")
+		h.totals.largeLoadedBytes += h.getMetric("loaded_bytes_total")
+	}
 }
 
 func (h *history) issueTimestamp() protocol.Timestamp {
@@ -130,7 +165,7 @@ func (h *history) pickRow() []types.Datum {
 }
 
 func (h *history) generateMutations() []mvcc.Mutation {
-	codec, mutations := rowcodec.New(h.table), make([]mvcc.Mutation, 1+h.random.IntN(len(h.rows)/40))
+	codec, mutations := rowcodec.New(h.table), make([]mvcc.Mutation, 1+h.random.IntN(h.maxMutationCount))
 	for i := range mutations {
 		row, keyRow := h.random.NextRow(h.table), h.pickRow()
 		for _, ordinal := range h.table.PrimaryKey {
@@ -151,6 +186,20 @@ func (h *history) beginTransaction() {
 		h.resolve(startTS)
 		h.commitTransaction()
 		h.resolveTransaction()
+	}
+}
+
+// commitDirectly applies a transaction, and sometimes waits until a rebuild with few versions is due.
+func (h *history) commitDirectly() {
+	startTS := h.issueTimestamp()
+	if h.prewrite(startTS, h.generateMutations()) {
+		commitTS := h.issueTimestamp()
+		h.mutex.Lock()
+		h.commitTimestamps[startTS] = commitTS
+		h.mutex.Unlock()
+	}
+	if h.resolve(startTS); h.random.IntN(3) == 0 {
+		time.Sleep(11 * time.Second)
 	}
 }
 
@@ -320,7 +369,7 @@ func (h *history) generatePredicate() *expr.Expr {
 
 // startScan takes views now, and reads them while the history continues.
 func (h *history) startScan() {
-	options := Options{Table: h.table, Environment: &expr.Environment{}}
+	options := Options{Table: h.table, Environment: &expr.Environment{}, LoadsOnDemand: h.random.IntN(4) > 0}
 	if h.random.IntN(3) == 0 {
 		options.IsOrdered, options.IsReverse = true, h.random.IntN(2) == 0
 	}

@@ -28,18 +28,21 @@ func (b *blockScanner) applyKeyBounds() {
 	}
 }
 
-func (b *blockScanner) applyKeyFilters() {
+func (b *blockScanner) applyKeyFilters() error {
 	for i := 0; i < len(b.keyFilters) && b.decoded.RowCount > 0 && len(b.decoded.Columns) > 1; i++ {
 		filter := &b.keyFilters[i]
 		if filter.skipCount > 0 {
 			filter.skipCount--
 			continue
 		}
-		b.decodeColumn(filter.Column)
+		if err := b.decodeColumn(filter.Column); err != nil {
+			return err
+		}
 		if rows := filter.Select(b.decoded.Columns[filter.Column]); len(rows)*minKeyFilterRatio <= b.decoded.RowCount {
 			b.keepRows(rows)
 		} else {
 			filter.skipCount = skippedBlockCount
 		}
 	}
+	return nil
 }

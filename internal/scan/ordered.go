@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -56,47 +57,50 @@ func (s *Scan) listOrderedParts(morsel *Morsel) (parts []Morsel) {
 	return parts
 }
 
-// blockMerger puts the rows of one block and the rows that were added to its span in key order.
+// blockMerger puts the rows of one block of a base and the rows that were added to its span in key order.
 type blockMerger struct {
-	// added has the columns Scan.ordinals: the overlay's rows, then the patches.
-	added     *vector.Batch
-	positions []segment.Position
-	// addedRows holds the rows of added that pass the filter, in key order.
-	addedRows []uint32
-	// concatenation holds the block's rows and then addedRows; order indexes it.
-	concatenation, output *vector.Batch
-	order                 []uint32
+	// decoded has the columns Scan.ordinals: the overlay's rows, then the patches. passedRows are those that pass the filter.
+	decoded    *vector.Batch
+	passedRows []uint32
+	// concatenation holds baseRows of the base, and then the added rows, each of which has an element in positions.
+	concatenation *vector.Batch
+	baseRows      []uint32
+	positions     []segment.Position
+	// addedOrder indexes positions, and order indexes concatenation.
+	addedOrder, order []uint32
+	output            *vector.Batch
 }
 
+// runOrderedBlock delivers the rows of the open segment, which it closes.
 func (s *Scanner) runOrderedBlock(part *Morsel, consume Consumer) error {
 	if s.merger == nil {
 		table, columns := s.scan.options.Table, s.scan.options.Columns
 		s.merger = &blockMerger{
-			added:         vector.NewBatch(table.ListTypes(s.scan.ordinals)),
+			decoded:       vector.NewBatch(table.ListTypes(s.scan.ordinals)),
 			concatenation: vector.NewBatch(table.ListTypes(columns)), output: vector.NewBatch(table.ListTypes(columns)),
 		}
 	}
 	m, reader := s.merger, s.blocks.reader
-	if err := s.selectAddedRows(part); err != nil {
-		return err
-	}
+	defer reader.Close()
 	m.concatenation.Reset()
-	var baseRows []uint32
-	if reader.NextBlock() {
+	m.baseRows, m.positions = m.baseRows[:0], m.positions[:0]
+	for reader.NextBlock() {
 		batch, err := s.readBlock()
 		if err != nil {
 			return err
+		} else if batch == nil {
+			continue
 		}
-		if batch != nil {
-			m.concatenation.Append(batch)
-			baseRows = reader.ListSelectedRows()
+		if m.concatenation.Append(batch); reader.IsInDelta() {
+			m.positions = reader.AppendSelectedPositions(m.positions)
+		} else {
+			m.baseRows = append(m.baseRows, reader.ListSelectedRows()...)
 		}
 	}
-	m.concatenation.AppendRows(m.added, m.addedRows)
-	if m.concatenation.RowCount == 0 {
-		return nil
+	if err := cmp.Or(s.addDecodedRows(part), reader.Err()); err != nil || m.concatenation.RowCount == 0 {
+		return err
 	}
-	if m.computeOrder(baseRows); s.scan.options.IsReverse {
+	if m.computeOrder(); s.scan.options.IsReverse {
 		slices.Reverse(m.order)
 	}
 	m.output.Gather(m.concatenation, m.order)
@@ -104,38 +108,41 @@ func (s *Scanner) runOrderedBlock(part *Morsel, consume Consumer) error {
 	return err
 }
 
-func (s *Scanner) selectAddedRows(part *Morsel) error {
+// addDecodedRows adds the rows of the overlay and the patches that pass the filter to the merger.
+func (s *Scanner) addDecodedRows(part *Morsel) error {
 	m, reader := s.merger, s.blocks.reader
 	if err := s.decodePatches(part); err != nil {
 		return err
 	}
-	m.added.Reset()
-	m.added.Append(reader.GetOverlayRows())
-	m.added.Append(s.decoder.Finish())
-	s.Statistics.SegmentRowCount += int64(m.added.RowCount)
-	m.addedRows = vector.ListRows(m.addedRows, m.added.RowCount)
-	if s.filter != nil && m.added.RowCount > 0 {
-		rows, err := s.filter.Select(m.added, nil)
+	m.decoded.Reset()
+	m.decoded.Append(reader.GetOverlayRows())
+	m.decoded.Append(s.decoder.Finish())
+	s.Statistics.SegmentRowCount += int64(m.decoded.RowCount)
+	m.passedRows = vector.ListRows(m.passedRows, m.decoded.RowCount)
+	if s.filter != nil && m.decoded.RowCount > 0 {
+		rows, err := s.filter.Select(m.decoded, nil)
 		if err != nil {
 			return err
 		}
-		m.addedRows = append(m.addedRows[:0], rows...)
+		m.passedRows = append(m.passedRows[:0], rows...)
 	}
-	m.positions = reader.AppendPositions(m.positions[:0])
-	slices.SortFunc(m.addedRows, func(a, b uint32) int { return m.positions[a].Compare(m.positions[b]) })
+	m.concatenation.AppendRows(m.decoded, m.passedRows)
+	m.positions = reader.AppendAddedPositions(m.positions, m.passedRows)
 	return nil
 }
 
-func (m *blockMerger) computeOrder(baseRows []uint32) {
+func (m *blockMerger) computeOrder() {
+	m.addedOrder = vector.ListRows(m.addedOrder, len(m.positions))
+	slices.SortFunc(m.addedOrder, func(a, b uint32) int { return m.positions[a].Compare(m.positions[b]) })
 	m.order = m.order[:0]
 	next := 0
-	for i, row := range m.addedRows {
-		for ; next < len(baseRows) && int(baseRows[next]) < m.positions[row].BaseRow; next++ {
+	for _, row := range m.addedOrder {
+		for ; next < len(m.baseRows) && int(m.baseRows[next]) < m.positions[row].BaseRow; next++ {
 			m.order = append(m.order, uint32(next))
 		}
-		m.order = append(m.order, uint32(len(baseRows)+i))
+		m.order = append(m.order, uint32(len(m.baseRows))+row)
 	}
-	for ; next < len(baseRows); next++ {
+	for ; next < len(m.baseRows); next++ {
 		m.order = append(m.order, uint32(next))
 	}
 }

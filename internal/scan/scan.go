@@ -28,8 +28,12 @@ import (
 	"tessel/internal/segment"
 )
 
-// maxShortRowCount is the length below which an ordered scan reads the row store.
-const maxShortRowCount = 1024
+const (
+	// maxShortRowCount is the length below which an ordered scan reads the row store.
+	maxShortRowCount = 1024
+	// readAheadDistance is the number of segments by which the reads of a disk precede the scan.
+	readAheadDistance = 16
+)
 
 // Options describes what a scan reads.
 type Options struct {
@@ -49,6 +53,9 @@ type Options struct {
 	RowCountHint int
 	// Segments, if not nil, serves the scan wherever it has a segment.
 	Segments *segment.Store
+	// LoadsOnDemand makes the scan read only those blocks from the files of segments that its filters leave. It can then
+	// fail with segment.ErrUnreadable after it has delivered rows. The caller discards those, and scans again without the option.
+	LoadsOnDemand bool
 }
 
 // Scan is a prepared scan. It is safe for concurrent use.
@@ -104,6 +111,8 @@ type Morsel struct {
 	segment *segment.Segment
 	// following has the segments of the next two morsels, or nil. It affects only speed.
 	following [2]*segment.Segment
+	// upcoming is the segment of the morsel readAheadDistance after this one, or nil. It affects only speed.
+	upcoming *segment.Segment
 }
 
 // LacksSegment reports whether morsel reads the row store although the scan could use segments.
@@ -143,6 +152,9 @@ func (s *Scan) AppendMorsels(morsels []Morsel, view *mvcc.View, patches []mvcc.P
 	s.segments.VisitSegments(view, func(span keys.Span, source *segment.Segment) {
 		for distance := range min(len(whole.following), len(morsels)) {
 			morsels[len(morsels)-1-distance].following[distance] = source
+		}
+		if len(morsels) >= readAheadDistance {
+			morsels[len(morsels)-readAheadDistance].upcoming = source
 		}
 		morsels = append(morsels, whole.selectPart(span, source))
 	})

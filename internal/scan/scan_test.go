@@ -314,7 +314,7 @@ func TestDictionariesAndOverlaysStayWithinMemoryLimit(t *testing.T) {
 
 		// Overlays that are each below their threshold are rebuilt once they fill a quarter of the limit.
 		var changedRows [][]types.Datum
-		for id := 0; id < rowCount; id += 300 {
+		for id := 0; id < rowCount; id += 200 {
 			changedRows = append(changedRows, rows[id])
 		}
 		f.writeRows(table, loadTS+10, changedRows)

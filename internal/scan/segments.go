@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -22,12 +23,14 @@ func (s *Scanner) openSegment(ctx context.Context, morsel *Morsel) (isReadable b
 		}
 	}
 	s.blocks.reader.Prefetch(morsel.following[0], morsel.following[1])
+	s.blocks.reader.ReadAhead(morsel.upcoming)
 	return s.blocks.reader.Open(morsel.segment, morsel.Span, morsel.view.ReadTS, morsel.patches)
 }
 
-// runSegment delivers the rows of the open segment: its base, its overlay, and the patches.
+// runSegment delivers the rows of the open segment, which it closes: its layers, its overlay, and the patches.
 func (s *Scanner) runSegment(morsel *Morsel, consume Consumer) error {
 	reader := s.blocks.reader
+	defer reader.Close()
 	for reader.NextBlock() {
 		batch, err := s.readBlock()
 		if err == nil && batch != nil {
@@ -48,7 +51,8 @@ func (s *Scanner) runSegment(morsel *Morsel, consume Consumer) error {
 
 func (s *Scanner) readBlock() (*vector.Batch, error) {
 	s.Statistics.SegmentRowCount += int64(s.blocks.reader.CountSelected())
-	return s.blocks.readBlock(s.GetBound)
+	batch, err := s.blocks.readBlock(s.GetBound)
+	return batch, cmp.Or(s.blocks.reader.Err(), err)
 }
 
 // decodePatches replaces the decoder's rows with the patches that are not deletions.
@@ -94,6 +98,7 @@ func (s *Scan) newBlockScanner() *blockScanner {
 		decoded:   decodedPool.Get().(*vector.Batch),
 		isDecoded: make([]bool, len(s.ordinals)),
 	}
+	b.reader.LoadsOnDemand = s.options.LoadsOnDemand
 	b.decoded.ResetTypes(s.options.Table.ListTypes(s.ordinals))
 	b.output.Columns = b.decoded.Columns[:len(s.options.Columns)]
 	b.predicates = newPredicates(s.filter, s.options.Environment)
@@ -127,7 +132,9 @@ func (b *blockScanner) readBlock(getBound func() (plan.Bound, bool)) (*vector.Ba
 	})
 	clear(b.isDecoded)
 	b.decoded.RowCount = b.reader.CountSelected()
-	b.applyKeyFilters()
+	if err := b.applyKeyFilters(); err != nil {
+		return nil, err
+	}
 	for i := 0; i < len(b.residual) && b.decoded.RowCount > 0; i++ {
 		if err := b.filterDecoded(b.residual[i].getEvaluator(), b.residual[i].columns); err != nil {
 			return nil, err
@@ -137,7 +144,9 @@ func (b *blockScanner) readBlock(getBound func() (plan.Bound, bool)) (*vector.Ba
 		return nil, nil
 	}
 	for column := range b.output.Columns {
-		b.decodeColumn(column)
+		if err := b.decodeColumn(column); err != nil {
+			return nil, err
+		}
 	}
 	b.output.RowCount = b.decoded.RowCount
 	return &b.output, nil
@@ -145,7 +154,9 @@ func (b *blockScanner) readBlock(getBound func() (plan.Bound, bool)) (*vector.Ba
 
 func (b *blockScanner) filterDecoded(evaluator *expr.Evaluator, columns []int) error {
 	for _, column := range columns {
-		b.decodeColumn(column)
+		if err := b.decodeColumn(column); err != nil {
+			return err
+		}
 	}
 	rows, err := evaluator.Select(b.decoded, nil)
 	if err == nil && len(rows) < b.decoded.RowCount {
@@ -161,9 +172,10 @@ func (b *blockScanner) keepRows(rows []uint32) {
 	clear(b.isDecoded)
 }
 
-func (b *blockScanner) decodeColumn(column int) {
-	if !b.isDecoded[column] {
-		b.reader.Decode(column, b.decoded.Columns[column])
-		b.isDecoded[column] = true
+func (b *blockScanner) decodeColumn(column int) error {
+	if b.isDecoded[column] {
+		return nil
 	}
+	b.isDecoded[column] = true
+	return b.reader.Decode(column, b.decoded.Columns[column])
 }

@@ -49,7 +49,7 @@ func (s *Store) WaitForSegments(ctx context.Context, span keys.Span) {
 // queue leaves one behind in each of its regions, which merge only after their garbage is collected.
 func (s *Store) revisitEmptySegments() {
 	for _, segment := range s.listSegments() {
-		if !segment.isPlaceholder() && segment.rowCount == 0 {
+		if !segment.isPlaceholder() && segment.GetRowCount() == 0 {
 			segment.table.gaps.add(segment.span)
 		}
 	}
@@ -151,7 +151,7 @@ func (t *Table) appendBuildTasks(tasks []buildTask, regions []mvcc.RegionSpan) [
 
 func (s *Segment) isSmall() bool {
 	const smallFraction = 16
-	return s.rowCount < s.table.getTargetRowCount()/smallFraction && s.sumColumnSizes() < s.table.store.getTargetSegmentBytes()/smallFraction
+	return s.GetRowCount() < s.table.getTargetRowCount()/smallFraction && s.sumColumnSizes() < s.table.store.getTargetSegmentBytes()/smallFraction
 }
 
 // buildSpan starts recording before it takes its view, so each version is in the
@@ -162,7 +162,7 @@ func (w *worker) buildSpan(ctx context.Context, engine *mvcc.Engine, task buildT
 	if placeholder == nil {
 		return
 	}
-	defer t.store.chargeBuild()()
+	defer t.store.chargeBuffers(t.store.estimateBuildBytes())()
 	snapshot, err := engine.NewSnapshot(protocol.MaxTimestamp, []mvcc.RegionSpan{task.RegionSpan})
 	if err == nil {
 		if view := &snapshot.Views[0]; !view.IsRejected {
@@ -203,12 +203,11 @@ func (w *worker) buildView(ctx context.Context, view *mvcc.View, whole *Segment)
 		if err := iterator.Err(); err != nil {
 			return placeholder, err
 		}
-		built := t.newSegment(decoder.RowCount(), iterator.MaxCommitTS(), view.GetSequence())
+		built := &Segment{table: t, span: placeholder.span, baseTS: iterator.MaxCommitTS(), sourceSequence: view.GetSequence(), base: t.newLayer(decoder.RowCount())}
 		for ordinal, values := range decoder.Finish().Columns {
-			built.encodeColumn(&w.encoder, ordinal, values)
+			t.encodeColumn(&w.encoder, &built.base, ordinal, values)
 		}
-		built.finishBase()
-		built.span = placeholder.span
+		t.setFirstKeys(&built.base)
 		replacements := []*Segment{built}
 		var rest *Segment
 		if hasRow {
@@ -221,7 +220,7 @@ func (w *worker) buildView(ctx context.Context, view *mvcc.View, whole *Segment)
 		}
 		placeholder = rest
 		store.metrics.builtRows.Add(float64(decoder.RowCount()))
-		store.evictColumns()
+		store.evictExcess()
 	}
 	return placeholder, nil
 }

@@ -8,8 +8,10 @@ const (
 	// decodedSlotBytes is what each value takes during a build, even a NULL. Those of one segment take at most
 	// 1/decodedSegmentsPerLimit of the memory limit, or minTargetSegmentBytes.
 	decodedSlotBytes, decodedSegmentsPerLimit = 16, 16
-	// A build or rebuild holds about buildCopyCount times the target size. Builds for scans take 1/buildDivisor of the limit together.
+	// A build holds about buildCopyCount times the target size. Builds for scans take 1/buildDivisor of the limit together.
 	buildCopyCount, buildDivisor = 6, 4
+	// A merge holds mergedRowBytes for each row, and mergeCopyCount copies of the columns that it writes.
+	mergedRowBytes, mergeCopyCount = 96, 3
 	// maxMissingBytes bounds the defaults that a segment may repeat for each row, although the row store has them only once.
 	maxMissingBytes = 1 << 10
 )
@@ -39,11 +41,14 @@ func (s *Store) limitBuildWorkers(workerCount int) int {
 	return int(max(min(int64(workerCount), s.config.MemoryLimit/buildDivisor/int64(buildCopyCount*s.getTargetSegmentBytes())), 1))
 }
 
-// chargeBuild evicts columns to make room for the buffers of one build or rebuild, until release.
-func (s *Store) chargeBuild() (release func()) {
-	sizeBytes := s.estimateBuildBytes()
-	if s.buildBytes.Add(sizeBytes); s.getFreeBytes() < 0 {
-		s.evictColumns()
-	}
-	return func() { s.buildBytes.Add(-sizeBytes) }
+// chargeBuffers evicts columns to make room for sizeBytes of buffers, until release.
+func (s *Store) chargeBuffers(sizeBytes int64) (release func()) {
+	s.bufferBytes.Add(sizeBytes)
+	s.evictExcess()
+	return func() { s.bufferBytes.Add(-sizeBytes) }
+}
+
+// chargeMerge is chargeBuffers for a merge of rowCount rows, whose columns take sizeBytes.
+func (s *Store) chargeMerge(rowCount, sizeBytes int) (release func()) {
+	return s.chargeBuffers(min(int64(mergedRowBytes*rowCount+mergeCopyCount*sizeBytes), s.estimateBuildBytes()))
 }

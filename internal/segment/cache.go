@@ -2,86 +2,96 @@ package segment
 
 import (
 	"cmp"
+	"math"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 	"unsafe"
-
-	"tessel/internal/vector"
 )
 
 const (
-	// evictionPercent of the memory limit is freed at once, to amortize the search.
-	evictionPercent = 5
+	// reservePercent of the memory limit is freed at once, to amortize the search. Columns that are
+	// read from files leave it free, so that they are not evicted for the next overlay or build.
+	reservePercent = 5
 	// fixedPercent of the memory limit is the size of unevictable data from which segments get no dictionary of their own.
 	fixedPercent = 25
-	// columnIdleTimeout is how long a column must be unused to make room for one
-	// that is read from a file. Plain LRU would have no hits in a repeated scan that
-	// exceeds the memory limit.
+	// columnIdleTimeout is how long a column must at least be unused to make room for one that is read
+	// from a file. Plain LRU would have no hits in a repeated scan that exceeds the memory limit.
 	columnIdleTimeout = 30 * time.Second
+	// noReuseInterval is the value of Store.reuseInterval while no column waits for memory.
+	noReuseInterval = math.MaxInt64
 )
 
-// cacheState accounts for the memory of one segment.
-type cacheState struct {
-	lastUse useTime
-	// fixedBytes is the memory that cannot be evicted.
-	fixedBytes int64
-
-	// mutex guards changes of isReleased and of the columns' data pointers.
-	mutex sync.Mutex
-	// isReleased is set once the segment has left its table. Its memory is then no
-	// longer counted, and lasts only as long as its readers.
-	isReleased atomic.Bool
-}
-
-// register counts a segment that joins its table.
+// register counts a segment that joins its table. The caller holds Table.mutex.
 func (s *Segment) register() {
 	s.creationTime.refresh(s.table.store)
-	s.cache.fixedBytes = int64(unsafe.Sizeof(*s))
-	for ordinal := range s.columns {
-		c := &s.columns[ordinal]
-		s.cache.fixedBytes += int64(unsafe.Sizeof(*c)) + int64(len(c.blocks))*int64(unsafe.Sizeof(block{}))
-		if c.dictionary != nil && !s.hasSharedDictionary(ordinal) {
-			s.cache.fixedBytes += c.dictionary.getValues().MemorySize()
+	s.table.store.addFixedBytes(s.getFixedBytes())
+	for _, l := range s.listLayers() {
+		if l.file.segmentCount++; l.file.segmentCount == 1 {
+			s.table.registerLayer(l)
 		}
 	}
-	s.table.store.baseBytes.Add(s.getMemorySize())
-	s.table.store.fixedBytes.Add(s.cache.fixedBytes)
-	s.table.store.fileBytes.Add(s.fileSize)
 }
 
 // release undoes register. The caller holds Table.mutex, so the log is final.
 func (s *Segment) release() {
 	store := s.table.store
-	store.overlayBytes.Add(-s.log.sizeBytes.Load())
-	store.fixedBytes.Add(-s.cache.fixedBytes)
-	store.fileBytes.Add(-s.fileSize)
-	s.discardFile()
-	s.cache.mutex.Lock()
-	defer s.cache.mutex.Unlock()
-	s.cache.isReleased.Store(true)
-	store.baseBytes.Add(-s.getMemorySize())
+	s.isReleased.Store(true)
+	store.overlayBytes.Add(-s.log.release())
+	store.addFixedBytes(-s.getFixedBytes())
+	for _, l := range s.listLayers() {
+		if l.file.segmentCount--; l.file.segmentCount == 0 {
+			store.releaseLayer(l)
+		}
+	}
 }
 
-func (s *Segment) getMemorySize() int64 {
-	size := s.cache.fixedBytes
-	for i := range s.columns {
-		if s.columns[i].data.Load() != nil {
-			size += int64(s.columns[i].size)
+func (s *Segment) getFixedBytes() int64 { return int64(unsafe.Sizeof(*s)) + 8*int64(len(s.deleted)) }
+
+func (s *Store) addFixedBytes(sizeBytes int64) {
+	s.baseBytes.Add(sizeBytes)
+	s.fixedBytes.Add(sizeBytes)
+}
+
+func (t *Table) registerLayer(l *layer) {
+	for ordinal := range l.columns {
+		c := &l.columns[ordinal]
+		l.file.fixedBytes += int64(unsafe.Sizeof(*c)) + int64(len(c.blocks))*int64(unsafe.Sizeof(block{}))
+		if c.dictionary != nil && !t.hasSharedDictionary(l, ordinal) {
+			l.file.fixedBytes += c.dictionary.getValues().MemorySize()
+		}
+	}
+	t.store.addFixedBytes(l.file.fixedBytes)
+	t.store.baseBytes.Add(l.sumResidentBytes())
+	t.store.fileBytes.Add(l.file.size)
+}
+
+func (s *Store) releaseLayer(l *layer) {
+	s.addFixedBytes(-l.file.fixedBytes)
+	s.fileBytes.Add(-l.file.size)
+	s.discardFile(l)
+	l.file.mutex.Lock()
+	defer l.file.mutex.Unlock()
+	l.file.isReleased.Store(true)
+	s.baseBytes.Add(-l.sumResidentBytes())
+}
+
+func (l *layer) sumResidentBytes() (size int64) {
+	for i := range l.columns {
+		if l.columns[i].data.Load() != nil {
+			size += int64(l.columns[i].size)
 		}
 	}
 	return size
 }
 
-func (s *Segment) discardFile() {
-	if s.fileNumber != 0 {
-		s.table.store.obsoleteFiles.push(s.fileNumber)
-	}
+func (s *Store) getFreeBytes() int64 {
+	return s.config.MemoryLimit - s.baseBytes.Load() - s.overlayBytes.Load() - s.dictionaryBytes.Load() - s.bufferBytes.Load()
 }
 
-func (s *Store) getFreeBytes() int64 {
-	return s.config.MemoryLimit - s.baseBytes.Load() - s.overlayBytes.Load() - s.dictionaryBytes.Load() - s.buildBytes.Load()
+func (s *Store) getReserveBytes() int64 { return s.config.MemoryLimit / 100 * reservePercent }
+
+func (s *Store) hasRoomFor(sizeBytes int) bool {
+	return s.getFreeBytes() >= int64(sizeBytes)+s.getReserveBytes()
 }
 
 func (s *Store) measureDictionaries() {
@@ -94,123 +104,85 @@ func (s *Store) measureDictionaries() {
 	s.dictionaryBytes.Store(sizeBytes)
 }
 
-func (s *Segment) hasKeysInMemory() bool {
-	return !slices.ContainsFunc(s.table.definition.PrimaryKey, func(ordinal int) bool { return s.columns[ordinal].data.Load() == nil })
+// admitColumn keeps a copy of c, a column of l with all blocks loaded, in memory.
+func (s *Store) admitColumn(l *layer, c loadedColumn) {
+	data := slices.Clone(c.data)
+	l.file.mutex.Lock()
+	defer l.file.mutex.Unlock()
+	if !l.file.isReleased.Load() && c.column.data.CompareAndSwap(nil, &data[0]) {
+		s.baseBytes.Add(int64(c.size))
+	}
 }
 
-// loadColumns replaces columns with those at ordinals, and keeps those that it reads from
-// the file in memory if they fit. buffers is nil, or has a reusable buffer for each of
-// ordinals, which a column that does not fit may occupy until the next call.
-func (s *Segment) loadColumns(columns []loadedColumn, ordinals []int, buffers [][]byte) ([]loadedColumn, error) {
-	store := s.table.store
-	for _, ordinal := range ordinals {
-		s.table.columns[ordinal].lastUse.refresh(store)
-	}
-	columns, missingBytes := s.getResidentColumns(columns, ordinals)
-	if missingBytes == 0 {
-		return columns, nil
-	}
-	fits := store.getFreeBytes() >= missingBytes
-	err := s.readColumns(columns, func(i int) []byte {
-		// Decoded strings reference the column's data, and outlive the call.
-		if fits || buffers == nil || columns[i].hasBytes() {
-			return nil
-		}
-		buffers[i] = vector.ResizeSlice(buffers[i], columns[i].size)
-		return buffers[i]
-	})
-	if err != nil {
-		return nil, err
-	}
-	if fits {
-		s.admitColumns(columns)
-	} else {
-		store.hasRefusedColumn.Store(true)
-	}
-	return columns, nil
-}
-
-// getResidentColumns replaces columns with those at ordinals. Those that are not in memory have no data.
-func (s *Segment) getResidentColumns(columns []loadedColumn, ordinals []int) (_ []loadedColumn, missingBytes int64) {
-	columns = columns[:0]
-	for _, ordinal := range ordinals {
-		c, isResident := s.columns[ordinal].getResident()
-		if columns = append(columns, c); !isResident {
-			missingBytes += int64(c.size)
-		}
-	}
-	return columns, missingBytes
-}
-
-// loadAllColumns returns every column without counting that as a use.
-func (s *Segment) loadAllColumns() ([]loadedColumn, error) {
-	columns, missingBytes := s.getResidentColumns(nil, s.table.definition.ListOrdinals())
-	if missingBytes > 0 {
-		if err := s.readColumns(columns, func(int) []byte { return nil }); err != nil {
-			return nil, err
-		}
-	}
-	return columns, nil
-}
-
-func (s *Segment) admitColumns(columns []loadedColumn) {
-	s.cache.mutex.Lock()
-	defer s.cache.mutex.Unlock()
-	for _, c := range columns {
-		if !s.cache.isReleased.Load() && c.column.data.CompareAndSwap(nil, &c.data[0]) {
-			s.table.store.baseBytes.Add(int64(c.size))
-		}
+// recordRefusal notes that c was read from its file and did not fit. From its second read on, it may displace
+// the columns that have not been used since its previous one. So a scan that is not repeated displaces none.
+func (s *Store) recordRefusal(c *column) {
+	now := s.clock.Load()
+	if previous := c.lastRefusal.Swap(now); previous != 0 && now-previous < s.reuseInterval.Load() {
+		s.reuseInterval.Store(now - previous)
 	}
 }
 
 type evictionCandidate struct {
-	segment  *Segment
+	layer    *layer
 	column   *column
 	idleTime time.Duration
 }
 
-// evictColumns evicts the least recently used columns if the store exceeds its
-// memory limit, and idle ones if others are waiting for memory.
-func (s *Store) evictColumns() {
-	if s.getFreeBytes() >= 0 && !s.hasRefusedColumn.Load() {
-		return
-	}
-	s.evictionMutex.Lock()
-	defer s.evictionMutex.Unlock()
-	isOverLimit := s.getFreeBytes() < 0
-	if !s.hasRefusedColumn.Swap(false) && !isOverLimit {
-		return
-	}
-	for _, candidate := range s.listEvictionCandidates(isOverLimit) {
-		if s.getFreeBytes() >= s.config.MemoryLimit/100*evictionPercent {
-			return
-		}
-		candidate.segment.evictColumn(candidate.column)
+// evictExcess evicts the least recently used columns if the store exceeds its memory limit.
+func (s *Store) evictExcess() {
+	if s.getFreeBytes() < 0 {
+		s.evictColumns(0, s.getReserveBytes())
 	}
 }
 
-// listEvictionCandidates returns columns that are in memory, the most idle first.
-func (s *Store) listEvictionCandidates(includesActive bool) []evictionCandidate {
+// evictIdleColumns makes room for the columns that were refused since the previous call.
+func (s *Store) evictIdleColumns() {
+	if interval := s.reuseInterval.Swap(noReuseInterval); interval != noReuseInterval {
+		s.evictColumns(max(time.Duration(interval), columnIdleTimeout), 2*s.getReserveBytes())
+	}
+}
+
+// evictColumns evicts columns that have been unused for minIdleTime, the most idle first, until freeBytes are free.
+func (s *Store) evictColumns(minIdleTime time.Duration, freeBytes int64) {
+	s.evictionMutex.Lock()
+	defer s.evictionMutex.Unlock()
+	if s.getFreeBytes() >= freeBytes {
+		return
+	}
+	for _, candidate := range s.listEvictionCandidates(minIdleTime) {
+		if s.getFreeBytes() >= freeBytes {
+			return
+		}
+		s.evictColumn(candidate.layer, candidate.column)
+	}
+}
+
+func (s *Store) listEvictionCandidates(minIdleTime time.Duration) []evictionCandidate {
 	var candidates []evictionCandidate
-	for _, t := range s.listTables() {
-		for _, segment := range t.listSegments() {
-			for i := range segment.columns {
-				idleTime := max(segment.cache.lastUse.getIdleTime(s), t.columns[i].lastUse.getIdleTime(s))
-				if segment.columns[i].data.Load() != nil && (includesActive || idleTime > columnIdleTimeout) {
-					candidates = append(candidates, evictionCandidate{segment, &segment.columns[i], idleTime})
+	for _, segment := range s.listSegments() {
+		for _, l := range segment.listLayers() {
+			for i := range l.columns {
+				idleTime := max(segment.lastUse.getIdleTime(s), segment.table.columns[i].lastUse.getIdleTime(s))
+				if l.columns[i].data.Load() != nil && idleTime >= minIdleTime {
+					candidates = append(candidates, evictionCandidate{l, &l.columns[i], idleTime})
 				}
 			}
 		}
 	}
-	slices.SortStableFunc(candidates, func(a, b evictionCandidate) int { return cmp.Compare(b.idleTime, a.idleTime) })
+	// Columns that are in use count as equally idle. Among those, a small one saves more reads for its size.
+	getRank := func(c evictionCandidate) time.Duration { return c.idleTime / segmentIdleTimeout }
+	slices.SortFunc(candidates, func(a, b evictionCandidate) int {
+		return cmp.Or(cmp.Compare(getRank(b), getRank(a)), cmp.Compare(b.column.size, a.column.size))
+	})
 	return candidates
 }
 
-func (s *Segment) evictColumn(c *column) {
-	s.cache.mutex.Lock()
-	defer s.cache.mutex.Unlock()
-	if !s.cache.isReleased.Load() && c.data.Swap(nil) != nil {
-		s.table.store.baseBytes.Add(-int64(c.size))
-		s.table.store.metrics.evictedBytes.Add(float64(c.size))
+func (s *Store) evictColumn(l *layer, c *column) {
+	l.file.mutex.Lock()
+	defer l.file.mutex.Unlock()
+	if !l.file.isReleased.Load() && c.data.Swap(nil) != nil {
+		s.baseBytes.Add(-int64(c.size))
+		s.metrics.evictedBytes.Add(float64(c.size))
 	}
 }

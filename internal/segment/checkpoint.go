@@ -23,7 +23,7 @@ const (
 // checkpointer brings the records in Pebble up to date with the segments in memory, and deletes the
 // journal records that this makes redundant, in one batch. It belongs to one goroutine.
 //
-// The invariant: a stored base, its stored log and then the journal hold every change that Pebble
+// The invariant: the stored layers, the stored log and then the journal hold every change that Pebble
 // has in the segment's span. They may hold some twice, which is harmless because the journal
 // repeats the most recent changes of a key in their order.
 type checkpointer struct {
@@ -31,8 +31,8 @@ type checkpointer struct {
 	// firstSequence is a lower bound of the sequences in the journal.
 	firstSequence uint64
 	tables        map[*Table]*storedTable
-	// obsoleteFiles lost their records in the previous checkpoint, which is probably durable by the next.
-	obsoleteFiles []uint64
+	// generations have ended, and may have files to delete. The oldest is first.
+	generations []*fileGeneration
 
 	batch *pebble.Batch
 	// count numbers the checkpoints.
@@ -78,8 +78,8 @@ func (c *checkpointer) writeCheckpoint() (err error) {
 		// The versions of a table must be journaled for as long as it has records.
 		s.forgetTables(closedTables)
 	}
-	s.removeFiles(c.obsoleteFiles)
-	c.firstSequence, c.obsoleteFiles = endSequence, obsoleteFiles
+	c.removeUnusedFiles(obsoleteFiles)
+	c.firstSequence = endSequence
 	s.metrics.checkpointSeconds.Add(time.Since(startTime).Seconds())
 	return nil
 }
@@ -135,10 +135,6 @@ func (c *checkpointer) storeTable(t *Table) error {
 		}
 		if s.updateWriteRate() || !c.hasRoomForLog(s, stored.segments[s]) {
 			c.store.isCheckpointDue.Store(true) // The writes may end.
-			continue
-		}
-		if !c.hasRoomForLog(s, stored.segments[s]) {
-			c.store.isCheckpointDue.Store(true)
 			continue
 		}
 		if stored.segments[s] == nil {

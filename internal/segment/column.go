@@ -40,11 +40,13 @@ type block struct {
 	// Row i's bytes start at textOffset + i*minLength + packed[i], so strings of
 	// one length need no bits. Such a block packs one more integer than it has rows.
 	minLength uint32
-	width     uint8
-	hasNulls  bool
+	// fileEnd is the offset in the file after the stored form of the block, which has that checksum.
+	fileEnd, checksum uint32
+	width             uint8
+	hasNulls          bool
 }
 
-// column is one column of a segment's base. Only data changes once the segment is in its table.
+// column is one column of a layer. Only data and lastRefusal change once the layer is in its table.
 type column struct {
 	valueType types.Type
 	encoding  encoding
@@ -55,10 +57,40 @@ type column struct {
 	// dictionary is set for encodingDictionary.
 	dictionary *dictionary
 
-	// data points to size bytes. It is nil while the column is only in the segment's file.
+	// data points to size bytes. It is nil while the column is only in the layer's file.
 	data atomic.Pointer[byte]
 	size int
-	file fileExtent
+	// lastRefusal is the reading of Store.clock when the column was last read and did not fit in memory, or 0.
+	lastRefusal atomic.Int64
+
+	fileOffset uint32
+	// prediction applies to the blocks that are compressed in the file.
+	prediction prediction
+}
+
+func countBlocks(rowCount int) int { return (rowCount + blockSize - 1) / blockSize }
+
+// countBlockRows returns the number of rows in one block of a layer with rowCount rows.
+func countBlockRows(blockIndex, rowCount int) int {
+	return min(blockSize, rowCount-blockIndex*blockSize)
+}
+
+// getFileOffset returns the start of a block in the file. blockIndex may be the number of blocks.
+func (c *column) getFileOffset(blockIndex int) int64 {
+	if blockIndex == 0 {
+		return int64(c.fileOffset)
+	}
+	return int64(c.blocks[blockIndex-1].fileEnd)
+}
+
+// getDataOffset returns the start of a block in the data. blockIndex may be the number of blocks.
+func (c *column) getDataOffset(blockIndex int) int {
+	if blockIndex == len(c.blocks) {
+		return c.size - kernel.Padding
+	} else if b := &c.blocks[blockIndex]; b.hasNulls {
+		return int(b.nullsOffset)
+	}
+	return int(c.blocks[blockIndex].packedOffset)
 }
 
 // getResident returns the column with its data, if that is in memory.
@@ -73,6 +105,10 @@ func (c *column) getResident() (loaded loadedColumn, isResident bool) {
 type loadedColumn struct {
 	*column
 	data []byte
+}
+
+func (c loadedColumn) getBlockData(blockIndex int) []byte {
+	return c.data[c.getDataOffset(blockIndex):c.getDataOffset(blockIndex+1)]
 }
 
 func (c loadedColumn) getPacked(b *block) kernel.Packed {
@@ -94,15 +130,15 @@ func viewString(data []byte) string { return unsafe.String(unsafe.SliceData(data
 // hasBytes reports whether the packed integers are offsets into bytes, rather than values.
 func (c *column) hasBytes() bool { return c.encoding == encodingString || c.encoding == encodingDatum }
 
-// getInteger returns the packed integer of one row of the segment.
-func (c loadedColumn) getInteger(segmentRow int) int64 {
-	b := &c.blocks[uint(segmentRow)/blockSize]
-	return b.minimum + int64(c.getPacked(b).Get(int(uint(segmentRow)%blockSize)))
+// getInteger returns the packed integer of one row of the layer.
+func (c loadedColumn) getInteger(layerRow int) int64 {
+	b := &c.blocks[uint(layerRow)/blockSize]
+	return b.minimum + int64(c.getPacked(b).Get(int(uint(layerRow)%blockSize)))
 }
 
-// getDatum returns the value of one row of the segment.
-func (c loadedColumn) getDatum(segmentRow int) types.Datum {
-	b, row := &c.blocks[segmentRow/blockSize], segmentRow%blockSize
+// getDatum returns the value of one row of the layer.
+func (c loadedColumn) getDatum(layerRow int) types.Datum {
+	b, row := &c.blocks[layerRow/blockSize], layerRow%blockSize
 	switch {
 	case b.hasNulls && c.getNulls(b).Get(row) != 0:
 		return types.Null
@@ -111,7 +147,7 @@ func (c loadedColumn) getDatum(segmentRow int) types.Datum {
 	case c.encoding == encodingDatum:
 		return decodeDatum(c.getBytes(b, row))
 	}
-	value := c.getInteger(segmentRow)
+	value := c.getInteger(layerRow)
 	switch {
 	case c.encoding == encodingDictionary:
 		return c.dictionary.getValues().Get(int(value))
@@ -148,6 +184,8 @@ type blockDecoder struct {
 	ints, ends []int64
 	// bounds is a selection, shifted by one row.
 	bounds kernel.Selection
+	// copiesBytes is set if decoded values must not reference the column's data.
+	copiesBytes bool
 }
 
 // locateBytes sets rows to the selected rows, ints to their packed offsets, and ends to those of the rows after them.
@@ -171,9 +209,30 @@ func (d *blockDecoder) getBytes(c loadedColumn, b *block, index int) []byte {
 	return c.data[start+d.ints[index] : start+d.ends[index]]
 }
 
+// copyBytes copies the bytes that locateBytes has found, and returns a column in which getBytes finds the copies.
+func (d *blockDecoder) copyBytes(c loadedColumn, b *block) loadedColumn {
+	size := int64(0)
+	for i := range d.rows {
+		size += d.ends[i] - d.ints[i]
+	}
+	copied := make([]byte, 0, size)
+	for i := range d.rows {
+		start := len(copied)
+		copied = append(copied, d.getBytes(c, b, i)...)
+		d.rows[i], d.ints[i], d.ends[i] = 0, int64(start), int64(len(copied))
+	}
+	return loadedColumn{c.column, copied}
+}
+
 // decode replaces output with the selected rows of one block.
 func (d *blockDecoder) decode(c loadedColumn, b *block, selection kernel.Selection, output *vector.Vector) {
 	output.Reset(c.valueType)
+	source := c
+	if c.hasBytes() {
+		if d.locateBytes(c, b, selection); d.copiesBytes {
+			source = d.copyBytes(c, b)
+		}
+	}
 	switch c.encoding {
 	case encodingInteger:
 		output.Ints = c.getPacked(b).UnpackInts(output.Ints, selection, b.minimum)
@@ -188,16 +247,14 @@ func (d *blockDecoder) decode(c loadedColumn, b *block, selection kernel.Selecti
 		output.Codes = c.getPacked(b).UnpackCodes(output.Codes, selection, uint32(b.minimum))
 		output.Length, output.Dictionary = len(output.Codes), c.dictionary.getValues()
 	case encodingString:
-		d.locateBytes(c, b, selection)
 		output.Resize(len(d.rows))
 		for i := range output.Strings {
-			output.Strings[i] = viewString(d.getBytes(c, b, i))
+			output.Strings[i] = viewString(d.getBytes(source, b, i))
 		}
 	case encodingDatum:
-		d.locateBytes(c, b, selection)
 		output.Datums, output.Length = vector.ResizeSlice(output.Datums, len(d.rows)), len(d.rows)
 		for i := range output.Datums {
-			output.Datums[i] = decodeDatum(d.getBytes(c, b, i))
+			output.Datums[i] = decodeDatum(d.getBytes(source, b, i))
 		}
 	}
 	if b.hasNulls {

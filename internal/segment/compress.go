@@ -9,133 +9,117 @@ import (
 	"tessel/internal/vector"
 )
 
-// A column in a file is its data, or a shorter compressed form. Kernels never read that form.
+// A block in a file is its data, or a shorter compressed form. Kernels never read that form.
 //
-// A compressed column of integers is an integerHeader, the NULL bitmaps, and then the residuals of
-// its prediction, one byte position after the other. Random low bytes are then merely copied, and
-// skewed high bytes are entropy-coded. Any other column is entropy-coded as it is.
+// A compressed block of integers is a header, the NULL bitmap, and then the residuals of its column's
+// prediction, one byte position after the other. Random low bytes are then merely copied, and
+// skewed high bytes are entropy-coded. Any other block is entropy-coded as it is.
 
 const (
 	// minCompressedRowCount amortizes the code tables.
 	minCompressedRowCount = 1024
-	// minSavedFraction is the inverse of the share of its size that compression must save on a column.
+	// minSavedFraction is the inverse of the share of its size that compression must save on a block.
 	minSavedFraction = 8
+	// minSavedBits is what compression must also save on each integer. Decoding one takes as long as reading
+	// 30 bytes from the page cache, or 3 from a fast disk. See journal/scans-beyond-memory.md.
+	minSavedBits = 12
+	// integerHeaderSize covers the first value, the lowest residual, and the number of bytes of the residuals above that.
+	integerHeaderSize = 8 + 8 + 1
 )
-
-type integerHeader struct {
-	Prediction prediction
-	// The residuals less MinResidual fit ByteCount bytes.
-	MinResidual int64
-	ByteCount   uint8
-}
 
 // compressor holds the buffers that compression and decompression reuse.
 type compressor struct {
-	huffman                      huffmanCodec
-	values, references, unpacked []int64
-	selection                    kernel.Selection
-	plane                        []byte
-	// fileData holds a file, or a compressed column.
+	huffman            huffmanCodec
+	values, references []int64
+	selection          kernel.Selection
+	plane              []byte
+	// fileData holds a file, or a compressed block.
 	fileData []byte
-	// referenceData holds a column that was read only for the prediction of another.
-	referenceData []byte
 }
 
 var compressorPool = sync.Pool{New: func() any { return new(compressor) }}
 
-// appendColumn appends the last of columns, which are the leading ones of a segment.
-func (z *compressor) appendColumn(output []byte, columns []loadedColumn, rowCount int) ([]byte, error) {
-	c, start := columns[len(columns)-1], len(output)
-	if rowCount >= minCompressedRowCount {
-		var err error
-		if c.hasBytes() {
-			output = z.huffman.appendBytes(output, c.data)
-		} else {
-			output, err = z.appendIntegers(output, columns, rowCount)
-		}
-		if err != nil || len(output)-start < c.size-c.size/minSavedFraction {
-			return output, err
+// appendColumn appends the last of columns, which are the leading ones of a layer, to output, which holds
+// the file up to that column. It sets the column's prediction, and the extents of its blocks.
+func (z *compressor) appendColumn(output []byte, columns []loadedColumn, rowCount int) []byte {
+	c, reference, expectedBits := columns[len(columns)-1], loadedColumn{}, 0.0
+	if c.fileOffset = uint32(len(output)); !c.hasBytes() && rowCount >= minCompressedRowCount {
+		if c.prediction, expectedBits = choosePrediction(columns, rowCount); c.prediction.Kind == predictFromColumn {
+			reference = columns[c.prediction.Reference]
 		}
 	}
-	return append(output[:start], c.data...), nil
-}
-
-// unpackColumn returns the packed integer of every row, in the capacity of buffer.
-func (z *compressor) unpackColumn(buffer []int64, c loadedColumn, rowCount int) []int64 {
-	buffer = buffer[:0]
 	for i := range c.blocks {
-		z.selection = kernel.SelectRange(z.selection, 0, min(blockSize, rowCount-i*blockSize))
-		z.unpacked = c.getPacked(&c.blocks[i]).UnpackInts(z.unpacked, z.selection, c.blocks[i].minimum)
-		buffer = append(buffer, z.unpacked...)
+		b, data, start, blockRowCount := &c.blocks[i], c.getBlockData(i), len(output), countBlockRows(i, rowCount)
+		maxSize := len(data) - len(data)/minSavedFraction
+		switch {
+		case rowCount < minCompressedRowCount:
+		case c.hasBytes():
+			output = z.huffman.appendBytes(output, data)
+		case float64(b.width) >= expectedBits+minSavedBits:
+			output, maxSize = z.appendIntegers(output, c, reference, i, blockRowCount), min(maxSize, len(data)-blockRowCount*minSavedBits/8)
+		}
+		if size := len(output) - start; size == 0 || size >= maxSize {
+			output = append(output[:start], data...)
+		}
+		b.fileEnd, b.checksum = uint32(len(output)), computeChecksum(output[start:])
 	}
-	return buffer
+	return output
 }
 
-func (z *compressor) appendIntegers(output []byte, columns []loadedColumn, rowCount int) ([]byte, error) {
-	c, header := columns[len(columns)-1], integerHeader{Prediction: choosePrediction(columns, rowCount)}
-	if z.values = z.unpackColumn(z.values, c, rowCount); header.Prediction.Kind == predictFromColumn {
-		z.references = z.unpackColumn(z.references, columns[header.Prediction.Reference], rowCount)
+// unpackBlock returns the packed integers of the rowCount rows of one block, in the capacity of buffer.
+func (z *compressor) unpackBlock(buffer []int64, c loadedColumn, blockIndex, rowCount int) []int64 {
+	b := &c.blocks[blockIndex]
+	z.selection = kernel.SelectRange(z.selection, 0, rowCount)
+	return c.getPacked(b).UnpackInts(buffer, z.selection, b.minimum)
+}
+
+func (z *compressor) appendIntegers(output []byte, c, reference loadedColumn, blockIndex, rowCount int) []byte {
+	if z.values = z.unpackBlock(z.values, c, blockIndex, rowCount); c.prediction.Kind == predictFromColumn {
+		z.references = z.unpackBlock(z.references, reference, blockIndex, rowCount)
 	}
-	header.Prediction.subtractFrom(z.values, z.references)
+	output = binary.LittleEndian.AppendUint64(output, uint64(z.values[0]))
+	c.prediction.subtractFrom(z.values, z.references)
 	minimum, maximum := vector.FindBounds(z.values)
-	header.MinResidual, header.ByteCount = minimum, uint8((bits.Len64(uint64(maximum-minimum))+7)/8)
-	output, err := binary.Append(output, binary.LittleEndian, &header)
-	for i := range c.blocks {
-		if b := &c.blocks[i]; b.hasNulls {
-			output = append(output, c.data[b.nullsOffset:b.packedOffset]...)
-		}
+	byteCount := uint8((bits.Len64(uint64(maximum-minimum)) + 7) / 8)
+	output = append(binary.LittleEndian.AppendUint64(output, uint64(minimum)), byteCount)
+	if b := &c.blocks[blockIndex]; b.hasNulls {
+		output = append(output, c.data[b.nullsOffset:b.packedOffset]...)
 	}
 	z.plane = vector.ResizeSlice(z.plane, rowCount)
-	for position := range header.ByteCount {
+	for position := range byteCount {
 		kernel.ExtractBytes(z.plane, z.values, minimum, 8*position)
 		output = z.huffman.appendBytes(output, z.plane)
 	}
-	return output, err
+	return output
 }
 
-// decodeColumn fills the data of c from input, its compressed form. loadColumn returns an earlier column.
-func (z *compressor) decodeColumn(c loadedColumn, input []byte, rowCount int, loadColumn func(ordinal int) (loadedColumn, error)) error {
+// decodeBlock fills one block of c, a column of rowCount rows, from input, its compressed form. If c is
+// predicted from another column, reference is that one, with the same block loaded.
+func (z *compressor) decodeBlock(c, reference loadedColumn, blockIndex, rowCount int, input []byte) (err error) {
 	if c.hasBytes() {
-		_, err := z.huffman.decodeBytes(c.data, input)
+		_, err := z.huffman.decodeBytes(c.getBlockData(blockIndex), input)
 		return err
 	}
-	var header integerHeader
-	length, err := binary.Decode(input, binary.LittleEndian, &header)
-	if err != nil {
-		return err
+	if len(input) < integerHeaderSize {
+		return errInvalidColumn
 	}
-	input = input[length:]
-	for i := range c.blocks {
-		if b := &c.blocks[i]; b.hasNulls {
-			input = input[copy(c.data[b.nullsOffset:b.packedOffset], input):]
-		}
+	firstValue, minimum, byteCount := int64(binary.LittleEndian.Uint64(input)), int64(binary.LittleEndian.Uint64(input[8:])), input[16]
+	b, rowCount, input := &c.blocks[blockIndex], countBlockRows(blockIndex, rowCount), input[integerHeaderSize:]
+	if b.hasNulls {
+		input = input[copy(c.data[b.nullsOffset:b.packedOffset], input):]
 	}
-	if err := z.decodeResiduals(&header, input, rowCount); err != nil {
-		return err
-	}
-	if header.Prediction.Kind == predictFromColumn {
-		reference, err := loadColumn(int(header.Prediction.Reference))
-		if err != nil {
-			return err
-		}
-		z.references = z.unpackColumn(z.references, reference, rowCount)
-	}
-	header.Prediction.addTo(z.values, z.references)
-	for i := range c.blocks {
-		b := &c.blocks[i]
-		kernel.AppendPacked(c.data[:b.packedOffset], z.values[i*blockSize:min((i+1)*blockSize, rowCount)], b.minimum, b.width)
-	}
-	return nil
-}
-
-func (z *compressor) decodeResiduals(header *integerHeader, input []byte, rowCount int) (err error) {
 	z.values, z.plane = vector.ResizeSlice(z.values, rowCount), vector.ResizeSlice(z.plane, rowCount)
-	vector.FillSlice(z.values, header.MinResidual)
-	for position := range header.ByteCount {
+	vector.FillSlice(z.values, minimum)
+	for position := range byteCount {
 		if input, err = z.huffman.decodeBytes(z.plane, input); err != nil {
 			return err
 		}
 		kernel.AddShiftedBytes(z.values, z.plane, 8*position)
 	}
+	if c.prediction.Kind == predictFromColumn {
+		z.references = z.unpackBlock(z.references, reference, blockIndex, rowCount)
+	}
+	c.prediction.addTo(z.values, z.references, firstValue)
+	kernel.AppendPacked(c.data[:b.packedOffset], z.values, b.minimum, b.width)
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -57,12 +58,17 @@ func generateColumns(random *rand.Rand, rowCount int, generators []valueGenerato
 // compressLastColumn requires that the last of columns is restored exactly, and returns its size in a file.
 func compressLastColumn(t *testing.T, z *compressor, columns []loadedColumn, rowCount int) int {
 	c := columns[len(columns)-1]
-	compressed, err := z.appendColumn(nil, columns, rowCount)
-	require.NoError(t, err)
-	restored := loadedColumn{c.column, compressed}
-	if len(compressed) != c.size {
-		restored.data = make([]byte, c.size)
-		require.NoError(t, z.decodeColumn(restored, compressed, rowCount, func(ordinal int) (loadedColumn, error) { return columns[ordinal], nil }))
+	compressed := z.appendColumn(nil, columns, rowCount)
+	restored := loadedColumn{c.column, make([]byte, c.size)}
+	// Each block is decoded by itself.
+	for i := range slices.Backward(c.blocks) {
+		stored := compressed[c.getFileOffset(i):c.getFileOffset(i+1)]
+		require.Equal(t, c.blocks[i].checksum, computeChecksum(stored))
+		if data := restored.getBlockData(i); len(stored) == len(data) {
+			copy(data, stored)
+		} else {
+			require.NoError(t, z.decodeBlock(restored, columns[c.prediction.Reference], i, rowCount, stored))
+		}
 	}
 	require.Equal(t, c.data, restored.data)
 	return len(compressed)
@@ -87,7 +93,8 @@ func TestCompressionFindsPredictions(t *testing.T) {
 	const rowCount = defaultTargetRowCount
 	random, previous := rand.New(rand.NewPCG(1, 0)), make([]int64, rowCount)
 	var columns []loadedColumn
-	for _, test := range []struct{ generatorIndex, maxBitsPerRow int }{{1, 42}, {6, 3}, {2, 13}, {3, 2}, {4, 15}, {5, 1}} {
+	// Generators 3 and 4 stay bit-packed, because compression would save less than minSavedBits.
+	for _, test := range []struct{ generatorIndex, maxBitsPerRow int }{{1, 42}, {6, 3}, {2, 13}, {3, 9}, {4, 19}, {5, 1}} {
 		for row := range previous {
 			previous[row] = valueGenerators[test.generatorIndex](random, row, previous[row])
 		}

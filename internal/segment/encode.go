@@ -28,7 +28,7 @@ type columnEncoder struct {
 // encode fills c from values, which are flat or have codes of shared.
 func (e *columnEncoder) encode(c *column, values *vector.Vector, shared *sharedDictionary) {
 	c.valueType, c.scale = values.Type, values.Scale
-	c.blocks = vector.ResizeSlice(c.onlyBlock[:0], (values.Length+blockSize-1)/blockSize)
+	c.blocks = vector.ResizeSlice(c.onlyBlock[:0], countBlocks(values.Length))
 	integers, texts := e.convertValues(c, values, shared)
 	e.data = e.data[:0]
 	for i := range c.blocks {

@@ -15,8 +15,8 @@ import (
 // true. It returns false, and changes nothing, if the column's encoding cannot
 // evaluate that. operand must have the column's storage class.
 func (r *Reader) FilterCompare(column int, comparison expr.Comparison, operand types.Datum) (isApplied bool) {
-	c := r.columns[column]
-	low, high, isComparable := c.encodeOperand(&c.blocks[r.blockIndex], comparison, operand)
+	c, b := r.getBlock(column)
+	low, high, isComparable := c.encodeOperand(b, comparison, operand)
 	if !isComparable {
 		return false
 	}
@@ -31,20 +31,24 @@ func (r *Reader) FilterCompare(column int, comparison expr.Comparison, operand t
 	if comparison&expr.Greater != 0 {
 		high = math.MaxInt64
 	}
-	r.filterRange(c, low, high, isComplement)
+	r.filterRange(column, low, high, isComplement)
 	return r.FilterNull(column, false)
 }
 
 // FilterCompareBytes is FilterCompare for the strings and numerics that a column stores as bytes. It
 // compares them one at a time, so it belongs after other filters.
 func (r *Reader) FilterCompareBytes(column int, comparison expr.Comparison, operand types.Datum) (isApplied bool) {
-	c := r.columns[column]
+	c, b := r.current.columns[column], &r.current.columns[column].blocks[r.blockIndex]
 	isNumeric := c.valueType.Class() == types.ClassNumeric
 	if operand.IsNull() || c.encoding != encodingString && (c.encoding != encodingDatum || !isNumeric) {
 		return false
 	}
 	r.FilterNull(column, false)
-	b, d := &c.blocks[r.blockIndex], &r.decoder
+	c, isLoaded := r.loadBlock(column)
+	if !isLoaded {
+		return true
+	}
+	d := &r.decoder
 	d.locateBytes(c, b, r.selection)
 	clear(r.selection)
 	number, text := operand.Numeric(), operand.Text()
@@ -83,8 +87,8 @@ func (c *column) encodeOperand(b *block, comparison expr.Comparison, operand typ
 }
 
 // filterRange reads the block's data only if its bounds do not decide for all rows.
-func (r *Reader) filterRange(c loadedColumn, low, high int64, isComplement bool) {
-	b := &c.blocks[r.blockIndex]
+func (r *Reader) filterRange(column int, low, high int64, isComplement bool) {
+	_, b := r.getBlock(column)
 	low, high = max(low, b.minimum), min(high, b.maximum)
 	if isWhole := low == b.minimum && high == b.maximum; isWhole || low > high {
 		if isWhole == isComplement {
@@ -92,13 +96,14 @@ func (r *Reader) filterRange(c loadedColumn, low, high int64, isComplement bool)
 		}
 		return
 	}
-	accepted := kernel.Range{Low: uint64(low - b.minimum), High: uint64(high - b.minimum), IsComplement: isComplement}
-	c.getPacked(b).FilterRange(r.selection, accepted)
+	if c, isLoaded := r.loadBlock(column); isLoaded {
+		c.getPacked(b).FilterRange(r.selection, kernel.Range{Low: uint64(low - b.minimum), High: uint64(high - b.minimum), IsComplement: isComplement})
+	}
 }
 
 // FilterBlock deselects all rows if mayMatch is false for the bounds of the current block of an integer column.
 func (r *Reader) FilterBlock(column int, mayMatch func(minimum, maximum int64) bool) {
-	if c := r.columns[column]; c.encoding == encodingInteger && !mayMatch(c.blocks[r.blockIndex].minimum, c.blocks[r.blockIndex].maximum) {
+	if c, b := r.getBlock(column); c.encoding == encodingInteger && !mayMatch(b.minimum, b.maximum) {
 		r.selection = r.selection[:0]
 	}
 }
@@ -106,12 +111,13 @@ func (r *Reader) FilterBlock(column int, mayMatch func(minimum, maximum int64) b
 // FilterNull keeps the rows in which column is NULL if isNull is set, and
 // otherwise the others. It returns false for a column with a dictionary.
 func (r *Reader) FilterNull(column int, isNull bool) (isApplied bool) {
-	c := r.columns[column]
-	switch b := &c.blocks[r.blockIndex]; {
+	switch c, b := r.getBlock(column); {
 	case c.encoding == encodingDictionary:
 		return false
 	case b.hasNulls:
-		c.getNulls(b).FilterRange(r.selection, kernel.Range{IsComplement: isNull})
+		if c, isLoaded := r.loadBlock(column); isLoaded {
+			c.getNulls(b).FilterRange(r.selection, kernel.Range{IsComplement: isNull})
+		}
 	case isNull:
 		r.selection = r.selection[:0]
 	}
@@ -119,15 +125,18 @@ func (r *Reader) FilterNull(column int, isNull bool) (isApplied bool) {
 }
 
 // HasNulls reports whether the current block has a NULL in column, which has no dictionary.
-func (r *Reader) HasNulls(column int) bool { return r.columns[column].blocks[r.blockIndex].hasNulls }
+func (r *Reader) HasNulls(column int) bool {
+	_, b := r.getBlock(column)
+	return b.hasNulls
+}
 
 // GetDictionary returns the dictionary of column in the current block, or nil if it has none.
 func (r *Reader) GetDictionary(column int) *vector.Vector {
-	c := r.columns[column]
+	c, b := r.getBlock(column)
 	if c.dictionary == nil {
 		return nil
 	}
-	return r.dictionaries[column].getValues(c.dictionary, c.blocks[r.blockIndex].maximum)
+	return r.dictionaries[column].getValues(c.dictionary, b.maximum)
 }
 
 // CodeSet is a set of codes of one dictionary.
@@ -171,19 +180,20 @@ func NewCodeSet(entryCount int, codes []uint32) *CodeSet {
 // FilterCodes deselects the rows whose code in column is not in set, which was
 // built for the result of GetDictionary.
 func (r *Reader) FilterCodes(column int, set *CodeSet) {
-	c := r.columns[column]
 	if set.isRange {
-		r.filterRange(c, set.low, set.high, set.isComplement)
+		r.filterRange(column, set.low, set.high, set.isComplement)
 		return
 	}
 	if len(set.excludedRuns) > 0 {
 		for _, run := range set.excludedRuns {
-			r.filterRange(c, run[0], run[1], true)
+			r.filterRange(column, run[0], run[1], true)
 		}
 		return
 	}
-	b := &c.blocks[r.blockIndex]
-	c.getPacked(b).FilterSet(r.selection, set.isMember[b.minimum:])
+	if c, isLoaded := r.loadBlock(column); isLoaded {
+		b := &c.blocks[r.blockIndex]
+		c.getPacked(b).FilterSet(r.selection, set.isMember[b.minimum:])
+	}
 }
 
 // GetSelection returns the selected rows of the current block, until the next filter. Trailing empty words may be missing.

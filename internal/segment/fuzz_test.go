@@ -12,26 +12,20 @@ import (
 	"tessel/internal/vector"
 )
 
-// FuzzDecodeColumn decodes arbitrary bytes as a compressed column, as if they had passed the checksum.
+// FuzzDecodeColumn decodes arbitrary bytes as the first block of a compressed column, as if they had passed the checksum.
 func FuzzDecodeColumn(f *testing.F) {
 	const rowCount = blockSize + 100
 	columns := generateColumns(rand.New(rand.NewPCG(1, 0)), rowCount, valueGenerators)
 	for ordinal := range columns {
-		compressed, err := new(compressor).appendColumn(nil, columns[:ordinal+1], rowCount)
-		require.NoError(f, err)
-		f.Add(uint8(ordinal), compressed)
+		compressed := new(compressor).appendColumn(nil, columns[:ordinal+1], rowCount)
+		f.Add(uint8(ordinal), compressed[:columns[ordinal].getFileOffset(1)])
 	}
 	f.Fuzz(func(t *testing.T, index uint8, input []byte) {
 		ordinal := int(index) % len(columns)
 		// A write beyond the column would reach the spare capacity.
 		buffer := make([]byte, columns[ordinal].size+64)
 		restored := loadedColumn{columns[ordinal].column, buffer[:columns[ordinal].size]}
-		_ = new(compressor).decodeColumn(restored, input, rowCount, func(reference int) (loadedColumn, error) {
-			if reference >= ordinal {
-				return loadedColumn{}, errInvalidColumn
-			}
-			return columns[reference], nil
-		})
+		_ = new(compressor).decodeBlock(restored, columns[restored.prediction.Reference], 0, rowCount, input)
 		require.Equal(t, make([]byte, 64), buffer[len(restored.data):])
 	})
 }

@@ -57,7 +57,8 @@ func (s *Store) Run(ctx context.Context, engine *mvcc.Engine) error {
 		runWorkers(ctx, getBackgroundWorkerCount(), s.queue.takeAll(), (*worker).maintainSegment)
 		s.closeIdleTables()
 		s.measureDictionaries()
-		s.evictColumns()
+		s.evictExcess()
+		s.evictIdleColumns()
 		return nil
 	})
 	s.preloadSegments(ctx)
@@ -68,7 +69,7 @@ func (s *Store) Run(ctx context.Context, engine *mvcc.Engine) error {
 type worker struct {
 	encoder columnEncoder
 	decoder blockDecoder
-	finder  keyFinder
+	finder  segmentFinder
 	// concatenation and merged hold one column during a rebuild.
 	concatenation, merged vector.Vector
 }
@@ -114,7 +115,7 @@ func (w *worker) maintainSegment(s *Segment) {
 	case s.log.isOverflowed.Load():
 		table.dropSegment(s)
 		return
-	case s.isPlaceholder() || s.cache.isReleased.Load():
+	case s.isPlaceholder() || s.isReleased.Load():
 		return
 	}
 	var err error
@@ -122,8 +123,8 @@ func (w *worker) maintainSegment(s *Segment) {
 	if mergeTS := s.chooseMergeTS(); s.isTrimmed.Load() || s.isRebuildDue(versions, mergeTS) {
 		err = syncutil.RunRecovering(func() error { return w.rebuildSegment(s, mergeTS) })
 		store.metrics.rebuildSeconds.Add(time.Since(startTime).Seconds())
-		store.evictColumns()
-	} else if !isIdle && s.hasKeysInMemory() {
+		store.evictExcess()
+	} else if !isIdle {
 		err = w.indexOverlay(s)
 	}
 	if err != nil {
@@ -143,6 +144,7 @@ func (w *worker) indexOverlay(s *Segment) (err error) {
 	startTime := time.Now()
 	defer func() { s.table.store.metrics.indexSeconds.Add(time.Since(startTime).Seconds()) }()
 	w.finder.reset(s)
+	defer w.finder.close()
 	s.overlay.mutex.Lock()
 	defer s.overlay.mutex.Unlock()
 	return s.overlay.catchUp(s.log.getVersions(), &w.finder)
@@ -151,7 +153,7 @@ func (w *worker) indexOverlay(s *Segment) (err error) {
 // isIdle reports whether s has not been read recently, as on a follower. Its versions are
 // then indexed only for a rebuild: all at once, they take a fraction of the cache misses.
 func (s *Segment) isIdle() bool {
-	return s.cache.lastUse.getIdleTime(s.table.store) > segmentIdleTimeout
+	return s.lastUse.getIdleTime(s.table.store) > segmentIdleTimeout
 }
 
 func (s *Store) closeIdleTables() {

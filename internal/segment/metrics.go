@@ -8,7 +8,7 @@ import (
 )
 
 type metrics struct {
-	builtRows, rebuiltRows                        prometheus.Counter
+	builtRows, rebuiltRows, deltaMerges           prometheus.Counter
 	buildSeconds, rebuildSeconds, indexSeconds    prometheus.Counter
 	restoredRows, writtenBytes, checkpointSeconds prometheus.Counter
 	evictedBytes, loadedBytes, failures           prometheus.Counter
@@ -23,16 +23,18 @@ func newMetrics(s *Store) metrics {
 	addCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: prefix + name + "_total", Help: help})
 	}
-	addGauge("base_bytes", "Memory of the segments' bases.", &s.baseBytes)
+	addGauge("base_bytes", "Memory of the segments' bases and deltas.", &s.baseBytes)
 	addGauge("overlay_bytes", "Estimated memory of the segments' overlays.", &s.overlayBytes)
 	addGauge("dictionary_bytes", "Estimated memory of the table-wide dictionaries.", &s.dictionaryBytes)
+	addGauge("buffer_bytes", "Memory of the blocks that are being read from files, and of builds.", &s.bufferBytes)
 	addGauge("file_bytes", "Size of the segments' files.", &s.fileBytes)
 	return metrics{
 		restoredRows:      addCounter("restored_rows", "Rows of the segments that were found at the start."),
 		writtenBytes:      addCounter("written_bytes", "Column data written to files."),
 		checkpointSeconds: addCounter("checkpoint_seconds", "Time spent storing the logs and syncing the files of segments."),
 		builtRows:         addCounter("built_rows", "Rows of the segments built from the row store."),
-		rebuiltRows:       addCounter("rebuilt_rows", "Rows of the segments rebuilt from a base and its overlay."),
+		rebuiltRows:       addCounter("rebuilt_rows", "Rows of the bases and deltas that rebuilds have written."),
+		deltaMerges:       addCounter("delta_merges", "Rebuilds that kept the base of their segment."),
 		buildSeconds:      addCounter("build_seconds", "Time spent building from the row store."),
 		rebuildSeconds:    addCounter("rebuild_seconds", "Time spent rebuilding."),
 		indexSeconds:      addCounter("index_seconds", "Background time spent decoding and locating new versions."),

@@ -27,30 +27,72 @@ func (o *overlay) getPosition(index int) Position {
 }
 
 // AppendBlockSpans cuts span into consecutive parts that each hold rows of at most
-// one block, and appends them.
+// one block of the base, and appends them.
 func (s *Segment) AppendBlockSpans(parts []keys.Span, span keys.Span) []keys.Span {
-	first, _ := slices.BinarySearchFunc(s.firstKeys, keys.Next(span.Start), bytes.Compare)
-	for i := max(first, 1); i < len(s.firstKeys) && span.ContainsKey(s.firstKeys[i]); i++ {
-		parts = append(parts, keys.Span{Start: span.Start, End: s.firstKeys[i]})
-		span.Start = s.firstKeys[i]
+	firstKeys := s.base.firstKeys
+	first, _ := slices.BinarySearchFunc(firstKeys, keys.Next(span.Start), bytes.Compare)
+	for i := max(first, 1); i < len(firstKeys) && span.ContainsKey(firstKeys[i]); i++ {
+		parts = append(parts, keys.Span{Start: span.Start, End: firstKeys[i]})
+		span.Start = firstKeys[i]
 	}
 	return append(parts, span)
 }
 
-// AppendPositions appends the position of each row of GetOverlayRows, and then of
-// each patch that is not a deletion.
-func (r *Reader) AppendPositions(positions []Position) []Position {
-	o := &r.finder.segment.overlay
+// AppendAddedPositions appends the position of each of rows, which are indexes into the rows of
+// GetOverlayRows followed by the patches that are not deletions. It may set Err.
+func (r *Reader) AppendAddedPositions(positions []Position, rows []uint32) []Position {
+	o, start := &r.finder.segment.overlay, len(positions)
 	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	for _, row := range r.liveRows {
-		positions = append(positions, o.getPosition(int(o.decodedRows[row].entry)))
+	for _, row := range rows {
+		if int(row) < len(r.liveRows) {
+			positions = append(positions, o.getPosition(int(o.decodedRows[r.liveRows[row]].entry)))
+		} else {
+			positions = append(positions, r.patchPositions[int(row)-len(r.liveRows)])
+		}
 	}
-	return append(positions, r.patchPositions...)
+	o.mutex.Unlock()
+	r.completePositions(positions[start:])
+	return positions
 }
 
-// ListSelectedRows returns the index in the base of each selected row of the
-// current block. The result is valid until the reader's next call.
+// AppendSelectedPositions appends the position of each selected row of the current block, which is in the
+// delta. Their keys are valid until the next call with no positions. It may set Err.
+func (r *Reader) AppendSelectedPositions(positions []Position) []Position {
+	start := len(positions)
+	if start == 0 {
+		r.keyBuffer = r.keyBuffer[:0]
+	}
+	for _, row := range r.ListSelectedRows() {
+		keyStart := len(r.keyBuffer)
+		var err error
+		if r.keyBuffer, err = r.finder.delta.appendRowKey(r.keyBuffer, int(row)); err != nil {
+			r.fail(err)
+			break
+		}
+		positions = append(positions, Position{noIndex, r.keyBuffer[keyStart:]})
+	}
+	r.completePositions(positions[start:])
+	return positions
+}
+
+func (r *Reader) completePositions(positions []Position) {
+	if err := r.finder.base.completePositions(positions); err != nil {
+		r.fail(err)
+	}
+}
+
+// completePositions sets each BaseRow that is noIndex to the number of rows of the finder's layer with a lower key.
+func (f *keyFinder) completePositions(positions []Position) (err error) {
+	for i := 0; i < len(positions) && err == nil; i++ {
+		if positions[i].BaseRow == noIndex {
+			positions[i].BaseRow, _, err = f.findRow(positions[i].Key)
+		}
+	}
+	return err
+}
+
+// ListSelectedRows returns the index in its layer of each selected row of the
+// current block. The result is valid until the next call.
 func (r *Reader) ListSelectedRows() []uint32 {
 	r.rows = r.selection.ListRows(r.rows)
 	for i := range r.rows {

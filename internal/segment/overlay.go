@@ -26,7 +26,7 @@ type overlay struct {
 	decoder *rowcodec.Decoder
 	// decodedRows has an element for each row of the decoder's batch.
 	decodedRows []decodedRow
-	// overridden and live describe the rows after all entries: the base rows that have an entry, and
+	// overridden and live describe the rows after all entries: the rows of the layers that have an entry, if any, and
 	// the decoded rows that are the newest versions of their keys. Readers undo the entries above their T.
 	overridden, live kernel.Selection
 	// codedColumns repeats, as codes, the decoded columns that the base stores as
@@ -55,10 +55,8 @@ type overlayEntry struct {
 	commitTS, endTS protocol.Timestamp
 	// maxCommitTS is the highest commitTS of this entry and all earlier ones.
 	maxCommitTS protocol.Timestamp
-	// baseRow is the number of base rows that precede the key. If isInBase is set,
-	// that row has the key, and reads at or after commitTS must skip it.
-	baseRow  int32
-	isInBase bool
+	// Reads at or after commitTS must skip storedRow.
+	keyLocation
 	// decodedRow is the row in the decoder's batch, or noIndex for a deletion.
 	decodedRow int32
 	// older is the entry of the same key with the next lower commit_ts, or noIndex.
@@ -71,13 +69,14 @@ func (e *overlayEntry) isLiveAt(ts protocol.Timestamp) bool {
 
 // catchUp extends the overlay to versions, a prefix of the log of finder's segment.
 // The caller holds the mutex.
-func (o *overlay) catchUp(versions []mvcc.Version, finder *keyFinder) error {
+func (o *overlay) catchUp(versions []mvcc.Version, finder *segmentFinder) error {
 	if o.decoder == nil {
 		o.initialize(finder.segment)
 	}
 	if o.err != nil || len(o.entries) >= len(versions) {
 		return o.err
 	}
+	finder.segment.chargeOverlay(finder.segment.estimateIndexBytes(versions[len(o.entries):]))
 	for o.err == nil && len(o.entries) < len(versions) {
 		// The first row determines the storage of each column.
 		if len(o.entries) == cap(o.entries) && len(o.entries) > 0 {
@@ -93,9 +92,8 @@ func (o *overlay) catchUp(versions []mvcc.Version, finder *keyFinder) error {
 
 func (o *overlay) initialize(s *Segment) {
 	o.decoder = s.table.codec.NewDecoder(s.table.definition.ListOrdinals())
-	o.overridden = make(kernel.Selection, kernel.CountGroups(s.rowCount))
-	for ordinal := range s.columns {
-		if s.hasSharedDictionary(ordinal) {
+	for ordinal := range s.base.columns {
+		if s.table.hasSharedDictionary(&s.base, ordinal) {
 			o.codedColumns = append(o.codedColumns, codedColumn{ordinal: ordinal, dictionary: &s.table.columns[ordinal].dictionary})
 		}
 	}
@@ -136,7 +134,7 @@ func (o *overlay) gatherColumn(ordinal int, rows []uint32, output *vector.Vector
 	output.Gather(values, rows)
 }
 
-func (o *overlay) addEntry(version *mvcc.Version, finder *keyFinder) error {
+func (o *overlay) addEntry(version *mvcc.Version, finder *segmentFinder) error {
 	entry := overlayEntry{commitTS: version.CommitTS, endTS: protocol.MaxTimestamp, decodedRow: noIndex}
 	if !version.IsDeleted {
 		entry.decodedRow = int32(o.decoder.RowCount())
@@ -146,13 +144,17 @@ func (o *overlay) addEntry(version *mvcc.Version, finder *keyFinder) error {
 	}
 	newest := o.newestEntries.addKey(version.Key, o.versions)
 	if entry.older = *newest; entry.older != noIndex {
-		entry.baseRow, entry.isInBase = o.entries[entry.older].baseRow, o.entries[entry.older].isInBase
+		entry.keyLocation = o.entries[entry.older].keyLocation
 	} else {
-		baseRow, isInBase, err := finder.findRow(version.Key)
-		if err != nil {
+		var err error
+		if entry.keyLocation, err = finder.locateKey(version.Key); err != nil {
 			return err
 		}
-		entry.baseRow, entry.isInBase = int32(baseRow), isInBase
+		if entry.storedRow != noIndex {
+			groupCount := len(o.overridden)
+			o.overridden = addRow(o.overridden, int(entry.storedRow), finder.segment.countRowGroups())
+			finder.segment.chargeOverlay(8 * int64(len(o.overridden)-groupCount))
+		}
 	}
 
 	index, newer := int32(len(o.entries)), int32(noIndex)
@@ -172,16 +174,13 @@ func (o *overlay) addEntry(version *mvcc.Version, finder *keyFinder) error {
 		entry.maxCommitTS = max(entry.commitTS, o.entries[index-1].maxCommitTS)
 	}
 	o.entries = append(o.entries, entry)
-	o.updateSelections(index)
+	o.updateLiveRows(index)
 	return nil
 }
 
-// updateSelections adds the effect of the last entry, which has that index, to overridden and live.
-func (o *overlay) updateSelections(index int32) {
+// updateLiveRows adds the effect of the last entry, which has that index, to live.
+func (o *overlay) updateLiveRows(index int32) {
 	entry := &o.entries[index]
-	if entry.isInBase {
-		o.overridden.Add(int(entry.baseRow))
-	}
 	if entry.older != noIndex && o.entries[entry.older].decodedRow != noIndex {
 		o.live.Remove(int(o.entries[entry.older].decodedRow))
 	}
@@ -208,8 +207,8 @@ func (o *overlay) selectRows(ts protocol.Timestamp, overridden, live kernel.Sele
 		if entry.decodedRow != noIndex {
 			live.Remove(int(entry.decodedRow))
 		}
-		if entry.older == noIndex && entry.isInBase {
-			overridden.Remove(int(entry.baseRow))
+		if entry.older == noIndex && entry.storedRow != noIndex {
+			overridden.Remove(int(entry.storedRow))
 		} else if entry.older != noIndex && o.entries[entry.older].isLiveAt(ts) {
 			live.Add(int(o.entries[entry.older].decodedRow))
 		}

@@ -26,7 +26,7 @@ const (
 	minPreviousGain, minReferenceGain = 1, 8
 )
 
-// prediction is stored in a fixed size. With predictFromColumn, it is slope * (reference value - origin).
+// prediction applies to each block by itself. With predictFromColumn, it is slope * (reference value - origin).
 type prediction struct {
 	Kind      predictionKind
 	Reference uint16
@@ -43,9 +43,8 @@ func (p *prediction) predictValue(reference int64) int64 {
 func (p *prediction) subtractFrom(values, references []int64) {
 	switch p.Kind {
 	case predictPrevious:
-		// The first value is its own prediction, and becomes the origin.
-		p.Origin = values[0]
-		previous := p.Origin
+		// The first value is its own prediction.
+		previous := values[0]
 		for i, value := range values {
 			values[i], previous = value-previous, value
 		}
@@ -57,10 +56,10 @@ func (p *prediction) subtractFrom(values, references []int64) {
 }
 
 // addTo reverses subtractFrom.
-func (p *prediction) addTo(residuals, references []int64) {
+func (p *prediction) addTo(residuals, references []int64, firstValue int64) {
 	switch p.Kind {
 	case predictPrevious:
-		value := p.Origin
+		value := firstValue
 		for i, residual := range residuals {
 			value += residual
 			residuals[i] = value
@@ -93,14 +92,14 @@ func (s sample) estimateBits() float64 {
 	return float64(bitCount) / predictionSampleSize
 }
 
-// choosePrediction returns the best prediction of the last of columns, judged by a sample.
-func choosePrediction(columns []loadedColumn, rowCount int) prediction {
+// choosePrediction returns the best prediction of the last of columns, judged by a sample, and about the bits that a residual then takes.
+func choosePrediction(columns []loadedColumn, rowCount int) (best prediction, bestBits float64) {
 	ordinal := len(columns) - 1
 	values, differences := columns[ordinal].takeSample(rowCount, 0), columns[ordinal].takeSample(rowCount, 1)
 	for i, value := range values {
 		differences[i] -= value
 	}
-	best, bestBits := prediction{Kind: predictNothing}, values.estimateBits()
+	best, bestBits = prediction{Kind: predictNothing}, values.estimateBits()
 	if bitCount := differences.estimateBits(); bitCount <= bestBits-minPreviousGain {
 		best.Kind, bestBits = predictPrevious, bitCount
 	}
@@ -113,11 +112,11 @@ func choosePrediction(columns []loadedColumn, rowCount int) prediction {
 		if candidate, isValid := fitLine(&values, &references, columns[reference].blocks); isValid {
 			candidate.subtractFrom(residuals[:], references[:])
 			if bitCount := residuals.estimateBits(); bitCount < requiredBits {
-				best, best.Reference, requiredBits = candidate, uint16(reference), bitCount
+				best, best.Reference, requiredBits, bestBits = candidate, uint16(reference), bitCount, bitCount
 			}
 		}
 	}
-	return best
+	return best, bestBits
 }
 
 // fitLine takes the median of the slopes between pairs of rows, which ignores outliers.

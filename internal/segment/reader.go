@@ -1,6 +1,8 @@
 package segment
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 
 	"tessel/internal/kernel"
@@ -10,30 +12,40 @@ import (
 	"tessel/internal/vector"
 )
 
-// Reader reads chosen columns of one segment at a time. It yields the base block
+// ErrUnreadable is the cause of the error of a Reader whose segment turned out to be damaged. The store has dropped that segment.
+var ErrUnreadable = errors.New("a column segment is unreadable")
+
+// Reader reads chosen columns of one segment at a time. It yields the layers block
 // by block, and the overlay as one batch. It is not safe for concurrent use.
 //
 //	if reader.Open(segment, span, readTS, patches) {
 //		for reader.NextBlock() {
 //			reader.FilterCompare(0, expr.Less, limit)
-//			reader.Decode(1, output)
+//			err = reader.Decode(1, output)
 //		}
 //		use(reader.GetOverlayRows())
+//		reader.Close()
 //	}
 //
 // The column arguments of its methods are indexes into the ordinals of NewReader.
 type Reader struct {
-	ordinals    []int
-	columns     []loadedColumn
-	fileBuffers [][]byte
+	// LoadsOnDemand makes the reader read a block of a column from the file only when a filter or Decode needs it, which
+	// can fail. Otherwise Open reads them all, and the methods that filter and decode cannot.
+	LoadsOnDemand bool
+
+	ordinals []int
+	finder   segmentFinder
+	// base and delta are the rows of each layer that lie in the span. current is one of them.
+	base, delta layerRange
+	current     *layerRange
+	// isMostlyRead tells for each column whether the last base that lacked it in memory needed most of its blocks.
+	isMostlyRead []bool
 	// dictionaries has the latest dictionary that each column has delivered.
 	dictionaries []pinnedDictionary
-	finder       keyFinder
 	decoder      blockDecoder
+	err          error
 
-	// The span is the base rows [startRow, endRow).
-	startRow, endRow int
-	// overridden is empty, or has a bit for each base row.
+	// overridden is empty, or has a bit for each row of both layers.
 	overridden  kernel.Selection
 	overlayRows *vector.Batch
 	// live and liveRows hold the overlay's decoded rows that are in overlayRows.
@@ -42,31 +54,46 @@ type Reader struct {
 	// patchPositions has an element for each patch that is not a deletion.
 	patchPositions []Position
 	rows           []uint32
+	keyBuffer      []byte
 
 	// The current block, and its rows that are visible and have passed the filters.
 	blockIndex int
 	selection  kernel.Selection
 }
 
+// layerRange is the rows [startRow, endRow) of a layer.
+type layerRange struct {
+	source           *keyFinder
+	startRow, endRow int
+	// columns has data only for the columns that are complete in that range.
+	columns []loadedColumn
+}
+
 // NewReader returns a reader of the columns at ordinals.
 func (t *Table) NewReader(ordinals []int) *Reader {
-	return &Reader{
-		ordinals: ordinals, dictionaries: make([]pinnedDictionary, len(ordinals)), fileBuffers: make([][]byte, len(ordinals)),
+	r := &Reader{
+		ordinals: ordinals, dictionaries: make([]pinnedDictionary, len(ordinals)), isMostlyRead: make([]bool, len(ordinals)),
 		overlayRows: vector.NewBatch(t.definition.ListTypes(ordinals)),
 	}
+	r.base.source, r.delta.source = &r.finder.base, &r.finder.delta
+	return r
 }
 
 // Open starts a read at readTS of the rows in span that patches do not override.
 // Table.VisitSegments must have reported the segment for span and readTS, and
 // patches must lie in span. If Open returns false, the segment is unreadable and
-// the caller must read the row store.
+// the caller must read the row store. Otherwise it must call Close.
 func (r *Reader) Open(s *Segment, span keys.Span, readTS protocol.Timestamp, patches []mvcc.Patch) bool {
-	s.cache.lastUse.refresh(s.table.store)
+	store := s.table.store
+	s.lastUse.refresh(store)
+	for _, ordinal := range r.ordinals {
+		s.table.columns[ordinal].lastUse.refresh(store)
+	}
 	r.finder.reset(s)
-	r.overridden = r.overridden[:0]
-	var err error
-	if r.columns, err = s.loadColumns(r.columns, r.ordinals, r.fileBuffers); err == nil {
-		r.startRow, r.endRow, err = r.finder.findRows(span)
+	r.overridden, r.err = r.overridden[:0], nil
+	err := r.openLayer(&r.base, span)
+	if r.delta.startRow, r.delta.endRow = 0, 0; err == nil && s.delta.rowCount > 0 {
+		err = r.openLayer(&r.delta, span)
 	}
 	if err == nil {
 		err = r.readOverlay(s, span, readTS, patches)
@@ -75,36 +102,84 @@ func (r *Reader) Open(s *Segment, span keys.Span, readTS protocol.Timestamp, pat
 		err = r.overridePatchedRows(patches)
 	}
 	if err != nil {
-		s.table.dropFailedSegment(s, err)
+		r.fail(err)
+		r.finder.close()
 		return false
 	}
-	r.blockIndex = r.startRow/blockSize - 1
+	r.startLayer(&r.base)
 	return true
 }
+
+func (r *Reader) openLayer(l *layerRange, span keys.Span) (err error) {
+	l.startRow, l.endRow, err = l.source.findRows(span, r.finder.segment.span)
+	l.columns = l.columns[:0]
+	for _, ordinal := range r.ordinals {
+		c, isResident := l.source.layer.columns[ordinal].getResident()
+		switch {
+		case isResident || err != nil || l.startRow == l.endRow:
+		case r.LoadsOnDemand:
+			err = l.source.open()
+		default:
+			c, err = l.source.loadBlocks(ordinal, l.startRow/blockSize, countBlocks(l.endRow))
+		}
+		l.columns = append(l.columns, c)
+	}
+	return err
+}
+
+// Close ends the read of the segment. The vectors that the reader has filled stay valid.
+func (r *Reader) Close() {
+	if base := &r.finder.base; base.file != nil {
+		for column, ordinal := range r.ordinals {
+			if r.base.columns[column].data == nil {
+				r.isMostlyRead[column] = base.isMostlyLoaded(ordinal)
+			}
+		}
+	}
+	if r.err == nil {
+		if err := errors.Join(r.finder.base.cacheColumns(), r.finder.delta.cacheColumns()); err != nil {
+			r.fail(err)
+		}
+	}
+	r.finder.close()
+}
+
+// fail drops the segment, and deselects all rows.
+func (r *Reader) fail(err error) {
+	if r.selection = r.selection[:0]; r.err == nil {
+		r.err = fmt.Errorf("%w: %w", ErrUnreadable, err)
+		r.finder.segment.table.dropFailedSegment(r.finder.segment, err)
+	}
+}
+
+// Err returns an error that wraps ErrUnreadable if a method has failed since Open. The selection is then meaningless.
+func (r *Reader) Err() error { return r.err }
 
 func (r *Reader) overridePatchedRows(patches []mvcc.Patch) error {
 	r.patchPositions = r.patchPositions[:0]
 	for _, patch := range patches {
-		row, isFound, err := r.finder.findRow(patch.Key)
+		location, err := r.finder.locateKey(patch.Key)
 		if err != nil {
 			return err
 		}
-		if isFound {
-			r.overrideRow(row)
+		if location.storedRow != noIndex {
+			r.overridden = addRow(r.overridden, int(location.storedRow), r.finder.segment.countRowGroups())
 		}
 		if !patch.IsDeleted {
-			r.patchPositions = append(r.patchPositions, Position{row, patch.Key})
+			r.patchPositions = append(r.patchPositions, Position{int(location.baseRow), patch.Key})
 		}
 	}
 	return nil
 }
 
-func (r *Reader) overrideRow(row int) {
-	if len(r.overridden) == 0 {
-		r.overridden = vector.ResizeSlice(r.overridden, kernel.CountGroups(r.finder.segment.rowCount))
-		clear(r.overridden)
+// addRow selects row in selection, which is empty or has groupCount words.
+func addRow(selection kernel.Selection, row, groupCount int) kernel.Selection {
+	if len(selection) == 0 {
+		selection = vector.ResizeSlice(selection, groupCount)
+		clear(selection)
 	}
-	r.overridden.Add(row)
+	selection.Add(row)
+	return selection
 }
 
 func (r *Reader) readOverlay(s *Segment, span keys.Span, readTS protocol.Timestamp, patches []mvcc.Patch) error {
@@ -136,7 +211,7 @@ func (r *Reader) readOverlay(s *Segment, span keys.Span, readTS protocol.Timesta
 		output := r.overlayRows.Columns[i]
 		if o.gatherColumn(ordinal, r.liveRows, output); output.Dictionary != nil {
 			_, maxCode := kernel.FindCodeBounds(output.Codes)
-			output.Dictionary = r.dictionaries[i].getValues(r.columns[i].dictionary, int64(maxCode))
+			output.Dictionary = r.dictionaries[i].getValues(r.base.columns[i].dictionary, int64(maxCode))
 		}
 	}
 	return nil
@@ -146,32 +221,46 @@ func (r *Reader) keepLiveRowsIn(o *overlay, span keys.Span) {
 	r.liveRows = slices.DeleteFunc(r.liveRows, func(row uint32) bool {
 		decoded := o.decodedRows[row]
 		// Only a key next to the first or last base row needs a comparison.
-		if baseRow := int(decoded.baseRow); baseRow != r.startRow && baseRow != r.endRow {
-			return baseRow < r.startRow || baseRow > r.endRow
+		if baseRow := int(decoded.baseRow); baseRow != r.base.startRow && baseRow != r.base.endRow && baseRow != noIndex {
+			return baseRow < r.base.startRow || baseRow > r.base.endRow
 		}
 		return !span.ContainsKey(o.versions[decoded.entry].Key)
 	})
 }
 
-// GetOverlayRows returns the visible rows that are not in the base, unfiltered and
+// GetOverlayRows returns the visible rows that are not in a layer, unfiltered and
 // in no particular order. The batch is valid until the next Open.
 func (r *Reader) GetOverlayRows() *vector.Batch { return r.overlayRows }
 
-// NextBlock advances to the next block of the base and selects its visible rows.
-// It returns false after the last block.
+func (r *Reader) startLayer(l *layerRange) { r.current, r.blockIndex = l, l.startRow/blockSize-1 }
+
+// NextBlock advances to the next block of the base, or then of the delta, and selects
+// its visible rows. It returns false after the last block.
 func (r *Reader) NextBlock() bool {
 	r.blockIndex++
-	firstRow := r.blockIndex * blockSize
-	start, end := max(r.startRow-firstRow, 0), min(r.endRow-firstRow, blockSize)
+	s, firstRow := r.finder.segment, r.blockIndex*blockSize
+	start, end := max(r.current.startRow-firstRow, 0), min(r.current.endRow-firstRow, blockSize)
 	if start >= end {
-		return false
+		if r.IsInDelta() {
+			return false
+		}
+		r.startLayer(&r.delta)
+		return r.NextBlock()
 	}
 	r.selection = kernel.SelectRange(r.selection, start, end)
+	if r.IsInDelta() {
+		firstRow += s.getDeltaOffset()
+	} else if len(s.deleted) > 0 {
+		r.selection.Subtract(s.deleted[firstRow/kernel.GroupSize:])
+	}
 	if len(r.overridden) > 0 {
 		r.selection.Subtract(r.overridden[firstRow/kernel.GroupSize:])
 	}
 	return true
 }
+
+// IsInDelta reports whether the current block belongs to the delta, whose keys interleave with those of the base.
+func (r *Reader) IsInDelta() bool { return r.current == &r.delta }
 
 // CountSelected returns the number of selected rows of the current block.
 func (r *Reader) CountSelected() int { return r.selection.Count() }
@@ -181,9 +270,35 @@ func (r *Reader) HasSelected() bool {
 	return slices.ContainsFunc(r.selection, func(word uint64) bool { return word != 0 })
 }
 
-// Decode replaces output with one column of the selected rows.
-func (r *Reader) Decode(column int, output *vector.Vector) {
-	c := r.columns[column]
-	r.decoder.decode(c, &c.blocks[r.blockIndex], r.selection, output)
-	output.Dictionary = r.GetDictionary(column)
+// getBlock returns the description of a column, and of its current block.
+func (r *Reader) getBlock(column int) (*column, *block) {
+	c := r.current.columns[column].column
+	return c, &c.blocks[r.blockIndex]
+}
+
+// loadBlock returns a column with valid data for the current block. If isLoaded is false, no row is selected.
+func (r *Reader) loadBlock(column int) (c loadedColumn, isLoaded bool) {
+	if c = r.current.columns[column]; c.data != nil {
+		return c, true
+	}
+	if r.err != nil || !r.HasSelected() {
+		r.selection = r.selection[:0]
+		return c, false
+	}
+	c, err := r.current.source.loadBlock(r.ordinals[column], r.blockIndex)
+	if err != nil {
+		r.fail(err)
+	}
+	return c, err == nil
+}
+
+// Decode replaces output with one column of the selected rows, of which there must be at least one.
+func (r *Reader) Decode(column int, output *vector.Vector) error {
+	c, isLoaded := r.loadBlock(column)
+	if isLoaded {
+		r.decoder.copiesBytes = c.hasBytes() && r.current.source.isFromFile(r.ordinals[column], c)
+		r.decoder.decode(c, &c.blocks[r.blockIndex], r.selection, output)
+		output.Dictionary = r.GetDictionary(column)
+	}
+	return r.err
 }

@@ -6,18 +6,14 @@ import (
 	"slices"
 	"time"
 
-	"tessel/internal/kernel"
-	"tessel/internal/keys"
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
-	"tessel/internal/vector"
 )
 
 const (
-	// rowsPerVersion is the ratio of base rows to overlay versions that triggers a
-	// rebuild, and so the number of rows that are re-encoded per change.
+	// rowsPerVersion is the ratio of base rows to overlay versions that triggers a rebuild.
 	rowsPerVersion = 32
-	// thresholdSpreadPercent is how far the threshold of one segment may be above or below that ratio.
+	// thresholdSpreadPercent is how far the threshold of one segment may be above or below the mean.
 	thresholdSpreadPercent = 25
 	// fixedCostPercent of the target row count takes as long to encode as the fixed part of a rebuild:
 	// a file that is created and deleted, its code tables, and a new overlay.
@@ -31,14 +27,14 @@ const (
 	// overlayPercent of the memory limit is the size of all overlays above which the largest are rebuilt early.
 	overlayPercent = 25
 	// maxEarlyRebuildCount bounds those rebuilds in one round of maintenance.
-	maxEarlyRebuildCount = 32
+	maxEarlyRebuildCount = 64
 	// About one in dictionaryRetryInterval rebuilds tries again to find a dictionary for a column that had none.
 	dictionaryRetryInterval = 8
 )
 
-// estimateRebuildCost returns the number of rows that take about as long to encode as a rebuild of s does.
+// estimateRebuildCost returns the number of rows that take about as long to encode as a new base of s does.
 func (s *Segment) estimateRebuildCost() int {
-	return max(s.rowCount, s.table.store.config.TargetRowCount*fixedCostPercent/100)
+	return max(s.base.rowCount, s.table.store.config.TargetRowCount*fixedCostPercent/100)
 }
 
 // recordOverlayRead forces a rebuild once the overlay has cost its readers as much. The caller holds overlay.mutex.
@@ -53,13 +49,16 @@ func (s *Segment) forceRebuild() {
 	s.enqueue()
 }
 
+// spreadThreshold returns about count. Under uniform writes, equal thresholds would make all segments of a table rebuild within the same second.
+func (s *Segment) spreadThreshold(count int) int {
+	return count * (100 - thresholdSpreadPercent + int(crc32.ChecksumIEEE(s.span.Start)%(2*thresholdSpreadPercent))) / 100
+}
+
 func (s *Segment) getRebuildThreshold() int {
 	if s.log.isRebuildForced.Load() {
 		return 1
 	}
-	// Under uniform writes, equal thresholds would make all segments of a table rebuild within the same second.
-	percent := 100 - thresholdSpreadPercent + int(crc32.ChecksumIEEE(s.span.Start)%(2*thresholdSpreadPercent))
-	threshold := max(s.estimateRebuildCost()*percent/100/rowsPerVersion, 1)
+	threshold := max(s.spreadThreshold(s.estimateRebuildCost())/rowsPerVersion, 1)
 	if s.isIdle() {
 		return 2 * threshold
 	}
@@ -115,161 +114,43 @@ func (s *Segment) isRebuildDue(versions []mvcc.Version, mergeTS protocol.Timesta
 	return surplusCount >= 0
 }
 
-// mergePlan describes the rows of a segment at one timestamp.
-type mergePlan struct {
-	// span is the valid span of the segment.
-	span keys.Span
-	// baseTS is the highest commit_ts that the rows reflect.
-	baseTS protocol.Timestamp
-	// versionCount is the length of the prefix of the log that was considered.
-	versionCount int
-	// order lists the rows in key order, as indexes into the concatenation of the
-	// base and overlayRows.
-	order       []uint32
-	overlayRows *vector.Batch
+// keepsBase reports whether the rows of plan are better stored as the base of s and a delta than as a new base.
+func (s *Segment) keepsBase(plan *mergePlan) bool {
+	changedCount := s.base.rowCount - plan.baseRows.Count() + plan.deltaRows.Count() + len(plan.overlayPositions)
+	return plan.span.Equal(s.span) && s.base.rowCount >= s.estimateRebuildCost() &&
+		changedCount <= s.spreadThreshold(s.base.rowCount)*s.table.store.config.MaxDeltaPercent/100 &&
+		s.delta.sumColumnSizes()+int(plan.overlayRows.MemorySize()) <= s.table.store.getTargetSegmentBytes()/2
 }
 
-// rebuildSegment replaces s with segments whose bases include the versions at or
-// below mergeTS.
+// rebuildSegment replaces s with segments whose layers include the versions at or below mergeTS.
 func (w *worker) rebuildSegment(s *Segment, mergeTS protocol.Timestamp) error {
 	t := s.table
-	defer t.store.chargeBuild()()
-	columns, err := s.loadAllColumns()
-	if err != nil {
-		return err
-	}
+	w.finder.reset(s)
+	defer w.finder.close()
 	plan, err := w.planMerge(s, mergeTS)
 	if err != nil {
 		return err
 	}
-	// Rounding to the nearest count splits a segment at 1.5 times the target size.
-	rowCount, targetRowCount, targetBytes := len(plan.order), t.getTargetRowCount(), t.store.getTargetSegmentBytes()
-	sizeBytes := s.sumColumnSizes() + int(plan.overlayRows.MemorySize()) + w.measureRepeatedValues(s, columns)
-	count := max((rowCount+targetRowCount/2)/targetRowCount, (sizeBytes+targetBytes/2)/targetBytes)
-	replacements := make([]*Segment, max(min(count, rowCount), 1))
-	for i := range replacements {
-		replacements[i] = t.newSegment((rowCount+i)/len(replacements), plan.baseTS, s.sourceSequence)
+	replacements := make([]*Segment, 1)
+	if s.keepsBase(&plan) {
+		defer t.store.chargeMerge(s.delta.rowCount+len(plan.overlayPositions), s.delta.sumColumnSizes()+int(plan.overlayRows.MemorySize()))()
+		replacements[0], err = w.mergeDelta(s, &plan)
+	} else {
+		defer t.store.chargeMerge(s.GetRowCount()+len(plan.overlayPositions), s.sumColumnSizes()+int(plan.overlayRows.MemorySize()))()
+		replacements, err = w.mergeBase(s, &plan)
 	}
-	defer func() { w.encoder.skipsDictionary = false }()
-	for ordinal, c := range columns {
-		w.concatenateColumn(c, s.rowCount, plan.overlayRows.Columns[ordinal])
-		w.encoder.skipsDictionary = c.encoding == encodingString && rowCount < 2*s.rowCount && s.fileNumber%dictionaryRetryInterval != 0
-		order := plan.order
-		for _, replacement := range replacements {
-			w.merged.Gather(&w.concatenation, order[:replacement.rowCount])
-			replacement.encodeColumn(&w.encoder, ordinal, &w.merged)
-			order = order[replacement.rowCount:]
-		}
-	}
-	for i, replacement := range replacements {
-		replacement.finishBase()
-		if replacement.span = plan.span; i > 0 {
-			replacement.span.Start, replacements[i-1].span.End = replacement.firstKeys[0], replacement.firstKeys[0]
-		}
+	if err != nil {
+		return err
 	}
 	isInstalled, err := t.installSegments(s, replacements, plan.versionCount)
 	if isInstalled && replacements[0].isSmall() && !s.isSmall() {
 		t.gaps.add(plan.span)
 	}
-	t.store.metrics.rebuiltRows.Add(float64(rowCount))
+	for _, replacement := range replacements {
+		t.store.metrics.rebuiltRows.Add(float64(replacement.getNewestLayer().rowCount))
+	}
+	if replacements[0].hasDelta() {
+		t.store.metrics.deltaMerges.Inc()
+	}
 	return err
-}
-
-// measureRepeatedValues returns the bytes that the columns with long dictionary entries would take without their
-// dictionaries, which a rebuild may have to give up.
-func (w *worker) measureRepeatedValues(s *Segment, columns []loadedColumn) (sizeBytes int) {
-	for _, c := range columns {
-		if c.encoding == encodingDictionary {
-			w.visitBlocks(c, s.rowCount, func(values *vector.Vector) {
-				if size := (&vector.Batch{Columns: []*vector.Vector{values}}).MeasureValues(); size > vector.MaxBatchBytes {
-					sizeBytes += int(size)
-				}
-			})
-		}
-	}
-	return sizeBytes
-}
-
-// visitBlocks passes the values of each block of c to visit, in w.merged.
-func (w *worker) visitBlocks(c loadedColumn, rowCount int, visit func(values *vector.Vector)) {
-	var selection kernel.Selection
-	for i := range c.blocks {
-		selection = kernel.SelectRange(selection, 0, min(blockSize, rowCount-i*blockSize))
-		w.decoder.decode(c, &c.blocks[i], selection, &w.merged)
-		visit(&w.merged)
-	}
-}
-
-// concatenateColumn sets w.concatenation to the rows of c followed by added. If added
-// has codes of the shared dictionary, c has too, and no string is hashed again.
-func (w *worker) concatenateColumn(c loadedColumn, rowCount int, added *vector.Vector) {
-	all := &w.concatenation
-	all.Reset(c.valueType)
-	all.Dictionary = added.Dictionary
-	appendValues := func(values *vector.Vector) {
-		if all.Dictionary == nil {
-			all.Append(values)
-		} else {
-			all.Codes, all.Length = append(all.Codes, values.Codes...), all.Length+values.Length
-		}
-	}
-	w.visitBlocks(c, rowCount, appendValues)
-	appendValues(added)
-}
-
-func (w *worker) planMerge(s *Segment, mergeTS protocol.Timestamp) (mergePlan, error) {
-	// The plan must not end inside a report: a late increment reports an old version
-	// together with the newer ones that it rewrites, and alone would override them.
-	o := &s.overlay
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	s.table.mutex.Lock()
-	versions, span := s.log.getVersions(), s.validSpan
-	s.table.mutex.Unlock()
-	// The replacements inherit the versions above mergeTS, so those at the end need no decoding here.
-	for len(versions) > 0 && versions[len(versions)-1].CommitTS > mergeTS {
-		versions = versions[:len(versions)-1]
-	}
-	w.finder.reset(s)
-	if err := o.catchUp(versions, &w.finder); err != nil {
-		return mergePlan{}, err
-	}
-	startRow, endRow, err := w.finder.findRows(span)
-	if err != nil {
-		return mergePlan{}, err
-	}
-
-	plan := mergePlan{span: span, baseTS: s.baseTS, versionCount: len(versions)}
-	retained, isWhole := kernel.SelectRange(nil, startRow, endRow), span.Equal(s.span)
-	var liveEntries []int
-	for i, entry := range o.entries {
-		if entry.commitTS > mergeTS || !isWhole && !span.ContainsKey(o.versions[i].Key) {
-			continue
-		}
-		plan.baseTS = max(plan.baseTS, entry.commitTS)
-		if entry.isInBase {
-			retained.Remove(int(entry.baseRow))
-		}
-		if entry.isLiveAt(mergeTS) {
-			liveEntries = append(liveEntries, i)
-		}
-	}
-	slices.SortFunc(liveEntries, func(a, b int) int {
-		return o.getPosition(a).Compare(o.getPosition(b))
-	})
-
-	baseRows, decodedRows := retained.ListRows(nil), make([]uint32, len(liveEntries))
-	plan.order = make([]uint32, 0, len(baseRows)+len(liveEntries))
-	for i, index := range liveEntries {
-		count, _ := slices.BinarySearch(baseRows, uint32(o.entries[index].baseRow))
-		plan.order, baseRows = append(append(plan.order, baseRows[:count]...), uint32(s.rowCount+i)), baseRows[count:]
-		decodedRows[i] = uint32(o.entries[index].decodedRow)
-	}
-	plan.order = append(plan.order, baseRows...)
-	definition := s.table.definition
-	plan.overlayRows = vector.NewBatch(definition.ListTypes(definition.ListOrdinals()))
-	for ordinal, output := range plan.overlayRows.Columns {
-		o.gatherColumn(ordinal, decodedRows, output)
-	}
-	return plan, nil
 }

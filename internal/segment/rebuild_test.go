@@ -14,7 +14,7 @@ func TestSegmentsOfEqualSizeHaveDifferentRebuildThresholds(t *testing.T) {
 	table := &Table{store: &Store{}}
 	thresholds := make([]int, segmentCount)
 	for i := range thresholds {
-		segment := &Segment{table: table, rowCount: rowCount, span: keys.TableSpan(keys.TableID(i))}
+		segment := &Segment{table: table, base: layer{rowCount: rowCount}, span: keys.TableSpan(keys.TableID(i))}
 		thresholds[i] = segment.getRebuildThreshold()
 	}
 	slices.Sort(thresholds)

@@ -22,10 +22,10 @@ import (
 //	prefix 't' tableID 's' fileNumber index     a chunk of that segment's log, as changes
 //	prefix 'u' sequence                         a journal record, as changes
 //
-// Numbers are big-endian. The prefix ends with formatVersion, which also covers the files.
+// fileNumber is that of the segment's newest layer. Numbers are big-endian. The prefix ends with formatVersion, which also covers the files.
 const (
 	recordOwnerTag = 's'
-	formatVersion  = 2
+	formatVersion  = 3
 
 	tableTag, journalTag      = 't', 'u'
 	dictionaryTag, segmentTag = 'd', 's'
@@ -61,7 +61,7 @@ func (t *Table) makeDictionaryKey(ordinal, firstCode int) []byte {
 }
 
 func (s *Segment) makeKey() []byte {
-	return binary.BigEndian.AppendUint64(append(s.table.makeKey(), segmentTag), s.fileNumber)
+	return binary.BigEndian.AppendUint64(append(s.table.makeKey(), segmentTag), s.getNewestLayer().file.number)
 }
 
 func (s *Segment) makeChunkKey(index int) []byte {
@@ -136,61 +136,4 @@ func decodeEntries(encoded []byte, valueType types.Type) (*vector.Vector, error)
 		encoded = rest
 	}
 	return entries, nil
-}
-
-func (s *Segment) encodeDescription() ([]byte, error) {
-	stored := protocol.StoredSegment{
-		Span: protocol.NewSpan(s.span), BaseTs: uint64(s.baseTS), RowCount: uint32(s.rowCount), FirstKeys: s.firstKeys,
-	}
-	for ordinal := range s.columns {
-		c := &s.columns[ordinal]
-		column := &protocol.StoredColumn{
-			Encoding: uint32(c.encoding), Scale: uint32(c.scale), Size: uint32(c.size), FileSize: c.file.size, Checksum: c.file.checksum,
-		}
-		for _, b := range c.blocks {
-			column.Blocks = append(column.Blocks, &protocol.StoredBlock{
-				Minimum: b.minimum, Maximum: b.maximum, NullsOffset: b.nullsOffset, PackedOffset: b.packedOffset,
-				TextOffset: b.textOffset, MinLength: b.minLength, Width: uint32(b.width), HasNulls: b.hasNulls,
-			})
-		}
-		if c.dictionary != nil && !s.hasSharedDictionary(ordinal) {
-			column.PrivateDictionary = encodeEntries(c.dictionary.getValues(), 0)
-		}
-		stored.Columns = append(stored.Columns, column)
-	}
-	return stored.MarshalVT()
-}
-
-// decodeDescription returns a segment that has no column in memory.
-func (t *Table) decodeDescription(fileNumber uint64, encoded []byte) (*Segment, error) {
-	var stored protocol.StoredSegment
-	if err := stored.UnmarshalVT(encoded); err != nil || len(stored.Columns) != len(t.columns) {
-		return nil, errInvalidRecord
-	}
-	// Every view of this process is later than the segment's source.
-	s := t.newSegment(int(stored.RowCount), protocol.Timestamp(stored.BaseTs), 0)
-	s.span, s.firstKeys, s.fileNumber = stored.Span.KeySpan(), stored.FirstKeys, fileNumber
-	for ordinal, column := range stored.Columns {
-		c := &s.columns[ordinal]
-		c.valueType, c.encoding, c.scale, c.size = t.definition.Columns[ordinal].Type, encoding(column.Encoding), int(column.Scale), int(column.Size)
-		c.file = fileExtent{offset: s.fileSize, size: column.FileSize, checksum: column.Checksum}
-		s.fileSize += int64(column.FileSize)
-		c.blocks = c.onlyBlock[:0]
-		for _, b := range column.Blocks {
-			c.blocks = append(c.blocks, block{
-				minimum: b.Minimum, maximum: b.Maximum, nullsOffset: b.NullsOffset, packedOffset: b.PackedOffset,
-				textOffset: b.TextOffset, minLength: b.MinLength, width: uint8(b.Width), hasNulls: b.HasNulls,
-			})
-		}
-		if len(column.PrivateDictionary) > 0 {
-			entries, err := decodeEntries(column.PrivateDictionary, c.valueType)
-			if err != nil {
-				return nil, err
-			}
-			c.dictionary = newDictionary(entries)
-		} else if c.encoding == encodingDictionary {
-			c.dictionary = &t.columns[ordinal].dictionary.dictionary
-		}
-	}
-	return s, nil
 }

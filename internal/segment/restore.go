@@ -23,7 +23,7 @@ type restorer struct {
 	// table and segment belong to the last records of their kinds.
 	table   *Table
 	segment *Segment
-	// segments are those of table that have a file.
+	// segments are those of table that have their files.
 	segments []*Segment
 	changes  mvcc.Changes
 }
@@ -39,8 +39,7 @@ func (s *Store) restoreSegments() error {
 		r.unusedFiles[number] = true
 		s.lastFileNumber.Store(max(s.lastFileNumber.Load(), number))
 	}
-	db, span := s.config.DB, getRecordSpan()
-	err = storage.ScanSpan(db, span, r.restoreRecord)
+	err = storage.ScanSpan(s.config.DB, getRecordSpan(), r.restoreRecord)
 	r.finishTable()
 	if errors.Is(err, errInvalidRecord) {
 		s.config.Logger.Warn("discarding the stored column segments", "error", err)
@@ -49,12 +48,26 @@ func (s *Store) restoreSegments() error {
 		}
 		clear(s.checkpointer.tables)
 		clear(s.tables)
-		err = db.DeleteRange(span.Start, span.End, pebble.NoSync)
+		err = s.restartBuilds()
 	}
 	for number := range r.unusedFiles {
 		s.obsoleteFiles.push(number)
 	}
 	return err
+}
+
+// restartBuilds deletes all records, and has the segments of their tables built again without waiting for a scan.
+// The record of a table is the same in every format version so far.
+func (s *Store) restartBuilds() error {
+	db, span := s.config.DB, getRecordSpan()
+	err := storage.ScanSpan(db, span, func(key, value []byte) error {
+		isTable := len(key) == tableKeyLength && key[recordPrefixLength] == tableTag && key[recordPrefixLength-1] <= formatVersion
+		if definition := new(schema.Table); isTable && cbor.Unmarshal(value, definition) == nil {
+			s.adoptLayout(definition)
+		}
+		return nil
+	})
+	return errors.Join(err, db.DeleteRange(span.Start, span.End, pebble.NoSync))
 }
 
 func (r *restorer) restoreRecord(key, value []byte) error {
@@ -115,20 +128,23 @@ func (r *restorer) restoreEntries(ordinal int, value []byte) error {
 }
 
 func (r *restorer) restoreSegment(fileNumber uint64, value []byte) (err error) {
-	if r.segment, err = r.table.decodeDescription(fileNumber, value); err != nil {
+	if r.segment, err = r.table.decodeDescription(value); err != nil {
 		return errors.Join(errInvalidRecord, err)
 	}
 	r.store.lastFileNumber.Store(max(r.store.lastFileNumber.Load(), fileNumber))
 	r.getStoredTable().segments[r.segment] = &storedSegment{}
-	if !r.unusedFiles[fileNumber] {
-		r.segment.cache.isReleased.Store(true) // The next checkpoint deletes its records.
+	layers := r.segment.listLayers()
+	if slices.ContainsFunc(layers, func(l *layer) bool { return !r.unusedFiles[l.file.number] }) {
+		r.segment.isReleased.Store(true) // The next checkpoint deletes its records.
 		r.store.isCheckpointDue.Store(true)
 		return nil
 	}
-	delete(r.unusedFiles, fileNumber)
-	r.segment.cache.lastUse.refresh(r.store)
+	for _, l := range layers {
+		delete(r.unusedFiles, l.file.number)
+	}
+	r.segment.lastUse.refresh(r.store)
 	r.segments = append(r.segments, r.segment)
-	r.store.metrics.restoredRows.Add(float64(r.segment.rowCount))
+	r.store.metrics.restoredRows.Add(float64(r.segment.GetRowCount()))
 	return nil
 }
 
@@ -137,7 +153,7 @@ func (r *restorer) restoreChunk(value []byte) error {
 	stored := r.getStoredTable().segments[r.segment]
 	stored.versionCount, stored.chunkCount = stored.versionCount+len(r.changes.Versions), stored.chunkCount+1
 	r.segment.log.checkpointedCount = stored.versionCount
-	for i := 0; i < len(r.changes.Versions) && !r.segment.cache.isReleased.Load(); i++ {
+	for i := 0; i < len(r.changes.Versions) && !r.segment.isReleased.Load(); i++ {
 		r.segment.recordVersion(&r.changes.Versions[i])
 		r.table.readLag.advance(r.changes.Versions[i].CommitTS)
 	}
@@ -150,8 +166,7 @@ func (s *Store) preloadSegments(ctx context.Context) {
 	segments := s.listSegments()
 	for _, preload := range []func(*worker, *Segment) error{(*worker).indexOverlay, (*worker).preloadColumns} {
 		runWorkers(ctx, getBackgroundWorkerCount(), segments, func(w *worker, segment *Segment) {
-			hasMemory := s.getFreeBytes() >= int64(segment.sumColumnSizes())+s.config.MemoryLimit/100*evictionPercent
-			if hasMemory && !segment.isPlaceholder() && !segment.cache.isReleased.Load() {
+			if s.hasRoomFor(segment.sumColumnSizes()) && !segment.isPlaceholder() && !segment.isReleased.Load() {
 				if err := preload(w, segment); err != nil {
 					segment.table.dropFailedSegment(segment, err)
 				}
@@ -161,7 +176,16 @@ func (s *Store) preloadSegments(ctx context.Context) {
 }
 
 func (w *worker) preloadColumns(s *Segment) error {
-	columns, err := s.loadAllColumns()
-	s.admitColumns(columns)
-	return err
+	w.finder.reset(s)
+	defer w.finder.close()
+	for _, source := range []*keyFinder{&w.finder.base, &w.finder.delta} {
+		for ordinal := range source.layer.columns {
+			c, err := source.loadColumn(ordinal)
+			if err != nil {
+				return err
+			}
+			s.table.store.admitColumn(source.layer, c)
+		}
+	}
+	return nil
 }

@@ -3,10 +3,9 @@ package segment
 import (
 	"sync/atomic"
 
+	"tessel/internal/kernel"
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
-	"tessel/internal/rowcodec"
-	"tessel/internal/vector"
 )
 
 // Segment holds the rows of one key span of a table.
@@ -17,74 +16,65 @@ type Segment struct {
 	validSpan keys.Span
 	// isTrimmed is set once validSpan is smaller than span. The segment is then not stored, and due for a rebuild.
 	isTrimmed atomic.Bool
+	// isReleased is set once the segment has left its table.
+	isReleased atomic.Bool
 	// creationTime is the reading of Store.clock when the segment joined its table.
-	creationTime useTime
-	// baseTS is S: at least the commit_ts of every change that the base reflects,
-	// deletions included. It is MaxTimestamp in a placeholder, which has no base
+	creationTime, lastUse useTime
+	// baseTS is S: at least the commit_ts of every change that the layers reflect,
+	// deletions included. It is MaxTimestamp in a placeholder, which has no layer
 	// and records the versions that are applied while its span is being built.
 	baseTS protocol.Timestamp
 	// sourceSequence is that of the view that the segment, or its ancestor, was built
 	// from. Garbage collection may have removed rows since an earlier view was taken.
 	sourceSequence uint64
-	rowCount       int
-	// columns is indexed by ordinal.
-	columns []column
-	// firstKeys holds the key of the first row of each block.
-	firstKeys []keys.Key
 
-	// fileNumber is 0 while the segment has no file.
-	fileNumber uint64
-	fileSize   int64
+	// The rows at S are those of base that are not in deleted, and those of delta. No key is among both.
+	base layer
+	// deleted is empty, or has a bit for each row of base.
+	deleted kernel.Selection
+	// delta is the zero layer unless the segment has inherited base from an earlier one.
+	delta layer
 
 	log     versionLog
 	overlay overlay
-	cache   cacheState
 }
 
 func (t *Table) newPlaceholder(span keys.Span) *Segment {
 	return &Segment{table: t, span: span, baseTS: protocol.MaxTimestamp}
 }
 
-// newSegment returns a segment that needs encodeColumn for each column, and then finishBase.
-func (t *Table) newSegment(rowCount int, baseTS protocol.Timestamp, sourceSequence uint64) *Segment {
-	return &Segment{
-		table: t, baseTS: baseTS, sourceSequence: sourceSequence,
-		rowCount: rowCount, columns: make([]column, len(t.columns)),
-	}
-}
-
-// encodeColumn stores values, which are in key order. They are flat, or codes of
-// the column's shared dictionary.
-func (s *Segment) encodeColumn(encoder *columnEncoder, ordinal int, values *vector.Vector) {
-	store := s.table.store
-	encoder.refusesPrivateDictionary = store.fixedBytes.Load() > store.config.MemoryLimit/100*fixedPercent
-	encoder.encode(&s.columns[ordinal], values, &s.table.columns[ordinal].dictionary)
-}
-
-func (s *Segment) finishBase() {
-	for row := 0; row < s.rowCount; row += blockSize {
-		key := keys.TablePrefix(s.table.definition.ID)
-		for _, ordinal := range s.table.definition.PrimaryKey {
-			c, _ := s.columns[ordinal].getResident()
-			key = rowcodec.AppendKeyDatum(key, c.valueType, c.getDatum(row))
-		}
-		s.firstKeys = append(s.firstKeys, key)
-	}
-}
-
-func (s *Segment) hasSharedDictionary(ordinal int) bool {
-	return s.columns[ordinal].dictionary == &s.table.columns[ordinal].dictionary.dictionary
-}
-
-// GetRowCount returns the number of rows in the base.
-func (s *Segment) GetRowCount() int { return s.rowCount }
+// GetRowCount returns the number of rows in the layers, deleted ones included.
+func (s *Segment) GetRowCount() int { return s.base.rowCount + s.delta.rowCount }
 
 func (s *Segment) isPlaceholder() bool { return s.baseTS == protocol.MaxTimestamp }
 
-func (s *Segment) sumColumnSizes() int {
-	size := 0
-	for i := range s.columns {
-		size += s.columns[i].size
+func (s *Segment) hasDelta() bool { return s.delta.file != nil }
+
+// listLayers returns the layers that exist, the newest last.
+func (s *Segment) listLayers() []*layer {
+	switch {
+	case s.isPlaceholder():
+		return nil
+	case s.hasDelta():
+		return []*layer{&s.base, &s.delta}
 	}
-	return size
+	return []*layer{&s.base}
 }
+
+// getNewestLayer returns the layer that was made for s. The number of its file identifies s.
+func (s *Segment) getNewestLayer() *layer {
+	if s.hasDelta() {
+		return &s.delta
+	}
+	return &s.base
+}
+
+// getDeltaOffset returns the index of the delta's first row in a selection of the rows of both layers.
+func (s *Segment) getDeltaOffset() int { return kernel.CountGroups(s.base.rowCount) * kernel.GroupSize }
+
+// countRowGroups returns the length of a selection of the rows of both layers.
+func (s *Segment) countRowGroups() int {
+	return kernel.CountGroups(s.getDeltaOffset() + s.delta.rowCount)
+}
+
+func (s *Segment) sumColumnSizes() int { return s.base.sumColumnSizes() + s.delta.sumColumnSizes() }

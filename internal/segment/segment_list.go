@@ -80,13 +80,14 @@ func (l *segmentList) trimSegment(s *Segment, part keys.Span) {
 func (l *segmentList) splice(span keys.Span, added ...*Segment) {
 	start := l.search(span.Start)
 	end := start
-	for ; end < len(l.segments) && l.segments[end].validSpan.Overlaps(span); end++ {
-		l.segments[end].release()
-	}
 	ends := make([]inlineKey, len(added))
+	// A layer that an added segment inherits must not be released in between.
 	for i, s := range added {
 		s.register()
 		s.validSpan, ends[i] = s.span, newInlineKey(s.span.End)
+	}
+	for ; end < len(l.segments) && l.segments[end].validSpan.Overlaps(span); end++ {
+		l.segments[end].release()
 	}
 	l.segments, l.ends = slices.Replace(l.segments, start, end, added...), slices.Replace(l.ends, start, end, ends...)
 }

@@ -21,7 +21,8 @@ import (
 )
 
 const (
-	defaultTargetRowCount = 16 * blockSize
+	defaultTargetRowCount  = 16 * blockSize
+	defaultMaxDeltaPercent = 12
 	// layoutIdleTimeout is how long a layout must be unused before one with a lower
 	// schema version replaces it, as after an ALTER TABLE that was rolled back.
 	layoutIdleTimeout = 10 * time.Second
@@ -34,12 +35,14 @@ type Config struct {
 	// DB is the database of the store's mvcc.Engine. It also holds the descriptions and logs of the segments.
 	DB *pebble.DB
 	FS vfs.FS
-	// Directory holds one file for each segment.
+	// Directory holds one file for each layer of a segment.
 	Directory string
-	// MemoryLimit bounds the bytes of bases, overlays and builds in memory.
+	// MemoryLimit bounds the bytes of layers, overlays, read buffers and builds in memory.
 	MemoryLimit int64
 	// TargetRowCount is the number of rows in a new segment. The default is 65,536.
 	TargetRowCount int
+	// MaxDeltaPercent is the number of deleted and added rows, in percent of a base, up to which a rebuild keeps that base. The default is 12.
+	MaxDeltaPercent int
 	// PrepareThread and PrepareBuildThread, if not nil, are called once on each goroutine of the periodic maintenance, and on
 	// that of the builds from the row store, which holds no lock that readers need.
 	PrepareThread, PrepareBuildThread func()
@@ -64,8 +67,9 @@ type Store struct {
 	// queue holds the segments whose logs need maintenance.
 	queue workList[*Segment]
 	// obsoleteFiles holds the numbers of the files of removed segments.
-	obsoleteFiles  workList[uint64]
-	lastFileNumber atomic.Uint64
+	obsoleteFiles     workList[uint64]
+	lastFileNumber    atomic.Uint64
+	currentGeneration atomic.Pointer[fileGeneration]
 
 	journal      journal
 	checkpointer checkpointer
@@ -80,10 +84,10 @@ type Store struct {
 	fixedBytes, fileBytes atomic.Int64
 	// dictionaryBytes is the memory of the shared dictionaries at the last maintenance.
 	dictionaryBytes atomic.Int64
-	// buildBytes estimates the buffers of the running builds and rebuilds.
-	buildBytes atomic.Int64
-	// hasRefusedColumn is set if a column was read from a file and did not fit in memory.
-	hasRefusedColumn atomic.Bool
+	// bufferBytes is the memory of the blocks that readers hold, and an estimate of that of the running builds and rebuilds.
+	bufferBytes atomic.Int64
+	// reuseInterval is the shortest time between two reads of a column that did not fit in memory, since the last eviction.
+	reuseInterval atomic.Int64
 	// buildResumeTime is the clock reading before which no segment is built.
 	buildResumeTime atomic.Int64
 	// evictionMutex is held while columns are evicted.
@@ -94,9 +98,12 @@ type Store struct {
 // change of that database's rows. It builds no segment until Run is called.
 func OpenStore(config Config) (*Store, error) {
 	config.TargetRowCount = cmp.Or(config.TargetRowCount, defaultTargetRowCount)
+	config.MaxDeltaPercent = cmp.Or(config.MaxDeltaPercent, defaultMaxDeltaPercent)
 	s := &Store{config: config, tables: map[keys.TableID]*Table{}, foregroundBuildSlot: syncutil.NewSemaphore(1)}
 	s.metrics, s.checkpointer = newMetrics(s), checkpointer{store: s, tables: map[*Table]*storedTable{}}
 	s.clock.Store(int64(initialClock))
+	s.reuseInterval.Store(noReuseInterval)
+	s.currentGeneration.Store(new(fileGeneration))
 	if err := s.restoreSegments(); err != nil {
 		return nil, fmt.Errorf("restore the column segments in %s: %w", config.Directory, err)
 	}

@@ -17,6 +17,7 @@ type Table struct {
 	store      *Store
 	definition *schema.Table
 	codec      *rowcodec.Codec
+	keyPrefix  keys.Key
 	// columns is indexed by ordinal.
 	columns []tableColumn
 	// firstSequence is the journal's next sequence when the table joined the store. Earlier reports
@@ -42,7 +43,7 @@ type tableColumn struct {
 
 func (s *Store) newTable(definition *schema.Table) *Table {
 	t := &Table{
-		store: s, definition: definition, codec: rowcodec.New(definition),
+		store: s, definition: definition, codec: rowcodec.New(definition), keyPrefix: keys.TablePrefix(definition.ID),
 		columns: make([]tableColumn, len(definition.Columns)),
 	}
 	t.gaps.add(keys.FullSpan())
@@ -108,7 +109,7 @@ func (t *Table) addPlaceholder(span keys.Span) *Segment {
 		return nil
 	}
 	placeholder := t.newPlaceholder(span)
-	placeholder.cache.lastUse.refresh(t.store)
+	placeholder.lastUse.refresh(t.store)
 	t.spliceLocked(span, placeholder)
 	return placeholder
 }
@@ -117,14 +118,14 @@ func (t *Table) addPlaceholder(span keys.Span) *Segment {
 func (t *Table) installSegments(old *Segment, replacements []*Segment, mergedCount int) (isInstalled bool, err error) {
 	for _, s := range replacements {
 		if err == nil && !s.isPlaceholder() {
-			err = s.writeFile()
+			err = t.store.writeFile(s.getNewestLayer())
 		}
 	}
 	if err == nil && t.replaceSegment(old, replacements, mergedCount) {
 		return true, nil
 	}
 	for _, s := range replacements {
-		s.discardFile()
+		t.store.discardFile(s.getNewestLayer())
 	}
 	return false, err
 }
@@ -140,7 +141,7 @@ func (t *Table) replaceSegment(old *Segment, replacements []*Segment, mergedCoun
 		return false
 	}
 	for _, s := range replacements {
-		s.cache.lastUse.Store(old.cache.lastUse.Load())
+		s.lastUse.Store(old.lastUse.Load())
 	}
 	t.spliceLocked(span, replacements...)
 	versions, s := old.log.getVersions(), replacements[0]

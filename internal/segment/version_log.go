@@ -16,8 +16,8 @@ const (
 	// targetRowsPerBatchedVersion makes maintenance visit a segment after each 32 versions, at the default target
 	// row count. A visit costs several versions' time in cache misses. Readers index the remainder.
 	targetRowsPerBatchedVersion = 2048
-	// versionOverheadBytes estimates the index entries of one version.
-	versionOverheadBytes = 160
+	// loggedVersionBytes estimates the element of one version in the log, and indexedVersionBytes those in the overlay, with spare capacity.
+	loggedVersionBytes, indexedVersionBytes = 96, 96
 	// decodedValueBytes estimates one decoded value, without the bytes of a string.
 	decodedValueBytes = 12
 )
@@ -31,6 +31,8 @@ type versionLog struct {
 	chunk    []byte
 	// sizeBytes estimates the memory of the log and of the overlay derived from it.
 	sizeBytes atomic.Int64
+	// isReleased is set once sizeBytes no longer counts for the store.
+	isReleased bool
 	// checkpointedCount is the length of versions at the last checkpoint. It belongs to the checkpointer.
 	checkpointedCount int
 	// isQueued is set while the segment is in Store.queue.
@@ -56,7 +58,7 @@ func (s *Segment) recordVersion(version *mvcc.Version) {
 			log.versions = slices.Grow(log.versions, len(log.versions)) // append alone adds only a quarter.
 		}
 		log.versions = append(log.versions, copied)
-		size := int64(len(copied.Key) + 2*len(copied.Value) + versionOverheadBytes + decodedValueBytes*len(s.columns))
+		size := int64(len(copied.Key) + len(copied.Value) + loggedVersionBytes)
 		log.sizeBytes.Add(size)
 		store.overlayBytes.Add(size)
 	}
@@ -65,6 +67,37 @@ func (s *Segment) recordVersion(version *mvcc.Version) {
 	if versionCount%max(store.config.TargetRowCount/targetRowsPerBatchedVersion, 1) == 0 || log.isOverflowed.Load() {
 		s.enqueue()
 	}
+}
+
+// estimateIndexBytes returns the memory that versions take in the overlay.
+func (s *Segment) estimateIndexBytes(versions []mvcc.Version) (sizeBytes int64) {
+	for i := range versions {
+		if sizeBytes += indexedVersionBytes; !versions[i].IsDeleted {
+			sizeBytes += int64(len(versions[i].Value) + decodedValueBytes*len(s.table.columns))
+		}
+	}
+	return sizeBytes
+}
+
+// chargeOverlay counts memory of the overlay. A segment that is not read pays only for its log.
+func (s *Segment) chargeOverlay(sizeBytes int64) {
+	if sizeBytes == 0 {
+		return
+	}
+	s.log.mutex.Lock()
+	defer s.log.mutex.Unlock()
+	if !s.log.isReleased {
+		s.log.sizeBytes.Add(sizeBytes)
+		s.table.store.overlayBytes.Add(sizeBytes)
+	}
+}
+
+// release returns the bytes that the store has counted for the log and the overlay.
+func (l *versionLog) release() (sizeBytes int64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.isReleased = true
+	return l.sizeBytes.Load()
 }
 
 // enqueue requests maintenance of the segment.

@@ -217,8 +217,15 @@ func TestDataDirectoriesOfEachReleaseOpen(t *testing.T) {
 		f.First.RequireResult("SELECT sum(balance) FROM accounts", "59901")
 		f.WaitUntil("the stored locks are resolved", func() bool { return f.First.Run("SELECT count(*) FROM tessel.locks") == "0" })
 		counters := f.SumCounters()
-		for _, name := range []string{"store_swept_commits", "store_swept_rollbacks", "segment_restored_rows", "segment_loaded_bytes"} {
+		for _, name := range []string{"store_swept_commits", "store_swept_rollbacks"} {
 			require.Positive(t, counters["tessel_"+name+"_total"], name)
+		}
+		if hasOldSegmentFormat := path.Base(t.Name()) < "0.3.0"; hasOldSegmentFormat {
+			require.Zero(t, counters["tessel_segment_restored_rows_total"])
+			f.WaitUntil("the segments are built again", func() bool { return f.SumCounters()["tessel_segment_built_rows_total"] > 0 })
+		} else {
+			require.Positive(t, counters["tessel_segment_restored_rows_total"])
+			require.Positive(t, counters["tessel_segment_loaded_bytes_total"])
 		}
 		require.Zero(t, counters["tessel_segment_failures_total"])
 		for name := range strings.FieldsSeq(f.First.Run("SELECT coalesce(string_agg(name, ' '), '') FROM tessel.snapshots")) {

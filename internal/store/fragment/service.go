@@ -114,21 +114,29 @@ func newQueryError(err error) *protocol.QueryError {
 	return &protocol.QueryError{Code: string(failure.Code), Message: failure.Message, Detail: failure.Detail, Hint: failure.Hint}
 }
 
-// servePage runs request. A page cannot end within a column segment, so if a join or an expression
+func (s *Service) servePage(ctx context.Context, request *protocol.FragmentRequest) (*protocol.FragmentResponse, error) {
+	defer s.segments.RetainFiles().Release()
+	return s.runPage(ctx, request, true)
+}
+
+// runPage runs request. loadsOnDemand is that of scan.Options. A page cannot end within a column segment, so if a join or an expression
 // multiplies the size of one, the request runs again on a few rows of the row store at a time.
-func (s *Service) servePage(ctx context.Context, request *protocol.FragmentRequest) (response *protocol.FragmentResponse, err error) {
+func (s *Service) runPage(ctx context.Context, request *protocol.FragmentRequest, loadsOnDemand bool) (response *protocol.FragmentResponse, err error) {
 	err = s.runAdmitted(ctx, request.MemoryLimit, request.SizeVT(), func(memory *requestMemory) (err error) {
-		response, err = s.runFragment(ctx, request, memory)
+		response, err = s.runFragment(ctx, request, memory, loadsOnDemand)
 		return err
 	})
+	if errors.Is(err, segment.ErrUnreadable) && loadsOnDemand {
+		return s.runPage(ctx, request, false)
+	}
 	if errors.Is(err, exec.ErrOutputTooLarge) && !request.HasLargeOutput {
 		request.HasLargeOutput = true
-		return s.servePage(ctx, request)
+		return s.runPage(ctx, request, loadsOnDemand)
 	}
 	return response, err
 }
 
-func (s *Service) runFragment(ctx context.Context, request *protocol.FragmentRequest, memory *requestMemory) (_ *protocol.FragmentResponse, err error) {
+func (s *Service) runFragment(ctx context.Context, request *protocol.FragmentRequest, memory *requestMemory, loadsOnDemand bool) (_ *protocol.FragmentResponse, err error) {
 	defer syncutil.RecoverError(&err)
 	fragment, err := exec.PrepareFragment(ctx, request.Fragment, memory.budget)
 	if err != nil {
@@ -152,7 +160,7 @@ func (s *Service) runFragment(ctx context.Context, request *protocol.FragmentReq
 	e := &execution{spans: spans, pageSize: request.PageSize, scheduler: s.scheduler, fragment: fragment, isOrdered: description.IsOrdered, memory: memory}
 	e.scan = scan.New(scan.Options{
 		Table: description.Table, Columns: description.Columns, Filter: description.Filter, Environment: fragment.Environment(),
-		IsOrdered: description.IsOrdered, IsReverse: description.IsReverse, RowCountHint: rowCountHint, Segments: segments,
+		IsOrdered: description.IsOrdered, IsReverse: description.IsReverse, RowCountHint: rowCountHint, Segments: segments, LoadsOnDemand: loadsOnDemand,
 	})
 	result, views, err := s.loadMorsels(ctx, request, e)
 	if err != nil {
