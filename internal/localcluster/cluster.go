@@ -43,6 +43,8 @@ type Cluster struct {
 	SyncCounterDirectoryName string `json:"mirror_name,omitempty"`
 
 	directory string
+	// defaultMemoryLimit replaces an Options.MemoryLimit of 0.
+	defaultMemoryLimit int64
 }
 
 // Open reads the cluster in directory. The error wraps fs.ErrNotExist if there is none.
@@ -125,7 +127,7 @@ func (c *Cluster) Start(ctx context.Context, executable string) error {
 	c.linkSyncCounterDirectory()
 	var started []*Node
 	err := c.update(func() error {
-		if err := c.prepareCredentials(); err != nil {
+		if err := errors.Join(c.findDefaultMemoryLimit(), c.prepareCredentials()); err != nil {
 			return err
 		}
 		for _, node := range c.Nodes {
@@ -154,7 +156,7 @@ func (c *Cluster) Restart(executable, name string) error {
 	}
 	c.linkSyncCounterDirectory()
 	return c.update(func() error {
-		if err := c.prepareCredentials(node); err != nil {
+		if err := errors.Join(c.findDefaultMemoryLimit(), c.prepareCredentials(node)); err != nil {
 			return err
 		}
 		if err := node.Kill(); err != nil {

@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -115,12 +116,19 @@ func (c *Cluster) countCoresPerStore() int {
 	return (runtime.GOMAXPROCS(0) + c.Options.StoreCount - 1) / c.Options.StoreCount
 }
 
+// findDefaultMemoryLimit precedes the start of a node.
+func (c *Cluster) findDefaultMemoryLimit() error {
+	if c.Options.MemoryLimit != 0 {
+		return nil
+	}
+	availableBytes, err := server.FindAvailableMemory()
+	c.defaultMemoryLimit = availableBytes / 100 * 70
+	return err
+}
+
 // getMemoryLimit returns the --memory-limit of node, in bytes.
 func (c *Cluster) getMemoryLimit(node *Node) int64 {
-	totalMemory := c.Options.MemoryLimit
-	if totalMemory == 0 {
-		totalMemory = server.FindAvailableMemory() / 100 * 70
-	}
+	totalMemory := cmp.Or(c.Options.MemoryLimit, c.defaultMemoryLimit)
 	return max(totalMemory/100*memoryPercentages[node.Role]/int64(c.Options.getNodeCounts()[node.Role]), server.MinMemoryLimit)
 }
 

@@ -139,7 +139,11 @@ func (c *Config) complete(role protocol.NodeRole) error {
 	}
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	if c.MemoryLimit == 0 {
-		c.MemoryLimit = max(FindAvailableMemory()/2, MinMemoryLimit)
+		availableBytes, err := FindAvailableMemory()
+		if err != nil {
+			return err
+		}
+		c.MemoryLimit = max(availableBytes/2, MinMemoryLimit)
 	}
 	c.RegionSize = cmp.Or(c.RegionSize, DefaultRegionSize)
 	c.Retention = cmp.Or(c.Retention, DefaultRetention)

@@ -5,13 +5,9 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
-
-	"github.com/KimMachineGun/automemlimit/memlimit"
 )
 
 const (
-	// fallbackMemorySize is assumed of a system that does not report its memory.
-	fallbackMemorySize = 8 << 30
 	// gcPercent trades memory for CPU time. The soft limit makes collections more frequent as needed.
 	gcPercent = 300
 	// The ballast is a sixteenth of the heap's limit, and at most maxBallastBytes.
@@ -33,19 +29,6 @@ const (
 
 // errOneCore is why a one-core node uses small pages: the first touch of a huge page cannot be preempted, and takes over 10 ms on some guests.
 var errOneCore = errors.New("the first touch of a huge page would stop the node's only core")
-
-// FindAvailableMemory returns the bytes of the machine, or the lowest limit of the process's control group and its ancestors.
-func FindAvailableMemory() int64 {
-	available := int64(fallbackMemorySize)
-	if size, err := memlimit.FromSystem(); err == nil {
-		available = int64(size)
-	}
-	// An error means that the process has no control group, or that none has a limit.
-	if groupLimit, err := memlimit.FromCgroup(); err == nil {
-		available = int64(min(uint64(available), groupLimit))
-	}
-	return available
-}
 
 // GetMaxProcessorCount returns the highest GOMAXPROCS with which a store or gateway stays within limitBytes.
 func GetMaxProcessorCount(limitBytes int64) int { return int(max(limitBytes/bytesPerProcessor, 2)) }
