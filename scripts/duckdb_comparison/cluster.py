@@ -25,6 +25,17 @@ class Cluster:
         paths = (path for node in self.nodes for path in pathlib.Path(f"/proc/{node['pid']}/task").glob("*/schedstat"))
         return sum(int(path.read_text().split()[0]) for path in paths) / 1e9
 
+    def read_query_cpu_seconds(self) -> float:
+        """Returns the CPU time of the stores' query threads, which are those with a lower priority than their process."""
+        nanoseconds = 0
+        for store in self.stores:
+            priority = os.getpriority(os.PRIO_PROCESS, store["pid"])
+            for path in pathlib.Path(f"/proc/{store['pid']}/task").iterdir():
+                with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                    if os.getpriority(os.PRIO_PROCESS, int(path.name)) > priority:
+                        nanoseconds += int((path / "schedstat").read_text().split()[0])
+        return nanoseconds / 1e9
+
     def measure_background_cores(self, seconds: float) -> float:
         start_cpu = self.read_cpu_seconds()
         time.sleep(seconds)
