@@ -60,7 +60,6 @@ func prefetchBlocks(file vfs.File, c *column, firstBlock int) {
 // reset makes r read l. It must be closed.
 func (r *layerReader) reset(t *Table, l *layer) { r.table, r.layer = t, l }
 
-// open keeps the file readable until close, even if it is deleted.
 func (r *layerReader) open() error {
 	if r.file != nil {
 		return nil
@@ -193,6 +192,9 @@ func (r *layerReader) readExtent(data []byte, offset int64, checksum uint32) err
 
 // isMostlyLoaded reports whether r has read at least half of the blocks of a column from the file.
 func (r *layerReader) isMostlyLoaded(ordinal int) bool {
+	if r.file == nil {
+		return false
+	}
 	source := &r.file.columns[ordinal]
 	return source.data != nil && 2*source.loaded.Count() >= len(r.layer.columns[ordinal].blocks)
 }
@@ -205,7 +207,8 @@ func (r *layerReader) cacheColumns() error {
 			continue
 		}
 		r.table.columns[ordinal].lastUse.refresh(store)
-		if !store.hasRoomFor(r.layer.columns[ordinal].size) {
+		// The reader is about to free its buffers.
+		if !store.hasRoomFor(r.layer.columns[ordinal].size - int(r.file.chargedBytes)) {
 			store.recordRefusal(&r.layer.columns[ordinal])
 			continue
 		}

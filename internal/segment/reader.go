@@ -115,11 +115,7 @@ func (r *Reader) openLayer(l *layerRange, span keys.Span) (err error) {
 	l.columns = l.columns[:0]
 	for _, ordinal := range r.ordinals {
 		c, isResident := l.source.layer.columns[ordinal].getResident()
-		switch {
-		case isResident || err != nil || l.startRow == l.endRow:
-		case r.LoadsOnDemand:
-			err = l.source.open()
-		default:
+		if !isResident && !r.LoadsOnDemand && err == nil && l.startRow < l.endRow {
 			c, err = l.source.loadBlocks(ordinal, l.startRow/blockSize, countBlocks(l.endRow))
 		}
 		l.columns = append(l.columns, c)
@@ -129,11 +125,9 @@ func (r *Reader) openLayer(l *layerRange, span keys.Span) (err error) {
 
 // Close ends the read of the segment. The vectors that the reader has filled stay valid.
 func (r *Reader) Close() {
-	if base := &r.finder.base; base.file != nil {
-		for column, ordinal := range r.ordinals {
-			if r.base.columns[column].data == nil {
-				r.isMostlyRead[column] = base.isMostlyLoaded(ordinal)
-			}
+	for column, ordinal := range r.ordinals {
+		if r.base.columns[column].data == nil {
+			r.isMostlyRead[column] = r.finder.base.isMostlyLoaded(ordinal)
 		}
 	}
 	if r.err == nil {
