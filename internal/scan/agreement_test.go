@@ -2,6 +2,7 @@ package scan
 
 import (
 	"bytes"
+	"errors"
 	"flag"
 	"fmt"
 	"slices"
@@ -75,6 +76,8 @@ type history struct {
 	// lastTS and safePoint change under the fixture's mutex.
 	lastTS, safePoint protocol.Timestamp
 	savedDisk         *disk
+	// hasCrashed is set once files may be incomplete.
+	hasCrashed bool
 	// readers are scans that overlap later writes and background work.
 	readers sync.WaitGroup
 }
@@ -136,6 +139,9 @@ func (h *history) run() {
 }
 
 func (h *history) addMetrics() {
+	if !h.hasCrashed {
+		require.Zero(h, h.getMetric("failures_total"))
+	}
 	h.totals.rebuiltRowCount += h.getMetric("rebuilt_rows_total")
 	h.totals.restoredRowCount += h.getMetric("restored_rows_total")
 	h.totals.loadedBytes += h.getMetric("loaded_bytes_total")
@@ -318,6 +324,7 @@ func (h *history) crash() {
 	h.readers.Wait()
 	h.addMetrics()
 	h.restartOn(source)
+	h.hasCrashed = true
 	// The crash may have undone the resolution of any transaction.
 	h.unresolved = nil
 	views, release := h.takeViews(keys.FullSpan(), func() protocol.Timestamp { return h.lastTS })
@@ -391,9 +398,11 @@ func (h *history) startScan() {
 	if h.random.IntN(4) == 0 {
 		h.addOwnWrites(views)
 	}
-	delay, segments := time.Duration(h.random.IntN(2)*h.random.IntN(10))*100*time.Millisecond, h.segments
+	delay, segments, hasCrashed := time.Duration(h.random.IntN(2)*h.random.IntN(10))*100*time.Millisecond, h.segments, h.hasCrashed
+	retainer := segments.RetainFiles()
 	h.readers.Go(func() {
 		defer release()
+		defer retainer.Release()
 		if delay > 0 {
 			// This build races with the background builder and with the next steps of the history.
 			New(Options{Table: options.Table, Segments: segments}).BuildSegments(h.Context(), []keys.Span{span}, 2)
@@ -402,6 +411,10 @@ func (h *history) startScan() {
 		expected, _, expectedErr := readRows(options, views)
 		options.Segments = segments
 		actual, statistics, actualErr := readRows(options, views)
+		if errors.Is(actualErr, segment.ErrUnreadable) && hasCrashed && options.LoadsOnDemand {
+			options.LoadsOnDemand = false
+			actual, statistics, actualErr = readRows(options, views)
+		}
 		assert.NoError(h, expectedErr)
 		assert.NoError(h, actualErr)
 		assert.True(h, slices.Equal(expected, actual), "filter %v in %v: %d rows, expected %d", options.Filter, span, len(actual), len(expected))
