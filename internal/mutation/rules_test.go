@@ -236,6 +236,22 @@ var mutations = []mutation{
 		"t.firstSequence > endSequence", "t.firstSequence > endSequence && false", "scan",
 	},
 	{
+		"a new delta restores the deleted rows of its base", "segment/merge.go",
+		"plan.baseRows.Subtract(s.deleted)", "_ = s.deleted", "scan",
+	},
+	{
+		"a version does not override the row of a delta", "segment/key_finder.go",
+		"err == nil && s.delta.rowCount > 0", "err == nil && s.delta.rowCount < 0", "scan",
+	},
+	{
+		"a restart forgets the deleted rows of a base", "segment/description.go",
+		"s.deleted = addRow(s.deleted, row, kernel.CountGroups(s.base.rowCount))", "_ = kernel.CountGroups(row)", "scan",
+	},
+	{
+		"a filter hides a damaged block", "scan/segments.go",
+		"cmp.Or(s.blocks.reader.Err(), err)", "cmp.Or(err)", "scan",
+	},
+	{
 		"a table lock does not wait for the commits in flight", "sql/tablelock/holder.go",
 		"getDrainedTS := m.waitForCheckedCommits", "getDrainedTS := m.meta.GetTimestamp", "integration/ddl CheckedCommit",
 	},
