@@ -88,6 +88,7 @@ func (n *node) serveSQL(ctx context.Context, router *routing.Router, peerServer 
 	})
 	defer engine.Close()
 	background.Go(func() { engine.DropAbandonedSchemas(ctx) })
+	background.Go(func() { engine.MaintainPartitions(ctx) })
 	stopSubscriptions := apply.Start(ctx, apply.Config{
 		Catalog: definitions, Engine: engine, GatewayName: n.description.Name, Logger: config.Logger, Registerer: n.registry,
 	})

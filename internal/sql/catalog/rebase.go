@@ -35,7 +35,7 @@ func (s *Snapshot) Rebase(current *Snapshot, roleID RoleID) *Snapshot {
 		}
 		isTaken := func(name string) bool { return current.HasName(added.Schema, name) }
 		if added.View != nil || added.UserType != nil || current.roles[added.Owner] == nil || !privileges.canCreate(added) ||
-			slices.ContainsFunc(added.listNames(), isTaken) || slices.ContainsFunc(changed, added.mayDependOn) {
+			slices.ContainsFunc(added.listNames(), isTaken) || slices.ContainsFunc(changed, added.mayDependOn) || !current.canAddPartition(added) {
 			return nil
 		}
 		rebased.add(added)
@@ -73,6 +73,8 @@ func (r *Relation) mayDependOn(other *Relation) bool {
 		return other.Name == r.Schema
 	case r.Sequence != nil:
 		return r.Sequence.OwnerID == other.ID
+	case r.GetParentID() == other.ID:
+		return true
 	case r.Table == nil || other.Sequence == nil && other.UserType == nil:
 		return false
 	}

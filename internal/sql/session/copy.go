@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"hash/maphash"
@@ -172,14 +173,14 @@ func (x *execution) newCopyLoader(node *pg.CopyStmt) (*copyLoader, error) {
 	} else if isOutdated {
 		return x.newCopyLoader(node)
 	}
-	if err := x.Cluster().Catalog.CheckTableIntact(relation.Table); err != nil {
+	if err := cmp.Or(x.Cluster().Catalog.CheckTableIntact(relation.Table), checkUniqueIndexesIntact(relation.Table)); err != nil {
 		return nil, err
 	}
 	if err := x.beginWrite("COPY FROM", relation); err != nil {
 		return nil, err
 	}
 	x.session.transaction.recordRewrite(relation, nil)
-	table := relation.Table
+	table := x.snapshot.GetRowFormat(relation).GetDefinition()
 	names := x.session.engine.newStoredResolver(x.ctx, x.snapshot)
 	checks, err := planner.BindChecks(names, table)
 	if err != nil {

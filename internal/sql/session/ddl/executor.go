@@ -38,6 +38,10 @@ type Executor struct {
 	FinishBuild func(context.Context, Pending) error
 	// Rewrites is set by Execute. The caller runs them once it has locked the tables.
 	Rewrites []Rewrite
+	// BoundChecks is a result of Execute, which the caller passes to Builder.ValidateBounds.
+	BoundChecks []BoundCheck
+	// isOnly is set if the statement names its table with ONLY.
+	isOnly bool
 }
 
 // GetCommand returns the command tag of node, or "" if this package does not run it.

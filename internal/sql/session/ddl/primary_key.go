@@ -46,6 +46,8 @@ func (b *tableBuilder) adoptIndex(constraint *pg.Constraint) error {
 	switch {
 	case !b.mayHaveRows:
 		return sqlerror.New(sqlerror.FeatureNotSupported, "cannot use an existing index in CREATE TABLE")
+	case b.table.PartitionKey != nil:
+		return sqlerror.Unsupported("USING INDEX on a partitioned table")
 	case position < 0:
 		return sqlerror.New(sqlerror.UndefinedObject, "index %q of table %q does not exist", constraint.Indexname, b.table.Name)
 	}
