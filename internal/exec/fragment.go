@@ -250,6 +250,7 @@ type Worker struct {
 	output    *chunkWriter
 	// aggregator is nil unless the root is an aggregate.
 	aggregator *partialAggregator
+	recorder   resultRecorder
 }
 
 // NewWorker returns a worker, which must be finished before the fragment is. It is
@@ -260,7 +261,7 @@ func (f *Fragment) NewWorker() *Worker {
 	switch {
 	case f.aggregation != nil:
 		worker.aggregator = f.aggregation.newAggregator(worker.first)
-		worker.first = worker.aggregator.add
+		worker.recorder.aggregator, worker.first = worker.aggregator, worker.recorder.add
 	case f.topN != nil:
 		worker.first = f.topN.newSink()
 	}
@@ -303,7 +304,7 @@ func (w *Worker) Push(batch *vector.Batch) (err error) {
 func (w *Worker) Finish() (err error) {
 	defer recoverAsError(&err)
 	if w.aggregator != nil {
-		err = w.aggregator.finish()
+		err = getFirstError(w.recorder.finish(), w.aggregator.finish())
 	}
 	return getFirstError(err, w.output.close())
 }

@@ -248,6 +248,22 @@ var mutations = []mutation{
 		"s.deleted = addRow(s.deleted, row, kernel.CountGroups(s.base.rowCount))", "_ = kernel.CountGroups(row)", "scan",
 	},
 	{
+		"a cached result ignores the overlay", "scan/result_cache.go",
+		"if !isUnchanged {", "if !isUnchanged && false {", "scan",
+	},
+	{
+		"a cached result ignores the deleted rows", "scan/result_cache.go",
+		"rows.EndRow, rows.DeletedCount}", "rows.EndRow}", "scan",
+	},
+	{
+		"a cached result ignores a bound that cuts its layer", "segment/filter.go",
+		"!isComparable || b.hasNulls || !holds", "!isComparable || b.hasNulls || !holds && false", "scan",
+	},
+	{
+		"a cached result ignores the parameters", "expr/bindings.go",
+		"reduced.Parameters = parameters", "_ = parameters", "integration/queries ResultCache",
+	},
+	{
 		"a filter hides a damaged block", "scan/segments.go",
 		"cmp.Or(s.blocks.reader.Err(), err)", "cmp.Or(err)", "scan",
 	},

@@ -35,6 +35,8 @@ type FragmentRequest struct {
 	MemoryLimit int64       `protobuf:"varint,6,opt,name=memory_limit,json=memoryLimit,proto3" json:"memory_limit,omitempty"`
 	// Makes the store read only the row store.
 	BypassesSegments bool `protobuf:"varint,7,opt,name=bypasses_segments,json=bypassesSegments,proto3" json:"bypasses_segments,omitempty"`
+	// Makes the store neither use nor keep the partial results of its segments.
+	BypassesResultCache bool `protobuf:"varint,50,opt,name=bypasses_result_cache,json=bypassesResultCache,proto3" json:"bypasses_result_cache,omitempty"`
 	// If not 0, the store retains the rows of a page of at least min_retained_size bytes for this exchange.
 	ExchangeId      uint64 `protobuf:"varint,8,opt,name=exchange_id,json=exchangeId,proto3" json:"exchange_id,omitempty"`
 	MinRetainedSize int64  `protobuf:"varint,12,opt,name=min_retained_size,json=minRetainedSize,proto3" json:"min_retained_size,omitempty"`
@@ -130,6 +132,13 @@ func (x *FragmentRequest) GetMemoryLimit() int64 {
 func (x *FragmentRequest) GetBypassesSegments() bool {
 	if x != nil {
 		return x.BypassesSegments
+	}
+	return false
+}
+
+func (x *FragmentRequest) GetBypassesResultCache() bool {
+	if x != nil {
+		return x.BypassesResultCache
 	}
 	return false
 }
@@ -704,7 +713,7 @@ var File_fragment_proto protoreflect.FileDescriptor
 
 const file_fragment_proto_rawDesc = "" +
 	"\n" +
-	"\x0efragment.proto\x12\x06tessel\x1a\vbatch.proto\x1a\fcommon.proto\x1a\vstore.proto\"\x80\x05\n" +
+	"\x0efragment.proto\x12\x06tessel\x1a\vbatch.proto\x1a\fcommon.proto\x1a\vstore.proto\"\xb4\x05\n" +
 	"\x0fFragmentRequest\x12\x17\n" +
 	"\aread_ts\x18\x01 \x01(\x04R\x06readTs\x126\n" +
 	"\freplica_read\x18\x02 \x01(\x0e2\x13.tessel.ReplicaReadR\vreplicaRead\x12\x14\n" +
@@ -712,7 +721,8 @@ const file_fragment_proto_rawDesc = "" +
 	"\bfragment\x18\x04 \x01(\fR\bfragment\x12*\n" +
 	"\apatches\x18\x05 \x03(\v2\x10.tessel.RowPatchR\apatches\x12!\n" +
 	"\fmemory_limit\x18\x06 \x01(\x03R\vmemoryLimit\x12+\n" +
-	"\x11bypasses_segments\x18\a \x01(\bR\x10bypassesSegments\x12\x1f\n" +
+	"\x11bypasses_segments\x18\a \x01(\bR\x10bypassesSegments\x122\n" +
+	"\x15bypasses_result_cache\x182 \x01(\bR\x13bypassesResultCache\x12\x1f\n" +
 	"\vexchange_id\x18\b \x01(\x04R\n" +
 	"exchangeId\x12*\n" +
 	"\x11min_retained_size\x18\f \x01(\x03R\x0fminRetainedSize\x12'\n" +

@@ -29,6 +29,7 @@ func (m *FragmentRequest) CloneVT() *FragmentRequest {
 	r.ReplicaRead = m.ReplicaRead
 	r.MemoryLimit = m.MemoryLimit
 	r.BypassesSegments = m.BypassesSegments
+	r.BypassesResultCache = m.BypassesResultCache
 	r.ExchangeId = m.ExchangeId
 	r.MinRetainedSize = m.MinRetainedSize
 	r.IsUnrepeatable = m.IsUnrepeatable
@@ -284,6 +285,18 @@ func (m *FragmentRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BypassesResultCache {
+		i--
+		if m.BypassesResultCache {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
 	}
 	if len(m.StagingIds) > 0 {
 		var pksize2 int
@@ -975,6 +988,9 @@ func (m *FragmentRequest) SizeVT() (n int) {
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.BypassesResultCache {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1632,6 +1648,26 @@ func (m *FragmentRequest) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field StagingIds", wireType)
 			}
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BypassesResultCache", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BypassesResultCache = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

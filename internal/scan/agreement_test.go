@@ -44,6 +44,7 @@ func TestSegmentsAgreeWithRowStore(t *testing.T) {
 		require.Positive(t, totals.rebuiltRowCount)
 		require.Positive(t, totals.restoredRowCount)
 		require.Positive(t, totals.deltaCount)
+		require.Positive(t, totals.resultHitCount)
 		require.Positive(t, totals.largeDeltaCount)
 		require.Positive(t, totals.largeLoadedBytes)
 		require.Positive(t, totals.loadedBytes)
@@ -55,7 +56,7 @@ type coverage struct {
 	historyCount                                   uint64
 	segmentRowCount, rowStoreRowCount              atomic.Int64
 	rebuiltRowCount, restoredRowCount, loadedBytes float64
-	deltaCount                                     float64
+	deltaCount, resultHitCount                     float64
 	// These count only histories whose segments have several blocks.
 	largeDeltaCount, largeLoadedBytes float64
 }
@@ -76,6 +77,8 @@ type history struct {
 	// lastTS and safePoint change under the fixture's mutex.
 	lastTS, safePoint protocol.Timestamp
 	savedDisk         *disk
+	// repeatedScans are those that use cached results.
+	repeatedScans []Options
 	// hasCrashed is set once files may be incomplete.
 	hasCrashed bool
 	// readers are scans that overlap later writes and background work.
@@ -145,6 +148,7 @@ func (h *history) addMetrics() {
 	h.totals.rebuiltRowCount += h.getMetric("rebuilt_rows_total")
 	h.totals.restoredRowCount += h.getMetric("restored_rows_total")
 	h.totals.loadedBytes += h.getMetric("loaded_bytes_total")
+	h.totals.resultHitCount += h.getMetric("result_hits_total")
 	h.totals.deltaCount += h.getMetric("delta_merges_total")
 	if len(h.rows) > 2*vector.BatchSize {
 		h.totals.largeDeltaCount += h.getMetric("delta_merges_total")
@@ -374,6 +378,23 @@ func (h *history) generatePredicate() *expr.Expr {
 	}
 }
 
+// repeatScan returns one of a few scans that use cached results, with a bound that is often new. The first calls define them by options.
+func (h *history) repeatScan(options Options) Options {
+	const scanCount = 3
+	index := h.random.IntN(scanCount)
+	if index >= len(h.repeatedScans) {
+		index, h.repeatedScans = len(h.repeatedScans), append(h.repeatedScans, options)
+	}
+	options = h.repeatedScans[index]
+	options.Table, options.IsOrdered, options.IsReverse = h.table, false, false
+	options.IdentifyResult = func() (shape, bindings []byte, isReusable bool) { return fmt.Append(nil, options.Columns), nil, true }
+	ordinal := append([]int{h.counterOrdinal}, h.table.PrimaryKey...)[index%2]
+	columnType, comparison := h.table.Columns[ordinal].Type, []expr.Comparison{expr.GreaterOrEqual, expr.Less, expr.NotEqual}[index]
+	options.Environment = &expr.Environment{Parameters: []types.Datum{h.rows[h.random.IntN(4)][ordinal]}}
+	options.Filter = expr.NewAnd(options.Filter, expr.NewCompare(comparison, expr.NewColumn(ordinal, columnType), expr.NewParameter(0, columnType)))
+	return options
+}
+
 // startScan takes views now, and reads them while the history continues.
 func (h *history) startScan() {
 	options := Options{Table: h.table, Environment: &expr.Environment{}, LoadsOnDemand: h.random.IntN(4) > 0}
@@ -385,6 +406,9 @@ func (h *history) startScan() {
 	}
 	for range h.random.IntN(3) {
 		options.Filter = expr.NewAnd(options.Filter, h.generatePredicate())
+	}
+	if h.random.IntN(3) == 0 {
+		options = h.repeatScan(options)
 	}
 	span := keys.TableSpan(h.table.ID)
 	if h.random.IntN(2) == 0 {

@@ -15,10 +15,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"tessel/internal/keys"
 	"tessel/internal/mvcc"
-	"tessel/internal/plan"
 	"tessel/internal/protocol"
 	"tessel/internal/replication"
 	"tessel/internal/rowcodec"
@@ -281,14 +281,14 @@ func (f *fixture) takeTableViews(table *schema.Table, readTS protocol.Timestamp)
 }
 
 // runScan runs every morsel of views on one scanner. Every other one is past its deadline, and is resumed after each batch.
-func runScan(options Options, views []regionView, getBound func() (plan.Bound, bool), consume Consumer) (Statistics, error) {
+func runScan(options Options, views []regionView, prepare func(*Scanner), consume Consumer) (Statistics, error) {
 	tableScan := New(options)
 	var morsels []Morsel
 	for _, v := range views {
 		morsels = tableScan.AppendMorsels(morsels, v.view, v.patches)
 	}
 	scanner := tableScan.NewScanner()
-	scanner.GetBound = getBound
+	prepare(scanner)
 	var err error
 	for i := 0; i < len(morsels) && err == nil; i++ {
 		if scanner.Deadline = (time.Time{}); i%2 == 0 {
@@ -307,20 +307,47 @@ func runScan(options Options, views []regionView, getBound func() (plan.Bound, b
 
 // readRows returns the encoded rows of a scan, sorted unless the scan is ordered.
 func readRows(options Options, views []regionView) (rows []string, statistics Statistics, err error) {
-	statistics, err = runScan(options, views, nil, func(batch *vector.Batch) (bool, error) {
-		for row := range batch.RowCount {
-			var encoded []byte
-			for _, value := range batch.GetRow(row, nil) {
-				encoded = types.AppendDatum(encoded, value)
-			}
-			rows = append(rows, string(encoded))
-		}
-		return false, nil
-	})
+	collector := new(rowCollector)
+	statistics, err = runScan(options, views, func(scanner *Scanner) { scanner.Recorder = collector }, collector.addBatch)
+	rows = collector.rows
 	if !options.IsOrdered {
 		slices.Sort(rows)
 	}
 	return rows, statistics, err
+}
+
+// rowCollector is a consumer whose partial results are its rows.
+type rowCollector struct {
+	rows        []string
+	resultStart int
+}
+
+func (c *rowCollector) addBatch(batch *vector.Batch) (shouldStop bool, err error) {
+	for row := range batch.RowCount {
+		var encoded []byte
+		for _, value := range batch.GetRow(row, nil) {
+			encoded = types.AppendDatum(encoded, value)
+		}
+		c.rows = append(c.rows, string(encoded))
+	}
+	return false, nil
+}
+
+func (c *rowCollector) BeginResult(int) { c.resultStart = len(c.rows) }
+
+func (c *rowCollector) EndResult() (result []byte, isRecorded bool, err error) {
+	for _, row := range c.rows[c.resultStart:] {
+		result = protowire.AppendString(result, row)
+	}
+	return result, true, nil
+}
+
+func (c *rowCollector) AddResult(result []byte) error {
+	for len(result) > 0 {
+		row, length := protowire.ConsumeString(result)
+		c.rows, result = append(c.rows, row), result[length:]
+	}
+	return nil
 }
 
 // getMetric returns the value of a counter or gauge of the segment store.

@@ -84,17 +84,17 @@ func (s *Scanner) runOrderedBlock(part *Morsel, consume Consumer) error {
 	defer reader.Close()
 	m.concatenation.Reset()
 	m.baseRows, m.positions = m.baseRows[:0], m.positions[:0]
-	for reader.NextBlock() {
-		batch, err := s.readBlock()
-		if err != nil {
-			return err
-		} else if batch == nil {
-			continue
-		}
+	addBlock := func(batch *vector.Batch) (bool, error) {
 		if m.concatenation.Append(batch); reader.IsInDelta() {
 			m.positions = reader.AppendSelectedPositions(m.positions)
 		} else {
 			m.baseRows = append(m.baseRows, reader.ListSelectedRows()...)
+		}
+		return false, nil
+	}
+	for reader.NextLayer() {
+		if err := s.runLayer(addBlock); err != nil {
+			return err
 		}
 	}
 	if err := cmp.Or(s.addDecodedRows(part), reader.Err()); err != nil || m.concatenation.RowCount == 0 {

@@ -158,6 +158,7 @@ func (s *Scanner) switchPartition(part *partitionScan) error {
 		}
 	}
 	p.current, p.part = part.scan.NewScanner(), part
+	p.current.Recorder = s.Recorder
 	oidIndex := part.projection.OIDIndex
 	// translate returns an index of Projection.Columns, or -1 for the object ID.
 	translate := func(column int) int {

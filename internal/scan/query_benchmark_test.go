@@ -32,7 +32,7 @@ func (r fragmentRunner) Gather(ctx context.Context, request *exec.GatherRequest,
 		Table: description.Table, Columns: description.Columns, Filter: description.Filter,
 		Environment: fragment.Environment(), Segments: r.payments.segments,
 	}
-	_, scanErr := runScan(options, r.views, fragment.GetBound, func(batch *vector.Batch) (bool, error) { return false, worker.Push(batch) })
+	_, scanErr := runScan(options, r.views, func(scanner *Scanner) { scanner.GetBound = fragment.GetBound }, func(batch *vector.Batch) (bool, error) { return false, worker.Push(batch) })
 	workerErr := worker.Finish()
 	page, err := fragment.Finish()
 	return errors.Join(scanErr, workerErr, err, deliver(page))

@@ -57,6 +57,9 @@ type Options struct {
 	// LoadsOnDemand makes the scan read only those blocks from the files of segments that its filters leave. It can then
 	// fail with segment.ErrUnreadable after it has delivered rows. The caller discards those, and scans again without the option.
 	LoadsOnDemand bool
+	// IdentifyResult, if not nil, is that of the consumer's exec.Fragment. An unordered scan then caches its
+	// partial results for the layers of segments, and each scanner needs a Recorder.
+	IdentifyResult func() (shape, bindings []byte, isReusable bool)
 	// Partitions is nil unless Table is partitioned.
 	Partitions *PartitionOptions
 }
@@ -73,6 +76,8 @@ type Scan struct {
 	segments *segment.Table
 	// isShort is set if it could read segments, but expects the row store to be faster.
 	isShort bool
+	// identity is nil unless the scan may use cached results.
+	identity *resultIdentity
 	// partitions is nil for a plain table. Otherwise the scan only delegates to them; segmentedPart is one with segments, or nil.
 	partitions    map[keys.TableID]*partitionScan
 	segmentedPart *Scan
@@ -91,6 +96,9 @@ func New(options Options) *Scan {
 		return slices.Index(s.ordinals, ordinal)
 	})
 	s.options.IsOrdered = options.IsOrdered || options.IsReverse
+	if options.IdentifyResult != nil {
+		s.identity = new(resultIdentity)
+	}
 	// One seek in the row store costs less than decoding and ordering a block.
 	if options.Segments != nil && options.Table.ID >= keys.FirstUserTableID {
 		if s.isShort = s.options.IsOrdered && options.Filter == nil && options.RowCountHint > 0 && options.RowCountHint < maxShortRowCount; !s.isShort {

@@ -73,7 +73,7 @@ func (c counters) writeRange(commitTS protocol.Timestamp, start, end, offset int
 }
 
 func (c counters) readValues(readTS protocol.Timestamp, getBound func() (plan.Bound, bool)) (values []int64, statistics Statistics) {
-	statistics, err := runScan(c.options, c.takeTableViews(c.options.Table, readTS), getBound, func(batch *vector.Batch) (bool, error) {
+	statistics, err := runScan(c.options, c.takeTableViews(c.options.Table, readTS), func(scanner *Scanner) { scanner.GetBound = getBound }, func(batch *vector.Batch) (bool, error) {
 		values = append(values, batch.Columns[0].Ints...)
 		return false, nil
 	})

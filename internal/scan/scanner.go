@@ -30,6 +30,8 @@ type Scanner struct {
 	GetBound func() (bound plan.Bound, isPresent bool)
 	// KeyFilters is set before the first morsel. The scanner may omit the rows that fail one.
 	KeyFilters []plan.KeyFilter
+	// Recorder belongs to the consumer. See Options.IdentifyResult.
+	Recorder ResultRecorder
 	// Deadline, if not zero, ends a morsel early, as if the consumer had stopped it.
 	Deadline time.Time
 

@@ -31,12 +31,8 @@ func (s *Scanner) openSegment(ctx context.Context, morsel *Morsel) (isReadable b
 func (s *Scanner) runSegment(morsel *Morsel, consume Consumer) error {
 	reader := s.blocks.reader
 	defer reader.Close()
-	for reader.NextBlock() {
-		batch, err := s.readBlock()
-		if err == nil && batch != nil {
-			_, err = consume(batch)
-		}
-		if err != nil {
+	for reader.NextLayer() {
+		if err := s.runLayerWithCache(consume); err != nil {
 			return err
 		}
 	}
@@ -47,6 +43,20 @@ func (s *Scanner) runSegment(morsel *Morsel, consume Consumer) error {
 		return err
 	}
 	return s.deliverSegmentRows(s.decoder.Finish(), consume)
+}
+
+// runLayer delivers the rows of the reader's current layer.
+func (s *Scanner) runLayer(consume Consumer) error {
+	for s.blocks.reader.NextBlock() {
+		batch, err := s.readBlock()
+		if err == nil && batch != nil {
+			_, err = consume(batch)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (s *Scanner) readBlock() (*vector.Batch, error) {
@@ -87,6 +97,8 @@ type blockScanner struct {
 	isDecoded []bool
 	// output references the leading vectors of decoded.
 	output vector.Batch
+	// keyBuffer holds the input of the key of a cached result.
+	keyBuffer []byte
 }
 
 // decodedPool saves each worker of each query the allocation of its vectors.

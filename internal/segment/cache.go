@@ -72,6 +72,7 @@ func (s *Store) releaseLayer(l *layer) {
 	l.file.mutex.Lock()
 	defer l.file.mutex.Unlock()
 	l.file.isReleased.Store(true)
+	s.removeResultsLocked(l.file, math.MinInt64)
 	s.baseBytes.Add(-l.sumResidentBytes())
 }
 
@@ -85,7 +86,7 @@ func (l *layer) sumResidentBytes() (size int64) {
 }
 
 func (s *Store) getFreeBytes() int64 {
-	return s.config.MemoryLimit - s.baseBytes.Load() - s.overlayBytes.Load() - s.dictionaryBytes.Load() - s.bufferBytes.Load()
+	return s.config.MemoryLimit - s.baseBytes.Load() - s.overlayBytes.Load() - s.dictionaryBytes.Load() - s.bufferBytes.Load() - s.results.sizeBytes.Load()
 }
 
 func (s *Store) getReserveBytes() int64 { return s.config.MemoryLimit / 100 * reservePercent }

@@ -16,13 +16,36 @@ import (
 // evaluate that. operand must have the column's storage class.
 func (r *Reader) FilterCompare(column int, comparison expr.Comparison, operand types.Datum) (isApplied bool) {
 	c, b := r.getBlock(column)
-	low, high, isComparable := c.encodeOperand(b, comparison, operand)
+	low, high, isComplement, isComparable := c.encodeComparison(b, comparison, operand)
 	if !isComparable {
 		return false
 	}
+	r.filterRange(column, low, high, isComplement)
+	return r.FilterNull(column, false)
+}
+
+// HoldsForLayer reports whether the bounds of the blocks show that "column comparison operand" is true for all rows of the current layer in the span.
+func (r *Reader) HoldsForLayer(column int, comparison expr.Comparison, operand types.Datum) bool {
+	c := r.current.columns[column]
+	for i := r.current.startRow / blockSize; i < countBlocks(r.current.endRow); i++ {
+		b := &c.blocks[i]
+		low, high, isComplement, isComparable := c.encodeComparison(b, comparison, operand)
+		holds := low <= b.minimum && b.maximum <= high
+		if isComplement {
+			holds = b.maximum < low || high < b.minimum
+		}
+		if !isComparable || b.hasNulls || !holds {
+			return false
+		}
+	}
+	return true
+}
+
+// encodeComparison returns the range of the packed integers of one block that satisfy a comparison, or with isComplement that do not.
+func (c *column) encodeComparison(b *block, comparison expr.Comparison, operand types.Datum) (low, high int64, isComplement, isComparable bool) {
+	low, high, isComparable = c.encodeOperand(b, comparison, operand)
 	// <, > and <> are the complements of >=, <= and =.
-	isComplement := comparison&expr.Equal == 0
-	if isComplement {
+	if isComplement = comparison&expr.Equal == 0; isComplement {
 		comparison = comparison.Negate()
 	}
 	if comparison&expr.Less != 0 {
@@ -31,8 +54,7 @@ func (r *Reader) FilterCompare(column int, comparison expr.Comparison, operand t
 	if comparison&expr.Greater != 0 {
 		high = math.MaxInt64
 	}
-	r.filterRange(column, low, high, isComplement)
-	return r.FilterNull(column, false)
+	return low, high, isComplement, isComparable
 }
 
 // FilterCompareBytes is FilterCompare for the strings and numerics that a column stores as bytes. It

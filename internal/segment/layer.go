@@ -33,8 +33,9 @@ type layerFile struct {
 	// isSynced belongs to the checkpointer.
 	isSynced bool
 
-	// mutex guards changes of isReleased and of the columns' data pointers.
-	mutex sync.Mutex
+	// mutex guards changes of isReleased and of the columns' data pointers, and results.
+	mutex   sync.Mutex
+	results map[ResultKey]*cachedResult
 	// isReleased is set once the layer has left its table. Its memory is then no longer counted, and lasts only as long as its readers.
 	isReleased atomic.Bool
 }

@@ -47,6 +47,10 @@ func (s *Store) Run(ctx context.Context, engine *mvcc.Engine) error {
 		s.revisitEmptySegments()
 		return nil
 	})
+	runPeriodically(resultSweepInterval, nil, func() error {
+		s.removeIdleResults()
+		return nil
+	})
 	runPeriodically(maintenanceInterval, s.config.PrepareBuildThread, func() error {
 		s.buildMissingSegments(ctx, engine)
 		return nil

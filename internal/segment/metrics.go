@@ -8,10 +8,10 @@ import (
 )
 
 type metrics struct {
-	builtRows, rebuiltRows, deltaMerges           prometheus.Counter
-	buildSeconds, rebuildSeconds, indexSeconds    prometheus.Counter
-	restoredRows, writtenBytes, checkpointSeconds prometheus.Counter
-	evictedBytes, loadedBytes, failures           prometheus.Counter
+	builtRows, rebuiltRows, deltaMerges             prometheus.Counter
+	buildSeconds, rebuildSeconds, indexSeconds      prometheus.Counter
+	restoredRows, writtenBytes, checkpointSeconds   prometheus.Counter
+	evictedBytes, loadedBytes, failures, resultHits prometheus.Counter
 }
 
 func newMetrics(s *Store) metrics {
@@ -27,6 +27,7 @@ func newMetrics(s *Store) metrics {
 	addGauge("overlay_bytes", "Estimated memory of the segments' overlays.", &s.overlayBytes)
 	addGauge("dictionary_bytes", "Estimated memory of the table-wide dictionaries.", &s.dictionaryBytes)
 	addGauge("buffer_bytes", "Memory of the blocks that are being read from files, and of builds.", &s.bufferBytes)
+	addGauge("result_bytes", "Memory of the cached partial results.", &s.results.sizeBytes)
 	addGauge("file_bytes", "Size of the segments' files.", &s.fileBytes)
 	return metrics{
 		restoredRows:      addCounter("restored_rows", "Rows of the segments that were found at the start."),
@@ -40,6 +41,7 @@ func newMetrics(s *Store) metrics {
 		indexSeconds:      addCounter("index_seconds", "Background time spent decoding and locating new versions."),
 		evictedBytes:      addCounter("evicted_bytes", "Column data evicted from memory."),
 		loadedBytes:       addCounter("loaded_bytes", "Column data read from files."),
+		resultHits:        addCounter("result_hits", "Scans of a base or a delta that a cached result replaced."),
 		failures:          addCounter("failures", "Segments dropped because of an error."),
 	}
 }

@@ -19,9 +19,11 @@ var ErrUnreadable = errors.New("a column segment is unreadable")
 // by block, and the overlay as one batch. It is not safe for concurrent use.
 //
 //	if reader.Open(segment, span, readTS, patches) {
-//		for reader.NextBlock() {
-//			reader.FilterCompare(0, expr.Less, limit)
-//			err = reader.Decode(1, output)
+//		for reader.NextLayer() {
+//			for reader.NextBlock() {
+//				reader.FilterCompare(0, expr.Less, limit)
+//				err = reader.Decode(1, output)
+//			}
 //		}
 //		use(reader.GetOverlayRows())
 //		reader.Close()
@@ -35,7 +37,7 @@ type Reader struct {
 
 	ordinals []int
 	finder   segmentFinder
-	// base and delta are the rows of each layer that lie in the span. current is one of them.
+	// base and delta are the rows of each layer that lie in the span. current is one of them, or nil before the first.
 	base, delta layerRange
 	current     *layerRange
 	// isMostlyRead tells for each column whether the last base that lacked it in memory needed most of its blocks.
@@ -106,7 +108,7 @@ func (r *Reader) Open(s *Segment, span keys.Span, readTS protocol.Timestamp, pat
 		r.finder.close()
 		return false
 	}
-	r.startLayer(&r.base)
+	r.current = nil
 	return true
 }
 
@@ -226,20 +228,27 @@ func (r *Reader) keepLiveRowsIn(o *overlay, span keys.Span) {
 // in no particular order. The batch is valid until the next Open.
 func (r *Reader) GetOverlayRows() *vector.Batch { return r.overlayRows }
 
-func (r *Reader) startLayer(l *layerRange) { r.current, r.blockIndex = l, l.startRow/blockSize-1 }
+// NextLayer advances to the base, and then to the delta. It omits a layer without rows in the span, and returns false after the last.
+func (r *Reader) NextLayer() bool {
+	switch {
+	case r.current == nil && r.base.startRow < r.base.endRow:
+		r.current = &r.base
+	case !r.IsInDelta() && r.delta.startRow < r.delta.endRow:
+		r.current = &r.delta
+	default:
+		return false
+	}
+	r.blockIndex = r.current.startRow/blockSize - 1
+	return true
+}
 
-// NextBlock advances to the next block of the base, or then of the delta, and selects
-// its visible rows. It returns false after the last block.
+// NextBlock advances to the next block of the layer, and selects its visible rows. It returns false after the last block.
 func (r *Reader) NextBlock() bool {
 	r.blockIndex++
 	s, firstRow := r.finder.segment, r.blockIndex*blockSize
 	start, end := max(r.current.startRow-firstRow, 0), min(r.current.endRow-firstRow, blockSize)
 	if start >= end {
-		if r.IsInDelta() {
-			return false
-		}
-		r.startLayer(&r.delta)
-		return r.NextBlock()
+		return false
 	}
 	r.selection = kernel.SelectRange(r.selection, start, end)
 	if r.IsInDelta() {
@@ -253,7 +262,7 @@ func (r *Reader) NextBlock() bool {
 	return true
 }
 
-// IsInDelta reports whether the current block belongs to the delta, whose keys interleave with those of the base.
+// IsInDelta reports whether the current layer is the delta, whose keys interleave with those of the base.
 func (r *Reader) IsInDelta() bool { return r.current == &r.delta }
 
 // CountSelected returns the number of selected rows of the current block.

@@ -37,7 +37,7 @@ type Config struct {
 	FS vfs.FS
 	// Directory holds one file for each layer of a segment.
 	Directory string
-	// MemoryLimit bounds the bytes of layers, overlays, read buffers and builds in memory.
+	// MemoryLimit bounds the bytes of layers, overlays, cached results, read buffers and builds in memory.
 	MemoryLimit int64
 	// TargetRowCount is the number of rows in a new segment. The default is 65,536.
 	TargetRowCount int
@@ -71,6 +71,7 @@ type Store struct {
 	lastFileNumber    atomic.Uint64
 	currentGeneration atomic.Pointer[fileGeneration]
 
+	results      resultCache
 	journal      journal
 	checkpointer checkpointer
 	// isCheckpointDue is set when a table or a segment is added or removed.

@@ -1,6 +1,8 @@
 package queries_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -34,5 +36,23 @@ func TestScanIsRepeatedAfterItFindsADamagedBlock(t *testing.T) {
 		}
 		f.First.RequireResult(query, expected)
 		require.Positive(t, f.SumCounters()["tessel_segment_failures_total"])
+	})
+}
+
+func TestLargeLoadBuildsSegmentsWithoutAScan(t *testing.T) {
+	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
+		const statementRowCount = 25_000
+		f.First.Run("CREATE TABLE small (id int PRIMARY KEY); CREATE TABLE large (id int PRIMARY KEY)")
+		for i, table := range []string{"small", "large", "large", "large", "large"} {
+			var rows strings.Builder
+			for id := range statementRowCount {
+				fmt.Fprintln(&rows, i*statementRowCount+id)
+			}
+			f.First.CopyInto("COPY "+table+" FROM STDIN", []byte(rows.String()))
+		}
+		countBuiltRows := func() float64 { return f.SumCounters()["tessel_segment_built_rows_total"] }
+		f.WaitUntil("each store has built the large table", func() bool { return countBuiltRows() >= 3*4*statementRowCount })
+		time.Sleep(time.Minute)
+		require.EqualValues(t, 3*4*statementRowCount, countBuiltRows())
 	})
 }

@@ -61,6 +61,7 @@ type Catalog struct {
 	counters    sync.Map
 	poolBatcher *poolBatcher
 	estimates   estimateCache
+	loads       loadTracker
 	// dropSignal wakes the deletion of dropped spans.
 	dropSignal syncutil.Signal
 }

@@ -23,6 +23,7 @@ func (c *Catalog) Run(ctx context.Context) {
 	var background sync.WaitGroup
 	defer background.Wait()
 	background.Go(func() { c.maintainStatistics(ctx) })
+	background.Go(func() { c.announceLoads(ctx) })
 	background.Go(func() { c.poolBatcher.Run(ctx) })
 	background.Go(func() { c.preloadSnapshots(ctx) })
 	for {

@@ -22,6 +22,8 @@ type Reader struct {
 	MemoryPool *admission.MemoryPool
 	// BypassesSegments makes fragments read only the row store.
 	BypassesSegments bool
+	// BypassesResultCache makes fragments compute every partial result anew.
+	BypassesResultCache bool
 	// ExchangeThreshold is the size of a result, in bytes, from which a store retains it for an
 	// exchange. With 0, DefaultExchangeThreshold applies.
 	ExchangeThreshold int64

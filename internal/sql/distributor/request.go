@@ -75,14 +75,14 @@ func (g *gather) newRequest(group routing.SpanGroup, mayDecline bool) (request *
 		StagingIds:       g.Transaction.ListStagingIDs(),
 		Fragment:         g.request.Fragment,
 		MemoryLimit:      g.MemoryLimit,
-		BypassesSegments: g.BypassesSegments,
-		ExchangeId:       g.exchangeID,
-		MinRetainedSize:  g.minRetainedSize,
-		IsUnrepeatable:   g.isUnrepeatable,
-		MayDecline:       mayDecline,
-		PageSize:         pageSize,
-		HasLargeOutput:   g.hasLargeOutput.Load(),
-		OutcomeHints:     g.outcomeHints.Load(),
+		BypassesSegments: g.BypassesSegments, BypassesResultCache: g.BypassesResultCache,
+		ExchangeId:      g.exchangeID,
+		MinRetainedSize: g.minRetainedSize,
+		IsUnrepeatable:  g.isUnrepeatable,
+		MayDecline:      mayDecline,
+		PageSize:        pageSize,
+		HasLargeOutput:  g.hasLargeOutput.Load(),
+		OutcomeHints:    g.outcomeHints.Load(),
 	}
 	if g.exchangeID != 0 && g.minRetainedSize <= pageSize {
 		request.PageSize = retainedPageSize

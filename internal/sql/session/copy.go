@@ -152,6 +152,8 @@ func (x *execution) copyFrom(node *pg.CopyStmt) (int64, error) {
 	}
 	defer x.session.publishProgress(&loader.progress, "COPY FROM", loader.writer.Table.ID)()
 	defer loader.writer.Close()
+	endLoad := x.Cluster().Catalog.BeginLoad(loader.writer.Table.Table)
+	defer func() { endLoad(loader.writer.RowCount) }()
 	loader.writer.StagingThreshold, loader.writer.Lines = x.settings.StagingThreshold, &dml.Lines{AnnotateError: loader.layout.AnnotateError}
 	err = loader.load(x.ctx, copyformat.NewReader(loader.layout, countingReader{source, &loader.progress}))
 	return loader.writer.RowCount, err

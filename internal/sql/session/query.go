@@ -125,12 +125,13 @@ func (x *execution) runPlan(planned *cachedPlan, statistics *exec.Statistics) (t
 
 func (x *execution) newOptions(vectorNodeCount int, rows *txn.Transaction, statistics *exec.Statistics) exec.Options {
 	reader := &distributor.Reader{
-		Router:            x.session.engine.config.Router,
-		Transaction:       rows,
-		MemoryLimit:       x.settings.QueryMemoryLimit,
-		MemoryPool:        x.session.engine.config.Memory,
-		BypassesSegments:  !x.settings.UsesSegments,
-		ExchangeThreshold: x.settings.ExchangeThreshold,
+		Router:              x.session.engine.config.Router,
+		Transaction:         rows,
+		MemoryLimit:         x.settings.QueryMemoryLimit,
+		MemoryPool:          x.session.engine.config.Memory,
+		BypassesSegments:    !x.settings.UsesSegments,
+		BypassesResultCache: !x.settings.UsesResultCache,
+		ExchangeThreshold:   x.settings.ExchangeThreshold,
 	}
 	return exec.Options{
 		Environment: &x.environment, Tables: reader, Exchanger: reader, VirtualTables: x, Statistics: statistics,

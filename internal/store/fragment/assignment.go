@@ -96,7 +96,7 @@ func (r assignmentReader) requestPage(ctx context.Context, batch routing.SpanBat
 	}
 	response, err := call(ctx, batch.Store, protocol.StoreRunFragment, &protocol.FragmentRequest{
 		ReadTs: request.ReadTs, ReplicaRead: request.ReplicaRead, Spans: keys.PackSpans(batch.Spans), Fragment: request.Fragment,
-		MemoryLimit: request.MemoryLimit, BypassesSegments: request.BypassesSegments, MayDecline: request.MayDecline,
+		MemoryLimit: request.MemoryLimit, BypassesSegments: request.BypassesSegments, BypassesResultCache: request.BypassesResultCache, MayDecline: request.MayDecline,
 		PageSize: getChildPageSize(request), HasLargeOutput: request.HasLargeOutput,
 		OutcomeHints: r.transactions.AddQueuedOutcomes(request.OutcomeHints, batch.Store), StagingIds: request.StagingIds,
 	})

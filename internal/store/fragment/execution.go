@@ -173,7 +173,7 @@ func (w *worker) takeMorsel() bool {
 func (w *worker) runMorsel(ctx context.Context) error {
 	if e := w.execution; w.scanner == nil {
 		w.scanner, w.pipeline = e.scan.NewScanner(), e.fragment.NewWorker()
-		w.scanner.GetBound, w.scanner.KeyFilters = e.fragment.GetBound, e.fragment.NewKeyFilters()
+		w.scanner.GetBound, w.scanner.KeyFilters, w.scanner.Recorder = e.fragment.GetBound, e.fragment.NewKeyFilters(), w.pipeline
 	}
 	morsel := w.remainder
 	w.remainder, w.scanner.Deadline = nil, time.Now().Add(admission.Quantum)

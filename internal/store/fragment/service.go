@@ -161,6 +161,9 @@ func (s *Service) runFragment(ctx context.Context, request *protocol.FragmentReq
 		Table: description.Table, Columns: description.Columns, Filter: description.Filter, Environment: fragment.Environment(),
 		IsOrdered: description.IsOrdered, IsReverse: description.IsReverse, RowCountHint: rowCountHint, Segments: segments, LoadsOnDemand: loadsOnDemand,
 	}
+	if !request.BypassesResultCache {
+		options.IdentifyResult = fragment.IdentifyResult
+	}
 	if err := addPartitions(&options, fragment); err != nil {
 		return nil, err
 	}

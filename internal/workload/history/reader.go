@@ -71,14 +71,15 @@ type readMode struct {
 	age           time.Duration
 	isAtTimestamp bool
 	// forcesExchanges keeps even the smallest intermediate results on the stores.
-	forcesExchanges  bool
-	bypassesSegments bool
+	forcesExchanges                       bool
+	bypassesSegments, bypassesResultCache bool
 	// memoryLimit, if not 0, is a budget in bytes that makes queries spill, or fail with 53200.
 	memoryLimit int
 }
 
 func (s *session) drawReadMode() readMode {
 	mode := readMode{replica: []string{"any", "leader", "follower"}[s.random.IntN(3)], forcesExchanges: s.random.IntN(2) == 0}
+	mode.bypassesResultCache = s.random.IntN(3) == 0
 	if mode.bypassesSegments = s.random.IntN(8) == 0; s.random.IntN(16) == 0 {
 		mode.memoryLimit = minMemoryLimit << s.random.IntN(5)
 	}
@@ -102,8 +103,8 @@ func (s *session) setReadMode(ctx context.Context, mode readMode) error {
 		threshold = "1"
 	}
 	return s.execute(ctx, fmt.Sprintf("RESET tessel.read_timestamp; SET tessel.replica_read = '%s'; SET tessel.max_staleness = '%dms'; "+
-		"SET tessel.exchange_threshold = %s; SET tessel.query_memory_limit = %s; SET tessel.use_segments = %t",
-		mode.replica, staleness.Milliseconds(), threshold, memoryLimit, !mode.bypassesSegments))
+		"SET tessel.exchange_threshold = %s; SET tessel.query_memory_limit = %s; SET tessel.use_segments = %t; SET tessel.use_result_cache = %t",
+		mode.replica, staleness.Milliseconds(), threshold, memoryLimit, !mode.bypassesSegments, !mode.bypassesResultCache))
 }
 
 func (s *session) setReadTimestamp(ctx context.Context, readTS protocol.Timestamp) error {

@@ -106,6 +106,8 @@ var definitions = []definition{
 	{"tessel.replica_read", "any", applyEnum(setReplicaRead, "any", "leader", "follower"), "Replicas that serve reads.", false},
 	{"tessel.staging_threshold", "32MB", applySize(1, func(v *Values) *int64 { return &v.StagingThreshold }),
 		"Memory of a transaction's writes from which an import stages its rows on the stores.", false},
+	{"tessel.use_result_cache", "on", applyBool(func(v *Values, isOn bool) { v.UsesResultCache = isOn }),
+		"Whether aggregates may reuse their results for unchanged segments. The answer is the same.", false},
 	{"tessel.use_segments", "on", applyBool(func(v *Values, isOn bool) { v.UsesSegments = isOn }),
 		"Whether scans may read column segments. The answer is the same.", false},
 	{"TimeZone", "UTC", applyTimeZone, "Time zone in which timestamps are read and shown.", true},

@@ -51,6 +51,7 @@ type Values struct {
 	QueryMemoryLimit  int64
 	StagingThreshold  int64
 	ExchangeThreshold int64
+	UsesResultCache   bool
 	UsesSegments      bool
 	CommitFault       txn.CommitFault
 	// Isolation and IsReadOnly describe the current transaction.
