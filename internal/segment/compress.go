@@ -21,7 +21,7 @@ const (
 	// minSavedFraction is the inverse of the share of its size that compression must save on a block.
 	minSavedFraction = 8
 	// minSavedBits is what compression must also save on each integer. Decoding one takes as long as reading
-	// 30 bytes from the page cache, or 3 from a fast disk. See journal/scans-beyond-memory.md.
+	// several bytes from the page cache. See journal/scans-beyond-memory.md.
 	minSavedBits = 12
 	// integerHeaderSize covers the first value, the lowest residual, and the number of bytes of the residuals above that.
 	integerHeaderSize = 8 + 8 + 1

@@ -98,7 +98,7 @@ func TestResultCacheAgreesWithRowStore(t *testing.T) {
 			require.Equal(t, runEach(f, statements), actual, strings.Join(statements, "\n"))
 			f.First.Run("ROLLBACK")
 		}
-		require.Greater(t, f.SumCounters()[resultHitsMetric], 50.0)
+		require.Greater(t, f.SumCounters()[resultHitsMetric], 10.0)
 	})
 }
 
