@@ -36,6 +36,12 @@ func TestInequalitiesHold(t *testing.T) {
 
 		{RowLockRenewalInterval + StoreFailureDetectionTime, RowLockLease,
 			"a renewal on a broken link must reach its store through a relay before the lease ends"},
+		{failoverTime + RowLockReportTimeout, RowLockRecoveryTimeout,
+			"row locks must outlast the failure of a machine with their leader, the meta leader and another gateway"},
+		{RowLockRecoveryTimeout + overloadedFailoverTime, RegionUnavailableTimeout,
+			"a leader that cannot reach meta must accept prewrites before they fail"},
+		{2 * connectionFailureTime, FinishedOwnerRetention,
+			"a request that a partition has delayed, also on its way through a relay, must not lock a row for a transaction that has ended"},
 		{RowLockLease, OrphanedLockLimit,
 			"P5 covers the row locks of a crashed gateway"},
 
