@@ -248,12 +248,12 @@ var mutations = []mutation{
 		"s.deleted = addRow(s.deleted, row, kernel.CountGroups(s.base.rowCount))", "_ = kernel.CountGroups(row)", "scan",
 	},
 	{
-		"a cached result ignores the overlay", "scan/result_cache.go",
-		"if !isUnchanged {", "if !isUnchanged && false {", "scan",
+		"a cached result ignores the overlay", "segment/result_cache.go",
+		"if word != 0 {", "if word != 0 && false {", "scan",
 	},
 	{
-		"a cached result ignores the deleted rows", "scan/result_cache.go",
-		"rows.EndRow, rows.DeletedCount}", "rows.EndRow}", "scan",
+		"a cached result ignores the deleted rows", "segment/result_cache.go",
+		"l.endRow, deletedCount}", "l.endRow, min(deletedCount, 0)}", "scan",
 	},
 	{
 		"a cached result ignores a bound that cuts its layer", "segment/filter.go",

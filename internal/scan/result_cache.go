@@ -76,30 +76,28 @@ func (r *resultIdentity) initialize(s *Scan, predicates []*predicate) {
 		return
 	}
 	shapeKey, segments := hashParts(shape, encodedFilter), s.options.Segments
-	isNewShape := !segments.MarkSeen(shapeKey)
+	isNewShape := !segments.MarkQuerySeen(shapeKey)
 	allBindings[0] = shapeKey[:]
 	r.isReusable, r.key, r.operands = true, hashParts(allBindings...), make([]comparisonOperand, len(predicates))
-	r.mayRecur = segments.MarkSeen(r.key) || isNewShape
+	r.mayRecur = segments.MarkQuerySeen(r.key) || isNewShape
 	for i, p := range predicates {
 		if p.form == formCompare {
 			key := hashParts(shapeKey[:], []byte{byte(i)}, types.AppendDatum(nil, p.operand))
-			r.operands[i] = comparisonOperand{key, segments.MarkSeen(key) || isNewShape}
+			r.operands[i] = comparisonOperand{key, segments.MarkQuerySeen(key) || isNewShape}
 		}
 	}
 }
 
-// makeKey returns the key of the result of the reader's current layer, which yields rows.
-func (r *resultIdentity) makeKey(b *blockScanner, rows segment.LayerRows) (key segment.ResultKey, mayRecur bool) {
-	b.keyBuffer, mayRecur = append(b.keyBuffer[:0], r.key[:]...), r.mayRecur
-	for _, number := range [...]int{rows.StartRow, rows.EndRow, rows.DeletedCount} {
-		b.keyBuffer = binary.AppendUvarint(b.keyBuffer, uint64(number))
-	}
+// makeKey returns the key of the result of the reader's current layer. isComplete is that of Reader.AppendVisibleRows.
+func (r *resultIdentity) makeKey(b *blockScanner) (key segment.ResultKey, mayRecur, isComplete bool) {
+	b.keyBuffer, isComplete = b.reader.AppendVisibleRows(append(b.keyBuffer[:0], r.key[:]...))
+	mayRecur = r.mayRecur
 	for i, p := range b.predicates {
 		if p.form == formCompare && !b.reader.HoldsForLayer(p.columns[0], p.comparison, p.operand) {
 			b.keyBuffer, mayRecur = append(b.keyBuffer, r.operands[i].key[:]...), mayRecur && r.operands[i].mayRecur
 		}
 	}
-	return sha256.Sum256(b.keyBuffer), mayRecur
+	return sha256.Sum256(b.keyBuffer), mayRecur, isComplete
 }
 
 // runLayerWithCache is runLayer, except that it passes a cached result to Scanner.Recorder instead of the rows, if there is one.
@@ -112,26 +110,22 @@ func (s *Scanner) runLayerWithCache(consume Consumer) error {
 	if !identity.isReusable {
 		return s.runLayer(consume)
 	}
-	rows, isUnchanged := reader.GetLayerRows()
-	if !isUnchanged {
-		return s.runLayer(consume)
-	}
-	key, mayRecur := identity.makeKey(s.blocks, rows)
+	key, mayRecur, isComplete := identity.makeKey(s.blocks)
 	if result, isFound := reader.FindResult(key); isFound {
 		return s.Recorder.AddResult(result)
 	}
-	// The bound of a key range may move too, unlike that of a region.
-	if !mayRecur || identity.isTooLarge.Load() || !rows.IsWhole && !s.scan.options.Segments.MarkSeen(key) || !reader.CanStoreResults() {
+	// The bound of a key range may move too, and more rows may be overridden by the next scan.
+	if !mayRecur || identity.isTooLarge.Load() || !isComplete && !reader.MarkLayerSeen(key) || !reader.CanStoreResults() {
 		return s.runLayer(consume)
 	}
-	s.Recorder.BeginResult(1 + (rows.EndRow-rows.StartRow)/minRowsPerGroup)
+	s.Recorder.BeginResult(1 + reader.CountLayerRows()/minRowsPerGroup)
 	if err := s.runLayer(consume); err != nil {
 		return err
 	}
 	result, isRecorded, err := s.Recorder.EndResult()
 	if err == nil && isRecorded {
 		reader.StoreResult(key, result)
-	} else if rows.IsWhole && !reader.IsInDelta() {
+	} else if !reader.IsInDelta() {
 		identity.isTooLarge.Store(true)
 	}
 	return err

@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"maps"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -22,7 +21,7 @@ const (
 	resultSweepInterval = 10 * time.Second
 	// targetRowsPerCachedRow makes 1,024 rows, at the default target row count, the fewest whose result is cached.
 	targetRowsPerCachedRow = 64
-	// seenKeyCount is the number of keys that MarkSeen remembers at most.
+	// seenKeyCount is the number of keys that a seenKeys remembers at most.
 	seenKeyCount = 1 << 14
 )
 
@@ -42,35 +41,39 @@ type resultCache struct {
 	sizeBytes atomic.Int64
 	// hasRefused is set if a result has not fit since the last sweep.
 	hasRefused atomic.Bool
-	// seenKeys is direct-mapped.
-	seenKeys [seenKeyCount]atomic.Uint32
-}
-
-// LayerRows identifies the rows that a reader yields from one layer.
-type LayerRows struct {
-	StartRow, EndRow int
-	// DeletedCount identifies the deleted rows, because each segment that inherits a base only adds to them.
-	DeletedCount int
-	// IsWhole is set if the range is that of all rows.
-	IsWhole bool
+	// The keys of layers are so many that they would displace those of queries.
+	seenQueries, seenLayers seenKeys
 }
 
 // IsLayerLarge reports whether the current layer has enough rows in the span for a cached result to save time.
 func (r *Reader) IsLayerLarge() bool {
-	return (r.current.endRow-r.current.startRow)*targetRowsPerCachedRow >= r.finder.segment.table.store.config.TargetRowCount
+	return r.CountLayerRows()*targetRowsPerCachedRow >= r.finder.segment.table.store.config.TargetRowCount
 }
 
-// GetLayerRows describes the current layer. It returns false if the overlay or a patch overrides a row of it.
-func (r *Reader) GetLayerRows() (rows LayerRows, isUnchanged bool) {
+// CountLayerRows returns the number of rows of the current layer in the span, invisible ones included.
+func (r *Reader) CountLayerRows() int { return r.current.endRow - r.current.startRow }
+
+// AppendVisibleRows appends what identifies the rows that the reader yields from the current layer. isComplete
+// is set if they are all that its segment has stored there, so that other reads probably yield the same.
+func (r *Reader) AppendVisibleRows(buffer []byte) (_ []byte, isComplete bool) {
 	s, l := r.finder.segment, r.current
-	rows = LayerRows{StartRow: l.startRow, EndRow: l.endRow, IsWhole: l.endRow-l.startRow == l.source.layer.rowCount}
-	overridden, baseGroupCount := r.overridden, min(kernel.CountGroups(s.base.rowCount), len(r.overridden))
-	if r.IsInDelta() {
+	overridden, deletedCount := r.overridden, 0
+	if baseGroupCount := min(kernel.CountGroups(s.base.rowCount), len(overridden)); r.IsInDelta() {
 		overridden = overridden[baseGroupCount:]
 	} else {
-		overridden, rows.DeletedCount = overridden[:baseGroupCount], s.deleted.Count()
+		// The count identifies the deleted rows, because each segment that inherits a base only adds to them.
+		overridden, deletedCount = overridden[:baseGroupCount], s.deleted.Count()
 	}
-	return rows, !slices.ContainsFunc(overridden, func(word uint64) bool { return word != 0 })
+	for _, number := range [...]int{l.startRow, l.endRow, deletedCount} {
+		buffer = binary.AppendUvarint(buffer, uint64(number))
+	}
+	isComplete = r.CountLayerRows() == l.source.layer.rowCount
+	for i, word := range overridden {
+		if word != 0 {
+			buffer, isComplete = binary.LittleEndian.AppendUint64(binary.AppendUvarint(buffer, uint64(i+1)), word), false
+		}
+	}
+	return append(buffer, 0), isComplete
 }
 
 // FindResult returns what StoreResult has stored for the current layer. The caller must not change it.
@@ -97,7 +100,7 @@ func (r *Reader) CanStoreResults() bool {
 	return hasRoom
 }
 
-// StoreResult caches a copy of data for the current layer. key must cover the result of GetLayerRows.
+// StoreResult caches a copy of data for the current layer. key must cover the result of AppendVisibleRows.
 func (r *Reader) StoreResult(key ResultKey, data []byte) {
 	store, file, result := r.finder.segment.table.store, r.current.source.layer.file, &cachedResult{data: bytes.Clone(data)}
 	result.lastUse.refresh(store)
@@ -113,10 +116,22 @@ func (r *Reader) StoreResult(key ResultKey, data []byte) {
 	store.results.sizeBytes.Add(result.getSize())
 }
 
-// MarkSeen reports whether it has probably been called for key recently. Callers use it to cache only what recurs.
-func (s *Store) MarkSeen(key ResultKey) (wasSeen bool) {
+// seenKeys is a direct-mapped set of hashes. It lets callers cache only what recurs.
+type seenKeys [seenKeyCount]atomic.Uint32
+
+func (s *seenKeys) addKey(key ResultKey, salt uint32) (wasSeen bool) {
 	tag := binary.LittleEndian.Uint32(key[4:]) | 1
-	return s.results.seenKeys[binary.LittleEndian.Uint32(key[:])%seenKeyCount].Swap(tag) == tag
+	return s[(binary.LittleEndian.Uint32(key[:])+salt)%seenKeyCount].Swap(tag) == tag
+}
+
+// MarkQuerySeen reports whether it has probably been called for key recently.
+func (s *Store) MarkQuerySeen(key ResultKey) (wasSeen bool) {
+	return s.results.seenQueries.addKey(key, 0)
+}
+
+// MarkLayerSeen is MarkQuerySeen for the key of a result of the current layer.
+func (r *Reader) MarkLayerSeen(key ResultKey) (wasSeen bool) {
+	return r.finder.segment.table.store.results.seenLayers.addKey(key, uint32(r.current.source.layer.file.number))
 }
 
 func (s *Store) removeIdleResults() {

@@ -44,10 +44,12 @@ func TestResultCacheServesAMovingBound(t *testing.T) {
 		f.Second.Run("INSERT INTO payments VALUES (7, '2025-01-04 23:59:59', 1, 'new')")
 		require.EqualValues(t, 3, countHits(fmt.Sprintf(query, 35), "19998|14999"), "a new row leaves the others' result valid")
 		f.Second.Run("DELETE FROM payments WHERE shop = 0 AND at = '2025-01-02'")
-		require.EqualValues(t, 2, countHits(fmt.Sprintf(query, 35), "19997|14999"))
+		require.EqualValues(t, 2, countHits(fmt.Sprintf(query, 52), "19996|14998"))
+		require.EqualValues(t, 2, countHits(fmt.Sprintf(query, 69), "19995|14998"))
+		require.EqualValues(t, 3, countHits(fmt.Sprintf(query, 86), "19994|14997"), "the changed partition has been read twice")
 
 		f.First.Run("SET tessel.use_result_cache = off")
-		require.Zero(t, countHits(fmt.Sprintf(query, 35), "19997|14999"))
+		require.Zero(t, countHits(fmt.Sprintf(query, 86), "19994|14997"))
 		f.First.Run("RESET tessel.use_result_cache")
 		for range 3 {
 			require.Zero(t, countHits("SELECT count(*) FROM payments WHERE random() < 2", "20000"))
