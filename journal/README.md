@@ -44,6 +44,7 @@ One file for each key decision, with its options, figures and failures. An entry
 - [Row format](row-format.md)
 - [Scans after a store restart](scans-after-restart.md)
 - [The size of segments on disk](segment-file-size.md)
+- [Scans of a ledger that exceeds memory](scans-beyond-memory.md)
 - [The cost of keeping small and busy segments current](segment-maintenance.md)
 
 ## Replication and the control plane
