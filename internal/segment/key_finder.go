@@ -173,7 +173,8 @@ type keyLocation struct {
 }
 
 func (f *segmentFinder) locateKey(key keys.Key) (location keyLocation, err error) {
-	s, baseRow, isInBase := f.segment, noIndex, false
+	var baseRow int
+	s, isInBase := f.segment, false
 	if s.table.hasKeysInMemory(&s.base) {
 		baseRow, isInBase, err = f.base.findRow(key)
 	} else {
