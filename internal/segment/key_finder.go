@@ -174,7 +174,8 @@ type keyLocation struct {
 
 func (f *segmentFinder) locateKey(key keys.Key) (location keyLocation, err error) {
 	var baseRow int
-	s, isInBase := f.segment, false
+	var isInBase bool
+	s := f.segment
 	if s.table.hasKeysInMemory(&s.base) {
 		baseRow, isInBase, err = f.base.findRow(key)
 	} else {
