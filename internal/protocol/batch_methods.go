@@ -10,11 +10,8 @@ var (
 	StoreWaitForKey = transport.NewMethod[WaitForKeyRequest, WaitForKeyResponse]("store.WaitForKey", transport.ClassDefault)
 )
 
-// GatewayReadBatches asks a gateway about its own batches. The status OK means that it cannot tell.
-var GatewayReadBatches = transport.NewMethod[OutcomesRequest, OutcomesResponse]("gateway.ReadBatches", transport.ClassControl)
-
-// GatewayListCommits asks a gateway about all of its running commits.
-var GatewayListCommits = transport.NewMethod[OutcomesRequest, OutcomeHints]("gateway.ListCommits", transport.ClassControl)
+// GatewayReadBatches asks a gateway about its own batches. An outcome that is incomplete at the read timestamp means that it cannot tell.
+var GatewayReadBatches = transport.NewMethod[OutcomesRequest, BatchOutcomes]("gateway.ReadBatches", transport.ClassControl)
 
 // GatewayAcceptReport carries an owner's results for the batches of a gateway.
 var GatewayAcceptReport = transport.NewStream[OwnerReport]("gateway.AcceptReport", transport.ClassDefault)

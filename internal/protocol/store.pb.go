@@ -1613,9 +1613,11 @@ type OutcomesRequest struct {
 	// If 0, the store passes no read barrier, and PENDING says nothing about the commit timestamp.
 	ReadTs uint64 `protobuf:"varint,1,opt,name=read_ts,json=readTs,proto3" json:"read_ts,omitempty"`
 	// As mvcc.AppendTransaction encodes them.
-	Transactions  []byte `protobuf:"bytes,3,opt,name=transactions,proto3" json:"transactions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Transactions []byte `protobuf:"bytes,3,opt,name=transactions,proto3" json:"transactions,omitempty"`
+	// The caller has found the leader silent, and sends this request to all followers.
+	IsLeaderStalled bool `protobuf:"varint,4,opt,name=is_leader_stalled,json=isLeaderStalled,proto3" json:"is_leader_stalled,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *OutcomesRequest) Reset() {
@@ -1660,6 +1662,13 @@ func (x *OutcomesRequest) GetTransactions() []byte {
 		return x.Transactions
 	}
 	return nil
+}
+
+func (x *OutcomesRequest) GetIsLeaderStalled() bool {
+	if x != nil {
+		return x.IsLeaderStalled
+	}
+	return false
 }
 
 type OutcomesResponse struct {
@@ -2225,10 +2234,11 @@ const file_store_proto_rawDesc = "" +
 	"\x04rows\x18\x01 \x01(\fR\x04rows\x123\n" +
 	"\trejection\x18\x02 \x01(\v2\x15.tessel.ReadRejectionR\trejection\x12\x1c\n" +
 	"\n" +
-	"is_too_old\x18\x03 \x01(\bR\bisTooOld\"T\n" +
+	"is_too_old\x18\x03 \x01(\bR\bisTooOld\"\x80\x01\n" +
 	"\x0fOutcomesRequest\x12\x17\n" +
 	"\aread_ts\x18\x01 \x01(\x04R\x06readTs\x12\"\n" +
-	"\ftransactions\x18\x03 \x01(\fR\ftransactionsJ\x04\b\x02\x10\x03\"\xb0\x02\n" +
+	"\ftransactions\x18\x03 \x01(\fR\ftransactions\x12*\n" +
+	"\x11is_leader_stalled\x18\x04 \x01(\bR\x0fisLeaderStalledJ\x04\b\x02\x10\x03\"\xb0\x02\n" +
 	"\x10OutcomesResponse\x121\n" +
 	"\bstatuses\x18\x01 \x03(\x0e2\x15.tessel.CommandStatusR\bstatuses\x12+\n" +
 	"\x11commit_timestamps\x18\x02 \x03(\x04R\x10commitTimestamps\x123\n" +

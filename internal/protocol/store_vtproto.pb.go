@@ -616,6 +616,7 @@ func (m *OutcomesRequest) CloneVT() *OutcomesRequest {
 	}
 	r := new(OutcomesRequest)
 	r.ReadTs = m.ReadTs
+	r.IsLeaderStalled = m.IsLeaderStalled
 	if rhs := m.Transactions; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2210,6 +2211,16 @@ func (m *OutcomesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsLeaderStalled {
+		i--
+		if m.IsLeaderStalled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.Transactions) > 0 {
 		i -= len(m.Transactions)
 		copy(dAtA[i:], m.Transactions)
@@ -3238,6 +3249,9 @@ func (m *OutcomesRequest) SizeVT() (n int) {
 	l = len(m.Transactions)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsLeaderStalled {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6757,6 +6771,26 @@ func (m *OutcomesRequest) UnmarshalVT(dAtA []byte) error {
 				m.Transactions = []byte{}
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLeaderStalled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLeaderStalled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

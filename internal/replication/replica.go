@@ -11,6 +11,7 @@ import (
 
 	"tessel/internal/kernel"
 	"tessel/internal/protocol"
+	"tessel/internal/replication/quorum"
 	"tessel/internal/replication/raftlog"
 	"tessel/internal/replication/recovery"
 	"tessel/internal/storage"
@@ -56,8 +57,8 @@ type Replica struct {
 	// These are guarded by mutex.
 
 	// self is the local member.
-	self   memberSet
-	voters voterSets
+	self   quorum.MemberSet
+	voters quorum.Voters
 	// term, vote, commitIndex, role and leader are as of Raft's last Ready. No message that the replica
 	// has sent reveals a later state.
 	term, vote, commitIndex uint64
@@ -196,8 +197,7 @@ func (r *Replica) setStateLocked(state *protocol.RegionState) {
 	if state.Region != r.state.GetRegion() {
 		r.region.Store(state.Region)
 		r.setMembersLocked(state.Region)
-		r.reads.invalidateLowerBound()
-		r.reads.dataSafeTS = 0
+		r.reads.EnterEpoch()
 		r.reads.confirmation = stampedConfirmation{}
 	}
 	r.state, r.epoch, r.isFrozen = state, protocol.Epoch(state.Region.Epoch), state.IsFrozen
@@ -213,13 +213,19 @@ func (r *Replica) isLeader() bool { return r.role == raft.StateLeader }
 
 // checkServing returns the rejection of a read or a write at epoch, or nil. It requires any one lock.
 func (r *Replica) checkServing(epoch protocol.Epoch) error {
-	switch {
-	case r.isStopped:
-		return newNotFoundError(r.regionID)
-	case epoch != r.epoch:
-		return newStaleEpochError(r.state.Region, epoch)
-	case r.isFrozen:
+	err := r.checkEpoch(epoch)
+	if err == nil && r.isFrozen {
 		return newUnavailableError(r.regionID, "frozen for a merge")
+	}
+	return err
+}
+
+// checkEpoch is checkServing for a read that a freeze does not affect.
+func (r *Replica) checkEpoch(epoch protocol.Epoch) error {
+	if r.isStopped {
+		return newNotFoundError(r.regionID)
+	} else if epoch != r.epoch {
+		return newStaleEpochError(r.state.Region, epoch)
 	}
 	return nil
 }

@@ -30,7 +30,7 @@ func (r *Router) CountGateways() int { return len(r.meta.GetGateways().ListNodes
 // CountStores returns the number of stores that have joined.
 func (r *Router) CountStores() int { return r.meta.GetStoreCount() }
 
-// FindOwner returns the first gateway in the store's order of preference that has not failed. It returns nil
+// FindOwner returns the first gateway in the store's order of preference that has neither failed nor stalled. It returns nil
 // if that is the router's own, if there is none, or if the cluster is small.
 func (s *Store) FindOwner() *Store {
 	if !s.router.IsLargeCluster() {
@@ -48,7 +48,7 @@ func (s *Store) FindStandby(owner *Store) *Store {
 }
 
 func (s *Store) isUsableGateway() bool {
-	return s.isOwnGateway() || !s.hasFailed.Load() && !s.isSuspected()
+	return s.isOwnGateway() || !s.hasFailed.Load() && !s.isSuspected() && !s.IsStalled()
 }
 
 // findGateway returns the first gateway in the store's order of preference that satisfies isUsable, or nil.

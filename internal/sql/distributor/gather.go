@@ -13,7 +13,6 @@ import (
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
-	"tessel/internal/syncutil"
 	"tessel/internal/txn/outcome"
 )
 
@@ -32,9 +31,6 @@ type gather struct {
 	isUnrepeatable  bool
 	relay           *outcome.Relay
 	startTime       time.Time
-	// outcomeHints is set by the first request to a coordinator, which holds hintCollection meanwhile.
-	outcomeHints   atomic.Pointer[protocol.OutcomeHints]
-	hintCollection syncutil.Semaphore
 	// hasLargeOutput is set once a response has reported that.
 	hasLargeOutput atomic.Bool
 
@@ -64,7 +60,7 @@ func (g *gather) cover(ctx context.Context, spans []keys.Span, accept func(page)
 	if g.pages = make(chan page); g.request.IsOrdered {
 		g.pending = newPendingSpans(spans)
 	}
-	g.relay, g.hintCollection = g.Transaction.NewOutcomeRelay(ctx), syncutil.NewSemaphore(1)
+	g.relay = g.Transaction.NewOutcomeRelay(ctx)
 	defer g.relay.Close()
 	ctx, cancel := context.WithCancel(ctx)
 	var err error

@@ -132,6 +132,7 @@ func (x *execution) newOptions(vectorNodeCount int, rows *txn.Transaction, stati
 		BypassesSegments:    !x.settings.UsesSegments,
 		BypassesResultCache: !x.settings.UsesResultCache,
 		ExchangeThreshold:   x.settings.ExchangeThreshold,
+		Trace:               &x.session.scanTrace,
 	}
 	return exec.Options{
 		Environment: &x.environment, Tables: reader, Exchanger: reader, VirtualTables: x, Statistics: statistics,
