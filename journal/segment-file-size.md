@@ -1,5 +1,7 @@
 # The size of segments on disk
 
+> Blocks are now compressed one at a time, and only for a large gain, so the files take 33.5%. See [scans beyond memory](scans-beyond-memory.md#reads).
+
 ## Problem
 
 Segments took 46% of the row store, and the target is 30%. The form in memory is what kernels read, so any denser encoding there

@@ -288,7 +288,9 @@ func runScan(options Options, views []regionView, prepare func(*Scanner), consum
 		morsels = tableScan.AppendMorsels(morsels, v.view, v.patches)
 	}
 	scanner := tableScan.NewScanner()
-	prepare(scanner)
+	if prepare != nil {
+		prepare(scanner)
+	}
 	var err error
 	for i := 0; i < len(morsels) && err == nil; i++ {
 		if scanner.Deadline = (time.Time{}); i%2 == 0 {
