@@ -24,6 +24,8 @@ const (
 	minFullTick, tickPerStore, maxFullTick = 4 * time.Millisecond, 250 * time.Microsecond, 25 * time.Millisecond
 	// A cluster with fewer than promptConcurrency transactions in progress has no tick, and one with busyConcurrency the full one.
 	promptConcurrency, busyConcurrency = 16, 256
+	// A batch does not wait for the tick once it has fullMembersPerStore members for each store of the last one, and at least minFullMemberCount.
+	minFullMemberCount, fullMembersPerStore = 64, 20
 )
 
 // Queue forms the batches of one gateway. It is safe for concurrent use.
@@ -34,7 +36,7 @@ type Queue struct {
 	outcomeRange atomic.Pointer[outcomeRange]
 	// memberCount is the number of unfinished members, apart from the urgent ones.
 	memberCount atomic.Int64
-	// mayStartBatch wakes run after an arrival in an empty queue, or a decision.
+	// mayStartBatch wakes run after the first arrival, the one that fills a batch, or a decision.
 	mayStartBatch syncutil.Signal
 	slowCommitLog rate.Sometimes
 
@@ -42,7 +44,9 @@ type Queue struct {
 	// arrivals has the members that run has not seen, and isClosed is set once it takes no more.
 	arrivals []*member
 	isClosed bool
-	batches  sync.WaitGroup
+	// fullMemberCount is the number of arrivals that is worth the packets and fsyncs of a batch.
+	fullMemberCount int
+	batches         sync.WaitGroup
 }
 
 // NewQueue returns a queue that runs until coordinator is closed.
@@ -72,17 +76,19 @@ func (q *Queue) enqueue(queued *member) bool {
 		q.batches.Go(func() { q.commitBatch([]*member{queued}, 0, nil) })
 	default:
 		q.memberCount.Add(1)
-		if q.arrivals = append(q.arrivals, queued); len(q.arrivals) == 1 {
+		if q.arrivals = append(q.arrivals, queued); len(q.arrivals) == 1 || len(q.arrivals) == q.fullMemberCount {
 			q.mayStartBatch.Notify()
 		}
 	}
 	return true
 }
 
-func (q *Queue) hasArrivals() bool {
+// countArrivals also sets the count at which enqueue wakes run.
+func (q *Queue) countArrivals(fullMemberCount int) int {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return len(q.arrivals) > 0
+	q.fullMemberCount = fullMemberCount
+	return len(q.arrivals)
 }
 
 // takeArrivals appends the arrivals to waiting.
@@ -100,20 +106,22 @@ func (q *Queue) run(ctx context.Context) {
 	// waiting has the members without credits, oldest first.
 	var waiting []*member
 	var lastStartTime time.Time
+	fullMemberCount := minFullMemberCount
 	timer := time.NewTimer(maxFullTick)
 	defer timer.Stop()
 	for ctx.Err() == nil {
 		timer.Stop()
-		if len(waiting) > 0 || q.hasArrivals() {
+		if arrivalCount := q.countArrivals(fullMemberCount); len(waiting)+arrivalCount > 0 {
 			// The tick assumes that each gateway has as many transactions in progress as this one.
 			gatewayCount := max(q.Router.CountGateways(), 1)
 			tick := computeTick((int(q.memberCount.Load())-1)*gatewayCount, q.Router.CountStores())
 			delay := tick - time.Since(lastStartTime)
-			if delay <= 0 {
+			if delay <= 0 || len(waiting) == 0 && arrivalCount >= fullMemberCount {
 				waiting = q.takeArrivals(waiting, false)
 				findStores(q.Router.Snapshot(), waiting)
 				admitted, rest, grants := q.credits.admit(waiting, gatewayCount, time.Now())
 				if waiting, lastStartTime, delay = rest, time.Now(), max(tick, minFullTick); len(admitted) > 0 {
+					fullMemberCount = max(minFullMemberCount, fullMembersPerStore*len(grants))
 					q.batches.Go(func() { q.commitBatch(admitted, tick, grants) })
 					continue
 				}

@@ -100,7 +100,7 @@ func Run(ctx context.Context, options Options) (Result, error) {
 	}
 
 	arrivalCount := 0
-	client.RunOpenLoop(ctx, options.RatePerMinute/60, rand.New(rand.NewPCG(uint64(options.Seed), 1)), func(time.Time) func() {
+	client.RunOpenLoop(ctx, options.RatePerMinute/60, 0, rand.New(rand.NewPCG(uint64(options.Seed), 1)), func(time.Time) func() {
 		kind := arrivalCount % kindCount
 		arrivalCount++
 		return func() { c.runChange(ctx, kind) }

@@ -106,7 +106,8 @@ func Run(ctx context.Context, options RunOptions) (*Report, error) {
 	if isTessel {
 		writeConnectionCount, queryConnectionCount = countTesselConnections(options.WriteRate), countTesselConnections(options.QueryRate)
 	}
-	if r.writePool, err = r.openPool(ctx, cmp.Or(options.WriteConnectionCount, writeConnectionCount), options.WriteRate); err != nil {
+	r.options.WriteConnectionCount = cmp.Or(options.WriteConnectionCount, writeConnectionCount)
+	if r.writePool, err = r.openPool(ctx, r.options.WriteConnectionCount, options.WriteRate); err != nil {
 		return nil, err
 	}
 	defer r.writePool.Close()
@@ -184,17 +185,19 @@ func (r *runner) sendLoad(ctx context.Context, mix []*query, controlPool *client
 	var loops, background sync.WaitGroup
 	source := newTransferSource(r.generator, r.options.Seed, time.Now().UnixMicro(), r.options.WriteRate)
 	loops.Go(func() {
-		client.RunOpenLoop(arrivalCtx, r.options.WriteRate, r.generator.forkStream(r.options.Seed, streamTransferArrivals).random, func(arrivalTime time.Time) func() {
+		// With more operations than connections, those that wait for a slow server leave some to the others.
+		maxRunningCount, random := 2*r.options.WriteConnectionCount, r.generator.forkStream(r.options.Seed, streamTransferArrivals).random
+		client.RunOpenLoop(arrivalCtx, r.options.WriteRate, maxRunningCount, random, func(arrivalTime time.Time) func() {
 			t := source.startTransfer()
 			return func() {
-				connectionTime, retryCount, err := r.sendTransfer(ctx, r.writePool, "", source, t)
+				connectionTime, retryCount, err := r.sendTransfer(ctx, r.writePool, "", source, t, arrivalTime)
 				r.recorder.recordTransfer(time.Since(arrivalTime), connectionTime.Sub(arrivalTime), retryCount, err)
 			}
 		})
 	})
 	loops.Go(func() {
 		g := r.generator.forkStream(r.options.Seed, streamQueries)
-		client.RunOpenLoop(arrivalCtx, r.options.QueryRate, g.random, func(arrivalTime time.Time) func() {
+		client.RunOpenLoop(arrivalCtx, r.options.QueryRate, 0, g.random, func(arrivalTime time.Time) func() {
 			q, p := g.drawQuery(mix), g.drawParameters()
 			return func() { r.runQuery(ctx, q, p, arrivalTime) }
 		})
@@ -238,7 +241,12 @@ func (r *runner) sendLoad(ctx context.Context, mix []*query, controlPool *client
 
 // withConnection calls use with a connection of pool, under the timeouts of an operation.
 func withConnection(ctx context.Context, pool *client.Pool, use func(context.Context, *pgxpool.Conn) error) error {
-	queueCtx, cancel := context.WithTimeout(ctx, queueTimeout)
+	return withConnectionSince(ctx, pool, time.Now(), use)
+}
+
+// withConnectionSince is withConnection for an operation that has waited since arrivalTime.
+func withConnectionSince(ctx context.Context, pool *client.Pool, arrivalTime time.Time, use func(context.Context, *pgxpool.Conn) error) error {
+	queueCtx, cancel := context.WithDeadline(ctx, arrivalTime.Add(queueTimeout))
 	conn, err := pool.Acquire(queueCtx)
 	cancel()
 	if err != nil {
@@ -253,10 +261,10 @@ func withConnection(ctx context.Context, pool *client.Pool, use func(context.Con
 // sendTransfer commits a transfer, after settingsSQL unless that is empty, and records its outcome.
 // connectionTime is when it has got a connection, or given up.
 func (r *runner) sendTransfer(
-	ctx context.Context, pool *client.Pool, settingsSQL string, source *transferSource, t transfer,
+	ctx context.Context, pool *client.Pool, settingsSQL string, source *transferSource, t transfer, arrivalTime time.Time,
 ) (connectionTime time.Time, retryCount int, err error) {
 	result := outcomeFailed
-	err = withConnection(ctx, pool, func(ctx context.Context, conn *pgxpool.Conn) (err error) {
+	err = withConnectionSince(ctx, pool, arrivalTime, func(ctx context.Context, conn *pgxpool.Conn) (err error) {
 		if connectionTime = time.Now(); settingsSQL != "" {
 			if _, err := conn.Exec(ctx, settingsSQL); err != nil {
 				return err

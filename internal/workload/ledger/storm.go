@@ -95,9 +95,9 @@ func (s *storm) run(ctx, arrivalCtx context.Context) {
 		source := newTransferSource(g, g.random.Int64(), time.Now().UnixMicro(), ratePerSecond)
 		source.log.HotMerchantCount = lockedAccountCount
 		loops.Go(func() {
-			client.RunOpenLoop(arrivalCtx, ratePerSecond, g.random, func(time.Time) func() {
+			client.RunOpenLoop(arrivalCtx, ratePerSecond, 0, g.random, func(time.Time) func() {
 				t := source.startTransfer()
-				return func() { s.runTransfer(ctx, kind, source, t) }
+				return func() { s.runTransfer(ctx, kind, source, t, time.Now()) }
 			})
 			s.mutex.Lock()
 			defer s.mutex.Unlock()

@@ -1,0 +1,66 @@
+package batch
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tessel/internal/mvcc"
+	"tessel/internal/protocol"
+)
+
+// newMembers returns count members that each write one row on each of the stores.
+func newMembers(count int, storeIDs ...protocol.NodeID) (members []*member) {
+	for range count {
+		members = append(members, &member{Request: Request{Mutations: make([]mvcc.Mutation, len(storeIDs))}, storeIDs: storeIDs})
+	}
+	return members
+}
+
+func TestSilentStoreDelaysOnlyItsOwnWritersUntilTheCreditTimeout(t *testing.T) {
+	var credits creditTable
+	now := time.Now()
+	admitted, waiting, _ := credits.admit(newMembers(sharedMinRowWindow+5, 1), 1, now)
+	require.Len(t, admitted, sharedMinRowWindow)
+
+	admitted, waiting, _ = credits.admit(append(append(waiting, newMembers(1, 1, 2)...), newMembers(3, 2)...), 1, now.Add(creditTimeout-1))
+	require.Len(t, admitted, 3)
+	require.Len(t, waiting, 6)
+	_, waiting, _ = credits.admit(waiting, 1, now.Add(creditTimeout))
+	require.Empty(t, waiting)
+}
+
+// A store takes a fixed time for each prewrite and each row, and 10,000 clients always wait.
+func TestOverloadedStoreStaysBusyWithAShortQueue(t *testing.T) {
+	for name, cost := range map[string]struct{ prewrite, row time.Duration }{
+		"slow rows": {row: 100 * time.Microsecond}, "slow prewrites": {prewrite: 20 * time.Millisecond, row: 20 * time.Microsecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const tick, duration, clientCount = 5 * time.Millisecond, 5 * time.Second, 10_000
+			type request struct {
+				members    []*member
+				granted    *grant
+				answerTime time.Time
+			}
+			var credits creditTable
+			var queue []request
+			var busyDuration, longestDelay time.Duration
+			start, waiting := time.Now(), newMembers(clientCount, 1)
+			for now, idleTime := start, start; now.Sub(start) < duration; now = now.Add(tick) {
+				for ; len(queue) > 0 && !queue[0].answerTime.After(now); queue = queue[1:] {
+					credits.recordAnswer(queue[0].granted, 0, now)
+					waiting = append(waiting, queue[0].members...)
+				}
+				admitted, rest, grants := credits.admit(waiting, 1, now)
+				if waiting = rest; len(admitted) > 0 {
+					serviceTime := cost.prewrite + time.Duration(len(admitted))*cost.row
+					idleTime = now.Add(max(idleTime.Sub(now), 0) + serviceTime)
+					queue, busyDuration, longestDelay = append(queue, request{admitted, grants[1], idleTime}), busyDuration+serviceTime, max(longestDelay, idleTime.Sub(now))
+				}
+			}
+			require.Greater(t, busyDuration, duration*95/100)
+			require.Less(t, longestDelay, creditTimeout)
+		})
+	}
+}
