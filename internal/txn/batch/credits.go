@@ -88,9 +88,16 @@ func (t *creditTable) admit(waiting []*member, gatewayCount int, now time.Time) 
 	minRowWindow, sizeBytes := max(sharedMinRowWindow/gatewayCount, smallestMinRowWindow), 0
 	grants = grantSet{}
 	isFull := func(storeID protocol.NodeID) bool {
-		store := t.getStore(storeID, now)
-		// A key without a leader fails at once, and its member then waits for the region.
-		return storeID != 0 && (store.rows.isFull(minRowWindow) || store.prewrites.isFull(minPrewriteWindow) && grants[storeID] == nil)
+		store, granted := t.getStore(storeID, now), grants[storeID]
+		switch {
+		case storeID == 0:
+			return false // A key without a leader fails at once, and its member then waits for the region.
+		case granted == nil:
+			return store.rows.isFull(minRowWindow) || store.prewrites.isFull(minPrewriteWindow)
+		default:
+			// One batch with the whole window would be answered at once, and so enlarge the window each time.
+			return store.rows.isFull(minRowWindow) || float64(2*granted.rowCredits-minRowWindow) >= store.rows.answeredCredits
+		}
 	}
 	rest = slices.DeleteFunc(waiting, func(candidate *member) bool {
 		if sizeBytes >= fullBatchBytes || slices.ContainsFunc(candidate.storeIDs, isFull) {

@@ -22,7 +22,9 @@ func TestSilentStoreDelaysOnlyItsOwnWritersUntilTheCreditTimeout(t *testing.T) {
 	var credits creditTable
 	now := time.Now()
 	admitted, waiting, _ := credits.admit(newMembers(sharedMinRowWindow+5, 1), 1, now)
-	require.Len(t, admitted, sharedMinRowWindow)
+	require.Len(t, admitted, sharedMinRowWindow/2)
+	admitted, waiting, _ = credits.admit(waiting, 1, now)
+	require.Len(t, admitted, sharedMinRowWindow/2)
 
 	admitted, waiting, _ = credits.admit(append(append(waiting, newMembers(1, 1, 2)...), newMembers(3, 2)...), 1, now.Add(creditTimeout-1))
 	require.Len(t, admitted, 3)

@@ -97,7 +97,7 @@ func (s *storm) run(ctx, arrivalCtx context.Context) {
 		loops.Go(func() {
 			client.RunOpenLoop(arrivalCtx, ratePerSecond, 0, g.random, func(time.Time) func() {
 				t := source.startTransfer()
-				return func() { s.runTransfer(ctx, kind, source, t, time.Now()) }
+				return func() { s.runTransfer(ctx, kind, source, t) }
 			})
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
@@ -113,7 +113,7 @@ func (s *storm) run(ctx, arrivalCtx context.Context) {
 }
 
 func (s *storm) runTransfer(ctx context.Context, kind stormKind, source *transferSource, t transfer) {
-	_, _, err := s.sendTransfer(ctx, s.pool, kind.formatSettings(), source, t)
+	_, _, err := s.sendTransfer(ctx, s.pool, kind.formatSettings(), source, t, time.Now())
 	if err != nil && client.GetSQLState(err) != sqlStateAbandoned {
 		s.recorder.recordError("storm transfer", err)
 		return
