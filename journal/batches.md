@@ -1,5 +1,7 @@
 # Batches whose members fail alone
 
+[Several decisions](decisions.md) and [credits](credits.md) have since replaced the single outcome, the deadline and the tick that followed the latency.
+
 ## The problem
 
 0.1.0 merged concurrent write-only transactions into a group, which committed or failed as a whole. On a fleet each group

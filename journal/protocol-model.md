@@ -19,6 +19,7 @@ The simulation samples interleavings. Increments, commit groups and two shortcut
 | Transactions | Two increments; an increment and a put; two increments and a put | 11,965; 5,335; 528,792 |
 | Transactions | Three increments near the column's limit | 20,657 |
 | Transactions | A batch with a failing member; the same with a put | 8,113; 414,443 |
+| Decisions | Two members of a batch, with a cache, a gateway and a reader | 57,145 |
 | Guards | Three batches; combined increments | 441 to 2,057 |
 | Row locks | Two transactions; three | 413 to 4,681; 44,555 to 464,767 |
 
