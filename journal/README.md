@@ -21,6 +21,8 @@ One file for each key decision, with its options, figures and failures. An entry
 ## Commits and locks
 
 - [Batches whose members fail alone](batches.md)
+- [Several decisions for each batch](decisions.md)
+- [Admission by credits](credits.md)
 - [Two stalls of commits, and faults on the commit paths of large clusters](commit-stalls.md)
 - [Group commit, and what a transfer costs](group-commit.md)
 - [Overdraft checks and idempotency keys without row locks](guards.md)
