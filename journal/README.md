@@ -20,6 +20,7 @@ One file for each key decision, with its options, figures and failures. An entry
 
 ## Commits and locks
 
+- [Advisory locks](advisory-locks.md)
 - [Batches whose members fail alone](batches.md)
 - [Several decisions for each batch](decisions.md)
 - [Admission by credits](credits.md)
