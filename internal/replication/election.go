@@ -4,6 +4,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"tessel/internal/replication/quorum"
 	"tessel/internal/replication/raftlog"
 	"tessel/internal/timeouts"
 )
@@ -38,6 +39,8 @@ type election struct {
 	voteTick tick
 	// isUrgent exempts the next campaign from pacing, because a request is waiting for a leader.
 	isUrgent bool
+	// stalledLeader is nil except from the first campaign of replaceStalledLeaderLocked until the replica has a leader or has lost.
+	stalledLeader *member
 	// isDesignated is true from a split until the replica that the split names has become the leader.
 	isDesignated       bool
 	deferredTimeoutNow *raftpb.Message
@@ -45,7 +48,7 @@ type election struct {
 
 // reset is called while the replica has a leader.
 func (e *election) reset() {
-	e.campaignTick, e.attemptCount, e.isUrgent, e.isDesignated = 0, 0, false, false
+	e.campaignTick, e.attemptCount, e.isUrgent, e.isDesignated, e.stalledLeader = 0, 0, false, false, nil
 }
 
 func (r *Replica) hasLiveLeaderLocked() bool {
@@ -62,13 +65,13 @@ func (r *Replica) isDiskStragglerLocked(p *peer) bool {
 	if !r.host.isDiskSlow(p) {
 		return false
 	}
-	var responsive memberSet
+	var responsive quorum.MemberSet
 	for _, m := range r.members {
 		if r.host.isResponsive(m.peer) {
 			responsive |= m.bit
 		}
 	}
-	return r.voters.isQuorum(responsive)
+	return r.voters.IsQuorum(responsive)
 }
 
 func (r *Replica) forgetLeaderLocked() {

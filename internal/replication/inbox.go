@@ -53,6 +53,13 @@ func (b *inbox) deferCompletions(isDeferred bool) (needsWorker bool) {
 	return !isDeferred && b.completionCount > 0
 }
 
+// countCompletions returns the number of completed log writes that take has not returned.
+func (b *inbox) countCompletions() int {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.completionCount
+}
+
 // take appends the envelopes to buffer.
 func (b *inbox) take(buffer []envelope) (envelopes []envelope, completionCount int) {
 	b.mutex.Lock()
@@ -140,8 +147,8 @@ func (r *Replica) stepLocked(e *envelope, output *dispatcher) {
 		return
 	}
 	sender := r.identifySenderLocked(e, output)
-	if sender == nil {
-		return
+	if sender == nil || sender.peer != e.peer && sender.peer != nil && !sender.peer.mayAcknowledge() {
+		return // A follower may forward an append of a leader that this node has fenced.
 	} else if r.recovery.IsWaiting() {
 		if r.recovery.NoteEpoch(uint64(e.epoch)); e.kind == raftMessage && len(r.recovery.ListAwaited()) > 0 {
 			r.sendNoticeLocked(replicaWaiting, sender, output)

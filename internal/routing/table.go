@@ -238,3 +238,16 @@ func (t *Table) combineWithKnown(route *protocol.RegionRoute) *protocol.RegionRo
 	}
 	return route
 }
+
+// ListRegions returns the region of each piece of spans, or nil if one has no route.
+func (t *Table) ListRegions(spans []keys.Span) (regions []*Region) {
+	for _, span := range spans {
+		for _, region := range t.Cut(span) {
+			if region == nil {
+				return nil
+			}
+			regions = append(regions, region)
+		}
+	}
+	return regions
+}

@@ -27,8 +27,6 @@ type ReadRequest struct {
 	Spans []keys.Span
 	// ReplicaRead, if it is REPLICA_READ_LEADER, rejects the regions that this store does not lead.
 	ReplicaRead protocol.ReplicaRead
-	// Hints, which may be nil, must have been collected for ReadTS.
-	Hints *protocol.OutcomeHints
 	// IncludesDisputed lets the read see the regions whose replicas differ.
 	IncludesDisputed bool
 	// StagingIDs is as in protocol.RowsRequest. The views have the rows of these stagings.
@@ -59,6 +57,7 @@ type ReadResult struct {
 	RegionCount int
 	LockCount   int
 	BarrierWait time.Duration
+	OutcomeWait time.Duration
 	// CollectedHolders has the start_ts of each lock holder for whose collected outcome all spans were rejected.
 	CollectedHolders []uint64
 
@@ -276,7 +275,6 @@ func (s *Store) patchViews(ctx context.Context, result *ReadResult, request Read
 	for _, view := range result.Views {
 		view.View.VisitLockHolders(holders.add)
 	}
-	s.outcomes.Record(request.Hints.GetOutcomes()...)
 	known := make(map[protocol.Timestamp]mvcc.Outcome, len(holders.list))
 	for _, holder := range holders.list {
 		known[holder.StartTS] = s.outcomes.Find(holder.StartTS)
@@ -285,13 +283,11 @@ func (s *Store) patchViews(ctx context.Context, result *ReadResult, request Read
 	for _, view := range result.Views {
 		view.View.VisitUndecidedHolders(known, undecided.add)
 	}
-	lookedUp := slices.DeleteFunc(undecided.list, func(holder mvcc.Transaction) bool {
-		_, isPending := slices.BinarySearch(request.Hints.GetPendingStartTimestamps(), uint64(holder.StartTS))
-		return isPending
-	})
+	lookedUp := undecided.list
 	start := time.Now()
 	outcomes, err := s.lookUpHolders(ctx, lookedUp, request.ReadTS, func() bool { return s.hasUnresolvedLocks(result.Views) })
-	if s.metrics.outcomeSeconds.Observe(time.Since(start).Seconds()); err != nil {
+	result.OutcomeWait = time.Since(start)
+	if s.metrics.outcomeSeconds.Observe(result.OutcomeWait.Seconds()); err != nil {
 		return err
 	}
 	for i, outcome := range outcomes {

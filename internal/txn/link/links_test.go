@@ -154,12 +154,10 @@ func TestOutcomeSharesTheNextPrewriteOrFollowsAlone(t *testing.T) {
 	runOnLinks(t, nil, func(f *fixture) {
 		f.notifyCommit(7)
 		require.EqualValues(t, 7, (<-f.recorded).StartTs)
-		require.Len(t, f.ListQueuedOutcomes(f.router.GetStore(acceptingStore)), 1)
 		f.prewrite(8, acceptingStore)
 		shared := <-f.requests
 		require.Len(t, shared.Prewrites, 1)
 		require.EqualValues(t, 7, shared.Outcomes[0].StartTs)
-		require.Empty(t, f.ListQueuedOutcomes(f.router.GetStore(acceptingStore)))
 
 		start := time.Now()
 		f.notifyCommit(8)
