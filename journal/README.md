@@ -22,6 +22,7 @@ One file for each key decision, with its options, figures and failures. An entry
 ## Commits and locks
 
 - [Advisory locks](advisory-locks.md)
+- [Foreign keys that do not serialize on a parent row](foreign-keys.md)
 - [Batches whose members fail alone](batches.md)
 - [Several decisions for each batch](decisions.md)
 - [Admission by credits](credits.md)
