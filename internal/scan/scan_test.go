@@ -73,7 +73,7 @@ func (c counters) writeRange(commitTS protocol.Timestamp, start, end, offset int
 }
 
 func (c counters) readValues(readTS protocol.Timestamp, getBound func() (plan.Bound, bool)) (values []int64, statistics Statistics) {
-	statistics, err := runScan(c.options, c.takeTableViews(c.options.Table, readTS), getBound, func(batch *vector.Batch) (bool, error) {
+	statistics, err := runScan(c.options, c.takeTableViews(c.options.Table, readTS), func(scanner *Scanner) { scanner.GetBound = getBound }, func(batch *vector.Batch) (bool, error) {
 		values = append(values, batch.Columns[0].Ints...)
 		return false, nil
 	})
@@ -314,7 +314,7 @@ func TestDictionariesAndOverlaysStayWithinMemoryLimit(t *testing.T) {
 
 		// Overlays that are each below their threshold are rebuilt once they fill a quarter of the limit.
 		var changedRows [][]types.Datum
-		for id := 0; id < rowCount; id += 300 {
+		for id := 0; id < rowCount; id += 200 {
 			changedRows = append(changedRows, rows[id])
 		}
 		f.writeRows(table, loadTS+10, changedRows)
