@@ -2,6 +2,7 @@ package scan
 
 import (
 	"bytes"
+	"errors"
 	"flag"
 	"fmt"
 	"slices"
@@ -24,6 +25,7 @@ import (
 	"tessel/internal/schema/schematest"
 	"tessel/internal/segment"
 	"tessel/internal/types"
+	"tessel/internal/vector"
 )
 
 var seedCount = flag.Uint64("seeds", 40, "number of seeds of TestSegmentsAgreeWithRowStore")
@@ -41,6 +43,10 @@ func TestSegmentsAgreeWithRowStore(t *testing.T) {
 		require.Greater(t, totals.segmentRowCount.Load(), totals.rowStoreRowCount.Load())
 		require.Positive(t, totals.rebuiltRowCount)
 		require.Positive(t, totals.restoredRowCount)
+		require.Positive(t, totals.deltaCount)
+		require.Positive(t, totals.resultHitCount)
+		require.Positive(t, totals.largeDeltaCount)
+		require.Positive(t, totals.largeLoadedBytes)
 		require.Positive(t, totals.loadedBytes)
 	}
 }
@@ -50,6 +56,9 @@ type coverage struct {
 	historyCount                                   uint64
 	segmentRowCount, rowStoreRowCount              atomic.Int64
 	rebuiltRowCount, restoredRowCount, loadedBytes float64
+	deltaCount, resultHitCount                     float64
+	// These count only histories whose segments have several blocks.
+	largeDeltaCount, largeLoadedBytes float64
 }
 
 type history struct {
@@ -61,28 +70,52 @@ type history struct {
 	counterOrdinal int
 	// rows is the pool from which keys and filter operands are drawn.
 	rows [][]types.Datum
+	// maxMutationCount bounds the rows of a transaction.
+	maxMutationCount int
 	// unresolved holds the start_ts of the transactions that may have locks.
 	unresolved []protocol.Timestamp
 	// lastTS and safePoint change under the fixture's mutex.
 	lastTS, safePoint protocol.Timestamp
 	savedDisk         *disk
+	// repeatedScans are those that use cached results.
+	repeatedScans []Options
+	// hasCrashed is set once files may be incomplete.
+	hasCrashed bool
 	// readers are scans that overlap later writes and background work.
 	readers sync.WaitGroup
 }
 
 func newHistory(t *testing.T, seed uint64, totals *coverage) *history {
-	h := &history{random: schematest.NewRandom(seed), totals: totals}
+	h := &history{random: schematest.NewRandom(seed), totals: totals, maxMutationCount: 15}
 	rowCount, config := 600, segment.Config{MemoryLimit: 1 << 30, TargetRowCount: 20 + h.random.IntN(300)}
 	switch seed % 8 {
 	case 0:
-		rowCount, config.TargetRowCount = 12000, 0
+		rowCount, config.TargetRowCount, h.maxMutationCount = 12000, 0, 300
 	case 1, 2:
 		config.MemoryLimit = 40 << 10
+	case 3:
+		// Most blocks are read from files, and full overlays are merged into deltas.
+		rowCount, config.TargetRowCount, config.MemoryLimit, h.maxMutationCount = 16000, 3*vector.BatchSize, 512<<10, 100
+	case 4:
+		h.maxMutationCount = 3
+	}
+	if seed%16 < 8 || seed%8 == 3 {
+		config.MaxDeltaPercent = 300
 	}
 	h.fixture, h.table = newFixture(t, config), h.random.NextTable(keys.FirstUserTableID)
+	if seed%8 == 3 {
+		// Few distinct keys would make the segments small.
+		h.table.PrimaryKey = append(h.table.PrimaryKey, h.table.AddColumn(schema.Column{Type: types.Int8, NotNull: true}))
+	}
 	h.counterOrdinal = h.table.AddColumn(schema.Column{Type: types.Int8, NotNull: true})
 	for range rowCount {
 		h.rows = append(h.rows, h.random.NextRow(h.table))
+	}
+	if seed%8 == 3 {
+		// The rows that are not loaded lie above the bounds of the last key column.
+		for i, row := range h.rows {
+			row[h.counterOrdinal-1] = types.NewInt(int64(i) << 20)
+		}
 	}
 	h.safePoint = h.issueTimestamp()
 	h.writeRows(h.table, h.issueTimestamp(), h.rows[:rowCount*3/4])
@@ -94,6 +127,9 @@ func (h *history) run() {
 	defer h.readers.Wait()
 	frequentSteps := []func(){h.beginTransaction, h.beginIncrements, h.commitTransaction, h.resolveTransaction, h.sleep, h.startScan}
 	rareSteps := []func(){h.split, h.merge, h.collectGarbage, h.reloadReplica, h.addColumn, h.saveDisk, h.crash, h.crash}
+	if h.config.MaxDeltaPercent > 0 {
+		frequentSteps = append(frequentSteps, h.commitDirectly, h.startScan)
+	}
 	for range 480 {
 		steps := frequentSteps
 		if h.random.IntN(25) == 0 {
@@ -106,9 +142,18 @@ func (h *history) run() {
 }
 
 func (h *history) addMetrics() {
+	if !h.hasCrashed {
+		require.Zero(h, h.getMetric("failures_total"))
+	}
 	h.totals.rebuiltRowCount += h.getMetric("rebuilt_rows_total")
 	h.totals.restoredRowCount += h.getMetric("restored_rows_total")
 	h.totals.loadedBytes += h.getMetric("loaded_bytes_total")
+	h.totals.resultHitCount += h.getMetric("result_hits_total")
+	h.totals.deltaCount += h.getMetric("delta_merges_total")
+	if len(h.rows) > 2*vector.BatchSize {
+		h.totals.largeDeltaCount += h.getMetric("delta_merges_total")
+		h.totals.largeLoadedBytes += h.getMetric("loaded_bytes_total")
+	}
 }
 
 func (h *history) issueTimestamp() protocol.Timestamp {
@@ -130,7 +175,7 @@ func (h *history) pickRow() []types.Datum {
 }
 
 func (h *history) generateMutations() []mvcc.Mutation {
-	codec, mutations := rowcodec.New(h.table), make([]mvcc.Mutation, 1+h.random.IntN(len(h.rows)/40))
+	codec, mutations := rowcodec.New(h.table), make([]mvcc.Mutation, 1+h.random.IntN(h.maxMutationCount))
 	for i := range mutations {
 		row, keyRow := h.random.NextRow(h.table), h.pickRow()
 		for _, ordinal := range h.table.PrimaryKey {
@@ -151,6 +196,20 @@ func (h *history) beginTransaction() {
 		h.resolve(startTS)
 		h.commitTransaction()
 		h.resolveTransaction()
+	}
+}
+
+// commitDirectly applies a transaction, and sometimes waits until a rebuild with few versions is due.
+func (h *history) commitDirectly() {
+	startTS := h.issueTimestamp()
+	if h.prewrite(startTS, h.generateMutations()) {
+		commitTS := h.issueTimestamp()
+		h.mutex.Lock()
+		h.commitTimestamps[startTS] = commitTS
+		h.mutex.Unlock()
+	}
+	if h.resolve(startTS); h.random.IntN(3) == 0 {
+		time.Sleep(11 * time.Second)
 	}
 }
 
@@ -269,6 +328,7 @@ func (h *history) crash() {
 	h.readers.Wait()
 	h.addMetrics()
 	h.restartOn(source)
+	h.hasCrashed = true
 	// The crash may have undone the resolution of any transaction.
 	h.unresolved = nil
 	views, release := h.takeViews(keys.FullSpan(), func() protocol.Timestamp { return h.lastTS })
@@ -318,9 +378,26 @@ func (h *history) generatePredicate() *expr.Expr {
 	}
 }
 
+// repeatScan returns one of a few scans that use cached results, with a bound that is often new. The first calls define them by options.
+func (h *history) repeatScan(options Options) Options {
+	const scanCount = 3
+	index := h.random.IntN(scanCount)
+	if index >= len(h.repeatedScans) {
+		index, h.repeatedScans = len(h.repeatedScans), append(h.repeatedScans, options)
+	}
+	options = h.repeatedScans[index]
+	options.Table, options.IsOrdered, options.IsReverse = h.table, false, false
+	options.IdentifyResult = func() (shape, bindings []byte, isReusable bool) { return fmt.Append(nil, options.Columns), nil, true }
+	ordinal := append([]int{h.counterOrdinal}, h.table.PrimaryKey...)[index%2]
+	columnType, comparison := h.table.Columns[ordinal].Type, []expr.Comparison{expr.GreaterOrEqual, expr.Less, expr.NotEqual}[index]
+	options.Environment = &expr.Environment{Parameters: []types.Datum{h.rows[h.random.IntN(4)][ordinal]}}
+	options.Filter = expr.NewAnd(options.Filter, expr.NewCompare(comparison, expr.NewColumn(ordinal, columnType), expr.NewParameter(0, columnType)))
+	return options
+}
+
 // startScan takes views now, and reads them while the history continues.
 func (h *history) startScan() {
-	options := Options{Table: h.table, Environment: &expr.Environment{}}
+	options := Options{Table: h.table, Environment: &expr.Environment{}, LoadsOnDemand: h.random.IntN(4) > 0}
 	if h.random.IntN(3) == 0 {
 		options.IsOrdered, options.IsReverse = true, h.random.IntN(2) == 0
 	}
@@ -329,6 +406,9 @@ func (h *history) startScan() {
 	}
 	for range h.random.IntN(3) {
 		options.Filter = expr.NewAnd(options.Filter, h.generatePredicate())
+	}
+	if h.random.IntN(3) == 0 {
+		options = h.repeatScan(options)
 	}
 	span := keys.TableSpan(h.table.ID)
 	if h.random.IntN(2) == 0 {
@@ -342,9 +422,11 @@ func (h *history) startScan() {
 	if h.random.IntN(4) == 0 {
 		h.addOwnWrites(views)
 	}
-	delay, segments := time.Duration(h.random.IntN(2)*h.random.IntN(10))*100*time.Millisecond, h.segments
+	delay, segments, hasCrashed := time.Duration(h.random.IntN(2)*h.random.IntN(10))*100*time.Millisecond, h.segments, h.hasCrashed
+	retainer := segments.RetainFiles()
 	h.readers.Go(func() {
 		defer release()
+		defer retainer.Release()
 		if delay > 0 {
 			// This build races with the background builder and with the next steps of the history.
 			New(Options{Table: options.Table, Segments: segments}).BuildSegments(h.Context(), []keys.Span{span}, 2)
@@ -353,6 +435,10 @@ func (h *history) startScan() {
 		expected, _, expectedErr := readRows(options, views)
 		options.Segments = segments
 		actual, statistics, actualErr := readRows(options, views)
+		if errors.Is(actualErr, segment.ErrUnreadable) && hasCrashed && options.LoadsOnDemand {
+			options.LoadsOnDemand = false
+			actual, statistics, actualErr = readRows(options, views)
+		}
 		assert.NoError(h, expectedErr)
 		assert.NoError(h, actualErr)
 		assert.True(h, slices.Equal(expected, actual), "filter %v in %v: %d rows, expected %d", options.Filter, span, len(actual), len(expected))
