@@ -21,3 +21,18 @@ Credits that owners grant were not built: they need messages, a split among gate
 | A bound on an owner's requests in flight (reasoned, not built) | A few requests to a region without a majority would block its store. Credits return key by key, and end after 500 ms. |
 
 The load generator kept a goroutine and a timer for each arrival that waited for a connection. At 160,000 offered transfers/s it was the limit itself, with 8,000 to 12,000 commits a second. It now queues them, and reports that wait.
+
+## Measurements
+
+Three stores, a gateway and the meta nodes shared 6 cores, with 4,000 connections from a load generator on other cores. One run each, of 5 to 10 s of arrivals. Both used the new load generator,
+and the new code also has [several decisions](decisions.md), so no figure is that of credits alone. Latencies are in ms.
+
+| Offered | Before: committed/s; scan p99 | After |
+| --- | --- | --- |
+| 18,000 | 17,607; 225, with a commit p99 of 432 | 17,925; 54, with a commit p99 of 126 |
+| 30,000 | 21,203; 298 | 23,985; 250 |
+| 60,000 | 21,747; 254 | 19,289; 268 |
+
+The only errors were arrivals without a connection within 10 s. No member was late or excluded, against 30,550 and 6,843 before.
+But 2.5 times the capacity committed only 80% of it, and less than before. That was not traced. Batches had 73 members on average, against 255, because a full batch now starts
+before its tick, also when the cores are the limit. The next experiment is to allow that only while few batches are in flight.

@@ -47,3 +47,5 @@ With 24 machines few batches met a stall even before, so this rig understates th
 
 [K139](bugs/K139.md) remains for the members of the decisions in flight. Those whose decision was still queued now retry elsewhere.
 A second copy of the record in another range would need a rule for two copies that disagree, which is a consensus of its own.
+
+The ranges of the busiest merchant were not changed or measured. On 90 stores with 45,000 regions at 5,000 transfers/s, one run of 12 s had a commit p50; p99 of 41; 81 ms, and 4.5 ms of CPU for a transfer, as before.
