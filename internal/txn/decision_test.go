@@ -1,6 +1,8 @@
 package txn_test
 
 import (
+	"errors"
+	"log/slog"
 	"slices"
 	"strings"
 	"sync"
@@ -11,8 +13,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tessel/internal/keys"
+	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
 	"tessel/internal/testcluster"
+	"tessel/internal/transport"
 	"tessel/internal/txn"
 	"tessel/internal/txn/txntest"
 )
@@ -105,5 +109,27 @@ func TestSlowRegionDoesNotDelayTheOtherRegionsOfItsStore(t *testing.T) {
 			assert.Less(f.T, latencies[index], fastLatency, "member %d", index)
 			assert.Greater(f.T, latencies[index+1], slowDelay, "member %d", index+1)
 		}
+	})
+}
+
+// A lone commit does not raise its timestamp above the reads that its gateway has answered, so the gateway must not answer for it.
+func TestGatewayDoesNotCallALoneCommitPendingAboveItsTimestamp(t *testing.T) {
+	txntest.Run(t, testcluster.Options{}, func(f *txntest.Fixture) {
+		listener, err := f.Network.Host("writer").Listen("writer:1")
+		require.NoError(f.T, err)
+		writer, server := f.NewClient("writer"), transport.NewServer(slog.New(slog.DiscardHandler))
+		defer server.Close()
+		writer.Transactions.ServeAsOwner(server, 99)
+		server.Serve(listener)
+		transaction := f.BeginPut(writer.Transactions, 1, txntest.LeftRow)
+		transaction.HasLowestKeyAsPrimary = true
+		commit := f.StartCommit(transaction).WaitUntilPaused()
+
+		request := &protocol.OutcomesRequest{ReadTs: uint64(f.GetTimestamp()), Transactions: mvcc.AppendTransaction(nil, f.ListLocks()[0].Transaction)}
+		response, err := protocol.GatewayReadBatches.Call(f.T.Context(), writer.Transport, "writer:1", request)
+		commitTS, commitErr := commit.Resume(nil)
+		require.NoError(f.T, errors.Join(err, commitErr))
+		require.Greater(f.T, uint64(commitTS), response.Outcomes.CompleteThroughTimestamps[0])
+		require.Less(f.T, response.Outcomes.CompleteThroughTimestamps[0], request.ReadTs)
 	})
 }
