@@ -124,6 +124,10 @@ func castValue(environment *Environment, cast *Expr, value types.Datum) (types.D
 	if environment.Literals != nil && isUnknown(cast.Arguments[0].Type) {
 		environment = environment.Literals
 	}
+	if cast.Saturates && cast.Type.IsArray {
+		elementCast := &Expr{Kind: KindCast, Type: cast.Type.Element(), Saturates: true, Arguments: []*Expr{NewConstant(types.Null, cast.Arguments[0].Type.Element())}}
+		return types.MapElements(value, func(element types.Datum) (types.Datum, error) { return castValue(environment, elementCast, element) })
+	}
 	source, value := convertPadding(cast.Arguments[0].Type, cast.Type, value)
 	converted, err := convertValue(environment, source.WithoutModifier(), cast.Type.WithoutModifier(), value)
 	switch {

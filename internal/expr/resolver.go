@@ -376,6 +376,9 @@ func (r *Resolver) Quantified(operator string, isAll bool, operand, array *Expr)
 	if test.Arguments[1], err = r.coerceOperand(array, elementType.Array()); err != nil {
 		return nil, err
 	}
+	if cast := test.Arguments[1]; test.Kind == KindCompare && cast != array && cast.Kind == KindCast && isDated(cast.Arguments[0].Type.Element()) {
+		cast.Saturates = true
+	}
 	test.Kind = KindAny
 	if isAll {
 		test.Kind = KindAll

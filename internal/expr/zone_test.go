@@ -17,7 +17,7 @@ var posixZones = []string{"UTC+3", "utc-5:30", "+03:00", "5", "<+0545>-5:45", "G
 // listZoneNames returns the supported abbreviations, PostgreSQL's IANA names and some POSIX zones.
 func listZoneNames(t *testing.T, r reference) []string {
 	const query = `(SELECT string_agg(name, ' ') FROM pg_timezone_names WHERE name !~ '^(posix|right|localtime)')`
-	const abbreviations = "Z UT BST CEST EEST MSK IST SGT HKT JST KST AEST AEDT NZST NZDT BRT AST ADT EDT CST CDT MDT PST PDT AKST AKDT"
+	const abbreviations = "Z UT BST CEST EEST MSK IST SGT HKT JST KST AEST AEDT NZST NZDT BRT AST ADT EDT CST CDT MDT PST PDT AKST AKDT SAST WAT EAT ACST AWST PKT NST NPT"
 	return slices.Concat(strings.Fields(r.evaluate(t, query, nil, nil).Text), strings.Fields(abbreviations), posixZones)
 }
 

@@ -110,6 +110,9 @@ func (b *binder) bindRangeVar(outer *scope, name *pg.RangeVar) source {
 
 func (b *binder) lookupRelation(name *pg.RangeVar, required privilege.Set) *Relation {
 	rejectIf(name.Catalogname != "", "a reference with a database name")
+	if result := b.withResults[name.Relname]; result != nil && name.Schemaname == WithSchema && required == privilege.Select {
+		return result
+	}
 	found := b.findRelation(name.Schemaname, name.Relname)
 	if found == nil {
 		qualified := name.Relname

@@ -186,7 +186,7 @@ func (b *binder) bindRangeOffset(s *scope, node *pg.Node, orderBy []plan.SortKey
 	}
 	key := &orderBy[0]
 	keyType := key.Expr.Type.WithoutModifier()
-	offsetType := types.IntervalType
+	offsetType, isTime := types.IntervalType, false
 	switch {
 	case keyType.IsInteger():
 		keyType, offsetType = types.Int8, types.Int8
@@ -196,6 +196,8 @@ func (b *binder) bindRangeOffset(s *scope, node *pg.Node, orderBy []plan.SortKey
 		offsetType = keyType
 	case keyType == types.Date:
 		keyType = types.Timestamp
+	case keyType == types.Time:
+		keyType, isTime = types.IntervalType, true
 	default:
 		rejectIf(keyType != types.Timestamp && keyType != types.TimestampTZ && keyType != types.IntervalType,
 			"RANGE with an offset for a column of type "+keyType.String())
@@ -203,5 +205,9 @@ func (b *binder) bindRangeOffset(s *scope, node *pg.Node, orderBy []plan.SortKey
 	key.Expr = must(b.resolver.Coerce(key.Expr, keyType, expr.Implicit))
 	offset := b.bindExpression(s, node)
 	rejectIf(!expr.CanCast(offset.Type, offsetType, expr.Implicit), "a RANGE offset of type "+offset.Type.String()+" for a column of type "+keyType.String())
-	return must(b.resolver.Coerce(offset, offsetType, expr.Implicit))
+	if offset = must(b.resolver.Coerce(offset, offsetType, expr.Implicit)); isTime {
+		// As in PostgreSQL, the days and months of the offset do not count.
+		return must(b.resolver.Call("-", offset, must(b.resolver.Call("date_trunc", expr.NewConstant(types.NewString("day"), types.Text), offset))))
+	}
+	return offset
 }

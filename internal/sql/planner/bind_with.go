@@ -48,7 +48,7 @@ func (b *binder) bindWith(outer *scope, statement statementWithClause) *scope {
 	names, referenceCounts := map[string]bool{}, countReferences(statement)
 	for _, item := range clause.Ctes {
 		definition := item.GetCommonTableExpr()
-		rejectIf(definition.Ctequery.GetSelectStmt() == nil, "a data-modifying statement in WITH")
+		rejectIf(definition.Ctequery.GetSelectStmt() == nil, "a data-modifying statement in the WITH of a subquery, view, CREATE TABLE AS or query of a named snapshot")
 		rejectIf(definition.SearchClause != nil || definition.CycleClause != nil, "SEARCH or CYCLE in WITH")
 		if names[definition.Ctename] {
 			fail(sqlerror.DuplicateAlias, "WITH query name %q specified more than once", definition.Ctename)

@@ -174,7 +174,7 @@ func (b *binder) planCounts(statement parser.Statement, parameterTypes []types.T
 		}
 		counts.TargetList = append(counts.TargetList, pg.MakeResTargetNodeWithVal(&pg.Node{Node: &pg.Node_TypeCast{TypeCast: cast}}, -1))
 	}
-	return must(planStatement(b.catalog, newSelectStatement(counts, statement.Source), parameterTypes, planOptions{addsBarriers: true}))
+	return must(planStatement(b.catalog, newSelectStatement(counts, statement.Source), parameterTypes, planOptions{addsBarriers: true, withResults: b.withResults}))
 }
 
 func newSelectStatement(query *pg.SelectStmt, source string) parser.Statement {
@@ -226,11 +226,14 @@ func (b *binder) planLocks(statement parser.Statement, bound *boundStatement) {
 	}
 }
 
-// ListLocks returns the Locks of s and of its LockingSubqueries, at any depth.
+// ListLocks returns the Locks of s and of its Steps and LockingSubqueries, at any depth.
 func (s *Statement) ListLocks() []Lock {
 	locks := slices.Clip(s.Locks)
 	if s.Limit != nil {
 		locks = append(locks, s.Limit.Counts.ListLocks()...)
+	}
+	for _, step := range s.Steps {
+		locks = append(locks, step.ListLocks()...)
 	}
 	for _, subquery := range s.LockingSubqueries {
 		locks = append(locks, subquery.ListLocks()...)

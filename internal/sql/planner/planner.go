@@ -44,6 +44,8 @@ type planOptions struct {
 	recheckedTables []*pg.RangeVar
 	// hasCandidateLimit is set if the LIMIT of a locking SELECT has been replaced with a parameter.
 	hasCandidateLimit bool
+	// withResults has the tables of WithSchema, by name.
+	withResults map[string]*Relation
 }
 
 func planStatement(catalog Catalog, statement parser.Statement, parameterTypes []types.Type, options planOptions) (*Statement, error) {

@@ -43,6 +43,9 @@ type Statement struct {
 	Limit *RowLimit
 	// LockingSubqueries must run before Query, which reads the result of each as a virtual table of SubquerySchema.
 	LockingSubqueries []*Statement
+	// Steps is set by PlanWithSteps. Inputs has the indexes of those that Query reads.
+	Steps  []Step
+	Inputs []int
 	// Write is nil for a SELECT.
 	Write *Write
 

@@ -69,6 +69,8 @@ type execution struct {
 	// changes has the writes whose foreign keys are not enforced yet. With isNested, the outer statement enforces them.
 	changes  []*foreignkey.Changes
 	isNested bool
+	// steps is set while a statement with a data-modifying WITH runs.
+	steps *stepResults
 	// isRewrite is set while the statement copies the rows of a table.
 	isRewrite bool
 }

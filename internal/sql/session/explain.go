@@ -74,7 +74,7 @@ func (x *execution) runExplain(node *pg.ExplainStmt) error {
 		}
 		return err == nil
 	}
-	lines := append(explainPlan(planned, annotate, reserve), summary...)
+	lines := slices.Concat(explainPlan(planned, annotate, reserve), explainSteps(planned.Statement, reserve), summary)
 	if err != nil {
 		return err
 	}

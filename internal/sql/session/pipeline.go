@@ -21,7 +21,7 @@ func (x *execution) preparePipeline() error {
 	for i, isComplete := 0, (mayDefer || s.isReplica) && len(requests) > 1; i < len(requests) && isComplete; i++ {
 		portal := requests[i].Portal
 		planned, err := s.getPreparedPlan(x.ctx, portal.prepared, t.snapshot)
-		if err != nil || planned.Query != nil || x.requirePrivileges(planned.requirements...) != nil {
+		if err != nil || planned.hasQuery() || x.requirePrivileges(planned.requirements...) != nil {
 			break // A statement that fails reports that when it runs.
 		}
 		if t.buffer.Transaction.IsRepeatableRead || !dml.IsWriteOnly(planned.Write) {

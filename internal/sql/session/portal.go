@@ -280,6 +280,9 @@ func (x *execution) runDeclare(node *pg.DeclareCursorStmt) error {
 	if node.Options&(cursorOptionBinary|cursorOptionScroll|cursorOptionHold) != 0 {
 		return sqlerror.Unsupported("a BINARY, SCROLL or WITH HOLD cursor")
 	}
+	if x.prepared.statement.hasSteps {
+		return sqlerror.New(sqlerror.FeatureNotSupported, "DECLARE CURSOR must not contain data-modifying statements in WITH")
+	}
 	portal := &Portal{prepared: x.prepared, hasStarted: true, cursor: &cursor{}}
 	if err := x.session.addPortal(node.Portalname, portal); err != nil {
 		return err

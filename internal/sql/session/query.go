@@ -36,7 +36,7 @@ func (x *execution) getPlan() (*cachedPlan, error) {
 		return x.getSourcePlan()
 	}
 	planned, err := x.session.getPreparedPlan(x.ctx, x.prepared, x.snapshot)
-	if err == nil && planned.Query != nil && len(planned.requirements) > 0 && x.session.transaction.buffer.Transaction.HasIncrements() {
+	if err == nil && planned.hasQuery() && len(planned.requirements) > 0 && x.session.transaction.buffer.Transaction.HasIncrements() {
 		if err := x.lockIncrementedRows(); err != nil {
 			return nil, err
 		}
@@ -66,7 +66,7 @@ func (x *execution) getPlan() (*cachedPlan, error) {
 	if planned.ChangesSettings {
 		x.allowTimeZoneChange()
 	}
-	x.plan, x.session.transaction.followsDirectWrite = planned, planned.Query == nil
+	x.plan, x.session.transaction.followsDirectWrite = planned, !planned.hasQuery()
 	return x.restrictPlan(planned), nil
 }
 
@@ -108,10 +108,10 @@ func (x *execution) runPlan(planned *cachedPlan, statistics *exec.Statistics) (t
 	if err := x.readStartTimes(planned); err != nil {
 		return tag, err
 	}
-	if planned.Write != nil {
-		tag, err = x.runWrite(planned, statistics)
+	if len(planned.Steps) > 0 {
+		tag, err = x.runWithSteps(planned, statistics)
 	} else {
-		tag, err = x.runSelect(planned, statistics)
+		tag, err = x.runWriteOrSelect(planned, statistics)
 	}
 	if err == nil && !x.isNested {
 		err = x.enforceForeignKeys()
@@ -120,10 +120,17 @@ func (x *execution) runPlan(planned *cachedPlan, statistics *exec.Statistics) (t
 		// A statement that locks rows takes later timestamps.
 		err = cmp.Or(x.checkTablesIntact(planned), x.session.transaction.buffer.CheckSnapshot(), err)
 	}
-	if err == nil && len(x.restarts) > 0 {
+	if err == nil && len(x.restarts) > 0 && !x.isNested {
 		err = x.restartSequences()
 	}
 	return tag, err
+}
+
+func (x *execution) runWriteOrSelect(planned *cachedPlan, statistics *exec.Statistics) (CommandTag, error) {
+	if planned.Write != nil {
+		return x.runWrite(planned, statistics)
+	}
+	return x.runSelect(planned, statistics)
 }
 
 func (x *execution) newOptions(vectorNodeCount int, rows *txn.Transaction, statistics *exec.Statistics) exec.Options {
@@ -147,7 +154,7 @@ func (x *execution) newOptions(vectorNodeCount int, rows *txn.Transaction, stati
 func (x *execution) runSelect(planned *cachedPlan, statistics *exec.Statistics) (CommandTag, error) {
 	tag, previousSettings := newCountTag("SELECT", 0), x.settings
 	hasLocks := len(planned.ListLocks()) > 0
-	isLazy := x.cursor != nil && x.sink == nil && !hasLocks
+	isLazy := x.cursor != nil && x.sink == nil && !hasLocks && x.steps == nil
 	if isLazy && (x.cursor.firstRowLimit == 0 || !planned.ChangesSettings && !hasLastingCall(planned.Query)) {
 		// The query outlives this execution, so it gets a copy with a context of its own.
 		suspended := *x
@@ -205,7 +212,9 @@ func (x *execution) runWrite(planned *cachedPlan, statistics *exec.Statistics) (
 	if err := x.trackChanges(&writer); err != nil {
 		return tag, err
 	}
-	if writer.Emit = x.emitRows; planned.Write.Kind == planner.Insert && planned.Write.OnConflict == nil {
+	if writer.Emit = x.emitRows; x.steps != nil {
+		writer.StatementRows = x.pinned.rows
+	} else if planned.Write.Kind == planner.Insert && planned.Write.OnConflict == nil {
 		writer.StagingThreshold = x.settings.StagingThreshold
 	}
 	if planned.Query == nil {

@@ -31,7 +31,7 @@ func (s *Session) keepEarlyQuery(logged loggedStatement) bool {
 
 // markEarlyQuery sets outcome.earlyReadTS if keepEarlyQuery may apply to the run of planned.
 func (x *execution) markEarlyQuery(planned *cachedPlan) {
-	if x.plan != nil && x.prepared.statement.isData() && planned.Write == nil && len(planned.ListLocks()) == 0 && !planned.HasStatefulCalls &&
+	if x.plan != nil && x.prepared.statement.isData() && planned.Write == nil && len(planned.Steps) == 0 && len(planned.ListLocks()) == 0 && !planned.HasStatefulCalls &&
 		!x.session.tableLocks.IsWriter() && !x.snapshot.HasUncommittedChanges() && hasStatementSnapshots(x.settings) {
 		x.earlyReadTS = x.getReadTS()
 	}

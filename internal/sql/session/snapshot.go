@@ -26,7 +26,7 @@ func (x *execution) needsNewSnapshot() bool {
 		return false
 	}
 	planned := x.prepared.statement.lastPlan.Load()
-	return t.buffer.Transaction.IsSnapshotBehind() || !t.keepsSnapshot && (!t.followsDirectWrite || planned == nil || planned.Query != nil)
+	return t.buffer.Transaction.IsSnapshotBehind() || !t.keepsSnapshot && (!t.followsDirectWrite || planned == nil || planned.hasQuery())
 }
 
 // advanceSnapshot moves the transaction to a snapshot with every write that was acknowledged before the statement.
@@ -135,8 +135,10 @@ type pinnedSnapshot struct {
 	catalog *catalog.Snapshot
 }
 
-// IsQuery reports whether the statement is a SELECT, whose portals read the snapshot of their Bind message.
-func (p *Prepared) IsQuery() bool { return p.statement.Node.GetSelectStmt() != nil }
+// IsQuery reports whether the statement is a SELECT that writes nothing, whose portals read the snapshot of their Bind message.
+func (p *Prepared) IsQuery() bool {
+	return p.statement.Node.GetSelectStmt() != nil && !p.statement.hasSteps
+}
 
 // PinSnapshot makes the portal called name, if it has not started, read the database and the transaction's writes as they are now.
 func (s *Session) PinSnapshot(name string) (err error) {

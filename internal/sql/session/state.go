@@ -5,8 +5,10 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strconv"
 	"sync"
 
+	"tessel/internal/exec"
 	"tessel/internal/expr"
 	"tessel/internal/keys"
 	"tessel/internal/plan"
@@ -51,6 +53,10 @@ func (x *execution) ListAwaitedRowLocks() ([]*protocol.RowLockInfo, error) {
 
 // ReadVirtualTable implements exec.VirtualTableReader.
 func (x *execution) ReadVirtualTable(_ context.Context, schemaName, tableName string, visit func([]types.Datum) error) error {
+	if schemaName == planner.WithSchema && x.steps != nil {
+		index, _ := strconv.Atoi(tableName)
+		return exec.VisitRows(x.steps.rows[index], visit)
+	}
 	if table := x.Registry().LookupTable(schemaName, tableName); table != nil {
 		return table.Read(x, visit)
 	}

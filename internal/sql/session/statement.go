@@ -29,9 +29,11 @@ type statement struct {
 	query *pg.Node
 	// hasLockingClause requires query.
 	hasLockingClause func() bool
-	lastPlan         atomic.Pointer[cachedPlan]
-	tracked          *activity.Statement
-	history          exec.History
+	// hasSteps is set if query has a data-modifying WITH.
+	hasSteps bool
+	lastPlan atomic.Pointer[cachedPlan]
+	tracked  *activity.Statement
+	history  exec.History
 	// visibleText is the start of getVisibleText, in memory of its own.
 	visibleText string
 	// sizeBytes estimates the memory of the syntax tree and the plan.
@@ -62,6 +64,9 @@ type cachedPlan struct {
 	isRestricted bool
 }
 
+// hasQuery reports whether the statement may read rows other than by locking their keys.
+func (p *cachedPlan) hasQuery() bool { return p.Query != nil || len(p.Steps) > 0 }
+
 func newStatement(parsed parser.Statement, declaredTypes []types.Type) *statement {
 	created := &statement{Statement: parsed, declaredTypes: declaredTypes, tracked: activity.NewStatement(parsed.Text)}
 	switch node := parsed.Node.GetNode().(type) {
@@ -76,6 +81,7 @@ func newStatement(parsed parser.Statement, declaredTypes []types.Type) *statemen
 	case *pg.Node_CopyStmt:
 		created.query = getCopyQuery(node.CopyStmt)
 	}
+	created.hasSteps = planner.HasModifyingWith(created.query)
 	created.hasLockingClause = sync.OnceValue(func() bool { return planner.HasLockingClause(created.query) })
 	created.visibleText = strings.Clone(parser.Truncate(created.getVisibleText(), maxDescribedBytes))
 	return created
@@ -87,14 +93,14 @@ func (s *statement) isData() bool { return s.query != nil && s.query == s.Node }
 // isReadOnly reports whether the statement is certain not to write rows.
 func (s *statement) isReadOnly() bool {
 	if query := s.query.GetSelectStmt(); query != nil {
-		return s.Node.GetCreateTableAsStmt() == nil && !s.hasLockingClause()
+		return s.Node.GetCreateTableAsStmt() == nil && !s.hasSteps && !s.hasLockingClause()
 	}
 	return s.Node.GetVariableShowStmt() != nil || s.Node.GetVariableSetStmt() != nil
 }
 
 // isWriteWithoutRows reports whether the statement is an INSERT, UPDATE or DELETE without RETURNING.
 func (s *statement) isWriteWithoutRows() bool {
-	return s.isData() && s.Node.GetSelectStmt() == nil &&
+	return s.isData() && !s.hasSteps && s.Node.GetSelectStmt() == nil &&
 		len(s.Node.GetInsertStmt().GetReturningList())+len(s.Node.GetUpdateStmt().GetReturningList())+len(s.Node.GetDeleteStmt().GetReturningList()) == 0
 }
 
@@ -122,10 +128,10 @@ func (e *Engine) getPlan(ctx context.Context, statement *statement, snapshot *ca
 	names := e.newPlanningResolver(ctx, snapshot, path)
 	defer names.memory.Clear()
 	query := parser.Statement{Node: statement.query, Source: statement.Source}
-	planned, err := planner.Plan(names, query, statement.declaredTypes)
+	planned, err := planner.PlanWithSteps(names, query, statement.declaredTypes)
 	if err == nil && planned.ChangesSettings {
 		names.hasVolatileSettings = true
-		planned, err = planner.Plan(names, query, statement.declaredTypes)
+		planned, err = planner.PlanWithSteps(names, query, statement.declaredTypes)
 	}
 	if err != nil {
 		return nil, err

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 
+	"tessel/internal/admission"
 	"tessel/internal/exec"
 	"tessel/internal/sql/planner"
 	"tessel/internal/sql/session/dml"
@@ -79,8 +80,12 @@ func (r *statementReader) runRecheck(newestRows [][][]types.Datum, emit func(*ve
 
 // collectRows returns a function that appends copies of rows to *rows. They are charged until the end of the statement.
 func (x *execution) collectRows(rows *[][]types.Datum) func(*vector.Batch) error {
+	return collectRows(&x.session.lockedRowMemory, rows)
+}
+
+func collectRows(memory *admission.MemoryAccount, rows *[][]types.Datum) func(*vector.Batch) error {
 	return func(batch *vector.Batch) error {
-		if err := x.session.lockedRowMemory.Add(batch.MemorySize() + int64(batch.RowCount*len(batch.Columns)*types.Null.MemorySize())); err != nil {
+		if err := memory.Add(batch.MemorySize() + int64(batch.RowCount*len(batch.Columns)*types.Null.MemorySize())); err != nil {
 			return err
 		}
 		batch = batch.Clone()

@@ -29,6 +29,12 @@ func (x *execution) admitPlan(planned *cachedPlan) (isOutdated bool, err error) 
 	if planned.target != nil {
 		targets, related = append(targets, planned.target), x.listRelatedTables(planned.target, planned.Write)
 	}
+	for _, step := range planned.Steps {
+		if step.Write != nil {
+			target := x.snapshot.LookupTable(step.Write.Table)
+			targets, related = append(targets, target), append(related, x.listRelatedTables(target, step.Write)...)
+		}
+	}
 	for _, lock := range planned.ListLocks() {
 		targets = append(targets, x.snapshot.LookupTable(lock.Table))
 	}

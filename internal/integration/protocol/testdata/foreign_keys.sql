@@ -111,6 +111,12 @@ UPDATE fk_wide SET b = b + 5
 SELECT a::text, b, c FROM fk_wide_child ORDER BY 1, 2
 DROP TABLE fk_wide, fk_wide_child
 DROP TYPE fk_kind
+CREATE TABLE fk_number (id numeric PRIMARY KEY)
+CREATE TABLE fk_number_child (a numeric REFERENCES fk_number ON UPDATE CASCADE, b numeric REFERENCES fk_number ON UPDATE SET NULL, c numeric REFERENCES fk_number)
+INSERT INTO fk_number VALUES (1), (2.50); INSERT INTO fk_number_child VALUES (1, 1, 1), (2.5, 2.5, 2.5)
+UPDATE fk_number SET id = 1.0 WHERE id = 1; UPDATE fk_number SET id = id + 0
+SELECT * FROM fk_number_child ORDER BY 1
+DROP TABLE fk_number, fk_number_child
 
 -- Deferred checks.
 CREATE TABLE fk_order (id int PRIMARY KEY)

@@ -13,7 +13,7 @@ import (
 // writePoint runs an UPDATE or DELETE by primary key.
 func (w *Writer) writePoint(ctx context.Context, point *planner.PointWrite) error {
 	key, err := EvaluateKey(w.getFormat(), point.Key, w.Environment)
-	if key == nil {
+	if key == nil || w.isWrittenByStatement(key) {
 		return err
 	}
 	if err := w.routeKey(key); err != nil {
@@ -180,9 +180,16 @@ func (w *Writer) modifyRow(row []types.Datum) error {
 	if err := w.routeRow(row); err != nil {
 		return err
 	}
+	if w.StatementRows != nil && w.isWrittenByStatement(w.Table.Codec().AppendKey(nil, row)) {
+		return nil
+	}
 	if w.Write.Kind == planner.Delete {
 		return w.deleteRow(row)
 	}
 	columnCount := len(w.Write.Table.Columns)
 	return w.updateRow(row[:columnCount], row[columnCount:])
+}
+
+func (w *Writer) isWrittenByStatement(key keys.Key) bool {
+	return w.StatementRows != nil && w.Buffer.Transaction.HasChangedSince(w.StatementRows, key)
 }

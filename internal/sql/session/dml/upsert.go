@@ -112,7 +112,7 @@ func (w *Writer) lockConflictingRow(ctx context.Context, found *conflict) ([]typ
 
 func (w *Writer) updateConflictingRow(ctx context.Context, existing, proposed []types.Datum) error {
 	key := w.Table.Codec().AppendKey(nil, existing)
-	if w.upsertedKeys[string(key)] {
+	if w.upsertedKeys[string(key)] || w.isWrittenByStatement(key) {
 		return sqlerror.New(sqlerror.CardinalityViolation, "ON CONFLICT DO UPDATE command cannot affect row a second time").
 			WithHint("Ensure that no rows proposed for insertion within the same command have duplicate constrained values.")
 	}

@@ -37,6 +37,8 @@ type Writer struct {
 	CanRead func() bool
 	// Emit receives the rows of RETURNING.
 	Emit func(*vector.Batch) error
+	// StatementRows is set for a part of a statement with several writes, to the view from before them all. It skips a row that another has written.
+	StatementRows *txn.Transaction
 	// RecordChange, unless nil, receives each written row. oldRow is nil for an insert, and newRow for a deletion.
 	RecordChange func(oldRow, newRow []types.Datum) error
 	// RowCount is the number of rows written so far.

@@ -71,7 +71,7 @@ func (c *Changes) Record(oldRow, newRow []types.Datum) (err error) {
 		}
 		if newRow == nil {
 			err = c.add(i, Deleted, selectValues(nil, oldRow, key.ParentOrdinals))
-		} else if differs(c.Table.Table, key.ParentOrdinals, oldRow, newRow) {
+		} else if differs(c.Table.Table, key.ParentOrdinals, oldRow, newRow) || differsInForm(c.Table.Table, key.ParentOrdinals, oldRow, newRow) {
 			err = c.add(i, Updated, selectValues(selectValues(nil, oldRow, key.ParentOrdinals), newRow, key.ParentOrdinals))
 		}
 	}
@@ -85,6 +85,14 @@ func differs(table *schema.Table, ordinals []int, oldRow, newRow []types.Datum) 
 	return oldRow == nil || slices.ContainsFunc(ordinals, func(ordinal int) bool {
 		oldValue, newValue := oldRow[ordinal], newRow[ordinal]
 		return oldValue.IsNull() != newValue.IsNull() || !oldValue.IsNull() && types.CompareWithoutPadding(table.Columns[ordinal].Type, oldValue, newValue) != 0
+	})
+}
+
+// differsInForm takes rows with equal values at ordinals. As in PostgreSQL, a change of a key from 1 to 1.0 runs its action.
+func differsInForm(table *schema.Table, ordinals []int, oldRow, newRow []types.Datum) bool {
+	return slices.ContainsFunc(ordinals, func(ordinal int) bool {
+		columnType, oldValue, newValue := table.Columns[ordinal].Type, oldRow[ordinal], newRow[ordinal]
+		return oldValue != newValue && !oldValue.IsNull() && types.FormatText(columnType, oldValue, time.UTC) != types.FormatText(columnType, newValue, time.UTC)
 	})
 }
 

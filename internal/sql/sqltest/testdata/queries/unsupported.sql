@@ -21,7 +21,7 @@ SELECT * FROM a ORDER BY id USING <;
 -- unsupported
 SELECT * FROM ROWS FROM (generate_series(1, 2), generate_series(1, 3));
 -- unsupported
-WITH x AS (DELETE FROM a RETURNING id) SELECT * FROM x;
+SELECT * FROM (WITH x AS (DELETE FROM a RETURNING id) SELECT * FROM x) y;
 -- unsupported
 UPDATE a SET k = b.k FROM b WHERE a.id = b.id RETURNING b.s;
 -- unsupported
