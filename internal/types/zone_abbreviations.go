@@ -6,6 +6,8 @@ import (
 )
 
 // abbreviationOffsets holds the minutes east of UTC of the zone abbreviations whose offset has never changed.
+//
+//nolint:misspell // TAHT is the time of Tahiti.
 var abbreviationOffsets = map[string]int{
 	"HST": -600, "TAHT": -600, "MART": -570, "AKST": -540, "GAMT": -540, "AKDT": -480, "PST": -480, "MST": -420, "PDT": -420,
 	"CST": -360, "GALT": -360, "MDT": -360, "ACT": -300, "CDT": -300, "COT": -300, "EST": -300, "PET": -300, "AMT": -240,
