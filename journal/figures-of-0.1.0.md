@@ -121,7 +121,7 @@ for one query, so a single ratio is rough. Some operators were optimized with pr
 | `billing`: joins of four tables, skew, free text | 24 | 2.0 | 8 | 0.50, a large broadcast join and a grouped `count(DISTINCT)` |
 | `orders`: UUID keys, text keys, NULLs, wide numerics | 34 | 1.8 | 3 | 0.74, sums of `CASE` |
 
-![DuckDB's CPU time over Tessel's for each query of these two workloads, from scripts/plot-comparison](../docs/duckdb.png)
+![DuckDB's CPU time over Tessel's for each query of these two workloads, from scripts/plot-comparison](duckdb.png)
 
 ## Many machines
 
@@ -171,6 +171,9 @@ xychart-beta
 | Partition of one zone | 3 s | Longest scan 1.8 s, longest commit 1.7 s |
 | One machine's network delayed by 200 ms | Scan p99 within 2x | 640 to 1,370 ms |
 | One machine's disk throttled | | One commit took 3.1 s |
+
+Later, on 980 one-core machines with three stores each and 400 region changes a minute, 0.1.0 failed twice to load the ledger. On the part that it had loaded, it committed at most about
+2,500 transfers/s in single runs of 25 to 30 s. With 4,700 offered, 17% failed, and scans of 30,000 regions had a p99 of 5.3 s.
 
 ## Ten minutes with region changes and failures
 

@@ -115,7 +115,7 @@ The run on 1,000 machines was not made, because 90 machines miss their targets.
 
 At commit `fd53688`, on 90 new machines at 10,000 transfers/s, one storage machine delayed its packets by 100 to 150 ms for 19 s, and then another lost its links to one gateway and one partner for 20 s.
 The longest scan was 348 ms before, 510 ms with the slow machine and 481 ms with the broken links. The longest commit was 1.7 s. No query or transfer failed, and the exact check passed.
-[The other runs on that cluster](../docs/performance.md#many-machines) are the current figures.
+
 
 ## Power losses under the history checker
 
