@@ -18,9 +18,9 @@ Single runs of 45 s at a quarter of the size, on 6 cores that other jobs kept sa
 | --- | --- | --- |
 | Rows rebuilt for each transfer | 1,728 | 110; 125 in a second run |
 | Two scans a second: p50; p99; failed scans and transfers | 45 s; 57 s; 26 and 11,117 | 0.36 s; 2.6 s; none. With twice the load on the machine: 4.8 s; 16 s; none |
-| The same from the disk | 52 s; 60 s; 57 and 1,191 | 18 s; 32 s; none |
+| The same from the disk | 52 s; 60 s; 57 and 1,191 | 18 s; 32 s; none. With twice the load: 18 s; 53 s; 2,012 transfers |
 | The dashboard mix with deletes: scan p50; p99 | 21 s; 59 s | 0.42 s; 3.7 s |
-| A store's peak memory over its limit, in those cases | 1.69 to 1.81 | 1.03 to 1.05 |
+| A store's peak memory over its limit, in those cases | 1.69 to 1.81 | 1.03 to 1.07 |
 
 Such short runs end before the segments with scattered inserts need a new base. By the formula under [Writes](#writes), that raises the rebuilt rows to about 200.
 The reads and the deltas were not measured apart, but only the deltas act in the first row.
