@@ -12,6 +12,21 @@ transfers/s collapsed: p50 45 s, a quarter of the transfers failed, and stores r
 
 ## Result
 
+At a quarter of the size, on 10 cores of a quiet AMD EPYC, without cached results: three alternating runs of `scripts/run-large-profile --scale 0.25 --seconds 15 scans`
+with `GOMAXPROCS=6`, each after a restart.
+
+| Case | Before | After |
+| --- | --- | --- |
+| Two scans a second beside 1,000 transfers/s: p50, ms | 480, 487, 920 | 63, 45, 50 |
+| Their p99 (the slowest of about 30), ms | 2,118, 1,653, 6,623 | 227, 110, 422 |
+| Commit p99 beside them, ms | 82, 81, 164 | 29, 29, 48 |
+| A store's peak resident size over its limit | 1.08, 1.04, 1.19 | 1.04, 0.96, 0.97 |
+| Rows rebuilt for each transfer, one run of 10 s | 1,892 | 79 |
+| Rows loaded a second, one run | 268,000 | 235,000, while earlier tables' segments are built |
+| `BenchmarkQuery/join` in memory, ms | 6.6, 6.4, 6.3 | 6.2, 11.0, 9.9 |
+
+The other four cases of `BenchmarkQuery` had overlapping ranges. On a busy machine `join` was faster than before, so a regression there is neither shown nor excluded.
+
 Single runs of 45 s at a quarter of the size, on 6 cores that other jobs kept saturated, without cached results. Trust the counts and the memory more than the latencies.
 
 | Case | Before | After |
