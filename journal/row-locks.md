@@ -99,6 +99,13 @@ A failed leader lost its locks, so two live transactions could both get the row 
 - A release can overtake the report, which waits for the slowest gateway. The table repeats the notices of that time.
 - The price: a gateway that has just failed adds 0.5 s to each change of leader, until meta marks it as not live.
 
+## Checking all locks before a query
+
+A query checked only the latest 256 locks, so after a loss it could still merge an older row with the other commit, and those 256 reads made 10,000 updates by index take minutes.
+The gateway cannot know of a loss by itself: renewals are not acknowledged, and the holder of an *intact* lock is overtaken too, by the commit of one that was lost.
+So the store numbers each lease, and renumbers it when it admits any writer past one of its locks. A query asks for one key of each region, and for all only if that number or the leadership has changed.
+A key without a number, such as one beside a running import or beyond the memory limit, is checked by each query.
+
 ## Figures
 
 One gateway, one meta node, three stores and pgbench shared 3 cores of a machine with a load average of 45, so only the counts and CPU times mean much. Runs took 8 to 10 s.

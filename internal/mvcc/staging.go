@@ -145,3 +145,8 @@ func (l *stagingList) merge(other *stagingList) *stagingList {
 	}
 	return l
 }
+
+// HasPendingStaging reports whether the region has uncommitted staged rows, apart from those of the stagings with ownIDs.
+func (v *View) HasPendingStaging(ownIDs []uint64) bool {
+	return slices.ContainsFunc(v.stagings.listPending(), func(entry *protocol.Staging) bool { return !slices.Contains(ownIDs, entry.Id) })
+}

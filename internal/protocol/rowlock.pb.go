@@ -314,6 +314,9 @@ type LockedRow struct {
 	IsReinserted bool `protobuf:"varint,6,opt,name=is_reinserted,json=isReinserted,proto3" json:"is_reinserted,omitempty"`
 	// The leadership that has granted the lock.
 	LeaderVersion *LeaderVersion `protobuf:"bytes,7,opt,name=leader_version,json=leaderVersion,proto3" json:"leader_version,omitempty"`
+	// With leader_version, the protection of an exclusive lock. It changes if the store ends the owner's lease, or admits
+	// a writer of one of its keys. It is 0 if the store does not hold the key for the owner, or a writer may be under way.
+	LeaseId       uint64 `protobuf:"varint,8,opt,name=lease_id,json=leaseId,proto3" json:"lease_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -395,6 +398,13 @@ func (x *LockedRow) GetLeaderVersion() *LeaderVersion {
 		return x.LeaderVersion
 	}
 	return nil
+}
+
+func (x *LockedRow) GetLeaseId() uint64 {
+	if x != nil {
+		return x.LeaseId
+	}
+	return 0
 }
 
 type LockRowsResponse struct {
@@ -1199,6 +1209,7 @@ type LeaderVersion struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	RegionId      uint64                 `protobuf:"varint,3,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1243,6 +1254,13 @@ func (x *LeaderVersion) GetEpoch() uint64 {
 func (x *LeaderVersion) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
+	}
+	return 0
+}
+
+func (x *LeaderVersion) GetRegionId() uint64 {
+	if x != nil {
+		return x.RegionId
 	}
 	return 0
 }
@@ -1514,7 +1532,7 @@ const file_rowlock_proto_rawDesc = "" +
 	"\x17earlier_read_timestamps\x18\a \x03(\x04R\x15earlierReadTimestamps\x12\x19\n" +
 	"\bquery_ts\x18\b \x01(\x04R\aqueryTs\x12\x1f\n" +
 	"\vstaging_ids\x18( \x03(\x04R\n" +
-	"stagingIds\"\x93\x02\n" +
+	"stagingIds\"\xae\x02\n" +
 	"\tLockedRow\x12,\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x16.tessel.LockedRowStateR\x05state\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1d\n" +
@@ -1523,7 +1541,8 @@ const file_rowlock_proto_rawDesc = "" +
 	"\x0eis_overwritten\x18\x04 \x01(\bR\risOverwritten\x12\x19\n" +
 	"\bis_moved\x18\x05 \x01(\bR\aisMoved\x12#\n" +
 	"\ris_reinserted\x18\x06 \x01(\bR\fisReinserted\x12<\n" +
-	"\x0eleader_version\x18\a \x01(\v2\x15.tessel.LeaderVersionR\rleaderVersion\"f\n" +
+	"\x0eleader_version\x18\a \x01(\v2\x15.tessel.LeaderVersionR\rleaderVersion\x12\x19\n" +
+	"\blease_id\x18\b \x01(\x04R\aleaseId\"f\n" +
 	"\x10LockRowsResponse\x12%\n" +
 	"\x04rows\x18\x01 \x03(\v2\x11.tessel.LockedRowR\x04rows\x12+\n" +
 	"\x06routes\x18\x02 \x03(\v2\x13.tessel.RegionRouteR\x06routes\"C\n" +
@@ -1575,10 +1594,11 @@ const file_rowlock_proto_rawDesc = "" +
 	"\awaiters\x18\x04 \x03(\v2\x14.tessel.RowLockOwnerR\awaiters\"n\n" +
 	"\x14ListRowLocksResponse\x12)\n" +
 	"\x05locks\x18\x01 \x03(\v2\x13.tessel.RowLockInfoR\x05locks\x12+\n" +
-	"\x04next\x18\x02 \x01(\v2\x17.tessel.RowLockPositionR\x04next\"9\n" +
+	"\x04next\x18\x02 \x01(\v2\x17.tessel.RowLockPositionR\x04next\"V\n" +
 	"\rLeaderVersion\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\\\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
+	"\tregion_id\x18\x03 \x01(\x04R\bregionId\"\\\n" +
 	"\aLedSpan\x12 \n" +
 	"\x04span\x18\x01 \x01(\v2\f.tessel.SpanR\x04span\x12/\n" +
 	"\aversion\x18\x02 \x01(\v2\x15.tessel.LeaderVersionR\aversion\"t\n" +

@@ -125,7 +125,7 @@ func (r *rowLockRecoverer) recoverNewLeaderships(requested *replication.Replica)
 			continue
 		}
 		if current[region.ID()] = r.leaderships[region.ID()]; !current[region.ID()].matches(region, term) {
-			added := &leadership{version: &protocol.LeaderVersion{Epoch: region.GetEpoch(), Term: term}, isRecovered: isRecovered}
+			added := &leadership{version: &protocol.LeaderVersion{RegionId: region.GetRegionId(), Epoch: region.GetEpoch(), Term: term}, isRecovered: isRecovered}
 			current[region.ID()] = added
 			request.Regions = append(request.Regions, &protocol.LedSpan{Span: protocol.NewSpan(region.Span()), Version: added.version})
 		}

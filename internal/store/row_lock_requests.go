@@ -118,10 +118,19 @@ func (s *Store) addRoutes(call *lockCall) {
 
 // verifyRows serves a request without a mode. The prewrite of a transaction that has given up may arrive after a grant, and shows no loss of it.
 func (s *Store) verifyRows(ctx context.Context, call *lockCall) error {
+	ownerID := call.request.GetOwner().GetId()
+	for _, row := range call.rows {
+		row.LeaseId = s.rowLocks.FindLeaseID(ownerID, row.key)
+	}
 	err := s.readNewestRows(ctx, call.request, call.rows)
 	committing := slices.DeleteFunc(slices.Clone(call.rows), func(row requestedRow) bool { return row.State != protocol.RowBusy })
 	if err == nil && s.resolveDecided(ctx, protocol.RowLockExclusive, committing) {
 		err = s.readNewestRows(ctx, call.request, committing)
+	}
+	for _, row := range call.rows {
+		if row.LeaseId != s.rowLocks.FindLeaseID(ownerID, row.key) || s.findLeadership(row.key) != row.leader {
+			row.LeaseId = 0
+		}
 	}
 	return err
 }
@@ -131,6 +140,9 @@ func (s *Store) lockRows(ctx context.Context, call *lockCall) error {
 	if admissions := s.acquireLocks(call); len(admissions) > 0 {
 		waitCtx, cancel := context.WithTimeout(ctx, outcomeTimeout)
 		admissions.Wait(waitCtx)
+		for i := 0; i < len(call.rows) && waitCtx.Err() != nil; i++ {
+			call.rows[i].LeaseId = 0
+		}
 		cancel()
 	}
 	err := s.readNewestRows(ctx, call.request, call.rows)
@@ -148,6 +160,9 @@ func (s *Store) acquireLocks(call *lockCall) (admissions rowlock.Admissions) {
 		requests[i] = rowlock.Request{Key: row.key, Sequence: call.request.GetSequence()}
 	}
 	call.grants, admissions = s.rowLocks.TryAcquire(call.request.GetOwner(), call.request.GetMode(), requests)
+	for i, grant := range call.grants {
+		call.rows[i].LeaseId = grant.LeaseID
+	}
 	return admissions
 }
 
@@ -220,6 +235,9 @@ func (r requestedRow) readNewestVersion(iterator *mvcc.Iterator, view *mvcc.View
 		}
 	}
 	r.VersionTs, r.IsMoved = uint64(iterator.MaxCommitTS()), iterator.HasMarkedDeletion()
+	if view.HasPendingStaging(r.request.GetStagingIds()) {
+		r.LeaseId = 0 // An import may have the key already, and then commits without a prewrite of it.
+	}
 	if isBlocked(view, r.request.GetMode()) {
 		r.State, r.Value = protocol.RowBusy, nil
 	}

@@ -3,7 +3,6 @@ package txn
 import (
 	"bytes"
 	"context"
-	"math"
 	"slices"
 
 	"tessel/internal/keys"
@@ -189,7 +188,7 @@ func (t *Transaction) DetachLocks() (_ DetachedLocks, canCommit bool) {
 	for key, lock := range set.held {
 		set.held[key] = heldLock{mode: lock.mode}
 	}
-	set.sharedCount = 0
+	set.sharedCount, set.groups = 0, nil
 	return DetachedLocks{set}, canCommit
 }
 
@@ -202,12 +201,17 @@ func (t *Transaction) HoldsLock(key keys.Key, mode protocol.RowLockMode) bool {
 // HasSharedRow reports whether the transaction has read the row of key under a shared lock, whatever its mode is now.
 func (t *Transaction) HasSharedRow(key keys.Key) bool { return t.locks.get(key).isShared }
 
-// listSharedKeys returns, in key order, the keys with HasSharedRow that the transaction has not written.
-func (t *Transaction) listSharedKeys() []keys.Key {
+// listSharedKeys returns the keys with HasSharedRow that the transaction has not written.
+func (t *Transaction) listSharedKeys() (sharedKeys []keys.Key) {
 	if t.locks == nil || t.locks.sharedCount == 0 {
 		return nil
 	}
-	return slices.DeleteFunc(t.locks.listKeys(func(_ keys.Key, lock heldLock) bool { return lock.isShared }, math.MaxInt), t.HasWritten)
+	for key, lock := range t.locks.held {
+		if lock.isShared && !t.HasWritten(keys.Key(key)) {
+			sharedKeys = append(sharedKeys, keys.Key(key))
+		}
+	}
+	return sharedKeys
 }
 
 func (t *Transaction) openLockSet() *rowLockSet {

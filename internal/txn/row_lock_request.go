@@ -8,13 +8,9 @@ import (
 
 	"tessel/internal/admission"
 	"tessel/internal/keys"
-	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
 )
-
-// maxVerifiedLockCount bounds the locks that CheckRowLocks asks for.
-const maxVerifiedLockCount = 256
 
 // tryLock sets the response of each attempt, without waiting for a holder. A version above the lock timestamp is read
 // again at a later one: the oracle may not have issued its commit_ts yet, which another commit could then share.
@@ -114,6 +110,9 @@ func (t *Transaction) acceptRows(attempts []*lockAttempt, options LockOptions) e
 		if response.IsOverwritten {
 			return t.NewConflictError(attempt.key)
 		}
+		if t.locks.get(attempt.key).mode == protocol.RowLockExclusive {
+			t.locks.addToGroup(newLockGroupID(attempt.key, response), bytes.Clone(attempt.key), attempt.readTS)
+		}
 		t.locks.recordRead(attempt.key, attempt.readTS, versionTS, options.Mode == protocol.RowLockShared && attempt.Value != nil)
 		if increment, isBuffered := t.buffer.get(attempt.key); isBuffered {
 			if err := t.replaceIncrement(increment, attempt); err != nil {
@@ -122,44 +121,4 @@ func (t *Transaction) acceptRows(attempts []*lockAttempt, options LockOptions) e
 		}
 	}
 	return nil
-}
-
-// CheckRowLocks returns a *ConflictError if another transaction has written a key of one of the latest locks, which was then lost.
-// It checks the tables and indexes that isUsed accepts. The commit would fail too, but a statement could first merge that write with the transaction's own.
-func (t *Transaction) CheckRowLocks(ctx context.Context, isUsed func(keys.TableID) bool) error {
-	if t.locks == nil {
-		return nil
-	}
-	rowKeys := t.locks.listKeys(func(key keys.Key, lock heldLock) bool {
-		return lock.readTS != 0 && lock.readTS < t.GetLockTS() && isUsed(keys.DecodeTableID(key)) && t.HasWritten(key)
-	}, maxVerifiedLockCount)
-	if len(rowKeys) == 0 {
-		return nil
-	}
-	return t.locks.newVerifier(rowKeys)(ctx, t.GetLockTS())
-}
-
-// newVerifier returns a function, for any goroutine, that fails if a writer has locked or committed one of the
-// sorted rowKeys since it was read. That shows that its row lock was lost.
-func (s *rowLockSet) newVerifier(rowKeys []keys.Key) BeforeCommit {
-	readTimestamps := make([]protocol.Timestamp, len(rowKeys))
-	for i, key := range rowKeys {
-		readTimestamps[i] = s.get(key).readTS
-	}
-	return func(ctx context.Context, barrierTS protocol.Timestamp) error {
-		attempts := make([]*lockAttempt, len(rowKeys))
-		for i, key := range rowKeys {
-			attempts[i] = &lockAttempt{key: key, earlierReadTS: readTimestamps[i]}
-		}
-		request := &protocol.LockRowsRequest{ReadTs: uint64(barrierTS), KnownTs: uint64(protocol.MaxTimestamp)}
-		if err := s.sendRequests(ctx, request, attempts, nil); err != nil {
-			return err
-		}
-		for _, attempt := range attempts {
-			if row := attempt.response; row.State == protocol.RowBusy || row.IsOverwritten {
-				return &ConflictError{status: mvcc.StatusRowLocked}
-			}
-		}
-		return nil
-	}
 }

@@ -1,7 +1,6 @@
 package txn
 
 import (
-	"bytes"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -13,8 +12,8 @@ import (
 	"tessel/internal/timeouts"
 )
 
-// rowLockOverheadBytes is the memory of a row lock on the gateway, apart from its key.
-const rowLockOverheadBytes = 96
+// rowLockOverheadBytes is the memory of a row lock on the gateway, apart from one copy of its key.
+const rowLockOverheadBytes = 144
 
 // rowLockSet holds the row locks of a transaction. Its methods belong to the transaction's goroutine.
 type rowLockSet struct {
@@ -25,6 +24,7 @@ type rowLockSet struct {
 	// changes has each grant that has added to held, oldest first.
 	changes   []lockChange
 	sizeBytes int
+	groups    map[lockGroupID]lockGroup
 	// sharedCount is the number of locks with isShared.
 	sharedCount int
 	// hasUnansweredRequest is set once the call of a request has failed or was canceled.
@@ -221,17 +221,6 @@ func (s *rowLockSet) claimReservation(isClaimed func(keys.Key) bool) {
 		s.addLocked(s.reservedKey, protocol.RowLockExclusive)
 		s.reservedKey = nil
 	}
-}
-
-// listKeys returns, in key order, the keys whose locks satisfy isSelected among the last maxCount grants.
-func (s *rowLockSet) listKeys(isSelected func(keys.Key, heldLock) bool, maxCount int) (rowKeys []keys.Key) {
-	for _, change := range s.changes[max(len(s.changes)-maxCount, 0):] {
-		if key := keys.Key(change.key); isSelected(key, s.held[change.key]) {
-			rowKeys = append(rowKeys, key)
-		}
-	}
-	slices.SortFunc(rowKeys, bytes.Compare)
-	return slices.CompactFunc(rowKeys, bytes.Equal)
 }
 
 // release ends all locks. It accepts a nil set.

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tessel/internal/integration/harness"
+	"tessel/internal/sqlerror"
 	"tessel/internal/testcluster"
 )
 
@@ -143,5 +144,37 @@ func TestRequestThatAPartitionHasDelayedLocksNothingAfterItsTransaction(t *testi
 		f.Network.Heal()
 		time.Sleep(500 * time.Millisecond)
 		f.Second.RequireResult(harness.ReadBalance+" FOR UPDATE NOWAIT", "200")
+	})
+}
+
+func TestQueryFailsAfterAnotherWriteOfAnyOfManyLocks(t *testing.T) {
+	const lockAll, sum = "BEGIN; UPDATE accounts SET balance = balance * 2 RETURNING 1", "SELECT sum(balance) FROM accounts"
+	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
+		f.First.Run("INSERT INTO accounts SELECT i, 0 FROM generate_series(4, 2000) i")
+		// The transaction's own locks are lost, and it takes another one afterwards.
+		f.First.Run(lockAll)
+		loseRowLocks(f)
+		f.First.Run("INSERT INTO accounts VALUES (2001, 0)")
+		f.First.RequireResult(sum, "600")
+		f.Second.Run(harness.AddToBalance)
+		f.First.RequireError(sum, sqlerror.SerializationFailure)
+		f.First.Run("ROLLBACK")
+
+		// The holder of a lost lock commits past an intact one.
+		f.Second.Run("BEGIN; " + harness.DoubleBalance)
+		loseRowLocks(f)
+		f.First.Run(lockAll)
+		f.First.RequireResult(sum, "602")
+		f.Second.Run("COMMIT")
+		f.First.RequireError(sum, sqlerror.SerializationFailure)
+		f.First.Run("ROLLBACK")
+
+		// Intact locks pass in other regions and under other leaders.
+		f.First.Run(lockAll)
+		for _, change := range []string{"CALL tessel.split_at('accounts', 1000)", "CALL tessel.scatter('accounts')"} {
+			f.Second.Run(change)
+			f.First.RequireResult(sum, "804")
+		}
+		f.First.Run("COMMIT")
 	})
 }

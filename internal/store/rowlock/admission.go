@@ -28,7 +28,15 @@ func (t *Table) AdmitPrewrite(mutations mvcc.MutationList, admissions *Admission
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for i := 0; i < mutations.Len() && len(t.locks) > 0; i++ {
-		if mutation := mutations.Get(i); !mutation.HasRowLock && t.locks[string(mutation.Key)].refuses(mutation.Kind) {
+		mutation := mutations.Get(i)
+		switch held := t.locks[string(mutation.Key)]; {
+		case held == nil:
+		case mutation.HasRowLock:
+			// The writer is normally the holder, which checks no lock any more.
+			for _, granted := range held.grants {
+				t.renewLeaseIDLocked(granted.owner)
+			}
+		case held.refuses(mutation.Kind):
 			refusedIndexes = append(refusedIndexes, i)
 		}
 	}
@@ -40,8 +48,19 @@ func (t *Table) AdmitPrewrite(mutations mvcc.MutationList, admissions *Admission
 }
 
 func (l *lock) refuses(kind mvcc.MutationKind) bool {
-	return l != nil && (kind != mvcc.KindIncrement ||
-		slices.ContainsFunc(l.grants, func(granted grant) bool { return granted.mode != protocol.RowLockIncrement }))
+	return kind != mvcc.KindIncrement ||
+		slices.ContainsFunc(l.grants, func(granted grant) bool { return granted.mode != protocol.RowLockIncrement })
+}
+
+// FindLeaseID returns the protocol.LockedRow.LeaseId of key for the owner with ownerID.
+func (t *Table) FindLeaseID(ownerID uint64, key keys.Key) uint64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	holder, held := t.owners[ownerID], t.locks[string(key)]
+	if held == nil || held.getMode(holder) != protocol.RowLockExclusive || len(t.appendAdmissionsLocked(nil, key, protocol.RowLockExclusive)) > 0 {
+		return 0
+	}
+	return holder.leaseID
 }
 
 // Finish empties the list, whose prewrites have been applied or given up.

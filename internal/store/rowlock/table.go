@@ -28,8 +28,9 @@ type Table struct {
 	locks  map[string]*lock
 	owners map[uint64]*owner
 	// admissions holds the prewrites that have passed the table and are not applied yet.
-	admissions map[*admission]struct{}
-	recoveries []*Recovery
+	admissions  map[*admission]struct{}
+	recoveries  []*Recovery
+	lastLeaseID uint64
 	// finishedOwners has the IDs of the owners that have ended with an unanswered request. They are granted nothing.
 	finishedOwners map[uint64]struct{}
 }
@@ -45,6 +46,8 @@ type owner struct {
 	awaitedKey keys.Key
 	// sequence is that of the notice with awaitedKey.
 	sequence uint64
+	// leaseID is unique in the table, and is replaced when a writer passes one of the owner's locks.
+	leaseID uint64
 	// expiry ends the lease.
 	expiry *time.Timer
 }
@@ -110,6 +113,8 @@ type Result struct {
 	IsGranted bool
 	// PreviousMode is the owner's mode before the request.
 	PreviousMode protocol.RowLockMode
+	// LeaseID is the protocol.LockedRow.LeaseId of a grant.
+	LeaseID uint64
 }
 
 func (l *lock) addGrant(holder *owner, mode protocol.RowLockMode, request Request) {
@@ -131,6 +136,7 @@ func (t *Table) openOwnerLocked(identity *protocol.RowLockOwner) *owner {
 		t.owners, t.locks = map[uint64]*owner{}, map[string]*lock{}
 	}
 	created := &owner{RowLockOwner: identity}
+	t.renewLeaseIDLocked(created)
 	created.expiry = time.AfterFunc(timeouts.RowLockLease, func() {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
@@ -138,6 +144,11 @@ func (t *Table) openOwnerLocked(identity *protocol.RowLockOwner) *owner {
 	})
 	t.owners[created.GetId()] = created
 	return created
+}
+
+func (t *Table) renewLeaseIDLocked(holder *owner) {
+	t.lastLeaseID++
+	holder.leaseID = t.lastLeaseID
 }
 
 func (t *Table) removeOwnerLocked(removed *owner) {
@@ -194,6 +205,7 @@ func (t *Table) tryAcquireLocked(requester *owner, mode protocol.RowLockMode, re
 	result := Result{PreviousMode: requested.getMode(requester)}
 	if result.IsGranted = (len(requested.queue) == 0 || result.PreviousMode != protocol.RowLockNone) && requested.isCompatible(requester, mode); result.IsGranted {
 		requested.addGrant(requester, mode, request)
+		result.LeaseID = requester.leaseID
 	}
 	return result
 }
