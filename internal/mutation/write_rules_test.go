@@ -92,7 +92,7 @@ var writeMutations = []mutation{
 	},
 	{
 		"a row lock does not refuse a pipelined write", "store/rowlock/admission.go",
-		"return l != nil && (", "return false && (", "store/rowlock",
+		"case held.refuses(mutation.Kind):", "case false:", "store/rowlock",
 	},
 	{
 		"a guard counts the pending credits", "mvcc/increment.go",
