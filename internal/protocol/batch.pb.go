@@ -659,30 +659,31 @@ func (x *WaitForKeyResponse) GetRegionError() *RegionError {
 	return nil
 }
 
-// OutcomeHints spares a read the look-ups of the transactions that were committing at its timestamp.
-type OutcomeHints struct {
+// BatchOutcomes is a gateway's knowledge about its batches at the timestamp of a read.
+type BatchOutcomes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Sorted. These transactions can only commit above the read's timestamp.
-	PendingStartTimestamps []uint64      `protobuf:"fixed64,1,rep,packed,name=pending_start_timestamps,json=pendingStartTimestamps,proto3" json:"pending_start_timestamps,omitempty"`
-	Outcomes               []*Resolution `protobuf:"bytes,2,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// One for each transaction of the request, and then one for each of other_start_timestamps.
+	Outcomes *OutcomesResponse `protobuf:"bytes,1,opt,name=outcomes,proto3" json:"outcomes,omitempty"`
+	// Its running batches that have no decision in flight at or below that timestamp.
+	OtherStartTimestamps []uint64 `protobuf:"fixed64,2,rep,packed,name=other_start_timestamps,json=otherStartTimestamps,proto3" json:"other_start_timestamps,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
-func (x *OutcomeHints) Reset() {
-	*x = OutcomeHints{}
+func (x *BatchOutcomes) Reset() {
+	*x = BatchOutcomes{}
 	mi := &file_batch_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *OutcomeHints) String() string {
+func (x *BatchOutcomes) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*OutcomeHints) ProtoMessage() {}
+func (*BatchOutcomes) ProtoMessage() {}
 
-func (x *OutcomeHints) ProtoReflect() protoreflect.Message {
+func (x *BatchOutcomes) ProtoReflect() protoreflect.Message {
 	mi := &file_batch_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -694,21 +695,21 @@ func (x *OutcomeHints) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use OutcomeHints.ProtoReflect.Descriptor instead.
-func (*OutcomeHints) Descriptor() ([]byte, []int) {
+// Deprecated: Use BatchOutcomes.ProtoReflect.Descriptor instead.
+func (*BatchOutcomes) Descriptor() ([]byte, []int) {
 	return file_batch_proto_rawDescGZIP(), []int{10}
 }
 
-func (x *OutcomeHints) GetPendingStartTimestamps() []uint64 {
+func (x *BatchOutcomes) GetOutcomes() *OutcomesResponse {
 	if x != nil {
-		return x.PendingStartTimestamps
+		return x.Outcomes
 	}
 	return nil
 }
 
-func (x *OutcomeHints) GetOutcomes() []*Resolution {
+func (x *BatchOutcomes) GetOtherStartTimestamps() []uint64 {
 	if x != nil {
-		return x.Outcomes
+		return x.OtherStartTimestamps
 	}
 	return nil
 }
@@ -761,10 +762,10 @@ const file_batch_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1a\n" +
 	"\bmutation\x18\x02 \x01(\fR\bmutation\"L\n" +
 	"\x12WaitForKeyResponse\x126\n" +
-	"\fregion_error\x18\x01 \x01(\v2\x13.tessel.RegionErrorR\vregionError\"x\n" +
-	"\fOutcomeHints\x128\n" +
-	"\x18pending_start_timestamps\x18\x01 \x03(\x06R\x16pendingStartTimestamps\x12.\n" +
-	"\boutcomes\x18\x02 \x03(\v2\x12.tessel.ResolutionR\boutcomesB\x1aZ\x18tessel/internal/protocolb\x06proto3"
+	"\fregion_error\x18\x01 \x01(\v2\x13.tessel.RegionErrorR\vregionError\"{\n" +
+	"\rBatchOutcomes\x124\n" +
+	"\boutcomes\x18\x01 \x01(\v2\x18.tessel.OutcomesResponseR\boutcomes\x124\n" +
+	"\x16other_start_timestamps\x18\x02 \x03(\x06R\x14otherStartTimestampsB\x1aZ\x18tessel/internal/protocolb\x06proto3"
 
 var (
 	file_batch_proto_rawDescOnce sync.Once
@@ -790,12 +791,13 @@ var file_batch_proto_goTypes = []any{
 	(*ForwardedNotice)(nil),    // 7: tessel.ForwardedNotice
 	(*WaitForKeyRequest)(nil),  // 8: tessel.WaitForKeyRequest
 	(*WaitForKeyResponse)(nil), // 9: tessel.WaitForKeyResponse
-	(*OutcomeHints)(nil),       // 10: tessel.OutcomeHints
+	(*BatchOutcomes)(nil),      // 10: tessel.BatchOutcomes
 	(*Prewrite)(nil),           // 11: tessel.Prewrite
 	(*Resolution)(nil),         // 12: tessel.Resolution
 	(CommandStatus)(0),         // 13: tessel.CommandStatus
 	(*RegionRoute)(nil),        // 14: tessel.RegionRoute
 	(*RegionError)(nil),        // 15: tessel.RegionError
+	(*OutcomesResponse)(nil),   // 16: tessel.OutcomesResponse
 }
 var file_batch_proto_depIdxs = []int32{
 	11, // 0: tessel.BatchWrites.prewrites:type_name -> tessel.Prewrite
@@ -811,7 +813,7 @@ var file_batch_proto_depIdxs = []int32{
 	2,  // 10: tessel.BatchProgress.results:type_name -> tessel.PrewriteResult
 	12, // 11: tessel.ForwardedNotice.outcome:type_name -> tessel.Resolution
 	15, // 12: tessel.WaitForKeyResponse.region_error:type_name -> tessel.RegionError
-	12, // 13: tessel.OutcomeHints.outcomes:type_name -> tessel.Resolution
+	16, // 13: tessel.BatchOutcomes.outcomes:type_name -> tessel.OutcomesResponse
 	14, // [14:14] is the sub-list for method output_type
 	14, // [14:14] is the sub-list for method input_type
 	14, // [14:14] is the sub-list for extension type_name

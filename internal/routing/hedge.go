@@ -2,7 +2,6 @@ package routing
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -10,7 +9,7 @@ import (
 	"tessel/internal/protocol"
 )
 
-// Hedger sends the spans of a straggler to other stores too, and takes the side that answers first.
+// Hedger sends the spans of a straggler or of a stalled node to other stores too, and takes the side that answers first.
 type Hedger[Result any] struct {
 	Router      *Router
 	ReplicaRead protocol.ReplicaRead
@@ -19,36 +18,39 @@ type Hedger[Result any] struct {
 	Request         func(context.Context, SpanGroup) (Result, error)
 	// IsRefusal reports whether a store has declined or rejected spans. Such a result wins no race.
 	IsRefusal func(Result) bool
+	// NeedsOneResult rules out an alternative of several groups.
+	NeedsOneResult bool
+	// IsDirect is set if the first request uses CallDirectly.
+	IsDirect bool
 }
 
 // Call returns the result of group, or, with isHedged, those of other groups that cover its spans exactly once.
 func (h Hedger[Result]) Call(ctx context.Context, group SpanGroup) (results []Result, isHedged bool, err error) {
-	raceCtx, endRace := context.WithCancel(ctx)
-	var hedge sync.WaitGroup
-	if group.Round != nil {
+	race := Race[[]Result]{
+		Node: group.Store, IsDirect: h.IsDirect,
+		Request: func(ctx context.Context) ([]Result, error) {
+			original, err := h.Request(ctx, group)
+			return []Result{original}, err
+		},
+		Alternative: func(ctx context.Context) ([]Result, bool) {
+			results := h.requestAlternative(ctx, group)
+			return results, results != nil
+		},
+	}
+	if h.Router.earnHedgeCredit(); group.Round != nil {
 		defer group.Round.RecordResponse()
-		h.Router.earnHedgeCredit()
-		hedge.Go(func() {
-			if group.Round.WaitForStragglers(raceCtx, h.GetLastBusyTime) {
-				if results = h.requestAlternative(raceCtx, group); results != nil {
-					endRace()
-				}
-			}
-		})
+		race.WaitUntilLate = func(ctx context.Context) bool { return group.Round.WaitForStragglers(ctx, h.GetLastBusyTime) }
 	}
-	original, err := h.Request(raceCtx, group)
-	endRace()
-	if hedge.Wait(); err != nil && results != nil {
+	if results, isHedged, err = race.Run(ctx); isHedged {
 		group.Store.MarkSlow()
-		return results, true, nil
 	}
-	return []Result{original}, false, err
+	return results, isHedged, err
 }
 
 // requestAlternative returns results for all spans of group from other stores, or nil. It makes one attempt.
 func (h Hedger[Result]) requestAlternative(ctx context.Context, group SpanGroup) []Result {
 	groups := h.Router.FindAlternative(group, h.ReplicaRead)
-	if groups == nil || !h.Router.spendHedgeCredit() {
+	if groups == nil || h.NeedsOneResult && len(groups) > 1 || !h.Router.spendHedgeCredit() {
 		return nil
 	}
 	results := make([]Result, len(groups))

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
@@ -42,9 +43,18 @@ func (r assignmentReader) readAssignment(ctx context.Context, index int, round *
 	if result.err = err; err != nil {
 		return result
 	}
+	defer func(startTime time.Time) {
+		var totals protocol.FragmentStatistics
+		for _, response := range result.responses {
+			totals.Add(response.GetStatistics())
+		}
+		if totals.Slowest != nil {
+			totals.Slowest.TotalNanoseconds = int64(time.Since(startTime))
+		}
+	}(time.Now())
 	child := r.router.GetStore(protocol.NodeID(assignment.StoreId))
 	result.responses, result.isHedged, result.err = routing.Hedger[*protocol.FragmentResponse]{
-		Router: r.router, ReplicaRead: r.request.ReplicaRead, GetLastBusyTime: r.relay.GetLastBusyTime,
+		Router: r.router, ReplicaRead: r.request.ReplicaRead, GetLastBusyTime: r.relay.GetLastBusyTime, IsDirect: true,
 		Request: func(ctx context.Context, group routing.SpanGroup) (*protocol.FragmentResponse, error) {
 			return r.requestPage(ctx, group.Batches[0], group.Store == child)
 		},
@@ -61,8 +71,8 @@ func (r assignmentReader) readAssignment(ctx context.Context, index int, round *
 	return result
 }
 
-// followRejection reads the spans that have left source at their new leaders, while other stores still work on
-// their pages. It makes one attempt, and leaves in remainder what it has not read.
+// followRejection reads the spans that source has rejected at their leaders, while other stores still work on
+// their pages. After a split or a merge, that is usually source again. It makes one attempt, and leaves in remainder what it has not read.
 func (r assignmentReader) followRejection(ctx context.Context, source *routing.Store, remainder *protocol.Remainder) (responses []*protocol.FragmentResponse) {
 	if remainder.Rejection == nil {
 		return nil
@@ -74,9 +84,7 @@ func (r assignmentReader) followRejection(ctx context.Context, source *routing.S
 	defer cancel()
 	var calls sync.WaitGroup
 	for i, batch := range batches {
-		if batch.Store != source {
-			calls.Go(func() { responses[i], _ = r.requestPage(ctx, batch, false) })
-		}
+		calls.Go(func() { responses[i], _ = r.requestPage(ctx, batch, batch.Store == source) })
 	}
 	calls.Wait()
 	for i, batch := range batches {
@@ -97,8 +105,7 @@ func (r assignmentReader) requestPage(ctx context.Context, batch routing.SpanBat
 	response, err := call(ctx, batch.Store, protocol.StoreRunFragment, &protocol.FragmentRequest{
 		ReadTs: request.ReadTs, ReplicaRead: request.ReplicaRead, Spans: keys.PackSpans(batch.Spans), Fragment: request.Fragment,
 		MemoryLimit: request.MemoryLimit, BypassesSegments: request.BypassesSegments, MayDecline: request.MayDecline,
-		PageSize: getChildPageSize(request), HasLargeOutput: request.HasLargeOutput,
-		OutcomeHints: r.transactions.AddQueuedOutcomes(request.OutcomeHints, batch.Store), StagingIds: request.StagingIds,
+		PageSize: getChildPageSize(request), HasLargeOutput: request.HasLargeOutput, StagingIds: request.StagingIds,
 	})
 	if err != nil {
 		return nil, err

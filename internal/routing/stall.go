@@ -1,0 +1,118 @@
+package routing
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"tessel/internal/protocol"
+	"tessel/internal/timeouts"
+	"tessel/internal/timeutil"
+)
+
+// A machine may stand still for far less time than the monitor needs to declare it failed. The duration of a read cannot
+// tell such a stall from a large share of the work, or from a wait for a third node. A ping along the same path can.
+
+const (
+	// stallProbeDelay is how long a read waits before its node is pinged.
+	stallProbeDelay = 8 * time.Millisecond
+	// A node is stalled while its ping has taken longer than stallMargin plus stallLatencyFactor times the router's usual ping.
+	stallMargin        = 6 * time.Millisecond
+	stallLatencyFactor = 3
+	// pingSampleCount is the number of pings over which that latency is smoothed.
+	pingSampleCount = 32
+)
+
+// stallProbe is one ping, which all reads of a node share.
+type stallProbe struct {
+	// The node is stalled from deadline until the ping ends.
+	startTime, deadline time.Time
+	// done is closed when the ping has ended, after isAnswered is set.
+	done       chan struct{}
+	isAnswered bool
+}
+
+// stallDetector is a router's measure of its pings.
+type stallDetector struct {
+	// pingLatency is a time.Duration. Of two concurrent updates, one may be lost.
+	pingLatency atomic.Int64
+}
+
+func (d *stallDetector) getTimeout() time.Duration {
+	return stallMargin + stallLatencyFactor*time.Duration(d.pingLatency.Load())
+}
+
+// recordPing limits the sample, so that a stall of one node barely counts, while an overload of all soon raises the timeout.
+func (d *stallDetector) recordPing(latency time.Duration) {
+	previous := d.pingLatency.Load()
+	d.pingLatency.Store(previous + (int64(min(latency, d.getTimeout()))-previous)/pingSampleCount)
+}
+
+// IsStalled reports whether the node, or the gateway that forwards its calls, is late with the answer to a ping.
+// Only a Race sends those.
+func (s *Store) IsStalled() bool {
+	probe := s.stallProbe.Load()
+	return probe != nil && !time.Now().Before(probe.deadline)
+}
+
+// waitUntilStalled pings the node for a request that began at startTime through forwarder, which may be nil. It returns once one
+// of the two is stalled, or ctx ends. A request that has run for long needs a longer stall, because its repetition would take long too.
+func (s *Store) waitUntilStalled(ctx context.Context, forwarder *Store, startTime time.Time) {
+	for {
+		if forwarder != nil {
+			// If it is the cause, a hedge takes another.
+			if forwarder.startStallProbe(nil); forwarder.IsStalled() {
+				return
+			}
+		}
+		probe := s.startStallProbe(forwarder)
+		timer := time.NewTimer(max(time.Until(probe.deadline), probe.startTime.Sub(startTime)/2-time.Since(probe.startTime)))
+		select {
+		case <-timer.C:
+			return
+		case <-ctx.Done():
+		case <-probe.done:
+			if !probe.isAnswered {
+				return
+			}
+		}
+		if timer.Stop(); !timeutil.Sleep(ctx, max(stallProbeDelay, time.Since(startTime)/2)) {
+			return
+		}
+	}
+}
+
+// startStallProbe returns the ping in flight, or starts one.
+func (s *Store) startStallProbe(forwarder *Store) *stallProbe {
+	now := time.Now()
+	probe := &stallProbe{startTime: now, deadline: now.Add(s.router.stalls.getTimeout()), done: make(chan struct{})}
+	for !s.stallProbe.CompareAndSwap(nil, probe) {
+		if running := s.stallProbe.Load(); running != nil {
+			return running
+		}
+	}
+	go func() {
+		ctx, cancel := context.WithTimeout(s.router.ctx, timeouts.StoreFailureDetectionTime)
+		defer cancel()
+		if probe.isAnswered = s.callPing(ctx, forwarder); probe.isAnswered {
+			s.router.stalls.recordPing(time.Since(probe.startTime))
+		}
+		s.stallProbe.Store(nil)
+		close(probe.done)
+	}()
+	return probe
+}
+
+// callPing pings the node through forwarder, or directly if that is nil.
+func (s *Store) callPing(ctx context.Context, forwarder *Store) (isAnswered bool) {
+	if forwarder != nil {
+		response, err := forwardCall(ctx, s, forwarder, protocol.PingStore, &protocol.PingStoreRequest{})
+		return err == nil && !response.IsDiskStalled
+	}
+	address, hasAddress := s.resolveAddress()
+	if !hasAddress {
+		return false
+	}
+	response, err := protocol.PingStore.ToNode(uint64(s.ID)).Call(ctx, s.router.transport, address, &protocol.PingStoreRequest{})
+	return err == nil && !response.IsDiskStalled
+}
