@@ -35,7 +35,7 @@ func (s *Store) SampleActivity() *protocol.StoreActivity {
 		FollowerLags: s.host.SampleFollowerLags(),
 	}
 	activity.OldestLocks, activity.LockCount = s.rows.SampleLocks(sampledHolderCount, s.isLeader)
-	oldestRowLocks, rowLockCount := s.rowLocks.Sample(sampledHolderCount)
+	oldestRowLocks, rowLockCount := s.concurrency.RowLocks.Sample(sampledHolderCount)
 	activity.OldestLocks, activity.LockCount = append(activity.OldestLocks, oldestRowLocks...), activity.LockCount+rowLockCount
 	slices.SortFunc(activity.OldestLocks, func(a, b *protocol.HeldLocks) int { return cmp.Compare(a.StartTs, b.StartTs) })
 	for _, held := range activity.OldestLocks {

@@ -107,7 +107,7 @@ func (s *Store) handleWriteBatches(ctx context.Context, request *protocol.BatchW
 		pending = s.proposeParts(ctx, response, parts, deferred, attempt < maxEpochAttemptCount)
 		if admissions.Finish(); len(deferred) > 0 {
 			reportEarlyResults(ctx, response, slices.Concat(pending, deferred))
-			s.rowLockRecoverer.waitForLeadership(ctx, deferred[0].replica)
+			s.concurrency.WaitForLeadership(ctx, deferred[0].replica)
 			pending = append(pending, deferred...)
 		}
 	}
@@ -118,8 +118,8 @@ func (s *Store) handleWriteBatches(ctx context.Context, request *protocol.BatchW
 func (s *Store) admitParts(parts []prewritePart, admissions *rowlock.Admissions) (admitted, deferred []prewritePart) {
 	admitted = parts[:0]
 	for _, part := range parts {
-		if leader, isKnown := s.rowLockRecoverer.tryLeadership(part.replica); isKnown {
-			part.term = leader.getProposalTerm()
+		if leader, isKnown := s.concurrency.TryLeadership(part.replica); isKnown {
+			part.term = leader.GetProposalTerm()
 			admitted = append(admitted, part)
 		} else {
 			deferred = append(deferred, part)
@@ -129,7 +129,7 @@ func (s *Store) admitParts(parts []prewritePart, admissions *rowlock.Admissions)
 		if i > 0 && admitted[i].prewrite == admitted[i-1].prewrite {
 			admitted[i].rowLockedIndexes = admitted[i-1].rowLockedIndexes
 		} else {
-			admitted[i].rowLockedIndexes = s.rowLocks.AdmitPrewrite(admitted[i].mutations, admissions)
+			admitted[i].rowLockedIndexes = s.concurrency.RowLocks.AdmitPrewrite(admitted[i].mutations, admissions)
 		}
 	}
 	return admitted, deferred
@@ -309,7 +309,7 @@ func (s *Store) handleWaitForKey(ctx context.Context, request *protocol.WaitForK
 		return &protocol.WaitForKeyResponse{RegionError: &protocol.RegionError{Routes: s.host.FindRoutes(keys.PointSpan(request.Key))}}, nil
 	}
 	if mutations.Len() > 0 {
-		s.newLockWaiter(replica.Region().ID()).waitUntilUnblocked(ctx, mutations)
+		s.concurrency.WaitForKey(ctx, replica.Region().ID(), mutations)
 	}
 	return &protocol.WaitForKeyResponse{}, ctx.Err()
 }

@@ -6,7 +6,6 @@
 // A reader writes nothing, waits for no writer and rolls none back. What the store cannot serve comes
 // back as rejected spans, never as missing rows.
 //
-// Writes go to leaders, which also keep the row locks of package rowlock. A prewrite that meets a lock removes it if its transaction is decided.
-// Otherwise the older of the two transactions waits and the younger fails (wait-die), so no cycle of
-// waits can form. The lock resolver resolves expired locks that nobody meets.
+// Writes go to leaders. Package concurrency has their row locks, and all their waits for other transactions.
+// The lock resolver resolves expired locks that nobody meets.
 package store

@@ -43,7 +43,7 @@ func (s *Store) removeDecidedLocks(ctx context.Context, views []ReadView) {
 			blockers = append(blockers, mvcc.Blocker{Transaction: holder, Key: key})
 		})
 		if len(blockers) > 0 {
-			s.newLockWaiter(view.read.Region.ID()).removeDecided(ctx, blockers)
+			s.concurrency.RemoveDecidedLocks(ctx, view.read.Region.ID(), blockers)
 			return
 		}
 	}

@@ -93,13 +93,13 @@ func (s *Store) resolveHolders(
 	for len(holders) > 0 {
 		batch := holders[:min(len(holders), maxResolutionBatchSize)]
 		holders = holders[len(batch):]
-		var transactions transactionSet
+		var transactions mvcc.TransactionSet
 		for _, holder := range batch {
-			transactions.add(holder.Transaction)
+			transactions.Add(holder.Transaction)
 		}
-		s.metrics.resolverDecisions.Add(float64(len(transactions.list)))
+		s.metrics.resolverDecisions.Add(float64(len(transactions.List)))
 		decideCtx, cancel := context.WithTimeout(ctx, timeouts.DecideTimeout)
-		outcomes, decideErr := s.outcomes.Decide(decideCtx, transactions.list, currentTS)
+		outcomes, decideErr := s.outcomes.Decide(decideCtx, transactions.List, currentTS)
 		cancel()
 		if unavailable, isUnavailable := errors.AsType[*routing.UnavailableError](decideErr); isUnavailable {
 			holders = slices.DeleteFunc(holders, func(holder mvcc.LockHolder) bool { return unavailable.Span.ContainsKey(holder.PrimaryKey) })
@@ -109,7 +109,7 @@ func (s *Store) resolveHolders(
 		// only after all its locks are resolved, so if it had committed, this lock is a late duplicate.
 		resolutions := map[protocol.RegionID][]*protocol.Resolution{}
 		for _, holder := range batch {
-			if outcome := outcomes[transactions.indexes[holder.StartTS]]; outcome.Status != mvcc.StatusPending {
+			if outcome := outcomes[transactions.GetIndex(holder.StartTS)]; outcome.Status != mvcc.StatusPending {
 				resolutions[holder.RegionID] = append(resolutions[holder.RegionID], outcome.NewResolution(holder.StartTS))
 				if outcome.HasCommit() {
 					s.metrics.sweptCommits.Inc()

@@ -23,7 +23,7 @@ type prewriteFailure struct {
 	result mvcc.Result
 }
 
-// admitPrewrites runs admitPrewrite for the prewrites among the commands at indexes, and returns the
+// admitPrewrites runs admitCommand for the prewrites among the commands at indexes, and returns the
 // first failure. A large prewrite would otherwise spend most of its latency in these reads.
 func (s *Store) admitPrewrites(ctx context.Context, commands []*protocol.RegionCommand, indexes []int, slot *bulkSlot) (*prewriteFailure, error) {
 	ctx, cancel := context.WithCancel(ctx)
@@ -74,7 +74,11 @@ func (s *Store) admitCommand(ctx context.Context, command *protocol.RegionComman
 	} else if key := s.findKeyWithoutDiskSpace(command); key != nil {
 		return mvcc.Result{Status: mvcc.StatusDiskFull, Key: key}, nil
 	}
-	return s.admitPrewrite(ctx, command, slot)
+	prewrite := command.GetCommand().GetPrewrite()
+	prewrite.CheckedIndex = 0
+	s.outcomes.Record(command.GetEarlierOutcomes()...)
+	s.loads.recordPrewrite(prewrite, entryLoad)
+	return s.concurrency.WaitForPrewrite(ctx, protocol.RegionID(command.GetRegionId()), prewrite, slot.release)
 }
 
 // needsDiskSpace is false for deletions and changes of the catalog, because they free space.
@@ -89,7 +93,7 @@ func (s *Store) findKeyWithoutDiskSpace(command *protocol.RegionCommand) keys.Ke
 	if replica == nil || !slices.ContainsFunc(replica.Region().GetReplicas(), s.isDiskFull) {
 		return nil
 	}
-	mutations, _ := mvcc.ParseMutationList(command.GetCommand().GetPrewrite().GetMutations()) // admitPrewrite refuses a malformed list.
+	mutations, _ := mvcc.ParseMutationList(command.GetCommand().GetPrewrite().GetMutations()) // WaitForPrewrite refuses a malformed list.
 	for i := range mutations.Len() {
 		if mutation := mutations.Get(i); needsDiskSpace(&mutation) {
 			return mutation.Key

@@ -242,48 +242,25 @@ func (s *Store) newRejection(spans []keys.Span) *protocol.ReadRejection {
 	return rejection
 }
 
-// transactionSet collects transactions without duplicates. The zero value is empty.
-type transactionSet struct {
-	list []mvcc.Transaction
-	// indexes maps each start_ts to its index in list.
-	indexes map[protocol.Timestamp]int
-}
-
-func (s *transactionSet) contains(startTS protocol.Timestamp) bool {
-	_, isKnown := s.indexes[startTS]
-	return isKnown
-}
-
-func (s *transactionSet) add(transaction mvcc.Transaction) {
-	if s.contains(transaction.StartTS) {
-		return
-	}
-	if s.indexes == nil {
-		s.indexes = map[protocol.Timestamp]int{}
-	}
-	s.indexes[transaction.StartTS] = len(s.list)
-	s.list = append(s.list, transaction)
-}
-
 // patchViews looks up the outcome of each transaction that has locks in the views, once, and sets the patches.
 func (s *Store) patchViews(ctx context.Context, result *ReadResult, request ReadRequest) error {
 	if result.LockCount == 0 {
 		return nil
 	}
 	s.metrics.locksMet.Add(float64(result.LockCount))
-	var holders transactionSet
+	var holders mvcc.TransactionSet
 	for _, view := range result.Views {
-		view.View.VisitLockHolders(holders.add)
+		view.View.VisitLockHolders(holders.Add)
 	}
-	known := make(map[protocol.Timestamp]mvcc.Outcome, len(holders.list))
-	for _, holder := range holders.list {
+	known := make(map[protocol.Timestamp]mvcc.Outcome, len(holders.List))
+	for _, holder := range holders.List {
 		known[holder.StartTS] = s.outcomes.Find(holder.StartTS)
 	}
-	var undecided transactionSet
+	var undecided mvcc.TransactionSet
 	for _, view := range result.Views {
-		view.View.VisitUndecidedHolders(known, undecided.add)
+		view.View.VisitUndecidedHolders(known, undecided.Add)
 	}
-	lookedUp := undecided.list
+	lookedUp := undecided.List
 	start := time.Now()
 	outcomes, err := s.lookUpHolders(ctx, lookedUp, request.ReadTS, func() bool { return s.hasUnresolvedLocks(result.Views) })
 	result.OutcomeWait = time.Since(start)

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"tessel/internal/mvcc"
@@ -35,6 +36,14 @@ func (s *Store) lookUpHolders(ctx context.Context, holders []mvcc.Transaction, r
 		return nil, errLocksResolved
 	}
 	return outcomes, err
+}
+
+// lookUpBlockers is concurrency.Config.LookUpHolders.
+func (s *Store) lookUpBlockers(ctx context.Context, regionID protocol.RegionID, holders []mvcc.Transaction) (_ []mvcc.Outcome, areResolved bool, _ error) {
+	outcomes, err := s.lookUpHolders(ctx, holders, 0, func() bool {
+		return slices.ContainsFunc(holders, func(holder mvcc.Transaction) bool { return s.rows.HasLocks(regionID, holder.StartTS) })
+	})
+	return outcomes, errors.Is(err, errLocksResolved), err
 }
 
 func (s *Store) hasUnresolvedLocks(views []ReadView) (hasLocks bool) {

@@ -10,6 +10,7 @@ import (
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
 	"tessel/internal/replication"
+	"tessel/internal/store/concurrency"
 	"tessel/internal/store/rowlock"
 	"tessel/internal/vector"
 )
@@ -19,7 +20,7 @@ type requestedRow struct {
 	key     keys.Key
 	request *protocol.LockRowsRequest
 	// leader is the region's leadership when the request arrived.
-	leader *leadership
+	leader *concurrency.Leadership
 	// earlierReadTS is 0 unless the owner has already read the row under a lock.
 	earlierReadTS protocol.Timestamp
 	*protocol.LockedRow
@@ -35,7 +36,7 @@ type lockCall struct {
 }
 
 // newLockCall omits the keys for which findLeadership returns nil.
-func newLockCall(request *protocol.LockRowsRequest, findLeadership func(keys.Key) *leadership) (lockCall, error) {
+func newLockCall(request *protocol.LockRowsRequest, findLeadership func(keys.Key) *concurrency.Leadership) (lockCall, error) {
 	call := lockCall{request: request, response: &protocol.LockRowsResponse{Rows: make([]*protocol.LockedRow, len(request.GetKeys()))}}
 	for i, key := range request.GetKeys() {
 		if i > 0 && bytes.Compare(request.Keys[i-1], key) >= 0 {
@@ -44,7 +45,7 @@ func newLockCall(request *protocol.LockRowsRequest, findLeadership func(keys.Key
 		call.response.Rows[i] = &protocol.LockedRow{}
 		if leader := findLeadership(key); leader != nil {
 			row := requestedRow{key: key, request: request, leader: leader, LockedRow: call.response.Rows[i]}
-			row.LeaderVersion = leader.version
+			row.LeaderVersion = leader.Version
 			if i < len(request.GetEarlierReadTimestamps()) {
 				row.earlierReadTS = protocol.Timestamp(request.EarlierReadTimestamps[i])
 			}
@@ -55,7 +56,9 @@ func newLockCall(request *protocol.LockRowsRequest, findLeadership func(keys.Key
 }
 
 func (s *Store) handleLockRows(ctx context.Context, request *protocol.LockRowsRequest) (*protocol.LockRowsResponse, error) {
-	call, err := newLockCall(request, func(key keys.Key) *leadership { return s.waitForLeadership(ctx, key) })
+	call, err := newLockCall(request, func(key keys.Key) *concurrency.Leadership {
+		return s.concurrency.WaitForLeadership(ctx, s.host.FindReplica(key))
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -75,8 +78,8 @@ func (s *Store) handleLockRowBatch(ctx context.Context, batch *protocol.LockRowB
 	rows, mustWait := make([]requestedRow, 0, len(calls)), make([]bool, len(calls))
 	for i, request := range batch.GetRequests() {
 		var err error
-		calls[i], err = newLockCall(request, func(key keys.Key) *leadership {
-			leader, isKnown := s.rowLockRecoverer.tryLeadership(s.host.FindReplica(key))
+		calls[i], err = newLockCall(request, func(key keys.Key) *concurrency.Leadership {
+			leader, isKnown := s.concurrency.TryLeadership(s.host.FindReplica(key))
 			mustWait[i] = mustWait[i] || !isKnown
 			return leader
 		})
@@ -120,7 +123,7 @@ func (s *Store) addRoutes(call *lockCall) {
 func (s *Store) verifyRows(ctx context.Context, call *lockCall) error {
 	ownerID := call.request.GetOwner().GetId()
 	for _, row := range call.rows {
-		row.LeaseId = s.rowLocks.FindLeaseID(ownerID, row.key)
+		row.LeaseId = s.concurrency.RowLocks.FindLeaseID(ownerID, row.key)
 	}
 	err := s.readNewestRows(ctx, call.request, call.rows)
 	committing := slices.DeleteFunc(slices.Clone(call.rows), func(row requestedRow) bool { return row.State != protocol.RowBusy })
@@ -128,7 +131,7 @@ func (s *Store) verifyRows(ctx context.Context, call *lockCall) error {
 		err = s.readNewestRows(ctx, call.request, committing)
 	}
 	for _, row := range call.rows {
-		if row.LeaseId != s.rowLocks.FindLeaseID(ownerID, row.key) || s.findLeadership(row.key) != row.leader {
+		if row.LeaseId != s.concurrency.RowLocks.FindLeaseID(ownerID, row.key) || s.findLeadership(row.key) != row.leader {
 			row.LeaseId = 0
 		}
 	}
@@ -137,13 +140,10 @@ func (s *Store) verifyRows(ctx context.Context, call *lockCall) error {
 
 // lockRows keeps only the locks whose rows it returns.
 func (s *Store) lockRows(ctx context.Context, call *lockCall) error {
-	if admissions := s.acquireLocks(call); len(admissions) > 0 {
-		waitCtx, cancel := context.WithTimeout(ctx, outcomeTimeout)
-		admissions.Wait(waitCtx)
-		for i := 0; i < len(call.rows) && waitCtx.Err() != nil; i++ {
-			call.rows[i].LeaseId = 0
+	if admissions := s.acquireLocks(call); len(admissions) > 0 && !concurrency.WaitForAdmissions(ctx, admissions) {
+		for _, row := range call.rows {
+			row.LeaseId = 0
 		}
-		cancel()
 	}
 	err := s.readNewestRows(ctx, call.request, call.rows)
 	if committing := call.applyGrants(); err == nil && s.resolveDecided(ctx, call.request.GetMode(), committing) {
@@ -159,7 +159,7 @@ func (s *Store) acquireLocks(call *lockCall) (admissions rowlock.Admissions) {
 	for i, row := range call.rows {
 		requests[i] = rowlock.Request{Key: row.key, Sequence: call.request.GetSequence()}
 	}
-	call.grants, admissions = s.rowLocks.TryAcquire(call.request.GetOwner(), call.request.GetMode(), requests)
+	call.grants, admissions = s.concurrency.RowLocks.TryAcquire(call.request.GetOwner(), call.request.GetMode(), requests)
 	for i, grant := range call.grants {
 		call.rows[i].LeaseId = grant.LeaseID
 	}
@@ -188,7 +188,7 @@ func (s *Store) releaseUnreturnedLocks(call *lockCall, hasFailed bool) {
 			row.State = protocol.RowRejected // Another leader may have granted the lock before the row was read.
 		}
 		if grant.IsGranted && (row.State < protocol.RowAbsent || hasFailed) {
-			s.rowLocks.Lower(call.request.GetOwner().GetId(), row.key, grant.PreviousMode)
+			s.concurrency.RowLocks.Lower(call.request.GetOwner().GetId(), row.key, grant.PreviousMode)
 		}
 	}
 }
@@ -263,18 +263,10 @@ func isBlocked(view *mvcc.View, mode protocol.RowLockMode) bool {
 	}
 }
 
-// resolveDecided removes the prewrite locks of decided transactions from rows, and reports whether there were any.
 func (s *Store) resolveDecided(ctx context.Context, mode protocol.RowLockMode, rows []requestedRow) (isChanged bool) {
-	blockersByRegion := map[protocol.RegionID][]mvcc.Blocker{}
-	for _, row := range rows {
-		if replica := s.host.FindReplica(row.key); replica != nil {
-			regionID := replica.Region().ID()
-			blockers, _ := s.rows.WatchBlockers(regionID, newBlockedMutation(row.key, mode))
-			blockersByRegion[regionID], isChanged = append(blockersByRegion[regionID], blockers...), isChanged || len(blockers) == 0
-		}
+	rowKeys := make([]keys.Key, len(rows))
+	for i, row := range rows {
+		rowKeys[i] = row.key
 	}
-	for regionID, blockers := range blockersByRegion {
-		isChanged = (len(blockers) > 0 && s.newLockWaiter(regionID).removeDecided(ctx, blockers)) || isChanged
-	}
-	return isChanged
+	return s.concurrency.ResolveDecided(ctx, mode, rowKeys)
 }

@@ -16,7 +16,7 @@ import (
 	"tessel/internal/replication"
 	"tessel/internal/routing"
 	"tessel/internal/storage"
-	"tessel/internal/store/rowlock"
+	"tessel/internal/store/concurrency"
 	"tessel/internal/store/salvage"
 	"tessel/internal/syncutil"
 	"tessel/internal/transport"
@@ -66,8 +66,7 @@ type Store struct {
 	meta               *metaclient.Client
 	outcomes           *outcome.Finder
 	resolver           *resolver
-	rowLocks           *rowlock.Table
-	rowLockRecoverer   *rowLockRecoverer
+	concurrency        *concurrency.Manager
 	liveWriters        liveWriterTable
 	resolutionRequests syncutil.Signal
 	loads              loadTracker
@@ -139,7 +138,6 @@ func (m metrics) countPrewrite(status mvcc.Status) {
 func Open(config Config) (*Store, error) {
 	rows := mvcc.NewEngine(config.Engine.DB, config.Observer)
 	rows.CheckCacheBytes = config.CheckCacheBytes
-	rowLocks := &rowlock.Table{MemoryLimit: config.LockMemoryLimit / 2}
 	host, err := replication.Open(replication.Config{
 		NodeID:              config.NodeID,
 		Address:             config.Address,
@@ -174,7 +172,6 @@ func Open(config Config) (*Store, error) {
 		lockMemory:         lockMemory{limitBytes: config.LockMemoryLimit},
 		memory:             config.Memory,
 		rows:               rows,
-		rowLocks:           rowLocks,
 		meta:               config.Meta,
 		outcomes:           outcome.NewFinder(config.Meta, &command.Client{Router: config.Router}),
 		logger:             config.Logger,
@@ -183,7 +180,14 @@ func Open(config Config) (*Store, error) {
 		cancel:             cancel,
 	}
 	s.resolver = newResolver(s)
-	s.rowLockRecoverer = &rowLockRecoverer{ctx: ctx, nodeID: config.NodeID, host: host, meta: config.Meta, table: rowLocks, logger: config.Logger}
+	s.concurrency = concurrency.NewManager(ctx, concurrency.Config{
+		NodeID: config.NodeID, Host: host, Rows: rows, Meta: config.Meta, Outcomes: s.outcomes, RowLockMemoryLimit: config.LockMemoryLimit / 2,
+		LookUpHolders: s.lookUpBlockers, Logger: config.Logger,
+		RunCommand: func(ctx context.Context, region *protocol.RegionDescriptor, command *protocol.Command) error {
+			return s.runOwnCommands(ctx, newRegionCommand(region, command))
+		},
+		CommitLockWaitCount: s.metrics.lockWaits, RowLockWaitCount: s.metrics.rowLockWaits, AbortedAttemptCount: s.metrics.abortedAttempts,
+	})
 	s.outcomes.UseOwnerOf(config.NodeID)
 	protocol.StoreWrite.Handle(config.Server, s.handleWrite)
 	protocol.StoreWriteBulk.Handle(config.Server, s.handleWriteBulk)
@@ -206,7 +210,7 @@ func Open(config Config) (*Store, error) {
 func (s *Store) Close() {
 	s.cancel()
 	s.goroutines.Wait()
-	s.rowLocks.Close()
+	s.concurrency.RowLocks.Close()
 	s.host.Close()
 }
 

@@ -72,7 +72,7 @@ func (s *Store) prepareProposals(
 	terms := make([]uint64, len(commands))
 	for _, index := range indexes {
 		if replica := s.host.GetReplica(protocol.RegionID(commands[index].GetRegionId())); replica != nil && commands[index].GetCommand().GetPrewrite() != nil {
-			terms[index] = s.rowLockRecoverer.waitForLeadership(ctx, replica).getProposalTerm()
+			terms[index] = s.concurrency.WaitForLeadership(ctx, replica).GetProposalTerm()
 		}
 	}
 	if err := slot.acquire(ctx); err != nil {

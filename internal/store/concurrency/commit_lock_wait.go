@@ -1,8 +1,7 @@
-package store
+package concurrency
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -20,26 +19,21 @@ const (
 	outcomeTimeout = 300 * time.Millisecond
 )
 
-// admitPrewrite waits until the prewrite is likely to succeed, or returns why it must fail. Its
-// decisions affect only progress: the command is checked again when it is applied. It releases slot before a wait.
-func (s *Store) admitPrewrite(ctx context.Context, command *protocol.RegionCommand, slot *bulkSlot) (mvcc.Result, error) {
-	regionID, prewrite := protocol.RegionID(command.GetRegionId()), command.GetCommand().GetPrewrite()
+// WaitForPrewrite waits until prewrite is likely to succeed, or returns why it must fail. It calls beforeWait before its first wait.
+func (m *Manager) WaitForPrewrite(ctx context.Context, regionID protocol.RegionID, prewrite *protocol.Prewrite, beforeWait func()) (mvcc.Result, error) {
 	priority := protocol.Timestamp(prewrite.GetPriority())
 	var waiter *lockWaiter
-	prewrite.CheckedIndex = 0
-	s.outcomes.Record(command.GetEarlierOutcomes()...)
-	s.loads.recordPrewrite(prewrite, entryLoad)
-	for s.isLeader(regionID) {
-		check, err := s.rows.CheckPrewrite(regionID, prewrite)
+	for m.isLeader(regionID) {
+		check, err := m.config.Rows.CheckPrewrite(regionID, prewrite)
 		if err != nil || check.Status != mvcc.StatusLocked {
 			return check.Result, err
 		}
 		if waiter == nil {
-			slot.release()
-			waiter = s.newLockWaiter(regionID)
-			s.metrics.lockWaits.Inc()
+			beforeWait()
+			waiter = m.newLockWaiter(regionID)
+			m.config.CommitLockWaitCount.Inc()
 		}
-		if resolutions := s.listKnownResolutions(check.Blockers); len(resolutions) > 0 {
+		if resolutions := m.listKnownResolutions(check.Blockers); len(resolutions) > 0 {
 			if !waiter.resolveLocks(ctx, check.Blockers, resolutions) {
 				return check.Result, ctx.Err()
 			}
@@ -55,20 +49,20 @@ func (s *Store) admitPrewrite(ctx context.Context, command *protocol.RegionComma
 }
 
 // listKnownResolutions returns the cached outcomes that release one of the blockers.
-func (s *Store) listKnownResolutions(blockers []mvcc.Blocker) []*protocol.Resolution {
-	resolutions := listResolutions(blockers, s.outcomes.Find)
-	s.metrics.abortedAttempts.Add(float64(len(resolutions)))
+func (m *Manager) listKnownResolutions(blockers []mvcc.Blocker) []*protocol.Resolution {
+	resolutions := listResolutions(blockers, m.config.Outcomes.Find)
+	m.config.AbortedAttemptCount.Add(float64(len(resolutions)))
 	return resolutions
 }
 
 // listResolutions returns the outcomes from findOutcome that release one of the blockers.
 func listResolutions(blockers []mvcc.Blocker, findOutcome func(startTS protocol.Timestamp) mvcc.Outcome) (resolutions []*protocol.Resolution) {
-	var released transactionSet
+	var released mvcc.TransactionSet
 	for _, blocker := range blockers {
-		if released.contains(blocker.StartTS) {
+		if released.Contains(blocker.StartTS) {
 			continue
 		} else if outcome := findOutcome(blocker.StartTS); blocker.IsReleasedBy(outcome) {
-			released.add(blocker.Transaction)
+			released.Add(blocker.Transaction)
 			resolutions = append(resolutions, outcome.NewResolution(blocker.StartTS))
 		}
 	}
@@ -76,11 +70,11 @@ func listResolutions(blockers []mvcc.Blocker, findOutcome func(startTS protocol.
 }
 
 func listHolders(blockers []mvcc.Blocker) []mvcc.Transaction {
-	var holders transactionSet
+	var holders mvcc.TransactionSet
 	for _, blocker := range blockers {
-		holders.add(blocker.Transaction)
+		holders.Add(blocker.Transaction)
 	}
-	return holders.list
+	return holders.List
 }
 
 func findOlderBlocker(blockers []mvcc.Blocker, priority protocol.Timestamp) *mvcc.Blocker {
@@ -94,29 +88,29 @@ func findOlderBlocker(blockers []mvcc.Blocker, priority protocol.Timestamp) *mvc
 
 // lockWaiter is one request's wait for locks of a region.
 type lockWaiter struct {
-	store              *Store
+	manager            *Manager
 	regionID           protocol.RegionID
 	deadline, nextPoll time.Time
 }
 
-func (s *Store) newLockWaiter(regionID protocol.RegionID) *lockWaiter {
+func (m *Manager) newLockWaiter(regionID protocol.RegionID) *lockWaiter {
 	now := time.Now()
-	return &lockWaiter{store: s, regionID: regionID, deadline: now.Add(timeouts.MaxLockWait), nextPoll: now.Add(outcomePollInterval)}
+	return &lockWaiter{manager: m, regionID: regionID, deadline: now.Add(timeouts.MaxLockWait), nextPoll: now.Add(outcomePollInterval)}
 }
 
 // waitUntilUnblocked returns when the locks that block mutations at the call are gone, or when the wait or the store's
 // leadership has ended. It does not wait for later locks, because a hot row always has some.
 func (w *lockWaiter) waitUntilUnblocked(ctx context.Context, mutations mvcc.MutationList) {
-	var awaited transactionSet
-	for isWaiting := true; isWaiting && w.store.isLeader(w.regionID); {
-		blockers, released := w.store.rows.WatchBlockers(w.regionID, mutations)
-		if len(awaited.list) == 0 {
+	var awaited mvcc.TransactionSet
+	for isWaiting := true; isWaiting && w.manager.isLeader(w.regionID); {
+		blockers, released := w.manager.config.Rows.WatchBlockers(w.regionID, mutations)
+		if len(awaited.List) == 0 {
 			for _, blocker := range blockers {
-				awaited.add(blocker.Transaction)
+				awaited.Add(blocker.Transaction)
 			}
 		}
-		blockers = slices.DeleteFunc(blockers, func(blocker mvcc.Blocker) bool { return !awaited.contains(blocker.StartTS) })
-		if resolutions := w.store.listKnownResolutions(blockers); len(resolutions) > 0 {
+		blockers = slices.DeleteFunc(blockers, func(blocker mvcc.Blocker) bool { return !awaited.Contains(blocker.StartTS) })
+		if resolutions := w.manager.listKnownResolutions(blockers); len(resolutions) > 0 {
 			isWaiting = w.resolveLocks(ctx, blockers, resolutions)
 		} else {
 			isWaiting = len(blockers) > 0 && w.waitForRelease(ctx, blockers, released)
@@ -143,10 +137,8 @@ func (w *lockWaiter) removeDecided(ctx context.Context, blockers []mvcc.Blocker)
 	lookUpCtx, cancel := context.WithTimeout(ctx, outcomeTimeout)
 	defer cancel()
 	holders := listHolders(blockers)
-	outcomes, err := w.store.lookUpHolders(lookUpCtx, holders, 0, func() bool {
-		return slices.ContainsFunc(holders, func(holder mvcc.Transaction) bool { return w.store.rows.HasLocks(w.regionID, holder.StartTS) })
-	})
-	if errors.Is(err, errLocksResolved) {
+	outcomes, areResolved, err := w.manager.config.LookUpHolders(lookUpCtx, w.regionID, holders)
+	if areResolved {
 		return time.Now().Before(w.deadline)
 	}
 	w.pauseAfterFailure(err)
@@ -167,8 +159,8 @@ func (w *lockWaiter) resolveLocks(ctx context.Context, blockers []mvcc.Blocker, 
 	}
 	resolveCtx, cancel := context.WithTimeout(ctx, outcomeTimeout)
 	defer cancel()
-	if replica := w.store.host.GetReplica(w.regionID); replica != nil {
-		w.pauseAfterFailure(w.store.runOwnCommands(resolveCtx, newRegionCommand(replica.Region(), resolveCommand)))
+	if replica := w.manager.config.Host.GetReplica(w.regionID); replica != nil {
+		w.pauseAfterFailure(w.manager.config.RunCommand(resolveCtx, replica.Region(), resolveCommand))
 	}
 	return ctx.Err() == nil && time.Now().Before(w.deadline)
 }
@@ -176,7 +168,17 @@ func (w *lockWaiter) resolveLocks(ctx context.Context, blockers []mvcc.Blocker, 
 // pauseAfterFailure logs err, if it is not nil, and sleeps, because the caller may try again at once.
 func (w *lockWaiter) pauseAfterFailure(err error) {
 	if err != nil {
-		w.store.logger.Debug("cannot resolve the locks that block a prewrite", "region", w.regionID, "error", err)
+		w.manager.config.Logger.Debug("cannot resolve the locks that block a prewrite", "region", w.regionID, "error", err)
 		time.Sleep(time.Millisecond)
 	}
+}
+
+// WaitForKey returns when the commit locks that block mutations at the call are gone, or when the wait or the store's leadership has ended.
+func (m *Manager) WaitForKey(ctx context.Context, regionID protocol.RegionID, mutations mvcc.MutationList) {
+	m.newLockWaiter(regionID).waitUntilUnblocked(ctx, mutations)
+}
+
+// RemoveDecidedLocks resolves the locks of those blockers that have an outcome, and reports whether any lock is gone.
+func (m *Manager) RemoveDecidedLocks(ctx context.Context, regionID protocol.RegionID, blockers []mvcc.Blocker) bool {
+	return m.newLockWaiter(regionID).removeDecided(ctx, blockers)
 }
