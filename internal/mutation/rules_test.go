@@ -124,8 +124,8 @@ var mutations = []mutation{
 	},
 	{
 		"lock resolver rolls back without asking the primary", "store/lock_resolver.go",
-		"s.outcomes.Decide(decideCtx, transactions.list, currentTS)",
-		"slices.Repeat([]mvcc.Outcome{{Status: mvcc.StatusRolledBack}}, len(transactions.list)), decideCtx.Err()", "store",
+		"s.outcomes.Decide(decideCtx, transactions.List, currentTS)",
+		"slices.Repeat([]mvcc.Outcome{{Status: mvcc.StatusRolledBack}}, len(transactions.List)), decideCtx.Err()", "store",
 	},
 	{
 		"reader skips committed locks", "store/read.go",
