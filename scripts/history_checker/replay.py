@@ -452,10 +452,25 @@ class Replay:
                 if result[:1] == [record["error"]]:
                     return self.report.record_check("error_justified", True, record)
             writes |= transaction.writes
-        if record["error"] != "23505":
+        if self.fails_after_own_results(record, low_ts, high_ts):
+            self.report.record_check("error_justified", True, record)
+        elif record["error"] != "23505":
             self.report.record_check("error_justified", False, record)
         elif "evolving_tag" not in record["message"] and not self.list_uncertain_tables(low_ts, high_ts):
             self.unexplained_duplicates.append((record, writes))
+
+    def fails_after_own_results(self, record: Record, low_ts: int, high_ts: int) -> bool:
+        """Report whether the failed statement has its error in a later snapshot than the range writes before it, which have their recorded results."""
+        result_count = len(record["results"])
+        if not self.locks_rows(record) or result_count >= len(record["operations"]):
+            return False
+        statements = self.list_statements(record)[:result_count]
+        for timestamp in self.list_transaction_snapshots(record, max([low_ts, *filter(None, record["timestamps"])]), high_ts):
+            newest = Snapshot(self.database, timestamp)
+            if any(not execution.mismatches and execution.transaction.run_operation(record["operations"][result_count], newest)[1][:1] == [record["error"]]
+                   for execution in self.find_executions(record, statements, newest)):
+                return True
+        return False
 
     def check_duplicate_errors(self) -> None:
         """23505 without a duplicate in any one snapshot needs a concurrent commit before or after which a key that the transaction inserted exists."""
