@@ -29,8 +29,12 @@ import (
 	"tessel/internal/segment"
 )
 
-// maxShortRowCount is the length below which an ordered scan reads the row store.
-const maxShortRowCount = 1024
+const (
+	// maxShortRowCount is the length below which an ordered scan reads the row store.
+	maxShortRowCount = 1024
+	// readAheadDistance is the number of segments by which the reads of a disk precede the scan.
+	readAheadDistance = 16
+)
 
 // Options describes what a scan reads.
 type Options struct {
@@ -50,6 +54,12 @@ type Options struct {
 	RowCountHint int
 	// Segments, if not nil, serves the scan wherever it has a segment.
 	Segments *segment.Store
+	// LoadsOnDemand makes the scan read only those blocks from the files of segments that its filters leave. It can then
+	// fail with segment.ErrUnreadable after it has delivered rows. The caller discards those, and scans again without the option.
+	LoadsOnDemand bool
+	// IdentifyResult, if not nil, is that of the consumer's exec.Fragment. An unordered scan then caches its
+	// partial results for the layers of segments, and each scanner needs a Recorder.
+	IdentifyResult func() (shape, bindings []byte, isReusable bool)
 	// Partitions is nil unless Table is partitioned.
 	Partitions *PartitionOptions
 }
@@ -66,6 +76,8 @@ type Scan struct {
 	segments *segment.Table
 	// isShort is set if it could read segments, but expects the row store to be faster.
 	isShort bool
+	// identity is nil unless the scan may use cached results.
+	identity *resultIdentity
 	// partitions is nil for a plain table. Otherwise the scan only delegates to them; segmentedPart is one with segments, or nil.
 	partitions    map[keys.TableID]*partitionScan
 	segmentedPart *Scan
@@ -84,6 +96,9 @@ func New(options Options) *Scan {
 		return slices.Index(s.ordinals, ordinal)
 	})
 	s.options.IsOrdered = options.IsOrdered || options.IsReverse
+	if options.IdentifyResult != nil {
+		s.identity = new(resultIdentity)
+	}
 	// One seek in the row store costs less than decoding and ordering a block.
 	if options.Segments != nil && options.Table.ID >= keys.FirstUserTableID {
 		if s.isShort = s.options.IsOrdered && options.Filter == nil && options.RowCountHint > 0 && options.RowCountHint < maxShortRowCount; !s.isShort {
@@ -116,6 +131,8 @@ type Morsel struct {
 	segment *segment.Segment
 	// following has the segments of the next two morsels, or nil. It affects only speed.
 	following [2]*segment.Segment
+	// upcoming is the segment of the morsel readAheadDistance after this one, or nil. It affects only speed.
+	upcoming *segment.Segment
 }
 
 // LacksSegment reports whether morsel reads the row store although the scan could use segments.
@@ -155,6 +172,9 @@ func (s *Scan) AppendMorsels(morsels []Morsel, view *mvcc.View, patches []mvcc.P
 	s.segments.VisitSegments(view, func(span keys.Span, source *segment.Segment) {
 		for distance := range min(len(whole.following), len(morsels)) {
 			morsels[len(morsels)-1-distance].following[distance] = source
+		}
+		if len(morsels) >= readAheadDistance {
+			morsels[len(morsels)-readAheadDistance].upcoming = source
 		}
 		morsels = append(morsels, whole.selectPart(span, source))
 	})
