@@ -15,9 +15,13 @@ type Recovery struct {
 }
 
 // BeginRecovery must precede the request to the gateways. The caller must call FinishRecovery.
+// It takes spans from the running recoveries, whose reports may lack the locks that are granted after this one.
 func (t *Table) BeginRecovery(spans keys.SpanSet) *Recovery {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	for _, earlier := range t.recoveries {
+		earlier.spans = earlier.spans.Subtract(spans)
+	}
 	recovery := &Recovery{spans: spans}
 	t.recoveries = append(t.recoveries, recovery)
 	return recovery
@@ -37,6 +41,9 @@ func (t *Table) FinishRecovery(recovery *Recovery, reports []*protocol.RowLockRe
 			holder.awaitedKey, holder.sequence = report.GetAwaitedKey(), report.GetSequence()
 		}
 		for i := range min(len(report.GetKeys()), len(report.GetModes())) {
+			if !recovery.spans.ContainsKey(report.Keys[i]) {
+				continue
+			}
 			held := t.openLockLocked(report.Keys[i])
 			held.addGrant(holder, report.Modes[i], Request{Sequence: report.GetSequence()})
 			granted := held.grants[held.findGrant(holder)]

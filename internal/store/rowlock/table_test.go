@@ -176,6 +176,18 @@ func TestRecoveryKeepsTheWaitersAndShowsDeadlocks(t *testing.T) {
 	})
 }
 
+func TestSupersededRecoveryKeepsLaterGrants(t *testing.T) {
+	runOnTable(t, func(t *testing.T, table *Table) {
+		withoutLocks, withEarlierHolder := beginRecovery(table), beginRecovery(table)
+		table.FinishRecovery(beginRecovery(table), nil, true)
+		enqueue(table, 1, exclusive)
+		table.FinishRecovery(withoutLocks, nil, true)
+		require.Equal(t, []uint64{1}, listHolders(table))
+		table.FinishRecovery(withEarlierHolder, []*protocol.RowLockReport{newReport(2, exclusive, 1)}, true)
+		require.Equal(t, []uint64{1}, listHolders(table))
+	})
+}
+
 func TestOnlyACompleteRecoveryRemovesTheLocksOfUnreportedKeys(t *testing.T) {
 	runOnTable(t, func(t *testing.T, table *Table) {
 		enqueue(table, 1, exclusive)
