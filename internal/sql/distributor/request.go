@@ -70,18 +70,19 @@ func convertQueryError(failure *protocol.QueryError) error {
 // newRequest returns the request for the spans of group, except for deferred, which are left to further pages.
 func (g *gather) newRequest(group routing.SpanGroup, mayDecline bool) (request *protocol.FragmentRequest, deferred []keys.Span) {
 	request = &protocol.FragmentRequest{
-		ReadTs:           uint64(g.Transaction.ReadTS()),
-		ReplicaRead:      g.Transaction.ReplicaRead,
-		StagingIds:       g.Transaction.ListStagingIDs(),
-		Fragment:         g.request.Fragment,
-		MemoryLimit:      g.MemoryLimit,
-		BypassesSegments: g.BypassesSegments,
-		ExchangeId:       g.exchangeID,
-		MinRetainedSize:  g.minRetainedSize,
-		IsUnrepeatable:   g.isUnrepeatable,
-		MayDecline:       mayDecline,
-		PageSize:         pageSize,
-		HasLargeOutput:   g.hasLargeOutput.Load(),
+		ReadTs:              uint64(g.Transaction.ReadTS()),
+		ReplicaRead:         g.Transaction.ReplicaRead,
+		StagingIds:          g.Transaction.ListStagingIDs(),
+		Fragment:            g.request.Fragment,
+		MemoryLimit:         g.MemoryLimit,
+		BypassesSegments:    g.BypassesSegments,
+		BypassesResultCache: g.BypassesResultCache,
+		ExchangeId:          g.exchangeID,
+		MinRetainedSize:     g.minRetainedSize,
+		IsUnrepeatable:      g.isUnrepeatable,
+		MayDecline:          mayDecline,
+		PageSize:            pageSize,
+		HasLargeOutput:      g.hasLargeOutput.Load(),
 	}
 	if g.exchangeID != 0 && g.minRetainedSize <= pageSize {
 		request.PageSize = retainedPageSize
