@@ -8,6 +8,7 @@ import (
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
 	"tessel/internal/replication"
+	"tessel/internal/store/rowlock"
 	"tessel/internal/timeouts"
 )
 
@@ -115,16 +116,17 @@ func (m *Manager) recoverNewLeaderships(requested *replication.Replica) {
 	}
 	if m.leaderships = current; len(request.Regions) > 0 {
 		request.StoreId = uint64(m.config.NodeID)
+		recovery := m.RowLocks.BeginRecovery(request.GetSpans()) // The mutex orders it after the recoveries that it supersedes.
 		go func() { // It ends with ctx.
 			defer close(isRecovered)
-			m.recoverLocks(request, requested.Region())
+			m.recoverLocks(recovery, request, requested.Region())
 		}()
 	}
 }
 
 // recoverLocks gives up on the gateways that do not answer. Their locks are then lost, which the commits detect.
 // The other stores of region serve as relays to meta.
-func (m *Manager) recoverLocks(request *protocol.RowLockRecovery, region *protocol.RegionDescriptor) {
+func (m *Manager) recoverLocks(recovery *rowlock.Recovery, request *protocol.RowLockRecovery, region *protocol.RegionDescriptor) {
 	var relayAddresses []string
 	for _, replica := range region.GetReplicas() {
 		if address, isKnown := m.config.Meta.ResolveStore(replica.Node()); isKnown && replica.Node() != m.config.NodeID {
@@ -133,7 +135,6 @@ func (m *Manager) recoverLocks(request *protocol.RowLockRecovery, region *protoc
 	}
 	ctx, cancel := context.WithTimeout(m.ctx, timeouts.RowLockRecoveryTimeout)
 	defer cancel()
-	recovery := m.RowLocks.BeginRecovery(request.GetSpans())
 	var reports []*protocol.RowLockReport
 	for isComplete := true; ; {
 		response, err := m.config.Meta.CallGatewaysFromStore(ctx, &protocol.GatewayCall{RowLockRecovery: request}, relayAddresses)
