@@ -64,3 +64,40 @@ The third was slow without much stolen time, but so was release 0.1.0 beside it.
 The idle runs of 25,696/s and 19,374/s had all changes above; the second set `GOMAXPROCS=12` by hand, and the first had no limit on the gateway.
 
 A lone client's transfer, statement by statement, took 7.1, 17.2 and 10.4 ms against 6.9, 11.5 and 9.0 ms of release 0.1.0 in the runs before each. It is still slower.
+
+## A full batch does not wait for the tick
+
+This section and the next are of 0.3.0. Serial inserts and pipelined payments had fallen behind with an idle machine, so the rate was the clients over the latency, and most of that was the wait for a tick.
+Each figure is the range of three runs of 4 s, with 512 clients, one gateway and six stores on 32 idle cores. All variants of a run shared one cluster.
+
+| Variant | Serial inserts/s | Pipelined payments/s | Stores' CPU for a payment, µs |
+| --- | --- | --- | --- |
+| `4dbd9b3` | | 24,400 to 28,200 | 151 to 241 |
+| A tick of 5.5 ms | 32,700 to 33,500 | 21,700 to 22,300 | 174 to 191 |
+| A tick of 2 ms | 44,700 to 52,000 | 27,000 to 27,800 | 189 to 231 |
+| A batch also starts at 128 members | 50,600 to 51,200 | 28,900 to 30,700 | 162 to 178 |
+| The same at 64 | 57,100 to 57,800 | 30,100 to 30,700 | 182 to 206 |
+
+A shorter tick costs CPU at every rate. A large batch is worth its packets at any time, so it starts at 20 members for each store of the previous one, and at least 64.
+
+## What a row lock's barrier and timestamp cost
+
+The same runs, statement by statement. The variants are unsafe, and only bound the gain.
+
+| Variant | Payments/s | Gateway, µs | Stores, µs |
+| --- | --- | --- | --- |
+| `4dbd9b3` | 13,800 to 18,100 | 590 to 784 | 342 to 414 |
+| 0.3.0 before the change above | 12,500 to 13,800 | 716 to 760 | 450 to 522 |
+| No barrier for a lock | 14,000 to 15,000 | 694 to 705 | 363 to 402 |
+| No timestamp for later writes by key | 13,900 to 14,800 | 668 to 703 | 431 to 476 |
+| Neither | 15,200 to 16,800 | 633 to 662 | 348 to 403 |
+| One call in flight to each store, not four | 12,200 to 12,800 | 759 to 779 | 445 to 519 |
+
+So each costs about 9%, and neither was removed. Without the timestamp, a statement would miss an acknowledged `REVOKE` or schema change. Without the barrier, a gateway that has missed a
+[recovery](row-locks.md#locks-that-outlast-their-leader) could read from a deposed leader. Untried: meta could return, with each timestamp, the time of the last recovery that any gateway has missed,
+and a lock would pass the barrier only at that time, which is nearly always cached. That requires that no leader ever gives up on meta.
+
+## Packets of a hot store
+
+Lock requests and point reads pass through a store's owner, so they add no peers, but each is a call of its own. In the fleet's network model, 384 clients of one region gave its busiest store 14,000 packets a second.
+With at most one write a millisecond on an owner's busy connection, it got 7,300 to 9,400 in eight runs, and about as many from 96 clients. That is not in the product: its latency on real machines was not measured.

@@ -30,7 +30,7 @@ Single-row inserts a second from 512 clients on two gateways and six stores, on 
 | With the pool only (`ae8f456`) | 50,900 to 53,600 | 44,700 to 52,100 | 58,100 to 60,300 |
 | With commit batches too (`3cf6763`) | 38,300 to 41,100 | 41,000 to 45,000 | 45,300 to 46,100 |
 
-The pool keeps 84 to 89% of a hidden key's rate in the same run. The larger loss came with the later changes, and affects hidden keys too; its cause is not traced. Three million values in one statement took 1.8 to 3.0 s, against 2.7 to 5.6 s, on a busy machine.
+The pool keeps 84 to 89% of a hidden key's rate in the same run. The larger loss came with the later changes, and affects hidden keys too. Its cause was the batches' tick: 512 clients in a closed loop took two or three ticks of 5.5 ms for each insert. A [full batch](payment-speed.md#a-full-batch-does-not-wait-for-the-tick) now starts at once. Three million values in one statement took 1.8 to 3.0 s, against 2.7 to 5.6 s, on a busy machine.
 
 ## Wrong guesses
 
