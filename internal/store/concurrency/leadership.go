@@ -117,7 +117,7 @@ func (m *Manager) recoverNewLeaderships(requested *replication.Replica) {
 	if m.leaderships = current; len(request.Regions) > 0 {
 		request.StoreId = uint64(m.config.NodeID)
 		recovery := m.RowLocks.BeginRecovery(request.GetSpans()) // The mutex orders it after the recoveries that it supersedes.
-		go func() { // It ends with ctx.
+		go func() {                                              // It ends with ctx.
 			defer close(isRecovered)
 			m.recoverLocks(recovery, request, requested.Region())
 		}()
