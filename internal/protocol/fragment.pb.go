@@ -48,6 +48,8 @@ type FragmentRequest struct {
 	Assignments []*Assignment `protobuf:"bytes,21,rep,name=assignments,proto3" json:"assignments,omitempty"`
 	// An earlier response has reported has_large_output.
 	HasLargeOutput bool `protobuf:"varint,22,opt,name=has_large_output,json=hasLargeOutput,proto3" json:"has_large_output,omitempty"`
+	// The request replaces one to a store that is late, which is probably the leader.
+	IsHedge bool `protobuf:"varint,25,opt,name=is_hedge,json=isHedge,proto3" json:"is_hedge,omitempty"`
 	// The reader's own stagings, ascending. Each ID is followed by a timestamp that was issued after its rows were written.
 	StagingIds    []uint64 `protobuf:"varint,40,rep,packed,name=staging_ids,json=stagingIds,proto3" json:"staging_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -178,6 +180,13 @@ func (x *FragmentRequest) GetAssignments() []*Assignment {
 func (x *FragmentRequest) GetHasLargeOutput() bool {
 	if x != nil {
 		return x.HasLargeOutput
+	}
+	return false
+}
+
+func (x *FragmentRequest) GetIsHedge() bool {
+	if x != nil {
+		return x.IsHedge
 	}
 	return false
 }
@@ -783,7 +792,7 @@ var File_fragment_proto protoreflect.FileDescriptor
 
 const file_fragment_proto_rawDesc = "" +
 	"\n" +
-	"\x0efragment.proto\x12\x06tessel\x1a\fcommon.proto\x1a\vstore.proto\"\xcb\x04\n" +
+	"\x0efragment.proto\x12\x06tessel\x1a\fcommon.proto\x1a\vstore.proto\"\xe6\x04\n" +
 	"\x0fFragmentRequest\x12\x17\n" +
 	"\aread_ts\x18\x01 \x01(\x04R\x06readTs\x126\n" +
 	"\freplica_read\x18\x02 \x01(\x0e2\x13.tessel.ReplicaReadR\vreplicaRead\x12\x14\n" +
@@ -800,7 +809,8 @@ const file_fragment_proto_rawDesc = "" +
 	"mayDecline\x12\x1b\n" +
 	"\tpage_size\x18\x14 \x01(\x03R\bpageSize\x124\n" +
 	"\vassignments\x18\x15 \x03(\v2\x12.tessel.AssignmentR\vassignments\x12(\n" +
-	"\x10has_large_output\x18\x16 \x01(\bR\x0ehasLargeOutput\x12\x1f\n" +
+	"\x10has_large_output\x18\x16 \x01(\bR\x0ehasLargeOutput\x12\x19\n" +
+	"\bis_hedge\x18\x19 \x01(\bR\aisHedge\x12\x1f\n" +
 	"\vstaging_ids\x18( \x03(\x04R\n" +
 	"stagingIdsJ\x04\b\x18\x10\x19\"=\n" +
 	"\n" +

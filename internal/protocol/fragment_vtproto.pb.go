@@ -35,6 +35,7 @@ func (m *FragmentRequest) CloneVT() *FragmentRequest {
 	r.MayDecline = m.MayDecline
 	r.PageSize = m.PageSize
 	r.HasLargeOutput = m.HasLargeOutput
+	r.IsHedge = m.IsHedge
 	if rhs := m.Spans; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -327,6 +328,18 @@ func (m *FragmentRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc2
+	}
+	if m.IsHedge {
+		i--
+		if m.IsHedge {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.IsUnrepeatable {
 		i--
@@ -1041,6 +1054,9 @@ func (m *FragmentRequest) SizeVT() (n int) {
 	if m.IsUnrepeatable {
 		n += 3
 	}
+	if m.IsHedge {
+		n += 3
+	}
 	if len(m.StagingIds) > 0 {
 		l = 0
 		for _, e := range m.StagingIds {
@@ -1622,6 +1638,26 @@ func (m *FragmentRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsUnrepeatable = bool(v != 0)
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsHedge", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsHedge = bool(v != 0)
 		case 40:
 			if wireType == 0 {
 				var v uint64

@@ -72,6 +72,8 @@ type BarrierOptions struct {
 	// IsDataOnly waives the guarantee about Command.MinCommitTimestamp, so that any quorum suffices, with or without the
 	// leader. IgnoreSafeTimestamp overrides it.
 	IsDataOnly bool
+	// AsksAllMembers skips the wait for the first choice among the members, which is usually the leader.
+	AsksAllMembers bool
 	// IsLeaderStalled means that the caller has found the leader silent, and asks all followers. If it is silent to them too, they replace it.
 	IsLeaderStalled bool
 }
@@ -101,6 +103,9 @@ func (h *Host) runBarrierRounds(ctx context.Context, readTS protocol.Timestamp, 
 	for retryDelay := time.Millisecond; len(pending) > 0; retryDelay = min(2*retryDelay, maxRetryDelay) {
 		asksOneMember := retryDelay == time.Millisecond && len(pending) >= minSingleProbeCount
 		round, waits := startBarrierRound(readTS, pending, kind, asksOneMember)
+		if options.AsksAllMembers {
+			round.sendBackupProbes(waits, false)
+		}
 		isExpired := func() bool {
 			hasPassed = hasPassed || hasPassedWait(waits)
 			elapsed := time.Since(start)

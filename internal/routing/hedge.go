@@ -57,6 +57,7 @@ func (h Hedger[Result]) requestAlternative(ctx context.Context, group SpanGroup)
 	requests, ctx := errgroup.WithContext(ctx)
 	for i, other := range groups {
 		requests.Go(func() (err error) {
+			other.IsHedge = true
 			results[i], err = h.Request(ctx, other)
 			return err
 		})

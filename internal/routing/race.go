@@ -10,7 +10,7 @@ import (
 	"tessel/internal/timeutil"
 )
 
-// Race runs a read that depends on one node, and an alternative if that node stalls. The first result counts.
+// Race runs a read that depends on one node, and an alternative if that node stalls or has just done so. The first result counts.
 type Race[Result any] struct {
 	Node *Store
 	// IsDirect is set if Request uses CallDirectly.
@@ -26,7 +26,8 @@ type Race[Result any] struct {
 func (r Race[Result]) Run(ctx context.Context) (result Result, isAlternative bool, err error) {
 	ctx, endRace := context.WithCancel(ctx)
 	startTime, delay, done := time.Now(), stallProbeDelay, make(chan struct{})
-	if r.Node.IsStalled() {
+	isRecovering := r.Node.isRecovering()
+	if isRecovering || r.Node.IsStalled() {
 		delay = 0
 	}
 	var forwarder *Store
@@ -35,7 +36,7 @@ func (r Race[Result]) Run(ctx context.Context) (result Result, isAlternative boo
 	}
 	timer := time.AfterFunc(delay, func() {
 		defer close(done)
-		if r.waitForTrigger(ctx, forwarder, startTime) {
+		if isRecovering || r.waitForTrigger(ctx, forwarder, startTime) {
 			if result, isAlternative = r.Alternative(ctx); isAlternative {
 				endRace()
 			}

@@ -29,6 +29,8 @@ type SpanGroup struct {
 	Batches []SpanBatch
 	// Round is shared by the groups that were dispatched together.
 	Round *Round
+	// IsHedge is set if the group replaces one whose node is late.
+	IsHedge bool
 }
 
 // IsDelegated reports whether Store is a coordinator.

@@ -19,6 +19,8 @@ const (
 	// A node is stalled while its ping has taken longer than stallMargin plus stallLatencyFactor times the router's usual ping.
 	stallMargin        = 6 * time.Millisecond
 	stallLatencyFactor = 3
+	// maxRecoveryTime bounds the time after a stall in which a node is assumed to work off its backlog.
+	maxRecoveryTime = 100 * time.Millisecond
 	// pingSampleCount is the number of pings over which that latency is smoothed.
 	pingSampleCount = 32
 )
@@ -53,6 +55,12 @@ func (d *stallDetector) recordPing(latency time.Duration) {
 func (s *Store) IsStalled() bool {
 	probe := s.stallProbe.Load()
 	return probe != nil && !time.Now().Before(probe.deadline)
+}
+
+// isRecovering is true for half the duration of a stall after its end. The node then answers pings, but reads wait behind its queued writes.
+func (s *Store) isRecovering() bool {
+	endTime := s.recoveryEndTime.Load()
+	return endTime != nil && time.Now().Before(*endTime)
 }
 
 // waitUntilStalled pings the node for a request that began at startTime through forwarder, which may be nil. It returns once one
@@ -95,7 +103,10 @@ func (s *Store) startStallProbe(forwarder *Store) *stallProbe {
 		ctx, cancel := context.WithTimeout(s.router.ctx, timeouts.StoreFailureDetectionTime)
 		defer cancel()
 		if probe.isAnswered = s.callPing(ctx, forwarder); probe.isAnswered {
-			s.router.stalls.recordPing(time.Since(probe.startTime))
+			latency := time.Since(probe.startTime)
+			if s.router.stalls.recordPing(latency); time.Now().After(probe.deadline) {
+				s.recoveryEndTime.Store(new(time.Now().Add(min(latency/2, maxRecoveryTime))))
+			}
 		}
 		s.stallProbe.Store(nil)
 		close(probe.done)

@@ -61,6 +61,8 @@ type Store struct {
 	relayScope atomic.Pointer[callScope]
 	// stallProbe is nil unless such a ping is in flight.
 	stallProbe atomic.Pointer[stallProbe]
+	// recoveryEndTime is nil until the node has stalled.
+	recoveryEndTime atomic.Pointer[time.Time]
 	// avoidance is nil until the store has been slow.
 	avoidance atomic.Pointer[avoidance]
 	// deliveryMutex guards deliveries, the latest window, and the retries of all windows.

@@ -27,6 +27,8 @@ type ReadRequest struct {
 	Spans []keys.Span
 	// ReplicaRead, if it is REPLICA_READ_LEADER, rejects the regions that this store does not lead.
 	ReplicaRead protocol.ReplicaRead
+	// IsHedge means that the leaders are probably late.
+	IsHedge bool
 	// IncludesDisputed lets the read see the regions whose replicas differ.
 	IncludesDisputed bool
 	// StagingIDs is as in protocol.RowsRequest. The views have the rows of these stagings.
@@ -96,7 +98,7 @@ func (r *ReadResult) ListResolutions() (resolutions []*protocol.Resolution) {
 // Read returns consistent views of the requested spans, which the caller must close. It fails with a
 // *txn.SnapshotTooOldError, or if the primary region of a lock is unavailable.
 func (s *Store) Read(ctx context.Context, request ReadRequest) (*ReadResult, error) {
-	for options := (replication.BarrierOptions{IsDataOnly: true}); ; options.IgnoreSafeTimestamp = true {
+	for options := (replication.BarrierOptions{IsDataOnly: true, AsksAllMembers: request.IsHedge}); ; options.IgnoreSafeTimestamp = true {
 		result, err := s.takeViews(ctx, request, options)
 		if err != nil {
 			return nil, err

@@ -79,6 +79,7 @@ func (g *gather) newRequest(group routing.SpanGroup, mayDecline bool) (request *
 		ExchangeId:       g.exchangeID,
 		MinRetainedSize:  g.minRetainedSize,
 		IsUnrepeatable:   g.isUnrepeatable,
+		IsHedge:          group.IsHedge,
 		MayDecline:       mayDecline,
 		PageSize:         pageSize,
 		HasLargeOutput:   g.hasLargeOutput.Load(),

@@ -56,7 +56,7 @@ func (r assignmentReader) readAssignment(ctx context.Context, index int, round *
 	result.responses, result.isHedged, result.err = routing.Hedger[*protocol.FragmentResponse]{
 		Router: r.router, ReplicaRead: r.request.ReplicaRead, GetLastBusyTime: r.relay.GetLastBusyTime, IsDirect: true,
 		Request: func(ctx context.Context, group routing.SpanGroup) (*protocol.FragmentResponse, error) {
-			return r.requestPage(ctx, group.Batches[0], group.Store == child)
+			return r.requestPage(ctx, group.Batches[0], group.Store == child, group.IsHedge)
 		},
 		IsRefusal: func(response *protocol.FragmentResponse) bool {
 			return response.Error != nil ||
@@ -84,7 +84,7 @@ func (r assignmentReader) followRejection(ctx context.Context, source *routing.S
 	defer cancel()
 	var calls sync.WaitGroup
 	for i, batch := range batches {
-		calls.Go(func() { responses[i], _ = r.requestPage(ctx, batch, batch.Store == source) })
+		calls.Go(func() { responses[i], _ = r.requestPage(ctx, batch, batch.Store == source, false) })
 	}
 	calls.Wait()
 	for i, batch := range batches {
@@ -97,7 +97,7 @@ func (r assignmentReader) followRejection(ctx context.Context, source *routing.S
 }
 
 // requestPage returns nil and an error if the store does not answer, or if its disk has failed.
-func (r assignmentReader) requestPage(ctx context.Context, batch routing.SpanBatch, isAssigned bool) (*protocol.FragmentResponse, error) {
+func (r assignmentReader) requestPage(ctx context.Context, batch routing.SpanBatch, isAssigned, isHedge bool) (*protocol.FragmentResponse, error) {
 	request, call := r.request, routing.Call[protocol.FragmentRequest, protocol.FragmentResponse]
 	if isAssigned {
 		call = routing.CallDirectly[protocol.FragmentRequest, protocol.FragmentResponse]
@@ -105,7 +105,7 @@ func (r assignmentReader) requestPage(ctx context.Context, batch routing.SpanBat
 	response, err := call(ctx, batch.Store, protocol.StoreRunFragment, &protocol.FragmentRequest{
 		ReadTs: request.ReadTs, ReplicaRead: request.ReplicaRead, Spans: keys.PackSpans(batch.Spans), Fragment: request.Fragment,
 		MemoryLimit: request.MemoryLimit, BypassesSegments: request.BypassesSegments, MayDecline: request.MayDecline,
-		PageSize: getChildPageSize(request), HasLargeOutput: request.HasLargeOutput, StagingIds: request.StagingIds,
+		PageSize: getChildPageSize(request), HasLargeOutput: request.HasLargeOutput, StagingIds: request.StagingIds, IsHedge: isHedge,
 	})
 	if err != nil {
 		return nil, err

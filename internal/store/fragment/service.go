@@ -226,7 +226,7 @@ func (s *Service) finishPage(request *protocol.FragmentRequest, fragment *exec.F
 // returns the views that the morsels cover. The caller closes the result, which is nil after an error.
 func (s *Service) loadMorsels(ctx context.Context, request *protocol.FragmentRequest, e *execution) (*store.ReadResult, []store.ReadView, error) {
 	result, err := s.store.Read(ctx, store.ReadRequest{
-		ReadTS: protocol.Timestamp(request.ReadTs), Spans: e.spans, ReplicaRead: request.ReplicaRead, StagingIDs: request.StagingIds,
+		ReadTS: protocol.Timestamp(request.ReadTs), Spans: e.spans, ReplicaRead: request.ReplicaRead, StagingIDs: request.StagingIds, IsHedge: request.IsHedge,
 	})
 	if err != nil {
 		return nil, nil, err
