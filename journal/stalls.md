@@ -66,7 +66,17 @@ A frozen replica now serves rows if its left neighbor passes the barrier with th
 | `37112d7b` | 77, 33, 31 | 179, 172, 159 | 17, 9.5, 9.3 | 104, 96, 101 |
 | `715d9463` | 32, 34, 34 | 83, 77, 69 | 9.9, 8.7, 10 | 22, 20, 22 |
 
-That is 2.0 to 2.6 times the p99 without stalls, so the target of 2 is missed. Half of the slowest percent is sent to a gateway that is itself paused, and a run has only about 850 scans. The stores' CPU time did not change measurably.
+That is 2.0 to 2.6 times the p99 without stalls, against a target of 2. Half of the slowest percent is sent to a gateway that is itself paused, and a run has only about 850 scans. The stores' CPU time did not change measurably.
+
+The slow query log then showed scans that waited behind the backlog of a store that had just resumed, and answered pings. Reads are now hedged during that time too, and a hedge's barrier asks both members at once. The two were measured together:
+
+| | Scan | Scan with stalls | Ratio |
+| --- | --- | --- | --- |
+| `c2216db8` | 53, 31, 28 | 109, 86, 68 | 2.0, 2.8, 2.4 |
+| `a695cba9` | 37, 32, 27 | 57, 64, 65 | 1.6, 2.0, 2.4 |
+
+So the target is met only at the median, and barely. Most of the remaining slow scans waited 50 to 100 ms for outcomes, which was not traced further. One suspect: a gateway watches only the leader of its first
+decision in flight, although its batches may be in two outcome ranges.
 
 The steps were measured alone only on virtual time, with stalls of 150 ms; p50 and maximum in ms, one or more runs each:
 

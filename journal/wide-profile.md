@@ -206,3 +206,9 @@ H and I slow the next queries, and still leave twice the target, of which 14 KB 
 
 Fewer Raft entries for a transfer: in a region of its own, a resolution finds no prewrite to travel with. Or machines of their own for the stores.
 For memory: column data outside Go's heap, where it would not count four times towards the heap's goal.
+
+## With batches, at 10,000 transfers a second
+
+One run of 24 s at `80b8a799`, with 72,000 regions a table, committed 9,294 transfers a second with a scan p50 of 272 ms and a p99 of 2.8 s. The host took about two of the 32 cores.
+The machine was saturated, at 2.9 ms of CPU time for each transfer. Raft workers had 32% of the stores' time, query threads 16%, and barriers, views and morsels 8%. So the cost of a scan's regions is
+still not the limit, and it was left unchanged. Whether hedges add to such an overload was not measured.
