@@ -22,6 +22,7 @@ One file for each key decision, with its options, figures and failures. An entry
 ## Commits and locks
 
 - [Advisory locks](advisory-locks.md)
+- [Foreign keys that do not serialize on a parent row](foreign-keys.md)
 - [Batches whose members fail alone](batches.md)
 - [Two stalls of commits, and faults on the commit paths of large clusters](commit-stalls.md)
 - [Group commit, and what a transfer costs](group-commit.md)
@@ -46,6 +47,7 @@ One file for each key decision, with its options, figures and failures. An entry
 - [Row format](row-format.md)
 - [Scans after a store restart](scans-after-restart.md)
 - [The size of segments on disk](segment-file-size.md)
+- [Scans of a ledger that exceeds memory](scans-beyond-memory.md)
 - [The cost of keeping small and busy segments current](segment-maintenance.md)
 
 ## Replication and the control plane

@@ -260,6 +260,38 @@ var mutations = []mutation{
 		"t.firstSequence > endSequence", "t.firstSequence > endSequence && false", "scan",
 	},
 	{
+		"a new delta restores the deleted rows of its base", "segment/merge.go",
+		"plan.baseRows.Subtract(s.deleted)", "_ = s.deleted", "scan",
+	},
+	{
+		"a version does not override the row of a delta", "segment/key_finder.go",
+		"err == nil && s.delta.rowCount > 0", "err == nil && s.delta.rowCount < 0", "scan",
+	},
+	{
+		"a restart forgets the deleted rows of a base", "segment/description.go",
+		"s.deleted = addRow(s.deleted, row, kernel.CountGroups(s.base.rowCount))", "_ = kernel.CountGroups(row)", "scan",
+	},
+	{
+		"a cached result ignores the overlay", "segment/result_cache.go",
+		"if word != 0 {", "if word != 0 && false {", "scan",
+	},
+	{
+		"a cached result ignores the deleted rows", "segment/result_cache.go",
+		"l.endRow, deletedCount}", "l.endRow, min(deletedCount, 0)}", "scan",
+	},
+	{
+		"a cached result ignores a bound that cuts its layer", "segment/filter.go",
+		"!isComparable || b.hasNulls || !holds", "!isComparable || b.hasNulls || !holds && false", "scan",
+	},
+	{
+		"a cached result ignores the parameters", "expr/bindings.go",
+		"reduced.Parameters = parameters", "_ = parameters", "integration/queries ResultCache",
+	},
+	{
+		"a filter hides a damaged block", "scan/segments.go",
+		"cmp.Or(s.blocks.reader.Err(), err)", "cmp.Or(err)", "scan",
+	},
+	{
 		"a table lock does not wait for the commits in flight", "sql/tablelock/holder.go",
 		"getDrainedTS := m.waitForCheckedCommits", "getDrainedTS := m.meta.GetTimestamp", "integration/ddl CheckedCommit",
 	},
