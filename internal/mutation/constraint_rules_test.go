@@ -15,7 +15,7 @@ var constraintMutations = []mutation{
 		"append(b.newParentIDs, parent.ID)", "append(b.newParentIDs)", "integration/isolation ForeignKey",
 	},
 	{
-		"a commit outlasts its advisory locks", "sql/session/commit.go",
-		"advisoryLocks.CheckCommit(ctx, oracleCommitTS); err != nil", "advisoryLocks.CheckCommit(ctx, oracleCommitTS); false", "integration/isolation Advisory",
+		"a commit outlasts its advisory locks", "sql/advisory/lease.go",
+		"endTS == 0 || oracleCommitTS.Add(timeouts.CommitCheckValidity) <= endTS", "endTS == 0 || true", "sql/advisory Commit",
 	},
 }
