@@ -54,6 +54,9 @@ func (l *leader) forceChange(ctx context.Context, request *protocol.ChangeRegion
 			return l.executeSteps(ctx, id, planMiddleSplit(end))
 		}
 	case protocol.RegionChangeKind_REGION_CHANGE_KIND_SPLIT_AT:
+		if len(request.TemplateRegionIds) > 0 {
+			return l.splitLike(ctx, request)
+		}
 		return l.splitAndSpread(ctx, request.SplitKeys, request.SkipsSplitSeeds)
 	case protocol.RegionChangeKind_REGION_CHANGE_KIND_SCATTER:
 		return l.scatter(ctx, request.Span.KeySpan())

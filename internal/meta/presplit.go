@@ -42,10 +42,8 @@ func (l *leader) pauseBalancing() (resume func()) {
 // the next, continues where the last one has ended. A move starts over with each leader, and so may never finish:
 // with skipsSplitSeeds, the seeds that are split off already are left to the balancer.
 func (l *leader) splitAndSpread(ctx context.Context, splitKeys []keys.Key, skipsSplitSeeds bool) error {
-	for _, key := range splitKeys {
-		if len(key) < keys.TablePrefixLength || !keys.FullSpan().ContainsKey(key) {
-			return fmt.Errorf("split key %s is not in a table", keys.Format(key))
-		}
+	if err := checkSplitKeys(splitKeys); err != nil {
+		return err
 	}
 	slices.SortFunc(splitKeys, bytes.Compare)
 	splitKeys = slices.CompactFunc(splitKeys, bytes.Equal)
@@ -64,6 +62,36 @@ func (l *leader) splitAndSpread(ctx context.Context, splitKeys []keys.Key, skips
 		l.logFailure("spread all new regions", job.spreadParts(ctx, splitKeys, branches))
 	}
 	return l.splitAt(ctx, splitKeys)
+}
+
+func checkSplitKeys(splitKeys []keys.Key) error {
+	for _, key := range splitKeys {
+		if len(key) < keys.TablePrefixLength || !keys.FullSpan().ContainsKey(key) {
+			return fmt.Errorf("split key %s is not in a table", keys.Format(key))
+		}
+	}
+	return nil
+}
+
+// splitLike is splitAndSpread with the placement of the template regions of request. What fails to move is left to the balancer.
+func (l *leader) splitLike(ctx context.Context, request *protocol.ChangeRegionsRequest) error {
+	splitKeys := request.SplitKeys
+	if err := checkSplitKeys(splitKeys); err != nil {
+		return err
+	} else if len(splitKeys) != len(request.TemplateRegionIds) || !slices.IsSortedFunc(splitKeys, bytes.Compare) {
+		return fmt.Errorf("%d template regions need as many ascending split keys, but there are %d", len(request.TemplateRegionIds), len(splitKeys))
+	}
+	var seeds []placement.Seed
+	l.state.inspect(func() { seeds = l.state.scheduler.PlanCopy(request.TemplateRegionIds) })
+	if len(seeds) > 0 {
+		job := spreadJob{leader: l, moveSlots: syncutil.NewSemaphore(l.getBulkConcurrency()), skippedSeeds: &routing.Table{}}
+		l.logFailure("place all new regions like their templates", job.spreadParts(ctx, splitKeys, [][]placement.Seed{seeds}))
+	}
+	if err := l.splitAt(ctx, splitKeys); err != nil {
+		return err
+	}
+	end := time.Now().Add(time.Duration(request.MergeHoldSeconds) * time.Second)
+	return l.extendMergeHolds(ctx, splitKeys, end, end)
 }
 
 // spreadJob moves seeds along a tree: a range moves to the stores of its first seed, and splits there into parts that
@@ -171,11 +199,16 @@ func (l *leader) splitAt(ctx context.Context, splitKeys []keys.Key) error {
 // holdMerges protects the regions that start at splitKeys and have no hold, because the response to their split was lost.
 func (l *leader) holdMerges(ctx context.Context, splitKeys []keys.Key) error {
 	now := time.Now()
+	return l.extendMergeHolds(ctx, splitKeys, now, now.Add(l.config.MergeHoldTime))
+}
+
+// extendMergeHolds gives the regions that start at splitKeys a hold until end, if theirs ends before minEnd.
+func (l *leader) extendMergeHolds(ctx context.Context, splitKeys []keys.Key, minEnd, end time.Time) error {
 	for page := range slices.Chunk(splitKeys, relay.RoutePageSize) {
-		update := &protocol.UpdateRegionsCommand{MergeHoldEnd: now.Add(l.config.MergeHoldTime).Unix()}
+		update := &protocol.UpdateRegionsCommand{MergeHoldEnd: end.Unix()}
 		l.state.inspect(func() {
 			for _, key := range page {
-				if region := l.state.table.Find(key); isRegionStart(region, key) && l.state.regions[region.ID].MergeHoldEnd < now.Unix() {
+				if region := l.state.table.Find(key); isRegionStart(region, key) && l.state.regions[region.ID].MergeHoldEnd < minEnd.Unix() {
 					update.Regions = append(update.Regions, l.state.regions[region.ID].Status)
 				}
 			}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
@@ -89,6 +90,14 @@ func (c *Client) SplitAt(ctx context.Context, splitKeys ...keys.Key) error {
 	lateRepeat := &protocol.ChangeRegionsRequest{Kind: request.Kind, SplitKeys: splitKeys, SkipsSplitSeeds: true}
 	options := retryOptions[protocol.ChangeRegionsRequest]{lateRepeat: lateRepeat, isLongRunning: true}
 	return convertFailure(callWithRetries(ctx, c, protocol.ChangeRegions, request, options))
+}
+
+// SplitLike is SplitAt for ascending keys. Each new region gets the placement of its element of templateIDs, and is not merged for holdTime.
+func (c *Client) SplitLike(ctx context.Context, splitKeys []keys.Key, templateIDs []uint64, holdTime time.Duration) error {
+	request := &protocol.ChangeRegionsRequest{
+		Kind: protocol.RegionChangeKind_REGION_CHANGE_KIND_SPLIT_AT, SplitKeys: splitKeys, TemplateRegionIds: templateIDs, MergeHoldSeconds: int64(holdTime.Seconds()),
+	}
+	return convertFailure(callWithRetries(ctx, c, protocol.ChangeRegions, request, retryOptions[protocol.ChangeRegionsRequest]{isLongRunning: true}))
 }
 
 // MergeRegion merges the region's right neighbor into it.

@@ -2482,8 +2482,12 @@ type ChangeRegionsRequest struct {
 	OriginalRegion *RegionDescriptor `protobuf:"bytes,8,opt,name=original_region,json=originalRegion,proto3" json:"original_region,omitempty"`
 	// For a SPLIT_AT that keeps being interrupted: regions that an earlier attempt has split off are not scattered again.
 	SkipsSplitSeeds bool `protobuf:"varint,9,opt,name=skips_split_seeds,json=skipsSplitSeeds,proto3" json:"skips_split_seeds,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// For a SPLIT_AT of ascending keys, if not empty: the region whose stores and leader the one at each key gets.
+	TemplateRegionIds []uint64 `protobuf:"varint,10,rep,packed,name=template_region_ids,json=templateRegionIds,proto3" json:"template_region_ids,omitempty"`
+	// With template_region_ids: how long the new regions are not merged automatically.
+	MergeHoldSeconds int64 `protobuf:"varint,11,opt,name=merge_hold_seconds,json=mergeHoldSeconds,proto3" json:"merge_hold_seconds,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ChangeRegionsRequest) Reset() {
@@ -2577,6 +2581,20 @@ func (x *ChangeRegionsRequest) GetSkipsSplitSeeds() bool {
 		return x.SkipsSplitSeeds
 	}
 	return false
+}
+
+func (x *ChangeRegionsRequest) GetTemplateRegionIds() []uint64 {
+	if x != nil {
+		return x.TemplateRegionIds
+	}
+	return nil
+}
+
+func (x *ChangeRegionsRequest) GetMergeHoldSeconds() int64 {
+	if x != nil {
+		return x.MergeHoldSeconds
+	}
+	return 0
 }
 
 type GetRegionRequest struct {
@@ -3699,7 +3717,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x16includes_lost_gateways\x18\x01 \x01(\bR\x14includesLostGateways\"\x85\x01\n" +
 	"\x18GetClusterStatusResponse\x12(\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x12.tessel.NodeStatusR\x05nodes\x12?\n" +
-	"\rchange_counts\x18\x02 \x01(\v2\x1a.tessel.RegionChangeCountsR\fchangeCounts\"\xdd\x02\n" +
+	"\rchange_counts\x18\x02 \x01(\v2\x1a.tessel.RegionChangeCountsR\fchangeCounts\"\xbb\x03\n" +
 	"\x14ChangeRegionsRequest\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.tessel.RegionChangeKindR\x04kind\x12\x1b\n" +
 	"\tregion_id\x18\x02 \x01(\x04R\bregionId\x12\x1b\n" +
@@ -3710,7 +3728,10 @@ const file_meta_proto_rawDesc = "" +
 	"\anode_id\x18\x06 \x01(\x04R\x06nodeId\x12\x14\n" +
 	"\x05epoch\x18\a \x01(\x04R\x05epoch\x12A\n" +
 	"\x0foriginal_region\x18\b \x01(\v2\x18.tessel.RegionDescriptorR\x0eoriginalRegion\x12*\n" +
-	"\x11skips_split_seeds\x18\t \x01(\bR\x0fskipsSplitSeeds\"/\n" +
+	"\x11skips_split_seeds\x18\t \x01(\bR\x0fskipsSplitSeeds\x12.\n" +
+	"\x13template_region_ids\x18\n" +
+	" \x03(\x04R\x11templateRegionIds\x12,\n" +
+	"\x12merge_hold_seconds\x18\v \x01(\x03R\x10mergeHoldSeconds\"/\n" +
 	"\x10GetRegionRequest\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\"0\n" +
 	"\x15ListStoreSpansRequest\x12\x17\n" +

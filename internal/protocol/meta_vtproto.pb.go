@@ -771,6 +771,7 @@ func (m *ChangeRegionsRequest) CloneVT() *ChangeRegionsRequest {
 	r.Epoch = m.Epoch
 	r.OriginalRegion = m.OriginalRegion.CloneVT()
 	r.SkipsSplitSeeds = m.SkipsSplitSeeds
+	r.MergeHoldSeconds = m.MergeHoldSeconds
 	if rhs := m.SplitKeys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -779,6 +780,11 @@ func (m *ChangeRegionsRequest) CloneVT() *ChangeRegionsRequest {
 			tmpContainer[k] = tmpBytes
 		}
 		r.SplitKeys = tmpContainer
+	}
+	if rhs := m.TemplateRegionIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.TemplateRegionIds = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -3153,6 +3159,31 @@ func (m *ChangeRegionsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MergeHoldSeconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MergeHoldSeconds))
+		i--
+		dAtA[i] = 0x58
+	}
+	if len(m.TemplateRegionIds) > 0 {
+		var pksize2 int
+		for _, num := range m.TemplateRegionIds {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.TemplateRegionIds {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x52
+	}
 	if m.SkipsSplitSeeds {
 		i--
 		if m.SkipsSplitSeeds {
@@ -4822,6 +4853,16 @@ func (m *ChangeRegionsRequest) SizeVT() (n int) {
 	}
 	if m.SkipsSplitSeeds {
 		n += 2
+	}
+	if len(m.TemplateRegionIds) > 0 {
+		l = 0
+		for _, e := range m.TemplateRegionIds {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.MergeHoldSeconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MergeHoldSeconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9878,6 +9919,101 @@ func (m *ChangeRegionsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SkipsSplitSeeds = bool(v != 0)
+		case 10:
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.TemplateRegionIds = append(m.TemplateRegionIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.TemplateRegionIds) == 0 {
+					m.TemplateRegionIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.TemplateRegionIds = append(m.TemplateRegionIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field TemplateRegionIds", wireType)
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MergeHoldSeconds", wireType)
+			}
+			m.MergeHoldSeconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MergeHoldSeconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -82,6 +82,24 @@ func (s *Scheduler) PlanSpread(table keys.TableID, regionCount int) (branches []
 	return branches
 }
 
+// PlanCopy returns seeds with one region for each of templateIDs, on the stores and with the leader of that one.
+// A template that is gone or is being moved counts as its neighbor. The result is empty if that applies to all.
+func (s *Scheduler) PlanCopy(templateIDs []uint64) (seeds []Seed) {
+	regionCount := 0
+	for _, id := range templateIDs {
+		regionCount++
+		if template := s.regions[protocol.RegionID(id)]; template != nil && template.leader != nil && len(template.stores) == ReplicaCount {
+			if last := len(seeds) - 1; last < 0 || seeds[last].leader != template.leader || !slices.Equal(seeds[last].stores, template.stores) {
+				seeds = append(seeds, Seed{stores: slices.Clone(template.stores), leader: template.leader})
+			}
+		}
+		if last := len(seeds) - 1; last >= 0 {
+			seeds[last].RegionCount, regionCount = seeds[last].RegionCount+regionCount, 0
+		}
+	}
+	return seeds
+}
+
 // planCopysetSeeds returns seeds whose replicas and leaders are even within the copyset.
 func planCopysetSeeds(members *copyset, table keys.TableID, seedsPerStore int) []Seed {
 	receivers := slices.DeleteFunc(slices.Clone(members.stores), func(store *store) bool { return !store.acceptsReplicas() })

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"tessel/internal/keys"
@@ -22,7 +23,7 @@ const (
 	maintenanceTimeout, maintenanceRetryDelay = 5 * time.Minute, 10 * time.Second
 )
 
-// PartitionMaintainer carries out the partition policies. Every gateway runs one. Each change is derived from the catalog of its own
+// PartitionMaintainer carries out the partition policies, and prepares the regions of new partitions. Every gateway runs one. Each change is derived from the catalog of its own
 // transaction, and all changes of the catalog conflict, so it happens once.
 type PartitionMaintainer struct {
 	Builder *Builder
@@ -46,6 +47,9 @@ type policyChange struct {
 
 // Run returns when ctx ends.
 func (m *PartitionMaintainer) Run(ctx context.Context) {
+	var background sync.WaitGroup
+	defer background.Wait()
+	background.Go(func() { m.prepareSuccessors(ctx) })
 	for timeutil.Sleep(ctx, maintenanceInterval/2+rand.N(maintenanceInterval)) {
 		snapshot, err := m.Builder.Catalog.GetCurrentSnapshot(ctx)
 		if err != nil {
@@ -53,7 +57,7 @@ func (m *PartitionMaintainer) Run(ctx context.Context) {
 		}
 		previous := m.retryTimes
 		m.retryTimes = map[policyChange]time.Time{}
-		for _, change := range listDueChanges(snapshot, types.TimestampFromTime(m.Builder.Meta.ConvertLocalTime(time.Now()))) {
+		for _, change := range listDueChanges(snapshot, m.getTime()) {
 			if time.Now().Before(previous[change]) {
 				m.retryTimes[change] = previous[change]
 			} else if err := m.runChange(ctx, change); err != nil && ctx.Err() == nil && !m.IsConflict(err) {
@@ -62,6 +66,11 @@ func (m *PartitionMaintainer) Run(ctx context.Context) {
 			}
 		}
 	}
+}
+
+// getTime estimates the database's clock, as a timestamptz.
+func (m *PartitionMaintainer) getTime() int64 {
+	return types.TimestampFromTime(m.Builder.Meta.ConvertLocalTime(time.Now()))
 }
 
 // listDueChanges puts the creations first, because writers need them.

@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"tessel/internal/backup"
-	"tessel/internal/keys"
 	"tessel/internal/metaclient"
 	"tessel/internal/protocol"
 	"tessel/internal/sql/catalog"
@@ -91,5 +90,10 @@ func scatterTable(state State, arguments []types.Datum) error {
 	if err != nil {
 		return err
 	}
-	return state.Cluster().Meta.Scatter(state.Context(), keys.TableSpan(relation.Table.ID))
+	for _, span := range listRowSpans(state, relation) {
+		if err := state.Cluster().Meta.Scatter(state.Context(), span); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tessel/internal/keys"
+	"tessel/internal/sql/catalog"
 	"tessel/internal/sqlerror"
 	"tessel/internal/transport"
 	"tessel/internal/txn"
@@ -62,7 +63,7 @@ func splitAtKeys(state State, arguments []types.Datum) error {
 			return &txn.TooLargeError{Subject: "list of keys", SizeBytes: totalBytes, LimitBytes: transport.MaxMessageSize / 4}
 		}
 	}
-	return state.Cluster().Meta.SplitAt(state.Context(), splitKeys...)
+	return splitTable(state, relation, splitKeys)
 }
 
 // presplitTable cuts the range [low, high) of the first primary key column into regions of equal
@@ -98,7 +99,35 @@ func presplitTable(state State, arguments []types.Datum) error {
 		offset, _ := bits.Div64(high, low, uint64(regionCount))
 		splitKeys[i] = relation.Codec().AppendKeyPrefix(nil, []types.Datum{toDatum(bounds[0] + offset)})
 	}
-	return state.Cluster().Meta.SplitAt(state.Context(), splitKeys...)
+	return splitTable(state, relation, splitKeys)
+}
+
+// splitTable starts a region at each of splitKeys, which are those of relation, in each of its row spans.
+func splitTable(state State, relation *catalog.Relation, splitKeys []keys.Key) error {
+	spans := listRowSpans(state, relation)
+	if len(spans)*len(splitKeys) > maxPresplitRegionCount {
+		return sqlerror.New(sqlerror.InvalidParameterValue, "%d keys in each of %d partitions exceed %d regions", len(splitKeys), len(spans), maxPresplitRegionCount)
+	}
+	for _, span := range spans {
+		ownKeys := make([]keys.Key, len(splitKeys))
+		for i, key := range splitKeys {
+			ownKeys[i] = slices.Concat(span.Start, key[keys.TablePrefixLength:])
+		}
+		if err := state.Cluster().Meta.SplitAt(state.Context(), ownKeys...); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listRowSpans returns the span of the table relation, or that of each of its partitions.
+func listRowSpans(state State, relation *catalog.Relation) (spans []keys.Span) {
+	for _, table := range state.Snapshot().AddPartitions([]*catalog.Relation{relation}) {
+		if !table.IsPartitioned() {
+			spans = append(spans, keys.TableSpan(table.Table.ID))
+		}
+	}
+	return spans
 }
 
 // findKeyScale returns an order-preserving map from the values of a type to integers, and its inverse.
