@@ -1,14 +1,14 @@
 package mutation
 
-// writeMutations break the rules of batches, owners, outcome hints, row locks and guards.
+// writeMutations break the rules of batches, owners, decisions, row locks and guards.
 var writeMutations = []mutation{
 	{
 		"an unwritten increment is added to a checked version that includes it", "mvcc/machine.go",
 		"m.hasUncachedIncrement && command", "false && command", "mvcc",
 	},
 	{
-		"a lock of an excluded member takes effect", "mvcc/member.go",
-		" && !members.Contains(m.Member), nil", ", nil", "mvcc Member",
+		"a lock of an excluded member takes effect", "mvcc/decision.go",
+		"if o.Excluded.Contains(member) {", "if false {", "mvcc Member",
 	},
 	{
 		"a guard is not checked", "mvcc/increment.go",
@@ -23,16 +23,44 @@ var writeMutations = []mutation{
 		"if !locked.Contains(member) {", "if locked == \"\" {", "mvcc",
 	},
 	{
-		"a combined increment includes excluded members", "mvcc/member.go",
-		"if !members.Contains(member) {", "if member+1 > 0 {", "txn",
+		"a combined increment includes excluded members", "mvcc/decision.go",
+		"lock.Parts == nil || o.Decisions == \"\" && o.Excluded == \"\"", "lock.Parts == nil || o.Decisions == \"\"", "mvcc Member",
 	},
 	{
-		"a batch includes a member whose store has not answered", "txn/batch/batch.go",
-		"if result.Status != mvcc.StatusOK {", "if false {", "txn LateMember",
+		"a combined increment commits whole with its first member", "mvcc/decision.go",
+		"lock.Parts == nil || o.Decisions == \"\" && o.Excluded == \"\"", "lock.Parts == nil || o.Excluded == \"\"", "mvcc Decision",
 	},
 	{
-		"a gateway calls a batch pending whose commit is in flight", "txn/outcome/running.go",
-		"if !progress.isCommitting.Load() || ", "if true || ", "txn Hints",
+		"a rollback drops the committed members of a batch", "mvcc/decision.go",
+		"Outcome{Status: StatusRolledBack, Decisions: o.Decisions}", "Outcome{Status: StatusRolledBack}", "mvcc Decision",
+	},
+	{
+		"an open outcome releases the locks of undecided members", "mvcc/outcome.go",
+		"m.addRemainder(group, outcome.selectUndecided(group))", "m.addRemainder(group, MutationList{})", "mvcc Decision",
+	},
+	{
+		"a reader sees a lock group and its remainder", "mvcc/snapshot.go",
+		"return run.group.isHidden", "return false", "mvcc Remainder",
+	},
+	{
+		"an open record below the safe point counts as a rollback", "mvcc/outcome.go",
+		"case recorded.HasCommit():", "case false:", "mvcc Decision",
+	},
+	{
+		"a record is collected before its last decision", "mvcc/garbage.go",
+		"decodeOutcomeRecord(value).getLastCommitTS()", "decodeTimestamp(value)", "mvcc Decision",
+	},
+	{
+		"a cached open outcome is complete at every timestamp", "mvcc/decision.go",
+		"o.CompleteThroughTS >= readTS", "o.CompleteThroughTS != 0", "txn/outcome",
+	},
+	{
+		"a batch includes a member whose store has failed", "txn/batch/prewrite.go",
+		"if result.Status != mvcc.StatusOK {", "if false {", "txn",
+	},
+	{
+		"a gateway calls a batch pending whose decision is in flight", "txn/outcome/progress.go",
+		"done != nil && p.decisionTS <= readTS", "done != nil && p.decisionTS < readTS", "txn/outcome",
 	},
 	{
 		"a retry reuses the start_ts of a failed attempt", "txn/commit.go",
@@ -43,32 +71,24 @@ var writeMutations = []mutation{
 		"candidate.err = candidate.BeforeCommit(ctx, oracleCommitTS)", "_ = candidate.BeforeCommit(ctx, oracleCommitTS)", "txn FailingMembers",
 	},
 	{
-		"an outcome record omits the excluded members", "mvcc/outcome.go",
-		"append(encodeTimestamp(outcome.CommitTS), outcome.Excluded...)", "encodeTimestamp(outcome.CommitTS)", "mvcc Member",
+		"an outcome record omits the excluded members", "mvcc/decision.go",
+		"[]byte(o.Excluded)), o.Decisions...)", "nil), o.Decisions...)", "mvcc Member",
 	},
 	{
-		"a store that misses the deadline counts as locked", "txn/link/delivery.go",
-		"newResults(count, mvcc.StatusPending)", "newResults(count, mvcc.StatusOK)", "txn LateMember",
+		"a key whose region is slow counts as locked", "txn/batch/prewrite.go",
+		"!answered.isSettled[index] && !pendingIndexes[index]", "!answered.isSettled[index]", "txn SlowRegion",
 	},
 	{
-		"a silent owner counts as an acknowledgement", "txn/link/links.go",
-		"return newResults(len(batch.StoreIds), mvcc.StatusUnavailable)", "return newResults(len(batch.StoreIds), mvcc.StatusOK)", "integration/... SilentOwner",
+		"a failed owner counts as an acknowledgement", "txn/link/prewrite.go",
+		"&protocol.PrewriteResult{Status: mvcc.StatusUnavailable}", "&protocol.PrewriteResult{Status: mvcc.StatusOK}", "txn/link",
 	},
 	{
-		"a batch is pending while its commit timestamp is on its way", "txn/batch/batch.go",
-		"b.progress.BeginCommit()", "defer b.progress.BeginCommit()", "txn Hints",
+		"a decision stays below a read that its gateway has answered", "txn/outcome/progress.go",
+		"max(oracleCommitTS, p.maxReadTS+1)", "oracleCommitTS", "txn/outcome",
 	},
 	{
-		"a batch is pending at its own commit timestamp", "txn/outcome/running.go",
-		"progress.oracleCommitTS.Load()) > readTS", "progress.oracleCommitTS.Load()) >= readTS", "txn Hints",
-	},
-	{
-		"hints call an unknown outcome pending", "txn/outcome/hints.go",
-		"} else if outcome.Status != statusUnknown {", "} else {", "txn Hints",
-	},
-	{
-		"hints call a lone commit pending after it has its timestamp", "txn/lone_commit.go",
-		"\tstopTracking()\n\toracleCommitTS", "\toracleCommitTS", "txn Hints",
+		"a gateway calls an unknown outcome pending", "txn/outcome/progress.go",
+		"readTS}), !p.isFinished", "readTS}), true", "txn/outcome",
 	},
 	{
 		"a row lock does not refuse a pipelined write", "store/rowlock/admission.go",
@@ -83,7 +103,7 @@ var writeMutations = []mutation{
 		"case mutation.MustNotExist && !isDeleted:", "case false:", "mvcc Member",
 	},
 	{
-		"a lock without effect counts as a change", "mvcc/member.go",
-		"m.Kind != KindLock && ", "", "mvcc Member",
+		"a lock without effect counts as a change", "mvcc/decision.go",
+		" && lock.Kind != KindLock {", " {", "mvcc Member",
 	},
 }

@@ -16,7 +16,6 @@ import (
 	"tessel/internal/protocol"
 	"tessel/internal/replication/codec"
 	"tessel/internal/replication/raftlog"
-	"tessel/internal/syncutil"
 )
 
 const (
@@ -43,6 +42,8 @@ type Proposal struct {
 	RegionID protocol.RegionID
 	Epoch    protocol.Epoch
 	Data     []byte
+	// Term, unless 0, makes the replica reject the proposal in any other term.
+	Term uint64
 	// NeedsCommitTimestamp asks for Command.MinCommitTimestamp.
 	NeedsCommitTimestamp bool
 	// IsBackground lets the command's entry wait up to half a second to share packets and fsyncs with others.
@@ -116,17 +117,32 @@ func (h *Host) proposeAndWait(ctx context.Context, proposal queuedProposal) (any
 
 // ProposeAll is Propose for many proposals at once. The results are in the order of proposals.
 func (h *Host) ProposeAll(ctx context.Context, proposals []Proposal) []Result {
-	var mutex sync.Mutex
-	results, pendingCount, done := make([]Result, len(proposals)), len(proposals), syncutil.NewSignal()
+	return h.StartProposals(proposals).Wait(ctx)
+}
+
+// RunningProposals collects the results of StartProposals.
+type RunningProposals struct {
+	mutex        sync.Mutex
+	results      []Result
+	pendingCount int
+	done         chan struct{}
+}
+
+// StartProposals is ProposeAll without the wait.
+func (h *Host) StartProposals(proposals []Proposal) *RunningProposals {
+	p := &RunningProposals{results: make([]Result, len(proposals)), pendingCount: len(proposals), done: make(chan struct{})}
+	if len(proposals) == 0 {
+		close(p.done)
+	}
 	output := dispatcher{host: h}
 	for i, proposal := range proposals {
-		results[i].Err = ErrOutcomeUnknown
+		p.results[i].Err = ErrUnfinished
 		replica := h.enqueueProposal(queuedProposal{Proposal: proposal, done: func(result Result) {
-			mutex.Lock()
-			defer mutex.Unlock()
-			results[i] = result
-			if pendingCount--; pendingCount == 0 {
-				done.Notify()
+			p.mutex.Lock()
+			defer p.mutex.Unlock()
+			p.results[i] = result
+			if p.pendingCount--; p.pendingCount == 0 {
+				close(p.done)
 			}
 		}})
 		if replica != nil {
@@ -134,12 +150,22 @@ func (h *Host) ProposeAll(ctx context.Context, proposals []Proposal) []Result {
 		}
 	}
 	output.flush()
-	if len(proposals) == 0 || done.Wait(ctx) {
-		return results
+	return p
+}
+
+// ErrUnfinished is the error of a proposal that has no result yet.
+var ErrUnfinished = fmt.Errorf("%w: the proposal has no result yet", ErrOutcomeUnknown)
+
+// Wait returns the results once all have arrived or ctx has ended. It may be called again.
+func (p *RunningProposals) Wait(ctx context.Context) []Result {
+	select {
+	case <-p.done:
+		return p.results
+	case <-ctx.Done():
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		return slices.Clone(p.results)
 	}
-	mutex.Lock()
-	defer mutex.Unlock()
-	return slices.Clone(results)
 }
 
 // enqueueProposal returns the replica to schedule, or nil.
@@ -194,8 +220,8 @@ func (r *Replica) checkProposalLocked(proposal *queuedProposal) error {
 	} else {
 		err = r.checkServing(proposal.Epoch)
 	}
-	mayLead := r.isLeader() || r.role == raft.StateCandidate || r.election.isDesignated
-	if err == nil && (!mayLead || !r.hasLiveQuorumLocked() || r.isDiskStragglerLocked(nil)) {
+	mayLead := r.isLeader() || r.isCampaigningLocked()
+	if err == nil && (!mayLead || proposal.Term != 0 && proposal.Term != r.term || !r.hasLiveQuorumLocked() || r.isDiskStragglerLocked(nil)) {
 		if r.election.isUrgent = true; mayLead {
 			r.wakeLocked()
 		}
@@ -257,7 +283,7 @@ func (r *Replica) appendEntryLocked(group []queuedProposal, dataSize int, lastIn
 	if admin := group[0].admin; admin != nil {
 		entry = encodeAdminEntry(r.state.Region, admin)
 	} else {
-		entry.Data = encodeCommands(group, dataSize, r.reads.maxReadTS+1)
+		entry.Data = encodeCommands(group, dataSize, r.reads.GetMinCommitTS())
 	}
 	message := newMessage(messageValues{messageType: raftpb.MsgProp, from: uint64(r.replicaID)})
 	message.Entries = []*raftpb.Entry{entry}
@@ -273,7 +299,7 @@ func (r *Replica) appendEntryLocked(group []queuedProposal, dataSize int, lastIn
 	callbacks := make([]func(Result), len(group))
 	for i := range group {
 		if callbacks[i] = group[i].done; group[i].NeedsCommitTimestamp || group[i].admin != nil {
-			r.reads.lastOrderedIndex = *lastIndex
+			r.reads.AddOrderedEntry(*lastIndex)
 		}
 	}
 	r.proposals.appended = append(r.proposals.appended,

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -26,8 +27,6 @@ type ReadRequest struct {
 	Spans []keys.Span
 	// ReplicaRead, if it is REPLICA_READ_LEADER, rejects the regions that this store does not lead.
 	ReplicaRead protocol.ReplicaRead
-	// Hints, which may be nil, must have been collected for ReadTS.
-	Hints *protocol.OutcomeHints
 	// IncludesDisputed lets the read see the regions whose replicas differ.
 	IncludesDisputed bool
 	// StagingIDs is as in protocol.RowsRequest. The views have the rows of these stagings.
@@ -58,6 +57,7 @@ type ReadResult struct {
 	RegionCount int
 	LockCount   int
 	BarrierWait time.Duration
+	OutcomeWait time.Duration
 	// CollectedHolders has the start_ts of each lock holder for whose collected outcome all spans were rejected.
 	CollectedHolders []uint64
 
@@ -103,7 +103,7 @@ func (s *Store) Read(ctx context.Context, request ReadRequest) (*ReadResult, err
 		}
 		if slices.ContainsFunc(result.Views, func(view ReadView) bool {
 			return !view.read.Attributes.GetHistory().Contains(request.ReadTS) || view.read.Region.MayHaveLostWritesAt(request.ReadTS) ||
-				view.read.Region.RepairFence.Refuses(request.ReadTS)
+				view.read.Region.RepairFence.Refuses(request.ReadTS, view.View.Span)
 		}) {
 			err = &txn.SnapshotTooOldError{Timestamp: request.ReadTS}
 		} else {
@@ -275,31 +275,34 @@ func (s *Store) patchViews(ctx context.Context, result *ReadResult, request Read
 	for _, view := range result.Views {
 		view.View.VisitLockHolders(holders.add)
 	}
-	s.outcomes.Record(request.Hints.GetOutcomes()...)
-	lookedUp := slices.DeleteFunc(holders.list, func(holder mvcc.Transaction) bool {
-		_, isPending := slices.BinarySearch(request.Hints.GetPendingStartTimestamps(), uint64(holder.StartTS))
-		return isPending
-	})
+	known := make(map[protocol.Timestamp]mvcc.Outcome, len(holders.list))
+	for _, holder := range holders.list {
+		known[holder.StartTS] = s.outcomes.Find(holder.StartTS)
+	}
+	var undecided transactionSet
+	for _, view := range result.Views {
+		view.View.VisitUndecidedHolders(known, undecided.add)
+	}
+	lookedUp := undecided.list
 	start := time.Now()
 	outcomes, err := s.lookUpHolders(ctx, lookedUp, request.ReadTS, func() bool { return s.hasUnresolvedLocks(result.Views) })
-	if s.metrics.outcomeSeconds.Observe(time.Since(start).Seconds()); err != nil {
+	result.OutcomeWait = time.Since(start)
+	if s.metrics.outcomeSeconds.Observe(result.OutcomeWait.Seconds()); err != nil {
 		return err
 	}
-	committed := map[protocol.Timestamp]mvcc.Outcome{}
 	for i, outcome := range outcomes {
 		if outcome.Status == mvcc.StatusBelowSafePoint {
 			result.CollectedHolders = append(result.CollectedHolders, uint64(lookedUp[i].StartTS))
 		}
-		if outcome.Status == mvcc.StatusCommitted {
-			committed[lookedUp[i].StartTS] = outcome
-		}
+		known[lookedUp[i].StartTS] = outcome
 	}
 	if len(result.CollectedHolders) > 0 {
 		return errOutcomeCollected
 	}
-	result.outcomes = committed
-	for i := 0; i < len(result.Views) && len(committed) > 0 && err == nil; i++ {
-		result.Views[i].Patches, err = result.Views[i].View.BuildPatches(committed)
+	maps.DeleteFunc(known, func(_ protocol.Timestamp, outcome mvcc.Outcome) bool { return !outcome.HasCommit() })
+	result.outcomes = known
+	for i := 0; i < len(result.Views) && len(known) > 0 && err == nil; i++ {
+		result.Views[i].Patches, err = result.Views[i].View.BuildPatches(known)
 	}
 	return err
 }

@@ -169,7 +169,7 @@ func (s *Store) handleReadOutcomes(ctx context.Context, request *protocol.Outcom
 	}
 	if readTS := protocol.Timestamp(request.GetReadTs()); len(undecided) > 0 {
 		reads = selectReads(reads, undecided)
-		s.host.PassBarrier(ctx, readTS, reads, replication.BarrierOptions{IgnoreSafeTimestamp: readTS == 0})
+		s.host.PassBarrier(ctx, readTS, reads, replication.BarrierOptions{IgnoreSafeTimestamp: readTS == 0, IsLeaderStalled: request.IsLeaderStalled})
 		for _, lookUp := range undecided {
 			if _, err := readOutcome(lookUp); err != nil {
 				return nil, err
@@ -182,8 +182,10 @@ func (s *Store) handleReadOutcomes(ctx context.Context, request *protocol.Outcom
 			case outcomes[lookUp.index].Status != mvcc.StatusPending:
 			case read.Err != nil:
 				rejected = append(rejected, keys.PointSpan(lookUp.transaction.PrimaryKey))
-			case lookUp.transaction.StartTS <= read.Attributes.GCSafePoint:
+			case lookUp.transaction.StartTS <= read.Attributes.GCSafePoint && !outcomes[lookUp.index].HasCommit():
 				outcomes[lookUp.index].Status = mvcc.StatusBelowSafePoint
+			default:
+				outcomes[lookUp.index].CompleteThroughTS = readTS
 			}
 		}
 	}

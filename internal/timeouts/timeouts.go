@@ -10,6 +10,8 @@ const (
 	OrphanedLockLimit = 5 * time.Second
 	// LockTTL is how long after a prewrite or a heartbeat others may roll a transaction back.
 	LockTTL = 2500 * time.Millisecond
+	// BatchPrewriteTimeout is how long a member of a batch holds its other locks while a store does not answer for one of its keys.
+	BatchPrewriteTimeout = LockTTL
 	// LockHeartbeatInterval separates the extensions of a primary lock.
 	LockHeartbeatInterval = 500 * time.Millisecond
 	// LivenessNoticeInterval separates the notices of a slow commit to the stores with its locks. Each is valid for LockTTL.
@@ -37,6 +39,16 @@ const (
 	RowLockLease = 2500 * time.Millisecond
 	// RowLockRenewalInterval separates the renewals of that lease.
 	RowLockRenewalInterval = RowLockLease / 5
+	// AdvisoryLockLease is how long after its last renewal the advisory locks of a session may be taken by others.
+	AdvisoryLockLease = 10 * time.Second
+	// AdvisoryLockRenewalInterval separates the renewals of that lease, and the searches for a deadlock.
+	AdvisoryLockRenewalInterval = time.Second
+	// FinishedOwnerRetention is how long a store refuses the delayed lock requests of a transaction that has ended.
+	FinishedOwnerRetention = 30 * time.Second
+	// RowLockReportTimeout is how long a new leader waits for a gateway to report its row locks.
+	RowLockReportTimeout = 500 * time.Millisecond
+	// RowLockRecoveryTimeout bounds that recovery while the meta group, which relays it, is unreachable.
+	RowLockRecoveryTimeout = 3 * time.Second
 )
 
 // A router's view of the stores.

@@ -34,6 +34,7 @@ type Client struct {
 	batches            *batch.Queue
 	keyWaits           singleflight.Group
 	unavailableRegions unavailableRegionSet
+	rowLocks           rowLockRegistry
 	// lockQueues maps a *routing.Store to its *lockQueue.
 	lockQueues sync.Map
 	// ctx ends at Close.
@@ -52,19 +53,12 @@ func (c *Client) Close() { c.commits.Close() }
 // ServeAsOwner makes a gateway's server forward the batches of other gateways, and answer for outcomes. It must precede all other calls.
 func (c *Client) ServeAsOwner(server *transport.Server, gatewayID protocol.NodeID) {
 	c.Outcomes.Serve(server, gatewayID)
-	c.commits.Links.Serve(server)
+	c.commits.Links.Serve(server, gatewayID)
 }
 
 // FindCommit is that of the client's commit.Coordinator.
 func (c *Client) FindCommit(startTS protocol.Timestamp) (processID uint32, isFound bool) {
 	return c.commits.FindCommit(startTS)
-}
-
-// AddQueuedOutcomes returns hints with the outcomes that this gateway has yet to send to store. hints may be nil.
-func (c *Client) AddQueuedOutcomes(hints *protocol.OutcomeHints, store *routing.Store) *protocol.OutcomeHints {
-	return &protocol.OutcomeHints{
-		PendingStartTimestamps: hints.GetPendingStartTimestamps(), Outcomes: append(c.commits.Links.ListQueuedOutcomes(store), hints.GetOutcomes()...),
-	}
 }
 
 // Begin starts a transaction that sees every write acknowledged before the call.

@@ -78,6 +78,14 @@ func (l *Log) GetLastPosition() Position { return l.GetPosition(l.lastIndex) }
 
 func (l *Log) getFirstCachedIndex() uint64 { return l.lastIndex + 1 - uint64(len(l.cache)) }
 
+// ListCachedAfter returns the entries after index, which the caller must not change or keep. It returns nil if there are none, or some are not in memory.
+func (l *Log) ListCachedAfter(index uint64) []*raftpb.Entry {
+	if firstIndex := l.getFirstCachedIndex(); index < l.lastIndex && index+1 >= firstIndex {
+		return l.cache[index+1-firstIndex:]
+	}
+	return nil
+}
+
 // EstimateSizeAfter returns the approximate size in bytes of the entries after index.
 func (l *Log) EstimateSizeAfter(index uint64) int64 {
 	if index >= l.lastIndex {

@@ -25,12 +25,18 @@ func replayRand() uint64 {
 	{"runtime/time.go", "cheaprand()", "rand32()"},
 	// These caches allocate at random, which would change later addresses, and so the order of maps with pointer keys.
 	{"runtime/iface.go", "cheaprand()", "rand32()"},
-	{"crypto/internal/sysrand/rand.go", "var urandomErr error", "var urandomErr error\nvar replayState uint64"},
-	{"crypto/internal/sysrand/rand.go", "if err := read(b); err", `for i := range b {
+	{"crypto/internal/sysrand/rand.go", "if err := read(b); err", "if err := replayRead(b); err"},
+	{"crypto/internal/sysrand/rand.go", "var urandomErr error", `var urandomErr error
+var replayState uint64
+
+//go:norace
+func replayRead(b []byte) error {
+	for i := range b {
 		replayState = replayState*6364136223846793005 + 1442695040888963407
 		b[i] = byte(replayState >> 56)
 	}
-	if err := error(nil); err`},
+	return nil
+}`},
 
 	// Preemption and the starvation mode of a mutex depend on the real clock.
 	{"runtime/proc.go", `const haveSysmon = GOARCH != "wasm"`, "const haveSysmon = false"},
@@ -63,6 +69,10 @@ func goyield() {`},
 	// The process learns nothing about the machine, the user or its own use of resources.
 	{"runtime/os_linux.go", "numCPUStartup = getCPUCount()", "numCPUStartup = 1"},
 	{"syscall/syscall_linux.go", "return openat(_AT_FDCWD, path, mode|O_LARGEFILE, perm)", "return -1, ENOENT"},
+	{"os/stat_unix.go", "syscall.Stat(name, &fs.sys)", "syscall.ENOENT"},
+	// The length of the binary's own path would select a size class, and so shift later addresses.
+	{"os/file_unix.go", "syscall.Readlink(name, b)", "0, syscall.ENOENT"},
+	{"os/sys_linux.go", "err = syscall.Uname(&un)", "un.Nodename[0] = 'h'"},
 	{"runtime/cgroup_linux.go", "func defaultGOMAXPROCSInit() {", "func defaultGOMAXPROCSInit() {\n\tif true {\n\t\treturn\n\t}"},
 	{"syscall/zsyscall_linux_" + runtime.GOARCH + ".go", "_, _, e1 := RawSyscall(SYS_GETRUSAGE, uintptr(who), uintptr(unsafe.Pointer(rusage)), 0)", "var e1 Errno\n\trusage.Utime.Sec = 1"},
 }

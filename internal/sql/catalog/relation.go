@@ -38,6 +38,8 @@ const (
 	_
 	subscriptionsTableID
 	subscriptionProgressTableID
+	// AdvisoryLocksTableID has the rows of package advisory.
+	AdvisoryLocksTableID
 )
 
 // formatVersion starts every value of the system tables. A value of an earlier version decodes in the same way.

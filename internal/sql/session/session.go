@@ -14,7 +14,9 @@ import (
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
 	"tessel/internal/sql/activity"
+	"tessel/internal/sql/advisory"
 	"tessel/internal/sql/catalog"
+	"tessel/internal/sql/distributor"
 	"tessel/internal/sql/session/dml"
 	"tessel/internal/sql/session/settings"
 	"tessel/internal/sql/tablelock"
@@ -48,6 +50,9 @@ type Session struct {
 	spare *txn.Transaction
 	// tableLocks has the table locks and the used tables of the transaction, across its reruns.
 	tableLocks *tablelock.Participant
+	// advisoryLocks is nil until its first use. advisoryMutex orders the calls of a query.
+	advisoryLocks *advisory.Holder
+	advisoryMutex sync.Mutex
 	// temporarySchema is the name of the schema for the session's temporary relations, which need not exist.
 	temporarySchema string
 	// failedAttempt is nil unless the last transaction ended in a conflict.
@@ -61,6 +66,8 @@ type Session struct {
 	progress atomic.Pointer[copyProgress]
 	// parseDuration, which is 0 for a small text, counts toward the timeout of the next statement.
 	parseDuration time.Duration
+	// scanTrace is that of the running statement, for the slow query log.
+	scanTrace distributor.Trace
 
 	// mu guards the fields below.
 	mu sync.Mutex
@@ -155,6 +162,7 @@ func (s *Session) Close() {
 	s.settleMemory()
 	s.memory.account.Clear()
 	s.tableLocks.Close()
+	s.advisoryLocks.Close()
 	s.releaseTemporarySchema()
 	s.engine.config.Activity.Unregister(s.key)
 	s.engine.roleSessions.remove(s.roleID)
@@ -170,7 +178,7 @@ func (s *Session) DiscardSpareSnapshot() {
 	}
 }
 
-// Context ends with the connection, or with the cause ErrTerminated.
+// Context ends with the connection, or with the cause ErrTerminated or ErrAdvisoryLocksLost.
 func (s *Session) Context() context.Context { return s.ctx }
 
 // Cancel fails the running statement, if there is one.

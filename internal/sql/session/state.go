@@ -12,6 +12,7 @@ import (
 	"tessel/internal/plan"
 	"tessel/internal/protocol"
 	"tessel/internal/sql/catalog"
+	"tessel/internal/sql/planner"
 	"tessel/internal/sql/privilege"
 	"tessel/internal/sql/session/settings"
 	"tessel/internal/sql/session/system"
@@ -71,6 +72,18 @@ func (x *execution) NextValue(sequence *catalog.Relation) (int64, error) {
 	if err != nil {
 		return 0, err
 	}
+	value, isRepeated := x.takeRepeatedValue(sequence)
+	if !isRepeated {
+		if value, err = x.drawValue(sequence); err != nil {
+			return 0, err
+		}
+	}
+	x.recordDrawnValue(sequence, value)
+	x.session.setLastValue(sequence, value)
+	return value, nil
+}
+
+func (x *execution) drawValue(sequence *catalog.Relation) (int64, error) {
 	cache := &x.session.cachedSequenceValues
 	x.session.mu.Lock()
 	if sequence.Sequence.CacheSize <= 1 {
@@ -81,11 +94,7 @@ func (x *execution) NextValue(sequence *catalog.Relation) (int64, error) {
 	}
 	setval := x.session.transaction.lastSetvals[sequence.ID]
 	x.session.mu.Unlock()
-	value, err := x.Cluster().Catalog.NextValue(x.ctx, sequence, cache, setval)
-	if err == nil {
-		x.session.setLastValue(sequence, value)
-	}
-	return value, err
+	return x.Cluster().Catalog.NextValue(x.ctx, sequence, cache, setval)
 }
 
 // returnSequenceValues gives back the values that the statement has taken ahead and not used.
@@ -212,10 +221,12 @@ func (x *execution) SetValue(sequence *catalog.Relation, value int64, isCalled b
 	return nil
 }
 
-// callsSetval reports whether node or one of its inputs calls setval for a row.
-func callsSetval(node *plan.Node) bool {
-	return slices.ContainsFunc(node.Inputs, callsSetval) || slices.ContainsFunc(append(slices.Concat(node.Rows...), node.ListExpressions()...), func(e *expr.Expr) bool {
-		return e.Contains(func(e *expr.Expr) bool { return e.Kind == expr.KindCall && e.Function.Name == "setval" })
+// hasLastingCall reports whether node or one of its inputs calls setval or a function of advisory locks for a row.
+func hasLastingCall(node *plan.Node) bool {
+	return slices.ContainsFunc(node.Inputs, hasLastingCall) || slices.ContainsFunc(append(slices.Concat(node.Rows...), node.ListExpressions()...), func(e *expr.Expr) bool {
+		return e.Contains(func(e *expr.Expr) bool {
+			return e.Kind == expr.KindCall && (e.Function.Name == "setval" || planner.IsAdvisoryFunction(e.Function.Name))
+		})
 	})
 }
 

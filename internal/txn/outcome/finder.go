@@ -1,14 +1,13 @@
 // Package outcome finds out whether the transactions whose locks a node meets have committed.
 //
-// The outcome record in the region of a transaction's primary key is the only authority. A decided outcome never
-// changes, so any node may cache it and pass it on. "Pending" holds only for the read timestamp at which it was found.
+// The outcome record in the region of a transaction's primary key is the only authority. What it says about a member never
+// changes, so any node may cache it and pass it on. An open outcome is complete only through the timestamp that it names.
 // To spare that region, a Finder tries its cache, the caller of the current request, its owner and the gateway that runs the commit.
 package outcome
 
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 
 	"tessel/internal/metaclient"
 	"tessel/internal/mvcc"
@@ -30,8 +29,8 @@ type Finder struct {
 	ownStore  *routing.Store
 	// runningBatches maps a start_ts to its *Progress.
 	runningBatches sync.Map
-	// lastHintTS is the highest read timestamp for which the gateway has listed them.
-	lastHintTS atomic.Uint64
+	// sharedCalls maps a sharedCallKey to a channel that is closed when that call has ended.
+	sharedCalls sync.Map
 }
 
 // NewFinder returns a finder with an empty cache.
@@ -48,7 +47,6 @@ func (f *Finder) GetGatewayID() protocol.NodeID { return f.gatewayID }
 func (f *Finder) Serve(server *transport.Server, gatewayID protocol.NodeID) {
 	f.gatewayID = gatewayID
 	protocol.GatewayReadBatches.Handle(server, f.handleReadBatches)
-	protocol.GatewayListCommits.Handle(server, f.ListCommits)
 	protocol.OwnerLookUpOutcomes.Handle(server, func(ctx context.Context, request *protocol.OutcomesRequest) (*protocol.OutcomesResponse, error) {
 		transactions, err := mvcc.ParseTransactions(request.GetTransactions())
 		if err != nil {

@@ -99,7 +99,7 @@ func (l *loader) createTables(ctx context.Context, options LoadOptions) (err err
 		}
 	}
 	if options.DropsExisting {
-		statements = "DROP TABLE IF EXISTS ledger_dataset, merchants, accounts, transfers, entries;" + statements
+		statements = "DROP TABLE IF EXISTS ledger_dataset, merchants, accounts, transfers, entries, payments;" + statements
 	}
 	if err := l.pool.Exec(ctx, statements); err != nil {
 		return fmt.Errorf("create tables: %w", err)

@@ -25,7 +25,7 @@ const (
 	postgresWriteConnectionCount, postgresQueryConnectionCount = 48, 32
 	// Tessel gets a connection for each arrival of connectionHeadroom. With fewer, a short stall would
 	// queue arrivals in this process, and cap the size of the batches that work the queue off.
-	connectionHeadroom                                 = 250 * time.Millisecond
+	connectionHeadroom                                 = 500 * time.Millisecond
 	minTesselConnectionCount, maxTesselConnectionCount = 128, 4096
 )
 
@@ -46,6 +46,8 @@ type RunOptions struct {
 	StormLockCount int
 	// ChecksOverdrafts puts a CHECK on the accounts' balances. A run that writes without it drops that constraint.
 	ChecksOverdrafts bool
+	// SendsPayments sends each transfer as a payment, statement by statement.
+	SendsPayments bool
 	// StartTime delays the load, so that several runs start together.
 	StartTime time.Time
 	// SkipsVerification leaves the exact check to a later Verify.
@@ -95,6 +97,11 @@ func Run(ctx context.Context, options RunOptions) (*Report, error) {
 	}
 	if options.WriteRate > 0 {
 		if err := controlPool.WithConnection(ctx, func(conn *pgxpool.Conn) error { return setOverdraftCheck(ctx, conn, options.ChecksOverdrafts) }); err != nil {
+			return nil, err
+		}
+	}
+	if options.WriteRate > 0 && options.SendsPayments {
+		if err := controlPool.WithConnection(ctx, func(conn *pgxpool.Conn) error { return createPaymentTable(ctx, conn, isTessel) }); err != nil {
 			return nil, err
 		}
 	}
@@ -183,12 +190,18 @@ func (r *runner) sendLoad(ctx context.Context, mix []*query, controlPool *client
 	arrivalCtx, stopArrivals := context.WithCancel(ctx)
 	var loops, background sync.WaitGroup
 	source := newTransferSource(r.generator, r.options.Seed, time.Now().UnixMicro(), r.options.WriteRate)
+	source.log.HasPayments = r.options.SendsPayments
 	loops.Go(func() {
 		client.RunOpenLoop(arrivalCtx, r.options.WriteRate, r.generator.forkStream(r.options.Seed, streamTransferArrivals).random, func(arrivalTime time.Time) func() {
 			t := source.startTransfer()
 			return func() {
-				retryCount, err := r.sendTransfer(ctx, r.writePool, "", source, t)
-				r.recorder.recordTransfer(time.Since(arrivalTime), retryCount, err)
+				connectionTime, retryCount, err := r.sendTransfer(ctx, r.writePool, "", source, t)
+				r.recorder.recordTransfer(time.Since(arrivalTime), connectionTime.Sub(arrivalTime), retryCount, err)
+				if r.options.SendsPayments && err == nil && t.ID%repeatedPaymentInterval == 0 {
+					r.recorder.recordError("repeated payment", withConnection(ctx, r.writePool, func(ctx context.Context, conn *pgxpool.Conn) error {
+						return repeatPayment(ctx, conn.Conn(), t)
+					}))
+				}
 			}
 		})
 	})
@@ -251,15 +264,21 @@ func withConnection(ctx context.Context, pool *client.Pool, use func(context.Con
 }
 
 // sendTransfer commits a transfer, after settingsSQL unless that is empty, and records its outcome.
-func (r *runner) sendTransfer(ctx context.Context, pool *client.Pool, settingsSQL string, source *transferSource, t transfer) (retryCount int, err error) {
-	result := outcomeFailed
+// connectionTime is when it has got a connection, or given up.
+func (r *runner) sendTransfer(
+	ctx context.Context, pool *client.Pool, settingsSQL string, source *transferSource, t transfer,
+) (connectionTime time.Time, retryCount int, err error) {
+	result, send := outcomeFailed, sendPipeline
+	if source.log.HasPayments {
+		send = sendPayment
+	}
 	err = withConnection(ctx, pool, func(ctx context.Context, conn *pgxpool.Conn) (err error) {
-		if settingsSQL != "" {
+		if connectionTime = time.Now(); settingsSQL != "" {
 			if _, err := conn.Exec(ctx, settingsSQL); err != nil {
 				return err
 			}
 		}
-		retryCount, err = commitTransfer(ctx, conn.Conn(), t)
+		retryCount, err = commitTransfer(ctx, conn.Conn(), t, send)
 		result = classifyOutcome(err)
 		return err
 	})
@@ -267,7 +286,7 @@ func (r *runner) sendTransfer(ctx context.Context, pool *client.Pool, settingsSQ
 	if result == outcomeCommitted {
 		r.history.recordCommit(t)
 	}
-	return retryCount, err
+	return cmp.Or(connectionTime, time.Now()), retryCount, err
 }
 
 func (r *runner) runQuery(ctx context.Context, q *query, p parameters, arrivalTime time.Time) {
