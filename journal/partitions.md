@@ -22,3 +22,9 @@ Only the chosen ones were built.
 
 A change of the parent is applied to the partitions as the difference between its two versions, so each `ALTER TABLE` action is written once.
 The policy needs no leader: each gateway derives a change from the catalog of its own transaction, and catalog changes conflict.
+
+## Failures
+
+- An increment named its column by the parent's ID, which differs in an attached table: a debit was lost. The test of transfers beside concurrent DDL found it.
+- A meta clock set a year ahead dropped every partition. A drop now needs the gateway's wall clock too. One host can have both clocks, so gaps between partitions do not count as age either.
+  Creation still follows the database's clock alone, because `DEFAULT now()` does.

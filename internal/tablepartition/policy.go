@@ -124,12 +124,18 @@ func (s *Set) newMissingRange(low, high int64) MissingRange {
 }
 
 // CountExpired returns the number of leading members whose rows are all older than the retention of the policy.
+// Time that is in no member's range does not count. So a jump of now expires no more than the range that was premade.
 func (s *Set) CountExpired(now int64) (count int) {
 	retention := s.Table.PartitionKey.Policy.Retention
 	limit, err := types.AddInterval(now, types.Interval{Months: -retention.Months, Days: -retention.Days, Microseconds: -retention.Microseconds}, time.UTC)
-	for ; err == nil && retention != (types.Interval{}) && count < s.rangeCount; count++ {
-		if _, high := s.GetTimes(count); high > limit {
-			break
+	if err != nil || retention == (types.Interval{}) {
+		return 0
+	}
+	// remaining is the part of the retention that the members after count do not cover.
+	remaining := now - limit
+	for count = s.rangeCount; count > 0 && remaining > 0; count-- {
+		if low, high := s.GetTimes(count - 1); low < now {
+			remaining -= int64(min(uint64(min(high, now)-low), uint64(remaining)))
 		}
 	}
 	return count

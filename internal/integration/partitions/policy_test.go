@@ -1,13 +1,16 @@
 package partitions_test
 
 import (
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"tessel/internal/integration/harness"
 	"tessel/internal/sqlerror"
+	"tessel/internal/testcluster"
 )
 
 const listPartitions = "SELECT relname FROM pg_class WHERE relispartition AND relkind = 'r' ORDER BY 1"
@@ -43,12 +46,12 @@ func TestPolicyFillsTheGapsBetweenPartitions(t *testing.T) {
 	harness.RunOnCluster(t, func(_ *testing.T, f harness.Fixture) {
 		f.First.Run(`CREATE TABLE months (day date) PARTITION BY RANGE (day);
 			CREATE TABLE expired PARTITION OF months FOR VALUES FROM (MINVALUE) TO ('1998-12-01');
-			CREATE TABLE kept PARTITION OF months FOR VALUES FROM ('1998-12-01') TO ('1999-02-01');
+			CREATE TABLE kept PARTITION OF months FOR VALUES FROM ('1998-12-01') TO ('2000-01-01');
 			CREATE TABLE own PARTITION OF months FOR VALUES FROM ('2000-02-10') TO ('2000-05-10')`)
 		f.First.Run("ALTER TABLE months SET (partition_interval = '3 months', partition_retention = '1 year', partition_premake = 2)")
 		f.WaitUntil("the drop", func() bool { return f.First.Run("SELECT to_regclass('expired') IS NULL") == "t" })
 		f.First.RequireResult("SELECT relname, pg_get_expr(relpartbound, oid) FROM pg_class WHERE relname ~ '^(kept|months_)' ORDER BY 1",
-			"kept|FOR VALUES FROM ('1998-12-01') TO ('1999-02-01')\nmonths_p20000101|FOR VALUES FROM ('2000-01-01') TO ('2000-02-10')\n"+
+			"kept|FOR VALUES FROM ('1998-12-01') TO ('2000-01-01')\nmonths_p20000101|FOR VALUES FROM ('2000-01-01') TO ('2000-02-10')\n"+
 				"months_p20000510|FOR VALUES FROM ('2000-05-10') TO ('2000-07-01')\nmonths_p20000701|FOR VALUES FROM ('2000-07-01') TO ('2000-10-01')")
 		for _, options := range []string{
 			"partition_interval = '1 hour'", "partition_interval = 1", "partition_interval = '1 month 1 day'", "partition_interval = '-1 day'",
@@ -67,6 +70,7 @@ func TestPolicyGoesOnAfterAChangeThatFails(t *testing.T) {
 		f.First.Run(`CREATE TABLE ticks (at timestamp) PARTITION BY RANGE (at); CREATE TABLE rest PARTITION OF ticks DEFAULT;
 			CREATE TABLE viewed PARTITION OF ticks FOR VALUES FROM (MINVALUE) TO ('1999-01-01'); CREATE VIEW of_partition AS TABLE viewed;
 			CREATE TABLE expired PARTITION OF ticks FOR VALUES FROM ('1999-01-01') TO ('1999-02-01');
+			CREATE TABLE kept PARTITION OF ticks FOR VALUES FROM ('1999-02-01') TO ('2000-01-01');
 			INSERT INTO ticks VALUES ('2000-01-01 00:00:45');
 			ALTER TABLE ticks SET (partition_interval = '10 s', partition_retention = '1 day', partition_premake = 1)`)
 		f.WaitUntil("a later partition", func() bool { return f.First.Run("SELECT to_regclass('ticks_p20000101_000050') IS NULL") == "f" })
@@ -75,5 +79,35 @@ func TestPolicyGoesOnAfterAChangeThatFails(t *testing.T) {
 		require.NotContains(t, partitions, "expired")
 		require.NotContains(t, partitions, "000040")
 		f.First.RequireResult("SELECT tableoid::regclass FROM ticks WHERE at = '2000-01-01 00:00:45'", "rest")
+	})
+}
+
+func TestMetaClockThatJumpsForwardDropsNoPartition(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		var offset atomic.Int64
+		f := harness.StartFixture(t, testcluster.Options{MetaCount: 1, GetClockOffset: func() time.Duration { return time.Duration(offset.Load()) }})
+		f.First.Run(`CREATE TABLE ticks (at timestamptz DEFAULT now()) PARTITION BY RANGE (at) WITH (partition_interval = '1 day', partition_retention = '2 days');
+			INSERT INTO ticks DEFAULT VALUES`)
+		offset.Store(int64(366 * 24 * time.Hour))
+		f.WaitUntil("the partitions of the next year", func() bool { return f.First.Run("SELECT to_regclass('ticks_p20010104') IS NULL") == "f" })
+		time.Sleep(20 * time.Second)
+		f.First.Run("INSERT INTO ticks DEFAULT VALUES")
+		f.First.RequireResult("SELECT count(*) FROM ticks", "2")
+		f.First.RequireResult("SELECT count(*) FROM pg_inherits", "8")
+	})
+}
+
+// These are the partitions after all clocks have jumped from 1 January 1999, with one premade day.
+func TestTimeWithoutAPartitionDoesNotCountTowardTheRetention(t *testing.T) {
+	harness.RunOnCluster(t, func(_ *testing.T, f harness.Fixture) {
+		f.First.Run(`CREATE TABLE days (day date) PARTITION BY RANGE (day);
+			CREATE TABLE expired PARTITION OF days FOR VALUES FROM ('1998-12-01') TO ('1998-12-24');
+			CREATE TABLE kept_1 PARTITION OF days FOR VALUES FROM ('1998-12-24') TO ('1998-12-25');
+			CREATE TABLE kept_2 PARTITION OF days FOR VALUES FROM ('1998-12-25') TO ('1999-01-03');
+			ALTER TABLE days SET (partition_interval = '1 day', partition_retention = '10 days', partition_premake = 1)`)
+		f.WaitUntil("the drop", func() bool { return f.First.Run("SELECT to_regclass('expired') IS NULL") == "t" })
+		time.Sleep(20 * time.Second)
+		f.First.RequireResult(listPartitions, "days_p20000101\ndays_p20000102\nkept_1\nkept_2")
 	})
 }

@@ -73,7 +73,8 @@ func (m *PartitionMaintainer) getTime() int64 {
 	return types.TimestampFromTime(m.Builder.Meta.ConvertLocalTime(time.Now()))
 }
 
-// listDueChanges puts the creations first, because writers need them.
+// listDueChanges puts the creations first, because writers need them. now is the database's time.
+// A drop must also be due by this gateway's wall clock, so that one wrong clock deletes nothing.
 func listDueChanges(snapshot *catalog.Snapshot, now int64) []policyChange {
 	var creations, drops []policyChange
 	for _, table := range snapshot.ListPartitioned() {
@@ -83,7 +84,7 @@ func listDueChanges(snapshot *catalog.Snapshot, now int64) []policyChange {
 		for _, missing := range table.ListMissingRanges(now) {
 			creations = append(creations, policyChange{relationID: table.Parent.ID, missing: missing})
 		}
-		for _, expired := range table.Partitions[:table.CountExpired(now)] {
+		for _, expired := range table.Partitions[:table.CountExpired(min(now, types.TimestampFromTime(time.Now())))] {
 			drops = append(drops, policyChange{relationID: expired.ID, isDrop: true})
 		}
 	}
