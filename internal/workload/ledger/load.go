@@ -6,7 +6,6 @@ import (
 	_ "embed"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 	"time"
 
@@ -37,8 +36,6 @@ type LoadOptions struct {
 	ConnectionCount int
 	// RegionCount is the number of regions to create before the load. With 0, regions split as they fill.
 	RegionCount int64
-	// PartitionInterval, if not 0, partitions transfers and entries by time. It is the range of the partitions after the loaded days.
-	PartitionInterval time.Duration
 	// DropsExisting replaces the ledger's tables if they exist. Otherwise existing tables are an error.
 	DropsExisting bool
 	// Progress receives a progress bar.
@@ -51,8 +48,6 @@ type loader struct {
 	isTessel    bool
 	progress    *progressbar.ProgressBar
 	regionCount int64
-	// isPartitioned is set by createTables.
-	isPartitioned bool
 }
 
 // Load creates the ledger's tables and fills them. It returns the number of rows loaded.
@@ -73,7 +68,7 @@ func Load(ctx context.Context, options LoadOptions) (rowCount int64, err error) 
 	if l.isTessel, err = pool.IsTessel(ctx); err != nil {
 		return 0, err
 	}
-	if err := l.createTables(ctx, options); err != nil {
+	if err := l.createTables(ctx, options.DropsExisting); err != nil {
 		return 0, err
 	}
 
@@ -91,14 +86,9 @@ func Load(ctx context.Context, options LoadOptions) (rowCount int64, err error) 
 		dataset.Seed, dataset.MerchantCount, dataset.AccountCount, dataset.TransferCount, dataset.EndTime)
 }
 
-func (l *loader) createTables(ctx context.Context, options LoadOptions) (err error) {
+func (l *loader) createTables(ctx context.Context, dropsExisting bool) error {
 	statements := schemaSQL
-	if l.isPartitioned = options.PartitionInterval != 0; l.isPartitioned {
-		if statements, err = formatPartitionedSchema(options.Dataset, options.PartitionInterval, time.Now()); err != nil {
-			return err
-		}
-	}
-	if options.DropsExisting {
+	if dropsExisting {
 		statements = "DROP TABLE IF EXISTS ledger_dataset, merchants, accounts, transfers, entries, payments;" + statements
 	}
 	if err := l.pool.Exec(ctx, statements); err != nil {
@@ -112,11 +102,7 @@ func (l *loader) loadTable(ctx context.Context, source tableSource, connectionCo
 	l.progress.Describe(source.name)
 	stripeCount := min(connectionCount, source.rowCount/minStripeRowCount+1)
 	getStripeStart := func(stripe int64) int64 { return source.rowCount * stripe / stripeCount }
-	regionCount := max(stripeCount, l.regionCount*source.regionPercent/100)
-	if l.isPartitioned && slices.Contains(partitionedTables, source.name) {
-		regionCount /= int64(historyDuration / day) // A split applies to each partition.
-	}
-	if err := l.splitTable(ctx, source, regionCount); err != nil {
+	if err := l.splitTable(ctx, source, max(stripeCount, l.regionCount*source.regionPercent/100)); err != nil {
 		return err
 	}
 	group, groupCtx := errgroup.WithContext(ctx)
