@@ -316,14 +316,17 @@ func TestLockResolversDoNotAskAboutALiveWriter(t *testing.T) {
 		for i, row := range []int{txntest.LeftRow, txntest.RightRow} {
 			require.NoError(f.T, f.Meta.TransferLeader(f.T.Context(), f.FindRegion(txntest.EncodeKey(row)).ID, f.ListNames("store")[i]))
 		}
+		// A change of leader can leave a lock of the fixture's own writes to a lock resolver.
+		time.Sleep(lockResolutionBound)
+		earlierCount := f.SumCounters()["tessel_store_sweeper_decisions_total"]
 		commit := f.StartCommit(f.BeginPut(f.Transactions, 1, txntest.LeftRow, txntest.RightRow)).WaitUntilPaused()
 		time.Sleep(4 * timeouts.LockTTL)
-		require.Zero(f.T, f.SumCounters()["tessel_store_sweeper_decisions_total"])
+		require.Equal(f.T, earlierCount, f.SumCounters()["tessel_store_sweeper_decisions_total"])
 		_, err := commit.Resume(nil)
 		require.NoError(f.T, err)
 
 		orphanLocks(f, txntest.LeftRow+1, txntest.BoundaryRow, 1, 0, timeouts.LockTTL)
 		time.Sleep(lockResolutionBound)
-		require.Positive(f.T, f.SumCounters()["tessel_store_sweeper_decisions_total"])
+		require.Greater(f.T, f.SumCounters()["tessel_store_sweeper_decisions_total"], earlierCount)
 	})
 }
