@@ -8,25 +8,23 @@ One file for each key decision, with its options, figures and failures. An entry
 - [Shortcuts of the read barrier](barrier-without-leader.md)
 - [Exchanges: joins and aggregates between the stores](exchange.md)
 - [Scans of thousands of stores](fan-out.md)
-- [Reads that pass a stalled node](stalls.md)
 - [Aggregates with millions of groups](large-aggregates.md)
 - [One memory pool for each node, and finishing work in an overload](memory.md)
 - [Scans beside writes on one-core machines](one-core-priorities.md)
-- [Partitions as one scan over several key prefixes](partitions.md)
 - [Retrying and ordering fragments by key range](range-retry.md)
 - [How lock resolution, the read barrier and epoch checks fit together](read-barrier-and-lock-resolution.md)
 - [The gateway's cost per region of a scan](scan-cost-per-region.md)
 - [SIMD in the operators](simd-operators.md)
+- [Reads that pass a stalled node](stalls.md)
 - [Scans during the partition of a zone](zone-partition.md)
 
 ## Commits and locks
 
 - [Advisory locks](advisory-locks.md)
-- [Foreign keys that do not serialize on a parent row](foreign-keys.md)
 - [Batches whose members fail alone](batches.md)
-- [Several decisions for each batch](decisions.md)
-- [Admission by credits](credits.md)
 - [Two stalls of commits, and faults on the commit paths of large clusters](commit-stalls.md)
+- [Admission by credits](credits.md)
+- [Several decisions for each batch](decisions.md)
 - [Group commit, and what a transfer costs](group-commit.md)
 - [Overdraft checks and idempotency keys without row locks](guards.md)
 - [Imports of any size: staged versions](imports.md)
@@ -46,11 +44,13 @@ One file for each key decision, with its options, figures and failures. An entry
 - [Backup, restore and verification](backup.md)
 - [Column segments and their overlay](column-segments.md)
 - [Named snapshots](named-snapshots.md)
+- [Partitions as one scan over several key prefixes](partitions.md)
 - [Row format](row-format.md)
 - [Scans after a store restart](scans-after-restart.md)
-- [The size of segments on disk](segment-file-size.md)
 - [Scans of a ledger that exceeds memory](scans-beyond-memory.md)
+- [The size of segments on disk](segment-file-size.md)
 - [The cost of keeping small and busy segments current](segment-maintenance.md)
+- [Following a live PostgreSQL](subscriptions.md)
 
 ## Replication and the control plane
 
@@ -64,6 +64,7 @@ One file for each key decision, with its options, figures and failures. An entry
 - [One clock](one-clock.md)
 - [The routing table and placement](placement.md)
 - [The cost of a proposal](raft-log.md)
+- [The packages of replication](replication-layout.md)
 - [The timestamp oracle and finding the meta leader](timestamp-oracle.md)
 - [The transport between nodes](transport.md)
 
@@ -73,6 +74,7 @@ One file for each key decision, with its options, figures and failures. An entry
 - [Enums, domains, date orders and changes of type](column-types.md)
 - [Dumps and computed values](dumps.md)
 - [Expression evaluation](expression-evaluation.md)
+- [Foreign keys that do not serialize on a parent row](foreign-keys.md)
 - [Joins that nobody tuned for](joins.md)
 - [Secondary indexes and online builds](online-indexes.md)
 - [Finding silent differences from PostgreSQL](postgresql-answers.md)
@@ -98,7 +100,6 @@ One file for each key decision, with its options, figures and failures. An entry
 ## Tests and structure
 
 - [The review of the structure before the first release](design-review.md)
-- [The tests of `4dbd9b3` that the product lacks](port.md)
 - [The fault check of 0.2.0](fault-check-0.2.0.md)
 - [The fault check of 0.2.1](fault-check-0.2.1.md)
 - [The fault check of 0.2.2](fault-check-0.2.2.md)
@@ -107,5 +108,7 @@ One file for each key decision, with its options, figures and failures. An entry
 - [The history checker's flags on 0.2.2](history-checker-flags.md)
 - [The contracts of etcd raft, Pebble and the PostgreSQL protocol](library-contracts.md)
 - [Showing that the tests can fail](mutations.md)
+- [The tests of `4dbd9b3` that the product lacks](port.md)
 - [A model of the protocol as built](protocol-model.md)
 - [Simulating the whole cluster](simulation.md)
+- [Owners of state, and the mechanical moves](structure.md)

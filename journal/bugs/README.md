@@ -359,3 +359,12 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K360](K360.md) | A deposed leader blocks the election of a member that it does not know | fixed |
 | [K370](K370.md) | A meta group without a majority looks healthy, and its return looks like an outage | fixed |
 | [K380](K380.md) | A join that keeps the order of a key cannot spill | fixed |
+| [K430](K430.md) | A restarted learner waited for a lost voter for ever | fixed |
+| [K431](K431.md) | An increment failed with an overflow that no state had | fixed |
+| [K432](K432.md) | A deleted file in `/dev/shm` went unnoticed | fixed |
+| [K433](K433.md) | A web page passed for an empty S3 listing | fixed |
+| [K440](K440.md) | After a repair, an index returns a row that its table lacks | fixed |
+| [K441](K441.md) | A late recovery of row locks removes the grants of a later one | fixed |
+| [K470](K470.md) | Two transactions win one idempotency key after a leader fails | fixed |
+| [K471](K471.md) | A delayed request locks a row for a transaction that has ended | fixed |
+| [K472](K472.md) | A table rotation fails payments that write their tables in both orders | fixed |
