@@ -102,6 +102,7 @@ func TestSlowRegionDoesNotDelayTheOtherRegionsOfItsStore(t *testing.T) {
 			_ = f.Meta.MoveRegion(f.T.Context(), f.FindRegion(splitKeys[0]).ID) // The next round tries again.
 			return false
 		})
+		f.IsPlacementPaused.Store(true) // The store must stay the leader of both.
 		commitTogether(f, writer, func(int) []int { return []int{fastRow} })
 		delayWrites(f, slowDelay, func(_, destination string) bool { return slices.Contains(slowStores, destination) })
 		latencies := commitTogether(f, writer, func(index int) []int { return []int{fastRow, slowRow}[:1+index%2] })
