@@ -50,6 +50,7 @@ func TestMemberWaitsOnlyForItsOwnRegions(t *testing.T) {
 			t.Parallel()
 			txntest.Run(t, testcluster.Options{StoreCount: outageStoreCount}, func(f *txntest.Fixture) {
 				plan, writer := planOutage(f, isLeaderSlow), f.NewClient("writer").Transactions
+				f.IsPlacementPaused.Store(true) // The plan must stay valid.
 				f.Commit(f.BeginPut(writer, 0, plan.lostRow, plan.availableRow))
 				// This batch puts the gateway's outcomes into the fast region.
 				commitTogether(f, writer, func(int) []int { return []int{plan.availableRow} })

@@ -61,8 +61,14 @@ func planOutage(f *txntest.Fixture, isLeaderLost bool) outagePlan {
 				return true
 			}
 		}
-		if err := f.Meta.MoveRegion(f.T.Context(), available.ID); err != nil {
-			f.T.Logf("region %d was not moved: %v", available.ID, err)
+		var err error
+		if index := slices.IndexFunc(available.Voters, func(id protocol.NodeID) bool { return !slices.Contains(lost.Voters, id) }); index >= 0 {
+			err = f.Meta.TransferLeader(f.T.Context(), available.ID, f.GetStoreName(available.Voters[index]))
+		} else {
+			err = f.Meta.MoveRegion(f.T.Context(), available.ID)
+		}
+		if err != nil {
+			f.T.Logf("region %d was not changed: %v", available.ID, err)
 		}
 		return false
 	})
