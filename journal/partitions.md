@@ -28,3 +28,23 @@ The policy needs no leader: each gateway derives a change from the catalog of it
 - An increment named its column by the parent's ID, which differs in an attached table: a debit was lost. The test of transfers beside concurrent DDL found it.
 - A meta clock set a year ahead dropped every partition. A drop now needs the gateway's wall clock too. One host can have both clocks, so gaps between partitions do not count as age either.
   Creation still follows the database's clock alone, because `DEFAULT now()` does.
+- The policy goes on after a drop that conflicts, so expired partitions can leave out of order. A ledger model that took the oldest partition for the start of all stored rows
+  reported a wrong answer in 1 of 20 runs. With every eighth drop skipped it did so in 5 of 12, and in none when a skip also ended the round.
+
+## Measurements
+
+On a shared, overloaded machine, with all nodes on two cores: one run each, so only ratios count. The table has 90,000 rows, the key `(id, at)` and an index on `at`.
+
+| Prepared query | Median in one table, ms | In 90 partitions, ms | Ratio |
+| --- | --- | --- | --- |
+| By the whole key | 1.5 | 1.6 | 1.1 |
+| `ORDER BY at DESC LIMIT 20` | 4.0 | 4.5 | 1.1 |
+| One `id`, its newest 5 rows (8 partitions) | 1.7 | 3.8 | 2.2 |
+| One `id`, all 90 rows | 1.8 | 6.0 | 3.3 |
+| One `id`, its newest 50 rows (two rounds) | 2.2 | 10.6 | 4.9 |
+
+The target of 2 is missed when many partitions are read. The profile is flat: each is a region, with its own route, barrier, view and morsel.
+
+A ledger with partitions of 30 s and a retention of 1 minute took 162,241 transfers in 9 minutes, with no error and no wrong answer. After the loaded days had expired, it had 23 to 26 regions,
+and a store's directory had 375 to 416 MB, of which about 300 were logs. Dropping a day (60,000 rows in two tables) took 0.35 to 0.49 s.
+The segment files of the loaded days were gone about 2 minutes after the last drop, with a history window of 1 minute.
