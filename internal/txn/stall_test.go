@@ -50,6 +50,8 @@ func planOutage(f *txntest.Fixture, isLeaderLost bool) outagePlan {
 	plan := outagePlan{lostRow: outageRegionRowCount, availableRow: 2 * outageRegionRowCount}
 	lostKey, availableKey := txntest.EncodeKey(plan.lostRow), txntest.EncodeKey(plan.availableRow)
 	require.NoError(f.T, f.Meta.SplitAt(f.T.Context(), lostKey, availableKey))
+	f.IsPlacementPaused.Store(true)
+	defer f.IsPlacementPaused.Store(false)
 	f.WaitUntil("the regions differ in a replica", func() bool {
 		time.Sleep(2 * time.Second)
 		lost, available := f.FindRegionWithLeader(lostKey), f.FindRegionWithLeader(availableKey)
@@ -62,7 +64,8 @@ func planOutage(f *txntest.Fixture, isLeaderLost bool) outagePlan {
 			}
 		}
 		var err error
-		if index := slices.IndexFunc(available.Voters, func(id protocol.NodeID) bool { return !slices.Contains(lost.Voters, id) }); index >= 0 {
+		index := slices.IndexFunc(available.Voters, func(id protocol.NodeID) bool { return !slices.Contains(lost.Voters, id) })
+		if index >= 0 && slices.Contains(lost.Voters, available.Leader) {
 			err = f.Meta.TransferLeader(f.T.Context(), available.ID, f.GetStoreName(available.Voters[index]))
 		} else {
 			err = f.Meta.MoveRegion(f.T.Context(), available.ID)
