@@ -12,15 +12,30 @@ transfers/s collapsed: p50 45 s, a quarter of the transfers failed, and stores r
 
 ## Result
 
+At a quarter of the size, on 10 cores of a quiet AMD EPYC, without cached results: three alternating runs of `scripts/run-large-profile --scale 0.25 --seconds 15 scans`
+with `GOMAXPROCS=6`, each after a restart.
+
+| Case | Before | After |
+| --- | --- | --- |
+| Two scans a second beside 1,000 transfers/s: p50, ms | 480, 487, 920 | 63, 45, 50 |
+| Their p99 (the slowest of about 30), ms | 2,118, 1,653, 6,623 | 227, 110, 422 |
+| Commit p99 beside them, ms | 82, 81, 164 | 29, 29, 48 |
+| A store's peak resident size over its limit | 1.08, 1.04, 1.19 | 1.04, 0.96, 0.97 |
+| Rows rebuilt for each transfer, one run of 10 s | 1,892 | 79 |
+| Rows loaded a second, one run | 268,000 | 235,000, while earlier tables' segments are built |
+| `BenchmarkQuery/join` in memory, ms | 6.6, 6.4, 6.3 | 6.2, 11.0, 9.9 |
+
+The other four cases of `BenchmarkQuery` had overlapping ranges. On a busy machine `join` was faster than before, so a regression there is neither shown nor excluded.
+
 Single runs of 45 s at a quarter of the size, on 6 cores that other jobs kept saturated, without cached results. Trust the counts and the memory more than the latencies.
 
 | Case | Before | After |
 | --- | --- | --- |
 | Rows rebuilt for each transfer | 1,728 | 110; 125 in a second run |
 | Two scans a second: p50; p99; failed scans and transfers | 45 s; 57 s; 26 and 11,117 | 0.36 s; 2.6 s; none. With twice the load on the machine: 4.8 s; 16 s; none |
-| The same from the disk | 52 s; 60 s; 57 and 1,191 | 18 s; 32 s; none |
+| The same from the disk | 52 s; 60 s; 57 and 1,191 | 18 s; 32 s; none. With twice the load: 18 s; 53 s; 2,012 transfers |
 | The dashboard mix with deletes: scan p50; p99 | 21 s; 59 s | 0.42 s; 3.7 s |
-| A store's peak memory over its limit, in those cases | 1.69 to 1.81 | 1.03 to 1.05 |
+| A store's peak memory over its limit, in those cases | 1.69 to 1.81 | 1.03 to 1.07 |
 
 Such short runs end before the segments with scattered inserts need a new base. By the formula under [Writes](#writes), that raises the rebuilt rows to about 200.
 The reads and the deltas were not measured apart, but only the deltas act in the first row.
