@@ -70,4 +70,4 @@ A model that had not written it found these gaps. For each, `self_test.py` has a
 | A guarded debit at the commit timestamp of an exclusive lock's holder | Each whole transaction's guarded debit counted as an increment. | Only in a transaction of increments and inserts, and only beside increments |
 | 72000 for a young timestamp of a slow commit, or for a young transaction during a long fault | The age counted from the start of the commit's transaction, with 4 s of slack. | It counts from the last commit request at or below the timestamp, with 1 s. |
 
-Two flags were false. A 23505 followed a `DELETE` whose snapshot lacked the row that the next statement moved, so the search now also tries the recorded snapshots. And a connection that had been idle since before a kill of its gateway reported its loss after the recovery. That is now excused if the transaction has no result yet.
+Three flags were false. A guarded debit shared its timestamp with a transaction that had locked another row of the table. A 23505 followed a `DELETE` whose snapshot lacked the row that the next statement moved, so the search now also tries the recorded snapshots. And a connection that had been idle since before a kill of its gateway reported its loss after the recovery. That is now excused if the transaction has no result yet.

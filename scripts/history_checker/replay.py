@@ -83,6 +83,13 @@ def matches_condition(operation: Operation, key: int, row: Row | None) -> bool:
     return row is not None and (row[1] == operation[2] if operation[0] == "increment_by_tag" else operation[2] <= key <= operation[3])
 
 
+def may_lock_row(operation: Operation, table: str, key: int) -> bool:
+    name, operation_table, *arguments = operation
+    if operation_table != table or name in READ_SQL:
+        return False
+    return arguments[0] == key if name in BY_KEY_WRITES else name not in ("lock_range", "share_range") or arguments[0] <= key <= arguments[1]
+
+
 def describe_difference(expected: Result, actual: Result) -> dict[str, object]:
     expected_rows, actual_rows = (collections.Counter(map(tuple, result[1])) for result in (expected, actual))
     return {"expected_count": expected[0], "actual_count": actual[0], "missing": list(expected_rows - actual_rows)[:10], "extra": list(actual_rows - expected_rows)[:10]}
@@ -282,7 +289,7 @@ class Replay:
         """A guarded debit takes no row lock in a whole transaction of increments and inserts. It then shares a timestamp only with increments of its row."""
         sharers = itertools.takewhile(lambda writer: writer["commit_ts"] == record.get("commit_ts"), reversed(self.writers.get((debit[1], debit[2]), ())))
         return record["mode"] != "interactive" and all(name in (*INCREMENTS, "insert_row") for name, *_ in record["operations"]) and all(
-            name in INCREMENTS for sharer in sharers for name, table, *_ in sharer["operations"] if table == debit[1])
+            operation[0] in INCREMENTS for sharer in sharers for operation in sharer["operations"] if may_lock_row(operation, debit[1], debit[2]))
 
     def extend_execution(self, record: Record, execution: Execution, statement: Statement, newest: Snapshot) -> Iterator[Execution]:
         for transaction, result, snapshot_ts, seen_ts in self.list_steps(record, execution, statement, newest):
