@@ -153,6 +153,136 @@ The self-test corrupts one record for each check, and detected 71 of 71 corrupti
 | Sequences | 9 forms of statement on 3 gateways; `setval`, `RESTART` and `RESTART IDENTITY` | Ordered |
 | `tessel node abandon` | 16 losses of one or two stores under load, with lagging, old and empty disks | Each table gave an error or all acknowledged rows. After `accept_data_loss`, the indexes equaled their tables. No abandoned node rejoined. |
 
+## The release's code
+
+Commits with several decisions, reads from any two replicas, the recovery of row locks, layered segments, partitions and foreign keys came after the runs above. The checker was [made stricter](history-checker-flags.md#a-review-of-the-checker) first, and got the fault `short_stalls` and the profile `batches`. It ran on 4 cores of an overloaded machine.
+
+| | Find | State |
+| --- | --- | --- |
+| 5 | Two transactions won one idempotency key after faults of stores only, and one failed at its commit. | Fixed: [K441](bugs/K441.md) |
+| 6 | An outage of the catalog during the reservation of an ID gave 40001, as in (d) above. | Fixed: it is 58000 |
+| 7 | A commit that spanned the loss of a majority got 40001 without a conflict. | Open: [K442](bugs/K442.md) |
+
+No run had a wrong committed result or a lost write. The 4 runs of the frozen code, `618ceff1`, had 48,394 transactions, 30 faults and 4,320 region changes. 0 results were skipped near a commit whose timestamp was lost.
+
+| Promise | Requests checked | Violations |
+| --- | --- | --- |
+| P1, P4: a result equals the model at the statement's snapshot | 106,139 | 0 |
+| The same at a follower | 22,153 | 0 |
+| The same through an index | 5,192 | 0 |
+| The same at a given timestamp | 5,349 | 0 |
+| The same with max_staleness | 2,709 | 0 |
+| The same for a cursor | 651 | 0 |
+| The same around ROLLBACK TO | 2,153 | 0 |
+| The same on the table of transactions above 512 KiB | 2,474 | 0 |
+| The same for the catalog | 328 | 0 |
+| The same on a table that is truncated, dropped and replaced | 5,181 | 0 |
+| The same on the tables of backfills and rebuilds | 5,740 | 0 |
+| The same on balances that may not become negative | 5,738 | 0 |
+| P6: the same around a disk fault | 17,285 | 0 |
+| The same for a transaction whose late snapshot suggests a rerun | 1,203 | 0 |
+| P3: the same for all rows at the end | 384 | 0 |
+| No commit overwrites a version that it has not seen | 9,418 | 0 |
+| No commit changes a row that FOR UPDATE or FOR SHARE holds | 1,345 | 0 |
+| A statement sees the commit that wrote a row that its transaction holds | 162 | 0 |
+| No schema change of a table lies between a write of it and the commit | 2,181 | 0 |
+| The same for a writer that only reads the table, or matches no row of it | 1,281 | 0 |
+| A migration reads every commit that has used a table that it changes | 21 | 0 |
+| A valid unique index has no duplicate | 0 | 0 |
+| A data or constraint error has a cause in the model | 1,499 | 0 |
+| P3, P5: an acknowledged commit is stored | 27,959 | 0 |
+| A failed commit is absent | 3,445 | 0 |
+| P2: a first statement is fresh | 16,848 | 0 |
+| P2: so is each later one at READ COMMITTED | 6,502 | 0 |
+| The snapshots of a transaction are equal, or at READ COMMITTED do not decrease | 14,858 | 0 |
+| P2: commit timestamps follow real time | 27,963 | 0 |
+| P2: max_staleness holds | 2,272 | 0 |
+| A read uses the given timestamp | 2,084 | 0 |
+| A future or expired timestamp is refused | 130 | 0 |
+| A write at a given timestamp is refused | 74 | 0 |
+| A write at SERIALIZABLE is refused | 64 | 0 |
+| No 72000 within the retention | 48,394 | 0 |
+| No rerun after the client has rows | 7,857 | 0 |
+| No 40001 for a transaction that arrives whole | 12,057 | 0 |
+| No 40001 for increments | 13,054 | 0 |
+| With row locks, no 40001 at READ COMMITTED unless a gateway or meta has a fault | 12,695 | 0 |
+| 23505 names a unique index | 798 | 0 |
+| An abandoned commit has the documented outcome | 275 | 0 |
+| P5: a dead writer's locks end within 5 s | 112 | 0 |
+| Sequence values are unique | 872 | 0 |
+| A sequence value exceeds those that any gateway has returned before its request | 872 | 0 |
+| ON CONFLICT DO NOTHING returns a key to one transaction | 530 | 0 |
+| A worker that commits has deleted the row that SKIP LOCKED returned | 1,149 | 0 |
+| A read at a reported time or a named snapshot has the commits before that request, and none after it | 503 | 0 |
+| A migration that locks its tables first commits, if no fault or other migration overlaps it | 0 | 0 |
+| Without a fault, a migration fails no writer that can be rerun | 217 | 0 |
+| GRANT and REVOKE apply at once | 543 | 0 |
+| statement_timeout holds | 1,089 | 0 |
+| Each error has an expected SQLSTATE | 48,394 | 0 |
+| No outage or unknown outcome without a fault | 11,209 | 0 |
+| A read takes under 2 s without a fault | 2,323 | 0 |
+| Clients resume within 1.5 s after the loss of a node | 8 | 0 |
+| Clients resume within 3 s in the partition of a zone | 1 | 0 |
+| A statement on an unavailable range fails in time | 4 | 0 |
+| The cluster recovers from each fault | 34 | 0 |
+| No node exits | 4 | 0 |
+| P6: a node with an old or empty disk gets a new ID | 4 | 0 |
+| tessel verify succeeds | 4 | 0 |
+
+| Commit | Seed | Profile | Transactions | Faults | Results checked | Violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| `1790f92f` | 440003 | `items` `--max-fan-out 2` | 15,155 | 10 | 29,431 | 0 |
+| `1790f92f` | 440004 | `locks` | 7,080 | 9 | 15,947 | 0 |
+| `56c6c413` | 440005 | `parallel_migrations` | 4,613 | 7 | 9,550 | **1** (find 6) |
+| `56c6c413` | 440006 | `storm` `--max-fan-out 2` | 9,476 | 8 | 20,363 | 0 |
+| `56c6c413` | 440007 | `schema` `--max-fan-out 2` | 12,972 | 10 | 23,103 | 0 |
+| `bb4c7121` | 440008 | `imports` `--retention-seconds 10` | 6,097 | 7 | 10,687 | 0 |
+| `715d9463` | 440010 | `storm` `--max-fan-out 2`, some kinds of fault | 11,219 | 7 | 23,921 | 0 |
+| `bb4c7121` | 440011 | `locks`, some kinds of fault | 14,419 | 7 | 32,696 | 0 |
+| `bb4c7121` | 440014 | `locks`, some kinds of fault | 10,130 | 11 | 22,785 | **1** lost lock (probably find 5) |
+| `715d9463` | 440012 | `mixed` `--max-fan-out 2` `--retention-seconds 10`, some kinds of fault | 10,431 | 4 | 21,872 | 0 |
+| `715d9463` | 440013 | `locks`, some kinds of fault | 11,048 | 7 | 24,430 | 0 |
+| `715d9463` | 440015 | `items` `--max-fan-out 2`, some kinds of fault | 19,017 | 8 | 36,734 | 0 |
+| `9e63a83e` | 440020 | `storm` `--max-fan-out 2` `--retention-seconds 8`, some kinds of fault | 17,203 | 8 | 36,665 | 0 |
+| `9e63a83e` | 440030 | `batches` `--max-fan-out 2`, some kinds of fault | 20,454 | 9 | 46,724 | 0 |
+| `9e63a83e` | 440031 | `batches` `--retention-seconds 8` | 22,538 | 8 | 51,747 | 0 |
+| `9e63a83e` | 440021 | `storm` `--retention-seconds 8` `--hold-seconds 35`, some kinds of fault | 16,755 | 3 | 35,364 | 0 |
+| `99b53e3d` | 440022 | `locks` `--max-fan-out 2` | 14,168 | 8 | 31,958 | 0 |
+| `99b53e3d` | 440023 | `items` | 8,074 | 8 | 15,659 | 0 |
+| `99b53e3d` | 440024 | `migrations` `--max-fan-out 2`, some kinds of fault | 10,922 | 8 | 22,880 | 0 |
+| `d0bc7834` | 440040 | `batches` `--max-fan-out 2`, some kinds of fault | 19,704 | 4 | 45,163 | 0 |
+| `d0bc7834` | 440041 | `storm`, some kinds of fault | 13,772 | 6 | 29,052 | 0 |
+| `d0bc7834` | 440042 | `mixed` `--max-fan-out 2` `--retention-seconds 10` | 19,011 | 9 | 40,827 | 1 false alarm |
+| `d0bc7834` | 440043 | `locks`, some kinds of fault | 6,890 | 9 | 15,458 | **2** lost locks (find 5) |
+| a merge with the fix of find 5 | 440044 | `locks` `--hold-seconds 0.5`, some kinds of fault | 7,083 | 9 | 15,818 | 0 |
+| a merge with the fix of find 5 | 440045 | `locks` `--hold-seconds 0.5`, some kinds of fault | 9,498 | 13 | 21,384 | 0 |
+| a merge with the fix of find 5 | 440046 | `locks` `--hold-seconds 0.5`, some kinds of fault | 12,373 | 14 | 28,099 | 0 |
+| `d0bc7834` | 440047 | `locks` `--hold-seconds 0.5`, some kinds of fault | 9,100 | 13 | 20,229 | 0 |
+| a merge with the fix of find 5 | 440048 | `locks`, some kinds of fault | 11,112 | 10 | 24,582 | 0 |
+| a merge with the fix of find 5 | 440049 | `bulk` `--region-size 1MiB` `--max-fan-out 2` | 10,219 | 8 | 22,717 | 0 |
+| `e631b54b` | 440050 | `storm` `--stores 18`, some kinds of fault | 8,295 | 6 | 17,498 | 0 |
+| `e631b54b` | 440051 | `parallel_migrations` `--retention-seconds 10` | 11,206 | 8 | 23,174 | 0 |
+| `e631b54b` | 440052 | `imports` `--retention-seconds 10` `--max-fan-out 2` | 4,972 | 4 | 8,637 | 0 |
+| `3d7b3dd6` | 440060 | `mixed` `--max-fan-out 2` `--retention-seconds 12` | 26,967 | 13 | 56,862 | 0 |
+| `3d7b3dd6` | 440061 | `locks`, some kinds of fault | 12,997 | 11 | 28,837 | **1** (find 7), 1 false alarm |
+| `3d7b3dd6` | 440062 | `batches` `--max-fan-out 2`, some kinds of fault | 20,498 | 6 | 46,885 | 0 |
+| `3d7b3dd6` | 440063 | `items`, some kinds of fault | 12,945 | 8 | 25,127 | 0 |
+| `618ceff1` | 440070 | `mixed` `--max-fan-out 2` `--retention-seconds 12` | 21,935 | 12 | 47,323 | 0 |
+| `618ceff1` | 440071 | `batches`, some kinds of fault | 15,455 | 6 | 35,376 | 0 |
+| `618ceff1` | 440072 | `locks` `--max-fan-out 2`, some kinds of fault | 6,066 | 8 | 13,463 | 0 |
+| `618ceff1` | 440073 | `parallel_migrations` `--retention-seconds 10` | 4,938 | 4 | 9,977 | 0 |
+
+The checker's workload lacks the newer SQL, so separate scripts tested it on real processes, each soon after it was written. None found a violation.
+
+| Subject | Method | Checked |
+| --- | --- | --- |
+| Partitions and table rewrites | Transfers, inserts and updates of the partition key beside `ATTACH`, `DETACH`, new column types and primary keys, in one run with kills. Totals, acknowledged rows, pruning and indexes must agree. | 5,123 snapshots, 140 schema changes |
+| Foreign keys | Random writes of parents and children with cascades, deferral and savepoints, with pauses, kills and schema changes. No snapshot may have an orphan. | 3,446 snapshots |
+| Writes in `WITH` | Concurrent transfers and queue moves conserve their totals. | 1,338 snapshots |
+| Cached results | Aggregates beside writes, also in the past and with own writes, equal those of the row store. Only one delta was merged. | 3,833 queries |
+| Advisory locks | A gateway is paused past the lease; its sessions then commit nothing. | 15 forms of transaction |
+| Subscriptions | Random source transactions with key changes, TOAST, savepoints and `TRUNCATE`, under 12 faults. Each snapshot equals the publisher after a whole transaction. | 693 snapshots of 1,291 transactions |
+
 ## Not tested
 
-Unsynced writes, TLS, full and damaged disks, backups, steps of the stores' and gateways' clocks, an abandoned meta node, and separate machines.
+Unsynced writes, TLS, full and damaged disks, backups, steps of the stores' and gateways' clocks, an abandoned meta node, and separate machines. Nor the partitions' policies, or segments that exceed memory.
