@@ -50,8 +50,6 @@ func planOutage(f *txntest.Fixture, isLeaderLost bool) outagePlan {
 	plan := outagePlan{lostRow: outageRegionRowCount, availableRow: 2 * outageRegionRowCount}
 	lostKey, availableKey := txntest.EncodeKey(plan.lostRow), txntest.EncodeKey(plan.availableRow)
 	require.NoError(f.T, f.Meta.SplitAt(f.T.Context(), lostKey, availableKey))
-	f.IsPlacementPaused.Store(true)
-	defer f.IsPlacementPaused.Store(false)
 	f.WaitUntil("the regions differ in a replica", func() bool {
 		time.Sleep(2 * time.Second)
 		lost, available := f.FindRegionWithLeader(lostKey), f.FindRegionWithLeader(availableKey)
