@@ -16,6 +16,7 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K283](K283.md) | Rows of 8 MB take a store above its memory limit | partly fixed |
 | [K294](K294.md) | A node exits when a disk write fails | open |
 | [K361](K361.md) | A lock outlived its bound after a power loss of all nodes | open |
+| [K442](K442.md) | A commit that spans the loss of a majority gets 40001 without a conflict | open |
 
 ## Closed
 
