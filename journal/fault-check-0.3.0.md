@@ -163,71 +163,71 @@ Commits with several decisions, reads from any two replicas, the recovery of row
 | 6 | An outage of the catalog during the reservation of an ID gave 40001, as in (d) above. | Fixed: it is 58000 |
 | 7 | A commit that spanned the loss of a majority got 40001 without a conflict. | Open: [K442](bugs/K442.md) |
 
-No run had a wrong committed result or a lost write. The 7 runs of the frozen code, `618ceff1`, had 77,892 transactions, 47 faults and 6,877 region changes. 0 results were skipped near a commit whose timestamp was lost.
+No run had a wrong committed result or a lost write. The 9 runs of the frozen code, `618ceff1`, had 96,894 transactions, 57 faults and 9,966 region changes. 0 results were skipped near a commit whose timestamp was lost.
 
 | Promise | Requests checked | Violations |
 | --- | --- | --- |
-| P1, P4: a result equals the model at the statement's snapshot | 162,086 | 0 |
-| The same at a follower | 38,973 | 0 |
-| The same through an index | 11,425 | 0 |
-| The same at a given timestamp | 15,332 | 0 |
-| The same with max_staleness | 6,470 | 0 |
-| The same for a cursor | 751 | 0 |
-| The same around ROLLBACK TO | 2,391 | 0 |
-| The same on the table of transactions above 512 KiB | 4,724 | 0 |
-| The same for the catalog | 773 | 0 |
-| The same on a table that is truncated, dropped and replaced | 7,918 | 0 |
-| The same on the tables of backfills and rebuilds | 7,140 | 0 |
-| The same on balances that may not become negative | 6,223 | 0 |
-| P6: the same around a disk fault | 32,144 | 0 |
-| The same for a transaction whose late snapshot suggests a rerun | 1,505 | 0 |
-| P3: the same for all rows at the end | 672 | 0 |
-| No commit overwrites a version that it has not seen | 10,977 | 0 |
-| No commit changes a row that FOR UPDATE or FOR SHARE holds | 1,394 | 0 |
-| A statement sees the commit that wrote a row that its transaction holds | 175 | 0 |
-| No schema change of a table lies between a write of it and the commit | 2,181 | 0 |
-| The same for a writer that only reads the table, or matches no row of it | 1,281 | 0 |
-| A migration reads every commit that has used a table that it changes | 21 | 0 |
-| A valid unique index has no duplicate | 0 | 0 |
-| A data or constraint error has a cause in the model | 2,103 | 0 |
-| P3, P5: an acknowledged commit is stored | 38,014 | 0 |
-| A failed commit is absent | 4,722 | 0 |
-| P2: a first statement is fresh | 26,775 | 0 |
-| P2: so is each later one at READ COMMITTED | 11,765 | 0 |
-| The snapshots of a transaction are equal, or at READ COMMITTED do not decrease | 24,735 | 0 |
-| P2: commit timestamps follow real time | 38,018 | 0 |
-| P2: max_staleness holds | 5,449 | 0 |
-| A read uses the given timestamp | 6,193 | 0 |
+| P1, P4: a result equals the model at the statement's snapshot | 194,552 | 0 |
+| The same at a follower | 48,405 | 0 |
+| The same through an index | 14,739 | 0 |
+| The same at a given timestamp | 18,473 | 0 |
+| The same with max_staleness | 8,776 | 0 |
+| The same for a cursor | 1,038 | 0 |
+| The same around ROLLBACK TO | 2,694 | 0 |
+| The same on the table of transactions above 512 KiB | 9,763 | 0 |
+| The same for the catalog | 969 | 0 |
+| The same on a table that is truncated, dropped and replaced | 10,539 | 0 |
+| The same on the tables of backfills and rebuilds | 7,796 | 0 |
+| The same on balances that may not become negative | 6,430 | 0 |
+| P6: the same around a disk fault | 43,387 | 0 |
+| The same for a transaction whose late snapshot suggests a rerun | 1,913 | 0 |
+| P3: the same for all rows at the end | 864 | 0 |
+| No commit overwrites a version that it has not seen | 13,055 | 0 |
+| No commit changes a row that FOR UPDATE or FOR SHARE holds | 1,462 | 0 |
+| A statement sees the commit that wrote a row that its transaction holds | 193 | 0 |
+| No schema change of a table lies between a write of it and the commit | 4,324 | 0 |
+| The same for a writer that only reads the table, or matches no row of it | 2,080 | 0 |
+| A migration reads every commit that has used a table that it changes | 23 | 0 |
+| A valid unique index has no duplicate | 7 | 0 |
+| A data or constraint error has a cause in the model | 2,472 | 0 |
+| P3, P5: an acknowledged commit is stored | 43,173 | 0 |
+| A failed commit is absent | 5,288 | 0 |
+| P2: a first statement is fresh | 36,413 | 0 |
+| P2: so is each later one at READ COMMITTED | 14,813 | 0 |
+| The snapshots of a transaction are equal, or at READ COMMITTED do not decrease | 30,731 | 0 |
+| P2: commit timestamps follow real time | 43,177 | 0 |
+| P2: max_staleness holds | 7,386 | 0 |
+| A read uses the given timestamp | 7,303 | 0 |
 | A future or expired timestamp is refused | 130 | 0 |
 | A write at a given timestamp is refused | 74 | 0 |
 | A write at SERIALIZABLE is refused | 64 | 0 |
-| No 72000 within the retention | 77,892 | 0 |
-| No rerun after the client has rows | 12,360 | 0 |
-| No 40001 for a transaction that arrives whole | 14,148 | 0 |
-| No 40001 for increments | 20,958 | 0 |
-| With row locks, no 40001 at READ COMMITTED unless a gateway or meta has a fault | 15,111 | 0 |
-| 23505 names a unique index | 1,351 | 0 |
-| An abandoned commit has the documented outcome | 614 | 0 |
-| P5: a dead writer's locks end within 5 s | 242 | 0 |
-| Sequence values are unique | 3,386 | 0 |
-| A sequence value exceeds those that any gateway has returned before its request | 3,386 | 0 |
+| No 72000 within the retention | 96,894 | 0 |
+| No rerun after the client has rows | 15,682 | 0 |
+| No 40001 for a transaction that arrives whole | 16,431 | 0 |
+| No 40001 for increments | 23,135 | 0 |
+| With row locks, no 40001 at READ COMMITTED unless a gateway or meta has a fault | 15,804 | 0 |
+| 23505 names a unique index | 1,710 | 0 |
+| An abandoned commit has the documented outcome | 628 | 0 |
+| P5: a dead writer's locks end within 5 s | 246 | 0 |
+| Sequence values are unique | 4,632 | 0 |
+| A sequence value exceeds those that any gateway has returned before its request | 4,632 | 0 |
 | ON CONFLICT DO NOTHING returns a key to one transaction | 530 | 0 |
 | A worker that commits has deleted the row that SKIP LOCKED returned | 1,149 | 0 |
-| A read at a reported time or a named snapshot has the commits before that request, and none after it | 1,200 | 0 |
+| A read at a reported time or a named snapshot has the commits before that request, and none after it | 1,600 | 0 |
 | A migration that locks its tables first commits, if no fault or other migration overlaps it | 0 | 0 |
 | Without a fault, a migration fails no writer that can be rerun | 217 | 0 |
-| GRANT and REVOKE apply at once | 543 | 0 |
-| statement_timeout holds | 1,473 | 0 |
-| Each error has an expected SQLSTATE | 77,892 | 0 |
-| No outage or unknown outcome without a fault | 18,340 | 0 |
-| A read takes under 2 s without a fault | 5,166 | 0 |
-| Clients resume within 1.5 s after the loss of a node | 9 | 0 |
+| GRANT and REVOKE apply at once | 2,156 | 0 |
+| statement_timeout holds | 1,610 | 0 |
+| Each error has an expected SQLSTATE | 96,894 | 0 |
+| No outage or unknown outcome without a fault | 22,829 | 0 |
+| A read takes under 2 s without a fault | 6,428 | 0 |
+| Clients resume within 1.5 s after the loss of a node | 11 | 0 |
 | Clients resume within 3 s in the partition of a zone | 2 | 0 |
 | A statement on an unavailable range fails in time | 4 | 0 |
-| The cluster recovers from each fault | 54 | 0 |
-| No node exits | 7 | 0 |
-| P6: a node with an old or empty disk gets a new ID | 5 | 0 |
-| tessel verify succeeds | 7 | 0 |
+| The cluster recovers from each fault | 66 | 0 |
+| No node exits | 9 | 0 |
+| P6: a node with an old or empty disk gets a new ID | 6 | 0 |
+| tessel verify succeeds | 9 | 0 |
 
 | Commit | Seed | Profile | Transactions | Faults | Results checked | Violations |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -274,6 +274,8 @@ No run had a wrong committed result or a lost write. The 7 runs of the frozen co
 | `618ceff1` | 440074 | `storm` `--stores 18`, some kinds of fault | 6,003 | 4 | 13,166 | 0 |
 | `618ceff1` | 440075 | `clock`, some kinds of fault | 12,232 | 6 | 20,880 | 0 |
 | `618ceff1` | 440076 | `items`, some kinds of fault | 11,263 | 7 | 21,901 | 0 |
+| `618ceff1` | 440077 | `schema` `--max-fan-out 2` | 12,977 | 5 | 21,858 | 0 |
+| `618ceff1` | 440078 | `imports` `--retention-seconds 10` | 6,025 | 5 | 10,608 | 0 |
 
 The checker's workload lacks the newer SQL, so separate scripts tested it on real processes, each soon after it was written. None found a violation.
 
