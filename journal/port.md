@@ -15,3 +15,17 @@
 
 Every data file was ported. These lines were removed or changed, because the product documents another behavior: a time zone as an interval of hours and minutes, as the abbreviation `PST`, or with daylight saving rules;
 an `ALTER TABLE` that both adds and drops a constraint; a set-returning function in `CASE`; `FETCH FIRST NULL ROWS WITH TIES`; `pg_typeof` as a `regtype`; and the name of the column of `(VALUES (1))`.
+
+## Speed against `4dbd9b3`
+
+Three alternating runs on 32 idle cores. No run had an error or a wrong answer.
+
+| | `4dbd9b3` | `3d7b3dd6` |
+| --- | --- | --- |
+| Pipelined payments/s | 26,236; 28,069; 27,706 | 31,814; 34,982; 31,998 |
+| Payments/s, statement by statement | 18,312; 19,789; 16,895 | 12,346; 16,503; 16,292 |
+| 90 stores: commit p99, ms | 78; 54; 53 | 107; 63; 62 |
+| Storm: p99 of lookups of locked accounts, ms | 30; 21; 19 | 63; 27; 34 |
+| Storm: scan p99, ms | 53; 39; 39 | 58; 55; 80 |
+
+Only the first row is better. [A row lock's barrier and timestamp](payment-speed.md) explain most of the second; the others are not traced.
