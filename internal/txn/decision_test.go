@@ -50,6 +50,7 @@ func TestMemberWaitsOnlyForItsOwnRegions(t *testing.T) {
 			t.Parallel()
 			txntest.Run(t, testcluster.Options{StoreCount: outageStoreCount}, func(f *txntest.Fixture) {
 				plan, writer := planOutage(f, isLeaderSlow), f.NewClient("writer").Transactions
+				f.IsPlacementPaused.Store(true) // The plan must stay valid.
 				f.Commit(f.BeginPut(writer, 0, plan.lostRow, plan.availableRow))
 				// This batch puts the gateway's outcomes into the fast region.
 				commitTogether(f, writer, func(int) []int { return []int{plan.availableRow} })
@@ -102,6 +103,7 @@ func TestSlowRegionDoesNotDelayTheOtherRegionsOfItsStore(t *testing.T) {
 			_ = f.Meta.MoveRegion(f.T.Context(), f.FindRegion(splitKeys[0]).ID) // The next round tries again.
 			return false
 		})
+		f.IsPlacementPaused.Store(true) // The store must stay the leader of both.
 		commitTogether(f, writer, func(int) []int { return []int{fastRow} })
 		delayWrites(f, slowDelay, func(_, destination string) bool { return slices.Contains(slowStores, destination) })
 		latencies := commitTogether(f, writer, func(index int) []int { return []int{fastRow, slowRow}[:1+index%2] })
