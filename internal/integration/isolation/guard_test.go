@@ -151,7 +151,7 @@ func TestRefusedAndContendedPipelinesWaitForNoRowLock(t *testing.T) {
 		f.First.Run("ALTER TABLE accounts ADD CHECK (balance >= 0)")
 		statements := []string{
 			"UPDATE accounts SET balance = balance - 101 WHERE id = 1", "UPDATE accounts SET balance = balance - 60 WHERE id = 1",
-			"UPDATE accounts SET balance = balance + 9223372036854775807 WHERE id = 1", "INSERT INTO accounts (id, balance) VALUES (2, 0)",
+			"INSERT INTO accounts (id, balance) VALUES (2, 0)",
 		}
 		initialWaitCount := f.SumCounters()[rowLockWaitCounter]
 		var commitCount atomic.Int64
@@ -159,12 +159,18 @@ func TestRefusedAndContendedPipelinesWaitForNoRowLock(t *testing.T) {
 			if responses := getPipelineResponses(connection, statements[index%len(statements)]); responses[0] == "UPDATE 1" {
 				commitCount.Add(1)
 			} else {
-				assert.Equal(t, []string{"23514", "23514", "22003", "23505"}[index%len(statements)], responses[0][:5])
+				assert.Equal(t, []string{"23514", "23514", "23505"}[index%len(statements)], responses[0][:5])
 			}
 		})
 		require.EqualValues(t, 1, commitCount.Load())
 		f.First.RequireResult(harness.ReadBalance, "40")
 		require.Equal(t, initialWaitCount, f.SumCounters()[rowLockWaitCounter])
+
+		// A statement that may overflow reads its row under a lock if it is retried, so these may wait.
+		runWorkers(f, workerCount, func(_ int, connection harness.Client) {
+			assert.Equal(t, "22003", getPipelineResponses(connection, "UPDATE accounts SET balance = balance + 9223372036854775807 WHERE id = 1")[0][:5])
+		})
+		f.First.RequireResult(harness.ReadBalance, "40")
 	})
 }
 
