@@ -83,7 +83,7 @@ func newVerifyCommand() *cobra.Command {
 			}
 			return err
 		})
-	command.Flags().BoolVar(&repairs, "repair", false, "rebuild bad segments and replace quarantined replicas; with --region, repair that region instead")
+	command.Flags().BoolVar(&repairs, "repair", false, "replace quarantined replicas; with --region, repair that region instead")
 	command.Flags().Int64Var(&regionID, "region", 0, "the ID of a region whose replicas differ")
 	command.Flags().StringVar(&sourceName, "source", "", "the store whose replica of --region replaces those that differ from it")
 	command.MarkFlagsRequiredTogether("region", "source")

@@ -263,8 +263,7 @@ type ChecksumRequest struct {
 	// Sorted and disjoint, each within one table.
 	Spans []*Span `protobuf:"bytes,2,rep,name=spans,proto3" json:"spans,omitempty"`
 	// The replica must have this descriptor.
-	Region           *RegionDescriptor `protobuf:"bytes,3,opt,name=region,proto3" json:"region,omitempty"`
-	DropsBadSegments bool              `protobuf:"varint,4,opt,name=drops_bad_segments,json=dropsBadSegments,proto3" json:"drops_bad_segments,omitempty"`
+	Region *RegionDescriptor `protobuf:"bytes,3,opt,name=region,proto3" json:"region,omitempty"`
 	// The lowest history_ts that the response may have.
 	MinHistoryTs uint64 `protobuf:"varint,5,opt,name=min_history_ts,json=minHistoryTs,proto3" json:"min_history_ts,omitempty"`
 	// The ascending timestamps of the named snapshots to cover.
@@ -322,13 +321,6 @@ func (x *ChecksumRequest) GetRegion() *RegionDescriptor {
 		return x.Region
 	}
 	return nil
-}
-
-func (x *ChecksumRequest) GetDropsBadSegments() bool {
-	if x != nil {
-		return x.DropsBadSegments
-	}
-	return false
 }
 
 func (x *ChecksumRequest) GetMinHistoryTs() uint64 {
@@ -592,14 +584,13 @@ const file_operations_proto_rawDesc = "" +
 	"\trow_count\x18\x05 \x01(\x03R\browCount\x12\x1b\n" +
 	"\trow_bytes\x18\x06 \x01(\x03R\browBytes\x12\x16\n" +
 	"\x06sha256\x18\a \x01(\tR\x06sha256\x12!\n" +
-	"\fregion_count\x18\b \x01(\x03R\vregionCount\"\x85\x02\n" +
+	"\fregion_count\x18\b \x01(\x03R\vregionCount\"\xdd\x01\n" +
 	"\x0fChecksumRequest\x12\x17\n" +
 	"\aread_ts\x18\x01 \x01(\x04R\x06readTs\x12\"\n" +
 	"\x05spans\x18\x02 \x03(\v2\f.tessel.SpanR\x05spans\x120\n" +
-	"\x06region\x18\x03 \x01(\v2\x18.tessel.RegionDescriptorR\x06region\x12,\n" +
-	"\x12drops_bad_segments\x18\x04 \x01(\bR\x10dropsBadSegments\x12$\n" +
+	"\x06region\x18\x03 \x01(\v2\x18.tessel.RegionDescriptorR\x06region\x12$\n" +
 	"\x0emin_history_ts\x18\x05 \x01(\x04R\fminHistoryTs\x12/\n" +
-	"\x13snapshot_timestamps\x18\x14 \x03(\x06R\x12snapshotTimestamps\"\xab\x03\n" +
+	"\x13snapshot_timestamps\x18\x14 \x03(\x06R\x12snapshotTimestampsJ\x04\b\x04\x10\x05\"\xab\x03\n" +
 	"\x10ChecksumResponse\x123\n" +
 	"\trejection\x18\x01 \x01(\v2\x15.tessel.ReadRejectionR\trejection\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\fR\bchecksum\x12\x1b\n" +

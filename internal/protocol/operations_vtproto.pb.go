@@ -102,7 +102,6 @@ func (m *ChecksumRequest) CloneVT() *ChecksumRequest {
 	r := new(ChecksumRequest)
 	r.ReadTs = m.ReadTs
 	r.Region = m.Region.CloneVT()
-	r.DropsBadSegments = m.DropsBadSegments
 	r.MinHistoryTs = m.MinHistoryTs
 	if rhs := m.Spans; rhs != nil {
 		tmpContainer := make([]*Span, len(rhs))
@@ -462,16 +461,6 @@ func (m *ChecksumRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x28
 	}
-	if m.DropsBadSegments {
-		i--
-		if m.DropsBadSegments {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x20
-	}
 	if m.Region != nil {
 		size, err := m.Region.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -822,9 +811,6 @@ func (m *ChecksumRequest) SizeVT() (n int) {
 	if m.Region != nil {
 		l = m.Region.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.DropsBadSegments {
-		n += 2
 	}
 	if m.MinHistoryTs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinHistoryTs))
@@ -1615,26 +1601,6 @@ func (m *ChecksumRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DropsBadSegments", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.DropsBadSegments = bool(v != 0)
 		case 5:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MinHistoryTs", wireType)

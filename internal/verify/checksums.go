@@ -73,18 +73,22 @@ func (v *verifier) fetchComparableChecksums(ctx context.Context, region *routing
 	if err != nil {
 		return nil, err
 	}
-	request := &protocol.ChecksumRequest{ReadTs: uint64(readTS), Region: region.Route.Region, DropsBadSegments: v.Repairs}
+	request := &protocol.ChecksumRequest{ReadTs: uint64(readTS), Region: region.Route.Region}
 	request.SnapshotTimestamps = v.snapshotTimestamps
 	first := sort.Search(len(v.liveSpans), func(i int) bool { return slices.Compare(v.liveSpans[i].End, region.Span.Start) > 0 })
 	for spans := v.liveSpans[first:]; len(spans) > 0 && spans[0].Overlaps(region.Span); spans = spans[1:] {
 		request.Spans = append(request.Spans, protocol.NewSpan(spans[0].Intersect(region.Span)))
 	}
 	// A collection can reach the replicas between their reads. It cannot pass the job's hold, so this loop ends.
+	badSegmentCounts := make([]int64, len(region.Voters))
 	for {
 		responses, err := v.callVoters(ctx, region, request)
-		for _, response := range responses {
+		for i, response := range responses {
 			request.MinHistoryTs = max(request.MinHistoryTs, response.GetHistoryTs())
 			if response.GetChecksum() != nil {
+				// A store drops a bad segment, so only its first response reports it.
+				badSegmentCounts[i] += response.BadSegmentCount
+				response.BadSegmentCount = badSegmentCounts[i]
 				isDropped := func(ts uint64) bool { return !slices.Contains(response.SnapshotTimestamps, ts) }
 				request.SnapshotTimestamps = slices.DeleteFunc(slices.Clone(request.SnapshotTimestamps), isDropped)
 			}

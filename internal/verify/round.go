@@ -113,7 +113,7 @@ func (r *round) compareResponses(region *routing.Region, responses []*protocol.C
 		}
 		if response.GetBadSegmentCount() > 0 {
 			found.hasBadSegments = true
-			found.problems = append(found.problems, fmt.Sprintf("%d segments on %s differ from its rows", response.BadSegmentCount, name))
+			found.problems = append(found.problems, fmt.Sprintf("%d segments on %s differed from its rows, and were dropped", response.BadSegmentCount, name))
 		}
 	}
 	slices.Sort(descriptions)
@@ -131,7 +131,7 @@ func (r *round) handleFindings(ctx context.Context, mayRepair bool) ([]keys.Span
 	var spans []keys.Span
 	var disputeErr, rebuildErr error
 	var disputedID protocol.RegionID
-	needsRepair, needsRound := false, false
+	needsRepair, needsRound, hasBadSegments := false, false, false
 	for _, id := range slices.Sorted(maps.Keys(r.findings)) {
 		found := r.findings[id]
 		r.ReportFinding(fmt.Sprintf("region %d: %s", id, strings.Join(found.problems, "; ")))
@@ -154,10 +154,10 @@ func (r *round) handleFindings(ctx context.Context, mayRepair bool) ([]keys.Span
 			}
 			needsRound = true
 		default:
-			needsRepair = needsRepair || found.quarantinedStore != 0 || found.hasBadSegments
+			needsRepair, hasBadSegments = needsRepair || found.quarantinedStore != 0, hasBadSegments || found.hasBadSegments
 		}
 	}
-	if err := cmp.Or(disputeErr, rebuildErr); err != nil || needsRound || needsRepair && mayRepair {
+	if err := cmp.Or(disputeErr, rebuildErr); err != nil || needsRound || (needsRepair || hasBadSegments) && mayRepair {
 		return keys.NewSpanSet(spans...).Spans(), err
 	}
 	failure := newFindingsError(len(r.findings))

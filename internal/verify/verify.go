@@ -6,7 +6,7 @@
 // The repair quarantines each replica that differs from that one, removes it, and copies the region again. Before the region
 // serves, the repair compares the indexes of its tables with their rows, and disables those that differ.
 //
-// A segment is derived from its store's rows, so a bad one is dropped and built again without a choice.
+// A segment is derived from its store's rows, so the store drops a bad one as soon as it finds it, and builds it again.
 package verify
 
 import (
@@ -40,7 +40,7 @@ type Job struct {
 	Router       *routing.Router
 	Transactions *txn.Client
 	Catalog      *catalog.Catalog
-	// Repairs permits Run to drop bad segments and to replace quarantined replicas.
+	// Repairs permits Run to replace quarantined replicas, and to verify the regions with bad segments again.
 	Repairs bool
 	// ReportProgress is called concurrently, and must not block.
 	ReportProgress func(text string)

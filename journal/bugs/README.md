@@ -369,3 +369,4 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K470](K470.md) | Two transactions win one idempotency key after a leader fails | fixed |
 | [K471](K471.md) | A delayed request locks a row for a transaction that has ended | fixed |
 | [K472](K472.md) | A table rotation fails payments that write their tables in both orders | fixed |
+| [K560](K560.md) | A segment that differs from its rows keeps answering after a verification | fixed |

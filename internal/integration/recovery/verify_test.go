@@ -232,8 +232,11 @@ func TestVerifyDropsSegmentThatDiffersFromTheRows(t *testing.T) {
 			f.DamageRows(name, "modified")
 		}
 		f.First.RequireResult(scanNotes, "original")
-		require.Regexp(t, `1 segments on store-\d differ from its rows`, f.VerifyReplicas(false, sqlerror.DataCorrupted))
-		f.VerifyReplicas(true, sqlerror.SuccessfulCompletion)
-		f.First.RequireResult(scanNotes, "modified")
+		require.Regexp(t, `1 segments on store-\d differed from its rows`, f.VerifyReplicas(false, sqlerror.DataCorrupted))
+		for _, replicaRead := range []string{"leader", "follower"} {
+			f.First.Run("SET tessel.replica_read = '" + replicaRead + "'")
+			f.First.RequireResult(scanNotes, "modified")
+		}
+		f.VerifyReplicas(false, sqlerror.SuccessfulCompletion)
 	})
 }

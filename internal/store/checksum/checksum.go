@@ -82,7 +82,7 @@ func (s service) checkReplica(ctx context.Context, request *protocol.ChecksumReq
 	}
 	response, digest := &protocol.ChecksumResponse{Resolutions: result.ListResolutions()}, sha256.New()
 	for _, view := range result.Views {
-		if err := errors.Join(hashRows(view, digest, response), s.checkSegments(ctx, view, request.DropsBadSegments, response)); err != nil {
+		if err := errors.Join(hashRows(view, digest, response), s.checkSegments(ctx, view, response)); err != nil {
 			return nil, err
 		}
 	}
@@ -109,8 +109,8 @@ func hashRows(view store.ReadView, digest hash.Hash, response *protocol.Checksum
 	return errors.Join(iterator.Err(), iterator.Close())
 }
 
-// checkSegments scans each segment of the view as a query would, and the same keys in the row store.
-func (s service) checkSegments(ctx context.Context, view store.ReadView, dropsBadSegments bool, response *protocol.ChecksumResponse) error {
+// checkSegments scans each segment of the view as a query would, and the same keys in the row store. It drops those that differ.
+func (s service) checkSegments(ctx context.Context, view store.ReadView, response *protocol.ChecksumResponse) error {
 	table := s.segments.FindLayout(keys.DecodeTableID(view.View.Span.Start))
 	if table == nil {
 		return nil
@@ -133,11 +133,9 @@ func (s service) checkSegments(ctx context.Context, view store.ReadView, dropsBa
 			continue
 		}
 		response.BadSegmentCount++
-		s.logger.Error("a segment differs from the rows", "region", part.RegionID, "table", table.ID, "is_dropped", dropsBadSegments)
-		if dropsBadSegments {
-			if err := s.segments.DropSegments(morsel.Span); err != nil {
-				return err
-			}
+		s.logger.Error("dropping a segment that differs from the rows", "region", part.RegionID, "table", table.ID)
+		if err := s.segments.DropSegments(morsel.Span); err != nil {
+			return err
 		}
 	}
 	return nil
