@@ -1,6 +1,7 @@
 package partitions_test
 
 import (
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -109,5 +110,26 @@ func TestTimeWithoutAPartitionDoesNotCountTowardTheRetention(t *testing.T) {
 		f.WaitUntil("the drop", func() bool { return f.First.Run("SELECT to_regclass('expired') IS NULL") == "t" })
 		time.Sleep(20 * time.Second)
 		f.First.RequireResult(listPartitions, "days_p20000101\ndays_p20000102\nkept_1\nkept_2")
+	})
+}
+
+func TestPolicyDropsTheOldestPartitionFirstBesideConflictingChanges(t *testing.T) {
+	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
+		const partitionCount = 40
+		f.AddGateway()
+		f.First.Run("CREATE TABLE days (day date) PARTITION BY RANGE (day)")
+		for i := range partitionCount {
+			low := time.Date(1999, time.January, 1+i, 0, 0, 0, 0, time.UTC)
+			f.First.Run(fmt.Sprintf("CREATE TABLE day_%d PARTITION OF days FOR VALUES FROM ('%s') TO ('%s'); INSERT INTO days VALUES ('%[2]s')",
+				i, low.Format(time.DateOnly), low.AddDate(0, 0, 1).Format(time.DateOnly)))
+		}
+		f.First.Run(`CREATE TABLE kept PARTITION OF days FOR VALUES FROM ('1999-02-10') TO ('2000-01-01'); INSERT INTO days VALUES ('1999-02-10');
+			ALTER TABLE days SET (partition_interval = '1 day', partition_retention = '1 day')`)
+		for i := 0; f.First.Run("SELECT count(*) FROM days") != "1"; i++ {
+			require.Less(t, i, 100_000)
+			f.First.RequireResult("SELECT count(*) = max(day) - min(day) + 1 FROM days", "t")
+			f.Second.Run(fmt.Sprintf("COMMENT ON TABLE accounts IS '%d'", i))
+			time.Sleep(time.Duration(i%7) * time.Millisecond)
+		}
 	})
 }

@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"math/rand/v2"
@@ -10,6 +11,7 @@ import (
 
 	"tessel/internal/keys"
 	"tessel/internal/sql/catalog"
+	"tessel/internal/sqlerror"
 	"tessel/internal/tablepartition"
 	"tessel/internal/timeutil"
 	"tessel/internal/txn"
@@ -33,16 +35,22 @@ type PartitionMaintainer struct {
 	IsConflict func(error) bool
 	Logger     *slog.Logger
 
-	// retryTimes has the earliest next attempt of the changes that have failed.
-	retryTimes map[policyChange]time.Time
+	failures map[policyChange]policyFailure
+}
+
+// policyFailure describes the last attempt of a change, which has failed.
+type policyFailure struct {
+	retryTime time.Time
+	// hasDependents is set if another object, such as a view, prevents the drop. That can last, so newer partitions do not wait for it.
+	hasDependents bool
 }
 
 // policyChange is the drop of a partition, or the creation of one. Each may fail by itself, as for rows in the default partition.
 type policyChange struct {
-	// relationID is that of the dropped partition, or of the parent of missing.
-	relationID keys.TableID
-	isDrop     bool
-	missing    tablepartition.MissingRange
+	parentID keys.TableID
+	// expiredID is the partition to drop, or 0 for the creation of missing.
+	expiredID keys.TableID
+	missing   tablepartition.MissingRange
 }
 
 // Run returns when ctx ends.
@@ -55,14 +63,14 @@ func (m *PartitionMaintainer) Run(ctx context.Context) {
 		if err != nil {
 			continue
 		}
-		previous := m.retryTimes
-		m.retryTimes = map[policyChange]time.Time{}
+		previous := m.failures
+		m.failures = map[policyChange]policyFailure{}
 		for _, change := range listDueChanges(snapshot, m.getTime()) {
-			if time.Now().Before(previous[change]) {
-				m.retryTimes[change] = previous[change]
+			if time.Now().Before(previous[change].retryTime) {
+				m.failures[change] = previous[change]
 			} else if err := m.runChange(ctx, change); err != nil && ctx.Err() == nil && !m.IsConflict(err) {
-				m.retryTimes[change] = time.Now().Add(maintenanceRetryDelay)
-				m.Logger.Warn("a partition policy failed and will be repeated", "table", snapshot.LookupID(change.relationID).FormatName(), "error", err)
+				m.failures[change] = policyFailure{time.Now().Add(maintenanceRetryDelay), sqlerror.GetCode(err) == sqlerror.DependentObjectsStillExist}
+				m.Logger.Warn("a partition policy failed and will be repeated", "table", snapshot.LookupID(cmp.Or(change.expiredID, change.parentID)).FormatName(), "error", err)
 			}
 		}
 	}
@@ -73,7 +81,7 @@ func (m *PartitionMaintainer) getTime() int64 {
 	return types.TimestampFromTime(m.Builder.Meta.ConvertLocalTime(time.Now()))
 }
 
-// listDueChanges puts the creations first, because writers need them. now is the database's time.
+// listDueChanges puts the creations first, because writers need them, and the oldest drop next. now is the database's time.
 // A drop must also be due by this gateway's wall clock, so that one wrong clock deletes nothing.
 func listDueChanges(snapshot *catalog.Snapshot, now int64) []policyChange {
 	var creations, drops []policyChange
@@ -82,16 +90,24 @@ func listDueChanges(snapshot *catalog.Snapshot, now int64) []policyChange {
 			continue
 		}
 		for _, missing := range table.ListMissingRanges(now) {
-			creations = append(creations, policyChange{relationID: table.Parent.ID, missing: missing})
+			creations = append(creations, policyChange{parentID: table.Parent.ID, missing: missing})
 		}
 		for _, expired := range table.Partitions[:table.CountExpired(min(now, types.TimestampFromTime(time.Now())))] {
-			drops = append(drops, policyChange{relationID: expired.ID, isDrop: true})
+			drops = append(drops, policyChange{parentID: table.Parent.ID, expiredID: expired.ID})
 		}
 	}
 	return append(creations, drops...)
 }
 
-// runChange does nothing if change is not due in its transaction.
+// canRun reports whether change is among dueChanges, and is not a drop that must wait for that of an older partition.
+func (m *PartitionMaintainer) canRun(change policyChange, dueChanges []policyChange) bool {
+	index := slices.Index(dueChanges, change)
+	return index >= 0 && !slices.ContainsFunc(dueChanges[:index], func(earlier policyChange) bool {
+		return earlier.expiredID != 0 && earlier.parentID == change.parentID && !m.failures[earlier].hasDependents
+	})
+}
+
+// runChange does nothing unless canRun holds in its transaction. So no snapshot has a gap between a table's partitions.
 func (m *PartitionMaintainer) runChange(ctx context.Context, change policyChange) error {
 	ctx, cancel := context.WithTimeout(ctx, maintenanceTimeout)
 	defer cancel()
@@ -99,12 +115,12 @@ func (m *PartitionMaintainer) runChange(ctx context.Context, change policyChange
 	return m.Builder.TableLocks.RunLockedChange(ctx, func(editor *catalog.Editor) error {
 		executor = m.NewExecutor(ctx, editor)
 		switch {
-		case !slices.Contains(listDueChanges(editor.Snapshot(), editor.GetTime()), change):
+		case !m.canRun(change, listDueChanges(editor.Snapshot(), editor.GetTime())):
 			return nil
-		case change.isDrop:
-			return executor.DropRelations(ctx, []*catalog.Relation{editor.Snapshot().LookupID(change.relationID)}, false)
+		case change.expiredID != 0:
+			return executor.DropRelations(ctx, []*catalog.Relation{editor.Snapshot().LookupID(change.expiredID)}, false)
 		default:
-			return executor.createPolicyPartition(ctx, editor.Snapshot().LookupID(change.relationID), change.missing)
+			return executor.createPolicyPartition(ctx, editor.Snapshot().LookupID(change.parentID), change.missing)
 		}
 	}, func(transaction *txn.Transaction, snapshot *catalog.Snapshot) error {
 		return m.Builder.ValidateBounds(ctx, transaction, snapshot, executor.BoundChecks)
