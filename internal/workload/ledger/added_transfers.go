@@ -86,10 +86,10 @@ func (a *addedTransfers) add(g *generator, t transfer) error {
 	return nil
 }
 
-func (a *addedTransfers) checkCompleteness() error {
+func (a *addedTransfers) checkCompleteness(g *generator) error {
 	for _, log := range a.logsByID {
 		for index := range log.Count {
-			if !log.isStored[index] && log.getOutcome(index) == outcomeCommitted {
+			if !log.isStored[index] && log.getOutcome(index) == outcomeCommitted && log.generateTransfer(g, index).CreatedAt >= g.ExpiryTime {
 				return fmt.Errorf("%w: transfer %d was acknowledged, but is not stored", ErrWrongAnswer, log.getTransferID(index))
 			}
 		}

@@ -51,6 +51,10 @@ type Dataset struct {
 	EndTime time.Time
 	// DeletedCount is the number of loaded transfers, the oldest, that retention has deleted.
 	DeletedCount int64
+	// ExpiryTime is 0 unless the ledger is partitioned. It is then the start of its oldest partitions, in Unix microseconds.
+	ExpiryTime int64
+	// isExpiryUneven is set if only one of the tables has lost the partition before that.
+	isExpiryUneven bool
 }
 
 func readDataset(ctx context.Context, conn querier) (Dataset, error) {
@@ -60,7 +64,11 @@ func readDataset(ctx context.Context, conn querier) (Dataset, error) {
 	if err != nil {
 		return d, fmt.Errorf("read ledger_dataset, which `tessel workload ledger init` writes when it has finished: %w", err)
 	}
-	return d, d.validate()
+	if err := d.validate(); err != nil {
+		return d, err
+	}
+	err = d.readExpiry(ctx, conn)
+	return d, err
 }
 
 func (d Dataset) validate() error {

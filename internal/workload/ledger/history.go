@@ -17,10 +17,17 @@ type history struct {
 	// dataset.DeletedCount may be lower than the ledger's current value.
 	dataset Dataset
 	// accounts is indexed by account ID. The balances start as those read before the run.
-	accounts      []accountState
-	totalCount    int64
-	tierCounts    [riskTierCount + 1]int64
-	largestByRisk [maxRiskScore + 1]int64
+	accounts []accountState
+	transferCounts
+}
+
+// transferCounts covers the transfers since the counts have last started.
+type transferCounts struct {
+	// oldestCreatedAt requires a totalCount above 0.
+	oldestCreatedAt int64
+	totalCount      int64
+	tierCounts      [riskTierCount + 1]int64
+	largestByRisk   [maxRiskScore + 1]int64
 	// largeCounts counts the transfers with an amount of at least maxMinAmount, by risk score.
 	largeCounts [maxRiskScore + 1]int64
 }
@@ -29,10 +36,17 @@ func newHistory(dataset Dataset) *history {
 	return &history{dataset: dataset, accounts: make([]accountState, dataset.AccountCount+1)}
 }
 
-func (h *history) raiseDeletedCount(deletedCount int64) {
+// advanceRetention takes a newer state of the dataset. If counted transfers have expired, the counts start again.
+func (h *history) advanceRetention(dataset Dataset) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.dataset.DeletedCount = max(h.dataset.DeletedCount, deletedCount)
+	h.dataset.DeletedCount, h.dataset.ExpiryTime = max(h.dataset.DeletedCount, dataset.DeletedCount), max(h.dataset.ExpiryTime, dataset.ExpiryTime)
+	if h.totalCount > 0 && h.oldestCreatedAt < h.dataset.ExpiryTime {
+		h.transferCounts = transferCounts{}
+		for i := range h.accounts {
+			h.accounts[i] = accountState{balance: h.accounts[i].balance}
+		}
+	}
 }
 
 func (h *history) recordCommit(t transfer) {
@@ -40,7 +54,9 @@ func (h *history) recordCommit(t transfer) {
 	defer h.mutex.Unlock()
 	h.accounts[t.MerchantID].addEntry(t, t.Amount)
 	h.accounts[t.DebitAccountID].addEntry(t, -t.Amount)
-	h.totalCount++
+	if h.totalCount++; h.totalCount == 1 || t.CreatedAt < h.oldestCreatedAt {
+		h.oldestCreatedAt = t.CreatedAt
+	}
 	h.tierCounts[h.dataset.getRiskTier(t.MerchantID)]++
 	h.largestByRisk[t.RiskScore] = max(h.largestByRisk[t.RiskScore], t.Amount)
 	if t.Amount >= maxMinAmount {
@@ -69,6 +85,15 @@ type acknowledgedState struct {
 	largestRiskyAmount int64
 	// tierCount counts the transfers to merchants that reach MinRiskTier.
 	tierCount int64
+	// oldestCreatedAt is that of the counted transfers.
+	oldestCreatedAt int64
+}
+
+// advanceRetention takes a newer state of the dataset, and drops the bounds that depend on expired transfers.
+func (s *acknowledgedState) advanceRetention(dataset Dataset) {
+	if s.Dataset = dataset; s.oldestCreatedAt < dataset.ExpiryTime {
+		*s = acknowledgedState{Dataset: dataset, account: accountState{balance: s.account.balance}}
+	}
 }
 
 func (h *history) getAcknowledgedState(p parameters) *acknowledgedState {
@@ -79,6 +104,7 @@ func (h *history) getAcknowledgedState(p parameters) *acknowledgedState {
 		account:               h.accounts[p.AccountID],
 		merchantTransferCount: h.accounts[p.MerchantID].transferCount,
 		totalCount:            h.totalCount,
+		oldestCreatedAt:       h.oldestCreatedAt,
 	}
 	for score := p.MinRiskScore; score <= maxRiskScore; score++ {
 		state.riskyCount += h.largeCounts[score]

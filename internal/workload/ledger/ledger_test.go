@@ -161,7 +161,7 @@ func TestStoredTransfersAreCheckedAgainstTheirLog(t *testing.T) {
 		for _, row := range stored {
 			err = errors.Join(err, added.add(g, row))
 		}
-		return errors.Join(err, added.checkCompleteness())
+		return errors.Join(err, added.checkCompleteness(g))
 	}
 
 	require.NoError(t, check(committed))

@@ -6,6 +6,7 @@ import (
 	_ "embed"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -36,6 +37,8 @@ type LoadOptions struct {
 	ConnectionCount int
 	// RegionCount is the number of regions to create before the load. With 0, regions split as they fill.
 	RegionCount int64
+	// PartitionInterval, if not 0, partitions transfers and entries by time. It is the range of the partitions after the loaded days.
+	PartitionInterval time.Duration
 	// DropsExisting replaces the ledger's tables if they exist. Otherwise existing tables are an error.
 	DropsExisting bool
 	// Progress receives a progress bar.
@@ -48,6 +51,8 @@ type loader struct {
 	isTessel    bool
 	progress    *progressbar.ProgressBar
 	regionCount int64
+	// isPartitioned is set by createTables.
+	isPartitioned bool
 }
 
 // Load creates the ledger's tables and fills them. It returns the number of rows loaded.
@@ -68,7 +73,7 @@ func Load(ctx context.Context, options LoadOptions) (rowCount int64, err error) 
 	if l.isTessel, err = pool.IsTessel(ctx); err != nil {
 		return 0, err
 	}
-	if err := l.createTables(ctx, options.DropsExisting); err != nil {
+	if err := l.createTables(ctx, options); err != nil {
 		return 0, err
 	}
 
@@ -86,9 +91,14 @@ func Load(ctx context.Context, options LoadOptions) (rowCount int64, err error) 
 		dataset.Seed, dataset.MerchantCount, dataset.AccountCount, dataset.TransferCount, dataset.EndTime)
 }
 
-func (l *loader) createTables(ctx context.Context, dropsExisting bool) error {
+func (l *loader) createTables(ctx context.Context, options LoadOptions) (err error) {
 	statements := schemaSQL
-	if dropsExisting {
+	if l.isPartitioned = options.PartitionInterval != 0; l.isPartitioned {
+		if statements, err = formatPartitionedSchema(options.Dataset, options.PartitionInterval, time.Now()); err != nil {
+			return err
+		}
+	}
+	if options.DropsExisting {
 		statements = "DROP TABLE IF EXISTS ledger_dataset, merchants, accounts, transfers, entries, payments;" + statements
 	}
 	if err := l.pool.Exec(ctx, statements); err != nil {
@@ -102,7 +112,11 @@ func (l *loader) loadTable(ctx context.Context, source tableSource, connectionCo
 	l.progress.Describe(source.name)
 	stripeCount := min(connectionCount, source.rowCount/minStripeRowCount+1)
 	getStripeStart := func(stripe int64) int64 { return source.rowCount * stripe / stripeCount }
-	if err := l.splitTable(ctx, source, max(stripeCount, l.regionCount*source.regionPercent/100)); err != nil {
+	regionCount := max(stripeCount, l.regionCount*source.regionPercent/100)
+	if l.isPartitioned && slices.Contains(partitionedTables, source.name) {
+		regionCount /= int64(historyDuration / day) // A split applies to each partition.
+	}
+	if err := l.splitTable(ctx, source, regionCount); err != nil {
 		return err
 	}
 	group, groupCtx := errgroup.WithContext(ctx)

@@ -48,7 +48,7 @@ func (m *model) getEntries(accountID int64) iter.Seq[row] {
 	return func(yield func(row) bool) {
 		g := m.fork(0)
 		var deletedAmount int64
-		for id := range m.DeletedCount {
+		for id := int64(0); id < m.DeletedCount && m.ExpiryTime == 0; id++ {
 			t := g.generateLoadedTransfer(id + 1)
 			deletedAmount += t.getAmountFor(accountID)
 		}
@@ -94,7 +94,7 @@ func (top *topRows) add(r row) {
 }
 
 func (m *model) evaluateAccountBalance(p parameters) []row {
-	balance := m.getOpeningBalance(p.AccountID)
+	balance := m.getOpeningBalance(p.AccountID) + m.sumExpiredEntries()[p.AccountID]
 	for entry := range m.getEntries(p.AccountID) {
 		balance += entry[2].number
 	}

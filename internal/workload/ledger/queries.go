@@ -64,6 +64,8 @@ type query struct {
 	getArguments func(parameters) []any
 	// order is the result's ORDER BY. No two rows of a result are equal in it.
 	order rowOrder
+	// usesBalances is set if the answer depends on every transfer of an account, expired ones included.
+	usesBalances bool
 	// checkLive checks an answer that was read while transfers were running.
 	checkLive func(rows []row, p parameters, before *acknowledgedState) error
 	// evaluate returns the exact answer, in any order.
@@ -85,7 +87,7 @@ var queries = []*query{
 	{
 		name: "account_balance", class: classLookup, share: 30,
 		sql:          `SELECT balance FROM accounts WHERE account_id = $1`,
-		getArguments: getAccountArgument, checkLive: checkAccountBalance, evaluate: (*model).evaluateAccountBalance,
+		getArguments: getAccountArgument, usesBalances: true, checkLive: checkAccountBalance, evaluate: (*model).evaluateAccountBalance,
 	},
 	{
 		name: "account_statement", class: classLookup, share: 20,
@@ -99,7 +101,8 @@ var queries = []*query{
 		sql: `SELECT a.balance - a.opening_balance
 				- (SELECT coalesce(sum(amount), 0) FROM entries WHERE account_id = $1) AS difference
 			FROM accounts a WHERE a.account_id = $1`,
-		getArguments: getAccountArgument, checkLive: expectRows(zeroDifference), evaluate: returnRows(zeroDifference),
+		getArguments: getAccountArgument, usesBalances: true,
+		checkLive: checkAccountReconciliation, evaluate: (*model).evaluateAccountReconciliation,
 	},
 	{
 		name: "merchant_hourly_volume", class: classRange, share: 20,
@@ -164,18 +167,8 @@ var queries = []*query{
 			FROM accounts a
 			LEFT JOIN (SELECT account_id, sum(amount) AS total FROM entries GROUP BY account_id) e USING (account_id)
 			WHERE a.balance - a.opening_balance <> coalesce(e.total, 0)`,
-		getArguments: getNoArguments, checkLive: expectRows(nil), evaluate: returnRows(nil),
+		getArguments: getNoArguments, usesBalances: true, checkLive: checkFullReconciliation, evaluate: (*model).evaluateFullReconciliation,
 	},
-}
-
-var zeroDifference = []row{{newNumeric(0)}}
-
-func expectRows(expected []row) func([]row, parameters, *acknowledgedState) error {
-	return func(rows []row, _ parameters, _ *acknowledgedState) error { return compareResults(expected, rows) }
-}
-
-func returnRows(rows []row) func(*model, parameters) []row {
-	return func(*model, parameters) []row { return rows }
 }
 
 // selectQueries returns the queries that have one of the names or classes, or all queries if there are no names.

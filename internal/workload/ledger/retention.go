@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"errors"
 	"math"
 	"time"
 
@@ -45,6 +46,9 @@ func (r *runner) runRetention(ctx context.Context, stop <-chan struct{}, pool *c
 // amounts to the summary entries, so that every account still reconciles. It returns the number of transfers.
 func deleteOldestTransfers(ctx context.Context, tx pgx.Tx, batchSize int64) (int64, error) {
 	d, err := readDataset(ctx, tx)
+	if d.ExpiryTime != 0 {
+		return 0, errors.New("a partitioned ledger expires by dropping partitions, and takes no delete rate")
+	}
 	transferCount := min(batchSize, d.TransferCount-d.DeletedCount)
 	if err != nil || transferCount == 0 {
 		return 0, err

@@ -321,8 +321,8 @@ func (r *runner) checkAnswer(ctx context.Context, q *query, rows []row, p parame
 	err := withConnection(ctx, r.queryPool, func(ctx context.Context, conn *pgxpool.Conn) error {
 		dataset, err := readDataset(ctx, conn)
 		if err == nil {
-			before.DeletedCount = dataset.DeletedCount
-			r.history.raiseDeletedCount(dataset.DeletedCount)
+			before.advanceRetention(dataset)
+			r.history.advanceRetention(dataset)
 		}
 		return err
 	})

@@ -7,11 +7,13 @@ import (
 	"math"
 	"runtime"
 	"slices"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
 	"golang.org/x/sync/errgroup"
 
+	"tessel/internal/timeutil"
 	"tessel/internal/workload/client"
 )
 
@@ -24,7 +26,7 @@ func Verify(ctx context.Context, urls []string, report *Report, seed int64) erro
 	return verifySnapshot(ctx, urls, report, func(tx pgx.Tx, g *generator, added *addedTransfers) (err error) {
 		if err := added.read(ctx, tx, g, g.TransferCount+1, math.MaxInt64); err != nil {
 			return err
-		} else if err := added.checkCompleteness(); err != nil {
+		} else if err := added.checkCompleteness(g); err != nil {
 			return err
 		} else if err := added.checkPayments(ctx, tx, g); err != nil {
 			return err
@@ -43,7 +45,7 @@ func VerifyTransfers(ctx context.Context, urls []string, report *Report) error {
 				return err
 			}
 		}
-		return added.checkCompleteness()
+		return added.checkCompleteness(g)
 	})
 }
 
@@ -57,15 +59,21 @@ func verifySnapshot(ctx context.Context, urls []string, report *Report, check fu
 		return err
 	}
 	defer pool.Close()
-	err = pool.WithConnection(ctx, func(conn *pgxpool.Conn) error {
+	checkOnce := func(conn *pgxpool.Conn) error {
 		return pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{IsoLevel: pgx.RepeatableRead, AccessMode: pgx.ReadOnly}, func(tx pgx.Tx) error {
 			dataset, err := readDataset(ctx, tx)
 			if err != nil {
 				return err
+			} else if dataset.isExpiryUneven {
+				return errUnevenExpiry
 			}
 			return check(tx, newGenerator(dataset), added)
 		})
-	})
+	}
+	err = pool.WithConnection(ctx, checkOnce)
+	for deadline := time.Now().Add(statementTimeout); errors.Is(err, errUnevenExpiry) && time.Now().Before(deadline) && timeutil.Sleep(ctx, expiryPollInterval); {
+		err = pool.WithConnection(ctx, checkOnce)
+	}
 	if errors.Is(err, ErrWrongAnswer) {
 		report.WrongAnswerCount++
 	} else if err != nil {
@@ -79,6 +87,9 @@ func compareAnswers(ctx context.Context, tx pgx.Tx, m *model, g *generator) (ans
 	var comparisons errgroup.Group
 	comparisons.SetLimit(runtime.GOMAXPROCS(0))
 	for _, q := range slices.Repeat(queries, verifiedAnswerCount) {
+		if q.usesBalances && !m.canModelBalances() {
+			continue
+		}
 		p := g.drawParameters()
 		actual, err := fetchRows(ctx, tx, q.sql, q.getArguments(p)...)
 		if err != nil {
@@ -86,7 +97,12 @@ func compareAnswers(ctx context.Context, tx pgx.Tx, m *model, g *generator) (ans
 		}
 		answerCount++
 		comparisons.Go(func() error {
-			expected := slices.SortedFunc(slices.Values(q.evaluate(m, p)), q.order.compare)
+			order := q.order
+			if order == nil {
+				order = firstColumnOrder
+				slices.SortFunc(actual, order.compare)
+			}
+			expected := slices.SortedFunc(slices.Values(q.evaluate(m, p)), order.compare)
 			if err := compareResults(expected, actual); err != nil {
 				return q.describeWrongAnswer(p, err)
 			}
