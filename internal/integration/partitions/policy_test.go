@@ -115,7 +115,7 @@ func TestTimeWithoutAPartitionDoesNotCountTowardTheRetention(t *testing.T) {
 
 func TestPolicyDropsTheOldestPartitionFirstBesideConflictingChanges(t *testing.T) {
 	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
-		const partitionCount = 40
+		const partitionCount = 20
 		f.AddGateway()
 		f.First.Run("CREATE TABLE days (day date) PARTITION BY RANGE (day)")
 		for i := range partitionCount {
@@ -123,13 +123,15 @@ func TestPolicyDropsTheOldestPartitionFirstBesideConflictingChanges(t *testing.T
 			f.First.Run(fmt.Sprintf("CREATE TABLE day_%d PARTITION OF days FOR VALUES FROM ('%s') TO ('%s'); INSERT INTO days VALUES ('%[2]s')",
 				i, low.Format(time.DateOnly), low.AddDate(0, 0, 1).Format(time.DateOnly)))
 		}
-		f.First.Run(`CREATE TABLE kept PARTITION OF days FOR VALUES FROM ('1999-02-10') TO ('2000-01-01'); INSERT INTO days VALUES ('1999-02-10');
+		f.First.Run(`CREATE TABLE kept PARTITION OF days FOR VALUES FROM ('1999-01-21') TO ('2000-01-01'); INSERT INTO days VALUES ('1999-01-21');
 			ALTER TABLE days SET (partition_interval = '1 day', partition_retention = '1 day')`)
+		// Without a delay, a change takes no virtual time and meets no other.
+		f.Network.SetDelay(func(string, string) time.Duration { return time.Millisecond })
 		for i := 0; f.First.Run("SELECT count(*) FROM days") != "1"; i++ {
-			require.Less(t, i, 100_000)
+			require.Less(t, i, 10_000)
 			f.First.RequireResult("SELECT count(*) = max(day) - min(day) + 1 FROM days", "t")
 			f.Second.Run(fmt.Sprintf("COMMENT ON TABLE accounts IS '%d'", i))
-			time.Sleep(time.Duration(i%7) * time.Millisecond)
+			time.Sleep(time.Duration(i%7) * 10 * time.Millisecond)
 		}
 	})
 }
