@@ -20,7 +20,7 @@ import (
 // because the end of the dispute is the last step. A repair that is interrupted before it leaves the region disputed.
 //
 //  1. The replicas of all disputed regions that share an indexed table agree.
-//  2. The indexes of those tables are compared with the rows, and the catalog marks those that differ.
+//  2. The indexes of those tables are compared with the rows, and the catalog marks those that differ. Foreign keys become NOT VALID.
 //  3. The regions serve again, behind a fence. It refuses each older snapshot, whose catalog lacks the marks,
 //     except the named ones in which all other indexes match.
 
@@ -53,6 +53,9 @@ func (j Job) endDisputes(ctx context.Context, repaired *routing.Region) (blocker
 	if err == nil {
 		err = v.disableIndexes(ctx, indexes.problems)
 	}
+	if err == nil {
+		err = v.invalidateForeignKeys(ctx, regions)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -68,6 +71,20 @@ func (j Job) endDisputes(ctx context.Context, repaired *routing.Region) (blocker
 		v.ReportFinding(fmt.Sprintf("region %d answers again", region.ID))
 	}
 	return nil, indexes.newError()
+}
+
+// invalidateForeignKeys marks the foreign keys from or to the tables with a part in regions, because a lost row may leave orphans.
+func (v *verifier) invalidateForeignKeys(ctx context.Context, regions []*routing.Region) error {
+	if !slices.ContainsFunc(v.image.Relations, func(relation catalog.Relation) bool {
+		return relation.Table != nil && len(relation.Table.ForeignKeys) > 0
+	}) {
+		return nil
+	}
+	return v.Catalog.RunChange(ctx, func(_ context.Context, editor *catalog.Editor) error {
+		return editor.InvalidateForeignKeys(func(table *catalog.Relation) bool {
+			return slices.ContainsFunc(regions, func(region *routing.Region) bool { return holdsPartOf(region.Span, *table) })
+		}, v.ReportFinding)
+	})
 }
 
 func hasEqualReplicas(responses []*protocol.ChecksumResponse) bool {

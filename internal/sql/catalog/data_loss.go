@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"fmt"
 	"slices"
 
 	"tessel/internal/keys"
@@ -81,4 +82,22 @@ func (e *Editor) AcceptDataLoss(table *schema.Table) (hadLoss bool, err error) {
 	}
 	table.AcceptedEpoch = loss.Epoch
 	return true, err
+}
+
+// InvalidateForeignKeys makes each valid foreign key from or to a table that mayLackRows NOT VALID, and passes a message about it to report.
+// A validation could not replace this: the key's other table may be unreadable until its own acceptance or repair.
+func (e *Editor) InvalidateForeignKeys(mayLackRows func(*Relation) bool, report func(message string)) error {
+	for _, key := range e.snapshot.ListAllForeignKeys() {
+		if key.IsNotValid || !mayLackRows(key.Child) && !mayLackRows(key.Parent) {
+			continue
+		}
+		child := *e.snapshot.LookupID(key.Child.ID)
+		child.Table = child.Table.Clone()
+		child.Table.ForeignKeys[child.Table.FindForeignKey(key.Name)].IsNotValid = true
+		if err := e.Put(child); err != nil {
+			return err
+		}
+		report(fmt.Sprintf("foreign key %q of table %q is now NOT VALID: check it with ALTER TABLE ... VALIDATE CONSTRAINT", key.Name, child.FormatName()))
+	}
+	return nil
 }

@@ -5,11 +5,12 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"tessel/internal/sql/catalog"
 	"tessel/internal/sqlerror"
 )
 
 // setOptions runs ALTER TABLE ... SET (...), which sets a partition policy or has accept_data_loss. That makes each index and
-// constraint of a table with a data loss pending again, so the change commits only if all agree with the rows.
+// constraint of a table with a data loss pending again, so the change commits only if all agree with the rows. Its foreign keys become NOT VALID.
 // In any other table, it builds the damaged indexes again.
 func (b *tableBuilder) setOptions(ctx context.Context, command *pg.AlterTableCmd) error {
 	isReset := command.Subtype == pg.AlterTableType_AT_ResetRelOptions
@@ -48,5 +49,9 @@ func (b *tableBuilder) setOptions(ctx context.Context, command *pg.AlterTableCmd
 			b.setNotNull(ordinal)
 		}
 	}
-	return nil
+	for i := range b.table.ForeignKeys {
+		b.table.ForeignKeys[i].IsNotValid = true
+	}
+	return b.Editor.InvalidateForeignKeys(func(table *catalog.Relation) bool { return table.ID == b.relation.ID },
+		func(message string) { b.SendNotice(sqlerror.New(sqlerror.SuccessfulCompletion, "%s", message)) })
 }
