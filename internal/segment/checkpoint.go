@@ -156,19 +156,20 @@ func (c *checkpointer) storeTable(t *Table) error {
 // updateWriteRate reports whether s has gained too many versions since the previous call to be worth storing.
 func (s *Segment) updateWriteRate() (isTooHigh bool) {
 	previousCount := s.log.checkpointedCount
-	s.log.checkpointedCount = len(s.log.getVersions())
+	s.log.checkpointedCount = s.log.getVersions().count()
 	return (s.log.checkpointedCount-previousCount)*rowsPerUnstoredVersion > s.estimateRebuildCost()
 }
 
 // hasRoomForLog reports whether the batch can take the versions of s that stored, which may be nil, lacks.
 // A later checkpoint stores a segment that does not fit, after a rebuild if its log alone is too large.
 func (c *checkpointer) hasRoomForLog(s *Segment, stored *storedSegment) bool {
-	versions, sizeBytes := s.log.getVersions(), 0
+	versions, firstIndex, sizeBytes := s.log.getVersions(), 0, 0
 	if stored != nil {
-		versions = versions[stored.versionCount:]
+		firstIndex = stored.versionCount
 	}
-	for i := range versions {
-		sizeBytes += len(versions[i].Key) + len(versions[i].Value)
+	for i := firstIndex; i < versions.count(); i++ {
+		version := versions.getVersion(i)
+		sizeBytes += len(version.Key) + len(version.Value)
 	}
 	maxBatchBytes := int(max(c.store.config.MemoryLimit/segmentsPerLimit, minTargetSegmentBytes))
 	if sizeBytes > maxBatchBytes {
@@ -181,9 +182,9 @@ func (c *checkpointer) storeLog(s *Segment, stored *storedSegment) error {
 	stored.lastCheckpoint = c.count
 	versions := s.log.getVersions()
 	var chunk []byte
-	for stored.versionCount < len(versions) {
-		for chunk = chunk[:0]; stored.versionCount < len(versions) && len(chunk) < maxRecordBytes; stored.versionCount++ {
-			chunk = appendVersion(chunk, &versions[stored.versionCount])
+	for stored.versionCount < versions.count() {
+		for chunk = chunk[:0]; stored.versionCount < versions.count() && len(chunk) < maxRecordBytes; stored.versionCount++ {
+			chunk = appendVersion(chunk, new(versions.getVersion(stored.versionCount)))
 		}
 		stored.chunkCount++
 		if err := c.batch.Set(s.makeChunkKey(stored.chunkCount-1), chunk, nil); err != nil {

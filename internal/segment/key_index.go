@@ -3,8 +3,6 @@ package segment
 import (
 	"bytes"
 	"hash/maphash"
-
-	"tessel/internal/mvcc"
 )
 
 const minSlotCount = 16
@@ -28,17 +26,17 @@ type keySlot struct {
 func hashKey(key []byte) uint32 { return uint32(maphash.Bytes(keySeed, key)) | 1<<31 }
 
 // probe returns the slot of key, or the empty one that it would take.
-func (x *keyIndex) probe(key []byte, hash uint32, versions []mvcc.Version) *keySlot {
+func (x *keyIndex) probe(key []byte, hash uint32, versions *versionList) *keySlot {
 	for i := int(hash); ; i++ {
 		slot := &x.slots[i&(len(x.slots)-1)]
-		if slot.hash == 0 || slot.hash == hash && bytes.Equal(versions[slot.index].Key, key) {
+		if slot.hash == 0 || slot.hash == hash && bytes.Equal(versions.getKey(int(slot.index)), key) {
 			return slot
 		}
 	}
 }
 
 // findKey returns the index that key has, or noIndex.
-func (x *keyIndex) findKey(key []byte, versions []mvcc.Version) int32 {
+func (x *keyIndex) findKey(key []byte, versions *versionList) int32 {
 	if x.usedCount > 0 {
 		if slot := x.probe(key, hashKey(key), versions); slot.hash != 0 {
 			return slot.index
@@ -49,7 +47,7 @@ func (x *keyIndex) findKey(key []byte, versions []mvcc.Version) int32 {
 
 // addKey returns a pointer to the index of key, which is valid until the next call. If
 // that index is noIndex, the key is new, and the caller must set it before any other call.
-func (x *keyIndex) addKey(key []byte, versions []mvcc.Version) *int32 {
+func (x *keyIndex) addKey(key []byte, versions *versionList) *int32 {
 	if 2*(x.usedCount+1) > len(x.slots) {
 		x.growSlots()
 	}

@@ -135,7 +135,7 @@ func (w *worker) maintainSegment(s *Segment) {
 		table.dropFailedSegment(s, err)
 	}
 	// Versions that are too new to merge now become old enough without another write.
-	if len(versions) >= s.getRebuildThreshold() {
+	if versions.count() >= s.getRebuildThreshold() {
 		s.enqueue()
 	}
 }

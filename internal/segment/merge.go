@@ -35,11 +35,11 @@ func (w *worker) planMerge(s *Segment, mergeTS protocol.Timestamp) (mergePlan, e
 	versions, span := s.log.getVersions(), s.validSpan
 	s.table.mutex.Unlock()
 	// The replacements inherit the versions above mergeTS, so those at the end need no decoding here.
-	for len(versions) > 0 && versions[len(versions)-1].CommitTS > mergeTS {
-		versions = versions[:len(versions)-1]
+	plan := mergePlan{span: span, baseTS: s.baseTS, versionCount: versions.count()}
+	for plan.versionCount > 0 && versions.getCommitTS(plan.versionCount-1) > mergeTS {
+		plan.versionCount--
 	}
-	plan := mergePlan{span: span, baseTS: s.baseTS, versionCount: len(versions)}
-	err := o.catchUp(versions, &w.finder)
+	err := o.catchUp(versions.getPrefix(plan.versionCount), &w.finder)
 	if err == nil {
 		plan.baseRows, err = w.finder.base.selectRows(span, s.span)
 	}
@@ -55,7 +55,7 @@ func (w *worker) planMerge(s *Segment, mergeTS protocol.Timestamp) (mergePlan, e
 	var decodedRows []uint32
 	isWhole, deltaOffset := span.Equal(s.span), s.getDeltaOffset()
 	for i, entry := range o.entries {
-		if entry.commitTS > mergeTS || !isWhole && !span.ContainsKey(o.versions[i].Key) {
+		if entry.commitTS > mergeTS || !isWhole && !span.ContainsKey(o.versions.getKey(i)) {
 			continue
 		}
 		plan.baseTS = max(plan.baseTS, entry.commitTS)

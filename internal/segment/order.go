@@ -23,7 +23,7 @@ func (p Position) Compare(other Position) int {
 }
 
 func (o *overlay) getPosition(index int) Position {
-	return Position{int(o.entries[index].baseRow), o.versions[index].Key}
+	return Position{int(o.entries[index].baseRow), o.versions.getKey(index)}
 }
 
 // AppendBlockSpans cuts span into consecutive parts that each hold rows of at most

@@ -17,9 +17,9 @@ const noIndex = -1
 // overlay is the decoded and indexed form of a prefix of a segment's log.
 type overlay struct {
 	mutex sync.Mutex
-	// entries[i] describes versions[i]. The slices have equal lengths.
+	// entries[i] describes the version at index i. versions may have more.
 	entries  []overlayEntry
-	versions []mvcc.Version
+	versions versionList
 	// newestEntries maps a key to its entry with the highest commit_ts.
 	newestEntries keyIndex
 	// decoder accumulates every column of the versions that are not deletions.
@@ -69,23 +69,23 @@ func (e *overlayEntry) isLiveAt(ts protocol.Timestamp) bool {
 
 // catchUp extends the overlay to versions, a prefix of the log of finder's segment.
 // The caller holds the mutex.
-func (o *overlay) catchUp(versions []mvcc.Version, finder *segmentFinder) error {
+func (o *overlay) catchUp(versions versionList, finder *segmentFinder) error {
 	if o.decoder == nil {
 		o.initialize(finder.segment)
 	}
-	if o.err != nil || len(o.entries) >= len(versions) {
+	if o.err != nil || len(o.entries) >= versions.count() {
 		return o.err
 	}
-	finder.segment.chargeOverlay(finder.segment.estimateIndexBytes(versions[len(o.entries):]))
-	for o.err == nil && len(o.entries) < len(versions) {
+	var addedBytes int64
+	for o.versions = versions; o.err == nil && len(o.entries) < versions.count(); {
 		// The first row determines the storage of each column.
 		if len(o.entries) == cap(o.entries) && len(o.entries) > 0 {
-			o.reserveRows(max(len(versions)-len(o.entries), len(o.entries)))
+			o.reserveRows(max(versions.count()-len(o.entries), len(o.entries)))
 		}
-		if o.err = o.addEntry(&versions[len(o.entries)], finder); o.err == nil {
-			o.versions = versions[:len(o.entries)]
-		}
+		version := versions.getVersion(len(o.entries))
+		o.err, addedBytes = o.addEntry(&version, finder), addedBytes+finder.segment.estimateIndexBytes(&version)
 	}
+	finder.segment.chargeOverlay(addedBytes)
 	o.encodeNewRows()
 	return o.err
 }
@@ -142,7 +142,7 @@ func (o *overlay) addEntry(version *mvcc.Version, finder *segmentFinder) error {
 			return err
 		}
 	}
-	newest := o.newestEntries.addKey(version.Key, o.versions)
+	newest := o.newestEntries.addKey(version.Key, &o.versions)
 	if entry.older = *newest; entry.older != noIndex {
 		entry.keyLocation = o.entries[entry.older].keyLocation
 	} else {
@@ -218,7 +218,7 @@ func (o *overlay) selectRows(ts protocol.Timestamp, overridden, live kernel.Sele
 
 // findLiveEntry returns the entry of key that is live at ts, or noIndex.
 func (o *overlay) findLiveEntry(key []byte, ts protocol.Timestamp) int32 {
-	index := o.newestEntries.findKey(key, o.versions)
+	index := o.newestEntries.findKey(key, &o.versions)
 	for index != noIndex && !o.entries[index].isLiveAt(ts) {
 		index = o.entries[index].older
 	}

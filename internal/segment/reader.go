@@ -220,7 +220,7 @@ func (r *Reader) keepLiveRowsIn(o *overlay, span keys.Span) {
 		if baseRow := int(decoded.baseRow); baseRow != r.base.startRow && baseRow != r.base.endRow && baseRow != noIndex {
 			return baseRow < r.base.startRow || baseRow > r.base.endRow
 		}
-		return !span.ContainsKey(o.versions[decoded.entry].Key)
+		return !span.ContainsKey(o.versions.getKey(int(decoded.entry)))
 	})
 }
 

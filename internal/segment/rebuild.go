@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
 )
 
@@ -98,16 +97,16 @@ func (s *Segment) chooseMergeTS() protocol.Timestamp {
 
 // isRebuildDue reports whether a rebuild would merge enough of versions. Those that remain
 // are decoded again, so they must be at most a third, or half if the rebuild is urgent.
-func (s *Segment) isRebuildDue(versions []mvcc.Version, mergeTS protocol.Timestamp) bool {
-	requiredCount := max(s.getRebuildThreshold(), len(versions)*2/3)
+func (s *Segment) isRebuildDue(versions versionList, mergeTS protocol.Timestamp) bool {
+	requiredCount := max(s.getRebuildThreshold(), versions.count()*2/3)
 	if s.hasLargeLog() || s.log.isRebuildForced.Load() {
-		requiredCount = max(s.getRebuildThreshold(), len(versions)/2)
+		requiredCount = max(s.getRebuildThreshold(), versions.count()/2)
 	} else if s.creationTime.getIdleTime(s.table.store) < minRebuildInterval {
 		requiredCount = max(youngThresholdFactor*s.getRebuildThreshold(), requiredCount)
 	}
-	surplusCount := len(versions) - requiredCount
-	for i := len(versions) - 1; i >= 0 && surplusCount >= 0; i-- {
-		if versions[i].CommitTS > mergeTS {
+	surplusCount := versions.count() - requiredCount
+	for i := versions.count() - 1; i >= 0 && surplusCount >= 0; i-- {
+		if versions.getCommitTS(i) > mergeTS {
 			surplusCount--
 		}
 	}

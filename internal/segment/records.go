@@ -3,6 +3,7 @@ package segment
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -71,6 +72,9 @@ func (s *Segment) makeChunkKey(index int) []byte {
 // changeKind starts each encoded change. A commit_ts and two byte strings follow.
 type changeKind byte
 
+// changeHeaderLength covers the kind and the commit_ts.
+const changeHeaderLength = 1 + 8
+
 const (
 	changePut changeKind = iota
 	changeDelete
@@ -93,26 +97,36 @@ func appendInvalidSpan(buffer []byte, span keys.Span) []byte {
 	return appendChange(buffer, changeInvalidSpan, 0, span.Start, span.End)
 }
 
+// decodeChange returns the first change in record, as a version that references it. For changeInvalidSpan, Key and Value
+// are the bounds. length is that of the encoding, or negative if it is invalid.
+func decodeChange(record []byte) (change mvcc.Version, kind changeKind, length int) {
+	first, firstLength := protowire.ConsumeBytes(record[min(changeHeaderLength, len(record)):])
+	if firstLength < 0 {
+		return change, 0, firstLength
+	}
+	second, secondLength := protowire.ConsumeBytes(record[changeHeaderLength+firstLength:])
+	if secondLength < 0 {
+		return change, 0, secondLength
+	}
+	kind, commitTS := changeKind(record[0]), protocol.Timestamp(binary.LittleEndian.Uint64(record[1:]))
+	change = mvcc.Version{Key: slices.Clip(first), Value: slices.Clip(second), CommitTS: commitTS, IsDeleted: kind == changeDelete}
+	return change, kind, changeHeaderLength + firstLength + secondLength
+}
+
 // decodeChanges replaces changes with those in record, which they reference.
 func decodeChanges(record []byte, changes *mvcc.Changes) error {
-	const headerLength = 1 + 8
 	changes.Versions, changes.InvalidSpans = changes.Versions[:0], changes.InvalidSpans[:0]
 	for len(record) > 0 {
-		first, firstLength := protowire.ConsumeBytes(record[min(headerLength, len(record)):])
-		if firstLength < 0 {
+		change, kind, length := decodeChange(record)
+		switch {
+		case length < 0:
 			return errInvalidRecord
+		case kind == changeInvalidSpan:
+			changes.InvalidSpans = append(changes.InvalidSpans, keys.Span{Start: change.Key, End: change.Value})
+		default:
+			changes.Versions = append(changes.Versions, change)
 		}
-		second, secondLength := protowire.ConsumeBytes(record[headerLength+firstLength:])
-		if secondLength < 0 {
-			return errInvalidRecord
-		}
-		if kind := changeKind(record[0]); kind == changeInvalidSpan {
-			changes.InvalidSpans = append(changes.InvalidSpans, keys.Span{Start: first, End: second})
-		} else {
-			commitTS := protocol.Timestamp(binary.LittleEndian.Uint64(record[1:]))
-			changes.Versions = append(changes.Versions, mvcc.Version{Key: first, Value: second, CommitTS: commitTS, IsDeleted: kind == changeDelete})
-		}
-		record = record[headerLength+firstLength+secondLength:]
+		record = record[length:]
 	}
 	return nil
 }

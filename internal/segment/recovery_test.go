@@ -18,8 +18,9 @@ func newDefectiveSegment(log *strings.Builder) *Segment {
 	store.metrics = newMetrics(store)
 	table := &Table{store: store, definition: &schema.Table{}}
 	segment := table.addPlaceholder(keys.TableSpan(1))
-	segment.baseTS, segment.base, segment.log.versions = 1, table.newLayer(0), make([]mvcc.Version, 1)
-	segment.log.sizeBytes.Store(loggedVersionBytes)
+	segment.baseTS, segment.base = 1, table.newLayer(0)
+	segment.log.versions.addVersion(&mvcc.Version{})
+	segment.log.sizeBytes.Store(segment.log.versions.getMemorySize())
 	return segment
 }
 

@@ -145,17 +145,18 @@ func (t *Table) replaceSegment(old *Segment, replacements []*Segment, mergedCoun
 	}
 	t.spliceLocked(span, replacements...)
 	versions, s := old.log.getVersions(), replacements[0]
-	for i := range versions {
-		if i < mergedCount && versions[i].CommitTS <= s.baseTS {
+	for i := range versions.count() {
+		if i < mergedCount && versions.getCommitTS(i) <= s.baseTS {
 			continue
 		}
-		if !s.span.ContainsKey(versions[i].Key) {
-			if !span.ContainsKey(versions[i].Key) {
+		version := versions.getVersion(i)
+		if !s.span.ContainsKey(version.Key) {
+			if !span.ContainsKey(version.Key) {
 				continue
 			}
-			s = t.list.findSegment(versions[i].Key)
+			s = t.list.findSegment(version.Key)
 		}
-		s.recordVersion(&versions[i])
+		s.recordVersion(&version)
 	}
 	return true
 }

@@ -1,7 +1,6 @@
 package segment
 
 import (
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -11,13 +10,11 @@ import (
 const (
 	// maxLogBytes bounds the overlay of one segment if rebuilds fall behind.
 	maxLogBytes = 64 << 20
-	// maxChunkSize is the size of the buffers that a log copies versions into.
-	maxChunkSize = 16 << 10
 	// targetRowsPerBatchedVersion makes maintenance visit a segment after each 32 versions, at the default target
 	// row count. A visit costs several versions' time in cache misses. Readers index the remainder.
 	targetRowsPerBatchedVersion = 2048
-	// loggedVersionBytes estimates the element of one version in the log, and indexedVersionBytes those in the overlay, with spare capacity.
-	loggedVersionBytes, indexedVersionBytes = 96, 96
+	// indexedVersionBytes estimates the elements of one version in the overlay, with spare capacity.
+	indexedVersionBytes = 96
 	// decodedValueBytes estimates one decoded value, without the bytes of a string.
 	decodedValueBytes = 12
 )
@@ -25,10 +22,8 @@ const (
 // versionLog holds the versions that were applied in a segment's span, in the
 // order of their arrival. Appending is all that the apply loop waits for.
 type versionLog struct {
-	mutex sync.Mutex
-	// versions and chunk are append-only, so a prefix may be read without the mutex.
-	versions []mvcc.Version
-	chunk    []byte
+	mutex    sync.Mutex
+	versions versionList
 	// sizeBytes estimates the memory of the log and of the overlay derived from it.
 	sizeBytes atomic.Int64
 	// isReleased is set once sizeBytes no longer counts for the store.
@@ -52,31 +47,26 @@ func (s *Segment) recordVersion(version *mvcc.Version) {
 		log.isOverflowed.Store(true)
 	}
 	if !log.isOverflowed.Load() {
-		copied := *version
-		copied.Key, copied.Value = log.copyBytes(version.Key), log.copyBytes(version.Value)
-		if len(log.versions) == cap(log.versions) {
-			log.versions = slices.Grow(log.versions, len(log.versions)) // append alone adds only a quarter.
+		previousSize := log.versions.getMemorySize()
+		log.versions.addVersion(version)
+		if growth := log.versions.getMemorySize() - previousSize; growth > 0 {
+			log.sizeBytes.Add(growth)
+			store.overlayBytes.Add(growth)
 		}
-		log.versions = append(log.versions, copied)
-		size := int64(len(copied.Key) + len(copied.Value) + loggedVersionBytes)
-		log.sizeBytes.Add(size)
-		store.overlayBytes.Add(size)
 	}
-	versionCount := len(log.versions)
+	versionCount := log.versions.count()
 	log.mutex.Unlock()
 	if versionCount%max(store.config.TargetRowCount/targetRowsPerBatchedVersion, 1) == 0 || log.isOverflowed.Load() {
 		s.enqueue()
 	}
 }
 
-// estimateIndexBytes returns the memory that versions take in the overlay.
-func (s *Segment) estimateIndexBytes(versions []mvcc.Version) (sizeBytes int64) {
-	for i := range versions {
-		if sizeBytes += indexedVersionBytes; !versions[i].IsDeleted {
-			sizeBytes += int64(len(versions[i].Value) + decodedValueBytes*len(s.table.columns))
-		}
+// estimateIndexBytes returns the memory that version takes in the overlay.
+func (s *Segment) estimateIndexBytes(version *mvcc.Version) int64 {
+	if version.IsDeleted {
+		return indexedVersionBytes
 	}
-	return sizeBytes
+	return int64(indexedVersionBytes + len(version.Value) + decodedValueBytes*len(s.table.columns))
 }
 
 // chargeOverlay counts memory of the overlay. A segment that is not read pays only for its log.
@@ -107,16 +97,7 @@ func (s *Segment) enqueue() {
 	}
 }
 
-func (l *versionLog) copyBytes(data []byte) []byte {
-	if len(data) > cap(l.chunk)-len(l.chunk) {
-		l.chunk = make([]byte, 0, max(len(data), min(2*cap(l.chunk)+128, maxChunkSize)))
-	}
-	start := len(l.chunk)
-	l.chunk = append(l.chunk, data...)
-	return l.chunk[start:len(l.chunk):len(l.chunk)]
-}
-
-func (l *versionLog) getVersions() []mvcc.Version {
+func (l *versionLog) getVersions() versionList {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return l.versions
