@@ -126,11 +126,19 @@ func NewComparer() *pebble.Comparer {
 // A stored version starts with its MutationKind. A put continues with the row. An increment continues
 // with a count, that many start timestamps (the increments that committed at this commit_ts) and the row.
 
-func isDeletion(stored []byte) bool { return MutationKind(stored[0]) == KindDelete }
+func isDeletion(stored []byte) bool {
+	return MutationKind(stored[0]) == KindDelete || stored[0] == kindStagedDelete
+}
+
+// isMarkedDeletion reports whether stored is the deletion of a row that has moved to another key.
+func isMarkedDeletion(stored []byte) bool {
+	_, value := decodeVersion(stored)
+	return isDeletion(stored) && len(value) > 0
+}
 
 // decodeVersion splits a stored version into the packed start timestamps of its increments and its row.
 func decodeVersion(stored []byte) (incrementStarts, row []byte) {
-	if isStaged(stored) {
+	if isStaged(stored) || isStagedChange(stored) {
 		return nil, stored[stagedHeaderLength:]
 	} else if MutationKind(stored[0]) != KindIncrement {
 		return nil, stored[1:]

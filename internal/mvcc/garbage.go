@@ -73,6 +73,8 @@ type collector struct {
 	region  *region
 	propose func(*protocol.Collect) error
 	command protocol.Collect
+	// stagings is the region's list that matches the open iterator.
+	stagings *stagingList
 	// work is what the next call of Pause receives.
 	work CollectionWork
 }
@@ -170,7 +172,13 @@ func (c *collector) visitRegion(space keyspace, visit func(storageKey, value []b
 	for rest := c.region.Span; !rest.IsEmpty(); {
 		var lastKey keys.Key
 		recordCount, resumeKey := 0, rest.End
+		c.stagings = c.region.stagings.Load()
 		err := visitRecords(c.engine.db, space, rest, func(storageKey, value []byte) error {
+			// A change whose staging is not in the list would count as committed.
+			if recordCount == 0 && c.region.stagings.Load() != c.stagings {
+				resumeKey = rest.Start
+				return errPauseDue
+			}
 			if key, _ := decodeStorageKey(storageKey); recordCount == recordsPerIterator-1 {
 				lastKey = bytes.Clone(key)
 			} else if recordCount >= recordsPerIterator && !bytes.Equal(key, lastKey) {
@@ -247,6 +255,13 @@ func (c *collector) collectVersions() (protocol.Timestamp, error) {
 		}
 		if !bytes.Equal(key, currentKey) {
 			currentKey, newerCommitTS, err = append(currentKey[:0], key...), 0, finishKey()
+		}
+		if entry := c.stagings.findChangeEntry(stored); entry.GetState() == stagingCommitted {
+			commitTS = protocol.Timestamp(entry.CommitTs)
+		} else if entry.GetState() == stagingRolledBack {
+			return errors.Join(err, c.deleteRecord(storageKey, sizeBytes))
+		} else if entry != nil {
+			return err // A pending change hides nothing yet.
 		}
 		// A version is garbage once the next newer one is visible, and a deletion once it is visible itself.
 		garbageTS := newerCommitTS

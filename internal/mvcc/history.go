@@ -18,16 +18,17 @@ func (v *View) VisitHistory(ctx context.Context, history protocol.History, outco
 ) error {
 	var lastKey keys.Key
 	var lastTS protocol.Timestamp
-	addWrite := func(key keys.Key, commitTS protocol.Timestamp, isDeleted bool) {
+	// visitedTS is what visit receives for the write.
+	addWrite := func(key keys.Key, commitTS, visitedTS protocol.Timestamp, isDeleted bool) {
 		if !bytes.Equal(key, lastKey) {
 			lastKey, lastTS = append(lastKey[:0], key...), protocol.MaxTimestamp
 		}
 		if commitTS != lastTS && lastTS > history.SafePoint && (commitTS > history.SafePoint || !isDeleted) {
-			visit(key, commitTS)
+			visit(key, visitedTS)
 		}
 		for _, snapshotTS := range history.SnapshotTimestamps {
 			if !isDeleted && commitTS <= protocol.Timestamp(snapshotTS) && protocol.Timestamp(snapshotTS) < min(lastTS, history.SafePoint) {
-				visit(key, commitTS)
+				visit(key, visitedTS)
 			}
 		}
 		lastTS = commitTS
@@ -44,7 +45,7 @@ func (v *View) VisitHistory(ctx context.Context, history protocol.History, outco
 			if order := bytes.Compare(locks[0].Key, key); order > 0 || order == 0 && locks[0].commitTS <= commitTS {
 				return
 			}
-			addWrite(locks[0].Key, locks[0].commitTS, locks[0].Kind == KindDelete)
+			addWrite(locks[0].Key, locks[0].commitTS, locks[0].commitTS, locks[0].Kind == KindDelete)
 		}
 	}
 	iterator, err := v.snapshot.newIterator(versionKeyspace.newIterOptions(v.Span))
@@ -57,19 +58,22 @@ func (v *View) VisitHistory(ctx context.Context, history protocol.History, outco
 		if err != nil {
 			return errors.Join(err, iterator.Close())
 		}
-		if versionTS > v.ReadTS {
+		if v.stagings.isHidden(stored, versionTS, v.ReadTS) {
 			continue
 		}
 		addLocksBefore(key, versionTS)
 		switch commitTS, isDeleted := v.stagings.interpret(stored, versionTS, v.ReadTS); {
 		case isStaged(stored) && isDeleted: // Another replica may not have the version yet.
 		case commitTS > history.SafePoint:
-			addWrite(key, commitTS, isDeleted)
-		default: // Another replica may have forgotten the commit_ts of a staging.
-			addWrite(key, versionTS, isDeleted)
+			addWrite(key, commitTS, commitTS, isDeleted)
+		case isStagedChange(stored): // Another replica may have forgotten the commit_ts of a staging.
+			addWrite(key, commitTS, versionTS, isDeleted)
+		default:
+			addWrite(key, versionTS, versionTS, isDeleted)
 		}
-		// Until its commit, a staged version hides the older ones like a deletion.
-		lastKey, lastTS = append(lastKey[:0], key...), versionTS
+		if isStaged(stored) { // Until its commit, a staged insert hides the older versions like a deletion.
+			lastKey, lastTS = append(lastKey[:0], key...), versionTS
+		}
 	}
 	addLocksBefore(v.Span.End, 0)
 	return errors.Join(ctx.Err(), iterator.Close())

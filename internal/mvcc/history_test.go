@@ -28,6 +28,12 @@ type historyTransaction struct {
 	lockedKeys map[string]bool
 	// oracleCommitTS is 0 until all keys are locked, and commitTS until the transaction has committed.
 	oracleCommitTS, commitTS timestamp
+	// run is nil unless the transaction stages its puts and deletions, except that of its primary key.
+	run *protocol.StagedRun
+}
+
+func (h *historyTransaction) isStaged(mutation mvcc.Mutation) bool {
+	return h.run != nil && mutation.Kind != mvcc.KindIncrement && string(mutation.Key) != string(h.PrimaryKey)
 }
 
 // checkedPrewrite has passed the leader's check and may enter the log at any later time, repeatedly.
@@ -41,7 +47,13 @@ type checkedPrewrite struct {
 // versionRecorder is an observer that keeps every reported version.
 type versionRecorder map[string]map[timestamp][]byte
 
+// invalidatedKey is in a versionRecorder that has missed versions.
+const invalidatedKey = ""
+
 func (r versionRecorder) ObserveChanges(report *mvcc.Report) {
+	if len(report.InvalidSpans) > 0 {
+		r[invalidatedKey] = nil
+	}
 	for _, version := range report.Versions {
 		key := string(version.Key)
 		if r[key] == nil {
@@ -79,7 +91,7 @@ func (h *history) apply(t *rapid.T, key keys.Key, commands ...*protocol.Command)
 	for i, command := range commands {
 		if prewrite := command.GetPrewrite(); prewrite != nil {
 			command = &protocol.Command{Operation: &protocol.Command_Prewrite{Prewrite: &protocol.Prewrite{
-				StartTs: prewrite.GetStartTs(), PrimaryKey: prewrite.GetPrimaryKey(), Mutations: prewrite.GetMutations(),
+				StartTs: prewrite.GetStartTs(), PrimaryKey: prewrite.GetPrimaryKey(), Mutations: prewrite.GetMutations(), StagedRun: prewrite.GetStagedRun(),
 			}}}
 		}
 		require.Equal(t, results[i].Status, h.follower.apply(key, command).Status)
@@ -120,6 +132,10 @@ func (h *history) begin(t *rapid.T) {
 	transaction.Transaction = mvcc.Transaction{StartTS: h.clock, PrimaryKey: keys.Key(rowKeys[0])}
 	slices.Sort(rowKeys)
 	rows := h.getExpectedRows(h.clock)
+	if rapid.IntRange(0, 2).Draw(t, "staging") == 2 {
+		transaction.run = &protocol.StagedRun{StagingId: uint64(h.clock + 1), VersionTs: uint64(h.clock + 2)}
+		h.clock += 2
+	}
 	for _, key := range rowKeys {
 		// Two or three of the large amounts overflow together.
 		amount := rapid.Int64Range(-100, 100).Draw(t, "amount") * rapid.SampledFrom([]int64{1, math.MaxInt64 / 150}).Draw(t, "scale")
@@ -133,6 +149,9 @@ func (h *history) begin(t *rapid.T) {
 		case choice == 7 || hasRow && choice < 6:
 			mutation.Kind, mutation.Value = mvcc.KindIncrement, h.leader.codec.EncodeDeltas(amount)
 		}
+		if transaction.isStaged(mutation) {
+			mutation.ReadTS = transaction.StartTS
+		}
 		transaction.mutations, transaction.amounts[key] = append(transaction.mutations, mutation), amount
 	}
 	h.transactions = append(h.transactions, transaction)
@@ -140,14 +159,23 @@ func (h *history) begin(t *rapid.T) {
 
 func (h *history) checkPrewrites(t *rapid.T) {
 	transaction := h.drawTransaction(t)
+	h.checkPrewritesOf(t, transaction, nil)
+	if transaction.run != nil {
+		h.checkPrewritesOf(t, transaction, transaction.run)
+	}
+}
+
+// checkPrewritesOf sends the mutations of run, or with nil the others.
+func (h *history) checkPrewritesOf(t *rapid.T, transaction *historyTransaction, run *protocol.StagedRun) {
 	for _, region := range h.leader.regions {
 		mutations := slices.DeleteFunc(slices.Clone(transaction.mutations), func(mutation mvcc.Mutation) bool {
-			return !region.descriptor.Span().ContainsKey(mutation.Key)
+			return !region.descriptor.Span().ContainsKey(mutation.Key) || transaction.isStaged(mutation) != (run != nil)
 		})
 		if len(mutations) == 0 {
 			continue
 		}
 		command := newPrewrite(transaction.Transaction, mutations...)
+		command.GetPrewrite().StagedRun = run
 		_, err := h.leader.engine.CheckPrewrite(region.descriptor.ID(), command.GetPrewrite())
 		require.NoError(t, err)
 		h.prewrites = append(h.prewrites, checkedPrewrite{transaction, mutations, command, region.descriptor})
@@ -172,6 +200,10 @@ func (h *history) commit(t *rapid.T) {
 		return
 	}
 	if transaction.oracleCommitTS == 0 {
+		seal := &protocol.EndStaging{SealedStartTs: uint64(transaction.StartTS)}
+		for i := 0; i < len(h.leader.regions) && transaction.run != nil; i++ {
+			h.apply(t, h.leader.regions[i].descriptor.GetStartKey(), &protocol.Command{Operation: &protocol.Command_EndStaging{EndStaging: seal}})
+		}
 		h.clock++
 		transaction.oracleCommitTS = h.clock
 	}
@@ -228,6 +260,7 @@ func drawHistoryKey(t *rapid.T) keys.Key {
 func (h *history) listHolders(maxStartTS timestamp) (holders []mvcc.Transaction) {
 	snapshot := h.leader.takeSnapshot(maxStartTS, keys.FullSpan())
 	for i := range snapshot.Views {
+		snapshot.Views[i].CountOpenStagingsAsLocks()
 		snapshot.Views[i].VisitLockHolders(func(holder mvcc.Transaction) { holders = append(holders, holder) })
 	}
 	require.NoError(h.leader.t, snapshot.Close())
@@ -248,7 +281,7 @@ func (h *history) reshape(t *rapid.T) {
 }
 
 func (h *history) collectGarbage(t *rapid.T) {
-	collection := mvcc.Collection{OutcomeHorizon: h.safePoint, SafePoint: max(h.safePoint, h.clock-min(h.clock, 8))}
+	collection := mvcc.Collection{OutcomeHorizon: h.safePoint, SafePoint: max(h.safePoint, h.clock-min(h.clock, 12))}
 	collection.SnapshotTimestamps, collection.DroppedSnapshotCount = slices.Clone(h.snapshotTimestamps), h.droppedSnapshotCount
 	for _, holder := range h.listHolders(collection.SafePoint) {
 		outcome := h.apply(t, holder.PrimaryKey, newRollback(holder, 0))[0]
@@ -334,18 +367,22 @@ func (h *history) checkReads(t *rapid.T) {
 	}
 }
 
-// getRowTimestamps returns the commit_ts of each row that is visible at readTS.
+// getRowTimestamps returns the timestamp in the key of each row's version that is visible at readTS.
 func (h *history) getRowTimestamps(readTS timestamp) map[string]timestamp {
-	rows, commitTimestamps := h.getExpectedRows(readTS), map[string]timestamp{}
+	rows, versionTimestamps := h.getExpectedRows(readTS), map[string]timestamp{}
 	for _, transaction := range h.transactions {
 		for _, mutation := range transaction.mutations {
 			key := string(mutation.Key)
-			if _, exists := rows[key]; exists && transaction.commitTS <= readTS {
-				commitTimestamps[key] = max(commitTimestamps[key], transaction.commitTS)
+			if _, exists := rows[key]; !exists || transaction.commitTS == 0 || transaction.commitTS > readTS {
+				continue
+			} else if transaction.isStaged(mutation) {
+				versionTimestamps[key] = max(versionTimestamps[key], timestamp(transaction.run.VersionTs))
+			} else {
+				versionTimestamps[key] = max(versionTimestamps[key], transaction.commitTS)
 			}
 		}
 	}
-	return commitTimestamps
+	return versionTimestamps
 }
 
 func (h *history) checkVisitedHistory(t *rapid.T, fromTS, readTS timestamp) {
@@ -374,6 +411,8 @@ func (h *history) checkVisitedHistory(t *rapid.T, fromTS, readTS timestamp) {
 	snapshot := h.follower.takeSnapshot(readTS, keys.FullSpan())
 	for i := range snapshot.Views {
 		view := &snapshot.Views[i]
+		_, err := view.BuildPatches(h.follower.readOutcomes(view))
+		require.NoError(t, err)
 		require.NoError(t, view.VisitHistory(t.Context(), history, h.follower.readOutcomes(view), func(key keys.Key, commitTS timestamp) {
 			actual[string(key)] = slices.Insert(actual[string(key)], 0, commitTS)
 		}))
@@ -385,13 +424,14 @@ func (h *history) checkVisitedHistory(t *rapid.T, fromTS, readTS timestamp) {
 // checkFinalState resolves all locks, and then checks the observed versions and the regions' sizes.
 func (h *history) checkFinalState(t *rapid.T) {
 	lastTS := h.clock + 1
-	h.clock += 10
+	h.clock += 14
 	h.collectGarbage(t)
 	h.snapshotTimestamps, h.droppedSnapshotCount = nil, h.droppedSnapshotCount+1
 	h.collectGarbage(t)
 	h.applyLazily(t)
 	require.Zero(t, h.leader.countLocks()+h.follower.countLocks())
-	for readTS := range lastTS + 1 {
+	_, isInvalidated := h.observed[invalidatedKey]
+	for readTS := timestamp(0); readTS <= lastTS && !isInvalidated; readTS++ {
 		observedRows := map[string]int64{}
 		for key, versions := range h.observed {
 			for ts := readTS; ts > 0; ts-- {

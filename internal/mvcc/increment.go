@@ -176,7 +176,9 @@ func (m *machine) readVersionsFrom(iterator *pebble.Iterator, key keys.Key, ts p
 	for isValid := iterator.SeekPrefixGE(m.keyBuffer); isValid; isValid = iterator.Next() {
 		_, commitTS := decodeStorageKey(iterator.Key())
 		stored, err := iterator.ValueAndErr()
-		if err != nil || isDeletion(stored) {
+		if err == nil && m.getStagings().isDiscardedChange(stored) {
+			continue
+		} else if err != nil || isDeletion(stored) {
 			return nil, err
 		}
 		if versions = append(versions, storedVersion{commitTS, bytes.Clone(stored)}); commitTS <= ts {

@@ -111,8 +111,9 @@ func (it *Iterator) Close() error { return it.stored.close() }
 type storedRows struct {
 	snapshot *Snapshot
 	source   *pebble.Iterator
-	readTS   protocol.Timestamp
-	stagings *stagingList
+	// No version above seekTS is visible at readTS.
+	readTS, seekTS protocol.Timestamp
+	stagings       *stagingList
 	// isPoint is set if the span holds one key, which allows a seek through the bloom filters.
 	isPoint, isReverse, isStarted bool
 	lowerBound, upperBound        []byte
@@ -135,6 +136,9 @@ func isPointSpan(span keys.Span) bool {
 func (s *storedRows) reset(view *View, span keys.Span, isReverse bool) {
 	s.readTS, s.isPoint, s.isReverse, s.isStarted = view.ReadTS, isPointSpan(span), isReverse, false
 	s.key, s.maxCommitTS, s.hasMarkedDeletion, s.err = append(s.key[:0], span.Start...), 0, false, nil
+	if s.seekTS = s.readTS; view.stagings != nil && view.stagings.hasOwnChanges {
+		s.seekTS = protocol.MaxTimestamp
+	}
 	if s.stagings = view.stagings; span.IsEmpty() {
 		span.End = span.Start
 	}
@@ -185,7 +189,7 @@ func (s *storedRows) advance(maxDeletionCount int) bool {
 			s.value = nil
 			return true
 		}
-		s.hasMarkedDeletion = len(stored) > 1 && !isStaged(stored)
+		s.hasMarkedDeletion = isMarkedDeletion(stored)
 	}
 	return false
 }
@@ -196,20 +200,33 @@ func (s *storedRows) getSeekKey(key keys.Key, ts protocol.Timestamp) []byte {
 	return s.seekKey
 }
 
-// loadVersion returns the stored version at the source's position, or nil on an error.
-func (s *storedRows) loadVersion(commitTS protocol.Timestamp) []byte {
-	var stored []byte
-	s.commitTS = commitTS
-	stored, s.err = s.source.ValueAndErr()
+// loadVersion returns the stored version at the source's position, or nil if it is hidden or on an error.
+func (s *storedRows) loadVersion(versionTS protocol.Timestamp) (stored []byte) {
+	if stored, s.err = s.source.ValueAndErr(); s.err != nil || s.stagings.isHidden(stored, versionTS, s.readTS) {
+		return nil
+	}
+	s.commitTS = versionTS
 	return stored
 }
 
+// findVisibleVersion returns the first version of s.key from the source's position on that is not hidden, or nil.
+func (s *storedRows) findVisibleVersion() []byte {
+	for isValid := s.source.Valid(); isValid; isValid = s.source.Next() {
+		key, versionTS := decodeStorageKey(s.source.Key())
+		if !bytes.Equal(key, s.key) {
+			break
+		} else if stored := s.loadVersion(versionTS); stored != nil || s.err != nil {
+			return stored
+		}
+	}
+	return nil
+}
+
 func (s *storedRows) findPointVersion() []byte {
-	if s.isStarted || !s.source.SeekPrefixGE(s.getSeekKey(s.key, s.readTS)) {
+	if s.isStarted || !s.source.SeekPrefixGE(s.getSeekKey(s.key, s.seekTS)) {
 		return nil
 	}
-	_, commitTS := decodeStorageKey(s.source.Key())
-	return s.loadVersion(commitTS)
+	return s.findVisibleVersion()
 }
 
 func (s *storedRows) findNextVersion() []byte {
@@ -221,15 +238,18 @@ func (s *storedRows) findNextVersion() []byte {
 		isValid = s.source.First()
 	}
 	for stepCount := 1; isValid; stepCount++ {
-		key, commitTS := decodeStorageKey(s.source.Key())
+		key, versionTS := decodeStorageKey(s.source.Key())
 		switch {
-		case commitTS <= s.readTS:
-			s.key = append(s.key[:0], key...)
-			return s.loadVersion(commitTS)
+		case versionTS <= s.seekTS:
+			if stored := s.loadVersion(versionTS); stored != nil || s.err != nil {
+				s.key = append(s.key[:0], key...)
+				return stored
+			}
+			isValid = s.source.Next()
 		case stepCount%maxStepsBeforeSeek != 0:
 			isValid = s.source.Next()
 		default:
-			isValid = s.source.SeekGE(s.getSeekKey(key, s.readTS))
+			isValid = s.source.SeekGE(s.getSeekKey(key, s.seekTS))
 		}
 	}
 	return nil
@@ -254,21 +274,24 @@ func (s *storedRows) findPreviousVersion() []byte {
 // copyVisibleVersion moves the source backward over the versions of s.key, from the oldest to the
 // newest, and copies the last one at or below readTS to valueBuffer.
 func (s *storedRows) copyVisibleVersion() {
-	copyIfVisible := func() (isSameKey bool) {
-		key, commitTS := decodeStorageKey(s.source.Key())
-		if isSameKey = bytes.Equal(key, s.key); isSameKey && commitTS <= s.readTS {
-			s.valueBuffer = append(s.valueBuffer[:0], s.loadVersion(commitTS)...)
+	copyVersion := func(stored []byte) {
+		if stored != nil {
+			s.valueBuffer = append(s.valueBuffer[:0], stored...)
 		}
-		return isSameKey
 	}
 	for range maxStepsBeforeSeek {
-		if !copyIfVisible() || s.err != nil || !s.source.Prev() {
+		key, versionTS := decodeStorageKey(s.source.Key())
+		if !bytes.Equal(key, s.key) {
+			return
+		} else if versionTS <= s.seekTS {
+			copyVersion(s.loadVersion(versionTS))
+		}
+		if s.err != nil || !s.source.Prev() {
 			return
 		}
 	}
-	if s.source.SeekGE(s.getSeekKey(s.key, s.readTS)) {
-		copyIfVisible()
-	}
+	s.source.SeekGE(s.getSeekKey(s.key, s.seekTS))
+	copyVersion(s.findVisibleVersion())
 	if s.err == nil && s.source.Error() == nil {
 		s.source.SeekLT(s.getSeekKey(s.key, protocol.MaxTimestamp))
 	}

@@ -24,7 +24,7 @@ func (v *View) HasVersionAfter(ctx context.Context, afterTS protocol.Timestamp) 
 			return false, errors.Join(err, iterator.Close())
 		}
 		switch commitTS, isDeleted := v.stagings.interpret(stored, versionTS, v.ReadTS); {
-		case versionTS > v.ReadTS:
+		case v.stagings.isHidden(stored, versionTS, v.ReadTS):
 			isValid = iterator.Next()
 		case isDeleted && isStaged(stored):
 			stagedKey, stagedTS = append(stagedKey[:0], key...), versionTS

@@ -144,7 +144,9 @@ func (m *machine) applyPrewrite(prewrite *protocol.Prewrite) (Result, error) {
 	if group.mutations = group.mutations.removeFailed(checker.failures); group.mutations.Len() == 0 {
 		return Result{Failures: failures}, nil
 	}
-	if group.run != nil {
+	if group.run.GetVersionTs() != 0 {
+		return m.stageChanges(group)
+	} else if group.run != nil {
 		return m.stageRows(group)
 	}
 	m.addGroup(group)

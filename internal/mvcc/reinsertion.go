@@ -14,15 +14,17 @@ func (v *View) FindDeletionAfter(afterTS protocol.Timestamp) (isFound, isMarked 
 	}
 	defer func() { err = errors.Join(err, iterator.Close()) }()
 	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
-		if _, commitTS := decodeStorageKey(iterator.Key()); commitTS <= afterTS {
-			break
-		}
+		_, versionTS := decodeStorageKey(iterator.Key())
 		stored, err := iterator.ValueAndErr()
 		if err != nil {
 			return false, false, err
+		} else if v.stagings.isHidden(stored, versionTS, protocol.MaxTimestamp) {
+			continue
 		}
-		if isDeletion(stored) {
-			isFound, isMarked = true, len(stored) > 1
+		if commitTS, _ := v.stagings.interpret(stored, versionTS, protocol.MaxTimestamp); max(commitTS, versionTS) <= afterTS {
+			break
+		} else if isDeletion(stored) && commitTS != ownCommitTS {
+			isFound, isMarked = true, isMarkedDeletion(stored)
 		}
 	}
 	return isFound, isMarked, nil

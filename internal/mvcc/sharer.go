@@ -33,17 +33,19 @@ func (v *View) IsOverwrittenAfter(afterTS protocol.Timestamp) (isOverwritten boo
 	}
 	defer func() { err = errors.Join(err, iterator.Close()) }()
 	var newestRow []byte
-	for isFirst, isValid := true, iterator.First(); isValid; isFirst, isValid = false, iterator.Next() {
+	for isFirst, isValid := true, iterator.First(); isValid; isValid = iterator.Next() {
 		_, commitTS := decodeStorageKey(iterator.Key())
 		stored, err := iterator.ValueAndErr()
 		if err != nil {
 			return true, err
+		} else if v.stagings.isHidden(stored, commitTS, protocol.MaxTimestamp) {
+			continue
 		}
 		if commitTS, _ = v.stagings.interpret(stored, commitTS, protocol.MaxTimestamp); commitTS > afterTS && MutationKind(stored[0]) != KindIncrement {
 			return true, nil
 		}
 		if _, row := decodeVersion(stored); isFirst {
-			newestRow = bytes.Clone(row)
+			newestRow, isFirst = bytes.Clone(row), false
 		} else if !bytes.Equal(row, newestRow) {
 			return true, nil
 		}

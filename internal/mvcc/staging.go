@@ -19,6 +19,7 @@ import (
 //	not listed  The rows are puts at their own timestamp: no readable time lies between that and the commit_ts.
 //
 // A row is staged only over a deletion or an absent key, so a version that a reader may not see equals a deletion.
+// Other writes are staged by the rules in staged_changes.go.
 const (
 	stagingOpen       = protocol.Staging_STATE_OPEN
 	stagingSealed     = protocol.Staging_STATE_SEALED
@@ -55,6 +56,8 @@ type stagingList struct {
 	pending []*protocol.Staging
 	// hasUnobservedRows is set if the Observer may not know of all committed rows.
 	hasUnobservedRows bool
+	// hasOwnChanges is set if a view shows the changes of its own transaction, which may lie above its ReadTS.
+	hasOwnChanges bool
 }
 
 func newStagingList(entries []*protocol.Staging) *stagingList {
@@ -108,12 +111,16 @@ func (l *stagingList) with(entry *protocol.Staging) *stagingList {
 func (l *stagingList) withState(entry *protocol.Staging, state protocol.Staging_State, commitTS protocol.Timestamp) *stagingList {
 	return l.with(&protocol.Staging{
 		Id: entry.Id, Transaction: entry.Transaction, VersionTs: entry.VersionTs, ExpiryTs: entry.ExpiryTs, State: state, CommitTs: uint64(commitTS),
+		HasChanges: entry.HasChanges,
 	})
 }
 
 // interpret returns the commit_ts of the version stored at versionTS, and whether a read at readTS takes it for a deletion.
+// The version must not be hidden from that read.
 func (l *stagingList) interpret(stored []byte, versionTS, readTS protocol.Timestamp) (commitTS protocol.Timestamp, isDeleted bool) {
-	if !isStaged(stored) {
+	if entry := l.findChangeEntry(stored); entry != nil {
+		return protocol.Timestamp(entry.CommitTs), isDeletion(stored)
+	} else if !isStaged(stored) {
 		return versionTS, isDeletion(stored)
 	}
 	switch entry := l.find(getStagingID(stored)); {
@@ -146,7 +153,7 @@ func (l *stagingList) merge(other *stagingList) *stagingList {
 	return l
 }
 
-// HasPendingStaging reports whether the region has uncommitted staged rows, apart from those of the stagings with ownIDs.
+// HasPendingStaging reports whether the region has uncommitted staged inserts, apart from those of the stagings with ownIDs.
 func (v *View) HasPendingStaging(ownIDs []uint64) bool {
-	return slices.ContainsFunc(v.stagings.listPending(), func(entry *protocol.Staging) bool { return !slices.Contains(ownIDs, entry.Id) })
+	return slices.ContainsFunc(v.stagings.listPending(), func(entry *protocol.Staging) bool { return !entry.HasChanges && !slices.Contains(ownIDs, entry.Id) })
 }

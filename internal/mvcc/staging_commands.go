@@ -86,16 +86,8 @@ func (m *machine) stageRows(group *lockGroup) (Result, error) {
 			return Result{Status: StatusInvalid}, nil
 		}
 	}
-	if m.getStagings().find(group.run.StagingId) == nil {
-		entry := &protocol.Staging{
-			Id: group.run.StagingId, VersionTs: uint64(versionTS), ExpiryTs: group.expiryTS.Load(),
-			Transaction: Transaction{StartTS: group.StartTS, PrimaryKey: bytes.Clone(group.PrimaryKey)}.Ref(),
-		}
-		// Readers must know the entry before Pebble has its rows.
-		m.region.stagings.Store(m.region.stagings.Load().with(entry))
-		if err := m.setStagings(m.getStagings().with(entry)); err != nil {
-			return Result{}, err
-		}
+	if err := m.addStaging(group, versionTS); err != nil {
+		return Result{}, err
 	}
 	header := encodeStagedHeader(group.run)
 	for i := range group.mutations.Len() {
@@ -106,6 +98,20 @@ func (m *machine) stageRows(group *lockGroup) (Result, error) {
 		}
 	}
 	return Result{}, nil
+}
+
+// addStaging lists the staging of group, unless the region has it.
+func (m *machine) addStaging(group *lockGroup, versionTS protocol.Timestamp) error {
+	if m.getStagings().find(group.run.StagingId) != nil {
+		return nil
+	}
+	entry := &protocol.Staging{
+		Id: group.run.StagingId, VersionTs: uint64(versionTS), ExpiryTs: group.expiryTS.Load(), HasChanges: group.run.VersionTs != 0,
+		Transaction: Transaction{StartTS: group.StartTS, PrimaryKey: bytes.Clone(group.PrimaryKey)}.Ref(),
+	}
+	// Readers must know the entry before Pebble has its rows.
+	m.region.stagings.Store(m.region.stagings.Load().with(entry))
+	return m.setStagings(m.getStagings().with(entry))
 }
 
 func (m *machine) applyEndStaging(end *protocol.EndStaging) (Result, error) {
@@ -128,23 +134,40 @@ func (m *machine) applyEndStaging(end *protocol.EndStaging) (Result, error) {
 
 // resolveStagings applies resolution to the pending stagings of its transaction.
 func (m *machine) resolveStagings(resolution *protocol.Resolution) error {
-	list := m.getStagings()
+	list, commitTS := m.getStagings(), protocol.Timestamp(resolution.GetCommitTs())
+	var committed []*protocol.Staging
 	for _, entry := range list.listPending() {
 		switch {
 		case entry.Transaction.GetStartTs() != resolution.GetStartTs() || resolution.GetIsOpen():
-		case resolution.GetCommitTs() == 0:
+		case commitTS == 0:
 			list = list.withState(entry, stagingRolledBack, 0)
 			m.versionGarbageTS = getMinUnlessZero(m.versionGarbageTS, protocol.Timestamp(entry.Id))
 		default:
-			list = list.withState(entry, stagingCommitted, protocol.Timestamp(resolution.GetCommitTs()))
-			changes := m.getChanges()
-			changes.InvalidSpans = append(changes.InvalidSpans, m.region.Span)
+			list, committed = list.withState(entry, stagingCommitted, commitTS), append(committed, entry)
 		}
 	}
 	if list == m.getStagings() {
 		return nil
+	} else if err := m.reportCommittedStagings(committed, commitTS); err != nil {
+		return err
 	}
 	return m.setStagings(list)
+}
+
+// reportCommittedStagings tells the Observer of the rows of entries, which are still pending in the region's list.
+func (m *machine) reportCommittedStagings(entries []*protocol.Staging, commitTS protocol.Timestamp) (err error) {
+	if slices.ContainsFunc(entries, (*protocol.Staging).GetHasChanges) {
+		m.versionGarbageTS = getMinUnlessZero(m.versionGarbageTS, commitTS)
+	}
+	isReported := len(entries) == 0
+	if !isReported && !slices.ContainsFunc(entries, func(entry *protocol.Staging) bool { return !entry.HasChanges }) {
+		isReported, err = m.reportStagedChanges(entries, commitTS)
+	}
+	if !isReported {
+		changes := m.getChanges()
+		changes.InvalidSpans = append(changes.InvalidSpans, m.region.Span)
+	}
+	return err
 }
 
 func (m *machine) forgetStagings(ids []uint64) error {
@@ -179,10 +202,14 @@ func (c *versionChecker) checkStagedVersion(stored []byte, mutation Mutation) (s
 	switch entry := c.stagings.find(getStagingID(stored)); {
 	case entry == nil || !isPending(entry):
 		return StatusOK, false, false
-	case c.group.run != nil && bytes.HasPrefix(stored, encodeStagedHeader(c.group.run)):
+	case c.group.run != nil && bytes.HasPrefix(stored[1:], encodeStagedHeader(c.group.run)[1:]):
 		return StatusOK, true, false // The prewrite is a duplicate.
+	case entry.HasChanges && c.group.run != nil && c.group.run.VersionTs == 0:
+		return StatusRowLocked, true, false // The insert would lie below the change.
 	case entry.Transaction.GetStartTs() == uint64(c.group.StartTS):
 		return StatusOK, false, true
+	case entry.HasChanges:
+		return StatusRowLocked, true, false
 	case mutation.Kind == KindIncrement:
 		return StatusMissingRow, true, false
 	case c.group.run != nil:

@@ -12,6 +12,10 @@ import (
 
 // mayHaveRow reports whether the staging of entry may have written key.
 func (e *Engine) mayHaveRow(entry *protocol.Staging, key keys.Key) bool {
+	if entry.HasChanges {
+		found, err := e.findPendingChange(newStagingList([]*protocol.Staging{entry}), key)
+		return found != nil || err != nil
+	}
 	_, closer, err := e.db.Get(versionKeyspace.appendKey(nil, key, protocol.Timestamp(entry.VersionTs)))
 	if err == nil {
 		err = closer.Close()
@@ -61,8 +65,9 @@ func (v *View) showCommittedStagings(outcomes map[protocol.Timestamp]Outcome) {
 }
 
 func (v *View) showStaging(entry *protocol.Staging, commitTS protocol.Timestamp) {
+	hasOwnChanges := v.stagings.hasOwnChanges || entry.HasChanges && commitTS == ownCommitTS
 	v.stagings = v.stagings.withState(entry, stagingCommitted, commitTS)
-	v.stagings.hasUnobservedRows = true
+	v.stagings.hasUnobservedRows, v.stagings.hasOwnChanges = true, hasOwnChanges
 }
 
 // HasUnobservedRows reports whether the view has rows that are neither patches nor known to the engine's Observer.

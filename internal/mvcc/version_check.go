@@ -80,7 +80,7 @@ func (c *versionChecker) check(reader pebble.Reader, mutations MutationList) (re
 		case cached != nil:
 			result.Status = c.checkIncrement(mutation, decodeCheckedVersion(cached).stored)
 			c.keepVersion(mutation.Key, cached)
-		case finder.seek(i):
+		case finder.seek(i) && c.stagings.skipDiscardedChanges(finder.iterator, mutation.Key):
 			result, err = c.checkNewestVersion(finder.iterator, mutation)
 		case mutation.Kind == KindIncrement:
 			result.Status = StatusMissingRow
@@ -123,11 +123,11 @@ func (c *versionChecker) checkNewestVersion(iterator *pebble.Iterator, mutation 
 		return Result{}, err
 	}
 	commitTS, isDeleted := c.stagings.interpret(stored, versionTS, protocol.MaxTimestamp)
-	if isDeleted && isStaged(stored) {
+	if isDeleted && isStaged(stored) || isStagedChange(stored) {
 		if status, isDecided, isOwn := c.checkStagedVersion(stored, mutation); isDecided {
 			return Result{Status: status}, nil
 		} else if isOwn {
-			commitTS, isDeleted = ownCommitTS, false
+			commitTS, isDeleted = ownCommitTS, isDeletion(stored)
 		}
 	}
 	switch {
@@ -213,6 +213,9 @@ const minKeysPerRangeSeek, maxTrialSeekCount = 8, 8
 
 // seek reports whether the key of the mutation at index has a version.
 func (f *newestVersionFinder) seek(index int) bool {
+	if f.iterator != nil && f.err == nil {
+		f.err = f.iterator.Error() // The caller may have moved it.
+	}
 	if index < f.gapEnd {
 		f.skippedKeyCount++
 		return false

@@ -553,11 +553,13 @@ func (x *LockRowBatchResponse) GetResponses() []*LockRowsResponse {
 
 // AwaitRowLockRequest queues for a row lock, and then waits until no other transaction is committing the row.
 type AwaitRowLockRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Owner         *RowLockOwner          `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
-	Mode          RowLockMode            `protobuf:"varint,2,opt,name=mode,proto3,enum=tessel.RowLockMode" json:"mode,omitempty"`
-	Key           []byte                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
-	Sequence      uint64                 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Owner    *RowLockOwner          `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
+	Mode     RowLockMode            `protobuf:"varint,2,opt,name=mode,proto3,enum=tessel.RowLockMode" json:"mode,omitempty"`
+	Key      []byte                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	Sequence uint64                 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The owner's stagings.
+	StagingIds    []uint64 `protobuf:"varint,5,rep,packed,name=staging_ids,json=stagingIds,proto3" json:"staging_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -620,6 +622,13 @@ func (x *AwaitRowLockRequest) GetSequence() uint64 {
 	return 0
 }
 
+func (x *AwaitRowLockRequest) GetStagingIds() []uint64 {
+	if x != nil {
+		return x.StagingIds
+	}
+	return nil
+}
+
 type AwaitRowLockResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// False if the store has stopped leading the key's region, or the owner's lease has expired.
@@ -628,8 +637,10 @@ type AwaitRowLockResponse struct {
 	// The owner's mode after a grant. It is stronger than the owner expects if the store has missed a notice that lowered it.
 	HeldMode      RowLockMode    `protobuf:"varint,3,opt,name=held_mode,json=heldMode,proto3,enum=tessel.RowLockMode" json:"held_mode,omitempty"`
 	LeaderVersion *LeaderVersion `protobuf:"bytes,4,opt,name=leader_version,json=leaderVersion,proto3" json:"leader_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// If not 0, the lock is not granted because this staging has a pending change of the key.
+	BlockingStagingId uint64 `protobuf:"varint,5,opt,name=blocking_staging_id,json=blockingStagingId,proto3" json:"blocking_staging_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *AwaitRowLockResponse) Reset() {
@@ -688,6 +699,13 @@ func (x *AwaitRowLockResponse) GetLeaderVersion() *LeaderVersion {
 		return x.LeaderVersion
 	}
 	return nil
+}
+
+func (x *AwaitRowLockResponse) GetBlockingStagingId() uint64 {
+	if x != nil {
+		return x.BlockingStagingId
+	}
+	return 0
 }
 
 // RowLockNotice renews the lease of an owner's locks on one store, or ends it.
@@ -1549,18 +1567,21 @@ const file_rowlock_proto_rawDesc = "" +
 	"\fLockRowBatch\x123\n" +
 	"\brequests\x18\x01 \x03(\v2\x17.tessel.LockRowsRequestR\brequests\"N\n" +
 	"\x14LockRowBatchResponse\x126\n" +
-	"\tresponses\x18\x01 \x03(\v2\x18.tessel.LockRowsResponseR\tresponses\"\x98\x01\n" +
+	"\tresponses\x18\x01 \x03(\v2\x18.tessel.LockRowsResponseR\tresponses\"\xb9\x01\n" +
 	"\x13AwaitRowLockRequest\x12*\n" +
 	"\x05owner\x18\x01 \x01(\v2\x14.tessel.RowLockOwnerR\x05owner\x12'\n" +
 	"\x04mode\x18\x02 \x01(\x0e2\x13.tessel.RowLockModeR\x04mode\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\fR\x03key\x12\x1a\n" +
-	"\bsequence\x18\x04 \x01(\x04R\bsequence\"\xd2\x01\n" +
+	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12\x1f\n" +
+	"\vstaging_ids\x18\x05 \x03(\x04R\n" +
+	"stagingIds\"\x82\x02\n" +
 	"\x14AwaitRowLockResponse\x12\x1d\n" +
 	"\n" +
 	"is_granted\x18\x01 \x01(\bR\tisGranted\x12+\n" +
 	"\x06routes\x18\x02 \x03(\v2\x13.tessel.RegionRouteR\x06routes\x120\n" +
 	"\theld_mode\x18\x03 \x01(\x0e2\x13.tessel.RowLockModeR\bheldMode\x12<\n" +
-	"\x0eleader_version\x18\x04 \x01(\v2\x15.tessel.LeaderVersionR\rleaderVersion\"\x9b\x02\n" +
+	"\x0eleader_version\x18\x04 \x01(\v2\x15.tessel.LeaderVersionR\rleaderVersion\x12.\n" +
+	"\x13blocking_staging_id\x18\x05 \x01(\x04R\x11blockingStagingId\"\x9b\x02\n" +
 	"\rRowLockNotice\x12\x19\n" +
 	"\bowner_id\x18\x01 \x01(\x04R\aownerId\x12\x1f\n" +
 	"\vis_finished\x18\x02 \x01(\bR\n" +

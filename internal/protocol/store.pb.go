@@ -355,8 +355,10 @@ func (x *Prewrite) GetStagedRun() *StagedRun {
 type StagedRun struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A timestamp of the oracle, at or above the transaction's start_ts.
-	StagingId     uint64 `protobuf:"varint,1,opt,name=staging_id,json=stagingId,proto3" json:"staging_id,omitempty"`
-	Number        uint32 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	StagingId uint64 `protobuf:"varint,1,opt,name=staging_id,json=stagingId,proto3" json:"staging_id,omitempty"`
+	Number    uint32 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	// 0 for a run of inserts. For one of changes, a timestamp of the oracle above staging_id and the read_ts of each mutation.
+	VersionTs     uint64 `protobuf:"varint,7,opt,name=version_ts,json=versionTs,proto3" json:"version_ts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -405,16 +407,24 @@ func (x *StagedRun) GetNumber() uint32 {
 	return 0
 }
 
+func (x *StagedRun) GetVersionTs() uint64 {
+	if x != nil {
+		return x.VersionTs
+	}
+	return 0
+}
+
 // Staging is a region's stored record of one statement's staged versions.
 type Staging struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Id          uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	State       Staging_State          `protobuf:"varint,2,opt,name=state,proto3,enum=tessel.Staging_State" json:"state,omitempty"`
 	Transaction *TransactionRef        `protobuf:"bytes,3,opt,name=transaction,proto3" json:"transaction,omitempty"`
-	// The timestamp in the versions' keys. It is below id.
+	// The timestamp in the keys of inserts, which is below id. Those of changes are above it.
 	VersionTs     uint64 `protobuf:"varint,4,opt,name=version_ts,json=versionTs,proto3" json:"version_ts,omitempty"`
 	ExpiryTs      uint64 `protobuf:"varint,5,opt,name=expiry_ts,json=expiryTs,proto3" json:"expiry_ts,omitempty"`
 	CommitTs      uint64 `protobuf:"varint,6,opt,name=commit_ts,json=commitTs,proto3" json:"commit_ts,omitempty"`
+	HasChanges    bool   `protobuf:"varint,9,opt,name=has_changes,json=hasChanges,proto3" json:"has_changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -489,6 +499,13 @@ func (x *Staging) GetCommitTs() uint64 {
 		return x.CommitTs
 	}
 	return 0
+}
+
+func (x *Staging) GetHasChanges() bool {
+	if x != nil {
+		return x.HasChanges
+	}
+	return false
 }
 
 type StagingList struct {
@@ -2133,11 +2150,13 @@ const file_store_proto_rawDesc = "" +
 	"\n" +
 	"is_partial\x18\b \x01(\bR\tisPartial\x120\n" +
 	"\n" +
-	"staged_run\x18\x14 \x01(\v2\x11.tessel.StagedRunR\tstagedRun\"B\n" +
+	"staged_run\x18\x14 \x01(\v2\x11.tessel.StagedRunR\tstagedRun\"a\n" +
 	"\tStagedRun\x12\x1d\n" +
 	"\n" +
 	"staging_id\x18\x01 \x01(\x04R\tstagingId\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\rR\x06number\"\xb0\x02\n" +
+	"\x06number\x18\x02 \x01(\rR\x06number\x12\x1d\n" +
+	"\n" +
+	"version_ts\x18\a \x01(\x04R\tversionTs\"\xd1\x02\n" +
 	"\aStaging\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.tessel.Staging.StateR\x05state\x128\n" +
@@ -2145,7 +2164,9 @@ const file_store_proto_rawDesc = "" +
 	"\n" +
 	"version_ts\x18\x04 \x01(\x04R\tversionTs\x12\x1b\n" +
 	"\texpiry_ts\x18\x05 \x01(\x04R\bexpiryTs\x12\x1b\n" +
-	"\tcommit_ts\x18\x06 \x01(\x04R\bcommitTs\"U\n" +
+	"\tcommit_ts\x18\x06 \x01(\x04R\bcommitTs\x12\x1f\n" +
+	"\vhas_changes\x18\t \x01(\bR\n" +
+	"hasChanges\"U\n" +
 	"\x05State\x12\x0e\n" +
 	"\n" +
 	"STATE_OPEN\x10\x00\x12\x10\n" +

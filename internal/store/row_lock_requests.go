@@ -238,10 +238,11 @@ func (r requestedRow) readNewestVersion(iterator *mvcc.Iterator, view *mvcc.View
 	if view.HasPendingStaging(r.request.GetStagingIds()) {
 		r.LeaseId = 0 // An import may have the key already, and then commits without a prewrite of it.
 	}
-	if isBlocked(view, r.request.GetMode()) {
+	hasStagedWriter, err := view.HasStagedWriter()
+	if hasStagedWriter || isBlocked(view, r.request.GetMode()) {
 		r.State, r.Value = protocol.RowBusy, nil
 	}
-	err := iterator.Err()
+	err = errors.Join(err, iterator.Err())
 	if queryTS := r.request.GetQueryTs(); queryTS != 0 && r.VersionTs > queryTS && r.State == protocol.RowPresent && err == nil {
 		r.IsReinserted, r.IsMoved, err = view.FindDeletionAfter(protocol.Timestamp(queryTS))
 	}

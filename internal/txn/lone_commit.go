@@ -55,15 +55,20 @@ func (t *Transaction) commitAlone(ctx context.Context, mutations []mvcc.Mutation
 // cutChunks cuts mutations into runs of at most chunkBytes, or of one mutation. The first of several has
 // only the primary key: its lock cannot be extended before it is placed, so it must not queue with large chunks.
 func cutChunks(mutations []mvcc.Mutation) [][]mvcc.Mutation {
-	var chunks [][]mvcc.Mutation
+	chunks := cutChunksOfSize(mutations, chunkBytes)
+	if len(chunks) > 1 && len(chunks[0]) > 1 {
+		chunks = slices.Replace(chunks, 0, 1, chunks[0][:1], chunks[0][1:])
+	}
+	return chunks
+}
+
+// cutChunksOfSize cuts mutations into runs of at most maxBytes, or of one mutation.
+func cutChunksOfSize(mutations []mvcc.Mutation, maxBytes int) (chunks [][]mvcc.Mutation) {
 	start, sizeBytes := 0, 0
 	for i, mutation := range mutations {
-		if sizeBytes += mutation.GetChargedSize(); sizeBytes > chunkBytes && i > start {
+		if sizeBytes += mutation.GetChargedSize(); sizeBytes > maxBytes && i > start {
 			chunks, start, sizeBytes = append(chunks, mutations[start:i]), i, mutation.GetChargedSize()
 		}
-	}
-	if len(chunks) > 0 && len(chunks[0]) > 1 {
-		chunks = slices.Replace(chunks, 0, 1, chunks[0][:1], chunks[0][1:])
 	}
 	return append(chunks, mutations[start:])
 }

@@ -44,6 +44,16 @@ func (s *rowLockSet) addToGroup(id lockGroupID, key keys.Key, checkedTS protocol
 	s.groups[id] = lockGroup{append(group.keys, key), min(group.checkedTS, checkedTS)}
 }
 
+// pruneGroups removes the released keys from the groups.
+func (s *rowLockSet) pruneGroups() {
+	for id, group := range s.groups {
+		group.keys = slices.DeleteFunc(group.keys, func(key keys.Key) bool { return s.get(key).readTS == 0 })
+		if s.groups[id] = group; len(group.keys) == 0 {
+			delete(s.groups, id)
+		}
+	}
+}
+
 // CheckRowLocks returns a *ConflictError if another transaction has written a key that this one has locked and written, which shows that a lock
 // was lost. It checks the tables and indexes that isUsed accepts. The commit would fail too, but a statement could first merge both writes.
 func (t *Transaction) CheckRowLocks(ctx context.Context, isUsed func(keys.TableID) bool) error {
@@ -59,7 +69,7 @@ func (t *Transaction) CheckRowLocks(ctx context.Context, isUsed func(keys.TableI
 		}
 	}
 	probes := locks.newChecks(slices.Clone(probedKeys))
-	if err := locks.sendChecks(ctx, probes, checkTS); err != nil {
+	if err := locks.sendChecks(ctx, probes, checkTS, t.stagingIDs); err != nil {
 		return err
 	}
 	var changedIDs []lockGroupID
@@ -73,7 +83,7 @@ func (t *Transaction) CheckRowLocks(ctx context.Context, isUsed func(keys.TableI
 		}
 	}
 	checks := locks.newChecks(slices.DeleteFunc(suspectKeys, func(key keys.Key) bool { return locks.get(key).readTS == 0 }))
-	if err := locks.sendChecks(ctx, checks, checkTS); err != nil {
+	if err := locks.sendChecks(ctx, checks, checkTS, t.stagingIDs); err != nil {
 		return err
 	}
 	if slices.ContainsFunc(checks, func(check *lockAttempt) bool { return check.showsOtherWriter() && t.HasWritten(check.key) }) {
@@ -104,9 +114,10 @@ func (s *rowLockSet) newChecks(rowKeys []keys.Key) (checks []*lockAttempt) {
 }
 
 // sendChecks may run on any goroutine.
-func (s *rowLockSet) sendChecks(ctx context.Context, checks []*lockAttempt, barrierTS protocol.Timestamp) error {
+func (s *rowLockSet) sendChecks(ctx context.Context, checks []*lockAttempt, barrierTS protocol.Timestamp, stagingIDs []uint64) error {
 	for chunk := range slices.Chunk(checks, maxReportedLockCount) {
-		if err := s.sendRequests(ctx, &protocol.LockRowsRequest{ReadTs: uint64(barrierTS), KnownTs: uint64(protocol.MaxTimestamp)}, chunk, nil); err != nil {
+		request := &protocol.LockRowsRequest{ReadTs: uint64(barrierTS), KnownTs: uint64(protocol.MaxTimestamp), StagingIds: stagingIDs}
+		if err := s.sendRequests(ctx, request, chunk, nil); err != nil {
 			return err
 		}
 	}
@@ -119,14 +130,14 @@ func (a *lockAttempt) showsOtherWriter() bool {
 }
 
 // newVerifier returns a function, for any goroutine, that fails if one of rowKeys has another writer.
-func (s *rowLockSet) newVerifier(rowKeys []keys.Key) BeforeCommit {
+func (s *rowLockSet) newVerifier(rowKeys []keys.Key, stagingIDs []uint64) BeforeCommit {
 	templates := s.newChecks(rowKeys)
 	return func(ctx context.Context, barrierTS protocol.Timestamp) error {
 		checks := make([]*lockAttempt, len(templates))
 		for i, template := range templates {
 			checks[i] = new(*template) // A canceled attempt may still be running.
 		}
-		if err := s.sendChecks(ctx, checks, barrierTS); err != nil {
+		if err := s.sendChecks(ctx, checks, barrierTS, stagingIDs); err != nil {
 			return err
 		} else if slices.ContainsFunc(checks, (*lockAttempt).showsOtherWriter) {
 			return newLostLockError()

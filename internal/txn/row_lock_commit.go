@@ -88,7 +88,7 @@ func (t *Transaction) addSharedLocks(beforeCommit BeforeCommit) (BeforeCommit, e
 			return nil, err
 		}
 	}
-	verify := t.locks.newVerifier(sharedKeys)
+	verify := t.locks.newVerifier(sharedKeys, t.stagingIDs)
 	return func(ctx context.Context, oracleCommitTS protocol.Timestamp) error {
 		if err := verify(ctx, oracleCommitTS); err != nil || beforeCommit == nil {
 			return err

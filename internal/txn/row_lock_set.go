@@ -141,6 +141,17 @@ func (s *rowLockSet) rollBack(changeCount int, isKept func(key string) bool) {
 	}
 }
 
+// listNewKeys returns the keys that had no lock before the grant at changeCount, and have one now.
+func (s *rowLockSet) listNewKeys(changeCount int) map[string]bool {
+	newKeys := make(map[string]bool, len(s.changes)-changeCount)
+	for _, change := range s.changes[changeCount:] {
+		if change.previousMode == protocol.RowLockNone {
+			newKeys[change.key] = true
+		}
+	}
+	return newKeys
+}
+
 // discardGrant lowers the lock of key to the recorded mode, in case a store has granted more.
 func (s *rowLockSet) discardGrant(key keys.Key) {
 	s.mutex.Lock()

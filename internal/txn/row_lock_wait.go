@@ -27,40 +27,61 @@ const maxReservationWait = time.Second
 
 // waitForLock returns when the leader of key has granted the lock. record then runs with the mutex of the lock set.
 func (t *Transaction) waitForLock(ctx context.Context, key keys.Key, mode protocol.RowLockMode, record func(heldMode protocol.RowLockMode)) error {
-	locks, key := t.openLockSet(), bytes.Clone(key)
 	t.hasWaitedForLock = true
-	locks.setAwaitedKey(key)
-	defer locks.setAwaitedKey(nil)
-	var detector sync.WaitGroup
-	defer detector.Wait()
 	waitCtx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	if t.LockTimeout > 0 {
 		defer time.AfterFunc(t.LockTimeout, func() { cancel(ErrLockTimeout) }).Stop()
 	}
-	// An owner without locks is in no cycle.
-	if len(locks.held) > 0 {
-		detector.Go(func() {
-			for start := time.Now(); timeutil.Sleep(waitCtx, min(max(time.Since(start)/deadlockCheckDivisor, minDeadlockCheckDelay), maxDeadlockCheckDelay)); {
-				if cycle := t.client.findCycle(waitCtx, locks.owner, key); cycle != nil {
-					cancel(&DeadlockError{Cycle: cycle})
-				}
-			}
-		})
+	stagingID, err := t.queueForLock(waitCtx, cancel, key, mode, record)
+	for delay := time.Duration(0); stagingID != 0 && err == nil; delay = conflictBackoff.GetNextDelay(delay) {
+		// The lock of a failed gateway ends before the stores roll its staging back.
+		if timeutil.Sleep(waitCtx, delay); t.staged != nil && slices.Contains(t.staged.unendedIDs, stagingID) {
+			err = t.staged.endStagings(waitCtx, t.stagingIDs, false)
+		} else if _, err = t.queueForLock(waitCtx, cancel, getStagingLockKey(stagingID), protocol.RowLockShared, func(protocol.RowLockMode) {}); err == nil {
+			t.locks.discardGrant(getStagingLockKey(stagingID))
+		}
+		if err == nil {
+			stagingID, err = t.queueForLock(waitCtx, cancel, key, mode, record)
+		}
 	}
-	request := &protocol.AwaitRowLockRequest{Owner: locks.owner, Mode: mode, Key: key}
-	err := t.client.awaitRowLock(waitCtx, locks, request, record)
-	if err == nil {
-		return nil
-	}
-	locks.discardGrant(key) // It may have crossed the cancellation.
-	if waitCtx.Err() != nil && ctx.Err() == nil {
+	if err != nil && waitCtx.Err() != nil && ctx.Err() == nil {
 		err = context.Cause(waitCtx)
 	}
 	return err
 }
 
-func (c *Client) awaitRowLock(ctx context.Context, locks *rowLockSet, request *protocol.AwaitRowLockRequest, record func(protocol.RowLockMode)) (err error) {
+// queueForLock is waitForLock, but returns at a staging that has a pending change of key. It passes a deadlock to abort, which must end ctx.
+func (t *Transaction) queueForLock(
+	ctx context.Context, abort context.CancelCauseFunc, key keys.Key, mode protocol.RowLockMode, record func(heldMode protocol.RowLockMode),
+) (stagingID uint64, err error) {
+	locks, key := t.openLockSet(), bytes.Clone(key)
+	locks.setAwaitedKey(key)
+	defer locks.setAwaitedKey(nil)
+	var detector sync.WaitGroup
+	defer detector.Wait()
+	waitCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	// An owner without locks is in no cycle.
+	if len(locks.held) > 0 {
+		detector.Go(func() {
+			for start := time.Now(); timeutil.Sleep(waitCtx, min(max(time.Since(start)/deadlockCheckDivisor, minDeadlockCheckDelay), maxDeadlockCheckDelay)); {
+				if cycle := t.client.findCycle(waitCtx, locks.owner, key); cycle != nil {
+					abort(&DeadlockError{Cycle: cycle})
+				}
+			}
+		})
+	}
+	request := &protocol.AwaitRowLockRequest{Owner: locks.owner, Mode: mode, Key: key, StagingIds: t.stagingIDs}
+	if stagingID, err = t.client.awaitRowLock(waitCtx, locks, request, record); err != nil {
+		locks.discardGrant(key) // It may have crossed the cancellation.
+	}
+	return stagingID, err
+}
+
+func (c *Client) awaitRowLock(
+	ctx context.Context, locks *rowLockSet, request *protocol.AwaitRowLockRequest, record func(protocol.RowLockMode),
+) (stagingID uint64, err error) {
 	// A wait that a leader has accepted does not count toward the time after which the region is unavailable.
 	for isInterrupted := true; isInterrupted && err == nil; {
 		isInterrupted = false
@@ -69,7 +90,9 @@ func (c *Client) awaitRowLock(ctx context.Context, locks *rowLockSet, request *p
 				request.Sequence = beginRequest(locks, batch)
 				start := time.Now()
 				response, err := routing.Call(ctx, batch.Store, protocol.StoreAwaitRowLock, request)
-				if response.GetIsGranted() && locks.acceptGrant(request.Key, response.LeaderVersion, func() { record(response.HeldMode) }) {
+				if stagingID = response.GetBlockingStagingId(); stagingID != 0 {
+					return nil, nil
+				} else if response.GetIsGranted() && locks.acceptGrant(request.Key, response.LeaderVersion, func() { record(response.HeldMode) }) {
 					return nil, nil
 				}
 				if c.router.UpdateRoutes(response.GetRoutes()); err != nil {
@@ -81,7 +104,7 @@ func (c *Client) awaitRowLock(ctx context.Context, locks *rowLockSet, request *p
 				return batch.ListItems(), err
 			})
 	}
-	return err
+	return stagingID, err
 }
 
 // findCycle follows the waits from that of waiter for key, and returns the owners on a path back to it, or nil. It

@@ -27,6 +27,8 @@ type stagedCommit struct {
 	stopHeartbeats func()
 	// unendedIDs has the stagings that have begun, except those that the stores have discarded.
 	unendedIDs []uint64
+	// hasChanges is set once one of the stagings is a ChangeStaging.
+	hasChanges bool
 
 	spansMutex sync.Mutex
 	// spans covers each region that was sent a staged row.
@@ -35,6 +37,25 @@ type stagedCommit struct {
 
 func (c *stagedCommit) getPrimaryLock() mvcc.Mutation {
 	return mvcc.Mutation{Key: c.PrimaryKey, Kind: mvcc.KindLock}
+}
+
+// addStaging returns the ID of a new staging.
+func (t *Transaction) addStaging(ctx context.Context) (uint64, error) {
+	if err := t.checkWritable(); err != nil {
+		return 0, err
+	}
+	id, err := t.client.meta.GetTimestamp(ctx)
+	if err == nil && t.staged == nil {
+		err = t.beginStagedCommit(ctx, id)
+	} else if err == nil {
+		err = t.staged.endStagings(ctx, t.stagingIDs, false)
+	}
+	if err != nil {
+		return 0, t.convertFailure(err)
+	}
+	t.MarkRead()
+	t.staged.unendedIDs = append(t.staged.unendedIDs, uint64(id))
+	return uint64(id), nil
 }
 
 // beginStagedCommit places the primary lock in the catalog's region, where no staged row delays its heartbeats.
@@ -54,11 +75,18 @@ func (t *Transaction) beginStagedCommit(ctx context.Context, startTS protocol.Ti
 // ListStagingIDs returns the stagings whose rows the transaction's reads must ask for. The caller must not modify them.
 func (t *Transaction) ListStagingIDs() []uint64 { return t.stagingIDs }
 
-// rollBackStagings keeps the first keptCount of stagingIDs. If there are none, it waits until the stores have dropped
+// rollBackStagings keeps the first keptCount of stagingIDs. If there are none, or if changes were staged, it waits until the stores have dropped
 // the others, so that the statement can be repeated at once. The lock resolvers finish what it leaves.
 func (t *Transaction) rollBackStagings(keptCount int) {
 	c := t.staged
-	if t.stagingIDs = t.stagingIDs[:keptCount:keptCount]; c == nil || keptCount > 0 {
+	if t.stagingIDs = t.stagingIDs[:keptCount:keptCount]; c == nil {
+		return
+	} else if keptCount > 0 {
+		if c.hasChanges { // Other writers wait for those.
+			ctx, cancel := context.WithTimeout(t.client.ctx, timeouts.OrphanedLockLimit)
+			defer cancel()
+			_ = c.endStagings(ctx, t.stagingIDs, false) // The next staging, wait or commit repeats it.
+		}
 		return
 	}
 	t.staged = nil

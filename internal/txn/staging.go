@@ -70,21 +70,11 @@ type StagedDuplicateError struct {
 
 // BeginStaging starts a Staging that lasts at most as long as ctx, and takes about memoryBytes if that is within its bounds.
 func (t *Transaction) BeginStaging(ctx context.Context, memoryBytes int) (*Staging, error) {
-	if err := t.checkWritable(); err != nil {
+	id, err := t.addStaging(ctx)
+	if err != nil {
 		return nil, err
 	}
-	id, err := t.client.meta.GetTimestamp(ctx)
-	if err == nil && t.staged == nil {
-		err = t.beginStagedCommit(ctx, id)
-	} else if err == nil {
-		err = t.staged.endStagings(ctx, t.stagingIDs, false)
-	}
-	if err != nil {
-		return nil, t.convertFailure(err)
-	}
-	t.MarkRead()
-	t.staged.unendedIDs = append(t.staged.unendedIDs, uint64(id))
-	s := &Staging{transaction: t, id: uint64(id), versionTS: t.GetStatementTS()}
+	s := &Staging{transaction: t, id: id, versionTS: t.GetStatementTS()}
 	s.runBytes = min(max(memoryBytes/memoryPerRunByte, minStagedRunBytes), maxStagedRunBytes)
 	s.statementCtx, s.cancel = context.WithCancel(ctx)
 	s.senders, s.ctx = errgroup.WithContext(s.statementCtx)

@@ -68,6 +68,20 @@ func (b *writeBuffer) listMutations(span keys.Span) []mvcc.Mutation {
 	return mutations
 }
 
+// partition returns the mutations that isSelected accepts, in key order, and a buffer with the others that shares no block with b.
+func (b *writeBuffer) partition(isSelected func(mvcc.Mutation) bool) (selected []mvcc.Mutation, rest writeBuffer) {
+	rest = writeBuffer{changeCount: b.changeCount, allowsLargeRows: true}
+	for _, mutation := range b.listMutations(keys.FullSpan()) {
+		if isSelected(mutation) {
+			selected = append(selected, mutation)
+		} else {
+			_ = rest.add(mutation) // It has passed the same checks in b.
+		}
+	}
+	rest.allowsLargeRows = b.allowsLargeRows
+	return selected, rest
+}
+
 // FindWrittenRow returns the key of the written row that follows skippedCount others in span, from its end if isReverse.
 // It ignores deletions, and returns nil if there is no such row.
 func (t *Transaction) FindWrittenRow(span keys.Span, skippedCount int64, isReverse bool) (key keys.Key) {

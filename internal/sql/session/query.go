@@ -215,8 +215,8 @@ func (x *execution) runWrite(planned *cachedPlan, statistics *exec.Statistics) (
 	}
 	if writer.Emit = x.emitRows; x.steps != nil {
 		writer.StatementRows = x.pinned.rows
-	} else if planned.Write.Kind == planner.Insert && planned.Write.OnConflict == nil {
-		writer.StagingThreshold = x.settings.StagingThreshold
+	} else if planned.Write.Kind == planner.Insert && planned.Write.OnConflict == nil || !x.snapshot.IsReferenced(planned.target.ID) {
+		writer.StagingThreshold, writer.SpillDirectory = x.settings.StagingThreshold, x.session.engine.config.SpillDirectory
 	}
 	if planned.Query == nil {
 		err = writer.WriteDirect(x.ctx)

@@ -20,7 +20,13 @@ func (m *Manager) AwaitRowLock(ctx context.Context, request *protocol.AwaitRowLo
 		m.config.RowLockWaitCount.Inc()
 		waiter := m.RowLocks.Enqueue(request.GetOwner(), request.GetMode(), rowlock.Request{Key: key, Sequence: request.GetSequence()})
 		if m.waitForGrant(ctx, waiter, key) && m.waitForPrewrites(ctx, request.GetMode(), key) {
-			return &protocol.AwaitRowLockResponse{IsGranted: true, HeldMode: request.GetMode().Combine(waiter.PreviousMode), LeaderVersion: leader.Version}, nil
+			stagingID, err := m.config.Rows.FindStagedWriter(protocol.RegionID(leader.Version.GetRegionId()), key, request.GetStagingIds())
+			if stagingID == 0 && err == nil {
+				return &protocol.AwaitRowLockResponse{IsGranted: true, HeldMode: request.GetMode().Combine(waiter.PreviousMode), LeaderVersion: leader.Version}, nil
+			}
+			// The staging's transaction may lock the row again, so the waiter must not keep it.
+			m.RowLocks.Cancel(waiter)
+			return &protocol.AwaitRowLockResponse{BlockingStagingId: stagingID}, err
 		}
 		m.RowLocks.Cancel(waiter)
 	}

@@ -20,6 +20,9 @@ func (t *transaction) importRows(ctx context.Context, block idRange) error {
 	if err != nil {
 		return err
 	}
+	if err := t.execute(ctx, stageAllSQL); err != nil {
+		return err
+	}
 	if int64(len(deletions)) > ids.last-ids.first {
 		return t.sendRangeWrite(ctx, deletions, deleteRangeSQL, ids.first, ids.last)
 	}
@@ -34,9 +37,6 @@ func (t *transaction) importRows(ctx context.Context, block idRange) error {
 			}
 		}
 		return rows
-	}
-	if err := t.execute(ctx, stageAllSQL); err != nil {
-		return err
 	}
 	rows := drawRows()
 	keptCount := t.random.IntN(len(rows))

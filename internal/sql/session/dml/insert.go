@@ -48,6 +48,9 @@ func (w *Writer) InsertRows(ctx context.Context, rows [][]types.Datum) (failedIn
 	if preparedCount, err := w.prepareInserts(rows); err != nil {
 		return preparedCount, err
 	}
+	if len(rows) > 1 || w.Write.Rows == nil {
+		w.prepareFlushes()
+	}
 	w.lockMark = w.Buffer.Transaction.MarkLocks()
 	if len(w.Buffer.RefusedKeys) > 0 && slices.ContainsFunc(w.listUniqueKeys(rows), w.Buffer.IsRefused) {
 		w.Buffer.DefersChecks = false
@@ -73,7 +76,7 @@ func (w *Writer) InsertRows(ctx context.Context, rows [][]types.Datum) (failedIn
 	if w.resolvesConflicts() {
 		w.Buffer.releaseUnwritten(w.lockMark)
 	}
-	return 0, nil
+	return max(len(rows)-1, 0), w.flushIfLarge(ctx)
 }
 
 // listUniqueKeys stops before a row with a key that is too long. Its write will fail, and all rows may repeat the key.
@@ -115,8 +118,10 @@ func (w *Writer) insertRow(ctx context.Context, row []types.Datum) error {
 	if err := w.checkRow(row); err != nil {
 		return err
 	}
-	if err := w.stageIfLarge(ctx); err != nil {
-		return err
+	if w.staging == nil && !w.stagesChanges() {
+		if err := w.stageIfLarge(ctx); err != nil {
+			return err
+		}
 	}
 	w.encodeRow(row)
 	if w.resolvesConflicts() {
@@ -174,7 +179,13 @@ func (w *Writer) insertDeferred(ctx context.Context) error {
 	if err := w.deleteRemoved(ctx); err != nil {
 		return err
 	}
-	for entries := range slices.Chunk(w.deferred, vector.BatchSize) {
+	err := w.insertDeferredEntries(ctx, w.deferred)
+	w.deferred, w.deferredBytes = w.deferred[:0], w.keptBytes
+	return err
+}
+
+func (w *Writer) insertDeferredEntries(ctx context.Context, deferred []rowcodec.Entry) error {
+	for entries := range slices.Chunk(deferred, vector.BatchSize) {
 		var uniqueKeys []keys.Key
 		for _, entry := range entries {
 			if entry.IsUnique {
@@ -190,6 +201,5 @@ func (w *Writer) insertDeferred(ctx context.Context) error {
 			}
 		}
 	}
-	w.deferred, w.deferredBytes = w.deferred[:0], 0
 	return nil
 }

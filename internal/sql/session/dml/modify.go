@@ -159,7 +159,8 @@ func (w *Writer) modifyBatch(ctx context.Context, batch *vector.Batch) error {
 		default:
 			var newest []types.Datum
 			newest, err = w.getFormat().DecodeRow(rowKeys[i], locked.Value)
-			w.ChangedRows, w.deferredBytes = append(w.ChangedRows, newest), w.deferredBytes+len(rowKeys[i])+len(locked.Value)
+			w.ChangedRows = append(w.ChangedRows, newest)
+			w.keepBytes(len(rowKeys[i]) + len(locked.Value))
 		}
 	}
 	return err

@@ -21,8 +21,10 @@ type Lines struct {
 	AnnotateError func(err error, lineNumber int) error
 }
 
-// IsStaging reports whether the statement's further inserts bypass the write buffer.
-func (w *Writer) IsStaging() bool { return w.staging != nil }
+// IsStaging reports whether the statement's further inserts bypass the write buffer, or will leave it.
+func (w *Writer) IsStaging() bool {
+	return w.staging != nil || w.changes != nil && w.changes.HasFlushed()
+}
 
 // stageIfLarge precedes each inserted row. It starts the staging once the transaction's writes take StagingThreshold.
 func (w *Writer) stageIfLarge(ctx context.Context) (err error) {
@@ -82,7 +84,7 @@ func (w *Writer) describeDuplicate(err error) error {
 			return err
 		}
 	}
-	if w.Lines != nil {
+	if w.Lines != nil && duplicate.Position != 0 {
 		return w.Lines.AnnotateError(NewUniqueViolation(table, key), int(duplicate.Position))
 	}
 	return NewUniqueViolation(table, key)
@@ -102,5 +104,9 @@ func (w *Writer) Close() {
 	if w.staging != nil {
 		w.staging.Cancel()
 		w.staging = nil
+	}
+	if w.changes != nil {
+		w.changes.file.Close()
+		w.changes = nil
 	}
 }

@@ -149,5 +149,7 @@ func (w *Writer) markUpserted(key keys.Key) {
 	if w.upsertedKeys == nil {
 		w.upsertedKeys = map[string]bool{}
 	}
+	const mapEntryBytes = 48
 	w.upsertedKeys[string(key)] = true
+	w.keepBytes(len(key) + mapEntryBytes)
 }

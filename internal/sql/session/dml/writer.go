@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"tessel/internal/exec/spill"
 	"tessel/internal/expr"
 	"tessel/internal/keys"
 	"tessel/internal/plan"
@@ -29,8 +30,10 @@ type Writer struct {
 	IsNewTable bool
 	// IsRerunnable is set if a conflict at the commit is certain to run the statement again, with IsRerunnable unset.
 	IsRerunnable bool
-	// StagingThreshold, unless 0, is the memory of the transaction's writes from which plain inserts are staged on the stores.
+	// StagingThreshold, unless 0, is the memory of the transaction's writes from which the statement's are staged on the stores.
 	StagingThreshold int64
+	// SpillDirectory, unless nil, takes the deferred entries of such a statement.
+	SpillDirectory *spill.Directory
 	// Lines is nil unless the rows come from a file.
 	Lines *Lines
 	// CanRead reports whether errors may show row values to the role.
@@ -51,8 +54,9 @@ type Writer struct {
 	returnedBytes int
 	// deferred holds the rows and index entries whose keys an UPDATE has changed. They are inserted after
 	// every old key is deleted, so that SET id = id + 1 succeeds in any row order.
-	deferred      []rowcodec.Entry
-	deferredBytes int
+	deferred []rowcodec.Entry
+	// deferredBytes counts those, removed, and the keptBytes of ChangedRows and upsertedKeys.
+	deferredBytes, keptBytes int
 	// removed holds the unique entries that are deleted before that, once they are locked.
 	removed []removedEntry
 	// lockMark precedes the locks of the rows that InsertRows is inserting.
@@ -65,6 +69,8 @@ type Writer struct {
 	staging         *txn.Staging
 	initialBytes    int64
 	hasInitialBytes bool
+	// changes is nil unless the statement is one that flushes its buffered writes when they are large.
+	changes *changeStaging
 	// position is the line of the row that is being inserted, or 0.
 	position int64
 	// key and value are scratch space.
@@ -187,7 +193,11 @@ func (w *Writer) assignColumns(input []types.Datum, ordinals []int, expressions 
 // WriteBatch writes rows of the statement's query, except those that it adds to ChangedRows.
 func (w *Writer) WriteBatch(ctx context.Context, batch *vector.Batch) error {
 	if w.Write.Kind != planner.Insert {
-		return w.modifyBatch(ctx, batch)
+		w.prepareFlushes()
+		if err := w.modifyBatch(ctx, batch); err != nil {
+			return err
+		}
+		return w.flushIfLarge(ctx)
 	}
 	rows := NewRows(batch.RowCount, len(batch.Columns))
 	for i := range rows {
@@ -297,6 +307,9 @@ func (w *Writer) Finish(ctx context.Context) error {
 		return err
 	}
 	if err := w.insertDeferred(ctx); err != nil {
+		return err
+	}
+	if err := w.insertSpilled(ctx); err != nil {
 		return err
 	}
 	if w.returned == nil || w.returned.RowCount == 0 {
