@@ -40,8 +40,9 @@ func (s *state) forgetDrops() {
 	s.writer.put(gcRecord, 0, s.gc)
 }
 
-// applySafePoint raises the safe point to limit, or as far as the nodes' holds allow.
+// applySafePoint raises the safe point to limit, or as far as the nodes' holds and the history holds allow.
 func (s *state) applySafePoint(limit uint64) {
+	limit = s.lowerToHistoryHolds(limit)
 	for _, record := range s.nodes {
 		if record.HeldTimestamp != 0 && !record.IsDown {
 			// One below, because a round resolves the locks at the safe point too.

@@ -175,6 +175,8 @@ func (s *Service) registerReplicaHandlers() {
 	handleAsLeader(s, protocol.CreateSnapshot, (*leader).createSnapshot)
 	handleAsLeader(s, protocol.DropSnapshot, (*leader).dropSnapshot)
 	handleAsLeader(s, protocol.ListSnapshots, (*leader).listSnapshots)
+	handleAsLeader(s, protocol.SwapHistoryHold, (*leader).swapHistoryHold)
+	handleAsLeader(s, protocol.ListHistoryHolds, (*leader).listHistoryHolds)
 	handleAsLeader(s, protocol.ChangeRegions, (*leader).changeRegions)
 }
 

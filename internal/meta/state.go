@@ -243,6 +243,8 @@ func (s *state) applyCommand(command *protocol.MetaCommand) (result any, err err
 		result = s.applySnapshotCreation(kind.CreateSnapshot)
 	case *protocol.MetaCommand_DropSnapshot:
 		s.applySnapshotDrop(kind.DropSnapshot)
+	case *protocol.MetaCommand_SwapHistoryHold:
+		result = s.applyHoldSwap(kind.SwapHistoryHold)
 	case *protocol.MetaCommand_RaiseSafePoint:
 		s.applySafePoint(kind.RaiseSafePoint)
 	case *protocol.MetaCommand_RaiseOutcomeHorizon:

@@ -26,6 +26,8 @@ type Engine struct {
 
 	// CheckCacheBytes bounds the memory that saves CheckPrewrite its reads. It must be set before the first region is loaded.
 	CheckCacheBytes int64
+	// MaxKeyLogBytes bounds the memory that saves a ChangeReader its scans. It must be set before the first region is loaded.
+	MaxKeyLogBytes int64
 
 	db       *pebble.DB
 	observer Observer
@@ -39,6 +41,7 @@ type Engine struct {
 	lockedRegions regionSet
 	// stagingRegions has the regions with open or sealed stagings.
 	stagingRegions regionSet
+	keyLogs        keyLogSet
 
 	// filteredRegions has the regions with a keyFilter, which take filterBytes.
 	filteredRegions                 regionSet

@@ -330,7 +330,9 @@ func (h *history) checkReads(t *rapid.T) {
 		require.Equal(t, expected, h.follower.readSnapshot(h.follower.takeSnapshot(readTS, span), false))
 	}
 	if readTS >= h.safePoint {
-		h.checkVisitedHistory(t, timestamp(rapid.Uint64Range(uint64(h.safePoint), uint64(readTS)).Draw(t, "from_ts")), readTS)
+		fromTS := timestamp(rapid.Uint64Range(uint64(h.safePoint), uint64(readTS)).Draw(t, "from_ts"))
+		h.checkVisitedHistory(t, fromTS, readTS)
+		h.checkChanges(t, fromTS, readTS)
 	}
 }
 

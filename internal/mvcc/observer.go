@@ -68,6 +68,7 @@ func (m *machine) prepareChanges() error {
 func (m *machine) publishChanges() {
 	if r := m.report; r != nil {
 		m.engine.observer.ObserveChanges(r)
+		m.engine.logVersions(m.region, r.Versions)
 		clear(r.Versions)
 		*r = Report{Changes: Changes{Versions: r.Versions[:0]}}
 		m.engine.reports.Put(r)

@@ -46,6 +46,9 @@ type region struct {
 	inlineGroups []*lockGroup
 	recentWrites recentWrites
 
+	// keyLog is nil unless the region's changes are being read.
+	keyLog atomic.Pointer[keyLog]
+
 	claims claimCursor
 	checks checkState
 }

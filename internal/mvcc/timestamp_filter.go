@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
+	"tessel/internal/keys"
 	"tessel/internal/protocol"
 )
 
@@ -34,10 +35,18 @@ func (commitTSMapper) MapRangeKeys(sstable.Span) (sstable.BlockInterval, error) 
 
 // newIteratorAfter returns an iterator with all of the view's versions above afterTS, and with any subset of the others.
 func (v *View) newIteratorAfter(afterTS protocol.Timestamp) (*pebble.Iterator, error) {
-	options := versionKeyspace.newIterOptions(v.Span)
 	// The key of a staged version has a timestamp below its commit_ts.
-	if len(v.stagings.listEntries()) == 0 {
-		options.PointKeyFilters = []pebble.BlockPropertyFilter{sstable.NewBlockIntervalFilter(commitTSPropertyName, uint64(afterTS)+1, math.MaxUint64, nil)}
+	if len(v.stagings.listEntries()) > 0 {
+		return v.snapshot.newIterator(versionKeyspace.newIterOptions(v.Span))
 	}
-	return v.snapshot.newIterator(options)
+	return v.snapshot.newIterator(newIterOptionsBetween(v.Span, afterTS, protocol.MaxTimestamp))
+}
+
+// newIterOptionsBetween selects the versions of span whose keys have a timestamp in (afterTS, throughTS], and any subset of the others.
+func newIterOptionsBetween(span keys.Span, afterTS, throughTS protocol.Timestamp) *pebble.IterOptions {
+	options := versionKeyspace.newIterOptions(span)
+	options.PointKeyFilters = []pebble.BlockPropertyFilter{
+		sstable.NewBlockIntervalFilter(commitTSPropertyName, uint64(afterTS)+1, min(uint64(throughTS), math.MaxUint64-1)+1, nil),
+	}
+	return options
 }

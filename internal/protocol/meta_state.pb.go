@@ -299,8 +299,10 @@ type GCRecord struct {
 	// By ascending timestamp.
 	Snapshots            []*NamedSnapshot `protobuf:"bytes,5,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
 	DroppedSnapshotCount uint64           `protobuf:"varint,6,opt,name=dropped_snapshot_count,json=droppedSnapshotCount,proto3" json:"dropped_snapshot_count,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// In the order of their creation.
+	HistoryHolds  []*HistoryHold `protobuf:"bytes,7,rep,name=history_holds,json=historyHolds,proto3" json:"history_holds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GCRecord) Reset() {
@@ -373,6 +375,13 @@ func (x *GCRecord) GetDroppedSnapshotCount() uint64 {
 		return x.DroppedSnapshotCount
 	}
 	return 0
+}
+
+func (x *GCRecord) GetHistoryHolds() []*HistoryHold {
+	if x != nil {
+		return x.HistoryHolds
+	}
+	return nil
 }
 
 // NodeRecord is a node in the registry.
@@ -747,6 +756,7 @@ type MetaCommand struct {
 	//	*MetaCommand_SetStoreMode
 	//	*MetaCommand_CreateSnapshot
 	//	*MetaCommand_DropSnapshot
+	//	*MetaCommand_SwapHistoryHold
 	//	*MetaCommand_RaiseLastRegionId
 	//	*MetaCommand_MarkCountersUnverified
 	//	*MetaCommand_AddClockLead
@@ -924,6 +934,15 @@ func (x *MetaCommand) GetDropSnapshot() *NamedSnapshot {
 	return nil
 }
 
+func (x *MetaCommand) GetSwapHistoryHold() *SwapHistoryHoldRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*MetaCommand_SwapHistoryHold); ok {
+			return x.SwapHistoryHold
+		}
+	}
+	return nil
+}
+
 func (x *MetaCommand) GetRaiseLastRegionId() uint64 {
 	if x != nil {
 		if x, ok := x.Kind.(*MetaCommand_RaiseLastRegionId); ok {
@@ -1045,6 +1064,10 @@ type MetaCommand_DropSnapshot struct {
 	DropSnapshot *NamedSnapshot `protobuf:"bytes,14,opt,name=drop_snapshot,json=dropSnapshot,proto3,oneof"`
 }
 
+type MetaCommand_SwapHistoryHold struct {
+	SwapHistoryHold *SwapHistoryHoldRequest `protobuf:"bytes,15,opt,name=swap_history_hold,json=swapHistoryHold,proto3,oneof"`
+}
+
 type MetaCommand_RaiseLastRegionId struct {
 	RaiseLastRegionId uint64 `protobuf:"varint,20,opt,name=raise_last_region_id,json=raiseLastRegionId,proto3,oneof"`
 }
@@ -1095,6 +1118,8 @@ func (*MetaCommand_CreateSnapshot) isMetaCommand_Kind() {}
 
 func (*MetaCommand_DropSnapshot) isMetaCommand_Kind() {}
 
+func (*MetaCommand_SwapHistoryHold) isMetaCommand_Kind() {}
+
 func (*MetaCommand_RaiseLastRegionId) isMetaCommand_Kind() {}
 
 func (*MetaCommand_MarkCountersUnverified) isMetaCommand_Kind() {}
@@ -1109,7 +1134,7 @@ var File_meta_state_proto protoreflect.FileDescriptor
 
 const file_meta_state_proto_rawDesc = "" +
 	"\n" +
-	"\x10meta_state.proto\x12\x06tessel\x1a\x11abandonment.proto\x1a\fcommon.proto\x1a\n" +
+	"\x10meta_state.proto\x12\x06tessel\x1a\x11abandonment.proto\x1a\rchanges.proto\x1a\fcommon.proto\x1a\n" +
 	"meta.proto\x1a\x14named_snapshot.proto\"\xaf\x02\n" +
 	"\fNodeIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x17\n" +
@@ -1135,7 +1160,7 @@ const file_meta_state_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x1d\n" +
 	"\n" +
 	"next_start\x18\x02 \x01(\x04R\tnextStart\x120\n" +
-	"\x14next_age_nanoseconds\x18\x03 \x01(\x03R\x12nextAgeNanoseconds\"\xb4\x02\n" +
+	"\x14next_age_nanoseconds\x18\x03 \x01(\x03R\x12nextAgeNanoseconds\"\xee\x02\n" +
 	"\bGCRecord\x12\x1d\n" +
 	"\n" +
 	"safe_point\x18\x01 \x01(\x04R\tsafePoint\x12'\n" +
@@ -1143,7 +1168,8 @@ const file_meta_state_proto_rawDesc = "" +
 	"\rpending_drops\x18\x03 \x03(\v2\x17.tessel.DropSpanRequestR\fpendingDrops\x121\n" +
 	"\rdropped_spans\x18\x04 \x03(\v2\f.tessel.SpanR\fdroppedSpans\x123\n" +
 	"\tsnapshots\x18\x05 \x03(\v2\x15.tessel.NamedSnapshotR\tsnapshots\x124\n" +
-	"\x16dropped_snapshot_count\x18\x06 \x01(\x04R\x14droppedSnapshotCountJ\x04\b\x14\x10\x15\"\xb4\x03\n" +
+	"\x16dropped_snapshot_count\x18\x06 \x01(\x04R\x14droppedSnapshotCount\x128\n" +
+	"\rhistory_holds\x18\a \x03(\v2\x13.tessel.HistoryHoldR\fhistoryHoldsJ\x04\b\x14\x10\x15\"\xb4\x03\n" +
 	"\n" +
 	"NodeRecord\x12 \n" +
 	"\x04node\x18\x01 \x01(\v2\f.tessel.NodeR\x04node\x12\x18\n" +
@@ -1174,7 +1200,8 @@ const file_meta_state_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"C\n" +
 	"\x10MetaCommandBatch\x12/\n" +
-	"\bcommands\x18\x01 \x03(\v2\x13.tessel.MetaCommandR\bcommands\"\xb7\t\n" +
+	"\bcommands\x18\x01 \x03(\v2\x13.tessel.MetaCommandR\bcommands\"\x85\n" +
+	"\n" +
 	"\vMetaCommand\x12&\n" +
 	"\x0eset_cluster_id\x18\x01 \x01(\x04H\x00R\fsetClusterId\x124\n" +
 	"\x15raise_timestamp_limit\x18\x02 \x01(\x04H\x00R\x13raiseTimestampLimit\x128\n" +
@@ -1190,7 +1217,8 @@ const file_meta_state_proto_rawDesc = "" +
 	"\x15raise_outcome_horizon\x18\v \x01(\x04H\x00R\x13raiseOutcomeHorizon\x12C\n" +
 	"\x0eset_store_mode\x18\f \x01(\v2\x1b.tessel.SetStoreModeRequestH\x00R\fsetStoreMode\x12@\n" +
 	"\x0fcreate_snapshot\x18\r \x01(\v2\x15.tessel.NamedSnapshotH\x00R\x0ecreateSnapshot\x12<\n" +
-	"\rdrop_snapshot\x18\x0e \x01(\v2\x15.tessel.NamedSnapshotH\x00R\fdropSnapshot\x121\n" +
+	"\rdrop_snapshot\x18\x0e \x01(\v2\x15.tessel.NamedSnapshotH\x00R\fdropSnapshot\x12L\n" +
+	"\x11swap_history_hold\x18\x0f \x01(\v2\x1e.tessel.SwapHistoryHoldRequestH\x00R\x0fswapHistoryHold\x121\n" +
 	"\x14raise_last_region_id\x18\x14 \x01(\x04H\x00R\x11raiseLastRegionId\x12:\n" +
 	"\x18mark_counters_unverified\x18\x15 \x01(\bH\x00R\x16markCountersUnverified\x12&\n" +
 	"\x0eadd_clock_lead\x18\x16 \x01(\fH\x00R\faddClockLead\x120\n" +
@@ -1214,29 +1242,31 @@ func file_meta_state_proto_rawDescGZIP() []byte {
 
 var file_meta_state_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_meta_state_proto_goTypes = []any{
-	(*NodeIdentity)(nil),         // 0: tessel.NodeIdentity
-	(*ClusterRecord)(nil),        // 1: tessel.ClusterRecord
-	(*RetentionWindow)(nil),      // 2: tessel.RetentionWindow
-	(*GCRecord)(nil),             // 3: tessel.GCRecord
-	(*NodeRecord)(nil),           // 4: tessel.NodeRecord
-	(*RegionRecord)(nil),         // 5: tessel.RegionRecord
-	(*UpdateRegionsCommand)(nil), // 6: tessel.UpdateRegionsCommand
-	(*UpdateNodesCommand)(nil),   // 7: tessel.UpdateNodesCommand
-	(*MetaCommandBatch)(nil),     // 8: tessel.MetaCommandBatch
-	(*MetaCommand)(nil),          // 9: tessel.MetaCommand
-	nil,                          // 10: tessel.UpdateNodesCommand.CopysetsEntry
-	(*ModeChange)(nil),           // 11: tessel.ModeChange
-	(*AbandonmentLog)(nil),       // 12: tessel.AbandonmentLog
-	(*RegionChangeCounts)(nil),   // 13: tessel.RegionChangeCounts
-	(*DropSpanRequest)(nil),      // 14: tessel.DropSpanRequest
-	(*Span)(nil),                 // 15: tessel.Span
-	(*NamedSnapshot)(nil),        // 16: tessel.NamedSnapshot
-	(*Node)(nil),                 // 17: tessel.Node
-	(*RegionStatus)(nil),         // 18: tessel.RegionStatus
-	(*HeartbeatRequest)(nil),     // 19: tessel.HeartbeatRequest
-	(*RegionDescriptor)(nil),     // 20: tessel.RegionDescriptor
-	(*SetStoreModeRequest)(nil),  // 21: tessel.SetStoreModeRequest
-	(*Abandonment)(nil),          // 22: tessel.Abandonment
+	(*NodeIdentity)(nil),           // 0: tessel.NodeIdentity
+	(*ClusterRecord)(nil),          // 1: tessel.ClusterRecord
+	(*RetentionWindow)(nil),        // 2: tessel.RetentionWindow
+	(*GCRecord)(nil),               // 3: tessel.GCRecord
+	(*NodeRecord)(nil),             // 4: tessel.NodeRecord
+	(*RegionRecord)(nil),           // 5: tessel.RegionRecord
+	(*UpdateRegionsCommand)(nil),   // 6: tessel.UpdateRegionsCommand
+	(*UpdateNodesCommand)(nil),     // 7: tessel.UpdateNodesCommand
+	(*MetaCommandBatch)(nil),       // 8: tessel.MetaCommandBatch
+	(*MetaCommand)(nil),            // 9: tessel.MetaCommand
+	nil,                            // 10: tessel.UpdateNodesCommand.CopysetsEntry
+	(*ModeChange)(nil),             // 11: tessel.ModeChange
+	(*AbandonmentLog)(nil),         // 12: tessel.AbandonmentLog
+	(*RegionChangeCounts)(nil),     // 13: tessel.RegionChangeCounts
+	(*DropSpanRequest)(nil),        // 14: tessel.DropSpanRequest
+	(*Span)(nil),                   // 15: tessel.Span
+	(*NamedSnapshot)(nil),          // 16: tessel.NamedSnapshot
+	(*HistoryHold)(nil),            // 17: tessel.HistoryHold
+	(*Node)(nil),                   // 18: tessel.Node
+	(*RegionStatus)(nil),           // 19: tessel.RegionStatus
+	(*HeartbeatRequest)(nil),       // 20: tessel.HeartbeatRequest
+	(*RegionDescriptor)(nil),       // 21: tessel.RegionDescriptor
+	(*SetStoreModeRequest)(nil),    // 22: tessel.SetStoreModeRequest
+	(*SwapHistoryHoldRequest)(nil), // 23: tessel.SwapHistoryHoldRequest
+	(*Abandonment)(nil),            // 24: tessel.Abandonment
 }
 var file_meta_state_proto_depIdxs = []int32{
 	11, // 0: tessel.NodeIdentity.mode_change:type_name -> tessel.ModeChange
@@ -1246,28 +1276,30 @@ var file_meta_state_proto_depIdxs = []int32{
 	14, // 4: tessel.GCRecord.pending_drops:type_name -> tessel.DropSpanRequest
 	15, // 5: tessel.GCRecord.dropped_spans:type_name -> tessel.Span
 	16, // 6: tessel.GCRecord.snapshots:type_name -> tessel.NamedSnapshot
-	17, // 7: tessel.NodeRecord.node:type_name -> tessel.Node
-	11, // 8: tessel.NodeRecord.mode_change:type_name -> tessel.ModeChange
-	18, // 9: tessel.RegionRecord.status:type_name -> tessel.RegionStatus
-	18, // 10: tessel.UpdateRegionsCommand.regions:type_name -> tessel.RegionStatus
-	10, // 11: tessel.UpdateNodesCommand.copysets:type_name -> tessel.UpdateNodesCommand.CopysetsEntry
-	9,  // 12: tessel.MetaCommandBatch.commands:type_name -> tessel.MetaCommand
-	19, // 13: tessel.MetaCommand.heartbeat:type_name -> tessel.HeartbeatRequest
-	7,  // 14: tessel.MetaCommand.update_nodes:type_name -> tessel.UpdateNodesCommand
-	20, // 15: tessel.MetaCommand.create_first_region:type_name -> tessel.RegionDescriptor
-	6,  // 16: tessel.MetaCommand.update_regions:type_name -> tessel.UpdateRegionsCommand
-	14, // 17: tessel.MetaCommand.drop_span:type_name -> tessel.DropSpanRequest
-	21, // 18: tessel.MetaCommand.set_store_mode:type_name -> tessel.SetStoreModeRequest
-	16, // 19: tessel.MetaCommand.create_snapshot:type_name -> tessel.NamedSnapshot
-	16, // 20: tessel.MetaCommand.drop_snapshot:type_name -> tessel.NamedSnapshot
-	8,  // 21: tessel.MetaCommand.batch:type_name -> tessel.MetaCommandBatch
-	22, // 22: tessel.MetaCommand.abandon:type_name -> tessel.Abandonment
-	2,  // 23: tessel.MetaCommand.retention_window:type_name -> tessel.RetentionWindow
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	17, // 7: tessel.GCRecord.history_holds:type_name -> tessel.HistoryHold
+	18, // 8: tessel.NodeRecord.node:type_name -> tessel.Node
+	11, // 9: tessel.NodeRecord.mode_change:type_name -> tessel.ModeChange
+	19, // 10: tessel.RegionRecord.status:type_name -> tessel.RegionStatus
+	19, // 11: tessel.UpdateRegionsCommand.regions:type_name -> tessel.RegionStatus
+	10, // 12: tessel.UpdateNodesCommand.copysets:type_name -> tessel.UpdateNodesCommand.CopysetsEntry
+	9,  // 13: tessel.MetaCommandBatch.commands:type_name -> tessel.MetaCommand
+	20, // 14: tessel.MetaCommand.heartbeat:type_name -> tessel.HeartbeatRequest
+	7,  // 15: tessel.MetaCommand.update_nodes:type_name -> tessel.UpdateNodesCommand
+	21, // 16: tessel.MetaCommand.create_first_region:type_name -> tessel.RegionDescriptor
+	6,  // 17: tessel.MetaCommand.update_regions:type_name -> tessel.UpdateRegionsCommand
+	14, // 18: tessel.MetaCommand.drop_span:type_name -> tessel.DropSpanRequest
+	22, // 19: tessel.MetaCommand.set_store_mode:type_name -> tessel.SetStoreModeRequest
+	16, // 20: tessel.MetaCommand.create_snapshot:type_name -> tessel.NamedSnapshot
+	16, // 21: tessel.MetaCommand.drop_snapshot:type_name -> tessel.NamedSnapshot
+	23, // 22: tessel.MetaCommand.swap_history_hold:type_name -> tessel.SwapHistoryHoldRequest
+	8,  // 23: tessel.MetaCommand.batch:type_name -> tessel.MetaCommandBatch
+	24, // 24: tessel.MetaCommand.abandon:type_name -> tessel.Abandonment
+	2,  // 25: tessel.MetaCommand.retention_window:type_name -> tessel.RetentionWindow
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_meta_state_proto_init() }
@@ -1276,6 +1308,7 @@ func file_meta_state_proto_init() {
 		return
 	}
 	file_abandonment_proto_init()
+	file_changes_proto_init()
 	file_common_proto_init()
 	file_meta_proto_init()
 	file_named_snapshot_proto_init()
@@ -1294,6 +1327,7 @@ func file_meta_state_proto_init() {
 		(*MetaCommand_SetStoreMode)(nil),
 		(*MetaCommand_CreateSnapshot)(nil),
 		(*MetaCommand_DropSnapshot)(nil),
+		(*MetaCommand_SwapHistoryHold)(nil),
 		(*MetaCommand_RaiseLastRegionId)(nil),
 		(*MetaCommand_MarkCountersUnverified)(nil),
 		(*MetaCommand_AddClockLead)(nil),

@@ -114,6 +114,13 @@ func (m *GCRecord) CloneVT() *GCRecord {
 		}
 		r.Snapshots = tmpContainer
 	}
+	if rhs := m.HistoryHolds; rhs != nil {
+		tmpContainer := make([]*HistoryHold, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.HistoryHolds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -395,6 +402,15 @@ func (m *MetaCommand_DropSnapshot) CloneVT() isMetaCommand_Kind {
 	}
 	r := new(MetaCommand_DropSnapshot)
 	r.DropSnapshot = m.DropSnapshot.CloneVT()
+	return r
+}
+
+func (m *MetaCommand_SwapHistoryHold) CloneVT() isMetaCommand_Kind {
+	if m == nil {
+		return (*MetaCommand_SwapHistoryHold)(nil)
+	}
+	r := new(MetaCommand_SwapHistoryHold)
+	r.SwapHistoryHold = m.SwapHistoryHold.CloneVT()
 	return r
 }
 
@@ -689,6 +705,18 @@ func (m *GCRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.HistoryHolds) > 0 {
+		for iNdEx := len(m.HistoryHolds) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.HistoryHolds[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x3a
+		}
 	}
 	if m.DroppedSnapshotCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DroppedSnapshotCount))
@@ -1380,6 +1408,25 @@ func (m *MetaCommand_DropSnapshot) MarshalToSizedBufferVT(dAtA []byte) (int, err
 	}
 	return len(dAtA) - i, nil
 }
+func (m *MetaCommand_SwapHistoryHold) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *MetaCommand_SwapHistoryHold) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.SwapHistoryHold != nil {
+		size, err := m.SwapHistoryHold.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x7a
+	}
+	return len(dAtA) - i, nil
+}
 func (m *MetaCommand_RaiseLastRegionId) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -1591,6 +1638,12 @@ func (m *GCRecord) SizeVT() (n int) {
 	}
 	if m.DroppedSnapshotCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DroppedSnapshotCount))
+	}
+	if len(m.HistoryHolds) > 0 {
+		for _, e := range m.HistoryHolds {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1894,6 +1947,18 @@ func (m *MetaCommand_DropSnapshot) SizeVT() (n int) {
 	_ = l
 	if m.DropSnapshot != nil {
 		l = m.DropSnapshot.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *MetaCommand_SwapHistoryHold) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.SwapHistoryHold != nil {
+		l = m.SwapHistoryHold.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -2701,6 +2766,40 @@ func (m *GCRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryHolds", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HistoryHolds = append(m.HistoryHolds, &HistoryHold{})
+			if err := m.HistoryHolds[len(m.HistoryHolds)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4111,6 +4210,47 @@ func (m *MetaCommand) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Kind = &MetaCommand_DropSnapshot{DropSnapshot: v}
+			}
+			iNdEx = postIndex
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SwapHistoryHold", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*MetaCommand_SwapHistoryHold); ok {
+				if err := oneof.SwapHistoryHold.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &SwapHistoryHoldRequest{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &MetaCommand_SwapHistoryHold{SwapHistoryHold: v}
 			}
 			iNdEx = postIndex
 		case 20:

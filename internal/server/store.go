@@ -14,6 +14,7 @@ import (
 	"tessel/internal/segment"
 	"tessel/internal/store"
 	"tessel/internal/store/agent"
+	"tessel/internal/store/capture"
 	"tessel/internal/store/checksum"
 	"tessel/internal/store/export"
 	"tessel/internal/store/fragment"
@@ -121,6 +122,7 @@ func startStore(ctx context.Context, node *node) error {
 		SpillDirectory:    &spill.Directory{FS: node.newReservingFS(), Path: config.DataDir, Limit: spillLimit},
 	})
 	export.Register(server, regions, node.newReservingFS())
+	capture.Register(server, regions, node.registry)
 	checksum.Register(server, regions, segments, config.Logger)
 	storeAgent, err := agent.Start(agent.Config{
 		NodeID: node.description.ID(), TakeRegionLoads: regions.TakeRegionLoads, RequestLockResolution: regions.RequestLockResolution,

@@ -39,7 +39,7 @@ type Config struct {
 	Memory *admission.MemoryPool
 	// LockMemoryLimit bounds the bytes of the locks of large transactions. Row locks may take half as much again.
 	LockMemoryLimit int64
-	// CheckCacheBytes is that of mvcc.Engine.
+	// CheckCacheBytes is that of mvcc.Engine, and its MaxKeyLogBytes.
 	CheckCacheBytes int64
 	// IsCounterUnverified, FirstNewRegionID, RecordDiskCounter and SyncCounter are those of replication.Config.
 	IsCounterUnverified bool
@@ -137,7 +137,7 @@ func (m metrics) countPrewrite(status mvcc.Status) {
 // Open loads the node's replicas, registers the data services on config.Server and starts the lock lock resolver and the garbage collector.
 func Open(config Config) (*Store, error) {
 	rows := mvcc.NewEngine(config.Engine.DB, config.Observer)
-	rows.CheckCacheBytes = config.CheckCacheBytes
+	rows.CheckCacheBytes, rows.MaxKeyLogBytes = config.CheckCacheBytes, config.CheckCacheBytes
 	host, err := replication.Open(replication.Config{
 		NodeID:              config.NodeID,
 		Address:             config.Address,

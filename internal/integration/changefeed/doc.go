@@ -1,0 +1,2 @@
+// Package changefeed tests history holds, publications, replication slots and their streams on whole clusters.
+package changefeed

@@ -1,0 +1,70 @@
+package meta
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"tessel/internal/protocol"
+)
+
+func (l *leader) swapHistoryHold(ctx context.Context, request *protocol.SwapHistoryHoldRequest) (*protocol.SwapHistoryHoldResponse, error) {
+	result, err := l.propose(ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_SwapHistoryHold{SwapHistoryHold: request}})
+	if err != nil {
+		return nil, err
+	}
+	return &protocol.SwapHistoryHoldResponse{Verdict: result.(protocol.SwapHistoryHoldResponse_Verdict)}, nil
+}
+
+func (l *leader) listHistoryHolds(ctx context.Context, _ *protocol.MetaAck) (*protocol.ListHistoryHoldsResponse, error) {
+	if err := l.confirmTerm(ctx); err != nil {
+		return nil, err
+	}
+	response := &protocol.ListHistoryHoldsResponse{}
+	l.state.inspect(func() {
+		response.Holds, response.SafePoint = slices.Clone(l.state.gc.HistoryHolds), l.state.gc.SafePoint
+	})
+	return response, nil
+}
+
+// applyHoldSwap accepts the repetition of a request.
+func (s *state) applyHoldSwap(swap *protocol.SwapHistoryHoldRequest) protocol.SwapHistoryHoldResponse_Verdict {
+	holds, name := s.gc.HistoryHolds, cmp.Or(swap.Next, swap.Previous).GetName()
+	var current *protocol.HistoryHold
+	index := slices.IndexFunc(holds, func(hold *protocol.HistoryHold) bool { return hold.Name == name })
+	if index >= 0 {
+		current = holds[index]
+	}
+	switch {
+	case proto.Equal(current, swap.Next):
+		return protocol.SwapHistoryHoldResponse_VERDICT_SWAPPED
+	case !proto.Equal(current, swap.Previous):
+		return protocol.SwapHistoryHoldResponse_VERDICT_CHANGED
+	case swap.Next == nil:
+		s.gc.HistoryHolds = slices.Delete(holds, index, index+1)
+	case swap.Next.Timestamp < s.gc.SafePoint:
+		return protocol.SwapHistoryHoldResponse_VERDICT_BELOW_SAFE_POINT
+	case current != nil:
+		holds[index] = swap.Next
+	case len(holds) >= protocol.MaxHistoryHoldCount:
+		return protocol.SwapHistoryHoldResponse_VERDICT_TOO_MANY
+	default:
+		s.gc.HistoryHolds = append(holds, swap.Next)
+	}
+	s.writer.put(gcRecord, 0, s.gc)
+	return protocol.SwapHistoryHoldResponse_VERDICT_SWAPPED
+}
+
+// lowerToHistoryHolds returns the highest safe point at or below retentionStart that the holds allow.
+func (s *state) lowerToHistoryHolds(retentionStart uint64) uint64 {
+	limit := retentionStart
+	for _, hold := range s.gc.HistoryHolds {
+		if hold.Timestamp >= s.gc.SafePoint && uint64(protocol.Timestamp(hold.Timestamp).Add(time.Duration(hold.MaxLagNanoseconds))) >= retentionStart {
+			limit = min(limit, hold.Timestamp)
+		}
+	}
+	return limit
+}

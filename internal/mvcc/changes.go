@@ -1,0 +1,247 @@
+package mvcc
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"tessel/internal/keys"
+	"tessel/internal/protocol"
+)
+
+// ChangeKind tells whether a key has a row before and after a change.
+type ChangeKind byte
+
+// The kinds of changes.
+const (
+	ChangeInsert ChangeKind = iota
+	ChangeUpdate
+	ChangeDelete
+)
+
+// Change is a difference between the reads of one key at CommitTS-1 and at CommitTS.
+type Change struct {
+	Key      keys.Key
+	CommitTS protocol.Timestamp
+	Kind     ChangeKind
+	// Row is empty for ChangeDelete, and PreviousRow for ChangeInsert.
+	Row, PreviousRow []byte
+}
+
+// ChangeReader lists the changes in the views of one Snapshot. It must be closed, and is not safe for concurrent use.
+type ChangeReader struct {
+	// AfterTS is the exclusive lower bound of the changes. Garbage collection must have kept the rows that are visible at it.
+	AfterTS protocol.Timestamp
+	// Outcomes is as in View.BuildPatches.
+	Outcomes map[protocol.Timestamp]Outcome
+	// Visit gets the changes by key and then in commit order. Their slices are valid until it returns.
+	Visit func(Change)
+	// MaxBytes ends the reading before the first key after Visit has got that many bytes.
+	MaxBytes int
+	// ScanCount is the number of views that no key log has served.
+	ScanCount int
+
+	visitedBytes int
+	versions     *pebble.Iterator
+	writes       []storedWrite
+	seekKey      []byte
+	// rows holds the rows of one key.
+	rows []byte
+}
+
+// storedWrite is the meaning of a stored version.
+type storedWrite struct {
+	commitTS protocol.Timestamp
+	rowState
+}
+
+type rowState struct {
+	row    []byte
+	exists bool
+}
+
+// Close releases the reader's hold on its snapshot.
+func (r *ChangeReader) Close() error {
+	if r.versions == nil {
+		return nil
+	}
+	return r.versions.Close()
+}
+
+// Read visits the changes of view in (AfterTS, view.ReadTS], and returns the key before which it has visited all.
+func (r *ChangeReader) Read(ctx context.Context, view *View) (endKey keys.Key, err error) {
+	view.showCommittedStagings(r.Outcomes)
+	locks, err := view.listCommittedLocks(r.Outcomes)
+	if err != nil {
+		return nil, err
+	}
+	// readKey returns false if the reading ends before key.
+	readKey := func(key keys.Key) bool {
+		if r.visitedBytes >= r.MaxBytes {
+			endKey = bytes.Clone(key)
+			return false
+		}
+		lockCount := 0
+		if len(locks) > 0 && bytes.Equal(locks[0].Key, key) {
+			lockCount = countLeadingKey(locks)
+		}
+		if err = cmp.Or(ctx.Err(), r.loadWrites(view, key)); err == nil {
+			err = r.visitKey(key, locks[:lockCount])
+		}
+		locks = locks[lockCount:]
+		return err == nil
+	}
+	readLockedKeysBefore := func(key keys.Key) bool {
+		for len(locks) > 0 && bytes.Compare(locks[0].Key, key) < 0 {
+			if !readKey(locks[0].Key) {
+				return false
+			}
+		}
+		return true
+	}
+	scanErr := r.visitWrittenKeys(ctx, view, func(key keys.Key) bool { return readLockedKeysBefore(key) && readKey(key) })
+	if endKey == nil && err == nil && scanErr == nil && readLockedKeysBefore(view.Span.End) {
+		endKey = view.Span.End
+	}
+	return endKey, cmp.Or(err, scanErr)
+}
+
+// visitWrittenKeys calls visit in ascending order, until it returns false, for a superset of the keys with a stored change.
+func (r *ChangeReader) visitWrittenKeys(ctx context.Context, view *View, visit func(keys.Key) bool) error {
+	// The key of a staged version has a timestamp below its commit_ts, and is in no key log.
+	scanAfterTS, hasStagedRows := r.AfterTS, false
+	for _, entry := range view.stagings.listEntries() {
+		if commitTS := protocol.Timestamp(entry.CommitTs); entry.State == stagingCommitted && r.AfterTS < commitTS && commitTS <= view.ReadTS {
+			scanAfterTS, hasStagedRows = min(scanAfterTS, max(protocol.Timestamp(entry.VersionTs), 1)-1), true
+		}
+	}
+	if !hasStagedRows {
+		logged, isComplete, err := view.snapshot.engine.listLoggedKeys(ctx, view, r.AfterTS)
+		if isComplete || err != nil {
+			for i := 0; i < len(logged) && visit(logged[i]); i++ {
+			}
+			return err
+		}
+	}
+	r.ScanCount++
+	iterator, err := view.snapshot.newIterator(newIterOptionsBetween(view.Span, scanAfterTS, view.ReadTS))
+	if err != nil {
+		return err
+	}
+	for isValid := iterator.First(); isValid && ctx.Err() == nil; {
+		switch key, versionTS := decodeStorageKey(iterator.Key()); {
+		case versionTS > view.ReadTS:
+			isValid = iterator.SeekGE(versionKeyspace.appendKey(nil, key, view.ReadTS))
+		default:
+			isValid = (versionTS <= scanAfterTS || visit(key)) && iterator.NextPrefix()
+		}
+	}
+	return errors.Join(ctx.Err(), iterator.Close())
+}
+
+// loadWrites sets r.writes, in commit order, to those of key from the last one at or below AfterTS through view.ReadTS.
+func (r *ChangeReader) loadWrites(view *View, key keys.Key) (err error) {
+	if r.versions == nil {
+		if r.versions, err = view.snapshot.newIterator(versionKeyspace.newIterOptions(keys.FullSpan())); err != nil {
+			return err
+		}
+	}
+	r.writes, r.rows, r.seekKey = r.writes[:0], r.rows[:0], versionKeyspace.appendKey(r.seekKey[:0], key, view.ReadTS)
+	for isValid := r.versions.SeekPrefixGE(r.seekKey); isValid; {
+		_, versionTS := decodeStorageKey(r.versions.Key())
+		stored, err := r.versions.ValueAndErr()
+		if err != nil {
+			return err
+		}
+		commitTS, isDeleted := view.stagings.interpret(stored, versionTS, view.ReadTS)
+		if !isDeleted {
+			_, row := decodeVersion(stored)
+			r.rows = append(r.rows, row...)
+			r.writes = append(r.writes, storedWrite{commitTS, rowState{row: r.rows[len(r.rows)-len(row):], exists: true}})
+		}
+		if isDeleted || commitTS != versionTS { // A staged version may have replaced a deletion with its own timestamp.
+			r.writes = append(r.writes, storedWrite{commitTS: versionTS})
+		}
+		isValid = versionTS > r.AfterTS && r.versions.Next()
+	}
+	slices.Reverse(r.writes)
+	return r.versions.Error()
+}
+
+// visitKey visits the differences between the successive rows that buildPatch and Iterator would give for r.writes and locks.
+func (r *ChangeReader) visitKey(key keys.Key, locks []committedLock) (err error) {
+	var previous, base rowState
+	var sum deltaSum
+	hasIncrement, isBaseLocked := false, false
+	for writes := r.writes; len(writes) > 0 || len(locks) > 0; {
+		commitTS := getFirstCommitTS(locks)
+		if len(writes) > 0 {
+			commitTS = getMinUnlessZero(commitTS, writes[0].commitTS)
+		}
+		for ; len(writes) > 0 && writes[0].commitTS == commitTS; writes = writes[1:] {
+			if !isBaseLocked {
+				base = writes[0].rowState
+			}
+		}
+		for ; len(locks) > 0 && locks[0].commitTS == commitTS; locks = locks[1:] {
+			if hasIncrement = locks[0].Kind == KindIncrement; hasIncrement {
+				err = errors.Join(err, sum.add(locks[0].Value))
+			} else if base, sum, isBaseLocked = (rowState{}), (deltaSum{}), true; locks[0].Kind == KindPut {
+				base = rowState{row: locks[0].Value, exists: true}
+			}
+		}
+		current := base
+		if hasIncrement && base.exists && err == nil {
+			current.row, err = sum.appendRow(nil, base.row)
+		}
+		if err != nil {
+			return err
+		}
+		if commitTS > r.AfterTS {
+			r.visitDifference(key, commitTS, previous, current)
+		}
+		previous = current
+	}
+	return nil
+}
+
+func (r *ChangeReader) visitDifference(key keys.Key, commitTS protocol.Timestamp, previous, current rowState) {
+	change := Change{Key: key, CommitTS: commitTS, Kind: ChangeUpdate, Row: current.row, PreviousRow: previous.row}
+	switch {
+	case previous.exists == current.exists && bytes.Equal(previous.row, current.row):
+		return
+	case !previous.exists:
+		change.Kind = ChangeInsert
+	case !current.exists:
+		change.Kind = ChangeDelete
+	}
+	r.visitedBytes += len(key) + len(change.Row) + len(change.PreviousRow) + mutationOverheadBytes
+	r.Visit(change)
+}
+
+// AppendChange appends the encoding of change.
+func AppendChange(encoded []byte, change Change) []byte {
+	encoded = binary.BigEndian.AppendUint64(append(encoded, byte(change.Kind)), uint64(change.CommitTS))
+	return appendField(appendField(appendField(encoded, change.Key), change.Row), change.PreviousRow)
+}
+
+// CutChange decodes the first change in encoded. Its slices point into encoded.
+func CutChange(encoded []byte) (change Change, rest []byte, err error) {
+	isValid := len(encoded) > timestampLength && ChangeKind(encoded[0]) <= ChangeDelete
+	if isValid {
+		change.Kind, change.CommitTS = ChangeKind(encoded[0]), decodeTimestamp(encoded[1:])
+		change.Key, rest, _ = cutField(encoded[1+timestampLength:])
+		change.Row, rest, _ = cutField(rest)
+		change.PreviousRow, rest, isValid = cutField(rest)
+	}
+	if !isValid {
+		return Change{}, nil, fmt.Errorf("malformed change in the last %d bytes of a list", len(encoded))
+	}
+	return change, rest, nil
+}

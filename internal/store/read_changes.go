@@ -1,0 +1,18 @@
+package store
+
+import (
+	"tessel/internal/mvcc"
+	"tessel/internal/protocol"
+	"tessel/internal/txn"
+)
+
+// NewChangeReader returns a reader of the views' changes above afterTS. It fails with a *txn.SnapshotTooOldError unless
+// the views have all versions from afterTS on.
+func (r *ReadResult) NewChangeReader(afterTS protocol.Timestamp) (*mvcc.ChangeReader, error) {
+	for _, view := range r.Views {
+		if region := view.read.Region; afterTS < view.read.Attributes.GCSafePoint || region.MayHaveLostWritesAt(afterTS) || region.RepairFence.Refuses(afterTS, view.View.Span) {
+			return nil, &txn.SnapshotTooOldError{Timestamp: afterTS}
+		}
+	}
+	return &mvcc.ChangeReader{AfterTS: afterTS, Outcomes: r.outcomes}, nil
+}
