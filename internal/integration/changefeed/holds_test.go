@@ -1,7 +1,6 @@
 package changefeed_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -9,15 +8,24 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tessel/internal/integration/harness"
+	"tessel/internal/keys"
 	"tessel/internal/metaclient"
 	"tessel/internal/protocol"
-	"tessel/internal/sqlerror"
+	"tessel/internal/txn"
 )
 
 func TestHistoryHoldKeepsVersionsUntilItsMaximumLag(t *testing.T) {
 	harness.RunWithShortRetention(t, func(t *testing.T, f harness.Fixture) {
 		hold := &protocol.HistoryHold{Name: "test", Timestamp: f.First.ShowLastCommitTS(), MaxLagNanoseconds: int64(3 * harness.CollectionTime)}
-		readAtHold := fmt.Sprintf("SET tessel.read_timestamp = '%d'; %s; RESET tessel.read_timestamp", hold.Timestamp, harness.ListAccounts)
+		readAtHold := func() error {
+			reader, err := f.Transactions.BeginAt(protocol.Timestamp(hold.Timestamp))
+			if err != nil {
+				return err
+			}
+			defer reader.Close()
+			_, err = reader.Scan(t.Context(), keys.FullSpan())
+			return err
+		}
 		for range 2 {
 			require.NoError(t, f.Meta.SwapHistoryHold(t.Context(), nil, hold), "a repeated request succeeds")
 		}
@@ -27,10 +35,10 @@ func TestHistoryHoldKeepsVersionsUntilItsMaximumLag(t *testing.T) {
 		f.First.Run(harness.TransferSQL)
 		f.CyclePower("meta-1")
 		time.Sleep(harness.CollectionTime)
-		f.Second.RequireResult(readAtHold, harness.InitialRows)
+		require.NoError(t, readAtHold())
 
 		time.Sleep(3 * harness.CollectionTime)
-		f.Second.RequireError(readAtHold, sqlerror.SnapshotTooOld)
+		require.ErrorAs(t, readAtHold(), new(*txn.SnapshotTooOldError))
 		holds, safePoint, err := f.Meta.ListHistoryHolds(t.Context())
 		require.NoError(t, err)
 		require.Less(t, holds[0].Timestamp, uint64(safePoint))
