@@ -158,8 +158,14 @@ func (r *ChangeReader) loadWrites(view *View, key keys.Key) (err error) {
 		stored, err := r.versions.ValueAndErr()
 		if err != nil {
 			return err
+		} else if view.stagings.isHidden(stored, versionTS, view.ReadTS) {
+			isValid = r.versions.Next()
+			continue
 		}
 		commitTS, isDeleted := view.stagings.interpret(stored, versionTS, view.ReadTS)
+		if isStagedChange(stored) {
+			versionTS = commitTS // The older version lasts until then.
+		}
 		if !isDeleted {
 			_, row := decodeVersion(stored)
 			r.rows = append(r.rows, row...)

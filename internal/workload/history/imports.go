@@ -7,7 +7,7 @@ import (
 
 const (
 	maxImportRowCount = 100
-	// stageAllSQL makes the transaction's further inserts take the path of an import of any size.
+	// stageAllSQL makes the transaction's further statements take the path of one of any size.
 	stageAllSQL = "SET LOCAL tessel.staging_threshold = 1"
 )
 

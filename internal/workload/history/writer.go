@@ -202,6 +202,9 @@ func (t *transaction) lockRows(ctx context.Context) error {
 func (t *transaction) updateRange(ctx context.Context) error {
 	ids, change := t.drawRange(maxWriteRangeSize), t.drawCounterChange()
 	mutations, err := t.beginRangeWrite(ctx, ids, mutation{mutationAdd, row{counter: change, version: t.transactionID}})
+	if err == nil && t.random.IntN(2) == 0 {
+		err = t.execute(ctx, stageAllSQL)
+	}
 	if err != nil {
 		return err
 	}
