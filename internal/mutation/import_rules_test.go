@@ -22,4 +22,28 @@ var importMutations = []mutation{
 		"GC forgets when an import has committed despite a named snapshot", "mvcc/staging_commands.go",
 		"!history.HasSnapshotIn(protocol.Timestamp(entry.VersionTs), commitTS)", "!history.HasSnapshotIn(commitTS, commitTS)", "integration/queries Import",
 	},
+	{
+		"GC deletes the row below a pending change", "mvcc/garbage.go",
+		"} else if entry != nil {", "} else if false {", "mvcc RandomHistories",
+	},
+	{
+		"GC deletes the row below a change before its commit_ts", "mvcc/garbage.go",
+		"commitTS = protocol.Timestamp(entry.CommitTs)", "_ = entry", "mvcc RandomHistories",
+	},
+	{
+		"a writer passes a pending change", "mvcc/version_check.go",
+		"isDeleted && isStaged(stored) || isStagedChange(stored)", "isDeleted && isStaged(stored)", "mvcc RandomHistories",
+	},
+	{
+		"an increment adds to a discarded change", "mvcc/increment.go",
+		"m.getStagings().isDiscardedChange(stored)", "false", "mvcc RandomHistories",
+	},
+	{
+		"a row lock passes a pending change", "store/row_lock_requests.go",
+		"hasStagedWriter || isBlocked(", "hasStagedWriter && false || isBlocked(", "integration/queries StagedChanges",
+	},
+	{
+		"a transaction misses its changes above its snapshot", "mvcc/iterator.go",
+		"s.seekTS = protocol.MaxTimestamp", "s.seekTS = s.readTS", "integration/queries StagedChanges",
+	},
 }

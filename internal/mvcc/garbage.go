@@ -57,6 +57,8 @@ type Collection struct {
 	// SizeBytes, if not 0, is the region's size attribute at the start. A split only estimates it, so a scan of
 	// the versions corrects it.
 	SizeBytes int64
+	// IsUrgent collects even the sparse garbage of a large region.
+	IsUrgent bool
 	// Pause, if not nil, may delay the collection, or end it with an error. It receives the work since its last call.
 	Pause func(CollectionWork) error
 }
@@ -82,7 +84,7 @@ type collector struct {
 // MayHaveGarbage reports whether CollectGarbage would read any record of the region.
 func (e *Engine) MayHaveGarbage(id protocol.RegionID, collection Collection) bool {
 	r := e.getRegion(id)
-	return r != nil && (r.versionGarbageTS.get() <= collection.SafePoint || r.outcomeGarbageTS.get() <= collection.OutcomeHorizon ||
+	return r != nil && (r.hasDueVersions(collection) || r.outcomeGarbageTS.get() <= collection.OutcomeHorizon ||
 		r.retainingDropCount.get() < collection.DroppedSnapshotCount || slices.ContainsFunc(collection.DroppedSpans, r.Span.Overlaps) ||
 		len(r.stagings.Load().listExpired(collection)) > 0)
 }
@@ -100,7 +102,7 @@ func (e *Engine) CollectGarbage(id protocol.RegionID, collection Collection, pro
 	}
 	c.command.ForgottenStagingIds = c.region.stagings.Load().listExpired(collection)
 	err := c.collectDroppedSpans()
-	if err == nil {
+	if err == nil && c.region.hasDueVersions(collection) {
 		err = c.collectIfDue(&c.region.versionGarbageTS, c.SafePoint, c.collectVersions)
 	}
 	if err == nil {
@@ -234,6 +236,9 @@ func (c *collector) collectVersions() (protocol.Timestamp, error) {
 	// These bound the size at the start. A version above the safe point may have been written since.
 	var minSizeBytes, maxSizeBytes int64
 	var maxCommitTS protocol.Timestamp
+	density, keptCount := &c.region.density, int64(0)
+	density.keptCount.Store(0) // It stays 0 if the pass fails.
+	density.garbageCount.Store(0)
 	stagings, hasKeptDeletion := c.region.stagings.Load(), false
 	finishKey := func() (err error) {
 		for i := 0; i < len(deletions) && err == nil; i++ {
@@ -261,6 +266,7 @@ func (c *collector) collectVersions() (protocol.Timestamp, error) {
 		} else if entry.GetState() == stagingRolledBack {
 			return errors.Join(err, c.deleteRecord(storageKey, sizeBytes))
 		} else if entry != nil {
+			density.garbageCount.Add(1)
 			return err // A pending change hides nothing yet.
 		}
 		// A version is garbage once the next newer one is visible, and a deletion once it is visible itself.
@@ -279,9 +285,13 @@ func (c *collector) collectVersions() (protocol.Timestamp, error) {
 		case isShadowed && !isInSnapshot:
 			err = errors.Join(err, c.deleteRecord(storageKey, getVersionSize(storageKey, stored)))
 		case garbageTS > c.SafePoint:
-			nextGarbageTS = min(nextGarbageTS, garbageTS)
+			if nextGarbageTS = min(nextGarbageTS, garbageTS); !isDeleted {
+				density.garbageCount.Add(1)
+			}
 		case garbageTS != 0:
 			deletions = append(deletions, deletedRecord{bytes.Clone(storageKey), sizeBytes})
+		default:
+			keptCount++
 		}
 		return err
 	})
@@ -292,6 +302,8 @@ func (c *collector) collectVersions() (protocol.Timestamp, error) {
 	c.command.FreedBytes += max(c.SizeBytes-maxSizeBytes, 0)
 	if maxSizeBytes-minSizeBytes > maxSizeBytes/uncertainSizeDivisor {
 		nextGarbageTS = min(nextGarbageTS, maxCommitTS)
+	} else if err == nil {
+		density.keptCount.Store(keptCount)
 	}
 	return nextGarbageTS, err
 }

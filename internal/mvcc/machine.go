@@ -92,8 +92,8 @@ type machine struct {
 	versionGarbageTS protocol.Timestamp // 0 if none.
 	outcomeGarbageTS protocol.Timestamp // 0 if none.
 
-	// versionCount is the number of versions in the batch.
-	versionCount int
+	// versionCount is the number of versions in the batch, and garbageCount that of those which replace or delete a row.
+	versionCount, garbageCount int
 	// checkedWrites serves the prewrites of the batch, most of which have the same checked index.
 	checkedWrites writeSet
 }
@@ -168,6 +168,7 @@ func (m *machine) Publish() {
 	m.maintainCheckState()
 	m.publishStagings(m.publishChanges)
 	published := m.region
+	published.density.garbageCount.Add(int64(m.garbageCount))
 	published.versionGarbageTS.lowerToUnlessZero(m.versionGarbageTS)
 	published.outcomeGarbageTS.lowerToUnlessZero(m.outcomeGarbageTS)
 

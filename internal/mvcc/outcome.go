@@ -189,6 +189,7 @@ func (m *machine) addCommit(lock *committedLock) error {
 	m.recordWrite(lock.Key)
 	if !lock.MustNotExist || lock.Kind == KindDelete {
 		m.versionGarbageTS = getMinUnlessZero(m.versionGarbageTS, lock.commitTS)
+		m.garbageCount++
 	}
 	if lock.Kind == KindIncrement {
 		m.increments = append(m.increments, *lock)

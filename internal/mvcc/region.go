@@ -28,6 +28,7 @@ type region struct {
 	// that kind becomes garbage. The initial 0 makes the first collection scan the region. A split or
 	// a merge keeps it for the versions, whose scan corrects the region's size.
 	versionGarbageTS, outcomeGarbageTS minTimestamp
+	density                            garbageDensity
 	// retainingDropCount is the lowest Collection.DroppedSnapshotCount at which a version was kept for a named snapshot.
 	// versionGarbageTS ignores such versions.
 	retainingDropCount minimum[uint64]

@@ -77,6 +77,7 @@ func (m *machine) stageChanges(group *lockGroup) (Result, error) {
 	if err := errors.Join(m.writeResolvedLocks(), m.addStaging(group, protocol.Timestamp(group.run.StagingId))); err != nil {
 		return Result{}, err
 	}
+	m.garbageCount += group.mutations.Len()
 	header := encodeStagedHeader(group.run)
 	for i := range group.mutations.Len() {
 		mutation := group.mutations.Get(i)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"tessel/internal/keys"
 	"tessel/internal/mvcc"
@@ -43,6 +44,7 @@ func (s *Store) handleCollectGarbage(
 	acceptedSpans := make([]keys.Span, len(regions))
 	var jobs []collectionJob
 	for i, region := range regions {
+		collection.IsUrgent = slices.ContainsFunc(region.GetReplicas(), s.isDiskFull)
 		if acceptedSpans[i] = region.Span(); s.rows.MayHaveGarbage(region.ID(), collection) {
 			jobs = append(jobs, collectionJob{region: region, collection: collection})
 		}

@@ -215,7 +215,7 @@ func (x *execution) runWrite(planned *cachedPlan, statistics *exec.Statistics) (
 	}
 	if writer.Emit = x.emitRows; x.steps != nil {
 		writer.StatementRows = x.pinned.rows
-	} else if planned.Write.Kind == planner.Insert && planned.Write.OnConflict == nil || !x.snapshot.IsReferenced(planned.target.ID) {
+	} else if planned.Write.Kind == planner.Insert && planned.Write.OnConflict == nil || x.session.canStageChanges(planned.target) {
 		writer.StagingThreshold, writer.SpillDirectory = x.settings.StagingThreshold, x.session.engine.config.SpillDirectory
 	}
 	if planned.Query == nil {
@@ -227,6 +227,17 @@ func (x *execution) runWrite(planned *cachedPlan, statistics *exec.Statistics) (
 		err = writer.Finish(x.ctx)
 	}
 	return newCountTag(command, writer.RowCount), err
+}
+
+// canStageChanges reports whether updates and deletions of table may leave the write buffer. The commit of a
+// reference, and a locking portal that has not run yet, look for them there.
+func (s *Session) canStageChanges(table *catalog.Relation) bool {
+	for _, portal := range s.portals {
+		if portal.pinned != nil && portal.prepared.statement.query != nil && portal.prepared.statement.hasLockingClause() {
+			return false
+		}
+	}
+	return !s.transaction.snapshot.IsReferenced(table.ID)
 }
 
 // call is a statement with the inputs of its execution.
