@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -41,30 +40,6 @@ func newAdminCommand(usage, description string, argumentCount int, action adminA
 
 func printLine(command *cobra.Command, format string, arguments ...any) {
 	_, _ = fmt.Fprintf(command.OutOrStdout(), format+"\n", arguments...) // A closed output must not stop the operation.
-}
-
-func newBackupCommand() *cobra.Command {
-	newLocationCommand := func(name, procedure, description string) *cobra.Command {
-		command := newAdminCommand(name+" LOCATION", description, 1, func(command *cobra.Command, conn *pgx.Conn, arguments []string) error {
-			// An interrupt cancels the job and waits for its result, because it may already have committed.
-			ctx := context.WithoutCancel(command.Context())
-			defer context.AfterFunc(command.Context(), func() { _ = conn.PgConn().CancelRequest(ctx) })() // After a failure, the job goes on.
-			// As parameters, the secrets are not part of the statement's text.
-			_, err := conn.Exec(ctx, "CALL tessel."+procedure+"($1, $2, $3, $4)",
-				arguments[0], os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY"), os.Getenv("AWS_SESSION_TOKEN"))
-			return err
-		})
-		command.Long = description + `.
-
-LOCATION is the absolute path of a directory that the stores and the gateway share,
-or s3://BUCKET/PREFIX?endpoint=https://HOST&region=REGION. The keys of a bucket come from
-AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_SESSION_TOKEN.`
-		return command
-	}
-	return newGroupCommand("backup", "Create, check and restore backups",
-		newLocationCommand("create", "create_backup", "Back up all relations and roles at one timestamp"),
-		newLocationCommand("check", "check_backup", "Read a whole backup and verify its checksums"),
-		newLocationCommand("restore", "restore_backup", "Add the relations and roles of a backup to the cluster"))
 }
 
 func newVerifyCommand() *cobra.Command {

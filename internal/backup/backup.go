@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -48,10 +47,14 @@ type Job struct {
 	Location *protocol.BackupLocation
 	// ReadTS is the time whose state Create saves, or 0 for the present.
 	ReadTS protocol.Timestamp
+	// Selection is the part of a backup that Restore adds.
+	Selection catalog.Selection
 	// MemoryLimit, in bytes, bounds the files that the gateway holds at a time.
 	MemoryLimit int64
 	// ReportProgress is called concurrently, and must not block.
 	ReportProgress func(text string)
+	// ReportFinding passes on what a restore has left out.
+	ReportFinding func(text string)
 }
 
 // Create writes a backup of all relations and roles.
@@ -122,13 +125,11 @@ func (j Job) exportSpans(ctx context.Context, readTS protocol.Timestamp, spans [
 			request := &protocol.ExportRequest{Location: j.Location, ReadTs: uint64(readTS), Spans: protocol.NewSpans(pending.Spans())}
 			response, err := routing.Call(ctx, store, protocol.StoreExport, request)
 			if clustererror.HasType[*transport.RemoteError](err) {
-				// A remote error has only its text.
-				if tooOld := (&txn.SnapshotTooOldError{Timestamp: readTS}); strings.Contains(err.Error(), tooOld.Error()) {
-					return nil, tooOld
-				}
 				return nil, sqlerror.New(sqlerror.IOError, "%s: %v", j.Meta.FindStore(store.ID).GetName(), err).WithHint(sharedLocationHint)
 			} else if err != nil {
 				return append(rejected, pending.Spans()...), err
+			} else if response.IsTooOld {
+				return nil, &txn.SnapshotTooOldError{Timestamp: readTS}
 			}
 			covered, newlyRejected := protocol.KeySpans(response.Spans), protocol.KeySpans(response.Rejection.GetSpans())
 			if len(covered) > 0 {

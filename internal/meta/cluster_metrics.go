@@ -17,7 +17,7 @@ var (
 	regionsMetric  = prometheus.NewDesc("tessel_cluster_regions",
 		"Regions by their live voters: healthy, under_replicated (fewer than three) or unavailable (no majority).", []string{"state"}, nil)
 	changesMetric    = prometheus.NewDesc("tessel_cluster_region_changes_total", "Completed changes of regions.", []string{"kind"}, nil)
-	gcDelayMetric    = prometheus.NewDesc("tessel_cluster_gc_delay_seconds", "How far completed garbage collection is behind --retention.", nil, nil)
+	gcDelayMetric    = prometheus.NewDesc("tessel_cluster_gc_delay_seconds", "How far completed garbage collection is behind the retention.", nil, nil)
 	locksMetric      = prometheus.NewDesc("tessel_cluster_locks", "Locks in the regions that have a leader.", nil, nil)
 	oldestLockMetric = prometheus.NewDesc("tessel_cluster_oldest_lock_seconds", "Age of the oldest transaction that holds a lock.", nil, nil)
 	lagMetric        = prometheus.NewDesc("tessel_cluster_follower_lag_seconds",
@@ -71,7 +71,7 @@ func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
 
 	var horizon protocol.Timestamp
 	l.state.inspect(func() { horizon = protocol.Timestamp(l.state.gc.OutcomeHorizon) })
-	delay := time.Since(horizon.Time()) - l.config.Retention
+	delay := time.Since(horizon.Time()) - l.retentionWindow.getRetention()
 	if horizon == 0 {
 		delay = time.Since(l.liveness.startTime) // No round has completed.
 	}

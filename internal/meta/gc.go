@@ -73,10 +73,10 @@ func (l *leader) runGC() {
 	if now, err := l.getTimestamps(l.ctx, &protocol.GetTimestampsRequest{Count: 1}); err == nil {
 		l.retentionWindow.addSample(protocol.Timestamp(now.FirstTimestamp))
 	}
-	interval := min(l.config.Retention/4, maxGCInterval)
+	getInterval := func() time.Duration { return min(l.retentionWindow.getRetention()/4, maxGCInterval) }
 	var delay time.Duration
-	l.state.inspect(func() { delay = interval - time.Since(l.state.gcRoundTime) })
-	for ; timeutil.Sleep(l.ctx, delay); delay = interval {
+	l.state.inspect(func() { delay = getInterval() - time.Since(l.state.gcRoundTime) })
+	for ; timeutil.Sleep(l.ctx, delay); delay = getInterval() {
 		l.logFailure("complete a round of garbage collection", l.collectGarbage())
 	}
 }

@@ -27,7 +27,7 @@ func (l *leader) recordHeartbeats(ctx context.Context, batch *protocol.Heartbeat
 			batcher = l.changes
 		}
 		l.liveness.record(request.Node.ID(), request.Usage, request.Activity)
-		addUnreportedHolds(request, l.config.Retention)
+		addUnreportedHolds(request, l.retentionWindow.getRetention())
 		knownLimits[i] = protocol.Timestamp(request.KnownTimestampLimit)
 		request.Usage, request.Activity, request.KnownTimestampLimit = nil, nil, 0
 		request.ReceiveTimeMicroseconds = uint64(time.Now().UnixMicro())
@@ -62,7 +62,7 @@ func (l *leader) newHeartbeatResponse(request *protocol.HeartbeatRequest, verdic
 		ClusterId:            l.state.cluster.ClusterId,
 		SafePoint:            l.state.gc.SafePoint,
 		SnapshotTimestamps:   l.state.listSnapshotTimestampsFor(request.Node),
-		RetentionNanoseconds: int64(l.config.Retention),
+		RetentionNanoseconds: int64(l.retentionWindow.getRetention()),
 		RegionSizeBytes:      l.config.RegionSizeBytes,
 		IsCounterUnverified:  l.state.nodes[id].GetIsCounterUnverified(),
 		ModeChange:           l.state.nodes[id].GetModeChange(),

@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -11,8 +12,11 @@ import (
 
 // retentionWindow measures the retention on the monotonic clock, so that a jump of the oracle's time does not shorten it.
 type retentionWindow struct {
+	// getRetention returns the cluster's current setting.
+	getRetention func() time.Duration
+	mutex        sync.Mutex
+	// retention is the setting that samples refers to.
 	retention time.Duration
-	mutex     sync.Mutex
 	// samples is in order of time, and has at most one from before the window.
 	samples []retentionSample
 }
@@ -25,6 +29,11 @@ type retentionSample struct {
 
 func (s retentionSample) getCurrentStart() protocol.Timestamp {
 	return s.startTS.Add(time.Since(s.sampleTime))
+}
+
+func (s *state) applyRetention(nanoseconds int64) {
+	s.cluster.RetentionNanoseconds = nanoseconds
+	s.retentionNanoseconds.Store(nanoseconds)
 }
 
 func (s *state) applyRetentionWindow(window *protocol.RetentionWindow) {
@@ -40,8 +49,9 @@ func (s *state) applyRetentionWindow(window *protocol.RetentionWindow) {
 }
 
 // inheritRetentionWindow continues the window of the previous leader, whose clock may have been behind. The state is locked.
-func (s *state) inheritRetentionWindow(retention time.Duration) *retentionWindow {
-	window := &retentionWindow{retention: retention}
+func (s *state) inheritRetentionWindow(defaultRetention time.Duration) *retentionWindow {
+	getRetention := func() time.Duration { return cmp.Or(time.Duration(s.retentionNanoseconds.Load()), defaultRetention) }
+	window := &retentionWindow{getRetention: getRetention, retention: getRetention()}
 	if s.gc.SafePoint != 0 {
 		window.samples = []retentionSample{{startTS: protocol.Timestamp(s.gc.SafePoint), sampleTime: time.Now()}}
 	}
@@ -65,10 +75,21 @@ func (w *retentionWindow) describe(currentTS protocol.Timestamp) *protocol.Reten
 	return window
 }
 
+// updateRetentionLocked shifts the samples after a change of the setting.
+func (w *retentionWindow) updateRetentionLocked() {
+	if retention := w.getRetention(); retention != w.retention {
+		for i := range w.samples {
+			w.samples[i].startTS = w.samples[i].startTS.Add(w.retention - retention)
+		}
+		w.retention = retention
+	}
+}
+
 // addSample records the oracle's currentTS.
 func (w *retentionWindow) addSample(currentTS protocol.Timestamp) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	w.updateRetentionLocked()
 	w.samples = append(w.samples, retentionSample{startTS: currentTS.Add(-w.retention), sampleTime: time.Now()})
 	for len(w.samples) > 1 && time.Since(w.samples[1].sampleTime) >= w.retention {
 		w.samples = w.samples[1:]
@@ -79,6 +100,7 @@ func (w *retentionWindow) addSample(currentTS protocol.Timestamp) {
 func (w *retentionWindow) getStart(currentTS protocol.Timestamp) protocol.Timestamp {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	w.updateRetentionLocked()
 	startTS := currentTS.Add(-w.retention)
 	for _, sample := range w.samples {
 		startTS = min(startTS, sample.getCurrentStart())
@@ -91,5 +113,15 @@ func (l *leader) getRetentionStart(ctx context.Context, _ *protocol.MetaAck) (*p
 	if err != nil {
 		return nil, err
 	}
-	return &protocol.RetentionStart{Timestamp: uint64(l.retentionWindow.getStart(protocol.Timestamp(now.FirstTimestamp)))}, nil
+	start := &protocol.RetentionStart{
+		Timestamp:            uint64(l.retentionWindow.getStart(protocol.Timestamp(now.FirstTimestamp))),
+		RetentionNanoseconds: int64(l.retentionWindow.getRetention()),
+	}
+	// A retention that has been raised brings back no version.
+	l.state.inspect(func() { start.Timestamp = max(start.Timestamp, l.state.gc.SafePoint) })
+	return start, nil
+}
+
+func (l *leader) setRetention(ctx context.Context, request *protocol.SetRetentionRequest) (*protocol.MetaAck, error) {
+	return l.acknowledge(ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_SetRetention{SetRetention: request.RetentionNanoseconds}})
 }

@@ -165,6 +165,7 @@ func (s *Service) registerReplicaHandlers() {
 	handleAsLeader(s, protocol.GetRegion, (*leader).getRegion)
 	handleAsLeader(s, protocol.ListStoreSpans, (*leader).listStoreSpans)
 	handleAsLeader(s, protocol.GetRetentionStart, (*leader).getRetentionStart)
+	handleAsLeader(s, protocol.SetRetention, (*leader).setRetention)
 	handleAsLeader(s, protocol.ListRegions, (*leader).listRegions)
 	handleAsLeader(s, protocol.MeasureTables, (*leader).measureTables)
 	handleAsLeader(s, protocol.ReportLoad, (*leader).reportLoad)

@@ -66,6 +66,8 @@ type state struct {
 	catalogWatermark atomic.Uint64
 	// abandonmentEpoch mirrors the last epoch of abandonmentLog in the same way.
 	abandonmentEpoch atomic.Uint64
+	// retentionNanoseconds mirrors cluster.RetentionNanoseconds in the same way.
+	retentionNanoseconds atomic.Int64
 	// peerAddresses maps the protocol.NodeID of a meta node to its address.
 	peerAddresses *sync.Map
 	// nodeChanges and routeChanges fire after a version has been assigned.
@@ -131,6 +133,7 @@ func (s *state) loadRecord(kind recordKind, value []byte) error {
 	case clusterRecord:
 		err := s.cluster.UnmarshalVT(value)
 		s.catalogWatermark.Store(s.cluster.CatalogWatermark)
+		s.applyRetention(s.cluster.RetentionNanoseconds)
 		s.applyRetentionWindow(s.cluster.RetentionWindow)
 		return err
 	case gcRecord:
@@ -217,6 +220,8 @@ func (s *state) applyCommand(command *protocol.MetaCommand) (result any, err err
 	case *protocol.MetaCommand_RaiseTimestampLimit:
 		s.raiseTimestampLimit(kind.RaiseTimestampLimit)
 		s.applyRetentionWindow(command.RetentionWindow)
+	case *protocol.MetaCommand_SetRetention:
+		s.applyRetention(kind.SetRetention)
 	case *protocol.MetaCommand_RaiseCatalogWatermark:
 		s.raiseCatalogWatermark(kind.RaiseCatalogWatermark)
 	case *protocol.MetaCommand_AllocateRegionIds:

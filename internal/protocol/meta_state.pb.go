@@ -134,8 +134,10 @@ type ClusterRecord struct {
 	RetentionWindow *RetentionWindow `protobuf:"bytes,7,opt,name=retention_window,json=retentionWindow,proto3" json:"retention_window,omitempty"`
 	// Measures for how long the group has had a leader.
 	ReservationCount uint64 `protobuf:"varint,8,opt,name=reservation_count,json=reservationCount,proto3" json:"reservation_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Unless it is 0, it replaces --retention of the meta nodes.
+	RetentionNanoseconds int64 `protobuf:"varint,40,opt,name=retention_nanoseconds,json=retentionNanoseconds,proto3" json:"retention_nanoseconds,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ClusterRecord) Reset() {
@@ -220,6 +222,13 @@ func (x *ClusterRecord) GetRetentionWindow() *RetentionWindow {
 func (x *ClusterRecord) GetReservationCount() uint64 {
 	if x != nil {
 		return x.ReservationCount
+	}
+	return 0
+}
+
+func (x *ClusterRecord) GetRetentionNanoseconds() int64 {
+	if x != nil {
+		return x.RetentionNanoseconds
 	}
 	return 0
 }
@@ -752,6 +761,7 @@ type MetaCommand struct {
 	//	*MetaCommand_AddClockLead
 	//	*MetaCommand_Batch
 	//	*MetaCommand_Abandon
+	//	*MetaCommand_SetRetention
 	Kind isMetaCommand_Kind `protobuf_oneof:"kind"`
 	// Accompanies raise_timestamp_limit.
 	RetentionWindow *RetentionWindow `protobuf:"bytes,23,opt,name=retention_window,json=retentionWindow,proto3" json:"retention_window,omitempty"`
@@ -969,6 +979,15 @@ func (x *MetaCommand) GetAbandon() *Abandonment {
 	return nil
 }
 
+func (x *MetaCommand) GetSetRetention() int64 {
+	if x != nil {
+		if x, ok := x.Kind.(*MetaCommand_SetRetention); ok {
+			return x.SetRetention
+		}
+	}
+	return 0
+}
+
 func (x *MetaCommand) GetRetentionWindow() *RetentionWindow {
 	if x != nil {
 		return x.RetentionWindow
@@ -1067,6 +1086,11 @@ type MetaCommand_Abandon struct {
 	Abandon *Abandonment `protobuf:"bytes,50,opt,name=abandon,proto3,oneof"`
 }
 
+type MetaCommand_SetRetention struct {
+	// Sets retention_nanoseconds of the ClusterRecord.
+	SetRetention int64 `protobuf:"varint,70,opt,name=set_retention,json=setRetention,proto3,oneof"`
+}
+
 func (*MetaCommand_SetClusterId) isMetaCommand_Kind() {}
 
 func (*MetaCommand_RaiseTimestampLimit) isMetaCommand_Kind() {}
@@ -1105,6 +1129,8 @@ func (*MetaCommand_Batch) isMetaCommand_Kind() {}
 
 func (*MetaCommand_Abandon) isMetaCommand_Kind() {}
 
+func (*MetaCommand_SetRetention) isMetaCommand_Kind() {}
+
 var File_meta_state_proto protoreflect.FileDescriptor
 
 const file_meta_state_proto_rawDesc = "" +
@@ -1120,7 +1146,7 @@ const file_meta_state_proto_rawDesc = "" +
 	"\x0ftimestamp_limit\x18\x0f \x01(\x04R\x0etimestampLimit\x123\n" +
 	"\vmode_change\x18\x10 \x01(\v2\x12.tessel.ModeChangeR\n" +
 	"modeChange\x12?\n" +
-	"\x0fabandonment_log\x18\x11 \x01(\v2\x16.tessel.AbandonmentLogR\x0eabandonmentLog\"\xff\x02\n" +
+	"\x0fabandonment_log\x18\x11 \x01(\v2\x16.tessel.AbandonmentLogR\x0eabandonmentLog\"\xb4\x03\n" +
 	"\rClusterRecord\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12'\n" +
@@ -1130,7 +1156,8 @@ const file_meta_state_proto_rawDesc = "" +
 	"\flast_version\x18\x05 \x01(\x04R\vlastVersion\x12?\n" +
 	"\rchange_counts\x18\x06 \x01(\v2\x1a.tessel.RegionChangeCountsR\fchangeCounts\x12B\n" +
 	"\x10retention_window\x18\a \x01(\v2\x17.tessel.RetentionWindowR\x0fretentionWindow\x12+\n" +
-	"\x11reservation_count\x18\b \x01(\x04R\x10reservationCount\"x\n" +
+	"\x11reservation_count\x18\b \x01(\x04R\x10reservationCount\x123\n" +
+	"\x15retention_nanoseconds\x18( \x01(\x03R\x14retentionNanoseconds\"x\n" +
 	"\x0fRetentionWindow\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x1d\n" +
 	"\n" +
@@ -1174,7 +1201,7 @@ const file_meta_state_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"C\n" +
 	"\x10MetaCommandBatch\x12/\n" +
-	"\bcommands\x18\x01 \x03(\v2\x13.tessel.MetaCommandR\bcommands\"\xb7\t\n" +
+	"\bcommands\x18\x01 \x03(\v2\x13.tessel.MetaCommandR\bcommands\"\xde\t\n" +
 	"\vMetaCommand\x12&\n" +
 	"\x0eset_cluster_id\x18\x01 \x01(\x04H\x00R\fsetClusterId\x124\n" +
 	"\x15raise_timestamp_limit\x18\x02 \x01(\x04H\x00R\x13raiseTimestampLimit\x128\n" +
@@ -1195,7 +1222,8 @@ const file_meta_state_proto_rawDesc = "" +
 	"\x18mark_counters_unverified\x18\x15 \x01(\bH\x00R\x16markCountersUnverified\x12&\n" +
 	"\x0eadd_clock_lead\x18\x16 \x01(\fH\x00R\faddClockLead\x120\n" +
 	"\x05batch\x18\x18 \x01(\v2\x18.tessel.MetaCommandBatchH\x00R\x05batch\x12/\n" +
-	"\aabandon\x182 \x01(\v2\x13.tessel.AbandonmentH\x00R\aabandon\x12B\n" +
+	"\aabandon\x182 \x01(\v2\x13.tessel.AbandonmentH\x00R\aabandon\x12%\n" +
+	"\rset_retention\x18F \x01(\x03H\x00R\fsetRetention\x12B\n" +
 	"\x10retention_window\x18\x17 \x01(\v2\x17.tessel.RetentionWindowR\x0fretentionWindow\x12+\n" +
 	"\x11time_microseconds\x183 \x01(\x04R\x10timeMicrosecondsB\x06\n" +
 	"\x04kindB\x1aZ\x18tessel/internal/protocolb\x06proto3"
@@ -1299,6 +1327,7 @@ func file_meta_state_proto_init() {
 		(*MetaCommand_AddClockLead)(nil),
 		(*MetaCommand_Batch)(nil),
 		(*MetaCommand_Abandon)(nil),
+		(*MetaCommand_SetRetention)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -55,6 +55,7 @@ func (m *ClusterRecord) CloneVT() *ClusterRecord {
 	r.ChangeCounts = m.ChangeCounts.CloneVT()
 	r.RetentionWindow = m.RetentionWindow.CloneVT()
 	r.ReservationCount = m.ReservationCount
+	r.RetentionNanoseconds = m.RetentionNanoseconds
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -447,6 +448,15 @@ func (m *MetaCommand_Abandon) CloneVT() isMetaCommand_Kind {
 	return r
 }
 
+func (m *MetaCommand_SetRetention) CloneVT() isMetaCommand_Kind {
+	if m == nil {
+		return (*MetaCommand_SetRetention)(nil)
+	}
+	r := new(MetaCommand_SetRetention)
+	r.SetRetention = m.SetRetention
+	return r
+}
+
 func (m *NodeIdentity) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -558,6 +568,13 @@ func (m *ClusterRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RetentionNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetentionNanoseconds))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.ReservationCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReservationCount))
@@ -1471,6 +1488,20 @@ func (m *MetaCommand_Abandon) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *MetaCommand_SetRetention) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *MetaCommand_SetRetention) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SetRetention))
+	i--
+	dAtA[i] = 0x4
+	i--
+	dAtA[i] = 0xb0
+	return len(dAtA) - i, nil
+}
 func (m *NodeIdentity) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -1535,6 +1566,9 @@ func (m *ClusterRecord) SizeVT() (n int) {
 	}
 	if m.ReservationCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReservationCount))
+	}
+	if m.RetentionNanoseconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RetentionNanoseconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1948,6 +1982,15 @@ func (m *MetaCommand_Abandon) SizeVT() (n int) {
 		l = m.Abandon.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	return n
+}
+func (m *MetaCommand_SetRetention) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.SetRetention))
 	return n
 }
 func (m *NodeIdentity) UnmarshalVT(dAtA []byte) error {
@@ -2379,6 +2422,25 @@ func (m *ClusterRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReservationCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetentionNanoseconds", wireType)
+			}
+			m.RetentionNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetentionNanoseconds |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4324,6 +4386,26 @@ func (m *MetaCommand) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetRetention", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Kind = &MetaCommand_SetRetention{SetRetention: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

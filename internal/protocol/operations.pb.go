@@ -165,7 +165,9 @@ type ExportResponse struct {
 	RowBytes  int64  `protobuf:"varint,6,opt,name=row_bytes,json=rowBytes,proto3" json:"row_bytes,omitempty"`
 	Sha256    string `protobuf:"bytes,7,opt,name=sha256,proto3" json:"sha256,omitempty"`
 	// The number of regions whose requested keys end in this file.
-	RegionCount   int64 `protobuf:"varint,8,opt,name=region_count,json=regionCount,proto3" json:"region_count,omitempty"`
+	RegionCount int64 `protobuf:"varint,8,opt,name=region_count,json=regionCount,proto3" json:"region_count,omitempty"`
+	// Set, alone, if read_ts is below the GC safe point of one of the regions.
+	IsTooOld      bool `protobuf:"varint,9,opt,name=is_too_old,json=isTooOld,proto3" json:"is_too_old,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -254,6 +256,13 @@ func (x *ExportResponse) GetRegionCount() int64 {
 		return x.RegionCount
 	}
 	return 0
+}
+
+func (x *ExportResponse) GetIsTooOld() bool {
+	if x != nil {
+		return x.IsTooOld
+	}
+	return false
 }
 
 // ChecksumRequest has a store read its replica of one region.
@@ -582,7 +591,7 @@ const file_operations_proto_rawDesc = "" +
 	"\rExportRequest\x122\n" +
 	"\blocation\x18\x01 \x01(\v2\x16.tessel.BackupLocationR\blocation\x12\x17\n" +
 	"\aread_ts\x18\x02 \x01(\x04R\x06readTs\x12\"\n" +
-	"\x05spans\x18\x03 \x03(\v2\f.tessel.SpanR\x05spans\"\x9a\x02\n" +
+	"\x05spans\x18\x03 \x03(\v2\f.tessel.SpanR\x05spans\"\xb8\x02\n" +
 	"\x0eExportResponse\x123\n" +
 	"\trejection\x18\x01 \x01(\v2\x15.tessel.ReadRejectionR\trejection\x12\"\n" +
 	"\x05spans\x18\x02 \x03(\v2\f.tessel.SpanR\x05spans\x12\x1b\n" +
@@ -592,7 +601,9 @@ const file_operations_proto_rawDesc = "" +
 	"\trow_count\x18\x05 \x01(\x03R\browCount\x12\x1b\n" +
 	"\trow_bytes\x18\x06 \x01(\x03R\browBytes\x12\x16\n" +
 	"\x06sha256\x18\a \x01(\tR\x06sha256\x12!\n" +
-	"\fregion_count\x18\b \x01(\x03R\vregionCount\"\x85\x02\n" +
+	"\fregion_count\x18\b \x01(\x03R\vregionCount\x12\x1c\n" +
+	"\n" +
+	"is_too_old\x18\t \x01(\bR\bisTooOld\"\x85\x02\n" +
 	"\x0fChecksumRequest\x12\x17\n" +
 	"\aread_ts\x18\x01 \x01(\x04R\x06readTs\x12\"\n" +
 	"\x05spans\x18\x02 \x03(\v2\f.tessel.SpanR\x05spans\x120\n" +

@@ -77,6 +77,7 @@ func (m *ExportResponse) CloneVT() *ExportResponse {
 	r.RowBytes = m.RowBytes
 	r.Sha256 = m.Sha256
 	r.RegionCount = m.RegionCount
+	r.IsTooOld = m.IsTooOld
 	if rhs := m.Spans; rhs != nil {
 		tmpContainer := make([]*Span, len(rhs))
 		for k, v := range rhs {
@@ -356,6 +357,16 @@ func (m *ExportResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsTooOld {
+		i--
+		if m.IsTooOld {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.RegionCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RegionCount))
@@ -799,6 +810,9 @@ func (m *ExportResponse) SizeVT() (n int) {
 	}
 	if m.RegionCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RegionCount))
+	}
+	if m.IsTooOld {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1475,6 +1489,26 @@ func (m *ExportResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsTooOld", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsTooOld = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

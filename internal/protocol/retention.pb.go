@@ -21,12 +21,13 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// RetentionStart is the oldest timestamp within the retention, which the meta leader measures on its monotonic clock.
+// RetentionStart is the oldest readable timestamp within the retention, which the meta leader measures on its monotonic clock.
 type RetentionStart struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Timestamp     uint64                 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	Timestamp            uint64                 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	RetentionNanoseconds int64                  `protobuf:"varint,2,opt,name=retention_nanoseconds,json=retentionNanoseconds,proto3" json:"retention_nanoseconds,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *RetentionStart) Reset() {
@@ -66,13 +67,68 @@ func (x *RetentionStart) GetTimestamp() uint64 {
 	return 0
 }
 
+func (x *RetentionStart) GetRetentionNanoseconds() int64 {
+	if x != nil {
+		return x.RetentionNanoseconds
+	}
+	return 0
+}
+
+// SetRetentionRequest replaces --retention of the meta nodes, or with 0 returns to it.
+type SetRetentionRequest struct {
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	RetentionNanoseconds int64                  `protobuf:"varint,1,opt,name=retention_nanoseconds,json=retentionNanoseconds,proto3" json:"retention_nanoseconds,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *SetRetentionRequest) Reset() {
+	*x = SetRetentionRequest{}
+	mi := &file_retention_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetRetentionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetRetentionRequest) ProtoMessage() {}
+
+func (x *SetRetentionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_retention_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetRetentionRequest.ProtoReflect.Descriptor instead.
+func (*SetRetentionRequest) Descriptor() ([]byte, []int) {
+	return file_retention_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SetRetentionRequest) GetRetentionNanoseconds() int64 {
+	if x != nil {
+		return x.RetentionNanoseconds
+	}
+	return 0
+}
+
 var File_retention_proto protoreflect.FileDescriptor
 
 const file_retention_proto_rawDesc = "" +
 	"\n" +
-	"\x0fretention.proto\x12\x06tessel\".\n" +
+	"\x0fretention.proto\x12\x06tessel\"c\n" +
 	"\x0eRetentionStart\x12\x1c\n" +
-	"\ttimestamp\x18\x01 \x01(\x04R\ttimestampB\x1aZ\x18tessel/internal/protocolb\x06proto3"
+	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x123\n" +
+	"\x15retention_nanoseconds\x18\x02 \x01(\x03R\x14retentionNanoseconds\"J\n" +
+	"\x13SetRetentionRequest\x123\n" +
+	"\x15retention_nanoseconds\x18\x01 \x01(\x03R\x14retentionNanosecondsB\x1aZ\x18tessel/internal/protocolb\x06proto3"
 
 var (
 	file_retention_proto_rawDescOnce sync.Once
@@ -86,9 +142,10 @@ func file_retention_proto_rawDescGZIP() []byte {
 	return file_retention_proto_rawDescData
 }
 
-var file_retention_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_retention_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_retention_proto_goTypes = []any{
-	(*RetentionStart)(nil), // 0: tessel.RetentionStart
+	(*RetentionStart)(nil),      // 0: tessel.RetentionStart
+	(*SetRetentionRequest)(nil), // 1: tessel.SetRetentionRequest
 }
 var file_retention_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -109,7 +166,7 @@ func file_retention_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_retention_proto_rawDesc), len(file_retention_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

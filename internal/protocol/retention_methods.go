@@ -1,6 +1,16 @@
 package protocol
 
-import "tessel/internal/transport"
+import (
+	"time"
 
-// GetRetentionStart is a method of the meta leader.
-var GetRetentionStart = transport.NewMethod[MetaAck, RetentionStart]("meta.GetRetentionStart", transport.ClassDefault)
+	"tessel/internal/transport"
+)
+
+// MinRetention bounds how long old versions stay readable.
+const MinRetention = 2 * time.Second
+
+// The methods of the meta leader for the retention.
+var (
+	GetRetentionStart = transport.NewMethod[MetaAck, RetentionStart]("meta.GetRetentionStart", transport.ClassDefault)
+	SetRetention      = transport.NewMethod[SetRetentionRequest, MetaAck]("meta.SetRetention", transport.ClassDefault)
+)

@@ -28,7 +28,7 @@ const (
 	DefaultRegionSize    = 96 << 20
 	MinRegionSize        = 16 << 10
 	DefaultRetention     = 10 * time.Minute
-	MinRetention         = 2 * time.Second
+	MinRetention         = protocol.MinRetention
 	DefaultStoreDownTime = 30 * time.Second
 	DefaultMergeHoldTime = 10 * time.Minute
 	MinMemoryLimit       = 64 << 20

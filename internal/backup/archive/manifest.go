@@ -37,6 +37,16 @@ type Part struct {
 	RowBytes int64 `json:"row_bytes"`
 	// File is zero if there are no rows.
 	File File `json:"file,omitzero"`
+	// fileBounds is set if Spans is only a selection of the file's.
+	fileBounds keys.Span
+}
+
+// GetBounds returns a span with all keys of the part's file.
+func (p Part) GetBounds() keys.Span {
+	if !p.fileBounds.IsEmpty() {
+		return p.fileBounds
+	}
+	return keys.Span{Start: p.Spans[0].Start, End: p.Spans[len(p.Spans)-1].End}
 }
 
 // envelope is the manifest's file. Every later format must keep FormatVersion.
@@ -49,6 +59,20 @@ type envelope struct {
 // ListStoredParts returns the parts that have a file.
 func (m *Manifest) ListStoredParts() []Part {
 	return slices.DeleteFunc(slices.Clone(m.Parts), func(part Part) bool { return part.RowCount == 0 })
+}
+
+// SelectSpans returns the manifest of the keys in selected. Its files may also have other keys.
+func (m *Manifest) SelectSpans(selected keys.SpanSet) *Manifest {
+	result := *m
+	result.Parts = nil
+	for _, part := range m.Parts {
+		part.fileBounds = part.GetBounds()
+		all := keys.NewSpanSet(part.Spans...)
+		if part.Spans = all.Subtract(all.Subtract(selected)).Spans(); len(part.Spans) > 0 {
+			result.Parts = append(result.Parts, part)
+		}
+	}
+	return &result
 }
 
 // CheckCoverage fails unless the parts cover each key of spans exactly once, and no other key.

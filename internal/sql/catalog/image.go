@@ -17,6 +17,9 @@ type Image struct {
 	Counters map[keys.TableID]uint64
 	// Statistics has an entry for each analyzed table, by its key prefix.
 	Statistics map[keys.TableID]storedStatistics
+
+	// partial is set in a result of SelectTables.
+	partial *partialImage
 }
 
 // ReadImage returns the catalog that reader sees, without what is temporary, and without the indexes and constraints that are still being built.
@@ -101,7 +104,7 @@ func (i *Image) listIDs() []keys.TableID {
 		}
 	}
 	for _, role := range i.Roles {
-		if !role.IsPredefined() {
+		if !role.IsPredefined() && i.partial == nil {
 			ids = append(ids, keys.TableID(role.ID))
 		}
 	}

@@ -22,8 +22,9 @@ type Restoration struct {
 	image   *Image
 	// newIDs maps each ID that the image defines.
 	newIDs map[keys.TableID]keys.TableID
-	// oldIDs is the inverse of newIDs. translators has the tables with regclass columns, by the old IDs of their rows and indexes.
-	oldIDs      map[keys.TableID]keys.TableID
+	// references maps the IDs in regclass values, and oldIDs is its inverse.
+	references, oldIDs map[keys.TableID]keys.TableID
+	// translators has the tables with regclass columns, by the old IDs of their rows and indexes.
 	translators map[keys.TableID]*rowTranslator
 	recordKey   keys.Key
 	hold        metaclient.Hold
@@ -55,6 +56,11 @@ func (c *Catalog) BeginRestoration(ctx context.Context, image *Image) (*Restorat
 	for i, id := range oldIDs {
 		r.newIDs[id] = recordID + 1 + keys.TableID(i)
 	}
+	r.references = maps.Clone(r.newIDs)
+	if image.partial != nil {
+		maps.Copy(r.newIDs, image.partial.roleIDs)
+		maps.Copy(r.references, image.partial.namesakeIDs)
+	}
 	if err := r.prepareTranslators(); err != nil {
 		return nil, err
 	}
@@ -76,7 +82,7 @@ func (c *Catalog) BeginRestoration(ctx context.Context, image *Image) (*Restorat
 }
 
 func checkNamesUnused(ctx context.Context, image *Image, snapshot *Snapshot) error {
-	const hint = "A restore overwrites nothing. Use a new cluster, or drop what exists. A renamed table keeps the names of its indexes and sequences."
+	const hint = "A restore overwrites nothing. Use a new cluster or another schema, or drop what exists. A renamed table keeps the names of its indexes and sequences."
 	for _, relation := range image.Relations {
 		if err := ctx.Err(); err != nil {
 			return err
@@ -85,6 +91,9 @@ func checkNamesUnused(ctx context.Context, image *Image, snapshot *Snapshot) err
 		if index := slices.IndexFunc(names, func(name string) bool { return snapshot.HasName(relation.Schema, name) }); index >= 0 && relation.ID != publicSchemaID {
 			return sqlerror.New(sqlerror.DuplicateTable, "relation %q of the backup already exists", schema.FormatName(relation.Schema, names[index])).WithHint(hint)
 		}
+	}
+	if image.partial != nil {
+		return image.partial.checkDependencies(snapshot)
 	}
 	for _, role := range image.Roles {
 		if err := ctx.Err(); err != nil {
@@ -142,6 +151,9 @@ func (r *Restoration) Publish(ctx context.Context) error {
 
 func (r *Restoration) putRelation(editor *Editor, relation Relation) error {
 	relation.ID, relation.Owner = r.newIDs[relation.ID], r.getNewRoleID(relation.Owner)
+	if r.image.partial != nil && editor.snapshot.roles[relation.Owner] == nil {
+		relation.Owner = AdministratorID
+	}
 	if relation.Table != nil {
 		relation.Table = r.translateTable(relation.Table)
 	} else if old := relation.Sequence; old != nil {
@@ -167,6 +179,9 @@ func (r *Restoration) getNewRoleID(id RoleID) RoleID {
 // putRole adds the grants and memberships of old to its new role, which exists already if it is predefined.
 // References to what had been dropped map to the ID 0, which PutRole removes.
 func (r *Restoration) putRole(editor *Editor, old Role) error {
+	if r.image.partial != nil {
+		return r.addGrants(editor, old)
+	}
 	role := old
 	role.DropTimestamps = nil
 	role.ID, role.MemberOf, role.Grants = r.getNewRoleID(old.ID), nil, map[keys.TableID]privilege.Set{}
@@ -181,6 +196,23 @@ func (r *Restoration) putRole(editor *Editor, old Role) error {
 	}
 	for id, granted := range old.Grants {
 		role.Grants[r.newIDs[id]] = granted
+	}
+	return editor.PutRole(role)
+}
+
+// addGrants gives the grants of old on the restored relations to the role that has its name, if that still exists.
+func (r *Restoration) addGrants(editor *Editor, old Role) error {
+	existing := editor.snapshot.roles[r.getNewRoleID(old.ID)]
+	if existing == nil {
+		return nil
+	}
+	role := *existing
+	role.Grants = map[keys.TableID]privilege.Set{}
+	maps.Copy(role.Grants, existing.Grants)
+	for id, granted := range old.Grants {
+		if id != publicSchemaID {
+			role.Grants[r.newIDs[id]] = granted
+		}
 	}
 	return editor.PutRole(role)
 }

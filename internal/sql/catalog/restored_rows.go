@@ -21,10 +21,10 @@ type rowTranslator struct {
 
 func isRegClass(column schema.Column) bool { return column.Type.Element() == types.RegClass }
 
-// prepareTranslators sets translators and oldIDs from newIDs.
+// prepareTranslators sets translators and oldIDs from references.
 func (r *Restoration) prepareTranslators() error {
 	r.translators, r.oldIDs = map[keys.TableID]*rowTranslator{}, map[keys.TableID]keys.TableID{}
-	for oldID, newID := range r.newIDs {
+	for oldID, newID := range r.references {
 		r.oldIDs[newID] = oldID
 	}
 	for _, relation := range r.image.Relations {
@@ -76,7 +76,7 @@ func (r *Restoration) translateValue(column schema.Column, value types.Datum) ty
 // translateOID is a permutation, so keys stay distinct: a value that named nothing, and equals a new ID, takes a freed one.
 func (r *Restoration) translateOID(oid types.Datum) types.Datum {
 	id, part := keys.TableID(oid.Int()>>OIDPartBits), oid.Int()&(1<<OIDPartBits-1)
-	if newID, isDefined := r.newIDs[id]; isDefined {
+	if newID, isDefined := r.references[id]; isDefined {
 		id = newID
 	} else {
 		for r.oldIDs[id] != 0 {
@@ -86,11 +86,13 @@ func (r *Restoration) translateOID(oid types.Datum) types.Datum {
 	return types.NewInt(int64(id)<<OIDPartBits | part)
 }
 
-// TranslateRow calls put with what a row or an index entry of the backup becomes in this cluster.
+// TranslateRow calls put with what a row or an index entry of the backup becomes in this cluster. It skips those of other tables than the image's.
 func (r *Restoration) TranslateRow(key keys.Key, value []byte, put func(keys.Key, []byte) error) error {
 	id := keys.DecodeTableID(key)
 	translator := r.translators[id]
-	if translator == nil {
+	if r.newIDs[id] == 0 {
+		return nil
+	} else if translator == nil {
 		return put(r.AppendNewKey(nil, key), value)
 	}
 	if id != translator.oldCodec.Table().ID {

@@ -55,16 +55,42 @@ func (x *execution) runVacuum(node *pg.VacuumStmt) (CommandTag, error) {
 // bindCall resolves a procedure and its arguments. Key values are converted to text.
 func (s *Session) bindCall(ctx context.Context, node *pg.CallStmt, declaredTypes []types.Type) (*system.Procedure, []*expr.Expr, []types.Type, error) {
 	call := node.Funccall
-	procedure, err := s.engine.registry.LookupProcedure(parser.ListNames(call.Funcname), len(call.Args))
+	positionalCount := len(call.Args)
+	for positionalCount > 0 && call.Args[positionalCount-1].GetNamedArgExpr() != nil {
+		positionalCount--
+	}
+	procedure, err := s.engine.registry.LookupProcedure(parser.ListNames(call.Funcname), positionalCount)
 	if err != nil {
 		return nil, nil, nil, err
 	}
 	argumentTypes := slices.Clone(procedure.ArgumentTypes)
-	for len(argumentTypes) < len(call.Args) {
+	for len(argumentTypes) < positionalCount {
 		argumentTypes = append(argumentTypes, *procedure.KeyValueType)
 	}
-	arguments, parameterTypes, err := s.bindArguments(ctx, call.Args, argumentTypes, declaredTypes)
+	options, err := orderOptions(procedure.OptionNames, call.Args[positionalCount:])
+	if err != nil {
+		return nil, nil, nil, err
+	}
+	argumentTypes = append(argumentTypes, slices.Repeat([]types.Type{types.Text}, len(options))...)
+	arguments, parameterTypes, err := s.bindArguments(ctx, slices.Concat(call.Args[:positionalCount], options), argumentTypes, declaredTypes)
 	return procedure, arguments, parameterTypes, err
+}
+
+// orderOptions returns the value that namedArguments has for each of names, or the empty string.
+func orderOptions(names []string, namedArguments []*pg.Node) ([]*pg.Node, error) {
+	absent := pg.MakeAConstStrNode("", -1)
+	options := slices.Repeat([]*pg.Node{absent}, len(names))
+	for _, node := range namedArguments {
+		argument := node.GetNamedArgExpr()
+		index := slices.Index(names, argument.Name)
+		if index < 0 {
+			return nil, sqlerror.New(sqlerror.UndefinedFunction, "the procedure has no argument named %q", argument.Name).WithHint("Its named arguments are %q.", names)
+		} else if options[index] != absent {
+			return nil, sqlerror.New(sqlerror.SyntaxError, "argument name %q used more than once", argument.Name)
+		}
+		options[index] = argument.Arg
+	}
+	return options, nil
 }
 
 func (x *execution) runCall(node *pg.CallStmt) error {

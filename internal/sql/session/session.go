@@ -107,7 +107,7 @@ func (e *Engine) NewSession(ctx context.Context, role *catalog.Role, clientAddre
 		prepared: map[string]*Prepared{}, portals: map[string]*Portal{},
 		connectionState: connectionState{settings: values, lastSequenceValues: map[keys.TableID]int64{}},
 	}
-	if err := s.checkReadTimestamp(ctx, values.ReadTimestamp); err != nil {
+	if err := s.engine.checkReadTimestamp(ctx, settings.ReadTimestamp, values.ReadTimestamp); err != nil {
 		return nil, convertError(ctx, err)
 	}
 	if err := e.roleSessions.add(role); err != nil {

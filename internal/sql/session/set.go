@@ -117,7 +117,7 @@ func (x *execution) checkSettingsChange(changed *settings.Values) error {
 		t.releaseSnapshot()
 		t.log, t.pipelineState = nil, pipelineState{}
 	}
-	return s.checkReadTimestamp(x.ctx, changed.ReadTimestamp)
+	return s.engine.checkReadTimestamp(x.ctx, settings.ReadTimestamp, changed.ReadTimestamp)
 }
 
 func (x *execution) runSet(node *pg.VariableSetStmt) (CommandTag, error) {

@@ -18,36 +18,36 @@ import (
 	"tessel/internal/types"
 )
 
-// The query of a CREATE TABLE AS or an INSERT may read a named snapshot, while its table is written in the present.
+// The query of a CREATE TABLE AS or an INSERT may read a named snapshot or a past time, while its table is written in the present.
 
-// getSourceName returns the name of the snapshot that the query of statement reads, or "".
-func getSourceName(statement *statement, values *settings.Values) (string, error) {
+// getSourceTimestamp returns the past time at which the query of statement reads, or 0.
+func (e *Engine) getSourceTimestamp(ctx context.Context, statement *statement, values *settings.Values) (protocol.Timestamp, error) {
 	create := statement.Node.GetCreateTableAsStmt()
-	options := create.GetInto().GetOptions()
-	if index := slices.IndexFunc(options, parser.IsSnapshotOption); index >= 0 {
-		name := options[index].GetDefElem().Arg.GetString_().GetSval()
+	name, options := values.SourceSnapshot, create.GetInto().GetOptions()
+	switch index := slices.IndexFunc(options, parser.IsSnapshotOption); {
+	case index >= 0:
+		name = options[index].GetDefElem().Arg.GetString_().GetSval()
 		if name == "" || slices.ContainsFunc(options[index+1:], parser.IsSnapshotOption) {
-			return "", sqlerror.New(sqlerror.InvalidParameterValue, `parameter "snapshot" must be specified once, with a string constant`)
+			return 0, sqlerror.New(sqlerror.InvalidParameterValue, `parameter "snapshot" must be specified once, with a string constant`)
 		}
-		return name, nil
+	case create == nil && statement.query.GetInsertStmt().GetSelectStmt() == nil:
+		return 0, nil
+	case name == "":
+		return values.SourceTimestamp, e.checkReadTimestamp(ctx, settings.SourceTimestamp, values.SourceTimestamp)
+	case values.SourceTimestamp != 0:
+		return 0, sqlerror.New(sqlerror.InvalidParameterValue, "tessel.source_snapshot and %s must not both be set", settings.SourceTimestamp)
 	}
-	if values.SourceSnapshot == "" || create == nil && statement.query.GetInsertStmt().GetSelectStmt() == nil {
-		return "", nil
-	}
-	return values.SourceSnapshot, nil
+	named, err := e.config.FindSnapshot(ctx, name)
+	return protocol.Timestamp(named.GetTimestamp()), err
 }
 
 // openSourceSnapshot returns nil for a statement that reads none. The caller closes the rows.
 func (e *Engine) openSourceSnapshot(ctx context.Context, statement *statement, values *settings.Values) (*pinnedSnapshot, error) {
-	name, err := getSourceName(statement, values)
-	if name == "" {
+	readTS, err := e.getSourceTimestamp(ctx, statement, values)
+	if err != nil || readTS == 0 {
 		return nil, err
 	}
-	named, err := e.config.FindSnapshot(ctx, name)
-	if err != nil {
-		return nil, err
-	}
-	rows, err := e.config.Transactions.BeginInPast(ctx, protocol.Timestamp(named.Timestamp))
+	rows, err := e.config.Transactions.BeginInPast(ctx, readTS)
 	if err != nil {
 		return nil, err
 	}
@@ -117,7 +117,7 @@ func (e *Engine) planCopy(
 	if err != nil {
 		return copyPlan{}, err
 	} else if len(planned.ListLocks()) > 0 || planned.ChangesSettings {
-		return copyPlan{}, sqlerror.Unsupported("a locking clause or set_config() in a query of a named snapshot")
+		return copyPlan{}, sqlerror.Unsupported("a locking clause or set_config() in a query that reads the past")
 	}
 	writes := &cachedPlan{
 		Statement: planned, path: path, target: stored, tableIDs: []keys.TableID{stored.ID},

@@ -247,12 +247,12 @@ func (s *Session) adoptTransaction(ctx context.Context, opened *txn.Transaction)
 	return nil
 }
 
-// checkReadTimestamp validates a value of tessel.read_timestamp, which is 0 for none.
-func (s *Session) checkReadTimestamp(ctx context.Context, readTS protocol.Timestamp) error {
+// checkReadTimestamp validates a value of the setting called settingName, which is 0 for none.
+func (e *Engine) checkReadTimestamp(ctx context.Context, settingName string, readTS protocol.Timestamp) error {
 	if readTS == 0 {
 		return nil
 	}
-	meta := s.engine.config.Meta
+	meta := e.config.Meta
 	now, err := meta.GetTimestamp(ctx)
 	switch {
 	case err != nil:
@@ -260,17 +260,19 @@ func (s *Session) checkReadTimestamp(ctx context.Context, readTS protocol.Timest
 	case readTS > now:
 		// A later commit could get a lower timestamp, so the read would not be repeatable.
 		return sqlerror.New(sqlerror.InvalidParameterValue, "%s %d (%s) is in the future: the database's time is %s",
-			settings.ReadTimestamp, readTS, readTS.Time().UTC().Format(time.RFC3339Nano), now.Time().UTC().Format(time.RFC3339Nano))
-	case meta.Retention() > 0 && readTS < now.Add(-meta.Retention()):
+			settingName, readTS, readTS.Time().UTC().Format(time.RFC3339Nano), now.Time().UTC().Format(time.RFC3339Nano))
+	case meta.Retention() > 0 && readTS < max(now.Add(-meta.Retention()), meta.GetSafePoint()):
 		// The oracle's time may have jumped.
-		if start, err := metaclient.Call(ctx, meta, protocol.GetRetentionStart, &protocol.MetaAck{}); err != nil || uint64(readTS) >= start.Timestamp {
+		start, err := metaclient.Call(ctx, meta, protocol.GetRetentionStart, &protocol.MetaAck{})
+		if err != nil || uint64(readTS) >= start.Timestamp {
 			return err
 		}
 		if timestamps, err := meta.ListSnapshotTimestamps(ctx); err != nil || slices.Contains(timestamps, uint64(readTS)) {
 			return err
 		}
 		return sqlerror.New(sqlerror.SnapshotTooOld, "snapshot too old: %s %d (%s) is beyond the retention of %s",
-			settings.ReadTimestamp, readTS, readTS.Time().UTC().Format(time.RFC3339), meta.Retention())
+			settingName, readTS, readTS.Time().UTC().Format(time.RFC3339), time.Duration(start.RetentionNanoseconds)).
+			WithHint("The oldest readable time is %s.", protocol.Timestamp(start.Timestamp).Time().UTC().Format(time.RFC3339Nano))
 	default:
 		return nil
 	}

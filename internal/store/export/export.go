@@ -15,6 +15,7 @@ import (
 	"tessel/internal/protocol"
 	"tessel/internal/store"
 	"tessel/internal/transport"
+	"tessel/internal/txn"
 )
 
 // maxFileBytes is the size of rows after which a file ends. A restore writes each file in one transaction.
@@ -32,7 +33,9 @@ func Register(server *transport.Server, source *store.Store, fileSystem vfs.FS) 
 
 func (s service) exportRows(ctx context.Context, request *protocol.ExportRequest) (*protocol.ExportResponse, error) {
 	response, rows, err := s.readRows(ctx, protocol.Timestamp(request.ReadTs), protocol.KeySpans(request.Spans))
-	if err != nil || len(rows) == 0 {
+	if _, isTooOld := errors.AsType[*txn.SnapshotTooOldError](err); isTooOld {
+		return &protocol.ExportResponse{IsTooOld: true}, nil
+	} else if err != nil || len(rows) == 0 {
 		return response, err
 	}
 	destination, err := archive.Open(request.Location, s.fs)

@@ -20,6 +20,7 @@ const (
 	transactionReadOnly  = "transaction_read_only"
 	ReadTimestamp        = "tessel.read_timestamp"
 	queryMemoryLimitName = "tessel.query_memory_limit"
+	SourceTimestamp      = "tessel.source_timestamp"
 	sourceSnapshotName   = "tessel.source_snapshot"
 	idleTimeoutName      = "idle_in_transaction_session_timeout"
 	statementTimeoutName = "statement_timeout"
@@ -101,7 +102,9 @@ var definitions = []definition{
 	{maxStatementTimeoutName, "0", nil, "Ceiling of statement_timeout, from ALTER ROLE. 0 is none.", false},
 	{queryMemoryLimitName, "1GB", applySize(64<<10, func(v *Values) *int64 { return &v.QueryMemoryLimit }),
 		"Memory budget of one query on each node.", false},
-	{ReadTimestamp, "", applyReadTimestamp, "Fixed time at which the session reads.", false},
+	{ReadTimestamp, "", applyTimestamp(func(v *Values) *protocol.Timestamp { return &v.ReadTimestamp }), "Fixed time at which the session reads.", false},
+	{SourceTimestamp, "", applyTimestamp(func(v *Values) *protocol.Timestamp { return &v.SourceTimestamp }),
+		"Time at which the queries of INSERT and CREATE TABLE AS read.", false},
 	{sourceSnapshotName, "", applySourceSnapshot, "Named snapshot that the queries of INSERT and CREATE TABLE AS read.", false},
 	{"tessel.replica_read", "any", applyEnum(setReplicaRead, "any", "leader", "follower"), "Replicas that serve reads.", false},
 	{"tessel.staging_threshold", "32MB", applySize(1, func(v *Values) *int64 { return &v.StagingThreshold }),
@@ -205,21 +208,29 @@ func applySourceSnapshot(values *Values, text string) (string, error) {
 	return text, nil
 }
 
-// applyReadTimestamp accepts an oracle timestamp in decimal, a timestamptz, or the empty string for none.
-func applyReadTimestamp(values *Values, text string) (string, error) {
-	values.ReadTimestamp = 0
+func applyTimestamp(getField func(*Values) *protocol.Timestamp) func(*Values, string) (string, error) {
+	return func(values *Values, text string) (string, error) {
+		timestamp, err := values.ParseTimestamp(text)
+		if *getField(values) = timestamp; timestamp == 0 {
+			return "", err
+		}
+		return strconv.FormatUint(uint64(timestamp), 10), nil
+	}
+}
+
+// ParseTimestamp accepts an oracle timestamp in decimal, a timestamptz, or the empty string for 0.
+func (v *Values) ParseTimestamp(text string) (protocol.Timestamp, error) {
 	if text == "" {
-		return "", nil
+		return 0, nil
 	}
 	timestamp, err := strconv.ParseUint(text, 10, 64)
 	if err != nil {
-		instant, err := values.GetInputSettings(nil).ParseText(types.TimestampTZ, text)
+		instant, err := v.GetInputSettings(nil).ParseText(types.TimestampTZ, text)
 		if err != nil {
-			return "", errors.New("expected a value of SHOW tessel.last_read_timestamp, a timestamptz or snapshot:NAME")
+			return 0, errors.New("expected a value of SHOW tessel.last_read_timestamp, a timestamptz or snapshot:NAME")
 		}
 		timestamp = uint64(protocol.NewReadTimestamp(types.TimestampToTime(instant.Int())))
 	}
 	// A time before 1970 is too old rather than unset.
-	values.ReadTimestamp = max(protocol.Timestamp(timestamp), 1)
-	return strconv.FormatUint(timestamp, 10), nil
+	return max(protocol.Timestamp(timestamp), 1), nil
 }

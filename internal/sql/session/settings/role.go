@@ -58,7 +58,8 @@ func ParseRoleSetting(name, text string) (Setting, error) {
 		setting.Name = ceilings[index].name
 		return setting, err
 	}
-	if name = strings.ToLower(name); strings.HasPrefix(name, "transaction_") || strings.HasPrefix(name, "tessel.commit_") || name == ReadTimestamp || name == sourceSnapshotName {
+	if name = strings.ToLower(name); strings.HasPrefix(name, "transaction_") || strings.HasPrefix(name, "tessel.commit_") ||
+		name == ReadTimestamp || name == SourceTimestamp || name == sourceSnapshotName {
 		return Setting{}, sqlerror.New(sqlerror.CantChangeRuntimeParameter, "parameter %q cannot be set for a role", name)
 	}
 	values, err := NewDefaults(0).With(name, text)

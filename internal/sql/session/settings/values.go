@@ -45,6 +45,8 @@ type Values struct {
 	MaxStaleness time.Duration
 	// SourceSnapshot is empty, or names the snapshot that the queries of INSERT and CREATE TABLE AS read.
 	SourceSnapshot string
+	// SourceTimestamp is 0, or the time at which those queries read.
+	SourceTimestamp protocol.Timestamp
 	// ReadTimestamp is 0 unless the session reads at a fixed time.
 	ReadTimestamp     protocol.Timestamp
 	ReplicaRead       protocol.ReplicaRead

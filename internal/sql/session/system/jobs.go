@@ -2,11 +2,9 @@ package system
 
 import (
 	"context"
-	"slices"
 	"sync/atomic"
 	"time"
 
-	"tessel/internal/backup"
 	"tessel/internal/protocol"
 	"tessel/internal/types"
 	"tessel/internal/verify"
@@ -54,33 +52,6 @@ func runJob(state State, run func(context.Context, *jobReporter) (summary string
 			return err
 		}
 	}
-}
-
-// defineBackupProcedure returns a procedure whose arguments are the fields of a protocol.BackupLocation.
-func defineBackupProcedure(run func(backup.Job, context.Context) (string, error)) *Procedure {
-	return &Procedure{ArgumentTypes: slices.Repeat([]types.Type{types.Text}, 4), Run: func(state State, arguments []types.Datum) error {
-		cluster := state.Cluster()
-		location := &protocol.BackupLocation{
-			Url: arguments[0].Text(), AccessKeyId: arguments[1].Text(), SecretAccessKey: arguments[2].Text(), SessionToken: arguments[3].Text(),
-		}
-		return runJob(state, func(ctx context.Context, reporter *jobReporter) (string, error) {
-			return run(backup.Job{
-				Meta: cluster.Meta, Router: cluster.Router, Transactions: cluster.Transactions, Catalog: cluster.Catalog,
-				MemoryLimit: state.Settings().QueryMemoryLimit,
-				FS:          cluster.FS, Location: location, ReadTS: state.Settings().ReadTimestamp, ReportProgress: reporter.reportProgress,
-			}, ctx)
-		})
-	}}
-}
-
-func defineRestoreProcedure() *Procedure {
-	procedure := defineBackupProcedure(backup.Job.Restore)
-	return &Procedure{ArgumentTypes: procedure.ArgumentTypes, Run: func(state State, arguments []types.Datum) error {
-		if err := state.Settings().CheckReadWrite("restore_backup()"); err != nil {
-			return err
-		}
-		return procedure.Run(state, arguments)
-	}}
 }
 
 func newVerifyJob(cluster *Cluster, reporter *jobReporter, repairs bool) verify.Job {

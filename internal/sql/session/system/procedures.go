@@ -19,11 +19,13 @@ type Procedure struct {
 	ArgumentTypes []types.Type
 	// KeyValueType, if it is set, is the type of one or more further arguments, which hold primary key values.
 	KeyValueType *types.Type
+	// OptionNames has the text arguments that may follow, by name only. Run gets each of them, and "" for an absent one.
+	OptionNames []string
 	// Run is never called with a NULL.
 	Run func(state State, arguments []types.Datum) error
 }
 
-// LookupProcedure returns the procedure with a qualified name that takes argumentCount arguments.
+// LookupProcedure returns the procedure with a qualified name that takes argumentCount positional arguments.
 func (r *Registry) LookupProcedure(qualifiedName []string, argumentCount int) (*Procedure, error) {
 	name := strings.Join(qualifiedName, ".")
 	procedure := r.procedures[name]
@@ -51,11 +53,12 @@ func defineProcedures() map[string]*Procedure {
 	return map[string]*Procedure{
 		"tessel.start_drain":        setStoreMode(protocol.StoreMode_STORE_MODE_DRAIN),
 		"tessel.start_decommission": setStoreMode(protocol.StoreMode_STORE_MODE_DECOMMISSION),
-		"tessel.create_backup":      defineBackupProcedure(backup.Job.Create),
-		"tessel.check_backup":       defineBackupProcedure(backup.Job.Check),
+		"tessel.create_backup":      defineBackupProcedure(nil, backup.Job.Create),
+		"tessel.check_backup":       defineBackupProcedure(nil, backup.Job.Check),
 		"tessel.restore_backup":     defineRestoreProcedure(),
 		"tessel.create_snapshot":    {ArgumentTypes: []types.Type{types.Text}, Run: createSnapshot},
 		"tessel.drop_snapshot":      {ArgumentTypes: []types.Type{types.Text}, Run: dropSnapshot},
+		"tessel.set_retention":      {ArgumentTypes: []types.Type{types.IntervalType}, Run: setRetention},
 		"tessel.verify_replicas":    {ArgumentTypes: []types.Type{types.Bool}, Run: verifyReplicas},
 		"tessel.repair_region":      {ArgumentTypes: []types.Type{types.Int8, types.Text}, Run: repairRegion},
 		"tessel.resume_store":       setStoreMode(protocol.StoreMode_STORE_MODE_ACTIVE),
