@@ -22,6 +22,7 @@ import (
 	"tessel/internal/metaclient"
 	"tessel/internal/protocol"
 	"tessel/internal/server/malloc"
+	_ "tessel/internal/server/sysmon" // It acts before main.
 	"tessel/internal/transport"
 )
 
@@ -212,6 +213,8 @@ func (n *node) limitHeap(ctx context.Context, cacheBytes int64) {
 		if adviceErr != nil {
 			n.config.Logger.Debug("the heap gets no huge pages", "cause", adviceErr)
 			return
+		} else if cacheBytes > 0 {
+			malloc.UseHugePages()
 		}
 		n.tasks.Go(func() error {
 			prefaultHeap(ctx, advised, func() int64 { return readRetainedHeapBytes() - heapPaddingBytes - int64(len(ballast)) })

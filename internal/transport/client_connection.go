@@ -33,7 +33,8 @@ type clientConnection struct {
 }
 
 func newClientConnection(client *Client) *clientConnection {
-	connection := &clientConnection{client: client, queue: newSendQueue(client.Identity), calls: map[uint64]chan callResult{}}
+	connection := &clientConnection{client: client, calls: map[uint64]chan callResult{}}
+	connection.queue = newSendQueue(client.Identity, connection.countCalls)
 	connection.ctx, connection.fail = context.WithCancelCause(client.ctx)
 	return connection
 }
@@ -116,7 +117,7 @@ func (c *clientConnection) run(conn net.Conn) {
 	defer context.AfterFunc(c.ctx, func() { _ = conn.Close() })()
 	var writer sync.WaitGroup
 	if c.ctx.Err() == nil {
-		writer.Go(func() { c.fail(c.queue.writeTo(c.ctx, conn, c.countCalls)) })
+		writer.Go(func() { c.fail(c.queue.writeTo(c.ctx, conn)) })
 		c.fail(c.readResponses(monitoredConn{Conn: conn, activity: &c.activity}))
 	}
 	_ = conn.Close()

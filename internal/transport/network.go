@@ -37,11 +37,19 @@ func (t TCP) Listen(address string) (net.Listener, error) {
 		config = net.ListenConfig{}
 	}
 	config.SetMultipathTCP(false) // Multipath TCP has no TCP_USER_TIMEOUT.
-	return config.Listen(context.Background(), "tcp", address)
+	listener, err := config.Listen(context.Background(), "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return socketListener{listener}, nil
 }
 
 // Dial connects to the "host:port" address. The client's pings replace TCP's keep-alive probes.
 func (TCP) Dial(ctx context.Context, address string) (net.Conn, error) {
 	dialer := net.Dialer{KeepAlive: -1, Control: limitRetransmissions}
-	return dialer.DialContext(ctx, "tcp", address)
+	return wrapSocket(dialer.DialContext(ctx, "tcp", address))
 }
+
+type socketListener struct{ net.Listener }
+
+func (l socketListener) Accept() (net.Conn, error) { return wrapSocket(l.Listener.Accept()) }

@@ -19,26 +19,39 @@ const (
 	minLargeResponseBytes, maxQueuedResponseBytes = 64 << 10, 2 << 20
 	// retainedBufferSize is the capacity of the largest buffer that a connection keeps for reuse.
 	retainedBufferSize = 1 << 20
+	// maxDirectWriteBytes is the largest payload that its sender writes itself, in about 50 µs.
+	maxDirectWriteBytes = 32 << 10
 )
 
 var errQueueFull = errors.New("send queue is full")
 
-// sendQueue collects the frames of one connection, so that one system call writes many of them.
+// sendQueue collects the frames of one connection, so that one system call writes many of them. A sender that
+// no other is likely to join writes its frame itself, which saves the wake-up of the writer and of a thread for it.
 type sendQueue struct {
-	identity   *Identity
+	identity *Identity
+	// countCalls returns the open calls of the connection.
+	countCalls func() int
 	wakeWriter syncutil.Signal
 
-	mutex  sync.Mutex
-	frames []byte
+	mutex sync.Mutex
+	// spare is the buffer of the last write.
+	frames, spare []byte
 	// drained, if not nil, is closed when the writer takes frames.
 	drained chan struct{}
+	// conn and its socket, which may be nil, are set once the writer runs.
+	conn   net.Conn
+	socket *socket
+	// isWriting is set during a write. needsWriter is set from the notification of wakeWriter until the writer takes frames.
+	isWriting, needsWriter bool
+	// err is that of the last write.
+	err error
 }
 
-func newSendQueue(identity *Identity) *sendQueue {
-	return &sendQueue{identity: identity, wakeWriter: syncutil.NewSignal()}
+func newSendQueue(identity *Identity, countCalls func() int) *sendQueue {
+	return &sendQueue{identity: identity, countCalls: countCalls, wakeWriter: syncutil.NewSignal()}
 }
 
-// tryPush queues a frame. With errQueueFull, it returns a channel that closes when there is room.
+// tryPush queues or writes a frame, without waiting. With errQueueFull, it returns a channel that closes when there is room.
 func (q *sendQueue) tryPush(header frameHeader, payload encoder) (drained <-chan struct{}, err error) {
 	size := payload.SizeVT()
 	if size > MaxMessageSize {
@@ -48,6 +61,8 @@ func (q *sendQueue) tryPush(header frameHeader, payload encoder) (drained <-chan
 	if header.kind == frameResponse && size >= minLargeResponseBytes {
 		limit = maxQueuedResponseBytes
 	}
+	// The monitor holds the mutex of countCalls while it sends a ping, which has no payload.
+	isLone := size > 0 && size <= maxDirectWriteBytes && q.countCalls() <= 1
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	// Frames without a payload always fit: their number is bounded by the calls in flight.
@@ -57,12 +72,45 @@ func (q *sendQueue) tryPush(header frameHeader, payload encoder) (drained <-chan
 		}
 		return q.drained, errQueueFull
 	}
-	if len(q.frames) == 0 {
-		q.wakeWriter.Notify()
-	}
 	header.clusterID = q.identity.GetClusterID()
-	q.frames, err = appendFrame(q.frames, header, payload, size)
-	return nil, err
+	if q.frames, err = appendFrame(q.frames, header, payload, size); err != nil || q.isWriting || q.needsWriter {
+		return nil, err
+	}
+	if !isLone || q.socket == nil {
+		q.wakeWriterLocked()
+	} else {
+		frames := q.beginWriteLocked()
+		q.mutex.Unlock()
+		isComplete, err := q.socket.writeWithoutWaiting(q.conn, frames)
+		q.mutex.Lock()
+		q.endWriteLocked(frames, isComplete, err)
+	}
+	return nil, nil // A failed write may have sent the frame. The writer fails the connection.
+}
+
+// beginWriteLocked takes the queued frames.
+func (q *sendQueue) beginWriteLocked() (frames []byte) {
+	frames, q.frames, q.spare = q.frames, q.spare, nil
+	q.isWriting, q.needsWriter = true, false
+	if q.drained != nil {
+		close(q.drained)
+		q.drained = nil
+	}
+	return frames
+}
+
+func (q *sendQueue) endWriteLocked(frames []byte, isComplete bool, err error) {
+	if q.isWriting, q.err = false, err; cap(frames) <= retainedBufferSize {
+		q.spare = frames[:0]
+	}
+	if !isComplete || err != nil || len(q.frames) > 0 {
+		q.wakeWriterLocked()
+	}
+}
+
+func (q *sendQueue) wakeWriterLocked() {
+	q.needsWriter = true
+	q.wakeWriter.Notify()
 }
 
 // pushEmpty queues a frame without a payload, which cannot fail.
@@ -87,10 +135,12 @@ func (q *sendQueue) push(ctx, connectionCtx context.Context, header frameHeader,
 	}
 }
 
-// writeTo writes queued frames to conn until ctx ends or a write fails. countCalls returns the open calls of the connection.
-func (q *sendQueue) writeTo(ctx context.Context, conn net.Conn, countCalls func() int) error {
-	var frames []byte
-	for {
+// writeTo writes queued frames to conn until ctx ends or a write fails.
+func (q *sendQueue) writeTo(ctx context.Context, conn net.Conn) (err error) {
+	q.mutex.Lock()
+	q.conn, q.socket = conn, findSocket(conn)
+	q.mutex.Unlock()
+	for err == nil {
 		select {
 		case <-q.wakeWriter:
 		case <-ctx.Done():
@@ -98,21 +148,30 @@ func (q *sendQueue) writeTo(ctx context.Context, conn net.Conn, countCalls func(
 		}
 		// The writer is the next to run after the first sender. Those that one event has woken with it join its write.
 		// A lone caller would only pay for the wake-up of another thread.
-		if countCalls() > 1 {
+		if q.countCalls() > 1 {
 			runtime.Gosched()
 		}
-		q.mutex.Lock()
-		frames, q.frames = q.frames, frames[:0]
-		if q.drained != nil {
-			close(q.drained)
-			q.drained = nil
-		}
-		q.mutex.Unlock()
-		if _, err := conn.Write(frames); err != nil {
-			return err
-		}
-		if cap(frames) > retainedBufferSize {
-			frames = nil
-		}
+		err = q.writeFrames()
 	}
+	return err
+}
+
+// writeFrames follows a notification of wakeWriter, so no sender writes. After an error, none ever does.
+func (q *sendQueue) writeFrames() error {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.err != nil {
+		return q.err
+	}
+	frames := q.beginWriteLocked()
+	q.mutex.Unlock()
+	var err error
+	if len(frames) > 0 {
+		_, err = q.conn.Write(frames)
+	} else if q.socket != nil {
+		err = q.socket.flush()
+	}
+	q.mutex.Lock()
+	q.endWriteLocked(frames, true, err)
+	return err
 }

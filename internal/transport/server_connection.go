@@ -26,16 +26,15 @@ type serverConnection struct {
 }
 
 func newServerConnection(server *Server) *serverConnection {
-	connection := &serverConnection{
-		server: server, queue: newSendQueue(server.Identity), calls: map[uint64]context.CancelFunc{}, callbacks: map[uint64]chan []byte{},
-	}
+	connection := &serverConnection{server: server, calls: map[uint64]context.CancelFunc{}, callbacks: map[uint64]chan []byte{}}
+	connection.queue = newSendQueue(server.Identity, connection.countCalls)
 	connection.ctx, connection.fail = context.WithCancelCause(context.WithValue(server.ctx, replyPathKey{}, (*ReplyPath)(connection)))
 	return connection
 }
 
 func (c *serverConnection) run(conn net.Conn) {
 	var goroutines sync.WaitGroup
-	goroutines.Go(func() { c.fail(c.queue.writeTo(c.ctx, conn, c.countCalls)) })
+	goroutines.Go(func() { c.fail(c.queue.writeTo(c.ctx, conn)) })
 	goroutines.Go(func() { c.fail(c.readRequests(conn)) })
 	<-c.ctx.Done()
 	_ = conn.Close() // The connection has failed already.

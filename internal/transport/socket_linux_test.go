@@ -24,7 +24,7 @@ func TestBothEndsLimitRetransmissions(t *testing.T) {
 	}
 	for name, conn := range map[string]net.Conn{"dialed": dialed, "accepted": accepted} {
 		t.Cleanup(func() { _ = conn.Close() })
-		checkUserTimeout(t, name, conn.(*net.TCPConn), int(retransmissionTimeout.Milliseconds()))
+		checkUserTimeout(t, name, conn.(*socket).Conn.(*net.TCPConn), int(retransmissionTimeout.Milliseconds()))
 	}
 }
 
@@ -34,7 +34,7 @@ func TestClientsMayStopReading(t *testing.T) {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = listener.Close() })
-	checkUserTimeout(t, "listening", listener.(*net.TCPListener), 0)
+	checkUserTimeout(t, "listening", listener.(socketListener).Listener.(*net.TCPListener), 0)
 }
 
 func checkUserTimeout(t *testing.T, name string, socket interface{ File() (*os.File, error) }, expected int) {

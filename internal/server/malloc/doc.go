@@ -1,2 +1,3 @@
-// Package malloc configures the C allocator of Pebble and the SQL parser. It bounds the retained free memory.
+// Package malloc configures the C allocator of Pebble and the SQL parser. It bounds the retained free memory,
+// and asks for huge pages in large zeroed blocks.
 package malloc

@@ -7,3 +7,6 @@ func FixThresholds() {}
 
 // ReleaseFreeMemory does nothing, because only glibc has malloc_trim.
 func ReleaseFreeMemory() {}
+
+// UseHugePages does nothing, because only Linux has transparent huge pages.
+func UseHugePages() {}
