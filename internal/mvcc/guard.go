@@ -13,6 +13,9 @@ import (
 
 // HasGuard reports whether encodedDeltas has a guard.
 func HasGuard(encodedDeltas []byte) bool {
+	if len(encodedDeltas) == 0 {
+		return false // DecodeDeltas would format an error.
+	}
 	var buffer [4]rowcodec.Delta
 	deltas, _ := rowcodec.DecodeDeltas(buffer[:0], encodedDeltas)
 	return slices.ContainsFunc(deltas, func(delta rowcodec.Delta) bool { return delta.Bound != 0 })
