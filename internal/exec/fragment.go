@@ -38,6 +38,7 @@ type Fragment struct {
 	aggregation *partialAggregation
 	topN        *topN
 	limit       *sharedLimit
+	ranking     ranking
 
 	// evaluatorSize is the bytes of the compiled expressions of one worker, or 0 if they are few.
 	evaluatorSize int64
@@ -146,7 +147,9 @@ func (f *Fragment) prepareNode(index int) (err error) {
 	case node.Kind == plan.KindAggregate && isRoot:
 		f.aggregation = &partialAggregation{execution: x, aggregate: node.Aggregate, isByKeyPrefix: node.IsGroupedByKeyPrefix()}
 	case node.Kind == plan.KindSort && isRoot:
-		f.topN, err = x.newTopN(node)
+		if f.topN, err = x.newTopN(node); err == nil && f.topN.selected.end <= maxRankedRowCount {
+			f.ranking.rowCount, f.ranking.keys.SortKey = int(f.topN.selected.end), node.SortKeys[0]
+		}
 	case node.Kind == plan.KindLimit && isRoot:
 		f.limit = &sharedLimit{}
 		f.limit.selected, err = x.evaluateLimit(node.Limit)
@@ -194,12 +197,11 @@ func (f *Fragment) GetBound() (bound plan.Bound, isPresent bool) {
 	if f.topN == nil {
 		return bound, false
 	}
-	threshold, key := f.topN.threshold.Load(), f.topN.keys[0]
-	if threshold == nil {
+	if bound.Value, isPresent = f.getThreshold(); !isPresent {
 		return bound, false
 	}
-	bound.Value, bound.Comparison = (*threshold)[0], expr.LessOrEqual
-	if key.IsDescending {
+	key := f.topN.keys[0]
+	if bound.Comparison = expr.LessOrEqual; key.IsDescending {
 		bound.Comparison = expr.GreaterOrEqual
 	}
 	bound.Column, isPresent = f.nodes[1].FindScanColumn(key.Expr)

@@ -73,6 +73,16 @@ type KeyFilter struct {
 	Select func(key *vector.Vector) []uint32
 }
 
+// Ranking lets a scan withhold rows from a top-N until it knows that no later ones displace them. It is safe for concurrent use.
+type Ranking struct {
+	// Column is the first sort key, as an index into Scan.Columns.
+	Column int
+	// Announce takes Column of at least one row that has passed the filter, and returns the value that sorts first.
+	// The scan announces a row at most once, and must deliver it in the end unless MayQualify has become false for it.
+	Announce   func(key *vector.Vector) (first types.Datum)
+	MayQualify func(key types.Datum) bool
+}
+
 // NewScan returns the leaf of a fragment. It must be below a Gather.
 func NewScan(scan Scan) *Node {
 	return &Node{Kind: KindScan, Types: scan.Table.ListTypes(scan.Columns), Scan: &scan}

@@ -178,6 +178,10 @@ func (s *Scanner) switchPartition(part *partitionScan) error {
 			p.current.KeyFilters = append(p.current.KeyFilters, filter)
 		}
 	}
+	if s.Ranking != nil && translate(s.Ranking.Column) >= 0 {
+		p.current.Ranking, p.current.deferred = new(*s.Ranking), s.getDeferred()
+		p.current.Ranking.Column = translate(s.Ranking.Column)
+	}
 	// A bound would hide the rows that end a partition.
 	if s.GetBound != nil && s.scan.options.Partitions.RowLimit == 0 {
 		p.current.GetBound = func() (plan.Bound, bool) {

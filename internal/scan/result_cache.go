@@ -101,25 +101,26 @@ func (r *resultIdentity) makeKey(b *blockScanner) (key segment.ResultKey, mayRec
 }
 
 // runLayerWithCache is runLayer, except that it passes a cached result to Scanner.Recorder instead of the rows, if there is one.
-func (s *Scanner) runLayerWithCache(consume Consumer) error {
+func (s *Scanner) runLayerWithCache(morsel *Morsel, consume Consumer) error {
 	identity, reader := s.scan.identity, s.blocks.reader
 	if identity == nil || !reader.IsLayerLarge() {
-		return s.runLayer(consume)
+		return s.runLayer(morsel, consume)
 	}
 	identity.once.Do(func() { identity.initialize(s.scan, s.blocks.predicates) })
 	if !identity.isReusable {
-		return s.runLayer(consume)
+		return s.runLayer(morsel, consume)
 	}
 	key, mayRecur, isComplete := identity.makeKey(s.blocks)
 	if result, isFound := reader.FindResult(key); isFound {
+		s.hasFoundResult = true
 		return s.Recorder.AddResult(result)
 	}
 	// The bound of a key range may move too, and more rows may be overridden by the next scan.
 	if !mayRecur || identity.isTooLarge.Load() || !isComplete && !reader.MarkLayerSeen(key) || !reader.CanStoreResults() {
-		return s.runLayer(consume)
+		return s.runLayer(morsel, consume)
 	}
 	s.Recorder.BeginResult(1 + reader.CountLayerRows()/minRowsPerGroup)
-	if err := s.runLayer(consume); err != nil {
+	if err := s.runLayer(morsel, consume); err != nil {
 		return err
 	}
 	result, isRecorded, err := s.Recorder.EndResult()

@@ -6,10 +6,11 @@
 //
 //	tableScan := scan.New(options)
 //	morsels = tableScan.AppendMorsels(morsels, view, patches)
+//	queue := tableScan.NewQueue(morsels)
 //
 //	scanner := tableScan.NewScanner()
 //	defer scanner.Close()
-//	covered, err := scanner.Run(ctx, &morsels[i], consume)
+//	covered, err := scanner.Run(ctx, queue.Take(scanner), consume)
 //
 // Run reports the exact key span whose rows it delivered, so a caller can stop
 // between two batches and resume elsewhere without repeating or losing a row.
@@ -29,12 +30,8 @@ import (
 	"tessel/internal/segment"
 )
 
-const (
-	// maxShortRowCount is the length below which an ordered scan reads the row store.
-	maxShortRowCount = 1024
-	// readAheadDistance is the number of segments by which the reads of a disk precede the scan.
-	readAheadDistance = 16
-)
+// maxShortRowCount is the length below which an ordered scan reads the row store.
+const maxShortRowCount = 1024
 
 // Options describes what a scan reads.
 type Options struct {
@@ -131,8 +128,10 @@ type Morsel struct {
 	segment *segment.Segment
 	// following has the segments of the next two morsels, or nil. It affects only speed.
 	following [2]*segment.Segment
-	// upcoming is the segment of the morsel readAheadDistance after this one, or nil. It affects only speed.
-	upcoming *segment.Segment
+	// read is nil unless the blocks that the morsel needs are being read ahead, or have been.
+	read *segment.PendingRead
+	// block is nil unless the morsel is deferred. It then has neither a view nor a segment.
+	block *segment.SavedBlock
 }
 
 // LacksSegment reports whether morsel reads the row store although the scan could use segments.
@@ -172,9 +171,6 @@ func (s *Scan) AppendMorsels(morsels []Morsel, view *mvcc.View, patches []mvcc.P
 	s.segments.VisitSegments(view, func(span keys.Span, source *segment.Segment) {
 		for distance := range min(len(whole.following), len(morsels)) {
 			morsels[len(morsels)-1-distance].following[distance] = source
-		}
-		if len(morsels) >= readAheadDistance {
-			morsels[len(morsels)-readAheadDistance].upcoming = source
 		}
 		morsels = append(morsels, whole.selectPart(span, source))
 	})

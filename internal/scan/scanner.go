@@ -30,6 +30,8 @@ type Scanner struct {
 	GetBound func() (bound plan.Bound, isPresent bool)
 	// KeyFilters is set before the first morsel. The scanner may omit the rows that fail one.
 	KeyFilters []plan.KeyFilter
+	// Ranking, if not nil, lets an unordered scan defer rows. See TakeDeferred.
+	Ranking *plan.Ranking
 	// Recorder belongs to the consumer. See Options.IdentifyResult.
 	Recorder ResultRecorder
 	// Deadline, if not zero, ends a morsel early, as if the consumer had stopped it.
@@ -45,6 +47,10 @@ type Scanner struct {
 	unfiltered vector.Batch
 	// blocks is nil until the first segment.
 	blocks *blockScanner
+	// deferred is nil until it is needed.
+	deferred *deferredList
+	// hasWaitedForDisk describes the last morsel. hasFoundResult is set once a cached result has replaced a layer.
+	hasWaitedForDisk, hasFoundResult bool
 	// merger is nil until the first ordered block.
 	merger *blockMerger
 	// partitioned replaces all the state above if the table is partitioned.
@@ -72,6 +78,9 @@ func (s *Scanner) Run(ctx context.Context, morsel *Morsel, consume Consumer) (co
 	if s.partitioned != nil {
 		return s.runPartition(ctx, morsel, consume)
 	}
+	if s.hasWaitedForDisk = false; morsel.IsDeferred() {
+		return morsel.Span, s.runDeferred(morsel.block, consume)
+	}
 	if s.scan.segments != nil && s.scan.options.IsOrdered {
 		return s.runOrdered(ctx, morsel, consume)
 	}
@@ -79,6 +88,14 @@ func (s *Scanner) Run(ctx context.Context, morsel *Morsel, consume Consumer) (co
 		return morsel.Span, s.runSegment(morsel, consume)
 	}
 	return s.runRowStore(ctx, morsel, consume)
+}
+
+// getCurrent returns the scanner that has run the last morsel: s itself, or that of a partition.
+func (s *Scanner) getCurrent() *Scanner {
+	if s.partitioned != nil && s.partitioned.current != nil {
+		return s.partitioned.current
+	}
+	return s
 }
 
 func (s *Scanner) isPastDeadline() bool { return !s.Deadline.IsZero() && time.Now().After(s.Deadline) }
@@ -96,7 +113,7 @@ func (s *Scanner) Close() error {
 func (s *Scanner) releaseBlocks() {
 	if s.blocks != nil {
 		decodedPool.Put(s.blocks.decoded)
-		s.blocks = nil
+		s.blocks, s.hasWaitedForDisk = nil, false
 	}
 }
 

@@ -16,15 +16,19 @@ func (s *Scanner) openSegment(ctx context.Context, morsel *Morsel) (isReadable b
 	if morsel.segment == nil || ctx.Err() != nil {
 		return false
 	}
+	reader := s.getBlockScanner().reader
+	reader.Prefetch(morsel.following[0], morsel.following[1])
+	return reader.Open(morsel.segment, morsel.Span, morsel.view.ReadTS, morsel.patches)
+}
+
+func (s *Scanner) getBlockScanner() *blockScanner {
 	if s.blocks == nil {
 		s.blocks = s.scan.newBlockScanner()
 		for _, filter := range s.KeyFilters {
 			s.blocks.keyFilters = append(s.blocks.keyFilters, keyFilter{KeyFilter: filter})
 		}
 	}
-	s.blocks.reader.Prefetch(morsel.following[0], morsel.following[1])
-	s.blocks.reader.ReadAhead(morsel.upcoming)
-	return s.blocks.reader.Open(morsel.segment, morsel.Span, morsel.view.ReadTS, morsel.patches)
+	return s.blocks
 }
 
 // runSegment delivers the rows of the open segment, which it closes: its layers, its overlay, and the patches.
@@ -32,10 +36,11 @@ func (s *Scanner) runSegment(morsel *Morsel, consume Consumer) error {
 	reader := s.blocks.reader
 	defer reader.Close()
 	for reader.NextLayer() {
-		if err := s.runLayerWithCache(consume); err != nil {
+		if err := s.runLayerWithCache(morsel, consume); err != nil {
 			return err
 		}
 	}
+	s.hasWaitedForDisk = reader.HasWaitedForDisk() || morsel.hasWaitedForRead()
 	if err := s.deliverSegmentRows(reader.GetOverlayRows(), consume); err != nil || len(morsel.patches) == 0 {
 		return err
 	}
@@ -45,24 +50,40 @@ func (s *Scanner) runSegment(morsel *Morsel, consume Consumer) error {
 	return s.deliverSegmentRows(s.decoder.Finish(), consume)
 }
 
-// runLayer delivers the rows of the reader's current layer.
-func (s *Scanner) runLayer(consume Consumer) error {
+// runLayer delivers or defers the rows of the reader's current layer.
+func (s *Scanner) runLayer(morsel *Morsel, consume Consumer) error {
 	for s.blocks.reader.NextBlock() {
-		batch, err := s.readBlock()
-		if err == nil && batch != nil {
-			_, err = consume(batch)
-		}
-		if err != nil {
+		if err := s.runBlock(morsel, consume); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (s *Scanner) readBlock() (*vector.Batch, error) {
+func (s *Scanner) runBlock(morsel *Morsel, consume Consumer) error {
+	if hasRows, err := s.filterBlock(); !hasRows {
+		return err
+	}
+	if isDeferred, err := s.deferBlock(morsel); isDeferred || err != nil {
+		return err
+	}
+	return s.blocks.deliverOutput(consume)
+}
+
+// filterBlock reduces the selection of the reader's block to the rows that pass the filter.
+func (s *Scanner) filterBlock() (hasRows bool, err error) {
 	s.Statistics.SegmentRowCount += int64(s.blocks.reader.CountSelected())
-	batch, err := s.blocks.readBlock(s.GetBound)
-	return batch, cmp.Or(s.blocks.reader.Err(), err)
+	hasRows, err = s.blocks.filterBlock(s.GetBound)
+	err = cmp.Or(s.blocks.reader.Err(), err)
+	return hasRows && err == nil, err
+}
+
+// readBlock returns the rows of the reader's block that pass the filter, or nil if none does.
+func (s *Scanner) readBlock() (*vector.Batch, error) {
+	if hasRows, err := s.filterBlock(); !hasRows {
+		return nil, err
+	}
+	return s.blocks.decodeOutput()
 }
 
 // decodePatches replaces the decoder's rows with the patches that are not deletions.
@@ -117,8 +138,7 @@ func (s *Scan) newBlockScanner() *blockScanner {
 	return b
 }
 
-// readBlock returns the rows of the reader's block that pass the filter, or nil if none does.
-func (b *blockScanner) readBlock(getBound func() (plan.Bound, bool)) (*vector.Batch, error) {
+func (b *blockScanner) filterBlock(getBound func() (plan.Bound, bool)) (hasRows bool, err error) {
 	var bound plan.Bound
 	hasBound := false
 	if getBound != nil {
@@ -130,7 +150,7 @@ func (b *blockScanner) readBlock(getBound func() (plan.Bound, bool)) (*vector.Ba
 	b.residual = b.residual[:0]
 	for _, p := range b.predicates {
 		if !b.reader.HasSelected() {
-			return nil, nil
+			return false, nil
 		}
 		if !p.filterEncoded(b.reader) {
 			b.residual = append(b.residual, p)
@@ -142,19 +162,29 @@ func (b *blockScanner) readBlock(getBound func() (plan.Bound, bool)) (*vector.Ba
 	b.residual = slices.DeleteFunc(b.residual, func(p *predicate) bool {
 		return p.form == formCompare && b.reader.FilterCompareBytes(p.columns[0], p.comparison, p.operand)
 	})
+	b.resetDecoded()
+	err = b.applyKeyFilters()
+	for i := 0; i < len(b.residual) && b.decoded.RowCount > 0 && err == nil; i++ {
+		err = b.filterDecoded(b.residual[i].getEvaluator(), b.residual[i].columns)
+	}
+	return b.decoded.RowCount > 0, err
+}
+
+func (b *blockScanner) resetDecoded() {
 	clear(b.isDecoded)
 	b.decoded.RowCount = b.reader.CountSelected()
-	if err := b.applyKeyFilters(); err != nil {
-		return nil, err
+}
+
+func (b *blockScanner) deliverOutput(consume Consumer) error {
+	batch, err := b.decodeOutput()
+	if err == nil {
+		_, err = consume(batch)
 	}
-	for i := 0; i < len(b.residual) && b.decoded.RowCount > 0; i++ {
-		if err := b.filterDecoded(b.residual[i].getEvaluator(), b.residual[i].columns); err != nil {
-			return nil, err
-		}
-	}
-	if b.decoded.RowCount == 0 {
-		return nil, nil
-	}
+	return err
+}
+
+// decodeOutput returns the selected rows, of which there must be at least one.
+func (b *blockScanner) decodeOutput() (*vector.Batch, error) {
 	for column := range b.output.Columns {
 		if err := b.decodeColumn(column); err != nil {
 			return nil, err

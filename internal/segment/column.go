@@ -93,6 +93,10 @@ func (c *column) getDataOffset(blockIndex int) int {
 	return int(c.blocks[blockIndex].packedOffset)
 }
 
+func (c *column) getBlockSize(blockIndex int) int {
+	return c.getDataOffset(blockIndex+1) - c.getDataOffset(blockIndex)
+}
+
 // getResident returns the column with its data, if that is in memory.
 func (c *column) getResident() (loaded loadedColumn, isResident bool) {
 	if data := c.data.Load(); data != nil {

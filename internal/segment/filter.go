@@ -28,17 +28,39 @@ func (r *Reader) FilterCompare(column int, comparison expr.Comparison, operand t
 func (r *Reader) HoldsForLayer(column int, comparison expr.Comparison, operand types.Datum) bool {
 	c := r.current.columns[column]
 	for i := r.current.startRow / blockSize; i < countBlocks(r.current.endRow); i++ {
-		b := &c.blocks[i]
-		low, high, isComplement, isComparable := c.encodeComparison(b, comparison, operand)
-		holds := low <= b.minimum && b.maximum <= high
-		if isComplement {
-			holds = b.maximum < low || high < b.minimum
-		}
-		if !isComparable || b.hasNulls || !holds {
+		if c.checkBounds(&c.blocks[i], comparison, operand) != holdsForAll {
 			return false
 		}
 	}
 	return true
+}
+
+// boundsVerdict is what the bounds of a block tell about a comparison.
+type boundsVerdict uint8
+
+const (
+	// notComparable means that the encoding cannot evaluate the comparison, and holdsForSome that it must read the block.
+	notComparable boundsVerdict = iota
+	holdsForSome
+	holdsForNone
+	holdsForAll
+)
+
+func (c *column) checkBounds(b *block, comparison expr.Comparison, operand types.Datum) boundsVerdict {
+	low, high, isComplement, isComparable := c.encodeComparison(b, comparison, operand)
+	includesAll, includesNone := low <= b.minimum && b.maximum <= high, b.maximum < low || high < b.minimum
+	if isComplement {
+		includesAll, includesNone = includesNone, includesAll
+	}
+	switch {
+	case !isComparable:
+		return notComparable
+	case includesNone:
+		return holdsForNone
+	case includesAll && !b.hasNulls:
+		return holdsForAll
+	}
+	return holdsForSome
 }
 
 // encodeComparison returns the range of the packed integers of one block that satisfy a comparison, or with isComplement that do not.

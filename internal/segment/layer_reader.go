@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -20,6 +21,8 @@ type layerReader struct {
 	layer *layer
 	// file is nil until a column is not in memory.
 	file *openFile
+	// hasWaited is set once a read since reset has taken minDiskReadTime.
+	hasWaited bool
 }
 
 // openFile holds the blocks that have been read from the file of a layer.
@@ -58,7 +61,7 @@ func prefetchBlocks(file vfs.File, c *column, firstBlock int) {
 }
 
 // reset makes r read l. It must be closed.
-func (r *layerReader) reset(t *Table, l *layer) { r.table, r.layer = t, l }
+func (r *layerReader) reset(t *Table, l *layer) { r.table, r.layer, r.hasWaited = t, l, false }
 
 func (r *layerReader) open() error {
 	if r.file != nil {
@@ -133,6 +136,11 @@ func (r *layerReader) loadBlocks(ordinal, start, end int) (c loadedColumn, err e
 	return c, err
 }
 
+// hasBlock reports whether r has read one block of a column from the file.
+func (r *layerReader) hasBlock(ordinal, blockIndex int) bool {
+	return r.file != nil && r.file.columns[ordinal].data != nil && r.file.columns[ordinal].loaded.Contains(blockIndex)
+}
+
 // isFromFile reports whether the data of c, a result of loadBlock, is invalidated by close.
 func (r *layerReader) isFromFile(ordinal int, c loadedColumn) bool {
 	return r.file != nil && c.data != nil && r.file.columns[ordinal].data != nil && &r.file.columns[ordinal].data[0] == &c.data[0]
@@ -180,9 +188,11 @@ func (r *layerReader) readExtent(data []byte, offset int64, checksum uint32) err
 	if len(data) == 0 {
 		return nil
 	}
+	startTime := time.Now()
 	if _, err := r.file.ReadAt(data, offset); err != nil {
 		return err
 	}
+	r.hasWaited = r.hasWaited || time.Since(startTime) >= minDiskReadTime
 	if computeChecksum(data) != checksum {
 		return errChecksumMismatch
 	}

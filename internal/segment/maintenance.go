@@ -29,6 +29,7 @@ const (
 // Run builds, rebuilds, stores and evicts the segments of engine's regions, until ctx ends or Pebble fails.
 func (s *Store) Run(ctx context.Context, engine *mvcc.Engine) error {
 	s.engine.Store(engine)
+	defer s.reads.close()
 	group, ctx := errgroup.WithContext(ctx)
 	runPeriodically := func(interval time.Duration, prepare func(), run func() error) {
 		group.Go(func() (err error) {

@@ -8,7 +8,7 @@ import (
 )
 
 type metrics struct {
-	builtRows, rebuiltRows, deltaMerges             prometheus.Counter
+	builtRows, rebuiltRows, deltaMerges, diskReads  prometheus.Counter
 	buildSeconds, rebuildSeconds, indexSeconds      prometheus.Counter
 	restoredRows, writtenBytes, checkpointSeconds   prometheus.Counter
 	evictedBytes, loadedBytes, failures, resultHits prometheus.Counter
@@ -41,6 +41,7 @@ func newMetrics(s *Store) metrics {
 		indexSeconds:      addCounter("index_seconds", "Background time spent decoding and locating new versions."),
 		evictedBytes:      addCounter("evicted_bytes", "Column data evicted from memory."),
 		loadedBytes:       addCounter("loaded_bytes", "Column data read from files."),
+		diskReads:         addCounter("disk_reads", "Reads ahead of a scan, of one segment each, that have waited for the disk."),
 		resultHits:        addCounter("result_hits", "Scans of a base or a delta that a cached result replaced."),
 		failures:          addCounter("failures", "Segments dropped because of an error."),
 	}

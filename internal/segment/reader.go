@@ -35,13 +35,13 @@ type Reader struct {
 	// can fail. Otherwise Open reads them all, and the methods that filter and decode cannot.
 	LoadsOnDemand bool
 
+	table    *Table
 	ordinals []int
 	finder   segmentFinder
 	// base and delta are the rows of each layer that lie in the span. current is one of them, or nil before the first.
 	base, delta layerRange
 	current     *layerRange
-	// isMostlyRead tells for each column whether the last base that lacked it in memory needed most of its blocks.
-	isMostlyRead []bool
+	uses        []columnUse
 	// dictionaries has the latest dictionary that each column has delivered.
 	dictionaries []pinnedDictionary
 	decoder      blockDecoder
@@ -74,7 +74,7 @@ type layerRange struct {
 // NewReader returns a reader of the columns at ordinals.
 func (t *Table) NewReader(ordinals []int) *Reader {
 	r := &Reader{
-		ordinals: ordinals, dictionaries: make([]pinnedDictionary, len(ordinals)), isMostlyRead: make([]bool, len(ordinals)),
+		table: t, ordinals: ordinals, dictionaries: make([]pinnedDictionary, len(ordinals)), uses: make([]columnUse, len(ordinals)),
 		overlayRows: vector.NewBatch(t.definition.ListTypes(ordinals)),
 	}
 	r.base.source, r.delta.source = &r.finder.base, &r.finder.delta
@@ -127,11 +127,7 @@ func (r *Reader) openLayer(l *layerRange, span keys.Span) (err error) {
 
 // Close ends the read of the segment. The vectors that the reader has filled stay valid.
 func (r *Reader) Close() {
-	for column, ordinal := range r.ordinals {
-		if r.base.columns[column].data == nil {
-			r.isMostlyRead[column] = r.finder.base.isMostlyLoaded(ordinal)
-		}
-	}
+	r.updateColumnUses()
 	if r.err == nil {
 		if err := errors.Join(r.finder.base.cacheColumns(), r.finder.delta.cacheColumns()); err != nil {
 			r.fail(err)
@@ -281,6 +277,7 @@ func (r *Reader) getBlock(column int) (*column, *block) {
 
 // loadBlock returns a column with valid data for the current block. If isLoaded is false, no row is selected.
 func (r *Reader) loadBlock(column int) (c loadedColumn, isLoaded bool) {
+	r.uses[column].requestCount++
 	if c = r.current.columns[column]; c.data != nil {
 		return c, true
 	}

@@ -90,6 +90,12 @@ func (r *Reader) FindResult(key ResultKey) (data []byte, isFound bool) {
 	return result.data, true
 }
 
+func (f *layerFile) hasResults() bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return len(f.results) > 0
+}
+
 // CanStoreResults reports whether the cache has room. If it has not, idle results make some.
 func (r *Reader) CanStoreResults() bool {
 	store := r.finder.segment.table.store

@@ -71,6 +71,7 @@ type Store struct {
 	lastFileNumber    atomic.Uint64
 	currentGeneration atomic.Pointer[fileGeneration]
 
+	reads        readQueue
 	results      resultCache
 	journal      journal
 	checkpointer checkpointer
@@ -102,6 +103,7 @@ func OpenStore(config Config) (*Store, error) {
 	config.MaxDeltaPercent = cmp.Or(config.MaxDeltaPercent, defaultMaxDeltaPercent)
 	s := &Store{config: config, tables: map[keys.TableID]*Table{}, foregroundBuildSlot: syncutil.NewSemaphore(1)}
 	s.metrics, s.checkpointer = newMetrics(s), checkpointer{store: s, tables: map[*Table]*storedTable{}}
+	s.reads.newest = map[*Segment]*PendingRead{}
 	s.clock.Store(int64(initialClock))
 	s.reuseInterval.Store(noReuseInterval)
 	s.currentGeneration.Store(new(fileGeneration))

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -40,8 +39,9 @@ type execution struct {
 	isOrdered bool
 	isReverse bool
 	// morsels is in scan order if isOrdered.
-	morsels         []scan.Morsel
-	nextMorselIndex atomic.Int64
+	morsels []scan.Morsel
+	// queue has the morsels while the execution runs.
+	queue *scan.Queue
 
 	mutex      sync.Mutex
 	covered    []keys.Span
@@ -86,6 +86,7 @@ func (e *execution) run(ctx context.Context) error {
 		cost *= scalarCallCostFactor
 	}
 	job := e.scheduler.NewJob(e.memory.budget.StartTime)
+	e.queue = e.scan.NewQueue(e.morsels)
 	workerCount := min(e.scheduler.ThreadCount(), len(e.morsels), int(cost/(minBytesPerWorker+e.scan.EstimateWorkerCost())))
 	if e.isOrdered {
 		workerCount = 1
@@ -122,12 +123,18 @@ func (e *execution) runWorker(ctx context.Context, job *admission.Job, startsDir
 	w, hasMore := &worker{execution: e}, true
 	step := func() (bool, error) { return w.runStep(ctx) }
 	if startsDirectly {
-		if hasMore, err = e.scheduler.RunDirectly(step); hasMore && err == nil {
+		hasMore, err = e.scheduler.RunDirectly(step)
+		if hasMore = hasMore || w.isBlocked; hasMore && err == nil {
 			err = e.memory.reserveWorkers(1)
 		}
 	}
-	if hasMore && err == nil {
-		err = job.Run(ctx, step)
+	for ; hasMore && err == nil; hasMore = w.isBlocked {
+		if w.isBlocked {
+			err = w.remainder.WaitForRead(ctx)
+		}
+		if err == nil {
+			err = job.Run(ctx, step)
+		}
 	}
 	if w.scanner != nil {
 		err = errors.Join(err, w.close())
@@ -143,14 +150,18 @@ type worker struct {
 	covered   []keys.Span
 	// remainder is the part of the current morsel that is not covered yet, or nil.
 	remainder *scan.Morsel
+	// isBlocked is set if the last step has returned false only because remainder is being read from the disk.
+	isBlocked bool
 }
 
 // runStep runs a morsel, or about a quantum of it, and finishes the pipeline after the last one.
 func (w *worker) runStep(ctx context.Context) (hasMore bool, err error) {
-	e := w.execution
-	if !e.isPageComplete() && w.takeMorsel() {
+	if w.isBlocked = false; w.takeMorsel() {
+		if w.isBlocked = w.remainder.IsBeingRead(); w.isBlocked {
+			return false, nil
+		}
 		err := w.runMorsel(ctx)
-		if err != nil || w.remainder != nil || e.nextMorselIndex.Load() < int64(len(e.morsels)) {
+		if err != nil || w.remainder != nil || !w.execution.queue.IsEmpty() || w.scanner.HasDeferred() {
 			return true, err
 		}
 	}
@@ -160,12 +171,18 @@ func (w *worker) runStep(ctx context.Context) (hasMore bool, err error) {
 	return false, w.pipeline.Finish()
 }
 
-// takeMorsel sets remainder to the next morsel if it is nil, and reports whether there is work.
+// takeMorsel sets remainder to the next morsel if it is nil, and reports whether there is work. A complete page takes only deferred rows.
 func (w *worker) takeMorsel() bool {
-	if e := w.execution; w.remainder == nil {
-		if index := e.nextMorselIndex.Add(1) - 1; index < int64(len(e.morsels)) {
-			w.remainder = &e.morsels[index]
-		}
+	if w.remainder != nil && w.remainder.IsDeferred() {
+		return true
+	}
+	if w.execution.isPageComplete() {
+		w.remainder = nil
+	} else if w.remainder == nil {
+		w.remainder = w.execution.queue.Take(w.scanner)
+	}
+	if w.remainder == nil && w.scanner != nil {
+		w.remainder = w.scanner.TakeDeferred()
 	}
 	return w.remainder != nil
 }
@@ -174,6 +191,7 @@ func (w *worker) runMorsel(ctx context.Context) error {
 	if e := w.execution; w.scanner == nil {
 		w.scanner, w.pipeline = e.scan.NewScanner(), e.fragment.NewWorker()
 		w.scanner.GetBound, w.scanner.KeyFilters, w.scanner.Recorder = e.fragment.GetBound, e.fragment.NewKeyFilters(), w.pipeline
+		w.scanner.Ranking = e.fragment.GetRanking()
 	}
 	morsel := w.remainder
 	w.remainder, w.scanner.Deadline = nil, time.Now().Add(admission.Quantum)
@@ -181,7 +199,7 @@ func (w *worker) runMorsel(ctx context.Context) error {
 		err = w.pipeline.Push(batch)
 		return w.execution.isPageComplete(), err
 	})
-	if err != nil {
+	if err != nil || morsel.IsDeferred() {
 		return err
 	}
 	if w.covered = append(w.covered, covered); !covered.Contains(morsel.Span) {
