@@ -119,8 +119,9 @@ func (s *Store) admitColumn(l *layer, c loadedColumn) {
 // the columns that have not been used since its previous one. So a scan that is not repeated displaces none.
 func (s *Store) recordRefusal(c *column) {
 	now := s.clock.Load()
-	if previous := c.lastRefusal.Swap(now); previous != 0 && now-previous < s.reuseInterval.Load() {
-		s.reuseInterval.Store(now - previous)
+	if previous := c.lastRefusal.Swap(now); previous != 0 {
+		s.refusedBytes.Add(int64(c.size))
+		s.reuseInterval.Store(min(now-previous, s.reuseInterval.Load()))
 	}
 }
 
@@ -140,7 +141,7 @@ func (s *Store) evictExcess() {
 // evictIdleColumns makes room for the columns that were refused since the previous call.
 func (s *Store) evictIdleColumns() {
 	if interval := s.reuseInterval.Swap(noReuseInterval); interval != noReuseInterval {
-		s.evictColumns(max(time.Duration(interval), columnIdleTimeout), 2*s.getReserveBytes())
+		s.evictColumns(max(time.Duration(interval), columnIdleTimeout), 2*s.getReserveBytes()+s.refusedBytes.Swap(0))
 	}
 }
 

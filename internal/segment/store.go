@@ -89,7 +89,8 @@ type Store struct {
 	// bufferBytes is the memory of the blocks that readers hold, and an estimate of that of the running builds and rebuilds.
 	bufferBytes atomic.Int64
 	// reuseInterval is the shortest time between two reads of a column that did not fit in memory, since the last eviction.
-	reuseInterval atomic.Int64
+	// refusedBytes is the size of those columns.
+	reuseInterval, refusedBytes atomic.Int64
 	// buildResumeTime is the clock reading before which no segment is built.
 	buildResumeTime atomic.Int64
 	// evictionMutex is held while columns are evicted.

@@ -57,12 +57,12 @@ func TestTopNReadsItsOtherColumnsLast(t *testing.T) {
 			MetaCount: 1, ConfigureNode: func(config *server.Config) { config.SegmentMemoryLimit = 64 << 10 },
 			WrapFS: func(_ string, fs vfs.FS) vfs.FS { return errorfs.Wrap(fs, delayRead) },
 		})
-		f.First.Run(fmt.Sprintf(`CREATE TABLE notes (id int PRIMARY KEY, score int, grade int, body text) PARTITION BY RANGE (id);
+		f.First.Run(fmt.Sprintf(`CREATE TABLE notes (id int PRIMARY KEY, score int, grade int, body text, version int) PARTITION BY RANGE (id);
 			CREATE TABLE first_notes PARTITION OF notes FOR VALUES FROM (0) TO (5000);
-			CREATE TABLE reordered_notes (body text, grade int, id int PRIMARY KEY, score int);
+			CREATE TABLE reordered_notes (body text, version int, grade int, id int PRIMARY KEY, score int);
 			ALTER TABLE notes ATTACH PARTITION reordered_notes FOR VALUES FROM (5000) TO (10000);
 			CREATE TABLE other_notes PARTITION OF notes DEFAULT;
-			INSERT INTO notes SELECT id, nullif(id * 7919 %% 10007, 5), id %% 3, md5(id::text) FROM generate_series(1, %d) AS id`, rowCount))
+			INSERT INTO notes SELECT id, nullif(id * 7919 %% 10007, 5), id %% 3, md5(id::text), id FROM generate_series(1, %d) AS id`, rowCount))
 		f.Second.Run("SET tessel.use_segments = off")
 		time.Sleep(harness.LeaderBalancingTime)
 		f.First.Run("SELECT count(*) FROM notes")
@@ -79,7 +79,7 @@ func TestTopNReadsItsOtherColumnsLast(t *testing.T) {
 		}
 		readDelay.Store(int64(time.Millisecond))
 		// Each block displaces the rows of the previous one.
-		require.Less(t, 4*measureLoadedBytes("SELECT body FROM other_notes ORDER BY id DESC, score LIMIT 5"), measureLoadedBytes("SELECT max(body) FROM other_notes"))
+		require.Less(t, 4*measureLoadedBytes("SELECT body FROM other_notes ORDER BY version DESC LIMIT 5"), measureLoadedBytes("SELECT max(body) FROM other_notes"))
 		compareQueries()
 		require.Positive(t, f.SumCounters()["tessel_segment_disk_reads_total"])
 
