@@ -131,6 +131,28 @@ func TestScatteredInsertsMakeNoScanReadKeyColumns(t *testing.T) {
 	})
 }
 
+func TestCachedResultsServeABoundThatMovesThroughALayer(t *testing.T) {
+	runWithEvents(t, func(t *testing.T, e *events) {
+		e.config.MemoryLimit = 64 << 20
+		e.syncRowStore()
+		e.restartOn(e.copyDisk(0))
+		options := Options{Columns: []int{ownerOrdinal}, IdentifyResult: func() (shape, bindings []byte, isReusable bool) { return nil, nil, true }}
+		byAmount := func(a, b []types.Datum) int { return types.Compare(a[amountOrdinal], b[amountOrdinal]) }
+		rows := slices.SortedFunc(slices.Values(e.rows), byAmount)
+		for _, comparison := range []expr.Comparison{expr.Less, expr.LessOrEqual, expr.Greater, expr.GreaterOrEqual} {
+			// The amounts span all 64 bits.
+			for _, index := range []int{0, eventRowCount / 3, eventRowCount - 4} {
+				hitCount := e.getMetric("result_hits_total")
+				for _, row := range rows[index : index+4] {
+					options.Filter = newComparison(amountOrdinal, comparison, row[amountOrdinal])
+					e.readTable(options)
+				}
+				require.Greater(t, e.getMetric("result_hits_total"), hitCount, "%v from index %d", comparison, index)
+			}
+		}
+	})
+}
+
 func TestFullOverlaysAreMergedIntoADelta(t *testing.T) {
 	runWithEvents(t, func(t *testing.T, e *events) {
 		allColumns, codec := e.table.ListOrdinals(), rowcodec.New(e.table)

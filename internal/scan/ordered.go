@@ -93,7 +93,7 @@ func (s *Scanner) runOrderedBlock(part *Morsel, consume Consumer) error {
 		return false, nil
 	}
 	for reader.NextLayer() {
-		if err := s.runLayer(part, addBlock); err != nil {
+		if err := s.runLayer(part, wholeLayer, addBlock); err != nil {
 			return err
 		}
 	}

@@ -101,6 +101,11 @@ func (p *predicate) matchComparison(column *expr.Expr, comparison expr.Compariso
 	}
 }
 
+// getCondition requires formCompare.
+func (p *predicate) getCondition() segment.Condition {
+	return segment.Condition{Column: p.columns[0], Comparison: p.comparison, Operand: p.operand}
+}
+
 func (p *predicate) getEvaluator() *expr.Evaluator {
 	if p.evaluator == nil {
 		p.evaluator = expr.Compile(p.expression, p.environment)

@@ -85,7 +85,7 @@ func (s *Scanner) getReadHints() segment.ReadHints {
 	hints := segment.ReadHints{OutputCount: len(s.scan.options.Columns), ExpectsResults: s.hasFoundResult}
 	for _, p := range s.blocks.predicates {
 		if p.form == formCompare {
-			hints.Conditions = append(hints.Conditions, segment.Condition{Column: p.columns[0], Comparison: p.comparison, Operand: p.operand})
+			hints.Conditions = append(hints.Conditions, p.getCondition())
 		}
 	}
 	if s.GetBound != nil {

@@ -25,7 +25,10 @@ type ResultRecorder interface {
 // resultIdentity is what the cached results of a scan depend on, apart from their layers.
 //
 // A comparison that all rows of a layer satisfy is not a part of that layer's key, so a moving bound finds the results of
-// earlier ones. Recording costs time and memory, so it is done for the first scan of a shape, and then for values that recur.
+// earlier ones. A bound that cuts the layer is rounded inward: the rows within the rounded bound have a result that nearby bounds
+// share, and only the few others are computed.
+//
+// Recording costs time and memory, so it is done for the first scan of a shape, and then for values that recur.
 type resultIdentity struct {
 	once       sync.Once
 	isReusable bool
@@ -88,40 +91,123 @@ func (r *resultIdentity) initialize(s *Scan, predicates []*predicate) {
 	}
 }
 
-// makeKey returns the key of the result of the reader's current layer. isComplete is that of Reader.AppendVisibleRows.
-func (r *resultIdentity) makeKey(b *blockScanner) (key segment.ResultKey, mayRecur, isComplete bool) {
-	b.keyBuffer, isComplete = b.reader.AppendVisibleRows(append(b.keyBuffer[:0], r.key[:]...))
-	mayRecur = r.mayRecur
-	for i, p := range b.predicates {
-		if p.form == formCompare && !b.reader.HoldsForLayer(p.columns[0], p.comparison, p.operand) {
-			b.keyBuffer, mayRecur = append(b.keyBuffer, r.operands[i].key[:]...), mayRecur && r.operands[i].mayRecur
-		}
-	}
-	return sha256.Sum256(b.keyBuffer), mayRecur, isComplete
+// layerKeys identifies the results of the two parts of a layer.
+type layerKeys struct {
+	inner, outer segment.ResultKey
+	// innerMayRecur and outerMayRecur tell whether the values that each key covers have occurred before, other than rounded ones.
+	innerMayRecur, outerMayRecur bool
+	// isComplete is that of Reader.AppendVisibleRows.
+	isComplete bool
 }
 
-// runLayerWithCache is runLayer, except that it passes a cached result to Scanner.Recorder instead of the rows, if there is one.
+// The tags of the parts of a key.
+const (
+	exactOperandTag byte = iota
+	roundedOperandTag
+	outerPartTag
+)
+
+// makeKeys sets b.rounded for the reader's current layer. It returns false if the bounds show that no row passes the filter.
+func (r *resultIdentity) makeKeys(b *blockScanner) (keys layerKeys, hasRows bool) {
+	keys.innerMayRecur, keys.outerMayRecur = r.mayRecur, r.mayRecur
+	b.keyBuffer, keys.isComplete = b.reader.AppendVisibleRows(append(b.keyBuffer[:0], r.key[:]...))
+	b.rounded, b.outerKeyBuffer = b.rounded[:0], append(b.outerKeyBuffer[:0], outerPartTag)
+	for i, p := range b.predicates {
+		if p.form != formCompare {
+			continue
+		}
+		condition, operand, isRounded := p.getCondition(), &r.operands[i], false
+		switch b.reader.CheckLayer(condition) {
+		case segment.HoldsForNone:
+			return keys, false
+		case segment.HoldsForAll:
+			continue
+		case segment.Undecided:
+			condition, isRounded = b.reader.RoundCondition(condition)
+		}
+		if keys.outerMayRecur = keys.outerMayRecur && operand.mayRecur; isRounded {
+			b.keyBuffer = binary.AppendVarint(append(b.keyBuffer, roundedOperandTag, byte(i)), condition.Operand.Int())
+			b.rounded, b.outerKeyBuffer = append(b.rounded, condition), append(b.outerKeyBuffer, operand.key[:]...)
+		} else {
+			b.keyBuffer, keys.innerMayRecur = append(append(b.keyBuffer, exactOperandTag), operand.key[:]...), keys.innerMayRecur && operand.mayRecur
+		}
+	}
+	if keys.inner = sha256.Sum256(b.keyBuffer); len(b.rounded) > 0 {
+		b.keyBuffer = append(b.keyBuffer, b.outerKeyBuffer...)
+		keys.outer = sha256.Sum256(b.keyBuffer)
+	}
+	return keys, true
+}
+
+// layerPart selects rows of a layer by blockScanner.rounded.
+type layerPart uint8
+
+const (
+	wholeLayer layerPart = iota
+	// innerPart has the rows that satisfy all those conditions, and outerPart the others.
+	innerPart
+	outerPart
+)
+
+// selectPart deselects the rows of the reader's block that are not in part.
+func (b *blockScanner) selectPart(part layerPart) {
+	if part == wholeLayer {
+		return
+	}
+	if part == outerPart {
+		b.outerRows = append(b.outerRows[:0], b.reader.GetSelection()...)
+	}
+	for _, condition := range b.rounded {
+		b.reader.FilterCompare(condition.Column, condition.Comparison, condition.Operand)
+	}
+	if inner := b.reader.GetSelection(); part == outerPart {
+		b.outerRows[:len(inner)].Subtract(inner)
+		b.reader.SetSelection(b.outerRows)
+	}
+}
+
+// runLayerWithCache is runLayer, except that it passes cached results to Scanner.Recorder instead of the rows, if there are any.
 func (s *Scanner) runLayerWithCache(morsel *Morsel, consume Consumer) error {
-	identity, reader := s.scan.identity, s.blocks.reader
-	if identity == nil || !reader.IsLayerLarge() {
-		return s.runLayer(morsel, consume)
+	identity, b := s.scan.identity, s.blocks
+	if identity == nil || !b.reader.IsLayerLarge() {
+		return s.runLayer(morsel, wholeLayer, consume)
 	}
-	identity.once.Do(func() { identity.initialize(s.scan, s.blocks.predicates) })
+	identity.once.Do(func() { identity.initialize(s.scan, b.predicates) })
 	if !identity.isReusable {
-		return s.runLayer(morsel, consume)
+		return s.runLayer(morsel, wholeLayer, consume)
 	}
-	key, mayRecur, isComplete := identity.makeKey(s.blocks)
+	keys, hasRows := identity.makeKeys(b)
+	if !hasRows {
+		return nil
+	}
+	// The bound of a key range may move too, more rows may be overridden by the next scan, and the next operand may be far away.
+	isDone, err := s.runCachedPart(morsel, innerPart, keys.inner, consume, func() bool {
+		return keys.innerMayRecur && (keys.isComplete && keys.outerMayRecur || b.reader.MarkLayerSeen(keys.inner))
+	})
+	if err == nil && !isDone {
+		return s.runLayer(morsel, wholeLayer, consume)
+	} else if err != nil || len(b.rounded) == 0 {
+		return err
+	}
+	if isDone, err = s.runCachedPart(morsel, outerPart, keys.outer, consume, func() bool { return keys.outerMayRecur }); err != nil || isDone {
+		return err
+	}
+	return s.runLayer(morsel, outerPart, consume)
+}
+
+// runCachedPart passes on the cached result of part, or else runs part and caches its result if mayRecur. It returns false if it has done neither.
+func (s *Scanner) runCachedPart(morsel *Morsel, part layerPart, key segment.ResultKey, consume Consumer, mayRecur func() bool) (isDone bool, err error) {
+	identity, reader := s.scan.identity, s.blocks.reader
 	if result, isFound := reader.FindResult(key); isFound {
 		s.hasFoundResult = true
-		return s.Recorder.AddResult(result)
+		return true, s.Recorder.AddResult(result)
 	}
-	// The bound of a key range may move too, and more rows may be overridden by the next scan.
-	if !mayRecur || identity.isTooLarge.Load() || !isComplete && !reader.MarkLayerSeen(key) || !reader.CanStoreResults() {
-		return s.runLayer(morsel, consume)
+	if identity.isTooLarge.Load() || !mayRecur() || !reader.CanStoreResults() {
+		return false, nil
 	}
 	s.Recorder.BeginResult(1 + reader.CountLayerRows()/minRowsPerGroup)
-	if err := s.runLayer(morsel, consume); err != nil {
-		return err
+	if err := s.runLayer(morsel, part, consume); err != nil {
+		return true, err
 	}
 	result, isRecorded, err := s.Recorder.EndResult()
 	if err == nil && isRecorded {
@@ -129,5 +215,5 @@ func (s *Scanner) runLayerWithCache(morsel *Morsel, consume Consumer) error {
 	} else if !reader.IsInDelta() {
 		identity.isTooLarge.Store(true)
 	}
-	return err
+	return true, err
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"tessel/internal/expr"
+	"tessel/internal/kernel"
 	"tessel/internal/plan"
 	"tessel/internal/segment"
 	"tessel/internal/vector"
@@ -50,9 +51,10 @@ func (s *Scanner) runSegment(morsel *Morsel, consume Consumer) error {
 	return s.deliverSegmentRows(s.decoder.Finish(), consume)
 }
 
-// runLayer delivers or defers the rows of the reader's current layer.
-func (s *Scanner) runLayer(morsel *Morsel, consume Consumer) error {
-	for s.blocks.reader.NextBlock() {
+// runLayer delivers or defers the rows of one part of the reader's current layer.
+func (s *Scanner) runLayer(morsel *Morsel, part layerPart, consume Consumer) error {
+	for s.blocks.reader.RewindLayer(); s.blocks.reader.NextBlock(); {
+		s.blocks.selectPart(part)
 		if err := s.runBlock(morsel, consume); err != nil {
 			return err
 		}
@@ -76,14 +78,6 @@ func (s *Scanner) filterBlock() (hasRows bool, err error) {
 	hasRows, err = s.blocks.filterBlock(s.GetBound)
 	err = cmp.Or(s.blocks.reader.Err(), err)
 	return hasRows && err == nil, err
-}
-
-// readBlock returns the rows of the reader's block that pass the filter, or nil if none does.
-func (s *Scanner) readBlock() (*vector.Batch, error) {
-	if hasRows, err := s.filterBlock(); !hasRows {
-		return nil, err
-	}
-	return s.blocks.decodeOutput()
 }
 
 // decodePatches replaces the decoder's rows with the patches that are not deletions.
@@ -118,8 +112,11 @@ type blockScanner struct {
 	isDecoded []bool
 	// output references the leading vectors of decoded.
 	output vector.Batch
-	// keyBuffer holds the input of the key of a cached result.
-	keyBuffer []byte
+	// rounded has the conditions that divide the current layer into the parts of its cached results.
+	rounded   []segment.Condition
+	outerRows kernel.Selection
+	// keyBuffer and outerKeyBuffer hold the input of the keys of those results.
+	keyBuffer, outerKeyBuffer []byte
 }
 
 // decodedPool saves each worker of each query the allocation of its vectors.

@@ -16,7 +16,7 @@ import (
 // evaluate that. operand must have the column's storage class.
 func (r *Reader) FilterCompare(column int, comparison expr.Comparison, operand types.Datum) (isApplied bool) {
 	c, b := r.getBlock(column)
-	low, high, isComplement, isComparable := c.encodeComparison(b, comparison, operand)
+	low, high, isComplement, isComparable := c.encodeComparison(b.minimum, comparison, operand)
 	if !isComparable {
 		return false
 	}
@@ -24,48 +24,9 @@ func (r *Reader) FilterCompare(column int, comparison expr.Comparison, operand t
 	return r.FilterNull(column, false)
 }
 
-// HoldsForLayer reports whether the bounds of the blocks show that "column comparison operand" is true for all rows of the current layer in the span.
-func (r *Reader) HoldsForLayer(column int, comparison expr.Comparison, operand types.Datum) bool {
-	c := r.current.columns[column]
-	for i := r.current.startRow / blockSize; i < countBlocks(r.current.endRow); i++ {
-		if c.checkBounds(&c.blocks[i], comparison, operand) != holdsForAll {
-			return false
-		}
-	}
-	return true
-}
-
-// boundsVerdict is what the bounds of a block tell about a comparison.
-type boundsVerdict uint8
-
-const (
-	// notComparable means that the encoding cannot evaluate the comparison, and holdsForSome that it must read the block.
-	notComparable boundsVerdict = iota
-	holdsForSome
-	holdsForNone
-	holdsForAll
-)
-
-func (c *column) checkBounds(b *block, comparison expr.Comparison, operand types.Datum) boundsVerdict {
-	low, high, isComplement, isComparable := c.encodeComparison(b, comparison, operand)
-	includesAll, includesNone := low <= b.minimum && b.maximum <= high, b.maximum < low || high < b.minimum
-	if isComplement {
-		includesAll, includesNone = includesNone, includesAll
-	}
-	switch {
-	case !isComparable:
-		return notComparable
-	case includesNone:
-		return holdsForNone
-	case includesAll && !b.hasNulls:
-		return holdsForAll
-	}
-	return holdsForSome
-}
-
-// encodeComparison returns the range of the packed integers of one block that satisfy a comparison, or with isComplement that do not.
-func (c *column) encodeComparison(b *block, comparison expr.Comparison, operand types.Datum) (low, high int64, isComplement, isComparable bool) {
-	low, high, isComparable = c.encodeOperand(b, comparison, operand)
+// encodeComparison returns the range of the packed integers that satisfy a comparison, or with isComplement that do not. minimum is the lowest among the rows.
+func (c *column) encodeComparison(minimum int64, comparison expr.Comparison, operand types.Datum) (low, high int64, isComplement, isComparable bool) {
+	low, high, isComparable = c.encodeOperand(minimum, comparison, operand)
 	// <, > and <> are the complements of >=, <= and =.
 	if isComplement = comparison&expr.Equal == 0; isComplement {
 		comparison = comparison.Negate()
@@ -112,8 +73,8 @@ func (r *Reader) FilterCompareBytes(column int, comparison expr.Comparison, oper
 	return true
 }
 
-// encodeOperand returns the range of packed integers that stand for operand of comparison in one block.
-func (c *column) encodeOperand(b *block, comparison expr.Comparison, operand types.Datum) (low, high int64, isComparable bool) {
+// encodeOperand returns the range of packed integers that stand for operand of comparison.
+func (c *column) encodeOperand(minimum int64, comparison expr.Comparison, operand types.Datum) (low, high int64, isComparable bool) {
 	switch {
 	case operand.IsNull():
 		return 0, 0, false
@@ -122,7 +83,7 @@ func (c *column) encodeOperand(b *block, comparison expr.Comparison, operand typ
 		if low, high = encodeFloat(value), encodeFloat(value); value == 0 {
 			low, high = encodeFloat(math.Copysign(0, -1)), encodeFloat(0)
 		}
-		return low, high, !math.IsNaN(value) && b.minimum >= encodeFloat(math.Inf(-1))
+		return low, high, !math.IsNaN(value) && minimum >= encodeFloat(math.Inf(-1))
 	case c.encoding == encodingInteger && c.valueType.Class() == types.ClassNumeric:
 		coefficient, isComparable := expr.RoundOperand(comparison, operand.Numeric(), c.scale)
 		return coefficient, coefficient, isComparable

@@ -132,10 +132,8 @@ func fitLine(values, references *sample, referenceBlocks []block) (line predicti
 		return line, false
 	}
 	slices.Sort(slopes)
-	minimum, maximum := referenceBlocks[0].minimum, referenceBlocks[0].maximum
-	for _, b := range referenceBlocks {
-		minimum, maximum = min(minimum, b.minimum), max(maximum, b.maximum)
-	}
+	bounds := joinBounds(referenceBlocks)
+	minimum, maximum := bounds.minimum, bounds.maximum
 	line = prediction{Kind: predictFromColumn, Origin: minimum, Slope: slopes[len(slopes)/2]}
 	return line, maximum-minimum >= 0 && math.Abs(line.Slope)*float64(maximum-minimum) < maxPrediction
 }

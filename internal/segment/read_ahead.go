@@ -4,20 +4,11 @@ import (
 	"bytes"
 	"slices"
 
-	"tessel/internal/expr"
 	"tessel/internal/keys"
-	"tessel/internal/types"
 )
 
 // A column is read ahead if the last segment needed it for at least 1/frequentUseDivisor as many blocks as its most used column.
 const frequentUseDivisor = 4
-
-// Condition is "Column Comparison Operand", where Column is an index into the ordinals of a Reader.
-type Condition struct {
-	Column     int
-	Comparison expr.Comparison
-	Operand    types.Datum
-}
 
 // ReadHints tells ReadAhead what the caller will do with a segment.
 type ReadHints struct {
@@ -82,13 +73,13 @@ func (r *Reader) predictColumns(isNeeded []bool, l *layer, blockIndex int, hints
 	firstUndecided := noIndex
 	for _, condition := range hints.Conditions {
 		c := &l.columns[r.ordinals[condition.Column]]
-		switch verdict := c.checkBounds(&c.blocks[blockIndex], condition.Comparison, condition.Operand); {
-		case verdict == holdsForNone:
+		switch verdict := c.checkBounds(c.blocks[blockIndex].getBounds(), condition); {
+		case verdict == HoldsForNone:
 			clear(isNeeded)
 			return
-		case verdict == holdsForAll && condition.Column >= hints.OutputCount:
+		case verdict == HoldsForAll && condition.Column >= hints.OutputCount:
 			isNeeded[condition.Column] = false
-		case verdict == holdsForSome && firstUndecided == noIndex:
+		case verdict == Undecided && firstUndecided == noIndex:
 			firstUndecided = condition.Column
 		}
 	}

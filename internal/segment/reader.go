@@ -234,9 +234,12 @@ func (r *Reader) NextLayer() bool {
 	default:
 		return false
 	}
-	r.blockIndex = r.current.startRow/blockSize - 1
+	r.RewindLayer()
 	return true
 }
+
+// RewindLayer makes NextBlock return the first block of the current layer.
+func (r *Reader) RewindLayer() { r.blockIndex = r.current.startRow/blockSize - 1 }
 
 // NextBlock advances to the next block of the layer, and selects its visible rows. It returns false after the last block.
 func (r *Reader) NextBlock() bool {

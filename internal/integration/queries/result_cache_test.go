@@ -39,14 +39,14 @@ func TestResultCacheServesAMovingBound(t *testing.T) {
 		}
 		const query = "SELECT count(*), count(kind) FROM payments WHERE at >= '2025-01-01'::timestamptz + interval '%d s'"
 		require.Zero(t, countHits(fmt.Sprintf(query, 1), "19999|15000"))
-		require.EqualValues(t, 3, countHits(fmt.Sprintf(query, 18), "19998|14999"))
+		require.EqualValues(t, 4, countHits(fmt.Sprintf(query, 18), "19998|14999"))
 
 		f.Second.Run("INSERT INTO payments VALUES (7, '2025-01-04 23:59:59', 1, 'new')")
-		require.EqualValues(t, 3, countHits(fmt.Sprintf(query, 35), "19998|14999"), "a new row leaves the others' result valid")
+		require.EqualValues(t, 4, countHits(fmt.Sprintf(query, 35), "19998|14999"), "a new row leaves the others' result valid")
 		f.Second.Run("DELETE FROM payments WHERE shop = 0 AND at = '2025-01-02'")
-		require.EqualValues(t, 2, countHits(fmt.Sprintf(query, 52), "19996|14998"))
-		require.EqualValues(t, 2, countHits(fmt.Sprintf(query, 69), "19995|14998"))
-		require.EqualValues(t, 3, countHits(fmt.Sprintf(query, 86), "19994|14997"), "the changed partition has been read twice")
+		require.EqualValues(t, 3, countHits(fmt.Sprintf(query, 52), "19996|14998"))
+		require.EqualValues(t, 3, countHits(fmt.Sprintf(query, 69), "19995|14998"))
+		require.EqualValues(t, 4, countHits(fmt.Sprintf(query, 86), "19994|14997"), "the changed partition has been read twice")
 
 		f.First.Run("SET tessel.use_result_cache = off")
 		require.Zero(t, countHits(fmt.Sprintf(query, 86), "19994|14997"))
@@ -94,6 +94,10 @@ func TestResultCacheAgreesWithRowStore(t *testing.T) {
 			var statements []string
 			for i := range queries {
 				statements = append(statements, fmt.Sprintf("EXECUTE query_%d (%s, %d)", i, drawTime(), 1+random.IntN(2)))
+			}
+			// A bound that cuts a partition is cached at its second run.
+			for range round % 3 {
+				runEach(f, statements)
 			}
 			actual := runEach(f, statements)
 			f.First.Run("SET LOCAL tessel.use_segments = off")
