@@ -280,8 +280,16 @@ var mutations = []mutation{
 		"l.endRow, deletedCount}", "l.endRow, min(deletedCount, 0)}", "scan",
 	},
 	{
-		"a cached result ignores a bound that cuts its layer", "segment/filter.go",
-		"!isComparable || b.hasNulls || !holds", "!isComparable || b.hasNulls || !holds && false", "scan",
+		"a cached result ignores a bound that cuts its layer", "segment/bounds.go",
+		"includesAll && !bounds.hasNulls", "includesAll || !bounds.hasNulls", "scan",
+	},
+	{
+		"a rounded bound is looser than the exact one", "segment/bounds.go",
+		"offset+min(step-1, width-offset)", "offset", "scan CachedResults",
+	},
+	{
+		"a top-N defers rows that tie with its threshold for good", "exec/ranking.go",
+		"key.Compare(value, threshold) <= 0", "key.Compare(value, threshold) < 0", "integration/queries TopNReads",
 	},
 	{
 		"a cached result ignores the parameters", "expr/bindings.go",
