@@ -103,14 +103,40 @@ func (w *Worker) EndResult() (result []byte, isRecorded bool, err error) {
 	if isRecorded, r.maxGroupCount = r.maxGroupCount > 0, 0; !isRecorded || !r.hasRows {
 		return nil, isRecorded, nil
 	}
-	err = r.recorded.Emit(func(batch *vector.Batch) error {
-		result = batch.AppendEncoded(result)
-		return nil
-	})
+	result, err = encodeGroups(r.recorded)
 	if r.recorded.Reset(); err != nil {
 		return nil, false, err
 	}
 	return result, true, w.AddResult(result)
+}
+
+func encodeGroups(table *aggregate.Table) (result []byte, err error) {
+	err = table.Emit(func(batch *vector.Batch) error {
+		result = batch.AppendEncoded(result)
+		return nil
+	})
+	return result, err
+}
+
+// newMergeTable returns a table, and a function that merges a result into it.
+func (w *Worker) newMergeTable() (table *aggregate.Table, merge func(result []byte) error) {
+	partial := w.aggregator.shared.aggregate
+	_, final, _ := partial.Split()
+	table = aggregate.NewTable(&final, w.execution.environment)
+	return table, w.execution.newChunkReader(&plan.Node{Types: partial.ListTypes()}, table.Add)
+}
+
+// MergeResults returns a result with the effect of all of results, unless that is too large. They do not count for the fragment.
+func (w *Worker) MergeResults(results [][]byte) (merged []byte, isMerged bool, err error) {
+	defer recoverAsError(&err)
+	table, merge := w.newMergeTable()
+	for _, result := range results {
+		if err := merge(result); err != nil || table.MemorySize() > maxPartialResultSize {
+			return nil, false, err
+		}
+	}
+	merged, err = encodeGroups(table)
+	return merged, err == nil, err
 }
 
 // AddResult has the effect of pushing the batches that result was recorded from. It does not change result.
@@ -121,9 +147,7 @@ func (w *Worker) AddResult(result []byte) (err error) {
 		return err
 	}
 	if r.merged == nil {
-		_, final, _ := r.aggregator.shared.aggregate.Split()
-		r.merged = aggregate.NewTable(&final, x.environment)
-		r.mergeBatches = x.newChunkReader(&plan.Node{Types: r.aggregator.shared.aggregate.ListTypes()}, r.merged.Add)
+		r.merged, r.mergeBatches = w.newMergeTable()
 	}
 	if err := r.mergeBatches(result); err != nil || r.merged.MemorySize() <= maxPartialResultSize {
 		return err

@@ -304,7 +304,7 @@ func runScan(options Options, views []regionView, prepare func(*Scanner), consum
 			}
 		}
 	}
-	return scanner.Statistics, errors.Join(err, scanner.Close())
+	return scanner.Statistics, errors.Join(err, scanner.Finish(), scanner.Close())
 }
 
 // readRows returns the encoded rows of a scan, sorted unless the scan is ordered.
@@ -322,6 +322,8 @@ func readRows(options Options, views []regionView) (rows []string, statistics St
 type rowCollector struct {
 	rows        []string
 	resultStart int
+	// addCount and mergeCount count the calls of AddResult and MergeResults.
+	addCount, mergeCount int
 }
 
 func (c *rowCollector) addBatch(batch *vector.Batch) (shouldStop bool, err error) {
@@ -344,7 +346,13 @@ func (c *rowCollector) EndResult() (result []byte, isRecorded bool, err error) {
 	return result, true, nil
 }
 
+func (c *rowCollector) MergeResults(results [][]byte) (merged []byte, isMerged bool, err error) {
+	c.mergeCount++
+	return slices.Concat(results...), true, nil
+}
+
 func (c *rowCollector) AddResult(result []byte) error {
+	c.addCount++
 	for len(result) > 0 {
 		row, length := protowire.ConsumeString(result)
 		c.rows, result = append(c.rows, row), result[length:]

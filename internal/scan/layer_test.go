@@ -153,6 +153,39 @@ func TestCachedResultsServeABoundThatMovesThroughALayer(t *testing.T) {
 	})
 }
 
+func TestCachedResultsOfManyLayersAreMergedOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const segmentCount, segmentRowCount = 300, 16
+		table, rows := &schema.Table{ID: keys.FirstUserTableID, PrimaryKey: []int{0}}, make([][]types.Datum, segmentCount*segmentRowCount)
+		table.AddColumn(schema.Column{Type: types.Int8})
+		for i := range rows {
+			rows[i] = []types.Datum{types.NewInt(int64(i))}
+		}
+		f := newFixture(t, segment.Config{MemoryLimit: 64 << 20, TargetRowCount: segmentRowCount})
+		f.writeRows(table, loadTS, rows)
+		f.segments.OpenTable(table)
+		waitForCheckpoints()
+		scanFrom := func(firstID int) *rowCollector {
+			collector, options := new(rowCollector), Options{
+				Table: table, Columns: []int{0}, Filter: newComparison(0, expr.GreaterOrEqual, types.NewInt(int64(firstID))), Environment: &expr.Environment{},
+				Segments: f.segments, IdentifyResult: func() (shape, bindings []byte, isReusable bool) { return nil, nil, true },
+			}
+			_, err := runScan(options, f.takeTableViews(table, laterTS), func(scanner *Scanner) { scanner.Recorder = collector }, collector.addBatch)
+			require.NoError(t, err)
+			require.Len(t, collector.rows, len(rows)-firstID)
+			require.Len(t, slices.Compact(slices.Sorted(slices.Values(collector.rows))), len(collector.rows))
+			return collector
+		}
+		require.Zero(t, scanFrom(0).addCount)
+		require.Equal(t, segmentCount, scanFrom(0).addCount)
+		require.Positive(t, scanFrom(0).mergeCount)
+		repeated := scanFrom(0)
+		require.Zero(t, repeated.mergeCount)
+		require.Less(t, repeated.addCount, segmentCount/16)
+		require.Less(t, scanFrom(3*segmentRowCount+1).addCount, segmentCount/3, "only the groups of the first layers change")
+	})
+}
+
 func TestFullOverlaysAreMergedIntoADelta(t *testing.T) {
 	runWithEvents(t, func(t *testing.T, e *events) {
 		allColumns, codec := e.table.ListOrdinals(), rowcodec.New(e.table)

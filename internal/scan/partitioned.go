@@ -35,6 +35,9 @@ type partitionScan struct {
 func newPartitioned(options Options) *Scan {
 	stored := options.Partitions.Stored
 	s := &Scan{options: options, partitions: make(map[keys.TableID]*partitionScan, len(stored))}
+	if options.IdentifyResult != nil {
+		s.found = new(foundResults)
+	}
 	parts, byLayout := make([]partitionScan, len(stored)), map[int]*partitionScan{}
 	for i := range stored {
 		part := &parts[i]
@@ -157,8 +160,8 @@ func (s *Scanner) switchPartition(part *partitionScan) error {
 			return err
 		}
 	}
-	p.current, p.part = part.scan.NewScanner(), part
-	p.current.Recorder = s.Recorder
+	p.current, p.part = part.scan.newTableScanner(), part
+	p.current.Recorder, p.current.found = s.Recorder, s.found
 	oidIndex := part.projection.OIDIndex
 	// translate returns an index of Projection.Columns, or -1 for the object ID.
 	translate := func(column int) int {

@@ -19,7 +19,49 @@ const minRowsPerGroup = 16
 type ResultRecorder interface {
 	BeginResult(maxGroupCount int)
 	EndResult() (result []byte, isRecorded bool, err error)
-	AddResult(result []byte) error
+	segment.ResultMerger
+}
+
+// foundResults collects the cached results of bases that the scanners of a scan have found. The last one to finish passes them on.
+type foundResults struct {
+	mutex        sync.Mutex
+	results      []segment.FoundResult
+	sizeBytes    int
+	scannerCount int
+}
+
+func (f *foundResults) addScanner() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.scannerCount++
+}
+
+func (f *foundResults) tryAddResult(result segment.FoundResult, maxBytes int) (isAdded bool) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if isAdded = f.sizeBytes+len(result.Data) <= maxBytes; isAdded {
+		f.results, f.sizeBytes = append(f.results, result), f.sizeBytes+len(result.Data)
+	}
+	return isAdded
+}
+
+// removeScanner returns the results so far if no scanner remains.
+func (f *foundResults) removeScanner() (results []segment.FoundResult) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.scannerCount--; f.scannerCount == 0 {
+		results, f.results = f.results, nil
+	}
+	return results
+}
+
+// Finish may pass cached results to Recorder, also those of other scanners. With Options.IdentifyResult,
+// the rows of the covered spans are complete only when each scanner has called it, after its last morsel.
+func (s *Scanner) Finish() error {
+	if s.found == nil {
+		return nil
+	}
+	return s.scan.options.Segments.AddResults(s.found.removeScanner(), s.Recorder)
 }
 
 // resultIdentity is what the cached results of a scan depend on, apart from their layers.
@@ -199,10 +241,13 @@ func (s *Scanner) runLayerWithCache(morsel *Morsel, consume Consumer) error {
 func (s *Scanner) runCachedPart(morsel *Morsel, part layerPart, key segment.ResultKey, consume Consumer, mayRecur func() bool) (isDone bool, err error) {
 	identity, reader := s.scan.identity, s.blocks.reader
 	if result, isFound := reader.FindResult(key); isFound {
-		s.hasFoundResult = true
-		return true, s.Recorder.AddResult(result)
+		// A delta is soon replaced, which would change its group.
+		if s.hasFoundResult = true; reader.IsInDelta() || !s.found.tryAddResult(result, s.scan.options.Segments.GetMaxGroupedBytes()) {
+			return true, s.Recorder.AddResult(result.Data)
+		}
+		return true, nil
 	}
-	if identity.isTooLarge.Load() || !mayRecur() || !reader.CanStoreResults() {
+	if identity.isTooLarge.Load() || !mayRecur() || !s.scan.options.Segments.CanStoreResults() {
 		return false, nil
 	}
 	s.Recorder.BeginResult(1 + reader.CountLayerRows()/minRowsPerGroup)

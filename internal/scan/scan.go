@@ -11,6 +11,7 @@
 //	scanner := tableScan.NewScanner()
 //	defer scanner.Close()
 //	covered, err := scanner.Run(ctx, queue.Take(scanner), consume)
+//	err = scanner.Finish()
 //
 // Run reports the exact key span whose rows it delivered, so a caller can stop
 // between two batches and resume elsewhere without repeating or losing a row.
@@ -75,6 +76,8 @@ type Scan struct {
 	isShort bool
 	// identity is nil unless the scan may use cached results.
 	identity *resultIdentity
+	// found is that of the whole table, and unused in a partition.
+	found *foundResults
 	// partitions is nil for a plain table. Otherwise the scan only delegates to them; segmentedPart is one with segments, or nil.
 	partitions    map[keys.TableID]*partitionScan
 	segmentedPart *Scan
@@ -94,7 +97,7 @@ func New(options Options) *Scan {
 	})
 	s.options.IsOrdered = options.IsOrdered || options.IsReverse
 	if options.IdentifyResult != nil {
-		s.identity = new(resultIdentity)
+		s.identity, s.found = new(resultIdentity), new(foundResults)
 	}
 	// One seek in the row store costs less than decoding and ordering a block.
 	if options.Segments != nil && options.Table.ID >= keys.FirstUserTableID {

@@ -47,6 +47,8 @@ type Scanner struct {
 	unfiltered vector.Batch
 	// blocks is nil until the first segment.
 	blocks *blockScanner
+	// found is nil unless the scan may use cached results.
+	found *foundResults
 	// deferred is nil until it is needed.
 	deferred *deferredList
 	// hasWaitedForDisk describes the last morsel. hasFoundResult is set once a cached result has replaced a layer.
@@ -58,10 +60,20 @@ type Scanner struct {
 }
 
 // NewScanner returns a scanner, which must be closed before the views that it has read.
-func (s *Scan) NewScanner() *Scanner {
+func (s *Scan) NewScanner() (scanner *Scanner) {
 	if s.partitions != nil {
-		return &Scanner{scan: s, partitioned: &partitionScanner{}}
+		scanner = &Scanner{scan: s, partitioned: &partitionScanner{}}
+	} else {
+		scanner = s.newTableScanner()
 	}
+	if s.found != nil && s.options.Segments != nil {
+		scanner.found = s.found
+		s.found.addScanner()
+	}
+	return scanner
+}
+
+func (s *Scan) newTableScanner() *Scanner {
 	scanner := &Scanner{scan: s, decoder: s.codec.NewDecoder(s.ordinals), iterator: mvcc.Iterator{MaxDeletionCount: maxDeletionCount}}
 	if s.filter != nil {
 		scanner.filter = expr.Compile(s.filter, s.options.Environment)

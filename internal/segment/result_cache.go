@@ -76,17 +76,23 @@ func (r *Reader) AppendVisibleRows(buffer []byte) (_ []byte, isComplete bool) {
 	return append(buffer, 0), isComplete
 }
 
-// FindResult returns what StoreResult has stored for the current layer. The caller must not change it.
-func (r *Reader) FindResult(key ResultKey) (data []byte, isFound bool) {
-	store, file := r.finder.segment.table.store, r.current.source.layer.file
+// FindResult returns what StoreResult has stored for the current layer.
+func (r *Reader) FindResult(key ResultKey) (result FoundResult, isFound bool) {
+	result = FoundResult{file: r.current.source.layer.file, key: key}
+	if result.Data, isFound = r.table.store.findResult(result.file, key); isFound {
+		r.table.store.metrics.resultHits.Inc()
+	}
+	return result, isFound
+}
+
+func (s *Store) findResult(file *layerFile, key ResultKey) (data []byte, isFound bool) {
 	file.mutex.Lock()
 	result := file.results[key]
 	file.mutex.Unlock()
 	if result == nil {
 		return nil, false
 	}
-	result.lastUse.refresh(store)
-	store.metrics.resultHits.Inc()
+	result.lastUse.refresh(s)
 	return result.data, true
 }
 
@@ -97,19 +103,22 @@ func (f *layerFile) hasResults() bool {
 }
 
 // CanStoreResults reports whether the cache has room. If it has not, idle results make some.
-func (r *Reader) CanStoreResults() bool {
-	store := r.finder.segment.table.store
-	hasRoom := store.results.sizeBytes.Load() < store.config.MemoryLimit/100*resultPercent
+func (s *Store) CanStoreResults() bool {
+	hasRoom := s.results.sizeBytes.Load() < s.config.MemoryLimit/100*resultPercent
 	if !hasRoom {
-		store.results.hasRefused.Store(true)
+		s.results.hasRefused.Store(true)
 	}
 	return hasRoom
 }
 
 // StoreResult caches a copy of data for the current layer. key must cover the result of AppendVisibleRows.
 func (r *Reader) StoreResult(key ResultKey, data []byte) {
-	store, file, result := r.finder.segment.table.store, r.current.source.layer.file, &cachedResult{data: bytes.Clone(data)}
-	result.lastUse.refresh(store)
+	r.table.store.storeResult(r.current.source.layer.file, key, data)
+}
+
+func (s *Store) storeResult(file *layerFile, key ResultKey, data []byte) {
+	result := &cachedResult{data: bytes.Clone(data)}
+	result.lastUse.refresh(s)
 	file.mutex.Lock()
 	defer file.mutex.Unlock()
 	if file.isReleased.Load() || file.results[key] != nil {
@@ -119,7 +128,7 @@ func (r *Reader) StoreResult(key ResultKey, data []byte) {
 		file.results = map[ResultKey]*cachedResult{}
 	}
 	file.results[key] = result
-	store.results.sizeBytes.Add(result.getSize())
+	s.results.sizeBytes.Add(result.getSize())
 }
 
 // seenKeys is a direct-mapped set of hashes. It lets callers cache only what recurs.

@@ -168,6 +168,9 @@ func (w *worker) runStep(ctx context.Context) (hasMore bool, err error) {
 	if w.pipeline == nil {
 		return false, nil
 	}
+	if err := w.scanner.Finish(); err != nil {
+		return false, err
+	}
 	return false, w.pipeline.Finish()
 }
 
