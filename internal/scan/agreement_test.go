@@ -102,6 +102,9 @@ func newHistory(t *testing.T, seed uint64, totals *coverage) *history {
 	if seed%16 < 8 || seed%8 == 3 {
 		config.MaxDeltaPercent = 300
 	}
+	if seed%3 > 0 {
+		config.MeasureRegion = func(id protocol.RegionID) int64 { return int64(id%5) << 18 }
+	}
 	h.fixture, h.table = newFixture(t, config), h.random.NextTable(keys.FirstUserTableID)
 	if seed%8 == 3 {
 		// Few distinct keys would make the segments small.
@@ -120,6 +123,9 @@ func newHistory(t *testing.T, seed uint64, totals *coverage) *history {
 	h.safePoint = h.issueTimestamp()
 	h.writeRows(h.table, h.issueTimestamp(), h.rows[:rowCount*3/4])
 	h.syncRowStore()
+	for range seed % 3 * 4 {
+		h.split()
+	}
 	return h
 }
 

@@ -121,12 +121,14 @@ func (s *Scan) BuildSegments(ctx context.Context, spans []keys.Span, workerCount
 	return s.segments != nil && !s.options.IsOrdered && s.options.RowCountHint <= 0 && s.segments.BuildRegions(ctx, spans, workerCount)
 }
 
-// Morsel is the unit of parallel work: the rows of one span of one view.
+// Morsel is the unit of parallel work: the rows of one span of one view, or of adjacent views in one segment.
 type Morsel struct {
 	Span keys.Span
 
-	view    *mvcc.View
-	patches []mvcc.Patch // Those in Span.
+	// view is the first of the views in Span, and can read the rows of the others. regionBytes is the size of all their regions.
+	view        *mvcc.View
+	regionBytes int64
+	patches     []mvcc.Patch // Those in Span.
 	// segment is nil if the rows come from the row store.
 	segment *segment.Segment
 	// following has the segments of the next two morsels, or nil. It affects only speed.
@@ -145,9 +147,9 @@ func (s *Scan) LacksSegment(morsel *Morsel) bool {
 func (m *Morsel) EstimateCost() int64 {
 	const bytesPerSegmentRow = 8
 	if m.segment == nil {
-		return m.view.RegionSizeBytes
+		return m.regionBytes
 	}
-	return min(int64(m.segment.GetRowCount())*bytesPerSegmentRow, m.view.RegionSizeBytes)
+	return min(int64(m.segment.GetRowCount())*bytesPerSegmentRow, m.regionBytes)
 }
 
 // EstimateWorkerCost returns, in the unit of EstimateCost, the work that each worker repeats:
@@ -161,15 +163,18 @@ func (s *Scan) EstimateWorkerCost() int64 {
 }
 
 // AppendMorsels appends morsels that cover the view's span exactly once, in
-// ascending key order. An ordered scan has one morsel per view. The view's span
+// ascending key order, and may extend the last of morsels instead of appending the first. An ordered scan has one morsel per view. The view's span
 // must lie within the table. patches override the stored rows, and may include
 // keys outside the span.
 func (s *Scan) AppendMorsels(morsels []Morsel, view *mvcc.View, patches []mvcc.Patch) []Morsel {
-	whole := Morsel{Span: view.Span, view: view, patches: mvcc.SelectPatches(patches, view.Span)}
+	whole := Morsel{Span: view.Span, view: view, regionBytes: view.RegionSizeBytes, patches: mvcc.SelectPatches(patches, view.Span)}
 	if s = s.getPart(view.Span); s.segments == nil || s.options.IsOrdered {
 		return append(morsels, whole)
 	}
 	s.segments.VisitSegments(view, func(span keys.Span, source *segment.Segment) {
+		if len(morsels) > 0 && source != nil && morsels[len(morsels)-1].extend(whole.selectPart(span, source)) {
+			return
+		}
 		for distance := range min(len(whole.following), len(morsels)) {
 			morsels[len(morsels)-1-distance].following[distance] = source
 		}
@@ -181,6 +186,17 @@ func (s *Scan) AppendMorsels(morsels []Morsel, view *mvcc.View, patches []mvcc.P
 	return morsels
 }
 
+// extend reports whether next continues m in the same segment, and then adds it to m.
+func (m *Morsel) extend(next Morsel) bool {
+	if m.segment != next.segment || !bytes.Equal(m.Span.End, next.Span.Start) || !m.view.SharesRowsWith(next.view) {
+		return false
+	}
+	if m.Span.End, m.regionBytes = next.Span.End, m.regionBytes+next.regionBytes; len(next.patches) > 0 {
+		m.patches = slices.Concat(m.patches, next.patches)
+	}
+	return true
+}
+
 // SelectRemainder returns the part of m that Scanner.Run has not covered.
 func (m *Morsel) SelectRemainder(covered keys.Span) Morsel {
 	if bytes.Equal(covered.Start, m.Span.Start) {
@@ -190,5 +206,5 @@ func (m *Morsel) SelectRemainder(covered keys.Span) Morsel {
 }
 
 func (m *Morsel) selectPart(span keys.Span, source *segment.Segment) Morsel {
-	return Morsel{Span: span, view: m.view, patches: mvcc.SelectPatches(m.patches, span), segment: source}
+	return Morsel{Span: span, view: m.view, regionBytes: m.regionBytes, patches: mvcc.SelectPatches(m.patches, span), segment: source}
 }

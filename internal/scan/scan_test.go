@@ -359,3 +359,37 @@ func TestSmallOverlayIsRebuiltOnlyAfterManyReads(t *testing.T) {
 		require.EqualValues(t, counterRowCount, c.getMetric("rebuilt_rows_total"))
 	})
 }
+
+func TestSmallRegionsShareASegment(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const regionCount, rowsPerRegion = 10, counterRowCount / 10
+		table := &schema.Table{ID: keys.FirstUserTableID, PrimaryKey: []int{0}}
+		table.AddColumn(schema.Column{Type: types.Int8})
+		table.AddColumn(schema.Column{Type: types.Int8})
+		f := newFixture(t, segment.Config{MemoryLimit: 1 << 30, MeasureRegion: func(protocol.RegionID) int64 { return 30 << 10 }})
+		c := counters{f, Options{Table: table, Columns: []int{1}, Environment: &expr.Environment{}, Segments: f.segments}}
+		c.writeRange(loadTS, 0, counterRowCount, 0)
+		for i := int64(1); i < regionCount; i++ {
+			f.splitAt(rowcodec.New(table).AppendKey(nil, []types.Datum{types.NewInt(i * rowsPerRegion), types.NewInt(0)}))
+		}
+		tableScan := New(c.options)
+		waitForMaintenance()
+		c.writeRange(loadTS+10, rowsPerRegion-5, rowsPerRegion+5, 0)
+		var morsels []Morsel
+		for _, v := range c.takeTableViews(table, laterTS) {
+			morsels = tableScan.AppendMorsels(morsels, v.view, v.patches)
+		}
+		require.Len(t, morsels, 1)
+
+		// The regions on both sides of one that is replaced keep the segment, before and after its rebuild.
+		replaced := f.replicas[regionCount/2]
+		require.NoError(t, replaced.machine.Discard())
+		f.loadReplica(replaced)
+		for _, expectedRowStoreCount := range []int64{rowsPerRegion, 0} {
+			values, statistics := c.readValues(laterTS, nil)
+			require.Equal(t, listRange(0, counterRowCount), values)
+			require.Equal(t, expectedRowStoreCount, statistics.RowStoreRowCount)
+			waitForMaintenance()
+		}
+	})
+}

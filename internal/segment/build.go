@@ -5,12 +5,10 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sort"
 	"time"
 
 	"tessel/internal/keys"
 	"tessel/internal/mvcc"
-	"tessel/internal/protocol"
 	"tessel/internal/syncutil"
 	"tessel/internal/timeutil"
 )
@@ -18,10 +16,10 @@ import (
 // maxBuildWait is about twice the time that one core needs to build a region of 96 MiB.
 const maxBuildWait = 3 * time.Second
 
-// buildTask is a span of one region to build from the row store.
+// buildTask is a span of one chain to build from the row store.
 type buildTask struct {
 	table *Table
-	mvcc.RegionSpan
+	span  keys.Span
 }
 
 // ObserveLoad implements mvcc.Observer.
@@ -45,7 +43,7 @@ func (s *Store) WaitForSegments(ctx context.Context, span keys.Span) {
 	}
 }
 
-// revisitEmptySegments has the builder join each empty segment with its small neighbors in the same region. A
+// revisitEmptySegments has the builder join each empty segment with its small neighbors in the same chain. A
 // queue leaves one behind in each of its regions, which merge only after their garbage is collected.
 func (s *Store) revisitEmptySegments() {
 	for _, segment := range s.listSegments() {
@@ -61,7 +59,7 @@ func (s *Store) buildMissingSegments(ctx context.Context, engine *mvcc.Engine) {
 	}
 	var tasks []buildTask
 	for _, t := range s.listTables() {
-		tasks = t.appendBuildTasks(tasks, engine.ListRegions(t.gaps.takeAll().Spans()...))
+		tasks = t.appendBuildTasks(tasks, t.listChains(engine.ListRegions(t.gaps.takeAll().Spans()...))...)
 	}
 	s.runBuildTasks(ctx, engine, getBackgroundWorkerCount(), tasks)
 }
@@ -76,9 +74,9 @@ func (t *Table) BuildRegions(ctx context.Context, spans []keys.Span, workerCount
 		return false
 	}
 	requested, tableSpan := keys.NewSpanSet(spans...), keys.TableSpan(t.definition.ID)
-	tasks := t.appendBuildTasks(nil, slices.DeleteFunc(engine.ListRegions(spans...), func(region mvcc.RegionSpan) bool {
+	tasks := t.appendBuildTasks(nil, t.listChains(slices.DeleteFunc(engine.ListRegions(spans...), func(region mvcc.RegionSpan) bool {
 		return !region.Span.Overlaps(tableSpan) || !requested.Contains(region.Span.Intersect(tableSpan))
-	}))
+	}))...)
 	if len(tasks) == 0 {
 		return false
 	}
@@ -102,38 +100,33 @@ func (t *Table) hasPart(spans []keys.Span, matches func(s *Segment) bool) (hasMa
 func (s *Store) runBuildTasks(ctx context.Context, engine *mvcc.Engine, workerCount int, tasks []buildTask) {
 	runWorkers(ctx, workerCount, tasks, func(w *worker, task buildTask) {
 		if s.areBuildsSuspended() {
-			task.table.gaps.add(task.Span)
+			task.table.gaps.add(task.span)
 			return
 		}
 		startTime := time.Now()
 		// Another goroutine may have built some or all of the task since it was listed.
-		for _, remaining := range task.table.appendBuildTasks(nil, []mvcc.RegionSpan{task.RegionSpan}) {
+		for _, remaining := range task.table.appendBuildTasks(nil, task.span) {
 			w.buildSpan(ctx, engine, remaining)
 		}
 		s.metrics.buildSeconds.Add(time.Since(startTime).Seconds())
 	})
 }
 
-// appendBuildTasks appends the parts of regions that no segment covers. It also
+// appendBuildTasks appends the parts of chains that no segment covers. It also
 // includes the small segments next to them or to each other, which merges and
 // deletions leave behind, so that they are replaced by larger ones.
-func (t *Table) appendBuildTasks(tasks []buildTask, regions []mvcc.RegionSpan) []buildTask {
-	tableSpan := keys.TableSpan(t.definition.ID)
-	first := sort.Search(len(regions), func(i int) bool { return bytes.Compare(regions[i].Span.End, tableSpan.Start) > 0 })
-	for _, region := range regions[first:] {
-		if region.Span = region.Span.Intersect(tableSpan); region.Span.IsEmpty() {
-			break
-		}
+func (t *Table) appendBuildTasks(tasks []buildTask, chains ...keys.Span) []buildTask {
+	for _, chain := range chains {
 		var run keys.Span
 		isWorthBuilding := false
 		finishRun := func() {
 			if isWorthBuilding {
-				tasks = append(tasks, buildTask{t, mvcc.RegionSpan{RegionID: region.RegionID, Span: run}})
+				tasks = append(tasks, buildTask{t, run})
 			}
 			run, isWorthBuilding = keys.Span{}, false
 		}
 		t.mutex.RLock()
-		t.list.visitParts(region.Span, func(part keys.Span, s *Segment) {
+		t.list.visitParts(chain, func(part keys.Span, s *Segment) {
 			switch {
 			case s != nil && (s.isPlaceholder() || !s.isSmall() || !part.Equal(s.validSpan)):
 				finishRun()
@@ -158,43 +151,38 @@ func (s *Segment) isSmall() bool {
 // view, in the log or in both.
 func (w *worker) buildSpan(ctx context.Context, engine *mvcc.Engine, task buildTask) {
 	t := task.table
-	placeholder := t.addPlaceholder(task.Span)
+	placeholder := t.addPlaceholder(task.span)
 	if placeholder == nil {
 		return
 	}
 	defer t.store.chargeBuffers(t.store.estimateBuildBytes())()
-	snapshot, err := engine.NewSnapshot(protocol.MaxTimestamp, []mvcc.RegionSpan{task.RegionSpan})
-	if err == nil {
-		if view := &snapshot.Views[0]; !view.IsRejected {
-			placeholder, err = w.buildView(ctx, view, placeholder)
-		}
-		err = errors.Join(err, snapshot.Close())
+	chain, err := openChain(engine, task.span)
+	if chain != nil {
+		placeholder, err = w.buildChain(ctx, chain, placeholder)
+		err = errors.Join(err, chain.close())
 	}
 	if err != nil {
 		t.store.suspendBuilds()
-		t.store.config.Logger.Warn("building column segments failed", "region_id", task.RegionID, "error", err)
+		t.store.config.Logger.Warn("building column segments failed", "table_id", t.definition.ID, "error", err)
 	}
 	if placeholder != nil {
 		t.dropSegment(placeholder)
 	}
 }
 
-// buildView replaces placeholder with segments, from left to right. It returns the
+// buildChain replaces placeholder with segments, from left to right. It returns the
 // placeholder of the keys that it has not built, or nil.
-func (w *worker) buildView(ctx context.Context, view *mvcc.View, whole *Segment) (placeholder *Segment, err error) {
+func (w *worker) buildChain(ctx context.Context, chain *chainIterator, whole *Segment) (placeholder *Segment, err error) {
 	defer syncutil.RecoverError(&err)
 	placeholder = whole
-	t, store := placeholder.table, placeholder.table.store
-	var iterator mvcc.Iterator
-	defer func() { err = errors.Join(err, iterator.Close()) }()
-	iterator.Reset(view, view.Span, nil, false)
+	t, store, iterator := placeholder.table, placeholder.table.store, &chain.rows
 	decoder := t.codec.NewDecoder(t.definition.ListOrdinals())
 	targetRowCount, targetBytes := t.getTargetRowCount(), store.getTargetSegmentBytes()
 	missingBytes := t.definition.MeasureMissingValues(t.definition.ListOrdinals())
-	for hasRow := iterator.Next(); placeholder != nil && ctx.Err() == nil; {
+	for hasRow := chain.advance(); placeholder != nil && ctx.Err() == nil; {
 		decoder.Reset()
 		sourceBytes := 0
-		for ; hasRow && decoder.RowCount() < targetRowCount && sourceBytes < targetBytes; hasRow = iterator.Next() {
+		for ; hasRow && decoder.RowCount() < targetRowCount && sourceBytes < targetBytes; hasRow = chain.advance() {
 			if err := decoder.AppendRow(iterator.Key(), iterator.Value()); err != nil {
 				return placeholder, err
 			}
@@ -203,7 +191,7 @@ func (w *worker) buildView(ctx context.Context, view *mvcc.View, whole *Segment)
 		if err := iterator.Err(); err != nil {
 			return placeholder, err
 		}
-		built := &Segment{table: t, span: placeholder.span, baseTS: iterator.MaxCommitTS(), sourceSequence: view.GetSequence(), base: t.newLayer(decoder.RowCount())}
+		built := &Segment{table: t, span: placeholder.span, baseTS: chain.getMaxCommitTS(), sourceSequence: chain.snapshot.Views[0].GetSequence(), base: t.newLayer(decoder.RowCount())}
 		for ordinal, values := range decoder.Finish().Columns {
 			t.encodeColumn(&w.encoder, &built.base, ordinal, values)
 		}
@@ -212,7 +200,7 @@ func (w *worker) buildView(ctx context.Context, view *mvcc.View, whole *Segment)
 		var rest *Segment
 		if hasRow {
 			built.span.End = bytes.Clone(iterator.Key())
-			rest = t.newPlaceholder(keys.Span{Start: built.span.End, End: view.Span.End})
+			rest = t.newPlaceholder(keys.Span{Start: built.span.End, End: whole.span.End})
 			replacements = append(replacements, rest)
 		}
 		if isInstalled, err := t.installSegments(placeholder, replacements, 0); !isInstalled {

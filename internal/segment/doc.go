@@ -22,7 +22,7 @@
 // Memory caches whole columns of layers. A Reader takes the blocks of other columns from
 // the layer's file, one at a time.
 //
-// Segments are independent of regions: splits and merges do not touch them. They
+// Segments are independent of regions: small neighbors share one, and splits and merges do not touch them. They
 // lose the span that a Raft snapshot or a replica removal changes. Where a
 // segment is missing, newer than T or unreadable, the caller reads the row store instead.
 //

@@ -37,7 +37,7 @@ func TestPanicInMaintenanceDropsOnlyItsSegment(t *testing.T) {
 
 func TestPanicInABuildReturnsItsPlaceholder(t *testing.T) {
 	segment := newDefectiveSegment(new(strings.Builder))
-	placeholder, err := new(worker).buildView(t.Context(), nil, segment)
+	placeholder, err := new(worker).buildChain(t.Context(), nil, segment)
 	require.ErrorContains(t, err, "panic: ")
 	require.Same(t, segment, placeholder)
 }

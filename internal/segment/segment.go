@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"bytes"
 	"sync/atomic"
 
 	"tessel/internal/kernel"
@@ -41,6 +42,26 @@ type Segment struct {
 
 func (t *Table) newPlaceholder(span keys.Span) *Segment {
 	return &Segment{table: t, span: span, baseTS: protocol.MaxTimestamp}
+}
+
+// trim reduces the valid span to part. The caller holds Table.mutex.
+func (s *Segment) trim(part keys.Span) {
+	s.validSpan = keys.Span{Start: bytes.Clone(part.Start), End: bytes.Clone(part.End)}
+	s.isTrimmed.Store(true)
+}
+
+// copyPart returns a segment that is trimmed to part, and shares the layers of s. The caller holds Table.mutex, and adds it to the table.
+func (s *Segment) copyPart(part keys.Span) *Segment {
+	copied := &Segment{table: s.table, span: s.span, baseTS: s.baseTS, sourceSequence: s.sourceSequence, base: s.base, deleted: s.deleted, delta: s.delta}
+	copied.trim(part)
+	copied.lastUse.Store(s.lastUse.Load())
+	versions := s.log.getVersions()
+	for i := range versions {
+		if part.ContainsKey(versions[i].Key) {
+			copied.recordVersion(&versions[i])
+		}
+	}
+	return copied
 }
 
 // GetRowCount returns the number of rows in the layers, deleted ones included.

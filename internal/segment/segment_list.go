@@ -71,9 +71,8 @@ func (l *segmentList) visitParts(span keys.Span, visit func(part keys.Span, s *S
 // trimSegment reduces the valid span of s, a member of the list, to part.
 func (l *segmentList) trimSegment(s *Segment, part keys.Span) {
 	index := l.search(s.validSpan.Start)
-	s.validSpan = keys.Span{Start: bytes.Clone(part.Start), End: bytes.Clone(part.End)}
+	s.trim(part)
 	l.ends[index] = newInlineKey(part.End)
-	s.isTrimmed.Store(true)
 }
 
 // splice releases the segments that overlap span, and registers added, which are in key order, in their stead.
@@ -83,8 +82,10 @@ func (l *segmentList) splice(span keys.Span, added ...*Segment) {
 	ends := make([]inlineKey, len(added))
 	// A layer that an added segment inherits must not be released in between.
 	for i, s := range added {
-		s.register()
-		s.validSpan, ends[i] = s.span, newInlineKey(s.span.End)
+		if s.register(); !s.isTrimmed.Load() {
+			s.validSpan = s.span
+		}
+		ends[i] = newInlineKey(s.validSpan.End)
 	}
 	for ; end < len(l.segments) && l.segments[end].validSpan.Overlaps(span); end++ {
 		l.segments[end].release()

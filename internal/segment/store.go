@@ -16,6 +16,7 @@ import (
 
 	"tessel/internal/keys"
 	"tessel/internal/mvcc"
+	"tessel/internal/protocol"
 	"tessel/internal/schema"
 	"tessel/internal/syncutil"
 )
@@ -43,6 +44,8 @@ type Config struct {
 	TargetRowCount int
 	// MaxDeltaPercent is the number of deleted and added rows, in percent of a base, up to which a rebuild keeps that base. The default is 12.
 	MaxDeltaPercent int
+	// MeasureRegion, if not nil, returns about the bytes of a local replica, so that small ones can share a segment. It is not called before Run.
+	MeasureRegion func(protocol.RegionID) int64
 	// PrepareThread and PrepareBuildThread, if not nil, are called once on each goroutine of the periodic maintenance, and on
 	// that of the builds from the row store, which holds no lock that readers need.
 	PrepareThread, PrepareBuildThread func()

@@ -160,8 +160,8 @@ func (t *Table) replaceSegment(old *Segment, replacements []*Segment, mergedCoun
 	return true
 }
 
-// dropSpan makes no segment serve span. One that reaches beyond span keeps serving one side, so
-// that a region that moves away after a split does not take the segment of the other half with it.
+// dropSpan makes no segment serve span. One that reaches beyond span keeps serving the rest, so
+// that a region that moves away does not take the segment of its neighbors with it.
 func (t *Table) dropSpan(span keys.Span) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -171,18 +171,25 @@ func (t *Table) dropSpan(span keys.Span) {
 			overlapping = append(overlapping, s)
 		}
 	})
+	var copies []*Segment
 	for _, s := range overlapping {
 		t.gaps.add(s.validSpan)
-		kept := keys.Span{Start: span.End, End: s.validSpan.End}
+		kept, other := keys.Span{Start: span.End, End: s.validSpan.End}, keys.Span{Start: s.validSpan.Start, End: span.Start}
 		if kept.IsEmpty() {
-			kept = keys.Span{Start: s.validSpan.Start, End: span.Start}
+			kept, other = other, kept
 		}
-		if !kept.IsEmpty() && !s.isPlaceholder() {
-			t.list.trimSegment(s, kept)
-			s.enqueue()
+		if kept.IsEmpty() || s.isPlaceholder() {
+			continue
+		} else if !other.IsEmpty() && !s.log.isOverflowed.Load() {
+			copies = append(copies, s.copyPart(other))
 		}
+		t.list.trimSegment(s, kept)
+		s.enqueue()
 	}
-	t.spliceLocked(span)
+	t.spliceLocked(span, copies...)
+	for _, s := range copies {
+		s.enqueue()
+	}
 }
 
 // dropSegment removes s and reports whether it was still in the table.

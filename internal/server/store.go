@@ -57,11 +57,13 @@ func startStore(ctx context.Context, node *node) error {
 	router := routing.NewRouter(node.meta, node.client)
 	router.MaxFanOut = config.MaxFanOut
 	node.addCleanup(router.Close)
+	var regions *store.Store
 	segments, err := segment.OpenStore(segment.Config{
 		DB:                 engine.DB,
 		FS:                 node.newSegmentFS(),
 		Directory:          node.getPath(segmentDirectory),
 		MemoryLimit:        cmp.Or(config.SegmentMemoryLimit, divisibleBytes/100*segmentPercent),
+		MeasureRegion:      func(id protocol.RegionID) int64 { return regions.MeasureRegion(id) },
 		PrepareBuildThread: node.newOneCoreThreadPreparer(compactionNice),
 		PrepareThread:      node.newOneCoreThreadPreparer(writeNice),
 		Logger:             config.Logger,
@@ -72,7 +74,7 @@ func startStore(ctx context.Context, node *node) error {
 	}
 	memory := admission.NewMemoryPool(divisibleBytes/100*queryPercent, storeStallTimeout)
 	memory.RegisterMetrics(node.registry)
-	regions, err := store.Open(store.Config{
+	regions, err = store.Open(store.Config{
 		NodeID:            node.description.ID(),
 		Address:           node.description.Address,
 		Engine:            engine,

@@ -217,6 +217,14 @@ func (s *Store) Close() {
 // Host returns the node's Raft groups.
 func (s *Store) Host() *replication.Host { return s.host }
 
+// MeasureRegion returns about the bytes of the local replica, or 0 if there is none.
+func (s *Store) MeasureRegion(id protocol.RegionID) int64 {
+	if replica := s.host.GetReplica(id); replica != nil {
+		return replica.Status().Attributes.SizeBytes
+	}
+	return 0
+}
+
 // Rows returns the node's row store.
 func (s *Store) Rows() *mvcc.Engine { return s.rows }
 
