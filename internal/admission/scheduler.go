@@ -106,14 +106,14 @@ func (s *Scheduler) IsOverloaded() bool {
 	return s.jobCount.Load() > int64(overloadFactor*s.threadCount)
 }
 
-// RunDirectly calls step on the calling goroutine for up to a quantum, so that a look-up needs no other thread. A
+// RunDirectly calls step on the calling goroutine for up to duration, so that a look-up needs no other thread. A
 // step can take far longer, so it calls none while as many calls are running as the scheduler has threads.
-func (s *Scheduler) RunDirectly(step func() (hasMore bool, err error)) (hasMore bool, err error) {
+func (s *Scheduler) RunDirectly(duration time.Duration, step func() (hasMore bool, err error)) (hasMore bool, err error) {
 	defer s.directCount.Add(-1)
 	if hasMore = true; s.directCount.Add(1) > int64(s.threadCount) {
 		return true, nil
 	}
-	for startTime := time.Now(); hasMore && err == nil && time.Since(startTime) < Quantum; {
+	for startTime := time.Now(); hasMore && err == nil && time.Since(startTime) < duration; {
 		hasMore, err = step()
 	}
 	return hasMore, err

@@ -45,8 +45,8 @@ type spanGrouper struct {
 	router      *Router
 	replicaRead protocol.ReplicaRead
 	attempt     int
-	// excluded, if not nil, is avoided like a slow store.
-	excluded *Store
+	// excluded are avoided like slow stores.
+	excluded []*Store
 	// zone, if not empty, has the replicas to prefer. Otherwise those are the leaders.
 	zone string
 
@@ -56,11 +56,18 @@ type spanGrouper struct {
 	preferences map[protocol.NodeID]int
 }
 
-const noBatch = -1
+const (
+	noBatch = -1
+	// maxRunLength bounds the consecutive regions that follow the first one's choice, so that the substitutes of a leader share its load.
+	maxRunLength = 256
+)
 
 func (g *spanGrouper) groupSpans(spans []keys.Span) (batches []SpanBatch, gaps []keys.Span) {
 	table := g.router.Snapshot()
 	g.batchIndexes, g.preferences = map[protocol.NodeID]int{}, map[protocol.NodeID]int{}
+	// Consecutive regions with the same replicas go to one store, where they may share a span and a segment.
+	var runCandidates [3]protocol.NodeID
+	runIndex, runLength := noBatch, maxRunLength
 	for _, span := range spans {
 		previousIndex := noBatch
 		table.visitPieces(span, func(piece keys.Span, entry tableEntry) bool {
@@ -68,7 +75,10 @@ func (g *spanGrouper) groupSpans(spans []keys.Span) (batches []SpanBatch, gaps [
 			if entry.region == nil {
 				gaps = append(gaps, piece)
 			} else {
-				index = g.chooseBatch(&entry)
+				if runLength == maxRunLength || entry.candidates != runCandidates || g.attempt > 0 {
+					runIndex, runLength, runCandidates = g.chooseBatch(&entry), 0, entry.candidates
+				}
+				index, runLength = runIndex, runLength+1
 				g.batches[index].addPiece(piece, entry.region, index == previousIndex)
 			}
 			previousIndex = index
@@ -90,7 +100,7 @@ func (g *spanGrouper) chooseBatch(entry *tableEntry) int {
 		index, isKnown := g.preferences[id]
 		if !isKnown {
 			index = noBatch
-			if store := g.router.GetStore(id); store != g.excluded && store.isResponsive() && (g.zone == "" || g.router.meta.FindStore(id).Zone == g.zone) {
+			if store := g.router.GetStore(id); !slices.Contains(g.excluded, store) && store.isResponsive() && (g.zone == "" || g.router.meta.FindStore(id).Zone == g.zone) {
 				index = g.getBatchIndex(store)
 			}
 			g.preferences[id] = index

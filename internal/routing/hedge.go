@@ -2,20 +2,25 @@ package routing
 
 import (
 	"context"
-	"time"
+	"errors"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"tessel/internal/protocol"
 )
 
+// maxHedgeDepth lets a hedge that is late itself go to the third replica. A scan of a thousand stores hedges dozens of them.
+const maxHedgeDepth = 2
+
+var errHedgeRefused = errors.New("the store has declined or rejected spans of a hedge")
+
 // Hedger sends the spans of a straggler or of a stalled node to other stores too, and takes the side that answers first.
 type Hedger[Result any] struct {
 	Router      *Router
 	ReplicaRead protocol.ReplicaRead
-	// GetLastBusyTime is as in Round.WaitForStragglers.
-	GetLastBusyTime func() time.Time
-	Request         func(context.Context, SpanGroup) (Result, error)
+	// Request must pass its context to the call, whose callbacks use PauseRequestClock.
+	Request func(context.Context, SpanGroup) (Result, error)
 	// IsRefusal reports whether a store has declined or rejected spans. Such a result wins no race.
 	IsRefusal func(Result) bool
 	// NeedsOneResult rules out an alternative of several groups.
@@ -26,49 +31,67 @@ type Hedger[Result any] struct {
 
 // Call returns the result of group, or, with isHedged, those of other groups that cover its spans exactly once.
 func (h Hedger[Result]) Call(ctx context.Context, group SpanGroup) (results []Result, isHedged bool, err error) {
-	race := Race[[]Result]{
-		Node: group.Store, IsDirect: h.IsDirect,
-		Request: func(ctx context.Context) ([]Result, error) {
-			original, err := h.Request(ctx, group)
-			return []Result{original}, err
-		},
-		Alternative: func(ctx context.Context) ([]Result, bool) {
-			results := h.requestAlternative(ctx, group)
-			return results, results != nil
-		},
-	}
+	clock := newRequestClock()
 	if h.Router.earnHedgeCredit(); group.Round != nil {
-		defer group.Round.RecordResponse()
-		race.WaitUntilLate = func(ctx context.Context) bool { return group.Round.WaitForStragglers(ctx, h.GetLastBusyTime) }
+		defer func() { group.Round.recordResponse(clock.getElapsed()) }()
 	}
-	if results, isHedged, err = race.Run(ctx); isHedged {
-		group.Store.MarkSlow()
+	if results, isHedged, err = h.runRace(ctx, group, clock, nil); err == nil {
+		group.Store.RecordRace(isHedged)
 	}
 	return results, isHedged, err
 }
 
-// requestAlternative returns results for all spans of group from other stores, or nil. It makes one attempt.
-func (h Hedger[Result]) requestAlternative(ctx context.Context, group SpanGroup) []Result {
-	groups := h.Router.FindAlternative(group, h.ReplicaRead)
+// runRace requests group, which replaces a part of the requests to lateStores.
+func (h Hedger[Result]) runRace(ctx context.Context, group SpanGroup, clock *requestClock, lateStores []*Store) (_ []Result, isHedged bool, _ error) {
+	lateStores = append(slices.Clip(lateStores), group.Store)
+	race := Race[[]Result]{
+		Node: group.Store, IsDirect: h.IsDirect && !group.IsHedge,
+		Request: func(ctx context.Context) ([]Result, error) {
+			result, err := h.Request(clock.attach(ctx), group)
+			if err == nil && group.IsHedge && !group.IsDelegated() && h.IsRefusal(result) {
+				return nil, errHedgeRefused
+			}
+			return []Result{result}, err
+		},
+		Alternative: func(ctx context.Context) ([]Result, bool) {
+			results := h.requestAlternative(ctx, group, lateStores)
+			return results, results != nil
+		},
+	}
+	if len(lateStores) > maxHedgeDepth || group.IsHedge && group.IsDelegated() {
+		results, err := race.Request(ctx)
+		return results, false, err
+	} else if group.Round != nil {
+		race.WaitUntilLate = func(ctx context.Context) bool {
+			return group.Round.waitUntilStraggling(ctx, clock, func() bool { return !group.IsHedge && h.Router.hasSpareHedgeCredit() })
+		}
+	}
+	results, isHedged, err := race.Run(ctx)
+	if err != nil && group.IsHedge && ctx.Err() == nil {
+		if results, isHedged = race.Alternative(ctx); isHedged {
+			err = nil
+		}
+	}
+	return results, isHedged, err
+}
+
+// requestAlternative returns results for all spans of group from stores other than lateStores, or nil.
+func (h Hedger[Result]) requestAlternative(ctx context.Context, group SpanGroup, lateStores []*Store) []Result {
+	groups := h.Router.findAlternative(group, h.ReplicaRead, lateStores)
 	if groups == nil || h.NeedsOneResult && len(groups) > 1 || !h.Router.spendHedgeCredit() {
 		return nil
 	}
-	results := make([]Result, len(groups))
+	results := make([][]Result, len(groups))
 	requests, ctx := errgroup.WithContext(ctx)
 	for i, other := range groups {
 		requests.Go(func() (err error) {
-			other.IsHedge = true
-			results[i], err = h.Request(ctx, other)
+			other.IsHedge, other.Round = true, group.Round
+			results[i], _, err = h.runRace(ctx, other, newRequestClock(), lateStores)
 			return err
 		})
 	}
 	if requests.Wait() != nil {
 		return nil // The original request reports an error of the query itself.
 	}
-	for _, result := range results {
-		if !group.IsDelegated() && h.IsRefusal(result) {
-			return nil
-		}
-	}
-	return results
+	return slices.Concat(results...)
 }

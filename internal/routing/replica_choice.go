@@ -55,15 +55,15 @@ func (r *Router) ChooseStore(region *Region, replicaRead protocol.ReplicaRead, a
 
 // chooseReadStore is ChooseStore, except that the first attempts prefer any other allowed replica to a
 // slow or stopping store or to excluded.
-func (r *Router) chooseReadStore(region *Region, replicaRead protocol.ReplicaRead, attempt int, excluded *Store) *Store {
+func (r *Router) chooseReadStore(region *Region, replicaRead protocol.ReplicaRead, attempt int, excluded []*Store) *Store {
 	chosen := r.ChooseStore(region, replicaRead, attempt)
-	if replicaRead == protocol.ReplicaRead_REPLICA_READ_LEADER || attempt >= leaderHintAttemptCount || chosen != excluded && !chosen.isAvoided() {
+	if replicaRead == protocol.ReplicaRead_REPLICA_READ_LEADER || attempt >= leaderHintAttemptCount || !slices.Contains(excluded, chosen) && !chosen.isAvoided() {
 		return chosen
 	}
 	for i := range region.Voters {
 		store := r.GetStore(region.Voters[(int(region.ID)+i)%len(region.Voters)])
 		isAllowed := replicaRead != protocol.ReplicaRead_REPLICA_READ_FOLLOWER || store.ID != region.Leader
-		if isAllowed && store != excluded && store.isResponsive() {
+		if isAllowed && !slices.Contains(excluded, store) && store.isResponsive() {
 			return store
 		}
 	}

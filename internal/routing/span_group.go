@@ -163,13 +163,13 @@ func (r *Router) delegateBatches(batches []SpanBatch, excluded *Store) (groups [
 	return groups
 }
 
-// FindAlternative returns groups that cover the spans of group without a request to its Store, or nil.
-func (r *Router) FindAlternative(group SpanGroup, replicaRead protocol.ReplicaRead) []SpanGroup {
+// findAlternative returns groups that cover the spans of group without a request to excluded, which has its Store, or nil.
+func (r *Router) findAlternative(group SpanGroup, replicaRead protocol.ReplicaRead, excluded []*Store) []SpanGroup {
 	if group.IsDelegated() {
 		return r.delegateBatches(group.Batches, group.Store)
 	}
-	batches, gaps := (&spanGrouper{router: r, replicaRead: replicaRead, excluded: group.Store}).groupSpans(group.Batches[0].Spans)
-	if len(gaps) > 0 || slices.ContainsFunc(batches, func(batch SpanBatch) bool { return batch.Store == group.Store }) {
+	batches, gaps := (&spanGrouper{router: r, replicaRead: replicaRead, excluded: excluded}).groupSpans(group.Batches[0].Spans)
+	if len(gaps) > 0 || slices.ContainsFunc(batches, func(batch SpanBatch) bool { return slices.Contains(excluded, batch.Store) }) {
 		return nil
 	}
 	return appendDirectGroups(nil, batches)

@@ -63,6 +63,8 @@ type Store struct {
 	stallProbe atomic.Pointer[stallProbe]
 	// recoveryEndTime is nil until the node has stalled.
 	recoveryEndTime atomic.Pointer[time.Time]
+	// lossCount is the number of consecutive reads that a hedge has answered first.
+	lossCount atomic.Int64
 	// avoidance is nil until the store has been slow.
 	avoidance atomic.Pointer[avoidance]
 	// deliveryMutex guards deliveries, the latest window, and the retries of all windows.

@@ -3,22 +3,27 @@ package routing
 import (
 	"context"
 	"slices"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"tessel/internal/timeutil"
 )
 
 const (
-	// A request is a straggler after stragglerFactor times its round's median duration, plus StragglerMargin.
-	stragglerFactor = 2
-	StragglerMargin = 60 * time.Millisecond
+	// A request is a straggler after stragglerFactor times its round's median duration, plus StragglerMargin. Once
+	// earlyRankPercent of the round have answered, earlyMargin is enough: few can be hedged then, whatever the noise.
+	stragglerFactor  = 2
+	StragglerMargin  = 60 * time.Millisecond
+	earlyMargin      = 10 * time.Millisecond
+	earlyRankPercent = 85
 
+	// slowLossCount is the number of consecutive races that a store must lose to count as slow.
+	slowLossCount = 3
 	// recurrenceMargin is added to the last avoidance to give the time within which a store counts as still slow.
 	recurrenceMargin = time.Second
 
-	// Each request earns one credit and a hedge costs hedgeCost, so hedges add at most 5% to an overload.
-	hedgeCost    = 20
+	// Each request earns one credit and a hedge costs hedgeCost, so hedges add at most 10% to an overload.
+	hedgeCost    = 10
 	maxHedgeDebt = 32 * hedgeCost
 )
 
@@ -27,18 +32,20 @@ var avoidanceBackoff = timeutil.Backoff{Min: 250 * time.Millisecond, Max: 32 * t
 
 // Round is a set of similar requests that start together. It is safe for concurrent use.
 type Round struct {
-	start         time.Time
-	requestCount  int64
-	responseCount atomic.Int64
-	// hasLimit is closed once limit is set.
-	hasLimit chan struct{}
-	limit    time.Duration
-	// isDelegated doubles the limit, so that the coordinators' own hedges come first.
+	requestCount int
+	// isDelegated doubles the limit and rules out the early one, so that the coordinators' own hedges come first.
 	isDelegated bool
-	// onMedian, if not nil, is called then.
+	// onMedian, if not nil, is called when hasMedian is closed.
 	onMedian func()
-	// reference is the round whose limit applies: this one, or the one that it retries.
+	// reference is the round whose limits apply: this one, or the one that it retries.
 	reference *Round
+
+	mutex         sync.Mutex
+	responseCount int
+	// median is the longest duration among the first half of the responses. It is constant once hasMedian is closed.
+	median time.Duration
+	// hasEarlyRank is closed once earlyRankPercent of the requests have answered.
+	hasMedian, hasEarlyRank chan struct{}
 }
 
 // NewRound starts a round of requestCount requests. It returns nil for a single one, which is never a straggler.
@@ -46,46 +53,60 @@ func NewRound(requestCount int) *Round {
 	if requestCount < 2 {
 		return nil
 	}
-	round := &Round{start: time.Now(), requestCount: int64(requestCount), hasLimit: make(chan struct{})}
+	round := &Round{requestCount: requestCount, hasMedian: make(chan struct{}), hasEarlyRank: make(chan struct{})}
 	round.reference = round
 	return round
 }
 
 // newRetryRound starts a round for a single retry of a part of r, which has no peer to be compared with.
-func (r *Round) newRetryRound() *Round {
-	return &Round{start: time.Now(), requestCount: 1, hasLimit: make(chan struct{}), reference: r}
-}
+func (r *Round) newRetryRound() *Round { return &Round{reference: r} }
 
-// RecordResponse is called at most once for each request.
-func (r *Round) RecordResponse() {
-	if r.responseCount.Add(1) == (r.requestCount+1)/2 {
-		if r.limit = stragglerFactor*time.Since(r.start) + StragglerMargin; r.isDelegated {
-			r.limit *= 2
+// recordResponse is called at most once for each request, with the reading of its clock.
+func (r *Round) recordResponse(duration time.Duration) {
+	if r.reference != r {
+		return
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.responseCount++
+	if medianRank := (r.requestCount + 1) / 2; r.responseCount <= medianRank {
+		if r.median = max(r.median, duration); r.responseCount == medianRank {
+			if close(r.hasMedian); r.onMedian != nil {
+				r.onMedian()
+			}
 		}
-		close(r.hasLimit)
-		if r.onMedian != nil {
-			r.onMedian()
-		}
+	}
+	if !r.isDelegated && r.responseCount == (r.requestCount*earlyRankPercent+99)/100 && r.responseCount < r.requestCount {
+		close(r.hasEarlyRank)
 	}
 }
 
-// WaitForStragglers returns true once the unanswered requests are stragglers, and false if ctx ends first.
-// Their time counts from getLastBusyTime, until which they may have waited for the caller itself.
-func (r *Round) WaitForStragglers(ctx context.Context, getLastBusyTime func() time.Time) bool {
+// waitUntilStraggling returns true once the request with clock is a straggler, and false if ctx ends first. mayBeEarly allows earlyMargin.
+func (r *Round) waitUntilStraggling(ctx context.Context, clock *requestClock, mayBeEarly func() bool) bool {
+	r = r.reference
 	select {
-	case <-r.reference.hasLimit:
+	case <-r.hasMedian:
 	case <-ctx.Done():
 		return false
 	}
-	for limit := r.reference.limit; ; {
-		elapsed := min(time.Since(r.start), time.Since(getLastBusyTime()))
-		if elapsed >= limit {
-			return ctx.Err() == nil
-		}
-		if !timeutil.Sleep(ctx, limit-elapsed) {
-			return false
-		}
+	limit, hasEarlyRank := stragglerFactor*r.median+StragglerMargin, r.hasEarlyRank
+	if r.isDelegated {
+		limit *= 2
 	}
+	for elapsed := clock.getElapsed(); elapsed < limit && ctx.Err() == nil; elapsed = clock.getElapsed() {
+		// A paused clock is polled.
+		timer := time.NewTimer(max(limit-elapsed, time.Millisecond))
+		select {
+		case <-hasEarlyRank:
+			if hasEarlyRank = nil; mayBeEarly() {
+				limit = stragglerFactor*r.median + earlyMargin
+			}
+		case <-timer.C:
+		case <-ctx.Done():
+		}
+		timer.Stop()
+	}
+	return ctx.Err() == nil
 }
 
 // earnHedgeCredit is called for a request that could be hedged.
@@ -94,6 +115,9 @@ func (r *Router) earnHedgeCredit() {
 		r.hedgeDebt.Add(-1)
 	}
 }
+
+// hasSpareHedgeCredit is false while the remaining credit is reserved for stalls and for the full StragglerMargin.
+func (r *Router) hasSpareHedgeCredit() bool { return r.hedgeDebt.Load() < maxHedgeDebt/2 }
 
 // spendHedgeCredit reports whether a straggler may be sent to other stores.
 func (r *Router) spendHedgeCredit() bool {
@@ -108,6 +132,15 @@ func (r *Router) spendHedgeCredit() bool {
 type avoidance struct {
 	end      time.Time
 	duration time.Duration
+}
+
+// RecordRace takes the result of a read of the store that could be hedged. Any store loses a race now and then.
+func (s *Store) RecordRace(hasLost bool) {
+	if !hasLost {
+		s.lossCount.Store(0)
+	} else if s.lossCount.Add(1) >= slowLossCount {
+		s.MarkSlow()
+	}
 }
 
 // MarkSlow makes reads prefer other replicas for a while.

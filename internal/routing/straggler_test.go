@@ -11,29 +11,102 @@ import (
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
+	"tessel/internal/timeutil"
 )
+
+const usualDuration = 10 * time.Millisecond
+
+// callHedged reads group with a request that runs serve, and returns the store that has answered.
+func callHedged(ctx context.Context, router *routing.Router, group routing.SpanGroup, serve func(context.Context, protocol.NodeID)) protocol.NodeID {
+	storeIDs, _, _ := routing.Hedger[protocol.NodeID]{
+		Router: router, ReplicaRead: anyReplica, IsRefusal: func(protocol.NodeID) bool { return false },
+		Request: func(ctx context.Context, group routing.SpanGroup) (protocol.NodeID, error) {
+			serve(ctx, group.Store.ID)
+			return group.Store.ID, ctx.Err()
+		},
+	}.Call(ctx, group)
+	return storeIDs[0]
+}
+
+func sleepUsualDuration(ctx context.Context, _ protocol.NodeID) { timeutil.Sleep(ctx, usualDuration) }
+
+func TestStragglerIsHedgedAtItsLimit(t *testing.T) {
+	const earlyLimit, lateLimit = 30 * time.Millisecond, 80 * time.Millisecond
+	for name, test := range map[string]struct {
+		requestCount, slowStoreCount int
+		callbackDuration, expected   time.Duration
+	}{
+		"small round":       {requestCount: 3, slowStoreCount: 1, expected: lateLimit + usualDuration},
+		"large round":       {requestCount: 20, slowStoreCount: 1, expected: earlyLimit + usualDuration},
+		"slow substitute":   {requestCount: 20, slowStoreCount: 2, expected: earlyLimit + lateLimit + usualDuration},
+		"wait for outcomes": {requestCount: 20, slowStoreCount: 1, callbackDuration: time.Second, expected: time.Second + earlyLimit + usualDuration},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				router, _ := startRouter(t, []*protocol.RegionRoute{newLedRoute(1, 2, newSpan(0, 3), 1)})
+				newGroup := func(id protocol.NodeID, round *routing.Round) routing.SpanGroup {
+					store := router.GetStore(id)
+					return routing.SpanGroup{Store: store, Round: round, Batches: []routing.SpanBatch{{Store: store, Spans: []keys.Span{newSpan(0, 3)}}}}
+				}
+				round, startTime := routing.NewRound(test.requestCount), time.Now()
+				for range test.requestCount - 1 {
+					go callHedged(t.Context(), router, newGroup(2, round), sleepUsualDuration)
+				}
+				storeID := callHedged(t.Context(), router, newGroup(1, round), func(ctx context.Context, id protocol.NodeID) {
+					if id == 1 {
+						resume := routing.PauseRequestClock(ctx)
+						time.Sleep(test.callbackDuration)
+						resume()
+					}
+					if timeutil.Sleep(ctx, usualDuration); int(id) <= test.slowStoreCount {
+						<-ctx.Done()
+					}
+				})
+				require.Greater(t, int(storeID), test.slowStoreCount)
+				require.InDelta(t, test.expected, time.Since(startTime), float64(time.Millisecond))
+			})
+		})
+	}
+}
 
 func TestSingleRetryBecomesAStragglerAtTheLimitOfTheFirstRound(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const firstDuration, expectedLimit = 10 * time.Millisecond, 80 * time.Millisecond
+		const expectedLimit = 80 * time.Millisecond
 		router, _ := startRouter(t, []*protocol.RegionRoute{newLedRoute(1, 2, newSpan(0, 3), 1), newLedRoute(2, 2, newSpan(3, 6), 2)})
 		var limit time.Duration
 		require.NoError(t, router.DispatchSpanGroups(t.Context(), anyReplica, []keys.Span{newSpan(1, 5)}, false,
 			func(ctx context.Context, group routing.SpanGroup) ([]keys.Span, error) {
-				if group.Store.ID == 3 {
-					if start := time.Now(); group.Round != nil && group.Round.WaitForStragglers(ctx, func() time.Time { return start }) {
-						limit = time.Since(start)
-					}
+				if startTime := time.Now(); group.Store.ID == 3 {
+					callHedged(ctx, router, group, func(ctx context.Context, id protocol.NodeID) {
+						if id == 3 {
+							<-ctx.Done()
+						}
+					})
+					limit = time.Since(startTime)
 					return nil, nil
 				}
-				time.Sleep(firstDuration)
-				group.Round.RecordResponse()
-				if group.Store.ID == 1 {
+				if callHedged(ctx, router, group, sleepUsualDuration); group.Store.ID == 1 {
 					return nil, nil
 				}
 				router.UpdateRoutes([]*protocol.RegionRoute{newLedRoute(2, 3, newSpan(3, 6), 3)})
 				return group.ListSpans(), nil
 			}))
 		require.Equal(t, expectedLimit, limit)
+	})
+}
+
+func TestStoreIsAvoidedAfterConsecutiveLosses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var routes []*protocol.RegionRoute
+		for i := range byte(6) {
+			routes = append(routes, newLedRoute(uint64(i+1), 2, newSpan(i, i+1), 1))
+		}
+		router, _ := startRouter(t, routes)
+		for i, hasLost := range []bool{true, true, false, true, true, true} {
+			router.GetStore(1).RecordRace(hasLost)
+			batches, _ := router.GroupSpans([]keys.Span{newSpan(0, 6)}, anyReplica, 0)
+			require.Len(t, batches, 1, "consecutive regions go to one substitute")
+			require.Equal(t, i == 5, batches[0].Store.ID != 1)
+		}
 	})
 }

@@ -12,7 +12,7 @@ import (
 func (g *gather) requestHedged(ctx context.Context, group routing.SpanGroup, mayDecline bool) ([]*answer, error) {
 	startTime := time.Now()
 	answers, isHedged, err := routing.Hedger[*answer]{
-		Router: g.Router, ReplicaRead: g.Transaction.ReplicaRead, GetLastBusyTime: g.relay.GetLastBusyTime,
+		Router: g.Router, ReplicaRead: g.Transaction.ReplicaRead,
 		Request: func(ctx context.Context, group routing.SpanGroup) (*answer, error) {
 			return g.requestPage(ctx, group, mayDecline)
 		},

@@ -51,9 +51,9 @@ func (g *gather) requestPage(ctx context.Context, group routing.SpanGroup, mayDe
 			g.hasLargeOutput.Store(true)
 		}
 	}
-	for _, index := range response.GetHedgedAssignmentIndexes() {
-		if int(index) < len(group.Batches) {
-			group.Batches[index].Store.MarkSlow()
+	for i := 0; i < len(group.Batches) && group.IsDelegated() && err == nil; i++ {
+		isHedged := slices.Contains(response.HedgedAssignmentIndexes, uint32(i))
+		if group.Batches[i].Store.RecordRace(isHedged); isHedged {
 			g.statistics.recordHedge()
 		}
 	}

@@ -11,14 +11,12 @@ import (
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
 	"tessel/internal/sqlerror"
-	"tessel/internal/txn/outcome"
 )
 
 // assignmentReader reads the assignments of one request to a coordinator.
 type assignmentReader struct {
 	*Service
 	request *protocol.FragmentRequest
-	relay   *outcome.Relay
 }
 
 // assignmentResult has pages and remainders that cover the spans of an assignment exactly once, unless err is set.
@@ -54,7 +52,7 @@ func (r assignmentReader) readAssignment(ctx context.Context, index int, round *
 	}(time.Now())
 	child := r.router.GetStore(protocol.NodeID(assignment.StoreId))
 	result.responses, result.isHedged, result.err = routing.Hedger[*protocol.FragmentResponse]{
-		Router: r.router, ReplicaRead: r.request.ReplicaRead, GetLastBusyTime: r.relay.GetLastBusyTime, IsDirect: true,
+		Router: r.router, ReplicaRead: r.request.ReplicaRead, IsDirect: true,
 		Request: func(ctx context.Context, group routing.SpanGroup) (*protocol.FragmentResponse, error) {
 			return r.requestPage(ctx, group.Batches[0], group.Store == child, group.IsHedge)
 		},

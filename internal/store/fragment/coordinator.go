@@ -33,7 +33,7 @@ func (s *Service) coordinate(ctx context.Context, request *protocol.FragmentRequ
 	callCtx, cancelCalls := context.WithCancel(relay.Offer(ctx))
 	defer cancelCalls()
 
-	reader := assignmentReader{Service: s, request: request, relay: relay}
+	reader := assignmentReader{Service: s, request: request}
 	results, round := make(chan assignmentResult, len(request.Assignments)), routing.NewRound(len(request.Assignments))
 	for i := range request.Assignments {
 		calls.Go(func() { results <- reader.readAssignment(callCtx, i, round) })

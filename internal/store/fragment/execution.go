@@ -22,6 +22,9 @@ import (
 const (
 	// minBytesPerWorker is the cost, in bytes of the row store, that justifies setting up another worker.
 	minBytesPerWorker = 2 << 20
+	// maxShortDuration is how long a cheaper request keeps the priority of its caller. On a busy core, its
+	// millisecond of work may take ten, and ten times as long again on a thread of the scheduler.
+	maxShortDuration = 10 * admission.Quantum
 	// scalarCallCostFactor is how much a function without a kernel adds to the cost of a row.
 	scalarCallCostFactor = 16
 	// minDeclinedBytes of the row store take longer to scan than a request to another replica.
@@ -96,9 +99,10 @@ func (e *execution) run(ctx context.Context) error {
 	}
 	if workerCount <= 1 {
 		// In an overload, the first steps of all the scans that arrive could take the whole store.
-		isShort := cost < minBytesPerWorker || e.fragment.RowLimit() > 0
-		if isShort || !e.scheduler.IsOverloaded() {
-			return e.runWorker(ctx, job, true)
+		if cost < minBytesPerWorker && !e.scheduler.IsOverloaded() {
+			return e.runWorker(ctx, job, maxShortDuration)
+		} else if cost < minBytesPerWorker || e.fragment.RowLimit() > 0 || !e.scheduler.IsOverloaded() {
+			return e.runWorker(ctx, job, admission.Quantum)
 		}
 		workerCount = 1
 	}
@@ -107,7 +111,7 @@ func (e *execution) run(ctx context.Context) error {
 	}
 	workers, ctx := errgroup.WithContext(ctx)
 	for range workerCount {
-		workers.Go(func() error { return e.runWorker(ctx, job, false) })
+		workers.Go(func() error { return e.runWorker(ctx, job, 0) })
 	}
 	return workers.Wait()
 }
@@ -116,13 +120,13 @@ func (e *execution) isPageComplete() bool {
 	return e.fragment.IsSatisfied() || e.fragment.IsPageFull(e.pageSize)
 }
 
-// runWorker runs morsels as steps of job. With startsDirectly, it starts on the calling goroutine.
-func (e *execution) runWorker(ctx context.Context, job *admission.Job, startsDirectly bool) (err error) {
+// runWorker runs morsels as steps of job. It stays on the calling goroutine for up to directDuration.
+func (e *execution) runWorker(ctx context.Context, job *admission.Job, directDuration time.Duration) (err error) {
 	defer syncutil.RecoverError(&err)
 	w, hasMore := &worker{execution: e}, true
 	step := func() (bool, error) { return w.runStep(ctx) }
-	if startsDirectly {
-		if hasMore, err = e.scheduler.RunDirectly(step); hasMore && err == nil {
+	if directDuration > 0 {
+		if hasMore, err = e.scheduler.RunDirectly(directDuration, step); hasMore && err == nil {
 			err = e.memory.reserveWorkers(1)
 		}
 	}

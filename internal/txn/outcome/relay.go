@@ -9,6 +9,7 @@ import (
 
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
+	"tessel/internal/routing"
 )
 
 // maxRelayLookUpCount bounds the concurrent look-ups of a relay.
@@ -38,9 +39,7 @@ type Relay struct {
 	// entries has every transaction that a store has asked for, by start_ts.
 	entries map[protocol.Timestamp]relayEntry
 	// open is the batch that new transactions join. It has no slot yet, or is nil.
-	open            *relayBatch
-	unfinishedCount int
-	lastFinishTime  time.Time
+	open *relayBatch
 }
 
 type relayEntry struct {
@@ -74,16 +73,6 @@ func (r *Relay) Close() {
 	r.lookUps.Wait()
 }
 
-// GetLastBusyTime returns the last time at which a store may have waited for the relay.
-func (r *Relay) GetLastBusyTime() time.Time {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.unfinishedCount > 0 {
-		return time.Now()
-	}
-	return r.lastFinishTime
-}
-
 func (r *Relay) serveRequest(ctx context.Context, request *protocol.OutcomesRequest) (*protocol.OutcomesResponse, error) {
 	if protocol.Timestamp(request.ReadTs) > r.readTS {
 		return nil, fmt.Errorf("outcomes at timestamp %d were requested from a relay for %d", request.ReadTs, r.readTS)
@@ -92,6 +81,7 @@ func (r *Relay) serveRequest(ctx context.Context, request *protocol.OutcomesRequ
 	if err != nil {
 		return nil, err
 	}
+	defer routing.PauseRequestClock(ctx)()
 	outcomes := make([]mvcc.Outcome, len(transactions))
 	var finished []*relayBatch
 	timeout := time.After(relayResponseTimeout)
@@ -129,7 +119,6 @@ func (r *Relay) findEntries(transactions []mvcc.Transaction) []relayEntry {
 			if r.open == nil {
 				batch := &relayBatch{done: make(chan struct{})}
 				r.open = batch
-				r.unfinishedCount++
 				r.lookUps.Go(func() { r.runBatch(batch) })
 			}
 			entry = relayEntry{batch: r.open, index: len(r.open.transactions)}
@@ -147,9 +136,6 @@ func (r *Relay) runBatch(batch *relayBatch) {
 	r.mutex.Unlock()
 	batch.outcomes, batch.err = r.finder.LookUp(r.ctx, batch.transactions, r.readTS)
 	<-r.slots
-	r.mutex.Lock()
-	r.unfinishedCount, r.lastFinishTime = r.unfinishedCount-1, time.Now()
-	r.mutex.Unlock()
 	close(batch.done)
 }
 
