@@ -56,9 +56,9 @@ func (s *Segment) copyPart(part keys.Span) *Segment {
 	copied.trim(part)
 	copied.lastUse.Store(s.lastUse.Load())
 	versions := s.log.getVersions()
-	for i := range versions {
-		if part.ContainsKey(versions[i].Key) {
-			copied.recordVersion(&versions[i])
+	for i := range versions.count() {
+		if version := versions.getVersion(i); part.ContainsKey(version.Key) {
+			copied.recordVersion(&version)
 		}
 	}
 	return copied
