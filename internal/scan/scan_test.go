@@ -393,3 +393,25 @@ func TestSmallRegionsShareASegment(t *testing.T) {
 		}
 	})
 }
+
+func TestEmptySegmentsAreJoinedOnceTheirRegionsAreSmall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const regionCount = 5
+		table := &schema.Table{ID: keys.FirstUserTableID, PrimaryKey: []int{0}}
+		table.AddColumn(schema.Column{Type: types.Int8})
+		// Until then, the regions are full of garbage.
+		collectionTime := time.Now().Add(10 * time.Second)
+		f := newFixture(t, segment.Config{MemoryLimit: 1 << 30, MeasureRegion: func(protocol.RegionID) int64 { return max(int64(time.Until(collectionTime)), 0) }})
+		for i := int64(1); i < regionCount; i++ {
+			f.splitAt(rowcodec.New(table).AppendKey(nil, []types.Datum{types.NewInt(i)}))
+		}
+		f.segments.OpenTable(table)
+		for _, expectedFileCount := range []int{regionCount, 1} {
+			waitForCheckpoints()
+			names, err := f.config.FS.List(segmentDirectory)
+			require.NoError(t, err)
+			require.Len(t, names, expectedFileCount)
+			time.Sleep(time.Minute)
+		}
+	})
+}
