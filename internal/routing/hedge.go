@@ -65,6 +65,9 @@ func (h Hedger[Result]) runRace(ctx context.Context, group SpanGroup, clock *req
 		race.WaitUntilLate = func(ctx context.Context) bool {
 			return group.Round.waitUntilStraggling(ctx, clock, func() bool { return !group.IsHedge && h.Router.hasSpareHedgeCredit() })
 		}
+		if !group.IsDelegated() {
+			race.WaitBeforePing = func(ctx context.Context) { group.Round.waitUntilUnusual(ctx, clock) }
+		}
 	}
 	results, isHedged, err := race.Run(ctx)
 	if err != nil && group.IsHedge && ctx.Err() == nil {

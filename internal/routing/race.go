@@ -17,7 +17,9 @@ type Race[Result any] struct {
 	IsDirect bool
 	// WaitUntilLate, if not nil, starts the alternative without a stall. It returns false if ctx ends first.
 	WaitUntilLate func(ctx context.Context) bool
-	Request       func(context.Context) (Result, error)
+	// WaitBeforePing, if not nil, delays the first ping beyond stallProbeDelay.
+	WaitBeforePing func(ctx context.Context)
+	Request        func(context.Context) (Result, error)
 	// Alternative runs on another goroutine. An error of Request ends it.
 	Alternative func(context.Context) (result Result, isAnswered bool)
 }
@@ -61,7 +63,12 @@ func (r Race[Result]) waitForTrigger(ctx context.Context, forwarder *Store, star
 			endWait()
 		})
 	}
-	r.Node.waitUntilStalled(waitCtx, forwarder, startTime)
+	if r.WaitBeforePing != nil && !r.Node.IsStalled() {
+		r.WaitBeforePing(waitCtx)
+	}
+	if waitCtx.Err() == nil {
+		r.Node.waitUntilStalled(waitCtx, forwarder, startTime)
+	}
 	endWait()
 	lateness.Wait()
 	return ctx.Err() == nil

@@ -16,6 +16,8 @@ import (
 const (
 	// stallProbeDelay is how long a read waits before its node is pinged.
 	stallProbeDelay = 8 * time.Millisecond
+	// minPingInterval follows each answered ping, however many reads wait for a node that is merely busy.
+	minPingInterval = 20 * time.Millisecond
 	// A node is stalled while its ping has taken longer than stallMargin plus stallLatencyFactor times the router's usual ping.
 	stallMargin        = 6 * time.Millisecond
 	stallLatencyFactor = 3
@@ -67,6 +69,9 @@ func (s *Store) isRecovering() bool {
 // of the two is stalled, or ctx ends. A request that has run for long needs a longer stall, because its repetition would take long too.
 func (s *Store) waitUntilStalled(ctx context.Context, forwarder *Store, startTime time.Time) {
 	for {
+		if answerTime := s.pingAnswerTime.Load(); answerTime != nil && !s.IsStalled() && !timeutil.Sleep(ctx, minPingInterval-time.Since(*answerTime)) {
+			return
+		}
 		if forwarder != nil {
 			// If it is the cause, a hedge takes another.
 			if forwarder.startStallProbe(nil); forwarder.IsStalled() {
@@ -84,7 +89,7 @@ func (s *Store) waitUntilStalled(ctx context.Context, forwarder *Store, startTim
 				return
 			}
 		}
-		if timer.Stop(); !timeutil.Sleep(ctx, max(stallProbeDelay, time.Since(startTime)/2)) {
+		if timer.Stop(); !timeutil.Sleep(ctx, time.Since(startTime)/2) {
 			return
 		}
 	}
@@ -104,6 +109,7 @@ func (s *Store) startStallProbe(forwarder *Store) *stallProbe {
 		defer cancel()
 		if probe.isAnswered = s.callPing(ctx, forwarder); probe.isAnswered {
 			latency := time.Since(probe.startTime)
+			s.pingAnswerTime.Store(new(time.Now()))
 			if s.router.stalls.recordPing(latency); time.Now().After(probe.deadline) {
 				s.recoveryEndTime.Store(new(time.Now().Add(min(latency/2, maxRecoveryTime))))
 			}

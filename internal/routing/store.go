@@ -61,6 +61,8 @@ type Store struct {
 	relayScope atomic.Pointer[callScope]
 	// stallProbe is nil unless such a ping is in flight.
 	stallProbe atomic.Pointer[stallProbe]
+	// pingAnswerTime is nil until such a ping has been answered.
+	pingAnswerTime atomic.Pointer[time.Time]
 	// recoveryEndTime is nil until the node has stalled.
 	recoveryEndTime atomic.Pointer[time.Time]
 	// lossCount is the number of consecutive reads that a hedge has answered first.

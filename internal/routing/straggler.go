@@ -81,6 +81,20 @@ func (r *Round) recordResponse(duration time.Duration) {
 	}
 }
 
+// waitUntilUnusual returns once the request with clock has taken half as long again as the median, or ctx ends. Without it, a
+// scan would ping most of its stores wherever the median exceeds stallProbeDelay.
+func (r *Round) waitUntilUnusual(ctx context.Context, clock *requestClock) {
+	// Half of the stores may be behind one stalled forwarder.
+	timer := time.NewTimer(StragglerMargin / 2)
+	defer timer.Stop()
+	select {
+	case <-r.reference.hasMedian:
+		timeutil.Sleep(ctx, r.reference.median*3/2-clock.getElapsed())
+	case <-timer.C:
+	case <-ctx.Done():
+	}
+}
+
 // waitUntilStraggling returns true once the request with clock is a straggler, and false if ctx ends first. mayBeEarly allows earlyMargin.
 func (r *Round) waitUntilStraggling(ctx context.Context, clock *requestClock, mayBeEarly func() bool) bool {
 	r = r.reference
