@@ -23,7 +23,7 @@ import (
 const kindStagedPut, kindStagedDelete = 5, 6
 
 // These bound the versions that a region visits, and those that it copies, to report the changes of a committed staging one by one.
-const maxObservedRecordCount, maxObservedBytes = 1 << 16, 8 << 20
+const maxObservedRecordCount, maxObservedBytes = 1 << 12, 1 << 20
 
 func isStagedChange(stored []byte) bool { return stored[0] >= kindStagedPut }
 
