@@ -463,8 +463,10 @@ func (x *LockRowsResponse) GetRoutes() []*RegionRoute {
 
 // LockRowBatch holds requests of different transactions. Each has a mode, and none has staging_ids.
 type LockRowBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Requests      []*LockRowsRequest     `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Requests []*LockRowsRequest     `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
+	// Notices with is_finished, which the store applies first.
+	Releases      []*RowLockNotice `protobuf:"bytes,2,rep,name=releases,proto3" json:"releases,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -502,6 +504,13 @@ func (*LockRowBatch) Descriptor() ([]byte, []int) {
 func (x *LockRowBatch) GetRequests() []*LockRowsRequest {
 	if x != nil {
 		return x.Requests
+	}
+	return nil
+}
+
+func (x *LockRowBatch) GetReleases() []*RowLockNotice {
+	if x != nil {
+		return x.Releases
 	}
 	return nil
 }
@@ -1545,9 +1554,10 @@ const file_rowlock_proto_rawDesc = "" +
 	"\blease_id\x18\b \x01(\x04R\aleaseId\"f\n" +
 	"\x10LockRowsResponse\x12%\n" +
 	"\x04rows\x18\x01 \x03(\v2\x11.tessel.LockedRowR\x04rows\x12+\n" +
-	"\x06routes\x18\x02 \x03(\v2\x13.tessel.RegionRouteR\x06routes\"C\n" +
+	"\x06routes\x18\x02 \x03(\v2\x13.tessel.RegionRouteR\x06routes\"v\n" +
 	"\fLockRowBatch\x123\n" +
-	"\brequests\x18\x01 \x03(\v2\x17.tessel.LockRowsRequestR\brequests\"N\n" +
+	"\brequests\x18\x01 \x03(\v2\x17.tessel.LockRowsRequestR\brequests\x121\n" +
+	"\breleases\x18\x02 \x03(\v2\x15.tessel.RowLockNoticeR\breleases\"N\n" +
 	"\x14LockRowBatchResponse\x126\n" +
 	"\tresponses\x18\x01 \x03(\v2\x18.tessel.LockRowsResponseR\tresponses\"\x98\x01\n" +
 	"\x13AwaitRowLockRequest\x12*\n" +
@@ -1677,32 +1687,33 @@ var file_rowlock_proto_depIdxs = []int32{
 	4,  // 4: tessel.LockRowsResponse.rows:type_name -> tessel.LockedRow
 	24, // 5: tessel.LockRowsResponse.routes:type_name -> tessel.RegionRoute
 	3,  // 6: tessel.LockRowBatch.requests:type_name -> tessel.LockRowsRequest
-	5,  // 7: tessel.LockRowBatchResponse.responses:type_name -> tessel.LockRowsResponse
-	2,  // 8: tessel.AwaitRowLockRequest.owner:type_name -> tessel.RowLockOwner
-	0,  // 9: tessel.AwaitRowLockRequest.mode:type_name -> tessel.RowLockMode
-	24, // 10: tessel.AwaitRowLockResponse.routes:type_name -> tessel.RegionRoute
-	0,  // 11: tessel.AwaitRowLockResponse.held_mode:type_name -> tessel.RowLockMode
-	19, // 12: tessel.AwaitRowLockResponse.leader_version:type_name -> tessel.LeaderVersion
-	0,  // 13: tessel.RowLockNotice.lowered_modes:type_name -> tessel.RowLockMode
-	2,  // 14: tessel.RowLockBlocker.owner:type_name -> tessel.RowLockOwner
-	13, // 15: tessel.RowLockBlockersResponse.blockers:type_name -> tessel.RowLockBlocker
-	16, // 16: tessel.ListRowLocksRequest.start:type_name -> tessel.RowLockPosition
-	2,  // 17: tessel.RowLockInfo.owner:type_name -> tessel.RowLockOwner
-	0,  // 18: tessel.RowLockInfo.mode:type_name -> tessel.RowLockMode
-	2,  // 19: tessel.RowLockInfo.waiters:type_name -> tessel.RowLockOwner
-	17, // 20: tessel.ListRowLocksResponse.locks:type_name -> tessel.RowLockInfo
-	16, // 21: tessel.ListRowLocksResponse.next:type_name -> tessel.RowLockPosition
-	25, // 22: tessel.LedSpan.span:type_name -> tessel.Span
-	19, // 23: tessel.LedSpan.version:type_name -> tessel.LeaderVersion
-	20, // 24: tessel.RowLockRecovery.regions:type_name -> tessel.LedSpan
-	2,  // 25: tessel.RowLockReport.owner:type_name -> tessel.RowLockOwner
-	0,  // 26: tessel.RowLockReport.modes:type_name -> tessel.RowLockMode
-	22, // 27: tessel.RowLockReportPage.reports:type_name -> tessel.RowLockReport
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	10, // 7: tessel.LockRowBatch.releases:type_name -> tessel.RowLockNotice
+	5,  // 8: tessel.LockRowBatchResponse.responses:type_name -> tessel.LockRowsResponse
+	2,  // 9: tessel.AwaitRowLockRequest.owner:type_name -> tessel.RowLockOwner
+	0,  // 10: tessel.AwaitRowLockRequest.mode:type_name -> tessel.RowLockMode
+	24, // 11: tessel.AwaitRowLockResponse.routes:type_name -> tessel.RegionRoute
+	0,  // 12: tessel.AwaitRowLockResponse.held_mode:type_name -> tessel.RowLockMode
+	19, // 13: tessel.AwaitRowLockResponse.leader_version:type_name -> tessel.LeaderVersion
+	0,  // 14: tessel.RowLockNotice.lowered_modes:type_name -> tessel.RowLockMode
+	2,  // 15: tessel.RowLockBlocker.owner:type_name -> tessel.RowLockOwner
+	13, // 16: tessel.RowLockBlockersResponse.blockers:type_name -> tessel.RowLockBlocker
+	16, // 17: tessel.ListRowLocksRequest.start:type_name -> tessel.RowLockPosition
+	2,  // 18: tessel.RowLockInfo.owner:type_name -> tessel.RowLockOwner
+	0,  // 19: tessel.RowLockInfo.mode:type_name -> tessel.RowLockMode
+	2,  // 20: tessel.RowLockInfo.waiters:type_name -> tessel.RowLockOwner
+	17, // 21: tessel.ListRowLocksResponse.locks:type_name -> tessel.RowLockInfo
+	16, // 22: tessel.ListRowLocksResponse.next:type_name -> tessel.RowLockPosition
+	25, // 23: tessel.LedSpan.span:type_name -> tessel.Span
+	19, // 24: tessel.LedSpan.version:type_name -> tessel.LeaderVersion
+	20, // 25: tessel.RowLockRecovery.regions:type_name -> tessel.LedSpan
+	2,  // 26: tessel.RowLockReport.owner:type_name -> tessel.RowLockOwner
+	0,  // 27: tessel.RowLockReport.modes:type_name -> tessel.RowLockMode
+	22, // 28: tessel.RowLockReportPage.reports:type_name -> tessel.RowLockReport
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_rowlock_proto_init() }

@@ -74,6 +74,8 @@ type BarrierOptions struct {
 	IsDataOnly bool
 	// AsksAllMembers skips the wait for the first choice among the members, which is usually the leader.
 	AsksAllMembers bool
+	// AsksOneMember treats a few reads like many, which halves their packets.
+	AsksOneMember bool
 	// IsLeaderStalled means that the caller has found the leader silent, and asks all followers. If it is silent to them too, they replace it.
 	IsLeaderStalled bool
 }
@@ -101,7 +103,7 @@ func (h *Host) runBarrierRounds(ctx context.Context, readTS protocol.Timestamp, 
 	}
 	start, firstFailure := time.Now(), time.Time{}
 	for retryDelay := time.Millisecond; len(pending) > 0; retryDelay = min(2*retryDelay, maxRetryDelay) {
-		asksOneMember := retryDelay == time.Millisecond && len(pending) >= minSingleProbeCount
+		asksOneMember := retryDelay == time.Millisecond && (options.AsksOneMember || len(pending) >= minSingleProbeCount)
 		round, waits := startBarrierRound(readTS, pending, kind, asksOneMember)
 		if options.AsksAllMembers {
 			round.sendBackupProbes(waits, false)

@@ -138,6 +138,18 @@ func (r *Router) ServeRelay(server *transport.Server) {
 	}
 }
 
+// relayFunc makes the call of another router, with the errors of CallDirectly.
+type relayFunc func(ctx context.Context, store *Store, request transport.Payload) (*transport.Payload, error)
+
+// InterceptRelayedCalls makes call replace CallDirectly for the calls of method that the router forwards.
+func InterceptRelayedCalls[Request, Response any](
+	r *Router, method transport.Method[Request, Response], call func(context.Context, *Store, *Request) (*Response, error),
+) {
+	r.interceptors.Store(method.GetID(), relayFunc(func(ctx context.Context, store *Store, payload transport.Payload) (*transport.Payload, error) {
+		return method.ServeOpaque(ctx, payload, func(ctx context.Context, request *Request) (*Response, error) { return call(ctx, store, request) })
+	}))
+}
+
 func (r *Router) relayCall(ctx context.Context, class transport.Class, request *protocol.RelayRequest) (*protocol.RelayResponse, error) {
 	store := r.GetStore(protocol.NodeID(request.NodeId))
 	if store.isSuspected() {
@@ -146,7 +158,13 @@ func (r *Router) relayCall(ctx context.Context, class transport.Class, request *
 	if protocol.RelayOutcomes.IsOffered(ctx) {
 		ctx = protocol.RelayOutcomes.Offer(ctx, protocol.RelayOutcomes.Call)
 	}
-	response, err := CallDirectly(ctx, store, transport.NewOpaqueMethod(request.MethodId, class), new(transport.Payload(request.Request)))
+	var response *transport.Payload
+	var err error
+	if intercept, isFound := r.interceptors.Load(request.MethodId); isFound {
+		response, err = intercept.(relayFunc)(ctx, store, request.Request)
+	} else {
+		response, err = CallDirectly(ctx, store, transport.NewOpaqueMethod(request.MethodId, class), new(transport.Payload(request.Request)))
+	}
 	if _, isStoreError := errors.AsType[*StoreError](err); isStoreError {
 		return &protocol.RelayResponse{}, nil
 	} else if err != nil {

@@ -34,6 +34,8 @@ type Router struct {
 	stores sync.Map
 	// waitReasons maps a protocol.RegionID to the last *protocol.RegionRoute with a WaitReason since the region had a leader.
 	waitReasons sync.Map
+	// interceptors maps the ID of a method to the relayFunc of InterceptRelayedCalls.
+	interceptors sync.Map
 	// peerAddress is empty unless the router is a gateway's.
 	peerAddress string
 	// isWatching is set once meta pushes route changes, which makes look-ups of known regions useless.

@@ -74,6 +74,9 @@ func (s *Store) handleLockRows(ctx context.Context, request *protocol.LockRowsRe
 // handleLockRowBatch serves the requests of many transactions with one barrier and one snapshot. It waits for no
 // prewrite or recovery: a request that would has no effect, and gets a response without rows.
 func (s *Store) handleLockRowBatch(ctx context.Context, batch *protocol.LockRowBatch) (*protocol.LockRowBatchResponse, error) {
+	for _, release := range batch.GetReleases() {
+		s.concurrency.RowLocks.ApplyNotice(release)
+	}
 	calls, barrier := make([]lockCall, len(batch.GetRequests())), &protocol.LockRowsRequest{}
 	rows, mustWait := make([]requestedRow, 0, len(calls)), make([]bool, len(calls))
 	for i, request := range batch.GetRequests() {
@@ -208,7 +211,7 @@ func (s *Store) readNewestRows(ctx context.Context, scope *protocol.LockRowsRequ
 			request.Spans = append(request.Spans, keys.PointSpan(row.key))
 		}
 	}
-	result, err := s.takeViews(ctx, request, replication.BarrierOptions{IsDataOnly: true})
+	result, err := s.takeViews(ctx, request, replication.BarrierOptions{IsDataOnly: true, AsksOneMember: true})
 	if err != nil {
 		return err
 	}

@@ -11,34 +11,61 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+const lockQueryFormat, readQueryFormat = "BEGIN; SELECT FROM accounts WHERE id = %d FOR UPDATE; ROLLBACK", "SELECT FROM accounts WHERE id = %d"
+
+// accountClients has a connection for each row of the table accounts, which has one region.
+type accountClients []*pgx.Conn
+
+func connectAccountClients(t *testing.T, f *fleet, gatewayCount, clientCount int) accountClients {
+	clients := make(accountClients, clientCount)
+	for i := range clients {
+		clients[i] = f.Connect(fmt.Sprint("gateway-", i%gatewayCount+1))
+	}
+	_, err := clients[0].Exec(t.Context(), fmt.Sprintf("CREATE TABLE accounts (id int PRIMARY KEY); INSERT INTO accounts SELECT generate_series(0, %d)", clientCount))
+	require.NoError(t, err)
+	time.Sleep(10 * time.Second) // Placement moves the new region.
+	return clients
+}
+
+// sendQueries has each client send format with its index count times.
+func (c accountClients) sendQueries(t *testing.T, format string, count int) {
+	var senders sync.WaitGroup
+	for i, connection := range c {
+		senders.Go(func() {
+			for range count {
+				_, err := connection.Exec(t.Context(), fmt.Sprintf(format, i))
+				assert.NoError(t, err)
+			}
+		})
+	}
+	senders.Wait()
+}
+
 // All gateways use the rows of one region, but only its stores' owners and standbys reach them.
 func TestLockRequestsAndPointReadsAddNoPeersToAStore(t *testing.T) {
 	const gatewayCount, clientCount, requestCount = 4, 16, 10
 	runFleet(t, smallFleetMachineCount, gatewayCount, func(t *testing.T, f *fleet) {
-		connections := make([]*pgx.Conn, clientCount)
-		for i := range connections {
-			connections[i] = f.Connect(fmt.Sprint("gateway-", i%gatewayCount+1))
-		}
-		_, err := connections[0].Exec(t.Context(), fmt.Sprintf("CREATE TABLE accounts (id int PRIMARY KEY); INSERT INTO accounts SELECT generate_series(0, %d)", clientCount))
-		require.NoError(t, err)
-		sendQueries := func(format string, count int) {
-			var clients sync.WaitGroup
-			for i, connection := range connections {
-				clients.Go(func() {
-					for range count {
-						_, err := connection.Exec(t.Context(), fmt.Sprintf(format, i))
-						assert.NoError(t, err)
-					}
-				})
-			}
-			clients.Wait()
-		}
-		time.Sleep(10 * time.Second) // Placement moves the new region.
-		for _, format := range []string{"BEGIN; SELECT FROM accounts WHERE id = %d FOR UPDATE; ROLLBACK", "SELECT FROM accounts WHERE id = %d"} {
-			sendQueries(format, 2)
-			load := f.measurePhase(format, func() { sendQueries(format, requestCount) })
+		clients := connectAccountClients(t, f, gatewayCount, clientCount)
+		for _, format := range []string{lockQueryFormat, readQueryFormat} {
+			clients.sendQueries(t, format, 2)
+			load := f.measurePhase(format, func() { clients.sendQueries(t, format, requestCount) })
 			_, gatewayPeerCount := load.packets.findMaximums("store", "gateway")
 			assert.LessOrEqual(t, gatewayPeerCount, 2, format)
 		}
+	})
+}
+
+func TestLockRequestsOfAHotStoreShareItsPackets(t *testing.T) {
+	const gatewayCount, clientCount, requestCount = 4, 128, 20
+	runFleet(t, smallFleetMachineCount, gatewayCount, func(t *testing.T, f *fleet) {
+		clients := connectAccountClients(t, f, gatewayCount, clientCount)
+		clients.sendQueries(t, lockQueryFormat, 2)
+		load := f.measurePhase("locks", func() { clients.sendQueries(t, lockQueryFormat, requestCount) })
+		packetCount, _ := load.packets.findMaximums("store", "")
+		assert.Less(t, float64(packetCount)/load.seconds, 1000.0)
+		assert.Less(t, load.seconds/requestCount, 0.04, "seconds for a transaction")
+
+		lone := f.measurePhase("lone client", func() { clients[:1].sendQueries(t, lockQueryFormat, requestCount) })
+		assert.Less(t, lone.seconds/requestCount, 0.015, "seconds for a transaction")
 	})
 }

@@ -1,6 +1,9 @@
 package transport
 
-import "fmt"
+import (
+	"context"
+	"fmt"
+)
 
 // Payload is an encoded request or response.
 type Payload []byte
@@ -27,9 +30,24 @@ func (m Method[Request, Response]) GetClass() Class { return m.class }
 
 // EncodeRequest returns what another node needs to make the call.
 func (m Method[Request, Response]) EncodeRequest(request *Request) (id uint32, payload Payload, err error) {
-	payload = make(Payload, any(request).(message).SizeVT())
-	_, err = any(request).(message).MarshalToSizedBufferVT(payload)
-	return uint32(m.id), payload, err
+	payload, err = encodePayload(any(request).(message))
+	return m.GetID(), payload, err
+}
+
+func encodePayload(value message) (Payload, error) {
+	payload := make(Payload, value.SizeVT())
+	_, err := value.MarshalToSizedBufferVT(payload)
+	return payload, err
+}
+
+// ServeOpaque has handle answer a request from EncodeRequest, and returns the input of DecodeResponse.
+func (m Method[Request, Response]) ServeOpaque(ctx context.Context, request Payload, handle func(context.Context, *Request) (*Response, error)) (*Payload, error) {
+	response, err := newHandler(handle)(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	payload, err := encodePayload(response)
+	return &payload, err
 }
 
 // NewOpaqueStream is NewOpaqueMethod for an ID from EncodeMessage.

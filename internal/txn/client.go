@@ -3,7 +3,6 @@ package txn
 import (
 	"context"
 	"log/slog"
-	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -18,6 +17,7 @@ import (
 	"tessel/internal/txn/batch"
 	"tessel/internal/txn/command"
 	"tessel/internal/txn/commit"
+	"tessel/internal/txn/lockqueue"
 	"tessel/internal/txn/outcome"
 )
 
@@ -35,8 +35,7 @@ type Client struct {
 	keyWaits           singleflight.Group
 	unavailableRegions unavailableRegionSet
 	rowLocks           rowLockRegistry
-	// lockQueues maps a *routing.Store to its *lockQueue.
-	lockQueues sync.Map
+	lockCalls          *lockqueue.Sender
 	// ctx ends at Close.
 	ctx context.Context
 }
@@ -44,7 +43,10 @@ type Client struct {
 // NewClient returns a client, which must be closed before meta and router. registerer may be nil.
 func NewClient(meta *metaclient.Client, router *routing.Router, logger *slog.Logger, registerer prometheus.Registerer) *Client {
 	commits := commit.NewCoordinator(meta, router, logger, registerer)
-	return &Client{Outcomes: commits.Outcomes, meta: meta, router: router, commits: commits, batches: batch.NewQueue(commits), ctx: commits.Context()}
+	return &Client{
+		Outcomes: commits.Outcomes, meta: meta, router: router, commits: commits, batches: batch.NewQueue(commits),
+		lockCalls: lockqueue.NewSender(commits.Context(), router), ctx: commits.Context(),
+	}
 }
 
 // Close stops the background work. The stores' lock resolvers resolve the locks that it leaves.
@@ -54,6 +56,7 @@ func (c *Client) Close() { c.commits.Close() }
 func (c *Client) ServeAsOwner(server *transport.Server, gatewayID protocol.NodeID) {
 	c.Outcomes.Serve(server, gatewayID)
 	c.commits.Links.Serve(server, gatewayID)
+	c.lockCalls.ServeAsOwner()
 }
 
 // FindCommit is that of the client's commit.Coordinator.

@@ -67,7 +67,7 @@ func (s *rowLockSet) sendRequests(ctx context.Context, template *protocol.LockRo
 				}
 			}
 			request.Sequence = beginRequest(s, batch)
-			response, err := s.sendRequest(ctx, batch.Store, request)
+			response, err := s.client.lockCalls.Request(ctx, batch.Store, request)
 			if err != nil {
 				s.hasUnansweredRequest.Store(true)
 				return nil, err

@@ -165,12 +165,12 @@ func (s *rowLockSet) addStoreLocked(store *routing.Store) {
 	}
 }
 
-// sendNoticeLocked does not wait. If the store cannot be reached at all, the locks last until the end of the lease.
+// sendNoticeLocked does not wait.
 func (s *rowLockSet) sendNoticeLocked(notice *protocol.RowLockNotice) {
 	s.sequence++
 	notice.OwnerId, notice.AwaitedKey, notice.Sequence = s.owner.Id, s.awaitedKey, s.sequence
 	for _, store := range s.stores {
-		routing.Deliver(store, protocol.StoreRowLockNotices, protocol.StoreApplyRowLockNotice, notice, timeouts.RowLockLease)
+		s.client.lockCalls.Notify(store, notice)
 	}
 }
 
