@@ -104,7 +104,9 @@ type RaftBatch struct {
 	FromNodeId uint64                 `protobuf:"varint,1,opt,name=from_node_id,json=fromNodeId,proto3" json:"from_node_id,omitempty"`
 	ToNodeId   uint64                 `protobuf:"varint,2,opt,name=to_node_id,json=toNodeId,proto3" json:"to_node_id,omitempty"`
 	// Concatenated envelopes, in the encoding of package replication.
-	Envelopes     []byte `protobuf:"bytes,3,opt,name=envelopes,proto3" json:"envelopes,omitempty"`
+	Envelopes []byte `protobuf:"bytes,3,opt,name=envelopes,proto3" json:"envelopes,omitempty"`
+	// If set, envelopes is a block in the S2 format.
+	IsCompressed  bool `protobuf:"varint,5,opt,name=is_compressed,json=isCompressed,proto3" json:"is_compressed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -158,6 +160,13 @@ func (x *RaftBatch) GetEnvelopes() []byte {
 		return x.Envelopes
 	}
 	return nil
+}
+
+func (x *RaftBatch) GetIsCompressed() bool {
+	if x != nil {
+		return x.IsCompressed
+	}
+	return false
 }
 
 // PeerHeartbeat tells a node that the sender is running.
@@ -1750,13 +1759,14 @@ var File_replication_proto protoreflect.FileDescriptor
 
 const file_replication_proto_rawDesc = "" +
 	"\n" +
-	"\x11replication.proto\x12\x06tessel\x1a\fcommon.proto\"o\n" +
+	"\x11replication.proto\x12\x06tessel\x1a\fcommon.proto\"\x94\x01\n" +
 	"\tRaftBatch\x12 \n" +
 	"\ffrom_node_id\x18\x01 \x01(\x04R\n" +
 	"fromNodeId\x12\x1c\n" +
 	"\n" +
 	"to_node_id\x18\x02 \x01(\x04R\btoNodeId\x12\x1c\n" +
-	"\tenvelopes\x18\x03 \x01(\fR\tenvelopesJ\x04\b\x04\x10\x05\"\xd6\x03\n" +
+	"\tenvelopes\x18\x03 \x01(\fR\tenvelopes\x12#\n" +
+	"\ris_compressed\x18\x05 \x01(\bR\fisCompressedJ\x04\b\x04\x10\x05\"\xd6\x03\n" +
 	"\rPeerHeartbeat\x12 \n" +
 	"\ffrom_node_id\x18\x01 \x01(\x04R\n" +
 	"fromNodeId\x12\x1c\n" +

@@ -88,7 +88,17 @@ func (h *Host) handleRaftBatch(batch *protocol.RaftBatch, path *transport.ReplyP
 		source.replyPath, source.replyDeadline = path, h.getTick()+replyPathTicks
 		source.outboxMutex.Unlock()
 	}
-	h.receiveEnvelopes(source, batch.Envelopes)
+	envelopes := batch.Envelopes
+	if batch.IsCompressed {
+		buffer := compressionBuffers.Get().(*[]byte)
+		defer compressionBuffers.Put(buffer)
+		var err error
+		if envelopes, err = codec.Decompress(buffer, envelopes); err != nil {
+			h.config.Logger.Error("dropped a malformed Raft batch", "from_node_id", source.nodeID, "error", err)
+			return
+		}
+	}
+	h.receiveEnvelopes(source, envelopes)
 }
 
 func (h *Host) receiveEnvelopes(source *peer, envelopes []byte) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tessel/internal/protocol"
+	"tessel/internal/replication/codec"
 	"tessel/internal/transport"
 )
 
@@ -15,6 +16,8 @@ const (
 	// replyPathTicks is how long after its last batch a peer's connection is assumed to work.
 	replyPathTicks = 4
 )
+
+var compressionBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // peer is another node. It is never removed from the table.
 type peer struct {
@@ -116,6 +119,11 @@ func (p *peer) getAddress() string {
 
 func (p *peer) flushLocked() {
 	batch := &protocol.RaftBatch{FromNodeId: uint64(p.host.config.NodeID), ToNodeId: uint64(p.nodeID), Envelopes: p.outbox}
+	buffer := compressionBuffers.Get().(*[]byte)
+	defer compressionBuffers.Put(buffer)
+	if compressed := codec.Compress(buffer, p.outbox); compressed != nil {
+		batch.Envelopes, batch.IsCompressed = compressed, true
+	}
 	isReplied := p.host.getTick() < p.replyDeadline && protocol.RaftBatches.Reply(p.replyPath, batch)
 	if !isReplied {
 		if address := p.getAddress(); address != "" {
