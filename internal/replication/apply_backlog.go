@@ -44,14 +44,11 @@ func (b *applyBacklog) add(committed *raftpb.Message) {
 	}
 }
 
-// takeDueBacklogLocked returns the entries that must be applied now, which may be none.
-func (r *Replica) takeDueBacklogLocked() (due applyBacklog) {
+// isBacklogDueLocked reports whether there are entries that must be applied now.
+func (r *Replica) isBacklogDueLocked() bool {
 	b := &r.backlog
 	isAwaited := len(r.reads.waits) > 0 || len(r.proposals.appended) > 0 || r.election.deferredTimeoutNow != nil || r.recovery != nil
-	if b.isDue || b.size >= maxBacklogSize || r.role != raft.StateFollower || isAwaited {
-		due, *b = *b, applyBacklog{}
-	}
-	return due
+	return !b.isEmpty() && (b.isDue || b.size >= maxBacklogSize || r.role != raft.StateFollower || isAwaited)
 }
 
 // requestApplyLocked reports whether the replica has a backlog, and must be scheduled to apply it.

@@ -98,12 +98,12 @@ func (h *Host) handleRaftBatch(batch *protocol.RaftBatch, path *transport.ReplyP
 			return
 		}
 	}
-	h.receiveEnvelopes(source, envelopes)
+	output := dispatcher{host: h}
+	h.receiveEnvelopes(source, envelopes, &output)
+	output.flushInline()
 }
 
-func (h *Host) receiveEnvelopes(source *peer, envelopes []byte) {
-	output := dispatcher{host: h}
-	defer output.flush()
+func (h *Host) receiveEnvelopes(source *peer, envelopes []byte, output *dispatcher) {
 	for input := (codec.Decoder{Input: envelopes}); len(input.Input) > 0; {
 		e := readEnvelope(&input)
 		if input.Err != nil {
@@ -115,7 +115,7 @@ func (h *Host) receiveEnvelopes(source *peer, envelopes []byte) {
 		if replica != nil && uint64(replica.replicaID) == e.message.GetTo() && replica.inbox.pushEnvelope(e) {
 			output.schedule(replica)
 		} else if replica == nil || uint64(replica.replicaID) != e.message.GetTo() || !replica.IsQuarantined() {
-			h.answerForMissingReplica(&e, &output)
+			h.answerForMissingReplica(&e, output)
 		}
 	}
 }

@@ -90,7 +90,9 @@ func (h *Host) handleHeartbeat(heartbeat *protocol.PeerHeartbeat) {
 	}
 	p := h.peers.getPeer(protocol.NodeID(heartbeat.FromNodeId))
 	p.learnedAddress.Store(&heartbeat.FromAddress)
-	h.receiveEnvelopes(p, heartbeat.Envelopes)
+	output := dispatcher{host: h}
+	h.receiveEnvelopes(p, heartbeat.Envelopes, &output)
+	output.flush() // A wait for the mutex of a replica must not delay the next heartbeat.
 	p.prefetchReports()
 	l := &p.liveness
 	l.isDiskSlow.Store(heartbeat.IsDiskSlow)

@@ -149,7 +149,7 @@ func (h *Host) StartProposals(proposals []Proposal) *RunningProposals {
 			output.schedule(replica)
 		}
 	}
-	output.flush()
+	output.flushInline()
 	return p
 }
 

@@ -132,18 +132,42 @@ func (h *Host) runWorker() {
 	w := worker{output: dispatcher{host: h}}
 	buffer := make([]*Replica, 0, h.scheduler.limits.replicaCount)
 	for w.batch = h.scheduler.pop(buffer); w.batch != nil; w.batch = h.scheduler.pop(buffer) {
-		for len(w.batch) > 0 {
-			replica := w.batch[0]
-			w.batch[0], w.batch = nil, w.batch[1:]
-			replica.schedulingState.Store(running)
-			if replica.ownership.TryAcquire() {
-				w.process(replica)
-				replica.ownership.Release()
-			}
-			if replica.schedulingState.Swap(unscheduled) == runningWithNewWork {
-				w.output.schedule(replica)
-			}
-		}
-		w.flush()
+		w.processBatch()
 	}
+}
+
+func (w *worker) processBatch() {
+	for len(w.batch) > 0 {
+		replica := w.batch[0]
+		w.batch[0], w.batch = nil, w.batch[1:]
+		replica.schedulingState.Store(running)
+		if replica.ownership.TryAcquire() {
+			w.process(replica)
+			replica.ownership.Release()
+		}
+		if replica.schedulingState.Swap(unscheduled) == runningWithNewWork {
+			w.output.schedule(replica)
+		}
+	}
+	w.flush()
+}
+
+var inlineWorkers = sync.Pool{New: func() any { return &worker{isInline: true} }}
+
+// flushInline is flush for a goroutine that holds no lock and would wait next. That does one round of the replicas' Raft
+// steps itself, which cost less than the wake-up of a worker. So appends and acknowledgements wait for no apply of another region.
+func (d *dispatcher) flushInline() {
+	h, count := d.host, min(len(d.replicas), d.host.scheduler.limits.replicaCount)
+	if count == 0 || !h.beginTask() {
+		d.flush()
+		return
+	}
+	defer h.tasks.Done()
+	w := inlineWorkers.Get().(*worker)
+	w.output.host, w.batch, d.replicas = h, d.replicas[:count], d.replicas[count:]
+	d.flush()
+	w.processBatch()
+	w.output.host, w.batch = nil, nil
+	clear(w.output.peers[:cap(w.output.peers)])
+	inlineWorkers.Put(w)
 }

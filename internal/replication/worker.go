@@ -23,6 +23,8 @@ type worker struct {
 	batch []*Replica
 	// appliedSize is the size in bytes of the entries that were applied since the last flush.
 	appliedSize int
+	// isInline is set for a goroutine outside the pool, which leaves the applying to that.
+	isInline bool
 }
 
 // process does the pending work of a replica. The caller has its ownership.
@@ -49,7 +51,11 @@ func (w *worker) process(r *Replica) {
 	if r.raft.HasReady() {
 		r.handleReadyLocked(&w.output)
 	}
-	if due := r.takeDueBacklogLocked(); !due.isEmpty() {
+	if isDue := r.isBacklogDueLocked(); isDue && w.isInline {
+		r.schedule()
+	} else if isDue {
+		due := r.backlog
+		r.backlog = applyBacklog{}
 		r.mutex.Unlock()
 		w.prepareForApply(due.size)
 		start := time.Now()
