@@ -61,8 +61,12 @@ type Store struct {
 	relayScope atomic.Pointer[callScope]
 	// stallProbe is nil unless such a ping is in flight.
 	stallProbe atomic.Pointer[stallProbe]
+	// pingAnswerTime is nil until such a ping has been answered.
+	pingAnswerTime atomic.Pointer[time.Time]
 	// recoveryEndTime is nil until the node has stalled.
 	recoveryEndTime atomic.Pointer[time.Time]
+	// lossCount is the number of consecutive reads that a hedge has answered first.
+	lossCount atomic.Int64
 	// avoidance is nil until the store has been slow.
 	avoidance atomic.Pointer[avoidance]
 	// deliveryMutex guards deliveries, the latest window, and the retries of all windows.
