@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -22,13 +23,15 @@ var (
 	oldestLockMetric = prometheus.NewDesc("tessel_cluster_oldest_lock_seconds", "Age of the oldest transaction that holds a lock.", nil, nil)
 	lagMetric        = prometheus.NewDesc("tessel_cluster_follower_lag_seconds",
 		"Age of the oldest committed entry that a store's voters lack. A store without lag has no series.", []string{"store"}, nil)
+	holdLagMetric = prometheus.NewDesc("tessel_cluster_consumer_lag_seconds",
+		"Age of the position that a replication slot or a continuous backup has confirmed.", []string{"consumer"}, nil)
 )
 
 // clusterCollector computes the metrics of the whole cluster at each scrape.
 type clusterCollector struct{ service *Service }
 
 func (clusterCollector) Describe(descriptions chan<- *prometheus.Desc) {
-	for _, description := range []*prometheus.Desc{isLeaderMetric, nodesMetric, regionsMetric, changesMetric, gcDelayMetric, locksMetric, oldestLockMetric, lagMetric} {
+	for _, description := range []*prometheus.Desc{isLeaderMetric, nodesMetric, regionsMetric, changesMetric, gcDelayMetric, locksMetric, oldestLockMetric, lagMetric, holdLagMetric} {
 		descriptions <- description
 	}
 }
@@ -70,7 +73,13 @@ func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
 	sink.addStoreActivity(activity.Stores, nodes)
 
 	var horizon protocol.Timestamp
-	l.state.inspect(func() { horizon = protocol.Timestamp(l.state.gc.OutcomeHorizon) })
+	var holds []*protocol.HistoryHold
+	l.state.inspect(func() {
+		horizon, holds = protocol.Timestamp(l.state.gc.OutcomeHorizon), slices.Clone(l.state.gc.HistoryHolds)
+	})
+	for _, hold := range holds {
+		sink.addGauge(holdLagMetric, max(time.Since(protocol.Timestamp(hold.Timestamp).Time()), 0).Seconds(), hold.Name)
+	}
 	delay := time.Since(horizon.Time()) - l.config.Retention
 	if horizon == 0 {
 		delay = time.Since(l.liveness.startTime) // No round has completed.

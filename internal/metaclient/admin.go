@@ -17,6 +17,9 @@ type ChangeError struct {
 
 func (e *ChangeError) Error() string { return e.Reason }
 
+// GetClusterID returns the ID of the cluster, or 0 before the first response of one of its nodes.
+func (c *Client) GetClusterID() uint64 { return c.transport.Identity.GetClusterID() }
+
 // GetClusterStatus returns the nodes of all roles, sorted by name, and the counts of completed changes.
 func (c *Client) GetClusterStatus(ctx context.Context) (*protocol.GetClusterStatusResponse, error) {
 	return Call(ctx, c, protocol.GetClusterStatus, &protocol.GetClusterStatusRequest{})

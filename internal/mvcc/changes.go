@@ -112,6 +112,23 @@ func (r *ChangeReader) Read(ctx context.Context, view *View) (endKey keys.Key, e
 	return endKey, cmp.Or(err, scanErr)
 }
 
+// ReadRows is Read for the view's rows, each as an insert at view.ReadTS.
+func (r *ChangeReader) ReadRows(ctx context.Context, view *View) (endKey keys.Key, err error) {
+	patches, err := view.BuildPatches(r.Outcomes)
+	if err != nil {
+		return nil, err
+	}
+	var rows Iterator
+	defer func() { err = errors.Join(err, ctx.Err(), rows.Err(), rows.Close()) }()
+	for rows.Reset(view, view.Span, patches, false); ctx.Err() == nil && rows.Next(); {
+		if r.visitedBytes >= r.MaxBytes {
+			return bytes.Clone(rows.Key()), nil
+		}
+		r.visitDifference(rows.Key(), view.ReadTS, rowState{}, rowState{row: rows.Value(), exists: true})
+	}
+	return view.Span.End, nil
+}
+
 // visitWrittenKeys calls visit in ascending order, until it returns false, for a superset of the keys with a stored change.
 func (r *ChangeReader) visitWrittenKeys(ctx context.Context, view *View, visit func(keys.Key) bool) error {
 	// The key of a staged version has a timestamp below its commit_ts, and is in no key log.

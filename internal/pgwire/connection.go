@@ -39,6 +39,8 @@ type connection struct {
 	queuedBytes int
 	// lastBind is set from a Bind until the next message other than Describe has been handled.
 	lastBind *boundPortal
+	// isReplication is set if the client may send the commands of the replication protocol.
+	isReplication bool
 	// isSkipping is set from an error in the extended protocol until the next Sync.
 	isSkipping bool
 	// isIdle is set from a ReadyForQuery outside a transaction until the next message.

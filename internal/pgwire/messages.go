@@ -115,7 +115,7 @@ func (c *connection) enqueue(portal *session.Portal, rowLimit int, isSimpleQuery
 
 func (c *connection) handleQuery(sql string) {
 	// After an error in the extended protocol, a query is skipped like any other message.
-	if !c.runQueue(false) {
+	if !c.runQueue(false) || c.isReplication && c.handleReplicationCommand(sql) {
 		return
 	}
 	c.reader.startWatching()

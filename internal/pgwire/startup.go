@@ -14,6 +14,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"tessel/internal/sql/session"
 	"tessel/internal/sqlerror"
 )
 
@@ -43,6 +44,9 @@ func (c *connection) startSession(ctx context.Context) error {
 	}
 	role, err := c.authenticate(startupCtx, parameters["user"])
 	if err != nil {
+		return err
+	}
+	if c.isReplication, err = session.TakeReplicationParameter(role, parameters); err != nil {
 		return err
 	}
 	c.backend.SetMaxBodyLen(maxMessageBytes)

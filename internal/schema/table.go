@@ -100,6 +100,8 @@ type Table struct {
 	AcceptedEpoch uint64 `cbor:",omitempty"`
 	// LastIndexNumber and LastCheckNumber are the numbers that AssignObjectNumbers has assigned last.
 	LastIndexNumber, LastCheckNumber ObjectNumber `cbor:",omitempty"`
+	// HasFullIdentity is REPLICA IDENTITY FULL: a change feed sends the whole previous row of an update or a delete.
+	HasFullIdentity bool `cbor:",omitempty"`
 	// At most one of PartitionKey and PartitionOf is set.
 	PartitionKey *PartitionKey   `cbor:",omitempty"`
 	PartitionOf  *PartitionBound `cbor:",omitempty"`

@@ -70,7 +70,7 @@ func (p *Privileges) Get(id keys.TableID) privilege.Set {
 		return allPrivileges
 	}
 	switch relation := p.Snapshot.byID[id]; {
-	case relation == nil:
+	case relation == nil || relation.Publication != nil:
 		return p.onAll
 	case relation.Namespace == nil && !p.Get(p.Snapshot.LookupSchema(relation.Schema).ID).Contains(privilege.Usage):
 		return 0

@@ -50,14 +50,15 @@ type Relation struct {
 	// ID is the relation's object ID. Table.ID, its key prefix, starts equal and changes at TRUNCATE.
 	ID keys.TableID
 	// Schema is empty for a schema.
-	Schema    string `cbor:",omitempty"`
-	Name      string
-	Table     *schema.Table    `cbor:",omitempty"`
-	View      *View            `cbor:",omitempty"`
-	Sequence  *Sequence        `cbor:",omitempty"`
-	Namespace *Namespace       `cbor:",omitempty"`
-	UserType  *schema.UserType `cbor:",omitempty"`
-	Owner     RoleID           `cbor:",omitempty"`
+	Schema      string `cbor:",omitempty"`
+	Name        string
+	Table       *schema.Table    `cbor:",omitempty"`
+	View        *View            `cbor:",omitempty"`
+	Sequence    *Sequence        `cbor:",omitempty"`
+	Namespace   *Namespace       `cbor:",omitempty"`
+	UserType    *schema.UserType `cbor:",omitempty"`
+	Publication *Publication     `cbor:",omitempty"`
+	Owner       RoleID           `cbor:",omitempty"`
 	// RevokedFromOwner holds the privileges that ownership does not give any more.
 	RevokedFromOwner privilege.Set `cbor:",omitempty"`
 	// Comments is keyed by "" for the relation itself, and otherwise by a result of FormatPartKey.
@@ -161,12 +162,19 @@ func FormatPartKey(kindName string, identifier any) string {
 }
 
 // FormatName returns the name for messages, with the schema unless that is PublicSchema.
-func (r *Relation) FormatName() string { return schema.FormatName(r.Schema, r.Name) }
+func (r *Relation) FormatName() string {
+	if r.Publication != nil {
+		return r.Name
+	}
+	return schema.FormatName(r.Schema, r.Name)
+}
 
 // HasColumns reports whether r is a table, a view or a sequence.
-func (r *Relation) HasColumns() bool { return r.Namespace == nil && r.UserType == nil }
+func (r *Relation) HasColumns() bool {
+	return r.Namespace == nil && r.UserType == nil && r.Publication == nil
+}
 
-// GetKindName returns "table", "view", "sequence", "schema" or "type".
+// GetKindName returns "table", "view", "sequence", "schema", "type" or "publication".
 func (r *Relation) GetKindName() string {
 	switch {
 	case r.Table != nil:
@@ -177,6 +185,8 @@ func (r *Relation) GetKindName() string {
 		return "schema"
 	case r.UserType != nil:
 		return "type"
+	case r.Publication != nil:
+		return "publication"
 	default:
 		return "sequence"
 	}

@@ -82,7 +82,9 @@ func checkNamesUnused(ctx context.Context, image *Image, snapshot *Snapshot) err
 			return err
 		}
 		names := relation.listNames()
-		if index := slices.IndexFunc(names, func(name string) bool { return snapshot.HasName(relation.Schema, name) }); index >= 0 && relation.ID != publicSchemaID {
+		if index := slices.IndexFunc(names, func(name string) bool { return snapshot.HasName(relation.Schema, name) }); index >= 0 && relation.Publication != nil {
+			return sqlerror.New(sqlerror.DuplicateObject, "publication %q of the backup already exists", relation.Name).WithHint(hint)
+		} else if index >= 0 && relation.ID != publicSchemaID {
 			return sqlerror.New(sqlerror.DuplicateTable, "relation %q of the backup already exists", schema.FormatName(relation.Schema, names[index])).WithHint(hint)
 		}
 	}
@@ -144,6 +146,8 @@ func (r *Restoration) putRelation(editor *Editor, relation Relation) error {
 	relation.ID, relation.Owner = r.newIDs[relation.ID], r.getNewRoleID(relation.Owner)
 	if relation.Table != nil {
 		relation.Table = r.translateTable(relation.Table)
+	} else if relation.Publication != nil {
+		relation.Publication = r.translatePublication(*relation.Publication)
 	} else if old := relation.Sequence; old != nil {
 		relation.Sequence = new(*old)
 		relation.Sequence.CounterID, relation.Sequence.OwnerID = r.newIDs[old.CounterID], r.newIDs[old.OwnerID]

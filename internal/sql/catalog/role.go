@@ -35,6 +35,8 @@ type Role struct {
 	Name        string
 	IsSuperuser bool `cbor:",omitempty"`
 	CanLogin    bool `cbor:",omitempty"`
+	// IsReplication lets the role use replication slots, and so read every publication.
+	IsReplication bool `cbor:",omitempty"`
 	// Verifier is empty if the role has no password.
 	Verifier credentials.Verifier `cbor:",omitempty"`
 	// MemberOf lists the roles whose grants this one inherits. It may list dropped roles.
@@ -53,7 +55,7 @@ type Role struct {
 
 // NewAdministrator returns the role AdministratorID.
 func NewAdministrator() *Role {
-	return &Role{ID: AdministratorID, Name: credentials.Administrator, IsSuperuser: true, CanLogin: true}
+	return &Role{ID: AdministratorID, Name: credentials.Administrator, IsSuperuser: true, CanLogin: true, IsReplication: true}
 }
 
 func newPredefinedRoles() map[RoleID]*Role {

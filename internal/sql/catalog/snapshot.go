@@ -9,6 +9,7 @@ import (
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
 	"tessel/internal/schema"
+	"tessel/internal/types"
 )
 
 // Snapshot is one state of the catalog. It is immutable.
@@ -67,6 +68,21 @@ func (s *Snapshot) ListObjects() []*Relation {
 // ListUserTypes returns all enums and domains, sorted by ID.
 func (s *Snapshot) ListUserTypes() []*Relation {
 	return slices.DeleteFunc(s.ListObjects(), func(relation *Relation) bool { return relation.UserType == nil })
+}
+
+// ArrayTypePart is added to the OID of a user's type to give that of its array.
+const ArrayTypePart = 1
+
+// GetTypeOID returns the pg_type.oid of a built-in type or of an enum.
+func (s *Snapshot) GetTypeOID(valueType types.Type) int64 {
+	if valueType.Kind == types.KindEnum {
+		if found := s.Lookup(valueType.Enum.Schema, valueType.Enum.Name); found != nil && valueType.IsArray {
+			return found.GetOID() + ArrayTypePart
+		} else if found != nil {
+			return found.GetOID()
+		}
+	}
+	return int64(valueType.OID())
 }
 
 // FindIndexOwner returns the table that has an index or primary key called name, or nil.

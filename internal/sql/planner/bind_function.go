@@ -247,7 +247,7 @@ func replaceFunction(call *pg.FuncCall, function plan.AggregateFunction, argumen
 // isSetFunction reports whether name is a set-returning function, of the executor or with an array form.
 func isSetFunction(name string) bool {
 	return plan.IsTableFunction(name) || isJSONFunction(name, "array_elements", "array_elements_text", "object_keys") ||
-		slices.Contains([]string{"string_to_table", "regexp_split_to_table", "regexp_matches"}, name) || isPartitionFunction(name)
+		slices.Contains([]string{"string_to_table", "regexp_split_to_table", "regexp_matches"}, name) || isCatalogSetFunction(name)
 }
 
 // convertSetElement returns the result of a set-returning function, given an element of its array form.
@@ -270,8 +270,8 @@ func (b *binder) bindTableFunction(s *scope, call *pg.FuncCall, hasOrdinality bo
 			b.callFunction("array_lower", arguments), b.callFunction("array_upper", arguments),
 		}
 	}
-	if isPartitionFunction(name) {
-		name, arguments = string(plan.Unnest), []*expr.Expr{b.callFunction(partitionArrayFunctions[name], arguments)}
+	if isCatalogSetFunction(name) {
+		name, arguments = string(plan.Unnest), []*expr.Expr{b.callFunction(catalogArrayFunctions[name], arguments)}
 	} else if !plan.IsTableFunction(name) {
 		elements := must(b.resolver.CallInternal(name, arguments...))
 		if isJSONFunction(name, "to_record") {

@@ -43,6 +43,12 @@ func (b *binder) bindRangeFunction(s *scope, item *pg.RangeFunction) source {
 			b.callFunction("tessel_is_partition_leaf", []*expr.Expr{value}))
 	case call != nil && name == "pg_partition_ancestors":
 		query.columns[0].name = "relid"
+	case call != nil && name == "pg_get_publication_tables":
+		arguments := []*expr.Expr{b.bindTyped(s, call.Args[0]), value}
+		query.columns = []namedValue{
+			{name: "relid", value: value}, {name: "attrs", value: b.callFunction("tessel_publication_columns", arguments)},
+			{name: "qual", value: b.callFunction("tessel_publication_filter", arguments)},
+		}
 	case returnsRecords:
 		query.columns = b.bindRecordFields(value, item.Coldeflist)
 	case call != nil && isJSONFunction(name, "each", "each_text"):

@@ -5,10 +5,12 @@ import (
 	"tessel/internal/types"
 )
 
-// partitionArrayFunctions maps each set-returning function on partitions to the session's function that has its rows as an array.
-var partitionArrayFunctions = map[string]string{"pg_partition_ancestors": "tessel_partition_ancestors", "pg_partition_tree": "tessel_partition_tree"}
+// catalogArrayFunctions maps each set-returning function on the catalog to the session's function that has its rows as an array.
+var catalogArrayFunctions = map[string]string{
+	"pg_partition_ancestors": "tessel_partition_ancestors", "pg_partition_tree": "tessel_partition_tree", "pg_get_publication_tables": "tessel_publication_tables",
+}
 
-func isPartitionFunction(name string) bool { return partitionArrayFunctions[name] != "" }
+func isCatalogSetFunction(name string) bool { return catalogArrayFunctions[name] != "" }
 
 // listPartitionTreeColumns returns the row of relation in pg_partition_tree(start). A tree has two levels, below and at root.
 func listPartitionTreeColumns(resolver *expr.Resolver, relation, root, start, isLeaf *expr.Expr) []namedValue {

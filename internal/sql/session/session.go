@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tessel/internal/admission"
+	"tessel/internal/changefeed/slot"
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
 	"tessel/internal/sql/activity"
@@ -53,6 +54,7 @@ type Session struct {
 	// advisoryLocks is nil until its first use. advisoryMutex orders the calls of a query.
 	advisoryLocks *advisory.Holder
 	advisoryMutex sync.Mutex
+	slots         slot.Holder
 	// temporarySchema is the name of the schema for the session's temporary relations, which need not exist.
 	temporarySchema string
 	// failedAttempt is nil unless the last transaction ended in a conflict.
@@ -119,6 +121,7 @@ func (e *Engine) NewSession(ctx context.Context, role *catalog.Role, clientAddre
 	s.published = publishedState{settings: values, status: Idle, stateChangeTime: s.startTime}
 	s.tableLocks = e.config.TableLocks.NewParticipant()
 	s.key = e.config.Activity.Register(s)
+	s.slots.Meta, s.slots.ProcessID = e.config.Meta, s.key.ProcessID
 	e.sessionCount.Inc()
 	return s, nil
 }
@@ -165,6 +168,7 @@ func (s *Session) Close() {
 	s.memory.account.Clear()
 	s.tableLocks.Close()
 	s.advisoryLocks.Close()
+	s.slots.Close(s.ctx)
 	s.releaseTemporarySchema()
 	s.engine.config.Activity.Unregister(s.key)
 	s.engine.roleSessions.remove(s.roleID)

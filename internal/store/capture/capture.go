@@ -8,6 +8,7 @@ package capture
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,7 +31,7 @@ const maxResponseBytes = 2 << 20
 type Request struct {
 	// Spans is sorted and disjoint.
 	Spans []keys.Span
-	// ThroughTS must not be above the oracle's last timestamp.
+	// ThroughTS must not be above the oracle's last timestamp. An AfterTS of 0 selects the rows at ThroughTS, as inserts.
 	AfterTS, ThroughTS protocol.Timestamp
 	// MaxBytes is positive. The read ends at the first key after changes of that size.
 	MaxBytes int
@@ -56,15 +57,19 @@ func Read(ctx context.Context, source *store.Store, request Request, visit func(
 		return Result{}, err
 	}
 	defer func() { err = errors.Join(err, read.Close()) }()
-	reader, err := read.NewChangeReader(request.AfterTS)
+	reader, err := read.NewChangeReader(cmp.Or(request.AfterTS, request.ThroughTS))
 	if err != nil {
 		return Result{}, err
 	}
 	defer func() { err = errors.Join(err, reader.Close()) }()
 	reader.Visit, reader.MaxBytes = visit, request.MaxBytes
+	readView := reader.Read
+	if request.AfterTS == 0 {
+		readView = reader.ReadRows
+	}
 	var covered []keys.Span
 	for _, view := range read.Views {
-		endKey, err := reader.Read(ctx, view.View)
+		endKey, err := readView(ctx, view.View)
 		if err != nil {
 			return Result{}, err
 		}

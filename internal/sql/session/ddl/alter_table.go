@@ -149,6 +149,8 @@ func (b *tableBuilder) applyCommand(ctx context.Context, command *pg.AlterTableC
 		return b.changeColumnType(command.Name, command.Def.GetColumnDef())
 	case pg.AlterTableType_AT_SetRelOptions, pg.AlterTableType_AT_ResetRelOptions:
 		return b.setOptions(ctx, command)
+	case pg.AlterTableType_AT_ReplicaIdentity:
+		return b.setReplicaIdentity(command.Def.GetReplicaIdentityStmt())
 	case pg.AlterTableType_AT_AddIdentity:
 		return b.addIdentity(ctx, command.Name, command.Def.GetConstraint())
 	case pg.AlterTableType_AT_ValidateConstraint:
@@ -328,6 +330,8 @@ func (e *Executor) rename(ctx context.Context, statement *pg.RenameStmt) error {
 		return e.changeTable(ctx, statement.Relation, statement.MissingOk, false, func(builder *tableBuilder) error {
 			return builder.renameConstraint(statement.Subname, statement.Newname)
 		})
+	case pg.ObjectType_OBJECT_PUBLICATION:
+		return e.renamePublication(statement)
 	case pg.ObjectType_OBJECT_TYPE:
 		return e.renameEnum(ctx, statement)
 	default:

@@ -16,6 +16,9 @@ func (e *Executor) dropObjects(ctx context.Context, statement *pg.DropStmt) erro
 	if kindName == "schema" {
 		return e.dropSchemas(ctx, statement)
 	}
+	if kindName == "publication" {
+		return e.dropPublications(statement)
+	}
 	if kindName == "type" || kindName == "domain" {
 		return e.dropTypes(ctx, statement)
 	}

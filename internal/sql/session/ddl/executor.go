@@ -65,6 +65,10 @@ func GetCommand(node *pg.Node) string {
 		return "TRUNCATE TABLE"
 	case *pg.Node_CreateSchemaStmt:
 		return "CREATE SCHEMA"
+	case *pg.Node_CreatePublicationStmt:
+		return "CREATE PUBLICATION"
+	case *pg.Node_AlterPublicationStmt:
+		return "ALTER PUBLICATION"
 	case *pg.Node_CreateEnumStmt:
 		return "CREATE TYPE"
 	case *pg.Node_AlterEnumStmt:
@@ -82,7 +86,7 @@ func GetCommand(node *pg.Node) string {
 	case *pg.Node_AlterTableStmt:
 		return "ALTER " + formatEnum(statement.AlterTableStmt.Objtype.String(), "OBJECT_")
 	case *pg.Node_RenameStmt:
-		if kind := statement.RenameStmt.RenameType; kind == pg.ObjectType_OBJECT_INDEX || kind == pg.ObjectType_OBJECT_TYPE {
+		if kind := statement.RenameStmt.RenameType; kind == pg.ObjectType_OBJECT_INDEX || kind == pg.ObjectType_OBJECT_TYPE || kind == pg.ObjectType_OBJECT_PUBLICATION {
 			return "ALTER " + formatEnum(kind.String(), "OBJECT_")
 		}
 		return "ALTER TABLE"
@@ -108,7 +112,7 @@ func ChecksPrivileges(node *pg.Node) bool {
 	switch node.Node.(type) {
 	case *pg.Node_CreateStmt, *pg.Node_CreateTableAsStmt, *pg.Node_ViewStmt, *pg.Node_CreateSeqStmt, *pg.Node_IndexStmt, *pg.Node_AlterOwnerStmt,
 		*pg.Node_AlterSeqStmt, *pg.Node_CommentStmt, *pg.Node_AlterTableStmt, *pg.Node_RenameStmt, *pg.Node_GrantStmt, *pg.Node_DropStmt,
-		*pg.Node_CreateEnumStmt, *pg.Node_AlterEnumStmt, *pg.Node_CreateDomainStmt:
+		*pg.Node_CreateEnumStmt, *pg.Node_AlterEnumStmt, *pg.Node_CreateDomainStmt, *pg.Node_AlterPublicationStmt:
 		return true
 	default:
 		return false
@@ -123,6 +127,7 @@ func formatEnum(name, prefix string) string {
 // Execute runs parsed, for which GetCommand is not "".
 func (e *Executor) Execute(ctx context.Context, parsed parser.Statement) error {
 	e.excerpter = parser.NewExcerpter(parsed)
+	previous := e.Editor.Snapshot()
 	if err := e.executeStatement(ctx, parsed); err != nil {
 		return err
 	}
@@ -130,7 +135,10 @@ func (e *Executor) Execute(ctx context.Context, parsed parser.Statement) error {
 		slices.ContainsFunc(parsed.Node.GetAlterTableStmt().GetCmds(), func(command *pg.Node) bool {
 			return command.GetAlterTableCmd().Behavior == pg.DropBehavior_DROP_CASCADE
 		})
-	return e.reconcileForeignKeys(ctx, cascade)
+	if err := e.reconcileForeignKeys(ctx, cascade); err != nil {
+		return err
+	}
+	return e.reconcilePublications(previous, cascade)
 }
 
 func (e *Executor) executeStatement(ctx context.Context, parsed parser.Statement) error {
@@ -149,6 +157,10 @@ func (e *Executor) executeStatement(ctx context.Context, parsed parser.Statement
 		return e.alterTable(ctx, statement.AlterTableStmt)
 	case *pg.Node_CreateSchemaStmt:
 		return e.createSchema(ctx, statement.CreateSchemaStmt)
+	case *pg.Node_CreatePublicationStmt:
+		return e.createPublication(ctx, statement.CreatePublicationStmt)
+	case *pg.Node_AlterPublicationStmt:
+		return e.alterPublication(statement.AlterPublicationStmt)
 	case *pg.Node_CreateEnumStmt:
 		return e.createEnum(ctx, statement.CreateEnumStmt)
 	case *pg.Node_AlterEnumStmt:

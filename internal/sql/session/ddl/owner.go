@@ -15,6 +15,8 @@ func (e *Executor) alterOwner(statement *pg.AlterOwnerStmt) (err error) {
 	switch statement.ObjectType {
 	case pg.ObjectType_OBJECT_SCHEMA:
 		found, err = e.lookupOwnedSchema(statement.Object.GetString_().Sval, false)
+	case pg.ObjectType_OBJECT_PUBLICATION:
+		found, err = e.lookupOwnedPublication(statement.Object.GetString_().Sval, false)
 	case pg.ObjectType_OBJECT_TYPE, pg.ObjectType_OBJECT_DOMAIN:
 		found, err = e.lookupOwnedType(statement.Object.GetList().GetItems(), statement.ObjectType, false)
 	default:

@@ -18,7 +18,7 @@ var md5HashPattern = regexp.MustCompile(`^md5[0-9a-f]{32}$`)
 
 // fixedRoleOptions holds the only supported value of each of these attributes.
 var fixedRoleOptions = map[string]string{
-	"inherit": "true", "createdb": "false", "createrole": "false", "isreplication": "false", "bypassrls": "false",
+	"inherit": "true", "createdb": "false", "createrole": "false", "bypassrls": "false",
 }
 
 // LookupRole returns the role that name denotes in a session of the role currentID.
@@ -105,6 +105,8 @@ func (e *Executor) applyRoleOptions(role catalog.Role, options []*pg.Node, addsM
 			role.CanLogin = option.Arg.GetBoolean().GetBoolval()
 		case "superuser":
 			role.IsSuperuser = option.Arg.GetBoolean().GetBoolval()
+		case "isreplication":
+			role.IsReplication = option.Arg.GetBoolean().GetBoolval()
 		case "connectionlimit":
 			if role.ConnectionLimit, err = parseConnectionLimit(option.Arg.GetInteger().GetIval()); err != nil {
 				return err

@@ -43,6 +43,8 @@ type Values struct {
 	// 0, which means fresh, because a stale read may miss acknowledged writes. Set it for dashboards that refresh
 	// periodically. See journal/design-review.md.
 	MaxStaleness time.Duration
+	// MaxSlotLag is the limit of the replication slots that the session creates.
+	MaxSlotLag time.Duration
 	// SourceSnapshot is empty, or names the snapshot that the queries of INSERT and CREATE TABLE AS read.
 	SourceSnapshot string
 	// ReadTimestamp is 0 unless the session reads at a fixed time.

@@ -42,8 +42,7 @@ func defineCatalogFunctions() []*expr.Function {
 			}
 			return nil, nil
 		}),
-		defineFunctions(`pg_function_is_visible(oid) bool; pg_collation_is_visible(oid) bool;
-			pg_relation_is_publishable(oid) bool`, returnConstant(true)),
+		defineFunctions("pg_function_is_visible(oid) bool; pg_collation_is_visible(oid) bool", returnConstant(true)),
 		// These describe objects that cannot exist.
 		defineFunctions(`shobj_description(oid, name) text; pg_get_statisticsobjdef_columns(oid) text;
 			pg_get_triggerdef(oid) text; pg_get_triggerdef(oid, bool) text; pg_get_ruledef(oid, bool) text;

@@ -132,13 +132,9 @@ func defineEmptyTables() []*Table {
 		"pg_proc": `oid oid, proname name, pronamespace oid, proowner oid, prolang oid, prokind char, prosecdef bool, proisstrict bool,
 			proretset bool, provolatile char, pronargs int2, prorettype oid, proargtypes _oid, proallargtypes _oid, proargmodes _char,
 			proargnames _text, prosrc text, proacl _text`,
-		"pg_publication": `oid oid, pubname name, pubowner oid, puballtables bool, pubinsert bool, pubupdate bool, pubdelete bool,
-			pubtruncate bool, pubviaroot bool`,
-		"pg_publication_namespace": `oid oid, pnpubid oid, pnnspid oid`,
-		"pg_publication_rel":       `oid oid, prpubid oid, prrelid oid, prqual text, prattrs _int2`,
-		"pg_range":                 `rngtypid oid, rngsubtype oid, rngmultitypid oid, rngcollation oid, rngsubopc oid`,
-		"pg_rewrite":               `oid oid, rulename name, ev_class oid, ev_type char, ev_enabled char, is_instead bool, ev_qual text, ev_action text`,
-		"pg_shdescription":         `objoid oid, classoid oid, description text`,
+		"pg_range":         `rngtypid oid, rngsubtype oid, rngmultitypid oid, rngcollation oid, rngsubopc oid`,
+		"pg_rewrite":       `oid oid, rulename name, ev_class oid, ev_type char, ev_enabled char, is_instead bool, ev_qual text, ev_action text`,
+		"pg_shdescription": `objoid oid, classoid oid, description text`,
 		"pg_statistic_ext": `oid oid, stxrelid oid, stxname name, stxnamespace oid, stxowner oid, stxstattarget int4, stxkeys _int2,
 			stxkind _char, stxexprs text`,
 		"pg_trigger": `oid oid, tgrelid oid, tgparentid oid, tgname name, tgfoid oid, tgtype int2, tgenabled char, tgisinternal bool, tgconstraint oid`,
@@ -159,6 +155,9 @@ func describeClass(state State, described class) []row {
 	switch described.kind {
 	case "r":
 		values["relam"], values["relhasindex"], values["relchecks"] = heapOID, len(listIndexes(described)) > 0, len(described.table.Checks)
+		if described.table.HasFullIdentity {
+			values["relreplident"] = "f"
+		}
 		// Clients look for foreign keys only in tables with triggers, by which PostgreSQL enforces them.
 		values["relhastriggers"] = described.relation != nil && len(state.Snapshot().ListForeignKeys(described.relation.ID)) > 0
 	case "i":

@@ -112,7 +112,7 @@ func listDependencies(state State) ([]row, error) {
 	}
 	all := state.Snapshot().ListObjects()
 	for _, relation := range all {
-		if state.SearchPath().CanSee(relation.Schema) {
+		if state.SearchPath().CanSee(relation.Schema) && relation.Publication == nil {
 			list.addRelation(relation, all)
 		}
 	}

@@ -37,7 +37,7 @@ func defineRoleTables() []*Table {
 func listRoles(state State) (rows []row, err error) {
 	for _, role := range state.Snapshot().ListRoles() {
 		if role.ID != catalog.PublicID {
-			described := row{"oid": int64(role.ID), "rolname": role.Name, "rolcanlogin": role.CanLogin, "rolsuper": role.IsSuperuser, "rolconfig": formatSettings(role)}
+			described := row{"oid": int64(role.ID), "rolname": role.Name, "rolcanlogin": role.CanLogin, "rolsuper": role.IsSuperuser, "rolreplication": role.IsReplication, "rolconfig": formatSettings(role)}
 			if role.ConnectionLimit != nil {
 				described["rolconnlimit"] = int64(*role.ConnectionLimit)
 			}
@@ -50,7 +50,7 @@ func listRoles(state State) (rows []row, err error) {
 func listUsers(state State) (rows []row, err error) {
 	for _, role := range state.Snapshot().ListRoles() {
 		if role.CanLogin {
-			rows = append(rows, row{"usesysid": int64(role.ID), "usename": role.Name, "usesuper": role.IsSuperuser, "useconfig": formatSettings(role)})
+			rows = append(rows, row{"usesysid": int64(role.ID), "usename": role.Name, "usesuper": role.IsSuperuser, "userepl": role.IsReplication, "useconfig": formatSettings(role)})
 		}
 	}
 	return rows, nil

@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tessel/internal/admission"
+	"tessel/internal/changefeed/slot"
 	"tessel/internal/exec"
 	"tessel/internal/expr"
 	"tessel/internal/metaclient"
@@ -85,6 +86,8 @@ type State interface {
 	CheckSequenceExists(sequence *catalog.Relation) error
 	// CallAdvisory reports whether the lock was taken or released.
 	CallAdvisory(call AdvisoryCall) (bool, error)
+	// Slots fails unless the role may use replication slots.
+	Slots() (*slot.Holder, error)
 	// SetValue implements setval.
 	SetValue(sequence *catalog.Relation, value int64, isCalled bool) error
 }
@@ -101,7 +104,7 @@ func NewRegistry() *Registry {
 	registry := &Registry{functions: map[string][]*expr.Function{}, procedures: defineProcedures()}
 	registry.tables = slices.Concat(defineClusterTables(), defineCatalogTables(), defineEmptyTables(), defineInformationSchema(),
 		defineCommentTables(), defineDependencyTables(), defineRoleTables(), []*Table{defineStatisticsTable(), defineActivityTable(), defineCopyProgressTable()}, defineSubscriptionTables(),
-		definePartitionTables(), []*Table{defineAdvisoryLockTable()})
+		definePartitionTables(), []*Table{defineAdvisoryLockTable()}, definePublicationTables(), defineSlotTables())
 	for i, table := range registry.tables {
 		if table.OID = cmp.Or(fixedTableOIDs[table.Name], firstSystemTableOID+uint32(i)); table.Schema == catalogSchema && table.Name != keywordsTableName {
 			table.Columns = append(table.Columns, planner.Column{Name: planner.TableOIDColumn, Type: types.OID})
@@ -109,7 +112,7 @@ func NewRegistry() *Registry {
 		}
 	}
 	for _, function := range slices.Concat(defineSessionFunctions(), defineCatalogFunctions(), defineCommentFunctions(), defineSchemaFunctions(),
-		defineRoleFunctions(), defineSignalFunctions(), defineLockFunctions(), definePartitionFunctions()) {
+		defineRoleFunctions(), defineSignalFunctions(), defineLockFunctions(), definePartitionFunctions(), definePublicationFunctions(), defineSlotFunctions()) {
 		registry.functions[function.Name] = append(registry.functions[function.Name], function)
 	}
 	return registry

@@ -13,9 +13,6 @@ import (
 	"tessel/internal/types"
 )
 
-// arrayTypePart is the part in the object ID of an enum's array type.
-const arrayTypePart = 1
-
 // findTypeOwner is findOwner for an enum or a domain.
 func findTypeOwner(state State, oid int64) *catalog.Relation {
 	if relation := state.Snapshot().LookupID(keys.TableID(oid >> partBits)); relation != nil && relation.UserType != nil {
@@ -26,7 +23,7 @@ func findTypeOwner(state State, oid int64) *catalog.Relation {
 
 // findUserType returns the type that has the object ID oid, or whose array has, or nil.
 func findUserType(state State, oid int64) *catalog.Relation {
-	if relation := findTypeOwner(state, oid); relation != nil && oid-getOID(relation) <= arrayTypePart {
+	if relation := findTypeOwner(state, oid); relation != nil && oid-getOID(relation) <= catalog.ArrayTypePart {
 		return relation
 	}
 	return nil
@@ -34,20 +31,12 @@ func findUserType(state State, oid int64) *catalog.Relation {
 
 // getColumnTypeOID differs from the object ID on the wire for an enum and a domain.
 func getColumnTypeOID(state State, column schema.Column) int64 {
-	var found *catalog.Relation
-	var part int64
-	switch {
-	case column.Domain != nil:
-		found = state.Snapshot().Lookup(column.Domain.Schema, column.Domain.Name)
-	case column.Type.Kind == types.KindEnum:
-		if found = state.Snapshot().Lookup(column.Type.Enum.Schema, column.Type.Enum.Name); column.Type.IsArray {
-			part = arrayTypePart
+	if column.Domain != nil {
+		if found := state.Snapshot().Lookup(column.Domain.Schema, column.Domain.Name); found != nil {
+			return getOID(found)
 		}
 	}
-	if found == nil {
-		return int64(column.Type.OID())
-	}
-	return getOID(found) + part
+	return state.Snapshot().GetTypeOID(column.Type)
 }
 
 func getColumnTypmod(column schema.Column) int {
@@ -95,9 +84,9 @@ func describeUserType(state State, relation *catalog.Relation) []row {
 		return []row{values}
 	}
 	array := maps.Clone(values)
-	array["oid"], array["typname"], array["typcategory"], array["typinput"], array["typelem"] = oid+arrayTypePart, "_"+relation.Name, "A", "array_in", oid
+	array["oid"], array["typname"], array["typcategory"], array["typinput"], array["typelem"] = oid+catalog.ArrayTypePart, "_"+relation.Name, "A", "array_in", oid
 	array["typstorage"] = "x"
-	values["typtype"], values["typinput"], values["typarray"], values["typlen"] = "e", "enum_in", oid+arrayTypePart, enumSize
+	values["typtype"], values["typinput"], values["typarray"], values["typlen"] = "e", "enum_in", oid+catalog.ArrayTypePart, enumSize
 	return []row{values, array}
 }
 
