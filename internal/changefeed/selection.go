@@ -40,10 +40,28 @@ type filter struct {
 	condition *expr.Expr
 }
 
-// source is a published table or one of its partitions. Its columns are in the order of target's.
+// source is a published table or one of its partitions. Its columns are those of target, in the same order, unless isUnaligned.
 type source struct {
 	*catalog.Relation
-	target *table
+	target      *table
+	isUnaligned bool
+}
+
+// decodeRow returns a row of target.
+func (s source) decodeRow(key keys.Key, value []byte) ([]types.Datum, error) {
+	stored, err := s.Codec().DecodeRow(key, value)
+	if err != nil || !s.isUnaligned {
+		return stored, err
+	}
+	row := make([]types.Datum, len(s.target.Table.Columns))
+	for i, column := range s.target.Table.Columns {
+		if ordinal, isFound := s.Table.FindColumn(column.Name); isFound {
+			row[i] = stored[ordinal]
+		} else {
+			row[i] = column.MissingValue
+		}
+	}
+	return row, nil
 }
 
 // newSelection ignores the publications that snapshot lacks.
@@ -86,7 +104,7 @@ func (s *selection) addTable(snapshot *catalog.Snapshot, target *table) error {
 	target.index, target.relationMessage = len(s.tables), encodeRelation(snapshot, target)
 	s.tables, s.definitions = append(s.tables, target), append(s.definitions, target.Relation)
 	if !target.IsPartitioned() {
-		s.sources[target.Table.ID] = source{target.Relation, target}
+		s.sources[target.Table.ID] = source{Relation: target.Relation, target: target}
 		return nil
 	}
 	for _, partition := range snapshot.GetPartitioned(target.Relation).Partitions {
@@ -94,7 +112,7 @@ func (s *selection) addTable(snapshot *catalog.Snapshot, target *table) error {
 		if err != nil {
 			return err
 		}
-		s.sources[partition.Table.ID], s.definitions = source{aligned, target}, append(s.definitions, partition.Relation)
+		s.sources[partition.Table.ID], s.definitions = source{Relation: aligned, target: target}, append(s.definitions, partition.Relation)
 	}
 	return nil
 }

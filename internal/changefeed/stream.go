@@ -29,7 +29,8 @@ const (
 	// replyInterval is the client's silence after which keepalives ask for a reply.
 	replyInterval = 5 * time.Second
 	// keepaliveInterval separates the keepalives while a window is being read.
-	keepaliveInterval = time.Second
+	keepaliveInterval   = time.Second
+	keepaliveCheckBytes = 64 << 10
 	// statusUpdateBytes is the length of a standby status update.
 	statusUpdateBytes = 34
 )
@@ -136,6 +137,8 @@ type sender struct {
 	*Stream
 	output  Output
 	payload []byte
+	// uncheckedBytes were sent since the last check for a keepalive within a window.
+	uncheckedBytes int
 	// header is that of the messages at commitTS, which is 0 between transactions.
 	commitTS protocol.Timestamp
 	header   []byte
@@ -162,9 +165,13 @@ func (s *sender) sendWindows(ctx context.Context, windows <-chan *window) (err e
 	return err
 }
 
+func (s *Stream) needsReply() bool {
+	return time.Since(time.Unix(0, s.feedbackTime.Load())) >= replyInterval
+}
+
 func (s *sender) sendKeepalive() error {
 	var requestsReply byte
-	if time.Since(time.Unix(0, s.feedbackTime.Load())) >= replyInterval {
+	if s.needsReply() {
 		requestsReply = 1
 	}
 	s.payload = binary.BigEndian.AppendUint64(append(s.payload[:0], pglogrepl.PrimaryKeepaliveMessageByteID), uint64(slot.ToLSN(protocol.Timestamp(s.sentTS.Load()))))
@@ -210,8 +217,15 @@ func (s *sender) beginMessage(lsn pglogrepl.LSN) []byte {
 }
 
 func (s *sender) sendPayload(payload []byte) error {
-	s.payload = payload
-	return s.output.Send(payload)
+	s.payload, s.uncheckedBytes = payload, s.uncheckedBytes+len(payload)
+	if err := s.output.Send(payload); err != nil || s.uncheckedBytes < keepaliveCheckBytes {
+		return err
+	}
+	// A PostgreSQL subscriber that is busy with a large transaction sends feedback only in reply to a keepalive.
+	if s.uncheckedBytes = 0; s.needsReply() {
+		return s.sendKeepalive()
+	}
+	return nil
 }
 
 // sendChange sends message, which refers to tables, in the transaction at commitTS.

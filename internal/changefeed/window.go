@@ -92,7 +92,7 @@ func (w *window) read(ctx context.Context, router *routing.Router, previous *cat
 		newSpans = append(newSpans, keys.TableSpan(prefix))
 		// A truncation of one partition is none of its parent, so it becomes deletes.
 		if old := previous.LookupID(from.ID); old.GetParentID() == from.target.ID && !w.hasReplacedAllRows(previous, from.target) {
-			replacedSpans, replacedSources[old.Table.ID] = append(replacedSpans, keys.TableSpan(old.Table.ID)), from
+			replacedSpans, replacedSources[old.Table.ID] = append(replacedSpans, keys.TableSpan(old.Table.ID)), source{old, from.target, true}
 		}
 	}
 	encodeAs := func(sources map[keys.TableID]source, isDeleted bool) func([]byte) error {
@@ -153,7 +153,7 @@ func (e *changeEncoder) decodeSelectedRow(from source, action catalog.Actions, k
 	if len(value) == 0 {
 		return nil, nil
 	}
-	row, err := from.Codec().DecodeRow(key, value)
+	row, err := from.decodeRow(key, value)
 	if err != nil {
 		return nil, err
 	}

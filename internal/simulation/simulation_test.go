@@ -258,6 +258,7 @@ func (s *simulation) startWorkload(onStall func(history.Stall)) {
 	options.Seed, options.GatewayCount, options.RowCount = int64(s.seed), len(gateways), drawItem(s.random, 200, 600)
 	options.WriterCount, options.ReaderCount, options.ThinkTime, options.VerifyInterval = 4, 3, 100*time.Millisecond, verifyInterval
 	options.BurstSize, options.OnStall = drawItem(s.random, 0, options.BurstSize), onStall
+	options.FollowsFeed = s.seed%3 == 0
 	if s.random.IntN(3) == 0 {
 		options.LargeNoteSize = largeTransactionSize * 20 / options.RowCount // A tenth of the rows, with half of the bound on average.
 	}

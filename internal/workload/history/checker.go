@@ -32,6 +32,8 @@ const (
 	WrongSequenceValue ViolationKind = "wrong sequence value"
 	// DivergentCopy is a replica or a segment that differs from the other copies of its rows.
 	DivergentCopy ViolationKind = "divergent copy"
+	// WrongChange is a message of a change feed that a subscriber could not apply, or that leaves its copy different from the table.
+	WrongChange ViolationKind = "wrong change"
 	// UnexpectedError is an error that no fault explains.
 	UnexpectedError ViolationKind = "unexpected error"
 )

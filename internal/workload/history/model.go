@@ -63,6 +63,8 @@ type mutation struct {
 // model is the expected content of the database at one time.
 type model struct {
 	rows *btree.Map[int64, row]
+	// rowHashSum is the sum of hashRow over rows.
+	rowHashSum int64
 	// markerCount and markerSum cover the IDs of the committed transactions.
 	markerCount, markerSum int64
 	// quota and balance are the amount and the balance in history_quota.
@@ -74,6 +76,14 @@ func newModel() *model { return &model{rows: new(btree.Map[int64, row])} }
 // apply reports whether the row's presence was what the mutation requires.
 func (m *model) apply(change mutation) (isValid bool) {
 	current, isPresent := m.rows.Get(change.row.id)
+	if isPresent {
+		m.rowHashSum -= hashRow(current)
+	}
+	defer func() {
+		if changed, isPresent := m.rows.Get(change.row.id); isPresent {
+			m.rowHashSum += hashRow(changed)
+		}
+	}()
 	switch change.kind {
 	case mutationLock:
 		return isPresent && current == change.row

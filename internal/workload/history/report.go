@@ -50,6 +50,8 @@ type Report struct {
 	CheckedIndexCount int
 	// CheckedMigrationCount counts the migrations after which the debits and credits were compared.
 	CheckedMigrationCount int
+	// FeedChangeCount counts the checked changes of the change feed.
+	FeedChangeCount int
 	// ErrorCounts is indexed by SQLSTATE, or by "connection".
 	ErrorCounts map[string]int
 	// Stalls is indexed by gateway.
@@ -64,6 +66,9 @@ func (r *Report) String() string {
 	fmt.Fprintf(&text, "%d results checked, %d skipped, %d over a lowered budget; errors: %v\n", r.CheckedReadCount, r.SkippedReadCount, r.OverBudgetReadCount, r.ErrorCounts)
 	fmt.Fprintf(&text, "%d indexes, %d migrations, %d grants and %d sequence values checked; %d verifications of all replicas\n",
 		r.CheckedIndexCount, r.CheckedMigrationCount, r.CheckedGrantCount, r.CheckedSequenceValueCount, r.VerificationCount)
+	if r.FeedChangeCount > 0 {
+		fmt.Fprintf(&text, "%d changes of the change feed checked\n", r.FeedChangeCount)
+	}
 	for index, stalls := range r.Stalls {
 		fmt.Fprintf(&text, "longest stall on gateway %d: commits %s, queries %s\n",
 			index+1, stalls.Commit.Round(time.Millisecond), stalls.Query.Round(time.Millisecond))

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -48,6 +49,8 @@ type Options struct {
 	VerifyInterval time.Duration
 	// MigrationInterval, if not 0, is the mean time between two transactions that replace a table or a column beside its writers.
 	MigrationInterval time.Duration
+	// FollowsFeed adds a replication slot, whose stream is checked. The slot delays garbage collection while its consumer is cut off.
+	FollowsFeed bool
 	// OnStall, if set, is called concurrently after each answered operation.
 	OnStall func(Stall)
 	// Logger, if set, receives the errors other than conflicts, and the outcomes that were resolved.
@@ -58,6 +61,7 @@ type Options struct {
 func NewOptions() Options {
 	return Options{
 		Seed: 1, RowCount: 20_000, LargeNoteSize: 800, WriterCount: 8, ReaderCount: 6, BurstSize: 28, ThinkTime: 50 * time.Millisecond, StatementTimeout: 5 * time.Second,
+		FollowsFeed: true,
 	}
 }
 
@@ -89,6 +93,8 @@ type Workload struct {
 	recorder *recorder
 	// checker belongs to runChecker, and to Finish once that has returned.
 	checker *checker
+	// follower is nil without Options.FollowsFeed.
+	follower *feedFollower
 	// loadTime is when the initial rows were acknowledged.
 	loadTime time.Time
 	// auditorPassword is secret, because the role outlasts the run.
@@ -153,6 +159,9 @@ func Start(ctx context.Context, options Options) (*Workload, error) {
 	if options.MigrationInterval > 0 {
 		w.startMigrationClients(ctx)
 	}
+	if w.follower != nil {
+		w.clients.Go(func() { _ = w.follower.followUntil(w.loadCtx, math.MaxUint64) }) // It fails when the load ends.
+	}
 	w.clients.Go(w.runChecker)
 	return w, nil
 }
@@ -180,6 +189,9 @@ func (w *Workload) Finish(ctx context.Context) (*Report, error) {
 		verifier := w.newSession()
 		defer verifier.close()
 		err = errors.Join(w.newSession().readAllTables(ctx), verifier.retry(ctx, verifier.checkItems))
+	}
+	if w.follower != nil && err == nil {
+		err = w.follower.finish(ctx)
 	}
 	// After an error some outcomes may be missing, so the events that follow them cannot be checked.
 	if w.checkEvents(); err == nil {

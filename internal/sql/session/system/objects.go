@@ -33,6 +33,7 @@ const (
 // fixedTableOIDs holds the tables of pg_catalog whose object IDs pg_dump has as constants.
 var fixedTableOIDs = map[string]uint32{
 	"pg_type": 1247, "pg_class": 1259, "pg_attrdef": 2604, "pg_constraint": 2606, "pg_namespace": 2615, "pg_extension": 3079, "pg_collation": 3456,
+	"pg_publication": 6104,
 }
 
 // SequenceColumns describes the one row of a sequence.

@@ -23,7 +23,7 @@ func definePublicationTables() []*Table {
 		define("pg_publication", `oid oid, pubname name, pubowner oid, puballtables bool, pubinsert bool, pubupdate bool, pubdelete bool,
 			pubtruncate bool, pubviaroot bool`, describePublication),
 		define("pg_publication_namespace", `oid oid, pnpubid oid, pnnspid oid`, describePublishedSchemas),
-		define("pg_publication_rel", `oid oid, prpubid oid, prrelid oid, prqual text, prattrs _int2`, describePublishedTables),
+		define("pg_publication_rel", `oid oid, prpubid oid, prrelid oid, prqual text, prattrs int2vector`, describePublishedTables),
 		define("pg_publication_tables", `pubname name, schemaname name, tablename name, attnames _name, rowfilter text`, describeMembers),
 	}
 }
