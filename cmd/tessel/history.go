@@ -53,6 +53,7 @@ func addHistoryFlags(flags *pflag.FlagSet, options *history.Options) {
 	flags.IntVar(&options.RowCount, "rows", options.RowCount, "number of row IDs that the writers share")
 	flags.IntVar(&options.BurstSize, "burst-size", options.BurstSize, "number of further writing clients that start together, to form batches")
 	flags.IntVar(&options.BurstRowCount, "burst-rows", 0, "highest number of further rows that a client of a burst increments, to reach many stores")
+	flags.BoolVar(&options.FollowsFeed, "follow-feed", options.FollowsFeed, "check a change feed of the tables too")
 	flags.IntVar(&options.WriterCount, "writers", options.WriterCount, "number of writing clients")
 	flags.IntVar(&options.ReaderCount, "readers", options.ReaderCount, "number of reading clients")
 	flags.DurationVar(&options.ThinkTime, "think-time", options.ThinkTime, "mean time between two operations of a client")

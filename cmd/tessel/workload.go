@@ -11,7 +11,7 @@ import (
 )
 
 func newWorkloadCommand() *cobra.Command {
-	return newGroupCommand("workload", "Load a cluster and check its answers", newLedgerCommand(), newChurnCommand(), newHistoryCommand(), newChaosCommand())
+	return newGroupCommand("workload", "Load a cluster and check its answers", newLedgerCommand(), newChurnCommand(), newHistoryCommand(), newFeedCommand(), newChaosCommand())
 }
 
 func newChurnCommand() *cobra.Command {

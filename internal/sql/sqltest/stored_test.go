@@ -73,6 +73,8 @@ func compareOnCluster(t *testing.T, name string) {
 
 func TestStoredDefinitions(t *testing.T) { compareOnCluster(t, "stored_definitions") }
 
+func TestPublications(t *testing.T) { compareOnCluster(t, "publications") }
+
 func TestStoredLiteralWithSeveralTypes(t *testing.T) { compareOnCluster(t, "stored_literals") }
 
 func TestRegclassInParametersAndWrites(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -52,7 +53,8 @@ func (c Change) String() string {
 type Transaction struct {
 	Changes []Change
 	// EndLSN is the position after it.
-	EndLSN pglogrepl.LSN
+	EndLSN     pglogrepl.LSN
+	CommitTime time.Time
 }
 
 // Consumer is a replication connection. It is not safe for concurrent use.
@@ -158,7 +160,7 @@ func (c *Consumer) handleData(payload []byte, received *Transaction, wasOpen boo
 			addChange(id, nil, nil)
 		}
 	case *pglogrepl.CommitMessage:
-		received.EndLSN = message.TransactionEndLSN
+		received.EndLSN, received.CommitTime = message.TransactionEndLSN, message.CommitTime
 		return false, nil
 	}
 	return true, err

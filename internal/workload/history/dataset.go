@@ -33,7 +33,7 @@ func (s *session) createTables(ctx context.Context) error {
 		return err
 	}
 	defer s.close()
-	script := strings.Join([]string{"SET statement_timeout = 0", dropFeedSQL, schemaSQL, sequenceSchemaSQL, formatGrantsSchema(s.auditorPassword)}, ";")
+	script := strings.Join([]string{"SET statement_timeout = 0", schemaSQL, sequenceSchemaSQL, formatGrantsSchema(s.auditorPassword)}, ";")
 	for statement := range strings.SplitSeq(script, ";") {
 		if err := s.execute(ctx, statement); err != nil {
 			return err

@@ -55,7 +55,7 @@ type feedFollower struct {
 
 // createFeed precedes the first rows of the tables in the model. It writes the items again, so that the feed has them.
 func (s *session) createFeed(ctx context.Context) error {
-	if err := s.execute(ctx, publicationSQL); err != nil {
+	if err := s.execute(ctx, dropFeedSQL+";"+publicationSQL); err != nil {
 		return err
 	}
 	s.follower = &feedFollower{session: s.newSession(), model: newModel(), operation: s.recorder.beginOperation(0)}
