@@ -134,6 +134,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "A subscription has stopped, and its publisher keeps all its log. tessel.subscriptions has the remedy."
+      - alert: TesselConsumerLagging
+        expr: max by (consumer) (tessel_cluster_consumer_lag_seconds) > 600
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.consumer }} is over ten minutes behind, and holds back garbage collection. Resume or drop it."
       - alert: TesselSubscriptionLagging
         expr: max(tessel_subscription_lag_seconds) > 60
         for: 5m

@@ -51,6 +51,7 @@ One file for each key decision, with its options, figures and failures. An entry
 - [The size of segments on disk](segment-file-size.md)
 - [The cost of keeping small and busy segments current](segment-maintenance.md)
 - [Following a live PostgreSQL](subscriptions.md)
+- [The change feed](change-feed.md)
 
 ## Replication and the control plane
 

@@ -34,6 +34,7 @@ func newFeedCommand() *cobra.Command {
 	command.Flags().StringVar(&slotName, "slot", "", "replication slot, which advances past the changes")
 	command.Flags().StringVar(&publicationNames, "publication", "", "publications, separated by commas")
 	command.Flags().DurationVar(&duration, "duration", 0, "length of the run, which also lasts until the slot's backlog is consumed")
-	command.MarkFlagsRequiredTogether("url", "slot", "publication")
+	requireFlag(command, "slot")
+	requireFlag(command, "publication")
 	return command
 }
