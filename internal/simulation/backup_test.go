@@ -21,7 +21,7 @@ const (
 	maxBackupInterval = 8 * time.Second
 	backupTimeout     = 10 * time.Second
 	clearTargetSQL    = `DROP TABLE IF EXISTS history_rows, history_markers, history_quota, history_items, history_secrets;
-		DROP SEQUENCE IF EXISTS history_sequence; DROP ROLE IF EXISTS history_auditor`
+		DROP SEQUENCE IF EXISTS history_sequence; DROP ROLE IF EXISTS history_auditor; DROP PUBLICATION IF EXISTS history_feed`
 )
 
 // startRestoreTarget starts a second cluster, which no fault affects.
