@@ -180,9 +180,10 @@ func (p *commandParser) parseStart() any {
 		command.SlotName = p.takeName()
 	}
 	p.requireLogical()
-	var err error
-	if command.LSN, err = slot.ParseLSN(p.takeName()); err != nil {
+	if lsn, err := types.ParseText(types.LSN, p.takeName(), nil); err != nil {
 		p.fail(err)
+	} else {
+		command.LSN = pglogrepl.LSN(lsn.Int())
 	}
 	var version string
 	p.parseOptions(func(name, value string) {

@@ -51,6 +51,9 @@ func rejectZeroDivisor(divide implementation) implementation {
 
 func (r *registry) defineIntegerArithmetic() {
 	r.define(forTypePairs("+", integerTypes), liftInts(types.AddInts), withKernel(addFixed))
+	r.define("-(pg_lsn, pg_lsn) numeric; pg_wal_lsn_diff(pg_lsn, pg_lsn) numeric", func(_ *Call, arguments []datum) (datum, error) {
+		return types.NewNumeric(types.NumericFromInt(arguments[0].Int() - arguments[1].Int())), nil
+	})
 	r.define(forTypePairs("-", integerTypes), liftInts(types.SubtractInts), withKernel(subtractFixed))
 	r.define(forTypePairs("*", integerTypes), liftInts(types.MultiplyInts), withKernel(multiplyFixed))
 	r.define(forTypePairs("/", integerTypes), rejectZeroDivisor(liftInts(func(a, b int64) (int64, bool) {

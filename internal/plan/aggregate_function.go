@@ -118,7 +118,7 @@ func (f AggregateFunction) listSignatures() []expr.Signature {
 	case Min, Max:
 		return listTypePreserving(types.Int2, types.Int4, types.Int8, types.Float4, types.Float8, types.NumericType,
 			types.Text, types.Char, types.OID, types.Date, types.Time, types.Timestamp, types.TimestampTZ,
-			types.IntervalType, types.Inet, expr.AnyArray)
+			types.IntervalType, types.Inet, types.LSN, expr.AnyArray)
 	case BoolAnd, BoolOr:
 		return listTypePreserving(types.Bool)
 	case BitAnd, BitOr:

@@ -117,8 +117,8 @@ func checkBinaryInt(t Type, value int64) (d Datum, err error) {
 		if !IsInfiniteTimestamp(value) {
 			value, err = CheckTimestamp(value)
 		}
-	case KindTime:
-		if value < 0 || value > MicrosecondsPerDay {
+	case KindTime, KindLSN:
+		if value < 0 || t.Kind == KindTime && value > MicrosecondsPerDay {
 			err = NewOutOfRangeError(t)
 		}
 	}

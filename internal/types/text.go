@@ -61,6 +61,8 @@ func parseUnmodifiedText(t Type, text string, settings InputSettings) (Datum, er
 		return Null, sqlerror.New(sqlerror.UndefinedObject, "type %q does not exist", text)
 	case KindInt2, KindInt4, KindInt8, KindOID, KindRegClass, KindRegNamespace:
 		return parseInt(t, text)
+	case KindLSN:
+		return parseLSN(text)
 	case KindFloat4, KindFloat8:
 		return parseFloat(t, text)
 	case KindNumeric:
@@ -262,6 +264,8 @@ func AppendText(buffer []byte, t Type, d Datum, zone *time.Location) []byte {
 		return d.Numeric().Append(buffer)
 	case KindDate, KindTimestamp, KindTimestampTZ:
 		return appendDateTime(buffer, t.Kind, d.bits, zone)
+	case KindLSN:
+		return appendLSN(buffer, d.bits)
 	case KindTime:
 		return appendClock(buffer, uint64(d.bits))
 	case KindInterval:

@@ -54,6 +54,8 @@ const (
 	KindEnum
 	// KindEnumLabel is the type of a parameter that is read as an enum. It holds text, so it outlasts a change of the labels.
 	KindEnumLabel
+	// KindLSN is pg_lsn. Its values are below 2^63.
+	KindLSN
 	kindCount
 )
 
@@ -111,6 +113,7 @@ var (
 	RegType      = Type{Kind: KindRegType}
 	RegNamespace = Type{Kind: KindRegNamespace}
 	Inet         = Type{Kind: KindInet}
+	LSN          = Type{Kind: KindLSN}
 	Void         = Type{Kind: KindVoid}
 )
 
@@ -175,6 +178,7 @@ var kinds = [kindCount]kindProperties{
 	KindInet:            {"inet", "inet", 869, 1041, -1, ClassString, CategoryNetwork},
 	KindEnum:            {"anyenum", "anyenum", 25, 1009, -1, ClassInt, CategoryEnum},
 	KindEnumLabel:       {"text", "text", 25, 1009, -1, ClassString, CategoryString},
+	KindLSN:             {"pg_lsn", "pg_lsn", 3220, 3221, 8, ClassInt, CategoryUser},
 	KindVoid:            {"void", "void", 2278, 0, 4, ClassString, CategoryPseudo},
 }
 
@@ -187,12 +191,12 @@ func ListTypes() []Type {
 			all = append(all, Type{Kind: kind, IsArray: true})
 		}
 	}
-	return append(all, Inet, Inet.Array())
+	return append(all, Inet, Inet.Array(), LSN, LSN.Array())
 }
 
 // LookupOID returns the type with PostgreSQL's object ID oid.
 func LookupOID(oid uint32) (Type, bool) {
-	for kind := range KindEnum {
+	for kind := range kindCount {
 		if properties := &kinds[kind]; oid != 0 && (oid == properties.oid || oid == properties.arrayOID) {
 			return Type{Kind: kind, IsArray: oid == properties.arrayOID}, true
 		}
@@ -205,8 +209,8 @@ func LookupOID(oid uint32) (Type, bool) {
 func LookupName(name string) (Type, bool) {
 	name, hasBrackets := strings.CutSuffix(name, "[]")
 	name, hasUnderscore := strings.CutPrefix(name, "_")
-	for kind := range KindEnum {
-		if name == kinds[kind].catalogName || name == kinds[kind].sqlName {
+	for kind := range kindCount {
+		if kind != KindEnum && (name == kinds[kind].catalogName || name == kinds[kind].sqlName) {
 			found := Type{Kind: kind, IsArray: hasBrackets || hasUnderscore || kind == KindInt2Vector}
 			return found, found.OID() != 0
 		}

@@ -36,16 +36,6 @@ func ToLSN(ts protocol.Timestamp) pglogrepl.LSN { return pglogrepl.LSN(ts + 1) }
 // FromLSN returns the last timestamp before lsn, or 0.
 func FromLSN(lsn pglogrepl.LSN) protocol.Timestamp { return protocol.Timestamp(max(lsn, 1) - 1) }
 
-// ParseLSN parses the text form of PostgreSQL's pg_lsn.
-func ParseLSN(text string) (pglogrepl.LSN, error) {
-	if !lsnPattern.MatchString(text) {
-		return 0, sqlerror.New(sqlerror.InvalidTextRepresentation, "invalid input syntax for type pg_lsn: %q", text)
-	}
-	return pglogrepl.ParseLSN(text)
-}
-
-var lsnPattern = regexp.MustCompile(`^[[:xdigit:]]{1,8}/[[:xdigit:]]{1,8}$`)
-
 // Slot is one state of a replication slot.
 type Slot struct {
 	Name string

@@ -72,7 +72,7 @@ func TestPostgreSQLSubscribes(t *testing.T) {
 			f.First.Run("TRUNCATE accounts CASCADE; INSERT INTO accounts VALUES (1, NULL, 5)")
 			waitForEqualRows(f, subscriber, tables...)
 			endLSN := f.First.Run("SELECT pg_current_wal_lsn()")
-			waitForResult(f, fmt.Sprintf("SELECT slot_name, pg_wal_lsn_diff(confirmed_flush_lsn, '%s') >= 0 FROM pg_replication_slots", endLSN), "ledger|t")
+			waitForResult(f, fmt.Sprintf("SELECT slot_name, confirmed_flush_lsn >= '%s' FROM pg_replication_slots", endLSN), "ledger|t")
 			subscriber.Run("DROP SUBSCRIPTION ledger")
 			f.First.RequireResult("SELECT count(*) FROM pg_replication_slots", "0")
 		})

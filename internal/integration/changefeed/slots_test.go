@@ -139,7 +139,7 @@ func TestInvalidReplicationCommandsLeaveTheConnectionUsable(t *testing.T) {
 			sqlerror.InvalidName:               {`CREATE_REPLICATION_SLOT "A-1" LOGICAL pgoutput`, start + "0/0 (proto_version '1', publication_names 'a b')"},
 			sqlerror.DuplicateObject:           {"CREATE_REPLICATION_SLOT warehouse LOGICAL pgoutput"},
 			sqlerror.UndefinedObject:           {"DROP_REPLICATION_SLOT missing", start + "0/0 (proto_version '1', publication_names 'missing')"},
-			sqlerror.InvalidParameterValue:     {start + "FFFFFFFF/0" + options + ")", start + "0/0 (proto_version '1')"},
+			sqlerror.InvalidParameterValue:     {start + "7FFFFFFF/0" + options + ")", start + "0/0 (proto_version '1')"},
 			sqlerror.InvalidTextRepresentation: {start + "12" + options + ")"},
 			sqlerror.ActiveSQLTransaction:      {"CREATE_REPLICATION_SLOT a LOGICAL pgoutput USE_SNAPSHOT"},
 		} {

@@ -3,19 +3,19 @@ package system
 import (
 	"fmt"
 	"slices"
-	"strconv"
 	"time"
+
+	"github.com/jackc/pglogrepl"
 
 	"tessel/internal/changefeed/slot"
 	"tessel/internal/expr"
 	"tessel/internal/types"
 )
 
-// defineSlotTables shows an LSN as text, in the format of PostgreSQL's pg_lsn.
 func defineSlotTables() []*Table {
 	return []*Table{
 		defineTable(catalogSchema, "pg_replication_slots", `slot_name name, plugin name=pgoutput, slot_type text=logical, datoid oid, database name,
-			temporary bool, active bool, active_pid int4, xmin oid, catalog_xmin oid, restart_lsn text, confirmed_flush_lsn text, wal_status text,
+			temporary bool, active bool, active_pid int4, xmin oid, catalog_xmin oid, restart_lsn pg_lsn, confirmed_flush_lsn pg_lsn, wal_status text,
 			safe_wal_size int8, two_phase bool=f`, listSlots),
 		defineTable(clusterSchema, "replication_slots", `slot_name name, confirmed_time timestamptz, lag interval, max_lag interval, is_lost bool`, listSlots),
 	}
@@ -65,28 +65,13 @@ func defineSlotFunctions() []*expr.Function {
 		defineFunctions("pg_drop_replication_slot(name) void!", bindSlots(func(state State, slots *slot.Holder, arguments []types.Datum) (any, error) {
 			return types.NewString(""), slots.Drop(state.Context(), arguments[0].Text(), false)
 		})),
-		defineFunctions("pg_replication_slot_advance(name, text) text!", bindSlots(func(state State, slots *slot.Holder, arguments []types.Datum) (any, error) {
-			target, err := slot.ParseLSN(arguments[1].Text())
-			if err != nil {
-				return nil, err
-			}
-			confirmedTS, err := slots.Advance(state.Context(), arguments[0].Text(), slot.FromLSN(target))
+		defineFunctions("pg_replication_slot_advance(name, pg_lsn) text!", bindSlots(func(state State, slots *slot.Holder, arguments []types.Datum) (any, error) {
+			confirmedTS, err := slots.Advance(state.Context(), arguments[0].Text(), slot.FromLSN(pglogrepl.LSN(arguments[1].Int())))
 			return fmt.Sprintf("(%s,%s)", arguments[0].Text(), slot.ToLSN(confirmedTS)), err
 		})),
-		defineFunctions("pg_current_wal_lsn() text!; pg_current_wal_flush_lsn() text!; pg_current_wal_insert_lsn() text!", func(state State, _ []types.Datum) (any, error) {
+		defineFunctions("pg_current_wal_lsn() pg_lsn!; pg_current_wal_flush_lsn() pg_lsn!; pg_current_wal_insert_lsn() pg_lsn!", func(state State, _ []types.Datum) (any, error) {
 			now, err := state.Cluster().Meta.GetTimestamp(state.Context())
 			return slot.ToLSN(now).String(), err
-		}),
-		defineFunctions("pg_wal_lsn_diff(text, text) numeric", func(_ State, arguments []types.Datum) (any, error) {
-			minuend, err := slot.ParseLSN(arguments[0].Text())
-			if err != nil {
-				return nil, err
-			}
-			subtrahend, err := slot.ParseLSN(arguments[1].Text())
-			if minuend < subtrahend {
-				return "-" + strconv.FormatUint(uint64(subtrahend-minuend), 10), err
-			}
-			return strconv.FormatUint(uint64(minuend-subtrahend), 10), err
 		}),
 	)
 }

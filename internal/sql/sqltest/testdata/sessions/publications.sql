@@ -64,3 +64,11 @@ SELECT (SELECT count(*) FROM pg_publication_rel), (SELECT count(*) FROM pg_publi
 DROP PUBLICATION IF EXISTS missing, public_cards, roots, filled;
 SELECT count(*) FROM pg_publication;
 DROP TABLE cards, swipes;
+CREATE TABLE positions (lsn pg_lsn PRIMARY KEY, earlier pg_lsn[]);
+INSERT INTO positions VALUES ('1/a', '{0/0}'), ('1/10', NULL), ('0/FFFFFFFF', '{1/2,NULL}'), ('7FFFFFFF/FFFFFFFF', '{}');
+SELECT lsn, lsn::text AS formatted, earlier, lsn - '1/0', pg_wal_lsn_diff('2/0', lsn), lsn > '1/B' FROM positions ORDER BY lsn;
+SELECT min(lsn), max(lsn), count(*) FILTER (WHERE lsn = '1/A'::text::pg_lsn) FROM positions;
+-- fails
+SELECT '1/123456789'::pg_lsn;
+-- fails
+SELECT '12'::pg_lsn;
