@@ -56,6 +56,11 @@ func (s *session) createTables(ctx context.Context) error {
 			return err
 		}
 	}
+	if s.options.FollowsFeed {
+		if err := s.createFeed(ctx); err != nil {
+			return err
+		}
+	}
 	load := s.beginTransaction("load")
 	defer s.recorder.endOperation(load.operation)
 	if err := load.run(ctx, (*transaction).loadRows); err != nil {
