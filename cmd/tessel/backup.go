@@ -48,10 +48,23 @@ AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_SESSION_TOKEN.`
 }
 
 func newBackupCommand() *cobra.Command {
+	toTime := procedureOption{"to-time", "a time that a continuous backup covers, as a timestamptz or a commit timestamp (default: its end)"}
+	expire := newLocationCommand("expire", "expire_backup", "Delete the old files of a continuous backup",
+		procedureOption{"before", "the oldest time that must stay restorable"})
+	requireFlag(expire, "before")
 	return newGroupCommand("backup", "Create, check and restore backups",
 		newLocationCommand("create", "create_backup", "Back up all relations and roles at one timestamp"),
-		newLocationCommand("check", "check_backup", "Read a whole backup and verify its checksums"),
-		newLocationCommand("restore", "restore_backup", "Add the relations and roles of a backup to the cluster",
+		newLocationCommand("start", "start_continuous_backup", "Start the continuous backup, or replace its keys and options",
+			procedureOption{"full-interval", "the time between two full backups (default: 1 day)"},
+			procedureOption{"keep", "how far back restores must reach; older files are deleted (default: forever)"},
+			procedureOption{"max-lag", "how far the backup may fall behind the retention before it fails (default: 1 hour)"}),
+		newAdminCommand("stop", "Stop the continuous backup", 0, func(command *cobra.Command, conn *pgx.Conn, _ []string) error {
+			_, err := conn.Exec(command.Context(), "CALL tessel.stop_continuous_backup()")
+			return err
+		}),
+		expire,
+		newLocationCommand("check", "check_backup", "Read all that a restore would, and verify its checksums", toTime),
+		newLocationCommand("restore", "restore_backup", "Add the relations and roles of a backup to the cluster", toTime,
 			procedureOption{"tables", "restore only these tables, separated by commas"},
 			procedureOption{"into-schema", "restore the tables into this schema"}))
 }

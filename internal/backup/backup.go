@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/dustin/go-humanize"
@@ -36,7 +35,7 @@ const (
 // exportLimits has each store write 4 files at a time, each with the rows of up to 512 small regions.
 var exportLimits = routing.VisitLimits{Concurrency: 4, RegionCount: 512}
 
-// Job is one backup, check or restore. Its methods return a summary.
+// Job is one operation on a backup. Its methods return a summary.
 type Job struct {
 	Meta         *metaclient.Client
 	Router       *routing.Router
@@ -47,6 +46,10 @@ type Job struct {
 	Location *protocol.BackupLocation
 	// ReadTS is the time whose state Create saves, or 0 for the present.
 	ReadTS protocol.Timestamp
+	// TargetTS is the time that Check and Restore take from a continuous backup, or 0 for its end. For Expire it is the oldest time to keep.
+	TargetTS protocol.Timestamp
+	// Options is the schedule that Start sets.
+	Options catalog.BackupOptions
 	// Selection is the part of a backup that Restore adds.
 	Selection catalog.Selection
 	// MemoryLimit, in bytes, bounds the files that the gateway holds at a time.
@@ -59,6 +62,16 @@ type Job struct {
 
 // Create writes a backup of all relations and roles.
 func (j Job) Create(ctx context.Context) (summary string, err error) {
+	reader, err := j.beginReader(ctx)
+	if err != nil {
+		return "", err
+	}
+	defer reader.Close()
+	return j.writeBackup(ctx, reader, nil)
+}
+
+// writeBackup saves what reader sees. loggedSpans is nil, or the keys to save instead of those of the tables and indexes.
+func (j Job) writeBackup(ctx context.Context, reader *txn.Transaction, loggedSpans []keys.Span) (summary string, err error) {
 	destination, err := archive.Open(j.Location, j.FS)
 	if err != nil {
 		return "", err
@@ -67,12 +80,7 @@ func (j Job) Create(ctx context.Context) (summary string, err error) {
 	if err := destination.Create(ctx); err != nil {
 		return "", err
 	}
-	reader, err := j.beginReader(ctx)
-	if err != nil {
-		return "", err
-	}
-	defer reader.Close()
-	manifest := &archive.Manifest{Timestamp: reader.ReadTS(), Time: reader.ReadTS().Time().UTC()}
+	manifest := &archive.Manifest{Timestamp: reader.ReadTS(), Time: reader.ReadTS().Time().UTC(), Spans: loggedSpans}
 	image, err := j.Catalog.ReadImage(ctx, reader)
 	if err != nil {
 		return "", err
@@ -89,7 +97,11 @@ func (j Job) Create(ctx context.Context) (summary string, err error) {
 	if manifest.Catalog, err = destination.WriteCatalog(ctx, encodedImage); err != nil {
 		return "", err
 	}
-	if manifest.Parts, err = j.exportSpans(ctx, reader.ReadTS(), image.ListSpans()); err != nil {
+	spans := loggedSpans
+	if spans == nil {
+		spans = image.ListSpans()
+	}
+	if manifest.Parts, err = j.exportSpans(ctx, reader.ReadTS(), spans); err != nil {
 		return "", err
 	}
 	if err := manifest.CheckCoverage(image.ListSpans()); err != nil {
@@ -98,7 +110,7 @@ func (j Job) Create(ctx context.Context) (summary string, err error) {
 	if err := j.checkSizes(ctx, destination, manifest); err != nil {
 		return "", sqlerror.From(err).WithHint(sharedLocationHint)
 	}
-	return "backed up " + describeBackup(manifest, image), destination.WriteManifest(ctx, manifest)
+	return "backed up " + describeBackup(manifest, image, &changeLog{targetTS: manifest.Timestamp}), destination.WriteManifest(ctx, manifest)
 }
 
 // exportSpans has the stores write the rows of spans, and returns the parts in key order.
@@ -124,10 +136,8 @@ func (j Job) exportSpans(ctx context.Context, readTS protocol.Timestamp, spans [
 		for pending := keys.NewSpanSet(spans...); !pending.IsEmpty(); {
 			request := &protocol.ExportRequest{Location: j.Location, ReadTs: uint64(readTS), Spans: protocol.NewSpans(pending.Spans())}
 			response, err := routing.Call(ctx, store, protocol.StoreExport, request)
-			if clustererror.HasType[*transport.RemoteError](err) {
-				return nil, sqlerror.New(sqlerror.IOError, "%s: %v", j.Meta.FindStore(store.ID).GetName(), err).WithHint(sharedLocationHint)
-			} else if err != nil {
-				return append(rejected, pending.Spans()...), err
+			if err != nil {
+				return append(rejected, pending.Spans()...), j.convertStoreError(store, err)
 			} else if response.IsTooOld {
 				return nil, &txn.SnapshotTooOldError{Timestamp: readTS}
 			}
@@ -145,6 +155,14 @@ func (j Job) exportSpans(ctx context.Context, readTS protocol.Timestamp, spans [
 	return parts, err
 }
 
+// convertStoreError names the store in an error of its handler, and returns any other as it is.
+func (j Job) convertStoreError(store *routing.Store, err error) error {
+	if !clustererror.HasType[*transport.RemoteError](err) {
+		return err
+	}
+	return sqlerror.New(sqlerror.IOError, "%s: %v", j.Meta.FindStore(store.ID).GetName(), err).WithHint(sharedLocationHint)
+}
+
 func (j Job) checkSizes(ctx context.Context, source *archive.Archive, manifest *archive.Manifest) error {
 	return j.visitFiles(ctx, manifest, "found", func(ctx context.Context, part archive.Part) error { return source.CheckSize(ctx, part.File) })
 }
@@ -154,21 +172,26 @@ func (j Job) visitFiles(ctx context.Context, manifest *archive.Manifest, verb st
 	parts := manifest.ListStoredParts()
 	var mutex sync.Mutex
 	visitedCount := 0
+	return j.visitConcurrently(ctx, len(parts), func(ctx context.Context, index int) error {
+		err := visit(ctx, parts[index])
+		mutex.Lock()
+		defer mutex.Unlock()
+		visitedCount++
+		j.ReportProgress(fmt.Sprintf("%s %d of %d files", verb, visitedCount, len(parts)))
+		return err
+	})
+}
+
+// visitConcurrently calls visit for each index below count, for as many at a time as the memory has room for files.
+func (j Job) visitConcurrently(ctx context.Context, count int, visit func(ctx context.Context, index int) error) error {
 	group, groupCtx := errgroup.WithContext(ctx)
 	fileConcurrency := int(min(max(j.MemoryLimit/fileMemoryBytes, 1), maxFileConcurrency))
 	group.SetLimit(fileConcurrency)
-	// Each sweep takes every stride-th part, so that concurrent parts lie in different regions.
-	stride := (len(parts) + fileConcurrency - 1) / fileConcurrency
+	// Each sweep takes every stride-th index, so that concurrent parts lie in different regions.
+	stride := (count + fileConcurrency - 1) / fileConcurrency
 	for first := range stride {
-		for index := first; index < len(parts) && groupCtx.Err() == nil; index += stride {
-			group.Go(func() error {
-				err := syncutil.RunRecovering(func() error { return visit(groupCtx, parts[index]) })
-				mutex.Lock()
-				defer mutex.Unlock()
-				visitedCount++
-				j.ReportProgress(fmt.Sprintf("%s %d of %d files", verb, visitedCount, len(parts)))
-				return err
-			})
+		for index := first; index < count && groupCtx.Err() == nil; index += stride {
+			group.Go(func() error { return syncutil.RunRecovering(func() error { return visit(groupCtx, index) }) })
 		}
 	}
 	if err := group.Wait(); err != nil {
@@ -177,13 +200,22 @@ func (j Job) visitFiles(ctx context.Context, manifest *archive.Manifest, verb st
 	return ctx.Err()
 }
 
-func describeBackup(manifest *archive.Manifest, image *catalog.Image) string {
+func describeBackup(manifest *archive.Manifest, image *catalog.Image, log *changeLog) string {
 	var rowCount, rowBytes, fileBytes int64
 	for _, part := range manifest.Parts {
 		rowCount, rowBytes, fileBytes = rowCount+part.RowCount, rowBytes+part.RowBytes, fileBytes+part.File.SizeBytes
 	}
-	return fmt.Sprintf("%d relations as of %s: %s rows and index entries, %s, compressed to %s", len(image.Relations),
-		manifest.Time.Format(time.RFC3339Nano), humanize.Comma(rowCount), humanize.IBytes(uint64(rowBytes)), humanize.IBytes(uint64(fileBytes)))
+	description := fmt.Sprintf("%d relations as of %s: %s rows and index entries, %s, compressed to %s", len(image.Relations),
+		archive.FormatTime(log.targetTS), humanize.Comma(rowCount), humanize.IBytes(uint64(rowBytes)), humanize.IBytes(uint64(fileBytes)))
+	if log.targetTS == manifest.Timestamp {
+		return description
+	}
+	var changeCount, logBytes int64
+	for _, file := range log.files {
+		changeCount, logBytes = changeCount+file.ChangeCount, logBytes+file.SizeBytes
+	}
+	return fmt.Sprintf("%s, in the full backup of %s, and %s changes in %d files of the log, %s", description,
+		archive.FormatTime(manifest.Timestamp), humanize.Comma(changeCount), len(log.files), humanize.IBytes(uint64(logBytes)))
 }
 
 func (j Job) beginReader(ctx context.Context) (*txn.Transaction, error) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tessel/internal/admission"
+	"tessel/internal/backup"
 	"tessel/internal/console"
 	"tessel/internal/exec"
 	"tessel/internal/exec/spill"
@@ -70,6 +71,10 @@ func (n *node) serveSQL(ctx context.Context, router *routing.Router, peerServer 
 	background.Go(func() { cluster.Catalog.Run(ctx) })
 	background.Go(func() { ddl.RemoveAbandonedBuilds(ctx, cluster.Catalog, tableLocks, config.Logger) })
 	background.Go(func() { cluster.Catalog.TrackWatermark(ctx) })
+
+	background.Go(func() {
+		backup.Supervise(ctx, cluster.NewBackupJob(memoryLimit/100*gatewayQueryMemoryPercent), n.description.Name, config.Logger, n.registry)
+	})
 
 	console.Register(&n.adminHandlers, console.Config{Cluster: cluster, GatewayName: n.description.Name, Version: config.Version})
 

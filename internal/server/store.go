@@ -121,7 +121,7 @@ func startStore(ctx context.Context, node *node) error {
 		OutputMemoryLimit: divisibleBytes / 100 * exchangePercent,
 		SpillDirectory:    &spill.Directory{FS: node.newReservingFS(), Path: config.DataDir, Limit: spillLimit},
 	})
-	export.Register(server, regions, node.newReservingFS())
+	export.Register(server, export.Config{NodeID: node.description.ID(), Store: regions, Router: router, FS: node.newReservingFS()})
 	capture.Register(server, regions, node.registry)
 	checksum.Register(server, regions, segments, config.Logger)
 	storeAgent, err := agent.Start(agent.Config{

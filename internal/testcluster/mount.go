@@ -35,3 +35,8 @@ func (m mountedFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File
 func (m mountedFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
 	return m.choose(path).Open(path, options...)
 }
+
+func (m mountedFS) Remove(path string) error { return m.choose(path).Remove(path) }
+func (m mountedFS) Rename(oldPath, newPath string) error {
+	return m.choose(oldPath).Rename(oldPath, newPath)
+}

@@ -51,6 +51,18 @@ const (
 	RowLockRecoveryTimeout = 3 * time.Second
 )
 
+// The continuous backup.
+const (
+	// BackupLagLimit is the promised age of the newest time that the backup covers.
+	BackupLagLimit = 10 * time.Second
+	// BackupPieceInterval separates the pieces of its log.
+	BackupPieceInterval = 2 * time.Second
+	// BackupHeartbeatInterval separates the writes of its record, and each gateway's reads of that.
+	BackupHeartbeatInterval = time.Second
+	// BackupTakeoverDelay is the age of a heartbeat from which another gateway claims the backup. A mistake costs only time.
+	BackupTakeoverDelay = 3 * time.Second
+)
+
 // A router's view of the stores.
 const (
 	// StoreMonitorInterval separates a router's checks for stores that do not respond.

@@ -47,6 +47,11 @@ func TestInequalitiesHold(t *testing.T) {
 		{RowLockLease, OrphanedLockLimit,
 			"P5 covers the row locks of a crashed gateway"},
 
+		{BackupHeartbeatInterval + failoverTime, BackupTakeoverDelay,
+			"a failover of the catalog's region must not interrupt a full backup"},
+		{BackupPieceInterval + BackupTakeoverDelay + BackupHeartbeatInterval + sweepTime, BackupLagLimit + BackupHeartbeatInterval,
+			"the crash of the backup's gateway, even during a write of its record, must add little to the promised lag"},
+
 		{(DeposedStoreSilenceIntervalCount + 2) * StoreMonitorInterval, SuspicionTicks * ReplicationTick,
 			"the ping of a failed store is overdue when its regions elect other leaders"},
 		{(StoreSilenceIntervalCount + 2) * StoreMonitorInterval, StoreFailureDetectionTime,

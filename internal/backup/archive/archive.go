@@ -25,6 +25,12 @@ type storage interface {
 	hasFile(ctx context.Context, prefix, exceptName string) (bool, error)
 	// write returns once the file is durable.
 	write(ctx context.Context, name string, content []byte) error
+	// replace is write for a file that readers must see whole or not at all.
+	replace(ctx context.Context, name string, content []byte) error
+	// list returns the files and directories in directoryName, which ends with a slash and need not exist, that start with prefix.
+	list(ctx context.Context, directoryName, prefix string) ([]string, error)
+	// remove deletes a file, or an empty directory if name ends with a slash. Either need not exist.
+	remove(ctx context.Context, name string) error
 	read(ctx context.Context, name string) ([]byte, error)
 	getSize(ctx context.Context, name string) (int64, error)
 	close()
@@ -143,7 +149,7 @@ func (a *Archive) ReadFile(ctx context.Context, file File) ([]byte, error) {
 		return nil, convertError(ctx, "read", file.Name, err)
 	}
 	if computeChecksum(compressed) != file.SHA256 {
-		return nil, NewDamageError("%s does not have the checksum that the manifest lists", file.Name)
+		return nil, NewDamageError("%s does not have the checksum that is listed for it", file.Name)
 	}
 	content, err := a.decoder.DecodeAll(compressed, nil)
 	if err != nil {

@@ -145,6 +145,32 @@ func (b *bucket) write(ctx context.Context, name string, content []byte) error {
 	})
 }
 
+func (b *bucket) replace(ctx context.Context, name string, content []byte) error {
+	return b.write(ctx, name, content)
+}
+
+func (b *bucket) list(ctx context.Context, directoryName, prefix string) (names []string, err error) {
+	err = repeatRequest(ctx, func(ctx context.Context) (bool, error) {
+		names = nil
+		for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.prefix + directoryName + prefix}) {
+			if object.Err != nil {
+				return isIncompleteBody(object.Err), object.Err
+			} else if name := strings.TrimSuffix(strings.TrimPrefix(object.Key, b.prefix+directoryName), "/"); name != "" {
+				names = append(names, name)
+			}
+		}
+		return false, ctx.Err()
+	})
+	return names, err
+}
+
+func (b *bucket) remove(ctx context.Context, name string) error {
+	return repeatRequest(ctx, func(ctx context.Context) (bool, error) {
+		err := b.client.RemoveObject(ctx, b.name, b.prefix+name, minio.RemoveObjectOptions{})
+		return isIncompleteBody(err), err
+	})
+}
+
 func (b *bucket) read(ctx context.Context, name string) (content []byte, err error) {
 	err = repeatRequest(ctx, func(ctx context.Context) (bool, error) {
 		body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.prefix+name, minio.GetObjectOptions{})

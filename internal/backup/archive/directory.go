@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"io"
 	"io/fs"
@@ -38,7 +39,26 @@ func (d directory) hasFile(_ context.Context, prefix, exceptName string) (bool, 
 }
 
 func (d directory) write(_ context.Context, name string, content []byte) error {
-	file, err := d.fs.Create(d.fs.PathJoin(d.path, name), vfs.WriteCategoryUnspecified)
+	return d.createFile(name, name, content)
+}
+
+func (d directory) replace(_ context.Context, name string, content []byte) error {
+	return d.createFile(name+"."+strings.ToLower(rand.Text())+".tmp", name, content)
+}
+
+// createFile writes a file under initialName, and gives it name. It creates directories only within d.
+func (d directory) createFile(initialName, name string, content []byte) error {
+	path := d.fs.PathJoin(d.path, initialName)
+	parent := directory{fs: d.fs, path: d.fs.PathDir(path)}
+	if parent.path != d.path {
+		// Another node may have created the directory, and not yet synced it.
+		if _, err := d.fs.Stat(d.path); err != nil {
+			return err
+		} else if err := parent.prepare(); err != nil {
+			return err
+		}
+	}
+	file, err := d.fs.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
@@ -48,7 +68,29 @@ func (d directory) write(_ context.Context, name string, content []byte) error {
 	if err == nil {
 		_, err = file.Write(content)
 	}
-	return errors.Join(err, file.Sync(), file.Close(), d.syncDirectory(d.path))
+	if err = errors.Join(err, file.Sync(), file.Close()); err == nil && initialName != name {
+		err = d.fs.Rename(path, d.fs.PathJoin(d.path, name))
+	}
+	if err != nil {
+		return errors.Join(err, d.fs.Remove(path))
+	}
+	return d.syncDirectory(parent.path)
+}
+
+func (d directory) list(_ context.Context, directoryName, prefix string) ([]string, error) {
+	names, err := d.fs.List(d.fs.PathJoin(d.path, directoryName))
+	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, prefix) }), ignoreMissingFile(err)
+}
+
+func (d directory) remove(_ context.Context, name string) error {
+	return ignoreMissingFile(d.fs.Remove(d.fs.PathJoin(d.path, name)))
+}
+
+func ignoreMissingFile(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
 }
 
 func (d directory) syncDirectory(path string) error {

@@ -16,7 +16,7 @@ const (
 	// ManifestName is the name of the manifest's file.
 	ManifestName = "manifest.json"
 	// formatVersion covers the manifest, the data files, and the encoding of the keys and rows in them.
-	formatVersion = 3
+	formatVersion = 4
 )
 
 // Manifest describes a complete backup.
@@ -25,7 +25,9 @@ type Manifest struct {
 	// Time is the physical part of Timestamp, for people.
 	Time    time.Time `json:"time"`
 	Catalog File      `json:"catalog"`
-	// Parts is in the order of their first keys, and covers the key spans of the catalog's tables and indexes exactly once.
+	// Spans is set in the full backups of a continuous one, which also have the rows that the catalog does not refer to yet.
+	Spans []keys.Span `json:"spans,omitempty"`
+	// Parts is in the order of their first keys. It covers Spans, or else those of the catalog's tables and indexes, exactly once.
 	Parts []Part `json:"parts"`
 }
 
@@ -49,7 +51,7 @@ func (p Part) GetBounds() keys.Span {
 	return keys.Span{Start: p.Spans[0].Start, End: p.Spans[len(p.Spans)-1].End}
 }
 
-// envelope is the manifest's file. Every later format must keep FormatVersion.
+// envelope is the file of a manifest, a piece or a head. Every later format must keep FormatVersion.
 type envelope struct {
 	FormatVersion int             `json:"format_version"`
 	SHA256        string          `json:"sha256"`
@@ -75,7 +77,7 @@ func (m *Manifest) SelectSpans(selected keys.SpanSet) *Manifest {
 	return &result
 }
 
-// CheckCoverage fails unless the parts cover each key of spans exactly once, and no other key.
+// CheckCoverage fails unless the parts cover each key of spans and of m.Spans exactly once, and no other key.
 func (m *Manifest) CheckCoverage(spans []keys.Span) error {
 	var covered []keys.Span
 	for _, part := range m.Parts {
@@ -89,7 +91,7 @@ func (m *Manifest) CheckCoverage(spans []keys.Span) error {
 			return NewDamageError("its files cover table %d more than once", keys.DecodeTableID(span.Start))
 		}
 	}
-	expected, actual := keys.NewSpanSet(spans...), keys.NewSpanSet(covered...)
+	expected, actual := keys.NewSpanSet(slices.Concat(spans, m.Spans)...), keys.NewSpanSet(covered...)
 	if gaps := expected.Subtract(actual); !gaps.IsEmpty() {
 		return NewDamageError("its files do not cover table %d", keys.DecodeTableID(gaps.Spans()[0].Start))
 	}
@@ -124,38 +126,14 @@ func (m *Manifest) ListSplitKeys(intervalBytes int64) (splitKeys []keys.Key) {
 
 // WriteManifest completes the backup.
 func (a *Archive) WriteManifest(ctx context.Context, manifest *Manifest) error {
-	content, err := json.Marshal(manifest)
-	if err != nil {
-		return err
-	}
-	encoded, err := json.Marshal(envelope{FormatVersion: formatVersion, SHA256: computeChecksum(content), Content: content})
-	if err != nil {
-		return err
-	}
-	return convertError(ctx, "write", ManifestName, a.storage.write(ctx, ManifestName, encoded))
+	return a.writeEnvelope(ctx, ManifestName, manifest)
 }
 
 // ReadManifest returns the manifest, if it is intact and of this format.
 func (a *Archive) ReadManifest(ctx context.Context) (*Manifest, error) {
-	encoded, err := a.storage.read(ctx, ManifestName)
-	if err != nil {
-		return nil, convertError(ctx, "read", ManifestName, err)
-	}
-	var stored envelope
-	if err := json.Unmarshal(encoded, &stored); err != nil {
-		return nil, NewDamageError("%s: %v", ManifestName, err)
-	}
-	if stored.FormatVersion < 1 {
-		return nil, NewDamageError("%s has no format version", ManifestName)
-	}
-	if stored.FormatVersion > formatVersion {
-		return nil, sqlerror.New(sqlerror.FeatureNotSupported,
-			"the backup has format version %d, and this binary reads versions up to %d", stored.FormatVersion, formatVersion).
-			WithHint("A newer release wrote it, or the version in %s is damaged.", ManifestName)
-	}
 	manifest := &Manifest{}
-	if computeChecksum(stored.Content) != stored.SHA256 || json.Unmarshal(stored.Content, manifest) != nil {
-		return nil, NewDamageError("%s does not have its checksum", ManifestName)
+	if err := a.readEnvelope(ctx, ManifestName, manifest); err != nil {
+		return nil, err
 	}
 	for _, part := range append(manifest.ListStoredParts(), Part{File: manifest.Catalog}) {
 		if !filepath.IsLocal(part.File.Name) {
@@ -163,4 +141,39 @@ func (a *Archive) ReadManifest(ctx context.Context) (*Manifest, error) {
 		}
 	}
 	return manifest, nil
+}
+
+func (a *Archive) writeEnvelope(ctx context.Context, name string, value any) error {
+	content, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	encoded, err := json.Marshal(envelope{FormatVersion: formatVersion, SHA256: computeChecksum(content), Content: content})
+	if err != nil {
+		return err
+	}
+	return convertError(ctx, "write", name, a.storage.replace(ctx, name, encoded))
+}
+
+func (a *Archive) readEnvelope(ctx context.Context, name string, target any) error {
+	encoded, err := a.storage.read(ctx, name)
+	if err != nil {
+		return convertError(ctx, "read", name, err)
+	}
+	var stored envelope
+	if err := json.Unmarshal(encoded, &stored); err != nil {
+		return NewDamageError("%s: %v", name, err)
+	}
+	if stored.FormatVersion < 1 {
+		return NewDamageError("%s has no format version", name)
+	}
+	if stored.FormatVersion > formatVersion {
+		return sqlerror.New(sqlerror.FeatureNotSupported,
+			"the backup has format version %d, and this binary reads versions up to %d", stored.FormatVersion, formatVersion).
+			WithHint("A newer release wrote it, or the version in %s is damaged.", name)
+	}
+	if computeChecksum(stored.Content) != stored.SHA256 || json.Unmarshal(stored.Content, target) != nil {
+		return NewDamageError("%s does not have its checksum", name)
+	}
+	return nil
 }

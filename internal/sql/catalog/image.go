@@ -13,10 +13,12 @@ import (
 type Image struct {
 	Relations []Relation
 	Roles     []*Role
-	// Counters has the counters of the sequences and of the hidden keys. Each exceeds the values in the rows of that timestamp.
+	// Counters has all counters, such as those of the sequences and of the hidden keys. Each exceeds the values in the rows of that timestamp.
 	Counters map[keys.TableID]uint64
 	// Statistics has an entry for each analyzed table, by its key prefix.
 	Statistics map[keys.TableID]storedStatistics
+	// Timeline is that of the catalog.
+	Timeline uint64 `cbor:",omitempty"`
 
 	// partial is set in a result of SelectTables.
 	partial *partialImage
@@ -28,37 +30,41 @@ func (c *Catalog) ReadImage(ctx context.Context, reader *txn.Transaction) (*Imag
 	if err != nil {
 		return nil, err
 	}
-	image := &Image{Roles: snapshot.ListRoles(), Counters: map[keys.TableID]uint64{}, Statistics: map[keys.TableID]storedStatistics{}}
-	counterIDs := []keys.TableID{rowIDCounter}
+	image := &Image{Roles: snapshot.ListRoles(), Counters: map[keys.TableID]uint64{}, Statistics: map[keys.TableID]storedStatistics{}, Timeline: c.getTimeline()}
 	for _, relation := range snapshot.ListObjects() {
 		if relation.IsTemporary() || relation == publicSchema {
 			continue
 		}
-		definition := *relation
-		if relation.Table != nil {
-			table := relation.Table.Clone()
-			table.Indexes = slices.DeleteFunc(table.Indexes, func(index schema.Index) bool { return index.IsBuilding })
-			table.Checks = slices.DeleteFunc(table.Checks, func(check schema.Check) bool { return check.IsValidating })
-			definition.Table = table
+		if image.Relations = append(image.Relations, image.convertRelation(relation)); relation.Table != nil {
 			var stored storedStatistics
-			if err := readValue(ctx, reader, newSystemKey(statisticsTableID, table.ID), &stored); err != nil {
+			if err := readValue(ctx, reader, newSystemKey(statisticsTableID, relation.Table.ID), &stored); err != nil {
 				return nil, err
 			} else if stored.Table != nil {
-				image.Statistics[table.ID] = stored
+				image.Statistics[relation.Table.ID] = stored
 			}
-		} else if relation.Sequence != nil {
-			definition.Sequence = new(*relation.Sequence)
-			definition.Sequence.NeedsSetval = !c.isSequenceIntact(relation.Sequence)
-			counterIDs = append(counterIDs, relation.Sequence.listCounterIDs()...)
-		}
-		image.Relations = append(image.Relations, definition)
-	}
-	for _, id := range counterIDs {
-		if image.Counters[id], err = readCounter(ctx, reader, id); err != nil {
-			return nil, err
 		}
 	}
-	return image, nil
+	// A sequence that commits later may have used its counter already.
+	rows, err := reader.Scan(ctx, keys.TableSpan(countersTableID))
+	for i := 0; i < len(rows) && err == nil; i++ {
+		err = applyValue(image.Counters, getSystemKeyID(rows[i].Key), rows[i].Value)
+	}
+	return image, err
+}
+
+// convertRelation returns the definition that the image has for a stored one.
+func (i *Image) convertRelation(relation *Relation) Relation {
+	definition := *relation
+	if relation.Table != nil {
+		table := relation.Table.Clone()
+		table.Indexes = slices.DeleteFunc(table.Indexes, func(index schema.Index) bool { return index.IsBuilding })
+		table.Checks = slices.DeleteFunc(table.Checks, func(check schema.Check) bool { return check.IsValidating })
+		definition.Table = table
+	} else if relation.Sequence != nil {
+		definition.Sequence = new(*relation.Sequence)
+		definition.Sequence.NeedsSetval = !relation.Sequence.isIntactIn(i.Timeline)
+	}
+	return definition
 }
 
 // Encode returns the stored form of the image.

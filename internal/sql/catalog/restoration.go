@@ -6,9 +6,11 @@ import (
 	"maps"
 	"slices"
 
+	"tessel/internal/clustererror"
 	"tessel/internal/keys"
 	"tessel/internal/metaclient"
 	"tessel/internal/protocol"
+	"tessel/internal/routing"
 	"tessel/internal/schema"
 	"tessel/internal/sql/privilege"
 	"tessel/internal/sqlerror"
@@ -26,8 +28,10 @@ type Restoration struct {
 	references, oldIDs map[keys.TableID]keys.TableID
 	// translators has the tables with regclass columns, by the old IDs of their rows and indexes.
 	translators map[keys.TableID]*rowTranslator
-	recordKey   keys.Key
-	hold        metaclient.Hold
+	// storageIDs has the old key prefixes of the image.
+	storageIDs map[keys.TableID]bool
+	recordKey  keys.Key
+	hold       metaclient.Hold
 }
 
 // restorationRecord is a value of restorationsTableID. Publication and abandonment both delete it, so only one happens.
@@ -38,7 +42,8 @@ type restorationRecord struct {
 }
 
 // BeginRestoration fails if a name of image is in use. Otherwise the caller must call Close.
-func (c *Catalog) BeginRestoration(ctx context.Context, image *Image) (*Restoration, error) {
+// hasChanges allows it to write a key several times, and to delete it.
+func (c *Catalog) BeginRestoration(ctx context.Context, image *Image, hasChanges bool) (*Restoration, error) {
 	snapshot, err := c.FetchCurrentSnapshot(ctx)
 	if err != nil {
 		return nil, err
@@ -64,9 +69,15 @@ func (c *Catalog) BeginRestoration(ctx context.Context, image *Image) (*Restorat
 	if err := r.prepareTranslators(); err != nil {
 		return nil, err
 	}
-	var record restorationRecord
+	if hasChanges {
+		if err := r.deferTranslation(ctx); err != nil {
+			return nil, err
+		}
+	}
+	record := restorationRecord{StorageIDs: r.listDeferredIDs()}
+	r.storageIDs = map[keys.TableID]bool{}
 	for _, id := range image.listStorageIDs() {
-		record.StorageIDs = append(record.StorageIDs, r.newIDs[id])
+		record.StorageIDs, r.storageIDs[id] = append(record.StorageIDs, r.newIDs[id]), true
 	}
 	err = c.transactions.RunTransaction(ctx, func(transaction *txn.Transaction) (err error) {
 		r.hold.Release()
@@ -106,6 +117,24 @@ func checkNamesUnused(ctx context.Context, image *Image, snapshot *Snapshot) err
 	return nil
 }
 
+// HasKey reports whether key is within one of the image's spans.
+func (r *Restoration) HasKey(key keys.Key) bool { return r.storageIDs[keys.DecodeTableID(key)] }
+
+// WriteRows commits what write buffers. It may repeat even a transaction that has committed, because nothing else writes these keys.
+func (r *Restoration) WriteRows(ctx context.Context, write func(*txn.Transaction) error) (err error) {
+	const maxAttemptCount = 5
+	for range maxAttemptCount {
+		err = r.catalog.transactions.RunTransaction(ctx, func(transaction *txn.Transaction) error {
+			transaction.AllowLargeRows()
+			return write(transaction)
+		})
+		if ctx.Err() != nil || !clustererror.HasType[*txn.UnknownOutcomeError](err) && !clustererror.HasType[*routing.UnavailableError](err) {
+			break
+		}
+	}
+	return err
+}
+
 // AppendNewKey appends the key that a key within one of the image's spans has in this cluster.
 func (r *Restoration) AppendNewKey(buffer []byte, key keys.Key) keys.Key {
 	return append(keys.AppendTablePrefix(buffer, r.newIDs[keys.DecodeTableID(key)]), key[keys.TablePrefixLength:]...)
@@ -113,6 +142,9 @@ func (r *Restoration) AppendNewKey(buffer []byte, key keys.Key) keys.Key {
 
 // Publish makes the relations and roles visible.
 func (r *Restoration) Publish(ctx context.Context) error {
+	if err := r.translateDeferredRows(ctx); err != nil {
+		return err
+	}
 	// New hidden keys must exceed the restored ones. Gateways discard their blocks when they load the new catalog.
 	restoredEnd := r.image.Counters[rowIDCounter]
 	if _, err := r.catalog.advanceCounter(ctx, rowIDCounter, func(first uint64) uint64 { return restoredEnd - min(first, restoredEnd) }); err != nil {
@@ -145,7 +177,7 @@ func (r *Restoration) Publish(ctx context.Context) error {
 				return err
 			}
 		}
-		return editor.transaction.Delete(r.recordKey)
+		return errors.Join(markDropped(editor.transaction, r.listDeferredIDs()), editor.transaction.Delete(r.recordKey))
 	})
 }
 

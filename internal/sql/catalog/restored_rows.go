@@ -1,13 +1,19 @@
 package catalog
 
 import (
+	"context"
 	"slices"
 
 	"tessel/internal/expr"
 	"tessel/internal/keys"
+	"tessel/internal/plan"
 	"tessel/internal/rowcodec"
 	"tessel/internal/schema"
+	"tessel/internal/sql/distributor"
+	"tessel/internal/sql/tablescan"
+	"tessel/internal/txn"
 	"tessel/internal/types"
+	"tessel/internal/vector"
 )
 
 // OIDPartBits is the number of low bits of an object ID that number the parts of a relation. The others hold its ID.
@@ -17,6 +23,9 @@ const OIDPartBits = 8
 type rowTranslator struct {
 	oldCodec *rowcodec.Codec
 	restored *Relation
+	// deferredID, unless it is 0, is the key prefix that has the rows until their last changes are known. The index entries
+	// of a changed or deleted row could not be found otherwise.
+	deferredID keys.TableID
 }
 
 func isRegClass(column schema.Column) bool { return column.Type.Element() == types.RegClass }
@@ -29,7 +38,7 @@ func (r *Restoration) prepareTranslators() error {
 	}
 	for _, relation := range r.image.Relations {
 		if table := relation.Table; table != nil && slices.ContainsFunc(table.Columns, isRegClass) {
-			translator := &rowTranslator{rowcodec.New(table), &Relation{Table: r.translateTable(table)}}
+			translator := &rowTranslator{oldCodec: rowcodec.New(table), restored: &Relation{Table: r.translateTable(table)}}
 			if err := translator.restored.bindTable(); err != nil {
 				return err
 			}
@@ -90,18 +99,24 @@ func (r *Restoration) translateOID(oid types.Datum) types.Datum {
 func (r *Restoration) TranslateRow(key keys.Key, value []byte, put func(keys.Key, []byte) error) error {
 	id := keys.DecodeTableID(key)
 	translator := r.translators[id]
-	if r.newIDs[id] == 0 {
+	if !r.storageIDs[id] {
 		return nil
 	} else if translator == nil {
 		return put(r.AppendNewKey(nil, key), value)
 	}
 	if id != translator.oldCodec.Table().ID {
 		return nil // The entry is written with its row.
+	} else if translator.deferredID != 0 {
+		return put(append(keys.TablePrefix(translator.deferredID), key[keys.TablePrefixLength:]...), value)
 	}
 	row, err := translator.oldCodec.DecodeRow(key, value)
 	if err != nil {
 		return err
 	}
+	return r.putTranslatedRow(translator, row, put)
+}
+
+func (r *Restoration) putTranslatedRow(translator *rowTranslator, row []types.Datum, put func(keys.Key, []byte) error) error {
 	for i, column := range translator.oldCodec.Table().Columns {
 		row[i] = r.translateValue(column, row[i])
 	}
@@ -118,4 +133,51 @@ func (r *Restoration) TranslateRow(key keys.Key, value []byte, put func(keys.Key
 		}
 	}
 	return put(translator.restored.codec.AppendKey(nil, row), translator.restored.codec.AppendValue(nil, row))
+}
+
+func (r *Restoration) deferTranslation(ctx context.Context) (err error) {
+	for _, translator := range r.translators {
+		if translator.deferredID == 0 && err == nil {
+			translator.deferredID, err = r.catalog.reserveIDs(ctx, 1)
+		}
+	}
+	return err
+}
+
+func (r *Restoration) listDeferredIDs() (ids []keys.TableID) {
+	for id, translator := range r.translators {
+		if translator.deferredID != 0 && id == translator.oldCodec.Table().ID {
+			ids = append(ids, translator.deferredID)
+		}
+	}
+	return ids
+}
+
+// translateDeferredRows copies the rows under each deferredID to their table and its indexes.
+func (r *Restoration) translateDeferredRows(ctx context.Context) error {
+	reader, err := r.catalog.transactions.Begin(ctx)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	scanner := tablescan.Scanner{Reader: &distributor.Reader{Router: r.catalog.router, Transaction: reader, MemoryPool: r.catalog.memory}}
+	for id, translator := range r.translators {
+		if translator.deferredID == 0 || id != translator.oldCodec.Table().ID {
+			continue
+		}
+		table := translator.oldCodec.Table().Clone()
+		table.ID, table.Indexes = translator.deferredID, nil
+		err := scanner.Scan(ctx, plan.Scan{Table: table, Columns: table.ListOrdinals()}, keys.NewSpanSet(keys.FullSpan()), 0, func(batch *vector.Batch) error {
+			return r.WriteRows(ctx, func(transaction *txn.Transaction) (err error) {
+				for i := 0; i < batch.RowCount && err == nil; i++ {
+					err = r.putTranslatedRow(translator, batch.GetRow(i, nil), transaction.Put)
+				}
+				return err
+			})
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

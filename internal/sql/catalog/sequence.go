@@ -44,8 +44,10 @@ func (s *Sequence) countRemaining(index uint64) uint64 {
 
 // isSequenceIntact reports whether the catalog has lost no writes since the counter of sequence was started.
 func (c *Catalog) isSequenceIntact(sequence *Sequence) bool {
-	return !sequence.NeedsSetval && sequence.Timeline >= c.getTimeline()
+	return sequence.isIntactIn(c.getTimeline())
 }
+
+func (s *Sequence) isIntactIn(timeline uint64) bool { return !s.NeedsSetval && s.Timeline >= timeline }
 
 func (c *Catalog) checkSequenceIntact(relation *Relation) error {
 	if c.isSequenceIntact(relation.Sequence) {

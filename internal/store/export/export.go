@@ -1,5 +1,6 @@
-// Package export writes a store's share of a backup. Each request reads some spans at the backup's
+// Package export writes a store's share of a backup. Each request for a full one reads some spans at the backup's
 // timestamp, like any other read, writes their first rows into one file, and names the exact keys that it covers.
+// A request for a piece of the log collects the changes of a group of stores.
 package export
 
 import (
@@ -13,6 +14,7 @@ import (
 	"tessel/internal/keys"
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
+	"tessel/internal/routing"
 	"tessel/internal/store"
 	"tessel/internal/transport"
 	"tessel/internal/txn"
@@ -21,24 +23,29 @@ import (
 // maxFileBytes is the size of rows after which a file ends. A restore writes each file in one transaction.
 const maxFileBytes = 4 << 20
 
-type service struct {
-	store *store.Store
-	fs    vfs.FS
+// Config holds the services of a store.
+type Config struct {
+	NodeID protocol.NodeID
+	Store  *store.Store
+	Router *routing.Router
+	// FS has the directories of backups.
+	FS vfs.FS
 }
 
-// Register serves protocol.StoreExport. Backups to a directory go to fileSystem.
-func Register(server *transport.Server, source *store.Store, fileSystem vfs.FS) {
-	protocol.StoreExport.Handle(server, service{store: source, fs: fileSystem}.exportRows)
+// Register serves protocol.StoreExport and protocol.StoreExportChanges.
+func Register(server *transport.Server, config Config) {
+	protocol.StoreExport.Handle(server, config.exportRows)
+	protocol.StoreExportChanges.Handle(server, config.exportChanges)
 }
 
-func (s service) exportRows(ctx context.Context, request *protocol.ExportRequest) (*protocol.ExportResponse, error) {
-	response, rows, err := s.readRows(ctx, protocol.Timestamp(request.ReadTs), protocol.KeySpans(request.Spans))
+func (c Config) exportRows(ctx context.Context, request *protocol.ExportRequest) (*protocol.ExportResponse, error) {
+	response, rows, err := c.readRows(ctx, protocol.Timestamp(request.ReadTs), protocol.KeySpans(request.Spans))
 	if _, isTooOld := errors.AsType[*txn.SnapshotTooOldError](err); isTooOld {
 		return &protocol.ExportResponse{IsTooOld: true}, nil
 	} else if err != nil || len(rows) == 0 {
 		return response, err
 	}
-	destination, err := archive.Open(request.Location, s.fs)
+	destination, err := archive.Open(request.Location, c.FS)
 	if err != nil {
 		return nil, err
 	}
@@ -49,8 +56,8 @@ func (s service) exportRows(ctx context.Context, request *protocol.ExportRequest
 }
 
 // readRows returns the first rows of the spans that the store can serve, as an encoded mvcc.MutationList.
-func (s service) readRows(ctx context.Context, readTS protocol.Timestamp, spans []keys.Span) (_ *protocol.ExportResponse, rows []byte, err error) {
-	result, err := s.store.Read(ctx, store.ReadRequest{ReadTS: readTS, Spans: spans})
+func (c Config) readRows(ctx context.Context, readTS protocol.Timestamp, spans []keys.Span) (_ *protocol.ExportResponse, rows []byte, err error) {
+	result, err := c.Store.Read(ctx, store.ReadRequest{ReadTS: readTS, Spans: spans})
 	if err != nil {
 		return nil, nil, err
 	}

@@ -1,9 +1,11 @@
 package system
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
+	"time"
 
 	"tessel/internal/backup"
 	"tessel/internal/protocol"
@@ -11,6 +13,7 @@ import (
 	"tessel/internal/sql/parser"
 	"tessel/internal/sql/planner"
 	"tessel/internal/sqlerror"
+	"tessel/internal/timeouts"
 	"tessel/internal/types"
 )
 
@@ -30,37 +33,112 @@ func defineBackupProcedure(options []backupOption, run func(backup.Job, context.
 		procedure.OptionNames = append(procedure.OptionNames, option.name)
 	}
 	procedure.Run = func(state State, arguments []types.Datum) error {
-		cluster := state.Cluster()
-		job := backup.Job{
-			Meta: cluster.Meta, Router: cluster.Router, Transactions: cluster.Transactions, Catalog: cluster.Catalog, FS: cluster.FS,
-			MemoryLimit: state.Settings().QueryMemoryLimit, ReadTS: state.Settings().ReadTimestamp,
-			Location: &protocol.BackupLocation{
-				Url: arguments[0].Text(), AccessKeyId: arguments[1].Text(), SecretAccessKey: arguments[2].Text(), SessionToken: arguments[3].Text(),
-			},
+		job := state.Cluster().NewBackupJob(state.Settings().QueryMemoryLimit)
+		job.ReadTS, job.Location = state.Settings().ReadTimestamp, &protocol.BackupLocation{
+			Url: arguments[0].Text(), AccessKeyId: arguments[1].Text(), SecretAccessKey: arguments[2].Text(), SessionToken: arguments[3].Text(),
 		}
 		for i, option := range options {
 			if err := option.apply(state, &job, arguments[locationArgumentCount+i].Text()); err != nil {
 				return err
 			}
 		}
-		return runJob(state, func(ctx context.Context, reporter *jobReporter) (string, error) {
-			job.ReportProgress, job.ReportFinding = reporter.reportProgress, reporter.reportFinding
-			return run(job, ctx)
-		})
+		return runBackupJob(state, job, run)
 	}
 	return procedure
 }
 
-func defineRestoreProcedure() *Procedure {
-	procedure := defineBackupProcedure([]backupOption{{"tables", applyTables}, {"into_schema", applyIntoSchema}}, backup.Job.Restore)
-	run := procedure.Run
-	procedure.Run = func(state State, arguments []types.Datum) error {
-		if err := state.Settings().CheckReadWrite("restore_backup()"); err != nil {
-			return err
-		}
-		return run(state, arguments)
+// NewBackupJob returns a job with the gateway's services.
+func (c *Cluster) NewBackupJob(memoryLimit int64) backup.Job {
+	return backup.Job{Meta: c.Meta, Router: c.Router, Transactions: c.Transactions, Catalog: c.Catalog, FS: c.FS, MemoryLimit: memoryLimit}
+}
+
+func runBackupJob(state State, job backup.Job, run func(backup.Job, context.Context) (string, error)) error {
+	return runJob(state, func(ctx context.Context, reporter *jobReporter) (string, error) {
+		job.ReportProgress, job.ReportFinding = reporter.reportProgress, reporter.reportFinding
+		return run(job, ctx)
+	})
+}
+
+func defineBackupProcedures() map[string]*Procedure {
+	selection := []backupOption{defineTimeOption("to_time"), {"tables", applyTables}, {"into_schema", applyIntoSchema}}
+	restore := defineBackupProcedure(selection, backup.Job.Restore)
+	return map[string]*Procedure{
+		"tessel.create_backup": defineBackupProcedure(nil, backup.Job.Create),
+		"tessel.check_backup":  defineBackupProcedure(selection[:1], backup.Job.Check),
+		"tessel.expire_backup": defineBackupProcedure([]backupOption{defineTimeOption("before")}, backup.Job.Expire),
+		"tessel.restore_backup": {ArgumentTypes: restore.ArgumentTypes, OptionNames: restore.OptionNames, Run: func(state State, arguments []types.Datum) error {
+			if err := state.Settings().CheckReadWrite("restore_backup()"); err != nil {
+				return err
+			}
+			return restore.Run(state, arguments)
+		}},
+		"tessel.start_continuous_backup": defineBackupProcedure([]backupOption{
+			defineIntervalOption("full_interval", "1 day", func(options *catalog.BackupOptions) *time.Duration { return &options.FullInterval }),
+			defineIntervalOption("keep", "", func(options *catalog.BackupOptions) *time.Duration { return &options.Keep }),
+			defineIntervalOption("max_lag", "1 hour", func(options *catalog.BackupOptions) *time.Duration { return &options.MaxLag }),
+		}, backup.Job.Start),
+		"tessel.stop_continuous_backup": {Run: func(state State, _ []types.Datum) error {
+			return runBackupJob(state, state.Cluster().NewBackupJob(0), backup.Job.Stop)
+		}},
 	}
-	return procedure
+}
+
+func defineTimeOption(name string) backupOption {
+	return backupOption{name, func(state State, job *backup.Job, text string) (err error) {
+		if job.TargetTS, err = state.Settings().ParseTimestamp(text); err != nil {
+			return sqlerror.New(sqlerror.InvalidParameterValue, "%s must be a timestamptz or a value of SHOW tessel.last_commit_timestamp, not %q", name, text)
+		}
+		return nil
+	}}
+}
+
+// defineIntervalOption leaves the field at 0 if the argument is absent and defaultText is empty.
+func defineIntervalOption(name, defaultText string, getField func(*catalog.BackupOptions) *time.Duration) backupOption {
+	return backupOption{name, func(_ State, job *backup.Job, text string) error {
+		if text = cmp.Or(text, defaultText); text == "" {
+			return nil
+		}
+		interval, err := types.ParseText(types.IntervalType, text, time.UTC)
+		if err == nil {
+			*getField(&job.Options), err = convertInterval(name, interval.Interval(), timeouts.BackupLagLimit)
+		}
+		return err
+	}}
+}
+
+func defineContinuousBackupTable() *Table {
+	return defineTable(clusterSchema, "continuous_backup", `state text, location text, gateway text, covered_from timestamptz, covered_until timestamptz,
+		lag interval, last_full_time timestamptz, full_interval interval, keep interval, max_lag interval, error text`, listContinuousBackup)
+}
+
+func listContinuousBackup(state State) ([]row, error) {
+	record, now, err := state.Cluster().Catalog.ReadContinuousBackup(state.Context())
+	if err != nil || record.State == "" {
+		return nil, err
+	}
+	described := row{
+		"state": string(record.State), "gateway": nullIfEmpty(record.GatewayName),
+		"full_interval": newIntervalDatum(record.FullInterval), "max_lag": newIntervalDatum(record.MaxLag),
+	}
+	if record.FirstFullTS != 0 {
+		described["covered_from"], described["last_full_time"] = convertTimestamp(record.FirstFullTS), convertTimestamp(record.LastFullTS)
+		// A time stands for the last timestamp of its microsecond.
+		described["covered_until"] = max(convertTimestamp(record.ThroughTS+1)-1, convertTimestamp(record.FirstFullTS))
+	}
+	if record.Keep != 0 {
+		described["keep"] = newIntervalDatum(record.Keep)
+	}
+	if record.State == catalog.BackupRunning {
+		described["lag"] = newIntervalDatum(now.Sub(record.ThroughTS))
+	}
+	if state.IsSuperuser() {
+		described["location"], described["error"] = record.URL, nullIfEmpty(record.GetError().Message)
+	}
+	return []row{described}, nil
+}
+
+func convertTimestamp(timestamp protocol.Timestamp) int64 {
+	return types.TimestampFromTime(timestamp.Time())
 }
 
 // applyTables accepts names that are separated by commas. One without a schema is in public.

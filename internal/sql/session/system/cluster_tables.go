@@ -21,6 +21,7 @@ func defineClusterTables() []*Table {
 		defineTable(clusterSchema, "region_changes", `kind text, completed_count int8`, listRegionChanges),
 		defineTable(clusterSchema, "snapshots", `name text, read_time timestamptz, read_timestamp int8`, listSnapshots),
 		defineTable(clusterSchema, "retention", `retention interval, oldest_read_time timestamptz`, listRetention),
+		defineContinuousBackupTable(),
 	}
 }
 

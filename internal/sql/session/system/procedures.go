@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"tessel/internal/backup"
 	"tessel/internal/metaclient"
 	"tessel/internal/protocol"
 	"tessel/internal/sql/catalog"
@@ -50,12 +49,9 @@ func defineProcedures() map[string]*Procedure {
 			return state.Cluster().Meta.SetStoreMode(state.Context(), arguments[0].Text(), mode)
 		}}
 	}
-	return map[string]*Procedure{
+	procedures := map[string]*Procedure{
 		"tessel.start_drain":        setStoreMode(protocol.StoreMode_STORE_MODE_DRAIN),
 		"tessel.start_decommission": setStoreMode(protocol.StoreMode_STORE_MODE_DECOMMISSION),
-		"tessel.create_backup":      defineBackupProcedure(nil, backup.Job.Create),
-		"tessel.check_backup":       defineBackupProcedure(nil, backup.Job.Check),
-		"tessel.restore_backup":     defineRestoreProcedure(),
 		"tessel.create_snapshot":    {ArgumentTypes: []types.Type{types.Text}, Run: createSnapshot},
 		"tessel.drop_snapshot":      {ArgumentTypes: []types.Type{types.Text}, Run: dropSnapshot},
 		"tessel.set_retention":      {ArgumentTypes: []types.Type{types.IntervalType}, Run: setRetention},
@@ -71,6 +67,8 @@ func defineProcedures() map[string]*Procedure {
 		"tessel.presplit":           {ArgumentTypes: []types.Type{types.Text, types.Int8}, KeyValueType: new(types.Text), Run: presplitTable},
 		"tessel.scatter":            {ArgumentTypes: []types.Type{types.Text}, Run: scatterTable},
 	}
+	maps.Copy(procedures, defineBackupProcedures())
+	return procedures
 }
 
 func transferLeader(state State, arguments []types.Datum) error {
