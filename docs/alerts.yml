@@ -129,6 +129,17 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has dropped a column segment after an I/O or checksum error. Check its disk."
+      - alert: TesselBackupFailed
+        expr: max(tessel_backup_failed) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The continuous backup has ended, or cannot write a full backup. tessel.continuous_backup has the error."
+      - alert: TesselBackupLagging
+        expr: max(tessel_backup_lag_seconds) > 60
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The continuous backup is over a minute behind. tessel.continuous_backup has the error."
       - alert: TesselSubscriptionStopped
         expr: max(tessel_subscriptions_stopped) > 0
         labels: {severity: critical}

@@ -55,6 +55,7 @@ func addHistoryFlags(flags *pflag.FlagSet, options *history.Options) {
 	flags.IntVar(&options.BurstRowCount, "burst-rows", 0, "highest number of further rows that a client of a burst increments, to reach many stores")
 	flags.IntVar(&options.WriterCount, "writers", options.WriterCount, "number of writing clients")
 	flags.IntVar(&options.ReaderCount, "readers", options.ReaderCount, "number of reading clients")
+	flags.StringVar(&options.BackupDirectory, "backup-dir", "", "empty directory, shared by all nodes, for a continuous backup whose restores are checked")
 	flags.DurationVar(&options.ThinkTime, "think-time", options.ThinkTime, "mean time between two operations of a client")
 	flags.DurationVar(&options.StatementTimeout, "statement-timeout", options.StatementTimeout, "statement_timeout of the clients")
 }

@@ -29,6 +29,7 @@ const (
 	faultCount = 6
 	// Each wideSeedInterval-th seed has wideStoreCount stores, which is above the default limit of a small cluster.
 	wideSeedInterval, wideStoreCount = 8, 18
+	continuousBackupSeedInterval     = 5
 	// recoveryTimeout bounds the time from the end of a fault until the cluster is whole again.
 	recoveryTimeout = 2 * time.Minute
 	shutdownTimeout = 30 * time.Second
@@ -64,6 +65,7 @@ var rarePathCounters = []string{
 	"duplicated_messages",
 	"duplicated_requests",
 	"restored_backups",
+	"restores_to_a_time",
 	"verifications",
 	"checked_grants",
 	"checked_sequence_values",
@@ -108,6 +110,8 @@ type simulation struct {
 	// messageFaultPercent is the share of the messages that is reordered, duplicated or dropped between faults.
 	messageFaultPercent int
 	backupVolume        vfs.FS
+	// continuousBackupPath, if not empty, has the workload restore a continuous backup, in place of runBackups.
+	continuousBackupPath string
 	// restoredBackupCount belongs to runBackups.
 	restoredBackupCount int
 }
@@ -151,6 +155,9 @@ func runSimulation(t *testing.T, seed uint64) map[string]float64 {
 	s := startSimulation(t, seed, random, options)
 	s.setMeanDelay(drawItem(random, 500*time.Microsecond, 2*time.Millisecond, 5*time.Millisecond))
 	s.messageFaultPercent = drawItem(random, 0, 1, 3)
+	if seed%continuousBackupSeedInterval == 0 {
+		s.continuousBackupPath = testcluster.BackupDirectory + "/continuous"
+	}
 	report := s.runUnderLoad(nil, func() {
 		s.messages.setPercent(s.messageFaultPercent)
 		defer s.messages.setPercent(0)
@@ -165,7 +172,7 @@ func runSimulation(t *testing.T, seed uint64) map[string]float64 {
 	counters["unknown_outcomes"] = float64(report.UnknownCommittedCount + report.UnknownAbortedCount)
 	counters["restored_backups"], counters["verifications"] = float64(s.restoredBackupCount), float64(report.VerificationCount)
 	counters["checked_grants"], counters["checked_sequence_values"] = float64(report.CheckedGrantCount), float64(report.CheckedSequenceValueCount)
-	counters["over_budget_results"] = float64(report.OverBudgetReadCount)
+	counters["over_budget_results"], counters["restores_to_a_time"] = float64(report.OverBudgetReadCount), float64(report.CheckedRestoreCount)
 	maps.DeleteFunc(counters, func(_ string, value float64) bool { return value == 0 })
 	return counters
 }
@@ -180,7 +187,7 @@ func (s *simulation) runUnderLoad(onStall func(history.Stall), injectFaults func
 	for stream := range uint64(2) {
 		churners.Go(func() { s.runChurn(churnCtx, rand.New(rand.NewPCG(s.seed, 1+stream))) })
 	}
-	if s.random.IntN(3) == 0 {
+	if s.random.IntN(3) == 0 && s.continuousBackupPath == "" {
 		target := s.startRestoreTarget()
 		churners.Go(func() { s.runBackups(churnCtx, rand.New(rand.NewPCG(s.seed, 3)), target) })
 	}
@@ -261,6 +268,7 @@ func (s *simulation) startWorkload(onStall func(history.Stall)) {
 	if s.random.IntN(3) == 0 {
 		options.LargeNoteSize = largeTransactionSize * 20 / options.RowCount // A tenth of the rows, with half of the bound on average.
 	}
+	options.BackupDirectory = s.continuousBackupPath
 	options.Logger = slog.New(slog.NewTextHandler(s.t.Output(), nil))
 	options.Connect = func(ctx context.Context, gatewayIndex int) (*pgx.Conn, error) {
 		return pgx.ConnectConfig(ctx, s.NewConnConfig(gateways[gatewayIndex]))

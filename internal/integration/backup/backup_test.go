@@ -186,7 +186,7 @@ func TestDamagedBackupIsRefusedAndLeavesNothing(t *testing.T) {
 			}
 		}
 		undo := editFile(volume, t, archive.ManifestName, func(content []byte) []byte {
-			return bytes.Replace(content, []byte(`"format_version":3`), []byte(`"format_version":4`), 1)
+			return bytes.Replace(content, []byte(`"format_version":4`), []byte(`"format_version":5`), 1)
 		})
 		f.First.RequireError(harness.RestoreBackup, sqlerror.FeatureNotSupported)
 		undo()

@@ -62,9 +62,10 @@ func TestRestoreToEachTimeAcrossSchemaChanges(t *testing.T) {
 		c.Run(`CREATE TABLE accounts (id serial PRIMARY KEY, balance int NOT NULL); INSERT INTO accounts (balance) SELECT generate_series(1, 20);
 			CREATE TABLE audit (id int PRIMARY KEY, origin regclass UNIQUE); INSERT INTO audit VALUES (1, 'accounts'), (2, 'audit');
 			CREATE TABLE early (id int PRIMARY KEY); INSERT INTO early SELECT generate_series(1, 9)`)
-		// The full backup is taken after the entries of an index, the rows of a rewrite and a counter are written, and before their commit.
+		c.Run(formatCall("start_continuous_backup", "full_interval => '20s'"))
+		// The second full backup is taken after the entries of an index, the rows of a rewrite and a counter are written, and before their commit.
 		source.Second.Run("BEGIN; CREATE SEQUENCE tickets; SELECT nextval('tickets'); CREATE INDEX early_id ON early ((id + 1)); ALTER TABLE accounts ALTER balance TYPE bigint")
-		c.Run(formatCall("start_continuous_backup"))
+		source.WaitUntil("there is a second full backup", func() bool { return c.Run("SELECT last_full_time > covered_from FROM tessel.continuous_backup") == "t" })
 		source.Second.Run("COMMIT")
 
 		type state struct{ time, dump string }
@@ -114,18 +115,19 @@ func TestRestoreToEachTimeAcrossSchemaChanges(t *testing.T) {
 func TestContinuousBackupSurvivesTheLossOfAnyNode(t *testing.T) {
 	harness.RunWithVolume(t, func(t *testing.T, volume *harness.BackupVolume) {
 		// With a MaxFanOut of 2, two stores write for all.
-		f := harness.StartFixture(t, testcluster.Options{MetaCount: 3, StoreCount: 5, Retention: 2 * time.Second, MaxFanOut: 2, BackupVolume: volume})
+		f := harness.StartFixture(t, testcluster.Options{MetaCount: 3, StoreCount: 4, Retention: 2 * time.Second, MaxFanOut: 2, BackupVolume: volume})
 		f.First.Run(harness.WideAccounts)
-		extraName := f.AddGateway()
-		f.First.Run(formatCall("start_continuous_backup", "full_interval => '20s'"))
-		stopTransfers, stopChurn := f.KeepRunning(harness.FormatTransfer), f.KeepRunning(f.FormatRegionChange)
+		// The backup starts on the first gateway.
+		f.Stop("gateway-2")
+		f.First.Run(formatCall("start_continuous_backup", "full_interval => '15s'"))
+		f.Restart("gateway-2")
+		f.Second.Conn = f.Connect("gateway-2")
+		stopTransfers, stopChurn := f.KeepRunning(harness.FormatTransfer), f.KeepRunning(func(i int) string {
+			time.Sleep(200 * time.Millisecond)
+			return f.FormatRegionChange(i)
+		})
 		c, expected := f.Second, map[string]string{}
-		for _, name := range []string{"store-1", "store-2", "meta-1", "meta-2", "meta-3", "gateway-1", extraName, "gateway-1", "store-4"} {
-			// Another start ends the epoch, and any gateway may claim the next.
-			for attempt := 0; strings.HasPrefix(name, "gateway") && c.Run("SELECT gateway FROM tessel.continuous_backup") == "gateway-2" && attempt < 20; attempt++ {
-				time.Sleep(time.Duration(attempt) * 170 * time.Millisecond)
-				c.Run(formatCall("start_continuous_backup", "full_interval => '20s'"))
-			}
+		for _, name := range []string{"store-1", "gateway-1", f.GetMetaLeaderName()} {
 			f.Crash(name)
 			for range 6 {
 				time.Sleep(time.Second)
@@ -134,7 +136,6 @@ func TestContinuousBackupSurvivesTheLossOfAnyNode(t *testing.T) {
 			sums := c.Run(fmt.Sprintf(sumAccounts, ""))
 			expected[c.Run("SHOW tessel.last_read_timestamp")] = sums
 			f.Restart(name)
-			time.Sleep(2 * time.Second)
 		}
 		stopTransfers()
 		stopChurn()

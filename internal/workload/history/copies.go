@@ -43,13 +43,5 @@ func (w *Workload) CheckCopy(ctx context.Context, createCopy func() (protocol.Ti
 	}
 	reader := w.newSession()
 	reader.conn = conn
-	for _, sent := range []query{newRangeQuery(allIDs), newMarkerQuery(), newQuotaQuery(), newVersionQuery(loadTransactionID)} {
-		read, err := reader.runQuery(ctx, sent)
-		if err != nil {
-			return err
-		}
-		read.description, read.freshTime, read.readTS = "a copy", running.startTime, copyTS
-		w.recorder.recordRead(read)
-	}
-	return reader.checkItems(ctx)
+	return reader.checkCopy(ctx, "a copy", running, copyTS)
 }

@@ -18,6 +18,7 @@
 //   - the valid indexes and constraints of a table whose schema keeps changing agree with its rows;
 //   - a GRANT or REVOKE applies on every gateway once it is acknowledged;
 //   - the values of a sequence are unique, and ascend in real time;
+//   - a restore of the continuous backup to a timestamp equals the model at that timestamp;
 //   - no replica or segment differs from the other copies of its rows.
 //
 // Every transaction inserts a marker row. When its outcome is unknown, a resolver tries to insert

@@ -33,7 +33,7 @@ func (s *session) checkItems(ctx context.Context) error {
 		}
 	}
 	err = s.requireNoRows(ctx, "rows that violate a validated CHECK", `SELECT id::text FROM history_items
-		WHERE tag <> id AND EXISTS (SELECT FROM pg_constraint WHERE conname = 'history_items_check' AND convalidated)`)
+		WHERE tag <> id AND EXISTS (SELECT FROM pg_constraint WHERE conrelid = 'history_items'::regclass AND conname = 'history_items_check' AND convalidated)`)
 	if err != nil {
 		return err
 	}

@@ -50,6 +50,8 @@ type Report struct {
 	CheckedIndexCount int
 	// CheckedMigrationCount counts the migrations after which the debits and credits were compared.
 	CheckedMigrationCount int
+	// CheckedRestoreCount counts the restores to a timestamp that were compared with the model.
+	CheckedRestoreCount int
 	// ErrorCounts is indexed by SQLSTATE, or by "connection".
 	ErrorCounts map[string]int
 	// Stalls is indexed by gateway.
@@ -62,8 +64,8 @@ func (r *Report) String() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "%d commits; of the unknown outcomes, %d committed and %d aborted\n", r.CommitCount, r.UnknownCommittedCount, r.UnknownAbortedCount)
 	fmt.Fprintf(&text, "%d results checked, %d skipped, %d over a lowered budget; errors: %v\n", r.CheckedReadCount, r.SkippedReadCount, r.OverBudgetReadCount, r.ErrorCounts)
-	fmt.Fprintf(&text, "%d indexes, %d migrations, %d grants and %d sequence values checked; %d verifications of all replicas\n",
-		r.CheckedIndexCount, r.CheckedMigrationCount, r.CheckedGrantCount, r.CheckedSequenceValueCount, r.VerificationCount)
+	fmt.Fprintf(&text, "%d indexes, %d migrations, %d restores, %d grants and %d sequence values checked; %d verifications of all replicas\n",
+		r.CheckedIndexCount, r.CheckedMigrationCount, r.CheckedRestoreCount, r.CheckedGrantCount, r.CheckedSequenceValueCount, r.VerificationCount)
 	for index, stalls := range r.Stalls {
 		fmt.Fprintf(&text, "longest stall on gateway %d: commits %s, queries %s\n",
 			index+1, stalls.Commit.Round(time.Millisecond), stalls.Query.Round(time.Millisecond))

@@ -48,6 +48,8 @@ type Options struct {
 	VerifyInterval time.Duration
 	// MigrationInterval, if not 0, is the mean time between two transactions that replace a table or a column beside its writers.
 	MigrationInterval time.Duration
+	// BackupDirectory, if not empty, receives a continuous backup, which a client restores over and over. All nodes must share it.
+	BackupDirectory string
 	// OnStall, if set, is called concurrently after each answered operation.
 	OnStall func(Stall)
 	// Logger, if set, receives the errors other than conflicts, and the outcomes that were resolved.
@@ -123,6 +125,13 @@ func Start(ctx context.Context, options Options) (*Workload, error) {
 	if err := w.newSession().createTables(ctx); err != nil {
 		return nil, fmt.Errorf("create the tables: %w", err)
 	}
+	if options.BackupDirectory != "" {
+		starter := w.newSession()
+		err := starter.attempt(ctx, starter.startBackup)
+		if starter.close(); err != nil {
+			return nil, fmt.Errorf("start the continuous backup: %w", err)
+		}
+	}
 	w.loadTime = time.Now()
 
 	ctx, w.abandon = context.WithCancel(context.WithoutCancel(ctx))
@@ -152,6 +161,9 @@ func Start(ctx context.Context, options Options) (*Workload, error) {
 	}
 	if options.MigrationInterval > 0 {
 		w.startMigrationClients(ctx)
+	}
+	if options.BackupDirectory != "" {
+		w.clients.Go(func() { w.newSession().runRestorer(ctx) })
 	}
 	w.clients.Go(w.runChecker)
 	return w, nil
