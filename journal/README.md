@@ -42,6 +42,7 @@ One file for each key decision, with its options, figures and failures. An entry
 ## Storage
 
 - [Backup, restore and verification](backup.md)
+- [Point-in-time recovery](point-in-time-recovery.md)
 - [Column segments and their overlay](column-segments.md)
 - [Named snapshots](named-snapshots.md)
 - [Partitions as one scan over several key prefixes](partitions.md)

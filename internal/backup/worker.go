@@ -198,7 +198,7 @@ func (w *worker) recordPiece(ctx context.Context, throughTS protocol.Timestamp) 
 		w.editRecord(func(record *catalog.ContinuousBackup) {
 			if err == nil {
 				record.FullError, w.fullFailureCount = catalog.BackupError{}, 0
-			} else if ctx.Err() == nil {
+			} else if ctx.Err() == nil && !errors.Is(err, catalog.ErrBackupChanged) {
 				w.recordError(&record.FullError, "write a full backup or expire files", err)
 				delay, w.fullFailureCount = fullRetryBackoff.GetDelay(w.fullFailureCount), w.fullFailureCount+1
 			}
