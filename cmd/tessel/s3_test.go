@@ -80,3 +80,34 @@ func TestBackupToS3(t *testing.T) {
 		require.NotContains(t, text, accessKeyID)
 	}
 }
+
+func TestContinuousBackupToS3(t *testing.T) {
+	client := startS3Server(t)
+	cluster := startProcessCluster(t, 1, 3)
+	location := "s3://" + bucketName + "/ledger/continuous?endpoint=" + client.EndpointURL().String()
+	t.Setenv("AWS_ACCESS_KEY_ID", accessKeyID)
+	t.Setenv("AWS_SESSION_TOKEN", "")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "incorrect")
+	requireFailure(t, "signature", cluster.withURL("backup start", location)...)
+	t.Setenv("AWS_SECRET_ACCESS_KEY", secretAccessKey)
+	requireSuccess(t, cluster.withURL("backup start --full-interval 10s", location)...)
+	require.NoError(t, cluster.runSQL("CREATE TABLE notes AS SELECT i AS id, repeat(i::text, 100) AS text FROM generate_series(1, 3000) i"))
+	oldTime := cluster.queryText("now()")
+	require.NoError(t, cluster.runSQL("DELETE FROM notes WHERE id > 10"))
+	requireSuccess(t, cluster.withURL("backup restore --into-schema past --to-time", oldTime, location)...)
+	require.Equal(t, "3000", cluster.queryText("SELECT count(*) FROM past.notes"))
+
+	require.Eventually(t, func() bool {
+		return cluster.queryText("SELECT last_full_time > '"+oldTime+"' FROM tessel.continuous_backup") == "true"
+	}, processTimeout, processPollInterval)
+	requireSuccess(t, cluster.withURL("backup stop")...)
+	require.Regexp(t, "deleted [1-9]", requireSuccess(t, cluster.withURL("backup expire --before", cluster.queryText("now()"), location)...))
+	requireFailure(t, "does not cover", cluster.withURL("backup check --to-time", oldTime, location)...)
+	requireFailure(t, "--to-time must not be empty", cluster.withURL("backup check --to-time", "", location)...)
+	requireSuccess(t, cluster.withURL("backup restore --tables notes --into-schema latest", location)...)
+	require.Equal(t, "10", cluster.queryText("SELECT count(*) FROM latest.notes"))
+	for name := range cluster.processes {
+		require.NotContains(t, cluster.readLog(name), secretAccessKey)
+		require.NotContains(t, cluster.readLog(name), accessKeyID)
+	}
+}
