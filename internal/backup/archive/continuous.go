@@ -104,7 +104,10 @@ func (a *Archive) Claim(ctx context.Context, ownerID string) error {
 
 // CheckOwner fails unless Claim has marked the location with ownerID.
 func (a *Archive) CheckOwner(ctx context.Context, ownerID string) error {
-	return a.CheckSize(ctx, File{Name: ownerPrefix + ownerID})
+	if isOwned, err := a.hasFile(ctx, ownerPrefix+ownerID); isOwned || err != nil {
+		return err
+	}
+	return sqlerror.New(sqlerror.IOError, "%s%s is missing at the backup's location, which is not shared by all nodes, not mounted, or emptied", ownerPrefix, ownerID)
 }
 
 // WritePiece makes the piece a part of the backup. Its files must be durable.

@@ -228,14 +228,14 @@ func TestContinuousBackupCatchesUpOrFailsBeyondItsLimit(t *testing.T) {
 		c.RequireResult("SELECT state, lag < '5s', error FROM tessel.continuous_backup", "running|t|NULL")
 		lostTime := runOutage(time.Minute)
 		c.RequireResult("SELECT state, error LIKE 'the changes after % are lost%' FROM tessel.continuous_backup", "failed|t")
-		require.InDelta(t, 2, f.SumGauge("tessel_backup_failed"), 0)
+		f.WaitUntil("both gateways report the failure", func() bool { return f.SumGauge("tessel_backup_failed") == 2 })
 
 		c.Run(start)
 		c.RequireError(formatCall("check_backup", formatTime(lostTime)), sqlerror.DataCorrupted)
 		c.Run(formatCall("restore_backup", formatTime(coveredTime), "into_schema => 'covered'"))
 		c.Run(formatCall("restore_backup", "into_schema => 'latest'"))
 		c.RequireResult("SELECT (SELECT sum(balance) FROM covered.accounts), (SELECT sum(balance) FROM latest.accounts)", "303|312")
-		require.Zero(t, f.SumGauge("tessel_backup_failed"))
+		f.WaitUntil("no gateway reports a failure", func() bool { return f.SumGauge("tessel_backup_failed") == 0 })
 	})
 }
 
