@@ -83,7 +83,7 @@ func (r *windowReader) readWindow(ctx context.Context, now protocol.Timestamp) (
 			err = r.CheckPrivileges(ctx)
 		}
 		if err == nil {
-			err = w.read(ctx, r.Router, r.snapshot)
+			err = w.read(ctx, r.Router, r.snapshot, r.selection)
 		}
 		if err == nil {
 			if length := w.throughTS.Sub(w.afterTS); w.sorter.totalBytes > targetBytes {

@@ -14,8 +14,8 @@ import (
 // selection is what a stream's publications select in one state of the catalog. It is immutable.
 type selection struct {
 	tables []*table
-	// sources has each table with rows of tables, by its key prefix.
-	sources map[keys.TableID]source
+	// sources has each table with rows of tables.
+	sources sourceMap
 	// definitions has all that the selection is derived from, and publicationCount of them are publications.
 	definitions      []*catalog.Relation
 	publicationCount int
@@ -40,33 +40,18 @@ type filter struct {
 	condition *expr.Expr
 }
 
-// source is a published table or one of its partitions. Its columns are those of target, in the same order, unless isUnaligned.
+// source is a published table or one of its partitions. Its columns are in the order of target's.
 type source struct {
 	*catalog.Relation
-	target      *table
-	isUnaligned bool
+	target *table
 }
 
-// decodeRow returns a row of target.
-func (s source) decodeRow(key keys.Key, value []byte) ([]types.Datum, error) {
-	stored, err := s.Codec().DecodeRow(key, value)
-	if err != nil || !s.isUnaligned {
-		return stored, err
-	}
-	row := make([]types.Datum, len(s.target.Table.Columns))
-	for i, column := range s.target.Table.Columns {
-		if ordinal, isFound := s.Table.FindColumn(column.Name); isFound {
-			row[i] = stored[ordinal]
-		} else {
-			row[i] = column.MissingValue
-		}
-	}
-	return row, nil
-}
+// sourceMap has sources by their key prefixes.
+type sourceMap map[keys.TableID]source
 
 // newSelection ignores the publications that snapshot lacks.
 func newSelection(snapshot *catalog.Snapshot, publicationNames []string) (*selection, error) {
-	s := &selection{sources: map[keys.TableID]source{}}
+	s := &selection{sources: sourceMap{}}
 	var tables []*table
 	tablesByID := map[keys.TableID]*table{}
 	for _, name := range publicationNames {
@@ -104,7 +89,7 @@ func (s *selection) addTable(snapshot *catalog.Snapshot, target *table) error {
 	target.index, target.relationMessage = len(s.tables), encodeRelation(snapshot, target)
 	s.tables, s.definitions = append(s.tables, target), append(s.definitions, target.Relation)
 	if !target.IsPartitioned() {
-		s.sources[target.Table.ID] = source{Relation: target.Relation, target: target}
+		s.sources[target.Table.ID] = source{target.Relation, target}
 		return nil
 	}
 	for _, partition := range snapshot.GetPartitioned(target.Relation).Partitions {
@@ -112,7 +97,7 @@ func (s *selection) addTable(snapshot *catalog.Snapshot, target *table) error {
 		if err != nil {
 			return err
 		}
-		s.sources[partition.Table.ID], s.definitions = source{Relation: aligned, target: target}, append(s.definitions, partition.Relation)
+		s.sources[partition.Table.ID], s.definitions = source{aligned, target}, append(s.definitions, partition.Relation)
 	}
 	return nil
 }
@@ -122,8 +107,12 @@ func (s *selection) equals(other *selection, snapshot *catalog.Snapshot) bool {
 	return slices.EqualFunc(s.definitions, other.definitions, func(a, b *catalog.Relation) bool { return a.ID == b.ID }) && snapshot.HasDefinitions(s.definitions)
 }
 
-func (t *table) publishes(action catalog.Actions) bool {
-	return slices.ContainsFunc(t.filters, func(f filter) bool { return f.actions&action != 0 })
+// publishes reports whether the publications together have all of actions.
+func (t *table) publishes(actions catalog.Actions) bool {
+	for _, f := range t.filters {
+		actions &^= f.actions
+	}
+	return actions == 0
 }
 
 // selects reports whether one of the publications with action has row, which may be nil.

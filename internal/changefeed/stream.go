@@ -14,6 +14,7 @@ import (
 	"tessel/internal/changefeed/slot"
 	"tessel/internal/clustererror"
 	"tessel/internal/exec/spill"
+	"tessel/internal/keys"
 	"tessel/internal/metaclient"
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
@@ -117,7 +118,7 @@ func (s *Stream) Run(ctx context.Context, output Output) error {
 		reader := windowReader{Stream: s, positionTS: protocol.Timestamp(s.sentTS.Load()), length: initialWindowLength}
 		return syncutil.RunRecovering(func() error { return reader.run(ctx, windows) })
 	})
-	sendErr := (&sender{Stream: s, output: output}).sendWindows(ctx, windows)
+	sendErr := (&sender{Stream: s, output: output, described: map[keys.TableID]*table{}}).sendWindows(ctx, windows)
 	if ctx.Err() != nil {
 		sendErr = context.Cause(ctx)
 	}
@@ -142,9 +143,9 @@ type sender struct {
 	// header is that of the messages at commitTS, which is 0 between transactions.
 	commitTS protocol.Timestamp
 	header   []byte
-	// isDescribed has the tables of selection whose Relation message has been sent.
-	selection   *selection
-	isDescribed []bool
+	// described has, by relation ID, the table of the last Relation message. lastTable is one of them.
+	described map[keys.TableID]*table
+	lastTable *table
 }
 
 // sendWindows returns nil once windows is closed.
@@ -183,9 +184,6 @@ func (s *sender) sendKeepalive() error {
 
 func (s *sender) sendWindow(ctx context.Context, w *window) error {
 	defer w.sorter.close()
-	if w.selection != s.selection {
-		s.selection, s.isDescribed = w.selection, make([]bool, len(w.selection.tables))
-	}
 	if len(w.truncated) > 0 {
 		if err := s.sendChange(w.throughTS, appendTruncate(nil, w.truncated), w.truncated...); err != nil {
 			return err
@@ -193,8 +191,8 @@ func (s *sender) sendWindow(ctx context.Context, w *window) error {
 	}
 	isSplit := w.uniqueKeys.listSplitUpdates()
 	err := w.sorter.visitSorted(func(next *record) error {
-		target := w.selection.tables[next.tableIndex]
-		if next.updateNumber != 0 && (isSplit[next.updateNumber] && target.publishes(catalog.PublishInsert) && target.publishes(catalog.PublishDelete)) == (next.phase == updatePhase) {
+		target := w.tables[next.tableIndex]
+		if next.updateNumber != 0 && (isSplit[next.updateNumber] && target.publishes(catalog.PublishInsert|catalog.PublishDelete)) == (next.phase == updatePhase) {
 			return nil
 		} else if err := ctx.Err(); err != nil {
 			return err
@@ -238,9 +236,10 @@ func (s *sender) sendChange(commitTS protocol.Timestamp, message []byte, tables 
 		err = s.sendPayload(appendBegin(append(s.payload[:0], s.header...), commitTS))
 	}
 	for _, target := range tables {
-		if !s.isDescribed[target.index] && err == nil {
-			s.isDescribed[target.index], err = true, s.sendPayload(append(append(s.payload[:0], s.header...), target.relationMessage...))
+		if target != s.lastTable && target != s.described[target.ID] && err == nil {
+			s.described[target.ID], err = target, s.sendPayload(append(append(s.payload[:0], s.header...), target.relationMessage...))
 		}
+		s.lastTable = target
 	}
 	if err != nil {
 		return err

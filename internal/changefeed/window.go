@@ -68,62 +68,36 @@ type window struct {
 	selection *selection
 	format    valueFormat
 
-	// truncated is empty unless the window has only one timestamp.
-	truncated  []*table
-	sorter     sorter
-	uniqueKeys uniqueKeyTracker
+	// tables has those of selection, and after a change of the catalog also the previous ones. truncated is a part of it.
+	tables, truncated []*table
+	sorter            sorter
+	uniqueKeys        uniqueKeyTracker
 }
 
-// read fills the window. previous is the catalog at afterTS.
-func (w *window) read(ctx context.Context, router *routing.Router, previous *catalog.Snapshot) error {
-	// The rows under a new key prefix may have been written before it was in the catalog. All of them are inserts.
-	var changedSpans, newSpans, replacedSpans []keys.Span
-	replacedSources, knownPrefixes := map[keys.TableID]source{}, previous.MapKeyPrefixes()
-	for _, target := range w.selection.tables {
-		if target.publishes(catalog.PublishTruncate) && w.hasReplacedAllRows(previous, target) {
-			w.truncated = append(w.truncated, target)
-		}
+// read fills the window. previous and previousSelection are those at afterTS.
+func (w *window) read(ctx context.Context, router *routing.Router, previous *catalog.Snapshot, previousSelection *selection) error {
+	plan := readPlan{changed: w.selection.sources}
+	if w.tables = w.selection.tables; previousSelection != w.selection {
+		plan, w.tables = planCatalogChange(previous, w.snapshot, previousSelection, w.selection), slices.Concat(w.tables, previousSelection.tables)
 	}
-	for prefix, from := range w.selection.sources {
-		if knownPrefixes[prefix] != nil {
-			changedSpans = append(changedSpans, keys.TableSpan(prefix))
-			continue
+	w.truncated = plan.truncated
+	readSources := func(sources sourceMap, afterTS, throughTS protocol.Timestamp, isDeleted bool) error {
+		spans := make([]keys.Span, 0, len(sources))
+		for prefix := range sources {
+			spans = append(spans, keys.TableSpan(prefix))
 		}
-		newSpans = append(newSpans, keys.TableSpan(prefix))
-		// A truncation of one partition is none of its parent, so it becomes deletes.
-		if old := previous.LookupID(from.ID); old.GetParentID() == from.target.ID && !w.hasReplacedAllRows(previous, from.target) {
-			replacedSpans, replacedSources[old.Table.ID] = append(replacedSpans, keys.TableSpan(old.Table.ID)), source{old, from.target, true}
-		}
+		return readChanges(ctx, router, spans, afterTS, throughTS, func(changes []byte) error { return w.encodeChanges(changes, sources, isDeleted) })
 	}
-	encodeAs := func(sources map[keys.TableID]source, isDeleted bool) func([]byte) error {
-		return func(changes []byte) error { return w.encodeChanges(changes, sources, isDeleted) }
-	}
-	if err := readChanges(ctx, router, changedSpans, w.afterTS, w.throughTS, encodeAs(w.selection.sources, false)); err != nil {
+	if err := readSources(plan.changed, w.afterTS, w.throughTS, false); err != nil {
+		return err
+	} else if err := readSources(plan.deleted, 0, w.afterTS, true); err != nil {
 		return err
 	}
-	if err := readChanges(ctx, router, replacedSpans, 0, w.afterTS, encodeAs(replacedSources, true)); err != nil {
-		return err
-	}
-	return readChanges(ctx, router, newSpans, 0, w.throughTS, encodeAs(w.selection.sources, false))
-}
-
-// hasReplacedAllRows reports whether a TRUNCATE or a rewrite has given target, or each of its partitions, a new key prefix.
-func (w *window) hasReplacedAllRows(previous *catalog.Snapshot, target *table) bool {
-	old := previous.LookupID(target.ID)
-	if old == nil || old == target.Relation && !old.IsPartitioned() || previous == w.snapshot {
-		return false
-	} else if old.Table.ID != target.Table.ID {
-		return true
-	}
-	partitions := previous.ListPartitions(old)
-	return len(partitions) > 0 && !slices.ContainsFunc(partitions, func(partition *catalog.Relation) bool {
-		current := w.snapshot.LookupID(partition.ID)
-		return current == nil || current.Table.ID == partition.Table.ID
-	})
+	return readSources(plan.inserted, 0, w.throughTS, false)
 }
 
 // encodeChanges adds the messages for changes to the sorter. With isDeleted, they are inserts whose rows the window's one commit deletes.
-func (w *window) encodeChanges(changes []byte, sources map[keys.TableID]source, isDeleted bool) error {
+func (w *window) encodeChanges(changes []byte, sources sourceMap, isDeleted bool) error {
 	encoder := changeEncoder{window: w, buffer: make([]byte, 0, 2*len(changes))}
 	err := visitChanges(changes, func(change mvcc.Change) error {
 		if isDeleted {
@@ -135,6 +109,14 @@ func (w *window) encodeChanges(changes []byte, sources map[keys.TableID]source, 
 		return err
 	}
 	return w.sorter.add(encoder.records)
+}
+
+// getTableIndex returns the position of target in tables.
+func (w *window) getTableIndex(target *table) uint32 {
+	if w.tables[target.index] == target {
+		return uint32(target.index)
+	}
+	return uint32(len(w.selection.tables) + target.index)
 }
 
 // changeEncoder turns the changes of one response into records.
@@ -153,7 +135,7 @@ func (e *changeEncoder) decodeSelectedRow(from source, action catalog.Actions, k
 	if len(value) == 0 {
 		return nil, nil
 	}
-	row, err := from.decodeRow(key, value)
+	row, err := from.Codec().DecodeRow(key, value)
 	if err != nil {
 		return nil, err
 	}
@@ -174,7 +156,7 @@ func (e *changeEncoder) encodeChange(from source, change mvcc.Change) error {
 	addRecord := func(order phase, previous, row []types.Datum) {
 		start := len(e.buffer)
 		e.buffer = e.format.appendChange(e.buffer, target, previous, row, updateNumber != 0 && from.Table.HasHiddenKey())
-		e.records = append(e.records, record{change.CommitTS, order, uint32(target.index), updateNumber, e.buffer[start:]})
+		e.records = append(e.records, record{change.CommitTS, order, e.getTableIndex(target), updateNumber, e.buffer[start:]})
 	}
 	if previous != nil && row != nil {
 		if updateNumber, err = e.uniqueKeys.addUpdate(&e.environment, from, change.CommitTS, previous, row); err != nil {

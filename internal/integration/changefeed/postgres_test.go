@@ -69,6 +69,10 @@ func TestPostgreSQLSubscribes(t *testing.T) {
 				f.First.Run(sql)
 			}
 			waitForEqualRows(f, subscriber, tables...)
+			for _, server := range []harness.Client{subscriber, f.First} {
+				server.Run("ALTER TABLE accounts ADD token uuid DEFAULT gen_random_uuid()") // A foreign key refers to the rewritten table.
+			}
+			waitForEqualRows(f, subscriber, tables...)
 			f.First.Run("TRUNCATE accounts CASCADE; INSERT INTO accounts VALUES (1, NULL, 5)")
 			waitForEqualRows(f, subscriber, tables...)
 			endLSN := f.First.Run("SELECT pg_current_wal_lsn()")

@@ -79,7 +79,7 @@ func TestSchemaChangesApplyAtTheirCommit(t *testing.T) {
 			f.First.Run(sql)
 		}
 		c.requireTransactions("Update accounts 1|101", "Update accounts 1|102|none", "Delete ledger old 3|NULL",
-			"Insert ledger 1|102.0; Insert ledger 2|100.0; Truncate ledger", "Insert later 2", "Insert later 3; Truncate later; Truncate ledger", "Insert ledger 9|9.0")
+			"Delete ledger old 1|NULL; Delete ledger old 2|NULL; Insert ledger 1|102.0; Insert ledger 2|100.0", "Insert later 2", "Insert later 3; Truncate later; Truncate ledger", "Insert ledger 9|9.0")
 	})
 }
 
@@ -105,6 +105,31 @@ func TestPartitionsArePublishedUnderTheirOwnNamesOrTheirParents(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestCommitThatRemovesAPartitionKeepsItsChanges(t *testing.T) {
+	for _, removal := range []string{"DROP TABLE high", "ALTER TABLE events DETACH PARTITION high"} {
+		t.Run(removal, func(t *testing.T) {
+			harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
+				f.First.Run(`CREATE TABLE events (id int PRIMARY KEY) PARTITION BY RANGE (id); CREATE TABLE low PARTITION OF events FOR VALUES FROM (0) TO (10);
+					CREATE TABLE high PARTITION OF events DEFAULT; INSERT INTO events VALUES (20), (21);` + publishAllSQL + " WITH (publish_via_partition_root)")
+				c := startConsumer(f, "everything")
+				f.First.Run("UPDATE events SET id = 2 WHERE id = 20;" + removal)
+				c.requireTransactions("Delete events old 20; Insert events 2")
+			})
+		})
+	}
+}
+
+func TestRewriteRepeatsNoRowInAPublicationWithoutDeletes(t *testing.T) {
+	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
+		f.First.Run(publishAllSQL + " WITH (publish = 'insert, truncate')")
+		c := startConsumer(f, "everything")
+		f.First.Run("INSERT INTO accounts VALUES (4, 4); ALTER TABLE accounts ALTER balance TYPE numeric(6, 1)")
+		f.First.Run("INSERT INTO accounts VALUES (5, 5)")
+		f.First.Run("TRUNCATE accounts; INSERT INTO accounts VALUES (6, 6); ALTER TABLE accounts ALTER balance TYPE int")
+		c.requireTransactions("Insert accounts 4|4", "Insert accounts 5|5.0", "Insert accounts 6|6; Truncate accounts")
+	})
 }
 
 func TestTransactionLargerThanMemoryIsSentWhole(t *testing.T) {

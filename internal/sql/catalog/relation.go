@@ -68,6 +68,8 @@ type Relation struct {
 	// RewriteCount rises when a transaction that has locked the table writes its existing columns. LockCount rises with each LOCK TABLE.
 	RewriteCount uint64 `cbor:",omitempty"`
 	LockCount    uint64 `cbor:",omitempty"`
+	// TruncateCount tells a change feed whether a new key prefix is that of a TRUNCATE or of a copy of the rows.
+	TruncateCount uint64 `cbor:",omitempty"`
 
 	codec    *rowcodec.Codec
 	indexes  []*expr.IndexEncoder

@@ -104,6 +104,7 @@ func (e *Executor) truncateTable(ctx context.Context, relation *catalog.Relation
 	if err != nil {
 		return err
 	}
+	builder.relation.TruncateCount++
 	if err := builder.replaceStorage(ctx); err != nil {
 		return err
 	}
