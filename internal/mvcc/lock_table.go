@@ -64,8 +64,8 @@ type lockTable struct {
 	// primaryCounts counts, by start_ts, the groups that lock their transaction's primary key. Unlike groups, it
 	// answers a reader's look-up with one cache miss.
 	primaryCounts map[protocol.Timestamp]int32
-	// exclusiveCounts counts the locks of hashedGroups that are no increments, by the hash of their key.
-	exclusiveCounts map[uint64]int32
+	// exclusiveKeys has the hash of the key of each lock of hashedGroups that is no increment.
+	exclusiveKeys hashMultiset
 	// entries is ordered by key and rank. It may be nil.
 	entries *btree.BTreeG[lockEntry]
 	// sizeBytes is that of the encoded mutations of groups.
@@ -124,7 +124,7 @@ func (t *lockTable) add(group *lockGroup) {
 		t.unindexedGroups = append(t.unindexedGroups, group)
 	case lockCount > maxTreeGroupSize:
 		t.hashedGroups = append(t.hashedGroups, group)
-		t.addToExclusiveCounts(group.mutations, 1)
+		visitExclusiveHashes(group.mutations, t.exclusiveKeys.add)
 	default:
 		if t.entries == nil {
 			t.entries = btree.NewBTreeGOptions(isLockEntryLess, btree.Options{NoLocks: true})
@@ -147,19 +147,10 @@ func (t *lockTable) addToPrimaryCounts(group *lockGroup, change int32) {
 	}
 }
 
-func (t *lockTable) addToExclusiveCounts(mutations MutationList, change int32) {
-	if t.exclusiveCounts == nil {
-		t.exclusiveCounts = map[uint64]int32{}
-	}
+func visitExclusiveHashes(mutations MutationList, visit func(hash uint64)) {
 	for i := range mutations.Len() {
-		if mutations.getKind(i) == KindIncrement {
-			continue
-		}
-		hash := hashKey(mutations.GetKey(i))
-		if count := t.exclusiveCounts[hash] + change; count > 0 {
-			t.exclusiveCounts[hash] = count
-		} else {
-			delete(t.exclusiveCounts, hash)
+		if mutations.getKind(i) != KindIncrement {
+			visit(hashKey(mutations.GetKey(i)))
 		}
 	}
 }
@@ -197,7 +188,7 @@ func (t *lockTable) remove(group *lockGroup) {
 	if removeGroup(&t.unindexedGroups, group) {
 		return
 	} else if removeGroup(&t.hashedGroups, group) {
-		t.addToExclusiveCounts(group.mutations, -1)
+		visitExclusiveHashes(group.mutations, t.exclusiveKeys.remove)
 		return
 	}
 	for i := range group.mutations.Len() {
@@ -263,7 +254,7 @@ func (t *lockTable) findBlockers(group *lockGroup) (blockers []Blocker) {
 			}
 			return isConflict
 		})
-		mayMeetHashedGroup = mayMeetHashedGroup || t.exclusiveCounts[hashKey(key)] > 0 || !isIncrement && t.incrementedRows[string(key)] != nil
+		mayMeetHashedGroup = mayMeetHashedGroup || t.exclusiveKeys.mayContain(hashKey(key)) || !isIncrement && t.incrementedRows[string(key)] != nil
 	}
 	searchGroups := func(holders []*lockGroup) {
 		for _, holder := range holders {

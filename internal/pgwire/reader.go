@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -16,8 +17,8 @@ const (
 	// watchDelay is how long a statement runs before its connection is watched.
 	// Faster statements cost no goroutine and no system call.
 	watchDelay = 100 * time.Millisecond
-	// maxReadAheadBytes bounds the input that the watcher buffers.
-	maxReadAheadBytes = 1 << 20
+	// These bound the buffer of the watcher.
+	minReadAheadBytes, maxReadAheadBytes = 64, 1 << 20
 	// probeInterval is the time between two writes of sendProbes.
 	probeInterval = 250 * time.Millisecond
 )
@@ -102,10 +103,11 @@ func (r *socketReader) stopWatching() {
 
 func (r *socketReader) readAhead() {
 	defer func() { r.watcherDone <- struct{}{} }()
-	var buffer [4096]byte
 	for len(r.buffered) < maxReadAheadBytes {
-		count, err := r.socket.Read(buffer[:])
-		r.buffered = append(r.buffered, buffer[:count]...)
+		// Most clients send nothing meanwhile, so the buffer starts small.
+		r.buffered = slices.Grow(r.buffered, minReadAheadBytes)
+		count, err := r.socket.Read(r.buffered[len(r.buffered):min(cap(r.buffered), maxReadAheadBytes)])
+		r.buffered = r.buffered[:len(r.buffered)+count]
 		if errors.Is(err, os.ErrDeadlineExceeded) {
 			return
 		}

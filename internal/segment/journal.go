@@ -49,12 +49,20 @@ func (j *journal) getBounds() (firstUnobserved, next uint64) {
 	return next, next
 }
 
+var recordBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
 // PrepareChanges implements mvcc.Observer. It journals the versions of the tables that have segments.
 func (s *Store) PrepareChanges(batch *pebble.Batch, report *mvcc.Report) error {
 	// The sequence precedes the look-up of the table, as Table.firstSequence requires.
 	sequence := s.journal.assignSequence(report)
-	var stackBuffer [1024]byte
-	record := stackBuffer[:0]
+	buffer := recordBuffers.Get().(*[]byte)
+	record := (*buffer)[:0]
+	defer func() {
+		if cap(record) <= 2*maxRecordBytes {
+			*buffer = record
+			recordBuffers.Put(buffer)
+		}
+	}()
 	var tableID keys.TableID
 	hasSegments := false
 	for i := range report.Versions {
