@@ -23,7 +23,12 @@ type Changes struct {
 	Versions []Version
 	// InvalidSpans are ranges whose rows are deleted or replaced without versions.
 	InvalidSpans []keys.Span
+	// StagingCommit is the zero value, or the cause of one of InvalidSpans.
+	StagingCommit StagingCommit
 }
+
+// StagingCommit is the commit of a transaction's stagings in one region.
+type StagingCommit struct{ StartTS, CommitTS protocol.Timestamp }
 
 // Report holds the changes of one Pebble batch.
 type Report struct {

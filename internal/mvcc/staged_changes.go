@@ -23,7 +23,7 @@ import (
 const kindStagedPut, kindStagedDelete = 5, 6
 
 // These bound the versions that a region visits, and those that it copies, to report the changes of a committed staging one by one.
-const maxObservedRecordCount, maxObservedBytes = 1 << 12, 1 << 20
+const maxVisitedRecordCount, maxObservedVersionCount, maxObservedBytes = 1 << 15, 1 << 11, 1 << 20
 
 func isStagedChange(stored []byte) bool { return stored[0] >= kindStagedPut }
 
@@ -112,7 +112,7 @@ func (m *machine) reportStagedChanges(entries []*protocol.Staging, commitTS prot
 	for recordCount, isValid := 0, iterator.First(); isValid; recordCount++ {
 		key, versionTS := decodeStorageKey(iterator.Key())
 		stored, err := iterator.ValueAndErr()
-		if err != nil || recordCount == maxObservedRecordCount || sizeBytes > maxObservedBytes {
+		if err != nil || recordCount == maxVisitedRecordCount || len(versions) > maxObservedVersionCount || sizeBytes > maxObservedBytes {
 			return false, err
 		}
 		switch entry := m.getStagings().findChangeEntry(stored); {
@@ -136,6 +136,31 @@ func (m *machine) reportStagedChanges(entries []*protocol.Staging, commitTS prot
 	}
 	return true, nil
 }
+
+// MayDiscardSegments reports whether the commit of the stagings with the ascending ids will probably
+// be reported to the Observer as an invalid span, because the view's span has too many recent versions.
+func (v *View) MayDiscardSegments(ids []uint64) (isLarge bool, err error) {
+	entries := slices.DeleteFunc(slices.Clone(v.stagings.listPending()), func(entry *protocol.Staging) bool { return !slices.Contains(ids, entry.Id) })
+	if len(entries) == 0 || slices.ContainsFunc(entries, isStagingOfInserts) {
+		return len(entries) > 0, nil
+	}
+	iterator, err := v.snapshot.newIterator(newIterOptionsBetween(v.Span, protocol.Timestamp(entries[0].Id), protocol.MaxTimestamp))
+	if err != nil {
+		return false, err
+	}
+	recordCount, versionCount, sizeBytes := 0, 0, 0
+	for isValid := iterator.First(); isValid && !isLarge; isValid = iterator.Next() {
+		if stored, err := iterator.ValueAndErr(); err == nil && slices.Contains(entries, v.stagings.findChangeEntry(stored)) {
+			versionCount, sizeBytes = versionCount+1, sizeBytes+len(iterator.Key())+len(stored)
+		}
+		// Other writers go on until the commit.
+		recordCount++
+		isLarge = recordCount > maxVisitedRecordCount/2 || versionCount > maxObservedVersionCount || sizeBytes > maxObservedBytes
+	}
+	return isLarge, iterator.Close()
+}
+
+func isStagingOfInserts(entry *protocol.Staging) bool { return !entry.HasChanges }
 
 // findPendingChange returns the entry of the newest pending change of key that iterator has, or nil.
 func (l *stagingList) findPendingChange(iterator *pebble.Iterator, key keys.Key) (*protocol.Staging, error) {

@@ -160,12 +160,13 @@ func (m *machine) reportCommittedStagings(entries []*protocol.Staging, commitTS 
 		m.versionGarbageTS = getMinUnlessZero(m.versionGarbageTS, commitTS)
 	}
 	isReported := len(entries) == 0
-	if !isReported && !slices.ContainsFunc(entries, func(entry *protocol.Staging) bool { return !entry.HasChanges }) {
+	if !isReported && !slices.ContainsFunc(entries, isStagingOfInserts) {
 		isReported, err = m.reportStagedChanges(entries, commitTS)
 	}
 	if !isReported {
 		changes := m.getChanges()
 		changes.InvalidSpans = append(changes.InvalidSpans, m.region.Span)
+		changes.StagingCommit = StagingCommit{StartTS: protocol.Timestamp(entries[0].Transaction.GetStartTs()), CommitTS: commitTS}
 	}
 	return err
 }

@@ -9,6 +9,7 @@ import (
 
 	"tessel/internal/keys"
 	"tessel/internal/mvcc"
+	"tessel/internal/protocol"
 	"tessel/internal/syncutil"
 	"tessel/internal/timeutil"
 )
@@ -20,6 +21,9 @@ const maxBuildWait = 3 * time.Second
 type buildTask struct {
 	table *Table
 	span  keys.Span
+	// These are zero except for successors.
+	stagingStartTS protocol.Timestamp
+	stagingIDs     []uint64
 }
 
 // ObserveLoad implements mvcc.Observer.
@@ -121,7 +125,7 @@ func (t *Table) appendBuildTasks(tasks []buildTask, chains ...keys.Span) []build
 		isWorthBuilding := false
 		finishRun := func() {
 			if isWorthBuilding {
-				tasks = append(tasks, buildTask{t, run})
+				tasks = append(tasks, buildTask{table: t, span: run})
 			}
 			run, isWorthBuilding = keys.Span{}, false
 		}
@@ -151,12 +155,12 @@ func (s *Segment) isSmall() bool {
 // view, in the log or in both.
 func (w *worker) buildSpan(ctx context.Context, engine *mvcc.Engine, task buildTask) {
 	t := task.table
-	placeholder := t.addPlaceholder(task.span)
+	placeholder := t.addPlaceholder(task.span, task.stagingStartTS)
 	if placeholder == nil {
 		return
 	}
 	defer t.store.chargeBuffers(t.store.estimateBuildBytes())()
-	chain, err := openChain(engine, task.span)
+	chain, err := openChain(engine, task.span, task.stagingIDs)
 	if chain != nil {
 		placeholder, err = w.buildChain(ctx, chain, placeholder)
 		err = errors.Join(err, chain.close())

@@ -162,7 +162,7 @@ func (s *Store) evictColumns(minIdleTime time.Duration, freeBytes int64) {
 
 func (s *Store) listEvictionCandidates(minIdleTime time.Duration) []evictionCandidate {
 	var candidates []evictionCandidate
-	for _, segment := range s.listSegments() {
+	for _, segment := range append(s.listSegments(), s.listSuccessors()...) {
 		for _, l := range segment.listLayers() {
 			for i := range l.columns {
 				idleTime := max(segment.lastUse.getIdleTime(s), segment.table.columns[i].lastUse.getIdleTime(s))

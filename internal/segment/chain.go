@@ -49,8 +49,8 @@ type chainIterator struct {
 	passedCommitTS protocol.Timestamp
 }
 
-// openChain returns nil unless the engine's regions cover span. Otherwise the caller must close the iterator.
-func openChain(engine *mvcc.Engine, span keys.Span) (*chainIterator, error) {
+// openChain returns nil unless the engine's regions cover span. Otherwise the caller must close the iterator, which has the rows of stagingIDs.
+func openChain(engine *mvcc.Engine, span keys.Span, stagingIDs []uint64) (*chainIterator, error) {
 	regions := engine.ListRegions(span)
 	for i := range regions {
 		regions[i].Span = regions[i].Span.Intersect(span)
@@ -62,7 +62,7 @@ func openChain(engine *mvcc.Engine, span keys.Span) (*chainIterator, error) {
 	coveredEnd := span.Start
 	for i := range snapshot.Views {
 		view := &snapshot.Views[i]
-		if view.IsRejected || !bytes.Equal(view.Span.Start, coveredEnd) {
+		if view.IsRejected || !bytes.Equal(view.Span.Start, coveredEnd) || !view.ShowOwnStagings(stagingIDs) {
 			return nil, snapshot.Close()
 		}
 		coveredEnd = view.Span.End

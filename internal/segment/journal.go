@@ -113,9 +113,12 @@ func (s *Store) applyChanges(changes mvcc.Changes) {
 			}
 		}
 	}
+	if len(changes.InvalidSpans) > 1 {
+		changes.StagingCommit = mvcc.StagingCommit{}
+	}
 	for _, span := range changes.InvalidSpans {
 		for _, t := range s.listOverlappingTables(span) {
-			t.dropSpan(span)
+			t.dropSpan(span, changes.StagingCommit)
 		}
 	}
 }

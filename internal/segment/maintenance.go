@@ -48,6 +48,10 @@ func (s *Store) Run(ctx context.Context, engine *mvcc.Engine) error {
 		s.revisitEmptySegments()
 		return nil
 	})
+	runPeriodically(successorSweepInterval, nil, func() error {
+		s.dropUnusedSuccessors(engine)
+		return nil
+	})
 	runPeriodically(resultSweepInterval, nil, func() error {
 		s.removeIdleResults()
 		return nil
@@ -120,7 +124,7 @@ func (w *worker) maintainSegment(s *Segment) {
 	case s.log.isOverflowed.Load():
 		table.dropSegment(s)
 		return
-	case s.isPlaceholder() || s.isReleased.Load():
+	case s.isPlaceholder() || s.isSuccessor() || s.isReleased.Load():
 		return
 	}
 	var err error

@@ -17,7 +17,7 @@ func newDefectiveSegment(log *strings.Builder) *Segment {
 	store := &Store{config: Config{MemoryLimit: 1 << 30, Logger: slog.New(slog.NewTextHandler(log, nil))}}
 	store.metrics = newMetrics(store)
 	table := &Table{store: store, definition: &schema.Table{}}
-	segment := table.addPlaceholder(keys.TableSpan(1))
+	segment := table.addPlaceholder(keys.TableSpan(1), 0)
 	segment.baseTS, segment.base = 1, table.newLayer(0)
 	segment.log.versions.addVersion(&mvcc.Version{})
 	segment.log.sizeBytes.Store(segment.log.versions.getMemorySize())

@@ -28,6 +28,8 @@ type Segment struct {
 	// sourceSequence is that of the view that the segment, or its ancestor, was built
 	// from. Garbage collection may have removed rows since an earlier view was taken.
 	sourceSequence uint64
+	// stagingStartTS is 0 except in a successor, which awaits the commit of that transaction.
+	stagingStartTS protocol.Timestamp
 
 	// The rows at S are those of base that are not in deleted, and those of delta. No key is among both.
 	base layer

@@ -30,8 +30,8 @@ type Table struct {
 	// mutex is held for reading during each report of versions, so its writer sees
 	// whole reports in the logs.
 	mutex sync.RWMutex
-	// Only the members of list receive versions.
-	list segmentList
+	// Only the members of list and of successors receive versions.
+	list, successors segmentList
 	// isClosed is set, under the mutex, when the table is replaced or idle. list then stays empty.
 	isClosed atomic.Bool
 }
@@ -90,27 +90,31 @@ func (t *Table) recordVersions(versions []mvcc.Version) {
 		if s != nil {
 			s.recordVersion(version)
 		}
+		if successor := t.successors.findSegment(version.Key); successor != nil {
+			successor.recordVersion(version)
+		}
 	}
 	t.readLag.advance(newestTS)
 }
 
-// spliceLocked replaces the segments that overlap span with added.
-func (t *Table) spliceLocked(span keys.Span, added ...*Segment) {
-	t.list.splice(span, added...)
+// spliceLocked replaces the segments of list that overlap span with added.
+func (t *Table) spliceLocked(list *segmentList, span keys.Span, added ...*Segment) {
+	list.splice(span, added...)
 	t.store.isCheckpointDue.Store(true)
 }
 
 // addPlaceholder starts recording the versions of span, in place of the segments
 // that overlap it. It returns nil if the table is closed.
-func (t *Table) addPlaceholder(span keys.Span) *Segment {
+func (t *Table) addPlaceholder(span keys.Span, stagingStartTS protocol.Timestamp) *Segment {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.isClosed.Load() {
 		return nil
 	}
 	placeholder := t.newPlaceholder(span)
+	placeholder.stagingStartTS = stagingStartTS
 	placeholder.lastUse.refresh(t.store)
-	t.spliceLocked(span, placeholder)
+	t.spliceLocked(t.getList(placeholder), span, placeholder)
 	return placeholder
 }
 
@@ -137,13 +141,15 @@ func (t *Table) replaceSegment(old *Segment, replacements []*Segment, mergedCoun
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	span := keys.Span{Start: replacements[0].span.Start, End: replacements[len(replacements)-1].span.End}
-	if t.list.findSegment(span.Start) != old || !span.Equal(old.validSpan) || old.log.isOverflowed.Load() {
+	list := t.getList(old)
+	if list.findSegment(span.Start) != old || !span.Equal(old.validSpan) || old.log.isOverflowed.Load() {
 		return false
 	}
 	for _, s := range replacements {
+		s.stagingStartTS = old.stagingStartTS
 		s.lastUse.Store(old.lastUse.Load())
 	}
-	t.spliceLocked(span, replacements...)
+	t.spliceLocked(list, span, replacements...)
 	versions, s := old.log.getVersions(), replacements[0]
 	for i := range versions.count() {
 		if i < mergedCount && versions.getCommitTS(i) <= s.baseTS {
@@ -154,7 +160,7 @@ func (t *Table) replaceSegment(old *Segment, replacements []*Segment, mergedCoun
 			if !span.ContainsKey(version.Key) {
 				continue
 			}
-			s = t.list.findSegment(version.Key)
+			s = list.findSegment(version.Key)
 		}
 		s.recordVersion(&version)
 	}
@@ -163,7 +169,8 @@ func (t *Table) replaceSegment(old *Segment, replacements []*Segment, mergedCoun
 
 // dropSpan makes no segment serve span. One that reaches beyond span keeps serving the rest, so
 // that a region that moves away does not take the segment of its neighbors with it.
-func (t *Table) dropSpan(span keys.Span) {
+// commit is the zero value, or the only cause of the change. Its successors then serve span.
+func (t *Table) dropSpan(span keys.Span, commit mvcc.StagingCommit) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	var overlapping []*Segment
@@ -187,7 +194,8 @@ func (t *Table) dropSpan(span keys.Span) {
 		t.list.trimSegment(s, kept)
 		s.enqueue()
 	}
-	t.spliceLocked(span, copies...)
+	t.spliceLocked(&t.list, span, copies...)
+	t.takeSuccessorsLocked(span, commit)
 	for _, s := range copies {
 		s.enqueue()
 	}
@@ -197,10 +205,10 @@ func (t *Table) dropSpan(span keys.Span) {
 func (t *Table) dropSegment(s *Segment) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.list.findSegment(s.validSpan.Start) != s {
+	if t.getList(s).findSegment(s.validSpan.Start) != s {
 		return false
 	}
-	t.spliceLocked(s.validSpan)
+	t.spliceLocked(t.getList(s), s.validSpan)
 	t.gaps.add(s.validSpan)
 	return true
 }
@@ -217,7 +225,8 @@ func (t *Table) dropFailedSegment(s *Segment, err error) {
 func (t *Table) close() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.spliceLocked(keys.FullSpan())
+	t.spliceLocked(&t.list, keys.FullSpan())
+	t.spliceLocked(&t.successors, keys.FullSpan())
 	t.isClosed.Store(true)
 	t.store.isCheckpointDue.Store(true)
 }

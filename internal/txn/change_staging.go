@@ -5,17 +5,23 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"tessel/internal/keys"
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
+	"tessel/internal/routing"
 	"tessel/internal/txn/commit"
 )
 
 // Changes go to the regions of the running workload, whose commands queue behind a chunk. So the chunks are small and few.
 const changeChunkBytes, maxConcurrentChangeChunks = 64 << 10, 2
+
+// maxSegmentPreparationTime is about what a store needs for 100 million rows.
+const maxSegmentPreparationTime = 2 * time.Minute
 
 // ChangeStaging lets one statement put and delete any number of rows, in bounded memory. Each Flush moves the statement's writes from
 // the buffer to the stores, and releases their row locks. The transaction's reads see them as before. Other writers of those keys
@@ -72,6 +78,24 @@ func (s *ChangeStaging) Flush(ctx context.Context) error {
 	t.locks.rollBack(int(s.initial.locks), func(key string) bool { return !containsKey(mutations, key) })
 	t.locks.pruneGroups()
 	return nil
+}
+
+// prepareSegments has the stores build the column segments that follow the commit of stagingIDs. A failure costs only later scans time.
+func (c *stagedCommit) prepareSegments(ctx context.Context, stagingIDs []uint64) {
+	ctx, cancel := context.WithTimeout(ctx, maxSegmentPreparationTime)
+	defer cancel()
+	router, spansByStore := c.Coordinator.Router, map[protocol.NodeID][]keys.Span{}
+	for _, region := range router.Snapshot().ListRegions(c.spans.Spans()) {
+		for _, id := range region.Voters {
+			spansByStore[id] = append(spansByStore[id], region.Span)
+		}
+	}
+	var calls sync.WaitGroup
+	for id, spans := range spansByStore {
+		request := &protocol.PrepareSegmentsRequest{StartTs: uint64(c.StartTS), StagingIds: stagingIDs, Spans: protocol.NewSpans(spans)}
+		calls.Go(func() { _, _ = routing.Call(ctx, router.GetStore(id), protocol.StorePrepareSegments, request) })
+	}
+	calls.Wait()
 }
 
 func containsKey(mutations []mvcc.Mutation, key string) bool {

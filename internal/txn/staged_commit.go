@@ -192,6 +192,9 @@ func (t *Transaction) commitStaged(ctx context.Context, mutations []mvcc.Mutatio
 	c := t.staged
 	// A buffered insert may have a key of a discarded staging.
 	err := c.endStagings(ctx, t.stagingIDs, false)
+	if err == nil && c.hasChanges && len(t.stagingIDs) > 0 {
+		c.prepareSegments(ctx, t.stagingIDs)
+	}
 	if err == nil && !t.LocksRows {
 		err = t.convertIncrements(ctx, mutations)
 	}

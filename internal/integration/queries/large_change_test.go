@@ -2,6 +2,7 @@ package queries_test
 
 import (
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -162,4 +163,31 @@ func TestStagedChangesEqualBufferedOnes(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestScansReadSegmentsRightAfterTheCommitOfManyStagedChanges(t *testing.T) {
+	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
+		const query = "SELECT count(*), sum(total) FROM counters"
+		f.First.Run("CREATE TABLE counters (id int PRIMARY KEY, total int); INSERT INTO counters SELECT i, 1 FROM generate_series(1, 12000) i")
+		f.First.Run("CALL tessel.split_at('counters', '6000'); SET tessel.staging_threshold = 1; " + query)
+		time.Sleep(5 * time.Second)
+		f.Network.SetDelay(func(string, string) time.Duration { return time.Millisecond })
+		f.First.Run("BEGIN; DELETE FROM counters WHERE id % 2 = 0; UPDATE counters SET total = 2 WHERE id > 9000; UPDATE counters SET total = 3 WHERE id = 9001")
+		before := f.Second.Run("SELECT now()")
+		var increments sync.WaitGroup
+		increments.Go(func() {
+			for range 20 {
+				f.Second.Run("UPDATE counters SET total = total + 1 WHERE id = 1")
+			}
+		})
+		require.Contains(t, f.First.Run("COMMIT; EXPLAIN ANALYZE "+query), "Rows from row store: 0")
+		increments.Wait()
+		for _, replica := range []string{"leader", "follower"} {
+			f.Second.Run("SET tessel.replica_read = " + replica)
+			f.Second.RequireResult(query, "6000|7521")
+		}
+		f.VerifyReplicas(false, sqlerror.SuccessfulCompletion)
+		f.Second.RequireResult("SET tessel.read_timestamp = '"+before+"'", "SET")
+		f.Second.RequireResult(query, "12000|12000")
+	})
 }

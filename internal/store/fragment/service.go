@@ -83,6 +83,7 @@ func Register(config Config) *Service {
 	}
 	service.outputs.budget.SpillDirectory = config.SpillDirectory
 	protocol.StoreRunFragment.Handle(config.Server, service.handleRequest)
+	protocol.StorePrepareSegments.Handle(config.Server, service.handlePrepareSegments)
 	protocol.StoreRunTask.Handle(config.Server, service.handleTask)
 	protocol.StoreFetchPartitions.Handle(config.Server, service.handleFetch)
 	protocol.StoreRenewOutputs.Handle(config.Server, service.outputs.handleRenewal)

@@ -40,6 +40,8 @@ type owner struct {
 	*protocol.RowLockOwner
 	// locks has every lock that the owner holds, and may have some that it has released.
 	locks []*lock
+	// loweredCount is the number of keys that notices have lowered since compactLocks.
+	loweredCount int
 	// waiter is nil unless the owner is queued on this store.
 	waiter *Waiter
 	// awaitedKey is what the owner has last reported to wait for, on any store.
@@ -99,6 +101,17 @@ func (l *lock) isCompatible(requester *owner, mode protocol.RowLockMode) bool {
 			return true
 		}
 	})
+}
+
+// compactLocks forgets the released locks. A large statement releases millions.
+func (o *owner) compactLocks() {
+	var kept []*lock
+	for index, held := range o.locks {
+		if i := held.findGrant(o); i >= 0 && held.grants[i].index == uint32(index) {
+			held.grants[i].index, kept = uint32(len(kept)), append(kept, held)
+		}
+	}
+	o.locks, o.loweredCount = kept, 0
 }
 
 // Request names a lock.
@@ -295,6 +308,9 @@ func (t *Table) applyNoticeLocked(notice *protocol.RowLockNotice) {
 				t.lowerLocked(held, sender, notice.LoweredModes[i])
 			}
 		}
+	}
+	if sender.loweredCount += len(notice.GetLoweredKeys()); sender.loweredCount > max(maxVisitedCount, len(sender.locks)/2) {
+		sender.compactLocks()
 	}
 	if notice.GetSequence() <= sender.sequence {
 		return
