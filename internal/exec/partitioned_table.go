@@ -146,7 +146,7 @@ func (x *execution) gatherFirstPartitions(node *plan.Node, spans []keys.Span, ou
 	}
 	unread, window := cutDefault(partitions.Set, listMembers(partitions, spans))
 	var precedingCount atomic.Int64
-	for length := firstWindowLength; len(unread)+len(window) > 0 && precedingCount.Load() < limit.end; length *= windowGrowthFactor {
+	for length := chooseFirstWindowLength(node.FindScan(), limit.end); len(unread)+len(window) > 0 && precedingCount.Load() < limit.end; length *= windowGrowthFactor {
 		count := min(length, len(unread))
 		var windowSpans []keys.Span
 		for _, index := range slices.Concat(window, unread[:count]) {
@@ -162,6 +162,15 @@ func (x *execution) gatherFirstPartitions(node *plan.Node, spans []keys.Span, ou
 		}
 	}
 	return nil
+}
+
+// chooseFirstWindowLength allows for one row in each partition if scan has a key prefix. Such a scan
+// has about one region in a partition, which costs less than a second request.
+func chooseFirstWindowLength(scan *plan.Scan, rowLimit int64) int {
+	if len(scan.Ranges) == 0 || slices.ContainsFunc(scan.Ranges, func(keyRange plan.KeyRange) bool { return len(keyRange.Prefix) == 0 }) {
+		return firstWindowLength
+	}
+	return max(int(min(rowLimit, firstWindowLength*windowGrowthFactor))+firstWindowLength/2, firstWindowLength)
 }
 
 // countPrecedingRows returns a sink that counts the rows which precede all values in the order of the TopN root, and passes all rows to next.

@@ -34,6 +34,7 @@ func TestScanReadsOnlyNeededPartitionsWithOneRequestForEachStore(t *testing.T) {
 			"SELECT count(*) FROM days WHERE day = 3 OR day > length(now()::date::text) + 17": {"Partitions read: 3\n"},
 			"SELECT * FROM days WHERE account = 1 AND day IN (4, 5, 99) AND id = 161":         {"Get on days"},
 			"SELECT * FROM days WHERE account = 1 ORDER BY day DESC, id DESC LIMIT 3":         {"Partitions read: 8\n", `row store: [3-9]\b`},
+			"SELECT * FROM days WHERE account = 1 ORDER BY day DESC, id DESC LIMIT 20":        {"Partitions read: 24\n"},
 			"SELECT * FROM days ORDER BY account LIMIT 2":                                     {"Partitions read: 30\n", `row store: 60\b`},
 		} {
 			explained := f.First.Run("EXPLAIN ANALYZE " + query)
