@@ -36,6 +36,15 @@ type ForeignKey struct {
 	IsDeferrable, IsInitiallyDeferred bool `cbor:",omitempty"`
 	// Number is unique among the foreign keys and the checks of the table.
 	Number ObjectNumber
+	// ParentNumber is 0 except in a partition's copy of the foreign key that has this Number in the partitioned table.
+	ParentNumber ObjectNumber `cbor:",omitempty"`
+}
+
+// HasSameRule reports whether k and other, a foreign key of the same table, have the same columns, actions and timing.
+func (k ForeignKey) HasSameRule(other ForeignKey) bool {
+	return k.ParentID == other.ParentID && slices.Equal(k.ColumnIDs, other.ColumnIDs) && slices.Equal(k.ParentColumnIDs, other.ParentColumnIDs) &&
+		k.OnDelete == other.OnDelete && k.OnUpdate == other.OnUpdate && k.IsMatchFull == other.IsMatchFull &&
+		k.IsDeferrable == other.IsDeferrable && k.IsInitiallyDeferred == other.IsInitiallyDeferred
 }
 
 // FindForeignKey returns the position in ForeignKeys of the one called name, or -1.

@@ -88,7 +88,7 @@ func (e *Editor) AcceptDataLoss(table *schema.Table) (hadLoss bool, err error) {
 // A validation could not replace this: the key's other table may be unreadable until its own acceptance or repair.
 func (e *Editor) InvalidateForeignKeys(mayLackRows func(*Relation) bool, report func(message string)) error {
 	for _, key := range e.snapshot.ListAllForeignKeys() {
-		if key.IsNotValid || !mayLackRows(key.Child) && !mayLackRows(key.Parent) {
+		if key.IsNotValid || !slices.ContainsFunc(e.snapshot.AddPartitions([]*Relation{key.Child, key.Parent}), mayLackRows) {
 			continue
 		}
 		child := *e.snapshot.LookupID(key.Child.ID)

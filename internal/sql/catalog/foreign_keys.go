@@ -16,6 +16,11 @@ type ForeignKey struct {
 	ChildOrdinals, ParentOrdinals []int
 }
 
+// IsInherited reports whether k is a partition's copy of a foreign key of its partitioned table.
+func (k *ForeignKey) IsInherited() bool {
+	return k.ParentNumber != 0 && k.Child.Table.PartitionOf != nil
+}
+
 type foreignKeyCache struct {
 	once    sync.Once
 	all     []*ForeignKey
@@ -33,7 +38,7 @@ func (s *Snapshot) loadForeignKeys() *foreignKeyCache {
 					key.ParentOrdinals = key.Parent.Table.FindOrdinals(key.ParentColumnIDs)
 				}
 				cache.all, cache.byTable[child.ID] = append(cache.all, key), append(cache.byTable[child.ID], key)
-				if key.ParentID != child.ID {
+				if key.ParentID != child.ID && !key.IsInherited() {
 					cache.byTable[key.ParentID] = append(cache.byTable[key.ParentID], key)
 				}
 			}
@@ -45,7 +50,7 @@ func (s *Snapshot) loadForeignKeys() *foreignKeyCache {
 // ListAllForeignKeys returns the foreign keys of all tables. The caller must not change the result.
 func (s *Snapshot) ListAllForeignKeys() []*ForeignKey { return s.loadForeignKeys().all }
 
-// ListForeignKeys returns those whose child or parent is the relation with the ID id. The caller must not change the result.
+// ListForeignKeys returns those whose child or parent is the relation with the ID id, except the inherited ones that refer to it. The caller must not change the result.
 func (s *Snapshot) ListForeignKeys(id keys.TableID) []*ForeignKey {
 	return s.loadForeignKeys().byTable[id]
 }

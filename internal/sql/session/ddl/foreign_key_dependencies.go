@@ -48,10 +48,10 @@ func (e *Executor) reconcileForeignKeys(ctx context.Context, cascade bool) error
 }
 
 func checkForeignKeyTables(key *catalog.ForeignKey) error {
-	for _, table := range []*schema.Table{key.Child.Table, key.Parent.Table} {
-		if table.PartitionKey != nil || table.PartitionOf != nil {
-			return sqlerror.Unsupported("a foreign key from or to the partitioned table or partition %s", table.FormatName())
-		}
+	if parent := key.Parent.Table; parent.PartitionKey != nil || parent.PartitionOf != nil {
+		return sqlerror.Unsupported("a foreign key to the partitioned table or partition %s", parent.FormatName())
+	} else if key.Child.Table.PartitionOf != nil && !key.IsInherited() {
+		return sqlerror.Unsupported("a foreign key that only the partition %s has", key.Child.FormatName()).WithHint("Add it to the partitioned table.")
 	}
 	for i, ordinal := range key.ChildOrdinals {
 		column, parentColumn := key.Child.Table.Columns[ordinal], key.Parent.Table.Columns[key.ParentOrdinals[i]]
@@ -117,7 +117,11 @@ func (e *Executor) addReferringTables(truncated []*catalog.Relation, cascade boo
 				return nil, sqlerror.New(sqlerror.InsufficientPrivilege, "permission denied for table %s", key.Child.Name)
 			}
 			e.SendNotice(sqlerror.New(sqlerror.SuccessfulCompletion, "truncate cascades to table %q", key.Child.Name))
-			truncated = append(truncated, key.Child)
+			for _, added := range e.Editor.Snapshot().AddPartitions([]*catalog.Relation{key.Child}) {
+				if !slices.Contains(truncated, added) {
+					truncated = append(truncated, added)
+				}
+			}
 		}
 	}
 	return truncated, nil

@@ -150,6 +150,7 @@ func (b *tableBuilder) joinParent(ctx context.Context, parent *catalog.Relation,
 	}
 	bound.ColumnID = b.table.Columns[tablepartition.MatchColumns(parent.Table, b.table)[siblings.KeyOrdinal]].ID
 	b.table.PartitionOf = &bound
+	b.inheritForeignKeys(parent.Table)
 	for _, index := range parent.Table.Indexes {
 		if err := b.inheritIndex(ctx, parent.Table, index); err != nil {
 			return err
@@ -184,8 +185,12 @@ func (e *Executor) alterPartitions(ctx context.Context, statement *pg.AlterTable
 	} else if relation.GetParentID() != parent.ID {
 		return sqlerror.New(sqlerror.UndefinedTable, "relation %q is not a partition of relation %q", relation.Name, parent.Name)
 	}
+	for _, key := range relation.Table.ForeignKeys {
+		e.newParentIDs = append(e.newParentIDs, key.ParentID) // Its writers must now search this table too.
+	}
 	return editTable(ctx, e.Editor, relation, func(table *schema.Table) {
 		table.PartitionOf = nil
+		unlinkForeignKeys(table)
 		for i := range table.Indexes {
 			table.Indexes[i].ParentNumber = 0
 		}

@@ -65,7 +65,7 @@ func (e *Executor) rewriteWithPartitions(ctx context.Context, earlier *catalog.S
 func (b *tableBuilder) markExpressionsStored() { b.previous = b.table.Clone() }
 
 func (c parentChange) apply(ctx context.Context, b *tableBuilder) error {
-	for _, step := range []func(*tableBuilder) error{c.dropIndexes, c.dropChecks, c.changeColumns, c.addColumns, c.addPrimaryKey, c.addChecks} {
+	for _, step := range []func(*tableBuilder) error{c.dropIndexes, c.dropChecks, c.changeColumns, c.addColumns, c.addPrimaryKey, c.addChecks, c.changeForeignKeys} {
 		if err := step(b); err != nil {
 			return err
 		}
@@ -328,6 +328,11 @@ func checkInheritedParts(parent, previous, next *schema.Table) error {
 	for _, check := range parent.Checks {
 		if findCheck(next, check.Name) < 0 {
 			return newInheritedConstraintError(check.Name, next)
+		}
+	}
+	for _, key := range previous.ForeignKeys {
+		if key.ParentNumber != 0 && findForeignKeyNumber(next, key.Number) < 0 {
+			return newInheritedConstraintError(key.Name, next)
 		}
 	}
 	for _, index := range previous.Indexes {

@@ -90,7 +90,11 @@ func describePartitioning(state State, c class, values row) {
 // describeInheritedConstraint completes values, the row of a constraint of table in pg_constraint.
 func describeInheritedConstraint(state State, table class, described constraint, values row) {
 	parent, isInherited := findParent(state, table)
-	if isInherited && described.index == nil {
+	if key := described.foreignKey; isInherited && key != nil {
+		if isInherited = key.IsInherited(); isInherited {
+			values["conparentid"] = parent.oid + firstCheckPart + int64(key.ParentNumber-1)
+		}
+	} else if isInherited && described.index == nil {
 		isInherited = slices.ContainsFunc(parent.table.Checks, func(check schema.Check) bool { return check.Name == described.name })
 	} else if isInherited {
 		if parent, isInherited = findParent(state, *described.index); isInherited && parent.index.Origin != schema.OriginCreateIndex {
