@@ -26,6 +26,10 @@ type Engine struct {
 
 	// CheckCacheBytes bounds the memory that saves CheckPrewrite its reads. It must be set before the first region is loaded.
 	CheckCacheBytes int64
+	// Files is the engine of db, which builds and ingests the files of staged rows. The same applies.
+	Files *storage.Engine
+	// IngestedByteCount counts the bytes of those files.
+	IngestedByteCount atomic.Uint64
 
 	db       *pebble.DB
 	observer Observer

@@ -201,6 +201,15 @@ func (l MutationList) Search(key keys.Key) int {
 	return sort.Search(l.Len(), func(i int) bool { return bytes.Compare(l.GetKey(i), key) >= 0 })
 }
 
+// CutAt returns the mutations before key and the others, without a copy.
+func (l MutationList) CutAt(key keys.Key) (before, rest MutationList) {
+	index := l.Search(key)
+	if index == l.Len() {
+		return l, MutationList{}
+	}
+	return MutationList{l.encoded[:l.offsets[index]], l.offsets[:index:index]}, MutationList{l.encoded, l.offsets[index:]}
+}
+
 func (l MutationList) containsKey(key keys.Key) bool {
 	index := l.Search(key)
 	return index < l.Len() && bytes.Equal(l.GetKey(index), key)

@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"fmt"
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
@@ -104,7 +105,12 @@ func (r *region) watchBlockers(group *lockGroup, stagingBlockers ...Blocker) ([]
 	return blockers, r.locksReleased
 }
 
-func (m *machine) applyPrewrite(prewrite *protocol.Prewrite) (Result, error) {
+func (m *machine) applyPrewrite(prewrite *protocol.Prewrite) (_ Result, err error) {
+	if prewrite.StagedFile != nil {
+		if prewrite.Mutations, err = m.engine.decodeStagedFile(prewrite.StagedRun, prewrite.StagedFile); err != nil {
+			return Result{}, fmt.Errorf("decode the file at index %d of region %d: %w", m.index, m.region.RegionID, err)
+		}
+	}
 	group, err := newLockGroup(prewrite)
 	if err != nil || !group.isWithin(m.region.Span) {
 		return Result{Status: StatusInvalid}, nil //nolint:nilerr // A malformed command is no failure of the engine.
@@ -145,7 +151,7 @@ func (m *machine) applyPrewrite(prewrite *protocol.Prewrite) (Result, error) {
 		return Result{Failures: failures}, nil
 	}
 	if group.run != nil {
-		return m.stageRows(group)
+		return m.stageRows(group, prewrite)
 	}
 	m.addGroup(group)
 	for _, newest := range checker.newestVersions {

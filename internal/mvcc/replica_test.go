@@ -33,6 +33,7 @@ type testRegion struct {
 type testStore struct {
 	t        require.TestingT
 	codec    mvcctest.CounterCodec
+	disk     *vfs.MemFS
 	db       *storage.Engine
 	engine   *mvcc.Engine
 	observer mvcc.Observer
@@ -41,15 +42,20 @@ type testStore struct {
 }
 
 func newTestStore(t require.TestingT, observer mvcc.Observer) *testStore {
+	s := &testStore{t: t, codec: mvcctest.NewCounterCodec(), observer: observer, index: 10}
+	s.regions = []*testRegion{{descriptor: newDescriptor(1, keys.FullSpan())}}
+	s.openDisk(vfs.NewCrashableMem())
+	return s
+}
+
+func (s *testStore) openDisk(disk *vfs.MemFS) {
 	db, err := storage.Open(storage.Config{
-		FS: vfs.NewMem(), Directory: "store", Comparer: mvcc.NewComparer(), Logger: slog.New(slog.DiscardHandler),
+		FS: disk, Directory: "store", Comparer: mvcc.NewComparer(), Logger: slog.New(slog.DiscardHandler),
 		Collectors: []func() pebble.BlockPropertyCollector{mvcc.NewCommitTSCollector},
 	})
-	require.NoError(t, err)
-	s := &testStore{t: t, codec: mvcctest.NewCounterCodec(), db: db, observer: observer, index: 10}
-	s.regions = []*testRegion{{descriptor: newDescriptor(1, keys.FullSpan())}}
+	require.NoError(s.t, err)
+	s.disk, s.db = disk, db
 	s.restart()
-	return s
 }
 
 func newDescriptor(id uint64, span keys.Span) *protocol.RegionDescriptor {
@@ -61,7 +67,7 @@ func (s *testStore) close() { require.NoError(s.t, s.db.Close()) }
 // restart discards the in-memory state and loads it from Pebble.
 func (s *testStore) restart() {
 	s.engine = mvcc.NewEngine(s.db.DB, s.observer)
-	s.engine.CheckCacheBytes = testCheckCacheBytes
+	s.engine.CheckCacheBytes, s.engine.Files = testCheckCacheBytes, s.db
 	for _, region := range s.regions {
 		var err error
 		region.machine, err = s.engine.Load(region.descriptor, region.attributes.MachineState)

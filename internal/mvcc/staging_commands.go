@@ -78,14 +78,23 @@ func (m *machine) checkStaging(run *protocol.StagedRun) Status {
 	}
 }
 
-// stageRows writes the mutations of group, which have passed the checks of a prewrite, as staged versions.
-func (m *machine) stageRows(group *lockGroup) (Result, error) {
-	versionTS := group.mutations.Get(0).ReadTS
-	for i := range group.mutations.Len() {
-		if mutation := group.mutations.Get(i); mutation.Kind != KindPut || !mutation.MustNotExist || mutation.ReadTS != versionTS || versionTS == 0 {
-			return Result{Status: StatusInvalid}, nil
+// canBeStaged reports whether the mutations, which are not empty, are inserts with one read timestamp.
+func (l MutationList) canBeStaged() bool {
+	versionTS := l.Get(0).ReadTS
+	for i := range l.Len() {
+		if mutation := l.Get(i); mutation.Kind != KindPut || !mutation.MustNotExist || mutation.ReadTS != versionTS {
+			return false
 		}
 	}
+	return versionTS != 0
+}
+
+// stageRows writes the mutations of group, which have passed the checks of prewrite, as staged versions.
+func (m *machine) stageRows(group *lockGroup, prewrite *protocol.Prewrite) (Result, error) {
+	if !group.mutations.canBeStaged() {
+		return Result{Status: StatusInvalid}, nil
+	}
+	versionTS := group.mutations.Get(0).ReadTS
 	if m.getStagings().find(group.run.StagingId) == nil {
 		entry := &protocol.Staging{
 			Id: group.run.StagingId, VersionTs: uint64(versionTS), ExpiryTs: group.expiryTS.Load(),
@@ -96,6 +105,9 @@ func (m *machine) stageRows(group *lockGroup) (Result, error) {
 		if err := m.setStagings(m.getStagings().with(entry)); err != nil {
 			return Result{}, err
 		}
+	}
+	if prewrite.StagedFile != nil && len(group.mutations.encoded) == len(prewrite.Mutations) {
+		return Result{}, m.ingestStagedFile(prewrite.StagedFile, group.mutations)
 	}
 	header := encodeStagedHeader(group.run)
 	for i := range group.mutations.Len() {

@@ -253,7 +253,9 @@ type Prewrite struct {
 	// Set for a batch: a key that cannot be locked fails alone, and the others are locked.
 	IsPartial bool `protobuf:"varint,8,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
 	// If set, the mutations are inserts with one read timestamp. They are stored as staged versions instead of locks.
-	StagedRun     *StagedRun `protobuf:"bytes,20,opt,name=staged_run,json=stagedRun,proto3" json:"staged_run,omitempty"`
+	StagedRun *StagedRun `protobuf:"bytes,20,opt,name=staged_run,json=stagedRun,proto3" json:"staged_run,omitempty"`
+	// Set by the leader instead of mutations: an sstable with their staged versions.
+	StagedFile    []byte `protobuf:"bytes,21,opt,name=staged_file,json=stagedFile,proto3" json:"staged_file,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -347,6 +349,13 @@ func (x *Prewrite) GetIsPartial() bool {
 func (x *Prewrite) GetStagedRun() *StagedRun {
 	if x != nil {
 		return x.StagedRun
+	}
+	return nil
+}
+
+func (x *Prewrite) GetStagedFile() []byte {
+	if x != nil {
+		return x.StagedFile
 	}
 	return nil
 }
@@ -2120,7 +2129,7 @@ const file_store_proto_rawDesc = "" +
 	"\x0eTransactionRef\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x1f\n" +
 	"\vprimary_key\x18\x02 \x01(\fR\n" +
-	"primaryKey\"\xbe\x02\n" +
+	"primaryKey\"\xdf\x02\n" +
 	"\bPrewrite\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x1f\n" +
 	"\vprimary_key\x18\x02 \x01(\fR\n" +
@@ -2133,7 +2142,9 @@ const file_store_proto_rawDesc = "" +
 	"\n" +
 	"is_partial\x18\b \x01(\bR\tisPartial\x120\n" +
 	"\n" +
-	"staged_run\x18\x14 \x01(\v2\x11.tessel.StagedRunR\tstagedRun\"B\n" +
+	"staged_run\x18\x14 \x01(\v2\x11.tessel.StagedRunR\tstagedRun\x12\x1f\n" +
+	"\vstaged_file\x18\x15 \x01(\fR\n" +
+	"stagedFile\"B\n" +
 	"\tStagedRun\x12\x1d\n" +
 	"\n" +
 	"staging_id\x18\x01 \x01(\x04R\tstagingId\x12\x16\n" +

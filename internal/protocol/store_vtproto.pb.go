@@ -72,6 +72,11 @@ func (m *Prewrite) CloneVT() *Prewrite {
 		}
 		r.CheckedVersions = tmpContainer
 	}
+	if rhs := m.StagedFile; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.StagedFile = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -909,6 +914,15 @@ func (m *Prewrite) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.StagedFile) > 0 {
+		i -= len(m.StagedFile)
+		copy(dAtA[i:], m.StagedFile)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.StagedFile)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xaa
 	}
 	if m.StagedRun != nil {
 		size, err := m.StagedRun.MarshalToSizedBufferVT(dAtA[:i])
@@ -2740,6 +2754,10 @@ func (m *Prewrite) SizeVT() (n int) {
 		l = m.StagedRun.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.StagedFile)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3792,6 +3810,40 @@ func (m *Prewrite) UnmarshalVT(dAtA []byte) error {
 			}
 			if err := m.StagedRun.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 21:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StagedFile", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StagedFile = append(m.StagedFile[:0], dAtA[iNdEx:postIndex]...)
+			if m.StagedFile == nil {
+				m.StagedFile = []byte{}
 			}
 			iNdEx = postIndex
 		default:

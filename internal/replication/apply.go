@@ -38,11 +38,15 @@ func (a *applier) applyEntries(replica *Replica, entries []*raftpb.Entry, output
 		position := raftlog.Position{Term: entry.GetTerm(), Index: entry.GetIndex()}
 		command := decodeAdminEntry(entry)
 		if command == nil {
+			isIsolated := len(entry.Data) > 0 && entry.Data[0] == isolatedFormat
+			if isIsolated {
+				a.commit(nil)
+			}
 			a.beginBatch()
 			a.entries = append(a.entries, appliedEntry{position, a.applyCommands(entry)})
 			if state := enterTimeline(replica.state, position.Term); state != replica.state {
 				a.commitState(state, func() { replica.setStateLocked(state) })
-			} else if a.batch.Len() >= maxApplySize {
+			} else if isIsolated || a.batch.Len() >= maxApplySize {
 				// Raft bounds the size of the entries, but a short one that resolves locks writes all of their rows.
 				a.commit(nil)
 			}
@@ -91,7 +95,7 @@ func (a *applier) endBatch() {
 func (a *applier) applyCommands(entry *raftpb.Entry) (count int) {
 	if len(entry.Data) == 0 {
 		return 0
-	} else if entry.Data[0] != commandsFormat {
+	} else if entry.Data[0] != commandsFormat && entry.Data[0] != isolatedFormat {
 		panic(fmt.Sprintf("region %d: entry %d has unknown format %d", a.replica.regionID, entry.GetIndex(), entry.Data[0]))
 	}
 	input := codec.Decoder{Input: entry.Data[1:]}

@@ -35,6 +35,8 @@ const (
 	commandsFormat byte = 1
 	// adminFormat is followed by a protocol.AdminCommand.
 	adminFormat byte = 2
+	// isolatedFormat is commandsFormat for one command with Proposal.IsIsolated.
+	isolatedFormat byte = 3
 )
 
 // Proposal is a command for a region that this node leads.
@@ -48,6 +50,8 @@ type Proposal struct {
 	NeedsCommitTimestamp bool
 	// IsBackground lets the command's entry wait up to half a second to share packets and fsyncs with others.
 	IsBackground bool
+	// IsIsolated gives the command its own log entry and ApplyBatch. The engine has all earlier commands when it is applied.
+	IsIsolated bool
 }
 
 // Result is the outcome of a proposal. Err is nil, a *RejectionError or ErrOutcomeUnknown, unless the
@@ -260,11 +264,11 @@ func (r *Replica) appendProposalsLocked() {
 		} else if !isLeading || status.LeadTransferee != raft.None || proposal.NeedsCommitTimestamp && !r.ensureLowerBoundLocked() {
 			retained = append(retained, proposal)
 		} else {
-			if proposal.admin != nil {
+			if proposal.admin != nil || proposal.IsIsolated {
 				appendGroup()
 			}
 			group, groupSize = append(group, proposal), groupSize+len(proposal.Data)
-			if proposal.admin != nil || groupSize >= maxAppendSize {
+			if proposal.admin != nil || proposal.IsIsolated || groupSize >= maxAppendSize {
 				appendGroup()
 			}
 		}
@@ -311,7 +315,10 @@ func (r *Replica) appendEntryLocked(group []queuedProposal, dataSize int, lastIn
 
 func encodeCommands(group []queuedProposal, dataSize int, minCommitTS protocol.Timestamp) []byte {
 	data := make([]byte, 0, dataSize+(len(group)+3)*binary.MaxVarintLen64)
-	data = codec.AppendUvarints(append(data, commandsFormat), uint64(group[0].Epoch), uint64(minCommitTS))
+	if data = append(data, commandsFormat); group[0].IsIsolated {
+		data[0] = isolatedFormat
+	}
+	data = codec.AppendUvarints(data, uint64(group[0].Epoch), uint64(minCommitTS))
 	for i := range group {
 		data = codec.AppendBytes(codec.AppendUvarints(data, encodeBool(group[i].NeedsCommitTimestamp)), group[i].Data)
 	}

@@ -56,6 +56,7 @@ var rarePathCounters = []string{
 	"tessel_store_guard_failures_total",
 	"tessel_store_aborted_attempts_total",
 	"tessel_store_row_lock_waits_total",
+	"tessel_store_ingested_bytes_total",
 	"tessel_txn_excluded_members_total",
 	"tessel_txn_late_members_total",
 	"forwarded_batches",
@@ -127,6 +128,7 @@ func startSimulation(t *testing.T, seed uint64, random *rand.Rand, options testc
 	options.RegionSize = drawItem[int64](random, server.MinRegionSize, 16*server.MinRegionSize)
 	options.MaxFanOut = drawItem(random, 1, 8, 0) // Coordinators run above it, and owners above a quarter of it.
 	options.SnapshotChunkSize = drawItem(random, 0, 2<<10)
+	options.MinStagedFileBytes = drawItem(random, 1, 1, 512)
 	s.Cluster = testcluster.Start(t, options)
 	return s
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"runtime"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -68,6 +69,8 @@ type Hooks struct {
 	BeforeTick func()
 	// SnapshotChunkSize, if not 0, lowers the size of a chunk in bytes, so that small regions are staged and ingested too.
 	SnapshotChunkSize int
+	// MinStagedFileBytes, if not 0, lowers the size of staged rows from which a store ingests them as a file.
+	MinStagedFileBytes int
 }
 
 // Engine is a node's Pebble database.
@@ -78,6 +81,8 @@ type Engine struct {
 	Directory string
 	Hooks     Hooks
 	backlog   *backlog
+
+	lastIngestionNumber atomic.Uint64
 }
 
 // WaitBeforeSync runs Hooks.BeforeSync. The caller must hold no mutex.
@@ -139,5 +144,9 @@ func Open(config Config) (*Engine, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open the engine in %s: %w", config.Directory, err)
 	}
-	return &Engine{DB: db, Options: options, Directory: config.Directory, Hooks: config.Hooks, backlog: backlog}, nil
+	engine := &Engine{DB: db, Options: options, Directory: config.Directory, Hooks: config.Hooks, backlog: backlog}
+	if err := engine.resetIngestionDirectory(); err != nil {
+		return nil, errors.Join(err, db.Close())
+	}
+	return engine, nil
 }

@@ -97,6 +97,8 @@ func newMetrics(registerer prometheus.Registerer, rows *mvcc.Engine) metrics {
 		func() float64 { return float64(rows.RewrittenVersionCount.Load()) })
 	factory.NewCounterFunc(newOptions("simultaneous_increments_total", "Increments whose row already had a write at their commit timestamp."),
 		func() float64 { return float64(rows.SimultaneousIncrementCount.Load()) })
+	factory.NewCounterFunc(newOptions("ingested_bytes_total", "Bytes of the files that imports, index builds and restores have added to the row store."),
+		func() float64 { return float64(rows.IngestedByteCount.Load()) })
 	newCounter := func(name, help string) prometheus.Counter { return factory.NewCounter(newOptions(name, help)) }
 	newDuration := func(name, help string) prometheus.Histogram {
 		return factory.NewHistogram(prometheus.HistogramOpts{Name: "tessel_store_" + name, Help: help, Buckets: prometheus.ExponentialBuckets(0.000_25, 2, 14)})
@@ -137,7 +139,7 @@ func (m metrics) countPrewrite(status mvcc.Status) {
 // Open loads the node's replicas, registers the data services on config.Server and starts the lock lock resolver and the garbage collector.
 func Open(config Config) (*Store, error) {
 	rows := mvcc.NewEngine(config.Engine.DB, config.Observer)
-	rows.CheckCacheBytes = config.CheckCacheBytes
+	rows.CheckCacheBytes, rows.Files = config.CheckCacheBytes, config.Engine
 	host, err := replication.Open(replication.Config{
 		NodeID:              config.NodeID,
 		Address:             config.Address,

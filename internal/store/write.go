@@ -107,7 +107,7 @@ func (s *Store) prepareProposals(
 				continue
 			}
 		}
-		data, err := command.GetCommand().MarshalVT()
+		data, err := encodeCommand(command.GetCommand())
 		if err != nil {
 			return nil, nil, err
 		}
@@ -117,6 +117,7 @@ func (s *Store) prepareProposals(
 			Epoch:                protocol.Epoch(command.GetEpoch()),
 			Term:                 terms[index],
 			Data:                 data,
+			IsIsolated:           command.GetCommand().GetPrewrite().GetStagedFile() != nil,
 			NeedsCommitTimestamp: command.GetCommand().GetCommit() != nil,
 		})
 	}

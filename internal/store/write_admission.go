@@ -29,6 +29,14 @@ type bulkSlot struct {
 	isHeld     atomic.Bool
 }
 
+func newBulkSlot(s *Store, commands []*protocol.RegionCommand) *bulkSlot {
+	slot := &bulkSlot{store: s}
+	for _, command := range commands {
+		slot.valueBytes = max(slot.valueBytes, len(command.GetCommand().GetPrewrite().GetMutations()))
+	}
+	return slot
+}
+
 // acquire does nothing if the slot is held.
 func (b *bulkSlot) acquire(ctx context.Context) error {
 	if b == nil || b.isHeld.Load() {
@@ -68,11 +76,13 @@ func (s *Store) handleWriteBulk(ctx context.Context, request *protocol.WriteRequ
 		return &protocol.WriteResponse{Results: slices.Repeat([]*protocol.CommandResult{refusal}, len(request.GetCommands()))}, ctx.Err()
 	}
 	defer release()
-	slot := &bulkSlot{store: s}
-	for _, command := range request.GetCommands() {
-		slot.valueBytes = max(slot.valueBytes, len(command.GetCommand().GetPrewrite().GetMutations()))
+	var results []*protocol.CommandResult
+	var err error
+	if commands := request.GetCommands(); len(commands) > 0 && commands[0].GetCommand().GetPrewrite().GetStagedRun() != nil {
+		results, err = s.runStagedPrewrites(ctx, commands)
+	} else {
+		results, err = s.runCommands(ctx, commands, newBulkSlot(s, commands))
 	}
-	results, err := s.runCommands(ctx, request.GetCommands(), slot)
 	return &protocol.WriteResponse{Results: results}, err
 }
 

@@ -44,6 +44,9 @@ const (
 	waitTimeout = 2 * time.Minute
 )
 
+// defaultMinStagedFileBytes makes the small imports of tests write files.
+const defaultMinStagedFileBytes = 2 << 10
+
 // Options configures Start. Zero values select the defaults of server.Config, unless stated.
 type Options struct {
 	// MetaCount and StoreCount default to 3.
@@ -56,6 +59,7 @@ type Options struct {
 	StoreDownTime           time.Duration
 	MaxFanOut               int
 	SnapshotChunkSize       int
+	MinStagedFileBytes      int
 	AllowsCommitFaults      bool
 	// ShutdownTimeout, if not 0, makes Stop and Restart graceful. A crash never is.
 	ShutdownTimeout time.Duration
@@ -210,7 +214,10 @@ func (c *Cluster) Restart(name string) {
 	started.network = &nodeNetwork{Network: c.Network.Host(name), wrapDialed: c.options.WrapDialed, wrapConn: c.options.WrapConn}
 	config.Network, config.NewRegistry = started.network, func() *prometheus.Registry { return c.newRegistry(name) }
 	config.SyncCounter.FS, config.GetClockOffset = started.bootMemory, c.options.GetClockOffset
-	config.Hooks = storage.Hooks{BeforeSync: started.syncGate.waitUntilOpen, BeforeTick: started.tickGate.waitUntilOpen, SnapshotChunkSize: c.options.SnapshotChunkSize}
+	config.Hooks = storage.Hooks{
+		BeforeSync: started.syncGate.waitUntilOpen, BeforeTick: started.tickGate.waitUntilOpen,
+		SnapshotChunkSize: c.options.SnapshotChunkSize, MinStagedFileBytes: cmp.Or(c.options.MinStagedFileBytes, defaultMinStagedFileBytes),
+	}
 	if config.FS = started.disk; c.options.WrapFS != nil {
 		config.FS = c.options.WrapFS(name, config.FS)
 	}

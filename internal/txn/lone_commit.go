@@ -140,21 +140,20 @@ func (c *loneCommit) prepare(ctx context.Context, beforeCommit BeforeCommit) (pr
 }
 
 func (c *loneCommit) prewrite(ctx context.Context, method command.Method, mutations []mvcc.Mutation) error {
-	send := func() error { return c.newPrewriteSender(method, nil).Send(ctx, c.Coordinator.Commands, mutations) }
+	send := func() error { return c.newPrewriteSender(method).Send(ctx, c.Coordinator.Commands, mutations) }
 	if c.isStaged {
-		return retryWhileLocked(ctx, send)
+		return retryWhileRefused(ctx, send, mvcc.StatusLocked, mvcc.StatusRowLocked)
 	}
 	return send()
 }
 
-// newPrewriteSender returns a sender of locks or, if run is not nil, of staged rows.
-func (c *loneCommit) newPrewriteSender(method command.Method, run *protocol.StagedRun) command.Sender[mvcc.Mutation] {
+func (c *loneCommit) newPrewriteSender(method command.Method) command.Sender[mvcc.Mutation] {
 	return command.Sender[mvcc.Mutation]{
 		Method: method, GetKey: commit.GetMutationKey, EarlierOutcomes: c.transaction.earlierOutcomes,
 		OnSend: func(store *routing.Store) { c.AddStores(uint64(store.ID)) },
 		Build: func(_ *routing.Region, mutations []mvcc.Mutation) *protocol.Command {
 			prewrite := c.NewPrewrite()
-			prewrite.Mutations, prewrite.StagedRun = commit.AppendMutations(nil, mutations), run
+			prewrite.Mutations = commit.AppendMutations(nil, mutations)
 			return &protocol.Command{Operation: &protocol.Command_Prewrite{Prewrite: prewrite}}
 		},
 		OnStall: func(region *routing.Region, mutations []mvcc.Mutation) error {

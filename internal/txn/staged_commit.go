@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"tessel/internal/keys"
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
@@ -128,29 +130,60 @@ func (c *stagedCommit) sendToSpans(ctx context.Context, sent *protocol.Command) 
 	return nil
 }
 
-// stageRows writes the sorted mutations as a part of run. It waits out a concurrent commit, and the stagings of a failed gateway.
-func (c *stagedCommit) stageRows(ctx context.Context, run *protocol.StagedRun, mutations []mvcc.Mutation) error {
-	sender := c.newPrewriteSender(protocol.StoreWriteBulk, run)
-	build := sender.Build
-	sender.Build = func(region *routing.Region, mutations []mvcc.Mutation) *protocol.Command {
-		c.spansMutex.Lock()
-		if !c.spans.Contains(region.Span) {
-			c.spans = keys.NewSpanSet(append(slices.Clone(c.spans.Spans()), region.Span)...)
-		}
-		c.spansMutex.Unlock()
-		return build(region, mutations)
+// stageRun sorts run and writes its rows at versionTS. It waits out a concurrent commit, and the stagings of a failed gateway.
+func (c *stagedCommit) stageRun(ctx context.Context, reference *protocol.StagedRun, versionTS protocol.Timestamp, run *stagedRun) error {
+	if err := run.sortRows(); err != nil {
+		return err
 	}
-	send := func() error { return sender.Send(ctx, c.Coordinator.Commands, mutations) }
-	return retryWhileLocked(ctx, send)
+	sender := command.Sender[stagedRow]{
+		Method: protocol.StoreWriteBulk, GetKey: run.getKey, EarlierOutcomes: c.transaction.earlierOutcomes,
+		OnSend: func(store *routing.Store) { c.AddStores(uint64(store.ID)) },
+		Build: func(region *routing.Region, rows []stagedRow) *protocol.Command {
+			c.addSpan(region.Span)
+			prewrite := c.NewPrewrite()
+			prewrite.Mutations, prewrite.StagedRun = run.encodeRows(rows, versionTS), reference
+			return &protocol.Command{Operation: &protocol.Command_Prewrite{Prewrite: prewrite}}
+		},
+		Accept: func(_ *routing.Region, _ []stagedRow, result *protocol.CommandResult) error {
+			switch result.GetStatus() {
+			case mvcc.StatusOK:
+				return nil
+			case mvcc.StatusDuplicateKey:
+				return run.newDuplicateError(run.rows[min(run.searchRows(result.GetKey()), len(run.rows)-1)])
+			default:
+				return &commit.KeyFailure{Key: result.GetKey(), Status: result.GetStatus()}
+			}
+		},
+	}
+	chunks, chunkCtx := errgroup.WithContext(ctx)
+	chunks.SetLimit(maxStagedChunkCount)
+	for _, rows := range run.cutChunks() {
+		if chunkCtx.Err() == nil {
+			chunks.Go(func() error {
+				// Staged rows take a store's memory only until they are written.
+				send := func() error { return sender.Send(chunkCtx, c.Coordinator.Commands, rows) }
+				return retryWhileRefused(chunkCtx, send, mvcc.StatusLocked, mvcc.StatusRowLocked, mvcc.StatusOutOfMemory)
+			})
+		}
+	}
+	return cmp.Or(chunks.Wait(), ctx.Err())
 }
 
-// retryWhileLocked repeats send while a lock or a row lock refuses it, for up to timeouts.ConflictRetryTimeout.
-func retryWhileLocked(ctx context.Context, send func() error) error {
+func (c *stagedCommit) addSpan(span keys.Span) {
+	c.spansMutex.Lock()
+	defer c.spansMutex.Unlock()
+	if !c.spans.Contains(span) {
+		c.spans = keys.NewSpanSet(append(slices.Clone(c.spans.Spans()), span)...)
+	}
+}
+
+// retryWhileRefused repeats send while it fails with one of statuses, for up to timeouts.ConflictRetryTimeout.
+func retryWhileRefused(ctx context.Context, send func() error, statuses ...mvcc.Status) error {
 	deadline := time.Now().Add(timeouts.ConflictRetryTimeout)
 	for delay := time.Duration(0); ; {
 		err := send()
 		failure, isFailure := errors.AsType[*commit.KeyFailure](err)
-		if !isFailure || (failure.Status != mvcc.StatusLocked && failure.Status != mvcc.StatusRowLocked) || time.Now().After(deadline) {
+		if !isFailure || !slices.Contains(statuses, failure.Status) || time.Now().After(deadline) {
 			return err
 		}
 		if delay = conflictBackoff.GetNextDelay(delay); !timeutil.Sleep(ctx, rand.N(delay)) {

@@ -1,7 +1,6 @@
 package txn
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -11,14 +10,16 @@ import (
 	"tessel/internal/keys"
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
-	"tessel/internal/txn/commit"
 )
 
 const (
 	// A run is the inserts that are sorted together. In a longer one, more of an index's keys are adjacent.
+	// One whose keys ascend ends at stagedChunkBytes.
 	minStagedRunBytes, maxStagedRunBytes = 4 << 20, 64 << 20
 	// maxSentRunCount lets one run be sorted while the stores write the one before it.
 	maxSentRunCount = 2
+	// maxStagedChunkCount bounds the requests of one run that are in flight.
+	maxStagedChunkCount = 2
 	// memoryPerRunByte allows for the sent runs, the one that is collected, and the chunks in flight.
 	memoryPerRunByte = maxSentRunCount + 2
 )
@@ -32,33 +33,17 @@ type Staging struct {
 	// versionTS is the transaction's snapshot, so none of its later reads precedes it.
 	versionTS protocol.Timestamp
 
-	run      stagedRun
+	run      *stagedRun
 	runCount uint32
-	// runBytes is the charged size at which a run is sent.
-	runBytes int
+	// spareRuns has the runs that have been sent, for their buffers.
+	spareRuns chan *stagedRun
+	// A run is sent at runBytes, which becomes maxRunBytes once one has been unsorted.
+	runBytes, maxRunBytes int
 	senders  *errgroup.Group
 	// ctx ends with statementCtx, when a run has failed, and after the last run.
 	statementCtx, ctx context.Context
 	cancel            context.CancelFunc
 }
-
-// stagedRun is inserts in the order of their calls.
-type stagedRun struct {
-	rows []stagedRow
-	// data has the key and the value of each row.
-	data      []byte
-	sizeBytes int
-}
-
-type stagedRow struct {
-	keyOffset, valueOffset, endOffset uint32
-	hasRowLock                        bool
-	position                          int64
-}
-
-func (r *stagedRun) getKey(row stagedRow) keys.Key { return r.data[row.keyOffset:row.valueOffset] }
-
-func (r *stagedRun) getValue(row stagedRow) []byte { return r.data[row.valueOffset:row.endOffset] }
 
 // StagedDuplicateError is the DuplicateKeyError of a Staging.
 type StagedDuplicateError struct {
@@ -84,15 +69,16 @@ func (t *Transaction) BeginStaging(ctx context.Context, memoryBytes int) (*Stagi
 	}
 	t.MarkRead()
 	t.staged.unendedIDs = append(t.staged.unendedIDs, uint64(id))
-	s := &Staging{transaction: t, id: uint64(id), versionTS: t.GetStatementTS()}
-	s.runBytes = min(max(memoryBytes/memoryPerRunByte, minStagedRunBytes), maxStagedRunBytes)
+	s := &Staging{transaction: t, id: uint64(id), versionTS: t.GetStatementTS(), run: new(stagedRun), spareRuns: make(chan *stagedRun, maxSentRunCount+1)}
+	s.maxRunBytes = min(max(memoryBytes/memoryPerRunByte, minStagedRunBytes), maxStagedRunBytes)
+	s.runBytes = min(s.maxRunBytes, stagedChunkBytes)
 	s.statementCtx, s.cancel = context.WithCancel(ctx)
 	s.senders, s.ctx = errgroup.WithContext(s.statementCtx)
 	s.senders.SetLimit(maxSentRunCount)
 	return s, nil
 }
 
-// EstimateMemory returns the most bytes that the staging takes, unless single rows exceed a run. s may be nil.
+// EstimateMemory returns the most bytes that the staging takes for now, unless single rows exceed a run. s may be nil.
 func (s *Staging) EstimateMemory() int {
 	if s == nil {
 		return 0
@@ -114,14 +100,10 @@ func (s *Staging) Insert(key keys.Key, value []byte, position int64) error {
 	if err := t.buffer.checkMutation(mutation); err != nil {
 		return err
 	}
-	run := &s.run
-	keyOffset := len(run.data)
-	run.data = append(append(run.data, key...), value...)
-	run.rows = append(run.rows, stagedRow{
-		keyOffset: uint32(keyOffset), valueOffset: uint32(keyOffset + len(key)), endOffset: uint32(len(run.data)),
-		hasRowLock: t.passesRowLock(key), position: position,
-	})
-	if run.sizeBytes += mutation.GetChargedSize(); run.sizeBytes < s.runBytes {
+	if s.run.addRow(key, value, stagedRow{hasRowLock: t.passesRowLock(key), position: position}); s.run.isUnsorted {
+		s.runBytes = s.maxRunBytes
+	}
+	if s.run.getSizeBytes() < s.runBytes {
 		return nil
 	}
 	if s.startRun(); s.ctx.Err() != nil {
@@ -133,47 +115,18 @@ func (s *Staging) Insert(key keys.Key, value []byte, position int64) error {
 // startRun hands the collected inserts to a sender, once one is free.
 func (s *Staging) startRun() {
 	run, reference := s.run, &protocol.StagedRun{StagingId: s.id, Number: s.runCount}
-	s.senders.Go(func() error { return s.sendRun(&run, reference) })
-	s.run = stagedRun{rows: make([]stagedRow, 0, len(run.rows)*9/8), data: make([]byte, 0, len(run.data)*9/8)}
+	rowCount, dataBytes := len(run.rows), len(run.data)
+	s.senders.Go(func() error {
+		defer func() { s.spareRuns <- run }()
+		return s.transaction.staged.stageRun(s.ctx, reference, s.versionTS, run)
+	})
 	s.runCount++
-}
-
-func (s *Staging) sendRun(run *stagedRun, reference *protocol.StagedRun) error {
-	rows := run.rows
-	slices.SortFunc(rows, func(a, b stagedRow) int { return bytes.Compare(run.getKey(a), run.getKey(b)) })
-	for i := 1; i < len(rows); i++ {
-		if key := run.getKey(rows[i]); bytes.Equal(key, run.getKey(rows[i-1])) {
-			return &StagedDuplicateError{DuplicateKeyError{Key: key}, run.getValue(rows[i]), max(rows[i].position, rows[i-1].position)}
-		}
+	select {
+	case s.run = <-s.spareRuns:
+		s.run.reset()
+	default:
+		s.run = &stagedRun{rows: make([]stagedRow, 0, rowCount*9/8), data: make([]byte, 0, dataBytes*9/8)}
 	}
-	chunks, ctx := errgroup.WithContext(s.ctx)
-	chunks.SetLimit(maxConcurrentChunks)
-	for start, sizeBytes, i := 0, 0, 0; i < len(rows) && ctx.Err() == nil; i++ {
-		if sizeBytes += int(rows[i].endOffset-rows[i].keyOffset) + (mvcc.Mutation{}).GetChargedSize(); sizeBytes >= chunkBytes || i == len(rows)-1 {
-			chunk := rows[start : i+1]
-			chunks.Go(func() error { return s.sendChunk(ctx, run, reference, chunk) })
-			start, sizeBytes = i+1, 0
-		}
-	}
-	if err := chunks.Wait(); err != nil {
-		return err
-	}
-	return s.ctx.Err()
-}
-
-func (s *Staging) sendChunk(ctx context.Context, run *stagedRun, reference *protocol.StagedRun, rows []stagedRow) error {
-	mutations := make([]mvcc.Mutation, len(rows))
-	for i, row := range rows {
-		mutations[i] = mvcc.Mutation{
-			Key: run.getKey(row), Value: run.getValue(row), MustNotExist: true, HasRowLock: row.hasRowLock, ReadTS: s.versionTS,
-		}
-	}
-	err := s.transaction.staged.stageRows(ctx, reference, mutations)
-	if failure, isFailure := errors.AsType[*commit.KeyFailure](err); isFailure && failure.Status == mvcc.StatusDuplicateKey {
-		row := rows[min(commit.SearchMutations(mutations, failure.Key), len(rows)-1)]
-		return &StagedDuplicateError{DuplicateKeyError{Key: failure.Key}, run.getValue(row), row.position}
-	}
-	return err
 }
 
 func (s *Staging) wait() error { return s.transaction.convertFailure(s.senders.Wait()) }

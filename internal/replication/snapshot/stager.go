@@ -164,8 +164,7 @@ func (s *Stager) StageRecord(session *Session, spanIndex uint64, key, value []by
 			return err
 		}
 		session.fileNames, session.spanIndex = append(session.fileNames, name), spanIndex
-		options := engine.Options.MakeWriterOptions(0, engine.TableFormat())
-		session.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
+		session.writer = engine.NewFileWriter(objstorageprovider.NewFileWritable(file))
 	}
 	return session.writer.Set(key, value)
 }

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"bytes"
 	"context"
 	_ "embed"
 	"fmt"
@@ -17,10 +16,10 @@ import (
 )
 
 const (
-	// copyRowCount is the number of rows in one COPY statement.
-	copyRowCount = 10_000
+	// copyRowCount is the number of rows in one COPY statement, and writeRowCount that in one write to its connection.
+	copyRowCount, writeRowCount = 1_000_000, 500
 	// minStripeRowCount is the smallest share of a table that gets its own connection.
-	minStripeRowCount   = 5 * copyRowCount
+	minStripeRowCount   = 50_000
 	maxCopyAttemptCount = 10
 	// maxScatteredRegionCount is the region count above which tessel.split_at_keys spreads the regions by itself.
 	maxScatteredRegionCount = 64
@@ -140,31 +139,58 @@ func (l *loader) splitTable(ctx context.Context, source tableSource, regionCount
 
 func (l *loader) loadStripe(ctx context.Context, source tableSource, startIndex, endIndex int64) error {
 	g := l.generator.fork(0)
-	var rows []byte
-	for ; startIndex < endIndex; startIndex += copyRowCount {
-		rowCount := min(copyRowCount, endIndex-startIndex)
-		rows = rows[:0]
-		for i := range rowCount {
-			rows = source.appendRow(rows, g, startIndex+i)
-		}
-		if err := l.copyRows(ctx, source.name, rows); err != nil {
+	for attempt := 1; startIndex < endIndex; attempt++ {
+		rows := &rowReader{source: source, generator: g, progress: l.progress, nextIndex: startIndex, endIndex: min(startIndex+copyRowCount, endIndex)}
+		switch err := l.copyRows(ctx, source.name, rows); {
+		case err == nil:
+			startIndex, attempt = rows.endIndex, 0
+		case client.GetSQLState(err) != sqlStateSerializationFailure || attempt == maxCopyAttemptCount:
 			return err
-		}
-		if err := l.progress.Add64(rowCount); err != nil {
-			return err
+		default:
+			_ = l.progress.Add64(startIndex - rows.nextIndex) // The bar only informs.
 		}
 	}
 	return nil
 }
 
-func (l *loader) copyRows(ctx context.Context, tableName string, rows []byte) error {
-	for attempt := 1; ; attempt++ {
-		err := l.pool.WithConnection(ctx, func(conn *pgxpool.Conn) error {
-			_, err := conn.Conn().PgConn().CopyFrom(ctx, bytes.NewReader(rows), "COPY "+tableName+" FROM STDIN")
-			return err
-		})
-		if client.GetSQLState(err) != sqlStateSerializationFailure || attempt == maxCopyAttemptCount {
-			return err
+func (l *loader) copyRows(ctx context.Context, tableName string, rows io.Reader) error {
+	return l.pool.WithConnection(ctx, func(conn *pgxpool.Conn) (err error) {
+		if l.isTessel {
+			// A new table has no column segments that the commit of staged rows would discard.
+			_, err = conn.Exec(ctx, "SET tessel.staging_threshold = '256kB'")
 		}
+		if err == nil {
+			_, err = conn.Conn().PgConn().CopyFrom(ctx, rows, "COPY "+tableName+" FROM STDIN")
+		}
+		return err
+	})
+}
+
+// rowReader generates the rows of source from nextIndex to endIndex.
+type rowReader struct {
+	source              tableSource
+	generator           *generator
+	progress            *progressbar.ProgressBar
+	nextIndex, endIndex int64
+	// unread is a suffix of buffer.
+	buffer, unread []byte
+}
+
+func (r *rowReader) Read(output []byte) (int, error) {
+	if len(r.unread) == 0 {
+		rowCount := min(writeRowCount, r.endIndex-r.nextIndex)
+		if rowCount == 0 {
+			return 0, io.EOF
+		}
+		r.buffer = r.buffer[:0]
+		for range rowCount {
+			r.buffer = r.source.appendRow(r.buffer, r.generator, r.nextIndex)
+			r.nextIndex++
+		}
+		r.unread = r.buffer
+		_ = r.progress.Add64(rowCount) // The bar only informs.
 	}
+	length := copy(output, r.unread)
+	r.unread = r.unread[length:]
+	return length, nil
 }
