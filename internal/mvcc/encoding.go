@@ -25,8 +25,6 @@ const (
 	versionKeyspace keyspace = 'v' // A row key and a commit_ts.
 
 	suffixLength = 9
-	// storageKeyOverhead is the length of a storage key with a suffix, less that of its row key.
-	storageKeyOverhead = 2 + suffixLength
 	// comparerName is the version of the storage format: Pebble refuses a directory with another name.
 	comparerName = "tessel.mvcc.v1"
 )

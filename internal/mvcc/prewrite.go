@@ -68,7 +68,7 @@ func (e *Engine) CheckPrewrite(regionID protocol.RegionID, prewrite *protocol.Pr
 	switch {
 	case err != nil || checked.isRetired.Load():
 		return PrewriteCheck{}, err
-	case result.Status == StatusWriteConflict || result.Status == StatusRolledBack:
+	case result.Status == StatusWriteConflict && (group.run == nil || !prewrite.IsPartial) || result.Status == StatusRolledBack:
 		return PrewriteCheck{Result: result}, nil
 	case isBlocked:
 		if blockers, released := checked.watchBlockers(group); len(blockers) > 0 {
@@ -107,7 +107,7 @@ func (r *region) watchBlockers(group *lockGroup, stagingBlockers ...Blocker) ([]
 
 func (m *machine) applyPrewrite(prewrite *protocol.Prewrite) (_ Result, err error) {
 	if prewrite.StagedFile != nil {
-		if prewrite.Mutations, err = m.engine.decodeStagedFile(prewrite.StagedRun, prewrite.StagedFile); err != nil {
+		if prewrite.Mutations, err = m.decodeStagedFile(prewrite.StagedRun, prewrite.StagedFile); err != nil {
 			return Result{}, fmt.Errorf("decode the file at index %d of region %d: %w", m.index, m.region.RegionID, err)
 		}
 	}
@@ -151,7 +151,9 @@ func (m *machine) applyPrewrite(prewrite *protocol.Prewrite) (_ Result, err erro
 		return Result{Failures: failures}, nil
 	}
 	if group.run != nil {
-		return m.stageRows(group, prewrite)
+		result, err := m.stageRows(group, prewrite)
+		result.Failures = failures
+		return result, err
 	}
 	m.addGroup(group)
 	for _, newest := range checker.newestVersions {

@@ -100,6 +100,9 @@ func (m *machine) stageRows(group *lockGroup, prewrite *protocol.Prewrite) (Resu
 			Id: group.run.StagingId, VersionTs: uint64(versionTS), ExpiryTs: group.expiryTS.Load(),
 			Transaction: Transaction{StartTS: group.StartTS, PrimaryKey: bytes.Clone(group.PrimaryKey)}.Ref(),
 		}
+		if prewrite.IsPartial {
+			entry.State = stagingSealed
+		}
 		// Readers must know the entry before Pebble has its rows.
 		m.region.stagings.Store(m.region.stagings.Load().with(entry))
 		if err := m.setStagings(m.getStagings().with(entry)); err != nil {
@@ -107,7 +110,7 @@ func (m *machine) stageRows(group *lockGroup, prewrite *protocol.Prewrite) (Resu
 		}
 	}
 	if prewrite.StagedFile != nil && len(group.mutations.encoded) == len(prewrite.Mutations) {
-		return Result{}, m.ingestStagedFile(prewrite.StagedFile, group.mutations)
+		return Result{}, m.ingestStagedFile(prewrite.StagedFile)
 	}
 	header := encodeStagedHeader(group.run)
 	for i := range group.mutations.Len() {

@@ -9,11 +9,12 @@ import (
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
+	"tessel/internal/storage"
 )
 
 // A large run of staged rows that fills a gap in the key space travels through the log as an sstable, which the leader
-// builds and each replica ingests. The file is only another encoding of the prewrite: a replica decodes it, and checks
-// the rows as usual.
+// builds and each replica ingests. The file is only another encoding of the prewrite: a replica checks its rows as usual,
+// but decodes them only if one of their keys is in use.
 //
 // Pebble makes an ingestion durable apart from its write-ahead log, so a crash or a Raft snapshot may have the rows
 // without the command's applied index. That is harmless because of three rules:
@@ -50,6 +51,39 @@ func (l MutationList) getSpan() keys.Span {
 	return keys.Span{Start: l.GetKey(0), End: keys.Next(l.getLastKey())}
 }
 
+// RemoveUnstageableRows removes from the partial, staged prewrite the mutations that the region's applied state would refuse, and
+// those at the ascending refusedIndexes. It returns their keys. One refusal at apply would cost each replica the use of the file.
+func (e *Engine) RemoveUnstageableRows(regionID protocol.RegionID, prewrite *protocol.Prewrite, refusedIndexes []int) (removed []keys.Key, err error) {
+	group, err := newLockGroup(prewrite)
+	checked := e.getRegion(regionID)
+	if err != nil || checked == nil || !group.isWithin(checked.Span) {
+		return nil, err
+	}
+	checker := versionChecker{group: group, stagings: checked.stagings.Load(), isPartial: true}
+	if _, err := checker.check(e.db, group.mutations); err != nil {
+		return nil, err
+	}
+	failures := checker.failures
+	checked.mutex.RLock()
+	for _, blocker := range checked.locks.findBlockers(group) {
+		failures = append(failures, KeyFailure{Key: blocker.Key})
+	}
+	checked.mutex.RUnlock()
+	for _, index := range refusedIndexes {
+		failures = append(failures, KeyFailure{Key: group.mutations.GetKey(index)})
+	}
+	prewrite.Mutations = group.mutations.removeFailed(failures).encoded
+	return Result{Failures: failures}.ListFailedKeys(), nil
+}
+
+// ListFailedKeys returns the key of each of Failures.
+func (r Result) ListFailedKeys() (failedKeys []keys.Key) {
+	for _, failure := range r.Failures {
+		failedKeys = append(failedKeys, failure.Key)
+	}
+	return failedKeys
+}
+
 // BuildStagedFile returns the sstable with the staged versions of mutations, for protocol.Prewrite's StagedFile. It requires CanStageAsFile.
 func (e *Engine) BuildStagedFile(run *protocol.StagedRun, mutations MutationList) ([]byte, error) {
 	var storageKey []byte
@@ -65,32 +99,81 @@ func (e *Engine) BuildStagedFile(run *protocol.StagedRun, mutations MutationList
 	})
 }
 
-// decodeStagedFile is the inverse of BuildStagedFile. It returns an encoded MutationList.
-func (e *Engine) decodeStagedFile(run *protocol.StagedRun, file []byte) ([]byte, error) {
-	const typicalCompressionRatio = 2
-	header, encoded := encodeStagedHeader(run), make([]byte, 0, typicalCompressionRatio*len(file))
-	err := e.Files.VisitFile(file, func(storageKey, stored []byte) error {
-		if getPrefixLength(storageKey) == len(storageKey) || keyspace(storageKey[0]) != versionKeyspace || !bytes.HasPrefix(stored, header) {
-			return errInvalidStagedFile
+// decodeStagedFile returns the encoded MutationList of the rows of file that need a check. Those are all, or else the
+// first and the last if no key of file has a version or a lock, because every row then has the same result.
+func (m *machine) decodeStagedFile(run *protocol.StagedRun, file []byte) (encoded []byte, err error) {
+	records, err := m.engine.Files.OpenFile(file)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, records.Close()) }()
+	header := encodeStagedHeader(run)
+	addRow := func(storageKey, stored []byte) {
+		if storageKey == nil || getPrefixLength(storageKey) == len(storageKey) || keyspace(storageKey[0]) != versionKeyspace || !bytes.HasPrefix(stored, header) {
+			err = errInvalidStagedFile
+			return
 		}
 		key, versionTS := decodeStorageKey(storageKey)
 		encoded = AppendMutation(encoded, Mutation{Key: key, Value: stored[stagedHeaderLength:], MustNotExist: true, ReadTS: versionTS})
-		return nil
-	})
+	}
+	addRow(records.First())
+	if records.Count() > 1 {
+		addRow(records.Last())
+	}
+	bounds, parseErr := ParseMutationList(encoded)
+	if err != nil || parseErr != nil {
+		return nil, errors.Join(err, parseErr)
+	}
+	if isUsed, err := m.isAnyKeyUsed(records, bounds.getSpan()); err != nil || !isUsed && bounds.Get(0).ReadTS > m.batch.Attributes.GCSafePoint {
+		return encoded, err
+	}
+	encoded = make([]byte, 0, records.GetSizeBytes())
+	for storageKey, stored := records.First(); storageKey != nil && err == nil; storageKey, stored = records.Next() {
+		addRow(storageKey, stored)
+	}
 	return encoded, err
 }
 
-// ingestStagedFile stores file, which has exactly the versions of mutations.
-func (m *machine) ingestStagedFile(file []byte, mutations MutationList) error {
+// isAnyKeyUsed reports whether a row key of records, which lie in span, has a lock or a version.
+func (m *machine) isAnyKeyUsed(records *storage.FileReader, span keys.Span) (bool, error) {
+	isInFile := func(key keys.Key) bool {
+		m.keyBuffer = versionKeyspace.appendPrefix(m.keyBuffer[:0], key)
+		storageKey, _ := records.SeekGE(m.keyBuffer)
+		return bytes.Equal(storageKey[:getPrefixLength(storageKey)], m.keyBuffer)
+	}
+	for _, run := range m.region.locks.appendRuns(nil, span, protocol.MaxTimestamp) {
+		for i := run.from; i < run.to; i++ {
+			if isInFile(run.group.mutations.GetKey(i)) {
+				return true, nil
+			}
+		}
+	}
+	err := visitRecords(m.batch, versionKeyspace, span, func(storageKey, _ []byte) error {
+		if key, _ := decodeStorageKey(storageKey); isInFile(key) {
+			return io.EOF
+		}
+		return nil
+	})
+	if errors.Is(err, io.EOF) {
+		return true, nil
+	}
+	return false, err
+}
+
+// ingestStagedFile stores file, all of whose rows have passed their checks.
+func (m *machine) ingestStagedFile(file []byte) error {
+	records, err := m.engine.Files.OpenFile(file)
+	if err != nil {
+		return err
+	}
+	if m.batch.Attributes.SizeBytes += records.GetSizeBytes(); records.Close() != nil {
+		return errInvalidStagedFile
+	}
 	m.region.recentWrites.forgetThrough(m.index)
 	m.engine.dropFilter(m.region)
-	for i := range mutations.Len() {
-		mutation := mutations.Get(i)
-		m.batch.Attributes.SizeBytes += getVersionSize(mutation.Key, mutation.Value) + storageKeyOverhead + stagedHeaderLength
-	}
 	m.engine.IngestedByteCount.Add(uint64(len(file)))
 	batch := m.engine.db.NewBatch()
-	err := m.region.writeStagings(batch, m.getStagings())
+	err = m.region.writeStagings(batch, m.getStagings())
 	if err == nil {
 		err = m.engine.Files.IngestFile(batch, file)
 	}

@@ -253,6 +253,7 @@ type Prewrite struct {
 	// Set for a batch: a key that cannot be locked fails alone, and the others are locked.
 	IsPartial bool `protobuf:"varint,8,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
 	// If set, the mutations are inserts with one read timestamp. They are stored as staged versions instead of locks.
+	// A partial prewrite belongs to a short staging, which is sealed from its start, so that writers of its keys wait for it.
 	StagedRun *StagedRun `protobuf:"bytes,20,opt,name=staged_run,json=stagedRun,proto3" json:"staged_run,omitempty"`
 	// Set by the leader instead of mutations: an sstable with their staged versions.
 	StagedFile    []byte `protobuf:"bytes,21,opt,name=staged_file,json=stagedFile,proto3" json:"staged_file,omitempty"`
@@ -1186,8 +1187,10 @@ type CommandResult struct {
 	// As in Resolution.
 	ExcludedMembers []byte `protobuf:"bytes,10,opt,name=excluded_members,json=excludedMembers,proto3" json:"excluded_members,omitempty"`
 	Decisions       []byte `protobuf:"bytes,11,opt,name=decisions,proto3" json:"decisions,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The keys that a partial prewrite of staged rows has not written.
+	SkippedKeys   [][]byte `protobuf:"bytes,20,rep,name=skipped_keys,json=skippedKeys,proto3" json:"skipped_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommandResult) Reset() {
@@ -1258,6 +1261,13 @@ func (x *CommandResult) GetExcludedMembers() []byte {
 func (x *CommandResult) GetDecisions() []byte {
 	if x != nil {
 		return x.Decisions
+	}
+	return nil
+}
+
+func (x *CommandResult) GetSkippedKeys() [][]byte {
+	if x != nil {
+		return x.SkippedKeys
 	}
 	return nil
 }
@@ -2213,7 +2223,7 @@ const file_store_proto_rawDesc = "" +
 	"\acollect\x18\x06 \x01(\v2\x0f.tessel.CollectH\x00R\acollect\x125\n" +
 	"\vend_staging\x18\x14 \x01(\v2\x12.tessel.EndStagingH\x00R\n" +
 	"endStagingB\v\n" +
-	"\toperation\"\xee\x01\n" +
+	"\toperation\"\x91\x02\n" +
 	"\rCommandResult\x12-\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x15.tessel.CommandStatusR\x06status\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1b\n" +
@@ -2221,7 +2231,8 @@ const file_store_proto_rawDesc = "" +
 	"\fregion_error\x18\x04 \x01(\v2\x13.tessel.RegionErrorR\vregionError\x12)\n" +
 	"\x10excluded_members\x18\n" +
 	" \x01(\fR\x0fexcludedMembers\x12\x1c\n" +
-	"\tdecisions\x18\v \x01(\fR\tdecisions\"\xd4\x01\n" +
+	"\tdecisions\x18\v \x01(\fR\tdecisions\x12!\n" +
+	"\fskipped_keys\x18\x14 \x03(\fR\vskippedKeys\"\xd4\x01\n" +
 	"\rRegionCommand\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12)\n" +

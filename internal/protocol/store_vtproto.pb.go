@@ -448,6 +448,15 @@ func (m *CommandResult) CloneVT() *CommandResult {
 		copy(tmpBytes, rhs)
 		r.Decisions = tmpBytes
 	}
+	if rhs := m.SkippedKeys; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.SkippedKeys = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1792,6 +1801,17 @@ func (m *CommandResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.SkippedKeys) > 0 {
+		for iNdEx := len(m.SkippedKeys) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.SkippedKeys[iNdEx])
+			copy(dAtA[i:], m.SkippedKeys[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SkippedKeys[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xa2
+		}
+	}
 	if len(m.Decisions) > 0 {
 		i -= len(m.Decisions)
 		copy(dAtA[i:], m.Decisions)
@@ -3116,6 +3136,12 @@ func (m *CommandResult) SizeVT() (n int) {
 	l = len(m.Decisions)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.SkippedKeys) > 0 {
+		for _, b := range m.SkippedKeys {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5894,6 +5920,38 @@ func (m *CommandResult) UnmarshalVT(dAtA []byte) error {
 			if m.Decisions == nil {
 				m.Decisions = []byte{}
 			}
+			iNdEx = postIndex
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkippedKeys", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SkippedKeys = append(m.SkippedKeys, make([]byte, postIndex-iNdEx))
+			copy(m.SkippedKeys[len(m.SkippedKeys)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

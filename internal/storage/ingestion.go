@@ -25,7 +25,7 @@ func (e *Engine) NewFileWriter(output objstorage.Writable) *sstable.Writer {
 	return sstable.NewWriter(output, e.Options.MakeWriterOptions(len(e.Options.Levels)-1, e.TableFormat()))
 }
 
-// BuildFile returns the content of an sstable with the records that addRecords sets, in key order.
+// BuildFile returns the content of an sstable with the records that addRecords sets, in key order. Their prefixes must differ, so that each value is beside its key.
 func (e *Engine) BuildFile(addRecords func(*sstable.Writer) error) ([]byte, error) {
 	var content objstorage.MemObj
 	writer := e.NewFileWriter(&content)
@@ -33,25 +33,78 @@ func (e *Engine) BuildFile(addRecords func(*sstable.Writer) error) ([]byte, erro
 	return content.Data(), err
 }
 
-// VisitFile calls visit for each record of the sstable with content, in key order, until it fails.
-func (e *Engine) VisitFile(content []byte, visit func(key, value []byte) error) (err error) {
-	reader, err := sstable.NewMemReader(content, e.Options.MakeReaderOptions())
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, reader.Close()) }()
-	iterator, err := reader.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
-	if err != nil {
-		return err
-	}
-	for record := iterator.First(); record != nil && err == nil; record = iterator.Next() {
-		var value []byte
-		if value, _, err = record.Value(nil); err == nil {
-			err = visit(record.K.UserKey, value)
-		}
-	}
-	return errors.Join(err, iterator.Error(), iterator.Close())
+// FileReader reads the records of an sstable in memory. A method that moves it returns a nil key at the end, and after an
+// error, which Close returns. Keys and values are valid until the next call.
+type FileReader struct {
+	reader     *sstable.Reader
+	iterator   sstable.Iterator
+	properties sstable.Properties
+	err        error
 }
+
+// OpenFile returns a reader of the result of BuildFile.
+func (e *Engine) OpenFile(content []byte) (_ *FileReader, err error) {
+	r := new(FileReader)
+	if r.reader, err = sstable.NewMemReader(content, e.Options.MakeReaderOptions()); err != nil {
+		return nil, err
+	}
+	if r.properties, err = r.reader.ReadPropertiesBlock(context.Background(), nil); err == nil {
+		r.iterator, err = r.reader.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
+	}
+	if err != nil {
+		return nil, errors.Join(err, r.reader.Close())
+	}
+	return r, nil
+}
+
+// Count returns the number of records.
+func (r *FileReader) Count() int { return int(r.properties.NumEntries) }
+
+// GetSizeBytes returns the uncompressed size of the keys and values.
+func (r *FileReader) GetSizeBytes() int64 {
+	const keyTrailerBytes = 8
+	return int64(r.properties.RawKeySize - keyTrailerBytes*r.properties.NumEntries + r.properties.RawValueSize)
+}
+
+// First moves to the first record.
+func (r *FileReader) First() (key, value []byte) {
+	if record := r.iterator.First(); record != nil {
+		return record.K.UserKey, record.InPlaceValue()
+	}
+	return r.recordEnd()
+}
+
+// Last moves to the last record.
+func (r *FileReader) Last() (key, value []byte) {
+	if record := r.iterator.Last(); record != nil {
+		return record.K.UserKey, record.InPlaceValue()
+	}
+	return r.recordEnd()
+}
+
+// Next moves to the next record.
+func (r *FileReader) Next() (key, value []byte) {
+	if record := r.iterator.Next(); record != nil {
+		return record.K.UserKey, record.InPlaceValue()
+	}
+	return r.recordEnd()
+}
+
+// SeekGE moves to the first record at or after target.
+func (r *FileReader) SeekGE(target []byte) (key, value []byte) {
+	if record := r.iterator.SeekGE(target, 0); record != nil {
+		return record.K.UserKey, record.InPlaceValue()
+	}
+	return r.recordEnd()
+}
+
+func (r *FileReader) recordEnd() (key, value []byte) {
+	r.err = errors.Join(r.err, r.iterator.Error())
+	return nil, nil
+}
+
+// Close releases the reader, and returns its errors.
+func (r *FileReader) Close() error { return errors.Join(r.err, r.iterator.Close(), r.reader.Close()) }
 
 // IngestFile commits batch, and then adds the records of the sstable with content. Both are durable when it returns.
 // A crash that keeps the records also keeps batch and every earlier one. It may lose all later batches.

@@ -9,6 +9,7 @@ import (
 	"tessel/internal/keys"
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
+	"tessel/internal/store/rowlock"
 )
 
 const (
@@ -24,9 +25,9 @@ type stagedWrite struct {
 	// requestIndexes has the index in the request of the prewrite that each of commands is a part of.
 	requestIndexes []int
 	sizeBytes      int
-	// fileRows is empty unless the only command is to become a file.
-	fileRows mvcc.MutationList
-	results  []*protocol.CommandResult
+	// isFile is set if the only command is to become a file.
+	isFile  bool
+	results []*protocol.CommandResult
 }
 
 // stagedWriteList cuts the prewrites of a request, which may have any size.
@@ -36,7 +37,8 @@ type stagedWriteList []*stagedWrite
 func (l stagedWriteList) addPart(command *protocol.RegionCommand, requestIndex int, encoded []byte) {
 	whole, last := command.GetCommand().GetPrewrite(), l[len(l)-1]
 	part := &protocol.Prewrite{
-		StartTs: whole.StartTs, PrimaryKey: whole.PrimaryKey, ExpiryTs: whole.ExpiryTs, Priority: whole.Priority, StagedRun: whole.StagedRun, Mutations: encoded,
+		StartTs: whole.StartTs, PrimaryKey: whole.PrimaryKey, ExpiryTs: whole.ExpiryTs, Priority: whole.Priority,
+		IsPartial: whole.IsPartial, StagedRun: whole.StagedRun, Mutations: encoded,
 	}
 	last.requestIndexes = append(last.requestIndexes, requestIndex)
 	last.commands = append(last.commands, &protocol.RegionCommand{
@@ -46,7 +48,7 @@ func (l stagedWriteList) addPart(command *protocol.RegionCommand, requestIndex i
 }
 
 func (l *stagedWriteList) addFile(command *protocol.RegionCommand, requestIndex int, rows mvcc.MutationList) {
-	*l = append(*l, &stagedWrite{fileRows: rows, sizeBytes: mvcc.MaxResolveBytes})
+	*l = append(*l, &stagedWrite{isFile: true, sizeBytes: mvcc.MaxResolveBytes})
 	l.addPart(command, requestIndex, rows.GetEncoded(0, rows.Len()))
 }
 
@@ -108,8 +110,12 @@ func (s *Store) runStagedPrewrites(ctx context.Context, commands []*protocol.Reg
 	for _, write := range writes {
 		for i, result := range write.results {
 			// A failure takes precedence over a region error, which runCommands gives the other commands of a failed write.
-			if combined := &results[write.requestIndexes[i]]; (*combined).Status == mvcc.StatusOK && (result.Status != mvcc.StatusOK || result.RegionError != nil) {
+			switch combined := &results[write.requestIndexes[i]]; {
+			case (*combined).Status != mvcc.StatusOK:
+			case result.Status != mvcc.StatusOK || result.RegionError != nil:
 				*combined = result
+			default:
+				(*combined).SkippedKeys = append((*combined).SkippedKeys, result.SkippedKeys...)
 			}
 		}
 	}
@@ -117,15 +123,44 @@ func (s *Store) runStagedPrewrites(ctx context.Context, commands []*protocol.Reg
 }
 
 func (s *Store) runStagedWrite(ctx context.Context, write *stagedWrite) (err error) {
-	slot := newBulkSlot(s, write.commands)
-	if write.fileRows.Len() > 0 && s.isLeader(protocol.RegionID(write.commands[0].RegionId)) {
-		prewrite := write.commands[0].GetCommand().GetPrewrite()
-		if prewrite.StagedFile, err = s.rows.BuildStagedFile(prewrite.StagedRun, write.fileRows); err != nil {
+	// The admissions keep new row locks off the remaining keys.
+	var admissions rowlock.Admissions
+	defer admissions.Finish()
+	var proposed []*protocol.RegionCommand
+	var proposedIndexes []int
+	write.results = make([]*protocol.CommandResult, len(write.commands))
+	for i, command := range write.commands {
+		write.results[i] = &protocol.CommandResult{}
+		if write.results[i].SkippedKeys, err = s.prepareStagedPrewrite(command, write.isFile, &admissions); err != nil {
 			return err
+		} else if len(command.GetCommand().GetPrewrite().Mutations) > 0 {
+			proposed, proposedIndexes = append(proposed, command), append(proposedIndexes, i)
 		}
 	}
-	write.results, err = s.runCommands(ctx, write.commands, slot)
+	results, err := s.runCommands(ctx, proposed, newBulkSlot(s, proposed))
+	for i, result := range results {
+		prepared := &write.results[proposedIndexes[i]]
+		result.SkippedKeys, *prepared = append(result.SkippedKeys, (*prepared).SkippedKeys...), result
+	}
 	return err
+}
+
+// prepareStagedPrewrite removes the rows that a partial prewrite must skip, and returns their keys. It then builds the file, if isFile.
+func (s *Store) prepareStagedPrewrite(command *protocol.RegionCommand, isFile bool, admissions *rowlock.Admissions) (skippedKeys []keys.Key, err error) {
+	regionID, prewrite := protocol.RegionID(command.RegionId), command.GetCommand().GetPrewrite()
+	if !s.isLeader(regionID) || !isFile && !prewrite.IsPartial {
+		return nil, nil
+	}
+	rows, err := mvcc.ParseMutationList(prewrite.Mutations)
+	if err == nil && prewrite.IsPartial {
+		if skippedKeys, err = s.rows.RemoveUnstageableRows(regionID, prewrite, s.concurrency.RowLocks.AdmitPrewrite(rows, admissions)); len(skippedKeys) > 0 {
+			rows, err = mvcc.ParseMutationList(prewrite.Mutations)
+		}
+	}
+	if err == nil && isFile && rows.Len() > 0 {
+		prewrite.StagedFile, err = s.rows.BuildStagedFile(prewrite.StagedRun, rows)
+	}
+	return skippedKeys, err
 }
 
 // encodeCommand returns the data of command's proposal. A prewrite's file replaces its mutations.

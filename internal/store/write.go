@@ -140,6 +140,7 @@ func (s *Store) newCommandResult(command *protocol.RegionCommand, proposed repli
 func encodeResult(result mvcc.Result) *protocol.CommandResult {
 	return &protocol.CommandResult{
 		Status: result.Status, Key: result.Key, CommitTs: uint64(result.CommitTS), ExcludedMembers: []byte(result.Excluded), Decisions: []byte(result.Decisions),
+		SkippedKeys: result.ListFailedKeys(),
 	}
 }
 

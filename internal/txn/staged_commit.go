@@ -30,7 +30,12 @@ type stagedCommit struct {
 	// unendedIDs has the stagings that have begun, except those that the stores have discarded.
 	unendedIDs []uint64
 
-	spansMutex sync.Mutex
+	// isPartial makes the stores skip the rows that they cannot stage, instead of failing.
+	isPartial bool
+
+	// mutex guards spans and skippedKeys during a staging.
+	mutex       sync.Mutex
+	skippedKeys []keys.Key
 	// spans covers each region that was sent a staged row.
 	spans keys.SpanSet
 }
@@ -141,12 +146,15 @@ func (c *stagedCommit) stageRun(ctx context.Context, reference *protocol.StagedR
 		Build: func(region *routing.Region, rows []stagedRow) *protocol.Command {
 			c.addSpan(region.Span)
 			prewrite := c.NewPrewrite()
-			prewrite.Mutations, prewrite.StagedRun = run.encodeRows(rows, versionTS), reference
+			prewrite.Mutations, prewrite.StagedRun, prewrite.IsPartial = run.encodeRows(rows, versionTS), reference, c.isPartial
 			return &protocol.Command{Operation: &protocol.Command_Prewrite{Prewrite: prewrite}}
 		},
 		Accept: func(_ *routing.Region, _ []stagedRow, result *protocol.CommandResult) error {
 			switch result.GetStatus() {
 			case mvcc.StatusOK:
+				c.mutex.Lock()
+				defer c.mutex.Unlock()
+				c.skippedKeys = append(c.skippedKeys, result.GetSkippedKeys()...)
 				return nil
 			case mvcc.StatusDuplicateKey:
 				return run.newDuplicateError(run.rows[min(run.searchRows(result.GetKey()), len(run.rows)-1)])
@@ -170,8 +178,8 @@ func (c *stagedCommit) stageRun(ctx context.Context, reference *protocol.StagedR
 }
 
 func (c *stagedCommit) addSpan(span keys.Span) {
-	c.spansMutex.Lock()
-	defer c.spansMutex.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	if !c.spans.Contains(span) {
 		c.spans = keys.NewSpanSet(append(slices.Clone(c.spans.Spans()), span)...)
 	}

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -39,7 +40,10 @@ type Staging struct {
 	spareRuns chan *stagedRun
 	// A run is sent at runBytes, which becomes maxRunBytes once one has been unsorted.
 	runBytes, maxRunBytes int
-	senders  *errgroup.Group
+	// gap had no buffered write when the buffer's size was gapBufferBytes.
+	gap            keys.Span
+	gapBufferBytes int
+	senders        *errgroup.Group
 	// ctx ends with statementCtx, when a run has failed, and after the last run.
 	statementCtx, ctx context.Context
 	cancel            context.CancelFunc
@@ -55,8 +59,23 @@ type StagedDuplicateError struct {
 
 // BeginStaging starts a Staging that lasts at most as long as ctx, and takes about memoryBytes if that is within its bounds.
 func (t *Transaction) BeginStaging(ctx context.Context, memoryBytes int) (*Staging, error) {
-	if err := t.checkWritable(); err != nil {
+	id, err := t.beginStaging(ctx)
+	if err != nil {
 		return nil, err
+	}
+	s := &Staging{transaction: t, id: id, versionTS: t.GetStatementTS(), run: new(stagedRun), spareRuns: make(chan *stagedRun, maxSentRunCount+1)}
+	s.maxRunBytes = min(max(memoryBytes/memoryPerRunByte, minStagedRunBytes), maxStagedRunBytes)
+	s.runBytes = min(s.maxRunBytes, stagedChunkBytes)
+	s.statementCtx, s.cancel = context.WithCancel(ctx)
+	s.senders, s.ctx = errgroup.WithContext(s.statementCtx)
+	s.senders.SetLimit(maxSentRunCount)
+	return s, nil
+}
+
+// beginStaging returns the ID of a new staging.
+func (t *Transaction) beginStaging(ctx context.Context) (uint64, error) {
+	if err := t.checkWritable(); err != nil {
+		return 0, err
 	}
 	id, err := t.client.meta.GetTimestamp(ctx)
 	if err == nil && t.staged == nil {
@@ -65,17 +84,11 @@ func (t *Transaction) BeginStaging(ctx context.Context, memoryBytes int) (*Stagi
 		err = t.staged.endStagings(ctx, t.stagingIDs, false)
 	}
 	if err != nil {
-		return nil, t.convertFailure(err)
+		return 0, t.convertFailure(err)
 	}
 	t.MarkRead()
 	t.staged.unendedIDs = append(t.staged.unendedIDs, uint64(id))
-	s := &Staging{transaction: t, id: uint64(id), versionTS: t.GetStatementTS(), run: new(stagedRun), spareRuns: make(chan *stagedRun, maxSentRunCount+1)}
-	s.maxRunBytes = min(max(memoryBytes/memoryPerRunByte, minStagedRunBytes), maxStagedRunBytes)
-	s.runBytes = min(s.maxRunBytes, stagedChunkBytes)
-	s.statementCtx, s.cancel = context.WithCancel(ctx)
-	s.senders, s.ctx = errgroup.WithContext(s.statementCtx)
-	s.senders.SetLimit(maxSentRunCount)
-	return s, nil
+	return uint64(id), nil
 }
 
 // EstimateMemory returns the most bytes that the staging takes for now, unless single rows exceed a run. s may be nil.
@@ -89,7 +102,7 @@ func (s *Staging) EstimateMemory() int {
 // Insert is Transaction.Insert. Its error may belong to an earlier call, and a *StagedDuplicateError has that call's position.
 func (s *Staging) Insert(key keys.Key, value []byte, position int64) error {
 	t := s.transaction
-	if t.HasWritten(key) {
+	if s.isBuffered(key) {
 		err := t.Insert(key, value)
 		if duplicate, isDuplicate := errors.AsType[*DuplicateKeyError](err); isDuplicate {
 			return &StagedDuplicateError{*duplicate, value, position}
@@ -110,6 +123,18 @@ func (s *Staging) Insert(key keys.Key, value []byte, position int64) error {
 		return s.wait()
 	}
 	return nil
+}
+
+// isBuffered is Transaction.HasWritten. Ascending keys mostly lie in the gap of the last one, and need no search.
+func (s *Staging) isBuffered(key keys.Key) bool {
+	buffer := &s.transaction.buffer
+	if s.run.isUnsorted {
+		return s.transaction.HasWritten(key)
+	} else if s.gapBufferBytes != buffer.sizeBytes || !s.gap.ContainsKey(key) {
+		s.gap, s.gapBufferBytes = keys.Span{Start: append(s.gap.Start[:0], key...), End: buffer.findKeyAtOrAfter(key)}, buffer.sizeBytes
+		return bytes.Equal(key, s.gap.End)
+	}
+	return false
 }
 
 // startRun hands the collected inserts to a sender, once one is free.

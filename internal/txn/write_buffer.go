@@ -53,6 +53,18 @@ func (b *writeBuffer) get(key keys.Key) (mvcc.Mutation, bool) {
 	return b.mutations.Get(mvcc.Mutation{Key: key})
 }
 
+// findKeyAtOrAfter returns the first written key at or after key, or keys.Max.
+func (b *writeBuffer) findKeyAtOrAfter(key keys.Key) keys.Key {
+	found := keys.Max
+	if b.mutations != nil {
+		b.mutations.Ascend(mvcc.Mutation{Key: key}, func(mutation mvcc.Mutation) bool {
+			found = mutation.Key
+			return false
+		})
+	}
+	return found
+}
+
 func (b *writeBuffer) listMutations(span keys.Span) []mvcc.Mutation {
 	if b.mutations == nil {
 		return nil

@@ -65,6 +65,15 @@ type dateTimeParser struct {
 
 // parseDateTime parses a value of type date, time, timestamp or timestamptz.
 func parseDateTime(t Type, text string, settings InputSettings) (int64, error) {
+	if t.Kind == KindTimestamp || t.Kind == KindTimestampTZ {
+		if timestamp, isParsed := parseISOTimestamp(t, text, settings.Zone); isParsed {
+			return timestamp, nil
+		}
+	}
+	return parseAnyDateTime(t, text, settings)
+}
+
+func parseAnyDateTime(t Type, text string, settings InputSettings) (int64, error) {
 	zone := settings.Zone
 	parser := dateTimeParser{order: settings.DateOrder, isTimeOnly: t.Kind == KindTime, kind: t.Kind}
 	if special, ok := parseSpecialTimestamp(trimSpace(text)); ok && t.Kind != KindTime {

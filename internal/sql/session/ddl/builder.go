@@ -34,9 +34,9 @@ type Builder struct {
 	Transactions     *txn.Client
 	Catalog          *catalog.Catalog
 	TableLocks       *tablelock.Manager
-	// Memory is charged for the scans and the passes of a build.
+	// Memory is charged for the scans and the entries of a build.
 	Memory *admission.MemoryPool
-	// QueryMemoryLimit and SpillDirectory are for the queries that validate constraints.
+	// QueryMemoryLimit is for the queries that validate constraints. They and the sorts of entries use SpillDirectory, which may be nil.
 	QueryMemoryLimit int64
 	SpillDirectory   *spill.Directory
 	// NewNames returns the planner's view of a snapshot.

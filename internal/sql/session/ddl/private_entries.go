@@ -4,74 +4,45 @@ import (
 	"bytes"
 	"context"
 
-	"tessel/internal/clustererror"
 	"tessel/internal/keys"
-	"tessel/internal/rowcodec"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/session/dml"
 	"tessel/internal/txn"
 )
 
-// No other transaction writes the entries of a privateBuild. They can exceed the size of a transaction, so they are committed in runs.
+// No other transaction writes the entries of a privateBuild. They can exceed the size of a transaction, so they are committed in chunks.
 
 // writePrivateEntries commits the entries that the index with indexID has in the snapshot of rows.
 func (b *Builder) writePrivateEntries(ctx context.Context, rows *txn.Transaction, relation *catalog.Relation, indexID keys.TableID) error {
-	memory := b.Memory.NewBoundedAccount(maxPassBytes)
-	defer memory.Clear()
-	for spans := getRowSpans(relation); !spans.IsEmpty(); memory.Clear() {
-		entries, resumeKey, err := b.collectEntries(ctx, rows, relation, indexID, spans, memory)
-		if err == nil && len(entries) > 0 {
-			err = b.commitRuns(ctx, entries, spans.Spans()[0], func(ctx context.Context, _ int, run []rowcodec.Entry) error {
-				return b.insertPrivateRun(ctx, relation, run)
-			})
-		}
-		if err != nil {
-			return err
-		}
-		spans = spans.Subtract(keys.NewSpanSet(keys.Span{Start: keys.Min, End: resumeKey}))
+	sorter := entrySorter{Builder: b, rows: rows.Freeze(), relation: relation, index: relation.FindIndex(indexID)}
+	sorter.finishChunk = func(ctx context.Context, unwritten []txn.Row) error {
+		return commitInParts(ctx, unwritten, func(part []txn.Row) error { return b.insertMissingEntries(ctx, relation, part) })
 	}
-	return nil
+	return sorter.writeAllEntries(ctx)
 }
 
-// insertPrivateRun writes run, whose keys only an earlier pass or an earlier attempt can have written.
-func (b *Builder) insertPrivateRun(ctx context.Context, relation *catalog.Relation, run []rowcodec.Entry) error {
-	for attempt := 0; ; attempt++ {
-		transaction, err := b.Transactions.Begin(ctx)
-		if err != nil {
-			return err
-		}
-		missing := run
-		if attempt > 0 {
-			missing, err = removeStoredEntries(ctx, transaction, relation, run)
-		}
-		if err == nil {
-			err = commitRun(ctx, transaction, missing)
-		}
-		transaction.Close()
-		if attempt == maxConflictCount || !isRepeatable(err) && !clustererror.HasType[*txn.DuplicateKeyError](err) {
-			return txn.HideUnknownOutcome(err)
-		}
+// insertMissingEntries commits those of the sorted entries that are not stored yet. It fails if two rows have one key.
+func (b *Builder) insertMissingEntries(ctx context.Context, relation *catalog.Relation, entries []txn.Row) error {
+	transaction, err := b.Transactions.Begin(ctx)
+	if err != nil {
+		return err
 	}
-}
-
-// removeStoredEntries returns the entries of the sorted run that are not stored yet. It fails if two rows have one key.
-func removeStoredEntries(ctx context.Context, transaction *txn.Transaction, relation *catalog.Relation, run []rowcodec.Entry) ([]rowcodec.Entry, error) {
-	entryKeys := make([]keys.Key, len(run))
-	for i, entry := range run {
+	defer transaction.Close()
+	entryKeys := make([]keys.Key, len(entries))
+	for i, entry := range entries {
 		entryKeys[i] = entry.Key
 	}
 	values, err := transaction.BatchGet(ctx, entryKeys)
-	if err != nil {
-		return nil, err
-	}
-	missing := make([]rowcodec.Entry, 0, len(run))
-	for i, entry := range run {
-		switch {
-		case i > 0 && bytes.Equal(entry.Key, run[i-1].Key), values[i] != nil && !bytes.Equal(values[i], entry.Value):
-			return nil, dml.NewUniqueViolation(relation, entry.Key)
+	for i := 0; i < len(entries) && err == nil; i++ {
+		switch entry := entries[i]; {
+		case i > 0 && bytes.Equal(entry.Key, entries[i-1].Key), values[i] != nil && !bytes.Equal(values[i], entry.Value):
+			err = dml.NewUniqueViolation(relation, entry.Key)
 		case values[i] == nil:
-			missing = append(missing, entry)
+			err = transaction.Put(entry.Key, entry.Value)
 		}
 	}
-	return missing, nil
+	if err == nil {
+		_, err = transaction.Commit(ctx, nil)
+	}
+	return err
 }

@@ -14,6 +14,9 @@ import (
 // minStagedFraction is the part of Writer.StagingThreshold that a statement buffers even in a large transaction.
 const minStagedFraction = 32
 
+// stagedRowsPerCharge is the interval at which a staging, whose memory rarely changes, is charged and may yield its processor.
+const stagedRowsPerCharge = 64
+
 // Lines names the input lines of rows in errors.
 type Lines struct {
 	// Numbers has one element for each row of the next InsertRows.

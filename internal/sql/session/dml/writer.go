@@ -269,6 +269,9 @@ func (w *Writer) countRow(oldRow, newRow []types.Datum) error {
 	if row == nil {
 		row = oldRow
 	}
+	if w.staging != nil && w.Write.Returning == nil && w.RowCount%stagedRowsPerCharge != 0 {
+		return nil
+	}
 	if err := w.Buffer.chargeMemory(w.deferredBytes + w.staging.EstimateMemory()); err != nil || w.Write.Returning == nil {
 		return err
 	}
