@@ -389,6 +389,87 @@ func (x *StoredBlock) GetChecksum() uint32 {
 	return 0
 }
 
+// WaitForSegmentsRequest waits until a store that keeps segments of the tables has built them for all its replicas.
+type WaitForSegmentsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TableIds      []uint32               `protobuf:"varint,1,rep,packed,name=table_ids,json=tableIds,proto3" json:"table_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WaitForSegmentsRequest) Reset() {
+	*x = WaitForSegmentsRequest{}
+	mi := &file_segment_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WaitForSegmentsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WaitForSegmentsRequest) ProtoMessage() {}
+
+func (x *WaitForSegmentsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_segment_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WaitForSegmentsRequest.ProtoReflect.Descriptor instead.
+func (*WaitForSegmentsRequest) Descriptor() ([]byte, []int) {
+	return file_segment_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *WaitForSegmentsRequest) GetTableIds() []uint32 {
+	if x != nil {
+		return x.TableIds
+	}
+	return nil
+}
+
+type WaitForSegmentsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WaitForSegmentsResponse) Reset() {
+	*x = WaitForSegmentsResponse{}
+	mi := &file_segment_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WaitForSegmentsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WaitForSegmentsResponse) ProtoMessage() {}
+
+func (x *WaitForSegmentsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_segment_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WaitForSegmentsResponse.ProtoReflect.Descriptor instead.
+func (*WaitForSegmentsResponse) Descriptor() ([]byte, []int) {
+	return file_segment_proto_rawDescGZIP(), []int{5}
+}
+
 var File_segment_proto protoreflect.FileDescriptor
 
 const file_segment_proto_rawDesc = "" +
@@ -430,7 +511,10 @@ const file_segment_proto_rawDesc = "" +
 	"\thas_nulls\x18\b \x01(\bR\bhasNulls\x12\x19\n" +
 	"\bfile_end\x18\t \x01(\rR\afileEnd\x12\x1a\n" +
 	"\bchecksum\x18\n" +
-	" \x01(\aR\bchecksumB\x1aZ\x18tessel/internal/protocolb\x06proto3"
+	" \x01(\aR\bchecksum\"5\n" +
+	"\x16WaitForSegmentsRequest\x12\x1b\n" +
+	"\ttable_ids\x18\x01 \x03(\rR\btableIds\"\x19\n" +
+	"\x17WaitForSegmentsResponseB\x1aZ\x18tessel/internal/protocolb\x06proto3"
 
 var (
 	file_segment_proto_rawDescOnce sync.Once
@@ -444,16 +528,18 @@ func file_segment_proto_rawDescGZIP() []byte {
 	return file_segment_proto_rawDescData
 }
 
-var file_segment_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_segment_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_segment_proto_goTypes = []any{
-	(*StoredSegment)(nil), // 0: tessel.StoredSegment
-	(*StoredLayer)(nil),   // 1: tessel.StoredLayer
-	(*StoredColumn)(nil),  // 2: tessel.StoredColumn
-	(*StoredBlock)(nil),   // 3: tessel.StoredBlock
-	(*Span)(nil),          // 4: tessel.Span
+	(*StoredSegment)(nil),           // 0: tessel.StoredSegment
+	(*StoredLayer)(nil),             // 1: tessel.StoredLayer
+	(*StoredColumn)(nil),            // 2: tessel.StoredColumn
+	(*StoredBlock)(nil),             // 3: tessel.StoredBlock
+	(*WaitForSegmentsRequest)(nil),  // 4: tessel.WaitForSegmentsRequest
+	(*WaitForSegmentsResponse)(nil), // 5: tessel.WaitForSegmentsResponse
+	(*Span)(nil),                    // 6: tessel.Span
 }
 var file_segment_proto_depIdxs = []int32{
-	4, // 0: tessel.StoredSegment.span:type_name -> tessel.Span
+	6, // 0: tessel.StoredSegment.span:type_name -> tessel.Span
 	1, // 1: tessel.StoredSegment.layers:type_name -> tessel.StoredLayer
 	2, // 2: tessel.StoredLayer.columns:type_name -> tessel.StoredColumn
 	3, // 3: tessel.StoredColumn.blocks:type_name -> tessel.StoredBlock
@@ -476,7 +562,7 @@ func file_segment_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_segment_proto_rawDesc), len(file_segment_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

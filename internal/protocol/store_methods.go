@@ -17,6 +17,8 @@ var (
 	// StoreCollectGarbage resolves old locks and deletes old versions, outcomes and dropped tables.
 	StoreCollectGarbage = transport.NewMethod[CollectGarbageRequest, CollectGarbageResponse](
 		"store.CollectGarbage", transport.ClassBulk)
+	// StoreWaitForSegments follows a load.
+	StoreWaitForSegments = transport.NewMethod[WaitForSegmentsRequest, WaitForSegmentsResponse]("store.WaitForSegments", transport.ClassBulk)
 	// StoreListLocks lists locks without resolving them.
 	StoreListLocks = transport.NewMethod[LocksRequest, LocksResponse]("store.ListLocks", transport.ClassBulk)
 )

@@ -121,6 +121,7 @@ func startStore(ctx context.Context, node *node) error {
 		OutputMemoryLimit: divisibleBytes / 100 * exchangePercent,
 		SpillDirectory:    &spill.Directory{FS: node.newReservingFS(), Path: config.DataDir, Limit: spillLimit},
 	})
+	fragment.ServeSegmentWaits(server, regions.Rows(), segments)
 	export.Register(server, regions, node.newReservingFS())
 	capture.Register(server, regions, node.registry)
 	checksum.Register(server, regions, segments, config.Logger)

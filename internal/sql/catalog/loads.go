@@ -3,11 +3,17 @@ package catalog
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"tessel/internal/keys"
 	"tessel/internal/plan"
+	"tessel/internal/protocol"
+	"tessel/internal/routing"
 	"tessel/internal/schema"
 	"tessel/internal/sql/distributor"
 	"tessel/internal/sql/tablescan"
@@ -20,6 +26,8 @@ const (
 	loadInterval = time.Second
 	// minLoadedRowCount is the size of a load from which the first scan would notice that it lacks segments.
 	minLoadedRowCount = 100_000
+	// maxSegmentWaitCount bounds the stores that one load waits for at a time. All of them build meanwhile.
+	maxSegmentWaitCount = 16
 )
 
 // loadTracker finds the tables whose bulk loads have ended. It is safe for concurrent use.
@@ -29,31 +37,36 @@ type loadTracker struct {
 }
 
 type tableLoad struct {
-	table          *schema.Table
+	// tables has the target or, if that is partitioned, the partitions that have got rows.
+	tables         map[keys.TableID]*schema.Table
+	startTime      time.Time
 	rowCount       int64
 	statementCount int
 	// isRecent is set if a statement has ended since the last call of takeEndedLoads.
 	isRecent bool
 }
 
-// BeginLoad notes a statement that loads rows into table, until the call of end. Once a large load has
-// ended, the stores build the table's column segments without waiting for its first scan.
-func (c *Catalog) BeginLoad(table *schema.Table) (end func(rowCount int64)) {
+// BeginLoad notes a statement that loads rows into the table with targetID, until the call of end with the tables that it has
+// written. Once a large load has ended, the stores build their column segments without waiting for a scan.
+func (c *Catalog) BeginLoad(targetID keys.TableID) (end func(rowCount int64, tables []*schema.Table)) {
 	t := &c.loads
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.loads == nil {
 		t.loads = map[keys.TableID]*tableLoad{}
 	}
-	if t.loads[table.ID] == nil {
-		t.loads[table.ID] = &tableLoad{}
+	if t.loads[targetID] == nil {
+		t.loads[targetID] = &tableLoad{tables: map[keys.TableID]*schema.Table{}, startTime: time.Now()}
 	}
-	load := t.loads[table.ID]
-	load.table, load.statementCount = table, load.statementCount+1
-	return func(rowCount int64) {
+	load := t.loads[targetID]
+	load.statementCount++
+	return func(rowCount int64, tables []*schema.Table) {
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		load.rowCount, load.statementCount, load.isRecent = load.rowCount+rowCount, load.statementCount-1, true
+		for _, table := range tables {
+			load.tables[table.ID] = table
+		}
 	}
 }
 
@@ -62,9 +75,8 @@ func (t *loadTracker) takeEndedLoads() (tables []*schema.Table) {
 	defer t.mu.Unlock()
 	for id, load := range t.loads {
 		if load.statementCount == 0 && !load.isRecent {
-			// A partitioned table has no rows of its own.
-			if delete(t.loads, id); load.rowCount >= minLoadedRowCount && load.table.PartitionKey == nil {
-				tables = append(tables, load.table)
+			if delete(t.loads, id); load.rowCount >= minLoadedRowCount {
+				tables = slices.AppendSeq(tables, maps.Values(load.tables))
 			}
 		}
 		load.isRecent = false
@@ -72,12 +84,23 @@ func (t *loadTracker) takeEndedLoads() (tables []*schema.Table) {
 	return tables
 }
 
+// findLastStatement returns the tables and the duration of the large load of targetID, unless one of its statements is running.
+func (t *loadTracker) findLastStatement(targetID keys.TableID) (tables []*schema.Table, duration time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if load := t.loads[targetID]; load != nil && load.statementCount == 0 && load.rowCount >= minLoadedRowCount {
+		return slices.Collect(maps.Values(load.tables)), time.Since(load.startTime)
+	}
+	return nil, 0
+}
+
 // announceLoads has the segments of loaded tables built, until ctx ends.
 func (c *Catalog) announceLoads(ctx context.Context) {
 	for timeutil.Sleep(ctx, loadInterval) {
 		var err error
 		for _, table := range c.loads.takeEndedLoads() {
-			err = errors.Join(err, c.scanRegionStarts(ctx, table))
+			_, scanErr := c.scanRegionStarts(ctx, table)
+			err = errors.Join(err, scanErr)
 		}
 		if err != nil && ctx.Err() == nil {
 			c.logger.Warn("announcing a loaded table failed, so its first scan will build its segments", "error", err)
@@ -85,23 +108,55 @@ func (c *Catalog) announceLoads(ctx context.Context) {
 	}
 }
 
-// scanRegionStarts scans at most one key of each region of table. That makes all its replicas build segments.
-func (c *Catalog) scanRegionStarts(ctx context.Context, table *schema.Table) error {
+// WaitForLoadedSegments follows the commit of rows that a statement has staged for the table with targetID. If that was the last
+// statement of a large load, it waits until the stores have the segments, but not for longer than the load has taken. That
+// affects only the speed of the next scan, so it reports no error.
+func (c *Catalog) WaitForLoadedSegments(ctx context.Context, targetID keys.TableID) {
+	tables, duration := c.loads.findLastStatement(targetID)
+	ctx, cancel := context.WithTimeout(ctx, duration)
+	defer cancel()
+	requests := map[protocol.NodeID]*protocol.WaitForSegmentsRequest{}
+	for _, table := range tables {
+		storeIDs, _ := c.scanRegionStarts(ctx, table)
+		for _, id := range storeIDs {
+			if requests[id] == nil {
+				requests[id] = &protocol.WaitForSegmentsRequest{}
+			}
+			requests[id].TableIds = append(requests[id].TableIds, uint32(table.ID))
+		}
+	}
+	var calls errgroup.Group
+	calls.SetLimit(maxSegmentWaitCount)
+	for id, request := range requests {
+		calls.Go(func() error {
+			_, err := routing.Call(ctx, c.router.GetStore(id), protocol.StoreWaitForSegments, request)
+			return err
+		})
+	}
+	_ = calls.Wait()
+}
+
+// scanRegionStarts scans at most one key of each region of table. That makes all its replicas build segments. It returns their stores.
+func (c *Catalog) scanRegionStarts(ctx context.Context, table *schema.Table) (storeIDs []protocol.NodeID, err error) {
 	tableSpan := keys.TableSpan(table.ID)
 	regions, err := c.meta.ListRegions(ctx, tableSpan)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	spans := make([]keys.Span, len(regions))
 	for i, region := range regions {
 		start := region.Route.Region.Span().Intersect(tableSpan).Start
 		spans[i] = keys.Span{Start: start, End: keys.Next(start)}
+		for _, replica := range region.Route.Region.Replicas {
+			storeIDs = append(storeIDs, replica.Node())
+		}
 	}
+	slices.Sort(storeIDs)
 	reader, err := c.transactions.Begin(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer reader.Close()
 	scanner := tablescan.Scanner{Reader: &distributor.Reader{Router: c.router, Transaction: reader, MemoryPool: c.memory}}
-	return scanner.Scan(ctx, plan.Scan{Table: table}, keys.NewSpanSet(spans...), 0, func(*vector.Batch) error { return nil })
+	return slices.Compact(storeIDs), scanner.Scan(ctx, plan.Scan{Table: table}, keys.NewSpanSet(spans...), 0, func(*vector.Batch) error { return nil })
 }

@@ -31,10 +31,13 @@ func (s *Session) commit(ctx context.Context) error {
 	if hasStatementFailed {
 		return err
 	}
-	snapshot := t.snapshot
+	snapshot, loadedIDs := t.snapshot, t.loadedIDs
 	s.endTransaction(err == nil)
 	if err == nil && snapshot.HasUncommittedChanges() {
-		return s.buildCommitted(ctx, snapshot)
+		err = s.buildCommitted(ctx, snapshot)
+	}
+	for i := 0; i < len(loadedIDs) && err == nil; i++ {
+		s.engine.config.Catalog.WaitForLoadedSegments(ctx, loadedIDs[i])
 	}
 	return err
 }

@@ -155,8 +155,7 @@ func (x *execution) copyFrom(node *pg.CopyStmt) (int64, error) {
 	}
 	defer x.session.publishProgress(&loader.progress, "COPY FROM", loader.writer.Table.ID)()
 	defer loader.writer.Close()
-	endLoad := x.Cluster().Catalog.BeginLoad(loader.writer.Table.Table)
-	defer func() { endLoad(loader.writer.RowCount) }()
+	defer x.trackLoad(&loader.writer)()
 	loader.writer.StagingThreshold, loader.writer.Lines = x.settings.StagingThreshold, &dml.Lines{AnnotateError: loader.layout.AnnotateError}
 	err = loader.load(x.ctx, copyformat.NewReader(loader.layout, countingReader{source, &loader.progress}))
 	if err == nil {

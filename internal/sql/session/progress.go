@@ -2,10 +2,12 @@ package session
 
 import (
 	"io"
+	"slices"
 	"sync/atomic"
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
+	"tessel/internal/sql/session/dml"
 )
 
 // copyProgress is a row of pg_stat_progress_copy. Other sessions read it.
@@ -41,4 +43,16 @@ func (r countingReader) Read(buffer []byte) (int, error) {
 	count, err := r.source.Read(buffer)
 	r.progress.byteCount.Add(int64(count))
 	return count, err
+}
+
+// trackLoad notes the rows that writer inserts, until the call of end, so that a large load gets its column segments.
+func (x *execution) trackLoad(writer *dml.Writer) (end func()) {
+	targetID := writer.Table.ID
+	endLoad := x.Cluster().Catalog.BeginLoad(targetID)
+	return func() {
+		endLoad(writer.RowCount, writer.ListWrittenTables())
+		if t := &x.session.transaction; writer.HasStaged() && !slices.Contains(t.loadedIDs, targetID) {
+			t.loadedIDs = append(t.loadedIDs, targetID)
+		}
+	}
 }

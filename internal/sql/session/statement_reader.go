@@ -107,6 +107,7 @@ func (x *execution) writeQueryRows(planned *planner.Statement, writer *dml.Write
 	var progress copyProgress
 	if planned.Write.Kind == planner.Insert {
 		defer x.session.publishProgress(&progress, "INSERT", writer.Table.ID)()
+		defer x.trackLoad(writer)()
 	}
 	err = reader.runQuery(planned, types.Null, statistics, func(batch *vector.Batch) error {
 		defer progress.rowCount.Add(int64(batch.RowCount))

@@ -77,6 +77,8 @@ type transaction struct {
 	advisoryCallCount int
 	// lastCopy names the line of a duplicate key that only the commit finds.
 	lastCopy *copyLines
+	// loadedIDs has the target of each statement that has staged rows.
+	loadedIDs []keys.TableID
 }
 
 // pipelineState lasts until the call of Execute returns.

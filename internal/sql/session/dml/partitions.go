@@ -45,6 +45,20 @@ func (w *Writer) getFormat() catalog.RowFormat {
 	return catalog.RowFormat{Table: w.Table}
 }
 
+// ListWrittenTables returns the target or, if that is partitioned, the partitions that the statement has used.
+func (w *Writer) ListWrittenTables() (tables []*schema.Table) {
+	if !w.isRouted() {
+		return []*schema.Table{w.Table.Table}
+	}
+	for partition := range w.usedChecks {
+		tables = append(tables, partition.Relation.Table)
+	}
+	if w.current != nil {
+		tables = append(tables, w.current.Relation.Table)
+	}
+	return tables
+}
+
 func (w *Writer) listChecks() []planner.Check {
 	if w.isRouted() {
 		return w.checks

@@ -27,6 +27,9 @@ type Lines struct {
 // IsStaging reports whether the statement's further inserts bypass the write buffer.
 func (w *Writer) IsStaging() bool { return w.staging != nil }
 
+// HasStaged reports whether the statement has staged rows.
+func (w *Writer) HasStaged() bool { return w.hasStaged }
+
 // stageIfLarge precedes each inserted row. It starts the staging once the transaction's writes take StagingThreshold.
 func (w *Writer) stageIfLarge(ctx context.Context) (err error) {
 	// The stores cannot check an entry against those under another key prefix.
@@ -39,6 +42,7 @@ func (w *Writer) stageIfLarge(ctx context.Context) (err error) {
 	}
 	if sizeBytes >= w.StagingThreshold && sizeBytes-w.initialBytes >= w.StagingThreshold/minStagedFraction {
 		w.staging, err = w.Buffer.Transaction.BeginStaging(ctx, w.Buffer.getStagingMemory())
+		w.hasStaged = err == nil
 	}
 	return err
 }

@@ -65,6 +65,7 @@ type Writer struct {
 	staging         *txn.Staging
 	initialBytes    int64
 	hasInitialBytes bool
+	hasStaged       bool
 	// position is the line of the row that is being inserted, or 0.
 	position int64
 	// key and value are scratch space.
