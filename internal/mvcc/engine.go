@@ -30,6 +30,8 @@ type Engine struct {
 	Files *storage.Engine
 	// IngestedByteCount counts the bytes of those files.
 	IngestedByteCount atomic.Uint64
+	// MaxKeyLogBytes bounds the memory that saves a ChangeReader its scans. It must be set before the first region is loaded.
+	MaxKeyLogBytes int64
 
 	db       *pebble.DB
 	observer Observer
@@ -43,6 +45,7 @@ type Engine struct {
 	lockedRegions regionSet
 	// stagingRegions has the regions with open or sealed stagings.
 	stagingRegions regionSet
+	keyLogs        keyLogSet
 
 	// filteredRegions has the regions with a keyFilter, which take filterBytes.
 	filteredRegions                 regionSet

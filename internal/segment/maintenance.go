@@ -29,6 +29,7 @@ const (
 // Run builds, rebuilds, stores and evicts the segments of engine's regions, until ctx ends or Pebble fails.
 func (s *Store) Run(ctx context.Context, engine *mvcc.Engine) error {
 	s.engine.Store(engine)
+	defer s.reads.close()
 	group, ctx := errgroup.WithContext(ctx)
 	runPeriodically := func(interval time.Duration, prepare func(), run func() error) {
 		group.Go(func() (err error) {
@@ -135,7 +136,7 @@ func (w *worker) maintainSegment(s *Segment) {
 		table.dropFailedSegment(s, err)
 	}
 	// Versions that are too new to merge now become old enough without another write.
-	if len(versions) >= s.getRebuildThreshold() {
+	if versions.count() >= s.getRebuildThreshold() {
 		s.enqueue()
 	}
 }
