@@ -20,8 +20,8 @@ import (
 const (
 	// initialRegionBytes is the size of the rows between two split keys of a restore.
 	initialRegionBytes = 32 << 20
-	// transactionBytes is the size of the write buffer from which a restore commits.
-	transactionBytes = 4 << 20
+	// transactionBytes is the size of the rows from which a restore commits. It exceeds that of most files of a backup.
+	transactionBytes = 8 << 20
 	// maxConcurrentRowBytes bounds the sum of the largest rows of the files that a restore writes at a time. A store
 	// admits the first row of a transaction whatever its memory, and holds about ten copies of it.
 	maxConcurrentRowBytes = 8 << 20
@@ -40,7 +40,7 @@ func (j Job) writeParts(ctx context.Context, backup source, restoration *catalog
 		if err != nil {
 			return err
 		}
-		return runWithRowMemory(ctx, rowMemory, rows, func() error { return j.writeRowsWithRetries(ctx, rows, restoration) })
+		return runWithRowMemory(ctx, rowMemory, rows, func() error { return j.writeRows(ctx, rows, restoration) })
 	})
 }
 
@@ -82,35 +82,48 @@ func (j Job) createRegions(ctx context.Context, backup source, restoration *cata
 	return err
 }
 
-// writeRowsWithRetries may repeat even a transaction that has committed, because nothing else writes these keys.
-func (j Job) writeRowsWithRetries(ctx context.Context, rows mvcc.MutationList, restoration *catalog.Restoration) error {
-	for start, attempt := 0, 1; start < rows.Len(); attempt++ {
-		end, err := j.writeRows(ctx, rows, start, restoration)
-		isTransient := clustererror.HasType[*txn.ConflictError](err) || clustererror.HasType[*txn.UnknownOutcomeError](err) ||
-			clustererror.HasType[*routing.UnavailableError](err)
-		if err == nil {
-			start, attempt = end, 0
-		} else if !isTransient || attempt == maxWriteAttemptCount || ctx.Err() != nil {
+// writeRows commits rows in sets of about transactionBytes, which the stores ingest as files.
+func (j Job) writeRows(ctx context.Context, rows mvcc.MutationList, restoration *catalog.Restoration) error {
+	var translated txn.RowSet
+	for i := range rows.Len() {
+		row := rows.Get(i)
+		if err := restoration.TranslateRow(row.Key, row.Value, translated.Add); err != nil {
 			return err
+		} else if translated.GetSizeBytes() < transactionBytes && i < rows.Len()-1 {
+			continue
 		}
+		// Even a transaction that has committed may be repeated, because nothing else writes these keys.
+		for attempt := 1; ; attempt++ {
+			err := j.commitRowSet(ctx, &translated)
+			isTransient := clustererror.HasType[*txn.ConflictError](err) || clustererror.HasType[*txn.UnknownOutcomeError](err) ||
+				clustererror.HasType[*routing.UnavailableError](err)
+			if err == nil {
+				break
+			} else if !isTransient || attempt == maxWriteAttemptCount || ctx.Err() != nil {
+				return err
+			}
+		}
+		translated.Reset()
 	}
 	return nil
 }
 
-// writeRows commits the rows from the index start until they reach transactionBytes, and returns the index of the next.
-func (j Job) writeRows(ctx context.Context, rows mvcc.MutationList, start int, restoration *catalog.Restoration) (end int, err error) {
-	transaction, err := j.Transactions.Begin(ctx)
+// commitRowSet writes the rows that an earlier attempt has left in the way by an ordinary transaction.
+func (j Job) commitRowSet(ctx context.Context, rows *txn.RowSet) error {
+	reader, err := j.Transactions.Begin(ctx)
 	if err != nil {
-		return 0, err
+		return err
 	}
-	defer transaction.Close()
-	transaction.AllowLargeRows()
-	for end = start; end < rows.Len() && transaction.GetWriteBytes() < transactionBytes; end++ {
-		row := rows.Get(end)
-		if err := restoration.TranslateRow(row.Key, row.Value, transaction.Put); err != nil {
-			return 0, err
+	defer reader.Close()
+	skipped, err := j.Transactions.InsertRowSet(ctx, rows, reader.ReadTS())
+	if err != nil || len(skipped) == 0 {
+		return err
+	}
+	return j.Transactions.RunTransaction(ctx, func(transaction *txn.Transaction) (err error) {
+		transaction.AllowLargeRows()
+		for i := 0; i < len(skipped) && err == nil; i++ {
+			err = transaction.Put(skipped[i].Key, skipped[i].Value)
 		}
-	}
-	_, err = transaction.Commit(ctx, nil)
-	return end, err
+		return err
+	})
 }
