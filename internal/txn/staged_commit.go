@@ -70,8 +70,20 @@ func (t *Transaction) rollBackStagings(keptCount int) {
 	}
 	t.staged = nil
 	c.stopHeartbeats()
-	_, _ = c.RollBack(t.client.ctx) // No commit was sent, so the rows can go even without a record.
-	c.resolveStagings(mvcc.NewOutcome(0, ""))
+	c.runBriefly(func() {
+		_, _ = c.RollBack(t.client.ctx) // No commit was sent, so the rows can go even without a record.
+		c.resolveStagings(mvcc.NewOutcome(0, ""))
+	})
+}
+
+// runBriefly waits for cleanUp up to commit.RollbackTimeout, so that an unavailable region does not delay the client's error.
+func (c *stagedCommit) runBriefly(cleanUp func()) {
+	ctx, cancel := context.WithTimeout(context.Background(), commit.RollbackTimeout)
+	c.Coordinator.Go(func() {
+		defer cancel()
+		cleanUp()
+	})
+	<-ctx.Done()
 }
 
 // resolveStagings applies a decided outcome. A staging that stays pending changes no result.
@@ -230,7 +242,7 @@ func (t *Transaction) commitStaged(ctx context.Context, mutations []mvcc.Mutatio
 	commitTS, err := c.run(ctx, beforeCommit)
 	c.stopHeartbeats()
 	if _, isUnknown := errors.AsType[*UnknownOutcomeError](err); !isUnknown && t.CommitFault.Abandonment == 0 {
-		c.resolveStagings(mvcc.NewOutcome(commitTS, ""))
+		c.runBriefly(func() { c.resolveStagings(mvcc.NewOutcome(commitTS, "")) })
 	}
 	return commitTS, t.convertFailure(err)
 }

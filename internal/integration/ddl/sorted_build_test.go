@@ -34,7 +34,7 @@ func TestLargeBuildIngestsFilesBesideWriters(t *testing.T) {
 				f.First.Run("CREATE UNIQUE INDEX ON notes (code)")
 				stop()
 				require.Greater(t, f.SumCounters()["tessel_store_ingested_bytes_total"], ingestedBytes)
-				f.VerifyReplicas(false, "")
+				f.VerifyReplicas(false, sqlerror.SuccessfulCompletion)
 
 				f.Second.Run("DROP INDEX notes_code_idx; INSERT INTO notes SELECT -1, code FROM notes ORDER BY id LIMIT 1 OFFSET 11000")
 				f.First.RequireError("CREATE UNIQUE INDEX ON notes (code)", sqlerror.UniqueViolation)

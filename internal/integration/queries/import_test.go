@@ -241,3 +241,16 @@ func TestIndexBuiltBesideAnOpenImportLacksNoRow(t *testing.T) {
 		f.Second.RequireError("INSERT INTO items VALUES (2000, -900, 4)", sqlerror.UniqueViolation)
 	})
 }
+
+func TestTimeoutOfAnImportIsReportedWithoutItsRegion(t *testing.T) {
+	runWithItems(t, func(t *testing.T, f harness.Fixture) {
+		f.First.Run("BEGIN; " + importItems + "; SET LOCAL statement_timeout = '500ms'")
+		f.Network.Partition([]string{"gateway-1"}, f.ListNames("store"))
+		startTime := time.Now()
+		f.First.RequireError("SELECT count(*) FROM items", sqlerror.QueryCanceled)
+		require.Less(t, time.Since(startTime), 1600*time.Millisecond)
+		f.Network.Heal()
+		f.First.Run("ROLLBACK; " + importItems)
+		requireItems(f.Second, itemsAfter)
+	})
+}
