@@ -16,7 +16,7 @@ import (
 const (
 	// A run is the inserts that are sorted together. In a longer one, more of an index's keys are adjacent.
 	// One whose keys ascend ends at stagedChunkBytes.
-	minStagedRunBytes, maxStagedRunBytes = 512 << 10, 64 << 20
+	minStagedRunBytes, maxStagedRunBytes = 128 << 10, 64 << 20
 	// maxSentRunCount lets one run be sorted while the stores write the one before it.
 	maxSentRunCount = 2
 	// maxStagedChunkCount bounds the requests of one run that are in flight.

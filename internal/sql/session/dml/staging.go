@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"tessel/internal/admission"
 	"tessel/internal/expr"
 	"tessel/internal/keys"
 	"tessel/internal/rowcodec"
@@ -41,6 +42,8 @@ func (w *Writer) stageIfLarge(ctx context.Context) (err error) {
 		w.initialBytes, w.hasInitialBytes = sizeBytes, true
 	}
 	if sizeBytes >= w.StagingThreshold && sizeBytes-w.initialBytes >= w.StagingThreshold/minStagedFraction {
+		// The admission comes first, because the staging adapts to what the pool then has.
+		_ = w.Buffer.chargeMemory(admission.MaxUnadmittedSize)
 		w.staging, err = w.Buffer.Transaction.BeginStaging(ctx, w.Buffer.getStagingMemory())
 		w.hasStaged = err == nil
 	}
@@ -49,11 +52,11 @@ func (w *Writer) stageIfLarge(ctx context.Context) (err error) {
 
 // getStagingMemory returns a staging's share of the gateway's pool, or 0 if the buffer has none.
 func (b *Buffer) getStagingMemory() int {
-	const stagingsPerPool = 8
+	const stagingsPerPool, availableDivisor = 8, 3
 	if b.resources == nil || b.resources.writes.Pool == nil {
 		return 0
 	}
-	return int(b.resources.writes.Pool.GetLimit() / stagingsPerPool)
+	return int(min(b.resources.writes.Pool.GetLimit()/stagingsPerPool, b.resources.writes.GetAvailable()/availableDivisor))
 }
 
 // stageInsert inserts a row or an index entry whose key must be unused.
