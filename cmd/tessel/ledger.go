@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"runtime"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -36,7 +35,7 @@ func newLedgerInitCommand() *cobra.Command {
 	flags.Int64Var(&options.Dataset.AccountCount, "accounts", 2_000_000, "number of accounts, the merchants' included")
 	flags.Int64Var(&options.Dataset.TransferCount, "transfers", 20_000_000, "number of transfers, each with two entries")
 	flags.Int64Var(&options.Dataset.Seed, "seed", 1, "seed of the data")
-	flags.IntVar(&options.ConnectionCount, "connections", min(2*runtime.GOMAXPROCS(0), 32), "number of parallel COPY statements")
+	flags.IntVar(&options.ConnectionCount, "connections", 0, "number of parallel COPY statements (default: 8 for each URL, and at most 2 for each processor)")
 	flags.DurationVar(&options.PartitionInterval, "partition-interval", 0, "partition transfers and entries by time: one partition for each loaded day, and then one for each interval")
 	flags.Int64Var(&options.RegionCount, "regions", 0, "number of regions to create before the load (default: regions split as they fill)")
 	flags.BoolVar(&options.DropsExisting, "drop", false, "drop the ledger's tables first")

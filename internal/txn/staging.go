@@ -64,8 +64,8 @@ func (t *Transaction) BeginStaging(ctx context.Context, memoryBytes int) (*Stagi
 		return nil, err
 	}
 	s := &Staging{transaction: t, id: id, versionTS: t.GetStatementTS(), run: new(stagedRun), spareRuns: make(chan *stagedRun, maxSentRunCount+1)}
-	s.maxRunBytes = min(max(memoryBytes/memoryPerRunByte, minStagedRunBytes), maxStagedRunBytes)
-	s.runBytes = min(s.maxRunBytes, stagedChunkBytes)
+	s.runBytes, s.maxRunBytes = stagedChunkBytes, maxStagedRunBytes
+	s.LimitMemory(memoryBytes)
 	s.statementCtx, s.cancel = context.WithCancel(ctx)
 	s.senders, s.ctx = errgroup.WithContext(s.statementCtx)
 	s.senders.SetLimit(maxSentRunCount)
@@ -97,6 +97,12 @@ func (s *Staging) EstimateMemory() int {
 		return 0
 	}
 	return memoryPerRunByte * s.runBytes
+}
+
+// LimitMemory lowers the most bytes that the staging will take to memoryBytes, or to its minimum.
+func (s *Staging) LimitMemory(memoryBytes int) {
+	s.maxRunBytes = min(max(memoryBytes/memoryPerRunByte, minStagedRunBytes), s.maxRunBytes)
+	s.runBytes = min(s.runBytes, s.maxRunBytes)
 }
 
 // Insert is Transaction.Insert. Its error may belong to an earlier call, and a *StagedDuplicateError has that call's position.

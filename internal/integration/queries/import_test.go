@@ -1,6 +1,7 @@
 package queries_test
 
 import (
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -252,5 +253,24 @@ func TestTimeoutOfAnImportIsReportedWithoutItsRegion(t *testing.T) {
 		f.Network.Heal()
 		f.First.Run("ROLLBACK; " + importItems)
 		requireItems(f.Second, itemsAfter)
+	})
+}
+
+func TestLongImportsShareTheMemoryOfTheirGateway(t *testing.T) {
+	const importCount, rowCount = 24, 2100
+	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
+		f.First.Run("CREATE TABLE loaded (id int PRIMARY KEY, pause text)")
+		var waits []func() error
+		for i := range importCount {
+			importer := harness.Client{Conn: f.Connect("gateway-1"), T: t}
+			importer.Run("SET tessel.staging_threshold = 1")
+			// The pause outlasts the others' wait for an admission. Descending keys make the runs grow.
+			waits = append(waits, importer.SendAndSleep(fmt.Sprintf(`INSERT INTO loaded
+				SELECT %d - n, CASE WHEN n = %d THEN pg_sleep(20)::text END FROM generate_series(1, %[2]d) n`, i*rowCount, rowCount), 0))
+		}
+		for _, wait := range waits {
+			require.NoError(t, wait())
+		}
+		f.Second.RequireResult("SELECT count(*) FROM loaded", fmt.Sprint(importCount*rowCount))
 	})
 }

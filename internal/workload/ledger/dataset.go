@@ -196,12 +196,7 @@ func (g *generator) drawCustomerID(merchantID int64) int64 {
 
 // generateTransfer returns the transfer that seed and index determine, without ID and CreatedAt.
 func (g *generator) generateTransfer(seed, index int64) transfer {
-	g.source.Seed(hashID(seed, index), uint64(index))
-	t := transfer{MerchantID: g.drawMerchantID()}
-	t.DebitAccountID = g.drawCustomerID(t.MerchantID)
-	t.Amount = int64(math.Ceil(medianAmount * math.Exp(amountSigma*g.random.NormFloat64())))
-	t.Fee = t.Amount * feeRate
-	t.Currency = getCurrency(t.MerchantID)
+	t := g.generateAmounts(seed, index)
 	t.Channel = channels[g.random.IntN(len(channels))]
 	t.Status = statuses[sort.SearchInts(statusPercentiles, g.random.IntN(100)+1)]
 	if g.random.IntN(100) >= 5 {
@@ -220,7 +215,28 @@ func (g *generator) generateTransfer(seed, index int64) transfer {
 }
 
 func (g *generator) generateLoadedTransfer(transferID int64) transfer {
-	t := g.generateTransfer(g.Seed+5, transferID)
+	t := g.generateTransfer(g.Seed+loadedSeedOffset, transferID)
 	t.ID, t.CreatedAt = transferID, g.getTransferTime(transferID)
 	return t
 }
+
+// generateAmounts is the part of generateTransfer that the entries need: the accounts, the amount, the fee and the currency.
+func (g *generator) generateAmounts(seed, index int64) transfer {
+	g.source.Seed(hashID(seed, index), uint64(index))
+	t := transfer{MerchantID: g.drawMerchantID()}
+	t.DebitAccountID = g.drawCustomerID(t.MerchantID)
+	t.Amount = int64(math.Ceil(medianAmount * math.Exp(amountSigma*g.random.NormFloat64())))
+	t.Fee = t.Amount * feeRate
+	t.Currency = getCurrency(t.MerchantID)
+	return t
+}
+
+// generateLoadedAmounts is generateLoadedTransfer with only the key and the fields of generateAmounts.
+func (g *generator) generateLoadedAmounts(transferID int64) transfer {
+	t := g.generateAmounts(g.Seed+loadedSeedOffset, transferID)
+	t.ID, t.CreatedAt = transferID, g.getTransferTime(transferID)
+	return t
+}
+
+// loadedSeedOffset separates the loaded transfers from the dataset's other random values.
+const loadedSeedOffset = 5

@@ -1,10 +1,12 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	_ "embed"
 	"fmt"
 	"io"
+	"runtime"
 	"slices"
 	"strings"
 	"time"
@@ -22,6 +24,8 @@ const (
 	// minStripeRowCount is the smallest share of a table that gets its own connection.
 	minStripeRowCount   = 50_000
 	maxCopyAttemptCount = 10
+	// connectionsPerURL is the number of imports that a gateway with 1 GiB admits at a time.
+	connectionsPerURL = 8
 	// maxScatteredRegionCount is the region count above which tessel.split_at_keys spreads the regions by itself.
 	maxScatteredRegionCount = 64
 )
@@ -31,8 +35,9 @@ var schemaSQL string
 
 // LoadOptions configures Load.
 type LoadOptions struct {
-	URLs            []string
-	Dataset         Dataset
+	URLs    []string
+	Dataset Dataset
+	// ConnectionCount is by default connectionsPerURL for each URL, and at most 2 for each processor.
 	ConnectionCount int
 	// RegionCount is the number of regions to create before the load. With 0, regions split as they fill.
 	RegionCount int64
@@ -60,7 +65,7 @@ func Load(ctx context.Context, options LoadOptions) (rowCount int64, err error) 
 	if err := dataset.validate(); err != nil {
 		return 0, err
 	}
-	if options.ConnectionCount < 1 {
+	if options.ConnectionCount = cmp.Or(options.ConnectionCount, min(connectionsPerURL*len(options.URLs), 2*runtime.GOMAXPROCS(0))); options.ConnectionCount < 1 {
 		return 0, fmt.Errorf("the connection count is %d, but must be at least 1", options.ConnectionCount)
 	}
 	pool, err := client.NewPool(options.URLs, options.ConnectionCount)

@@ -2,7 +2,9 @@ package ledger
 
 import (
 	"fmt"
+	"runtime"
 	"strconv"
+	"sync"
 	"time"
 )
 
@@ -24,13 +26,17 @@ func buildTableSources(g *generator) []tableSource {
 	// entryAccounts holds the credited and the debited account of each transfer.
 	entryAccounts := make([]int32, 2*g.TransferCount)
 	entryOffsets := make([]uint32, g.AccountCount+2)
-	for i := range g.TransferCount {
-		t := g.generateLoadedTransfer(i + 1)
-		balanceChanges[t.MerchantID] += t.Amount
-		balanceChanges[t.DebitAccountID] -= t.Amount
-		entryAccounts[2*i], entryAccounts[2*i+1] = int32(t.MerchantID), int32(t.DebitAccountID)
-		entryOffsets[t.MerchantID+1]++
-		entryOffsets[t.DebitAccountID+1]++
+	amounts := make([]int64, min(generatedBlockSize, g.TransferCount))
+	for start := int64(0); start < g.TransferCount; start += generatedBlockSize {
+		amounts = amounts[:min(generatedBlockSize, g.TransferCount-start)]
+		generateBlock(g, start, entryAccounts[2*start:], amounts)
+		for i, amount := range amounts {
+			credited, debited := entryAccounts[2*(start+int64(i))], entryAccounts[2*(start+int64(i))+1]
+			balanceChanges[credited] += amount
+			balanceChanges[debited] -= amount
+			entryOffsets[credited+1]++
+			entryOffsets[debited+1]++
+		}
 	}
 	for accountID := range g.AccountCount + 1 {
 		entryOffsets[accountID+1] += entryOffsets[accountID]
@@ -52,13 +58,31 @@ func buildTableSources(g *generator) []tableSource {
 			return appendTransfer(buffer, g.generateLoadedTransfer(int64(transferIDs[index])))
 		}, 2, 48},
 		{"entries", 2 * g.TransferCount, func(buffer []byte, g *generator, index int64) []byte {
-			t := g.generateLoadedTransfer(int64(transferIDs[index]))
+			t := g.generateLoadedAmounts(int64(transferIDs[index]))
 			if index < g.TransferCount {
 				return appendEntry(buffer, t, t.MerchantID, t.Amount)
 			}
 			return appendEntry(buffer, t, t.DebitAccountID, -t.Amount)
 		}, 2, 48},
 	}
+}
+
+// generatedBlockSize is the number of transfers that buildTableSources generates on all processors before it sums them.
+const generatedBlockSize = 1 << 20
+
+// generateBlock fills amounts, and two elements of accounts for each, with the transfers from the index start on.
+func generateBlock(g *generator, start int64, accounts []int32, amounts []int64) {
+	var workers sync.WaitGroup
+	for worker, workerCount := 0, runtime.GOMAXPROCS(0); worker < workerCount; worker++ {
+		workers.Go(func() {
+			own := g.fork(0)
+			for i := worker * len(amounts) / workerCount; i < (worker+1)*len(amounts)/workerCount; i++ {
+				t := own.generateLoadedAmounts(start + int64(i) + 1)
+				accounts[2*i], accounts[2*i+1], amounts[i] = int32(t.MerchantID), int32(t.DebitAccountID), t.Amount
+			}
+		})
+	}
+	workers.Wait()
 }
 
 func appendMerchant(buffer []byte, g *generator, index int64) []byte {
@@ -87,9 +111,19 @@ func appendTransfer(buffer []byte, t transfer) []byte {
 	if cardCountry == "" {
 		cardCountry = `\N`
 	}
-	return fmt.Appendf(appendKey(buffer, t.MerchantID, t), "\t%d\t%d\t%d\t%d.%04d\t%s\t%s\t%s\t%s\t%d\t%s\n",
-		t.DebitAccountID, t.MerchantID, t.Amount, t.Fee/numericUnit, t.Fee%numericUnit,
-		t.Currency, t.Channel, t.Status, cardCountry, t.RiskScore, t.Reference[:])
+	buffer = appendKey(buffer, t.MerchantID, t)
+	for _, number := range [...]int64{t.DebitAccountID, t.MerchantID, t.Amount, t.Fee / numericUnit} {
+		buffer = strconv.AppendInt(append(buffer, '\t'), number, 10)
+	}
+	// The point replaces the leading 1, which keeps the fraction's zeros.
+	pointIndex := len(buffer)
+	buffer = strconv.AppendInt(buffer, numericUnit+t.Fee%numericUnit, 10)
+	buffer[pointIndex] = '.'
+	for _, text := range [...]string{t.Currency, t.Channel, t.Status, cardCountry} {
+		buffer = append(append(buffer, '\t'), text...)
+	}
+	buffer = append(strconv.AppendInt(append(buffer, '\t'), t.RiskScore, 10), '\t')
+	return append(append(buffer, t.Reference[:]...), '\n')
 }
 
 func appendEntry(buffer []byte, t transfer, accountID, amount int64) []byte {

@@ -42,21 +42,41 @@ func (w *Writer) stageIfLarge(ctx context.Context) (err error) {
 		w.initialBytes, w.hasInitialBytes = sizeBytes, true
 	}
 	if sizeBytes >= w.StagingThreshold && sizeBytes-w.initialBytes >= w.StagingThreshold/minStagedFraction {
-		// The admission comes first, because the staging adapts to what the pool then has.
+		// The admission comes first, because the staging adapts to what the pool then has. chargeStaging reports a refusal.
 		_ = w.Buffer.chargeMemory(admission.MaxUnadmittedSize)
 		w.staging, err = w.Buffer.Transaction.BeginStaging(ctx, w.Buffer.getStagingMemory())
-		w.hasStaged = err == nil
+		if w.hasStaged = err == nil; w.hasStaged {
+			err = w.chargeStaging()
+		}
 	}
 	return err
 }
 
+// chargeStaging charges the statement's memory. A staging grows by at most a third of what the pool has left, so that any number
+// of concurrent imports only become slower.
+func (w *Writer) chargeStaging() error {
+	const availableDivisor = 3
+	if r := w.Buffer.resources; r != nil && r.writes.Pool != nil && w.staging.EstimateMemory() > w.stagingBytes {
+		w.staging.LimitMemory(max(w.stagingBytes, int(r.writes.GetAvailable()/availableDivisor)))
+	}
+	for {
+		w.stagingBytes = w.staging.EstimateMemory()
+		err := w.Buffer.chargeMemory(w.deferredBytes + w.stagingBytes)
+		if err == nil {
+			return nil
+		} else if w.staging.LimitMemory(w.stagingBytes / 2); w.staging.EstimateMemory() == w.stagingBytes {
+			return err
+		}
+	}
+}
+
 // getStagingMemory returns a staging's share of the gateway's pool, or 0 if the buffer has none.
 func (b *Buffer) getStagingMemory() int {
-	const stagingsPerPool, availableDivisor = 8, 3
+	const stagingsPerPool = 8
 	if b.resources == nil || b.resources.writes.Pool == nil {
 		return 0
 	}
-	return int(min(b.resources.writes.Pool.GetLimit()/stagingsPerPool, b.resources.writes.GetAvailable()/availableDivisor))
+	return int(b.resources.writes.Pool.GetLimit() / stagingsPerPool)
 }
 
 // stageInsert inserts a row or an index entry whose key must be unused.

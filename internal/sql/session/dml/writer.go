@@ -66,6 +66,8 @@ type Writer struct {
 	initialBytes    int64
 	hasInitialBytes bool
 	hasStaged       bool
+	// stagingBytes is the memory that was last charged for staging.
+	stagingBytes int
 	// position is the line of the row that is being inserted, or 0.
 	position int64
 	// key and value are scratch space.
@@ -270,10 +272,13 @@ func (w *Writer) countRow(oldRow, newRow []types.Datum) error {
 	if row == nil {
 		row = oldRow
 	}
-	if w.staging != nil && w.Write.Returning == nil && w.RowCount%stagedRowsPerCharge != 0 {
-		return nil
+	var err error
+	if w.staging == nil {
+		err = w.Buffer.chargeMemory(w.deferredBytes)
+	} else if w.RowCount%stagedRowsPerCharge == 0 {
+		err = w.chargeStaging()
 	}
-	if err := w.Buffer.chargeMemory(w.deferredBytes + w.staging.EstimateMemory()); err != nil || w.Write.Returning == nil {
+	if err != nil || w.Write.Returning == nil {
 		return err
 	}
 	values, err := evaluateAll(w.Environment, w.Write.Returning, row)
