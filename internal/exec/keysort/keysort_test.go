@@ -36,7 +36,7 @@ func TestMergeVisitsAllPairsInKeyOrder(t *testing.T) {
 			for range random.IntN(3000) {
 				key, value := drawKey(random), bytes.Repeat([]byte{byte(random.Uint32())}, random.IntN(10))
 				buffer.Add(key, value)
-				expected = append(expected, fmt.Sprintf("%x %x", []byte(key), value))
+				expected = append(expected, fmt.Sprintf("%x %x", key, value))
 			}
 			if buffer.Sort(); runs.Add(buffer) != nil {
 				buffers = append(buffers, buffer)
@@ -45,9 +45,9 @@ func TestMergeVisitsAllPairsInKeyOrder(t *testing.T) {
 		var previousKey keys.Key
 		require.NoError(t, runs.Merge(buffers, func(key keys.Key, value []byte) error {
 			if bytes.Compare(previousKey, key) > 0 {
-				return fmt.Errorf("key %x follows %x with seed %d", []byte(key), []byte(previousKey), seed)
+				return fmt.Errorf("key %x follows %x with seed %d", key, previousKey, seed)
 			}
-			previousKey, actual = bytes.Clone(key), append(actual, fmt.Sprintf("%x %x", []byte(key), value))
+			previousKey, actual = bytes.Clone(key), append(actual, fmt.Sprintf("%x %x", key, value))
 			return nil
 		}))
 		slices.Sort(expected)

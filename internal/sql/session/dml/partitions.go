@@ -51,10 +51,10 @@ func (w *Writer) ListWrittenTables() (tables []*schema.Table) {
 		return []*schema.Table{w.Table.Table}
 	}
 	for partition := range w.usedChecks {
-		tables = append(tables, partition.Relation.Table)
+		tables = append(tables, partition.Table)
 	}
 	if w.current != nil {
-		tables = append(tables, w.current.Relation.Table)
+		tables = append(tables, w.current.Table)
 	}
 	return tables
 }
