@@ -312,8 +312,16 @@ var mutations = []mutation{
 		"if err == nil && isWritten {", "if err == nil && isWritten && false {", "integration/ddl CopyBeforeTheLock",
 	},
 	{
-		"index backfill commits above its snapshot", "sql/session/ddl/backfill.go",
-		"transaction.MarkRead()", "", "integration/...",
+		"index backfill commits above its snapshot", "txn/row_set.go",
+		"{StagingId: id}, readTS, run)", "{StagingId: id}, max(readTS, t.ReadTS()), run)", "integration/ddl LargeBuild",
+	},
+	{
+		"a staged file is durable before its staging", "mvcc/staging_file.go",
+		"err = m.region.writeStagings(batch, m.getStagings())", "", "mvcc StagedFile",
+	},
+	{
+		"a check from before a staged file still counts", "mvcc/staging_file.go",
+		"m.region.recentWrites.forgetThrough(m.index)", "", "mvcc StagedFile",
 	},
 	{
 		"lost outputs of an exchange are not produced again", "sql/distributor/exchange.go",
