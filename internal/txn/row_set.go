@@ -66,7 +66,7 @@ func (c *Client) insertRun(ctx context.Context, run *stagedRun, readTS protocol.
 		return nil, err
 	}
 	defer t.Close()
-	id, err := t.beginStaging(ctx)
+	id, err := t.addStaging(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -29,6 +29,8 @@ type stagedCommit struct {
 	stopHeartbeats func()
 	// unendedIDs has the stagings that have begun, except those that the stores have discarded.
 	unendedIDs []uint64
+	// hasChanges is set once one of the stagings is a ChangeStaging.
+	hasChanges bool
 
 	// isPartial makes the stores skip the rows that they cannot stage, instead of failing.
 	isPartial bool
@@ -42,6 +44,25 @@ type stagedCommit struct {
 
 func (c *stagedCommit) getPrimaryLock() mvcc.Mutation {
 	return mvcc.Mutation{Key: c.PrimaryKey, Kind: mvcc.KindLock}
+}
+
+// addStaging returns the ID of a new staging.
+func (t *Transaction) addStaging(ctx context.Context) (uint64, error) {
+	if err := t.checkWritable(); err != nil {
+		return 0, err
+	}
+	id, err := t.client.meta.GetTimestamp(ctx)
+	if err == nil && t.staged == nil {
+		err = t.beginStagedCommit(ctx, id)
+	} else if err == nil {
+		err = t.staged.endStagings(ctx, t.stagingIDs, false)
+	}
+	if err != nil {
+		return 0, t.convertFailure(err)
+	}
+	t.MarkRead()
+	t.staged.unendedIDs = append(t.staged.unendedIDs, uint64(id))
+	return uint64(id), nil
 }
 
 // beginStagedCommit places the primary lock in the catalog's region, where no staged row delays its heartbeats.
@@ -61,11 +82,18 @@ func (t *Transaction) beginStagedCommit(ctx context.Context, startTS protocol.Ti
 // ListStagingIDs returns the stagings whose rows the transaction's reads must ask for. The caller must not modify them.
 func (t *Transaction) ListStagingIDs() []uint64 { return t.stagingIDs }
 
-// rollBackStagings keeps the first keptCount of stagingIDs. If there are none, it waits until the stores have dropped
+// rollBackStagings keeps the first keptCount of stagingIDs. If there are none, or if changes were staged, it waits until the stores have dropped
 // the others, so that the statement can be repeated at once. The lock resolvers finish what it leaves.
 func (t *Transaction) rollBackStagings(keptCount int) {
 	c := t.staged
-	if t.stagingIDs = t.stagingIDs[:keptCount:keptCount]; c == nil || keptCount > 0 {
+	if t.stagingIDs = t.stagingIDs[:keptCount:keptCount]; c == nil {
+		return
+	} else if keptCount > 0 {
+		if c.hasChanges { // Other writers wait for those.
+			ctx, cancel := context.WithTimeout(t.client.ctx, timeouts.OrphanedLockLimit)
+			defer cancel()
+			_ = c.endStagings(ctx, t.stagingIDs, false) // The next staging, wait or commit repeats it.
+		}
 		return
 	}
 	t.staged = nil
@@ -147,46 +175,57 @@ func (c *stagedCommit) sendToSpans(ctx context.Context, sent *protocol.Command) 
 	return nil
 }
 
-// stageRun sorts run and writes its rows at versionTS. It waits out a concurrent commit, and the stagings of a failed gateway.
+// stageRun sorts run and writes its rows at versionTS.
 func (c *stagedCommit) stageRun(ctx context.Context, reference *protocol.StagedRun, versionTS protocol.Timestamp, run *stagedRun) error {
 	if err := run.sortRows(); err != nil {
 		return err
 	}
-	sender := command.Sender[stagedRow]{
-		Method: protocol.StoreWriteBulk, GetKey: run.getKey, EarlierOutcomes: c.transaction.earlierOutcomes,
-		OnSend: func(store *routing.Store) { c.AddStores(uint64(store.ID)) },
-		Build: func(region *routing.Region, rows []stagedRow) *protocol.Command {
-			c.addSpan(region.Span)
-			prewrite := c.NewPrewrite()
-			prewrite.Mutations, prewrite.StagedRun, prewrite.IsPartial = run.encodeRows(rows, versionTS), reference, c.isPartial
-			return &protocol.Command{Operation: &protocol.Command_Prewrite{Prewrite: prewrite}}
-		},
-		Accept: func(_ *routing.Region, _ []stagedRow, result *protocol.CommandResult) error {
-			switch result.GetStatus() {
-			case mvcc.StatusOK:
-				c.mutex.Lock()
-				defer c.mutex.Unlock()
-				c.skippedKeys = append(c.skippedKeys, result.GetSkippedKeys()...)
-				return nil
-			case mvcc.StatusDuplicateKey:
-				return run.newDuplicateError(run.rows[min(run.searchRows(result.GetKey()), len(run.rows)-1)])
-			default:
-				return &commit.KeyFailure{Key: result.GetKey(), Status: result.GetStatus()}
-			}
-		},
-	}
+	encode := func(rows []stagedRow) []byte { return run.encodeRows(rows, versionTS) }
 	chunks, chunkCtx := errgroup.WithContext(ctx)
 	chunks.SetLimit(maxStagedChunkCount)
 	for _, rows := range run.cutChunks() {
 		if chunkCtx.Err() == nil {
-			chunks.Go(func() error {
-				// Staged rows take a store's memory only until they are written.
-				send := func() error { return sender.Send(chunkCtx, c.Coordinator.Commands, rows) }
-				return retryWhileRefused(chunkCtx, send, mvcc.StatusLocked, mvcc.StatusRowLocked, mvcc.StatusOutOfMemory)
-			})
+			chunks.Go(func() error { return stageItems(chunkCtx, c, reference, rows, run.getKey, encode) })
 		}
 	}
-	return cmp.Or(chunks.Wait(), ctx.Err())
+	err := chunks.Wait()
+	if failure, isFailure := errors.AsType[*commit.KeyFailure](err); isFailure && failure.Status == mvcc.StatusDuplicateKey {
+		return run.newDuplicateError(run.rows[min(run.searchRows(failure.Key), len(run.rows)-1)])
+	}
+	return cmp.Or(err, ctx.Err())
+}
+
+// stageRows writes the sorted mutations as a part of run.
+func (c *stagedCommit) stageRows(ctx context.Context, run *protocol.StagedRun, mutations []mvcc.Mutation) error {
+	return stageItems(ctx, c, run, mutations, commit.GetMutationKey, func(part []mvcc.Mutation) []byte { return commit.AppendMutations(nil, part) })
+}
+
+// stageItems writes the sorted items as a part of run. encode returns their mvcc.MutationList. It waits out a concurrent commit, the stagings
+// of a failed gateway, and a store's lack of memory, which staged rows take only until they are written.
+func stageItems[Item any](
+	ctx context.Context, c *stagedCommit, run *protocol.StagedRun, items []Item, getKey func(Item) keys.Key, encode func([]Item) []byte,
+) error {
+	sender := command.Sender[Item]{
+		Method: protocol.StoreWriteBulk, GetKey: getKey, EarlierOutcomes: c.transaction.earlierOutcomes,
+		OnSend: func(store *routing.Store) { c.AddStores(uint64(store.ID)) },
+		Build: func(region *routing.Region, part []Item) *protocol.Command {
+			c.addSpan(region.Span)
+			prewrite := c.NewPrewrite()
+			prewrite.Mutations, prewrite.StagedRun, prewrite.IsPartial = encode(part), run, c.isPartial
+			return &protocol.Command{Operation: &protocol.Command_Prewrite{Prewrite: prewrite}}
+		},
+		Accept: func(_ *routing.Region, _ []Item, result *protocol.CommandResult) error {
+			if result.GetStatus() != mvcc.StatusOK {
+				return &commit.KeyFailure{Key: result.GetKey(), Status: result.GetStatus()}
+			}
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			c.skippedKeys = append(c.skippedKeys, result.GetSkippedKeys()...)
+			return nil
+		},
+	}
+	send := func() error { return sender.Send(ctx, c.Coordinator.Commands, items) }
+	return retryWhileRefused(ctx, send, mvcc.StatusLocked, mvcc.StatusRowLocked, mvcc.StatusOutOfMemory)
 }
 
 func (c *stagedCommit) addSpan(span keys.Span) {

@@ -59,7 +59,7 @@ type StagedDuplicateError struct {
 
 // BeginStaging starts a Staging that lasts at most as long as ctx, and takes about memoryBytes if that is within its bounds.
 func (t *Transaction) BeginStaging(ctx context.Context, memoryBytes int) (*Staging, error) {
-	id, err := t.beginStaging(ctx)
+	id, err := t.addStaging(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -70,25 +70,6 @@ func (t *Transaction) BeginStaging(ctx context.Context, memoryBytes int) (*Stagi
 	s.senders, s.ctx = errgroup.WithContext(s.statementCtx)
 	s.senders.SetLimit(maxSentRunCount)
 	return s, nil
-}
-
-// beginStaging returns the ID of a new staging.
-func (t *Transaction) beginStaging(ctx context.Context) (uint64, error) {
-	if err := t.checkWritable(); err != nil {
-		return 0, err
-	}
-	id, err := t.client.meta.GetTimestamp(ctx)
-	if err == nil && t.staged == nil {
-		err = t.beginStagedCommit(ctx, id)
-	} else if err == nil {
-		err = t.staged.endStagings(ctx, t.stagingIDs, false)
-	}
-	if err != nil {
-		return 0, t.convertFailure(err)
-	}
-	t.MarkRead()
-	t.staged.unendedIDs = append(t.staged.unendedIDs, uint64(id))
-	return uint64(id), nil
 }
 
 // EstimateMemory returns the most bytes that the staging takes for now, unless single rows exceed a run. s may be nil.
