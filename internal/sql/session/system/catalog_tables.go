@@ -12,6 +12,7 @@ import (
 	"tessel/internal/schema"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/parser"
+	"tessel/internal/sql/privilege"
 	"tessel/internal/types"
 )
 
@@ -92,6 +93,8 @@ func defineCatalogTables() []*Table {
 		})),
 		define("pg_indexes", `schemaname name, tablename name, indexname name, tablespace name, indexdef text`,
 			listForClasses(listTables, describeIndexes)),
+		define("pg_sequences", `schemaname name, sequencename name, sequenceowner name, data_type text=bigint, start_value int8, min_value int8,
+			max_value int8, increment_by int8, cycle bool=f, cache_size int8, last_value int8`, listSequenceStates),
 		define("pg_views", `schemaname name, viewname name, viewowner name, definition text`, listViews),
 		define("pg_stat_user_tables", `relid oid, schemaname name, relname name, n_live_tup int8`,
 			listForClasses(listTables, func(state State, table class) []row {
@@ -316,6 +319,30 @@ func listSequences(state State) (rows []row, err error) {
 			rows = append(rows, row{"seqrelid": getOID(relation), "seqstart": sequence.Start, "seqincrement": sequence.Increment,
 				"seqmax": sequence.Maximum, "seqmin": sequence.Minimum, "seqcache": int64(max(sequence.CacheSize, 1))})
 		}
+	}
+	return rows, nil
+}
+
+// listSequenceStates has no last_value for a sequence that is unused, or that the role may not read.
+func listSequenceStates(state State) (rows []row, err error) {
+	privileges := state.Snapshot().ResolvePrivileges(state.RoleID())
+	for _, relation := range listVisibleRelations(state) {
+		sequence := relation.Sequence
+		if sequence == nil {
+			continue
+		}
+		described := row{
+			"schemaname": relation.Schema, "sequencename": relation.Name, "sequenceowner": getRoleName(state, relation.Owner), "start_value": sequence.Start,
+			"min_value": sequence.Minimum, "max_value": sequence.Maximum, "increment_by": sequence.Increment, "cache_size": int64(max(sequence.CacheSize, 1)),
+		}
+		if privileges.Get(relation.ID)&(privilege.Select|privilege.Usage) != 0 {
+			if lastValue, isCalled, err := state.Cluster().Catalog.ReadLastValue(state.Context(), relation); err != nil {
+				return nil, err
+			} else if isCalled {
+				described["last_value"] = lastValue
+			}
+		}
+		rows = append(rows, described)
 	}
 	return rows, nil
 }
