@@ -65,6 +65,11 @@ class Table:
     def get_last_write_ts(self, key: int) -> int:
         return self.versions[key][-1][0] if key in self.versions else 0
 
+    def list_written_keys(self, timestamp: int) -> set[int]:
+        """Return the keys of the commits at exactly timestamp."""
+        start, end = bisect.bisect_left(self.commit_timestamps, timestamp), bisect.bisect_right(self.commit_timestamps, timestamp)
+        return {key for replaced in self.replaced_rows[start:end] for key in replaced}
+
     def list_commit_timestamps(self, low_ts: int, high_ts: int) -> list[int]:
         """Return those in (low_ts, high_ts]."""
         return self.commit_timestamps[bisect.bisect_right(self.commit_timestamps, low_ts):bisect.bisect_right(self.commit_timestamps, high_ts)]

@@ -31,6 +31,10 @@ REPLAY_CHECKS = {
     "migration_sees_all_writes": "A migration reads every commit that has used a table that it changes",
     "valid_unique_index_holds": "A valid unique index has no duplicate",
     "error_justified": "A data or constraint error has a cause in the model",
+    "feed_changes": "A transaction of the feed has exactly the changes of its commit timestamp",
+    "feed_has_no_gap": "The feed omits no commit, also before a keepalive's position and after a reconnection",
+    "exported_snapshot_rows": "The snapshot of a new slot has the commits before its position, and no others",
+    "restored_rows": "A restore has the rows of its time",
 }
 CHECKS = REPLAY_CHECKS | {
     "acknowledged_commit_stored": "P3, P5: an acknowledged commit is stored",
@@ -67,6 +71,8 @@ CHECKS = REPLAY_CHECKS | {
     "resume_after_node_loss": "Clients resume within 1.5 s after the loss of a node",
     "resume_in_zone_partition": "Clients resume within 3 s in the partition of a zone",
     "unavailable_read_fails_in_15s": "A statement on an unavailable range fails in time",
+    "feed_order": "The commit timestamps of a stream ascend, and lie above its start and its keepalives",
+    "feed_catches_up": "The feed reaches the last commit",
     "recovery_in_90s": "The cluster recovers from each fault",
     "no_node_exit": "No node exits",
     "old_disk_detected": "P6: a node with an old or empty disk gets a new ID",
