@@ -73,6 +73,7 @@ CHECKS = REPLAY_CHECKS | {
     "unavailable_read_fails_in_15s": "A statement on an unavailable range fails in time",
     "feed_order": "The commit timestamps of a stream ascend, and lie above its start and its keepalives",
     "feed_catches_up": "The feed reaches the last commit",
+    "restore_succeeds": "The continuous backup can be restored to each commit",
     "recovery_in_90s": "The cluster recovers from each fault",
     "no_node_exit": "No node exits",
     "old_disk_detected": "P6: a node with an old or empty disk gets a new ID",
