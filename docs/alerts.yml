@@ -129,11 +129,27 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has dropped a column segment after an I/O or checksum error. Check its disk."
+      - alert: TesselBackupFailed
+        expr: max(tessel_backup_failed) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The continuous backup has ended, or cannot write a full backup. tessel.continuous_backup has the error."
+      - alert: TesselBackupLagging
+        expr: max(tessel_backup_lag_seconds) > 60
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The continuous backup is over a minute behind. tessel.continuous_backup has the error."
       - alert: TesselSubscriptionStopped
         expr: max(tessel_subscriptions_stopped) > 0
         labels: {severity: critical}
         annotations:
           summary: "A subscription has stopped, and its publisher keeps all its log. tessel.subscriptions has the remedy."
+      - alert: TesselConsumerLagging
+        expr: max by (consumer) (tessel_cluster_consumer_lag_seconds) > 600
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.consumer }} is over ten minutes behind, and holds back garbage collection. Resume or drop it."
       - alert: TesselSubscriptionLagging
         expr: max(tessel_subscription_lag_seconds) > 60
         for: 5m

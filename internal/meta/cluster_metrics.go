@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -17,18 +18,20 @@ var (
 	regionsMetric  = prometheus.NewDesc("tessel_cluster_regions",
 		"Regions by their live voters: healthy, under_replicated (fewer than three) or unavailable (no majority).", []string{"state"}, nil)
 	changesMetric    = prometheus.NewDesc("tessel_cluster_region_changes_total", "Completed changes of regions.", []string{"kind"}, nil)
-	gcDelayMetric    = prometheus.NewDesc("tessel_cluster_gc_delay_seconds", "How far completed garbage collection is behind --retention.", nil, nil)
+	gcDelayMetric    = prometheus.NewDesc("tessel_cluster_gc_delay_seconds", "How far completed garbage collection is behind the retention.", nil, nil)
 	locksMetric      = prometheus.NewDesc("tessel_cluster_locks", "Locks in the regions that have a leader.", nil, nil)
 	oldestLockMetric = prometheus.NewDesc("tessel_cluster_oldest_lock_seconds", "Age of the oldest transaction that holds a lock.", nil, nil)
 	lagMetric        = prometheus.NewDesc("tessel_cluster_follower_lag_seconds",
 		"Age of the oldest committed entry that a store's voters lack. A store without lag has no series.", []string{"store"}, nil)
+	holdLagMetric = prometheus.NewDesc("tessel_cluster_consumer_lag_seconds",
+		"Age of the position that a replication slot or a continuous backup has confirmed.", []string{"consumer"}, nil)
 )
 
 // clusterCollector computes the metrics of the whole cluster at each scrape.
 type clusterCollector struct{ service *Service }
 
 func (clusterCollector) Describe(descriptions chan<- *prometheus.Desc) {
-	for _, description := range []*prometheus.Desc{isLeaderMetric, nodesMetric, regionsMetric, changesMetric, gcDelayMetric, locksMetric, oldestLockMetric, lagMetric} {
+	for _, description := range []*prometheus.Desc{isLeaderMetric, nodesMetric, regionsMetric, changesMetric, gcDelayMetric, locksMetric, oldestLockMetric, lagMetric, holdLagMetric} {
 		descriptions <- description
 	}
 }
@@ -70,8 +73,14 @@ func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
 	sink.addStoreActivity(activity.Stores, nodes)
 
 	var horizon protocol.Timestamp
-	l.state.inspect(func() { horizon = protocol.Timestamp(l.state.gc.OutcomeHorizon) })
-	delay := time.Since(horizon.Time()) - l.config.Retention
+	var holds []*protocol.HistoryHold
+	l.state.inspect(func() {
+		horizon, holds = protocol.Timestamp(l.state.gc.OutcomeHorizon), slices.Clone(l.state.gc.HistoryHolds)
+	})
+	for _, hold := range holds {
+		sink.addGauge(holdLagMetric, max(time.Since(protocol.Timestamp(hold.Timestamp).Time()), 0).Seconds(), hold.Name)
+	}
+	delay := time.Since(horizon.Time()) - l.retentionWindow.getRetention()
 	if horizon == 0 {
 		delay = time.Since(l.liveness.startTime) // No round has completed.
 	}

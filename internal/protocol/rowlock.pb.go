@@ -463,8 +463,10 @@ func (x *LockRowsResponse) GetRoutes() []*RegionRoute {
 
 // LockRowBatch holds requests of different transactions. Each has a mode, and none has staging_ids.
 type LockRowBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Requests      []*LockRowsRequest     `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Requests []*LockRowsRequest     `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
+	// Notices with is_finished, which the store applies first.
+	Releases      []*RowLockNotice `protobuf:"bytes,2,rep,name=releases,proto3" json:"releases,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -502,6 +504,13 @@ func (*LockRowBatch) Descriptor() ([]byte, []int) {
 func (x *LockRowBatch) GetRequests() []*LockRowsRequest {
 	if x != nil {
 		return x.Requests
+	}
+	return nil
+}
+
+func (x *LockRowBatch) GetReleases() []*RowLockNotice {
+	if x != nil {
+		return x.Releases
 	}
 	return nil
 }
@@ -553,11 +562,13 @@ func (x *LockRowBatchResponse) GetResponses() []*LockRowsResponse {
 
 // AwaitRowLockRequest queues for a row lock, and then waits until no other transaction is committing the row.
 type AwaitRowLockRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Owner         *RowLockOwner          `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
-	Mode          RowLockMode            `protobuf:"varint,2,opt,name=mode,proto3,enum=tessel.RowLockMode" json:"mode,omitempty"`
-	Key           []byte                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
-	Sequence      uint64                 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Owner    *RowLockOwner          `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
+	Mode     RowLockMode            `protobuf:"varint,2,opt,name=mode,proto3,enum=tessel.RowLockMode" json:"mode,omitempty"`
+	Key      []byte                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	Sequence uint64                 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The owner's stagings.
+	StagingIds    []uint64 `protobuf:"varint,5,rep,packed,name=staging_ids,json=stagingIds,proto3" json:"staging_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -620,6 +631,13 @@ func (x *AwaitRowLockRequest) GetSequence() uint64 {
 	return 0
 }
 
+func (x *AwaitRowLockRequest) GetStagingIds() []uint64 {
+	if x != nil {
+		return x.StagingIds
+	}
+	return nil
+}
+
 type AwaitRowLockResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// False if the store has stopped leading the key's region, or the owner's lease has expired.
@@ -628,8 +646,10 @@ type AwaitRowLockResponse struct {
 	// The owner's mode after a grant. It is stronger than the owner expects if the store has missed a notice that lowered it.
 	HeldMode      RowLockMode    `protobuf:"varint,3,opt,name=held_mode,json=heldMode,proto3,enum=tessel.RowLockMode" json:"held_mode,omitempty"`
 	LeaderVersion *LeaderVersion `protobuf:"bytes,4,opt,name=leader_version,json=leaderVersion,proto3" json:"leader_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// If not 0, the lock is not granted because this staging has a pending change of the key.
+	BlockingStagingId uint64 `protobuf:"varint,5,opt,name=blocking_staging_id,json=blockingStagingId,proto3" json:"blocking_staging_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *AwaitRowLockResponse) Reset() {
@@ -688,6 +708,13 @@ func (x *AwaitRowLockResponse) GetLeaderVersion() *LeaderVersion {
 		return x.LeaderVersion
 	}
 	return nil
+}
+
+func (x *AwaitRowLockResponse) GetBlockingStagingId() uint64 {
+	if x != nil {
+		return x.BlockingStagingId
+	}
+	return 0
 }
 
 // RowLockNotice renews the lease of an owner's locks on one store, or ends it.
@@ -1545,22 +1572,26 @@ const file_rowlock_proto_rawDesc = "" +
 	"\blease_id\x18\b \x01(\x04R\aleaseId\"f\n" +
 	"\x10LockRowsResponse\x12%\n" +
 	"\x04rows\x18\x01 \x03(\v2\x11.tessel.LockedRowR\x04rows\x12+\n" +
-	"\x06routes\x18\x02 \x03(\v2\x13.tessel.RegionRouteR\x06routes\"C\n" +
+	"\x06routes\x18\x02 \x03(\v2\x13.tessel.RegionRouteR\x06routes\"v\n" +
 	"\fLockRowBatch\x123\n" +
-	"\brequests\x18\x01 \x03(\v2\x17.tessel.LockRowsRequestR\brequests\"N\n" +
+	"\brequests\x18\x01 \x03(\v2\x17.tessel.LockRowsRequestR\brequests\x121\n" +
+	"\breleases\x18\x02 \x03(\v2\x15.tessel.RowLockNoticeR\breleases\"N\n" +
 	"\x14LockRowBatchResponse\x126\n" +
-	"\tresponses\x18\x01 \x03(\v2\x18.tessel.LockRowsResponseR\tresponses\"\x98\x01\n" +
+	"\tresponses\x18\x01 \x03(\v2\x18.tessel.LockRowsResponseR\tresponses\"\xb9\x01\n" +
 	"\x13AwaitRowLockRequest\x12*\n" +
 	"\x05owner\x18\x01 \x01(\v2\x14.tessel.RowLockOwnerR\x05owner\x12'\n" +
 	"\x04mode\x18\x02 \x01(\x0e2\x13.tessel.RowLockModeR\x04mode\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\fR\x03key\x12\x1a\n" +
-	"\bsequence\x18\x04 \x01(\x04R\bsequence\"\xd2\x01\n" +
+	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12\x1f\n" +
+	"\vstaging_ids\x18\x05 \x03(\x04R\n" +
+	"stagingIds\"\x82\x02\n" +
 	"\x14AwaitRowLockResponse\x12\x1d\n" +
 	"\n" +
 	"is_granted\x18\x01 \x01(\bR\tisGranted\x12+\n" +
 	"\x06routes\x18\x02 \x03(\v2\x13.tessel.RegionRouteR\x06routes\x120\n" +
 	"\theld_mode\x18\x03 \x01(\x0e2\x13.tessel.RowLockModeR\bheldMode\x12<\n" +
-	"\x0eleader_version\x18\x04 \x01(\v2\x15.tessel.LeaderVersionR\rleaderVersion\"\x9b\x02\n" +
+	"\x0eleader_version\x18\x04 \x01(\v2\x15.tessel.LeaderVersionR\rleaderVersion\x12.\n" +
+	"\x13blocking_staging_id\x18\x05 \x01(\x04R\x11blockingStagingId\"\x9b\x02\n" +
 	"\rRowLockNotice\x12\x19\n" +
 	"\bowner_id\x18\x01 \x01(\x04R\aownerId\x12\x1f\n" +
 	"\vis_finished\x18\x02 \x01(\bR\n" +
@@ -1677,32 +1708,33 @@ var file_rowlock_proto_depIdxs = []int32{
 	4,  // 4: tessel.LockRowsResponse.rows:type_name -> tessel.LockedRow
 	24, // 5: tessel.LockRowsResponse.routes:type_name -> tessel.RegionRoute
 	3,  // 6: tessel.LockRowBatch.requests:type_name -> tessel.LockRowsRequest
-	5,  // 7: tessel.LockRowBatchResponse.responses:type_name -> tessel.LockRowsResponse
-	2,  // 8: tessel.AwaitRowLockRequest.owner:type_name -> tessel.RowLockOwner
-	0,  // 9: tessel.AwaitRowLockRequest.mode:type_name -> tessel.RowLockMode
-	24, // 10: tessel.AwaitRowLockResponse.routes:type_name -> tessel.RegionRoute
-	0,  // 11: tessel.AwaitRowLockResponse.held_mode:type_name -> tessel.RowLockMode
-	19, // 12: tessel.AwaitRowLockResponse.leader_version:type_name -> tessel.LeaderVersion
-	0,  // 13: tessel.RowLockNotice.lowered_modes:type_name -> tessel.RowLockMode
-	2,  // 14: tessel.RowLockBlocker.owner:type_name -> tessel.RowLockOwner
-	13, // 15: tessel.RowLockBlockersResponse.blockers:type_name -> tessel.RowLockBlocker
-	16, // 16: tessel.ListRowLocksRequest.start:type_name -> tessel.RowLockPosition
-	2,  // 17: tessel.RowLockInfo.owner:type_name -> tessel.RowLockOwner
-	0,  // 18: tessel.RowLockInfo.mode:type_name -> tessel.RowLockMode
-	2,  // 19: tessel.RowLockInfo.waiters:type_name -> tessel.RowLockOwner
-	17, // 20: tessel.ListRowLocksResponse.locks:type_name -> tessel.RowLockInfo
-	16, // 21: tessel.ListRowLocksResponse.next:type_name -> tessel.RowLockPosition
-	25, // 22: tessel.LedSpan.span:type_name -> tessel.Span
-	19, // 23: tessel.LedSpan.version:type_name -> tessel.LeaderVersion
-	20, // 24: tessel.RowLockRecovery.regions:type_name -> tessel.LedSpan
-	2,  // 25: tessel.RowLockReport.owner:type_name -> tessel.RowLockOwner
-	0,  // 26: tessel.RowLockReport.modes:type_name -> tessel.RowLockMode
-	22, // 27: tessel.RowLockReportPage.reports:type_name -> tessel.RowLockReport
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	10, // 7: tessel.LockRowBatch.releases:type_name -> tessel.RowLockNotice
+	5,  // 8: tessel.LockRowBatchResponse.responses:type_name -> tessel.LockRowsResponse
+	2,  // 9: tessel.AwaitRowLockRequest.owner:type_name -> tessel.RowLockOwner
+	0,  // 10: tessel.AwaitRowLockRequest.mode:type_name -> tessel.RowLockMode
+	24, // 11: tessel.AwaitRowLockResponse.routes:type_name -> tessel.RegionRoute
+	0,  // 12: tessel.AwaitRowLockResponse.held_mode:type_name -> tessel.RowLockMode
+	19, // 13: tessel.AwaitRowLockResponse.leader_version:type_name -> tessel.LeaderVersion
+	0,  // 14: tessel.RowLockNotice.lowered_modes:type_name -> tessel.RowLockMode
+	2,  // 15: tessel.RowLockBlocker.owner:type_name -> tessel.RowLockOwner
+	13, // 16: tessel.RowLockBlockersResponse.blockers:type_name -> tessel.RowLockBlocker
+	16, // 17: tessel.ListRowLocksRequest.start:type_name -> tessel.RowLockPosition
+	2,  // 18: tessel.RowLockInfo.owner:type_name -> tessel.RowLockOwner
+	0,  // 19: tessel.RowLockInfo.mode:type_name -> tessel.RowLockMode
+	2,  // 20: tessel.RowLockInfo.waiters:type_name -> tessel.RowLockOwner
+	17, // 21: tessel.ListRowLocksResponse.locks:type_name -> tessel.RowLockInfo
+	16, // 22: tessel.ListRowLocksResponse.next:type_name -> tessel.RowLockPosition
+	25, // 23: tessel.LedSpan.span:type_name -> tessel.Span
+	19, // 24: tessel.LedSpan.version:type_name -> tessel.LeaderVersion
+	20, // 25: tessel.RowLockRecovery.regions:type_name -> tessel.LedSpan
+	2,  // 26: tessel.RowLockReport.owner:type_name -> tessel.RowLockOwner
+	0,  // 27: tessel.RowLockReport.modes:type_name -> tessel.RowLockMode
+	22, // 28: tessel.RowLockReportPage.reports:type_name -> tessel.RowLockReport
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_rowlock_proto_init() }

@@ -35,6 +35,9 @@ type partitionScan struct {
 func newPartitioned(options Options) *Scan {
 	stored := options.Partitions.Stored
 	s := &Scan{options: options, partitions: make(map[keys.TableID]*partitionScan, len(stored))}
+	if options.IdentifyResult != nil {
+		s.found = new(foundResults)
+	}
 	parts, byLayout := make([]partitionScan, len(stored)), map[int]*partitionScan{}
 	for i := range stored {
 		part := &parts[i]
@@ -157,8 +160,8 @@ func (s *Scanner) switchPartition(part *partitionScan) error {
 			return err
 		}
 	}
-	p.current, p.part = part.scan.NewScanner(), part
-	p.current.Recorder = s.Recorder
+	p.current, p.part = part.scan.newTableScanner(), part
+	p.current.Recorder, p.current.found = s.Recorder, s.found
 	oidIndex := part.projection.OIDIndex
 	// translate returns an index of Projection.Columns, or -1 for the object ID.
 	translate := func(column int) int {
@@ -177,6 +180,10 @@ func (s *Scanner) switchPartition(part *partitionScan) error {
 			}
 			p.current.KeyFilters = append(p.current.KeyFilters, filter)
 		}
+	}
+	if s.Ranking != nil && translate(s.Ranking.Column) >= 0 {
+		p.current.Ranking, p.current.deferred = new(*s.Ranking), s.getDeferred()
+		p.current.Ranking.Column = translate(s.Ranking.Column)
 	}
 	// A bound would hide the rows that end a partition.
 	if s.GetBound != nil && s.scan.options.Partitions.RowLimit == 0 {

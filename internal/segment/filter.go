@@ -16,7 +16,7 @@ import (
 // evaluate that. operand must have the column's storage class.
 func (r *Reader) FilterCompare(column int, comparison expr.Comparison, operand types.Datum) (isApplied bool) {
 	c, b := r.getBlock(column)
-	low, high, isComplement, isComparable := c.encodeComparison(b, comparison, operand)
+	low, high, isComplement, isComparable := c.encodeComparison(b.minimum, comparison, operand)
 	if !isComparable {
 		return false
 	}
@@ -24,26 +24,9 @@ func (r *Reader) FilterCompare(column int, comparison expr.Comparison, operand t
 	return r.FilterNull(column, false)
 }
 
-// HoldsForLayer reports whether the bounds of the blocks show that "column comparison operand" is true for all rows of the current layer in the span.
-func (r *Reader) HoldsForLayer(column int, comparison expr.Comparison, operand types.Datum) bool {
-	c := r.current.columns[column]
-	for i := r.current.startRow / blockSize; i < countBlocks(r.current.endRow); i++ {
-		b := &c.blocks[i]
-		low, high, isComplement, isComparable := c.encodeComparison(b, comparison, operand)
-		holds := low <= b.minimum && b.maximum <= high
-		if isComplement {
-			holds = b.maximum < low || high < b.minimum
-		}
-		if !isComparable || b.hasNulls || !holds {
-			return false
-		}
-	}
-	return true
-}
-
-// encodeComparison returns the range of the packed integers of one block that satisfy a comparison, or with isComplement that do not.
-func (c *column) encodeComparison(b *block, comparison expr.Comparison, operand types.Datum) (low, high int64, isComplement, isComparable bool) {
-	low, high, isComparable = c.encodeOperand(b, comparison, operand)
+// encodeComparison returns the range of the packed integers that satisfy a comparison, or with isComplement that do not. minimum is the lowest among the rows.
+func (c *column) encodeComparison(minimum int64, comparison expr.Comparison, operand types.Datum) (low, high int64, isComplement, isComparable bool) {
+	low, high, isComparable = c.encodeOperand(minimum, comparison, operand)
 	// <, > and <> are the complements of >=, <= and =.
 	if isComplement = comparison&expr.Equal == 0; isComplement {
 		comparison = comparison.Negate()
@@ -90,8 +73,8 @@ func (r *Reader) FilterCompareBytes(column int, comparison expr.Comparison, oper
 	return true
 }
 
-// encodeOperand returns the range of packed integers that stand for operand of comparison in one block.
-func (c *column) encodeOperand(b *block, comparison expr.Comparison, operand types.Datum) (low, high int64, isComparable bool) {
+// encodeOperand returns the range of packed integers that stand for operand of comparison.
+func (c *column) encodeOperand(minimum int64, comparison expr.Comparison, operand types.Datum) (low, high int64, isComparable bool) {
 	switch {
 	case operand.IsNull():
 		return 0, 0, false
@@ -100,7 +83,7 @@ func (c *column) encodeOperand(b *block, comparison expr.Comparison, operand typ
 		if low, high = encodeFloat(value), encodeFloat(value); value == 0 {
 			low, high = encodeFloat(math.Copysign(0, -1)), encodeFloat(0)
 		}
-		return low, high, !math.IsNaN(value) && b.minimum >= encodeFloat(math.Inf(-1))
+		return low, high, !math.IsNaN(value) && minimum >= encodeFloat(math.Inf(-1))
 	case c.encoding == encodingInteger && c.valueType.Class() == types.ClassNumeric:
 		coefficient, isComparable := expr.RoundOperand(comparison, operand.Numeric(), c.scale)
 		return coefficient, coefficient, isComparable

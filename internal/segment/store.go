@@ -16,6 +16,7 @@ import (
 
 	"tessel/internal/keys"
 	"tessel/internal/mvcc"
+	"tessel/internal/protocol"
 	"tessel/internal/schema"
 	"tessel/internal/syncutil"
 )
@@ -43,6 +44,8 @@ type Config struct {
 	TargetRowCount int
 	// MaxDeltaPercent is the number of deleted and added rows, in percent of a base, up to which a rebuild keeps that base. The default is 12.
 	MaxDeltaPercent int
+	// MeasureRegion, if not nil, returns about the bytes of a local replica, so that small ones can share a segment. It is not called before Run.
+	MeasureRegion func(protocol.RegionID) int64
 	// PrepareThread and PrepareBuildThread, if not nil, are called once on each goroutine of the periodic maintenance, and on
 	// that of the builds from the row store, which holds no lock that readers need.
 	PrepareThread, PrepareBuildThread func()
@@ -71,6 +74,7 @@ type Store struct {
 	lastFileNumber    atomic.Uint64
 	currentGeneration atomic.Pointer[fileGeneration]
 
+	reads        readQueue
 	results      resultCache
 	journal      journal
 	checkpointer checkpointer
@@ -88,7 +92,8 @@ type Store struct {
 	// bufferBytes is the memory of the blocks that readers hold, and an estimate of that of the running builds and rebuilds.
 	bufferBytes atomic.Int64
 	// reuseInterval is the shortest time between two reads of a column that did not fit in memory, since the last eviction.
-	reuseInterval atomic.Int64
+	// refusedBytes is the size of those columns.
+	reuseInterval, refusedBytes atomic.Int64
 	// buildResumeTime is the clock reading before which no segment is built.
 	buildResumeTime atomic.Int64
 	// evictionMutex is held while columns are evicted.
@@ -102,6 +107,7 @@ func OpenStore(config Config) (*Store, error) {
 	config.MaxDeltaPercent = cmp.Or(config.MaxDeltaPercent, defaultMaxDeltaPercent)
 	s := &Store{config: config, tables: map[keys.TableID]*Table{}, foregroundBuildSlot: syncutil.NewSemaphore(1)}
 	s.metrics, s.checkpointer = newMetrics(s), checkpointer{store: s, tables: map[*Table]*storedTable{}}
+	s.reads.newest = map[*Segment]*PendingRead{}
 	s.clock.Store(int64(initialClock))
 	s.reuseInterval.Store(noReuseInterval)
 	s.currentGeneration.Store(new(fileGeneration))

@@ -6,9 +6,11 @@ import (
 	"maps"
 	"slices"
 
+	"tessel/internal/clustererror"
 	"tessel/internal/keys"
 	"tessel/internal/metaclient"
 	"tessel/internal/protocol"
+	"tessel/internal/routing"
 	"tessel/internal/schema"
 	"tessel/internal/sql/privilege"
 	"tessel/internal/sqlerror"
@@ -22,11 +24,14 @@ type Restoration struct {
 	image   *Image
 	// newIDs maps each ID that the image defines.
 	newIDs map[keys.TableID]keys.TableID
-	// oldIDs is the inverse of newIDs. translators has the tables with regclass columns, by the old IDs of their rows and indexes.
-	oldIDs      map[keys.TableID]keys.TableID
+	// references maps the IDs in regclass values, and oldIDs is its inverse.
+	references, oldIDs map[keys.TableID]keys.TableID
+	// translators has the tables with regclass columns, by the old IDs of their rows and indexes.
 	translators map[keys.TableID]*rowTranslator
-	recordKey   keys.Key
-	hold        metaclient.Hold
+	// storageIDs has the old key prefixes of the image.
+	storageIDs map[keys.TableID]bool
+	recordKey  keys.Key
+	hold       metaclient.Hold
 }
 
 // restorationRecord is a value of restorationsTableID. Publication and abandonment both delete it, so only one happens.
@@ -37,7 +42,8 @@ type restorationRecord struct {
 }
 
 // BeginRestoration fails if a name of image is in use. Otherwise the caller must call Close.
-func (c *Catalog) BeginRestoration(ctx context.Context, image *Image) (*Restoration, error) {
+// hasChanges allows it to write a key several times, and to delete it.
+func (c *Catalog) BeginRestoration(ctx context.Context, image *Image, hasChanges bool) (*Restoration, error) {
 	snapshot, err := c.FetchCurrentSnapshot(ctx)
 	if err != nil {
 		return nil, err
@@ -55,12 +61,23 @@ func (c *Catalog) BeginRestoration(ctx context.Context, image *Image) (*Restorat
 	for i, id := range oldIDs {
 		r.newIDs[id] = recordID + 1 + keys.TableID(i)
 	}
+	r.references = maps.Clone(r.newIDs)
+	if image.partial != nil {
+		maps.Copy(r.newIDs, image.partial.roleIDs)
+		maps.Copy(r.references, image.partial.namesakeIDs)
+	}
 	if err := r.prepareTranslators(); err != nil {
 		return nil, err
 	}
-	var record restorationRecord
+	if hasChanges {
+		if err := r.deferTranslation(ctx); err != nil {
+			return nil, err
+		}
+	}
+	record := restorationRecord{StorageIDs: r.listDeferredIDs()}
+	r.storageIDs = map[keys.TableID]bool{}
 	for _, id := range image.listStorageIDs() {
-		record.StorageIDs = append(record.StorageIDs, r.newIDs[id])
+		record.StorageIDs, r.storageIDs[id] = append(record.StorageIDs, r.newIDs[id]), true
 	}
 	err = c.transactions.RunTransaction(ctx, func(transaction *txn.Transaction) (err error) {
 		r.hold.Release()
@@ -76,15 +93,20 @@ func (c *Catalog) BeginRestoration(ctx context.Context, image *Image) (*Restorat
 }
 
 func checkNamesUnused(ctx context.Context, image *Image, snapshot *Snapshot) error {
-	const hint = "A restore overwrites nothing. Use a new cluster, or drop what exists. A renamed table keeps the names of its indexes and sequences."
+	const hint = "A restore overwrites nothing. Use a new cluster or another schema, or drop what exists. A renamed table keeps the names of its indexes and sequences."
 	for _, relation := range image.Relations {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
 		names := relation.listNames()
-		if index := slices.IndexFunc(names, func(name string) bool { return snapshot.HasName(relation.Schema, name) }); index >= 0 && relation.ID != publicSchemaID {
+		if index := slices.IndexFunc(names, func(name string) bool { return snapshot.HasName(relation.Schema, name) }); index >= 0 && relation.Publication != nil {
+			return sqlerror.New(sqlerror.DuplicateObject, "publication %q of the backup already exists", relation.Name).WithHint(hint)
+		} else if index >= 0 && relation.ID != publicSchemaID {
 			return sqlerror.New(sqlerror.DuplicateTable, "relation %q of the backup already exists", schema.FormatName(relation.Schema, names[index])).WithHint(hint)
 		}
+	}
+	if image.partial != nil {
+		return image.partial.checkDependencies(snapshot)
 	}
 	for _, role := range image.Roles {
 		if err := ctx.Err(); err != nil {
@@ -97,6 +119,24 @@ func checkNamesUnused(ctx context.Context, image *Image, snapshot *Snapshot) err
 	return nil
 }
 
+// HasKey reports whether key is within one of the image's spans.
+func (r *Restoration) HasKey(key keys.Key) bool { return r.storageIDs[keys.DecodeTableID(key)] }
+
+// WriteRows commits what write buffers. It may repeat even a transaction that has committed, because nothing else writes these keys.
+func (r *Restoration) WriteRows(ctx context.Context, write func(*txn.Transaction) error) (err error) {
+	const maxAttemptCount = 5
+	for range maxAttemptCount {
+		err = r.catalog.transactions.RunTransaction(ctx, func(transaction *txn.Transaction) error {
+			transaction.AllowLargeRows()
+			return write(transaction)
+		})
+		if ctx.Err() != nil || !clustererror.HasType[*txn.UnknownOutcomeError](err) && !clustererror.HasType[*routing.UnavailableError](err) {
+			break
+		}
+	}
+	return err
+}
+
 // AppendNewKey appends the key that a key within one of the image's spans has in this cluster.
 func (r *Restoration) AppendNewKey(buffer []byte, key keys.Key) keys.Key {
 	return append(keys.AppendTablePrefix(buffer, r.newIDs[keys.DecodeTableID(key)]), key[keys.TablePrefixLength:]...)
@@ -104,6 +144,9 @@ func (r *Restoration) AppendNewKey(buffer []byte, key keys.Key) keys.Key {
 
 // Publish makes the relations and roles visible.
 func (r *Restoration) Publish(ctx context.Context) error {
+	if err := r.translateDeferredRows(ctx); err != nil {
+		return err
+	}
 	// New hidden keys must exceed the restored ones. Gateways discard their blocks when they load the new catalog.
 	restoredEnd := r.image.Counters[rowIDCounter]
 	if _, err := r.catalog.advanceCounter(ctx, rowIDCounter, func(first uint64) uint64 { return restoredEnd - min(first, restoredEnd) }); err != nil {
@@ -136,14 +179,19 @@ func (r *Restoration) Publish(ctx context.Context) error {
 				return err
 			}
 		}
-		return editor.transaction.Delete(r.recordKey)
+		return errors.Join(markDropped(editor.transaction, r.listDeferredIDs()), editor.transaction.Delete(r.recordKey))
 	})
 }
 
 func (r *Restoration) putRelation(editor *Editor, relation Relation) error {
 	relation.ID, relation.Owner = r.newIDs[relation.ID], r.getNewRoleID(relation.Owner)
+	if r.image.partial != nil && editor.snapshot.roles[relation.Owner] == nil {
+		relation.Owner = AdministratorID
+	}
 	if relation.Table != nil {
 		relation.Table = r.translateTable(relation.Table)
+	} else if relation.Publication != nil {
+		relation.Publication = r.translatePublication(*relation.Publication)
 	} else if old := relation.Sequence; old != nil {
 		relation.Sequence = new(*old)
 		relation.Sequence.CounterID, relation.Sequence.OwnerID = r.newIDs[old.CounterID], r.newIDs[old.OwnerID]
@@ -167,6 +215,9 @@ func (r *Restoration) getNewRoleID(id RoleID) RoleID {
 // putRole adds the grants and memberships of old to its new role, which exists already if it is predefined.
 // References to what had been dropped map to the ID 0, which PutRole removes.
 func (r *Restoration) putRole(editor *Editor, old Role) error {
+	if r.image.partial != nil {
+		return r.addGrants(editor, old)
+	}
 	role := old
 	role.DropTimestamps = nil
 	role.ID, role.MemberOf, role.Grants = r.getNewRoleID(old.ID), nil, map[keys.TableID]privilege.Set{}
@@ -181,6 +232,23 @@ func (r *Restoration) putRole(editor *Editor, old Role) error {
 	}
 	for id, granted := range old.Grants {
 		role.Grants[r.newIDs[id]] = granted
+	}
+	return editor.PutRole(role)
+}
+
+// addGrants gives the grants of old on the restored relations to the role that has its name, if that still exists.
+func (r *Restoration) addGrants(editor *Editor, old Role) error {
+	existing := editor.snapshot.roles[r.getNewRoleID(old.ID)]
+	if existing == nil {
+		return nil
+	}
+	role := *existing
+	role.Grants = map[keys.TableID]privilege.Set{}
+	maps.Copy(role.Grants, existing.Grants)
+	for id, granted := range old.Grants {
+		if id != publicSchemaID {
+			role.Grants[r.newIDs[id]] = granted
+		}
 	}
 	return editor.PutRole(role)
 }

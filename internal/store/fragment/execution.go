@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -22,6 +21,9 @@ import (
 const (
 	// minBytesPerWorker is the cost, in bytes of the row store, that justifies setting up another worker.
 	minBytesPerWorker = 2 << 20
+	// maxShortDuration is how long a cheaper request keeps the priority of its caller. On a busy core, its
+	// millisecond of work may take ten, and ten times as long again on a thread of the scheduler.
+	maxShortDuration = 10 * admission.Quantum
 	// scalarCallCostFactor is how much a function without a kernel adds to the cost of a row.
 	scalarCallCostFactor = 16
 	// minDeclinedBytes of the row store take longer to scan than a request to another replica.
@@ -40,8 +42,9 @@ type execution struct {
 	isOrdered bool
 	isReverse bool
 	// morsels is in scan order if isOrdered.
-	morsels         []scan.Morsel
-	nextMorselIndex atomic.Int64
+	morsels []scan.Morsel
+	// queue has the morsels while the execution runs.
+	queue *scan.Queue
 
 	mutex      sync.Mutex
 	covered    []keys.Span
@@ -86,6 +89,7 @@ func (e *execution) run(ctx context.Context) error {
 		cost *= scalarCallCostFactor
 	}
 	job := e.scheduler.NewJob(e.memory.budget.StartTime)
+	e.queue = e.scan.NewQueue(e.morsels)
 	workerCount := min(e.scheduler.ThreadCount(), len(e.morsels), int(cost/(minBytesPerWorker+e.scan.EstimateWorkerCost())))
 	if e.isOrdered {
 		workerCount = 1
@@ -96,9 +100,10 @@ func (e *execution) run(ctx context.Context) error {
 	}
 	if workerCount <= 1 {
 		// In an overload, the first steps of all the scans that arrive could take the whole store.
-		isShort := cost < minBytesPerWorker || e.fragment.RowLimit() > 0
-		if isShort || !e.scheduler.IsOverloaded() {
-			return e.runWorker(ctx, job, true)
+		if cost < minBytesPerWorker && !e.scheduler.IsOverloaded() {
+			return e.runWorker(ctx, job, maxShortDuration)
+		} else if cost < minBytesPerWorker || e.fragment.RowLimit() > 0 || !e.scheduler.IsOverloaded() {
+			return e.runWorker(ctx, job, admission.Quantum)
 		}
 		workerCount = 1
 	}
@@ -107,7 +112,7 @@ func (e *execution) run(ctx context.Context) error {
 	}
 	workers, ctx := errgroup.WithContext(ctx)
 	for range workerCount {
-		workers.Go(func() error { return e.runWorker(ctx, job, false) })
+		workers.Go(func() error { return e.runWorker(ctx, job, 0) })
 	}
 	return workers.Wait()
 }
@@ -116,18 +121,24 @@ func (e *execution) isPageComplete() bool {
 	return e.fragment.IsSatisfied() || e.fragment.IsPageFull(e.pageSize)
 }
 
-// runWorker runs morsels as steps of job. With startsDirectly, it starts on the calling goroutine.
-func (e *execution) runWorker(ctx context.Context, job *admission.Job, startsDirectly bool) (err error) {
+// runWorker runs morsels as steps of job. It stays on the calling goroutine for up to directDuration.
+func (e *execution) runWorker(ctx context.Context, job *admission.Job, directDuration time.Duration) (err error) {
 	defer syncutil.RecoverError(&err)
 	w, hasMore := &worker{execution: e}, true
 	step := func() (bool, error) { return w.runStep(ctx) }
-	if startsDirectly {
-		if hasMore, err = e.scheduler.RunDirectly(step); hasMore && err == nil {
+	if directDuration > 0 {
+		hasMore, err = e.scheduler.RunDirectly(directDuration, step)
+		if hasMore = hasMore || w.isBlocked; hasMore && err == nil {
 			err = e.memory.reserveWorkers(1)
 		}
 	}
-	if hasMore && err == nil {
-		err = job.Run(ctx, step)
+	for ; hasMore && err == nil; hasMore = w.isBlocked {
+		if w.isBlocked {
+			err = w.remainder.WaitForRead(ctx)
+		}
+		if err == nil {
+			err = job.Run(ctx, step)
+		}
 	}
 	if w.scanner != nil {
 		err = errors.Join(err, w.close())
@@ -143,29 +154,42 @@ type worker struct {
 	covered   []keys.Span
 	// remainder is the part of the current morsel that is not covered yet, or nil.
 	remainder *scan.Morsel
+	// isBlocked is set if the last step has returned false only because remainder is being read from the disk.
+	isBlocked bool
 }
 
 // runStep runs a morsel, or about a quantum of it, and finishes the pipeline after the last one.
 func (w *worker) runStep(ctx context.Context) (hasMore bool, err error) {
-	e := w.execution
-	if !e.isPageComplete() && w.takeMorsel() {
+	if w.isBlocked = false; w.takeMorsel() {
+		if w.isBlocked = w.remainder.IsBeingRead(); w.isBlocked {
+			return false, nil
+		}
 		err := w.runMorsel(ctx)
-		if err != nil || w.remainder != nil || e.nextMorselIndex.Load() < int64(len(e.morsels)) {
+		if err != nil || w.remainder != nil || !w.execution.queue.IsEmpty() || w.scanner.HasDeferred() {
 			return true, err
 		}
 	}
 	if w.pipeline == nil {
 		return false, nil
 	}
+	if err := w.scanner.Finish(); err != nil {
+		return false, err
+	}
 	return false, w.pipeline.Finish()
 }
 
-// takeMorsel sets remainder to the next morsel if it is nil, and reports whether there is work.
+// takeMorsel sets remainder to the next morsel if it is nil, and reports whether there is work. A complete page takes only deferred rows.
 func (w *worker) takeMorsel() bool {
-	if e := w.execution; w.remainder == nil {
-		if index := e.nextMorselIndex.Add(1) - 1; index < int64(len(e.morsels)) {
-			w.remainder = &e.morsels[index]
-		}
+	if w.remainder != nil && w.remainder.IsDeferred() {
+		return true
+	}
+	if w.execution.isPageComplete() {
+		w.remainder = nil
+	} else if w.remainder == nil {
+		w.remainder = w.execution.queue.Take(w.scanner)
+	}
+	if w.remainder == nil && w.scanner != nil {
+		w.remainder = w.scanner.TakeDeferred()
 	}
 	return w.remainder != nil
 }
@@ -174,6 +198,7 @@ func (w *worker) runMorsel(ctx context.Context) error {
 	if e := w.execution; w.scanner == nil {
 		w.scanner, w.pipeline = e.scan.NewScanner(), e.fragment.NewWorker()
 		w.scanner.GetBound, w.scanner.KeyFilters, w.scanner.Recorder = e.fragment.GetBound, e.fragment.NewKeyFilters(), w.pipeline
+		w.scanner.Ranking = e.fragment.GetRanking()
 	}
 	morsel := w.remainder
 	w.remainder, w.scanner.Deadline = nil, time.Now().Add(admission.Quantum)
@@ -181,7 +206,7 @@ func (w *worker) runMorsel(ctx context.Context) error {
 		err = w.pipeline.Push(batch)
 		return w.execution.isPageComplete(), err
 	})
-	if err != nil {
+	if err != nil || morsel.IsDeferred() {
 		return err
 	}
 	if w.covered = append(w.covered, covered); !covered.Contains(morsel.Span) {

@@ -16,6 +16,9 @@ func (e *Executor) dropObjects(ctx context.Context, statement *pg.DropStmt) erro
 	if kindName == "schema" {
 		return e.dropSchemas(ctx, statement)
 	}
+	if kindName == "publication" {
+		return e.dropPublications(statement)
+	}
 	if kindName == "type" || kindName == "domain" {
 		return e.dropTypes(ctx, statement)
 	}
@@ -101,6 +104,7 @@ func (e *Executor) truncateTable(ctx context.Context, relation *catalog.Relation
 	if err != nil {
 		return err
 	}
+	builder.relation.TruncateCount++
 	if err := builder.replaceStorage(ctx); err != nil {
 		return err
 	}
