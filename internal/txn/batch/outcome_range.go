@@ -43,7 +43,7 @@ type outcomeRange struct {
 // queuedDecision is the commit command of one batch. done is closed once its result is set.
 type queuedDecision struct {
 	transaction mvcc.Transaction
-	command     *protocol.Command
+	getCommand  func() *protocol.Command
 	done        chan struct{}
 	hasResult   bool
 
@@ -53,8 +53,8 @@ type queuedDecision struct {
 }
 
 // sendDecision is a commit.SendFunc. It does not wait for long behind requests that the range does not answer.
-func (r *outcomeRange) sendDecision(ctx context.Context, transaction mvcc.Transaction, command *protocol.Command) (mvcc.Outcome, keys.Span, error) {
-	decision := &queuedDecision{transaction: transaction, command: command, done: make(chan struct{})}
+func (r *outcomeRange) sendDecision(ctx context.Context, transaction mvcc.Transaction, buildCommand func() *protocol.Command) (mvcc.Outcome, keys.Span, error) {
+	decision := &queuedDecision{transaction: transaction, getCommand: sync.OnceValue(buildCommand), done: make(chan struct{})}
 	r.mutex.Lock()
 	if r.queued = append(r.queued, decision); r.requestCount < maxDecisionRequestCount {
 		r.requestCount++
@@ -100,7 +100,7 @@ func (r *outcomeRange) sendQueued(ctx context.Context) {
 		err := command.Sender[*queuedDecision]{
 			Method: protocol.StoreWrite, IsOnePerItem: true,
 			GetKey: func(decision *queuedDecision) keys.Key { return decision.transaction.PrimaryKey },
-			Build:  func(_ *routing.Region, sent []*queuedDecision) *protocol.Command { return sent[0].command },
+			Build:  func(_ *routing.Region, sent []*queuedDecision) *protocol.Command { return sent[0].getCommand() },
 			Accept: func(region *routing.Region, sent []*queuedDecision, result *protocol.CommandResult) error {
 				sent[0].outcome, sent[0].regionSpan, sent[0].hasResult = command.DecodeOutcome(result), region.Span, true
 				close(sent[0].done)

@@ -21,8 +21,9 @@ const RollbackTimeout = time.Second
 // ErrNotSent is the error of a SendFunc whose command has certainly not left the node.
 var ErrNotSent = errors.New("the commit was not sent")
 
-// SendFunc runs command in the region of the transaction's primary key, whose span it also returns.
-type SendFunc func(ctx context.Context, transaction mvcc.Transaction, command *protocol.Command) (mvcc.Outcome, keys.Span, error)
+// SendFunc runs a command in the region of the transaction's primary key, whose span it also returns. It calls buildCommand
+// at most once, and as late as it can: readers wait for the command from then on.
+type SendFunc func(ctx context.Context, transaction mvcc.Transaction, buildCommand func() *protocol.Command) (mvcc.Outcome, keys.Span, error)
 
 // Decision commits a transaction, or some members of a batch.
 type Decision struct {
@@ -130,13 +131,15 @@ func (c *Committer) commitPrimary(ctx context.Context, decision Decision) (mvcc.
 		if decision.Check != nil {
 			commit.MaxCommitTs = uint64(oracleCommitTS.Add(timeouts.CommitCheckValidity))
 		}
-		if c.Progress != nil {
-			commit.CommitTs = uint64(c.Progress.BeginDecision(oracleCommitTS))
-		}
 		if send == nil {
-			send = c.Coordinator.Commands.SendToPrimary
+			send = c.sendAtOnce
 		}
-		recorded, resolvedSpan, err := send(ctx, c.Transaction, &protocol.Command{Operation: &protocol.Command_Commit{Commit: commit}})
+		recorded, resolvedSpan, err := send(ctx, c.Transaction, func() *protocol.Command {
+			if c.Progress != nil {
+				commit.CommitTs = uint64(c.Progress.BeginDecision(protocol.Timestamp(commit.CommitTs)))
+			}
+			return &protocol.Command{Operation: &protocol.Command_Commit{Commit: commit}}
+		})
 		if err != nil || recorded.Status != mvcc.StatusPending || decision.isCommittedIn(recorded) {
 			return recorded, resolvedSpan, err
 		}
@@ -147,6 +150,11 @@ func (c *Committer) commitPrimary(ctx context.Context, decision Decision) (mvcc.
 			return mvcc.Outcome{}, keys.Span{}, err
 		}
 	}
+}
+
+// sendAtOnce is the default SendFunc.
+func (c *Committer) sendAtOnce(ctx context.Context, transaction mvcc.Transaction, buildCommand func() *protocol.Command) (mvcc.Outcome, keys.Span, error) {
+	return c.Coordinator.Commands.SendToPrimary(ctx, transaction, buildCommand())
 }
 
 // RollBack records a rollback unless there is an outcome, even if ctx has ended. The record also lets

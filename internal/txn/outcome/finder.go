@@ -13,6 +13,7 @@ import (
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
+	"tessel/internal/syncutil"
 	"tessel/internal/timeouts"
 	"tessel/internal/transport"
 	"tessel/internal/txn/command"
@@ -31,11 +32,13 @@ type Finder struct {
 	runningBatches sync.Map
 	// sharedCalls maps a sharedCallKey to a channel that is closed when that call has ended.
 	sharedCalls sync.Map
+	// lateLookUpSlot is held by completeLateDecisions.
+	lateLookUpSlot syncutil.Semaphore
 }
 
 // NewFinder returns a finder with an empty cache.
 func NewFinder(meta *metaclient.Client, commands *command.Client) *Finder {
-	return &Finder{meta: meta, router: commands.Router, commands: commands}
+	return &Finder{meta: meta, router: commands.Router, commands: commands, lateLookUpSlot: syncutil.NewSemaphore(1)}
 }
 
 // GetGatewayID returns the ID that was passed to Serve, or 0.

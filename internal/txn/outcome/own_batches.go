@@ -7,10 +7,11 @@ import (
 
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
-	"tessel/internal/routing"
 )
 
 const (
+	// lateDecisionAge is the time in flight after which a reader of a decision also asks its region.
+	lateDecisionAge = 6 * time.Millisecond
 	// decisionWaitTimeout bounds a reader's wait for the gateway's decisions in flight.
 	decisionWaitTimeout = 80 * time.Millisecond
 	// maxListedBatchCount bounds the batches that a gateway reports without a request. It exceeds those that are open under load.
@@ -39,32 +40,46 @@ func newEndedContext() context.Context {
 }
 
 // waitForOwnBatches makes the cached outcomes of the gateway's running batches complete at readTS, unless that takes long. It waits
-// only for decisions in flight, as the read barrier would. If their region's leader stalls, it asks the followers, which elect another.
+// only for decisions in flight, as the read barrier would. Once one is late, it asks their regions too, whose followers replace a stalled leader.
 func (f *Finder) waitForOwnBatches(ctx context.Context, batches []mvcc.Transaction, readTS protocol.Timestamp) {
 	ended := newEndedContext()
 	deciding := slices.DeleteFunc(slices.Clone(batches), func(batch mvcc.Transaction) bool { return !f.readOwnBatch(ended, batch.StartTS, readTS) })
 	if len(deciding) == 0 {
 		return
 	}
-	region := f.router.Snapshot().Find(deciding[0].PrimaryKey)
-	if region == nil || region.Leader == 0 {
-		return
-	}
 	ctx, cancel := context.WithTimeout(ctx, decisionWaitTimeout)
-	defer cancel()
-	_, _, _ = routing.Race[struct{}]{ // Both sides leave their results in the cache.
-		Node: f.router.GetStore(region.Leader),
-		Request: func(ctx context.Context) (struct{}, error) {
-			for _, batch := range deciding {
-				f.readOwnBatch(ctx, batch.StartTS, readTS)
-			}
-			return struct{}{}, nil
-		},
-		Alternative: func(ctx context.Context) (struct{}, bool) {
-			_, err := f.completeFromPrimaries(ctx, deciding, readTS)
-			return struct{}{}, err == nil
-		},
-	}.Run(ctx)
+	done := make(chan struct{})
+	timer := time.AfterFunc(lateDecisionAge-f.getMaxDecisionAge(deciding), func() {
+		defer close(done)
+		if f.completeLateDecisions(ctx, deciding, readTS) == nil {
+			cancel()
+		}
+	})
+	for _, batch := range deciding {
+		f.readOwnBatch(ctx, batch.StartTS, readTS)
+	}
+	if cancel(); !timer.Stop() {
+		<-done
+	}
+}
+
+func (f *Finder) getMaxDecisionAge(batches []mvcc.Transaction) (maxAge time.Duration) {
+	for _, batch := range batches {
+		if progress, isRunning := f.runningBatches.Load(batch.StartTS); isRunning {
+			maxAge = max(maxAge, progress.(*Progress).getDecisionAge())
+		}
+	}
+	return maxAge
+}
+
+// completeLateDecisions runs one look-up at a time, so the owners of one scan share it, and readers add little to a slow region's load.
+func (f *Finder) completeLateDecisions(ctx context.Context, batches []mvcc.Transaction, readTS protocol.Timestamp) error {
+	if err := f.lateLookUpSlot.Acquire(ctx); err != nil {
+		return err
+	}
+	defer f.lateLookUpSlot.Release()
+	_, err := f.completeFromPrimaries(ctx, batches, readTS)
+	return err
 }
 
 // handleReadBatches also lists the other running batches. The stores of a scan meet those next, and their owner then need not ask again.

@@ -3,6 +3,7 @@ package outcome
 import (
 	"context"
 	"sync"
+	"time"
 
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
@@ -21,6 +22,7 @@ type Progress struct {
 	// decisionDone is nil unless a decision is in flight, which commits at or above decisionTS.
 	decisionDone chan struct{}
 	decisionTS   protocol.Timestamp
+	decisionTime time.Time
 	// isFinished is set once the gateway no longer answers for the batch.
 	isFinished bool
 }
@@ -45,9 +47,19 @@ func (p *Progress) BeginDecision(oracleCommitTS protocol.Timestamp) (commitTS pr
 	commitTS = max(oracleCommitTS, p.maxReadTS+1)
 	// After a command without effect, a duplicate of it may still be on its way.
 	if p.decisionDone == nil {
-		p.decisionDone, p.decisionTS = make(chan struct{}), commitTS
+		p.decisionDone, p.decisionTS, p.decisionTime = make(chan struct{}), commitTS, time.Now()
 	}
 	return commitTS
+}
+
+// getDecisionAge returns how long the decision has been in flight, or 0 if there is none.
+func (p *Progress) getDecisionAge() time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.decisionDone == nil {
+		return 0
+	}
+	return time.Since(p.decisionTime)
 }
 
 // FinishDecision takes an outcome that has the decision in flight, if there is one, or is closed.
