@@ -113,6 +113,7 @@ func (h *Host) runBarrierRounds(ctx context.Context, readTS protocol.Timestamp, 
 		}
 		for delay := backupProbeDelay + backupProbeFactor*round.minPeerLatency; !round.wait(ctx, min(delay, stragglerTimeout/2)) && !isExpired(); delay += delay / 2 {
 			round.sendBackupProbes(waits, options.IsLeaderStalled)
+			h.expediteWaits(waits)
 		}
 		if firstFailure.IsZero() {
 			firstFailure = time.Now()

@@ -31,6 +31,18 @@ func TestIdleRegionServesDataWithoutItsLeader(t *testing.T) {
 	})
 }
 
+func TestLateBarrierDoesNotWaitForTheScheduler(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		follower := c.getHost(2).GetReplica(firstRegionID)
+		require.True(t, follower.markScheduled(), "no worker will reach the replica")
+		expected, start := c.increment(makeKey(0)), time.Now()
+		value, err := c.tryReadWithOptions(2, makeKey(0), c.getTimestamp(), dataOnly)
+		require.NoError(t, err)
+		require.Equal(t, expected, value)
+		require.Less(t, time.Since(start), tickInterval)
+	})
+}
+
 func TestComparisonFindsEntryThatReaderLacks(t *testing.T) {
 	runVoters(t, func(t *testing.T, c *testCluster) {
 		c.increment(makeKey(0))

@@ -3,6 +3,7 @@ package replication
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 )
 
 // batchLimits bounds a worker's round. It sends its messages and starts the sync of its log writes after
@@ -30,6 +31,8 @@ const (
 // scheduler is the queue of replicas that have work. It holds each replica at most once.
 type scheduler struct {
 	limits batchLimits
+	// isExpediting is set while a late barrier processes replicas out of turn.
+	isExpediting atomic.Bool
 
 	mutex    sync.Mutex
 	nonEmpty sync.Cond

@@ -15,7 +15,7 @@ const (
 	// DefaultMaxFanOut is the number of stores above which a scan goes through coordinators.
 	DefaultMaxFanOut = 64
 	// maxWideScanCount bounds the scans of many stores that one gateway runs at a time.
-	maxWideScanCount = 2
+	maxWideScanCount = 4
 	// With concentratedZoneCount zones, each has a replica of every region.
 	concentratedZoneCount = 3
 	// maxConcentratedBytes of rows on a store take about as long to scan as a request takes to set up.
