@@ -16,6 +16,8 @@ One file for each key decision, with its options, figures and failures. An entry
 - [The gateway's cost per region of a scan](scan-cost-per-region.md)
 - [SIMD in the operators](simd-operators.md)
 - [Reads that pass a stalled node](stalls.md)
+- [Scans beside saturated machines](hedges.md)
+- [Small regions share a segment](shared-segments.md)
 - [Scans during the partition of a zone](zone-partition.md)
 
 ## Commits and locks

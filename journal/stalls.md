@@ -76,7 +76,7 @@ The slow query log then showed scans that waited behind the backlog of a store t
 | `a695cba9` | 37, 32, 27 | 57, 64, 65 | 1.6, 2.0, 2.4 |
 
 So the target is met only at the median, and barely. Most of the remaining slow scans waited 50 to 100 ms for outcomes, which was not traced further. One suspect: a gateway watches only the leader of its first
-decision in flight, although its batches may be in two outcome ranges.
+decision in flight, although its batches may be in two outcome ranges. [That has changed](hedges.md).
 
 The steps were measured alone only on virtual time, with stalls of 150 ms; p50 and maximum in ms, one or more runs each:
 

@@ -127,18 +127,24 @@ func (v *View) VisitLockHolders(visit func(holder Transaction)) {
 	}
 }
 
-// VisitUndecidedHolders calls visit at least once for each transaction with a lock that its outcome in known, which is by start_ts, does not decide.
-func (v *View) VisitUndecidedHolders(known map[protocol.Timestamp]Outcome, visit func(holder Transaction)) {
+// VisitUndecidedHolders calls findOutcome at least once for each holder of the view's locks, and visit for those with a lock that its result does not decide.
+func (v *View) VisitUndecidedHolders(findOutcome func(startTS protocol.Timestamp) Outcome, visit func(holder Transaction)) {
 	for _, entry := range v.stagingLocks {
-		if holder := NewTransaction(entry.Transaction); !known[holder.StartTS].IsDecided() {
+		if holder := NewTransaction(entry.Transaction); !findOutcome(holder.StartTS).IsDecided() {
 			visit(holder)
 		}
 	}
 	for _, run := range v.locks {
-		if !known[run.group.StartTS].decidesAll(run) {
+		if !findOutcome(run.group.StartTS).decidesAll(run) {
 			visit(run.group.Transaction)
 		}
 	}
+}
+
+// HasLockHolder reports whether a holder of the view's locks satisfies matches.
+func (v *View) HasLockHolder(matches func(startTS protocol.Timestamp) bool) bool {
+	return slices.ContainsFunc(v.locks, func(run lockRun) bool { return matches(run.group.StartTS) }) ||
+		slices.ContainsFunc(v.stagingLocks, func(entry *protocol.Staging) bool { return matches(protocol.Timestamp(entry.Transaction.GetStartTs())) })
 }
 
 // HasExclusiveLock reports whether the view has a lock that is no increment.

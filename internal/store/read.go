@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"time"
 
@@ -250,17 +249,20 @@ func (s *Store) patchViews(ctx context.Context, result *ReadResult, request Read
 		return nil
 	}
 	s.metrics.locksMet.Add(float64(result.LockCount))
-	var holders mvcc.TransactionSet
-	for _, view := range result.Views {
-		view.View.VisitLockHolders(holders.Add)
-	}
-	known := make(map[protocol.Timestamp]mvcc.Outcome, len(holders.List))
-	for _, holder := range holders.List {
-		known[holder.StartTS] = s.outcomes.Find(holder.StartTS)
+	// known has only the outcomes with a commit. In a storm of locks, most holders have none.
+	known := map[protocol.Timestamp]mvcc.Outcome{}
+	findOutcome := func(startTS protocol.Timestamp) mvcc.Outcome {
+		outcome, isKnown := known[startTS]
+		if !isKnown {
+			if outcome = s.outcomes.Find(startTS); outcome.HasCommit() {
+				known[startTS] = outcome
+			}
+		}
+		return outcome
 	}
 	var undecided mvcc.TransactionSet
 	for _, view := range result.Views {
-		view.View.VisitUndecidedHolders(known, undecided.Add)
+		view.View.VisitUndecidedHolders(findOutcome, undecided.Add)
 	}
 	lookedUp := undecided.List
 	start := time.Now()
@@ -272,13 +274,13 @@ func (s *Store) patchViews(ctx context.Context, result *ReadResult, request Read
 	for i, outcome := range outcomes {
 		if outcome.Status == mvcc.StatusBelowSafePoint {
 			result.CollectedHolders = append(result.CollectedHolders, uint64(lookedUp[i].StartTS))
+		} else if outcome.HasCommit() {
+			known[lookedUp[i].StartTS] = outcome
 		}
-		known[lookedUp[i].StartTS] = outcome
 	}
 	if len(result.CollectedHolders) > 0 {
 		return errOutcomeCollected
 	}
-	maps.DeleteFunc(known, func(_ protocol.Timestamp, outcome mvcc.Outcome) bool { return !outcome.HasCommit() })
 	result.outcomes = known
 	for i := 0; i < len(result.Views) && len(known) > 0 && err == nil; i++ {
 		result.Views[i].Patches, err = result.Views[i].View.BuildPatches(known)

@@ -46,11 +46,8 @@ func (s *Store) lookUpBlockers(ctx context.Context, regionID protocol.RegionID, 
 	return outcomes, errors.Is(err, errLocksResolved), err
 }
 
-func (s *Store) hasUnresolvedLocks(views []ReadView) (hasLocks bool) {
-	for _, view := range views {
-		view.View.VisitLockHolders(func(holder mvcc.Transaction) {
-			hasLocks = hasLocks || s.rows.HasLocks(view.read.Region.ID(), holder.StartTS)
-		})
-	}
-	return hasLocks
+func (s *Store) hasUnresolvedLocks(views []ReadView) bool {
+	return slices.ContainsFunc(views, func(view ReadView) bool {
+		return view.View.HasLockHolder(func(startTS protocol.Timestamp) bool { return s.rows.HasLocks(view.View.RegionID, startTS) })
+	})
 }
