@@ -129,7 +129,7 @@ var mutations = []mutation{
 	},
 	{
 		"reader skips committed locks", "store/read.go",
-		"return !outcome.HasCommit() })", "return outcome.Status != mvcc.StatusOK })", "simulation",
+		"result.outcomes = known", "clear(known)", "simulation",
 	},
 	{
 		"outcome look-up passes no barrier", "store/read_handlers.go",
