@@ -20,9 +20,10 @@ type traceSummary struct {
 	// startTime is that of the first scan. firstRequestTime follows it by the wait for a turn and the grouping of its regions.
 	startTime, firstRequestTime, endTime time.Time
 	// The rest describes the longest request, with its hedge.
-	duration time.Duration
-	node     *routing.Store
-	timing   *protocol.FragmentTiming
+	duration                    time.Duration
+	node                        *routing.Store
+	timing                      *protocol.FragmentTiming
+	lockCount, rowStoreRowCount int64
 }
 
 // Reset empties the trace.
@@ -57,6 +58,7 @@ func (t *Trace) recordRequest(scanStartTime, startTime time.Time, node *routing.
 	}
 	if t.endTime = time.Now(); t.endTime.Sub(startTime) >= t.duration {
 		t.duration, t.node, t.timing = t.endTime.Sub(startTime), node, totals.Slowest
+		t.lockCount, t.rowStoreRowCount = totals.LockCount, totals.RowStoreRowCount
 	}
 }
 
@@ -76,6 +78,6 @@ func (t *Trace) LogValue() slog.Value {
 		slog.Uint64("node", uint64(t.node.ID)), newDuration("node_ms", int64(t.duration)),
 		slog.Uint64("store", t.timing.GetStoreId()), newDuration("store_ms", t.timing.GetTotalNanoseconds()),
 		newDuration("barrier_ms", t.timing.GetBarrierNanoseconds()), newDuration("outcome_ms", t.timing.GetOutcomeNanoseconds()),
-		newDuration("run_ms", t.timing.GetRunNanoseconds()),
+		newDuration("run_ms", t.timing.GetRunNanoseconds()), slog.Int64("locks", t.lockCount), slog.Int64("row_store_rows", t.rowStoreRowCount),
 	)
 }
