@@ -74,7 +74,7 @@ func (m *machine) stageChanges(group *lockGroup) (Result, error) {
 		}
 	}
 	// An unwritten increment would put its version back into the caches.
-	if err := errors.Join(m.writeResolvedLocks(), m.addStaging(group, protocol.Timestamp(group.run.StagingId))); err != nil {
+	if err := errors.Join(m.writeResolvedLocks(), m.addStaging(group, protocol.Timestamp(group.run.StagingId), false)); err != nil {
 		return Result{}, err
 	}
 	m.garbageCount += group.mutations.Len()
