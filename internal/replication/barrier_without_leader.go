@@ -87,7 +87,7 @@ func (r *Replica) forwardEntriesLocked(receiver *member, term, lastIndex uint64,
 		messageType: raftpb.MsgApp, from: leader.replicaID, to: receiver.replicaID, term: term, index: lastIndex, logTerm: r.log.GetPosition(lastIndex).Term,
 	})
 	message.Entries = entries
-	output.send(&envelope{regionID: r.regionID, epoch: r.epoch, truncationIndex: r.truncationIndex, message: message, peer: receiver.peer})
+	output.send(&envelope{kind: forwardedAppend, regionID: r.regionID, epoch: r.epoch, truncationIndex: r.truncationIndex, message: message, peer: receiver.peer})
 }
 
 // replaceStalledLeaderLocked asks for pre-votes, which only the voters grant that have given up on the leader too. It is

@@ -23,6 +23,8 @@ const (
 	regionMerged
 	// replicaWaiting means that the sender acknowledges nothing until an unreachable voter returns.
 	replicaWaiting
+	// forwardedAppend is a raftMessage of the leader that comes from the node of another follower.
+	forwardedAppend
 )
 
 // envelope is a message between two replicas of a region. A notice uses some fields of message.

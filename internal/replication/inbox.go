@@ -155,6 +155,11 @@ func (r *Replica) stepLocked(e *envelope, output *dispatcher) {
 			r.startRemovalLocked(e.kind == regionMerged)
 		}
 		return
+	} else if e.kind == forwardedAppend {
+		if r.findSender(e.message.GetFrom()) == nil {
+			return // Only a message of the leader itself tells on which node it is, and whether that is fenced.
+		}
+		e.kind = raftMessage
 	}
 	sender := r.identifySenderLocked(e, output)
 	if sender == nil || sender.peer != e.peer && sender.peer != nil && !sender.peer.mayAcknowledge() {
