@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"tessel/internal/admission"
 	"tessel/internal/expr"
 	"tessel/internal/keys"
 	"tessel/internal/rowcodec"
@@ -13,6 +14,9 @@ import (
 
 // minStagedFraction is the part of Writer.StagingThreshold that a statement buffers even in a large transaction.
 const minStagedFraction = 32
+
+// stagedRowsPerCharge is the interval at which a staging, whose memory rarely changes, is charged and may yield its processor.
+const stagedRowsPerCharge = 64
 
 // Lines names the input lines of rows in errors.
 type Lines struct {
@@ -26,6 +30,9 @@ func (w *Writer) IsStaging() bool {
 	return w.staging != nil || w.changes != nil && w.changes.HasFlushed()
 }
 
+// HasStaged reports whether the statement has staged rows.
+func (w *Writer) HasStaged() bool { return w.hasStaged }
+
 // stageIfLarge precedes each inserted row. It starts the staging once the transaction's writes take StagingThreshold.
 func (w *Writer) stageIfLarge(ctx context.Context) (err error) {
 	// The stores cannot check an entry against those under another key prefix.
@@ -37,9 +44,32 @@ func (w *Writer) stageIfLarge(ctx context.Context) (err error) {
 		w.initialBytes, w.hasInitialBytes = sizeBytes, true
 	}
 	if sizeBytes >= w.StagingThreshold && sizeBytes-w.initialBytes >= w.StagingThreshold/minStagedFraction {
+		// The admission comes first, because the staging adapts to what the pool then has. chargeStaging reports a refusal.
+		_ = w.Buffer.chargeMemory(admission.MaxUnadmittedSize)
 		w.staging, err = w.Buffer.Transaction.BeginStaging(ctx, w.Buffer.getStagingMemory())
+		if w.hasStaged = err == nil; w.hasStaged {
+			err = w.chargeStaging()
+		}
 	}
 	return err
+}
+
+// chargeStaging charges the statement's memory. A staging grows by at most a third of what the pool has left, so that any number
+// of concurrent imports only become slower.
+func (w *Writer) chargeStaging() error {
+	const availableDivisor = 3
+	if r := w.Buffer.resources; r != nil && r.writes.Pool != nil && w.staging.EstimateMemory() > w.stagingBytes {
+		w.staging.LimitMemory(max(w.stagingBytes, int(r.writes.GetAvailable()/availableDivisor)))
+	}
+	for {
+		w.stagingBytes = w.staging.EstimateMemory()
+		err := w.Buffer.chargeMemory(w.deferredBytes + w.stagingBytes)
+		if err == nil {
+			return nil
+		} else if w.staging.LimitMemory(w.stagingBytes / 2); w.staging.EstimateMemory() == w.stagingBytes {
+			return err
+		}
+	}
 }
 
 // getStagingMemory returns a staging's share of the gateway's pool, or 0 if the buffer has none.
