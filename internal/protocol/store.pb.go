@@ -1552,7 +1552,9 @@ type RowsResponse struct {
 	Rows      []byte         `protobuf:"bytes,1,opt,name=rows,proto3" json:"rows,omitempty"`
 	Rejection *ReadRejection `protobuf:"bytes,2,opt,name=rejection,proto3" json:"rejection,omitempty"`
 	// Set, alone, if read_ts is below the GC safe point of one of the regions.
-	IsTooOld      bool `protobuf:"varint,3,opt,name=is_too_old,json=isTooOld,proto3" json:"is_too_old,omitempty"`
+	IsTooOld bool `protobuf:"varint,3,opt,name=is_too_old,json=isTooOld,proto3" json:"is_too_old,omitempty"`
+	// Set, alone, if the request of a RowsBatch must be sent again by itself.
+	IsDeclined    bool `protobuf:"varint,9,opt,name=is_declined,json=isDeclined,proto3" json:"is_declined,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1608,6 +1610,103 @@ func (x *RowsResponse) GetIsTooOld() bool {
 	return false
 }
 
+func (x *RowsResponse) GetIsDeclined() bool {
+	if x != nil {
+		return x.IsDeclined
+	}
+	return false
+}
+
+// RowsBatch holds the reads of different transactions.
+type RowsBatch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Requests      []*RowsRequest         `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RowsBatch) Reset() {
+	*x = RowsBatch{}
+	mi := &file_store_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RowsBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RowsBatch) ProtoMessage() {}
+
+func (x *RowsBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_store_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RowsBatch.ProtoReflect.Descriptor instead.
+func (*RowsBatch) Descriptor() ([]byte, []int) {
+	return file_store_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *RowsBatch) GetRequests() []*RowsRequest {
+	if x != nil {
+		return x.Requests
+	}
+	return nil
+}
+
+type RowsBatchResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each request.
+	Responses     []*RowsResponse `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RowsBatchResponse) Reset() {
+	*x = RowsBatchResponse{}
+	mi := &file_store_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RowsBatchResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RowsBatchResponse) ProtoMessage() {}
+
+func (x *RowsBatchResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_store_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RowsBatchResponse.ProtoReflect.Descriptor instead.
+func (*RowsBatchResponse) Descriptor() ([]byte, []int) {
+	return file_store_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *RowsBatchResponse) GetResponses() []*RowsResponse {
+	if x != nil {
+		return x.Responses
+	}
+	return nil
+}
+
 type OutcomesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If 0, the store passes no read barrier, and PENDING says nothing about the commit timestamp.
@@ -1622,7 +1721,7 @@ type OutcomesRequest struct {
 
 func (x *OutcomesRequest) Reset() {
 	*x = OutcomesRequest{}
-	mi := &file_store_proto_msgTypes[20]
+	mi := &file_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1634,7 +1733,7 @@ func (x *OutcomesRequest) String() string {
 func (*OutcomesRequest) ProtoMessage() {}
 
 func (x *OutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[20]
+	mi := &file_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1647,7 +1746,7 @@ func (x *OutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomesRequest.ProtoReflect.Descriptor instead.
 func (*OutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{20}
+	return file_store_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *OutcomesRequest) GetReadTs() uint64 {
@@ -1688,7 +1787,7 @@ type OutcomesResponse struct {
 
 func (x *OutcomesResponse) Reset() {
 	*x = OutcomesResponse{}
-	mi := &file_store_proto_msgTypes[21]
+	mi := &file_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1700,7 +1799,7 @@ func (x *OutcomesResponse) String() string {
 func (*OutcomesResponse) ProtoMessage() {}
 
 func (x *OutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[21]
+	mi := &file_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1713,7 +1812,7 @@ func (x *OutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomesResponse.ProtoReflect.Descriptor instead.
 func (*OutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{21}
+	return file_store_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *OutcomesResponse) GetStatuses() []CommandStatus {
@@ -1770,7 +1869,7 @@ type DecisionsRequest struct {
 
 func (x *DecisionsRequest) Reset() {
 	*x = DecisionsRequest{}
-	mi := &file_store_proto_msgTypes[22]
+	mi := &file_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1782,7 +1881,7 @@ func (x *DecisionsRequest) String() string {
 func (*DecisionsRequest) ProtoMessage() {}
 
 func (x *DecisionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[22]
+	mi := &file_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1795,7 +1894,7 @@ func (x *DecisionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecisionsRequest.ProtoReflect.Descriptor instead.
 func (*DecisionsRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{22}
+	return file_store_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DecisionsRequest) GetCurrentTs() uint64 {
@@ -1823,7 +1922,7 @@ type LocksRequest struct {
 
 func (x *LocksRequest) Reset() {
 	*x = LocksRequest{}
-	mi := &file_store_proto_msgTypes[23]
+	mi := &file_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1835,7 +1934,7 @@ func (x *LocksRequest) String() string {
 func (*LocksRequest) ProtoMessage() {}
 
 func (x *LocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[23]
+	mi := &file_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1848,7 +1947,7 @@ func (x *LocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocksRequest.ProtoReflect.Descriptor instead.
 func (*LocksRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{23}
+	return file_store_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LocksRequest) GetReadTs() uint64 {
@@ -1876,7 +1975,7 @@ type LockInfo struct {
 
 func (x *LockInfo) Reset() {
 	*x = LockInfo{}
-	mi := &file_store_proto_msgTypes[24]
+	mi := &file_store_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1888,7 +1987,7 @@ func (x *LockInfo) String() string {
 func (*LockInfo) ProtoMessage() {}
 
 func (x *LockInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[24]
+	mi := &file_store_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1901,7 +2000,7 @@ func (x *LockInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockInfo.ProtoReflect.Descriptor instead.
 func (*LockInfo) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{24}
+	return file_store_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LockInfo) GetKey() []byte {
@@ -1935,7 +2034,7 @@ type LocksResponse struct {
 
 func (x *LocksResponse) Reset() {
 	*x = LocksResponse{}
-	mi := &file_store_proto_msgTypes[25]
+	mi := &file_store_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1947,7 +2046,7 @@ func (x *LocksResponse) String() string {
 func (*LocksResponse) ProtoMessage() {}
 
 func (x *LocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[25]
+	mi := &file_store_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1960,7 +2059,7 @@ func (x *LocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocksResponse.ProtoReflect.Descriptor instead.
 func (*LocksResponse) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{25}
+	return file_store_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LocksResponse) GetLocks() []*LockInfo {
@@ -1998,7 +2097,7 @@ type CollectGarbageRequest struct {
 
 func (x *CollectGarbageRequest) Reset() {
 	*x = CollectGarbageRequest{}
-	mi := &file_store_proto_msgTypes[26]
+	mi := &file_store_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2010,7 +2109,7 @@ func (x *CollectGarbageRequest) String() string {
 func (*CollectGarbageRequest) ProtoMessage() {}
 
 func (x *CollectGarbageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[26]
+	mi := &file_store_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2023,7 +2122,7 @@ func (x *CollectGarbageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectGarbageRequest.ProtoReflect.Descriptor instead.
 func (*CollectGarbageRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{26}
+	return file_store_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CollectGarbageRequest) GetSpans() []*Span {
@@ -2077,7 +2176,7 @@ type CollectGarbageResponse struct {
 
 func (x *CollectGarbageResponse) Reset() {
 	*x = CollectGarbageResponse{}
-	mi := &file_store_proto_msgTypes[27]
+	mi := &file_store_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2089,7 +2188,7 @@ func (x *CollectGarbageResponse) String() string {
 func (*CollectGarbageResponse) ProtoMessage() {}
 
 func (x *CollectGarbageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[27]
+	mi := &file_store_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2102,7 +2201,7 @@ func (x *CollectGarbageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectGarbageResponse.ProtoReflect.Descriptor instead.
 func (*CollectGarbageResponse) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{27}
+	return file_store_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CollectGarbageResponse) GetRejection() *ReadRejection {
@@ -2229,12 +2328,18 @@ const file_store_proto_rawDesc = "" +
 	"\freplica_read\x18\x02 \x01(\x0e2\x13.tessel.ReplicaReadR\vreplicaRead\x12\"\n" +
 	"\x05spans\x18\x03 \x03(\v2\f.tessel.SpanR\x05spans\x12\x1f\n" +
 	"\vstaging_ids\x18( \x03(\x04R\n" +
-	"stagingIdsJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"u\n" +
+	"stagingIdsJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\x96\x01\n" +
 	"\fRowsResponse\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\fR\x04rows\x123\n" +
 	"\trejection\x18\x02 \x01(\v2\x15.tessel.ReadRejectionR\trejection\x12\x1c\n" +
 	"\n" +
-	"is_too_old\x18\x03 \x01(\bR\bisTooOld\"\x80\x01\n" +
+	"is_too_old\x18\x03 \x01(\bR\bisTooOld\x12\x1f\n" +
+	"\vis_declined\x18\t \x01(\bR\n" +
+	"isDeclined\"<\n" +
+	"\tRowsBatch\x12/\n" +
+	"\brequests\x18\x01 \x03(\v2\x13.tessel.RowsRequestR\brequests\"G\n" +
+	"\x11RowsBatchResponse\x122\n" +
+	"\tresponses\x18\x01 \x03(\v2\x14.tessel.RowsResponseR\tresponses\"\x80\x01\n" +
 	"\x0fOutcomesRequest\x12\x17\n" +
 	"\aread_ts\x18\x01 \x01(\x04R\x06readTs\x12\"\n" +
 	"\ftransactions\x18\x03 \x01(\fR\ftransactions\x12*\n" +
@@ -2305,7 +2410,7 @@ func file_store_proto_rawDescGZIP() []byte {
 }
 
 var file_store_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_store_proto_goTypes = []any{
 	(CommandStatus)(0),             // 0: tessel.CommandStatus
 	(Staging_State)(0),             // 1: tessel.Staging.State
@@ -2329,18 +2434,20 @@ var file_store_proto_goTypes = []any{
 	(*ReadRejection)(nil),          // 19: tessel.ReadRejection
 	(*RowsRequest)(nil),            // 20: tessel.RowsRequest
 	(*RowsResponse)(nil),           // 21: tessel.RowsResponse
-	(*OutcomesRequest)(nil),        // 22: tessel.OutcomesRequest
-	(*OutcomesResponse)(nil),       // 23: tessel.OutcomesResponse
-	(*DecisionsRequest)(nil),       // 24: tessel.DecisionsRequest
-	(*LocksRequest)(nil),           // 25: tessel.LocksRequest
-	(*LockInfo)(nil),               // 26: tessel.LockInfo
-	(*LocksResponse)(nil),          // 27: tessel.LocksResponse
-	(*CollectGarbageRequest)(nil),  // 28: tessel.CollectGarbageRequest
-	(*CollectGarbageResponse)(nil), // 29: tessel.CollectGarbageResponse
-	(*Span)(nil),                   // 30: tessel.Span
-	(*RegionError)(nil),            // 31: tessel.RegionError
-	(*RegionRoute)(nil),            // 32: tessel.RegionRoute
-	(ReplicaRead)(0),               // 33: tessel.ReplicaRead
+	(*RowsBatch)(nil),              // 22: tessel.RowsBatch
+	(*RowsBatchResponse)(nil),      // 23: tessel.RowsBatchResponse
+	(*OutcomesRequest)(nil),        // 24: tessel.OutcomesRequest
+	(*OutcomesResponse)(nil),       // 25: tessel.OutcomesResponse
+	(*DecisionsRequest)(nil),       // 26: tessel.DecisionsRequest
+	(*LocksRequest)(nil),           // 27: tessel.LocksRequest
+	(*LockInfo)(nil),               // 28: tessel.LockInfo
+	(*LocksResponse)(nil),          // 29: tessel.LocksResponse
+	(*CollectGarbageRequest)(nil),  // 30: tessel.CollectGarbageRequest
+	(*CollectGarbageResponse)(nil), // 31: tessel.CollectGarbageResponse
+	(*Span)(nil),                   // 32: tessel.Span
+	(*RegionError)(nil),            // 33: tessel.RegionError
+	(*RegionRoute)(nil),            // 34: tessel.RegionRoute
+	(ReplicaRead)(0),               // 35: tessel.ReplicaRead
 }
 var file_store_proto_depIdxs = []int32{
 	4,  // 0: tessel.Prewrite.staged_run:type_name -> tessel.StagedRun
@@ -2351,7 +2458,7 @@ var file_store_proto_depIdxs = []int32{
 	2,  // 5: tessel.Rollback.transaction:type_name -> tessel.TransactionRef
 	2,  // 6: tessel.ExtendLock.transaction:type_name -> tessel.TransactionRef
 	11, // 7: tessel.Resolve.resolutions:type_name -> tessel.Resolution
-	30, // 8: tessel.Collect.dropped_spans:type_name -> tessel.Span
+	32, // 8: tessel.Collect.dropped_spans:type_name -> tessel.Span
 	3,  // 9: tessel.Command.prewrite:type_name -> tessel.Prewrite
 	8,  // 10: tessel.Command.commit:type_name -> tessel.Commit
 	9,  // 11: tessel.Command.rollback:type_name -> tessel.Rollback
@@ -2360,30 +2467,32 @@ var file_store_proto_depIdxs = []int32{
 	13, // 14: tessel.Command.collect:type_name -> tessel.Collect
 	7,  // 15: tessel.Command.end_staging:type_name -> tessel.EndStaging
 	0,  // 16: tessel.CommandResult.status:type_name -> tessel.CommandStatus
-	31, // 17: tessel.CommandResult.region_error:type_name -> tessel.RegionError
+	33, // 17: tessel.CommandResult.region_error:type_name -> tessel.RegionError
 	14, // 18: tessel.RegionCommand.command:type_name -> tessel.Command
-	30, // 19: tessel.RegionCommand.span:type_name -> tessel.Span
+	32, // 19: tessel.RegionCommand.span:type_name -> tessel.Span
 	11, // 20: tessel.RegionCommand.earlier_outcomes:type_name -> tessel.Resolution
 	16, // 21: tessel.WriteRequest.commands:type_name -> tessel.RegionCommand
 	15, // 22: tessel.WriteResponse.results:type_name -> tessel.CommandResult
-	30, // 23: tessel.ReadRejection.spans:type_name -> tessel.Span
-	32, // 24: tessel.ReadRejection.routes:type_name -> tessel.RegionRoute
-	33, // 25: tessel.RowsRequest.replica_read:type_name -> tessel.ReplicaRead
-	30, // 26: tessel.RowsRequest.spans:type_name -> tessel.Span
+	32, // 23: tessel.ReadRejection.spans:type_name -> tessel.Span
+	34, // 24: tessel.ReadRejection.routes:type_name -> tessel.RegionRoute
+	35, // 25: tessel.RowsRequest.replica_read:type_name -> tessel.ReplicaRead
+	32, // 26: tessel.RowsRequest.spans:type_name -> tessel.Span
 	19, // 27: tessel.RowsResponse.rejection:type_name -> tessel.ReadRejection
-	0,  // 28: tessel.OutcomesResponse.statuses:type_name -> tessel.CommandStatus
-	19, // 29: tessel.OutcomesResponse.rejection:type_name -> tessel.ReadRejection
-	30, // 30: tessel.LocksRequest.spans:type_name -> tessel.Span
-	26, // 31: tessel.LocksResponse.locks:type_name -> tessel.LockInfo
-	19, // 32: tessel.LocksResponse.rejection:type_name -> tessel.ReadRejection
-	30, // 33: tessel.CollectGarbageRequest.spans:type_name -> tessel.Span
-	30, // 34: tessel.CollectGarbageRequest.dropped_spans:type_name -> tessel.Span
-	19, // 35: tessel.CollectGarbageResponse.rejection:type_name -> tessel.ReadRejection
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	20, // 28: tessel.RowsBatch.requests:type_name -> tessel.RowsRequest
+	21, // 29: tessel.RowsBatchResponse.responses:type_name -> tessel.RowsResponse
+	0,  // 30: tessel.OutcomesResponse.statuses:type_name -> tessel.CommandStatus
+	19, // 31: tessel.OutcomesResponse.rejection:type_name -> tessel.ReadRejection
+	32, // 32: tessel.LocksRequest.spans:type_name -> tessel.Span
+	28, // 33: tessel.LocksResponse.locks:type_name -> tessel.LockInfo
+	19, // 34: tessel.LocksResponse.rejection:type_name -> tessel.ReadRejection
+	32, // 35: tessel.CollectGarbageRequest.spans:type_name -> tessel.Span
+	32, // 36: tessel.CollectGarbageRequest.dropped_spans:type_name -> tessel.Span
+	19, // 37: tessel.CollectGarbageResponse.rejection:type_name -> tessel.ReadRejection
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_store_proto_init() }
@@ -2407,7 +2516,7 @@ func file_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_store_proto_rawDesc), len(file_store_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   28,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -10,6 +10,8 @@ var (
 	StoreWriteBulk = transport.NewMethod[WriteRequest, WriteResponse]("store.WriteBulk", transport.ClassBulk)
 	// StoreReadRows reads rows at a timestamp.
 	StoreReadRows = transport.NewMethod[RowsRequest, RowsResponse]("store.ReadRows", transport.ClassDefault)
+	// StoreReadRowBatch serves the point reads of many transactions with one barrier.
+	StoreReadRowBatch = transport.NewMethod[RowsBatch, RowsBatchResponse]("store.ReadRowBatch", transport.ClassDefault)
 	// StoreReadOutcomes reads the outcome records of transactions.
 	StoreReadOutcomes = transport.NewMethod[OutcomesRequest, OutcomesResponse]("store.ReadOutcomes", transport.ClassDefault)
 	// RelayOutcomes asks the caller of a read for outcomes at that read's timestamp.

@@ -195,6 +195,7 @@ func Open(config Config) (*Store, error) {
 	protocol.StoreWaitForKey.Handle(config.Server, s.handleWaitForKey)
 	s.serveRowLocks(config.Server)
 	protocol.StoreReadRows.Handle(config.Server, s.handleReadRows)
+	protocol.StoreReadRowBatch.Handle(config.Server, s.handleReadRowBatch)
 	protocol.StoreReadOutcomes.Handle(config.Server, s.handleReadOutcomes)
 	protocol.StoreListLocks.Handle(config.Server, s.handleListLocks)
 	protocol.StoreListTableLocks.Handle(config.Server, s.handleListLocks)

@@ -15,9 +15,9 @@ import (
 	"tessel/internal/routing"
 	"tessel/internal/transport"
 	"tessel/internal/txn/batch"
+	"tessel/internal/txn/callqueue"
 	"tessel/internal/txn/command"
 	"tessel/internal/txn/commit"
-	"tessel/internal/txn/lockqueue"
 	"tessel/internal/txn/outcome"
 )
 
@@ -35,7 +35,8 @@ type Client struct {
 	keyWaits           singleflight.Group
 	unavailableRegions unavailableRegionSet
 	rowLocks           rowLockRegistry
-	lockCalls          *lockqueue.Sender
+	lockCalls          *callqueue.LockSender
+	readCalls          *callqueue.ReadSender
 	// ctx ends at Close.
 	ctx context.Context
 }
@@ -45,7 +46,7 @@ func NewClient(meta *metaclient.Client, router *routing.Router, logger *slog.Log
 	commits := commit.NewCoordinator(meta, router, logger, registerer)
 	return &Client{
 		Outcomes: commits.Outcomes, meta: meta, router: router, commits: commits, batches: batch.NewQueue(commits),
-		lockCalls: lockqueue.NewSender(commits.Context(), router), ctx: commits.Context(),
+		lockCalls: callqueue.NewLockSender(commits.Context(), router), readCalls: callqueue.NewReadSender(commits.Context(), router), ctx: commits.Context(),
 	}
 }
 
@@ -57,6 +58,7 @@ func (c *Client) ServeAsOwner(server *transport.Server, gatewayID protocol.NodeI
 	c.Outcomes.Serve(server, gatewayID)
 	c.commits.Links.Serve(server, gatewayID)
 	c.lockCalls.ServeAsOwner()
+	c.readCalls.ServeAsOwner()
 }
 
 // FindCommit is that of the client's commit.Coordinator.

@@ -63,13 +63,13 @@ func (t *Transaction) NewOutcomeRelay(ctx context.Context) *outcome.Relay {
 // requestRows asks the other replicas too if the batch's store stalls.
 func (t *Transaction) requestRows(ctx context.Context, batch routing.SpanBatch, request *protocol.RowsRequest) (*protocol.RowsResponse, error) {
 	if t.ReplicaRead != protocol.ReplicaRead_REPLICA_READ_ANY {
-		return routing.Call(ctx, batch.Store, protocol.StoreReadRows, request)
+		return t.client.readCalls.Read(ctx, batch.Store, request)
 	}
 	return routing.ReplicaRace[protocol.RowsResponse]{
 		Store:       batch.Store,
 		ListRegions: func() []*routing.Region { return t.client.router.Snapshot().ListRegions(batch.Spans) },
 		Call: func(ctx context.Context, store *routing.Store, _ bool) (*protocol.RowsResponse, error) {
-			return routing.Call(ctx, store, protocol.StoreReadRows, request)
+			return t.client.readCalls.Read(ctx, store, request)
 		},
 		IsComplete: func(response *protocol.RowsResponse) bool { return response.Rejection == nil },
 	}.Run(ctx)

@@ -1,59 +1,57 @@
-package lockqueue
+package callqueue
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
-
-	"tessel/internal/protocol"
-	"tessel/internal/routing"
 )
 
 const (
 	maxCallsInFlight = 4
 	// maxCallRequestCount bounds the time for which a store works on one call, at about 15 µs a key.
 	maxCallRequestCount = 64
+	// maxSharedKeyCount is the size of the largest request that shares a call.
+	maxSharedKeyCount = 4
 	// An owner follows each call with a pause of pausePerPart for each other part that is in flight, up to maxPause.
 	// So a lone client never waits, and a busy store gets 1/maxPause calls a second.
 	pausePerPart, maxPause = 2 * time.Millisecond, 8 * time.Millisecond
 )
 
-type callFunc func(context.Context, *routing.Store, *protocol.LockRowBatch) (*protocol.LockRowBatchResponse, error)
-
 // queue merges the parts for one store into calls.
-type queue struct {
+type queue[Request, Response any] struct {
 	// ctx bounds the shared calls.
-	ctx   context.Context
-	store *routing.Store
-	call  callFunc
+	ctx context.Context
+	// call returns a response for each of its requests.
+	call func(context.Context, []*Request) ([]*Response, error)
+	// countRequests returns what a part counts toward maxCallRequestCount.
+	countRequests func(*Request) int
 	// isPaced reports whether calls are followed by pauses.
 	isPaced func() bool
 
 	mutex sync.Mutex
 	// queued is empty unless a call is in flight, or a timer waits for pauseEndTime.
-	queued []*part
+	queued []*part[Request, Response]
 	// callCount calls with sentCount parts are in flight.
 	callCount, sentCount int
 	pauseEndTime         time.Time
 	hasTimer             bool
 }
 
-// part is a batch that may share a call with others.
-type part struct {
-	ctx   context.Context
-	batch *protocol.LockRowBatch
+// part is a request that may share a call with others.
+type part[Request, Response any] struct {
+	ctx     context.Context
+	request *Request
 	// finish receives the result, and must not block. It may never be called once ctx has ended.
-	finish func(*protocol.LockRowBatchResponse, error)
+	finish func(*Response, error)
 }
 
-// submit sends batch at once if the store has room for a call, and otherwise with the next one.
-func (q *queue) submit(ctx context.Context, batch *protocol.LockRowBatch) (*protocol.LockRowBatchResponse, error) {
-	var response *protocol.LockRowBatchResponse
+// submit sends request at once if the store has room for a call, and otherwise with the next one.
+func (q *queue[Request, Response]) submit(ctx context.Context, request *Request) (*Response, error) {
+	var response *Response
 	var err error
 	done := make(chan struct{})
-	submitted := &part{ctx: ctx, batch: batch, finish: func(received *protocol.LockRowBatchResponse, callErr error) {
+	submitted := &part[Request, Response]{ctx: ctx, request: request, finish: func(received *Response, callErr error) {
 		response, err = received, callErr
 		close(done)
 	}}
@@ -73,7 +71,7 @@ func (q *queue) submit(ctx context.Context, batch *protocol.LockRowBatch) (*prot
 }
 
 // enqueue returns the parts of a call that the caller must start, or nil.
-func (q *queue) enqueue(added *part) []*part {
+func (q *queue[Request, Response]) enqueue(added *part[Request, Response]) []*part[Request, Response] {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.queued = append(q.queued, added)
@@ -81,7 +79,7 @@ func (q *queue) enqueue(added *part) []*part {
 }
 
 // takeCallLocked returns the parts of the next call, or nil if none may start now.
-func (q *queue) takeCallLocked() (parts []*part) {
+func (q *queue[Request, Response]) takeCallLocked() (parts []*part[Request, Response]) {
 	if len(q.queued) == 0 || q.callCount == maxCallsInFlight || q.hasTimer {
 		return nil
 	}
@@ -93,7 +91,7 @@ func (q *queue) takeCallLocked() (parts []*part) {
 	takenCount := 0
 	for requestCount := 0; takenCount < len(q.queued) && requestCount < maxCallRequestCount; takenCount++ {
 		if taken := q.queued[takenCount]; taken.ctx.Err() == nil {
-			parts, requestCount = append(parts, taken), requestCount+len(taken.batch.Requests)
+			parts, requestCount = append(parts, taken), requestCount+q.countRequests(taken.request)
 		}
 	}
 	if q.queued = slices.Delete(q.queued, 0, takenCount); parts != nil {
@@ -106,7 +104,7 @@ func (q *queue) takeCallLocked() (parts []*part) {
 	return parts
 }
 
-func (q *queue) endPause() {
+func (q *queue[Request, Response]) endPause() {
 	q.mutex.Lock()
 	q.hasTimer = false
 	parts := q.takeCallLocked()
@@ -115,39 +113,31 @@ func (q *queue) endPause() {
 }
 
 // startCalls is sendCalls on a goroutine. That ends with the queue, whose calls fail once ctx has ended.
-func (q *queue) startCalls(parts []*part) {
+func (q *queue[Request, Response]) startCalls(parts []*part[Request, Response]) {
 	if parts != nil {
 		go q.sendCalls(parts)
 	}
 }
 
 // sendCalls sends parts, which may be nil, and further calls while they may start.
-func (q *queue) sendCalls(parts []*part) {
+func (q *queue[Request, Response]) sendCalls(parts []*part[Request, Response]) {
 	for parts != nil {
 		parts = q.sendCall(q.ctx, parts)
 	}
 }
 
 // sendCall finishes parts, and returns those of the next call, or nil.
-func (q *queue) sendCall(ctx context.Context, parts []*part) (next []*part) {
-	merged := parts[0].batch
-	if len(parts) > 1 {
-		merged = &protocol.LockRowBatch{Requests: make([]*protocol.LockRowsRequest, 0, len(parts))}
-		for _, sent := range parts {
-			merged.Requests, merged.Releases = append(merged.Requests, sent.batch.Requests...), append(merged.Releases, sent.batch.Releases...)
-		}
+func (q *queue[Request, Response]) sendCall(ctx context.Context, parts []*part[Request, Response]) (next []*part[Request, Response]) {
+	requests := make([]*Request, len(parts))
+	for i, sent := range parts {
+		requests[i] = sent.request
 	}
-	response, err := q.call(ctx, q.store, merged)
-	responses := response.GetResponses()
-	if err == nil && len(responses) != len(merged.Requests) {
-		err = fmt.Errorf("store %d returned %d responses for %d lock requests", q.store.ID, len(responses), len(merged.Requests))
-	}
-	for _, sent := range parts {
-		if count := len(sent.batch.Requests); err != nil {
+	responses, err := q.call(ctx, requests)
+	for i, sent := range parts {
+		if err != nil {
 			sent.finish(nil, err)
 		} else {
-			sent.finish(&protocol.LockRowBatchResponse{Responses: responses[:count:count]}, nil)
-			responses = responses[count:]
+			sent.finish(responses[i], nil)
 		}
 	}
 	q.mutex.Lock()
