@@ -40,6 +40,8 @@ One file for each key decision, with its options, figures and failures. An entry
 - [Table locks from the statement to the commit](table-locks.md)
 - [Pipelines and transaction reruns](transaction-reruns.md)
 - [The packets and fsyncs of a write on a large cluster](write-messages.md)
+- [The fixed costs of a write: threads, bytes and memory](write-cpu.md)
+- [Shared calls for row locks and point reads](shared-calls.md)
 
 ## Storage
 

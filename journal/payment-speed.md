@@ -101,3 +101,4 @@ and a lock would pass the barrier only at that time, which is nearly always cach
 
 Lock requests and point reads pass through a store's owner, so they add no peers, but each is a call of its own. In the fleet's network model, 384 clients of one region gave its busiest store 14,000 packets a second.
 With at most one write a millisecond on an owner's busy connection, it got 7,300 to 9,400 in eight runs, and about as many from 96 clients. That is not in the product: its latency on real machines was not measured.
+[Shared calls](shared-calls.md) have since bounded those packets.

@@ -151,7 +151,7 @@ The figures above are those of commit `4dbd9b3`. The changes were then carried o
 
 | Change | Why not |
 | --- | --- |
-| Huge pages for the memtables, and the thread that touches them | About a tenth in one run, for code that depends on the C library's allocator |
+| Huge pages for the memtables, and the thread that touches them | About a tenth in one run, for code that depends on the C library's allocator. [0.4.0 has them](write-cpu.md). |
 | A batch's check on several goroutines | Its gain was within the noise |
 | 6 sublevels on every store | Each sublevel adds a block, which can be a row of 8 MB, to each iterator ([K283](bugs/K283.md)). A store compacts at one sublevel for each 64 MiB of its block cache, from 2 to 6. |
 

@@ -8,7 +8,8 @@
 //	response, err := Get.Call(ctx, client, address, request)
 //
 // A client keeps one connection per address and Class, so that large transfers do not delay Raft
-// or liveness messages. Frames that are queued while a write is in progress share the next write.
+// or liveness messages. Frames that are queued while a write is in progress share the next write,
+// and a lone sender writes its frame itself if that need not wait.
 // When the caller's context ends, so does the handler's. Large results are paged with repeated
 // calls, which gives backpressure without flow control in this layer.
 //
