@@ -35,7 +35,14 @@ after compaction every block of a table with random updates passes the filter, a
 The order of a transaction's statements is gone. Deletes, then updates, then inserts satisfy a subscriber's unique indexes, except when one update takes a value from another. Sending every update of a
 unique column as a delete and an insert would be simpler, but a warehouse would see a deleted customer for each new e-mail address. So only the update that releases a value which another takes is split.
 
+## Costs
+
+[Performance](../docs/performance.md#change-feed) has the rates. In CPU profiles on a busy machine, a store spends 5 µs on a change, nearly all in the seek that finds its versions, and 2 µs on a region
+for each poll, half of it in the barrier. So 100,000 rows/s take half a core over all stores, and 150,000 regions 1.5 cores. A longer interval for large clusters was therefore not built.
+
 ## What the tests found
 
+- A rewrite was first sent as `TRUNCATE` and inserts ([K592](bugs/K592.md)), and a dropped partition's last changes were omitted ([K593](bugs/K593.md)).
+- LSNs were first `text`, as for subscriptions. `confirmed_flush_lsn >= '.../A000'` then compares characters, so they got PostgreSQL's type.
 - The deletes for a truncated partition were first decoded with the new definition, whose codec refuses the old key prefix.
 - `pg_dump` omitted the tables of a publication without an error. It finds the publication by the fixed OID of `pg_publication`, and indexes `prattrs` from 0.
