@@ -15,7 +15,7 @@ A change is defined as a difference between the reads at its commit timestamp an
 The random test of `mvcc` compares it with exactly that definition, on replicas that have resolved different locks.
 
 The block property of commit timestamps skips files, but a memtable of up to 256 MiB has no such filter, and five polls a second would each scan it. So a region that is being read keeps a log of its recently
-written keys for 8 to 12 s. It holds no values and is only a cache: after a split, a move or an overflow, one scan starts it again. Without a reader, the write path pays one atomic load for each applied batch.
+written keys for 8 to 12 s. It is only a cache: after a split, a move or an overflow, one scan starts it again. Without a reader, the write path pays one atomic load for each applied batch.
 
 ## Slots: holds in the meta group
 

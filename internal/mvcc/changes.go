@@ -82,7 +82,8 @@ func (r *ChangeReader) Read(ctx context.Context, view *View) (endKey keys.Key, e
 		return nil, err
 	}
 	// readKey returns false if the reading ends before key.
-	readKey := func(key keys.Key) bool {
+	readKey := func(written writtenKey) bool {
+		key := written.key
 		if r.visitedBytes >= r.MaxBytes {
 			endKey = bytes.Clone(key)
 			return false
@@ -91,7 +92,10 @@ func (r *ChangeReader) Read(ctx context.Context, view *View) (endKey keys.Key, e
 		if len(locks) > 0 && bytes.Equal(locks[0].Key, key) {
 			lockCount = countLeadingKey(locks)
 		}
-		if err = cmp.Or(ctx.Err(), r.loadWrites(view, key)); err == nil {
+		// A version that is newer than the snapshot is a lock in it.
+		if lockCount == 0 && len(written.insertedRow) > 0 {
+			r.visitDifference(key, written.commitTS, rowState{}, rowState{row: written.insertedRow, exists: true})
+		} else if err = cmp.Or(ctx.Err(), r.loadWrites(view, key)); err == nil {
 			err = r.visitKey(key, locks[:lockCount])
 		}
 		locks = locks[lockCount:]
@@ -99,13 +103,13 @@ func (r *ChangeReader) Read(ctx context.Context, view *View) (endKey keys.Key, e
 	}
 	readLockedKeysBefore := func(key keys.Key) bool {
 		for len(locks) > 0 && bytes.Compare(locks[0].Key, key) < 0 {
-			if !readKey(locks[0].Key) {
+			if !readKey(writtenKey{key: locks[0].Key}) {
 				return false
 			}
 		}
 		return true
 	}
-	scanErr := r.visitWrittenKeys(ctx, view, func(key keys.Key) bool { return readLockedKeysBefore(key) && readKey(key) })
+	scanErr := r.visitWrittenKeys(ctx, view, func(written writtenKey) bool { return readLockedKeysBefore(written.key) && readKey(written) })
 	if endKey == nil && err == nil && scanErr == nil && readLockedKeysBefore(view.Span.End) {
 		endKey = view.Span.End
 	}
@@ -130,7 +134,7 @@ func (r *ChangeReader) ReadRows(ctx context.Context, view *View) (endKey keys.Ke
 }
 
 // visitWrittenKeys calls visit in ascending order, until it returns false, for a superset of the keys with a stored change.
-func (r *ChangeReader) visitWrittenKeys(ctx context.Context, view *View, visit func(keys.Key) bool) error {
+func (r *ChangeReader) visitWrittenKeys(ctx context.Context, view *View, visit func(writtenKey) bool) error {
 	// The key of a staged version has a timestamp below its commit_ts, and is in no key log.
 	scanAfterTS, hasStagedRows := r.AfterTS, false
 	for _, entry := range view.stagings.listEntries() {
@@ -156,7 +160,7 @@ func (r *ChangeReader) visitWrittenKeys(ctx context.Context, view *View, visit f
 		case versionTS > view.ReadTS:
 			isValid = iterator.SeekGE(versionKeyspace.appendKey(nil, key, view.ReadTS))
 		default:
-			isValid = (versionTS <= scanAfterTS || visit(key)) && iterator.NextPrefix()
+			isValid = (versionTS <= scanAfterTS || visit(writtenKey{key: key})) && iterator.NextPrefix()
 		}
 	}
 	return errors.Join(ctx.Err(), iterator.Close())

@@ -100,6 +100,22 @@ func TestStagedRowIsAChangeAtItsCommit(t *testing.T) {
 	require.Zero(t, s.requireChanges(40, 50, "o@50 3->7"))
 }
 
+func TestLoggedInsertIsCombinedWithOtherWritesOfItsKey(t *testing.T) {
+	s := openSplitStore(t)
+	s.engine.MaxKeyLogBytes = math.MaxInt32
+	s.requireChanges(5, 5)
+	for _, key := range []string{"a", "b", "c"} {
+		insert := s.newPut(key, 1)
+		insert.MustNotExist = true
+		s.write(10+timestamp(key[0]-'a')*2, insert)
+	}
+	s.write(20, s.newIncrement("b", 2))
+	unresolved := newTransaction(21, "n")
+	s.lockEach(unresolved, s.newPut("n", 9), s.newIncrement("c", 3))
+	s.commit(unresolved, 30)
+	require.Zero(t, s.requireChanges(5, 30, "a@10 none->1", "b@12 none->1", "b@20 1->3", "c@14 none->1", "c@30 1->4", "n@30 none->9"))
+}
+
 func TestKeyLogExistsOnlyWhileChangesAreRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newTestStore(t, nil)

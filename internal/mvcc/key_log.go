@@ -22,7 +22,9 @@ const (
 	keyLogGenerationCount = 3
 	// maxInitialKeyLogBytes bounds the work that a reader which is far behind wastes on starting a log.
 	maxInitialKeyLogBytes = 1 << 20
-	loggedVersionBytes    = 24
+	loggedVersionBytes    = 32
+	// While the logs take under half of their limit, they also keep the inserted rows of up to maxLoggedRowBytes, which saves their seeks.
+	maxLoggedRowBytes = 512
 )
 
 // keyLogSet is the regions of an engine that have a key log.
@@ -45,18 +47,26 @@ type keyLog struct {
 // keyLogGeneration only grows, so a copy of it can be read without the mutex.
 type keyLogGeneration struct {
 	versions []loggedVersion
-	keyBytes []byte
+	// data has the keys, each followed by its row if that is logged.
+	data []byte
 }
 
 type loggedVersion struct {
 	commitTS protocol.Timestamp
 	// maxCommitTS includes the earlier versions of the generation, so it ascends.
-	maxCommitTS      protocol.Timestamp
-	keyStart, keyEnd uint32
+	maxCommitTS              protocol.Timestamp
+	keyStart, keyEnd, rowEnd uint32
+}
+
+// writtenKey is a key that may have a change. If insertedRow is not empty, its only stored change is that insert at commitTS.
+type writtenKey struct {
+	key         keys.Key
+	commitTS    protocol.Timestamp
+	insertedRow []byte
 }
 
 func (g *keyLogGeneration) getSize() int64 {
-	return int64(len(g.versions)*loggedVersionBytes + len(g.keyBytes))
+	return int64(len(g.versions)*loggedVersionBytes + len(g.data))
 }
 
 func (g *keyLogGeneration) getMaxCommitTS() protocol.Timestamp {
@@ -66,15 +76,16 @@ func (g *keyLogGeneration) getMaxCommitTS() protocol.Timestamp {
 	return g.versions[len(g.versions)-1].maxCommitTS
 }
 
-func (g *keyLogGeneration) add(key keys.Key, commitTS protocol.Timestamp) {
-	g.versions = append(g.versions, loggedVersion{commitTS, max(commitTS, g.getMaxCommitTS()), uint32(len(g.keyBytes)), uint32(len(g.keyBytes) + len(key))})
-	g.keyBytes = append(g.keyBytes, key...)
+func (g *keyLogGeneration) add(key keys.Key, commitTS protocol.Timestamp, insertedRow []byte) {
+	keyStart := len(g.data)
+	g.data = append(append(g.data, key...), insertedRow...)
+	g.versions = append(g.versions, loggedVersion{commitTS, max(commitTS, g.getMaxCommitTS()), uint32(keyStart), uint32(keyStart + len(key)), uint32(len(g.data))})
 }
 
-func (g *keyLogGeneration) appendKeys(found []keys.Key, view *View, afterTS protocol.Timestamp) []keys.Key {
+func (g *keyLogGeneration) appendKeys(found []writtenKey, view *View, afterTS protocol.Timestamp) []writtenKey {
 	for _, version := range g.versions[sort.Search(len(g.versions), func(i int) bool { return g.versions[i].maxCommitTS > afterTS }):] {
-		if key := g.keyBytes[version.keyStart:version.keyEnd]; afterTS < version.commitTS && version.commitTS <= view.ReadTS && view.Span.ContainsKey(key) {
-			found = append(found, key)
+		if key := g.data[version.keyStart:version.keyEnd]; afterTS < version.commitTS && version.commitTS <= view.ReadTS && view.Span.ContainsKey(key) {
+			found = append(found, writtenKey{key, version.commitTS, g.data[version.keyEnd:version.rowEnd]})
 		}
 	}
 	return found
@@ -92,9 +103,13 @@ func (e *Engine) logVersions(r *region, versions []Version) {
 		return
 	}
 	newest := &log.generations[0]
-	previousBytes := newest.getSize()
+	previousBytes, keepsRows := newest.getSize(), e.keyLogs.sizeBytes.Load() < e.MaxKeyLogBytes/2
 	for i := range versions {
-		newest.add(versions[i].Key, versions[i].CommitTS)
+		var insertedRow []byte
+		if keepsRows && versions[i].isInsert && len(versions[i].Value) <= maxLoggedRowBytes {
+			insertedRow = versions[i].Value
+		}
+		newest.add(versions[i].Key, versions[i].CommitTS, insertedRow)
 	}
 	if e.keyLogs.sizeBytes.Add(newest.getSize()-previousBytes) > e.MaxKeyLogBytes {
 		e.dropKeyLogLocked(r, log)
@@ -115,7 +130,7 @@ func (e *Engine) dropKeyLogLocked(r *region, log *keyLog) {
 }
 
 // listLoggedKeys returns, sorted, the keys of the view that have a version in (afterTS, ReadTS] which is not staged.
-func (e *Engine) listLoggedKeys(ctx context.Context, view *View, afterTS protocol.Timestamp) (found []keys.Key, isComplete bool, err error) {
+func (e *Engine) listLoggedKeys(ctx context.Context, view *View, afterTS protocol.Timestamp) (found []writtenKey, isComplete bool, err error) {
 	log := view.region.keyLog.Load()
 	if log == nil {
 		if log, err = e.startKeyLog(ctx, view.region, afterTS); log == nil || err != nil {
@@ -129,8 +144,16 @@ func (e *Engine) listLoggedKeys(ctx context.Context, view *View, afterTS protoco
 	for i := 0; i < len(generations) && isComplete; i++ {
 		found = generations[i].appendKeys(found, view, afterTS)
 	}
-	slices.SortFunc(found, bytes.Compare)
-	return slices.CompactFunc(found, bytes.Equal), isComplete, nil
+	slices.SortFunc(found, func(a, b writtenKey) int { return bytes.Compare(a.key, b.key) })
+	distinct := found[:0]
+	for _, next := range found {
+		if last := len(distinct) - 1; last >= 0 && bytes.Equal(distinct[last].key, next.key) {
+			distinct[last].insertedRow = nil
+		} else {
+			distinct = append(distinct, next)
+		}
+	}
+	return distinct, isComplete, nil
 }
 
 // startKeyLog gives the region a log with the versions above afterTS, or returns nil. It attaches the log before it
@@ -151,7 +174,7 @@ func (e *Engine) startKeyLog(ctx context.Context, r *region, afterTS protocol.Ti
 	if err == nil {
 		for isValid := iterator.First(); isValid && initial.getSize() <= maxInitialKeyLogBytes && ctx.Err() == nil; {
 			if key, commitTS := decodeStorageKey(iterator.Key()); commitTS > afterTS {
-				initial.add(key, commitTS)
+				initial.add(key, commitTS, nil)
 				isValid = iterator.Next()
 			} else {
 				isValid = iterator.NextPrefix()
@@ -166,7 +189,7 @@ func (e *Engine) startKeyLog(ctx context.Context, r *region, afterTS protocol.Ti
 		return nil, err
 	}
 	for _, version := range initial.versions {
-		log.generations[0].add(initial.keyBytes[version.keyStart:version.keyEnd], version.commitTS)
+		log.generations[0].add(initial.data[version.keyStart:version.keyEnd], version.commitTS, nil)
 	}
 	e.keyLogs.sizeBytes.Add(initial.getSize())
 	log.isStarted, log.completeAfterTS = true, max(log.completeAfterTS, afterTS)

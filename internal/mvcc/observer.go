@@ -15,6 +15,8 @@ type Version struct {
 	Value     []byte
 	CommitTS  protocol.Timestamp
 	IsDeleted bool
+	// isInsert is set if the prewrite has checked that the key had no row.
+	isInsert bool
 }
 
 // Changes is what commands have done to the rows of one region, except garbage collection.

@@ -203,7 +203,7 @@ func (m *machine) addCommit(lock *committedLock) error {
 		}
 		row.newest = storedVersion{}
 	}
-	m.reportVersion(Version{Key: lock.Key, Value: lock.Value, CommitTS: lock.commitTS, IsDeleted: lock.Kind == KindDelete})
+	m.reportVersion(Version{Key: lock.Key, Value: lock.Value, CommitTS: lock.commitTS, IsDeleted: lock.Kind == KindDelete, isInsert: lock.MustNotExist && lock.Kind == KindPut})
 	m.unwrittenCount++
 	return nil
 }

@@ -30,6 +30,8 @@ type ReadRequest struct {
 	IsHedge bool
 	// IncludesDisputed lets the read see the regions whose replicas differ.
 	IncludesDisputed bool
+	// OmitsPatches is for a caller that reads the views only through NewChangeReader.
+	OmitsPatches bool
 	// StagingIDs is as in protocol.RowsRequest. The views have the rows of these stagings.
 	StagingIDs []uint64
 	// showsNewest makes the views show all versions and locks. ReadTS is then only that of the barrier, or 0 for none.
@@ -282,7 +284,7 @@ func (s *Store) patchViews(ctx context.Context, result *ReadResult, request Read
 		return errOutcomeCollected
 	}
 	result.outcomes = known
-	for i := 0; i < len(result.Views) && len(known) > 0 && err == nil; i++ {
+	for i := 0; i < len(result.Views) && len(known) > 0 && !request.OmitsPatches && err == nil; i++ {
 		result.Views[i].Patches, err = result.Views[i].View.BuildPatches(known)
 	}
 	return err

@@ -52,7 +52,7 @@ func Read(ctx context.Context, source *store.Store, request Request, visit func(
 	if request.AfterTS > request.ThroughTS || request.MaxBytes <= 0 {
 		return Result{}, fmt.Errorf("invalid request for changes: AfterTS %d, ThroughTS %d, MaxBytes %d", request.AfterTS, request.ThroughTS, request.MaxBytes)
 	}
-	read, err := source.Read(ctx, store.ReadRequest{ReadTS: request.ThroughTS, Spans: request.Spans})
+	read, err := source.Read(ctx, store.ReadRequest{ReadTS: request.ThroughTS, Spans: request.Spans, OmitsPatches: true})
 	if err != nil {
 		return Result{}, err
 	}
