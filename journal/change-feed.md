@@ -40,6 +40,10 @@ unique column as a delete and an insert would be simpler, but a warehouse would 
 [Performance](../docs/performance.md#change-feed) has the rates. In CPU profiles on a busy machine, a store spends 5 µs on a change, nearly all in the seek that finds its versions, and 2 µs on a region
 for each poll, half of it in the barrier. So 100,000 rows/s take half a core over all stores, and 150,000 regions 1.5 cores. A longer interval for large clusters was therefore not built.
 
+An insert has no previous row, and so needs no seek in principle. So the key log also keeps small inserted rows, and the read builds no patches, which it never used. At 3,000 transfers/s that
+lowered a store's time for a change from 6.7 µs to 3.7 and 3.4 µs, and the feed's share of the stores' CPU from 8% to 5%. The patches were a sixth of the time in an earlier profile. The latencies in the manual precede this.
+The gateway takes about 1 µs for a change.
+
 ## What the tests found
 
 - A rewrite was first sent as `TRUNCATE` and inserts ([K592](bugs/K592.md)), and a dropped partition's last changes were omitted ([K593](bugs/K593.md)).

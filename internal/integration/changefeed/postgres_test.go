@@ -88,13 +88,14 @@ func TestSlotsWithRowFiltersShareATable(t *testing.T) {
 	f.First.Run("INSERT INTO accounts SELECT i, 'secret', i FROM generate_series(1, 100) i")
 	for remainder := range 2 {
 		f.First.Run(fmt.Sprintf("CREATE PUBLICATION part_%d FOR TABLE accounts (id, balance) WHERE (id %% 2 = %[1]d)", remainder))
-		subscriber.Run(fmt.Sprintf("CREATE SUBSCRIPTION part_%d CONNECTION '%s' PUBLICATION part_%[1]d", remainder, url))
+		subscriber.Run(fmt.Sprintf("CREATE SUBSCRIPTION part_%d CONNECTION '%s' PUBLICATION part_%[1]d", remainder, url+"&options=-ctessel.max_slot_lag%3D12h"))
 	}
 	const query = "SELECT id, balance FROM accounts ORDER BY id"
 	waitForEqualRows(f, subscriber, query)
 	f.First.Run("UPDATE accounts SET balance = balance * 2; INSERT INTO accounts VALUES (101, 'secret', 0), (102, 'secret', 0)")
 	waitForEqualRows(f, subscriber, query)
 	subscriber.RequireResult("SELECT count(secret) FROM accounts", "0")
+	f.First.RequireResult("SELECT DISTINCT max_lag FROM tessel.replication_slots", "12:00:00")
 }
 
 func TestPgRecvlogicalResumesAfterItsEndPosition(t *testing.T) {

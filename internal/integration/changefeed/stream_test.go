@@ -33,6 +33,7 @@ func TestStreamHasWholeTransactionsInCommitOrder(t *testing.T) {
 			"UPDATE notes SET body = 'b' WHERE body = 'a'; DELETE FROM notes WHERE body IS NULL",
 			"ALTER TABLE accounts REPLICA IDENTITY FULL; UPDATE accounts SET balance = 7 WHERE id = 4",
 			"SET LOCAL tessel.staging_threshold = 1; INSERT INTO accounts SELECT i, i FROM generate_series(5, 6) i",
+			"SET LOCAL tessel.staging_threshold = 1; UPDATE accounts SET balance = 0 WHERE id > 4; DELETE FROM accounts WHERE id > 5",
 		} {
 			f.First.Run(sql)
 		}
@@ -41,7 +42,8 @@ func TestStreamHasWholeTransactionsInCommitOrder(t *testing.T) {
 			"Delete accounts old 2|NULL; Insert accounts 4|100; Insert notes NULL; Insert notes a",
 			"Delete notes old NULL; Update notes old a b",
 			"Update accounts old 4|100 4|7",
-			"Insert accounts 5|5; Insert accounts 6|6")
+			"Insert accounts 5|5; Insert accounts 6|6",
+			"Delete accounts old 6|6; Update accounts old 5|5 5|0")
 	})
 }
 
