@@ -1,6 +1,7 @@
 package queries_test
 
 import (
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -239,5 +240,37 @@ func TestIndexBuiltBesideAnOpenImportLacksNoRow(t *testing.T) {
 		f.Second.RequireResult("SELECT id FROM items WHERE kind = 4 AND code = -900", "900")
 		f.Second.Run("ALTER TABLE items DROP CONSTRAINT items_code_key")
 		f.Second.RequireError("INSERT INTO items VALUES (2000, -900, 4)", sqlerror.UniqueViolation)
+	})
+}
+
+func TestTimeoutOfAnImportIsReportedWithoutItsRegion(t *testing.T) {
+	runWithItems(t, func(t *testing.T, f harness.Fixture) {
+		f.First.Run("BEGIN; " + importItems + "; SET LOCAL statement_timeout = '500ms'")
+		f.Network.Partition([]string{"gateway-1"}, f.ListNames("store"))
+		startTime := time.Now()
+		f.First.RequireError("SELECT count(*) FROM items", sqlerror.QueryCanceled)
+		require.Less(t, time.Since(startTime), 1600*time.Millisecond)
+		f.Network.Heal()
+		f.First.Run("ROLLBACK; " + importItems)
+		requireItems(f.Second, itemsAfter)
+	})
+}
+
+func TestLongImportsShareTheMemoryOfTheirGateway(t *testing.T) {
+	const importCount, rowCount = 24, 2100
+	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
+		f.First.Run("CREATE TABLE loaded (id int PRIMARY KEY, pause text)")
+		var waits []func() error
+		for i := range importCount {
+			importer := harness.Client{Conn: f.Connect("gateway-1"), T: t}
+			importer.Run("SET tessel.staging_threshold = 1")
+			// The pause outlasts the others' wait for an admission. Descending keys make the runs grow.
+			waits = append(waits, importer.SendAndSleep(fmt.Sprintf(`INSERT INTO loaded
+				SELECT %d - n, CASE WHEN n = %d THEN pg_sleep(20)::text END FROM generate_series(1, %[2]d) n`, i*rowCount, rowCount), 0))
+		}
+		for _, wait := range waits {
+			require.NoError(t, wait())
+		}
+		f.Second.RequireResult("SELECT count(*) FROM loaded", fmt.Sprint(importCount*rowCount))
 	})
 }
