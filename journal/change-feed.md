@@ -15,7 +15,7 @@ A change is defined as a difference between the reads at its commit timestamp an
 The random test of `mvcc` compares it with exactly that definition, on replicas that have resolved different locks.
 
 The block property of commit timestamps skips files, but a memtable of up to 256 MiB has no such filter, and five polls a second would each scan it. So a region that is being read keeps a log of its recently
-written keys for 8 to 12 s. It holds no values and is only a cache: after a split, a move or an overflow, one scan starts it again. Without a reader, the write path pays one atomic load for each applied batch.
+written keys for 8 to 12 s. It is only a cache: after a split, a move or an overflow, one scan starts it again. Without a reader, the write path pays one atomic load for each applied batch.
 
 ## Slots: holds in the meta group
 
@@ -35,7 +35,18 @@ after compaction every block of a table with random updates passes the filter, a
 The order of a transaction's statements is gone. Deletes, then updates, then inserts satisfy a subscriber's unique indexes, except when one update takes a value from another. Sending every update of a
 unique column as a delete and an insert would be simpler, but a warehouse would see a deleted customer for each new e-mail address. So only the update that releases a value which another takes is split.
 
+## Costs
+
+[Performance](../docs/performance.md#change-feed) has the rates. In CPU profiles on a busy machine, a store spends 5 µs on a change, nearly all in the seek that finds its versions, and 2 µs on a region
+for each poll, half of it in the barrier. So 100,000 rows/s take half a core over all stores, and 150,000 regions 1.5 cores. A longer interval for large clusters was therefore not built.
+
+An insert has no previous row, and so needs no seek in principle. So the key log also keeps small inserted rows, and the read builds no patches, which it never used. At 3,000 transfers/s that
+lowered a store's time for a change from 6.7 µs to 3.7 and 3.4 µs, and the feed's share of the stores' CPU from 8% to 5%. The patches were a sixth of the time in an earlier profile. The latencies in the manual precede this.
+The gateway takes about 1 µs for a change.
+
 ## What the tests found
 
+- A rewrite was first sent as `TRUNCATE` and inserts ([K592](bugs/K592.md)), and a dropped partition's last changes were omitted ([K593](bugs/K593.md)).
+- LSNs were first `text`, as for subscriptions. `confirmed_flush_lsn >= '.../A000'` then compares characters, so they got PostgreSQL's type.
 - The deletes for a truncated partition were first decoded with the new definition, whose codec refuses the old key prefix.
 - `pg_dump` omitted the tables of a publication without an error. It finds the publication by the fixed OID of `pg_publication`, and indexes `prattrs` from 0.
