@@ -245,7 +245,7 @@ var mutations = []mutation{
 	},
 	{
 		"segments survive the loss of their range", "segment/journal.go",
-		"t.dropSpan(span)", "_ = t", "scan",
+		"t.dropSpan(span, changes.StagingCommit)", "_ = t", "scan",
 	},
 	{
 		"stored segments survive the loss of their range", "segment/journal.go",
