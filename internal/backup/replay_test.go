@@ -1,0 +1,37 @@
+package backup
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"tessel/internal/backup/archive"
+	"tessel/internal/protocol"
+)
+
+func TestPartitionedRunsKeepTheLastChangeOfEachKey(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	expected := map[string]protocol.Timestamp{}
+	runs := make([][]archive.Change, 7)
+	for i := range runs {
+		for range random.IntN(5000) {
+			change := archive.Change{Key: binary.BigEndian.AppendUint32(nil, random.Uint32N(8000)), CommitTS: protocol.Timestamp(random.Uint64())}
+			// Some rows exceed a chunk.
+			change.Value = make([]byte, []int{500, 3 * replayChunkBytes}[random.IntN(3001)/3000])
+			runs[i], expected[string(change.Key)] = append(runs[i], change), max(expected[string(change.Key)], change.CommitTS)
+		}
+		runs[i] = keepLastChanges(runs[i])
+	}
+	actual, ranges := map[string]protocol.Timestamp{}, partitionRuns(runs)
+	for _, parts := range ranges {
+		for _, change := range keepLastChanges(slices.Concat(parts...)) {
+			require.Zero(t, actual[string(change.Key)])
+			actual[string(change.Key)] = change.CommitTS
+		}
+	}
+	require.Equal(t, expected, actual)
+	require.Greater(t, len(ranges), 5)
+}
