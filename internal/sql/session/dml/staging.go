@@ -14,6 +14,9 @@ import (
 // minStagedFraction is the part of Writer.StagingThreshold that a statement buffers even in a large transaction.
 const minStagedFraction = 32
 
+// stagedRowsPerCharge is the interval at which a staging, whose memory rarely changes, is charged and may yield its processor.
+const stagedRowsPerCharge = 64
+
 // Lines names the input lines of rows in errors.
 type Lines struct {
 	// Numbers has one element for each row of the next InsertRows.
@@ -23,6 +26,9 @@ type Lines struct {
 
 // IsStaging reports whether the statement's further inserts bypass the write buffer.
 func (w *Writer) IsStaging() bool { return w.staging != nil }
+
+// HasStaged reports whether the statement has staged rows.
+func (w *Writer) HasStaged() bool { return w.hasStaged }
 
 // stageIfLarge precedes each inserted row. It starts the staging once the transaction's writes take StagingThreshold.
 func (w *Writer) stageIfLarge(ctx context.Context) (err error) {
@@ -36,6 +42,7 @@ func (w *Writer) stageIfLarge(ctx context.Context) (err error) {
 	}
 	if sizeBytes >= w.StagingThreshold && sizeBytes-w.initialBytes >= w.StagingThreshold/minStagedFraction {
 		w.staging, err = w.Buffer.Transaction.BeginStaging(ctx, w.Buffer.getStagingMemory())
+		w.hasStaged = err == nil
 	}
 	return err
 }

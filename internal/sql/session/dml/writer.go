@@ -65,6 +65,7 @@ type Writer struct {
 	staging         *txn.Staging
 	initialBytes    int64
 	hasInitialBytes bool
+	hasStaged       bool
 	// position is the line of the row that is being inserted, or 0.
 	position int64
 	// key and value are scratch space.
@@ -268,6 +269,9 @@ func (w *Writer) countRow(oldRow, newRow []types.Datum) error {
 	row := newRow
 	if row == nil {
 		row = oldRow
+	}
+	if w.staging != nil && w.Write.Returning == nil && w.RowCount%stagedRowsPerCharge != 0 {
+		return nil
 	}
 	if err := w.Buffer.chargeMemory(w.deferredBytes + w.staging.EstimateMemory()); err != nil || w.Write.Returning == nil {
 		return err

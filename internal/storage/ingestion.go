@@ -1,0 +1,134 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/objstorage"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// ingestionDirectory holds a file from its creation until Pebble has linked it. Open empties it.
+const ingestionDirectory = "ingestion"
+
+func (e *Engine) resetIngestionDirectory() error {
+	fs := e.Options.FS
+	path := fs.PathJoin(e.Directory, ingestionDirectory)
+	return errors.Join(fs.RemoveAll(path), fs.MkdirAll(path, 0o755))
+}
+
+// NewFileWriter returns a writer of an sstable that the engine can ingest.
+func (e *Engine) NewFileWriter(output objstorage.Writable) *sstable.Writer {
+	return sstable.NewWriter(output, e.Options.MakeWriterOptions(len(e.Options.Levels)-1, e.TableFormat()))
+}
+
+// BuildFile returns the content of an sstable with the records that addRecords sets, in key order. Their prefixes must differ, so that each value is beside its key.
+func (e *Engine) BuildFile(addRecords func(*sstable.Writer) error) ([]byte, error) {
+	var content objstorage.MemObj
+	writer := e.NewFileWriter(&content)
+	err := errors.Join(addRecords(writer), writer.Close())
+	return content.Data(), err
+}
+
+// FileReader reads the records of an sstable in memory. A method that moves it returns a nil key at the end, and after an
+// error, which Close returns. Keys and values are valid until the next call.
+type FileReader struct {
+	reader     *sstable.Reader
+	iterator   sstable.Iterator
+	properties sstable.Properties
+	err        error
+}
+
+// OpenFile returns a reader of the result of BuildFile.
+func (e *Engine) OpenFile(content []byte) (_ *FileReader, err error) {
+	r := new(FileReader)
+	if r.reader, err = sstable.NewMemReader(content, e.Options.MakeReaderOptions()); err != nil {
+		return nil, err
+	}
+	if r.properties, err = r.reader.ReadPropertiesBlock(context.Background(), nil); err == nil {
+		r.iterator, err = r.reader.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
+	}
+	if err != nil {
+		return nil, errors.Join(err, r.reader.Close())
+	}
+	return r, nil
+}
+
+// Count returns the number of records.
+func (r *FileReader) Count() int { return int(r.properties.NumEntries) }
+
+// GetSizeBytes returns the uncompressed size of the keys and values.
+func (r *FileReader) GetSizeBytes() int64 {
+	const keyTrailerBytes = 8
+	return int64(r.properties.RawKeySize - keyTrailerBytes*r.properties.NumEntries + r.properties.RawValueSize)
+}
+
+// First moves to the first record.
+func (r *FileReader) First() (key, value []byte) {
+	if record := r.iterator.First(); record != nil {
+		return record.K.UserKey, record.InPlaceValue()
+	}
+	return r.recordEnd()
+}
+
+// Last moves to the last record.
+func (r *FileReader) Last() (key, value []byte) {
+	if record := r.iterator.Last(); record != nil {
+		return record.K.UserKey, record.InPlaceValue()
+	}
+	return r.recordEnd()
+}
+
+// Next moves to the next record.
+func (r *FileReader) Next() (key, value []byte) {
+	if record := r.iterator.Next(); record != nil {
+		return record.K.UserKey, record.InPlaceValue()
+	}
+	return r.recordEnd()
+}
+
+// SeekGE moves to the first record at or after target.
+func (r *FileReader) SeekGE(target []byte) (key, value []byte) {
+	if record := r.iterator.SeekGE(target, 0); record != nil {
+		return record.K.UserKey, record.InPlaceValue()
+	}
+	return r.recordEnd()
+}
+
+func (r *FileReader) recordEnd() (key, value []byte) {
+	r.err = errors.Join(r.err, r.iterator.Error())
+	return nil, nil
+}
+
+// Close releases the reader, and returns its errors.
+func (r *FileReader) Close() error { return errors.Join(r.err, r.iterator.Close(), r.reader.Close()) }
+
+// IngestFile commits batch, and then adds the records of the sstable with content. Both are durable when it returns.
+// A crash that keeps the records also keeps batch and every earlier one. It may lose all later batches.
+func (e *Engine) IngestFile(batch *pebble.Batch, content []byte) error {
+	fs := e.Options.FS
+	path := fs.PathJoin(e.Directory, ingestionDirectory, fmt.Sprintf("%d.sst", e.lastIngestionNumber.Add(1)))
+	// Pebble syncs no empty batch.
+	if err := errors.Join(batch.LogData(nil, nil), batch.Commit(pebble.Sync), writeFile(fs, path, content)); err != nil {
+		return err
+	}
+	return e.Ingest(context.Background(), []string{path})
+}
+
+func writeFile(fs vfs.FS, path string, content []byte) error {
+	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	// A vfs.File may modify the buffer of a write.
+	buffer := make([]byte, min(len(content), 256<<10))
+	for len(content) > 0 && err == nil {
+		length := copy(buffer, content)
+		_, err = file.Write(buffer[:length])
+		content = content[length:]
+	}
+	return errors.Join(err, file.Sync(), file.Close())
+}
