@@ -38,7 +38,7 @@ func TestLargestRowsBoundConcurrentWrites(t *testing.T) {
 			require.NoError(t, err)
 			rowMemory, startTime := semaphore.NewWeighted(maxConcurrentRowBytes), time.Now()
 			require.NoError(t, job.visitFiles(t.Context(), manifest, "restored", func(ctx context.Context, _ archive.Part) error {
-				return runWithRowMemory(ctx, rowMemory, rows, func() error {
+				return runWithRowMemory(ctx, rowMemory, rows.Len(), func(i int) []byte { return rows.Get(i).Value }, func() error {
 					time.Sleep(time.Second)
 					return nil
 				})

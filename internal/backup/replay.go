@@ -9,8 +9,11 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"tessel/internal/backup/archive"
 	"tessel/internal/keys"
+	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sqlerror"
@@ -25,8 +28,8 @@ const (
 	changeMemoryBytes = 256
 	// maxWindowBytes bounds the memory of the changes that are replayed together.
 	maxWindowBytes = 1 << 30
-	// replayChunkBytes is the size of the changes in one transaction.
-	replayChunkBytes = 1 << 20
+	// replayChunkBytes is the size of the changes that are written together.
+	replayChunkBytes = 4 << 20
 )
 
 // changeLog is the changes of a continuous backup from one of its full backups through targetTS. Its pieces are intact.
@@ -99,6 +102,7 @@ func (l *changeLog) selectSpans(spans keys.SpanSet) {
 // replayLog writes the last change of each key in one window of files after another. All changes of a key in one piece
 // are in one file, so a later window has only later changes of it.
 func (j Job) replayLog(ctx context.Context, log *changeLog, restoration *catalog.Restoration) error {
+	rowMemory := semaphore.NewWeighted(maxConcurrentRowBytes)
 	for start, end := 0, 0; start < len(log.files); start = end {
 		for sizeBytes := int64(0); end < len(log.files) && sizeBytes < min(max(j.MemoryLimit/2, 1), maxWindowBytes); end++ {
 			sizeBytes += log.files[end].ContentBytes + log.files[end].ChangeCount*changeMemoryBytes
@@ -108,7 +112,10 @@ func (j Job) replayLog(ctx context.Context, log *changeLog, restoration *catalog
 		if err != nil {
 			return err
 		}
-		if err := j.visitConcurrently(ctx, len(chunks), func(ctx context.Context, i int) error { return j.writeChanges(ctx, chunks[i], restoration) }); err != nil {
+		if err := j.visitConcurrently(ctx, len(chunks), func(ctx context.Context, i int) error {
+			return runWithRowMemory(ctx, rowMemory, len(chunks[i]), func(index int) []byte { return chunks[i][index].Value },
+				func() error { return j.writeChanges(ctx, chunks[i], restoration) })
+		}); err != nil {
 			return err
 		}
 	}
@@ -140,12 +147,20 @@ func (j Job) readWindow(ctx context.Context, log *changeLog, files []logFile, re
 	})
 }
 
-// keepLastChanges sorts changes by key, and keeps the last of each.
+// keepLastChanges sorts changes by key, and keeps the last of each, with IsNewKey of the first.
 func keepLastChanges(changes []archive.Change) []archive.Change {
 	slices.SortFunc(changes, func(a, b archive.Change) int {
 		return cmp.Or(bytes.Compare(a.Key, b.Key), cmp.Compare(b.CommitTS, a.CommitTS))
 	})
-	return slices.CompactFunc(changes, func(a, b archive.Change) bool { return bytes.Equal(a.Key, b.Key) })
+	kept := changes[:0]
+	for _, change := range changes {
+		if last := len(kept) - 1; last >= 0 && bytes.Equal(kept[last].Key, change.Key) {
+			kept[last].IsNewKey = change.IsNewKey
+		} else {
+			kept = append(kept, change)
+		}
+	}
+	return kept
 }
 
 // partitionRuns cuts the sorted runs at the same keys. Each result has the slices of one key range, with about replayChunkBytes.
@@ -179,8 +194,22 @@ func partitionRuns(runs [][]archive.Change) (ranges [][][]archive.Change) {
 	return ranges
 }
 
-// writeChanges commits changes in one transaction.
+// writeChanges writes the rows of new keys like those of a full backup, and the other changes in an ordinary transaction.
 func (j Job) writeChanges(ctx context.Context, changes []archive.Change, restoration *catalog.Restoration) error {
+	var inserts []byte
+	changes = slices.DeleteFunc(changes, func(change archive.Change) bool {
+		if change.IsNewKey && change.Value != nil {
+			inserts = mvcc.AppendMutation(inserts, mvcc.Mutation{Key: change.Key, Value: change.Value})
+		}
+		return change.IsNewKey
+	})
+	rows, err := mvcc.ParseMutationList(inserts)
+	if err == nil {
+		err = j.writeRows(ctx, rows, restoration)
+	}
+	if err != nil || len(changes) == 0 {
+		return err
+	}
 	return restoration.WriteRows(ctx, func(transaction *txn.Transaction) (err error) {
 		for i := 0; i < len(changes) && err == nil; i++ {
 			err = restoration.TranslateRow(changes[i].Key, changes[i].Value, func(key keys.Key, value []byte) error {

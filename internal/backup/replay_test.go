@@ -20,7 +20,7 @@ func TestPartitionedRunsKeepTheLastChangeOfEachKey(t *testing.T) {
 		for range random.IntN(5000) {
 			change := archive.Change{Key: binary.BigEndian.AppendUint32(nil, random.Uint32N(8000)), CommitTS: protocol.Timestamp(random.Uint64())}
 			// Some rows exceed a chunk.
-			change.Value = make([]byte, []int{500, 3 * replayChunkBytes}[random.IntN(3001)/3000])
+			change.Value = make([]byte, []int{2000, 3 * replayChunkBytes}[random.IntN(3001)/3000])
 			runs[i], expected[string(change.Key)] = append(runs[i], change), max(expected[string(change.Key)], change.CommitTS)
 		}
 		runs[i] = keepLastChanges(runs[i])

@@ -40,15 +40,15 @@ func (j Job) writeParts(ctx context.Context, backup source, restoration *catalog
 		if err != nil {
 			return err
 		}
-		return runWithRowMemory(ctx, rowMemory, rows, func() error { return j.writeRows(ctx, rows, restoration) })
+		return runWithRowMemory(ctx, rowMemory, rows.Len(), func(i int) []byte { return rows.Get(i).Value }, func() error { return j.writeRows(ctx, rows, restoration) })
 	})
 }
 
-// runWithRowMemory calls write while it holds the size of the largest of rows in rowMemory, whose size is maxConcurrentRowBytes.
-func runWithRowMemory(ctx context.Context, rowMemory *semaphore.Weighted, rows mvcc.MutationList, write func() error) error {
+// runWithRowMemory calls write while it holds the size of the largest of some rows in rowMemory, whose size is maxConcurrentRowBytes.
+func runWithRowMemory(ctx context.Context, rowMemory *semaphore.Weighted, rowCount int, getRow func(index int) []byte, write func() error) error {
 	var sizeBytes int64
-	for i := range rows.Len() {
-		sizeBytes = max(sizeBytes, min(int64(len(rows.Get(i).Value)), maxConcurrentRowBytes))
+	for i := range rowCount {
+		sizeBytes = max(sizeBytes, min(int64(len(getRow(i))), maxConcurrentRowBytes))
 	}
 	if err := rowMemory.Acquire(ctx, sizeBytes); err != nil {
 		return err

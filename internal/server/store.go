@@ -121,12 +121,8 @@ func startStore(ctx context.Context, node *node) error {
 		OutputMemoryLimit: divisibleBytes / 100 * exchangePercent,
 		SpillDirectory:    &spill.Directory{FS: node.newReservingFS(), Path: config.DataDir, Limit: spillLimit},
 	})
-<<<<<<< HEAD
 	export.Register(server, export.Config{NodeID: node.description.ID(), Store: regions, Router: router, FS: node.newReservingFS()})
-=======
 	fragment.ServeSegmentWaits(server, regions.Rows(), segments)
-	export.Register(server, regions, node.newReservingFS())
->>>>>>> d0797075
 	capture.Register(server, regions, node.registry)
 	checksum.Register(server, regions, segments, config.Logger)
 	storeAgent, err := agent.Start(agent.Config{

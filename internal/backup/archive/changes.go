@@ -26,20 +26,25 @@ type Change struct {
 	CommitTS protocol.Timestamp
 	// Value is nil for a deletion.
 	Value []byte
+	// IsNewKey is set if the key had no row before.
+	IsNewKey bool
 }
 
-// ChangeList is encoded changes, in any order. Each is its commit timestamp, the length of its key, the length of its
+// ChangeList is encoded changes, in any order. Each is its commit timestamp, twice the length of its key plus IsNewKey, the length of its
 // value plus 1 or 0 for a deletion, its key and its value. The concatenation of two lists is a list.
 type ChangeList []byte
 
 // Append returns the list with change.
 func (l ChangeList) Append(change Change) ChangeList {
-	valueTag := uint64(0)
+	keyTag, valueTag := 2*uint64(len(change.Key)), uint64(0)
+	if change.IsNewKey {
+		keyTag++
+	}
 	if change.Value != nil {
 		valueTag = uint64(len(change.Value)) + 1
 	}
 	l = binary.BigEndian.AppendUint64(l, uint64(change.CommitTS))
-	l = binary.AppendUvarint(binary.AppendUvarint(l, uint64(len(change.Key))), valueTag)
+	l = binary.AppendUvarint(binary.AppendUvarint(l, keyTag), valueTag)
 	return append(append(l, change.Key...), change.Value...)
 }
 
@@ -52,11 +57,12 @@ func (l ChangeList) cut() (change Change, rest ChangeList, isValid bool) {
 	var lengths [2]uint64
 	for i := range lengths {
 		length, size := binary.Uvarint(rest)
-		if size <= 0 || length > uint64(len(l)) {
+		if size <= 0 || length > 2*uint64(len(l)) {
 			return Change{}, nil, false
 		}
 		lengths[i], rest = length, rest[size:]
 	}
+	change.IsNewKey, lengths[0] = lengths[0]%2 == 1, lengths[0]/2
 	end := lengths[0] + max(lengths[1], 1) - 1
 	if end > uint64(len(rest)) {
 		return Change{}, nil, false

@@ -80,7 +80,7 @@ func (e *changeExport) exportSource(ctx context.Context, source *protocol.Change
 // readPage returns the first changes of spans on the store with nodeID.
 func (e *changeExport) readPage(ctx context.Context, nodeID protocol.NodeID, spans []keys.Span) (changes archive.ChangeList, _ capture.Result, _ error) {
 	appendChange := func(change mvcc.Change) {
-		stored := archive.Change{Key: change.Key, CommitTS: change.CommitTS}
+		stored := archive.Change{Key: change.Key, CommitTS: change.CommitTS, IsNewKey: change.Kind == mvcc.ChangeInsert}
 		if change.Kind != mvcc.ChangeDelete {
 			if stored.Value = change.Row; stored.Value == nil {
 				stored.Value = []byte{}
