@@ -35,3 +35,12 @@ func TestPartitionedRunsKeepTheLastChangeOfEachKey(t *testing.T) {
 	require.Equal(t, expected, actual)
 	require.Greater(t, len(ranges), 5)
 }
+
+func TestKeyIsNewIfItsFirstChangeInsertsIt(t *testing.T) {
+	inserted, replaced, row := []byte{1}, []byte{2}, []byte("row")
+	require.Equal(t, []archive.Change{{Key: inserted, CommitTS: 2, IsNewKey: true}, {Key: replaced, CommitTS: 2, Value: row}},
+		keepLastChanges([]archive.Change{
+			{Key: replaced, CommitTS: 2, Value: row, IsNewKey: true}, {Key: inserted, CommitTS: 1, Value: row, IsNewKey: true},
+			{Key: inserted, CommitTS: 2}, {Key: replaced, CommitTS: 1},
+		}))
+}
