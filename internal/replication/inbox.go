@@ -88,12 +88,22 @@ func (h *Host) handleRaftBatch(batch *protocol.RaftBatch, path *transport.ReplyP
 		source.replyPath, source.replyDeadline = path, h.getTick()+replyPathTicks
 		source.outboxMutex.Unlock()
 	}
-	h.receiveEnvelopes(source, batch.Envelopes)
+	envelopes := batch.Envelopes
+	if batch.IsCompressed {
+		buffer := compressionBuffers.Get().(*[]byte)
+		defer compressionBuffers.Put(buffer)
+		var err error
+		if envelopes, err = codec.Decompress(buffer, envelopes); err != nil {
+			h.config.Logger.Error("dropped a malformed Raft batch", "from_node_id", source.nodeID, "error", err)
+			return
+		}
+	}
+	output := dispatcher{host: h}
+	h.receiveEnvelopes(source, envelopes, &output)
+	output.flushInline()
 }
 
-func (h *Host) receiveEnvelopes(source *peer, envelopes []byte) {
-	output := dispatcher{host: h}
-	defer output.flush()
+func (h *Host) receiveEnvelopes(source *peer, envelopes []byte, output *dispatcher) {
 	for input := (codec.Decoder{Input: envelopes}); len(input.Input) > 0; {
 		e := readEnvelope(&input)
 		if input.Err != nil {
@@ -105,7 +115,7 @@ func (h *Host) receiveEnvelopes(source *peer, envelopes []byte) {
 		if replica != nil && uint64(replica.replicaID) == e.message.GetTo() && replica.inbox.pushEnvelope(e) {
 			output.schedule(replica)
 		} else if replica == nil || uint64(replica.replicaID) != e.message.GetTo() || !replica.IsQuarantined() {
-			h.answerForMissingReplica(&e, &output)
+			h.answerForMissingReplica(&e, output)
 		}
 	}
 }
