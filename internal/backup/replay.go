@@ -15,6 +15,7 @@ import (
 	"tessel/internal/keys"
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
+	"tessel/internal/routing"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sqlerror"
 	"tessel/internal/timeutil"
@@ -24,10 +25,10 @@ import (
 const (
 	// maxCoverageDelay is how long a statement waits for a running backup to reach a time.
 	maxCoverageDelay = 15 * time.Second
-	// changeMemoryBytes estimates the memory of one change during its replay.
-	changeMemoryBytes = 256
+	// changeMemoryBytes estimates the memory of one change during its replay, besides its encoding.
+	changeMemoryBytes = 160
 	// maxWindowBytes bounds the memory of the changes that are replayed together.
-	maxWindowBytes = 1 << 30
+	maxWindowBytes = 4 << 30
 	// replayChunkBytes is the size of the changes that are written together.
 	replayChunkBytes = 4 << 20
 )
@@ -109,6 +110,9 @@ func (j Job) replayLog(ctx context.Context, log *changeLog, restoration *catalog
 		}
 		j.ReportProgress(fmt.Sprintf("replayed %d of %d files of the log", start, len(log.files)))
 		chunks, err := j.readWindow(ctx, log, log.files[start:end], restoration)
+		if err == nil {
+			err = j.splitGrowingRegions(ctx, chunks, restoration)
+		}
 		if err != nil {
 			return err
 		}
@@ -120,6 +124,29 @@ func (j Job) replayLog(ctx context.Context, log *changeLog, restoration *catalog
 		}
 	}
 	return nil
+}
+
+// splitGrowingRegions splits each region after every initialRegionBytes of new keys that chunks have for it. Otherwise the one
+// region at the end of a table would get all rows that the log appends.
+func (j Job) splitGrowingRegions(ctx context.Context, chunks [][]archive.Change, restoration *catalog.Restoration) error {
+	var splitKeyLists [][]keys.Key
+	var current *routing.Region
+	routes, newBytes := j.Router.Snapshot(), 0
+	for _, chunk := range chunks {
+		firstKey := restoration.AppendNewKey(nil, chunk[0].Key)
+		if region := routes.Find(firstKey); region == nil || region != current {
+			current, newBytes, splitKeyLists = region, 0, append(splitKeyLists, nil)
+		} else if last := len(splitKeyLists) - 1; newBytes >= initialRegionBytes {
+			newBytes, splitKeyLists[last] = 0, append(splitKeyLists[last], firstKey)
+		}
+		for _, change := range chunk {
+			if change.IsNewKey {
+				newBytes += len(change.Key) + len(change.Value)
+			}
+		}
+	}
+	splitKeyLists = slices.DeleteFunc(splitKeyLists, func(splitKeys []keys.Key) bool { return len(splitKeys) == 0 })
+	return j.visitConcurrently(ctx, len(splitKeyLists), func(ctx context.Context, i int) error { return j.splitAndScatter(ctx, splitKeyLists[i]) })
 }
 
 // readWindow returns the last change of each restored key in files, in sorted chunks.

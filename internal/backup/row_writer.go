@@ -57,7 +57,7 @@ func runWithRowMemory(ctx context.Context, rowMemory *semaphore.Weighted, rowCou
 	return write()
 }
 
-// createRegions splits and spreads the key spans while they are empty. That affects only speed, so it ignores refusals.
+// createRegions splits and spreads the key spans while they are empty.
 func (j Job) createRegions(ctx context.Context, backup source, restoration *catalog.Restoration) error {
 	splitKeys := backup.manifest.ListSplitKeys(initialRegionBytes)
 	for _, span := range backup.image.ListSpans() {
@@ -72,6 +72,11 @@ func (j Job) createRegions(ctx context.Context, backup source, restoration *cata
 	slices.SortFunc(splitKeys, bytes.Compare)
 	splitKeys = slices.CompactFunc(splitKeys, bytes.Equal)
 	j.ReportProgress("creating regions")
+	return j.splitAndScatter(ctx, splitKeys)
+}
+
+// splitAndScatter spreads the regions from the first to the last of the sorted splitKeys. That affects only speed, so it ignores refusals.
+func (j Job) splitAndScatter(ctx context.Context, splitKeys []keys.Key) error {
 	err := j.Meta.SplitAt(ctx, splitKeys...)
 	if err == nil {
 		err = j.Meta.Scatter(ctx, keys.Span{Start: splitKeys[0], End: keys.Next(splitKeys[len(splitKeys)-1])})

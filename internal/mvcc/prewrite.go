@@ -150,7 +150,9 @@ func (m *machine) applyPrewrite(prewrite *protocol.Prewrite) (_ Result, err erro
 	if group.mutations = group.mutations.removeFailed(checker.failures); group.mutations.Len() == 0 {
 		return Result{Failures: failures}, nil
 	}
-	if group.run != nil {
+	if group.run.GetVersionTs() != 0 {
+		return m.stageChanges(group)
+	} else if group.run != nil {
 		result, err := m.stageRows(group, prewrite)
 		result.Failures = failures
 		return result, err

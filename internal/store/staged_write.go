@@ -72,7 +72,7 @@ func (s *Store) planStagedWrites(commands []*protocol.RegionCommand) (writes sta
 			var rows mvcc.MutationList
 			rows, rest = rest.CutAt(keys.TableSpan(keys.DecodeTableID(rest.GetKey(0))).End)
 			isFile := len(rows.GetEncoded(0, rows.Len())) >= cmp.Or(s.engine.Hooks.MinStagedFileBytes, minStagedFileBytes)
-			if isFile {
+			if isFile = isFile && command.GetCommand().GetPrewrite().GetStagedRun().GetVersionTs() == 0; isFile {
 				isFile, err = s.rows.CanStageAsFile(rows)
 			}
 			if isFile {

@@ -16,7 +16,7 @@ import (
 const (
 	// A run is the inserts that are sorted together. In a longer one, more of an index's keys are adjacent.
 	// One whose keys ascend ends at stagedChunkBytes.
-	minStagedRunBytes, maxStagedRunBytes = 512 << 10, 64 << 20
+	minStagedRunBytes, maxStagedRunBytes = 128 << 10, 64 << 20
 	// maxSentRunCount lets one run be sorted while the stores write the one before it.
 	maxSentRunCount = 2
 	// maxStagedChunkCount bounds the requests of one run that are in flight.
@@ -59,36 +59,17 @@ type StagedDuplicateError struct {
 
 // BeginStaging starts a Staging that lasts at most as long as ctx, and takes about memoryBytes if that is within its bounds.
 func (t *Transaction) BeginStaging(ctx context.Context, memoryBytes int) (*Staging, error) {
-	id, err := t.beginStaging(ctx)
+	id, err := t.addStaging(ctx)
 	if err != nil {
 		return nil, err
 	}
 	s := &Staging{transaction: t, id: id, versionTS: t.GetStatementTS(), run: new(stagedRun), spareRuns: make(chan *stagedRun, maxSentRunCount+1)}
-	s.maxRunBytes = min(max(memoryBytes/memoryPerRunByte, minStagedRunBytes), maxStagedRunBytes)
-	s.runBytes = min(s.maxRunBytes, stagedChunkBytes)
+	s.runBytes, s.maxRunBytes = stagedChunkBytes, maxStagedRunBytes
+	s.LimitMemory(memoryBytes)
 	s.statementCtx, s.cancel = context.WithCancel(ctx)
 	s.senders, s.ctx = errgroup.WithContext(s.statementCtx)
 	s.senders.SetLimit(maxSentRunCount)
 	return s, nil
-}
-
-// beginStaging returns the ID of a new staging.
-func (t *Transaction) beginStaging(ctx context.Context) (uint64, error) {
-	if err := t.checkWritable(); err != nil {
-		return 0, err
-	}
-	id, err := t.client.meta.GetTimestamp(ctx)
-	if err == nil && t.staged == nil {
-		err = t.beginStagedCommit(ctx, id)
-	} else if err == nil {
-		err = t.staged.endStagings(ctx, t.stagingIDs, false)
-	}
-	if err != nil {
-		return 0, t.convertFailure(err)
-	}
-	t.MarkRead()
-	t.staged.unendedIDs = append(t.staged.unendedIDs, uint64(id))
-	return uint64(id), nil
 }
 
 // EstimateMemory returns the most bytes that the staging takes for now, unless single rows exceed a run. s may be nil.
@@ -97,6 +78,12 @@ func (s *Staging) EstimateMemory() int {
 		return 0
 	}
 	return memoryPerRunByte * s.runBytes
+}
+
+// LimitMemory lowers the most bytes that the staging will take to memoryBytes, or to its minimum.
+func (s *Staging) LimitMemory(memoryBytes int) {
+	s.maxRunBytes = min(max(memoryBytes/memoryPerRunByte, minStagedRunBytes), s.maxRunBytes)
+	s.runBytes = min(s.runBytes, s.maxRunBytes)
 }
 
 // Insert is Transaction.Insert. Its error may belong to an earlier call, and a *StagedDuplicateError has that call's position.

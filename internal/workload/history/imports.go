@@ -7,7 +7,7 @@ import (
 
 const (
 	maxImportRowCount = 100
-	// stageAllSQL makes the transaction's further inserts take the path of an import of any size.
+	// stageAllSQL makes the transaction's further statements take the path of one of any size.
 	stageAllSQL = "SET LOCAL tessel.staging_threshold = 1"
 )
 
@@ -18,6 +18,9 @@ func (t *transaction) importRows(ctx context.Context, block idRange) error {
 	ids := idRange{first, min(first+t.random.Int64N(maxImportRowCount), block.last)}
 	deletions, err := t.beginRangeWrite(ctx, ids, mutation{kind: mutationDelete})
 	if err != nil {
+		return err
+	}
+	if err := t.execute(ctx, stageAllSQL); err != nil {
 		return err
 	}
 	if int64(len(deletions)) > ids.last-ids.first {
@@ -34,9 +37,6 @@ func (t *transaction) importRows(ctx context.Context, block idRange) error {
 			}
 		}
 		return rows
-	}
-	if err := t.execute(ctx, stageAllSQL); err != nil {
-		return err
 	}
 	rows := drawRows()
 	keptCount := t.random.IntN(len(rows))

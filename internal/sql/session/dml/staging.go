@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"tessel/internal/admission"
 	"tessel/internal/expr"
 	"tessel/internal/keys"
 	"tessel/internal/rowcodec"
@@ -24,8 +25,10 @@ type Lines struct {
 	AnnotateError func(err error, lineNumber int) error
 }
 
-// IsStaging reports whether the statement's further inserts bypass the write buffer.
-func (w *Writer) IsStaging() bool { return w.staging != nil }
+// IsStaging reports whether the statement's further inserts bypass the write buffer, or will leave it.
+func (w *Writer) IsStaging() bool {
+	return w.staging != nil || w.changes != nil && w.changes.HasFlushed()
+}
 
 // HasStaged reports whether the statement has staged rows.
 func (w *Writer) HasStaged() bool { return w.hasStaged }
@@ -41,10 +44,32 @@ func (w *Writer) stageIfLarge(ctx context.Context) (err error) {
 		w.initialBytes, w.hasInitialBytes = sizeBytes, true
 	}
 	if sizeBytes >= w.StagingThreshold && sizeBytes-w.initialBytes >= w.StagingThreshold/minStagedFraction {
+		// The admission comes first, because the staging adapts to what the pool then has. chargeStaging reports a refusal.
+		_ = w.Buffer.chargeMemory(admission.MaxUnadmittedSize)
 		w.staging, err = w.Buffer.Transaction.BeginStaging(ctx, w.Buffer.getStagingMemory())
-		w.hasStaged = err == nil
+		if w.hasStaged = err == nil; w.hasStaged {
+			err = w.chargeStaging()
+		}
 	}
 	return err
+}
+
+// chargeStaging charges the statement's memory. A staging grows by at most a third of what the pool has left, so that any number
+// of concurrent imports only become slower.
+func (w *Writer) chargeStaging() error {
+	const availableDivisor = 3
+	if r := w.Buffer.resources; r != nil && r.writes.Pool != nil && w.staging.EstimateMemory() > w.stagingBytes {
+		w.staging.LimitMemory(max(w.stagingBytes, int(r.writes.GetAvailable()/availableDivisor)))
+	}
+	for {
+		w.stagingBytes = w.staging.EstimateMemory()
+		err := w.Buffer.chargeMemory(w.deferredBytes + w.stagingBytes)
+		if err == nil {
+			return nil
+		} else if w.staging.LimitMemory(w.stagingBytes / 2); w.staging.EstimateMemory() == w.stagingBytes {
+			return err
+		}
+	}
 }
 
 // getStagingMemory returns a staging's share of the gateway's pool, or 0 if the buffer has none.
@@ -89,7 +114,7 @@ func (w *Writer) describeDuplicate(err error) error {
 			return err
 		}
 	}
-	if w.Lines != nil {
+	if w.Lines != nil && duplicate.Position != 0 {
 		return w.Lines.AnnotateError(NewUniqueViolation(table, key), int(duplicate.Position))
 	}
 	return NewUniqueViolation(table, key)
@@ -109,5 +134,9 @@ func (w *Writer) Close() {
 	if w.staging != nil {
 		w.staging.Cancel()
 		w.staging = nil
+	}
+	if w.changes != nil {
+		w.changes.file.Close()
+		w.changes = nil
 	}
 }
