@@ -37,5 +37,33 @@ and no later piece led to that full backup. An expiry would then have deleted th
 
 ## Replay
 
-A restore writes the full backup, and then the log in windows of up to 1 GiB of memory, of which it writes only each key's last version.
+A restore writes the full backup, and then the log in windows of up to 4 GiB of memory, of which it writes only each key's last version.
 Merging the whole log into the full backup first would write each key once, but needs temporary space for the log on the gateway.
+
+The first version wrote each window with ordinary transactions. Most changes of a ledger are inserts, so the log now marks a key that had no row, and those
+rows are ingested as files like a full backup's. The table compares that with transactions for both the full backup and the log; the two ingestions were not separated.
+
+| | Transactions | Files |
+| --- | --- | --- |
+| 4.3 million rows and 1.4 million changes, quiet machine | 4.6 and 3.6 s, 85 and 60 s of CPU | 2.7 and 2.4 s, 36 and 34 s of CPU |
+| 3.6 million rows and 0.6 million changes from 10,000 regions | 2.8 s, 60 s of CPU | 3.0 s, 72 s of CPU |
+| Only a log, of 3.1 million inserts, on three busy cores, one run each | 12.9 s, 35 s of CPU | 4.8 s, 12 s of CPU |
+
+The backup of small regions gains nothing: a file has the scattered regions of one store, so it has no run of adjacent keys that is long enough for an sstable.
+This is inferred from the ingestion's threshold, and was not profiled.
+
+The log-only restore left each table in two regions, which on a large cluster would be two leaders for all appended rows. A window now splits the regions that it fills;
+the third row includes that. The number of files in flight was 16 on any cluster, and now follows the stores. One machine cannot show the gain of either.
+
+The gateway takes about 1 µs of CPU for each replayed insert. With 32 cores that would be far above the 1.4 million changes a second of the target load, but
+a window's phases do not overlap, and no restore on many machines was measured. Spreading a restore over the gateways needs a fence against the late writes of a paused one, and was not built.
+
+## Lag
+
+On a quiet machine a piece takes about 0.2 s, so the lag stays below 2.3 s. The interval was 2 s from the start: a takeover adds up to 4 s, and the locks of the dead gateway's last write up to 4 s more.
+The worst case seen was a load of 140,000 rows/s with all five nodes on three busy cores: 8.7 s. The backup has no priority over writes, and does not slow them down to keep its 10 s.
+
+## Checks
+
+A chaos run of 4 minutes on real processes had 45 faults and 71 restores, each equal to the model. Following the migration guide showed two gaps: Tessel had no `pg_sequences`
+for the way back, and a publication of all tables would send a restored side schema to a subscriber that lacks it, so the guide names its tables.

@@ -110,10 +110,11 @@ func (j Job) replayLog(ctx context.Context, log *changeLog, restoration *catalog
 		}
 		j.ReportProgress(fmt.Sprintf("replayed %d of %d files of the log", start, len(log.files)))
 		chunks, err := j.readWindow(ctx, log, log.files[start:end], restoration)
-		if err == nil {
-			err = j.splitGrowingRegions(ctx, chunks, restoration)
-		}
 		if err != nil {
+			return err
+		}
+		splits := planSplits(chunks, j.Router.Snapshot(), restoration.AppendNewKey)
+		if err := j.visitConcurrently(ctx, len(splits), func(ctx context.Context, i int) error { return j.splitAndScatter(ctx, splits[i]) }); err != nil {
 			return err
 		}
 		if err := j.visitConcurrently(ctx, len(chunks), func(ctx context.Context, i int) error {
@@ -126,14 +127,13 @@ func (j Job) replayLog(ctx context.Context, log *changeLog, restoration *catalog
 	return nil
 }
 
-// splitGrowingRegions splits each region after every initialRegionBytes of new keys that chunks have for it. Otherwise the one
-// region at the end of a table would get all rows that the log appends.
-func (j Job) splitGrowingRegions(ctx context.Context, chunks [][]archive.Change, restoration *catalog.Restoration) error {
-	var splitKeyLists [][]keys.Key
+// planSplits returns, for some regions, a split key after every initialRegionBytes of new keys that chunks have for it. Otherwise
+// the one region at the end of a table would get all rows that the log appends.
+func planSplits(chunks [][]archive.Change, routes *routing.Table, appendNewKey func([]byte, keys.Key) keys.Key) (splitKeyLists [][]keys.Key) {
 	var current *routing.Region
-	routes, newBytes := j.Router.Snapshot(), 0
+	newBytes := 0
 	for _, chunk := range chunks {
-		firstKey := restoration.AppendNewKey(nil, chunk[0].Key)
+		firstKey := appendNewKey(nil, chunk[0].Key)
 		if region := routes.Find(firstKey); region == nil || region != current {
 			current, newBytes, splitKeyLists = region, 0, append(splitKeyLists, nil)
 		} else if last := len(splitKeyLists) - 1; newBytes >= initialRegionBytes {
@@ -145,8 +145,7 @@ func (j Job) splitGrowingRegions(ctx context.Context, chunks [][]archive.Change,
 			}
 		}
 	}
-	splitKeyLists = slices.DeleteFunc(splitKeyLists, func(splitKeys []keys.Key) bool { return len(splitKeys) == 0 })
-	return j.visitConcurrently(ctx, len(splitKeyLists), func(ctx context.Context, i int) error { return j.splitAndScatter(ctx, splitKeyLists[i]) })
+	return slices.DeleteFunc(splitKeyLists, func(splitKeys []keys.Key) bool { return len(splitKeys) == 0 })
 }
 
 // readWindow returns the last change of each restored key in files, in sorted chunks.

@@ -9,7 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tessel/internal/backup/archive"
+	"tessel/internal/keys"
 	"tessel/internal/protocol"
+	"tessel/internal/routing"
 )
 
 func TestPartitionedRunsKeepTheLastChangeOfEachKey(t *testing.T) {
@@ -43,4 +45,17 @@ func TestKeyIsNewIfItsFirstChangeInsertsIt(t *testing.T) {
 			{Key: replaced, CommitTS: 2, Value: row, IsNewKey: true}, {Key: inserted, CommitTS: 1, Value: row, IsNewKey: true},
 			{Key: inserted, CommitTS: 2}, {Key: replaced, CommitTS: 1},
 		}))
+}
+
+func TestOnlyRegionsThatGetManyNewKeysAreSplit(t *testing.T) {
+	var routes routing.Table
+	for i := range byte(2) {
+		routes.Insert(&protocol.RegionRoute{Region: &protocol.RegionDescriptor{RegionId: uint64(1 + i), StartKey: []byte{i}, EndKey: []byte{i + 1}}})
+	}
+	var chunks [][]archive.Change
+	row := make([]byte, initialRegionBytes/2)
+	for i := range byte(10) {
+		chunks = append(chunks, []archive.Change{{Key: []byte{i / 5, i}, Value: row, IsNewKey: i >= 5}})
+	}
+	require.Equal(t, [][]keys.Key{{{1, 7}, {1, 9}}}, planSplits(chunks, &routes, func(_ []byte, key keys.Key) keys.Key { return key }))
 }
