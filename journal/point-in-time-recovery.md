@@ -49,8 +49,8 @@ rows are ingested as files like a full backup's. The table compares that with tr
 | 3.6 million rows and 0.6 million changes from 10,000 regions | 2.8 s, 60 s of CPU | 3.0 s, 72 s of CPU |
 | Only a log, of 3.1 million inserts, on three busy cores, one run each | 12.9 s, 35 s of CPU | 4.8 s, 12 s of CPU |
 
-The backup of small regions gains nothing: a file has the scattered regions of one store, so it has no run of adjacent keys that is long enough for an sstable.
-This is inferred from the ingestion's threshold, and was not profiled.
+The restore from small regions gains nothing, and was not profiled. A file has the scattered regions of one store, so it has no run of adjacent keys that is long enough
+for an sstable, and the target splits its regions at 128 KiB meanwhile.
 
 The log-only restore left each table in two regions, which on a large cluster would be two leaders for all appended rows. A window now splits the regions that it fills;
 the third row includes that. The number of files in flight was 16 on any cluster, and now follows the stores. One machine cannot show the gain of either.
@@ -60,7 +60,7 @@ a window's phases do not overlap, and no restore on many machines was measured. 
 
 ## Lag
 
-On a quiet machine a piece takes about 0.2 s, so the lag stays below 2.3 s. The interval was 2 s from the start: a takeover adds up to 4 s, and the locks of the dead gateway's last write up to 4 s more.
+On a quiet machine a piece takes about 0.2 s, so the lag stays below 2.3 s. The interval was 2 s from the start: a takeover adds up to 4 s, and the failover of a store on the same machine comes on top.
 The worst case seen was a load of 140,000 rows/s with all five nodes on three busy cores: 8.7 s. The backup has no priority over writes, and does not slow them down to keep its 10 s.
 
 ## Checks

@@ -49,8 +49,8 @@ func TestInequalitiesHold(t *testing.T) {
 
 		{BackupHeartbeatInterval + failoverTime, BackupTakeoverDelay,
 			"a failover of the catalog's region must not interrupt a full backup"},
-		{BackupPieceInterval + BackupTakeoverDelay + BackupHeartbeatInterval + sweepTime, BackupLagLimit + BackupHeartbeatInterval,
-			"the crash of the backup's gateway, even during a write of its record, must add little to the promised lag"},
+		{BackupPieceInterval + max(BackupTakeoverDelay+BackupHeartbeatInterval, sweepTime) + failoverTime, BackupLagLimit,
+			"the lag must stay within its limit when a machine fails with the backup's gateway, during a write of its record, and a store"},
 
 		{(DeposedStoreSilenceIntervalCount + 2) * StoreMonitorInterval, SuspicionTicks * ReplicationTick,
 			"the ping of a failed store is overdue when its regions elect other leaders"},

@@ -84,6 +84,7 @@ func TestRestoreToEachTimeAcrossSchemaChanges(t *testing.T) {
 			"UPDATE events SET day = 12 WHERE day = 2",
 			"DROP TABLE first_days",
 			"SET LOCAL tessel.staging_threshold = '64kB'; INSERT INTO other_days SELECT i, repeat('x', 2000) FROM generate_series(100, 1100) i",
+			"SET LOCAL tessel.staging_threshold = '64kB'; UPDATE other_days SET note = note || day WHERE day % 9 > 0; DELETE FROM other_days WHERE day % 7 = 0",
 			"DROP TABLE events; ALTER TABLE accounts RENAME TO balances; ALTER TABLE balances DROP note",
 			"CREATE ROLE auditors; GRANT SELECT ON balances TO auditors; CREATE VIEW totals AS SELECT sum(balance) FROM balances; ANALYZE balances",
 		} {
