@@ -24,6 +24,7 @@ Replaying them in place, with a read of the old row, is wrong when a unique inde
 One file for each store and piece is 130 million files a day on 3,000 stores, of 70 KB each at the target load. Sending everything to the gateway
 is 100 MB/s through one node. So at most 64 stores write, each for a group of stores, and hand the gateway what is below 256 KiB.
 Groups by key range would give sorted files, which a restore of one table could skip, but every writer would then call nearly every store.
+On virtual time, 138 stores with 1 MB of changes in each piece gave one data file a piece, also across the crash of a store. No larger cluster was run.
 A piece lists no spans, unlike a manifest: 150,000 spans every 2 s would be larger than the changes of a quiet cluster. The gateway proves the coverage before it writes the piece.
 
 ## Two gateways at once
