@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"fmt"
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
@@ -67,7 +68,7 @@ func (e *Engine) CheckPrewrite(regionID protocol.RegionID, prewrite *protocol.Pr
 	switch {
 	case err != nil || checked.isRetired.Load():
 		return PrewriteCheck{}, err
-	case result.Status == StatusWriteConflict || result.Status == StatusRolledBack:
+	case result.Status == StatusWriteConflict && (group.run == nil || !prewrite.IsPartial) || result.Status == StatusRolledBack:
 		return PrewriteCheck{Result: result}, nil
 	case isBlocked:
 		if blockers, released := checked.watchBlockers(group); len(blockers) > 0 {
@@ -104,7 +105,12 @@ func (r *region) watchBlockers(group *lockGroup, stagingBlockers ...Blocker) ([]
 	return blockers, r.locksReleased
 }
 
-func (m *machine) applyPrewrite(prewrite *protocol.Prewrite) (Result, error) {
+func (m *machine) applyPrewrite(prewrite *protocol.Prewrite) (_ Result, err error) {
+	if prewrite.StagedFile != nil {
+		if prewrite.Mutations, err = m.decodeStagedFile(prewrite.StagedRun, prewrite.StagedFile); err != nil {
+			return Result{}, fmt.Errorf("decode the file at index %d of region %d: %w", m.index, m.region.RegionID, err)
+		}
+	}
 	group, err := newLockGroup(prewrite)
 	if err != nil || !group.isWithin(m.region.Span) {
 		return Result{Status: StatusInvalid}, nil //nolint:nilerr // A malformed command is no failure of the engine.
@@ -147,7 +153,9 @@ func (m *machine) applyPrewrite(prewrite *protocol.Prewrite) (Result, error) {
 	if group.run.GetVersionTs() != 0 {
 		return m.stageChanges(group)
 	} else if group.run != nil {
-		return m.stageRows(group)
+		result, err := m.stageRows(group, prewrite)
+		result.Failures = failures
+		return result, err
 	}
 	m.addGroup(group)
 	for _, newest := range checker.newestVersions {
