@@ -121,3 +121,10 @@ The longest scan was 348 ms before, 510 ms with the slow machine and 481 ms with
 
 At commit `84c3c00`, `tessel workload history` ran for 125 s with 200 forced region changes a minute, on 3 meta nodes, 3 gateways and 27 stores on 9 machines. A storage machine, two meta nodes and a gateway lost power one after another,
 a zone was cut off for 10 s, and then all storage machines lost power at once. There was no violation in 6,860 commits and 8,670 checked results. The longest stall was 9.7 s; the stores took about 8 s to be started again.
+
+## Release 0.3.0: the questions
+
+1. On 90 machines: do several decisions, credits and hedged reads give a scan p99 of 120 ms and a commit p99 of 150 ms at 25,000 transfers/s? The stall rig has neither the tunnels' cost nor real stalls, and misses its own row in one of three runs.
+2. Where do the remaining slow scans and commits wait, and what limits the rate: the busiest merchant's machines, or all of them?
+3. What do payments statement by statement reach, and what does the loss of a machine, a gateway, the meta leader or a zone cost?
+4. On 1,000 machines: the fleet profile itself, which no release since 0.1.0 has run.
