@@ -60,6 +60,8 @@ func GenerateID() uint64 { return 1 + rand.N[uint64](1<<53-1) }
 type Conditions struct {
 	IsStopping, IsDiskFull, IsCatchingUp, IsSlow atomic.Bool
 	DiskFreeBytes                                atomic.Uint64
+	// HasOwnMachine is set if the cores that the process may use stand for those of a store's machine.
+	HasOwnMachine atomic.Bool
 	// ListQuarantinedSpans is nil until a store has opened its replicas.
 	ListQuarantinedSpans atomic.Pointer[func() []keys.Span]
 	// Activity is a sample that no heartbeat has taken yet, or nil.
@@ -205,7 +207,9 @@ func (m *Member) sendHeartbeat(ctx context.Context, isJoining bool) (*protocol.H
 		node, usage := m.node.CloneVT(), measureUsage()
 		node.IsStopping, node.IsDiskFull = m.Conditions.IsStopping.Load(), m.Conditions.IsDiskFull.Load()
 		node.QuarantinedSpans = m.Conditions.GetQuarantinedSpans()
-		usage.DiskFreeBytes = m.Conditions.DiskFreeBytes.Load()
+		if usage.DiskFreeBytes = m.Conditions.DiskFreeBytes.Load(); m.Conditions.HasOwnMachine.Load() {
+			usage.MachineIdleSeconds = measureIdleSeconds()
+		}
 		response, err := m.meta.SendHeartbeat(ctx, &protocol.HeartbeatRequest{
 			Node: node, ClusterId: m.identity.ClusterId, DiskCounter: m.identity.DiskCounter, Usage: usage, IsJoining: isJoining,
 			Activity: m.Conditions.Activity.Swap(nil), KnownTimestampLimit: m.identity.TimestampLimit, ModeChange: m.identity.ModeChange,

@@ -19,6 +19,7 @@ func (l *leader) recordHeartbeat(ctx context.Context, request *protocol.Heartbea
 func (l *leader) recordHeartbeats(ctx context.Context, batch *protocol.HeartbeatsRequest) (*protocol.HeartbeatsResponse, error) {
 	batcher, commands := l.heartbeats, make([]*protocol.MetaCommand, len(batch.Heartbeats))
 	knownLimits := make([]protocol.Timestamp, len(commands))
+	utilizations := make([]float64, len(commands))
 	for i, request := range batch.Heartbeats {
 		if request.Node.ID() == 0 {
 			return nil, errors.New("the heartbeat has no node ID")
@@ -28,7 +29,7 @@ func (l *leader) recordHeartbeats(ctx context.Context, batch *protocol.Heartbeat
 		}
 		l.liveness.record(request.Node.ID(), request.Usage, request.Activity)
 		addUnreportedHolds(request, l.config.Retention)
-		knownLimits[i] = protocol.Timestamp(request.KnownTimestampLimit)
+		knownLimits[i], utilizations[i] = protocol.Timestamp(request.KnownTimestampLimit), request.Usage.GetMachineUtilization()
 		request.Usage, request.Activity, request.KnownTimestampLimit = nil, nil, 0
 		request.ReceiveTimeMicroseconds = uint64(time.Now().UnixMicro())
 		commands[i] = &protocol.MetaCommand{Kind: &protocol.MetaCommand_Heartbeat{Heartbeat: request}}
@@ -47,6 +48,7 @@ func (l *leader) recordHeartbeats(ctx context.Context, batch *protocol.Heartbeat
 		}
 		l.state.inspect(func() {
 			l.state.scheduler.SetSlow(request.Node.ID(), request.IsSlow)
+			l.state.scheduler.SetBusyShare(request.Node.ID(), utilizations[i])
 			response.Responses = append(response.Responses, l.newHeartbeatResponse(request, verdict))
 		})
 	}

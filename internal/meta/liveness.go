@@ -39,8 +39,14 @@ func (t *livenessTracker) record(id protocol.NodeID, usage *protocol.NodeUsage, 
 	now, previous := time.Now(), t.heartbeats[id]
 	if usage != nil && previous.usage != nil {
 		// A mean in which the earlier heartbeats count as cpuSmoothingTime. A restart resets the CPU time.
-		busySeconds := max(usage.CpuSeconds-previous.usage.CpuSeconds, 0) + previous.usage.BusyCoreCount*cpuSmoothingTime.Seconds()
-		usage.BusyCoreCount = busySeconds / (now.Sub(previous.time) + cpuSmoothingTime).Seconds()
+		elapsedSeconds := now.Sub(previous.time).Seconds()
+		getMean := func(busySeconds, previousMean float64) float64 {
+			return (busySeconds + previousMean*cpuSmoothingTime.Seconds()) / (elapsedSeconds + cpuSmoothingTime.Seconds())
+		}
+		usage.BusyCoreCount = getMean(max(usage.CpuSeconds-previous.usage.CpuSeconds, 0), previous.usage.BusyCoreCount)
+		if idleSeconds := usage.MachineIdleSeconds - previous.usage.MachineIdleSeconds; previous.usage.MachineIdleSeconds > 0 && idleSeconds >= 0 {
+			usage.MachineUtilization = max(getMean(elapsedSeconds-idleSeconds, previous.usage.MachineUtilization), 0)
+		}
 	}
 	servedDuration, _ := t.clock.read()
 	t.heartbeats[id] = heartbeat{time: now, servedDuration: servedDuration, usage: usage, activity: cmp.Or(activity, previous.activity)}

@@ -492,8 +492,12 @@ type NodeUsage struct {
 	DiskFreeBytes uint64 `protobuf:"varint,8,opt,name=disk_free_bytes,json=diskFreeBytes,proto3" json:"disk_free_bytes,omitempty"`
 	// The recent growth of cpu_seconds per second. Meta computes it.
 	BusyCoreCount float64 `protobuf:"fixed64,9,opt,name=busy_core_count,json=busyCoreCount,proto3" json:"busy_core_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The mean idle time of the cores that a store may use, since the machine started, or 0 if it is unknown.
+	MachineIdleSeconds float64 `protobuf:"fixed64,10,opt,name=machine_idle_seconds,json=machineIdleSeconds,proto3" json:"machine_idle_seconds,omitempty"`
+	// The share of the recent time in which those cores were not idle, for any process or the host. Meta computes it.
+	MachineUtilization float64 `protobuf:"fixed64,11,opt,name=machine_utilization,json=machineUtilization,proto3" json:"machine_utilization,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *NodeUsage) Reset() {
@@ -550,6 +554,20 @@ func (x *NodeUsage) GetDiskFreeBytes() uint64 {
 func (x *NodeUsage) GetBusyCoreCount() float64 {
 	if x != nil {
 		return x.BusyCoreCount
+	}
+	return 0
+}
+
+func (x *NodeUsage) GetMachineIdleSeconds() float64 {
+	if x != nil {
+		return x.MachineIdleSeconds
+	}
+	return 0
+}
+
+func (x *NodeUsage) GetMachineUtilization() float64 {
+	if x != nil {
+		return x.MachineUtilization
 	}
 	return 0
 }
@@ -3567,13 +3585,16 @@ const file_meta_proto_rawDesc = "" +
 	"\fis_abandoned\x182 \x01(\bR\visAbandoned\x129\n" +
 	"\x11quarantined_spans\x18\x1e \x03(\v2\f.tessel.SpanR\x10quarantinedSpans\x12\x1d\n" +
 	"\n" +
-	"core_count\x18\x17 \x01(\rR\tcoreCountJ\x04\b\r\x10\x0e\"\x9f\x01\n" +
+	"core_count\x18\x17 \x01(\rR\tcoreCountJ\x04\b\r\x10\x0e\"\x82\x02\n" +
 	"\tNodeUsage\x12\x1f\n" +
 	"\vcpu_seconds\x18\x01 \x01(\x01R\n" +
 	"cpuSeconds\x12!\n" +
 	"\fmemory_bytes\x18\x02 \x01(\x04R\vmemoryBytes\x12&\n" +
 	"\x0fdisk_free_bytes\x18\b \x01(\x04R\rdiskFreeBytes\x12&\n" +
-	"\x0fbusy_core_count\x18\t \x01(\x01R\rbusyCoreCount\"\xf4\x01\n" +
+	"\x0fbusy_core_count\x18\t \x01(\x01R\rbusyCoreCount\x120\n" +
+	"\x14machine_idle_seconds\x18\n" +
+	" \x01(\x01R\x12machineIdleSeconds\x12/\n" +
+	"\x13machine_utilization\x18\v \x01(\x01R\x12machineUtilization\"\xf4\x01\n" +
 	"\n" +
 	"NodeStatus\x12 \n" +
 	"\x04node\x18\x01 \x01(\v2\f.tessel.NodeR\x04node\x12'\n" +

@@ -69,6 +69,8 @@ func (m *NodeUsage) CloneVT() *NodeUsage {
 	r.MemoryBytes = m.MemoryBytes
 	r.DiskFreeBytes = m.DiskFreeBytes
 	r.BusyCoreCount = m.BusyCoreCount
+	r.MachineIdleSeconds = m.MachineIdleSeconds
+	r.MachineUtilization = m.MachineUtilization
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1342,6 +1344,18 @@ func (m *NodeUsage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MachineUtilization != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.MachineUtilization))))
+		i--
+		dAtA[i] = 0x59
+	}
+	if m.MachineIdleSeconds != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.MachineIdleSeconds))))
+		i--
+		dAtA[i] = 0x51
 	}
 	if m.BusyCoreCount != 0 {
 		i -= 8
@@ -4170,6 +4184,12 @@ func (m *NodeUsage) SizeVT() (n int) {
 	if m.BusyCoreCount != 0 {
 		n += 9
 	}
+	if m.MachineIdleSeconds != 0 {
+		n += 9
+	}
+	if m.MachineUtilization != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5740,6 +5760,28 @@ func (m *NodeUsage) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.BusyCoreCount = float64(math.Float64frombits(v))
+		case 10:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MachineIdleSeconds", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.MachineIdleSeconds = float64(math.Float64frombits(v))
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MachineUtilization", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.MachineUtilization = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -57,7 +57,8 @@ type Config struct {
 	// MemoryLimit is the memory that the node should stay within, in bytes. It sizes caches and budgets.
 	// The default is half of the machine's memory.
 	MemoryLimit int64
-	// CoreCount is the size of the machine for placement. The default is the number of cores that the process may use.
+	// CoreCount is the size of the machine for placement. The default is the number of cores that the process may use,
+	// whose utilization placement then learns too.
 	CoreCount int
 	// QueryThreadCount is the number of low-priority threads on which a store runs large queries. The default is one per core.
 	QueryThreadCount int

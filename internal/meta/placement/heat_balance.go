@@ -21,6 +21,9 @@ const (
 	movedGainDivisor = 3
 	// A region is split only if it causes 1/splitShareDivisor of its machine's load.
 	splitShareDivisor = 3
+	// busyMachineLoad is added to the utilization of a machine without idle time when a copyset is chosen, so that hot regions go to the
+	// fast machines. It is half a core, because the measured time includes the hot regions.
+	busyMachineLoad = 50_000
 	// loadMoveDelay lets the reports of a region's former stores expire.
 	loadMoveDelay = loadReportLifetime + protocol.LoadReportInterval
 	// heatBalanceInterval separates two passes, and maxSourceCount bounds the machines of one.
@@ -187,7 +190,11 @@ func (p *heatPass) tryMove(hot *region, source *machine) (isStarted bool) {
 func (p *heatPass) findLeastLoadedCopyset(addedLoad int) (best *copyset) {
 	bestUtilization := math.MaxInt
 	for _, candidate := range p.scheduler.copysets {
-		if utilization := getMeanUtilization(candidate.stores, addedLoad); utilization < bestUtilization && candidate.acceptsRegions() {
+		utilization := getMeanUtilization(candidate.stores, addedLoad)
+		for _, member := range candidate.stores {
+			utilization += int(member.machine.busyShare*busyMachineLoad) / len(candidate.stores)
+		}
+		if utilization < bestUtilization && candidate.acceptsRegions() {
 			best, bestUtilization = candidate, utilization
 		}
 	}

@@ -19,6 +19,8 @@ type machine struct {
 	capacity int
 	// load is that of its hot regions, as of the last heatPass.
 	load int
+	// busyShare is the measured share of the time in which its cores are not idle, or 0 if that is unknown.
+	busyShare float64
 	// isDedicated is set until dedicationEnd. The machine then gets no further replicas.
 	isDedicated   bool
 	dedicationEnd time.Time
@@ -26,10 +28,20 @@ type machine struct {
 	isUnreachable bool
 	exclusionEnd  time.Time
 	exclusionTime time.Duration
+	// Until reassignmentEnd, the machine neither gains nor loses the leadership of a triple. reassignmentDelay is the last such time.
+	reassignmentEnd   time.Time
+	reassignmentDelay time.Duration
 }
 
 // getUtilization returns the load per core with addedLoad.
 func (m *machine) getUtilization(addedLoad int) int { return (m.load + addedLoad) / m.capacity }
+
+// SetBusyShare records the share of the time in which the store's machine is not idle. It ignores other nodes.
+func (s *Scheduler) SetBusyShare(id protocol.NodeID, busyShare float64) {
+	if store := s.stores[id]; store != nil {
+		store.machine.busyShare = busyShare
+	}
+}
 
 // assignMachines runs after the stores have changed. With too few machines for a region, the
 // stores stand in for machines, as they do in a test cluster on one.

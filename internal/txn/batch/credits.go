@@ -16,11 +16,12 @@ import (
 const (
 	targetQueueDelay = 150 * time.Millisecond
 	// The minimum window for rows is the gateway's share of sharedMinRowWindow, and at least smallestMinRowWindow.
-	sharedMinRowWindow, smallestMinRowWindow = 1024, 64
+	sharedMinRowWindow, smallestMinRowWindow = 256, 16
 	minPrewriteWindow                        = 8
 	// A row costs one credit more for each bytesPerCredit.
 	bytesPerCredit = 512
-	// creditTimeout ends a grant, so that one unavailable region does not stop the other regions of its store.
+	// creditTimeout ends a grant if the store has answered for a part of it or for a later one, so that one unavailable region does not
+	// stop the other regions of its store. A store that answers nothing gets no more.
 	creditTimeout = 500 * time.Millisecond
 	// fullBatchBytes is the size at which a batch takes no more members.
 	fullBatchBytes = 2 << 20
@@ -38,6 +39,8 @@ type storeCredits struct {
 	// grants is in order of time.
 	grants     []*grant
 	updateTime time.Time
+	// answeredTime is the time of the latest grant with an answer.
+	answeredTime time.Time
 }
 
 // window counts one kind of credits.
@@ -65,10 +68,13 @@ type grant struct {
 // grantSet has a batch's grants by store.
 type grantSet map[protocol.NodeID]*grant
 
-// findStores sets the storeIDs of the members at the end of waiting that have none.
-func findStores(routes *routing.Table, waiting []*member) {
-	for i := len(waiting) - 1; i >= 0 && waiting[i].storeIDs == nil; i-- {
-		waiting[i].storeIDs = make([]protocol.NodeID, len(waiting[i].Mutations))
+// findStores sets the storeIDs of each member, unless they are younger than targetQueueDelay. The leaders of an overloaded store move.
+func findStores(routes *routing.Table, waiting []*member, now time.Time) {
+	for i := range waiting {
+		if now.Sub(waiting[i].routeTime) < targetQueueDelay {
+			continue
+		}
+		waiting[i].storeIDs, waiting[i].routeTime = make([]protocol.NodeID, len(waiting[i].Mutations)), now
 		var region *routing.Region
 		for j := range waiting[i].Mutations {
 			if key := waiting[i].Mutations[j].Key; region == nil || !region.Span.ContainsKey(key) {
@@ -134,7 +140,7 @@ func (s *storeCredits) advance(now time.Time) {
 	}
 	decay := math.Exp(-float64(elapsed) / float64(targetQueueDelay))
 	s.rows.answeredCredits, s.prewrites.answeredCredits, s.updateTime = s.rows.answeredCredits*decay, s.prewrites.answeredCredits*decay, now
-	for len(s.grants) > 0 && (s.grants[0].hasEnded || now.Sub(s.grants[0].time) >= creditTimeout) {
+	for len(s.grants) > 0 && (s.grants[0].hasEnded || now.Sub(s.grants[0].time) >= creditTimeout && !s.grants[0].time.After(s.answeredTime)) {
 		s.grants[0].end()
 		s.grants = s.grants[1:]
 	}
@@ -174,7 +180,9 @@ func (t *creditTable) recordAnswer(g *grant, pendingShare float64, now time.Time
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	g.store.advance(now)
+	if g.store.advance(now); g.time.After(g.store.answeredTime) {
+		g.store.answeredTime = g.time
+	}
 	pendingRowCredits := min(int(float64(g.rowCredits)*pendingShare), g.pendingRowCredits)
 	if g.store.rows.answeredCredits += float64(g.pendingRowCredits - pendingRowCredits); g.isPrewritePending {
 		g.store.prewrites.answeredCredits++

@@ -41,9 +41,10 @@ type member struct {
 
 	// The rest belongs to the queue and then to the batch, until that closes done.
 	done chan struct{}
-	// storeIDs has the leader of each mutation when the member arrived, or 0.
-	storeIDs []protocol.NodeID
-	index    uint32
+	// storeIDs has the leader of each mutation at routeTime, or 0.
+	storeIDs  []protocol.NodeID
+	routeTime time.Time
+	index     uint32
 	// The member is settled at settleTime, when the answer of lastStoreID brings pendingKeyCount to 0. Until then the batch's mutex guards it.
 	pendingKeyCount int
 	settleTime      time.Time

@@ -118,7 +118,7 @@ func (q *Queue) run(ctx context.Context) {
 			delay := tick - time.Since(lastStartTime)
 			if delay <= 0 || len(waiting) == 0 && arrivalCount >= fullMemberCount {
 				waiting = q.takeArrivals(waiting, false)
-				findStores(q.Router.Snapshot(), waiting)
+				findStores(q.Router.Snapshot(), waiting, time.Now())
 				admitted, rest, grants := q.credits.admit(waiting, gatewayCount, time.Now())
 				if waiting, lastStartTime, delay = rest, time.Now(), max(tick, minFullTick); len(admitted) > 0 {
 					fullMemberCount = max(minFullMemberCount, fullMembersPerStore*len(grants))

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package membership
+
+func measureIdleSeconds() float64 { return 0 }
