@@ -128,3 +128,5 @@ a zone was cut off for 10 s, and then all storage machines lost power at once. T
 2. Where do the remaining slow scans and commits wait, and what limits the rate: the busiest merchant's machines, or all of them?
 3. What do payments statement by statement reach, and what does the loss of a machine, a gateway, the meta leader or a zone cost?
 4. On 1,000 machines: the fleet profile itself, which no release since 0.1.0 has run.
+
+After the first run, which collapsed at 25,000/s: do credits that end only at a store that answers prevent the collapse, do leaders that follow the measured CPU time shorten the tails, and which tick is best?
