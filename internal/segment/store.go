@@ -71,6 +71,7 @@ type Store struct {
 	lastFileNumber    atomic.Uint64
 	currentGeneration atomic.Pointer[fileGeneration]
 
+	reads        readQueue
 	results      resultCache
 	journal      journal
 	checkpointer checkpointer
@@ -88,7 +89,8 @@ type Store struct {
 	// bufferBytes is the memory of the blocks that readers hold, and an estimate of that of the running builds and rebuilds.
 	bufferBytes atomic.Int64
 	// reuseInterval is the shortest time between two reads of a column that did not fit in memory, since the last eviction.
-	reuseInterval atomic.Int64
+	// refusedBytes is the size of those columns.
+	reuseInterval, refusedBytes atomic.Int64
 	// buildResumeTime is the clock reading before which no segment is built.
 	buildResumeTime atomic.Int64
 	// evictionMutex is held while columns are evicted.
@@ -102,6 +104,7 @@ func OpenStore(config Config) (*Store, error) {
 	config.MaxDeltaPercent = cmp.Or(config.MaxDeltaPercent, defaultMaxDeltaPercent)
 	s := &Store{config: config, tables: map[keys.TableID]*Table{}, foregroundBuildSlot: syncutil.NewSemaphore(1)}
 	s.metrics, s.checkpointer = newMetrics(s), checkpointer{store: s, tables: map[*Table]*storedTable{}}
+	s.reads.newest = map[*Segment]*PendingRead{}
 	s.clock.Store(int64(initialClock))
 	s.reuseInterval.Store(noReuseInterval)
 	s.currentGeneration.Store(new(fileGeneration))
