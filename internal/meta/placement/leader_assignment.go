@@ -15,7 +15,7 @@ const (
 	leaderCost = 1.65
 	// A machine gives a triple away from minBusyShare, if both machines then stay minBusyGain below it.
 	// It takes one back if it then stays minBusyGain below minBusyShare.
-	minBusyShare, minBusyGain = 0.6, 0.08
+	minBusyShare, minBusyGain = 0.7, 0.1
 	reassignmentInterval      = time.Second
 )
 

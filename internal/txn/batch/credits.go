@@ -14,7 +14,7 @@ import (
 // store's answer. Each window of a gateway at a store is a minimum, plus what the store has answered during the last targetQueueDelay.
 // By Little's law, the store's queue is then about that long in any overload. The excess waits in the gateway, and forms larger batches.
 const (
-	targetQueueDelay = 150 * time.Millisecond
+	targetQueueDelay = 250 * time.Millisecond
 	// The minimum window for rows is the gateway's share of sharedMinRowWindow, and at least smallestMinRowWindow.
 	sharedMinRowWindow, smallestMinRowWindow = 256, 16
 	minPrewriteWindow                        = 8

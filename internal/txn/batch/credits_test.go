@@ -18,25 +18,31 @@ func newMembers(count int, storeIDs ...protocol.NodeID) (members []*member) {
 	return members
 }
 
-func TestSilentStoreDelaysOnlyItsOwnWritersUntilTheCreditTimeout(t *testing.T) {
+func TestSilentStoreDelaysOnlyItsOwnWritersUntilItAnswers(t *testing.T) {
 	var credits creditTable
 	now := time.Now()
 	admitted, waiting, _ := credits.admit(newMembers(sharedMinRowWindow+5, 1), 1, now)
 	require.Len(t, admitted, sharedMinRowWindow/2)
-	admitted, waiting, _ = credits.admit(waiting, 1, now)
+	admitted, waiting, grants := credits.admit(waiting, 1, now)
 	require.Len(t, admitted, sharedMinRowWindow/2)
 
 	admitted, waiting, _ = credits.admit(append(append(waiting, newMembers(1, 1, 2)...), newMembers(3, 2)...), 1, now.Add(creditTimeout-1))
 	require.Len(t, admitted, 3)
 	require.Len(t, waiting, 6)
-	_, waiting, _ = credits.admit(waiting, 1, now.Add(creditTimeout))
+	_, waiting, _ = credits.admit(waiting, 1, now.Add(2*creditTimeout))
+	require.Len(t, waiting, 6)
+
+	// The store runs, so the rows that are still pending wait for a region.
+	credits.recordAnswer(grants[1], 1, now.Add(2*creditTimeout))
+	_, waiting, _ = credits.admit(waiting, 1, now.Add(2*creditTimeout+1))
 	require.Empty(t, waiting)
 }
 
 // A store takes a fixed time for each prewrite and each row, and 10,000 clients always wait.
 func TestOverloadedStoreStaysBusyWithAShortQueue(t *testing.T) {
-	for name, cost := range map[string]struct{ prewrite, row time.Duration }{
-		"slow rows": {row: 100 * time.Microsecond}, "slow prewrites": {prewrite: 20 * time.Millisecond, row: 20 * time.Microsecond},
+	for name, cost := range map[string]struct{ prewrite, row, extraDelay time.Duration }{
+		"slow machine": {prewrite: 5 * time.Millisecond, row: 700 * time.Microsecond, extraDelay: sharedMinRowWindow * 700 * time.Microsecond},
+		"slow rows":    {row: 100 * time.Microsecond}, "slow prewrites": {prewrite: 20 * time.Millisecond, row: 20 * time.Microsecond},
 	} {
 		t.Run(name, func(t *testing.T) {
 			const tick, duration, clientCount = 5 * time.Millisecond, 5 * time.Second, 10_000
@@ -62,7 +68,7 @@ func TestOverloadedStoreStaysBusyWithAShortQueue(t *testing.T) {
 				}
 			}
 			require.Greater(t, busyDuration, duration*95/100)
-			require.Less(t, longestDelay, creditTimeout)
+			require.Less(t, longestDelay, creditTimeout+cost.extraDelay)
 		})
 	}
 }

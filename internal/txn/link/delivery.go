@@ -16,6 +16,9 @@ import (
 const (
 	// noticeTickCount is the number of ticks for which a notice waits for a prewrite to its store.
 	noticeTickCount = 3
+	// Most of a small request's cost is its packets, syncs and log entries. So the requests to a slow machine are latencyFactor times their
+	// latency apart, up to maxPacedTickCount ticks, unless they have fullRequestBytes.
+	latencyFactor, maxPacedTickCount, fullRequestBytes = 3, noticeTickCount, 32 << 10
 	// reportDelay is how long an owner collects results for one gateway before it reports them.
 	reportDelay = 8 * time.Millisecond
 )
@@ -104,14 +107,19 @@ func newResults(count int, status mvcc.Status) []*protocol.PrewriteResult {
 	return slices.Repeat([]*protocol.PrewriteResult{{Status: status}}, count)
 }
 
+// getRequestInterval returns the least time between two requests to a machine, of which the second has mutationBytes.
+func getRequestInterval(tick, latency time.Duration, mutationBytes int) time.Duration {
+	if mutationBytes >= fullRequestBytes {
+		return tick
+	}
+	return min(max(tick, latencyFactor*latency), maxPacedTickCount*tick)
+}
+
 // queuePrewrites adds the prewrites of batch to the next requests of their stores. Each gets one final result, and possibly earlier ones.
 func (l *Links) queuePrewrites(batch *protocol.ForwardedBatch, accept func(index int, result *protocol.PrewriteResult, isFinal bool)) {
 	tick := time.Duration(batch.TickNanoseconds)
 	// The batches of a single gateway are a tick apart already.
-	var interval time.Duration
-	if l.config.Router.HasSharedStores() {
-		interval = tick
-	}
+	isPaced := l.config.Router.HasSharedStores()
 	header, prewrites := batch.GetHeader(), make([]protocol.Prewrite, len(batch.StoreIds))
 	l.updateRequests(batch.StoreIds, tick, func(i int, request *storeRequest, lastSendTime time.Time) time.Time {
 		prewrite := &prewrites[i]
@@ -120,7 +128,10 @@ func (l *Links) queuePrewrites(batch *protocol.ForwardedBatch, accept func(index
 		request.writes.Prewrites, request.waiters = append(request.writes.Prewrites, prewrite), append(request.waiters, waiter{accept, i})
 		request.writes.Outcomes = append(request.writes.Outcomes, batch.EarlierOutcomes...)
 		request.writes.TimeoutNanoseconds = max(request.writes.TimeoutNanoseconds, batch.TimeoutNanoseconds)
-		return lastSendTime.Add(interval)
+		if request.mutationBytes += len(prewrite.Mutations); !isPaced {
+			return lastSendTime
+		}
+		return lastSendTime.Add(getRequestInterval(tick, l.getSmoothedLatency(request.store), request.mutationBytes))
 	})
 }
 

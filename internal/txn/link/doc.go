@@ -2,7 +2,7 @@
 //
 // A small machine handles a few thousand packets a second, so it cannot take a request from each gateway
 // for each batch. A gateway therefore sends one message for each batch to each owner of its stores, and an
-// owner sends each of its stores at most one request a tick, with the rows of all gateways:
+// owner sends each of its stores at most one request a tick, and a slow one fewer, with the rows of all gateways:
 //
 //	gateway --batch--> owner --tick--> store
 //

@@ -28,9 +28,16 @@ func (l *Links) recordLatency(store *routing.Store, latency time.Duration) {
 // GetLatency returns the smoothed duration of the prewrites at store in seconds. It is infinite for nil, for a
 // store that has failed, and for one that this node has not written to or reaches through another gateway.
 func (l *Links) GetLatency(store *routing.Store) float64 {
-	value, isKnown := l.latencies.Load(store)
-	if !isKnown || store.HasFailed() || store.FindForwarder() != nil {
+	if _, isKnown := l.latencies.Load(store); !isKnown || store.HasFailed() || store.FindForwarder() != nil {
 		return math.Inf(1)
 	}
-	return time.Duration(value.(*atomic.Int64).Load()).Seconds()
+	return l.getSmoothedLatency(store).Seconds()
+}
+
+// getSmoothedLatency returns 0 for a store that this node has not written to.
+func (l *Links) getSmoothedLatency(store *routing.Store) time.Duration {
+	if value, isKnown := l.latencies.Load(store); isKnown {
+		return time.Duration(value.(*atomic.Int64).Load())
+	}
+	return 0
 }

@@ -24,7 +24,9 @@ type outbox struct {
 }
 
 type storeRequest struct {
-	writes protocol.BatchWrites
+	store         *routing.Store
+	writes        protocol.BatchWrites
+	mutationBytes int
 	// waiters is parallel to writes.Prewrites.
 	waiters []waiter
 	// dueTime is the earliest at which any of its contents should be sent.
@@ -48,7 +50,7 @@ func (l *Links) updateRequests(
 		o.mutex.Lock()
 		request := o.requests[store]
 		if request == nil {
-			request = &storeRequest{}
+			request = &storeRequest{store: store}
 			o.requests[store] = request
 		}
 		if dueTime := update(i, request, o.lastSendTime); request.dueTime.IsZero() || dueTime.Before(request.dueTime) {
@@ -85,7 +87,7 @@ func (o *outbox) sendDueRequests() {
 			if delete(o.requests, store); len(request.waiters) > 0 {
 				o.lastSendTime = now
 			}
-			o.links.startTask(func() { o.links.sendRequest(store, request) })
+			o.links.startTask(func() { o.links.sendRequest(request) })
 		} else if nextDueTime.IsZero() || request.dueTime.Before(nextDueTime) {
 			nextDueTime = request.dueTime
 		}
@@ -101,7 +103,8 @@ func (o *outbox) sendDueRequests() {
 	}
 }
 
-func (l *Links) sendRequest(store *routing.Store, request *storeRequest) {
+func (l *Links) sendRequest(request *storeRequest) {
+	store := request.store
 	ctx, call, start := l.ctx, routing.Call[protocol.BatchWrites, protocol.BatchResults], time.Now()
 	// No relay passes the callback on. A standby must not call through the owner, which has been silent.
 	if !store.HasFailed() && !store.HasRelays() {
