@@ -130,3 +130,4 @@ a zone was cut off for 10 s, and then all storage machines lost power at once. T
 4. On 1,000 machines: the fleet profile itself, which no release since 0.1.0 has run.
 
 After the first run, which collapsed at 25,000/s: do credits that end only at a store that answers prevent the collapse, do leaders that follow the measured CPU time shorten the tails, and which tick is best?
+Then: which pacing is best, and does a triple take the fleet's busiest merchant, with 20,000 rows a second for each of two tables? Three merchants give that load on 90 machines.
