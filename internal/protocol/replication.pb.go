@@ -1630,8 +1630,10 @@ type SnapshotChunk struct {
 	SessionId uint64                 `protobuf:"varint,2,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
 	Header    *SnapshotHeader        `protobuf:"bytes,3,opt,name=header,proto3" json:"header,omitempty"`
 	// Records of an engine span's index, a key and a value, in that order.
-	Records       []byte `protobuf:"bytes,4,opt,name=records,proto3" json:"records,omitempty"`
-	IsLast        bool   `protobuf:"varint,5,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
+	Records []byte `protobuf:"bytes,4,opt,name=records,proto3" json:"records,omitempty"`
+	IsLast  bool   `protobuf:"varint,5,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
+	// Whether records is in the block format of S2.
+	IsCompressed  bool `protobuf:"varint,6,opt,name=is_compressed,json=isCompressed,proto3" json:"is_compressed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1697,6 +1699,13 @@ func (x *SnapshotChunk) GetRecords() []byte {
 func (x *SnapshotChunk) GetIsLast() bool {
 	if x != nil {
 		return x.IsLast
+	}
+	return false
+}
+
+func (x *SnapshotChunk) GetIsCompressed() bool {
+	if x != nil {
+		return x.IsCompressed
 	}
 	return false
 }
@@ -1912,7 +1921,7 @@ const file_replication_proto_rawDesc = "" +
 	"\vsender_term\x18\x02 \x01(\x04R\n" +
 	"senderTerm\x12)\n" +
 	"\x05state\x18\x03 \x01(\v2\x13.tessel.RegionStateR\x05state\x12.\n" +
-	"\aapplied\x18\x04 \x01(\v2\x14.tessel.AppliedStateR\aapplied\"\xaf\x01\n" +
+	"\aapplied\x18\x04 \x01(\v2\x14.tessel.AppliedStateR\aapplied\"\xd4\x01\n" +
 	"\rSnapshotChunk\x12\x1c\n" +
 	"\n" +
 	"to_node_id\x18\x01 \x01(\x04R\btoNodeId\x12\x1d\n" +
@@ -1920,7 +1929,8 @@ const file_replication_proto_rawDesc = "" +
 	"session_id\x18\x02 \x01(\x04R\tsessionId\x12.\n" +
 	"\x06header\x18\x03 \x01(\v2\x16.tessel.SnapshotHeaderR\x06header\x12\x18\n" +
 	"\arecords\x18\x04 \x01(\fR\arecords\x12\x17\n" +
-	"\ais_last\x18\x05 \x01(\bR\x06isLast\"]\n" +
+	"\ais_last\x18\x05 \x01(\bR\x06isLast\x12#\n" +
+	"\ris_compressed\x18\x06 \x01(\bR\fisCompressed\"]\n" +
 	"\x15SnapshotChunkResponse\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x04R\tsessionId\x12\x1f\n" +

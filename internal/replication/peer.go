@@ -121,7 +121,7 @@ func (p *peer) flushLocked() {
 	batch := &protocol.RaftBatch{FromNodeId: uint64(p.host.config.NodeID), ToNodeId: uint64(p.nodeID), Envelopes: p.outbox}
 	buffer := compressionBuffers.Get().(*[]byte)
 	defer compressionBuffers.Put(buffer)
-	if compressed := codec.Compress(buffer, p.outbox); compressed != nil {
+	if compressed := compressBatch(buffer, p.outbox); compressed != nil {
 		batch.Envelopes, batch.IsCompressed = compressed, true
 	}
 	isReplied := p.host.getTick() < p.replyDeadline && protocol.RaftBatches.Reply(p.replyPath, batch)
@@ -134,4 +134,13 @@ func (p *peer) flushLocked() {
 	if p.outbox = p.outbox[:0]; cap(p.outbox) > 2*maxOutboxSize {
 		p.outbox = nil
 	}
+}
+
+// compressBatch returns nil for the rows of a bulk write, whose sender has no time to spare.
+func compressBatch(buffer *[]byte, envelopes []byte) []byte {
+	const maxSize = 256 << 10
+	if len(envelopes) > maxSize {
+		return nil
+	}
+	return codec.Compress(buffer, envelopes)
 }

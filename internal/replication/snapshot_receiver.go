@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"tessel/internal/protocol"
+	"tessel/internal/replication/codec"
 	"tessel/internal/replication/snapshot"
 )
 
@@ -14,6 +15,13 @@ const snapshotSessionTicks = 100
 // handleSnapshotChunk installs a snapshot of one chunk by a batch, and stages a larger one.
 func (h *Host) handleSnapshotChunk(ctx context.Context, chunk *protocol.SnapshotChunk) (*protocol.SnapshotChunkResponse, error) {
 	complete := &protocol.SnapshotChunkResponse{IsComplete: true}
+	if chunk.IsCompressed {
+		records, err := codec.Decompress(new([]byte), chunk.Records)
+		if err != nil {
+			return nil, err
+		}
+		chunk.Records = records
+	}
 	if header := chunk.Header; header != nil {
 		if isNeeded, err := h.checkSnapshot(header, h.FindReplicas(header.State.GetRegion().Span())); err != nil {
 			return nil, err

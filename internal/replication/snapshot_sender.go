@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"tessel/internal/protocol"
+	"tessel/internal/replication/codec"
 	"tessel/internal/replication/snapshot"
 )
 
@@ -122,10 +123,14 @@ func (r *Replica) captureSnapshot(receiver *member) (*protocol.SnapshotHeader, *
 func (s *snapshotSender) streamSnapshot(receiver *peer, header *protocol.SnapshotHeader, view *pebble.Snapshot) error {
 	h := s.host
 	spans := h.config.StateMachine.EngineSpans(header.State.Region.Span())
+	var buffer []byte
 	return s.streamer.Stream(h.ctx, header, view, spans, func(chunk *protocol.SnapshotChunk) (*protocol.SnapshotChunkResponse, error) {
 		ctx, cancel := receiver.newCallContext(snapshotChunkTimeout)
 		defer cancel()
-		chunk.ToNodeId = uint64(receiver.nodeID)
-		return protocol.SendSnapshotChunk.Call(ctx, h.config.Client, receiver.getAddress(), chunk)
+		sent := &protocol.SnapshotChunk{ToNodeId: uint64(receiver.nodeID), SessionId: chunk.SessionId, Header: chunk.Header, Records: chunk.Records, IsLast: chunk.IsLast}
+		if compressed := codec.Compress(&buffer, chunk.Records); compressed != nil {
+			sent.Records, sent.IsCompressed = compressed, true
+		}
+		return protocol.SendSnapshotChunk.Call(ctx, h.config.Client, receiver.getAddress(), sent)
 	})
 }

@@ -84,6 +84,7 @@ func startStore(ctx context.Context, node *node) error {
 		Meta:              node.meta,
 		Router:            router,
 		AwaitLearner:      segments.WaitForSegments,
+		SnapshotRate:      node.getSnapshotRate(),
 		PrepareSoleWorker: node.newOneCoreThreadPreparer(writeNice),
 		FirstNewRegionID:  protocol.RegionID(joined.LastRegionId + 1),
 		SyncCounter:       node.findSyncCounterDirectory(),
@@ -143,4 +144,13 @@ func startStore(ctx context.Context, node *node) error {
 		fragments.Drain(ctx)
 	})
 	return member.Run(ctx, storeAgent.HandleHeartbeat)
+}
+
+// getSnapshotRate returns the bytes a second at which snapshots take about a quarter of the cores, or 0 for the default.
+func (n *node) getSnapshotRate() int {
+	const bytesPerSecondPerCore = 8 << 20
+	if !n.ownsProcess() {
+		return 0
+	}
+	return bytesPerSecondPerCore * int(n.description.CoreCount)
 }

@@ -46,8 +46,9 @@ type Config struct {
 	FirstNewRegionID    protocol.RegionID
 	RecordDiskCounter   func(context.Context) error
 	SyncCounter         replication.SyncCounterDirectory
-	// PrepareSoleWorker is that of replication.Config.
+	// PrepareSoleWorker and SnapshotRate are those of replication.Config.
 	PrepareSoleWorker func()
+	SnapshotRate      int
 	// AwaitLearner is that of replication.Config. It, Observer and Registerer may be nil.
 	AwaitLearner func(ctx context.Context, span keys.Span)
 	Observer     mvcc.Observer
@@ -144,6 +145,7 @@ func Open(config Config) (*Store, error) {
 		Engine:              config.Engine,
 		AwaitLearner:        config.AwaitLearner,
 		PrepareSoleWorker:   config.PrepareSoleWorker,
+		SnapshotRate:        config.SnapshotRate,
 		StateMachine:        rows,
 		Server:              config.Server,
 		Client:              config.Client,

@@ -8,8 +8,8 @@ import (
 )
 
 // The commands of one tick repeat their batches' timestamps, primary keys and outcomes for each region, which is most of their
-// bytes. A smaller message fits one packet anyway, and a larger one has the rows of a bulk write, whose sender has no time to spare.
-const minCompressedSize, maxCompressedSize = 1 << 10, 256 << 10
+// bytes, and the keys of a snapshot share their prefixes. A smaller message fits one packet anyway, and a larger one has very large rows.
+const minCompressedSize, maxCompressedSize = 1 << 10, 2 << 20
 
 // Compress returns the compressed form of data, or nil if that is not worth it. The result is in *buffer, which may grow.
 func Compress(buffer *[]byte, data []byte) []byte {
