@@ -146,11 +146,15 @@ func startStore(ctx context.Context, node *node) error {
 	return member.Run(ctx, storeAgent.HandleHeartbeat)
 }
 
-// getSnapshotRate returns the bytes a second at which snapshots take about a quarter of the cores, or 0 for the default.
+// getSnapshotRate returns the replication.Config.SnapshotRate for the machine.
 func (n *node) getSnapshotRate() int {
-	const bytesPerSecondPerCore = 8 << 20
-	if !n.ownsProcess() {
+	const oneCoreRate, ratePerCore, maxCoreCount = 8 << 20, 48 << 20, 8
+	switch coreCount := int(n.description.CoreCount); {
+	case !n.ownsProcess():
 		return 0
+	case coreCount == 1:
+		return oneCoreRate // Each burst delays all the machine's requests.
+	default:
+		return ratePerCore * min(coreCount, maxCoreCount)
 	}
-	return bytesPerSecondPerCore * int(n.description.CoreCount)
 }

@@ -13,15 +13,17 @@ import (
 const (
 	// leaderCost is the work that leading all its triples adds to a machine that follows in them, as a multiple of that.
 	leaderCost = 1.65
-	// A machine gives a triple away from minBusyShare, if both machines then stay minBusyGain below it.
-	// It takes one back if it then stays minBusyGain below minBusyShare.
-	minBusyShare, minBusyGain = 0.7, 0.1
-	reassignmentInterval      = time.Second
+	// A machine gives a triple away from minBusyShare, if the partner then stays minBusyGain below it, and either below minBusyShare
+	// or without more triples. After returnDelay, it takes one back if it then stays minBusyGain below minBusyShare.
+	minBusyShare, minBusyGain = 0.72, 0.1
+	returnDelay               = 2 * time.Minute
+	// settlingTime lets the busyShare of a machine show a change.
+	settlingTime, reassignmentInterval = 5 * time.Second, time.Second
 )
 
-// reassignmentBackoff separates the changes of one machine. The first delay lets its busyShare show the change. It grows, because
+// reassignmentBackoff is how long a machine that has given a triple away gets none. It grows, because
 // the estimate is too low for a triple with a hot region, which would otherwise move back and forth.
-var reassignmentBackoff = timeutil.Backoff{Min: 6 * time.Second, Max: 3 * time.Minute}
+var reassignmentBackoff = timeutil.Backoff{Min: settlingTime, Max: 3 * time.Minute}
 
 // leaderAssignment tells which store of a triple leads its regions. It is not replicated: a new meta leader adopts what it finds.
 type leaderAssignment struct {
@@ -42,16 +44,17 @@ func (s *Scheduler) reassignLeaders(now time.Time) {
 	elapsed := now.Sub(s.leaders.lastPassTime)
 	if elapsed < reassignmentInterval {
 		return
-	} else if s.leaders.lastPassTime = now; elapsed > reassignmentBackoff.Min {
+	} else if s.leaders.lastPassTime = now; elapsed > settlingTime {
 		s.leaders.adoptCurrentLeaders()
 	}
 	for _, group := range s.leaders.groups {
 		if triple, target := group.findReassignment(now); triple != nil {
 			for _, member := range triple {
-				if member == target || !member.isFollowerOnly {
-					member.machine.delayReassignment(now)
+				if !member.isFollowerOnly {
+					member.machine.recordRelief(now)
 				}
 			}
+			target.machine.reassignmentTime = now
 			s.leaders.assign(triple, target)
 			for table := range target.loads[replicaLoad].byTable {
 				s.markUnbalanced(target, table)
@@ -93,12 +96,13 @@ func (g machineGroup) findReassignment(now time.Time) (triple []*store, target *
 		from := findLeader(candidate)
 		for to, member := range candidate {
 			if to == from || !member.isLive() || member.isSlow || member.machine.isUnreachable ||
-				now.Before(member.machine.reassignmentEnd) || now.Before(g.machines[from].reassignmentEnd) {
+				now.Sub(member.machine.reassignmentTime) < max(member.machine.reliefDuration, settlingTime) || now.Sub(g.machines[from].reassignmentTime) < settlingTime {
 				continue
 			}
 			sourceShare, targetShare := g.machines[from].busyShare, member.machine.busyShare*getWork(ledCounts[to]+1)/getWork(ledCounts[to])
-			isRelief := sourceShare >= minBusyShare && targetShare > 0 && targetShare <= sourceShare-minBusyGain
-			isReturn := ledCounts[from] > ledCounts[to]+1 && targetShare <= minBusyShare-minBusyGain
+			isEvener := ledCounts[from] > ledCounts[to]+1
+			isRelief := sourceShare >= minBusyShare && targetShare > 0 && targetShare <= sourceShare-minBusyGain && (isEvener || targetShare < minBusyShare)
+			isReturn := isEvener && targetShare <= minBusyShare-minBusyGain && now.Sub(member.machine.reassignmentTime) >= returnDelay
 			if gain := sourceShare - targetShare; (isRelief || isReturn) && gain > bestGain {
 				triple, target, bestGain = candidate, member, gain
 			}
@@ -107,10 +111,9 @@ func (g machineGroup) findReassignment(now time.Time) (triple []*store, target *
 	return triple, target
 }
 
-func (m *machine) delayReassignment(now time.Time) {
-	if now.Sub(m.reassignmentEnd) > 2*m.reassignmentDelay {
-		m.reassignmentDelay = 0
+func (m *machine) recordRelief(now time.Time) {
+	if now.Sub(m.reassignmentTime) > reassignmentBackoff.Max {
+		m.reliefDuration = 0
 	}
-	m.reassignmentDelay = reassignmentBackoff.GetNextDelay(m.reassignmentDelay)
-	m.reassignmentEnd = now.Add(m.reassignmentDelay)
+	m.reassignmentTime, m.reliefDuration = now, reassignmentBackoff.GetNextDelay(m.reliefDuration)
 }

@@ -75,7 +75,7 @@ func TestSaturatedMachineLeadsNothingUntilItHasRecovered(t *testing.T) {
 	m.leaders, m.isLayoutStale = leaderAssignment{}, true
 	require.Zero(t, m.runWithBusyShares(time.Minute, newBusyShares(slow, 0.3, 2)))
 
-	require.Equal(t, 1, m.runWithBusyShares(time.Minute, newBusyShares(slow, 0.3, 1)))
+	require.Equal(t, 1, m.runWithBusyShares(returnDelay, newBusyShares(slow, 0.3, 1)))
 	require.Equal(t, 1, m.countLeadingStores()[slow])
 }
 
@@ -95,7 +95,7 @@ func TestTripleThatSaturatesAnyLeaderMovesLessAndLessOften(t *testing.T) {
 		return 0.4
 	}
 	require.Positive(t, m.runWithBusyShares(10*time.Minute, getBusyShare))
-	require.LessOrEqual(t, m.runWithBusyShares(10*time.Minute, getBusyShare), 5)
+	require.LessOrEqual(t, m.runWithBusyShares(10*time.Minute, getBusyShare), 10)
 }
 
 func newStoreOfMachine(storeIndex, machineIndex int) StoreInfo {

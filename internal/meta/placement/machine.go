@@ -28,9 +28,9 @@ type machine struct {
 	isUnreachable bool
 	exclusionEnd  time.Time
 	exclusionTime time.Duration
-	// Until reassignmentEnd, the machine neither gains nor loses the leadership of a triple. reassignmentDelay is the last such time.
-	reassignmentEnd   time.Time
-	reassignmentDelay time.Duration
+	// reassignmentTime is when the machine last gained or lost the leadership of a triple. It gains none for reliefDuration afterwards.
+	reassignmentTime time.Time
+	reliefDuration   time.Duration
 }
 
 // getUtilization returns the load per core with addedLoad.
