@@ -9,7 +9,7 @@ import (
 )
 
 // releaseVersion is the first heading of CHANGELOG.md.
-const releaseVersion = "0.3.0"
+const releaseVersion = "0.4.0"
 
 func newVersionCommand() *cobra.Command {
 	return newCommand("version", "Print the version, the commit and the platform", func(command *cobra.Command, _ []string) error {

@@ -25,7 +25,7 @@ const (
 	// maxHeartbeatRate is the number of heartbeats a second that all stores together send to the meta leader.
 	maxHeartbeatRate = 1500
 	// formatVersion is the version of a data directory's contents. Open raises an earlier one, which needs no conversion.
-	formatVersion = 3
+	formatVersion = 4
 	// diskStallTimeout is how long the sync of the counter may take before the disk counts as stalled.
 	diskStallTimeout = 2 * time.Second
 )

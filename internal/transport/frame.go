@@ -14,7 +14,7 @@ import (
 const MaxMessageSize = 256 << 20
 
 // handshake opens every connection. Its last byte is the version of the wire format.
-const handshake = "tessel\x00\x03"
+const handshake = "tessel\x00\x04"
 
 var errWireVersion = errors.New("incompatible wire format")
 

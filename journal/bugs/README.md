@@ -371,3 +371,4 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K472](K472.md) | A table rotation fails payments that write their tables in both orders | fixed |
 | [K560](K560.md) | A segment that differs from its rows keeps answering after a verification | fixed |
 | [K590](K590.md) | A foreign key stays valid although a data loss or a repair has left orphans | fixed |
+| [K620](K620.md) | A saturated store makes a large cluster collapse | fixed |

@@ -13,10 +13,10 @@ import (
 const (
 	// leaderCost is the work that leading all its triples adds to a machine that follows in them, as a multiple of that.
 	leaderCost = 1.65
-	// A machine gives a triple away from minBusyShare, if the partner then stays minBusyGain below it, and either below minBusyShare
-	// or without more triples. After returnDelay, it takes one back if it then stays minBusyGain below minBusyShare.
-	minBusyShare, minBusyGain = 0.72, 0.1
-	returnDelay               = 2 * time.Minute
+	// A machine gives a triple away from minBusyShare, to a partner that has no more triples and then stays below maxTargetShare. The transfers
+	// cost both machines time, so a smaller gap makes things worse. After returnDelay, the machine takes one back on the same condition.
+	minBusyShare, maxTargetShare = 0.75, 0.62
+	returnDelay                  = 2 * time.Minute
 	// settlingTime lets the busyShare of a machine show a change.
 	settlingTime, reassignmentInterval = 5 * time.Second, time.Second
 )
@@ -88,7 +88,11 @@ func (g machineGroup) findReassignment(now time.Time) (triple []*store, target *
 		return slices.IndexFunc(candidate, func(member *store) bool { return !member.isFollowerOnly })
 	}
 	for _, candidate := range g.triples {
-		ledCounts[findLeader(candidate)]++
+		leaderIndex := findLeader(candidate)
+		if leader := candidate[leaderIndex]; 4*leader.countRegions(leaderLoad, allTables) < 3*leader.countRegions(replicaLoad, allTables) {
+			return nil, nil // The busy shares do not show the assignment yet.
+		}
+		ledCounts[leaderIndex]++
 	}
 	getWork := func(ledCount int) float64 { return 1 + leaderCost*float64(ledCount)/float64(len(g.triples)) }
 	bestGain := -1.0
@@ -101,9 +105,10 @@ func (g machineGroup) findReassignment(now time.Time) (triple []*store, target *
 			}
 			sourceShare, targetShare := g.machines[from].busyShare, member.machine.busyShare*getWork(ledCounts[to]+1)/getWork(ledCounts[to])
 			isEvener := ledCounts[from] > ledCounts[to]+1
-			isRelief := sourceShare >= minBusyShare && targetShare > 0 && targetShare <= sourceShare-minBusyGain && (isEvener || targetShare < minBusyShare)
-			isReturn := isEvener && targetShare <= minBusyShare-minBusyGain && now.Sub(member.machine.reassignmentTime) >= returnDelay
-			if gain := sourceShare - targetShare; (isRelief || isReturn) && gain > bestGain {
+			isRelief := sourceShare >= minBusyShare && targetShare > 0 && ledCounts[to] <= ledCounts[from]
+			isReturn := isEvener && now.Sub(member.machine.reassignmentTime) >= returnDelay
+			isSafe := targetShare <= maxTargetShare || isRelief && isEvener && targetShare < minBusyShare
+			if gain := sourceShare - targetShare; (isRelief || isReturn) && isSafe && gain > bestGain {
 				triple, target, bestGain = candidate, member, gain
 			}
 		}

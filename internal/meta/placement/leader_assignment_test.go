@@ -68,14 +68,14 @@ func newBusyShares(slow *machine, baseShare, slowFactor float64) func(*machine, 
 
 func TestSaturatedMachineLeadsNothingUntilItHasRecovered(t *testing.T) {
 	m, slow := newTripleModel(t)
-	require.Equal(t, 1, m.runWithBusyShares(time.Minute, newBusyShares(slow, 0.3, 2)))
+	require.Equal(t, 1, m.runWithBusyShares(time.Minute, newBusyShares(slow, 0.27, 2)))
 	require.Zero(t, m.countLeadingStores()[slow])
 
 	// A new meta leader keeps what it finds.
 	m.leaders, m.isLayoutStale = leaderAssignment{}, true
-	require.Zero(t, m.runWithBusyShares(time.Minute, newBusyShares(slow, 0.3, 2)))
+	require.Zero(t, m.runWithBusyShares(time.Minute, newBusyShares(slow, 0.27, 2)))
 
-	require.Equal(t, 1, m.runWithBusyShares(returnDelay, newBusyShares(slow, 0.3, 1)))
+	require.Equal(t, 1, m.runWithBusyShares(returnDelay, newBusyShares(slow, 0.27, 1)))
 	require.Equal(t, 1, m.countLeadingStores()[slow])
 }
 
@@ -92,7 +92,7 @@ func TestTripleThatSaturatesAnyLeaderMovesLessAndLessOften(t *testing.T) {
 		if hot.leader.machine == measured {
 			return 1
 		}
-		return 0.4
+		return 0.35
 	}
 	require.Positive(t, m.runWithBusyShares(10*time.Minute, getBusyShare))
 	require.LessOrEqual(t, m.runWithBusyShares(10*time.Minute, getBusyShare), 10)
