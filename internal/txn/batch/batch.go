@@ -16,8 +16,8 @@ import (
 const (
 	// batchPriority makes every other transaction wait for a batch's locks. A batch waits for none, so no cycle can form.
 	batchPriority = math.MaxUint64
-	// stragglerTimeout is how long a member whose keys are locked waits for the others, to share their decision.
-	stragglerTimeout = 10 * time.Millisecond
+	// A member whose keys are locked waits half a tick for the others, to share their decision, and at least minStragglerTimeout.
+	minStragglerTimeout = 10 * time.Millisecond
 )
 
 // batch commits the members that were queued during one tick as one physical transaction. It decides about each member soon after the

@@ -199,7 +199,7 @@ func (b *batch) settleMember(settled *member, now time.Time) {
 }
 
 // awaitMembers returns the members of the next decision: all that are left once they are settled, or those that are settled
-// stragglerTimeout after the first. isLast is set if no member is left. The caller must check primaryFailure.
+// half a tick after the first. isLast is set if no member is left. The caller must check primaryFailure.
 func (b *batch) awaitMembers(ctx context.Context) (settled []*member, isLast bool) {
 	deadline, primaryTimeout := b.sendTime.Add(timeouts.BatchPrewriteTimeout), slowPrimaryTimeout
 	timer := time.NewTimer(time.Until(deadline))
@@ -212,7 +212,7 @@ func (b *batch) awaitMembers(ctx context.Context) (settled []*member, isLast boo
 		if len(settled) > 0 && isPrimaryPending {
 			dueTime = settled[0].settleTime.Add(primaryTimeout)
 		} else if len(settled) > 0 {
-			dueTime = settled[0].settleTime.Add(stragglerTimeout)
+			dueTime = settled[0].settleTime.Add(max(b.Tick/2, minStragglerTimeout))
 		}
 		now := time.Now()
 		isDue := !now.Before(dueTime)

@@ -22,6 +22,8 @@ const (
 	// The tick of a busy cluster is minFullTick plus tickPerStore for each store, up to maxFullTick: the more stores, the
 	// longer it takes until each has enough rows to be worth its packets and fsyncs.
 	minFullTick, tickPerStore, maxFullTick = 4 * time.Millisecond, 250 * time.Microsecond, 25 * time.Millisecond
+	// Each batch is a message to each gateway, so each gateway above meshFreeGatewayCount adds tickPerGateway, up to maxMeshTick.
+	meshFreeGatewayCount, tickPerGateway, maxMeshTick = 4, 750 * time.Microsecond, 25 * time.Millisecond
 	// A cluster with fewer than promptConcurrency transactions in progress has no tick, and one with busyConcurrency the full one.
 	promptConcurrency, busyConcurrency = 16, 256
 	// A batch does not wait for the tick once it has fullMembersPerStore members for each store of the last one, and at least minFullMemberCount.
@@ -57,11 +59,12 @@ func NewQueue(coordinator *commit.Coordinator) *Queue {
 }
 
 // computeTick returns the tick for a cluster in which concurrency other transactions are in progress.
-func computeTick(concurrency, storeCount int) time.Duration {
+func computeTick(concurrency, storeCount, gatewayCount int) time.Duration {
 	if concurrency < promptConcurrency {
 		return 0
 	}
 	fullTick := min(minFullTick+time.Duration(storeCount)*tickPerStore, maxFullTick)
+	fullTick += min(time.Duration(max(gatewayCount-meshFreeGatewayCount, 0))*tickPerGateway, maxMeshTick)
 	return fullTick * time.Duration(min(concurrency, busyConcurrency)) / busyConcurrency
 }
 
@@ -114,7 +117,7 @@ func (q *Queue) run(ctx context.Context) {
 		if arrivalCount := q.countArrivals(fullMemberCount); len(waiting)+arrivalCount > 0 {
 			// The tick assumes that each gateway has as many transactions in progress as this one.
 			gatewayCount := max(q.Router.CountGateways(), 1)
-			tick := computeTick((int(q.memberCount.Load())-1)*gatewayCount, q.Router.CountStores())
+			tick := computeTick((int(q.memberCount.Load())-1)*gatewayCount, q.Router.CountStores(), gatewayCount)
 			delay := tick - time.Since(lastStartTime)
 			if delay <= 0 || len(waiting) == 0 && arrivalCount >= fullMemberCount {
 				waiting = q.takeArrivals(waiting, false)
