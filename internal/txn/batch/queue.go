@@ -22,8 +22,9 @@ const (
 	// The tick of a busy cluster is minFullTick plus tickPerStore for each store, up to maxFullTick: the more stores, the
 	// longer it takes until each has enough rows to be worth its packets and fsyncs.
 	minFullTick, tickPerStore, maxFullTick = 4 * time.Millisecond, 250 * time.Microsecond, 25 * time.Millisecond
-	// Each batch is a message to each gateway, so each gateway above meshFreeGatewayCount adds tickPerGateway, up to maxMeshTick.
-	meshFreeGatewayCount, tickPerGateway, maxMeshTick = 4, 750 * time.Microsecond, 25 * time.Millisecond
+	// A scan of a fleet waits for the busiest of its machines, and each batch is a message to each gateway. So each store above
+	// fleetStoreCount adds tickPerFleetStore, and each gateway then tickPerGateway, up to maxFleetTick in all.
+	fleetStoreCount, tickPerFleetStore, tickPerGateway, maxFleetTick = 100, 75 * time.Microsecond, time.Millisecond, 60 * time.Millisecond
 	// A cluster with fewer than promptConcurrency transactions in progress has no tick, and one with busyConcurrency the full one.
 	promptConcurrency, busyConcurrency = 16, 256
 	// A batch does not wait for the tick once it has fullMembersPerStore members for each store of the last one, and at least minFullMemberCount.
@@ -64,7 +65,9 @@ func computeTick(concurrency, storeCount, gatewayCount int) time.Duration {
 		return 0
 	}
 	fullTick := min(minFullTick+time.Duration(storeCount)*tickPerStore, maxFullTick)
-	fullTick += min(time.Duration(max(gatewayCount-meshFreeGatewayCount, 0))*tickPerGateway, maxMeshTick)
+	if storeCount > fleetStoreCount {
+		fullTick = min(fullTick+time.Duration(storeCount-fleetStoreCount)*tickPerFleetStore+time.Duration(gatewayCount)*tickPerGateway, maxFleetTick)
+	}
 	return fullTick * time.Duration(min(concurrency, busyConcurrency)) / busyConcurrency
 }
 

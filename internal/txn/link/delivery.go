@@ -17,8 +17,9 @@ const (
 	// noticeTickCount is the number of ticks for which a notice waits for a prewrite to its store.
 	noticeTickCount = 3
 	// Most of a small request's cost is its packets, syncs and log entries. So the requests to a slow machine are latencyFactor times their
-	// latency apart, up to maxPacedTickCount ticks, unless they have fullRequestBytes.
+	// latency apart, up to maxPacedTickCount ticks and maxPacedInterval, unless they have fullRequestBytes.
 	latencyFactor, maxPacedTickCount, fullRequestBytes = 3, noticeTickCount, 32 << 10
+	maxPacedInterval                                   = 100 * time.Millisecond
 	// reportDelay is how long an owner collects results for one gateway before it reports them.
 	reportDelay = 8 * time.Millisecond
 )
@@ -112,7 +113,7 @@ func getRequestInterval(tick, latency time.Duration, mutationBytes int) time.Dur
 	if mutationBytes >= fullRequestBytes {
 		return tick
 	}
-	return min(max(tick, latencyFactor*latency), maxPacedTickCount*tick)
+	return max(tick, min(latencyFactor*latency, maxPacedTickCount*tick, maxPacedInterval))
 }
 
 // queuePrewrites adds the prewrites of batch to the next requests of their stores. Each gets one final result, and possibly earlier ones.
