@@ -3,6 +3,8 @@ package routing
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"time"
 
 	"tessel/internal/timeouts"
@@ -84,10 +86,8 @@ func (s *Store) findArbitraryRelay() *Store {
 		return nil
 	}
 	s.isAwaited.Store(true)
-	for id := range *s.router.meta.GetDirectory() { // The order is random.
-		if relay := s.router.GetStore(id); relay.isReachable() {
-			return relay
-		}
+	if relays := s.selectRelayCandidates(slices.Collect(maps.Keys(*s.router.meta.GetDirectory())), (*Store).isReachable); len(relays) > 0 {
+		return relays[0]
 	}
 	return nil
 }

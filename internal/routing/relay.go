@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,8 +20,8 @@ import (
 // followers themselves, whose rejections name a new leader.
 const relayRetryDelay = 100 * time.Millisecond
 
-// maxRelayCount bounds the relays that one call tries.
-const maxRelayCount = 3
+// maxRelayCount bounds the relays that one call tries, and maxRelayCandidateCount those of all calls.
+const maxRelayCount, maxRelayCandidateCount = 3, 8
 
 var (
 	errRelayFailed = errors.New("the node that forwards its calls cannot reach it")
@@ -72,14 +73,27 @@ func (s *Store) chooseRelays(candidateIDs []protocol.NodeID) bool {
 		return false
 	}
 	var relays *relayList
-	relayCount := 0
-	for _, index := range rand.Perm(len(candidateIDs)) {
-		if candidate := s.router.GetStore(candidateIDs[index]); relayCount < maxRelayCount && candidate.isReachable() && !candidate.isSuspected() {
-			relays, relayCount = &relayList{first: candidate, rest: relays}, relayCount+1
-		}
+	candidates := s.selectRelayCandidates(candidateIDs, func(candidate *Store) bool { return candidate.isReachable() && !candidate.isSuspected() })
+	for _, candidate := range candidates[:min(len(candidates), maxRelayCount)] {
+		relays = &relayList{first: candidate, rest: relays}
 	}
 	s.relays.Store(relays)
 	return relays != nil
+}
+
+// selectRelayCandidates returns, in random order, up to maxRelayCandidateCount of candidateIDs that satisfy isUsable. All
+// routers select the same ones for s: each costs it a TLS handshake, and it may be failing because it has no time.
+func (s *Store) selectRelayCandidates(candidateIDs []protocol.NodeID, isUsable func(*Store) bool) (candidates []*Store) {
+	// The IDs are random, so those nearest to the store's differ from store to store.
+	for _, id := range slices.SortedFunc(slices.Values(candidateIDs), func(a, b protocol.NodeID) int { return cmp.Compare(a^s.ID, b^s.ID) }) {
+		if candidate := s.router.GetStore(id); isUsable(candidate) {
+			if candidates = append(candidates, candidate); len(candidates) == maxRelayCandidateCount {
+				break
+			}
+		}
+	}
+	rand.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
+	return candidates
 }
 
 // chooseRelayedVoter returns a voter that has relays, if the router's failure detector suspects most voters of region,

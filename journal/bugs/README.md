@@ -372,5 +372,6 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K560](K560.md) | A segment that differs from its rows keeps answering after a verification | fixed |
 | [K590](K590.md) | A foreign key stays valid although a data loss or a repair has left orphans | fixed |
 | [K620](K620.md) | A saturated store makes a large cluster collapse | fixed |
+| [K621](K621.md) | Hundreds of stores dial one that seems to have failed | fixed |
 | [K592](K592.md) | A rewrite of a table stops a PostgreSQL that subscribes to it | fixed |
 | [K593](K593.md) | The feed omits a transaction's changes of a partition that it also drops | fixed |
