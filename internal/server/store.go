@@ -84,6 +84,7 @@ func startStore(ctx context.Context, node *node) error {
 		Meta:              node.meta,
 		Router:            router,
 		AwaitLearner:      segments.WaitForSegments,
+		SnapshotRate:      node.getSnapshotRate(),
 		PrepareSoleWorker: node.newOneCoreThreadPreparer(writeNice),
 		FirstNewRegionID:  protocol.RegionID(joined.LastRegionId + 1),
 		SyncCounter:       node.findSyncCounterDirectory(),
@@ -144,4 +145,17 @@ func startStore(ctx context.Context, node *node) error {
 		fragments.Drain(ctx)
 	})
 	return member.Run(ctx, storeAgent.HandleHeartbeat)
+}
+
+// getSnapshotRate returns the replication.Config.SnapshotRate for the machine.
+func (n *node) getSnapshotRate() int {
+	const oneCoreRate, ratePerCore, maxCoreCount = 8 << 20, 48 << 20, 8
+	switch coreCount := int(n.description.CoreCount); {
+	case !n.ownsProcess():
+		return 0
+	case coreCount == 1:
+		return oneCoreRate // Each burst delays all the machine's requests.
+	default:
+		return ratePerCore * min(coreCount, maxCoreCount)
+	}
 }

@@ -49,7 +49,9 @@ func defineBackupProcedure(options []backupOption, run func(backup.Job, context.
 
 // NewBackupJob returns a job with the gateway's services.
 func (c *Cluster) NewBackupJob(memoryLimit int64) backup.Job {
-	return backup.Job{Meta: c.Meta, Router: c.Router, Transactions: c.Transactions, Catalog: c.Catalog, FS: c.FS, MemoryLimit: memoryLimit}
+	return backup.Job{
+		Meta: c.Meta, Router: c.Router, Transactions: c.Transactions, Catalog: c.Catalog, FS: c.FS, MemoryLimit: memoryLimit, StoreCount: c.Router.CountStores(),
+	}
 }
 
 func runBackupJob(state State, job backup.Job, run func(backup.Job, context.Context) (string, error)) error {
