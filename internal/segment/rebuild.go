@@ -3,6 +3,7 @@ package segment
 import (
 	"cmp"
 	"hash/crc32"
+	"math"
 	"slices"
 	"time"
 
@@ -114,10 +115,13 @@ func (s *Segment) isRebuildDue(versions versionList, mergeTS protocol.Timestamp)
 }
 
 // keepsBase reports whether the rows of plan are better stored as the base of s and a delta than as a new base.
+//
+// If each rebuild adds f rows, and a base of N rows is replaced once its delta has D, a row costs D/2f + N/D written ones. That is least at D = sqrt(2fN).
 func (s *Segment) keepsBase(plan *mergePlan) bool {
-	changedCount := s.base.rowCount - plan.baseRows.Count() + plan.deltaRows.Count() + len(plan.overlayPositions)
+	changedCount := max(s.base.rowCount-plan.baseRows.Count(), plan.deltaRows.Count()+len(plan.overlayPositions))
+	bestCount := int(math.Sqrt(2 * float64(plan.versionCount) * float64(s.base.rowCount)))
 	return plan.span.Equal(s.span) && s.base.rowCount >= s.estimateRebuildCost() &&
-		changedCount <= s.spreadThreshold(s.base.rowCount)*s.table.store.config.MaxDeltaPercent/100 &&
+		changedCount <= s.spreadThreshold(min(bestCount, s.base.rowCount*s.table.store.config.MaxDeltaPercent/100)) &&
 		s.delta.sumColumnSizes()+int(plan.overlayRows.MemorySize()) <= s.table.store.getTargetSegmentBytes()/2
 }
 

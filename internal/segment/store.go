@@ -23,7 +23,7 @@ import (
 
 const (
 	defaultTargetRowCount  = 16 * blockSize
-	defaultMaxDeltaPercent = 12
+	defaultMaxDeltaPercent = 25
 	// layoutIdleTimeout is how long a layout must be unused before one with a lower
 	// schema version replaces it, as after an ALTER TABLE that was rolled back.
 	layoutIdleTimeout = 10 * time.Second
@@ -42,7 +42,7 @@ type Config struct {
 	MemoryLimit int64
 	// TargetRowCount is the number of rows in a new segment. The default is 65,536.
 	TargetRowCount int
-	// MaxDeltaPercent is the number of deleted and added rows, in percent of a base, up to which a rebuild keeps that base. The default is 12.
+	// MaxDeltaPercent is the number of deleted or added rows, in percent of a base, above which a rebuild never keeps that base. The default is 25.
 	MaxDeltaPercent int
 	// MeasureRegion, if not nil, returns about the bytes of a local replica, so that small ones can share a segment. It is not called before Run.
 	MeasureRegion func(protocol.RegionID) int64
