@@ -61,13 +61,14 @@ class Cluster:
         """Returns the highest resident size that a store has had since its start or reset_peak_memory."""
         return max(read_process_field(store["pid"], "status", "VmHWM") for store in self.stores) * 1024
 
-    def evict_segment_files(self) -> list[pathlib.Path]:
-        """Removes the segment files from the page cache, and returns their paths."""
+    def evict_segment_files(self, includes_dirty_pages: bool = True) -> list[pathlib.Path]:
+        """Removes the segment files from the page cache, and returns their paths. Writing dirty pages takes a sync, which delays commits."""
         paths = []
         for path in self.data_directory.glob("store-*/segments/*.segment"):
             # A store deletes the file of a segment that it has rebuilt.
             with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
-                os.fsync(file.fileno())
+                if includes_dirty_pages:
+                    os.fsync(file.fileno())
                 os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
                 paths.append(path)
         return paths
