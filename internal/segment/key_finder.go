@@ -176,7 +176,7 @@ func (f *segmentFinder) locateKey(key keys.Key) (location keyLocation, err error
 	var baseRow int
 	var isInBase bool
 	s := f.segment
-	if s.table.hasKeysInMemory(&s.base) {
+	if s.base.hasInMemory(s.table.definition.PrimaryKey) {
 		baseRow, isInBase, err = f.base.findRow(key)
 	} else {
 		baseRow, err = f.base.findKey(key)

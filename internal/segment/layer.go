@@ -75,8 +75,8 @@ func (t *Table) hasSharedDictionary(l *layer, ordinal int) bool {
 	return l.columns[ordinal].dictionary == &t.columns[ordinal].dictionary.dictionary
 }
 
-func (t *Table) hasKeysInMemory(l *layer) bool {
-	return !slices.ContainsFunc(t.definition.PrimaryKey, func(ordinal int) bool { return l.columns[ordinal].data.Load() == nil })
+func (l *layer) hasInMemory(ordinals []int) bool {
+	return !slices.ContainsFunc(ordinals, func(ordinal int) bool { return l.columns[ordinal].data.Load() == nil })
 }
 
 func (l *layer) sumColumnSizes() int {

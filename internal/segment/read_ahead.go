@@ -48,7 +48,7 @@ func (r *Reader) ReadAhead(s *Segment, span keys.Span, hints *ReadHints) *Pendin
 	var extents []extent
 	isNeeded := make([]bool, len(r.ordinals))
 	for _, l := range s.listLayers() {
-		if hints.ExpectsResults && l.file.hasResults() {
+		if l.hasInMemory(r.ordinals) || hints.ExpectsResults && l.file.hasResults() {
 			continue
 		}
 		start, _ := slices.BinarySearchFunc(l.firstKeys, keys.Next(span.Start), bytes.Compare)
