@@ -78,16 +78,28 @@ func (m *machine) checkStaging(run *protocol.StagedRun) Status {
 	}
 }
 
-// stageRows writes the mutations of group, which have passed the checks of a prewrite, as staged versions.
-func (m *machine) stageRows(group *lockGroup) (Result, error) {
-	versionTS := group.mutations.Get(0).ReadTS
-	for i := range group.mutations.Len() {
-		if mutation := group.mutations.Get(i); mutation.Kind != KindPut || !mutation.MustNotExist || mutation.ReadTS != versionTS || versionTS == 0 {
-			return Result{Status: StatusInvalid}, nil
+// canBeStaged reports whether the mutations, which are not empty, are inserts with one read timestamp.
+func (l MutationList) canBeStaged() bool {
+	versionTS := l.Get(0).ReadTS
+	for i := range l.Len() {
+		if mutation := l.Get(i); mutation.Kind != KindPut || !mutation.MustNotExist || mutation.ReadTS != versionTS {
+			return false
 		}
 	}
-	if err := m.addStaging(group, versionTS); err != nil {
+	return versionTS != 0
+}
+
+// stageRows writes the mutations of group, which have passed the checks of prewrite, as staged versions.
+func (m *machine) stageRows(group *lockGroup, prewrite *protocol.Prewrite) (Result, error) {
+	if !group.mutations.canBeStaged() {
+		return Result{Status: StatusInvalid}, nil
+	}
+	versionTS := group.mutations.Get(0).ReadTS
+	if err := m.addStaging(group, versionTS, prewrite.IsPartial); err != nil {
 		return Result{}, err
+	}
+	if prewrite.StagedFile != nil && len(group.mutations.encoded) == len(prewrite.Mutations) {
+		return Result{}, m.ingestStagedFile(prewrite.StagedFile)
 	}
 	header := encodeStagedHeader(group.run)
 	for i := range group.mutations.Len() {
@@ -101,13 +113,16 @@ func (m *machine) stageRows(group *lockGroup) (Result, error) {
 }
 
 // addStaging lists the staging of group, unless the region has it.
-func (m *machine) addStaging(group *lockGroup, versionTS protocol.Timestamp) error {
+func (m *machine) addStaging(group *lockGroup, versionTS protocol.Timestamp, isSealed bool) error {
 	if m.getStagings().find(group.run.StagingId) != nil {
 		return nil
 	}
 	entry := &protocol.Staging{
 		Id: group.run.StagingId, VersionTs: uint64(versionTS), ExpiryTs: group.expiryTS.Load(), HasChanges: group.run.VersionTs != 0,
 		Transaction: Transaction{StartTS: group.StartTS, PrimaryKey: bytes.Clone(group.PrimaryKey)}.Ref(),
+	}
+	if isSealed {
+		entry.State = stagingSealed
 	}
 	// Readers must know the entry before Pebble has its rows.
 	m.region.stagings.Store(m.region.stagings.Load().with(entry))

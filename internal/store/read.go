@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"time"
 
@@ -31,6 +30,8 @@ type ReadRequest struct {
 	IsHedge bool
 	// IncludesDisputed lets the read see the regions whose replicas differ.
 	IncludesDisputed bool
+	// OmitsPatches is for a caller that reads the views only through NewChangeReader.
+	OmitsPatches bool
 	// StagingIDs is as in protocol.RowsRequest. The views have the rows of these stagings.
 	StagingIDs []uint64
 	// showsNewest makes the views show all versions and locks. ReadTS is then only that of the barrier, or 0 for none.
@@ -250,17 +251,20 @@ func (s *Store) patchViews(ctx context.Context, result *ReadResult, request Read
 		return nil
 	}
 	s.metrics.locksMet.Add(float64(result.LockCount))
-	var holders mvcc.TransactionSet
-	for _, view := range result.Views {
-		view.View.VisitLockHolders(holders.Add)
-	}
-	known := make(map[protocol.Timestamp]mvcc.Outcome, len(holders.List))
-	for _, holder := range holders.List {
-		known[holder.StartTS] = s.outcomes.Find(holder.StartTS)
+	// known has only the outcomes with a commit. In a storm of locks, most holders have none.
+	known := map[protocol.Timestamp]mvcc.Outcome{}
+	findOutcome := func(startTS protocol.Timestamp) mvcc.Outcome {
+		outcome, isKnown := known[startTS]
+		if !isKnown {
+			if outcome = s.outcomes.Find(startTS); outcome.HasCommit() {
+				known[startTS] = outcome
+			}
+		}
+		return outcome
 	}
 	var undecided mvcc.TransactionSet
 	for _, view := range result.Views {
-		view.View.VisitUndecidedHolders(known, undecided.Add)
+		view.View.VisitUndecidedHolders(findOutcome, undecided.Add)
 	}
 	lookedUp := undecided.List
 	start := time.Now()
@@ -272,15 +276,15 @@ func (s *Store) patchViews(ctx context.Context, result *ReadResult, request Read
 	for i, outcome := range outcomes {
 		if outcome.Status == mvcc.StatusBelowSafePoint {
 			result.CollectedHolders = append(result.CollectedHolders, uint64(lookedUp[i].StartTS))
+		} else if outcome.HasCommit() {
+			known[lookedUp[i].StartTS] = outcome
 		}
-		known[lookedUp[i].StartTS] = outcome
 	}
 	if len(result.CollectedHolders) > 0 {
 		return errOutcomeCollected
 	}
-	maps.DeleteFunc(known, func(_ protocol.Timestamp, outcome mvcc.Outcome) bool { return !outcome.HasCommit() })
 	result.outcomes = known
-	for i := 0; i < len(result.Views) && len(known) > 0 && err == nil; i++ {
+	for i := 0; i < len(result.Views) && len(known) > 0 && !request.OmitsPatches && err == nil; i++ {
 		result.Views[i].Patches, err = result.Views[i].View.BuildPatches(known)
 	}
 	return err

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"tessel/internal/keys"
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
@@ -30,7 +32,12 @@ type stagedCommit struct {
 	// hasChanges is set once one of the stagings is a ChangeStaging.
 	hasChanges bool
 
-	spansMutex sync.Mutex
+	// isPartial makes the stores skip the rows that they cannot stage, instead of failing.
+	isPartial bool
+
+	// mutex guards spans and skippedKeys during a staging.
+	mutex       sync.Mutex
+	skippedKeys []keys.Key
 	// spans covers each region that was sent a staged row.
 	spans keys.SpanSet
 }
@@ -91,8 +98,20 @@ func (t *Transaction) rollBackStagings(keptCount int) {
 	}
 	t.staged = nil
 	c.stopHeartbeats()
-	_, _ = c.RollBack(t.client.ctx) // No commit was sent, so the rows can go even without a record.
-	c.resolveStagings(mvcc.NewOutcome(0, ""))
+	c.runBriefly(func() {
+		_, _ = c.RollBack(t.client.ctx) // No commit was sent, so the rows can go even without a record.
+		c.resolveStagings(mvcc.NewOutcome(0, ""))
+	})
+}
+
+// runBriefly waits for cleanUp up to commit.RollbackTimeout, so that an unavailable region does not delay the client's error.
+func (c *stagedCommit) runBriefly(cleanUp func()) {
+	ctx, cancel := context.WithTimeout(context.Background(), commit.RollbackTimeout)
+	c.Coordinator.Go(func() {
+		defer cancel()
+		cleanUp()
+	})
+	<-ctx.Done()
 }
 
 // resolveStagings applies a decided outcome. A staging that stays pending changes no result.
@@ -156,29 +175,74 @@ func (c *stagedCommit) sendToSpans(ctx context.Context, sent *protocol.Command) 
 	return nil
 }
 
-// stageRows writes the sorted mutations as a part of run. It waits out a concurrent commit, and the stagings of a failed gateway.
-func (c *stagedCommit) stageRows(ctx context.Context, run *protocol.StagedRun, mutations []mvcc.Mutation) error {
-	sender := c.newPrewriteSender(protocol.StoreWriteBulk, run)
-	build := sender.Build
-	sender.Build = func(region *routing.Region, mutations []mvcc.Mutation) *protocol.Command {
-		c.spansMutex.Lock()
-		if !c.spans.Contains(region.Span) {
-			c.spans = keys.NewSpanSet(append(slices.Clone(c.spans.Spans()), region.Span)...)
-		}
-		c.spansMutex.Unlock()
-		return build(region, mutations)
+// stageRun sorts run and writes its rows at versionTS.
+func (c *stagedCommit) stageRun(ctx context.Context, reference *protocol.StagedRun, versionTS protocol.Timestamp, run *stagedRun) error {
+	if err := run.sortRows(); err != nil {
+		return err
 	}
-	send := func() error { return sender.Send(ctx, c.Coordinator.Commands, mutations) }
-	return retryWhileLocked(ctx, send)
+	encode := func(rows []stagedRow) []byte { return run.encodeRows(rows, versionTS) }
+	chunks, chunkCtx := errgroup.WithContext(ctx)
+	chunks.SetLimit(maxStagedChunkCount)
+	for _, rows := range run.cutChunks() {
+		if chunkCtx.Err() == nil {
+			chunks.Go(func() error { return stageItems(chunkCtx, c, reference, rows, run.getKey, encode) })
+		}
+	}
+	err := chunks.Wait()
+	if failure, isFailure := errors.AsType[*commit.KeyFailure](err); isFailure && failure.Status == mvcc.StatusDuplicateKey {
+		return run.newDuplicateError(run.rows[min(run.searchRows(failure.Key), len(run.rows)-1)])
+	}
+	return cmp.Or(err, ctx.Err())
 }
 
-// retryWhileLocked repeats send while a lock or a row lock refuses it, for up to timeouts.ConflictRetryTimeout.
-func retryWhileLocked(ctx context.Context, send func() error) error {
+// stageRows writes the sorted mutations as a part of run.
+func (c *stagedCommit) stageRows(ctx context.Context, run *protocol.StagedRun, mutations []mvcc.Mutation) error {
+	return stageItems(ctx, c, run, mutations, commit.GetMutationKey, func(part []mvcc.Mutation) []byte { return commit.AppendMutations(nil, part) })
+}
+
+// stageItems writes the sorted items as a part of run. encode returns their mvcc.MutationList. It waits out a concurrent commit, the stagings
+// of a failed gateway, and a store's lack of memory, which staged rows take only until they are written.
+func stageItems[Item any](
+	ctx context.Context, c *stagedCommit, run *protocol.StagedRun, items []Item, getKey func(Item) keys.Key, encode func([]Item) []byte,
+) error {
+	sender := command.Sender[Item]{
+		Method: protocol.StoreWriteBulk, GetKey: getKey, EarlierOutcomes: c.transaction.earlierOutcomes,
+		OnSend: func(store *routing.Store) { c.AddStores(uint64(store.ID)) },
+		Build: func(region *routing.Region, part []Item) *protocol.Command {
+			c.addSpan(region.Span)
+			prewrite := c.NewPrewrite()
+			prewrite.Mutations, prewrite.StagedRun, prewrite.IsPartial = encode(part), run, c.isPartial
+			return &protocol.Command{Operation: &protocol.Command_Prewrite{Prewrite: prewrite}}
+		},
+		Accept: func(_ *routing.Region, _ []Item, result *protocol.CommandResult) error {
+			if result.GetStatus() != mvcc.StatusOK {
+				return &commit.KeyFailure{Key: result.GetKey(), Status: result.GetStatus()}
+			}
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			c.skippedKeys = append(c.skippedKeys, result.GetSkippedKeys()...)
+			return nil
+		},
+	}
+	send := func() error { return sender.Send(ctx, c.Coordinator.Commands, items) }
+	return retryWhileRefused(ctx, send, mvcc.StatusLocked, mvcc.StatusRowLocked, mvcc.StatusOutOfMemory)
+}
+
+func (c *stagedCommit) addSpan(span keys.Span) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.spans.Contains(span) {
+		c.spans = keys.NewSpanSet(append(slices.Clone(c.spans.Spans()), span)...)
+	}
+}
+
+// retryWhileRefused repeats send while it fails with one of statuses, for up to timeouts.ConflictRetryTimeout.
+func retryWhileRefused(ctx context.Context, send func() error, statuses ...mvcc.Status) error {
 	deadline := time.Now().Add(timeouts.ConflictRetryTimeout)
 	for delay := time.Duration(0); ; {
 		err := send()
 		failure, isFailure := errors.AsType[*commit.KeyFailure](err)
-		if !isFailure || (failure.Status != mvcc.StatusLocked && failure.Status != mvcc.StatusRowLocked) || time.Now().After(deadline) {
+		if !isFailure || !slices.Contains(statuses, failure.Status) || time.Now().After(deadline) {
 			return err
 		}
 		if delay = conflictBackoff.GetNextDelay(delay); !timeutil.Sleep(ctx, rand.N(delay)) {
@@ -217,7 +281,7 @@ func (t *Transaction) commitStaged(ctx context.Context, mutations []mvcc.Mutatio
 	commitTS, err := c.run(ctx, beforeCommit)
 	c.stopHeartbeats()
 	if _, isUnknown := errors.AsType[*UnknownOutcomeError](err); !isUnknown && t.CommitFault.Abandonment == 0 {
-		c.resolveStagings(mvcc.NewOutcome(commitTS, ""))
+		c.runBriefly(func() { c.resolveStagings(mvcc.NewOutcome(commitTS, "")) })
 	}
 	return commitTS, t.convertFailure(err)
 }

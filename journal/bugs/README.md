@@ -371,5 +371,9 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K472](K472.md) | A table rotation fails payments that write their tables in both orders | fixed |
 | [K560](K560.md) | A segment that differs from its rows keeps answering after a verification | fixed |
 | [K590](K590.md) | A foreign key stays valid although a data loss or a repair has left orphans | fixed |
+| [K620](K620.md) | A saturated store makes a large cluster collapse | fixed |
+| [K621](K621.md) | Hundreds of stores dial one that seems to have failed | fixed |
+| [K591](K591.md) | The timeout of an import is reported 6 s late | fixed |
 | [K592](K592.md) | A rewrite of a table stops a PostgreSQL that subscribes to it | fixed |
 | [K593](K593.md) | The feed omits a transaction's changes of a partition that it also drops | fixed |
+| [K594](K594.md) | A forwarded append gives a voter the address of another store | fixed |
