@@ -9,7 +9,8 @@ import (
 
 const (
 	// maxConcurrentReads bounds what the scans of a store have queued at the disk, and so the delay of a commit's sync.
-	maxConcurrentReads = 8
+	// Each read also takes a Go processor from the requests, until the runtime notices that it is in a system call.
+	maxConcurrentReads = 4
 	// A read that takes minDiskReadTime has probably missed the page cache.
 	minDiskReadTime = 100 * time.Microsecond
 	// Two extents within maxGapBytes are read as one: a request costs a disk as much as that many bytes.
@@ -93,6 +94,9 @@ func (s *Store) enqueueRead(segment *Segment, extents []extent) *PendingRead {
 	if q.workerCount < maxConcurrentReads {
 		q.workerCount++
 		q.workers.Go(func() {
+			if prepare := s.config.PrepareReadThread; prepare != nil {
+				prepare()
+			}
 			for next := q.takeRead(nil); next != nil; next = q.takeRead(next) {
 				s.runRead(next)
 			}

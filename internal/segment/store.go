@@ -49,7 +49,9 @@ type Config struct {
 	// PrepareThread and PrepareBuildThread, if not nil, are called once on each goroutine of the periodic maintenance, and on
 	// that of the builds from the row store, which holds no lock that readers need.
 	PrepareThread, PrepareBuildThread func()
-	Logger                            *slog.Logger
+	// PrepareReadThread, if not nil, is called on each goroutine that reads ahead of scans.
+	PrepareReadThread func()
+	Logger            *slog.Logger
 	// Registerer may be nil.
 	Registerer prometheus.Registerer
 }

@@ -67,6 +67,7 @@ func startStore(ctx context.Context, node *node) error {
 		MeasureRegion:      func(id protocol.RegionID) int64 { return regions.MeasureRegion(id) },
 		PrepareBuildThread: node.newOneCoreThreadPreparer(compactionNice),
 		PrepareThread:      node.newOneCoreThreadPreparer(writeNice),
+		PrepareReadThread:  node.newReadThreadPreparer(),
 		Logger:             config.Logger,
 		Registerer:         node.registry,
 	})

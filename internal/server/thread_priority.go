@@ -33,6 +33,14 @@ func (n *node) newThreadPreparer(niceIncrement int) func() {
 	}
 }
 
+// newReadThreadPreparer gives the reads ahead of scans the priority of queries: filling the page cache takes CPU time.
+func (n *node) newReadThreadPreparer() func() {
+	if !n.ownsProcess() {
+		return nil
+	}
+	return n.newThreadPreparer(queryNice)
+}
+
 // newOneCoreThreadPreparer returns nil unless the node is a one-core store.
 func (n *node) newOneCoreThreadPreparer(niceIncrement int) func() {
 	if !n.isOneCoreStore() {
