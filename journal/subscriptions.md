@@ -35,6 +35,20 @@ That is 1.3 to 1.5 times PostgreSQL's rate, against a target of 2. On a busy mac
 19,900 inserts and 170 ms to commit. An update takes only 6 µs of the gateway's CPU, so most of its 30 µs is a wait for the stores: one request locks and reads 4,096 rows of a table that is
 one region, probably after the previous batch's locks there are resolved. The steps are serial, so the gateway's 20 µs of CPU for a transfer allow at most 50,000/s.
 
+### The next batch begins during the commit
+
+Two sessions now take turns. While one commits, the applier merges the next batch, and the other session writes its inserts, unless either batch changes stored rows of those tables. Updates and the commit still wait
+for the previous commit, so the order is unchanged. By the times above, that hides at most 170 of 605 ms.
+
+It was measured only with all servers on three cores of a busy machine, alternately, with `TRANSFERS=20000 SECONDS_PER_RUN=10 WRITE_RATE=8000`:
+
+| Backlog, transfers/s | Tessel | PostgreSQL in the same run |
+| --- | --- | --- |
+| Before | 6,900, 9,300 | 14,200, 12,900 |
+| After | 10,100, 12,400 | 10,400, 12,300 |
+
+The highest lag was 3.7 and 1.5 s before, and 3.2 and 2.6 s after. Whether an idle machine reaches twice PostgreSQL's rate is not measured.
+
 ## Failures
 
 - A writer held the row lock of its progress key while its commit waited for a client's row lock, so `DISABLE` failed with 40001. A replica's commit now fails instead of waiting, and is retried.

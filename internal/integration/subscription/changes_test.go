@@ -99,3 +99,18 @@ func TestTransactionOfSeveralPartsAppearsAtOnce(t *testing.T) {
 	f.target.RequireResult("SELECT count(*), min(id) FROM items", "9990|-10000")
 	f.requireEqualTables("items")
 }
+
+// Each batch begins while the previous one commits. A conflict between them would restart the stream.
+func TestConsecutiveBatchesDoNotConflict(t *testing.T) {
+	f := startFixture(t, "CREATE TABLE journal (id int PRIMARY KEY, note text); CREATE TABLE flags (id int PRIMARY KEY, value int)")
+	f.target.Run(f.formatCreate("all_tables"))
+	f.requireEqualTables()
+	const senderSQL = "SELECT active_pid FROM pg_replication_slots WHERE slot_name = 'follower'"
+	senderID := f.source.Run(senderSQL)
+	steps := []string{"INSERT INTO flags VALUES (1, 0)", "", "UPDATE flags SET value = value + 1", "", "DELETE FROM flags"}
+	for i := range 301 {
+		f.source.Run(fmt.Sprintf("INSERT INTO journal VALUES (%d); SELECT pg_sleep(0.002); %s", i, steps[i%len(steps)]))
+	}
+	f.requireEqualTables("journal", "flags")
+	f.source.RequireResult(senderSQL, senderID)
+}

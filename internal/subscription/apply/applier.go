@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -24,10 +25,17 @@ const (
 	refreshHint   = "Make the same change here, and run ALTER SUBSCRIPTION ... REFRESH PUBLICATION."
 )
 
-// applier commits batches of source transactions.
+// applier commits batches of source transactions. While one commits, it merges the next, and writes its inserts into
+// the tables in which neither batch changes a stored row.
 type applier struct {
 	*worker
-	replica    *session.Replica
+	tasks *errgroup.Group
+	// replica has the current batch, and previousReplica the one before it.
+	replica, previousReplica *session.Replica
+	// previousCommit is nil once it is known to have succeeded.
+	previousCommit *batchCommit
+	// isModified has the quoted names of the tables in which the current batch has updated, deleted or truncated rows.
+	isModified map[string]bool
 	refreshLSN uint64
 	// startLSNs and relations are by the OID of a published table.
 	startLSNs map[uint32]uint64
@@ -41,6 +49,13 @@ type applier struct {
 	// endLSN and endTime are those of the last complete transaction in the batch.
 	committedLSN, endLSN pglogrepl.LSN
 	endTime              time.Time
+}
+
+// batchCommit is the commit of a batch. err is set before done is closed.
+type batchCommit struct {
+	isModified map[string]bool
+	done       chan struct{}
+	err        error
 }
 
 // applyStream returns only after an error.
@@ -66,12 +81,18 @@ func (w *worker) applyStream(ctx context.Context, source *subscription.Source, c
 		return err
 	}
 	defer replica.Close()
+	otherReplica, err := w.newReplica(ctx)
+	if err != nil {
+		return err
+	}
+	defer otherReplica.Close()
 	r := &receiver{
 		worker: w, connection: source.PgConn(), lastPartLSN: appliedLSN,
 		parts: make(chan *part, maxQueuedBytes/minPartBytes), queueSpace: semaphore.NewWeighted(maxQueuedBytes),
 	}
 	a := &applier{
-		worker: w, replica: replica, refreshLSN: current.RefreshLSN, committedLSN: appliedLSN, endLSN: appliedLSN,
+		worker: w, tasks: tasks, replica: replica, previousReplica: otherReplica, isModified: map[string]bool{},
+		refreshLSN: current.RefreshLSN, committedLSN: appliedLSN, endLSN: appliedLSN,
 		startLSNs: map[uint32]uint64{}, relations: map[uint32]*pglogrepl.RelationMessage{},
 	}
 	for _, table := range current.Tables {
@@ -86,7 +107,8 @@ func (w *worker) applyStream(ctx context.Context, source *subscription.Source, c
 			case next := <-r.parts:
 				r.queueSpace.Release(next.getWeight())
 				if err := a.applyPart(ctx, next, len(r.parts) > 0); err != nil {
-					return err
+					a.isOpen = false // The earlier transactions commit before the subscription stops.
+					return cmp.Or(a.waitForPreviousCommit(), err)
 				}
 			}
 		}
@@ -98,6 +120,8 @@ func (a *applier) applyPart(ctx context.Context, next *part, hasSuccessor bool) 
 	// If this transaction stops the subscription, the operator's change of a table must not precede the earlier ones.
 	if next.isFirst && (next.changesDefinitions || next.endLSN == 0) {
 		if err := a.commitBatch(ctx); err != nil {
+			return err
+		} else if err := a.waitForPreviousCommit(); err != nil {
 			return err
 		}
 	}
@@ -174,14 +198,14 @@ func (a *applier) truncateTables(ctx context.Context, oids []uint32, commitLSN p
 		if changes, err := a.findChanges(ctx, oid, commitLSN); err != nil {
 			return err
 		} else if changes != nil {
-			names = append(names, changes.quotedName)
+			names, a.isModified[changes.quotedName] = append(names, changes.quotedName), true
 		}
 	}
 	if names == nil {
 		return nil
 	} else if err := a.writePending(); err != nil {
 		return err
-	} else if err := a.beginTransaction(); err != nil {
+	} else if err := cmp.Or(a.waitForPreviousCommit(), a.beginTransaction()); err != nil {
 		return err
 	}
 	_, err := a.replica.Run("TRUNCATE "+strings.Join(names, ", "), nil)
@@ -197,12 +221,26 @@ func (a *applier) beginTransaction() (err error) {
 }
 
 func (a *applier) writePending() error {
+	// A key that the previous batch has deleted must be inserted in a later snapshot.
+	if a.previousCommit != nil && slices.ContainsFunc(a.pending, func(changes *tableChanges) bool {
+		return len(changes.modifications) == 0 && a.previousCommit.isModified[changes.quotedName]
+	}) {
+		if err := a.waitForPreviousCommit(); err != nil {
+			return err
+		}
+	}
 	// An update may wait for the stores to resolve the locks of the previous batch, so the tables with only inserts go first.
 	slices.SortStableFunc(a.pending, func(a, b *tableChanges) int { return len(a.modifications) - len(b.modifications) })
 	for _, changes := range a.pending {
 		if changes.isEmpty() {
 			continue
-		} else if err := a.beginTransaction(); err != nil {
+		} else if len(changes.modifications) > 0 {
+			a.isModified[changes.quotedName] = true
+			if err := a.waitForPreviousCommit(); err != nil {
+				return err
+			}
+		}
+		if err := a.beginTransaction(); err != nil {
 			return err
 		} else if err := changes.write(a.replica); err != nil {
 			return err
@@ -212,20 +250,43 @@ func (a *applier) writePending() error {
 	return nil
 }
 
-// commitBatch must not be called in the middle of a source transaction.
-func (a *applier) commitBatch(ctx context.Context) error {
-	err := a.writePending()
-	if err == nil && a.isOpen {
-		err = a.commit(a.replica, catalog.StreamWriter, uint64(a.endLSN))
-	} else if err == nil && a.endLSN > a.committedLSN {
-		_, err = a.Catalog.CommitWriterPosition(ctx, a.claim, catalog.StreamWriter, uint64(a.endLSN))
+// waitForPreviousCommit also gives an open transaction a snapshot with that commit, whose position it overwrites.
+func (a *applier) waitForPreviousCommit() (err error) {
+	if a.previousCommit == nil {
+		return nil
+	} else if <-a.previousCommit.done; a.previousCommit.err != nil {
+		return a.previousCommit.err
 	}
-	if err != nil || a.endTime.IsZero() && a.endLSN == a.committedLSN {
+	if a.previousCommit = nil; a.isOpen {
+		_, err = a.replica.Run("SELECT", nil)
+	}
+	return err
+}
+
+// commitBatch starts the commit, once the previous one has succeeded. It must not be called in the middle of a source transaction.
+func (a *applier) commitBatch(ctx context.Context) error {
+	if err := a.writePending(); err != nil {
+		return err
+	} else if err := a.waitForPreviousCommit(); err != nil || !a.isOpen && a.endTime.IsZero() && a.endLSN == a.committedLSN {
 		return err
 	}
-	a.updateStatus(func(status *catalog.SubscriptionStatus) {
-		status.AppliedLSN, status.AppliedTime, status.Error = uint64(a.endLSN), max(status.AppliedTime, a.endTime.UnixMicro()), ""
+	commit := &batchCommit{isModified: a.isModified, done: make(chan struct{})}
+	replica, isOpen, hasAdvanced, endLSN, endTime := a.replica, a.isOpen, a.endLSN > a.committedLSN, uint64(a.endLSN), a.endTime
+	a.tasks.Go(func() error {
+		defer close(commit.done)
+		if isOpen {
+			commit.err = a.commit(replica, catalog.StreamWriter, endLSN)
+		} else if hasAdvanced {
+			_, commit.err = a.Catalog.CommitWriterPosition(ctx, a.claim, catalog.StreamWriter, endLSN)
+		}
+		if commit.err == nil {
+			a.updateStatus(func(status *catalog.SubscriptionStatus) {
+				status.AppliedLSN, status.AppliedTime, status.Error = endLSN, max(status.AppliedTime, endTime.UnixMicro()), ""
+			})
+		}
+		return commit.err
 	})
-	a.isOpen, a.committedLSN = false, a.endLSN
+	a.replica, a.previousReplica, a.previousCommit = a.previousReplica, a.replica, commit
+	a.isOpen, a.committedLSN, a.isModified = false, a.endLSN, map[string]bool{}
 	return nil
 }
