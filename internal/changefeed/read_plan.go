@@ -1,6 +1,9 @@
 package changefeed
 
 import (
+	"slices"
+
+	"tessel/internal/changefeed/publication"
 	"tessel/internal/sql/catalog"
 )
 
@@ -14,16 +17,18 @@ type readPlan struct {
 // planCatalogChange returns the plan for the one commit that turns previous into next.
 //
 // A TRUNCATE and a rewrite give a table a new key prefix. Its rows, like those of a new table, may have been written before
-// the commit, so they are read as rows and not as changes. A rewrite is never sent as a truncation, which a foreign key would
-// refuse on the subscriber, and which would remove rows that the subscriber has from other publications.
+// the commit, so they are read as rows and not as changes. A rewrite is sent as deletes and inserts, unless isRewriteTruncation.
 func planCatalogChange(previous, next *catalog.Snapshot, previousSelection, nextSelection *selection) readPlan {
 	plan := readPlan{changed: sourceMap{}, deleted: sourceMap{}, inserted: sourceMap{}}
 	isTruncated := func(relation *catalog.Relation) bool {
 		before, after := previous.LookupID(relation.ID), next.LookupID(relation.ID)
 		return before != nil && after != nil && before.TruncateCount != after.TruncateCount
 	}
+	sendsTruncation := func(target *table) bool {
+		return target.publishes(catalog.PublishTruncate) && (isTruncated(target.Relation) || isRewriteTruncation(previous, next, target))
+	}
 	for _, target := range nextSelection.tables {
-		if isTruncated(target.Relation) && target.publishes(catalog.PublishTruncate) {
+		if sendsTruncation(target) {
 			plan.truncated = append(plan.truncated, target)
 		}
 	}
@@ -43,11 +48,11 @@ func planCatalogChange(previous, next *catalog.Snapshot, previousSelection, next
 		} else {
 			replacesRows = replacesRows && to.target.publishes(catalog.PublishInsert)
 		}
-		if replacesRows || isTruncated(before) {
+		if replacesRows || isTruncated(before) || sendsTruncation(to.target) {
 			plan.inserted[prefix] = to
 		}
 		switch {
-		case !wasPublished || isTruncated(to.target.Relation) && to.target.publishes(catalog.PublishTruncate):
+		case !wasPublished || sendsTruncation(to.target):
 		case replacesRows:
 			plan.deleted[before.Table.ID] = from
 		default:
@@ -62,4 +67,14 @@ func planCatalogChange(previous, next *catalog.Snapshot, previousSelection, next
 		}
 	}
 	return plan
+}
+
+// isRewriteTruncation reports whether target is rewritten, and is to be sent as a truncation and inserts. A subscriber finds a row
+// without a key by all its values, which its own ALTER TABLE may have changed. But a foreign key would refuse the truncation, and
+// with a filter or with expired partitions the subscriber has rows that the inserts lack.
+func isRewriteTruncation(previous, next *catalog.Snapshot, target *table) bool {
+	before := previous.LookupID(target.ID)
+	return before != nil && before.Table.ID != target.Table.ID && before.Table.HasHiddenKey() && publication.ListIdentityOrdinals(before.Table) == nil &&
+		target.publishes(catalog.PublishInsert|catalog.PublishDelete) && !slices.ContainsFunc(target.filters, func(f filter) bool { return f.condition != nil }) &&
+		!slices.ContainsFunc(next.ListForeignKeys(target.ID), func(key *catalog.ForeignKey) bool { return key.Parent.ID == target.ID })
 }

@@ -71,6 +71,7 @@ func TestPostgreSQLSubscribes(t *testing.T) {
 			waitForEqualRows(f, subscriber, tables...)
 			for _, server := range []harness.Client{subscriber, f.First} {
 				server.Run("ALTER TABLE accounts ADD token uuid DEFAULT gen_random_uuid()") // A foreign key refers to the rewritten table.
+				server.Run("ALTER TABLE audit ADD token uuid DEFAULT gen_random_uuid()")    // It has no key.
 			}
 			waitForEqualRows(f, subscriber, tables...)
 			f.First.Run("TRUNCATE accounts CASCADE; INSERT INTO accounts VALUES (1, NULL, 5)")
