@@ -48,6 +48,7 @@ func TestMonitoring(t *testing.T) {
 	c := startMonitoredCluster(t, 1)
 	c.runSQL(t, `CREATE TABLE `+quotedTable+` (name text PRIMARY KEY, "`+markupColumn+`" bigint); CREATE TABLE wide (id bigint PRIMARY KEY)`)
 	c.runSQL(t, `INSERT INTO `+quotedTable+` VALUES ('`+markupKey+`', 0)`)
+	c.runSQL(t, "SELECT pg_create_logical_replication_slot('idle', 'pgoutput')") // Its lag is a documented metric.
 	require.Error(t, runSQL(t.Context(), c.GetSQLURLs()[1], "SELECT 1 / 0"))
 	prometheus, page := c.startPrometheus(t), c.openConsole(t)
 
