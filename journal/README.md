@@ -53,6 +53,7 @@ One file for each key decision, with its options, figures and failures. An entry
 - [Row format](row-format.md)
 - [Scans after a store restart](scans-after-restart.md)
 - [Scans of a ledger that exceeds memory](scans-beyond-memory.md)
+- [Scans from the disk, and cheaper refreshes](scans-from-disk.md)
 - [The size of segments on disk](segment-file-size.md)
 - [The cost of keeping small and busy segments current](segment-maintenance.md)
 - [Following a live PostgreSQL](subscriptions.md)
