@@ -77,6 +77,10 @@ func (l *leader) executeOperator(ctx context.Context, operator *placement.Operat
 	} else if operator.Purpose == placement.PurposeBalanceReplica {
 		return l.executeOptionalMove(ctx, operator)
 	}
+	if operator.Sender != 0 {
+		// After a failure the present leader sends the snapshot, which is only slower.
+		_ = l.executeSteps(ctx, operator.Targets[0].RegionID, planSingleTransfer(operator.Sender))
+	}
 	for _, target := range operator.Targets {
 		if err := l.executeSteps(ctx, target.RegionID, l.planPlacement(target, operator.Purpose)); err != nil {
 			return err
@@ -259,4 +263,16 @@ func (l *leader) sendStep(ctx context.Context, region *routing.Region, step *pro
 		return false, err
 	}
 	return response.IsPermanent, errors.New(response.Failure)
+}
+
+// planSingleTransfer makes one attempt to give the store with targetID the leadership.
+func planSingleTransfer(targetID protocol.NodeID) stepPlanner {
+	isSent := false
+	return func(*routing.Region, bool) (*protocol.ExecuteStepRequest, error) {
+		if isSent {
+			return nil, nil
+		}
+		isSent = true
+		return &protocol.ExecuteStepRequest{Kind: protocol.RegionStepKind_REGION_STEP_KIND_TRANSFER_LEADER, TargetNodeId: uint64(targetID)}, nil
+	}
 }

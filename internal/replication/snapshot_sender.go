@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"runtime"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -12,8 +13,9 @@ import (
 
 const (
 	snapshotChunkTimeout = 30 * time.Second
-	maxSnapshotSends     = 4
-	snapshotRetryTicks   = 3
+	// A node sends two snapshots at a time for each processor, within these bounds.
+	minSnapshotSends, maxSnapshotSends = 4, 16
+	snapshotRetryTicks                 = 3
 	// missingVoterTicks is how long a voter may be missing before it gets a snapshot. Usually its node is
 	// about to apply the split that creates it. A region without a leader does not wait.
 	missingVoterTicks = 3
@@ -34,7 +36,7 @@ type snapshotJob struct {
 
 func (s *snapshotSender) initialize(host *Host) {
 	s.host, s.streamer = host, snapshot.NewStreamer(host.config.SnapshotRate, host.config.Engine.Hooks.SnapshotChunkSize)
-	s.jobs.host, s.jobs.maxRunning, s.jobs.maxBatchSize = host, maxSnapshotSends, 1
+	s.jobs.host, s.jobs.maxRunning, s.jobs.maxBatchSize = host, min(max(2*runtime.GOMAXPROCS(0), minSnapshotSends), maxSnapshotSends), 1
 	s.jobs.runBatch = func(jobs []snapshotJob) { s.runJob(jobs[0]) }
 }
 

@@ -39,7 +39,7 @@ func (s *Scheduler) checkRegion(region *region, now time.Time) {
 		}
 	}
 	if stores := s.planRepair(region); stores != nil {
-		s.startOrWait(newOperator(PurposeRepair, newTarget(region, stores)))
+		s.startOrWait(s.newRepairOperator(region, stores))
 		return
 	}
 	if !region.isHealthy() || len(region.stores) < ReplicaCount || sumConflicts(region.stores) > s.minConflicts || !isInOneCopyset(region.stores) {

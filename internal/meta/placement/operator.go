@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -25,13 +26,15 @@ type limitKind uint8
 const (
 	snapshotSendLimit limitKind = iota
 	snapshotReceiveLimit
+	// largeReceiveLimit also counts the snapshots of large regions.
+	largeReceiveLimit
 	// proposalLimit is for the operators that copy no data, at the region's leader.
 	proposalLimit
 	limitKindCount
 )
 
-// maxOperatorCounts bounds the automatic operators of each store.
-var maxOperatorCounts = [limitKindCount]int{snapshotSendLimit: 4, snapshotReceiveLimit: 4, proposalLimit: 16}
+// baseOperatorCounts bounds the automatic operators of each store, before getMaxCount allows for its cores.
+var baseOperatorCounts = [limitKindCount]int{snapshotSendLimit: 4, snapshotReceiveLimit: 4, largeReceiveLimit: 4, proposalLimit: 16}
 
 // limit is one resource of one store.
 type limit struct {
@@ -39,7 +42,7 @@ type limit struct {
 	kind  limitKind
 }
 
-func (l limit) isReached() bool { return l.store.operatorCounts[l.kind] >= maxOperatorCounts[l.kind] }
+func (l limit) isReached() bool { return l.store.operatorCounts[l.kind] >= l.getMaxCount() }
 
 // Purpose tells why an operator runs.
 type Purpose string
@@ -79,6 +82,8 @@ type Operator struct {
 	Targets []Target
 	// SplitKeys, if not nil, makes the operator split its one region there instead.
 	SplitKeys []keys.Key
+	// Sender, if not 0, is a voter of its one region that first takes the leadership, and so sends the snapshot.
+	Sender protocol.NodeID
 
 	limits []limit
 	// isBlockingSplit is set once ForceSplit has found one of the operator's regions busy.
@@ -86,12 +91,20 @@ type Operator struct {
 }
 
 func newOperator(purpose Purpose, targets ...Target) *Operator {
-	operator := &Operator{Purpose: purpose, Targets: targets}
+	return newOperatorWithSender(purpose, nil, targets...)
+}
+
+// newOperatorWithSender takes nil for the region's leader.
+func newOperatorWithSender(purpose Purpose, chosenSender *store, targets ...Target) *Operator {
+	operator := &Operator{Purpose: purpose, Targets: targets, Sender: chosenSender.getID()}
 	for _, target := range targets {
-		sender := target.region.leader
+		sender := cmp.Or(chosenSender, target.region.leader)
 		kind := proposalLimit
 		for _, store := range target.stores {
 			if !slices.Contains(target.region.stores, store) && (purpose != PurposeBalanceLoad || target.region.SizeBytes > smallRegionSizeBytes) {
+				if target.region.isLarge() {
+					operator.limits = append(operator.limits, limit{store: store, kind: largeReceiveLimit})
+				}
 				operator.limits = append(operator.limits, limit{store: store, kind: snapshotReceiveLimit})
 				kind = snapshotSendLimit
 			}

@@ -127,7 +127,7 @@ func (m *model) settle() {
 		}
 		for _, operator := range operators {
 			for _, limit := range operator.limits {
-				require.LessOrEqual(m.t, limit.store.operatorCounts[limit.kind], maxOperatorCounts[limit.kind]+1)
+				require.LessOrEqual(m.t, limit.store.operatorCounts[limit.kind], limit.getMaxCount()+1)
 			}
 		}
 		for _, operator := range operators {

@@ -64,6 +64,8 @@ type store struct {
 	// copyset is nil while the store is unassigned or not live.
 	copyset *copyset
 	machine *machine
+	// ownCoreCount is the store's share of CoreCount, which may be 0.
+	ownCoreCount int
 	// isFollowerOnly is set if another store of its triple is to lead all their regions.
 	isFollowerOnly bool
 	loads          [loadKindCount]load
@@ -184,6 +186,7 @@ func (s *Scheduler) refreshStores() {
 	if s.isLayoutStale {
 		s.isLayoutStale, s.usesTriples = false, fitsTriples(s.listMembers())
 		s.assignMachines()
+		s.assignCores()
 		s.concentrateLeaders()
 	}
 }

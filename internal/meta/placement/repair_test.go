@@ -1,0 +1,67 @@
+package placement
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tessel/internal/protocol"
+)
+
+// measureReplacement returns the time until each region of a lost store has three live replicas, and the stores that have
+// sent and received them. A move takes copyTime, and the balancer is paused.
+func measureReplacement(t *testing.T, storeCount, coreCount, regionCount int, copyTime time.Duration) (_ time.Duration, senderCount, receiverCount int) {
+	const regionSizeBytes = 64 << 20
+	m := newModel(t, 0, 3)
+	m.regionSizeBytes, m.balancePauseCount = 96<<20, 1
+	for index := range storeCount {
+		m.SetStore(StoreInfo{ID: protocol.NodeID(index + 1), Zone: fmt.Sprint(index % 3), Machine: fmt.Sprint(index), State: StoreLive, CoreCount: coreCount})
+	}
+	m.assignCopysets()
+	triple := m.SelectInitialStores()
+	m.addTable(100, regionCount, regionSizeBytes, triple)
+	lost, startTime := m.stores[triple[2]], m.now
+	m.setState(lost.ID, StoreDown)
+	m.assignCopysets()
+	senders, receivers, endTimes := map[*store]bool{}, map[*store]bool{}, map[*Operator]time.Time{}
+	for remainingCount := regionCount; remainingCount > 0; m.now = m.now.Add(copyTime / 5) {
+		require.Less(t, m.now.Sub(startTime), 2*time.Hour)
+		for operator, endTime := range endTimes {
+			if !endTime.After(m.now) {
+				if slices.Contains(operator.Targets[0].region.Region.Voters, lost.ID) {
+					remainingCount--
+				}
+				require.Zero(t, sumConflicts(operator.Targets[0].stores))
+				m.execute(operator)
+				delete(endTimes, operator)
+			}
+		}
+		for _, operator := range m.Schedule(m.now) {
+			endTimes[operator] = m.now.Add(copyTime)
+			for _, used := range operator.limits {
+				require.LessOrEqual(t, used.store.operatorCounts[used.kind], used.getMaxCount())
+				if used.kind == snapshotSendLimit {
+					senders[used.store] = true
+				} else if used.kind == snapshotReceiveLimit {
+					receivers[used.store] = true
+				}
+			}
+		}
+	}
+	return m.now.Sub(startTime), len(senders), len(receivers)
+}
+
+func TestBothSurvivorsReplaceALostStoreOnManyReceivers(t *testing.T) {
+	const regionCount, copyTime = 960, time.Second
+	for _, test := range []struct{ storeCount, coreCount, expectedStreamCount int }{
+		{6, 8, 4}, {9, 8, 8}, {450, 1, 8}, {450, 4, 16}, {450, 8, 32}, {451, 8, 32}, {452, 8, 32}, {453, 8, 32},
+	} {
+		duration, senderCount, receiverCount := measureReplacement(t, test.storeCount, test.coreCount, regionCount, copyTime)
+		streamCount := regionCount * copyTime.Seconds() / duration.Seconds()
+		t.Logf("%+v: %.1f streams from %d senders to %d receivers", test, streamCount, senderCount, receiverCount)
+		require.InEpsilon(t, test.expectedStreamCount, streamCount, 0.15, "%+v", test)
+	}
+}
