@@ -28,6 +28,7 @@ One file for each key decision, with its options, figures and failures. An entry
 - [Group commit, and what a transfer costs](group-commit.md)
 - [Overdraft checks and idempotency keys without row locks](guards.md)
 - [Imports of any size: staged versions](imports.md)
+- [Loads, index builds and restores write files](file-ingestion.md)
 - [Increments are stored as complete rows](increments.md)
 - [Locks in memory, and one conflict check instead of three](lock-table.md)
 - [Round trips of a payment, and the look-ups of a lock storm](payment-speed.md)
@@ -63,6 +64,7 @@ One file for each key decision, with its options, figures and failures. An entry
 - [Old disks: proofs instead of a timeout](old-disks.md)
 - [One clock](one-clock.md)
 - [The routing table and placement](placement.md)
+- [Replacing a lost store](store-replacement.md)
 - [The cost of a proposal](raft-log.md)
 - [The packages of replication](replication-layout.md)
 - [The timestamp oracle and finding the meta leader](timestamp-oracle.md)

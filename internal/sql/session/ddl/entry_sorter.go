@@ -26,6 +26,7 @@ const (
 	maxBuildBytes = 192 << 20
 	// A build scans on up to a third of the gateway's processors, so that other statements do not queue behind it.
 	processorsPerScan, maxScanCount = 3, 8
+	scannedSpanBytes                = 16 << 20
 	// A chunk is the entries of one transaction. Writers of these entries wait for it.
 	maxChunkBytes, concurrentChunkCount = 4 << 20, 4
 	// copiesPerChunk allows for the request and its encoding.
@@ -59,17 +60,14 @@ func (s *entrySorter) writeAllEntries(ctx context.Context) error {
 	defer s.memory.Clear()
 	s.runs = keysort.RunSet{Directory: s.SpillDirectory, MaxMergeBytes: int(s.memory.GetLimit() / 4)}
 	defer s.runs.Reset()
-	var spans []keys.Span
-	for span := range s.Router.Snapshot().Cut(keys.TableSpan(s.relation.Table.ID)) {
-		spans = append(spans, span)
+	spans, err := s.cutTable(ctx)
+	if err != nil {
+		return err
 	}
 	scanCount := min(runtime.GOMAXPROCS(0)/processorsPerScan, maxScanCount, len(spans))
 	if scanCount == 0 || s.SpillDirectory == nil {
 		scanCount = 1 // One large buffer has more adjacent keys.
 	}
-	// Each scan takes several adjacent regions at a time if they are many.
-	const tasksPerScan = 16
-	tasks := slices.Collect(slices.Chunk(spans, len(spans)/(scanCount*tasksPerScan)+1))
 	var takenCount atomic.Int64
 	scans, scanCtx := errgroup.WithContext(ctx)
 	buffers := make([]*keysort.Buffer, scanCount)
@@ -79,8 +77,8 @@ func (s *entrySorter) writeAllEntries(ctx context.Context) error {
 		scans.Go(func() (err error) {
 			defer syncutil.RecoverError(&err)
 			scan := entryScan{sorter: s, buffer: buffers[i], limitBytes: int(s.memory.GetLimit()) / 2 / scanCount, environment: *s.Environment}
-			for next := takenCount.Add(1); next <= int64(len(tasks)) && err == nil; next = takenCount.Add(1) {
-				err = s.scanRows(scanCtx, view, s.relation, s.index, keys.NewSpanSet(tasks[next-1]...), func(rows [][]types.Datum) error {
+			for next := takenCount.Add(1); next <= int64(len(spans)) && err == nil; next = takenCount.Add(1) {
+				err = s.scanRows(scanCtx, view, s.relation, s.index, keys.NewSpanSet(spans[next-1]), func(rows [][]types.Datum) error {
 					return scan.addRows(scanCtx, rows)
 				})
 			}
@@ -92,6 +90,20 @@ func (s *entrySorter) writeAllEntries(ctx context.Context) error {
 		return err
 	}
 	return s.writeSortedEntries(ctx, buffers)
+}
+
+// cutTable returns spans of about scannedSpanBytes. A scan holds a page of each store that it reads.
+func (s *entrySorter) cutTable(ctx context.Context) (spans []keys.Span, err error) {
+	rest := keys.TableSpan(s.relation.Table.ID)
+	regions, err := s.Meta.ListRegions(ctx, rest)
+	var sizeBytes uint64
+	for _, region := range regions {
+		end := region.Route.Region.Span().End
+		if sizeBytes += region.SizeBytes; sizeBytes >= scannedSpanBytes && rest.ContainsKey(end) && !bytes.Equal(end, rest.Start) {
+			spans, rest.Start, sizeBytes = append(spans, keys.Span{Start: rest.Start, End: end}), end, 0
+		}
+	}
+	return append(spans, rest), err
 }
 
 // entryScan fills one buffer.

@@ -1,0 +1,31 @@
+# Replacing a lost store
+
+## Problem
+
+In a large cluster a copyset is one triple, so only two stores have the data of a lost one. Only a region's leader sent its snapshot, four at a time, and one store leads a whole triple.
+A spare store then received all of them. A stream waits for its receiver to encode the rows and build their segments, so 96 GB would have taken a quarter of an hour in any cluster.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| Wide copysets for large stores | Not built. The rate would grow with the copyset, but each peer costs packets at every tick, and a growing cluster would have to move two thirds of its data at the change. |
+| Send Pebble's files without decoding | Not built. A region's keys are in several levels, and files cross its bounds. |
+| Both survivors send, to the stores of 12 neighboring triples | Chosen. |
+
+96 GB in 3 minutes is 270 MB/s of stored bytes from each survivor, which its disk and network allow. The expensive side is the receiver, and that side scales.
+
+The scheduler gives a large region's repair the first free sender and receiver. The other survivor takes the leadership before it sends. A store sends two snapshots for each of its cores, from 4 to 16,
+and receives one large snapshot for each two cores, so that a repair leaves it half of them. Replicas that went to a neighbor return to their triple once that has a third member again, after the urgent repairs.
+
+`TestBothSurvivorsReplaceALostStoreOnManyReceivers` runs the scheduler with moves of equal length. It counts the moves in progress on average, for the loss of one triple's member:
+
+| Stores | Cores of each | Moves in progress | Before |
+| --- | --- | --- | --- |
+| 6 | 8 | 4.0 | 4 |
+| 9 | 8 | 8.0 | 4 |
+| 450 | 1 | 7.0 | 4 |
+| 450 | 4 | 14.3 | 4 |
+| 450 | 8 | 28.9 | 4 |
+
+The last column is the former limit of the one sender, not a run. Among triples the two senders are the limit, so more stores add nothing.
