@@ -59,3 +59,4 @@ Passes of 1.2 million entries each covered the whole index, so only the first fi
 | A short staging for each chunk, which skips the keys that have a version or a lock | Chosen. The rows of those keys are read again by an ordinary transaction, as after a conflict before. |
 
 The merge is one goroutine, which bounds a build to about 3 million entries a second in any cluster (estimated). A restore writes its files in the same way.
+At first it staged the smallest ones too. In the simulation, with 10 ms for a round trip, 17 files of a few rows then took 3 to 4 s, and restores timed out.

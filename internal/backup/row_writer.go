@@ -22,6 +22,8 @@ const (
 	initialRegionBytes = 32 << 20
 	// transactionBytes is the size of the rows from which a restore commits. It exceeds that of most files of a backup.
 	transactionBytes = 8 << 20
+	// minStagedBytes is the size of rows from which a staging pays for its round trips, which are about three times as many.
+	minStagedBytes = 256 << 10
 	// maxConcurrentRowBytes bounds the sum of the largest rows of the files that a restore writes at a time. A store
 	// admits the first row of a transaction whatever its memory, and holds about ten copies of it.
 	maxConcurrentRowBytes = 8 << 20
@@ -108,21 +110,28 @@ func (j Job) writeRows(ctx context.Context, rows mvcc.MutationList, restoration 
 	return nil
 }
 
-// commitRowSet writes the rows that an earlier attempt has left in the way by an ordinary transaction.
+// commitRowSet writes a small set by an ordinary transaction, and likewise the rows that an earlier attempt has left in the way.
 func (j Job) commitRowSet(ctx context.Context, rows *txn.RowSet) error {
-	reader, err := j.Transactions.Begin(ctx)
-	if err != nil {
-		return err
+	var remaining []txn.Row
+	if rows.GetSizeBytes() < minStagedBytes {
+		remaining = rows.ListRows()
+	} else {
+		reader, err := j.Transactions.Begin(ctx)
+		if err != nil {
+			return err
+		}
+		defer reader.Close()
+		if remaining, err = j.Transactions.InsertRowSet(ctx, rows, reader.ReadTS()); err != nil {
+			return err
+		}
 	}
-	defer reader.Close()
-	skipped, err := j.Transactions.InsertRowSet(ctx, rows, reader.ReadTS())
-	if err != nil || len(skipped) == 0 {
-		return err
+	if len(remaining) == 0 {
+		return nil
 	}
 	return j.Transactions.RunTransaction(ctx, func(transaction *txn.Transaction) (err error) {
 		transaction.AllowLargeRows()
-		for i := 0; i < len(skipped) && err == nil; i++ {
-			err = transaction.Put(skipped[i].Key, skipped[i].Value)
+		for i := 0; i < len(remaining) && err == nil; i++ {
+			err = transaction.Put(remaining[i].Key, remaining[i].Value)
 		}
 		return err
 	})

@@ -31,6 +31,15 @@ func (s *RowSet) Add(key keys.Key, value []byte) error {
 // GetSizeBytes returns the memory of the rows.
 func (s *RowSet) GetSizeBytes() int { return s.run.getSizeBytes() }
 
+// ListRows returns the rows, which are valid until Reset.
+func (s *RowSet) ListRows() []Row {
+	rows := make([]Row, len(s.run.rows))
+	for i, row := range s.run.rows {
+		rows[i] = Row{Key: s.run.getKey(row), Value: s.run.getValue(row)}
+	}
+	return rows
+}
+
 // Reset removes all rows, and keeps their memory.
 func (s *RowSet) Reset() { s.run.reset() }
 
