@@ -24,8 +24,8 @@ and receives one large snapshot for each two cores, so that a repair leaves it h
 | --- | --- | --- | --- |
 | 6 | 8 | 4.0 | 4 |
 | 9 | 8 | 8.0 | 4 |
-| 450 | 1 | 7.0 | 4 |
-| 450 | 4 | 14.3 | 4 |
-| 450 | 8 | 28.9 | 4 |
+| 450 | 1 | 6.8 to 7.4 | 4 |
+| 450 | 4 | 13.5 to 15.2 | 4 |
+| 450 | 8 | 26.5 to 30.8 | 4 |
 
 The last column is the former limit of the one sender, not a run. Among triples the two senders are the limit, so more stores add nothing.
