@@ -24,8 +24,8 @@ import (
 )
 
 const (
-	// maxFileConcurrency bounds the files that the gateway works on at a time.
-	maxFileConcurrency = 16
+	// The gateway works on two files for each store at a time, within these bounds and its memory.
+	minFileConcurrency, maxFileConcurrency = 16, 256
 	// fileMemoryBytes estimates the memory for one file: its content, its rows, a write buffer and its requests.
 	fileMemoryBytes = 32 << 20
 
@@ -52,8 +52,9 @@ type Job struct {
 	Options catalog.BackupOptions
 	// Selection is the part of a backup that Restore adds.
 	Selection catalog.Selection
-	// MemoryLimit, in bytes, bounds the files that the gateway holds at a time.
+	// MemoryLimit, in bytes, and StoreCount bound the files that the gateway holds at a time.
 	MemoryLimit int64
+	StoreCount  int
 	// ReportProgress is called concurrently, and must not block.
 	ReportProgress func(text string)
 	// ReportFinding passes on what a restore has left out.
@@ -185,7 +186,7 @@ func (j Job) visitFiles(ctx context.Context, manifest *archive.Manifest, verb st
 // visitConcurrently calls visit for each index below count, for as many at a time as the memory has room for files.
 func (j Job) visitConcurrently(ctx context.Context, count int, visit func(ctx context.Context, index int) error) error {
 	group, groupCtx := errgroup.WithContext(ctx)
-	fileConcurrency := int(min(max(j.MemoryLimit/fileMemoryBytes, 1), maxFileConcurrency))
+	fileConcurrency := min(int(max(j.MemoryLimit/fileMemoryBytes, 1)), max(2*j.StoreCount, minFileConcurrency), maxFileConcurrency)
 	group.SetLimit(fileConcurrency)
 	// Each sweep takes every stride-th index, so that concurrent parts lie in different regions.
 	stride := (count + fileConcurrency - 1) / fileConcurrency

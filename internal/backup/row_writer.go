@@ -42,15 +42,15 @@ func (j Job) writeParts(ctx context.Context, backup source, restoration *catalog
 		if err != nil {
 			return err
 		}
-		return runWithRowMemory(ctx, rowMemory, rows, func() error { return j.writeRows(ctx, rows, restoration) })
+		return runWithRowMemory(ctx, rowMemory, rows.Len(), func(i int) []byte { return rows.Get(i).Value }, func() error { return j.writeRows(ctx, rows, restoration) })
 	})
 }
 
-// runWithRowMemory calls write while it holds the size of the largest of rows in rowMemory, whose size is maxConcurrentRowBytes.
-func runWithRowMemory(ctx context.Context, rowMemory *semaphore.Weighted, rows mvcc.MutationList, write func() error) error {
+// runWithRowMemory calls write while it holds the size of the largest of some rows in rowMemory, whose size is maxConcurrentRowBytes.
+func runWithRowMemory(ctx context.Context, rowMemory *semaphore.Weighted, rowCount int, getRow func(index int) []byte, write func() error) error {
 	var sizeBytes int64
-	for i := range rows.Len() {
-		sizeBytes = max(sizeBytes, min(int64(len(rows.Get(i).Value)), maxConcurrentRowBytes))
+	for i := range rowCount {
+		sizeBytes = max(sizeBytes, min(int64(len(getRow(i))), maxConcurrentRowBytes))
 	}
 	if err := rowMemory.Acquire(ctx, sizeBytes); err != nil {
 		return err
@@ -59,7 +59,7 @@ func runWithRowMemory(ctx context.Context, rowMemory *semaphore.Weighted, rows m
 	return write()
 }
 
-// createRegions splits and spreads the key spans while they are empty. That affects only speed, so it ignores refusals.
+// createRegions splits and spreads the key spans while they are empty.
 func (j Job) createRegions(ctx context.Context, backup source, restoration *catalog.Restoration) error {
 	splitKeys := backup.manifest.ListSplitKeys(initialRegionBytes)
 	for _, span := range backup.image.ListSpans() {
@@ -74,6 +74,11 @@ func (j Job) createRegions(ctx context.Context, backup source, restoration *cata
 	slices.SortFunc(splitKeys, bytes.Compare)
 	splitKeys = slices.CompactFunc(splitKeys, bytes.Equal)
 	j.ReportProgress("creating regions")
+	return j.splitAndScatter(ctx, splitKeys)
+}
+
+// splitAndScatter spreads the regions from the first to the last of the sorted splitKeys. That affects only speed, so it ignores refusals.
+func (j Job) splitAndScatter(ctx context.Context, splitKeys []keys.Key) error {
 	err := j.Meta.SplitAt(ctx, splitKeys...)
 	if err == nil {
 		err = j.Meta.Scatter(ctx, keys.Span{Start: splitKeys[0], End: keys.Next(splitKeys[len(splitKeys)-1])})
