@@ -149,7 +149,7 @@ func startStore(ctx context.Context, node *node) error {
 
 // getSnapshotRate returns the replication.Config.SnapshotRate for the machine.
 func (n *node) getSnapshotRate() int {
-	const oneCoreRate, ratePerCore, maxCoreCount = 8 << 20, 48 << 20, 8
+	const oneCoreRate, ratePerCore, maxCoreCount = 8 << 20, 72 << 20, 8
 	switch coreCount := int(n.description.CoreCount); {
 	case !n.ownsProcess():
 		return 0

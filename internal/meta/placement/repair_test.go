@@ -43,10 +43,12 @@ func measureReplacement(t *testing.T, storeCount, coreCount, regionCount int, co
 			endTimes[operator] = m.now.Add(copyTime)
 			for _, used := range operator.limits {
 				require.LessOrEqual(t, used.store.operatorCounts[used.kind], used.getMaxCount())
-				if used.kind == snapshotSendLimit {
+				switch used.kind {
+				case snapshotSendLimit:
 					senders[used.store] = true
-				} else if used.kind == snapshotReceiveLimit {
+				case snapshotReceiveLimit:
 					receivers[used.store] = true
+				default:
 				}
 			}
 		}
