@@ -50,6 +50,8 @@ One file for each key decision, with its options, figures and failures. An entry
 - [Point-in-time recovery](point-in-time-recovery.md)
 - [Column segments and their overlay](column-segments.md)
 - [Named snapshots](named-snapshots.md)
+- [Updates and deletes of any size](large-changes.md)
+- [The cost of collecting a deleted row](garbage-collection.md)
 - [Partitions as one scan over several key prefixes](partitions.md)
 - [Row format](row-format.md)
 - [Scans after a store restart](scans-after-restart.md)

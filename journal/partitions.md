@@ -30,6 +30,7 @@ The policy needs no leader: each gateway derives a change from the catalog of it
   Creation still follows the database's clock alone, because `DEFAULT now()` does.
 - The policy goes on after a drop that conflicts, so expired partitions can leave out of order. A ledger model that took the oldest partition for the start of all stored rows
   reported a wrong answer in 1 of 20 runs. With every eighth drop skipped it did so in 5 of 12, and in none when a skip also ended the round.
+  A drop now checks in its own transaction that no older partition is due.
 
 ## Measurements
 
@@ -48,3 +49,17 @@ The target of 2 is missed when many partitions are read. The profile is flat: ea
 A ledger with partitions of 30 s and a retention of 1 minute took 162,241 transfers in 9 minutes, with no error and no wrong answer. After the loaded days had expired, it had 23 to 26 regions,
 and a store's directory had 375 to 416 MB, of which about 300 were logs. Dropping a day (60,000 rows in two tables) took 0.35 to 0.49 s.
 The segment files of the loaded days were gone about 2 minutes after the last drop, with a history window of 1 minute.
+
+## Later measurements
+
+`scripts/measure-retention` has these cases.
+
+- **Turnover, 30 minutes:** [the manual](../docs/performance.md#retention) has the figures. Four of its 15 intervals had a transfer p99 of 270 to 470 ms, six minutes apart, on a host with a load above 100.
+  In a run of 13 minutes such stalls came at other distances, and in 6 minutes on a quieter host there was none after its neighbors had loaded their data. Their cause is not established.
+- **Reads of 90 partitions** on that quieter host took 1.02, 1.15, 1.28, 2.39 and 1.90 times as long as in one table: the whole key, the newest 20 rows, and the newest 5, 50 and all 90 of one `id`.
+  The 50 rows took two requests. With a first request for 54 partitions, the CPU time of the second is saved. The ratios were then 2.05 and, for the unchanged 90 rows, 2.50, on a busy host.
+
+## Foreign keys
+
+A partition has a copy of each foreign key, linked by its number. The removal of a referenced key ignores the copies, and searches the partitioned table once.
+So a new, empty partition need not lock the referenced table, and the policy delays no payment. `DETACH` must: a waiting removal knows only the keys of its first catalog.

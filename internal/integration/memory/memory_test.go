@@ -227,7 +227,8 @@ func TestTransactionThatAStoreCannotHoldIsRolledBack(t *testing.T) {
 		f.Second.RequireResult("SELECT count(*) FROM documents", "10")
 
 		f.Second.RequireResult("INSERT INTO documents SELECT i, repeat('x', 500000) FROM generate_series(11, 160) i", "INSERT 0 150")
-		f.Second.RequireError("UPDATE documents SET body = repeat('y', 500000)", sqlerror.OutOfMemory)
+		f.First.RequireError("UPDATE documents SET body = repeat('y', 500000)", sqlerror.OutOfMemory)
 		f.First.RequireResult("SELECT count(*) FROM documents WHERE body LIKE 'x%'", "160")
+		f.Second.RequireResult("UPDATE documents SET body = repeat('y', 500000)", "UPDATE 160")
 	})
 }

@@ -169,8 +169,8 @@ func TestOversizedInputIsRefused(t *testing.T) {
 		f.First.RequireError("SELECT 1"+strings.Repeat(" ", 8<<20), sqlerror.ProgramLimitExceeded)
 		f.First.Run("CREATE TABLE blobs (name text PRIMARY KEY, body text)")
 		f.First.RequireError("INSERT INTO blobs VALUES (repeat('x', 10000))", sqlerror.ProgramLimitExceeded)
-		// A gateway of the test cluster has 128 MiB for writes. With ON CONFLICT they are not staged.
-		const insertBlobs = "BEGIN; INSERT INTO blobs SELECT i, repeat('x', 1000000) FROM generate_series(1, 80) i ON CONFLICT DO NOTHING"
+		// A gateway of the test cluster has 128 MiB for writes. Below the threshold they are not staged.
+		const insertBlobs = "BEGIN; SET LOCAL tessel.staging_threshold = '1GB'; INSERT INTO blobs SELECT i, repeat('x', 1000000) FROM generate_series(1, 80) i ON CONFLICT DO NOTHING"
 		f.First.Run(insertBlobs)
 		neighbor := harness.Client{Conn: f.Connect("gateway-1"), T: f.First.T}
 		neighbor.RequireError(strings.Replace(insertBlobs, "SELECT i", "SELECT -i", 1), sqlerror.OutOfMemory)
