@@ -33,6 +33,11 @@ The first six were measured only together, and with [shared segments](shared-seg
 
 On virtual time, with stalls of 300 ms, the longest scan is 44 ms for stalled gateways and 60 ms for stalled machines. The two changes to decisions did not change those figures.
 
+With all ten changes, 270 machines and 24 gateways at 55,000 offered transfers/s had a scan p99 of 285 to 608 ms in five runs with different ticks. The host of one gateway took over half of its cores.
+In two of those runs every logged scan over 250 ms had been sent to that gateway. The others also had single stores that ran a fragment for about 200 ms while the hedge lost too, which was not traced.
+
+Execution traces of four leaders at 25,000 transfers/s on 90 machines give a fragment's mean time: 3 to 11 ms running, 3 to 5 in the barrier, and 9 to 13 waiting for outcomes. The slowest of those waits took 30 to 55 ms.
+
 ## Wrong guesses
 
 - **Churn.** On virtual time, 8 splits, 8 merges and 8 moves under load left the longest scan at 19, 22 and 20 ms, against 23 without. The retries on real machines followed barriers that had timed out on a saturated store.
@@ -43,6 +48,7 @@ On virtual time, with stalls of 300 ms, the longest scan is 44 ms for stalled ga
 | Option | Why not |
 | --- | --- |
 | Running a fragment while its barrier or its look-up of outcomes is in flight | It hides the shorter of two waits, about 15 of a slow scan's 200 ms, and needs a new rule for the validity of a view. |
+| Commit timestamps about 20 ms in the future, acknowledged once the oracle has passed them | That wait would overlap with the decision's replication, and readers would skip most decisions in flight. It changes the commit protocol, for an estimated 20 ms of each wide scan. |
 | An owner that sends a slow store's ranges straight to a follower | The partners are usually saturated at the same time. |
 
 A decision in the log of a slow leader cannot be passed: a fresh read needs its result. Only faster machines for the outcome records shorten that wait.
