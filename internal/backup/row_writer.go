@@ -22,6 +22,8 @@ const (
 	initialRegionBytes = 32 << 20
 	// transactionBytes is the size of the rows from which a restore commits. It exceeds that of most files of a backup.
 	transactionBytes = 8 << 20
+	// minStagedBytes is the size of rows from which a staging pays for its round trips, which are about three times as many.
+	minStagedBytes = 256 << 10
 	// maxConcurrentRowBytes bounds the sum of the largest rows of the files that a restore writes at a time. A store
 	// admits the first row of a transaction whatever its memory, and holds about ten copies of it.
 	maxConcurrentRowBytes = 8 << 20
@@ -40,15 +42,15 @@ func (j Job) writeParts(ctx context.Context, backup source, restoration *catalog
 		if err != nil {
 			return err
 		}
-		return runWithRowMemory(ctx, rowMemory, rows, func() error { return j.writeRows(ctx, rows, restoration) })
+		return runWithRowMemory(ctx, rowMemory, rows.Len(), func(i int) []byte { return rows.Get(i).Value }, func() error { return j.writeRows(ctx, rows, restoration) })
 	})
 }
 
-// runWithRowMemory calls write while it holds the size of the largest of rows in rowMemory, whose size is maxConcurrentRowBytes.
-func runWithRowMemory(ctx context.Context, rowMemory *semaphore.Weighted, rows mvcc.MutationList, write func() error) error {
+// runWithRowMemory calls write while it holds the size of the largest of some rows in rowMemory, whose size is maxConcurrentRowBytes.
+func runWithRowMemory(ctx context.Context, rowMemory *semaphore.Weighted, rowCount int, getRow func(index int) []byte, write func() error) error {
 	var sizeBytes int64
-	for i := range rows.Len() {
-		sizeBytes = max(sizeBytes, min(int64(len(rows.Get(i).Value)), maxConcurrentRowBytes))
+	for i := range rowCount {
+		sizeBytes = max(sizeBytes, min(int64(len(getRow(i))), maxConcurrentRowBytes))
 	}
 	if err := rowMemory.Acquire(ctx, sizeBytes); err != nil {
 		return err
@@ -57,7 +59,7 @@ func runWithRowMemory(ctx context.Context, rowMemory *semaphore.Weighted, rows m
 	return write()
 }
 
-// createRegions splits and spreads the key spans while they are empty. That affects only speed, so it ignores refusals.
+// createRegions splits and spreads the key spans while they are empty.
 func (j Job) createRegions(ctx context.Context, backup source, restoration *catalog.Restoration) error {
 	splitKeys := backup.manifest.ListSplitKeys(initialRegionBytes)
 	for _, span := range backup.image.ListSpans() {
@@ -72,6 +74,11 @@ func (j Job) createRegions(ctx context.Context, backup source, restoration *cata
 	slices.SortFunc(splitKeys, bytes.Compare)
 	splitKeys = slices.CompactFunc(splitKeys, bytes.Equal)
 	j.ReportProgress("creating regions")
+	return j.splitAndScatter(ctx, splitKeys)
+}
+
+// splitAndScatter spreads the regions from the first to the last of the sorted splitKeys. That affects only speed, so it ignores refusals.
+func (j Job) splitAndScatter(ctx context.Context, splitKeys []keys.Key) error {
 	err := j.Meta.SplitAt(ctx, splitKeys...)
 	if err == nil {
 		err = j.Meta.Scatter(ctx, keys.Span{Start: splitKeys[0], End: keys.Next(splitKeys[len(splitKeys)-1])})
@@ -108,21 +115,28 @@ func (j Job) writeRows(ctx context.Context, rows mvcc.MutationList, restoration 
 	return nil
 }
 
-// commitRowSet writes the rows that an earlier attempt has left in the way by an ordinary transaction.
+// commitRowSet writes a small set by an ordinary transaction, and likewise the rows that an earlier attempt has left in the way.
 func (j Job) commitRowSet(ctx context.Context, rows *txn.RowSet) error {
-	reader, err := j.Transactions.Begin(ctx)
-	if err != nil {
-		return err
+	var remaining []txn.Row
+	if rows.GetSizeBytes() < minStagedBytes {
+		remaining = rows.ListRows()
+	} else {
+		reader, err := j.Transactions.Begin(ctx)
+		if err != nil {
+			return err
+		}
+		defer reader.Close()
+		if remaining, err = j.Transactions.InsertRowSet(ctx, rows, reader.ReadTS()); err != nil {
+			return err
+		}
 	}
-	defer reader.Close()
-	skipped, err := j.Transactions.InsertRowSet(ctx, rows, reader.ReadTS())
-	if err != nil || len(skipped) == 0 {
-		return err
+	if len(remaining) == 0 {
+		return nil
 	}
 	return j.Transactions.RunTransaction(ctx, func(transaction *txn.Transaction) (err error) {
 		transaction.AllowLargeRows()
-		for i := 0; i < len(skipped) && err == nil; i++ {
-			err = transaction.Put(skipped[i].Key, skipped[i].Value)
+		for i := 0; i < len(remaining) && err == nil; i++ {
+			err = transaction.Put(remaining[i].Key, remaining[i].Value)
 		}
 		return err
 	})

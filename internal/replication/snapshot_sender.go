@@ -1,19 +1,22 @@
 package replication
 
 import (
+	"runtime"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"tessel/internal/protocol"
+	"tessel/internal/replication/codec"
 	"tessel/internal/replication/snapshot"
 )
 
 const (
 	snapshotChunkTimeout = 30 * time.Second
-	maxSnapshotSends     = 4
-	snapshotRetryTicks   = 3
+	// A node sends two snapshots at a time for each processor, within these bounds.
+	minSnapshotSends, maxSnapshotSends = 4, 16
+	snapshotRetryTicks                 = 3
 	// missingVoterTicks is how long a voter may be missing before it gets a snapshot. Usually its node is
 	// about to apply the split that creates it. A region without a leader does not wait.
 	missingVoterTicks = 3
@@ -34,7 +37,7 @@ type snapshotJob struct {
 
 func (s *snapshotSender) initialize(host *Host) {
 	s.host, s.streamer = host, snapshot.NewStreamer(host.config.SnapshotRate, host.config.Engine.Hooks.SnapshotChunkSize)
-	s.jobs.host, s.jobs.maxRunning, s.jobs.maxBatchSize = host, maxSnapshotSends, 1
+	s.jobs.host, s.jobs.maxRunning, s.jobs.maxBatchSize = host, min(max(2*runtime.GOMAXPROCS(0), minSnapshotSends), maxSnapshotSends), 1
 	s.jobs.runBatch = func(jobs []snapshotJob) { s.runJob(jobs[0]) }
 }
 
@@ -122,10 +125,14 @@ func (r *Replica) captureSnapshot(receiver *member) (*protocol.SnapshotHeader, *
 func (s *snapshotSender) streamSnapshot(receiver *peer, header *protocol.SnapshotHeader, view *pebble.Snapshot) error {
 	h := s.host
 	spans := h.config.StateMachine.EngineSpans(header.State.Region.Span())
+	var buffer []byte
 	return s.streamer.Stream(h.ctx, header, view, spans, func(chunk *protocol.SnapshotChunk) (*protocol.SnapshotChunkResponse, error) {
 		ctx, cancel := receiver.newCallContext(snapshotChunkTimeout)
 		defer cancel()
-		chunk.ToNodeId = uint64(receiver.nodeID)
-		return protocol.SendSnapshotChunk.Call(ctx, h.config.Client, receiver.getAddress(), chunk)
+		sent := &protocol.SnapshotChunk{ToNodeId: uint64(receiver.nodeID), SessionId: chunk.SessionId, Header: chunk.Header, Records: chunk.Records, IsLast: chunk.IsLast}
+		if compressed := codec.Compress(&buffer, chunk.Records); compressed != nil {
+			sent.Records, sent.IsCompressed = compressed, true
+		}
+		return protocol.SendSnapshotChunk.Call(ctx, h.config.Client, receiver.getAddress(), sent)
 	})
 }
