@@ -3,7 +3,7 @@
 ## Problem
 
 [The earlier work](scans-beyond-memory.md) was measured at a quarter of the large profile, on saturated cores, where scans from the disk took 18 s. At full size on a quiet machine the
-same read path took 0.1 s. So those seconds were a shortage of CPU, and a loop that synced each file before it evicted it. The code still had these gaps:
+same read path took 0.1 s. So those seconds were probably a shortage of CPU, and a loop that synced each file before it evicted it. The code still had these gaps:
 
 1. Reading ahead made one request for each column and layer, started again with each partition, and had no bound for a store.
 2. A worker that waited for the disk held a thread of the scheduler.
