@@ -24,7 +24,7 @@ var importMutations = []mutation{
 	},
 	{
 		"GC deletes the row below a pending change", "mvcc/garbage.go",
-		"} else if entry != nil {", "} else if false {", "mvcc RandomHistories",
+		"} else if entry != nil {", "} else if false {", "mvcc UncommittedChange",
 	},
 	{
 		"GC deletes the row below a change before its commit_ts", "mvcc/garbage.go",
@@ -36,7 +36,7 @@ var importMutations = []mutation{
 	},
 	{
 		"an increment adds to a discarded change", "mvcc/increment.go",
-		"m.getStagings().isDiscardedChange(stored)", "false", "mvcc RandomHistories",
+		"m.getStagings().isDiscardedChange(stored)", "false", "mvcc UncommittedChange",
 	},
 	{
 		"a row lock passes a pending change", "store/row_lock_requests.go",

@@ -88,3 +88,25 @@ func TestStagedRowIsAVersionFromItsCommit(t *testing.T) {
 	require.False(t, hasVersion(20, 39))
 	require.False(t, hasVersion(40, 50))
 }
+
+func TestUncommittedChangeHidesNoRowFromCollectionOrIncrements(t *testing.T) {
+	s, writer, key := openSplitStore(t), newTransaction(15, "a"), keys.Key("n")
+	s.write(10, s.newPut("n", 1))
+	change := s.newPut("n", 100)
+	change.ReadTS = writer.StartTS
+	command := newPrewrite(writer, change)
+	command.GetPrewrite().StagedRun = &protocol.StagedRun{StagingId: 16, VersionTs: 20}
+	require.Equal(t, mvcc.StatusOK, s.apply(key, command).Status)
+	// The prewrite of a gateway that counts as down can arrive after a round has found the region without locks.
+	for _, collect := range s.listGarbage(key, mvcc.Collection{SafePoint: 30}) {
+		s.apply(key, collect)
+	}
+	s.apply(key, newResolve(newResolution(writer, 0)))
+	require.Equal(t, []testRow{{"n", 1}}, s.readAll(35))
+
+	incrementer := newTransaction(40, "n")
+	s.lockEach(incrementer, s.newIncrement("n", 5))
+	s.restart() // This discards the cached version of the row.
+	s.commit(incrementer, 50)
+	require.Equal(t, []testRow{{"n", 6}}, s.readAll(50))
+}
