@@ -54,6 +54,14 @@ A leader received 1.0 MB of requests in 12 s and sent 4.2 MB to each follower, w
 
 Zstandard has large tables, which would be cold at each use, so it was not taken. Its CPU time was not measured.
 
+## On an idle machine
+
+All changes together, with the rest of `e2f3c7be`, in three alternating runs of `dashboards@10000:10 25000:10` on 4 million transfers: 527, 492 and 520 µs for a transfer, against 619, 619 and 581 for `4dbd9b3`.
+The host took much CPU time from the first pair. On 90 stores a transfer took 3.6 ms in three runs, against 4.5 ms for 0.3.0 in one earlier run.
+
+**The order of the runs matters.** Without the dashboards first, an earlier commit with the first row of the table above took 679, 607 and 610 µs, against 565, 536 and 549 for `4dbd9b3`, and 0.3.0 took 684 and 589.
+That window follows the load at once, and has the scans for the filters and the flushes of the growing memtables. It was not repeated at `e2f3c7be`. The shares below are from it.
+
 ## Roofline, and what is left
 
 A transfer is 15 replica rows. In a hot region a row takes 7 µs, so the stores' floor with this engine is about 105 µs, and the gateway's three system calls and two wake-ups take about 70.
