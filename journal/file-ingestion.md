@@ -30,15 +30,20 @@ Without that entry, a reader would take the rows for committed.
 
 12.2 million rows on 4 stores, on 4 cores of a machine with a load average of 100 to 200. Single runs, so trust the CPU times and the bytes.
 
-| Step | CPU of the client; gateway; stores, s | Bytes written for each byte stored |
+| Step | CPU of the client; gateway; stores, s | GB written, for about 1.85 GB stored |
 | --- | --- | --- |
-| Release 0.3.0 | 16; 32; 197 | 6.4 |
-| Statements of a million rows, staged as files | 15; 27; 93 | 3.6 |
-| No decoding on replicas. A fast path for ISO timestamps, and no search of the write buffer for ascending keys. Includes all segments, where the rows above have 60% of them. | 15; 16; 67 | 3.35 |
-| The generator computes only the fields of an entry, without `fmt` (9.1 million rows, scaled) | 5; 13; 62 | 3.36 |
+| Release 0.3.0 | 16; 32; 197 | 13.7 |
+| Statements of a million rows, staged as files | 15; 27; 93 | 6.7 |
+| No decoding on replicas. A fast path for ISO timestamps, and no search of the write buffer for ascending keys. Includes all segments, where the rows above have 60% of them. | 15; 16; 67 | 6.2 |
+| The generator computes only the fields of an entry, without `fmt` (9.1 million rows, scaled) | 5; 13; 62 | 6.7 |
 
-Of the 3.35 bytes, 1 is the file, 1 the write-ahead log and 0.3 the segments. Most of the rest is Pebble's flush of the log's records, which outlive a memtable.
+Of the 3.35 bytes for each stored one, 1 is the file, 1 the write-ahead log and 0.3 the segments. Most of the rest is Pebble's flush of the log's records, which outlive a memtable.
 Keeping large entries in files of their own would remove that, and linking those files the second copy too. It was not built, because recovery relies on one write-ahead log.
+
+With 27 million rows, a row took 9.4 µs instead of 6.6, and about 4.3 bytes were written for each stored one. That run was not profiled. Regions split and move in it, and each move writes its rows again.
+
+Stores of 144 and 216 MiB fell to 30,000 to 60,000 rows/s, and two such loads failed with 58000. One of 144 MiB had up to 21 sublevels, waited for compactions, and reached twice its limit.
+Its memtable is about as large as one log entry with a file, so the size of a file should probably follow the memtable. That was not built.
 
 What failed: 32 concurrent statements of a million rows waited for their admission longer than the pool's stall timeout, all started, and one failed with 53200.
 Sizing each by the free memory still failed, because they all looked before any had charged it. A staging now shrinks its runs until its charge succeeds.

@@ -29,3 +29,6 @@ and receives one large snapshot for each two cores, so that a repair leaves it h
 | 450 | 8 | 26.5 to 30.8 | 4 |
 
 The last column is the former limit of the one sender, not a run. Among triples the two senders are the limit, so more stores add nothing.
+
+On 4 saturated cores, three streams moved 30 MB/s of stored bytes together, and the commit p99 rose from 57 to 350 ms. At that rate for each stream, 26 to 31 streams take 5 to 6 minutes for 96 GB.
+Three minutes need 19 MB/s for each, which was not measured on idle cores. A cluster of 4 small stores now has 3 streams where it had up to 12, so it may repair more slowly than before.
