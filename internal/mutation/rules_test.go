@@ -313,7 +313,7 @@ var mutations = []mutation{
 	},
 	{
 		"index backfill commits above its snapshot", "txn/row_set.go",
-		"{StagingId: id}, readTS, run)", "{StagingId: id}, max(readTS, t.ReadTS()), run)", "integration/ddl LargeBuild",
+		"{StagingId: id}, readTS, run)", "{StagingId: id}, max(readTS, t.ReadTS()), run)", "integration/ddl DeletedAfterItsSnapshot",
 	},
 	{
 		"a staged file is durable before its staging", "mvcc/staging_file.go",

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -42,4 +43,22 @@ func TestLargeBuildIngestsFilesBesideWriters(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestBuildKeepsNoEntryOfARowDeletedAfterItsSnapshot(t *testing.T) {
+	harness.RunOnCluster(t, func(_ *testing.T, f harness.Fixture) {
+		f.Second.Run("CREATE TABLE notes (id int PRIMARY KEY, code int); INSERT INTO notes SELECT i, -i FROM generate_series(0, 999) i")
+		// Several deletions commit during each round trip of the build.
+		f.Network.SetDelay(func(from, _ string) time.Duration {
+			if from == "gateway-1" {
+				return 100 * time.Millisecond
+			}
+			return 0
+		})
+		stop := f.KeepRunning(func(i int) string { return fmt.Sprint("DELETE FROM notes WHERE id = ", i) })
+		f.First.Run("CREATE INDEX ON notes (code)")
+		stop()
+		f.Network.SetDelay(func(_, _ string) time.Duration { return 0 })
+		f.VerifyReplicas(false, sqlerror.SuccessfulCompletion)
+	})
 }
