@@ -177,14 +177,15 @@ func (l DetachedLocks) Release() { l.set.release() }
 
 // DetachLocks takes the row locks from t, which may be nil or finished. If t still commits, that fails if one of its written rows
 // has changed. Nothing would check its shared locks, so canCommit is false if it had any.
+// So it is if t has staged rows, because the rerun would wait for those until t is closed.
 func (t *Transaction) DetachLocks() (_ DetachedLocks, canCommit bool) {
 	if t == nil || t.locks == nil {
-		return DetachedLocks{}, true
+		return DetachedLocks{}, t == nil || t.staged == nil
 	}
 	set := t.locks
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
-	t.locks, canCommit = nil, set.sharedCount == 0
+	t.locks, canCommit = nil, set.sharedCount == 0 && t.staged == nil
 	for key, lock := range set.held {
 		set.held[key] = heldLock{mode: lock.mode}
 	}

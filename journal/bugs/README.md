@@ -377,3 +377,4 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K592](K592.md) | A rewrite of a table stops a PostgreSQL that subscribes to it | fixed |
 | [K593](K593.md) | The feed omits a transaction's changes of a partition that it also drops | fixed |
 | [K594](K594.md) | A forwarded append gives a voter the address of another store | fixed |
+| [K595](K595.md) | A rerun after a savepoint waits forever for the staged rows of its first attempt | fixed |

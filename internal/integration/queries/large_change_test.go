@@ -191,3 +191,18 @@ func TestScansReadSegmentsRightAfterTheCommitOfManyStagedChanges(t *testing.T) {
 		f.Second.RequireResult(query, "12000|12000")
 	})
 }
+
+func TestRerunDoesNotWaitForTheStagedChangesOfItsFirstAttempt(t *testing.T) {
+	for _, savepoint := range []string{"", "SAVEPOINT s"} {
+		t.Run(savepoint, func(t *testing.T) {
+			runWithImportedItems(t, func(_ *testing.T, f harness.Fixture) {
+				f.First.Run("SET statement_timeout = '1min'")
+				f.First.Run("BEGIN; UPDATE items SET kind = kind + 1 WHERE id > 0; " + savepoint)
+				f.Second.Run("CREATE INDEX by_both ON items (kind, code)")
+				f.First.RequireResult("DELETE FROM items WHERE id > 500", "DELETE 500")
+				f.First.Run("COMMIT")
+				f.Second.RequireResult("SELECT count(*), min(kind), max(kind) FROM items WHERE id > 0", "500|1|7")
+			})
+		})
+	}
+}
