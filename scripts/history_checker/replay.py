@@ -231,6 +231,12 @@ class Replay:
         may_exist = any("CREATE" in change["text"] and change["end"] + (20 if change["error"] else 0) > dropped_time for change in changes)
         return [operation, ["insert_if_unique", *operation[1:]]] if may_exist else [operation]
 
+    def is_reinserted(self, table: str, key: int, low_ts: int, high_ts: int) -> bool:
+        """Report whether a commit in (low_ts, high_ts] has written key and also deleted its range. A waiter may skip that row, as in PostgreSQL."""
+        later_writers = itertools.takewhile(lambda writer: writer["commit_ts"] > low_ts, reversed(self.writers.get((table, key), [])))
+        return any(operation[:2] == ["delete_range", table] and operation[2] <= key <= operation[3]
+                   for writer in later_writers if writer["commit_ts"] <= high_ts for operation in writer["operations"])
+
     def list_locked_rows(self, transaction: Transaction, statement: Statement, snapshot_ts: int, newest: Snapshot) -> Iterator[LockedRows]:
         """A range write locks the rows that match in its snapshot, and skips those that were deleted since, or whose locked version no longer matches."""
         operation, table = statement.operation, statement.operation[1]
@@ -240,7 +246,7 @@ class Replay:
             versions = [version for _, version in self.database.tables[table].list_versions(key, snapshot_ts, max(statement.lock_bound_ts, snapshot_ts))]
             if (table, key) in transaction.writes:
                 continue
-            if all(matches_condition(operation, key, version) for version in versions):
+            if all(matches_condition(operation, key, version) for version in versions) and not self.is_reinserted(table, key, snapshot_ts, statement.lock_bound_ts):
                 required[key] = row or versions[-1]
             elif matches_condition(operation, key, row) and all(
                     version for _, version in self.database.tables[table].list_versions(key, snapshot_ts, max(newest.timestamp, snapshot_ts))):
