@@ -69,6 +69,9 @@ type Writer struct {
 	staging         *txn.Staging
 	initialBytes    int64
 	hasInitialBytes bool
+	hasStaged       bool
+	// stagingBytes is the memory that was last charged for staging.
+	stagingBytes int
 	// changes is nil unless the statement is one that flushes its buffered writes when they are large.
 	changes *changeStaging
 	// position is the line of the row that is being inserted, or 0.
@@ -279,7 +282,13 @@ func (w *Writer) countRow(oldRow, newRow []types.Datum) error {
 	if row == nil {
 		row = oldRow
 	}
-	if err := w.Buffer.chargeMemory(w.deferredBytes + w.staging.EstimateMemory()); err != nil || w.Write.Returning == nil {
+	var err error
+	if w.staging == nil {
+		err = w.Buffer.chargeMemory(w.deferredBytes)
+	} else if w.RowCount%stagedRowsPerCharge == 0 {
+		err = w.chargeStaging()
+	}
+	if err != nil || w.Write.Returning == nil {
 		return err
 	}
 	values, err := evaluateAll(w.Environment, w.Write.Returning, row)
