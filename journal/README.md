@@ -30,6 +30,7 @@ One file for each key decision, with its options, figures and failures. An entry
 - [Group commit, and what a transfer costs](group-commit.md)
 - [Overdraft checks and idempotency keys without row locks](guards.md)
 - [Imports of any size: staged versions](imports.md)
+- [Loads, index builds and restores write files](file-ingestion.md)
 - [Increments are stored as complete rows](increments.md)
 - [Locks in memory, and one conflict check instead of three](lock-table.md)
 - [Round trips of a payment, and the look-ups of a lock storm](payment-speed.md)
@@ -49,10 +50,13 @@ One file for each key decision, with its options, figures and failures. An entry
 - [Point-in-time recovery](point-in-time-recovery.md)
 - [Column segments and their overlay](column-segments.md)
 - [Named snapshots](named-snapshots.md)
+- [Updates and deletes of any size](large-changes.md)
+- [The cost of collecting a deleted row](garbage-collection.md)
 - [Partitions as one scan over several key prefixes](partitions.md)
 - [Row format](row-format.md)
 - [Scans after a store restart](scans-after-restart.md)
 - [Scans of a ledger that exceeds memory](scans-beyond-memory.md)
+- [Scans from the disk, and cheaper refreshes](scans-from-disk.md)
 - [The size of segments on disk](segment-file-size.md)
 - [The cost of keeping small and busy segments current](segment-maintenance.md)
 - [Following a live PostgreSQL](subscriptions.md)
@@ -69,6 +73,7 @@ One file for each key decision, with its options, figures and failures. An entry
 - [Old disks: proofs instead of a timeout](old-disks.md)
 - [One clock](one-clock.md)
 - [The routing table and placement](placement.md)
+- [Replacing a lost store](store-replacement.md)
 - [The cost of a proposal](raft-log.md)
 - [The packages of replication](replication-layout.md)
 - [The timestamp oracle and finding the meta leader](timestamp-oracle.md)
