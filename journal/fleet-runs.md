@@ -133,3 +133,4 @@ After the first run, which collapsed at 25,000/s: do credits that end only at a 
 Then: which pacing is best, and does a triple take the fleet's busiest merchant, with 20,000 rows a second for each of two tables? Three merchants give that load on 90 machines.
 Before the full fleet: what does the mesh of 24 gateways cost, whose messages grow with the square of their number, and which tick and interval of decisions suit it? That needs 24 gateways and 270 storage machines.
 On the full fleet: the profile itself for three minutes, then the power losses and the loss of a zone, with the history workload beside them.
+The full run collapsed on three machines whose leaders had just been reassigned. On 90 machines: does the reassignment help or harm, in alternating runs?
