@@ -75,8 +75,6 @@ type collector struct {
 	region  *region
 	propose func(*protocol.Collect) error
 	command protocol.Collect
-	// keyBytes is the size of the keys in command, and deletedRowCount the number of deletions among their versions.
-	keyBytes, deletedRowCount int
 	// stagings is the region's list that matches the open iterator.
 	stagings *stagingList
 	// work is what the next call of Pause receives.
@@ -143,8 +141,7 @@ func (c *collector) collectIfDue(garbageTS *minTimestamp, limit protocol.Timesta
 func (c *collector) deleteRecord(storageKey []byte, freedBytes int64) error {
 	c.command.StorageKeys = append(c.command.StorageKeys, bytes.Clone(storageKey))
 	c.command.FreedBytes += freedBytes
-	// Without deleted rows, the keys would not become a file.
-	if c.keyBytes += len(storageKey); len(c.command.StorageKeys) < max(maxCollectKeyCount, maxKeysPerDeletedRow*c.deletedRowCount) && c.keyBytes < maxGatheredKeyBytes {
+	if len(c.command.StorageKeys) < maxCollectKeyCount {
 		return nil
 	}
 	return c.flush()
@@ -154,19 +151,12 @@ func (c *collector) flush() error {
 	if len(c.command.StorageKeys) == 0 && len(c.command.DroppedSpans) == 0 && c.command.FreedBytes == 0 && len(c.command.ForgottenStagingIds) == 0 {
 		return nil
 	}
-	err := c.proposeDeletions()
-	c.command.Reset()
-	c.keyBytes, c.deletedRowCount = 0, 0
-	return err
-}
-
-// proposeCommand proposes a command that deletes recordCount records.
-func (c *collector) proposeCommand(command *protocol.Collect, recordCount int) error {
-	command.SafePoint, command.SnapshotTimestamps = uint64(c.SafePoint), c.SnapshotTimestamps
-	if err := c.propose(command); err != nil {
+	c.command.SafePoint, c.command.SnapshotTimestamps = uint64(c.SafePoint), c.SnapshotTimestamps
+	defer c.command.Reset()
+	if err := c.propose(&c.command); err != nil {
 		return err
 	}
-	c.work.DeletedRecordCount, c.work.CommandCount = recordCount, 1
+	c.work.DeletedRecordCount, c.work.CommandCount = len(c.command.StorageKeys), 1
 	return c.reportWork()
 }
 
@@ -251,7 +241,6 @@ func (c *collector) collectVersions() (protocol.Timestamp, error) {
 	density.garbageCount.Store(0)
 	stagings, hasKeptDeletion := c.region.stagings.Load(), false
 	finishKey := func() (err error) {
-		c.deletedRowCount += len(deletions)
 		for i := 0; i < len(deletions) && err == nil; i++ {
 			err = c.deleteRecord(deletions[i].storageKey, deletions[i].sizeBytes)
 		}
@@ -336,11 +325,6 @@ func (c *collector) collectOutcomes() (protocol.Timestamp, error) {
 func (m *machine) applyCollect(collect *protocol.Collect) (Result, error) {
 	if !m.containsGarbage(collect) {
 		return Result{Status: StatusInvalid}, nil
-	}
-	if collect.DeletionFile != nil {
-		if isValid, err := m.ingestDeletionFile(collect); !isValid || err != nil {
-			return Result{Status: StatusInvalid}, err
-		}
 	}
 	attributes := &m.batch.Attributes
 	attributes.RestrictHistory(protocol.History{SafePoint: protocol.Timestamp(collect.GetSafePoint()), SnapshotTimestamps: collect.GetSnapshotTimestamps()})

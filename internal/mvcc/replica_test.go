@@ -174,7 +174,7 @@ func (s *testStore) listGarbage(key keys.Key, collection mvcc.Collection) (comma
 	require.NoError(s.t, s.engine.CollectGarbage(s.findRegion(key).descriptor.ID(), collection, func(collect *protocol.Collect) error {
 		copied := &protocol.Collect{
 			SafePoint: collect.GetSafePoint(), SnapshotTimestamps: collect.GetSnapshotTimestamps(), StorageKeys: collect.GetStorageKeys(),
-			DeletionFile: collect.GetDeletionFile(), DroppedSpans: collect.GetDroppedSpans(), FreedBytes: collect.GetFreedBytes(), ForgottenStagingIds: collect.GetForgottenStagingIds(),
+			DroppedSpans: collect.GetDroppedSpans(), FreedBytes: collect.GetFreedBytes(), ForgottenStagingIds: collect.GetForgottenStagingIds(),
 		}
 		commands = append(commands, &protocol.Command{Operation: &protocol.Command_Collect{Collect: copied}})
 		return nil

@@ -20,10 +20,9 @@ func (e *Engine) resetIngestionDirectory() error {
 	return errors.Join(fs.RemoveAll(path), fs.MkdirAll(path, 0o755))
 }
 
-// NewFileWriter returns a writer of an sstable that the engine can ingest. It has the options of the last level but one:
-// those of the last would mark point tombstones as obsolete, so that iterators skip them until a compaction.
+// NewFileWriter returns a writer of an sstable that the engine can ingest.
 func (e *Engine) NewFileWriter(output objstorage.Writable) *sstable.Writer {
-	return sstable.NewWriter(output, e.Options.MakeWriterOptions(len(e.Options.Levels)-2, e.TableFormat()))
+	return sstable.NewWriter(output, e.Options.MakeWriterOptions(len(e.Options.Levels)-1, e.TableFormat()))
 }
 
 // BuildFile returns the content of an sstable with the records that addRecords sets, in key order. Their prefixes must differ, so that each value is beside its key.

@@ -86,10 +86,7 @@ func (s *Store) runCollector(ctx context.Context) {
 		var group errgroup.Group
 		group.SetLimit(maxConcurrentCollections)
 		for _, job := range s.collections.takeAll() {
-			job.collection.Pause = func(work mvcc.CollectionWork) error {
-				s.metrics.collectedRecords.Add(float64(work.DeletedRecordCount))
-				return pacer.pause(ctx, work)
-			}
+			job.collection.Pause = func(work mvcc.CollectionWork) error { return pacer.pause(ctx, work) }
 			group.Go(func() error {
 				s.runCollectionJob(ctx, job)
 				return nil
@@ -119,8 +116,11 @@ func (s *Store) collectRegion(ctx context.Context, region *protocol.RegionDescri
 	return s.rows.CollectGarbage(region.ID(), collection, func(collect *protocol.Collect) error {
 		command := &protocol.Command{Operation: &protocol.Command_Collect{Collect: collect}}
 		err := s.runOwnCommands(ctx, newRegionCommand(region, command))
-		if err == nil && slices.ContainsFunc(collect.GetStorageKeys(), mvcc.IsOutcomeKey) {
-			s.metrics.outcomeCollections.Inc()
+		if err == nil {
+			s.metrics.collectedRecords.Add(float64(len(collect.GetStorageKeys())))
+			if slices.ContainsFunc(collect.GetStorageKeys(), mvcc.IsOutcomeKey) {
+				s.metrics.outcomeCollections.Inc()
+			}
 		}
 		return err
 	})

@@ -117,7 +117,7 @@ func (s *Store) prepareProposals(
 			Epoch:                protocol.Epoch(command.GetEpoch()),
 			Term:                 terms[index],
 			Data:                 data,
-			IsIsolated:           command.GetCommand().GetPrewrite().GetStagedFile() != nil || command.GetCommand().GetCollect().GetDeletionFile() != nil,
+			IsIsolated:           command.GetCommand().GetPrewrite().GetStagedFile() != nil,
 			NeedsCommitTimestamp: command.GetCommand().GetCommit() != nil,
 		})
 	}
