@@ -66,6 +66,7 @@ One file for each key decision, with its options, figures and failures. An entry
 
 - [Only an operator takes a voter out of a region](abandonment.md)
 - [Contended rows and schema changes during a failover](contended-failover.md)
+- [Saturated machines in a fleet](saturated-machines.md)
 - [A control plane for 3,000 stores](control-plane.md)
 - [Failover within 1.5 s, every time](failover.md)
 - [Placement by load](load-placement.md)

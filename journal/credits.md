@@ -36,3 +36,5 @@ and the new code also has [several decisions](decisions.md), so no figure is tha
 The only errors were arrivals without a connection within 10 s. No member was late or excluded, against 30,550 and 6,843 before.
 But 2.5 times the capacity committed only 80% of it, and less than before. That was not traced. Batches had 73 members on average, against 255, because a full batch now starts
 before its tick, also when the cores are the limit. The next experiment is to allow that only while few batches are in flight.
+
+On real one-core machines these minimums and the timeout let more through than a slow store manages: see [K620](bugs/K620.md).

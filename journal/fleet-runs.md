@@ -124,6 +124,8 @@ a zone was cut off for 10 s, and then all storage machines lost power at once. T
 
 ## Release 0.3.0: the questions
 
+[Another entry](saturated-machines.md) has the answers.
+
 1. On 90 machines: do several decisions, credits and hedged reads give a scan p99 of 120 ms and a commit p99 of 150 ms at 25,000 transfers/s? The stall rig has neither the tunnels' cost nor real stalls, and misses its own row in one of three runs.
 2. Where do the remaining slow scans and commits wait, and what limits the rate: the busiest merchant's machines, or all of them?
 3. What do payments statement by statement reach, and what does the loss of a machine, a gateway, the meta leader or a zone cost?

@@ -26,6 +26,6 @@ The first three runs had a faster pacer than the product's. Two thirds of the CP
 
 - **A large region waits** until a quarter of its rows are garbage, or until that is old. That bounds the roofline, and ends the scan of a whole region in each round under steady deletes. Its gain was not measured.
 - **Compactions by tombstone density stay on.** Without them the space does not return on an idle cluster.
-- **Ingested files** are the best of these, and still miss both targets. They were finished too late to be tested under faults, and are not included.
+- **Ingested files** are the best of these, and still miss both targets. They were finished too late to be tested under faults, and are not included: `60d0f743` has them, and the next commit removes them.
   Their first version uncovered a deleted row until the next compaction: a writer with the options of Pebble's last level marks each tombstone but the first as obsolete, and iterators skip those.
 - Rewriting a region in place would reach the roofline. It was rejected on paper, because it must exclude the region's writes.

@@ -17,6 +17,9 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K294](K294.md) | A node exits when a disk write fails | open |
 | [K361](K361.md) | A lock outlived its bound after a power loss of all nodes | open |
 | [K442](K442.md) | A commit that spans the loss of a majority gets 40001 without a conflict | open |
+| [K540](K540.md) | A large load can fail on stores with little memory | open |
+| [K622](K622.md) | A saturated triple of small machines does not recover under load | open |
+| [K623](K623.md) | The meta leader of a fleet is saturated after the loss of a zone | open |
 
 ## Closed
 
@@ -377,5 +380,4 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K592](K592.md) | A rewrite of a table stops a PostgreSQL that subscribes to it | fixed |
 | [K593](K593.md) | The feed omits a transaction's changes of a partition that it also drops | fixed |
 | [K594](K594.md) | A forwarded append gives a voter the address of another store | fixed |
-| [K540](K540.md) | A large load can fail on stores with little memory | open |
 | [K595](K595.md) | A rerun after a savepoint waits forever for the staged rows of its first attempt | fixed |
