@@ -33,7 +33,7 @@ A packet costs about 100 µs in the tunnel, which cuts large ones into pieces of
 A rate includes the time until the last load generator has ended, and some started 5 s late.
 
 - **Wrong guess: fragments starve on threads of low priority.** They outrank writes. Samples every 100 ms showed slow scans in episodes of 1 to 3 s without idle time, 7% of all machine time, often on all three partners at once, with twice the system time.
-- **Wrong guess: collections and page faults.** Neither rose in those episodes.
+- **Wrong guess: collections and page faults.** Page faults rose by only a quarter in those episodes, and a collection took 26 to 155 ms.
 - **Reassignments even out the load:** the machines that gave up a triple went from 70 to 44% busy, and those that took it from 47 to 50%. But 8,000 transfers a minute cost both sides time, and some machines ended with all three triples. The rule became: from 75%, to a machine that stays under 62%, never a third, and not while transfers run.
 
 RESULT
