@@ -42,3 +42,6 @@ Consecutive regions with the same replicas now follow the first one's choice. Th
 
 Two thirds of the bookkeeping are one visit each to the replica for the barrier, for its view lock and for its lock table. A store-wide mark of the changed regions could skip them, for an estimated quarter of a scan's CPU time.
 In the same runs the stores' other work took eight times as much as the scans, so it was left.
+
+One run of the whole layout, 150,000 regions on 30 stores and 32 cores, still collapsed at 10,000 offered transfers/s: 7,704 committed, at 3.2 ms of CPU time each with the scans, and a scan p50; p99 of 515; 3,295 ms.
+The cores waited 228 s for their host during its 163 s. It had no profile and no run of the old code beside it, so it shows neither a gain nor a loss, and the substitutes were not the only cause of that overload.
