@@ -36,7 +36,14 @@ A rate includes the time until the last load generator has ended, and some start
 - **Wrong guess: collections and page faults.** Page faults rose by only a quarter in those episodes, and a collection took 26 to 155 ms.
 - **Reassignments even out the load:** the machines that gave up a triple went from 70 to 44% busy, and those that took it from 47 to 50%. But 8,000 transfers a minute cost both sides time, and some machines ended with all three triples. The rule became: from 75%, to a machine that stays under 62%, never a third, and not while transfers run.
 
-RESULT
+That rule ran on the fleet, and then in alternating runs of 50 s on 90 machines:
+
+| Reassignment | Committed/s | Scan p99 | Commit p99 |
+| --- | --- | --- | --- |
+| Off | 23,247; 23,239; 23,629 | 565; 259; 287 | 3,680; 501; 1,100 |
+| On | 23,392; 24,267; 23,907 | 592; 334; 434 | 7,585; 510; 714 |
+
+It gained nothing that shows, and may have started the fleet's collapse, so it was removed; `117269b3` has it. The runs without it still returned earlier reassignments. Hot regions still go to the machines with the most idle time, which was not measured alone.
 
 ## The busiest merchant
 
