@@ -115,6 +115,7 @@ One file for each key decision, with its options, figures and failures. An entry
 - [The fault check of 0.2.1](fault-check-0.2.1.md)
 - [The fault check of 0.2.2](fault-check-0.2.2.md)
 - [The fault check of 0.3.0](fault-check-0.3.0.md)
+- [The fault check of 0.4.0](fault-check-0.4.0.md)
 - [Fault testing on real processes](fault-testing.md)
 - [The history checker's flags on 0.2.2](history-checker-flags.md)
 - [The contracts of etcd raft, Pebble and the PostgreSQL protocol](library-contracts.md)
