@@ -145,5 +145,5 @@ They ran on the code of their time, not on the final one.
 ## Not tested
 
 Unsynced writes, TLS, full and damaged disks, S3, separate machines, the promised lag of the continuous backup, and `verify --repair` on real processes.
-A script damaged 30 random files of continuous backups, but no restore was refused, so it probably hit none that was needed.
+Damage to a continuous backup is barely tested: of 30 restores with one random file damaged, one was refused, and the others had the right rows.
 An upsert of up to 9,000 rows whose arbiter is a unique index, and not the primary key, took 25 to 100 s on the overloaded machine. That was not traced, or compared with 0.3.0.
