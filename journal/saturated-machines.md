@@ -43,7 +43,7 @@ That rule ran on the fleet, and then in alternating runs of 50 s on 90 machines:
 | Off | 23,247; 23,239; 23,629 | 565; 259; 287 | 3,680; 501; 1,100 |
 | On | 23,392; 24,267; 23,907 | 592; 334; 434 | 7,585; 510; 714 |
 
-It gained nothing that shows, and may have started the fleet's collapse, so it was removed; `117269b3` has it. The runs without it still returned earlier reassignments. Hot regions still go to the machines with the most idle time, which was not measured alone.
+It gained nothing that shows, and may have started the fleet's collapse, so it should go. `7cf801b3` removes it. That commit was reverted, because a seed of `TestFailover` then met [K34](bugs/K34.md); apply it again with the fix of that bug. The runs without it still returned earlier reassignments. Hot regions still go to the machines with the most idle time, which was not measured alone.
 
 ## The busiest merchant
 

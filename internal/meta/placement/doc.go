@@ -18,7 +18,7 @@
 // most 10 Raft peers, and few triples of stores hold all replicas of a region. In a cluster of more than 64
 // stores a copyset is one triple, and the stores of a machine have the same two partner machines: each peer costs
 // packets, which limit a small machine. A replica that cannot stay in its triple goes to one of a few neighbors.
-// Of three triples on the same machines, each machine leads one whole.
+// Of three triples on the same machines, each machine leads one whole, unless it is nearly saturated and a partner is not.
 //
 // The work is proportional to the changes. A region is checked when it or one of its stores has
 // changed, and a table is balanced when one of its regions has, by sampling the regions of its most

@@ -26,12 +26,24 @@ func (s *Scheduler) concentrateLeaders() {
 			byMachines[machines] = append(byMachines[machines], triple)
 		}
 	}
-	for _, triples := range byMachines {
-		for tripleIndex, triple := range triples[:len(triples)-len(triples)%ReplicaCount] {
-			for i, store := range triple {
-				store.isFollowerOnly = i != tripleIndex%ReplicaCount
-			}
+	s.leaders.groups = nil
+	for machines, triples := range byMachines {
+		if triples = triples[:len(triples)-len(triples)%ReplicaCount]; len(triples) > 0 {
+			s.leaders.groups = append(s.leaders.groups, machineGroup{machines, triples})
 		}
+		for tripleIndex, triple := range triples {
+			leaderIndex := slices.Index(triple, s.leaders.stores[triple[0].Copyset])
+			if leaderIndex < 0 {
+				leaderIndex = tripleIndex % ReplicaCount
+			}
+			setSoleLeader(triple, triple[leaderIndex])
+		}
+	}
+}
+
+func setSoleLeader(triple []*store, leader *store) {
+	for _, member := range triple {
+		member.isFollowerOnly = member != leader
 	}
 }
 

@@ -28,6 +28,9 @@ type machine struct {
 	isUnreachable bool
 	exclusionEnd  time.Time
 	exclusionTime time.Duration
+	// reassignmentTime is when the machine last gained or lost the leadership of a triple. It gains none for reliefDuration afterwards.
+	reassignmentTime time.Time
+	reliefDuration   time.Duration
 }
 
 // getUtilization returns the load per core with addedLoad.

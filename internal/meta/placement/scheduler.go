@@ -68,6 +68,7 @@ type Scheduler struct {
 	// usesTriples tells whether copysets have ReplicaCount members. It and the stores' machines are out of date while isLayoutStale.
 	usesTriples, isLayoutStale bool
 	needsAssignment            bool
+	leaders                    leaderAssignment
 
 	regions map[protocol.RegionID]*region
 	// regionCounts has the number of regions of each table. No value is 0.
@@ -161,6 +162,7 @@ func (s *Scheduler) SetDroppedSpans(spans keys.SpanSet, now time.Time) {
 func (s *Scheduler) Schedule(now time.Time) []*Operator {
 	s.started = nil
 	s.refreshStores()
+	s.reassignLeaders(now)
 	if s.hasStoreChanged {
 		s.hasStoreChanged = false
 		s.updateMinConflicts()

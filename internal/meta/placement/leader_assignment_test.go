@@ -1,0 +1,103 @@
+package placement
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"tessel/internal/protocol"
+
+	"github.com/stretchr/testify/require"
+)
+
+// runWithBusyShares reports for each machine the result of getBusyShare with the number of its stores that lead, once a second. It returns
+// how often that number has changed.
+func (m *model) runWithBusyShares(duration time.Duration, getBusyShare func(machine *machine, ledCount int) float64) (changeCount int) {
+	previous := m.countLeadingStores()
+	for end := m.now.Add(duration); m.now.Before(end); m.now = m.now.Add(time.Second) {
+		for _, store := range m.stores {
+			m.SetBusyShare(store.ID, getBusyShare(store.machine, previous[store.machine]))
+		}
+		for operators := m.Schedule(m.now); len(operators) > 0; operators = m.Schedule(m.now) {
+			for _, operator := range operators {
+				m.execute(operator)
+			}
+		}
+		current := m.countLeadingStores()
+		for _, known := range m.machines {
+			if current[known] > previous[known] {
+				changeCount++
+			}
+		}
+		previous = current
+	}
+	return changeCount
+}
+
+func (m *model) countLeadingStores() map[*machine]int {
+	counts := map[*machine]int{}
+	for _, store := range m.stores {
+		if store.countRegions(leaderLoad, allTables) > 0 {
+			counts[store.machine]++
+		}
+	}
+	return counts
+}
+
+func newTripleModel(t *testing.T) (*model, *machine) {
+	m := newModel(t, 0, 3)
+	for index := range 90 {
+		m.SetStore(newStoreOfMachine(index, index/3))
+	}
+	m.assignCopysets()
+	m.addTable(100, 600, largeSize, m.SelectInitialStores())
+	m.settle()
+	return m, m.stores[1].machine
+}
+
+// newBusyShares returns a function for machines that follow with baseShare, except slow, which needs slowFactor times as long.
+func newBusyShares(slow *machine, baseShare, slowFactor float64) func(*machine, int) float64 {
+	return func(measured *machine, ledCount int) float64 {
+		share := baseShare * (1 + leaderCost*float64(ledCount)/ReplicaCount)
+		if measured == slow {
+			share *= slowFactor
+		}
+		return min(share, 1)
+	}
+}
+
+func TestSaturatedMachineLeadsNothingUntilItHasRecovered(t *testing.T) {
+	m, slow := newTripleModel(t)
+	require.Equal(t, 1, m.runWithBusyShares(time.Minute, newBusyShares(slow, 0.27, 2)))
+	require.Zero(t, m.countLeadingStores()[slow])
+
+	// A new meta leader keeps what it finds.
+	m.leaders, m.isLayoutStale = leaderAssignment{}, true
+	require.Zero(t, m.runWithBusyShares(time.Minute, newBusyShares(slow, 0.27, 2)))
+
+	require.Equal(t, 1, m.runWithBusyShares(returnDelay, newBusyShares(slow, 0.27, 1)))
+	require.Equal(t, 1, m.countLeadingStores()[slow])
+}
+
+func TestLeadersStayWhenAllMachinesAreBusyOrNoneReports(t *testing.T) {
+	m, slow := newTripleModel(t)
+	require.Zero(t, m.runWithBusyShares(time.Minute, newBusyShares(slow, 0.55, 1.2)))
+	require.Zero(t, m.runWithBusyShares(time.Minute, newBusyShares(slow, 0, 1)))
+}
+
+func TestTripleThatSaturatesAnyLeaderMovesLessAndLessOften(t *testing.T) {
+	m, _ := newTripleModel(t)
+	hot := m.regions[1]
+	getBusyShare := func(measured *machine, _ int) float64 {
+		if hot.leader.machine == measured {
+			return 1
+		}
+		return 0.35
+	}
+	require.Positive(t, m.runWithBusyShares(10*time.Minute, getBusyShare))
+	require.LessOrEqual(t, m.runWithBusyShares(10*time.Minute, getBusyShare), 10)
+}
+
+func newStoreOfMachine(storeIndex, machineIndex int) StoreInfo {
+	return StoreInfo{ID: protocol.NodeID(storeIndex + 1), Zone: fmt.Sprint(machineIndex % 3), Machine: fmt.Sprint(machineIndex), State: StoreLive}
+}
