@@ -17,6 +17,7 @@ One file for each key decision, with its options, figures and failures. An entry
 - [SIMD in the operators](simd-operators.md)
 - [Reads that pass a stalled node](stalls.md)
 - [Scans beside saturated machines](hedges.md)
+- [Rows that wait for outcomes](deferred-rows.md)
 - [Small regions share a segment](shared-segments.md)
 - [Scans during the partition of a zone](zone-partition.md)
 
@@ -31,6 +32,8 @@ One file for each key decision, with its options, figures and failures. An entry
 - [Overdraft checks and idempotency keys without row locks](guards.md)
 - [Imports of any size: staged versions](imports.md)
 - [Loads, index builds and restores write files](file-ingestion.md)
+- [The files of bulk writes bypass the Raft journal](entry-files.md)
+- [Commits beside index builds, repairs and compactions](background-work.md)
 - [Increments are stored as complete rows](increments.md)
 - [Locks in memory, and one conflict check instead of three](lock-table.md)
 - [Round trips of a payment, and the look-ups of a lock storm](payment-speed.md)
@@ -42,6 +45,7 @@ One file for each key decision, with its options, figures and failures. An entry
 - [Pipelines and transaction reruns](transaction-reruns.md)
 - [The packets and fsyncs of a write on a large cluster](write-messages.md)
 - [The fixed costs of a write: threads, bytes and memory](write-cpu.md)
+- [The CPU time of gateways, load generators and ticks](gateway-cpu.md)
 - [Shared calls for row locks and point reads](shared-calls.md)
 
 ## Storage
@@ -61,14 +65,17 @@ One file for each key decision, with its options, figures and failures. An entry
 - [The cost of keeping small and busy segments current](segment-maintenance.md)
 - [Following a live PostgreSQL](subscriptions.md)
 - [The change feed](change-feed.md)
+- [The migration features with real clients](migration-check.md)
 
 ## Replication and the control plane
 
 - [Only an operator takes a voter out of a region](abandonment.md)
 - [Contended rows and schema changes during a failover](contended-failover.md)
 - [Saturated machines in a fleet](saturated-machines.md)
+- [What multiplies at a saturated triple](saturated-triples.md)
 - [A control plane for 3,000 stores](control-plane.md)
-- [Failover within 1.5 s, every time](failover.md)
+- [The load of the meta leader in a fleet](meta-leader-load.md)
+- [Failover within 1.5 s, every time](failover.md), and [what remains of its tail](failover-tail.md)
 - [Placement by load](load-placement.md)
 - [Multi-Raft: what runs per node instead of per region](multi-raft.md)
 - [Old disks: proofs instead of a timeout](old-disks.md)
@@ -104,6 +111,7 @@ One file for each key decision, with its options, figures and failures. An entry
 - [Measuring a query's CPU time beside writes](duckdb-comparison.md)
 - [The figures of release 0.1.0](figures-of-0.1.0.md)
 - [What the fixes of 0.2.2 cost](figures-of-0.2.2.md)
+- [The figures of release 0.4.0](figures-of-0.4.0.md)
 - [The fleet profile on real machines](fleet-runs.md)
 - [The new write path on one machine](one-machine-runs.md)
 - [Ninety one-core machines, and the run on a thousand that did not happen](small-machines.md)
@@ -117,6 +125,7 @@ One file for each key decision, with its options, figures and failures. An entry
 - [The fault check of 0.2.2](fault-check-0.2.2.md)
 - [The fault check of 0.3.0](fault-check-0.3.0.md)
 - [The fault check of 0.4.0](fault-check-0.4.0.md)
+- [The fault check of 0.5.0](fault-check-0.5.0.md)
 - [Fault testing on real processes](fault-testing.md)
 - [The history checker's flags on 0.2.2](history-checker-flags.md)
 - [The contracts of etcd raft, Pebble and the PostgreSQL protocol](library-contracts.md)
@@ -125,3 +134,4 @@ One file for each key decision, with its options, figures and failures. An entry
 - [A model of the protocol as built](protocol-model.md)
 - [Simulating the whole cluster](simulation.md)
 - [Owners of state, and the mechanical moves](structure.md)
+- [The cluster version](cluster-version.md)

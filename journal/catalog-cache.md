@@ -51,7 +51,7 @@ that merely *began* during the outage invalidated every gateway's cache until th
 | Raise the watermark between the prewrite and the commit timestamp; idle gateways load each change within 2 s | Chosen. The proof only needs the raise to precede the commit timestamp. A change that loses a conflict no longer raises it either. |
 | Send the names of the changed relations with the watermark, and serve the others from the old snapshot | Not built. It would close the remaining window, but every user of a snapshot (views, privileges, system tables, the plan cache) would need a third answer, "unknown", and a missed one is a wrong result. |
 
-What remains is a majority that is lost between the raise and a gateway's load. The gateway then cannot know the schema. The schema changes are back in the
+What remains is a majority that is lost between the raise and a gateway's load. The gateway then cannot know the schema, unless it can [copy another's cache](bugs/K149.md). The schema changes are back in the
 fault, which accepts only a timely error with the catalog's key range, and only if meta confirms that this range has lost its majority.
 
 The restored fault then failed once more, with a timeout that named no key range, and showed three further defects:

@@ -38,7 +38,7 @@ Without that entry, a reader would take the rows for committed.
 | The generator computes only the fields of an entry, without `fmt` (9.1 million rows, scaled) | 5; 13; 62 | 6.7 |
 
 Of the 3.35 bytes for each stored one, 1 is the file, 1 the write-ahead log and 0.3 the segments. Most of the rest is Pebble's flush of the log's records, which outlive a memtable.
-Keeping large entries in files of their own would remove that, and linking those files the second copy too. It was not built, because recovery relies on one write-ahead log.
+Keeping large entries in files of their own would remove that, and linking those files the second copy too. [That came later](entry-files.md).
 
 With 27 million rows, a row took 9.4 µs instead of 6.6, and about 4.3 bytes were written for each stored one. That run was not profiled. Regions split and move in it, and each move writes its rows again.
 

@@ -136,3 +136,13 @@ Then: which pacing is best, and does a triple take the fleet's busiest merchant,
 Before the full fleet: what does the mesh of 24 gateways cost, whose messages grow with the square of their number, and which tick and interval of decisions suit it? That needs 24 gateways and 270 storage machines.
 On the full fleet: the profile itself for three minutes, then the power losses and the loss of a zone, with the history workload beside them.
 The full run collapsed on three machines whose leaders had just been reassigned. On 90 machines: does the reassignment help or harm, in alternating runs?
+
+## Release 0.5.0: the questions
+
+[Another entry](saturated-triples.md) has the answers.
+
+1. On 90 machines, whose packets have a real cost: which messages multiply at a saturated triple ([K622](bugs/K622.md)), and does it recover once a competing load has ended? One machine cannot show that, because its loopback is nearly free.
+2. There too: which changes to the pacing, the gateways and the scans shorten the tails?
+3. On 1,000 machines: does the fleet profile then hold 200,000 transfers/s, through power losses and the loss of a zone, and does the exact check pass?
+
+Half the fleet, 483 machines, held 100,000 transfers/s through those faults. That leaves the full rate open: the mesh of 24 gateways, the busiest merchant's 20,000 rows a second, and scans of 72,000 regions.

@@ -50,4 +50,16 @@ Not built: pacing by the latency of other requests, and a lower priority for tha
 ## Checks
 
 The comparison of generated interleavings with PostgreSQL passed in a build that staged every change. That build also found that a locking portal looks for later writes in the buffer, so nothing is staged beside one.
-The model of the commit protocol has no stagings. The random histories of `internal/mvcc` and the simulation have them.
+The [protocol model](protocol-model.md) has one staged change, and finds a violation without each of 12 rules. The random histories of `internal/mvcc` and the simulation have the rest.
+
+## Successors by a merge
+
+A deletion of 1% of the rows, spread over all regions, built every segment again on every replica. With 27 million rows the commit took 43 s. At full size that would exceed the commit's wait of 2 minutes, and scans would then read the row store.
+
+A successor is now a rebuild of the current segment, with the staged versions at the end of its overlay. That mostly writes a small delta, and the same commit took 3 s (one run each, on 5 busy cores).
+Passing the versions to the overlays at the commit was rejected on paper: a million of them exceed the overlays' memory.
+
+A cached result identified the deleted rows of a base by their count, because each rebuild only added to them. A successor forks that history, so two sets could have one count. The key now also has the fork's timestamp. This was found by reading, and has no test of its own.
+
+The statement itself stays slow for scattered rows, about 30,000 a second on an idle cluster: each lock and each check reads another block, one batch after the other.
+After an earlier statement of 89,000 buffered rows it fell to 4,000, and each flush copied that buffer. A flush now waits for half as many bytes as it must copy.

@@ -60,3 +60,19 @@ Each hazard of these parts now has a deterministic test, which its mutation name
 | A retry reuses its `start_ts` | An increment renews one that is 200 ms old | Inserts |
 | An outcome look-up passes no barrier | A new leader's floor pushes its first commit too | A commit before the test |
 | A schema change does not compare the catalog's version | The write conflict on the version key | None found: no test needs both, and the mutation is not in the list |
+
+## The full run of 0.5.0
+
+Nobody had run all 176 since 0.2.1. The ordinary test only checks that each original text occurs once, so three replacements had stopped compiling.
+Twenty named all integration packages, and the control of a simulation's test built a replay binary; both made the run take hours, and are gone.
+Six mutations were added for deferred rows, the files of log entries and concurrent batches of a subscription. Five survived in all:
+
+| Broken rule | What hid it | Repair |
+| --- | --- | --- |
+| A deposed meta leader hands out sequence values | The test's gateways turned to the new leader at once | `TestLeaderWithoutQuorumReturnsNoSequenceValues` |
+| A cached result ignores the deleted rows | The key has gained a field that tells no deletion from some | `TestCachedResultOfABaseEndsWithEachMergedDeletion` |
+| A rerun repeats a sequence value from before a `setval` | The test's `DROP COLUMN` failed the rerun anyway | A case with `ADD COLUMN` |
+| A finished owner is granted a lock | The integration test that it named passes without the rule | It names the unit test |
+| The file of a log entry is removed before the entry | The test of power loss passes without the rule | `TestEntryFileOutlastsTheJournalRecordThatRefersToIt` |
+
+The first three causes are inferred from the code. No test needs `branchTS` in the key of a cached result, and no history that does was found, so that mutation is not in the list.

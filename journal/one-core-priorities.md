@@ -18,7 +18,7 @@ On 90 machines at 25,000/s the scan p99 was 329, and 238 after that fix and calm
 
 ## 1,000 machines
 
-[Performance](../docs/performance.md#many-machines) has the figures. The build had additional log lines for slow requests. The median one-core machine was 36% busy and the median gateway 54%, so CPU time is not the limit.
+At 200,000 transfers/s, `4dbd9b3` had a p99 of 696 ms for scans and 673 ms for commits. The build had additional log lines for slow requests. The median one-core machine was 36% busy and the median gateway 54%, so CPU time is not the limit.
 At 60,000 transfers/s the same cluster had a scan p99 of 112. The slow scans had two causes:
 
 1. The collection of outcome hints reached its timeout of 100 ms, and then most stores looked outcomes up. That wait dominated 18,240 of the 18,335 fragments over 200 ms. Why a gateway answered late was not traced.

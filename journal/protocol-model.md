@@ -19,7 +19,8 @@ The simulation samples interleavings. Increments, commit groups and two shortcut
 | Transactions | Two increments; an increment and a put; two increments and a put | 11,965; 5,335; 528,792 |
 | Transactions | Three increments near the column's limit | 20,657 |
 | Transactions | A batch with a failing member; the same with a put | 8,113; 414,443 |
-| Decisions | Two members of a batch, with a cache, a gateway and a reader | 57,145 |
+| Decisions | Two members of a batch, with a cache, a gateway and a reader; a decision that is sent again | 341,714 |
+| Stagings | A staged change, a put, a reader and garbage collection | 41,282 |
 | Guards | Three batches; combined increments | 441 to 2,057 |
 | Row locks | Two transactions; three | 413 to 4,681; 44,555 to 464,767 |
 
@@ -31,8 +32,11 @@ A commit in one phase would need the full barrier for every read.
 
 The row lock model lets any grant vanish at any time. Writing it down showed a [lost update under `FOR SHARE`](row-locks.md#what-went-wrong); the rule that was in the product is now one of its mutations.
 
+A reader waits for at most one decision of a batch. The first model of that passed without the rule that the gateway raises its later decisions before the wait:
+a batch requests each timestamp after its previous decision, which is enough by itself. The model now lets it request the timestamp earlier, so that the rule is tested.
+
 ## Limits
 
 A second election exhausted 24 GB, so interleavings that need three terms are not covered. The rule that a barrier fails if the term changes during its
 wait is in the model, but its removal is not tested. A split by either leader has 3.1 million states and passed once; the test lets only the first leader split. The search stops at states from which no violation can follow.
-Moves, the end of a merge, queues of row locks and deadlocks are left to the simulation.
+Staged inserts, stagings across a merge, moves, the end of a merge, queues of row locks and deadlocks are left to the simulation.

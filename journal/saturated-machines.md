@@ -43,7 +43,7 @@ That rule ran on the fleet, and then in alternating runs of 50 s on 90 machines:
 | Off | 23,247; 23,239; 23,629 | 565; 259; 287 | 3,680; 501; 1,100 |
 | On | 23,392; 24,267; 23,907 | 592; 334; 434 | 7,585; 510; 714 |
 
-It gained nothing that shows, and may have started the fleet's collapse, so it should go. `7cf801b3` removes it. That commit was reverted, because a seed of `TestFailover` then met [K34](bugs/K34.md); apply it again with the fix of that bug. The runs without it still returned earlier reassignments. Hot regions still go to the machines with the most idle time, which was not measured alone.
+It gained nothing that shows, and may have started the fleet's collapse, so it was removed; `117269b3` has it. [A later version](saturated-triples.md#leaders-leave-saturated-machines) is in the product. The runs without it still returned earlier reassignments. Hot regions still go to the machines with the most idle time, which was not measured alone.
 
 ## The busiest merchant
 
@@ -66,7 +66,20 @@ A second run with 40 ms saturated one triple. It stayed so in the next run, whic
 
 ## The fleet
 
-[Performance](../docs/performance.md#many-machines) has the figures. Creating 150,000 regions and loading 62 million rows took 83 s. The first 25 s of load committed 88,000 of 120,000/s, until the hot accounts were split. Then 160,000/s held for 30 s, with scans of 159; 513.
+`scripts/run-fleet` with its defaults, at `117269b3`, without cached results: 972 storage machines with three stores each, of which 18 have four cores and the others one; 24 gateways of 8 cores with the load generators; 150,000 regions,
+about 72,000 in a scan; 67 queries a second, and 400 region changes a minute. The machines are virtual, differ in speed by up to two times, and spend about a third of their busy time on network tunnels. **Single runs**, one after another on one cluster.
+
+| Offered transfers/s | Committed/s | Scan p50; p99 | Commit p50; p99 | Range p99 | Lookup p99 |
+| --- | --- | --- | --- | --- | --- |
+| Target: 200,000 | 200,000 | p99 250 | p99 250 | 80 | 40 |
+| 200,000 for 3 minutes: **collapsed** after one ([K622](bugs/K622.md)) | 143,000; 13% failed | 5,660; 48,300; 11% failed | 2,361; 10,403 | 9,003 | 8,642 |
+| 150,000 for 100 s | All | 156; 777 | 190; 1,009 | 397 | 316 |
+| 120,000 for 65 s, beside the history workload, while a storage machine, a gateway and the meta leader lose power | 86,000; 51,087 failed | 2,555; 25,034; 6 failed | 1,718; 10,305 | 5,443 | 3,579 |
+| 100,000 for 40 s, while all stores of a zone lose power | All but one; the rate of one gateway was back after 5 s | 705; 7,012 | 1,106; 5,230 | 1,031 | 640 |
+
+No answer that was checked under load was wrong, and the history workload found no violation in the third run. The exact check of all rows afterwards **did not complete** ([K623](bugs/K623.md)). A peak of 400,000/s was not run.
+That commit also moved leaders off busy machines, which this release does not. Without that, 
+Creating 150,000 regions and loading 62 million rows took 83 s. The first 25 s of load committed 88,000 of 120,000/s, until the hot accounts were split. Then 160,000/s held for 30 s, with scans of 159; 513.
 
 At 200,000/s, about 190,000/s committed for a minute, and the slowest scan of a second took 160 to 780 ms. The median storage machine was 42% busy, the median gateway 72% and the meta leader 80%. Then [one triple saturated](bugs/K622.md).
 One of its machines had been 76% busy, with twice the usual packets, and two of its copysets had other leaders afterwards. So a reassignment may have been the trigger, although two other machines above 75% did not collapse.
@@ -80,3 +93,5 @@ What to do next, in order:
 1. Bound everything that a slow store receives, not only prewrites, and hold no election or transfer in a triple whose members still answer. Reproduce K622 first, with three stores on a core that is throttled.
 2. Keep gateways that forward apart from those with clients, or give busy ones fewer machines. They can report their idle time as stores do.
 3. Profile the meta leader ([K623](bugs/K623.md)).
+
+[The load of the meta leader](meta-leader-load.md) has the results of the last two.

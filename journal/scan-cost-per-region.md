@@ -33,3 +33,22 @@ inserts them in random order and rotates the range.
 
 Grouping still takes about 0.5 microseconds per region on the loaded machine. Caching the groups per routing snapshot would rarely
 hit, because each route change makes a new snapshot. Spans are still one protobuf message each.
+
+## Runs of regions
+
+A presplit table has runs of about 75 regions with the same replicas. A router now keeps a second tree of those runs, which each route change updates in logarithmic time, and groups by it.
+`BenchmarkGroup72000Of144000Regions`, one run each on a busy machine, in ms:
+
+| Regions in a run | By regions | By runs |
+| --- | --- | --- |
+| 75 | 3.2 | 0.065 |
+| 25 | 3.2 | 0.32 |
+| 1 | 7.9 | 8.9 |
+
+Everything else on a gateway was already proportional to the spans, which are the runs.
+
+## Broadcasts
+
+A join with a small table sent all of it to each owner and store. With 10,000 merchants that is at least 17 KB, by the width of their keys, for each of 972 stores and 24 owners, where a kilobyte costs about 100 µs at each end.
+If the join is on the first primary key column, each now gets the rows of its key ranges, so the input crosses each level once. Aggregating by that column first and joining at the gateway would
+help only aggregates. The gain in latency was not measured alone.

@@ -38,6 +38,21 @@ and the substitute was chosen by the region's ID. That alternates between the tw
 So an overload made scans more expensive, which fits [the run with a p99 of 2.8 s](wide-profile.md#with-batches-at-10000-transfers-a-second), though that run was not repeated with a profile.
 Consecutive regions with the same replicas now follow the first one's choice. That also spares the gateway a map look-up for each region.
 
+## Imported regions shared no morsel
+
+That overload had a second cause. Views with an entry of a staging were never joined, and a region keeps the entry of its import for the whole retention.
+So in every measurement after a load, each region was a morsel, with two searches in the shared segment and a pass over its whole overlay. That was half of the query threads' time on 3 stores with 15,000 replicas.
+A log line showed it: 2,503 views in 1,844 spans made 2,502 morsels. The test of the join had written its rows with ordinary commits. A committed import now prevents no join.
+
+Three alternating runs on 32 cores, with 150,000 regions on 30 stores, 4 million transfers and 10,000 more a second for 12 s, without cached results. The later commit has all changes of the release until then. In ms:
+
+| | Scan p50 | Scan p99 | Lookup p99 | CPU time for each transfer, with the queries |
+| --- | --- | --- | --- | --- |
+| `c6750bfe` | 210, 92, 155 | 840, 291, 728 | 226, 142, 119 | 2.6, 2.5, 2.6 |
+| `900dc1a0` | 59, 56, 74 | 197, 424, 206 | 80, 128, 265 | 2.5, 2.5, 2.6 |
+
+The target of 120 is still missed. The nodes take 25 of the 32 cores. On the three stores, fragments took a fifth of the CPU time afterwards, and half of that was the visits to each replica that the next section describes.
+
 ## What remains
 
 Two thirds of the bookkeeping are one visit each to the replica for the barrier, for its view lock and for its lock table. A store-wide mark of the changed regions could skip them, for an estimated quarter of a scan's CPU time.

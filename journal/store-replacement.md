@@ -32,3 +32,7 @@ The last column is the former limit of the one sender, not a run. Among triples 
 
 On 4 saturated cores, three streams moved 30 MB/s of stored bytes together, and the commit p99 rose from 57 to 350 ms. At that rate for each stream, 26 to 31 streams take 5 to 6 minutes for 96 GB.
 Three minutes need 19 MB/s for each, which was not measured on idle cores. A cluster of 4 small stores now has 3 streams where it had up to 12, so it may repair more slowly than before.
+
+On the large profile's 10 cores, release 0.4.0 moved 49 MB/s in three streams. With [lower priorities](background-work.md), single runs on smaller ledgers moved 41 MB/s there, and 16 MB/s on 5 saturated cores of a busy machine.
+One pair of runs with 7 million transfers, on 5 saturated cores beside 500 transfers/s, compares them: 0.4.0 moved 33 MB/s with a commit p99 of 78 ms, and this build 19 MB/s with 63 ms.
+Its store had an eighth fewer bytes for the same rows, so the repair took about 1.5 times as long. That is a poor trade for a region with two replicas. The next step is to keep the normal priority for a repair, and lower it only for other moves.

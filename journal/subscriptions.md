@@ -19,6 +19,7 @@ Nobody can stop a live ledger to copy it. Dashboards should move first, so every
 A transaction that describes a table begins a new batch. Otherwise a renamed column would stop the batch that also holds the last rows under the old name, and no schema here would accept both.
 
 A keepalive's LSN is how far the source has decoded, with the present time. Taken as "complete at that time", it would show no lag during a backlog. Its time counts only if the LSN stands still.
+Beside writes of unpublished tables it never does, and the lag then grew without bound. So a second connection now samples the source's flush position with its time, which counts once a keepalive has passed it.
 
 ## Rates
 
@@ -47,7 +48,49 @@ It was measured only with all servers on three cores of a busy machine, alternat
 | Before | 6,900, 9,300 | 14,200, 12,900 |
 | After | 10,100, 12,400 | 10,400, 12,300 |
 
-The highest lag was 3.7 and 1.5 s before, and 3.2 and 2.6 s after. Whether an idle machine reaches twice PostgreSQL's rate is not measured.
+The highest lag was 3.7 and 1.5 s before, and 3.2 and 2.6 s after.
+
+### Several batches at a time
+
+On the idle machine, one run of that version applied 200,000 transfers in 9.8 s, against PostgreSQL's 15.8 s. Its 60 batches spent 2.8 s locking and reading the updated rows, 2.7 s in their statements,
+2.1 s on inserts and 3.7 s in commits, of which 1.2 s resolved locks. Only inserts and commits overlapped.
+
+Now four batches run at a time and commit in order. Each writes at once the rows that no uncommitted batch changes, and the others after its predecessor's commit.
+A delete, a changed key or any update under a unique index may release a value that a later change takes, so such a table still waits as a whole.
+
+- A batch holds row locks while it waits for its predecessor, where the search for deadlocks cannot see it. After 1 s it rolls back and writes everything in order. It does the same after any error, so only an error in the source's order stops a subscription.
+- Reads without locks would need no such timeout, but a client that often locks a hot row would then fail every commit.
+- A session dropped the rows that it had read ahead once they reached 1 MiB in a transaction, and then locked the rest of the pipeline one by one. A pipeline's length now follows the size of its rows.
+
+### The publisher is the limit
+
+That change alone gained nothing. The roofline should have come first: a client that discards the stream got 22,600 transfers/s on two busy cores, and the publisher's sender spent 59% of its time in the kernel.
+It writes each change by itself, and each becomes a packet as long as the receive window is open. So a faster subscriber made the publisher slower.
+
+| Discarding client; 60,000 transfers | Seconds |
+| --- | --- |
+| Reads at once | 2.6, 2.6 |
+| Pauses for 1 or 5 ms, with the kernel's growing buffer | 2.7 to 3.1 |
+| Pauses for 1 ms, with `binary` | 2.9, 3.2 |
+| A buffer of 64 KiB, and pauses of 2 ms | 2.9 |
+| A buffer of 64 KiB, and pauses of 20 ms | 1.1 |
+
+Behind a closed window the sender's kernel only appends to its queue. The subscriber now pauses after four reads of less than a full packet, which a stream that is limited by its window does not cause.
+A fixed buffer would limit a distant publisher, so above a round trip of 2 ms nothing changes. All of this was measured on loopback; between two machines the gain may be smaller.
+
+| Idle machine, three runs each | Backlog, transfers/s | PostgreSQL in the same runs | Highest lag, s |
+| --- | --- | --- | --- |
+| Two sessions (one run, on a ledger of 200,000) | 20,300 | 12,700 | 2.5 |
+| Four batches, `0c8e174b` | 18,800, 19,900, 18,500 | 12,700, 14,200, 12,900 | 2.9, 2.3, 3.1 |
+| With the pauses, `cff1c48f` | 31,500, 30,800, 31,400 | 13,500, 12,300, 12,900 | 0.20, 0.12, 0.12 |
+
+The pauses were not measured with two sessions, whose steps above add up to a limit of about 22,000/s.
+
+## Transactions larger than memory
+
+Only large statements were staged, and a subscription sends point statements. So its updates stopped it at 512 MiB, and each `COPY` of 4 MiB left its first megabyte in memory.
+Joining the updates into one `UPDATE ... FROM` would lose their order, and would not stage a table to which a foreign key refers. Instead one [staging of changes](large-changes.md) now lasts for the whole transaction,
+and is flushed between its statements. That also covers a batch of small messages that rewrite large rows, whose unchanged TOAST values the publisher omits.
 
 ## Failures
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tessel/internal/gcpacer"
 	"tessel/internal/workload/ledger"
 )
 
@@ -49,6 +50,7 @@ func newLedgerRunCommand() *cobra.Command {
 	command := newCommand("run", "Send transfers and queries open-loop, and check every answer", func(command *cobra.Command, _ []string) error {
 		options.Stop, options.Progress = command.Context().Done(), command.ErrOrStderr()
 		options.StartTime = time.Unix(startUnixTime, 0)
+		go gcpacer.Run(command.Context()) // The load generator's collections count as latency.
 		report, err := ledger.Run(context.WithoutCancel(command.Context()), options)
 		if report == nil {
 			return err

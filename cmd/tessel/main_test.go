@@ -23,8 +23,14 @@ import (
 // runMainVariable makes the test binary act as the tessel command, also when a cluster starts it as a node.
 const runMainVariable = "TESSEL_TEST_RUN_MAIN"
 
+// nextReleaseVariable makes that command support one more cluster version.
+const nextReleaseVariable = "TESSEL_TEST_NEXT_RELEASE"
+
 func TestMain(m *testing.M) {
 	if os.Getenv(runMainVariable) != "" {
+		if os.Getenv(nextReleaseVariable) != "" {
+			newestClusterVersion++
+		}
 		main()
 		return
 	}

@@ -23,7 +23,7 @@ func newNodeCommand(role, description string, config *server.Config, run func(co
 	var level slog.Level
 	var credentialsPath, faultPath, logFormat string
 	command := newCommand(role, description, func(command *cobra.Command, _ []string) (err error) {
-		config.Version = releaseVersion
+		config.Version, config.NewestClusterVersion = releaseVersion, newestClusterVersion
 		if config.Logger, err = server.NewLogger(command.ErrOrStderr(), level, logFormat); err != nil {
 			return err
 		}

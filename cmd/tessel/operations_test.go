@@ -17,6 +17,7 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 	"github.com/stretchr/testify/require"
 
+	"tessel/internal/clusterversion"
 	"tessel/internal/protocol"
 	"tessel/internal/storage"
 	"tessel/internal/testcluster"
@@ -55,7 +56,7 @@ func startTransfers(t *testing.T, url string) (stop func()) {
 	}
 }
 
-func TestRollingRestartFailsNoQuery(t *testing.T) {
+func TestRollingUpgradeFailsNoQuery(t *testing.T) {
 	t.Parallel()
 	cluster := startProcessCluster(t, 3, 3)
 	gatewayFlags := []string{"--shutdown-delay", "20s"}
@@ -64,14 +65,21 @@ func TestRollingRestartFailsNoQuery(t *testing.T) {
 	stopTransfers := startTransfers(t, fmt.Sprintf(
 		"postgres://tessel@%s,%s/tessel?sslmode=disable&pool_max_conn_lifetime=500ms&pool_health_check_period=100ms",
 		cluster.getAddress("gateway-1"), cluster.getAddress("gateway-2")))
+	cluster.environment = []string{nextReleaseVariable + "=1"}
 	for _, name := range strings.Fields("meta-1 meta-2 meta-3 store-1 store-2 store-3") {
 		cluster.restartNode(name)
 	}
+	require.Equal(t, fmt.Sprint(clusterversion.Newest), cluster.queryText("SELECT max(active_version) FROM tessel.nodes"))
 	for _, name := range strings.Fields("gateway-1 gateway-2") {
 		cluster.restartNode(name, gatewayFlags...)
 	}
+	require.Eventually(t, func() bool {
+		return cluster.queryText("SELECT min(active_version) FROM tessel.nodes") == fmt.Sprint(clusterversion.Newest+1)
+	}, processTimeout, processPollInterval)
 	stopTransfers()
 	require.Contains(t, cluster.readLog("store-2"), "handed over all leaders")
+	cluster.stopNode("store-1")
+	requireFailure(t, fmt.Sprint("the data directory has format version ", clusterversion.Newest+1), cluster.listArguments("store-1")...)
 }
 
 func TestStoreIsReadyOnlyAfterItHasCaughtUp(t *testing.T) {

@@ -31,9 +31,11 @@ type processCluster struct {
 	t         *testing.T
 	directory string
 	// join is the flag --join of the nodes that start from now on.
-	join      string
-	addresses map[string]string
-	processes map[string]*exec.Cmd
+	join string
+	// environment is added to that of the nodes that start from now on.
+	environment []string
+	addresses   map[string]string
+	processes   map[string]*exec.Cmd
 }
 
 // lastPort makes the parallel tests use different ports, which lie below those of outgoing connections.
@@ -117,7 +119,7 @@ func (c *processCluster) startNode(name string, flags ...string) {
 	log, err := os.OpenFile(c.getDataDirectory(name)+".log", os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
 	require.NoError(c.t, err)
 	process := newTesselCommand(append(c.listArguments(name), flags...)...)
-	process.Stdout, process.Stderr = log, log
+	process.Stdout, process.Stderr, process.Env = log, log, append(process.Env, c.environment...)
 	require.NoError(c.t, process.Start())
 	c.processes[name] = process
 	require.NoError(c.t, log.Close())

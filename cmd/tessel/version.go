@@ -6,10 +6,15 @@ import (
 	"runtime/debug"
 
 	"github.com/spf13/cobra"
+
+	"tessel/internal/clusterversion"
 )
 
 // releaseVersion is the first heading of CHANGELOG.md.
-const releaseVersion = "0.4.0"
+const releaseVersion = "0.5.0"
+
+// newestClusterVersion is a variable so that a test can run the nodes of the next release.
+var newestClusterVersion = clusterversion.Newest
 
 func newVersionCommand() *cobra.Command {
 	return newCommand("version", "Print the version, the commit and the platform", func(command *cobra.Command, _ []string) error {

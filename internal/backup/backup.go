@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/dustin/go-humanize"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"tessel/internal/backup/archive"
 	"tessel/internal/clustererror"
@@ -28,6 +29,8 @@ const (
 	minFileConcurrency, maxFileConcurrency = 16, 256
 	// fileMemoryBytes estimates the memory for one file: its content, its rows, a write buffer and its requests.
 	fileMemoryBytes = 32 << 20
+	// A small file needs fileMemoryFactor times its content, and at least minFileMemoryBytes.
+	fileMemoryFactor, minFileMemoryBytes = 8, 1 << 20
 
 	sharedLocationHint = "Every store and the gateway must reach the same files at the backup's location."
 )
@@ -173,7 +176,13 @@ func (j Job) visitFiles(ctx context.Context, manifest *archive.Manifest, verb st
 	parts := manifest.ListStoredParts()
 	var mutex sync.Mutex
 	visitedCount := 0
-	return j.visitConcurrently(ctx, len(parts), func(ctx context.Context, index int) error {
+	estimateMemory := func(index int) int64 {
+		if contentBytes := parts[index].RowBytes; contentBytes > 0 {
+			return min(max(fileMemoryFactor*contentBytes, minFileMemoryBytes), fileMemoryBytes)
+		}
+		return fileMemoryBytes
+	}
+	return j.visitWithinMemory(ctx, len(parts), estimateMemory, func(ctx context.Context, index int) error {
 		err := visit(ctx, parts[index])
 		mutex.Lock()
 		defer mutex.Unlock()
@@ -185,14 +194,25 @@ func (j Job) visitFiles(ctx context.Context, manifest *archive.Manifest, verb st
 
 // visitConcurrently calls visit for each index below count, for as many at a time as the memory has room for files.
 func (j Job) visitConcurrently(ctx context.Context, count int, visit func(ctx context.Context, index int) error) error {
+	return j.visitWithinMemory(ctx, count, func(int) int64 { return fileMemoryBytes }, visit)
+}
+
+// visitWithinMemory is visitConcurrently for calls that each need estimateMemory bytes. One that exceeds the limit runs alone.
+func (j Job) visitWithinMemory(ctx context.Context, count int, estimateMemory func(index int) int64, visit func(ctx context.Context, index int) error) error {
 	group, groupCtx := errgroup.WithContext(ctx)
-	fileConcurrency := min(int(max(j.MemoryLimit/fileMemoryBytes, 1)), max(2*j.StoreCount, minFileConcurrency), maxFileConcurrency)
+	memoryLimit, fileConcurrency := max(j.MemoryLimit, 1), min(max(2*j.StoreCount, minFileConcurrency), maxFileConcurrency)
+	memory := semaphore.NewWeighted(memoryLimit)
 	group.SetLimit(fileConcurrency)
 	// Each sweep takes every stride-th index, so that concurrent parts lie in different regions.
 	stride := (count + fileConcurrency - 1) / fileConcurrency
 	for first := range stride {
 		for index := first; index < count && groupCtx.Err() == nil; index += stride {
-			group.Go(func() error { return syncutil.RunRecovering(func() error { return visit(groupCtx, index) }) })
+			if sizeBytes := min(estimateMemory(index), memoryLimit); memory.Acquire(groupCtx, sizeBytes) == nil {
+				group.Go(func() error {
+					defer memory.Release(sizeBytes)
+					return syncutil.RunRecovering(func() error { return visit(groupCtx, index) })
+				})
+			}
 		}
 	}
 	if err := group.Wait(); err != nil {

@@ -28,6 +28,20 @@ func TestMemoryLimitBoundsConcurrentFiles(t *testing.T) {
 	})
 }
 
+func TestSmallFilesShareTheMemoryOfALargeOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		job := Job{MemoryLimit: fileMemoryBytes, ReportProgress: func(string) {}}
+		for rowBytes, expected := range map[int64]time.Duration{4 << 10: time.Second, 1 << 20: 4 * time.Second, 8 << 20: 16 * time.Second} {
+			manifest, startTime := &archive.Manifest{Parts: slices.Repeat([]archive.Part{{RowCount: 1, RowBytes: rowBytes}}, 16)}, time.Now()
+			require.NoError(t, job.visitFiles(t.Context(), manifest, "read", func(context.Context, archive.Part) error {
+				time.Sleep(time.Second)
+				return nil
+			}))
+			require.Equal(t, expected, time.Since(startTime))
+		}
+	})
+}
+
 func TestLargestRowsBoundConcurrentWrites(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		job := Job{MemoryLimit: 1 << 40, ReportProgress: func(string) {}}

@@ -147,21 +147,18 @@ func (x *execution) runSubpartitions(root *plan.Node, next sink) error {
 
 // exchangeReader decodes chunks and joins short ones, because operators are faster on full batches.
 type exchangeReader struct {
-	coalesced  *vector.Batch
+	*vector.Coalescer
 	readChunks func(chunks []byte) error
-	next       sink
-	// valueBytes is the MeasureValues of coalesced.
-	valueBytes int64
 }
 
 func (x *execution) runExchange(node *plan.Node, next sink) error {
 	r := reuseOperator(x, node, func() *exchangeReader {
-		reader := &exchangeReader{coalesced: vector.NewBatch(node.Types)}
-		reader.readChunks = x.newChunksReader(node, reader.add)
+		reader := &exchangeReader{Coalescer: vector.NewCoalescer(node.Types, nil)}
+		reader.readChunks = x.newChunksReader(node, reader.Add)
 		return reader
 	})
-	r.next, r.valueBytes = next, 0
-	r.coalesced.Reset()
+	r.Next = next
+	r.Reset()
 	for _, input := range x.partition.inputs {
 		if input.leaf != node {
 			continue
@@ -170,27 +167,7 @@ func (x *execution) runExchange(node *plan.Node, next sink) error {
 			return err
 		}
 	}
-	return r.flush()
-}
-
-func (r *exchangeReader) add(batch *vector.Batch) error {
-	if r.coalesced.RowCount == 0 && batch.RowCount >= vector.BatchSize/2 {
-		return r.next(batch)
-	}
-	r.coalesced.AppendCoded(batch, vector.BatchSize)
-	if r.valueBytes += batch.MeasureValues(); r.coalesced.RowCount < vector.BatchSize/2 && r.valueBytes < vector.MaxBatchBytes {
-		return nil
-	}
-	return r.flush()
-}
-
-func (r *exchangeReader) flush() error {
-	if r.coalesced.RowCount == 0 {
-		return nil
-	}
-	defer r.coalesced.Reset()
-	r.valueBytes = 0
-	return r.next(r.coalesced)
+	return r.Flush()
 }
 
 // loadBroadcastTables builds, once for all partitions, the hash table of each join

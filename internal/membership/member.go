@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"tessel/internal/clusterversion"
 	"tessel/internal/keys"
 	"tessel/internal/metaclient"
 	"tessel/internal/protocol"
@@ -24,8 +25,8 @@ import (
 const (
 	// maxHeartbeatRate is the number of heartbeats a second that all stores together send to the meta leader.
 	maxHeartbeatRate = 1500
-	// formatVersion is the version of a data directory's contents. Open raises an earlier one, which needs no conversion.
-	formatVersion = 4
+	// maxActivityRate is the number of those that carry a sample, which is several times as large as the rest.
+	maxActivityRate = 300
 	// diskStallTimeout is how long the sync of the counter may take before the disk counts as stalled.
 	diskStallTimeout = 2 * time.Second
 )
@@ -53,14 +54,29 @@ func GetHeartbeatInterval(role protocol.NodeRole, storeCount int) time.Duration 
 	return max(timeouts.MinNodeHeartbeatInterval, time.Duration(storeCount)*time.Second/maxHeartbeatRate)
 }
 
+// GetHeartbeatPause returns the time until the next heartbeat of node, at most GetHeartbeatInterval. Where that exceeds its minimum, each store
+// keeps a phase of its own. Otherwise all that have waited for one election would send their heartbeats together ever after.
+func GetHeartbeatPause(node *protocol.Node, storeCount int) time.Duration {
+	interval := GetHeartbeatInterval(node.Role, storeCount)
+	if interval == timeouts.MinNodeHeartbeatInterval {
+		return interval
+	}
+	return interval - time.Duration((uint64(time.Now().UnixNano())+node.NodeId)%uint64(interval))
+}
+
+// GetActivityInterval returns the time between a store's samples of its activity in a cluster of storeCount stores.
+func GetActivityInterval(storeCount int) time.Duration {
+	return max(time.Second, time.Duration(storeCount)*time.Second/maxActivityRate)
+}
+
 // GenerateID returns a random ID for a node or a cluster. It is not 0, and is exact as a JSON number.
 func GenerateID() uint64 { return 1 + rand.N[uint64](1<<53-1) }
 
 // Conditions is what a node's heartbeats report besides its identity. It is safe for concurrent use.
 type Conditions struct {
-	IsStopping, IsDiskFull, IsCatchingUp, IsSlow atomic.Bool
-	DiskFreeBytes                                atomic.Uint64
-	// HasOwnMachine is set if the cores that the process may use stand for those of a store's machine.
+	IsStopping, IsDiskFull, WasDiskFull, IsCatchingUp, IsSlow atomic.Bool
+	DiskFreeBytes                                             atomic.Uint64
+	// HasOwnMachine is set if the cores that the process may use stand for those of its machine.
 	HasOwnMachine atomic.Bool
 	// ListQuarantinedSpans is nil until a store has opened its replicas.
 	ListQuarantinedSpans atomic.Pointer[func() []keys.Span]
@@ -109,15 +125,15 @@ func Open(node *protocol.Node, engine *storage.Engine, meta *metaclient.Client, 
 			return nil, fmt.Errorf("read the node's identity: %w", err)
 		}
 	}
-	switch identity := member.identity; {
+	switch version, newest := clusterversion.Version(member.identity.FormatVersion), clusterversion.Decode(node.NewestVersion); {
 	case !exists:
-		member.identity = &protocol.NodeIdentity{FormatVersion: formatVersion, NodeId: GenerateID()}
+		member.identity = &protocol.NodeIdentity{FormatVersion: uint32(clusterversion.Oldest), NodeId: GenerateID()}
 		err = member.syncIdentity()
-	case identity.FormatVersion < formatVersion:
-		identity.FormatVersion = formatVersion
+	case version < clusterversion.Oldest:
+		member.identity.FormatVersion = uint32(clusterversion.Oldest)
 		err = member.syncIdentity()
-	case identity.FormatVersion > formatVersion:
-		err = fmt.Errorf("the data directory has format version %d, and this binary reads versions up to %d", identity.FormatVersion, formatVersion)
+	case version > newest:
+		err = fmt.Errorf("the data directory has format version %d, and this binary reads versions up to %d", version, newest)
 	}
 	node.NodeId = member.identity.NodeId
 	return member, err
@@ -155,7 +171,7 @@ func (m *Member) RecordCounter(ctx context.Context) error {
 // Run sends heartbeats after Join, and passes their responses to handle. It returns when ctx ends,
 // the disk fails, meta refuses the node or handle fails.
 func (m *Member) Run(ctx context.Context, handle func(*protocol.HeartbeatResponse) error) error {
-	for timeutil.Sleep(ctx, GetHeartbeatInterval(m.node.Role, m.meta.GetStoreCount())) {
+	for timeutil.Sleep(ctx, GetHeartbeatPause(m.node, m.meta.GetStoreCount())) {
 		response, err := m.renew(ctx, false)
 		if err == nil && handle != nil {
 			err = handle(response)
@@ -205,8 +221,8 @@ func (m *Member) sendHeartbeat(ctx context.Context, isJoining bool) (*protocol.H
 	var lostLog *protocol.AbandonmentLog
 	for {
 		node, usage := m.node.CloneVT(), measureUsage()
-		node.IsStopping, node.IsDiskFull = m.Conditions.IsStopping.Load(), m.Conditions.IsDiskFull.Load()
-		node.QuarantinedSpans = m.Conditions.GetQuarantinedSpans()
+		node.IsStopping, node.IsDiskFull, node.WasDiskFull = m.Conditions.IsStopping.Load(), m.Conditions.IsDiskFull.Load(), m.Conditions.WasDiskFull.Load()
+		node.QuarantinedSpans, node.ActiveVersion = m.Conditions.GetQuarantinedSpans(), m.identity.FormatVersion
 		if usage.DiskFreeBytes = m.Conditions.DiskFreeBytes.Load(); m.Conditions.HasOwnMachine.Load() {
 			usage.MachineIdleSeconds = measureIdleSeconds()
 		}
@@ -225,6 +241,9 @@ func (m *Member) sendHeartbeat(ctx context.Context, isJoining bool) (*protocol.H
 			return nil, ErrOldDisk
 		case response.Verdict == protocol.HeartbeatVerdict_HEARTBEAT_VERDICT_WRONG_CLUSTER:
 			return nil, fmt.Errorf("this node belongs to cluster %d, but the meta nodes to cluster %d", m.identity.ClusterId, response.ClusterId)
+		case response.Verdict == protocol.HeartbeatVerdict_HEARTBEAT_VERDICT_OLD_BINARY:
+			return nil, fmt.Errorf("the cluster has version %d, and this binary supports versions up to %d: install the release of the other nodes",
+				response.ClusterVersion.GetActive(), node.NewestVersion)
 		case response.Verdict == protocol.HeartbeatVerdict_HEARTBEAT_VERDICT_ABANDONED:
 			return nil, &AbandonedError{Log: cmp.Or(response.AbandonmentLog, m.identity.AbandonmentLog)}
 		case response.Verdict == protocol.HeartbeatVerdict_HEARTBEAT_VERDICT_NEEDS_ABANDONMENTS:
@@ -233,6 +252,7 @@ func (m *Member) sendHeartbeat(ctx context.Context, isJoining bool) (*protocol.H
 			m.identity.AbandonmentLog = cmp.Or(response.AbandonmentLog, m.identity.AbandonmentLog)
 			m.identity.TimestampLimit = max(m.identity.TimestampLimit, response.TimestampLimit)
 			m.identity.ModeChange = response.ModeChange
+			m.identity.FormatVersion = max(m.identity.FormatVersion, response.ClusterVersion.GetActive())
 			m.lastAcceptance.Store(new(time.Now()))
 			return response, nil
 		}

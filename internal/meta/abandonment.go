@@ -11,17 +11,17 @@ import (
 )
 
 // recordAbandonment precedes the resumption of any region, so no node sees a loss that the log lacks.
-func (l *leader) recordAbandonment(ctx context.Context, abandonment *protocol.Abandonment) (*protocol.ChangeRegionsResponse, error) {
-	isRecorded, err := l.propose(ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_Abandon{Abandon: abandonment}})
+func (r *registry) recordAbandonment(ctx context.Context, abandonment *protocol.Abandonment) (*protocol.ChangeRegionsResponse, error) {
+	isRecorded, err := r.propose(ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_Abandon{Abandon: abandonment}})
 	if err != nil || isRecorded.(bool) {
 		return &protocol.ChangeRegionsResponse{}, err
 	}
 	return &protocol.ChangeRegionsResponse{Failure: "another command has abandoned a node meanwhile"}, nil
 }
 
-func (l *leader) getAbandonmentLog(ctx context.Context, _ *protocol.MetaAck) (log *protocol.AbandonmentLog, err error) {
-	err = l.confirmTerm(ctx)
-	l.state.inspect(func() { log = cmp.Or(l.state.abandonmentLog, &protocol.AbandonmentLog{}) })
+func (r *registry) getAbandonmentLog(ctx context.Context, _ *protocol.MetaAck) (log *protocol.AbandonmentLog, err error) {
+	err = r.confirmTerm(ctx)
+	r.state.inspect(func() { log = cmp.Or(r.state.abandonmentLog, &protocol.AbandonmentLog{}) })
 	return log, err
 }
 

@@ -16,7 +16,6 @@ import (
 	"tessel/internal/keys"
 	"tessel/internal/meta/placement"
 	"tessel/internal/protocol"
-	"tessel/internal/routing"
 	"tessel/internal/timeutil"
 )
 
@@ -30,8 +29,14 @@ const (
 	maxFailureCount = 32
 )
 
-func (l *leader) changeRegions(ctx context.Context, request *protocol.ChangeRegionsRequest) (*protocol.ChangeRegionsResponse, error) {
-	err := l.forceChange(ctx, request)
+// regionAdmin makes the changes of regions that clients force.
+type regionAdmin struct {
+	*term
+	operators *operatorRunner
+}
+
+func (a *regionAdmin) changeRegions(ctx context.Context, request *protocol.ChangeRegionsRequest) (*protocol.ChangeRegionsResponse, error) {
+	err := a.forceChange(ctx, request)
 	if err == nil {
 		return &protocol.ChangeRegionsResponse{}, nil
 	}
@@ -39,27 +44,27 @@ func (l *leader) changeRegions(ctx context.Context, request *protocol.ChangeRegi
 	return &protocol.ChangeRegionsResponse{Failure: err.Error()}, ctx.Err()
 }
 
-func (l *leader) forceChange(ctx context.Context, request *protocol.ChangeRegionsRequest) error {
-	id, scheduler := protocol.RegionID(request.RegionId), l.state.scheduler
+func (a *regionAdmin) forceChange(ctx context.Context, request *protocol.ChangeRegionsRequest) error {
+	id, scheduler := protocol.RegionID(request.RegionId), a.state.scheduler
 	var start func() (*placement.Operator, error)
-	execute := l.executeOperator
+	execute := a.operators.executeOperator
 	switch request.Kind {
 	case protocol.RegionChangeKind_REGION_CHANGE_KIND_SPLIT:
 		var end keys.Key
 		start = func() (*placement.Operator, error) {
-			end = l.state.regions[id].GetStatus().GetRoute().GetRegion().GetEndKey()
+			end = a.state.regions[id].GetStatus().GetRoute().GetRegion().GetEndKey()
 			return scheduler.ForceSplit(id)
 		}
 		execute = func(ctx context.Context, _ *placement.Operator) error {
-			return l.executeSteps(ctx, id, planMiddleSplit(end))
+			return a.operators.executeSteps(ctx, id, planMiddleSplit(end))
 		}
 	case protocol.RegionChangeKind_REGION_CHANGE_KIND_SPLIT_AT:
 		if len(request.TemplateRegionIds) > 0 {
-			return l.splitLike(ctx, request)
+			return a.splitLike(ctx, request)
 		}
-		return l.splitAndSpread(ctx, request.SplitKeys, request.SkipsSplitSeeds)
+		return a.splitAndSpread(ctx, request.SplitKeys, request.SkipsSplitSeeds)
 	case protocol.RegionChangeKind_REGION_CHANGE_KIND_SCATTER:
-		return l.scatter(ctx, request.Span.KeySpan())
+		return a.scatter(ctx, request.Span.KeySpan())
 	case protocol.RegionChangeKind_REGION_CHANGE_KIND_MERGE:
 		start = func() (*placement.Operator, error) { return scheduler.ForceMerge(id) }
 	case protocol.RegionChangeKind_REGION_CHANGE_KIND_MOVE:
@@ -70,7 +75,7 @@ func (l *leader) forceChange(ctx context.Context, request *protocol.ChangeRegion
 		}
 	case protocol.RegionChangeKind_REGION_CHANGE_KIND_TRANSFER_LEADER:
 		start = func() (*placement.Operator, error) {
-			for storeID, record := range l.state.nodes {
+			for storeID, record := range a.state.nodes {
 				if node := record.Node; node.Name == request.NodeName && node.IsLive && node.Role == protocol.NodeRole_NODE_ROLE_STORE {
 					return scheduler.ForceLeader(id, storeID, time.Now())
 				}
@@ -80,8 +85,8 @@ func (l *leader) forceChange(ctx context.Context, request *protocol.ChangeRegion
 	default:
 		return fmt.Errorf("unknown kind of region change %d", request.Kind)
 	}
-	return l.forceOperator(ctx, func() (*placement.Operator, error) {
-		if region := l.state.findRegion(id); region != nil && request.OriginalRegion != nil {
+	return a.forceOperator(ctx, func() (*placement.Operator, error) {
+		if region := a.state.findRegion(id); region != nil && request.OriginalRegion != nil {
 			if region.Route.Region.HasUnfinishedChange() {
 				return nil, placement.ErrBusy
 			} else if hasChanged(request.Kind, request.OriginalRegion, region.Route.Region) {
@@ -106,15 +111,15 @@ func hasChanged(kind protocol.RegionChangeKind, original, current *protocol.Regi
 
 // forceOperator executes the operator that start, called with the state locked, returns. It starts
 // over while either reports placement.ErrBusy.
-func (l *leader) forceOperator(
+func (a *regionAdmin) forceOperator(
 	ctx context.Context, start func() (*placement.Operator, error), execute func(context.Context, *placement.Operator) error,
 ) error {
 	for deadline := time.Now().Add(busyTimeout); ; {
 		var operator *placement.Operator
 		var err error
-		l.state.inspect(func() { operator, err = start() })
+		a.state.inspect(func() { operator, err = start() })
 		if operator != nil {
-			err = l.finishOperator(operator, execute(ctx, operator))
+			err = a.operators.finishOperator(operator, execute(ctx, operator))
 		}
 		if !errors.Is(err, placement.ErrBusy) || time.Now().After(deadline) || !timeutil.Sleep(ctx, busyRetryDelay) {
 			return err
@@ -123,46 +128,41 @@ func (l *leader) forceOperator(
 }
 
 // forceSplit splits the region at those of the ascending splitKeys that it contains.
-func (l *leader) forceSplit(ctx context.Context, id protocol.RegionID, splitKeys []keys.Key) error {
-	return l.forceOperator(ctx,
-		func() (*placement.Operator, error) { return l.state.scheduler.ForceSplit(id) },
+func (a *regionAdmin) forceSplit(ctx context.Context, id protocol.RegionID, splitKeys []keys.Key) error {
+	return a.forceOperator(ctx,
+		func() (*placement.Operator, error) { return a.state.scheduler.ForceSplit(id) },
 		func(ctx context.Context, _ *placement.Operator) error {
-			return l.executeSteps(ctx, id, planSplit(splitKeys))
+			return a.operators.executeSteps(ctx, id, planSplit(splitKeys))
 		})
 }
 
-func (l *leader) cloneTable() (table *routing.Table) {
-	l.state.inspect(func() { table = l.state.table.Clone() })
-	return table
+func (a *regionAdmin) getBulkConcurrency() int {
+	return max(minBulkConcurrency, a.config.Meta.GetStoreCount())
 }
 
-func (l *leader) getBulkConcurrency() int {
-	return max(minBulkConcurrency, l.config.Meta.GetStoreCount())
-}
-
-func (l *leader) scatter(ctx context.Context, span keys.Span) error {
-	defer l.pauseBalancing()()
+func (a *regionAdmin) scatter(ctx context.Context, span keys.Span) error {
+	defer a.operators.pauseBalancing()()
 	var ids []protocol.RegionID
-	for _, region := range l.cloneTable().Cut(span) {
+	for _, region := range a.cloneTable().Cut(span) {
 		if region != nil {
 			ids = append(ids, region.ID)
 		}
 	}
 	// In key order, the regions that stay where they are would all be neighbors.
 	rand.Shuffle(len(ids), func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
-	return l.changeEachRegion(ctx, slices.Values(ids), func(ctx context.Context, id protocol.RegionID) error {
-		return l.forceOperator(ctx, func() (*placement.Operator, error) { return l.state.scheduler.ForceScatter(id) }, l.executeOperator)
+	return a.changeEachRegion(ctx, slices.Values(ids), func(ctx context.Context, id protocol.RegionID) error {
+		return a.forceOperator(ctx, func() (*placement.Operator, error) { return a.state.scheduler.ForceScatter(id) }, a.operators.executeOperator)
 	})
 }
 
 // changeEachRegion calls change concurrently, and ignores the regions that have merged away. After an error
 // it lets the running calls finish, and starts further ones until maxFailureCount have failed.
-func (l *leader) changeEachRegion(
+func (a *regionAdmin) changeEachRegion(
 	ctx context.Context, ids iter.Seq[protocol.RegionID], change func(context.Context, protocol.RegionID) error,
 ) error {
 	var group errgroup.Group
 	var failureCount atomic.Int64
-	group.SetLimit(l.getBulkConcurrency())
+	group.SetLimit(a.getBulkConcurrency())
 	for id := range ids {
 		if failureCount.Load() >= maxFailureCount {
 			break

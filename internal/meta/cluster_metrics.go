@@ -44,15 +44,16 @@ func (s metricSink) addGauge(description *prometheus.Desc, value float64, labels
 }
 
 func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
-	sink, l := metricSink(metrics), c.service.serving.Load()
-	if l == nil || l.confirmStatus(l.ctx) != nil {
+	sink, serving := metricSink(metrics), c.service.serving.Load()
+	if serving == nil || serving.registry.confirmStatus(serving.registry.ctx) != nil {
 		sink.addGauge(isLeaderMetric, 0)
 		return
 	}
 	sink.addGauge(isLeaderMetric, 1)
+	r := serving.registry
 	// Neither call fails.
-	status, _ := l.getClusterStatus(l.ctx, &protocol.GetClusterStatusRequest{IncludesLostGateways: true})
-	activity, _ := l.getClusterActivity(l.ctx, nil)
+	status, _ := r.getClusterStatus(r.ctx, &protocol.GetClusterStatusRequest{IncludesLostGateways: true})
+	activity, _ := r.getClusterActivity(r.ctx, nil)
 	nodes, nodeCounts := map[protocol.NodeID]*protocol.Node{}, map[[2]string]float64{}
 	for _, node := range status.Nodes {
 		nodes[node.Node.ID()] = node.Node
@@ -69,20 +70,20 @@ func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
 	for kind, count := range map[string]uint64{"split": counts.SplitCount, "merge": counts.MergeCount, "move": counts.MoveCount} {
 		sink <- prometheus.MustNewConstMetric(changesMetric, prometheus.CounterValue, float64(count), kind)
 	}
-	sink.addRegionStates(l.cloneTable(), nodes)
+	sink.addRegionStates(r.cloneTable(), nodes)
 	sink.addStoreActivity(activity.Stores, nodes)
 
 	var horizon protocol.Timestamp
 	var holds []*protocol.HistoryHold
-	l.state.inspect(func() {
-		horizon, holds = protocol.Timestamp(l.state.gc.OutcomeHorizon), slices.Clone(l.state.gc.HistoryHolds)
+	r.state.inspect(func() {
+		horizon, holds = protocol.Timestamp(r.state.gc.OutcomeHorizon), slices.Clone(r.state.gc.HistoryHolds)
 	})
 	for _, hold := range holds {
 		sink.addGauge(holdLagMetric, max(time.Since(protocol.Timestamp(hold.Timestamp).Time()), 0).Seconds(), hold.Name)
 	}
-	delay := time.Since(horizon.Time()) - l.retentionWindow.getRetention()
+	delay := time.Since(horizon.Time()) - r.timestamps.retentionWindow.getRetention()
 	if horizon == 0 {
-		delay = time.Since(l.liveness.startTime) // No round has completed.
+		delay = time.Since(r.liveness.startTime) // No round has completed.
 	}
 	sink.addGauge(gcDelayMetric, max(delay, 0).Seconds())
 }

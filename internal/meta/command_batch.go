@@ -23,21 +23,19 @@ func newCommandBatch(commands []*protocol.MetaCommand) *protocol.MetaCommand {
 	return &protocol.MetaCommand{Kind: &protocol.MetaCommand_Batch{Batch: &protocol.MetaCommandBatch{Commands: commands}}}
 }
 
-func (l *leader) startBatchers() {
-	startBatcher := func(getInterval func() time.Duration) *commandBatcher {
-		batcher := syncutil.NewBatcher(maxBatchSizeBytes, getInterval, func(ctx context.Context, commands []*protocol.MetaCommand) (any, error) {
-			return l.propose(ctx, newCommandBatch(commands))
-		})
-		l.tasks.Go(func() { batcher.Run(l.ctx) })
-		return batcher
-	}
-	l.heartbeats = startBatcher(func() time.Duration { return heartbeatBatchInterval })
-	l.changes = startBatcher(func() time.Duration {
-		return min(time.Duration(l.config.Meta.GetStoreCount())*changeIntervalPerStore, maxChangeInterval)
+func (t *term) startBatcher(getInterval func() time.Duration) *commandBatcher {
+	batcher := syncutil.NewBatcher(maxBatchSizeBytes, getInterval, func(ctx context.Context, commands []*protocol.MetaCommand) (any, error) {
+		return t.propose(ctx, newCommandBatch(commands))
 	})
+	t.tasks.Go(func() { batcher.Run(t.ctx) })
+	return batcher
 }
 
-// proposeInBatch is leader.propose through batcher.
+func (t *term) getChangeInterval() time.Duration {
+	return min(time.Duration(t.config.Meta.GetStoreCount())*changeIntervalPerStore, maxChangeInterval)
+}
+
+// proposeInBatch is term.propose through batcher.
 func proposeInBatch(ctx context.Context, batcher *commandBatcher, command *protocol.MetaCommand) (any, error) {
 	results, index, err := batcher.Submit(ctx, command, command.SizeVT())
 	if err != nil {

@@ -12,6 +12,7 @@ import (
 	"tessel/internal/protocol"
 	"tessel/internal/syncutil"
 	"tessel/internal/timeouts"
+	"tessel/internal/timeutil"
 )
 
 // gatewayCallTimeout is how long a call waits for the gateways' answers.
@@ -20,8 +21,12 @@ const gatewayCallTimeout = 2 * time.Second
 // lockOwnerTimeout replaces it for a call with lock owners, because the locks of a crashed gateway last only a few seconds.
 const lockOwnerTimeout = 300 * time.Millisecond
 
-// callRelay holds the calls that wait for gateways. The zero value is empty.
+// pollPausePerGateway spaces the polls of a busy gateway in a large cluster, to 2,000 a second in all. Each new leader of a region makes a call.
+const pollPausePerGateway = 500 * time.Microsecond
+
+// callRelay holds the calls that wait for gateways.
 type callRelay struct {
+	*term
 	// arrivals fires after a call was added.
 	arrivals syncutil.Broadcast
 	mutex    sync.Mutex
@@ -44,8 +49,8 @@ func (s *state) chooseGatewayIndex(node *protocol.Node) uint32 {
 		return index
 	}
 	isUsed := map[uint32]bool{}
-	for _, record := range s.nodes {
-		isUsed[record.Node.GatewayIndex] = true
+	for _, gateway := range s.gateways {
+		isUsed[gateway.GatewayIndex] = true
 	}
 	index := uint32(node.NodeId%protocol.MaxGatewayIndex) + 1
 	for attempt := 0; isUsed[index] && attempt < protocol.MaxGatewayIndex; attempt++ {
@@ -54,13 +59,13 @@ func (s *state) chooseGatewayIndex(node *protocol.Node) uint32 {
 	return index
 }
 
-func (l *leader) callGateways(ctx context.Context, request *protocol.GatewayCall) (*protocol.CallGatewaysResponse, error) {
+func (r *callRelay) callGateways(ctx context.Context, request *protocol.GatewayCall) (*protocol.CallGatewaysResponse, error) {
 	request.CallId = membership.GenerateID()
 	call := &relayedCall{GatewayCall: request, awaited: map[protocol.NodeID]string{}, isAnswered: make(chan struct{})}
-	l.state.inspect(func() {
-		for id, record := range l.state.nodes {
-			switch node := record.Node; {
-			case node.Role != protocol.NodeRole_NODE_ROLE_GATEWAY || cmp.Or(request.GatewayIndex, node.GatewayIndex) != node.GatewayIndex:
+	r.state.inspect(func() {
+		for id, node := range r.state.gateways {
+			switch {
+			case cmp.Or(request.GatewayIndex, node.GatewayIndex) != node.GatewayIndex:
 			case node.IsLive:
 				call.awaited[id] = node.Name
 			case !node.IsStopping && !node.IsReplaced:
@@ -69,7 +74,7 @@ func (l *leader) callGateways(ctx context.Context, request *protocol.GatewayCall
 		}
 	})
 	if len(call.awaited) > 0 {
-		l.gatewayCalls.runCall(ctx, call)
+		r.runCall(ctx, call)
 	}
 	for name := range maps.Values(call.awaited) {
 		call.answers = append(call.answers, &protocol.GatewayAnswer{GatewayName: name, IsMissing: true})
@@ -102,14 +107,16 @@ func (r *callRelay) runCall(ctx context.Context, call *relayedCall) {
 	delete(r.calls, call.CallId)
 }
 
-func (l *leader) pollGatewayCalls(ctx context.Context, request *protocol.PollGatewayCallsRequest) (*protocol.PollGatewayCallsResponse, error) {
-	relay, id := &l.gatewayCalls, protocol.NodeID(request.NodeId)
-	relay.recordAnswers(id, request.Answers)
+func (r *callRelay) pollGatewayCalls(ctx context.Context, request *protocol.PollGatewayCallsRequest) (*protocol.PollGatewayCallsResponse, error) {
+	id := protocol.NodeID(request.NodeId)
+	if r.recordAnswers(id, request.Answers); len(request.Answers) > 0 && r.router.IsLargeCluster() {
+		timeutil.Sleep(ctx, time.Duration(r.router.CountGateways())*pollPausePerGateway)
+	}
 	response := &protocol.PollGatewayCallsResponse{}
-	return response, relay.arrivals.WaitUntil(ctx, func() bool {
-		relay.mutex.Lock()
-		defer relay.mutex.Unlock()
-		for _, call := range relay.calls {
+	return response, r.arrivals.WaitUntil(ctx, func() bool {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		for _, call := range r.calls {
 			if _, isAwaited := call.awaited[id]; isAwaited {
 				response.Calls = append(response.Calls, call.GatewayCall)
 			}

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"tessel/internal/keys"
+	"tessel/internal/meta/oracle"
 	"tessel/internal/metaclient"
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
@@ -22,6 +23,12 @@ const (
 	// of stores at once would delay timestamps and the group's heartbeats.
 	gcRequestRate, gcRequestBurst = 400, 32
 )
+
+// garbageCollector raises the safe point, and serves what holds it back.
+type garbageCollector struct {
+	*term
+	timestamps *timestampService
+}
 
 func (s *state) getDroppedSpans() keys.SpanSet {
 	return keys.NewSpanSet(protocol.KeySpans(s.gc.DroppedSpans)...)
@@ -65,27 +72,27 @@ func (s *state) applySafePoint(limit uint64) {
 	s.writer.put(gcRecord, 0, s.gc)
 }
 
-func (l *leader) dropSpan(ctx context.Context, request *protocol.DropSpanRequest) (*protocol.MetaAck, error) {
-	return l.acknowledge(ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_DropSpan{DropSpan: request}})
+func (c *garbageCollector) dropSpan(ctx context.Context, request *protocol.DropSpanRequest) (*protocol.MetaAck, error) {
+	return c.acknowledge(ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_DropSpan{DropSpan: request}})
 }
 
-func (l *leader) runGC() {
+func (c *garbageCollector) runGC() {
 	// A new cluster has no safe point yet. After an error, the first round takes the first sample.
-	if now, err := l.getTimestamps(l.ctx, &protocol.GetTimestampsRequest{Count: 1}); err == nil {
-		l.retentionWindow.addSample(protocol.Timestamp(now.FirstTimestamp))
+	if now, err := c.timestamps.getTimestamps(c.ctx, &protocol.GetTimestampsRequest{Count: 1}); err == nil {
+		c.timestamps.retentionWindow.addSample(protocol.Timestamp(now.FirstTimestamp))
 	}
-	getInterval := func() time.Duration { return min(l.retentionWindow.getRetention()/4, maxGCInterval) }
+	getInterval := func() time.Duration { return min(c.timestamps.retentionWindow.getRetention()/4, maxGCInterval) }
 	var delay time.Duration
-	l.state.inspect(func() { delay = getInterval() - time.Since(l.state.gcRoundTime) })
-	for ; timeutil.Sleep(l.ctx, delay); delay = getInterval() {
-		l.logFailure("complete a round of garbage collection", l.collectGarbage())
+	c.state.inspect(func() { delay = getInterval() - time.Since(c.state.gcRoundTime) })
+	for ; timeutil.Sleep(c.ctx, delay); delay = getInterval() {
+		c.logFailure("complete a round of garbage collection", c.collectGarbage())
 	}
 }
 
 // addUnreportedHolds lowers the hold of a gateway's heartbeat to the oldest one that the gateway can take without another heartbeat.
 // The gateway has built request after the response with KnownTimestampLimit, so this also covers a late or repeated request.
 func addUnreportedHolds(request *protocol.HeartbeatRequest, retention time.Duration) {
-	oldest := uint64(protocol.Timestamp(request.KnownTimestampLimit).Add(-reservationWindow - metaclient.GetMaxUnreportedAge(retention)))
+	oldest := uint64(protocol.Timestamp(request.KnownTimestampLimit).Add(-oracle.ReservationWindow - metaclient.GetMaxUnreportedAge(retention)))
 	if request.Node.Role == protocol.NodeRole_NODE_ROLE_GATEWAY && oldest != 0 {
 		request.HeldTimestamp = min(cmp.Or(request.HeldTimestamp, oldest), oldest)
 	}
@@ -94,44 +101,44 @@ func addUnreportedHolds(request *protocol.HeartbeatRequest, retention time.Durat
 // collectGarbage runs one round. Only after stores have resolved the locks below its safe point in
 // the whole key space may the next round delete the outcomes that those locks needed. Coverage is
 // by key range, since a list of regions misses one that merges into a region that is done.
-func (l *leader) collectGarbage() error {
-	now, err := l.getTimestamps(l.ctx, &protocol.GetTimestampsRequest{Count: 1})
+func (c *garbageCollector) collectGarbage() error {
+	now, err := c.timestamps.getTimestamps(c.ctx, &protocol.GetTimestampsRequest{Count: 1})
 	if err != nil {
 		return err
 	}
-	l.retentionWindow.addSample(protocol.Timestamp(now.FirstTimestamp))
-	limit := uint64(l.retentionWindow.getStart(protocol.Timestamp(now.FirstTimestamp)))
-	if _, err := l.propose(l.ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_RaiseSafePoint{RaiseSafePoint: limit}}); err != nil {
+	c.timestamps.retentionWindow.addSample(protocol.Timestamp(now.FirstTimestamp))
+	limit := uint64(c.timestamps.retentionWindow.getStart(protocol.Timestamp(now.FirstTimestamp)))
+	if _, err := c.propose(c.ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_RaiseSafePoint{RaiseSafePoint: limit}}); err != nil {
 		return err
 	}
 	var round *protocol.GCRecord
 	var table *routing.Table
 	var snapshotTimestamps []uint64
-	l.state.inspect(func() {
-		gc := l.state.gc
+	c.state.inspect(func() {
+		gc := c.state.gc
 		round = &protocol.GCRecord{SafePoint: gc.SafePoint, OutcomeHorizon: gc.OutcomeHorizon, DroppedSpans: gc.DroppedSpans}
-		round.DroppedSnapshotCount, snapshotTimestamps = gc.DroppedSnapshotCount, l.state.listSnapshotTimestamps()
-		table = l.state.table.Clone()
+		round.DroppedSnapshotCount, snapshotTimestamps = gc.DroppedSnapshotCount, c.state.listSnapshotTimestamps()
+		table = c.state.table.Clone()
 	})
 	if table.Len() == 0 {
 		return nil
 	}
-	l.router.ReplaceRoutes(table)
+	c.router.ReplaceRoutes(table)
 	limiter := rate.NewLimiter(gcRequestRate, gcRequestBurst)
-	err = l.router.DispatchSpans(l.ctx, protocol.ReplicaRead_REPLICA_READ_LEADER, []keys.Span{keys.FullSpan()},
+	err = c.router.DispatchSpans(c.ctx, protocol.ReplicaRead_REPLICA_READ_LEADER, []keys.Span{keys.FullSpan()},
 		func(ctx context.Context, batch routing.SpanBatch) ([]keys.Span, error) {
 			if err := limiter.Wait(ctx); err != nil {
 				return nil, err
 			}
-			response, err := callStore(ctx, l, batch.Store, protocol.StoreCollectGarbage, &protocol.CollectGarbageRequest{
+			response, err := callStore(ctx, c.term, batch.Store, protocol.StoreCollectGarbage, &protocol.CollectGarbageRequest{
 				Spans: protocol.NewSpans(batch.Spans), SafePoint: round.SafePoint, OutcomeHorizon: round.OutcomeHorizon, DroppedSpans: round.DroppedSpans,
 				SnapshotTimestamps: snapshotTimestamps, DroppedSnapshotCount: round.DroppedSnapshotCount,
 			})
-			l.router.UpdateRoutes(response.GetRejection().GetRoutes())
+			c.router.UpdateRoutes(response.GetRejection().GetRoutes())
 			return protocol.KeySpans(response.GetRejection().GetSpans()), err
 		})
 	if err == nil {
-		_, err = l.propose(l.ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_RaiseOutcomeHorizon{RaiseOutcomeHorizon: round.SafePoint}})
+		_, err = c.propose(c.ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_RaiseOutcomeHorizon{RaiseOutcomeHorizon: round.SafePoint}})
 	}
 	return err
 }

@@ -158,47 +158,53 @@ func (s *Service) saveInitialGroup(group *protocol.RegionDescriptor) error {
 	return s.config.Engine.Set(makeInitialGroupKey(), value, pebble.Sync)
 }
 
+// groupRepairer changes the members of the meta group.
+type groupRepairer struct {
+	*term
+	resolvePeer func(protocol.NodeID) (string, bool)
+}
+
 // runGroupRepair gives a replica of the meta group to each registered meta node that has none.
-func (l *leader) runGroupRepair() {
-	for timeutil.Sleep(l.ctx, groupRepairInterval) {
-		group := l.replica.Region()
-		source, target := l.planGroupRepair(group)
+func (r *groupRepairer) runGroupRepair() {
+	for timeutil.Sleep(r.ctx, groupRepairInterval) {
+		group := r.replica.Region()
+		source, target := r.planGroupRepair(group)
 		if source != 0 || target != 0 || group.HasUnfinishedChange() {
-			l.config.Logger.Info("changing the members of the meta group", "removed_node_id", source, "added_node_id", target)
-			_, err := l.host.MoveReplica(l.ctx, firstRegionID, source, target)
-			l.logFailure("change the members of its group", err)
+			r.config.Logger.Info("changing the members of the meta group", "removed_node_id", source, "added_node_id", target)
+			_, err := r.host.MoveReplica(r.ctx, firstRegionID, source, target)
+			r.logFailure("change the members of its group", err)
 		}
 	}
 }
 
 // planGroupRepair returns a live meta node that is no member, or 0, and the member that it replaces, or 0.
 // A group with more members than addresses also removes one that has lost its address.
-func (l *leader) planGroupRepair(group *protocol.RegionDescriptor) (source, target protocol.NodeID) {
+func (r *groupRepairer) planGroupRepair(group *protocol.RegionDescriptor) (source, target protocol.NodeID) {
 	if group.HasUnfinishedChange() {
 		return 0, 0
 	}
-	l.state.mutex.Lock()
-	defer l.state.mutex.Unlock()
+	r.state.mutex.Lock()
+	defer r.state.mutex.Unlock()
 	var replaced protocol.NodeID
 	for _, member := range group.Replicas {
-		if member.Node() != l.config.Node.ID() && l.state.nodes[member.Node()].GetNode().GetIsReplaced() {
+		if member.Node() != r.config.Node.ID() && r.state.nodes[member.Node()].GetNode().GetIsReplaced() {
 			replaced = member.Node()
 		}
 	}
-	for _, address := range l.config.Addresses {
-		node := l.state.nodes[l.state.endpoints[endpoint{address: address}]].GetNode()
+	for _, address := range r.config.Addresses {
+		node := r.state.nodes[r.state.endpoints[endpoint{address: address}]].GetNode()
 		if !node.GetIsLive() || node.Role != protocol.NodeRole_NODE_ROLE_META || group.FindReplica(node.ID()) != nil {
 			continue
 		}
 		for _, member := range group.Replicas {
-			memberAddress, isKnown := l.resolvePeer(member.Node())
-			if member.Node() != l.config.Node.ID() && (memberAddress == address || !isKnown || !slices.Contains(l.config.Addresses, memberAddress)) {
+			memberAddress, isKnown := r.resolvePeer(member.Node())
+			if member.Node() != r.config.Node.ID() && (memberAddress == address || !isKnown || !slices.Contains(r.config.Addresses, memberAddress)) {
 				return member.Node(), node.ID()
 			}
 		}
 		return replaced, node.ID()
 	}
-	if len(group.Replicas) > len(l.config.Addresses) {
+	if len(group.Replicas) > len(r.config.Addresses) {
 		return replaced, 0
 	}
 	return 0, 0

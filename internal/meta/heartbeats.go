@@ -8,16 +8,16 @@ import (
 	"tessel/internal/protocol"
 )
 
-func (l *leader) recordHeartbeat(ctx context.Context, request *protocol.HeartbeatRequest) (*protocol.HeartbeatResponse, error) {
-	batch, err := l.recordHeartbeats(ctx, &protocol.HeartbeatsRequest{Heartbeats: []*protocol.HeartbeatRequest{request}})
+func (r *registry) recordHeartbeat(ctx context.Context, request *protocol.HeartbeatRequest) (*protocol.HeartbeatResponse, error) {
+	batch, err := r.recordHeartbeats(ctx, &protocol.HeartbeatsRequest{Heartbeats: []*protocol.HeartbeatRequest{request}})
 	if err != nil {
 		return nil, err
 	}
 	return batch.Responses[0], nil
 }
 
-func (l *leader) recordHeartbeats(ctx context.Context, batch *protocol.HeartbeatsRequest) (*protocol.HeartbeatsResponse, error) {
-	batcher, commands := l.heartbeats, make([]*protocol.MetaCommand, len(batch.Heartbeats))
+func (r *registry) recordHeartbeats(ctx context.Context, batch *protocol.HeartbeatsRequest) (*protocol.HeartbeatsResponse, error) {
+	batcher, commands := r.heartbeats, make([]*protocol.MetaCommand, len(batch.Heartbeats))
 	knownLimits := make([]protocol.Timestamp, len(commands))
 	utilizations := make([]float64, len(commands))
 	for i, request := range batch.Heartbeats {
@@ -25,10 +25,10 @@ func (l *leader) recordHeartbeats(ctx context.Context, batch *protocol.Heartbeat
 			return nil, errors.New("the heartbeat has no node ID")
 		}
 		if request.IsJoining {
-			batcher = l.changes
+			batcher = r.changes
 		}
-		l.liveness.record(request.Node.ID(), request.Usage, request.Activity)
-		addUnreportedHolds(request, l.retentionWindow.getRetention())
+		r.liveness.record(request.Node.ID(), request.Usage, request.Activity)
+		addUnreportedHolds(request, r.timestamps.retentionWindow.getRetention())
 		knownLimits[i], utilizations[i] = protocol.Timestamp(request.KnownTimestampLimit), request.Usage.GetMachineUtilization()
 		request.Usage, request.Activity, request.KnownTimestampLimit = nil, nil, 0
 		request.ReceiveTimeMicroseconds = uint64(time.Now().UnixMicro())
@@ -42,41 +42,43 @@ func (l *leader) recordHeartbeats(ctx context.Context, batch *protocol.Heartbeat
 	for i, request := range batch.Heartbeats {
 		verdict := verdicts.([]any)[i].(protocol.HeartbeatVerdict)
 		if verdict == protocol.HeartbeatVerdict_HEARTBEAT_VERDICT_ACCEPTED {
-			if err := l.checkKnownLimit(ctx, request.Node.ID(), knownLimits[i]); err != nil {
+			if err := r.timestamps.checkKnownLimit(ctx, request.Node.ID(), knownLimits[i]); err != nil {
 				return nil, err
 			}
 		}
-		l.state.inspect(func() {
-			l.state.scheduler.SetSlow(request.Node.ID(), request.IsSlow)
-			l.state.scheduler.SetBusyShare(request.Node.ID(), utilizations[i])
-			response.Responses = append(response.Responses, l.newHeartbeatResponse(request, verdict))
+		r.state.inspect(func() {
+			r.state.scheduler.SetSlow(request.Node.ID(), request.IsSlow)
+			r.state.scheduler.RecordHeartbeat(request.Node.ID(), utilizations[i], time.Now())
+			response.Responses = append(response.Responses, r.newHeartbeatResponse(request, verdict))
 		})
 	}
 	return response, nil
 }
 
 // newHeartbeatResponse runs with the state locked.
-func (l *leader) newHeartbeatResponse(request *protocol.HeartbeatRequest, verdict protocol.HeartbeatVerdict) *protocol.HeartbeatResponse {
+func (r *registry) newHeartbeatResponse(request *protocol.HeartbeatRequest, verdict protocol.HeartbeatVerdict) *protocol.HeartbeatResponse {
 	id := request.Node.ID()
+	owners, ownersFingerprint := r.state.owners.ListIfChanged(request.OwnersFingerprint)
 	return &protocol.HeartbeatResponse{
 		Verdict:              verdict,
-		StoreCount:           uint32(l.state.storesByVersion.Len()),
-		ClusterId:            l.state.cluster.ClusterId,
-		SafePoint:            l.state.gc.SafePoint,
-		SnapshotTimestamps:   l.state.listSnapshotTimestampsFor(request.Node),
-		RetentionNanoseconds: int64(l.retentionWindow.getRetention()),
-		RegionSizeBytes:      l.config.RegionSizeBytes,
-		IsCounterUnverified:  l.state.nodes[id].GetIsCounterUnverified(),
-		ModeChange:           l.state.nodes[id].GetModeChange(),
-		GatewayIndex:         l.state.nodes[id].GetNode().GetGatewayIndex(),
-		BootstrapRegion:      l.state.findBootstrapRegion(id),
-		GatewayCount:         uint32(max(len(l.state.nodes)-l.state.storesByVersion.Len()-len(l.config.Addresses), 0)),
-		TimestampLimit:       l.state.cluster.TimestampLimit,
-		LastRegionId:         l.state.cluster.LastRegionId,
-		ReplicaFingerprint:   l.state.fingerprints[id],
-		AbandonmentLog:       l.state.getAbandonmentLogAfter(request.AbandonmentEpoch),
-		OriginId:             l.state.getOriginID(),
-		Owners:               l.state.owners.listIfChanged(request.OwnersFingerprint),
-		OwnersFingerprint:    l.state.owners.fingerprint,
+		StoreCount:           uint32(r.state.storesByVersion.Len()),
+		ClusterId:            r.state.cluster.ClusterId,
+		ClusterVersion:       r.state.cluster.ClusterVersion,
+		SafePoint:            r.state.gc.SafePoint,
+		SnapshotTimestamps:   r.state.listSnapshotTimestampsFor(request.Node),
+		RetentionNanoseconds: int64(r.timestamps.retentionWindow.getRetention()),
+		RegionSizeBytes:      r.config.RegionSizeBytes,
+		IsCounterUnverified:  r.state.nodes[id].GetIsCounterUnverified(),
+		ModeChange:           r.state.nodes[id].GetModeChange(),
+		GatewayIndex:         r.state.nodes[id].GetNode().GetGatewayIndex(),
+		BootstrapRegion:      r.state.findBootstrapRegion(id),
+		GatewayCount:         uint32(max(len(r.state.nodes)-r.state.storesByVersion.Len()-len(r.config.Addresses), 0)),
+		TimestampLimit:       r.state.cluster.TimestampLimit,
+		LastRegionId:         r.state.cluster.LastRegionId,
+		ReplicaFingerprint:   r.state.fingerprints[id],
+		AbandonmentLog:       r.state.getAbandonmentLogAfter(request.AbandonmentEpoch),
+		OriginId:             r.state.getOriginID(),
+		Owners:               owners,
+		OwnersFingerprint:    ownersFingerprint,
 	}
 }

@@ -11,21 +11,21 @@ import (
 	"tessel/internal/protocol"
 )
 
-func (l *leader) swapHistoryHold(ctx context.Context, request *protocol.SwapHistoryHoldRequest) (*protocol.SwapHistoryHoldResponse, error) {
-	result, err := l.propose(ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_SwapHistoryHold{SwapHistoryHold: request}})
+func (c *garbageCollector) swapHistoryHold(ctx context.Context, request *protocol.SwapHistoryHoldRequest) (*protocol.SwapHistoryHoldResponse, error) {
+	result, err := c.propose(ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_SwapHistoryHold{SwapHistoryHold: request}})
 	if err != nil {
 		return nil, err
 	}
 	return &protocol.SwapHistoryHoldResponse{Verdict: result.(protocol.SwapHistoryHoldResponse_Verdict)}, nil
 }
 
-func (l *leader) listHistoryHolds(ctx context.Context, _ *protocol.MetaAck) (*protocol.ListHistoryHoldsResponse, error) {
-	if err := l.confirmTerm(ctx); err != nil {
+func (c *garbageCollector) listHistoryHolds(ctx context.Context, _ *protocol.MetaAck) (*protocol.ListHistoryHoldsResponse, error) {
+	if err := c.confirmTerm(ctx); err != nil {
 		return nil, err
 	}
 	response := &protocol.ListHistoryHoldsResponse{}
-	l.state.inspect(func() {
-		response.Holds, response.SafePoint = slices.Clone(l.state.gc.HistoryHolds), l.state.gc.SafePoint
+	c.state.inspect(func() {
+		response.Holds, response.SafePoint = slices.Clone(c.state.gc.HistoryHolds), c.state.gc.SafePoint
 	})
 	return response, nil
 }

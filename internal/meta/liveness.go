@@ -25,7 +25,7 @@ type heartbeat struct {
 // livenessTracker holds the last heartbeat of each node in this term.
 type livenessTracker struct {
 	startTime time.Time
-	clock     commitClock
+	clock     *commitClock
 	// inheritedSilences has the silences of the earlier terms. It is immutable.
 	inheritedSilences map[protocol.NodeID]time.Duration
 

@@ -12,6 +12,7 @@ import (
 	"tessel/internal/meta/placement"
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
+	"tessel/internal/syncutil"
 	"tessel/internal/timeutil"
 )
 
@@ -32,25 +33,34 @@ const (
 // locked. hasSucceeded tells whether the previous step is known to have succeeded.
 type stepPlanner func(region *routing.Region, hasSucceeded bool) (*protocol.ExecuteStepRequest, error)
 
-func (l *leader) runScheduler() {
-	if l.cloneTable().Len() > 0 {
-		resumeBalancing := l.pauseBalancing()
-		l.tasks.Go(func() {
-			timeutil.Sleep(l.ctx, resumeTime)
+// operatorRunner sends the steps of the scheduler's operators to the stores.
+type operatorRunner struct {
+	*term
+	routes *routeService
+	// operatorEnds fires after Scheduler.Finish.
+	operatorEnds syncutil.Broadcast
+}
+
+func (r *operatorRunner) runScheduler() {
+	if r.cloneTable().Len() > 0 {
+		resumeBalancing := r.pauseBalancing()
+		r.tasks.Go(func() {
+			timeutil.Sleep(r.ctx, resumeTime)
+			r.state.inspect(r.state.scheduler.AdoptLeaders)
 			resumeBalancing()
 		})
 	}
-	for timeutil.Sleep(l.ctx, minScheduleInterval) {
-		if l.config.IsPlacementPaused != nil && l.config.IsPlacementPaused() {
+	for timeutil.Sleep(r.ctx, minScheduleInterval) {
+		if r.config.IsPlacementPaused != nil && r.config.IsPlacementPaused() {
 			continue
 		}
-		hasEnded, hasChanged := l.operatorEnds.Subscribe(), l.state.routeChanges.Subscribe()
+		hasEnded, hasChanged := r.operatorEnds.Subscribe(), r.state.routeChanges.Subscribe()
 		var operators []*placement.Operator
-		l.state.inspect(func() { operators = l.state.scheduler.Schedule(time.Now()) })
+		r.state.inspect(func() { operators = r.state.scheduler.Schedule(time.Now()) })
 		for _, operator := range operators {
-			l.tasks.Go(func() {
-				if err := l.finishOperator(operator, l.executeOperator(l.ctx, operator)); err != nil && l.ctx.Err() == nil {
-					l.config.Logger.Info("operator failed", "purpose", operator.Purpose, "region_id", operator.Targets[0].RegionID, "error", err)
+			r.tasks.Go(func() {
+				if err := r.finishOperator(operator, r.executeOperator(r.ctx, operator)); err != nil && r.ctx.Err() == nil {
+					r.config.Logger.Info("operator failed", "purpose", operator.Purpose, "region_id", operator.Targets[0].RegionID, "error", err)
 				}
 			})
 		}
@@ -58,59 +68,59 @@ func (l *leader) runScheduler() {
 		case <-hasEnded:
 		case <-hasChanged:
 		case <-time.After(maxScheduleInterval):
-		case <-l.ctx.Done():
+		case <-r.ctx.Done():
 		}
 	}
 }
 
 // finishOperator releases the operator's regions, and returns err.
-func (l *leader) finishOperator(operator *placement.Operator, err error) error {
-	l.state.inspect(func() { l.state.scheduler.Finish(operator, err == nil, time.Now()) })
-	l.operatorEnds.Fire()
-	l.metrics.operators.WithLabelValues(string(operator.Purpose), strconv.FormatBool(err == nil)).Inc()
+func (r *operatorRunner) finishOperator(operator *placement.Operator, err error) error {
+	r.state.inspect(func() { r.state.scheduler.Finish(operator, err == nil, time.Now()) })
+	r.operatorEnds.Fire()
+	r.metrics.operators.WithLabelValues(string(operator.Purpose), strconv.FormatBool(err == nil)).Inc()
 	return err
 }
 
-func (l *leader) executeOperator(ctx context.Context, operator *placement.Operator) error {
+func (r *operatorRunner) executeOperator(ctx context.Context, operator *placement.Operator) error {
 	if operator.SplitKeys != nil {
-		return l.executeSteps(ctx, operator.Targets[0].RegionID, planSplit(operator.SplitKeys))
+		return r.executeSteps(ctx, operator.Targets[0].RegionID, planSplit(operator.SplitKeys))
 	} else if operator.Purpose == placement.PurposeBalanceReplica {
-		return l.executeOptionalMove(ctx, operator)
+		return r.executeOptionalMove(ctx, operator)
 	}
 	if operator.Sender != 0 {
 		// After a failure the present leader sends the snapshot, which is only slower.
-		_ = l.executeSteps(ctx, operator.Targets[0].RegionID, planSingleTransfer(operator.Sender))
+		_ = r.executeSteps(ctx, operator.Targets[0].RegionID, planSingleTransfer(operator.Sender))
 	}
 	for _, target := range operator.Targets {
-		if err := l.executeSteps(ctx, target.RegionID, l.planPlacement(target, operator.Purpose)); err != nil {
+		if err := r.executeSteps(ctx, target.RegionID, r.planPlacement(target, operator.Purpose)); err != nil {
 			return err
 		}
 	}
 	if len(operator.Targets) == 1 {
 		return nil
 	}
-	return l.executeSteps(ctx, operator.Targets[0].RegionID, planMerge(operator.Targets[1]))
+	return r.executeSteps(ctx, operator.Targets[0].RegionID, planMerge(operator.Targets[1]))
 }
 
 // executeOptionalMove is executeOperator for one target, without retries toward a store that the region's leader cannot reach.
 // Among triples the move keeps trying, since the first packet to a machine can take seconds, and its failure then excludes the machine.
-func (l *leader) executeOptionalMove(ctx context.Context, operator *placement.Operator) error {
-	plan := l.planPlacement(operator.Targets[0], operator.Purpose)
-	return l.executeSteps(ctx, operator.Targets[0].RegionID, func(region *routing.Region, hasSucceeded bool) (*protocol.ExecuteStepRequest, error) {
+func (r *operatorRunner) executeOptionalMove(ctx context.Context, operator *placement.Operator) error {
+	plan := r.planPlacement(operator.Targets[0], operator.Purpose)
+	return r.executeSteps(ctx, operator.Targets[0].RegionID, func(region *routing.Region, hasSucceeded bool) (*protocol.ExecuteStepRequest, error) {
 		step, err := plan(region, hasSucceeded)
 		if step != nil {
-			step.IsOptional = !l.state.scheduler.UsesTriples()
+			step.IsOptional = !r.state.scheduler.UsesTriples()
 		}
 		return step, err
 	})
 }
 
 // planPlacement moves one replica at a time, and then the leadership.
-func (l *leader) planPlacement(target placement.Target, purpose placement.Purpose) stepPlanner {
+func (r *operatorRunner) planPlacement(target placement.Target, purpose placement.Purpose) stepPlanner {
 	isTransferSent := false
 	return func(region *routing.Region, hasSucceeded bool) (*protocol.ExecuteStepRequest, error) {
 		step := &protocol.ExecuteStepRequest{Kind: protocol.RegionStepKind_REGION_STEP_KIND_MOVE}
-		removed, added := l.state.scheduler.SelectNextMove(region, target)
+		removed, added := r.state.scheduler.SelectNextMove(region, target)
 		// An interrupted move is undone first, unless it has only added the learner that this one needs.
 		if slices.ContainsFunc(region.Route.Region.Replicas, func(replica *protocol.Replica) bool {
 			return replica.Role != protocol.ReplicaRole_REPLICA_ROLE_VOTER && (replica.Role != protocol.ReplicaRole_REPLICA_ROLE_LEARNER || replica.Node() != added)
@@ -121,12 +131,12 @@ func (l *leader) planPlacement(target placement.Target, purpose placement.Purpos
 		if step.SourceNodeId == 0 && step.TargetNodeId == 0 {
 			if target.Leader == 0 || (isTransferSent && hasSucceeded) {
 				return nil, nil
-			} else if purpose != placement.PurposeForced && l.state.scheduler.IsSlow(target.Leader) {
+			} else if purpose != placement.PurposeForced && r.state.scheduler.IsSlow(target.Leader) {
 				return nil, fmt.Errorf("store %d is too slow to lead", target.Leader)
 			}
 			step.Kind, step.TargetNodeId, isTransferSent = protocol.RegionStepKind_REGION_STEP_KIND_TRANSFER_LEADER, uint64(target.Leader), true
 		}
-		if node := l.state.nodes[protocol.NodeID(step.TargetNodeId)].GetNode(); node != nil && !node.IsLive {
+		if node := r.state.nodes[protocol.NodeID(step.TargetNodeId)].GetNode(); node != nil && !node.IsLive {
 			return nil, fmt.Errorf("store %s is not live", node.Name)
 		}
 		return step, nil
@@ -185,21 +195,21 @@ func planMerge(right placement.Target) stepPlanner {
 
 // executeSteps sends the steps that plan yields to the region's leader. It plans each attempt from
 // the routing table, which the previous response has updated.
-func (l *leader) executeSteps(ctx context.Context, id protocol.RegionID, plan stepPlanner) error {
+func (r *operatorRunner) executeSteps(ctx context.Context, id protocol.RegionID, plan stepPlanner) error {
 	var firstFailure time.Time
 	for attempt, hasSucceeded := 0, false; ; {
 		var region *routing.Region
 		var step *protocol.ExecuteStepRequest
 		err := fmt.Errorf("region %d has left the routing table: %w", id, placement.ErrBusy)
-		l.state.inspect(func() {
-			if region = l.state.findRegion(id); region != nil {
+		r.state.inspect(func() {
+			if region = r.state.findRegion(id); region != nil {
 				step, err = plan(region, hasSucceeded)
 			}
 		})
 		if step == nil {
 			return err
 		}
-		isPermanent, err := l.sendStep(ctx, region, step, attempt)
+		isPermanent, err := r.sendStep(ctx, region, step, attempt)
 		if hasSucceeded = err == nil; hasSucceeded {
 			// A step that only undoes an interrupted move brings the operator no closer to its end.
 			if !isUndoStep(step) {
@@ -211,14 +221,14 @@ func (l *leader) executeSteps(ctx context.Context, id protocol.RegionID, plan st
 			firstFailure = time.Now()
 		}
 		var isBlockingSplit bool
-		l.state.inspect(func() { isBlockingSplit = l.state.scheduler.IsBlockingSplit(id) })
+		r.state.inspect(func() { isBlockingSplit = r.state.scheduler.IsBlockingSplit(id) })
 		isNeededBySplit := isUndoStep(step) || step.Kind == protocol.RegionStepKind_REGION_STEP_KIND_SPLIT
 		if isBlockingSplit && !isNeededBySplit && !isPermanent && time.Since(firstFailure) > blockingRetryTimeout {
 			return fmt.Errorf("%w: %w", err, placement.ErrBusy) // A forced operator starts over.
 		}
 		delay := min(time.Duration(attempt*attempt)*time.Millisecond, maxStepRetryDelay)
 		if time.Since(firstFailure) > stepRetryTimeout {
-			l.recordStalledStep(region, step)
+			r.recordStalledStep(region, step)
 			return err
 		}
 		if attempt++; isPermanent || !timeutil.Sleep(ctx, delay) {
@@ -229,23 +239,23 @@ func (l *leader) executeSteps(ctx context.Context, id protocol.RegionID, plan st
 
 // recordStalledStep suspects the links to the target of a move that has come no further than its learner, or of a leader
 // transfer that a live leader could not make.
-func (l *leader) recordStalledStep(region *routing.Region, step *protocol.ExecuteStepRequest) {
+func (r *operatorRunner) recordStalledStep(region *routing.Region, step *protocol.ExecuteStepRequest) {
 	target := region.Route.Region.FindReplica(protocol.NodeID(step.TargetNodeId))
 	isStalled := target.GetRole() == protocol.ReplicaRole_REPLICA_ROLE_LEARNER || step.Kind == protocol.RegionStepKind_REGION_STEP_KIND_TRANSFER_LEADER
-	l.state.inspect(func() {
-		if isStalled && l.state.nodes[region.Leader].GetNode().GetIsLive() {
-			l.state.scheduler.RecordUnreachable(target.Node(), time.Now())
+	r.state.inspect(func() {
+		if isStalled && r.state.nodes[region.Leader].GetNode().GetIsLive() {
+			r.state.scheduler.RecordUnreachable(target.Node(), time.Now())
 		}
 	})
 }
 
 // sendStep makes one attempt, and records the routes of its response.
-func (l *leader) sendStep(ctx context.Context, region *routing.Region, step *protocol.ExecuteStepRequest, attempt int) (isPermanent bool, err error) {
+func (r *operatorRunner) sendStep(ctx context.Context, region *routing.Region, step *protocol.ExecuteStepRequest, attempt int) (isPermanent bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	step.RegionId, step.Epoch = uint64(region.ID), uint64(region.Epoch)
-	store := l.router.ChooseStore(region, protocol.ReplicaRead_REPLICA_READ_LEADER, attempt)
-	response, err := callStore(ctx, l, store, protocol.ExecuteStep, step)
+	store := r.router.ChooseStore(region, protocol.ReplicaRead_REPLICA_READ_LEADER, attempt)
+	response, err := callStore(ctx, r.term, store, protocol.ExecuteStep, step)
 	if err != nil {
 		return false, err
 	}
@@ -257,9 +267,9 @@ func (l *leader) sendStep(ctx context.Context, region *routing.Region, step *pro
 	}
 	update := &protocol.UpdateRegionsCommand{Regions: response.Regions}
 	if step.Kind == protocol.RegionStepKind_REGION_STEP_KIND_SPLIT && response.Failure == "" {
-		update.MergeHoldEnd = time.Now().Add(l.config.MergeHoldTime).Unix()
+		update.MergeHoldEnd = time.Now().Add(r.config.MergeHoldTime).Unix()
 	}
-	if err := l.updateRegions(ctx, update); err != nil || response.Failure == "" {
+	if err := r.routes.updateRegions(ctx, update); err != nil || response.Failure == "" {
 		return false, err
 	}
 	return response.IsPermanent, errors.New(response.Failure)
@@ -275,4 +285,10 @@ func planSingleTransfer(targetID protocol.NodeID) stepPlanner {
 		isSent = true
 		return &protocol.ExecuteStepRequest{Kind: protocol.RegionStepKind_REGION_STEP_KIND_TRANSFER_LEADER, TargetNodeId: uint64(targetID)}, nil
 	}
+}
+
+// pauseBalancing is for changes during which the stores that are done would look overloaded beside the others.
+func (r *operatorRunner) pauseBalancing() (resume func()) {
+	r.state.inspect(r.state.scheduler.PauseBalancing)
+	return func() { r.state.inspect(r.state.scheduler.ResumeBalancing) }
 }

@@ -31,37 +31,31 @@ const (
 	resumeTime = 2 * time.Second
 )
 
-// pauseBalancing is for changes during which the stores that are done would look overloaded beside the others.
-func (l *leader) pauseBalancing() (resume func()) {
-	l.state.inspect(l.state.scheduler.PauseBalancing)
-	return func() { l.state.inspect(l.state.scheduler.ResumeBalancing) }
-}
-
 // splitAndSpread makes each key the start of a region. With many keys, it first moves one region for each seed, so that
 // the others split off where they belong. All progress is in the routing table: a repeated call, at this leader or
 // the next, continues where the last one has ended. A move starts over with each leader, and so may never finish:
 // with skipsSplitSeeds, the seeds that are split off already are left to the balancer.
-func (l *leader) splitAndSpread(ctx context.Context, splitKeys []keys.Key, skipsSplitSeeds bool) error {
+func (a *regionAdmin) splitAndSpread(ctx context.Context, splitKeys []keys.Key, skipsSplitSeeds bool) error {
 	if err := checkSplitKeys(splitKeys); err != nil {
 		return err
 	}
 	slices.SortFunc(splitKeys, bytes.Compare)
 	splitKeys = slices.CompactFunc(splitKeys, bytes.Equal)
 	if len(splitKeys) >= minSpreadKeyCount {
-		defer l.pauseBalancing()()
-		if err := l.holdMerges(ctx, splitKeys); err != nil {
+		defer a.operators.pauseBalancing()()
+		if err := a.holdMerges(ctx, splitKeys); err != nil {
 			return err
 		}
 		var branches [][]placement.Seed
-		l.state.inspect(func() { branches = l.state.scheduler.PlanSpread(keys.DecodeTableID(splitKeys[0]), len(splitKeys)) })
+		a.state.inspect(func() { branches = a.state.scheduler.PlanSpread(keys.DecodeTableID(splitKeys[0]), len(splitKeys)) })
 		// What has failed is left to splitAt, and then to the balancer.
-		job := spreadJob{leader: l, moveSlots: syncutil.NewSemaphore(l.getBulkConcurrency()), skippedSeeds: &routing.Table{}}
+		job := spreadJob{regionAdmin: a, moveSlots: syncutil.NewSemaphore(a.getBulkConcurrency()), skippedSeeds: &routing.Table{}}
 		if skipsSplitSeeds {
-			job.skippedSeeds = l.cloneTable()
+			job.skippedSeeds = a.cloneTable()
 		}
-		l.logFailure("spread all new regions", job.spreadParts(ctx, splitKeys, branches))
+		a.logFailure("spread all new regions", job.spreadParts(ctx, splitKeys, branches))
 	}
-	return l.splitAt(ctx, splitKeys)
+	return a.splitAt(ctx, splitKeys)
 }
 
 func checkSplitKeys(splitKeys []keys.Key) error {
@@ -74,7 +68,7 @@ func checkSplitKeys(splitKeys []keys.Key) error {
 }
 
 // splitLike is splitAndSpread with the placement of the template regions of request. What fails to move is left to the balancer.
-func (l *leader) splitLike(ctx context.Context, request *protocol.ChangeRegionsRequest) error {
+func (a *regionAdmin) splitLike(ctx context.Context, request *protocol.ChangeRegionsRequest) error {
 	splitKeys := request.SplitKeys
 	if err := checkSplitKeys(splitKeys); err != nil {
 		return err
@@ -82,22 +76,22 @@ func (l *leader) splitLike(ctx context.Context, request *protocol.ChangeRegionsR
 		return fmt.Errorf("%d template regions need as many ascending split keys, but there are %d", len(request.TemplateRegionIds), len(splitKeys))
 	}
 	var seeds []placement.Seed
-	l.state.inspect(func() { seeds = l.state.scheduler.PlanCopy(request.TemplateRegionIds) })
+	a.state.inspect(func() { seeds = a.state.scheduler.PlanCopy(request.TemplateRegionIds) })
 	if len(seeds) > 0 {
-		job := spreadJob{leader: l, moveSlots: syncutil.NewSemaphore(l.getBulkConcurrency()), skippedSeeds: &routing.Table{}}
-		l.logFailure("place all new regions like their templates", job.spreadParts(ctx, splitKeys, [][]placement.Seed{seeds}))
+		job := spreadJob{regionAdmin: a, moveSlots: syncutil.NewSemaphore(a.getBulkConcurrency()), skippedSeeds: &routing.Table{}}
+		a.logFailure("place all new regions like their templates", job.spreadParts(ctx, splitKeys, [][]placement.Seed{seeds}))
 	}
-	if err := l.splitAt(ctx, splitKeys); err != nil {
+	if err := a.splitAt(ctx, splitKeys); err != nil {
 		return err
 	}
 	end := time.Now().Add(time.Duration(request.MergeHoldSeconds) * time.Second)
-	return l.extendMergeHolds(ctx, splitKeys, end, end)
+	return a.extendMergeHolds(ctx, splitKeys, end, end)
 }
 
 // spreadJob moves seeds along a tree: a range moves to the stores of its first seed, and splits there into parts that
 // move on. No store sends to more than a few others, and a slow one delays only its subtree.
 type spreadJob struct {
-	*leader
+	*regionAdmin
 	moveSlots syncutil.Semaphore
 	// skippedSeeds has a region that starts at the first key of each range that is not to move.
 	skippedSeeds *routing.Table
@@ -150,7 +144,7 @@ func (j spreadJob) moveToSeed(ctx context.Context, id protocol.RegionID, seed pl
 		return err
 	}
 	defer j.moveSlots.Release()
-	return j.forceOperator(ctx, func() (*placement.Operator, error) { return j.state.scheduler.ForceSeed(id, seed) }, j.executeOptionalMove)
+	return j.forceOperator(ctx, func() (*placement.Operator, error) { return j.state.scheduler.ForceSeed(id, seed) }, j.operators.executeOptionalMove)
 }
 
 func isRegionStart(region *routing.Region, key keys.Key) bool {
@@ -174,13 +168,13 @@ func groupPendingKeys(table *routing.Table, splitKeys []keys.Key) (keysByRegion 
 
 // splitAt splits in rounds until each of the ascending keys starts a region. A region with too many keys
 // is split at evenly spaced ones first, so that the next round runs in parallel.
-func (l *leader) splitAt(ctx context.Context, splitKeys []keys.Key) error {
+func (a *regionAdmin) splitAt(ctx context.Context, splitKeys []keys.Key) error {
 	var roundErr error // A failed round is repeated if it has made progress.
 	pending := splitKeys
 	for lastProgress := time.Now(); time.Since(lastProgress) < busyTimeout; {
-		keysByRegion, remaining := groupPendingKeys(l.cloneTable(), pending)
+		keysByRegion, remaining := groupPendingKeys(a.cloneTable(), pending)
 		if len(remaining) == 0 {
-			return l.holdMerges(ctx, splitKeys)
+			return a.holdMerges(ctx, splitKeys)
 		} else if len(remaining) < len(pending) {
 			pending, lastProgress = remaining, time.Now()
 		} else if roundErr != nil {
@@ -189,31 +183,31 @@ func (l *leader) splitAt(ctx context.Context, splitKeys []keys.Key) error {
 		if len(keysByRegion) == 0 && !timeutil.Sleep(ctx, busyRetryDelay) {
 			return ctx.Err()
 		}
-		roundErr = l.changeEachRegion(ctx, maps.Keys(keysByRegion), func(ctx context.Context, id protocol.RegionID) error {
-			return l.forceSplit(ctx, id, sampleKeys(keysByRegion[id], maxSplitKeyCount))
+		roundErr = a.changeEachRegion(ctx, maps.Keys(keysByRegion), func(ctx context.Context, id protocol.RegionID) error {
+			return a.forceSplit(ctx, id, sampleKeys(keysByRegion[id], maxSplitKeyCount))
 		})
 	}
 	return fmt.Errorf("no region contains the split key %s", keys.Format(pending[0]))
 }
 
 // holdMerges protects the regions that start at splitKeys and have no hold, because the response to their split was lost.
-func (l *leader) holdMerges(ctx context.Context, splitKeys []keys.Key) error {
+func (a *regionAdmin) holdMerges(ctx context.Context, splitKeys []keys.Key) error {
 	now := time.Now()
-	return l.extendMergeHolds(ctx, splitKeys, now, now.Add(l.config.MergeHoldTime))
+	return a.extendMergeHolds(ctx, splitKeys, now, now.Add(a.config.MergeHoldTime))
 }
 
 // extendMergeHolds gives the regions that start at splitKeys a hold until end, if theirs ends before minEnd.
-func (l *leader) extendMergeHolds(ctx context.Context, splitKeys []keys.Key, minEnd, end time.Time) error {
+func (a *regionAdmin) extendMergeHolds(ctx context.Context, splitKeys []keys.Key, minEnd, end time.Time) error {
 	for page := range slices.Chunk(splitKeys, relay.RoutePageSize) {
 		update := &protocol.UpdateRegionsCommand{MergeHoldEnd: end.Unix()}
-		l.state.inspect(func() {
+		a.state.inspect(func() {
 			for _, key := range page {
-				if region := l.state.table.Find(key); isRegionStart(region, key) && l.state.regions[region.ID].MergeHoldEnd < minEnd.Unix() {
-					update.Regions = append(update.Regions, l.state.regions[region.ID].Status)
+				if region := a.state.table.Find(key); isRegionStart(region, key) && a.state.regions[region.ID].MergeHoldEnd < minEnd.Unix() {
+					update.Regions = append(update.Regions, a.state.regions[region.ID].Status)
 				}
 			}
 		})
-		if err := l.updateRegions(ctx, update); err != nil {
+		if err := a.operators.routes.updateRegions(ctx, update); err != nil {
 			return err
 		}
 	}

@@ -9,7 +9,7 @@ import (
 
 // A leader that has lost its majority keeps its term, and its state then stays as it was. So it reports the cluster's
 // status only while a majority confirms it, and counts no silence against a node whose heartbeats it cannot commit.
-// The reservations of timestamps are the evidence: the leader commits one in each reservationInterval.
+// The reservations of timestamps are the evidence: the leader commits one in each oracle.ReservationInterval.
 
 const (
 	// maxCountedCommitGap is how much of the time between two committed reservations counts as served.
@@ -44,21 +44,21 @@ func (c *commitClock) read() (servedDuration, commitGap time.Duration) {
 }
 
 // confirmStatus fails unless a majority follows this leader now, and has recently written to its disks.
-func (l *leader) confirmStatus(ctx context.Context) error {
-	if _, commitGap := l.liveness.clock.read(); commitGap > maxConfirmedCommitGap {
+func (t *term) confirmStatus(ctx context.Context) error {
+	if _, commitGap := t.commits.read(); commitGap > maxConfirmedCommitGap {
 		return fmt.Errorf("the status of the cluster is unknown: no majority of the meta nodes has confirmed a write for %s", commitGap.Round(time.Second))
 	}
-	return l.confirmTerm(ctx)
+	return t.confirmTerm(ctx)
 }
 
 // requireConfirmedStatus returns a handler that answers as read does, if confirmStatus succeeds.
 func requireConfirmedStatus[Request, Response any](
-	read func(*leader, context.Context, *Request) (*Response, error),
-) func(*leader, context.Context, *Request) (*Response, error) {
-	return func(l *leader, ctx context.Context, request *Request) (*Response, error) {
-		if err := l.confirmStatus(ctx); err != nil {
+	read func(*registry, context.Context, *Request) (*Response, error),
+) func(*registry, context.Context, *Request) (*Response, error) {
+	return func(r *registry, ctx context.Context, request *Request) (*Response, error) {
+		if err := r.confirmStatus(ctx); err != nil {
 			return nil, err
 		}
-		return read(l, ctx, request)
+		return read(r, ctx, request)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tessel/internal/membership"
+	"tessel/internal/meta/owners"
 	"tessel/internal/meta/placement"
 	"tessel/internal/protocol"
 	"tessel/internal/timeouts"
@@ -26,12 +27,21 @@ const (
 	smallClusterDelay = 10 * time.Second
 )
 
-func (l *leader) watchNodes(ctx context.Context, request *protocol.WatchNodesRequest) (*protocol.WatchNodesResponse, error) {
+// registry owns the heartbeats of the nodes, and decides which are live.
+type registry struct {
+	*term
+	timestamps *timestampService
+	liveness   livenessTracker
+	// changes takes the heartbeats that a node waits for, and heartbeats the others.
+	heartbeats, changes *commandBatcher
+}
+
+func (r *registry) watchNodes(ctx context.Context, request *protocol.WatchNodesRequest) (*protocol.WatchNodesResponse, error) {
 	response := &protocol.WatchNodesResponse{}
-	return response, l.state.nodeChanges.WaitUntil(ctx, func() bool {
-		l.state.mutex.Lock()
-		defer l.state.mutex.Unlock()
-		l.state.storesByVersion.Ascend(request.KnownVersion+1, func(version uint64, node *protocol.Node) bool {
+	return response, r.state.nodeChanges.WaitUntil(ctx, func() bool {
+		r.state.mutex.Lock()
+		defer r.state.mutex.Unlock()
+		r.state.storesByVersion.Ascend(request.KnownVersion+1, func(version uint64, node *protocol.Node) bool {
 			response.Nodes, response.Version = append(response.Nodes, node), version
 			return true
 		})
@@ -39,22 +49,27 @@ func (l *leader) watchNodes(ctx context.Context, request *protocol.WatchNodesReq
 	})
 }
 
-func (l *leader) getClusterStatus(_ context.Context, request *protocol.GetClusterStatusRequest) (*protocol.GetClusterStatusResponse, error) {
+func (r *registry) getClusterStatus(_ context.Context, request *protocol.GetClusterStatusRequest) (*protocol.GetClusterStatusResponse, error) {
 	response := &protocol.GetClusterStatusResponse{}
-	l.state.inspect(func() {
+	r.state.inspect(func() {
 		if request.GetIncludesLostGateways() {
-			response.Nodes = l.state.lostGateways.listStatuses()
+			response.Nodes = r.state.lostGateways.listStatuses()
 		}
-		response.ChangeCounts = proto.CloneOf(l.state.cluster.ChangeCounts)
-		for id, record := range l.state.nodes {
-			member := l.replica.Region().FindReplica(id)
-			hasReplicas := l.state.fingerprints[id] != 0 || (member != nil && member.Role != protocol.ReplicaRole_REPLICA_ROLE_LEARNER)
+		response.ChangeCounts = proto.CloneOf(r.state.cluster.ChangeCounts)
+		records := r.state.nodes
+		if id := protocol.NodeID(request.GetNodeId()); id != 0 {
+			if records = nil; r.state.nodes[id] != nil {
+				records = map[protocol.NodeID]*protocol.NodeRecord{id: r.state.nodes[id]}
+			}
+		}
+		for id, record := range records {
+			hasReplicas := r.hasReplicas(id)
 			if !hasReplicas && hasLeftCluster(record.Node) {
 				continue
 			}
-			regionCount, leaderCount := l.state.voterCounts[id], l.state.leaderCounts[id]
+			regionCount, leaderCount := r.state.voterCounts[id], r.state.leaderCounts[id]
 			response.Nodes = append(response.Nodes, &protocol.NodeStatus{
-				Node: record.Node, Usage: l.liveness.findLast(id).usage, RegionCount: uint64(regionCount), LeaderCount: uint64(leaderCount),
+				Node: record.Node, Usage: r.liveness.findLast(id).usage, RegionCount: uint64(regionCount), LeaderCount: uint64(leaderCount),
 				HasReplicas: hasReplicas, IsCounterUnverified: record.IsCounterUnverified,
 			})
 		}
@@ -63,6 +78,12 @@ func (l *leader) getClusterStatus(_ context.Context, request *protocol.GetCluste
 		return cmp.Or(cmp.Compare(a.Node.Name, b.Node.Name), cmp.Compare(a.Node.NodeId, b.Node.NodeId))
 	})
 	return response, nil
+}
+
+// hasReplicas reports whether a region or the meta group counts on the node. The state is locked.
+func (r *registry) hasReplicas(id protocol.NodeID) bool {
+	member := r.replica.Region().FindReplica(id)
+	return r.state.fingerprints[id] != 0 || (member != nil && member.Role != protocol.ReplicaRole_REPLICA_ROLE_LEARNER)
 }
 
 // hasLeftCluster reports whether a node without replicas is not expected to return.
@@ -77,65 +98,79 @@ type storeCounts struct {
 	lastJoinTime, lastSettledTime time.Time
 }
 
-// runRegistry expires silent nodes, assigns copysets and creates the first region.
-func (l *leader) runRegistry() {
+// runRegistry expires silent nodes, assigns copysets, creates the first region and raises the cluster version.
+func (r *registry) runRegistry() {
 	counts := storeCounts{lastJoinTime: time.Now(), lastSettledTime: time.Now()}
-	for timeutil.Sleep(l.ctx, registryInterval) {
+	for timeutil.Sleep(r.ctx, registryInterval) {
 		var update *protocol.UpdateNodesCommand
 		var initialStores []protocol.NodeID
-		l.state.inspect(func() {
-			update = l.findExpiredNodes(&counts)
-			if isDue := l.isAssignmentDue(counts); isDue && (counts.unassignedCount > 0 || l.state.scheduler.NeedsAssignment()) {
-				for id, copyset := range l.state.scheduler.AssignCopysets() {
+		r.state.inspect(func() {
+			update = r.findExpiredNodes(&counts)
+			if isDue := r.isAssignmentDue(counts); isDue && (counts.unassignedCount > 0 || r.state.scheduler.NeedsAssignment()) {
+				for id, copyset := range r.state.scheduler.AssignCopysets() {
 					update.Copysets[uint64(id)] = uint32(copyset)
 				}
-			} else if isDue && !l.state.hasRegions() {
-				initialStores = l.state.scheduler.SelectInitialStores()
+			} else if isDue && !r.state.hasRegions() {
+				initialStores = r.state.scheduler.SelectInitialStores()
 			}
 		})
 		if update.SizeVT() > 0 {
-			l.logFailure("update the node registry", l.updateNodes(update))
+			r.logFailure("update the node registry", r.updateNodes(update))
 		}
+		r.raiseClusterVersion()
 		if len(initialStores) > 0 {
-			l.config.Logger.Info("creating the first region", "replica_count", len(initialStores))
+			r.config.Logger.Info("creating the first region", "replica_count", len(initialStores))
 			first := newFirstDescriptor(initialStores)
 			first.OriginId = membership.GenerateID()
-			_, err := l.propose(l.ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_CreateFirstRegion{CreateFirstRegion: first}})
-			l.logFailure("create the first region", err)
+			_, err := r.propose(r.ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_CreateFirstRegion{CreateFirstRegion: first}})
+			r.logFailure("create the first region", err)
 		}
 	}
 }
 
-func (l *leader) updateNodes(update *protocol.UpdateNodesCommand) error {
-	if _, err := l.propose(l.ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_UpdateNodes{UpdateNodes: update}}); err != nil {
+// runOwnerWeights moves machines from the busiest gateways to the others.
+func (r *registry) runOwnerWeights() {
+	for timeutil.Sleep(r.ctx, owners.RevisionInterval) {
+		var gateways []*protocol.Node
+		r.state.inspect(func() { gateways = r.state.owners.ListNodes() })
+		exponents := owners.ReviseWeights(gateways, func(id protocol.NodeID) float64 { return r.liveness.findLast(id).usage.GetMachineUtilization() })
+		if len(exponents) > 0 && r.router.IsLargeCluster() {
+			r.config.Logger.Info("changing the weights of gateways as owners", "exponents", exponents)
+			r.logFailure("change the weights of gateways", r.updateNodes(&protocol.UpdateNodesCommand{OwnerWeightExponents: exponents}))
+		}
+	}
+}
+
+func (r *registry) updateNodes(update *protocol.UpdateNodesCommand) error {
+	if _, err := r.propose(r.ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_UpdateNodes{UpdateNodes: update}}); err != nil {
 		return err
 	}
 	for message, ids := range map[string][]uint64{"node has stopped sending heartbeats": update.SilentNodeIds, "node is down": update.DownNodeIds} {
 		for _, id := range ids {
 			var node *protocol.Node
-			l.state.inspect(func() { node = l.state.nodes[protocol.NodeID(id)].GetNode() })
-			l.config.Logger.Warn(message, "node_id", id, "name", node.GetName())
+			r.state.inspect(func() { node = r.state.nodes[protocol.NodeID(id)].GetNode() })
+			r.config.Logger.Warn(message, "node_id", id, "name", node.GetName())
 		}
 	}
 	return nil
 }
 
 // findExpiredNodes also updates counts. The state is locked.
-func (l *leader) findExpiredNodes(counts *storeCounts) *protocol.UpdateNodesCommand {
+func (r *registry) findExpiredNodes(counts *storeCounts) *protocol.UpdateNodesCommand {
 	update := &protocol.UpdateNodesCommand{Copysets: map[uint64]uint32{}}
 	now, previousCount := time.Now(), counts.liveCount
-	servedDuration, _ := l.liveness.clock.read()
+	servedDuration, _ := r.commits.read()
 	counts.liveCount, counts.unassignedCount = 0, 0
-	for id, record := range l.state.nodes {
-		node, silence := record.Node, servedDuration-l.liveness.findLast(id).servedDuration
-		livenessTimeout := 2*membership.GetHeartbeatInterval(node.Role, l.state.storesByVersion.Len()) + timeouts.LivenessMargin
-		downTime := l.config.StoreDownTime
+	for id, record := range r.state.nodes {
+		node, silence := record.Node, servedDuration-r.liveness.findLast(id).servedDuration
+		livenessTimeout := 2*membership.GetHeartbeatInterval(node.Role, r.state.storesByVersion.Len()) + timeouts.LivenessMargin
+		downTime := r.config.StoreDownTime
 		if node.Role == protocol.NodeRole_NODE_ROLE_GATEWAY {
 			downTime = timeouts.GatewayLease
 		}
 		// Otherwise frequent changes of leader would prevent all repairs.
-		if silence > livenessTimeout && record.SilenceTimestamp != 0 && protocol.Timestamp(record.SilenceTimestamp) <= l.inheritedLimit {
-			silence = max(silence, servedDuration+livenessTimeout+l.inheritedLimit.Sub(protocol.Timestamp(record.SilenceTimestamp)))
+		if silence > livenessTimeout && record.SilenceTimestamp != 0 && protocol.Timestamp(record.SilenceTimestamp) <= r.timestamps.inheritedLimit {
+			silence = max(silence, servedDuration+livenessTimeout+r.timestamps.inheritedLimit.Sub(protocol.Timestamp(record.SilenceTimestamp)))
 		}
 		switch {
 		case node.IsLive && silence > livenessTimeout:
@@ -158,12 +193,12 @@ func (l *leader) findExpiredNodes(counts *storeCounts) *protocol.UpdateNodesComm
 }
 
 // isAssignmentDue reports whether the stores that have joined are to be put to use. The state is locked.
-func (l *leader) isAssignmentDue(counts storeCounts) bool {
+func (r *registry) isAssignmentDue(counts storeCounts) bool {
 	quietTime := time.Since(counts.lastJoinTime)
 	switch {
-	case !l.state.hasRegions() && l.config.InitialStoreCount > 0:
-		return counts.liveCount >= l.config.InitialStoreCount
-	case !l.state.hasRegions() && counts.liveCount < placement.ReplicaCount:
+	case !r.state.hasRegions() && r.config.InitialStoreCount > 0:
+		return counts.liveCount >= r.config.InitialStoreCount
+	case !r.state.hasRegions() && counts.liveCount < placement.ReplicaCount:
 		return quietTime >= smallClusterDelay
 	default:
 		return quietTime >= joinSettleTime || time.Since(counts.lastSettledTime) >= maxJoinDelay

@@ -108,20 +108,20 @@ func (w *retentionWindow) getStart(currentTS protocol.Timestamp) protocol.Timest
 	return startTS
 }
 
-func (l *leader) getRetentionStart(ctx context.Context, _ *protocol.MetaAck) (*protocol.RetentionStart, error) {
-	now, err := l.getTimestamps(ctx, &protocol.GetTimestampsRequest{Count: 1})
+func (s *timestampService) getRetentionStart(ctx context.Context, _ *protocol.MetaAck) (*protocol.RetentionStart, error) {
+	now, err := s.getTimestamps(ctx, &protocol.GetTimestampsRequest{Count: 1})
 	if err != nil {
 		return nil, err
 	}
 	start := &protocol.RetentionStart{
-		Timestamp:            uint64(l.retentionWindow.getStart(protocol.Timestamp(now.FirstTimestamp))),
-		RetentionNanoseconds: int64(l.retentionWindow.getRetention()),
+		Timestamp:            uint64(s.retentionWindow.getStart(protocol.Timestamp(now.FirstTimestamp))),
+		RetentionNanoseconds: int64(s.retentionWindow.getRetention()),
 	}
 	// A retention that has been raised brings back no version.
-	l.state.inspect(func() { start.Timestamp = max(start.Timestamp, l.state.gc.SafePoint) })
+	s.state.inspect(func() { start.Timestamp = max(start.Timestamp, s.state.gc.SafePoint) })
 	return start, nil
 }
 
-func (l *leader) setRetention(ctx context.Context, request *protocol.SetRetentionRequest) (*protocol.MetaAck, error) {
-	return l.acknowledge(ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_SetRetention{SetRetention: request.RetentionNanoseconds}})
+func (s *timestampService) setRetention(ctx context.Context, request *protocol.SetRetentionRequest) (*protocol.MetaAck, error) {
+	return s.acknowledge(ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_SetRetention{SetRetention: request.RetentionNanoseconds}})
 }

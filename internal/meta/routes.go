@@ -11,12 +11,18 @@ import (
 	"tessel/internal/routing"
 )
 
-func (l *leader) watchRoutes(ctx context.Context, request *protocol.WatchRoutesRequest) (*protocol.WatchRoutesResponse, error) {
+// routeService serves the routing table, and records what the stores report of their regions.
+type routeService struct {
+	*term
+	changes *commandBatcher
+}
+
+func (s *routeService) watchRoutes(ctx context.Context, request *protocol.WatchRoutesRequest) (*protocol.WatchRoutesResponse, error) {
 	response := &protocol.WatchRoutesResponse{}
-	return response, l.state.routeChanges.WaitUntil(ctx, func() bool {
-		l.state.mutex.Lock()
-		defer l.state.mutex.Unlock()
-		l.state.regionsByVersion.Ascend(request.KnownVersion+1, func(version uint64, record *protocol.RegionRecord) bool {
+	return response, s.state.routeChanges.WaitUntil(ctx, func() bool {
+		s.state.mutex.Lock()
+		defer s.state.mutex.Unlock()
+		s.state.regionsByVersion.Ascend(request.KnownVersion+1, func(version uint64, record *protocol.RegionRecord) bool {
 			response.Routes, response.Version = append(response.Routes, record.Status.Route), version
 			return len(response.Routes) < relay.RoutePageSize
 		})
@@ -24,14 +30,14 @@ func (l *leader) watchRoutes(ctx context.Context, request *protocol.WatchRoutesR
 	})
 }
 
-func (l *leader) listRegions(_ context.Context, request *protocol.ListRegionsRequest) (*protocol.ListRegionsResponse, error) {
-	l.state.mutex.Lock()
-	defer l.state.mutex.Unlock()
-	return relay.ListPage(&l.state.table, request.Spans, func(region *routing.Region) *protocol.RegionStatus { return l.state.regions[region.ID].Status }), nil
+func (s *routeService) listRegions(_ context.Context, request *protocol.ListRegionsRequest) (*protocol.ListRegionsResponse, error) {
+	s.state.mutex.Lock()
+	defer s.state.mutex.Unlock()
+	return relay.ListPage(&s.state.table, request.Spans, func(region *routing.Region) *protocol.RegionStatus { return s.state.regions[region.ID].Status }), nil
 }
 
-func (l *leader) measureTables(ctx context.Context, request *protocol.ListRegionsRequest) (*protocol.MeasureTablesResponse, error) {
-	page, err := l.listRegions(ctx, request)
+func (s *routeService) measureTables(ctx context.Context, request *protocol.ListRegionsRequest) (*protocol.MeasureTablesResponse, error) {
+	page, err := s.listRegions(ctx, request)
 	response := &protocol.MeasureTablesResponse{Tables: map[uint32]*protocol.TableSize{}}
 	for _, status := range page.GetRegions() {
 		id := uint32(keys.DecodeTableID(status.Route.Region.StartKey))
@@ -48,46 +54,46 @@ func (l *leader) measureTables(ctx context.Context, request *protocol.ListRegion
 }
 
 // getRegion returns an empty status for an unknown ID.
-func (l *leader) getRegion(_ context.Context, request *protocol.GetRegionRequest) (*protocol.RegionStatus, error) {
-	l.state.mutex.Lock()
-	defer l.state.mutex.Unlock()
-	return cmp.Or(l.state.regions[protocol.RegionID(request.RegionId)].GetStatus(), &protocol.RegionStatus{}), nil
+func (s *routeService) getRegion(_ context.Context, request *protocol.GetRegionRequest) (*protocol.RegionStatus, error) {
+	s.state.mutex.Lock()
+	defer s.state.mutex.Unlock()
+	return cmp.Or(s.state.regions[protocol.RegionID(request.RegionId)].GetStatus(), &protocol.RegionStatus{}), nil
 }
 
-func (l *leader) listStoreSpans(_ context.Context, request *protocol.ListStoreSpansRequest) (*protocol.ListStoreSpansResponse, error) {
-	l.state.mutex.Lock()
-	defer l.state.mutex.Unlock()
-	return &protocol.ListStoreSpansResponse{Spans: protocol.NewSpans(l.state.scheduler.ListSpans(protocol.NodeID(request.NodeId)))}, nil
+func (s *routeService) listStoreSpans(_ context.Context, request *protocol.ListStoreSpansRequest) (*protocol.ListStoreSpansResponse, error) {
+	var spans []keys.Span
+	s.state.inspect(func() { spans = s.state.scheduler.ListSpans(protocol.NodeID(request.NodeId)) })
+	return &protocol.ListStoreSpansResponse{Spans: protocol.NewSpans(keys.NewSpanSet(spans...).Spans())}, nil
 }
 
-func (l *leader) reportRegions(ctx context.Context, request *protocol.ReportRegionsRequest) (*protocol.MetaAck, error) {
-	return &protocol.MetaAck{}, l.updateRegions(ctx, &protocol.UpdateRegionsCommand{Regions: request.Regions})
+func (s *routeService) reportRegions(ctx context.Context, request *protocol.ReportRegionsRequest) (*protocol.MetaAck, error) {
+	return &protocol.MetaAck{}, s.updateRegions(ctx, &protocol.UpdateRegionsCommand{Regions: request.Regions})
 }
 
-func (l *leader) reportLoad(_ context.Context, request *protocol.ReportLoadRequest) (*protocol.MetaAck, error) {
-	l.state.inspect(func() { l.state.scheduler.RecordLoad(request, time.Now()) })
+func (s *routeService) reportLoad(_ context.Context, request *protocol.ReportLoadRequest) (*protocol.MetaAck, error) {
+	s.state.inspect(func() { s.state.scheduler.RecordLoad(request, time.Now()) })
 	return &protocol.MetaAck{}, nil
 }
 
-func (l *leader) updateRegions(ctx context.Context, update *protocol.UpdateRegionsCommand) error {
+func (s *routeService) updateRegions(ctx context.Context, update *protocol.UpdateRegionsCommand) error {
 	if len(update.Regions) == 0 {
 		return nil
 	}
-	_, err := proposeInBatch(ctx, l.changes, &protocol.MetaCommand{Kind: &protocol.MetaCommand_UpdateRegions{UpdateRegions: update}})
+	_, err := proposeInBatch(ctx, s.changes, &protocol.MetaCommand{Kind: &protocol.MetaCommand_UpdateRegions{UpdateRegions: update}})
 	return err
 }
 
-func (l *leader) allocateRegionIDs(ctx context.Context, request *protocol.AllocateRegionIDsRequest) (*protocol.AllocateRegionIDsResponse, error) {
+func (s *routeService) allocateRegionIDs(ctx context.Context, request *protocol.AllocateRegionIDsRequest) (*protocol.AllocateRegionIDsResponse, error) {
 	var hasLostState bool
-	l.state.inspect(func() { hasLostState = request.HighestSeenRegionId > l.state.cluster.LastRegionId })
+	s.state.inspect(func() { hasLostState = request.HighestSeenRegionId > s.state.cluster.LastRegionId })
 	// The request can precede the heartbeat that shows the loss.
 	if hasLostState {
 		lastID := skipLostValues(request.HighestSeenRegionId, uint64(time.Now().UnixMicro()))
-		if _, err := l.propose(ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_RaiseLastRegionId{RaiseLastRegionId: lastID}}); err != nil {
+		if _, err := s.propose(ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_RaiseLastRegionId{RaiseLastRegionId: lastID}}); err != nil {
 			return nil, err
 		}
 	}
-	first, err := proposeInBatch(ctx, l.changes, &protocol.MetaCommand{Kind: &protocol.MetaCommand_AllocateRegionIds{AllocateRegionIds: request.Count}})
+	first, err := proposeInBatch(ctx, s.changes, &protocol.MetaCommand{Kind: &protocol.MetaCommand_AllocateRegionIds{AllocateRegionIds: request.Count}})
 	if err != nil {
 		return nil, err
 	}

@@ -1,8 +1,12 @@
 package meta_test
 
 import (
+	"context"
+	"fmt"
+	"log/slog"
 	"net"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,9 +14,12 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
 
+	"tessel/internal/membership"
 	"tessel/internal/metaclient"
 	"tessel/internal/protocol"
+	"tessel/internal/routing"
 	"tessel/internal/testcluster"
+	"tessel/internal/transport"
 )
 
 // throttledConn shares the bandwidth of link with the other connections of its host.
@@ -26,6 +33,38 @@ func (c throttledConn) Write(data []byte) (int, error) {
 		time.Sleep(c.link.ReserveN(time.Now(), min(remainingSize, c.link.Burst())).Delay())
 	}
 	return c.Conn.Write(data)
+}
+
+// startSimulatedStores starts stores that send heartbeats to the meta nodes, and have no garbage.
+func startSimulatedStores(t *testing.T, cluster *testcluster.Cluster, count int) {
+	var addresses []string
+	for _, name := range cluster.ListNames("meta") {
+		addresses = append(addresses, name+":7000")
+	}
+	var joins, heartbeats sync.WaitGroup
+	for i := range count {
+		host := fmt.Sprint("simulated-", i)
+		client := transport.NewClient(cluster.Network.Host(host))
+		node := &protocol.Node{Role: protocol.NodeRole_NODE_ROLE_STORE, Name: host, Address: host + ":1", Zone: fmt.Sprint(i % zoneCount)}
+		meta := metaclient.NewForStore(client, addresses, node, routing.GetSmallClusterLimit(routing.DefaultMaxFanOut))
+		t.Cleanup(client.Close)
+		t.Cleanup(meta.Close)
+		listener, err := cluster.Network.Host(host).Listen(host + ":1")
+		require.NoError(t, err)
+		server := transport.NewServer(slog.New(slog.DiscardHandler))
+		server.Serve(listener)
+		t.Cleanup(server.Close)
+		protocol.StoreCollectGarbage.Handle(server, collectNothing)
+		member, err := membership.Open(node, nil, meta, slog.New(slog.DiscardHandler))
+		require.NoError(t, err)
+		joins.Go(func() {
+			_, err := member.Join(t.Context())
+			require.NoError(t, err)
+			heartbeats.Go(func() { require.ErrorIs(t, member.Run(t.Context(), nil), context.Canceled) })
+		})
+	}
+	joins.Wait()
+	t.Cleanup(heartbeats.Wait)
 }
 
 // If each store downloads the list of all stores, a tenth of 2,943 stores load a link of 10 Mbit/s as all of them load one of 1 Gbit/s.

@@ -79,8 +79,8 @@ type Service struct {
 }
 
 type metrics struct {
-	timestamps prometheus.Counter
-	operators  *prometheus.CounterVec
+	timestamps          prometheus.Counter
+	operators, requests *prometheus.CounterVec
 }
 
 // Open waits for a majority of the addresses or of the voters, or for all if the group is new, and starts this node's
@@ -92,6 +92,7 @@ func Open(ctx context.Context, config Config) (*Service, error) {
 		operators: factory.NewCounterVec(
 			prometheus.CounterOpts{Name: "tessel_meta_operators_total", Help: "Placement operators that have ended."},
 			[]string{"purpose", "succeeded"}),
+		requests: factory.NewCounterVec(prometheus.CounterOpts{Name: "tessel_meta_requests_total", Help: "Requests that the node has received as the leader."}, []string{"method"}),
 	}}
 	if config.Registerer != nil {
 		config.Registerer.MustRegister(clusterCollector{service})
@@ -149,43 +150,60 @@ func (s *Service) Close() {
 func (s *Service) registerReplicaHandlers() {
 	s.config.Meta.ServeStores(s.config.Server)
 	protocol.ConfirmTerm.Handle(s.config.Server, s.handleConfirmTerm)
-	handleAsLeader(s, protocol.GetTimestamps, (*leader).getTimestamps)
-	handleAsLeader(s, protocol.RaiseCatalogWatermark, (*leader).raiseCatalogWatermark)
-	handleAsLeader(s, protocol.RunPoolCommands, (*leader).runPoolCommands)
-	handleAsLeader(s, protocol.Heartbeat, (*leader).recordHeartbeat)
-	handleAsLeader(s, protocol.Heartbeats, (*leader).recordHeartbeats)
-	handleAsLeader(s, protocol.RecordAbandonment, (*leader).recordAbandonment)
-	handleAsLeader(s, protocol.GetAbandonmentLog, (*leader).getAbandonmentLog)
-	handleAsLeader(s, protocol.WatchNodes, (*leader).watchNodes)
-	handleAsLeader(s, protocol.GetClusterStatus, requireConfirmedStatus((*leader).getClusterStatus))
-	handleAsLeader(s, protocol.GetClusterActivity, requireConfirmedStatus((*leader).getClusterActivity))
-	handleAsLeader(s, protocol.CallGateways, (*leader).callGateways)
-	handleAsLeader(s, protocol.PollGatewayCalls, (*leader).pollGatewayCalls)
-	handleAsLeader(s, protocol.WatchRoutes, (*leader).watchRoutes)
-	handleAsLeader(s, protocol.GetRegion, (*leader).getRegion)
-	handleAsLeader(s, protocol.ListStoreSpans, (*leader).listStoreSpans)
-	handleAsLeader(s, protocol.GetRetentionStart, (*leader).getRetentionStart)
-	handleAsLeader(s, protocol.SetRetention, (*leader).setRetention)
-	handleAsLeader(s, protocol.ListRegions, (*leader).listRegions)
-	handleAsLeader(s, protocol.MeasureTables, (*leader).measureTables)
-	handleAsLeader(s, protocol.ReportLoad, (*leader).reportLoad)
-	handleAsLeader(s, protocol.ReportRegions, (*leader).reportRegions)
-	handleAsLeader(s, protocol.AllocateRegionIDs, (*leader).allocateRegionIDs)
-	handleAsLeader(s, protocol.SetStoreMode, (*leader).setStoreMode)
-	handleAsLeader(s, protocol.DropSpan, (*leader).dropSpan)
-	handleAsLeader(s, protocol.CreateSnapshot, (*leader).createSnapshot)
-	handleAsLeader(s, protocol.DropSnapshot, (*leader).dropSnapshot)
-	handleAsLeader(s, protocol.ListSnapshots, (*leader).listSnapshots)
-	handleAsLeader(s, protocol.SwapHistoryHold, (*leader).swapHistoryHold)
-	handleAsLeader(s, protocol.ListHistoryHolds, (*leader).listHistoryHolds)
-	handleAsLeader(s, protocol.ChangeRegions, (*leader).changeRegions)
+
+	getTimestamps := func(l *leader) *timestampService { return l.timestamps }
+	handleAsLeader(s, getTimestamps, protocol.GetTimestamps, (*timestampService).getTimestamps)
+	handleAsLeader(s, getTimestamps, protocol.RaiseCatalogWatermark, (*timestampService).raiseCatalogWatermark)
+	handleAsLeader(s, getTimestamps, protocol.GetRetentionStart, (*timestampService).getRetentionStart)
+	handleAsLeader(s, getTimestamps, protocol.SetRetention, (*timestampService).setRetention)
+
+	getRegistry := func(l *leader) *registry { return l.registry }
+	handleAsLeader(s, getRegistry, protocol.Heartbeat, (*registry).recordHeartbeat)
+	handleAsLeader(s, getRegistry, protocol.Heartbeats, (*registry).recordHeartbeats)
+	handleAsLeader(s, getRegistry, protocol.RecordAbandonment, (*registry).recordAbandonment)
+	handleAsLeader(s, getRegistry, protocol.GetAbandonmentLog, (*registry).getAbandonmentLog)
+	handleAsLeader(s, getRegistry, protocol.WatchNodes, (*registry).watchNodes)
+	handleAsLeader(s, getRegistry, protocol.GetClusterStatus, requireConfirmedStatus((*registry).getClusterStatus))
+	handleAsLeader(s, getRegistry, protocol.GetClusterActivity, requireConfirmedStatus((*registry).getClusterActivity))
+	handleAsLeader(s, getRegistry, protocol.RecordMigration, (*registry).recordMigration)
+	handleAsLeader(s, getRegistry, protocol.SetStoreMode, (*registry).setStoreMode)
+
+	getRoutes := func(l *leader) *routeService { return l.routes }
+	handleAsLeader(s, getRoutes, protocol.WatchRoutes, (*routeService).watchRoutes)
+	handleAsLeader(s, getRoutes, protocol.GetRegion, (*routeService).getRegion)
+	handleAsLeader(s, getRoutes, protocol.ListStoreSpans, (*routeService).listStoreSpans)
+	handleAsLeader(s, getRoutes, protocol.ListRegions, (*routeService).listRegions)
+	handleAsLeader(s, getRoutes, protocol.MeasureTables, (*routeService).measureTables)
+	handleAsLeader(s, getRoutes, protocol.ReportLoad, (*routeService).reportLoad)
+	handleAsLeader(s, getRoutes, protocol.ReportRegions, (*routeService).reportRegions)
+	handleAsLeader(s, getRoutes, protocol.AllocateRegionIDs, (*routeService).allocateRegionIDs)
+
+	getAdmin := func(l *leader) *regionAdmin { return l.admin }
+	handleAsLeader(s, getAdmin, protocol.ChangeRegions, (*regionAdmin).changeRegions)
+
+	getCollector := func(l *leader) *garbageCollector { return l.collector }
+	handleAsLeader(s, getCollector, protocol.DropSpan, (*garbageCollector).dropSpan)
+	handleAsLeader(s, getCollector, protocol.CreateSnapshot, (*garbageCollector).createSnapshot)
+	handleAsLeader(s, getCollector, protocol.DropSnapshot, (*garbageCollector).dropSnapshot)
+	handleAsLeader(s, getCollector, protocol.ListSnapshots, (*garbageCollector).listSnapshots)
+	handleAsLeader(s, getCollector, protocol.SwapHistoryHold, (*garbageCollector).swapHistoryHold)
+	handleAsLeader(s, getCollector, protocol.ListHistoryHolds, (*garbageCollector).listHistoryHolds)
+
+	getGatewayCalls := func(l *leader) *callRelay { return l.gatewayCalls }
+	handleAsLeader(s, getGatewayCalls, protocol.CallGateways, (*callRelay).callGateways)
+	handleAsLeader(s, getGatewayCalls, protocol.PollGatewayCalls, (*callRelay).pollGatewayCalls)
+
+	getSequences := func(l *leader) *sequenceService { return l.sequences }
+	handleAsLeader(s, getSequences, protocol.RunPoolCommands, (*sequenceService).runPoolCommands)
 }
 
 // handleAsLeader registers a handler that runs only on the leader, with a context that ends with its
 // term. Other nodes relay the call.
-func handleAsLeader[Request, Response any](
-	service *Service, method transport.Method[Request, Response], handle func(*leader, context.Context, *Request) (*Response, error),
+func handleAsLeader[Receiver, Request, Response any](
+	service *Service, getReceiver func(*leader) Receiver, method transport.Method[Request, Response],
+	handle func(Receiver, context.Context, *Request) (*Response, error),
 ) {
+	requests := service.metrics.requests.WithLabelValues(method.GetName())
 	method.Handle(service.config.Server, func(ctx context.Context, request *Request) (*Response, error) {
 		serving := service.serving.Load()
 		if serving == nil {
@@ -199,10 +217,11 @@ func handleAsLeader[Request, Response any](
 			}
 			return metaclient.Relay(ctx, service.config.Meta, service.config.Node.Address, status.Term, method, request)
 		}
+		requests.Inc()
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		defer context.AfterFunc(serving.ctx, cancel)()
-		response, err := handle(serving, ctx, request)
+		defer context.AfterFunc(serving.term.ctx, cancel)()
+		response, err := handle(getReceiver(serving), ctx, request)
 		if err != nil {
 			return nil, service.explainFailure(err)
 		}
@@ -224,7 +243,7 @@ func (s *Service) awaitLeadership(ctx context.Context, request *protocol.AwaitLe
 	response := &protocol.AwaitLeadershipResponse{}
 	return response, s.leaderChanges.WaitUntil(ctx, func() bool {
 		if serving := s.serving.Load(); serving != nil {
-			response.Term = serving.term
+			response.Term = serving.term.number
 		}
 		return response.Term > request.KnownTerm
 	})

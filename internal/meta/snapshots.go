@@ -13,25 +13,25 @@ import (
 // safe point is refused. A round of garbage collection reads the safe point and the snapshots together, so
 // every snapshot that it does not know is at or above its safe point.
 
-func (l *leader) createSnapshot(ctx context.Context, request *protocol.NamedSnapshot) (*protocol.CreateSnapshotResponse, error) {
-	result, err := l.propose(ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_CreateSnapshot{CreateSnapshot: request}})
+func (c *garbageCollector) createSnapshot(ctx context.Context, request *protocol.NamedSnapshot) (*protocol.CreateSnapshotResponse, error) {
+	result, err := c.propose(ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_CreateSnapshot{CreateSnapshot: request}})
 	if err != nil {
 		return nil, err
 	}
 	return &protocol.CreateSnapshotResponse{Verdict: result.(protocol.SnapshotVerdict)}, nil
 }
 
-func (l *leader) dropSnapshot(ctx context.Context, request *protocol.NamedSnapshot) (*protocol.MetaAck, error) {
-	return l.acknowledge(ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_DropSnapshot{DropSnapshot: request}})
+func (c *garbageCollector) dropSnapshot(ctx context.Context, request *protocol.NamedSnapshot) (*protocol.MetaAck, error) {
+	return c.acknowledge(ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_DropSnapshot{DropSnapshot: request}})
 }
 
 // listSnapshots confirms the term, because a deposed leader could resolve a reused name to its earlier timestamp.
-func (l *leader) listSnapshots(ctx context.Context, _ *protocol.MetaAck) (*protocol.ListSnapshotsResponse, error) {
-	if err := l.confirmTerm(ctx); err != nil {
+func (c *garbageCollector) listSnapshots(ctx context.Context, _ *protocol.MetaAck) (*protocol.ListSnapshotsResponse, error) {
+	if err := c.confirmTerm(ctx); err != nil {
 		return nil, err
 	}
 	response := &protocol.ListSnapshotsResponse{}
-	l.state.inspect(func() { response.Snapshots = slices.Clone(l.state.gc.Snapshots) })
+	c.state.inspect(func() { response.Snapshots = slices.Clone(c.state.gc.Snapshots) })
 	return response, nil
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"tessel/internal/keys"
+	"tessel/internal/meta/owners"
 	"tessel/internal/meta/placement"
 	"tessel/internal/protocol"
 	"tessel/internal/replication"
@@ -80,6 +81,8 @@ type state struct {
 	abandonmentLog *protocol.AbandonmentLog
 
 	nodes map[protocol.NodeID]*protocol.NodeRecord
+	// gateways has those of nodes that are gateways.
+	gateways map[protocol.NodeID]*protocol.Node
 	// endpoints maps each endpoint to the node that is not replaced.
 	endpoints       map[endpoint]protocol.NodeID
 	storesByVersion btree.Map[uint64, *protocol.Node]
@@ -92,7 +95,7 @@ type state struct {
 	// fingerprints has the sum of the fingerprints of each store's regions.
 	fingerprints map[protocol.NodeID]uint64
 	lostGateways lostGateways
-	owners       ownerSet
+	owners       owners.Set
 	// voterCounts and leaderCounts follow the routing table. The scheduler's counts anticipate running operators.
 	voterCounts, leaderCounts map[protocol.NodeID]int
 	// recentChanges is oldest first. It is not part of the stored state.
@@ -115,6 +118,7 @@ func newState(regionSizeBytes uint64, peerAddresses *sync.Map) *state {
 		cluster:        &protocol.ClusterRecord{ChangeCounts: &protocol.RegionChangeCounts{}},
 		gc:             &protocol.GCRecord{},
 		nodes:          map[protocol.NodeID]*protocol.NodeRecord{},
+		gateways:       map[protocol.NodeID]*protocol.Node{},
 		endpoints:      map[endpoint]protocol.NodeID{},
 		regions:        map[protocol.RegionID]*protocol.RegionRecord{},
 		removedParents: map[protocol.RegionID]bool{},
@@ -222,6 +226,8 @@ func (s *state) applyCommand(command *protocol.MetaCommand) (result any, err err
 		s.applyRetentionWindow(command.RetentionWindow)
 	case *protocol.MetaCommand_SetRetention:
 		s.applyRetention(kind.SetRetention)
+	case *protocol.MetaCommand_RaiseClusterVersion:
+		s.applyClusterVersion(kind.RaiseClusterVersion)
 	case *protocol.MetaCommand_RaiseCatalogWatermark:
 		s.raiseCatalogWatermark(kind.RaiseCatalogWatermark)
 	case *protocol.MetaCommand_AllocateRegionIds:

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tessel/internal/membership"
+	"tessel/internal/meta/oracle"
 	"tessel/internal/metaclient"
 	"tessel/internal/protocol"
 	"tessel/internal/timeutil"
@@ -38,12 +39,12 @@ type stateCheck struct {
 }
 
 // beginStateCheck does nothing if this node can rule out a loss.
-func (l *leader) beginStateCheck() error {
-	if !l.host.MayHaveLostCommits() {
+func (s *timestampService) beginStateCheck() error {
+	if !s.host.MayHaveLostCommits() {
 		return nil
 	}
-	l.stateCheck.isPending.Store(true)
-	_, err := l.propose(l.ctx, &protocol.MetaCommand{
+	s.stateCheck.isPending.Store(true)
+	_, err := s.propose(s.ctx, &protocol.MetaCommand{
 		Kind: &protocol.MetaCommand_MarkCountersUnverified{MarkCountersUnverified: true}, TimeMicroseconds: uint64(time.Now().UnixMicro()),
 	})
 	return err
@@ -59,60 +60,60 @@ func (s *state) markCountersUnverified(nowMicroseconds uint64) {
 }
 
 // checkKnownTimestamp returns nil once the oracle may serve a client that has received known.
-func (l *leader) checkKnownTimestamp(ctx context.Context, known protocol.Timestamp) error {
-	if l.stateCheck.isPending.Load() {
-		return l.stateCheck.describeWait()
-	} else if known == 0 || l.oracle.hasPassed(known) {
+func (s *timestampService) checkKnownTimestamp(ctx context.Context, known protocol.Timestamp) error {
+	if s.stateCheck.isPending.Load() {
+		return s.stateCheck.describeWait()
+	} else if known == 0 || s.oracle.HasPassed(known) {
 		return nil
 	}
 	// A former leader is behind too.
-	if err := l.confirmTerm(ctx); err != nil {
+	if err := s.confirmTerm(ctx); err != nil {
 		return err
 	}
-	l.config.Logger.Warn("the meta group has lost state: a client has received a later timestamp")
-	return l.skipLostState(ctx, known)
+	s.config.Logger.Warn("the meta group has lost state: a client has received a later timestamp")
+	return s.skipLostState(ctx, known)
 }
 
 // checkKnownLimit takes the limit that a node has reported in an accepted heartbeat.
-func (l *leader) checkKnownLimit(ctx context.Context, id protocol.NodeID, known protocol.Timestamp) error {
-	if known > l.getTimestampLimit() {
-		l.config.Logger.Warn("the meta group has lost state: a node knows a later timestamp limit", "node_id", id)
-		if err := l.skipLostState(ctx, known); err != nil {
+func (s *timestampService) checkKnownLimit(ctx context.Context, id protocol.NodeID, known protocol.Timestamp) error {
+	if known > s.getTimestampLimit() {
+		s.config.Logger.Warn("the meta group has lost state: a node knows a later timestamp limit", "node_id", id)
+		if err := s.skipLostState(ctx, known); err != nil {
 			return err
 		}
 	}
-	if l.stateCheck.isPending.Load() {
-		l.stateCheck.reporters.Store(id, nil)
+	if s.stateCheck.isPending.Load() {
+		s.stateCheck.reporters.Store(id, nil)
 	}
 	return nil
 }
 
-func (l *leader) getTimestampLimit() (limit protocol.Timestamp) {
-	l.state.inspect(func() { limit = protocol.Timestamp(l.state.cluster.TimestampLimit) })
+func (s *timestampService) getTimestampLimit() (limit protocol.Timestamp) {
+	s.state.inspect(func() { limit = protocol.Timestamp(s.state.cluster.TimestampLimit) })
 	return limit
 }
 
 // skipLostState continues above the timestamps that a lost state may have issued after known. A store's disk has
 // the limit of its last heartbeat but one.
-func (l *leader) skipLostState(ctx context.Context, known protocol.Timestamp) error {
+func (s *timestampService) skipLostState(ctx context.Context, known protocol.Timestamp) error {
 	var interval time.Duration
-	l.state.inspect(func() {
-		interval = membership.GetHeartbeatInterval(protocol.NodeRole_NODE_ROLE_STORE, l.state.storesByVersion.Len())
+	s.state.inspect(func() {
+		interval = membership.GetHeartbeatInterval(protocol.NodeRole_NODE_ROLE_STORE, s.state.storesByVersion.Len())
 	})
-	skipped := l.oracle.skipPast(known.Add(2*interval+reservationWindow), time.Now())
+	skipped := s.oracle.SkipPast(known.Add(2*interval+oracle.ReservationWindow), time.Now())
 	// No cached catalog has this version, so each gateway reads the current one.
-	if _, err := l.raiseCatalogWatermark(ctx, &protocol.RaiseCatalogWatermarkRequest{Timestamp: uint64(skipped)}); err != nil {
+	if _, err := s.raiseCatalogWatermark(ctx, &protocol.RaiseCatalogWatermarkRequest{Timestamp: uint64(skipped)}); err != nil {
 		return err
 	}
-	return l.reserveTimestamps()
+	return s.reserveTimestamps()
 }
 
 // runStateCheck completes a pending check. It skips even if no store has shown a loss, which may be shorter than a heartbeat interval.
-func (l *leader) runStateCheck() {
-	for limit := l.getTimestampLimit(); l.stateCheck.isPending.Load(); {
-		if l.hasEachStoreReported() && l.skipLostState(l.ctx, limit) == nil {
-			l.stateCheck.isPending.Store(false)
-		} else if !timeutil.Sleep(l.ctx, stateCheckInterval) {
+func (s *timestampService) runStateCheck() {
+	for limit := s.getTimestampLimit(); s.stateCheck.isPending.Load(); {
+		if s.hasEachStoreReported() && s.skipLostState(s.ctx, limit) == nil {
+			s.stateCheck.isPending.Store(false)
+		} else if !timeutil.Sleep(s.ctx, stateCheckInterval) {
 			return
 		}
 	}
@@ -120,21 +121,21 @@ func (l *leader) runStateCheck() {
 
 // hasEachStoreReported also sets awaited. Any store with replicas may be the only node that knows of the lost
 // timestamps, and no timeout changes that. A state without one may be from before the first store joined.
-func (l *leader) hasEachStoreReported() bool {
+func (s *timestampService) hasEachStoreReported() bool {
 	var awaited *protocol.Node
 	hasReporter := false
-	l.state.inspect(func() {
-		for _, store := range l.state.storesByVersion.Values() {
-			if l.state.fingerprints[store.ID()] == 0 || store.IsAbandoned {
+	s.state.inspect(func() {
+		for _, store := range s.state.storesByVersion.Values() {
+			if s.state.fingerprints[store.ID()] == 0 || store.IsAbandoned {
 				continue
-			} else if _, hasReported := l.stateCheck.reporters.Load(store.ID()); hasReported {
+			} else if _, hasReported := s.stateCheck.reporters.Load(store.ID()); hasReported {
 				hasReporter = true
 			} else if awaited == nil {
 				awaited = store
 			}
 		}
 	})
-	l.stateCheck.awaited.Store(awaited)
+	s.stateCheck.awaited.Store(awaited)
 	return hasReporter && awaited == nil
 }
 

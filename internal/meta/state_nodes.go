@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tessel/internal/membership"
+	"tessel/internal/meta/oracle"
 	"tessel/internal/meta/placement"
 	"tessel/internal/protocol"
 )
@@ -43,6 +44,9 @@ func (s *state) applyHeartbeat(request *protocol.HeartbeatRequest) protocol.Hear
 	if request.ClusterId != 0 && request.ClusterId != s.cluster.ClusterId {
 		return protocol.HeartbeatVerdict_HEARTBEAT_VERDICT_WRONG_CLUSTER
 	}
+	if !s.supportsActiveVersion(request.Node) {
+		return protocol.HeartbeatVerdict_HEARTBEAT_VERDICT_OLD_BINARY
+	}
 	if verdict := s.checkAbandonments(request); verdict != protocol.HeartbeatVerdict_HEARTBEAT_VERDICT_ACCEPTED {
 		return verdict
 	}
@@ -65,7 +69,7 @@ func (s *state) applyHeartbeat(request *protocol.HeartbeatRequest) protocol.Hear
 		})
 	}
 	if isGateway {
-		request.Node.GatewayIndex = s.chooseGatewayIndex(request.Node)
+		request.Node.GatewayIndex, request.Node.OwnerWeightExponent = s.chooseGatewayIndex(request.Node), known.GetNode().GetOwnerWeightExponent()
 	}
 	request.Node.IsLive, request.Node.IsReplaced, request.Node.Mode = true, false, known.GetNode().GetMode()
 	modeChange := known.GetModeChange()
@@ -92,6 +96,9 @@ func (s *state) applyNodeUpdates(command *protocol.UpdateNodesCommand) {
 	for _, id := range slices.Sorted(maps.Keys(command.Copysets)) {
 		s.updateNode(protocol.NodeID(id), func(record *protocol.NodeRecord) { record.Copyset = command.Copysets[id] })
 	}
+	for _, id := range slices.Sorted(maps.Keys(command.OwnerWeightExponents)) {
+		s.updateNode(protocol.NodeID(id), func(record *protocol.NodeRecord) { record.Node.OwnerWeightExponent = command.OwnerWeightExponents[id] })
+	}
 }
 
 // updateNode calls change with a copy of the node's record, if it has one, and saves the copy.
@@ -114,6 +121,7 @@ func (s *state) saveNode(record *protocol.NodeRecord) {
 	s.lostGateways.recordNode(record)
 	if record.IsDown && record.Node.Role == protocol.NodeRole_NODE_ROLE_GATEWAY {
 		delete(s.nodes, id)
+		delete(s.gateways, id)
 		s.writer.delete(nodeRecord, uint64(id))
 		return
 	}
@@ -132,7 +140,7 @@ func (s *state) indexNode(record *protocol.NodeRecord) {
 	if !node.IsReplaced {
 		s.endpoints[getEndpoint(node)] = node.ID()
 	}
-	s.owners.recordNode(node)
+	s.owners.RecordNode(node)
 	switch node.Role {
 	case protocol.NodeRole_NODE_ROLE_META:
 		s.peerAddresses.Store(node.ID(), node.Address)
@@ -141,17 +149,19 @@ func (s *state) indexNode(record *protocol.NodeRecord) {
 		s.scheduler.SetStore(describeStore(record))
 		s.scheduler.SetQuarantines(node)
 	case protocol.NodeRole_NODE_ROLE_GATEWAY:
+		s.gateways[node.ID()] = node
 	}
 }
 
 func describeStore(record *protocol.NodeRecord) placement.StoreInfo {
 	info := placement.StoreInfo{ID: record.Node.ID(), Zone: record.Node.Zone, Copyset: placement.CopysetID(record.Copyset)}
 	info.Machine = record.Node.GetMachineName()
-	info.IsDiskFull, info.CoreCount = record.Node.IsDiskFull, int(record.Node.CoreCount)
+	info.IsDiskFull, info.IsCatchingUp, info.CoreCount = record.Node.IsDiskFull, record.IsCatchingUp, int(record.Node.CoreCount)
+	info.WasDiskFull = record.Node.WasDiskFull
 	isDecommissioning := record.Node.Mode == protocol.StoreMode_STORE_MODE_DECOMMISSION
 	switch {
 	case record.IsDown, isDecommissioning && !record.Node.IsLive:
-		info.State = placement.StoreDown
+		info.State, info.MayReturn = placement.StoreDown, !isDecommissioning && !record.Node.IsReplaced
 	case isDecommissioning:
 		info.State = placement.StoreDecommissioning
 	case record.Node.IsActive():
@@ -164,7 +174,7 @@ func describeStore(record *protocol.NodeRecord) placement.StoreInfo {
 
 // raiseTimestampLimit omits from the silence of each node the time that the oracle skips, in a clock jump or without a leader.
 func (s *state) raiseTimestampLimit(limit uint64) {
-	if expectedLimit := uint64(protocol.Timestamp(s.cluster.TimestampLimit).Add(reservationWindow)); limit > expectedLimit {
+	if expectedLimit := uint64(protocol.Timestamp(s.cluster.TimestampLimit).Add(oracle.ReservationWindow)); limit > expectedLimit {
 		for id, record := range s.nodes {
 			if record.SilenceTimestamp != 0 && !record.IsDown {
 				record.SilenceTimestamp += limit - expectedLimit
@@ -181,7 +191,7 @@ func (s *state) listSilences() map[protocol.NodeID]time.Duration {
 	silences := map[protocol.NodeID]time.Duration{}
 	for id, record := range s.nodes {
 		interval := membership.GetHeartbeatInterval(record.Node.Role, s.storesByVersion.Len())
-		silence := time.Duration(s.cluster.ReservationCount-record.ReservationCount)*reservationInterval - 2*interval
+		silence := time.Duration(s.cluster.ReservationCount-record.ReservationCount)*oracle.ReservationInterval - 2*interval
 		if silence > 0 && record.ReservationCount != 0 {
 			silences[id] = silence
 		}

@@ -14,9 +14,9 @@ import (
 // callStore is routing.Call for a method that tolerates duplicates. In a large cluster the call goes through the
 // store's owner or its standby, and directly only if neither gets a response.
 func callStore[Request, Response any](
-	ctx context.Context, l *leader, store *routing.Store, method transport.Method[Request, Response], request *Request,
+	ctx context.Context, t *term, store *routing.Store, method transport.Method[Request, Response], request *Request,
 ) (*Response, error) {
-	if !l.router.IsLargeCluster() {
+	if !t.router.IsLargeCluster() {
 		return routing.Call(ctx, store, method, request)
 	}
 	methodID, payload, err := method.EncodeRequest(request)
@@ -24,9 +24,9 @@ func callStore[Request, Response any](
 		return nil, err
 	}
 	var owners []*protocol.Node
-	l.state.inspect(func() { owners = l.state.owners.rankOwners(l.state.nodes[store.ID].GetNode()) })
+	t.state.inspect(func() { owners = t.state.owners.RankOwners(t.state.nodes[store.ID].GetNode()) })
 	for _, owner := range owners[:min(len(owners), ownership.LinkCount)] {
-		relayed, err := l.callOwner(ctx, owner, &protocol.RelayRequest{NodeId: uint64(store.ID), MethodId: methodID, Request: payload})
+		relayed, err := t.callOwner(ctx, owner, &protocol.RelayRequest{NodeId: uint64(store.ID), MethodId: methodID, Request: payload})
 		if relayed.GetIsAnswered() {
 			return method.DecodeResponse(relayed.Response)
 		} else if _, isRemote := errors.AsType[*transport.RemoteError](err); isRemote {
@@ -37,17 +37,17 @@ func callStore[Request, Response any](
 }
 
 // callOwner gives up when the gateway is no longer live.
-func (l *leader) callOwner(ctx context.Context, owner *protocol.Node, request *protocol.RelayRequest) (*protocol.RelayResponse, error) {
+func (t *term) callOwner(ctx context.Context, owner *protocol.Node, request *protocol.RelayRequest) (*protocol.RelayResponse, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	var watcher sync.WaitGroup
 	defer watcher.Wait()
 	defer cancel()
 	watcher.Go(func() {
 		defer cancel()
-		_ = l.state.owners.changes.WaitUntil(ctx, func() (isGone bool) { // The error is that of ctx.
-			l.state.inspect(func() { isGone = !l.state.nodes[owner.ID()].GetNode().GetIsLive() })
+		_ = t.state.owners.Changes.WaitUntil(ctx, func() (isGone bool) { // The error is that of ctx.
+			t.state.inspect(func() { isGone = !t.state.nodes[owner.ID()].GetNode().GetIsLive() })
 			return isGone
 		})
 	})
-	return protocol.RelayCalls[transport.ClassDefault].Call(ctx, l.config.Client, owner.PeerAddress, request)
+	return protocol.RelayCalls[transport.ClassDefault].Call(ctx, t.config.Client, owner.PeerAddress, request)
 }

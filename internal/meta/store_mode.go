@@ -12,8 +12,8 @@ import (
 	"tessel/internal/protocol"
 )
 
-func (l *leader) setStoreMode(ctx context.Context, request *protocol.SetStoreModeRequest) (*protocol.ChangeRegionsResponse, error) {
-	result, err := l.propose(ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_SetStoreMode{SetStoreMode: request}})
+func (r *registry) setStoreMode(ctx context.Context, request *protocol.SetStoreModeRequest) (*protocol.ChangeRegionsResponse, error) {
+	result, err := r.propose(ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_SetStoreMode{SetStoreMode: request}})
 	response := &protocol.ChangeRegionsResponse{}
 	if refusal, isRefused := result.(error); isRefused {
 		response.Failure = refusal.Error()

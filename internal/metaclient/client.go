@@ -36,6 +36,7 @@ type Client struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 	connect    func()
+	isStore    bool
 
 	leader       atomic.Pointer[leadership]
 	hasSuspicion syncutil.Signal
@@ -48,6 +49,8 @@ type Client struct {
 	heartbeats syncutil.Broadcast
 	regionSize atomic.Uint64
 	owners     atomic.Pointer[ownerList]
+	// clusterVersion is nil before the first heartbeat response. The mutex of holds orders its writers.
+	clusterVersion atomic.Pointer[protocol.ClusterVersion]
 	// listHeartbeatRelays is nil before UseStoreRelays.
 	listHeartbeatRelays atomic.Pointer[func() []string]
 	// lastWait is nil until a meta node has answered with NewWaitError.
@@ -145,7 +148,7 @@ func callWithRetries[Request, Response any](
 			options.repeat = cmp.Or(options.lateRepeat, options.repeat)
 		}
 		delay := retryDelay
-		if leader.isStorePath {
+		if leader.isStorePath || client.isJoiningStore() {
 			delay = min(max(delay, time.Since(firstFailure)/4), maxRetryDelay)
 		}
 		select {
@@ -160,6 +163,9 @@ func callWithRetries[Request, Response any](
 		}
 	}
 }
+
+// isJoiningStore reports whether the client is that of a store that does not know yet whether thousands start with it.
+func (c *Client) isJoiningStore() bool { return c.isStore && c.storeCount.Load() == 0 }
 
 func (c *Client) hasResponseSince(start time.Time) bool {
 	responseTime := c.responseTime.Load()

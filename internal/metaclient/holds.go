@@ -139,6 +139,7 @@ func (c *Client) SendHeartbeat(ctx context.Context, request *protocol.HeartbeatR
 		c.holds.history = protocol.History{SafePoint: safePoint, SnapshotTimestamps: response.SnapshotTimestamps}
 	}
 	c.holds.retention = time.Duration(response.RetentionNanoseconds)
+	c.clusterVersion.Store(c.clusterVersion.Load().Merge(response.ClusterVersion))
 	for _, reported := range c.holds.waiters[:waiterCount] {
 		close(reported)
 	}

@@ -17,6 +17,10 @@ const slowCallTime = 250 * time.Millisecond
 // probeBackoff is the timeout of that check. It doubles whenever it has expired once for each meta node.
 var probeBackoff = timeutil.Backoff{Min: 500 * time.Millisecond, Max: 4 * time.Second}
 
+// joinProbeBackoff separates the failed checks of a joining store. Those of thousands would delay the messages of the
+// meta group so much that it could elect no leader.
+var joinProbeBackoff = timeutil.Backoff{Min: retryDelay, Max: 4 * time.Second}
+
 // leadership is how the client reaches the leader of one term.
 type leadership struct {
 	// address is empty until a leader is known.
@@ -100,7 +104,7 @@ func (c *Client) suspectLeader() {
 func (c *Client) switchRelays(ctx context.Context, addresses []string) {
 	// timeoutCount is the number of probes that have timed out since the last one that was answered within probeBackoff.Min.
 	timeoutCount := 0
-	for timeutil.Sleep(ctx, retryDelay) && c.hasSuspicion.Wait(ctx) {
+	for pause := retryDelay; timeutil.Sleep(ctx, pause) && c.hasSuspicion.Wait(ctx); {
 		known, start := c.leader.Load(), time.Now()
 		timeout := probeBackoff.GetDelay(timeoutCount / len(addresses))
 		// The current path comes first, and then the other meta nodes in turn.
@@ -112,6 +116,9 @@ func (c *Client) switchRelays(ctx context.Context, addresses []string) {
 			}
 			return c.probeLeader(ctx, &leadership{address: relays[index-1], isRelayed: true, ctx: known.ctx})
 		})
+		if pause = joinProbeBackoff.GetNextDelay(pause); index >= 0 || !c.isJoiningStore() {
+			pause = retryDelay
+		}
 		isReachable := index == 0
 		if !isReachable {
 			c.replaceLeadership(known, leadership{address: relays[max(index-1, 0)], isRelayed: true, term: known.term})

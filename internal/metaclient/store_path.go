@@ -42,7 +42,7 @@ func NewForStore(transportClient *transport.Client, addresses []string, store *p
 		metaAddresses:     ownership.Rank(store.GetMachineName(), addresses, func(address string) string { return address }),
 		smallClusterLimit: smallClusterLimit,
 	}
-	path.connect = func() {}
+	path.connect, path.isStore = func() {}, true
 	path.goroutines.Go(func() {
 		for path.ctx.Err() == nil {
 			path.runWhileLarge(false, func(ctx context.Context) { path.followLeader(ctx, addresses) }, path.watchSmallCluster)
@@ -82,7 +82,7 @@ func (p *storePath) useRelay(address string) {
 		}
 		next.bypassedIDs = append(next.bypassedIDs, owner.ID())
 	}
-	if known.address != address || !known.isStorePath {
+	if known.address != address || !known.isStorePath || len(next.bypassedIDs) < len(known.bypassedIDs) {
 		p.replaceLeadership(known, next)
 	}
 }
@@ -134,6 +134,7 @@ func (p *storePath) restorePreferredRelay(ctx context.Context) {
 		p.transport.Connect(address, transport.ClassControl)
 	}
 	if index := slices.Index(preferred, p.LeaderAddress()); index >= 0 {
+		p.useRelay(preferred[index]) // A new order of the gateways may have ended a bypass.
 		preferred = preferred[:index]
 	}
 	p.useFirstRelay(ctx, preferred, probeBackoff.Min)
@@ -177,6 +178,6 @@ func (c *Client) RelayTimestamps(ctx context.Context, request *protocol.GetTimes
 	c.timestamps.mutex.Lock()
 	c.timestamps.highest.Store(max(c.timestamps.highest.Load(), request.KnownTimestamp))
 	c.timestamps.mutex.Unlock()
-	first, err := c.RequestTimestamps(request.Count).Wait(ctx)
+	first, err := c.timestamps.joinPendingBatch(request.Count, false).Wait(ctx)
 	return &protocol.GetTimestampsResponse{FirstTimestamp: uint64(first), CatalogWatermark: uint64(c.CatalogWatermark())}, err
 }

@@ -56,7 +56,12 @@ func callWithRelays[Request, Response any](
 		}
 	}
 	calls.Go(func() {
-		for timeutil.Sleep(ctx, slowCallTime) {
+		delay := slowCallTime
+		if c.leader.Load().isStorePath {
+			// The store replaces a failed relay itself. If the leader is slow instead, the copies of thousands of stores would keep it so.
+			delay = maxRetryDelay
+		}
+		for timeutil.Sleep(ctx, delay) {
 			for _, address := range listRelays() {
 				calls.Go(func() { callRelay(address) })
 			}

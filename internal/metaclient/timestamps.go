@@ -15,9 +15,18 @@ import (
 const (
 	maxTimestampRequestCount    = 4
 	minTimestampRequestInterval = 500 * time.Microsecond
-	// requestIntervalPerGateway bounds the additional requests of all gateways to 10,000 a second. More
-	// would only queue at the leader.
-	requestIntervalPerGateway = 100 * time.Microsecond
+)
+
+// A request costs the meta leader two packets, whatever its count. So where many gateways share the oracle, each has a budget of requests.
+const (
+	// requestCostPerGateway bounds all gateways together to 4,000 requests a second.
+	requestCostPerGateway = 250 * time.Microsecond
+	// minPacedRequestCost is about the resolution of timers. Below it, only the round trip spaces the requests.
+	minPacedRequestCost = time.Millisecond
+	// A gateway that has saved its budget sends requestBurstCount requests without a pause.
+	requestBurstCount = 4
+	// The calls that it relays for stores wait for deferredCostFactor times the cost of a request, and mostly share one of its own.
+	deferredCostFactor = 3
 )
 
 // timestampBatch is one request to the oracle for count timestamps, which its callers share.
@@ -27,6 +36,8 @@ type timestampBatch struct {
 	creationTime time.Time
 	// hasSender tells whether a sender has been woken for the batch.
 	hasSender bool
+	// isUrgent is set once a caller has joined whose call is not relayed for a store.
+	isUrgent bool
 	// done is closed once first or err is set.
 	done  chan struct{}
 	first protocol.Timestamp
@@ -57,6 +68,9 @@ type timestampBatcher struct {
 	// requestCount is the number of batches that have a sender and no response.
 	requestCount    int
 	lastRequestTime time.Time
+	// debtEnd is when the budget has paid for the requests so far. paceTimer, which may be nil, ends a wait for it.
+	debtEnd   time.Time
+	paceTimer *time.Timer
 	// needsSpares makes the next request ask for spareTimestampCount more than its callers need.
 	needsSpares bool
 	// The unused timestamps are [nextSpare, spareEnd). They were requested at spareTime.
@@ -97,8 +111,7 @@ type PendingTimestamp struct {
 
 // RequestTimestamps starts GetTimestamp for count consecutive timestamps, so that the caller can work during the round trip.
 func (c *Client) RequestTimestamps(count uint32) PendingTimestamp {
-	batch, index := c.timestamps.joinPendingBatch(count)
-	return PendingTimestamp{batch: batch, index: index}
+	return c.timestamps.joinPendingBatch(count, true)
 }
 
 // Wait returns the timestamp once it has arrived.
@@ -142,15 +155,16 @@ func (c *Client) CatalogWatermark() protocol.Timestamp {
 	return protocol.Timestamp(c.timestamps.catalogWatermark.Load())
 }
 
-func (b *timestampBatcher) joinPendingBatch(count uint32) (batch *timestampBatch, index uint32) {
+func (b *timestampBatcher) joinPendingBatch(count uint32, isUrgent bool) PendingTimestamp {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.pending == nil {
 		b.pending = &timestampBatch{done: make(chan struct{}), creationTime: time.Now()}
 	}
 	b.pending.count += count
+	b.pending.isUrgent = b.pending.isUrgent || isUrgent
 	b.wakeSenderIfDue()
-	return b.pending, b.pending.count - count
+	return PendingTimestamp{batch: b.pending, index: b.pending.count - count}
 }
 
 // failCallers fails the waiting callers and all later ones. The senders have ended. Callers thereby need not
@@ -167,17 +181,39 @@ func (b *timestampBatcher) failCallers() {
 	}
 }
 
-// wakeSenderIfDue runs with the mutex held, when a caller joins and when a request ends.
+// wakeSenderIfDue runs with the mutex held, when a caller joins, a request ends or paceTimer fires.
 func (b *timestampBatcher) wakeSenderIfDue() {
 	if b.pending == nil || b.pending.hasSender || b.requestCount == maxTimestampRequestCount {
 		return
 	}
-	interval := max(minTimestampRequestInterval, time.Duration(b.gatewayCount.Load())*requestIntervalPerGateway)
-	if now := time.Now(); b.requestCount == 0 || now.Sub(b.lastRequestTime) >= interval {
-		b.pending.hasSender, b.lastRequestTime = true, now
+	now, cost := time.Now(), time.Duration(b.gatewayCount.Load())*requestCostPerGateway
+	if cost <= minPacedRequestCost {
+		cost = 0
+	}
+	debt := max(b.debtEnd.Sub(now), 0)
+	delay := debt - (requestBurstCount-1)*cost
+	if !b.pending.isUrgent {
+		delay = max(delay, deferredCostFactor*cost-now.Sub(b.lastRequestTime))
+	}
+	if cost > 0 && delay > 0 {
+		b.resetPaceTimer(delay)
+	} else if b.requestCount == 0 || now.Sub(b.lastRequestTime) >= minTimestampRequestInterval {
+		b.pending.hasSender, b.lastRequestTime, b.debtEnd = true, now, now.Add(debt+cost)
 		b.requestCount++
 		b.hasPending <- struct{}{} // Never blocks: a sender receives before it takes the batch.
 	}
+}
+
+func (b *timestampBatcher) resetPaceTimer(delay time.Duration) {
+	if b.paceTimer != nil {
+		b.paceTimer.Reset(delay)
+		return
+	}
+	b.paceTimer = time.AfterFunc(delay, func() {
+		b.mutex.Lock()
+		defer b.mutex.Unlock()
+		b.wakeSenderIfDue()
+	})
 }
 
 func (b *timestampBatcher) takePendingBatch() (batch *timestampBatch, spareCount uint32) {

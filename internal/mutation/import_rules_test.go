@@ -46,4 +46,12 @@ var importMutations = []mutation{
 		"a transaction misses its changes above its snapshot", "mvcc/iterator.go",
 		"s.seekTS = protocol.MaxTimestamp", "s.seekTS = s.readTS", "integration/queries StagedChanges",
 	},
+	{
+		"the file of a log entry is not synced into its directory", "replication/raftlog/entry_files.go",
+		"storage.SyncDirectory(fs, f.directory))", "nil)", "replication FilesOfEntries",
+	},
+	{
+		"the file of a log entry is removed before the entry", "replication/raftlog/entry_files.go",
+		"file.lastSequence >= endSequence || ", "", "replication/raftlog EntryFile",
+	},
 }

@@ -43,20 +43,24 @@ func TestMutationsAreCaught(t *testing.T) {
 			}
 			overlayPath := writeOverlay(t, path, strings.Replace(string(source), m.original, m.replacement, 1))
 			checkPackage, pattern, _ := strings.Cut(m.check, " ")
-			arguments := []string{"test", "-overlay", overlayPath, "-vet=off", "-failfast", "-run", pattern, "../" + checkPackage}
-			if checkPackage == "simulation" {
-				arguments = append(arguments, "-replay=false") // A replay builds its own binary, without the overlay.
-			}
-			output, _ := exec.Command("go", arguments...).CombinedOutput()
+			output, _ := runTests(checkPackage, "-overlay", overlayPath, "-failfast", "-run", pattern)
 			failure := failurePattern.FindSubmatch(output)
 			require.NotNil(t, failure, "no test has failed:\n%s", output)
 			if name, _, _ := strings.Cut(string(failure[1]), " "); strings.HasPrefix(name, "Test") {
-				output, err := exec.Command("go", "test", "-vet=off", "-run", "^"+name+"$", "../"+checkPackage).CombinedOutput()
+				output, err := runTests(checkPackage, "-run", "^"+name+"$")
 				require.NoError(t, err, "%s fails without the mutation too:\n%s", name, output)
 			}
 			t.Logf("%s: caught by %s %s", m.name, checkPackage, failure[1])
 		})
 	}
+}
+
+func runTests(checkPackage string, flags ...string) (output []byte, err error) {
+	arguments := slices.Concat([]string{"test", "-vet=off"}, flags, []string{"../" + checkPackage})
+	if checkPackage == "simulation" {
+		arguments = append(arguments, "-replay=false") // A replay builds its own binary, without the overlay.
+	}
+	return exec.Command("go", arguments...).CombinedOutput()
 }
 
 // writeOverlay returns the path of an overlay file that gives the file at path the content source.

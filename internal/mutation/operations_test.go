@@ -3,35 +3,35 @@ package mutation
 var operationMutations = []mutation{
 	{
 		"backup reads each file at another time", "backup/backup.go",
-		"ReadTs: uint64(readTS)", "ReadTs: uint64(max(readTS, protocol.NewTimestamp(time.Now()).Add(-time.Second)))", "integration/...",
+		"ReadTs: uint64(readTS)", "ReadTs: uint64(readTS) - uint64(store.ID%500)<<protocol.LogicalBits", "integration/backup BackupIsConsistent",
 	},
 	{
 		"backup claims the rows that did not fit into a file", "store/export/export.go",
-		"covered.End = bytes.Clone(iterator.Key())", "_ = bytes.Clone(iterator.Key())", "integration/...",
+		"covered.End = bytes.Clone(iterator.Key())", "_ = bytes.Clone(iterator.Key())", "integration/backup",
 	},
 	{
 		"backup trusts the stores' directories", "backup/backup.go",
-		"j.checkSizes(ctx, destination, manifest); err != nil", "ctx.Err(); err != nil", "integration/...",
+		"j.checkSizes(ctx, destination, manifest); err != nil", "ctx.Err(); err != nil", "integration/backup NotShared",
 	},
 	{
 		"restore reuses the hidden keys of a gateway's block", "sql/catalog/catalog.go",
-		"c.counters.Delete(rowIDCounter)", "", "integration/...",
+		"c.Counters.discardRowIDs()", "", "integration/backup",
 	},
 	{
 		"failed restore keeps its rows", "sql/catalog/restoration.go",
-		"markDropped(transaction, record.StorageIDs)", "nil", "integration/...",
+		"markDropped(transaction, record.StorageIDs)", "nil", "integration/backup",
 	},
 	{
 		"a disputed region goes on answering", "store/dispute.go",
-		"return region.IsDisputed && ", "return false && ", "integration/...",
+		"return region.IsDisputed && ", "return false && ", "integration/recovery DivergentLeader",
 	},
 	{
 		"a disputed region is moved", "meta/placement/check.go",
-		"(state == StoreDown || !region.isDisputed())", "true", "integration/...",
+		"index >= 0 && !region.isDisputed()", "index >= 0", "integration/recovery DisputedRegion",
 	},
 	{
 		"verification ignores the rows of an index", "verify/indexes.go",
-		"totals[i].HashDifference != 0", "false", "integration/...",
+		"totals[i].HashDifference != 0", "false", "integration/recovery VerifyComparesIndexes",
 	},
 	{
 		"a repaired region serves beside an index that differs", "verify/end_dispute.go",
@@ -47,7 +47,7 @@ var operationMutations = []mutation{
 	},
 	{
 		"a deposed meta leader hands out sequence values", "meta/sequences.go",
-		"return response, l.confirmTerm(ctx)", "return response, ctx.Err()", "integration/...",
+		"return response, s.confirmTerm(ctx)", "return response, ctx.Err()", "meta NoSequenceValues",
 	},
 	{
 		"a sequence's pool accepts the block of an earlier one", "meta/sequencepool/pools.go",
@@ -55,14 +55,18 @@ var operationMutations = []mutation{
 	},
 	{
 		"drain takes a majority", "meta/store_mode.go",
-		"2*len(remaining) <= voterCount", "2*len(remaining) < voterCount-1", "integration/...",
+		"2*len(remaining) <= voterCount", "2*len(remaining) < voterCount-1", "integration/operations Drain",
 	},
 	{
 		"full disk refuses deletions", "store/prewrite_checks.go",
-		"mutation.Kind != mvcc.KindDelete && ", "", "integration/...",
+		"mutation.Kind != mvcc.KindDelete && ", "", "integration/operations FullDisk",
 	},
 	{
 		"stopping gateway interrupts transactions", "pgwire/connection.go",
-		"c.session.GetStatus() == session.Idle", "true", "integration/...",
+		"c.session.GetStatus() == session.Idle", "true", "integration/operations StoppingGateway",
+	},
+	{
+		"a batch of a subscription overtakes a change of its row", "subscription/apply/table_changes.go",
+		"other.lastChanges[string(key)] != nil", "other.lastChanges[string(key)] != nil && false", "integration/subscription OrderOfEachRow",
 	},
 }

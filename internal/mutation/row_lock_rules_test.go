@@ -22,7 +22,7 @@ var rowLockMutations = []mutation{
 	{"a query does not check its row locks", "txn/row_lock_check.go", "group.checkedTS < checkTS", "false", "integration/isolation NeverMerges"},
 	{"a new leader grants before its recovery", "store/concurrency/leadership.go", "return found, found.isReady()", "return found, true", "integration/isolation OneWinner"},
 	{"a gateway accepts the grant of a former leader", "txn/row_lock_registry.go", "!version.IsBefore(r.getMinVersionLocked(string(key)))", "true", "integration/isolation GrantThatArrives"},
-	{"a finished owner is granted a lock", "store/rowlock/table.go", "if notice.GetHasUnansweredRequest() {", "if false {", "integration/isolation PartitionHasDelayed"},
+	{"a finished owner is granted a lock", "store/rowlock/table.go", "if notice.GetHasUnansweredRequest() {", "if false {", "store/rowlock FinishedOwner"},
 	{"a drain does not spread", "sql/tablelock/drain.go", "len(status.BlockingTableIds) > 0", "false", "integration/ddl EitherOrder"},
 	{"a rerun repeats a sequence value from before a setval", "sql/session/rerun_table_change.go", "{drawn.sequence, sequence}", "{}", "integration/ddl ReturnedSequenceValue"},
 	{"a writer that passes a lock leaves its protection", "store/rowlock/admission.go", "t.renewLeaseIDLocked(granted.owner)", "_ = granted", "integration/isolation AnyOfManyLocks"},

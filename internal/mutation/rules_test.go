@@ -3,7 +3,7 @@ package mutation
 var mutations = []mutation{
 	{
 		"schema change does not raise the catalog watermark", "txn/lone_commit.go",
-		"afterPrewrite != nil {", "false {", "integration/...",
+		"afterPrewrite != nil {", "false {", "integration/ddl",
 	},
 	{
 		"follower does not wait for the read index", "replication/readindex/wait.go",
@@ -120,7 +120,7 @@ var mutations = []mutation{
 	},
 	{
 		"no write conflict check", "mvcc/version_check.go",
-		"case commitTS > cmp.Or(mutation.ReadTS, c.group.StartTS):", "case false:", "simulation",
+		"case commitTS > cmp.Or(mutation.ReadTS, c.group.StartTS):", "case false && commitTS > cmp.Or(mutation.ReadTS, c.group.StartTS):", "simulation",
 	},
 	{
 		"lock resolver rolls back without asking the primary", "store/lock_resolver.go",
@@ -145,7 +145,7 @@ var mutations = []mutation{
 	},
 	{
 		"GC deletes a dropped table of a named snapshot", "meta/gc.go",
-		" && !s.isInSnapshot(drop)", "", "integration/... NamedSnapshot",
+		" && !s.isInSnapshot(drop)", "", "integration/timetravel NamedSnapshot",
 	},
 	{
 		"GC uncovers a deleted row of a named snapshot", "mvcc/garbage.go",
@@ -172,20 +172,20 @@ var mutations = []mutation{
 		"if !g.pending.overlaps(preceding) {", "if !g.pending.overlaps(preceding) || true {", "sql/distributor",
 	},
 	{
-		"oracle does not confirm its term", "meta/oracle.go",
-		"err = l.confirmTerm(ctx)", "", "meta",
+		"oracle does not confirm its term", "meta/timestamps.go",
+		"err = s.confirmTerm(ctx)", "", "meta",
 	},
 	{
-		"new oracle ignores the previous reservation", "meta/oracle.go",
-		"next: previousLimit, limit: previousLimit,", "", "meta",
+		"new oracle ignores the previous reservation", "meta/oracle/oracle.go",
+		"next: previousLimit, limit: previousLimit,", "", "meta/oracle",
 	},
 	{
-		"requests to the oracle share a microsecond", "meta/oracle.go",
-		"first = protocol.NewReadTimestamp((first - 1).Time()) + 1", "", "meta",
+		"requests to the oracle share a microsecond", "meta/oracle/oracle.go",
+		"first = protocol.NewReadTimestamp((first - 1).Time()) + 1", "", "meta/oracle",
 	},
 	{
 		"commit does not check the estimate of the time", "sql/session/clock.go",
-		"c.estimate != nil && !meta.ConfirmsEstimate", "false && !meta.ConfirmsEstimate", "integration/...",
+		"c.estimate != nil && !meta.ConfirmsEstimate", "false && !meta.ConfirmsEstimate", "integration/timetravel",
 	},
 	{
 		"estimate of the time survives a step of the clock", "metaclient/clock.go",
@@ -209,7 +209,7 @@ var mutations = []mutation{
 	},
 	{
 		"a table with a lost outcome is not marked", "store/agent/locked_tables.go",
-		"lostSpans.Contains(keys.PointSpan(holder.PrimaryKey))", "lostSpans.IsEmpty() && holder.StartTS == 0", "integration/...",
+		"lostSpans.Contains(keys.PointSpan(holder.PrimaryKey))", "lostSpans.IsEmpty() && holder.StartTS == 0", "integration/recovery LostOutcome",
 	},
 	{
 		"a superseded command resumes a region", "replication/resumption.go",
@@ -217,7 +217,7 @@ var mutations = []mutation{
 	},
 	{
 		"a store that has not reported rejoins", "meta/abandonment.go",
-		"if isUnreported ||", "if isUnreported && false ||", "integration/...",
+		"if isUnreported ||", "if isUnreported && false ||", "integration/isolation HasNotReported",
 	},
 	{
 		"snapshot ends a recovery", "replication/snapshot_install.go",
@@ -277,7 +277,7 @@ var mutations = []mutation{
 	},
 	{
 		"a cached result ignores the deleted rows", "segment/result_cache.go",
-		"l.endRow, deletedCount}", "l.endRow, min(deletedCount, 0)}", "scan",
+		"l.endRow, deletedCount}", "l.endRow, min(deletedCount, 0)}", "scan EachMergedDeletion",
 	},
 	{
 		"a cached result ignores a bound that cuts its layer", "segment/bounds.go",
@@ -325,15 +325,15 @@ var mutations = []mutation{
 	},
 	{
 		"lost outputs of an exchange are not produced again", "sql/distributor/exchange.go",
-		"return o.reproduce(ctx, &lost)", "return nil", "integration/...",
+		"return o.reproduce(ctx, &lost)", "return nil", "integration/queries Exchange|Outputs",
 	},
 	{
 		"lost outputs stay among the sources of a task", "sql/distributor/exchange.go",
-		"delete(o.shares, id)", "s.spans, s.tasks = nil, nil", "integration/...",
+		"delete(o.shares, id)", "s.spans, s.tasks = nil, nil", "integration/queries Exchange|Outputs",
 	},
 	{
 		"volatile rows of an exchange are produced again", "exec/stage.go",
-		"request.IsRepeatable = gather.IsRepeatable(input.partitioning.Keys...)", "request.IsRepeatable = true", "integration/...",
+		"request.IsRepeatable = gather.IsRepeatable(input.partitioning.Keys...)", "request.IsRepeatable = true", "integration/queries Exchange|Outputs",
 	},
 	{
 		"a NULL-extended column counts as the partitioning key", "plan/distribute.go",

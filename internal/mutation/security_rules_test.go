@@ -11,7 +11,7 @@ var securityMutations = []mutation{
 	},
 	{
 		"plan runs without its privileges", "sql/session/query.go",
-		"x.requirePrivileges(planned.requirements...)", "nil", "integration/auth",
+		"x.requirePrivileges(planned.requirements...)", "x.requirePrivileges()", "integration/auth",
 	},
 	{"view has no barrier", "sql/session/query.go", "x.restrictPlan(planned)", "planned", "integration/auth"},
 	{"a view has the privileges of the administrator", "sql/session/authorization.go", "required.view.Owner != catalog.AdministratorID", "false", "integration/queries ViewHasOnly"},

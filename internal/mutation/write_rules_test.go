@@ -106,4 +106,16 @@ var writeMutations = []mutation{
 		"a lock without effect counts as a change", "mvcc/decision.go",
 		" && lock.Kind != KindLock {", " {", "mvcc Member",
 	},
+	{
+		"a deferred row stays in the store's page", "mvcc/deferred_rows.go",
+		"append(patches, Patch{Key: locks[0].Key, IsDeleted: true})", "patches", "mvcc Deferred",
+	},
+	{
+		"a page has the deferred rows of spans that it does not cover", "mvcc/deferred_rows.go",
+		"if spans.ContainsKey(entry.Key) {", "if spans.ContainsKey(entry.Key) || true {", "mvcc Deferred",
+	},
+	{
+		"a deferred insert hides an earlier row", "mvcc/deferred_rows.go",
+		" || first.ReadTS > v.ReadTS", "", "mvcc Deferred",
+	},
 }

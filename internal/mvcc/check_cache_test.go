@@ -67,6 +67,35 @@ func TestCheckCachesChangeNoResult(t *testing.T) {
 	}
 }
 
+func TestViewRulesOutOnlyKeysWithoutVersions(t *testing.T) {
+	s, startTS := newTestStore(t, nil), timestamp(1)
+	defer s.close()
+	const keyCount = 600
+	for i := 0; i < keyCount; i += 2 {
+		mutation := mvcc.Mutation{Key: makeNumberedKey(i), Value: s.codec.EncodeRow(0), MustNotExist: true}
+		if i%4 == 0 {
+			mutation = mvcc.Mutation{Key: mutation.Key, Kind: mvcc.KindDelete}
+		}
+		startTS += 2
+		require.Equal(t, mvcc.StatusOK, s.commitChecked(startTS, mutation))
+	}
+	ruledOutCount := 0
+	for i := range keyCount {
+		snapshot := s.takeSnapshot(protocol.MaxTimestamp, keys.PointSpan(makeNumberedKey(i)))
+		if snapshot.Views[0].RulesOutPoint() {
+			require.Equal(t, 1, i%2, "key %d has a version", i)
+			ruledOutCount++
+		}
+		require.NoError(t, snapshot.Close())
+	}
+	require.Greater(t, ruledOutCount, keyCount/2*8/10)
+
+	snapshot := s.takeSnapshot(protocol.MaxTimestamp, keys.PointSpan(makeNumberedKey(1)))
+	s.split(makeNumberedKey(keyCount / 2))
+	require.False(t, snapshot.Views[0].RulesOutPoint(), "the region of the view has retired")
+	require.NoError(t, snapshot.Close())
+}
+
 func TestChecksOfNewKeysAndHotRowsStopReadingFiles(t *testing.T) {
 	s, startTS := newTestStore(t, nil), timestamp(1)
 	defer s.close()

@@ -30,6 +30,8 @@ type Engine struct {
 	Files *storage.Engine
 	// IngestedByteCount counts the bytes of those files.
 	IngestedByteCount atomic.Uint64
+	// DeletionFileCount counts the ingested files of tombstones.
+	DeletionFileCount atomic.Uint64
 	// MaxKeyLogBytes bounds the memory that saves a ChangeReader its scans. It must be set before the first region is loaded.
 	MaxKeyLogBytes int64
 

@@ -16,6 +16,8 @@ const (
 	// A region is measured again while more than 1/uncertainSizeDivisor of its bytes are above the safe point. Those
 	// writes so bound the cost of the scans.
 	uncertainSizeDivisor = 8
+	// maxMeasuredDropBytes is the size up to which a region is scanned for the exact size of its dropped rows.
+	maxMeasuredDropBytes = 1 << 20
 	// recordsPerIterator is the number of records after which a collection pauses at the next row key.
 	recordsPerIterator = 4096
 )
@@ -75,6 +77,9 @@ type collector struct {
 	region  *region
 	propose func(*protocol.Collect) error
 	command protocol.Collect
+	file    deletionFile
+	// keyBytes is the size of the keys in command, and deletedRowCount the number of deletions among the versions in it and in file.
+	keyBytes, deletedRowCount int
 	// stagings is the region's list that matches the open iterator.
 	stagings *stagingList
 	// work is what the next call of Pause receives.
@@ -124,6 +129,7 @@ func (c *collector) collectIfDue(garbageTS *minTimestamp, limit protocol.Timesta
 		err = c.flush()
 	}
 	if err != nil {
+		_, _, _ = c.takeFile() // The next pass finds those records again.
 		next = previous
 	}
 	garbageTS.lowerTo(next)
@@ -141,22 +147,29 @@ func (c *collector) collectIfDue(garbageTS *minTimestamp, limit protocol.Timesta
 func (c *collector) deleteRecord(storageKey []byte, freedBytes int64) error {
 	c.command.StorageKeys = append(c.command.StorageKeys, bytes.Clone(storageKey))
 	c.command.FreedBytes += freedBytes
-	if len(c.command.StorageKeys) < maxCollectKeyCount {
+	if c.keyBytes += len(storageKey); !c.isCommandFull() {
 		return nil
 	}
 	return c.flush()
 }
 
 func (c *collector) flush() error {
-	if len(c.command.StorageKeys) == 0 && len(c.command.DroppedSpans) == 0 && c.command.FreedBytes == 0 && len(c.command.ForgottenStagingIds) == 0 {
+	if len(c.command.StorageKeys) == 0 && c.file.builder == nil && len(c.command.DroppedSpans) == 0 && c.command.FreedBytes == 0 && len(c.command.ForgottenStagingIds) == 0 {
 		return nil
 	}
-	c.command.SafePoint, c.command.SnapshotTimestamps = uint64(c.SafePoint), c.SnapshotTimestamps
-	defer c.command.Reset()
-	if err := c.propose(&c.command); err != nil {
+	err := c.proposeDeletions()
+	c.command.Reset()
+	c.keyBytes, c.deletedRowCount = 0, 0
+	return err
+}
+
+// proposeCommand proposes a command that deletes recordCount records.
+func (c *collector) proposeCommand(command *protocol.Collect, recordCount int) error {
+	command.SafePoint, command.SnapshotTimestamps = uint64(c.SafePoint), c.SnapshotTimestamps
+	if err := c.propose(command); err != nil {
 		return err
 	}
-	c.work.DeletedRecordCount, c.work.CommandCount = len(c.command.StorageKeys), 1
+	c.work.DeletedRecordCount, c.work.CommandCount = recordCount, 1
 	return c.reportWork()
 }
 
@@ -207,7 +220,7 @@ func (c *collector) collectDroppedSpans() error {
 		if dropped = dropped.Intersect(c.region.Span); dropped.IsEmpty() {
 			continue
 		}
-		sizeBytes, err := c.engine.MeasureSpan(dropped)
+		sizeBytes, err := c.measureDroppedSpan(dropped)
 		if err != nil {
 			return err
 		}
@@ -218,6 +231,23 @@ func (c *collector) collectDroppedSpans() error {
 		}
 	}
 	return c.flush()
+}
+
+// measureDroppedSpan returns 0 if the span has no version. It reads only the first one of a large region that is dropped whole.
+func (c *collector) measureDroppedSpan(dropped keys.Span) (sizeBytes int64, err error) {
+	if c.SizeBytes <= maxMeasuredDropBytes {
+		return c.engine.MeasureSpan(dropped)
+	}
+	for _, kept := range keys.NewSpanSet(c.region.Span).Subtract(keys.NewSpanSet(dropped)).Spans() {
+		if key, err := c.engine.FindFirstKey(kept); key != nil || err != nil {
+			sizeBytes, measureErr := c.engine.MeasureSpan(dropped)
+			return sizeBytes, errors.Join(err, measureErr)
+		}
+	}
+	if key, err := c.engine.FindFirstKey(dropped); key == nil {
+		return 0, err
+	}
+	return c.SizeBytes, nil
 }
 
 type deletedRecord struct {
@@ -241,11 +271,14 @@ func (c *collector) collectVersions() (protocol.Timestamp, error) {
 	density.garbageCount.Store(0)
 	stagings, hasKeptDeletion := c.region.stagings.Load(), false
 	finishKey := func() (err error) {
+		c.deletedRowCount += len(deletions)
 		for i := 0; i < len(deletions) && err == nil; i++ {
 			err = c.deleteRecord(deletions[i].storageKey, deletions[i].sizeBytes)
 		}
-		deletions = deletions[:0]
-		return err
+		if deletions = deletions[:0]; err != nil {
+			return err
+		}
+		return c.moveKeysToFile()
 	}
 	err := c.visitRegion(versionKeyspace, func(storageKey, stored []byte) (err error) {
 		key, commitTS := decodeStorageKey(storageKey)
@@ -325,6 +358,11 @@ func (c *collector) collectOutcomes() (protocol.Timestamp, error) {
 func (m *machine) applyCollect(collect *protocol.Collect) (Result, error) {
 	if !m.containsGarbage(collect) {
 		return Result{Status: StatusInvalid}, nil
+	}
+	if m.file.Content != nil {
+		if isValid, err := m.ingestDeletionFile(collect); !isValid || err != nil {
+			return Result{Status: StatusInvalid}, err
+		}
 	}
 	attributes := &m.batch.Attributes
 	attributes.RestrictHistory(protocol.History{SafePoint: protocol.Timestamp(collect.GetSafePoint()), SnapshotTimestamps: collect.GetSnapshotTimestamps()})

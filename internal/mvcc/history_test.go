@@ -456,6 +456,7 @@ func TestRandomHistoriesMatchCommitOrder(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		h := &history{observed: versionRecorder{}, unappliedEntries: map[protocol.RegionID][]testEntry{}}
 		h.leader, h.follower, h.lazyFollower = newTestStore(t, nil), newTestStore(t, nil), newTestStore(t, h.observed)
+		h.leader.db.Hooks.MinDeletionFileRowCount = rapid.IntRange(0, 2).Draw(t, "min_deletion_file_row_count")
 		defer h.lazyFollower.close()
 		defer h.leader.close()
 		defer h.follower.close()

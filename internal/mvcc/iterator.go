@@ -43,6 +43,13 @@ func (it *Iterator) Reset(view *View, span keys.Span, patches []Patch, isReverse
 	it.patches, it.isStoredConsumed = SelectPatches(patches, span), true
 }
 
+// ResetToRows positions the iterator before the first of rows, which belong to no view.
+func (it *Iterator) ResetToRows(rows []Patch) {
+	it.stored.isReverse, it.stored.isDeletion, it.stored.err = false, false, nil
+	it.stored.maxCommitTS, it.stored.hasMarkedDeletion = 0, false
+	it.patches, it.isStoredConsumed, it.hasStored = rows, false, false
+}
+
 // Next advances to the next row. It returns false at the end of the span or on an error.
 func (it *Iterator) Next() bool {
 	for {

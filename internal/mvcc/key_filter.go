@@ -62,6 +62,12 @@ func (f *keyFilter) rulesOut(key keys.Key) bool {
 	return word.Load()&mask != mask
 }
 
+// RulesOutPoint reports whether the view, whose span is one key, certainly has no version above the safe point. It reads no file.
+func (v *View) RulesOutPoint() bool {
+	// A filter of now has each key of an earlier snapshot, unless its scan has run after the region's data was removed.
+	return v.region.checks.filter.Load().rulesOut(v.Span.Start) && !v.region.isRetired.Load()
+}
+
 func (f *keyFilter) isFull() bool { return f.keyCount.Load() > int64(len(f.words))*keysPerWord }
 
 func (f *keyFilter) getSizeBytes() int64 { return int64(len(f.words)) * bytesPerWord }

@@ -10,6 +10,7 @@ import (
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
 	"tessel/internal/replication"
+	"tessel/internal/storage"
 )
 
 // Status is the result of a command or the state of a transaction.
@@ -71,6 +72,8 @@ func (r Result) GetOutcome() Outcome {
 type machine struct {
 	engine *Engine
 	region *region
+	// file is that of the command that is being applied.
+	file storage.DurableFile
 
 	// batchBuffers is from the engine's pool, and nil between batches.
 	*batchBuffers
@@ -112,7 +115,7 @@ type batchBuffers struct {
 var okResult any = Result{}
 
 func (m *machine) Apply(batch *replication.ApplyBatch, entry replication.Command) (any, error) {
-	if m.batch, m.index = batch, entry.Index; m.batchBuffers == nil {
+	if m.batch, m.index, m.file = batch, entry.Index, entry.File; m.batchBuffers == nil {
 		m.batchBuffers = m.engine.batchBuffers.Get().(*batchBuffers)
 	}
 	if m.region.recentWrites.baseIndex == 0 {
@@ -128,7 +131,7 @@ func (m *machine) Apply(batch *replication.ApplyBatch, entry replication.Command
 		}
 	}
 	result, err := m.applyCommand(&command, entry.MinCommitTimestamp)
-	if result.Status == StatusOK && len(result.Failures) == 0 {
+	if m.file = (storage.DurableFile{}); result.Status == StatusOK && len(result.Failures) == 0 {
 		return okResult, err
 	}
 	return result, err

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"sort"
 
 	"tessel/internal/keys"
@@ -91,14 +92,14 @@ func AppendMutation(encoded []byte, m Mutation) []byte {
 	return encoded
 }
 
-// decode sets m to the mutation at the front of record, which is not empty, and returns what follows it.
-func (m *Mutation) decode(record []byte) (rest []byte, isValid bool) {
+// decodeMutation returns the mutation at the front of record, which is not empty, and what follows it.
+func decodeMutation(record []byte) (m Mutation, rest []byte, isValid bool) {
 	header := record[0]
 	m.Kind, m.MustNotExist, m.HasRowLock = MutationKind(header&kindMask), header&mustNotExistFlag != 0, header&hasRowLockFlag != 0
 	m.Key, rest, _ = cutField(record[1:])
 	m.Value, rest, isValid = cutField(rest)
 	if header&^plainFlags == 0 {
-		return rest, isValid
+		return m, rest, isValid
 	}
 	var number uint64
 	if isValid && header&readTSFlag != 0 {
@@ -112,7 +113,7 @@ func (m *Mutation) decode(record []byte) (rest []byte, isValid bool) {
 	if isValid && header&partsFlag != 0 {
 		m.Parts, rest, isValid = cutField(rest)
 	}
-	return rest, isValid && header&^(plainFlags|optionalFlags) == 0
+	return m, rest, isValid && header&^(plainFlags|optionalFlags) == 0
 }
 
 // MutationList is an immutable list of mutations in strictly ascending key order. It holds two
@@ -129,13 +130,15 @@ func ParseMutationList(encoded []byte) (MutationList, error) {
 	var previousKey keys.Key
 	for rest := encoded; len(rest) > 0; {
 		offset := len(encoded) - len(rest)
-		var mutation Mutation
-		next, isValid := mutation.decode(rest)
+		mutation, next, isValid := decodeMutation(rest)
 		if !isValid {
 			return MutationList{}, fmt.Errorf("malformed mutation at offset %d", offset)
 		}
 		if offset > 0 && bytes.Compare(previousKey, mutation.Key) >= 0 {
 			return MutationList{}, fmt.Errorf("mutation at offset %d is not in ascending key order", offset)
+		}
+		if len(offsets) == len(buffer) {
+			offsets = slices.Grow(offsets, len(rest)/(offset/len(offsets))) // The other mutations probably have the same mean size.
 		}
 		offsets = append(offsets, uint32(offset))
 		previousKey, rest = mutation.Key, next
@@ -172,7 +175,7 @@ func (l MutationList) estimateChargedSize() int {
 
 // Get returns the mutation at index. Its key and value point into the list.
 func (l MutationList) Get(index int) (mutation Mutation) {
-	mutation.decode(l.encoded[l.offsets[index]:])
+	mutation, _, _ = decodeMutation(l.encoded[l.offsets[index]:])
 	return mutation
 }
 

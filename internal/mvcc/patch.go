@@ -93,21 +93,30 @@ func (v *View) BuildPatches(outcomes map[protocol.Timestamp]Outcome) (patches []
 }
 
 // buildPatch returns the row after one key's committed locks, which are in commit order.
-func (v *View) buildPatch(iterator *Iterator, locks []committedLock) (patch Patch, err error) {
+func (v *View) buildPatch(iterator *Iterator, locks []committedLock) (Patch, error) {
+	return applyCommittedLocks(locks, func() (Patch, error) { return v.readStoredRow(iterator, locks[0].Key) })
+}
+
+// readStoredRow returns the row of key without the effect of locks. Its value is valid until the next use of iterator.
+func (v *View) readStoredRow(iterator *Iterator, key keys.Key) (Patch, error) {
+	iterator.Reset(v, keys.PointSpan(key), nil, false)
+	isFound := iterator.Next()
+	return Patch{Key: key, Value: iterator.Value(), IsDeleted: !isFound}, iterator.Err()
+}
+
+// applyCommittedLocks is buildPatch for any source of the stored row. It reads that only if all locks are increments.
+func applyCommittedLocks(locks []committedLock, readStoredRow func() (Patch, error)) (patch Patch, err error) {
 	var sum deltaSum
 	incrementCount := 0
 	for incrementCount < len(locks) && locks[len(locks)-1-incrementCount].Kind == KindIncrement {
 		incrementCount++
 		err = errors.Join(err, sum.add(locks[len(locks)-incrementCount].Value))
 	}
-	patch.Key = locks[0].Key
 	if incrementCount < len(locks) {
 		base := locks[len(locks)-1-incrementCount]
-		patch.Value, patch.IsDeleted = base.Value, base.Kind == KindDelete
-	} else {
-		iterator.Reset(v, keys.PointSpan(patch.Key), nil, false)
-		patch.IsDeleted = !iterator.Next()
-		patch.Value, err = iterator.Value(), errors.Join(err, iterator.Err())
+		patch = Patch{Key: base.Key, Value: base.Value, IsDeleted: base.Kind == KindDelete}
+	} else if err == nil {
+		patch, err = readStoredRow()
 	}
 	if incrementCount > 0 && !patch.IsDeleted && err == nil {
 		patch.Value, err = sum.appendRow(nil, patch.Value)

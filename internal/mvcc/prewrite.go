@@ -107,7 +107,10 @@ func (r *region) watchBlockers(group *lockGroup, stagingBlockers ...Blocker) ([]
 
 func (m *machine) applyPrewrite(prewrite *protocol.Prewrite) (_ Result, err error) {
 	if prewrite.StagedFile != nil {
-		if prewrite.Mutations, err = m.decodeStagedFile(prewrite.StagedRun, prewrite.StagedFile); err != nil {
+		m.file.Content = prewrite.StagedFile // The entry is from release 0.4.0.
+	}
+	if m.file.Content != nil {
+		if prewrite.Mutations, err = m.decodeStagedFile(prewrite.StagedRun, m.file.Content); err != nil {
 			return Result{}, fmt.Errorf("decode the file at index %d of region %d: %w", m.index, m.region.RegionID, err)
 		}
 	}

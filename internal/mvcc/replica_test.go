@@ -97,24 +97,41 @@ type testEntry struct {
 	results  []mvcc.Result
 }
 
-// applyEntries applies the entries of a region in one batch, and sets their results.
+// applyEntries applies the entries of a region in one batch, and sets their results. As in a replica, a command with a file has a batch of its own.
 func (s *testStore) applyEntries(region *testRegion, entries []testEntry) {
-	s.runBatch(region, func(batch *replication.ApplyBatch) {
-		hasCommands := false
-		for i, entry := range entries {
-			entries[i].results = nil
-			for _, command := range entry.commands {
-				data, err := command.MarshalVT()
+	type pendingCommand struct {
+		replication.Command
+		entry *testEntry
+	}
+	var pending []pendingCommand
+	applyPending := func() {
+		s.runBatch(region, func(batch *replication.ApplyBatch) {
+			for _, command := range pending {
+				result, err := region.machine.Apply(batch, command.Command)
 				require.NoError(s.t, err)
-				result, err := region.machine.Apply(batch, replication.Command{Data: data, Index: entry.index})
-				require.NoError(s.t, err)
-				entries[i].results, hasCommands = append(entries[i].results, result.(mvcc.Result)), true
+				command.entry.results = append(command.entry.results, result.(mvcc.Result))
+			}
+			if len(pending) > 0 {
+				require.NoError(s.t, region.machine.FinishBatch(batch))
+			}
+		})
+		pending = nil
+	}
+	for i, entry := range entries {
+		entries[i].results = nil
+		for _, command := range entry.commands {
+			data, err := command.MarshalVT()
+			require.NoError(s.t, err)
+			file := storage.DurableFile{Content: command.GetCollect().GetDeletionFile()}
+			if file.Content != nil {
+				applyPending()
+			}
+			if pending = append(pending, pendingCommand{replication.Command{Data: data, File: file, Index: entry.index}, &entries[i]}); file.Content != nil {
+				applyPending()
 			}
 		}
-		if hasCommands {
-			require.NoError(s.t, region.machine.FinishBatch(batch))
-		}
-	})
+	}
+	applyPending()
 }
 
 // applyAll applies the commands as one entry of the region that contains key.
@@ -174,7 +191,7 @@ func (s *testStore) listGarbage(key keys.Key, collection mvcc.Collection) (comma
 	require.NoError(s.t, s.engine.CollectGarbage(s.findRegion(key).descriptor.ID(), collection, func(collect *protocol.Collect) error {
 		copied := &protocol.Collect{
 			SafePoint: collect.GetSafePoint(), SnapshotTimestamps: collect.GetSnapshotTimestamps(), StorageKeys: collect.GetStorageKeys(),
-			DroppedSpans: collect.GetDroppedSpans(), FreedBytes: collect.GetFreedBytes(), ForgottenStagingIds: collect.GetForgottenStagingIds(),
+			DeletionFile: collect.GetDeletionFile(), DroppedSpans: collect.GetDroppedSpans(), FreedBytes: collect.GetFreedBytes(), ForgottenStagingIds: collect.GetForgottenStagingIds(),
 		}
 		commands = append(commands, &protocol.Command{Operation: &protocol.Command_Collect{Collect: copied}})
 		return nil
@@ -216,6 +233,7 @@ func (s *testStore) readSnapshot(snapshot *mvcc.Snapshot, isReverse bool) (rows 
 	var iterator mvcc.Iterator
 	for i := range snapshot.Views {
 		view := &snapshot.Views[i]
+		deferredResults := s.readWithDeferrals(view)
 		patches, err := view.BuildPatches(s.readOutcomes(view))
 		require.NoError(s.t, err)
 		previousCount := len(rows)
@@ -225,6 +243,9 @@ func (s *testStore) readSnapshot(snapshot *mvcc.Snapshot, isReverse bool) (rows 
 		require.NoError(s.t, iterator.Err())
 		if isReverse {
 			slices.Reverse(rows[previousCount:])
+		}
+		for _, deferred := range deferredResults {
+			require.True(s.t, slices.Equal(rows[previousCount:], deferred), "the rows are %v, and with deferred rows %v", rows[previousCount:], deferred)
 		}
 	}
 	require.NoError(s.t, iterator.Close())

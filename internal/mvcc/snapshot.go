@@ -91,9 +91,9 @@ func (s *Snapshot) newIterator(options *pebble.IterOptions) (*pebble.Iterator, e
 // GetSequence orders the views of an engine by the time at which their snapshots were taken.
 func (v *View) GetSequence() uint64 { return v.snapshot.sequence }
 
-// SharesRowsWith reports whether an Iterator on v may read the span of other too, and yields the same rows there.
+// SharesRowsWith reports whether an Iterator on v may read the span of other too, and yields the same keys and values there.
 func (v *View) SharesRowsWith(other *View) bool {
-	return v.snapshot == other.snapshot && len(v.stagings.listEntries()) == 0 && len(other.stagings.listEntries()) == 0
+	return v.snapshot == other.snapshot && v.stagings.showsAllRows(v.ReadTS) && other.stagings.showsAllRows(v.ReadTS)
 }
 
 // CountLocks returns the number of locks in the view's span with start_ts <= ReadTS.

@@ -54,6 +54,8 @@ type stagingList struct {
 	entries []*protocol.Staging
 	// pending has the open and the sealed entries.
 	pending []*protocol.Staging
+	// visibleTS is the lowest read timestamp at which all entries are committed inserts, or else protocol.MaxTimestamp.
+	visibleTS protocol.Timestamp
 	// hasUnobservedRows is set if the Observer may not know of all committed rows.
 	hasUnobservedRows bool
 	// hasOwnChanges is set if a view shows the changes of its own transaction, which may lie above its ReadTS.
@@ -66,8 +68,16 @@ func newStagingList(entries []*protocol.Staging) *stagingList {
 		if isPending(entry) {
 			list.pending = append(list.pending, entry)
 		}
+		if list.visibleTS = max(list.visibleTS, protocol.Timestamp(entry.CommitTs)); entry.State != stagingCommitted || entry.HasChanges {
+			list.visibleTS = protocol.MaxTimestamp
+		}
 	}
 	return list
+}
+
+// showsAllRows reports whether a read at readTS yields the same keys and values with the list as without it.
+func (l *stagingList) showsAllRows(readTS protocol.Timestamp) bool {
+	return l == nil || l.visibleTS <= readTS && l.visibleTS != protocol.MaxTimestamp
 }
 
 func (l *stagingList) listEntries() []*protocol.Staging {

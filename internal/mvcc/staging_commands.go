@@ -98,8 +98,8 @@ func (m *machine) stageRows(group *lockGroup, prewrite *protocol.Prewrite) (Resu
 	if err := m.addStaging(group, versionTS, prewrite.IsPartial); err != nil {
 		return Result{}, err
 	}
-	if prewrite.StagedFile != nil && len(group.mutations.encoded) == len(prewrite.Mutations) {
-		return Result{}, m.ingestStagedFile(prewrite.StagedFile)
+	if m.file.Content != nil && len(group.mutations.encoded) == len(prewrite.Mutations) {
+		return Result{}, m.ingestStagedFile(m.file)
 	}
 	header := encodeStagedHeader(group.run)
 	for i := range group.mutations.Len() {
@@ -203,7 +203,7 @@ func (m *machine) publishStagings(observe func()) {
 		return
 	}
 	r := m.region
-	r.stagings.Store(&stagingList{entries: m.stagings.entries, pending: m.stagings.pending, hasUnobservedRows: true})
+	r.stagings.Store(&stagingList{entries: m.stagings.entries, pending: m.stagings.pending, visibleTS: m.stagings.visibleTS, hasUnobservedRows: true})
 	observe()
 	r.mutex.Lock()
 	r.stagings.Store(m.stagings)

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"io"
 
-	"github.com/cockroachdb/pebble/v2/sstable"
-
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
 	"tessel/internal/storage"
@@ -85,18 +83,18 @@ func (r Result) ListFailedKeys() (failedKeys []keys.Key) {
 }
 
 // BuildStagedFile returns the sstable with the staged versions of mutations, for protocol.Prewrite's StagedFile. It requires CanStageAsFile.
-func (e *Engine) BuildStagedFile(run *protocol.StagedRun, mutations MutationList) ([]byte, error) {
+func (e *Engine) BuildStagedFile(run *protocol.StagedRun, mutations MutationList) (_ []byte, err error) {
 	var storageKey []byte
 	stored := encodeStagedHeader(run)
-	return e.Files.BuildFile(func(writer *sstable.Writer) (err error) {
-		for i := 0; i < mutations.Len() && err == nil; i++ {
-			mutation := mutations.Get(i)
-			storageKey = versionKeyspace.appendKey(storageKey[:0], mutation.Key, mutation.ReadTS)
-			stored = append(stored[:stagedHeaderLength], mutation.Value...)
-			err = writer.Set(storageKey, stored)
-		}
-		return err
-	})
+	builder := e.Files.NewFileBuilder()
+	for i := 0; i < mutations.Len() && err == nil; i++ {
+		mutation := mutations.Get(i)
+		storageKey = versionKeyspace.appendKey(storageKey[:0], mutation.Key, mutation.ReadTS)
+		stored = append(stored[:stagedHeaderLength], mutation.Value...)
+		err = builder.Set(storageKey, stored)
+	}
+	content, finishErr := builder.Finish()
+	return content, errors.Join(err, finishErr)
 }
 
 // decodeStagedFile returns the encoded MutationList of the rows of file that need a check. Those are all, or else the
@@ -161,8 +159,8 @@ func (m *machine) isAnyKeyUsed(records *storage.FileReader, span keys.Span) (boo
 }
 
 // ingestStagedFile stores file, all of whose rows have passed their checks.
-func (m *machine) ingestStagedFile(file []byte) error {
-	records, err := m.engine.Files.OpenFile(file)
+func (m *machine) ingestStagedFile(file storage.DurableFile) error {
+	records, err := m.engine.Files.OpenFile(file.Content)
 	if err != nil {
 		return err
 	}
@@ -171,7 +169,7 @@ func (m *machine) ingestStagedFile(file []byte) error {
 	}
 	m.region.recentWrites.forgetThrough(m.index)
 	m.engine.dropFilter(m.region)
-	m.engine.IngestedByteCount.Add(uint64(len(file)))
+	m.engine.IngestedByteCount.Add(uint64(len(file.Content)))
 	batch := m.engine.db.NewBatch()
 	err = m.region.writeStagings(batch, m.getStagings())
 	if err == nil {

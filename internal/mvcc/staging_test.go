@@ -89,6 +89,29 @@ func TestStagedRowIsAVersionFromItsCommit(t *testing.T) {
 	require.False(t, hasVersion(40, 50))
 }
 
+// A scan reads adjacent views as one only if they share their rows. The entry of an import stays for the whole retention.
+func TestViewsShareTheirRowsFromTheCommitOfAnImport(t *testing.T) {
+	s, importer := openSplitStore(t), newTransaction(31, "a")
+	sharesRows := func(readTS timestamp) bool {
+		snapshot := s.takeSnapshot(readTS, keys.FullSpan())
+		defer func() { require.NoError(t, snapshot.Close()) }()
+		require.Equal(t, snapshot.Views[0].SharesRowsWith(&snapshot.Views[1]), snapshot.Views[1].SharesRowsWith(&snapshot.Views[0]))
+		return snapshot.Views[0].SharesRowsWith(&snapshot.Views[1])
+	}
+	s.stageRow(importer, 30, s.newPut("n", 2))
+	require.False(t, sharesRows(50), "open")
+	s.commitStaging(importer, "n", 40)
+	require.False(t, sharesRows(50), "sealed")
+	s.apply(keys.Key("n"), newResolve(newResolution(importer, 40)))
+	require.False(t, sharesRows(39))
+	require.True(t, sharesRows(40))
+
+	failed := newTransaction(51, "a")
+	s.stageRow(failed, 50, s.newPut("o", 3))
+	s.apply(keys.Key("o"), newResolve(newResolution(failed, 0)))
+	require.False(t, sharesRows(60), "rolled back")
+}
+
 func TestUncommittedChangeHidesNoRowFromCollectionOrIncrements(t *testing.T) {
 	s, writer, key := openSplitStore(t), newTransaction(15, "a"), keys.Key("n")
 	s.write(10, s.newPut("n", 1))

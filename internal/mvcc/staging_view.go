@@ -56,6 +56,38 @@ func (v *View) ShowOwnStagings(ids []uint64) bool {
 	return true
 }
 
+// VisitStagedVersions passes visit the newest version of each key that the stagings with the ascending ids have written, in key order
+// and without a CommitTS, until it returns false. The version is valid only during the call.
+func (v *View) VisitStagedVersions(ids []uint64, visit func(*Version) bool) error {
+	minVersionTS := protocol.MaxTimestamp
+	for _, id := range ids {
+		if entry := v.stagings.find(id); entry != nil {
+			minVersionTS = min(minVersionTS, protocol.Timestamp(entry.VersionTs))
+		}
+	}
+	if minVersionTS == protocol.MaxTimestamp {
+		return nil
+	}
+	iterator, err := v.snapshot.newIterator(newIterOptionsBetween(v.Span, max(minVersionTS, 1)-1, protocol.MaxTimestamp))
+	if err != nil {
+		return err
+	}
+	for isValid := iterator.First(); isValid; {
+		stored, err := iterator.ValueAndErr()
+		if err != nil {
+			return errors.Join(err, iterator.Close())
+		} else if !isStaged(stored) && !isStagedChange(stored) || !slices.Contains(ids, getStagingID(stored)) {
+			isValid = iterator.Next()
+			continue
+		}
+		version := Version{IsDeleted: isDeletion(stored)}
+		version.Key, _ = decodeStorageKey(iterator.Key())
+		_, version.Value = decodeVersion(stored)
+		isValid = visit(&version) && iterator.NextPrefix()
+	}
+	return iterator.Close()
+}
+
 func (v *View) showCommittedStagings(outcomes map[protocol.Timestamp]Outcome) {
 	for _, entry := range v.stagingLocks {
 		if commitTS := outcomes[protocol.Timestamp(entry.Transaction.GetStartTs())].CommitTS; commitTS != 0 && commitTS <= v.ReadTS {

@@ -6,12 +6,14 @@
 //
 // The order comes from rendezvous hashing of the machine's and the gateways' names. It needs no list of the
 // machines, a restarted gateway regains its machines, and those of a lost gateway spread over all others.
+// The gateways' weights then decide only which of the first two is the owner, so a change of weight needs no new connection.
 package ownership
 
 import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"math"
 	"slices"
 	"sync"
 
@@ -41,6 +43,13 @@ func (g *Gateways) RankOwners(store *protocol.Node) []*protocol.Node {
 		return ranking.([]*protocol.Node)
 	}
 	ranking := Rank(machine, g.nodes, (*protocol.Node).GetName)
+	if len(ranking) >= LinkCount && ranking[0].OwnerWeightExponent < ranking[1].OwnerWeightExponent {
+		// A gateway with half the weight of its standbys keeps half of its machines.
+		keptShare := math.Pow(math.Sqrt2, float64(ranking[0].OwnerWeightExponent-ranking[1].OwnerWeightExponent))
+		if float64(hashNames(machine, "")) >= keptShare*math.MaxUint64 {
+			ranking[0], ranking[1] = ranking[1], ranking[0]
+		}
+	}
 	g.rankings.Store(machine, ranking)
 	return ranking
 }
@@ -49,8 +58,12 @@ func (g *Gateways) RankOwners(store *protocol.Node) []*protocol.Node {
 func Rank[Candidate any](machine string, candidates []Candidate, getName func(Candidate) string) []Candidate {
 	scores := make(map[string]uint64, len(candidates))
 	for _, candidate := range candidates {
-		digest := sha256.Sum256([]byte(machine + "\x00" + getName(candidate)))
-		scores[getName(candidate)] = binary.BigEndian.Uint64(digest[:])
+		scores[getName(candidate)] = hashNames(machine, getName(candidate))
 	}
 	return slices.SortedStableFunc(slices.Values(candidates), func(a, b Candidate) int { return cmp.Compare(scores[getName(a)], scores[getName(b)]) })
+}
+
+func hashNames(machine, candidate string) uint64 {
+	digest := sha256.Sum256([]byte(machine + "\x00" + candidate))
+	return binary.BigEndian.Uint64(digest[:])
 }

@@ -33,3 +33,26 @@ func TestMachinesSpreadEvenlyAndFallBackToTheirStandby(t *testing.T) {
 		require.InEpsilon(t, machineCount/gatewayCount, machineCounts[node.Name], 0.35)
 	}
 }
+
+func TestWeightMovesMachinesOnlyBetweenOwnerAndStandby(t *testing.T) {
+	const gatewayCount, machineCount = 8, 4000
+	rankMachines := func(exponent int32) (ownedCount int, links [][]string) {
+		nodes := []*protocol.Node{{Name: "weighted", OwnerWeightExponent: exponent}}
+		for i := range gatewayCount - 1 {
+			nodes = append(nodes, &protocol.Node{Name: fmt.Sprint("gateway-", i)})
+		}
+		for i := range machineCount {
+			ranking := NewGateways(nodes).RankOwners(&protocol.Node{Machine: fmt.Sprint(i)})
+			if links = append(links, []string{min(ranking[0].Name, ranking[1].Name), max(ranking[0].Name, ranking[1].Name)}); ranking[0] == nodes[0] {
+				ownedCount++
+			}
+		}
+		return ownedCount, links
+	}
+	evenCount, expectedLinks := rankMachines(0)
+	for exponent, expectedRatio := range map[int32]float64{-4: 0.25, -2: 0.5, 2: 1.5} {
+		ownedCount, links := rankMachines(exponent)
+		require.InDelta(t, expectedRatio, float64(ownedCount)/float64(evenCount), 0.1)
+		require.Equal(t, expectedLinks, links)
+	}
+}

@@ -15,8 +15,8 @@ import (
 
 const (
 	// watchDelay is how long a statement runs before its connection is watched.
-	// Faster statements cost no goroutine and no system call.
-	watchDelay = 100 * time.Millisecond
+	// Faster statements, which must include the commits of a large cluster, cost no goroutine and no system call.
+	watchDelay = 400 * time.Millisecond
 	// These bound the buffer of the watcher.
 	minReadAheadBytes, maxReadAheadBytes = 64, 1 << 20
 	// probeInterval is the time between two writes of sendProbes.

@@ -53,9 +53,11 @@ type FragmentRequest struct {
 	// The request replaces one to a store that is late, which is probably the leader.
 	IsHedge bool `protobuf:"varint,25,opt,name=is_hedge,json=isHedge,proto3" json:"is_hedge,omitempty"`
 	// The reader's own stagings, ascending. Each ID is followed by a timestamp that was issued after its rows were written.
-	StagingIds    []uint64 `protobuf:"varint,40,rep,packed,name=staging_ids,json=stagingIds,proto3" json:"staging_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StagingIds []uint64 `protobuf:"varint,40,rep,packed,name=staging_ids,json=stagingIds,proto3" json:"staging_ids,omitempty"`
+	// Up to this size, the store of an unordered scan may defer the rows whose locks have unknown outcomes.
+	MaxDeferredBytes int64 `protobuf:"varint,26,opt,name=max_deferred_bytes,json=maxDeferredBytes,proto3" json:"max_deferred_bytes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *FragmentRequest) Reset() {
@@ -205,6 +207,13 @@ func (x *FragmentRequest) GetStagingIds() []uint64 {
 		return x.StagingIds
 	}
 	return nil
+}
+
+func (x *FragmentRequest) GetMaxDeferredBytes() int64 {
+	if x != nil {
+		return x.MaxDeferredBytes
+	}
+	return 0
 }
 
 // Assignment is the packed spans that a coordinator requests from one store.
@@ -420,8 +429,10 @@ type FragmentResponse struct {
 	HasLargeOutput bool `protobuf:"varint,7,opt,name=has_large_output,json=hasLargeOutput,proto3" json:"has_large_output,omitempty"`
 	// The assignments of a coordinator that other replicas have answered before the assigned store.
 	HedgedAssignmentIndexes []uint32 `protobuf:"varint,8,rep,packed,name=hedged_assignment_indexes,json=hedgedAssignmentIndexes,proto3" json:"hedged_assignment_indexes,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// The rows of the covered spans that the page lacks. The caller runs the fragment on those that exist.
+	DeferredRows  *DeferredRows `protobuf:"bytes,9,opt,name=deferred_rows,json=deferredRows,proto3" json:"deferred_rows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FragmentResponse) Reset() {
@@ -510,6 +521,66 @@ func (x *FragmentResponse) GetHedgedAssignmentIndexes() []uint32 {
 	return nil
 }
 
+func (x *FragmentResponse) GetDeferredRows() *DeferredRows {
+	if x != nil {
+		return x.DeferredRows
+	}
+	return nil
+}
+
+// DeferredRows is the rows whose content depends on outcomes that a store does not know, as package mvcc encodes them.
+type DeferredRows struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Holders       []byte                 `protobuf:"bytes,1,opt,name=holders,proto3" json:"holders,omitempty"`
+	Entries       []byte                 `protobuf:"bytes,2,opt,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeferredRows) Reset() {
+	*x = DeferredRows{}
+	mi := &file_fragment_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeferredRows) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeferredRows) ProtoMessage() {}
+
+func (x *DeferredRows) ProtoReflect() protoreflect.Message {
+	mi := &file_fragment_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeferredRows.ProtoReflect.Descriptor instead.
+func (*DeferredRows) Descriptor() ([]byte, []int) {
+	return file_fragment_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *DeferredRows) GetHolders() []byte {
+	if x != nil {
+		return x.Holders
+	}
+	return nil
+}
+
+func (x *DeferredRows) GetEntries() []byte {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
 // QueryError is an error with a SQLSTATE.
 type QueryError struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -523,7 +594,7 @@ type QueryError struct {
 
 func (x *QueryError) Reset() {
 	*x = QueryError{}
-	mi := &file_fragment_proto_msgTypes[5]
+	mi := &file_fragment_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -535,7 +606,7 @@ func (x *QueryError) String() string {
 func (*QueryError) ProtoMessage() {}
 
 func (x *QueryError) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[5]
+	mi := &file_fragment_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -548,7 +619,7 @@ func (x *QueryError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryError.ProtoReflect.Descriptor instead.
 func (*QueryError) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{5}
+	return file_fragment_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *QueryError) GetCode() string {
@@ -588,13 +659,15 @@ type FragmentStatistics struct {
 	SegmentRowCount        int64                  `protobuf:"varint,4,opt,name=segment_row_count,json=segmentRowCount,proto3" json:"segment_row_count,omitempty"`
 	RowStoreRowCount       int64                  `protobuf:"varint,5,opt,name=row_store_row_count,json=rowStoreRowCount,proto3" json:"row_store_row_count,omitempty"`
 	Slowest                *FragmentTiming        `protobuf:"bytes,6,opt,name=slowest,proto3" json:"slowest,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The deferred rows on which a coordinator has run the fragment.
+	DeferredRowCount int64 `protobuf:"varint,7,opt,name=deferred_row_count,json=deferredRowCount,proto3" json:"deferred_row_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *FragmentStatistics) Reset() {
 	*x = FragmentStatistics{}
-	mi := &file_fragment_proto_msgTypes[6]
+	mi := &file_fragment_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -606,7 +679,7 @@ func (x *FragmentStatistics) String() string {
 func (*FragmentStatistics) ProtoMessage() {}
 
 func (x *FragmentStatistics) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[6]
+	mi := &file_fragment_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -619,7 +692,7 @@ func (x *FragmentStatistics) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FragmentStatistics.ProtoReflect.Descriptor instead.
 func (*FragmentStatistics) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{6}
+	return file_fragment_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FragmentStatistics) GetRegionCount() int64 {
@@ -664,6 +737,13 @@ func (x *FragmentStatistics) GetSlowest() *FragmentTiming {
 	return nil
 }
 
+func (x *FragmentStatistics) GetDeferredRowCount() int64 {
+	if x != nil {
+		return x.DeferredRowCount
+	}
+	return 0
+}
+
 // FragmentTiming describes the request to one store.
 type FragmentTiming struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -674,13 +754,15 @@ type FragmentTiming struct {
 	OutcomeNanoseconds int64 `protobuf:"varint,4,opt,name=outcome_nanoseconds,json=outcomeNanoseconds,proto3" json:"outcome_nanoseconds,omitempty"`
 	// The rest of the time on the store, with the wait for a thread.
 	RunNanoseconds int64 `protobuf:"varint,5,opt,name=run_nanoseconds,json=runNanoseconds,proto3" json:"run_nanoseconds,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The time of the coordinator for all its stores, or 0 if there is none.
+	CoordinatorNanoseconds int64 `protobuf:"varint,6,opt,name=coordinator_nanoseconds,json=coordinatorNanoseconds,proto3" json:"coordinator_nanoseconds,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *FragmentTiming) Reset() {
 	*x = FragmentTiming{}
-	mi := &file_fragment_proto_msgTypes[7]
+	mi := &file_fragment_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -692,7 +774,7 @@ func (x *FragmentTiming) String() string {
 func (*FragmentTiming) ProtoMessage() {}
 
 func (x *FragmentTiming) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[7]
+	mi := &file_fragment_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -705,7 +787,7 @@ func (x *FragmentTiming) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FragmentTiming.ProtoReflect.Descriptor instead.
 func (*FragmentTiming) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{7}
+	return file_fragment_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FragmentTiming) GetStoreId() uint64 {
@@ -743,6 +825,13 @@ func (x *FragmentTiming) GetRunNanoseconds() int64 {
 	return 0
 }
 
+func (x *FragmentTiming) GetCoordinatorNanoseconds() int64 {
+	if x != nil {
+		return x.CoordinatorNanoseconds
+	}
+	return 0
+}
+
 // RetainedOutput describes rows that a store holds for an exchange.
 type RetainedOutput struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -755,7 +844,7 @@ type RetainedOutput struct {
 
 func (x *RetainedOutput) Reset() {
 	*x = RetainedOutput{}
-	mi := &file_fragment_proto_msgTypes[8]
+	mi := &file_fragment_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -767,7 +856,7 @@ func (x *RetainedOutput) String() string {
 func (*RetainedOutput) ProtoMessage() {}
 
 func (x *RetainedOutput) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[8]
+	mi := &file_fragment_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -780,7 +869,7 @@ func (x *RetainedOutput) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainedOutput.ProtoReflect.Descriptor instead.
 func (*RetainedOutput) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{8}
+	return file_fragment_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RetainedOutput) GetId() uint64 {
@@ -801,7 +890,7 @@ var File_fragment_proto protoreflect.FileDescriptor
 
 const file_fragment_proto_rawDesc = "" +
 	"\n" +
-	"\x0efragment.proto\x12\x06tessel\x1a\fcommon.proto\x1a\vstore.proto\"\x9a\x05\n" +
+	"\x0efragment.proto\x12\x06tessel\x1a\fcommon.proto\x1a\vstore.proto\"\xc8\x05\n" +
 	"\x0fFragmentRequest\x12\x17\n" +
 	"\aread_ts\x18\x01 \x01(\x04R\x06readTs\x126\n" +
 	"\freplica_read\x18\x02 \x01(\x0e2\x13.tessel.ReplicaReadR\vreplicaRead\x12\x14\n" +
@@ -822,7 +911,8 @@ const file_fragment_proto_rawDesc = "" +
 	"\x10has_large_output\x18\x16 \x01(\bR\x0ehasLargeOutput\x12\x19\n" +
 	"\bis_hedge\x18\x19 \x01(\bR\aisHedge\x12\x1f\n" +
 	"\vstaging_ids\x18( \x03(\x04R\n" +
-	"stagingIdsJ\x04\b\x18\x10\x19\"=\n" +
+	"stagingIds\x12,\n" +
+	"\x12max_deferred_bytes\x18\x1a \x01(\x03R\x10maxDeferredBytesJ\x04\b\x18\x10\x19\"=\n" +
 	"\n" +
 	"Assignment\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x14\n" +
@@ -837,7 +927,7 @@ const file_fragment_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1d\n" +
 	"\n" +
-	"is_deleted\x18\x03 \x01(\bR\tisDeleted\"\x80\x03\n" +
+	"is_deleted\x18\x03 \x01(\bR\tisDeleted\"\xbb\x03\n" +
 	"\x10FragmentResponse\x12\x12\n" +
 	"\x04page\x18\x01 \x01(\fR\x04page\x12)\n" +
 	"\x10covered_checksum\x18\x02 \x01(\x06R\x0fcoveredChecksum\x121\n" +
@@ -850,13 +940,17 @@ const file_fragment_proto_rawDesc = "" +
 	"statistics\x12.\n" +
 	"\x06output\x18\x06 \x01(\v2\x16.tessel.RetainedOutputR\x06output\x12(\n" +
 	"\x10has_large_output\x18\a \x01(\bR\x0ehasLargeOutput\x12:\n" +
-	"\x19hedged_assignment_indexes\x18\b \x03(\rR\x17hedgedAssignmentIndexes\"f\n" +
+	"\x19hedged_assignment_indexes\x18\b \x03(\rR\x17hedgedAssignmentIndexes\x129\n" +
+	"\rdeferred_rows\x18\t \x01(\v2\x14.tessel.DeferredRowsR\fdeferredRows\"B\n" +
+	"\fDeferredRows\x12\x18\n" +
+	"\aholders\x18\x01 \x01(\fR\aholders\x12\x18\n" +
+	"\aentries\x18\x02 \x01(\fR\aentries\"f\n" +
 	"\n" +
 	"QueryError\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x16\n" +
 	"\x06detail\x18\x03 \x01(\tR\x06detail\x12\x12\n" +
-	"\x04hint\x18\x04 \x01(\tR\x04hint\"\x9d\x02\n" +
+	"\x04hint\x18\x04 \x01(\tR\x04hint\"\xcb\x02\n" +
 	"\x12FragmentStatistics\x12!\n" +
 	"\fregion_count\x18\x01 \x01(\x03R\vregionCount\x12\x1d\n" +
 	"\n" +
@@ -864,13 +958,15 @@ const file_fragment_proto_rawDesc = "" +
 	"\x18barrier_wait_nanoseconds\x18\x03 \x01(\x03R\x16barrierWaitNanoseconds\x12*\n" +
 	"\x11segment_row_count\x18\x04 \x01(\x03R\x0fsegmentRowCount\x12-\n" +
 	"\x13row_store_row_count\x18\x05 \x01(\x03R\x10rowStoreRowCount\x120\n" +
-	"\aslowest\x18\x06 \x01(\v2\x16.tessel.FragmentTimingR\aslowest\"\xe3\x01\n" +
+	"\aslowest\x18\x06 \x01(\v2\x16.tessel.FragmentTimingR\aslowest\x12,\n" +
+	"\x12deferred_row_count\x18\a \x01(\x03R\x10deferredRowCount\"\x9c\x02\n" +
 	"\x0eFragmentTiming\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12+\n" +
 	"\x11total_nanoseconds\x18\x02 \x01(\x03R\x10totalNanoseconds\x12/\n" +
 	"\x13barrier_nanoseconds\x18\x03 \x01(\x03R\x12barrierNanoseconds\x12/\n" +
 	"\x13outcome_nanoseconds\x18\x04 \x01(\x03R\x12outcomeNanoseconds\x12'\n" +
-	"\x0frun_nanoseconds\x18\x05 \x01(\x03R\x0erunNanoseconds\"I\n" +
+	"\x0frun_nanoseconds\x18\x05 \x01(\x03R\x0erunNanoseconds\x127\n" +
+	"\x17coordinator_nanoseconds\x18\x06 \x01(\x03R\x16coordinatorNanoseconds\"I\n" +
 	"\x0eRetainedOutput\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x0fpartition_sizes\x18\x02 \x03(\x03R\x0epartitionSizesB\x1aZ\x18tessel/internal/protocolb\x06proto3"
@@ -887,35 +983,37 @@ func file_fragment_proto_rawDescGZIP() []byte {
 	return file_fragment_proto_rawDescData
 }
 
-var file_fragment_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_fragment_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_fragment_proto_goTypes = []any{
 	(*FragmentRequest)(nil),    // 0: tessel.FragmentRequest
 	(*Assignment)(nil),         // 1: tessel.Assignment
 	(*Remainder)(nil),          // 2: tessel.Remainder
 	(*RowPatch)(nil),           // 3: tessel.RowPatch
 	(*FragmentResponse)(nil),   // 4: tessel.FragmentResponse
-	(*QueryError)(nil),         // 5: tessel.QueryError
-	(*FragmentStatistics)(nil), // 6: tessel.FragmentStatistics
-	(*FragmentTiming)(nil),     // 7: tessel.FragmentTiming
-	(*RetainedOutput)(nil),     // 8: tessel.RetainedOutput
-	(ReplicaRead)(0),           // 9: tessel.ReplicaRead
-	(*ReadRejection)(nil),      // 10: tessel.ReadRejection
+	(*DeferredRows)(nil),       // 5: tessel.DeferredRows
+	(*QueryError)(nil),         // 6: tessel.QueryError
+	(*FragmentStatistics)(nil), // 7: tessel.FragmentStatistics
+	(*FragmentTiming)(nil),     // 8: tessel.FragmentTiming
+	(*RetainedOutput)(nil),     // 9: tessel.RetainedOutput
+	(ReplicaRead)(0),           // 10: tessel.ReplicaRead
+	(*ReadRejection)(nil),      // 11: tessel.ReadRejection
 }
 var file_fragment_proto_depIdxs = []int32{
-	9,  // 0: tessel.FragmentRequest.replica_read:type_name -> tessel.ReplicaRead
+	10, // 0: tessel.FragmentRequest.replica_read:type_name -> tessel.ReplicaRead
 	3,  // 1: tessel.FragmentRequest.patches:type_name -> tessel.RowPatch
 	1,  // 2: tessel.FragmentRequest.assignments:type_name -> tessel.Assignment
-	10, // 3: tessel.Remainder.rejection:type_name -> tessel.ReadRejection
+	11, // 3: tessel.Remainder.rejection:type_name -> tessel.ReadRejection
 	2,  // 4: tessel.FragmentResponse.remainders:type_name -> tessel.Remainder
-	5,  // 5: tessel.FragmentResponse.error:type_name -> tessel.QueryError
-	6,  // 6: tessel.FragmentResponse.statistics:type_name -> tessel.FragmentStatistics
-	8,  // 7: tessel.FragmentResponse.output:type_name -> tessel.RetainedOutput
-	7,  // 8: tessel.FragmentStatistics.slowest:type_name -> tessel.FragmentTiming
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	6,  // 5: tessel.FragmentResponse.error:type_name -> tessel.QueryError
+	7,  // 6: tessel.FragmentResponse.statistics:type_name -> tessel.FragmentStatistics
+	9,  // 7: tessel.FragmentResponse.output:type_name -> tessel.RetainedOutput
+	5,  // 8: tessel.FragmentResponse.deferred_rows:type_name -> tessel.DeferredRows
+	8,  // 9: tessel.FragmentStatistics.slowest:type_name -> tessel.FragmentTiming
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_fragment_proto_init() }
@@ -931,7 +1029,7 @@ func file_fragment_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fragment_proto_rawDesc), len(file_fragment_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -28,6 +28,7 @@ func (x *FragmentStatistics) Add(other *FragmentStatistics) {
 	x.BarrierWaitNanoseconds = max(x.BarrierWaitNanoseconds, other.GetBarrierWaitNanoseconds())
 	x.SegmentRowCount += other.GetSegmentRowCount()
 	x.RowStoreRowCount += other.GetRowStoreRowCount()
+	x.DeferredRowCount += other.GetDeferredRowCount()
 	if slowest := other.GetSlowest(); slowest != nil && slowest.TotalNanoseconds >= x.Slowest.GetTotalNanoseconds() {
 		x.Slowest = slowest
 	}

@@ -37,6 +37,7 @@ func (m *FragmentRequest) CloneVT() *FragmentRequest {
 	r.PageSize = m.PageSize
 	r.HasLargeOutput = m.HasLargeOutput
 	r.IsHedge = m.IsHedge
+	r.MaxDeferredBytes = m.MaxDeferredBytes
 	if rhs := m.Spans; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -165,6 +166,7 @@ func (m *FragmentResponse) CloneVT() *FragmentResponse {
 	r.Statistics = m.Statistics.CloneVT()
 	r.Output = m.Output.CloneVT()
 	r.HasLargeOutput = m.HasLargeOutput
+	r.DeferredRows = m.DeferredRows.CloneVT()
 	if rhs := m.Page; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -190,6 +192,32 @@ func (m *FragmentResponse) CloneVT() *FragmentResponse {
 }
 
 func (m *FragmentResponse) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *DeferredRows) CloneVT() *DeferredRows {
+	if m == nil {
+		return (*DeferredRows)(nil)
+	}
+	r := new(DeferredRows)
+	if rhs := m.Holders; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Holders = tmpBytes
+	}
+	if rhs := m.Entries; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Entries = tmpBytes
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *DeferredRows) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -224,6 +252,7 @@ func (m *FragmentStatistics) CloneVT() *FragmentStatistics {
 	r.SegmentRowCount = m.SegmentRowCount
 	r.RowStoreRowCount = m.RowStoreRowCount
 	r.Slowest = m.Slowest.CloneVT()
+	r.DeferredRowCount = m.DeferredRowCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -245,6 +274,7 @@ func (m *FragmentTiming) CloneVT() *FragmentTiming {
 	r.BarrierNanoseconds = m.BarrierNanoseconds
 	r.OutcomeNanoseconds = m.OutcomeNanoseconds
 	r.RunNanoseconds = m.RunNanoseconds
+	r.CoordinatorNanoseconds = m.CoordinatorNanoseconds
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -341,6 +371,13 @@ func (m *FragmentRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc2
+	}
+	if m.MaxDeferredBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxDeferredBytes))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.IsHedge {
 		i--
@@ -677,6 +714,16 @@ func (m *FragmentResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DeferredRows != nil {
+		size, err := m.DeferredRows.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4a
+	}
 	if len(m.HedgedAssignmentIndexes) > 0 {
 		var pksize2 int
 		for _, num := range m.HedgedAssignmentIndexes {
@@ -759,6 +806,53 @@ func (m *FragmentResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.Page)
 		copy(dAtA[i:], m.Page)
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Page)))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *DeferredRows) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *DeferredRows) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *DeferredRows) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Entries) > 0 {
+		i -= len(m.Entries)
+		copy(dAtA[i:], m.Entries)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Entries)))
+		i--
+		dAtA[i] = 0x12
+	}
+	if len(m.Holders) > 0 {
+		i -= len(m.Holders)
+		copy(dAtA[i:], m.Holders)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Holders)))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -856,6 +950,11 @@ func (m *FragmentStatistics) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DeferredRowCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeferredRowCount))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.Slowest != nil {
 		size, err := m.Slowest.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -923,6 +1022,11 @@ func (m *FragmentTiming) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CoordinatorNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CoordinatorNanoseconds))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.RunNanoseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RunNanoseconds))
@@ -1070,6 +1174,9 @@ func (m *FragmentRequest) SizeVT() (n int) {
 	if m.IsHedge {
 		n += 3
 	}
+	if m.MaxDeferredBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxDeferredBytes))
+	}
 	if len(m.StagingIds) > 0 {
 		l = 0
 		for _, e := range m.StagingIds {
@@ -1191,6 +1298,28 @@ func (m *FragmentResponse) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.DeferredRows != nil {
+		l = m.DeferredRows.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *DeferredRows) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.Holders)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.Entries)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1246,6 +1375,9 @@ func (m *FragmentStatistics) SizeVT() (n int) {
 		l = m.Slowest.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.DeferredRowCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeferredRowCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1270,6 +1402,9 @@ func (m *FragmentTiming) SizeVT() (n int) {
 	}
 	if m.RunNanoseconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RunNanoseconds))
+	}
+	if m.CoordinatorNanoseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CoordinatorNanoseconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1674,6 +1809,25 @@ func (m *FragmentRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsHedge = bool(v != 0)
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxDeferredBytes", wireType)
+			}
+			m.MaxDeferredBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxDeferredBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType == 0 {
 				var v uint64
@@ -2540,6 +2694,161 @@ func (m *FragmentResponse) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field HedgedAssignmentIndexes", wireType)
 			}
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeferredRows", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.DeferredRows == nil {
+				m.DeferredRows = &DeferredRows{}
+			}
+			if err := m.DeferredRows.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *DeferredRows) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: DeferredRows: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: DeferredRows: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Holders", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Holders = append(m.Holders[:0], dAtA[iNdEx:postIndex]...)
+			if m.Holders == nil {
+				m.Holders = []byte{}
+			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Entries", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Entries = append(m.Entries[:0], dAtA[iNdEx:postIndex]...)
+			if m.Entries == nil {
+				m.Entries = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2901,6 +3210,25 @@ func (m *FragmentStatistics) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeferredRowCount", wireType)
+			}
+			m.DeferredRowCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeferredRowCount |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3043,6 +3371,25 @@ func (m *FragmentTiming) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RunNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CoordinatorNanoseconds", wireType)
+			}
+			m.CoordinatorNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CoordinatorNanoseconds |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -136,6 +136,8 @@ const (
 	HeartbeatVerdict_HEARTBEAT_VERDICT_ABANDONED HeartbeatVerdict = 3
 	// The meta group has lost an abandonment that the node knows.
 	HeartbeatVerdict_HEARTBEAT_VERDICT_NEEDS_ABANDONMENTS HeartbeatVerdict = 4
+	// The node's binary does not support the active cluster version.
+	HeartbeatVerdict_HEARTBEAT_VERDICT_OLD_BINARY HeartbeatVerdict = 5
 )
 
 // Enum value maps for HeartbeatVerdict.
@@ -146,6 +148,7 @@ var (
 		2: "HEARTBEAT_VERDICT_OLD_DISK",
 		3: "HEARTBEAT_VERDICT_ABANDONED",
 		4: "HEARTBEAT_VERDICT_NEEDS_ABANDONMENTS",
+		5: "HEARTBEAT_VERDICT_OLD_BINARY",
 	}
 	HeartbeatVerdict_value = map[string]int32{
 		"HEARTBEAT_VERDICT_ACCEPTED":           0,
@@ -153,6 +156,7 @@ var (
 		"HEARTBEAT_VERDICT_OLD_DISK":           2,
 		"HEARTBEAT_VERDICT_ABANDONED":          3,
 		"HEARTBEAT_VERDICT_NEEDS_ABANDONMENTS": 4,
+		"HEARTBEAT_VERDICT_OLD_BINARY":         5,
 	}
 )
 
@@ -318,6 +322,8 @@ type Node struct {
 	IsStopping bool `protobuf:"varint,10,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
 	// Whether the disk has less than its minimum of free space. The store's regions then refuse new rows.
 	IsDiskFull bool `protobuf:"varint,11,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
+	// Whether the disk has been full, and has not had twice its minimum of free space since. The store then gets no replicas.
+	WasDiskFull bool `protobuf:"varint,62,opt,name=was_disk_full,json=wasDiskFull,proto3" json:"was_disk_full,omitempty"`
 	// For a gateway, the high bits of its sessions' process IDs. Meta assigns it when the gateway joins.
 	GatewayIndex uint32 `protobuf:"varint,12,opt,name=gateway_index,json=gatewayIndex,proto3" json:"gateway_index,omitempty"`
 	// For a gateway, its host name and the address that it listens on.
@@ -329,7 +335,12 @@ type Node struct {
 	// The key ranges of a store's quarantined replicas.
 	QuarantinedSpans []*Span `protobuf:"bytes,30,rep,name=quarantined_spans,json=quarantinedSpans,proto3" json:"quarantined_spans,omitempty"`
 	// The number of cores that the process may use, or 0 if it is unknown.
-	CoreCount     uint32 `protobuf:"varint,23,opt,name=core_count,json=coreCount,proto3" json:"core_count,omitempty"`
+	CoreCount uint32 `protobuf:"varint,23,opt,name=core_count,json=coreCount,proto3" json:"core_count,omitempty"`
+	// For a gateway, its weight among the owners of stores is the square root of 2 to this power. Meta sets it.
+	OwnerWeightExponent int32 `protobuf:"zigzag32,24,opt,name=owner_weight_exponent,json=ownerWeightExponent,proto3" json:"owner_weight_exponent,omitempty"`
+	// The newest cluster version of the node's binary, and the active one that the node has adopted.
+	NewestVersion uint32 `protobuf:"varint,60,opt,name=newest_version,json=newestVersion,proto3" json:"newest_version,omitempty"`
+	ActiveVersion uint32 `protobuf:"varint,61,opt,name=active_version,json=activeVersion,proto3" json:"active_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -441,6 +452,13 @@ func (x *Node) GetIsDiskFull() bool {
 	return false
 }
 
+func (x *Node) GetWasDiskFull() bool {
+	if x != nil {
+		return x.WasDiskFull
+	}
+	return false
+}
+
 func (x *Node) GetGatewayIndex() uint32 {
 	if x != nil {
 		return x.GatewayIndex
@@ -483,6 +501,88 @@ func (x *Node) GetCoreCount() uint32 {
 	return 0
 }
 
+func (x *Node) GetOwnerWeightExponent() int32 {
+	if x != nil {
+		return x.OwnerWeightExponent
+	}
+	return 0
+}
+
+func (x *Node) GetNewestVersion() uint32 {
+	if x != nil {
+		return x.NewestVersion
+	}
+	return 0
+}
+
+func (x *Node) GetActiveVersion() uint32 {
+	if x != nil {
+		return x.ActiveVersion
+	}
+	return 0
+}
+
+// ClusterVersion has the versions that package clusterversion describes.
+type ClusterVersion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Active        uint32                 `protobuf:"varint,1,opt,name=active,proto3" json:"active,omitempty"`
+	Adopted       uint32                 `protobuf:"varint,2,opt,name=adopted,proto3" json:"adopted,omitempty"`
+	Migrated      uint32                 `protobuf:"varint,3,opt,name=migrated,proto3" json:"migrated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClusterVersion) Reset() {
+	*x = ClusterVersion{}
+	mi := &file_meta_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClusterVersion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClusterVersion) ProtoMessage() {}
+
+func (x *ClusterVersion) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClusterVersion.ProtoReflect.Descriptor instead.
+func (*ClusterVersion) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ClusterVersion) GetActive() uint32 {
+	if x != nil {
+		return x.Active
+	}
+	return 0
+}
+
+func (x *ClusterVersion) GetAdopted() uint32 {
+	if x != nil {
+		return x.Adopted
+	}
+	return 0
+}
+
+func (x *ClusterVersion) GetMigrated() uint32 {
+	if x != nil {
+		return x.Migrated
+	}
+	return 0
+}
+
 // NodeUsage is the resource use of a process.
 type NodeUsage struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -492,7 +592,7 @@ type NodeUsage struct {
 	DiskFreeBytes uint64 `protobuf:"varint,8,opt,name=disk_free_bytes,json=diskFreeBytes,proto3" json:"disk_free_bytes,omitempty"`
 	// The recent growth of cpu_seconds per second. Meta computes it.
 	BusyCoreCount float64 `protobuf:"fixed64,9,opt,name=busy_core_count,json=busyCoreCount,proto3" json:"busy_core_count,omitempty"`
-	// The mean idle time of the cores that a store may use, since the machine started, or 0 if it is unknown.
+	// The mean idle time of the cores that a store or a gateway may use, since the machine started, or 0 if it is unknown.
 	MachineIdleSeconds float64 `protobuf:"fixed64,10,opt,name=machine_idle_seconds,json=machineIdleSeconds,proto3" json:"machine_idle_seconds,omitempty"`
 	// The share of the recent time in which those cores were not idle, for any process or the host. Meta computes it.
 	MachineUtilization float64 `protobuf:"fixed64,11,opt,name=machine_utilization,json=machineUtilization,proto3" json:"machine_utilization,omitempty"`
@@ -502,7 +602,7 @@ type NodeUsage struct {
 
 func (x *NodeUsage) Reset() {
 	*x = NodeUsage{}
-	mi := &file_meta_proto_msgTypes[1]
+	mi := &file_meta_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -514,7 +614,7 @@ func (x *NodeUsage) String() string {
 func (*NodeUsage) ProtoMessage() {}
 
 func (x *NodeUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[1]
+	mi := &file_meta_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -527,7 +627,7 @@ func (x *NodeUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeUsage.ProtoReflect.Descriptor instead.
 func (*NodeUsage) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{1}
+	return file_meta_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *NodeUsage) GetCpuSeconds() float64 {
@@ -589,7 +689,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_meta_proto_msgTypes[2]
+	mi := &file_meta_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -601,7 +701,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[2]
+	mi := &file_meta_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -614,7 +714,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{2}
+	return file_meta_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *NodeStatus) GetNode() *Node {
@@ -670,7 +770,7 @@ type RegionStatus struct {
 
 func (x *RegionStatus) Reset() {
 	*x = RegionStatus{}
-	mi := &file_meta_proto_msgTypes[3]
+	mi := &file_meta_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -682,7 +782,7 @@ func (x *RegionStatus) String() string {
 func (*RegionStatus) ProtoMessage() {}
 
 func (x *RegionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[3]
+	mi := &file_meta_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -695,7 +795,7 @@ func (x *RegionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionStatus.ProtoReflect.Descriptor instead.
 func (*RegionStatus) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{3}
+	return file_meta_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RegionStatus) GetRoute() *RegionRoute {
@@ -724,7 +824,7 @@ type RegionChangeCounts struct {
 
 func (x *RegionChangeCounts) Reset() {
 	*x = RegionChangeCounts{}
-	mi := &file_meta_proto_msgTypes[4]
+	mi := &file_meta_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -736,7 +836,7 @@ func (x *RegionChangeCounts) String() string {
 func (*RegionChangeCounts) ProtoMessage() {}
 
 func (x *RegionChangeCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[4]
+	mi := &file_meta_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -749,7 +849,7 @@ func (x *RegionChangeCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionChangeCounts.ProtoReflect.Descriptor instead.
 func (*RegionChangeCounts) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{4}
+	return file_meta_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RegionChangeCounts) GetSplitCount() uint64 {
@@ -782,7 +882,7 @@ type MetaAck struct {
 
 func (x *MetaAck) Reset() {
 	*x = MetaAck{}
-	mi := &file_meta_proto_msgTypes[5]
+	mi := &file_meta_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -794,7 +894,7 @@ func (x *MetaAck) String() string {
 func (*MetaAck) ProtoMessage() {}
 
 func (x *MetaAck) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[5]
+	mi := &file_meta_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -807,7 +907,7 @@ func (x *MetaAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaAck.ProtoReflect.Descriptor instead.
 func (*MetaAck) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{5}
+	return file_meta_proto_rawDescGZIP(), []int{6}
 }
 
 type AwaitLeadershipRequest struct {
@@ -819,7 +919,7 @@ type AwaitLeadershipRequest struct {
 
 func (x *AwaitLeadershipRequest) Reset() {
 	*x = AwaitLeadershipRequest{}
-	mi := &file_meta_proto_msgTypes[6]
+	mi := &file_meta_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -831,7 +931,7 @@ func (x *AwaitLeadershipRequest) String() string {
 func (*AwaitLeadershipRequest) ProtoMessage() {}
 
 func (x *AwaitLeadershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[6]
+	mi := &file_meta_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -844,7 +944,7 @@ func (x *AwaitLeadershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitLeadershipRequest.ProtoReflect.Descriptor instead.
 func (*AwaitLeadershipRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{6}
+	return file_meta_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AwaitLeadershipRequest) GetKnownTerm() uint64 {
@@ -864,7 +964,7 @@ type AwaitLeadershipResponse struct {
 
 func (x *AwaitLeadershipResponse) Reset() {
 	*x = AwaitLeadershipResponse{}
-	mi := &file_meta_proto_msgTypes[7]
+	mi := &file_meta_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -876,7 +976,7 @@ func (x *AwaitLeadershipResponse) String() string {
 func (*AwaitLeadershipResponse) ProtoMessage() {}
 
 func (x *AwaitLeadershipResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[7]
+	mi := &file_meta_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -889,7 +989,7 @@ func (x *AwaitLeadershipResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitLeadershipResponse.ProtoReflect.Descriptor instead.
 func (*AwaitLeadershipResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{7}
+	return file_meta_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AwaitLeadershipResponse) GetTerm() uint64 {
@@ -913,7 +1013,7 @@ type GetTimestampsRequest struct {
 
 func (x *GetTimestampsRequest) Reset() {
 	*x = GetTimestampsRequest{}
-	mi := &file_meta_proto_msgTypes[8]
+	mi := &file_meta_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -925,7 +1025,7 @@ func (x *GetTimestampsRequest) String() string {
 func (*GetTimestampsRequest) ProtoMessage() {}
 
 func (x *GetTimestampsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[8]
+	mi := &file_meta_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -938,7 +1038,7 @@ func (x *GetTimestampsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTimestampsRequest.ProtoReflect.Descriptor instead.
 func (*GetTimestampsRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{8}
+	return file_meta_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetTimestampsRequest) GetCount() uint32 {
@@ -982,7 +1082,7 @@ type GetTimestampsResponse struct {
 
 func (x *GetTimestampsResponse) Reset() {
 	*x = GetTimestampsResponse{}
-	mi := &file_meta_proto_msgTypes[9]
+	mi := &file_meta_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -994,7 +1094,7 @@ func (x *GetTimestampsResponse) String() string {
 func (*GetTimestampsResponse) ProtoMessage() {}
 
 func (x *GetTimestampsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[9]
+	mi := &file_meta_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1007,7 +1107,7 @@ func (x *GetTimestampsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTimestampsResponse.ProtoReflect.Descriptor instead.
 func (*GetTimestampsResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{9}
+	return file_meta_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetTimestampsResponse) GetFirstTimestamp() uint64 {
@@ -1054,7 +1154,7 @@ type ConfirmTermRequest struct {
 
 func (x *ConfirmTermRequest) Reset() {
 	*x = ConfirmTermRequest{}
-	mi := &file_meta_proto_msgTypes[10]
+	mi := &file_meta_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1066,7 +1166,7 @@ func (x *ConfirmTermRequest) String() string {
 func (*ConfirmTermRequest) ProtoMessage() {}
 
 func (x *ConfirmTermRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[10]
+	mi := &file_meta_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1079,7 +1179,7 @@ func (x *ConfirmTermRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmTermRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmTermRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{10}
+	return file_meta_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ConfirmTermRequest) GetTerm() uint64 {
@@ -1099,7 +1199,7 @@ type ConfirmTermResponse struct {
 
 func (x *ConfirmTermResponse) Reset() {
 	*x = ConfirmTermResponse{}
-	mi := &file_meta_proto_msgTypes[11]
+	mi := &file_meta_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1111,7 +1211,7 @@ func (x *ConfirmTermResponse) String() string {
 func (*ConfirmTermResponse) ProtoMessage() {}
 
 func (x *ConfirmTermResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[11]
+	mi := &file_meta_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1124,7 +1224,7 @@ func (x *ConfirmTermResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmTermResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmTermResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{11}
+	return file_meta_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ConfirmTermResponse) GetNodeId() uint64 {
@@ -1143,7 +1243,7 @@ type RaiseCatalogWatermarkRequest struct {
 
 func (x *RaiseCatalogWatermarkRequest) Reset() {
 	*x = RaiseCatalogWatermarkRequest{}
-	mi := &file_meta_proto_msgTypes[12]
+	mi := &file_meta_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1155,7 +1255,7 @@ func (x *RaiseCatalogWatermarkRequest) String() string {
 func (*RaiseCatalogWatermarkRequest) ProtoMessage() {}
 
 func (x *RaiseCatalogWatermarkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[12]
+	mi := &file_meta_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1168,7 +1268,7 @@ func (x *RaiseCatalogWatermarkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseCatalogWatermarkRequest.ProtoReflect.Descriptor instead.
 func (*RaiseCatalogWatermarkRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{12}
+	return file_meta_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RaiseCatalogWatermarkRequest) GetTimestamp() uint64 {
@@ -1215,7 +1315,7 @@ type HeartbeatRequest struct {
 
 func (x *HeartbeatRequest) Reset() {
 	*x = HeartbeatRequest{}
-	mi := &file_meta_proto_msgTypes[13]
+	mi := &file_meta_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1227,7 +1327,7 @@ func (x *HeartbeatRequest) String() string {
 func (*HeartbeatRequest) ProtoMessage() {}
 
 func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[13]
+	mi := &file_meta_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1240,7 +1340,7 @@ func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{13}
+	return file_meta_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HeartbeatRequest) GetNode() *Node {
@@ -1380,14 +1480,15 @@ type HeartbeatResponse struct {
 	OwnersFingerprint uint64  `protobuf:"fixed64,21,opt,name=owners_fingerprint,json=ownersFingerprint,proto3" json:"owners_fingerprint,omitempty"`
 	StoreCount        uint32  `protobuf:"varint,22,opt,name=store_count,json=storeCount,proto3" json:"store_count,omitempty"`
 	// For a gateway: the ascending timestamps of the named snapshots, which stay readable below safe_point.
-	SnapshotTimestamps []uint64 `protobuf:"fixed64,30,rep,packed,name=snapshot_timestamps,json=snapshotTimestamps,proto3" json:"snapshot_timestamps,omitempty"`
+	SnapshotTimestamps []uint64        `protobuf:"fixed64,30,rep,packed,name=snapshot_timestamps,json=snapshotTimestamps,proto3" json:"snapshot_timestamps,omitempty"`
+	ClusterVersion     *ClusterVersion `protobuf:"bytes,60,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_meta_proto_msgTypes[14]
+	mi := &file_meta_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1399,7 +1500,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[14]
+	mi := &file_meta_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1412,7 +1513,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{14}
+	return file_meta_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *HeartbeatResponse) GetVerdict() HeartbeatVerdict {
@@ -1548,6 +1649,13 @@ func (x *HeartbeatResponse) GetSnapshotTimestamps() []uint64 {
 	return nil
 }
 
+func (x *HeartbeatResponse) GetClusterVersion() *ClusterVersion {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return nil
+}
+
 type HeartbeatsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Heartbeats    []*HeartbeatRequest    `protobuf:"bytes,1,rep,name=heartbeats,proto3" json:"heartbeats,omitempty"`
@@ -1557,7 +1665,7 @@ type HeartbeatsRequest struct {
 
 func (x *HeartbeatsRequest) Reset() {
 	*x = HeartbeatsRequest{}
-	mi := &file_meta_proto_msgTypes[15]
+	mi := &file_meta_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1569,7 +1677,7 @@ func (x *HeartbeatsRequest) String() string {
 func (*HeartbeatsRequest) ProtoMessage() {}
 
 func (x *HeartbeatsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[15]
+	mi := &file_meta_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1582,7 +1690,7 @@ func (x *HeartbeatsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatsRequest.ProtoReflect.Descriptor instead.
 func (*HeartbeatsRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{15}
+	return file_meta_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *HeartbeatsRequest) GetHeartbeats() []*HeartbeatRequest {
@@ -1602,7 +1710,7 @@ type HeartbeatsResponse struct {
 
 func (x *HeartbeatsResponse) Reset() {
 	*x = HeartbeatsResponse{}
-	mi := &file_meta_proto_msgTypes[16]
+	mi := &file_meta_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1614,7 +1722,7 @@ func (x *HeartbeatsResponse) String() string {
 func (*HeartbeatsResponse) ProtoMessage() {}
 
 func (x *HeartbeatsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[16]
+	mi := &file_meta_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1627,7 +1735,7 @@ func (x *HeartbeatsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatsResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatsResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{16}
+	return file_meta_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *HeartbeatsResponse) GetResponses() []*HeartbeatResponse {
@@ -1645,7 +1753,7 @@ type ProbeRelayRequest struct {
 
 func (x *ProbeRelayRequest) Reset() {
 	*x = ProbeRelayRequest{}
-	mi := &file_meta_proto_msgTypes[17]
+	mi := &file_meta_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1657,7 +1765,7 @@ func (x *ProbeRelayRequest) String() string {
 func (*ProbeRelayRequest) ProtoMessage() {}
 
 func (x *ProbeRelayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[17]
+	mi := &file_meta_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1670,7 +1778,7 @@ func (x *ProbeRelayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeRelayRequest.ProtoReflect.Descriptor instead.
 func (*ProbeRelayRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{17}
+	return file_meta_proto_rawDescGZIP(), []int{18}
 }
 
 type ProbeRelayResponse struct {
@@ -1683,7 +1791,7 @@ type ProbeRelayResponse struct {
 
 func (x *ProbeRelayResponse) Reset() {
 	*x = ProbeRelayResponse{}
-	mi := &file_meta_proto_msgTypes[18]
+	mi := &file_meta_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1695,7 +1803,7 @@ func (x *ProbeRelayResponse) String() string {
 func (*ProbeRelayResponse) ProtoMessage() {}
 
 func (x *ProbeRelayResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[18]
+	mi := &file_meta_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1708,7 +1816,7 @@ func (x *ProbeRelayResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeRelayResponse.ProtoReflect.Descriptor instead.
 func (*ProbeRelayResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{18}
+	return file_meta_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ProbeRelayResponse) GetHasLeader() bool {
@@ -1731,7 +1839,7 @@ type WatchStoresRequest struct {
 
 func (x *WatchStoresRequest) Reset() {
 	*x = WatchStoresRequest{}
-	mi := &file_meta_proto_msgTypes[19]
+	mi := &file_meta_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1743,7 +1851,7 @@ func (x *WatchStoresRequest) String() string {
 func (*WatchStoresRequest) ProtoMessage() {}
 
 func (x *WatchStoresRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[19]
+	mi := &file_meta_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1756,7 +1864,7 @@ func (x *WatchStoresRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchStoresRequest.ProtoReflect.Descriptor instead.
 func (*WatchStoresRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{19}
+	return file_meta_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *WatchStoresRequest) GetKnownVersion() uint64 {
@@ -1789,7 +1897,7 @@ type WatchNodesRequest struct {
 
 func (x *WatchNodesRequest) Reset() {
 	*x = WatchNodesRequest{}
-	mi := &file_meta_proto_msgTypes[20]
+	mi := &file_meta_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1801,7 +1909,7 @@ func (x *WatchNodesRequest) String() string {
 func (*WatchNodesRequest) ProtoMessage() {}
 
 func (x *WatchNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[20]
+	mi := &file_meta_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1814,7 +1922,7 @@ func (x *WatchNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchNodesRequest.ProtoReflect.Descriptor instead.
 func (*WatchNodesRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{20}
+	return file_meta_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *WatchNodesRequest) GetKnownVersion() uint64 {
@@ -1835,7 +1943,7 @@ type WatchNodesResponse struct {
 
 func (x *WatchNodesResponse) Reset() {
 	*x = WatchNodesResponse{}
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1847,7 +1955,7 @@ func (x *WatchNodesResponse) String() string {
 func (*WatchNodesResponse) ProtoMessage() {}
 
 func (x *WatchNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1860,7 +1968,7 @@ func (x *WatchNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchNodesResponse.ProtoReflect.Descriptor instead.
 func (*WatchNodesResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{21}
+	return file_meta_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *WatchNodesResponse) GetNodes() []*Node {
@@ -1886,7 +1994,7 @@ type WatchRoutesRequest struct {
 
 func (x *WatchRoutesRequest) Reset() {
 	*x = WatchRoutesRequest{}
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1898,7 +2006,7 @@ func (x *WatchRoutesRequest) String() string {
 func (*WatchRoutesRequest) ProtoMessage() {}
 
 func (x *WatchRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1911,7 +2019,7 @@ func (x *WatchRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRoutesRequest.ProtoReflect.Descriptor instead.
 func (*WatchRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{22}
+	return file_meta_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *WatchRoutesRequest) GetKnownVersion() uint64 {
@@ -1932,7 +2040,7 @@ type WatchRoutesResponse struct {
 
 func (x *WatchRoutesResponse) Reset() {
 	*x = WatchRoutesResponse{}
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1944,7 +2052,7 @@ func (x *WatchRoutesResponse) String() string {
 func (*WatchRoutesResponse) ProtoMessage() {}
 
 func (x *WatchRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1957,7 +2065,7 @@ func (x *WatchRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRoutesResponse.ProtoReflect.Descriptor instead.
 func (*WatchRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{23}
+	return file_meta_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *WatchRoutesResponse) GetRoutes() []*RegionRoute {
@@ -1986,7 +2094,7 @@ type ListRegionsRequest struct {
 
 func (x *ListRegionsRequest) Reset() {
 	*x = ListRegionsRequest{}
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1998,7 +2106,7 @@ func (x *ListRegionsRequest) String() string {
 func (*ListRegionsRequest) ProtoMessage() {}
 
 func (x *ListRegionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2011,7 +2119,7 @@ func (x *ListRegionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRegionsRequest.ProtoReflect.Descriptor instead.
 func (*ListRegionsRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{24}
+	return file_meta_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListRegionsRequest) GetSpans() []*Span {
@@ -2040,7 +2148,7 @@ type ListRegionsResponse struct {
 
 func (x *ListRegionsResponse) Reset() {
 	*x = ListRegionsResponse{}
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2052,7 +2160,7 @@ func (x *ListRegionsResponse) String() string {
 func (*ListRegionsResponse) ProtoMessage() {}
 
 func (x *ListRegionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2065,7 +2173,7 @@ func (x *ListRegionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRegionsResponse.ProtoReflect.Descriptor instead.
 func (*ListRegionsResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{25}
+	return file_meta_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListRegionsResponse) GetRegions() []*RegionStatus {
@@ -2093,7 +2201,7 @@ type TableSize struct {
 
 func (x *TableSize) Reset() {
 	*x = TableSize{}
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2105,7 +2213,7 @@ func (x *TableSize) String() string {
 func (*TableSize) ProtoMessage() {}
 
 func (x *TableSize) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2118,7 +2226,7 @@ func (x *TableSize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableSize.ProtoReflect.Descriptor instead.
 func (*TableSize) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{26}
+	return file_meta_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *TableSize) GetSizeBytes() uint64 {
@@ -2148,7 +2256,7 @@ type MeasureTablesResponse struct {
 
 func (x *MeasureTablesResponse) Reset() {
 	*x = MeasureTablesResponse{}
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2160,7 +2268,7 @@ func (x *MeasureTablesResponse) String() string {
 func (*MeasureTablesResponse) ProtoMessage() {}
 
 func (x *MeasureTablesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2173,7 +2281,7 @@ func (x *MeasureTablesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeasureTablesResponse.ProtoReflect.Descriptor instead.
 func (*MeasureTablesResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{27}
+	return file_meta_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *MeasureTablesResponse) GetTables() map[uint32]*TableSize {
@@ -2199,7 +2307,7 @@ type ReportRegionsRequest struct {
 
 func (x *ReportRegionsRequest) Reset() {
 	*x = ReportRegionsRequest{}
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2211,7 +2319,7 @@ func (x *ReportRegionsRequest) String() string {
 func (*ReportRegionsRequest) ProtoMessage() {}
 
 func (x *ReportRegionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2224,7 +2332,7 @@ func (x *ReportRegionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRegionsRequest.ProtoReflect.Descriptor instead.
 func (*ReportRegionsRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{28}
+	return file_meta_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReportRegionsRequest) GetRegions() []*RegionStatus {
@@ -2245,7 +2353,7 @@ type AllocateRegionIDsRequest struct {
 
 func (x *AllocateRegionIDsRequest) Reset() {
 	*x = AllocateRegionIDsRequest{}
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2257,7 +2365,7 @@ func (x *AllocateRegionIDsRequest) String() string {
 func (*AllocateRegionIDsRequest) ProtoMessage() {}
 
 func (x *AllocateRegionIDsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2270,7 +2378,7 @@ func (x *AllocateRegionIDsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllocateRegionIDsRequest.ProtoReflect.Descriptor instead.
 func (*AllocateRegionIDsRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{29}
+	return file_meta_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *AllocateRegionIDsRequest) GetCount() uint32 {
@@ -2297,7 +2405,7 @@ type AllocateRegionIDsResponse struct {
 
 func (x *AllocateRegionIDsResponse) Reset() {
 	*x = AllocateRegionIDsResponse{}
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2309,7 +2417,7 @@ func (x *AllocateRegionIDsResponse) String() string {
 func (*AllocateRegionIDsResponse) ProtoMessage() {}
 
 func (x *AllocateRegionIDsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2322,7 +2430,7 @@ func (x *AllocateRegionIDsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllocateRegionIDsResponse.ProtoReflect.Descriptor instead.
 func (*AllocateRegionIDsResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{30}
+	return file_meta_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *AllocateRegionIDsResponse) GetFirstRegionId() uint64 {
@@ -2343,7 +2451,7 @@ type DropSpanRequest struct {
 
 func (x *DropSpanRequest) Reset() {
 	*x = DropSpanRequest{}
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2355,7 +2463,7 @@ func (x *DropSpanRequest) String() string {
 func (*DropSpanRequest) ProtoMessage() {}
 
 func (x *DropSpanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2368,7 +2476,7 @@ func (x *DropSpanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropSpanRequest.ProtoReflect.Descriptor instead.
 func (*DropSpanRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{31}
+	return file_meta_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DropSpanRequest) GetSpan() *Span {
@@ -2389,13 +2497,15 @@ type GetClusterStatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Whether to list, as down, the gateways that have failed and left the registry.
 	IncludesLostGateways bool `protobuf:"varint,1,opt,name=includes_lost_gateways,json=includesLostGateways,proto3" json:"includes_lost_gateways,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// If not 0, the only node to list.
+	NodeId        uint64 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetClusterStatusRequest) Reset() {
 	*x = GetClusterStatusRequest{}
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2407,7 +2517,7 @@ func (x *GetClusterStatusRequest) String() string {
 func (*GetClusterStatusRequest) ProtoMessage() {}
 
 func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2420,7 +2530,7 @@ func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{32}
+	return file_meta_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetClusterStatusRequest) GetIncludesLostGateways() bool {
@@ -2428,6 +2538,13 @@ func (x *GetClusterStatusRequest) GetIncludesLostGateways() bool {
 		return x.IncludesLostGateways
 	}
 	return false
+}
+
+func (x *GetClusterStatusRequest) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
 }
 
 type GetClusterStatusResponse struct {
@@ -2440,7 +2557,7 @@ type GetClusterStatusResponse struct {
 
 func (x *GetClusterStatusResponse) Reset() {
 	*x = GetClusterStatusResponse{}
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2452,7 +2569,7 @@ func (x *GetClusterStatusResponse) String() string {
 func (*GetClusterStatusResponse) ProtoMessage() {}
 
 func (x *GetClusterStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2465,7 +2582,7 @@ func (x *GetClusterStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{33}
+	return file_meta_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetClusterStatusResponse) GetNodes() []*NodeStatus {
@@ -2510,7 +2627,7 @@ type ChangeRegionsRequest struct {
 
 func (x *ChangeRegionsRequest) Reset() {
 	*x = ChangeRegionsRequest{}
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2522,7 +2639,7 @@ func (x *ChangeRegionsRequest) String() string {
 func (*ChangeRegionsRequest) ProtoMessage() {}
 
 func (x *ChangeRegionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2535,7 +2652,7 @@ func (x *ChangeRegionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRegionsRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRegionsRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{34}
+	return file_meta_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ChangeRegionsRequest) GetKind() RegionChangeKind {
@@ -2624,7 +2741,7 @@ type GetRegionRequest struct {
 
 func (x *GetRegionRequest) Reset() {
 	*x = GetRegionRequest{}
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2636,7 +2753,7 @@ func (x *GetRegionRequest) String() string {
 func (*GetRegionRequest) ProtoMessage() {}
 
 func (x *GetRegionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2649,7 +2766,7 @@ func (x *GetRegionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRegionRequest.ProtoReflect.Descriptor instead.
 func (*GetRegionRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{35}
+	return file_meta_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetRegionRequest) GetRegionId() uint64 {
@@ -2668,7 +2785,7 @@ type ListStoreSpansRequest struct {
 
 func (x *ListStoreSpansRequest) Reset() {
 	*x = ListStoreSpansRequest{}
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2680,7 +2797,7 @@ func (x *ListStoreSpansRequest) String() string {
 func (*ListStoreSpansRequest) ProtoMessage() {}
 
 func (x *ListStoreSpansRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2693,7 +2810,7 @@ func (x *ListStoreSpansRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStoreSpansRequest.ProtoReflect.Descriptor instead.
 func (*ListStoreSpansRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{36}
+	return file_meta_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListStoreSpansRequest) GetNodeId() uint64 {
@@ -2703,7 +2820,7 @@ func (x *ListStoreSpansRequest) GetNodeId() uint64 {
 	return 0
 }
 
-// ListStoreSpansResponse has the key ranges of the regions in which the store is a voter.
+// ListStoreSpansResponse has the key ranges of the regions in which the store is a voter. Adjacent ones are joined.
 type ListStoreSpansResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Spans         []*Span                `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
@@ -2713,7 +2830,7 @@ type ListStoreSpansResponse struct {
 
 func (x *ListStoreSpansResponse) Reset() {
 	*x = ListStoreSpansResponse{}
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2725,7 +2842,7 @@ func (x *ListStoreSpansResponse) String() string {
 func (*ListStoreSpansResponse) ProtoMessage() {}
 
 func (x *ListStoreSpansResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2738,7 +2855,7 @@ func (x *ListStoreSpansResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStoreSpansResponse.ProtoReflect.Descriptor instead.
 func (*ListStoreSpansResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{37}
+	return file_meta_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListStoreSpansResponse) GetSpans() []*Span {
@@ -2759,7 +2876,7 @@ type SetStoreModeRequest struct {
 
 func (x *SetStoreModeRequest) Reset() {
 	*x = SetStoreModeRequest{}
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2771,7 +2888,7 @@ func (x *SetStoreModeRequest) String() string {
 func (*SetStoreModeRequest) ProtoMessage() {}
 
 func (x *SetStoreModeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2784,7 +2901,7 @@ func (x *SetStoreModeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetStoreModeRequest.ProtoReflect.Descriptor instead.
 func (*SetStoreModeRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{38}
+	return file_meta_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SetStoreModeRequest) GetName() string {
@@ -2811,7 +2928,7 @@ type ChangeRegionsResponse struct {
 
 func (x *ChangeRegionsResponse) Reset() {
 	*x = ChangeRegionsResponse{}
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2823,7 +2940,7 @@ func (x *ChangeRegionsResponse) String() string {
 func (*ChangeRegionsResponse) ProtoMessage() {}
 
 func (x *ChangeRegionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2836,7 +2953,7 @@ func (x *ChangeRegionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRegionsResponse.ProtoReflect.Descriptor instead.
 func (*ChangeRegionsResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{39}
+	return file_meta_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ChangeRegionsResponse) GetFailure() string {
@@ -2854,7 +2971,7 @@ type PingStoreRequest struct {
 
 func (x *PingStoreRequest) Reset() {
 	*x = PingStoreRequest{}
-	mi := &file_meta_proto_msgTypes[40]
+	mi := &file_meta_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2866,7 +2983,7 @@ func (x *PingStoreRequest) String() string {
 func (*PingStoreRequest) ProtoMessage() {}
 
 func (x *PingStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[40]
+	mi := &file_meta_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2879,7 +2996,7 @@ func (x *PingStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PingStoreRequest.ProtoReflect.Descriptor instead.
 func (*PingStoreRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{40}
+	return file_meta_proto_rawDescGZIP(), []int{41}
 }
 
 type PingStoreResponse struct {
@@ -2891,7 +3008,7 @@ type PingStoreResponse struct {
 
 func (x *PingStoreResponse) Reset() {
 	*x = PingStoreResponse{}
-	mi := &file_meta_proto_msgTypes[41]
+	mi := &file_meta_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2903,7 +3020,7 @@ func (x *PingStoreResponse) String() string {
 func (*PingStoreResponse) ProtoMessage() {}
 
 func (x *PingStoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[41]
+	mi := &file_meta_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2916,7 +3033,7 @@ func (x *PingStoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PingStoreResponse.ProtoReflect.Descriptor instead.
 func (*PingStoreResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{41}
+	return file_meta_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *PingStoreResponse) GetIsDiskStalled() bool {
@@ -2938,7 +3055,7 @@ type RelayRequest struct {
 
 func (x *RelayRequest) Reset() {
 	*x = RelayRequest{}
-	mi := &file_meta_proto_msgTypes[42]
+	mi := &file_meta_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2950,7 +3067,7 @@ func (x *RelayRequest) String() string {
 func (*RelayRequest) ProtoMessage() {}
 
 func (x *RelayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[42]
+	mi := &file_meta_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2963,7 +3080,7 @@ func (x *RelayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayRequest.ProtoReflect.Descriptor instead.
 func (*RelayRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{42}
+	return file_meta_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *RelayRequest) GetNodeId() uint64 {
@@ -2998,7 +3115,7 @@ type RelayResponse struct {
 
 func (x *RelayResponse) Reset() {
 	*x = RelayResponse{}
-	mi := &file_meta_proto_msgTypes[43]
+	mi := &file_meta_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3010,7 +3127,7 @@ func (x *RelayResponse) String() string {
 func (*RelayResponse) ProtoMessage() {}
 
 func (x *RelayResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[43]
+	mi := &file_meta_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3023,7 +3140,7 @@ func (x *RelayResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayResponse.ProtoReflect.Descriptor instead.
 func (*RelayResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{43}
+	return file_meta_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *RelayResponse) GetIsAnswered() bool {
@@ -3062,7 +3179,7 @@ type ExecuteStepRequest struct {
 
 func (x *ExecuteStepRequest) Reset() {
 	*x = ExecuteStepRequest{}
-	mi := &file_meta_proto_msgTypes[44]
+	mi := &file_meta_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3074,7 +3191,7 @@ func (x *ExecuteStepRequest) String() string {
 func (*ExecuteStepRequest) ProtoMessage() {}
 
 func (x *ExecuteStepRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[44]
+	mi := &file_meta_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3087,7 +3204,7 @@ func (x *ExecuteStepRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecuteStepRequest.ProtoReflect.Descriptor instead.
 func (*ExecuteStepRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{44}
+	return file_meta_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ExecuteStepRequest) GetKind() RegionStepKind {
@@ -3160,7 +3277,7 @@ type ExecuteStepResponse struct {
 
 func (x *ExecuteStepResponse) Reset() {
 	*x = ExecuteStepResponse{}
-	mi := &file_meta_proto_msgTypes[45]
+	mi := &file_meta_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3172,7 +3289,7 @@ func (x *ExecuteStepResponse) String() string {
 func (*ExecuteStepResponse) ProtoMessage() {}
 
 func (x *ExecuteStepResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[45]
+	mi := &file_meta_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3185,7 +3302,7 @@ func (x *ExecuteStepResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecuteStepResponse.ProtoReflect.Descriptor instead.
 func (*ExecuteStepResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{45}
+	return file_meta_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ExecuteStepResponse) GetRegions() []*RegionStatus {
@@ -3218,7 +3335,7 @@ type GetMetaPeerStatusRequest struct {
 
 func (x *GetMetaPeerStatusRequest) Reset() {
 	*x = GetMetaPeerStatusRequest{}
-	mi := &file_meta_proto_msgTypes[46]
+	mi := &file_meta_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3230,7 +3347,7 @@ func (x *GetMetaPeerStatusRequest) String() string {
 func (*GetMetaPeerStatusRequest) ProtoMessage() {}
 
 func (x *GetMetaPeerStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[46]
+	mi := &file_meta_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3243,7 +3360,7 @@ func (x *GetMetaPeerStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMetaPeerStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetMetaPeerStatusRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{46}
+	return file_meta_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *GetMetaPeerStatusRequest) GetSender() *Node {
@@ -3279,7 +3396,7 @@ type GetMetaPeerStatusResponse struct {
 
 func (x *GetMetaPeerStatusResponse) Reset() {
 	*x = GetMetaPeerStatusResponse{}
-	mi := &file_meta_proto_msgTypes[47]
+	mi := &file_meta_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3291,7 +3408,7 @@ func (x *GetMetaPeerStatusResponse) String() string {
 func (*GetMetaPeerStatusResponse) ProtoMessage() {}
 
 func (x *GetMetaPeerStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[47]
+	mi := &file_meta_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3304,7 +3421,7 @@ func (x *GetMetaPeerStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMetaPeerStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetMetaPeerStatusResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{47}
+	return file_meta_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *GetMetaPeerStatusResponse) GetNodeId() uint64 {
@@ -3388,7 +3505,7 @@ type RegionLoad struct {
 
 func (x *RegionLoad) Reset() {
 	*x = RegionLoad{}
-	mi := &file_meta_proto_msgTypes[48]
+	mi := &file_meta_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3400,7 +3517,7 @@ func (x *RegionLoad) String() string {
 func (*RegionLoad) ProtoMessage() {}
 
 func (x *RegionLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[48]
+	mi := &file_meta_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3413,7 +3530,7 @@ func (x *RegionLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionLoad.ProtoReflect.Descriptor instead.
 func (*RegionLoad) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{48}
+	return file_meta_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *RegionLoad) GetRegionId() uint64 {
@@ -3468,7 +3585,7 @@ type ReportLoadRequest struct {
 
 func (x *ReportLoadRequest) Reset() {
 	*x = ReportLoadRequest{}
-	mi := &file_meta_proto_msgTypes[49]
+	mi := &file_meta_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3480,7 +3597,7 @@ func (x *ReportLoadRequest) String() string {
 func (*ReportLoadRequest) ProtoMessage() {}
 
 func (x *ReportLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[49]
+	mi := &file_meta_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3493,7 +3610,7 @@ func (x *ReportLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLoadRequest.ProtoReflect.Descriptor instead.
 func (*ReportLoadRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{49}
+	return file_meta_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ReportLoadRequest) GetRegions() []*RegionLoad {
@@ -3515,7 +3632,7 @@ type ModeChange struct {
 
 func (x *ModeChange) Reset() {
 	*x = ModeChange{}
-	mi := &file_meta_proto_msgTypes[50]
+	mi := &file_meta_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3527,7 +3644,7 @@ func (x *ModeChange) String() string {
 func (*ModeChange) ProtoMessage() {}
 
 func (x *ModeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[50]
+	mi := &file_meta_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3540,7 +3657,7 @@ func (x *ModeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModeChange.ProtoReflect.Descriptor instead.
 func (*ModeChange) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{50}
+	return file_meta_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ModeChange) GetMode() StoreMode {
@@ -3562,7 +3679,7 @@ var File_meta_proto protoreflect.FileDescriptor
 const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"meta.proto\x12\x06tessel\x1a\x11abandonment.proto\x1a\fcommon.proto\x1a\x10monitoring.proto\"\xac\x04\n" +
+	"meta.proto\x12\x06tessel\x1a\x11abandonment.proto\x1a\fcommon.proto\x1a\x10monitoring.proto\"\xd2\x05\n" +
 	"\x04Node\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12$\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x10.tessel.NodeRoleR\x04role\x12\x12\n" +
@@ -3578,14 +3695,22 @@ const file_meta_proto_rawDesc = "" +
 	" \x01(\bR\n" +
 	"isStopping\x12 \n" +
 	"\fis_disk_full\x18\v \x01(\bR\n" +
-	"isDiskFull\x12#\n" +
+	"isDiskFull\x12\"\n" +
+	"\rwas_disk_full\x18> \x01(\bR\vwasDiskFull\x12#\n" +
 	"\rgateway_index\x18\f \x01(\rR\fgatewayIndex\x12\x1a\n" +
 	"\blistener\x18\x14 \x01(\tR\blistener\x12!\n" +
 	"\fpeer_address\x18\x16 \x01(\tR\vpeerAddress\x12!\n" +
 	"\fis_abandoned\x182 \x01(\bR\visAbandoned\x129\n" +
 	"\x11quarantined_spans\x18\x1e \x03(\v2\f.tessel.SpanR\x10quarantinedSpans\x12\x1d\n" +
 	"\n" +
-	"core_count\x18\x17 \x01(\rR\tcoreCountJ\x04\b\r\x10\x0e\"\x82\x02\n" +
+	"core_count\x18\x17 \x01(\rR\tcoreCount\x122\n" +
+	"\x15owner_weight_exponent\x18\x18 \x01(\x11R\x13ownerWeightExponent\x12%\n" +
+	"\x0enewest_version\x18< \x01(\rR\rnewestVersion\x12%\n" +
+	"\x0eactive_version\x18= \x01(\rR\ractiveVersionJ\x04\b\r\x10\x0e\"^\n" +
+	"\x0eClusterVersion\x12\x16\n" +
+	"\x06active\x18\x01 \x01(\rR\x06active\x12\x18\n" +
+	"\aadopted\x18\x02 \x01(\rR\aadopted\x12\x1a\n" +
+	"\bmigrated\x18\x03 \x01(\rR\bmigrated\"\x82\x02\n" +
 	"\tNodeUsage\x12\x1f\n" +
 	"\vcpu_seconds\x18\x01 \x01(\x01R\n" +
 	"cpuSeconds\x12!\n" +
@@ -3656,7 +3781,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x0fabandonment_log\x183 \x01(\v2\x16.tessel.AbandonmentLogR\x0eabandonmentLog\x123\n" +
 	"\vmode_change\x18\x19 \x01(\v2\x12.tessel.ModeChangeR\n" +
 	"modeChange\x12-\n" +
-	"\x12owners_fingerprint\x18( \x01(\x06R\x11ownersFingerprintJ\x04\b\x18\x10\x19\"\xf6\x06\n" +
+	"\x12owners_fingerprint\x18( \x01(\x06R\x11ownersFingerprintJ\x04\b\x18\x10\x19\"\xb7\a\n" +
 	"\x11HeartbeatResponse\x122\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x18.tessel.HeartbeatVerdictR\averdict\x12\x1d\n" +
 	"\n" +
@@ -3680,7 +3805,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x12owners_fingerprint\x18\x15 \x01(\x06R\x11ownersFingerprint\x12\x1f\n" +
 	"\vstore_count\x18\x16 \x01(\rR\n" +
 	"storeCount\x12/\n" +
-	"\x13snapshot_timestamps\x18\x1e \x03(\x06R\x12snapshotTimestampsB\f\n" +
+	"\x13snapshot_timestamps\x18\x1e \x03(\x06R\x12snapshotTimestamps\x12?\n" +
+	"\x0fcluster_version\x18< \x01(\v2\x16.tessel.ClusterVersionR\x0eclusterVersionB\f\n" +
 	"\n" +
 	"_origin_id\"M\n" +
 	"\x11HeartbeatsRequest\x128\n" +
@@ -3733,9 +3859,10 @@ const file_meta_proto_rawDesc = "" +
 	"\x0ffirst_region_id\x18\x01 \x01(\x04R\rfirstRegionId\"Z\n" +
 	"\x0fDropSpanRequest\x12 \n" +
 	"\x04span\x18\x01 \x01(\v2\f.tessel.SpanR\x04span\x12%\n" +
-	"\x0edrop_timestamp\x18\x02 \x01(\x04R\rdropTimestamp\"O\n" +
+	"\x0edrop_timestamp\x18\x02 \x01(\x04R\rdropTimestamp\"h\n" +
 	"\x17GetClusterStatusRequest\x124\n" +
-	"\x16includes_lost_gateways\x18\x01 \x01(\bR\x14includesLostGateways\"\x85\x01\n" +
+	"\x16includes_lost_gateways\x18\x01 \x01(\bR\x14includesLostGateways\x12\x17\n" +
+	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\"\x85\x01\n" +
 	"\x18GetClusterStatusResponse\x12(\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x12.tessel.NodeStatusR\x05nodes\x12?\n" +
 	"\rchange_counts\x18\x02 \x01(\v2\x1a.tessel.RegionChangeCountsR\fchangeCounts\"\xbb\x03\n" +
@@ -3827,13 +3954,14 @@ const file_meta_proto_rawDesc = "" +
 	"\tStoreMode\x12\x15\n" +
 	"\x11STORE_MODE_ACTIVE\x10\x00\x12\x14\n" +
 	"\x10STORE_MODE_DRAIN\x10\x01\x12\x1b\n" +
-	"\x17STORE_MODE_DECOMMISSION\x10\x02*\xc2\x01\n" +
+	"\x17STORE_MODE_DECOMMISSION\x10\x02*\xe4\x01\n" +
 	"\x10HeartbeatVerdict\x12\x1e\n" +
 	"\x1aHEARTBEAT_VERDICT_ACCEPTED\x10\x00\x12#\n" +
 	"\x1fHEARTBEAT_VERDICT_WRONG_CLUSTER\x10\x01\x12\x1e\n" +
 	"\x1aHEARTBEAT_VERDICT_OLD_DISK\x10\x02\x12\x1f\n" +
 	"\x1bHEARTBEAT_VERDICT_ABANDONED\x10\x03\x12(\n" +
-	"$HEARTBEAT_VERDICT_NEEDS_ABANDONMENTS\x10\x04*\xfb\x01\n" +
+	"$HEARTBEAT_VERDICT_NEEDS_ABANDONMENTS\x10\x04\x12 \n" +
+	"\x1cHEARTBEAT_VERDICT_OLD_BINARY\x10\x05*\xfb\x01\n" +
 	"\x10RegionChangeKind\x12\x1c\n" +
 	"\x18REGION_CHANGE_KIND_SPLIT\x10\x00\x12\x1f\n" +
 	"\x1bREGION_CHANGE_KIND_SPLIT_AT\x10\x01\x12\x1c\n" +
@@ -3861,7 +3989,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
 var file_meta_proto_goTypes = []any{
 	(NodeRole)(0),                        // 0: tessel.NodeRole
 	(StoreMode)(0),                       // 1: tessel.StoreMode
@@ -3869,108 +3997,110 @@ var file_meta_proto_goTypes = []any{
 	(RegionChangeKind)(0),                // 3: tessel.RegionChangeKind
 	(RegionStepKind)(0),                  // 4: tessel.RegionStepKind
 	(*Node)(nil),                         // 5: tessel.Node
-	(*NodeUsage)(nil),                    // 6: tessel.NodeUsage
-	(*NodeStatus)(nil),                   // 7: tessel.NodeStatus
-	(*RegionStatus)(nil),                 // 8: tessel.RegionStatus
-	(*RegionChangeCounts)(nil),           // 9: tessel.RegionChangeCounts
-	(*MetaAck)(nil),                      // 10: tessel.MetaAck
-	(*AwaitLeadershipRequest)(nil),       // 11: tessel.AwaitLeadershipRequest
-	(*AwaitLeadershipResponse)(nil),      // 12: tessel.AwaitLeadershipResponse
-	(*GetTimestampsRequest)(nil),         // 13: tessel.GetTimestampsRequest
-	(*GetTimestampsResponse)(nil),        // 14: tessel.GetTimestampsResponse
-	(*ConfirmTermRequest)(nil),           // 15: tessel.ConfirmTermRequest
-	(*ConfirmTermResponse)(nil),          // 16: tessel.ConfirmTermResponse
-	(*RaiseCatalogWatermarkRequest)(nil), // 17: tessel.RaiseCatalogWatermarkRequest
-	(*HeartbeatRequest)(nil),             // 18: tessel.HeartbeatRequest
-	(*HeartbeatResponse)(nil),            // 19: tessel.HeartbeatResponse
-	(*HeartbeatsRequest)(nil),            // 20: tessel.HeartbeatsRequest
-	(*HeartbeatsResponse)(nil),           // 21: tessel.HeartbeatsResponse
-	(*ProbeRelayRequest)(nil),            // 22: tessel.ProbeRelayRequest
-	(*ProbeRelayResponse)(nil),           // 23: tessel.ProbeRelayResponse
-	(*WatchStoresRequest)(nil),           // 24: tessel.WatchStoresRequest
-	(*WatchNodesRequest)(nil),            // 25: tessel.WatchNodesRequest
-	(*WatchNodesResponse)(nil),           // 26: tessel.WatchNodesResponse
-	(*WatchRoutesRequest)(nil),           // 27: tessel.WatchRoutesRequest
-	(*WatchRoutesResponse)(nil),          // 28: tessel.WatchRoutesResponse
-	(*ListRegionsRequest)(nil),           // 29: tessel.ListRegionsRequest
-	(*ListRegionsResponse)(nil),          // 30: tessel.ListRegionsResponse
-	(*TableSize)(nil),                    // 31: tessel.TableSize
-	(*MeasureTablesResponse)(nil),        // 32: tessel.MeasureTablesResponse
-	(*ReportRegionsRequest)(nil),         // 33: tessel.ReportRegionsRequest
-	(*AllocateRegionIDsRequest)(nil),     // 34: tessel.AllocateRegionIDsRequest
-	(*AllocateRegionIDsResponse)(nil),    // 35: tessel.AllocateRegionIDsResponse
-	(*DropSpanRequest)(nil),              // 36: tessel.DropSpanRequest
-	(*GetClusterStatusRequest)(nil),      // 37: tessel.GetClusterStatusRequest
-	(*GetClusterStatusResponse)(nil),     // 38: tessel.GetClusterStatusResponse
-	(*ChangeRegionsRequest)(nil),         // 39: tessel.ChangeRegionsRequest
-	(*GetRegionRequest)(nil),             // 40: tessel.GetRegionRequest
-	(*ListStoreSpansRequest)(nil),        // 41: tessel.ListStoreSpansRequest
-	(*ListStoreSpansResponse)(nil),       // 42: tessel.ListStoreSpansResponse
-	(*SetStoreModeRequest)(nil),          // 43: tessel.SetStoreModeRequest
-	(*ChangeRegionsResponse)(nil),        // 44: tessel.ChangeRegionsResponse
-	(*PingStoreRequest)(nil),             // 45: tessel.PingStoreRequest
-	(*PingStoreResponse)(nil),            // 46: tessel.PingStoreResponse
-	(*RelayRequest)(nil),                 // 47: tessel.RelayRequest
-	(*RelayResponse)(nil),                // 48: tessel.RelayResponse
-	(*ExecuteStepRequest)(nil),           // 49: tessel.ExecuteStepRequest
-	(*ExecuteStepResponse)(nil),          // 50: tessel.ExecuteStepResponse
-	(*GetMetaPeerStatusRequest)(nil),     // 51: tessel.GetMetaPeerStatusRequest
-	(*GetMetaPeerStatusResponse)(nil),    // 52: tessel.GetMetaPeerStatusResponse
-	(*RegionLoad)(nil),                   // 53: tessel.RegionLoad
-	(*ReportLoadRequest)(nil),            // 54: tessel.ReportLoadRequest
-	(*ModeChange)(nil),                   // 55: tessel.ModeChange
-	nil,                                  // 56: tessel.MeasureTablesResponse.TablesEntry
-	(*Span)(nil),                         // 57: tessel.Span
-	(*RegionRoute)(nil),                  // 58: tessel.RegionRoute
-	(*StoreActivity)(nil),                // 59: tessel.StoreActivity
-	(*AbandonmentLog)(nil),               // 60: tessel.AbandonmentLog
-	(*RegionDescriptor)(nil),             // 61: tessel.RegionDescriptor
+	(*ClusterVersion)(nil),               // 6: tessel.ClusterVersion
+	(*NodeUsage)(nil),                    // 7: tessel.NodeUsage
+	(*NodeStatus)(nil),                   // 8: tessel.NodeStatus
+	(*RegionStatus)(nil),                 // 9: tessel.RegionStatus
+	(*RegionChangeCounts)(nil),           // 10: tessel.RegionChangeCounts
+	(*MetaAck)(nil),                      // 11: tessel.MetaAck
+	(*AwaitLeadershipRequest)(nil),       // 12: tessel.AwaitLeadershipRequest
+	(*AwaitLeadershipResponse)(nil),      // 13: tessel.AwaitLeadershipResponse
+	(*GetTimestampsRequest)(nil),         // 14: tessel.GetTimestampsRequest
+	(*GetTimestampsResponse)(nil),        // 15: tessel.GetTimestampsResponse
+	(*ConfirmTermRequest)(nil),           // 16: tessel.ConfirmTermRequest
+	(*ConfirmTermResponse)(nil),          // 17: tessel.ConfirmTermResponse
+	(*RaiseCatalogWatermarkRequest)(nil), // 18: tessel.RaiseCatalogWatermarkRequest
+	(*HeartbeatRequest)(nil),             // 19: tessel.HeartbeatRequest
+	(*HeartbeatResponse)(nil),            // 20: tessel.HeartbeatResponse
+	(*HeartbeatsRequest)(nil),            // 21: tessel.HeartbeatsRequest
+	(*HeartbeatsResponse)(nil),           // 22: tessel.HeartbeatsResponse
+	(*ProbeRelayRequest)(nil),            // 23: tessel.ProbeRelayRequest
+	(*ProbeRelayResponse)(nil),           // 24: tessel.ProbeRelayResponse
+	(*WatchStoresRequest)(nil),           // 25: tessel.WatchStoresRequest
+	(*WatchNodesRequest)(nil),            // 26: tessel.WatchNodesRequest
+	(*WatchNodesResponse)(nil),           // 27: tessel.WatchNodesResponse
+	(*WatchRoutesRequest)(nil),           // 28: tessel.WatchRoutesRequest
+	(*WatchRoutesResponse)(nil),          // 29: tessel.WatchRoutesResponse
+	(*ListRegionsRequest)(nil),           // 30: tessel.ListRegionsRequest
+	(*ListRegionsResponse)(nil),          // 31: tessel.ListRegionsResponse
+	(*TableSize)(nil),                    // 32: tessel.TableSize
+	(*MeasureTablesResponse)(nil),        // 33: tessel.MeasureTablesResponse
+	(*ReportRegionsRequest)(nil),         // 34: tessel.ReportRegionsRequest
+	(*AllocateRegionIDsRequest)(nil),     // 35: tessel.AllocateRegionIDsRequest
+	(*AllocateRegionIDsResponse)(nil),    // 36: tessel.AllocateRegionIDsResponse
+	(*DropSpanRequest)(nil),              // 37: tessel.DropSpanRequest
+	(*GetClusterStatusRequest)(nil),      // 38: tessel.GetClusterStatusRequest
+	(*GetClusterStatusResponse)(nil),     // 39: tessel.GetClusterStatusResponse
+	(*ChangeRegionsRequest)(nil),         // 40: tessel.ChangeRegionsRequest
+	(*GetRegionRequest)(nil),             // 41: tessel.GetRegionRequest
+	(*ListStoreSpansRequest)(nil),        // 42: tessel.ListStoreSpansRequest
+	(*ListStoreSpansResponse)(nil),       // 43: tessel.ListStoreSpansResponse
+	(*SetStoreModeRequest)(nil),          // 44: tessel.SetStoreModeRequest
+	(*ChangeRegionsResponse)(nil),        // 45: tessel.ChangeRegionsResponse
+	(*PingStoreRequest)(nil),             // 46: tessel.PingStoreRequest
+	(*PingStoreResponse)(nil),            // 47: tessel.PingStoreResponse
+	(*RelayRequest)(nil),                 // 48: tessel.RelayRequest
+	(*RelayResponse)(nil),                // 49: tessel.RelayResponse
+	(*ExecuteStepRequest)(nil),           // 50: tessel.ExecuteStepRequest
+	(*ExecuteStepResponse)(nil),          // 51: tessel.ExecuteStepResponse
+	(*GetMetaPeerStatusRequest)(nil),     // 52: tessel.GetMetaPeerStatusRequest
+	(*GetMetaPeerStatusResponse)(nil),    // 53: tessel.GetMetaPeerStatusResponse
+	(*RegionLoad)(nil),                   // 54: tessel.RegionLoad
+	(*ReportLoadRequest)(nil),            // 55: tessel.ReportLoadRequest
+	(*ModeChange)(nil),                   // 56: tessel.ModeChange
+	nil,                                  // 57: tessel.MeasureTablesResponse.TablesEntry
+	(*Span)(nil),                         // 58: tessel.Span
+	(*RegionRoute)(nil),                  // 59: tessel.RegionRoute
+	(*StoreActivity)(nil),                // 60: tessel.StoreActivity
+	(*AbandonmentLog)(nil),               // 61: tessel.AbandonmentLog
+	(*RegionDescriptor)(nil),             // 62: tessel.RegionDescriptor
 }
 var file_meta_proto_depIdxs = []int32{
 	0,  // 0: tessel.Node.role:type_name -> tessel.NodeRole
 	1,  // 1: tessel.Node.mode:type_name -> tessel.StoreMode
-	57, // 2: tessel.Node.quarantined_spans:type_name -> tessel.Span
+	58, // 2: tessel.Node.quarantined_spans:type_name -> tessel.Span
 	5,  // 3: tessel.NodeStatus.node:type_name -> tessel.Node
-	6,  // 4: tessel.NodeStatus.usage:type_name -> tessel.NodeUsage
-	58, // 5: tessel.RegionStatus.route:type_name -> tessel.RegionRoute
+	7,  // 4: tessel.NodeStatus.usage:type_name -> tessel.NodeUsage
+	59, // 5: tessel.RegionStatus.route:type_name -> tessel.RegionRoute
 	5,  // 6: tessel.HeartbeatRequest.node:type_name -> tessel.Node
-	6,  // 7: tessel.HeartbeatRequest.usage:type_name -> tessel.NodeUsage
-	59, // 8: tessel.HeartbeatRequest.activity:type_name -> tessel.StoreActivity
-	60, // 9: tessel.HeartbeatRequest.abandonment_log:type_name -> tessel.AbandonmentLog
-	55, // 10: tessel.HeartbeatRequest.mode_change:type_name -> tessel.ModeChange
+	7,  // 7: tessel.HeartbeatRequest.usage:type_name -> tessel.NodeUsage
+	60, // 8: tessel.HeartbeatRequest.activity:type_name -> tessel.StoreActivity
+	61, // 9: tessel.HeartbeatRequest.abandonment_log:type_name -> tessel.AbandonmentLog
+	56, // 10: tessel.HeartbeatRequest.mode_change:type_name -> tessel.ModeChange
 	2,  // 11: tessel.HeartbeatResponse.verdict:type_name -> tessel.HeartbeatVerdict
-	61, // 12: tessel.HeartbeatResponse.bootstrap_region:type_name -> tessel.RegionDescriptor
-	55, // 13: tessel.HeartbeatResponse.mode_change:type_name -> tessel.ModeChange
-	60, // 14: tessel.HeartbeatResponse.abandonment_log:type_name -> tessel.AbandonmentLog
+	62, // 12: tessel.HeartbeatResponse.bootstrap_region:type_name -> tessel.RegionDescriptor
+	56, // 13: tessel.HeartbeatResponse.mode_change:type_name -> tessel.ModeChange
+	61, // 14: tessel.HeartbeatResponse.abandonment_log:type_name -> tessel.AbandonmentLog
 	5,  // 15: tessel.HeartbeatResponse.owners:type_name -> tessel.Node
-	18, // 16: tessel.HeartbeatsRequest.heartbeats:type_name -> tessel.HeartbeatRequest
-	19, // 17: tessel.HeartbeatsResponse.responses:type_name -> tessel.HeartbeatResponse
-	5,  // 18: tessel.WatchNodesResponse.nodes:type_name -> tessel.Node
-	58, // 19: tessel.WatchRoutesResponse.routes:type_name -> tessel.RegionRoute
-	57, // 20: tessel.ListRegionsRequest.spans:type_name -> tessel.Span
-	8,  // 21: tessel.ListRegionsResponse.regions:type_name -> tessel.RegionStatus
-	56, // 22: tessel.MeasureTablesResponse.tables:type_name -> tessel.MeasureTablesResponse.TablesEntry
-	8,  // 23: tessel.ReportRegionsRequest.regions:type_name -> tessel.RegionStatus
-	57, // 24: tessel.DropSpanRequest.span:type_name -> tessel.Span
-	7,  // 25: tessel.GetClusterStatusResponse.nodes:type_name -> tessel.NodeStatus
-	9,  // 26: tessel.GetClusterStatusResponse.change_counts:type_name -> tessel.RegionChangeCounts
-	3,  // 27: tessel.ChangeRegionsRequest.kind:type_name -> tessel.RegionChangeKind
-	57, // 28: tessel.ChangeRegionsRequest.span:type_name -> tessel.Span
-	61, // 29: tessel.ChangeRegionsRequest.original_region:type_name -> tessel.RegionDescriptor
-	57, // 30: tessel.ListStoreSpansResponse.spans:type_name -> tessel.Span
-	1,  // 31: tessel.SetStoreModeRequest.mode:type_name -> tessel.StoreMode
-	4,  // 32: tessel.ExecuteStepRequest.kind:type_name -> tessel.RegionStepKind
-	8,  // 33: tessel.ExecuteStepResponse.regions:type_name -> tessel.RegionStatus
-	5,  // 34: tessel.GetMetaPeerStatusRequest.sender:type_name -> tessel.Node
-	61, // 35: tessel.GetMetaPeerStatusResponse.initial_group:type_name -> tessel.RegionDescriptor
-	53, // 36: tessel.ReportLoadRequest.regions:type_name -> tessel.RegionLoad
-	1,  // 37: tessel.ModeChange.mode:type_name -> tessel.StoreMode
-	31, // 38: tessel.MeasureTablesResponse.TablesEntry.value:type_name -> tessel.TableSize
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	6,  // 16: tessel.HeartbeatResponse.cluster_version:type_name -> tessel.ClusterVersion
+	19, // 17: tessel.HeartbeatsRequest.heartbeats:type_name -> tessel.HeartbeatRequest
+	20, // 18: tessel.HeartbeatsResponse.responses:type_name -> tessel.HeartbeatResponse
+	5,  // 19: tessel.WatchNodesResponse.nodes:type_name -> tessel.Node
+	59, // 20: tessel.WatchRoutesResponse.routes:type_name -> tessel.RegionRoute
+	58, // 21: tessel.ListRegionsRequest.spans:type_name -> tessel.Span
+	9,  // 22: tessel.ListRegionsResponse.regions:type_name -> tessel.RegionStatus
+	57, // 23: tessel.MeasureTablesResponse.tables:type_name -> tessel.MeasureTablesResponse.TablesEntry
+	9,  // 24: tessel.ReportRegionsRequest.regions:type_name -> tessel.RegionStatus
+	58, // 25: tessel.DropSpanRequest.span:type_name -> tessel.Span
+	8,  // 26: tessel.GetClusterStatusResponse.nodes:type_name -> tessel.NodeStatus
+	10, // 27: tessel.GetClusterStatusResponse.change_counts:type_name -> tessel.RegionChangeCounts
+	3,  // 28: tessel.ChangeRegionsRequest.kind:type_name -> tessel.RegionChangeKind
+	58, // 29: tessel.ChangeRegionsRequest.span:type_name -> tessel.Span
+	62, // 30: tessel.ChangeRegionsRequest.original_region:type_name -> tessel.RegionDescriptor
+	58, // 31: tessel.ListStoreSpansResponse.spans:type_name -> tessel.Span
+	1,  // 32: tessel.SetStoreModeRequest.mode:type_name -> tessel.StoreMode
+	4,  // 33: tessel.ExecuteStepRequest.kind:type_name -> tessel.RegionStepKind
+	9,  // 34: tessel.ExecuteStepResponse.regions:type_name -> tessel.RegionStatus
+	5,  // 35: tessel.GetMetaPeerStatusRequest.sender:type_name -> tessel.Node
+	62, // 36: tessel.GetMetaPeerStatusResponse.initial_group:type_name -> tessel.RegionDescriptor
+	54, // 37: tessel.ReportLoadRequest.regions:type_name -> tessel.RegionLoad
+	1,  // 38: tessel.ModeChange.mode:type_name -> tessel.StoreMode
+	32, // 39: tessel.MeasureTablesResponse.TablesEntry.value:type_name -> tessel.TableSize
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -3981,14 +4111,14 @@ func file_meta_proto_init() {
 	file_abandonment_proto_init()
 	file_common_proto_init()
 	file_monitoring_proto_init()
-	file_meta_proto_msgTypes[14].OneofWrappers = []any{}
+	file_meta_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   52,
+			NumMessages:   53,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

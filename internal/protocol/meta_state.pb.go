@@ -24,7 +24,7 @@ const (
 // NodeIdentity is the record that ties a disk to a node and a cluster.
 type NodeIdentity struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The version of the data directory's format.
+	// The highest cluster version that the node has seen active, and at least the oldest of its binary.
 	FormatVersion uint32 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	NodeId        uint64 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// 0 until the node has joined a cluster.
@@ -135,7 +135,8 @@ type ClusterRecord struct {
 	// Measures for how long the group has had a leader.
 	ReservationCount uint64 `protobuf:"varint,8,opt,name=reservation_count,json=reservationCount,proto3" json:"reservation_count,omitempty"`
 	// Unless it is 0, it replaces --retention of the meta nodes.
-	RetentionNanoseconds int64 `protobuf:"varint,40,opt,name=retention_nanoseconds,json=retentionNanoseconds,proto3" json:"retention_nanoseconds,omitempty"`
+	RetentionNanoseconds int64           `protobuf:"varint,40,opt,name=retention_nanoseconds,json=retentionNanoseconds,proto3" json:"retention_nanoseconds,omitempty"`
+	ClusterVersion       *ClusterVersion `protobuf:"bytes,60,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -231,6 +232,13 @@ func (x *ClusterRecord) GetRetentionNanoseconds() int64 {
 		return x.RetentionNanoseconds
 	}
 	return 0
+}
+
+func (x *ClusterRecord) GetClusterVersion() *ClusterVersion {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return nil
 }
 
 // RetentionWindow lets the next leader continue the window, whose start trails a jump of the oracle's time by the retention.
@@ -645,9 +653,11 @@ type UpdateNodesCommand struct {
 	SilentNodeIds []uint64               `protobuf:"varint,1,rep,packed,name=silent_node_ids,json=silentNodeIds,proto3" json:"silent_node_ids,omitempty"`
 	DownNodeIds   []uint64               `protobuf:"varint,2,rep,packed,name=down_node_ids,json=downNodeIds,proto3" json:"down_node_ids,omitempty"`
 	// The new copysets, by node ID.
-	Copysets      map[uint64]uint32 `protobuf:"bytes,3,rep,name=copysets,proto3" json:"copysets,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Copysets map[uint64]uint32 `protobuf:"bytes,3,rep,name=copysets,proto3" json:"copysets,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The new values of Node.owner_weight_exponent, by node ID.
+	OwnerWeightExponents map[uint64]int32 `protobuf:"bytes,4,rep,name=owner_weight_exponents,json=ownerWeightExponents,proto3" json:"owner_weight_exponents,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"zigzag32,2,opt,name=value"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *UpdateNodesCommand) Reset() {
@@ -697,6 +707,13 @@ func (x *UpdateNodesCommand) GetDownNodeIds() []uint64 {
 func (x *UpdateNodesCommand) GetCopysets() map[uint64]uint32 {
 	if x != nil {
 		return x.Copysets
+	}
+	return nil
+}
+
+func (x *UpdateNodesCommand) GetOwnerWeightExponents() map[uint64]int32 {
+	if x != nil {
+		return x.OwnerWeightExponents
 	}
 	return nil
 }
@@ -772,6 +789,7 @@ type MetaCommand struct {
 	//	*MetaCommand_Batch
 	//	*MetaCommand_Abandon
 	//	*MetaCommand_SetRetention
+	//	*MetaCommand_RaiseClusterVersion
 	Kind isMetaCommand_Kind `protobuf_oneof:"kind"`
 	// Accompanies raise_timestamp_limit.
 	RetentionWindow *RetentionWindow `protobuf:"bytes,23,opt,name=retention_window,json=retentionWindow,proto3" json:"retention_window,omitempty"`
@@ -1007,6 +1025,15 @@ func (x *MetaCommand) GetSetRetention() int64 {
 	return 0
 }
 
+func (x *MetaCommand) GetRaiseClusterVersion() *ClusterVersion {
+	if x != nil {
+		if x, ok := x.Kind.(*MetaCommand_RaiseClusterVersion); ok {
+			return x.RaiseClusterVersion
+		}
+	}
+	return nil
+}
+
 func (x *MetaCommand) GetRetentionWindow() *RetentionWindow {
 	if x != nil {
 		return x.RetentionWindow
@@ -1114,6 +1141,10 @@ type MetaCommand_SetRetention struct {
 	SetRetention int64 `protobuf:"varint,70,opt,name=set_retention,json=setRetention,proto3,oneof"`
 }
 
+type MetaCommand_RaiseClusterVersion struct {
+	RaiseClusterVersion *ClusterVersion `protobuf:"bytes,80,opt,name=raise_cluster_version,json=raiseClusterVersion,proto3,oneof"`
+}
+
 func (*MetaCommand_SetClusterId) isMetaCommand_Kind() {}
 
 func (*MetaCommand_RaiseTimestampLimit) isMetaCommand_Kind() {}
@@ -1156,6 +1187,8 @@ func (*MetaCommand_Abandon) isMetaCommand_Kind() {}
 
 func (*MetaCommand_SetRetention) isMetaCommand_Kind() {}
 
+func (*MetaCommand_RaiseClusterVersion) isMetaCommand_Kind() {}
+
 var File_meta_state_proto protoreflect.FileDescriptor
 
 const file_meta_state_proto_rawDesc = "" +
@@ -1171,7 +1204,7 @@ const file_meta_state_proto_rawDesc = "" +
 	"\x0ftimestamp_limit\x18\x0f \x01(\x04R\x0etimestampLimit\x123\n" +
 	"\vmode_change\x18\x10 \x01(\v2\x12.tessel.ModeChangeR\n" +
 	"modeChange\x12?\n" +
-	"\x0fabandonment_log\x18\x11 \x01(\v2\x16.tessel.AbandonmentLogR\x0eabandonmentLog\"\xb4\x03\n" +
+	"\x0fabandonment_log\x18\x11 \x01(\v2\x16.tessel.AbandonmentLogR\x0eabandonmentLog\"\xf5\x03\n" +
 	"\rClusterRecord\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12'\n" +
@@ -1182,7 +1215,8 @@ const file_meta_state_proto_rawDesc = "" +
 	"\rchange_counts\x18\x06 \x01(\v2\x1a.tessel.RegionChangeCountsR\fchangeCounts\x12B\n" +
 	"\x10retention_window\x18\a \x01(\v2\x17.tessel.RetentionWindowR\x0fretentionWindow\x12+\n" +
 	"\x11reservation_count\x18\b \x01(\x04R\x10reservationCount\x123\n" +
-	"\x15retention_nanoseconds\x18( \x01(\x03R\x14retentionNanoseconds\"x\n" +
+	"\x15retention_nanoseconds\x18( \x01(\x03R\x14retentionNanoseconds\x12?\n" +
+	"\x0fcluster_version\x18< \x01(\v2\x16.tessel.ClusterVersionR\x0eclusterVersion\"x\n" +
 	"\x0fRetentionWindow\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x1d\n" +
 	"\n" +
@@ -1218,16 +1252,20 @@ const file_meta_state_proto_rawDesc = "" +
 	"\x0emerge_hold_end\x18\x03 \x01(\x03R\fmergeHoldEnd\"r\n" +
 	"\x14UpdateRegionsCommand\x12.\n" +
 	"\aregions\x18\x01 \x03(\v2\x14.tessel.RegionStatusR\aregions\x12$\n" +
-	"\x0emerge_hold_end\x18\x02 \x01(\x03R\fmergeHoldEndJ\x04\b\x03\x10\x04\"\xe3\x01\n" +
+	"\x0emerge_hold_end\x18\x02 \x01(\x03R\fmergeHoldEndJ\x04\b\x03\x10\x04\"\x98\x03\n" +
 	"\x12UpdateNodesCommand\x12&\n" +
 	"\x0fsilent_node_ids\x18\x01 \x03(\x04R\rsilentNodeIds\x12\"\n" +
 	"\rdown_node_ids\x18\x02 \x03(\x04R\vdownNodeIds\x12D\n" +
-	"\bcopysets\x18\x03 \x03(\v2(.tessel.UpdateNodesCommand.CopysetsEntryR\bcopysets\x1a;\n" +
+	"\bcopysets\x18\x03 \x03(\v2(.tessel.UpdateNodesCommand.CopysetsEntryR\bcopysets\x12j\n" +
+	"\x16owner_weight_exponents\x18\x04 \x03(\v24.tessel.UpdateNodesCommand.OwnerWeightExponentsEntryR\x14ownerWeightExponents\x1a;\n" +
 	"\rCopysetsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"C\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1aG\n" +
+	"\x19OwnerWeightExponentsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x11R\x05value:\x028\x01\"C\n" +
 	"\x10MetaCommandBatch\x12/\n" +
-	"\bcommands\x18\x01 \x03(\v2\x13.tessel.MetaCommandR\bcommands\"\xac\n" +
+	"\bcommands\x18\x01 \x03(\v2\x13.tessel.MetaCommandR\bcommands\"\xfa\n" +
 	"\n" +
 	"\vMetaCommand\x12&\n" +
 	"\x0eset_cluster_id\x18\x01 \x01(\x04H\x00R\fsetClusterId\x124\n" +
@@ -1251,7 +1289,8 @@ const file_meta_state_proto_rawDesc = "" +
 	"\x0eadd_clock_lead\x18\x16 \x01(\fH\x00R\faddClockLead\x120\n" +
 	"\x05batch\x18\x18 \x01(\v2\x18.tessel.MetaCommandBatchH\x00R\x05batch\x12/\n" +
 	"\aabandon\x182 \x01(\v2\x13.tessel.AbandonmentH\x00R\aabandon\x12%\n" +
-	"\rset_retention\x18F \x01(\x03H\x00R\fsetRetention\x12B\n" +
+	"\rset_retention\x18F \x01(\x03H\x00R\fsetRetention\x12L\n" +
+	"\x15raise_cluster_version\x18P \x01(\v2\x16.tessel.ClusterVersionH\x00R\x13raiseClusterVersion\x12B\n" +
 	"\x10retention_window\x18\x17 \x01(\v2\x17.tessel.RetentionWindowR\x0fretentionWindow\x12+\n" +
 	"\x11time_microseconds\x183 \x01(\x04R\x10timeMicrosecondsB\x06\n" +
 	"\x04kindB\x1aZ\x18tessel/internal/protocolb\x06proto3"
@@ -1268,7 +1307,7 @@ func file_meta_state_proto_rawDescGZIP() []byte {
 	return file_meta_state_proto_rawDescData
 }
 
-var file_meta_state_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_meta_state_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_meta_state_proto_goTypes = []any{
 	(*NodeIdentity)(nil),           // 0: tessel.NodeIdentity
 	(*ClusterRecord)(nil),          // 1: tessel.ClusterRecord
@@ -1281,53 +1320,58 @@ var file_meta_state_proto_goTypes = []any{
 	(*MetaCommandBatch)(nil),       // 8: tessel.MetaCommandBatch
 	(*MetaCommand)(nil),            // 9: tessel.MetaCommand
 	nil,                            // 10: tessel.UpdateNodesCommand.CopysetsEntry
-	(*ModeChange)(nil),             // 11: tessel.ModeChange
-	(*AbandonmentLog)(nil),         // 12: tessel.AbandonmentLog
-	(*RegionChangeCounts)(nil),     // 13: tessel.RegionChangeCounts
-	(*DropSpanRequest)(nil),        // 14: tessel.DropSpanRequest
-	(*Span)(nil),                   // 15: tessel.Span
-	(*NamedSnapshot)(nil),          // 16: tessel.NamedSnapshot
-	(*HistoryHold)(nil),            // 17: tessel.HistoryHold
-	(*Node)(nil),                   // 18: tessel.Node
-	(*RegionStatus)(nil),           // 19: tessel.RegionStatus
-	(*HeartbeatRequest)(nil),       // 20: tessel.HeartbeatRequest
-	(*RegionDescriptor)(nil),       // 21: tessel.RegionDescriptor
-	(*SetStoreModeRequest)(nil),    // 22: tessel.SetStoreModeRequest
-	(*SwapHistoryHoldRequest)(nil), // 23: tessel.SwapHistoryHoldRequest
-	(*Abandonment)(nil),            // 24: tessel.Abandonment
+	nil,                            // 11: tessel.UpdateNodesCommand.OwnerWeightExponentsEntry
+	(*ModeChange)(nil),             // 12: tessel.ModeChange
+	(*AbandonmentLog)(nil),         // 13: tessel.AbandonmentLog
+	(*RegionChangeCounts)(nil),     // 14: tessel.RegionChangeCounts
+	(*ClusterVersion)(nil),         // 15: tessel.ClusterVersion
+	(*DropSpanRequest)(nil),        // 16: tessel.DropSpanRequest
+	(*Span)(nil),                   // 17: tessel.Span
+	(*NamedSnapshot)(nil),          // 18: tessel.NamedSnapshot
+	(*HistoryHold)(nil),            // 19: tessel.HistoryHold
+	(*Node)(nil),                   // 20: tessel.Node
+	(*RegionStatus)(nil),           // 21: tessel.RegionStatus
+	(*HeartbeatRequest)(nil),       // 22: tessel.HeartbeatRequest
+	(*RegionDescriptor)(nil),       // 23: tessel.RegionDescriptor
+	(*SetStoreModeRequest)(nil),    // 24: tessel.SetStoreModeRequest
+	(*SwapHistoryHoldRequest)(nil), // 25: tessel.SwapHistoryHoldRequest
+	(*Abandonment)(nil),            // 26: tessel.Abandonment
 }
 var file_meta_state_proto_depIdxs = []int32{
-	11, // 0: tessel.NodeIdentity.mode_change:type_name -> tessel.ModeChange
-	12, // 1: tessel.NodeIdentity.abandonment_log:type_name -> tessel.AbandonmentLog
-	13, // 2: tessel.ClusterRecord.change_counts:type_name -> tessel.RegionChangeCounts
+	12, // 0: tessel.NodeIdentity.mode_change:type_name -> tessel.ModeChange
+	13, // 1: tessel.NodeIdentity.abandonment_log:type_name -> tessel.AbandonmentLog
+	14, // 2: tessel.ClusterRecord.change_counts:type_name -> tessel.RegionChangeCounts
 	2,  // 3: tessel.ClusterRecord.retention_window:type_name -> tessel.RetentionWindow
-	14, // 4: tessel.GCRecord.pending_drops:type_name -> tessel.DropSpanRequest
-	15, // 5: tessel.GCRecord.dropped_spans:type_name -> tessel.Span
-	16, // 6: tessel.GCRecord.snapshots:type_name -> tessel.NamedSnapshot
-	17, // 7: tessel.GCRecord.history_holds:type_name -> tessel.HistoryHold
-	18, // 8: tessel.NodeRecord.node:type_name -> tessel.Node
-	11, // 9: tessel.NodeRecord.mode_change:type_name -> tessel.ModeChange
-	19, // 10: tessel.RegionRecord.status:type_name -> tessel.RegionStatus
-	19, // 11: tessel.UpdateRegionsCommand.regions:type_name -> tessel.RegionStatus
-	10, // 12: tessel.UpdateNodesCommand.copysets:type_name -> tessel.UpdateNodesCommand.CopysetsEntry
-	9,  // 13: tessel.MetaCommandBatch.commands:type_name -> tessel.MetaCommand
-	20, // 14: tessel.MetaCommand.heartbeat:type_name -> tessel.HeartbeatRequest
-	7,  // 15: tessel.MetaCommand.update_nodes:type_name -> tessel.UpdateNodesCommand
-	21, // 16: tessel.MetaCommand.create_first_region:type_name -> tessel.RegionDescriptor
-	6,  // 17: tessel.MetaCommand.update_regions:type_name -> tessel.UpdateRegionsCommand
-	14, // 18: tessel.MetaCommand.drop_span:type_name -> tessel.DropSpanRequest
-	22, // 19: tessel.MetaCommand.set_store_mode:type_name -> tessel.SetStoreModeRequest
-	16, // 20: tessel.MetaCommand.create_snapshot:type_name -> tessel.NamedSnapshot
-	16, // 21: tessel.MetaCommand.drop_snapshot:type_name -> tessel.NamedSnapshot
-	23, // 22: tessel.MetaCommand.swap_history_hold:type_name -> tessel.SwapHistoryHoldRequest
-	8,  // 23: tessel.MetaCommand.batch:type_name -> tessel.MetaCommandBatch
-	24, // 24: tessel.MetaCommand.abandon:type_name -> tessel.Abandonment
-	2,  // 25: tessel.MetaCommand.retention_window:type_name -> tessel.RetentionWindow
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	15, // 4: tessel.ClusterRecord.cluster_version:type_name -> tessel.ClusterVersion
+	16, // 5: tessel.GCRecord.pending_drops:type_name -> tessel.DropSpanRequest
+	17, // 6: tessel.GCRecord.dropped_spans:type_name -> tessel.Span
+	18, // 7: tessel.GCRecord.snapshots:type_name -> tessel.NamedSnapshot
+	19, // 8: tessel.GCRecord.history_holds:type_name -> tessel.HistoryHold
+	20, // 9: tessel.NodeRecord.node:type_name -> tessel.Node
+	12, // 10: tessel.NodeRecord.mode_change:type_name -> tessel.ModeChange
+	21, // 11: tessel.RegionRecord.status:type_name -> tessel.RegionStatus
+	21, // 12: tessel.UpdateRegionsCommand.regions:type_name -> tessel.RegionStatus
+	10, // 13: tessel.UpdateNodesCommand.copysets:type_name -> tessel.UpdateNodesCommand.CopysetsEntry
+	11, // 14: tessel.UpdateNodesCommand.owner_weight_exponents:type_name -> tessel.UpdateNodesCommand.OwnerWeightExponentsEntry
+	9,  // 15: tessel.MetaCommandBatch.commands:type_name -> tessel.MetaCommand
+	22, // 16: tessel.MetaCommand.heartbeat:type_name -> tessel.HeartbeatRequest
+	7,  // 17: tessel.MetaCommand.update_nodes:type_name -> tessel.UpdateNodesCommand
+	23, // 18: tessel.MetaCommand.create_first_region:type_name -> tessel.RegionDescriptor
+	6,  // 19: tessel.MetaCommand.update_regions:type_name -> tessel.UpdateRegionsCommand
+	16, // 20: tessel.MetaCommand.drop_span:type_name -> tessel.DropSpanRequest
+	24, // 21: tessel.MetaCommand.set_store_mode:type_name -> tessel.SetStoreModeRequest
+	18, // 22: tessel.MetaCommand.create_snapshot:type_name -> tessel.NamedSnapshot
+	18, // 23: tessel.MetaCommand.drop_snapshot:type_name -> tessel.NamedSnapshot
+	25, // 24: tessel.MetaCommand.swap_history_hold:type_name -> tessel.SwapHistoryHoldRequest
+	8,  // 25: tessel.MetaCommand.batch:type_name -> tessel.MetaCommandBatch
+	26, // 26: tessel.MetaCommand.abandon:type_name -> tessel.Abandonment
+	15, // 27: tessel.MetaCommand.raise_cluster_version:type_name -> tessel.ClusterVersion
+	2,  // 28: tessel.MetaCommand.retention_window:type_name -> tessel.RetentionWindow
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_meta_state_proto_init() }
@@ -1362,6 +1406,7 @@ func file_meta_state_proto_init() {
 		(*MetaCommand_Batch)(nil),
 		(*MetaCommand_Abandon)(nil),
 		(*MetaCommand_SetRetention)(nil),
+		(*MetaCommand_RaiseClusterVersion)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1369,7 +1414,7 @@ func file_meta_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_state_proto_rawDesc), len(file_meta_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

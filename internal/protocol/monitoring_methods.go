@@ -8,11 +8,11 @@ const MaxGatewayIndex = 1<<11 - 1
 // The meta leader's methods for monitoring. They use no replicated command.
 var (
 	// GetClusterActivity returns the stores' last samples and the recent changes of regions.
-	GetClusterActivity = transport.NewMethod[GetClusterActivityRequest, GetClusterActivityResponse]("meta.GetClusterActivity", transport.ClassBulk)
+	GetClusterActivity = transport.NewMethod[GetClusterActivityRequest, GetClusterActivityResponse]("meta.GetClusterActivity", transport.ClassBulk).WithCompression()
 	// CallGateways returns when the gateways have answered the call, or after a timeout.
-	CallGateways = transport.NewMethod[GatewayCall, CallGatewaysResponse]("meta.CallGateways", transport.ClassBulk)
+	CallGateways = transport.NewMethod[GatewayCall, CallGatewaysResponse]("meta.CallGateways", transport.ClassBulk).WithCompression()
 	// PollGatewayCalls returns once there are calls that the polling gateway has not answered.
-	PollGatewayCalls = transport.NewMethod[PollGatewayCallsRequest, PollGatewayCallsResponse]("meta.PollGatewayCalls", transport.ClassBulk)
+	PollGatewayCalls = transport.NewMethod[PollGatewayCallsRequest, PollGatewayCallsResponse]("meta.PollGatewayCalls", transport.ClassBulk).WithCompression()
 )
 
 // MergeFollowerLags combines the samples of leaders into one lag for each follower.

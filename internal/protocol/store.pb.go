@@ -952,8 +952,10 @@ type Collect struct {
 	ForgottenStagingIds []uint64 `protobuf:"varint,20,rep,packed,name=forgotten_staging_ids,json=forgottenStagingIds,proto3" json:"forgotten_staging_ids,omitempty"`
 	// The ascending timestamps below safe_point whose reads need none of the records either.
 	SnapshotTimestamps []uint64 `protobuf:"fixed64,5,rep,packed,name=snapshot_timestamps,json=snapshotTimestamps,proto3" json:"snapshot_timestamps,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// An sstable with the tombstones of further versions. An earlier command has had the same safe_point.
+	DeletionFile  []byte `protobuf:"bytes,21,opt,name=deletion_file,json=deletionFile,proto3" json:"deletion_file,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Collect) Reset() {
@@ -1024,6 +1026,13 @@ func (x *Collect) GetForgottenStagingIds() []uint64 {
 func (x *Collect) GetSnapshotTimestamps() []uint64 {
 	if x != nil {
 		return x.SnapshotTimestamps
+	}
+	return nil
+}
+
+func (x *Collect) GetDeletionFile() []byte {
+	if x != nil {
+		return x.DeletionFile
 	}
 	return nil
 }
@@ -2323,7 +2332,7 @@ const file_store_proto_rawDesc = "" +
 	"\ais_open\x18\x05 \x01(\bR\x06isOpen\"S\n" +
 	"\aResolve\x124\n" +
 	"\vresolutions\x18\x01 \x03(\v2\x12.tessel.ResolutionR\vresolutions\x12\x12\n" +
-	"\x04keys\x18\x02 \x03(\fR\x04keys\"\x84\x02\n" +
+	"\x04keys\x18\x02 \x03(\fR\x04keys\"\xa9\x02\n" +
 	"\aCollect\x12\x1d\n" +
 	"\n" +
 	"safe_point\x18\x01 \x01(\x04R\tsafePoint\x12!\n" +
@@ -2332,7 +2341,8 @@ const file_store_proto_rawDesc = "" +
 	"\vfreed_bytes\x18\x04 \x01(\x03R\n" +
 	"freedBytes\x122\n" +
 	"\x15forgotten_staging_ids\x18\x14 \x03(\x04R\x13forgottenStagingIds\x12/\n" +
-	"\x13snapshot_timestamps\x18\x05 \x03(\x06R\x12snapshotTimestamps\"\xe8\x02\n" +
+	"\x13snapshot_timestamps\x18\x05 \x03(\x06R\x12snapshotTimestamps\x12#\n" +
+	"\rdeletion_file\x18\x15 \x01(\fR\fdeletionFile\"\xe8\x02\n" +
 	"\aCommand\x12.\n" +
 	"\bprewrite\x18\x01 \x01(\v2\x10.tessel.PrewriteH\x00R\bprewrite\x12(\n" +
 	"\x06commit\x18\x02 \x01(\v2\x0e.tessel.CommitH\x00R\x06commit\x12.\n" +

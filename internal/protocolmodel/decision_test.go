@@ -3,21 +3,25 @@ package protocolmodel
 import "testing"
 
 const (
-	ruleDecisionHasLockedMembers rule = "a decision has only members that were locked before its timestamp was requested"
-	ruleRollbackKeepsDecisions   rule = "a rollback keeps the members that have committed"
-	ruleClosedRecordIsFinal      rule = "a closed record takes no decision"
-	ruleOpenOutcomeHasLimit      rule = "a cached open outcome is complete only through its timestamp"
-	ruleGatewayRaisesDecision    rule = "a gateway raises a decision above the reads that it has answered"
-	ruleGatewayAwaitsDecision    rule = "a gateway does not answer while a decision at or below the read is in flight"
-	ruleUndecidedLocksStay       rule = "the resolution of an open outcome keeps the undecided members in the lock"
-	ruleDecidedMembersLeaveLock  rule = "the resolution of an open outcome removes the decided members from the lock"
-	ruleSentMemberIsNotExcluded  rule = "a gateway excludes no member for which it has sent a decision"
+	ruleDecisionHasLockedMembers   rule = "a decision has only members that were locked before its timestamp was requested"
+	ruleRollbackKeepsDecisions     rule = "a rollback keeps the members that have committed"
+	ruleClosedRecordIsFinal        rule = "a closed record takes no decision"
+	ruleOpenOutcomeHasLimit        rule = "a cached open outcome is complete only through its timestamp"
+	ruleGatewayRaisesDecision      rule = "a gateway raises a decision above the reads that it has answered"
+	ruleGatewayAwaitsDecision      rule = "a gateway does not answer while a decision at or below the read is in flight"
+	ruleUndecidedLocksStay         rule = "the resolution of an open outcome keeps the undecided members in the lock"
+	ruleDecidedMembersLeaveLock    rule = "the resolution of an open outcome removes the decided members from the lock"
+	ruleSentMemberIsNotExcluded    rule = "a gateway excludes no member for which it has sent a decision"
+	ruleReadRaisesBeforeWait       rule = "a gateway raises its later decisions above a read before that waits for the one in flight"
+	ruleFirstCommandBoundsDecision rule = "a decision that is sent again with a later timestamp may still commit at its first one"
 )
 
 const (
-	caseTwoDecisions     = "two members of a batch commit at different timestamps"
-	casePartlyResolved   = "a combined increment is a version for one member, and a lock for the other"
-	caseClosedByRollback = "a rollback closes a record with a committed member"
+	caseTwoDecisions        = "two members of a batch commit at different timestamps"
+	casePartlyResolved      = "a combined increment is a version for one member, and a lock for the other"
+	caseClosedByRollback    = "a rollback closes a record with a committed member"
+	caseLaterDecisionPassed = "a read that has waited for one decision is answered while the next is in flight"
+	caseFirstCommandCommits = "a duplicate of a command without effect commits below the timestamp of its repetition"
 )
 
 const batchMemberCount = 2
@@ -25,11 +29,11 @@ const batchMemberCount = 2
 func TestDecisionModel(t *testing.T) {
 	checkScenarios(t, []scenario[decisionState]{{
 		name: "two members", newModel: func(removed rule) model[decisionState] { return decisionModel{removed} },
-		rareCases: []string{caseTwoDecisions, casePartlyResolved, caseClosedByRollback},
+		rareCases: []string{caseTwoDecisions, casePartlyResolved, caseClosedByRollback, caseLaterDecisionPassed, caseFirstCommandCommits},
 		neededRules: []rule{
 			ruleDecisionHasLockedMembers, ruleRollbackKeepsDecisions, ruleClosedRecordIsFinal, ruleOpenOutcomeHasLimit, ruleGatewayRaisesDecision,
 			ruleGatewayAwaitsDecision, ruleUndecidedLocksStay, ruleDecidedMembersLeaveLock, ruleSentMemberIsNotExcluded,
-			ruleLookUpRaisesMaxReadTS, ruleDuplicateIncrementRefused,
+			ruleReadRaisesBeforeWait, ruleFirstCommandBoundsDecision, ruleLookUpRaisesMaxReadTS, ruleDuplicateIncrementRefused,
 		},
 	}})
 }
@@ -68,16 +72,20 @@ type batchGateway struct {
 	// selected has the members of the decision that is being prepared, and oracleCommitTS its timestamp.
 	selected       attemptSet
 	oracleCommitTS timestamp
-	// sent[:sentCount] has the decisions. The last isInFlight until its result arrives.
-	sent       [batchMemberCount]sentDecision
+	// sent[:sentCount] has the commands of the decisions. The last isInFlight until its result arrives, and commits at or above decisionTS.
+	sent       [batchMemberCount + 1]sentDecision
 	sentCount  uint8
 	isInFlight bool
-	maxReadTS  timestamp
+	// hasRepeated is set once a decision has had a second command.
+	hasRepeated           bool
+	decisionTS, maxReadTS timestamp
 }
 
 type batchReader struct {
 	readTS              timestamp
 	hasSnapshot, isDone bool
+	// isWaiting is set while the gateway holds the read for the decision in flight, and hasWaited afterwards.
+	isWaiting, hasWaited bool
 	// counts has how often the read has each member's increment.
 	counts                    [batchMemberCount]uint8
 	pendingParts, remoteLocks attemptSet
@@ -122,7 +130,16 @@ func (m decisionModel) visitGatewaySteps(state decisionState, visit func(step, d
 					next.acknowledged |= 1 << member
 				}
 			}
+			gateway.decisionTS, next.reader.isWaiting, next.reader.hasWaited = 0, false, state.reader.hasWaited || state.reader.isWaiting
 			visit(newStep("receive the result of a decision"), next)
+		} else if !gateway.hasRepeated {
+			// The region refuses a command whose commit check would be too old.
+			decision.commitTS = max(next.oracle.issueTimestamp(), gateway.maxReadTS+1)
+			if gateway.sent[gateway.sentCount], gateway.hasRepeated = decision, true; m.removed == ruleFirstCommandBoundsDecision {
+				gateway.decisionTS = decision.commitTS
+			}
+			gateway.sentCount++
+			visit(newStep("repeat a command without effect at a later timestamp"), next)
 		}
 	case gateway.oracleCommitTS != 0:
 		decision := sentDecision{members: gateway.selected, commitTS: max(gateway.oracleCommitTS, gateway.maxReadTS+1)}
@@ -133,15 +150,21 @@ func (m decisionModel) visitGatewaySteps(state decisionState, visit func(step, d
 			decision.members |= undecided & state.remoteLocks
 		}
 		gateway.sent[gateway.sentCount], gateway.isInFlight, gateway.selected, gateway.oracleCommitTS = decision, true, 0, 0
-		gateway.sentCount++
+		gateway.sentCount, gateway.decisionTS = gateway.sentCount+1, decision.commitTS
 		visit(newStep("send a decision"), next)
-	case state.wasRowLocked && undecided&state.remoteLocks != 0:
-		gateway.selected, gateway.oracleCommitTS = undecided&state.remoteLocks, next.oracle.issueTimestamp()
+	}
+	unsent := undecided
+	if state.gateway.isInFlight {
+		unsent &^= state.gateway.sent[state.gateway.sentCount-1].members
+	}
+	// A batch requests the timestamp only after its previous decision. No rule depends on that.
+	if next = state; state.wasRowLocked && gateway.oracleCommitTS == 0 && unsent&state.remoteLocks != 0 {
+		gateway.selected, gateway.oracleCommitTS = unsent&state.remoteLocks, next.oracle.issueTimestamp()
 		visit(newStep("get a commit timestamp"), next)
 	}
-	excludable := undecided &^ state.gateway.selected
-	if state.gateway.isInFlight && m.removed != ruleSentMemberIsNotExcluded {
-		excludable &^= state.gateway.sent[state.gateway.sentCount-1].members
+	excludable := unsent &^ state.gateway.selected
+	if m.removed == ruleSentMemberIsNotExcluded {
+		excludable = undecided &^ state.gateway.selected
 	}
 	for member := range batchMemberCount {
 		if next = state; excludable.contains(member) {
@@ -229,13 +252,23 @@ func (m decisionModel) visitReaderSteps(state decisionState, visit func(step, de
 			}
 		}
 		visit(newStep("take a snapshot"), next)
+	case reader.isWaiting:
+	case reader.hasWaited && !reader.isDone:
+		next.gateway.maxReadTS = reader.readTS
+		finishRead("the gateway, after one decision", state.gateway.known)
 	case !reader.isDone:
 		if state.cachedTS >= reader.readTS || reader.pendingParts&^state.cached.getDecidedMembers() == 0 || m.removed == ruleOpenOutcomeHasLimit {
 			finishRead("the cache", state.cached)
 		}
-		if g := state.gateway; !g.isInFlight || g.sent[g.sentCount-1].commitTS > reader.readTS || m.removed == ruleGatewayAwaitsDecision {
+		if g := state.gateway; !g.isInFlight || g.decisionTS > reader.readTS || m.removed == ruleGatewayAwaitsDecision {
 			next.gateway.maxReadTS = reader.readTS
 			finishRead("the gateway", g.known)
+		} else {
+			if reader.isWaiting = true; m.removed != ruleReadRaisesBeforeWait {
+				next.gateway.maxReadTS = reader.readTS
+			}
+			visit(newStep("wait for the decision in flight"), next)
+			next = state
 		}
 		if m.removed != ruleLookUpRaisesMaxReadTS {
 			next.maxReadTS = max(next.maxReadTS, reader.readTS)
@@ -276,5 +309,11 @@ func (decisionModel) visitRareCases(state decisionState, visit func(string)) {
 	}
 	if first != 0 && second == 0 && state.record.isClosed {
 		visit(caseClosedByRollback)
+	}
+	if state.reader.hasWaited && !state.reader.isDone && state.gateway.isInFlight {
+		visit(caseLaterDecisionPassed)
+	}
+	if sent := state.gateway.sent; sent[0].members == sent[1].members && first != 0 && first < sent[1].commitTS {
+		visit(caseFirstCommandCommits)
 	}
 }

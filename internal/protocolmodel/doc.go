@@ -12,7 +12,11 @@
 // order, that no update is lost, that the row never overflows, and that a failed member has no effect.
 //
 // The decision model is one batch that commits two members in turn, with exclusions, a rollback, resolutions from stale
-// outcomes, and a reader that asks a cache, the gateway or the record. It shows that each member counts once, from its commit on.
+// outcomes, and a reader that asks a cache, the gateway or the record. A decision may be sent again at a later timestamp, and a
+// reader waits for at most one. It shows that each member counts once, from its commit on.
+//
+// The staging model is one row with a staged change, late and duplicate runs, a ROLLBACK TO, another writer and garbage collection.
+// It shows that each read equals the commits at or before its timestamp, and that no update is lost.
 //
 // The guard model is one balance with batches of credits, guarded debits and unguarded ones, lost responses, and any
 // subset of a batch excluded. It shows that each guard holds in commit order, and that no committed member is lost.

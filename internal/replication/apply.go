@@ -11,6 +11,7 @@ import (
 	"tessel/internal/replication/codec"
 	"tessel/internal/replication/layout"
 	"tessel/internal/replication/raftlog"
+	"tessel/internal/storage"
 )
 
 // applier applies the committed entries of one replica at a time. It runs with the replica's ownership.
@@ -38,7 +39,7 @@ func (a *applier) applyEntries(replica *Replica, entries []*raftpb.Entry, output
 		position := raftlog.Position{Term: entry.GetTerm(), Index: entry.GetIndex()}
 		command := decodeAdminEntry(entry)
 		if command == nil {
-			isIsolated := len(entry.Data) > 0 && entry.Data[0] == isolatedFormat
+			isIsolated := len(entry.Data) > 0 && entry.Data[0] != commandsFormat
 			if isIsolated {
 				a.commit(nil)
 			}
@@ -93,16 +94,22 @@ func (a *applier) endBatch() {
 
 // applyCommands returns the number of commands in entry.
 func (a *applier) applyCommands(entry *raftpb.Entry) (count int) {
-	if len(entry.Data) == 0 {
-		return 0
-	} else if entry.Data[0] != commandsFormat && entry.Data[0] != isolatedFormat {
-		panic(fmt.Sprintf("region %d: entry %d has unknown format %d", a.replica.regionID, entry.GetIndex(), entry.Data[0]))
+	data, file := entry.Data, storage.DurableFile{}
+	if raftlog.HasFile(entry) {
+		var attached raftlog.File
+		data, attached = raftlog.DecodeFileEntry(data)
+		file = storage.DurableFile{Content: attached.Content, Path: a.replica.host.entryFiles.FindPath(attached.ID)}
 	}
-	input := codec.Decoder{Input: entry.Data[1:]}
+	if len(data) == 0 {
+		return 0
+	} else if data[0] != commandsFormat && data[0] != isolatedFormat {
+		panic(fmt.Sprintf("region %d: entry %d has unknown format %d", a.replica.regionID, entry.GetIndex(), data[0]))
+	}
+	input := codec.Decoder{Input: data[1:]}
 	rejection := a.replica.checkServing(protocol.Epoch(input.ReadUvarint()))
 	minCommitTS := protocol.Timestamp(input.ReadUvarint())
 	for ; len(input.Input) > 0; count++ {
-		command := Command{Index: entry.GetIndex()}
+		command := Command{Index: entry.GetIndex(), File: file}
 		if input.ReadUvarint() != 0 {
 			command.MinCommitTimestamp = minCommitTS
 		}

@@ -9,6 +9,7 @@ import (
 	"tessel/internal/replication/readindex"
 	"tessel/internal/syncutil"
 	"tessel/internal/timeouts"
+	"tessel/internal/timeutil"
 )
 
 // Package readindex has the rules of the read barrier. This file runs the barriers of many replicas in rounds, barrier_wait.go
@@ -30,6 +31,9 @@ const (
 	// prefetchDistance is the number of replicas whose cache misses overlap.
 	prefetchDistance = 8
 )
+
+// retryBackoff separates the rounds of a barrier.
+var retryBackoff = timeutil.Backoff{Min: time.Millisecond, Max: maxRetryDelay}
 
 // barrierRound is one attempt for a set of reads.
 type barrierRound struct {
@@ -102,8 +106,8 @@ func (h *Host) runBarrierRounds(ctx context.Context, readTS protocol.Timestamp, 
 		kind = readindex.Data
 	}
 	start, firstFailure := time.Now(), time.Time{}
-	for retryDelay := time.Millisecond; len(pending) > 0; retryDelay = min(2*retryDelay, maxRetryDelay) {
-		asksOneMember := retryDelay == time.Millisecond && (options.AsksOneMember || len(pending) >= minSingleProbeCount)
+	for retryDelay := retryBackoff.Min; len(pending) > 0; retryDelay = retryBackoff.GetNextDelay(retryDelay) {
+		asksOneMember := retryDelay == retryBackoff.Min && (options.AsksOneMember || len(pending) >= minSingleProbeCount)
 		round, waits := startBarrierRound(readTS, pending, kind, asksOneMember)
 		if options.AsksAllMembers {
 			round.sendBackupProbes(waits, false)

@@ -59,7 +59,7 @@ func (r *Replica) startWaitLocked(w *barrierWait, kind readindex.Kind) {
 		w.AllowComparison(&state, r.reportLastIndexLocked(r.term))
 	}
 	if r.recovery.IsWaiting() || r.findBarrierLeaderLocked() == nil {
-		if r.election.isUrgent = true; !w.MayCompare() {
+		if r.election.schedule.MarkUrgent(); !w.MayCompare() {
 			w.finish(waitFailed)
 			return
 		}

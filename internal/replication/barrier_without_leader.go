@@ -85,6 +85,8 @@ func (r *Replica) forwardEntriesLocked(receiver *member, term, lastIndex uint64,
 	}
 	message := newMessage(messageValues{
 		messageType: raftpb.MsgApp, from: leader.replicaID, to: receiver.replicaID, term: term, index: lastIndex, logTerm: r.log.GetPosition(lastIndex).Term,
+		// Without this, the receiver could be several changes of the membership behind its log.
+		commit: r.commitIndex,
 	})
 	message.Entries = entries
 	output.send(&envelope{kind: forwardedAppend, regionID: r.regionID, epoch: r.epoch, truncationIndex: r.truncationIndex, message: message, peer: receiver.peer})
@@ -95,7 +97,7 @@ func (r *Replica) forwardEntriesLocked(receiver *member, term, lastIndex uint64,
 func (r *Replica) replaceStalledLeaderLocked() {
 	status := r.raft.BasicStatus()
 	hasNoVote := status.GetTerm() == r.term && (status.RaftState == raft.StateFollower || status.RaftState == raft.StatePreCandidate)
-	isOldTerm := r.election.voteTick == 0 || r.host.getTick() >= r.election.voteTick+minStalledLeaderTicks
+	isOldTerm := tick(r.election.schedule.GetVoteTick()) == 0 || r.host.getTick() >= tick(r.election.schedule.GetVoteTick())+minStalledLeaderTicks
 	if !hasNoVote || !isOldTerm || r.isStopped || r.recovery != nil || !r.isFitToLeadLocked() || !r.mayCampaignLocked() {
 		return
 	}

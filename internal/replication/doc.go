@@ -23,9 +23,11 @@
 // pool of workers steps all groups, one goroutine syncs all logs, messages travel in batches per node
 // pair, and failure detection is per node pair, which lets an idle region stop all activity.
 //
-// This package has the Raft loop, the read barrier, and the changes of regions. Its subpackages own the rest:
+// This package has the Raft loop and the changes of regions. Package liveness judges its peers, and its subpackages own the rest:
 //
 //   - raftlog: each replica's log, and the journal that one group commit writes for all of them.
+//   - campaign: when a replica without a leader asks for votes.
+//   - readindex: the rules of the read barrier, with max_read_ts and safe_ts.
 //   - recovery: when a restarted replica may vote, and the proofs that a disk is current.
 //   - snapshot: the chunks of a snapshot, and its staged files.
 //   - layout and codec: the keys and the encoding that they share.

@@ -98,8 +98,12 @@ func (s *storedReplica) writeTo(batch *pebble.Batch) {
 	putRecord(batch, layout.MakeRecordKey(regionID, layout.VoteStateSuffix), s.vote)
 }
 
-// readStoredReplicas reads all replicas, and the sequences of the journal's records.
-func readStoredReplicas(engine *storage.Engine) (replicas []*storedReplica, sequences []raftlog.Sequence, err error) {
+// readStoredReplicas opens h.entryFiles, and reads all replicas and the sequences of the journal's records.
+func (h *Host) readStoredReplicas() (replicas []*storedReplica, sequences []raftlog.Sequence, err error) {
+	engine := h.config.Engine
+	if h.entryFiles, err = raftlog.OpenEntryFiles(engine); err != nil {
+		return nil, nil, err
+	}
 	err = storage.ScanSpan(engine.DB, keys.PrefixSpan([]byte{layout.HostPrefix, layout.ReplicaTag}), func(key, value []byte) error {
 		suffix := key[layout.RegionKeyLength]
 		if suffix == layout.AppliedStateSuffix {
@@ -118,11 +122,11 @@ func readStoredReplicas(engine *storage.Engine) (replicas []*storedReplica, sequ
 		case layout.VoteStateSuffix:
 			return replica.vote.UnmarshalVT(value)
 		default:
-			return replica.log.LoadSpilled(binary.BigEndian.Uint64(key[layout.RegionKeyLength+1:]), value)
+			return replica.log.LoadSpilled(binary.BigEndian.Uint64(key[layout.RegionKeyLength+1:]), value, h.entryFiles)
 		}
 	})
 	if err == nil {
-		sequences, err = replayJournal(engine, replicas)
+		sequences, err = h.replayJournal(replicas)
 	}
 	for _, replica := range replicas {
 		if err == nil {
@@ -134,12 +138,12 @@ func readStoredReplicas(engine *storage.Engine) (replicas []*storedReplica, sequ
 	return replicas, sequences, err
 }
 
-func replayJournal(engine *storage.Engine, replicas []*storedReplica) ([]raftlog.Sequence, error) {
+func (h *Host) replayJournal(replicas []*storedReplica) ([]raftlog.Sequence, error) {
 	byRegion := make(map[protocol.RegionID]*storedReplica, len(replicas))
 	for _, replica := range replicas {
 		byRegion[replica.state.Region.ID()] = replica
 	}
-	return raftlog.ReplayJournal(engine.DB, func(regionID protocol.RegionID, sequence raftlog.Sequence) *raftlog.Log {
+	return raftlog.ReplayJournal(h.config.Engine.DB, h.entryFiles, func(regionID protocol.RegionID, sequence raftlog.Sequence) *raftlog.Log {
 		if replica := byRegion[regionID]; replica != nil && uint64(sequence) >= replica.vote.JournalStart {
 			return &replica.log
 		}

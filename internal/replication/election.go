@@ -4,25 +4,17 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"tessel/internal/replication/campaign"
 	"tessel/internal/replication/quorum"
 	"tessel/internal/replication/raftlog"
 	"tessel/internal/timeouts"
 )
 
 const (
-	// campaignStaggerTicks separates the first campaigns of a region's voters, so that one usually suffices.
-	campaignStaggerTicks = 1
-	// preVoteTicks is the time that a round of pre-votes gets. Unlike an election, it waits for no sync.
-	preVoteTicks = timeouts.PreVoteTicks
-	// electionTicks is the time that an election gets before the next one starts.
 	electionTicks = timeouts.ElectionTicks
-	// electionSyncCount is the number of syncs that it gets at least. The candidate and then a voter each
+	// electionSyncCount is the number of syncs that an election gets at least. The candidate and then a voter each
 	// wait for the sync in progress and for their own.
 	electionSyncCount = 4
-	// campaignBackoffTicks is added to these times for each campaign after the first.
-	campaignBackoffTicks = 3
-	// maxCampaignBackoffTicks bounds the interval between the campaigns of one replica.
-	maxCampaignBackoffTicks = 7 * campaignBackoffTicks
 	// leaderSilenceTicks is how long a follower that is not idle trusts a silent leader on a live node.
 	leaderSilenceTicks = timeouts.LeaderSilenceTicks
 )
@@ -30,15 +22,7 @@ const (
 // election is a replica's state for choosing a leader. Followers are not ticked in Raft; they campaign
 // when the leader's node is suspected.
 type election struct {
-	// campaignTick is the earliest tick of the next campaign, or 0 if none is planned.
-	campaignTick tick
-	attemptCount int
-	// preVoteDeadline is the tick at which the pre-votes of the last campaign are overdue.
-	preVoteDeadline tick
-	// voteTick is when the term or the vote last changed.
-	voteTick tick
-	// isUrgent exempts the next campaign from pacing, because a request is waiting for a leader.
-	isUrgent bool
+	schedule campaign.Schedule
 	// stalledLeader is nil except from the first campaign of replaceStalledLeaderLocked until the replica has a leader or has lost.
 	stalledLeader *member
 	// isDesignated is true from a split until the replica that the split names has become the leader.
@@ -48,7 +32,8 @@ type election struct {
 
 // reset is called while the replica has a leader.
 func (e *election) reset() {
-	e.campaignTick, e.attemptCount, e.isUrgent, e.isDesignated, e.stalledLeader = 0, 0, false, false, nil
+	e.schedule.Reset()
+	e.isDesignated, e.stalledLeader = false, nil
 }
 
 func (r *Replica) hasLiveLeaderLocked() bool {
@@ -62,12 +47,14 @@ func (r *Replica) hasLiveLeaderLocked() bool {
 // isDiskStragglerLocked reports whether the disk of p, or the local one if p is nil, is slow while those of
 // a live quorum are not. If most disks are slow, a change of leader would not help.
 func (r *Replica) isDiskStragglerLocked(p *peer) bool {
-	if !r.host.isDiskSlow(p) {
-		return false
-	}
+	return r.host.isDiskSlow(p) && r.hasResponsiveQuorumLocked(nil)
+}
+
+// hasResponsiveQuorumLocked leaves out excluded, which may be nil.
+func (r *Replica) hasResponsiveQuorumLocked(excluded *member) bool {
 	var responsive quorum.MemberSet
 	for _, m := range r.members {
-		if r.host.isResponsive(m.peer) {
+		if m != excluded && r.host.isResponsive(m.peer) {
 			responsive |= m.bit
 		}
 	}
@@ -82,46 +69,38 @@ func (r *Replica) forgetLeaderLocked() {
 	}
 }
 
-// getCampaignDelayLocked orders the responsive voters, starting at a different one in each region.
-func (r *Replica) getCampaignDelayLocked() (delay tick) {
+// getCampaignRankLocked orders the responsive voters, starting at a different one in each region. It leaves out excluded, which may be nil.
+func (r *Replica) getCampaignRankLocked(excluded *member) (rank int) {
 	for i := range r.members {
 		m := r.members[(uint64(i)+uint64(r.regionID))%uint64(len(r.members))]
 		if m.peer == nil {
 			break
-		} else if m.isVoter() && r.host.isResponsive(m.peer) {
-			delay += campaignStaggerTicks
+		} else if m != excluded && m.isVoter() && r.host.isResponsive(m.peer) {
+			rank++
 		}
 	}
-	return delay
+	return rank
 }
 
 func (r *Replica) postponeCampaignLocked(ticks tick) {
-	backoff := min(tick(max(r.election.attemptCount-1, 0))*campaignBackoffTicks, maxCampaignBackoffTicks)
-	r.election.campaignTick = max(r.election.campaignTick, r.host.getTick()+ticks+backoff+r.getCampaignDelayLocked())
-}
-
-// mayVotesBeSyncingLocked reports whether slow disks explain why the current term has no leader yet. A campaign
-// would then discard its votes. The local disk stands for those of the other voters.
-func (r *Replica) mayVotesBeSyncingLocked(now tick) bool {
-	return now < r.election.voteTick+r.host.logWriter.estimateSyncTicks(now, electionSyncCount)
+	r.election.schedule.Postpone(int64(r.host.getTick()), int64(ticks), r.getCampaignRankLocked(nil))
 }
 
 func (r *Replica) tickFollowerLocked(round *tickRound) {
 	e := &r.election
-	if r.host.isDiskSlow(nil) {
-		// This replica will learn late what became of the entries of its leadership. Their callers can ask the new leader.
-		r.proposals.abandonAppended(neverTick)
-	}
+	r.abandonBehindSlowDiskLocked()
 	if r.hasLiveLeaderLocked() {
 		e.reset()
 		return
 	} else if !r.isFitToLeadLocked() {
 		return
 	}
-	if e.campaignTick == 0 {
+	if !e.schedule.IsPlanned() {
 		r.postponeCampaignLocked(0)
 	}
-	if round.now >= e.campaignTick && !r.mayVotesBeSyncingLocked(round.now) && (e.isUrgent || round.takeBudget()) {
+	// The local disk stands for those of the other voters.
+	syncTicks := r.host.logWriter.estimateSyncTicks(round.now, electionSyncCount)
+	if e.schedule.IsDue(int64(round.now), int64(syncTicks)) && (e.schedule.IsUrgent() || round.takeBudget()) {
 		r.campaignLocked(&round.output)
 	}
 }
@@ -137,17 +116,15 @@ func (r *Replica) mayCampaignLocked() bool {
 // campaignLocked asks for pre-votes if the replica may lead, and otherwise only tells the others that it has no leader.
 func (r *Replica) campaignLocked(output *dispatcher) {
 	e := &r.election
-	e.attemptCount, e.isUrgent, e.isDesignated = e.attemptCount+1, false, false
-	r.postponeCampaignLocked(preVoteTicks)
 	mayCampaign := r.mayCampaignLocked()
-	if mayCampaign {
+	e.isDesignated = false
+	if e.schedule.Begin(int64(r.host.getTick()), r.getCampaignRankLocked(nil), mayCampaign); mayCampaign {
 		r.host.metrics.elections.Inc()
-		e.preVoteDeadline = r.host.getTick() + preVoteTicks
 		_ = r.raft.Campaign() // It never fails for a voter.
 		output.schedule(r)
 	}
 	for _, m := range r.members {
-		if m.peer != nil && (!mayCampaign || e.attemptCount > 1 || isMoving(r.state.Region)) {
+		if m.peer != nil && (!mayCampaign || e.schedule.GetAttemptCount() > 1 || isMoving(r.state.Region)) {
 			r.sendNoticeLocked(leaderInquiry, m, output)
 		}
 	}
@@ -225,20 +202,13 @@ func (r *Replica) acceptVoteRequestLocked(request *raftpb.Message, candidate *me
 // yieldToCandidateLocked decides which of two replicas without a leader goes ahead. candidate asks for a
 // pre-vote in term, with a log that ends at position. The result is false if it must get no answer.
 func (r *Replica) yieldToCandidateLocked(candidate *member, position raftlog.Position, term uint64, output *dispatcher) bool {
-	e, now, last := &r.election, r.host.getTick(), r.log.GetLastPosition()
-	if position.IsBefore(last) {
-		// The candidate cannot get this vote, so waiting for this replica's turn would only lose time.
-		if now >= e.preVoteDeadline && r.role != raft.StateCandidate && r.isFitToLeadLocked() {
-			r.campaignLocked(output)
-		}
-		return true
+	last := r.log.GetLastPosition()
+	isTie := position == last && term == r.term+1 && r.raft.BasicStatus().RaftState == raft.StatePreCandidate
+	response := r.election.schedule.Respond(int64(r.host.getTick()), campaign.Rival{
+		IsBehind: position.IsBefore(last), LosesTie: isTie && campaign.WinsTie(uint64(r.regionID), uint64(r.replicaID), candidate.replicaID),
+	})
+	if response == campaign.AnswerAndCampaign && r.role != raft.StateCandidate && r.isFitToLeadLocked() {
+		r.campaignLocked(output)
 	}
-	// If two candidates granted each other's pre-votes, both would vote for themselves. The parity of the
-	// region ID spreads the wins over the nodes.
-	isTie := position == last && term == r.term+1 && now < e.preVoteDeadline && r.raft.BasicStatus().RaftState == raft.StatePreCandidate
-	if isTie && uint64(r.replicaID) < candidate.replicaID == (r.regionID%2 == 0) {
-		return false
-	}
-	e.campaignTick = max(e.campaignTick, now+preVoteTicks)
-	return true
+	return response != campaign.Ignore
 }

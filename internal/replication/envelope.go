@@ -13,7 +13,7 @@ const (
 	raftMessage envelopeKind = iota
 	// leaderInquiry comes from a replica without a leader, and carries its term and commit position.
 	leaderInquiry
-	// slowLeader wakes the followers of a leader whose disk is slow, so that they can replace it.
+	// slowLeader asks the followers of a leader whose disk is slow to replace it.
 	slowLeader
 	// replicaMissing means that the sender needs a snapshot before it can take part.
 	replicaMissing

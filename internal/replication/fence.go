@@ -1,22 +1,18 @@
 package replication
 
 import (
+	"tessel/internal/liveness"
 	"tessel/internal/protocol"
-	"tessel/internal/timeouts"
 )
 
 // A store fences a peer that has long been silent: it drops the peer's Raft messages, and records that on its
 // disk. After a power loss, its replicas then need no report from that peer. See package recovery.
 
-// fenceTicks is the silence after which a peer is fenced. The end of a fence costs a write at meta, which a
-// false suspicion in an overload must not cause.
-const fenceTicks = timeouts.FenceTicks
-
 // restoreFences makes the peers that the last run had fenced stay so until they send a heartbeat.
 func (h *Host) restoreFences(nodeIDs []uint64) {
 	for _, nodeID := range nodeIDs {
 		l := &h.peers.getPeer(protocol.NodeID(nodeID)).liveness
-		l.silentTicks = fenceTicks + 1
+		l.heartbeats = liveness.NewFencedHeartbeats()
 		l.needsFence.Store(true)
 		l.isFenced.Store(true)
 		l.isSuspected.Store(true)

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -35,4 +36,31 @@ func TestForwardedAppendOfUnknownLeaderLeavesItReachable(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A follower that holds several changes of the membership must know that all but the last are committed. It could otherwise need
+// the vote of a replica that one of them has removed.
+func TestForwardedAppendCarriesTheCommitIndex(t *testing.T) {
+	runCluster(t, clusterOptions{nodeCount: 4, voterCount: 3}, func(t *testing.T, c *testCluster) {
+		c.setLeader(firstRegionID, 0)
+		c.increment(makeKey(0))
+		time.Sleep(settleTime)
+		c.network.Partition([]string{"node2"}, []string{"node0", "node3"})
+		region, err := c.getHost(0).MoveReplica(t.Context(), firstRegionID, 0, c.nodes[3].id)
+		require.NoError(t, err)
+		time.Sleep(settleTime)
+
+		sender, receiver := c.getHost(1).GetReplica(firstRegionID), c.getHost(2).GetReplica(firstRegionID)
+		before, output := receiver.Status(), dispatcher{host: c.getHost(1)}
+		require.Less(t, before.Region.Epoch+1, region.Epoch)
+		receiver.mutex.Lock()
+		lastIndex := receiver.log.GetLastIndex()
+		receiver.mutex.Unlock()
+		sender.mutex.Lock()
+		sender.forwardEntriesLocked(sender.findMember(uint64(receiver.replicaID)), before.Term, lastIndex, &output)
+		sender.mutex.Unlock()
+		output.flush()
+		time.Sleep(settleTime)
+		require.Equal(t, region.Epoch, receiver.Region().Epoch)
+	})
 }

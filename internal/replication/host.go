@@ -15,6 +15,7 @@ import (
 
 	"tessel/internal/protocol"
 	"tessel/internal/replication/layout"
+	"tessel/internal/replication/raftlog"
 	"tessel/internal/replication/recovery"
 	"tessel/internal/replication/snapshot"
 	"tessel/internal/syncutil"
@@ -70,6 +71,7 @@ type Host struct {
 	changes     changeFeed
 	sender      snapshotSender
 	stager      *snapshot.Stager
+	entryFiles  *raftlog.EntryFiles
 	// snapshotBlockers is the channel of SnapshotBlockers.
 	snapshotBlockers chan *Replica
 	// lifecycle is held to create or destroy a replica other than by a split or a merge.
@@ -143,7 +145,7 @@ func (h *Host) loadReplicas() error {
 		return err
 	}
 	h.index.initialize(tombstones)
-	storedReplicas, sequences, err := readStoredReplicas(engine)
+	storedReplicas, sequences, err := h.readStoredReplicas()
 	if err != nil {
 		return err
 	}

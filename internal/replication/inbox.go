@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"slices"
 	"sync"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -18,6 +19,8 @@ const maxInboxLength = 4096
 type inbox struct {
 	mutex     sync.Mutex
 	envelopes []envelope
+	// held has the envelopes from peers, from the first whose files are not written yet.
+	held []envelope
 	// completionCount is the number of log writes that have completed.
 	completionCount int
 	// areCompletionsDeferred is set while a completion is no reason to schedule the replica.
@@ -33,6 +36,35 @@ func (b *inbox) pushEnvelope(e envelope) bool {
 		b.envelopes = append(b.envelopes, e)
 	}
 	return !b.isClosed
+}
+
+// pushOrHoldEnvelope is pushEnvelope, but holds e if it has files or if others are held. The caller that holds the first must release them all.
+func (b *inbox) pushOrHoldEnvelope(e envelope, hasFiles bool) (isOpen, isFirstHeld bool) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	switch {
+	case b.isClosed || len(b.envelopes)+len(b.held) >= maxInboxLength:
+	case hasFiles || len(b.held) > 0:
+		b.held = append(b.held, e)
+		isFirstHeld = len(b.held) == 1
+	default:
+		b.envelopes = append(b.envelopes, e)
+	}
+	return !b.isClosed, isFirstHeld
+}
+
+// releaseFirstHeld pushes the first held envelope, and returns the next.
+func (b *inbox) releaseFirstHeld() (next envelope, hasNext bool) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if !b.isClosed {
+		b.envelopes = append(b.envelopes, b.held[0])
+	}
+	if b.held = slices.Delete(b.held, 0, 1); len(b.held) == 0 {
+		b.held = nil
+		return envelope{}, false
+	}
+	return b.held[0], true
 }
 
 func (b *inbox) pushLogCompletion(responses []*raftpb.Message) (needsWorker bool) {
@@ -112,7 +144,7 @@ func (h *Host) receiveEnvelopes(source *peer, envelopes []byte, output *dispatch
 		}
 		e.peer = source
 		replica := h.GetReplica(e.regionID)
-		if replica != nil && uint64(replica.replicaID) == e.message.GetTo() && replica.inbox.pushEnvelope(e) {
+		if replica != nil && uint64(replica.replicaID) == e.message.GetTo() && replica.deliverEnvelope(e) {
 			output.schedule(replica)
 		} else if replica == nil || uint64(replica.replicaID) != e.message.GetTo() || !replica.IsQuarantined() {
 			h.answerForMissingReplica(&e, output)
@@ -175,7 +207,7 @@ func (r *Replica) stepLocked(e *envelope, output *dispatcher) {
 	case replicaMissing:
 		r.handleMissingReplicaLocked(sender)
 	case slowLeader:
-		r.wakeLocked()
+		r.handleSlowLeaderLocked(e.message, sender, output)
 	case leaderInquiry:
 		r.handleInquiryLocked(e.message, sender)
 	case raftMessage:

@@ -26,6 +26,7 @@ func (h *Host) runCheckpoints() {
 		if h.deleteJournalPrefix(previous) != nil {
 			return
 		}
+		h.removeUnusedEntryFiles(previous)
 		previous = next
 	}
 }
@@ -64,7 +65,7 @@ func (r *Replica) spillThroughLocked(index uint64) bool {
 		return false
 	}
 	r.writeLocked(func(w *logWriter) {
-		entryCount, err := r.log.Spill(w.batch)
+		entryCount, err := r.log.Spill(w.batch, r.host.entryFiles)
 		mustSucceed(err, "spill log entries")
 		r.host.metrics.entriesSpilled.Add(float64(entryCount))
 	}, logCompletion{})

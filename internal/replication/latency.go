@@ -29,7 +29,7 @@ const (
 	handOverTicks = 3
 )
 
-// linkLatency measures the round trip to a peer with its heartbeats. liveness.mutex guards it.
+// linkLatency measures the round trip to a peer with its heartbeats. peerLiveness.mutex guards it.
 type linkLatency struct {
 	// clockOffset is the send time of the peer's last heartbeat minus the local time of its arrival.
 	clockOffset time.Duration

@@ -5,7 +5,7 @@ package replication
 func (r *Replica) checkLeaderContact() error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	hasFailedCampaign := r.election.attemptCount > 1
+	hasFailedCampaign := r.election.schedule.GetAttemptCount() > 1
 	if r.reads.hasBarrierTimedOut && !r.isLeader() || !r.hasLiveLeaderLocked() && (!r.hasLiveQuorumLocked() || hasFailedCampaign) {
 		return newUnavailableError(r.regionID, "the replica is cut off from its leader")
 	}

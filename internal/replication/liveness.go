@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tessel/internal/liveness"
 	"tessel/internal/protocol"
 	"tessel/internal/timeouts"
 )
@@ -16,7 +17,7 @@ const (
 	suspicionTicks = timeouts.SuspicionTicks
 	// maxGraceTicks bounds the time that is added to suspicionTicks on an overloaded node.
 	maxGraceTicks = timeouts.MaxGraceTicks
-	// diskProbeTicks is the interval of the synced write that detects a stalled disk.
+	// diskProbeTicks is the time without a sync after which a synced write detects a stalled disk.
 	diskProbeTicks = 5
 	// slowSyncTicks is the duration of a sync after which busy regions replace this node as their leader.
 	slowSyncTicks = 5
@@ -28,9 +29,9 @@ const (
 	replyTicks = 50
 )
 
-// liveness is the failure detector of one peer. A peer is live if heartbeats flow in both directions
-// and its disk completes syncs. Liveness affects only progress, never safety.
-type liveness struct {
+// peerLiveness publishes what is known of one peer. A peer is live if heartbeats flow in both directions
+// and its disk completes syncs.
+type peerLiveness struct {
 	// isSuspected is written by the ticker.
 	isSuspected atomic.Bool
 	// These are as of the peer's last heartbeat.
@@ -43,14 +44,10 @@ type liveness struct {
 	// reportDeadline is the tick until which the peer is monitored even if it shares no region, as for a recovery.
 	reportDeadline atomic.Int64
 
-	mutex sync.Mutex
-	// silentTicks counts the ticks in which a heartbeat was expected, since the last one.
-	silentTicks tick
+	mutex      sync.Mutex
+	heartbeats liveness.Heartbeats
 	// replyDeadline is the tick until which the peer expects heartbeats.
 	replyDeadline tick
-	incarnation   uint64
-	hasRestarted  bool
-	isUnusable    bool
 	link          linkLatency
 }
 
@@ -101,8 +98,7 @@ func (h *Host) handleHeartbeat(heartbeat *protocol.PeerHeartbeat) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.link.recordHeartbeat(heartbeat, time.Since(h.startTime))
-	l.hasRestarted = l.hasRestarted || l.incarnation != 0 && l.incarnation != heartbeat.Incarnation
-	l.silentTicks, l.incarnation, l.isUnusable = 0, heartbeat.Incarnation, !heartbeat.IsUsable
+	l.heartbeats.Record(heartbeat.Incarnation, heartbeat.IsUsable)
 	if heartbeat.ExpectsHeartbeats {
 		l.replyDeadline = h.getTick() + replyTicks
 	}
@@ -110,25 +106,17 @@ func (h *Host) handleHeartbeat(heartbeat *protocol.PeerHeartbeat) {
 
 // failureDetector is the ticker's state for liveness.
 type failureDetector struct {
-	host *Host
-	// recentDelay is a decaying maximum of how late this node's ticks ran. When the machine is saturated,
-	// heartbeats are late by similar amounts, and suspecting their senders would only add elections.
-	recentDelay, previousDelay time.Duration
-	lastHeartbeat              tick
+	host          *Host
+	grace         liveness.Grace
+	lastHeartbeat tick
+	// isSyncDue is set from a tick without heartbeats until the ticker starts a sync.
+	isSyncDue bool
 	latencyDetector
-}
-
-// updateTimeout returns the silence after which a peer is suspected, given how late this tick ran.
-// One late tick is a pause of the process, and extends nothing.
-func (d *failureDetector) updateTimeout(delay time.Duration) tick {
-	d.recentDelay = max(min(delay, d.previousDelay, time.Second), d.recentDelay-d.recentDelay/32)
-	d.previousDelay = delay
-	return suspicionTicks + min(tick(8*d.recentDelay/tickInterval), maxGraceTicks)
 }
 
 func (d *failureDetector) checkPeers(now tick, due time.Time) {
 	h, delay := d.host, time.Since(due)
-	timeout := d.updateTimeout(delay)
+	timeout := tick(d.grace.UpdateTimeout(delay))
 	hasSlowSync := h.logWriter.getSyncTicks(now) > slowSyncTicks+timeout-suspicionTicks
 	if !h.hasSlowSync.Load() {
 		h.slowSyncStart.Store(int64(now))
@@ -137,7 +125,11 @@ func (d *failureDetector) checkPeers(now tick, due time.Time) {
 	if hasDiskChanged || due.UnixNano()/int64(tickInterval)%peerHeartbeatTicks == 0 || now-d.lastHeartbeat >= peerHeartbeatTicks {
 		d.lastHeartbeat = now
 	} else {
-		h.logWriter.nonEmpty.Notify() // The next heartbeats carry the acknowledgements of background entries.
+		d.isSyncDue = true // The next heartbeats carry the acknowledgements of background entries.
+	}
+	if d.isSyncDue && !h.logWriter.isBusy(now) {
+		d.isSyncDue = false
+		h.logWriter.nonEmpty.Notify()
 	}
 	d.checkLatency(h, now)
 	if h.config.SendsHeartbeatEachTick {
@@ -150,45 +142,38 @@ func (d *failureDetector) checkPeers(now tick, due time.Time) {
 
 func (d *failureDetector) checkPeer(p *peer, now, timeout tick) {
 	h, l := d.host, &p.liveness
-	sharesRegion, wasSuspected := p.regionCount.Load() > 0 || now < tick(l.reportDeadline.Load()), !p.isLive()
+	sharesRegion := p.regionCount.Load() > 0 || now < tick(l.reportDeadline.Load())
 	l.mutex.Lock()
 	isMonitored := sharesRegion || now < l.replyDeadline
-	if isMonitored {
-		l.silentTicks++
-	} else {
-		l.silentTicks, l.isUnusable = 0, false
+	if !isMonitored {
 		l.isDiskSlow.Store(false)
 		l.isLinkSlow.Store(false)
 		l.link = linkLatency{}
 	}
-	// A longer timeout does not clear a suspicion; only a heartbeat does.
-	isSilent := l.silentTicks > timeout || wasSuspected && l.silentTicks > suspicionTicks || l.isFenced.Load()
-	l.needsFence.Store(l.silentTicks > fenceTicks)
-	isSuspected, hasRestarted := isSilent || l.isUnusable, l.hasRestarted
-	l.hasRestarted = false
+	verdict := l.heartbeats.Tick(isMonitored, l.isFenced.Load(), int64(timeout))
+	l.needsFence.Store(verdict.NeedsFence)
 	clockOffset := l.link.clockOffset
 	l.mutex.Unlock()
 
 	if l.needsFence.Load() != l.isFenced.Load() && h.config.RecordDiskCounter != nil {
 		h.isFenceChangeDue.Notify()
 	}
-	l.isSuspected.Store(isSuspected)
-	hasChanged := isSuspected != wasSuspected
-	if sharesRegion && (hasChanged || hasRestarted) {
-		h.config.Logger.Info("peer changed", "peer_node_id", p.nodeID, "is_live", !isSuspected, "has_restarted", hasRestarted)
-		if hasChanged && isSuspected {
+	l.isSuspected.Store(verdict.IsSuspected)
+	if sharesRegion && (verdict.HasChanged || verdict.HasRestarted) {
+		h.config.Logger.Info("peer changed", "peer_node_id", p.nodeID, "is_live", !verdict.IsSuspected, "has_restarted", verdict.HasRestarted)
+		if verdict.HasChanged && verdict.IsSuspected {
 			h.metrics.suspicions.Inc()
 			p.renewCallScope()
 		}
-		h.peerChanges.push(peerChange{p, hasRestarted})
+		h.peerChanges.push(peerChange{p, verdict.HasRestarted})
 	}
-	if address := p.getAddress(); address != "" && isMonitored && (hasChanged || now == d.lastHeartbeat || h.config.SendsHeartbeatEachTick) {
+	if address := p.getAddress(); address != "" && isMonitored && (verdict.HasChanged || now == d.lastHeartbeat || h.config.SendsHeartbeatEachTick) {
 		protocol.PeerHeartbeats.Send(h.config.Client, address, &protocol.PeerHeartbeat{
 			FromNodeId:          uint64(h.config.NodeID),
 			ToNodeId:            uint64(p.nodeID),
 			FromAddress:         h.config.Address,
 			Incarnation:         h.incarnation,
-			IsUsable:            !isSilent && !h.isStalled(now),
+			IsUsable:            !verdict.IsSilent && !h.isStalled(now),
 			ExpectsHeartbeats:   sharesRegion,
 			Envelopes:           p.takeBackgroundEnvelopes(),
 			IsDiskSlow:          h.isDiskSlow(nil),

@@ -91,10 +91,14 @@ func TestSimultaneousCampaignsElectInFirstTerm(t *testing.T) {
 		updateFollowers(func(r *Replica) {
 			r.forgetLeaderLocked()
 			r.wakeLocked()
-			r.election.campaignTick, terms[r.regionID] = neverTick, r.term
+			r.election.schedule.Postpone(int64(neverTick), 0, 0)
+			terms[r.regionID] = r.term
 		})
 		time.Sleep(time.Second + tickInterval/2)
-		updateFollowers(func(r *Replica) { r.election.campaignTick = r.host.getTick() })
+		updateFollowers(func(r *Replica) {
+			r.election.schedule.Reset()
+			r.election.schedule.Postpone(int64(r.host.getTick()), 0, 0)
+		})
 		time.Sleep(tickInterval)
 		require.Equal(t, len(regions), c.countLeaders(1, 2))
 		updateFollowers(func(r *Replica) { assert.Equal(t, terms[r.regionID]+1, r.term) })
@@ -166,18 +170,6 @@ func TestElectionsArePaced(t *testing.T) {
 			previousCount = count
 		}
 	})
-}
-
-func TestSuspicionTimeoutGrowsWithSaturationButNotAfterPause(t *testing.T) {
-	var detector failureDetector
-	require.EqualValues(t, suspicionTicks, detector.updateTimeout(time.Minute))
-	require.EqualValues(t, suspicionTicks, detector.updateTimeout(0))
-	detector.updateTimeout(tickInterval)
-	require.EqualValues(t, suspicionTicks+8, detector.updateTimeout(tickInterval))
-	for range 100 {
-		detector.updateTimeout(0)
-	}
-	require.EqualValues(t, suspicionTicks, detector.updateTimeout(0))
 }
 
 func TestFollowerThatIsCutOffDoesNotDeposeLeader(t *testing.T) {

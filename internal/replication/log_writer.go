@@ -24,6 +24,8 @@ type logWriter struct {
 	isCheckpointDue syncutil.Signal
 	// syncStart is the tick at which the current sync began, or 0.
 	syncStart atomic.Int64
+	// lastSyncStart and previousSyncStart are the ticks at which the latest two syncs began.
+	lastSyncStart, previousSyncStart atomic.Int64
 	// lastSyncDuration is the time.Duration of the last completed sync.
 	lastSyncDuration atomic.Int64
 
@@ -46,7 +48,7 @@ type logCompletion struct {
 
 func (w *logWriter) initialize(host *Host, sequences []raftlog.Sequence) {
 	w.host, w.nonEmpty, w.isCheckpointDue, w.batch = host, syncutil.NewSignal(), syncutil.NewSignal(), host.config.Engine.NewBatch()
-	w.journal = raftlog.NewJournal[*Replica](host.incarnation, sequences)
+	w.journal = raftlog.NewJournal[*Replica](host.incarnation, sequences, host.entryFiles)
 }
 
 // finishRecordLocked moves the next record into the batch.
@@ -107,6 +109,11 @@ func (w *logWriter) sync(ctx context.Context) error {
 	}
 }
 
+// isBusy reports whether syncs are so frequent that a background write can expect one before the next tick.
+func (w *logWriter) isBusy(now tick) bool {
+	return tick(w.lastSyncStart.Load()) >= now-1 && tick(w.previousSyncStart.Load()) >= now-2
+}
+
 // getSyncTicks returns the duration of the current sync, or 0.
 func (w *logWriter) getSyncTicks(now tick) tick {
 	if start := tick(w.syncStart.Load()); start != 0 {
@@ -142,7 +149,9 @@ func (w *logWriter) run() {
 		w.mutex.Unlock()
 
 		isEmpty, start := batch.Empty(), time.Now()
-		w.syncStart.Store(int64(h.getTick()))
+		if w.syncStart.Store(int64(h.getTick())); !isEmpty {
+			w.previousSyncStart.Store(w.lastSyncStart.Swap(w.syncStart.Load()))
+		}
 		h.config.Engine.WaitBeforeSync()
 		commitBatch(batch, pebble.Sync)
 		if w.syncStart.Store(0); !isEmpty {

@@ -33,7 +33,7 @@ func decodeCounter(value []byte) counter {
 
 func makeKey(number int) keys.Key { return binary.BigEndian.AppendUint32(nil, uint32(number)) }
 
-// encodeIncrement returns a command that increments key and stores paddingSize bytes beside it.
+// encodeIncrement returns a command that increments key and stores paddingSize bytes beside it, followed by the content of its file.
 func encodeIncrement(key keys.Key, paddingSize int) []byte {
 	return append(codec.AppendBytes(nil, key), make([]byte, paddingSize)...)
 }
@@ -76,6 +76,9 @@ type counterMachine struct {
 }
 
 func (m *counterMachine) Apply(batch *ApplyBatch, command Command) (any, error) {
+	if len(command.File.Content) > 0 && !batch.Empty() {
+		return nil, errors.New("a command with a file shares its batch with earlier commands")
+	}
 	input := codec.Decoder{Input: command.Data}
 	key := input.ReadBytes()
 	if !batch.Region.Span().ContainsKey(key) {
@@ -88,7 +91,7 @@ func (m *counterMachine) Apply(batch *ApplyBatch, command Command) (any, error) 
 	batch.Attributes.GCSafePoint = max(batch.Attributes.GCSafePoint, command.MinCommitTimestamp)
 	encoded := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, value.count), uint64(value.commitTS))
 	return value, errors.Join(err, batch.Set(append([]byte{counterPrefix}, key...), encoded, nil),
-		batch.Set(append([]byte{paddingPrefix}, key...), input.Input, nil))
+		batch.Set(append([]byte{paddingPrefix}, key...), slices.Concat(input.Input, command.File.Content), nil))
 }
 
 func (*counterMachine) FinishBatch(*ApplyBatch) error { return nil }

@@ -27,7 +27,7 @@ type peer struct {
 	regionCount atomic.Int64
 	// learnedAddress comes from the node's heartbeats.
 	learnedAddress atomic.Pointer[string]
-	liveness       liveness
+	liveness       peerLiveness
 	barriers       batchRunner[barrierProbe]
 	// probeLatency is the recent duration of a ConfirmTerms call, as a time.Duration. A failed call counts as
 	// barrierTimeout there, and not at all in answerLatency.

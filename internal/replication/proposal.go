@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// MaxProposalSize is the largest Proposal.Data, in bytes.
+	// MaxProposalSize is the largest size of Proposal.Data and its File together, in bytes.
 	MaxProposalSize = 64 << 20
 	// maxQueuedSize bounds the proposals of one region that wait for a log position, in bytes.
 	maxQueuedSize = 64 << 20
@@ -35,7 +35,7 @@ const (
 	commandsFormat byte = 1
 	// adminFormat is followed by a protocol.AdminCommand.
 	adminFormat byte = 2
-	// isolatedFormat is commandsFormat for one command with Proposal.IsIsolated.
+	// isolatedFormat is commandsFormat for one command with its own ApplyBatch. It is the body of an entry with raftlog.FileFormat, and was an entry in release 0.4.0.
 	isolatedFormat byte = 3
 )
 
@@ -50,9 +50,14 @@ type Proposal struct {
 	NeedsCommitTimestamp bool
 	// IsBackground lets the command's entry wait up to half a second to share packets and fsyncs with others.
 	IsBackground bool
-	// IsIsolated gives the command its own log entry and ApplyBatch. The engine has all earlier commands when it is applied.
-	IsIsolated bool
+	// File, if it has content, is a result of Host.WriteFile. It gives the command its own log entry and ApplyBatch,
+	// so the engine has all earlier commands when it is applied.
+	File raftlog.File
 }
+
+func (p *Proposal) getSizeBytes() int { return len(p.Data) + len(p.File.Content) }
+
+func (p *Proposal) hasFile() bool { return len(p.File.Content) > 0 }
 
 // Result is the outcome of a proposal. Err is nil, a *RejectionError or ErrOutcomeUnknown, unless the
 // proposal exceeds MaxProposalSize.
@@ -177,8 +182,8 @@ func (h *Host) enqueueProposal(proposal queuedProposal) *Replica {
 	var needsWorker bool
 	var err error
 	r := h.GetReplica(proposal.RegionID)
-	if len(proposal.Data) > MaxProposalSize {
-		err = fmt.Errorf("proposal of %d bytes exceeds the limit of %d", len(proposal.Data), MaxProposalSize)
+	if proposal.getSizeBytes() > MaxProposalSize {
+		err = fmt.Errorf("proposal of %d bytes exceeds the limit of %d", proposal.getSizeBytes(), MaxProposalSize)
 	} else if r == nil {
 		err = newNotFoundError(proposal.RegionID)
 	} else if needsWorker, err = r.enqueueProposal(proposal); needsWorker {
@@ -205,7 +210,7 @@ func (r *Replica) enqueueProposal(proposal queuedProposal) (needsWorker bool, er
 		q.queuedSince = time.Now()
 	}
 	q.queued = append(q.queued, proposal)
-	q.queuedSize += len(proposal.Data)
+	q.queuedSize += proposal.getSizeBytes()
 	r.wakeLocked()
 	return !r.isAccumulatingLocked(r.commitIndex), nil
 }
@@ -226,8 +231,9 @@ func (r *Replica) checkProposalLocked(proposal *queuedProposal) error {
 	}
 	mayLead := r.isLeader() || r.isCampaigningLocked()
 	if err == nil && (!mayLead || proposal.Term != 0 && proposal.Term != r.term || !r.hasLiveQuorumLocked() || r.isDiskStragglerLocked(nil)) {
-		if r.election.isUrgent = true; mayLead {
+		if r.election.schedule.MarkUrgent(); mayLead {
 			r.wakeLocked()
+			r.yieldIfSlowLocked()
 		}
 		return newNotLeaderError(r.regionID)
 	}
@@ -264,11 +270,11 @@ func (r *Replica) appendProposalsLocked() {
 		} else if !isLeading || status.LeadTransferee != raft.None || proposal.NeedsCommitTimestamp && !r.ensureLowerBoundLocked() {
 			retained = append(retained, proposal)
 		} else {
-			if proposal.admin != nil || proposal.IsIsolated {
+			if proposal.admin != nil || proposal.hasFile() {
 				appendGroup()
 			}
 			group, groupSize = append(group, proposal), groupSize+len(proposal.Data)
-			if proposal.admin != nil || proposal.IsIsolated || groupSize >= maxAppendSize {
+			if proposal.admin != nil || proposal.hasFile() || groupSize >= maxAppendSize {
 				appendGroup()
 			}
 		}
@@ -276,7 +282,7 @@ func (r *Replica) appendProposalsLocked() {
 	appendGroup()
 	q.queued, q.queuedSize = retained, 0
 	for _, proposal := range retained {
-		q.queuedSize += len(proposal.Data)
+		q.queuedSize += proposal.getSizeBytes()
 	}
 }
 
@@ -315,12 +321,13 @@ func (r *Replica) appendEntryLocked(group []queuedProposal, dataSize int, lastIn
 
 func encodeCommands(group []queuedProposal, dataSize int, minCommitTS protocol.Timestamp) []byte {
 	data := make([]byte, 0, dataSize+(len(group)+3)*binary.MaxVarintLen64)
-	if data = append(data, commandsFormat); group[0].IsIsolated {
-		data[0] = isolatedFormat
-	}
-	data = codec.AppendUvarints(data, uint64(group[0].Epoch), uint64(minCommitTS))
+	data = codec.AppendUvarints(append(data, commandsFormat), uint64(group[0].Epoch), uint64(minCommitTS))
 	for i := range group {
 		data = codec.AppendBytes(codec.AppendUvarints(data, encodeBool(group[i].NeedsCommitTimestamp)), group[i].Data)
+	}
+	if group[0].hasFile() {
+		data[0] = isolatedFormat
+		return group[0].File.EncodeEntry(data)
 	}
 	return data
 }

@@ -35,5 +35,5 @@ func (s *raftStorage) Entries(startIndex, endIndex, maxSize uint64) ([]*raftpb.E
 	if startIndex <= s.log.GetTruncatedIndex() {
 		return nil, raft.ErrCompacted
 	}
-	return s.log.ReadEntries(s.host.config.Engine.DB, startIndex, endIndex, maxSize)
+	return s.log.ReadEntries(s.host.config.Engine.DB, s.host.entryFiles, startIndex, endIndex, maxSize)
 }

@@ -25,7 +25,7 @@ func (h *Host) isPeerLive(nodeID protocol.NodeID) bool { return h.peers.getPeer(
 
 // tickRecoveryLocked asks for the reports that the replica lacks, or that have blocked a campaign.
 func (r *Replica) tickRecoveryLocked(round *tickRound) {
-	if r.recovery == nil || !r.recovery.IsWaiting() && (r.hasLiveLeaderLocked() || r.election.attemptCount == 0 && r.hasLiveQuorumLocked()) {
+	if r.recovery == nil || !r.recovery.IsWaiting() && (r.hasLiveLeaderLocked() || r.election.schedule.GetAttemptCount() == 0 && r.hasLiveQuorumLocked()) {
 		return
 	}
 	round.output.schedule(r)

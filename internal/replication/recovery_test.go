@@ -14,6 +14,7 @@ import (
 	"tessel/internal/protocol"
 	"tessel/internal/replication/layout"
 	"tessel/internal/storage"
+	"tessel/internal/timeouts"
 )
 
 // longOutage exceeds every timeout of the package.
@@ -45,7 +46,7 @@ func TestProofOfCurrentDiskReplacesReportOfLostVoter(t *testing.T) {
 		"sync counter":    func(c *testCluster) { c.kill(1) },
 		"shutdown marker": func(c *testCluster) { c.stop(1) },
 		"fence": func(c *testCluster) {
-			time.Sleep(2 * fenceTicks * tickInterval)
+			time.Sleep(2 * timeouts.FenceTicks * tickInterval)
 			c.restart(1)
 			c.crash(1)
 		},
@@ -101,7 +102,7 @@ func TestLaterRestartsDoNotEndRecovery(t *testing.T) {
 		c.network.Heal()
 		c.start(1)
 		for _, stop := range []func(int){c.kill, c.stop, c.crash} {
-			time.Sleep(2 * fenceTicks * tickInterval)
+			time.Sleep(2 * timeouts.FenceTicks * tickInterval)
 			stop(1)
 			c.start(1)
 			time.Sleep(2 * failoverTime)
@@ -128,7 +129,7 @@ func TestFenceEndsOnlyAfterMetaHasRecordedCounter(t *testing.T) {
 	runVoters(t, func(t *testing.T, c *testCluster) {
 		previous := c.increment(makeKey(0))
 		c.kill(1)
-		time.Sleep(2 * fenceTicks * tickInterval)
+		time.Sleep(2 * timeouts.FenceTicks * tickInterval)
 		c.nodes[0].isMetaDown.Store(true)
 		c.crash(2)
 		c.start(1)

@@ -294,10 +294,7 @@ func (r *Replica) isActiveLeaderLocked() bool {
 func (r *Replica) GetLeadership() (region *protocol.RegionDescriptor, term uint64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.isLeader() && r.isDiskStragglerLocked(nil) {
-		r.wakeLocked() // The caller has work for the region, so it needs another leader.
-	}
-	if r.isStopped || !r.isActiveLeaderLocked() {
+	if r.yieldIfSlowLocked(); r.isStopped || !r.isActiveLeaderLocked() {
 		return r.state.Region, 0
 	}
 	return r.state.Region, r.term

@@ -35,8 +35,10 @@ func (h *Host) handleSnapshotChunk(ctx context.Context, chunk *protocol.Snapshot
 	if err != nil {
 		return nil, err
 	}
-	err = h.visitRecords(session.Header, chunk.Records, func(spanIndex uint64, key, value []byte) error {
-		return h.stager.StageRecord(session, spanIndex, key, value)
+	h.config.Engine.RunInBackground(func() {
+		err = h.visitRecords(session.Header, chunk.Records, func(spanIndex uint64, key, value []byte) error {
+			return h.stager.StageRecord(session, spanIndex, key, value)
+		})
 	})
 	if err == nil && !chunk.IsLast {
 		h.stager.ReturnSession(session, int64(h.getTick()+snapshotSessionTicks))

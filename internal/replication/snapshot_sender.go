@@ -67,7 +67,12 @@ func (s *snapshotSender) runJob(job snapshotJob) {
 	}
 	isComplete := false
 	if header != nil {
-		err := s.streamSnapshot(receiver.peer, header, view)
+		var err error
+		if stream := func() { err = s.streamSnapshot(receiver.peer, header, view) }; header.Applied.SizeBytes > snapshot.ChunkSize {
+			h.config.Engine.RunInBackground(stream)
+		} else {
+			stream()
+		}
 		mustSucceed(view.Close(), "close an engine snapshot")
 		if isComplete = err == nil; !isComplete {
 			h.config.Logger.Debug("snapshot failed", "region_id", r.regionID, "to_node_id", receiver.nodeID, "error", err)

@@ -5,6 +5,7 @@ import (
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
+	"tessel/internal/storage"
 )
 
 // StateMachine is the replicated data of all regions on a node.
@@ -54,6 +55,8 @@ type ApplyBatch struct {
 type Command struct {
 	// Data is immutable, and the state machine may retain it.
 	Data []byte
+	// File has the content of Proposal.File.
+	File storage.DurableFile
 	// Index is the log index of the command. Several commands may share one.
 	Index uint64
 	// MinCommitTimestamp is the region's max_read_ts + 1 at the moment when the command got its log

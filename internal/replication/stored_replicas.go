@@ -22,11 +22,11 @@ func ReadDescriptor(engine *storage.Engine, regionID protocol.RegionID) (*protoc
 // returns their descriptors. It applies their logs up to the first change of a region, committed or not: the last
 // acknowledged writes are often only there. Of config, it uses only NodeID, Engine, StateMachine and Logger.
 func ReplayStoredReplicas(config Config) (regions []*protocol.RegionDescriptor, err error) {
-	storedReplicas, _, err := readStoredReplicas(config.Engine)
+	h := &Host{config: config, ctx: context.Background(), metrics: newMetrics(nil)}
+	storedReplicas, _, err := h.readStoredReplicas()
 	if err != nil {
 		return nil, err
 	}
-	h := &Host{config: config, ctx: context.Background(), metrics: newMetrics(nil)}
 	h.peers.initialize(h)
 	h.changes.initialize()
 	for _, stored := range storedReplicas {

@@ -51,8 +51,8 @@ type timers struct {
 	isHeartbeatRequested bool
 	proposedIdleIndex    uint64
 	// previousLastIndex and previousCommitIndex are as of the previous tick.
-	previousLastIndex, previousCommitIndex uint64
-	lastAppend, lastHeartbeat              tick
+	previousLastIndex, previousCommitIndex    uint64
+	lastAppend, lastHeartbeat, lastSlowNotice tick
 	// retryTicks is the current interval between heartbeats to a follower that lags.
 	retryTicks tick
 	// unattendedTicks counts the ticks for which an unfinished move has had no coordinator.
@@ -133,6 +133,7 @@ func (h *Host) runTicker() {
 // runReplicaTicker ticks the replicas after each tick of the host, and skips the ticks that it is too slow for.
 func (h *Host) runReplicaTicker() {
 	var waits waitReporter
+	var lastProbe tick
 	for h.isTickDue.Wait(h.ctx) {
 		now := h.getTick()
 		for _, change := range h.peerChanges.takeAll() {
@@ -144,8 +145,11 @@ func (h *Host) runReplicaTicker() {
 		if h.isOracleUnreachable(now) {
 			h.tickOracleOutage(now)
 		}
-		if now/diskProbeTicks != tick(h.lastReplicaTick.Swap(int64(now)))/diskProbeTicks {
+		if now >= max(lastProbe, tick(h.logWriter.lastSyncStart.Load()))+diskProbeTicks {
+			lastProbe = now
 			h.logWriter.requestSync(nil)
+		}
+		if now/diskProbeTicks != tick(h.lastReplicaTick.Swap(int64(now)))/diskProbeTicks {
 			h.disk.RestoreSyncCounter()
 		}
 	}
@@ -195,7 +199,7 @@ func (r *Replica) tick(round *tickRound) bool {
 	switch {
 	case r.recovery.IsWaiting():
 	case r.isLeader() && r.isDiskStragglerLocked(nil):
-		r.notifyFollowersLocked(slowLeader, &round.output)
+		r.requestSuccessorLocked(&round.output)
 	case r.isLeader() && !r.hasLiveQuorumLocked() && isJoint(r.state.Region):
 		// A voter that still reaches this leader would refuse the pre-votes of the others. The inquiry makes it forget the leader.
 		r.notifyFollowersLocked(leaderInquiry, &round.output)

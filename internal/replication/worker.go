@@ -134,8 +134,7 @@ func (r *Replica) handleReadyLocked(output *dispatcher) {
 			r.host.SetMayHaveLostCommits(true)
 		}
 		if hasNewVote {
-			r.election.voteTick = r.host.getTick()
-			r.postponeCampaignLocked(electionTicks)
+			r.election.schedule.RecordVote(int64(r.host.getTick()), r.getCampaignRankLocked(nil))
 		}
 		r.term, r.vote, r.commitIndex = state.GetTerm(), state.GetVote(), state.GetCommit()
 	}
@@ -266,6 +265,7 @@ func (r *Replica) handleNewRoleLocked(state *raft.SoftState) {
 	r.timers.transferee = nil
 	if r.leader != nil {
 		r.election.reset()
+		r.abandonBehindSlowDiskLocked()
 	}
 	if r.isLeader() {
 		r.termStartIndex, r.promptCommitIndex = r.log.GetLastIndex(), r.log.GetLastIndex()

@@ -229,17 +229,52 @@ func TestRetriesReachEveryVoter(t *testing.T) {
 	})
 }
 
-func BenchmarkGroup30000Of150000Regions(b *testing.B) {
+func BenchmarkGroup72000Of144000Regions(b *testing.B) {
+	const regionCount = 72_000
 	getKey := func(index int) keys.Key { return keys.TablePrefix(keys.TableID(index)) }
-	var routes []*protocol.RegionRoute
-	for _, i := range rand.Perm(150_000) { // Neighbors change at different times, so they are apart in memory.
-		routes = append(routes, newLedRoute(uint64(i+1), 1, keys.Span{Start: getKey(i), End: getKey(i + 1)}, uint64(i%storeCount+1)))
+	for _, runLength := range []int{1, 25, 75} {
+		b.Run(fmt.Sprint("runLength=", runLength), func(b *testing.B) {
+			var routes []*protocol.RegionRoute
+			for _, i := range rand.Perm(2 * regionCount) { // Neighbors change at different times, so they are apart in memory.
+				routes = append(routes, newLedRoute(uint64(i+1), 1, keys.Span{Start: getKey(i), End: getKey(i + 1)}, uint64(i/runLength%storeCount+1)))
+			}
+			router, _ := startRouter(b, routes)
+			b.ReportAllocs()
+			for start := 0; b.Loop(); start = regionCount - start {
+				router.GroupSpans([]keys.Span{{Start: getKey(start), End: getKey(start + regionCount)}}, anyReplica, 0)
+			}
+		})
 	}
-	router, _ := startRouter(b, routes)
-	b.ReportAllocs()
-	for start := 0; b.Loop(); start = (start + 30_000) % 150_000 {
-		router.GroupSpans([]keys.Span{{Start: getKey(start), End: getKey(start + 30_000)}}, anyReplica, 0)
-	}
+}
+
+// The routes split, merge, move and leave gaps, which changes the runs of regions with one leader.
+func TestGroupsFollowEachChangeOfTheRoutes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const keyCount = 40
+		router, _ := startRouter(t, nil)
+		random := rand.New(rand.NewPCG(1, 2))
+		for id := uint64(1); id <= 3000; id++ {
+			start := byte(random.IntN(keyCount))
+			router.UpdateRoutes([]*protocol.RegionRoute{newLedRoute(id, id, newSpan(start, start+1+byte(random.IntN(1+random.IntN(4)))), 1+random.Uint64N(2))})
+			span := newSpan(byte(random.IntN(5)), keyCount-byte(random.IntN(5)))
+			expected, actual := map[protocol.NodeID][]keys.Span{}, map[protocol.NodeID][]keys.Span{}
+			for piece, region := range router.Snapshot().Cut(span) {
+				var leader protocol.NodeID
+				if region != nil {
+					leader = region.Leader
+				}
+				expected[leader] = keys.NewSpanSet(append(expected[leader], piece)...).Spans()
+			}
+			batches, gaps := router.GroupSpans([]keys.Span{span}, anyReplica, 0)
+			for _, batch := range batches {
+				actual[batch.Store.ID] = batch.Spans
+			}
+			if gaps != nil {
+				actual[0] = gaps
+			}
+			require.Equal(t, expected, actual)
+		}
+	})
 }
 
 func TestElectionOfSuccessorEndsCallsToSilentStore(t *testing.T) {

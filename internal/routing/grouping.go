@@ -12,18 +12,10 @@ type SpanBatch struct {
 	Store *Store
 	// Spans keeps the order of the input. Adjacent pieces of one span are joined.
 	Spans []keys.Span
-	// RegionCount is the number of regions that Spans overlap, if the input is sorted.
-	RegionCount int
-
-	lastRegion *Region
 }
 
 // addPiece extends the last span if piece follows it directly.
-func (b *SpanBatch) addPiece(piece keys.Span, region *Region, isAdjacent bool) {
-	if region != b.lastRegion {
-		b.lastRegion = region
-		b.RegionCount++
-	}
+func (b *SpanBatch) addPiece(piece keys.Span, isAdjacent bool) {
 	if isAdjacent {
 		b.Spans[len(b.Spans)-1].End = piece.End
 		return
@@ -58,38 +50,48 @@ type spanGrouper struct {
 
 const (
 	noBatch = -1
-	// maxRunLength bounds the consecutive regions that follow the first one's choice, so that the substitutes of a leader share its load.
-	maxRunLength = 256
+	// maxSubstitutedCount bounds the consecutive regions that go to one substitute of their leader, so that the substitutes share its load.
+	maxSubstitutedCount = 256
 )
 
+// groupSpans gives consecutive regions with the same replicas to one store, where they may share a span and a segment.
 func (g *spanGrouper) groupSpans(spans []keys.Span) (batches []SpanBatch, gaps []keys.Span) {
 	table := g.router.Snapshot()
 	g.batchIndexes, g.preferences = map[protocol.NodeID]int{}, map[protocol.NodeID]int{}
-	// Consecutive regions with the same replicas go to one store, where they may share a span and a segment.
-	var runCandidates [3]protocol.NodeID
-	runIndex, runLength := noBatch, maxRunLength
+	var previousIndex int
+	addPiece := func(piece keys.Span, index int) {
+		g.batches[index].addPiece(piece, index == previousIndex)
+		previousIndex = index
+	}
+	var substitutedCandidates [3]protocol.NodeID
+	substituteIndex, substitutedCount := noBatch, maxSubstitutedCount
+	addSubstitutedPiece := func(piece keys.Span, entry tableEntry) bool {
+		if substitutedCount == maxSubstitutedCount || entry.candidates != substitutedCandidates || g.attempt > 0 {
+			substituteIndex = g.getBatchIndex(g.router.chooseReadStore(entry.region, g.replicaRead, g.attempt, g.excluded))
+			substitutedCount, substitutedCandidates = 0, entry.candidates
+		}
+		substitutedCount++
+		addPiece(piece, substituteIndex)
+		return true
+	}
 	for _, span := range spans {
-		previousIndex := noBatch
-		table.visitPieces(span, func(piece keys.Span, entry tableEntry) bool {
-			index := noBatch
-			if entry.region == nil {
-				gaps = append(gaps, piece)
+		previousIndex = noBatch
+		table.getRuns().visitPieces(span, func(piece keys.Span, run tableEntry) bool {
+			if run.region == nil {
+				gaps, previousIndex = append(gaps, piece), noBatch
+			} else if index := g.findPreferredBatch(&run); index != noBatch {
+				addPiece(piece, index)
 			} else {
-				if runLength == maxRunLength || entry.candidates != runCandidates || g.attempt > 0 {
-					runIndex, runLength, runCandidates = g.chooseBatch(&entry), 0, entry.candidates
-				}
-				index, runLength = runIndex, runLength+1
-				g.batches[index].addPiece(piece, entry.region, index == previousIndex)
+				table.byEndKey.visitPieces(piece, addSubstitutedPiece)
 			}
-			previousIndex = index
 			return true
 		})
 	}
 	return g.batches, gaps
 }
 
-// chooseBatch reads the region itself only if no preferred replica is usable.
-func (g *spanGrouper) chooseBatch(entry *tableEntry) int {
+// findPreferredBatch returns noBatch if no preferred replica is usable. It does not read the entry's region.
+func (g *spanGrouper) findPreferredBatch(entry *tableEntry) int {
 	candidates := entry.candidates[:1]
 	if g.zone != "" {
 		candidates = entry.candidates[:]
@@ -109,7 +111,7 @@ func (g *spanGrouper) chooseBatch(entry *tableEntry) int {
 			return index
 		}
 	}
-	return g.getBatchIndex(g.router.chooseReadStore(entry.region, g.replicaRead, g.attempt, g.excluded))
+	return noBatch
 }
 
 func (g *spanGrouper) getBatchIndex(store *Store) int {

@@ -4,14 +4,21 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"tessel/internal/protocol"
 )
 
-// maxHedgeDepth lets a hedge that is late itself go to the third replica. A scan of a thousand stores hedges dozens of them.
-const maxHedgeDepth = 2
+const (
+	// maxHedgeDepth lets a hedge that is late itself go to the third replica. A scan of a thousand stores hedges dozens of them.
+	maxHedgeDepth = 2
+	// hedgePause is the time after a late hedge in which its store gets no other. Replicas are often saturated together,
+	// and each would then get the requests of all three.
+	hedgePause = time.Second
+)
 
 var errHedgeRefused = errors.New("the store has declined or rejected spans of a hedge")
 
@@ -46,6 +53,8 @@ func (h Hedger[Result]) runRace(ctx context.Context, group SpanGroup, clock *req
 	lateStores = append(slices.Clip(lateStores), group.Store)
 	race := Race[[]Result]{
 		Node: group.Store, IsDirect: h.IsDirect && !group.IsHedge,
+		// A coordinator sees every scan, so it finds a store slow long before the gateways that choose the stores do.
+		IsLate: h.IsDirect && !group.IsHedge && group.Store.isSlow() && h.Router.hasSpareHedgeCredit(),
 		Request: func(ctx context.Context) ([]Result, error) {
 			result, err := h.Request(clock.attach(ctx), group)
 			if err == nil && group.IsHedge && !group.IsDelegated() && h.IsRefusal(result) {
@@ -58,16 +67,19 @@ func (h Hedger[Result]) runRace(ctx context.Context, group SpanGroup, clock *req
 			return results, results != nil
 		},
 	}
-	if len(lateStores) > maxHedgeDepth || group.IsHedge && group.IsDelegated() {
-		results, err := race.Request(ctx)
-		return results, false, err
-	} else if group.Round != nil {
+	// A coordinator that answers pings is late because of a store, which it hedges itself.
+	if group.Round != nil && !group.IsDelegated() {
+		race.WaitBeforePing = func(ctx context.Context) { group.Round.waitUntilUnusual(ctx, clock) }
 		race.WaitUntilLate = func(ctx context.Context) bool {
 			return group.Round.waitUntilStraggling(ctx, clock, func() bool { return !group.IsHedge && h.Router.hasSpareHedgeCredit() })
 		}
-		if !group.IsDelegated() {
-			race.WaitBeforePing = func(ctx context.Context) { group.Round.waitUntilUnusual(ctx, clock) }
+		if group.IsHedge {
+			defer watchHedge(ctx, group, clock)()
 		}
+	}
+	if len(lateStores) > maxHedgeDepth || group.IsHedge && group.IsDelegated() {
+		results, err := race.Request(ctx)
+		return results, false, err
 	}
 	results, isHedged, err := race.Run(ctx)
 	if err != nil && group.IsHedge && ctx.Err() == nil {
@@ -97,4 +109,24 @@ func (h Hedger[Result]) requestAlternative(ctx context.Context, group SpanGroup,
 		return nil // The original request reports an error of the query itself.
 	}
 	return slices.Concat(results...)
+}
+
+// watchHedge pauses the hedges to the store of group if its request with clock becomes a straggler before stop is called.
+func watchHedge(ctx context.Context, group SpanGroup, clock *requestClock) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var watcher sync.WaitGroup
+	watcher.Go(func() {
+		if group.Round.waitUntilStraggling(ctx, clock, func() bool { return false }) {
+			group.Store.hedgePauseEndTime.Store(new(time.Now().Add(hedgePause)))
+		}
+	})
+	return func() {
+		cancel()
+		watcher.Wait()
+	}
+}
+
+func (s *Store) areHedgesPaused() bool {
+	endTime := s.hedgePauseEndTime.Load()
+	return endTime != nil && time.Now().Before(*endTime)
 }

@@ -3,6 +3,7 @@ package routing
 import (
 	"context"
 
+	"tessel/internal/ownership"
 	"tessel/internal/protocol"
 	"tessel/internal/transport"
 )
@@ -16,6 +17,7 @@ import (
 func (r *Router) ServeAsOwner(server *transport.Server, peerAddress string) {
 	r.peerAddress = peerAddress
 	r.ServeRelay(server)
+	InterceptRelayedCalls(r, protocol.PingStore, forwardPing)
 	protocol.PingStore.Handle(server, func(context.Context, *protocol.PingStoreRequest) (*protocol.PingStoreResponse, error) {
 		return &protocol.PingStoreResponse{}, nil
 	})
@@ -51,18 +53,56 @@ func (s *Store) isUsableGateway() bool {
 	return s.isOwnGateway() || !s.hasFailed.Load() && !s.isSuspected() && !s.IsStalled()
 }
 
+// machineOwners is what follows from a store's directory entry and the set of gateways. Each batch and each notice needs it for each store.
+type machineOwners struct {
+	node        *protocol.Node
+	gateways    *ownership.Gateways
+	machineName string
+	// candidates is in the store's order of preference, and first is the gateway of its first element.
+	candidates []*protocol.Node
+	first      *Store
+}
+
+// getOwners has no candidates if the store is unknown.
+func (s *Store) getOwners() *machineOwners {
+	node, gateways := s.router.meta.FindStore(s.ID), s.router.meta.GetGateways()
+	owners := s.owners.Load()
+	if owners == nil || owners.node != node || owners.gateways != gateways {
+		if owners = (&machineOwners{node: node, gateways: gateways, machineName: node.GetMachineName()}); node != nil {
+			owners.candidates = gateways.RankOwners(node)
+		}
+		if len(owners.candidates) > 0 {
+			owners.first = s.router.getGateway(owners.candidates[0])
+		}
+		s.owners.Store(owners)
+	}
+	return owners
+}
+
 // findGateway returns the first gateway in the store's order of preference that satisfies isUsable, or nil.
 func (s *Store) findGateway(isUsable func(*Store) bool) *Store {
-	node := s.router.meta.FindStore(s.ID)
-	if node == nil {
-		return nil
+	owners := s.getOwners()
+	if owners.first == nil || isUsable(owners.first) {
+		return owners.first
 	}
-	for _, candidate := range s.router.meta.GetGateways().RankOwners(node) {
+	for _, candidate := range owners.candidates[1:] {
 		if gateway := s.router.getGateway(candidate); isUsable(gateway) {
 			return gateway
 		}
 	}
 	return nil
+}
+
+// findCoordinator is findGateway, except that it passes over the gateways that are short of CPU time, if it can. Such a gateway
+// keeps a few machines for writes, where it delays only their writers. With a single one, it would delay every wide scan.
+func (s *Store) findCoordinator(isUsable func(*Store) bool) *Store {
+	const minWeightExponent = -1
+	if found := s.findGateway(func(gateway *Store) bool {
+		return gateway.gateway.Load().GetOwnerWeightExponent() >= minWeightExponent && isUsable(gateway)
+	}); found != nil {
+		return found
+	}
+	return s.findGateway(isUsable)
 }
 
 // isOwnGateway is false for nil.
@@ -79,7 +119,7 @@ func (s *Store) FindForwarder() *Store {
 }
 
 // GetMachineName returns the name of the store's machine, or "" if the store is unknown.
-func (s *Store) GetMachineName() string { return s.router.meta.FindStore(s.ID).GetMachineName() }
+func (s *Store) GetMachineName() string { return s.getOwners().machineName }
 
 // IsGateway reports whether the node is a gateway that stands in for its stores.
 func (s *Store) IsGateway() bool { return s.gateway.Load() != nil }

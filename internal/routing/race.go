@@ -15,6 +15,8 @@ type Race[Result any] struct {
 	Node *Store
 	// IsDirect is set if Request uses CallDirectly.
 	IsDirect bool
+	// IsLate starts the alternative at once.
+	IsLate bool
 	// WaitUntilLate, if not nil, starts the alternative without a stall. It returns false if ctx ends first.
 	WaitUntilLate func(ctx context.Context) bool
 	// WaitBeforePing, if not nil, delays the first ping beyond stallProbeDelay.
@@ -28,8 +30,8 @@ type Race[Result any] struct {
 func (r Race[Result]) Run(ctx context.Context) (result Result, isAlternative bool, err error) {
 	ctx, endRace := context.WithCancel(ctx)
 	startTime, delay, done := time.Now(), stallProbeDelay, make(chan struct{})
-	isRecovering := r.Node.isRecovering()
-	if isRecovering || r.Node.IsStalled() {
+	isLate := r.IsLate || r.Node.isRecovering()
+	if isLate || r.Node.IsStalled() {
 		delay = 0
 	}
 	var forwarder *Store
@@ -38,7 +40,7 @@ func (r Race[Result]) Run(ctx context.Context) (result Result, isAlternative boo
 	}
 	timer := time.AfterFunc(delay, func() {
 		defer close(done)
-		if isRecovering || r.waitForTrigger(ctx, forwarder, startTime) {
+		if isLate || r.waitForTrigger(ctx, forwarder, startTime) {
 			if result, isAlternative = r.Alternative(ctx); isAlternative {
 				endRace()
 			}

@@ -179,7 +179,8 @@ func (r *Router) relayCall(ctx context.Context, class transport.Class, request *
 	} else {
 		response, err = CallDirectly(ctx, store, transport.NewOpaqueMethod(request.MethodId, class), new(transport.Payload(request.Request)))
 	}
-	if _, isStoreError := errors.AsType[*StoreError](err); isStoreError {
+	// A call that an interceptor shares is canceled when the gateway stops, which may precede the end of its connections.
+	if _, isStoreError := errors.AsType[*StoreError](err); isStoreError || errors.Is(err, context.Canceled) && ctx.Err() == nil {
 		return &protocol.RelayResponse{}, nil
 	} else if err != nil {
 		return nil, err

@@ -24,13 +24,18 @@ func (c *requestClock) attach(ctx context.Context) context.Context {
 	return context.WithValue(ctx, requestClockKey{}, c)
 }
 
-func (c *requestClock) getElapsed() time.Duration {
+func (c *requestClock) read() (elapsed time.Duration, isPaused bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.pauseCount > 0 {
-		return c.pauseTime.Sub(c.startTime)
+		return c.pauseTime.Sub(c.startTime), true
 	}
-	return time.Since(c.startTime)
+	return time.Since(c.startTime), false
+}
+
+func (c *requestClock) getElapsed() time.Duration {
+	elapsed, _ := c.read()
+	return elapsed
 }
 
 // PauseRequestClock is for a callback of a Hedger's request, whose context is ctx. The time until resume does not make that request a straggler.

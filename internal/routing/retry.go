@@ -51,13 +51,13 @@ type Retry struct {
 	region *Region
 }
 
-// pause waits for delay, or until the route of key is newer than at the last attempt and names a leader. It reports the latter.
-func (r *Retry) pause(ctx context.Context, router *Router, key keys.Key, delay time.Duration) (hasNewRoute bool) {
+// WaitForNewRoute waits for delay, or until the route of key is newer than known and names a leader. It reports the latter.
+func (r *Router) WaitForNewRoute(ctx context.Context, key keys.Key, known *Region, delay time.Duration) (hasNewRoute bool) {
 	ctx, cancel := context.WithTimeout(ctx, delay)
 	defer cancel()
-	return router.routeChanges.WaitUntil(ctx, func() bool {
-		region := router.Snapshot().Find(key)
-		return region != nil && region != r.region && region.Leader != 0
+	return r.routeChanges.WaitUntil(ctx, func() bool {
+		region := r.Snapshot().Find(key)
+		return region != nil && region != known && region.Leader != 0
 	}) == nil
 }
 
@@ -72,7 +72,7 @@ func (r *Retry) Wait(ctx context.Context, router *Router, pending []keys.Span, c
 	} else {
 		// The first retry is immediate, because its rejection usually brought the right route.
 		delay := min(retryBackoff.GetDelay(r.Attempt), max(failoverRetryDelay, time.Since(r.firstFailure)/retryDelayDivisor))
-		if r.pause(ctx, router, pending[0].Start, timeutil.ApplyJitter(delay)) {
+		if router.WaitForNewRoute(ctx, pending[0].Start, r.region, timeutil.ApplyJitter(delay)) {
 			r.Attempt = 0 // The next attempt follows the new hint.
 		}
 	}

@@ -11,11 +11,16 @@ import (
 	"tessel/internal/metaclient"
 	"tessel/internal/protocol"
 	"tessel/internal/syncutil"
+	"tessel/internal/timeutil"
 	"tessel/internal/transport"
 )
 
 // refreshTimeout bounds a look-up at meta, so that work with usable routes continues while meta is down.
 const refreshTimeout = 250 * time.Millisecond
+
+// In a large cluster, all gateways together ask for route changes 300 times a second. A response with minUnpacedRouteCount
+// routes is part of a failover or a load, and the next request follows at once.
+const watchPausePerGateway, minUnpacedRouteCount = 3 * time.Millisecond, 100
 
 // Router is a cache of the routing table, with the health of the stores. It is safe for concurrent use.
 type Router struct {
@@ -60,6 +65,7 @@ type Router struct {
 func NewRouter(meta *metaclient.Client, transportClient *transport.Client) *Router {
 	router := &Router{MaxFanOut: DefaultMaxFanOut, wideScanSlots: syncutil.NewSemaphore(maxWideScanCount), meta: meta, transport: transportClient}
 	router.ctx, router.cancel = context.WithCancel(context.Background())
+	router.table.runs = &entryMap{}
 	router.snapshot.Store(&Table{})
 	router.goroutines.Go(router.monitorStores)
 	return router
@@ -77,6 +83,9 @@ func (r *Router) StartWatch() {
 			if err == nil {
 				r.UpdateRoutes(response.Routes)
 				version = response.Version
+			}
+			if r.IsLargeCluster() && len(response.GetRoutes()) < minUnpacedRouteCount {
+				timeutil.Sleep(r.ctx, time.Duration(r.CountGateways())*watchPausePerGateway)
 			}
 		}
 	})

@@ -44,8 +44,8 @@ func (g SpanGroup) ListSpans() (spans []keys.Span) {
 	return spans
 }
 
-// DispatchSpanGroups is DispatchSpans with coordinators. If mayDelegate is set and the spans go to more
-// than MaxFanOut stores of several owners, send gets one group for each owner.
+// DispatchSpanGroups is DispatchSpans with coordinators. If mayDelegate is set and the router
+// HasCoordinators, send gets one group for each owner.
 func (r *Router) DispatchSpanGroups(
 	ctx context.Context, replicaRead protocol.ReplicaRead, spans []keys.Span, mayDelegate bool,
 	send func(context.Context, SpanGroup) (rejected []keys.Span, err error),
@@ -66,7 +66,7 @@ func (r *Router) DispatchSpanGroups(
 			batches, gaps := grouper.groupSpans(spans)
 			var groups []SpanGroup
 			// A retry has no coordinator, because the coordinator may be what has failed.
-			if mayDelegate && attempt == 0 && len(batches) > r.MaxFanOut && r.CountGateways() > 1 {
+			if mayDelegate && attempt == 0 && r.HasCoordinators() {
 				groups = r.delegateBatches(batches, nil)
 			}
 			if groups == nil {
@@ -75,7 +75,7 @@ func (r *Router) DispatchSpanGroups(
 			round := NewRound(len(groups))
 			switch {
 			case round != nil:
-				round.onMedian, round.isDelegated = releaseSlot, groups[0].IsDelegated()
+				round.onMedian = releaseSlot
 			case firstRound != nil:
 				round = firstRound.newRetryRound()
 			default:
@@ -93,6 +93,12 @@ func (r *Router) DispatchSpanGroups(
 		getSpan:  func(span keys.Span) keys.Span { return span },
 		send:     send,
 	}.run(ctx, spans)
+}
+
+// HasCoordinators reports whether scans go through the owners. Those would forward the requests of a narrow scan
+// anyway, and as coordinators they spare its stores the callback for outcomes and the connections of an exchange.
+func (r *Router) HasCoordinators() bool {
+	return r.CountGateways() > 1 && r.CountStores() > r.MaxFanOut
 }
 
 // admitScan makes a scan of many stores wait for a slot, first in, first out. In an overload, scans then
@@ -151,7 +157,7 @@ func appendDirectGroups(groups []SpanGroup, batches []SpanBatch) []SpanGroup {
 func (r *Router) delegateBatches(batches []SpanBatch, excluded *Store) (groups []SpanGroup) {
 	indexes := map[*Store]int{}
 	for _, batch := range batches {
-		owner := batch.Store.findGateway(func(gateway *Store) bool { return gateway != excluded && gateway.isResponsive() })
+		owner := batch.Store.findCoordinator(func(gateway *Store) bool { return gateway != excluded && gateway.isResponsive() })
 		if owner == nil {
 			return nil
 		}
@@ -168,11 +174,17 @@ func (r *Router) findAlternative(group SpanGroup, replicaRead protocol.ReplicaRe
 	if group.IsDelegated() {
 		return r.delegateBatches(group.Batches, group.Store)
 	}
-	batches, gaps := (&spanGrouper{router: r, replicaRead: replicaRead, excluded: excluded}).groupSpans(group.Batches[0].Spans)
-	if len(gaps) > 0 || slices.ContainsFunc(batches, func(batch SpanBatch) bool { return slices.Contains(excluded, batch.Store) }) {
-		return nil
+	for {
+		batches, gaps := (&spanGrouper{router: r, replicaRead: replicaRead, excluded: excluded}).groupSpans(group.Batches[0].Spans)
+		if len(gaps) > 0 || slices.ContainsFunc(batches, func(batch SpanBatch) bool { return slices.Contains(excluded, batch.Store) }) {
+			return nil
+		}
+		pausedIndex := slices.IndexFunc(batches, func(batch SpanBatch) bool { return batch.Store.areHedgesPaused() })
+		if pausedIndex < 0 {
+			return appendDirectGroups(nil, batches)
+		}
+		excluded = append(slices.Clip(excluded), batches[pausedIndex].Store)
 	}
-	return appendDirectGroups(nil, batches)
 }
 
 // zoneList has the zones of the live stores of a directory.

@@ -16,8 +16,10 @@ import (
 const (
 	// stallProbeDelay is how long a read waits before its node is pinged.
 	stallProbeDelay = 8 * time.Millisecond
-	// minPingInterval follows each answered ping, however many reads wait for a node that is merely busy.
-	minPingInterval = 20 * time.Millisecond
+	// A pause follows each answered ping, however many reads wait for a node that is merely busy. It is pingPauseFactor times
+	// the latency of that ping, within these bounds, so a saturated node gets fewer.
+	pingPauseFactor            = 4
+	minPingPause, maxPingPause = 20 * time.Millisecond, 200 * time.Millisecond
 	// A node is stalled while its ping has taken longer than stallMargin plus stallLatencyFactor times the router's usual ping.
 	stallMargin        = 6 * time.Millisecond
 	stallLatencyFactor = 3
@@ -69,7 +71,7 @@ func (s *Store) isRecovering() bool {
 // of the two is stalled, or ctx ends. A request that has run for long needs a longer stall, because its repetition would take long too.
 func (s *Store) waitUntilStalled(ctx context.Context, forwarder *Store, startTime time.Time) {
 	for {
-		if answerTime := s.pingAnswerTime.Load(); answerTime != nil && !s.IsStalled() && !timeutil.Sleep(ctx, minPingInterval-time.Since(*answerTime)) {
+		if !s.IsStalled() && !timeutil.Sleep(ctx, s.getPingPause()) {
 			return
 		}
 		if forwarder != nil {
@@ -95,6 +97,34 @@ func (s *Store) waitUntilStalled(ctx context.Context, forwarder *Store, startTim
 	}
 }
 
+// getPingPause returns the rest of the pause after the last answered ping, which is not positive if that has ended.
+func (s *Store) getPingPause() time.Duration {
+	if nextTime := s.nextPingTime.Load(); nextTime != nil {
+		return time.Until(*nextTime)
+	}
+	return 0
+}
+
+// forwardPing is CallDirectly for the ping of another router. It shares the owner's own pings, so that those
+// of a store do not grow with the number of gateways.
+func forwardPing(ctx context.Context, store *Store, request *protocol.PingStoreRequest) (*protocol.PingStoreResponse, error) {
+	if store.hasFailed.Load() || store.IsGateway() {
+		return CallDirectly(ctx, store, protocol.PingStore, request)
+	} else if store.getPingPause() > 0 && store.stallProbe.Load() == nil {
+		return &protocol.PingStoreResponse{}, nil
+	}
+	probe := store.startStallProbe(nil)
+	select {
+	case <-probe.done:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	if !probe.isAnswered {
+		return CallDirectly(ctx, store, protocol.PingStore, request) // It tells a failure from a stalled disk.
+	}
+	return &protocol.PingStoreResponse{}, nil
+}
+
 // startStallProbe returns the ping in flight, or starts one.
 func (s *Store) startStallProbe(forwarder *Store) *stallProbe {
 	now := time.Now()
@@ -109,7 +139,7 @@ func (s *Store) startStallProbe(forwarder *Store) *stallProbe {
 		defer cancel()
 		if probe.isAnswered = s.callPing(ctx, forwarder); probe.isAnswered {
 			latency := time.Since(probe.startTime)
-			s.pingAnswerTime.Store(new(time.Now()))
+			s.nextPingTime.Store(new(time.Now().Add(min(max(pingPauseFactor*latency, minPingPause), maxPingPause))))
 			if s.router.stalls.recordPing(latency); time.Now().After(probe.deadline) {
 				s.recoveryEndTime.Store(new(time.Now().Add(min(latency/2, maxRecoveryTime))))
 			}

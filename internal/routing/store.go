@@ -42,7 +42,9 @@ type Store struct {
 	router *Router
 	// gateway is nil for a store.
 	gateway atomic.Pointer[protocol.Node]
-	scope   atomic.Pointer[callScope]
+	// owners is nil before its first use.
+	owners atomic.Pointer[machineOwners]
+	scope  atomic.Pointer[callScope]
 	// hasFailed is set from a failed call or ping until the next answered ping.
 	hasFailed atomic.Bool
 	// isAwaited is set by work that needs the store while hasFailed is set, and cleared by the next ping.
@@ -61,10 +63,12 @@ type Store struct {
 	relayScope atomic.Pointer[callScope]
 	// stallProbe is nil unless such a ping is in flight.
 	stallProbe atomic.Pointer[stallProbe]
-	// pingAnswerTime is nil until such a ping has been answered.
-	pingAnswerTime atomic.Pointer[time.Time]
+	// nextPingTime is nil until such a ping has been answered.
+	nextPingTime atomic.Pointer[time.Time]
 	// recoveryEndTime is nil until the node has stalled.
 	recoveryEndTime atomic.Pointer[time.Time]
+	// hedgePauseEndTime is nil until a hedge to the store has been late.
+	hedgePauseEndTime atomic.Pointer[time.Time]
 	// lossCount is the number of consecutive reads that a hedge has answered first.
 	lossCount atomic.Int64
 	// avoidance is nil until the store has been slow.

@@ -16,6 +16,8 @@ const (
 	StragglerMargin  = 60 * time.Millisecond
 	earlyMargin      = 10 * time.Millisecond
 	earlyRankPercent = 85
+	// From this many requests on, a round allows for two early stragglers. The partners of a slow machine are often slow too.
+	minPairedStragglerRound = 6
 
 	// slowLossCount is the number of consecutive races that a store must lose to count as slow.
 	slowLossCount = 3
@@ -33,8 +35,6 @@ var avoidanceBackoff = timeutil.Backoff{Min: 250 * time.Millisecond, Max: 32 * t
 // Round is a set of similar requests that start together. It is safe for concurrent use.
 type Round struct {
 	requestCount int
-	// isDelegated doubles the limit and rules out the early one, so that the coordinators' own hedges come first.
-	isDelegated bool
 	// onMedian, if not nil, is called when hasMedian is closed.
 	onMedian func()
 	// reference is the round whose limits apply: this one, or the one that it retries.
@@ -44,7 +44,7 @@ type Round struct {
 	responseCount int
 	// median is the longest duration among the first half of the responses. It is constant once hasMedian is closed.
 	median time.Duration
-	// hasEarlyRank is closed once earlyRankPercent of the requests have answered.
+	// hasEarlyRank is closed once getEarlyRank requests have answered.
 	hasMedian, hasEarlyRank chan struct{}
 }
 
@@ -76,22 +76,37 @@ func (r *Round) recordResponse(duration time.Duration) {
 			}
 		}
 	}
-	if !r.isDelegated && r.responseCount == (r.requestCount*earlyRankPercent+99)/100 && r.responseCount < r.requestCount {
+	if r.responseCount == r.getEarlyRank() && r.responseCount < r.requestCount {
 		close(r.hasEarlyRank)
 	}
 }
 
-// waitUntilUnusual returns once the request with clock has taken half as long again as the median, or ctx ends. Without it, a
-// scan would ping most of its stores wherever the median exceeds stallProbeDelay.
+func (r *Round) getEarlyRank() int {
+	rank := (r.requestCount*earlyRankPercent + 99) / 100
+	if r.requestCount >= minPairedStragglerRound {
+		return min(rank, r.requestCount-2)
+	}
+	return rank
+}
+
+// waitUntilUnusual returns once the request with clock has taken stragglerFactor times the median, or ctx ends. Without it, a
+// scan would ping most of its stores wherever the median exceeds stallProbeDelay. A store that waits for its caller needs no ping.
 func (r *Round) waitUntilUnusual(ctx context.Context, clock *requestClock) {
-	// Half of the stores may be behind one stalled forwarder.
-	timer := time.NewTimer(StragglerMargin / 2)
-	defer timer.Stop()
-	select {
-	case <-r.reference.hasMedian:
-		timeutil.Sleep(ctx, r.reference.median*3/2-clock.getElapsed())
-	case <-timer.C:
-	case <-ctx.Done():
+	// Until there is a median, half of the stores may be behind one stalled forwarder.
+	limit, hasMedian := StragglerMargin/2, r.reference.hasMedian
+	for elapsed, isPaused := clock.read(); (elapsed < limit || isPaused) && ctx.Err() == nil; elapsed, isPaused = clock.read() {
+		delay := limit - elapsed
+		if isPaused {
+			delay = max(delay, stallProbeDelay)
+		}
+		timer := time.NewTimer(delay)
+		select {
+		case <-hasMedian:
+			limit, hasMedian = stragglerFactor*r.reference.median, nil
+		case <-timer.C:
+		case <-ctx.Done():
+		}
+		timer.Stop()
 	}
 }
 
@@ -104,9 +119,6 @@ func (r *Round) waitUntilStraggling(ctx context.Context, clock *requestClock, ma
 		return false
 	}
 	limit, hasEarlyRank := stragglerFactor*r.median+StragglerMargin, r.hasEarlyRank
-	if r.isDelegated {
-		limit *= 2
-	}
 	for elapsed := clock.getElapsed(); elapsed < limit && ctx.Err() == nil; elapsed = clock.getElapsed() {
 		// A paused clock is polled.
 		timer := time.NewTimer(max(limit-elapsed, time.Millisecond))

@@ -2,10 +2,12 @@ package routing_test
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"tessel/internal/keys"
@@ -33,11 +35,12 @@ func sleepUsualDuration(ctx context.Context, _ protocol.NodeID) { timeutil.Sleep
 func TestStragglerIsHedgedAtItsLimit(t *testing.T) {
 	const earlyLimit, lateLimit = 30 * time.Millisecond, 80 * time.Millisecond
 	for name, test := range map[string]struct {
-		requestCount, slowStoreCount int
-		callbackDuration, expected   time.Duration
+		requestCount, slowStoreCount, unansweredCount int
+		callbackDuration, expected                    time.Duration
 	}{
 		"small round":       {requestCount: 3, slowStoreCount: 1, expected: lateLimit + usualDuration},
 		"large round":       {requestCount: 20, slowStoreCount: 1, expected: earlyLimit + usualDuration},
+		"two stragglers":    {requestCount: 6, slowStoreCount: 1, unansweredCount: 1, expected: earlyLimit + usualDuration},
 		"slow substitute":   {requestCount: 20, slowStoreCount: 2, expected: earlyLimit + lateLimit + usualDuration},
 		"wait for outcomes": {requestCount: 20, slowStoreCount: 1, callbackDuration: time.Second, expected: time.Second + earlyLimit + usualDuration},
 	} {
@@ -49,7 +52,7 @@ func TestStragglerIsHedgedAtItsLimit(t *testing.T) {
 					return routing.SpanGroup{Store: store, Round: round, Batches: []routing.SpanBatch{{Store: store, Spans: []keys.Span{newSpan(0, 3)}}}}
 				}
 				round, startTime := routing.NewRound(test.requestCount), time.Now()
-				for range test.requestCount - 1 {
+				for range test.requestCount - 1 - test.unansweredCount {
 					go callHedged(t.Context(), router, newGroup(2, round), sleepUsualDuration)
 				}
 				storeID := callHedged(t.Context(), router, newGroup(1, round), func(ctx context.Context, id protocol.NodeID) {
@@ -107,6 +110,66 @@ func TestStoreIsAvoidedAfterConsecutiveLosses(t *testing.T) {
 			batches, _ := router.GroupSpans([]keys.Span{newSpan(0, 6)}, anyReplica, 0)
 			require.Len(t, batches, 1, "consecutive regions go to one substitute")
 			require.Equal(t, i == 5, batches[0].Store.ID != 1)
+		}
+	})
+}
+
+func TestStoreThatWaitsForItsCallerGetsNoPing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		router, mock := startRouter(t, []*protocol.RegionRoute{newLedRoute(1, 2, newSpan(0, 3), 1)})
+		store := router.GetStore(1)
+		mock.Network.Partition([]string{"client"}, []string{"store-1"})
+		group := routing.SpanGroup{Store: store, Round: routing.NewRound(2), Batches: []routing.SpanBatch{{Store: store, Spans: []keys.Span{newSpan(0, 3)}}}}
+		storeID := callHedged(t.Context(), router, group, func(ctx context.Context, _ protocol.NodeID) {
+			defer routing.PauseRequestClock(ctx)()
+			time.Sleep(100 * time.Millisecond)
+			assert.False(t, store.IsStalled(), "a ping would get no answer")
+		})
+		require.Equal(t, store.ID, storeID)
+	})
+}
+
+func TestCoordinatorHedgesASlowStoreAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		router, _ := startRouter(t, []*protocol.RegionRoute{newLedRoute(1, 2, newSpan(0, 3), 1)})
+		store, startTime := router.GetStore(1), time.Now()
+		store.MarkSlow()
+		_, isHedged, err := routing.Hedger[struct{}]{
+			Router: router, ReplicaRead: anyReplica, IsDirect: true, IsRefusal: func(struct{}) bool { return false },
+			Request: func(ctx context.Context, group routing.SpanGroup) (struct{}, error) {
+				if timeutil.Sleep(ctx, usualDuration); group.Store == store {
+					timeutil.Sleep(ctx, time.Second)
+				}
+				return struct{}{}, ctx.Err()
+			},
+		}.Call(t.Context(), routing.SpanGroup{Store: store, Batches: []routing.SpanBatch{{Store: store, Spans: []keys.Span{newSpan(0, 3)}}}})
+		require.NoError(t, err)
+		require.True(t, isHedged)
+		require.Equal(t, usualDuration, time.Since(startTime))
+	})
+}
+
+func TestSaturatedReplicasGetFewHedges(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const scanCount, scanInterval, saturatedDuration = 30, 100 * time.Millisecond, 400 * time.Millisecond
+		router, _ := startRouter(t, []*protocol.RegionRoute{newLedRoute(1, 2, newSpan(0, 3), 1)})
+		store := router.GetStore(1)
+		var requestCounts [storeCount + 1]atomic.Int64
+		for range scanCount {
+			group := routing.SpanGroup{Store: store, Round: routing.NewRound(40), Batches: []routing.SpanBatch{{Store: store, Spans: []keys.Span{newSpan(0, 3)}}}}
+			for range 39 {
+				go callHedged(t.Context(), router, group, sleepUsualDuration)
+			}
+			go callHedged(t.Context(), router, group, func(ctx context.Context, id protocol.NodeID) {
+				requestCounts[id].Add(1)
+				timeutil.Sleep(ctx, saturatedDuration)
+			})
+			time.Sleep(scanInterval)
+		}
+		time.Sleep(saturatedDuration)
+		for _, id := range []int{2, 3} {
+			require.Positive(t, requestCounts[id].Load())
+			require.LessOrEqual(t, requestCounts[id].Load(), int64(scanCount/4))
 		}
 	})
 }

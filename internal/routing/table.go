@@ -50,7 +50,20 @@ func NewRegion(route *protocol.RegionRoute) *Region {
 // Table is a set of disjoint regions in key order. The zero value is empty. Concurrent reads are
 // safe while nothing calls Insert or Clone.
 type Table struct {
-	byEndKey btree.Map[string, tableEntry]
+	byEndKey entryMap
+	// runs is nil unless the table is a router's.
+	runs *entryMap
+}
+
+// entryMap has disjoint key ranges by their end keys.
+type entryMap struct{ btree.Map[string, tableEntry] }
+
+func (m *entryMap) findFirstEndingAfter(key string) (endKey string, found tableEntry, isFound bool) {
+	m.Ascend(key, func(candidateEndKey string, candidate tableEntry) bool {
+		endKey, found, isFound = candidateEndKey, candidate, candidateEndKey != key
+		return !isFound
+	})
+	return endKey, found, isFound
 }
 
 // tableEntry has all that grouping by store reads, so that a scan of thousands of regions touches only
@@ -80,7 +93,13 @@ func viewAsString(key keys.Key) string { return unsafe.String(unsafe.SliceData(k
 func viewAsKey(key string) keys.Key { return unsafe.Slice(unsafe.StringData(key), len(key)) }
 
 // Clone returns a copy-on-write copy in constant time.
-func (t *Table) Clone() *Table { return &Table{byEndKey: *t.byEndKey.Copy()} }
+func (t *Table) Clone() *Table {
+	cloned := &Table{byEndKey: entryMap{*t.byEndKey.Copy()}}
+	if t.runs != nil {
+		cloned.runs = &entryMap{*t.runs.Copy()}
+	}
+	return cloned
+}
 
 // Len returns the number of regions.
 func (t *Table) Len() int { return t.byEndKey.Len() }
@@ -131,12 +150,12 @@ func (t *Table) FindEndingAt(key keys.Key) *Region {
 // region. The pieces cover span exactly. The region of a gap is nil.
 func (t *Table) Cut(span keys.Span) iter.Seq2[keys.Span, *Region] {
 	return func(yield func(keys.Span, *Region) bool) {
-		t.visitPieces(span, func(piece keys.Span, entry tableEntry) bool { return yield(piece, entry.region) })
+		t.byEndKey.visitPieces(span, func(piece keys.Span, entry tableEntry) bool { return yield(piece, entry.region) })
 	}
 }
 
-// visitPieces is Cut with the regions' entries.
-func (t *Table) visitPieces(span keys.Span, visit func(keys.Span, tableEntry) bool) {
+// visitPieces is Table.Cut with the entries.
+func (m *entryMap) visitPieces(span keys.Span, visit func(keys.Span, tableEntry) bool) {
 	start, end := viewAsString(span.Start), viewAsString(span.End)
 	if start >= end {
 		return
@@ -148,7 +167,7 @@ func (t *Table) visitPieces(span keys.Span, visit func(keys.Span, tableEntry) bo
 		isDone = !visit(keys.Span{Start: viewAsKey(start), End: viewAsKey(pieceEnd)}, entry)
 		start, pieceCount = pieceEnd, pieceCount+1
 	}
-	t.byEndKey.Ascend(start, func(endKey string, entry tableEntry) bool {
+	m.Ascend(start, func(endKey string, entry tableEntry) bool {
 		if pieceCount == 0 && endKey == start {
 			return true
 		}
@@ -165,7 +184,7 @@ func (t *Table) visitPieces(span keys.Span, visit func(keys.Span, tableEntry) bo
 			return false
 		}
 		if last == nil && pieceCount == minSeekPieceCount {
-			t.byEndKey.Ascend(end, func(_ string, entry tableEntry) bool {
+			m.Ascend(end, func(_ string, entry tableEntry) bool {
 				last = entry.region
 				return false
 			})
@@ -205,6 +224,9 @@ func (t *Table) Insert(route *protocol.RegionRoute) (inserted *Region, removed [
 		return false
 	})
 	t.byEndKey.Set(viewAsString(inserted.Span.End), newTableEntry(inserted))
+	if t.runs != nil {
+		t.updateRuns(inserted, removed)
+	}
 	return inserted, removed
 }
 

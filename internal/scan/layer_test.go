@@ -153,6 +153,30 @@ func TestCachedResultsServeABoundThatMovesThroughALayer(t *testing.T) {
 	})
 }
 
+func TestCachedResultOfABaseEndsWithEachMergedDeletion(t *testing.T) {
+	runWithEvents(t, func(t *testing.T, e *events) {
+		e.config.MemoryLimit = 64 << 20
+		e.syncRowStore()
+		e.restartOn(e.copyDisk(0))
+		options := Options{Columns: []int{amountOrdinal}, IdentifyResult: func() (shape, bindings []byte, isReusable bool) { return nil, nil, true }}
+		for round := range 2 {
+			e.changeRows(100)
+			e.insertRows(1500)
+			for range 3 {
+				time.Sleep(5 * time.Second)
+				e.readTable(Options{}) // A later read lets the versions be merged.
+			}
+			time.Sleep(time.Minute)
+			require.EqualValues(t, round+1, e.getMetric("delta_merges_total"))
+			hitCount := e.getMetric("result_hits_total")
+			for range 3 {
+				e.readTable(options)
+			}
+			require.Greater(t, e.getMetric("result_hits_total"), hitCount)
+		}
+	})
+}
+
 func TestCachedResultsOfManyLayersAreMergedOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const segmentCount, segmentRowCount = 300, 16

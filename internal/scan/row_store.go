@@ -13,7 +13,11 @@ const maxDeletionCount = 1024
 
 func (s *Scanner) runRowStore(ctx context.Context, morsel *Morsel, consume Consumer) (keys.Span, error) {
 	options := &s.scan.options
-	s.iterator.Reset(morsel.view, morsel.Span, morsel.patches, options.IsReverse)
+	if morsel.view == nil {
+		s.iterator.ResetToRows(morsel.patches)
+	} else {
+		s.iterator.Reset(morsel.view, morsel.Span, morsel.patches, options.IsReverse)
+	}
 	batchSize := vector.BatchSize
 	if options.RowCountHint > 0 {
 		batchSize = min(options.RowCountHint, batchSize)

@@ -125,7 +125,8 @@ func (s *Scan) BuildSegments(ctx context.Context, spans []keys.Span, workerCount
 type Morsel struct {
 	Span keys.Span
 
-	// view is the first of the views in Span, and can read the rows of the others. regionBytes is the size of all their regions.
+	// view is the first of the views in Span, and can read the rows of the others. Without it, the patches are all rows.
+	// regionBytes is the size of all their regions.
 	view        *mvcc.View
 	regionBytes int64
 	patches     []mvcc.Patch // Those in Span.
@@ -182,6 +183,16 @@ func (s *Scan) AppendMorsels(morsels []Morsel, view *mvcc.View, patches []mvcc.P
 		}
 		morsels = append(morsels, whole.selectPart(span, source))
 	})
+	return morsels
+}
+
+// NewRowMorsels returns the morsels of an unordered scan without segments that reads only rows, which are in key order.
+func (s *Scan) NewRowMorsels(rows []mvcc.Patch) (morsels []Morsel) {
+	for len(rows) > 0 {
+		span := keys.TableSpan(keys.DecodeTableID(rows[0].Key))
+		patches := mvcc.SelectPatches(rows, span)
+		morsels, rows = append(morsels, Morsel{Span: span, patches: patches}), rows[len(patches):]
+	}
 	return morsels
 }
 

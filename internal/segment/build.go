@@ -65,7 +65,7 @@ func (s *Store) buildMissingSegments(ctx context.Context, engine *mvcc.Engine) {
 	for _, t := range s.listTables() {
 		tasks = t.appendBuildTasks(tasks, t.listChains(engine.ListRegions(t.gaps.takeAll().Spans()...))...)
 	}
-	s.runBuildTasks(ctx, engine, getBackgroundWorkerCount(), tasks)
+	s.runBuildTasks(ctx, engine, getBackgroundWorkerCount(), s.config.RunBuild, tasks)
 }
 
 // BuildRegions builds, on up to workerCount goroutines, the missing segments of the regions whose
@@ -86,7 +86,7 @@ func (t *Table) BuildRegions(ctx context.Context, spans []keys.Span, workerCount
 	}
 	if s.foregroundBuildSlot.Acquire(ctx) == nil {
 		defer s.foregroundBuildSlot.Release()
-		s.runBuildTasks(ctx, engine, s.limitBuildWorkers(workerCount), tasks)
+		s.runBuildTasks(ctx, engine, s.limitBuildWorkers(workerCount), nil, tasks)
 	}
 	return true
 }
@@ -101,7 +101,7 @@ func (t *Table) hasPart(spans []keys.Span, matches func(s *Segment) bool) (hasMa
 	return hasMatch
 }
 
-func (s *Store) runBuildTasks(ctx context.Context, engine *mvcc.Engine, workerCount int, tasks []buildTask) {
+func (s *Store) runBuildTasks(ctx context.Context, engine *mvcc.Engine, workerCount int, runOnThread threadRunner, tasks []buildTask) {
 	runWorkers(ctx, workerCount, tasks, func(w *worker, task buildTask) {
 		if s.areBuildsSuspended() {
 			task.table.gaps.add(task.span)
@@ -110,7 +110,7 @@ func (s *Store) runBuildTasks(ctx context.Context, engine *mvcc.Engine, workerCo
 		startTime := time.Now()
 		// Another goroutine may have built some or all of the task since it was listed.
 		for _, remaining := range task.table.appendBuildTasks(nil, task.span) {
-			w.buildSpan(ctx, engine, remaining)
+			runOnThread.run(func() { w.buildSpan(ctx, engine, remaining) })
 		}
 		s.metrics.buildSeconds.Add(time.Since(startTime).Seconds())
 	})

@@ -36,7 +36,11 @@ func (s *Store) Run(ctx context.Context, engine *mvcc.Engine) error {
 			if prepare != nil {
 				prepare()
 			}
-			for err == nil && timeutil.Sleep(ctx, interval) {
+			sleep := timeutil.Sleep
+			if interval == maintenanceInterval {
+				sleep = timeutil.SleepUntilTick
+			}
+			for err == nil && sleep(ctx, interval) {
 				err = run()
 			}
 			return err
@@ -56,7 +60,7 @@ func (s *Store) Run(ctx context.Context, engine *mvcc.Engine) error {
 		s.removeIdleResults()
 		return nil
 	})
-	runPeriodically(maintenanceInterval, s.config.PrepareBuildThread, func() error {
+	runPeriodically(maintenanceInterval, nil, func() error {
 		s.buildMissingSegments(ctx, engine)
 		return nil
 	})

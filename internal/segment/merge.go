@@ -122,7 +122,7 @@ func (w *worker) mergeDelta(s *Segment, plan *mergePlan) (*Segment, error) {
 	if err := m.orderRows(plan.deltaRows.ListRows(nil), added); err != nil {
 		return nil, err
 	}
-	merged := &Segment{table: s.table, span: s.span, baseTS: plan.baseTS, sourceSequence: s.sourceSequence, base: s.base, delta: s.table.newLayer(len(m.order))}
+	merged := &Segment{table: s.table, span: s.span, baseTS: plan.baseTS, sourceSequence: s.sourceSequence, branchTS: s.branchTS, base: s.base, delta: s.table.newLayer(len(m.order))}
 	if plan.baseRows.Count() < s.base.rowCount {
 		merged.deleted = kernel.SelectRange(nil, 0, s.base.rowCount)
 		merged.deleted.Subtract(plan.baseRows)

@@ -94,12 +94,11 @@ func (s *Store) enqueueRead(segment *Segment, extents []extent) *PendingRead {
 	if q.workerCount < maxConcurrentReads {
 		q.workerCount++
 		q.workers.Go(func() {
-			if prepare := s.config.PrepareReadThread; prepare != nil {
-				prepare()
-			}
-			for next := q.takeRead(nil); next != nil; next = q.takeRead(next) {
-				s.runRead(next)
-			}
+			s.config.RunReads.run(func() {
+				for next := q.takeRead(nil); next != nil; next = q.takeRead(next) {
+					s.runRead(next)
+				}
+			})
 		})
 	}
 	return read

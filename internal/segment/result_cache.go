@@ -61,11 +61,14 @@ func (r *Reader) AppendVisibleRows(buffer []byte) (_ []byte, isComplete bool) {
 	if baseGroupCount := min(kernel.CountGroups(s.base.rowCount), len(overridden)); r.IsInDelta() {
 		overridden = overridden[baseGroupCount:]
 	} else {
-		// The count identifies the deleted rows, because each segment that inherits a base only adds to them.
+		// The count identifies the deleted rows, because each segment that inherits a base and its branchTS only adds to them.
 		overridden, deletedCount = overridden[:baseGroupCount], s.deleted.Count()
 	}
 	for _, number := range [...]int{l.startRow, l.endRow, deletedCount} {
 		buffer = binary.AppendUvarint(buffer, uint64(number))
+	}
+	if deletedCount > 0 {
+		buffer = binary.AppendUvarint(buffer, uint64(s.branchTS))
 	}
 	isComplete = r.CountLayerRows() == l.source.layer.rowCount
 	for i, word := range overridden {

@@ -30,6 +30,10 @@ type Segment struct {
 	sourceSequence uint64
 	// stagingStartTS is 0 except in a successor, which awaits the commit of that transaction.
 	stagingStartTS protocol.Timestamp
+	// isUnmerged is set in a successor that only has the layers of the segment that it derives from.
+	isUnmerged bool
+	// branchTS is the stagingStartTS of the last successor among the segment and those from which it has inherited base, or 0.
+	branchTS protocol.Timestamp
 
 	// The rows at S are those of base that are not in deleted, and those of delta. No key is among both.
 	base layer
@@ -52,18 +56,29 @@ func (s *Segment) trim(part keys.Span) {
 	s.isTrimmed.Store(true)
 }
 
+// copyLayers returns a segment with the rows that s has at baseTS, and an empty log.
+func (s *Segment) copyLayers() *Segment {
+	copied := &Segment{table: s.table, span: s.span, baseTS: s.baseTS, sourceSequence: s.sourceSequence, branchTS: s.branchTS, base: s.base, deleted: s.deleted, delta: s.delta}
+	copied.lastUse.Store(s.lastUse.Load())
+	return copied
+}
+
 // copyPart returns a segment that is trimmed to part, and shares the layers of s. The caller holds Table.mutex, and adds it to the table.
 func (s *Segment) copyPart(part keys.Span) *Segment {
-	copied := &Segment{table: s.table, span: s.span, baseTS: s.baseTS, sourceSequence: s.sourceSequence, base: s.base, deleted: s.deleted, delta: s.delta}
+	copied := s.copyLayers()
 	copied.trim(part)
-	copied.lastUse.Store(s.lastUse.Load())
-	versions := s.log.getVersions()
+	copied.inheritVersions(s, part)
+	return copied
+}
+
+// inheritVersions records the versions that the log of source has in span. The caller holds Table.mutex.
+func (s *Segment) inheritVersions(source *Segment, span keys.Span) {
+	versions := source.log.getVersions()
 	for i := range versions.count() {
-		if version := versions.getVersion(i); part.ContainsKey(version.Key) {
-			copied.recordVersion(&version)
+		if version := versions.getVersion(i); span.ContainsKey(version.Key) {
+			s.recordVersion(&version)
 		}
 	}
-	return copied
 }
 
 // GetRowCount returns the number of rows in the layers, deleted ones included.

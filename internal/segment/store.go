@@ -46,14 +46,24 @@ type Config struct {
 	MaxDeltaPercent int
 	// MeasureRegion, if not nil, returns about the bytes of a local replica, so that small ones can share a segment. It is not called before Run.
 	MeasureRegion func(protocol.RegionID) int64
-	// PrepareThread and PrepareBuildThread, if not nil, are called once on each goroutine of the periodic maintenance, and on
-	// that of the builds from the row store, which holds no lock that readers need.
-	PrepareThread, PrepareBuildThread func()
-	// PrepareReadThread, if not nil, is called on each goroutine that reads ahead of scans.
-	PrepareReadThread func()
-	Logger            *slog.Logger
+	// PrepareThread, if not nil, is called once on each goroutine of the periodic maintenance.
+	PrepareThread func()
+	// RunBuild runs each build from the row store for which no scan waits, and RunReads the reads ahead of scans.
+	RunBuild, RunReads threadRunner
+	Logger             *slog.Logger
 	// Registerer may be nil.
 	Registerer prometheus.Registerer
+}
+
+// threadRunner runs a task on a thread of lower priority, and returns after it. With nil, the calling goroutine runs it.
+type threadRunner func(task func())
+
+func (r threadRunner) run(task func()) {
+	if r == nil {
+		task()
+	} else {
+		r(task)
+	}
 }
 
 // Store holds the segments of one store. It is the mvcc.Observer of the store's

@@ -13,14 +13,15 @@ import (
 	"tessel/internal/timeutil"
 )
 
-const catchUpPollInterval = 200 * time.Millisecond
+// Each poll calls the meta leader, and all stores of a zone may have restarted together.
+const minCatchUpPollInterval, catchUpPollIntervalPerStore = 200 * time.Millisecond, time.Millisecond
 
 // delayReadiness makes /ready fail until hasCaughtUp returns true, so that a rolling restart does not stop
 // the next node while this one cannot stand in for it. It must precede markReady.
 func (n *node) delayReadiness(ctx context.Context, hasCaughtUp func() bool) {
 	n.isCatchingUp.Store(true)
 	n.tasks.Go(func() error {
-		for timeutil.Sleep(ctx, catchUpPollInterval) {
+		for timeutil.Sleep(ctx, max(minCatchUpPollInterval, time.Duration(n.meta.GetStoreCount())*catchUpPollIntervalPerStore)) {
 			if hasCaughtUp() {
 				n.isCatchingUp.Store(false)
 				n.config.Logger.Info("all replicas have caught up")
@@ -41,8 +42,8 @@ func (n *node) followCatchUp(ctx context.Context, member *membership.Member, hos
 
 // isNodeListed reports whether meta lists the node, as it does while that has replicas. An error counts as true.
 func (n *node) isNodeListed(ctx context.Context, id protocol.NodeID) bool {
-	status, err := n.meta.GetClusterStatus(ctx)
-	return err != nil || slices.ContainsFunc(status.Nodes, func(listed *protocol.NodeStatus) bool { return listed.Node.ID() == id })
+	status, err := metaclient.Call(ctx, n.meta, protocol.GetClusterStatus, &protocol.GetClusterStatusRequest{NodeId: uint64(id)})
+	return err != nil || len(status.Nodes) > 0
 }
 
 // hasPredecessorWithReplicas reports whether regions may still miss the replicas of an earlier disk at this store's address.

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"tessel/internal/clusterversion"
 	"tessel/internal/credentials"
 	"tessel/internal/protocol"
 	"tessel/internal/replication"
@@ -40,6 +41,8 @@ type Config struct {
 	Name string
 	// Version is the release of the binary, for metrics and the console.
 	Version string
+	// NewestClusterVersion defaults to clusterversion.Newest. A test of a rolling upgrade raises it.
+	NewestClusterVersion clusterversion.Version
 	// DataDir holds the state of a meta node or store, which require it. A gateway has no state;
 	// if it has a directory, queries above their memory budget write temporary files there.
 	DataDir string

@@ -57,10 +57,12 @@ func (n *node) openEngine(
 		}
 	}
 	n.limitHeap(ctx, cacheBytes)
-	engine, err := storage.Open(storage.Config{
+	engineConfig := storage.Config{
 		FS: n.config.FS, Directory: n.getPath(n.description.Role.Label()), CacheSize: cacheBytes, Comparer: comparer, Logger: n.config.Logger,
-		Collectors: collectors, Hooks: n.config.Hooks, PrepareBackgroundThread: n.newOneCoreThreadPreparer(compactionNice),
-	})
+		Collectors: collectors, Hooks: n.config.Hooks,
+	}
+	n.lowerBackgroundPriority(&engineConfig)
+	engine, err := storage.Open(engineConfig)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -15,11 +15,13 @@ import (
 )
 
 const (
-	diskPollInterval = 250 * time.Millisecond
+	diskPollInterval = 200 * time.Millisecond
 	// The default of Config.MinFreeDisk leaves room for compactions, and for the writes until all leaders know.
 	minFreeDiskDivisor, maxDefaultMinFreeDisk = 10, 2 << 30
 	// A full disk recovers 1/recoveryMarginDivisor above the minimum, so that its state does not alternate.
 	recoveryMarginDivisor = 4
+	// It gets replicas again at refillFactor times the minimum. Otherwise those that it has given away would return and fill it.
+	refillFactor = 2
 	// fullDiskFlushInterval separates the flushes of a full disk. Deletions free space only after a flush
 	// and a compaction, and without new rows the memtable would never fill.
 	fullDiskFlushInterval = 5 * time.Second
@@ -33,7 +35,7 @@ func (n *node) startDiskMonitor(ctx context.Context, engine *storage.Engine, con
 	isFullGauge := factory.NewGauge(prometheus.GaugeOpts{Name: "tessel_disk_full", Help: "1 while the free space is below --min-free-disk."})
 	n.measureDisk(conditions, isFullGauge)
 	n.tasks.Go(func() error {
-		for lastFlush := time.Now(); timeutil.Sleep(ctx, diskPollInterval); {
+		for lastFlush := time.Now(); timeutil.SleepUntilTick(ctx, diskPollInterval); {
 			if n.measureDisk(conditions, isFullGauge); conditions.IsDiskFull.Load() && time.Since(lastFlush) >= fullDiskFlushInterval {
 				lastFlush = time.Now()
 				if _, err := engine.AsyncFlush(); err != nil {
@@ -65,4 +67,5 @@ func (n *node) measureDisk(conditions *membership.Conditions, isFullGauge promet
 		isFullGauge.Set(0)
 		n.config.Logger.Info("the disk has free space again", "free_bytes", usage.AvailBytes)
 	}
+	conditions.WasDiskFull.Store(conditions.IsDiskFull.Load() || conditions.WasDiskFull.Load() && usage.AvailBytes/refillFactor < minFreeBytes)
 }

@@ -2,12 +2,13 @@ package server
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
 
-	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 
 	"tessel/internal/server/malloc"
 	"tessel/internal/timeutil"
@@ -50,19 +51,32 @@ func (l heapLimiter) chooseHeapLimit(residentBytes, goBytes, liveBytes int64) in
 	return min(l.maxHeapBytes, max(min(2*liveBytes/step*step, highest), lowest, minHeapLimitStepCount*step))
 }
 
+// readPrivateResidentBytes reads the open file /proc/self/statm.
+func readPrivateResidentBytes(statistics *os.File) (int64, error) {
+	var content [128]byte
+	length, err := unix.Pread(int(statistics.Fd()), content[:], 0)
+	if err != nil {
+		return 0, err
+	}
+	var virtualPageCount, residentPageCount, sharedPageCount int64
+	_, err = fmt.Sscan(string(content[:length]), &virtualPageCount, &residentPageCount, &sharedPageCount)
+	return (residentPageCount - sharedPageCount) * int64(os.Getpagesize()), err
+}
+
 // run adjusts the limit until ctx ends.
 func (l heapLimiter) run(ctx context.Context) error {
-	process, err := procfs.Self()
+	// The file stays open, so that a sample is one system call and needs no free descriptor.
+	statistics, err := os.Open("/proc/self/statm")
 	if err != nil {
 		return err
 	}
+	defer func() { _ = statistics.Close() }() // It was only read.
 	samples := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}, {Name: "/gc/heap/live:bytes"}}
 	for heapLimit := l.maxHeapBytes; timeutil.SleepUntilTick(ctx, memorySampleInterval); {
-		pages, err := process.Statm()
+		residentBytes, err := readPrivateResidentBytes(statistics)
 		if err != nil {
-			continue // The process may have no free file descriptor.
+			continue
 		}
-		residentBytes := int64(pages.Resident-pages.Shared) * int64(os.Getpagesize())
 		if residentBytes < l.limitBytes/2 && heapLimit == l.maxHeapBytes {
 			continue
 		}

@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"sync"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/prometheus/client_golang/prometheus"
@@ -14,8 +13,6 @@ import (
 	"tessel/internal/store"
 	"tessel/internal/timeutil"
 )
-
-const activitySampleInterval = time.Second
 
 func (n *node) addGauge(name, help string, getValue func() float64) {
 	promauto.With(n.registry).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, getValue)
@@ -61,7 +58,7 @@ func (n *node) registerEngineMetrics(engine *storage.Engine) {
 // startActivitySampler hands samples to the heartbeats, which must not wait for the mutex of a region.
 func (n *node) startActivitySampler(ctx context.Context, regions *store.Store, conditions *membership.Conditions) {
 	n.tasks.Go(func() error {
-		for timeutil.Sleep(ctx, activitySampleInterval) {
+		for timeutil.Sleep(ctx, membership.GetActivityInterval(n.meta.GetStoreCount())) {
 			conditions.Activity.Store(regions.SampleActivity())
 		}
 		return nil

@@ -18,6 +18,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 
+	"tessel/internal/clusterversion"
+	"tessel/internal/gcpacer"
 	"tessel/internal/membership"
 	"tessel/internal/metaclient"
 	"tessel/internal/protocol"
@@ -109,6 +111,7 @@ func (n *node) open(ctx context.Context, role protocol.NodeRole) (err error) {
 		name += "-" + hostname
 	}
 	n.description = &protocol.Node{Role: role, Name: cmp.Or(n.config.Name, name), Address: address, Zone: n.config.Zone, Machine: n.config.Machine}
+	n.description.NewestVersion = uint32(cmp.Or(n.config.NewestClusterVersion, clusterversion.Newest))
 	n.description.CoreCount = uint32(cmp.Or(n.config.CoreCount, runtime.NumCPU()))
 	if n.peerListener = n.listener; role == protocol.NodeRole_NODE_ROLE_GATEWAY {
 		n.description.Listener = hostname + " " + n.listener.Addr().String()
@@ -162,6 +165,7 @@ func (n *node) serveTransport(ctx context.Context) *transport.Server {
 
 // markReady makes /ready succeed. prepareShutdown runs before a graceful stop, while the node still serves.
 func (n *node) markReady(member *membership.Member, prepareShutdown func(context.Context)) {
+	member.Conditions.HasOwnMachine.Store(n.config.CoreCount == 0 && n.description.Role != protocol.NodeRole_NODE_ROLE_META)
 	n.member, n.prepareShutdown = member, prepareShutdown
 	n.isReady.Store(true)
 	n.config.Logger.Info("node is ready", "role", n.description.Role.Label(), "node_id", n.description.NodeId, "address", n.description.Address)
@@ -206,6 +210,12 @@ func (n *node) limitHeap(ctx context.Context, cacheBytes int64) {
 		}
 		ballast, advised, adviceErr := limitHeap(n.config.MemoryLimit-cacheBytes, ballastLimitBytes)
 		n.addCleanup(func() { runtime.KeepAlive(ballast) })
+		if os.Getenv("GOGC") == "" {
+			n.tasks.Go(func() error {
+				gcpacer.Run(ctx)
+				return nil
+			})
+		}
 		if os.Getenv("GOMEMLIMIT") == "" {
 			limiter := heapLimiter{limitBytes: n.config.MemoryLimit, maxHeapBytes: n.config.MemoryLimit - cacheBytes, ballastBytes: int64(len(ballast))}
 			n.tasks.Go(func() error { return limiter.run(ctx) })

@@ -22,6 +22,7 @@ import (
 	"tessel/internal/subscription/apply"
 	"tessel/internal/transport"
 	"tessel/internal/txn"
+	"tessel/internal/upgrade"
 )
 
 const (
@@ -71,6 +72,8 @@ func (n *node) serveSQL(ctx context.Context, router *routing.Router, peerServer 
 	background.Go(func() { cluster.Catalog.Run(ctx) })
 	background.Go(func() { ddl.RemoveAbandonedBuilds(ctx, cluster.Catalog, tableLocks, config.Logger) })
 	background.Go(func() { cluster.Catalog.TrackWatermark(ctx) })
+	background.Go(func() { cluster.Catalog.ShareWithGateways(ctx, peerServer, n.client, n.description.ID()) })
+	background.Go(func() { upgrade.Run(ctx, n.meta, upgrade.ListMigrations(definitions), config.Logger) })
 
 	background.Go(func() {
 		backup.Supervise(ctx, cluster.NewBackupJob(memoryLimit/100*gatewayQueryMemoryPercent), n.description.Name, config.Logger, n.registry)

@@ -58,6 +58,7 @@ var rarePathCounters = []string{
 	"tessel_store_aborted_attempts_total",
 	"tessel_store_row_lock_waits_total",
 	"tessel_store_ingested_bytes_total",
+	"tessel_store_deletion_files_total",
 	"tessel_txn_excluded_members_total",
 	"tessel_txn_late_members_total",
 	"forwarded_batches",

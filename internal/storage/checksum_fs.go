@@ -83,7 +83,8 @@ func (fs *checksumFS) Lock(path string) (io.Closer, error) {
 	return lock, nil
 }
 
-func newDamageError(format string, values ...any) error {
+// NewDamageError describes a damaged file of a data directory, and the remedy.
+func NewDamageError(format string, values ...any) error {
 	return fmt.Errorf("the directory is damaged: %s; %s", fmt.Sprintf(format, values...), damageRemedy)
 }
 
@@ -97,7 +98,7 @@ func (fs *checksumFS) verifyDirectory() error {
 		return err
 	}
 	if !description.Exists && slices.ContainsFunc(names, isLog) {
-		return newDamageError("it has write-ahead logs, but no current manifest")
+		return NewDamageError("it has write-ahead logs, but no current manifest")
 	}
 	fs.markers = map[string][]string{}
 	var prefixes []filePrefix
@@ -124,13 +125,13 @@ func (fs *checksumFS) verifyPrefix(expected filePrefix) error {
 	actual := filePrefix{fileName: expected.fileName}
 	file, err := fs.Open(fs.getPath(expected.fileName))
 	if errors.Is(err, os.ErrNotExist) {
-		return newDamageError("%s is missing", expected.fileName)
+		return NewDamageError("%s is missing", expected.fileName)
 	} else if err != nil {
 		return err
 	}
 	_, err = io.Copy(&actual, io.LimitReader(file, expected.length))
 	if err = errors.Join(err, file.Close()); err == nil && actual != expected {
-		return newDamageError("%s does not start with the %d bytes that were synced", expected.fileName, expected.length)
+		return NewDamageError("%s does not start with the %d bytes that were synced", expected.fileName, expected.length)
 	}
 	return err
 }

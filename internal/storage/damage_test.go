@@ -90,6 +90,7 @@ func TestDamagedManifestOrLogIsRefused(t *testing.T) {
 	logs := listTestFiles(t, original, func(name string) bool { return strings.HasSuffix(name, ".log") })
 	manifests := listTestFiles(t, original, func(name string) bool { return strings.HasPrefix(name, "MANIFEST-") })
 	markers := listTestFiles(t, original, func(name string) bool { return strings.HasPrefix(name, "marker.manifest.") })
+	tables := listTestFiles(t, original, func(name string) bool { return strings.HasSuffix(name, ".sst") })
 	require.Len(t, logs, 2)
 	require.Equal(t, keyCount, countTestKeys(t, cloneDisk()))
 
@@ -104,6 +105,8 @@ func TestDamagedManifestOrLogIsRefused(t *testing.T) {
 		"missing manifest marker":     {markers[0], nil},
 		"missing log":                 {logs[0], nil},
 		"empty log":                   {logs[0], func([]byte) []byte { return nil }},
+		"missing sstable":             {tables[0], nil},
+		"truncated sstable":           {tables[0], func(content []byte) []byte { return content[:len(content)-1] }},
 		"missing last log":            {logs[1], nil},
 		"empty last log":              {logs[1], func([]byte) []byte { return nil }},
 	} {
@@ -120,6 +123,22 @@ func TestDamagedManifestOrLogIsRefused(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestDamageThatOnlyPebbleFindsNamesTheRemedy(t *testing.T) {
+	original := vfs.NewCrashableMem()
+	engine, err := openTestEngine(original)
+	require.NoError(t, err)
+	writeTestKeys(t, engine.DB, 0, 100) // These fill two logs.
+	fs := original.CrashClone(vfs.CrashCloneCfg{})
+	require.NoError(t, engine.Close())
+	for _, marker := range listTestFiles(t, fs, func(name string) bool { return strings.HasSuffix(name, markerSuffix) }) {
+		require.NoError(t, fs.Remove(marker))
+	}
+	editFile(t, fs, listTestFiles(t, fs, isLog)[0], func(content []byte) []byte { content[2*testValueSize] ^= 1; return content })
+	_, err = openTestEngine(fs)
+	require.ErrorContains(t, err, "replaying WAL")
+	require.ErrorContains(t, err, damageRemedy)
 }
 
 func TestPowerLossAtAnyWriteKeepsSyncedKeys(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"regexp"
 	"runtime"
 	"sync/atomic"
 	"syscall"
@@ -36,6 +37,8 @@ const (
 	// level, so it should bring many flushes. Each sublevel adds a seek to a range read, and a block to the memory of
 	// each iterator. A block can be as large as a row, so a small cache allows only minCompactedSublevelCount.
 	minCompactedSublevelCount, maxCompactedSublevelCount, cacheBytesPerSublevel = 2, 6, 64 << 20
+	// rangeDeletionFlushDelay bounds how long the files of a dropped table or a removed replica wait for a flush, which precedes their removal.
+	rangeDeletionFlushDelay = 10 * time.Second
 	// indexBlockSize gives a file a single index block, which saves a seek the look-up of a second one.
 	indexBlockSize = 256 << 10
 	// pebbleFormatVersion is fixed, because with FormatNewest a newer library would convert every data
@@ -43,6 +46,9 @@ const (
 	pebbleFormatVersion = pebble.FormatValueSeparation
 	damageRemedy        = "delete the data directory and start the node again"
 )
+
+// inconsistentTablePattern matches Pebble's errors for an sstable that is missing or has the wrong size, which it does not mark as corruption.
+var inconsistentTablePattern = regexp.MustCompile(`^L\d: \d+: (object size mismatch|.*file does not exist)`)
 
 // Config configures Open.
 type Config struct {
@@ -58,6 +64,8 @@ type Config struct {
 	Hooks      Hooks
 	// PrepareBackgroundThread, if not nil, is called on the goroutine of each flush and compaction, which ends with it.
 	PrepareBackgroundThread func()
+	// RunInBackground, if not nil, runs a task on a thread with the priority of those, and returns after it.
+	RunInBackground func(task func())
 }
 
 // Hooks are the points at which a simulation blocks a node. It cannot block file system calls instead:
@@ -71,6 +79,8 @@ type Hooks struct {
 	SnapshotChunkSize int
 	// MinStagedFileBytes, if not 0, lowers the size of staged rows from which a store ingests them as a file.
 	MinStagedFileBytes int
+	// MinDeletionFileRowCount, if not 0, lowers the number of deleted rows from which a store ingests their tombstones as a file.
+	MinDeletionFileRowCount int
 }
 
 // Engine is a node's Pebble database.
@@ -80,7 +90,9 @@ type Engine struct {
 	Options   *pebble.Options
 	Directory string
 	Hooks     Hooks
-	backlog   *backlog
+	// RunInBackground is that of Config, and never nil. It is for long work that holds no lock of a request.
+	RunInBackground func(task func())
+	backlog         *backlog
 
 	lastIngestionNumber atomic.Uint64
 }
@@ -123,6 +135,7 @@ func Open(config Config) (*Engine, error) {
 		MemTableStopWritesThreshold: stopMemTableCount,
 		L0CompactionThreshold:       2 * int(min(max(cacheSize/cacheBytesPerSublevel, minCompactedSublevelCount), maxCompactedSublevelCount)), // Pebble compacts at half of this.
 		L0StopWritesThreshold:       stopSublevelCount,
+		FlushDelayDeleteRange:       rangeDeletionFlushDelay,
 		LBaseMaxBytes:               4 * memTableSize,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, min(max(min(runtime.GOMAXPROCS(0), runtime.NumCPU())/2, 1), 4) },
 	}
@@ -130,6 +143,9 @@ func Open(config Config) (*Engine, error) {
 		options.EventListener.FlushBegin = func(pebble.FlushInfo) { prepare() }
 		options.EventListener.CompactionBegin = func(pebble.CompactionInfo) { prepare() }
 	}
+	// Both cut a file without rewriting it: around an ingested file that fills a gap in it, and at the end of a range deletion.
+	options.Experimental.IngestSplit = func() bool { return true }
+	options.Experimental.EnableDeleteOnlyCompactionExcises = func() bool { return true }
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.SnappyCompression }
 	options.Levels[0].IndexBlockSize = indexBlockSize
@@ -140,11 +156,16 @@ func Open(config Config) (*Engine, error) {
 	db, err := pebble.Open(config.Directory, options)
 	if errors.Is(err, syscall.EAGAIN) {
 		err = fmt.Errorf("another process has locked the directory: %w", err)
+	} else if err != nil && (pebble.IsCorruptionError(err) || inconsistentTablePattern.MatchString(err.Error())) {
+		err = NewDamageError("%v", err)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open the engine in %s: %w", config.Directory, err)
 	}
-	engine := &Engine{DB: db, Options: options, Directory: config.Directory, Hooks: config.Hooks, backlog: backlog}
+	engine := &Engine{DB: db, Options: options, Directory: config.Directory, Hooks: config.Hooks, RunInBackground: config.RunInBackground, backlog: backlog}
+	if engine.RunInBackground == nil {
+		engine.RunInBackground = func(task func()) { task() }
+	}
 	if err := engine.resetIngestionDirectory(); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}

@@ -20,17 +20,39 @@ func (e *Engine) resetIngestionDirectory() error {
 	return errors.Join(fs.RemoveAll(path), fs.MkdirAll(path, 0o755))
 }
 
-// NewFileWriter returns a writer of an sstable that the engine can ingest.
-func (e *Engine) NewFileWriter(output objstorage.Writable) *sstable.Writer {
-	return sstable.NewWriter(output, e.Options.MakeWriterOptions(len(e.Options.Levels)-1, e.TableFormat()))
+// CreateFile creates a file whose writes reach the disk in small steps, so that its sync does not delay that of the log.
+func CreateFile(fs vfs.FS, path string) (vfs.File, error) {
+	const writebackBytes = 512 << 10
+	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	return vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: writebackBytes}), nil
 }
 
-// BuildFile returns the content of an sstable with the records that addRecords sets, in key order. Their prefixes must differ, so that each value is beside its key.
-func (e *Engine) BuildFile(addRecords func(*sstable.Writer) error) ([]byte, error) {
-	var content objstorage.MemObj
-	writer := e.NewFileWriter(&content)
-	err := errors.Join(addRecords(writer), writer.Close())
-	return content.Data(), err
+// NewFileWriter returns a writer of an sstable that the engine can ingest. It has the options of the last level but one:
+// those of the last would mark point tombstones as obsolete, so that iterators skip them until a compaction.
+func (e *Engine) NewFileWriter(output objstorage.Writable) *sstable.Writer {
+	return sstable.NewWriter(output, e.Options.MakeWriterOptions(len(e.Options.Levels)-2, e.TableFormat()))
+}
+
+// FileBuilder writes an sstable in memory. The prefixes of the keys that it sets must differ, so that each value is beside its key.
+type FileBuilder struct {
+	*sstable.Writer
+	content objstorage.MemObj
+}
+
+// NewFileBuilder returns a builder that needs Finish.
+func (e *Engine) NewFileBuilder() *FileBuilder {
+	builder := new(FileBuilder)
+	builder.Writer = e.NewFileWriter(&builder.content)
+	return builder
+}
+
+// Finish returns the content of the sstable.
+func (b *FileBuilder) Finish() ([]byte, error) {
+	err := b.Close()
+	return b.content.Data(), err
 }
 
 // FileReader reads the records of an sstable in memory. A method that moves it returns a nil key at the end, and after an
@@ -42,7 +64,7 @@ type FileReader struct {
 	err        error
 }
 
-// OpenFile returns a reader of the result of BuildFile.
+// OpenFile returns a reader of the result of a FileBuilder.
 func (e *Engine) OpenFile(content []byte) (_ *FileReader, err error) {
 	r := new(FileReader)
 	if r.reader, err = sstable.NewMemReader(content, e.Options.MakeReaderOptions()); err != nil {
@@ -106,20 +128,30 @@ func (r *FileReader) recordEnd() (key, value []byte) {
 // Close releases the reader, and returns its errors.
 func (r *FileReader) Close() error { return errors.Join(r.err, r.iterator.Close(), r.reader.Close()) }
 
-// IngestFile commits batch, and then adds the records of the sstable with content. Both are durable when it returns.
+// DurableFile is the content of an sstable, and the path of a synced file with it. Path may be empty, or name a file that has been removed.
+type DurableFile struct {
+	Content []byte
+	Path    string
+}
+
+// IngestFile commits batch, and then adds the records of file. Both are durable when it returns.
 // A crash that keeps the records also keeps batch and every earlier one. It may lose all later batches.
-func (e *Engine) IngestFile(batch *pebble.Batch, content []byte) error {
+func (e *Engine) IngestFile(batch *pebble.Batch, file DurableFile) (err error) {
 	fs := e.Options.FS
 	path := fs.PathJoin(e.Directory, ingestionDirectory, fmt.Sprintf("%d.sst", e.lastIngestionNumber.Add(1)))
+	if file.Path == "" || fs.Link(file.Path, path) != nil {
+		err = WriteFile(fs, path, file.Content)
+	}
 	// Pebble syncs no empty batch.
-	if err := errors.Join(batch.LogData(nil, nil), batch.Commit(pebble.Sync), writeFile(fs, path, content)); err != nil {
+	if err := errors.Join(err, batch.LogData(nil, nil), batch.Commit(pebble.Sync)); err != nil {
 		return err
 	}
 	return e.Ingest(context.Background(), []string{path})
 }
 
-func writeFile(fs vfs.FS, path string, content []byte) error {
-	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+// WriteFile creates and syncs a file with content.
+func WriteFile(fs vfs.FS, path string, content []byte) error {
+	file, err := CreateFile(fs, path)
 	if err != nil {
 		return err
 	}

@@ -18,6 +18,8 @@ const (
 	maxEpochAttemptCount = 3
 	// slowRegionTimeout is how long the results of a request wait for its slowest region before they are reported without it.
 	slowRegionTimeout = 30 * time.Millisecond
+	// maxLeadershipTimeout bounds how long a region whose leader has become ready waits for the others of its request.
+	maxLeadershipTimeout = 8 * slowRegionTimeout
 )
 
 // prewritePart is the mutations of a batch's prewrite at the indexes [from, to).
@@ -85,7 +87,7 @@ func (s *Store) handleWriteBatches(ctx context.Context, request *protocol.BatchW
 		response.Results[i] = &protocol.PrewriteResult{}
 		pending[i] = prewritePart{prewrite: prewrite, mutations: mutations, result: response.Results[i], resultIndex: i, to: mutations.Len()}
 	}
-	for attempt := 1; len(pending) > 0; attempt++ {
+	for attempt, leadershipTimeout := 1, slowRegionTimeout; len(pending) > 0; {
 		var parts []prewritePart
 		for _, part := range pending {
 			parts = s.cutPart(parts, part)
@@ -106,12 +108,26 @@ func (s *Store) handleWriteBatches(ctx context.Context, request *protocol.BatchW
 		}
 		pending = s.proposeParts(ctx, response, parts, deferred, attempt < maxEpochAttemptCount)
 		if admissions.Finish(); len(deferred) > 0 {
-			reportEarlyResults(ctx, response, slices.Concat(pending, deferred))
-			s.concurrency.WaitForLeadership(ctx, deferred[0].replica)
-			pending = append(pending, deferred...)
+			if len(parts) > 0 || leadershipTimeout == slowRegionTimeout {
+				reportEarlyResults(ctx, response, slices.Concat(pending, deferred))
+			}
+			s.waitForLeaderships(ctx, deferred, leadershipTimeout)
+			pending, leadershipTimeout = append(pending, deferred...), min(2*leadershipTimeout, maxLeadershipTimeout)
+		}
+		if len(parts) > 0 {
+			attempt++
 		}
 	}
 	return response, nil
+}
+
+// waitForLeaderships waits up to timeout for the regions of all parts, so that those share the next proposals and report.
+func (s *Store) waitForLeaderships(ctx context.Context, parts []prewritePart, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for i := range parts {
+		s.concurrency.WaitForLeadership(ctx, parts[i].replica)
+	}
 }
 
 // admitParts checks parts against the row locks, except those whose regions do not know their locks yet.
@@ -233,8 +249,8 @@ func (s *Store) proposeParts(ctx context.Context, response *protocol.BatchResult
 		unfinished = append(unfinished, part)
 		proposals = append(proposals, replication.Proposal{RegionID: part.region.ID(), Epoch: protocol.Epoch(part.region.Epoch), Term: part.term, Data: part.data})
 	}
-	for running := s.host.StartProposals(proposals); ; {
-		waitCtx, cancel := context.WithTimeout(ctx, slowRegionTimeout)
+	for running, reportDelay := s.host.StartProposals(proposals), slowRegionTimeout; ; {
+		waitCtx, cancel := context.WithTimeout(ctx, reportDelay)
 		results, previousCount := running.Wait(waitCtx), len(unfinished)
 		cancel()
 		hasTimedOut := ctx.Err() != nil
@@ -256,6 +272,7 @@ func (s *Store) proposeParts(ctx context.Context, response *protocol.BatchResult
 			return overtaken
 		} else if len(unfinished) < previousCount {
 			reportEarlyResults(ctx, response, slices.Concat(unfinished, overtaken, deferred))
+			reportDelay *= 2 // On a saturated store all regions are slow, and each report costs it two packets.
 		}
 	}
 }

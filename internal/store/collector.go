@@ -20,6 +20,8 @@ import (
 const (
 	// maxConcurrentCollections bounds the regions whose garbage a store deletes at once.
 	maxConcurrentCollections = 4
+	// minBackgroundRegionBytes is the size from which a pass over a region costs far more than a change of threads.
+	minBackgroundRegionBytes = 1 << 20
 	// The approximate CPU times of a collection's operations, on all replicas together.
 	visitCost, deletionCost, commandCost = 250 * time.Nanosecond, 6 * time.Microsecond, 500 * time.Microsecond
 	// A pass over the queue starts with initialCoreShare of a core, which grows by a factor of e in each shareGrowthTime.
@@ -86,7 +88,10 @@ func (s *Store) runCollector(ctx context.Context) {
 		var group errgroup.Group
 		group.SetLimit(maxConcurrentCollections)
 		for _, job := range s.collections.takeAll() {
-			job.collection.Pause = func(work mvcc.CollectionWork) error { return pacer.pause(ctx, work) }
+			job.collection.Pause = func(work mvcc.CollectionWork) error {
+				s.metrics.collectedRecords.Add(float64(work.DeletedRecordCount))
+				return pacer.pause(ctx, work)
+			}
 			group.Go(func() error {
 				s.runCollectionJob(ctx, job)
 				return nil
@@ -106,7 +111,13 @@ func (s *Store) runCollectionJob(ctx context.Context, job collectionJob) {
 		if ctx.Err() != nil || !status.IsLeader || !job.region.Span().Contains(region.Span()) {
 			continue
 		}
-		if err := s.collectRegion(ctx, region, job.collection); err != nil {
+		var err error
+		if collect := func() { err = s.collectRegion(ctx, region, job.collection) }; job.collection.SizeBytes >= minBackgroundRegionBytes {
+			s.engine.RunInBackground(collect)
+		} else {
+			collect()
+		}
+		if err != nil {
 			s.logger.Debug("cannot collect garbage", "region", region.ID(), "error", err)
 		}
 	}
@@ -116,11 +127,8 @@ func (s *Store) collectRegion(ctx context.Context, region *protocol.RegionDescri
 	return s.rows.CollectGarbage(region.ID(), collection, func(collect *protocol.Collect) error {
 		command := &protocol.Command{Operation: &protocol.Command_Collect{Collect: collect}}
 		err := s.runOwnCommands(ctx, newRegionCommand(region, command))
-		if err == nil {
-			s.metrics.collectedRecords.Add(float64(len(collect.GetStorageKeys())))
-			if slices.ContainsFunc(collect.GetStorageKeys(), mvcc.IsOutcomeKey) {
-				s.metrics.outcomeCollections.Inc()
-			}
+		if err == nil && slices.ContainsFunc(collect.GetStorageKeys(), mvcc.IsOutcomeKey) {
+			s.metrics.outcomeCollections.Inc()
 		}
 		return err
 	})

@@ -1,4 +1,4 @@
-// Package store is the data services of a store: reads, transaction commands, lock sweeping and
+// Package store is the data services of a store: reads, transaction commands, the lock resolver and
 // garbage collection, over the regions that package replication runs and package mvcc stores.
 //
 // Read serves any replica. It passes the read barrier for all regions in one batch, takes their views

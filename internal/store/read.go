@@ -34,6 +34,8 @@ type ReadRequest struct {
 	OmitsPatches bool
 	// StagingIDs is as in protocol.RowsRequest. The views have the rows of these stagings.
 	StagingIDs []uint64
+	// MaxDeferredBytes, if positive, lets the read return ReadResult.DeferredRows of up to that size instead of looking up outcomes.
+	MaxDeferredBytes int
 	// showsNewest makes the views show all versions and locks. ReadTS is then only that of the barrier, or 0 for none.
 	showsNewest bool
 }
@@ -63,6 +65,8 @@ type ReadResult struct {
 	OutcomeWait time.Duration
 	// CollectedHolders has the start_ts of each lock holder for whose collected outcome all spans were rejected.
 	CollectedHolders []uint64
+	// DeferredRows is nil, or has the rows that the views and their patches lack.
+	DeferredRows *mvcc.DeferredRows
 
 	snapshot *mvcc.Snapshot
 	// outcomes has the committed holders of the views' locks, by start_ts.
@@ -267,6 +271,11 @@ func (s *Store) patchViews(ctx context.Context, result *ReadResult, request Read
 		view.View.VisitUndecidedHolders(findOutcome, undecided.Add)
 	}
 	lookedUp := undecided.List
+	if len(lookedUp) > 0 && result.LockCount*minDeferredLockBytes <= request.MaxDeferredBytes {
+		if err := result.deferRows(known, &undecided, request.MaxDeferredBytes); !errors.Is(err, mvcc.ErrNotDeferrable) {
+			return err
+		}
+	}
 	start := time.Now()
 	outcomes, err := s.lookUpHolders(ctx, lookedUp, request.ReadTS, func() bool { return s.hasUnresolvedLocks(result.Views) })
 	result.OutcomeWait = time.Since(start)

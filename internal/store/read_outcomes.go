@@ -11,8 +11,12 @@ import (
 	"tessel/internal/timeutil"
 )
 
-// lockRecheckInterval is how often a request that waits for outcomes checks that their locks still exist.
-const lockRecheckInterval = 25 * time.Millisecond
+const (
+	// lockRecheckInterval is how often a request that waits for outcomes checks that their locks still exist.
+	lockRecheckInterval = 25 * time.Millisecond
+	// minDeferredLockBytes estimates from their number that the locks of a read are too large to defer.
+	minDeferredLockBytes = 32
+)
 
 // errLocksResolved means that new views need none of the outcomes that the old ones waited for.
 var errLocksResolved = errors.New("the locks of the views have been resolved")
@@ -36,6 +40,21 @@ func (s *Store) lookUpHolders(ctx context.Context, holders []mvcc.Transaction, r
 		return nil, errLocksResolved
 	}
 	return outcomes, err
+}
+
+// deferRows sets DeferredRows and the patches, as mvcc.View.DeferRows does. After an error, it has set neither.
+func (r *ReadResult) deferRows(known map[protocol.Timestamp]mvcc.Outcome, undecided *mvcc.TransactionSet, maxSizeBytes int) (err error) {
+	rows := &mvcc.DeferredRows{MaxSizeBytes: maxSizeBytes}
+	for i := range r.Views {
+		if r.Views[i].Patches, err = r.Views[i].View.DeferRows(known, undecided, rows); err != nil {
+			for ; i >= 0; i-- {
+				r.Views[i].Patches = nil
+			}
+			return err
+		}
+	}
+	r.DeferredRows = rows
+	return nil
 }
 
 // lookUpBlockers is concurrency.Config.LookUpHolders.

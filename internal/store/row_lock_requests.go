@@ -231,7 +231,11 @@ func (s *Store) readNewestRows(ctx context.Context, scope *protocol.LockRowsRequ
 }
 
 func (r requestedRow) readNewestVersion(iterator *mvcc.Iterator, view *mvcc.View) error {
-	iterator.Reset(view, view.Span, nil, false)
+	if view.RulesOutPoint() {
+		iterator.ResetToRows(nil)
+	} else {
+		iterator.Reset(view, view.Span, nil, false)
+	}
 	if r.State = protocol.RowAbsent; iterator.Next() {
 		if r.State = protocol.RowPresent; uint64(iterator.CommitTS()) > r.request.GetKnownTs() {
 			r.Value = bytes.Clone(iterator.Value())

@@ -9,6 +9,7 @@ import (
 	"tessel/internal/keys"
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
+	"tessel/internal/replication/raftlog"
 	"tessel/internal/store/rowlock"
 )
 
@@ -158,17 +159,21 @@ func (s *Store) prepareStagedPrewrite(command *protocol.RegionCommand, isFile bo
 		}
 	}
 	if err == nil && isFile && rows.Len() > 0 {
-		prewrite.StagedFile, err = s.rows.BuildStagedFile(prewrite.StagedRun, rows)
+		s.engine.RunInBackground(func() { prewrite.StagedFile, err = s.rows.BuildStagedFile(prewrite.StagedRun, rows) })
 	}
 	return skippedKeys, err
 }
 
-// encodeCommand returns the data of command's proposal. A prewrite's file replaces its mutations.
-func encodeCommand(command *protocol.Command) ([]byte, error) {
+// encodeCommand returns the Data and the File of command's proposal. A prewrite's file replaces its mutations.
+func (s *Store) encodeCommand(command *protocol.Command) (data []byte, file raftlog.File, err error) {
 	if prewrite := command.GetPrewrite(); prewrite.GetStagedFile() != nil {
 		mutations := prewrite.Mutations
-		prewrite.Mutations = nil
-		defer func() { prewrite.Mutations = mutations }()
+		file, prewrite.Mutations, prewrite.StagedFile = s.host.WriteFile(prewrite.StagedFile), nil, nil
+		defer func() { prewrite.Mutations, prewrite.StagedFile = mutations, file.Content }()
+	} else if collect := command.GetCollect(); collect.GetDeletionFile() != nil {
+		file, collect.DeletionFile = s.host.WriteFile(collect.DeletionFile), nil
+		defer func() { collect.DeletionFile = file.Content }()
 	}
-	return command.MarshalVT()
+	data, err = command.MarshalVT()
+	return data, file, err
 }

@@ -98,6 +98,8 @@ func newMetrics(registerer prometheus.Registerer, rows *mvcc.Engine) metrics {
 		func() float64 { return float64(rows.RewrittenVersionCount.Load()) })
 	factory.NewCounterFunc(newOptions("simultaneous_increments_total", "Increments whose row already had a write at their commit timestamp."),
 		func() float64 { return float64(rows.SimultaneousIncrementCount.Load()) })
+	factory.NewCounterFunc(newOptions("deletion_files_total", "Files of tombstones that garbage collection has added to the row store."),
+		func() float64 { return float64(rows.DeletionFileCount.Load()) })
 	factory.NewCounterFunc(newOptions("ingested_bytes_total", "Bytes of the files that imports, index builds and restores have added to the row store."),
 		func() float64 { return float64(rows.IngestedByteCount.Load()) })
 	newCounter := func(name, help string) prometheus.Counter { return factory.NewCounter(newOptions(name, help)) }

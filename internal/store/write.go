@@ -107,7 +107,7 @@ func (s *Store) prepareProposals(
 				continue
 			}
 		}
-		data, err := encodeCommand(command.GetCommand())
+		data, file, err := s.encodeCommand(command.GetCommand())
 		if err != nil {
 			return nil, nil, err
 		}
@@ -117,7 +117,7 @@ func (s *Store) prepareProposals(
 			Epoch:                protocol.Epoch(command.GetEpoch()),
 			Term:                 terms[index],
 			Data:                 data,
-			IsIsolated:           command.GetCommand().GetPrewrite().GetStagedFile() != nil,
+			File:                 file,
 			NeedsCommitTimestamp: command.GetCommand().GetCommit() != nil,
 		})
 	}

@@ -31,6 +31,7 @@ const (
 var sourceSettings = map[string]string{
 	"client_encoding": "UTF8", "DateStyle": "ISO", "IntervalStyle": "postgres", "TimeZone": "UTC", "extra_float_digits": "3", "bytea_output": "hex",
 	"standard_conforming_strings": "on", "row_security": "off", "search_path": "pg_catalog", "statement_timeout": "0", "idle_in_transaction_session_timeout": "0",
+	"idle_session_timeout": "0",
 }
 
 // Source is a connection to the publisher.
@@ -59,7 +60,7 @@ func Connect(ctx context.Context, subscription *catalog.Subscription, isReplicat
 	maps.Copy(config.RuntimeParams, sourceSettings)
 	config.RuntimeParams["application_name"] = cmp.Or(config.RuntimeParams["application_name"], subscription.Name)
 	if delete(config.RuntimeParams, "replication"); isReplication {
-		config.RuntimeParams["replication"] = "database"
+		config.RuntimeParams["replication"], config.DialFunc = "database", wrapCoalescing(config.DialFunc)
 	}
 	connection, err := pgx.ConnectConfig(ctx, config)
 	if err != nil {
@@ -142,6 +143,12 @@ func (s *Source) ReleaseSlot(ctx context.Context) (confirmedLSN pglogrepl.LSN, e
 		return 0, err
 	}
 	return pglogrepl.ParseLSN(text)
+}
+
+// ReadFlushPosition returns an LSN that follows every transaction which the source had made durable at flushTime.
+func (s *Source) ReadFlushPosition(ctx context.Context) (flushLSN pglogrepl.LSN, flushTime time.Time, err error) {
+	err = s.QueryRow(ctx, "SELECT pg_current_wal_flush_lsn()::text, now()").Scan(&flushLSN, &flushTime)
+	return flushLSN, flushTime, err
 }
 
 func (s *Source) createSlot(ctx context.Context) error {

@@ -10,6 +10,7 @@
 //
 // Nodes are named meta-1, store-1, gateway-1 and so on, and each name is also the node's host on
 // Cluster.Network. Setting the environment variable TESSEL_TEST_LOG shows the nodes' info logs.
+// The samples of a CPU profile have the name as their label "node".
 package testcluster
 
 import (
@@ -21,6 +22,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"runtime/pprof"
 	"slices"
 	"strings"
 	"sync"
@@ -46,6 +48,9 @@ const (
 
 // defaultMinStagedFileBytes makes the small imports of tests write files.
 const defaultMinStagedFileBytes = 2 << 10
+
+// deletedRowBytes converts that size to the number of deleted rows from which their tombstones form a file.
+const deletedRowBytes = 64
 
 // Options configures Start. Zero values select the defaults of server.Config, unless stated.
 type Options struct {
@@ -217,6 +222,7 @@ func (c *Cluster) Restart(name string) {
 	config.Hooks = storage.Hooks{
 		BeforeSync: started.syncGate.waitUntilOpen, BeforeTick: started.tickGate.waitUntilOpen,
 		SnapshotChunkSize: c.options.SnapshotChunkSize, MinStagedFileBytes: cmp.Or(c.options.MinStagedFileBytes, defaultMinStagedFileBytes),
+		MinDeletionFileRowCount: 1 + cmp.Or(c.options.MinStagedFileBytes, defaultMinStagedFileBytes)/deletedRowBytes,
 	}
 	if config.FS = started.disk; c.options.WrapFS != nil {
 		config.FS = c.options.WrapFS(name, config.FS)
@@ -234,12 +240,12 @@ func (c *Cluster) Restart(name string) {
 		cancel(cause)
 		<-hasEnded
 	}
-	go func() {
+	go pprof.Do(ctx, pprof.Labels("node", name), func(ctx context.Context) {
 		defer close(hasEnded)
 		if err := started.run(ctx, config); err != nil {
 			c.t.Errorf("%s failed: %v", name, err)
 		}
-	}()
+	})
 }
 
 // Stop shuts the node down, if it runs.
@@ -307,6 +313,17 @@ func (c *Cluster) SumCountersOf(prefix string) map[string]float64 {
 	return c.sumMetrics(prefix, func(metric *dto.Metric) float64 { return metric.GetCounter().GetValue() })
 }
 
+// SumCountersByLabel returns the totals of a counter with one label, by the label's value.
+func (c *Cluster) SumCountersByLabel(name string) map[string]float64 {
+	totals := map[string]float64{}
+	c.visitMetrics("", func(familyName string, metric *dto.Metric) {
+		if familyName == name {
+			totals[metric.GetLabel()[0].GetValue()] += metric.GetCounter().GetValue()
+		}
+	})
+	return totals
+}
+
 // SumGauge returns the total of a gauge over the same nodes.
 func (c *Cluster) SumGauge(name string) float64 {
 	return c.sumMetrics("", func(metric *dto.Metric) float64 { return metric.GetGauge().GetValue() })[name]
@@ -323,10 +340,16 @@ func (c *Cluster) SumLabeledGauge(name, labelValue string) float64 {
 }
 
 func (c *Cluster) sumMetrics(prefix string, getValue func(*dto.Metric) float64) map[string]float64 {
+	totals := map[string]float64{}
+	c.visitMetrics(prefix, func(name string, metric *dto.Metric) { totals[name] += getValue(metric) })
+	return totals
+}
+
+// visitMetrics visits each series of the nodes whose names start with prefix.
+func (c *Cluster) visitMetrics(prefix string, visit func(name string, metric *dto.Metric)) {
 	c.mutex.Lock()
 	registries := maps.Clone(c.registries)
 	c.mutex.Unlock()
-	totals := map[string]float64{}
 	for registry, name := range registries {
 		if !strings.HasPrefix(name, prefix) {
 			continue
@@ -335,11 +358,10 @@ func (c *Cluster) sumMetrics(prefix string, getValue func(*dto.Metric) float64) 
 		require.NoError(c.t, err)
 		for _, family := range families {
 			for _, metric := range family.GetMetric() {
-				totals[family.GetName()] += getValue(metric)
+				visit(family.GetName(), metric)
 			}
 		}
 	}
-	return totals
 }
 
 // WaitUntil polls isMet, and fails the test if it does not become true in time.

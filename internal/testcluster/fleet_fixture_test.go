@@ -2,6 +2,7 @@ package testcluster_test
 
 import (
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -28,10 +29,14 @@ type fleet struct {
 // startFleet takes a configureNode that may be nil.
 func startFleet(t *testing.T, machineCount, gatewayCount int, configureNode func(*server.Config)) *fleet {
 	network := newFleetNetwork(machineCount)
+	var disks sync.Map
 	cluster := testcluster.StartMetaGroup(t, testcluster.Options{
 		StoreCount: storesPerMachine * machineCount, MachineCount: machineCount, ZoneCount: 3, ConfigureNode: configureNode, WrapDialed: network.wrapDialed,
 		// The default, crashable file system copies a whole file at each sync.
-		WrapFS: func(string, vfs.FS) vfs.FS { return vfs.NewMem() },
+		WrapFS: func(name string, _ vfs.FS) vfs.FS {
+			disk, _ := disks.LoadOrStore(name, vfs.NewMem())
+			return disk.(vfs.FS)
+		},
 	})
 	cluster.Network.SetDelay(network.getDelay)
 	for range gatewayCount {

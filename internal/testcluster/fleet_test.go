@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tessel/internal/protocol"
+	"tessel/internal/server"
 )
 
 var (
@@ -183,5 +184,57 @@ func TestHotRegionSpreadsOverTheFleetWithinSeconds(t *testing.T) {
 			})
 		})
 		require.Less(t, spread.seconds, 20.0)
+	})
+}
+
+// K623.
+func TestFleetWaitsForALostZoneAndRestoresItsLeaders(t *testing.T) {
+	runFleet(t, smallFleetMachineCount, 2, func(t *testing.T, f *fleet) {
+		const regionCount = 4 * storesPerMachine * smallFleetMachineCount
+		f.presplit(accountTable, regionCount)
+		listLeaderNames := func() []string {
+			names := map[string]bool{}
+			for _, region := range f.ListRegions() {
+				names[f.GetStoreName(region.Leader)] = true
+			}
+			return slices.Sorted(maps.Keys(names))
+		}
+		waitForLeaders := func(description string, isExpected func(names []string) bool) {
+			f.WaitUntil(description, func() bool {
+				time.Sleep(time.Second)
+				return isExpected(listLeaderNames())
+			})
+		}
+		var expectedLeaders []string
+		waitForLeaders("one store of each machine leads", func(names []string) bool {
+			machines := map[string]bool{}
+			for _, name := range names {
+				machines[f.network.getMachine(name)] = true
+			}
+			expectedLeaders = names
+			return len(names) == smallFleetMachineCount && len(machines) == smallFleetMachineCount
+		})
+		time.Sleep(5 * time.Second)
+		expectedMoveCount := getStatus(t, f.Cluster).ChangeCounts.MoveCount
+		var lost []string
+		for _, store := range *f.Meta.GetDirectory() {
+			if store.Zone == "zone-1" {
+				lost = append(lost, store.Name)
+			}
+		}
+		for _, name := range lost {
+			f.Crash(name)
+		}
+		f.writeToAllRegions(accountTable, regionCount)
+		time.Sleep(server.DefaultStoreDownTime)
+		waitForLeaders("one survivor leads each triple", func(names []string) bool {
+			return len(names) == smallFleetMachineCount && !slices.ContainsFunc(names, func(name string) bool { return slices.Contains(lost, name) })
+		})
+		for _, name := range lost {
+			f.Restart(name)
+		}
+		waitForLeaders("the leaders have returned", func(names []string) bool { return slices.Equal(names, expectedLeaders) })
+		f.writeToAllRegions(accountTable, regionCount)
+		require.Equal(t, expectedMoveCount, getStatus(t, f.Cluster).ChangeCounts.MoveCount)
 	})
 }

@@ -47,7 +47,7 @@ func findOfferedCallback(ctx context.Context) *offeredCallback {
 // Offer returns a context whose calls serve the callback, on their own goroutines. It replaces an
 // earlier offer of any callback.
 func (b Callback[Request, Response]) Offer(ctx context.Context, serve func(context.Context, *Request) (*Response, error)) context.Context {
-	return context.WithValue(ctx, offerKey{}, &offeredCallback{id: b.id, serve: newHandler(serve)})
+	return context.WithValue(ctx, offerKey{}, &offeredCallback{id: b.id, serve: newHandler(endpoint{}, serve)})
 }
 
 // IsOffered reports whether ctx belongs to a handler whose caller serves a callback.

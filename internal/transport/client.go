@@ -85,7 +85,7 @@ func (c *Client) send(address string, target endpoint, value message) bool {
 	connection, err := c.getConnection(connectionKey{address: address, class: target.class})
 	if err == nil {
 		connection.activity.isUsed.Store(true)
-		_, err = connection.queue.tryPush(frameHeader{kind: frameStream, method: target.id, nodeID: target.nodeID}, value)
+		_, err = connection.queue.tryPushWithin(target.maxDelay, frameHeader{kind: frameStream, method: target.id, nodeID: target.nodeID}, value)
 	}
 	return err == nil
 }

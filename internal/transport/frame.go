@@ -8,13 +8,15 @@ import (
 	"io"
 	"net"
 	"slices"
+
+	"tessel/internal/clusterversion"
 )
 
 // MaxMessageSize is the largest encoded message, in bytes.
 const MaxMessageSize = 256 << 20
 
-// handshake opens every connection. Its last byte is the version of the wire format.
-const handshake = "tessel\x00\x04"
+// handshake opens every connection. Its last byte is the newest cluster version of the sender's binary.
+const handshake = "tessel\x00" + string(rune(clusterversion.Newest))
 
 var errWireVersion = errors.New("incompatible wire format")
 
@@ -97,10 +99,10 @@ func (r *frameReader) readHandshake(conn net.Conn) error {
 	if _, err := io.ReadFull(r.input, received[:]); err != nil {
 		return err
 	}
-	if last := len(handshake) - 1; string(received[:last]) == handshake[:last] && received[last] != handshake[last] {
-		return fmt.Errorf("%w: %s uses version %d, and this binary version %d", errWireVersion, conn.RemoteAddr(), received[last], handshake[last])
-	} else if string(received[:]) != handshake {
+	if last := len(handshake) - 1; string(received[:last]) != handshake[:last] {
 		return fmt.Errorf("handshake %q from %s is not the expected %q", received, conn.RemoteAddr(), handshake)
+	} else if !clusterversion.IsCompatible(clusterversion.Version(received[last])) {
+		return fmt.Errorf("%w: %s uses version %d, and this binary version %d", errWireVersion, conn.RemoteAddr(), received[last], handshake[last])
 	}
 	return nil
 }

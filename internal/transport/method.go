@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"time"
 )
 
 // Class selects one of the independent connections to a node.
@@ -42,6 +43,10 @@ type endpoint struct {
 	class Class
 	// nodeID is the only node that may receive the messages, or 0.
 	nodeID uint64
+	// isCompressed is set by WithCompression.
+	isCompressed bool
+	// maxDelay is how long a stream message may wait to share a write with another frame.
+	maxDelay time.Duration
 }
 
 func newEndpoint(name string, class Class) endpoint {
@@ -65,9 +70,13 @@ func (m Method[Request, Response]) Call(
 	ctx context.Context, client *Client, address string, request *Request,
 ) (*Response, error) {
 	response := new(Response)
-	payload, err := client.call(ctx, address, m.endpoint, any(request).(message))
+	var payload []byte
+	sent, err := m.compressMessage(any(request).(message))
 	if err == nil {
-		err = any(response).(message).UnmarshalVT(payload)
+		payload, err = client.call(ctx, address, m.endpoint, sent)
+	}
+	if err == nil {
+		err = m.decodeMessage(payload, any(response).(message))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s to %s: %w", m.name, address, err)
@@ -78,17 +87,20 @@ func (m Method[Request, Response]) Call(
 // Handle registers the method's handler, which runs concurrently with other calls. It may be
 // called while the server is serving; earlier calls fail with ErrNotSent.
 func (m Method[Request, Response]) Handle(server *Server, handle func(context.Context, *Request) (*Response, error)) {
-	server.register(m.endpoint, newHandler(handle))
+	server.register(m.endpoint, newHandler(m.endpoint, handle))
 }
 
-func newHandler[Request, Response any](handle func(context.Context, *Request) (*Response, error)) handler {
+func newHandler[Request, Response any](target endpoint, handle func(context.Context, *Request) (*Response, error)) handler {
 	return func(ctx context.Context, payload []byte) (message, error) {
 		request := new(Request)
-		if err := any(request).(message).UnmarshalVT(payload); err != nil {
+		if err := target.decodeMessage(payload, any(request).(message)); err != nil {
 			return nil, err
 		}
 		response, err := handle(ctx, request)
-		return any(response).(message), err
+		if err != nil {
+			return nil, err
+		}
+		return target.compressMessage(any(response).(message))
 	}
 }
 
@@ -107,6 +119,12 @@ func NewStream[Message any, _ messagePointer[Message]](name string, class Class)
 // the message, because the peer is unreachable or the send queue is full.
 func (s Stream[Message]) Send(client *Client, address string, value *Message) bool {
 	return client.send(address, s.endpoint, any(value).(message))
+}
+
+// Within returns a stream whose messages leave with the next other frame of their connection, or after maxDelay.
+func (s Stream[Message]) Within(maxDelay time.Duration) Stream[Message] {
+	s.maxDelay = maxDelay
+	return s
 }
 
 // Handle registers the stream's handler. The handler runs on the connection's reader, so it must not block.

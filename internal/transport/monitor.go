@@ -7,17 +7,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tessel/internal/liveness"
 	"tessel/internal/timeouts"
 	"tessel/internal/timeutil"
-)
-
-// One goroutine checks all connections of a client, and the durations below are in its ticks, of timeouts.ConnectionTick.
-const (
-	// keepAliveTicks is the silence after which an unused connection sends a ping. Tunnels and
-	// firewalls drop the state of a silent path, and its next packet is then late or lost.
-	keepAliveTicks = 40
-	// idleTicks is how long a connection is unused before it is closed.
-	idleTicks = 180
 )
 
 // errIdle ends a connection that has no call in flight.
@@ -29,10 +21,8 @@ type activity struct {
 	// bytes. The monitor clears them.
 	isUsed, isNeeded, hasRead atomic.Bool
 
-	// The rest belongs to the monitor. The counts are consecutive ticks.
-	unusedTicks, silentTicks int
-	// waitingTicks counts the silent ticks since the first use, and pingAge those since a ping.
-	waitingTicks, pingAge int
+	// detector belongs to the monitor, the one goroutine that checks all connections of a client.
+	detector liveness.Connection
 }
 
 // monitoredConn records whether bytes have arrived on a connection.
@@ -64,28 +54,14 @@ func (c *clientConnection) checkActivity(address string) (isIdle bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	a := &c.activity
-	isUsed := a.isUsed.Swap(false) || len(c.calls) > 0
-	if a.unusedTicks++; a.isNeeded.Swap(false) || isUsed {
-		a.unusedTicks = 0
-	} else if a.unusedTicks >= idleTicks {
+	action := a.detector.Tick(a.isUsed.Swap(false) || len(c.calls) > 0, a.isNeeded.Swap(false), a.hasRead.Swap(false))
+	switch action {
+	case liveness.CloseIdle:
 		c.fail(errIdle)
-		return true
-	}
-	if a.hasRead.Swap(false) {
-		a.silentTicks, a.waitingTicks, a.pingAge = 0, 0, 0
-		return false
-	}
-	if a.silentTicks++; isUsed || a.waitingTicks > 0 {
-		a.waitingTicks++
-	}
-	switch {
-	case a.pingAge >= timeouts.PongTicks:
-		c.fail(fmt.Errorf("no response from %s for %s", address, time.Duration(a.silentTicks)*timeouts.ConnectionTick))
-	case a.pingAge > 0:
-		a.pingAge++
-	case a.waitingTicks >= timeouts.PingTicks || a.silentTicks >= keepAliveTicks:
-		a.pingAge = 1
+	case liveness.GiveUp:
+		c.fail(fmt.Errorf("no response from %s for %s", address, time.Duration(a.detector.GetSilentTicks())*timeouts.ConnectionTick))
+	case liveness.SendPing:
 		c.queue.pushEmpty(framePing, 0)
 	}
-	return false
+	return action == liveness.CloseIdle
 }

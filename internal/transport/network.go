@@ -5,6 +5,7 @@ import (
 	"net"
 	"time"
 
+	"tessel/internal/liveness"
 	"tessel/internal/timeouts"
 )
 
@@ -14,7 +15,7 @@ const (
 	// while the peer looks healthy on its other connections. A busy process still acknowledges packets.
 	retransmissionTimeout = 3 * time.Second
 	// serverKeepAliveIdle is longer than the interval of a client's pings, so only a lost client is probed.
-	serverKeepAliveIdle = 3 * keepAliveTicks * timeouts.ConnectionTick
+	serverKeepAliveIdle = 3 * liveness.KeepAliveTicks * timeouts.ConnectionTick
 )
 
 // Network creates connections. Tests replace TCP with package memnet.

@@ -25,6 +25,9 @@ func NewOpaqueMethod(id uint32, class Class) Method[Payload, Payload] {
 	return Method[Payload, Payload]{endpoint{name: fmt.Sprintf("method %d", id), id: methodID(id), class: class}}
 }
 
+// GetName returns the name that NewMethod has received.
+func (m Method[Request, Response]) GetName() string { return m.name }
+
 // GetClass returns the class of the method's connections.
 func (m Method[Request, Response]) GetClass() Class { return m.class }
 
@@ -42,7 +45,7 @@ func encodePayload(value message) (Payload, error) {
 
 // ServeOpaque has handle answer a request from EncodeRequest, and returns the input of DecodeResponse.
 func (m Method[Request, Response]) ServeOpaque(ctx context.Context, request Payload, handle func(context.Context, *Request) (*Response, error)) (*Payload, error) {
-	response, err := newHandler(handle)(ctx, request)
+	response, err := newHandler(m.endpoint, handle)(ctx, request)
 	if err != nil {
 		return nil, err
 	}

@@ -7,6 +7,7 @@ import (
 	"net"
 	"runtime"
 	"sync"
+	"time"
 
 	"tessel/internal/syncutil"
 )
@@ -43,6 +44,9 @@ type sendQueue struct {
 	socket *socket
 	// isWriting is set during a write. needsWriter is set from the notification of wakeWriter until the writer takes frames.
 	isWriting, needsWriter bool
+	// delayTimer is nil unless frames wait for another one, until dueTime.
+	delayTimer *time.Timer
+	dueTime    time.Time
 	// err is that of the last write.
 	err error
 }
@@ -53,6 +57,11 @@ func newSendQueue(identity *Identity, countCalls func() int) *sendQueue {
 
 // tryPush queues or writes a frame, without waiting. With errQueueFull, it returns a channel that closes when there is room.
 func (q *sendQueue) tryPush(header frameHeader, payload encoder) (drained <-chan struct{}, err error) {
+	return q.tryPushWithin(0, header, payload)
+}
+
+// tryPushWithin is tryPush for a frame that may wait maxDelay for another one.
+func (q *sendQueue) tryPushWithin(maxDelay time.Duration, header frameHeader, payload encoder) (drained <-chan struct{}, err error) {
 	size := payload.SizeVT()
 	if size > MaxMessageSize {
 		return nil, fmt.Errorf("message of %d bytes exceeds the limit of %d", size, MaxMessageSize)
@@ -76,7 +85,9 @@ func (q *sendQueue) tryPush(header frameHeader, payload encoder) (drained <-chan
 	if q.frames, err = appendFrame(q.frames, header, payload, size); err != nil || q.isWriting || q.needsWriter {
 		return nil, err
 	}
-	if !isLone || q.socket == nil {
+	if maxDelay > 0 {
+		q.scheduleWriteLocked(maxDelay)
+	} else if !isLone || q.socket == nil {
 		q.wakeWriterLocked()
 	} else {
 		frames := q.beginWriteLocked()
@@ -88,10 +99,34 @@ func (q *sendQueue) tryPush(header frameHeader, payload encoder) (drained <-chan
 	return nil, nil // A failed write may have sent the frame. The writer fails the connection.
 }
 
+// scheduleWriteLocked wakes the writer after maxDelay at the latest, unless a write begins before.
+func (q *sendQueue) scheduleWriteLocked(maxDelay time.Duration) {
+	dueTime := time.Now().Add(maxDelay)
+	if q.delayTimer != nil && !dueTime.Before(q.dueTime) {
+		return
+	}
+	q.cancelScheduledWriteLocked()
+	q.dueTime, q.delayTimer = dueTime, time.AfterFunc(maxDelay, func() {
+		q.mutex.Lock()
+		defer q.mutex.Unlock()
+		if len(q.frames) > 0 && !q.isWriting {
+			q.wakeWriterLocked()
+		}
+	})
+}
+
+func (q *sendQueue) cancelScheduledWriteLocked() {
+	if q.delayTimer != nil {
+		q.delayTimer.Stop()
+		q.delayTimer = nil
+	}
+}
+
 // beginWriteLocked takes the queued frames.
 func (q *sendQueue) beginWriteLocked() (frames []byte) {
 	frames, q.frames, q.spare = q.frames, q.spare, nil
 	q.isWriting, q.needsWriter = true, false
+	q.cancelScheduledWriteLocked()
 	if q.drained != nil {
 		close(q.drained)
 		q.drained = nil

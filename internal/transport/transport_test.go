@@ -127,6 +127,28 @@ func TestStreamKeepsOrder(t *testing.T) {
 	})
 }
 
+func TestDelayedMessageLeavesWithTheNextFrameOrAfterItsDelay(t *testing.T) {
+	runOnMemnet(t, func(t *testing.T, _ *memnet.Network, server *transport.Server, client *transport.Client) {
+		const latency = time.Millisecond
+		received := make(chan struct{}, 2)
+		spanStream.Handle(server, func(*protocol.Span) { received <- struct{}{} })
+		measureDelivery := func(maxDelays ...time.Duration) time.Duration {
+			startTime := time.Now()
+			for _, maxDelay := range maxDelays {
+				require.True(t, spanStream.Within(maxDelay).Send(client, serverAddress, &protocol.Span{Start: []byte{1}}))
+			}
+			for range maxDelays {
+				<-received
+			}
+			return time.Since(startTime)
+		}
+		measureDelivery(0) // It dials.
+		require.Equal(t, latency, measureDelivery(time.Second, 0))
+		require.Equal(t, 30*time.Millisecond+latency, measureDelivery(30*time.Millisecond, time.Second))
+		require.Equal(t, 20*time.Millisecond+latency, measureDelivery(time.Second, 20*time.Millisecond))
+	})
+}
+
 func TestDuplexStreamRepliesOnTheAcceptedConnection(t *testing.T) {
 	runOnMemnet(t, func(t *testing.T, network *memnet.Network, server *transport.Server, client *transport.Client) {
 		paths, replies := make(chan *transport.ReplyPath, 1), make(chan byte, 1)

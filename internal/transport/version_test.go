@@ -6,11 +6,17 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"tessel/internal/clusterversion"
 )
 
-func TestNewerWireFormatIsRefused(t *testing.T) {
-	newer := []byte(handshake)
-	newer[len(newer)-1]++
-	conn, _ := net.Pipe()
-	require.ErrorIs(t, newFrameReader(bytes.NewReader(newer), requestBufferSize).readHandshake(conn), errWireVersion)
+func TestHandshakeAcceptsOnlyCompatibleVersions(t *testing.T) {
+	for version, expectedErr := range map[clusterversion.Version]error{
+		clusterversion.Oldest - 1: errWireVersion, clusterversion.Oldest: nil, clusterversion.Newest + 1: nil, clusterversion.Newest + 2: errWireVersion,
+	} {
+		received := []byte(handshake)
+		received[len(received)-1] = byte(version)
+		conn, _ := net.Pipe()
+		require.ErrorIs(t, newFrameReader(bytes.NewReader(received), requestBufferSize).readHandshake(conn), expectedErr, "version %d", version)
+	}
 }

@@ -59,9 +59,11 @@ func (s *ChangeStaging) Flush(ctx context.Context) error {
 	}
 	newLocks := t.locks.listNewKeys(int(s.initial.locks))
 	mutations, kept := t.buffer.partition(func(mutation mvcc.Mutation) bool {
-		_, isEarlier := s.initial.buffer.get(mutation.Key)
+		if _, isEarlier := s.initial.buffer.get(mutation.Key); isEarlier {
+			return false
+		}
 		lock := t.locks.get(mutation.Key)
-		return !isEarlier && mutation.Kind != mvcc.KindIncrement && keys.DecodeTableID(mutation.Key) >= keys.FirstUserTableID &&
+		return mutation.Kind != mvcc.KindIncrement && keys.DecodeTableID(mutation.Key) >= keys.FirstUserTableID &&
 			(lock.mode == protocol.RowLockNone || newLocks[string(mutation.Key)] && !lock.isShared)
 	})
 	for i, mutation := range mutations {

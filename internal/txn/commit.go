@@ -94,7 +94,11 @@ func (t *Transaction) commitWriteOnly(ctx context.Context, mutations []mvcc.Muta
 		if isAlone {
 			runCommit = t.commitAlone
 		}
+		startTime := time.Now()
 		commitTS, err := t.repeatUntilAnswered(ctx, runCommit, mutations, beforeCommit)
+		if !isAlone {
+			deadline = deadline.Add(time.Since(startTime)) // A batch waits for no lock, but may wait for an unavailable region.
+		}
 		failure, isFailure := errors.AsType[*commit.KeyFailure](err)
 		switch {
 		case isFailure && failure.Status == mvcc.StatusOverflow:

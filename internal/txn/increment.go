@@ -73,7 +73,7 @@ func (t *Transaction) LockIncrementedRows(ctx context.Context) error {
 		return nil
 	}
 	var rowKeys []keys.Key
-	t.buffer.mutations.Scan(func(mutation mvcc.Mutation) bool {
+	t.buffer.mutations.ascend(nil, func(mutation mvcc.Mutation) bool {
 		if mutation.Kind == mvcc.KindIncrement {
 			rowKeys = append(rowKeys, mutation.Key)
 		}

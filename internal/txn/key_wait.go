@@ -2,12 +2,18 @@ package txn
 
 import (
 	"context"
+	"time"
 
 	"tessel/internal/keys"
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
+	"tessel/internal/timeutil"
 )
+
+// All gateways ask the same stores for a region's leader, and those may lack one because they are saturated. So each other
+// gateway adds keyWaitPausePerGateway between two requests, up to maxKeyWaitPause. Meta's push of a new leader ends the pause.
+const keyWaitPausePerGateway, maxKeyWaitPause = 15 * time.Millisecond, 400 * time.Millisecond
 
 // waitForKey returns when the region of key has a leader and, unless blocked is nil, when no lock blocks that
 // mutation of key. All members that one hot row or one region has failed share a request.
@@ -31,10 +37,13 @@ func (c *Client) sendKeyWait(request *protocol.WaitForKeyRequest) error {
 	return routing.DispatchKeys(c.ctx, c.router, toLeader, []keys.Key{request.Key}, getKey,
 		func(ctx context.Context, batch routing.KeyBatch[keys.Key]) ([]keys.Key, error) {
 			response, err := routing.Call(ctx, batch.Store, protocol.StoreWaitForKey, request)
-			if response.GetRegionError() == nil {
-				return nil, err
+			if response.GetRegionError() == nil && err == nil {
+				return nil, nil
 			}
-			c.router.UpdateRoutes(response.RegionError.Routes)
-			return batch.ListItems(), nil
+			c.router.UpdateRoutes(response.GetRegionError().GetRoutes())
+			if pause := time.Duration(c.router.CountGateways()-1) * keyWaitPausePerGateway; request.Mutation == nil && pause > 0 {
+				c.router.WaitForNewRoute(ctx, request.Key, batch.Regions[0].Region, timeutil.ApplyJitter(min(pause, maxKeyWaitPause)))
+			}
+			return batch.ListItems(), err
 		})
 }

@@ -158,6 +158,42 @@ func TestBatchMembersOnAvailableRegionsKnowTheirOutcome(t *testing.T) {
 	})
 }
 
+// K35: the decisions that were queued behind those in flight waited for timeouts.BatchPrewriteTimeout.
+func TestQueuedDecisionsLeaveARangeWithoutMajority(t *testing.T) {
+	t.Parallel()
+	txntest.Run(t, testcluster.Options{StoreCount: outageStoreCount}, func(f *txntest.Fixture) {
+		const writerCount, interval, checkTime = 1200, time.Millisecond, 50 * time.Millisecond
+		plan := planOutage(f, true)
+		f.IsPlacementPaused.Store(true)
+		var writers sync.WaitGroup
+		defer writers.Wait()
+		// The first batches have only rows of the lost region, which so gets the outcomes.
+		for offset := range 100 {
+			writers.Go(func() { assert.NoError(f.T, insertRow(f, txntest.EncodeKey(plan.lostRow+offset))) })
+		}
+		writers.Wait()
+		for offset := range writerCount {
+			if time.Sleep(interval); offset == writerCount/4 {
+				for _, name := range plan.storeNames {
+					f.Isolate(name)
+				}
+			}
+			writers.Go(func() {
+				member, startTime := f.Begin(f.Transactions), time.Now()
+				assert.NoError(f.T, member.Insert(txntest.EncodeKey(plan.availableRow+offset), f.EncodeRow(1)))
+				// During the check, many batches have their primary lock and have yet to send their decision.
+				_, err := member.Commit(f.T.Context(), func(context.Context, protocol.Timestamp) error {
+					time.Sleep(checkTime - time.Since(startTime))
+					return nil
+				})
+				if _, isUnknown := errors.AsType[*txn.UnknownOutcomeError](err); !isUnknown && assert.NoError(f.T, err) { // That is K139.
+					assert.Less(f.T, time.Since(startTime), time.Second)
+				}
+			})
+		}
+	})
+}
+
 func TestCanceledCommitDoesNotBlockReadsOfAvailableRegions(t *testing.T) {
 	t.Parallel()
 	txntest.Run(t, testcluster.Options{StoreCount: outageStoreCount}, func(f *txntest.Fixture) {
@@ -178,5 +214,32 @@ func TestCanceledCommitDoesNotBlockReadsOfAvailableRegions(t *testing.T) {
 		time.Sleep(100 * time.Millisecond)
 		// The timeout covers the documented 2.5 s and the delay until the reader checks the lock again.
 		assertRowIsRead(f, plan.availableRow, 1, 2800*time.Millisecond, false)
+	})
+}
+
+// K442: the outage used up timeouts.ConflictRetryTimeout, so the first lock that the commit then met failed it.
+func TestCommitThatOutlastsAnOutageWaitsForALock(t *testing.T) {
+	t.Parallel()
+	txntest.Run(t, testcluster.Options{StoreCount: outageStoreCount}, func(f *txntest.Fixture) {
+		plan := planOutage(f, true)
+		abandoned := f.BeginPut(f.Transactions, -1, plan.lostRow)
+		abandoned.CommitFault.Abandonment = txn.AbandonBeforePrimary
+		_, err := abandoned.Commit(f.T.Context(), nil)
+		require.ErrorIs(f.T, err, txn.ErrAbandoned)
+		for _, name := range plan.storeNames {
+			f.Crash(name)
+		}
+		var writer sync.WaitGroup
+		defer writer.Wait()
+		writer.Go(func() {
+			payment := f.Begin(f.Transactions)
+			assert.NoError(f.T, payment.Insert(txntest.EncodeKey(plan.lostRow), f.EncodeRow(5)))
+			_, err := payment.Commit(f.T.Context(), nil)
+			assert.NoError(f.T, err)
+		})
+		time.Sleep(timeouts.ConflictRetryTimeout + time.Second)
+		for _, name := range plan.storeNames {
+			f.Restart(name)
+		}
 	})
 }

@@ -32,10 +32,7 @@ func (t *Transaction) Commit(ctx context.Context, beforeCommit BeforeCommit) (_ 
 	if err != nil || t.buffer.sizeBytes == 0 && t.staged == nil {
 		return 0, err
 	}
-	var mutations []mvcc.Mutation
-	if t.buffer.mutations != nil {
-		mutations = t.buffer.mutations.Items()
-	}
+	mutations := t.buffer.mutations.listAll()
 	commitMutations, statementLockCount := t.commitMutations, t.locks.countChanges()
 	if t.staged != nil {
 		commitMutations, t.FailsOnRowLock = t.commitStaged, true

@@ -116,10 +116,7 @@ func (t *Transaction) GetWriteBytes() int { return t.buffer.sizeBytes }
 func (t *Transaction) EstimateMemory() int {
 	// A mutation is in a node of the B-tree, which is about two thirds full, and in the commit's list.
 	const mutationBytes = 5 * int(unsafe.Sizeof(mvcc.Mutation{})) / 2
-	sizeBytes := t.buffer.sizeBytes
-	if t.buffer.mutations != nil {
-		sizeBytes += t.buffer.mutations.Len() * (mutationBytes - mvcc.Mutation{}.GetChargedSize())
-	}
+	sizeBytes := t.buffer.sizeBytes + t.buffer.mutations.getLength()*(mutationBytes-mvcc.Mutation{}.GetChargedSize())
 	if t.locks != nil {
 		sizeBytes += t.locks.sizeBytes
 	}

@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"fmt"
 
-	"github.com/tidwall/btree"
-
 	"tessel/internal/keys"
 	"tessel/internal/mvcc"
 )
@@ -22,8 +20,7 @@ const (
 
 // writeBuffer holds a transaction's last mutation of each key. The zero value is empty.
 type writeBuffer struct {
-	mutations *btree.BTreeG[mvcc.Mutation]
-	hint      btree.PathHint
+	mutations mutationSet
 	// arena is the unused rest of the block that keys and values are copied to.
 	arena []byte
 	// sizeBytes counts overwritten mutations too, because their blocks stay allocated.
@@ -40,37 +37,30 @@ type writeBuffer struct {
 func (t *Transaction) AllowLargeRows() { t.buffer.allowsLargeRows = true }
 
 func (b *writeBuffer) clone() writeBuffer {
-	if b.mutations == nil {
+	if b.mutations.getLength() == 0 {
 		return writeBuffer{}
 	}
-	return writeBuffer{mutations: b.mutations.Copy(), sizeBytes: b.sizeBytes, changeCount: b.changeCount, hasIncrements: b.hasIncrements}
+	return writeBuffer{mutations: b.mutations.clone(), sizeBytes: b.sizeBytes, changeCount: b.changeCount, hasIncrements: b.hasIncrements}
 }
 
-func (b *writeBuffer) get(key keys.Key) (mvcc.Mutation, bool) {
-	if b.mutations == nil {
-		return mvcc.Mutation{}, false
-	}
-	return b.mutations.Get(mvcc.Mutation{Key: key})
-}
+func (b *writeBuffer) get(key keys.Key) (mvcc.Mutation, bool) { return b.mutations.get(key) }
 
 // findKeyAtOrAfter returns the first written key at or after key, or keys.Max.
 func (b *writeBuffer) findKeyAtOrAfter(key keys.Key) keys.Key {
 	found := keys.Max
-	if b.mutations != nil {
-		b.mutations.Ascend(mvcc.Mutation{Key: key}, func(mutation mvcc.Mutation) bool {
-			found = mutation.Key
-			return false
-		})
-	}
+	b.mutations.ascend(key, func(mutation mvcc.Mutation) bool {
+		found = mutation.Key
+		return false
+	})
 	return found
 }
 
 func (b *writeBuffer) listMutations(span keys.Span) []mvcc.Mutation {
-	if b.mutations == nil {
+	if b.mutations.getLength() == 0 {
 		return nil
 	}
 	var mutations []mvcc.Mutation
-	b.mutations.Ascend(mvcc.Mutation{Key: span.Start}, func(mutation mvcc.Mutation) bool {
+	b.mutations.ascend(span.Start, func(mutation mvcc.Mutation) bool {
 		isInSpan := bytes.Compare(mutation.Key, span.End) < 0
 		if isInSpan {
 			mutations = append(mutations, mutation)
@@ -97,14 +87,11 @@ func (b *writeBuffer) partition(isSelected func(mvcc.Mutation) bool) (selected [
 // FindWrittenRow returns the key of the written row that follows skippedCount others in span, from its end if isReverse.
 // It ignores deletions, and returns nil if there is no such row.
 func (t *Transaction) FindWrittenRow(span keys.Span, skippedCount int64, isReverse bool) (key keys.Key) {
-	if t.buffer.mutations == nil {
-		return nil
-	}
-	iterate, firstKey := t.buffer.mutations.Ascend, span.Start
+	iterate, firstKey := t.buffer.mutations.ascend, span.Start
 	if isReverse {
-		iterate, firstKey = t.buffer.mutations.Descend, span.End
+		iterate, firstKey = t.buffer.mutations.descend, span.End
 	}
-	iterate(mvcc.Mutation{Key: firstKey}, func(mutation mvcc.Mutation) bool {
+	iterate(firstKey, func(mutation mvcc.Mutation) bool {
 		if !span.ContainsKey(mutation.Key) {
 			return bytes.Equal(mutation.Key, firstKey)
 		}
@@ -139,21 +126,17 @@ func (b *writeBuffer) add(mutation mvcc.Mutation) error {
 	} else if sizeBytes > MaxTransactionBytes {
 		return &TooLargeError{Subject: "transaction", SizeBytes: sizeBytes, LimitBytes: MaxTransactionBytes}
 	}
-	if b.mutations == nil {
-		isLess := func(a, b mvcc.Mutation) bool { return bytes.Compare(a.Key, b.Key) < 0 }
-		b.mutations = btree.NewBTreeGOptions(isLess, btree.Options{NoLocks: true})
-	}
 	mutation.Key, mutation.Value = b.copyBytes(mutation.Key), b.copyBytes(mutation.Value)
-	if previous, isReplaced := b.mutations.SetHint(mutation, &b.hint); isReplaced {
+	if previous, isReplaced := b.mutations.set(mutation); isReplaced {
 		if mutation.MustNotExist && previous.Kind != mvcc.KindDelete {
-			b.mutations.SetHint(previous, &b.hint)
+			b.mutations.set(previous)
 			return &DuplicateKeyError{Key: mutation.Key}
 		}
 		// Only the first write of a key says what the stores must hold.
 		if mutation.MustNotExist = previous.MustNotExist; previous.Kind != mvcc.KindIncrement {
 			mutation.ReadTS = previous.ReadTS
 		}
-		b.mutations.SetHint(mutation, &b.hint)
+		b.mutations.set(mutation)
 	}
 	b.sizeBytes = sizeBytes
 	b.hasIncrements = b.hasIncrements || mutation.Kind == mvcc.KindIncrement

@@ -1,10 +1,10 @@
 # K442: A commit that spans the loss of a majority gets 40001 without a conflict
 
-Status: open
+Status: fixed
 
 - **Found by:** the history checker, once in 9,202 writers of one run (`3d7b3dd6`, seed 440061, profile `locks`, faults of stores only)
 - **Symptom:** An interactive `READ COMMITTED` transaction locked and updated a row, inserted two, and sent `COMMIT` 56 ms before four of six stores were killed for 12 s. When they returned, it got 40001, "a concurrent transaction has written or locked key", for one of its new keys. No other transaction had touched that key. It committed nothing, and the next transaction inserted the key.
-- **Cause:** Unknown. A guess is that the retry in `commitOnSnapshot` met a lock of its own failed attempt.
-- **Failed attempt:** 8 such outages of 5 s, under 6,021 commits of that form on rows of their own, did not repeat it.
-- **Workaround:** Retry the transaction.
-- **Test:** None that repeats it. The history checker's `writer_waits_for_lock` reports it.
+- **Cause:** A commit retries conflicts for 10 s, and the wait for the region counted toward that. So the first lock after the outage failed it, which in that run can only have been one of its own earlier attempt. The 8 outages of 5 s that were tried first were too short to show it.
+- **Fix:** The time of a batch, which waits for no lock, does not count.
+- **Cost:** One reading of the clock for each commit.
+- **Test:** `TestCommitThatOutlastsAnOutageWaitsForALock` in `internal/txn`, with the lock of an abandoned transaction

@@ -1,8 +1,9 @@
-# K622: A saturated triple of small machines does not recover under load
+# K622: A saturated triple of small machines stops most commits
 
-Status: open
+Status: partly fixed
 
-- **Found by:** the fleet profile on 972 machines at 200,000 transfers/s; also twice beside the history workload, on 270 and 972
-- **Symptom:** Three machines went from 50 to 76% busy to 100%, and stayed there for over two minutes, while the median machine was 36% busy. They sent three to seven times the usual packets, suspected each other 630 times, and held 127 replicas that could not serve for 15 s. Every scan needs them, and their writers took all connections. They recovered when the load ended.
-- **Cause:** Not proven. All that reacts to a slow store adds packets: elections, which spread its leaders over all three stores, transfers back, pings, hedges, relays and look-ups of outcomes. [Credits](../credits.md) bound only prewrites. [The journal](../saturated-machines.md#the-fleet) has the suspected triggers.
-- **Test:** None. The simulated network has no CPU cost for a packet.
+- **Found by:** the fleet profile of 0.4.0 on 972 machines at 200,000 transfers/s; also beside the history workload, on 90, 270 and 972
+- **Symptom:** Three machines went from 50 to 76% busy to 100%, and stayed there for over two minutes, while the median machine was 36% busy. They sent three to seven times the usual packets. Every scan needs them, and their writers took all connections.
+- **Cause:** [Reproduced on 90 machines](../saturated-triples.md#the-amplifiers): look-ups of outcomes, hedges and pings multiplied there, at a higher priority than the writes that they waited for. The history workload's exchanges made all stores dial each other.
+- **Fix:** Those messages are bounded, and a saturated machine gives its leaders to a partner. No triple collapsed in the later runs on 483 and 471 machines; 972 were not run again. Open: the regions of a triple that really lacks the time do not move away, so its writers still take their clients' connections.
+- **Test:** `TestForwardedLookUpsShareCalls`, `TestStoresOfAnOwnerShareTheirAttemptsToDecide` and `TestSaturatedMachineHandsOverItsLeadersTogether` cover the fixes. The open part has none: virtual time has no CPU cost.

@@ -6,20 +6,18 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 
 | Bug | Title | Status |
 | --- | --- | --- |
-| [K34](K34.md) | Recovery can take over 1.5 s | open |
+| [K34](K34.md) | Recovery can take over 1.5 s | partly fixed |
 | [K35](K35.md) | Unexplained waits of 3 to 6.5 s after faults | open |
 | [K128](K128.md) | After an upgrade from 0.1.0 with one node down, nothing answers | open |
 | [K138](K138.md) | A subquery or a join key runs before its guard | partly fixed |
 | [K139](K139.md) | All members of a batch share an unknown outcome | open |
-| [K149](K149.md) | All statements fail while the catalog has no majority after a schema change | open |
+| [K149](K149.md) | All statements fail while the catalog has no majority after a schema change | partly fixed |
 | [K254](K254.md) | A scalar subquery with `*` or `VALUES` has no column name | open |
 | [K283](K283.md) | Rows of 8 MB take a store above its memory limit | partly fixed |
-| [K294](K294.md) | A node exits when a disk write fails | open |
-| [K361](K361.md) | A lock outlived its bound after a power loss of all nodes | open |
-| [K442](K442.md) | A commit that spans the loss of a majority gets 40001 without a conflict | open |
-| [K540](K540.md) | A large load can fail on stores with little memory | open |
-| [K622](K622.md) | A saturated triple of small machines does not recover under load | open |
-| [K623](K623.md) | The meta leader of a fleet is saturated after the loss of a zone | open |
+| [K294](K294.md) | A node exits when a disk write fails | partly fixed |
+| [K361](K361.md) | A lock outlives its bound while stores that have just started lead its region | open |
+| [K622](K622.md) | A saturated triple of small machines stops most commits | partly fixed |
+| [K631](K631.md) | A gateway that lacks CPU time gets too few credits | open |
 
 ## Closed
 
@@ -369,15 +367,23 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K433](K433.md) | A web page passed for an empty S3 listing | fixed |
 | [K440](K440.md) | After a repair, an index returns a row that its table lacks | fixed |
 | [K441](K441.md) | A late recovery of row locks removes the grants of a later one | fixed |
+| [K442](K442.md) | A commit that spans the loss of a majority gets 40001 without a conflict | fixed |
 | [K470](K470.md) | Two transactions win one idempotency key after a leader fails | fixed |
 | [K471](K471.md) | A delayed request locks a row for a transaction that has ended | fixed |
 | [K472](K472.md) | A table rotation fails payments that write their tables in both orders | fixed |
+| [K540](K540.md) | A large load can fail on stores with little memory | fixed |
 | [K560](K560.md) | A segment that differs from its rows keeps answering after a verification | fixed |
 | [K590](K590.md) | A foreign key stays valid although a data loss or a repair has left orphans | fixed |
 | [K620](K620.md) | A saturated store makes a large cluster collapse | fixed |
 | [K621](K621.md) | Hundreds of stores dial one that seems to have failed | fixed |
+| [K623](K623.md) | The meta leader of a fleet is saturated after the loss of a zone | fixed |
+| [K630](K630.md) | Statements beside schema changes fail with "context canceled" | fixed |
 | [K591](K591.md) | The timeout of an import is reported 6 s late | fixed |
 | [K592](K592.md) | A rewrite of a table stops a PostgreSQL that subscribes to it | fixed |
 | [K593](K593.md) | The feed omits a transaction's changes of a partition that it also drops | fixed |
 | [K594](K594.md) | A forwarded append gives a voter the address of another store | fixed |
 | [K595](K595.md) | A rerun after a savepoint waits forever for the staged rows of its first attempt | fixed |
+| [K660](K660.md) | A statement fails with XX000 while another gateway stops | fixed |
+| [K670](K670.md) | A forwarded append leaves a region in joint consensus without a leader | fixed |
+| [K700](K700.md) | A subscription's lag grows while the publisher writes only other tables | fixed |
+| [K710](K710.md) | A node that exits on a damaged log or sstable names no remedy | fixed |

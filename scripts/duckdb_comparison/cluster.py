@@ -22,17 +22,17 @@ class Cluster:
         return subprocess.run(command, check=True, input=script, stdout=subprocess.PIPE, text=True).stdout
 
     def read_cpu_seconds(self) -> float:
-        paths = (path for node in self.nodes for path in pathlib.Path(f"/proc/{node['pid']}/task").glob("*/schedstat"))
-        return sum(int(path.read_text().split()[0]) for path in paths) / 1e9
+        # The ID is that of clock_getcpuclockid(3). Unlike a sum over /proc/PID/task, that clock includes the threads that have ended.
+        return sum(time.clock_gettime(~node["pid"] << 3 | 2) for node in self.nodes)
 
     def read_query_cpu_seconds(self) -> float:
-        """Returns the CPU time of the stores' query threads, which are those with a lower priority than their process."""
+        """Returns the CPU time of the stores' query threads, which are those with a nice value 3 above that of their process."""
         nanoseconds = 0
         for store in self.stores:
             priority = os.getpriority(os.PRIO_PROCESS, store["pid"])
             for path in pathlib.Path(f"/proc/{store['pid']}/task").iterdir():
                 with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-                    if os.getpriority(os.PRIO_PROCESS, int(path.name)) > priority:
+                    if os.getpriority(os.PRIO_PROCESS, int(path.name)) == priority + 3:
                         nanoseconds += int((path / "schedstat").read_text().split()[0])
         return nanoseconds / 1e9
 

@@ -10,7 +10,8 @@ from operations import TABLES
 from report import Report
 
 MAX_TIMESTAMP = 2**63
-STORE_FAULTS = ("store_kill", "store_pause", "store_isolation", "majority_kill", "segment_deletion", "empty_store_disk")
+STORE_FAULTS = ("store_kill", "store_pause", "store_isolation", "majority_kill", "segment_deletion", "segment_damage", "empty_store_disk",
+                "damaged_store_disk", "store_power_loss", "majority_power_loss")
 
 
 def load_records(directory: pathlib.Path) -> list[Record]:
@@ -60,6 +61,9 @@ class History:
     def may_have_lost_locks(self, record: Record) -> bool:
         """Row locks outlast the faults of stores."""
         return any(fault["kind"] not in STORE_FAULTS for fault in self.list_faults(record["start"], record["end"], 1))
+
+    def may_have_full_disk(self, record: Record) -> bool:
+        return any("full_disks" in fault for fault in self.list_faults(record["start"], record["end"], 1))
 
     def get_last_request_time(self, timestamp: int) -> float:
         """Return the last time at which a client has sent a commit that was acknowledged at or below timestamp, or 0."""

@@ -77,7 +77,8 @@ export function renderStatements({ statements, statementTotal, statementCount })
 
 function describeLockOwner({ gateway, user, processId }) {
   if (gateway === "") return createSpan("warning", "none: ended or abandoned");
-  return processId === 0 ? `a commit of ${gateway}` : `${user} on ${gateway}, pid ${processId}`;
+  if (processId === 0) return createSpan("wrapped", `a commit of ${gateway}`);
+  return createSpan("wrapped", `${user} on ${gateway}, pid ${processId}`);
 }
 
 export function renderLocks({ locks }) {

@@ -158,7 +158,15 @@ func (d *Database) splitRows(rows []storedRow, maxLength int, isOrdered bool) (p
 }
 
 func (d *Database) runFragment(ctx context.Context, request *exec.GatherRequest, rows []storedRow, finish finishFunc) ([]byte, error) {
-	fragment, err := exec.PrepareFragment(ctx, request.Fragment, d.newStoreBudget())
+	encoded := request.Fragment
+	if len(rows)%2 == 1 {
+		spans := make([]keys.Span, len(rows))
+		for i, row := range rows {
+			spans[i] = keys.PointSpan(row.key)
+		}
+		encoded = exec.NewPruner(encoded, 0, &admission.MemoryAccount{}).Prune(spans)
+	}
+	fragment, err := exec.PrepareFragment(ctx, encoded, d.newStoreBudget())
 	if err != nil {
 		return nil, err
 	}

@@ -13,28 +13,8 @@ import (
 	"tessel/internal/sqlerror"
 )
 
-var interactiveMigrations = map[string][]string{
-	"rename, copy, drop": {
-		"ALTER TABLE accounts RENAME TO old_accounts", "CREATE TABLE accounts (id bigint PRIMARY KEY, balance numeric)",
-		"INSERT INTO accounts SELECT * FROM old_accounts", "DROP TABLE old_accounts",
-	},
-	"copy, drop, rename": {
-		"CREATE TABLE new_accounts AS SELECT * FROM accounts", "DROP TABLE accounts", "ALTER TABLE new_accounts RENAME TO accounts",
-	},
-	"copy and swap the names": {
-		"CREATE TABLE new_accounts AS SELECT * FROM accounts", "ALTER TABLE accounts RENAME TO old_accounts", "ALTER TABLE new_accounts RENAME TO accounts",
-	},
-	"copy through a view, truncate, refill": {
-		"CREATE VIEW source AS SELECT * FROM accounts", "CREATE TABLE saved AS TABLE source", "TRUNCATE accounts", "INSERT INTO accounts TABLE saved",
-	},
-	"add, backfill and drop a column": {
-		"ALTER TABLE accounts ADD amount numeric", "UPDATE accounts SET amount = balance",
-		"ALTER TABLE accounts DROP balance", "ALTER TABLE accounts RENAME amount TO balance",
-	},
-}
-
 func TestInteractiveMigrationHoldsBackWriters(t *testing.T) {
-	for name, statements := range interactiveMigrations {
+	for name, statements := range accountMigrations {
 		t.Run(name, func(t *testing.T) {
 			harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
 				f.First.Run("BEGIN; SELECT 1")
@@ -92,7 +72,7 @@ func TestWriteBeforeALockDoesNotCommitAfterItUnchecked(t *testing.T) {
 
 func TestChangeThatWritesALockedTableWaits(t *testing.T) {
 	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
-		f.First.Run("BEGIN; SELECT 1; " + strings.Join(interactiveMigrations["rename, copy, drop"], ";"))
+		f.First.Run("BEGIN; SELECT 1; " + strings.Join(accountMigrations["rename, copy, drop"], ";"))
 		waitForWriter := f.Second.SendAndSleep("CREATE ROLE tellers; INSERT INTO accounts VALUES (4, 7)", time.Second)
 		f.First.Run("COMMIT")
 		require.NoError(t, waitForWriter())
@@ -129,8 +109,8 @@ func TestRevocationOrdersTheStatementsOfWriters(t *testing.T) {
 
 func TestStatementThatWaitsForARowOfAMigrationUsesTheNewSchema(t *testing.T) {
 	for _, migration := range []string{
-		strings.Join(interactiveMigrations["add, backfill and drop a column"], ";") + "; UPDATE accounts SET balance = balance",
-		strings.Join(interactiveMigrations["rename, copy, drop"][:3], ";") + "; DELETE FROM old_accounts",
+		strings.Join(accountMigrations["add, backfill and drop a column"], ";") + "; UPDATE accounts SET balance = balance",
+		strings.Join(accountMigrations["rename, copy, drop"][:3], ";") + "; DELETE FROM old_accounts",
 	} {
 		for sql, expected := range map[string]string{
 			"UPDATE accounts SET balance = balance - 5 WHERE id = 1 AND balance >= 5": "UPDATE 1",

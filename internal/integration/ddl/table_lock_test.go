@@ -259,6 +259,13 @@ func TestRerunAfterAMigrationRepeatsAReturnedSequenceValueUnlessItWasSet(t *test
 		f.First.RequireResult("BEGIN; INSERT INTO entries DEFAULT VALUES RETURNING id", "3")
 		f.Second.Run("ALTER TABLE entries DROP note; SELECT setval('entries_id_seq', 100)")
 		f.First.RequireError("COMMIT", sqlerror.SerializationFailure)
+
+		// After a setval that goes back, the sequence returns that value to another transaction.
+		f.Second.Run("SELECT setval('entries_id_seq', 200)")
+		f.First.RequireResult("BEGIN; INSERT INTO entries DEFAULT VALUES RETURNING id", "201")
+		f.Second.Run("ALTER TABLE entries ADD note text; SELECT setval('entries_id_seq', 200)")
+		f.Second.RequireResult("SELECT nextval('entries_id_seq')", "201")
+		f.First.RequireError("COMMIT", sqlerror.SerializationFailure)
 	})
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tessel/internal/integration/harness"
+	"tessel/internal/knownbug"
 	"tessel/internal/sqlerror"
 	"tessel/internal/testcluster"
 	"tessel/internal/timeouts"
@@ -105,6 +106,39 @@ func testLockExpiryBesideMoves(t *testing.T, rowCount int) {
 			}
 		}
 		require.GreaterOrEqual(t, transferCount, 5, "too few new replicas have led the region")
+		require.Equal(t, "0", f.Second.Run("SELECT count(*) FROM tessel.locks"), "the lock has outlived its bound")
+	})
+}
+
+// Each store that has just started keeps a lock for timeouts.LockTTL, also if the region has had a leader all the time.
+func TestAbandonedLockExpiresWhileRestartedStoresLead(t *testing.T) {
+	if knownbug.AllowFailure(t, "K361", "the lock has outlived its bound") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		const fromRegion = " FROM tessel.regions WHERE table_name = 'items'"
+		f := harness.StartFixture(t, testcluster.Options{MetaCount: 1, AllowsCommitFaults: true})
+		f.First.Run("CREATE TABLE items (id int PRIMARY KEY, amount int); INSERT INTO items VALUES (1, 0)")
+		regionID := f.Second.Run("SELECT region_id" + fromRegion)
+		stores := f.ListNames("store")
+		transferLeader := func(name string) {
+			f.WaitUntil(name+" leads", func() bool {
+				_, err := f.Second.Exec(t.Context(), "CALL tessel.transfer_leader("+regionID+", '"+name+"')")
+				return err == nil
+			})
+		}
+		f.IsPlacementPaused.Store(true)
+		transferLeader(stores[0])
+		f.First.Run("SET tessel.commit_fault = abandon_before_primary")
+		_, err := f.First.Exec(t.Context(), "UPDATE items SET amount = 1")
+		require.Error(t, err)
+		for index, startTime := 1, time.Now(); time.Since(startTime) < timeouts.OrphanedLockLimit; index++ {
+			follower := stores[index%len(stores)]
+			f.Crash(follower)
+			f.Restart(follower)
+			transferLeader(follower)
+			time.Sleep(time.Second)
+		}
 		require.Equal(t, "0", f.Second.Run("SELECT count(*) FROM tessel.locks"), "the lock has outlived its bound")
 	})
 }

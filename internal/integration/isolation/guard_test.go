@@ -174,6 +174,23 @@ func TestRefusedAndContendedPipelinesWaitForNoRowLock(t *testing.T) {
 	})
 }
 
+// K34: a second rerun locked the rows of the earlier statements, which refused the commits of their other writers.
+func TestPipelineWithOneRefusedKeyFailsAfterOneRerun(t *testing.T) {
+	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
+		const credit, overdraft, duplicate = "UPDATE accounts SET balance = balance + 1 WHERE id = 2", "UPDATE accounts SET balance = balance - 101 WHERE id = 1",
+			"INSERT INTO accounts (id, balance) VALUES (1, 0)"
+		f.First.Run("ALTER TABLE accounts ADD CONSTRAINT covered CHECK (balance >= 0)")
+		for refused, expected := range map[string]string{overdraft: "23514 covered", duplicate: "23505 accounts_pkey"} {
+			initialRerunCount := f.SumCounters()[rerunCounter]
+			require.Equal(t, []string{"UPDATE 1", expected}, getPipelineResponses(f.First, credit, refused))
+			require.Equal(t, initialRerunCount+1, f.SumCounters()[rerunCounter])
+		}
+		// With two refused keys, the first statement fails.
+		require.Equal(t, []string{"23505 accounts_pkey"}, getPipelineResponses(f.First, "INSERT INTO accounts (id, balance) VALUES (2, 0)", overdraft))
+		require.Equal(t, []string{"23514 covered"}, getPipelineResponses(f.First, overdraft, "INSERT INTO accounts (id, balance) VALUES (2, 0)"))
+	})
+}
+
 func TestCreditCommutesUnderACheck(t *testing.T) {
 	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
 		f.First.Run("ALTER TABLE accounts ADD CHECK (balance >= 0)")

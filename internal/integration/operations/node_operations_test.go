@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tessel/internal/integration/harness"
+	"tessel/internal/server"
 	"tessel/internal/sqlerror"
 	"tessel/internal/testcluster"
 )
@@ -100,6 +101,36 @@ func (l limitedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 		}
 	}
 	return vfs.DiskUsage{TotalBytes: uint64(l.capacityBytes.Load()), AvailBytes: uint64(max(freeBytes, 0))}, err
+}
+
+func TestRegionsLeaveFullDiskAndReturnOnlyToAmpleSpace(t *testing.T) {
+	const minFreeBytes = 100 << 20
+	var capacityBytes atomic.Int64
+	capacityBytes.Store(10 * minFreeBytes)
+	harness.RunOperationsTest(t, testcluster.Options{
+		MetaCount: 1, StoreCount: 4, ConfigureNode: func(config *server.Config) { config.MinFreeDisk = minFreeBytes },
+		WrapFS: func(name string, fs vfs.FS) vfs.FS {
+			if name == "store-3" {
+				return limitedFS{fs, &capacityBytes}
+			}
+			return fs
+		},
+	}, func(t *testing.T, f harness.Fixture) {
+		hasReplicas := func() bool {
+			return f.First.Run("SELECT region_count > 0 FROM tessel.nodes WHERE name = 'store-3'") == "t"
+		}
+		f.WaitUntil("store-3 has replicas", hasReplicas)
+		capacityBytes.Store(minFreeBytes / 2)
+		f.WaitUntil("store-3 has no replicas", func() bool { return !hasReplicas() })
+		f.WaitForState("store-3", "disk full")
+		f.Second.Run("UPDATE accounts SET balance = balance + 0")
+		capacityBytes.Store(minFreeBytes * 3 / 2)
+		f.WaitForState("store-3", "active")
+		time.Sleep(harness.LeaderBalancingTime)
+		require.False(t, hasReplicas())
+		capacityBytes.Store(3 * minFreeBytes)
+		f.WaitUntil("store-3 has replicas again", hasReplicas)
+	})
 }
 
 func TestFullDiskRefusesRowsAndRecovers(t *testing.T) {

@@ -1,6 +1,7 @@
 package queries_test
 
 import (
+	"fmt"
 	"strings"
 	"sync"
 	"testing"
@@ -189,6 +190,30 @@ func TestScansReadSegmentsRightAfterTheCommitOfManyStagedChanges(t *testing.T) {
 		f.VerifyReplicas(false, sqlerror.SuccessfulCompletion)
 		f.Second.RequireResult("SET tessel.read_timestamp = '"+before+"'", "SET")
 		f.Second.RequireResult(query, "12000|12000")
+	})
+}
+
+func TestCommitOfStagedRowsMergesThemIntoTheSegments(t *testing.T) {
+	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
+		const query, builtRows = "SELECT count(*), sum(id), sum(total) FROM counters", "tessel_segment_built_rows_total"
+		f.First.Run("CREATE TABLE counters (id int PRIMARY KEY, total int); INSERT INTO counters SELECT 2 * i, 1 FROM generate_series(1, 40000) i")
+		f.First.Run("SET tessel.staging_threshold = 1; " + query)
+		time.Sleep(5 * time.Second)
+		builtCount := f.SumCounters()[builtRows]
+		for round := range 2 {
+			// These versions are in the overlay, and some have staged ones above them.
+			f.Second.Run(fmt.Sprintf("UPDATE counters SET total = total + 10 WHERE id %% 1000 = %d; DELETE FROM counters WHERE id %% 1000 = %d", 2*round, 500+2*round))
+			f.First.Run(fmt.Sprintf(`BEGIN; INSERT INTO counters SELECT 80 * i + 1 + %[1]d, 5 FROM generate_series(1, 900) i;
+				DELETE FROM counters WHERE id %% 32 IN (%[1]d, 1 + %[1]d); UPDATE counters SET total = total + 1 WHERE id %% 50 IN (%[1]d, 1 + %[1]d);
+				SAVEPOINT s; DELETE FROM counters WHERE id < 4000; ROLLBACK TO s; UPDATE counters SET total = -total WHERE id %% 100 = %[1]d`, 2*round))
+			require.Contains(t, f.First.Run("COMMIT; EXPLAIN ANALYZE "+query), "Rows from row store: 0")
+			expected := f.Second.Run("SET tessel.use_segments = off; " + query)
+			for _, replica := range []string{"leader", "follower", "leader"} {
+				f.First.RequireResult("SET tessel.replica_read = "+replica+"; "+query, expected)
+			}
+			f.VerifyReplicas(false, sqlerror.SuccessfulCompletion)
+		}
+		require.Equal(t, builtCount, f.SumCounters()[builtRows])
 	})
 }
 

@@ -5,6 +5,10 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
+
+	"tessel/internal/integration/harness"
+	"tessel/internal/server"
+	"tessel/internal/testcluster"
 )
 
 const itemsSchema = `
@@ -104,13 +108,83 @@ func TestTransactionOfSeveralPartsAppearsAtOnce(t *testing.T) {
 func TestConsecutiveBatchesDoNotConflict(t *testing.T) {
 	f := startFixture(t, "CREATE TABLE journal (id int PRIMARY KEY, note text); CREATE TABLE flags (id int PRIMARY KEY, value int)")
 	f.target.Run(f.formatCreate("all_tables"))
-	f.requireEqualTables()
-	const senderSQL = "SELECT active_pid FROM pg_replication_slots WHERE slot_name = 'follower'"
-	senderID := f.source.Run(senderSQL)
 	steps := []string{"INSERT INTO flags VALUES (1, 0)", "", "UPDATE flags SET value = value + 1", "", "DELETE FROM flags"}
-	for i := range 301 {
-		f.source.Run(fmt.Sprintf("INSERT INTO journal VALUES (%d); SELECT pg_sleep(0.002); %s", i, steps[i%len(steps)]))
+	f.requireNoRestart(func() {
+		for i := range 301 {
+			f.source.Run(fmt.Sprintf("INSERT INTO journal VALUES (%d); SELECT pg_sleep(0.002); %s", i, steps[i%len(steps)]))
+		}
+	}, "journal", "flags")
+}
+
+// Without deletes and unique indexes, concurrent batches divide a table's changes by their keys.
+func TestConcurrentBatchesKeepTheOrderOfEachRow(t *testing.T) {
+	f := startFixture(t, "CREATE TABLE counters (id int PRIMARY KEY, value int); CREATE INDEX ON counters (value)")
+	f.target.Run(f.formatCreate("all_tables"))
+	random := rand.New(rand.NewPCG(5, 6))
+	f.requireNoRestart(func() {
+		for i := range 600 {
+			f.source.Run(fmt.Sprintf("INSERT INTO counters VALUES (%d, 0), (%d, 0) ON CONFLICT (id) DO UPDATE SET value = counters.value + 1",
+				i/3+random.IntN(4), -1-random.IntN(100)))
+		}
+	}, "counters", "counters WHERE value = 1")
+}
+
+// The first batch waits for the client, the client for the second batch's row, and the second batch for the first.
+func TestLaterBatchReleasesItsLocksForABlockedEarlierOne(t *testing.T) {
+	f := startFixture(t, "CREATE TABLE counters (id int PRIMARY KEY, value int)")
+	f.target.Run(f.formatCreate("all_tables"))
+	f.requireEqualTables()
+	f.source.Run("INSERT INTO counters VALUES (1, 0), (2, 0)")
+	f.requireEqualTables("counters")
+	client := harness.Client{Conn: f.Connect("gateway-2"), T: t}
+	client.Run("BEGIN; SELECT FROM counters WHERE id = 1 FOR UPDATE")
+	f.source.Run("UPDATE counters SET value = 1 WHERE id = 1")
+	f.waitForResult("SELECT count(*) = 1 FROM tessel.locks WHERE cardinality(waiting_pids) > 0")
+	f.source.Run("UPDATE counters SET value = 2 WHERE id = 2")
+	f.waitForResult("SELECT count(*) = 2 FROM tessel.locks WHERE mode = 'exclusive'")
+	client.RequireResult("SET LOCAL lock_timeout = '1min'; SELECT value FROM counters WHERE id = 2 FOR UPDATE", "0")
+	client.Run("ROLLBACK")
+	f.requireEqualTables("counters")
+}
+
+// The gateway's pool has less than 39 MiB.
+func startSmallGatewayFixture(t *testing.T, schema string) *fixture {
+	return startFixtureWith(t, testcluster.Options{MetaCount: 1, StoreCount: 1, GatewayCount: 1, ConfigureNode: func(config *server.Config) {
+		if strings.HasPrefix(config.Name, "gateway") {
+			config.MemoryLimit = 64 << 20
+		}
+	}}, schema)
+}
+
+func TestTransactionsLargerThanTheGatewayMemory(t *testing.T) {
+	f := startSmallGatewayFixture(t, `CREATE TABLE documents (id int PRIMARY KEY, version int, body text);
+		CREATE TABLE pages (id int PRIMARY KEY, document_id int REFERENCES documents)`)
+	f.target.Run(f.formatCreate("all_tables"))
+	f.runOnBoth("CREATE VIEW summaries AS SELECT id, version, md5(body) FROM documents")
+	f.requireNoRestart(func() {
+		f.source.Run("INSERT INTO documents SELECT i, 0, repeat(md5(i::text), 500) FROM generate_series(1, 3000) i")
+		// These messages omit the unchanged bodies, so they are small.
+		f.source.Run("UPDATE documents SET version = 1; UPDATE documents SET id = -id WHERE id % 7 = 0; DELETE FROM documents WHERE id % 3 = 0")
+	}, "summaries")
+}
+
+func TestGeneratedChangesFollowTheStagedOnesOfTheirTransaction(t *testing.T) {
+	f := startSmallGatewayFixture(t, itemsSchema+"; CREATE TABLE filler (body text)")
+	f.source.Run("ALTER TABLE complete REPLICA IDENTITY FULL; ALTER TABLE indexed REPLICA IDENTITY USING INDEX indexed_id")
+	f.target.Run(f.formatCreate("all_tables"))
+	random := rand.New(rand.NewPCG(7, 8))
+	var script strings.Builder
+	for range 8 {
+		for range 150 {
+			fmt.Fprintf(&script, "BEGIN %s; EXCEPTION WHEN unique_violation THEN END;\n", generateChange(random))
+		}
+		// A new description of a table ends the merging of changes.
+		script.WriteString("ALTER TABLE filler SET (fillfactor = 100); INSERT INTO filler SELECT repeat('x', 10000) FROM generate_series(1, 250);\n")
 	}
-	f.requireEqualTables("journal", "flags")
-	f.source.RequireResult(senderSQL, senderID)
+	f.requireNoRestart(func() { f.source.Run("DO $$ BEGIN " + script.String() + " END $$") }, itemTables...)
+
+	f.target.Run("INSERT INTO items VALUES (100, 0)")
+	f.source.Run("INSERT INTO items VALUES (100, 1); INSERT INTO filler SELECT repeat('x', 10000) FROM generate_series(1, 500)")
+	f.requireStop(`(id)=(100) already exists. Correct the rows or the constraints of table "items"`)
+	f.target.RequireResult("SELECT count(*) FROM filler", "2000")
 }

@@ -25,9 +25,13 @@ type fixture struct {
 }
 
 func startFixture(t *testing.T, schema string) *fixture {
+	return startFixtureWith(t, testcluster.Options{MetaCount: 1, GatewayCount: 2}, schema)
+}
+
+func startFixtureWith(t *testing.T, options testcluster.Options, schema string) *fixture {
 	t.Parallel()
 	server := pgtest.Start(t, "--wal_level=logical", "--max_replication_slots=20", "--max_wal_senders=20")
-	cluster := testcluster.Start(t, testcluster.Options{MetaCount: 1, GatewayCount: 2})
+	cluster := testcluster.Start(t, options)
 	f := &fixture{cluster, t, server, harness.Client{Conn: server.Connect(t), T: t}, harness.Client{Conn: cluster.Connect("gateway-1"), T: t}}
 	f.runOnBoth(schema)
 	f.source.Run("CREATE PUBLICATION all_tables FOR ALL TABLES")
@@ -64,6 +68,17 @@ func (f *fixture) requireEqualTables(names ...string) {
 		query := "SELECT * FROM " + name + " ORDER BY 1, 2"
 		require.Equal(f.t, strings.Split(f.source.Run(query), "\n"), strings.Split(f.target.Run(query), "\n"), name)
 	}
+}
+
+// requireNoRestart runs write while the subscription streams, and requires equal tables from the same connection to the source.
+func (f *fixture) requireNoRestart(write func(), tableNames ...string) {
+	f.t.Helper()
+	f.requireEqualTables()
+	const senderSQL = "SELECT active_pid FROM pg_replication_slots WHERE slot_name = 'follower'"
+	senderID := f.source.Run(senderSQL)
+	write()
+	f.requireEqualTables(tableNames...)
+	f.source.RequireResult(senderSQL, senderID)
 }
 
 // requireStop waits until the subscription has stopped with a message that has each of parts.

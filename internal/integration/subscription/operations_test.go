@@ -1,10 +1,12 @@
 package subscription_test
 
 import (
+	"context"
 	"os/exec"
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"tessel/internal/integration/harness"
@@ -97,6 +99,34 @@ func TestOrdinaryRoleSeesTheLagButNoPassword(t *testing.T) {
 		require.NotContains(t, analyst.Run("SELECT * FROM "+view), password)
 	}
 	analyst.RequireError("ALTER SUBSCRIPTION follower DISABLE", sqlerror.InsufficientPrivilege)
+}
+
+// The source's LSN never stands still, and no published transaction has a commit time.
+func TestAppliedTimeAdvancesBesideUnpublishedWrites(t *testing.T) {
+	f := startFixture(t, cardsSchema)
+	f.source.Run("CREATE PUBLICATION only_cards FOR TABLE cards; CREATE TABLE events (id int)")
+	connection := f.server.Connect(t)
+	runInBackground(t, func(context.Context) {
+		_, err := connection.Exec(context.Background(), "INSERT INTO events VALUES (1)")
+		assert.NoError(t, err)
+	})
+	f.target.Run(f.formatCreate("only_cards"))
+	f.waitForResult("SELECT latest_end_time > '" + f.source.Run("SELECT now()") + "' FROM pg_stat_subscription")
+}
+
+func TestSchemaOfATunedPublisherLoads(t *testing.T) {
+	f := startFixture(t, "SELECT")
+	f.source.Run(`CREATE TABLE notes (id int PRIMARY KEY, body text COMPRESSION pglz) WITH (autovacuum_vacuum_scale_factor = 0.01, toast.autovacuum_enabled = false);
+		CREATE INDEX notes_body ON notes (body) WITH (deduplicate_items = off); INSERT INTO notes VALUES (1, 'a');
+		ALTER TABLE notes ALTER body SET STORAGE EXTERNAL, ALTER body SET STATISTICS 1000, ALTER id SET (n_distinct = -1), CLUSTER ON notes_pkey`)
+	load := exec.CommandContext(t.Context(), "bash", "-c", `set -o pipefail; "$1" "$2" --schema-only --no-publications --no-owner | "$3" "$4" -X -v ON_ERROR_STOP=1`, "load",
+		pgtest.FindProgram(t, "pg_dump"), f.server.URL, pgtest.FindProgram(t, "psql"), f.ServeOnLoopback("gateway-1"))
+	output, err := load.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	f.target.Run("ALTER TABLE notes SET (autovacuum_enabled = false), RESET (fillfactor)")
+	f.target.RequireError("ALTER TABLE notes ALTER missing SET STATISTICS 10", sqlerror.UndefinedColumn)
+	f.target.Run(f.formatCreate("all_tables"))
+	f.requireEqualTables("notes")
 }
 
 func TestDumpHasTheSubscriptionWithoutItsConnection(t *testing.T) {

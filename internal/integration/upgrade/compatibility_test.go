@@ -202,13 +202,18 @@ func checkRelease(f harness.Fixture, results map[string]string) {
 	f.First.RequireResult("ALTER TABLE accounts ADD added int; SELECT balance FROM totals", "59902")
 }
 
-func startOnReleaseDisks(t *testing.T, release *zip.ReadCloser) harness.Fixture {
-	return harness.StartFixture(t, testcluster.Options{WrapFS: func(name string, disk vfs.FS) vfs.FS {
+// newReleaseExtractor returns a testcluster.Options.WrapFS that fills each new disk from release.
+func newReleaseExtractor(t *testing.T, release *zip.ReadCloser) func(string, vfs.FS) vfs.FS {
+	return func(name string, disk vfs.FS) vfs.FS {
 		if _, err := disk.Stat("/data"); err != nil {
 			extractFiles(t, release, name, disk)
 		}
 		return disk
-	}})
+	}
+}
+
+func startOnReleaseDisks(t *testing.T, release *zip.ReadCloser) harness.Fixture {
+	return harness.StartFixture(t, testcluster.Options{WrapFS: newReleaseExtractor(t, release)})
 }
 
 func TestDataDirectoriesOfEachReleaseOpen(t *testing.T) {

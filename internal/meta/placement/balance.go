@@ -69,9 +69,7 @@ func (s *Scheduler) balance(now time.Time) {
 			}
 		} else {
 			pass.balanceCopyset(scope.copyset, pass.planReplicaMove)
-			if pass.kind = leaderLoad; scope.copyset.findSoleLeader() != nil {
-				pass.gatherLeaders(scope.copyset)
-			} else {
+			if pass.kind = leaderLoad; !scope.copyset.isConcentrated() {
 				pass.balanceCopyset(scope.copyset, pass.planLeaderTransfer)
 			}
 		}
@@ -163,9 +161,15 @@ func (p *balancePass) countMovableRegions(source *store) (count int) {
 	return count
 }
 
+// mayBalance reports whether the limits of the whole cluster allow one more operator for the kind of load. The
+// transfers of a small cluster are bounded by its stores.
+func (s *Scheduler) mayBalance(kind loadKind) bool {
+	return s.runningCount < maxBalancingCount && (kind != leaderLoad || !s.usesTriples || s.transferCount < maxTransferCount)
+}
+
 // unload starts one operator for a region of source, and reports whether it found one.
 func (p *balancePass) unload(source *store, plan operatorPlanner) bool {
-	if p.scheduler.runningCount >= maxRunningCount {
+	if !p.scheduler.mayBalance(p.kind) {
 		p.wasLimited = true
 		return false
 	}
@@ -174,8 +178,7 @@ func (p *balancePass) unload(source *store, plan operatorPlanner) bool {
 		if remainingCount--; remainingCount < 0 {
 			break
 		}
-		isMisplaced := p.kind == leaderLoad && source.isFollowerOnly
-		if !region.isIdle(p.now) || region.pinEnd.After(p.now) || !isMisplaced && p.scheduler.isPlacedByLoad(region, p.now) {
+		if !region.isIdle(p.now) || region.pinEnd.After(p.now) || p.scheduler.isPlacedByLoad(region, p.now) {
 			continue
 		}
 		operator := plan(region, source)
@@ -193,6 +196,10 @@ func (p *balancePass) unload(source *store, plan operatorPlanner) bool {
 func (p *balancePass) planLeaderTransfer(region *region, source *store) *Operator {
 	leader := selectLeader(region, region.stores, p.table)
 	if !p.isImprovement(region, []*store{source}, []*store{leader}) {
+		return nil
+	}
+	if p.scheduler.usesTriples && !leader.acceptsLeaders() {
+		p.wasLimited = true
 		return nil
 	}
 	return newOperator(PurposeBalanceLeader, newTargetWithLeader(region, region.stores, leader))

@@ -42,7 +42,10 @@ func (s *Scheduler) checkRegion(region *region, now time.Time) {
 		s.startOrWait(s.newRepairOperator(region, stores))
 		return
 	}
-	if !region.isHealthy() || len(region.stores) < ReplicaCount || sumConflicts(region.stores) > s.minConflicts || !isInOneCopyset(region.stores) {
+	needsReplacement := slices.ContainsFunc(region.stores, func(member *store) bool {
+		return s.isLost(member) || member.State == StoreDecommissioning || member.IsDiskFull
+	})
+	if needsReplacement || len(region.stores) < ReplicaCount || sumConflicts(region.stores) > s.minConflicts || !isInOneCopyset(region.stores) {
 		s.blocked[region] = struct{}{}
 	}
 	if s.checkGrowingEnd(region, now) {
@@ -116,16 +119,17 @@ func (s *Scheduler) planRepair(region *region) []*store {
 		return removeStore(stores, selectWorstStore(stores, region.table))
 	}
 	kept := stores
-	for _, state := range []StoreState{StoreDown, StoreDecommissioning} {
-		if index := slices.IndexFunc(stores, func(store *store) bool { return store.State == state }); index >= 0 && (state == StoreDown || !region.isDisputed()) {
-			kept = removeStore(stores, stores[index])
-			break
-		}
+	if index := slices.IndexFunc(stores, s.isLost); index >= 0 {
+		kept = removeStore(stores, stores[index])
+	} else if index = slices.IndexFunc(stores, func(store *store) bool { return store.State == StoreDecommissioning }); index >= 0 && !region.isDisputed() {
+		kept = removeStore(stores, stores[index])
 	}
 	if len(kept) < ReplicaCount {
 		if added := s.selectAdditionalStore(region, kept); added != nil {
 			return append(slices.Clone(kept), added)
 		}
+	} else if relieved := s.replaceFullStore(region); relieved != nil {
+		return relieved
 	} else if improved := s.improvePlacement(region); improved != nil && !region.isDisputed() {
 		return improved
 	}
@@ -135,25 +139,40 @@ func (s *Scheduler) planRepair(region *region) []*store {
 	return nil
 }
 
+// replaceFullStore returns the region's stores after a move off a full disk, or nil if it needs none or each would join two replicas.
+func (s *Scheduler) replaceFullStore(region *region) []*store {
+	for _, full := range region.stores {
+		if !full.IsDiskFull || !region.isHealthy() {
+			continue
+		}
+		kept := removeStore(region.stores, full)
+		if added := s.selectAdditionalStore(region, kept); added != nil && countConflicts(added, kept) <= countConflicts(full, kept) {
+			return append(kept, added)
+		}
+	}
+	return nil
+}
+
 // selectAdditionalStore returns the store without a replica of the region that shares the fewest failure domains with kept.
 // It prefers the region's copyset, and then the neighbors of a triple, which bounds the peers of its members.
 func (s *Scheduler) selectAdditionalStore(region *region, kept []*store) *store {
 	home := findHomeCopyset(region.stores)
-	member := selectStore(home.listStores(), kept, region.stores, region.table)
-	if member != nil && sumConflicts(kept)+countConflicts(member, kept) <= s.minConflicts {
-		return member
+	preferred := selectStore(home.listStores(), kept, region.stores, region.table)
+	isOptimal := func(added *store) bool {
+		return added != nil && sumConflicts(kept)+countConflicts(added, kept) <= s.minConflicts
 	}
-	best := selectStore(s.listEligibleStores(), kept, region.stores, region.table)
-	if member != nil && countConflicts(member, kept) == countConflicts(best, kept) {
-		return member
-	}
-	if home != nil && s.usesTriples {
-		neighbor := selectStore(s.listNeighborStores(home), kept, region.stores, region.table)
-		if neighbor != nil && countConflicts(neighbor, kept) == countConflicts(best, kept) {
-			return neighbor
+	replaceIfBetter := func(candidates []*store) {
+		if best := selectStore(candidates, kept, region.stores, region.table); preferred == nil || best != nil && countConflicts(best, kept) < countConflicts(preferred, kept) {
+			preferred = best
 		}
 	}
-	return best
+	if !isOptimal(preferred) && home != nil && s.usesTriples {
+		replaceIfBetter(s.listNeighborStores(home))
+	}
+	if !isOptimal(preferred) {
+		replaceIfBetter(s.listEligibleStores())
+	}
+	return preferred
 }
 
 func isInOneCopyset(stores []*store) bool {

@@ -47,6 +47,12 @@ func (c *copyset) acceptsRegions() bool {
 	return countStores(c.stores, (*store).acceptsReplicas) >= ReplicaCount
 }
 
+// compareSaturation orders copysets by their stores on saturated machines.
+func compareSaturation(a, b *copyset) int {
+	isSaturated := func(member *store) bool { return member.machine.isSaturated }
+	return cmp.Compare(countStores(a.stores, isSaturated), countStores(b.stores, isSaturated))
+}
+
 func (c *copyset) getMeanLoad(table keys.TableID) float64 {
 	return float64(c.replicaCounts[table]) / float64(len(c.stores))
 }
@@ -80,7 +86,7 @@ func (s *Scheduler) leaveCopyset(member *store) {
 }
 
 // findLightestCopyset returns the copyset with the lowest mean load from table among those that can
-// hold a region, or nil.
+// hold a region, or nil. It avoids saturated machines.
 func (s *Scheduler) findLightestCopyset(table keys.TableID) *copyset {
 	return s.selectLightestCopyset(table, (*copyset).acceptsRegions)
 }
@@ -89,6 +95,7 @@ func (s *Scheduler) selectLightestCopyset(table keys.TableID, isCandidate func(*
 	var lightest *copyset
 	for _, candidate := range s.copysets {
 		if isCandidate(candidate) && (lightest == nil || cmp.Or(
+			compareSaturation(candidate, lightest),
 			cmp.Compare(candidate.getMeanLoad(table), lightest.getMeanLoad(table)),
 			cmp.Compare(candidate.getMeanLoad(allTables), lightest.getMeanLoad(allTables)),
 		) < 0) {

@@ -4,7 +4,7 @@
 //
 // In order of priority, the scheduler
 //
-//  1. keeps ReplicaCount replicas of each region on stores that are neither down nor being
+//  1. keeps ReplicaCount replicas of each region on stores that are neither down, full nor being
 //     decommissioned, and its leader off draining stores;
 //  2. keeps them within one copyset, on as many machines and zones as that copyset has;
 //  3. merges small neighbors, except hot ones and across the start of a table that still exists;
@@ -18,7 +18,8 @@
 // most 10 Raft peers, and few triples of stores hold all replicas of a region. In a cluster of more than 64
 // stores a copyset is one triple, and the stores of a machine have the same two partner machines: each peer costs
 // packets, which limit a small machine. A replica that cannot stay in its triple goes to one of a few neighbors.
-// Of three triples on the same machines, each machine leads one whole, unless it is nearly saturated and a partner is not.
+// Of three triples on the same machines, each machine leads one whole, unless it is saturated. The replicas of a lost zone of triples are
+// rebuilt only after zoneRepairDelay.
 //
 // The work is proportional to the changes. A region is checked when it or one of its stores has
 // changed, and a table is balanced when one of its regions has, by sampling the regions of its most

@@ -156,3 +156,20 @@ func TestLightLoadChangesNothing(t *testing.T) {
 	operatorCount, _ := m.runLoad(5*time.Minute, hotRange{start: 1, end: 1000, load: minOverload / 3, isSplittable: true})
 	require.Zero(t, operatorCount)
 }
+
+func TestHotRegionsPreferTheMachinesWithMostIdleTime(t *testing.T) {
+	m := newModel(t, 90, 3)
+	m.addTable(100, 300, largeSize, m.SelectInitialStores())
+	m.settle()
+	for _, store := range m.stores {
+		m.RecordHeartbeat(store.ID, 0.7, m.now)
+	}
+	expected := m.regions[1].leader.copyset
+	for _, store := range expected.stores {
+		m.RecordHeartbeat(store.ID, 0.3, m.now)
+	}
+	pass := heatPass{scheduler: m.Scheduler, now: m.now}
+	for _, store := range pass.findLeastLoadedCopyset(minOverload).stores {
+		require.InDelta(t, 0.3, store.machine.busyShare, 0)
+	}
+}

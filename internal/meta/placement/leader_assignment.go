@@ -7,70 +7,68 @@ import (
 	"tessel/internal/timeutil"
 )
 
-// Machines of one size differ in speed by a factor of two, and each commit and scan waits for the leaders on the slowest. A slow
-// follower delays neither. So a machine that is nearly saturated gives a whole triple to a partner that has time for it.
+// Machines of one size differ in speed by a factor of two or more. Each commit and scan waits for the leaders on the slowest, but
+// for no single follower, and leading a triple is a third of a machine's work. So a saturated machine gives its triple to a partner.
 
 const (
-	// leaderCost is the work that leading all its triples adds to a machine that follows in them, as a multiple of that.
-	leaderCost = 1.65
-	// A machine gives a triple away from minBusyShare, to a partner that has no more triples and then stays below maxTargetShare. The transfers
-	// cost both machines time, so a smaller gap makes things worse. After returnDelay, the machine takes one back on the same condition.
-	minBusyShare, maxTargetShare = 0.75, 0.62
-	returnDelay                  = 2 * time.Minute
-	// settlingTime lets the busyShare of a machine show a change.
-	settlingTime, reassignmentInterval = 5 * time.Second, time.Second
+	// A machine gives a triple away from minReliefBusyShare, or if it leads two more than its partner. The partner's busyShare must be
+	// lower by minBusyShareGap, which is what the triple adds to it. With thresholds near the usual shares, triples move back and forth.
+	minReliefBusyShare, minBusyShareGap = 0.82, 0.25
+	// reassignmentInterval separates two passes. A reassignment needs the same result in two of them.
+	reassignmentInterval = time.Second
+	// settlingTime lets the busyShare of a group's machines show a reassignment.
+	settlingTime = 8 * time.Second
 )
 
-// reassignmentBackoff is how long a machine that has given a triple away gets none. It grows, because
-// the estimate is too low for a triple with a hot region, which would otherwise move back and forth.
-var reassignmentBackoff = timeutil.Backoff{Min: settlingTime, Max: 3 * time.Minute}
+// reliefBackoff is how long a machine that has given a triple away gets none. It grows, because a hot region may saturate each of its leaders.
+var reliefBackoff = timeutil.Backoff{Min: 30 * time.Second, Max: 8 * time.Minute}
 
 // leaderAssignment tells which store of a triple leads its regions. It is not replicated: a new meta leader adopts what it finds.
 type leaderAssignment struct {
 	groups []machineGroup
 	// stores has the sole leader of each triple, once one has been chosen.
-	stores       map[CopysetID]*store
+	stores map[CopysetID]*store
+	// candidates has the new leaders that the last pass has found.
+	candidates   map[*store]bool
 	lastPassTime time.Time
 }
 
-// machineGroup is three machines with the triples that they share. The stores of a triple are in the order of the machines.
-type machineGroup struct {
-	machines [ReplicaCount]*machine
-	triples  [][]*store
-}
+// machineGroup has the triples that three machines share. The stores of each are in the order of the machines.
+type machineGroup [][]*store
 
-// reassignLeaders changes the sole leader of at most one triple in each group. Balancing then transfers the regions.
+// reassignLeaders changes the sole leader of at most one triple in each group. gatherLeaders then transfers the regions.
 func (s *Scheduler) reassignLeaders(now time.Time) {
-	elapsed := now.Sub(s.leaders.lastPassTime)
-	if elapsed < reassignmentInterval {
+	a := &s.leaders
+	if s.balancePauseCount > 0 || now.Sub(a.lastPassTime) < reassignmentInterval {
 		return
-	} else if s.leaders.lastPassTime = now; elapsed > settlingTime {
-		s.leaders.adoptCurrentLeaders()
 	}
-	for _, group := range s.leaders.groups {
-		if triple, target := group.findReassignment(now); triple != nil {
-			for _, member := range triple {
-				if !member.isFollowerOnly {
-					member.machine.recordRelief(now)
-				}
-			}
-			target.machine.reassignmentTime = now
-			s.leaders.assign(triple, target)
-			for table := range target.loads[replicaLoad].byTable {
-				s.markUnbalanced(target, table)
-			}
+	a.lastPassTime = now
+	candidates := map[*store]bool{}
+	for _, group := range a.groups {
+		triple, target := group.findReassignment(now)
+		if triple == nil {
+			continue
+		} else if candidates[target] = true; !a.candidates[target] {
+			continue
 		}
+		triple[findSoleLeaderIndex(triple)].machine.relief.start(reliefBackoff, now)
+		for _, member := range triple {
+			member.machine.reassignmentTime = now
+		}
+		a.assign(triple, target)
 	}
+	a.candidates = candidates
 }
 
-func (a *leaderAssignment) adoptCurrentLeaders() {
-	a.stores = map[CopysetID]*store{}
+// AdoptLeaders keeps the reassignments of the previous meta leader. It leaves out the triples with a store that is down.
+func (s *Scheduler) AdoptLeaders() {
+	s.refreshStores()
+	a := &s.leaders
+	clear(a.stores)
 	for _, group := range a.groups {
-		for _, triple := range group.triples {
-			for _, member := range triple {
-				if 2*member.countRegions(leaderLoad, allTables) > max(member.countRegions(replicaLoad, allTables), 2*ReplicaCount) {
-					a.assign(triple, member)
-				}
+		for _, triple := range group {
+			if index := slices.IndexFunc(triple, (*store).leadsMostRegions); index >= 0 && countStores(triple, (*store).isLive) == ReplicaCount {
+				a.assign(triple, triple[index])
 			}
 		}
 	}
@@ -81,44 +79,38 @@ func (a *leaderAssignment) assign(triple []*store, leader *store) {
 	setSoleLeader(triple, leader)
 }
 
-// findReassignment returns the triple whose move to the leader target lowers the highest busyShare most, or nil.
+// findReassignment returns the triple and its new leader with the largest gap between the busy shares, or nil.
 func (g machineGroup) findReassignment(now time.Time) (triple []*store, target *store) {
 	var ledCounts [ReplicaCount]int
-	findLeader := func(candidate []*store) int {
-		return slices.IndexFunc(candidate, func(member *store) bool { return !member.isFollowerOnly })
-	}
-	for _, candidate := range g.triples {
-		leaderIndex := findLeader(candidate)
-		if leader := candidate[leaderIndex]; 4*leader.countRegions(leaderLoad, allTables) < 3*leader.countRegions(replicaLoad, allTables) {
+	for _, candidate := range g {
+		leaderIndex := findSoleLeaderIndex(candidate)
+		if leader := candidate[leaderIndex]; !leader.leadsMostRegions() || now.Sub(leader.machine.reassignmentTime) < settlingTime {
 			return nil, nil // The busy shares do not show the assignment yet.
 		}
 		ledCounts[leaderIndex]++
 	}
-	getWork := func(ledCount int) float64 { return 1 + leaderCost*float64(ledCount)/float64(len(g.triples)) }
-	bestGain := -1.0
-	for _, candidate := range g.triples {
-		from := findLeader(candidate)
+	largestGap := minBusyShareGap
+	for _, candidate := range g {
+		from := findSoleLeaderIndex(candidate)
+		sourceShare := candidate[from].machine.busyShare
 		for to, member := range candidate {
-			if to == from || !member.isLive() || member.isSlow || member.machine.isUnreachable ||
-				now.Sub(member.machine.reassignmentTime) < max(member.machine.reliefDuration, settlingTime) || now.Sub(g.machines[from].reassignmentTime) < settlingTime {
-				continue
-			}
-			sourceShare, targetShare := g.machines[from].busyShare, member.machine.busyShare*getWork(ledCounts[to]+1)/getWork(ledCounts[to])
-			isEvener := ledCounts[from] > ledCounts[to]+1
-			isRelief := sourceShare >= minBusyShare && targetShare > 0 && ledCounts[to] <= ledCounts[from]
-			isReturn := isEvener && now.Sub(member.machine.reassignmentTime) >= returnDelay
-			isSafe := targetShare <= maxTargetShare || isRelief && isEvener && targetShare < minBusyShare
-			if gain := sourceShare - targetShare; (isRelief || isReturn) && isSafe && gain > bestGain {
-				triple, target, bestGain = candidate, member, gain
+			isUseful := sourceShare >= minReliefBusyShare && ledCounts[from] >= ledCounts[to] || ledCounts[from] >= ledCounts[to]+2
+			if gap := sourceShare - member.machine.busyShare; isUseful && gap > largestGap && member.acceptsTriple(now) {
+				triple, target, largestGap = candidate, member, gap
 			}
 		}
 	}
 	return triple, target
 }
 
-func (m *machine) recordRelief(now time.Time) {
-	if now.Sub(m.reassignmentTime) > reassignmentBackoff.Max {
-		m.reliefDuration = 0
-	}
-	m.reassignmentTime, m.reliefDuration = now, reassignmentBackoff.GetNextDelay(m.reliefDuration)
+func findSoleLeaderIndex(triple []*store) int {
+	return slices.IndexFunc(triple, func(member *store) bool { return !member.isFollowerOnly })
+}
+
+func (s *store) leadsMostRegions() bool {
+	return 4*s.countRegions(leaderLoad, allTables) >= 3*max(s.countRegions(replicaLoad, allTables), 2*ReplicaCount)
+}
+
+func (s *store) acceptsTriple(now time.Time) bool {
+	return s.isLive() && s.acceptsLeaders() && s.machine.busyShare > 0 && !now.Before(s.machine.relief.end)
 }

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"tessel/internal/protocol"
-
 	"github.com/stretchr/testify/require"
+
+	"tessel/internal/protocol"
 )
 
 // runWithBusyShares reports for each machine the result of getBusyShare with the number of its stores that lead, once a second. It returns
@@ -16,7 +16,7 @@ func (m *model) runWithBusyShares(duration time.Duration, getBusyShare func(mach
 	previous := m.countLeadingStores()
 	for end := m.now.Add(duration); m.now.Before(end); m.now = m.now.Add(time.Second) {
 		for _, store := range m.stores {
-			m.SetBusyShare(store.ID, getBusyShare(store.machine, previous[store.machine]))
+			m.RecordHeartbeat(store.ID, getBusyShare(store.machine, previous[store.machine]), m.now)
 		}
 		for operators := m.Schedule(m.now); len(operators) > 0; operators = m.Schedule(m.now) {
 			for _, operator := range operators {
@@ -58,7 +58,7 @@ func newTripleModel(t *testing.T) (*model, *machine) {
 // newBusyShares returns a function for machines that follow with baseShare, except slow, which needs slowFactor times as long.
 func newBusyShares(slow *machine, baseShare, slowFactor float64) func(*machine, int) float64 {
 	return func(measured *machine, ledCount int) float64 {
-		share := baseShare * (1 + leaderCost*float64(ledCount)/ReplicaCount)
+		share := baseShare * (1 + 0.55*float64(ledCount))
 		if measured == slow {
 			share *= slowFactor
 		}
@@ -72,10 +72,12 @@ func TestSaturatedMachineLeadsNothingUntilItHasRecovered(t *testing.T) {
 	require.Zero(t, m.countLeadingStores()[slow])
 
 	// A new meta leader keeps what it finds.
-	m.leaders, m.isLayoutStale = leaderAssignment{}, true
+	clear(m.leaders.stores)
+	m.isLayoutStale = true
+	m.AdoptLeaders()
 	require.Zero(t, m.runWithBusyShares(time.Minute, newBusyShares(slow, 0.27, 2)))
 
-	require.Equal(t, 1, m.runWithBusyShares(returnDelay, newBusyShares(slow, 0.27, 1)))
+	require.Equal(t, 1, m.runWithBusyShares(time.Minute, newBusyShares(slow, 0.27, 1)))
 	require.Equal(t, 1, m.countLeadingStores()[slow])
 }
 
@@ -83,6 +85,28 @@ func TestLeadersStayWhenAllMachinesAreBusyOrNoneReports(t *testing.T) {
 	m, slow := newTripleModel(t)
 	require.Zero(t, m.runWithBusyShares(time.Minute, newBusyShares(slow, 0.55, 1.2)))
 	require.Zero(t, m.runWithBusyShares(time.Minute, newBusyShares(slow, 0, 1)))
+}
+
+func TestSaturatedMachineHandsOverItsLeadersTogether(t *testing.T) {
+	m, slow := newTripleModel(t)
+	var started []*Operator
+	for range 2 {
+		m.now = m.now.Add(reassignmentInterval)
+		for _, store := range m.stores {
+			m.RecordHeartbeat(store.ID, newBusyShares(slow, 0.27, 3)(store.machine, 1), m.now)
+		}
+		started = m.Schedule(m.now)
+	}
+	require.Greater(t, len(started), baseOperatorCounts[proposalLimit])
+	require.Zero(t, m.countLeadingStores()[slow])
+}
+
+func TestShortSaturationMovesNoLeader(t *testing.T) {
+	m, slow := newTripleModel(t)
+	for range 10 {
+		require.Zero(t, m.runWithBusyShares(time.Second, newBusyShares(slow, 0.27, 3)))
+		require.Zero(t, m.runWithBusyShares(2*time.Second, newBusyShares(slow, 0.27, 1.8)))
+	}
 }
 
 func TestTripleThatSaturatesAnyLeaderMovesLessAndLessOften(t *testing.T) {

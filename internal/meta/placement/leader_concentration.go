@@ -1,8 +1,12 @@
 package placement
 
 import (
+	"cmp"
 	"maps"
 	"slices"
+	"time"
+
+	"tessel/internal/timeutil"
 )
 
 // A store that leads any busy region costs its machine a request, two appends and an fsync on each of three
@@ -10,33 +14,44 @@ import (
 // therefore leads one triple whole, instead of a third of each. The machines lead as many regions as before, with
 // a third of the packets and fsyncs.
 
-// concentrateLeaders sets isFollowerOnly. It counts a store that is only suspect, so a failure moves no other leader.
+// A store that has lost a leadership by an election gets none from balancing until it has sent a heartbeat after this
+// time. It may have failed, which meta notices seconds later, or be too busy to lead.
+var depositionBackoff = timeutil.Backoff{Min: 2 * time.Second, Max: 4 * time.Minute}
+
+// concentrateLeaders sets isFollowerOnly. A store that is down keeps its position until another has taken that, so a failure
+// moves only its own leaders: to the partner that has won most of them.
 func (s *Scheduler) concentrateLeaders() {
 	members := map[CopysetID][]*store{}
 	for _, store := range s.stores {
-		if store.isFollowerOnly = false; s.usesTriples && store.isMember() && store.Copyset != 0 {
+		if store.isFollowerOnly = false; s.usesTriples && store.Copyset != 0 {
 			members[store.Copyset] = append(members[store.Copyset], store)
 		}
 	}
 	byMachines := map[[ReplicaCount]*machine][][]*store{}
 	for _, id := range slices.Sorted(maps.Keys(members)) {
-		if triple := members[id]; len(triple) == ReplicaCount {
+		triple := members[id]
+		if len(triple) > ReplicaCount {
+			triple = slices.DeleteFunc(triple, func(former *store) bool { return !former.isMember() })
+		}
+		if len(triple) == ReplicaCount {
 			slices.SortFunc(triple, compareLocations)
 			machines := [...]*machine{triple[0].machine, triple[1].machine, triple[2].machine}
 			byMachines[machines] = append(byMachines[machines], triple)
 		}
 	}
 	s.leaders.groups = nil
-	for machines, triples := range byMachines {
-		if triples = triples[:len(triples)-len(triples)%ReplicaCount]; len(triples) > 0 {
-			s.leaders.groups = append(s.leaders.groups, machineGroup{machines, triples})
-		}
+	for _, triples := range byMachines {
+		triples = triples[:len(triples)-len(triples)%ReplicaCount]
+		s.leaders.groups = append(s.leaders.groups, triples)
 		for tripleIndex, triple := range triples {
-			leaderIndex := slices.Index(triple, s.leaders.stores[triple[0].Copyset])
-			if leaderIndex < 0 {
-				leaderIndex = tripleIndex % ReplicaCount
+			leader := triple[tripleIndex%ReplicaCount]
+			if assigned := s.leaders.stores[leader.Copyset]; slices.Contains(triple, assigned) {
+				leader = assigned
 			}
-			setSoleLeader(triple, triple[leaderIndex])
+			if !leader.isMember() {
+				leader = slices.MaxFunc(removeStore(triple, leader), func(a, b *store) int { return cmp.Compare(a.loads[leaderLoad].total, b.loads[leaderLoad].total) })
+			}
+			setSoleLeader(triple, leader)
 		}
 	}
 }
@@ -45,6 +60,11 @@ func setSoleLeader(triple []*store, leader *store) {
 	for _, member := range triple {
 		member.isFollowerOnly = member != leader
 	}
+}
+
+// isConcentrated reports whether one store, which need not be live, is to lead all regions of the copyset.
+func (c *copyset) isConcentrated() bool {
+	return slices.ContainsFunc(c.stores, func(member *store) bool { return member.isFollowerOnly })
 }
 
 // findSoleLeader returns the store that is to lead all regions of the copyset, or nil.
@@ -56,16 +76,53 @@ func (c *copyset) findSoleLeader() *store {
 	return nil
 }
 
-// gatherLeaders transfers the leaders of the copyset's other stores.
-func (p *balancePass) gatherLeaders(members *copyset) {
-	plan := func(region *region, _ *store) *Operator {
-		if leader := selectLeader(region, region.stores, region.table); !leader.isFollowerOnly {
-			return newOperator(PurposeBalanceLeader, newTargetWithLeader(region, region.stores, leader))
-		}
-		return nil
+func (s *store) acceptsLeaders() bool {
+	return !s.isSlow && !s.machine.isUnreachable && !s.IsCatchingUp && !s.heartbeatTime.Before(s.deposition.end)
+}
+
+// gatherLeaders transfers the leaders of the stores that are only to follow. Those with the fewest come first, because the
+// packets of a store end only with its last leader.
+func (s *Scheduler) gatherLeaders(now time.Time) {
+	if !s.usesTriples || s.balancePauseCount > 0 || !s.mayBalance(replicaLoad) {
+		return
 	}
-	for _, source := range members.stores {
-		for source.isFollowerOnly && p.unload(source, plan) {
+	var sources []*store
+	for _, members := range s.copysets {
+		for _, source := range members.stores {
+			if !source.isFollowerOnly || source.loads[leaderLoad].total == 0 {
+				continue
+			}
+			if leader := members.findSoleLeader(); leader != nil && leader.acceptsLeaders() {
+				sources = append(sources, source)
+			}
+		}
+	}
+	slices.SortFunc(sources, func(a, b *store) int {
+		return cmp.Or(cmp.Compare(a.loads[leaderLoad].total, b.loads[leaderLoad].total), cmp.Compare(a.ID, b.ID))
+	})
+	for _, source := range sources {
+		s.transferLeadersOf(source, now)
+	}
+}
+
+func (s *Scheduler) transferLeadersOf(source *store, now time.Time) {
+	// A transfer needs no replica on a store that is down, unless that is about to be rebuilt.
+	isUnavailable := func(member *store) bool { return !member.isLive() && (member.State != StoreDown || s.isLost(member)) }
+	purpose, kind, remainingCount := PurposeBalanceLeader, leaderLoad, sampleCount
+	if source.machine.isSaturated && now.Before(source.machine.relief.end) {
+		purpose, kind = PurposeHandOver, replicaLoad // maxTransferCount would keep the machine saturated for ten seconds.
+	}
+	for region := range source.iterateRegions(leaderLoad, allTables) {
+		if remainingCount--; remainingCount < 0 || !s.mayBalance(kind) {
+			return
+		}
+		if region.operator != nil || region.retryTime.After(now) || region.pinEnd.After(now) || region.isDisputed() ||
+			slices.ContainsFunc(region.stores, func(member *store) bool { return isUnavailable(member) || member.isQuarantined(region) }) {
+			continue
+		}
+		leader := selectLeader(region, region.stores, region.table)
+		if !leader.isFollowerOnly && leader.acceptsLeaders() && !s.tryStart(newOperator(purpose, newTargetWithLeader(region, region.stores, leader))) {
+			return
 		}
 	}
 }

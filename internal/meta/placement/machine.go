@@ -10,6 +10,26 @@ import (
 // A machine that a region's leader could not reach gets no new replicas or leaders for a time that doubles with each failure.
 var exclusionBackoff = timeutil.Backoff{Min: time.Minute, Max: 16 * time.Minute}
 
+// saturatedBusyShare is the busyShare from which a machine of a triple takes part in few operators at a time.
+const saturatedBusyShare = 0.7
+
+// exclusion is a period whose length doubles each time, unless the last one is long past. The zero value has ended.
+type exclusion struct {
+	end      time.Time
+	duration time.Duration
+}
+
+// start does nothing during the period.
+func (e *exclusion) start(backoff timeutil.Backoff, now time.Time) {
+	if now.Sub(e.end) > backoff.Max {
+		e.duration = 0
+	}
+	if !now.Before(e.end) {
+		e.duration = backoff.GetNextDelay(e.duration)
+		e.end = now.Add(e.duration)
+	}
+}
+
 // maxCapacity bounds the cores that count for a machine, since each hot region uses only a few.
 const maxCapacity = 8
 
@@ -20,26 +40,26 @@ type machine struct {
 	// load is that of its hot regions, as of the last heatPass.
 	load int
 	// busyShare is the measured share of the time in which its cores are not idle, or 0 if that is unknown.
-	busyShare float64
+	busyShare   float64
+	isSaturated bool
 	// isDedicated is set until dedicationEnd. The machine then gets no further replicas.
 	isDedicated   bool
 	dedicationEnd time.Time
-	// isUnreachable is set until exclusionEnd. exclusionTime is the length of the last exclusion.
+	// isUnreachable is set until exclusion ends.
 	isUnreachable bool
-	exclusionEnd  time.Time
-	exclusionTime time.Duration
-	// reassignmentTime is when the machine last gained or lost the leadership of a triple. It gains none for reliefDuration afterwards.
+	exclusion     exclusion
+	// reassignmentTime is that of the last change of a sole leader in its group. During relief, the machine is given no triple.
 	reassignmentTime time.Time
-	reliefDuration   time.Duration
+	relief           exclusion
 }
 
 // getUtilization returns the load per core with addedLoad.
 func (m *machine) getUtilization(addedLoad int) int { return (m.load + addedLoad) / m.capacity }
 
-// SetBusyShare records the share of the time in which the store's machine is not idle. It ignores other nodes.
-func (s *Scheduler) SetBusyShare(id protocol.NodeID, busyShare float64) {
+// RecordHeartbeat takes the share of the time in which the store's machine is not idle. It ignores other nodes.
+func (s *Scheduler) RecordHeartbeat(id protocol.NodeID, busyShare float64, now time.Time) {
 	if store := s.stores[id]; store != nil {
-		store.machine.busyShare = busyShare
+		store.heartbeatTime, store.machine.busyShare, store.machine.isSaturated = now, busyShare, s.usesTriples && busyShare >= saturatedBusyShare
 	}
 }
 
@@ -87,18 +107,14 @@ func (s *Scheduler) UsesTriples() bool {
 func (s *Scheduler) RecordUnreachable(id protocol.NodeID, now time.Time) {
 	s.refreshStores()
 	if store := s.stores[id]; store != nil && s.usesTriples && !store.machine.isUnreachable {
-		failed := store.machine
-		if now.Sub(failed.exclusionEnd) > exclusionBackoff.Max {
-			failed.exclusionTime = 0
-		}
-		failed.exclusionTime = exclusionBackoff.GetNextDelay(failed.exclusionTime)
-		failed.isUnreachable, failed.exclusionEnd = true, now.Add(failed.exclusionTime)
+		store.machine.isUnreachable = true
+		store.machine.exclusion.start(exclusionBackoff, now)
 	}
 }
 
 func (s *Scheduler) expireExclusions(now time.Time) {
 	for _, excluded := range s.machines {
-		if excluded.isUnreachable && !now.Before(excluded.exclusionEnd) {
+		if excluded.isUnreachable && !now.Before(excluded.exclusion.end) {
 			excluded.isUnreachable, s.hasStoreChanged = false, true
 		}
 		if excluded.isDedicated && !now.Before(excluded.dedicationEnd) {

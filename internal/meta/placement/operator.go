@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	// maxRunningCount bounds the automatic operators of the whole cluster.
-	maxRunningCount = 4096
+	// maxRunningCount bounds the automatic operators of the whole cluster, each of whose steps changes a route at every gateway.
+	// Balancing stops at maxBalancingCount, which leaves room for repairs, and at maxTransferCount transfers, which take only milliseconds.
+	maxRunningCount, maxBalancingCount, maxTransferCount = 512, 256, 16
 	// smallRegionSizeBytes is the size up to which the move of a hot region counts as copying no data.
 	smallRegionSizeBytes = 1 << 20
 	// failureDelay is how long a region gets no automatic operator after one has failed.
@@ -30,11 +31,19 @@ const (
 	largeReceiveLimit
 	// proposalLimit is for the operators that copy no data, at the region's leader.
 	proposalLimit
+	// saturationLimit is for each store that an operator involves, and applies only while its machine is saturated.
+	// reliefLimit replaces it at the stores that shed a hot region.
+	saturationLimit
+	reliefLimit
+	// handOverLimit is the only limit of a PurposeHandOver, at the region's leader. Transfers that run together share their packets and syncs.
+	handOverLimit
 	limitKindCount
 )
 
 // baseOperatorCounts bounds the automatic operators of each store, before getMaxCount allows for its cores.
-var baseOperatorCounts = [limitKindCount]int{snapshotSendLimit: 4, snapshotReceiveLimit: 4, largeReceiveLimit: 4, proposalLimit: 16}
+var baseOperatorCounts = [limitKindCount]int{
+	snapshotSendLimit: 4, snapshotReceiveLimit: 4, largeReceiveLimit: 4, proposalLimit: 16, saturationLimit: 1, reliefLimit: 4, handOverLimit: 64,
+}
 
 // limit is one resource of one store.
 type limit struct {
@@ -54,6 +63,7 @@ const (
 	PurposeMerge          Purpose = "merge"
 	PurposeBalanceReplica Purpose = "balance_replica"
 	PurposeBalanceLeader  Purpose = "balance_leader"
+	PurposeHandOver       Purpose = "hand_over"
 	PurposeBalanceLoad    Purpose = "balance_load"
 	PurposeMoveFilled     Purpose = "move_filled"
 	PurposeSplitLoad      Purpose = "split_load"
@@ -100,6 +110,9 @@ func newOperatorWithSender(purpose Purpose, chosenSender *store, targets ...Targ
 	for _, target := range targets {
 		sender := cmp.Or(chosenSender, target.region.leader)
 		kind := proposalLimit
+		if purpose == PurposeHandOver {
+			kind = handOverLimit
+		}
 		for _, store := range target.stores {
 			if !slices.Contains(target.region.stores, store) && (purpose != PurposeBalanceLoad || target.region.SizeBytes > smallRegionSizeBytes) {
 				if target.region.isLarge() {
@@ -112,8 +125,28 @@ func newOperatorWithSender(purpose Purpose, chosenSender *store, targets ...Targ
 		if sender != nil {
 			operator.limits = append(operator.limits, limit{store: sender, kind: kind})
 		}
+		operator.addSaturationLimits(target)
 	}
 	return operator
+}
+
+// addSaturationLimits exempts a drain, for which a process waits before it stops, and a transfer that relieves a machine.
+func (o *Operator) addSaturationLimits(target Target) {
+	if o.Purpose == PurposeDrain || o.Purpose == PurposeHandOver {
+		return
+	}
+	kind := saturationLimit
+	if o.Purpose == PurposeBalanceLoad || o.Purpose == PurposeSplitLoad {
+		kind = reliefLimit
+	}
+	for _, member := range target.region.stores {
+		o.limits = append(o.limits, limit{store: member, kind: kind})
+	}
+	for _, added := range target.stores {
+		if !slices.Contains(target.region.stores, added) {
+			o.limits = append(o.limits, limit{store: added, kind: saturationLimit})
+		}
+	}
 }
 
 // newTarget keeps the region's leader if it is among stores, and otherwise selects one.
@@ -143,12 +176,18 @@ func (o *Operator) findReachedLimit() (limit, bool) {
 	return limit{}, false
 }
 
+func (s *Scheduler) countOperator(operator *Operator, change int) {
+	if s.runningCount += change; operator.Purpose == PurposeBalanceLeader {
+		s.transferCount += change
+	}
+	for _, limit := range operator.limits {
+		limit.store.operatorCounts[limit.kind] += change
+	}
+}
+
 // reserve marks the operator as running.
 func (s *Scheduler) reserve(operator *Operator) *Operator {
-	s.runningCount++
-	for _, limit := range operator.limits {
-		limit.store.operatorCounts[limit.kind]++
-	}
+	s.countOperator(operator, 1)
 	for _, target := range operator.Targets {
 		target.region.operator = operator
 		s.assignLoad(target.region, target.stores, target.leader)
@@ -178,7 +217,7 @@ func (s *Scheduler) startOrWait(operator *Operator) {
 
 func (s *Scheduler) checkWaitingRegions(now time.Time) {
 	for limit := range s.waiting {
-		for len(s.waiting[limit]) > 0 && !limit.isReached() {
+		for len(s.waiting[limit]) > 0 && !limit.isReached() && s.runningCount < maxRunningCount {
 			region := s.waiting[limit][0]
 			s.waiting[limit] = s.waiting[limit][1:]
 			if region.isWaiting = false; s.isCurrent(region) {
@@ -193,10 +232,7 @@ func (s *Scheduler) checkWaitingRegions(now time.Time) {
 
 // Finish ends an operator. The routing table must show its result already.
 func (s *Scheduler) Finish(operator *Operator, hasSucceeded bool, now time.Time) {
-	s.runningCount--
-	for _, limit := range operator.limits {
-		limit.store.operatorCounts[limit.kind]--
-	}
+	s.countOperator(operator, -1)
 	for _, target := range operator.Targets {
 		region := target.region
 		region.operator = nil

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"math"
 	"slices"
 )
 
@@ -35,6 +36,11 @@ func (l limit) getMaxCount() int {
 		return min(max(sendsPerCore*l.store.ownCoreCount, count), maxSendCount)
 	case largeReceiveLimit:
 		return min(max(l.store.ownCoreCount/coresPerLargeReceive, 1), count)
+	case saturationLimit, reliefLimit:
+		if !l.store.machine.isSaturated {
+			return math.MaxInt32
+		}
+		return count
 	default:
 		return count
 	}

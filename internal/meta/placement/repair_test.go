@@ -58,13 +58,18 @@ func measureReplacement(t *testing.T, storeCount, coreCount, regionCount int, co
 
 func TestBothSurvivorsReplaceALostStoreOnManyReceivers(t *testing.T) {
 	const regionCount, copyTime = 960, time.Second
-	for _, test := range []struct{ storeCount, coreCount, maxStreamCount int }{
-		{6, 8, 4}, {9, 8, 8}, {450, 1, 8}, {450, 4, 16}, {450, 8, 32}, {452, 8, 32},
+	// With two senders, the order of maps decides when a queue runs empty: they reach 80% to 100% of their limit, and one alone at most 50%.
+	const twoSenderShare = 0.7
+	for _, test := range []struct {
+		storeCount, coreCount, senderCount, minReceiverCount int
+		minStreamCount                                       float64
+	}{
+		{6, 8, 1, 1, 3.9}, {9, 8, 1, 2, 7.8}, {450, 1, 2, 12, 8 * twoSenderShare}, {450, 4, 2, 12, 16 * twoSenderShare},
+		{450, 8, 2, 12, 32 * twoSenderShare}, {451, 8, 2, 6, 32 * twoSenderShare}, {452, 8, 2, 6, 32 * twoSenderShare}, {453, 8, 2, 12, 32 * twoSenderShare},
 	} {
 		duration, senderCount, receiverCount := measureReplacement(t, test.storeCount, test.coreCount, regionCount, copyTime)
-		streamCount := regionCount * copyTime.Seconds() / duration.Seconds()
-		t.Logf("%+v: %.1f streams from %d senders to %d receivers", test, streamCount, senderCount, receiverCount)
-		// The order of maps decides when a sender's queue runs empty. One sender alone would reach at most half of the limit.
-		require.Greater(t, streamCount, 0.6*float64(test.maxStreamCount), "%+v", test)
+		require.Greater(t, regionCount*copyTime.Seconds()/duration.Seconds(), test.minStreamCount, "%+v", test)
+		require.Equal(t, test.senderCount, senderCount, "%+v", test)
+		require.GreaterOrEqual(t, receiverCount, test.minReceiverCount, "%+v", test)
 	}
 }

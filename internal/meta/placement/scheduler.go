@@ -65,6 +65,10 @@ type Scheduler struct {
 	stores   map[protocol.NodeID]*store
 	copysets map[CopysetID]*copyset
 	machines map[machineKey]*machine
+	// copysetRing has the keys of copysets in ascending order, unless isLayoutStale.
+	copysetRing []CopysetID
+	// zoneOutages has the zones whose silent stores keep their replicas, by name.
+	zoneOutages map[string]*zoneOutage
 	// usesTriples tells whether copysets have ReplicaCount members. It and the stores' machines are out of date while isLayoutStale.
 	usesTriples, isLayoutStale bool
 	needsAssignment            bool
@@ -76,7 +80,7 @@ type Scheduler struct {
 
 	// checks holds the regions to check, ordered by checkTime.
 	checks *btree.BTreeG[*region]
-	// blocked holds the regions to check when a store has changed.
+	// blocked holds the regions to check when any store has changed. Each region is checked when one of its own stores has.
 	blocked         map[*region]struct{}
 	hasStoreChanged bool
 	// minConflicts is a lower bound of sumConflicts for a region on the eligible stores.
@@ -90,7 +94,8 @@ type Scheduler struct {
 	hotRegions          map[*region]*heat
 	nextHeatBalanceTime time.Time
 
-	runningCount int
+	// runningCount counts the operators, and transferCount those with PurposeBalanceLeader.
+	runningCount, transferCount int
 	// started collects the result of Schedule.
 	started []*Operator
 }
@@ -104,6 +109,8 @@ func NewScheduler(table *routing.Table, regionSizeBytes uint64) *Scheduler {
 		stores:          map[protocol.NodeID]*store{},
 		copysets:        map[CopysetID]*copyset{},
 		machines:        map[machineKey]*machine{},
+		leaders:         leaderAssignment{stores: map[CopysetID]*store{}},
+		zoneOutages:     map[string]*zoneOutage{},
 		regions:         map[protocol.RegionID]*region{},
 		regionCounts:    map[keys.TableID]int{},
 		checks: btree.NewBTreeGOptions(func(a, b *region) bool {
@@ -129,6 +136,9 @@ func (s *Scheduler) SetRegion(info RegionInfo, now time.Time) {
 	}
 	changed.RegionInfo = info
 	if changed.operator == nil {
+		if former := changed.leader; former != nil && former.ID != info.Region.Leader {
+			former.deposition.start(depositionBackoff, now)
+		}
 		s.placeAtRoute(changed)
 	}
 	s.scheduleCheck(changed, now)
@@ -162,10 +172,10 @@ func (s *Scheduler) SetDroppedSpans(spans keys.SpanSet, now time.Time) {
 func (s *Scheduler) Schedule(now time.Time) []*Operator {
 	s.started = nil
 	s.refreshStores()
-	s.reassignLeaders(now)
 	if s.hasStoreChanged {
 		s.hasStoreChanged = false
 		s.updateMinConflicts()
+		s.findZoneOutages(now)
 		for region := range s.blocked {
 			s.scheduleCheck(region, now)
 		}
@@ -176,6 +186,7 @@ func (s *Scheduler) Schedule(now time.Time) []*Operator {
 			}
 		}
 	}
+	s.expireZoneOutages(now)
 	s.checkWaitingRegions(now)
 	for range maxCheckCount {
 		next, ok := s.checks.Min()
@@ -188,6 +199,8 @@ func (s *Scheduler) Schedule(now time.Time) []*Operator {
 	}
 	s.balanceHeat(now)
 	s.balance(now)
+	s.reassignLeaders(now)
+	s.gatherLeaders(now)
 	return s.started
 }
 

@@ -49,6 +49,8 @@ type skewedModel struct {
 	rows []*writtenRow
 	// machineLoads is the load that each machine has as a replica, from the regions that are not reported too.
 	machineLoads map[*machine]int
+	// machineCapacity, if not 0, is the highest load of a machine. Above it, its regions get and report less than was offered.
+	machineCapacity int
 	// filledCount is the number of regions that have filled, and filledMoveCount that of their moves.
 	filledCount, filledMoveCount int
 }
@@ -103,6 +105,7 @@ func (m *skewedModel) presplit(table keys.TableID, regionCount int) {
 // reportLoads reports the load of one second, with the noise of a store's samples.
 func (m *skewedModel) reportLoads() {
 	m.machineLoads = map[*machine]int{}
+	var reports []*protocol.RegionLoad
 	for rest := m.rows; len(rest) > 0; {
 		written, rate, count := m.findRegion(m.table.Find(encodeTableRow(rest[0].table, rest[0].row))), 0.0, 0
 		for ; count < len(rest) && written.Region.Span.ContainsKey(encodeTableRow(rest[count].table, rest[count].row)); count++ {
@@ -113,13 +116,25 @@ func (m *skewedModel) reportLoads() {
 			m.machineLoads[store.machine] += int(load)
 		}
 		if load >= minReportedLoad {
-			m.RecordLoad(&protocol.ReportLoadRequest{Regions: []*protocol.RegionLoad{{
+			reports = append(reports, &protocol.RegionLoad{
 				RegionId: uint64(written.Region.ID), Epoch: uint64(written.Region.Epoch), NodeId: uint64(written.leader.ID),
 				WriteLoad: uint64(load + m.random.NormFloat64()*math.Sqrt(40*load)), SplitKeys: listSplitKeys(rest[:count], rate),
-			}}}, m.now)
+			})
 		}
 		rest = rest[count:]
 	}
+	if m.machineCapacity > 0 {
+		getBusyShare := func(member *store) float64 {
+			return float64(m.machineLoads[member.machine]) / float64(m.machineCapacity)
+		}
+		for id, member := range m.stores {
+			m.RecordHeartbeat(id, min(getBusyShare(member), 1), m.now)
+		}
+		for _, report := range reports {
+			report.WriteLoad = uint64(float64(report.WriteLoad) / max(getBusyShare(m.stores[protocol.NodeID(report.NodeId)]), 1))
+		}
+	}
+	m.RecordLoad(&protocol.ReportLoadRequest{Regions: reports}, m.now)
 }
 
 // listSplitKeys divides rows into parts with at least a 24th of totalRate, unless one row has most of it.
@@ -212,4 +227,13 @@ func TestBusiestPayeeSharesItsMachinesWithNoOtherHotRegion(t *testing.T) {
 	m := newSkewedModel(t, 981, 150_000, 200_000)
 	_, medianLoad, maxLoad := m.runPayments(10 * time.Second)
 	require.Less(t, float64(maxLoad-medianLoad), 1.1*writtenRowLoad*m.rows[0].rate)
+}
+
+func TestHotAccountsLeaveSaturatedMachinesWithinSeconds(t *testing.T) {
+	m := newSkewedModel(t, 270, 45_000, 100_000)
+	m.machineCapacity = 100_000
+	_, _, maxLoad := m.runPayments(time.Second)
+	require.Greater(t, maxLoad, 2*m.machineCapacity)
+	_, _, maxLoad = m.runPayments(6 * time.Second)
+	require.Less(t, maxLoad, m.machineCapacity)
 }

@@ -35,8 +35,12 @@ type StoreInfo struct {
 	// Copyset is 0 until the store is assigned to one. Until then it gets no replicas.
 	Copyset CopysetID
 	State   StoreState
-	// IsDiskFull keeps new replicas away.
-	IsDiskFull bool
+	// IsDiskFull makes the regions of a live store refuse rows, so its replicas move. Both keep new replicas away.
+	IsDiskFull, WasDiskFull bool
+	// MayReturn is set for a store that is down only because it is silent: it is neither replaced nor decommissioned.
+	MayReturn bool
+	// IsCatchingUp is set while some replicas of a restarted store do not count in quorums yet.
+	IsCatchingUp bool
 	// CoreCount is that of the machine, or 0 if it is unknown.
 	CoreCount int
 }
@@ -71,6 +75,9 @@ type store struct {
 	loads          [loadKindCount]load
 	// isSlow is set while the store refuses leaderships.
 	isSlow bool
+	// deposition starts when the store loses a leadership without an operator. heartbeatTime is that of its last heartbeat.
+	deposition    exclusion
+	heartbeatTime time.Time
 	// loadReportTime is when the last report of a hot region arrived.
 	loadReportTime time.Time
 	// operatorCounts counts the running operators that occupy the store, by kind of limit.
@@ -80,7 +87,7 @@ type store struct {
 func (s *store) isLive() bool { return s.State == StoreLive }
 
 func (s *store) acceptsReplicas() bool {
-	return !s.IsDiskFull && !s.machine.isUnreachable && !s.machine.isDedicated
+	return !s.IsDiskFull && !s.WasDiskFull && !s.machine.isUnreachable && !s.machine.isDedicated
 }
 
 func (s *store) isQuarantined(region *region) bool {
@@ -165,26 +172,37 @@ func (s *Scheduler) getStore(id protocol.NodeID) *store {
 func (s *Scheduler) SetStore(info StoreInfo) {
 	changed := s.getStore(info.ID)
 	previous := changed.StoreInfo
-	if previous == info {
+	if previous.IsCatchingUp = info.IsCatchingUp; previous == info {
+		changed.StoreInfo = info
 		return
 	}
 	s.leaveCopyset(changed)
 	changed.StoreInfo = info
 	s.joinCopyset(changed)
 
-	if info.State == StoreDown || changed.isLeaving() || info.Copyset != previous.Copyset {
-		for region := range changed.iterateRegions(replicaLoad, allTables) {
-			s.scheduleCheck(region, urgent)
-		}
+	hasReturned := changed.isLive() && previous.State != StoreLive
+	if info.State == StoreDown || changed.isLeaving() || hasReturned || info.IsDiskFull || info.Copyset != previous.Copyset {
+		s.checkRegionsOf(changed)
 	}
 	s.hasStoreChanged, s.isLayoutStale = true, true
 	s.needsAssignment = s.needsAssignment || previous.State != info.State
 }
 
+func (s *Scheduler) checkRegionsOf(member *store) {
+	for region := range member.iterateRegions(replicaLoad, allTables) {
+		s.scheduleCheck(region, urgent)
+	}
+}
+
 // refreshStores updates what is derived from all stores together.
 func (s *Scheduler) refreshStores() {
 	if s.isLayoutStale {
-		s.isLayoutStale, s.usesTriples = false, fitsTriples(s.listMembers())
+		// The layout outlasts an outage: otherwise it would change twice while the stores of a zone return one by one.
+		isCounted := func(counted *store) bool {
+			return counted.isMember() || counted.MayReturn && counted.loads[replicaLoad].total > 0
+		}
+		s.isLayoutStale, s.usesTriples = false, fitsTriples(s.selectStoresIf(isCounted))
+		s.copysetRing = slices.Sorted(maps.Keys(s.copysets))
 		s.assignMachines()
 		s.assignCores()
 		s.concentrateLeaders()
@@ -223,5 +241,15 @@ func (s *Scheduler) ListSpans(id protocol.NodeID) (spans []keys.Span) {
 
 // listEligibleStores returns the stores that may receive replicas.
 func (s *Scheduler) listEligibleStores() []*store {
-	return slices.DeleteFunc(slices.Collect(maps.Values(s.stores)), func(store *store) bool { return store.copyset == nil })
+	return s.selectStoresIf(func(candidate *store) bool { return candidate.copyset != nil })
+}
+
+func (s *Scheduler) selectStoresIf(isSelected func(*store) bool) []*store {
+	selected := make([]*store, 0, len(s.stores))
+	for _, candidate := range s.stores {
+		if isSelected(candidate) {
+			selected = append(selected, candidate)
+		}
+	}
+	return selected
 }

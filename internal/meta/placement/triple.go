@@ -24,9 +24,7 @@ const (
 // isMember reports whether the store counts toward its copyset.
 func (s *store) isMember() bool { return s.State != StoreDown && s.State != StoreDecommissioning }
 
-func (s *Scheduler) listMembers() []*store {
-	return slices.DeleteFunc(slices.Collect(maps.Values(s.stores)), func(store *store) bool { return !store.isMember() })
-}
+func (s *Scheduler) listMembers() []*store { return s.selectStoresIf((*store).isMember) }
 
 // fitsTriples reports whether the stores are many, and nearly all can be in triples that span zones and machines.
 func fitsTriples(stores []*store) bool {
@@ -174,7 +172,7 @@ func (s *Scheduler) assignTriples() map[protocol.NodeID]CopysetID {
 		}
 		free = append(free, others...)
 	}
-	pool := newStorePool(free, sumConflicts(best))
+	pool := newStorePool(s.assignSuccessors(members, free), sumConflicts(best))
 	for _, id := range slices.Sorted(maps.Keys(members)) {
 		members[id], _ = pool.completeTriple(members[id])
 	}
@@ -193,9 +191,23 @@ func (s *Scheduler) assignTriples() map[protocol.NodeID]CopysetID {
 	return listChangedAssignments(members)
 }
 
+// assignSuccessors gives the position of a store that is down to one of free on its machine, and returns the others.
+// Machines that return with empty disks thereby keep their partners, however many triples are incomplete.
+func (s *Scheduler) assignSuccessors(members map[CopysetID][]*store, free []*store) []*store {
+	for _, lost := range slices.SortedFunc(slices.Values(s.selectStoresIf(func(candidate *store) bool { return candidate.State == StoreDown })), compareLocations) {
+		index := slices.IndexFunc(free, func(candidate *store) bool { return candidate.getMachineKey() == lost.getMachineKey() })
+		if triple := members[lost.Copyset]; index >= 0 && len(triple) == ReplicaCount-1 && countConflicts(free[index], triple) == 0 {
+			members[lost.Copyset] = append(triple, free[index])
+			free = slices.Delete(free, index, index+1)
+		}
+	}
+	return free
+}
+
 // listNeighborStores returns the stores of the copysets that follow home in the ring of their IDs.
 func (s *Scheduler) listNeighborStores(home *copyset) (stores []*store) {
-	ids := slices.Sorted(maps.Keys(s.copysets))
+	s.refreshStores()
+	ids := s.copysetRing
 	index, _ := slices.BinarySearch(ids, home.stores[0].Copyset)
 	for i := range min(neighborCopysetCount, len(ids)-1) {
 		stores = append(stores, s.copysets[ids[(index+1+i)%len(ids)]].stores...)
@@ -213,6 +225,8 @@ func (s *Scheduler) selectNeighborTriple(region *region) []*store {
 	if len(candidates) == 0 {
 		return nil
 	}
-	lightest := slices.MinFunc(candidates, func(a, b *store) int { return compareLoads(a, b, replicaLoad, region.table) })
+	lightest := slices.MinFunc(candidates, func(a, b *store) int {
+		return cmp.Or(compareSaturation(a.copyset, b.copyset), compareLoads(a, b, replicaLoad, region.table))
+	})
 	return selectStores(lightest.copyset.stores, region.table)
 }

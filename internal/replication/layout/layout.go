@@ -12,7 +12,7 @@ import (
 )
 
 // FormatVersion is the version of all keys and values below HostPrefix.
-const FormatVersion = 3
+const FormatVersion = 4
 
 // MinFormatVersion is that of release 0.1.0, whose records only lack some fields.
 const MinFormatVersion = 2

@@ -3,6 +3,7 @@ package raftlog
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
@@ -39,17 +40,18 @@ func makeJournalKey(sequence Sequence) []byte {
 
 // Journal collects the appends of all logs. Owner identifies a log to the caller.
 type Journal[Owner comparable] struct {
+	files *EntryFiles
 	// record is the next record, and sequence its sequence.
 	record   []byte
 	sequence Sequence
-	// checkpoint describes the records since the last checkpoint, and sizeBytes is their size.
+	// checkpoint describes the records since the last checkpoint, and sizeBytes is their size with that of their files.
 	checkpoint Checkpoint[Owner]
 	sizeBytes  int
 }
 
 // NewJournal takes the number of the node's starts, and the result of ReplayJournal.
-func NewJournal[Owner comparable](incarnation uint64, sequences []Sequence) Journal[Owner] {
-	return Journal[Owner]{sequence: Sequence(incarnation << sequenceBits), checkpoint: Checkpoint[Owner]{sequences, map[Owner]uint64{}}}
+func NewJournal[Owner comparable](incarnation uint64, sequences []Sequence, files *EntryFiles) Journal[Owner] {
+	return Journal[Owner]{files: files, sequence: Sequence(incarnation << sequenceBits), checkpoint: Checkpoint[Owner]{sequences: sequences, LastIndexes: map[Owner]uint64{}}}
 }
 
 // AddLog makes the next checkpoint cover the entries that log has now.
@@ -61,7 +63,13 @@ func (j *Journal[Owner]) AddLog(owner Owner, log *Log) {
 func (j *Journal[Owner]) Append(batch *pebble.Batch, owner Owner, log *Log, entries []*raftpb.Entry) error {
 	previous := log.GetPosition(entries[0].GetIndex() - 1)
 	err := log.deleteSpilledOutside(batch, 1, previous.Index)
-	log.append(entries)
+	if log.append(entries); slices.ContainsFunc(entries, HasFile) {
+		entries = slices.Clone(entries)
+		for i, entry := range entries {
+			entries[i] = j.files.detach(entry, func(file *entryFile) { file.lastSequence = j.sequence })
+			j.sizeBytes += len(entry.Data) - len(entries[i].Data)
+		}
+	}
 	j.record = codec.AppendEntries(codec.AppendUvarints(j.record, uint64(log.regionID), previous.Term, previous.Index), entries)
 	j.AddLog(owner, log)
 	return err
@@ -86,6 +94,7 @@ func (j *Journal[Owner]) GetNextSequence() Sequence { return j.sequence }
 // TakeCheckpoint returns the records since its last call. It must follow FinishRecord.
 func (j *Journal[Owner]) TakeCheckpoint() Checkpoint[Owner] {
 	taken := j.checkpoint
+	taken.EndSequence = j.sequence
 	j.checkpoint, j.sizeBytes = Checkpoint[Owner]{LastIndexes: make(map[Owner]uint64, len(taken.LastIndexes))}, 0
 	return taken
 }
@@ -93,6 +102,8 @@ func (j *Journal[Owner]) TakeCheckpoint() Checkpoint[Owner] {
 // Checkpoint is a prefix of the journal, with what each log had in it.
 type Checkpoint[Owner comparable] struct {
 	sequences []Sequence
+	// EndSequence is above the sequences of the prefix, and at most those of all later records.
+	EndSequence Sequence
 	// LastIndexes holds the highest index that each log had by the end of the prefix.
 	LastIndexes map[Owner]uint64
 }
@@ -113,7 +124,7 @@ func (c Checkpoint[Owner]) DeleteRecords(batch *pebble.Batch) error {
 
 // ReplayJournal adds the journal's entries to the logs that are being loaded, and returns the sequences of its records.
 // findLog returns nil if a record's appends to a region belong to a replica that was destroyed.
-func ReplayJournal(reader pebble.Reader, findLog func(protocol.RegionID, Sequence) *Log) (sequences []Sequence, err error) {
+func ReplayJournal(reader pebble.Reader, files *EntryFiles, findLog func(protocol.RegionID, Sequence) *Log) (sequences []Sequence, err error) {
 	err = storage.ScanSpan(reader, keys.PrefixSpan([]byte{layout.HostPrefix, layout.JournalTag}), func(key, record []byte) error {
 		sequence := Sequence(binary.BigEndian.Uint64(key[2:]))
 		sequences = append(sequences, sequence)
@@ -122,6 +133,9 @@ func ReplayJournal(reader pebble.Reader, findLog func(protocol.RegionID, Sequenc
 			log := findLog(protocol.RegionID(input.ReadUvarint()), sequence)
 			previous := Position{input.ReadUvarint(), input.ReadUvarint()}
 			if entries := input.ReadEntries(previous.Index + 1); log != nil && len(entries) > 0 {
+				if err := loadFiles(entries, files); err != nil {
+					return err
+				}
 				log.replay(previous, entries)
 			}
 		}
@@ -131,4 +145,16 @@ func ReplayJournal(reader pebble.Reader, findLog func(protocol.RegionID, Sequenc
 		return nil
 	})
 	return sequences, err
+}
+
+// loadFiles replaces each of the stored entries that refers to a file by the whole entry.
+func loadFiles(entries []*raftpb.Entry, files *EntryFiles) (err error) {
+	for i := 0; i < len(entries) && err == nil; i++ {
+		if entries[i].GetType() != detachedEntryType {
+			continue
+		} else if err = files.loadReference(entries[i].Data, nil); err == nil {
+			entries[i], err = files.attach(entries[i])
+		}
+	}
+	return err
 }

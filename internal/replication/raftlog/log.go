@@ -1,5 +1,5 @@
 // Package raftlog owns the Raft logs of one node: the index and the cache of each, their entries in the engine, and the
-// journal through which one write makes the appends of all of them durable. It takes no lock and starts no goroutine.
+// journal through which one write makes the appends of all of them durable. It starts no goroutine, and only EntryFiles takes a lock.
 // It adds to the caller's batches, which must be committed in order.
 package raftlog
 
@@ -132,10 +132,13 @@ func (l *Log) NeedsSpill(index uint64) bool {
 }
 
 // Spill writes the entries that are only in the journal to batch, and returns their count.
-func (l *Log) Spill(batch *pebble.Batch) (int, error) {
+func (l *Log) Spill(batch *pebble.Batch, files *EntryFiles) (int, error) {
 	firstIndex := l.getFirstJournaledIndex()
 	entries := l.cache[firstIndex-l.getFirstCachedIndex():]
 	for _, entry := range entries {
+		entry := files.detach(entry, func(file *entryFile) {
+			file.spilledKeys = append(file.spilledKeys, layout.AppendLogKey(nil, l.regionID, entry.GetIndex()))
+		})
 		operation := batch.SetDeferred(layout.LogKeyLength, entryHeaderSize+len(entry.Data))
 		layout.AppendLogKey(operation.Key[:0], l.regionID, entry.GetIndex())
 		binary.BigEndian.PutUint64(operation.Value, entry.GetTerm())
@@ -177,14 +180,21 @@ func (l *Log) deleteEntries(batch *pebble.Batch, firstIndex, lastIndex uint64) e
 }
 
 // LoadSpilled adds a spilled entry to a log that is being loaded, starting from the zero position.
-func (l *Log) LoadSpilled(index uint64, value []byte) error {
+func (l *Log) LoadSpilled(index uint64, value []byte, files *EntryFiles) error {
 	if l.lastSpilledIndex == 0 {
 		*l = NewLog(l.regionID, Position{binary.BigEndian.Uint64(value[previousTermOffset:]), index - 1})
 		l.firstSpilledIndex = index
 	} else if index != l.lastIndex+1 {
 		return fmt.Errorf("log entry %d follows entry %d", index, l.lastIndex)
 	}
-	l.extend(binary.BigEndian.Uint64(value), len(value))
+	sizeBytes := len(value)
+	if data := value[entryHeaderSize:]; raftpb.EntryType(value[entryTypeOffset]) == detachedEntryType {
+		if err := files.loadReference(data, layout.AppendLogKey(nil, l.regionID, index)); err != nil {
+			return err
+		}
+		sizeBytes += int(binary.BigEndian.Uint32(data[fileLengthOffset:]))
+	}
+	l.extend(binary.BigEndian.Uint64(value), sizeBytes)
 	l.lastSpilledIndex = index
 	return nil
 }
@@ -246,7 +256,7 @@ func (l *Log) TruncateThrough(index uint64) (hasSpilledEntries bool) {
 var errSizeLimit = errors.New("size limit reached")
 
 // ReadEntries returns the entries in [startIndex, endIndex) that fit into maxSize bytes, and at least one. None may be truncated.
-func (l *Log) ReadEntries(reader pebble.Reader, startIndex, endIndex, maxSize uint64) ([]*raftpb.Entry, error) {
+func (l *Log) ReadEntries(reader pebble.Reader, files *EntryFiles, startIndex, endIndex, maxSize uint64) ([]*raftpb.Entry, error) {
 	var entries []*raftpb.Entry
 	var size uint64
 	addEntry := func(entry *raftpb.Entry) error {
@@ -262,7 +272,11 @@ func (l *Log) ReadEntries(reader pebble.Reader, startIndex, endIndex, maxSize ui
 		err := storage.ScanSpan(reader, span, func(key, value []byte) error {
 			index := binary.BigEndian.Uint64(key[layout.RegionKeyLength+1:])
 			entryType := raftpb.EntryType(value[entryTypeOffset])
-			return addEntry(codec.NewEntry(binary.BigEndian.Uint64(value), index, entryType, bytes.Clone(value[entryHeaderSize:])))
+			entry, err := files.attach(codec.NewEntry(binary.BigEndian.Uint64(value), index, entryType, bytes.Clone(value[entryHeaderSize:])))
+			if err != nil {
+				return err
+			}
+			return addEntry(entry)
 		})
 		if errors.Is(err, errSizeLimit) {
 			return entries, nil

@@ -159,7 +159,7 @@ func (s *Stager) StageRecord(session *Session, spanIndex uint64, key, value []by
 		}
 		engine := s.engine
 		name := fmt.Sprintf("%d-%d.sst", session.ID, len(session.fileNames))
-		file, err := engine.Options.FS.Create(s.getPath(name), vfs.WriteCategoryUnspecified)
+		file, err := storage.CreateFile(engine.Options.FS, s.getPath(name))
 		if err != nil {
 			return err
 		}

@@ -9,6 +9,7 @@ import (
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"tessel/internal/keys"
@@ -36,21 +37,32 @@ func NewStreamer(bytesPerSecond, chunkSize int) *Streamer {
 	return &Streamer{limiter: rate.NewLimiter(rate.Limit(bytesPerSecond), ChunkSize), chunkSize: cmp.Or(chunkSize, ChunkSize)}
 }
 
-// Stream sends the records that view has in spans. It returns nil once the receiver needs no more.
+// Stream sends the records that view has in spans. It reads each chunk while the receiver stores the one before, and returns nil once that needs no more.
 func (s *Streamer) Stream(ctx context.Context, header *protocol.SnapshotHeader, view pebble.Reader, spans []keys.Span, send SendFunc) error {
-	chunk := &protocol.SnapshotChunk{Header: header}
+	var records []byte
+	var sender errgroup.Group
+	sent := &protocol.SnapshotChunk{Header: header}
+	// takeRecords moves records to sent, once that is free.
+	takeRecords := func() error {
+		err := sender.Wait()
+		sent.Records, records = records, sent.Records[:0]
+		return err
+	}
 	var err error
 	for spanIndex := 0; spanIndex < len(spans) && err == nil; spanIndex++ {
 		err = storage.ScanSpan(view, spans[spanIndex], func(key, value []byte) error {
-			if chunk.Records = AppendRecord(chunk.Records, spanIndex, key, value); len(chunk.Records) < s.chunkSize {
+			if records = AppendRecord(records, spanIndex, key, value); len(records) < s.chunkSize {
 				return nil
+			} else if err := takeRecords(); err != nil {
+				return err
 			}
-			return s.sendChunk(ctx, chunk, send)
+			sender.Go(func() error { return s.sendChunk(ctx, sent, send) })
+			return nil
 		})
 	}
-	if err == nil {
-		chunk.IsLast = true
-		err = cmp.Or(s.sendChunk(ctx, chunk, send), errors.New("receiver has not completed the snapshot after its last chunk"))
+	if err = cmp.Or(takeRecords(), err); err == nil {
+		sent.IsLast = true
+		err = cmp.Or(s.sendChunk(ctx, sent, send), errors.New("receiver has not completed the snapshot after its last chunk"))
 	}
 	if errors.Is(err, errComplete) {
 		return nil
@@ -58,7 +70,7 @@ func (s *Streamer) Stream(ctx context.Context, header *protocol.SnapshotHeader, 
 	return err
 }
 
-// sendChunk sends chunk and resets it to be the next one.
+// sendChunk sends chunk, and gives it the session of the next one.
 func (s *Streamer) sendChunk(ctx context.Context, chunk *protocol.SnapshotChunk, send SendFunc) error {
 	for size := len(chunk.Records); size > 0; size -= ChunkSize {
 		if err := s.limiter.WaitN(ctx, min(size, ChunkSize)); err != nil {
@@ -71,7 +83,7 @@ func (s *Streamer) sendChunk(ctx context.Context, chunk *protocol.SnapshotChunk,
 	} else if response.IsComplete {
 		return errComplete
 	}
-	chunk.Header, chunk.SessionId, chunk.Records = nil, response.SessionId, chunk.Records[:0]
+	chunk.Header, chunk.SessionId = nil, response.SessionId
 	return nil
 }
 

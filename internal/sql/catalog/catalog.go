@@ -33,21 +33,30 @@ func NewConflict(detail string) error {
 	return errors.Join(clustererror.NewSerializationFailure(detail), ErrTableChanged)
 }
 
-// Catalog is a gateway's access to the catalog. It is safe for concurrent use.
-type Catalog struct {
+// services is what Catalog and its parts share.
+type services struct {
 	meta         *metaclient.Client
 	router       *routing.Router
 	transactions *txn.Client
 	// memory is charged for the samples of Analyze.
 	memory *admission.MemoryPool
 	logger *slog.Logger
+}
+
+// Catalog is a gateway's access to the catalog. It owns the cache of definitions and of table locks, and its parts own
+// the rest. All are safe for concurrent use.
+type Catalog struct {
+	services
+	Counters  *Counters
+	Estimator *Estimator
+	Loads     *Loads
 
 	// versions holds the cached snapshots, newest first. It is replaced, never modified, under mu.
 	versions atomic.Pointer[[]cachedVersion]
 	mu       sync.Mutex
 	// loadPermit lets one caller at a time read all relations. The others then find its result.
 	loadPermit syncutil.Semaphore
-	// lockSnapshot is replaced by the holder of lockSnapshotPermit.
+	// lockSnapshot is replaced under mu. lockSnapshotPermit lets one caller at a time read the next.
 	lockSnapshot       atomic.Pointer[LockSnapshot]
 	lockSnapshotPermit syncutil.Semaphore
 
@@ -55,13 +64,10 @@ type Catalog struct {
 	watermarkTime atomic.Int64
 	startTime     time.Time
 
-	// counters holds a *counter for each keys.TableID.
-	counters    sync.Map
-	poolBatcher *poolBatcher
-	estimates   estimateCache
-	loads       loadTracker
 	// dropSignal wakes the deletion of dropped spans.
 	dropSignal syncutil.Signal
+	// preloadSignal wakes preloadSnapshots, and copySignal wakes ShareWithGateways.
+	preloadSignal, copySignal syncutil.Signal
 }
 
 // cachedVersion is a snapshot that is the catalog at every time in [firstRead, lastRead].
@@ -72,12 +78,13 @@ type cachedVersion struct {
 
 // New returns a catalog with an empty cache. Run does its background work.
 func New(meta *metaclient.Client, router *routing.Router, transactions *txn.Client, memory *admission.MemoryPool, logger *slog.Logger) *Catalog {
+	shared := services{meta: meta, router: router, transactions: transactions, memory: memory, logger: logger}
 	c := &Catalog{
-		meta: meta, router: router, transactions: transactions, memory: memory, logger: logger, startTime: time.Now(),
-		loadPermit: syncutil.NewSemaphore(1), lockSnapshotPermit: syncutil.NewSemaphore(1), dropSignal: syncutil.NewSignal(),
-		poolBatcher: newPoolBatcher(meta),
+		services: shared, Counters: &Counters{services: shared, poolBatcher: newPoolBatcher(meta)}, Loads: &Loads{services: shared},
+		startTime: time.Now(), loadPermit: syncutil.NewSemaphore(1), lockSnapshotPermit: syncutil.NewSemaphore(1),
+		dropSignal: syncutil.NewSignal(), preloadSignal: syncutil.NewSignal(), copySignal: syncutil.NewSignal(),
 	}
-	c.estimates.entries = map[keys.TableID]*estimateEntry{}
+	c.Estimator = &Estimator{services: shared, getNewestSnapshot: c.getNewestSnapshot, estimates: estimateCache{entries: map[keys.TableID]*estimateEntry{}}}
 	c.versions.Store(&[]cachedVersion{})
 	c.lockSnapshot.Store(&LockSnapshot{})
 	return c
@@ -92,12 +99,25 @@ func readVersion(ctx context.Context, reader *txn.Transaction) (version protocol
 
 // GetSnapshot returns the catalog at readTS, which is at most a timestamp that this gateway has received.
 func (c *Catalog) GetSnapshot(ctx context.Context, readTS protocol.Timestamp) (*Snapshot, error) {
+	if snapshot := c.findCachedSnapshot(readTS); snapshot != nil {
+		return snapshot, nil
+	}
+	return readOrCopy(ctx, c, func() *Snapshot { return c.findCachedSnapshot(readTS) },
+		func(ctx context.Context) (*Snapshot, error) { return c.readSnapshot(ctx, readTS) })
+}
+
+// findCachedSnapshot returns the catalog at readTS, or nil.
+func (c *Catalog) findCachedSnapshot(readTS protocol.Timestamp) *Snapshot {
 	watermark := c.meta.CatalogWatermark()
 	for _, cached := range *c.versions.Load() {
 		if cached.firstRead <= readTS && (c.isCurrent(cached, watermark) || readTS <= cached.lastRead) {
-			return cached.Snapshot, nil
+			return cached.Snapshot
 		}
 	}
+	return nil
+}
+
+func (c *Catalog) readSnapshot(ctx context.Context, readTS protocol.Timestamp) (*Snapshot, error) {
 	reader, err := c.transactions.BeginAt(readTS)
 	if err != nil {
 		return nil, err
@@ -160,7 +180,7 @@ func (c *Catalog) loadSnapshot(ctx context.Context, reader *txn.Transaction, ver
 	if err != nil {
 		return nil, err
 	}
-	c.counters.Delete(rowIDCounter) // A restored table may use the hidden keys of this gateway's block.
+	c.Counters.discardRowIDs() // A restored table may use the hidden keys of this gateway's block.
 	snapshot, previous := newSnapshot(version), c.getNewestSnapshot()
 	for _, row := range rows {
 		relation := previous.byID[getSystemKeyID(row.Key)]

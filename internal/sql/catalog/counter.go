@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/bits"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -29,6 +30,14 @@ const (
 	blockGrowth     = 4
 	blockGrowthTime = time.Second
 )
+
+// Counters hands out the values of sequences, hidden keys and IDs, and owns the blocks that the gateway has reserved.
+type Counters struct {
+	services
+	// counters holds a *counter for each keys.TableID.
+	counters    sync.Map
+	poolBatcher *poolBatcher
+}
 
 // counter is what a gateway knows of one stored counter.
 type counter struct {
@@ -61,8 +70,8 @@ func (c *counter) recordUsedCount(count uint64) {
 }
 
 // advanceCounter adds getCount(first) to a stored counter, in a transaction of its own, and returns its old value first.
-func (c *Catalog) advanceCounter(ctx context.Context, id keys.TableID, getCount func(first uint64) uint64) (first uint64, err error) {
-	err = c.runReservation(ctx, func(transaction *txn.Transaction) (err error) {
+func (cs *Counters) advanceCounter(ctx context.Context, id keys.TableID, getCount func(first uint64) uint64) (first uint64, err error) {
+	err = cs.runReservation(ctx, func(transaction *txn.Transaction) (err error) {
 		if first, err = readCounter(ctx, transaction, id); err != nil {
 			return err
 		}
@@ -72,8 +81,8 @@ func (c *Catalog) advanceCounter(ctx context.Context, id keys.TableID, getCount 
 }
 
 // runReservation runs reserve, which advances counters, in a transaction of its own.
-func (c *Catalog) runReservation(ctx context.Context, reserve func(*txn.Transaction) error) error {
-	err := c.transactions.RunTransaction(ctx, reserve)
+func (cs *Counters) runReservation(ctx context.Context, reserve func(*txn.Transaction) error) error {
+	err := cs.transactions.RunTransaction(ctx, reserve)
 	if unknown, isUnknown := errors.AsType[*txn.UnknownOutcomeError](err); isUnknown {
 		// The caller's own transaction has not committed, whatever became of this one.
 		return sqlerror.New(sqlerror.SystemError, "cannot reserve values of a sequence: %v", unknown.Cause)
@@ -95,25 +104,28 @@ func writeCounter(transaction *txn.Transaction, id keys.TableID, first, count ui
 	return writeValue(transaction, newSystemKey(countersTableID, id), end)
 }
 
-func (c *Catalog) getCounter(id keys.TableID) *counter {
-	entry, isFound := c.counters.Load(id)
+func (cs *Counters) getCounter(id keys.TableID) *counter {
+	entry, isFound := cs.counters.Load(id)
 	if !isFound {
-		entry, _ = c.counters.LoadOrStore(id, &counter{permit: syncutil.NewSemaphore(1)})
+		entry, _ = cs.counters.LoadOrStore(id, &counter{permit: syncutil.NewSemaphore(1)})
 	}
 	return entry.(*counter)
 }
 
+// discardRowIDs makes NextRowID reserve a new block.
+func (cs *Counters) discardRowIDs() { cs.counters.Delete(rowIDCounter) }
+
 // NextRowID returns a unique hidden key. The keys of one gateway increase.
-func (c *Catalog) NextRowID(ctx context.Context) (int64, error) {
-	local := c.getCounter(rowIDCounter)
+func (cs *Counters) NextRowID(ctx context.Context) (int64, error) {
+	local := cs.getCounter(rowIDCounter)
 	if err := local.permit.Acquire(ctx); err != nil {
 		return 0, err
 	}
 	defer local.permit.Release()
 	// No cluster takes 2^32 keys a second, so each timeline starts above those of all earlier ones. A reservation can wait for a new one.
-	for local.next >= local.end || local.next < c.getTimeline()<<32 {
+	for local.next >= local.end || local.next < cs.getTimeline()<<32 {
 		size := local.planBlockSize()
-		block, err := c.reserveBlock(ctx, &Sequence{CounterID: rowIDCounter, MinIndex: c.getTimeline() << 32}, func(uint64) uint64 { return size })
+		block, err := cs.reserveBlock(ctx, &Sequence{CounterID: rowIDCounter, MinIndex: cs.getTimeline() << 32}, func(uint64) uint64 { return size })
 		if err != nil {
 			return 0, err
 		}

@@ -44,8 +44,8 @@ func (c *Catalog) NeedsOperator(relation *Relation) bool {
 }
 
 // getTimeline returns 0, or the timeline of the last abandonment that may have lost writes of the catalog, which is a time in seconds.
-func (c *Catalog) getTimeline() uint64 {
-	for _, abandonment := range slices.Backward(c.meta.GetAbandonmentLog().GetAbandonments()) {
+func (s *services) getTimeline() uint64 {
+	for _, abandonment := range slices.Backward(s.meta.GetAbandonmentLog().GetAbandonments()) {
 		if abandonment.MayHaveLostCatalog() {
 			return abandonment.Epoch >> protocol.TimelineBits
 		}

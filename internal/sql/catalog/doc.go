@@ -23,5 +23,5 @@
 // So a statement reads no catalog key, except while a change is in flight or when
 // it reads an older time. It then reads the version key at T. Leases would instead
 // delay every change by their duration, and stop all statements whenever the
-// catalog's region has no leader.
+// catalog's region has no leader. A gateway that cannot read that region copies the cache of another one.
 package catalog

@@ -165,6 +165,7 @@ func (c *Catalog) PrepareCommit(transaction *txn.Transaction, lockTS protocol.Ti
 // FinishCommit follows the commit of the changes in snapshot. It starts each new table and index in a region of its own.
 func (c *Catalog) FinishCommit(ctx context.Context, snapshot *Snapshot) {
 	c.signalDrop()
+	c.preloadSignal.Notify()
 	var splitKeys []keys.Key
 	for _, relation := range snapshot.ListRelations() {
 		for _, id := range subtractStorage(relation, snapshot.WithoutUncommittedChanges().byID[relation.ID]) {

@@ -39,6 +39,13 @@ type Estimate struct {
 	Statistics *statistics.Table
 }
 
+// Estimator gives the planner the sizes and statistics of tables, and keeps them current.
+type Estimator struct {
+	services
+	getNewestSnapshot func() *Snapshot
+	estimates         estimateCache
+}
+
 // estimateCache holds an entry for each table that this gateway has planned.
 type estimateCache struct {
 	mu      sync.Mutex
@@ -111,19 +118,19 @@ func (c *estimateCache) listTables(snapshot *Snapshot) (tables []*schema.Table) 
 }
 
 // GetStatisticsGeneration returns a number that changes when cached plans should be replaced.
-func (c *Catalog) GetStatisticsGeneration() uint64 { return c.estimates.generation.Load() }
+func (es *Estimator) GetStatisticsGeneration() uint64 { return es.estimates.generation.Load() }
 
 // GetEstimate returns what is known about table. From its first call, the estimate is kept current.
-func (c *Catalog) GetEstimate(ctx context.Context, table *schema.Table) Estimate {
-	entry, existed := c.estimates.getEntry(table)
+func (es *Estimator) GetEstimate(ctx context.Context, table *schema.Table) Estimate {
+	entry, existed := es.estimates.getEntry(table)
 	if !existed {
 		ctx, cancel := context.WithTimeout(ctx, firstEstimateTimeout)
 		defer cancel()
 		// After a failure, the background refresh supplies the estimate.
-		if err := c.loadSizes(ctx, table); err == nil {
-			_, _ = c.loadStatistics(ctx, table)
+		if err := es.loadSizes(ctx, table); err == nil {
+			_, _ = es.loadStatistics(ctx, table)
 		}
-		entry, _ = c.estimates.getEntry(table)
+		entry, _ = es.estimates.getEntry(table)
 	}
 	return entry.getEstimate()
 }
@@ -140,17 +147,17 @@ func estimateRowBytes(table *schema.Table) float64 {
 	return size
 }
 
-func (c *Catalog) refreshSizes(ctx context.Context) error {
-	dueTables := slices.DeleteFunc(c.estimates.listTables(c.getNewestSnapshot()), func(table *schema.Table) bool {
-		entry, _ := c.estimates.getEntry(table)
+func (es *Estimator) refreshSizes(ctx context.Context) error {
+	dueTables := slices.DeleteFunc(es.estimates.listTables(es.getNewestSnapshot()), func(table *schema.Table) bool {
+		entry, _ := es.estimates.getEntry(table)
 		return time.Now().Before(entry.refreshTime)
 	})
-	return c.loadSizes(ctx, dueTables...)
+	return es.loadSizes(ctx, dueTables...)
 }
 
 // loadSizes charges each region to the table of its start key.
-func (c *Catalog) loadSizes(ctx context.Context, tables ...*schema.Table) error {
-	snapshot, storageIDs := c.getNewestSnapshot(), make([][]keys.TableID, len(tables))
+func (es *Estimator) loadSizes(ctx context.Context, tables ...*schema.Table) error {
+	snapshot, storageIDs := es.getNewestSnapshot(), make([][]keys.TableID, len(tables))
 	var spans []keys.Span
 	for i, table := range tables {
 		storageIDs[i] = listRowStorageIDs(table, snapshot.findPartitioned(table))
@@ -158,12 +165,12 @@ func (c *Catalog) loadSizes(ctx context.Context, tables ...*schema.Table) error 
 			spans = append(spans, keys.TableSpan(id))
 		}
 	}
-	sizes, err := c.meta.MeasureTables(ctx, spans...)
+	sizes, err := es.meta.MeasureTables(ctx, spans...)
 	if err != nil {
 		return err
 	}
 	for i, table := range tables {
-		c.estimates.update(table.ID, func(entry *estimateEntry) {
+		es.estimates.update(table.ID, func(entry *estimateEntry) {
 			entry.sizeBytes, entry.refreshTime = 0, time.Now().Add(minEstimateAge)
 			for _, id := range storageIDs[i] {
 				entry.sizeBytes += sizes[id].GetSizeBytes()

@@ -30,6 +30,12 @@ const (
 	maxSegmentWaitCount = 16
 )
 
+// Loads follows the statements that fill tables, so that their column segments exist before the first scan.
+type Loads struct {
+	services
+	loads loadTracker
+}
+
 // loadTracker finds the tables whose bulk loads have ended. It is safe for concurrent use.
 type loadTracker struct {
 	mu    sync.Mutex
@@ -48,8 +54,8 @@ type tableLoad struct {
 
 // BeginLoad notes a statement that loads rows into the table with targetID, until the call of end with the tables that it has
 // written. Once a large load has ended, the stores build their column segments without waiting for a scan.
-func (c *Catalog) BeginLoad(targetID keys.TableID) (end func(rowCount int64, tables []*schema.Table)) {
-	t := &c.loads
+func (ls *Loads) BeginLoad(targetID keys.TableID) (end func(rowCount int64, tables []*schema.Table)) {
+	t := &ls.loads
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.loads == nil {
@@ -95,15 +101,15 @@ func (t *loadTracker) findLastStatement(targetID keys.TableID) (tables []*schema
 }
 
 // announceLoads has the segments of loaded tables built, until ctx ends.
-func (c *Catalog) announceLoads(ctx context.Context) {
+func (ls *Loads) announceLoads(ctx context.Context) {
 	for timeutil.Sleep(ctx, loadInterval) {
 		var err error
-		for _, table := range c.loads.takeEndedLoads() {
-			_, scanErr := c.scanRegionStarts(ctx, table)
+		for _, table := range ls.loads.takeEndedLoads() {
+			_, scanErr := ls.scanRegionStarts(ctx, table)
 			err = errors.Join(err, scanErr)
 		}
 		if err != nil && ctx.Err() == nil {
-			c.logger.Warn("announcing a loaded table failed, so its first scan will build its segments", "error", err)
+			ls.logger.Warn("announcing a loaded table failed, so its first scan will build its segments", "error", err)
 		}
 	}
 }
@@ -111,13 +117,13 @@ func (c *Catalog) announceLoads(ctx context.Context) {
 // WaitForLoadedSegments follows the commit of rows that a statement has staged for the table with targetID. If that was the last
 // statement of a large load, it waits until the stores have the segments, but not for longer than the load has taken. That
 // affects only the speed of the next scan, so it reports no error.
-func (c *Catalog) WaitForLoadedSegments(ctx context.Context, targetID keys.TableID) {
-	tables, duration := c.loads.findLastStatement(targetID)
+func (ls *Loads) WaitForLoadedSegments(ctx context.Context, targetID keys.TableID) {
+	tables, duration := ls.loads.findLastStatement(targetID)
 	ctx, cancel := context.WithTimeout(ctx, duration)
 	defer cancel()
 	requests := map[protocol.NodeID]*protocol.WaitForSegmentsRequest{}
 	for _, table := range tables {
-		storeIDs, _ := c.scanRegionStarts(ctx, table)
+		storeIDs, _ := ls.scanRegionStarts(ctx, table)
 		for _, id := range storeIDs {
 			if requests[id] == nil {
 				requests[id] = &protocol.WaitForSegmentsRequest{}
@@ -129,7 +135,7 @@ func (c *Catalog) WaitForLoadedSegments(ctx context.Context, targetID keys.Table
 	calls.SetLimit(maxSegmentWaitCount)
 	for id, request := range requests {
 		calls.Go(func() error {
-			_, err := routing.Call(ctx, c.router.GetStore(id), protocol.StoreWaitForSegments, request)
+			_, err := routing.Call(ctx, ls.router.GetStore(id), protocol.StoreWaitForSegments, request)
 			return err
 		})
 	}
@@ -137,9 +143,9 @@ func (c *Catalog) WaitForLoadedSegments(ctx context.Context, targetID keys.Table
 }
 
 // scanRegionStarts scans at most one key of each region of table. That makes all its replicas build segments. It returns their stores.
-func (c *Catalog) scanRegionStarts(ctx context.Context, table *schema.Table) (storeIDs []protocol.NodeID, err error) {
+func (ls *Loads) scanRegionStarts(ctx context.Context, table *schema.Table) (storeIDs []protocol.NodeID, err error) {
 	tableSpan := keys.TableSpan(table.ID)
-	regions, err := c.meta.ListRegions(ctx, tableSpan)
+	regions, err := ls.meta.ListRegions(ctx, tableSpan)
 	if err != nil {
 		return nil, err
 	}
@@ -152,11 +158,11 @@ func (c *Catalog) scanRegionStarts(ctx context.Context, table *schema.Table) (st
 		}
 	}
 	slices.Sort(storeIDs)
-	reader, err := c.transactions.Begin(ctx)
+	reader, err := ls.transactions.Begin(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer reader.Close()
-	scanner := tablescan.Scanner{Reader: &distributor.Reader{Router: c.router, Transaction: reader, MemoryPool: c.memory}}
+	scanner := tablescan.Scanner{Reader: &distributor.Reader{Router: ls.router, Transaction: reader, MemoryPool: ls.memory}}
 	return slices.Compact(storeIDs), scanner.Scan(ctx, plan.Scan{Table: table}, keys.NewSpanSet(spans...), 0, func(*vector.Batch) error { return nil })
 }

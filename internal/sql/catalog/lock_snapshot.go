@@ -67,15 +67,36 @@ func (c *Catalog) LoadLockSnapshotSince(ctx context.Context, minTS protocol.Time
 }
 
 func (c *Catalog) observeLocks(ctx context.Context, minTS, watermark protocol.Timestamp) (*LockSnapshot, error) {
-	isSufficient := func(last *LockSnapshot) bool { return last.watermark >= watermark && last.startTS >= minTS }
-	if last := c.lockSnapshot.Load(); isSufficient(last) {
+	if last := c.findLockSnapshot(minTS, watermark); last != nil {
 		return last, nil
 	}
+	return readOrCopy(ctx, c, func() *LockSnapshot { return c.findLockSnapshot(minTS, watermark) },
+		func(ctx context.Context) (*LockSnapshot, error) { return c.readLockSnapshot(ctx, minTS, watermark) })
+}
+
+// findLockSnapshot returns the cached lock snapshot if it is sufficient, or nil.
+func (c *Catalog) findLockSnapshot(minTS, watermark protocol.Timestamp) *LockSnapshot {
+	if last := c.lockSnapshot.Load(); last.watermark >= watermark && last.startTS >= minTS {
+		return last
+	}
+	return nil
+}
+
+// recordLockSnapshot caches next unless that would lower the watermark or startTS.
+func (c *Catalog) recordLockSnapshot(next *LockSnapshot) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if last := c.lockSnapshot.Load(); next.watermark >= last.watermark && next.startTS >= last.startTS {
+		c.lockSnapshot.Store(next)
+	}
+}
+
+func (c *Catalog) readLockSnapshot(ctx context.Context, minTS, watermark protocol.Timestamp) (*LockSnapshot, error) {
 	if err := c.lockSnapshotPermit.Acquire(ctx); err != nil {
 		return nil, err
 	}
 	defer c.lockSnapshotPermit.Release()
-	if last := c.lockSnapshot.Load(); isSufficient(last) {
+	if last := c.findLockSnapshot(minTS, watermark); last != nil {
 		return last, nil
 	}
 	now, err := c.meta.GetTimestamp(ctx)
@@ -101,7 +122,7 @@ func (c *Catalog) observeLocks(ctx context.Context, minTS, watermark protocol.Ti
 			return nil, err
 		}
 	}
-	c.lockSnapshot.Store(next)
+	c.recordLockSnapshot(next)
 	return next, nil
 }
 

@@ -22,7 +22,7 @@ const skippedIDCount = 1 << 16
 // reserveIDs returns the first of count consecutive IDs that are never returned again.
 func (c *Catalog) reserveIDs(ctx context.Context, count uint64) (keys.TableID, error) {
 	var first uint64
-	err := c.runReservation(ctx, func(transaction *txn.Transaction) (err error) {
+	err := c.Counters.runReservation(ctx, func(transaction *txn.Transaction) (err error) {
 		if first, err = readCounter(ctx, transaction, relationIDCounter); err != nil {
 			return err
 		}

@@ -8,7 +8,6 @@ import (
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
-	"tessel/internal/timeutil"
 	"tessel/internal/txn"
 )
 
@@ -22,9 +21,9 @@ func (c *Catalog) Run(ctx context.Context) {
 	defer estimateTicker.Stop()
 	var background sync.WaitGroup
 	defer background.Wait()
-	background.Go(func() { c.maintainStatistics(ctx) })
-	background.Go(func() { c.announceLoads(ctx) })
-	background.Go(func() { c.poolBatcher.Run(ctx) })
+	background.Go(func() { c.Estimator.maintainStatistics(ctx) })
+	background.Go(func() { c.Loads.announceLoads(ctx) })
+	background.Go(func() { c.Counters.poolBatcher.Run(ctx) })
 	background.Go(func() { c.preloadSnapshots(ctx) })
 	for {
 		var err error
@@ -36,7 +35,7 @@ func (c *Catalog) Run(ctx context.Context) {
 		case <-c.dropSignal:
 			err = c.deleteDroppedSpans(ctx)
 		case <-estimateTicker.C:
-			err = c.refreshSizes(ctx)
+			err = c.Estimator.refreshSizes(ctx)
 		}
 		if err != nil && ctx.Err() == nil {
 			c.logger.Warn("catalog maintenance failed and will be repeated", "error", err)
@@ -45,8 +44,16 @@ func (c *Catalog) Run(ctx context.Context) {
 }
 
 // preloadSnapshots keeps the cache of an idle gateway current, so that its next statement needs no region of the catalog.
+// After a change of this gateway it runs at once, so that the others can copy the result.
 func (c *Catalog) preloadSnapshots(ctx context.Context) {
-	for timeutil.Sleep(ctx, watermarkInterval) {
+	for {
+		select {
+		case <-time.After(watermarkInterval):
+		case <-c.preloadSignal:
+			_, _ = c.meta.GetTimestamp(ctx) // It brings the new watermark, as TrackWatermark does after a failure.
+		case <-ctx.Done():
+			return
+		}
 		err := c.refreshLockSnapshot(ctx)
 		if err == nil {
 			_, err = c.GetCurrentSnapshot(ctx)

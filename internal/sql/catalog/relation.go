@@ -34,8 +34,8 @@ const (
 	buildHeartbeatsTableID
 	// reportedDropsTableID has the timestamp of each drop that meta has been told of, until the safe point passes it.
 	reportedDropsTableID
-	// 0.2.2 has left rows under this ID, which nothing reads.
-	_
+	// counterBoundsTableID has rows only until DeleteCounterBounds.
+	counterBoundsTableID
 	subscriptionsTableID
 	subscriptionProgressTableID
 	// AdvisoryLocksTableID has the rows of package advisory.

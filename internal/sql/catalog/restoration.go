@@ -149,7 +149,7 @@ func (r *Restoration) Publish(ctx context.Context) error {
 	}
 	// New hidden keys must exceed the restored ones. Gateways discard their blocks when they load the new catalog.
 	restoredEnd := r.image.Counters[rowIDCounter]
-	if _, err := r.catalog.advanceCounter(ctx, rowIDCounter, func(first uint64) uint64 { return restoredEnd - min(first, restoredEnd) }); err != nil {
+	if _, err := r.catalog.Counters.advanceCounter(ctx, rowIDCounter, func(first uint64) uint64 { return restoredEnd - min(first, restoredEnd) }); err != nil {
 		return err
 	}
 	return r.catalog.RunChange(ctx, func(ctx context.Context, editor *Editor) error {

@@ -101,14 +101,27 @@ func (s *Snapshot) ListInheritedRoles(id RoleID) map[RoleID]*Role {
 
 func (s *Snapshot) loadRoles(ctx context.Context, reader *txn.Transaction) error {
 	rows, err := reader.Scan(ctx, keys.TableSpan(rolesTableID))
-	for _, row := range rows {
+	if err != nil {
+		return err
+	}
+	values := make([][]byte, len(rows))
+	for i, row := range rows {
+		values[i] = row.Value
+	}
+	return s.addStoredRoles(values)
+}
+
+// addStoredRoles takes all values of rolesTableID.
+func (s *Snapshot) addStoredRoles(values [][]byte) error {
+	for _, value := range values {
 		role := &Role{}
-		if err := decodeValue(row.Value, role); err != nil {
+		if err := decodeValue(value, role); err != nil {
 			return fmt.Errorf("decode role: %w", err)
 		}
 		s.roles[role.ID] = role
 	}
-	return err
+	s.storedRoles = values
+	return nil
 }
 
 // PutRole creates the role, or replaces the one with its ID. It removes obsolete memberships and grants.

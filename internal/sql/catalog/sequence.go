@@ -43,14 +43,14 @@ func (s *Sequence) countRemaining(index uint64) uint64 {
 }
 
 // isSequenceIntact reports whether the catalog has lost no writes since the counter of sequence was started.
-func (c *Catalog) isSequenceIntact(sequence *Sequence) bool {
-	return sequence.isIntactIn(c.getTimeline())
+func (s *services) isSequenceIntact(sequence *Sequence) bool {
+	return sequence.isIntactIn(s.getTimeline())
 }
 
 func (s *Sequence) isIntactIn(timeline uint64) bool { return !s.NeedsSetval && s.Timeline >= timeline }
 
-func (c *Catalog) checkSequenceIntact(relation *Relation) error {
-	if c.isSequenceIntact(relation.Sequence) {
+func (s *services) checkSequenceIntact(relation *Relation) error {
+	if s.isSequenceIntact(relation.Sequence) {
 		return nil
 	}
 	return sqlerror.New(sqlerror.ObjectNotInPrerequisiteState, "sequence %q may repeat values, because the catalog may have lost writes", relation.Name).
@@ -59,14 +59,14 @@ func (c *Catalog) checkSequenceIntact(relation *Relation) error {
 
 // NextValue returns an unused value of a sequence. cache is the session's if the sequence has a CacheSize above 1, or else
 // the statement's. setval is nil, or the transaction's last such call on the sequence.
-func (c *Catalog) NextValue(ctx context.Context, relation *Relation, cache *SequenceCache, setval *SetvalCall) (_ int64, err error) {
-	if err := c.checkSequenceIntact(relation); err != nil {
+func (cs *Counters) NextValue(ctx context.Context, relation *Relation, cache *SequenceCache, setval *SetvalCall) (_ int64, err error) {
+	if err := cs.checkSequenceIntact(relation); err != nil {
 		return 0, err
 	}
 	sequence := relation.Sequence
 	index, isReused := setval.reuseIndex(sequence)
 	if !isReused {
-		if index, err = c.takeIndex(ctx, relation, cache); err != nil {
+		if index, err = cs.takeIndex(ctx, relation, cache); err != nil {
 			return 0, err
 		}
 		setval.recordIndex(sequence, index)
@@ -82,12 +82,12 @@ func (c *Catalog) NextValue(ctx context.Context, relation *Relation, cache *Sequ
 
 // ReadLastValue returns the last value that any session has taken from a sequence, or without isCalled its next one.
 // The values that a failover of meta has skipped count as taken.
-func (c *Catalog) ReadLastValue(ctx context.Context, relation *Relation) (value int64, isCalled bool, err error) {
-	if err := c.checkSequenceIntact(relation); err != nil {
+func (cs *Counters) ReadLastValue(ctx context.Context, relation *Relation) (value int64, isCalled bool, err error) {
+	if err := cs.checkSequenceIntact(relation); err != nil {
 		return 0, false, err
 	}
 	sequence := relation.Sequence
-	usedCount, err := c.releasePool(ctx, sequence.CounterID, sequence.Previous)
+	usedCount, err := cs.releasePool(ctx, sequence.CounterID, sequence.Previous)
 	if usedCount = max(usedCount, sequence.MinIndex); sequence.IsOriginUsed {
 		usedCount++
 	}

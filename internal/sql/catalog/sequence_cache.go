@@ -57,14 +57,14 @@ func (s *SequenceCache) putValues(relationID keys.TableID, values cachedValues) 
 }
 
 // takeIndex returns a value of the counter of a sequence, from its MinIndex on, that has not been returned before.
-func (c *Catalog) takeIndex(ctx context.Context, relation *Relation, cache *SequenceCache) (uint64, error) {
+func (cs *Counters) takeIndex(ctx context.Context, relation *Relation, cache *SequenceCache) (uint64, error) {
 	sequence := relation.Sequence
 	values := cache.removeValues(relation.ID)
 	if values.sequence == nil || values.sequence.CounterID != sequence.CounterID {
 		values = cachedValues{sequence: sequence}
 	}
 	if values.next = max(values.next, sequence.MinIndex); values.next >= values.end {
-		result, err := c.takeFromPool(ctx, relation, c.planTakeCount(sequence, values))
+		result, err := cs.takeFromPool(ctx, relation, cs.planTakeCount(sequence, values))
 		if err != nil {
 			return 0, err
 		}
@@ -77,30 +77,30 @@ func (c *Catalog) takeIndex(ctx context.Context, relation *Relation, cache *Sequ
 }
 
 // planTakeCount returns the number of values to take after those of previous. Beside other sessions, the unused ones leave a gap.
-func (c *Catalog) planTakeCount(sequence *Sequence, previous cachedValues) uint64 {
+func (cs *Counters) planTakeCount(sequence *Sequence, previous cachedValues) uint64 {
 	remainingCount := sequence.countRemaining(previous.next)
 	if sequence.CacheSize > 1 {
 		return max(1, min(sequence.CacheSize, remainingCount))
 	}
 	count := previous.usedCount / 2
 	if previous.usedCount == 0 {
-		count = c.getCounter(sequence.CounterID).usualCount.Load()
+		count = cs.getCounter(sequence.CounterID).usualCount.Load()
 	}
 	return max(1, min(count, maxBlockSize, remainingCount/minPrefetchCount))
 }
 
 // ReturnValues empties the cache of a statement. Its values go back to their pools. A failure only leaves a gap.
-func (c *Catalog) ReturnValues(ctx context.Context, cache *SequenceCache) {
+func (cs *Counters) ReturnValues(ctx context.Context, cache *SequenceCache) {
 	for _, values := range cache.removeAll() {
 		sequence, unusedCount := values.sequence, values.end-values.next
-		c.getCounter(sequence.CounterID).recordUsedCount(values.usedCount)
+		cs.getCounter(sequence.CounterID).recordUsedCount(values.usedCount)
 		if unusedCount == 0 {
 			continue
 		}
 		unused := &protocol.ReturnValues{TakeId: values.takeID, First: values.next}
-		_, err := c.runPoolCommand(ctx, &protocol.PoolCommand{CounterId: uint32(sequence.CounterID), Kind: &protocol.PoolCommand_Return{Return: unused}})
+		_, err := cs.runPoolCommand(ctx, &protocol.PoolCommand{CounterId: uint32(sequence.CounterID), Kind: &protocol.PoolCommand_Return{Return: unused}})
 		if err == nil && unusedCount > max(minBlockSize, sequence.countRemaining(values.next)/minBlockCount) {
-			_, _ = c.releasePool(ctx, sequence.CounterID, sequence.Previous) // A failover or a restore would skip too many.
+			_, _ = cs.releasePool(ctx, sequence.CounterID, sequence.Previous) // A failover or a restore would skip too many.
 		}
 	}
 }

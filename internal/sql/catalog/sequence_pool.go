@@ -28,8 +28,8 @@ func newPoolBatcher(meta *metaclient.Client) *poolBatcher {
 		})
 }
 
-func (c *Catalog) runPoolCommand(ctx context.Context, command *protocol.PoolCommand) (*protocol.PoolResult, error) {
-	response, index, err := c.poolBatcher.Submit(ctx, command, 1)
+func (cs *Counters) runPoolCommand(ctx context.Context, command *protocol.PoolCommand) (*protocol.PoolResult, error) {
+	response, index, err := cs.poolBatcher.Submit(ctx, command, 1)
 	if err != nil {
 		return nil, err
 	}
@@ -37,12 +37,12 @@ func (c *Catalog) runPoolCommand(ctx context.Context, command *protocol.PoolComm
 }
 
 // takeFromPool returns between 1 and count consecutive values of the counter of a sequence, from its MinIndex on.
-func (c *Catalog) takeFromPool(ctx context.Context, relation *Relation, count uint64) (*protocol.PoolResult, error) {
+func (cs *Counters) takeFromPool(ctx context.Context, relation *Relation, count uint64) (*protocol.PoolResult, error) {
 	sequence := relation.Sequence
-	local := c.getCounter(sequence.CounterID)
+	local := cs.getCounter(sequence.CounterID)
 	runTake := func(block *protocol.CounterRange, poolID uint64) (*protocol.PoolResult, error) {
 		take := &protocol.TakeValues{Count: count, MinValue: sequence.MinIndex, Block: block, PoolId: poolID}
-		return c.runPoolCommand(ctx, &protocol.PoolCommand{CounterId: uint32(sequence.CounterID), Kind: &protocol.PoolCommand_Take{Take: take}})
+		return cs.runPoolCommand(ctx, &protocol.PoolCommand{CounterId: uint32(sequence.CounterID), Kind: &protocol.PoolCommand_Take{Take: take}})
 	}
 	// refillPool returns nil if another statement has added a block since refillCount was loaded.
 	refillPool := func(refillCount, poolID uint64) (*protocol.PoolResult, error) {
@@ -55,14 +55,14 @@ func (c *Catalog) takeFromPool(ctx context.Context, relation *Relation, count ui
 		}
 		defer local.refillCount.Add(1)
 		maxSize := local.planBlockSize()
-		block, err := c.reserveBlock(ctx, sequence, func(first uint64) uint64 {
+		block, err := cs.reserveBlock(ctx, sequence, func(first uint64) uint64 {
 			return max(count, min(maxSize, sequence.countRemaining(first)/minBlockCount))
 		})
 		if err != nil {
 			return nil, err
 		}
 		// The reservation may have waited for the catalog to resume, and then repeats a lost one.
-		if err := c.checkSequenceIntact(relation); err != nil {
+		if err := cs.checkSequenceIntact(relation); err != nil {
 			return nil, err
 		}
 		return runTake(block, poolID)
@@ -80,9 +80,9 @@ func (c *Catalog) takeFromPool(ctx context.Context, relation *Relation, count ui
 }
 
 // reserveBlock reserves up to getSize(first) values of the counter of sequence, of which first is the lowest.
-func (c *Catalog) reserveBlock(ctx context.Context, sequence *Sequence, getSize func(first uint64) uint64) (*protocol.CounterRange, error) {
+func (cs *Counters) reserveBlock(ctx context.Context, sequence *Sequence, getSize func(first uint64) uint64) (*protocol.CounterRange, error) {
 	var first, size uint64
-	err := c.runReservation(ctx, func(transaction *txn.Transaction) error {
+	err := cs.runReservation(ctx, func(transaction *txn.Transaction) error {
 		stored, err := readCounter(ctx, transaction, sequence.CounterID)
 		if err != nil {
 			return err
@@ -110,8 +110,8 @@ func (c *Catalog) reserveBlock(ctx context.Context, sequence *Sequence, getSize 
 
 // releasePool deletes the pool of the counter with id, and returns the stored counter, from which on no value has been
 // taken. If the pool had the last reserved values, they are reserved no more, also in the counter that shares them.
-func (c *Catalog) releasePool(ctx context.Context, id keys.TableID, previous PreviousCounter) (reservedCount uint64, err error) {
-	result, err := c.runPoolCommand(ctx, &protocol.PoolCommand{CounterId: uint32(id), Kind: &protocol.PoolCommand_Release{Release: true}})
+func (cs *Counters) releasePool(ctx context.Context, id keys.TableID, previous PreviousCounter) (reservedCount uint64, err error) {
+	result, err := cs.runPoolCommand(ctx, &protocol.PoolCommand{CounterId: uint32(id), Kind: &protocol.PoolCommand_Release{Release: true}})
 	if err != nil {
 		return 0, err
 	}
@@ -124,7 +124,7 @@ func (c *Catalog) releasePool(ctx context.Context, id keys.TableID, previous Pre
 		}
 		return first, writeCounter(transaction, id, first, 0)
 	}
-	err = c.transactions.RunTransaction(ctx, func(transaction *txn.Transaction) (err error) {
+	err = cs.transactions.RunTransaction(ctx, func(transaction *txn.Transaction) (err error) {
 		if reservedCount, err = rewindCounter(transaction, id, 0); err == nil && previous.ID != 0 {
 			_, err = rewindCounter(transaction, previous.ID, previous.SharedIndex)
 		}

@@ -67,7 +67,7 @@ func (e *Editor) findUnusedIndex(ctx context.Context, counterID keys.TableID, sh
 	if earlier != nil && earlier.Relation.Sequence.Previous.ID == counterID {
 		return max(minIndex, earlier.Relation.Sequence.Previous.SharedIndex, earlier.endIndex), nil
 	}
-	reservedCount, err := e.catalog.releasePool(ctx, counterID, sharing)
+	reservedCount, err := e.catalog.Counters.releasePool(ctx, counterID, sharing)
 	return max(minIndex, reservedCount), err
 }
 

@@ -19,6 +19,8 @@ type Snapshot struct {
 	byName  map[qualifiedName]*Relation
 	byID    map[keys.TableID]*Relation
 	roles   map[RoleID]*Role
+	// storedRoles has the values from which roles was decoded. It is nil if base is set.
+	storedRoles [][]byte
 	// base is set if the snapshot has uncommitted changes, to the state without them.
 	base *Snapshot
 	// partitioned caches GetPartitioned, by the relation ID.

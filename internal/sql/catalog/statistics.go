@@ -44,40 +44,40 @@ type statisticsHeader struct {
 
 // Analyze samples the committed rows of table and stores their statistics. This gateway
 // uses them at once, and the others within statisticsInterval.
-func (c *Catalog) Analyze(ctx context.Context, table *schema.Table) error {
-	c.estimates.getEntry(table)
-	if err := c.loadSizes(ctx, table); err != nil {
+func (es *Estimator) Analyze(ctx context.Context, table *schema.Table) error {
+	es.estimates.getEntry(table)
+	if err := es.loadSizes(ctx, table); err != nil {
 		return err
 	}
-	source, partitioned := tablescan.Source{Table: table}, c.getNewestSnapshot().findPartitioned(table)
+	source, partitioned := tablescan.Source{Table: table}, es.getNewestSnapshot().findPartitioned(table)
 	if partitioned != nil {
 		table, source.Table, source.Partitions = partitioned.Parent.Table, partitioned.Table, partitioned.Set
 	}
 	for _, id := range listRowStorageIDs(table, partitioned) {
-		regions, err := c.meta.ListRegions(ctx, keys.TableSpan(id))
+		regions, err := es.meta.ListRegions(ctx, keys.TableSpan(id))
 		if err != nil {
 			return err
 		}
 		source.Parts = append(source.Parts, regions)
 	}
-	entry, _ := c.estimates.getEntry(table)
-	reader, err := c.transactions.Begin(ctx)
+	entry, _ := es.estimates.getEntry(table)
+	reader, err := es.transactions.Begin(ctx)
 	if err != nil {
 		return err
 	}
 	defer reader.Close()
 	// Reading segments would build them for tables and columns that no query scans.
-	scanner := tablescan.Scanner{Reader: &distributor.Reader{Router: c.router, Transaction: reader, MemoryPool: c.memory, BypassesSegments: true}}
-	memory := c.memory.NewBoundedAccount(maxSampleBytes)
+	scanner := tablescan.Scanner{Reader: &distributor.Reader{Router: es.router, Transaction: reader, MemoryPool: es.memory, BypassesSegments: true}}
+	memory := es.memory.NewBoundedAccount(maxSampleBytes)
 	defer memory.Clear()
 	sample, err := scanner.Sample(ctx, source, statistics.ListOrdinals(table), float64(entry.sizeBytes)/entry.rowBytes, memory)
 	if err != nil {
 		return err
 	}
 	stored := storedStatistics{SampleTS: reader.ReadTS(), SizeBytes: entry.sizeBytes, Table: sample.Summarize(table)}
-	err = c.transactions.RunTransaction(ctx, func(transaction *txn.Transaction) error { return writeStatistics(transaction, table.ID, stored) })
+	err = es.transactions.RunTransaction(ctx, func(transaction *txn.Transaction) error { return writeStatistics(transaction, table.ID, stored) })
 	if err == nil {
-		c.estimates.update(table.ID, func(entry *estimateEntry) { entry.stored = stored })
+		es.estimates.update(table.ID, func(entry *estimateEntry) { entry.stored = stored })
 	}
 	return err
 }
@@ -88,24 +88,24 @@ func writeStatistics(transaction *txn.Transaction, id keys.TableID, stored store
 }
 
 // maintainStatistics keeps the statistics of the planned tables current until ctx ends.
-func (c *Catalog) maintainStatistics(ctx context.Context) {
+func (es *Estimator) maintainStatistics(ctx context.Context) {
 	for timeutil.Sleep(ctx, statisticsInterval) {
-		outdatedTables, err := c.loadStatistics(ctx, c.estimates.listTables(c.getNewestSnapshot())...)
+		outdatedTables, err := es.loadStatistics(ctx, es.estimates.listTables(es.getNewestSnapshot())...)
 		for _, table := range outdatedTables {
-			err = errors.Join(err, c.analyzeUnlessClaimed(ctx, table))
+			err = errors.Join(err, es.analyzeUnlessClaimed(ctx, table))
 		}
 		if err != nil && ctx.Err() == nil {
-			c.logger.Warn("refreshing statistics failed and will be repeated", "error", err)
+			es.logger.Warn("refreshing statistics failed and will be repeated", "error", err)
 		}
 	}
 }
 
 // loadStatistics reads the statistics of tables that have changed, and returns the tables that need new ones.
-func (c *Catalog) loadStatistics(ctx context.Context, tables ...*schema.Table) (outdatedTables []*schema.Table, err error) {
+func (es *Estimator) loadStatistics(ctx context.Context, tables ...*schema.Table) (outdatedTables []*schema.Table, err error) {
 	if len(tables) == 0 {
 		return nil, nil
 	}
-	reader, err := c.transactions.Begin(ctx)
+	reader, err := es.transactions.Begin(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -123,13 +123,13 @@ func (c *Catalog) loadStatistics(ctx context.Context, tables ...*schema.Table) (
 		if err := decodeValue(encodedHeaders[i], &header); err != nil {
 			return nil, err
 		}
-		entry, _ := c.estimates.getEntry(table)
+		entry, _ := es.estimates.getEntry(table)
 		if header.SampleTS > entry.stored.SampleTS {
 			entry.stored = storedStatistics{}
 			if err := readValue(ctx, reader, newSystemKey(statisticsTableID, table.ID), &entry.stored); err != nil {
 				return nil, err
 			}
-			c.estimates.update(table.ID, func(cached *estimateEntry) { cached.stored = entry.stored })
+			es.estimates.update(table.ID, func(cached *estimateEntry) { cached.stored = entry.stored })
 		}
 		if entry.isOutdated(reader.ReadTS()) {
 			outdatedTables = append(outdatedTables, table)
@@ -144,10 +144,10 @@ func (e *estimateEntry) isOutdated(now protocol.Timestamp) bool {
 }
 
 // analyzeUnlessClaimed analyzes table unless another gateway is doing so, or has just done so.
-func (c *Catalog) analyzeUnlessClaimed(ctx context.Context, table *schema.Table) error {
-	entry, _ := c.estimates.getEntry(table)
+func (es *Estimator) analyzeUnlessClaimed(ctx context.Context, table *schema.Table) error {
+	entry, _ := es.estimates.getEntry(table)
 	key, isClaimed := newSystemKey(statisticsHeadersTableID, table.ID), false
-	err := c.transactions.RunTransaction(ctx, func(transaction *txn.Transaction) error {
+	err := es.transactions.RunTransaction(ctx, func(transaction *txn.Transaction) error {
 		var header statisticsHeader
 		err := readValue(ctx, transaction, key, &header)
 		if isClaimed = header.SampleTS > entry.stored.SampleTS || header.ClaimTS.Add(claimDuration) > transaction.ReadTS(); isClaimed || err != nil {
@@ -159,5 +159,5 @@ func (c *Catalog) analyzeUnlessClaimed(ctx context.Context, table *schema.Table)
 	if isClaimed || err != nil {
 		return err
 	}
-	return c.Analyze(ctx, table)
+	return es.Analyze(ctx, table)
 }

@@ -2,12 +2,27 @@ package catalog
 
 import (
 	"cmp"
+	"context"
 	"strings"
 
+	"tessel/internal/keys"
 	"tessel/internal/sql/parser"
+	"tessel/internal/txn"
 )
 
+// DeleteCounterBounds is the migration that deletes a system table of release 0.2.2.
+func (c *Catalog) DeleteCounterBounds(ctx context.Context) error {
+	return c.transactions.RunTransaction(ctx, func(transaction *txn.Transaction) error {
+		rows, err := transaction.Scan(ctx, keys.TableSpan(counterBoundsTableID))
+		for i := 0; i < len(rows) && err == nil; i++ {
+			err = transaction.Delete(rows[i].Key)
+		}
+		return err
+	})
+}
+
 // upgradeDefinitions keeps the meaning of the SQL in a relation that was decoded from a value with storedVersion.
+// No migration can replace it, because backups and named snapshots keep such values.
 // Version 1, that of release 0.1.0, read two string literals in substring as positions, not as a pattern and an escape.
 func (r *Relation) upgradeDefinitions(storedVersion byte) {
 	// Up to version 2, there was one schema and one owner.

@@ -30,7 +30,9 @@ type gather struct {
 	minRetainedSize int64
 	isUnrepeatable  bool
 	relay           *outcome.Relay
-	startTime       time.Time
+	// getPruner is valid during cover.
+	getPruner func() *exec.Pruner
+	startTime time.Time
 	// hasLargeOutput is set once a response has reported that.
 	hasLargeOutput atomic.Bool
 
@@ -62,6 +64,9 @@ func (g *gather) cover(ctx context.Context, spans []keys.Span, accept func(page)
 	}
 	g.relay = g.Transaction.NewOutcomeRelay(ctx)
 	defer g.relay.Close()
+	prunerMemory := &admission.MemoryAccount{Pool: g.MemoryPool, Limit: exec.MaxPrunerBytes}
+	defer prunerMemory.Clear()
+	g.getPruner = sync.OnceValue(func() *exec.Pruner { return exec.NewPruner(g.request.Fragment, exec.MinPrunedInputBytes, prunerMemory) })
 	ctx, cancel := context.WithCancel(ctx)
 	var err error
 	go func() {

@@ -89,10 +89,15 @@ func (g *gather) newRequest(group routing.SpanGroup, mayDecline bool) (request *
 		request.PageSize = retainedPageSize
 	}
 	if group.IsDelegated() {
+		request.Fragment = g.getPruner().Prune(group.ListSpans())
 		for _, batch := range group.Batches {
 			request.Assignments = append(request.Assignments, &protocol.Assignment{StoreId: uint64(batch.Store.ID), Spans: keys.PackSpans(batch.Spans)})
 		}
 		return request, nil
+	}
+	if g.Router.HasCoordinators() {
+		// A store that retains rows may have to connect to all others, which a lowered threshold must not cause for a few rows.
+		request.MinRetainedSize = max(request.MinRetainedSize, DefaultExchangeThreshold)
 	}
 	spans, deferred := g.splitAtPatchLimit(group.Batches[0].Spans)
 	request.Spans = keys.PackSpans(spans)

@@ -52,7 +52,7 @@ func (s *statistics) annotate(addLine func(string)) {
 	totals := &s.totals
 	addLine(fmt.Sprintf("Regions: %d  Stores: %d  Requests: %d  Epoch retries: %d", totals.RegionCount, len(s.stores), s.requestCount, s.retryCount))
 	if s.coordinatedCount+s.hedgeCount > 0 {
-		addLine(fmt.Sprintf("Requests to coordinators: %d  Replaced by hedges: %d", s.coordinatedCount, s.hedgeCount))
+		addLine(fmt.Sprintf("Requests to coordinators: %d  Replaced by hedges: %d  Deferred rows: %d", s.coordinatedCount, s.hedgeCount, totals.DeferredRowCount))
 	}
 	addLine(fmt.Sprintf("Locks met: %d  Barrier wait: %.3f ms", totals.LockCount, time.Duration(totals.BarrierWaitNanoseconds).Seconds()*1000))
 	addLine(fmt.Sprintf("Rows from segments: %d  Rows from row store: %d", totals.SegmentRowCount, totals.RowStoreRowCount))

@@ -19,6 +19,8 @@ const (
 	thresholdsPerStore = 8
 	// A task may exceed the mean size by 1/imbalanceDivisor to take a partition that its store holds.
 	imbalanceDivisor = 2
+	// Stores run tasks beside gateways only if they retain more than 1/minStoreShareDivisor of the input.
+	minStoreShareDivisor = 4
 )
 
 // task is the work of one protocol.TaskRequest.
@@ -73,11 +75,20 @@ func (s *stage) getDistribution() *distribution {
 	return d
 }
 
-// listStores starts with the stores that retain most.
+// listStores returns the nodes that may run tasks, and starts with those that retain most. If gateways retain nearly all
+// rows, it omits the stores, which would each have to connect to all sources.
 func (d *distribution) listStores() []*routing.Store {
-	sizes := map[*routing.Store]int64{}
+	sizes, hasGateway := map[*routing.Store]int64{}, false
+	var sizeOnStores int64
 	for store, partitions := range d.byStore {
-		sizes[store] = partitions.sum()
+		if sizes[store] = partitions.sum(); store.IsGateway() {
+			hasGateway = true
+		} else {
+			sizeOnStores += sizes[store]
+		}
+	}
+	if hasGateway && sizeOnStores <= d.total.sum()/minStoreShareDivisor {
+		maps.DeleteFunc(sizes, func(store *routing.Store, _ int64) bool { return !store.IsGateway() })
 	}
 	return slices.SortedFunc(maps.Keys(sizes), func(a, b *routing.Store) int { return cmp.Or(cmp.Compare(sizes[b], sizes[a]), cmp.Compare(a.ID, b.ID)) })
 }

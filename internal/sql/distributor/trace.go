@@ -16,7 +16,7 @@ type Trace struct {
 }
 
 type traceSummary struct {
-	requestCount, retryCount, hedgeCount int
+	requestCount, retryCount, hedgeCount, pageBytes int
 	// startTime is that of the first scan. firstRequestTime follows it by the wait for a turn and the grouping of its regions.
 	startTime, firstRequestTime, endTime time.Time
 	// The rest describes the longest request, with its hedge.
@@ -46,6 +46,7 @@ func (t *Trace) recordRequest(scanStartTime, startTime time.Time, node *routing.
 		totals.Add(result.response.Statistics)
 		isRetried = isRetried || len(result.rejected)+len(result.declined) > 0
 		t.hedgeCount += len(result.response.HedgedAssignmentIndexes)
+		t.pageBytes += len(result.response.Page)
 	}
 	if t.requestCount++; t.requestCount == 1 {
 		t.startTime, t.firstRequestTime = scanStartTime, startTime
@@ -74,8 +75,8 @@ func (t *Trace) LogValue() slog.Value {
 	}
 	return slog.GroupValue(
 		newDuration("total_ms", int64(t.endTime.Sub(t.startTime))), newDuration("queue_ms", int64(t.firstRequestTime.Sub(t.startTime))),
-		slog.Int("requests", t.requestCount), slog.Int("retries", t.retryCount), slog.Int("hedges", t.hedgeCount),
-		slog.Uint64("node", uint64(t.node.ID)), newDuration("node_ms", int64(t.duration)),
+		slog.Int("requests", t.requestCount), slog.Int("retries", t.retryCount), slog.Int("hedges", t.hedgeCount), slog.Int("bytes", t.pageBytes),
+		slog.Uint64("node", uint64(t.node.ID)), newDuration("node_ms", int64(t.duration)), newDuration("owner_ms", t.timing.GetCoordinatorNanoseconds()),
 		slog.Uint64("store", t.timing.GetStoreId()), newDuration("store_ms", t.timing.GetTotalNanoseconds()),
 		newDuration("barrier_ms", t.timing.GetBarrierNanoseconds()), newDuration("outcome_ms", t.timing.GetOutcomeNanoseconds()),
 		newDuration("run_ms", t.timing.GetRunNanoseconds()), slog.Int64("locks", t.lockCount), slog.Int64("row_store_rows", t.rowStoreRowCount),

@@ -1,6 +1,7 @@
 package distributor_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -105,5 +106,34 @@ func TestStoresOfALargeExchangeRetainTheirOwnRows(t *testing.T) {
 			FULL JOIN items b ON b.id = a.id + 0 WHERE a.payload IS DISTINCT FROM b.label`
 		require.Equal(t, []int64{2 * idSum}, f.requireIntegers(query))
 		require.Regexp(t, "by hash in ([4-9]|1[0-2]) tasks", f.explain(query), "more stores than the 3 coordinators must take part")
+	})
+}
+
+func TestCoordinatorsDivideABroadcastOnTheFirstKeyColumn(t *testing.T) {
+	runWithStores(t, 1, func(t *testing.T, f *fixture) {
+		f.exec("UPDATE items SET label = md5(id::text)")
+		f.exec("CREATE TABLE parts (item_id bigint, number bigint, PRIMARY KEY (item_id, number))")
+		f.exec("INSERT INTO parts SELECT id, number FROM items, generate_series(1, 20) number")
+		for id := 50; id < rowCount; id += 50 {
+			f.exec(fmt.Sprintf("CALL tessel.split_at('parts', %d, 10)", id))
+		}
+		f.exec("CALL tessel.scatter('parts')")
+		f.exec("ANALYZE")
+		const query = "SELECT sum(id) FROM parts JOIN items ON id = item_id AND label <> number::text"
+		require.Regexp(t, "(?s)Requests to coordinators.*Scan on parts.*Broadcast", f.explain(query))
+		require.Equal(t, []int64{20 * idSum}, f.requireIntegers(query))
+	})
+}
+
+// In a large cluster, a store connects only to its copyset and its owners.
+func TestSmallExchangeOfALargeClusterConnectsNoStores(t *testing.T) {
+	runWithStores(t, 1, func(t *testing.T, f *fixture) {
+		f.exec("SET tessel.exchange_threshold = 1")
+		const query = "SELECT count(*) FROM (SELECT FROM items GROUP BY id % 300) groups"
+		require.Regexp(t, "by hash in [1-3] tasks", f.explain(query), "only the 3 gateways may run tasks")
+		// The transaction's own write rules out coordinators.
+		f.exec("BEGIN; UPDATE items SET label = 'y' WHERE id = 1")
+		require.NotContains(t, f.explain(query), "Exchange: ")
+		require.Equal(t, []int64{300}, f.requireIntegers(query))
 	})
 }

@@ -27,20 +27,20 @@ type ComputedValues struct {
 func BindComputedValues(table *schema.Table) (ComputedValues, error) {
 	computed := ComputedValues{Indexes: make([]expr.IndexExpressions, len(table.Indexes))}
 	return runBinder(nil, "", nil, func(b *binder) ComputedValues {
-		b.isStored, b.rowTable = true, table
+		b.names.isStored, b.values.rowTable = true, table
 		bind := func(text string, convert func(*expr.Expr) *expr.Expr) *expr.Expr {
 			value := convert(b.bindRowExpression(table, must(parser.ParseExpression(text))))
 			if value.Contains(isMutable) || !value.IsSerializable() || value.ListClockReadings() != 0 {
 				fail(sqlerror.InvalidObjectDefinition, "the expression %s of an index or a generated column is not immutable", text)
 			}
-			rejectIf(b.usesAllColumns, "a whole row in an index or a generated column")
+			rejectIf(b.builder.usesAllColumns, "a whole row in an index or a generated column")
 			return value
 		}
 		for ordinal, column := range table.Columns {
 			if column.Generated == "" {
 				continue
 			}
-			value := bind(column.Generated, func(value *expr.Expr) *expr.Expr { return b.coerceToColumn(value, column) })
+			value := bind(column.Generated, func(value *expr.Expr) *expr.Expr { return b.values.coerceToColumn(value, column) })
 			if slices.ContainsFunc(value.Columns(), func(source int) bool { return table.Columns[source].Generated != "" }) {
 				fail(sqlerror.InvalidObjectDefinition, "generated column %q cannot use a generated column", column.Name)
 			}
@@ -48,7 +48,7 @@ func BindComputedValues(table *schema.Table) (ComputedValues, error) {
 		}
 		for i, index := range table.Indexes {
 			for _, expression := range index.Expressions {
-				computed.Indexes[i].Keys = append(computed.Indexes[i].Keys, bind(expression.Text, b.resolveUnknown))
+				computed.Indexes[i].Keys = append(computed.Indexes[i].Keys, bind(expression.Text, b.values.resolveUnknown))
 			}
 			if index.Predicate != "" {
 				computed.Indexes[i].Predicate = bind(index.Predicate, func(value *expr.Expr) *expr.Expr { return must(b.resolver.CoerceToBool("WHERE", value)) })
@@ -85,7 +85,7 @@ func (c ComputedValues) ReadsColumn(ordinal int) bool {
 // CheckConversion fails unless node, the USING of a change of type, yields one value from a row of table alone.
 func CheckConversion(catalog Catalog, table *schema.Table, node *pg.Node) error {
 	_, err := runBinder(catalog, "", nil, func(b *binder) *expr.Expr {
-		s, _ := b.enterRowScope(table, "transform expressions")
+		s, _ := b.builder.enterRowScope(table, "transform expressions")
 		return rejectParameters(b.bindExpression(s, node))
 	})
 	return err
@@ -93,14 +93,14 @@ func CheckConversion(catalog Catalog, table *schema.Table, node *pg.Node) error 
 
 // bindRowExpression returns node as an expression over a row of table.
 func (b *binder) bindRowExpression(table *schema.Table, node *pg.Node) *expr.Expr {
-	s, row := b.enterRowScope(table, "index and column generation expressions")
+	s, row := b.builder.enterRowScope(table, "index and column generation expressions")
 	return toRowExpression(row, rejectParameters(b.bindExpression(s, node)))
 }
 
 // enterRowScope returns a scope with only the columns of table, and these columns.
-func (b *binder) enterRowScope(table *schema.Table, clauseName string) (*scope, []*expr.Expr) {
+func (pb *planBuilder) enterRowScope(table *schema.Table, clauseName string) (*scope, []*expr.Expr) {
 	columns := &schema.Table{Name: table.Name, Columns: table.Columns, PrimaryKey: table.PrimaryKey}
-	row := b.bindTable(&Relation{Name: table.Name, Table: columns}, nil)
+	row := pb.bindTable(&Relation{Name: table.Name, Table: columns}, nil)
 	return &scope{namespace: row.namespace, clause: clause{name: clauseName}}, row.node.Defined
 }
 

@@ -49,7 +49,7 @@ func (b *binder) bindFromItem(outer *scope, preceding namespace, item *pg.Node) 
 	enclosing := b.current
 	b.current = item
 	b.countRelation()
-	defer b.enterCallList(item == b.outputSource)()
+	defer b.calls.enterCallList(item == b.calls.outputSource)()
 	lateral := &scope{parent: outer, namespace: preceding, clause: clause{name: "FROM"}}
 	var bound source
 	switch n := item.Node.(type) {
@@ -61,7 +61,7 @@ func (b *binder) bindFromItem(outer *scope, preceding namespace, item *pg.Node) 
 		if n.RangeSubselect.Lateral {
 			outer = lateral
 		}
-		bound = b.newSource(b.bindSelect(outer, n.RangeSubselect.Subquery.GetSelectStmt()), rangeEntry{}, n.RangeSubselect.Alias)
+		bound = b.builder.newSource(b.bindSelect(outer, n.RangeSubselect.Subquery.GetSelectStmt()), rangeEntry{}, n.RangeSubselect.Alias)
 	case *pg.Node_RangeFunction:
 		bound = b.bindRangeFunction(lateral.enterClause("functions in FROM", subqueries), n.RangeFunction)
 	case *pg.Node_RangeTableSample:
@@ -74,14 +74,14 @@ func (b *binder) bindFromItem(outer *scope, preceding namespace, item *pg.Node) 
 }
 
 // newSource makes query a FROM item with the names of entry and alias.
-func (b *binder) newSource(query relation, entry rangeEntry, alias *pg.Alias) source {
-	query = b.projectRelation(query)
+func (pb *planBuilder) newSource(query relation, entry rangeEntry, alias *pg.Alias) source {
+	query = pb.projectRelation(query)
 	// Grouping sets treat equal columns as one, so a repeated column gets a copy.
 	var copies, originals []*expr.Expr
 	values := listValues(query.columns)
 	for i, value := range values {
 		if logical.FindColumn(values[:i], value.Index) >= 0 {
-			values[i] = b.inheritDomain(b.columns.NewColumn(value.Type), value)
+			values[i] = pb.values.inheritDomain(pb.columns.NewColumn(value.Type), value)
 			copies, originals = append(copies, values[i]), append(originals, value)
 		}
 	}
@@ -92,14 +92,14 @@ func (b *binder) newSource(query relation, entry rangeEntry, alias *pg.Alias) so
 
 func (b *binder) bindRangeVar(outer *scope, name *pg.RangeVar) source {
 	if table := outer.findCommonTable(name); table != nil {
-		return b.newSource(b.bindCommonTableReference(table), rangeEntry{name: name.Relname}, name.Alias)
+		return b.builder.newSource(b.bindCommonTableReference(table), rangeEntry{name: name.Relname}, name.Alias)
 	}
 	found := b.lookupRelation(name, privilege.Select)
 	if !found.IsStored && found.Name == settingsTableName {
-		b.statefulCalls = append(b.statefulCalls, statefulCall{name: settingsTableName, start: b.getCallPosition()})
+		b.calls.statefulCalls = append(b.calls.statefulCalls, statefulCall{name: settingsTableName, start: b.calls.getCallPosition()})
 	}
 	if found.ViewQuery != "" {
-		return b.recordOrigins(found, b.newSource(b.bindView(found), rangeEntry{schemaName: found.Schema, name: found.Name}, name.Alias))
+		return b.builder.recordOrigins(found, b.builder.newSource(b.bindView(found), rangeEntry{schemaName: found.Schema, name: found.Name}, name.Alias))
 	}
 	if found.Partitions != nil && !name.Inh {
 		found = new(*found)
@@ -113,7 +113,7 @@ func (b *binder) lookupRelation(name *pg.RangeVar, required privilege.Set) *Rela
 	if result := b.withResults[name.Relname]; result != nil && name.Schemaname == WithSchema && required == privilege.Select {
 		return result
 	}
-	found := b.findRelation(name.Schemaname, name.Relname)
+	found := b.names.findRelation(name.Schemaname, name.Relname)
 	if found == nil {
 		qualified := name.Relname
 		if name.Schemaname != "" {
@@ -121,22 +121,14 @@ func (b *binder) lookupRelation(name *pg.RangeVar, required privilege.Set) *Rela
 		}
 		fail(sqlerror.UndefinedTable, "relation %q does not exist", qualified)
 	}
-	if b.needsQualifier(name.Schemaname, found) {
-		b.edits.Relations[name] = found.Schema
+	if b.names.needsQualifier(name.Schemaname, found) {
+		b.names.edits.Relations[name] = found.Schema
 	}
-	if !slices.ContainsFunc(b.dependencies, found.hasSameName) {
-		b.dependencies = append(b.dependencies, found)
+	if !slices.ContainsFunc(b.names.dependencies, found.hasSameName) {
+		b.names.dependencies = append(b.names.dependencies, found)
 	}
-	b.recordAccess(found, required)
+	b.names.recordAccess(found, required)
 	return found
-}
-
-func (b *binder) recordAccess(relation *Relation, required privilege.Set) {
-	access := Access{Relation: relation, Privileges: required}
-	if depth := len(b.expandingViews); depth > 0 {
-		access.View = b.expandingViews[depth-1]
-	}
-	b.accesses = append(b.accesses, access)
 }
 
 func (r *Relation) hasSameName(other *Relation) bool {
@@ -144,7 +136,7 @@ func (r *Relation) hasSameName(other *Relation) bool {
 }
 
 // bindTable returns the scan of a stored or virtual table.
-func (b *binder) bindTable(found *Relation, alias *pg.Alias) source {
+func (pb *planBuilder) bindTable(found *Relation, alias *pg.Alias) source {
 	scan := logical.Scan{Table: found.Table, RowCount: defaultTableRowCount, Statistics: found.Statistics, Partitions: found.Partitions}
 	if found.Table == nil {
 		scan = logical.Scan{Table: &schema.Table{Name: found.Name}, VirtualSchema: found.Schema, RowCount: defaultVirtualRowCount}
@@ -159,32 +151,32 @@ func (b *binder) bindTable(found *Relation, alias *pg.Alias) source {
 		scan.RowCount = found.RowCount
 	}
 	columns := mapSlice(scan.Table.Columns, func(column schema.Column) namedValue {
-		return namedValue{column.Name, b.recordDomain(b.columns.NewColumn(column.Type), column.Domain), column.IsHidden}
+		return namedValue{column.Name, pb.values.recordDomain(pb.columns.NewColumn(column.Type), column.Domain), column.IsHidden}
 	})
-	b.usesAllColumns = b.usesAllColumns || len(alias.GetColnames()) > 0
+	pb.usesAllColumns = pb.usesAllColumns || len(alias.GetColnames()) > 0
 	entry := rangeEntry{schemaName: found.Schema, name: found.Name, columns: columns, table: found.Table, newIndexIDs: found.NewIndexIDs}
-	return b.recordOrigins(found, source{logical.New(scan, listValues(columns)), newNamespace(entry, alias)})
+	return pb.recordOrigins(found, source{logical.New(scan, listValues(columns)), newNamespace(entry, alias)})
 }
 
 func (b *binder) bindView(view *Relation) relation {
-	if slices.ContainsFunc(b.expandingViews, view.hasSameName) {
+	if slices.ContainsFunc(b.names.expandingViews, view.hasSameName) {
 		fail(sqlerror.InvalidObjectDefinition, "infinite recursion detected in view %q", view.Name)
 	}
-	if len(b.expandingViews) == maxViewDepth {
+	if len(b.names.expandingViews) == maxViewDepth {
 		fail(sqlerror.StatementTooComplex, "views are nested more than %d levels deep", maxViewDepth)
 	}
-	statements := must(parser.Parse(b.chargeStoredText(view.ViewQuery)))
+	statements := must(parser.Parse(b.values.chargeStoredText(view.ViewQuery)))
 	if len(statements) != 1 || statements[0].Node.GetSelectStmt() == nil {
 		fail(sqlerror.InvalidObjectDefinition, "definition of view %q is not one SELECT statement", view.Name)
 	}
-	b.expandingViews = append(b.expandingViews, view)
-	subqueryCount := len(b.initPlans) + len(b.deferred) // These are not part of query.node.
+	b.names.expandingViews = append(b.names.expandingViews, view)
+	subqueryCount := len(b.builder.initPlans) + len(b.builder.deferred) // These are not part of query.node.
 	query := bindStored(b, func() relation { return b.bindCopy(nil, statements[0].Node.GetSelectStmt()) })
-	b.expandingViews = b.expandingViews[:len(b.expandingViews)-1]
+	b.names.expandingViews = b.names.expandingViews[:len(b.names.expandingViews)-1]
 	query.columns = renameColumns(view.Name, query.columns, mapSlice(view.Columns, func(column Column) string { return column.Name }))
-	if view.IsStored && (mayDiscardRows(query.node) || len(b.initPlans)+len(b.deferred) > subqueryCount) {
+	if view.IsStored && (mayDiscardRows(query.node) || len(b.builder.initPlans)+len(b.builder.deferred) > subqueryCount) {
 		if b.hidesRows = true; b.addsBarriers {
-			query = b.projectRelation(query)
+			query = b.builder.projectRelation(query)
 			query.node = logical.New(logical.Barrier{}, nil, query.node)
 		}
 	}
@@ -201,8 +193,8 @@ func mayDiscardRows(node *logical.Node) bool {
 
 // bindCopy binds one of possibly many uses of the query of a view or WITH item.
 func (b *binder) bindCopy(outer *scope, statement *pg.SelectStmt) relation {
-	columnCount := b.columns.CountColumns()
+	columnCount := b.builder.columns.CountColumns()
 	query := b.bindSelect(outer, statement)
-	b.chargeExpansion(query.node.Size + b.columns.CountColumns() - columnCount)
+	b.values.chargeExpansion(query.node.Size + b.builder.columns.CountColumns() - columnCount)
 	return query
 }

@@ -24,8 +24,8 @@ import (
 var postgreSQLFunctions string
 
 // rejectMissingFunction tells a function that Tessel lacks (0A000) from a misspelled one (42883).
-func (b *binder) rejectMissingFunction(name string) {
-	if b.resolver.HasFunction(name) || plan.IsAggregate(name) || plan.IsWindowFunction(name) || isSetFunction(name) || isArrayAggregate(name) {
+func (vr *valueResolver) rejectMissingFunction(name string) {
+	if vr.resolver.HasFunction(name) || plan.IsAggregate(name) || plan.IsWindowFunction(name) || isSetFunction(name) || isArrayAggregate(name) {
 		return
 	}
 	_, isCast := types.LookupName(name)
@@ -46,12 +46,12 @@ func (b *binder) bindFunction(s *scope, call *pg.FuncCall) *expr.Expr {
 		return b.bindRegression(s, name, call)
 	case name == "pg_typeof" && len(call.Args) == 1:
 		requireScalarSyntax(name, call)
-		return expr.NewConstant(types.NewString(b.formatTypeOf(b.bindExpression(s, call.Args[0]))), types.Text)
+		return expr.NewConstant(types.NewString(b.values.formatTypeOf(b.bindExpression(s, call.Args[0]))), types.Text)
 	case slices.Contains(enumFunctions, name) && len(call.Args) == 1:
 		requireScalarSyntax(name, call)
 		return bindEnumFunction(name, b.bindExpression(s, call.Args[0]).Type)
 	}
-	b.rejectMissingFunction(name)
+	b.values.rejectMissingFunction(name)
 	if call.AggStar && name != string(plan.Count) && plan.IsAggregate(name) {
 		fail(sqlerror.UndefinedFunction, "function %s() does not exist", name)
 	}
@@ -69,16 +69,16 @@ func (b *binder) bindFunction(s *scope, call *pg.FuncCall) *expr.Expr {
 		rejectIf(call.AggWithinGroup, "the hypothetical-set aggregate "+name)
 		fail(sqlerror.WrongObjectType, "window function %s requires an OVER clause", name)
 	case isSetFunction(name):
-		return b.convertSetElement(name, b.bindSetFunction(s, call).Defined[0])
+		return b.values.convertSetElement(name, b.bindSetFunction(s, call).Defined[0])
 	}
-	start := b.getCallPosition()
+	start := b.calls.getCallPosition()
 	arguments := b.bindExpressions(s, orderNamedArguments(name, call.Args))
 	if name == "substring" && parser.HasEscapeBetweenParameters(b.source, call) {
-		arguments[1] = b.resolveUnknown(arguments[1])
+		arguments[1] = b.values.resolveUnknown(arguments[1])
 	}
-	result := b.callFunction(name, arguments)
+	result := b.values.callFunction(name, arguments)
 	requireScalarSyntax(name, call)
-	b.recordCall(s, result, start)
+	b.calls.recordCall(s, result, start)
 	return result
 }
 
@@ -100,22 +100,6 @@ func orderNamedArguments(name string, arguments []*pg.Node) []*pg.Node {
 		ordered[index] = named.Arg
 	}
 	return mapSlice(ordered, func(argument *pg.Node) *pg.Node { return cmp.Or(argument, pg.MakeAConstIntNode(0, -1)) })
-}
-
-// callFunction resolves a scalar function. The bounds of an int2vector are one less than those of an array.
-func (b *binder) callFunction(name string, arguments []*expr.Expr) *expr.Expr {
-	if name == "substring" && len(arguments) == 3 && isString(arguments[1]) && isString(arguments[2]) &&
-		(!isUntypedParameter(arguments[1]) || !isUntypedParameter(arguments[2])) {
-		arguments = []*expr.Expr{arguments[0], must(b.resolver.Call("similar_to_escape", arguments[1:]...))}
-	}
-	result := must(b.resolver.Call(name, arguments...))
-	if result.Function != nil && result.Function.Volatility == expr.Volatile {
-		b.volatileCallCount++
-	}
-	if (name == "array_lower" || name == "array_upper" || name == "array_position" && len(arguments) == 2) && arguments[0].Type == types.Int2Vector {
-		return must(b.resolver.Operator("-", result, newInteger(1)))
-	}
-	return result
 }
 
 func isString(e *expr.Expr) bool {
@@ -142,7 +126,7 @@ func (b *binder) bindAggregate(s *scope, name string, node *pg.FuncCall) *expr.E
 	// Partial states, sort keys and grouping sets repeat the inputs, so each volatile one is computed beforehand.
 	original := arguments
 	if !node.AggWithinGroup {
-		arguments = mapSlice(arguments, func(argument *expr.Expr) *expr.Expr { return b.deferFilteredVolatile(filter, argument) })
+		arguments = mapSlice(arguments, func(argument *expr.Expr) *expr.Expr { return b.calls.deferFilteredVolatile(filter, argument) })
 	}
 	orderBy := b.bindSortKeys(node.AggOrder, func(keyNode *pg.Node) *expr.Expr {
 		return s.bindSharedClause(keyNode, func() *expr.Expr {
@@ -150,7 +134,7 @@ func (b *binder) bindAggregate(s *scope, name string, node *pg.FuncCall) *expr.E
 			if index := slices.IndexFunc(original, key.Equal); index >= 0 && !node.AggWithinGroup {
 				return arguments[index]
 			}
-			return b.deferFilteredVolatile(filter, key)
+			return b.calls.deferFilteredVolatile(filter, key)
 		})
 	})
 	if node.AggWithinGroup != plan.AggregateFunction(name).IsOrderedSet() {
@@ -167,7 +151,7 @@ func (b *binder) bindAggregate(s *scope, name string, node *pg.FuncCall) *expr.E
 			}
 		}
 	}
-	call, convertResult := b.resolveAggregate(name, arguments)
+	call, convertResult := b.values.resolveAggregate(name, arguments)
 	if call.Function == plan.Mode || (node.AggDistinct && call.Function != plan.Count) {
 		rejectComparisonKeys(name, arguments)
 	}
@@ -175,18 +159,18 @@ func (b *binder) bindAggregate(s *scope, name string, node *pg.FuncCall) *expr.E
 		orderBy = []plan.SortKey{{Expr: call.Arguments[0]}} // The implicit order of DISTINCT would compare the padding.
 	}
 	call.IsDistinct, call.OrderBy, call.Filter = node.AggDistinct, orderBy, filter
-	return convertResult(b.addAggregate(s, call))
+	return convertResult(b.builder.addAggregate(s, call))
 }
 
 // bindAggregateFilter binds a FILTER clause, which may be nil, to a condition that is not volatile.
 func (b *binder) bindAggregateFilter(s *scope, node *pg.Node) *expr.Expr {
-	return s.bindSharedClause(node, func() *expr.Expr { return b.deferVolatile(b.bindCondition(s, "FILTER", node)) })
+	return s.bindSharedClause(node, func() *expr.Expr { return b.calls.deferVolatile(b.bindCondition(s, "FILTER", node)) })
 }
 
 // deferFilteredVolatile is deferVolatile for a value that only the rows that pass filter, which may be nil, evaluate.
-func (b *binder) deferFilteredVolatile(filter, value *expr.Expr) *expr.Expr {
+func (ct *callTracker) deferFilteredVolatile(filter, value *expr.Expr) *expr.Expr {
 	if value.IsVolatile() {
-		return b.deferVolatile(expr.NewGuarded(filter, value))
+		return ct.deferVolatile(expr.NewGuarded(filter, value))
 	}
 	return value
 }
@@ -203,11 +187,11 @@ func (s *scope) bindSharedClause(node *pg.Node, bind func() *expr.Expr) *expr.Ex
 }
 
 // resolveAggregate returns the call of a plain or window aggregate, and the conversion that its result column needs.
-func (b *binder) resolveAggregate(name string, arguments []*expr.Expr) (call plan.AggregateCall, convertResult logical.Rewriter) {
+func (vr *valueResolver) resolveAggregate(name string, arguments []*expr.Expr) (call plan.AggregateCall, convertResult logical.Rewriter) {
 	if (name == "min" || name == "max") && len(arguments) == 1 && arguments[0].Type == (types.Type{Kind: types.KindPaddedChar}) {
-		return must(plan.ResolveAggregate(b.resolver, name, []*expr.Expr{expr.MarkPadding(arguments[0])})), expr.UnmarkPadding
+		return must(plan.ResolveAggregate(vr.resolver, name, []*expr.Expr{expr.MarkPadding(arguments[0])})), expr.UnmarkPadding
 	}
-	if call = must(plan.ResolveAggregate(b.resolver, name, arguments)); call.Function == plan.Min || call.Function == plan.Max {
+	if call = must(plan.ResolveAggregate(vr.resolver, name, arguments)); call.Function == plan.Min || call.Function == plan.Max {
 		rejectComparisonKeys(name, call.Arguments)
 	}
 	if call.Type.Kind == types.KindChar {
@@ -224,7 +208,7 @@ func isArrayAggregate(name string) bool {
 // bindArrayAggregate applies the array form of an aggregate to the array_agg of each argument.
 // The arrays correspond, because one aggregate node sees each row once for all its calls.
 func (b *binder) bindArrayAggregate(s *scope, name string, call *pg.FuncCall) *expr.Expr {
-	b.chargeExpansion(proto.Size(call))
+	b.values.chargeExpansion(proto.Size(call))
 	rejectIf(call.AggDistinct && len(call.Args) > 1, "DISTINCT in "+name)
 	if name == "json_agg" && s.hasJSONRow() {
 		name = expr.RowsJSON
@@ -251,9 +235,9 @@ func isSetFunction(name string) bool {
 }
 
 // convertSetElement returns the result of a set-returning function, given an element of its array form.
-func (b *binder) convertSetElement(name string, element *expr.Expr) *expr.Expr {
+func (vr *valueResolver) convertSetElement(name string, element *expr.Expr) *expr.Expr {
 	if name == "regexp_matches" {
-		return must(b.resolver.Coerce(element, types.Text.Array(), expr.Explicit))
+		return must(vr.resolver.Coerce(element, types.Text.Array(), expr.Explicit))
 	}
 	return element
 }
@@ -267,11 +251,11 @@ func (b *binder) bindTableFunction(s *scope, call *pg.FuncCall, hasOrdinality bo
 	arguments := b.bindExpressions(s, call.Args)
 	if name == string(plan.GenerateSubscripts) && len(arguments) == 2 && arguments[0].Type == types.Int2Vector {
 		name, arguments = string(plan.GenerateSeries), []*expr.Expr{
-			b.callFunction("array_lower", arguments), b.callFunction("array_upper", arguments),
+			b.values.callFunction("array_lower", arguments), b.values.callFunction("array_upper", arguments),
 		}
 	}
 	if isCatalogSetFunction(name) {
-		name, arguments = string(plan.Unnest), []*expr.Expr{b.callFunction(catalogArrayFunctions[name], arguments)}
+		name, arguments = string(plan.Unnest), []*expr.Expr{b.values.callFunction(catalogArrayFunctions[name], arguments)}
 	} else if !plan.IsTableFunction(name) {
 		elements := must(b.resolver.CallInternal(name, arguments...))
 		if isJSONFunction(name, "to_record") {
@@ -281,9 +265,9 @@ func (b *binder) bindTableFunction(s *scope, call *pg.FuncCall, hasOrdinality bo
 		name, arguments = string(plan.Unnest), []*expr.Expr{elements}
 	}
 	overload := must(plan.ResolveTableFunction(b.resolver, name, arguments))
-	columns := []*expr.Expr{b.columns.NewColumn(overload.Result)}
+	columns := []*expr.Expr{b.builder.columns.NewColumn(overload.Result)}
 	if hasOrdinality {
-		columns = append(columns, b.columns.NewColumn(types.Int8))
+		columns = append(columns, b.builder.columns.NewColumn(types.Int8))
 	}
 	return logical.New(logical.TableFunction{Function: plan.TableFunction(name), Arguments: overload.Arguments}, columns)
 }

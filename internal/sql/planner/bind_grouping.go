@@ -109,16 +109,16 @@ func (b *binder) bindGroupKey(s *scope, outputs []namedValue, item *pg.Node) int
 		namedOutputs = nil
 	}
 	key := b.bindOutputReference(s, namedOutputs, item)
-	switch used := b.collectInputColumns(key); {
+	switch used := b.builder.collectInputColumns(key); {
 	case used.Intersects(logical.CollectColumns(slices.Concat(state.callColumns, state.maskColumns)...)):
 		fail(sqlerror.GroupingError, "aggregate functions are not allowed in GROUP BY")
 	case slices.ContainsFunc(state.windows, func(w window) bool { return used.Intersects(logical.CollectColumns(w.columns...)) }):
 		fail(sqlerror.WindowingError, "window functions are not allowed in GROUP BY")
 	default:
-		rejectIf(b.usesSetFunction(state.setFunctions, key), "a set-returning function in GROUP BY")
+		rejectIf(b.builder.usesSetFunction(state.setFunctions, key), "a set-returning function in GROUP BY")
 	}
 	if state.hasSets {
-		key = b.identifyOutputKey(state, outputs, findOutput(s, namedOutputs, item), key)
+		key = b.builder.identifyOutputKey(state, outputs, findOutput(s, namedOutputs, item), key)
 	}
 	if index := state.findKey(key); index >= 0 {
 		return index
@@ -129,7 +129,7 @@ func (b *binder) bindGroupKey(s *scope, outputs []namedValue, item *pg.Node) int
 
 // identifyOutputKey returns the grouping expression for outputs[index], or if index is -1 for the first output that equals
 // key. Grouping sets replace each output with NULL on its own, so one that equals the key of another becomes a copy.
-func (b *binder) identifyOutputKey(state *queryState, outputs []namedValue, index int, key *expr.Expr) *expr.Expr {
+func (pb *planBuilder) identifyOutputKey(state *queryState, outputs []namedValue, index int, key *expr.Expr) *expr.Expr {
 	if index < 0 {
 		if index = slices.IndexFunc(listValues(outputs), key.Equal); index < 0 {
 			return key
@@ -137,7 +137,7 @@ func (b *binder) identifyOutputKey(state *queryState, outputs []namedValue, inde
 	}
 	if !slices.Contains(state.keyOutputs, index) {
 		if state.keyOutputs = append(state.keyOutputs, index); state.findKey(key) >= 0 {
-			outputs[index].value = b.deferColumn(key.Type, deferredColumn{value: key})
+			outputs[index].value = pb.deferColumn(key.Type, deferredColumn{value: key})
 		}
 	}
 	return outputs[index].value
@@ -154,8 +154,8 @@ func (g *grouping) findKey(e *expr.Expr) int {
 
 // findAggregatingQuery returns the query that an aggregate over inputs belongs to:
 // the innermost one that supplies any of them.
-func (b *binder) findAggregatingQuery(s *scope, construct string, inputs []*expr.Expr) *queryState {
-	used, owner := b.collectInputColumns(inputs...), s
+func (pb *planBuilder) findAggregatingQuery(s *scope, construct string, inputs []*expr.Expr) *queryState {
+	used, owner := pb.collectInputColumns(inputs...), s
 	for enclosing := s; enclosing != nil; enclosing = enclosing.parent {
 		if enclosing.collectColumns().Intersects(used) {
 			owner = enclosing
@@ -173,13 +173,13 @@ func (b *binder) findAggregatingQuery(s *scope, construct string, inputs []*expr
 }
 
 // addAggregate returns the result column of call.
-func (b *binder) addAggregate(s *scope, call plan.AggregateCall) *expr.Expr {
+func (pb *planBuilder) addAggregate(s *scope, call plan.AggregateCall) *expr.Expr {
 	inputs := slices.Concat(call.Arguments, listSortExpressions(call.OrderBy), []*expr.Expr{call.Filter})
-	state := b.findAggregatingQuery(s, "aggregate functions", inputs)
+	state := pb.findAggregatingQuery(s, "aggregate functions", inputs)
 	index := slices.IndexFunc(state.calls, func(other plan.AggregateCall) bool { return isSameCall(call, other) })
 	if index < 0 || slices.ContainsFunc(inputs, (*expr.Expr).IsVolatile) {
 		index = len(state.calls)
-		state.calls, state.callColumns = append(state.calls, call), append(state.callColumns, b.columns.NewColumn(call.Type))
+		state.calls, state.callColumns = append(state.calls, call), append(state.callColumns, pb.columns.NewColumn(call.Type))
 	}
 	return state.callColumns[index]
 }
@@ -196,41 +196,41 @@ func isSameSortKey(a, b plan.SortKey) bool {
 func (b *binder) bindGroupingFunction(s *scope, node *pg.GroupingFunc) *expr.Expr {
 	rejectIf(len(node.Args) > maxGroupingArgumentCount, "GROUPING with more than 31 arguments")
 	arguments := b.bindExpressions(s, node.Args)
-	state := b.findAggregatingQuery(s, "grouping operations", arguments)
+	state := b.builder.findAggregatingQuery(s, "grouping operations", arguments)
 	index := slices.IndexFunc(state.maskArguments, func(other []*expr.Expr) bool { return slices.EqualFunc(arguments, other, (*expr.Expr).Equal) })
 	if index < 0 {
 		index = len(state.maskColumns)
-		state.maskArguments, state.maskColumns = append(state.maskArguments, arguments), append(state.maskColumns, b.columns.NewColumn(types.Int4))
+		state.maskArguments, state.maskColumns = append(state.maskArguments, arguments), append(state.maskColumns, b.builder.columns.NewColumn(types.Int4))
 	}
 	return state.maskColumns[index]
 }
 
-func (b *binder) projectGroupKeys(state *queryState, input *logical.Node) *logical.Node {
-	input, state.keyColumns = b.project(input, state.groupKeys)
+func (pb *planBuilder) projectGroupKeys(state *queryState, input *logical.Node) *logical.Node {
+	input, state.keyColumns = pb.project(input, state.groupKeys)
 	return input
 }
 
 // rewriteOverGroups rewrites e, an expression over the FROM clause and the
 // aggregates, to one over the grouping keys and the aggregates.
-func (b *binder) rewriteOverGroups(state *queryState, e *expr.Expr) *expr.Expr {
+func (pb *planBuilder) rewriteOverGroups(state *queryState, e *expr.Expr) *expr.Expr {
 	return e.Rewrite(func(node *expr.Expr) *expr.Expr {
 		if index := state.findKey(node); index >= 0 {
-			b.copyOrigin(state.keyColumns[index], node)
+			pb.copyOrigin(state.keyColumns[index], node)
 			return state.keyColumns[index]
 		}
 		if node.Kind != expr.KindColumn {
 			return nil
 		}
-		definition, isDeferred := b.deferred[node.Index]
+		definition, isDeferred := pb.deferred[node.Index]
 		if !isDeferred {
 			state.requireGrouped(node)
 			return node
 		}
-		definition.value = b.rewriteOverGroups(state, definition.value)
-		b.deferred[node.Index] = definition
+		definition.value = pb.rewriteOverGroups(state, definition.value)
+		pb.deferred[node.Index] = definition
 		if definition.subquery != nil {
 			for id := range definition.subquery.Outer.All() {
-				state.requireGrouped(b.columns.GetColumn(id))
+				state.requireGrouped(pb.columns.GetColumn(id))
 			}
 		}
 		return node
@@ -278,13 +278,13 @@ func (g *grouping) isInEverySet(key *expr.Expr) bool {
 
 // addGrouping aggregates input. Several grouping sets become a union of one
 // aggregate for each, all of which the stores compute partially.
-func (b *binder) addGrouping(state *queryState, input *logical.Node) *logical.Node {
+func (pb *planBuilder) addGrouping(state *queryState, input *logical.Node) *logical.Node {
 	union := logical.SetOperation{Kind: logical.Union, IsAll: true}
 	var branches []*logical.Node
 	var stored *materialization
-	all := b.addNode(logical.Aggregate{GroupBy: state.keyColumns, Calls: state.calls}, state.callColumns, input)
+	all := pb.addNode(logical.Aggregate{GroupBy: state.keyColumns, Calls: state.calls}, state.callColumns, input)
 	if input = all.Inputs[0]; len(state.groupingSets) > 1 && mayVary(input) {
-		stored = b.materialize(input, b.columns.ListColumns(all.Used.Intersect(input.Outputs)))
+		stored = pb.materialize(input, pb.columns.ListColumns(all.Used.Intersect(input.Outputs)))
 		input = logical.New(stored.table, stored.values)
 	}
 	for _, set := range state.groupingSets {
@@ -298,7 +298,7 @@ func (b *binder) addGrouping(state *queryState, input *logical.Node) *logical.No
 		if len(state.groupingSets) == 1 {
 			return logical.NewProject(branch, state.maskColumns, masks)
 		}
-		b.chargeExpansion(branch.Size)
+		pb.values.chargeExpansion(branch.Size)
 		branches, union.InputColumns = append(branches, branch), append(union.InputColumns, slices.Concat(keys, state.callColumns, masks))
 	}
 	return stored.enclose(logical.New(union, slices.Concat(state.keyColumns, state.callColumns, state.maskColumns), branches...))

@@ -55,18 +55,18 @@ func (b *binder) bindInsert(statement *pg.InsertStmt) boundStatement {
 				result.Write.EvaluationOrder = slices.Concat(ordinals, omitted)
 			}
 		case hasValuesFirst:
-			result.root = b.newValues(values)
+			result.root = b.builder.newValues(values)
 			result.outputs = b.completeRows(table, ordinals, [][]*expr.Expr{result.root.Defined})[0]
 		default:
-			result.root = b.newValues(rows)
+			result.root = b.builder.newValues(rows)
 			result.outputs = result.root.Defined
 		}
 	default:
-		selected := b.projectStatefulCalls(b.bindSelect(outer, query))
+		selected := b.builder.projectStatefulCalls(b.bindSelect(outer, query))
 		ordinals = getOrdinals(len(selected.columns))
 		values := listValues(selected.columns)
 		for i, value := range values {
-			values[i] = b.coerceExplicitValue(value, getColumn(i))
+			values[i] = b.values.coerceExplicitValue(value, getColumn(i))
 		}
 		result.root, result.outputs = selected.node, b.completeRows(table, ordinals, [][]*expr.Expr{values})[0]
 	}
@@ -75,7 +75,7 @@ func (b *binder) bindInsert(statement *pg.InsertStmt) boundStatement {
 	}
 	b.bindReturning(&scope{namespace: target.namespace}, target.node.Defined, statement.ReturningList, &result)
 	if result.Write.returnsColumn() || statement.OnConflictClause.GetInfer() != nil {
-		b.recordAccess(target.relation, privilege.Select)
+		b.names.recordAccess(target.relation, privilege.Select)
 	}
 	return result
 }
@@ -135,8 +135,8 @@ func (b *binder) bindOnConflict(target writeTarget, node *pg.OnConflictClause) *
 	if node.Infer == nil {
 		fail(sqlerror.SyntaxError, "ON CONFLICT DO UPDATE requires inference specification or constraint name")
 	}
-	b.recordAccess(target.relation, privilege.Update)
-	excluded := b.bindTable(target.relation, &pg.Alias{Aliasname: "excluded"})
+	b.names.recordAccess(target.relation, privilege.Update)
+	excluded := b.builder.bindTable(target.relation, &pg.Alias{Aliasname: "excluded"})
 	s := &scope{namespace: target.merge(excluded.namespace), clause: clause{name: "ON CONFLICT"}}
 	row := slices.Concat(target.node.Defined, excluded.node.Defined)
 	ordinals, values := b.bindAssignments(s, table, node.TargetList)

@@ -13,7 +13,7 @@ import (
 )
 
 func (b *binder) bindJoin(outer *scope, preceding namespace, join *pg.JoinExpr) source {
-	b.usesAllColumns = b.usesAllColumns || join.IsNatural
+	b.builder.usesAllColumns = b.builder.usesAllColumns || join.IsNatural
 	left := b.bindFromItem(outer, preceding, join.Larg)
 	right := b.bindFromItem(outer, preceding.merge(left.namespace), join.Rarg)
 	keepsLeft := join.Jointype == pg.JoinType_JOIN_LEFT || join.Jointype == pg.JoinType_JOIN_FULL
@@ -48,15 +48,15 @@ func (b *binder) bindJoin(outer *scope, preceding namespace, join *pg.JoinExpr) 
 
 	switch {
 	case keepsLeft && keepsRight:
-		joined.node = b.joinOuter(plan.FullJoin, left.node, right.node, condition)
+		joined.node = b.builder.joinOuter(plan.FullJoin, left.node, right.node, condition)
 	case keepsLeft:
-		joined.node = b.joinOuter(plan.LeftJoin, left.node, right.node, condition)
+		joined.node = b.builder.joinOuter(plan.LeftJoin, left.node, right.node, condition)
 	case keepsRight:
-		joined.node = b.joinOuter(plan.LeftJoin, right.node, left.node, condition)
+		joined.node = b.builder.joinOuter(plan.LeftJoin, right.node, left.node, condition)
 	default:
-		joined.node = b.addFilter(logical.NewJoin(plan.InnerJoin, left.node, right.node), condition)
+		joined.node = b.builder.addFilter(logical.NewJoin(plan.InnerJoin, left.node, right.node), condition)
 	}
-	using := b.newSource(relation{node: joined.node, columns: merged}, rangeEntry{}, join.JoinUsingAlias)
+	using := b.builder.newSource(relation{node: joined.node, columns: merged}, rangeEntry{}, join.JoinUsingAlias)
 	joined.node = using.node
 	joined.columns = slices.Concat(using.columns,
 		slices.DeleteFunc(joined.columns, func(column namedValue) bool { return slices.Contains(usingNames, column.name) }))
@@ -96,20 +96,20 @@ func findUsingColumn(columns []namedValue, name, side string) *expr.Expr {
 // joinOuter builds an outer join. A subquery in condition is joined to the side
 // that it refers to. If it refers to both, the condition becomes a correlated
 // filter on right.
-func (b *binder) joinOuter(kind plan.JoinKind, left, right *logical.Node, condition *expr.Expr) *logical.Node {
+func (pb *planBuilder) joinOuter(kind plan.JoinKind, left, right *logical.Node, condition *expr.Expr) *logical.Node {
 	for id := range logical.CollectColumns(condition).All() {
-		if _, isDeferred := b.deferred[id]; !isDeferred {
+		if _, isDeferred := pb.deferred[id]; !isDeferred {
 			continue
 		}
-		column := b.columns.GetColumn(id)
-		switch needed := b.collectInputColumns(column); {
+		column := pb.columns.GetColumn(id)
+		switch needed := pb.collectInputColumns(column); {
 		case !needed.Intersects(left.Outputs):
-			right = b.attachDeferred(right, logical.CollectColumns(column))
+			right = pb.attachDeferred(right, logical.CollectColumns(column))
 		case !needed.Intersects(right.Outputs):
-			left = b.attachDeferred(left, logical.CollectColumns(column))
+			left = pb.attachDeferred(left, logical.CollectColumns(column))
 		default:
 			rejectIf(kind == plan.FullJoin, "a subquery that refers to both sides of a FULL JOIN in its condition")
-			right = b.attachDeferred(right, logical.CollectColumns(column))
+			right = pb.attachDeferred(right, logical.CollectColumns(column))
 		}
 	}
 	return logical.NewJoin(kind, left, right, condition)

@@ -21,9 +21,9 @@ func (b *binder) bindOperator(s *scope, node *pg.A_Expr) *expr.Expr {
 		}
 		if link := node.Rexpr.GetSubLink(); link.GetSubLinkType() == pg.SubLinkType_EXPR_SUBLINK && node.Lexpr.GetRowExpr() != nil {
 			left := b.bindRow(s, node.Lexpr)
-			return b.compareRows(name, left, b.bindRowSubquery(s, link, len(left)))
+			return b.values.compareRows(name, left, b.bindRowSubquery(s, link, len(left)))
 		}
-		return b.compareRows(name, b.bindRow(s, node.Lexpr), b.bindRow(s, node.Rexpr))
+		return b.values.compareRows(name, b.bindRow(s, node.Lexpr), b.bindRow(s, node.Rexpr))
 	case pg.A_Expr_Kind_AEXPR_OP_ANY, pg.A_Expr_Kind_AEXPR_OP_ALL:
 		isAll := node.Kind == pg.A_Expr_Kind_AEXPR_OP_ALL
 		return must(b.resolver.Quantified(name, isAll, b.bindExpression(s, node.Lexpr), b.bindExpression(s, node.Rexpr)))
@@ -62,9 +62,9 @@ func zipFields(left, right []*expr.Expr, combine func(left, right *expr.Expr) (*
 
 // compareRows applies an operator to two rows. An ordering is expanded to scalar
 // comparisons: (a, b) <= (x, y) becomes a < x OR (a = x AND b <= y).
-func (b *binder) compareRows(operator string, left, right []*expr.Expr) *expr.Expr {
+func (vr *valueResolver) compareRows(operator string, left, right []*expr.Expr) *expr.Expr {
 	tests := zipFields(left, right, func(left, right *expr.Expr) (*expr.Expr, error) {
-		return b.resolver.Operator(operator, left, right)
+		return vr.resolver.Operator(operator, left, right)
 	})
 	if len(tests) == 1 {
 		return tests[0]
@@ -79,7 +79,7 @@ func (b *binder) compareRows(operator string, left, right []*expr.Expr) *expr.Ex
 	}
 	result := tests[len(tests)-1]
 	for _, test := range slices.Backward(tests[:len(tests)-1]) {
-		b.chargeCopies(test, 1)
+		vr.chargeCopies(test, 1)
 		leftField, rightField := test.Arguments[0], test.Arguments[1]
 		result = expr.NewOr(expr.NewCompare(comparison&^expr.Equal, leftField, rightField),
 			expr.NewAnd(expr.NewCompare(expr.Equal, leftField, rightField), result))
@@ -90,26 +90,26 @@ func (b *binder) compareRows(operator string, left, right []*expr.Expr) *expr.Ex
 func (b *binder) bindInList(s *scope, operand *pg.Node, items []*pg.Node) *expr.Expr {
 	left := b.bindRow(s, operand)
 	if operand.GetRowExpr() == nil {
-		return b.compareWithList(s, left[0], b.bindExpressions(s, items))
+		return b.builder.compareWithList(s, left[0], b.bindExpressions(s, items))
 	}
 	for _, field := range left {
-		b.chargeCopies(field, len(items)-1)
+		b.values.chargeCopies(field, len(items)-1)
 	}
-	return expr.NewOr(mapSlice(items, func(item *pg.Node) *expr.Expr { return b.compareRows("=", left, b.bindRow(s, item)) })...)
+	return expr.NewOr(mapSlice(items, func(item *pg.Node) *expr.Expr { return b.values.compareRows("=", left, b.bindRow(s, item)) })...)
 }
 
 // compareWithList binds operand IN (list). As in PostgreSQL, several items without columns of their own
 // query first get a common type with operand. Each item is then compared as by =, whatever the types of the others.
-func (b *binder) compareWithList(s *scope, operand *expr.Expr, list []*expr.Expr) *expr.Expr {
+func (pb *planBuilder) compareWithList(s *scope, operand *expr.Expr, list []*expr.Expr) *expr.Expr {
 	var indexes []int
 	values := []*expr.Expr{operand}
 	for i, item := range list {
-		if !b.usesLocalColumns(s, item) {
+		if !pb.usesLocalColumns(s, item) {
 			indexes, values = append(indexes, i), append(values, item)
 		}
 	}
 	if _, err := expr.SelectCommonType("IN", plan.ListTypes(values)...); err == nil && len(indexes) > 1 {
-		coerced, _, err := b.resolver.CoerceToCommonType("IN", values...)
+		coerced, _, err := pb.resolver.CoerceToCommonType("IN", values...)
 		for i, item := range must(coerced, err)[1:] {
 			list[indexes[i]] = item
 		}
@@ -127,13 +127,13 @@ func (b *binder) compareWithList(s *scope, operand *expr.Expr, list []*expr.Expr
 		// PostgreSQL may evaluate the operand once for each item.
 		rejectCall("a side effect before IN, unless its items have one type and no column", withItemHint)
 	}
-	b.chargeCopies(operand, len(listTypes)-1)
-	return expr.NewOr(mapSlice(listTypes, func(itemType types.Type) *expr.Expr { return must(b.resolver.In(operand, itemsByType[itemType]...)) })...)
+	pb.values.chargeCopies(operand, len(listTypes)-1)
+	return expr.NewOr(mapSlice(listTypes, func(itemType types.Type) *expr.Expr { return must(pb.resolver.In(operand, itemsByType[itemType]...)) })...)
 }
 
 // usesLocalColumns reports whether e refers to a column other than those of enclosing queries and uncorrelated subqueries.
-func (b *binder) usesLocalColumns(s *scope, e *expr.Expr) bool {
-	used := logical.CollectColumns(e).Subtract(b.initPlanColumns)
+func (pb *planBuilder) usesLocalColumns(s *scope, e *expr.Expr) bool {
+	used := logical.CollectColumns(e).Subtract(pb.initPlanColumns)
 	for outer := s.parent; outer != nil && !used.IsEmpty(); outer = outer.parent {
 		used = used.Subtract(outer.collectColumns())
 	}
@@ -144,8 +144,8 @@ func (b *binder) bindBetween(s *scope, node *pg.A_Expr) *expr.Expr {
 	bounds := node.Rexpr.GetList().GetItems()
 	operand, low, high := b.bindRow(s, node.Lexpr), b.bindRow(s, bounds[0]), b.bindRow(s, bounds[1])
 	buildTest := func(low, high []*expr.Expr) *expr.Expr {
-		test := expr.NewAnd(b.compareRows(">=", operand, low), b.compareRows("<=", operand, high))
-		b.chargeCopies(test, 1)
+		test := expr.NewAnd(b.values.compareRows(">=", operand, low), b.values.compareRows("<=", operand, high))
+		b.values.chargeCopies(test, 1)
 		return test
 	}
 	test := buildTest(low, high)

@@ -39,18 +39,18 @@ func (b *binder) bindRangeFunction(s *scope, item *pg.RangeFunction) source {
 		}
 		query.columns = []namedValue{{name: "option_name", value: extract("^[^=]*")}, {name: "option_value", value: extract("=(.*)")}}
 	case call != nil && name == "pg_partition_tree":
-		query.columns = listPartitionTreeColumns(b.resolver, value, b.callFunction("pg_partition_root", []*expr.Expr{value}), b.bindTyped(s, call.Args[0]),
-			b.callFunction("tessel_is_partition_leaf", []*expr.Expr{value}))
+		query.columns = listPartitionTreeColumns(b.resolver, value, b.values.callFunction("pg_partition_root", []*expr.Expr{value}), b.bindTyped(s, call.Args[0]),
+			b.values.callFunction("tessel_is_partition_leaf", []*expr.Expr{value}))
 	case call != nil && name == "pg_partition_ancestors":
 		query.columns[0].name = "relid"
 	case call != nil && name == "pg_get_publication_tables":
 		arguments := []*expr.Expr{b.bindTyped(s, call.Args[0]), value}
 		query.columns = []namedValue{
-			{name: "relid", value: value}, {name: "attrs", value: b.callFunction("tessel_publication_columns", arguments)},
-			{name: "qual", value: b.callFunction("tessel_publication_filter", arguments)},
+			{name: "relid", value: value}, {name: "attrs", value: b.values.callFunction("tessel_publication_columns", arguments)},
+			{name: "qual", value: b.values.callFunction("tessel_publication_filter", arguments)},
 		}
 	case returnsRecords:
-		query.columns = b.bindRecordFields(value, item.Coldeflist)
+		query.columns = b.names.bindRecordFields(value, item.Coldeflist)
 	case call != nil && isJSONFunction(name, "each", "each_text"):
 		valueFunction := expr.MemberValue
 		if strings.HasSuffix(name, "_text") {
@@ -68,7 +68,7 @@ func (b *binder) bindRangeFunction(s *scope, item *pg.RangeFunction) source {
 	if item.Ordinality {
 		query.columns = append(query.columns, namedValue{name: "ordinality", value: position})
 	}
-	return b.newSource(query, rangeEntry{name: name, isScalar: len(query.columns) == 1 && !returnsRecords}, item.Alias)
+	return b.builder.newSource(query, rangeEntry{name: name, isScalar: len(query.columns) == 1 && !returnsRecords}, item.Alias)
 }
 
 // bindFunctionRows returns the results of the call node, and their positions if hasOrdinality is set.
@@ -86,13 +86,13 @@ func (b *binder) bindFunctionRows(s *scope, node *pg.Node, name string, hasOrdin
 	functions := mapSlice(calls, func(call *pg.FuncCall) *logical.Node {
 		b.countRelation()
 		function := b.bindTableFunction(s, call, hasOrdinality || len(calls) > 1)
-		query.columns = append(query.columns, namedValue{name: name, value: b.convertSetElement(name, function.Defined[0])})
+		query.columns = append(query.columns, namedValue{name: name, value: b.values.convertSetElement(name, function.Defined[0])})
 		return function
 	})
 	if query.node = functions[0]; len(query.node.Defined) > 1 {
 		query.node, position = zipSetFunctions(functions)
 	}
-	if arguments := b.attachDeferred(logical.NewSingleRow(), query.node.Outer); arguments.Size > 1 {
+	if arguments := b.builder.attachDeferred(logical.NewSingleRow(), query.node.Outer); arguments.Size > 1 {
 		query.node = logical.NewJoin(plan.InnerJoin, arguments, query.node)
 	}
 	return query, position
@@ -105,21 +105,21 @@ func isJSONFunction(name string, suffixes ...string) bool {
 }
 
 // bindRecordFields converts the members of a JSON object to the columns of a definition list.
-func (b *binder) bindRecordFields(object *expr.Expr, definitions []*pg.Node) []namedValue {
+func (nr *nameResolver) bindRecordFields(object *expr.Expr, definitions []*pg.Node) []namedValue {
 	return mapSlice(definitions, func(node *pg.Node) namedValue {
 		definition := node.GetColumnDef()
-		declared := b.bindTypeName(definition.TypeName)
+		declared := nr.bindTypeName(definition.TypeName)
 		rejectIf(declared.HasConstraints(), "a domain with constraints in a column definition list")
 		key, columnType := expr.NewConstant(types.NewString(definition.Colname), types.Text), declared.Type
 		rejectIf(columnType.IsArray, "an array in a column definition list")
-		member := must(b.resolver.Operator("->>", object, key))
+		member := must(nr.resolver.Operator("->>", object, key))
 		if columnType == types.JSON || columnType == types.JSONB {
 			// A JSON null is a NULL.
 			member = &expr.Expr{Kind: expr.KindCase, Type: object.Type, Arguments: []*expr.Expr{
-				expr.NewIsNull(member), newNull(object.Type), must(b.resolver.Operator("->", object, key)),
+				expr.NewIsNull(member), newNull(object.Type), must(nr.resolver.Operator("->", object, key)),
 			}}
 		}
-		converted := must(b.resolver.Coerce(member, columnType.WithoutModifier(), expr.Explicit))
-		return namedValue{name: definition.Colname, value: must(b.resolver.Coerce(converted, columnType, expr.Assignment))}
+		converted := must(nr.resolver.Coerce(member, columnType.WithoutModifier(), expr.Explicit))
+		return namedValue{name: definition.Colname, value: must(nr.resolver.Coerce(converted, columnType, expr.Assignment))}
 	})
 }

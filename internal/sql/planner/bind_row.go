@@ -49,7 +49,7 @@ func (s *scope) hasJSONRow() bool {
 }
 
 // bindColumnReference binds node, a column or a whole row.
-func (b *binder) bindColumnReference(s *scope, node *pg.Node) *expr.Expr {
+func (pb *planBuilder) bindColumnReference(s *scope, node *pg.Node) *expr.Expr {
 	entry := s.findWholeRow(node.GetColumnRef())
 	if entry == nil {
 		return s.resolveColumn(node.GetColumnRef())
@@ -57,8 +57,8 @@ func (b *binder) bindColumnReference(s *scope, node *pg.Node) *expr.Expr {
 	if entry.isScalar {
 		return entry.columns[0].value
 	}
-	if b.usesAllColumns = true; node == s.countedRow {
-		return b.bindCountedRow(entry)
+	if pb.usesAllColumns = true; node == s.countedRow {
+		return pb.bindCountedRow(entry)
 	}
 	rejectIf(node != s.jsonRow, "a whole-row reference")
 	var arguments []*expr.Expr
@@ -70,23 +70,23 @@ func (b *binder) bindColumnReference(s *scope, node *pg.Node) *expr.Expr {
 			arguments = append(arguments, expr.NewConstant(types.NewString(column.name), types.Text), column.value)
 		}
 	}
-	return b.nullifyUnmatchedRow(entry, must(b.resolver.CallInternal(expr.RowJSON, arguments...)))
+	return pb.nullifyUnmatchedRow(entry, must(pb.resolver.CallInternal(expr.RowJSON, arguments...)))
 }
 
 // nullifyUnmatchedRow returns value, or NULL where an outer join has no row of entry.
-func (b *binder) nullifyUnmatchedRow(entry *rangeEntry, value *expr.Expr) *expr.Expr {
+func (pb *planBuilder) nullifyUnmatchedRow(entry *rangeEntry, value *expr.Expr) *expr.Expr {
 	if !entry.isNullable {
 		return value
 	}
-	return expr.NewGuarded(expr.NewNot(expr.NewIsNull(b.findNeverNullColumn(entry))), value)
+	return expr.NewGuarded(expr.NewNot(expr.NewIsNull(pb.findNeverNullColumn(entry))), value)
 }
 
-func (b *binder) findNeverNullColumn(entry *rangeEntry) *expr.Expr {
+func (pb *planBuilder) findNeverNullColumn(entry *rangeEntry) *expr.Expr {
 	if entry.table != nil {
 		return entry.columns[entry.table.PrimaryKey[0]].value
 	}
 	if entry.subquery != nil {
-		for _, column := range b.columns.ListColumns(entry.subquery.Outputs) {
+		for _, column := range pb.columns.ListColumns(entry.subquery.Outputs) {
 			if entry.subquery.IsNeverNull(column) {
 				return column
 			}
@@ -98,21 +98,21 @@ func (b *binder) findNeverNullColumn(entry *rangeEntry) *expr.Expr {
 // bindRowValue binds node, a row constructor outside a comparison.
 func (b *binder) bindRowValue(s *scope, node *pg.Node) *expr.Expr {
 	rejectIf(node != s.countedRow, "a row value outside a comparison")
-	return b.encodeRowKey(mapSlice(b.bindRow(s, node), b.resolveUnknown))
+	return b.values.encodeRowKey(mapSlice(b.bindRow(s, node), b.values.resolveUnknown))
 }
 
-func (b *binder) encodeRowKey(fields []*expr.Expr) *expr.Expr {
+func (vr *valueResolver) encodeRowKey(fields []*expr.Expr) *expr.Expr {
 	requireComparable(fields...)
-	return must(b.resolver.CallInternal(expr.RowKey, mapSlice(fields, expr.NewComparisonKey)...))
+	return must(vr.resolver.CallInternal(expr.RowKey, mapSlice(fields, expr.NewComparisonKey)...))
 }
 
 // bindCountedRow returns a value that is equal for equal rows of entry, and NULL where an outer join has no row.
-func (b *binder) bindCountedRow(entry *rangeEntry) *expr.Expr {
+func (pb *planBuilder) bindCountedRow(entry *rangeEntry) *expr.Expr {
 	if entry.table != nil && len(entry.table.PrimaryKey) == 1 {
 		if key := entry.columns[entry.table.PrimaryKey[0]]; !key.isHidden {
 			return key.value
 		}
 	}
 	isOmitted := func(column namedValue) bool { return column.isHidden }
-	return b.nullifyUnmatchedRow(entry, b.encodeRowKey(listValues(slices.DeleteFunc(slices.Clone(entry.columns), isOmitted))))
+	return pb.nullifyUnmatchedRow(entry, pb.values.encodeRowKey(listValues(slices.DeleteFunc(slices.Clone(entry.columns), isOmitted))))
 }

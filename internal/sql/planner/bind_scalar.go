@@ -19,12 +19,12 @@ const maxParameterCount = math.MaxUint16
 // bindExpression binds a scalar expression. The result has types.Unknown if it
 // is a string literal, NULL or a parameter without a type so far.
 func (b *binder) bindExpression(s *scope, node *pg.Node) *expr.Expr {
-	b.reportGrowth(0)
+	b.values.reportGrowth(0)
 	enclosing := b.current
 	b.current = node
 	bound := b.dispatchExpression(s, node)
 	if node.GetAConst().GetFval() != nil {
-		b.reportGrowth(int64(len(bound.Value.Text()))) // An exponent stands for many digits.
+		b.values.reportGrowth(int64(len(bound.Value.Text()))) // An exponent stands for many digits.
 	}
 	b.current = enclosing
 	return bound
@@ -36,10 +36,8 @@ func (b *binder) bindExpressions(s *scope, nodes []*pg.Node) []*expr.Expr {
 
 // bindTyped is like bindExpression, but an unknown type becomes text.
 func (b *binder) bindTyped(s *scope, node *pg.Node) *expr.Expr {
-	return b.resolveUnknown(b.bindExpression(s, node))
+	return b.values.resolveUnknown(b.bindExpression(s, node))
 }
-
-func (b *binder) resolveUnknown(e *expr.Expr) *expr.Expr { return must(b.resolver.ResolveUnknown(e)) }
 
 // bindCondition binds the boolean argument of construct. It returns nil for a nil node.
 func (b *binder) bindCondition(s *scope, construct string, node *pg.Node) *expr.Expr {
@@ -53,12 +51,12 @@ func (b *binder) dispatchExpression(s *scope, node *pg.Node) *expr.Expr {
 	switch n := node.Node.(type) {
 	case *pg.Node_AConst:
 		literal := bindLiteral(n.AConst)
-		if b.literals != nil {
-			b.literals[literal] = n.AConst
+		if b.names.literals != nil {
+			b.names.literals[literal] = n.AConst
 		}
 		return literal
 	case *pg.Node_ColumnRef:
-		return b.bindColumnReference(s, node)
+		return b.builder.bindColumnReference(s, node)
 	case *pg.Node_ParamRef:
 		if number := n.ParamRef.Number; number < 1 || number > maxParameterCount {
 			fail(sqlerror.UndefinedParameter, "there is no parameter $%d", number)
@@ -78,14 +76,14 @@ func (b *binder) dispatchExpression(s *scope, node *pg.Node) *expr.Expr {
 		return b.bindCase(s, n.CaseExpr)
 	case *pg.Node_CoalesceExpr:
 		operands := b.bindExpressions(s.enterConditional(), n.CoalesceExpr.Args)
-		return b.inheritDomain(must(b.resolver.Coalesce(operands...)), operands...)
+		return b.values.inheritDomain(must(b.resolver.Coalesce(operands...)), operands...)
 	case *pg.Node_MinMaxExpr:
 		operands := b.bindExpressions(s, n.MinMaxExpr.Args)
-		return b.inheritDomain(must(b.resolver.Call(getMinMaxName(n.MinMaxExpr), operands...)), operands...)
+		return b.values.inheritDomain(must(b.resolver.Call(getMinMaxName(n.MinMaxExpr), operands...)), operands...)
 	case *pg.Node_FuncCall:
 		return b.bindFunction(s, n.FuncCall)
 	case *pg.Node_SqlvalueFunction:
-		return b.bindValueFunction(n.SqlvalueFunction)
+		return b.values.bindValueFunction(n.SqlvalueFunction)
 	case *pg.Node_GroupingFunc:
 		return b.bindGroupingFunction(s, n.GroupingFunc)
 	case *pg.Node_SubLink:
@@ -147,11 +145,11 @@ func negateIf(isNegated bool, condition *expr.Expr) *expr.Expr {
 
 func (b *binder) bindConnective(s *scope, connective *pg.BoolExpr) *expr.Expr {
 	keyword := strings.TrimSuffix(connective.Boolop.String(), "_EXPR")
-	firstCallIndex := len(b.statefulCalls)
+	firstCallIndex := len(b.calls.statefulCalls)
 	operands := mapSlice(connective.Args, func(node *pg.Node) *expr.Expr { return b.bindCondition(s, keyword, node) })
-	for _, call := range b.statefulCalls[firstCallIndex:] {
+	for _, call := range b.calls.statefulCalls[firstCallIndex:] {
 		if !call.isRead() && len(operands) > 1 {
-			b.callList.detach(call.name, len(b.statefulCalls)) // A constant operand lets PostgreSQL skip the earlier ones.
+			b.calls.callList.detach(call.name, len(b.calls.statefulCalls)) // A constant operand lets PostgreSQL skip the earlier ones.
 		}
 	}
 	switch connective.Boolop {
@@ -169,7 +167,7 @@ func (b *binder) bindNullTest(s *scope, test *pg.NullTest) *expr.Expr {
 	return expr.NewAnd(mapSlice(b.bindRow(s, test.Arg), func(field *expr.Expr) *expr.Expr {
 		// A later use may still determine the type of a parameter: $1 IS NULL OR c = $1.
 		if field.Kind != expr.KindParameter {
-			field = b.resolveUnknown(field)
+			field = b.values.resolveUnknown(field)
 		}
 		return negateIf(test.Nulltesttype == pg.NullTestType_IS_NOT_NULL, expr.NewIsNull(field))
 	})...)
@@ -186,7 +184,7 @@ func (b *binder) bindBooleanTest(s *scope, test *pg.BooleanTest) *expr.Expr {
 }
 
 func (b *binder) bindCast(s *scope, cast *pg.TypeCast) *expr.Expr {
-	declared := b.bindTypeName(cast.TypeName)
+	declared := b.names.bindTypeName(cast.TypeName)
 	target := declared.Type
 	if array := cast.Arg.GetAArrayExpr(); array != nil && target.IsArray {
 		return b.castToDomain(s, must(b.resolver.Array(target, b.bindExpressions(s, array.Elements)...)), declared)
@@ -195,13 +193,13 @@ func (b *binder) bindCast(s *scope, cast *pg.TypeCast) *expr.Expr {
 	if field, hasField := getIntervalField(cast.TypeName); hasField {
 		operand = applyIntervalField(operand, field)
 	}
-	return b.castToDomain(s, must(b.resolver.Coerce(b.convertRegType(operand, target), target, expr.Explicit)), declared)
+	return b.castToDomain(s, must(b.resolver.Coerce(b.values.convertRegType(operand, target), target, expr.Explicit)), declared)
 }
 
 func (b *binder) bindCase(s *scope, node *pg.CaseExpr) *expr.Expr {
 	var operand, elseResult *expr.Expr
 	if node.Arg != nil {
-		operand = b.shareValue(s, b.bindTyped(s.enterConditional(), node.Arg), len(node.Args))
+		operand = b.calls.shareValue(s, b.bindTyped(s.enterConditional(), node.Arg), len(node.Args))
 	}
 	s = s.enterConditional()
 	var conditions, results []*expr.Expr
@@ -215,7 +213,7 @@ func (b *binder) bindCase(s *scope, node *pg.CaseExpr) *expr.Expr {
 	if node.Defresult != nil {
 		elseResult = b.bindExpression(s, node.Defresult)
 	}
-	return b.inheritDomain(must(b.resolver.Case(conditions, results, elseResult)), append(results, elseResult)...)
+	return b.values.inheritDomain(must(b.resolver.Case(conditions, results, elseResult)), append(results, elseResult)...)
 }
 
 func getMinMaxName(node *pg.MinMaxExpr) string {
@@ -227,7 +225,7 @@ func getValueFunctionName(node *pg.SQLValueFunction) string {
 	return strings.ToLower(strings.TrimSuffix(strings.TrimPrefix(node.Op.String(), "SVFOP_"), "_N"))
 }
 
-func (b *binder) bindValueFunction(node *pg.SQLValueFunction) *expr.Expr {
+func (vr *valueResolver) bindValueFunction(node *pg.SQLValueFunction) *expr.Expr {
 	name := getValueFunctionName(node)
 	switch name {
 	case "current_timestamp":
@@ -237,10 +235,10 @@ func (b *binder) bindValueFunction(node *pg.SQLValueFunction) *expr.Expr {
 	case "current_catalog":
 		name = "current_database"
 	}
-	rejectIf(!b.resolver.HasFunction(name), strings.ToUpper(name))
-	value := must(b.resolver.Call(name))
+	rejectIf(!vr.resolver.HasFunction(name), strings.ToUpper(name))
+	value := must(vr.resolver.Call(name))
 	if strings.HasSuffix(node.Op.String(), "_N") {
-		return must(b.resolver.Coerce(value, must(value.Type.WithModifiers(node.Typmod)), expr.Explicit))
+		return must(vr.resolver.Coerce(value, must(value.Type.WithModifiers(node.Typmod)), expr.Explicit))
 	}
 	return value
 }
@@ -256,7 +254,7 @@ func (b *binder) bindSubscript(s *scope, node *pg.A_Indirection) *expr.Expr {
 		indices := step.GetAIndices()
 		switch {
 		case indices == nil:
-			value = b.bindField(value, step.GetString_().GetSval())
+			value = b.values.bindField(value, step.GetString_().GetSval())
 		case value.Type == types.Int2Vector:
 			rejectIf(indices.IsSlice, "a slice of an int2vector")
 			position := must(b.resolver.Operator("+", b.bindArrayIndex(s, indices.Uidx, 0), newInteger(1)))

@@ -23,16 +23,10 @@ type relation struct {
 	columns []namedValue
 }
 
-// projectRelation makes each column of query an output of its node.
-func (b *binder) projectRelation(query relation) relation {
-	node, columns := b.project(query.node, listValues(query.columns))
-	return relation{node, replaceValues(query.columns, columns)}
-}
-
 // projectStatefulCalls is projectRelation for only the columns with stateful calls.
-func (b *binder) projectStatefulCalls(query relation) relation {
+func (pb *planBuilder) projectStatefulCalls(query relation) relation {
 	values := listValues(query.columns)
-	node, columns := b.project(query.node, slices.DeleteFunc(slices.Clone(values), func(value *expr.Expr) bool { return !value.HasStatefulCall() }))
+	node, columns := pb.project(query.node, slices.DeleteFunc(slices.Clone(values), func(value *expr.Expr) bool { return !value.HasStatefulCall() }))
 	for i, value := range values {
 		if value.HasStatefulCall() {
 			values[i], columns = columns[0], columns[1:]
@@ -83,7 +77,7 @@ func (b *binder) bindSelect(outer *scope, statement *pg.SelectStmt) relation {
 
 // bindQuery binds any form of SELECT. state is nil for VALUES and set operations.
 func (b *binder) bindQuery(enclosing *scope, statement *pg.SelectStmt) (query relation, state *queryState) {
-	b.reportGrowth(0)
+	b.values.reportGrowth(0)
 	b.countRelation()
 	rejectIf(statement.IntoClause != nil, "SELECT INTO inside another statement")
 	outer := b.bindWith(enclosing, statement)
@@ -97,7 +91,7 @@ func (b *binder) bindQuery(enclosing *scope, statement *pg.SelectStmt) (query re
 		state = &queryState{from: b.bindQuerySource(outer, statement)}
 		result = b.bindSimpleSelect(&scope{parent: outer, namespace: state.from.namespace, query: state}, statement)
 	}
-	return b.finishWith(outer, enclosing, b.finishSelection(outer, result, statement)), state
+	return b.builder.finishWith(outer, enclosing, b.finishSelection(outer, result, statement)), state
 }
 
 func (b *binder) bindResultOrder(outer *scope, query relation, sortClause []*pg.Node) selection {
@@ -119,7 +113,7 @@ func (b *binder) bindSimpleSelect(s *scope, statement *pg.SelectStmt) selection 
 	if len(statement.SortClause)+len(statement.DistinctClause)+len(statement.GroupClause) > 0 {
 		separateVolatileOutputs(result.columns)
 	}
-	result.node = b.addFilter(state.from.node, b.bindCondition(s.enterClause("WHERE", subqueries), "WHERE", statement.WhereClause))
+	result.node = b.builder.addFilter(state.from.node, b.bindCondition(s.enterClause("WHERE", subqueries), "WHERE", statement.WhereClause))
 	having := b.bindCondition(s.enterClause("HAVING", subqueries|aggregates), "HAVING", statement.HavingClause)
 	b.bindGroupBy(s.enterClause("GROUP BY", subqueries), result.columns, statement)
 	result.sortKeys = b.bindSortKeys(statement.SortClause, func(node *pg.Node) *expr.Expr {
@@ -132,21 +126,21 @@ func (b *binder) bindSimpleSelect(s *scope, statement *pg.SelectStmt) selection 
 			result.distinctOn = append(result.distinctOn, b.bindOutputReference(s.enterClause("DISTINCT ON", allFeatures), result.columns, node))
 		}
 	}
-	b.detachCalls(slices.Concat(result.listKeys(), state.groupKeys)...)
-	if len(b.statefulCalls) > 0 && len(result.listKeys()) > 0 {
-		b.callList.detach("current_setting", len(b.statefulCalls)) // PostgreSQL may run it before the sort.
+	b.calls.detachCalls(slices.Concat(result.listKeys(), state.groupKeys)...)
+	if len(b.calls.statefulCalls) > 0 && len(result.listKeys()) > 0 {
+		b.calls.callList.detach("current_setting", len(b.calls.statefulCalls)) // PostgreSQL may run it before the sort.
 	}
 	if len(state.setFunctions) > 0 {
 		if state.hasInlinedSubquery {
 			rejectCall("a subquery that uses a sequence or a setting beside a set-returning function", withItemHint)
 		}
-		b.detachCalls(listValues(result.columns)...) // PostgreSQL evaluates them once more than it returns them.
+		b.calls.detachCalls(listValues(result.columns)...) // PostgreSQL evaluates them once more than it returns them.
 	}
 
 	rewrite := logical.Rewriter(func(e *expr.Expr) *expr.Expr { return e })
 	if state.isGrouped = state.isGrouped || having != nil; state.isGrouped {
-		rewrite = func(e *expr.Expr) *expr.Expr { return b.rewriteOverGroups(state, e) }
-		result.node = b.projectGroupKeys(state, result.node)
+		rewrite = func(e *expr.Expr) *expr.Expr { return b.builder.rewriteOverGroups(state, e) }
+		result.node = b.builder.projectGroupKeys(state, result.node)
 		// Rewriting may add columns that depend on a grouped primary key, so it comes first.
 		having = rewrite.Apply(having)
 		result.mapExpressions(rewrite)
@@ -164,10 +158,10 @@ func (b *binder) bindSimpleSelect(s *scope, statement *pg.SelectStmt) selection 
 	}
 
 	if state.isGrouped {
-		result.node = b.addFilter(b.addGrouping(state, result.node), having)
+		result.node = b.builder.addFilter(b.builder.addGrouping(state, result.node), having)
 	}
 	for _, window := range state.windows {
-		result.node = b.addNode(window.operator, window.columns, result.node)
+		result.node = b.builder.addNode(window.operator, window.columns, result.node)
 	}
 	result.setFunctions = state.setFunctions
 	return result
@@ -196,7 +190,7 @@ func (b *binder) bindTargets(s *scope, targets []*pg.Node) []namedValue {
 	for _, node := range targets {
 		target := node.GetResTarget()
 		if reference := target.Val.GetColumnRef(); isStar(reference) {
-			columns, b.usesAllColumns = append(columns, s.expandStar(reference)...), true
+			columns, b.builder.usesAllColumns = append(columns, s.expandStar(reference)...), true
 			if target.Name == CopyStarName {
 				columns = omitGeneratedColumns(columns, s.entries[0].table)
 			}
@@ -228,7 +222,7 @@ func (b *binder) bindOutputReference(s *scope, outputs []namedValue, node *pg.No
 	if index < 0 {
 		value = b.bindTyped(s, node)
 	} else {
-		value = b.resolveUnknown(outputs[index].value)
+		value = b.values.resolveUnknown(outputs[index].value)
 		outputs[index].value = value
 	}
 	requireComparable(value)
@@ -308,14 +302,14 @@ func (s *selection) listKeys() []*expr.Expr {
 }
 
 // projectKeys computes keys in the node of s, and replaces the equal expressions of s by their columns.
-func (b *binder) projectKeys(s *selection, keys []*expr.Expr) {
+func (pb *planBuilder) projectKeys(s *selection, keys []*expr.Expr) {
 	if len(keys) == 0 {
 		return
 	}
 	var keyColumns []*expr.Expr
-	s.node, keyColumns = b.project(s.node, keys)
+	s.node, keyColumns = pb.project(s.node, keys)
 	s.mapExpressions(func(e *expr.Expr) *expr.Expr {
-		b.reportGrowth(0)
+		pb.values.reportGrowth(0)
 		if index := slices.IndexFunc(keys, e.Equal); index >= 0 {
 			return keyColumns[index]
 		}
@@ -327,24 +321,24 @@ func (b *binder) projectKeys(s *selection, keys []*expr.Expr) {
 // need stay unevaluated, so they are computed only for the rows that remain.
 func (b *binder) finishSelection(outer *scope, s selection, statement *pg.SelectStmt) relation {
 	if s.isDistinct {
-		s.mapExpressions(b.resolveUnknown)
+		s.mapExpressions(b.values.resolveUnknown)
 		requireComparable(listValues(s.columns)...)
 	}
 	s.checkDistinctOrder()
 	keys := s.listKeys()
 	// As in PostgreSQL, a sorted DISTINCT ON selects its rows before the set-returning functions that no key needs.
-	expandsLast := len(s.distinctOn) > 0 && len(s.sortKeys) > 0 && len(s.setFunctions) > 0 && !b.usesSetFunction(s.setFunctions, keys...)
+	expandsLast := len(s.distinctOn) > 0 && len(s.sortKeys) > 0 && len(s.setFunctions) > 0 && !b.builder.usesSetFunction(s.setFunctions, keys...)
 	if !expandsLast {
-		s.node = b.joinSetFunctions(s.node, s.setFunctions)
+		s.node = b.builder.joinSetFunctions(s.node, s.setFunctions)
 	}
-	b.projectKeys(&s, s.listKeys())
+	b.builder.projectKeys(&s, s.listKeys())
 	if s.isDistinct {
-		s.relation = b.projectRelation(s.relation)
+		s.relation = b.builder.projectRelation(s.relation)
 		s.node = removeDuplicates(s.node, listValues(s.columns))
 	}
 	if expandsLast {
 		sorted := logical.New(logical.Sort{Keys: s.sortKeys}, nil, s.node)
-		s.node = b.joinSetFunctions(logical.New(logical.Distinct{Keys: s.distinctOn}, nil, sorted), s.setFunctions)
+		s.node = b.builder.joinSetFunctions(logical.New(logical.Distinct{Keys: s.distinctOn}, nil, sorted), s.setFunctions)
 		s.distinctOn = nil
 	}
 	tieKeys := s.sortKeys
@@ -360,7 +354,7 @@ func (b *binder) finishSelection(outer *scope, s selection, statement *pg.Select
 		s.node = logical.New(logical.Distinct{Keys: s.distinctOn}, nil, s.node)
 	}
 	if statement.LimitOffset != nil && statement.LimitOption != pg.LimitOption_LIMIT_OPTION_WITH_TIES {
-		s.relation = b.projectStatefulCalls(s.relation) // The skipped rows have their side effects too.
+		s.relation = b.builder.projectStatefulCalls(s.relation) // The skipped rows have their side effects too.
 	}
 	s.node = b.addLimit(outer, s.node, statement, tieKeys)
 	return s.relation
@@ -377,12 +371,12 @@ func (b *binder) addLimit(outer *scope, input *logical.Node, statement *pg.Selec
 	// The stores and the gateway each evaluate a limit, so a volatile one is computed once beforehand.
 	counts := logical.NewSingleRow()
 	limit = limit.MapExpressions(func(count *expr.Expr) *expr.Expr {
-		count = b.deferVolatile(count)
-		counts = b.attachDeferred(counts, logical.CollectColumns(count))
+		count = b.calls.deferVolatile(count)
+		counts = b.builder.attachDeferred(counts, logical.CollectColumns(count))
 		return count
 	}).(logical.Limit)
 	if statement.LimitOption == pg.LimitOption_LIMIT_OPTION_WITH_TIES {
-		input, limit.Count = b.keepTies(input, limit, sortKeys), nil
+		input, limit.Count = b.builder.keepTies(input, limit, sortKeys), nil
 	}
 	if counts.Size > 1 {
 		return logical.NewJoin(plan.InnerJoin, counts, logical.New(limit, nil, input))
@@ -391,14 +385,14 @@ func (b *binder) addLimit(outer *scope, input *logical.Node, statement *pg.Selec
 }
 
 // keepTies returns the rows of input up to the end of limit and the peers of the last one, sorted by sortKeys.
-func (b *binder) keepTies(input *logical.Node, limit logical.Limit, sortKeys []plan.SortKey) *logical.Node {
-	rank := b.columns.NewColumn(types.Int8)
-	call := must(plan.ResolveWindowCall(b.resolver, string(plan.Rank), nil))
-	ranked := b.addNode(logical.Window{OrderBy: sortKeys, Calls: []plan.WindowCall{call}}, []*expr.Expr{rank}, input)
+func (pb *planBuilder) keepTies(input *logical.Node, limit logical.Limit, sortKeys []plan.SortKey) *logical.Node {
+	rank := pb.columns.NewColumn(types.Int8)
+	call := must(plan.ResolveWindowCall(pb.resolver, string(plan.Rank), nil))
+	ranked := pb.addNode(logical.Window{OrderBy: sortKeys, Calls: []plan.WindowCall{call}}, []*expr.Expr{rank}, input)
 	if limit.Offset != nil {
-		rank = must(b.resolver.Operator("-", rank, must(b.resolver.Coalesce(limit.Offset, expr.NewBigint(0)))))
+		rank = must(pb.resolver.Operator("-", rank, must(pb.resolver.Coalesce(limit.Offset, expr.NewBigint(0)))))
 	}
-	count := must(b.resolver.CallInternal(expr.CheckedRowCount, limit.Count))
+	count := must(pb.resolver.CallInternal(expr.CheckedRowCount, limit.Count))
 	kept := logical.NewFilter(ranked, expr.NewCompare(expr.Greater, count, expr.NewBigint(0)), expr.NewCompare(expr.LessOrEqual, rank, count))
 	return logical.New(logical.Sort{Keys: sortKeys}, nil, kept)
 }

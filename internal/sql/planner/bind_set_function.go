@@ -16,7 +16,7 @@ func (b *binder) bindSetFunction(s *scope, call *pg.FuncCall) *logical.Node {
 	rejectIf(!s.allows(setFunctions), "a set-returning function in "+s.clause.name)
 	node := b.bindTableFunction(s.enterClause("the arguments of another", s.clause.allows&^setFunctions), call, true)
 	// An argument without columns would be evaluated once for all rows, and before any of them.
-	node = logical.New(node.Operator.MapExpressions(b.deferVolatile), node.Defined)
+	node = logical.New(node.Operator.MapExpressions(b.calls.deferVolatile), node.Defined)
 	current := node.Operator.(logical.TableFunction)
 	for _, earlier := range s.query.setFunctions {
 		function := earlier.Operator.(logical.TableFunction)
@@ -29,13 +29,13 @@ func (b *binder) bindSetFunction(s *scope, call *pg.FuncCall) *logical.Node {
 }
 
 // usesSetFunction reports whether any of expressions needs the result of one of functions.
-func (b *binder) usesSetFunction(functions []*logical.Node, expressions ...*expr.Expr) bool {
-	used := b.collectInputColumns(expressions...)
+func (pb *planBuilder) usesSetFunction(functions []*logical.Node, expressions ...*expr.Expr) bool {
+	used := pb.collectInputColumns(expressions...)
 	return slices.ContainsFunc(functions, func(function *logical.Node) bool { return used.Intersects(function.Outputs) })
 }
 
 // joinSetFunctions expands each row of input by the results of functions, which may be empty.
-func (b *binder) joinSetFunctions(input *logical.Node, functions []*logical.Node) *logical.Node {
+func (pb *planBuilder) joinSetFunctions(input *logical.Node, functions []*logical.Node) *logical.Node {
 	if len(functions) == 0 {
 		return input
 	}
@@ -43,11 +43,11 @@ func (b *binder) joinSetFunctions(input *logical.Node, functions []*logical.Node
 	if !input.HasAtMostOneRow && !zipped.Outer.Intersects(input.Outputs) && containsOperator(input, definesOrder) {
 		// An argument from input makes the join lateral, which keeps the order of its rows.
 		first := functions[0].Operator.MapExpressions(func(argument *expr.Expr) *expr.Expr {
-			return b.deferColumn(argument.Type, deferredColumn{value: argument})
+			return pb.deferColumn(argument.Type, deferredColumn{value: argument})
 		})
 		zipped, _ = zipSetFunctions(append([]*logical.Node{logical.New(first, functions[0].Defined)}, functions[1:]...))
 	}
-	return logical.NewJoin(plan.InnerJoin, b.attachDeferred(input, zipped.Outer), zipped)
+	return logical.NewJoin(plan.InnerJoin, pb.attachDeferred(input, zipped.Outer), zipped)
 }
 
 func definesOrder(operator logical.Operator) bool {
@@ -84,8 +84,8 @@ func (b *binder) bindExpandArray(s *scope, call *pg.FuncCall) *expr.Expr {
 }
 
 // bindField binds (value).name.
-func (b *binder) bindField(value *expr.Expr, name string) *expr.Expr {
+func (vr *valueResolver) bindField(value *expr.Expr, name string) *expr.Expr {
 	index := slices.Index(expandedElementFields, name)
 	rejectIf(value.Type != types.ExpandedElement || index < 0, "field selection")
-	return must(b.resolver.Call("subscript", value, newInteger(int64(index)+1)))
+	return must(vr.resolver.Call("subscript", value, newInteger(int64(index)+1)))
 }

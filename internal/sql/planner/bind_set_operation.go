@@ -23,11 +23,11 @@ func (b *binder) bindSetOperation(outer *scope, statement *pg.SelectStmt) relati
 	keyword := strings.TrimPrefix(statement.Op.String(), "SETOP_")
 	bindOperand := func(operand *pg.SelectStmt) relation {
 		if operation.Kind != logical.Union {
-			defer b.enterCallList(false)() // The plan decides which operand runs first.
+			defer b.calls.enterCallList(false)() // The plan decides which operand runs first.
 		}
 		return b.bindSelect(outer, operand)
 	}
-	result := b.combineRelations(operation, keyword, bindOperand(statement.Larg), bindOperand(statement.Rarg))
+	result := b.builder.combineRelations(operation, keyword, bindOperand(statement.Larg), bindOperand(statement.Rarg))
 	if operation.Kind != logical.Union {
 		rejectComparisonKeys(keyword, listValues(result.columns))
 	} else if !statement.All {
@@ -46,32 +46,32 @@ func removeDuplicates(input *logical.Node, columns []*expr.Expr) *logical.Node {
 }
 
 // combineRelations completes operation over two operands, whose columns it converts to common types.
-func (b *binder) combineRelations(operation logical.SetOperation, keyword string, left, right relation) relation {
+func (pb *planBuilder) combineRelations(operation logical.SetOperation, keyword string, left, right relation) relation {
 	if len(left.columns) != len(right.columns) {
 		fail(sqlerror.SyntaxError, "each %s query must have the same number of columns", keyword)
 	}
 	rows := [][]*expr.Expr{listValues(left.columns), listValues(right.columns)}
-	b.unifyRows(keyword, rows)
-	node := b.newSetOperation(operation, rows, left.node, right.node)
+	pb.values.unifyRows(keyword, rows)
+	node := pb.newSetOperation(operation, rows, left.node, right.node)
 	for i, column := range node.Defined {
-		b.inheritDomain(column, left.columns[i].value, right.columns[i].value)
+		pb.values.inheritDomain(column, left.columns[i].value, right.columns[i].value)
 	}
 	return relation{node: node, columns: replaceValues(left.columns, node.Defined)}
 }
 
 // newSetOperation completes operation with rows[i] as the columns of inputs[i].
-func (b *binder) newSetOperation(operation logical.SetOperation, rows [][]*expr.Expr, inputs ...*logical.Node) *logical.Node {
+func (pb *planBuilder) newSetOperation(operation logical.SetOperation, rows [][]*expr.Expr, inputs ...*logical.Node) *logical.Node {
 	for i := range rows {
-		inputs[i] = b.attachDeferred(inputs[i], logical.CollectColumns(rows[i]...))
+		inputs[i] = pb.attachDeferred(inputs[i], logical.CollectColumns(rows[i]...))
 	}
 	operation.InputColumns = rows
-	return logical.New(operation, b.columns.NewColumns(rows[0]), inputs...)
+	return logical.New(operation, pb.columns.NewColumns(rows[0]), inputs...)
 }
 
 // unifyRows converts each column of rows, in place, to the common type of its values.
-func (b *binder) unifyRows(construct string, rows [][]*expr.Expr) {
+func (vr *valueResolver) unifyRows(construct string, rows [][]*expr.Expr) {
 	for columnIndex := range rows[0] {
-		values, _, err := b.resolver.CoerceToCommonType(construct, mapSlice(rows, func(row []*expr.Expr) *expr.Expr { return row[columnIndex] })...)
+		values, _, err := vr.resolver.CoerceToCommonType(construct, mapSlice(rows, func(row []*expr.Expr) *expr.Expr { return row[columnIndex] })...)
 		for rowIndex, value := range must(values, err) {
 			rows[rowIndex][columnIndex] = value
 		}
@@ -96,21 +96,21 @@ func bindRows(lists []*pg.Node, bindValue func(columnIndex int, node *pg.Node) *
 func (b *binder) bindValues(outer *scope, lists []*pg.Node) relation {
 	s := &scope{parent: outer, clause: clause{"VALUES", subqueries}}
 	rows := bindRows(lists, func(_ int, node *pg.Node) *expr.Expr { return b.bindExpression(s, node) })
-	b.unifyRows("VALUES", rows)
-	result := relation{node: b.newValues(rows)}
+	b.values.unifyRows("VALUES", rows)
+	result := relation{node: b.builder.newValues(rows)}
 	for i, column := range result.node.Defined {
-		b.inheritDomain(column, mapSlice(rows, func(row []*expr.Expr) *expr.Expr { return row[i] })...)
+		b.values.inheritDomain(column, mapSlice(rows, func(row []*expr.Expr) *expr.Expr { return row[i] })...)
 		result.columns = append(result.columns, namedValue{name: fmt.Sprintf("column%d", i+1), value: column})
 	}
 	return result
 }
 
 // newValues returns a node that defines a column for each element of a row.
-func (b *binder) newValues(rows [][]*expr.Expr) *logical.Node {
-	values := logical.New(logical.Values{Rows: rows}, b.columns.NewColumns(rows[0]))
-	if !b.hasDeferredColumn(values.Used) {
+func (pb *planBuilder) newValues(rows [][]*expr.Expr) *logical.Node {
+	values := logical.New(logical.Values{Rows: rows}, pb.columns.NewColumns(rows[0]))
+	if !pb.hasDeferredColumn(values.Used) {
 		return values
 	}
 	inputs := mapSlice(rows, func([]*expr.Expr) *logical.Node { return logical.NewSingleRow() })
-	return b.newSetOperation(logical.SetOperation{Kind: logical.Union, IsAll: true}, rows, inputs...)
+	return pb.newSetOperation(logical.SetOperation{Kind: logical.Union, IsAll: true}, rows, inputs...)
 }

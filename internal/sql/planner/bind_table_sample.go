@@ -29,6 +29,6 @@ func (b *binder) bindTableSample(outer *scope, sample *pg.RangeTableSample) sour
 		position = must(b.resolver.CallInternal(expr.HashFraction, must(b.resolver.CallInternal(expr.RowKey, seedAndKey...))))
 	}
 	fraction := must(b.resolver.CallInternal(expr.SampleFraction, bindArgument(sample.Args[0])))
-	sampled.node = b.addFilter(sampled.node, expr.NewCompare(expr.Less, position, fraction))
+	sampled.node = b.builder.addFilter(sampled.node, expr.NewCompare(expr.Less, position, fraction))
 	return sampled
 }

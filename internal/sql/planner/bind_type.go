@@ -21,13 +21,13 @@ var intervalFields = map[int32]string{1 << 1: "month", 1 << 2: "year", 1 << 3: "
 const allIntervalFields = 0x7FFF
 
 // bindTypeName returns a built-in type, or an array, as a UserType with only a Type.
-func (b *binder) bindTypeName(typeName *pg.TypeName) *schema.UserType {
+func (nr *nameResolver) bindTypeName(typeName *pg.TypeName) *schema.UserType {
 	rejectIf(typeName.Setof, "SETOF")
 	rejectIf(typeName.PctType, "%TYPE")
 	name := getBuiltinName(typeName.Names)
 	found, exists := types.LookupName(name)
 	if !exists {
-		if userType := b.bindUserType(typeName); userType != nil {
+		if userType := nr.bindUserType(typeName); userType != nil {
 			return userType
 		}
 		rejectIf(strings.Contains(unsupportedTypes, " "+name+" "), "type "+name)

@@ -46,15 +46,15 @@ func (b *binder) bindModification(statement modification) boundStatement {
 	usedColumns := logical.CollectColumns(append(values, where)...)
 	if !usedColumns.IsEmpty() || len(statement.from) > 0 || write.returnsColumn() {
 		// Any column counts, because that of a subquery may depend on the target's.
-		b.recordAccess(target.relation, privilege.Select)
+		b.names.recordAccess(target.relation, privilege.Select)
 	}
 	usesOnlyTarget := usedColumns.Subtract(target.node.Outputs).IsEmpty()
 	if key, filter := logical.MatchKeyPrefix(target.node, where.Conjuncts()); len(statement.from) == 0 && usesOnlyTarget && len(key) == len(table.PrimaryKey) {
 		write.Point = &PointWrite{Key: key, Filter: toRowExpression(oldRow, expr.NewAnd(filter...)), Values: toRowExpressions(oldRow, values)}
-		write.Point.Increments = b.matchIncrements(write)
+		write.Point.Increments = b.values.matchIncrements(write)
 		return result
 	}
-	result.root, result.outputs = b.addFilter(from.node, where), slices.Concat(oldRow, newRow)
+	result.root, result.outputs = b.builder.addFilter(from.node, where), slices.Concat(oldRow, newRow)
 	if len(statement.from) > 0 {
 		result.root = logical.New(logical.Distinct{Keys: target.node.ListKeyColumns()}, nil, result.root)
 	}
@@ -65,7 +65,7 @@ func (b *binder) bindModification(statement modification) boundStatement {
 }
 
 // matchIncrements returns the value of PointWrite.Increments.
-func (b *binder) matchIncrements(write *Write) []Increment {
+func (vr *valueResolver) matchIncrements(write *Write) []Increment {
 	if write.Returning != nil {
 		return nil
 	}
@@ -74,7 +74,7 @@ func (b *binder) matchIncrements(write *Write) []Increment {
 	for i, ordinal := range write.AssignedColumns {
 		isConstrained := write.Table.IsKeyColumn(ordinal) || ordinal == write.Table.GetPartitionKeyOrdinal() || computed.ReadsColumn(ordinal) || write.Table.IsForeignKeyColumn(ordinal) ||
 			slices.ContainsFunc(write.Table.Indexes, func(index schema.Index) bool { return index.StoresColumn(ordinal) })
-		increment, matches := b.matchIncrement(ordinal, write.Table.Columns[ordinal].Type, write.Point.Values[i])
+		increment, matches := vr.matchIncrement(ordinal, write.Table.Columns[ordinal].Type, write.Point.Values[i])
 		if isConstrained || !matches {
 			return nil
 		}
@@ -87,7 +87,7 @@ func (b *binder) matchIncrements(write *Write) []Increment {
 }
 
 // matchIncrement matches value as c + delta, delta + c or c - delta for the column c at ordinal.
-func (b *binder) matchIncrement(ordinal int, columnType types.Type, value *expr.Expr) (increment Increment, matches bool) {
+func (vr *valueResolver) matchIncrement(ordinal int, columnType types.Type, value *expr.Expr) (increment Increment, matches bool) {
 	if value.Kind == expr.KindCast {
 		value = value.Arguments[0] // The assignment cast, which only checks the range of an exact sum.
 	}
@@ -106,7 +106,7 @@ func (b *binder) matchIncrement(ordinal int, columnType types.Type, value *expr.
 	if !isExact || column.Kind != expr.KindColumn || column.Index != ordinal || !delta.IsRowIndependent() {
 		return Increment{}, false
 	}
-	return Increment{Column: ordinal, Delta: must(b.resolver.Coerce(delta, deltaType, expr.Implicit)), IsSubtraction: value.Function.Name == "-"}, true
+	return Increment{Column: ordinal, Delta: must(vr.resolver.Coerce(delta, deltaType, expr.Implicit)), IsSubtraction: value.Function.Name == "-"}, true
 }
 
 // returnsColumn reports whether the RETURNING list of w uses a column of the row.

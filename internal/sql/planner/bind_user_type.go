@@ -2,7 +2,6 @@ package planner
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -17,19 +16,19 @@ import (
 // An enum is a types.Type. A value of a domain has the base type, and only the binder knows its domain, for CREATE TABLE AS and pg_typeof.
 
 // bindUserType returns nil if typeName is no enum or domain.
-func (b *binder) bindUserType(typeName *pg.TypeName) *schema.UserType {
+func (nr *nameResolver) bindUserType(typeName *pg.TypeName) *schema.UserType {
 	names := parser.ListNames(typeName.Names)
 	schemaName, name := strings.Join(names[:len(names)-1], "."), names[len(names)-1]
-	if schemaName == "" && b.isStored {
+	if schemaName == "" && nr.isStored {
 		schemaName = publicSchema
 	}
-	found := b.findUserType(schemaName, name)
+	found := nr.values.findUserType(schemaName, name)
 	if found == nil {
 		return nil
 	}
-	b.namedTypes = append(b.namedTypes, QualifiedName{found.Schema, found.Name})
-	if b.literals != nil && len(names) == 1 && (found.Schema != publicSchema || b.qualifiesPublic) {
-		b.edits.Types[typeName] = found.Schema
+	nr.namedTypes = append(nr.namedTypes, QualifiedName{found.Schema, found.Name})
+	if nr.literals != nil && len(names) == 1 && (found.Schema != publicSchema || nr.qualifiesPublic) {
+		nr.edits.Types[typeName] = found.Schema
 	}
 	if len(typeName.Typmods) > 0 {
 		fail(sqlerror.SyntaxError, "type modifier is not allowed for type %q", name)
@@ -41,14 +40,14 @@ func (b *binder) bindUserType(typeName *pg.TypeName) *schema.UserType {
 	return found
 }
 
-func (b *binder) findUserType(schemaName, name string) *schema.UserType {
-	if userTypes, hasTypes := b.catalog.(TypeCatalog); hasTypes {
+func (vr *valueResolver) findUserType(schemaName, name string) *schema.UserType {
+	if userTypes, hasTypes := vr.catalog.(TypeCatalog); hasTypes {
 		return userTypes.LookupType(schemaName, name)
 	}
-	if b.rowTable == nil {
+	if vr.rowTable == nil {
 		return nil
 	}
-	for _, column := range b.rowTable.Columns {
+	for _, column := range vr.rowTable.Columns {
 		if column.Domain.IsSame(&schema.UserType{Schema: schemaName, Name: name}) {
 			return column.Domain
 		} else if enum := column.Type.Enum; column.Type.Kind == types.KindEnum && enum.Schema == schemaName && enum.Name == name {
@@ -58,39 +57,19 @@ func (b *binder) findUserType(schemaName, name string) *schema.UserType {
 	panic(newUnsupported(fmt.Sprintf("an index or a generated column that names the type %q, which no column of its table has,", name)))
 }
 
-// recordDomain returns value, which must not be shared yet. domain may be nil.
-func (b *binder) recordDomain(value *expr.Expr, domain *schema.UserType) *expr.Expr {
-	if domain != nil {
-		if b.domains == nil {
-			b.domains = map[*expr.Expr]*schema.UserType{}
-		}
-		b.domains[value] = domain
-	}
-	return value
-}
-
-// inheritDomain is recordDomain with the domain that all of sources have, if there is one.
-func (b *binder) inheritDomain(value *expr.Expr, sources ...*expr.Expr) *expr.Expr {
-	domain := b.domains[sources[0]]
-	if domain == nil || slices.ContainsFunc(sources, func(source *expr.Expr) bool { return !domain.IsSame(b.domains[source]) }) {
-		return value
-	}
-	return b.recordDomain(value, domain)
-}
-
 // castToDomain completes a cast to declared, which need not be a domain. value has its Type.
 func (b *binder) castToDomain(s *scope, value *expr.Expr, declared *schema.UserType) *expr.Expr {
 	if !declared.IsDomain {
-		if b.domains[value] != nil {
+		if b.values.domains[value] != nil {
 			return new(*value)
 		}
 		return value
 	}
-	if declared.IsSame(b.domains[value]) {
+	if declared.IsSame(b.values.domains[value]) {
 		return value
 	}
 	if declared.HasConstraints() {
-		value = b.shareValue(s, value, 2+len(declared.Checks))
+		value = b.calls.shareValue(s, value, 2+len(declared.Checks))
 	}
 	result := new(*value)
 	require := func(condition *expr.Expr, violation *sqlerror.Error) {
@@ -104,7 +83,7 @@ func (b *binder) castToDomain(s *scope, value *expr.Expr, declared *schema.UserT
 	for _, check := range b.bindDomainChecks(declared, value) {
 		require(check.Condition, NewDomainViolation(declared, check.Name))
 	}
-	return b.recordDomain(result, declared)
+	return b.values.recordDomain(result, declared)
 }
 
 // NewDomainViolation returns the error for the check of domain called checkName, or for its NOT NULL if that is empty.
@@ -122,15 +101,15 @@ func (b *binder) bindDomainChecks(domain *schema.UserType, value *expr.Expr) []C
 	s := &scope{namespace: namespace{columns: []namedValue{{name: schema.DomainColumnName, value: value}}}, clause: clause{name: "check constraints"}}
 	return mapSlice(domain.Checks, func(check schema.Check) Check {
 		return bindStored(b, func() Check {
-			return Check{Name: check.Name, Domain: domain, Condition: b.bindCondition(s, "CHECK", must(parser.ParseExpression(b.chargeStoredText(check.Expression))))}
+			return Check{Name: check.Name, Domain: domain, Condition: b.bindCondition(s, "CHECK", must(parser.ParseExpression(b.values.chargeStoredText(check.Expression))))}
 		})
 	})
 }
 
 // formatTypeOf returns the result of pg_typeof.
-func (b *binder) formatTypeOf(value *expr.Expr) string {
+func (vr *valueResolver) formatTypeOf(value *expr.Expr) string {
 	var schemaName, name, suffix string
-	switch domain := b.domains[value]; {
+	switch domain := vr.domains[value]; {
 	case domain != nil:
 		schemaName, name = domain.Schema, domain.Name
 	case value.Type.Kind != types.KindEnum:
@@ -140,8 +119,8 @@ func (b *binder) formatTypeOf(value *expr.Expr) string {
 	default:
 		schemaName, name = value.Type.Enum.Schema, value.Type.Enum.Name
 	}
-	rejectIf(b.catalog == nil, "pg_typeof of a user type in an index or a generated column")
-	if visible := b.findUserType("", name); visible != nil && visible.Schema == schemaName {
+	rejectIf(vr.catalog == nil, "pg_typeof of a user type in an index or a generated column")
+	if visible := vr.findUserType("", name); visible != nil && visible.Schema == schemaName {
 		return expr.QuoteIdentifier(name) + suffix
 	}
 	return expr.QuoteIdentifier(schemaName) + "." + expr.QuoteIdentifier(name) + suffix
@@ -173,26 +152,26 @@ func bindEnumFunction(name string, enum types.Type) *expr.Expr {
 const RegTypeInputFunction = "regtypein"
 
 // convertRegType precedes a cast of operand to target. The casts between regtype and text know only the built-in types.
-func (b *binder) convertRegType(operand *expr.Expr, target types.Type) *expr.Expr {
+func (vr *valueResolver) convertRegType(operand *expr.Expr, target types.Type) *expr.Expr {
 	switch {
 	case target.Category() == types.CategoryString:
-		return b.nameRegType(operand)
-	case target == types.RegType && (operand.Type == types.Unknown || operand.Type.Category() == types.CategoryString) && b.hasUserTypes():
-		return must(b.resolver.Call(RegTypeInputFunction, operand))
+		return vr.nameRegType(operand)
+	case target == types.RegType && (operand.Type == types.Unknown || operand.Type.Category() == types.CategoryString) && vr.hasUserTypes():
+		return must(vr.resolver.Call(RegTypeInputFunction, operand))
 	default:
 		return operand
 	}
 }
 
 // nameRegType converts value to text if it is a regtype that may be a user type.
-func (b *binder) nameRegType(value *expr.Expr) *expr.Expr {
-	if value.Type != types.RegType || !b.hasUserTypes() {
+func (vr *valueResolver) nameRegType(value *expr.Expr) *expr.Expr {
+	if value.Type != types.RegType || !vr.hasUserTypes() {
 		return value
 	}
-	return must(b.resolver.Call("format_type", value, newNull(types.Int4)))
+	return must(vr.resolver.Call("format_type", value, newNull(types.Int4)))
 }
 
-func (b *binder) hasUserTypes() bool {
-	userTypes, hasTypes := b.catalog.(TypeCatalog)
+func (vr *valueResolver) hasUserTypes() bool {
+	userTypes, hasTypes := vr.catalog.(TypeCatalog)
 	return hasTypes && userTypes.HasUserTypes()
 }

@@ -91,7 +91,7 @@ func (b *binder) bindWindowCall(s *scope, name string, node *pg.FuncCall) *expr.
 	var call plan.WindowCall
 	convertResult := func(result *expr.Expr) *expr.Expr { return result }
 	if arguments := b.bindExpressions(inner, node.Args); plan.IsAggregate(name) {
-		call.AggregateCall, convertResult = b.resolveAggregate(name, arguments)
+		call.AggregateCall, convertResult = b.values.resolveAggregate(name, arguments)
 	} else {
 		call = must(plan.ResolveWindowCall(b.resolver, name, arguments))
 	}
@@ -103,7 +103,7 @@ func (b *binder) bindWindowCall(s *scope, name string, node *pg.FuncCall) *expr.
 	}
 	operator, frame := b.bindWindow(s, definition)
 	call.Frame = frame
-	return convertResult(s.query.addWindowCall(b.columns, operator, call))
+	return convertResult(s.query.addWindowCall(b.builder.columns, operator, call))
 }
 
 // bindWindow returns the partitioning, order and frame of definition.
@@ -172,7 +172,7 @@ func (b *binder) bindFrame(s *scope, definition *pg.WindowDef, orderBy []plan.So
 		} else {
 			bound.Offset = b.bindRowCount(s, offset)
 		}
-		rejectIf(b.hasDeferredColumn(logical.CollectColumns(bound.Offset)), "a correlated subquery in a window frame")
+		rejectIf(b.builder.hasDeferredColumn(logical.CollectColumns(bound.Offset)), "a correlated subquery in a window frame")
 		return bound
 	}
 	frame.Start, frame.End = bindBound(options, definition.StartOffset), bindBound(options>>1, definition.EndOffset)

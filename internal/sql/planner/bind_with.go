@@ -65,9 +65,9 @@ func (b *binder) bindWith(outer *scope, statement statementWithClause) *scope {
 		}
 		isShared, prefersCopies := referenceCounts[definition.Ctename] > 1, definition.Ctematerialized == pg.CTEMaterialize_CTEMaterializeNever
 		isWorthStoring := isShared && containsOperator(query.node, isAggregate) && !prefersCopies
-		mayCopiesDiffer := isShared && (mayVary(query.node) || b.usesVaryingInitPlan(outer, query.node, prefersCopies))
+		mayCopiesDiffer := isShared && (mayVary(query.node) || b.builder.usesVaryingInitPlan(outer, query.node, prefersCopies))
 		if query.node.IsVolatile || mayCopiesDiffer || isWorthStoring {
-			table.materialized = b.materialize(query.node, listValues(query.columns))
+			table.materialized = b.builder.materialize(query.node, listValues(query.columns))
 		}
 		outer = &scope{parent: outer, commonTable: table}
 	}
@@ -75,10 +75,10 @@ func (b *binder) bindWith(outer *scope, statement statementWithClause) *scope {
 }
 
 // finishWith completes query, which was bound in inner, a result of bindWith(outer).
-func (b *binder) finishWith(inner, outer *scope, query relation) relation {
+func (pb *planBuilder) finishWith(inner, outer *scope, query relation) relation {
 	for ; inner != outer; inner = inner.parent {
 		if stored := inner.commonTable.materialized; stored.isLocal() {
-			query = b.projectRelation(query)
+			query = pb.projectRelation(query)
 			query.node = stored.enclose(query.node)
 		}
 	}
@@ -105,7 +105,7 @@ func (b *binder) bindCommonTableReference(table *commonTable) relation {
 	query := table.unusedCopy
 	switch {
 	case table.materialized != nil:
-		return b.readWorkTable(table.materialized.table, query.columns)
+		return b.builder.readWorkTable(table.materialized.table, query.columns)
 	case query != nil:
 		table.unusedCopy = nil
 		return *query
@@ -115,20 +115,20 @@ func (b *binder) bindCommonTableReference(table *commonTable) relation {
 }
 
 // readWorkTable returns the rows of table as new columns with the names and types of columns.
-func (b *binder) readWorkTable(table logical.WorkTable, columns []namedValue) relation {
-	node := logical.New(table, b.columns.NewColumns(listValues(columns)))
+func (pb *planBuilder) readWorkTable(table logical.WorkTable, columns []namedValue) relation {
+	node := logical.New(table, pb.columns.NewColumns(listValues(columns)))
 	for i, column := range node.Defined {
-		b.inheritDomain(column, columns[i].value)
+		pb.values.inheritDomain(column, columns[i].value)
 	}
 	return relation{node, replaceValues(columns, node.Defined)}
 }
 
 func (b *binder) bindCommonTable(table *commonTable) relation {
-	defer b.enterCallList(false)()
+	defer b.calls.enterCallList(false)()
 	definition, outer := table.definition, table.outer
 	statement := definition.Ctequery.GetSelectStmt()
 	rename := func(query relation) relation {
-		query = b.projectRelation(query)
+		query = b.builder.projectRelation(query)
 		query.columns = renameColumns(definition.Ctename, query.columns, parser.ListNames(definition.Aliascolnames))
 		return query
 	}
@@ -141,20 +141,20 @@ func (b *binder) bindCommonTable(table *commonTable) relation {
 		return rename(b.bindCopy(outer, statement))
 	}
 
-	callCount := len(b.statefulCalls)
+	callCount := len(b.calls.statefulCalls)
 	operandScope := b.bindWith(outer, statement)
 	initial := rename(b.bindCopy(operandScope, statement.Larg))
-	id := b.columns.NewColumn(types.Void)
-	state.workTable = new(b.readWorkTable(logical.WorkTable{ID: id, RowCount: initial.node.RowCount}, initial.columns))
+	id := b.builder.columns.NewColumn(types.Void)
+	state.workTable = new(b.builder.readWorkTable(logical.WorkTable{ID: id, RowCount: initial.node.RowCount}, initial.columns))
 	step := b.bindCopy(operandScope, statement.Rarg)
 	if !state.isReferenced {
-		b.statefulCalls = b.statefulCalls[:callCount]
+		b.calls.statefulCalls = b.calls.statefulCalls[:callCount]
 		return rename(b.bindCopy(outer, statement))
 	}
 	rejectIf(len(statement.SortClause) > 0 || statement.LimitCount != nil || statement.LimitOffset != nil || len(statement.LockingClause) > 0,
 		"ORDER BY, LIMIT, OFFSET or FOR UPDATE on a recursive query")
-	b.matchWorkTablePadding(initial.columns, step.columns)
-	union := b.combineRelations(logical.SetOperation{Kind: logical.RecursiveUnion, IsAll: statement.All, WorkTable: id}, "UNION", initial, step)
+	b.values.matchWorkTablePadding(initial.columns, step.columns)
+	union := b.builder.combineRelations(logical.SetOperation{Kind: logical.RecursiveUnion, IsAll: statement.All, WorkTable: id}, "UNION", initial, step)
 	if !statement.All {
 		rejectComparisonKeys("a recursive UNION without ALL", listValues(union.columns))
 	}
@@ -164,16 +164,16 @@ func (b *binder) bindCommonTable(table *commonTable) relation {
 				definition.Ctename, i+1, initialType, column.value.Type)
 		}
 	}
-	return b.finishWith(operandScope, outer, union)
+	return b.builder.finishWith(operandScope, outer, union)
 }
 
 // matchWorkTablePadding keeps the union from padding a character column that the work table has without padding.
-func (b *binder) matchWorkTablePadding(initial, step []namedValue) {
+func (vr *valueResolver) matchWorkTablePadding(initial, step []namedValue) {
 	for i := range min(len(initial), len(step)) {
 		initialType, stepType := initial[i].value.Type, step[i].value.Type
 		if common, err := expr.SelectCommonType("UNION", initialType, stepType); err == nil && initialType.Kind == types.KindChar && common.Kind == types.KindChar {
-			initial[i].value = must(b.resolver.Coerce(initial[i].value, common, expr.Implicit))
-			step[i].value = must(b.resolver.Coerce(step[i].value, common, expr.Implicit))
+			initial[i].value = must(vr.resolver.Coerce(initial[i].value, common, expr.Implicit))
+			step[i].value = must(vr.resolver.Coerce(step[i].value, common, expr.Implicit))
 		}
 	}
 }

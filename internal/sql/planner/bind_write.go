@@ -52,8 +52,8 @@ func findTargetColumn(table *schema.Table, target *pg.ResTarget) int {
 	return ordinal
 }
 
-func (b *binder) coerceToColumn(value *expr.Expr, column schema.Column) *expr.Expr {
-	return must(b.resolver.CoerceToColumn(value, column.Name, column.Type))
+func (vr *valueResolver) coerceToColumn(value *expr.Expr, column schema.Column) *expr.Expr {
+	return must(vr.resolver.CoerceToColumn(value, column.Name, column.Type))
 }
 
 func (b *binder) bindDefault(column schema.Column) *expr.Expr {
@@ -64,23 +64,23 @@ func (b *binder) bindDefault(column schema.Column) *expr.Expr {
 		return newNull(column.Type)
 	}
 	return bindStored(b, func() *expr.Expr {
-		return b.bindDefaultExpression(must(parser.ParseExpression(b.chargeStoredText(column.Default))), column)
+		return b.bindDefaultExpression(must(parser.ParseExpression(b.values.chargeStoredText(column.Default))), column)
 	})
 }
 
 func (b *binder) bindDefaultExpression(node *pg.Node, column schema.Column) *expr.Expr {
-	return b.coerceToColumn(rejectParameters(b.bindExpression(&scope{clause: clause{name: "DEFAULT expressions"}}, node)), column)
+	return b.values.coerceToColumn(rejectParameters(b.bindExpression(&scope{clause: clause{name: "DEFAULT expressions"}}, node)), column)
 }
 
 // coerceExplicitValue converts a value that the statement, not a DEFAULT, supplies for column.
-func (b *binder) coerceExplicitValue(value *expr.Expr, column schema.Column) *expr.Expr {
+func (vr *valueResolver) coerceExplicitValue(value *expr.Expr, column schema.Column) *expr.Expr {
 	if column.Generated != "" {
 		fail(sqlerror.GeneratedAlways, "column %q is a generated column and accepts only DEFAULT", column.Name)
 	}
 	if column.Identity == schema.IdentityAlways {
 		fail(sqlerror.GeneratedAlways, "column %q is GENERATED ALWAYS and accepts only DEFAULT, or an INSERT with OVERRIDING SYSTEM VALUE", column.Name)
 	}
-	return b.coerceToColumn(value, column)
+	return vr.coerceToColumn(value, column)
 }
 
 // bindColumnValue binds a value of VALUES or SET, which may be DEFAULT.
@@ -89,7 +89,7 @@ func (b *binder) bindColumnValue(s *scope, node *pg.Node, column schema.Column) 
 		return b.bindDefault(column)
 	}
 	b.current = node
-	value := b.coerceExplicitValue(b.bindExpression(s, node), column)
+	value := b.values.coerceExplicitValue(b.bindExpression(s, node), column)
 	b.current = nil
 	return value
 }
@@ -103,7 +103,7 @@ func (b *binder) bindChecks(table *schema.Table) (checks []Check) {
 	}
 	for _, check := range table.Checks {
 		checks = append(checks, bindStored(b, func() Check {
-			condition := b.bindCheckCondition(table, must(parser.ParseExpression(b.chargeStoredText(check.Expression))))
+			condition := b.bindCheckCondition(table, must(parser.ParseExpression(b.values.chargeStoredText(check.Expression))))
 			return Check{Name: check.Name, Condition: condition, IsValidating: check.IsValidating}
 		}))
 	}
@@ -112,7 +112,7 @@ func (b *binder) bindChecks(table *schema.Table) (checks []Check) {
 
 // bindCheckCondition returns node as an expression over a row of table.
 func (b *binder) bindCheckCondition(table *schema.Table, node *pg.Node) *expr.Expr {
-	s, row := b.enterRowScope(table, "check constraints")
+	s, row := b.builder.enterRowScope(table, "check constraints")
 	return toRowExpression(row, rejectParameters(b.bindCondition(s, "CHECK", node)))
 }
 
@@ -140,7 +140,7 @@ func (b *binder) bindAssignments(s *scope, table *schema.Table, assignments []*p
 				if multiple.Colno == 1 {
 					subqueryFields = b.bindRowSubquery(s, link, int(multiple.Ncolumns))
 				}
-				values = append(values, b.coerceExplicitValue(subqueryFields[multiple.Colno-1], column))
+				values = append(values, b.values.coerceExplicitValue(subqueryFields[multiple.Colno-1], column))
 				continue
 			}
 			fields := multiple.Source.GetRowExpr().GetArgs()
@@ -164,7 +164,7 @@ func (b *binder) bindAssignments(s *scope, table *schema.Table, assignments []*p
 func (b *binder) bindReturning(s *scope, row []*expr.Expr, targets []*pg.Node, result *boundStatement) {
 	if len(targets) > 0 {
 		returned := b.bindTargets(s.enterClause("RETURNING", 0), targets)
-		values := mapSlice(listValues(returned), b.resolveOutput)
-		result.Columns, result.Write.Returning = b.describeColumns(returned, values), toRowExpressions(row, values)
+		values := mapSlice(listValues(returned), b.values.resolveOutput)
+		result.Columns, result.Write.Returning = b.builder.describeColumns(returned, values), toRowExpressions(row, values)
 	}
 }

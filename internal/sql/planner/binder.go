@@ -5,7 +5,6 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"tessel/internal/expr"
-	"tessel/internal/schema"
 	"tessel/internal/sql/parser"
 	"tessel/internal/sql/planner/logical"
 	"tessel/internal/sqlerror"
@@ -21,76 +20,47 @@ const maxExpansionSize = 200_000
 // are flat in the syntax tree, but become nested joins.
 const maxRelationCount = 2_000
 
-// binder resolves the names and types of one statement and builds its logical
-// plan. Its methods report an invalid statement by panicking with a bindFailure,
+// environment is what all parts of a binder share.
+type environment struct {
+	catalog  Catalog
+	resolver *expr.Resolver
+}
+
+// binder walks the syntax tree of one statement. It owns its position there, and leaves all other state to four
+// parts, none of which calls it back. The methods of all report an invalid statement by panicking with a bindFailure,
 // which runBinder converts to an error.
 type binder struct {
 	planOptions
-	catalog  Catalog
-	resolver *expr.Resolver
-	columns  *logical.ColumnAllocator
+	environment
+	values  *valueResolver
+	names   *nameResolver
+	builder *planBuilder
+	calls   *callTracker
+
 	// source is the text that locations refer to. It is empty inside stored SQL.
 	source string
 	// current is the innermost node being bound. It gives an error its position.
 	current *pg.Node
-	// literals maps each bound literal to its node. It is nil outside normalizeText, which applies edits.
-	literals map[*expr.Expr]*pg.A_Const
-	edits    parser.Edits
-	// isStored is set within SQL that the catalog stores, in which a name without a schema is one of publicSchema.
-	isStored bool
-	// qualifiesPublic makes normalizeText name that schema too.
-	qualifiesPublic bool
-	// namedRelations has the regclass literals of such SQL.
-	namedRelations []QualifiedName
-
-	// deferred holds the columns that expressions refer to before any node computes them.
-	deferred  map[logical.ColumnID]deferredColumn
-	initPlans []logical.InitPlan
-	// initPlanColumns holds the Column of each of initPlans.
-	initPlanColumns logical.ColumnSet
-	dependencies    []*Relation
-	accesses        []Access
-	usesAllColumns  bool
-	// statefulCalls holds the calls that checkStatefulCalls examines, and callList is the list of the query being bound.
-	statefulCalls []statefulCall
-	callList      *callList
-	// outputSource is the last FROM item whose every row the output of the statement reads.
-	outputSource *pg.Node
-	// origins has the columns of tables and views, by the index of their expression.
-	origins map[int]Origin
-	// domains has the bound expressions whose type is a domain.
-	domains map[*expr.Expr]*schema.UserType
-	// rowTable is the table of BindComputedValues, whose columns have the only user types that it knows.
-	rowTable *schema.Table
-	// namedTypes has the user types that casts name.
-	namedTypes []QualifiedName
 	// lockingSubqueries holds the subqueries with a locking clause.
 	lockingSubqueries []*pg.SelectStmt
-	// expandingViews holds the views whose definitions are being bound, outermost first.
-	expandingViews []*Relation
 	// hidesRows is set once a view that may discard rows has been bound.
-	hidesRows         bool
-	expansionSize     int
-	relationCount     int
-	volatileCallCount int
-	subscriptDepth    int
+	hidesRows      bool
+	relationCount  int
+	subscriptDepth int
 }
 
 type bindFailure struct{ err error }
 
 // runBinder calls bind with a new binder and returns its result or its failure.
 func runBinder[T any](catalog Catalog, source string, parameterTypes []types.Type, bind func(*binder) T) (result T, err error) {
-	b := &binder{
-		catalog:  catalog,
-		resolver: &expr.Resolver{ParameterTypes: append([]types.Type(nil), parameterTypes...)},
-		columns:  &logical.ColumnAllocator{},
-		source:   source,
-		deferred: map[logical.ColumnID]deferredColumn{},
-		callList: &callList{isOutput: true},
-	}
-	b.resolver.IgnoresDateOrder = func() bool { return b.isStored }
+	shared := environment{catalog, &expr.Resolver{ParameterTypes: append([]types.Type(nil), parameterTypes...)}}
+	b := &binder{environment: shared, source: source, values: &valueResolver{environment: shared}}
+	b.names = &nameResolver{environment: shared, values: b.values}
+	b.builder = &planBuilder{environment: shared, values: b.values, columns: &logical.ColumnAllocator{}, deferred: map[logical.ColumnID]deferredColumn{}}
+	b.calls = &callTracker{environment: shared, values: b.values, builder: b.builder, callList: &callList{isOutput: true}}
+	b.resolver.IgnoresDateOrder = func() bool { return b.names.isStored }
 	if catalog != nil {
-		b.resolver.Functions, b.resolver.ResolveRelationLiteral = catalog.GetFunctions(), b.resolveRelationLiteral
+		b.resolver.Functions, b.resolver.ResolveRelationLiteral = catalog.GetFunctions(), b.names.resolveRelationLiteral
 		b.resolver.Monitor, _ = catalog.(types.Monitor)
 	}
 	defer func() {
@@ -155,55 +125,20 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-// reportGrowth charges memory that the statement's own text does not explain, and aborts binding after a cancellation.
-func (b *binder) reportGrowth(sizeBytes int64) {
-	if monitor := b.resolver.Monitor; monitor != nil {
-		must(0, monitor.Report(sizeBytes))
-	}
-}
-
-// chargeStoredText precedes the parsing of text, which it returns.
-func (b *binder) chargeStoredText(text string) string {
-	b.reportGrowth(parser.EstimateMemory(text))
-	return text
-}
-
-// chargeExpansion counts nodeCount duplicated nodes against maxExpansionSize.
-func (b *binder) chargeExpansion(nodeCount int) {
-	if b.expansionSize += nodeCount; b.expansionSize > maxExpansionSize {
-		fail(sqlerror.StatementTooComplex, "statement expands to more than %d nodes", maxExpansionSize)
-	}
-}
-
 func (b *binder) countRelation() {
 	if b.relationCount++; b.relationCount > maxRelationCount {
 		fail(sqlerror.StatementTooComplex, "statement has more than %d SELECTs and FROM items", maxRelationCount)
 	}
 }
 
-// chargeCopies accounts for copyCount further uses of e.
-func (b *binder) chargeCopies(e *expr.Expr, copyCount int) {
-	b.chargeExpansion((logical.CountNodes(e) - 1) * copyCount)
-}
-
 // bindStored runs bind on SQL text from the catalog. An error inside it has no
 // position in the client's statement.
 func bindStored[T any](b *binder, bind func() T) T {
-	source, wasStored := b.source, b.isStored
-	b.source, b.isStored = "", true
+	source, wasStored := b.source, b.names.isStored
+	b.source, b.names.isStored = "", true
 	result := bind()
-	b.source, b.isStored = source, wasStored
+	b.source, b.names.isStored = source, wasStored
 	return result
-}
-
-// getParameterTypes returns the inferred parameter types after binding.
-func (b *binder) getParameterTypes() []types.Type {
-	for index, parameterType := range b.resolver.ParameterTypes {
-		if parameterType == types.Unknown {
-			fail(sqlerror.IndeterminateDatatype, "could not determine data type of parameter $%d", index+1)
-		}
-	}
-	return b.resolver.ParameterTypes
 }
 
 // mapSlice returns convert(item) for each of items.

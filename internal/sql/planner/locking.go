@@ -77,7 +77,7 @@ func (s *Statement) PlanRecheck(catalog Catalog) (*Statement, error) {
 
 // bindNamedTable is bindTable for a reference in the statement's text.
 func (b *binder) bindNamedTable(found *Relation, name *pg.RangeVar) source {
-	bound := b.bindTable(found, name.Alias)
+	bound := b.builder.bindTable(found, name.Alias)
 	bound.entries[0].reference = name
 	if index := slices.Index(b.recheckedTables, name); index >= 0 {
 		table := &schema.Table{Name: strconv.Itoa(index), Columns: found.Table.Columns, PrimaryKey: found.Table.PrimaryKey}
@@ -120,7 +120,7 @@ func (b *binder) bindLocks(statement *pg.SelectStmt, state *queryState, result *
 	}
 	if (statement.LimitOffset != nil || statement.LimitCount != nil) && !b.hasCandidateLimit {
 		runsOnce := statement.LimitOption == pg.LimitOption_LIMIT_OPTION_WITH_TIES ||
-			slices.ContainsFunc(b.statefulCalls, func(call statefulCall) bool { return !call.isRead() && call.name != "nextval" })
+			slices.ContainsFunc(b.calls.statefulCalls, func(call statefulCall) bool { return !call.isRead() && call.name != "nextval" })
 		result.Limit = &RowLimit{HasCount: statement.LimitCount != nil, RunsOnce: runsOnce}
 		rejectIf(runsOnce && slices.ContainsFunc(result.Locks, func(lock Lock) bool { return lock.WaitPolicy == pg.LockWaitPolicy_LockWaitSkip }),
 			"SKIP LOCKED with a limit and a side effect other than nextval()")
@@ -183,19 +183,19 @@ func newSelectStatement(query *pg.SelectStmt, source string) parser.Statement {
 
 // bindLockingSubquery returns the virtual table with the result of statement, which runs by itself beforehand.
 func (b *binder) bindLockingSubquery(outer *scope, statement *pg.SelectStmt) relation {
-	rejectIf(len(b.expandingViews) > 0, "FOR UPDATE or FOR SHARE in a view")
+	rejectIf(len(b.names.expandingViews) > 0, "FOR UPDATE or FOR SHARE in a view")
 	for name := range countReferences(statement) {
 		rejectIf(outer.findCommonTable(&pg.RangeVar{Relname: name}) != nil, "a reference to an outer WITH item under FOR UPDATE or FOR SHARE")
 	}
 	columns, err := runBinder(b.catalog, b.source, nil, func(inner *binder) []Column {
 		inner.resolver = b.resolver
 		columns := inner.bindSelectStatement(statement).Columns
-		b.accesses, b.hidesRows = append(b.accesses, inner.accesses...), b.hidesRows || inner.hidesRows
-		b.dependencies = append(b.dependencies, inner.dependencies...)
-		b.usesAllColumns = b.usesAllColumns || inner.usesAllColumns
-		for _, call := range inner.statefulCalls {
-			position := b.getCallPosition()
-			b.statefulCalls = append(b.statefulCalls, statefulCall{name: call.name, call: call.call, isInSubquery: true, start: position, end: position})
+		b.names.accesses, b.hidesRows = append(b.names.accesses, inner.names.accesses...), b.hidesRows || inner.hidesRows
+		b.names.dependencies = append(b.names.dependencies, inner.names.dependencies...)
+		b.builder.usesAllColumns = b.builder.usesAllColumns || inner.builder.usesAllColumns
+		for _, call := range inner.calls.statefulCalls {
+			position := b.calls.getCallPosition()
+			b.calls.statefulCalls = append(b.calls.statefulCalls, statefulCall{name: call.name, call: call.call, isInSubquery: true, start: position, end: position})
 		}
 		return columns
 	})
@@ -207,7 +207,7 @@ func (b *binder) bindLockingSubquery(outer *scope, statement *pg.SelectStmt) rel
 		b.lockingSubqueries = append(b.lockingSubqueries, statement)
 	}
 	name := strconv.Itoa(slices.Index(b.lockingSubqueries, statement))
-	table := b.bindTable(&Relation{Schema: SubquerySchema, Name: name, Columns: must(columns, err), RowCount: lockedRowCountEstimate}, nil)
+	table := b.builder.bindTable(&Relation{Schema: SubquerySchema, Name: name, Columns: must(columns, err), RowCount: lockedRowCountEstimate}, nil)
 	return relation{table.node, table.columns}
 }
 

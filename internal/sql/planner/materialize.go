@@ -47,12 +47,12 @@ type materialization struct {
 	isInitPlan bool
 }
 
-func (b *binder) materialize(source *logical.Node, values []*expr.Expr) *materialization {
-	m := &materialization{logical.WorkTable{RowCount: source.RowCount}, source, values, !b.isCorrelated(source)}
+func (pb *planBuilder) materialize(source *logical.Node, values []*expr.Expr) *materialization {
+	m := &materialization{logical.WorkTable{RowCount: source.RowCount}, source, values, !pb.isCorrelated(source)}
 	if m.isInitPlan {
-		m.table.ID = b.addInitPlan(plan.InitPlanRows, types.Void, source, values...)
+		m.table.ID = pb.addInitPlan(plan.InitPlanRows, types.Void, source, values...)
 	} else {
-		m.table.ID = b.columns.NewColumn(types.Void)
+		m.table.ID = pb.columns.NewColumn(types.Void)
 	}
 	return m
 }

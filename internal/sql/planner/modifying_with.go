@@ -84,7 +84,7 @@ func PlanWithSteps(catalog Catalog, statement parser.Statement, parameterTypes [
 			b.withResults[strconv.Itoa(i)] = &Relation{Schema: WithSchema, Name: strconv.Itoa(i), Columns: columns, RowCount: lockedRowCountEstimate}
 		}
 		for i, part := range parts {
-			steps[i].Statement = must(planStatement(catalog, parser.Statement{Node: part, Source: statement.Source}, b.getParameterTypes(), b.planOptions))
+			steps[i].Statement = must(planStatement(catalog, parser.Statement{Node: part, Source: statement.Source}, b.values.getParameterTypes(), b.planOptions))
 		}
 		last := len(steps) - 1
 		for variant := steps[last].Statement; variant != nil; variant = variant.Restricted {

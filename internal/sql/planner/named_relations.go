@@ -25,9 +25,9 @@ func ListRelationsInView(catalog Catalog, query string) ([]QualifiedName, error)
 
 func listNamedRelations(catalog Catalog, bind func(*binder)) ([]QualifiedName, error) {
 	return runBinder(catalog, "", nil, func(b *binder) []QualifiedName {
-		b.isStored = true
+		b.names.isStored = true
 		bind(b)
-		return b.namedRelations
+		return b.names.namedRelations
 	})
 }
 
@@ -35,15 +35,15 @@ func listNamedRelations(catalog Catalog, bind func(*binder)) ([]QualifiedName, e
 func ListTypesInTable(catalog Catalog, table *schema.Table) ([]QualifiedName, error) {
 	return runBinder(catalog, "", nil, func(b *binder) []QualifiedName {
 		b.normalizeTable(nil, table.Clone(), table)
-		return b.namedTypes
+		return b.names.namedTypes
 	})
 }
 
 // ListTypesInView returns the user types that the query of a view names, also through other views.
 func ListTypesInView(catalog Catalog, query string) ([]QualifiedName, error) {
 	return runBinder(catalog, "", nil, func(b *binder) []QualifiedName {
-		b.isStored = true
+		b.names.isStored = true
 		b.bindStatement(must(parser.ParseQuery(query)))
-		return b.namedTypes
+		return b.names.namedTypes
 	})
 }

@@ -3,9 +3,10 @@
 //
 //	syntax tree --binder--> logical.Query --optimizer--> plan.Node
 //
-// The binder (this package) resolves names and types, infers the types of
-// parameters, and expresses every construct in the few operators of package
-// logical. Package optimizer rewrites that tree and decides what runs on the stores.
+// The binder (this package) walks the syntax tree. Its nameResolver owns the relations and types that a statement
+// uses, its valueResolver the types of expressions and parameters, its callTracker the order of side effects, and its
+// planBuilder the columns and nodes, in the few operators of package logical. Package optimizer rewrites that tree
+// and decides what runs on the stores.
 //
 // Planning reads no parameter value, clock or time zone, so a Statement can be
 // cached and shared. Syntax that Tessel does not implement fails with SQLSTATE
@@ -50,20 +51,20 @@ type planOptions struct {
 
 func planStatement(catalog Catalog, statement parser.Statement, parameterTypes []types.Type, options planOptions) (*Statement, error) {
 	return runBinder(catalog, statement.Source, parameterTypes, func(b *binder) *Statement {
-		b.planOptions, b.isStored = options, options.isStoredQuery
+		b.planOptions, b.names.isStored = options, options.isStoredQuery
 		bound := b.bindStatement(statement.Node)
-		hasDependentCalls := b.checkStatefulCalls(bound)
-		bound.ParameterTypes, bound.Dependencies, bound.Accesses = b.getParameterTypes(), b.dependencies, b.accesses
-		bound.ChangesSettings, bound.UsesAllColumns = slices.ContainsFunc(b.statefulCalls, statefulCall.isSetConfig), b.usesAllColumns
-		bound.HasStatefulCalls, bound.CheckedLiterals = len(b.statefulCalls) > 0, b.resolver.CheckedLiteralCasts
+		hasDependentCalls := b.calls.checkStatefulCalls(bound)
+		bound.ParameterTypes, bound.Dependencies, bound.Accesses = b.values.getParameterTypes(), b.names.dependencies, b.names.accesses
+		bound.ChangesSettings, bound.UsesAllColumns = slices.ContainsFunc(b.calls.statefulCalls, statefulCall.isSetConfig), b.builder.usesAllColumns
+		bound.HasStatefulCalls, bound.CheckedLiterals = len(b.calls.statefulCalls) > 0, b.resolver.CheckedLiteralCasts
 		if bound.Limit != nil {
 			return b.planCandidates(statement, &bound.Statement)
 		}
 		b.planLocks(statement, &bound)
 		if bound.root != nil {
-			root, outputs := b.project(bound.root, bound.outputs)
+			root, outputs := b.builder.project(bound.root, bound.outputs)
 			bound.Query = optimizer.Optimize(logical.Query{
-				Root: root, Outputs: outputs, InitPlans: b.initPlans, Columns: b.columns, ParameterCount: len(bound.ParameterTypes),
+				Root: root, Outputs: outputs, InitPlans: b.builder.initPlans, Columns: b.builder.columns, ParameterCount: len(bound.ParameterTypes),
 				HasDependentCalls: hasDependentCalls,
 			})
 		}
@@ -80,7 +81,7 @@ func BindType(catalog Catalog, typeName *pg.TypeName) (*schema.UserType, error) 
 	return runBinder(catalog, "", nil, func(b *binder) *schema.UserType {
 		_, hasField := getIntervalField(typeName)
 		rejectIf(hasField, "declaring an interval type with a field")
-		return b.bindTypeName(typeName)
+		return b.names.bindTypeName(typeName)
 	})
 }
 
@@ -94,7 +95,7 @@ func BindScalar(catalog Catalog, node *pg.Node, target types.Type, parameterType
 		if target != types.Unknown {
 			value = must(b.resolver.Coerce(value, target, expr.Assignment))
 		}
-		value, parameterTypes = b.resolveUnknown(value), b.resolver.ParameterTypes
+		value, parameterTypes = b.values.resolveUnknown(value), b.resolver.ParameterTypes
 		return value
 	})
 	return value, parameterTypes, err
@@ -141,22 +142,22 @@ func (b *binder) bindStatement(node *pg.Node) boundStatement {
 
 func (b *binder) bindSelectStatement(statement *pg.SelectStmt) boundStatement {
 	query, state := b.bindQuery(nil, statement)
-	result := boundStatement{root: query.node, outputs: mapSlice(listValues(query.columns), b.resolveOutput)}
-	result.Columns = b.describeColumns(query.columns, result.outputs)
+	result := boundStatement{root: query.node, outputs: mapSlice(listValues(query.columns), b.values.resolveOutput)}
+	result.Columns = b.builder.describeColumns(query.columns, result.outputs)
 	b.bindLocks(statement, state, &result)
 	return result
 }
 
 // resolveOutput converts a regclass or regnamespace to text, because the wire formats have no catalog to name it.
-func (b *binder) resolveOutput(value *expr.Expr) *expr.Expr {
-	return must(b.resolver.ResolveCatalogNames(b.nameRegType(b.resolveUnknown(value))))
+func (vr *valueResolver) resolveOutput(value *expr.Expr) *expr.Expr {
+	return must(vr.resolver.ResolveCatalogNames(vr.nameRegType(vr.resolveUnknown(value))))
 }
 
 // describeColumns returns the names of columns with the types of values.
-func (b *binder) describeColumns(columns []namedValue, values []*expr.Expr) []Column {
+func (pb *planBuilder) describeColumns(columns []namedValue, values []*expr.Expr) []Column {
 	described := make([]Column, len(columns))
 	for i, column := range columns {
-		described[i] = Column{column.name, values[i].Type.WithoutPadding(), b.getOrigin(column.value), b.resolveUnknown(column.value).Type, b.domains[column.value]}
+		described[i] = Column{column.name, values[i].Type.WithoutPadding(), pb.getOrigin(column.value), pb.values.resolveUnknown(column.value).Type, pb.values.domains[column.value]}
 	}
 	return described
 }

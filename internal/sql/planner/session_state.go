@@ -31,10 +31,10 @@ func (s sessionState) mayEqual(other sessionState) bool {
 	return s.kind == other.kind && (s.name == other.name || s.name == "" || other.name == "")
 }
 
-func (b *binder) identifyState(c statefulCall) sessionState {
+func (ct *callTracker) identifyState(c statefulCall) sessionState {
 	switch c.name {
 	case "nextval", "currval", "setval":
-		return sessionState{sequenceKind, b.findSequenceName(c.call.Arguments[0])}
+		return sessionState{sequenceKind, ct.findSequenceName(c.call.Arguments[0])}
 	case "set_config", "current_setting":
 		return sessionState{settingKind, strings.ToLower(getConstantText(c.call.Arguments[0]))}
 	case settingsTableName:
@@ -59,12 +59,12 @@ func isCallOf(e *expr.Expr, name string) bool {
 }
 
 // findSequenceName returns the name of the sequence that the regclass e refers to, or "".
-func (b *binder) findSequenceName(e *expr.Expr) string {
+func (ct *callTracker) findSequenceName(e *expr.Expr) string {
 	if !isCallOf(e, types.RegClass.CatalogName()) {
 		return ""
 	}
 	if e = e.Arguments[0]; isCallOf(e, "pg_get_serial_sequence") {
-		return b.findSerialSequenceName(getConstantText(e.Arguments[0]), getConstantText(e.Arguments[1]))
+		return ct.findSerialSequenceName(getConstantText(e.Arguments[0]), getConstantText(e.Arguments[1]))
 	}
 	parts, err := parser.ParseQualifiedName(getConstantText(e))
 	if err != nil {
@@ -74,13 +74,13 @@ func (b *binder) findSequenceName(e *expr.Expr) string {
 }
 
 // findSerialSequenceName returns the name of the sequence in the default of a column, or "".
-func (b *binder) findSerialSequenceName(tableName, columnName string) string {
+func (ct *callTracker) findSerialSequenceName(tableName, columnName string) string {
 	parts, err := parser.ParseQualifiedName(tableName)
 	if err != nil {
 		return ""
 	}
 	parts = slices.Insert(parts, 0, "")
-	relation := must(b.catalog.LookupRelation(parts[len(parts)-2], parts[len(parts)-1]))
+	relation := must(ct.catalog.LookupRelation(parts[len(parts)-2], parts[len(parts)-1]))
 	if relation == nil || relation.Table == nil {
 		return ""
 	}
@@ -88,7 +88,7 @@ func (b *binder) findSerialSequenceName(tableName, columnName string) string {
 	if !isFound {
 		return ""
 	}
-	names := must(ListRelationsInDefault(b.catalog, relation.Table.Columns[ordinal]))
+	names := must(ListRelationsInDefault(ct.catalog, relation.Table.Columns[ordinal]))
 	if len(names) != 1 {
 		return ""
 	}

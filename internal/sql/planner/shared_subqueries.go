@@ -29,15 +29,15 @@ func (b *binder) bindSharedSubquery(s *scope, link *pg.SubLink) *expr.Expr {
 	key := subqueryKey{must(parser.EncodeTree(link)), s.clause.name == aggregateArguments || s.clause.name == "FILTER"}
 	first, isRepeated := s.query.sharedSubqueries[key]
 	if isRepeated && (!first.isVolatile || slices.Contains([]string{"GROUP BY", "DISTINCT ON", "ORDER BY"}, s.clause.name)) {
-		if b.literals != nil {
+		if b.names.literals != nil {
 			b.bindSubquery(s, link) // normalizeText must see the literals and names of each repetition.
 		}
 		return first.value
 	}
-	volatileCallCount := b.volatileCallCount
+	volatileCallCount := b.values.volatileCallCount
 	value := b.bindSubquery(s, link)
 	if !isRepeated {
-		s.query.sharedSubqueries[key] = sharedSubquery{value, b.volatileCallCount > volatileCallCount}
+		s.query.sharedSubqueries[key] = sharedSubquery{value, b.values.volatileCallCount > volatileCallCount}
 	}
 	return value
 }

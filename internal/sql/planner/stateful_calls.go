@@ -26,6 +26,18 @@ const (
 // listClauseNames holds the clauses whose expressions belong to the callList of their query.
 var listClauseNames = []string{"SELECT", "VALUES", "UPDATE", "RETURNING", "ON CONFLICT", "DEFAULT expressions", "functions in FROM"}
 
+// callTracker owns the stateful calls of a statement, and refuses those without a defined order.
+type callTracker struct {
+	environment
+	values  *valueResolver
+	builder *planBuilder
+	// statefulCalls holds the calls that checkStatefulCalls examines, and callList is the list of the query being bound.
+	statefulCalls []statefulCall
+	callList      *callList
+	// outputSource is the last FROM item whose every row the output of the statement reads.
+	outputSource *pg.Node
+}
+
 // callList identifies expressions that run row by row, from left to right: a select list or VALUES. The operands of
 // a UNION share one, and so do the query, assignments, defaults and RETURNING of a write.
 type callList struct {
@@ -33,7 +45,7 @@ type callList struct {
 	isOutput bool
 	// enclosing is nil for the list of the statement.
 	enclosing *callList
-	// detachedEnds holds, by function name, the index in binder.statefulCalls below which its calls have left the list.
+	// detachedEnds holds, by function name, the index in callTracker.statefulCalls below which its calls have left the list.
 	detachedEnds map[string]int
 }
 
@@ -45,15 +57,15 @@ func (l *callList) detach(name string, endIndex int) {
 }
 
 // applyDetachments clears the list of each call from startIndex on that has left it.
-func (b *binder) applyDetachments(startIndex int) {
-	for i := startIndex; i < len(b.statefulCalls); i++ {
-		if call := &b.statefulCalls[i]; call.list != nil && i < call.list.detachedEnds[call.name] {
+func (ct *callTracker) applyDetachments(startIndex int) {
+	for i := startIndex; i < len(ct.statefulCalls); i++ {
+		if call := &ct.statefulCalls[i]; call.list != nil && i < call.list.detachedEnds[call.name] {
 			call.list = nil
 		}
 	}
 }
 
-// callPosition holds the lengths of binder.statefulCalls and binder.initPlans.
+// callPosition holds the lengths of callTracker.statefulCalls and planBuilder.initPlans.
 type callPosition struct{ callIndex, initPlanIndex int }
 
 // statefulCall is a call that reads or changes the state of the session, or a scan of pg_settings.
@@ -79,15 +91,15 @@ func hasSideEffect(e *expr.Expr) bool {
 	return e.IsStatefulCall() && !statefulCall{name: e.Function.Name}.isRead()
 }
 
-func (b *binder) getCallPosition() callPosition {
-	return callPosition{len(b.statefulCalls), len(b.initPlans)}
+func (ct *callTracker) getCallPosition() callPosition {
+	return callPosition{len(ct.statefulCalls), len(ct.builder.initPlans)}
 }
 
 // enterCallList starts a new callList, and returns the function that restores the current one.
-func (b *binder) enterCallList(isOutput bool) (leave func()) {
-	enclosing := b.callList
-	b.callList = &callList{isOutput: isOutput, enclosing: enclosing}
-	return func() { b.callList = enclosing }
+func (ct *callTracker) enterCallList(isOutput bool) (leave func()) {
+	enclosing := ct.callList
+	ct.callList = &callList{isOutput: isOutput, enclosing: enclosing}
+	return func() { ct.callList = enclosing }
 }
 
 // isEvaluatedOnce reports whether the expressions of s belong to a list with one row and without outer rows.
@@ -109,26 +121,26 @@ func (s *scope) isWithinConditional() bool {
 }
 
 // recordCall records call if it is stateful. start is the position before its arguments.
-func (b *binder) recordCall(s *scope, call *expr.Expr, start callPosition) {
+func (ct *callTracker) recordCall(s *scope, call *expr.Expr, start callPosition) {
 	if !call.IsStatefulCall() {
 		return
 	}
-	recorded := statefulCall{name: call.Function.Name, call: call, start: b.getCallPosition(), end: b.getCallPosition()}
+	recorded := statefulCall{name: call.Function.Name, call: call, start: ct.getCallPosition(), end: ct.getCallPosition()}
 	if slices.Contains(listClauseNames, s.clause.name) {
-		recorded.list = b.callList
+		recorded.list = ct.callList
 	}
 	if s.isEvaluatedOnce() {
 		recorded.start = start
 	}
-	b.statefulCalls = append(b.statefulCalls, recorded)
+	ct.statefulCalls = append(ct.statefulCalls, recorded)
 }
 
 // detachCalls removes the functions that values call from the current list so far, because those calls run before its other expressions.
-func (b *binder) detachCalls(values ...*expr.Expr) {
+func (ct *callTracker) detachCalls(values ...*expr.Expr) {
 	for _, value := range values {
 		value.Walk(func(node *expr.Expr) bool {
 			if node.IsStatefulCall() {
-				b.callList.detach(node.Function.Name, len(b.statefulCalls))
+				ct.callList.detach(node.Function.Name, len(ct.statefulCalls))
 			}
 			return true
 		})
@@ -138,15 +150,15 @@ func (b *binder) detachCalls(values ...*expr.Expr) {
 // bindQuerySource binds the FROM clause of statement. The list of an only item with one row precedes the current list, and so joins it.
 // That excludes current_setting, which PostgreSQL may move to its use.
 func (b *binder) bindQuerySource(outer *scope, statement *pg.SelectStmt) source {
-	if b.callList.isOutput && len(statement.FromClause) == 1 && statement.WhereClause == nil && statement.HavingClause == nil {
-		b.outputSource = statement.FromClause[0]
+	if b.calls.callList.isOutput && len(statement.FromClause) == 1 && statement.WhereClause == nil && statement.HavingClause == nil {
+		b.calls.outputSource = statement.FromClause[0]
 	}
-	firstCallIndex := len(b.statefulCalls)
+	firstCallIndex := len(b.calls.statefulCalls)
 	from := b.bindFrom(outer, source{}, statement.FromClause)
-	b.applyDetachments(firstCallIndex)
-	for i := firstCallIndex; i < len(b.statefulCalls) && from.node.HasAtMostOneRow; i++ {
-		if call := &b.statefulCalls[i]; call.list != nil && call.list.isOutput && call.list.enclosing == b.callList && call.name != "current_setting" {
-			call.list = b.callList
+	b.calls.applyDetachments(firstCallIndex)
+	for i := firstCallIndex; i < len(b.calls.statefulCalls) && from.node.HasAtMostOneRow; i++ {
+		if call := &b.calls.statefulCalls[i]; call.list != nil && call.list.isOutput && call.list.enclosing == b.calls.callList && call.name != "current_setting" {
+			call.list = b.calls.callList
 		}
 	}
 	return from
@@ -154,14 +166,14 @@ func (b *binder) bindQuerySource(outer *scope, statement *pg.SelectStmt) source 
 
 // inlineSubquery reports whether the scalar subquery in s is just an expression with stateful calls that runs at most
 // once, as in VALUES ((SELECT nextval('s'))). It then moves those of calls that are in list to the current list.
-func (b *binder) inlineSubquery(s *scope, subquery relation, list *callList, calls []statefulCall) bool {
+func (ct *callTracker) inlineSubquery(s *scope, subquery relation, list *callList, calls []statefulCall) bool {
 	values, isValues := subquery.node.Operator.(logical.Values)
 	if len(calls) == 0 || !isValues || len(values.Rows[0]) > 0 || !s.isEvaluatedOnce() || !slices.ContainsFunc(listValues(subquery.columns), (*expr.Expr).HasStatefulCall) {
 		return false
 	}
 	for i := range calls {
 		if calls[i].list == list {
-			calls[i].list = b.callList
+			calls[i].list = ct.callList
 		}
 	}
 	if s.query != nil {
@@ -191,9 +203,9 @@ func rejectCall(construct, hint string) {
 
 // checkStatefulCalls refuses the bound statement if its plan could decide a result or a lasting change. It accepts that
 // nextval runs for a discarded row, which only leaves a gap. It returns logical.Query.HasDependentCalls.
-func (b *binder) checkStatefulCalls(bound boundStatement) (hasDependentCalls bool) {
-	b.applyDetachments(0)
-	calls := b.statefulCalls
+func (ct *callTracker) checkStatefulCalls(bound boundStatement) (hasDependentCalls bool) {
+	ct.applyDetachments(0)
+	calls := ct.statefulCalls
 	for _, call := range calls {
 		switch {
 		case call.name == "setval" || call.isSetConfig() || IsAdvisoryFunction(call.name):
@@ -208,10 +220,10 @@ func (b *binder) checkStatefulCalls(bound boundStatement) (hasDependentCalls boo
 	}
 	// Without a query, the rows of VALUES run one by one anyway.
 	if len(calls) > 1 && (bound.root != nil || slices.ContainsFunc(calls, func(call statefulCall) bool { return call.list == nil || call.list != calls[0].list })) {
-		hasDependentCalls = b.rejectUnorderedCalls(calls)
+		hasDependentCalls = ct.rejectUnorderedCalls(calls)
 	}
 	if slices.ContainsFunc(calls, statefulCall.isSetConfig) {
-		b.rejectUnorderedTimeZone(calls, bound)
+		ct.rejectUnorderedTimeZone(calls, bound)
 		return true
 	}
 	return hasDependentCalls
@@ -219,12 +231,12 @@ func (b *binder) checkStatefulCalls(bound boundStatement) (hasDependentCalls boo
 
 // rejectUnorderedCalls refuses two of calls that may use the same state in no defined order, if one changes it.
 // It reports whether two do so in a defined order.
-func (b *binder) rejectUnorderedCalls(calls []statefulCall) (hasDependentCalls bool) {
+func (ct *callTracker) rejectUnorderedCalls(calls []statefulCall) (hasDependentCalls bool) {
 	type listedState struct {
 		list  *callList
 		state sessionState
 	}
-	states, isChecked := mapSlice(calls, b.identifyState), map[listedState]bool{}
+	states, isChecked := mapSlice(calls, ct.identifyState), map[listedState]bool{}
 	indexesByState := map[sessionState][]int{}
 	for i, state := range states {
 		indexesByState[state] = append(indexesByState[state], i)
@@ -238,7 +250,7 @@ func (b *binder) rejectUnorderedCalls(calls []statefulCall) (hasDependentCalls b
 			continue
 		}
 		isChecked[key] = writer.list != nil && writer.start == writer.end
-		b.reportGrowth(0)
+		ct.values.reportGrowth(0)
 		for _, j := range listUsers(indexesByState, states[i]) {
 			other := calls[j]
 			if i == j {
@@ -269,20 +281,20 @@ func listUsers(indexesByState map[sessionState][]int, state sessionState) (index
 }
 
 // rejectUnorderedTimeZone refuses a set_config among calls that may change the time zone for a part of bound other than its outputs.
-func (b *binder) rejectUnorderedTimeZone(calls []statefulCall, bound boundStatement) {
+func (ct *callTracker) rejectUnorderedTimeZone(calls []statefulCall, bound boundStatement) {
 	index := slices.IndexFunc(calls, func(call statefulCall) bool {
-		return call.isSetConfig() && b.identifyState(call).mayEqual(sessionState{settingKind, "timezone"})
+		return call.isSetConfig() && ct.identifyState(call).mayEqual(sessionState{settingKind, "timezone"})
 	})
 	if index < 0 {
 		return
 	}
 	var nodes []*logical.Node
-	for i, initPlan := range b.initPlans {
+	for i, initPlan := range ct.builder.initPlans {
 		if i < calls[index].start.initPlanIndex || i >= calls[index].end.initPlanIndex {
 			nodes = append(nodes, initPlan.Root)
 		}
 	}
-	for _, column := range b.deferred {
+	for _, column := range ct.builder.deferred {
 		nodes = append(nodes, column.subquery)
 	}
 	if len(nodes) > 0 || bound.root != nil && containsOperator(bound.root, isSortOrDistinct) {
@@ -318,4 +330,31 @@ func mayUseTimeZone(node *logical.Node) bool {
 		})
 	}
 	return slices.ContainsFunc(node.ListExpressions(), mayUse) || slices.ContainsFunc(node.Inputs, mayUseTimeZone)
+}
+
+// deferVolatile returns a column for one evaluation of value per row if it is volatile, and otherwise value.
+func (ct *callTracker) deferVolatile(value *expr.Expr) *expr.Expr {
+	if !value.IsVolatile() {
+		return value
+	}
+	ct.detachCalls(value)
+	return ct.builder.deferColumn(value.Type, deferredColumn{value: value})
+}
+
+// deferOperand is deferVolatile for an operand in s, which then runs for every row.
+func (ct *callTracker) deferOperand(s *scope, value *expr.Expr) *expr.Expr {
+	if value.Contains(hasSideEffect) && s.isWithinConditional() {
+		rejectCall("a side effect in the operand of a CASE or of IN (subquery) within CASE or COALESCE", "Compute the operand in a subquery in FROM.")
+	}
+	return ct.deferVolatile(value)
+}
+
+// shareValue returns an expression to use useCount times for one evaluation of value.
+func (ct *callTracker) shareValue(s *scope, value *expr.Expr, useCount int) *expr.Expr {
+	if useCount > 1 && value.IsVolatile() {
+		rejectIf(!s.allows(subqueries), "a volatile CASE operand in "+s.clause.name)
+		return ct.deferOperand(s, value)
+	}
+	ct.values.chargeCopies(value, useCount-1)
+	return value
 }

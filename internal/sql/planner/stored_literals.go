@@ -20,7 +20,7 @@ import (
 // NormalizeView returns the text of a new view's query with such literals evaluated in environment, and with its names qualified.
 func NormalizeView(catalog Catalog, environment *expr.Environment, query string) (string, error) {
 	return runBinder(catalog, "", nil, func(b *binder) string {
-		return b.normalizeText(environment, parser.ParseQuery, query, func(node *pg.Node) { b.bindStatement(node) })
+		return b.names.normalizeText(environment, parser.ParseQuery, query, func(node *pg.Node) { b.bindStatement(node) })
 	})
 }
 
@@ -33,8 +33,8 @@ func NormalizeTable(catalog Catalog, environment *expr.Environment, table, previ
 // QualifyView returns the stored query of a view with every name qualified.
 func QualifyView(catalog Catalog, query string) (string, error) {
 	return runBinder(catalog, "", nil, func(b *binder) string {
-		b.isStored, b.qualifiesPublic = true, true
-		return b.normalizeText(nil, parser.ParseQuery, query, func(node *pg.Node) { b.bindStatement(node) })
+		b.names.isStored, b.names.qualifiesPublic = true, true
+		return b.names.normalizeText(nil, parser.ParseQuery, query, func(node *pg.Node) { b.bindStatement(node) })
 	})
 }
 
@@ -42,7 +42,7 @@ func QualifyView(catalog Catalog, query string) (string, error) {
 func QualifyTable(catalog Catalog, table *schema.Table) (*schema.Table, error) {
 	return runBinder(catalog, "", nil, func(b *binder) *schema.Table {
 		qualified := table.Clone()
-		b.qualifiesPublic = true
+		b.names.qualifiesPublic = true
 		b.normalizeTable(nil, qualified, table)
 		return qualified
 	})
@@ -50,15 +50,15 @@ func QualifyTable(catalog Catalog, table *schema.Table) (*schema.Table, error) {
 
 func (b *binder) normalizeTable(environment *expr.Environment, table, previous *schema.Table) struct{} {
 	normalize := func(text *string, isStored bool, bind func(*pg.Node)) {
-		if b.isStored = isStored; *text != "" {
-			*text = b.normalizeText(environment, parser.ParseExpression, *text, bind)
+		if b.names.isStored = isStored; *text != "" {
+			*text = b.names.normalizeText(environment, parser.ParseExpression, *text, bind)
 		}
 	}
 	for i, column := range table.Columns {
 		isStored := slices.ContainsFunc(previous.Columns, func(old schema.Column) bool { return old.ID == column.ID && old.Default == column.Default })
 		normalize(&table.Columns[i].Default, isStored, func(node *pg.Node) { b.bindDefaultExpression(node, column) })
 		normalize(&table.Columns[i].Generated, column.ID <= previous.LastColumnID, func(node *pg.Node) {
-			b.coerceToColumn(b.bindRowExpression(table, node), column)
+			b.values.coerceToColumn(b.bindRowExpression(table, node), column)
 		})
 	}
 	for i := range table.Indexes {
@@ -78,22 +78,22 @@ func (b *binder) normalizeTable(environment *expr.Environment, table, previous *
 }
 
 // normalizeText parses and binds text, and returns it with such literals evaluated, unless environment is nil, and its names qualified.
-func (b *binder) normalizeText(environment *expr.Environment, parse func(string) (*pg.Node, error), text string, bind func(*pg.Node)) string {
+func (nr *nameResolver) normalizeText(environment *expr.Environment, parse func(string) (*pg.Node, error), text string, bind func(*pg.Node)) string {
 	return must(parser.EditText(parse, text, func(node *pg.Node) parser.Edits {
 		casts, values := map[*pg.A_Const][]*expr.Expr{}, map[*pg.A_Const]string{}
-		b.edits = parser.Edits{Literals: values, Relations: map[*pg.RangeVar]string{}, Types: map[*pg.TypeName]string{}}
-		b.literals, b.resolver.DeferredLiteralCasts = map[*expr.Expr]*pg.A_Const{}, nil
-		b.resolver.VisitLiteralCast = func(cast *expr.Expr) {
-			literal := b.literals[cast.Arguments[0]]
+		nr.edits = parser.Edits{Literals: values, Relations: map[*pg.RangeVar]string{}, Types: map[*pg.TypeName]string{}}
+		nr.literals, nr.resolver.DeferredLiteralCasts = map[*expr.Expr]*pg.A_Const{}, nil
+		nr.resolver.VisitLiteralCast = func(cast *expr.Expr) {
+			literal := nr.literals[cast.Arguments[0]]
 			casts[literal] = append(casts[literal], cast)
 		}
 		bind(node)
-		for _, cast := range b.resolver.DeferredLiteralCasts {
-			if literal := b.literals[cast.Arguments[0]]; literal.GetSval() != nil && values[literal] == "" && environment != nil {
+		for _, cast := range nr.resolver.DeferredLiteralCasts {
+			if literal := nr.literals[cast.Arguments[0]]; literal.GetSval() != nil && values[literal] == "" && environment != nil {
 				values[literal] = formatLiteral(environment, casts[literal])
 			}
 		}
-		return b.edits
+		return nr.edits
 	}))
 }
 

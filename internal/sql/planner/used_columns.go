@@ -12,11 +12,11 @@ import (
 // through views. They change if a name in query resolves to another column of a table.
 func ListUsedColumns(catalog Catalog, query *pg.Node) ([]string, error) {
 	return runBinder(catalog, "", nil, func(b *binder) (names []string) {
-		b.isStored = true
+		b.names.isStored = true
 		bound := b.bindStatement(query)
-		root, outputs := b.project(bound.root, bound.outputs)
+		root, outputs := b.builder.project(bound.root, bound.outputs)
 		used, nodes := logical.CollectColumns(outputs...), []*logical.Node{root}
-		for _, initPlan := range b.initPlans {
+		for _, initPlan := range b.builder.initPlans {
 			used, nodes = used.Union(logical.CollectColumns(initPlan.Values...)), append(nodes, initPlan.Root)
 		}
 		for i := 0; i < len(nodes); i++ {

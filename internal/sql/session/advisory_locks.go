@@ -36,8 +36,8 @@ func (x *execution) CallAdvisory(call system.AdvisoryCall) (isDone bool, err err
 		return false, err
 	}
 	if t.advisoryCallCount++; len(x.plan.relations) > 0 {
-		t.forbidRerun() // Other rows would cause other calls.
-	} else if !t.isRerunForbidden {
+		t.log.ForbidRerun() // Other rows would cause other calls.
+	} else if !t.log.IsRerunForbidden() {
 		if t.initial.advisoryResults == nil {
 			t.initial.advisoryResults = map[int]advisoryResult{}
 		}

@@ -12,6 +12,7 @@ import (
 	"tessel/internal/protocol"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/session/settings"
+	"tessel/internal/sql/session/sqltxn"
 	"tessel/internal/sql/tablelock"
 	"tessel/internal/sqlerror"
 	"tessel/internal/txn"
@@ -37,7 +38,7 @@ func (s *Session) commit(ctx context.Context) error {
 		err = s.buildCommitted(ctx, snapshot)
 	}
 	for i := 0; i < len(loadedIDs) && err == nil; i++ {
-		s.engine.config.Catalog.WaitForLoadedSegments(ctx, loadedIDs[i])
+		s.engine.config.Catalog.Loads.WaitForLoadedSegments(ctx, loadedIDs[i])
 	}
 	return err
 }
@@ -54,7 +55,7 @@ func (s *Session) commitWrites(ctx context.Context) error {
 	if err := s.finishForeignKeys(ctx); err != nil {
 		return err
 	}
-	t.buffer.Transaction.CommitFault, t.buffer.Transaction.FailsOnRowLock = s.settings.CommitFault, t.buffer.DefersChecks && t.canRerunUnnoticed() || s.isReplica
+	t.buffer.Transaction.CommitFault, t.buffer.Transaction.FailsOnRowLock = s.settings.CommitFault, t.buffer.DefersChecks && t.log.CanRerunUnnoticed() || s.isReplica
 	commitTransaction := s.commitRows
 	if t.snapshot.HasUncommittedChanges() {
 		if err := t.buffer.Transaction.LockIncrementedRows(ctx); err != nil {
@@ -77,7 +78,7 @@ func (s *Session) commitWrites(ctx context.Context) error {
 // attributeToTableChange replaces a write conflict that allows no rerun by catalog.ErrTableChanged, if that applies too.
 // A migration passes the row locks of the writers that wait for it.
 func (s *Session) attributeToTableChange(ctx context.Context, err error) error {
-	if t := &s.transaction; clustererror.HasType[*txn.ConflictError](err) && !t.canRerunAfter(err) && t.canRerunAfter(catalog.ErrTableChanged) {
+	if t := &s.transaction; clustererror.HasType[*txn.ConflictError](err) && !t.log.CanRerunAfter(t.classifyFailure(ctx, err)) && t.log.CanRerunAfter(sqltxn.TableChange) {
 		if now, metaErr := s.engine.config.Meta.GetTimestamp(ctx); metaErr == nil && errors.Is(s.checkDefinitionsAt(ctx, now), catalog.ErrTableChanged) {
 			return catalog.ErrTableChanged
 		}

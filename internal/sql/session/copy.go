@@ -20,6 +20,7 @@ import (
 	"tessel/internal/sql/session/copyformat"
 	"tessel/internal/sql/session/ddl"
 	"tessel/internal/sql/session/dml"
+	"tessel/internal/sql/session/sqltxn"
 	"tessel/internal/sqlerror"
 	"tessel/internal/types"
 	"tessel/internal/vector"
@@ -54,7 +55,7 @@ func (x *execution) runCopy(node *pg.CopyStmt) (CommandTag, error) {
 	if node.WhereClause != nil {
 		return CommandTag{}, sqlerror.Unsupported("COPY ... WHERE")
 	}
-	x.session.transaction.forbidRerun()
+	x.session.transaction.log.ForbidRerun()
 	run := x.copyTo
 	if node.IsFrom {
 		run = x.copyFrom
@@ -141,7 +142,7 @@ func (x *execution) copyFrom(node *pg.CopyStmt) (int64, error) {
 	}
 	t := &x.session.transaction
 	remaining, isCommitted := x.listUntilCommit()
-	if t.buffer.DefersChecks = isCommitted && len(remaining) == 1 && t.state == stateImplicit || x.session.isReplica; t.buffer.DefersChecks {
+	if t.buffer.DefersChecks = isCommitted && len(remaining) == 1 && t.getState() == sqltxn.Implicit || x.session.isReplica; t.buffer.DefersChecks {
 		loader.lines = &copyLines{layout: loader.layout, seed: maphash.MakeSeed()}
 		t.lastCopy = loader.lines
 	}

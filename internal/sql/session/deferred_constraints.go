@@ -8,6 +8,7 @@ import (
 
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/session/foreignkey"
+	"tessel/internal/sql/session/sqltxn"
 	"tessel/internal/sqlerror"
 )
 
@@ -28,7 +29,7 @@ func (s *foreignKeyState) isDeferred(key *catalog.ForeignKey) bool {
 
 func (x *execution) runSetConstraints(node *pg.ConstraintsSetStmt) error {
 	t := &x.session.transaction
-	if t.state == stateImplicit && x.isLast && t.snapshot == nil {
+	if t.getState() == sqltxn.Implicit && x.isLast && t.snapshot == nil {
 		x.sendNotice(Warning, sqlerror.New(sqlerror.NoActiveSQLTransaction, "SET CONSTRAINTS can only be used in transaction blocks"))
 	}
 	if len(node.Constraints) == 0 {

@@ -1,16 +1,12 @@
-// Package session runs the SQL statements of one connection: its transactions,
-// settings, prepared statements and portals.
+// Package session runs the SQL statements of one connection. Each type owns the state of one lifetime:
+//
+//   - Engine: the gateway's caches and services, which all sessions share.
+//   - Session: the connection's settings, prepared statements and portals.
+//   - transaction: the two state machines of package sqltxn, which decide what each statement and failure does to it.
+//   - attempt: the snapshot, the row locks and the buffered writes.
+//   - execution: one run of one statement.
 //
 // Every statement reads one snapshot, and a transaction locks its rows and buffers its writes until it
-// commits. After a conflict, the session restores its state and runs the transaction
-// again from a log of its statements, reads included, if the client cannot tell:
-//
-//   - A result that has not been sent is replaced. This covers an autocommit
-//     statement and a pipelined BEGIN ... COMMIT, at every isolation level.
-//   - A result that has been sent must have no rows, or few after a change of a table, and the rerun must produce the
-//     same rows, command tag and notices, from the same tables and columns. This applies only
-//     at READ COMMITTED and READ UNCOMMITTED, which promise the client no particular snapshot.
-//
-// Otherwise the client gets SQLSTATE 40001. Replaying only the buffered writes would
-// lose updates, because they were computed from the old snapshot.
+// commits. After a conflict, the session restores its state and runs the logged statements again, reads
+// included, if package sqltxn allows that.
 package session

@@ -21,7 +21,11 @@ func (s *Session) describeDuplicateKey(ctx context.Context, err error) error {
 	if err != nil {
 		return err
 	}
-	t := &s.transaction
+	return s.transaction.newUniqueViolation(duplicate, duplicateKeys...)
+}
+
+// newUniqueViolation returns cause if none of duplicateKeys belongs to a written table.
+func (t *transaction) newUniqueViolation(cause error, duplicateKeys ...keys.Key) error {
 	for _, table := range t.writtenTables {
 		for _, id := range table.Table.ListStorageIDs() {
 			if index := slices.IndexFunc(duplicateKeys, func(key keys.Key) bool { return keys.DecodeTableID(key) == id }); index >= 0 {
@@ -29,5 +33,5 @@ func (s *Session) describeDuplicateKey(ctx context.Context, err error) error {
 			}
 		}
 	}
-	return duplicate
+	return cause
 }

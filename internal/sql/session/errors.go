@@ -16,9 +16,6 @@ var (
 	errStatementTimeout = sqlerror.New(sqlerror.QueryCanceled, "canceling statement due to statement timeout")
 )
 
-var errFailedTransaction = sqlerror.New(sqlerror.InFailedSQLTransaction,
-	"current transaction is aborted, commands ignored until end of transaction block")
-
 // convertError gives a SQLSTATE to an error of the statement that ran in ctx.
 func convertError(ctx context.Context, err error) *sqlerror.Error {
 	if ctx.Err() == nil || (!errors.Is(err, context.Canceled) && !errors.Is(err, context.DeadlineExceeded)) {

@@ -14,8 +14,10 @@ import (
 	"tessel/internal/sql/planner"
 	"tessel/internal/sql/session/dml"
 	"tessel/internal/sql/session/foreignkey"
+	"tessel/internal/sql/session/sqltxn"
 	"tessel/internal/sqlerror"
 	"tessel/internal/subscription"
+	"tessel/internal/syncutil"
 	"tessel/internal/types"
 	"tessel/internal/vector"
 )
@@ -92,7 +94,7 @@ func (s *Session) Execute(requests []Request, isFinal bool) error {
 			return err
 		}
 	}
-	if isFinal && s.transaction.state == stateImplicit {
+	if isFinal && s.transaction.getState() == sqltxn.Implicit {
 		return s.commitAtSync(ctx)
 	}
 	return nil
@@ -120,8 +122,8 @@ func (s *Session) executeRequest(ctx context.Context, pipeline []Request, isFina
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	if s.transaction.state == stateFailed && !portal.prepared.statement.isAllowedAfterFailure() {
-		return errFailedTransaction
+	if err := s.transaction.block.CheckStatement(portal.prepared.statement.isAllowedAfterFailure()); err != nil {
+		return err
 	}
 	x := s.newExecution(ctx, call{prepared: portal.prepared, parameters: portal.parameters, settings: s.settings, isLast: len(pipeline) == 1}, request.Writer)
 	x.pipeline, x.isFinal, x.pinned = pipeline, isFinal, portal.pinned
@@ -129,6 +131,7 @@ func (s *Session) executeRequest(ctx context.Context, pipeline []Request, isFina
 	if err := x.runPortal(portal, request.RowLimit); err != nil {
 		return err
 	}
+	x.recycle()
 	// COMMIT and ROLLBACK cannot fail once they have taken effect, and drop what refers to the settings that they replace.
 	if !portal.prepared.statement.isAllowedAfterFailure() {
 		if err := s.chargeReplacedSettings(previousSettings); err != nil {
@@ -136,7 +139,7 @@ func (s *Session) executeRequest(ctx context.Context, pipeline []Request, isFina
 			return err
 		}
 	}
-	if isFinal && len(pipeline) == 1 && s.transaction.state == stateImplicit {
+	if isFinal && len(pipeline) == 1 && s.transaction.getState() == sqltxn.Implicit {
 		// The commit belongs to the last statement: it shares its timeout, and a failure replaces its result.
 		if err = s.commit(ctx); err != nil {
 			request.Writer.Reset()
@@ -145,8 +148,21 @@ func (s *Session) executeRequest(ctx context.Context, pipeline []Request, isFina
 	return err
 }
 
+// executions holds zero values.
+var executions syncutil.Recycler[execution]
+
+// recycle follows the success of x. Only a query or a foreign key leaves references to it, in a cursor or on another goroutine.
+func (x *execution) recycle() {
+	statement := x.prepared.statement
+	if statement.Node.GetTransactionStmt() != nil || statement.isData() && x.plan != nil && !x.plan.hasQuery() && x.cursor == nil && x.changes == nil {
+		*x = execution{}
+		executions.Put(x)
+	}
+}
+
 func (s *Session) newExecution(ctx context.Context, inputs call, writer ResultWriter) *execution {
-	x := &execution{session: s, ctx: ctx, call: inputs, writer: writer, snapshot: s.transaction.snapshot, privileges: s.privileges}
+	x := executions.Get()
+	x.session, x.ctx, x.call, x.writer, x.snapshot, x.privileges = s, ctx, inputs, writer, s.transaction.snapshot, s.privileges
 	s.writeResources.BeginStatement(ctx, len(s.memory.largeStatements) > 0)
 	x.monitor = sessionMonitor{ctx, &s.memory}
 	x.environment = expr.Environment{

@@ -14,7 +14,7 @@ func (x *execution) ExportSnapshot() string { return strconv.FormatUint(uint64(x
 
 // importSnapshot runs SET TRANSACTION SNAPSHOT.
 func (x *execution) importSnapshot(identifier string) error {
-	if t := &x.session.transaction; t.snapshot != nil || len(t.savepoints) > 0 {
+	if t := &x.session.transaction; t.snapshot != nil || t.hasSavepoints() {
 		return sqlerror.New(sqlerror.ActiveSQLTransaction, "SET TRANSACTION SNAPSHOT must be called before any query")
 	}
 	if !promisesSnapshot(x.settings.Isolation) {

@@ -45,7 +45,7 @@ func (x *execution) runVacuum(node *pg.VacuumStmt) (CommandTag, error) {
 		if relation.Table == nil || !x.SearchPath().CanSee(relation.Schema) || x.snapshot.IsNewTable(relation) {
 			continue
 		}
-		if err := x.Cluster().Catalog.Analyze(x.ctx, relation.Table); err != nil {
+		if err := x.Cluster().Catalog.Estimator.Analyze(x.ctx, relation.Table); err != nil {
 			return tag, err
 		}
 	}
@@ -108,7 +108,7 @@ func (x *execution) runCall(node *pg.CallStmt) error {
 	if index := slices.IndexFunc(values, types.Datum.IsNull); index >= 0 {
 		return sqlerror.New(sqlerror.NullValueNotAllowed, "argument %d of the procedure must not be NULL", index+1)
 	}
-	if len(x.session.transaction.log) > 0 {
+	if len(x.session.transaction.log.ListEntries()) > 0 {
 		// A rerun cannot undo the call, so it must not replace the earlier results with a failure.
 		x.writer.Flush()
 	}

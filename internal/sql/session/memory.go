@@ -9,6 +9,7 @@ import (
 	"tessel/internal/admission"
 	"tessel/internal/expr"
 	"tessel/internal/sql/session/settings"
+	"tessel/internal/sql/session/sqltxn"
 	"tessel/internal/types"
 )
 
@@ -81,7 +82,7 @@ func (s *Session) chargePrepared(name string, prepared *Prepared, sign int64) er
 // chargeReplacedSettings charges previous, the settings before a statement, if the transaction may still refer to them.
 func (s *Session) chargeReplacedSettings(previous *settings.Values) error {
 	t := &s.transaction
-	if previous == s.settings || t.state == stateNone || t.isRerunForbidden && len(t.savepoints) == 0 && len(s.portals) <= 1 {
+	if previous == s.settings || t.getState() == sqltxn.None || t.log.IsRerunForbidden() && !t.hasSavepoints() && len(s.portals) <= 1 {
 		return nil
 	}
 	t.replacedSettingsBytes += previous.GetSize()
@@ -104,12 +105,12 @@ func (s *Session) settleMemory() {
 	m.largeStatements = nil
 	m.settleCount++
 	s.writeResources.EndStatements()
-	heldBytes := m.heldBytes + s.settings.GetSize() + t.replacedSettingsBytes + objectBytes*int64(len(t.savepoints))
-	if t.state != stateNone {
-		heldBytes += t.sessionSettings.GetSize()
+	heldBytes := m.heldBytes + s.settings.GetSize() + t.replacedSettingsBytes + objectBytes*int64(len(t.block.ListSavepoints()))
+	if t.getState() != sqltxn.None {
+		heldBytes += t.block.GetSessionSettings().GetSize()
 	}
-	if (m.account.Resize(heldBytes+t.logBytes) != nil || t.logBytes > s.engine.config.QueryMemoryLimit) && t.logBytes > guaranteedBytes {
-		t.forbidRerun()
+	if (m.account.Resize(heldBytes+t.log.GetSizeBytes()) != nil || t.log.GetSizeBytes() > s.engine.config.QueryMemoryLimit) && t.log.GetSizeBytes() > guaranteedBytes {
+		t.log.ForbidRerun()
 		_ = m.account.Resize(heldBytes) // The session's next charge reports a refusal.
 	}
 	m.settledBytes = m.account.GetUsed()

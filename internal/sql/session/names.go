@@ -129,7 +129,7 @@ func (r *nameResolver) LookupRelation(schemaName, name string) (*planner.Relatio
 			relation.Table, relation.Partitions = partitioned.Table, partitioned.Set
 		}
 		relation.NewIndexIDs = r.getSnapshot().ListNewUniqueIndexes(stored)
-		estimate := r.engine.config.Catalog.GetEstimate(r.ctx, stored.Table)
+		estimate := r.engine.config.Catalog.Estimator.GetEstimate(r.ctx, stored.Table)
 		relation.RowCount, relation.Statistics = estimate.RowCount, estimate.Statistics
 	case stored.View != nil:
 		relation.ViewQuery = stored.View.Query

@@ -5,6 +5,7 @@ import (
 
 	"tessel/internal/keys"
 	"tessel/internal/sql/session/dml"
+	"tessel/internal/sql/session/sqltxn"
 )
 
 // preparePipeline runs at the first write of each pipeline. If that may leave its checks to the commit,
@@ -37,6 +38,6 @@ func (x *execution) preparePipeline() error {
 func (x *execution) listDeferringRequests() (requests []Request, mayDefer bool) {
 	t := &x.session.transaction
 	requests, isCommitted := x.listUntilCommit()
-	return requests, isCommitted && t.canRerunUnnoticed() && len(t.log)+len(requests) <= maxLoggedStatementCount &&
+	return requests, isCommitted && t.log.CanRerunUnnoticed() && len(t.log.ListEntries())+len(requests) <= sqltxn.MaxLogLength &&
 		!slices.ContainsFunc(requests, func(request Request) bool { return !request.Portal.prepared.statement.isWriteWithoutRows() })
 }

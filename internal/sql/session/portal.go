@@ -67,8 +67,8 @@ type cursor struct {
 
 // Bind creates a portal. It replaces the one with the empty name.
 func (s *Session) Bind(name string, prepared *Prepared, parameters []types.Datum, resultFormats []int16) error {
-	if s.transaction.state == stateFailed && !prepared.statement.isAllowedAfterFailure() {
-		return errFailedTransaction
+	if err := s.transaction.block.CheckStatement(prepared.statement.isAllowedAfterFailure()); err != nil {
+		return err
 	}
 	s.beginImplicitTransaction()
 	if name == "" {
@@ -263,7 +263,7 @@ func (x *execution) runPortal(portal *Portal, rowLimit int) (err error) {
 
 // openCursor directs the rows of run to opened. A SELECT without side effects only starts; anything else runs to completion.
 func (x *execution) openCursor(opened *cursor, run func() (CommandTag, error)) (err error) {
-	x.session.transaction.forbidRerun()
+	x.session.transaction.log.ForbidRerun()
 	x.cursor, opened.source, opened.memory.Pool = opened, x, x.session.engine.config.Memory
 	x.session.memory.heldBytes += cursorBytes
 	if err := x.session.memory.addRetained(cursorBytes); err != nil {
@@ -274,7 +274,7 @@ func (x *execution) openCursor(opened *cursor, run func() (CommandTag, error)) (
 }
 
 func (x *execution) runDeclare(node *pg.DeclareCursorStmt) error {
-	if err := x.session.requireTransactionBlock("DECLARE CURSOR"); err != nil && x.isLast {
+	if err := x.session.transaction.block.RequireExplicit("DECLARE CURSOR"); err != nil && x.isLast {
 		return err
 	}
 	if node.Options&(cursorOptionBinary|cursorOptionScroll|cursorOptionHold) != 0 {

@@ -11,6 +11,7 @@ import (
 	"tessel/internal/expr"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/planner"
+	"tessel/internal/sql/session/sqltxn"
 	"tessel/internal/sqlerror"
 	"tessel/internal/types"
 )
@@ -79,8 +80,8 @@ func (s *Session) Prepare(name, sql string, declaredTypes []types.Type) error {
 
 func (s *Session) prepareStatement(ctx context.Context, name string, statement *statement, source preparedSource) error {
 	switch {
-	case s.transaction.state == stateFailed && !statement.isAllowedAfterFailure():
-		return errFailedTransaction
+	case s.transaction.block.CheckStatement(statement.isAllowedAfterFailure()) != nil:
+		return sqltxn.ErrFailed
 	case name != "" && s.prepared[name] != nil:
 		return sqlerror.New(sqlerror.DuplicatePreparedStatement, "prepared statement %q already exists", name)
 	case len(s.prepared) >= maxNamedObjectCount:

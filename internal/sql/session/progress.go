@@ -48,7 +48,7 @@ func (r countingReader) Read(buffer []byte) (int, error) {
 // trackLoad notes the rows that writer inserts, until the call of end, so that a large load gets its column segments.
 func (x *execution) trackLoad(writer *dml.Writer) (end func()) {
 	targetID := writer.Table.ID
-	endLoad := x.Cluster().Catalog.BeginLoad(targetID)
+	endLoad := x.Cluster().Catalog.Loads.BeginLoad(targetID)
 	return func() {
 		endLoad(writer.RowCount, writer.ListWrittenTables())
 		if t := &x.session.transaction; writer.HasStaged() && !slices.Contains(t.loadedIDs, targetID) {

@@ -13,6 +13,7 @@ import (
 	"tessel/internal/sql/privilege"
 	"tessel/internal/sql/session/dml"
 	"tessel/internal/sql/session/settings"
+	"tessel/internal/sql/session/sqltxn"
 	"tessel/internal/sqlerror"
 	"tessel/internal/txn"
 	"tessel/internal/types"
@@ -78,7 +79,7 @@ func (x *execution) runQuery() (CommandTag, error) {
 	}
 	if planned.Columns != nil {
 		x.beginRows(planned.Columns)
-		if x.session.transaction.state == stateExplicit {
+		if x.session.transaction.getState() == sqltxn.Explicit {
 			x.digest.begin(planned.Columns)
 		}
 	}
@@ -208,9 +209,13 @@ func (x *execution) runWrite(planned *cachedPlan, statistics *exec.Statistics) (
 	if err := x.preparePipeline(); err != nil {
 		return tag, err
 	}
-	writer := x.newWriter(planned.Write, planned.target)
-	defer writer.Close()
-	if err := x.trackChanges(&writer); err != nil {
+	writer := dml.OpenWriter(x.newWriter(planned.Write, planned.target))
+	defer func() {
+		if writer.Close(); err == nil && planned.Query == nil {
+			writer.Recycle()
+		}
+	}()
+	if err := x.trackChanges(writer); err != nil {
 		return tag, err
 	}
 	if writer.Emit = x.emitRows; x.steps != nil {
@@ -221,7 +226,7 @@ func (x *execution) runWrite(planned *cachedPlan, statistics *exec.Statistics) (
 	if planned.Query == nil {
 		err = writer.WriteDirect(x.ctx)
 	} else {
-		err = x.writeQueryRows(planned.Statement, &writer, statistics)
+		err = x.writeQueryRows(planned.Statement, writer, statistics)
 	}
 	if err == nil {
 		err = writer.Finish(x.ctx)

@@ -2,6 +2,7 @@ package session
 
 import (
 	"context"
+	"errors"
 	"io"
 	"time"
 
@@ -13,13 +14,24 @@ import (
 	"tessel/internal/vector"
 )
 
-// maxReplicaStatementCount bounds the prepared statements of a Replica.
-const maxReplicaStatementCount = 256
+const (
+	// maxReplicaStatementCount bounds the prepared statements of a Replica.
+	maxReplicaStatementCount = 256
+	// The rows of a pipeline are locked and read with one request. Its length follows from their size in the previous one.
+	firstPipelineLength, maxPipelineLength, pipelineReadBytes = 64, 2048, vector.MaxBatchBytes / 2
+	// stagedFraction is the part of the staging threshold that a Replica collects for each flush after its first.
+	stagedFraction = 4
+	// replicasPerPool limits that threshold on a gateway with little memory.
+	replicasPerPool = 16
+)
 
 // Replica is a session without a connection, which writes rows that another database has already accepted. Nobody sees
 // its results before its commit, so that checks its inserted keys, and fails rather than wait for a row lock. It runs as the administrator.
 type Replica struct {
 	session *Session
+	// staging is that of the transaction of Begin, or nil.
+	staging          *txn.ChangeStaging
+	stagingThreshold int64
 }
 
 // Call is one execution of a statement. A parameter is in the text format, or nil for NULL.
@@ -35,11 +47,57 @@ func (e *Engine) NewReplica(ctx context.Context, applicationName string) (*Repli
 		return nil, err
 	}
 	s.isReplica = true
-	return &Replica{s}, nil
+	r := &Replica{session: s, stagingThreshold: s.settings.StagingThreshold}
+	if pool := e.config.Memory; pool != nil {
+		r.stagingThreshold = min(r.stagingThreshold, pool.GetLimit()/replicasPerPool)
+	}
+	return r, nil
 }
 
 // Close rolls back the open transaction.
 func (r *Replica) Close() { r.session.Close() }
+
+// Begin opens a transaction of any size. Its writes move to the stores between its statements, which stage nothing themselves.
+func (r *Replica) Begin() error {
+	for _, sql := range []string{"BEGIN", "SET LOCAL tessel.staging_threshold = '1TB'", "SELECT"} {
+		if _, err := r.Run(sql, nil); err != nil {
+			return err
+		}
+	}
+	t := &r.session.transaction
+	t.log.ForbidRerun() // A rerun would replace the transaction of the staging.
+	r.staging = t.buffer.Transaction.NewChangeStaging()
+	return nil
+}
+
+// RollBack ends the open transaction, also after an error.
+func (r *Replica) RollBack() error {
+	r.staging = nil
+	_, err := r.Run("ROLLBACK", nil)
+	return err
+}
+
+// stageIfLarge follows each statement or pipeline.
+func (r *Replica) stageIfLarge() error {
+	if r.staging == nil {
+		return nil
+	}
+	t, threshold := &r.session.transaction, r.stagingThreshold
+	if r.staging.HasFlushed() {
+		threshold /= stagedFraction
+	}
+	if int64(t.buffer.Transaction.EstimateMemory()) < threshold {
+		return nil
+	}
+	return r.session.runOutsideStatement(func(ctx context.Context) error {
+		t.buffer.DropReads()
+		err := r.staging.Flush(ctx)
+		if duplicate, isDuplicate := errors.AsType[*txn.StagedDuplicateError](err); isDuplicate {
+			return t.newUniqueViolation(err, duplicate.Key)
+		}
+		return err
+	})
+}
 
 // Run runs one statement, which reads copyData if it is a COPY FROM STDIN. It returns the row count of the command tag.
 func (r *Replica) Run(sql string, copyData io.Reader) (rowCount int64, err error) {
@@ -48,12 +106,30 @@ func (r *Replica) Run(sql string, copyData io.Reader) (rowCount int64, err error
 		return 0, err
 	}
 	result := &replicaResult{copyData: copyData}
-	err = r.session.Execute([]Request{{Portal: portals[0], Writer: result}}, true)
-	return result.rowCount, err
+	if err := r.session.Execute([]Request{{Portal: portals[0], Writer: result}}, true); err != nil {
+		return 0, err
+	}
+	return result.rowCount, r.stageIfLarge()
 }
 
-// RunAll runs calls as one pipeline in the open transaction, and returns the row count of each.
+// RunAll runs calls in pipelines in the transaction of Begin, and returns the row count of each.
 func (r *Replica) RunAll(calls []Call) (rowCounts []int64, err error) {
+	buffer := &r.session.transaction.buffer
+	for length := firstPipelineLength; len(calls) > 0 && err == nil; {
+		length = min(length, len(calls))
+		previousBytes := buffer.DropReads()
+		if rowCounts, err = r.runPipeline(calls[:length], rowCounts); err != nil {
+			return nil, err
+		}
+		rowBytes := (buffer.DropReads()-previousBytes)/int64(length) + 1
+		calls, length = calls[length:], int(min(pipelineReadBytes/rowBytes+1, maxPipelineLength))
+		err = r.stageIfLarge()
+	}
+	return rowCounts, err
+}
+
+// runPipeline appends the row count of each of calls to rowCounts.
+func (r *Replica) runPipeline(calls []Call, rowCounts []int64) (_ []int64, err error) {
 	s := r.session
 	if len(s.prepared) > maxReplicaStatementCount {
 		for name := range s.prepared {
@@ -101,7 +177,8 @@ func (r *Replica) bindCall(call Call) (*Portal, error) {
 // Commit commits the open transaction together with what write adds to it. A statement of the transaction must have used a table.
 func (r *Replica) Commit(write func(context.Context, *txn.Transaction) error) error {
 	t := &r.session.transaction
-	t.forbidRerun() // A rerun would lack the keys of write.
+	r.staging = nil
+	t.log.ForbidRerun() // A rerun would lack the keys of write.
 	if err := write(r.session.ctx, t.buffer.Transaction); err != nil {
 		return err
 	}

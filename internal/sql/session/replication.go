@@ -12,6 +12,7 @@ import (
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/parser"
 	"tessel/internal/sql/planner"
+	"tessel/internal/sql/session/sqltxn"
 	"tessel/internal/sqlerror"
 	"tessel/internal/types"
 )
@@ -38,7 +39,7 @@ func checkMayReplicate(role *catalog.Role) error {
 
 // Slots implements system.State.
 func (x *execution) Slots() (*slot.Holder, error) {
-	x.session.transaction.forbidRerun()
+	x.session.transaction.log.ForbidRerun()
 	return &x.session.slots, x.session.NewSender().checkPrivileges(x.ctx)
 }
 
@@ -72,8 +73,8 @@ func (s Sender) checkPrivileges(ctx context.Context) error {
 // Run runs a command of changefeed.ParseCommand, whose source is text. For START_REPLICATION it calls serve, which runs the stream.
 func (s Sender) Run(command any, text string, serve func(context.Context, *changefeed.Stream) error) (result CommandResult, err error) {
 	session := s.session
-	if session.transaction.state == stateFailed {
-		return result, errFailedTransaction
+	if session.transaction.getState() == sqltxn.Failed {
+		return result, sqltxn.ErrFailed
 	}
 	err = func() (err error) {
 		ctx := session.beginWork()
@@ -86,7 +87,7 @@ func (s Sender) Run(command any, text string, serve func(context.Context, *chang
 		return err
 	}()
 	if create, isCreate := command.(changefeed.CreateSlot); err == nil && isCreate && create.Snapshot == changefeed.UseSnapshot {
-		_, err = (&Replica{session}).Run(fmt.Sprintf("SET TRANSACTION SNAPSHOT '%s'", result.Values[snapshotColumn]), nil)
+		_, err = (&Replica{session: session}).Run(fmt.Sprintf("SET TRANSACTION SNAPSHOT '%s'", result.Values[snapshotColumn]), nil)
 	}
 	if create, isCreate := command.(changefeed.CreateSlot); err == nil && isCreate && create.Snapshot != changefeed.ExportSnapshot {
 		result.Values[snapshotColumn] = nil
@@ -113,7 +114,7 @@ func (s Sender) runCommand(ctx context.Context, command any, serve func(context.
 	case changefeed.DropSlot:
 		return CommandResult{Tag: "DROP_REPLICATION_SLOT"}, session.slots.Drop(ctx, command.Name, command.Waits)
 	case changefeed.StartReplication:
-		if session.transaction.state != stateNone {
+		if session.transaction.getState() != sqltxn.None {
 			return CommandResult{}, sqlerror.New(sqlerror.ActiveSQLTransaction, "START_REPLICATION cannot run inside a transaction block")
 		}
 		stream, err := changefeed.Open(ctx, changefeed.Config{
@@ -136,9 +137,9 @@ func (s Sender) runCommand(ctx context.Context, command any, serve func(context.
 func (s Sender) createSlot(ctx context.Context, command changefeed.CreateSlot) (CommandResult, error) {
 	session := s.session
 	switch t := &session.transaction; {
-	case command.Snapshot == changefeed.ExportSnapshot && t.state != stateNone:
+	case command.Snapshot == changefeed.ExportSnapshot && t.getState() != sqltxn.None:
 		return CommandResult{}, sqlerror.New(sqlerror.ActiveSQLTransaction, "CREATE_REPLICATION_SLOT ... (SNAPSHOT 'export') must not be called inside a transaction")
-	case command.Snapshot == changefeed.UseSnapshot && (t.state != stateExplicit || t.snapshot != nil || len(t.savepoints) > 0 || !promisesSnapshot(session.settings.Isolation)):
+	case command.Snapshot == changefeed.UseSnapshot && (t.getState() != sqltxn.Explicit || t.snapshot != nil || t.hasSavepoints() || !promisesSnapshot(session.settings.Isolation)):
 		return CommandResult{}, sqlerror.New(sqlerror.ActiveSQLTransaction, "CREATE_REPLICATION_SLOT ... (SNAPSHOT 'use') must be the first command of a REPEATABLE READ transaction")
 	}
 	command.MaxLag = session.settings.MaxSlotLag

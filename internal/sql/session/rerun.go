@@ -12,6 +12,7 @@ import (
 	"tessel/internal/clustererror"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/session/dml"
+	"tessel/internal/sql/session/sqltxn"
 	"tessel/internal/txn"
 )
 
@@ -34,7 +35,7 @@ type initialState struct {
 // clone returns a copy that shares nothing mutable with i.
 func (i initialState) clone() initialState {
 	i.connection.lastSequenceValues = maps.Clone(i.connection.lastSequenceValues)
-	i.transaction.savepoints = slices.Clone(i.transaction.savepoints)
+	i.transaction.block = i.transaction.block.Clone()
 	return i
 }
 
@@ -51,7 +52,7 @@ func (s *Session) restoreInitialState() {
 	s.DiscardSpareSnapshot()
 	restored := t.initial.clone()
 	// The portals stay, and the log is rebuilt in new memory.
-	restored.transaction.initial, restored.transaction.portalCount, restored.transaction.log = t.initial, t.portalCount, nil
+	restored.transaction.initial, restored.transaction.portalCount, restored.transaction.log = t.initial, t.portalCount, sqltxn.Log[loggedStatement]{}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.connectionState, *t = restored.connection, restored.transaction
@@ -74,23 +75,31 @@ func hasErrorClass(err error, classes ...string) bool {
 	return slices.ContainsFunc(classes, func(class string) bool { return strings.HasPrefix(code, class) })
 }
 
-// needsRerun reports whether a rerun may correct err, the result of a statement or of the commit.
-// Unless isWhole is set, the client waits for the result within its transaction, and gets the errors that PostgreSQL would give.
+// classifyFailure takes the error of a statement or of the commit.
+func (t *transaction) classifyFailure(ctx context.Context, err error) sqltxn.Cause {
+	switch {
+	case errors.Is(err, catalog.ErrTableChanged):
+		return sqltxn.TableChange
+	case errors.Is(err, errEstimateRefuted), t.buffer.HasUncheckedWrites && mayHideEarlierFailure(ctx, err):
+		return sqltxn.SkippedCheck
+	case clustererror.HasType[*txn.ConflictError](err):
+		return sqltxn.WriteConflict
+	case clustererror.HasType[*txn.DeadlockError](err):
+		return sqltxn.Deadlock
+	default:
+		return sqltxn.OtherFailure
+	}
+}
+
+// needsRerun is sqltxn.Log.NeedsRerun for err.
 func (s *Session) needsRerun(ctx context.Context, err error, isWhole bool) bool {
 	t := &s.transaction
-	switch {
-	case errors.Is(err, catalog.ErrTableChanged), errors.Is(err, errEstimateRefuted), t.buffer.HasUncheckedWrites && mayHideEarlierFailure(ctx, err):
-		return true
-	case clustererror.HasType[*txn.ConflictError](err):
-		return isWhole || !promisesSnapshot(s.settings.Isolation)
-	default:
-		return clustererror.HasType[*txn.DeadlockError](err) && isWhole && t.canRerunUnnoticed()
-	}
+	return t.log.NeedsRerun(t.classifyFailure(ctx, err), isWhole, promisesSnapshot(s.settings.Isolation))
 }
 
 // mayBeWhole reports whether the client may have sent the rest of the transaction together with the statement.
 func (x *execution) mayBeWhole() bool {
-	return !x.isFinal || x.session.transaction.state == stateImplicit || slices.ContainsFunc(x.pipeline, func(request Request) bool {
+	return !x.isFinal || x.session.transaction.getState() == sqltxn.Implicit || slices.ContainsFunc(x.pipeline, func(request Request) bool {
 		return request.Portal.prepared.statement.getTransactionKind() == pg.TransactionStmtKind_TRANS_STMT_COMMIT
 	})
 }
@@ -105,7 +114,7 @@ func (x *execution) runLogged() (CommandTag, error) {
 	for attempt := 1; ; attempt++ {
 		tag, err := x.runStatement()
 		needsRerun := t.mayBeStale(err) || err != nil && s.needsRerun(x.ctx, err, first.mayBeWhole())
-		if !needsRerun || attempt == maxAttemptCount || t.snapshot == nil || x.writer.IsSent() || !t.canRerunAfter(err) {
+		if !needsRerun || attempt == maxAttemptCount || t.snapshot == nil || x.writer.IsSent() || !t.log.CanRerunAfter(t.classifyFailure(x.ctx, err)) {
 			if err == nil {
 				t.logStatement(inputs, x, tag)
 			}
@@ -128,8 +137,8 @@ func (x *execution) runLogged() (CommandTag, error) {
 func (s *Session) rerunBeforeStatement(ctx context.Context, cause error, isWhole bool) error {
 	t := &s.transaction
 	plan := t.planRerun(cause)
-	if len(t.savepoints) == 0 || !plan.mayResumeAttempt {
-		t.savepoints = nil
+	if !t.hasSavepoints() || !plan.mayResumeAttempt {
+		t.block.DropSavepoints()
 		t.releaseSnapshot()
 	}
 	previous := initialState{connection: s.connectionState, transaction: *t}
@@ -153,7 +162,7 @@ func (s *Session) rerunBeforeStatement(ctx context.Context, cause error, isWhole
 func (s *Session) commitWithReruns(ctx context.Context) (hasStatementFailed bool, err error) {
 	t := &s.transaction
 	err = s.commitWrites(ctx)
-	for attempt := 1; err != nil && attempt < maxAttemptCount && t.canRerunAfter(err) && s.needsRerun(ctx, err, true); attempt++ {
+	for attempt := 1; err != nil && attempt < maxAttemptCount && t.log.CanRerunAfter(t.classifyFailure(ctx, err)) && s.needsRerun(ctx, err, true); attempt++ {
 		if hasStatementFailed, err = s.rerun(ctx, t.planRerun(err), true); err != nil {
 			return hasStatementFailed, err
 		}
@@ -168,15 +177,15 @@ func (s *Session) commitWithReruns(ctx context.Context) (hasStatementFailed bool
 // If one whose result is unsent fails, its response becomes the last. isWhole is that of needsRerun.
 func (s *Session) rerun(ctx context.Context, plan rerunPlan, isWhole bool) (hasStatementFailed bool, err error) {
 	t := &s.transaction
-	log, isUnnoticed := t.log, t.canRerunUnnoticed()
+	log, isUnnoticed := t.log, t.log.CanRerunUnnoticed()
 	for attempt := 1; ; attempt++ {
 		if err := s.beginAttempt(ctx, plan); err != nil {
 			return false, err
 		}
 		var cause error
-		index := slices.IndexFunc(log, func(logged loggedStatement) bool {
-			if !s.keepEarlyQuery(logged) {
-				cause = s.rerunStatement(ctx, logged)
+		index := slices.IndexFunc(log.ListEntries(), func(entry sqltxn.Entry[loggedStatement]) bool {
+			if !s.keepEarlyQuery(entry.Statement) {
+				cause = s.rerunStatement(ctx, entry.Statement)
 			}
 			return cause != nil
 		})
@@ -188,7 +197,7 @@ func (s *Session) rerun(ctx context.Context, plan rerunPlan, isWhole bool) (hasS
 			plan = t.planRerun(cause)
 			continue
 		}
-		writer := log[index].writer
+		writer := log.ListEntries()[index].Statement.writer
 		if !writer.IsSent() {
 			writer.Reset()
 			writer.DiscardFollowing()

@@ -11,7 +11,7 @@ import (
 	"tessel/internal/txn"
 )
 
-// maxRefusedKeyCount is the number of refused keys after which the next one ends the deferral. A commit reports one key, so each costs an attempt.
+// maxRefusedKeyCount is the number of refusals, of one key or several, after which the next one ends the deferral. A commit reports one key, so each costs an attempt.
 const maxRefusedKeyCount = 2
 
 // rerunPlan is what a failed attempt passes to the next.
@@ -31,7 +31,7 @@ func (t *transaction) planRerun(cause error) rerunPlan {
 	plan := rerunPlan{conflict: cmp.Or(conflict, &txn.ConflictError{}), deferral: t.planDeferral(cause), followsTableChange: errors.Is(cause, catalog.ErrTableChanged)}
 	protectsSnapshot := conflict != nil && t.buffer.Transaction.IsRepeatableRead
 	plan.deferral.PostponesConflicts = plan.deferral.PostponesConflicts || protectsSnapshot
-	if plan.locks, plan.mayResumeAttempt = t.buffer.DetachLocks(); t.canRerunUnnoticed() && !protectsSnapshot {
+	if plan.locks, plan.mayResumeAttempt = t.buffer.DetachLocks(); t.log.CanRerunUnnoticed() && !protectsSnapshot {
 		plan.locks.Release()
 		plan.locks = txn.DetachedLocks{}
 	}
@@ -49,7 +49,7 @@ func (t *transaction) planDeferral(cause error) dml.Deferral {
 		refusedKey, isSole = conflict.Key, conflict.IsSole
 	}
 	next := t.buffer.Deferral
-	next.DefersConditions = next.DefersConditions && (refusedKey != nil || isConflict(cause)) && !next.IsRefused(refusedKey)
+	next.DefersConditions = next.DefersConditions && (refusedKey != nil || isConflict(cause))
 	next.DefersConditions = next.DefersConditions && (refusedKey == nil || len(next.RefusedKeys) < maxRefusedKeyCount)
 	// The commit can check the rows again, except for a refused one, unless an earlier statement may have to fail first.
 	next.DefersChecks = next.DefersChecks && next.DefersConditions && isSole

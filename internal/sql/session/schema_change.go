@@ -14,6 +14,7 @@ import (
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/parser"
 	"tessel/internal/sql/session/ddl"
+	"tessel/internal/sql/session/sqltxn"
 	"tessel/internal/sqlerror"
 )
 
@@ -114,7 +115,7 @@ func (x *execution) validateChange(earlier *catalog.Snapshot) error {
 	for _, pending := range ddl.ListNewConstraints(earlier, t.snapshot) {
 		t.newConstraints = append(t.newConstraints, ddl.RecordConstraints(t.buffer.Transaction, t.snapshot, pending))
 		// If the commit may be next, it can validate without blocking writers.
-		if t.state != stateImplicit || !x.isLast {
+		if t.getState() != sqltxn.Implicit || !x.isLast {
 			tables = append(tables, pending.Relation)
 		}
 	}

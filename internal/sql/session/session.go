@@ -20,6 +20,7 @@ import (
 	"tessel/internal/sql/distributor"
 	"tessel/internal/sql/session/dml"
 	"tessel/internal/sql/session/settings"
+	"tessel/internal/sql/session/sqltxn"
 	"tessel/internal/sql/tablelock"
 	"tessel/internal/txn"
 )
@@ -235,10 +236,10 @@ func (s *Session) withStatementTimeout(ctx context.Context) (context.Context, co
 
 // GetStatus returns the transaction status.
 func (s *Session) GetStatus() Status {
-	switch s.transaction.state {
-	case stateExplicit:
+	switch s.transaction.getState() {
+	case sqltxn.Explicit:
 		return InTransaction
-	case stateFailed:
+	case sqltxn.Failed:
 		return InFailedTransaction
 	default:
 		return Idle
@@ -258,7 +259,7 @@ func (s *Session) GetIdleTimeout() time.Duration {
 func (s *Session) GetStallTimeout() time.Duration {
 	// A short idle timeout must not end a client that is only slow.
 	const minStallTimeout = time.Hour
-	if s.transaction.state == stateNone || s.settings.IdleInTransactionTimeout == 0 {
+	if s.transaction.getState() == sqltxn.None || s.settings.IdleInTransactionTimeout == 0 {
 		return 0
 	}
 	return max(s.settings.IdleInTransactionTimeout, minStallTimeout)

@@ -12,6 +12,7 @@ import (
 	"tessel/internal/expr"
 	"tessel/internal/sql/planner"
 	"tessel/internal/sql/session/settings"
+	"tessel/internal/sql/session/sqltxn"
 	"tessel/internal/sqlerror"
 )
 
@@ -71,16 +72,17 @@ func (x *execution) ChangeSetting(name, text string, isLocal bool) error {
 	if err := x.checkSettingsChange(changed); err != nil {
 		return err
 	}
-	lasting := t.sessionSettings
+	lasting := t.block.GetSessionSettings()
 	if !isLocal {
 		if lasting, err = lasting.With(name, text); err != nil {
 			return err
 		}
 	}
-	if err := s.memory.addRetained(changed.GetSize() - s.settings.GetSize() + lasting.GetSize() - t.sessionSettings.GetSize()); err != nil {
+	if err := s.memory.addRetained(changed.GetSize() - s.settings.GetSize() + lasting.GetSize() - t.block.GetSessionSettings().GetSize()); err != nil {
 		return err
 	}
-	s.settings, x.settings, t.sessionSettings = changed, changed, lasting
+	s.settings, x.settings = changed, changed
+	t.block.SetSessionSettings(lasting)
 	if zone := x.environment.TimeZone.Changed; zone != nil {
 		zone.Store(changed.TimeZone)
 		x.writer.SetTimeZone(changed.TimeZone)
@@ -102,20 +104,21 @@ func (x *execution) checkSettingsChange(changed *settings.Values) error {
 	if err := s.checkCommitFault(changed); err != nil {
 		return err
 	}
-	if (t.snapshot != nil || len(t.savepoints) > 0) && (changed.Isolation != s.settings.Isolation || (s.settings.IsReadOnly && !changed.IsReadOnly)) {
+	if (t.snapshot != nil || t.hasSavepoints()) && (changed.Isolation != s.settings.Isolation || (s.settings.IsReadOnly && !changed.IsReadOnly)) {
 		return sqlerror.New(sqlerror.ActiveSQLTransaction, "the isolation level and read-write mode must be set before any query or savepoint")
 	}
 	if changed.ReadTimestamp == s.settings.ReadTimestamp {
 		return nil
 	}
 	if t.snapshot != nil {
-		if x.prepared.statement.query != nil || t.state != stateImplicit || t.buffer.Transaction.HasWrites() {
+		if x.prepared.statement.query != nil || t.getState() != sqltxn.Implicit || t.buffer.Transaction.HasWrites() {
 			return sqlerror.New(sqlerror.ActiveSQLTransaction, "%s must be set by SET, before any query of the transaction", settings.ReadTimestamp)
 		}
 		// In a query string such as "SET ...; SELECT ...; RESET ...", the next statement starts a new snapshot.
 		s.closePortals()
 		t.releaseSnapshot()
-		t.log, t.pipelineState = nil, pipelineState{}
+		t.log.DropEntries()
+		t.pipelineState = pipelineState{}
 	}
 	return s.engine.checkReadTimestamp(x.ctx, settings.ReadTimestamp, changed.ReadTimestamp)
 }
@@ -167,7 +170,8 @@ func (x *execution) resetSettings() error {
 	if err := x.checkSettingsChange(changed); err != nil {
 		return err
 	}
-	s.settings, s.transaction.sessionSettings = changed, s.startupSettings
+	s.settings = changed
+	s.transaction.block.SetSessionSettings(s.startupSettings)
 	return nil
 }
 

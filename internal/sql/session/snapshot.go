@@ -10,6 +10,7 @@ import (
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/planner"
 	"tessel/internal/sql/session/settings"
+	"tessel/internal/sql/session/sqltxn"
 	"tessel/internal/txn"
 )
 
@@ -143,12 +144,12 @@ func (p *Prepared) IsQuery() bool {
 // PinSnapshot makes the portal called name, if it has not started, read the database and the transaction's writes as they are now.
 func (s *Session) PinSnapshot(name string) (err error) {
 	portal := s.portals[name]
-	if portal == nil || portal.hasStarted || s.transaction.state == stateFailed {
+	if portal == nil || portal.hasStarted || s.transaction.getState() == sqltxn.Failed {
 		return nil
 	}
 	defer func() { s.RecordFailure(portal.prepared, err) }()
 	return s.runOutsideStatement(func(ctx context.Context) error {
-		s.transaction.forbidRerun()
+		s.transaction.log.ForbidRerun()
 		x := s.newExecution(ctx, call{prepared: portal.prepared, parameters: portal.parameters, settings: s.settings}, nil)
 		if err := x.acquireSnapshot(); err != nil {
 			return err

@@ -60,7 +60,7 @@ func (x *execution) ReadVirtualTable(_ context.Context, schemaName, tableName st
 	if table := x.Registry().LookupTable(schemaName, tableName); table != nil {
 		return table.Read(x, visit)
 	}
-	lastValue, isCalled, err := x.Cluster().Catalog.ReadLastValue(x.ctx, x.snapshot.Lookup(schemaName, tableName))
+	lastValue, isCalled, err := x.Cluster().Catalog.Counters.ReadLastValue(x.ctx, x.snapshot.Lookup(schemaName, tableName))
 	if err != nil {
 		return err
 	}
@@ -100,7 +100,7 @@ func (x *execution) drawValue(sequence *catalog.Relation) (int64, error) {
 	}
 	setval := x.session.transaction.lastSetvals[sequence.ID]
 	x.session.mu.Unlock()
-	return x.Cluster().Catalog.NextValue(x.ctx, sequence, cache, setval)
+	return x.Cluster().Catalog.Counters.NextValue(x.ctx, sequence, cache, setval)
 }
 
 // returnSequenceValues gives back the values that the statement has taken ahead and not used.
@@ -109,7 +109,7 @@ func (x *execution) returnSequenceValues() {
 	cache := x.sequenceValues
 	x.session.mu.Unlock()
 	if cache != nil {
-		x.Cluster().Catalog.ReturnValues(x.ctx, cache)
+		x.Cluster().Catalog.Counters.ReturnValues(x.ctx, cache)
 	}
 }
 

@@ -120,7 +120,7 @@ func (s *statement) isAllowedAfterFailure() bool {
 
 // getPlan returns the plan of statement.query in snapshot.
 func (e *Engine) getPlan(ctx context.Context, statement *statement, snapshot *catalog.Snapshot, path catalog.SearchPath) (*cachedPlan, error) {
-	generation := e.config.Catalog.GetStatisticsGeneration()
+	generation := e.config.Catalog.Estimator.GetStatisticsGeneration()
 	if cached := statement.lastPlan.Load(); cached != nil && cached.snapshot.Value() == snapshot && cached.statisticsGeneration == generation &&
 		cached.isValidFor(snapshot, path) {
 		return cached, nil

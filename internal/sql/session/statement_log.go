@@ -1,7 +1,6 @@
 package session
 
 import (
-	"errors"
 	"slices"
 	"strings"
 	"unsafe"
@@ -12,10 +11,8 @@ import (
 	"tessel/internal/schema"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/session/settings"
+	"tessel/internal/sql/session/sqltxn"
 )
-
-// maxLoggedStatementCount is the length beyond which a transaction is not rerun.
-const maxLoggedStatementCount = 10_000
 
 // loggedStatement is what a rerun needs to repeat a statement, and to tell whether the client could notice.
 type loggedStatement struct {
@@ -80,34 +77,19 @@ func (s *statement) isLogged() bool {
 
 // logStatement records x, which has succeeded with inputs, unless it precedes the transaction's first snapshot.
 func (t *transaction) logStatement(inputs call, x *execution, tag CommandTag) {
-	if len(t.log) == maxLoggedStatementCount {
-		t.forbidRerun()
+	if t.snapshot == nil || t.log.IsRerunForbidden() {
+		return
 	}
-	if t.snapshot != nil && !t.isRerunForbidden {
-		inputs.executed = x.executed
-		t.logBytes += objectBytes + measureDatums(inputs.parameters) + int64(cap(x.drawnValues))*int64(unsafe.Sizeof(drawnValue{}))
-		if statement := inputs.prepared.statement; statement.holderCount.Load() == 0 && (len(t.log) == 0 || t.log[len(t.log)-1].prepared.statement != statement) {
-			t.logBytes += statement.sizeBytes
-		}
-		t.log = append(t.log, loggedStatement{inputs, x.outcome, x.writer, tag})
+	inputs.executed = x.executed
+	sizeBytes := objectBytes + measureDatums(inputs.parameters) + int64(cap(x.drawnValues))*int64(unsafe.Sizeof(drawnValue{}))
+	if statement, entries := inputs.prepared.statement, t.log.ListEntries(); statement.holderCount.Load() == 0 &&
+		(len(entries) == 0 || entries[len(entries)-1].Statement.prepared.statement != statement) {
+		sizeBytes += statement.sizeBytes
 	}
-}
-
-// forbidRerun records that the transaction has done something that the log cannot repeat.
-func (t *transaction) forbidRerun() { t.log, t.logBytes, t.isRerunForbidden = nil, 0, true }
-
-// canRerunAfter reports whether a rerun after cause can tell if it repeats what the client was told. Rows are compared only after a
-// change of a table, which should fail no payment. After a conflict they have probably changed.
-func (t *transaction) canRerunAfter(cause error) bool {
-	comparesRows := errors.Is(cause, catalog.ErrTableChanged)
-	return !t.isRerunForbidden && !slices.ContainsFunc(t.log, func(logged loggedStatement) bool {
-		return logged.writer.IsSent() && (logged.hasRows && (!comparesRows || !logged.digest.isComplete) || promisesSnapshot(logged.settings.Isolation))
-	})
-}
-
-// canRerunUnnoticed reports whether a rerun could replace every result, and so cannot fail because one has changed.
-func (t *transaction) canRerunUnnoticed() bool {
-	return !t.isRerunForbidden && !slices.ContainsFunc(t.log, func(logged loggedStatement) bool { return logged.writer.IsSent() })
+	t.log.Append(sqltxn.Entry[loggedStatement]{
+		Statement: loggedStatement{inputs, x.outcome, x.writer, tag}, Response: x.writer,
+		HasRows: x.hasRows, HasDigest: x.digest.isComplete, PromisesSnapshot: promisesSnapshot(inputs.settings.Isolation),
+	}, sizeBytes)
 }
 
 // promisesSnapshot reports whether the client may rely on the time of its first statement.

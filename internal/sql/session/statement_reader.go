@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strconv"
@@ -103,16 +104,29 @@ func (x *execution) writeQueryRows(planned *planner.Statement, writer *dml.Write
 		return err
 	}
 	t := &x.session.transaction
-	writer.IsRerunnable = t.buffer.DefersChecks && len(t.log) == 0 && len(x.pipeline) == 1
+	writer.IsRerunnable = t.buffer.DefersChecks && len(t.log.ListEntries()) == 0 && len(x.pipeline) == 1
 	var progress copyProgress
 	if planned.Write.Kind == planner.Insert {
 		defer x.session.publishProgress(&progress, "INSERT", writer.Table.ID)()
 		defer x.trackLoad(writer)()
 	}
-	err = reader.runQuery(planned, types.Null, statistics, func(batch *vector.Batch) error {
+	writeBatch := func(batch *vector.Batch) error {
 		defer progress.rowCount.Add(int64(batch.RowCount))
 		return writer.WriteBatch(x.ctx, batch)
+	}
+	// Each small region yields a batch, and a large statement pays the round trips of its row locks and of a flush for each.
+	var batches *vector.Coalescer
+	err = reader.runQuery(planned, types.Null, statistics, func(batch *vector.Batch) error {
+		if !writer.HasFlushed() || planned.HasStatefulCalls {
+			return writeBatch(batch)
+		} else if batches == nil {
+			batches = vector.NewCoalescer(planned.Query.Types, writeBatch)
+		}
+		return batches.Add(batch)
 	})
+	if batches != nil && (err == nil || mayHideEarlierFailure(x.ctx, err)) {
+		err = cmp.Or(batches.Flush(), err)
+	}
 	if err != nil || len(writer.ChangedRows) == 0 {
 		return err
 	}

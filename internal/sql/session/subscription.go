@@ -1,6 +1,7 @@
 package session
 
 import (
+	"tessel/internal/sql/session/sqltxn"
 	"tessel/internal/sqlerror"
 	"tessel/internal/subscription"
 )
@@ -11,7 +12,7 @@ func (x *execution) runSubscriptionCommand(command string) error {
 		return err
 	}
 	t := &x.session.transaction
-	if t.state != stateImplicit || t.snapshot != nil || len(x.pipeline) > 1 {
+	if t.getState() != sqltxn.Implicit || t.snapshot != nil || len(x.pipeline) > 1 {
 		return sqlerror.New(sqlerror.ActiveSQLTransaction, "%s cannot run inside a transaction block", command)
 	}
 	if err := x.acquireSnapshot(); err != nil {
@@ -20,7 +21,7 @@ func (x *execution) runSubscriptionCommand(command string) error {
 	if err := x.RequireSuperuser("run " + command); err != nil {
 		return err
 	}
-	t.forbidRerun()
+	t.log.ForbidRerun()
 	executor := subscription.Executor{Catalog: x.Cluster().Catalog, SendNotice: func(notice *sqlerror.Error) { x.sendNotice(Notice, notice) }}
 	return executor.Execute(x.ctx, x.prepared.statement.Node)
 }

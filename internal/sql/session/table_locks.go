@@ -10,6 +10,7 @@ import (
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/privilege"
 	"tessel/internal/sql/session/ddl"
+	"tessel/internal/sql/session/sqltxn"
 	"tessel/internal/sql/tablelock"
 )
 
@@ -164,8 +165,8 @@ func (x *execution) changeTables(command string, edit func(*catalog.Editor) erro
 func (x *execution) runLock(node *pg.LockStmt) error {
 	const command = "LOCK TABLE"
 	s := x.session
-	if s.transaction.state == stateImplicit && s.transaction.snapshot == nil && x.isLast {
-		return s.requireTransactionBlock(command)
+	if s.transaction.getState() == sqltxn.Implicit && s.transaction.snapshot == nil && x.isLast {
+		return s.transaction.block.RequireExplicit(command)
 	}
 	limit := s.getWaitLimit()
 	limit.IsNoWait = node.Nowait

@@ -15,40 +15,45 @@ import (
 	"tessel/internal/sql/session/ddl"
 	"tessel/internal/sql/session/dml"
 	"tessel/internal/sql/session/settings"
+	"tessel/internal/sql/session/sqltxn"
 	"tessel/internal/sql/tablelock"
 	"tessel/internal/sqlerror"
 	"tessel/internal/txn"
 )
 
-type transactionState uint8
-
-const (
-	stateNone transactionState = iota
-	// stateImplicit ends with the simple query, or at the next Sync.
-	stateImplicit
-	// stateExplicit is inside BEGIN.
-	stateExplicit
-	// stateFailed is an explicit transaction after an error.
-	stateFailed
-)
-
-// transaction is the SQL side of the session's transaction.
+// transaction is the SQL side of the session's transaction. A rerun returns to the copy in initial.
 type transaction struct {
-	state transactionState
+	block sqltxn.Block[savepointMark]
 	// startTime is a result of readMonitoringTime.
 	startTime int64
 	clock     *transactionClock
-	// initialSettings is restored by a rollback. sessionSettings, which lacks SET LOCAL, remains after a commit.
-	initialSettings, sessionSettings *settings.Values
-	savepoints                       []savepoint
 	// portalCount is the number of portals that the transaction has created.
 	portalCount int
 
+	attempt
+	// firstCall is the first statement that reads.
+	firstCall call
+	// initial is the state before the first snapshot, and log holds the statements since then.
+	initial *initialState
+	log     sqltxn.Log[loggedStatement]
+	// replacedSettingsBytes is the memory of the former settings in log, savepoints and cursors.
+	replacedSettingsBytes int64
+	pipelineState
+	// setvalCount is the number of calls of setval in this attempt. lastSetvals has the last one of each sequence. Session.mu guards both.
+	setvalCount       int
+	lastSetvals       map[keys.TableID]*catalog.SetvalCall
+	advisoryCallCount int
+	// lastCopy names the line of a duplicate key that only the commit finds.
+	lastCopy *copyLines
+	// loadedIDs has the target of each statement that has staged rows.
+	loadedIDs []keys.TableID
+}
+
+// attempt is the state that depends on the transaction's snapshot. releaseSnapshot replaces it whole.
+type attempt struct {
 	// buffer.Transaction and snapshot are nil until the first statement that reads.
 	buffer   dml.Buffer
 	snapshot *catalog.Snapshot
-	// firstCall is that statement.
-	firstCall call
 	// firstCatalog was the current catalog at that statement. It is newer than a snapshot of the past.
 	firstCatalog *catalog.Snapshot
 	// restartCatalog is nil, or the last catalog newer than snapshot from which nextval has taken a restarted sequence. Session.mu guards it.
@@ -63,22 +68,6 @@ type transaction struct {
 	tableReads   []tablelock.TableRead
 	rewrittenIDs []keys.TableID
 	foreignKeys  foreignKeyState
-
-	// initial is the state before the first snapshot, and log holds the statements since then, unless isRerunForbidden.
-	initial          *initialState
-	log              []loggedStatement
-	isRerunForbidden bool
-	// logBytes is the memory of log. replacedSettingsBytes is that of the former settings in log, savepoints and cursors.
-	logBytes, replacedSettingsBytes int64
-	pipelineState
-	// setvalCount is the number of calls of setval in this attempt. lastSetvals has the last one of each sequence. Session.mu guards both.
-	setvalCount       int
-	lastSetvals       map[keys.TableID]*catalog.SetvalCall
-	advisoryCallCount int
-	// lastCopy names the line of a duplicate key that only the commit finds.
-	lastCopy *copyLines
-	// loadedIDs has the target of each statement that has staged rows.
-	loadedIDs []keys.TableID
 }
 
 // pipelineState lasts until the call of Execute returns.
@@ -91,59 +80,56 @@ type pipelineState struct {
 	keepsSnapshot bool
 }
 
+func (t *transaction) getState() sqltxn.State { return t.block.GetState() }
+
+func (t *transaction) hasSavepoints() bool { return len(t.block.ListSavepoints()) > 0 }
+
 func (s *Session) beginImplicitTransaction() {
-	if t := &s.transaction; t.state == stateNone {
-		t.state, t.startTime, t.clock = stateImplicit, s.engine.readMonitoringTime(time.Now()), &transactionClock{}
-		t.initialSettings, t.sessionSettings = s.settings, s.settings
+	if t := &s.transaction; t.block.BeginImplicit(s.settings) {
+		t.startTime, t.clock = s.engine.readMonitoringTime(time.Now()), &transactionClock{}
 	}
 }
 
 // endTransaction releases the transaction. Whatever it has not committed is discarded.
 func (s *Session) endTransaction(isCommitted bool) {
 	t := &s.transaction
-	if t.state == stateNone {
+	if t.getState() == sqltxn.None {
 		return
 	}
-	s.closePortals()
 	s.DiscardSpareSnapshot()
-	t.releaseSnapshot()
+	s.releaseTransaction()
 	s.releaseForeignKeyMemory()
+	s.settings = t.block.End(isCommitted)
+	t.log.Reset()
+	*t = transaction{log: t.log}
+}
+
+// releaseTransaction frees what delays other sessions and garbage collection.
+func (s *Session) releaseTransaction() {
+	s.closePortals()
+	s.transaction.releaseSnapshot()
 	s.tableLocks.EndTransaction()
 	s.advisoryLocks.ReleaseTransactionLocks(0)
-	s.settings = t.initialSettings
-	if isCommitted && t.sessionSettings != t.initialSettings {
-		s.settings = t.sessionSettings.WithTransactionDefaults()
-	}
-	clear(t.log)
-	*t = transaction{log: t.log[:0]}
 }
 
 func (t *transaction) releaseSnapshot() {
-	t.newConstraints, t.restartCatalog, t.rewrittenIDs = nil, nil, nil
-	t.foreignKeys = foreignKeyState{modes: t.foreignKeys.modes}
 	t.buffer.Close()
-	t.snapshot, t.firstCatalog, t.writtenTables, t.tableReads, t.isProvisional = nil, nil, nil, nil, false
+	t.attempt = attempt{foreignKeys: foreignKeyState{modes: t.foreignKeys.modes}}
 }
 
 // FailTransaction applies an error: it rolls back an implicit transaction and marks an explicit one as failed.
 func (s *Session) FailTransaction() {
 	t := &s.transaction
-	if t.state == stateNone || t.state == stateImplicit {
+	isOpen, recoverable := t.block.Fail()
+	if !isOpen {
 		s.endTransaction(false)
 		return
 	}
-	t.state = stateFailed
-	t.forbidRerun()
-	if len(t.savepoints) == 0 {
-		// Nothing can read again, so garbage collection need not wait for the ROLLBACK.
-		s.closePortals()
-		t.releaseSnapshot()
-		s.tableLocks.EndTransaction()
-		s.advisoryLocks.ReleaseTransactionLocks(0)
+	if t.log.ForbidRerun(); recoverable == nil {
+		s.releaseTransaction()
 	} else if t.snapshot != nil {
-		s.advisoryLocks.ReleaseTransactionLocks(t.savepoints[len(t.savepoints)-1].advisoryCallCount)
-		// Other writers need not wait for the ROLLBACK TO.
-		t.buffer.RollbackTo(t.savepoints[len(t.savepoints)-1].writes)
+		s.advisoryLocks.ReleaseTransactionLocks(recoverable.Mark.advisoryCallCount)
+		t.buffer.RollbackTo(recoverable.Mark.writes)
 	}
 }
 
@@ -212,8 +198,8 @@ func (x *execution) openTransaction() (*txn.Transaction, error) {
 
 // mayReadStale reports whether tessel.max_staleness applies, and will after the end of each savepoint.
 func (x *execution) mayReadStale() bool {
-	return x.settings.MaxStaleness > 0 && x.isTransactionReadOnly() && !slices.ContainsFunc(x.session.transaction.savepoints, func(open savepoint) bool {
-		return open.settings.MaxStaleness < x.settings.MaxStaleness || open.settings.IsReadOnly != x.settings.IsReadOnly
+	return x.settings.MaxStaleness > 0 && x.isTransactionReadOnly() && !slices.ContainsFunc(x.session.transaction.block.ListSavepoints(), func(open sqltxn.Savepoint[savepointMark]) bool {
+		return open.Settings.MaxStaleness < x.settings.MaxStaleness || open.Settings.IsReadOnly != x.settings.IsReadOnly
 	})
 }
 
@@ -229,11 +215,11 @@ func (x *execution) isTransactionReadOnly() bool {
 func (x *execution) listUntilCommit() (requests []Request, isCommitted bool) {
 	for i, request := range x.pipeline {
 		if statement := request.Portal.prepared.statement; statement.Node.GetTransactionStmt() != nil {
-			isRefused := statement.Node.GetTransactionStmt().Chain && x.session.transaction.state == stateImplicit
+			isRefused := statement.Node.GetTransactionStmt().Chain && x.session.transaction.getState() == sqltxn.Implicit
 			return x.pipeline[:i], statement.getTransactionKind() == pg.TransactionStmtKind_TRANS_STMT_COMMIT && !isRefused
 		}
 	}
-	return x.pipeline, x.isFinal && x.session.transaction.state == stateImplicit
+	return x.pipeline, x.isFinal && x.session.transaction.getState() == sqltxn.Implicit
 }
 
 // adoptTransaction makes opened the transaction's snapshot.

@@ -21,6 +21,9 @@ const (
 	wideningDelay = 50 * time.Millisecond
 )
 
+// drainBackoff replaces drainTimeout for a writer that schema changes have failed.
+var drainBackoff = timeutil.Backoff{Min: drainTimeout, Max: drainTimeout << 12}
+
 // drainAndLock follows the intent of holder on tableIDs. It locks them once their open writers have ended or wait for holder, or after their timeout.
 //
 // An open writer may need a row, in another table, of a writer that the intent has stopped. So a drain that lasts puts an intent on

@@ -68,7 +68,6 @@ func (w *writerState) admitTables() {
 // addToDrainStatus counts the transaction if drain waits for it. So that a series of schema changes starves no writer,
 // one that has waited for an earlier holder precedes the next, whatever its tables now are, and each failure doubles its time.
 func (w *writerState) addToDrainStatus(drain *protocol.TableDrain, status *protocol.TableDrainStatus) {
-	const maxDoublingCount = 12
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	isDrained := func(id keys.TableID) bool { return slices.Contains(drain.TableIds, uint32(id)) }
@@ -82,7 +81,7 @@ func (w *writerState) addToDrainStatus(drain *protocol.TableDrain, status *proto
 		}
 	case slices.ContainsFunc(w.tableIDs, isDrained), len(w.tableIDs) > 0 && w.awaitedHolder != 0 && !isAwaiting:
 		status.WriterCount++
-		status.TimeoutMs = max(status.TimeoutMs, uint64(drainTimeout.Milliseconds())<<min(w.failureCount, maxDoublingCount))
+		status.TimeoutMs = max(status.TimeoutMs, uint64(drainBackoff.GetDelay(w.failureCount).Milliseconds()))
 	}
 }
 

@@ -7,29 +7,40 @@ import (
 	"sync"
 	"time"
 
+	"tessel/internal/exec"
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
 	"tessel/internal/sqlerror"
+	"tessel/internal/txn/outcome"
 )
 
 // assignmentReader reads the assignments of one request to a coordinator.
 type assignmentReader struct {
 	*Service
 	request *protocol.FragmentRequest
+	pruner  *exec.Pruner
+	relay   *outcome.Relay
+	// mayDefer lets the stores defer rows.
+	mayDefer bool
 }
 
 // assignmentResult has pages and remainders that cover the spans of an assignment exactly once, unless err is set.
 type assignmentResult struct {
 	index     uint32
 	responses []*protocol.FragmentResponse
-	isHedged  bool
-	err       error
+	// deferredPages have the output of the deferred rows of responses.
+	deferredPages [][]byte
+	isHedged      bool
+	err           error
 }
 
 func (r assignmentResult) sumPageSizes() (sizeBytes int64) {
 	for _, response := range r.responses {
 		sizeBytes += int64(len(response.Page))
+	}
+	for _, page := range r.deferredPages {
+		sizeBytes += int64(len(page))
 	}
 	return sizeBytes
 }
@@ -50,7 +61,28 @@ func (r assignmentReader) readAssignment(ctx context.Context, index int, round *
 			totals.Slowest.TotalNanoseconds = int64(time.Since(startTime))
 		}
 	}(time.Now())
-	child := r.router.GetStore(protocol.NodeID(assignment.StoreId))
+	batch := routing.SpanBatch{Store: r.router.GetStore(protocol.NodeID(assignment.StoreId)), Spans: spans}
+	r.readBatch(ctx, batch, round, &result)
+	for _, response := range result.responses {
+		if result.err != nil || response.DeferredRows == nil {
+			continue
+		}
+		page, err := r.runDeferredRows(ctx, r.newRequest(spans, false), response)
+		if err != nil {
+			// The store can cut its output into pages and notice resolved locks, and reports an error of the query.
+			r.mayDefer, result.deferredPages = false, nil
+			r.readBatch(ctx, batch, nil, &result)
+			break
+		} else if page != nil {
+			result.deferredPages = append(result.deferredPages, page)
+		}
+	}
+	return result
+}
+
+// readBatch sets the responses of result, or its error.
+func (r assignmentReader) readBatch(ctx context.Context, batch routing.SpanBatch, round *routing.Round, result *assignmentResult) {
+	child := batch.Store
 	result.responses, result.isHedged, result.err = routing.Hedger[*protocol.FragmentResponse]{
 		Router: r.router, ReplicaRead: r.request.ReplicaRead, IsDirect: true,
 		Request: func(ctx context.Context, group routing.SpanGroup) (*protocol.FragmentResponse, error) {
@@ -60,13 +92,12 @@ func (r assignmentReader) readAssignment(ctx context.Context, index int, round *
 			return response.Error != nil ||
 				slices.ContainsFunc(response.Remainders, func(rest *protocol.Remainder) bool { return len(rest.Declined) > 0 || rest.Rejection != nil })
 		},
-	}.Call(ctx, routing.SpanGroup{Store: child, Batches: []routing.SpanBatch{{Store: child, Spans: spans}}, Round: round})
+	}.Call(ctx, routing.SpanGroup{Store: child, Batches: []routing.SpanBatch{batch}, Round: round})
 	if result.err == nil && !result.isHedged {
 		for _, remainder := range result.responses[0].Remainders {
 			result.responses = append(result.responses, r.followRejection(ctx, child, remainder)...)
 		}
 	}
-	return result
 }
 
 // followRejection reads the spans that source has rejected at their leaders, while other stores still work on
@@ -96,19 +127,28 @@ func (r assignmentReader) followRejection(ctx context.Context, source *routing.S
 
 // requestPage returns nil and an error if the store does not answer, or if its disk has failed.
 func (r assignmentReader) requestPage(ctx context.Context, batch routing.SpanBatch, isAssigned, isHedge bool) (*protocol.FragmentResponse, error) {
-	request, call := r.request, routing.Call[protocol.FragmentRequest, protocol.FragmentResponse]
+	call := routing.Call[protocol.FragmentRequest, protocol.FragmentResponse]
 	if isAssigned {
 		call = routing.CallDirectly[protocol.FragmentRequest, protocol.FragmentResponse]
 	}
-	response, err := call(ctx, batch.Store, protocol.StoreRunFragment, &protocol.FragmentRequest{
-		ReadTs: request.ReadTs, ReplicaRead: request.ReplicaRead, Spans: keys.PackSpans(batch.Spans), Fragment: request.Fragment,
-		MemoryLimit: request.MemoryLimit, BypassesSegments: request.BypassesSegments, BypassesResultCache: request.BypassesResultCache, MayDecline: request.MayDecline,
-		PageSize: getChildPageSize(request), HasLargeOutput: request.HasLargeOutput, StagingIds: request.StagingIds, IsHedge: isHedge,
-	})
+	response, err := call(ctx, batch.Store, protocol.StoreRunFragment, r.newRequest(batch.Spans, isHedge))
 	if err != nil {
 		return nil, err
 	} else if sqlerror.Code(response.Error.GetCode()).IsDiskFailure() {
 		return nil, errors.New(response.Error.Message)
 	}
 	return response, nil
+}
+
+func (r assignmentReader) newRequest(spans []keys.Span, isHedge bool) *protocol.FragmentRequest {
+	request := r.request
+	child := &protocol.FragmentRequest{
+		ReadTs: request.ReadTs, ReplicaRead: request.ReplicaRead, Spans: keys.PackSpans(spans), Fragment: r.pruner.Prune(spans),
+		MemoryLimit: request.MemoryLimit, BypassesSegments: request.BypassesSegments, BypassesResultCache: request.BypassesResultCache, MayDecline: request.MayDecline,
+		PageSize: getChildPageSize(request), HasLargeOutput: request.HasLargeOutput, StagingIds: request.StagingIds, IsHedge: isHedge,
+	}
+	if r.mayDefer && len(child.Fragment) <= maxDeferringFragmentBytes {
+		child.MaxDeferredBytes = min(child.PageSize, maxDeferredBytes)
+	}
+	return child
 }

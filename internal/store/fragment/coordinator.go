@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 
+	"tessel/internal/admission"
 	"tessel/internal/exec"
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
@@ -28,12 +29,16 @@ func (s *Service) coordinate(ctx context.Context, request *protocol.FragmentRequ
 	defer syncutil.RecoverError(&err)
 	relay := s.transactions.Outcomes.NewRelay(ctx, protocol.Timestamp(request.ReadTs))
 	defer relay.Close()
+	prunerMemory := &admission.MemoryAccount{Pool: s.memory, Limit: exec.MaxPrunerBytes}
+	defer prunerMemory.Clear()
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	callCtx, cancelCalls := context.WithCancel(relay.Offer(ctx))
 	defer cancelCalls()
 
-	reader := assignmentReader{Service: s, request: request}
+	reader := assignmentReader{
+		Service: s, request: request, pruner: exec.NewPruner(request.Fragment, exec.MinPrunedInputBytes, prunerMemory), relay: relay, mayDefer: !request.HasLargeOutput,
+	}
 	results, round := make(chan assignmentResult, len(request.Assignments)), routing.NewRound(len(request.Assignments))
 	for i := range request.Assignments {
 		calls.Go(func() { results <- reader.readAssignment(callCtx, i, round) })
@@ -64,6 +69,7 @@ func (s *Service) combineResults(ctx context.Context, request *protocol.Fragment
 		} else if result.isHedged {
 			combined.HedgedAssignmentIndexes = append(combined.HedgedAssignmentIndexes, result.index)
 		}
+		pages := result.deferredPages
 		for _, response := range result.responses {
 			if response.Error != nil {
 				return response, nil
@@ -75,10 +81,13 @@ func (s *Service) combineResults(ctx context.Context, request *protocol.Fragment
 			combined.Statistics.Add(response.Statistics)
 			combined.HasLargeOutput = combined.HasLargeOutput || response.HasLargeOutput
 			if combined.CoveredChecksum += response.CoveredChecksum; response.CoveredChecksum != 0 {
-				addedSize += int64(len(response.Page))
-				if err := combiner.AddPage(response.Page); err != nil {
-					return nil, err
-				}
+				pages = append(pages, response.Page)
+			}
+		}
+		for _, page := range pages {
+			addedSize += int64(len(page))
+			if err := combiner.AddPage(page); err != nil {
+				return nil, err
 			}
 		}
 	}

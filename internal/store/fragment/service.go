@@ -101,6 +101,8 @@ func (s *Service) handleRequest(ctx context.Context, request *protocol.FragmentR
 	if timing := response.GetStatistics().GetSlowest(); timing != nil && s.store != nil {
 		timing.TotalNanoseconds = int64(time.Since(startTime))
 		timing.RunNanoseconds = timing.TotalNanoseconds - timing.BarrierNanoseconds - timing.OutcomeNanoseconds
+	} else if timing != nil {
+		timing.CoordinatorNanoseconds = int64(time.Since(startTime))
 	}
 	switch {
 	case ctx.Err() != nil:
@@ -129,9 +131,11 @@ func (s *Service) servePage(ctx context.Context, request *protocol.FragmentReque
 // runPage runs request. loadsOnDemand is that of scan.Options. A page cannot end within a column segment, so if a join or an expression
 // multiplies the size of one, the request runs again on a few rows of the row store at a time.
 func (s *Service) runPage(ctx context.Context, request *protocol.FragmentRequest, loadsOnDemand bool) (response *protocol.FragmentResponse, err error) {
-	err = s.runAdmitted(ctx, request.MemoryLimit, request.SizeVT(), func(memory *requestMemory) (err error) {
-		response, err = s.runFragment(ctx, request, memory, loadsOnDemand)
-		return err
+	err = s.runAdmitted(ctx, request.MemoryLimit, request.SizeVT(), func(memory *requestMemory) error {
+		return s.withExecution(ctx, request, memory, loadsOnDemand, func(e *execution) (err error) {
+			response, err = s.runFragment(ctx, request, e)
+			return err
+		})
 	})
 	if errors.Is(err, segment.ErrUnreadable) && loadsOnDemand {
 		return s.runPage(ctx, request, false)
@@ -143,19 +147,16 @@ func (s *Service) runPage(ctx context.Context, request *protocol.FragmentRequest
 	return response, err
 }
 
-func (s *Service) runFragment(ctx context.Context, request *protocol.FragmentRequest, memory *requestMemory, loadsOnDemand bool) (_ *protocol.FragmentResponse, err error) {
+// withExecution passes run an execution of the fragment of request that has neither spans nor morsels.
+func (s *Service) withExecution(ctx context.Context, request *protocol.FragmentRequest, memory *requestMemory, loadsOnDemand bool, run func(*execution) error) (err error) {
 	defer syncutil.RecoverError(&err)
 	fragment, err := exec.PrepareFragment(ctx, request.Fragment, memory.budget)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer fragment.Close()
 	if request.ExchangeId == 0 {
 		fragment.MaxOutputSize = s.getMaxPageSize(request.HasLargeOutput)
-	}
-	spans, err := keys.UnpackSpans(request.Spans)
-	if err != nil {
-		return nil, err
 	}
 	description, segments, rowCountHint := fragment.Scan(), s.segments, int(fragment.RowLimit())
 	if request.BypassesSegments {
@@ -172,10 +173,20 @@ func (s *Service) runFragment(ctx context.Context, request *protocol.FragmentReq
 		options.IdentifyResult = fragment.IdentifyResult
 	}
 	if err := addPartitions(&options, fragment); err != nil {
-		return nil, err
+		return err
 	}
 	e := &execution{pageSize: request.PageSize, scheduler: s.scheduler, fragment: fragment, memory: memory, scan: scan.New(options)}
-	e.spans, e.isOrdered, e.isReverse = e.scan.SplitSpans(spans), options.IsOrdered, options.IsReverse
+	e.isOrdered, e.isReverse = options.IsOrdered, options.IsReverse
+	return run(e)
+}
+
+func (s *Service) runFragment(ctx context.Context, request *protocol.FragmentRequest, e *execution) (_ *protocol.FragmentResponse, err error) {
+	spans, err := keys.UnpackSpans(request.Spans)
+	if err != nil {
+		return nil, err
+	}
+	fragment := e.fragment
+	e.spans = e.scan.SplitSpans(spans)
 	result, views, err := s.loadMorsels(ctx, request, e)
 	if err != nil {
 		return nil, err
@@ -186,7 +197,7 @@ func (s *Service) runFragment(ctx context.Context, request *protocol.FragmentReq
 		}
 	}()
 	if e.scan.UsesSegments() && request.ReplicaRead != protocol.ReplicaRead_REPLICA_READ_FOLLOWER {
-		s.announcer.announceScan(request, description.Table.ID, e.scan.GetVersion(), views)
+		s.announcer.announceScan(request, fragment.Scan().Table.ID, e.scan.GetVersion(), views)
 	}
 	var declined []keys.Span
 	if request.MayDecline {
@@ -224,7 +235,7 @@ func (s *Service) runFragment(ctx context.Context, request *protocol.FragmentReq
 		covered := keys.NewSpanSet(e.covered...)
 		views = slices.DeleteFunc(views, func(view store.ReadView) bool { return !covered.Contains(view.View.Span) })
 	}
-	response.Statistics.RegionCount = countRegions(views)
+	response.Statistics.RegionCount, response.DeferredRows = countRegions(views), result.DeferredRows.Encode(e.covered)
 	return response, s.finishPage(request, fragment, response)
 }
 
@@ -237,9 +248,13 @@ func (s *Service) finishPage(request *protocol.FragmentRequest, fragment *exec.F
 // loadMorsels passes the read barrier and replaces the morsels of e with those of new views. It
 // returns the views that the morsels cover. The caller closes the result, which is nil after an error.
 func (s *Service) loadMorsels(ctx context.Context, request *protocol.FragmentRequest, e *execution) (*store.ReadResult, []store.ReadView, error) {
-	result, err := s.store.Read(ctx, store.ReadRequest{
+	read := store.ReadRequest{
 		ReadTS: protocol.Timestamp(request.ReadTs), Spans: e.spans, ReplicaRead: request.ReplicaRead, StagingIDs: request.StagingIds, IsHedge: request.IsHedge,
-	})
+	}
+	if !e.isOrdered && !e.isReverse && len(request.Patches) == 0 {
+		read.MaxDeferredBytes = int(request.MaxDeferredBytes)
+	}
+	result, err := s.store.Read(ctx, read)
 	if err != nil {
 		return nil, nil, err
 	}

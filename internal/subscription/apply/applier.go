@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5"
@@ -22,40 +21,26 @@ import (
 const (
 	// maxBatchBytes is the size of the messages from which a batch of transactions commits, or a large transaction writes.
 	maxBatchBytes = 4 << 20
-	refreshHint   = "Make the same change here, and run ALTER SUBSCRIPTION ... REFRESH PUBLICATION."
+	// maxRunningBatchCount is the number of batches that write or commit at a time, each in a session of its own.
+	maxRunningBatchCount = 4
+	refreshHint          = "Make the same change here, and run ALTER SUBSCRIPTION ... REFRESH PUBLICATION."
 )
 
-// applier commits batches of source transactions. While one commits, it merges the next, and writes its inserts into
-// the tables in which neither batch changes a stored row.
+// applier merges source transactions into batches, and starts those.
 type applier struct {
 	*worker
-	tasks *errgroup.Group
-	// replica has the current batch, and previousReplica the one before it.
-	replica, previousReplica *session.Replica
-	// previousCommit is nil once it is known to have succeeded.
-	previousCommit *batchCommit
-	// isModified has the quoted names of the tables in which the current batch has updated, deleted or truncated rows.
-	isModified map[string]bool
+	tasks      *errgroup.Group
 	refreshLSN uint64
 	// startLSNs and relations are by the OID of a published table.
 	startLSNs map[uint32]uint64
 	relations map[uint32]*pglogrepl.RelationMessage
 
-	// pending has the changes that are not yet written.
-	pending      []*tableChanges
+	// current receives the changes. Their messages have pendingBytes, apart from those that it has written.
+	current      *batch
 	pendingBytes int64
-	// isOpen is set if the replica has begun a transaction.
-	isOpen bool
-	// endLSN and endTime are those of the last complete transaction in the batch.
-	committedLSN, endLSN pglogrepl.LSN
-	endTime              time.Time
-}
-
-// batchCommit is the commit of a batch. err is set before done is closed.
-type batchCommit struct {
-	isModified map[string]bool
-	done       chan struct{}
-	err        error
+	// running has the started batches that are not known to have committed, in order. The other sessions are idleReplicas.
+	running      []*batch
+	idleReplicas []*session.Replica
 }
 
 // applyStream returns only after an error.
@@ -75,24 +60,25 @@ func (w *worker) applyStream(ctx context.Context, source *subscription.Source, c
 		status.IsStreaming, status.AppliedLSN = true, uint64(appliedLSN)
 	})
 
+	clock, err := subscription.Connect(ctx, current, false)
+	if err != nil {
+		return err
+	}
+	defer clock.Disconnect()
 	tasks, ctx := errgroup.WithContext(ctx)
-	replica, err := w.newReplica(ctx)
-	if err != nil {
-		return err
+	replicas := make([]*session.Replica, maxRunningBatchCount)
+	for i := range replicas {
+		if replicas[i], err = w.newReplica(ctx); err != nil {
+			return err
+		}
+		defer replicas[i].Close()
 	}
-	defer replica.Close()
-	otherReplica, err := w.newReplica(ctx)
-	if err != nil {
-		return err
-	}
-	defer otherReplica.Close()
 	r := &receiver{
-		worker: w, connection: source.PgConn(), lastPartLSN: appliedLSN,
+		worker: w, connection: source.PgConn(), clock: clock, lastPartLSN: appliedLSN,
 		parts: make(chan *part, maxQueuedBytes/minPartBytes), queueSpace: semaphore.NewWeighted(maxQueuedBytes),
 	}
 	a := &applier{
-		worker: w, tasks: tasks, replica: replica, previousReplica: otherReplica, isModified: map[string]bool{},
-		refreshLSN: current.RefreshLSN, committedLSN: appliedLSN, endLSN: appliedLSN,
+		worker: w, tasks: tasks, refreshLSN: current.RefreshLSN, current: newBatch(appliedLSN), idleReplicas: replicas,
 		startLSNs: map[uint32]uint64{}, relations: map[uint32]*pglogrepl.RelationMessage{},
 	}
 	for _, table := range current.Tables {
@@ -107,8 +93,8 @@ func (w *worker) applyStream(ctx context.Context, source *subscription.Source, c
 			case next := <-r.parts:
 				r.queueSpace.Release(next.getWeight())
 				if err := a.applyPart(ctx, next, len(r.parts) > 0); err != nil {
-					a.isOpen = false // The earlier transactions commit before the subscription stops.
-					return cmp.Or(a.waitForPreviousCommit(), err)
+					// The earlier transactions commit before the subscription stops.
+					return cmp.Or(a.waitForBatches(0), err)
 				}
 			}
 		}
@@ -119,9 +105,9 @@ func (w *worker) applyStream(ctx context.Context, source *subscription.Source, c
 func (a *applier) applyPart(ctx context.Context, next *part, hasSuccessor bool) error {
 	// If this transaction stops the subscription, the operator's change of a table must not precede the earlier ones.
 	if next.isFirst && (next.changesDefinitions || next.endLSN == 0) {
-		if err := a.commitBatch(ctx); err != nil {
+		if err := a.startBatch(ctx); err != nil {
 			return err
-		} else if err := a.waitForPreviousCommit(); err != nil {
+		} else if err := a.waitForBatches(0); err != nil {
 			return err
 		}
 	}
@@ -133,13 +119,13 @@ func (a *applier) applyPart(ctx context.Context, next *part, hasSuccessor bool) 
 	if a.pendingBytes += next.sizeBytes; next.endLSN == 0 {
 		return a.writePending()
 	}
-	if a.endLSN = next.endLSN; next.endTime.After(a.endTime) {
-		a.endTime = next.endTime
+	if a.current.endLSN = next.endLSN; next.endTime.After(a.current.endTime) {
+		a.current.endTime = next.endTime
 	}
-	if hasSuccessor && a.pendingBytes < maxBatchBytes && !a.isOpen {
+	if hasSuccessor && a.pendingBytes < maxBatchBytes && !a.current.isOpen {
 		return nil
 	}
-	return a.commitBatch(ctx)
+	return a.startBatch(ctx)
 }
 
 func (a *applier) applyMessage(ctx context.Context, decoded pglogrepl.Message, commitLSN pglogrepl.LSN) (err error) {
@@ -178,8 +164,8 @@ func (a *applier) findChanges(ctx context.Context, oid uint32, commitLSN pglogre
 		return nil, sqlerror.New(sqlerror.ObjectNotInPrerequisiteState, "the publisher has added table %s to a publication",
 			pgx.Identifier{relation.Namespace, relation.RelationName}.Sanitize()).WithHint(refreshHint)
 	}
-	if index := slices.IndexFunc(a.pending, func(changes *tableChanges) bool { return changes.relation == relation }); index >= 0 {
-		return a.pending[index], nil
+	if index := slices.IndexFunc(a.current.tables, func(changes *tableChanges) bool { return changes.relation == relation }); index >= 0 {
+		return a.current.tables[index], nil
 	}
 	snapshot, err := a.Catalog.FetchCurrentSnapshot(ctx)
 	if err != nil {
@@ -187,7 +173,7 @@ func (a *applier) findChanges(ctx context.Context, oid uint32, commitLSN pglogre
 	}
 	changes, err := newTableChanges(snapshot, relation)
 	if err == nil {
-		a.pending = append(a.pending, changes)
+		a.current.tables = append(a.current.tables, changes)
 	}
 	return changes, err
 }
@@ -198,95 +184,67 @@ func (a *applier) truncateTables(ctx context.Context, oids []uint32, commitLSN p
 		if changes, err := a.findChanges(ctx, oid, commitLSN); err != nil {
 			return err
 		} else if changes != nil {
-			names, a.isModified[changes.quotedName] = append(names, changes.quotedName), true
+			names = append(names, changes.quotedName)
 		}
 	}
 	if names == nil {
 		return nil
 	} else if err := a.writePending(); err != nil {
 		return err
-	} else if err := cmp.Or(a.waitForPreviousCommit(), a.beginTransaction()); err != nil {
+	} else if err := a.current.beginTransaction(); err != nil {
 		return err
 	}
-	_, err := a.replica.Run("TRUNCATE "+strings.Join(names, ", "), nil)
+	_, err := a.current.replica.Run("TRUNCATE "+strings.Join(names, ", "), nil)
 	return err
 }
 
-func (a *applier) beginTransaction() (err error) {
-	if !a.isOpen {
-		a.isOpen = true
-		_, err = a.replica.Run("BEGIN", nil)
-	}
-	return err
-}
-
+// writePending writes the changes so far, in the middle of a source transaction and after all earlier batches have committed.
 func (a *applier) writePending() error {
-	// A key that the previous batch has deleted must be inserted in a later snapshot.
-	if a.previousCommit != nil && slices.ContainsFunc(a.pending, func(changes *tableChanges) bool {
-		return len(changes.modifications) == 0 && a.previousCommit.isModified[changes.quotedName]
-	}) {
-		if err := a.waitForPreviousCommit(); err != nil {
-			return err
-		}
+	if err := a.assignReplica(0); err != nil {
+		return err
 	}
-	// An update may wait for the stores to resolve the locks of the previous batch, so the tables with only inserts go first.
-	slices.SortStableFunc(a.pending, func(a, b *tableChanges) int { return len(a.modifications) - len(b.modifications) })
-	for _, changes := range a.pending {
-		if changes.isEmpty() {
-			continue
-		} else if len(changes.modifications) > 0 {
-			a.isModified[changes.quotedName] = true
-			if err := a.waitForPreviousCommit(); err != nil {
-				return err
-			}
-		}
-		if err := a.beginTransaction(); err != nil {
-			return err
-		} else if err := changes.write(a.replica); err != nil {
-			return err
-		}
+	err := a.current.write(a.current.listChanges())
+	a.current.tables, a.pendingBytes = nil, 0
+	return err
+}
+
+// assignReplica gives the current batch a session, once at most maxCount batches run.
+func (a *applier) assignReplica(maxCount int) error {
+	err := a.waitForBatches(maxCount)
+	if err == nil && a.current.replica == nil {
+		a.current.replica, a.idleReplicas = a.idleReplicas[0], a.idleReplicas[1:]
 	}
-	a.pending, a.pendingBytes = nil, 0
+	return err
+}
+
+// waitForBatches removes the committed batches from running, and waits until at most maxCount are left.
+func (a *applier) waitForBatches(maxCount int) error {
+	for len(a.running) > 0 && (len(a.running) > maxCount || a.running[0].isDone()) {
+		if err := a.running[0].wait(); err != nil {
+			return err
+		}
+		a.idleReplicas, a.running = append(a.idleReplicas, a.running[0].replica), slices.Delete(a.running, 0, 1)
+	}
 	return nil
 }
 
-// waitForPreviousCommit also gives an open transaction a snapshot with that commit, whose position it overwrites.
-func (a *applier) waitForPreviousCommit() (err error) {
-	if a.previousCommit == nil {
+// startBatch runs the current batch. It must not be called in the middle of a source transaction.
+func (a *applier) startBatch(ctx context.Context) error {
+	started, hasWritten := a.current, a.current.isOpen
+	if started.endTime.IsZero() && started.endLSN == started.startLSN && !hasWritten && len(started.tables) == 0 {
 		return nil
-	} else if <-a.previousCommit.done; a.previousCommit.err != nil {
-		return a.previousCommit.err
-	}
-	if a.previousCommit = nil; a.isOpen {
-		_, err = a.replica.Run("SELECT", nil)
-	}
-	return err
-}
-
-// commitBatch starts the commit, once the previous one has succeeded. It must not be called in the middle of a source transaction.
-func (a *applier) commitBatch(ctx context.Context) error {
-	if err := a.writePending(); err != nil {
-		return err
-	} else if err := a.waitForPreviousCommit(); err != nil || !a.isOpen && a.endTime.IsZero() && a.endLSN == a.committedLSN {
+	} else if err := a.assignReplica(maxRunningBatchCount - 1); err != nil {
 		return err
 	}
-	commit := &batchCommit{isModified: a.isModified, done: make(chan struct{})}
-	replica, isOpen, hasAdvanced, endLSN, endTime := a.replica, a.isOpen, a.endLSN > a.committedLSN, uint64(a.endLSN), a.endTime
+	earlier := slices.Clone(a.running)
+	a.running, a.current, a.pendingBytes = append(a.running, started), newBatch(started.endLSN), 0
 	a.tasks.Go(func() error {
-		defer close(commit.done)
-		if isOpen {
-			commit.err = a.commit(replica, catalog.StreamWriter, endLSN)
-		} else if hasAdvanced {
-			_, commit.err = a.Catalog.CommitWriterPosition(ctx, a.claim, catalog.StreamWriter, endLSN)
-		}
-		if commit.err == nil {
-			a.updateStatus(func(status *catalog.SubscriptionStatus) {
-				status.AppliedLSN, status.AppliedTime, status.Error = endLSN, max(status.AppliedTime, endTime.UnixMicro()), ""
-			})
-		}
-		return commit.err
+		defer close(started.done)
+		started.err = a.runBatch(ctx, started, earlier)
+		return started.err
 	})
-	a.replica, a.previousReplica, a.previousCommit = a.previousReplica, a.replica, commit
-	a.isOpen, a.committedLSN, a.isModified = false, a.endLSN, map[string]bool{}
+	if hasWritten {
+		return a.waitForBatches(0) // The later batches cannot tell which rows it has changed.
+	}
 	return nil
 }

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"tessel/internal/sql/catalog"
+	"tessel/internal/subscription"
 )
 
 const (
@@ -43,7 +44,11 @@ func (p *part) getWeight() int64 { return min(max(p.sizeBytes, minPartBytes), ma
 type receiver struct {
 	*worker
 	connection *pgconn.PgConn
-	parts      chan *part
+	// clock is another connection to the source, whose log had reached flushedLSN at flushedTime. Both are zero at first.
+	clock       *subscription.Source
+	flushedLSN  pglogrepl.LSN
+	flushedTime time.Time
+	parts       chan *part
 	// queueSpace is acquired for each element of parts, and released by the applier.
 	queueSpace *semaphore.Weighted
 	// current is nil between transactions.
@@ -151,6 +156,13 @@ func (r *receiver) handleKeepalive(ctx context.Context, data []byte) error {
 	// The LSN is how far the source has decoded, which may be long ago. If it stands still, the source has nothing to decode.
 	if keepalive.ServerWALEnd == r.lastPartLSN {
 		empty.endTime = keepalive.ServerTime
+	} else if keepalive.ServerWALEnd >= r.flushedLSN {
+		empty.endTime = r.flushedTime
+		queryCtx, cancel := context.WithTimeout(ctx, silenceTimeout)
+		defer cancel()
+		if r.flushedLSN, r.flushedTime, err = r.clock.ReadFlushPosition(queryCtx); err != nil {
+			return fmt.Errorf("reading the position of the publisher's log: %w", err)
+		}
 	}
 	return r.enqueue(ctx, empty)
 }

@@ -25,6 +25,15 @@ type change struct {
 	newRow row
 }
 
+// changeList has changes of one table. Its updates and deletes precede its inserts.
+type changeList struct {
+	modifications, inserts []*change
+}
+
+func (l changeList) isEmpty() bool {
+	return len(l.modifications) == 0 && !slices.ContainsFunc(l.inserts, func(insert *change) bool { return insert.newRow != nil })
+}
+
 // tableChanges merges the changes of one table into fewer with the same result.
 //
 // The updates and deletes of stored rows keep their order, and the inserts follow them, with the later changes of their
@@ -40,7 +49,9 @@ type tableChanges struct {
 	isAlwaysGenerated []bool
 	hasUniqueIndex    bool
 
-	modifications, inserts []*change
+	changeList
+	// mayReleaseKeys is set once a change of a stored row may have released a value of the primary key or of a unique index.
+	mayReleaseKeys bool
 	// lastChanges has, by the key that a row has now, the change into which its next one merges.
 	lastChanges map[string]*change
 	keyBuffer   []byte
@@ -75,8 +86,22 @@ func newTableChanges(snapshot *catalog.Snapshot, relation *pglogrepl.RelationMes
 	return t, nil
 }
 
-func (t *tableChanges) isEmpty() bool {
-	return len(t.modifications) == 0 && !slices.ContainsFunc(t.inserts, func(insert *change) bool { return insert.newRow != nil })
+// split divides the changes by whether they have the same result before the earlier ones of the table have committed.
+func (t *tableChanges) split(earlier []*tableChanges) (independent, dependent changeList) {
+	if t.mayReleaseKeys && len(earlier) > 0 || slices.ContainsFunc(earlier, func(other *tableChanges) bool { return other.mayReleaseKeys }) {
+		return changeList{}, t.changeList
+	}
+	// With earlier changes, lastChanges has each of their keys, and t changes each of its rows once.
+	independent.inserts = t.inserts
+	for _, modification := range t.modifications {
+		key := t.encodeKey(modification.oldRow)
+		if slices.ContainsFunc(earlier, func(other *tableChanges) bool { return other.lastChanges[string(key)] != nil }) {
+			dependent.modifications = append(dependent.modifications, modification)
+		} else {
+			independent.modifications = append(independent.modifications, modification)
+		}
+	}
+	return independent, dependent
 }
 
 // encodeKey returns bytes that are valid until its next call.
@@ -131,7 +156,7 @@ func (t *tableChanges) updateRow(oldTuple *pglogrepl.TupleData, newRow row) erro
 			return nil
 		}
 	} else {
-		last = &change{oldRow, newRow}
+		last, t.mayReleaseKeys = &change{oldRow, newRow}, t.mayReleaseKeys || changesKey || t.hasUniqueIndex
 		if t.modifications = append(t.modifications, last); t.hasUniqueIndex {
 			return nil
 		}
@@ -147,7 +172,7 @@ func (t *tableChanges) deleteRow(oldRow row) error {
 	if last := t.lastChanges[string(t.encodeKey(oldRow))]; last != nil && last.oldRow == nil {
 		last.newRow = nil
 	} else {
-		t.modifications = append(t.modifications, &change{oldRow: oldRow})
+		t.modifications, t.mayReleaseKeys = append(t.modifications, &change{oldRow: oldRow}), true
 	}
 	delete(t.lastChanges, string(t.keyBuffer))
 	return nil

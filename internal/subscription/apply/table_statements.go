@@ -13,9 +13,6 @@ import (
 	"tessel/internal/sqlerror"
 )
 
-// maxPipelineLength bounds the statements whose rows are locked with one request.
-const maxPipelineLength = 4096
-
 // The uses of a column in an UPDATE or DELETE.
 const (
 	isAssigned byte = 1 << iota
@@ -24,33 +21,30 @@ const (
 
 var copyEscaper = strings.NewReplacer(`\`, `\\`, "\t", `\t`, "\n", `\n`, "\r", `\r`)
 
-// write runs the merged changes in the open transaction of replica.
-func (t *tableChanges) write(replica *session.Replica) error {
-	statements := map[string]string{}
-	for modifications := range slices.Chunk(t.modifications, maxPipelineLength) {
-		calls := make([]session.Call, len(modifications))
-		for i, modification := range modifications {
-			calls[i] = t.buildCall(modification, statements)
-		}
-		rowCounts, err := replica.RunAll(calls)
-		if err != nil {
-			return addTableName(err, t.relation.RelationName)
-		}
-		if index := slices.IndexFunc(rowCounts, func(rowCount int64) bool { return rowCount != 1 }); index >= 0 {
-			return t.newMissingRowError(modifications[index], rowCounts[index])
-		}
+// write runs changes in the open transaction of replica.
+func (t *tableChanges) write(replica *session.Replica, changes changeList) error {
+	statements, calls := map[string]string{}, make([]session.Call, len(changes.modifications))
+	for i, modification := range changes.modifications {
+		calls[i] = t.buildCall(modification, statements)
 	}
-	data := t.encodeInserts()
+	rowCounts, err := replica.RunAll(calls)
+	if err != nil {
+		return addTableName(err, t.relation.RelationName)
+	}
+	if index := slices.IndexFunc(rowCounts, func(rowCount int64) bool { return rowCount != 1 }); index >= 0 {
+		return t.newMissingRowError(changes.modifications[index], rowCounts[index])
+	}
+	data := encodeInserts(changes.inserts)
 	if data.Len() == 0 {
 		return nil
 	}
-	_, err := replica.Run(formatCopyFrom(t.quotedName, t.columns), data)
+	_, err = replica.Run(formatCopyFrom(t.quotedName, t.columns), data)
 	return addTableName(err, t.relation.RelationName)
 }
 
-func (t *tableChanges) encodeInserts() *bytes.Buffer {
+func encodeInserts(inserts []*change) *bytes.Buffer {
 	var data bytes.Buffer
-	for _, insert := range t.inserts {
+	for _, insert := range inserts {
 		for i, value := range insert.newRow {
 			if value.DataType == pglogrepl.TupleDataTypeNull {
 				data.WriteString(`\N`)

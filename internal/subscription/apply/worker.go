@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -69,7 +70,7 @@ func addTableName(err error, name string) error {
 		return err
 	}
 	named := *sqlerror.From(err)
-	named.TableName = name
+	named.TableName = cmp.Or(named.TableName, name) // A flush may find the duplicate of an earlier statement.
 	return &named
 }
 

@@ -9,15 +9,16 @@ import (
 
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
-	"tessel/internal/routing"
 	"tessel/internal/txn/commit"
 )
 
 const (
 	// batchPriority makes every other transaction wait for a batch's locks. A batch waits for none, so no cycle can form.
 	batchPriority = math.MaxUint64
-	// A member whose keys are locked waits half a tick for the others, to share their decision, and at least minStragglerTimeout.
-	minStragglerTimeout = 10 * time.Millisecond
+	// stragglerTimeout is how long a member whose keys are locked waits for the others, to share their decision.
+	stragglerTimeout = 10 * time.Millisecond
+	// roundsPerTick bounds the rounds of decisions. The first decision of a round waits a tick/gatherDelayDivisor for the checks of the others.
+	roundsPerTick, gatherDelayDivisor = 2, 32
 )
 
 // batch commits the members that were queued during one tick as one physical transaction. It decides about each member soon after the
@@ -33,6 +34,8 @@ type batch struct {
 	// outcomeRange has the primary key. It is nil if that is a key of the only member.
 	outcomeRange *outcomeRange
 	sendTime     time.Time
+	// round is that of the latest decision.
+	round *decisionRound
 	// outcome has the decisions whose results have arrived, and the members that have failed.
 	outcome mvcc.Outcome
 }
@@ -92,12 +95,13 @@ func (b *batch) run(ctx context.Context) {
 	defer b.startPrewrite()()
 	for isLast := false; !isLast; {
 		var settled []*member
-		settled, isLast = b.awaitMembers(ctx)
+		b.awaitMembers(ctx)
+		b.round = b.queue.decisions.joinRound(b.Tick/roundsPerTick, func() { settled, isLast = b.takeSettledMembers() })
 		needsNotice, err := b.decide(ctx, settled, isLast)
 		if !isLast && (err != nil || b.outcome.IsDecided()) {
 			// The batch takes no further decision. The others have certainly not committed.
 			b.failPendingKeys()
-			rest, _ := b.awaitMembers(ctx)
+			rest, _ := b.takeSettledMembers()
 			failMembers(rest, b.newRetryFailure())
 			settled, isLast = append(settled, rest...), true
 			b.exclude(rest)
@@ -214,7 +218,7 @@ func (b *batch) claimMembers(ctx context.Context, settled []*member) protocol.Ti
 		return 0
 	}
 	defer commit.ObserveSince(b.Coordinator.Metrics.TimestampSeconds, time.Now())
-	oracleCommitTS, err := b.Coordinator.Meta.GetTimestamp(ctx)
+	oracleCommitTS, err := b.round.getTimestamp()
 	for _, candidate := range locked {
 		if candidate.err = err; err == nil && candidate.BeforeCommit != nil {
 			candidate.err = candidate.BeforeCommit(ctx, oracleCommitTS)
@@ -244,12 +248,7 @@ func repeatChecks(ctx context.Context, members []*member, oracleCommitTS protoco
 func (b *batch) notifyStores(resolution *protocol.Resolution, members []*member) {
 	decided, storeIDs := b.selectMembers(members, func(*member) bool { return true }), make([]uint64, 0, len(b.shares))
 	for i := range b.shares {
-		isAffected := false
-		b.shares[i].visitMutations(0, math.MaxInt32, func(_ int, mutation *mvcc.Mutation, _ *routing.Region) {
-			isAffected = isAffected || b.isOwnPrimary(mutation) && b.outcome.Status == mvcc.StatusRolledBack
-			b.visitMembers(mutation, func(index uint32, _ *member) { isAffected = isAffected || decided.Contains(index) })
-		})
-		if isAffected {
+		if b.shares[i].hasOwnPrimary && b.outcome.Status == mvcc.StatusRolledBack || slices.ContainsFunc(b.shares[i].memberIndexes, decided.Contains) {
 			storeIDs = append(storeIDs, uint64(b.shares[i].Store.ID))
 		}
 	}

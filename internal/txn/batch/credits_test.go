@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"tessel/internal/knownbug"
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
 )
@@ -71,4 +72,24 @@ func TestOverloadedStoreStaysBusyWithAShortQueue(t *testing.T) {
 			require.Less(t, longestDelay, creditTimeout+cost.extraDelay)
 		})
 	}
+}
+
+// The store has time to spare, but a gateway that lacks CPU time gets each answer after 360 ms.
+func TestSlowGatewayKeepsItsRateAtAnIdleStore(t *testing.T) {
+	if knownbug.ExpectFailure(t, "K631", "members without credits") {
+		return
+	}
+	const tick, latencyTickCount, membersPerTick, gatewayCount = 60 * time.Millisecond, 6, 50, 24
+	var credits creditTable
+	var waiting []*member
+	grants, now := make([]*grant, 200), time.Now()
+	for i := range grants {
+		if now = now.Add(tick); i >= latencyTickCount {
+			credits.recordAnswer(grants[i-latencyTickCount], 0, now)
+		}
+		var granted grantSet
+		_, waiting, granted = credits.admit(append(waiting, newMembers(membersPerTick, 1)...), gatewayCount, now)
+		grants[i] = granted[1]
+	}
+	require.Less(t, len(waiting), membersPerTick, "members without credits")
 }

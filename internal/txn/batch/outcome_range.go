@@ -24,7 +24,7 @@ const (
 	// maxOutcomeLatencyRatio is how many times slower than the fastest store the store of the outcomes may be.
 	maxOutcomeLatencyRatio = 1.5
 	// slowPrimaryTimeout is how long a member may wait for the primary lock alone before new batches leave its range.
-	// After stalledPrimaryTimeout, the members join those batches.
+	// After stalledPrimaryTimeout, the members join those batches, as do those of a decision that is still queued.
 	slowPrimaryTimeout, stalledPrimaryTimeout = 30 * time.Millisecond, 200 * time.Millisecond
 	// maxDecisionRequestCount bounds the requests in flight to one range. Further decisions share the next one.
 	maxDecisionRequestCount = 2
@@ -53,25 +53,34 @@ type queuedDecision struct {
 }
 
 // sendDecision is a commit.SendFunc. It does not wait for long behind requests that the range does not answer.
-func (r *outcomeRange) sendDecision(ctx context.Context, transaction mvcc.Transaction, buildCommand func() *protocol.Command) (mvcc.Outcome, keys.Span, error) {
+func (b *batch) sendDecision(ctx context.Context, transaction mvcc.Transaction, buildCommand func() *protocol.Command) (mvcc.Outcome, keys.Span, error) {
+	r, gatherDelay := b.outcomeRange, time.Duration(0)
+	if len(b.round.takers) > 1 {
+		gatherDelay = b.Tick / gatherDelayDivisor
+	}
 	decision := &queuedDecision{transaction: transaction, getCommand: sync.OnceValue(buildCommand), done: make(chan struct{})}
 	r.mutex.Lock()
-	if r.queued = append(r.queued, decision); r.requestCount < maxDecisionRequestCount {
+	if r.queued = append(r.queued, decision); len(r.queued) == 1 && r.requestCount < maxDecisionRequestCount {
 		r.requestCount++
-		r.coordinator.Go(func() { r.sendQueued(ctx) })
+		r.coordinator.Go(func() {
+			time.Sleep(gatherDelay)
+			r.sendQueued(ctx)
+		})
 	}
 	r.mutex.Unlock()
-	timer := time.NewTimer(timeouts.BatchPrewriteTimeout)
-	defer timer.Stop()
-	select {
-	case <-decision.done:
-	case <-timer.C:
-		if r.withdraw(decision) {
-			return mvcc.Outcome{}, keys.Span{}, commit.ErrNotSent
+	ticker := time.NewTicker(stalledPrimaryTimeout)
+	defer ticker.Stop()
+	for deadline := time.Now().Add(timeouts.BatchPrewriteTimeout - stalledPrimaryTimeout); ; {
+		select {
+		case <-decision.done:
+			return decision.outcome, decision.regionSpan, decision.err
+		case <-ticker.C:
+			// An earlier retry gains only if new batches have left the range.
+			if (b.queue.outcomeRange.Load() != r || time.Now().After(deadline)) && r.withdraw(decision) {
+				return mvcc.Outcome{}, keys.Span{}, commit.ErrNotSent
+			}
 		}
-		<-decision.done
 	}
-	return decision.outcome, decision.regionSpan, decision.err
 }
 
 // withdraw reports whether decision was still queued.
@@ -126,7 +135,7 @@ func (b *batch) addPrimaryLock() {
 		b.outcomeRange = b.queue.newOutcomeRange(b.mutations)
 		b.queue.outcomeRange.Store(b.outcomeRange)
 	}
-	b.SendCommit = b.outcomeRange.sendDecision
+	b.SendCommit = b.sendDecision
 	b.PrimaryKey = keys.AppendBatchSuffix(b.outcomeRange.keyPrefix, uint64(b.Coordinator.Outcomes.GetGatewayID()), uint64(b.StartTS))
 	b.mutations = slices.Insert(b.mutations, commit.SearchMutations(b.mutations, b.PrimaryKey), mvcc.Mutation{Key: b.PrimaryKey, Kind: mvcc.KindLock})
 }

@@ -35,6 +35,9 @@ type prewriteState struct {
 // share is the part of a batch that goes to one store.
 type share struct {
 	routing.KeyBatch[mvcc.Mutation]
+	// memberIndexes has the members of each mutation, and hasOwnPrimary tells whether one is the batch's primary lock.
+	memberIndexes []uint32
+	hasOwnPrimary bool
 	// isSettled has an element for each mutation, of which pendingCount are false.
 	isSettled    []bool
 	pendingCount int
@@ -66,12 +69,18 @@ func (b *batch) startPrewrite() (stop func()) {
 		b.settleKey(&unrouted[i], 0, b.sendTime)
 	}
 	b.shares, request.StoreIds, request.Mutations = make([]share, len(groups)), make([]uint64, len(groups)), make([][]byte, len(groups))
+	memberIndexes := make([]uint32, 0, len(b.mutations))
 	for i, group := range groups {
 		request.StoreIds[i], b.shares[i].KeyBatch = uint64(group.Store.ID), group
 		for _, region := range group.Regions {
 			request.Mutations[i] = commit.AppendMutations(request.Mutations[i], region.Items)
 			b.shares[i].pendingCount += len(region.Items)
+			for j := range region.Items {
+				b.shares[i].hasOwnPrimary = b.shares[i].hasOwnPrimary || b.isOwnPrimary(&region.Items[j])
+				b.visitMembers(&region.Items[j], func(index uint32, _ *member) { memberIndexes = append(memberIndexes, index) })
+			}
 		}
+		b.shares[i].memberIndexes, memberIndexes = memberIndexes, memberIndexes[len(memberIndexes):]
 		b.shares[i].isSettled = make([]bool, b.shares[i].pendingCount)
 	}
 	b.AddStores(request.StoreIds...)
@@ -198,32 +207,36 @@ func (b *batch) settleMember(settled *member, now time.Time) {
 	}
 }
 
-// awaitMembers returns the members of the next decision: all that are left once they are settled, or those that are settled
-// half a tick after the first. isLast is set if no member is left. The caller must check primaryFailure.
-func (b *batch) awaitMembers(ctx context.Context) (settled []*member, isLast bool) {
+// takeSettledMembers returns the members of the next decision. isLast is set if no member is left.
+func (b *batch) takeSettledMembers() (settled []*member, isLast bool) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	settled, b.settled = b.settled, nil
+	return settled, b.unsettledCount == 0
+}
+
+// awaitMembers returns once all members that are left are settled, or one has been for stragglerTimeout. The caller must check primaryFailure.
+func (b *batch) awaitMembers(ctx context.Context) {
 	deadline, primaryTimeout := b.sendTime.Add(timeouts.BatchPrewriteTimeout), slowPrimaryTimeout
 	timer := time.NewTimer(time.Until(deadline))
 	defer timer.Stop()
 	for {
 		b.mutex.Lock()
-		settled, isLast = b.settled, b.unsettledCount == 0
+		settled, isLast := b.settled, b.unsettledCount == 0
 		isPrimaryPending, hasPrimaryFailed := b.isPrimaryPending, b.primaryFailure != nil
 		dueTime := deadline
 		if len(settled) > 0 && isPrimaryPending {
 			dueTime = settled[0].settleTime.Add(primaryTimeout)
 		} else if len(settled) > 0 {
-			dueTime = settled[0].settleTime.Add(max(b.Tick/2, minStragglerTimeout))
+			dueTime = settled[0].settleTime.Add(stragglerTimeout)
 		}
 		now := time.Now()
 		isDue := !now.Before(dueTime)
 		isReady := len(settled) > 0 && !isPrimaryPending && (isLast || isDue && !hasPrimaryFailed)
-		if isReady {
-			b.settled = nil
-		}
 		b.mutex.Unlock()
 		switch {
 		case isReady:
-			return settled, isLast
+			return
 		case hasPrimaryFailed || ctx.Err() != nil || !now.Before(deadline) || isDue && primaryTimeout > slowPrimaryTimeout:
 			b.failPendingKeys()
 		case isDue:

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"tessel/internal/protocol"
 	"tessel/internal/syncutil"
 	"tessel/internal/txn/commit"
 )
@@ -34,7 +35,8 @@ const (
 // Queue forms the batches of one gateway. It is safe for concurrent use.
 type Queue struct {
 	*commit.Coordinator
-	credits creditTable
+	credits   creditTable
+	decisions decisionScheduler
 	// outcomeRange has the primary keys of new batches. If it is nil, the next batch chooses one.
 	outcomeRange atomic.Pointer[outcomeRange]
 	// memberCount is the number of unfinished members, apart from the urgent ones.
@@ -55,6 +57,7 @@ type Queue struct {
 // NewQueue returns a queue that runs until coordinator is closed.
 func NewQueue(coordinator *commit.Coordinator) *Queue {
 	q := &Queue{Coordinator: coordinator, mayStartBatch: syncutil.NewSignal(), slowCommitLog: rate.Sometimes{Interval: slowCommitLogInterval}}
+	q.decisions.getTimestamp = func() (protocol.Timestamp, error) { return q.Meta.GetTimestamp(q.Context()) }
 	q.Go(func() { q.run(q.Context()) })
 	return q
 }

@@ -4,11 +4,20 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"time"
 
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
 	"tessel/internal/timeouts"
 )
+
+// The commits of a fleet take several ticks of up to 60 ms, and its machines pay more for a call than for its rows.
+// So each store above fleetStoreCount adds pausePerFleetStore to the longest pause between lock calls, up to maxFleetPause.
+const fleetStoreCount, pausePerFleetStore, maxFleetPause = 100, 100 * time.Microsecond, 24 * time.Millisecond
+
+func computeMaxLockPause(storeCount int) time.Duration {
+	return min(basePause+time.Duration(max(storeCount-fleetStoreCount, 0))*pausePerFleetStore, maxFleetPause)
+}
 
 type (
 	lockQueue = queue[protocol.LockRowBatch, protocol.LockRowBatchResponse]
@@ -86,7 +95,12 @@ func (s *LockSender) getQueue(key queueKey) *lockQueue {
 	if !isFound {
 		found, _ = s.queues.LoadOrStore(key, &lockQueue{
 			ctx: s.ctx, call: key.sendBatches, countRequests: func(batch *protocol.LockRowBatch) int { return len(batch.Requests) },
-			isPaced: func() bool { return key.isDirect && s.router.IsLargeCluster() },
+			getMaxPause: func() time.Duration {
+				if !key.isDirect || !s.router.IsLargeCluster() {
+					return 0
+				}
+				return computeMaxLockPause(s.router.CountStores())
+			},
 		})
 	}
 	return found.(*lockQueue)

@@ -13,9 +13,9 @@ const (
 	maxCallRequestCount = 64
 	// maxSharedKeyCount is the size of the largest request that shares a call.
 	maxSharedKeyCount = 4
-	// An owner follows each call with a pause of pausePerPart for each other part that is in flight, up to maxPause.
-	// So a lone client never waits, and a busy store gets 1/maxPause calls a second.
-	pausePerPart, maxPause = 2 * time.Millisecond, 8 * time.Millisecond
+	// An owner follows each call with a pause of pausePerPart for each other part that is in flight, up to a maximum.
+	// So a lone client never waits, and a busy store gets one call in each maximum. That is at least basePause.
+	pausePerPart, basePause = 2 * time.Millisecond, 8 * time.Millisecond
 )
 
 // queue merges the parts for one store into calls.
@@ -26,8 +26,8 @@ type queue[Request, Response any] struct {
 	call func(context.Context, []*Request) ([]*Response, error)
 	// countRequests returns what a part counts toward maxCallRequestCount.
 	countRequests func(*Request) int
-	// isPaced reports whether calls are followed by pauses.
-	isPaced func() bool
+	// getMaxPause returns 0 unless calls are followed by pauses.
+	getMaxPause func() time.Duration
 
 	mutex sync.Mutex
 	// queued is empty unless a call is in flight, or a timer waits for pauseEndTime.
@@ -97,7 +97,7 @@ func (q *queue[Request, Response]) takeCallLocked() (parts []*part[Request, Resp
 	if q.queued = slices.Delete(q.queued, 0, takenCount); parts != nil {
 		q.callCount, q.sentCount = q.callCount+1, q.sentCount+len(parts)
 		// A full call is worth its packets.
-		if q.isPaced() && len(q.queued) == 0 {
+		if maxPause := q.getMaxPause(); maxPause > 0 && len(q.queued) == 0 {
 			q.pauseEndTime = now.Add(min(time.Duration(q.sentCount-1)*pausePerPart, maxPause))
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
@@ -72,7 +73,7 @@ func (s *ReadSender) getReads(store *routing.Store) *storeReads {
 	found, isFound := s.stores.Load(store)
 	if !isFound {
 		found, _ = s.stores.LoadOrStore(store, &storeReads{queue: queue[protocol.RowsRequest, protocol.RowsResponse]{
-			ctx: s.ctx, isPaced: func() bool { return true }, countRequests: func(*protocol.RowsRequest) int { return 1 },
+			ctx: s.ctx, getMaxPause: func() time.Duration { return basePause }, countRequests: func(*protocol.RowsRequest) int { return 1 },
 			call: func(ctx context.Context, requests []*protocol.RowsRequest) ([]*protocol.RowsResponse, error) {
 				response, err := routing.CallDirectly(ctx, store, protocol.StoreReadRowBatch, &protocol.RowsBatch{Requests: requests})
 				if err == nil && len(response.Responses) != len(requests) {

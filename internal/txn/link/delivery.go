@@ -20,8 +20,8 @@ const (
 	// latency apart, up to maxPacedTickCount ticks and maxPacedInterval, unless they have fullRequestBytes.
 	latencyFactor, maxPacedTickCount, fullRequestBytes = 3, noticeTickCount, 32 << 10
 	maxPacedInterval                                   = 100 * time.Millisecond
-	// reportDelay is how long an owner collects results for one gateway before it reports them.
-	reportDelay = 8 * time.Millisecond
+	// An owner collects results for one gateway for a tick/reportsPerTick before it reports them, and at least for minReportDelay.
+	reportsPerTick, minReportDelay = 4, 8 * time.Millisecond
 )
 
 // delivery collects the results of one forwarded batch. The mutex of its reporter guards all fields but done.
@@ -84,7 +84,7 @@ func (r *reporter) markChangedLocked(d *delivery) {
 	}
 	d.unreported = &protocol.BatchProgress{StartTs: d.batch.Header.GetStartTs()}
 	if r.changed = append(r.changed, d); len(r.changed) == 1 {
-		time.AfterFunc(reportDelay, r.sendReport)
+		time.AfterFunc(max(time.Duration(d.batch.TickNanoseconds)/reportsPerTick, minReportDelay), r.sendReport)
 	}
 }
 

@@ -3,6 +3,7 @@ package link
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -105,7 +106,7 @@ func (l *Links) Notify(notice *protocol.ForwardedNotice) {
 		if owner == nil {
 			l.deliverNotice(part)
 		} else {
-			routing.Send(owner, protocol.OwnerForwardNotice, part)
+			routing.Send(owner, protocol.OwnerForwardNotice.Within(time.Duration(notice.TickNanoseconds)/2), part)
 		}
 	}
 }

@@ -43,7 +43,8 @@ type waiter struct {
 func (l *Links) updateRequests(
 	storeIDs []uint64, tick time.Duration, update func(index int, request *storeRequest, lastSendTime time.Time) (dueTime time.Time),
 ) {
-	outboxes := make([]*outbox, len(storeIDs))
+	// An outbox whose requests keep their times already has its timer.
+	var rescheduled []*outbox
 	for i, id := range storeIDs {
 		store := l.config.Router.GetStore(protocol.NodeID(id))
 		o := l.getOutbox(store.GetMachineName())
@@ -54,17 +55,16 @@ func (l *Links) updateRequests(
 			o.requests[store] = request
 		}
 		if dueTime := update(i, request, o.lastSendTime); request.dueTime.IsZero() || dueTime.Before(request.dueTime) {
-			request.dueTime = dueTime
+			if request.dueTime = dueTime; len(rescheduled) == 0 || rescheduled[len(rescheduled)-1] != o {
+				rescheduled = append(rescheduled, o)
+			}
 		}
 		request.writes.TickNanoseconds = max(request.writes.TickNanoseconds, int64(tick))
 		o.mutex.Unlock()
-		outboxes[i] = o
 	}
 	// Only now, so that a machine's first request does not leave without the others.
-	for i, o := range outboxes {
-		if i == 0 || o != outboxes[i-1] {
-			o.sendDueRequests()
-		}
+	for _, o := range rescheduled {
+		o.sendDueRequests()
 	}
 }
 

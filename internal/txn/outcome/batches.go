@@ -11,20 +11,15 @@ import (
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
+	"tessel/internal/timeutil"
 )
 
 // Most locks that a reader meets belong to running batches. Their gateway knows from its memory whether they can
 // still commit at the reader's timestamp, whereas the primary's store needs a read barrier. So a reader asks the
-// gateway first. It depends on no answer: if that is incomplete or the gateway stalls, it asks the primary's region.
+// gateway first. It depends on no answer: if that is incomplete or the gateway is late, it asks the primary's region.
 
 // gatewayLookUpTimeout bounds the wait for a gateway that answers pings. It exceeds decisionWaitTimeout.
 const gatewayLookUpTimeout = decisionWaitTimeout + 40*time.Millisecond
-
-// sharedCallKey identifies the calls to one gateway for one read, of which the first usually answers all.
-type sharedCallKey struct {
-	gatewayID protocol.NodeID
-	readTS    protocol.Timestamp
-}
 
 // findBatchGateway returns the gateway that has run transaction as a batch, or 0 if it is none.
 func findBatchGateway(transaction mvcc.Transaction) protocol.NodeID {
@@ -66,8 +61,11 @@ func (f *Finder) lookUpBatches(ctx context.Context, gatewayID protocol.NodeID, b
 	if gateway == nil || gatewayID == f.gatewayID {
 		return f.completeFromPrimaries(ctx, batches, readTS)
 	}
+	lateTime := time.Now().Add(f.gatewayLatency.getLateAge())
 	outcomes, _, err := routing.Race[[]mvcc.Outcome]{
 		Node: gateway,
+		// A gateway that lacks CPU time answers most pings in time, but few of the several steps of a decision and a look-up.
+		WaitUntilLate: func(ctx context.Context) bool { return timeutil.Sleep(ctx, time.Until(lateTime)) },
 		Request: func(ctx context.Context) ([]mvcc.Outcome, error) {
 			f.askGateway(ctx, gateway, batches, readTS)
 			return f.completeFromPrimaries(ctx, batches, readTS)
@@ -93,23 +91,14 @@ func (f *Finder) completeFromPrimaries(ctx context.Context, transactions []mvcc.
 func (f *Finder) askGateway(ctx context.Context, gateway *routing.Store, batches []mvcc.Transaction, readTS protocol.Timestamp) {
 	ctx, cancel := context.WithTimeout(ctx, gatewayLookUpTimeout)
 	defer cancel()
-	key, done := sharedCallKey{gateway.ID, readTS}, make(chan struct{})
-	if earlier, isRunning := f.sharedCalls.LoadOrStore(key, done); isRunning {
-		select {
-		case <-earlier.(chan struct{}):
-		case <-ctx.Done():
-			return
-		}
-	} else {
-		defer close(done)
-		defer f.sharedCalls.Delete(key)
-	}
+	defer f.waitForSharedCall(ctx, sharedCallKey{gateway.ID, readTS})()
 	_, indexes := f.findAll(batches, readTS)
 	if len(indexes) == 0 {
 		return
 	}
+	startTime := time.Now()
 	response, err := routing.Call(ctx, gateway, protocol.GatewayReadBatches, newOutcomesRequest(batches, indexes, readTS))
-	if err != nil {
+	if f.gatewayLatency.record(time.Since(startTime)); err != nil {
 		return
 	}
 	listed := slices.Clip(batches)

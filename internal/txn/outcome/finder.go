@@ -32,6 +32,10 @@ type Finder struct {
 	runningBatches sync.Map
 	// sharedCalls maps a sharedCallKey to a channel that is closed when that call has ended.
 	sharedCalls sync.Map
+	// decisionLatency is that of the gateway's own decisions, and gatewayLatency that of its look-ups at other gateways.
+	decisionLatency, gatewayLatency latencyTracker
+	decideAttempts                  decideTable
+	lookUpQueues                    lookUpQueueTable
 	// lateLookUpSlot is held by completeLateDecisions.
 	lateLookUpSlot syncutil.Semaphore
 }
@@ -49,6 +53,7 @@ func (f *Finder) GetGatewayID() protocol.NodeID { return f.gatewayID }
 // It must precede all other calls.
 func (f *Finder) Serve(server *transport.Server, gatewayID protocol.NodeID) {
 	f.gatewayID = gatewayID
+	routing.InterceptRelayedCalls(f.router, protocol.StoreReadOutcomes, f.forwardLookUp)
 	protocol.GatewayReadBatches.Handle(server, f.handleReadBatches)
 	protocol.OwnerLookUpOutcomes.Handle(server, func(ctx context.Context, request *protocol.OutcomesRequest) (*protocol.OutcomesResponse, error) {
 		transactions, err := mvcc.ParseTransactions(request.GetTransactions())
@@ -66,8 +71,7 @@ func (f *Finder) Serve(server *transport.Server, gatewayID protocol.NodeID) {
 		// The store needs the other outcomes before its own timeout. Those that fail are pending.
 		ctx, cancel := context.WithTimeout(ctx, timeouts.DecideTimeout/2)
 		defer cancel()
-		outcomes, _ := f.Decide(ctx, transactions, protocol.Timestamp(request.CurrentTs))
-		return Encode(outcomes), nil
+		return Encode(f.decideAttempts.decideShared(ctx, transactions, protocol.Timestamp(request.CurrentTs), f.Decide)), nil
 	})
 }
 

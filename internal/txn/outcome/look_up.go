@@ -89,7 +89,7 @@ func (f *Finder) askPrimaries(
 	getKey := func(index int) keys.Key { return transactions[index].PrimaryKey }
 	send := func(ctx context.Context, batch routing.KeyBatch[int]) (rejectedIndexes []int, err error) {
 		indexes := batch.ListItems()
-		response, err := requestOutcomes(ctx, batch, newOutcomesRequest(transactions, indexes, readTS))
+		response, err := f.requestOutcomes(ctx, batch, newOutcomesRequest(transactions, indexes, readTS))
 		if err == nil {
 			err = f.acceptOutcomes(response, transactions, indexes, outcomes)
 		}
@@ -108,7 +108,7 @@ func (f *Finder) askPrimaries(
 }
 
 // requestOutcomes asks the other replicas too if the batch's store stalls, or is slow to apply a decision.
-func requestOutcomes(ctx context.Context, batch routing.KeyBatch[int], request *protocol.OutcomesRequest) (*protocol.OutcomesResponse, error) {
+func (f *Finder) requestOutcomes(ctx context.Context, batch routing.KeyBatch[int], request *protocol.OutcomesRequest) (*protocol.OutcomesResponse, error) {
 	return routing.ReplicaRace[protocol.OutcomesResponse]{
 		Store: batch.Store, WaitUntilLate: routing.WaitStragglerMargin,
 		ListRegions: func() (regions []*routing.Region) {
@@ -118,9 +118,11 @@ func requestOutcomes(ctx context.Context, batch routing.KeyBatch[int], request *
 			return regions
 		},
 		Call: func(ctx context.Context, store *routing.Store, isHedge bool) (*protocol.OutcomesResponse, error) {
-			return routing.Call(ctx, store, protocol.StoreReadOutcomes, &protocol.OutcomesRequest{
-				ReadTs: request.ReadTs, Transactions: request.Transactions, IsLeaderStalled: isHedge && batch.Store.IsStalled(),
-			})
+			sent := &protocol.OutcomesRequest{ReadTs: request.ReadTs, Transactions: request.Transactions, IsLeaderStalled: isHedge && batch.Store.IsStalled()}
+			if f.gatewayID != 0 && f.router.IsLargeCluster() && store.IsCalledDirectly() && !store.HasRelays() {
+				return f.forwardLookUp(ctx, store, sent)
+			}
+			return routing.Call(ctx, store, protocol.StoreReadOutcomes, sent)
 		},
 		IsComplete: func(response *protocol.OutcomesResponse) bool { return response.Rejection == nil },
 	}.Run(ctx)

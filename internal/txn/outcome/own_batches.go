@@ -10,8 +10,6 @@ import (
 )
 
 const (
-	// lateDecisionAge is the time in flight after which a reader of a decision also asks its region.
-	lateDecisionAge = 6 * time.Millisecond
 	// decisionWaitTimeout bounds a reader's wait for the gateway's decisions in flight.
 	decisionWaitTimeout = 80 * time.Millisecond
 	// maxListedBatchCount bounds the batches that a gateway reports without a request. It exceeds those that are open under load.
@@ -49,7 +47,7 @@ func (f *Finder) waitForOwnBatches(ctx context.Context, batches []mvcc.Transacti
 	}
 	ctx, cancel := context.WithTimeout(ctx, decisionWaitTimeout)
 	done := make(chan struct{})
-	timer := time.AfterFunc(lateDecisionAge-f.getMaxDecisionAge(deciding), func() {
+	timer := time.AfterFunc(f.decisionLatency.getLateAge()-f.getMaxDecisionAge(deciding), func() {
 		defer close(done)
 		if f.completeLateDecisions(ctx, deciding, readTS) == nil {
 			cancel()

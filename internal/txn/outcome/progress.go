@@ -11,7 +11,7 @@ import (
 
 // Progress is what a running batch tells readers. It has at most one decision in flight, and is safe for concurrent use.
 type Progress struct {
-	cache   *Cache
+	finder  *Finder
 	startTS protocol.Timestamp
 
 	mutex sync.Mutex
@@ -29,7 +29,7 @@ type Progress struct {
 
 // Track lets readers find the batch at startTS until finish is called.
 func (f *Finder) Track(startTS protocol.Timestamp) (progress *Progress, finish func()) {
-	progress = &Progress{cache: &f.Cache, startTS: startTS, outcome: mvcc.Outcome{Status: mvcc.StatusPending}}
+	progress = &Progress{finder: f, startTS: startTS, outcome: mvcc.Outcome{Status: mvcc.StatusPending}}
 	f.runningBatches.Store(startTS, progress)
 	return progress, sync.OnceFunc(func() {
 		f.runningBatches.Delete(startTS)
@@ -64,10 +64,12 @@ func (p *Progress) getDecisionAge() time.Duration {
 
 // FinishDecision takes an outcome that has the decision in flight, if there is one, or is closed.
 func (p *Progress) FinishDecision(outcome mvcc.Outcome) {
-	p.cache.Add(p.startTS, outcome)
+	p.finder.Add(p.startTS, outcome)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.outcome = p.outcome.Merge(outcome)
+	if p.outcome = p.outcome.Merge(outcome); p.decisionDone != nil {
+		p.finder.decisionLatency.record(time.Since(p.decisionTime))
+	}
 	p.wakeReadersLocked()
 }
 

@@ -82,6 +82,23 @@ func (r *Relay) serveRequest(ctx context.Context, request *protocol.OutcomesRequ
 		return nil, err
 	}
 	defer routing.PauseRequestClock(ctx)()
+	outcomes, err := r.lookUp(ctx, transactions)
+	return Encode(outcomes), err
+}
+
+// LookUpComplete returns outcomes that are complete at the relay's timestamp. It fails if one of them is late or has been
+// collected. Only the store with the locks can then find out whether it still needs that one.
+func (r *Relay) LookUpComplete(ctx context.Context, transactions []mvcc.Transaction) ([]mvcc.Outcome, error) {
+	outcomes, err := r.lookUp(ctx, transactions)
+	for i, outcome := range outcomes {
+		if !outcome.IsCompleteAt(r.readTS) {
+			return nil, fmt.Errorf("the outcome of the transaction at %d has the status %s", transactions[i].StartTS, outcome.Status)
+		}
+	}
+	return outcomes, err
+}
+
+func (r *Relay) lookUp(ctx context.Context, transactions []mvcc.Transaction) ([]mvcc.Outcome, error) {
 	outcomes := make([]mvcc.Outcome, len(transactions))
 	var finished []*relayBatch
 	timeout := time.After(relayResponseTimeout)
@@ -91,7 +108,7 @@ func (r *Relay) serveRequest(ctx context.Context, request *protocol.OutcomesRequ
 			case <-entry.batch.done:
 			case <-timeout:
 				outcomes[i].Status = mvcc.StatusIncomplete
-				return Encode(outcomes), nil
+				return outcomes, nil
 			case <-ctx.Done():
 				return nil, ctx.Err()
 			}
@@ -102,7 +119,7 @@ func (r *Relay) serveRequest(ctx context.Context, request *protocol.OutcomesRequ
 		}
 		outcomes[i] = entry.batch.outcomes[entry.index]
 	}
-	return Encode(outcomes), nil
+	return outcomes, nil
 }
 
 // findEntries returns the entry of each transaction, and starts the look-up of those that are new.

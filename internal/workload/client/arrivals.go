@@ -9,7 +9,7 @@ import (
 
 // RunOpenLoop starts operations as a Poisson process of ratePerSecond until ctx ends, then waits for them.
 //
-// For each arrival it calls prepare, in order, and runs the returned operation in its own goroutine.
+// For each arrival it calls prepare, in order, and runs the returned operation on a goroutine that runs no other.
 // Unless maxRunningCount is 0, further operations wait in order without one, so that an overload costs this process little.
 // An operation measures its latency from arrivalTime, so a stall of the server or of this loop counts.
 func RunOpenLoop(ctx context.Context, ratePerSecond float64, maxRunningCount int, random *rand.Rand, prepare func(arrivalTime time.Time) func()) {
@@ -18,7 +18,7 @@ func RunOpenLoop(ctx context.Context, ratePerSecond float64, maxRunningCount int
 		return
 	}
 	operations := &operationQueue{maxRunningCount: maxRunningCount}
-	defer operations.workers.Wait()
+	defer operations.close()
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for arrivalTime := time.Now(); ctx.Err() == nil; {
@@ -35,7 +35,8 @@ func RunOpenLoop(ctx context.Context, ratePerSecond float64, maxRunningCount int
 	}
 }
 
-// operationQueue runs operations in order of arrival.
+// operationQueue runs operations in order of arrival. It reuses the worker that became idle last, whose stack
+// has grown already and is the most likely to be in a cache.
 type operationQueue struct {
 	maxRunningCount int
 	workers         sync.WaitGroup
@@ -43,6 +44,8 @@ type operationQueue struct {
 	mutex        sync.Mutex
 	runningCount int
 	waiting      []func()
+	idleWorkers  []chan func()
+	isClosed     bool
 }
 
 func (q *operationQueue) add(operation func()) {
@@ -53,21 +56,42 @@ func (q *operationQueue) add(operation func()) {
 		return
 	}
 	q.runningCount++
+	if last := len(q.idleWorkers) - 1; last >= 0 {
+		q.idleWorkers[last] <- operation
+		q.idleWorkers = q.idleWorkers[:last]
+		return
+	}
 	q.workers.Go(func() {
-		for ; operation != nil; operation = q.takeNext() {
+		for worker := make(chan func(), 1); operation != nil; operation = <-worker {
 			operation()
+			q.scheduleWorker(worker)
 		}
 	})
 }
 
-// takeNext ends the calling worker if it returns nil.
-func (q *operationQueue) takeNext() (operation func()) {
+// scheduleWorker gives worker its next operation, makes it idle, or closes it.
+func (q *operationQueue) scheduleWorker(worker chan func()) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if len(q.waiting) == 0 {
+	switch {
+	case len(q.waiting) > 0:
+		worker <- q.waiting[0]
+		q.waiting[0], q.waiting = nil, q.waiting[1:]
+	case q.isClosed:
+		close(worker)
+	default:
 		q.runningCount--
-		return nil
+		q.idleWorkers = append(q.idleWorkers, worker)
 	}
-	operation, q.waiting[0], q.waiting = q.waiting[0], nil, q.waiting[1:]
-	return operation
+}
+
+// close waits for all operations.
+func (q *operationQueue) close() {
+	q.mutex.Lock()
+	q.isClosed = true
+	for _, worker := range q.idleWorkers {
+		close(worker)
+	}
+	q.mutex.Unlock()
+	q.workers.Wait()
 }

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgconn/ctxwatch"
 	"github.com/jackc/pgx/v5/pgxpool"
@@ -18,9 +19,11 @@ import (
 
 const (
 	connectTimeout     = 5 * time.Second
-	connectConcurrency = 8
+	connectConcurrency = 32
 	// cancelTimeout is how long a server has to answer a cancel request before its connection is closed.
 	cancelTimeout = time.Second
+	// statementCacheCapacity replaces pgx's 512, whose empty maps take 57 KB of each connection and most of a collection's time.
+	statementCacheCapacity = 24
 )
 
 // Pool spreads connections over the servers of one cluster.
@@ -31,12 +34,17 @@ type Pool struct {
 
 // NewPool returns a pool that opens up to connectionCount connections on demand, over all urls.
 func NewPool(urls []string, connectionCount int) (*Pool, error) {
+	return NewPreparedPool(urls, connectionCount, nil)
+}
+
+// NewPreparedPool is NewPool, and calls prepare for each new connection unless that is nil.
+func NewPreparedPool(urls []string, connectionCount int, prepare func(context.Context, *pgx.Conn) error) (*Pool, error) {
 	if len(urls) == 0 {
 		return nil, errors.New("no server URL was given")
 	}
 	pool := &Pool{}
 	for _, url := range urls {
-		server, err := newServerPool(url, max(connectionCount/len(urls), 1))
+		server, err := newServerPool(url, max(connectionCount/len(urls), 1), prepare)
 		if err != nil {
 			pool.Close()
 			return nil, err
@@ -46,13 +54,15 @@ func NewPool(urls []string, connectionCount int) (*Pool, error) {
 	return pool, nil
 }
 
-func newServerPool(url string, connectionCount int) (*pgxpool.Pool, error) {
+func newServerPool(url string, connectionCount int, prepare func(context.Context, *pgx.Conn) error) (*pgxpool.Pool, error) {
 	config, err := pgxpool.ParseConfig(url)
 	if err != nil {
 		return nil, err
 	}
-	config.MaxConns = int32(connectionCount)
+	config.MaxConns, config.AfterConnect = int32(connectionCount), prepare
 	config.ConnConfig.ConnectTimeout = connectTimeout
+	config.ConnConfig.StatementCacheCapacity = min(config.ConnConfig.StatementCacheCapacity, statementCacheCapacity)
+	config.ConnConfig.DescriptionCacheCapacity = min(config.ConnConfig.DescriptionCacheCapacity, statementCacheCapacity)
 	config.ConnConfig.BuildContextWatcherHandler = func(conn *pgconn.PgConn) ctxwatch.Handler {
 		return &pgconn.CancelRequestContextWatcherHandler{Conn: conn, DeadlineDelay: cancelTimeout}
 	}

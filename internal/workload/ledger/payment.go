@@ -75,8 +75,11 @@ func sendPayment(ctx context.Context, conn *pgx.Conn, t transfer) error {
 		return &pgconn.PgError{Code: sqlStateCheckViolation, Message: fmt.Sprintf("account %d has the balance %d, too little for %d", t.DebitAccountID, balance, t.Amount)}
 	}
 	// The debit writes the value that was read, so the exact check finds any update that the lock has failed to exclude.
-	statements := append([]*pgx.QueuedQuery{{SQL: "UPDATE accounts SET balance = $1 WHERE account_id = $2", Arguments: []any{balance - t.Amount, t.DebitAccountID}}},
-		append(buildTransferInserts(t), buildCredit(t), &pgx.QueuedQuery{SQL: "COMMIT"})...)
+	statements := []pgx.QueuedQuery{
+		{SQL: "UPDATE accounts SET balance = $1 WHERE account_id = $2", Arguments: []any{balance - t.Amount, t.DebitAccountID}},
+		{SQL: insertTransferSQL, Arguments: t.listTransferArguments()}, {SQL: insertEntriesSQL, Arguments: t.listEntryArguments()},
+		{SQL: creditSQL, Arguments: []any{t.Amount, t.MerchantID}}, {SQL: "COMMIT"},
+	}
 	for _, statement := range statements {
 		if _, err := conn.Exec(ctx, statement.SQL, statement.Arguments...); err != nil {
 			return err

@@ -27,6 +27,8 @@ const (
 	// queue arrivals in this process, and cap the size of the batches that work the queue off.
 	connectionHeadroom                                 = 500 * time.Millisecond
 	minTesselConnectionCount, maxTesselConnectionCount = 128, 4096
+	// minOpenConnectionCount covers the bursts of a low rate.
+	minOpenConnectionCount = 16
 )
 
 // RunOptions configures Run.
@@ -65,9 +67,11 @@ type runner struct {
 	options   RunOptions
 	writePool *client.Pool
 	queryPool *client.Pool
-	generator *generator
-	history   *history
-	recorder  *recorder
+	// transferPipeline is prepared on each connection that sends transfers.
+	transferPipeline *client.Pipeline
+	generator        *generator
+	history          *history
+	recorder         *recorder
 	// storm is nil if the run has none.
 	storm *storm
 }
@@ -105,7 +109,7 @@ func Run(ctx context.Context, options RunOptions) (*Report, error) {
 			return nil, err
 		}
 	}
-	r := &runner{options: options}
+	r := &runner{options: options, transferPipeline: newTransferPipeline()}
 	if err := controlPool.WithConnection(ctx, func(conn *pgxpool.Conn) error { return r.readLedger(ctx, conn) }); err != nil {
 		return nil, err
 	}
@@ -114,11 +118,12 @@ func Run(ctx context.Context, options RunOptions) (*Report, error) {
 		writeConnectionCount, queryConnectionCount = countTesselConnections(options.WriteRate), countTesselConnections(options.QueryRate)
 	}
 	r.options.WriteConnectionCount = cmp.Or(options.WriteConnectionCount, writeConnectionCount)
-	if r.writePool, err = r.openPool(ctx, r.options.WriteConnectionCount, options.WriteRate); err != nil {
+	if r.writePool, err = r.openPool(ctx, r.options.WriteConnectionCount, options.WriteRate, r.transferPipeline.Prepare); err != nil {
 		return nil, err
 	}
 	defer r.writePool.Close()
-	if r.queryPool, err = r.openPool(ctx, cmp.Or(options.QueryConnectionCount, queryConnectionCount), options.QueryRate); err != nil {
+	prepareMix := func(ctx context.Context, conn *pgx.Conn) error { return prepareQueries(ctx, conn, mix) }
+	if r.queryPool, err = r.openPool(ctx, cmp.Or(options.QueryConnectionCount, queryConnectionCount), options.QueryRate, prepareMix); err != nil {
 		return nil, err
 	}
 	defer r.queryPool.Close()
@@ -156,13 +161,22 @@ func countTesselConnections(ratePerSecond float64) int {
 }
 
 // openPool returns a pool that already has the connections for the arrivals of one second, so that
-// the latencies do not include TLS handshakes and authentication.
-func (r *runner) openPool(ctx context.Context, connectionCount int, ratePerSecond float64) (*client.Pool, error) {
-	pool, err := client.NewPool(r.options.URLs, connectionCount)
-	if err == nil {
-		pool.Connect(ctx, int(min(ratePerSecond, float64(connectionCount))))
+// the latencies do not include TLS handshakes, authentication and prepare.
+func (r *runner) openPool(ctx context.Context, connectionCount int, ratePerSecond float64, prepare func(context.Context, *pgx.Conn) error) (*client.Pool, error) {
+	pool, err := client.NewPreparedPool(r.options.URLs, connectionCount, prepare)
+	if err == nil && ratePerSecond > 0 {
+		pool.Connect(ctx, int(min(max(ratePerSecond, minOpenConnectionCount), float64(connectionCount))))
 	}
 	return pool, err
+}
+
+func prepareQueries(ctx context.Context, conn *pgx.Conn, mix []*query) error {
+	for _, q := range mix {
+		if _, err := conn.Prepare(ctx, q.sql, q.sql); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // readLedger reads the dataset's parameters and, if there are queries to check, the balances at the start of the run.
@@ -276,7 +290,7 @@ func withConnectionSince(ctx context.Context, pool *client.Pool, arrivalTime tim
 func (r *runner) sendTransfer(
 	ctx context.Context, pool *client.Pool, settingsSQL string, source *transferSource, t transfer, arrivalTime time.Time,
 ) (connectionTime time.Time, retryCount int, err error) {
-	result, send := outcomeFailed, sendPipeline
+	result, send := outcomeFailed, r.sendPipeline
 	if source.log.HasPayments {
 		send = sendPayment
 	}

@@ -76,7 +76,7 @@ func (r *runner) newStorm(ctx context.Context, isTessel bool) (*storm, error) {
 	s := &storm{runner: r, report: StormReport{TransferCounts: map[string]int64{}}}
 	s.transactionsPerKind = float64(r.options.StormLockCount) / hotLocksPerTransfer / float64(len(stormKinds))
 	var err error
-	if s.pool, err = r.openPool(ctx, int(1.1*s.transactionsPerKind)+spareConnectionCount, math.Inf(1)); err != nil {
+	if s.pool, err = r.openPool(ctx, int(1.1*s.transactionsPerKind)+spareConnectionCount, math.Inf(1), r.transferPipeline.Prepare); err != nil {
 		return nil, err
 	}
 	if err := s.pool.Exec(ctx, stormKinds[0].formatSettings()); err != nil {

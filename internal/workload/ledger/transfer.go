@@ -18,6 +18,11 @@ const (
 	sqlStateCheckViolation       = "23514"
 	sqlStateOutcomeUnknown       = "40003"
 	maxTransferAttemptCount      = 10
+
+	debitSQL          = "UPDATE accounts SET balance = balance - $1 WHERE account_id = $2"
+	creditSQL         = "UPDATE accounts SET balance = balance + $1 WHERE account_id = $2"
+	insertTransferSQL = "INSERT INTO transfers VALUES ($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, $13)"
+	insertEntriesSQL  = "INSERT INTO entries VALUES ($1, $2, $3, 0 - $4::bigint, $5), ($6, $2, $3, $4, $5)"
 )
 
 // commitTransfer calls send, and again after each serialization failure.
@@ -35,31 +40,26 @@ func commitTransfer(ctx context.Context, conn *pgx.Conn, t transfer, send func(c
 	}
 }
 
+func newTransferPipeline() *client.Pipeline {
+	return client.NewPipeline("BEGIN", debitSQL, creditSQL, insertTransferSQL, insertEntriesSQL, "COMMIT")
+}
+
 // sendPipeline sends the transaction of t as one pipeline.
-func sendPipeline(ctx context.Context, conn *pgx.Conn, t transfer) error {
-	batch := &pgx.Batch{}
-	batch.Queue("BEGIN")
-	batch.Queue("UPDATE accounts SET balance = balance - $1 WHERE account_id = $2", t.Amount, t.DebitAccountID)
-	batch.QueuedQueries = append(append(batch.QueuedQueries, buildCredit(t)), buildTransferInserts(t)...)
-	batch.Queue("COMMIT")
-	return conn.SendBatch(ctx, batch).Close()
+func (r *runner) sendPipeline(ctx context.Context, conn *pgx.Conn, t transfer) error {
+	return r.transferPipeline.Send(ctx, conn, nil, []any{t.Amount, t.DebitAccountID}, []any{t.Amount, t.MerchantID}, t.listTransferArguments(), t.listEntryArguments(), nil)
 }
 
-func buildCredit(t transfer) *pgx.QueuedQuery {
-	return &pgx.QueuedQuery{SQL: "UPDATE accounts SET balance = balance + $1 WHERE account_id = $2", Arguments: []any{t.Amount, t.MerchantID}}
-}
-
-func buildTransferInserts(t transfer) []*pgx.QueuedQuery {
-	createdAt := time.UnixMicro(t.CreatedAt)
+func (t *transfer) listTransferArguments() []any {
 	fee := pgtype.Numeric{Int: big.NewInt(t.Fee), Exp: -numericScale, Valid: true}
 	cardCountry := pgtype.Text{String: t.CardCountry, Valid: t.CardCountry != ""}
-	batch := &pgx.Batch{}
-	batch.Queue("INSERT INTO transfers VALUES ($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, $13)",
-		t.MerchantID, createdAt, t.ID, t.DebitAccountID, t.MerchantID, t.Amount, fee,
-		t.Currency, t.Channel, t.Status, cardCountry, t.RiskScore, string(t.Reference[:]))
-	batch.Queue("INSERT INTO entries VALUES ($1, $2, $3, 0 - $4::bigint, $5), ($6, $2, $3, $4, $5)",
-		t.DebitAccountID, createdAt, t.ID, t.Amount, t.Currency, t.MerchantID)
-	return batch.QueuedQueries
+	return []any{
+		t.MerchantID, time.UnixMicro(t.CreatedAt), t.ID, t.DebitAccountID, t.MerchantID, t.Amount, fee,
+		t.Currency, t.Channel, t.Status, cardCountry, t.RiskScore, string(t.Reference[:]),
+	}
+}
+
+func (t *transfer) listEntryArguments() []any {
+	return []any{t.DebitAccountID, time.UnixMicro(t.CreatedAt), t.ID, t.Amount, t.Currency, t.MerchantID}
 }
 
 // classifyOutcome returns what the result of commitTransfer says about the transaction.

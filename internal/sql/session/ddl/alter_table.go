@@ -163,6 +163,14 @@ func (b *tableBuilder) applyCommand(ctx context.Context, command *pg.AlterTableC
 			return b.skipOrFail(command.MissingOk, err)
 		}
 		return b.alterColumn(command, ordinal)
+	// These only tune PostgreSQL's storage and planner.
+	case pg.AlterTableType_AT_SetStatistics, pg.AlterTableType_AT_SetStorage, pg.AlterTableType_AT_SetCompression, pg.AlterTableType_AT_SetOptions:
+		if _, err := b.findColumn(command.Name); err != nil {
+			return err
+		}
+		return nil
+	case pg.AlterTableType_AT_ClusterOn:
+		return nil
 	default:
 		return sqlerror.Unsupported("the ALTER TABLE action %s", strings.TrimPrefix(command.Subtype.String(), "AT_"))
 	}

@@ -127,13 +127,20 @@ func (b *tableBuilder) findColumn(name string) (int, *sqlerror.Error) {
 	return ordinal, nil
 }
 
+// isTuningOption reports whether a storage parameter only tunes PostgreSQL's pages, vacuum or planner. pgbench and pg_dump send those.
+func isTuningOption(option *pg.Node) bool {
+	name := option.GetDefElem().Defname
+	return strings.HasPrefix(name, "autovacuum_") || slices.Contains([]string{
+		"fillfactor", "deduplicate_items", "log_autovacuum_min_duration", "parallel_workers", "toast_tuple_target", "vacuum_index_cleanup", "vacuum_truncate",
+	}, name)
+}
+
 func checkStorageOptions(options []*pg.Node, tablespace, accessMethod string) error {
 	if tablespace != "" || accessMethod != "" {
 		return sqlerror.Unsupported("TABLESPACE or USING")
 	}
 	for _, option := range options {
-		// fillfactor tunes heap pages and has no visible effect. pgbench sets it.
-		if name := option.GetDefElem().Defname; name != "fillfactor" {
+		if name := option.GetDefElem().Defname; !isTuningOption(option) {
 			return sqlerror.Unsupported("the storage parameter %q", name)
 		}
 	}

@@ -2,6 +2,7 @@ package ddl
 
 import (
 	"context"
+	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -14,13 +15,13 @@ import (
 // In any other table, it builds the damaged indexes again.
 func (b *tableBuilder) setOptions(ctx context.Context, command *pg.AlterTableCmd) error {
 	isReset := command.Subtype == pg.AlterTableType_AT_ResetRelOptions
-	policyOptions, options := splitPolicyOptions(command.Def.GetList().GetItems())
+	policyOptions, options := splitPolicyOptions(slices.DeleteFunc(slices.Clone(command.Def.GetList().GetItems()), isTuningOption))
 	if err := b.setPolicy(policyOptions, isReset); err != nil || len(options) == 0 {
 		return err
 	}
 	for _, option := range options {
 		if element := option.GetDefElem(); element.Defname != "accept_data_loss" || element.Defnamespace != "" || element.Arg != nil || isReset {
-			return sqlerror.Unsupported("ALTER TABLE ... with another option than a partition policy, or than SET (accept_data_loss) without a value")
+			return sqlerror.Unsupported("ALTER TABLE ... with another option than a partition policy or a tuning parameter, or than SET (accept_data_loss) without a value")
 		}
 	}
 	hadLoss, err := b.Editor.AcceptDataLoss(b.table)

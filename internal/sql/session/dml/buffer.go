@@ -31,7 +31,8 @@ type Buffer struct {
 	// resources is nil if nothing is charged.
 	resources *Resources
 	// lockedAhead holds rows under exclusive locks by key. A write removes its key.
-	lockedAhead map[string]txn.LockedRow
+	lockedAhead  map[string]txn.LockedRow
+	droppedBytes int64
 }
 
 // ValueReader returns the value of each key, or nil for an absent one.

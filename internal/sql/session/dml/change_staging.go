@@ -28,6 +28,9 @@ func (w *Writer) stagesChanges() bool {
 	return w.Write.Kind != planner.Insert || w.Write.OnConflict != nil || w.Buffer.Transaction.HasStagedChanges()
 }
 
+// HasFlushed reports whether the statement has moved changes to the stores.
+func (w *Writer) HasFlushed() bool { return w.changes != nil && w.changes.HasFlushed() }
+
 func (w *Writer) estimateMemory() int64 {
 	return int64(w.Buffer.Transaction.EstimateMemory() + w.deferredBytes)
 }
@@ -54,8 +57,9 @@ func (w *Writer) flushIfLarge(ctx context.Context) error {
 	switch addedBytes := sizeBytes - w.changes.keptBytes; {
 	case addedBytes <= 0:
 		return nil
-	case w.changes.HasFlushed() && addedBytes >= w.StagingThreshold/flushedFraction:
-	case sizeBytes < w.StagingThreshold || addedBytes < w.StagingThreshold/minStagedFraction:
+	case w.changes.HasFlushed() && addedBytes >= max(w.StagingThreshold/flushedFraction, min(w.changes.keptBytes/2, w.StagingThreshold)):
+		// Each flush copies the kept writes.
+	case w.changes.HasFlushed() || sizeBytes < w.StagingThreshold || addedBytes < w.StagingThreshold/minStagedFraction:
 		return nil
 	}
 	if err := w.deleteRemoved(ctx); err != nil {

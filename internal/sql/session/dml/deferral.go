@@ -27,3 +27,11 @@ type Deferral struct {
 func (d Deferral) IsRefused(key keys.Key) bool {
 	return slices.ContainsFunc(d.RefusedKeys, func(refused keys.Key) bool { return bytes.Equal(refused, key) })
 }
+
+// confirmEarlierWrites takes the result of a statement on one of RefusedKeys. DefersChecks outlasts a refusal only if the stores have
+// accepted all other keys, which isSoleRefusal tells. No earlier statement then had to fail first, so err needs no rerun under row locks.
+func (b *Buffer) confirmEarlierWrites(err error, isSoleRefusal bool) {
+	if err != nil && isSoleRefusal {
+		b.HasUncheckedWrites = false
+	}
+}

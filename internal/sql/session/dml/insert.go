@@ -53,6 +53,8 @@ func (w *Writer) InsertRows(ctx context.Context, rows [][]types.Datum) (failedIn
 	}
 	w.lockMark = w.Buffer.Transaction.MarkLocks()
 	if len(w.Buffer.RefusedKeys) > 0 && slices.ContainsFunc(w.listUniqueKeys(rows), w.Buffer.IsRefused) {
+		isSoleRefusal := w.Buffer.DefersChecks
+		defer func() { w.Buffer.confirmEarlierWrites(err, isSoleRefusal) }()
 		w.Buffer.DefersChecks = false
 	}
 	w.defersConflict = w.mayDeferConflict() && !slices.ContainsFunc(w.listUniqueKeys(rows), w.Buffer.Transaction.HasWritten)

@@ -57,7 +57,9 @@ func (w *Writer) checkRefusedRow(ctx context.Context, key keys.Key, point *plann
 	}
 	row, err := w.decodeMatch(key, value, point)
 	if row != nil {
-		return false, w.checkIncrements(row, point)
+		err := w.checkIncrements(row, point)
+		w.Buffer.confirmEarlierWrites(err, w.Buffer.DefersChecks)
+		return false, err
 	}
 	if transaction.HasIncrements() {
 		w.Buffer.DefersConditions = false // writePoint must lock the incremented rows first.

@@ -67,7 +67,13 @@ func (b *Buffer) chargeMemory(heldBytes int) error {
 // releaseReads drops the rows that were read ahead, unless they are few enough to keep for later statements.
 func (b *Buffer) releaseReads() {
 	if b.resources != nil && b.resources.reads.GetUsed() > vector.MaxBatchBytes {
-		b.lockedAhead = nil
-		b.resources.reads.Clear()
+		b.DropReads()
 	}
+}
+
+// DropReads drops the rows that were read ahead, and returns the bytes of all that the buffer has dropped so far.
+func (b *Buffer) DropReads() (totalBytes int64) {
+	b.lockedAhead, b.droppedBytes = nil, b.droppedBytes+b.resources.reads.GetUsed()
+	b.resources.reads.Clear()
+	return b.droppedBytes
 }

@@ -12,6 +12,7 @@ import (
 	"tessel/internal/rowcodec"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/planner"
+	"tessel/internal/syncutil"
 	"tessel/internal/txn"
 	"tessel/internal/types"
 	"tessel/internal/vector"
@@ -78,6 +79,46 @@ type Writer struct {
 	position int64
 	// key and value are scratch space.
 	key, value []byte
+	// scratch is nil unless the writer is from OpenWriter. unusedValues is the rest of its values.
+	scratch      *writerScratch
+	unusedValues []types.Datum
+}
+
+// writerScratch is all the memory of a small write.
+type writerScratch struct {
+	writer Writer
+	key    [typicalKeyBytes]byte
+	value  [typicalValueBytes]byte
+	values [typicalValueCount]types.Datum
+}
+
+var writerScratches syncutil.Recycler[writerScratch]
+
+// OpenWriter returns a copy of initial, which must be unused, in memory that Recycle may have returned.
+func OpenWriter(initial Writer) *Writer {
+	scratch := writerScratches.Get()
+	w := &scratch.writer
+	*w = initial
+	w.scratch, w.key, w.value, w.unusedValues = scratch, scratch.key[:0], scratch.value[:0], scratch.values[:]
+	return w
+}
+
+// Recycle may follow Close if the writer is from OpenWriter, and WriteDirect and Finish have succeeded.
+func (w *Writer) Recycle() {
+	if scratch := w.scratch; w.RecordChange == nil && !w.hasStaged {
+		clear(scratch.values[:len(scratch.values)-len(w.unusedValues)])
+		*w = Writer{}
+		writerScratches.Put(scratch)
+	}
+}
+
+// newRow returns columnCount NULLs, which are valid until Recycle.
+func (w *Writer) newRow(columnCount int) (row []types.Datum) {
+	if columnCount > len(w.unusedValues) {
+		return make([]types.Datum, columnCount)
+	}
+	row, w.unusedValues = w.unusedValues[:columnCount:columnCount], w.unusedValues[columnCount:]
+	return row
 }
 
 // AppendLockedKeys appends the keys that WriteDirect will lock. isComplete is false if one of them is not known in advance.
@@ -122,10 +163,14 @@ func EvaluateKey(table catalog.RowFormat, keyExpressions []*expr.Expr, environme
 const (
 	typicalKeyBytes   = 48
 	typicalValueBytes = 208
+	typicalValueCount = 32
 )
 
-func evaluateAll(environment *expr.Environment, expressions []*expr.Expr, input []types.Datum) (values []types.Datum, err error) {
-	values = make([]types.Datum, len(expressions))
+func evaluateAll(environment *expr.Environment, expressions []*expr.Expr, input []types.Datum) ([]types.Datum, error) {
+	return evaluateInto(make([]types.Datum, len(expressions)), environment, expressions, input)
+}
+
+func evaluateInto(values []types.Datum, environment *expr.Environment, expressions []*expr.Expr, input []types.Datum) (_ []types.Datum, err error) {
 	for i, expression := range expressions {
 		if values[i], err = expression.Evaluate(environment, input); err != nil {
 			return nil, err
@@ -170,10 +215,9 @@ func (w *Writer) insertValues(ctx context.Context, values [][]*expr.Expr) (err e
 
 // evaluateRow evaluates one of Write.Rows.
 func (w *Writer) evaluateRow(expressions []*expr.Expr) (row []types.Datum, err error) {
-	if w.Write.EvaluationOrder == nil {
-		return evaluateAll(w.Environment, expressions, nil)
+	if row = w.newRow(len(expressions)); w.Write.EvaluationOrder == nil {
+		return evaluateInto(row, w.Environment, expressions, nil)
 	}
-	row = make([]types.Datum, len(expressions))
 	for _, ordinal := range w.Write.EvaluationOrder {
 		if row[ordinal], err = expressions[ordinal].Evaluate(w.Environment, nil); err != nil {
 			return nil, err

@@ -98,7 +98,7 @@ func defineCatalogTables() []*Table {
 		define("pg_views", `schemaname name, viewname name, viewowner name, definition text`, listViews),
 		define("pg_stat_user_tables", `relid oid, schemaname name, relname name, n_live_tup int8`,
 			listForClasses(listTables, func(state State, table class) []row {
-				rowCount := state.Cluster().Catalog.GetEstimate(state.Context(), table.table).RowCount
+				rowCount := state.Cluster().Catalog.Estimator.GetEstimate(state.Context(), table.table).RowCount
 				return []row{{"relid": table.oid, "schemaname": table.schemaName, "relname": table.name, "n_live_tup": int64(rowCount)}}
 			})),
 	}
@@ -336,7 +336,7 @@ func listSequenceStates(state State) (rows []row, err error) {
 			"min_value": sequence.Minimum, "max_value": sequence.Maximum, "increment_by": sequence.Increment, "cache_size": int64(max(sequence.CacheSize, 1)),
 		}
 		if privileges.Get(relation.ID)&(privilege.Select|privilege.Usage) != 0 {
-			if lastValue, isCalled, err := state.Cluster().Catalog.ReadLastValue(state.Context(), relation); err != nil {
+			if lastValue, isCalled, err := state.Cluster().Catalog.Counters.ReadLastValue(state.Context(), relation); err != nil {
 				return nil, err
 			} else if isCalled {
 				described["last_value"] = lastValue

@@ -15,7 +15,8 @@ func defineClusterTables() []*Table {
 		defineTable(clusterSchema, "regions", `region_id int8, table_name text, start_key text, end_key text, epoch int8,
 			leader_node text, replica_nodes _text, size_bytes int8`, listRegions),
 		defineTable(clusterSchema, "nodes", `name text, role text, zone text, is_live bool, region_count int8, leader_count int8,
-			cpu_seconds float8, memory_bytes int8, node_id int8, address text, state text, disk_free_bytes int8`, listNodes),
+			cpu_seconds float8, memory_bytes int8, node_id int8, address text, state text, disk_free_bytes int8,
+			newest_version int8, active_version int8`, listNodes),
 		defineLockTable(),
 		defineDataLossTable(),
 		defineTable(clusterSchema, "region_changes", `kind text, completed_count int8`, listRegionChanges),
@@ -68,6 +69,7 @@ func listNodes(state State) (rows []row, err error) {
 			"is_live": node.IsLive, "region_count": int64(status.RegionCount), "leader_count": int64(status.LeaderCount),
 			"cpu_seconds": status.Usage.GetCpuSeconds(), "memory_bytes": int64(status.Usage.GetMemoryBytes()),
 			"node_id": int64(node.NodeId), "address": node.Address, "state": status.DescribeState(),
+			"newest_version": int64(node.NewestVersion), "active_version": int64(node.ActiveVersion),
 		})
 		if freeBytes := status.Usage.GetDiskFreeBytes(); freeBytes > 0 {
 			rows[len(rows)-1]["disk_free_bytes"] = int64(freeBytes)

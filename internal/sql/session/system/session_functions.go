@@ -71,7 +71,7 @@ func defineSessionFunctions() []*expr.Function {
 		}),
 		defineFunctions(ddl.RowIDFunction+"() int8!",
 			func(state State, _ []types.Datum) (any, error) {
-				return state.Cluster().Catalog.NextRowID(state.Context())
+				return state.Cluster().Catalog.Counters.NextRowID(state.Context())
 			}),
 		defineFunctions("nextval(regclass) int8!", bindSequence(func(state State, sequence *catalog.Relation, _ []types.Datum) (any, error) {
 			return state.NextValue(sequence)

@@ -1,4 +1,4 @@
-package meta
+package oracle
 
 import (
 	"testing"
@@ -12,17 +12,17 @@ import (
 func TestOracleStartsAboveLimitWithClockSetBack(t *testing.T) {
 	now := time.Unix(1e9, 0)
 	previousLimit := protocol.NewTimestamp(now.Add(time.Hour))
-	oracle := newOracle(previousLimit, now)
-	_, _, err := oracle.allocate(1, now)
+	oracle := New(previousLimit, now, nil)
+	_, _, err := oracle.Allocate(1, now)
 	require.ErrorIs(t, err, errReservationExhausted)
 
 	last := previousLimit - 1
 	for range 40 {
-		oracle.raiseLimit(oracle.planLimit(now))
-		first, _, err := oracle.allocate(10, now)
+		oracle.RaiseLimit(oracle.PlanLimit(now))
+		first, _, err := oracle.Allocate(10, now)
 		require.NoError(t, err)
 		require.Greater(t, first, last)
-		last, now = first+9, now.Add(reservationInterval)
+		last, now = first+9, now.Add(ReservationInterval)
 	}
 	// Locks must go on expiring, and the wall clock must catch up.
 	require.InDelta(t, 8.5, last.Sub(previousLimit).Seconds(), 0.5)
@@ -30,13 +30,13 @@ func TestOracleStartsAboveLimitWithClockSetBack(t *testing.T) {
 
 func TestOracleStaysBelowLimitWhileReservationIsLate(t *testing.T) {
 	now := time.Unix(1e9, 0)
-	oracle := newOracle(0, now)
-	limit := oracle.planLimit(now)
-	oracle.raiseLimit(limit)
+	oracle := New(0, now, nil)
+	limit := oracle.PlanLimit(now)
+	oracle.RaiseLimit(limit)
 	const count = 1 << 20
 	issuedCount := 0
 	for {
-		first, _, err := oracle.allocate(count, now.Add(time.Minute))
+		first, _, err := oracle.Allocate(count, now.Add(time.Minute))
 		if err != nil {
 			break
 		}
@@ -48,11 +48,11 @@ func TestOracleStaysBelowLimitWhileReservationIsLate(t *testing.T) {
 
 func TestReadAtTimeOfTimestampExcludesLaterRequests(t *testing.T) {
 	now := time.Unix(1e9, 0)
-	oracle := newOracle(0, now)
-	oracle.raiseLimit(oracle.planLimit(now))
+	oracle := New(0, now, nil)
+	oracle.RaiseLimit(oracle.PlanLimit(now))
 	var readTS protocol.Timestamp
 	for count := uint32(1); count < 2000; count++ {
-		first, _, err := oracle.allocate(count, now.Add(time.Duration(count)*time.Microsecond))
+		first, _, err := oracle.Allocate(count, now.Add(time.Duration(count)*time.Microsecond))
 		require.NoError(t, err)
 		require.Greater(t, first, readTS)
 		last := first + protocol.Timestamp(count) - 1

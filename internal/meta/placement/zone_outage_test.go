@@ -1,0 +1,165 @@
+package placement
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tessel/internal/protocol"
+)
+
+const outageMachineCount, outageRegionCount = 30, 900
+
+func newOutageModel(t *testing.T) *model {
+	m := newModel(t, 3*outageMachineCount, 3)
+	m.addTable(100, outageRegionCount, largeSize, m.SelectInitialStores())
+	m.settle()
+	return m
+}
+
+// loseStores has the other replicas elect leaders in turn, and then marks the stores as down.
+func (m *model) loseStores(lost []*store) {
+	for id, region := range m.regions {
+		if slices.Contains(lost, region.leader) {
+			survivors := removeStore(region.stores, region.leader)
+			m.putRegion(id, region.Region.Span, listStoreIDs(region.stores), survivors[int(id)%len(survivors)].ID, region.SizeBytes)
+		}
+	}
+	require.Empty(m.t, m.Schedule(m.now), "the stores still count as live")
+	for _, state := range []StoreState{StoreSuspect, StoreDown} {
+		for _, member := range lost {
+			info := member.StoreInfo
+			info.State, info.MayReturn = state, state == StoreDown
+			m.SetStore(info)
+		}
+		m.assignCopysets()
+		m.settle()
+	}
+}
+
+func (m *model) returnStore(member *store) {
+	info := member.StoreInfo
+	info.State, info.MayReturn = StoreLive, false
+	m.SetStore(info)
+	m.RecordHeartbeat(member.ID, 0, m.now)
+	m.assignCopysets()
+}
+
+func countReplicas(stores []*store) int { return sumLoads(stores, replicaLoad, allTables) }
+
+func (m *model) listLeadingStores() []*store {
+	return m.selectStoresIf(func(member *store) bool { return member.countRegions(leaderLoad, allTables) > 0 })
+}
+
+func (m *model) listZone() []*store {
+	return m.selectStoresIf(func(member *store) bool { return member.Zone == "0" })
+}
+
+func TestLostZoneKeepsItsReplicasAndRegainsItsLeaders(t *testing.T) {
+	m := newOutageModel(t)
+	zone, expectedLeaders := m.listZone(), m.listLeadingStores()
+	m.loseStores(zone)
+	require.Equal(t, outageRegionCount, countReplicas(zone))
+	require.Len(t, m.listLeadingStores(), outageMachineCount)
+	for _, member := range zone {
+		m.returnStore(member)
+		operators := m.Schedule(m.now)
+		require.True(t, m.UsesTriples())
+		require.LessOrEqual(t, len(operators), maxTransferCount)
+		for _, operator := range operators {
+			require.Equal(t, PurposeBalanceLeader, operator.Purpose)
+			require.Equal(t, "0", operator.Targets[0].leader.Zone)
+			m.execute(operator)
+		}
+	}
+	m.settle()
+	require.ElementsMatch(t, expectedLeaders, m.listLeadingStores())
+}
+
+func TestReplicasOfALostZoneAreRebuiltInTheEnd(t *testing.T) {
+	for name, run := range map[string]func(m *model, zone []*store) (rebuilt []*store){
+		"long outage": func(m *model, zone []*store) []*store {
+			m.now = m.now.Add(zoneRepairDelay)
+			return zone
+		},
+		"one store does not return": func(m *model, zone []*store) []*store {
+			for _, member := range zone[1:] {
+				m.returnStore(member)
+			}
+			m.Schedule(m.now)
+			m.now = m.now.Add(zoneReturnDelay)
+			return zone[:1]
+		},
+		"decommissioned": func(m *model, zone []*store) []*store {
+			info := zone[0].StoreInfo
+			info.MayReturn = false
+			m.SetStore(info)
+			return zone[:1]
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newOutageModel(t)
+			m.loseStores(m.listZone())
+			rebuilt := run(m, m.listZone())
+			m.settle()
+			require.Zero(t, countReplicas(rebuilt))
+		})
+	}
+}
+
+func TestLostMachineIsRebuiltAtOnceAndItsPartnersKeepOneLeaderInEachTriple(t *testing.T) {
+	m := newOutageModel(t)
+	lost := m.selectStoresIf(func(member *store) bool { return member.Machine == "0" })
+	m.loseStores(lost)
+	require.Zero(t, countReplicas(lost))
+	require.Len(t, m.listLeadingStores(), outageMachineCount)
+}
+
+func TestLeadersReturnSlowlyToASaturatedMachineThatKeepsLosingThem(t *testing.T) {
+	m := newOutageModel(t)
+	leader := m.regions[1].leader
+	var delays []time.Duration
+	for range 3 {
+		var lostIDs []protocol.RegionID
+		for region := range leader.iterateRegions(leaderLoad, allTables) {
+			lostIDs = append(lostIDs, region.Region.ID)
+		}
+		for _, id := range lostIDs {
+			region := m.regions[id]
+			m.putRegion(id, region.Region.Span, listStoreIDs(region.stores), removeStore(region.stores, leader)[0].ID, region.SizeBytes)
+		}
+		lossTime := m.now
+		var operators []*Operator
+		for len(operators) == 0 {
+			m.now = m.now.Add(time.Second)
+			m.RecordHeartbeat(leader.ID, 0.9, m.now)
+			operators = m.Schedule(m.now)
+		}
+		delays = append(delays, m.now.Sub(lossTime))
+		for ; len(operators) > 0; operators = m.Schedule(m.now) {
+			require.Len(t, operators, 1)
+			m.execute(operators[0])
+		}
+		require.Equal(t, len(lostIDs), leader.countRegions(leaderLoad, allTables))
+	}
+	require.Equal(t, []time.Duration{2 * time.Second, 4 * time.Second, 8 * time.Second}, delays)
+}
+
+func TestMachinesOfAZoneThatReturnWithEmptyDisksKeepTheirPartners(t *testing.T) {
+	m := newOutageModel(t)
+	zone := m.listZone()
+	m.loseStores(zone)
+	for _, lost := range zone {
+		info := lost.StoreInfo
+		info.MayReturn = false
+		m.SetStore(info)
+		m.SetStore(StoreInfo{ID: lost.ID + 1000, Zone: lost.Zone, Machine: lost.Machine, State: StoreLive})
+		m.assignCopysets()
+	}
+	m.settle()
+	require.Zero(t, countReplicas(zone))
+	m.requirePeers(2, 2)
+	require.Len(t, m.listLeadingStores(), outageMachineCount)
+}

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package subscription
+
+import "net"
+
+func hasShortRoundTrip(*net.TCPConn) bool { return false }
