@@ -226,6 +226,11 @@ func (b *binder) planLocks(statement parser.Statement, bound *boundStatement) {
 	}
 }
 
+// IsPointLock reports whether s locks one row by its primary key, and reads no other row.
+func (s *Statement) IsPointLock() bool {
+	return len(s.Locks) == 1 && s.Locks[0].Key != nil && len(s.Accesses) == 1
+}
+
 // ListLocks returns the Locks of s and of its Steps and LockingSubqueries, at any depth.
 func (s *Statement) ListLocks() []Lock {
 	locks := slices.Clip(s.Locks)

@@ -74,10 +74,10 @@ func (x *execution) runLockingSelect(planned *planner.Statement, statistics *exe
 }
 
 // lockPointFirst tries to lock the row of a SELECT ... FOR UPDATE by primary key before the query runs, which then
-// finds it among the transaction's writes and needs no read.
+// finds it among the transaction's writes and needs no read. That row may be newer than the snapshot, so the query must read no other.
 func (x *execution) lockPointFirst(planned *planner.Statement) (isLocked bool, err error) {
 	buffer := &x.session.transaction.buffer
-	if len(planned.Locks) != 1 || planned.Locks[0].Key == nil || planned.Locks[0].IsShared || x.pinned != nil || buffer.Transaction.IsRepeatableRead {
+	if !planned.IsPointLock() || planned.Locks[0].IsShared || x.pinned != nil || buffer.Transaction.IsRepeatableRead {
 		return false, nil
 	}
 	table := x.getLockedFormat(planned.Locks[0])

@@ -76,8 +76,7 @@ func (s *Session) checkDefinitionsAt(ctx context.Context, lockTS protocol.Timest
 // checkRowLocks precedes a statement that could merge the transaction's writes with a commit that has passed their lost locks.
 // The result of a write or lock of one row by its key cannot show that.
 func (x *execution) checkRowLocks(planned *cachedPlan) error {
-	isPointLock := len(planned.Locks) == 1 && planned.Locks[0].Key != nil && len(planned.Accesses) == 1
-	if isPointLock || planned.Query == nil && (planned.Write.OnConflict == nil || len(planned.Write.Rows) == 1) {
+	if planned.IsPointLock() || planned.Query == nil && (planned.Write.OnConflict == nil || len(planned.Write.Rows) == 1) {
 		return nil
 	}
 	return x.session.transaction.buffer.Transaction.CheckRowLocks(x.ctx, func(storageID keys.TableID) bool {

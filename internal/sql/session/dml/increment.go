@@ -94,21 +94,12 @@ var errMayOverflow = errors.New("the increment may overflow")
 // lockForIncrement reports whether it has locked a row of key. It does not wait for a row that is absent
 // from the snapshot, or violates a guard of deltas there.
 func (w *Writer) lockForIncrement(ctx context.Context, key keys.Key, deltas []byte) (isApplicable bool, err error) {
-	transaction, rowKeys := w.Buffer.Transaction, []keys.Key{key}
+	transaction := w.Buffer.Transaction
 	mark := transaction.MarkLocks()
-	rows, err := transaction.LockRows(ctx, rowKeys, txn.LockOptions{Mode: protocol.RowLockIncrement, Policy: txn.SkipLocked})
-	if err == nil && rows[0].IsSkipped {
-		if rows[0].Value, err = transaction.Get(ctx, key); rows[0].Value != nil {
-			if mvcc.ViolatesGuard(rows[0].Value, deltas) {
-				return false, nil
-			}
-			rows, err = transaction.LockRows(ctx, rowKeys, txn.LockOptions{Mode: protocol.RowLockIncrement})
-		}
-	}
+	row, err := w.lockIncrementedRow(ctx, key, deltas)
 	if err != nil {
 		return false, err
 	}
-	row := rows[0].Value
 	if row == nil {
 		w.Buffer.releaseUnwritten(mark, key)
 		return false, nil
@@ -125,4 +116,24 @@ func (w *Writer) lockForIncrement(ctx context.Context, key keys.Key, deltas []by
 		return false, errMayOverflow
 	}
 	return true, nil
+}
+
+// lockIncrementedRow returns the row of key under an increment lock, or nil if the statement does not apply to it.
+func (w *Writer) lockIncrementedRow(ctx context.Context, key keys.Key, deltas []byte) (value []byte, err error) {
+	if w.StatementRows != nil {
+		_, value, err = w.lockSnapshotRow(ctx, key, w.Write.Point, protocol.RowLockIncrement)
+		return value, err
+	}
+	transaction, rowKeys := w.Buffer.Transaction, []keys.Key{key}
+	rows, err := transaction.LockRows(ctx, rowKeys, txn.LockOptions{Mode: protocol.RowLockIncrement, Policy: txn.SkipLocked})
+	if err == nil && rows[0].IsSkipped {
+		if value, err = transaction.Get(ctx, key); value == nil || mvcc.ViolatesGuard(value, deltas) {
+			return nil, err
+		}
+		rows, err = transaction.LockRows(ctx, rowKeys, txn.LockOptions{Mode: protocol.RowLockIncrement})
+	}
+	if err != nil {
+		return nil, err
+	}
+	return rows[0].Value, nil
 }

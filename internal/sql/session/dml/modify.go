@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"tessel/internal/keys"
+	"tessel/internal/protocol"
 	"tessel/internal/sql/planner"
 	"tessel/internal/txn"
 	"tessel/internal/types"
@@ -25,13 +26,7 @@ func (w *Writer) writePoint(ctx context.Context, point *planner.PointWrite) erro
 	if isDone, err := w.incrementRow(ctx, key); isDone || err != nil {
 		return err
 	}
-	oldRow, err := w.lockPoint(ctx, key, point)
-	if transaction := w.Buffer.Transaction; oldRow == nil && err == nil && transaction.HasIncrements() && !w.Buffer.DefersChecks {
-		// Finding no row is a read that no lock protects, so it must follow the holders of the incremented rows.
-		if err = transaction.LockIncrementedRows(ctx); err == nil {
-			oldRow, err = w.lockPoint(ctx, key, point)
-		}
-	}
+	oldRow, err := w.findPointRow(ctx, key, point)
 	if oldRow == nil {
 		return err
 	}
@@ -43,6 +38,22 @@ func (w *Writer) writePoint(ctx context.Context, point *planner.PointWrite) erro
 		return err
 	}
 	return w.updateRow(oldRow, newRow)
+}
+
+// findPointRow returns the locked row to which the statement applies, or nil.
+func (w *Writer) findPointRow(ctx context.Context, key keys.Key, point *planner.PointWrite) (row []types.Datum, err error) {
+	if w.StatementRows != nil {
+		row, _, err = w.lockSnapshotRow(ctx, key, point, protocol.RowLockExclusive)
+		return row, err
+	}
+	row, err = w.lockPoint(ctx, key, point)
+	if transaction := w.Buffer.Transaction; row == nil && err == nil && transaction.HasIncrements() && !w.Buffer.DefersChecks {
+		// Finding no row is a read that no lock protects, so it must follow the holders of the incremented rows.
+		if err = transaction.LockIncrementedRows(ctx); err == nil {
+			row, err = w.lockPoint(ctx, key, point)
+		}
+	}
+	return row, err
 }
 
 // checkRefusedRow runs a statement on one of Buffer.RefusedKeys without a lock, if it fails or finds no row in the snapshot.
