@@ -20,9 +20,14 @@ type options map[string]string
 func parseOptions(nodes []*pg.Node, allowedNames ...string) (options, error) {
 	parsed := options{}
 	for _, node := range nodes {
-		name, value := node.GetDefElem().Defname, parser.FormatOption(node.GetDefElem().Arg)
-		if _, isRepeated := parsed[name]; isRepeated {
+		name := node.GetDefElem().Defname
+		value, err := parser.FormatBoolOption(node.GetDefElem())
+		if err != nil {
+			return nil, err
+		} else if _, isRepeated := parsed[name]; isRepeated {
 			return nil, sqlerror.New(sqlerror.SyntaxError, "the subscription parameter %q is given twice", name)
+		} else if name == "slot_name" && (node.GetDefElem().Arg == nil || value == "") {
+			return nil, sqlerror.New(sqlerror.SyntaxError, "slot_name requires the name of a slot, or NONE")
 		}
 		if name != "slot_name" {
 			if boolean, err := types.ParseText(types.Bool, value, nil); err == nil {

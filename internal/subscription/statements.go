@@ -190,7 +190,7 @@ func (e *Executor) alter(ctx context.Context, node *pg.AlterSubscriptionStmt) er
 	switch node.Kind {
 	case pg.AlterSubscriptionType_ALTER_SUBSCRIPTION_ENABLED:
 		edit = func(subscription *catalog.Subscription) {
-			subscription.IsEnabled, subscription.Status.Error = parser.FormatOption(node.Options[0].GetDefElem().Arg) == "true", ""
+			subscription.IsEnabled, subscription.Status.Error = node.Options[0].GetDefElem().Arg.GetBoolean().GetBoolval(), ""
 		}
 	case pg.AlterSubscriptionType_ALTER_SUBSCRIPTION_CONNECTION:
 		if _, err := parseConnectionString(node.Conninfo); err != nil {

@@ -24,8 +24,10 @@ const explainColumnName = "QUERY PLAN"
 func parseExplainOptions(options []*pg.Node) (isAnalyzed bool, err error) {
 	for _, node := range options {
 		option := node.GetDefElem()
-		text := parser.FormatOption(option.Arg)
-		if option.Defname == "format" && text == "text" {
+		text, err := parser.FormatBoolOption(option)
+		if err != nil {
+			return false, err
+		} else if option.Defname == "format" && text == "text" {
 			continue
 		}
 		// The output is always as detailed as it can be, and has no costs.

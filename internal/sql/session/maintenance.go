@@ -15,11 +15,22 @@ import (
 	"tessel/internal/types"
 )
 
+// vacuumOptions has PostgreSQL's options of VACUUM and ANALYZE. They only tune its storage.
+var vacuumOptions = []string{
+	"analyze", "buffer_usage_limit", "disable_page_skipping", "freeze", "full", "index_cleanup", "only_database_stats", "parallel",
+	"process_main", "process_toast", "skip_database_stats", "skip_locked", "truncate", "verbose",
+}
+
 // runVacuum has nothing to reclaim, because stores collect garbage continuously. Like ANALYZE, it refreshes the statistics.
 func (x *execution) runVacuum(node *pg.VacuumStmt) (CommandTag, error) {
 	tag := CommandTag{Command: "ANALYZE"}
 	if node.IsVacuumcmd {
 		tag.Command = "VACUUM"
+	}
+	for _, option := range node.Options {
+		if name := option.GetDefElem().Defname; !slices.Contains(vacuumOptions, name) {
+			return tag, sqlerror.New(sqlerror.SyntaxError, "unrecognized %s option %q", tag.Command, name)
+		}
 	}
 	if err := x.acquireSnapshot(); err != nil {
 		return tag, err

@@ -74,16 +74,20 @@ var charsets = map[string]*charmap.Charmap{
 func NewLayout(statement *pg.CopyStmt, columns []Column, settings types.InputSettings) (*Layout, error) {
 	layout := &Layout{Format: Text, Columns: columns, tableName: statement.Relation.GetRelname(), settings: settings,
 		delimiter: '\t', null: `\N`, quote: '"'}
-	options := map[string]*pg.Node{}
+	options := map[string]*pg.DefElem{}
 	for _, node := range statement.Options {
 		option := node.GetDefElem()
 		if _, isRepeated := options[option.Defname]; isRepeated {
 			return nil, sqlerror.New(sqlerror.SyntaxError, "COPY option %q is specified more than once", option.Defname)
 		}
-		options[option.Defname] = option.Arg
+		options[option.Defname] = option
 	}
-	if argument, ok := options["format"]; ok {
-		layout.Format = Format(parser.FormatOption(argument))
+	if option, ok := options["format"]; ok {
+		text, err := parser.FormatOption(option)
+		if err != nil {
+			return nil, err
+		}
+		layout.Format = Format(text)
 	}
 	switch layout.Format {
 	case Text, Binary:
@@ -102,10 +106,19 @@ func NewLayout(statement *pg.CopyStmt, columns []Column, settings types.InputSet
 }
 
 func (l *Layout) applyOption(option *pg.DefElem, isInput bool) (err error) {
-	name, text := option.Defname, parser.FormatOption(option.Arg)
+	name, formatOption := option.Defname, parser.FormatOption
+	if name == "header" || name == "freeze" {
+		formatOption = parser.FormatBoolOption
+	}
+	text, err := formatOption(option)
 	isForce := strings.HasPrefix(name, "force_")
 	switch {
-	case name == "format" || name == "freeze":
+	case err != nil || name == "format":
+		return err
+	case name == "freeze":
+		if _, err := types.ParseText(types.Bool, text, nil); err != nil {
+			return sqlerror.New(sqlerror.SyntaxError, "freeze requires a Boolean value, not %q", text)
+		}
 		return nil
 	case l.Format == Binary:
 		return sqlerror.New(sqlerror.SyntaxError, "cannot specify %s in BINARY mode", strings.ToUpper(name))

@@ -67,7 +67,10 @@ func (b *tableBuilder) setPolicy(options []*pg.DefElem, isReset bool) error {
 }
 
 func setPolicyOption(policy *schema.PartitionPolicy, option *pg.DefElem, isReset bool) (err error) {
-	text := parser.FormatOption(option.Arg)
+	text, err := parser.FormatBoolOption(option) // RESET has no value, and the checks below refuse "true".
+	if err != nil {
+		return err
+	}
 	if option.Defname == premakeOption {
 		if policy.PremakeCount = defaultPremakeCount; !isReset {
 			policy.PremakeCount, err = strconv.Atoi(text)

@@ -9,8 +9,10 @@ import (
 
 	"tessel/internal/changefeed/publication"
 	"tessel/internal/keys"
+	"tessel/internal/schema"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/parser"
+	"tessel/internal/sql/planner"
 	"tessel/internal/sqlerror"
 	"tessel/internal/types"
 )
@@ -161,9 +163,7 @@ func (e *Executor) addPublishedTable(named *catalog.Publication, node *pg.Public
 		table.ColumnIDs = append(table.ColumnIDs, relation.Table.Columns[ordinal].ID)
 	}
 	if slices.Sort(table.ColumnIDs); node.WhereClause != nil {
-		if table.Filter, err = e.excerpter.ExtractExpression(node.WhereClause); err != nil {
-			return err
-		} else if table.Filter, err = parser.RemoveQualifiers(table.Filter); err != nil {
+		if table.Filter, err = e.normalizeFilter(relation.Table, node.WhereClause); err != nil {
 			return err
 		}
 	}
@@ -175,6 +175,21 @@ func (e *Executor) addPublishedTable(named *catalog.Publication, node *pg.Public
 	return nil
 }
 
+// normalizeFilter returns the text to store for a row filter of table. Like an index's predicate, it means the same to every session.
+func (e *Executor) normalizeFilter(table *schema.Table, condition *pg.Node) (string, error) {
+	text, err := e.excerpter.ExtractExpression(condition)
+	if err == nil {
+		text, err = parser.RemoveQualifiers(text)
+	}
+	if err != nil {
+		return "", err
+	}
+	indexed := table.Clone()
+	indexed.Indexes = []schema.Index{{Predicate: text}}
+	err = planner.NormalizeTable(e.Catalog, e.Environment, indexed, table)
+	return indexed.Indexes[0].Predicate, err
+}
+
 // completePublication applies options to definition, removes its dropped objects and checks it.
 func (e *Executor) completePublication(definition *catalog.Publication, options []*pg.Node) error {
 	var seenNames []string
@@ -182,7 +197,7 @@ func (e *Executor) completePublication(definition *catalog.Publication, options 
 		name := node.GetDefElem().Defname
 		if slices.Contains(seenNames, name) {
 			return sqlerror.New(sqlerror.SyntaxError, "conflicting or redundant options")
-		} else if err := setPublicationOption(definition, name, parser.FormatOption(node.GetDefElem().Arg)); err != nil {
+		} else if err := setPublicationOption(definition, node.GetDefElem()); err != nil {
 			return err
 		}
 		seenNames = append(seenNames, name)
@@ -200,8 +215,12 @@ func (e *Executor) completePublication(definition *catalog.Publication, options 
 	return nil
 }
 
-func setPublicationOption(definition *catalog.Publication, name, value string) error {
-	switch name {
+func setPublicationOption(definition *catalog.Publication, option *pg.DefElem) error {
+	value, err := parser.FormatBoolOption(option)
+	if err != nil {
+		return err
+	}
+	switch name := option.Defname; name {
 	case "publish":
 		definition.Actions = 0
 		for action := range strings.FieldsFuncSeq(strings.ToLower(value), func(character rune) bool { return character == ',' || character == ' ' }) {

@@ -120,7 +120,8 @@ func (e *Executor) applyRoleOptions(role catalog.Role, options []*pg.Node, addsM
 		case "rolemembers":
 			members = option.Arg.GetList().GetItems()
 		default:
-			if expected, isKnown := fixedRoleOptions[option.Defname]; !isKnown || parser.FormatOption(option.Arg) != expected {
+			value, err := parser.FormatOption(option)
+			if expected, isKnown := fixedRoleOptions[option.Defname]; !isKnown || err != nil || value != expected {
 				return sqlerror.Unsupported("this value of the role option %s", strings.ToUpper(option.Defname))
 			}
 		}
