@@ -1,12 +1,15 @@
 """The cluster's processes, links and disks. It changes nftables rules and mounts, so it must run in namespaces of its own."""
+import base64
 import itertools
 import json
 import os
 import pathlib
 import shutil
 import signal
+import ssl
 import subprocess
 import sys
+import threading
 import time
 import urllib.request
 from typing import Any
@@ -31,24 +34,42 @@ class Cluster:
     """Three zones. Node ROLE-N is in zone N mod 3. A node's group ID equals its port, so that nftables can match the sender."""
 
     def __init__(self, binary: str, base_port: int, directory: pathlib.Path, store_count: int, meta_flags: list[str], gateway_flags: list[str],
-                 has_peer_ports: bool = True, has_loop_disks: bool = False):
-        self.binary, self.directory = binary, directory
-        self.gateways, self.metas = [f"gateway-{n}" for n in range(3)], [f"meta-{n}" for n in range(3)]
+                 has_peer_ports: bool = True, has_loop_disks: bool = False, gateway_count: int = 3, machine_count: int | None = None):
+        self.binary, self.directory, self.machine_count = binary, directory, machine_count or store_count
+        self.gateways, self.metas = [f"gateway-{n}" for n in range(gateway_count)], [f"meta-{n}" for n in range(3)]
         self.stores = [f"store-{n}" for n in range(store_count)]
         self.names = self.gateways + self.metas + self.stores
         self.ports = {name: base_port + 2 * index for index, name in enumerate(self.names)}
         self.gateway_ports = [self.ports[name] for name in self.gateways]
         # The ports at which other nodes reach each node. Before 0.3.0, none reaches a gateway.
         self.peer_ports = self.ports | {name: base_port + 2 * len(self.names) + index for index, name in enumerate(self.gateways) if has_peer_ports}
-        self.flags = {"gateway": ["--memory-limit", "512MiB", "--allow-commit-faults", "--shutdown-timeout", "3s", *gateway_flags],
+        self.flags = {"gateway": ["--memory-limit", "512MiB", "--allow-commit-faults", "--shutdown-timeout", "20s", *gateway_flags],
                       "meta": ["--memory-limit", "128MiB", "--initial-stores", str(store_count), "--shutdown-timeout", "5s", *meta_flags],
-                      "store": ["--memory-limit", "400MiB", "--query-threads", "2", "--shutdown-timeout", "5s"]}
-        # Meta node -> the content of its fault file: ClockOffset and SyncDelay, in nanoseconds.
-        self.meta_faults: dict[str, dict[str, int]] = {name: {} for name in self.metas}
+                      "store": ["--memory-limit", "400MiB" if store_count <= 12 else "256MiB", "--query-threads", "2", "--shutdown-timeout", "5s"]}
+        # Store or meta node -> the content of its fault file: ClockOffset and SyncDelay, in nanoseconds.
+        self.file_faults: dict[str, dict[str, int]] = {name: {} for name in self.metas + self.stores}
+        # Node -> the nftables rules of its network fault.
+        self.packet_rules: dict[str, str] = {}
+        self.packet_rules_lock = threading.Lock()
+        self.url_parameters, self.http_headers = "sslmode=disable", dict[str, str]()
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         for name in [*self.names, BACKUP_DISK]:
             (directory / name).mkdir()
         self.loop_disks = {name: LoopDisk(directory / name) for name in [*self.metas, *self.stores, BACKUP_DISK] if has_loop_disks}
+        self.set_packet_rules(self.names[0], "")
+
+    def enable_tls(self) -> None:
+        credentials = self.directory / "credentials"
+        subprocess.run([self.binary, "credentials", "create", "--dir", credentials, "--hosts", "127.0.0.1,localhost"], check=True, capture_output=True)
+        for flags in self.flags.values():
+            flags += ["--credentials-dir", str(credentials / "node")]
+        Connection.tls_context = ssl.create_default_context(cafile=credentials / "ca.crt")
+        Connection.passwords["tessel"] = (credentials / "admin.pgpass").read_text().strip().rsplit(":", 1)[1]
+        self.url_parameters = f"sslmode=verify-full&sslrootcert={credentials}/ca.crt&passfile={credentials}/admin.pgpass"
+        self.http_headers["Authorization"] = "Basic " + base64.b64encode(b"admin:" + (credentials / "node/http-admin.password").read_bytes().strip()).decode()
+
+    def get_sql_url(self, gateway: int = 0) -> str:
+        return f"postgres://tessel@127.0.0.1:{self.gateway_ports[gateway]}/tessel?{self.url_parameters}"
 
     def get_data_directory(self, name: str) -> pathlib.Path:
         return self.directory / name / "data"
@@ -59,14 +80,15 @@ class Cluster:
                 continue
             role, number = name.split("-")
             port = self.ports[name]
-            flags = ["--fault-file", f"{self.directory / name}.faults"] if role == "meta" else []
+            flags = ["--fault-file", f"{self.directory / name}.faults"] if role != "gateway" else []
+            machine = f"machine-{int(number) % self.machine_count}" if role == "store" else name
             if self.peer_ports[name] != port:
                 flags += ["--peer-listen", f"127.0.0.1:{self.peer_ports[name]}"]
             with open(self.directory / f"{name}.log", "a") as log:
                 self.processes[name] = subprocess.Popen(
                     [self.binary, role, "--name", name, "--data-dir", self.get_data_directory(name), "--listen", f"127.0.0.1:{port}",
                      "--http-listen", f"127.0.0.1:{port + 1}", "--join", ",".join(f"127.0.0.1:{self.ports[meta]}" for meta in self.metas),
-                     "--zone", f"zone-{int(number) % 3}", "--machine", name, *self.flags[role], *flags], stdout=log, stderr=log, group=port)
+                     "--zone", f"zone-{int(number) % 3}", "--machine", machine, *self.flags[role], *flags], stdout=log, stderr=log, group=port)
 
     def send_signal(self, names: list[str], signal_number: int) -> None:
         for name in names:
@@ -91,20 +113,44 @@ class Cluster:
 
     def restore_links(self) -> None:
         subprocess.run(["nft", "-f", "-"], check=True, text=True, input="table inet cut\ndelete table inet cut\n")
+        for name in list(self.packet_rules):
+            self.set_packet_rules(name, "")
 
-    def set_meta_fault(self, names: list[str], field: str, seconds: float) -> None:
+    def set_packet_rules(self, name: str, rules: str) -> None:
+        """Replace the rules of the fault of name. A connection's mark is the port of the node that has opened it."""
+        with self.packet_rules_lock:
+            self.packet_rules = {node: text for node, text in (self.packet_rules | {name: rules}).items() if text}
+            marks = "".join(f"meta skgid {port} ct mark set {port}\n" for port in self.ports.values())
+            subprocess.run(["nft", "-f", "-"], check=True, text=True, input="table inet packets\ndelete table inet packets\ntable inet packets {\n"
+                           f"chain output {{\ntype filter hook output priority 0\nct state new jump marks\n}}\nchain marks {{\n{marks}}}\n"
+                           f"chain input {{\ntype filter hook input priority 0\n{''.join(self.packet_rules.values())}}}\n}}\n")
+
+    def format_packet_rule(self, links: list[tuple[str, str]], direction: str, action: str = "drop") -> str:
+        """Match the requests (dport) or the replies (sport) on the connections that the first node of each pair has opened to the second."""
+        elements = ", ".join({f"{self.ports[source]} . {self.peer_ports[target]}" for source, target in links})
+        return f"ct mark . tcp {direction} {{ {elements} }} {action}\n"
+
+    def set_file_fault(self, names: list[str], field: str, seconds: float) -> None:
         for name in names:
-            self.meta_faults[name][field] = int(seconds * 1e9)
+            self.file_faults[name][field] = int(seconds * 1e9)
             path = self.directory / f"{name}.faults.new"
-            path.write_text(json.dumps(self.meta_faults[name]))
+            path.write_text(json.dumps(self.file_faults[name]))
             path.rename(path.with_suffix(""))
 
     def fetch_page(self, name: str, path: str) -> str | None:
         try:
             opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-            return opener.open(f"http://127.0.0.1:{self.ports[name] + 1}/{path}", timeout=1).read().decode()
+            return opener.open(urllib.request.Request(f"http://127.0.0.1:{self.ports[name] + 1}/{path}", headers=self.http_headers), timeout=2).read().decode()
         except OSError:
             return None
+
+    def save_goroutines(self, label: str) -> None:
+        for name in self.names:
+            (self.directory / f"{name}.{label}.stacks").write_text(self.fetch_page(name, "debug/pprof/goroutine?debug=2") or "")
+
+    def thaw_disks(self) -> None:
+        for disk in self.loop_disks.values():
+            disk.set_frozen(False)
 
     def find_meta_leader(self) -> str:
         return next((name for name in self.metas if "\ntessel_meta_leader 1" in (self.fetch_page(name, "metrics") or "")), self.metas[0])

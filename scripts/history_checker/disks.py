@@ -8,6 +8,8 @@ import subprocess
 
 SHARED_MEMORY = pathlib.Path("/dev/shm")
 EXT4_IOC_SHUTDOWN, EXT4_GOING_FLAGS_NOLOGFLUSH = 0x8004587D, 2
+FIFREEZE, FITHAW = 0xC0045877, 0xC0045878
+LOOP_DEVICE_MAJOR = 7
 IMAGE_SIZE, BLOCK_SIZE = "2G", 4096
 # The files of a row store: write-ahead logs, tables, the files of log entries, the manifest, the name of the manifest, and the markers of synced lengths.
 ROW_STORE_PATTERNS = ("*.log", "*.log", "*.sst", "entries/*", "MANIFEST-*", "marker.manifest.*", "synced.*")
@@ -51,6 +53,7 @@ class LoopDisk:
 
     def __init__(self, mount_point: pathlib.Path):
         self.mount_point, self.image = mount_point, SHARED_MEMORY / f"{mount_point.name}.image"
+        self.is_frozen = False
         subprocess.run(["mkfs.ext4", "-q", "-m", "0", "-N", "20000", "-J", "size=16", self.image, IMAGE_SIZE], check=True, stdout=subprocess.DEVNULL)
         self.mount_image()
 
@@ -70,6 +73,22 @@ class LoopDisk:
 
     def cut_power(self) -> None:
         """Nothing more reaches the image, neither data nor the journal, until the file system is mounted again."""
-        descriptor = os.open(self.mount_point, os.O_RDONLY)
-        fcntl.ioctl(descriptor, EXT4_IOC_SHUTDOWN, struct.pack("I", EXT4_GOING_FLAGS_NOLOGFLUSH))
-        os.close(descriptor)
+        self.send_ioctl(EXT4_IOC_SHUTDOWN, EXT4_GOING_FLAGS_NOLOGFLUSH)
+
+    def set_frozen(self, is_frozen: bool) -> None:
+        """Writes to a frozen file system block."""
+        if is_frozen != self.is_frozen:
+            self.send_ioctl(FIFREEZE if is_frozen else FITHAW)
+            self.is_frozen = is_frozen
+
+    def send_ioctl(self, request: int, argument: int = 0) -> None:
+        descriptor = os.open(self.mount_point, os.O_RDONLY | os.O_DIRECTORY)
+        try:
+            # If the image is not mounted, request would reach the host's file system.
+            device = os.fstat(descriptor).st_dev
+            backing_file = pathlib.Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/loop/backing_file")
+            if os.major(device) != LOOP_DEVICE_MAJOR or backing_file.read_text().strip() != str(self.image):
+                raise RuntimeError(f"{self.mount_point} is not the file system of {self.image}")
+            fcntl.ioctl(descriptor, request, struct.pack("I", argument))
+        finally:
+            os.close(descriptor)

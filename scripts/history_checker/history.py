@@ -22,6 +22,11 @@ def get_commit_request_time(record: Record) -> float:
     return record.get("send_times", [record["start"]])[-1]
 
 
+def are_graceful_changes(faults: list[Record]) -> bool:
+    """Report whether faults has only rolling restarts and replacements, and at least one. graceful_stop leaves its node stopped."""
+    return bool(faults) and all(fault["kind"].startswith("graceful_") and fault["kind"] != "graceful_stop" for fault in faults)
+
+
 class Timeline:
     """(time, value) pairs, by the clients' monotonic clock."""
 
