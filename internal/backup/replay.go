@@ -100,8 +100,8 @@ func (l *changeLog) selectSpans(spans keys.SpanSet) {
 	})
 }
 
-// replayLog writes the last change of each key in one window of files after another. All changes of a key in one piece
-// are in one file, so a later window has only later changes of it.
+// replayLog writes the last change of each key in one window of files after another. The changes of a key in one piece
+// are in one file, or in successive ones in commit order, so a later window has only later changes of it.
 func (j Job) replayLog(ctx context.Context, log *changeLog, restoration *catalog.Restoration) error {
 	rowMemory := semaphore.NewWeighted(maxConcurrentRowBytes)
 	for start, end := 0, 0; start < len(log.files); start = end {

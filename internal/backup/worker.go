@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	// maxPieceDuration bounds a piece of a backup that is catching up, because all changes of one key are in one message.
+	// maxPieceDuration bounds a piece of a backup that is catching up, so that a failure repeats little work.
 	maxPieceDuration = 5 * time.Minute
 	// pieceTimeout bounds one attempt at a piece.
 	pieceTimeout = 30 * time.Minute

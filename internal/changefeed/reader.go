@@ -35,6 +35,10 @@ type windowReader struct {
 	length     time.Duration
 }
 
+func (r *windowReader) getStores() changeReader {
+	return changeReader{router: r.Router, pool: r.Memory}
+}
+
 // run sends windows until it fails. Their receiver closes them.
 func (r *windowReader) run(ctx context.Context, windows chan<- *window) (err error) {
 	if r.snapshot, err = r.Catalog.GetSnapshot(ctx, r.positionTS); err != nil {
@@ -83,7 +87,7 @@ func (r *windowReader) readWindow(ctx context.Context, now protocol.Timestamp) (
 			err = r.CheckPrivileges(ctx)
 		}
 		if err == nil {
-			err = w.read(ctx, r.Router, r.snapshot, r.selection)
+			err = w.read(ctx, r.getStores(), r.snapshot, r.selection)
 		}
 		if err == nil {
 			if length := w.throughTS.Sub(w.afterTS); w.sorter.totalBytes > targetBytes {
@@ -110,8 +114,8 @@ func (r *windowReader) cutAtCatalogChange(ctx context.Context, w *window) error 
 		return err
 	}
 	var commitTimestamps []protocol.Timestamp
-	err := readChanges(ctx, r.Router, []keys.Span{catalog.GetVersionSpan()}, w.afterTS, w.throughTS, func(changes []byte) error {
-		return visitChanges(changes, func(change mvcc.Change) error {
+	err := r.getStores().read(ctx, []keys.Span{catalog.GetVersionSpan()}, w.afterTS, w.throughTS, func(changes []byte) error {
+		return mvcc.VisitChanges(changes, func(change mvcc.Change) error {
 			commitTimestamps = append(commitTimestamps, change.CommitTS)
 			return nil
 		})

@@ -9,56 +9,9 @@ import (
 	"tessel/internal/keys"
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
-	"tessel/internal/routing"
 	"tessel/internal/sql/catalog"
-	"tessel/internal/syncutil"
-	"tessel/internal/txn"
 	"tessel/internal/types"
 )
-
-// maxRequestCount bounds the responses that a stream holds at a time.
-const maxRequestCount = 32
-
-// readChanges passes the encoded changes of spans in (afterTS, throughTS] to accept, each once, in concurrent calls.
-// With an afterTS of 0, they are the rows at throughTS.
-func readChanges(ctx context.Context, router *routing.Router, spans []keys.Span, afterTS, throughTS protocol.Timestamp, accept func([]byte) error) error {
-	if len(spans) == 0 {
-		return nil
-	}
-	permits := syncutil.NewSemaphore(maxRequestCount)
-	readBatch := func(ctx context.Context, batch routing.SpanBatch) (rejected []keys.Span, err error) {
-		if err := permits.Acquire(ctx); err != nil {
-			return nil, err
-		}
-		defer permits.Release()
-		for pending := keys.NewSpanSet(batch.Spans...); !pending.IsEmpty(); {
-			request := &protocol.ChangesRequest{Spans: protocol.NewSpans(pending.Spans()), AfterTs: uint64(afterTS), ThroughTs: uint64(throughTS)}
-			response, err := routing.Call(ctx, batch.Store, protocol.StoreReadChanges, request)
-			if err != nil {
-				return append(rejected, pending.Spans()...), err
-			} else if response.IsTooOld {
-				return nil, &txn.SnapshotTooOldError{Timestamp: afterTS}
-			} else if err := syncutil.RunRecovering(func() error { return accept(response.Changes) }); err != nil {
-				return nil, err
-			}
-			newlyRejected := router.AcceptRejection(response.Rejection)
-			rejected = append(rejected, newlyRejected...)
-			pending = pending.Subtract(keys.NewSpanSet(slices.Concat(protocol.KeySpans(response.Covered), newlyRejected)...))
-		}
-		return rejected, nil
-	}
-	return router.DispatchSpans(ctx, protocol.ReplicaRead_REPLICA_READ_ANY, keys.NewSpanSet(spans...).Spans(), readBatch)
-}
-
-func visitChanges(encoded []byte, visit func(mvcc.Change) error) (err error) {
-	for len(encoded) > 0 && err == nil {
-		var change mvcc.Change
-		if change, encoded, err = mvcc.CutChange(encoded); err == nil {
-			err = visit(change)
-		}
-	}
-	return err
-}
 
 // window is the part of a stream in (afterTS, throughTS]. Its sorter must be closed.
 type window struct {
@@ -75,7 +28,7 @@ type window struct {
 }
 
 // read fills the window. previous and previousSelection are those at afterTS.
-func (w *window) read(ctx context.Context, router *routing.Router, previous *catalog.Snapshot, previousSelection *selection) error {
+func (w *window) read(ctx context.Context, stores changeReader, previous *catalog.Snapshot, previousSelection *selection) error {
 	plan := readPlan{changed: w.selection.sources}
 	if w.tables = w.selection.tables; previousSelection != w.selection {
 		plan, w.tables = planCatalogChange(previous, w.snapshot, previousSelection, w.selection), slices.Concat(w.tables, previousSelection.tables)
@@ -86,7 +39,7 @@ func (w *window) read(ctx context.Context, router *routing.Router, previous *cat
 		for prefix := range sources {
 			spans = append(spans, keys.TableSpan(prefix))
 		}
-		return readChanges(ctx, router, spans, afterTS, throughTS, func(changes []byte) error { return w.encodeChanges(changes, sources, isDeleted) })
+		return stores.read(ctx, spans, afterTS, throughTS, func(changes []byte) error { return w.encodeChanges(changes, sources, isDeleted) })
 	}
 	if err := readSources(plan.changed, w.afterTS, w.throughTS, false); err != nil {
 		return err
@@ -99,7 +52,7 @@ func (w *window) read(ctx context.Context, router *routing.Router, previous *cat
 // encodeChanges adds the messages for changes to the sorter. With isDeleted, they are inserts whose rows the window's one commit deletes.
 func (w *window) encodeChanges(changes []byte, sources sourceMap, isDeleted bool) error {
 	encoder := changeEncoder{window: w, buffer: make([]byte, 0, 2*len(changes))}
-	err := visitChanges(changes, func(change mvcc.Change) error {
+	err := mvcc.VisitChanges(changes, func(change mvcc.Change) error {
 		if isDeleted {
 			change = mvcc.Change{Key: change.Key, CommitTS: w.throughTS, Kind: mvcc.ChangeDelete, PreviousRow: change.Row}
 		}

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -44,6 +45,10 @@ type ChangeReader struct {
 	Visit func(Change)
 	// MaxBytes ends the reading before the first key after Visit has got that many bytes.
 	MaxBytes int
+	// CutKey is set if the reading has ended within that key, whose versions exceed half of MaxBytes. Visit has then got its changes
+	// through CutTS, which is above AfterTS. A read of the key with that AfterTS continues it.
+	CutKey keys.Key
+	CutTS  protocol.Timestamp
 	// ScanCount is the number of views that no key log has served.
 	ScanCount int
 
@@ -74,7 +79,7 @@ func (r *ChangeReader) Close() error {
 	return r.versions.Close()
 }
 
-// Read visits the changes of view in (AfterTS, view.ReadTS], and returns the key before which it has visited all.
+// Read visits the changes of view in (AfterTS, view.ReadTS], and returns the key before which it has visited all, except those of CutKey.
 func (r *ChangeReader) Read(ctx context.Context, view *View) (endKey keys.Key, err error) {
 	view.showCommittedStagings(r.Outcomes)
 	locks, err := view.listCommittedLocks(r.Outcomes)
@@ -95,11 +100,11 @@ func (r *ChangeReader) Read(ctx context.Context, view *View) (endKey keys.Key, e
 		// A version that is newer than the snapshot is a lock in it.
 		if lockCount == 0 && len(written.insertedRow) > 0 {
 			r.visitDifference(key, written.commitTS, rowState{}, rowState{row: written.insertedRow, exists: true})
-		} else if err = cmp.Or(ctx.Err(), r.loadWrites(view, key)); err == nil {
-			err = r.visitKey(key, locks[:lockCount])
+		} else if err = cmp.Or(ctx.Err(), r.readVersions(view, key, locks[:lockCount])); r.CutKey != nil {
+			endKey = keys.Next(key)
 		}
 		locks = locks[lockCount:]
-		return err == nil
+		return err == nil && endKey == nil
 	}
 	readLockedKeysBefore := func(key keys.Key) bool {
 		for len(locks) > 0 && bytes.Compare(locks[0].Key, key) < 0 {
@@ -135,6 +140,10 @@ func (r *ChangeReader) ReadRows(ctx context.Context, view *View) (endKey keys.Ke
 
 // visitWrittenKeys calls visit in ascending order, until it returns false, for a superset of the keys with a stored change.
 func (r *ChangeReader) visitWrittenKeys(ctx context.Context, view *View, visit func(writtenKey) bool) error {
+	if view.Span.Equal(keys.PointSpan(view.Span.Start)) {
+		visit(writtenKey{key: view.Span.Start})
+		return nil
+	}
 	// The key of a staged version has a timestamp below its commit_ts, and is in no key log.
 	scanAfterTS, hasStagedRows := r.AfterTS, false
 	for _, entry := range view.stagings.listEntries() {
@@ -166,19 +175,59 @@ func (r *ChangeReader) visitWrittenKeys(ctx context.Context, view *View, visit f
 	return errors.Join(ctx.Err(), iterator.Close())
 }
 
-// loadWrites sets r.writes, in commit order, to those of key from the last one at or below AfterTS through view.ReadTS.
-func (r *ChangeReader) loadWrites(view *View, key keys.Key) (err error) {
+// readVersions visits the changes of key, or sets CutKey and visits the first of them.
+func (r *ChangeReader) readVersions(view *View, key keys.Key, locks []committedLock) (err error) {
 	if r.versions == nil {
 		if r.versions, err = view.snapshot.newIterator(versionKeyspace.newIterOptions(keys.FullSpan())); err != nil {
 			return err
 		}
 	}
-	r.writes, r.rows, r.seekKey = r.writes[:0], r.rows[:0], versionKeyspace.appendKey(r.seekKey[:0], key, view.ReadTS)
+	throughTS := view.ReadTS
+	isLoaded, err := r.loadWrites(view, key, throughTS, r.getMaxKeyBytes())
+	if err == nil && !isLoaded {
+		if throughTS, err = r.findCutTS(key, throughTS); err == nil {
+			_, err = r.loadWrites(view, key, throughTS, math.MaxInt)
+		}
+	}
+	if err == nil {
+		throughTS, err = r.visitKey(key, locks, throughTS)
+	}
+	if err == nil && throughTS < view.ReadTS {
+		r.CutKey, r.CutTS = bytes.Clone(key), throughTS
+	}
+	return err
+}
+
+func (r *ChangeReader) getMaxKeyBytes() int { return max(r.MaxBytes/2, 1) }
+
+// findCutTS returns the greatest timestamp, up to readTS, through which the versions of key above AfterTS exceed getMaxKeyBytes by at most one.
+func (r *ChangeReader) findCutTS(key keys.Key, readTS protocol.Timestamp) (protocol.Timestamp, error) {
+	sizeBytes := 0
+	for isValid := r.versions.SeekLT(versionKeyspace.appendKey(nil, key, r.AfterTS)); isValid; isValid = r.versions.Prev() {
+		storedKey, versionTS := decodeStorageKey(r.versions.Key())
+		if !bytes.Equal(storedKey, key) || versionTS > readTS {
+			break
+		} else if sizeBytes >= r.getMaxKeyBytes() {
+			return versionTS - 1, nil
+		}
+		value := r.versions.LazyValue()
+		sizeBytes += 2*value.Len() + mutationOverheadBytes // A row is in two changes.
+	}
+	return readTS, r.versions.Error()
+}
+
+// loadWrites sets r.writes, in commit order, to those of key from the last one at or below AfterTS through the version at throughTS.
+// It gives up once they exceed maxBytes.
+func (r *ChangeReader) loadWrites(view *View, key keys.Key, throughTS protocol.Timestamp, maxBytes int) (isLoaded bool, err error) {
+	r.writes, r.rows, r.seekKey = r.writes[:0], r.rows[:0], versionKeyspace.appendKey(r.seekKey[:0], key, throughTS)
 	for isValid := r.versions.SeekPrefixGE(r.seekKey); isValid; {
+		if len(r.rows)+len(r.writes)*mutationOverheadBytes > maxBytes {
+			return false, nil
+		}
 		_, versionTS := decodeStorageKey(r.versions.Key())
 		stored, err := r.versions.ValueAndErr()
 		if err != nil {
-			return err
+			return false, err
 		} else if view.stagings.isHidden(stored, versionTS, view.ReadTS) {
 			isValid = r.versions.Next()
 			continue
@@ -198,11 +247,13 @@ func (r *ChangeReader) loadWrites(view *View, key keys.Key) (err error) {
 		isValid = versionTS > r.AfterTS && r.versions.Next()
 	}
 	slices.Reverse(r.writes)
-	return r.versions.Error()
+	return true, r.versions.Error()
 }
 
 // visitKey visits the differences between the successive rows that buildPatch and Iterator would give for r.writes and locks.
-func (r *ChangeReader) visitKey(key keys.Key, locks []committedLock) (err error) {
+// It returns the timestamp through which it has visited them: throughTS, or a lower one after getMaxKeyBytes.
+func (r *ChangeReader) visitKey(key keys.Key, locks []committedLock, throughTS protocol.Timestamp) (_ protocol.Timestamp, err error) {
+	initialBytes := r.visitedBytes
 	var previous, base rowState
 	var sum deltaSum
 	hasIncrement, isBaseLocked := false, false
@@ -210,6 +261,11 @@ func (r *ChangeReader) visitKey(key keys.Key, locks []committedLock) (err error)
 		commitTS := getFirstCommitTS(locks)
 		if len(writes) > 0 {
 			commitTS = getMinUnlessZero(commitTS, writes[0].commitTS)
+		}
+		if commitTS > throughTS {
+			break
+		} else if r.visitedBytes-initialBytes >= r.getMaxKeyBytes() {
+			return commitTS - 1, nil
 		}
 		for ; len(writes) > 0 && writes[0].commitTS == commitTS; writes = writes[1:] {
 			if !isBaseLocked {
@@ -228,14 +284,14 @@ func (r *ChangeReader) visitKey(key keys.Key, locks []committedLock) (err error)
 			current.row, err = sum.appendRow(nil, base.row)
 		}
 		if err != nil {
-			return err
+			return 0, err
 		}
 		if commitTS > r.AfterTS {
 			r.visitDifference(key, commitTS, previous, current)
 		}
 		previous = current
 	}
-	return nil
+	return throughTS, nil
 }
 
 func (r *ChangeReader) visitDifference(key keys.Key, commitTS protocol.Timestamp, previous, current rowState) {
@@ -256,6 +312,17 @@ func (r *ChangeReader) visitDifference(key keys.Key, commitTS protocol.Timestamp
 func AppendChange(encoded []byte, change Change) []byte {
 	encoded = binary.BigEndian.AppendUint64(append(encoded, byte(change.Kind)), uint64(change.CommitTS))
 	return appendField(appendField(appendField(encoded, change.Key), change.Row), change.PreviousRow)
+}
+
+// VisitChanges calls visit for each result of AppendChange in encoded, until it fails.
+func VisitChanges(encoded []byte, visit func(Change) error) (err error) {
+	for len(encoded) > 0 && err == nil {
+		var change Change
+		if change, encoded, err = CutChange(encoded); err == nil {
+			err = visit(change)
+		}
+	}
+	return err
 }
 
 // CutChange decodes the first change in encoded. Its slices point into encoded.

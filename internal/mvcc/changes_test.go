@@ -2,6 +2,7 @@ package mvcc_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"testing"
@@ -41,15 +42,23 @@ func (s *testStore) listChanges(afterTS, throughTS timestamp, maxBytes int) (cha
 		}
 		changes = append(changes, formatChange(key, change.CommitTS, previous, current))
 	}
-	for rest := keys.FullSpan(); !rest.IsEmpty(); {
-		snapshot := s.takeSnapshot(throughTS, rest)
+	readPage := func(span keys.Span, afterTS timestamp) (endKey keys.Key, _ *mvcc.ChangeReader) {
+		snapshot := s.takeSnapshot(throughTS, span)
 		view := &snapshot.Views[0]
 		reader := mvcc.ChangeReader{AfterTS: afterTS, Outcomes: s.readOutcomes(view), Visit: visit, MaxBytes: maxBytes}
 		endKey, err := reader.Read(context.Background(), view)
 		require.NoError(s.t, err)
 		require.NoError(s.t, reader.Close())
 		require.NoError(s.t, snapshot.Close())
-		rest.Start, scanCount = endKey, scanCount+reader.ScanCount
+		scanCount += reader.ScanCount
+		return endKey, &reader
+	}
+	for rest := keys.FullSpan(); !rest.IsEmpty(); {
+		var reader *mvcc.ChangeReader
+		for rest.Start, reader = readPage(rest, afterTS); reader.CutKey != nil; {
+			require.Greater(s.t, reader.CutTS, reader.AfterTS)
+			_, reader = readPage(keys.PointSpan(reader.CutKey), reader.CutTS)
+		}
 	}
 	return changes, scanCount
 }
@@ -77,9 +86,27 @@ func (h *history) checkChanges(t *rapid.T, afterTS, throughTS timestamp) {
 	}
 	h.leader.engine.MaxKeyLogBytes = math.MaxInt32
 	for _, replica := range []*testStore{h.leader, h.follower} {
-		actual, _ := replica.listChanges(afterTS, throughTS, rapid.SampledFrom([]int{1, math.MaxInt}).Draw(t, "max_bytes"))
+		actual, _ := replica.listChanges(afterTS, throughTS, rapid.SampledFrom([]int{1, 200, 600, math.MaxInt}).Draw(t, "max_bytes"))
 		require.Equal(t, expected, actual, "changes in (%d, %d]", afterTS, throughTS)
 	}
+}
+
+func TestPageEndsWithinTheVersionsOfAKey(t *testing.T) {
+	const versionCount, maxBytes = 300, 1000
+	s := openSplitStore(t)
+	var expected []string
+	for i := range int64(versionCount) {
+		s.write(timestamp(10+2*i), s.newPut("a", i))
+		expected = append(expected, fmt.Sprintf("a@%d %d->%d", 10+2*i, i-1, i))
+	}
+	snapshot := s.takeSnapshot(1000, keys.FullSpan())
+	visitedBytes := 0
+	reader := mvcc.ChangeReader{AfterTS: 10, MaxBytes: maxBytes, Visit: func(change mvcc.Change) { visitedBytes += len(mvcc.AppendChange(nil, change)) }}
+	_, err := reader.Read(t.Context(), &snapshot.Views[0])
+	require.NoError(t, errors.Join(err, reader.Close(), snapshot.Close()))
+	require.Less(t, visitedBytes, maxBytes)
+	actual, _ := s.listChanges(10, 1000, maxBytes)
+	require.Equal(t, expected[1:], actual)
 }
 
 func TestStagedRowIsAChangeAtItsCommit(t *testing.T) {

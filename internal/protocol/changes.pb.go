@@ -77,9 +77,11 @@ func (SwapHistoryHoldResponse_Verdict) EnumDescriptor() ([]byte, []int) {
 type ChangesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Sorted and disjoint.
-	Spans         []*Span `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
-	AfterTs       uint64  `protobuf:"varint,2,opt,name=after_ts,json=afterTs,proto3" json:"after_ts,omitempty"`
-	ThroughTs     uint64  `protobuf:"varint,3,opt,name=through_ts,json=throughTs,proto3" json:"through_ts,omitempty"`
+	Spans     []*Span `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
+	AfterTs   uint64  `protobuf:"varint,2,opt,name=after_ts,json=afterTs,proto3" json:"after_ts,omitempty"`
+	ThroughTs uint64  `protobuf:"varint,3,opt,name=through_ts,json=throughTs,proto3" json:"through_ts,omitempty"`
+	// The size of changes after which the response ends. The store may choose a smaller one.
+	MaxBytes      int64 `protobuf:"varint,4,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -135,6 +137,13 @@ func (x *ChangesRequest) GetThroughTs() uint64 {
 	return 0
 }
 
+func (x *ChangesRequest) GetMaxBytes() int64 {
+	if x != nil {
+		return x.MaxBytes
+	}
+	return 0
+}
+
 // ChangesResponse leaves the requested keys that are in neither covered nor rejection to another request.
 type ChangesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -143,7 +152,10 @@ type ChangesResponse struct {
 	Covered   []*Span        `protobuf:"bytes,2,rep,name=covered,proto3" json:"covered,omitempty"`
 	Rejection *ReadRejection `protobuf:"bytes,3,opt,name=rejection,proto3" json:"rejection,omitempty"`
 	// Whether after_ts is below the GC safe point.
-	IsTooOld      bool `protobuf:"varint,4,opt,name=is_too_old,json=isTooOld,proto3" json:"is_too_old,omitempty"`
+	IsTooOld bool `protobuf:"varint,4,opt,name=is_too_old,json=isTooOld,proto3" json:"is_too_old,omitempty"`
+	// If set, the last key of covered. The response has its changes only through cut_ts, and leaves the later ones to another request.
+	CutKey        []byte `protobuf:"bytes,5,opt,name=cut_key,json=cutKey,proto3" json:"cut_key,omitempty"`
+	CutTs         uint64 `protobuf:"varint,6,opt,name=cut_ts,json=cutTs,proto3" json:"cut_ts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -204,6 +216,20 @@ func (x *ChangesResponse) GetIsTooOld() bool {
 		return x.IsTooOld
 	}
 	return false
+}
+
+func (x *ChangesResponse) GetCutKey() []byte {
+	if x != nil {
+		return x.CutKey
+	}
+	return nil
+}
+
+func (x *ChangesResponse) GetCutTs() uint64 {
+	if x != nil {
+		return x.CutTs
+	}
+	return 0
 }
 
 // HistoryHold keeps the GC safe point at or below timestamp, for a consumer of changes that outlives its gateway.
@@ -431,18 +457,21 @@ var File_changes_proto protoreflect.FileDescriptor
 
 const file_changes_proto_rawDesc = "" +
 	"\n" +
-	"\rchanges.proto\x12\x06tessel\x1a\fcommon.proto\x1a\vstore.proto\"n\n" +
+	"\rchanges.proto\x12\x06tessel\x1a\fcommon.proto\x1a\vstore.proto\"\x8b\x01\n" +
 	"\x0eChangesRequest\x12\"\n" +
 	"\x05spans\x18\x01 \x03(\v2\f.tessel.SpanR\x05spans\x12\x19\n" +
 	"\bafter_ts\x18\x02 \x01(\x04R\aafterTs\x12\x1d\n" +
 	"\n" +
-	"through_ts\x18\x03 \x01(\x04R\tthroughTs\"\xa6\x01\n" +
+	"through_ts\x18\x03 \x01(\x04R\tthroughTs\x12\x1b\n" +
+	"\tmax_bytes\x18\x04 \x01(\x03R\bmaxBytes\"\xd6\x01\n" +
 	"\x0fChangesResponse\x12\x18\n" +
 	"\achanges\x18\x01 \x01(\fR\achanges\x12&\n" +
 	"\acovered\x18\x02 \x03(\v2\f.tessel.SpanR\acovered\x123\n" +
 	"\trejection\x18\x03 \x01(\v2\x15.tessel.ReadRejectionR\trejection\x12\x1c\n" +
 	"\n" +
-	"is_too_old\x18\x04 \x01(\bR\bisTooOld\"\x83\x01\n" +
+	"is_too_old\x18\x04 \x01(\bR\bisTooOld\x12\x17\n" +
+	"\acut_key\x18\x05 \x01(\fR\x06cutKey\x12\x15\n" +
+	"\x06cut_ts\x18\x06 \x01(\x04R\x05cutTs\"\x83\x01\n" +
 	"\vHistoryHold\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12.\n" +

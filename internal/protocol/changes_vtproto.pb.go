@@ -26,6 +26,7 @@ func (m *ChangesRequest) CloneVT() *ChangesRequest {
 	r := new(ChangesRequest)
 	r.AfterTs = m.AfterTs
 	r.ThroughTs = m.ThroughTs
+	r.MaxBytes = m.MaxBytes
 	if rhs := m.Spans; rhs != nil {
 		tmpContainer := make([]*Span, len(rhs))
 		for k, v := range rhs {
@@ -51,6 +52,7 @@ func (m *ChangesResponse) CloneVT() *ChangesResponse {
 	r := new(ChangesResponse)
 	r.Rejection = m.Rejection.CloneVT()
 	r.IsTooOld = m.IsTooOld
+	r.CutTs = m.CutTs
 	if rhs := m.Changes; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -62,6 +64,11 @@ func (m *ChangesResponse) CloneVT() *ChangesResponse {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Covered = tmpContainer
+	}
+	if rhs := m.CutKey; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.CutKey = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -187,6 +194,11 @@ func (m *ChangesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxBytes))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.ThroughTs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ThroughTs))
 		i--
@@ -241,6 +253,18 @@ func (m *ChangesResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CutTs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CutTs))
+		i--
+		dAtA[i] = 0x30
+	}
+	if len(m.CutKey) > 0 {
+		i -= len(m.CutKey)
+		copy(dAtA[i:], m.CutKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CutKey)))
+		i--
+		dAtA[i] = 0x2a
 	}
 	if m.IsTooOld {
 		i--
@@ -500,6 +524,9 @@ func (m *ChangesRequest) SizeVT() (n int) {
 	if m.ThroughTs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ThroughTs))
 	}
+	if m.MaxBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -526,6 +553,13 @@ func (m *ChangesResponse) SizeVT() (n int) {
 	}
 	if m.IsTooOld {
 		n += 2
+	}
+	l = len(m.CutKey)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CutTs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CutTs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -706,6 +740,25 @@ func (m *ChangesRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxBytes", wireType)
+			}
+			m.MaxBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -881,6 +934,59 @@ func (m *ChangesResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsTooOld = bool(v != 0)
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CutKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CutKey = append(m.CutKey[:0], dAtA[iNdEx:postIndex]...)
+			if m.CutKey == nil {
+				m.CutKey = []byte{}
+			}
+			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CutTs", wireType)
+			}
+			m.CutTs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CutTs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

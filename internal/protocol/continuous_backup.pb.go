@@ -144,7 +144,8 @@ func (x *ChangeSource) GetSpans() []*Span {
 	return nil
 }
 
-// ExportChangesResponse has the changes of all requested keys that are not rejected. Those of one key are in one list.
+// ExportChangesResponse has the changes of all requested keys that are not rejected. Those of one key are in one list,
+// or in successive files in commit order.
 type ExportChangesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Files []*ChangeFile          `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`

@@ -126,8 +126,8 @@ func startStore(ctx context.Context, node *node) error {
 		SpillDirectory:    &spill.Directory{FS: node.newReservingFS(), Path: config.DataDir, Limit: spillLimit},
 	})
 	fragment.ServeSegmentWaits(server, regions.Rows(), segments)
-	export.Register(server, export.Config{NodeID: node.description.ID(), Store: regions, Router: router, FS: node.newReservingFS()})
-	capture.Register(server, regions, node.registry)
+	export.Register(server, export.Config{NodeID: node.description.ID(), Store: regions, Router: router, Memory: memory, FS: node.newReservingFS()})
+	capture.Register(server, regions, memory, node.registry)
 	checksum.Register(server, regions, segments, config.Logger)
 	storeAgent, err := agent.Start(agent.Config{
 		NodeID: node.description.ID(), TakeRegionLoads: regions.TakeRegionLoads, RequestLockResolution: regions.RequestLockResolution,

@@ -160,3 +160,18 @@ func TestTransactionLargerThanMemoryIsSentWhole(t *testing.T) {
 		}
 	})
 }
+
+func TestVersionsOfOneRowArriveOnceAndInOrder(t *testing.T) {
+	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
+		f.First.Run("ALTER TABLE accounts ADD document text; UPDATE accounts SET document = repeat('x', 100000); CREATE PUBLICATION balances FOR TABLE accounts (id, balance)")
+		f.First.Run(createSlotSQL)
+		var expected []string
+		for balance := 101; balance <= 160; balance++ {
+			f.First.Run("UPDATE accounts SET balance = balance + 1 WHERE id < 3")
+			expected = append(expected, fmt.Sprintf("Update accounts 1|%d; Update accounts 2|%[1]d", balance))
+		}
+		c := openConsumer(f, "gateway-2")
+		require.NoError(t, c.Start(t.Context(), "warehouse", 0, "balances"))
+		c.requireTransactions(expected...)
+	})
+}

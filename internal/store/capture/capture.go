@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"tessel/internal/admission"
 	"tessel/internal/keys"
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
@@ -24,82 +25,70 @@ import (
 	"tessel/internal/txn"
 )
 
-// maxResponseBytes is the Request.MaxBytes of protocol.StoreReadChanges.
-const maxResponseBytes = 2 << 20
+// pageCopyCount covers the response, its growth and the versions of one key.
+const pageCopyCount = 4
 
-// Request selects the changes with a commit timestamp in (AfterTS, ThroughTS].
-type Request struct {
-	// Spans is sorted and disjoint.
-	Spans []keys.Span
-	// ThroughTS must not be above the oracle's last timestamp. An AfterTS of 0 selects the rows at ThroughTS, as inserts.
-	AfterTS, ThroughTS protocol.Timestamp
-	// MaxBytes is positive. The read ends at the first key after changes of that size.
-	MaxBytes int
-}
-
-// Result leaves the requested keys that are in neither Covered nor Rejection to another request.
-type Result struct {
-	// Covered is sorted and disjoint.
-	Covered   []keys.Span
-	Rejection *protocol.ReadRejection
-	// ScanCount is that of mvcc.ChangeReader.
-	ScanCount int
-}
-
-// Read calls visit for each change in Result.Covered, by key and then in commit order. The slices of a change are valid
-// until visit returns. Read fails with a *txn.SnapshotTooOldError if AfterTS is below the GC safe point.
-func Read(ctx context.Context, source *store.Store, request Request, visit func(mvcc.Change)) (_ Result, err error) {
-	if request.AfterTS > request.ThroughTS || request.MaxBytes <= 0 {
-		return Result{}, fmt.Errorf("invalid request for changes: AfterTS %d, ThroughTS %d, MaxBytes %d", request.AfterTS, request.ThroughTS, request.MaxBytes)
+// Read returns the first page of request, whose ThroughTs must not be above the oracle's last timestamp. An AfterTs of 0 selects
+// the rows at ThroughTs, as inserts. scanCount is that of mvcc.ChangeReader. The caller accounts for the memory of MaxBytes.
+func Read(ctx context.Context, source *store.Store, request *protocol.ChangesRequest) (response *protocol.ChangesResponse, scanCount int, err error) {
+	response = &protocol.ChangesResponse{}
+	scanCount, err = fillResponse(ctx, source, request, response)
+	if _, isTooOld := errors.AsType[*txn.SnapshotTooOldError](err); isTooOld {
+		return &protocol.ChangesResponse{IsTooOld: true}, 0, nil
 	}
-	read, err := source.Read(ctx, store.ReadRequest{ReadTS: request.ThroughTS, Spans: request.Spans, OmitsPatches: true})
+	return response, scanCount, err
+}
+
+func fillResponse(ctx context.Context, source *store.Store, request *protocol.ChangesRequest, response *protocol.ChangesResponse) (scanCount int, err error) {
+	afterTS, throughTS := protocol.Timestamp(request.AfterTs), protocol.Timestamp(request.ThroughTs)
+	if afterTS > throughTS || request.MaxBytes <= 0 {
+		return 0, fmt.Errorf("invalid request for changes: after_ts %d, through_ts %d, max_bytes %d", afterTS, throughTS, request.MaxBytes)
+	}
+	read, err := source.Read(ctx, store.ReadRequest{ReadTS: throughTS, Spans: keys.NewSpanSet(protocol.KeySpans(request.Spans)...).Spans(), OmitsPatches: true})
 	if err != nil {
-		return Result{}, err
+		return 0, err
 	}
 	defer func() { err = errors.Join(err, read.Close()) }()
-	reader, err := read.NewChangeReader(cmp.Or(request.AfterTS, request.ThroughTS))
+	reader, err := read.NewChangeReader(cmp.Or(afterTS, throughTS))
 	if err != nil {
-		return Result{}, err
+		return 0, err
 	}
 	defer func() { err = errors.Join(err, reader.Close()) }()
-	reader.Visit, reader.MaxBytes = visit, request.MaxBytes
+	reader.Visit = func(change mvcc.Change) { response.Changes = mvcc.AppendChange(response.Changes, change) }
+	reader.MaxBytes = int(request.MaxBytes)
 	readView := reader.Read
-	if request.AfterTS == 0 {
+	if afterTS == 0 {
 		readView = reader.ReadRows
 	}
 	var covered []keys.Span
 	for _, view := range read.Views {
 		endKey, err := readView(ctx, view.View)
 		if err != nil {
-			return Result{}, err
+			return 0, err
 		}
-		if covered = append(covered, keys.Span{Start: view.View.Span.Start, End: endKey}); !bytes.Equal(endKey, view.View.Span.End) {
+		if covered = append(covered, keys.Span{Start: view.View.Span.Start, End: endKey}); reader.CutKey != nil || !bytes.Equal(endKey, view.View.Span.End) {
 			break
 		}
 	}
-	return Result{Covered: keys.NewSpanSet(covered...).Spans(), Rejection: read.Rejection, ScanCount: reader.ScanCount}, nil
+	response.Covered, response.Rejection = protocol.NewSpans(keys.NewSpanSet(covered...).Spans()), read.Rejection
+	response.CutKey, response.CutTs = reader.CutKey, uint64(reader.CutTS)
+	return reader.ScanCount, nil
 }
 
-// Register serves protocol.StoreReadChanges. registerer may be nil.
-func Register(server *transport.Server, source *store.Store, registerer prometheus.Registerer) {
+// Register serves protocol.StoreReadChanges, and charges its pages to pool. registerer may be nil.
+func Register(server *transport.Server, source *store.Store, pool *admission.MemoryPool, registerer prometheus.Registerer) {
 	factory := promauto.With(registerer)
-	scanCount := factory.NewCounter(prometheus.CounterOpts{
+	scanCounter := factory.NewCounter(prometheus.CounterOpts{
 		Name: "tessel_store_change_scans_total", Help: "Regions that a change feed has scanned, because their key log did not reach back far enough.",
 	})
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "tessel_store_key_log_bytes", Help: "Memory of the recent keys that are kept for readers of changes."},
 		func() float64 { return float64(source.Rows().GetKeyLogBytes()) })
-	protocol.StoreReadChanges.Handle(server, func(ctx context.Context, message *protocol.ChangesRequest) (*protocol.ChangesResponse, error) {
-		response := &protocol.ChangesResponse{}
-		request := Request{
-			Spans: keys.NewSpanSet(protocol.KeySpans(message.Spans)...).Spans(), MaxBytes: maxResponseBytes,
-			AfterTS: protocol.Timestamp(message.AfterTs), ThroughTS: protocol.Timestamp(message.ThroughTs),
-		}
-		result, err := Read(ctx, source, request, func(change mvcc.Change) { response.Changes = mvcc.AppendChange(response.Changes, change) })
-		if _, isTooOld := errors.AsType[*txn.SnapshotTooOldError](err); isTooOld {
-			return &protocol.ChangesResponse{IsTooOld: true}, nil
-		}
-		scanCount.Add(float64(result.ScanCount))
-		response.Covered, response.Rejection = protocol.NewSpans(result.Covered), result.Rejection
+	protocol.StoreReadChanges.Handle(server, func(ctx context.Context, request *protocol.ChangesRequest) (*protocol.ChangesResponse, error) {
+		memory := &admission.MemoryAccount{Pool: pool}
+		request.MaxBytes = int64(memory.ReservePage(int(min(request.MaxBytes, protocol.MaxChangePageBytes)), pageCopyCount))
+		response, scanCount, err := Read(ctx, source, request)
+		memory.HoldUntil(ctx, int64(cap(response.Changes)))
+		scanCounter.Add(float64(scanCount))
 		return response, err
 	})
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tessel/internal/admission"
 	"tessel/internal/backup/archive"
 	"tessel/internal/keys"
 	"tessel/internal/mvcc"
@@ -28,6 +29,7 @@ type Config struct {
 	NodeID protocol.NodeID
 	Store  *store.Store
 	Router *routing.Router
+	Memory *admission.MemoryPool
 	// FS has the directories of backups.
 	FS vfs.FS
 }
