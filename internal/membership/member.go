@@ -80,6 +80,8 @@ type Conditions struct {
 	HasOwnMachine atomic.Bool
 	// ListQuarantinedSpans is nil until a store has opened its replicas.
 	ListQuarantinedSpans atomic.Pointer[func() []keys.Span]
+	// GetHighestTimestamp returns the highest timestamp that a store has read or written at. It is nil on other nodes.
+	GetHighestTimestamp atomic.Pointer[func() protocol.Timestamp]
 	// Activity is a sample that no heartbeat has taken yet, or nil.
 	Activity atomic.Pointer[protocol.StoreActivity]
 }
@@ -219,6 +221,7 @@ func (m *Member) syncIdentity() error {
 // sendHeartbeat waits for meta as long as ctx lasts.
 func (m *Member) sendHeartbeat(ctx context.Context, isJoining bool) (*protocol.HeartbeatResponse, error) {
 	var lostLog *protocol.AbandonmentLog
+	var stateCheckID uint64
 	for {
 		node, usage := m.node.CloneVT(), measureUsage()
 		node.IsStopping, node.IsDiskFull, node.WasDiskFull = m.Conditions.IsStopping.Load(), m.Conditions.IsDiskFull.Load(), m.Conditions.WasDiskFull.Load()
@@ -226,11 +229,15 @@ func (m *Member) sendHeartbeat(ctx context.Context, isJoining bool) (*protocol.H
 		if usage.DiskFreeBytes = m.Conditions.DiskFreeBytes.Load(); m.Conditions.HasOwnMachine.Load() {
 			usage.MachineIdleSeconds = measureIdleSeconds()
 		}
+		knownLimit := m.identity.TimestampLimit
+		if getHighestTimestamp := m.Conditions.GetHighestTimestamp.Load(); getHighestTimestamp != nil {
+			knownLimit = max(knownLimit, uint64((*getHighestTimestamp)()))
+		}
 		response, err := m.meta.SendHeartbeat(ctx, &protocol.HeartbeatRequest{
 			Node: node, ClusterId: m.identity.ClusterId, DiskCounter: m.identity.DiskCounter, Usage: usage, IsJoining: isJoining,
-			Activity: m.Conditions.Activity.Swap(nil), KnownTimestampLimit: m.identity.TimestampLimit, ModeChange: m.identity.ModeChange,
+			Activity: m.Conditions.Activity.Swap(nil), KnownTimestampLimit: knownLimit, ModeChange: m.identity.ModeChange,
 			IsCatchingUp: m.Conditions.IsCatchingUp.Load(), IsSlow: m.Conditions.IsSlow.Load(),
-			AbandonmentEpoch: m.identity.AbandonmentLog.GetLastEpoch(), AbandonmentLog: lostLog,
+			AbandonmentEpoch: m.identity.AbandonmentLog.GetLastEpoch(), AbandonmentLog: lostLog, StateCheckId: stateCheckID,
 		})
 		switch {
 		case ctx.Err() != nil:
@@ -248,6 +255,8 @@ func (m *Member) sendHeartbeat(ctx context.Context, isJoining bool) (*protocol.H
 			return nil, &AbandonedError{Log: cmp.Or(response.AbandonmentLog, m.identity.AbandonmentLog)}
 		case response.Verdict == protocol.HeartbeatVerdict_HEARTBEAT_VERDICT_NEEDS_ABANDONMENTS:
 			lostLog = m.identity.AbandonmentLog
+		case response.StateCheckId != 0:
+			stateCheckID = response.StateCheckId
 		default:
 			m.identity.AbandonmentLog = cmp.Or(response.AbandonmentLog, m.identity.AbandonmentLog)
 			m.identity.TimestampLimit = max(m.identity.TimestampLimit, response.TimestampLimit)

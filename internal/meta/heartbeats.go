@@ -41,8 +41,9 @@ func (r *registry) recordHeartbeats(ctx context.Context, batch *protocol.Heartbe
 	response := &protocol.HeartbeatsResponse{}
 	for i, request := range batch.Heartbeats {
 		verdict := verdicts.([]any)[i].(protocol.HeartbeatVerdict)
+		var stateCheckID uint64
 		if verdict == protocol.HeartbeatVerdict_HEARTBEAT_VERDICT_ACCEPTED {
-			if err := r.timestamps.checkKnownLimit(ctx, request.Node.ID(), knownLimits[i]); err != nil {
+			if stateCheckID, err = r.timestamps.checkKnownLimit(ctx, request, knownLimits[i]); err != nil {
 				return nil, err
 			}
 		}
@@ -51,6 +52,7 @@ func (r *registry) recordHeartbeats(ctx context.Context, batch *protocol.Heartbe
 			r.state.scheduler.RecordHeartbeat(request.Node.ID(), utilizations[i], time.Now())
 			response.Responses = append(response.Responses, r.newHeartbeatResponse(request, verdict))
 		})
+		response.Responses[i].StateCheckId = stateCheckID
 	}
 	return response, nil
 }

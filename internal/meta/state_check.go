@@ -19,9 +19,9 @@ import (
 // The group loses committed state if its only node, or all of them, return with old disks, or if it resumes without
 // a voter. It would then issue timestamps again, and tell the gateways that an old catalog is current.
 //
-// So the other nodes keep a record outside the group: stores sync the timestamp limit of their last heartbeat, and
-// every client repeats its highest timestamp. A leader that cannot rule out a loss issues no timestamp before each
-// store with replicas has reported or was abandoned. It then continues above all that they know, and raises the catalog watermark.
+// So the other nodes keep a record outside the group: stores sync their highest timestamp with each write, and the
+// limit of their last heartbeat. Every client repeats its highest timestamp. A leader that cannot rule out a loss issues no timestamp
+// before each store with replicas has reported or was abandoned. It then continues above all that they know, and raises the catalog watermark.
 
 const (
 	stateCheckInterval = 20 * time.Millisecond
@@ -32,6 +32,8 @@ const (
 // stateCheck is a leader's state for that check.
 type stateCheck struct {
 	isPending atomic.Bool
+	// id is random and immutable. A heartbeat that has it was built in this term.
+	id uint64
 	// awaited is one of the stores that have yet to report, or nil.
 	awaited atomic.Pointer[protocol.Node]
 	// reporters has the protocol.NodeID of each node whose limit was checked while the check was pending.
@@ -74,18 +76,22 @@ func (s *timestampService) checkKnownTimestamp(ctx context.Context, known protoc
 	return s.skipLostState(ctx, known)
 }
 
-// checkKnownLimit takes the limit that a node has reported in an accepted heartbeat.
-func (s *timestampService) checkKnownLimit(ctx context.Context, id protocol.NodeID, known protocol.Timestamp) error {
+// checkKnownLimit takes the limit that a node has reported in an accepted heartbeat. It returns HeartbeatResponse.StateCheckId.
+func (s *timestampService) checkKnownLimit(ctx context.Context, request *protocol.HeartbeatRequest, known protocol.Timestamp) (stateCheckID uint64, err error) {
+	id := request.Node.ID()
 	if known > s.getTimestampLimit() {
 		s.config.Logger.Warn("the meta group has lost state: a node knows a later timestamp limit", "node_id", id)
 		if err := s.skipLostState(ctx, known); err != nil {
-			return err
+			return 0, err
 		}
 	}
-	if s.stateCheck.isPending.Load() {
+	if s.stateCheck.isPending.Load() && request.Node.Role == protocol.NodeRole_NODE_ROLE_STORE {
+		if request.StateCheckId != s.stateCheck.id {
+			return s.stateCheck.id, nil
+		}
 		s.stateCheck.reporters.Store(id, nil)
 	}
-	return nil
+	return 0, nil
 }
 
 func (s *timestampService) getTimestampLimit() (limit protocol.Timestamp) {
@@ -93,8 +99,7 @@ func (s *timestampService) getTimestampLimit() (limit protocol.Timestamp) {
 	return limit
 }
 
-// skipLostState continues above the timestamps that a lost state may have issued after known. A store's disk has
-// the limit of its last heartbeat but one.
+// skipLostState continues above known. The margin is for timestamps that have reached no store's disk, and so are in no write.
 func (s *timestampService) skipLostState(ctx context.Context, known protocol.Timestamp) error {
 	var interval time.Duration
 	s.state.inspect(func() {

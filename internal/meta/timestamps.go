@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"tessel/internal/membership"
 	"tessel/internal/meta/oracle"
 	"tessel/internal/protocol"
 	"tessel/internal/timeutil"
@@ -27,6 +28,7 @@ func newTimestampService(current *term) *timestampService {
 	limit := protocol.Timestamp(current.state.cluster.TimestampLimit)
 	return &timestampService{
 		term: current, oracle: oracle.New(limit, time.Now(), current.config.GetClockOffset), inheritedLimit: limit,
+		stateCheck:      stateCheck{id: membership.GenerateID()},
 		retentionWindow: current.state.inheritRetentionWindow(current.config.Retention),
 	}
 }

@@ -1293,7 +1293,7 @@ type HeartbeatRequest struct {
 	IsJoining bool `protobuf:"varint,6,opt,name=is_joining,json=isJoining,proto3" json:"is_joining,omitempty"`
 	// Set if the store has taken a sample since its last heartbeat.
 	Activity *StoreActivity `protobuf:"bytes,12,opt,name=activity,proto3" json:"activity,omitempty"`
-	// The highest timestamp_limit of any response to the node. Meta does not record it.
+	// The highest timestamp_limit of any response to the node, or a later timestamp that a store has used. Meta does not record it.
 	KnownTimestampLimit uint64 `protobuf:"varint,15,opt,name=known_timestamp_limit,json=knownTimestampLimit,proto3" json:"known_timestamp_limit,omitempty"`
 	// The meta leader sets this to its wall clock, in microseconds since 1970.
 	ReceiveTimeMicroseconds uint64 `protobuf:"varint,20,opt,name=receive_time_microseconds,json=receiveTimeMicroseconds,proto3" json:"receive_time_microseconds,omitempty"`
@@ -1309,8 +1309,10 @@ type HeartbeatRequest struct {
 	ModeChange *ModeChange `protobuf:"bytes,25,opt,name=mode_change,json=modeChange,proto3" json:"mode_change,omitempty"`
 	// The owners_fingerprint of the last response.
 	OwnersFingerprint uint64 `protobuf:"fixed64,40,opt,name=owners_fingerprint,json=ownersFingerprint,proto3" json:"owners_fingerprint,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// That of the last response, if this request was built because of it.
+	StateCheckId  uint64 `protobuf:"fixed64,61,opt,name=state_check_id,json=stateCheckId,proto3" json:"state_check_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeartbeatRequest) Reset() {
@@ -1448,6 +1450,13 @@ func (x *HeartbeatRequest) GetOwnersFingerprint() uint64 {
 	return 0
 }
 
+func (x *HeartbeatRequest) GetStateCheckId() uint64 {
+	if x != nil {
+		return x.StateCheckId
+	}
+	return 0
+}
+
 type HeartbeatResponse struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
 	Verdict              HeartbeatVerdict       `protobuf:"varint,1,opt,name=verdict,proto3,enum=tessel.HeartbeatVerdict" json:"verdict,omitempty"`
@@ -1482,8 +1491,10 @@ type HeartbeatResponse struct {
 	// For a gateway: the ascending timestamps of the named snapshots, which stay readable below safe_point.
 	SnapshotTimestamps []uint64        `protobuf:"fixed64,30,rep,packed,name=snapshot_timestamps,json=snapshotTimestamps,proto3" json:"snapshot_timestamps,omitempty"`
 	ClusterVersion     *ClusterVersion `protobuf:"bytes,60,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Unless it is 0, the leader checks its state, and a store repeats its heartbeat at once. The request may be older than the last write.
+	StateCheckId  uint64 `protobuf:"fixed64,61,opt,name=state_check_id,json=stateCheckId,proto3" json:"state_check_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeartbeatResponse) Reset() {
@@ -1654,6 +1665,13 @@ func (x *HeartbeatResponse) GetClusterVersion() *ClusterVersion {
 		return x.ClusterVersion
 	}
 	return nil
+}
+
+func (x *HeartbeatResponse) GetStateCheckId() uint64 {
+	if x != nil {
+		return x.StateCheckId
+	}
+	return 0
 }
 
 type HeartbeatsRequest struct {
@@ -3762,7 +3780,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x13ConfirmTermResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\"<\n" +
 	"\x1cRaiseCatalogWatermarkRequest\x12\x1c\n" +
-	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\"\x9f\x05\n" +
+	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\"\xc5\x05\n" +
 	"\x10HeartbeatRequest\x12 \n" +
 	"\x04node\x18\x01 \x01(\v2\f.tessel.NodeR\x04node\x12\x1d\n" +
 	"\n" +
@@ -3781,7 +3799,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x0fabandonment_log\x183 \x01(\v2\x16.tessel.AbandonmentLogR\x0eabandonmentLog\x123\n" +
 	"\vmode_change\x18\x19 \x01(\v2\x12.tessel.ModeChangeR\n" +
 	"modeChange\x12-\n" +
-	"\x12owners_fingerprint\x18( \x01(\x06R\x11ownersFingerprintJ\x04\b\x18\x10\x19\"\xb7\a\n" +
+	"\x12owners_fingerprint\x18( \x01(\x06R\x11ownersFingerprint\x12$\n" +
+	"\x0estate_check_id\x18= \x01(\x06R\fstateCheckIdJ\x04\b\x18\x10\x19\"\xdd\a\n" +
 	"\x11HeartbeatResponse\x122\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x18.tessel.HeartbeatVerdictR\averdict\x12\x1d\n" +
 	"\n" +
@@ -3806,7 +3825,8 @@ const file_meta_proto_rawDesc = "" +
 	"\vstore_count\x18\x16 \x01(\rR\n" +
 	"storeCount\x12/\n" +
 	"\x13snapshot_timestamps\x18\x1e \x03(\x06R\x12snapshotTimestamps\x12?\n" +
-	"\x0fcluster_version\x18< \x01(\v2\x16.tessel.ClusterVersionR\x0eclusterVersionB\f\n" +
+	"\x0fcluster_version\x18< \x01(\v2\x16.tessel.ClusterVersionR\x0eclusterVersion\x12$\n" +
+	"\x0estate_check_id\x18= \x01(\x06R\fstateCheckIdB\f\n" +
 	"\n" +
 	"_origin_id\"M\n" +
 	"\x11HeartbeatsRequest\x128\n" +

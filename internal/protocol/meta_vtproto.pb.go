@@ -329,6 +329,7 @@ func (m *HeartbeatRequest) CloneVT() *HeartbeatRequest {
 	r.AbandonmentLog = m.AbandonmentLog.CloneVT()
 	r.ModeChange = m.ModeChange.CloneVT()
 	r.OwnersFingerprint = m.OwnersFingerprint
+	r.StateCheckId = m.StateCheckId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -362,6 +363,7 @@ func (m *HeartbeatResponse) CloneVT() *HeartbeatResponse {
 	r.OwnersFingerprint = m.OwnersFingerprint
 	r.StoreCount = m.StoreCount
 	r.ClusterVersion = m.ClusterVersion.CloneVT()
+	r.StateCheckId = m.StateCheckId
 	if rhs := m.OriginId; rhs != nil {
 		tmpVal := *rhs
 		r.OriginId = &tmpVal
@@ -2045,6 +2047,14 @@ func (m *HeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StateCheckId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.StateCheckId))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe9
+	}
 	if m.AbandonmentLog != nil {
 		size, err := m.AbandonmentLog.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2207,6 +2217,14 @@ func (m *HeartbeatResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StateCheckId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.StateCheckId))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe9
 	}
 	if m.ClusterVersion != nil {
 		size, err := m.ClusterVersion.MarshalToSizedBufferVT(dAtA[:i])
@@ -4593,6 +4611,9 @@ func (m *HeartbeatRequest) SizeVT() (n int) {
 		l = m.AbandonmentLog.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.StateCheckId != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4669,6 +4690,9 @@ func (m *HeartbeatResponse) SizeVT() (n int) {
 	if m.ClusterVersion != nil {
 		l = m.ClusterVersion.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.StateCheckId != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7672,6 +7696,16 @@ func (m *HeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 61:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StateCheckId", wireType)
+			}
+			m.StateCheckId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StateCheckId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8203,6 +8237,16 @@ func (m *HeartbeatResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 61:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StateCheckId", wireType)
+			}
+			m.StateCheckId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StateCheckId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

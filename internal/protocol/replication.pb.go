@@ -106,9 +106,11 @@ type RaftBatch struct {
 	// Concatenated envelopes, in the encoding of package replication.
 	Envelopes []byte `protobuf:"bytes,3,opt,name=envelopes,proto3" json:"envelopes,omitempty"`
 	// If set, envelopes is a block in the S2 format.
-	IsCompressed  bool `protobuf:"varint,5,opt,name=is_compressed,json=isCompressed,proto3" json:"is_compressed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsCompressed bool `protobuf:"varint,5,opt,name=is_compressed,json=isCompressed,proto3" json:"is_compressed,omitempty"`
+	// At least each timestamp in the entries of envelopes.
+	HighestTimestamp uint64 `protobuf:"varint,6,opt,name=highest_timestamp,json=highestTimestamp,proto3" json:"highest_timestamp,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RaftBatch) Reset() {
@@ -169,6 +171,13 @@ func (x *RaftBatch) GetIsCompressed() bool {
 	return false
 }
 
+func (x *RaftBatch) GetHighestTimestamp() uint64 {
+	if x != nil {
+		return x.HighestTimestamp
+	}
+	return 0
+}
+
 // PeerHeartbeat tells a node that the sender is running.
 type PeerHeartbeat struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -194,8 +203,10 @@ type PeerHeartbeat struct {
 	IsLinkSlow bool  `protobuf:"varint,11,opt,name=is_link_slow,json=isLinkSlow,proto3" json:"is_link_slow,omitempty"`
 	// The oracle has left a request of the sender unanswered for so long that it would hand over a leadership.
 	IsOracleUnreachable bool `protobuf:"varint,13,opt,name=is_oracle_unreachable,json=isOracleUnreachable,proto3" json:"is_oracle_unreachable,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// As in RaftBatch.
+	HighestTimestamp uint64 `protobuf:"varint,20,opt,name=highest_timestamp,json=highestTimestamp,proto3" json:"highest_timestamp,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PeerHeartbeat) Reset() {
@@ -317,6 +328,13 @@ func (x *PeerHeartbeat) GetIsOracleUnreachable() bool {
 		return x.IsOracleUnreachable
 	}
 	return false
+}
+
+func (x *PeerHeartbeat) GetHighestTimestamp() uint64 {
+	if x != nil {
+		return x.HighestTimestamp
+	}
+	return 0
 }
 
 // BarrierRequest asks for the confirmation of terms. The lists are parallel.
@@ -668,8 +686,10 @@ type LogPositionReport struct {
 	IsProvisional bool `protobuf:"varint,9,opt,name=is_provisional,json=isProvisional,proto3" json:"is_provisional,omitempty"`
 	// min_replica_id says nothing about the descriptors of later timelines than this one.
 	TombstoneTimeline uint64 `protobuf:"varint,10,opt,name=tombstone_timeline,json=tombstoneTimeline,proto3" json:"tombstone_timeline,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The descriptors of the changes of the replicas that are in the log, and not applied.
+	PendingRegions []*RegionDescriptor `protobuf:"bytes,14,rep,name=pending_regions,json=pendingRegions,proto3" json:"pending_regions,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LogPositionReport) Reset() {
@@ -756,6 +776,13 @@ func (x *LogPositionReport) GetTombstoneTimeline() uint64 {
 		return x.TombstoneTimeline
 	}
 	return 0
+}
+
+func (x *LogPositionReport) GetPendingRegions() []*RegionDescriptor {
+	if x != nil {
+		return x.PendingRegions
+	}
+	return nil
 }
 
 // PendingMerge is the left region's record of a merge attempt. It blocks other changes of that region.
@@ -1094,8 +1121,10 @@ type HostState struct {
 	SyncCounterRunId uint64 `protobuf:"fixed64,11,opt,name=sync_counter_run_id,json=syncCounterRunId,proto3" json:"sync_counter_run_id,omitempty"`
 	// Raises lost_region_id_limit to what the peers have seen.
 	ReportedRegionIdLimit uint64 `protobuf:"varint,12,opt,name=reported_region_id_limit,json=reportedRegionIdLimit,proto3" json:"reported_region_id_limit,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// At least the timestamp of each proposal in the node's logs, and of each read before this record.
+	HighestTimestamp uint64 `protobuf:"varint,14,opt,name=highest_timestamp,json=highestTimestamp,proto3" json:"highest_timestamp,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *HostState) Reset() {
@@ -1201,6 +1230,13 @@ func (x *HostState) GetSyncCounterRunId() uint64 {
 func (x *HostState) GetReportedRegionIdLimit() uint64 {
 	if x != nil {
 		return x.ReportedRegionIdLimit
+	}
+	return 0
+}
+
+func (x *HostState) GetHighestTimestamp() uint64 {
+	if x != nil {
+		return x.HighestTimestamp
 	}
 	return 0
 }
@@ -1768,14 +1804,15 @@ var File_replication_proto protoreflect.FileDescriptor
 
 const file_replication_proto_rawDesc = "" +
 	"\n" +
-	"\x11replication.proto\x12\x06tessel\x1a\fcommon.proto\"\x94\x01\n" +
+	"\x11replication.proto\x12\x06tessel\x1a\fcommon.proto\"\xc1\x01\n" +
 	"\tRaftBatch\x12 \n" +
 	"\ffrom_node_id\x18\x01 \x01(\x04R\n" +
 	"fromNodeId\x12\x1c\n" +
 	"\n" +
 	"to_node_id\x18\x02 \x01(\x04R\btoNodeId\x12\x1c\n" +
 	"\tenvelopes\x18\x03 \x01(\fR\tenvelopes\x12#\n" +
-	"\ris_compressed\x18\x05 \x01(\bR\fisCompressedJ\x04\b\x04\x10\x05\"\xd6\x03\n" +
+	"\ris_compressed\x18\x05 \x01(\bR\fisCompressed\x12+\n" +
+	"\x11highest_timestamp\x18\x06 \x01(\x04R\x10highestTimestampJ\x04\b\x04\x10\x05\"\x83\x04\n" +
 	"\rPeerHeartbeat\x12 \n" +
 	"\ffrom_node_id\x18\x01 \x01(\x04R\n" +
 	"fromNodeId\x12\x1c\n" +
@@ -1794,7 +1831,8 @@ const file_replication_proto_rawDesc = "" +
 	" \x01(\x03R\alatency\x12 \n" +
 	"\fis_link_slow\x18\v \x01(\bR\n" +
 	"isLinkSlow\x122\n" +
-	"\x15is_oracle_unreachable\x18\r \x01(\bR\x13isOracleUnreachableJ\x04\b\x0f\x10\x10\"\xc3\x02\n" +
+	"\x15is_oracle_unreachable\x18\r \x01(\bR\x13isOracleUnreachable\x12+\n" +
+	"\x11highest_timestamp\x18\x14 \x01(\x04R\x10highestTimestampJ\x04\b\x0f\x10\x10\"\xc3\x02\n" +
 	"\x0eBarrierRequest\x12\x1c\n" +
 	"\n" +
 	"to_node_id\x18\x01 \x01(\x04R\btoNodeId\x12\x1d\n" +
@@ -1833,7 +1871,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x0fregion_id_limit\x18\x03 \x01(\x04R\rregionIdLimit\x1aX\n" +
 	"\x0fPrefetchedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12/\n" +
-	"\x05value\x18\x02 \x01(\v2\x19.tessel.LogPositionReportR\x05value:\x028\x01\"\xc0\x02\n" +
+	"\x05value\x18\x02 \x01(\v2\x19.tessel.LogPositionReportR\x05value:\x028\x01\"\x83\x03\n" +
 	"\x11LogPositionReport\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x1b\n" +
@@ -1844,7 +1882,8 @@ const file_replication_proto_rawDesc = "" +
 	"\x0emin_replica_id\x18\b \x01(\x04R\fminReplicaId\x12%\n" +
 	"\x0eis_provisional\x18\t \x01(\bR\risProvisional\x12-\n" +
 	"\x12tombstone_timeline\x18\n" +
-	" \x01(\x04R\x11tombstoneTimelineJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\v\x10\x0e\"v\n" +
+	" \x01(\x04R\x11tombstoneTimeline\x12A\n" +
+	"\x0fpending_regions\x18\x0e \x03(\v2\x18.tessel.RegionDescriptorR\x0ependingRegionsJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\v\x10\x0e\"v\n" +
 	"\fPendingMerge\x12&\n" +
 	"\x0fright_region_id\x18\x01 \x01(\x04R\rrightRegionId\x12\x1f\n" +
 	"\vright_epoch\x18\x02 \x01(\x04R\n" +
@@ -1873,7 +1912,7 @@ const file_replication_proto_rawDesc = "" +
 	"\fcommit_index\x18\x04 \x01(\x04R\vcommitIndex\x12#\n" +
 	"\rjournal_start\x18\x05 \x01(\x04R\fjournalStart\x121\n" +
 	"\brecovery\x18\x06 \x01(\v2\x15.tessel.RecoveryStateR\brecovery\x12%\n" +
-	"\x0eis_quarantined\x18\a \x01(\bR\risQuarantined\"\xd3\x03\n" +
+	"\x0eis_quarantined\x18\a \x01(\bR\risQuarantined\"\x80\x04\n" +
 	"\tHostState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\x04R\rformatVersion\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12 \n" +
@@ -1887,7 +1926,8 @@ const file_replication_proto_rawDesc = "" +
 	"\x15may_have_lost_commits\x18\n" +
 	" \x01(\bR\x12mayHaveLostCommits\x12-\n" +
 	"\x13sync_counter_run_id\x18\v \x01(\x06R\x10syncCounterRunId\x127\n" +
-	"\x18reported_region_id_limit\x18\f \x01(\x04R\x15reportedRegionIdLimitJ\x04\b\t\x10\n" +
+	"\x18reported_region_id_limit\x18\f \x01(\x04R\x15reportedRegionIdLimit\x12+\n" +
+	"\x11highest_timestamp\x18\x0e \x01(\x04R\x10highestTimestampJ\x04\b\t\x10\n" +
 	"J\x04\b\r\x10\x0e\"\x80\x01\n" +
 	"\rRecoveryState\x12&\n" +
 	"\x0fexempt_node_ids\x18\x01 \x03(\x04R\rexemptNodeIds\x12!\n" +
@@ -1994,23 +2034,24 @@ var file_replication_proto_depIdxs = []int32{
 	7,  // 0: tessel.LogPositionsResponse.reports:type_name -> tessel.LogPositionReport
 	21, // 1: tessel.LogPositionsResponse.prefetched:type_name -> tessel.LogPositionsResponse.PrefetchedEntry
 	22, // 2: tessel.LogPositionReport.region:type_name -> tessel.RegionDescriptor
-	22, // 3: tessel.RegionState.region:type_name -> tessel.RegionDescriptor
-	8,  // 4: tessel.RegionState.pending_merge:type_name -> tessel.PendingMerge
-	13, // 5: tessel.VoteState.recovery:type_name -> tessel.RecoveryState
-	0,  // 6: tessel.AdminCommand.kind:type_name -> tessel.AdminCommandKind
-	22, // 7: tessel.AdminCommand.regions:type_name -> tessel.RegionDescriptor
-	8,  // 8: tessel.AdminCommand.merge:type_name -> tessel.PendingMerge
-	23, // 9: tessel.AdminCommand.repair_fence:type_name -> tessel.ReadFence
-	8,  // 10: tessel.MergeCheckRequest.merge:type_name -> tessel.PendingMerge
-	9,  // 11: tessel.SnapshotHeader.state:type_name -> tessel.RegionState
-	10, // 12: tessel.SnapshotHeader.applied:type_name -> tessel.AppliedState
-	18, // 13: tessel.SnapshotChunk.header:type_name -> tessel.SnapshotHeader
-	7,  // 14: tessel.LogPositionsResponse.PrefetchedEntry.value:type_name -> tessel.LogPositionReport
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	22, // 3: tessel.LogPositionReport.pending_regions:type_name -> tessel.RegionDescriptor
+	22, // 4: tessel.RegionState.region:type_name -> tessel.RegionDescriptor
+	8,  // 5: tessel.RegionState.pending_merge:type_name -> tessel.PendingMerge
+	13, // 6: tessel.VoteState.recovery:type_name -> tessel.RecoveryState
+	0,  // 7: tessel.AdminCommand.kind:type_name -> tessel.AdminCommandKind
+	22, // 8: tessel.AdminCommand.regions:type_name -> tessel.RegionDescriptor
+	8,  // 9: tessel.AdminCommand.merge:type_name -> tessel.PendingMerge
+	23, // 10: tessel.AdminCommand.repair_fence:type_name -> tessel.ReadFence
+	8,  // 11: tessel.MergeCheckRequest.merge:type_name -> tessel.PendingMerge
+	9,  // 12: tessel.SnapshotHeader.state:type_name -> tessel.RegionState
+	10, // 13: tessel.SnapshotHeader.applied:type_name -> tessel.AppliedState
+	18, // 14: tessel.SnapshotChunk.header:type_name -> tessel.SnapshotHeader
+	7,  // 15: tessel.LogPositionsResponse.PrefetchedEntry.value:type_name -> tessel.LogPositionReport
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_replication_proto_init() }

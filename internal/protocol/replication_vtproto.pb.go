@@ -28,6 +28,7 @@ func (m *RaftBatch) CloneVT() *RaftBatch {
 	r.FromNodeId = m.FromNodeId
 	r.ToNodeId = m.ToNodeId
 	r.IsCompressed = m.IsCompressed
+	r.HighestTimestamp = m.HighestTimestamp
 	if rhs := m.Envelopes; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -61,6 +62,7 @@ func (m *PeerHeartbeat) CloneVT() *PeerHeartbeat {
 	r.Latency = m.Latency
 	r.IsLinkSlow = m.IsLinkSlow
 	r.IsOracleUnreachable = m.IsOracleUnreachable
+	r.HighestTimestamp = m.HighestTimestamp
 	if rhs := m.Envelopes; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -224,6 +226,13 @@ func (m *LogPositionReport) CloneVT() *LogPositionReport {
 	r.MinReplicaId = m.MinReplicaId
 	r.IsProvisional = m.IsProvisional
 	r.TombstoneTimeline = m.TombstoneTimeline
+	if rhs := m.PendingRegions; rhs != nil {
+		tmpContainer := make([]*RegionDescriptor, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.PendingRegions = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -342,6 +351,7 @@ func (m *HostState) CloneVT() *HostState {
 	r.MayHaveLostCommits = m.MayHaveLostCommits
 	r.SyncCounterRunId = m.SyncCounterRunId
 	r.ReportedRegionIdLimit = m.ReportedRegionIdLimit
+	r.HighestTimestamp = m.HighestTimestamp
 	if rhs := m.FencedNodeIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -573,6 +583,11 @@ func (m *RaftBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HighestTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HighestTimestamp))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.IsCompressed {
 		i--
 		if m.IsCompressed {
@@ -632,6 +647,13 @@ func (m *PeerHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HighestTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HighestTimestamp))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.IsOracleUnreachable {
 		i--
@@ -1152,6 +1174,18 @@ func (m *LogPositionReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.PendingRegions) > 0 {
+		for iNdEx := len(m.PendingRegions) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.PendingRegions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x72
+		}
+	}
 	if m.TombstoneTimeline != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TombstoneTimeline))
 		i--
@@ -1507,6 +1541,11 @@ func (m *HostState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HighestTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HighestTimestamp))
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.ReportedRegionIdLimit != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReportedRegionIdLimit))
@@ -2154,6 +2193,9 @@ func (m *RaftBatch) SizeVT() (n int) {
 	if m.IsCompressed {
 		n += 2
 	}
+	if m.HighestTimestamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HighestTimestamp))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2204,6 +2246,9 @@ func (m *PeerHeartbeat) SizeVT() (n int) {
 	}
 	if m.IsOracleUnreachable {
 		n += 2
+	}
+	if m.HighestTimestamp != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HighestTimestamp))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2387,6 +2432,12 @@ func (m *LogPositionReport) SizeVT() (n int) {
 	if m.TombstoneTimeline != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TombstoneTimeline))
 	}
+	if len(m.PendingRegions) > 0 {
+		for _, e := range m.PendingRegions {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2537,6 +2588,9 @@ func (m *HostState) SizeVT() (n int) {
 	}
 	if m.ReportedRegionIdLimit != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReportedRegionIdLimit))
+	}
+	if m.HighestTimestamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HighestTimestamp))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2861,6 +2915,25 @@ func (m *RaftBatch) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsCompressed = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HighestTimestamp", wireType)
+			}
+			m.HighestTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HighestTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3194,6 +3267,25 @@ func (m *PeerHeartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsOracleUnreachable = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HighestTimestamp", wireType)
+			}
+			m.HighestTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HighestTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4617,6 +4709,40 @@ func (m *LogPositionReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 14:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PendingRegions", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PendingRegions = append(m.PendingRegions, &RegionDescriptor{})
+			if err := m.PendingRegions[len(m.PendingRegions)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5602,6 +5728,25 @@ func (m *HostState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReportedRegionIdLimit |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HighestTimestamp", wireType)
+			}
+			m.HighestTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HighestTimestamp |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

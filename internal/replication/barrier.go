@@ -87,6 +87,7 @@ type BarrierOptions struct {
 // PassBarrier waits until each replica may serve reads at readTS, which the oracle must have issued.
 // It sets Err on the reads that did not pass within a bounded time.
 func (h *Host) PassBarrier(ctx context.Context, readTS protocol.Timestamp, reads []Read, options BarrierOptions) {
+	h.disk.RaiseHighestTimestamp(readTS)
 	if h.runBarrierRounds(ctx, readTS, reads, options); options.IsDataOnly && !options.IgnoreSafeTimestamp {
 		h.passFrozenReads(ctx, readTS, reads)
 	}

@@ -58,3 +58,14 @@ func ReadIncarnations(engine *storage.Engine, peerID protocol.NodeID) (own, reco
 	_, peerErr := storage.ReadRecord(engine, makePeerIncarnationKey(peerID), peerState)
 	return ownState.Incarnation, peerState.Incarnation, errors.Join(ownErr, peerErr)
 }
+
+// GetHighestTimestamp returns a timestamp at or above that of each read of this run, and of each proposal that the node has
+// acknowledged. A meta group that has lost its state continues above it.
+func (h *Host) GetHighestTimestamp() protocol.Timestamp { return h.disk.GetHighestTimestamp() }
+
+// ReadHighestTimestamp returns GetHighestTimestamp of the last host on engine, as of its last sync.
+func ReadHighestTimestamp(engine *storage.Engine) (protocol.Timestamp, error) {
+	state := &protocol.HostState{}
+	_, err := storage.ReadRecord(engine, layout.MakeHostStateKey(), state)
+	return protocol.Timestamp(state.HighestTimestamp), err
+}

@@ -114,6 +114,7 @@ func (h *Host) handleRaftBatch(batch *protocol.RaftBatch, path *transport.ReplyP
 	if protocol.NodeID(batch.ToNodeId) != h.config.NodeID || h.ctx.Err() != nil || h.isAbandoned(protocol.NodeID(batch.FromNodeId)) {
 		return
 	}
+	h.disk.RaiseHighestTimestamp(protocol.Timestamp(batch.HighestTimestamp))
 	source := h.peers.getPeer(protocol.NodeID(batch.FromNodeId))
 	if path != nil && source.nodeID < h.config.NodeID {
 		source.outboxMutex.Lock()

@@ -87,6 +87,7 @@ func (h *Host) handleHeartbeat(heartbeat *protocol.PeerHeartbeat) {
 	}
 	p := h.peers.getPeer(protocol.NodeID(heartbeat.FromNodeId))
 	p.learnedAddress.Store(&heartbeat.FromAddress)
+	h.disk.RaiseHighestTimestamp(protocol.Timestamp(heartbeat.HighestTimestamp))
 	output := dispatcher{host: h}
 	h.receiveEnvelopes(p, heartbeat.Envelopes, &output)
 	output.flush() // A wait for the mutex of a replica must not delay the next heartbeat.
@@ -176,6 +177,7 @@ func (d *failureDetector) checkPeer(p *peer, now, timeout tick) {
 			IsUsable:            !verdict.IsSilent && !h.isStalled(now),
 			ExpectsHeartbeats:   sharesRegion,
 			Envelopes:           p.takeBackgroundEnvelopes(),
+			HighestTimestamp:    uint64(h.GetHighestTimestamp()),
 			IsDiskSlow:          h.isDiskSlow(nil),
 			SendTime:            int64(time.Since(h.startTime)),
 			ClockOffset:         int64(clockOffset),

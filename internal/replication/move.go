@@ -134,7 +134,10 @@ func (r *Replica) prepareMoveStep(ctx context.Context, region, next *protocol.Re
 			return newUnavailableError(r.regionID, "no voter can take over the leadership")
 		}
 	}
-	if !isJoint(next) {
+	if isJoint(region) && quorum.NewVoters(region).CountOld() == 1 && h.config.RecordDiskCounter != nil {
+		// A sole voter needs no report, so meta must refuse the copies of its disk from before the joint consensus.
+		return h.config.RecordDiskCounter(h.ctx)
+	} else if !isJoint(next) {
 		return nil
 	}
 	return r.waitUntil(ctx, func() (bool, error) { return r.checkJointConsensusLocked(next) })

@@ -118,7 +118,9 @@ func (p *peer) getAddress() string {
 }
 
 func (p *peer) flushLocked() {
-	batch := &protocol.RaftBatch{FromNodeId: uint64(p.host.config.NodeID), ToNodeId: uint64(p.nodeID), Envelopes: p.outbox}
+	batch := &protocol.RaftBatch{
+		FromNodeId: uint64(p.host.config.NodeID), ToNodeId: uint64(p.nodeID), Envelopes: p.outbox, HighestTimestamp: uint64(p.host.GetHighestTimestamp()),
+	}
 	buffer := compressionBuffers.Get().(*[]byte)
 	defer compressionBuffers.Put(buffer)
 	if compressed := compressBatch(buffer, p.outbox); compressed != nil {

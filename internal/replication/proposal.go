@@ -46,6 +46,8 @@ type Proposal struct {
 	Data     []byte
 	// Term, unless 0, makes the replica reject the proposal in any other term.
 	Term uint64
+	// Timestamp is the highest timestamp of the oracle in Data, or 0 if an earlier proposal in any region had it.
+	Timestamp protocol.Timestamp
 	// NeedsCommitTimestamp asks for Command.MinCommitTimestamp.
 	NeedsCommitTimestamp bool
 	// IsBackground lets the command's entry wait up to half a second to share packets and fsyncs with others.
@@ -289,6 +291,11 @@ func (r *Replica) appendProposalsLocked() {
 // appendEntryLocked appends one admin command or several commands. It returns false if Raft declines,
 // which it does while too much is uncommitted.
 func (r *Replica) appendEntryLocked(group []queuedProposal, dataSize int, lastIndex *uint64) bool {
+	highestTS := r.reads.GetMinCommitTS()
+	for i := range group {
+		highestTS = max(highestTS, group[i].Timestamp)
+	}
+	r.host.disk.RaiseHighestTimestamp(highestTS)
 	entry := &raftpb.Entry{}
 	if admin := group[0].admin; admin != nil {
 		entry = encodeAdminEntry(r.state.Region, admin)

@@ -18,7 +18,9 @@ import (
 const reportTimeout = 2 * time.Second
 
 func (r *Replica) getRecoveryInputLocked() recovery.Input {
-	return recovery.Input{Region: r.state.Region, Term: r.term, Last: r.log.GetLastPosition(), IsLive: r.host.isPeerLive}
+	return recovery.Input{
+		Region: r.state.Region, Term: r.term, Last: r.log.GetLastPosition(), IsLive: r.host.isPeerLive, ListPendingRegions: r.listPendingRegionsLocked,
+	}
 }
 
 func (h *Host) isPeerLive(nodeID protocol.NodeID) bool { return h.peers.getPeer(nodeID).isLive() }
@@ -132,7 +134,7 @@ func (h *Host) makeReports(regionIDs []uint64) []*protocol.LogPositionReport {
 			r.mutex.Lock()
 			report.Term, report.IsLeader, report.Region = r.term, r.isLeader(), r.state.Region
 			report.LastTerm, report.LastIndex = r.log.GetLastPosition().Term, r.log.GetLastIndex()
-			report.IsProvisional = r.hasUnappliedConfChangeLocked()
+			report.IsProvisional, report.PendingRegions = r.hasUnappliedConfChangeLocked(), r.listPendingRegionsLocked()
 			r.mutex.Unlock()
 		}
 	}
@@ -142,6 +144,16 @@ func (h *Host) makeReports(regionIDs []uint64) []*protocol.LogPositionReport {
 // hasUnappliedConfChangeLocked considers only the entries that are known to be committed.
 func (r *Replica) hasUnappliedConfChangeLocked() bool {
 	return slices.ContainsFunc(r.readUnappliedEntriesLocked(r.commitIndex), isConfChange)
+}
+
+// listPendingRegionsLocked returns the descriptors of all unapplied changes of the replicas, committed or not.
+func (r *Replica) listPendingRegionsLocked() (regions []*protocol.RegionDescriptor) {
+	for _, entry := range r.readUnappliedEntriesLocked(r.log.GetLastIndex()) {
+		if isConfChange(entry) {
+			regions = append(regions, decodeAdminEntry(entry).Regions...)
+		}
+	}
+	return regions
 }
 
 // readUnappliedEntriesLocked returns those up to and including lastIndex.

@@ -144,6 +144,61 @@ func TestFenceEndsOnlyAfterMetaHasRecordedCounter(t *testing.T) {
 	})
 }
 
+// requireWaitForNewVoter restarts node 1 on oldDisk beside node 2, while node 3 has the only copy of the last write.
+func (c *testCluster) requireWaitForNewVoter(oldDisk *vfs.MemFS, expected counter) {
+	for index := range c.nodes {
+		c.kill(index)
+		c.network.Reset(c.nodes[index].name)
+	}
+	c.network.Heal()
+	c.nodes[1].disk = oldDisk
+	c.start(1)
+	c.start(2)
+	time.Sleep(longOutage)
+	require.Zero(c.t, c.countLeaders(1, 2))
+	require.NotEmpty(c.t, c.getWaitReason(1))
+	c.start(3)
+	require.Equal(c.t, expected, c.read(1, makeKey(0)))
+}
+
+func TestOldDiskThatHasFencedBothVotersWaitsForNewVoter(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		c.setLeader(firstRegionID, 2)
+		c.network.Partition([]string{"node1"}, []string{"node0", "node2"})
+		time.Sleep(2 * timeouts.FenceTicks * tickInterval)
+		oldDisk := c.nodes[1].disk.CrashClone(vfs.CrashCloneCfg{})
+		c.move(makeKey(0), 0, 3)
+		c.isolate(2)
+		time.Sleep(2 * failoverTime)
+		c.requireWaitForNewVoter(oldDisk, c.increment(makeKey(0)))
+	})
+}
+
+func TestSoleVoterRecordsCounterBeforeItHasPeers(t *testing.T) {
+	runCluster(t, clusterOptions{nodeCount: 2, voterCount: 1}, func(t *testing.T, c *testCluster) {
+		c.nodes[0].isMetaDown.Store(true)
+		_, err := c.getHost(0).MoveReplica(t.Context(), firstRegionID, 0, c.nodes[1].id)
+		require.ErrorContains(t, err, "meta is down")
+		c.nodes[0].isMetaDown.Store(false)
+		_, err = c.getHost(0).MoveReplica(t.Context(), firstRegionID, 0, 0)
+		require.NoError(t, err)
+		require.False(t, isJoint(c.getRegion(0, makeKey(0))))
+	})
+}
+
+func TestFollowersSyncTimestampOfProposal(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		const timestamp = 1 << 40
+		c.crash(2)
+		epoch := protocol.Epoch(c.getRegion(0, makeKey(0)).Epoch)
+		_, err := c.getHost(0).Propose(t.Context(), Proposal{RegionID: firstRegionID, Epoch: epoch, Data: encodeIncrement(makeKey(0), 0), Timestamp: timestamp})
+		require.NoError(t, err)
+		c.crash(0)
+		c.restart(1)
+		require.EqualValues(t, timestamp, c.getHost(1).GetHighestTimestamp())
+	})
+}
+
 func TestStartRecordsCounterAfterDeletingShutdownMarker(t *testing.T) {
 	runVoters(t, func(t *testing.T, c *testCluster) {
 		c.stop(1)

@@ -10,6 +10,7 @@ import (
 	"tessel/internal/membership"
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
+	"tessel/internal/replication"
 	"tessel/internal/routing"
 	"tessel/internal/segment"
 	"tessel/internal/store"
@@ -51,6 +52,11 @@ func startStore(ctx context.Context, node *node) error {
 	server := node.serveTransport(ctx)
 	membership.ServeIdentity(server, engine)
 	member.Conditions.IsCatchingUp.Store(member.DiskCounter() > 0)
+	storedTS, err := replication.ReadHighestTimestamp(engine)
+	if err != nil {
+		return err
+	}
+	member.Conditions.GetHighestTimestamp.Store(new(func() protocol.Timestamp { return storedTS }))
 	joined, err := member.Join(ctx)
 	if err != nil {
 		return node.saveAbandonedRows(engine, err)
@@ -109,6 +115,7 @@ func startStore(ctx context.Context, node *node) error {
 	}
 	node.addCleanup(regions.Close)
 	member.Conditions.ListQuarantinedSpans.Store(new(regions.Host().ListQuarantinedSpans))
+	member.Conditions.GetHighestTimestamp.Store(new(regions.Host().GetHighestTimestamp))
 	isSuspected := func(id protocol.NodeID) bool {
 		return regions.Host().IsSuspected(id) || node.meta.IsGatewayBypassed(id)
 	}

@@ -247,7 +247,9 @@ func (s *Store) proposeParts(ctx context.Context, response *protocol.BatchResult
 			continue
 		}
 		unfinished = append(unfinished, part)
-		proposals = append(proposals, replication.Proposal{RegionID: part.region.ID(), Epoch: protocol.Epoch(part.region.Epoch), Term: part.term, Data: part.data})
+		proposals = append(proposals, replication.Proposal{
+			RegionID: part.region.ID(), Epoch: protocol.Epoch(part.region.Epoch), Term: part.term, Data: part.data, Timestamp: protocol.Timestamp(part.prewrite.StartTs),
+		})
 	}
 	for running, reportDelay := s.host.StartProposals(proposals), slowRegionTimeout; ; {
 		waitCtx, cancel := context.WithTimeout(ctx, reportDelay)

@@ -118,6 +118,7 @@ func (s *Store) prepareProposals(
 			Term:                 terms[index],
 			Data:                 data,
 			File:                 file,
+			Timestamp:            protocol.Timestamp(max(command.GetCommand().GetPrewrite().GetStartTs(), command.GetCommand().GetCommit().GetCommitTs())),
 			NeedsCommitTimestamp: command.GetCommand().GetCommit() != nil,
 		})
 	}

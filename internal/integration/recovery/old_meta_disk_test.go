@@ -81,6 +81,15 @@ func (f *oldMetaDisks) jumpClock(duration time.Duration) {
 	f.clockOffset.Store(0)
 }
 
+// commitWithoutHeartbeats inserts a fourth row at a timestamp that is far above the limit of any store's heartbeat.
+func (f *oldMetaDisks) commitWithoutHeartbeats() {
+	f.copyDisks(f.ListNames("meta")...)
+	f.Network.Partition(f.ListNames("store"), f.ListNames("meta"))
+	f.jumpClock(time.Second)
+	f.First.Run("INSERT INTO payments VALUES (4)")
+	f.Crash("gateway-1")
+}
+
 func TestOldMetaDisksDoNotRestoreOldSchema(t *testing.T) {
 	runWithAllMetaDisksOld(t, func(_ *testing.T, f *oldMetaDisks) {
 		f.Isolate("gateway-2")
@@ -110,6 +119,16 @@ func TestOldMetaDisksDoNotTakeTimestampsBack(t *testing.T) {
 			time.Sleep(time.Second)
 			f.First.Run("INSERT INTO payments VALUES (4)")
 			f.Crash("gateway-1")
+			f.restoreDisks("gateway-2")
+			f.Network.Heal()
+		},
+		"only the stores' logs know the time": func(f *oldMetaDisks) {
+			f.commitWithoutHeartbeats()
+			f.restoreDisks(append(f.ListNames("store"), "gateway-2")...)
+			f.Network.Heal()
+		},
+		"the stores were cut off from meta": func(f *oldMetaDisks) {
+			f.commitWithoutHeartbeats()
 			f.restoreDisks("gateway-2")
 			f.Network.Heal()
 		},

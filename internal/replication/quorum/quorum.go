@@ -29,8 +29,17 @@ func NewVoters(region *protocol.RegionDescriptor) (voters Voters) {
 
 // IsQuorum reports whether members has a majority of the old voters, and one of the new.
 func (v Voters) IsQuorum(members MemberSet) bool {
-	isMajority := func(voters MemberSet) bool {
-		return 2*bits.OnesCount16(uint16(members&voters)) > bits.OnesCount16(uint16(voters))
-	}
-	return isMajority(v.old) && isMajority(v.new)
+	return members.isMajorityOf(v.old) && members.isMajorityOf(v.new)
+}
+
+// HasAnyMajority reports whether members has a majority of the old voters, or one of the new.
+func (v Voters) HasAnyMajority(members MemberSet) bool {
+	return members.isMajorityOf(v.old) || members.isMajorityOf(v.new)
+}
+
+// CountOld returns the number of the old voters.
+func (v Voters) CountOld() int { return bits.OnesCount16(uint16(v.old)) }
+
+func (s MemberSet) isMajorityOf(voters MemberSet) bool {
+	return 2*bits.OnesCount16(uint16(s&voters)) > bits.OnesCount16(uint16(voters))
 }

@@ -8,6 +8,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -34,6 +35,8 @@ type Disk struct {
 	syncCounter *syncCounterFile
 	// isRestoreFailing belongs to RestoreSyncCounter.
 	isRestoreFailing bool
+	// highestTimestamp is copied to state with each sync.
+	highestTimestamp atomic.Uint64
 
 	// mutex guards the fields of state that change after OpenDisk.
 	mutex sync.Mutex
@@ -67,7 +70,9 @@ func OpenDisk(config DiskConfig) (*Disk, Proof, error) {
 		state.LostRegionIdLimit = max(state.LostRegionIdLimit, cmp.Or(uint64(config.FirstNewRegionID), math.MaxUint64))
 		config.Logger.Info("the node has no proof that its disk is current, so its replicas ask the other voters", "fenced_node_ids", proof.fencedNodeIDs)
 	}
-	return &Disk{config: config, syncCounter: file, state: state}, proof, nil
+	disk := &Disk{config: config, syncCounter: file, state: state}
+	disk.highestTimestamp.Store(stored.HighestTimestamp)
+	return disk, proof, nil
 }
 
 // Close releases the sync counter. It accepts nil.
@@ -86,6 +91,7 @@ func (d *Disk) CountSync(batch *pebble.Batch) (syncCount uint64, err error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.state.SyncCount++
+	d.state.HighestTimestamp = d.highestTimestamp.Load()
 	return d.state.SyncCount, layout.PutRecord(batch, layout.MakeHostStateKey(), d.state)
 }
 
@@ -164,4 +170,16 @@ func (d *Disk) GetInitialLostRegionIDLimit() uint64 { return d.state.LostRegionI
 // RaiseLostRegionIDLimit takes a limit that a peer has reported.
 func (d *Disk) RaiseLostRegionIDLimit(limit uint64) {
 	d.updateState(func() { d.state.ReportedRegionIdLimit = max(d.state.ReportedRegionIdLimit, limit) })
+}
+
+// GetHighestTimestamp returns the highest argument of RaiseHighestTimestamp, also of the synced calls of earlier runs.
+func (d *Disk) GetHighestTimestamp() protocol.Timestamp {
+	return protocol.Timestamp(d.highestTimestamp.Load())
+}
+
+// RaiseHighestTimestamp records that the oracle has issued timestamp.
+func (d *Disk) RaiseHighestTimestamp(timestamp protocol.Timestamp) {
+	for highest := d.highestTimestamp.Load(); uint64(timestamp) > highest && !d.highestTimestamp.CompareAndSwap(highest, uint64(timestamp)); {
+		highest = d.highestTimestamp.Load()
+	}
 }

@@ -11,7 +11,8 @@
 //   - The sync counter: A copies the count of its syncs to memory that outlives the process but not the boot, and the
 //     disk has reached that count. This covers a crash of the process.
 //   - The shutdown marker: the disk has the record of a clean shutdown.
-//   - A fence, for one peer: the disk has a record that A had stopped taking that peer's messages.
+//   - A fence, for one peer: the disk has a record that A had stopped taking that peer's messages. It counts
+//     only if the other reports show each voter that can have joined since; see exemption.go.
 //
 // Before A resumes after a shutdown marker or a fence, it deletes the record and has meta store a higher disk counter. So meta
 // refuses every copy of the disk whose record is no longer true. Neither counts if meta may have lost that counter,

@@ -13,6 +13,8 @@ type Input struct {
 	Term   uint64
 	Last   raftlog.Position
 	IsLive func(protocol.NodeID) bool
+	// ListPendingRegions returns LogPositionReport.PendingRegions of the local log.
+	ListPendingRegions func() []*protocol.RegionDescriptor
 }
 
 // Machine is the state machine of one replica. It is not safe for concurrent use.
@@ -142,7 +144,7 @@ func (r *Machine) isOutdated(input Input) bool {
 
 // ListNodesToAsk returns the nodes whose report, or next report, may let the replica vote for more logs.
 func (r *Machine) ListNodesToAsk(input Input) (nodes []protocol.NodeID) {
-	isOutdated := r.isOutdated(input) || r.getNewestRegion(input).Epoch < r.announcedEpoch
+	isOutdated := r.isOutdated(input) || r.getNewestRegion(input).Epoch < r.announcedEpoch || len(r.listUnexemptVoters(input)) > 0
 	for _, member := range r.listMembers(input) {
 		report := r.reports[member.Node()]
 		if member.Node() != r.self && (!r.isVoting && (report == nil || isOutdated) || r.isVoting && input.Last.IsBefore(getLogEnd(report))) {
@@ -209,6 +211,11 @@ func (r *Machine) collectBounds(input Input) (b voteBounds) {
 		bound := getLogEnd(report)
 		b.minVotePosition, b.isIncomplete = getLater(b.minVotePosition, bound), b.isIncomplete || report == nil
 		if !input.IsLive(node) && (report == nil || reachable.IsBefore(bound)) {
+			b.awaited = append(b.awaited, node)
+		}
+	}
+	for _, node := range r.listUnexemptVoters(input) {
+		if b.isIncomplete = true; !input.IsLive(node) {
 			b.awaited = append(b.awaited, node)
 		}
 	}

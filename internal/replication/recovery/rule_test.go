@@ -30,6 +30,7 @@ type recoveryScript struct {
 func newRecoveryScript(exemptNodeIDs ...uint64) *recoveryScript {
 	s := &recoveryScript{Machine: New(localNode, &protocol.RecoveryState{ExemptNodeIds: exemptNodeIDs}), isSilent: map[protocol.NodeID]bool{}}
 	s.input = Input{Region: newVoterRegion(1, localNode, nodeB, nodeC), Term: 5, Last: raftlog.Position{Term: 5, Index: 10}, IsLive: func(node protocol.NodeID) bool { return !s.isSilent[node] }}
+	s.input.ListPendingRegions = func() []*protocol.RegionDescriptor { return nil }
 	return s
 }
 
@@ -72,6 +73,44 @@ func TestNeedsNeitherExemptVoterNorLearner(t *testing.T) {
 	s.addLog(nodeD, 20, nil)
 	require.Equal(t, AdoptedTerm{Term: 5}, s.evaluate())
 	require.True(t, s.MayVoteFor(s.input.Last))
+}
+
+func TestExemptMajorityMustReport(t *testing.T) {
+	s := newRecoveryScript(uint64(nodeB), uint64(nodeC))
+	s.isSilent[nodeB], s.isSilent[nodeC], s.isSilent[nodeD] = true, true, true
+	require.Zero(t, s.evaluate())
+	require.Equal(t, []protocol.NodeID{nodeB, nodeC}, s.ListAwaited())
+	s.addLog(nodeC, 14, newVoterRegion(5, localNode, nodeC, nodeD))
+	require.Zero(t, s.evaluate())
+	require.Equal(t, []protocol.NodeID{nodeD}, s.ListAwaited())
+	s.addLog(nodeD, 15, nil)
+	require.NotZero(t, s.evaluate())
+}
+
+// The learner on node D may have been promoted, and have led with the votes of the local replica and of the fenced node B.
+func TestExemptionNeedsReportOfLearnerWithPendingPromotion(t *testing.T) {
+	joint := newVoterRegion(2, localNode, nodeB, nodeC, nodeD)
+	joint.FindReplica(nodeD).Role = protocol.ReplicaRole_REPLICA_ROLE_INCOMING_VOTER
+	pending := []*protocol.RegionDescriptor{joint}
+	for name, addPromotion := range map[string]func(*recoveryScript){
+		"in a report": func(s *recoveryScript) { s.reports[nodeC].PendingRegions = pending },
+		"in the local log": func(s *recoveryScript) {
+			s.input.ListPendingRegions = func() []*protocol.RegionDescriptor { return pending }
+		},
+	} {
+		s := newRecoveryScript(uint64(nodeB))
+		s.isSilent[nodeB] = true
+		s.input.Region = newVoterRegion(1, localNode, nodeB, nodeC, nodeD)
+		s.input.Region.FindReplica(nodeD).Role = protocol.ReplicaRole_REPLICA_ROLE_LEARNER
+		s.addLog(nodeC, 10, nil)
+		addPromotion(s)
+		require.Zero(t, s.evaluate(), name)
+		require.Equal(t, []protocol.NodeID{nodeB}, s.ListAwaited(), name)
+		s.AddReport(nodeD, &protocol.LogPositionReport{MinReplicaId: uint64(nodeD) + 1})
+		require.Zero(t, s.evaluate(), name)
+		s.addLog(nodeD, 10, nil)
+		require.NotZero(t, s.evaluate(), name)
+	}
 }
 
 func TestAsksVotersOfNewestDescriptor(t *testing.T) {
