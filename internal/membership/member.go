@@ -233,11 +233,16 @@ func (m *Member) sendHeartbeat(ctx context.Context, isJoining bool) (*protocol.H
 		if getHighestTimestamp := m.Conditions.GetHighestTimestamp.Load(); getHighestTimestamp != nil {
 			knownLimit = max(knownLimit, uint64((*getHighestTimestamp)()))
 		}
+		var snapshotCopy *protocol.SnapshotCopy
+		if stateCheckID != 0 {
+			snapshotCopy = m.identity.SnapshotCopy
+		}
 		response, err := m.meta.SendHeartbeat(ctx, &protocol.HeartbeatRequest{
 			Node: node, ClusterId: m.identity.ClusterId, DiskCounter: m.identity.DiskCounter, Usage: usage, IsJoining: isJoining,
 			Activity: m.Conditions.Activity.Swap(nil), KnownTimestampLimit: knownLimit, ModeChange: m.identity.ModeChange,
 			IsCatchingUp: m.Conditions.IsCatchingUp.Load(), IsSlow: m.Conditions.IsSlow.Load(),
 			AbandonmentEpoch: m.identity.AbandonmentLog.GetLastEpoch(), AbandonmentLog: lostLog, StateCheckId: stateCheckID,
+			SnapshotCopyVersion: m.identity.SnapshotCopy.GetVersion(), SnapshotCopy: snapshotCopy,
 		})
 		switch {
 		case ctx.Err() != nil:
@@ -260,6 +265,7 @@ func (m *Member) sendHeartbeat(ctx context.Context, isJoining bool) (*protocol.H
 		default:
 			m.identity.AbandonmentLog = cmp.Or(response.AbandonmentLog, m.identity.AbandonmentLog)
 			m.identity.TimestampLimit = max(m.identity.TimestampLimit, response.TimestampLimit)
+			m.identity.SnapshotCopy = cmp.Or(response.SnapshotCopy, m.identity.SnapshotCopy)
 			m.identity.ModeChange = response.ModeChange
 			m.identity.FormatVersion = max(m.identity.FormatVersion, response.ClusterVersion.GetActive())
 			m.lastAcceptance.Store(new(time.Now()))

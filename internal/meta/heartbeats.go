@@ -79,6 +79,7 @@ func (r *registry) newHeartbeatResponse(request *protocol.HeartbeatRequest, verd
 		LastRegionId:         r.state.cluster.LastRegionId,
 		ReplicaFingerprint:   r.state.fingerprints[id],
 		AbandonmentLog:       r.state.getAbandonmentLogAfter(request.AbandonmentEpoch),
+		SnapshotCopy:         r.state.newSnapshotCopy(request),
 		OriginId:             r.state.getOriginID(),
 		Owners:               owners,
 		OwnersFingerprint:    ownersFingerprint,

@@ -155,6 +155,7 @@ func (s *Service) registerReplicaHandlers() {
 	handleAsLeader(s, getTimestamps, protocol.GetTimestamps, (*timestampService).getTimestamps)
 	handleAsLeader(s, getTimestamps, protocol.RaiseCatalogWatermark, (*timestampService).raiseCatalogWatermark)
 	handleAsLeader(s, getTimestamps, protocol.GetRetentionStart, (*timestampService).getRetentionStart)
+	handleAsLeader(s, getTimestamps, protocol.ListClockGaps, (*timestampService).listClockGaps)
 	handleAsLeader(s, getTimestamps, protocol.SetRetention, (*timestampService).setRetention)
 
 	getRegistry := func(l *leader) *registry { return l.registry }

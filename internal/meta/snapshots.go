@@ -14,7 +14,7 @@ import (
 // every snapshot that it does not know is at or above its safe point.
 
 func (c *garbageCollector) createSnapshot(ctx context.Context, request *protocol.NamedSnapshot) (*protocol.CreateSnapshotResponse, error) {
-	result, err := c.propose(ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_CreateSnapshot{CreateSnapshot: request}})
+	result, err := c.changeSnapshots(ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_CreateSnapshot{CreateSnapshot: request}})
 	if err != nil {
 		return nil, err
 	}
@@ -22,12 +22,15 @@ func (c *garbageCollector) createSnapshot(ctx context.Context, request *protocol
 }
 
 func (c *garbageCollector) dropSnapshot(ctx context.Context, request *protocol.NamedSnapshot) (*protocol.MetaAck, error) {
-	return c.acknowledge(ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_DropSnapshot{DropSnapshot: request}})
+	_, err := c.changeSnapshots(ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_DropSnapshot{DropSnapshot: request}})
+	return &protocol.MetaAck{}, err
 }
 
 // listSnapshots confirms the term, because a deposed leader could resolve a reused name to its earlier timestamp.
 func (c *garbageCollector) listSnapshots(ctx context.Context, _ *protocol.MetaAck) (*protocol.ListSnapshotsResponse, error) {
-	if err := c.confirmTerm(ctx); err != nil {
+	if err := c.timestamps.stateCheck.requireComplete(); err != nil {
+		return nil, err
+	} else if err := c.confirmTerm(ctx); err != nil {
 		return nil, err
 	}
 	response := &protocol.ListSnapshotsResponse{}
@@ -52,7 +55,7 @@ func (s *state) applySnapshotCreation(created *protocol.NamedSnapshot) protocol.
 	default:
 		s.gc.Snapshots = append(s.gc.Snapshots, created)
 		slices.SortStableFunc(s.gc.Snapshots, func(a, b *protocol.NamedSnapshot) int { return cmp.Compare(a.Timestamp, b.Timestamp) })
-		s.writer.put(gcRecord, 0, s.gc)
+		s.saveSnapshots()
 	}
 	return protocol.SnapshotVerdict_SNAPSHOT_VERDICT_CREATED
 }
@@ -62,7 +65,7 @@ func (s *state) applySnapshotDrop(dropped *protocol.NamedSnapshot) {
 	if index := s.findSnapshotIndex(dropped.Name); index >= 0 && s.gc.Snapshots[index].Timestamp == dropped.Timestamp {
 		s.gc.Snapshots = slices.Delete(s.gc.Snapshots, index, index+1)
 		s.gc.DroppedSnapshotCount++
-		s.writer.put(gcRecord, 0, s.gc)
+		s.saveSnapshots()
 	}
 }
 

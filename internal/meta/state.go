@@ -98,6 +98,9 @@ type state struct {
 	owners       owners.Set
 	// voterCounts and leaderCounts follow the routing table. The scheduler's counts anticipate running operators.
 	voterCounts, leaderCounts map[protocol.NodeID]int
+	// copiedSnapshotsVersion is the highest that a store has synced, and snapshotCopies fires when it rises. It is not part of the stored state.
+	copiedSnapshotsVersion uint64
+	snapshotCopies         syncutil.Broadcast
 	// recentChanges is oldest first. It is not part of the stored state.
 	recentChanges []*protocol.CompletedChange
 	// removedParents has the split regions whose child was reported first, until their own report. It affects only recentChanges.

@@ -63,10 +63,8 @@ func (s *state) markCountersUnverified(nowMicroseconds uint64) {
 
 // checkKnownTimestamp returns nil once the oracle may serve a client that has received known.
 func (s *timestampService) checkKnownTimestamp(ctx context.Context, known protocol.Timestamp) error {
-	if s.stateCheck.isPending.Load() {
-		return s.stateCheck.describeWait()
-	} else if known == 0 || s.oracle.HasPassed(known) {
-		return nil
+	if err := s.stateCheck.requireComplete(); err != nil || known == 0 || s.oracle.HasPassed(known) {
+		return err
 	}
 	// A former leader is behind too.
 	if err := s.confirmTerm(ctx); err != nil {
@@ -144,7 +142,11 @@ func (s *timestampService) hasEachStoreReported() bool {
 	return hasReporter && awaited == nil
 }
 
-func (c *stateCheck) describeWait() error {
+// requireComplete names what a pending check waits for.
+func (c *stateCheck) requireComplete() error {
+	if !c.isPending.Load() {
+		return nil
+	}
 	const cause = "the meta group has restarted with no proof that its disks are current"
 	store := c.awaited.Load()
 	if store == nil {

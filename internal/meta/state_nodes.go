@@ -53,6 +53,7 @@ func (s *state) applyHeartbeat(request *protocol.HeartbeatRequest) protocol.Hear
 	if request.DiskCounter < known.GetDiskCounter() {
 		return protocol.HeartbeatVerdict_HEARTBEAT_VERDICT_OLD_DISK
 	}
+	s.applySnapshotCopy(request)
 	// A node raises its counter only after the last one was recorded. So this group has lost state:
 	// its only node, or all of them, returned with old disks. The stores will report their regions again.
 	hasLostState := request.DiskCounter > known.GetDiskCounter()+1 && request.Node.Role == protocol.NodeRole_NODE_ROLE_STORE
@@ -175,6 +176,7 @@ func describeStore(record *protocol.NodeRecord) placement.StoreInfo {
 // raiseTimestampLimit omits from the silence of each node the time that the oracle skips, in a clock jump or without a leader.
 func (s *state) raiseTimestampLimit(limit uint64) {
 	if expectedLimit := uint64(protocol.Timestamp(s.cluster.TimestampLimit).Add(oracle.ReservationWindow)); limit > expectedLimit {
+		s.recordClockGap(expectedLimit, limit)
 		for id, record := range s.nodes {
 			if record.SilenceTimestamp != 0 && !record.IsDown {
 				record.SilenceTimestamp += limit - expectedLimit

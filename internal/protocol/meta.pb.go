@@ -1310,9 +1310,12 @@ type HeartbeatRequest struct {
 	// The owners_fingerprint of the last response.
 	OwnersFingerprint uint64 `protobuf:"fixed64,40,opt,name=owners_fingerprint,json=ownersFingerprint,proto3" json:"owners_fingerprint,omitempty"`
 	// That of the last response, if this request was built because of it.
-	StateCheckId  uint64 `protobuf:"fixed64,61,opt,name=state_check_id,json=stateCheckId,proto3" json:"state_check_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StateCheckId uint64 `protobuf:"fixed64,61,opt,name=state_check_id,json=stateCheckId,proto3" json:"state_check_id,omitempty"`
+	// The version of the copy on the store's disk. The copy itself is set together with state_check_id.
+	SnapshotCopyVersion uint64        `protobuf:"varint,62,opt,name=snapshot_copy_version,json=snapshotCopyVersion,proto3" json:"snapshot_copy_version,omitempty"`
+	SnapshotCopy        *SnapshotCopy `protobuf:"bytes,63,opt,name=snapshot_copy,json=snapshotCopy,proto3" json:"snapshot_copy,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *HeartbeatRequest) Reset() {
@@ -1457,6 +1460,20 @@ func (x *HeartbeatRequest) GetStateCheckId() uint64 {
 	return 0
 }
 
+func (x *HeartbeatRequest) GetSnapshotCopyVersion() uint64 {
+	if x != nil {
+		return x.SnapshotCopyVersion
+	}
+	return 0
+}
+
+func (x *HeartbeatRequest) GetSnapshotCopy() *SnapshotCopy {
+	if x != nil {
+		return x.SnapshotCopy
+	}
+	return nil
+}
+
 type HeartbeatResponse struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
 	Verdict              HeartbeatVerdict       `protobuf:"varint,1,opt,name=verdict,proto3,enum=tessel.HeartbeatVerdict" json:"verdict,omitempty"`
@@ -1492,7 +1509,9 @@ type HeartbeatResponse struct {
 	SnapshotTimestamps []uint64        `protobuf:"fixed64,30,rep,packed,name=snapshot_timestamps,json=snapshotTimestamps,proto3" json:"snapshot_timestamps,omitempty"`
 	ClusterVersion     *ClusterVersion `protobuf:"bytes,60,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// Unless it is 0, the leader checks its state, and a store repeats its heartbeat at once. The request may be older than the last write.
-	StateCheckId  uint64 `protobuf:"fixed64,61,opt,name=state_check_id,json=stateCheckId,proto3" json:"state_check_id,omitempty"`
+	StateCheckId uint64 `protobuf:"fixed64,61,opt,name=state_check_id,json=stateCheckId,proto3" json:"state_check_id,omitempty"`
+	// Set for a store whose copy is older.
+	SnapshotCopy  *SnapshotCopy `protobuf:"bytes,62,opt,name=snapshot_copy,json=snapshotCopy,proto3" json:"snapshot_copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1672,6 +1691,13 @@ func (x *HeartbeatResponse) GetStateCheckId() uint64 {
 		return x.StateCheckId
 	}
 	return 0
+}
+
+func (x *HeartbeatResponse) GetSnapshotCopy() *SnapshotCopy {
+	if x != nil {
+		return x.SnapshotCopy
+	}
+	return nil
 }
 
 type HeartbeatsRequest struct {
@@ -3697,7 +3723,7 @@ var File_meta_proto protoreflect.FileDescriptor
 const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"meta.proto\x12\x06tessel\x1a\x11abandonment.proto\x1a\fcommon.proto\x1a\x10monitoring.proto\"\xd2\x05\n" +
+	"meta.proto\x12\x06tessel\x1a\x11abandonment.proto\x1a\fcommon.proto\x1a\x10monitoring.proto\x1a\x14named_snapshot.proto\"\xd2\x05\n" +
 	"\x04Node\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12$\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x10.tessel.NodeRoleR\x04role\x12\x12\n" +
@@ -3780,7 +3806,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x13ConfirmTermResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\"<\n" +
 	"\x1cRaiseCatalogWatermarkRequest\x12\x1c\n" +
-	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\"\xc5\x05\n" +
+	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\"\xb4\x06\n" +
 	"\x10HeartbeatRequest\x12 \n" +
 	"\x04node\x18\x01 \x01(\v2\f.tessel.NodeR\x04node\x12\x1d\n" +
 	"\n" +
@@ -3800,7 +3826,9 @@ const file_meta_proto_rawDesc = "" +
 	"\vmode_change\x18\x19 \x01(\v2\x12.tessel.ModeChangeR\n" +
 	"modeChange\x12-\n" +
 	"\x12owners_fingerprint\x18( \x01(\x06R\x11ownersFingerprint\x12$\n" +
-	"\x0estate_check_id\x18= \x01(\x06R\fstateCheckIdJ\x04\b\x18\x10\x19\"\xdd\a\n" +
+	"\x0estate_check_id\x18= \x01(\x06R\fstateCheckId\x122\n" +
+	"\x15snapshot_copy_version\x18> \x01(\x04R\x13snapshotCopyVersion\x129\n" +
+	"\rsnapshot_copy\x18? \x01(\v2\x14.tessel.SnapshotCopyR\fsnapshotCopyJ\x04\b\x18\x10\x19\"\x98\b\n" +
 	"\x11HeartbeatResponse\x122\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x18.tessel.HeartbeatVerdictR\averdict\x12\x1d\n" +
 	"\n" +
@@ -3826,7 +3854,8 @@ const file_meta_proto_rawDesc = "" +
 	"storeCount\x12/\n" +
 	"\x13snapshot_timestamps\x18\x1e \x03(\x06R\x12snapshotTimestamps\x12?\n" +
 	"\x0fcluster_version\x18< \x01(\v2\x16.tessel.ClusterVersionR\x0eclusterVersion\x12$\n" +
-	"\x0estate_check_id\x18= \x01(\x06R\fstateCheckIdB\f\n" +
+	"\x0estate_check_id\x18= \x01(\x06R\fstateCheckId\x129\n" +
+	"\rsnapshot_copy\x18> \x01(\v2\x14.tessel.SnapshotCopyR\fsnapshotCopyB\f\n" +
 	"\n" +
 	"_origin_id\"M\n" +
 	"\x11HeartbeatsRequest\x128\n" +
@@ -4073,7 +4102,8 @@ var file_meta_proto_goTypes = []any{
 	(*RegionRoute)(nil),                  // 59: tessel.RegionRoute
 	(*StoreActivity)(nil),                // 60: tessel.StoreActivity
 	(*AbandonmentLog)(nil),               // 61: tessel.AbandonmentLog
-	(*RegionDescriptor)(nil),             // 62: tessel.RegionDescriptor
+	(*SnapshotCopy)(nil),                 // 62: tessel.SnapshotCopy
+	(*RegionDescriptor)(nil),             // 63: tessel.RegionDescriptor
 }
 var file_meta_proto_depIdxs = []int32{
 	0,  // 0: tessel.Node.role:type_name -> tessel.NodeRole
@@ -4087,40 +4117,42 @@ var file_meta_proto_depIdxs = []int32{
 	60, // 8: tessel.HeartbeatRequest.activity:type_name -> tessel.StoreActivity
 	61, // 9: tessel.HeartbeatRequest.abandonment_log:type_name -> tessel.AbandonmentLog
 	56, // 10: tessel.HeartbeatRequest.mode_change:type_name -> tessel.ModeChange
-	2,  // 11: tessel.HeartbeatResponse.verdict:type_name -> tessel.HeartbeatVerdict
-	62, // 12: tessel.HeartbeatResponse.bootstrap_region:type_name -> tessel.RegionDescriptor
-	56, // 13: tessel.HeartbeatResponse.mode_change:type_name -> tessel.ModeChange
-	61, // 14: tessel.HeartbeatResponse.abandonment_log:type_name -> tessel.AbandonmentLog
-	5,  // 15: tessel.HeartbeatResponse.owners:type_name -> tessel.Node
-	6,  // 16: tessel.HeartbeatResponse.cluster_version:type_name -> tessel.ClusterVersion
-	19, // 17: tessel.HeartbeatsRequest.heartbeats:type_name -> tessel.HeartbeatRequest
-	20, // 18: tessel.HeartbeatsResponse.responses:type_name -> tessel.HeartbeatResponse
-	5,  // 19: tessel.WatchNodesResponse.nodes:type_name -> tessel.Node
-	59, // 20: tessel.WatchRoutesResponse.routes:type_name -> tessel.RegionRoute
-	58, // 21: tessel.ListRegionsRequest.spans:type_name -> tessel.Span
-	9,  // 22: tessel.ListRegionsResponse.regions:type_name -> tessel.RegionStatus
-	57, // 23: tessel.MeasureTablesResponse.tables:type_name -> tessel.MeasureTablesResponse.TablesEntry
-	9,  // 24: tessel.ReportRegionsRequest.regions:type_name -> tessel.RegionStatus
-	58, // 25: tessel.DropSpanRequest.span:type_name -> tessel.Span
-	8,  // 26: tessel.GetClusterStatusResponse.nodes:type_name -> tessel.NodeStatus
-	10, // 27: tessel.GetClusterStatusResponse.change_counts:type_name -> tessel.RegionChangeCounts
-	3,  // 28: tessel.ChangeRegionsRequest.kind:type_name -> tessel.RegionChangeKind
-	58, // 29: tessel.ChangeRegionsRequest.span:type_name -> tessel.Span
-	62, // 30: tessel.ChangeRegionsRequest.original_region:type_name -> tessel.RegionDescriptor
-	58, // 31: tessel.ListStoreSpansResponse.spans:type_name -> tessel.Span
-	1,  // 32: tessel.SetStoreModeRequest.mode:type_name -> tessel.StoreMode
-	4,  // 33: tessel.ExecuteStepRequest.kind:type_name -> tessel.RegionStepKind
-	9,  // 34: tessel.ExecuteStepResponse.regions:type_name -> tessel.RegionStatus
-	5,  // 35: tessel.GetMetaPeerStatusRequest.sender:type_name -> tessel.Node
-	62, // 36: tessel.GetMetaPeerStatusResponse.initial_group:type_name -> tessel.RegionDescriptor
-	54, // 37: tessel.ReportLoadRequest.regions:type_name -> tessel.RegionLoad
-	1,  // 38: tessel.ModeChange.mode:type_name -> tessel.StoreMode
-	32, // 39: tessel.MeasureTablesResponse.TablesEntry.value:type_name -> tessel.TableSize
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	62, // 11: tessel.HeartbeatRequest.snapshot_copy:type_name -> tessel.SnapshotCopy
+	2,  // 12: tessel.HeartbeatResponse.verdict:type_name -> tessel.HeartbeatVerdict
+	63, // 13: tessel.HeartbeatResponse.bootstrap_region:type_name -> tessel.RegionDescriptor
+	56, // 14: tessel.HeartbeatResponse.mode_change:type_name -> tessel.ModeChange
+	61, // 15: tessel.HeartbeatResponse.abandonment_log:type_name -> tessel.AbandonmentLog
+	5,  // 16: tessel.HeartbeatResponse.owners:type_name -> tessel.Node
+	6,  // 17: tessel.HeartbeatResponse.cluster_version:type_name -> tessel.ClusterVersion
+	62, // 18: tessel.HeartbeatResponse.snapshot_copy:type_name -> tessel.SnapshotCopy
+	19, // 19: tessel.HeartbeatsRequest.heartbeats:type_name -> tessel.HeartbeatRequest
+	20, // 20: tessel.HeartbeatsResponse.responses:type_name -> tessel.HeartbeatResponse
+	5,  // 21: tessel.WatchNodesResponse.nodes:type_name -> tessel.Node
+	59, // 22: tessel.WatchRoutesResponse.routes:type_name -> tessel.RegionRoute
+	58, // 23: tessel.ListRegionsRequest.spans:type_name -> tessel.Span
+	9,  // 24: tessel.ListRegionsResponse.regions:type_name -> tessel.RegionStatus
+	57, // 25: tessel.MeasureTablesResponse.tables:type_name -> tessel.MeasureTablesResponse.TablesEntry
+	9,  // 26: tessel.ReportRegionsRequest.regions:type_name -> tessel.RegionStatus
+	58, // 27: tessel.DropSpanRequest.span:type_name -> tessel.Span
+	8,  // 28: tessel.GetClusterStatusResponse.nodes:type_name -> tessel.NodeStatus
+	10, // 29: tessel.GetClusterStatusResponse.change_counts:type_name -> tessel.RegionChangeCounts
+	3,  // 30: tessel.ChangeRegionsRequest.kind:type_name -> tessel.RegionChangeKind
+	58, // 31: tessel.ChangeRegionsRequest.span:type_name -> tessel.Span
+	63, // 32: tessel.ChangeRegionsRequest.original_region:type_name -> tessel.RegionDescriptor
+	58, // 33: tessel.ListStoreSpansResponse.spans:type_name -> tessel.Span
+	1,  // 34: tessel.SetStoreModeRequest.mode:type_name -> tessel.StoreMode
+	4,  // 35: tessel.ExecuteStepRequest.kind:type_name -> tessel.RegionStepKind
+	9,  // 36: tessel.ExecuteStepResponse.regions:type_name -> tessel.RegionStatus
+	5,  // 37: tessel.GetMetaPeerStatusRequest.sender:type_name -> tessel.Node
+	63, // 38: tessel.GetMetaPeerStatusResponse.initial_group:type_name -> tessel.RegionDescriptor
+	54, // 39: tessel.ReportLoadRequest.regions:type_name -> tessel.RegionLoad
+	1,  // 40: tessel.ModeChange.mode:type_name -> tessel.StoreMode
+	32, // 41: tessel.MeasureTablesResponse.TablesEntry.value:type_name -> tessel.TableSize
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -4131,6 +4163,7 @@ func file_meta_proto_init() {
 	file_abandonment_proto_init()
 	file_common_proto_init()
 	file_monitoring_proto_init()
+	file_named_snapshot_proto_init()
 	file_meta_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

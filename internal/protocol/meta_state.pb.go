@@ -36,8 +36,10 @@ type NodeIdentity struct {
 	ModeChange *ModeChange `protobuf:"bytes,16,opt,name=mode_change,json=modeChange,proto3" json:"mode_change,omitempty"`
 	// The last HeartbeatResponse.abandonment_log.
 	AbandonmentLog *AbandonmentLog `protobuf:"bytes,17,opt,name=abandonment_log,json=abandonmentLog,proto3" json:"abandonment_log,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The last HeartbeatResponse.snapshot_copy.
+	SnapshotCopy  *SnapshotCopy `protobuf:"bytes,18,opt,name=snapshot_copy,json=snapshotCopy,proto3" json:"snapshot_copy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeIdentity) Reset() {
@@ -119,6 +121,13 @@ func (x *NodeIdentity) GetAbandonmentLog() *AbandonmentLog {
 	return nil
 }
 
+func (x *NodeIdentity) GetSnapshotCopy() *SnapshotCopy {
+	if x != nil {
+		return x.SnapshotCopy
+	}
+	return nil
+}
+
 // ClusterRecord holds the counters of the meta group.
 type ClusterRecord struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -137,6 +146,7 @@ type ClusterRecord struct {
 	// Unless it is 0, it replaces --retention of the meta nodes.
 	RetentionNanoseconds int64           `protobuf:"varint,40,opt,name=retention_nanoseconds,json=retentionNanoseconds,proto3" json:"retention_nanoseconds,omitempty"`
 	ClusterVersion       *ClusterVersion `protobuf:"bytes,60,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	ClockGaps            []*ClockGap     `protobuf:"bytes,61,rep,name=clock_gaps,json=clockGaps,proto3" json:"clock_gaps,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -241,6 +251,13 @@ func (x *ClusterRecord) GetClusterVersion() *ClusterVersion {
 	return nil
 }
 
+func (x *ClusterRecord) GetClockGaps() []*ClockGap {
+	if x != nil {
+		return x.ClockGaps
+	}
+	return nil
+}
+
 // RetentionWindow lets the next leader continue the window, whose start trails a jump of the oracle's time by the retention.
 type RetentionWindow struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -317,9 +334,11 @@ type GCRecord struct {
 	Snapshots            []*NamedSnapshot `protobuf:"bytes,5,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
 	DroppedSnapshotCount uint64           `protobuf:"varint,6,opt,name=dropped_snapshot_count,json=droppedSnapshotCount,proto3" json:"dropped_snapshot_count,omitempty"`
 	// In the order of their creation.
-	HistoryHolds  []*HistoryHold `protobuf:"bytes,7,rep,name=history_holds,json=historyHolds,proto3" json:"history_holds,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HistoryHolds []*HistoryHold `protobuf:"bytes,7,rep,name=history_holds,json=historyHolds,proto3" json:"history_holds,omitempty"`
+	// Rises with each change of snapshots, to at least the timestamp limit. So it also rises across a loss of this record.
+	SnapshotsVersion uint64 `protobuf:"varint,8,opt,name=snapshots_version,json=snapshotsVersion,proto3" json:"snapshots_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GCRecord) Reset() {
@@ -399,6 +418,13 @@ func (x *GCRecord) GetHistoryHolds() []*HistoryHold {
 		return x.HistoryHolds
 	}
 	return nil
+}
+
+func (x *GCRecord) GetSnapshotsVersion() uint64 {
+	if x != nil {
+		return x.SnapshotsVersion
+	}
+	return 0
 }
 
 // NodeRecord is a node in the registry.
@@ -1194,7 +1220,7 @@ var File_meta_state_proto protoreflect.FileDescriptor
 const file_meta_state_proto_rawDesc = "" +
 	"\n" +
 	"\x10meta_state.proto\x12\x06tessel\x1a\x11abandonment.proto\x1a\rchanges.proto\x1a\fcommon.proto\x1a\n" +
-	"meta.proto\x1a\x14named_snapshot.proto\"\xaf\x02\n" +
+	"meta.proto\x1a\x14named_snapshot.proto\x1a\x0fretention.proto\"\xea\x02\n" +
 	"\fNodeIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12\x1d\n" +
@@ -1204,7 +1230,8 @@ const file_meta_state_proto_rawDesc = "" +
 	"\x0ftimestamp_limit\x18\x0f \x01(\x04R\x0etimestampLimit\x123\n" +
 	"\vmode_change\x18\x10 \x01(\v2\x12.tessel.ModeChangeR\n" +
 	"modeChange\x12?\n" +
-	"\x0fabandonment_log\x18\x11 \x01(\v2\x16.tessel.AbandonmentLogR\x0eabandonmentLog\"\xf5\x03\n" +
+	"\x0fabandonment_log\x18\x11 \x01(\v2\x16.tessel.AbandonmentLogR\x0eabandonmentLog\x129\n" +
+	"\rsnapshot_copy\x18\x12 \x01(\v2\x14.tessel.SnapshotCopyR\fsnapshotCopy\"\xa6\x04\n" +
 	"\rClusterRecord\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12'\n" +
@@ -1216,12 +1243,14 @@ const file_meta_state_proto_rawDesc = "" +
 	"\x10retention_window\x18\a \x01(\v2\x17.tessel.RetentionWindowR\x0fretentionWindow\x12+\n" +
 	"\x11reservation_count\x18\b \x01(\x04R\x10reservationCount\x123\n" +
 	"\x15retention_nanoseconds\x18( \x01(\x03R\x14retentionNanoseconds\x12?\n" +
-	"\x0fcluster_version\x18< \x01(\v2\x16.tessel.ClusterVersionR\x0eclusterVersion\"x\n" +
+	"\x0fcluster_version\x18< \x01(\v2\x16.tessel.ClusterVersionR\x0eclusterVersion\x12/\n" +
+	"\n" +
+	"clock_gaps\x18= \x03(\v2\x10.tessel.ClockGapR\tclockGaps\"x\n" +
 	"\x0fRetentionWindow\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x1d\n" +
 	"\n" +
 	"next_start\x18\x02 \x01(\x04R\tnextStart\x120\n" +
-	"\x14next_age_nanoseconds\x18\x03 \x01(\x03R\x12nextAgeNanoseconds\"\xee\x02\n" +
+	"\x14next_age_nanoseconds\x18\x03 \x01(\x03R\x12nextAgeNanoseconds\"\x9b\x03\n" +
 	"\bGCRecord\x12\x1d\n" +
 	"\n" +
 	"safe_point\x18\x01 \x01(\x04R\tsafePoint\x12'\n" +
@@ -1230,7 +1259,8 @@ const file_meta_state_proto_rawDesc = "" +
 	"\rdropped_spans\x18\x04 \x03(\v2\f.tessel.SpanR\fdroppedSpans\x123\n" +
 	"\tsnapshots\x18\x05 \x03(\v2\x15.tessel.NamedSnapshotR\tsnapshots\x124\n" +
 	"\x16dropped_snapshot_count\x18\x06 \x01(\x04R\x14droppedSnapshotCount\x128\n" +
-	"\rhistory_holds\x18\a \x03(\v2\x13.tessel.HistoryHoldR\fhistoryHoldsJ\x04\b\x14\x10\x15\"\xb4\x03\n" +
+	"\rhistory_holds\x18\a \x03(\v2\x13.tessel.HistoryHoldR\fhistoryHolds\x12+\n" +
+	"\x11snapshots_version\x18\b \x01(\x04R\x10snapshotsVersionJ\x04\b\x14\x10\x15\"\xb4\x03\n" +
 	"\n" +
 	"NodeRecord\x12 \n" +
 	"\x04node\x18\x01 \x01(\v2\f.tessel.NodeR\x04node\x12\x18\n" +
@@ -1323,55 +1353,59 @@ var file_meta_state_proto_goTypes = []any{
 	nil,                            // 11: tessel.UpdateNodesCommand.OwnerWeightExponentsEntry
 	(*ModeChange)(nil),             // 12: tessel.ModeChange
 	(*AbandonmentLog)(nil),         // 13: tessel.AbandonmentLog
-	(*RegionChangeCounts)(nil),     // 14: tessel.RegionChangeCounts
-	(*ClusterVersion)(nil),         // 15: tessel.ClusterVersion
-	(*DropSpanRequest)(nil),        // 16: tessel.DropSpanRequest
-	(*Span)(nil),                   // 17: tessel.Span
-	(*NamedSnapshot)(nil),          // 18: tessel.NamedSnapshot
-	(*HistoryHold)(nil),            // 19: tessel.HistoryHold
-	(*Node)(nil),                   // 20: tessel.Node
-	(*RegionStatus)(nil),           // 21: tessel.RegionStatus
-	(*HeartbeatRequest)(nil),       // 22: tessel.HeartbeatRequest
-	(*RegionDescriptor)(nil),       // 23: tessel.RegionDescriptor
-	(*SetStoreModeRequest)(nil),    // 24: tessel.SetStoreModeRequest
-	(*SwapHistoryHoldRequest)(nil), // 25: tessel.SwapHistoryHoldRequest
-	(*Abandonment)(nil),            // 26: tessel.Abandonment
+	(*SnapshotCopy)(nil),           // 14: tessel.SnapshotCopy
+	(*RegionChangeCounts)(nil),     // 15: tessel.RegionChangeCounts
+	(*ClusterVersion)(nil),         // 16: tessel.ClusterVersion
+	(*ClockGap)(nil),               // 17: tessel.ClockGap
+	(*DropSpanRequest)(nil),        // 18: tessel.DropSpanRequest
+	(*Span)(nil),                   // 19: tessel.Span
+	(*NamedSnapshot)(nil),          // 20: tessel.NamedSnapshot
+	(*HistoryHold)(nil),            // 21: tessel.HistoryHold
+	(*Node)(nil),                   // 22: tessel.Node
+	(*RegionStatus)(nil),           // 23: tessel.RegionStatus
+	(*HeartbeatRequest)(nil),       // 24: tessel.HeartbeatRequest
+	(*RegionDescriptor)(nil),       // 25: tessel.RegionDescriptor
+	(*SetStoreModeRequest)(nil),    // 26: tessel.SetStoreModeRequest
+	(*SwapHistoryHoldRequest)(nil), // 27: tessel.SwapHistoryHoldRequest
+	(*Abandonment)(nil),            // 28: tessel.Abandonment
 }
 var file_meta_state_proto_depIdxs = []int32{
 	12, // 0: tessel.NodeIdentity.mode_change:type_name -> tessel.ModeChange
 	13, // 1: tessel.NodeIdentity.abandonment_log:type_name -> tessel.AbandonmentLog
-	14, // 2: tessel.ClusterRecord.change_counts:type_name -> tessel.RegionChangeCounts
-	2,  // 3: tessel.ClusterRecord.retention_window:type_name -> tessel.RetentionWindow
-	15, // 4: tessel.ClusterRecord.cluster_version:type_name -> tessel.ClusterVersion
-	16, // 5: tessel.GCRecord.pending_drops:type_name -> tessel.DropSpanRequest
-	17, // 6: tessel.GCRecord.dropped_spans:type_name -> tessel.Span
-	18, // 7: tessel.GCRecord.snapshots:type_name -> tessel.NamedSnapshot
-	19, // 8: tessel.GCRecord.history_holds:type_name -> tessel.HistoryHold
-	20, // 9: tessel.NodeRecord.node:type_name -> tessel.Node
-	12, // 10: tessel.NodeRecord.mode_change:type_name -> tessel.ModeChange
-	21, // 11: tessel.RegionRecord.status:type_name -> tessel.RegionStatus
-	21, // 12: tessel.UpdateRegionsCommand.regions:type_name -> tessel.RegionStatus
-	10, // 13: tessel.UpdateNodesCommand.copysets:type_name -> tessel.UpdateNodesCommand.CopysetsEntry
-	11, // 14: tessel.UpdateNodesCommand.owner_weight_exponents:type_name -> tessel.UpdateNodesCommand.OwnerWeightExponentsEntry
-	9,  // 15: tessel.MetaCommandBatch.commands:type_name -> tessel.MetaCommand
-	22, // 16: tessel.MetaCommand.heartbeat:type_name -> tessel.HeartbeatRequest
-	7,  // 17: tessel.MetaCommand.update_nodes:type_name -> tessel.UpdateNodesCommand
-	23, // 18: tessel.MetaCommand.create_first_region:type_name -> tessel.RegionDescriptor
-	6,  // 19: tessel.MetaCommand.update_regions:type_name -> tessel.UpdateRegionsCommand
-	16, // 20: tessel.MetaCommand.drop_span:type_name -> tessel.DropSpanRequest
-	24, // 21: tessel.MetaCommand.set_store_mode:type_name -> tessel.SetStoreModeRequest
-	18, // 22: tessel.MetaCommand.create_snapshot:type_name -> tessel.NamedSnapshot
-	18, // 23: tessel.MetaCommand.drop_snapshot:type_name -> tessel.NamedSnapshot
-	25, // 24: tessel.MetaCommand.swap_history_hold:type_name -> tessel.SwapHistoryHoldRequest
-	8,  // 25: tessel.MetaCommand.batch:type_name -> tessel.MetaCommandBatch
-	26, // 26: tessel.MetaCommand.abandon:type_name -> tessel.Abandonment
-	15, // 27: tessel.MetaCommand.raise_cluster_version:type_name -> tessel.ClusterVersion
-	2,  // 28: tessel.MetaCommand.retention_window:type_name -> tessel.RetentionWindow
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	14, // 2: tessel.NodeIdentity.snapshot_copy:type_name -> tessel.SnapshotCopy
+	15, // 3: tessel.ClusterRecord.change_counts:type_name -> tessel.RegionChangeCounts
+	2,  // 4: tessel.ClusterRecord.retention_window:type_name -> tessel.RetentionWindow
+	16, // 5: tessel.ClusterRecord.cluster_version:type_name -> tessel.ClusterVersion
+	17, // 6: tessel.ClusterRecord.clock_gaps:type_name -> tessel.ClockGap
+	18, // 7: tessel.GCRecord.pending_drops:type_name -> tessel.DropSpanRequest
+	19, // 8: tessel.GCRecord.dropped_spans:type_name -> tessel.Span
+	20, // 9: tessel.GCRecord.snapshots:type_name -> tessel.NamedSnapshot
+	21, // 10: tessel.GCRecord.history_holds:type_name -> tessel.HistoryHold
+	22, // 11: tessel.NodeRecord.node:type_name -> tessel.Node
+	12, // 12: tessel.NodeRecord.mode_change:type_name -> tessel.ModeChange
+	23, // 13: tessel.RegionRecord.status:type_name -> tessel.RegionStatus
+	23, // 14: tessel.UpdateRegionsCommand.regions:type_name -> tessel.RegionStatus
+	10, // 15: tessel.UpdateNodesCommand.copysets:type_name -> tessel.UpdateNodesCommand.CopysetsEntry
+	11, // 16: tessel.UpdateNodesCommand.owner_weight_exponents:type_name -> tessel.UpdateNodesCommand.OwnerWeightExponentsEntry
+	9,  // 17: tessel.MetaCommandBatch.commands:type_name -> tessel.MetaCommand
+	24, // 18: tessel.MetaCommand.heartbeat:type_name -> tessel.HeartbeatRequest
+	7,  // 19: tessel.MetaCommand.update_nodes:type_name -> tessel.UpdateNodesCommand
+	25, // 20: tessel.MetaCommand.create_first_region:type_name -> tessel.RegionDescriptor
+	6,  // 21: tessel.MetaCommand.update_regions:type_name -> tessel.UpdateRegionsCommand
+	18, // 22: tessel.MetaCommand.drop_span:type_name -> tessel.DropSpanRequest
+	26, // 23: tessel.MetaCommand.set_store_mode:type_name -> tessel.SetStoreModeRequest
+	20, // 24: tessel.MetaCommand.create_snapshot:type_name -> tessel.NamedSnapshot
+	20, // 25: tessel.MetaCommand.drop_snapshot:type_name -> tessel.NamedSnapshot
+	27, // 26: tessel.MetaCommand.swap_history_hold:type_name -> tessel.SwapHistoryHoldRequest
+	8,  // 27: tessel.MetaCommand.batch:type_name -> tessel.MetaCommandBatch
+	28, // 28: tessel.MetaCommand.abandon:type_name -> tessel.Abandonment
+	16, // 29: tessel.MetaCommand.raise_cluster_version:type_name -> tessel.ClusterVersion
+	2,  // 30: tessel.MetaCommand.retention_window:type_name -> tessel.RetentionWindow
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_meta_state_proto_init() }
@@ -1384,6 +1418,7 @@ func file_meta_state_proto_init() {
 	file_common_proto_init()
 	file_meta_proto_init()
 	file_named_snapshot_proto_init()
+	file_retention_proto_init()
 	file_meta_state_proto_msgTypes[9].OneofWrappers = []any{
 		(*MetaCommand_SetClusterId)(nil),
 		(*MetaCommand_RaiseTimestampLimit)(nil),

@@ -31,6 +31,7 @@ func (m *NodeIdentity) CloneVT() *NodeIdentity {
 	r.TimestampLimit = m.TimestampLimit
 	r.ModeChange = m.ModeChange.CloneVT()
 	r.AbandonmentLog = m.AbandonmentLog.CloneVT()
+	r.SnapshotCopy = m.SnapshotCopy.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -57,6 +58,13 @@ func (m *ClusterRecord) CloneVT() *ClusterRecord {
 	r.ReservationCount = m.ReservationCount
 	r.RetentionNanoseconds = m.RetentionNanoseconds
 	r.ClusterVersion = m.ClusterVersion.CloneVT()
+	if rhs := m.ClockGaps; rhs != nil {
+		tmpContainer := make([]*ClockGap, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.ClockGaps = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -95,6 +103,7 @@ func (m *GCRecord) CloneVT() *GCRecord {
 	r.SafePoint = m.SafePoint
 	r.OutcomeHorizon = m.OutcomeHorizon
 	r.DroppedSnapshotCount = m.DroppedSnapshotCount
+	r.SnapshotsVersion = m.SnapshotsVersion
 	if rhs := m.PendingDrops; rhs != nil {
 		tmpContainer := make([]*DropSpanRequest, len(rhs))
 		for k, v := range rhs {
@@ -520,6 +529,18 @@ func (m *NodeIdentity) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SnapshotCopy != nil {
+		size, err := m.SnapshotCopy.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x92
+	}
 	if m.AbandonmentLog != nil {
 		size, err := m.AbandonmentLog.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -601,6 +622,20 @@ func (m *ClusterRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ClockGaps) > 0 {
+		for iNdEx := len(m.ClockGaps) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.ClockGaps[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0xea
+		}
 	}
 	if m.ClusterVersion != nil {
 		size, err := m.ClusterVersion.MarshalToSizedBufferVT(dAtA[:i])
@@ -751,6 +786,11 @@ func (m *GCRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SnapshotsVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SnapshotsVersion))
+		i--
+		dAtA[i] = 0x40
 	}
 	if len(m.HistoryHolds) > 0 {
 		for iNdEx := len(m.HistoryHolds) - 1; iNdEx >= 0; iNdEx-- {
@@ -1643,6 +1683,10 @@ func (m *NodeIdentity) SizeVT() (n int) {
 		l = m.AbandonmentLog.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.SnapshotCopy != nil {
+		l = m.SnapshotCopy.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1685,6 +1729,12 @@ func (m *ClusterRecord) SizeVT() (n int) {
 	if m.ClusterVersion != nil {
 		l = m.ClusterVersion.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.ClockGaps) > 0 {
+		for _, e := range m.ClockGaps {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1747,6 +1797,9 @@ func (m *GCRecord) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.SnapshotsVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SnapshotsVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2343,6 +2396,42 @@ func (m *NodeIdentity) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 18:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SnapshotCopy", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.SnapshotCopy == nil {
+				m.SnapshotCopy = &SnapshotCopy{}
+			}
+			if err := m.SnapshotCopy.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2632,6 +2721,40 @@ func (m *ClusterRecord) UnmarshalVT(dAtA []byte) error {
 				m.ClusterVersion = &ClusterVersion{}
 			}
 			if err := m.ClusterVersion.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 61:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockGaps", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClockGaps = append(m.ClockGaps, &ClockGap{})
+			if err := m.ClockGaps[len(m.ClockGaps)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -2987,6 +3110,25 @@ func (m *GCRecord) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SnapshotsVersion", wireType)
+			}
+			m.SnapshotsVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SnapshotsVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

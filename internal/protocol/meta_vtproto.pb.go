@@ -330,6 +330,8 @@ func (m *HeartbeatRequest) CloneVT() *HeartbeatRequest {
 	r.ModeChange = m.ModeChange.CloneVT()
 	r.OwnersFingerprint = m.OwnersFingerprint
 	r.StateCheckId = m.StateCheckId
+	r.SnapshotCopyVersion = m.SnapshotCopyVersion
+	r.SnapshotCopy = m.SnapshotCopy.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -364,6 +366,7 @@ func (m *HeartbeatResponse) CloneVT() *HeartbeatResponse {
 	r.StoreCount = m.StoreCount
 	r.ClusterVersion = m.ClusterVersion.CloneVT()
 	r.StateCheckId = m.StateCheckId
+	r.SnapshotCopy = m.SnapshotCopy.CloneVT()
 	if rhs := m.OriginId; rhs != nil {
 		tmpVal := *rhs
 		r.OriginId = &tmpVal
@@ -2047,6 +2050,25 @@ func (m *HeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SnapshotCopy != nil {
+		size, err := m.SnapshotCopy.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xfa
+	}
+	if m.SnapshotCopyVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SnapshotCopyVersion))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.StateCheckId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.StateCheckId))
@@ -2217,6 +2239,18 @@ func (m *HeartbeatResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SnapshotCopy != nil {
+		size, err := m.SnapshotCopy.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf2
 	}
 	if m.StateCheckId != 0 {
 		i -= 8
@@ -4614,6 +4648,13 @@ func (m *HeartbeatRequest) SizeVT() (n int) {
 	if m.StateCheckId != 0 {
 		n += 10
 	}
+	if m.SnapshotCopyVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SnapshotCopyVersion))
+	}
+	if m.SnapshotCopy != nil {
+		l = m.SnapshotCopy.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4693,6 +4734,10 @@ func (m *HeartbeatResponse) SizeVT() (n int) {
 	}
 	if m.StateCheckId != 0 {
 		n += 10
+	}
+	if m.SnapshotCopy != nil {
+		l = m.SnapshotCopy.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7706,6 +7751,61 @@ func (m *HeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.StateCheckId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 62:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SnapshotCopyVersion", wireType)
+			}
+			m.SnapshotCopyVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SnapshotCopyVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 63:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SnapshotCopy", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.SnapshotCopy == nil {
+				m.SnapshotCopy = &SnapshotCopy{}
+			}
+			if err := m.SnapshotCopy.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8247,6 +8347,42 @@ func (m *HeartbeatResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.StateCheckId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 62:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SnapshotCopy", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.SnapshotCopy == nil {
+				m.SnapshotCopy = &SnapshotCopy{}
+			}
+			if err := m.SnapshotCopy.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -135,6 +135,67 @@ func (x *NamedSnapshot) GetEndKey() []byte {
 	return nil
 }
 
+// SnapshotCopy is a store's copy of the named snapshots, with the fields of GCRecord.
+type SnapshotCopy struct {
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	Version              uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Snapshots            []*NamedSnapshot       `protobuf:"bytes,2,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
+	DroppedSnapshotCount uint64                 `protobuf:"varint,3,opt,name=dropped_snapshot_count,json=droppedSnapshotCount,proto3" json:"dropped_snapshot_count,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *SnapshotCopy) Reset() {
+	*x = SnapshotCopy{}
+	mi := &file_named_snapshot_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotCopy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotCopy) ProtoMessage() {}
+
+func (x *SnapshotCopy) ProtoReflect() protoreflect.Message {
+	mi := &file_named_snapshot_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotCopy.ProtoReflect.Descriptor instead.
+func (*SnapshotCopy) Descriptor() ([]byte, []int) {
+	return file_named_snapshot_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SnapshotCopy) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *SnapshotCopy) GetSnapshots() []*NamedSnapshot {
+	if x != nil {
+		return x.Snapshots
+	}
+	return nil
+}
+
+func (x *SnapshotCopy) GetDroppedSnapshotCount() uint64 {
+	if x != nil {
+		return x.DroppedSnapshotCount
+	}
+	return 0
+}
+
 type CreateSnapshotResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Verdict       SnapshotVerdict        `protobuf:"varint,1,opt,name=verdict,proto3,enum=tessel.SnapshotVerdict" json:"verdict,omitempty"`
@@ -144,7 +205,7 @@ type CreateSnapshotResponse struct {
 
 func (x *CreateSnapshotResponse) Reset() {
 	*x = CreateSnapshotResponse{}
-	mi := &file_named_snapshot_proto_msgTypes[1]
+	mi := &file_named_snapshot_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -156,7 +217,7 @@ func (x *CreateSnapshotResponse) String() string {
 func (*CreateSnapshotResponse) ProtoMessage() {}
 
 func (x *CreateSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_named_snapshot_proto_msgTypes[1]
+	mi := &file_named_snapshot_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -169,7 +230,7 @@ func (x *CreateSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*CreateSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_named_snapshot_proto_rawDescGZIP(), []int{1}
+	return file_named_snapshot_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *CreateSnapshotResponse) GetVerdict() SnapshotVerdict {
@@ -189,7 +250,7 @@ type ListSnapshotsResponse struct {
 
 func (x *ListSnapshotsResponse) Reset() {
 	*x = ListSnapshotsResponse{}
-	mi := &file_named_snapshot_proto_msgTypes[2]
+	mi := &file_named_snapshot_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -201,7 +262,7 @@ func (x *ListSnapshotsResponse) String() string {
 func (*ListSnapshotsResponse) ProtoMessage() {}
 
 func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_named_snapshot_proto_msgTypes[2]
+	mi := &file_named_snapshot_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -214,7 +275,7 @@ func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_named_snapshot_proto_rawDescGZIP(), []int{2}
+	return file_named_snapshot_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ListSnapshotsResponse) GetSnapshots() []*NamedSnapshot {
@@ -232,7 +293,11 @@ const file_named_snapshot_proto_rawDesc = "" +
 	"\rNamedSnapshot\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12\x17\n" +
-	"\aend_key\x18\x03 \x01(\fR\x06endKey\"K\n" +
+	"\aend_key\x18\x03 \x01(\fR\x06endKey\"\x93\x01\n" +
+	"\fSnapshotCopy\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x123\n" +
+	"\tsnapshots\x18\x02 \x03(\v2\x15.tessel.NamedSnapshotR\tsnapshots\x124\n" +
+	"\x16dropped_snapshot_count\x18\x03 \x01(\x04R\x14droppedSnapshotCount\"K\n" +
 	"\x16CreateSnapshotResponse\x121\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x17.tessel.SnapshotVerdictR\averdict\"L\n" +
 	"\x15ListSnapshotsResponse\x123\n" +
@@ -256,21 +321,23 @@ func file_named_snapshot_proto_rawDescGZIP() []byte {
 }
 
 var file_named_snapshot_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_named_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_named_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_named_snapshot_proto_goTypes = []any{
 	(SnapshotVerdict)(0),           // 0: tessel.SnapshotVerdict
 	(*NamedSnapshot)(nil),          // 1: tessel.NamedSnapshot
-	(*CreateSnapshotResponse)(nil), // 2: tessel.CreateSnapshotResponse
-	(*ListSnapshotsResponse)(nil),  // 3: tessel.ListSnapshotsResponse
+	(*SnapshotCopy)(nil),           // 2: tessel.SnapshotCopy
+	(*CreateSnapshotResponse)(nil), // 3: tessel.CreateSnapshotResponse
+	(*ListSnapshotsResponse)(nil),  // 4: tessel.ListSnapshotsResponse
 }
 var file_named_snapshot_proto_depIdxs = []int32{
-	0, // 0: tessel.CreateSnapshotResponse.verdict:type_name -> tessel.SnapshotVerdict
-	1, // 1: tessel.ListSnapshotsResponse.snapshots:type_name -> tessel.NamedSnapshot
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	1, // 0: tessel.SnapshotCopy.snapshots:type_name -> tessel.NamedSnapshot
+	0, // 1: tessel.CreateSnapshotResponse.verdict:type_name -> tessel.SnapshotVerdict
+	1, // 2: tessel.ListSnapshotsResponse.snapshots:type_name -> tessel.NamedSnapshot
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_named_snapshot_proto_init() }
@@ -284,7 +351,7 @@ func file_named_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_named_snapshot_proto_rawDesc), len(file_named_snapshot_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

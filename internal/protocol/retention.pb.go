@@ -74,6 +74,113 @@ func (x *RetentionStart) GetRetentionNanoseconds() int64 {
 	return 0
 }
 
+// ClockGap is a range of timestamps that the oracle has skipped: in a forward jump of its clock, or while meta had no leader.
+type ClockGap struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StartTs       uint64                 `protobuf:"varint,1,opt,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`
+	EndTs         uint64                 `protobuf:"varint,2,opt,name=end_ts,json=endTs,proto3" json:"end_ts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClockGap) Reset() {
+	*x = ClockGap{}
+	mi := &file_retention_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClockGap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClockGap) ProtoMessage() {}
+
+func (x *ClockGap) ProtoReflect() protoreflect.Message {
+	mi := &file_retention_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClockGap.ProtoReflect.Descriptor instead.
+func (*ClockGap) Descriptor() ([]byte, []int) {
+	return file_retention_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ClockGap) GetStartTs() uint64 {
+	if x != nil {
+		return x.StartTs
+	}
+	return 0
+}
+
+func (x *ClockGap) GetEndTs() uint64 {
+	if x != nil {
+		return x.EndTs
+	}
+	return 0
+}
+
+type ClockGaps struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The present. Each gap before it is listed.
+	CurrentTs uint64 `protobuf:"varint,1,opt,name=current_ts,json=currentTs,proto3" json:"current_ts,omitempty"`
+	// Ascending and disjoint.
+	Gaps          []*ClockGap `protobuf:"bytes,2,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClockGaps) Reset() {
+	*x = ClockGaps{}
+	mi := &file_retention_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClockGaps) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClockGaps) ProtoMessage() {}
+
+func (x *ClockGaps) ProtoReflect() protoreflect.Message {
+	mi := &file_retention_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClockGaps.ProtoReflect.Descriptor instead.
+func (*ClockGaps) Descriptor() ([]byte, []int) {
+	return file_retention_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ClockGaps) GetCurrentTs() uint64 {
+	if x != nil {
+		return x.CurrentTs
+	}
+	return 0
+}
+
+func (x *ClockGaps) GetGaps() []*ClockGap {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
+}
+
 // SetRetentionRequest replaces --retention of the meta nodes, or with 0 returns to it.
 type SetRetentionRequest struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
@@ -84,7 +191,7 @@ type SetRetentionRequest struct {
 
 func (x *SetRetentionRequest) Reset() {
 	*x = SetRetentionRequest{}
-	mi := &file_retention_proto_msgTypes[1]
+	mi := &file_retention_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -96,7 +203,7 @@ func (x *SetRetentionRequest) String() string {
 func (*SetRetentionRequest) ProtoMessage() {}
 
 func (x *SetRetentionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_retention_proto_msgTypes[1]
+	mi := &file_retention_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -109,7 +216,7 @@ func (x *SetRetentionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRetentionRequest.ProtoReflect.Descriptor instead.
 func (*SetRetentionRequest) Descriptor() ([]byte, []int) {
-	return file_retention_proto_rawDescGZIP(), []int{1}
+	return file_retention_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SetRetentionRequest) GetRetentionNanoseconds() int64 {
@@ -126,7 +233,14 @@ const file_retention_proto_rawDesc = "" +
 	"\x0fretention.proto\x12\x06tessel\"c\n" +
 	"\x0eRetentionStart\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x123\n" +
-	"\x15retention_nanoseconds\x18\x02 \x01(\x03R\x14retentionNanoseconds\"J\n" +
+	"\x15retention_nanoseconds\x18\x02 \x01(\x03R\x14retentionNanoseconds\"<\n" +
+	"\bClockGap\x12\x19\n" +
+	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x15\n" +
+	"\x06end_ts\x18\x02 \x01(\x04R\x05endTs\"P\n" +
+	"\tClockGaps\x12\x1d\n" +
+	"\n" +
+	"current_ts\x18\x01 \x01(\x04R\tcurrentTs\x12$\n" +
+	"\x04gaps\x18\x02 \x03(\v2\x10.tessel.ClockGapR\x04gaps\"J\n" +
 	"\x13SetRetentionRequest\x123\n" +
 	"\x15retention_nanoseconds\x18\x01 \x01(\x03R\x14retentionNanosecondsB\x1aZ\x18tessel/internal/protocolb\x06proto3"
 
@@ -142,17 +256,20 @@ func file_retention_proto_rawDescGZIP() []byte {
 	return file_retention_proto_rawDescData
 }
 
-var file_retention_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_retention_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_retention_proto_goTypes = []any{
 	(*RetentionStart)(nil),      // 0: tessel.RetentionStart
-	(*SetRetentionRequest)(nil), // 1: tessel.SetRetentionRequest
+	(*ClockGap)(nil),            // 1: tessel.ClockGap
+	(*ClockGaps)(nil),           // 2: tessel.ClockGaps
+	(*SetRetentionRequest)(nil), // 3: tessel.SetRetentionRequest
 }
 var file_retention_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	1, // 0: tessel.ClockGaps.gaps:type_name -> tessel.ClockGap
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_retention_proto_init() }
@@ -166,7 +283,7 @@ func file_retention_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_retention_proto_rawDesc), len(file_retention_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

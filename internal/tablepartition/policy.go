@@ -123,9 +123,12 @@ func (s *Set) newMissingRange(low, high int64) MissingRange {
 	return MissingRange{types.NewInt(low), types.NewInt(high), suffix}
 }
 
+// TimeRange is [Start, End), as timestamptz values.
+type TimeRange struct{ Start, End int64 }
+
 // CountExpired returns the number of leading members whose rows are all older than the retention of the policy.
-// Time that is in no member's range does not count. So a jump of now expires no more than the range that was premade.
-func (s *Set) CountExpired(now int64) (count int) {
+// Time that is in no member's range does not count, nor does time in clockGaps, which are disjoint.
+func (s *Set) CountExpired(now int64, clockGaps []TimeRange) (count int) {
 	retention := s.Table.PartitionKey.Policy.Retention
 	limit, err := types.AddInterval(now, types.Interval{Months: -retention.Months, Days: -retention.Days, Microseconds: -retention.Microseconds}, time.UTC)
 	if err != nil || retention == (types.Interval{}) {
@@ -135,7 +138,13 @@ func (s *Set) CountExpired(now int64) (count int) {
 	remaining := now - limit
 	for count = s.rangeCount; count > 0 && remaining > 0; count-- {
 		if low, high := s.GetTimes(count - 1); low < now {
-			remaining -= int64(min(uint64(min(high, now)-low), uint64(remaining)))
+			covered := uint64(min(high, now) - low)
+			for _, gap := range clockGaps {
+				if start, end := max(gap.Start, low), min(gap.End, high, now); start < end {
+					covered -= uint64(end - start)
+				}
+			}
+			remaining -= int64(min(covered, uint64(remaining)))
 		}
 	}
 	return count

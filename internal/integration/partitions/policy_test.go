@@ -99,6 +99,25 @@ func TestMetaClockThatJumpsForwardDropsNoPartition(t *testing.T) {
 	})
 }
 
+// The meta leader's clock is a day behind at first, so after its jump the gateways' clocks agree with it.
+func TestJumpOfAllClocksDropsNoPartitionEarly(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		var offset atomic.Int64
+		time.Sleep(48 * time.Hour) // Keeps the offset clock after 1 January 2000, where virtual time begins.
+		offset.Store(int64(-24 * time.Hour))
+		f := harness.StartFixture(t, testcluster.Options{MetaCount: 1, GetClockOffset: func() time.Duration { return time.Duration(offset.Load()) }})
+		f.First.Run(`CREATE TABLE ticks (at timestamptz DEFAULT now()) PARTITION BY RANGE (at)
+			WITH (partition_interval = '20 seconds', partition_retention = '1 minute', partition_premake = 6);
+			INSERT INTO ticks DEFAULT VALUES`)
+		offset.Store(0)
+		time.Sleep(50 * time.Second)
+		f.First.RequireResult("SELECT count(*) FROM ticks", "1")
+		time.Sleep(40 * time.Second)
+		f.First.RequireResult("SELECT count(*) FROM ticks", "0")
+	})
+}
+
 // These are the partitions after all clocks have jumped from 1 January 1999, with one premade day.
 func TestTimeWithoutAPartitionDoesNotCountTowardTheRetention(t *testing.T) {
 	harness.RunOnCluster(t, func(_ *testing.T, f harness.Fixture) {

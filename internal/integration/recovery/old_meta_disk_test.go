@@ -103,6 +103,20 @@ func TestOldMetaDisksDoNotRestoreOldSchema(t *testing.T) {
 	})
 }
 
+func TestOldMetaDisksKeepNamedSnapshots(t *testing.T) {
+	runWithAllMetaDisksOld(t, func(_ *testing.T, f *oldMetaDisks) {
+		f.First.Run("CALL tessel.create_snapshot('dropped')")
+		f.copyDisks(f.ListNames("meta")...)
+		f.First.Run("CALL tessel.drop_snapshot('dropped')")
+		f.First.Run("CALL tessel.create_snapshot('kept')")
+		f.restoreDisks(f.ListNames("store")...)
+		f.First.Run("DELETE FROM payments")
+		f.First.RequireResult("SELECT name FROM tessel.snapshots", "kept")
+		f.First.Run("SET tessel.read_timestamp = 'snapshot:kept'")
+		f.First.RequireResult("SELECT count(*) FROM payments", "3")
+	})
+}
+
 func TestOldMetaDisksDoNotTakeTimestampsBack(t *testing.T) {
 	for name, loseState := range map[string]func(*oldMetaDisks){
 		"only the stores' disks know the time": func(f *oldMetaDisks) {

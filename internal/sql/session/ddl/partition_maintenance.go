@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"tessel/internal/keys"
+	"tessel/internal/metaclient"
+	"tessel/internal/protocol"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sqlerror"
 	"tessel/internal/tablepartition"
@@ -36,6 +38,9 @@ type PartitionMaintainer struct {
 	Logger     *slog.Logger
 
 	failures map[policyChange]policyFailure
+	// expiryTime is the time by which partitions expire, as a timestamptz. clockGaps has all gaps of the database's clock before it.
+	expiryTime int64
+	clockGaps  []tablepartition.TimeRange
 }
 
 // policyFailure describes the last attempt of a change, which has failed.
@@ -63,9 +68,12 @@ func (m *PartitionMaintainer) Run(ctx context.Context) {
 		if err != nil {
 			continue
 		}
+		if err := m.updateExpiryClock(ctx, snapshot); err != nil {
+			continue
+		}
 		previous := m.failures
 		m.failures = map[policyChange]policyFailure{}
-		for _, change := range listDueChanges(snapshot, m.getTime()) {
+		for _, change := range m.listDueChanges(snapshot, m.getTime()) {
 			if time.Now().Before(previous[change].retryTime) {
 				m.failures[change] = previous[change]
 			} else if err := m.runChange(ctx, change); err != nil && ctx.Err() == nil && !m.IsConflict(err) {
@@ -81,9 +89,27 @@ func (m *PartitionMaintainer) getTime() int64 {
 	return types.TimestampFromTime(m.Builder.Meta.ConvertLocalTime(time.Now()))
 }
 
+// updateExpiryClock asks meta only if a drop may be due. That must be so by this gateway's wall clock too.
+func (m *PartitionMaintainer) updateExpiryClock(ctx context.Context, snapshot *catalog.Snapshot) error {
+	wallTime := types.TimestampFromTime(time.Now())
+	m.expiryTime = min(m.getTime(), wallTime)
+	if !slices.ContainsFunc(m.listDueChanges(snapshot, m.getTime()), func(change policyChange) bool { return change.expiredID != 0 }) {
+		return nil
+	}
+	clock, err := metaclient.Call(ctx, m.Builder.Meta, protocol.ListClockGaps, &protocol.MetaAck{})
+	if err != nil {
+		return err
+	}
+	convertTimestamp := func(ts uint64) int64 { return types.TimestampFromTime(protocol.Timestamp(ts).Time()) }
+	m.expiryTime, m.clockGaps = min(convertTimestamp(clock.CurrentTs), wallTime), nil
+	for _, gap := range clock.Gaps {
+		m.clockGaps = append(m.clockGaps, tablepartition.TimeRange{Start: convertTimestamp(gap.StartTs), End: convertTimestamp(gap.EndTs)})
+	}
+	return nil
+}
+
 // listDueChanges puts the creations first, because writers need them, and the oldest drop next. now is the database's time.
-// A drop must also be due by this gateway's wall clock, so that one wrong clock deletes nothing.
-func listDueChanges(snapshot *catalog.Snapshot, now int64) []policyChange {
+func (m *PartitionMaintainer) listDueChanges(snapshot *catalog.Snapshot, now int64) []policyChange {
 	var creations, drops []policyChange
 	for _, table := range snapshot.ListPartitioned() {
 		if table.Table.PartitionKey.Policy == nil {
@@ -92,7 +118,7 @@ func listDueChanges(snapshot *catalog.Snapshot, now int64) []policyChange {
 		for _, missing := range table.ListMissingRanges(now) {
 			creations = append(creations, policyChange{parentID: table.Parent.ID, missing: missing})
 		}
-		for _, expired := range table.Partitions[:table.CountExpired(min(now, types.TimestampFromTime(time.Now())))] {
+		for _, expired := range table.Partitions[:table.CountExpired(m.expiryTime, m.clockGaps)] {
 			drops = append(drops, policyChange{parentID: table.Parent.ID, expiredID: expired.ID})
 		}
 	}
@@ -115,7 +141,7 @@ func (m *PartitionMaintainer) runChange(ctx context.Context, change policyChange
 	return m.Builder.TableLocks.RunLockedChange(ctx, func(editor *catalog.Editor) error {
 		executor = m.NewExecutor(ctx, editor)
 		switch {
-		case !m.canRun(change, listDueChanges(editor.Snapshot(), editor.GetTime())):
+		case !m.canRun(change, m.listDueChanges(editor.Snapshot(), editor.GetTime())):
 			return nil
 		case change.expiredID != 0:
 			return executor.DropRelations(ctx, []*catalog.Relation{editor.Snapshot().LookupID(change.expiredID)}, false)
