@@ -23,12 +23,12 @@ var partitionMutations = []mutation{
 		"t.snapshot.AddPartitions(targets)", "targets", "integration/partitions LockOnTheParent",
 	},
 	{
-		"a policy drops by the database's clock alone", "sql/session/ddl/partition_maintenance.go",
-		"min(now, types.TimestampFromTime(time.Now()))", "now", "integration/partitions JumpsForward",
+		"a jump of the clock counts toward the retention", "sql/session/ddl/partition_maintenance.go",
+		"range clock.Gaps", "range clock.Gaps[:0]", "integration/partitions JumpOfAllClocks",
 	},
 	{
 		"time without a partition counts toward the retention", "tablepartition/policy.go",
-		"uint64(min(high, now)-low)", "uint64(max(high, now)-low)", "integration/partitions TowardTheRetention",
+		"uint64(min(high, now) - low)", "uint64(max(high, now) - low)", "integration/partitions TowardTheRetention",
 	},
 	{
 		"an early read of the parent does not cover a dropped partition", "sql/session/partitions.go",

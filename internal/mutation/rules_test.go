@@ -200,6 +200,14 @@ var mutations = []mutation{
 		"b.isIncomplete || report == nil", "b.isIncomplete || report == nil && input.IsLive(node)", "replication",
 	},
 	{
+		"a fence exempts its peer beside an unknown voter", "replication/recovery/exemption.go",
+		"len(nodes) > 0 &&", "false &&", "replication FencedBothVoters",
+	},
+	{
+		"followers do not sync the timestamps of their entries", "replication/inbox.go",
+		"protocol.Timestamp(batch.HighestTimestamp)", "0", "replication SyncTimestampOfProposal",
+	},
+	{
 		"halted replica votes before its region resumes", "replication/recovery/rule.go",
 		"r.getNewestRegion(input).Epoch < r.state.ResumeEpoch", "false", "replication/recovery",
 	},
