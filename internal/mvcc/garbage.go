@@ -300,6 +300,8 @@ func (c *collector) collectVersions() (protocol.Timestamp, error) {
 			return errors.Join(err, c.deleteRecord(storageKey, sizeBytes))
 		} else if entry != nil {
 			density.garbageCount.Add(1)
+			// A merge can make a committed change pending again, below a later deletion. Its resolution starts another pass.
+			hasKeptDeletion, deletions = hasKeptDeletion || len(deletions) > 0, deletions[:0]
 			return err // A pending change hides nothing yet.
 		}
 		// A version is garbage once the next newer one is visible, and a deletion once it is visible itself.

@@ -30,10 +30,18 @@ type historyTransaction struct {
 	oracleCommitTS, commitTS timestamp
 	// run is nil unless the transaction stages its puts and deletions, except that of its primary key.
 	run *protocol.StagedRun
+	// ownIncrements follow some of the staged puts, whose amounts include them.
+	ownIncrements []mvcc.Mutation
+	// incrementedKeys has the keys of the ownIncrements that are locked.
+	incrementedKeys map[string]bool
 }
 
 func (h *historyTransaction) isStaged(mutation mvcc.Mutation) bool {
 	return h.run != nil && mutation.Kind != mvcc.KindIncrement && string(mutation.Key) != string(h.PrimaryKey)
+}
+
+func (h *historyTransaction) hasOwnIncrement(key keys.Key) bool {
+	return slices.ContainsFunc(h.ownIncrements, func(increment mvcc.Mutation) bool { return string(increment.Key) == string(key) })
 }
 
 // checkedPrewrite has passed the leader's check and may enter the log at any later time, repeatedly.
@@ -126,13 +134,17 @@ func (h *history) drawTransaction(t *rapid.T) *historyTransaction {
 }
 
 func (h *history) begin(t *rapid.T) {
+	h.addTransaction(t, rapid.IntRange(0, 2).Draw(t, "staging") == 2)
+}
+
+func (h *history) addTransaction(t *rapid.T, hasStaging bool) *historyTransaction {
 	h.clock++
-	transaction := &historyTransaction{amounts: map[string]int64{}, lockedKeys: map[string]bool{}}
+	transaction := &historyTransaction{amounts: map[string]int64{}, lockedKeys: map[string]bool{}, incrementedKeys: map[string]bool{}}
 	rowKeys := rapid.SliceOfNDistinct(rapid.SampledFrom(listHistoryKeys()), 1, 3, rapid.ID).Draw(t, "keys")
 	transaction.Transaction = mvcc.Transaction{StartTS: h.clock, PrimaryKey: keys.Key(rowKeys[0])}
 	slices.Sort(rowKeys)
 	rows := h.getExpectedRows(h.clock)
-	if rapid.IntRange(0, 2).Draw(t, "staging") == 2 {
+	if hasStaging {
 		transaction.run = &protocol.StagedRun{StagingId: uint64(h.clock + 1), VersionTs: uint64(h.clock + 2)}
 		h.clock += 2
 	}
@@ -151,26 +163,56 @@ func (h *history) begin(t *rapid.T) {
 		}
 		if transaction.isStaged(mutation) {
 			mutation.ReadTS = transaction.StartTS
+			if mutation.Kind == mvcc.KindPut && rapid.Bool().Draw(t, "has_own_increment") {
+				increment := mvcc.Mutation{Key: mutation.Key, Kind: mvcc.KindIncrement, Value: h.leader.codec.EncodeDeltas(7)}
+				transaction.ownIncrements, amount = append(transaction.ownIncrements, increment), amount+7
+			}
 		}
 		transaction.mutations, transaction.amounts[key] = append(transaction.mutations, mutation), amount
 	}
 	h.transactions = append(h.transactions, transaction)
+	return transaction
 }
 
-func (h *history) checkPrewrites(t *rapid.T) {
-	transaction := h.drawTransaction(t)
-	h.checkPrewritesOf(t, transaction, nil)
-	if transaction.run != nil {
-		h.checkPrewritesOf(t, transaction, transaction.run)
+// failBesideIncrement rolls back a new transaction with a staging after its prewrites, while another increments one of its rows.
+func (h *history) failBesideIncrement(t *rapid.T) {
+	failed := h.addTransaction(t, true)
+	h.checkAllPrewrites(t, failed)
+	h.apply(t, failed.PrimaryKey, newRollback(failed.Transaction, 0))
+	key := slices.Concat(failed.ownIncrements, failed.mutations)[0].Key
+	h.resolveKey(t, key, drawHistoryKey(t), newResolution(failed.Transaction, 0))
+	h.clock++
+	incrementer := &historyTransaction{
+		Transaction: mvcc.Transaction{StartTS: h.clock, PrimaryKey: key}, amounts: map[string]int64{string(key): 1}, lockedKeys: map[string]bool{},
+		mutations: []mvcc.Mutation{{Key: key, Kind: mvcc.KindIncrement, Value: h.leader.codec.EncodeDeltas(1)}},
 	}
+	h.transactions = append(h.transactions, incrementer)
+	h.checkAllPrewrites(t, incrementer)
 }
 
-// checkPrewritesOf sends the mutations of run, or with nil the others.
-func (h *history) checkPrewritesOf(t *rapid.T, transaction *historyTransaction, run *protocol.StagedRun) {
+// resolveKey ends the stagings of resolution in the region of regionKey, and there resolves only the group that locks lockedKey.
+func (h *history) resolveKey(t *rapid.T, regionKey, lockedKey keys.Key, resolution *protocol.Resolution) {
+	command := newResolve(resolution)
+	command.GetResolve().Keys = [][]byte{lockedKey}
+	h.apply(t, regionKey, command)
+}
+
+func (h *history) checkPrewrites(t *rapid.T) { h.checkAllPrewrites(t, h.drawTransaction(t)) }
+
+func (h *history) checkAllPrewrites(t *rapid.T, transaction *historyTransaction) {
+	h.checkPrewritesOf(t, transaction, nil, slices.DeleteFunc(slices.Clone(transaction.mutations), transaction.isStaged))
+	h.checkPrewritesOf(t, transaction, transaction.run, slices.DeleteFunc(slices.Clone(transaction.mutations), func(mutation mvcc.Mutation) bool {
+		return !transaction.isStaged(mutation)
+	}))
+	h.checkPrewritesOf(t, transaction, nil, slices.DeleteFunc(slices.Clone(transaction.ownIncrements), func(increment mvcc.Mutation) bool {
+		return !transaction.lockedKeys[string(increment.Key)]
+	}))
+}
+
+// checkPrewritesOf sends allMutations as a part of run, which may be nil.
+func (h *history) checkPrewritesOf(t *rapid.T, transaction *historyTransaction, run *protocol.StagedRun, allMutations []mvcc.Mutation) {
 	for _, region := range h.leader.regions {
-		mutations := slices.DeleteFunc(slices.Clone(transaction.mutations), func(mutation mvcc.Mutation) bool {
-			return !region.descriptor.Span().ContainsKey(mutation.Key) || transaction.isStaged(mutation) != (run != nil)
-		})
+		mutations := slices.DeleteFunc(slices.Clone(allMutations), func(mutation mvcc.Mutation) bool { return !region.descriptor.Span().ContainsKey(mutation.Key) })
 		if len(mutations) == 0 {
 			continue
 		}
@@ -190,13 +232,16 @@ func (h *history) applyPrewrite(t *rapid.T, prewrite checkedPrewrite) {
 	if h.leader.findRegion(key).descriptor == prewrite.region && h.apply(t, key, prewrite.command)[0].Status == mvcc.StatusOK {
 		for _, mutation := range prewrite.mutations {
 			prewrite.transaction.lockedKeys[string(mutation.Key)] = true
+			if mutation.Kind == mvcc.KindIncrement && prewrite.transaction.hasOwnIncrement(mutation.Key) {
+				prewrite.transaction.incrementedKeys[string(mutation.Key)] = true
+			}
 		}
 	}
 }
 
 func (h *history) commit(t *rapid.T) {
 	transaction := h.drawTransaction(t)
-	if len(transaction.lockedKeys) < len(transaction.mutations) {
+	if len(transaction.lockedKeys) < len(transaction.mutations) || len(transaction.incrementedKeys) < len(transaction.ownIncrements) {
 		return
 	}
 	if transaction.oracleCommitTS == 0 {
@@ -250,6 +295,9 @@ func (h *history) resolve(t *rapid.T) {
 		}
 	}
 	cut := rapid.IntRange(0, len(resolutions)).Draw(t, "cut")
+	if cut > 0 && rapid.Bool().Draw(t, "resolves_one_key") {
+		h.resolveKey(t, drawHistoryKey(t), drawHistoryKey(t), resolutions[0])
+	}
 	h.apply(t, drawHistoryKey(t), newResolve(resolutions[:cut]...), newResolve(resolutions[cut:]...))
 }
 
@@ -377,7 +425,7 @@ func (h *history) getRowTimestamps(readTS timestamp) map[string]timestamp {
 			key := string(mutation.Key)
 			if _, exists := rows[key]; !exists || transaction.commitTS == 0 || transaction.commitTS > readTS {
 				continue
-			} else if transaction.isStaged(mutation) {
+			} else if transaction.isStaged(mutation) && !transaction.hasOwnIncrement(mutation.Key) {
 				versionTimestamps[key] = max(versionTimestamps[key], timestamp(transaction.run.VersionTs))
 			} else {
 				versionTimestamps[key] = max(versionTimestamps[key], transaction.commitTS)
@@ -467,7 +515,7 @@ func TestRandomHistoriesMatchCommitOrder(t *testing.T) {
 		}
 		actions := []func(*rapid.T){
 			runTransaction, h.checkPrewrites, h.commit, h.resolve, runTransaction, h.checkPrewrites, h.commit, h.resolve,
-			h.checkReads, h.rollBack, h.reshape, h.collectGarbage, h.createSnapshot, h.dropSnapshot,
+			h.failBesideIncrement, h.checkReads, h.rollBack, h.reshape, h.collectGarbage, h.createSnapshot, h.dropSnapshot,
 			func(t *rapid.T) {
 				if len(h.prewrites) > 0 {
 					h.applyPrewrite(t, rapid.SampledFrom(h.prewrites).Draw(t, "prewrite"))

@@ -15,6 +15,7 @@ type incrementedRow struct {
 	// bound is the sum of the pending and the unwritten increments, and possibly of others.
 	bound deltaSum
 	// newest is the row's newest version without the machine's unwritten increments, or the zero value if it is unknown.
+	// It is never a version of a pending staging.
 	newest storedVersion
 }
 

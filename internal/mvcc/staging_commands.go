@@ -60,6 +60,7 @@ func (m *machine) getStagings() *stagingList { return cmp.Or(m.stagings, m.regio
 
 func (m *machine) setStagings(list *stagingList) error {
 	m.stagings = list
+	m.region.recentWrites.forgetThrough(m.index) // Earlier checks of prewrites have interpreted the versions by another list.
 	return m.region.writeStagings(m.batch.Batch, list)
 }
 

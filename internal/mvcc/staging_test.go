@@ -20,6 +20,14 @@ func (s *testStore) stageRow(importer mvcc.Transaction, versionTS timestamp, row
 	require.Equal(s.t, mvcc.StatusOK, s.apply(row.Key, command).Status)
 }
 
+// stageChange stages one change of writer, 5 above its start_ts.
+func (s *testStore) stageChange(writer mvcc.Transaction, change mvcc.Mutation) {
+	change.ReadTS = writer.StartTS
+	command := newPrewrite(writer, change)
+	command.GetPrewrite().StagedRun = &protocol.StagedRun{StagingId: uint64(writer.StartTS + 1), VersionTs: uint64(writer.StartTS + 5)}
+	require.Equal(s.t, mvcc.StatusOK, s.apply(change.Key, command).Status)
+}
+
 // commitStaging commits importer, and seals its staging in the region of key without resolving it.
 func (s *testStore) commitStaging(importer mvcc.Transaction, key string, commitTS timestamp) {
 	s.lockEach(importer, mvcc.Mutation{Key: importer.PrimaryKey, Kind: mvcc.KindLock})
@@ -115,11 +123,7 @@ func TestViewsShareTheirRowsFromTheCommitOfAnImport(t *testing.T) {
 func TestUncommittedChangeHidesNoRowFromCollectionOrIncrements(t *testing.T) {
 	s, writer, key := openSplitStore(t), newTransaction(15, "a"), keys.Key("n")
 	s.write(10, s.newPut("n", 1))
-	change := s.newPut("n", 100)
-	change.ReadTS = writer.StartTS
-	command := newPrewrite(writer, change)
-	command.GetPrewrite().StagedRun = &protocol.StagedRun{StagingId: 16, VersionTs: 20}
-	require.Equal(t, mvcc.StatusOK, s.apply(key, command).Status)
+	s.stageChange(writer, s.newPut("n", 100))
 	// The prewrite of a gateway that counts as down can arrive after a round has found the region without locks.
 	for _, collect := range s.listGarbage(key, mvcc.Collection{SafePoint: 30}) {
 		s.apply(key, collect)
@@ -132,4 +136,76 @@ func TestUncommittedChangeHidesNoRowFromCollectionOrIncrements(t *testing.T) {
 	s.restart() // This discards the cached version of the row.
 	s.commit(incrementer, 50)
 	require.Equal(t, []testRow{{"n", 6}}, s.readAll(50))
+}
+
+// K1100: a merge seals a committed staging again, also after a round of garbage collection has accepted its region.
+func TestCollectionKeepsADeletionAboveAChangeThatIsSealedAgain(t *testing.T) {
+	s, writer, key := openSplitStore(t), newTransaction(15, "z"), keys.Key("n")
+	s.write(10, s.newPut("n", 1))
+	s.stageChange(writer, s.newPut("b", 2))
+	s.stageChange(writer, s.newPut("n", 2))
+	s.commitStaging(writer, "b", 25)
+	s.write(30, mvcc.Mutation{Key: key, Kind: mvcc.KindDelete})
+	s.merge(0)
+	s.split(keys.Key("m"))
+	collect := func() {
+		for _, command := range s.listGarbage(key, mvcc.Collection{SafePoint: 40}) {
+			s.apply(key, command)
+		}
+	}
+	collect()
+	require.Equal(t, []testRow{{"b", 2}}, s.readAll(50))
+	s.apply(key, newResolve(newResolution(writer, 25)))
+	collect()
+	require.Equal(t, []testRow{{"b", 2}}, s.readAll(50))
+	firstKey, err := s.engine.FindFirstKey(keys.PointSpan(key))
+	require.NoError(t, err)
+	require.Nil(t, firstKey, "the deletion is garbage after the resolution")
+}
+
+// K1001: the increment of the staging's own transaction put the staged row into the cache of incremented rows.
+func TestIncrementDoesNotBuildOnARolledBackChange(t *testing.T) {
+	for name, isChecked := range map[string]bool{"checked by the leader": true, "checked at apply": false} {
+		t.Run(name, func(t *testing.T) {
+			s, writer, incrementer, key := openSplitStore(t), newTransaction(15, "a"), newTransaction(30, "n"), keys.Key("n")
+			s.write(10, s.newPut("n", 1))
+			s.stageChange(writer, s.newPut("n", 1000))
+			ownIncrement := newPrewrite(writer, s.newIncrement("n", 7))
+			if isChecked {
+				ownIncrement = s.newCheckedPrewrite(writer, s.newIncrement("n", 7))
+			}
+			require.Equal(t, mvcc.StatusOK, s.apply(key, ownIncrement).Status)
+			results := s.applyAll(key, newResolve(newResolution(writer, 0)), newPrewrite(incrementer, s.newIncrement("n", 5)))
+			require.Equal(t, mvcc.StatusOK, results[1].Status)
+			s.commit(incrementer, 40)
+			require.Equal(t, []testRow{{"n", 6}}, s.readAll(40))
+		})
+	}
+}
+
+func TestOwnIncrementAdmitsNoOtherToAPendingChange(t *testing.T) {
+	s, writer, key := openSplitStore(t), newTransaction(15, "a"), keys.Key("n")
+	s.write(10, s.newPut("n", 1))
+	delayed := s.newCheckedPrewrite(newTransaction(12, "n"), s.newIncrement("n", 5))
+	s.stageChange(writer, s.newPut("n", 1000))
+	s.lockEach(writer, s.newIncrement("n", 7))
+	require.Equal(t, mvcc.StatusRowLocked, s.apply(key, delayed).Status)
+}
+
+// A replica that has restarted repeats the leader's check, and the others must reach its result.
+func TestCheckFromBeforeTheEndOfAStagingIsRepeated(t *testing.T) {
+	writer, key := newTransaction(15, "a"), keys.Key("n")
+	discard := &protocol.Command{Operation: &protocol.Command_EndStaging{EndStaging: &protocol.EndStaging{DiscardedIds: []uint64{16}}}}
+	for name, end := range map[string]*protocol.Command{"rollback": newResolve(newResolution(writer, 0)), "discard": discard} {
+		t.Run(name, func(t *testing.T) {
+			s := openSplitStore(t)
+			s.write(10, s.newPut("n", 1))
+			s.stageChange(writer, mvcc.Mutation{Key: key, Kind: mvcc.KindDelete})
+			insert := s.newPut("n", 2)
+			insert.MustNotExist = true
+			delayed := s.newCheckedPrewrite(writer, insert)
+			s.apply(key, end)
+			require.Equal(t, mvcc.StatusDuplicateKey, s.apply(key, delayed).Status)
+		})
+	}
 }

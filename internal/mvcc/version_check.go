@@ -45,11 +45,12 @@ type seekCounts struct {
 	fruitlessCount, rangeSeekCount, skippedKeyCount int
 }
 
-func encodeCheckedVersion(commitTS protocol.Timestamp, stored []byte) []byte {
-	if len(stored) > maxCheckedVersionBytes {
+// encodeCheckedVersion returns nil for the zero value and for a version above maxCheckedVersionBytes.
+func encodeCheckedVersion(version storedVersion) []byte {
+	if version.stored == nil || len(version.stored) > maxCheckedVersionBytes {
 		return nil
 	}
-	return appendCheckedVersion(make([]byte, 0, timestampLength+len(stored)), storedVersion{commitTS, stored})
+	return appendCheckedVersion(make([]byte, 0, timestampLength+len(version.stored)), version)
 }
 
 func appendCheckedVersion(buffer []byte, version storedVersion) []byte {
@@ -123,11 +124,13 @@ func (c *versionChecker) checkNewestVersion(iterator *pebble.Iterator, mutation 
 		return Result{}, err
 	}
 	commitTS, isDeleted := c.stagings.interpret(stored, versionTS, protocol.MaxTimestamp)
+	checkedVersion := storedVersion{versionTS, stored}
 	if isDeleted && isStaged(stored) || isStagedChange(stored) {
 		if status, isDecided, isOwn := c.checkStagedVersion(stored, mutation); isDecided {
 			return Result{Status: status}, nil
 		} else if isOwn {
-			commitTS, isDeleted = ownCommitTS, isDeletion(stored)
+			// The version may be rolled back, so it must not reach the caches from which other increments take their row.
+			commitTS, isDeleted, checkedVersion = ownCommitTS, isDeletion(stored), storedVersion{}
 		}
 	}
 	switch {
@@ -137,7 +140,7 @@ func (c *versionChecker) checkNewestVersion(iterator *pebble.Iterator, mutation 
 		if status := c.checkIncrement(mutation, stored); status != StatusOK {
 			return Result{Status: status}, nil
 		}
-		c.keepVersion(mutation.Key, encodeCheckedVersion(versionTS, stored))
+		c.keepVersion(mutation.Key, encodeCheckedVersion(checkedVersion))
 		return findIncrementVersion(iterator, c.group.StartTS)
 	case mutation.MustNotExist && !isDeleted:
 		return Result{Status: StatusDuplicateKey}, nil
