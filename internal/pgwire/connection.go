@@ -137,8 +137,17 @@ func (c *connection) isTerminated() bool {
 func (c *connection) interrupt() {
 	if c.isTerminated() {
 		_ = c.socket.SetReadDeadline(time.Now()) // It fails only on a closed socket.
-		time.AfterFunc(fatalWriteTimeout, c.reader.onDisconnect)
+		c.scheduleClose()
 	}
+}
+
+// scheduleClose lets a running commit end first, because a client that has lost its connection reads to learn the outcome.
+func (c *connection) scheduleClose() {
+	next := c.reader.onDisconnect
+	if c.session.IsCommitting() {
+		next = c.scheduleClose
+	}
+	time.AfterFunc(fatalWriteTimeout, next)
 }
 
 // receiveMessage returns the next message, which is valid until the next call. An error is fatal.

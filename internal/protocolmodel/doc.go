@@ -15,6 +15,9 @@
 // outcomes, and a reader that asks a cache, the gateway or the record. A decision may be sent again at a later timestamp, and a
 // reader waits for at most one. It shows that each member counts once, from its commit on.
 //
+// The unknown outcome model is one commit that its client cancels, with commands that arrive at any time. It shows that
+// a read which begins after the error is final.
+//
 // The staging model is one row with a staged change, late and duplicate runs, a ROLLBACK TO, another writer and garbage collection.
 // It shows that each read equals the commits at or before its timestamp, and that no update is lost.
 //

@@ -269,6 +269,9 @@ func (s *simulation) startWorkload(onStall func(history.Stall)) {
 	options.WriterCount, options.ReaderCount, options.ThinkTime, options.VerifyInterval = 4, 3, 100*time.Millisecond, verifyInterval
 	options.BurstSize, options.OnStall = drawItem(s.random, 0, options.BurstSize), onStall
 	options.FollowsFeed = s.seed%3 == 0
+	if onStall == nil && s.seed%2 == 0 {
+		options.CommitTimeout = 300 * time.Millisecond
+	}
 	if s.random.IntN(3) == 0 {
 		options.LargeNoteSize = largeTransactionSize * 20 / options.RowCount // A tenth of the rows, with half of the bound on average.
 	}

@@ -30,6 +30,7 @@ const (
 	// ConflictRetryTimeout bounds the retries of a write-only transaction after lock conflicts.
 	ConflictRetryTimeout = 10 * time.Second
 	// CommitCheckValidity bounds how far a commit timestamp exceeds the timestamp at which the transaction's tables were checked.
+	// An unknown outcome is reported only after it.
 	CommitCheckValidity = 2 * time.Second
 )
 

@@ -24,6 +24,6 @@
 // The type of an error tells the caller what to do next:
 //
 //   - *ConflictError: nothing was written. Run the transaction again, reads included, in BeginRerun.
-//   - *UnknownOutcomeError: the transaction may have committed. It must not be run again blindly.
+//   - *UnknownOutcomeError: the transaction may have committed. It must not be run again blindly. A later read is final.
 //   - Any other error of Commit: nothing was written, and a rerun is unlikely to succeed.
 package txn

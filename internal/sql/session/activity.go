@@ -36,6 +36,9 @@ func (s *Session) GetKey() activity.Key { return s.key }
 // Terminate implements activity.Session. No statement starts afterwards.
 func (s *Session) Terminate() { s.terminate(ErrTerminated) }
 
+// IsCommitting reports whether the session's transaction may yet commit, even after Terminate. It is safe for concurrent use.
+func (s *Session) IsCommitting() bool { return s.isCommitting.Load() }
+
 // Describe implements activity.Session.
 func (s *Session) Describe() *protocol.SessionInfo {
 	s.mu.Lock()

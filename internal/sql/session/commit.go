@@ -63,8 +63,9 @@ func (s *Session) commitWrites(ctx context.Context) error {
 		}
 		commitTransaction = s.commitChange
 	}
+	s.isCommitting.Store(true)
 	commitTS, err := commitTransaction(ctx)
-	if err != nil {
+	if s.isCommitting.Store(false); err != nil {
 		return s.attributeToTableChange(ctx, err)
 	}
 	s.lastCommitTS = cmp.Or(commitTS, s.lastCommitTS)

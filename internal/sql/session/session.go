@@ -39,6 +39,8 @@ type Session struct {
 	// ctx ends with the connection, or by terminate.
 	ctx       context.Context
 	terminate context.CancelCauseFunc
+	// isCommitting is set while a commit command of the session may be in flight.
+	isCommitting atomic.Bool
 
 	connectionState
 	// RESET returns to startupSettings. The client knows reportedSettings.

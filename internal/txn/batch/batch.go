@@ -170,12 +170,17 @@ func (b *batch) decide(ctx context.Context, settled []*member, isLast bool) (nee
 		decision.Members = b.selectMembers(included, func(*member) bool { return true })
 	}
 	var refused *member
-	if slices.ContainsFunc(included, func(candidate *member) bool { return candidate.BeforeCommit != nil }) {
-		// One failure rolls back all of them: a duplicate of the first commit, which includes that member, may still be on its way.
-		decision.Check = func(ctx context.Context, oracleCommitTS protocol.Timestamp) (err error) {
-			refused, err = repeatChecks(ctx, included, oracleCommitTS)
-			return err
+	// One failure rolls back all of them: a duplicate of the first commit, which includes that member, may still be on its way.
+	decision.Check = func(ctx context.Context, oracleCommitTS protocol.Timestamp) (err error) {
+		refused, err = b.repeatChecks(ctx, included, oracleCommitTS)
+		return err
+	}
+	decision.CheckResend = func() error {
+		if index := slices.IndexFunc(included, func(candidate *member) bool { return candidate.ctx.Err() != nil }); index >= 0 {
+			refused = included[index]
+			return b.queue.explainTimeout(refused)
 		}
+		return nil
 	}
 	recorded, resolvedSpan, err := b.Commit(ctx, decision)
 	if err == nil || recorded.IsDecided() {
@@ -207,7 +212,7 @@ func (b *batch) abandon(ctx context.Context) {
 	b.Coordinator.Go(func() { _, _ = b.RollBack(ctx) })
 }
 
-// claimMembers takes a commit timestamp, and fails those of settled that cannot commit at it. The others can no longer be canceled.
+// claimMembers takes a commit timestamp, and fails those of settled that cannot commit at it. The others are claimed.
 func (b *batch) claimMembers(ctx context.Context, settled []*member) protocol.Timestamp {
 	if b.primaryFailure != nil {
 		b.reviseOutcomeRange(true)
@@ -224,21 +229,25 @@ func (b *batch) claimMembers(ctx context.Context, settled []*member) protocol.Ti
 			candidate.err = candidate.BeforeCommit(ctx, oracleCommitTS)
 		}
 	}
+	limit := commit.NewLimit(oracleCommitTS)
 	for _, candidate := range locked {
-		if candidate.err == nil && (candidate.ctx.Err() != nil || !candidate.isClaimed.CompareAndSwap(false, true)) {
+		if candidate.err == nil && !candidate.claim(limit) {
 			candidate.err = b.queue.explainTimeout(candidate)
 		}
 	}
 	return oracleCommitTS
 }
 
-// repeatChecks returns the first of members that fails its check.
-func repeatChecks(ctx context.Context, members []*member, oracleCommitTS protocol.Timestamp) (refused *member, err error) {
+// repeatChecks claims members for oracleCommitTS, and returns the first that fails its check or has stopped waiting.
+func (b *batch) repeatChecks(ctx context.Context, members []*member, oracleCommitTS protocol.Timestamp) (refused *member, err error) {
 	for _, candidate := range members {
 		if candidate.BeforeCommit != nil {
 			if err := candidate.BeforeCommit(ctx, oracleCommitTS); err != nil {
 				return candidate, err
 			}
+		}
+		if !candidate.claim(commit.NewLimit(oracleCommitTS)) {
+			return candidate, b.queue.explainTimeout(candidate)
 		}
 	}
 	return nil, nil

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"tessel/internal/keys"
@@ -36,8 +36,9 @@ type member struct {
 	Request
 	ctx       context.Context
 	queueTime time.Time
-	// isClaimed is set by the batch before it includes the member in a commit, or by the member after ctx has ended.
-	isClaimed atomic.Bool
+	// limit is that of the last commit command that may include the member. It does not change after ctx has ended.
+	limitMutex sync.Mutex
+	limit      commit.Limit
 
 	// The rest belongs to the queue and then to the batch, until that closes done.
 	done chan struct{}
@@ -56,6 +57,23 @@ type member struct {
 	commitTS           protocol.Timestamp
 	// outcome is what the batch knew when it finished the member, or nil.
 	outcome *protocol.Resolution
+}
+
+// claim reports whether a commit command with limit may include the member.
+func (m *member) claim(limit commit.Limit) bool {
+	m.limitMutex.Lock()
+	defer m.limitMutex.Unlock()
+	if m.ctx.Err() != nil {
+		return false
+	}
+	m.limit = limit
+	return true
+}
+
+func (m *member) getLimit() commit.Limit {
+	m.limitMutex.Lock()
+	defer m.limitMutex.Unlock()
+	return m.limit
 }
 
 // fail keeps the first error, unless that says only that a store has not answered.
@@ -92,16 +110,16 @@ func (q *Queue) waitForBatch(queued *member) error {
 		case <-queued.ctx.Done():
 		}
 	}
-	err := q.explainTimeout(queued)
-	if queued.isClaimed.CompareAndSwap(false, true) {
+	err, limit := q.explainTimeout(queued), queued.getLimit()
+	if limit.MaxCommitTS == 0 {
 		return err
 	}
-	timer := time.NewTimer(commit.RollbackTimeout)
-	defer timer.Stop()
+	ctx, cancel := q.WatchLimit(limit)
+	defer cancel()
 	select {
 	case <-queued.done:
 		return nil
-	case <-timer.C:
+	case <-ctx.Done():
 		return &commit.UnknownOutcomeError{Cause: err}
 	}
 }

@@ -58,7 +58,7 @@ func (b *batch) sendDecision(ctx context.Context, transaction mvcc.Transaction, 
 	if len(b.round.takers) > 1 {
 		gatherDelay = b.Tick / gatherDelayDivisor
 	}
-	decision := &queuedDecision{transaction: transaction, getCommand: sync.OnceValue(buildCommand), done: make(chan struct{})}
+	decision := &queuedDecision{transaction: transaction, getCommand: buildCommand, done: make(chan struct{})}
 	r.mutex.Lock()
 	if r.queued = append(r.queued, decision); len(r.queued) == 1 && r.requestCount < maxDecisionRequestCount {
 		r.requestCount++

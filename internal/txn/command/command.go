@@ -129,14 +129,14 @@ func (s Sender[Item]) reportStalls(client *Client, groups []routing.RegionItems[
 // GetPrimaryKey is the GetKey of a Sender of transactions.
 func GetPrimaryKey(transaction mvcc.Transaction) keys.Key { return transaction.PrimaryKey }
 
-// SendToPrimary runs command in the region of the transaction's primary key, whose span it also returns.
+// SendToPrimary runs a command in the region of the transaction's primary key, whose span it also returns. It calls buildCommand for each attempt.
 func (c *Client) SendToPrimary(
-	ctx context.Context, transaction mvcc.Transaction, command *protocol.Command,
+	ctx context.Context, transaction mvcc.Transaction, buildCommand func() *protocol.Command,
 ) (outcome mvcc.Outcome, regionSpan keys.Span, err error) {
 	err = Sender[mvcc.Transaction]{
 		Method: protocol.StoreWrite,
 		GetKey: GetPrimaryKey,
-		Build:  func(*routing.Region, []mvcc.Transaction) *protocol.Command { return command },
+		Build:  func(*routing.Region, []mvcc.Transaction) *protocol.Command { return buildCommand() },
 		Accept: func(region *routing.Region, _ []mvcc.Transaction, result *protocol.CommandResult) error {
 			outcome, regionSpan = DecodeOutcome(result), region.Span
 			return nil

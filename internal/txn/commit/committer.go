@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -22,7 +23,7 @@ const RollbackTimeout = time.Second
 var ErrNotSent = errors.New("the commit was not sent")
 
 // SendFunc runs a command in the region of the transaction's primary key, whose span it also returns. It calls buildCommand
-// at most once, and as late as it can: readers wait for the command from then on.
+// for each attempt, and as late as it can: readers wait for the command from then on.
 type SendFunc func(ctx context.Context, transaction mvcc.Transaction, buildCommand func() *protocol.Command) (mvcc.Outcome, keys.Span, error)
 
 // Decision commits a transaction, or some members of a batch.
@@ -34,6 +35,8 @@ type Decision struct {
 	Members, Excluded mvcc.MemberSet
 	// Check, if not nil, has passed at OracleCommitTS. It is repeated at a new timestamp if that result expires.
 	Check Check
+	// CheckResend, if not nil, precedes each repetition of an unanswered command. After an error, a rollback is sent instead.
+	CheckResend func() error
 }
 
 // isCommittedIn reports whether recorded has the decision.
@@ -92,16 +95,17 @@ func (c *Committer) sendNotice(resolution *protocol.Resolution, tick time.Durati
 	c.Coordinator.Links.Notify(&protocol.ForwardedNotice{StoreIds: c.storeIDs, Outcome: resolution, LiveStartTs: uint64(c.StartTS), TickNanoseconds: int64(tick)})
 }
 
-// Commit records decision. It has committed if err is nil, and may have if that is an *UnknownOutcomeError.
+// Commit records decision. It has committed if err is nil. It may have if that is an *UnknownOutcomeError, which each later read settles.
 // After ErrNotSent the outcome is unchanged, and after any other error it is closed. Locks in resolvedSpan need no resolution for it.
 func (c *Committer) Commit(ctx context.Context, decision Decision) (recorded mvcc.Outcome, resolvedSpan keys.Span, err error) {
 	defer ObserveSince(c.Coordinator.Metrics.outcomeSeconds, time.Now())
-	recorded, resolvedSpan, commitErr := c.commitPrimary(ctx, decision)
+	sender := &decisionSender{Decision: decision, committer: c}
+	recorded, resolvedSpan, commitErr := sender.send(ctx)
 	if errors.Is(commitErr, ErrNotSent) {
 		return mvcc.Outcome{}, keys.Span{}, commitErr
 	} else if commitErr != nil {
 		// The commit may have been applied. The rollback returns whichever outcome came first.
-		if recorded, err = c.RollBack(ctx); err != nil {
+		if recorded, err = c.rollBackUntilPassed(sender.limit); err != nil {
 			return mvcc.Outcome{}, keys.Span{}, &UnknownOutcomeError{Cause: commitErr}
 		}
 	}
@@ -111,50 +115,10 @@ func (c *Committer) Commit(ctx context.Context, decision Decision) (recorded mvc
 	if c.Coordinator.Outcomes.Add(c.StartTS, recorded); c.Progress != nil {
 		c.Progress.FinishDecision(recorded)
 	}
-	switch {
-	case decision.isCommittedIn(recorded):
+	if decision.isCommittedIn(recorded) {
 		return recorded, resolvedSpan, nil
-	case commitErr != nil:
-		return recorded, keys.Span{}, commitErr
-	default:
-		return recorded, keys.Span{}, &KeyFailure{Status: mvcc.StatusRolledBack}
 	}
-}
-
-// commitPrimary fails with ErrNotSent only if it has sent no command.
-func (c *Committer) commitPrimary(ctx context.Context, decision Decision) (mvcc.Outcome, keys.Span, error) {
-	send := c.SendCommit
-	for oracleCommitTS := decision.OracleCommitTS; ; send = nil {
-		commit := &protocol.Commit{
-			Transaction: c.Ref(), CommitTs: uint64(oracleCommitTS), Members: []byte(decision.Members), ExcludedMembers: []byte(decision.Excluded),
-		}
-		if decision.Check != nil {
-			commit.MaxCommitTs = uint64(oracleCommitTS.Add(timeouts.CommitCheckValidity))
-		}
-		if send == nil {
-			send = c.sendAtOnce
-		}
-		recorded, resolvedSpan, err := send(ctx, c.Transaction, func() *protocol.Command {
-			if c.Progress != nil {
-				commit.CommitTs = uint64(c.Progress.BeginDecision(protocol.Timestamp(commit.CommitTs)))
-			}
-			return &protocol.Command{Operation: &protocol.Command_Commit{Commit: commit}}
-		})
-		if err != nil || recorded.Status != mvcc.StatusPending || decision.isCommittedIn(recorded) {
-			return recorded, resolvedSpan, err
-		}
-		if oracleCommitTS, err = c.Coordinator.Meta.GetTimestamp(ctx); err == nil {
-			err = decision.Check(ctx, oracleCommitTS)
-		}
-		if err != nil {
-			return mvcc.Outcome{}, keys.Span{}, err
-		}
-	}
-}
-
-// sendAtOnce is the default SendFunc.
-func (c *Committer) sendAtOnce(ctx context.Context, transaction mvcc.Transaction, buildCommand func() *protocol.Command) (mvcc.Outcome, keys.Span, error) {
-	return c.Coordinator.Commands.SendToPrimary(ctx, transaction, buildCommand())
+	return recorded, keys.Span{}, cmp.Or[error](sender.refusal, commitErr, &KeyFailure{Status: mvcc.StatusRolledBack})
 }
 
 // RollBack records a rollback unless there is an outcome, even if ctx has ended. The record also lets
@@ -162,7 +126,22 @@ func (c *Committer) sendAtOnce(ctx context.Context, transaction mvcc.Transaction
 func (c *Committer) RollBack(ctx context.Context) (mvcc.Outcome, error) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), RollbackTimeout)
 	defer cancel()
-	recorded, _, err := c.Coordinator.Commands.SendToPrimary(ctx, c.Transaction, command.NewRollback(c.Transaction, 0))
+	return c.sendRollback(ctx)
+}
+
+// rollBackUntilPassed is RollBack after a commit command with limit. It fails only once the oracle has passed that.
+func (c *Committer) rollBackUntilPassed(limit Limit) (mvcc.Outcome, error) {
+	ctx, cancel := c.Coordinator.WatchLimit(limit)
+	defer cancel()
+	recorded, err := c.sendRollback(ctx)
+	if err != nil {
+		<-ctx.Done()
+	}
+	return recorded, err
+}
+
+func (c *Committer) sendRollback(ctx context.Context) (mvcc.Outcome, error) {
+	recorded, _, err := c.Coordinator.Commands.SendToPrimary(ctx, c.Transaction, func() *protocol.Command { return command.NewRollback(c.Transaction, 0) })
 	return recorded, err
 }
 

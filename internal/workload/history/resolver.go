@@ -30,6 +30,13 @@ func (s *session) resolveOutcome(ctx context.Context, unknown *transaction) erro
 	if err := s.execute(ctx, "RESET tessel.read_timestamp"); err != nil {
 		return err
 	}
+	if unknown.needsFinalRead {
+		_, err := s.readMarker(ctx, commit.transactionID)
+		if unknown.isReadAsAbsent = errors.Is(err, pgx.ErrNoRows); err != nil && !unknown.isReadAsAbsent {
+			return err
+		}
+		unknown.needsFinalRead = false
+	}
 	if err := s.execute(ctx, "INSERT INTO history_markers VALUES ($1, false) ON CONFLICT DO NOTHING", commit.transactionID); err != nil {
 		return err
 	}
@@ -41,6 +48,8 @@ func (s *session) resolveOutcome(ctx context.Context, unknown *transaction) erro
 		return err
 	case !isCommitted && commit.ackTime != 0:
 		return newViolation(WrongOutcome, "%s was acknowledged, but has not committed", commit.description)
+	case isCommitted && unknown.isReadAsAbsent:
+		return newViolation(WrongOutcome, "%s has committed, although a read after its 40003 found no marker", commit.description)
 	case !isCommitted:
 		s.options.Logger.Info("unknown outcome aborted", "transaction", commit.description)
 		s.recorder.updateReport(func(report *Report) { report.UnknownAbortedCount++ })

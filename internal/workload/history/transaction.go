@@ -27,6 +27,8 @@ type transaction struct {
 	// expectedRowCounts holds, for each statement of batch, the number of rows that it must affect.
 	expectedRowCounts []int
 	isCommitSent      bool
+	// needsFinalRead is set from a 40003 until a plain read of the marker, which sets isReadAsAbsent if it finds no row.
+	needsFinalRead, isReadAsAbsent bool
 }
 
 func (s *session) beginTransaction(kind string) *transaction {
@@ -74,6 +76,11 @@ func (t *transaction) beginSnapshot(ctx context.Context) error {
 }
 
 func (t *transaction) sendCommit(ctx context.Context) error {
+	if timeout := t.options.CommitTimeout; timeout != 0 && t.transactionID%2 == 0 {
+		if err := t.execute(ctx, fmt.Sprintf("SET LOCAL statement_timeout = %d", timeout.Milliseconds())); err != nil {
+			return err
+		}
+	}
 	t.isCommitSent = true
 	tag, err := t.conn.Exec(ctx, "COMMIT")
 	if err == nil && tag.String() != "COMMIT" {

@@ -45,6 +45,8 @@ type Options struct {
 	ThinkTime time.Duration
 	// StatementTimeout is the server's statement_timeout. A client closes its connection after twice that time.
 	StatementTimeout time.Duration
+	// CommitTimeout, unless 0, replaces it for the COMMIT of every other interactive transaction.
+	CommitTimeout time.Duration
 	// VerifyInterval, if not 0, is the mean time between two comparisons of all replicas of the cluster.
 	VerifyInterval time.Duration
 	// MigrationInterval, if not 0, is the mean time between two transactions that replace a table or a column beside its writers.

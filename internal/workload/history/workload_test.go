@@ -46,6 +46,7 @@ func runWithWorkload(t *testing.T, retention time.Duration, inject func(*testclu
 		var faults clientFaults
 		options := history.NewOptions()
 		options.GatewayCount, options.RowCount, options.MigrationInterval = 2, 500, 300*time.Millisecond
+		options.CommitTimeout = 200 * time.Millisecond
 		options.Connect = func(ctx context.Context, gatewayIndex int) (*pgx.Conn, error) {
 			if faults.isRefusing.Load() {
 				return nil, net.ErrClosed
@@ -85,6 +86,23 @@ func TestUnknownOutcomesAreResolved(t *testing.T) {
 		require.Positive(t, report.CheckedIndexCount)
 		require.Positive(t, report.CheckedSequenceValueCount)
 		require.Greater(t, report.Stalls[1].Commit, time.Second)
+	})
+}
+
+func TestReadsAfterUnknownOutcomesAreFinal(t *testing.T) {
+	runWithWorkload(t, 0, func(cluster *testcluster.Cluster, _ *clientFaults) {
+		cluster.Network.SetDelay(func(_, _ string) time.Duration { return 5 * time.Millisecond })
+		for round := range 12 {
+			time.Sleep(time.Second)
+			for _, name := range cluster.ListNames("store") {
+				cluster.Network.Block(fmt.Sprintf("gateway-%d", round%2+1), name)
+			}
+			time.Sleep(1600*time.Millisecond + time.Duration(round%3)*400*time.Millisecond)
+			cluster.Network.Heal()
+		}
+	}, func(t *testing.T, report *history.Report, err error) {
+		require.NoError(t, err)
+		require.Positive(t, report.CheckedReadCount)
 	})
 }
 

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"tessel/internal/sqlerror"
 )
 
 const (
@@ -65,6 +67,7 @@ func (s *session) runTransaction(ctx context.Context, kind writeKind) {
 		})
 	}
 	if err != nil && current.mayHaveCommitted(err) {
+		current.needsFinalRead = hasCode(err, sqlerror.StatementCompletionUnknown)
 		select {
 		case s.unknownTransactions <- current:
 		case <-ctx.Done():

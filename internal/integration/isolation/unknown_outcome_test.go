@@ -1,0 +1,74 @@
+package isolation_test
+
+import (
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tessel/internal/integration/harness"
+	"tessel/internal/sqlerror"
+	"tessel/internal/testcluster"
+	"tessel/internal/timeouts"
+)
+
+// runDelayedCommit sends sql through the first client, and calls interrupt while its commit command takes 1.8 s to reach the stores.
+// After that, query must have the same result as later.
+func runDelayedCommit(t *testing.T, sql, query string, interrupt func(f harness.Fixture, wait func() error)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := harness.StartFixture(t, testcluster.Options{MetaCount: 1, AllowsCommitFaults: true})
+		f.First.Run(harness.AccountsSchema)
+		f.First.Run("SET tessel.commit_pause = '200ms'")
+		time.Sleep(2 * time.Second) // The scheduler finishes its leader transfers.
+		wait := f.First.SendAndSleep(sql, 150*time.Millisecond)
+		delayEnd := time.Now().Add(300 * time.Millisecond)
+		f.Network.SetDelay(func(source, destination string) time.Duration {
+			if source == "gateway-1" && strings.HasPrefix(destination, "store") && time.Now().Before(delayEnd) {
+				return 1800 * time.Millisecond
+			}
+			return 0
+		})
+		time.Sleep(100 * time.Millisecond)
+		interrupt(f, wait)
+		firstResult := f.Second.Run(query)
+		time.Sleep(timeouts.OrphanedLockLimit)
+		f.Second.RequireResult(query, firstResult)
+	})
+}
+
+// K1003
+func TestReadAfterAnInterruptedCommitIsFinal(t *testing.T) {
+	const insertSQL, countSQL = "INSERT INTO accounts VALUES (4, 1)", "SELECT count(*) FROM accounts"
+	interruptWith := func(function string) func(harness.Fixture, func() error) {
+		return func(f harness.Fixture, wait func() error) {
+			f.Second.Run(f.First.SelectSignal(function))
+			if err := wait(); err != nil {
+				require.Contains(f.First.T, []sqlerror.Code{sqlerror.StatementCompletionUnknown, sqlerror.QueryCanceled, sqlerror.AdminShutdown}, harness.GetCode(err), err)
+			}
+		}
+	}
+	t.Run("cancel", func(t *testing.T) { runDelayedCommit(t, insertSQL, countSQL, interruptWith("pg_cancel_backend")) })
+	t.Run("termination", func(t *testing.T) { runDelayedCommit(t, insertSQL, countSQL, interruptWith("pg_terminate_backend")) })
+	t.Run("catalog", func(t *testing.T) {
+		runDelayedCommit(t, "CREATE TABLE notes (id int PRIMARY KEY)", "SELECT count(*) FROM pg_class WHERE relname = 'notes'", interruptWith("pg_cancel_backend"))
+	})
+	t.Run("next holder of an advisory lock after a disconnect", func(t *testing.T) {
+		runDelayedCommit(t, "BEGIN; SELECT pg_advisory_xact_lock(1); "+insertSQL+"; COMMIT", countSQL, func(f harness.Fixture, wait func() error) {
+			require.NoError(f.First.T, f.First.PgConn().Conn().Close())
+			require.Error(f.First.T, wait())
+			f.Second.Run("SELECT pg_advisory_lock(1)")
+		})
+	})
+	t.Run("end of the session after a disconnect", func(t *testing.T) {
+		runDelayedCommit(t, insertSQL, countSQL, func(f harness.Fixture, wait func() error) {
+			require.NoError(f.First.T, f.First.PgConn().Conn().Close())
+			require.Error(f.First.T, wait())
+			f.WaitUntil("the session has ended", func() bool {
+				return f.Second.Run("SELECT count(*) FROM pg_stat_activity WHERE pid <> pg_backend_pid()") == "0"
+			})
+		})
+	})
+}
