@@ -1,6 +1,7 @@
 package isolation_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -24,9 +25,9 @@ func runDelayedCommit(t *testing.T, sql, query string, interrupt func(f harness.
 		f.First.Run("SET tessel.commit_pause = '200ms'")
 		time.Sleep(2 * time.Second) // The scheduler finishes its leader transfers.
 		wait := f.First.SendAndSleep(sql, 150*time.Millisecond)
-		delayEnd := time.Now().Add(300 * time.Millisecond)
+		delayEnd := time.Now().Add(time.Second)
 		f.Network.SetDelay(func(source, destination string) time.Duration {
-			if source == "gateway-1" && strings.HasPrefix(destination, "store") && time.Now().Before(delayEnd) {
+			if source == "gateway-1" && (strings.HasPrefix(destination, "store") || destination == "gateway-2") && time.Now().Before(delayEnd) {
 				return 1800 * time.Millisecond
 			}
 			return 0
@@ -44,7 +45,7 @@ func TestReadAfterAnInterruptedCommitIsFinal(t *testing.T) {
 	const insertSQL, countSQL = "INSERT INTO accounts VALUES (4, 1)", "SELECT count(*) FROM accounts"
 	interruptWith := func(function string) func(harness.Fixture, func() error) {
 		return func(f harness.Fixture, wait func() error) {
-			f.Second.Run(f.First.SelectSignal(function))
+			harness.Client{Conn: f.Connect("gateway-1"), T: f.First.T}.Run(f.First.SelectSignal(function))
 			if err := wait(); err != nil {
 				require.Contains(f.First.T, []sqlerror.Code{sqlerror.StatementCompletionUnknown, sqlerror.QueryCanceled, sqlerror.AdminShutdown}, harness.GetCode(err), err)
 			}
@@ -66,9 +67,8 @@ func TestReadAfterAnInterruptedCommitIsFinal(t *testing.T) {
 		runDelayedCommit(t, insertSQL, countSQL, func(f harness.Fixture, wait func() error) {
 			require.NoError(f.First.T, f.First.PgConn().Conn().Close())
 			require.Error(f.First.T, wait())
-			f.WaitUntil("the session has ended", func() bool {
-				return f.Second.Run("SELECT count(*) FROM pg_stat_activity WHERE pid <> pg_backend_pid()") == "0"
-			})
+			countSessions := fmt.Sprint("SELECT count(*) FROM pg_stat_activity WHERE pid = ", f.First.PgConn().PID())
+			f.WaitUntil("the session has ended", func() bool { return f.Second.Run(countSessions) == "0" })
 		})
 	})
 }
