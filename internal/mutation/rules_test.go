@@ -156,8 +156,12 @@ var mutations = []mutation{
 		"if outcome.Status == mvcc.StatusBelowSafePoint {", "if false {", "store",
 	},
 	{
-		"commit timestamp is taken before the prewrite", "txn/commit/committer.go",
+		"commit timestamp is taken before the prewrite", "txn/commit/decision_sender.go",
 		"CommitTs: uint64(oracleCommitTS),", "CommitTs: uint64(min(oracleCommitTS, c.StartTS+1)),", "simulation",
+	},
+	{
+		"a pending staged version is cached", "mvcc/version_check.go",
+		"isDeletion(stored), storedVersion{}", "isDeletion(stored), checkedVersion", "mvcc RolledBackChange",
 	},
 	{
 		"unknown outcome is reported as a failure", "txn/commit/committer.go",
