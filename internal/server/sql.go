@@ -15,7 +15,6 @@ import (
 	"tessel/internal/sql/activity"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/session"
-	"tessel/internal/sql/session/ddl"
 	"tessel/internal/sql/session/system"
 	"tessel/internal/sql/tablelock"
 	"tessel/internal/store/fragment"
@@ -70,7 +69,6 @@ func (n *node) serveSQL(ctx context.Context, router *routing.Router, peerServer 
 	}
 	background.Go(func() { cluster.Activity.Run(ctx) })
 	background.Go(func() { cluster.Catalog.Run(ctx) })
-	background.Go(func() { ddl.RemoveAbandonedBuilds(ctx, cluster.Catalog, tableLocks, config.Logger) })
 	background.Go(func() { cluster.Catalog.TrackWatermark(ctx) })
 	background.Go(func() { cluster.Catalog.ShareWithGateways(ctx, peerServer, n.client, n.description.ID()) })
 	background.Go(func() { upgrade.Run(ctx, n.meta, upgrade.ListMigrations(definitions), config.Logger) })
@@ -97,6 +95,7 @@ func (n *node) serveSQL(ctx context.Context, router *routing.Router, peerServer 
 	defer engine.Close()
 	background.Go(func() { engine.DropAbandonedSchemas(ctx) })
 	background.Go(func() { engine.MaintainPartitions(ctx) })
+	background.Go(func() { engine.EndAbandonedBuilds(ctx) })
 	stopSubscriptions := apply.Start(ctx, apply.Config{
 		Catalog: definitions, Engine: engine, GatewayName: n.description.Name, Logger: config.Logger, Registerer: n.registry,
 	})

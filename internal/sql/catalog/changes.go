@@ -1,9 +1,13 @@
 package catalog
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
+
+	"github.com/fxamacker/cbor/v2"
 
 	"tessel/internal/keys"
 	"tessel/internal/schema"
@@ -83,4 +87,27 @@ func (r *Relation) ListColumnBindings() (bindings []string) {
 		bindings = append(bindings, fmt.Sprintf("%q %v", r.View.Query, r.View.Columns))
 	}
 	return bindings
+}
+
+// canonicalEncoder gives equal values equal encodings, and does not tell nil from an empty slice or map. Its options are valid.
+var canonicalEncoder, _ = cbor.EncOptions{Sort: cbor.SortCanonical, NilContainers: cbor.NilContainerAsEmpty}.EncMode()
+
+// IsUndoneBy reports whether a Put of table would restore the committed catalog, except for counters that no statement shows.
+// It compares whole definitions, so that it also covers each field that is added to them.
+func (e *Editor) IsUndoneBy(table Relation) bool {
+	base := e.snapshot.WithoutUncommittedChanges()
+	if !maps.Equal(e.snapshot.roles, base.roles) || !maps.Equal(e.snapshot.without(table.ID).byID, base.without(table.ID).byID) {
+		return false
+	}
+	encode := func(relation Relation) ([]byte, error) {
+		relation.Table = new(*relation.Table)
+		relation.LockCount, relation.Table.Version, relation.Table.LastIndexNumber, relation.Table.LastCheckNumber = 0, 0, 0, 0
+		if e.catalog.FindDataLoss(relation.Table) == nil {
+			relation.Table.AcceptedEpoch = math.MaxUint64 // Each Put renews the epoch of an intact table.
+		}
+		return canonicalEncoder.Marshal(relation)
+	}
+	committed, committedErr := encode(*base.byID[table.ID])
+	undone, undoneErr := encode(table)
+	return committedErr == nil && undoneErr == nil && bytes.Equal(committed, undone)
 }

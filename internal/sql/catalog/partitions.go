@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"reflect"
 	"slices"
 	"sync"
 
@@ -82,9 +83,18 @@ func (s *Snapshot) ListPartitioned() (tables []*Partitioned) {
 }
 
 // canAddPartition reports whether added, if it is a partition of a table of s, shares no value with the partitions that s has.
-func (s *Snapshot) canAddPartition(added *Relation) bool {
+// It was defined and filled in base, so as a default partition it may have any value that no partition had there.
+func (s *Snapshot) canAddPartition(added *Relation, base *Snapshot) bool {
 	siblings := s.GetPartitioned(s.byID[added.GetParentID()])
-	return siblings == nil || siblings.FindDefault() == tablepartition.NotFound && siblings.FindOverlap(added.Table.PartitionOf) == tablepartition.NotFound
+	if siblings == nil {
+		return true
+	}
+	isNew := func(sibling Partition) bool {
+		previous := base.byID[sibling.ID]
+		return previous == nil || !reflect.DeepEqual(previous.Table.PartitionOf, sibling.Table.PartitionOf)
+	}
+	return siblings.FindDefault() == tablepartition.NotFound && siblings.FindOverlap(added.Table.PartitionOf) == tablepartition.NotFound &&
+		(!added.Table.PartitionOf.IsDefault || !slices.ContainsFunc(siblings.Partitions, isNew))
 }
 
 // findPartitioned returns nil unless table is partitioned and is in s.

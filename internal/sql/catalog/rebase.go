@@ -35,7 +35,7 @@ func (s *Snapshot) Rebase(current *Snapshot, roleID RoleID) *Snapshot {
 		}
 		isTaken := func(name string) bool { return current.HasName(added.Schema, name) }
 		if added.View != nil || added.Publication != nil || added.UserType != nil || current.roles[added.Owner] == nil || !privileges.canCreate(added) ||
-			slices.ContainsFunc(added.listNames(), isTaken) || slices.ContainsFunc(changed, added.mayDependOn) || !current.canAddPartition(added) {
+			slices.ContainsFunc(added.listNames(), isTaken) || slices.ContainsFunc(changed, added.mayDependOn) || !current.canAddPartition(added, base) {
 			return nil
 		}
 		rebased.add(added)

@@ -178,12 +178,6 @@ func (r *Relation) hasRowsOf(previous *Relation) bool {
 	return r != nil && r.Table != nil && r.Table.ID == previous.Table.ID
 }
 
-// ChangesOnly reports whether the uncommitted changes leave everything but the relation with the ID id as it is.
-func (s *Snapshot) ChangesOnly(id keys.TableID) bool {
-	committed := s.WithoutUncommittedChanges()
-	return maps.Equal(s.roles, committed.roles) && maps.Equal(s.without(id).byID, committed.without(id).byID)
-}
-
 func (s *Snapshot) add(relation *Relation) {
 	s.byName[qualifiedName{relation.Schema, relation.Name}], s.byID[relation.ID] = relation, relation
 }

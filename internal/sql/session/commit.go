@@ -33,10 +33,12 @@ func (s *Session) commit(ctx context.Context) error {
 		return err
 	}
 	snapshot, loadedIDs := t.snapshot, t.loadedIDs
-	s.endTransaction(err == nil)
 	if err == nil && snapshot.HasUncommittedChanges() {
+		// The build decides the outcome, and with it that of the settings and the end of the advisory locks.
+		t.releaseSnapshot()
 		err = s.buildCommitted(ctx, snapshot)
 	}
+	s.endTransaction(err == nil)
 	for i := 0; i < len(loadedIDs) && err == nil; i++ {
 		s.engine.config.Catalog.Loads.WaitForLoadedSegments(ctx, loadedIDs[i])
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"tessel/internal/expr"
 	"tessel/internal/protocol"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/session/ddl"
@@ -52,7 +53,7 @@ func (s *Session) prepareChange(ctx context.Context) error {
 	}
 	editor := definitions.NewEditor(ctx, t.buffer.Transaction, t.snapshot)
 	err := t.countRewrites(editor)
-	if err == nil && len(ddl.ListPending(t.snapshot)) > 0 && (len(t.writtenTables) > 0 || !ddl.CanBuildOnline(t.snapshot)) {
+	if err == nil && len(ddl.ListPending(t.snapshot)) > 0 && (len(t.writtenTables) > 0 || !ddl.CanBuildOnline(editor)) {
 		t.buffer.AdvanceSnapshot(lockTS)
 		err = s.newCommitBuilder(ctx, t.snapshot).BuildBeforeCommit(ctx, t.buffer.Transaction, editor)
 	}
@@ -92,11 +93,25 @@ func (s *Session) rebaseBeforeCommit(ctx context.Context) error {
 }
 
 // buildCommitted builds the indexes and constraints that the committed changes of snapshot have left pending, which are those of one table.
+// It fails only if it has undone all of those changes, or with 40003.
 func (s *Session) buildCommitted(ctx context.Context, snapshot *catalog.Snapshot) error {
-	if all := ddl.ListPending(snapshot); len(all) > 0 {
-		return s.newCommitBuilder(ctx, snapshot).BuildOnline(ctx, all[0])
+	all := ddl.ListPending(snapshot)
+	if len(all) == 0 {
+		return nil
+	}
+	builder := s.newCommitBuilder(ctx, snapshot)
+	if !all[0].IsOnlyReferencedKey() {
+		return builder.BuildOnline(ctx, all[0])
+	}
+	if err := builder.BuildReferencedKey(ctx, all[0]); err != nil {
+		s.engine.config.Logger.Info("the index of a referenced key will be built in the background", "table", all[0].Relation.FormatName(), "error", err)
 	}
 	return nil
+}
+
+// EndAbandonedBuilds removes or finishes the builds that no session runs any more, until ctx ends.
+func (e *Engine) EndAbandonedBuilds(ctx context.Context) {
+	e.newBuilder(&expr.Environment{}, 0).EndAbandonedBuilds(ctx, e.config.Logger)
 }
 
 // newCommitBuilder returns a builder that runs outside of any statement.

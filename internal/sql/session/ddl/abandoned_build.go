@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"sync"
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
@@ -14,7 +15,8 @@ import (
 )
 
 // maxMissedHeartbeatCount is the number of consecutive intervals without a heartbeat after which a build counts as abandoned.
-const maxMissedHeartbeatCount = 6
+// maxMissedReferencedKeyCount is that for the index of a referenced key, to which a second build does no harm.
+const maxMissedHeartbeatCount, maxMissedReferencedKeyCount = 6, 2
 
 // watchedBuild is a table with committed definitions that are pending.
 type watchedBuild struct {
@@ -23,43 +25,56 @@ type watchedBuild struct {
 	missedCount int
 }
 
-// RemoveAbandonedBuilds removes the pending indexes and constraints that no gateway builds any more, until ctx
-// ends. If a build was only delayed, it fails as after a concurrent drop, and so never publishes them.
-func RemoveAbandonedBuilds(ctx context.Context, definitions *catalog.Catalog, tableLocks *tablelock.Manager, logger *slog.Logger) {
+// EndAbandonedBuilds removes the pending indexes and constraints that no gateway builds any more, until ctx ends. If a build was only
+// delayed, it fails as after a concurrent drop, and so never publishes them. The index of a referenced key is finished instead.
+func (b *Builder) EndAbandonedBuilds(ctx context.Context, logger *slog.Logger) {
+	var builds sync.WaitGroup
+	defer builds.Wait()
+	finish := func(pending Pending) {
+		builds.Go(func() {
+			if err := b.buildCommitted(ctx, pending, 0, b.publishUnderLock); err != nil && ctx.Err() == nil {
+				logger.Warn("building the index of a referenced key failed and will be repeated", "table", pending.Relation.FormatName(), "error", err)
+			}
+		})
+	}
 	var watched map[keys.TableID]watchedBuild
 	for timeutil.Sleep(ctx, catalog.BuildHeartbeatInterval) {
 		var err error
 		// After an error the counts start anew, because an outage of the catalog also stops the heartbeats.
-		if watched, err = checkBuilds(ctx, definitions, tableLocks, watched, logger); err != nil && ctx.Err() == nil {
+		if watched, err = b.checkBuilds(ctx, watched, finish, logger); err != nil && ctx.Err() == nil {
 			logger.Debug("cannot check for abandoned builds", "error", err)
 		}
 	}
 }
 
-func checkBuilds(
-	ctx context.Context, definitions *catalog.Catalog, tableLocks *tablelock.Manager, previous map[keys.TableID]watchedBuild, logger *slog.Logger,
+func (b *Builder) checkBuilds(
+	ctx context.Context, previous map[keys.TableID]watchedBuild, finish func(Pending), logger *slog.Logger,
 ) (map[keys.TableID]watchedBuild, error) {
-	snapshot, err := definitions.GetCurrentSnapshot(ctx)
+	snapshot, err := b.Catalog.GetCurrentSnapshot(ctx)
 	if err != nil {
 		return nil, err
 	}
 	watched := map[keys.TableID]watchedBuild{}
 	for _, pending := range listRemovable(snapshot) {
 		build, last := watchedBuild{relation: pending.Relation}, previous[pending.Relation.ID]
-		if build.heartbeatTS, err = definitions.ReadBuildHeartbeat(ctx, pending.Relation.Table.ID); err != nil {
+		if build.heartbeatTS, err = b.Catalog.ReadBuildHeartbeat(ctx, pending.Relation.Table.ID); err != nil {
 			return nil, err
 		}
 		if last.relation != nil && last.heartbeatTS == build.heartbeatTS && snapshot.HasDefinitions([]*catalog.Relation{last.relation}) {
 			build.missedCount = last.missedCount + 1
 		}
-		if build.missedCount < maxMissedHeartbeatCount {
+		switch {
+		case pending.IsOnlyReferencedKey() && build.missedCount >= maxMissedReferencedKeyCount:
+			finish(pending)
+		case build.missedCount < maxMissedHeartbeatCount:
 			watched[pending.Relation.ID] = build
-			continue
+		default:
+			pending.Indexes = slices.DeleteFunc(pending.Indexes, schema.Index.IsReferencedKey)
+			if err := discardAbandoned(ctx, b.TableLocks, pending); err != nil {
+				return nil, err
+			}
+			logger.Warn("removed the invalid indexes and constraints of an abandoned build", "table", pending.Relation.Name)
 		}
-		if err := discardAbandoned(ctx, tableLocks, pending); err != nil {
-			return nil, err
-		}
-		logger.Warn("removed the invalid indexes and constraints of an abandoned build", "table", pending.Relation.Name)
 	}
 	return watched, nil
 }

@@ -59,7 +59,7 @@ func (b *Builder) BuildInTransaction(ctx context.Context, transaction *txn.Trans
 
 // BuildOnline builds pending, which has committed. After a failure, it tries to remove it.
 func (b *Builder) BuildOnline(ctx context.Context, pending Pending) error {
-	err := b.buildCommitted(ctx, pending, true)
+	err := b.buildCommitted(ctx, pending, catalog.BuildHeartbeatInterval, b.publishUnderLock)
 	if err == nil {
 		return nil
 	}
@@ -82,17 +82,25 @@ func (b *Builder) BuildOnline(ctx context.Context, pending Pending) error {
 	return err
 }
 
-// FinishBuild builds pending, which another statement has committed and may still be building. A failure leaves it as it is.
-func (b *Builder) FinishBuild(ctx context.Context, pending Pending) error {
-	return txn.HideUnknownOutcome(b.buildCommitted(ctx, pending, false))
+// BuildReferencedKey is BuildOnline if pending.IsOnlyReferencedKey. A failure leaves the index to EndAbandonedBuilds.
+func (b *Builder) BuildReferencedKey(ctx context.Context, pending Pending) error {
+	return b.buildCommitted(ctx, pending, catalog.BuildHeartbeatInterval, b.publishUnderLock)
 }
 
-// buildCommitted builds and publishes pending. isNew is set if the session has just committed it, and so holds no table lock.
-func (b *Builder) buildCommitted(ctx context.Context, pending Pending, isNew bool) error {
-	var heartbeatDelay time.Duration
-	if isNew {
-		heartbeatDelay = catalog.BuildHeartbeatInterval
-	}
+// FinishBuild builds pending, which another statement has committed and may still be building. A failure leaves it as it is.
+func (b *Builder) FinishBuild(ctx context.Context, pending Pending) error {
+	return txn.HideUnknownOutcome(b.buildCommitted(ctx, pending, 0, func(ctx context.Context, pending Pending) error {
+		return b.Catalog.RunChange(ctx, pending.publish) // The session may hold table locks.
+	}))
+}
+
+// publishUnderLock lets the open writers of the table commit first. The caller must hold no table lock.
+func (b *Builder) publishUnderLock(ctx context.Context, pending Pending) error {
+	return b.TableLocks.RunChange(ctx, pending.publish, pending.Relation)
+}
+
+// buildCommitted builds pending, and then calls publish. Its first heartbeat follows heartbeatDelay.
+func (b *Builder) buildCommitted(ctx context.Context, pending Pending, heartbeatDelay time.Duration, publish func(context.Context, Pending) error) error {
 	var heartbeats sync.WaitGroup
 	defer heartbeats.Wait()
 	ctx, stopHeartbeats := context.WithCancel(ctx)
@@ -109,10 +117,7 @@ func (b *Builder) buildCommitted(ctx context.Context, pending Pending, isNew boo
 			return err
 		}
 	}
-	if isNew {
-		return b.TableLocks.RunChange(ctx, pending.publish, pending.Relation)
-	}
-	return b.Catalog.RunChange(ctx, pending.publish)
+	return publish(ctx, pending)
 }
 
 // runTransaction commits what body writes, in one attempt.

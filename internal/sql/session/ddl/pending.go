@@ -2,7 +2,6 @@ package ddl
 
 import (
 	"context"
-	"reflect"
 	"slices"
 
 	"tessel/internal/schema"
@@ -87,24 +86,22 @@ func findPendingSince(earlier *catalog.Snapshot, relation *catalog.Relation) *Pe
 	return pending
 }
 
-// CanBuildOnline reports whether the uncommitted changes of snapshot only add pending indexes and constraints to
-// one table. They can then commit before their build, because a failure can undo them.
-func CanBuildOnline(snapshot *catalog.Snapshot) bool {
-	all := ListPending(snapshot)
-	if len(all) == 1 && !snapshot.IsNewTable(all[0].Relation) && len(all[0].Checks) == 0 && len(all[0].Indexes) == 1 && all[0].Indexes[0].IsReferencedKey() {
-		return true // Foreign keys work without that index, so nothing has to be undone.
-	}
-	if len(all) != 1 || snapshot.IsNewTable(all[0].Relation) || !snapshot.ChangesOnly(all[0].Relation.ID) {
+// CanBuildOnline reports whether the changes of editor can commit before their build: either a failure can
+// undo all of them, because they only add pending indexes and constraints to one table, or it need not undo any.
+func CanBuildOnline(editor *catalog.Editor) bool {
+	all := ListPending(editor.Snapshot())
+	if len(all) != 1 || editor.Snapshot().IsNewTable(all[0].Relation) {
 		return false
 	}
-	committed, undone := snapshot.WithoutUncommittedChanges().LookupID(all[0].Relation.ID).Table, all[0].Relation.Table.Clone()
-	all[0].removeFrom(undone)
-	return undone.Name == committed.Name && undone.LastColumnID == committed.LastColumnID && reflect.DeepEqual(undone.Columns, committed.Columns) &&
-		slices.Equal(undone.Checks, committed.Checks) && undone.ID == committed.ID && undone.PrimaryKeyName == committed.PrimaryKeyName &&
-		slices.EqualFunc(undone.Indexes, committed.Indexes, func(a, b schema.Index) bool {
-			return a.ID == b.ID && a.Name == b.Name && a.Origin == b.Origin && a.ParentNumber == b.ParentNumber
-		}) &&
-		reflect.DeepEqual(undone.ForeignKeys, committed.ForeignKeys) && reflect.DeepEqual(undone.PartitionOf, committed.PartitionOf)
+	undone := *all[0].Relation
+	undone.Table = undone.Table.Clone()
+	all[0].removeFrom(undone.Table)
+	return all[0].IsOnlyReferencedKey() || editor.IsUndoneBy(undone)
+}
+
+// IsOnlyReferencedKey reports whether p is just the index of a referenced key. Foreign keys hold without that index, so its build never fails a commit.
+func (p Pending) IsOnlyReferencedKey() bool {
+	return len(p.Checks) == 0 && len(p.Indexes) == 1 && p.Indexes[0].IsReferencedKey()
 }
 
 // CanBeViolated reports whether existing rows can make the build fail.
