@@ -57,6 +57,8 @@ type execution struct {
 	virtualTables VirtualTableReader
 	statistics    *Statistics
 	workTables    map[int]workTable
+	// partitionObserver may be nil.
+	partitionObserver PartitionObserver
 	// broadcasts holds the encoded batches of each Broadcast node of a fragment.
 	broadcasts [][]byte
 	// broadcastTables holds the hash table of each join with a Broadcast in a stage.

@@ -19,6 +19,12 @@ import (
 // Each further request has windowGrowthFactor times as many.
 const firstWindowLength, windowGrowthFactor = 8, 16
 
+// PartitionObserver follows the scans of partitioned tables. It must be safe for concurrent use.
+type PartitionObserver interface {
+	// ObservePartition precedes each read of rows or index entries of the partition with the object ID oid.
+	ObservePartition(oid int64)
+}
+
 // selectPartitions returns the ascending indexes of the members that scan has to read.
 func (x *execution) selectPartitions(scan *plan.Scan) (selected []int, err error) {
 	set := scan.Partitions.Set
@@ -61,6 +67,11 @@ func (x *execution) withPartitionSpans(scan *plan.Scan, spans []keys.Span, use f
 		}
 		if err = getFirstError(err, meter.Add(int(addedCount))); err != nil {
 			return err
+		}
+	}
+	if x.partitionObserver != nil {
+		for _, index := range listMembers(scan.Partitions, stored) {
+			x.partitionObserver.ObservePartition(scan.Partitions.Set.Members[index].OID)
 		}
 	}
 	return use(stored)

@@ -67,6 +67,8 @@ type Options struct {
 	Environment   *expr.Environment
 	Tables        TableReader
 	VirtualTables VirtualTableReader
+	// Partitions is nil, or learns which partitions the query reads.
+	Partitions PartitionObserver
 	// Exchanger is nil if every stage runs at the gateway.
 	Exchanger Exchanger
 	// MemoryLimit is the budget in bytes. 0 means DefaultMemoryLimit.
@@ -110,6 +112,7 @@ func runRoot(ctx context.Context, root *plan.Node, options Options, emit sink, i
 	x := &execution{
 		ctx: ctx, environment: new(*options.Environment), budget: NewBudget(options.MemoryLimit, options.MemoryPool),
 		tables: options.Tables, exchanger: options.Exchanger, virtualTables: options.VirtualTables, statistics: options.Statistics,
+		partitionObserver: options.Partitions,
 	}
 	defer x.budget.Close()
 	x.budget.SpillDirectory, x.budget.StartTime, x.budget.waitCtx = options.SpillDirectory, x.getStartTime(), ctx

@@ -12,27 +12,41 @@ import (
 type intervalParser struct {
 	months, days, microseconds int64
 	// seenUnits has one bit per Unit, because a unit may occur only once.
-	seenUnits   uint16
-	hasOverflow bool
-	hasClock    bool
+	seenUnits       uint16
+	hasOverflow     bool
+	hasClock        bool
+	usesDefaultUnit bool
 }
 
 // ParseInterval parses PostgreSQL's formats ("1 day 02:03:04", "1-2", "3 hours
 // ago") and ISO 8601 durations with designators ("P1DT2H"). A number without a
 // unit has defaultUnit, which is UnitSecond unless the type names a field.
 func ParseInterval(text string, defaultUnit Unit) (Interval, error) {
+	return new(intervalParser).parse(text, defaultUnit)
+}
+
+// ParseIntervalWithUnits is ParseInterval for a text in which no number needs a default unit.
+func ParseIntervalWithUnits(text string) (Interval, error) {
 	var parser intervalParser
-	var ok bool
-	if duration, isISO := strings.CutPrefix(trimSpace(text), "P"); isISO {
-		ok = parser.parseISO(duration)
-	} else {
-		ok = parser.parseFields(text, defaultUnit)
-	}
-	if !ok || parser.seenUnits == 0 {
+	interval, err := parser.parse(text, UnitSecond)
+	if err == nil && parser.usesDefaultUnit {
 		return Interval{}, newSyntaxError(IntervalType, text)
 	}
-	interval, err := MakeInterval(parser.months, parser.days, parser.microseconds)
-	if err != nil || parser.hasOverflow {
+	return interval, err
+}
+
+func (p *intervalParser) parse(text string, defaultUnit Unit) (Interval, error) {
+	var ok bool
+	if duration, isISO := strings.CutPrefix(trimSpace(text), "P"); isISO {
+		ok = p.parseISO(duration)
+	} else {
+		ok = p.parseFields(text, defaultUnit)
+	}
+	if !ok || p.seenUnits == 0 {
+		return Interval{}, newSyntaxError(IntervalType, text)
+	}
+	interval, err := MakeInterval(p.months, p.days, p.microseconds)
+	if err != nil || p.hasOverflow {
 		return Interval{}, sqlerror.New(sqlerror.IntervalFieldOverflow, `interval field value out of range: "%s"`, text)
 	}
 	return interval, nil
@@ -148,6 +162,7 @@ func (p *intervalParser) addQuantity(token, following string, defaultUnit Unit) 
 	unit := defaultUnit
 	switch kind {
 	case tokenEnd:
+		p.usesDefaultUnit = true
 	case tokenWord:
 		unit, ok = LookupUnit(name)
 	default:

@@ -17,6 +17,9 @@ func (r *Relation) bindTable() (err error) {
 	return nil
 }
 
+// HasMutableValues reports whether an index or a generated column of an earlier release depends on the catalog. A change of its types must rewrite the table.
+func (r *Relation) HasMutableValues() bool { return len(r.computed.MutableTexts) > 0 }
+
 // GenerateColumns sets the generated columns of a table row.
 func (r *Relation) GenerateColumns(environment *expr.Environment, row []types.Datum) (err error) {
 	for i, ordinal := range r.computed.GeneratedOrdinals {

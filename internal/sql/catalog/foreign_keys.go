@@ -21,6 +21,11 @@ func (k *ForeignKey) IsInherited() bool {
 	return k.ParentNumber != 0 && k.Child.Table.PartitionOf != nil
 }
 
+// IsCopyOf reports whether k is a partition's copy of other.
+func (k *ForeignKey) IsCopyOf(other *ForeignKey) bool {
+	return k.Child.GetParentID() == other.Child.ID && k.ParentNumber == other.Number
+}
+
 type foreignKeyCache struct {
 	once    sync.Once
 	all     []*ForeignKey

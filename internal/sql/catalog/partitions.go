@@ -32,6 +32,11 @@ type Partition struct {
 	HasOwnConstraints bool
 }
 
+// IsMove reports whether two versions of a row of the parent belong in different partitions.
+func (p *Partitioned) IsMove(oldRow, newRow []types.Datum) bool {
+	return oldRow[p.KeyOrdinal] != newRow[p.KeyOrdinal] && p.FindValue(oldRow[p.KeyOrdinal]) != p.FindValue(newRow[p.KeyOrdinal])
+}
+
 // GetOID returns the pg_class.oid of r.
 func (r *Relation) GetOID() int64 { return int64(r.ID) << OIDPartBits }
 

@@ -108,6 +108,8 @@ type Sequence struct {
 	MinIndex uint64 `cbor:",omitempty"`
 	// Previous is set if a setval has moved the sequence back and kept Origin.
 	Previous PreviousCounter `cbor:",omitzero"`
+	// TypeSize is the size in bytes of the integer type, or 0 if a release up to 0.4.0 has defined the sequence.
+	TypeSize int16 `cbor:",omitempty"`
 	// CacheSize is the n of CACHE n. 0 means 1.
 	CacheSize uint64 `cbor:",omitempty"`
 	// Timeline is that of the catalog when the counter was started.
@@ -117,6 +119,18 @@ type Sequence struct {
 	// OwnerID and OwnerColumnID name the column that the sequence is dropped with, if not 0.
 	OwnerID       keys.TableID
 	OwnerColumnID schema.ColumnID
+}
+
+// GetType returns the integer type of s. Without a TypeSize, that is the smallest one whose own bound s has, or else bigint.
+func (s *Sequence) GetType() types.Type {
+	for _, candidate := range []types.Type{types.Int2, types.Int4} {
+		minimum, maximum := candidate.IntRange()
+		if s.TypeSize == candidate.Size() ||
+			s.TypeSize == 0 && s.Minimum >= minimum && s.Maximum <= maximum && (s.Minimum == minimum || s.Maximum == maximum) {
+			return candidate
+		}
+	}
+	return types.Int8
 }
 
 // PreviousCounter is the counter that a setval has replaced. Statements that began before its commit still use that one,

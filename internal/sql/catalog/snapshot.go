@@ -159,7 +159,7 @@ func (s *Snapshot) HasDefinitions(relations []*Relation) bool {
 // HasDataOf reports whether the names of table, an earlier definition, and of its remaining columns denote the same data in s, but for the commits of writers.
 func (s *Snapshot) HasDataOf(table *Relation) bool {
 	found := s.Lookup(table.Schema, table.Name)
-	return found == table || found.hasRowsOf(table) && found.RewriteCount == table.RewriteCount &&
+	return found == table || found.HasRowsOf(table) &&
 		!slices.ContainsFunc(table.Table.Columns, func(column schema.Column) bool {
 			ordinal, isFound := found.Table.FindColumn(column.Name)
 			return isFound && !column.IsHidden && found.Table.Columns[ordinal].ID != column.ID
@@ -168,13 +168,18 @@ func (s *Snapshot) HasDataOf(table *Relation) bool {
 
 // KeepsColumnsOf reports whether r, which may be nil, has the rows of the table previous, and each of its visible columns under the same name.
 func (r *Relation) KeepsColumnsOf(previous *Relation) bool {
-	return r.hasRowsOf(previous) && !slices.ContainsFunc(previous.Table.Columns, func(column schema.Column) bool {
+	return r.hasStorageOf(previous) && !slices.ContainsFunc(previous.Table.Columns, func(column schema.Column) bool {
 		ordinal, isFound := r.Table.FindColumn(column.Name)
 		return !column.IsHidden && (!isFound || r.Table.Columns[ordinal].ID != column.ID)
 	})
 }
 
-func (r *Relation) hasRowsOf(previous *Relation) bool {
+// HasRowsOf reports whether r, which may be nil, has the rows of the table previous, but for the commits of writers.
+func (r *Relation) HasRowsOf(previous *Relation) bool {
+	return r.hasStorageOf(previous) && r.RewriteCount == previous.RewriteCount
+}
+
+func (r *Relation) hasStorageOf(previous *Relation) bool {
 	return r != nil && r.Table != nil && r.Table.ID == previous.Table.ID
 }
 

@@ -277,3 +277,25 @@ func visitLocations(root proto.Message, visit func(protoreflect.Message, protore
 		return true
 	})
 }
+
+// TypedLiteral is a string literal with a cast.
+type TypedLiteral struct{ Value, TypeName string }
+
+// ReplaceLiterals returns the expression text with literals in place of the string literals at those locations of its tree.
+// It leaves those that have a cast of their own.
+func ReplaceLiterals(text string, literals map[int32]TypedLiteral) (string, error) {
+	node, err := ParseExpression(text)
+	if err != nil {
+		return "", err
+	}
+	replacements := map[int32]replacement{}
+	for location, literal := range literals {
+		replacements[location] = replacement{quoteLiteral(literal.Value) + "::" + literal.TypeName, 1}
+	}
+	visitLocations(node, func(message protoreflect.Message, _ protoreflect.FieldDescriptor) {
+		if cast, isCast := message.Interface().(*pg.TypeCast); isCast {
+			delete(replacements, cast.Arg.GetAConst().GetLocation())
+		}
+	})
+	return spliceTokens(text, replacements)
+}

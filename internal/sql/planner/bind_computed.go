@@ -21,6 +21,9 @@ type ComputedValues struct {
 	Generated         []*expr.Expr
 	// Indexes has an element for each index of the table.
 	Indexes []expr.IndexExpressions
+	// MutableTexts has the expressions whose results depend on a type or a name in the catalog. Releases up to 0.4.0
+	// have stored such definitions, so they still bind. A new one is refused.
+	MutableTexts []string
 }
 
 // BindComputedValues binds the generated columns, index expressions and index predicates of table.
@@ -29,9 +32,13 @@ func BindComputedValues(table *schema.Table) (ComputedValues, error) {
 	return runBinder(nil, "", nil, func(b *binder) ComputedValues {
 		b.names.isStored, b.values.rowTable = true, table
 		bind := func(text string, convert func(*expr.Expr) *expr.Expr) *expr.Expr {
+			b.values.hasFoldedType = false
 			value := convert(b.bindRowExpression(table, must(parser.ParseExpression(text))))
 			if value.Contains(isMutable) || !value.IsSerializable() || value.ListClockReadings() != 0 {
-				fail(sqlerror.InvalidObjectDefinition, "the expression %s of an index or a generated column is not immutable", text)
+				panic(bindFailure{NewMutableError(text)})
+			}
+			if b.values.hasFoldedType || value.Contains(convertsObjectName) {
+				computed.MutableTexts = append(computed.MutableTexts, text)
 			}
 			rejectIf(b.builder.usesAllColumns, "a whole row in an index or a generated column")
 			return value
@@ -56,6 +63,11 @@ func BindComputedValues(table *schema.Table) (ComputedValues, error) {
 		}
 		return computed
 	})
+}
+
+// NewMutableError returns the error for text as the expression of an index or a generated column.
+func NewMutableError(text string) *sqlerror.Error {
+	return sqlerror.New(sqlerror.InvalidObjectDefinition, "the expression %s of an index or a generated column is not immutable", text)
 }
 
 // CopyStarName marks the * that stands for the columns of COPY table TO. SQL cannot name a *.
@@ -114,6 +126,16 @@ func isMutable(e *expr.Expr) bool {
 		return true
 	}
 	return dependsOnTimeZone(e) || e.Kind == expr.KindCall && (e.Function.Volatility == expr.Volatile || len(e.Arguments) == 0)
+}
+
+// convertsObjectName reports whether the node e converts between an object ID and its name, which only a query can look up.
+func convertsObjectName(e *expr.Expr) bool {
+	isObjectID := func(e *expr.Expr) bool {
+		return e.Type.Element() == types.RegType || expr.IsCatalogReference(e.Type.Element())
+	}
+	isText := func(e *expr.Expr) bool { return e.Type.Element().Class() == types.ClassString }
+	return e.Kind == expr.KindCast && isObjectID(e) && isText(e.Arguments[0]) ||
+		(e.Kind == expr.KindCast || e.Kind == expr.KindCall) && isText(e) && slices.ContainsFunc(e.Arguments, isObjectID)
 }
 
 // dependsOnTimeZone reports whether the node e may depend on the time zone.

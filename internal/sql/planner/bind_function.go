@@ -46,9 +46,11 @@ func (b *binder) bindFunction(s *scope, call *pg.FuncCall) *expr.Expr {
 		return b.bindRegression(s, name, call)
 	case name == "pg_typeof" && len(call.Args) == 1:
 		requireScalarSyntax(name, call)
+		b.values.hasFoldedType = true
 		return expr.NewConstant(types.NewString(b.values.formatTypeOf(b.bindExpression(s, call.Args[0]))), types.Text)
 	case slices.Contains(enumFunctions, name) && len(call.Args) == 1:
 		requireScalarSyntax(name, call)
+		b.values.hasFoldedType = true
 		return bindEnumFunction(name, b.bindExpression(s, call.Args[0]).Type)
 	}
 	b.values.rejectMissingFunction(name)

@@ -48,6 +48,19 @@ func QualifyTable(catalog Catalog, table *schema.Table) (*schema.Table, error) {
 	})
 }
 
+// ParseQualifiedDefault returns the default of column, or else that of its domain, or NULL. It means the same under every search path.
+func ParseQualifiedDefault(catalog Catalog, column schema.Column) (*pg.Node, error) {
+	if column.Domain != nil {
+		column.Default = cmp.Or(column.Default, column.Domain.Default)
+	}
+	column.Default, column.Generated = cmp.Or(column.Default, "NULL"), ""
+	qualified, err := QualifyTable(catalog, &schema.Table{Columns: []schema.Column{column}})
+	if err != nil {
+		return nil, err
+	}
+	return parser.ParseExpression(qualified.Columns[0].Default)
+}
+
 func (b *binder) normalizeTable(environment *expr.Environment, table, previous *schema.Table) struct{} {
 	normalize := func(text *string, isStored bool, bind func(*pg.Node)) {
 		if b.names.isStored = isStored; *text != "" {
@@ -63,7 +76,7 @@ func (b *binder) normalizeTable(environment *expr.Environment, table, previous *
 	}
 	for i := range table.Indexes {
 		index, bind := &table.Indexes[i], func(node *pg.Node) { b.bindRowExpression(table, node) }
-		isStored := slices.ContainsFunc(previous.Indexes, func(old schema.Index) bool { return old.Name == index.Name })
+		isStored := slices.ContainsFunc(previous.Indexes, func(old schema.Index) bool { return old.Name == index.Name || old.ID == index.ID })
 		normalize(&index.Predicate, isStored, bind)
 		for j := range index.Expressions {
 			normalize(&index.Expressions[j].Text, isStored, bind)

@@ -16,6 +16,8 @@ type valueResolver struct {
 	environment
 	// domains has the bound expressions whose type is a domain.
 	domains map[*expr.Expr]*schema.UserType
+	// hasFoldedType is set once a call has become a constant that describes a type, such as the last label of an enum.
+	hasFoldedType bool
 	// rowTable is the table of BindComputedValues, whose columns have the only user types that it knows.
 	rowTable          *schema.Table
 	expansionSize     int

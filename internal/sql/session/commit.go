@@ -95,7 +95,7 @@ func (s *Session) commitRows(ctx context.Context) (protocol.Timestamp, error) {
 	s.tableLocks.ReleaseLocks(0) // A rerun may lack the change of an earlier attempt.
 	t.buffer.Transaction.TableLockTS = 0
 	// The check may run on another goroutine, also after a canceled Commit has returned.
-	snapshot, used, isProvisional, clock := t.snapshot, tablelock.UsedTables{Written: t.writtenTables, Reads: t.tableReads}, t.isProvisional, t.clock
+	snapshot, used, isProvisional, clock := t.snapshot, tablelock.UsedTables{Written: t.writtenTables, Reads: t.tableReads, Partitions: t.partitionReads}, t.isProvisional, t.clock
 	advisoryLocks := s.advisoryLocks
 	if err := s.waitForUsedTables(ctx); err != nil {
 		return 0, err

@@ -47,7 +47,7 @@ func (s *Session) prepareChange(ctx context.Context) error {
 	lockTS := s.tableLocks.GetLockTS()
 	if s.tableLocks.IsHolder() {
 		t.buffer.Transaction.TableLockTS = lockTS // A holder must wait for no row, whose owner may wait for it.
-		if err := s.tableLocks.CheckEarlyReads(ctx, t.snapshot, addPartitionReads(t.snapshot.WithoutUncommittedChanges(), t.tableReads), t.writtenTables); err != nil {
+		if err := s.tableLocks.CheckEarlyReads(ctx, t.snapshot, t.tableReads, t.writtenTables); err != nil {
 			return err
 		}
 	}
@@ -73,7 +73,7 @@ func (s *Session) rebaseCatalog(current *catalog.Snapshot) (*catalog.Snapshot, e
 	if rebased == nil || !current.HasDefinitions(written) {
 		return nil, catalog.ErrTableChanged
 	}
-	return rebased, tablelock.UsedTables{Reads: t.tableReads}.Check(current)
+	return rebased, tablelock.UsedTables{Reads: t.tableReads, Partitions: t.partitionReads}.Check(current)
 }
 
 // rebaseBeforeCommit moves the transaction past the changes of the catalog that have committed since its last statement.

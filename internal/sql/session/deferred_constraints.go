@@ -20,7 +20,7 @@ type constraintMode struct {
 
 func (s *foreignKeyState) isDeferred(key *catalog.ForeignKey) bool {
 	for _, mode := range slices.Backward(s.modes) {
-		if mode.key == nil || mode.key.Child.ID == key.Child.ID && mode.key.Number == key.Number {
+		if mode.key == nil || mode.key.Child.ID == key.Child.ID && mode.key.Number == key.Number || key.IsCopyOf(mode.key) {
 			return mode.isDeferred && key.IsDeferrable
 		}
 	}

@@ -47,7 +47,9 @@ func (x *execution) trackChanges(writer *dml.Writer) error {
 			return err
 		}
 	}
-	changes := &foreignkey.Changes{Table: writer.Table, Keys: foreignKeys, ChargeMemory: x.session.foreignKeyMemory.Add}
+	changes := &foreignkey.Changes{
+		Table: writer.Table, Partitioned: x.snapshot.GetPartitioned(writer.Table), Keys: foreignKeys, ChargeMemory: x.session.foreignKeyMemory.Add,
+	}
 	x.changes, writer.RecordChange = append(x.changes, changes), changes.Record
 	return nil
 }
@@ -73,7 +75,7 @@ func (x *execution) enforceForeignKeys() error {
 			switch {
 			case action == schema.NoAction && t.foreignKeys.isDeferred(event.Key):
 				t.foreignKeys.deferred = append(t.foreignKeys.deferred, event)
-			case action != schema.Cascade && action != schema.SetNull: // The default of SET DEFAULT may be the removed key.
+			case event.NeedsCheck():
 				checks = append(checks, event)
 			}
 		}

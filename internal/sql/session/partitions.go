@@ -11,7 +11,6 @@ import (
 	"tessel/internal/sql/planner"
 	"tessel/internal/sql/session/ddl"
 	"tessel/internal/sql/session/dml"
-	"tessel/internal/sql/tablelock"
 )
 
 // A statement on a partitioned table is admitted as a writer of that table. It becomes a writer of a partition only
@@ -32,6 +31,9 @@ func (x *execution) newRouting(table *catalog.Relation) dml.Routing {
 }
 
 func (u partitionUser) BindChecks(table *schema.Table) ([]planner.Check, error) {
+	if err := checkUniqueIndexesIntact(table); err != nil {
+		return nil, err
+	}
 	return planner.BindChecks(u.Names(), table)
 }
 
@@ -43,6 +45,7 @@ func (u partitionUser) UsePartition(table *catalog.Relation) error {
 		t.writtenTables = append(t.writtenTables, table)
 	}
 	s.mu.Unlock()
+	u.ObservePartition(table.GetOID()) // Unlike a write, a read outlasts ROLLBACK TO.
 	if err := u.Cluster().Catalog.CheckTableIntact(table.Table); err != nil || s.tableLocks.HasLockedTables() {
 		return err // A holder has locked all partitions before the statement.
 	}
@@ -67,17 +70,6 @@ func (x *execution) useOwners(format catalog.RowFormat, rowKeys ...keys.Key) (er
 // getLockedFormat returns the format of the table of lock.
 func (x *execution) getLockedFormat(lock planner.Lock) catalog.RowFormat {
 	return x.snapshot.GetRowFormat(x.snapshot.LookupTable(lock.Table))
-}
-
-// addPartitionReads returns reads, followed by a read of each partition that one of their tables has in snapshot.
-func addPartitionReads(snapshot *catalog.Snapshot, reads []tablelock.TableRead) []tablelock.TableRead {
-	all := slices.Clip(reads)
-	for _, read := range reads {
-		for _, partition := range snapshot.ListPartitions(read.Table) {
-			all = append(all, tablelock.TableRead{Table: partition, ReadTS: read.ReadTS})
-		}
-	}
-	return all
 }
 
 // MaintainPartitions carries out the partition policies until ctx ends.

@@ -146,7 +146,7 @@ func (x *execution) newOptions(vectorNodeCount int, rows *txn.Transaction, stati
 		Trace:               &x.session.scanTrace,
 	}
 	return exec.Options{
-		Environment: &x.environment, Tables: reader, Exchanger: reader, VirtualTables: x, Statistics: statistics,
+		Environment: &x.environment, Tables: reader, Exchanger: reader, VirtualTables: x, Partitions: x, Statistics: statistics,
 		MemoryLimit: x.settings.QueryMemoryLimit, MemoryPool: x.session.engine.config.Memory, SpillDirectory: x.session.engine.config.SpillDirectory,
 		IsAdmitted: len(x.session.memory.largeStatements) > 0, VectorNodeCount: vectorNodeCount, Throttle: x.session.engine.config.Throttle,
 		History: &x.prepared.statement.history,

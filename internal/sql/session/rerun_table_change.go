@@ -16,14 +16,21 @@ import (
 // At READ COMMITTED, no lock has kept those rows current, so they need only be from the same data.
 func (s *Session) keepEarlyQuery(logged loggedStatement) bool {
 	t := &s.transaction
-	if logged.earlyReadTS == 0 || !logged.writer.IsSent() || s.tableLocks.IsHolder() ||
-		slices.ContainsFunc(logged.plan.relations, func(used *catalog.Relation) bool { return used.Table != nil && !t.snapshot.HasDataOf(used) }) {
+	if logged.earlyReadTS == 0 || !logged.writer.IsSent() || s.tableLocks.IsHolder() {
 		return false
 	}
+	var reads []tablelock.TableRead
 	for _, used := range logged.plan.relations {
 		if used.Table != nil {
-			t.tableReads = append(t.tableReads, tablelock.TableRead{Table: used, ReadTS: logged.earlyReadTS})
+			reads = append(reads, tablelock.TableRead{Table: used, ReadTS: logged.earlyReadTS, Catalog: logged.earlyCatalog})
 		}
+	}
+	if t.checkReadsBeforeWrite(reads, logged.partitionReads) != nil {
+		return false
+	}
+	t.tableReads = append(t.tableReads, reads...)
+	for _, partition := range logged.partitionReads.List() {
+		t.getPartitionReads().Add(partition)
 	}
 	t.logStatement(logged.call, &execution{call: logged.call, outcome: logged.outcome, writer: logged.writer}, logged.tag)
 	return true
@@ -33,7 +40,7 @@ func (s *Session) keepEarlyQuery(logged loggedStatement) bool {
 func (x *execution) markEarlyQuery(planned *cachedPlan) {
 	if x.plan != nil && x.prepared.statement.isData() && planned.Write == nil && len(planned.Steps) == 0 && len(planned.ListLocks()) == 0 && !planned.HasStatefulCalls &&
 		!x.session.tableLocks.IsWriter() && !x.snapshot.HasUncommittedChanges() && hasStatementSnapshots(x.settings) {
-		x.earlyReadTS = x.getReadTS()
+		x.earlyReadTS, x.earlyCatalog = x.getReadTS(), x.snapshot
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/session/settings"
 	"tessel/internal/sql/session/sqltxn"
+	"tessel/internal/sql/tablelock"
 )
 
 // loggedStatement is what a rerun needs to repeat a statement, and to tell whether the client could notice.
@@ -34,6 +35,10 @@ type outcome struct {
 	plan *cachedPlan
 	// earlyReadTS is 0, or the timestamp of a query for keepEarlyQuery.
 	earlyReadTS protocol.Timestamp
+	// earlyCatalog is the catalog of that query.
+	earlyCatalog *catalog.Snapshot
+	// partitionReads is that of the statement's attempt, if the statement reads a partitioned table.
+	partitionReads *tablelock.PartitionReads
 	// drawnValues has the first results of nextval. Session.mu guards it while the statement runs.
 	drawnValues []drawnValue
 }

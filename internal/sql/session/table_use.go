@@ -3,6 +3,7 @@ package session
 import (
 	"slices"
 
+	"tessel/internal/keys"
 	"tessel/internal/protocol"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/planner"
@@ -22,12 +23,42 @@ func (x *execution) recordTableReads(planned *cachedPlan) {
 		if committed == nil || committed.Table.ID != x.snapshot.LookupID(id).Table.ID {
 			continue
 		}
+		if committed.IsPartitioned() {
+			x.partitionReads = t.getPartitionReads()
+		}
 		if index := slices.IndexFunc(t.tableReads, func(read tablelock.TableRead) bool { return read.Table == committed }); index >= 0 {
 			t.tableReads[index].ReadTS = min(t.tableReads[index].ReadTS, x.getReadTS())
 			continue
 		}
-		t.tableReads = append(t.tableReads, tablelock.TableRead{Table: committed, ReadTS: x.getReadTS()})
+		t.tableReads = append(t.tableReads, tablelock.TableRead{Table: committed, ReadTS: x.getReadTS(), Catalog: x.snapshot.WithoutUncommittedChanges()})
 	}
+}
+
+func (t *transaction) getPartitionReads() *tablelock.PartitionReads {
+	if t.partitionReads == nil {
+		t.partitionReads = &tablelock.PartitionReads{}
+	}
+	return t.partitionReads
+}
+
+// ObservePartition implements exec.PartitionObserver. It is recordTableReads for a partition, which only the execution selects.
+func (x *execution) ObservePartition(oid int64) {
+	if x.partitionReads == nil || x.source != nil {
+		return
+	}
+	id := keys.TableID(oid >> catalog.OIDPartBits)
+	if committed := x.snapshot.WithoutUncommittedChanges().LookupID(id); committed != nil && !x.snapshot.IsNewTable(x.snapshot.LookupID(id)) {
+		x.partitionReads.Add(committed)
+	}
+}
+
+// checkReadsBeforeWrite fails with catalog.ErrTableChanged unless a statement in the transaction's catalog finds the data of earlier reads.
+func (t *transaction) checkReadsBeforeWrite(reads []tablelock.TableRead, partitions *tablelock.PartitionReads) error {
+	committed := t.snapshot.WithoutUncommittedChanges()
+	if partitions.HasRemoved(committed) {
+		return catalog.ErrTableChanged
+	}
+	return tablelock.UsedTables{Reads: reads, Partitions: partitions}.Check(committed)
 }
 
 func (x *execution) getReadTS() protocol.Timestamp {
@@ -44,13 +75,16 @@ func (t *transaction) recordRewrite(table *catalog.Relation, assignedColumns []i
 	}
 	lastColumnID := t.snapshot.WithoutUncommittedChanges().LookupID(table.ID).Table.LastColumnID
 	if len(assignedColumns) == 0 || slices.ContainsFunc(assignedColumns, func(ordinal int) bool { return table.Table.Columns[ordinal].ID <= lastColumnID }) {
-		t.rewrittenIDs = append(t.rewrittenIDs, table.ID)
+		for _, stored := range t.snapshot.AddPartitions([]*catalog.Relation{table}) {
+			t.rewrittenIDs = append(t.rewrittenIDs, stored.ID)
+		}
 	}
 }
 
-// countRewrites raises the RewriteCount of each changed table that the transaction has written before the change, or that is in rewrittenIDs.
+// countRewrites raises the RewriteCount of each changed table, and of each partition of one, that the transaction has written
+// before the change, or that is in rewrittenIDs.
 func (t *transaction) countRewrites(editor *catalog.Editor) error {
-	for _, committed := range t.snapshot.ListChangedTables() {
+	for _, committed := range t.snapshot.WithoutUncommittedChanges().AddPartitions(t.snapshot.ListChangedTables()) {
 		current := t.snapshot.LookupID(committed.ID)
 		if current != nil && (slices.Contains(t.rewrittenIDs, committed.ID) || slices.Contains(t.writtenTables, committed)) {
 			rewritten := *current

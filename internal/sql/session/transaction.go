@@ -65,9 +65,11 @@ type attempt struct {
 	// newConstraints has those that the transaction has added to tables with older rows, even if it has removed them since.
 	newConstraints []*ddl.NewConstraints
 	// tableReads must have the same data when the transaction commits. See recordRewrite for rewrittenIDs.
-	tableReads   []tablelock.TableRead
-	rewrittenIDs []keys.TableID
-	foreignKeys  foreignKeyState
+	tableReads []tablelock.TableRead
+	// partitionReads is nil until a statement reads a partitioned table.
+	partitionReads *tablelock.PartitionReads
+	rewrittenIDs   []keys.TableID
+	foreignKeys    foreignKeyState
 }
 
 // pipelineState lasts until the call of Execute returns.
@@ -293,7 +295,7 @@ func (x *execution) beginWrite(command string, table *catalog.Relation) error {
 		}
 	}
 	// The write may depend on a table or column that another transaction has replaced, with which no key would conflict.
-	if err := (tablelock.UsedTables{Reads: t.tableReads}).Check(t.snapshot.WithoutUncommittedChanges()); err != nil {
+	if err := t.checkReadsBeforeWrite(t.tableReads, t.partitionReads); err != nil {
 		return err
 	}
 	return x.checkNotTruncated()

@@ -55,7 +55,13 @@ func mustExecute(t *testing.T, subject engine, sql string) result {
 // runScript runs each statement once on reference, and once on each of subjects.
 func runScript(t *testing.T, path string, reference engine, subjects ...engine) {
 	t.Helper()
-	for _, s := range readScript(t, path) {
+	compareStatements(t, path, readScript(t, path), reference, subjects...)
+}
+
+// compareStatements is runScript for the statements of the script at path.
+func compareStatements(t *testing.T, path string, statements []scriptStatement, reference engine, subjects ...engine) {
+	t.Helper()
+	for _, s := range statements {
 		expected := result{err: sqlerror.Unsupported("this statement")}
 		if !s.isUnsupported {
 			if expected = reference.execute(t.Context(), s.statement); (expected.err != nil) != s.fails {

@@ -19,12 +19,31 @@ var errWrittenBeforeLock = errors.Join(clustererror.NewSerializationFailure(
 type TableRead struct {
 	Table  *catalog.Relation
 	ReadTS protocol.Timestamp
+	// Catalog is the committed one of that statement.
+	Catalog *catalog.Snapshot
+}
+
+// addPartitionReads returns reads, followed by a read of each partition that one of their tables has in snapshot.
+// A table that has been attached since has brought rows that the read has missed, whatever their age, and so has a ReadTS of 0.
+func addPartitionReads(snapshot *catalog.Snapshot, reads []TableRead) []TableRead {
+	all := slices.Clip(reads)
+	for _, read := range reads {
+		for _, partition := range snapshot.ListPartitions(read.Table) {
+			added := TableRead{Table: partition, ReadTS: read.ReadTS}
+			if earlier := read.Catalog.LookupID(partition.ID); earlier != nil && earlier.GetParentID() != read.Table.ID {
+				added.ReadTS = 0
+			}
+			all = append(all, added)
+		}
+	}
+	return all
 }
 
 // CheckEarlyReads keeps a copy that precedes the lock of its source from losing a write. It fails if snapshot replaces the data
 // of a table that was written between the transaction's read and the lock. If written has the table that
 // now has the name, the new rows may derive from any of reads, so the same holds for all of them.
 func (p *Participant) CheckEarlyReads(ctx context.Context, snapshot *catalog.Snapshot, reads []TableRead, written []*catalog.Relation) error {
+	reads = addPartitionReads(snapshot.WithoutUncommittedChanges(), reads)
 	for _, previous := range snapshot.ListChangedTables() {
 		next := snapshot.Lookup(previous.Schema, previous.Name)
 		if next.KeepsColumnsOf(previous) {
@@ -43,8 +62,11 @@ func (p *Participant) CheckEarlyReads(ctx context.Context, snapshot *catalog.Sna
 	return nil
 }
 
-// checkUnwritten fails if the table of read has a commit in (read.ReadTS, endTS].
+// checkUnwritten fails if the table of read has a commit in (read.ReadTS, endTS], or if ReadTS is 0.
 func (m *Manager) checkUnwritten(ctx context.Context, read TableRead, endTS protocol.Timestamp) error {
+	if read.ReadTS == 0 {
+		return errWrittenBeforeLock
+	}
 	span := keys.TableSpan(read.Table.Table.ID)
 	if err := m.waitForResolutions(ctx, span, endTS); err != nil {
 		return err

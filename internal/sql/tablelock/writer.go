@@ -171,11 +171,14 @@ type UsedTables struct {
 	// Written must stay as they are. The tables of Reads must keep their data, which permits additions.
 	Written []*catalog.Relation
 	Reads   []TableRead
+	// Partitions may be nil.
+	Partitions *PartitionReads
 }
 
 // Check fails with catalog.ErrTableChanged unless the tables are valid in current.
 func (u UsedTables) Check(current *catalog.Snapshot) error {
-	if !current.HasDefinitions(u.Written) || slices.ContainsFunc(u.Reads, func(read TableRead) bool { return !current.HasDataOf(read.Table) }) {
+	if !current.HasDefinitions(u.Written) || u.Partitions.HasReplaced(current) ||
+		slices.ContainsFunc(u.Reads, func(read TableRead) bool { return !current.HasDataOf(read.Table) }) {
 		return catalog.ErrTableChanged
 	}
 	return nil

@@ -69,6 +69,7 @@ func (e *Executor) alterTable(ctx context.Context, statement *pg.AlterTableStmt)
 	}
 	for _, node := range commands {
 		command := node.GetAlterTableCmd()
+		e.action = tableAction{command, &change}
 		err := e.changeTable(ctx, statement.Relation, statement.MissingOk, command.Behavior == pg.DropBehavior_DROP_CASCADE,
 			func(builder *tableBuilder) error {
 				builder.rowChange, change.previous = &change, relation.Table
@@ -78,15 +79,17 @@ func (e *Executor) alterTable(ctx context.Context, statement *pg.AlterTableStmt)
 			return err
 		}
 	}
-	if change.needsRewrite {
-		return e.rewriteWithPartitions(ctx, earlier, relation, change.values)
+	if e.action = (tableAction{}); relation == nil || relation.Table == nil {
+		return nil // IF EXISTS has applied.
+	} else if err := e.changeRows(ctx, earlier, relation, &change); err != nil || change.needsRewrite {
+		return err
 	}
 	if slices.ContainsFunc(statement.Cmds, isIrreversible) && len(ListNewConstraints(earlier, e.Editor.Snapshot())) > 0 {
 		return sqlerror.Unsupported("an ALTER TABLE that both adds a constraint and drops or changes something").
 			WithHint("Send the actions as separate statements.")
 	}
-	if changed := e.Path.Lookup(earlier, statement.Relation.Schemaname, statement.Relation.Relname); changed.IsPartitioned() && slices.ContainsFunc(commands, setsOptions) {
-		return e.createPolicyPartitions(ctx, changed.ID)
+	if relation.IsPartitioned() && slices.ContainsFunc(commands, setsOptions) {
+		return e.createPolicyPartitions(ctx, relation.ID)
 	}
 	return nil
 }
@@ -186,7 +189,7 @@ func (b *tableBuilder) alterColumn(command *pg.AlterTableCmd, ordinal int) (err 
 	case command.Subtype == pg.AlterTableType_AT_DropColumn:
 		return b.dropColumn(ordinal)
 	case column.Identity != schema.IdentityNone:
-		return sqlerror.New(sqlerror.SyntaxError, "column %q of relation %q is an identity column", column.Name, b.table.Name)
+		return b.newIdentityError(ordinal)
 	case command.Subtype == pg.AlterTableType_AT_DropNotNull:
 		return b.dropNotNull(ordinal)
 	case column.Generated != "":
@@ -194,9 +197,20 @@ func (b *tableBuilder) alterColumn(command *pg.AlterTableCmd, ordinal int) (err 
 	case command.Def == nil:
 		column.Default = ""
 	default:
+		b.forgetDefault(ordinal)
 		column.Default, err = b.excerpter.ExtractExpression(command.Def)
 	}
 	return err
+}
+
+// forgetDefault precedes a new default for the column at ordinal. Its names are those of the session, even if it has the text of the stored one.
+func (b *tableBuilder) forgetDefault(ordinal int) {
+	b.table.Columns[ordinal].Default, b.previous = "", b.previous.Clone()
+	b.previous.Columns[b.previous.FindColumnByID(b.table.Columns[ordinal].ID)].Default = ""
+}
+
+func (b *tableBuilder) newIdentityError(ordinal int) error {
+	return sqlerror.New(sqlerror.SyntaxError, "column %q of relation %q is an identity column", b.table.Columns[ordinal].Name, b.table.Name)
 }
 
 func (b *tableBuilder) dropNotNull(ordinal int) error {
@@ -231,7 +245,9 @@ func (b *tableBuilder) addColumnToRows(ctx context.Context, definition *pg.Colum
 	if err != nil {
 		return err
 	}
-	b.rowChange.recordNewColumn(*column, definition)
+	if err := b.recordNewColumn(ordinal); err != nil {
+		return err
+	}
 	if defaultValue.IsVolatile() || column.Generated != "" || column.Domain.HasConstraints() {
 		b.rowChange.needsRewrite = true
 		return nil

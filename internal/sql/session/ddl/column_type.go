@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"cmp"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -41,65 +42,102 @@ func (b *tableBuilder) changeColumnType(name string, definition *pg.ColumnDef) e
 	if err != nil {
 		return err
 	}
-	column, previous, conversion := &b.table.Columns[ordinal], b.table.Columns[ordinal], definition.RawDefault
-	if err := b.bindColumnType(column, definition.TypeName, definition.CollClause); err != nil {
+	next, previous, conversion := b.table.Columns[ordinal], b.table.Columns[ordinal], definition.RawDefault
+	if err := b.bindColumnType(&next, definition.TypeName, definition.CollClause); err != nil {
 		return err
 	}
 	switch {
 	case ordinal == b.table.GetPartitionKeyOrdinal():
 		return sqlerror.New(sqlerror.InvalidTableDefinition, "cannot alter column %q because it is part of the partition key of relation %q", name, b.table.Name)
-	case b.rowChange.values[column.ID] != nil:
+	case b.rowChange.values[next.ID] != nil:
 		return sqlerror.New(sqlerror.FeatureNotSupported, "cannot alter type of column %q twice", name)
 	case computed.IsGeneratedFrom(ordinal):
 		return sqlerror.New(sqlerror.FeatureNotSupported, "cannot alter type of column %q, which a generated column uses", name)
-	case column.Generated != "" && conversion != nil:
+	case next.Generated != "" && conversion != nil:
 		return sqlerror.New(sqlerror.InvalidTableDefinition, "cannot specify USING when altering type of generated column %q", name)
-	case conversion == nil && !expr.CanCast(previous.Type, column.Type, expr.Assignment):
-		return sqlerror.New(sqlerror.DatatypeMismatch, "column %q cannot be cast automatically to type %s", name, column.Type).WithHint("Add a USING clause.")
-	case slices.Contains([]types.Kind{types.KindJSON, types.KindJSONB}, column.Type.Kind) && (b.table.IsKeyColumn(ordinal) ||
-		slices.ContainsFunc(b.table.Indexes, func(index schema.Index) bool { return slices.Contains(index.Columns, ordinal) })):
-		return sqlerror.Unsupported("a key column of type %s", column.Type)
+	case conversion == nil && !expr.CanCast(previous.Type, next.Type, expr.Assignment):
+		return sqlerror.New(sqlerror.DatatypeMismatch, "column %q cannot be cast automatically to type %s", name, next.Type).WithHint("Add a USING clause.")
 	}
-	for _, relation := range b.Editor.Snapshot().ListRelations() {
-		if relation.View != nil && slices.Contains(relation.View.UsedColumns, b.table.FormatName()+"."+name) {
-			return sqlerror.New(sqlerror.FeatureNotSupported, "cannot alter type of column %q, which view %s uses", name, relation.FormatName())
-		}
+	if err := b.retypeColumn(ordinal, next, b.rowChange); err != nil {
+		return err
 	}
-	if conversion != nil || !previous.Type.IsInteger() || !column.Type.IsInteger() {
-		b.revalidateForeignKeys(column.ID)
+	if conversion != nil || !previous.Type.IsInteger() || !next.Type.IsInteger() {
+		b.revalidateForeignKeys(next.ID)
 	}
 	if conversion != nil {
 		if err := planner.CheckConversion(b.Catalog, b.rowChange.previous, conversion); err != nil {
 			return err
 		}
 	}
-	if column.Identity != schema.IdentityNone {
-		if err := b.changeIdentityType(*column); err != nil {
-			return err
-		}
+	if (conversion == nil || isPlainConversion(conversion, name, definition.TypeName)) && isWidening(previous.Type, next.Type) &&
+		(!next.Domain.HasConstraints() || next.Domain.IsSame(previous.Domain)) {
+		return nil
 	}
-	if conversion == nil || isPlainConversion(conversion, name, definition.TypeName) {
-		if isWidening(previous.Type, column.Type) && (previous.Type == column.Type || !computed.ReadsColumn(ordinal)) &&
-			(!column.Domain.HasConstraints() || column.Domain.IsSame(previous.Domain)) {
-			return nil
-		}
-	}
-	if conversion == nil {
-		conversion = newColumnReference(name)
-	}
-	column.MissingValue, b.rowChange.needsRewrite = types.Null, true
-	b.rowChange.setValue(column.ID, conversion)
+	b.table.Columns[ordinal].MissingValue, b.rowChange.needsRewrite = types.Null, true
+	b.rowChange.setValue(next.ID, cmp.Or(conversion, newColumnReference(name)))
 	return nil
 }
 
-func (b *tableBuilder) changeIdentityType(column schema.Column) error {
-	if !column.Type.IsInteger() || column.Domain != nil {
+// retypeColumn gives the column at ordinal the type of next. It has all that depends on the table's own indexes,
+// checks, default and views, and so runs for the named table and for each of its partitions.
+func (b *tableBuilder) retypeColumn(ordinal int, next schema.Column, change *rowChange) error {
+	column := &b.table.Columns[ordinal]
+	if slices.Contains([]types.Kind{types.KindJSON, types.KindJSONB}, next.Type.Kind) && (b.table.IsKeyColumn(ordinal) ||
+		slices.ContainsFunc(b.table.Indexes, func(index schema.Index) bool { return slices.Contains(index.Columns, ordinal) })) {
+		return sqlerror.Unsupported("a key column of type %s", next.Type)
+	}
+	for _, relation := range b.Editor.Snapshot().ListRelations() {
+		if relation.View != nil && slices.Contains(relation.View.UsedColumns, b.table.FormatName()+"."+column.Name) {
+			return sqlerror.New(sqlerror.FeatureNotSupported, "cannot alter type of column %q, which view %s uses", column.Name, relation.FormatName())
+		}
+	}
+	if column.Identity != schema.IdentityNone {
+		if err := b.changeIdentityType(*column, next); err != nil {
+			return err
+		}
+	}
+	if column.Type != next.Type {
+		computed, err := planner.BindComputedValues(b.table)
+		if err != nil {
+			return err
+		}
+		if change.retypedNames = append(change.retypedNames, column.Name); computed.ReadsColumn(ordinal) || len(computed.MutableTexts) > 0 {
+			change.outdatedIDs = append(change.outdatedIDs, b.relation.ID)
+		}
+	}
+	if !isWidening(column.Type, next.Type) {
+		if err := planner.PinLiterals(b.Catalog, b.Environment, b.table, ordinal, next.Type); err != nil {
+			return err
+		}
+		column.MissingValue = types.Null
+		b.markExpressionsStored()
+	}
+	column.Type, column.Domain = next.Type, next.Domain
+	return nil
+}
+
+// revalidateChecks adds a validation for each check of table that reads one of the widened columns in names.
+// Their values stay, but a result such as that of to_hex depends on the type.
+func (e *Executor) revalidateChecks(table *schema.Table, names []string) error {
+	checks, err := planner.BindChecks(e.Catalog, table)
+	for _, check := range checks {
+		isWidened := func(ordinal int) bool { return slices.Contains(names, table.Columns[ordinal].Name) }
+		if check.Domain == nil && slices.ContainsFunc(check.Condition.Columns(), isWidened) {
+			e.BoundChecks = append(e.BoundChecks, newCheckValidation(table, table.Checks[findCheck(table, check.Name)]))
+		}
+	}
+	return err
+}
+
+func (b *tableBuilder) changeIdentityType(column, next schema.Column) error {
+	if !next.Type.IsInteger() || next.Domain != nil {
 		return errIdentityType
 	}
 	for _, owned := range b.listOwnedSequences(b.relation.ID) {
 		if changed := *owned; owned.Sequence.OwnerColumnID == column.ID {
 			changed.Sequence = new(*owned.Sequence)
-			if err := changeSequenceType(changed.Sequence, column.Type); err != nil {
+			changed.Sequence.TypeSize = cmp.Or(changed.Sequence.TypeSize, column.Type.Size())
+			if err := changeSequenceType(changed.Sequence, next.Type); err != nil {
 				return err
 			}
 			return b.Editor.Put(changed)

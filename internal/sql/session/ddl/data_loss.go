@@ -10,6 +10,8 @@ import (
 	"tessel/internal/sqlerror"
 )
 
+const acceptDataLossOption = "accept_data_loss"
+
 // setOptions runs ALTER TABLE ... SET (...), which sets a partition policy or has accept_data_loss. That makes each index and
 // constraint of a table with a data loss pending again, so the change commits only if all agree with the rows. Its foreign keys become NOT VALID.
 // In any other table, it builds the damaged indexes again.
@@ -20,10 +22,20 @@ func (b *tableBuilder) setOptions(ctx context.Context, command *pg.AlterTableCmd
 		return err
 	}
 	for _, option := range options {
-		if element := option.GetDefElem(); element.Defname != "accept_data_loss" || element.Defnamespace != "" || element.Arg != nil || isReset {
+		if element := option.GetDefElem(); element.Defname != acceptDataLossOption || element.Defnamespace != "" || element.Arg != nil || isReset {
 			return sqlerror.Unsupported("ALTER TABLE ... with another option than a partition policy or a tuning parameter, or than SET (accept_data_loss) without a value")
 		}
 	}
+	return b.acceptDataLoss(ctx)
+}
+
+// acceptsDataLoss reports whether command, which may be nil, has the option accept_data_loss.
+func acceptsDataLoss(command *pg.AlterTableCmd) bool {
+	return command.GetSubtype() == pg.AlterTableType_AT_SetRelOptions &&
+		slices.ContainsFunc(command.Def.GetList().GetItems(), func(option *pg.Node) bool { return option.GetDefElem().Defname == acceptDataLossOption })
+}
+
+func (b *tableBuilder) acceptDataLoss(ctx context.Context) error {
 	hadLoss, err := b.Editor.AcceptDataLoss(b.table)
 	if err != nil {
 		return err

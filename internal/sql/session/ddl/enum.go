@@ -153,7 +153,7 @@ func (e *Executor) replaceEnumInTable(ctx context.Context, relation *catalog.Rel
 	switch err := builder.finish(); {
 	case sqlerror.GetCode(err) == sqlerror.UndefinedObject || sqlerror.GetCode(err) == sqlerror.InvalidTextRepresentation:
 		return newNamedEnumError(relation)
-	case err != nil || !movesLabels:
+	case err != nil || !movesLabels && !relation.HasMutableValues():
 		return err
 	case relation.IsTemporary() && relation.Schema != e.Path.TemporarySchema:
 		return sqlerror.Unsupported("adding a label before others while a temporary table of another session has the enum")

@@ -48,6 +48,8 @@ type Executor struct {
 	newParentIDs []keys.TableID
 	// isOnly is set if the statement names its table with ONLY.
 	isOnly bool
+	// action is the running one of an ALTER TABLE, or else the zero value.
+	action tableAction
 }
 
 // GetCommand returns the command tag of node, or "" if this package does not run it.

@@ -92,12 +92,17 @@ func (e *Executor) reconcileReferencedKey(ctx context.Context, relation *catalog
 	})
 }
 
-// revalidateForeignKeys follows the conversion of the column with the ID columnID.
+// revalidateForeignKeys follows the conversion of the column with the ID columnID. A partition's copy of a key that is NOT VALID may be valid.
 func (b *tableBuilder) revalidateForeignKeys(columnID schema.ColumnID) {
-	for _, key := range b.Editor.Snapshot().ListForeignKeys(b.relation.ID) {
-		if !key.IsNotValid && (key.Child.ID == b.relation.ID && slices.Contains(key.ColumnIDs, columnID) || key.ParentID == b.relation.ID && slices.Contains(key.ParentColumnIDs, columnID)) {
-			// The new versions lock both tables.
-			b.Validations, b.newParentIDs = append(b.Validations, Validation{ChildID: key.Child.ID, Name: key.Name}), append(b.newParentIDs, key.ParentID, key.Child.ID)
+	snapshot := b.Editor.Snapshot()
+	for _, key := range snapshot.ListForeignKeys(b.relation.ID) {
+		isConverted := key.Child.ID == b.relation.ID && slices.Contains(key.ColumnIDs, columnID) || key.ParentID == b.relation.ID && slices.Contains(key.ParentColumnIDs, columnID)
+		for _, other := range snapshot.ListAllForeignKeys() {
+			if isConverted && !other.IsNotValid && (other == key || key.IsNotValid && other.IsCopyOf(key)) {
+				// The new versions lock the tables.
+				b.Validations = append(b.Validations, Validation{ChildID: other.Child.ID, Name: other.Name})
+				b.newParentIDs = append(b.newParentIDs, key.ParentID, key.Child.ID, other.Child.ID)
+			}
 		}
 	}
 }

@@ -131,6 +131,11 @@ func (b *tableBuilder) checkComputedValues() error {
 	if err != nil {
 		return err
 	}
+	for _, text := range computed.MutableTexts {
+		if stored, err := planner.BindComputedValues(b.previous); err != nil || !slices.Contains(stored.MutableTexts, text) {
+			return planner.NewMutableError(text)
+		}
+	}
 	if slices.ContainsFunc(computed.GeneratedOrdinals, b.table.IsKeyColumn) {
 		return sqlerror.Unsupported("a generated column in the primary key")
 	}

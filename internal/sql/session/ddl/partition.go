@@ -129,7 +129,7 @@ func (b *tableBuilder) addColumnOptions(ctx context.Context, definition *pg.Colu
 		case pg.ConstrType_CONSTR_NULL:
 			continue
 		case pg.ConstrType_CONSTR_DEFAULT:
-			b.table.Columns[ordinal].Default = ""
+			b.forgetDefault(ordinal)
 		default:
 		}
 		if err := b.addColumnConstraint(ctx, &b.table.Columns[ordinal], node.GetConstraint()); err != nil {

@@ -156,7 +156,7 @@ func joinConditions(operator string, conditions []string) string {
 	}
 }
 
-// BoundCheck is a condition that no row of a table may satisfy after a statement has added a partition. The statement
+// BoundCheck is a condition that no row of a table may satisfy after a statement has added a partition or widened a column. The statement
 // locks that table, and dml.Writer checks the transaction's later rows, so one validation after the lock suffices.
 type BoundCheck struct {
 	table     *schema.Table

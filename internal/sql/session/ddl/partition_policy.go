@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 	"strconv"
-	"time"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -85,9 +84,8 @@ func setPolicyOption(policy *schema.PartitionPolicy, option *pg.DefElem, isReset
 		return nil
 	}
 	// A number without a unit would count as seconds.
-	value, err := types.ParseText(types.IntervalType, text, time.UTC)
-	if _, numberErr := strconv.ParseFloat(text, 64); err == nil && numberErr != nil {
-		*target = value.Interval()
+	if value, err := types.ParseIntervalWithUnits(text); err == nil {
+		*target = value
 	}
 	if *target == (types.Interval{}) || target.Months < 0 || target.Days < 0 || target.Microseconds < 0 {
 		return sqlerror.New(sqlerror.InvalidParameterValue, "parameter %q must be a positive interval with a unit, not %q", option.Defname, text)

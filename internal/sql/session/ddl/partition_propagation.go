@@ -2,6 +2,7 @@ package ddl
 
 import (
 	"context"
+	"reflect"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -16,12 +17,25 @@ import (
 )
 
 // A statement changes a partitioned table like any other. The difference between its two versions is then applied to each partition.
+// An action on what a partition may have of its own, such as a default, is applied as such, even if it has left the parent as it was.
+
+// tableAction is one action of an ALTER TABLE.
+type tableAction struct {
+	command   *pg.AlterTableCmd
+	rowChange *rowChange
+}
+
+// appliesTo reports whether the action has the kind subtype, and names the column called columnName.
+func (a tableAction) appliesTo(columnName string, subtype pg.AlterTableType) bool {
+	return a.command.GetSubtype() == subtype && a.command.GetName() == columnName
+}
 
 // parentChange is a change of a partitioned table.
 type parentChange struct {
 	previous, next *schema.Table
 	// isOnly is set if the statement has ONLY.
 	isOnly bool
+	action tableAction
 }
 
 // propagateChange follows a change of previous. It changes its partitions, or if it is one, checks that it still matches its parent.
@@ -31,11 +45,14 @@ func (e *Executor) propagateChange(ctx context.Context, previous *catalog.Relati
 	if parentID := next.GetParentID(); parentID != 0 {
 		return checkInheritedParts(snapshot.LookupID(parentID).Table, previous.Table, next.Table)
 	}
-	change := parentChange{previous.Table, next.Table, e.isOnly}
+	change := parentChange{previous.Table, next.Table, e.isOnly, e.action}
 	for _, partition := range snapshot.ListPartitions(next) {
 		err := e.editOneTable(ctx, partition, cascade, func(builder *tableBuilder) error {
 			defer builder.markExpressionsStored()
-			return change.apply(ctx, builder)
+			if err := change.apply(ctx, builder); err != nil || !change.needsOwner(partition.Table, builder.table) {
+				return err
+			}
+			return e.requireOwner(partition)
 		})
 		if err != nil {
 			return err
@@ -44,21 +61,10 @@ func (e *Executor) propagateChange(ctx context.Context, previous *catalog.Relati
 	return nil
 }
 
-// rewriteWithPartitions is rewriteTable for previous, a table of the catalog earlier, or for each of its partitions.
-func (e *Executor) rewriteWithPartitions(ctx context.Context, earlier *catalog.Snapshot, previous *catalog.Relation, values map[schema.ColumnID]*pg.Node) error {
-	parent := e.Editor.Snapshot().LookupID(previous.ID).Table
-	for _, partition := range earlier.ListPartitions(previous) {
-		table, ownValues := e.Editor.Snapshot().LookupID(partition.ID).Table, map[schema.ColumnID]*pg.Node{}
-		for i, ordinal := range tablepartition.MatchColumns(parent, table) {
-			if value, isChanged := values[parent.Columns[i].ID]; isChanged {
-				ownValues[table.Columns[ordinal].ID] = value
-			}
-		}
-		if err := e.rewriteTable(ctx, partition, ownValues); err != nil {
-			return err
-		}
-	}
-	return e.rewriteTable(ctx, previous, values)
+// needsOwner reports whether the role must own a partition to change it from previous to next. As in PostgreSQL, an index or a foreign key needs only the parent.
+func (c parentChange) needsOwner(previous, next *schema.Table) bool {
+	return c.action.command.GetSubtype() == pg.AlterTableType_AT_AlterColumnType ||
+		!reflect.DeepEqual(previous.Columns, next.Columns) || !slices.Equal(previous.Checks, next.Checks)
 }
 
 // markExpressionsStored keeps finish from resolving the names of inherited expressions in the session's search path.
@@ -76,6 +82,9 @@ func (c parentChange) apply(ctx context.Context, b *tableBuilder) error {
 				return err
 			}
 		}
+	}
+	if acceptsDataLoss(c.action.command) && !c.isOnly {
+		return b.acceptDataLoss(ctx)
 	}
 	return nil
 }
@@ -133,19 +142,13 @@ func (c parentChange) changeColumns(b *tableBuilder) error {
 // changeColumn applies the change from old to next to the partition's column at ordinal.
 func (c parentChange) changeColumn(b *tableBuilder, ordinal int, old, next schema.Column) error {
 	column := &b.table.Columns[ordinal]
-	if next.Type != old.Type || !next.Domain.IsSame(old.Domain) {
+	setsDefault, dropsNotNull := c.action.appliesTo(old.Name, pg.AlterTableType_AT_ColumnDefault), c.action.appliesTo(old.Name, pg.AlterTableType_AT_DropNotNull)
+	switch {
+	case c.action.appliesTo(old.Name, pg.AlterTableType_AT_AlterColumnType):
 		if err := c.requirePartitions(); err != nil {
 			return err
 		}
-		// Unless the type is only wider, the statement rewrites the rows.
-		if column.Type, column.Domain = next.Type, next.Domain; !isWidening(old.Type, next.Type) {
-			column.MissingValue = types.Null
-		}
-	}
-	if next.Default != old.Default && next.Identity == schema.IdentityNone && !c.isOnly {
-		column.Default = next.Default
-	}
-	switch {
+		return b.retypeColumn(ordinal, next, c.action.rowChange)
 	case next.Name != old.Name:
 		if err := c.requirePartitions(); err != nil {
 			return err
@@ -154,12 +157,16 @@ func (c parentChange) changeColumn(b *tableBuilder, ordinal int, old, next schem
 	case next.NotNull && !old.NotNull && !column.NotNull:
 		b.setNotNull(ordinal)
 		return c.requirePartitions()
-	case old.NotNull && !next.NotNull:
-		if err := c.requirePartitions(); err != nil {
-			return err
-		}
+	case c.isOnly && dropsNotNull && old.NotNull:
+		return c.requirePartitions()
+	case c.isOnly || !setsDefault && !dropsNotNull:
+		return nil
+	case column.Identity != schema.IdentityNone:
+		return b.newIdentityError(ordinal)
+	case dropsNotNull:
 		return b.dropNotNull(ordinal)
 	default:
+		column.Default = next.Default
 		return nil
 	}
 }

@@ -10,6 +10,8 @@ import (
 	"tessel/internal/keys"
 	"tessel/internal/schema"
 	"tessel/internal/sql/catalog"
+	"tessel/internal/sql/planner"
+	"tessel/internal/tablepartition"
 	"tessel/internal/types"
 )
 
@@ -28,7 +30,11 @@ type rowChange struct {
 	previous     *schema.Table
 	needsRewrite bool
 	actionCount  int
-	// values has, by ID, the expressions over the previous row for the new and the converted columns. A column with nil takes its default.
+	// retypedNames has the columns with a new type. outdatedIDs has the tables and partitions that store the result of an
+	// expression over one of them, and so are rewritten even without needsRewrite.
+	retypedNames []string
+	outdatedIDs  []keys.TableID
+	// values has, by ID, the expressions over the previous row for the new and the converted columns.
 	values map[schema.ColumnID]*pg.Node
 }
 
@@ -39,18 +45,12 @@ func (c *rowChange) setValue(id schema.ColumnID, value *pg.Node) {
 	c.values[id] = value
 }
 
-// recordNewColumn keeps the default of definition, which a later action may replace.
-func (c *rowChange) recordNewColumn(column schema.Column, definition *pg.ColumnDef) {
-	var value *pg.Node
-	if column.Default == "" && (column.Domain == nil || column.Domain.Default == "") {
-		value = &pg.Node{Node: &pg.Node_AConst{AConst: &pg.A_Const{Isnull: true}}}
-	}
-	for _, node := range definition.Constraints {
-		if constraint := node.GetConstraint(); constraint.Contype == pg.ConstrType_CONSTR_DEFAULT {
-			value = constraint.RawExpr
-		}
-	}
-	c.setValue(column.ID, value)
+// recordNewColumn keeps the default of the column at ordinal, which a later action may replace.
+func (b *tableBuilder) recordNewColumn(ordinal int) error {
+	column := b.table.Columns[ordinal]
+	value, err := planner.ParseQualifiedDefault(b.Catalog, column)
+	b.rowChange.setValue(column.ID, value)
+	return err
 }
 
 func newColumnReference(name string) *pg.Node {
@@ -68,6 +68,30 @@ func (b *tableBuilder) replaceStorage(ctx context.Context) (err error) {
 	}
 	// Without rows, whatever is being built is complete.
 	Pending{Indexes: b.table.Indexes, Checks: slices.Clone(b.table.Checks)}.markValid(b.table)
+	return nil
+}
+
+// changeRows follows the actions of an ALTER TABLE on named, a table of the catalog earlier. It rewrites or validates each table that stores its rows.
+func (e *Executor) changeRows(ctx context.Context, earlier *catalog.Snapshot, named *catalog.Relation, change *rowChange) (err error) {
+	namedTable := e.Editor.Snapshot().LookupID(named.ID).Table
+	for _, previous := range earlier.AddPartitions([]*catalog.Relation{named}) {
+		switch table := e.Editor.Snapshot().LookupID(previous.ID).Table; {
+		case previous.IsPartitioned(): // Only its partitions have rows.
+		case change.needsRewrite || slices.Contains(change.outdatedIDs, previous.ID):
+			values := map[schema.ColumnID]*pg.Node{}
+			for i, ordinal := range tablepartition.MatchColumns(namedTable, table) {
+				if value := change.values[namedTable.Columns[i].ID]; value != nil {
+					values[table.Columns[ordinal].ID] = value
+				}
+			}
+			err = e.rewriteTable(ctx, previous, values)
+		case len(change.retypedNames) > 0:
+			err = e.revalidateChecks(table, change.retypedNames)
+		}
+		if err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
@@ -91,12 +115,11 @@ func (e *Executor) rewriteTable(ctx context.Context, previous *catalog.Relation,
 	}
 	for i, column := range builder.table.Columns {
 		builder.table.Columns[i].MissingValue = types.Null
-		value, isChanged := values[column.ID]
-		if column.IsHidden || column.Generated != "" || isChanged && value == nil {
+		if column.IsHidden || column.Generated != "" {
 			continue
 		}
 		insert.Cols = append(insert.Cols, pg.MakeResTargetNodeWithName(column.Name, -1))
-		query.TargetList = append(query.TargetList, pg.MakeResTargetNodeWithVal(cmp.Or(value, newColumnReference(column.Name)), -1))
+		query.TargetList = append(query.TargetList, pg.MakeResTargetNodeWithVal(cmp.Or(values[column.ID], newColumnReference(column.Name)), -1))
 	}
 	e.Rewrites = append(e.Rewrites, Rewrite{Previous: previous, Insert: &pg.Node{Node: &pg.Node_InsertStmt{InsertStmt: insert}}})
 	return builder.finish()

@@ -95,20 +95,18 @@ func bindBuiltinType(name *pg.TypeName) (types.Type, error) {
 	return declared.Type, nil
 }
 
-// changeSequenceType moves each bound of sequence that is the bound of an integer type to that of valueType.
+// changeSequenceType moves each bound of sequence that is the bound of its type to that of valueType.
 func changeSequenceType(sequence *catalog.Sequence, valueType types.Type) error {
 	if !valueType.IsInteger() {
 		return sqlerror.New(sqlerror.InvalidParameterValue, "sequence type must be smallint, integer, or bigint, not %s", valueType)
 	}
 	minimum, maximum := valueType.IntRange()
-	for _, previousType := range []types.Type{types.Int2, types.Int4, types.Int8} {
-		previousMinimum, previousMaximum := previousType.IntRange()
-		if sequence.Minimum == previousMinimum {
-			sequence.Minimum = minimum
-		}
-		if sequence.Maximum == previousMaximum {
-			sequence.Maximum = maximum
-		}
+	previousMinimum, previousMaximum := sequence.GetType().IntRange()
+	if sequence.TypeSize = valueType.Size(); sequence.Minimum == previousMinimum {
+		sequence.Minimum = minimum
+	}
+	if sequence.Maximum == previousMaximum {
+		sequence.Maximum = maximum
 	}
 	if !slices.IsSorted([]int64{minimum, sequence.Minimum, sequence.Origin, sequence.Maximum, maximum}) {
 		return sqlerror.New(sqlerror.InvalidParameterValue, "the values of the sequence, %d to %d from %d, are out of range for type %s",
@@ -240,7 +238,7 @@ func buildSequence(valueType types.Type, options []*pg.Node) (sequence catalog.S
 	if cacheSize < 1 {
 		return sequence, sqlerror.New(sqlerror.InvalidParameterValue, "CACHE (%d) must be greater than zero", cacheSize)
 	}
-	sequence.CacheSize = uint64(cacheSize)
+	sequence.CacheSize, sequence.TypeSize = uint64(cacheSize), valueType.Size()
 	return sequence, nil
 }
 

@@ -16,21 +16,25 @@ import (
 
 func (b *Builder) validateChecks(ctx context.Context, transaction *txn.Transaction, snapshot *catalog.Snapshot, pending Pending) error {
 	table := pending.findTable(snapshot).Table
-	name := table.Name
 	// A RENAME may have changed the expressions since pending.
 	for _, check := range table.Checks {
 		if !pending.hasCheck(check) {
 			continue
 		}
-		violation := sqlerror.New(sqlerror.CheckViolation, "check constraint %q of relation %q is violated by some row", check.Name, name)
-		if check.NotNullColumnID != 0 {
-			violation = sqlerror.New(sqlerror.NotNullViolation, "relation %q contains null values that violate %s", name, check.Expression)
-		}
-		if err := b.requireNoRow(ctx, b.newReader(transaction), snapshot, table, "NOT ("+check.Expression+")", violation); err != nil {
+		validation := newCheckValidation(table, check)
+		if err := b.requireNoRow(ctx, b.newReader(transaction), snapshot, table, validation.condition, validation.violation); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func newCheckValidation(table *schema.Table, check schema.Check) BoundCheck {
+	violation := sqlerror.New(sqlerror.CheckViolation, "check constraint %q of relation %q is violated by some row", check.Name, table.Name)
+	if check.NotNullColumnID != 0 {
+		violation = sqlerror.New(sqlerror.NotNullViolation, "relation %q contains null values that violate %s", table.Name, check.Expression)
+	}
+	return BoundCheck{table, "NOT (" + check.Expression + ")", violation}
 }
 
 // requireNoRow fails with violation if a row of table satisfies condition.

@@ -18,6 +18,7 @@ import (
 type PartitionUser interface {
 	// UsePartition precedes the statement's first lock or write of a row of table.
 	UsePartition(table *catalog.Relation) error
+	// BindChecks precedes the first new row of a partition with constraints of its own. It fails if they cannot be enforced.
 	BindChecks(table *schema.Table) ([]planner.Check, error)
 }
 
@@ -131,8 +132,7 @@ func (w *Writer) checkBound(row []types.Datum) error {
 
 // changesPartition reports whether newRow belongs elsewhere than oldRow.
 func (w *Writer) changesPartition(oldRow, newRow []types.Datum) bool {
-	p := w.Partitioned
-	return w.isRouted() && oldRow[p.KeyOrdinal] != newRow[p.KeyOrdinal] && p.FindValue(oldRow[p.KeyOrdinal]) != p.FindValue(newRow[p.KeyOrdinal])
+	return w.isRouted() && w.Partitioned.IsMove(oldRow, newRow)
 }
 
 // moveToPartition is updateRow for a row that changes its partition. Finish inserts the new row and its entries.

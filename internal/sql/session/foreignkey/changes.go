@@ -43,10 +43,31 @@ func (e Event) GetAction() schema.Action {
 	return [...]schema.Action{Referenced: schema.NoAction, Deleted: e.Key.OnDelete, Updated: e.Key.OnUpdate}[e.Kind]
 }
 
+// NeedsCheck reports whether a row may still violate the key after the action of the event.
+func (e Event) NeedsCheck() bool {
+	switch e.GetAction() {
+	case schema.SetNull:
+		return false
+	case schema.Cascade:
+		return e.Kind == Updated && mayRoundValues(e.Key)
+	default:
+		return true // The default of SET DEFAULT may be the removed key.
+	}
+}
+
+// mayRoundValues reports whether a column of the child may store a value of the parent as another, which may be its previous one.
+func mayRoundValues(key *catalog.ForeignKey) bool {
+	return !slices.EqualFunc(key.Child.Table.ListTypes(key.ChildOrdinals), key.Parent.Table.ListTypes(key.ParentOrdinals), func(child, parent types.Type) bool {
+		return child == parent || child == child.WithoutModifier()
+	})
+}
+
 // Changes collects the events of the writes to one table.
 type Changes struct {
 	Table *catalog.Relation
-	Keys  []*catalog.ForeignKey
+	// Partitioned is nil unless Table is partitioned.
+	Partitioned *catalog.Partitioned
+	Keys        []*catalog.ForeignKey
 	// ChargeMemory accounts for the kept values.
 	ChargeMemory func(sizeBytes int64) *sqlerror.Error
 
@@ -59,7 +80,7 @@ type Changes struct {
 func (c *Changes) Record(oldRow, newRow []types.Datum) (err error) {
 	for i := 0; i < len(c.Keys) && err == nil; i++ {
 		key := c.Keys[i]
-		if key.Child.ID == c.Table.ID && newRow != nil && differs(c.Table.Table, key.ChildOrdinals, oldRow, newRow) {
+		if key.Child.ID == c.Table.ID && newRow != nil && (differs(c.Table.Table, key.ChildOrdinals, oldRow, newRow) || c.isMove(oldRow, newRow)) {
 			values := selectValues(nil, newRow, key.ChildOrdinals)
 			if key.IsMatchFull && slices.ContainsFunc(values, types.Datum.IsNull) && slices.ContainsFunc(values, isNotNull) {
 				return NewMissingParentError(key, values, nil)
@@ -76,6 +97,12 @@ func (c *Changes) Record(oldRow, newRow []types.Datum) (err error) {
 		}
 	}
 	return err
+}
+
+// isMove reports whether an update changes the partition of a row. That is a new reference: the row's earlier
+// checks name its former partition, whose key may also be NOT VALID.
+func (c *Changes) isMove(oldRow, newRow []types.Datum) bool {
+	return c.Partitioned != nil && c.Partitioned.IsMove(oldRow, newRow)
 }
 
 func isNotNull(value types.Datum) bool { return !value.IsNull() }

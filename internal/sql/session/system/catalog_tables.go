@@ -71,7 +71,7 @@ func defineCatalogTables() []*Table {
 			typcategory char, typispreferred bool=f, typisdefined bool=t, typdelim char, typrelid oid=0, typelem oid=0, typarray oid=0,
 			typinput regproc, typoutput text, typreceive text, typsend text, typalign char=i, typstorage char, typnotnull bool=f,
 			typbasetype oid=0, typtypmod int4=-1, typndims int4=0, typcollation oid, typdefaultbin text, typdefault text, typacl _text`, listTypes),
-		define("pg_sequence", `seqrelid oid, seqtypid oid=20, seqstart int8, seqincrement int8, seqmax int8, seqmin int8, seqcache int8,
+		define("pg_sequence", `seqrelid oid, seqtypid oid, seqstart int8, seqincrement int8, seqmax int8, seqmin int8, seqcache int8,
 			seqcycle bool=f`, listSequences),
 		define("pg_am", `oid oid, amname name, amhandler text, amtype char`, listFixedRows(
 			row{"oid": heapOID, "amname": "heap", "amtype": "t"}, row{"oid": btreeOID, "amname": "btree", "amtype": "i"})),
@@ -93,7 +93,7 @@ func defineCatalogTables() []*Table {
 		})),
 		define("pg_indexes", `schemaname name, tablename name, indexname name, tablespace name, indexdef text`,
 			listForClasses(listTables, describeIndexes)),
-		define("pg_sequences", `schemaname name, sequencename name, sequenceowner name, data_type text=bigint, start_value int8, min_value int8,
+		define("pg_sequences", `schemaname name, sequencename name, sequenceowner name, data_type text, start_value int8, min_value int8,
 			max_value int8, increment_by int8, cycle bool=f, cache_size int8, last_value int8`, listSequenceStates),
 		define("pg_views", `schemaname name, viewname name, viewowner name, definition text`, listViews),
 		define("pg_stat_user_tables", `relid oid, schemaname name, relname name, n_live_tup int8`,
@@ -316,7 +316,7 @@ func listTypes(state State) (rows []row, err error) {
 func listSequences(state State) (rows []row, err error) {
 	for _, relation := range listVisibleRelations(state) {
 		if sequence := relation.Sequence; sequence != nil {
-			rows = append(rows, row{"seqrelid": getOID(relation), "seqstart": sequence.Start, "seqincrement": sequence.Increment,
+			rows = append(rows, row{"seqrelid": getOID(relation), "seqtypid": int64(sequence.GetType().OID()), "seqstart": sequence.Start, "seqincrement": sequence.Increment,
 				"seqmax": sequence.Maximum, "seqmin": sequence.Minimum, "seqcache": int64(max(sequence.CacheSize, 1))})
 		}
 	}
@@ -333,6 +333,7 @@ func listSequenceStates(state State) (rows []row, err error) {
 		}
 		described := row{
 			"schemaname": relation.Schema, "sequencename": relation.Name, "sequenceowner": getRoleName(state, relation.Owner), "start_value": sequence.Start,
+			"data_type": sequence.GetType().String(),
 			"min_value": sequence.Minimum, "max_value": sequence.Maximum, "increment_by": sequence.Increment, "cache_size": int64(max(sequence.CacheSize, 1)),
 		}
 		if privileges.Get(relation.ID)&(privilege.Select|privilege.Usage) != 0 {

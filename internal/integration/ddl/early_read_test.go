@@ -1,0 +1,86 @@
+package ddl_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"tessel/internal/integration/harness"
+	"tessel/internal/sqlerror"
+)
+
+// Each of the read, the change and the write names the parent or the partition, in all combinations.
+func TestWriterConflictsWithAChangeOfTheRowsThatItHasRead(t *testing.T) {
+	reads := []string{
+		"SELECT balance FROM %s WHERE id = 1", "SELECT sum(balance) FROM %s", "SELECT id FROM %s WHERE balance = 5",
+		"SELECT w.balance FROM accounts JOIN %s w USING (id) WHERE accounts.id < 2",
+		"SAVEPOINT s; UPDATE %s SET balance = balance + 0 WHERE id = 1 RETURNING balance; ROLLBACK TO s",
+	}
+	changes := []string{
+		"ALTER TABLE TOP ALTER balance TYPE bigint USING balance * 100", "TRUNCATE NAMED", "DROP TABLE NAMED",
+		"LOCK TABLE NAMED; UPDATE NAMED SET balance = 500", "LOCK TABLE ONLY TOP; UPDATE NAMED SET balance = 500",
+		"UPDATE NAMED SET balance = 500; COMMENT ON TABLE TOP IS 'in cents'",
+	}
+	harness.RunInEachLayout(t, func(t *testing.T, f harness.Fixture, layout harness.Layout) {
+		names, caseCount := layout.ListNames("wallets"), 0
+		for _, readName := range names {
+			for _, changedName := range names {
+				for _, change := range changes {
+					f.First.Run("DROP TABLE IF EXISTS " + names[0] + ";" + layout.FormatCreateTable("wallets", "id int PRIMARY KEY, balance int", "id"))
+					f.First.Run("CREATE INDEX ON " + names[0] + " (balance); INSERT INTO wallets VALUES (1, 5)")
+					read := fmt.Sprintf(reads[caseCount%len(reads)], readName)
+					caseCount++
+					f.First.Run("BEGIN;" + read)
+					f.Second.Run(strings.NewReplacer("TOP", names[0], "NAMED", changedName).Replace(change))
+					result := <-f.First.Send("UPDATE accounts SET balance = 5 WHERE id = 1; COMMIT")
+					require.Contains(t, []string{"error 40001", "error 42P01"}, result, "%s; %s on %s", read, change, changedName)
+					f.First.Run("ROLLBACK")
+				}
+			}
+		}
+	})
+}
+
+func TestWriterConflictsWithTheRewriteOfAPartitionAtItsCommit(t *testing.T) {
+	harness.RunOnCluster(t, func(_ *testing.T, f harness.Fixture) {
+		f.First.Run(harness.ParentTable.FormatCreateTable("wallets", "id int PRIMARY KEY, balance int", "id") + "; INSERT INTO wallets VALUES (1, 5), (2, 5)")
+		const copyBalance = "BEGIN ISOLATION LEVEL REPEATABLE READ; UPDATE accounts SET balance = (SELECT balance FROM wallets WHERE id = 1) WHERE id = 1"
+		f.First.Run(copyBalance)
+		f.Second.Run("TRUNCATE wallets_high")
+		f.First.RequireResult("COMMIT", "COMMIT")
+		f.First.Run(copyBalance)
+		f.Second.Run("TRUNCATE wallets_low")
+		f.First.RequireError("COMMIT", sqlerror.SerializationFailure)
+	})
+}
+
+func TestWriterDoesNotOverwriteTheSuccessorOfAPartitionThatItHasRead(t *testing.T) {
+	harness.RunOnCluster(t, func(_ *testing.T, f harness.Fixture) {
+		f.First.Run(harness.ParentTable.FormatCreateTable("wallets", "id int PRIMARY KEY, balance int", "id") + "; INSERT INTO wallets VALUES (1, 5), (2, 5)")
+		unrelated := harness.Client{Conn: f.Connect("gateway-1"), T: f.First.T}
+		unrelated.RequireResult("BEGIN; SELECT balance FROM wallets WHERE id = 2", "5")
+		f.First.RequireResult("BEGIN; SELECT balance FROM wallets WHERE id = 1", "5")
+		f.Second.Run(`ALTER TABLE wallets DETACH PARTITION wallets_low; CREATE TABLE wallets_cents PARTITION OF wallets FOR VALUES FROM (MINVALUE) TO (2);
+			INSERT INTO wallets SELECT id, balance * 100 FROM wallets_low; UPDATE wallets SET balance = 7 WHERE id = 2`)
+		f.First.RequireError("UPDATE wallets SET balance = 6 WHERE id = 1", sqlerror.SerializationFailure)
+		unrelated.RequireResult("UPDATE wallets SET balance = balance + 1 WHERE id = 2; COMMIT", "COMMIT")
+	})
+}
+
+func TestArchivingKeepsTheRowsOfATableThatIsAttachedAfterItsRead(t *testing.T) {
+	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
+		for _, removal := range []string{"TRUNCATE entries", "DROP TABLE entries", "DROP TABLE loaded"} {
+			for _, read := range []string{"INSERT INTO archive TABLE entries", "INSERT INTO archive TABLE entries RETURNING id"} {
+				f.First.Run(`DROP TABLE IF EXISTS entries, archive, loaded; CREATE TABLE entries (id int) PARTITION BY RANGE (id);
+					CREATE TABLE archive (id int); CREATE TABLE loaded (id int); INSERT INTO loaded VALUES (11)`)
+				f.First.Run("BEGIN;" + read)
+				f.Second.Run("ALTER TABLE entries ATTACH PARTITION loaded FOR VALUES FROM (10) TO (20)")
+				f.First.Run(removal)
+				require.Equal(t, "error 40001", <-f.First.Send("COMMIT"), removal)
+				f.First.RequireResult("TABLE entries", "11")
+			}
+		}
+	})
+}

@@ -1,0 +1,12 @@
+CREATE SEQUENCE bounded MAXVALUE 32767;
+CREATE SEQUENCE unbounded AS smallint;
+CREATE SEQUENCE descending AS int INCREMENT -1 MINVALUE -32768;
+CREATE TABLE items (id int GENERATED ALWAYS AS IDENTITY (MAXVALUE 32767), number smallint GENERATED ALWAYS AS IDENTITY, position serial);
+SELECT sequencename, data_type::text, min_value, max_value FROM pg_sequences ORDER BY 1;
+ALTER SEQUENCE bounded AS int;
+ALTER SEQUENCE unbounded AS int;
+ALTER SEQUENCE descending AS bigint;
+ALTER SEQUENCE items_position_seq AS bigint;
+ALTER TABLE items ALTER id TYPE bigint, ALTER number TYPE bigint;
+SELECT sequencename, data_type::text, min_value, max_value FROM pg_sequences ORDER BY 1;
+SELECT seqtypid FROM pg_sequence ORDER BY 1;

@@ -1,0 +1,54 @@
+package tablelock
+
+import (
+	"slices"
+	"sync"
+
+	"tessel/internal/sql/catalog"
+)
+
+// PartitionReads has the partitions that a transaction has read through their parents. A parent has no rows, so its
+// definition does not show that they were replaced. Unlike a TableRead, such a read makes no writer wait: one that
+// commits before the partition's holder precedes it.
+//
+// It is safe for concurrent use. A nil pointer has no partitions.
+type PartitionReads struct {
+	mutex sync.Mutex
+	// partitions has committed definitions.
+	partitions []*catalog.Relation
+}
+
+// Add records a read of partition.
+func (r *PartitionReads) Add(partition *catalog.Relation) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !slices.Contains(r.partitions, partition) {
+		r.partitions = append(r.partitions, partition)
+	}
+}
+
+// List returns the partitions so far. The caller must not change the result.
+func (r *PartitionReads) List() []*catalog.Relation {
+	if r == nil {
+		return nil
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.partitions
+}
+
+// HasReplaced reports whether a partition has other data in current, apart from the commits of writers.
+func (r *PartitionReads) HasReplaced(current *catalog.Snapshot) bool {
+	return slices.ContainsFunc(r.List(), func(read *catalog.Relation) bool {
+		found := current.LookupID(read.ID)
+		return found != nil && !found.HasRowsOf(read)
+	})
+}
+
+// HasRemoved reports whether a partition is dropped or detached in current. That affects only the statements which
+// run in current, and may write to a successor of it. So an expiry fails no transaction that has finished its writes.
+func (r *PartitionReads) HasRemoved(current *catalog.Snapshot) bool {
+	return slices.ContainsFunc(r.List(), func(read *catalog.Relation) bool {
+		return current.LookupID(read.ID).GetParentID() != read.GetParentID()
+	})
+}
