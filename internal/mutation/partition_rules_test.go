@@ -16,7 +16,7 @@ var partitionMutations = []mutation{
 	},
 	{
 		"a rebase adds an overlapping partition", "sql/catalog/rebase.go",
-		" || !current.canAddPartition(added)", "", "integration/partitions NeverOverlap",
+		" || !current.canAddPartition(added, base)", "", "integration/partitions NeverOverlap",
 	},
 	{
 		"a holder writes partitions without their locks", "sql/session/table_locks.go",
@@ -31,7 +31,7 @@ var partitionMutations = []mutation{
 		"uint64(min(high, now) - low)", "uint64(max(high, now) - low)", "integration/partitions TowardTheRetention",
 	},
 	{
-		"an early read of the parent does not cover a dropped partition", "sql/session/partitions.go",
-		"all = append(all, tablelock.TableRead{Table: partition, ReadTS: read.ReadTS})", "_ = partition", "integration/partitions BeforeADrop",
+		"an early read of the parent does not cover a dropped partition", "sql/tablelock/early_reads.go",
+		"all = append(all, added)", "_ = added", "integration/partitions BeforeADrop",
 	},
 }

@@ -317,7 +317,7 @@ var mutations = []mutation{
 	},
 	{
 		"a commit ignores the tables that it has only read", "sql/session/commit.go",
-		", Reads: t.tableReads}", "}", "integration/ddl OnlyReadsItsTable",
+		", Reads: t.tableReads,", ",", "integration/ddl OnlyReadsItsTable",
 	},
 	{
 		"a copy before the lock of its source is not checked", "sql/tablelock/early_reads.go",
