@@ -1,9 +1,12 @@
 package changefeed
 
 import (
+	"cmp"
 	"slices"
 
 	"tessel/internal/changefeed/publication"
+	"tessel/internal/keys"
+	"tessel/internal/schema"
 	"tessel/internal/sql/catalog"
 )
 
@@ -11,70 +14,204 @@ import (
 type readPlan struct {
 	// changed gives its changes. deleted gives a delete for each row before the window, and inserted an insert for each row after it.
 	changed, deleted, inserted sourceMap
-	truncated                  []*table
+	comparisons                []comparison
 }
 
-// planCatalogChange returns the plan for the one commit that turns previous into next.
+func newReadPlan() *readPlan {
+	return &readPlan{changed: sourceMap{}, deleted: sourceMap{}, inserted: sourceMap{}}
+}
+
+func (m sourceMap) add(added *source) { m[added.getPrefix()] = added }
+
+// catalogChange is the one commit that turns previous into next.
 //
-// A TRUNCATE and a rewrite give a table a new key prefix. Its rows, like those of a new table, may have been written before
-// the commit, so they are read as rows and not as changes. A rewrite is sent as deletes and inserts, unless isRewriteTruncation.
-func planCatalogChange(previous, next *catalog.Snapshot, previousSelection, nextSelection *selection) readPlan {
-	plan := readPlan{changed: sourceMap{}, deleted: sourceMap{}, inserted: sourceMap{}}
-	isTruncated := func(relation *catalog.Relation) bool {
-		before, after := previous.LookupID(relation.ID), next.LookupID(relation.ID)
-		return before != nil && after != nil && before.TruncateCount != after.TruncateCount
-	}
-	sendsTruncation := func(target *table) bool {
-		return target.publishes(catalog.PublishTruncate) && (isTruncated(target.Relation) || isRewriteTruncation(previous, next, target))
-	}
-	for _, target := range nextSelection.tables {
-		if sendsTruncation(target) {
-			plan.truncated = append(plan.truncated, target)
-		}
-	}
-	for prefix, to := range nextSelection.sources {
-		before := previous.LookupID(to.ID)
-		if before != nil && before.Table.ID == prefix {
-			plan.changed[prefix] = to
-			continue
-		} else if before == nil {
-			plan.inserted[prefix] = to
-			continue
-		}
-		from, wasPublished := previousSelection.sources[before.Table.ID]
-		replacesRows := wasPublished && from.target.publishes(catalog.PublishDelete)
-		if isTruncated(before) {
-			replacesRows = replacesRows && to.target.publishes(catalog.PublishTruncate)
-		} else {
-			replacesRows = replacesRows && to.target.publishes(catalog.PublishInsert)
-		}
-		if replacesRows || isTruncated(before) || sendsTruncation(to.target) {
-			plan.inserted[prefix] = to
-		}
-		switch {
-		case !wasPublished || sendsTruncation(to.target):
-		case replacesRows:
-			plan.deleted[before.Table.ID] = from
-		default:
-			plan.changed[before.Table.ID] = from
-		}
-	}
-	// The commit may have written a table before it dropped or detached it.
-	for prefix, from := range previousSelection.sources {
-		if after := next.LookupID(from.ID); after == nil || from.GetParentID() != 0 && after.GetParentID() != from.GetParentID() {
-			plan.changed[prefix] = from
-			delete(plan.deleted, prefix)
-		}
-	}
-	return plan
+// Each table that is published on either side sends the difference between its own rows before and after the commit, under the
+// last definition of its target. Rows that only join or leave a publication with their table are not sent, as in PostgreSQL.
+type catalogChange struct {
+	previous, next                   *catalog.Snapshot
+	previousSelection, nextSelection *selection
+	// retired has, by relation ID, the prefixes that the commit has replaced or dropped, in that order.
+	retired map[keys.TableID][]catalog.RetiredTable
 }
 
-// isRewriteTruncation reports whether target is rewritten, and is to be sent as a truncation and inserts. A subscriber finds a row
-// without a key by all its values, which its own ALTER TABLE may have changed. But a foreign key would refuse the truncation, and
-// with a filter or with expired partitions the subscriber has rows that the inserts lack.
-func isRewriteTruncation(previous, next *catalog.Snapshot, target *table) bool {
-	before := previous.LookupID(target.ID)
-	return before != nil && before.Table.ID != target.Table.ID && before.Table.HasHiddenKey() && publication.ListIdentityOrdinals(before.Table) == nil &&
-		target.publishes(catalog.PublishInsert|catalog.PublishDelete) && !slices.ContainsFunc(target.filters, func(f filter) bool { return f.condition != nil }) &&
-		!slices.ContainsFunc(next.ListForeignKeys(target.ID), func(key *catalog.ForeignKey) bool { return key.Parent.ID == target.ID })
+// plan returns what to read, and the tables to truncate first.
+func (c *catalogChange) plan() (plans []*readPlan, truncated []*table) {
+	members, removed := newReadPlan(), newReadPlan()
+	targets, previousSources, nextSources := map[keys.TableID]*table{}, indexSources(c.previousSelection), indexSources(c.nextSelection)
+	for _, target := range c.nextSelection.tables {
+		targets[target.ID] = target
+	}
+	for id, to := range nextSources {
+		from := previousSources[id]
+		if before := c.previous.LookupID(id); before == nil || c.isSentAsTruncation(to.target) && !c.isSentAsFormerParent(from, to) {
+			members.inserted.add(to)
+		} else if !c.isSentAsFormerParent(from, to) {
+			planTable(members, c.listVersions(before), from, to)
+		}
+	}
+	for id, from := range previousSources {
+		after, to := c.next.LookupID(id), nextSources[id]
+		if after != nil && (from.GetParentID() == 0 || after.GetParentID() == from.GetParentID() || to != nil && to.target.ID == from.target.ID) {
+			continue
+		}
+		versions, destination := c.listVersionsInParent(from), *from
+		last := versions[len(versions)-1].Relation
+		if target := targets[from.target.ID]; target != nil {
+			destination = *from.withTarget(target, last)
+		}
+		targets[from.target.ID], destination.omitsInserts = destination.target, to != nil && !c.isSentAsFormerParent(from, to)
+		if !c.isSentAsTruncation(destination.target) {
+			planTable(removed, versions, from, &destination)
+		} else if last.TruncateCount != from.TruncateCount || from.ID == from.target.ID {
+			removed.inserted.add(destination.withStored(last, 0))
+		}
+	}
+	for _, target := range slices.Concat(c.nextSelection.tables, c.previousSelection.tables) {
+		if (targets[target.ID] == target || c.next.LookupID(target.ID) == nil) && c.isSentAsTruncation(target) {
+			truncated = append(truncated, target)
+		}
+	}
+	return []*readPlan{members, removed}, truncated
+}
+
+func indexSources(s *selection) map[keys.TableID]*source {
+	sourcesByID := make(map[keys.TableID]*source, len(s.sources))
+	for _, next := range s.sources {
+		sourcesByID[next.ID] = next
+	}
+	return sourcesByID
+}
+
+// isSentAsFormerParent reports whether the commit detaches a partition that was published via its root, and is then published by itself.
+func (c *catalogChange) isSentAsFormerParent(from, to *source) bool {
+	return from != nil && from.target.ID != from.ID && to.target.ID == to.ID && to.GetParentID() != from.GetParentID()
+}
+
+// listVersions returns the table under each of its prefixes, from that of before to the last.
+func (c *catalogChange) listVersions(before *catalog.Relation) []catalog.RetiredTable {
+	versions := slices.Clone(c.retired[before.ID])
+	if after := c.next.LookupID(before.ID); after != nil {
+		versions = append(versions, catalog.RetiredTable{Relation: after})
+	}
+	if len(versions) == 0 || versions[0].Table.ID != before.Table.ID { // Release 0.4.0 has made the commit.
+		versions = slices.Insert(versions, 0, catalog.RetiredTable{Relation: before})
+	}
+	return versions
+}
+
+// listVersionsInParent is listVersions without the rewrites that follow a DETACH.
+func (c *catalogChange) listVersionsInParent(from *source) []catalog.RetiredTable {
+	versions := c.listVersions(c.previous.LookupID(from.ID))
+	for i, version := range versions {
+		if version.GetParentID() != from.GetParentID() && version.TruncateCount == versions[len(versions)-1].TruncateCount {
+			return versions[:i+1]
+		}
+	}
+	return versions
+}
+
+// isSentAsTruncation reports whether target gets a truncation and inserts. That also replaces rows which a subscriber cannot find
+// any more, because its own ALTER TABLE may have changed their identity. But a foreign key would refuse the truncation, and with a
+// filter or with expired partitions the subscriber has rows that the inserts lack.
+func (c *catalogChange) isSentAsTruncation(target *table) bool {
+	before := c.previous.LookupID(target.ID)
+	if before == nil || !target.publishes(catalog.PublishTruncate) {
+		return false
+	}
+	versions := c.listVersions(before)
+	last := versions[len(versions)-1].Relation
+	if len(versions) == 1 || last.TruncateCount != before.TruncateCount {
+		return len(versions) > 1
+	}
+	losesIdentity := publication.ListKeyIDs(before.Table) == nil ||
+		slices.ContainsFunc(versions, isKeyConverted) ||
+		slices.ContainsFunc(publication.ListKeyIDs(last.Table), func(id schema.ColumnID) bool { return before.Table.FindColumnByID(id) < 0 })
+	return losesIdentity && target.publishes(catalog.PublishInsert|catalog.PublishDelete) && !target.hasCondition() &&
+		!slices.ContainsFunc(c.next.ListForeignKeys(target.ID), func(key *catalog.ForeignKey) bool { return key.Parent.ID == target.ID })
+}
+
+// planTable plans a table whose target is not truncated. from is nil unless it was published before the commit.
+func planTable(plan *readPlan, versions []catalog.RetiredTable, from, to *source) {
+	first, last := versions[0].Relation, versions[len(versions)-1].Relation
+	if from != nil && hasColumnsOf(to.Table, from.Table) {
+		to = new(*to).addUniqueIndexes(from.Relation) // The subscriber may still have an index that the commit drops.
+	}
+	isTruncated, isConverted := last.TruncateCount != first.TruncateCount, slices.ContainsFunc(versions[:len(versions)-1], isKeyConverted)
+	deleted := getDeletedRows(from, to)
+	canDelete := deleted != nil && from.target.publishes(catalog.PublishDelete)
+	isRewrittenUnderSameKey := !isTruncated && len(versions) > 1 && !isConverted && deleted != from && publication.ListKeyIDs(to.Table) != nil
+	deletesTruncatedRows := isTruncated && canDelete && to.target.publishes(catalog.PublishTruncate)
+	switch {
+	case deletesTruncatedRows && !isConverted, isRewrittenUnderSameKey && canDelete && to.target.publishes(catalog.PublishInsert):
+		plan.deleted.add(deleted)
+		plan.inserted.add(to.withStored(last, 0))
+	case isTruncated && !deletesTruncatedRows:
+		if plan.inserted.add(to.withStored(last, 0)); from != nil {
+			plan.changed.add(getEarlyChanges(first, from, to, -1))
+		}
+	default:
+		planSteps(plan, versions, from, to)
+	}
+}
+
+func isKeyConverted(version catalog.RetiredTable) bool { return version.IsKeyConverted }
+
+// planSteps plans the writes between the conversions of a key. A subscriber converts its keys itself, as it must for PostgreSQL.
+func planSteps(plan *readPlan, versions []catalog.RetiredTable, from, to *source) {
+	// Until the last conversion of the key, the updates of another rewrite would have keys that the subscriber has converted already.
+	isOmitted := func(i int) bool {
+		return versions[i].IsKeyConverted || versions[i+1].IsUnwritten && slices.ContainsFunc(versions[i+1:], isKeyConverted)
+	}
+	for start := 0; start < len(versions); {
+		end := start
+		for end < len(versions)-1 && !isOmitted(end) {
+			end++
+		}
+		step := end + 1 - len(versions)
+		current := to.withStored(versions[end].Relation, step)
+		switch {
+		case len(versions) == 1:
+			plan.changed.add(current)
+		case end == 0:
+			plan.changed.add(getEarlyChanges(versions[0].Relation, from, to, step))
+		case start == 0:
+			previous := to.withStored(versions[0].Relation, step)
+			previous.isLossy = true
+			deleted := new(*cmp.Or(getDeletedRows(from, to), previous))
+			deleted.step = step
+			plan.comparisons = append(plan.comparisons, comparison{previous: previous, deleted: deleted, current: current, startsBeforeCommit: true})
+		case start < end:
+			previous := to.withStored(versions[start].Relation, step)
+			plan.comparisons = append(plan.comparisons, comparison{previous: previous, deleted: previous, current: current, sharesKeys: end == start+1 && versions[start-1].IsKeyConverted})
+		}
+		start = end + 1
+	}
+}
+
+// getDeletedRows returns the source that deletes the rows which a subscriber has of from, which may be nil.
+func getDeletedRows(from, to *source) *source {
+	if from == nil || from.target.ID != to.target.ID || !to.canIdentify(from) {
+		return from
+	}
+	deleted := to.withStored(from.Relation, 0)
+	deleted.previousTarget, deleted.isLossy = from.target, true
+	return deleted
+}
+
+// getEarlyChanges returns the source for the changes of first, the table before its first rewrite or truncation.
+// They keep their definition if it is unchanged until then, so that a subscriber can apply them before it converts its rows.
+func getEarlyChanges(first *catalog.Relation, from, to *source, step int) *source {
+	if from != nil && from.target.ID == to.target.ID && first.FormatName() == from.FormatName() && first.KeepsColumnsOf(from.Relation) &&
+		len(first.Table.Columns) == len(from.Table.Columns) {
+		early := from.withStored(first, step)
+		early.omitsInserts = to.omitsInserts
+		return early
+	}
+	return to.withStored(first, step)
+}
+
+// hasColumnsOf reports whether each row of table starts with one of previous.
+func hasColumnsOf(table, previous *schema.Table) bool {
+	return len(table.Columns) >= len(previous.Columns) && slices.EqualFunc(table.Columns[:len(previous.Columns)], previous.Columns,
+		func(a, b schema.Column) bool { return a.ID == b.ID && hasSameValues(a.Type, b.Type) })
 }

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"tessel/internal/admission"
-	"tessel/internal/changefeed/publication"
 	"tessel/internal/keys"
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
@@ -44,7 +42,7 @@ func (r *windowReader) run(ctx context.Context, windows chan<- *window) (err err
 	if r.snapshot, err = r.Catalog.GetSnapshot(ctx, r.positionTS); err != nil {
 		return err
 	}
-	if r.selection, err = newSelection(r.snapshot, r.options.PublicationNames); err != nil {
+	if r.selection, err = r.selectTables(ctx, r.snapshot); err != nil {
 		return err
 	}
 	for {
@@ -61,7 +59,7 @@ func (r *windowReader) run(ctx context.Context, windows chan<- *window) (err err
 		select {
 		case windows <- next:
 		case <-ctx.Done():
-			next.sorter.close()
+			next.close()
 			return ctx.Err()
 		}
 		if r.positionTS == now {
@@ -80,7 +78,7 @@ func (r *windowReader) readWindow(ctx context.Context, now protocol.Timestamp) (
 	for throughTS := min(now, r.positionTS.Add(r.length)); ; {
 		w := &window{
 			afterTS: r.positionTS, throughTS: throughTS, format: valueFormat{isBinary: r.options.IsBinary, zone: r.TimeZone},
-			sorter: sorter{directory: r.SpillDirectory, maxMemoryBytes: maxMemoryBytes, memory: admission.MemoryAccount{Pool: r.Memory}},
+			pool: r.Memory, spillDirectory: r.SpillDirectory, maxMemoryBytes: maxMemoryBytes,
 		}
 		err := r.cutAtCatalogChange(ctx, w)
 		if err == nil {
@@ -97,7 +95,7 @@ func (r *windowReader) readWindow(ctx context.Context, now protocol.Timestamp) (
 			}
 			return w, nil
 		}
-		w.sorter.close()
+		w.close()
 		if !slices.Contains([]sqlerror.Code{sqlerror.OutOfMemory, sqlerror.ConfigurationLimitExceeded, sqlerror.DiskFull}, sqlerror.GetCode(err)) || w.throughTS-w.afterTS <= 1 {
 			return nil, err
 		}
@@ -128,14 +126,12 @@ func (r *windowReader) cutAtCatalogChange(ctx context.Context, w *window) error 
 		if err != nil {
 			return err
 		}
-		switch changed, err := newSelection(snapshot, r.options.PublicationNames); {
+		switch changed, err := r.selectTables(ctx, snapshot); {
 		case err == nil && r.selection.equals(changed, snapshot):
 			w.snapshot = snapshot
 		case commitTS > w.afterTS+1:
 			w.throughTS = commitTS - 1
 			return nil
-		case err == nil && changed.publicationCount < r.selection.publicationCount:
-			return checkPublicationsExist(snapshot, r.options.PublicationNames)
 		default:
 			w.throughTS, w.snapshot, w.selection = commitTS, snapshot, changed
 			return err
@@ -144,11 +140,17 @@ func (r *windowReader) cutAtCatalogChange(ctx context.Context, w *window) error 
 	return nil
 }
 
-func checkPublicationsExist(snapshot *catalog.Snapshot, names []string) error {
-	for _, name := range names {
-		if _, err := publication.Lookup(snapshot, name); err != nil {
-			return err
+// selectTables returns the selection in snapshot. It fails if a publication is missing both there and now.
+func (r *windowReader) selectTables(ctx context.Context, snapshot *catalog.Snapshot) (*selection, error) {
+	publications, err := findPublications(snapshot, snapshot, r.options.PublicationNames)
+	if err != nil {
+		var current *catalog.Snapshot
+		if current, err = r.Catalog.FetchCurrentSnapshot(ctx); err == nil {
+			publications, err = findPublications(snapshot, current, r.options.PublicationNames)
 		}
 	}
-	return nil
+	if err != nil {
+		return nil, err
+	}
+	return newSelection(snapshot, publications)
 }

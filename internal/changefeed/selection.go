@@ -1,6 +1,7 @@
 package changefeed
 
 import (
+	"cmp"
 	"slices"
 
 	"tessel/internal/changefeed/publication"
@@ -16,9 +17,8 @@ type selection struct {
 	tables []*table
 	// sources has each table with rows of tables.
 	sources sourceMap
-	// definitions has all that the selection is derived from, and publicationCount of them are publications.
-	definitions      []*catalog.Relation
-	publicationCount int
+	// definitions has all that the selection is derived from.
+	definitions []*catalog.Relation
 }
 
 // table is a relation of the stream.
@@ -32,6 +32,8 @@ type table struct {
 	filters []filter
 	// relationMessage describes the table to the client.
 	relationMessage []byte
+	// err, if set, tells why the publications cannot describe the table. Only a change of its rows fails with it.
+	err error
 }
 
 type filter struct {
@@ -40,37 +42,40 @@ type filter struct {
 	condition *expr.Expr
 }
 
-// source is a published table or one of its partitions. Its columns are in the order of target's.
-type source struct {
-	*catalog.Relation
-	target *table
-}
-
-// sourceMap has sources by their key prefixes.
-type sourceMap map[keys.TableID]source
-
-// newSelection ignores the publications that snapshot lacks.
-func newSelection(snapshot *catalog.Snapshot, publicationNames []string) (*selection, error) {
-	s := &selection{sources: sourceMap{}}
-	var tables []*table
-	tablesByID := map[keys.TableID]*table{}
-	for _, name := range publicationNames {
+// findPublications returns the publications that names stand for in snapshot. A name that is missing there leaves no gap: it stands
+// for the publication that has it in current, a later catalog. That is taken from snapshot if it has only been renamed.
+func findPublications(snapshot, current *catalog.Snapshot, names []string) (publications []*catalog.Relation, err error) {
+	for _, name := range names {
 		found := snapshot.LookupPublication(name)
 		if found == nil {
-			continue
+			if found, err = publication.Lookup(current, name); err != nil {
+				return nil, err
+			}
+			found = cmp.Or(snapshot.LookupID(found.ID), found)
 		}
-		s.definitions, s.publicationCount = append(s.definitions, found), s.publicationCount+1
+		publications = append(publications, found)
+	}
+	return publications, nil
+}
+
+func newSelection(snapshot *catalog.Snapshot, publications []*catalog.Relation) (*selection, error) {
+	s := &selection{sources: sourceMap{}, definitions: slices.Clone(publications)}
+	var tables []*table
+	tablesByID := map[keys.TableID]*table{}
+	for _, found := range publications {
 		for _, member := range publication.ListMembers(snapshot, found.Publication) {
 			target := tablesByID[member.ID]
 			if target == nil {
 				target = &table{Relation: member.Relation, ordinals: member.ListOrdinals(), identityOrdinals: publication.ListIdentityOrdinals(member.Table)}
 				tables, tablesByID[member.ID] = append(tables, target), target
 			} else if !slices.Equal(target.ordinals, member.ListOrdinals()) {
-				return nil, sqlerror.New(sqlerror.FeatureNotSupported, "cannot use different column lists for table %q in different publications", member.FormatName())
+				target.err = sqlerror.New(sqlerror.FeatureNotSupported, "cannot use different column lists for table %q in different publications", member.FormatName()).
+					WithHint("Follow only one of the publications until the stream has passed this commit.")
 			}
 			condition, err := member.BindFilter()
 			if err != nil {
-				return nil, err
+				target.err = sqlerror.From(err).WithContext("row filter of table %s in publication %s", member.FormatName(), found.Name).
+					WithHint("The publication is newer than this commit. Follow an earlier one until the stream has passed it, or copy the table again.")
 			}
 			target.filters = append(target.filters, filter{actions: found.Publication.Actions, condition: condition})
 		}
@@ -89,7 +94,7 @@ func (s *selection) addTable(snapshot *catalog.Snapshot, target *table) error {
 	target.index, target.relationMessage = len(s.tables), encodeRelation(snapshot, target)
 	s.tables, s.definitions = append(s.tables, target), append(s.definitions, target.Relation)
 	if !target.IsPartitioned() {
-		s.sources[target.Table.ID] = source{target.Relation, target}
+		s.sources[target.Table.ID] = newSource(target.Relation, target)
 		return nil
 	}
 	for _, partition := range snapshot.GetPartitioned(target.Relation).Partitions {
@@ -97,7 +102,7 @@ func (s *selection) addTable(snapshot *catalog.Snapshot, target *table) error {
 		if err != nil {
 			return err
 		}
-		s.sources[partition.Table.ID], s.definitions = source{aligned, target}, append(s.definitions, partition.Relation)
+		s.sources[partition.Table.ID], s.definitions = newSource(aligned, target), append(s.definitions, partition.Relation)
 	}
 	return nil
 }
@@ -115,20 +120,30 @@ func (t *table) publishes(actions catalog.Actions) bool {
 	return actions == 0
 }
 
-// selects reports whether one of the publications with action has row, which may be nil.
-func (t *table) selects(environment *expr.Environment, action catalog.Actions, row []types.Datum) (bool, error) {
+func (t *table) hasCondition() bool {
+	return slices.ContainsFunc(t.filters, func(f filter) bool { return f.condition != nil })
+}
+
+// selects reports whether one of the publications with action has row.
+func (t *table) selects(environment *expr.Environment, action catalog.Actions, row []types.Datum) bool {
+	return slices.ContainsFunc(t.filters, func(f filter) bool { return f.actions&action != 0 && f.isTrue(environment, row) })
+}
+
+// listSelectingActions returns the actions for which selects is true.
+func (t *table) listSelectingActions(environment *expr.Environment, row []types.Datum) (actions catalog.Actions) {
 	for _, f := range t.filters {
-		if f.actions&action == 0 || row == nil {
-			continue
-		} else if f.condition == nil {
-			return true, nil
-		}
-		result, err := f.condition.Evaluate(environment, row)
-		if err != nil {
-			return false, sqlerror.From(err).WithContext("row filter of table %s", t.FormatName())
-		} else if !result.IsNull() && result.Bool() {
-			return true, nil
+		if f.isTrue(environment, row) {
+			actions |= f.actions
 		}
 	}
-	return false, nil
+	return actions
+}
+
+// isTrue takes an error like NULL. The row is committed, so the error would end the stream at each attempt.
+func (f filter) isTrue(environment *expr.Environment, row []types.Datum) bool {
+	if f.condition == nil {
+		return true
+	}
+	result, err := f.condition.Evaluate(environment, row)
+	return err == nil && !result.IsNull() && result.Bool()
 }

@@ -1,9 +1,11 @@
 package changefeed
 
 import (
+	"bytes"
 	"cmp"
 	"container/heap"
 	"encoding/binary"
+	"math"
 	"slices"
 	"sync"
 
@@ -24,27 +26,39 @@ const (
 	insertPhase
 )
 
-// record is one message of the stream.
+// order sorts the records of a transaction by their source.step, their phase, and a rank in the lower 32 bits.
+type order int64
+
+func newOrder(step int, position phase) order { return order(step)<<40 + order(position)<<32 }
+
+func (o order) getPhase() phase { return phase(o >> 32) }
+
+// record is one message of the stream, or other data that a window sorts.
 type record struct {
 	commitTS   protocol.Timestamp
-	phase      phase
+	order      order
 	tableIndex uint32
 	// updateNumber, if not 0, is that of a uniqueKeyTracker.
 	updateNumber uint32
 	message      []byte
 }
 
-const recordHeaderBytes = 21
+// noTable is the tableIndex of a record that is no message of the stream. Such records are also sorted by their content.
+const noTable = math.MaxUint32
+
+const recordHeaderBytes = 28
 
 func compareRecords(a, b *record) int {
 	if a.commitTS != b.commitTS {
 		return cmp.Compare(a.commitTS, b.commitTS)
+	} else if result := cmp.Or(cmp.Compare(a.order, b.order), cmp.Compare(a.tableIndex, b.tableIndex)); result != 0 || a.tableIndex != noTable {
+		return result
 	}
-	return cmp.Or(cmp.Compare(a.phase, b.phase), cmp.Compare(a.tableIndex, b.tableIndex))
+	return bytes.Compare(a.message, b.message)
 }
 
 func (r *record) appendTo(block []byte) []byte {
-	block = binary.LittleEndian.AppendUint32(append(binary.LittleEndian.AppendUint64(block, uint64(r.commitTS)), byte(r.phase)), r.tableIndex)
+	block = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(block, uint64(r.commitTS)), uint64(r.order)), r.tableIndex)
 	block = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(block, r.updateNumber), uint32(len(r.message)))
 	return append(block, r.message...)
 }
@@ -66,10 +80,10 @@ func (r *run) advance(file *spill.File) (hasRecord bool, err error) {
 		}
 		r.extents = r.extents[1:]
 	}
-	end := recordHeaderBytes + binary.LittleEndian.Uint32(r.block[17:])
+	end := recordHeaderBytes + binary.LittleEndian.Uint32(r.block[24:])
 	r.current = record{
-		commitTS: protocol.Timestamp(binary.LittleEndian.Uint64(r.block)), phase: phase(r.block[8]),
-		tableIndex: binary.LittleEndian.Uint32(r.block[9:]), updateNumber: binary.LittleEndian.Uint32(r.block[13:]), message: r.block[recordHeaderBytes:end],
+		commitTS: protocol.Timestamp(binary.LittleEndian.Uint64(r.block)), order: order(binary.LittleEndian.Uint64(r.block[8:])),
+		tableIndex: binary.LittleEndian.Uint32(r.block[16:]), updateNumber: binary.LittleEndian.Uint32(r.block[20:]), message: r.block[recordHeaderBytes:end],
 	}
 	r.block = r.block[end:]
 	return true, nil
@@ -178,12 +192,16 @@ func (s *sorter) mergeRuns(runs []*run, visit func(*record) error) error {
 	return nil
 }
 
-// visitSorted may be called once, after the last add.
+// visitSorted may be called once, after the last add. visit may retain a message.
 func (s *sorter) visitSorted(visit func(*record) error) error {
 	return s.mergeRuns(slices.Concat(s.memoryRuns, s.spilledRuns), visit)
 }
 
+// close may be repeated. s may be nil.
 func (s *sorter) close() {
-	s.file.Close()
-	s.memory.Clear()
+	if s != nil {
+		s.file.Close()
+		s.memory.Clear()
+		s.file, s.memoryRuns, s.spilledRuns = nil, nil, nil
+	}
 }

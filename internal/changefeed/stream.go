@@ -76,7 +76,7 @@ func Open(ctx context.Context, config Config, options StartReplication) (*Stream
 	}
 	snapshot, err := config.Catalog.GetSnapshot(ctx, now)
 	if err == nil {
-		err = checkPublicationsExist(snapshot, options.PublicationNames)
+		_, err = findPublications(snapshot, snapshot, options.PublicationNames)
 	}
 	if err != nil {
 		return nil, err
@@ -183,21 +183,17 @@ func (s *sender) sendKeepalive() error {
 }
 
 func (s *sender) sendWindow(ctx context.Context, w *window) error {
-	defer w.sorter.close()
+	defer w.close()
 	if len(w.truncated) > 0 {
 		if err := s.sendChange(w.throughTS, appendTruncate(nil, w.truncated), w.truncated...); err != nil {
 			return err
 		}
 	}
-	isSplit := w.uniqueKeys.listSplitUpdates()
 	err := w.sorter.visitSorted(func(next *record) error {
-		target := w.tables[next.tableIndex]
-		if next.updateNumber != 0 && (isSplit[next.updateNumber] && target.publishes(catalog.PublishInsert|catalog.PublishDelete)) == (next.phase == updatePhase) {
-			return nil
-		} else if err := ctx.Err(); err != nil {
+		if err := ctx.Err(); err != nil || !w.uniqueKeys.isSent(next) {
 			return err
 		}
-		return s.sendChange(next.commitTS, next.message, target)
+		return s.sendChange(next.commitTS, next.message, w.tables[next.tableIndex])
 	})
 	if err == nil {
 		err = s.finishTransaction()
@@ -226,13 +222,22 @@ func (s *sender) sendPayload(payload []byte) error {
 	return nil
 }
 
+// getChangeLSN returns the LSN of the messages before a commit. A client that stops within a transaction may resume at the LSN of its
+// last change, and then skip the messages with that LSN, as Debezium does. So none has the requested LSN, and it gets them all again.
+func (s *sender) getChangeLSN(commitTS protocol.Timestamp) pglogrepl.LSN {
+	if pglogrepl.LSN(commitTS) == s.options.LSN {
+		return s.options.LSN - 1
+	}
+	return pglogrepl.LSN(commitTS)
+}
+
 // sendChange sends message, which refers to tables, in the transaction at commitTS.
 func (s *sender) sendChange(commitTS protocol.Timestamp, message []byte, tables ...*table) (err error) {
 	if commitTS != s.commitTS {
 		if err := s.finishTransaction(); err != nil {
 			return err
 		}
-		s.commitTS, s.header = commitTS, append(s.header[:0], s.beginMessage(pglogrepl.LSN(commitTS))...)
+		s.commitTS, s.header = commitTS, append(s.header[:0], s.beginMessage(s.getChangeLSN(commitTS))...)
 		err = s.sendPayload(appendBegin(append(s.payload[:0], s.header...), commitTS))
 	}
 	for _, target := range tables {

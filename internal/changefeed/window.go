@@ -1,39 +1,92 @@
 package changefeed
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"slices"
+	"sync"
 
-	"tessel/internal/expr"
+	"tessel/internal/admission"
+	"tessel/internal/exec/spill"
 	"tessel/internal/keys"
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
 	"tessel/internal/sql/catalog"
-	"tessel/internal/types"
 )
 
-// window is the part of a stream in (afterTS, throughTS]. Its sorter must be closed.
+// window is the part of a stream in (afterTS, throughTS]. It must be closed.
 type window struct {
 	afterTS, throughTS protocol.Timestamp
 	// snapshot and selection are those at throughTS.
 	snapshot  *catalog.Snapshot
 	selection *selection
 	format    valueFormat
+	// pool, spillDirectory and maxMemoryBytes are those of each of its sorters.
+	pool           *admission.MemoryPool
+	spillDirectory *spill.Directory
+	maxMemoryBytes int64
 
 	// tables has those of selection, and after a change of the catalog also the previous ones. truncated is a part of it.
 	tables, truncated []*table
-	sorter            sorter
+	sorter            *sorter
 	uniqueKeys        uniqueKeyTracker
+}
+
+func (w *window) newSorter() *sorter {
+	return &sorter{directory: w.spillDirectory, maxMemoryBytes: w.maxMemoryBytes, memory: admission.MemoryAccount{Pool: w.pool}}
+}
+
+func (w *window) close() {
+	w.sorter.close()
+	w.uniqueKeys.close()
 }
 
 // read fills the window. previous and previousSelection are those at afterTS.
 func (w *window) read(ctx context.Context, stores changeReader, previous *catalog.Snapshot, previousSelection *selection) error {
-	plan := readPlan{changed: w.selection.sources}
+	w.sorter, w.uniqueKeys.entries, w.uniqueKeys.memory.Pool = w.newSorter(), w.newSorter(), w.pool
+	plans := []*readPlan{{changed: w.selection.sources}}
 	if w.tables = w.selection.tables; previousSelection != w.selection {
-		plan, w.tables = planCatalogChange(previous, w.snapshot, previousSelection, w.selection), slices.Concat(w.tables, previousSelection.tables)
+		retired, err := w.readRetiredTables(ctx, stores)
+		if err != nil {
+			return err
+		}
+		change := catalogChange{previous: previous, next: w.snapshot, previousSelection: previousSelection, nextSelection: w.selection, retired: retired}
+		plans, w.truncated = change.plan()
+		w.tables = slices.Concat(w.tables, previousSelection.tables)
 	}
-	w.truncated = plan.truncated
+	for _, plan := range plans {
+		if err := w.readPlan(ctx, stores, plan); err != nil {
+			return err
+		}
+	}
+	if err := w.uniqueKeys.resolve(); err != nil || w.uniqueKeys.ranks == nil {
+		return err
+	}
+	return w.sortByRank(ctx)
+}
+
+// readRetiredTables returns catalogChange.retired for the window's one commit.
+func (w *window) readRetiredTables(ctx context.Context, stores changeReader) (map[keys.TableID][]catalog.RetiredTable, error) {
+	var mutex sync.Mutex
+	retired := map[keys.TableID][]catalog.RetiredTable{}
+	err := stores.read(ctx, []keys.Span{catalog.GetRetirementSpan()}, w.afterTS, w.throughTS, func(changes []byte) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		return mvcc.VisitChanges(changes, func(change mvcc.Change) error {
+			version, err := catalog.DecodeRetiredTable(change.Row)
+			if err == nil && version.Relation != nil {
+				retired[version.ID] = append(retired[version.ID], version)
+			}
+			return err
+		})
+	})
+	for _, versions := range retired {
+		slices.SortFunc(versions, func(a, b catalog.RetiredTable) int { return cmp.Compare(a.Table.ID, b.Table.ID) })
+	}
+	return retired, err
+}
+
+func (w *window) readPlan(ctx context.Context, stores changeReader, plan *readPlan) error {
 	readSources := func(sources sourceMap, afterTS, throughTS protocol.Timestamp, isDeleted bool) error {
 		spans := make([]keys.Span, 0, len(sources))
 		for prefix := range sources {
@@ -46,22 +99,47 @@ func (w *window) read(ctx context.Context, stores changeReader, previous *catalo
 	} else if err := readSources(plan.deleted, 0, w.afterTS, true); err != nil {
 		return err
 	}
+	for _, next := range plan.comparisons {
+		if err := w.compare(ctx, stores, next); err != nil {
+			return err
+		}
+	}
 	return readSources(plan.inserted, 0, w.throughTS, false)
 }
 
 // encodeChanges adds the messages for changes to the sorter. With isDeleted, they are inserts whose rows the window's one commit deletes.
 func (w *window) encodeChanges(changes []byte, sources sourceMap, isDeleted bool) error {
-	encoder := changeEncoder{window: w, buffer: make([]byte, 0, 2*len(changes))}
+	encoder := changeEncoder{window: w, buffer: make([]byte, 0, min(2*len(changes), 2*maxBatchBytes))}
 	err := mvcc.VisitChanges(changes, func(change mvcc.Change) error {
+		from := sources[keys.DecodeTableID(change.Key)]
+		row := storedRow{from, change.Key, change.Row}
 		if isDeleted {
-			change = mvcc.Change{Key: change.Key, CommitTS: w.throughTS, Kind: mvcc.ChangeDelete, PreviousRow: change.Row}
+			return encoder.encodeChange(w.throughTS, catalog.PublishDelete, row, storedRow{})
 		}
-		return encoder.encodeChange(sources[keys.DecodeTableID(change.Key)], change)
+		action := actionsByKind[change.Kind]
+		if change.IsMoved && from.target.publishes(catalog.PublishInsert) {
+			action |= catalog.PublishUpdate // It is half of an update, whose other half is sent as an insert.
+		}
+		return encoder.encodeChange(change.CommitTS, action, storedRow{from, change.Key, change.PreviousRow}, row)
 	})
 	if err != nil {
 		return err
 	}
-	return w.sorter.add(encoder.records)
+	return encoder.flush()
+}
+
+// sortByRank replaces the sorter with one that has the updates in the order of their dependencies.
+func (w *window) sortByRank(ctx context.Context) error {
+	unranked, encoder := w.sorter, changeEncoder{window: w}
+	defer unranked.close()
+	w.sorter = w.newSorter()
+	err := unranked.visitSorted(func(next *record) error {
+		ranked := *next
+		ranked.order += order(w.uniqueKeys.ranks[next.updateNumber])
+		encoder.records, encoder.sizeBytes = append(encoder.records, ranked), encoder.sizeBytes+len(ranked.message)
+		return cmp.Or(ctx.Err(), encoder.flushIfLarge())
+	})
+	return cmp.Or(err, encoder.flush())
 }
 
 // getTableIndex returns the position of target in tables.
@@ -70,60 +148,4 @@ func (w *window) getTableIndex(target *table) uint32 {
 		return uint32(target.index)
 	}
 	return uint32(len(w.selection.tables) + target.index)
-}
-
-// changeEncoder turns the changes of one response into records.
-type changeEncoder struct {
-	*window
-	environment expr.Environment
-	records     []record
-	// buffer holds their messages.
-	buffer []byte
-}
-
-var actionsByKind = [...]catalog.Actions{mvcc.ChangeInsert: catalog.PublishInsert, mvcc.ChangeUpdate: catalog.PublishUpdate, mvcc.ChangeDelete: catalog.PublishDelete}
-
-// decodeSelectedRow returns nil for an empty value, and for a row that no filter for action selects.
-func (e *changeEncoder) decodeSelectedRow(from source, action catalog.Actions, key keys.Key, value []byte) ([]types.Datum, error) {
-	if len(value) == 0 {
-		return nil, nil
-	}
-	row, err := from.Codec().DecodeRow(key, value)
-	if err != nil {
-		return nil, err
-	}
-	if isSelected, err := from.target.selects(&e.environment, action, row); !isSelected {
-		return nil, err
-	}
-	return row, nil
-}
-
-// encodeChange turns an update that enters or leaves the row filter into an insert or a delete.
-func (e *changeEncoder) encodeChange(from source, change mvcc.Change) error {
-	previous, previousErr := e.decodeSelectedRow(from, actionsByKind[change.Kind], change.Key, change.PreviousRow)
-	row, err := e.decodeSelectedRow(from, actionsByKind[change.Kind], change.Key, change.Row)
-	if err != nil || previousErr != nil || previous == nil && row == nil {
-		return errors.Join(previousErr, err)
-	}
-	target, updateNumber := from.target, uint32(0)
-	addRecord := func(order phase, previous, row []types.Datum) {
-		start := len(e.buffer)
-		e.buffer = e.format.appendChange(e.buffer, target, previous, row, updateNumber != 0 && from.Table.HasHiddenKey())
-		e.records = append(e.records, record{change.CommitTS, order, e.getTableIndex(target), updateNumber, e.buffer[start:]})
-	}
-	if previous != nil && row != nil {
-		if updateNumber, err = e.uniqueKeys.addUpdate(&e.environment, from, change.CommitTS, previous, row); err != nil {
-			return err
-		}
-		if addRecord(updatePhase, previous, row); updateNumber == 0 {
-			return nil
-		}
-	}
-	if previous != nil {
-		addRecord(deletePhase, previous, nil)
-	}
-	if row != nil {
-		addRecord(insertPhase, nil, row)
-	}
-	return nil
 }

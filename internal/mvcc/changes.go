@@ -33,7 +33,12 @@ type Change struct {
 	Kind     ChangeKind
 	// Row is empty for ChangeDelete, and PreviousRow for ChangeInsert.
 	Row, PreviousRow []byte
+	// IsMoved is set for the deletion of a row that the commit has written under another key.
+	IsMoved bool
 }
+
+// movedFlag is Change.IsMoved in the encoded kind.
+const movedFlag = 0x80
 
 // ChangeReader lists the changes in the views of one Snapshot. It must be closed, and is not safe for concurrent use.
 type ChangeReader struct {
@@ -67,8 +72,8 @@ type storedWrite struct {
 }
 
 type rowState struct {
-	row    []byte
-	exists bool
+	row             []byte
+	exists, isMoved bool
 }
 
 // Close releases the reader's hold on its snapshot.
@@ -242,7 +247,7 @@ func (r *ChangeReader) loadWrites(view *View, key keys.Key, throughTS protocol.T
 			r.writes = append(r.writes, storedWrite{commitTS, rowState{row: r.rows[len(r.rows)-len(row):], exists: true}})
 		}
 		if isDeleted || commitTS != versionTS { // A staged version may have replaced a deletion with its own timestamp.
-			r.writes = append(r.writes, storedWrite{commitTS: versionTS})
+			r.writes = append(r.writes, storedWrite{versionTS, rowState{isMoved: isMarkedDeletion(stored)}})
 		}
 		isValid = versionTS > r.AfterTS && r.versions.Next()
 	}
@@ -275,7 +280,7 @@ func (r *ChangeReader) visitKey(key keys.Key, locks []committedLock, throughTS p
 		for ; len(locks) > 0 && locks[0].commitTS == commitTS; locks = locks[1:] {
 			if hasIncrement = locks[0].Kind == KindIncrement; hasIncrement {
 				err = errors.Join(err, sum.add(locks[0].Value))
-			} else if base, sum, isBaseLocked = (rowState{}), (deltaSum{}), true; locks[0].Kind == KindPut {
+			} else if base, sum, isBaseLocked = (rowState{isMoved: len(locks[0].Value) > 0}), (deltaSum{}), true; locks[0].Kind == KindPut {
 				base = rowState{row: locks[0].Value, exists: true}
 			}
 		}
@@ -302,7 +307,7 @@ func (r *ChangeReader) visitDifference(key keys.Key, commitTS protocol.Timestamp
 	case !previous.exists:
 		change.Kind = ChangeInsert
 	case !current.exists:
-		change.Kind = ChangeDelete
+		change.Kind, change.IsMoved = ChangeDelete, current.isMoved
 	}
 	r.visitedBytes += len(key) + len(change.Row) + len(change.PreviousRow) + mutationOverheadBytes
 	r.Visit(change)
@@ -310,7 +315,11 @@ func (r *ChangeReader) visitDifference(key keys.Key, commitTS protocol.Timestamp
 
 // AppendChange appends the encoding of change.
 func AppendChange(encoded []byte, change Change) []byte {
-	encoded = binary.BigEndian.AppendUint64(append(encoded, byte(change.Kind)), uint64(change.CommitTS))
+	kind := byte(change.Kind)
+	if change.IsMoved {
+		kind |= movedFlag
+	}
+	encoded = binary.BigEndian.AppendUint64(append(encoded, kind), uint64(change.CommitTS))
 	return appendField(appendField(appendField(encoded, change.Key), change.Row), change.PreviousRow)
 }
 
@@ -327,9 +336,9 @@ func VisitChanges(encoded []byte, visit func(Change) error) (err error) {
 
 // CutChange decodes the first change in encoded. Its slices point into encoded.
 func CutChange(encoded []byte) (change Change, rest []byte, err error) {
-	isValid := len(encoded) > timestampLength && ChangeKind(encoded[0]) <= ChangeDelete
+	isValid := len(encoded) > timestampLength && ChangeKind(encoded[0]&^movedFlag) <= ChangeDelete
 	if isValid {
-		change.Kind, change.CommitTS = ChangeKind(encoded[0]), decodeTimestamp(encoded[1:])
+		change.Kind, change.IsMoved, change.CommitTS = ChangeKind(encoded[0]&^movedFlag), encoded[0]&movedFlag != 0, decodeTimestamp(encoded[1:])
 		change.Key, rest, _ = cutField(encoded[1+timestampLength:])
 		change.Row, rest, _ = cutField(rest)
 		change.PreviousRow, rest, isValid = cutField(rest)

@@ -11,5 +11,5 @@ Status: fixed
   A restore applies files in their order and must not see an insert twice. So the parts of a cut key go into files of their own, which the piece lists only once all are written.
 - **Rejected:** Shortening the piece or window until the key fits. Each attempt reads all other regions again, and a row that gets 15 MB/s would need several pieces a second from the whole cluster.
 - **Cost:** The exporting store encodes its own changes once more, because local and remote pages now share one path. That was not timed.
-- **Measured:** With limits of 650 MiB, the stores peaked at 522 to 539 MiB in the backup's case, and at 486 to 623 MiB in the feed's.
+- **Measured:** With limits of 650 MiB, the stores peaked at 522 to 539 MiB in the backup's case, and at 486 to 623 MiB in the feed's. With 10,000 versions of 64 kB, the highest peak was 640 MiB on a store and 331 MiB on the gateway, and the feed caught up in 13 s.
 - **Test:** `TestPageEndsWithinTheVersionsOfAKey` and the random histories in `internal/mvcc`; `TestVersionsOfOneRowAreSplitIntoFiles` in `internal/integration/backup`; `TestVersionsOfOneRowArriveOnceAndInOrder` in `internal/integration/changefeed`.

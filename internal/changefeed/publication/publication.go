@@ -53,6 +53,17 @@ func ListMembers(snapshot *catalog.Snapshot, definition *catalog.Publication) (m
 	return members
 }
 
+// FindPublishedTables returns the IDs of the members of all publications.
+func FindPublishedTables(snapshot *catalog.Snapshot) map[keys.TableID]bool {
+	isPublished := map[keys.TableID]bool{}
+	for _, found := range snapshot.ListPublications() {
+		for _, member := range ListMembers(snapshot, found.Publication) {
+			isPublished[member.ID] = true
+		}
+	}
+	return isPublished
+}
+
 // ListOrdinals returns the published columns in ascending order. As in PostgreSQL 15, generated ones are omitted.
 func (m Member) ListOrdinals() (ordinals []int) {
 	for ordinal, column := range m.Table.Columns {
@@ -63,8 +74,8 @@ func (m Member) ListOrdinals() (ordinals []int) {
 	return ordinals
 }
 
-// ListIdentityOrdinals returns the columns by which a subscriber finds a row of table, or nil if it needs the whole row.
-func ListIdentityOrdinals(table *schema.Table) []int {
+// ListKeyOrdinals returns the columns of the table's primary key, or nil if a subscriber gets none.
+func ListKeyOrdinals(table *schema.Table) []int {
 	ordinals := table.PrimaryKey
 	if table.HasHiddenKey() {
 		ordinals = nil
@@ -74,10 +85,26 @@ func ListIdentityOrdinals(table *schema.Table) []int {
 			}
 		}
 	}
-	if table.HasFullIdentity || slices.ContainsFunc(ordinals, func(ordinal int) bool { return table.Columns[ordinal].Generated != "" }) {
+	if slices.ContainsFunc(ordinals, func(ordinal int) bool { return table.Columns[ordinal].Generated != "" }) {
 		return nil
 	}
 	return ordinals
+}
+
+// ListKeyIDs returns the IDs of the columns of ListKeyOrdinals.
+func ListKeyIDs(table *schema.Table) (ids []schema.ColumnID) {
+	for _, ordinal := range ListKeyOrdinals(table) {
+		ids = append(ids, table.Columns[ordinal].ID)
+	}
+	return ids
+}
+
+// ListIdentityOrdinals returns the columns by which a subscriber finds a row of table, or nil if it needs the whole row.
+func ListIdentityOrdinals(table *schema.Table) []int {
+	if table.HasFullIdentity {
+		return nil
+	}
+	return ListKeyOrdinals(table)
 }
 
 // BindFilter returns the row filter over a row of the table, or nil if there is none.

@@ -130,7 +130,7 @@ func TestRewriteRepeatsNoRowInAPublicationWithoutDeletes(t *testing.T) {
 		f.First.Run("INSERT INTO accounts VALUES (4, 4); ALTER TABLE accounts ALTER balance TYPE numeric(6, 1)")
 		f.First.Run("INSERT INTO accounts VALUES (5, 5)")
 		f.First.Run("TRUNCATE accounts; INSERT INTO accounts VALUES (6, 6); ALTER TABLE accounts ALTER balance TYPE int")
-		c.requireTransactions("Insert accounts 4|4", "Insert accounts 5|5.0", "Insert accounts 6|6; Truncate accounts")
+		c.requireTransactions("Insert accounts 4|4.0", "Insert accounts 5|5.0", "Insert accounts 6|6; Truncate accounts")
 	})
 }
 

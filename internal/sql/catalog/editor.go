@@ -102,7 +102,11 @@ func (e *Editor) Drop(relation *Relation) error {
 // dropStorage schedules the deletion of the key spans that previous has and next lacks. Either may be nil.
 // The counter of a sequence is kept, because an older transaction may still use it and must not see it restart.
 func (e *Editor) dropStorage(previous, next *Relation) error {
-	return markDropped(e.transaction, subtractStorage(previous, next))
+	storageIDs := subtractStorage(previous, next)
+	if err := markDropped(e.transaction, storageIDs); err != nil || len(storageIDs) == 0 || !slices.Contains(storageIDs, previous.Table.ID) {
+		return err
+	}
+	return e.RetireTable(RetiredTable{Relation: previous})
 }
 
 func markDropped(transaction *txn.Transaction, storageIDs []keys.TableID) error {

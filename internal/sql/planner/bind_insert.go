@@ -87,6 +87,9 @@ func isPlainValues(query *pg.SelectStmt) bool {
 		query.LimitCount == nil && query.LimitOffset == nil && query.WithClause == nil
 }
 
+// HiddenKeyTarget names the hidden key in the column list of an INSERT that a rewrite builds. SQL cannot spell it.
+const HiddenKeyTarget = ""
+
 // listInsertColumns returns the ordinals of the column list, or of all visible columns without one.
 func listInsertColumns(table *schema.Table, names []*pg.Node) []int {
 	if len(names) == 0 {
@@ -94,7 +97,10 @@ func listInsertColumns(table *schema.Table, names []*pg.Node) []int {
 	}
 	var ordinals []int
 	for _, name := range names {
-		ordinal := findTargetColumn(table, name.GetResTarget())
+		ordinal := table.PrimaryKey[0]
+		if target := name.GetResTarget(); target.Name != HiddenKeyTarget {
+			ordinal = findTargetColumn(table, target)
+		}
 		if slices.Contains(ordinals, ordinal) {
 			fail(sqlerror.DuplicateColumn, "column %q specified more than once", table.Columns[ordinal].Name)
 		}

@@ -104,6 +104,9 @@ func (x *execution) runDDL() (CommandTag, error) {
 	if err == nil {
 		err = x.editCatalogUnchecked(command, x.buildPending)
 	}
+	if err == nil && len(executor.Rewrites) > 0 {
+		err = x.retireRewrittenTables(command, executor.Rewrites)
+	}
 	return CommandTag{Command: command}, err
 }
 

@@ -70,6 +70,7 @@ func (x *execution) getReadTS() protocol.Timestamp {
 
 // recordRewrite precedes a write of table. assignedColumns is empty, except for an UPDATE. It omits the backfill of new columns.
 func (t *transaction) recordRewrite(table *catalog.Relation, assignedColumns []int) {
+	t.unwrittenCopies = slices.DeleteFunc(t.unwrittenCopies, func(other *catalog.Relation) bool { return other.ID == table.ID || table.IsPartitioned() })
 	if !t.snapshot.HasUncommittedChanges() || t.snapshot.IsNewTable(table) || slices.Contains(t.rewrittenIDs, table.ID) {
 		return
 	}

@@ -62,6 +62,8 @@ type attempt struct {
 	isProvisional bool
 	// writtenTables must have the same definitions when the transaction commits.
 	writtenTables []*catalog.Relation
+	// unwrittenCopies has the tables whose key prefixes nothing but their rewrites has written.
+	unwrittenCopies []*catalog.Relation
 	// newConstraints has those that the transaction has added to tables with older rows, even if it has removed them since.
 	newConstraints []*ddl.NewConstraints
 	// tableReads must have the same data when the transaction commits. See recordRewrite for rewrittenIDs.

@@ -22,6 +22,8 @@ type Rewrite struct {
 	Previous *catalog.Relation
 	// Insert has the new table as its target. Its query must be planned in the catalog before the statement.
 	Insert *pg.Node
+	// values is rowChange.values.
+	values map[schema.ColumnID]*pg.Node
 }
 
 // rowChange collects what the actions of one ALTER TABLE do to the existing rows.
@@ -121,6 +123,6 @@ func (e *Executor) rewriteTable(ctx context.Context, previous *catalog.Relation,
 		insert.Cols = append(insert.Cols, pg.MakeResTargetNodeWithName(column.Name, -1))
 		query.TargetList = append(query.TargetList, pg.MakeResTargetNodeWithVal(cmp.Or(values[column.ID], newColumnReference(column.Name)), -1))
 	}
-	e.Rewrites = append(e.Rewrites, Rewrite{Previous: previous, Insert: &pg.Node{Node: &pg.Node_InsertStmt{InsertStmt: insert}}})
+	e.Rewrites = append(e.Rewrites, Rewrite{Previous: previous, values: values, Insert: &pg.Node{Node: &pg.Node_InsertStmt{InsertStmt: insert}}})
 	return builder.finish()
 }

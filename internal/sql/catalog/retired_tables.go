@@ -1,0 +1,44 @@
+package catalog
+
+import (
+	"tessel/internal/keys"
+)
+
+// RetiredTable is a table under a key prefix that a commit has replaced or dropped. The prefix has the rows from just before that
+// statement, with the transaction's earlier writes. So a change feed can follow a table through all statements of one commit.
+type RetiredTable struct {
+	*Relation
+	// IsKeyConverted is set if the rewrite has changed the values by which a subscriber finds a row. The transaction has then
+	// not written the next prefix: that has exactly the converted rows.
+	IsKeyConverted bool
+	// IsUnwritten is set if the prefix is known to have exactly the result of an earlier rewrite in the transaction.
+	IsUnwritten bool
+}
+
+// retirementRecord is the value in droppedTableID for the rows of a table. Earlier releases have written empty ones.
+type retirementRecord struct {
+	Definition     []byte
+	IsKeyConverted bool `cbor:",omitempty"`
+	IsUnwritten    bool `cbor:",omitempty"`
+}
+
+// RetireTable schedules the deletion of the table's rows. A later call for the same prefix replaces the description.
+func (e *Editor) RetireTable(table RetiredTable) error {
+	return writeValue(e.transaction, newSystemKey(droppedTableID, table.Table.ID), retirementRecord{[]byte(table.encoded), table.IsKeyConverted, table.IsUnwritten})
+}
+
+// GetRetirementSpan returns the keys whose values DecodeRetiredTable takes. Those of one table ascend in the order of its statements,
+// and each is written by the commit that it describes.
+func GetRetirementSpan() keys.Span { return keys.TableSpan(droppedTableID) }
+
+// DecodeRetiredTable returns no Relation for a value that describes no table.
+func DecodeRetiredTable(value []byte) (table RetiredTable, err error) {
+	var record retirementRecord
+	if len(value) > 1 {
+		if err = decodeValue(value, &record); err == nil {
+			table.Relation, err = decodeRelation(record.Definition)
+		}
+	}
+	table.IsKeyConverted, table.IsUnwritten = record.IsKeyConverted, record.IsUnwritten
+	return table, err
+}

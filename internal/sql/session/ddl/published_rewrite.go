@@ -1,0 +1,55 @@
+package ddl
+
+import (
+	"context"
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"tessel/internal/changefeed/publication"
+	"tessel/internal/schema"
+	"tessel/internal/sql/catalog"
+	"tessel/internal/sql/planner"
+)
+
+// RetireRewrittenTables follows the rewrites of a statement, and describes them for change feeds. A feed cannot tell the
+// transaction's later writes from the conversion of a key. So unless the commit is next, it adds a second Rewrite of such a table,
+// which leaves the converted rows unchanged under the prefix of the first. unwrittenCopies has the tables that only a rewrite has written.
+func (e *Executor) RetireRewrittenTables(ctx context.Context, rewrites []Rewrite, unwrittenCopies []*catalog.Relation, isCommitNext bool) error {
+	isPublished := publication.FindPublishedTables(e.Editor.Snapshot())
+	for _, rewrite := range rewrites {
+		current := e.Editor.Snapshot().LookupID(rewrite.Previous.ID)
+		isKeyConverted := (isCommitNext || isPublished[current.ID] || isPublished[current.GetParentID()]) &&
+			(rewrite.convertsKeyOf(rewrite.Previous.Table, current.Table) || rewrite.convertsKeyOf(current.Table, current.Table))
+		isUnwritten := slices.ContainsFunc(unwrittenCopies, func(table *catalog.Relation) bool { return table.Table.ID == rewrite.Previous.Table.ID })
+		err := e.Editor.RetireTable(catalog.RetiredTable{Relation: rewrite.Previous, IsKeyConverted: isKeyConverted, IsUnwritten: isUnwritten})
+		if err == nil && isKeyConverted && !isCommitNext {
+			err = e.copyTable(ctx, current)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// copyTable is rewriteTable for unchanged rows, which also keep their hidden keys.
+func (e *Executor) copyTable(ctx context.Context, relation *catalog.Relation) error {
+	if err := e.rewriteTable(ctx, relation, nil); err != nil || !relation.Table.HasHiddenKey() {
+		return err
+	}
+	insert, key := e.Rewrites[len(e.Rewrites)-1].Insert.GetInsertStmt(), relation.Table.Columns[relation.Table.PrimaryKey[0]]
+	query := insert.SelectStmt.GetSelectStmt()
+	insert.Cols = append(insert.Cols, pg.MakeResTargetNodeWithName(planner.HiddenKeyTarget, -1))
+	query.TargetList = append(query.TargetList, pg.MakeResTargetNodeWithVal(newColumnReference(key.Name), -1))
+	return nil
+}
+
+// convertsKeyOf reports whether the rewrite sets a column of current that is in the key of table, or any if table has no key.
+func (r Rewrite) convertsKeyOf(table, current *schema.Table) bool {
+	keyIDs := publication.ListKeyIDs(table)
+	return slices.ContainsFunc(current.Columns, func(column schema.Column) bool {
+		_, isSet := r.values[column.ID]
+		return isSet && column.Generated == "" && (keyIDs == nil || slices.Contains(keyIDs, column.ID))
+	})
+}

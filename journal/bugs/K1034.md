@@ -1,0 +1,17 @@
+# K1034: A transaction that rewrites, attaches, truncates or detaches loses or doubles rows at the subscriber
+
+Status: fixed
+
+- **Found by:** independent testing, with PostgreSQL 15 as the subscriber
+- **Symptom:** The writes around an `ATTACH` that adds the primary key were not sent, nor the `TRUNCATE` of a partition that was then removed. The same `ALTER COLUMN TYPE` on both sides doubled a partitioned table without a key.
+- **Cause:** The feed guessed what a commit had done from the catalogs before and after it, with one rule for each combination. These do not show a `TRUNCATE` of a table that is then dropped, or which values a rewrite has converted.
+- **Fix:** The row that schedules the deletion of a key prefix now has the table's definition, and whether the rewrite has converted the key. The feed reads these rows as changes of the commit, and so follows each table through its prefixes.
+  Where deletes and inserts cannot replace the rows, it sorts both sides and sends their difference. All of it is sent under the last definition.
+  A subscriber that has converted its own keys finds no row by its old key. Where a truncation is not safe, the conversion is therefore left out, as in PostgreSQL. To tell later writes from it, the statement copies the table once more, and the feed compares the two copies.
+- **Rejected:** Deletes for both the old and the new values: they miss a volatile default, and take quadratic time without a key. Evaluating the conversion in the feed fails for the same default.
+  Deletes for the rows of a detached partition and inserts for an attached one: a subscriber would lose its archive of expired rows.
+- **Wrong guesses:** The second copy first had new hidden keys. The generator showed that an update then looks like an insert, which doubles the row in a publication without deletes.
+  It also showed that an earlier rewrite of the same transaction was sent as updates under the old keys. The record now tells whether a copy was written at all, and the feed leaves out one that was not.
+- **Cost:** A conversion of the key of a published table copies it twice, unless the commit directly follows the statement. A comparison sorts both sides in temporary files. Neither was timed.
+- **Limit:** A conversion while the table is in no publication is not recorded, unless the commit directly follows. If the table joins one later in that transaction, or a stream covers that time with a later publication, it is sent as deletes and inserts.
+- **Test:** `TestCommitIsTheDifferenceOfEachTablesRows` and `TestRandomChangesKeepASubscriberEqual` in `internal/integration/changefeed`. All 12 seeds of the latter fail with the previous feed.
