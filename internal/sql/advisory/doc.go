@@ -10,6 +10,11 @@
 // is never used again. A paused gateway may not know that yet, so each commit of a holder calls CheckCommit: it commits
 // below the end of its lease, and so below the snapshot of the next holder, or fails.
 //
+// # Contention
+//
+// A gateway runs one transaction at a time for each lock, with the changes of all its sessions that have waited for that row.
+// A renewal writes only the lease, and a session with other locks changes only the rows of locks, so contention delays no renewal.
+//
 // # Waiting
 //
 // A waiter polls the lock's row. So that waiters take turns, and only one of them polls, they first take a row lock of the SQL

@@ -32,12 +32,12 @@ type Holder struct {
 }
 
 // NewHolder returns a holder without locks, which the caller must close. It calls reportLoss with ErrLost if it loses them.
-func NewHolder(transactions *txn.Client, processID uint32, reportLoss func(error)) *Holder {
-	ctx, cancel := context.WithCancel(context.Background())
+func (c *Client) NewHolder(processID uint32, reportLoss func(error)) *Holder {
+	ctx, cancel := context.WithCancel(c.ctx)
 	return &Holder{
 		lease: lease{
-			transactions: transactions, processID: processID, reportLoss: reportLoss, ctx: ctx,
-			permit: syncutil.NewSemaphore(1), held: map[Key]Mode{}, outdated: map[Key]bool{},
+			client: c, processID: processID, reportLoss: reportLoss, ctx: ctx, held: map[Key]Mode{}, outdated: map[Key]bool{},
+			changePermit: syncutil.NewSemaphore(1), renewalPermit: syncutil.NewSemaphore(1), searchPermit: syncutil.NewSemaphore(1),
 		},
 		stopRenewals: cancel, sessionCounts: map[Lock]int{}, transactionPositions: map[Lock]int{},
 	}
@@ -91,7 +91,7 @@ func (h *Holder) takeLock(ctx context.Context, transaction *txn.Transaction, req
 	defer cancel(nil)
 	if !request.IsTry {
 		h.lease.setAwaited(request.Lock, cancel)
-		defer h.lease.setAwaited(Lock{}, nil)
+		defer h.lease.endWait()
 		if transaction.LockTimeout > 0 {
 			defer time.AfterFunc(transaction.LockTimeout, func() { cancel(txn.ErrLockTimeout) }).Stop()
 		}
@@ -99,7 +99,7 @@ func (h *Holder) takeLock(ctx context.Context, transaction *txn.Transaction, req
 	mark := transaction.MarkLocks()
 	err = h.enterQueue(waitCtx, transaction, request)
 	for delay := time.Duration(0); err == nil; {
-		if err = h.lease.update(ctx, request.Lock, false); request.IsTry || !errors.Is(err, errBlocked) {
+		if err = h.lease.update(ctx, request.Lock); request.IsTry || !errors.Is(err, errBlocked) {
 			break
 		}
 		delay = pollBackoff.GetNextDelay(delay)
@@ -182,6 +182,5 @@ func (h *Holder) Close() {
 	if h != nil {
 		h.ReleaseSessionLocks()
 		h.stopRenewals()
-		h.lease.renewals.Wait()
 	}
 }

@@ -18,7 +18,7 @@ import (
 	"tessel/internal/txn"
 )
 
-// releaseTimeout bounds the wait for a release. The renewals repeat a failed one.
+// releaseTimeout bounds the wait for a release. It continues in the background, and the renewals repeat a failed one.
 const releaseTimeout = 3 * time.Second
 
 var (
@@ -31,23 +31,22 @@ var (
 
 // lease keeps the rows of one session equal to the locks that it holds. It is safe for concurrent use.
 type lease struct {
-	transactions *txn.Client
-	processID    uint32
-	reportLoss   func(error)
+	client     *Client
+	processID  uint32
+	reportLoss func(error)
 	// ctx ends the renewals, which run while id is not 0.
-	ctx      context.Context
-	renewals sync.WaitGroup
+	ctx context.Context
 	// endTS is 0 while held is empty.
 	endTS atomic.Uint64
 
-	// permit is held for each transaction, and guards id, isRenewing and isWaitStored.
-	permit                   syncutil.Semaphore
-	id                       leaseID
-	isRenewing, isWaitStored bool
+	// Each permit is held for one kind of transaction. A renewal uses only the lease's row, so it never waits for a contended lock.
+	changePermit, renewalPermit, searchPermit syncutil.Semaphore
 
 	// mutex guards the fields below.
-	mutex sync.Mutex
-	held  map[Key]Mode
+	mutex                    sync.Mutex
+	id                       leaseID
+	isRenewing, isWaitStored bool
+	held                     map[Key]Mode
 	// outdated has the keys whose rows may give the session more than held does.
 	outdated map[Key]bool
 	// cancelWait is nil unless the session waits for awaited.
@@ -76,52 +75,149 @@ func (l *lease) setAwaited(lock Lock, cancel context.CancelCauseFunc) {
 	l.awaited, l.cancelWait = lock, cancel
 }
 
-// flush stores the lowered locks and the end of a wait. After a failure the renewals repeat that, or the lease expires.
+// endWait follows setAwaited. A stored wait that has ended could complete a false cycle.
+func (l *lease) endWait() {
+	l.mutex.Lock()
+	l.awaited, l.cancelWait = Lock{}, nil
+	isWaitStored := l.isWaitStored
+	l.mutex.Unlock()
+	if isWaitStored {
+		ctx, cancel := context.WithTimeout(l.ctx, releaseTimeout)
+		defer cancel()
+		_ = l.renew(ctx) // The renewals repeat it.
+	}
+}
+
+// flush stores the lowered locks. After a failure the renewals repeat that, or the lease expires.
 func (l *lease) flush() {
 	ctx, cancel := context.WithTimeout(l.ctx, releaseTimeout)
 	defer cancel()
-	_ = l.update(ctx, Lock{}, false)
+	_ = l.update(ctx, Lock{})
 }
 
-// update stores what has changed, and takes requested unless that is zero. It returns errBlocked if another session holds it.
-func (l *lease) update(ctx context.Context, requested Lock, mustRenew bool) error {
-	if err := l.permit.Acquire(ctx); err != nil {
+// update stores the lowered locks, and takes requested unless that is zero. It returns errBlocked if another session holds it.
+func (l *lease) update(ctx context.Context, requested Lock) error {
+	var newID leaseID
+	if requested.Mode != 0 && l.endTS.Load() == 0 {
+		transaction, err := l.client.transactions.Begin(ctx)
+		if err != nil {
+			return err
+		}
+		newID = leaseID(transaction.ReadTS())
+		transaction.Close()
+	}
+	if err := l.changePermit.Acquire(ctx); err != nil {
 		return err
 	}
-	defer l.permit.Release()
+	change := l.submitChange(requested, newID)
+	if change == nil {
+		return nil
+	}
+	if err := change.wait(ctx); err != nil || requested.Mode == 0 {
+		return err
+	}
+	// A grant under an existing lease has not renewed it.
+	err := l.checkCommit(ctx, change.readTS)
+	if err != nil {
+		l.lower(requested.Key, change.previousMode)
+	}
+	return err
+}
+
+// submitChange takes over changePermit from the caller. It returns nil if there is nothing to store.
+func (l *lease) submitChange(requested Lock, newID leaseID) *leaseChange {
 	l.mutex.Lock()
-	change := leaseChange{lease: l, requested: requested, modes: map[Key]Mode{}, holdsLocks: len(l.held) > 0}
+	change := &leaseChange{
+		lease: l, requested: requested, previousMode: l.held[requested.Key], modes: map[Key]Mode{}, keys: slices.Collect(maps.Keys(l.outdated)),
+		holdsLocks: len(l.held) > 0, previousID: l.id, newID: newID, done: make(chan struct{}),
+	}
 	for key := range l.outdated {
 		change.modes[key] = l.held[key]
 	}
-	if requested.Mode == 0 {
-		change.awaited = l.awaited
-	}
 	l.mutex.Unlock()
-	if requested.Mode == 0 && (l.id == 0 || !mustRenew && len(change.modes) == 0 && !l.isWaitStored) {
+	if requested.Mode != 0 {
+		change.keys = append(change.keys, requested.Key)
+	} else if change.previousID == 0 || change.holdsLocks && len(change.keys) == 0 {
+		l.changePermit.Release()
 		return nil
 	}
-	err := l.transactions.RunTransaction(ctx, func(transaction *txn.Transaction) error { return change.write(table{ctx, transaction}) })
-	if err == nil {
-		change.finish()
-	} else if errors.Is(err, ErrLost) {
-		l.reportLoss(ErrLost)
-	}
+	l.client.submit(change)
+	return change
+}
+
+func (l *lease) startRenewalsLocked() {
 	if l.id != 0 && !l.isRenewing {
 		l.isRenewing = true
-		l.renewals.Go(l.runRenewals)
+		l.client.goroutines.Go(l.runRenewals)
 	}
-	return txn.HideUnknownOutcome(err)
 }
 
 func (l *lease) runRenewals() {
 	for isRenewing := true; isRenewing && timeutil.Sleep(l.ctx, timeouts.AdvisoryLockRenewalInterval); {
-		if err := l.update(l.ctx, Lock{}, true); errors.Is(err, ErrLost) || l.permit.Acquire(l.ctx) != nil {
+		if errors.Is(l.renew(l.ctx), ErrLost) {
 			return
+		}
+		if l.changePermit.TryAcquire() {
+			l.submitChange(Lock{}, 0)
+		}
+		l.mutex.Lock()
+		if id, awaited := l.id, l.awaited; awaited.Mode != 0 && len(l.held) > 0 && l.searchPermit.TryAcquire() {
+			l.client.goroutines.Go(func() { l.searchDeadlock(id, awaited) })
 		}
 		l.isRenewing = l.id != 0
 		isRenewing = l.isRenewing
-		l.permit.Release()
+		l.mutex.Unlock()
+	}
+}
+
+// renew extends the lease of a session with locks, and stores the lock that it waits for.
+func (l *lease) renew(ctx context.Context) error {
+	if err := l.renewalPermit.Acquire(ctx); err != nil {
+		return err
+	}
+	defer l.renewalPermit.Release()
+	l.mutex.Lock()
+	id, holdsLocks, row := l.id, len(l.held) > 0, leaseRow{ProcessID: l.processID, Awaited: l.awaited}
+	l.isWaitStored = holdsLocks && (l.isWaitStored || row.Awaited.Mode != 0)
+	l.mutex.Unlock()
+	if !holdsLocks {
+		return nil
+	}
+	err := l.client.transactions.RunTransaction(ctx, func(transaction *txn.Transaction) error {
+		rows := newTable(ctx, transaction)
+		if stored, err := rows.readLease(id); stored == nil {
+			return cmp.Or(err, error(ErrLost))
+		}
+		row.RenewalTS = transaction.ReadTS()
+		return rows.writeLease(id, &row)
+	})
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	switch {
+	case l.id != id || len(l.held) == 0:
+		return nil // The session has released its locks meanwhile, which deletes the lease.
+	case err == nil:
+		l.isWaitStored = row.Awaited.Mode != 0
+		l.endTS.Store(max(l.endTS.Load(), uint64(row.getEndTS())))
+	case errors.Is(err, ErrLost):
+		l.reportLoss(ErrLost)
+	}
+	return txn.HideUnknownOutcome(err)
+}
+
+// searchDeadlock cancels the wait for awaited if it is part of a cycle, and releases searchPermit. The next renewal repeats a failed search.
+func (l *lease) searchDeadlock(id leaseID, awaited Lock) {
+	defer l.searchPermit.Release()
+	transaction, err := l.client.transactions.Begin(l.ctx)
+	if err != nil {
+		return
+	}
+	defer transaction.Close()
+	isDeadlocked, _ := newTable(l.ctx, transaction).isInDeadlock(id, awaited)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if isDeadlocked && l.id == id && l.awaited == awaited {
+		l.cancelWait(errDeadlock)
 	}
 }
 
@@ -130,100 +226,5 @@ func (l *lease) checkCommit(ctx context.Context, oracleCommitTS protocol.Timesta
 	if endTS := protocol.Timestamp(l.endTS.Load()); endTS == 0 || oracleCommitTS.Add(timeouts.CommitCheckValidity) <= endTS {
 		return nil
 	}
-	return l.update(ctx, Lock{}, true) // Its timestamp follows oracleCommitTS.
-}
-
-// leaseChange is one transaction of update, with its attempts.
-type leaseChange struct {
-	*lease
-	requested, awaited Lock
-	// modes has the held modes of the outdated keys.
-	modes      map[Key]Mode
-	holdsLocks bool
-
-	row          leaseRow
-	isDeadlocked bool
-}
-
-func (c *leaseChange) keepsLease() bool { return c.holdsLocks || c.requested.Mode != 0 }
-
-func (c *leaseChange) write(rows table) (err error) {
-	id := c.id
-	if id != 0 {
-		if stored, err := rows.readLease(id); err != nil {
-			return err
-		} else if stored == nil && c.holdsLocks {
-			return ErrLost
-		} else if stored == nil {
-			id = 0
-		}
-	}
-	id = cmp.Or(id, leaseID(rows.transaction.ReadTS()))
-	lockRows, err := rows.readLocks(slices.Collect(maps.Keys(c.modes))...)
-	for i := 0; i < len(lockRows) && err == nil; i++ {
-		row := lockRows[i]
-		if row.Holders[id] = c.modes[row.Key]; row.Holders[id] == 0 {
-			delete(row.Holders, id)
-		}
-		err = rows.writeLock(row)
-	}
-	switch {
-	case err != nil:
-	case c.requested.Mode != 0:
-		err = c.addHolder(rows, id)
-	case c.awaited.Mode != 0 && c.holdsLocks:
-		c.isDeadlocked, err = rows.isInDeadlock(id, c.awaited)
-	}
-	if err != nil {
-		return err
-	}
-	if !c.keepsLease() {
-		return rows.transaction.Delete(id.encode())
-	}
-	// The commit may succeed although it reports an error.
-	c.id, c.isWaitStored = id, c.isWaitStored || c.awaited.Mode != 0
-	c.row = leaseRow{RenewalTS: rows.transaction.ReadTS(), ProcessID: c.processID, Awaited: c.awaited}
-	return rows.writeRow(id.encode(), c.row)
-}
-
-func (c *leaseChange) addHolder(rows table, id leaseID) error {
-	lockRows, err := rows.readLocks(c.requested.Key)
-	if err != nil {
-		return err
-	}
-	row := lockRows[0]
-	for otherID, mode := range row.Holders {
-		if otherID != id && c.requested.conflictsWith(mode) {
-			if isRemoved, err := rows.removeIfExpired(row, otherID); err != nil || !isRemoved {
-				return cmp.Or(err, errBlocked)
-			}
-		}
-	}
-	row.Holders[id] = c.requested.Mode
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.outdated[row.Key] = true
-	return rows.writeLock(row)
-}
-
-// finish follows the commit.
-func (c *leaseChange) finish() {
-	if c.isWaitStored = c.awaited.Mode != 0; !c.keepsLease() {
-		c.id = 0
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.requested.Mode != 0 {
-		c.held[c.requested.Key], c.modes[c.requested.Key] = c.requested.Mode, c.requested.Mode
-	}
-	maps.DeleteFunc(c.outdated, func(key Key, _ bool) bool {
-		storedMode, isStored := c.modes[key]
-		return isStored && storedMode == c.held[key]
-	})
-	if len(c.held) > 0 {
-		c.endTS.Store(uint64(c.row.getEndTS()))
-	}
-	if c.isDeadlocked && c.lease.awaited == c.awaited {
-		c.cancelWait(errDeadlock)
-	}
+	return l.renew(ctx) // Its timestamp follows oracleCommitTS.
 }

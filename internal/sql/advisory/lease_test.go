@@ -15,8 +15,10 @@ import (
 func TestCommitFailsBeforeARenewalHasFoundTheLoss(t *testing.T) {
 	txntest.Run(t, testcluster.Options{}, func(f *txntest.Fixture) {
 		ctx, request := f.T.Context(), advisory.Request{Lock: advisory.Lock{Key: advisory.Key{Value: 1}, Mode: advisory.Exclusive}, IsTry: true}
+		client := advisory.NewClient(f.Transactions)
+		defer client.Close()
 		acquireLock := func(processID uint32) *advisory.Holder {
-			holder := advisory.NewHolder(f.Transactions, processID, func(error) {})
+			holder := client.NewHolder(processID, func(error) {})
 			isGranted, err := holder.Acquire(ctx, f.Begin(f.Transactions), request)
 			require.NoError(f.T, err)
 			require.True(f.T, isGranted)

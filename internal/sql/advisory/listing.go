@@ -21,7 +21,7 @@ func ListLocks(ctx context.Context, transactions *txn.Client) (locks []HeldLock,
 		return nil, err
 	}
 	defer transaction.Close()
-	rows := table{ctx, transaction}
+	rows := newTable(ctx, transaction)
 	lockRows, err := rows.scanLocks()
 	for _, row := range lockRows {
 		for _, id := range slices.Sorted(maps.Keys(row.Holders)) {
@@ -39,19 +39,18 @@ func ListLocks(ctx context.Context, transactions *txn.Client) (locks []HeldLock,
 // RemoveExpired deletes what the sessions of failed gateways have left.
 func RemoveExpired(ctx context.Context, transactions *txn.Client) error {
 	return transactions.RunTransaction(ctx, func(transaction *txn.Transaction) error {
-		rows := table{ctx, transaction}
+		rows := newTable(ctx, transaction)
 		lockRows, err := rows.scanLocks()
-		for _, row := range lockRows {
-			for id := range row.Holders {
-				isRemoved, err := rows.removeIfExpired(row, id)
-				if err == nil && isRemoved {
-					err = rows.writeLock(row)
-				}
-				if err != nil {
+		if err != nil {
+			return err
+		}
+		for i := range lockRows {
+			for id := range lockRows[i].Holders {
+				if _, err := rows.removeIfExpired(&lockRows[i], id); err != nil {
 					return err
 				}
 			}
 		}
-		return err
+		return rows.writeChangedLocks(lockRows)
 	})
 }

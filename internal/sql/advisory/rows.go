@@ -34,13 +34,22 @@ type Lock struct {
 	Mode Mode
 }
 
-// leaseID is the start timestamp of the transaction that has created the lease.
+// leaseID is a timestamp from just before the creation of the lease.
 type leaseID uint64
 
 // lockRow is absent if it has no holders.
 type lockRow struct {
 	Key     Key
 	Holders map[leaseID]Mode
+	// isChanged is set by setHolder.
+	isChanged bool
+}
+
+// setHolder removes the holder if mode is 0. The row is written even if it had that mode, to conflict with a commit whose outcome is unknown.
+func (r *lockRow) setHolder(id leaseID, mode Mode) {
+	if r.Holders[id], r.isChanged = mode, true; mode == 0 {
+		delete(r.Holders, id)
+	}
 }
 
 // conflictsWith reports whether a holder in the mode held keeps another session from l.
@@ -83,23 +92,54 @@ func (k Key) encode(tag byte) keys.Key {
 type table struct {
 	ctx         context.Context
 	transaction *txn.Transaction
+	// leases has those that the transaction has read or written, with nil for an absent one.
+	leases map[leaseID]*leaseRow
+}
+
+func newTable(ctx context.Context, transaction *txn.Transaction) table {
+	return table{ctx, transaction, map[leaseID]*leaseRow{}}
+}
+
+// loadLeases reads the leases of ids in one request.
+func (t table) loadLeases(ids ...leaseID) error {
+	rowKeys := make([]keys.Key, len(ids))
+	for i, id := range ids {
+		rowKeys[i] = id.encode()
+	}
+	values, err := t.transaction.BatchGet(t.ctx, rowKeys)
+	for i := 0; i < len(values) && err == nil; i++ {
+		var lease *leaseRow
+		if values[i] != nil {
+			err = cbor.Unmarshal(values[i], &lease)
+		}
+		t.leases[ids[i]] = lease
+	}
+	return err
 }
 
 // readLease returns nil for an absent lease.
 func (t table) readLease(id leaseID) (*leaseRow, error) {
-	value, err := t.transaction.Get(t.ctx, id.encode())
-	if value == nil {
-		return nil, err
+	if _, isLoaded := t.leases[id]; !isLoaded {
+		if err := t.loadLeases(id); err != nil {
+			return nil, err
+		}
 	}
-	lease := &leaseRow{}
-	return lease, cbor.Unmarshal(value, lease)
+	return t.leases[id], nil
+}
+
+// writeLease deletes the lease if row is nil.
+func (t table) writeLease(id leaseID, row *leaseRow) error {
+	if t.leases[id] = row; row == nil {
+		return t.transaction.Delete(id.encode())
+	}
+	return t.writeRow(id.encode(), row)
 }
 
 // readLocks returns a row for each of lockKeys.
 func (t table) readLocks(lockKeys ...Key) ([]lockRow, error) {
 	rowKeys, rows := make([]keys.Key, len(lockKeys)), make([]lockRow, len(lockKeys))
 	for i, key := range lockKeys {
-		rowKeys[i], rows[i] = key.encode(lockTag), lockRow{key, map[leaseID]Mode{}}
+		rowKeys[i], rows[i] = key.encode(lockTag), lockRow{Key: key, Holders: map[leaseID]Mode{}}
 	}
 	values, err := t.transaction.BatchGet(t.ctx, rowKeys)
 	for i := 0; i < len(values) && err == nil; i++ {
@@ -118,23 +158,27 @@ func (t table) writeRow(key keys.Key, row any) error {
 	return t.transaction.Put(key, value)
 }
 
-func (t table) writeLock(row lockRow) error {
-	if len(row.Holders) == 0 {
-		return t.transaction.Delete(row.Key.encode(lockTag))
+func (t table) writeChangedLocks(rows []lockRow) (err error) {
+	for i := 0; i < len(rows) && err == nil; i++ {
+		if row := rows[i]; row.isChanged && len(row.Holders) == 0 {
+			err = t.transaction.Delete(row.Key.encode(lockTag))
+		} else if row.isChanged {
+			err = t.writeRow(row.Key.encode(lockTag), row)
+		}
 	}
-	return t.writeRow(row.Key.encode(lockTag), row)
+	return err
 }
 
 // removeIfExpired removes a holder from row, which the caller must write, unless its lease is valid.
-func (t table) removeIfExpired(row lockRow, id leaseID) (isRemoved bool, err error) {
+func (t table) removeIfExpired(row *lockRow, id leaseID) (isRemoved bool, err error) {
 	lease, err := t.readLease(id)
 	if err != nil || lease != nil && lease.getEndTS() >= t.transaction.ReadTS() {
 		return false, err
 	}
-	if delete(row.Holders, id); lease == nil {
+	if row.setHolder(id, 0); lease == nil {
 		return true, nil
 	}
-	return true, t.transaction.Delete(id.encode())
+	return true, t.writeLease(id, nil)
 }
 
 // scanLocks returns the rows of all locks.

@@ -56,7 +56,7 @@ func (x *execution) applyAdvisoryCall(call system.AdvisoryCall) (isDone bool, er
 		return true, nil
 	}
 	if s.advisoryLocks == nil {
-		s.advisoryLocks = advisory.NewHolder(s.engine.config.Transactions, s.key.ProcessID, s.terminate)
+		s.advisoryLocks = s.engine.advisoryLocks.NewHolder(s.key.ProcessID, s.terminate)
 		s.engine.usesAdvisoryLocks.Store(true)
 	}
 	if call.IsUnlock {

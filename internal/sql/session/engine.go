@@ -13,6 +13,7 @@ import (
 	"tessel/internal/exec"
 	"tessel/internal/exec/spill"
 	"tessel/internal/sql/activity"
+	"tessel/internal/sql/advisory"
 	"tessel/internal/sql/session/settings"
 	"tessel/internal/sql/session/system"
 	"tessel/internal/syncutil"
@@ -50,6 +51,7 @@ type Engine struct {
 	// temporarySchemas has the names that open sessions have claimed. hasAbandonedSchema follows the removal of one.
 	temporarySchemas   sync.Map
 	hasAbandonedSchema syncutil.Signal
+	advisoryLocks      *advisory.Client
 	usesAdvisoryLocks  atomic.Bool
 	// implicitCommit records the commits that follow the last statement of their transaction.
 	implicitCommit *activity.Statement
@@ -76,6 +78,7 @@ func NewEngine(config Config) *Engine {
 		cursorMemory:       admission.MemoryAccount{Pool: config.Memory},
 		parserPermits:      syncutil.NewSemaphore(exec.GetMaxWorkerCount()),
 		hasAbandonedSchema: syncutil.NewSignal(),
+		advisoryLocks:      advisory.NewClient(config.Transactions),
 		implicitCommit:     activity.NewStatement("COMMIT"),
 		registry:           system.NewRegistry(),
 		defaults:           settings.NewDefaults(config.QueryMemoryLimit),
@@ -98,5 +101,8 @@ func (e *Engine) GetActivity() *activity.Tracker { return e.config.Activity }
 // GetMemoryPool returns the pool of the gateway.
 func (e *Engine) GetMemoryPool() *admission.MemoryPool { return e.config.Memory }
 
-// Close follows the end of all sessions. It waits for the parsers of canceled statements.
-func (e *Engine) Close() { e.parsers.Wait() }
+// Close follows the end of all sessions. It waits for the parsers of canceled statements, and for the transactions of advisory locks.
+func (e *Engine) Close() {
+	e.advisoryLocks.Close()
+	e.parsers.Wait()
+}
