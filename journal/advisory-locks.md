@@ -15,3 +15,5 @@ Both levels use the one mechanism, so a transaction-level lock costs two more co
 The row lock stayed as the queue: without it every waiter polls, and the fastest gateway wins each time.
 
 A rerun would call `pg_advisory_lock` twice and leave a count behind, and forbidding it would fail the writes of any transaction that also takes a lock. The calls' results are recorded and repeated instead, as those of `setval` are.
+
+At first each session rewrote the row of holders in its own transaction, which also renewed its lease. Sharers of one lock starved their renewals that way; [K1017](bugs/K1017.md) has the batches that replaced it.

@@ -26,5 +26,8 @@ var rowLockMutations = []mutation{
 	{"a drain does not spread", "sql/tablelock/drain.go", "len(status.BlockingTableIds) > 0", "false", "integration/ddl EitherOrder"},
 	{"a rerun repeats a sequence value from before a setval", "sql/session/rerun_table_change.go", "{drawn.sequence, sequence}", "{}", "integration/ddl ReturnedSequenceValue"},
 	{"a writer that passes a lock leaves its protection", "store/rowlock/admission.go", "t.renewLeaseIDLocked(granted.owner)", "_ = granted", "integration/isolation AnyOfManyLocks"},
+	{"a rerun defers a write before a savepoint", "sql/session/rerun.go", "logged.mayDefer && !hasDeferralBegun", "!hasDeferralBegun", "integration/isolation WritesBeforeASavepoint"},
+	{"a rerun that has sent rows is repeated", "sql/session/rerun.go", " && log.CanCompareSentResults()", "", "integration/isolation HasSentRows"},
+	{"a session outlasts its temporary schema", "sql/session/temporary.go", "!exists && state.exists", "false", "integration/queries DroppedItsTemporaryTables"},
 	{"a rerun does not compare the rows", "sql/session/statement_log.go", "o.digest != first.digest", "false", "integration/isolation RerunAfterATableChange"},
 }

@@ -129,7 +129,11 @@ func (c *connection) serve(ctx context.Context) (err error) {
 
 func (c *connection) isTerminated() bool {
 	ctx := c.session.Context()
-	return ctx.Err() != nil && (errors.Is(context.Cause(ctx), session.ErrTerminated) || errors.Is(context.Cause(ctx), session.ErrAdvisoryLocksLost))
+	if ctx.Err() == nil {
+		return false
+	}
+	cause := context.Cause(ctx)
+	return errors.Is(cause, session.ErrTerminated) || errors.Is(cause, session.ErrAdvisoryLocksLost) || errors.Is(cause, session.ErrTemporarySchemaLost)
 }
 
 // interrupt ends the wait of a terminated session for input, so that its client gets the reason. It

@@ -3,6 +3,7 @@ package isolation_test
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"testing"
 	"time"
@@ -134,4 +135,81 @@ func TestSessionThatHasLostItsAdvisoryLockCommitsNothing(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestCanceledStatementKeepsNoNewAdvisoryLock(t *testing.T) {
+	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
+		f.First.Run("SELECT pg_advisory_lock(1)")
+		f.First.RequireError("SET LOCAL statement_timeout = '1s'; SELECT pg_advisory_lock(1), pg_try_advisory_lock_shared(2), pg_sleep(2)", sqlerror.QueryCanceled)
+		f.First.RequireResult("SELECT key FROM tessel.advisory_locks; SELECT pg_advisory_unlock(1); "+countAdvisoryLocks, "1\nt\n0")
+		f.Network.SetDelay(func(_, _ string) time.Duration { return time.Millisecond })
+		for timeoutMilliseconds := 1; timeoutMilliseconds <= 30; timeoutMilliseconds++ {
+			result := <-f.First.Send(fmt.Sprintf("SET LOCAL statement_timeout = %d; SELECT pg_advisory_lock(7)", timeoutMilliseconds))
+			f.Second.RequireResult(countAdvisoryLocks, map[string]string{"error 57014": "0", "SELECT 1\n": "1"}[result])
+			f.First.Run("SELECT pg_advisory_unlock_all()")
+		}
+		require.Equal(t, "0", f.Second.Run(countAdvisoryLocks))
+	})
+}
+
+func TestSharersOfAnAdvisoryLockDelayNeitherEachOtherNorTheirRenewals(t *testing.T) {
+	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
+		const clientCount, holderCount = 60, 10
+		sharers := make([]harness.Client, clientCount)
+		for i := range sharers {
+			if sharers[i] = (harness.Client{Conn: f.Connect(fmt.Sprint("gateway-", i%2+1)), T: t}); i < holderCount {
+				sharers[i].Run(fmt.Sprintf("SELECT pg_advisory_lock(%d)", 100+i))
+			}
+		}
+		f.Network.SetDelay(func(_, _ string) time.Duration { return 10 * time.Millisecond })
+		var clients sync.WaitGroup
+		endTime := time.Now().Add(timeouts.AdvisoryLockLease + 2*time.Second)
+		for _, sharer := range sharers {
+			clients.Go(func() {
+				for startTime := time.Now(); startTime.Before(endTime); startTime = time.Now() {
+					assert.Equal(t, "SELECT 1\n", <-sharer.Send("SELECT pg_advisory_xact_lock_shared(1)"))
+					assert.Less(t, time.Since(startTime), timeouts.AdvisoryLockLease/2)
+				}
+			})
+		}
+		for time.Now().Before(endTime) {
+			assert.Equal(t, fmt.Sprint(holderCount), f.First.Run(countAdvisoryLocks+" WHERE mode = 'exclusive'"))
+			time.Sleep(time.Second)
+		}
+		clients.Wait()
+		f.First.RequireResult(countAdvisoryLocks, fmt.Sprint(holderCount))
+	})
+}
+
+// Changes of several sessions and keys share commits, and some are abandoned by a timeout while they wait or run.
+func TestAdvisoryLocksOfBothModesExcludeEachOtherUnderTimeouts(t *testing.T) {
+	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
+		const clientCount, roundCount, keyCount = 16, 30, 3
+		f.Network.SetDelay(func(_, _ string) time.Duration { return time.Millisecond })
+		var clients sync.WaitGroup
+		var references [keyCount]sync.RWMutex
+		for i := range clientCount {
+			client, random := harness.Client{Conn: f.Connect(fmt.Sprint("gateway-", i%2+1)), T: t}, rand.New(rand.NewPCG(1, uint64(i)))
+			clients.Go(func() {
+				for range roundCount {
+					key := random.IntN(keyCount)
+					function, tryLock, unlock := "pg_advisory_lock_shared", references[key].TryRLock, references[key].RUnlock
+					if random.IntN(4) == 0 {
+						function, tryLock, unlock = "pg_advisory_lock", references[key].TryLock, references[key].Unlock
+					}
+					result := <-client.Send(fmt.Sprintf("SET LOCAL statement_timeout = %d; SELECT pg_advisory_lock_shared(%d), %s(%d)", 1+random.IntN(300), keyCount+random.IntN(2), function, key))
+					if result == "error 57014" {
+						continue
+					}
+					if assert.Equal(t, "SELECT 1\n|", result) && assert.True(t, tryLock(), "%s(%d) was granted beside a conflicting holder", function, key) {
+						time.Sleep(10 * time.Millisecond)
+						unlock()
+					}
+					assert.Equal(t, "SELECT 1\n", <-client.Send("SELECT pg_advisory_unlock_all()"))
+				}
+			})
+		}
+		clients.Wait()
+		f.First.RequireResult(countAdvisoryLocks, "0")
+	})
 }

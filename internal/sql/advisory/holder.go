@@ -27,6 +27,8 @@ type Holder struct {
 	stopRenewals context.CancelFunc
 	// sessionCounts has the number of grants at the session level that were not released.
 	sessionCounts map[Lock]int
+	// statementCounts has the part of sessionCounts that was granted since FinishStatement.
+	statementCounts map[Lock]int
 	// transactionPositions has the Request.Position of the first grant at the transaction level.
 	transactionPositions map[Lock]int
 }
@@ -39,7 +41,7 @@ func (c *Client) NewHolder(processID uint32, reportLoss func(error)) *Holder {
 			client: c, processID: processID, reportLoss: reportLoss, ctx: ctx, held: map[Key]Mode{}, outdated: map[Key]bool{},
 			changePermit: syncutil.NewSemaphore(1), renewalPermit: syncutil.NewSemaphore(1), searchPermit: syncutil.NewSemaphore(1),
 		},
-		stopRenewals: cancel, sessionCounts: map[Lock]int{}, transactionPositions: map[Lock]int{},
+		stopRenewals: cancel, sessionCounts: map[Lock]int{}, statementCounts: map[Lock]int{}, transactionPositions: map[Lock]int{},
 	}
 }
 
@@ -80,6 +82,7 @@ func (h *Holder) Acquire(ctx context.Context, transaction *txn.Transaction, requ
 	}
 	if _, isHeld := h.transactionPositions[request.Lock]; !request.IsTransactionLevel {
 		h.sessionCounts[request.Lock]++
+		h.statementCounts[request.Lock]++
 	} else if !isHeld {
 		h.transactionPositions[request.Lock] = request.Position
 	}
@@ -137,6 +140,9 @@ func (h *Holder) Release(lock Lock) bool {
 	if h.sessionCounts[lock] == 0 {
 		return false
 	}
+	if h.statementCounts[lock]--; h.statementCounts[lock] <= 0 {
+		delete(h.statementCounts, lock)
+	}
 	if h.sessionCounts[lock]--; h.sessionCounts[lock] == 0 {
 		h.releaseGrants(h.sessionCounts, []Lock{lock})
 	}
@@ -146,8 +152,26 @@ func (h *Holder) Release(lock Lock) bool {
 // ReleaseSessionLocks releases all locks of the session level. Like the methods below, it accepts a nil holder.
 func (h *Holder) ReleaseSessionLocks() {
 	if h != nil {
+		clear(h.statementCounts)
 		h.releaseGrants(h.sessionCounts, slices.Collect(maps.Keys(h.sessionCounts)))
 	}
+}
+
+// FinishStatement follows each statement. With isCanceled, it undoes the statement's grants at the session level.
+func (h *Holder) FinishStatement(isCanceled bool) {
+	if h == nil {
+		return
+	}
+	if isCanceled {
+		var released []Lock
+		for lock, count := range h.statementCounts {
+			if h.sessionCounts[lock] -= count; h.sessionCounts[lock] == 0 {
+				released = append(released, lock)
+			}
+		}
+		h.releaseGrants(h.sessionCounts, released)
+	}
+	clear(h.statementCounts)
 }
 
 // ReleaseTransactionLocks releases the locks of the transaction level from position on.

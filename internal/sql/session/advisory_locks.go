@@ -37,6 +37,8 @@ func (x *execution) CallAdvisory(call system.AdvisoryCall) (isDone bool, err err
 	}
 	if t.advisoryCallCount++; len(x.plan.relations) > 0 {
 		t.log.ForbidRerun() // Other rows would cause other calls.
+	} else if call.IsUnlock && isDone && t.log.HasUnsentResult() {
+		t.log.ForbidRerun() // The earlier statements would run without the lock, and their failure would report this call as skipped.
 	} else if !t.log.IsRerunForbidden() {
 		if t.initial.advisoryResults == nil {
 			t.initial.advisoryResults = map[int]advisoryResult{}
@@ -62,8 +64,31 @@ func (x *execution) applyAdvisoryCall(call system.AdvisoryCall) (isDone bool, er
 	if call.IsUnlock {
 		return s.advisoryLocks.Release(call.Lock), nil
 	}
-	s.DiscardSpareSnapshot() // The next statement must see the commits of the previous holder.
+	// The next statement must see the commits of the previous holder.
+	s.DiscardSpareSnapshot()
+	s.transaction.keepsSnapshot = false
 	return s.advisoryLocks.Acquire(x.ctx, s.transaction.buffer.Transaction, call.Request)
+}
+
+// undoSkippedAdvisoryCalls releases the grants of the calls that only an earlier attempt has made, and forgets their results.
+func (s *Session) undoSkippedAdvisoryCalls() {
+	t := &s.transaction
+	for position := t.advisoryCallCount; ; position++ {
+		skipped, isRecorded := t.initial.advisoryResults[position]
+		if !isRecorded {
+			break
+		}
+		delete(t.initial.advisoryResults, position)
+		if call := skipped.call; skipped.isDone && !call.IsUnlock && !call.IsTransactionLevel {
+			s.advisoryLocks.Release(call.Lock)
+		}
+	}
+	s.advisoryLocks.ReleaseTransactionLocks(t.advisoryCallCount)
+}
+
+// finishAdvisoryStatement releases the new locks of a canceled statement. Its client cannot tell which of them were granted.
+func (s *Session) finishAdvisoryStatement(ctx context.Context, err *error) {
+	s.advisoryLocks.FinishStatement(*err != nil && ctx.Err() != nil)
 }
 
 // removeExpiredAdvisoryLocks deletes the rows that no later request for their locks has deleted.

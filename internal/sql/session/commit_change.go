@@ -24,6 +24,7 @@ func (s *Session) commitChange(ctx context.Context) (commitTS protocol.Timestamp
 	}
 	if err == nil {
 		commitTS, err = t.buffer.Transaction.Commit(ctx, s.advisoryLocks.CheckCommit)
+		s.recordTemporarySchema(commitTS, err)
 	}
 	if err == nil {
 		s.tableLocks.EndTransaction()

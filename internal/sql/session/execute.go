@@ -65,7 +65,7 @@ type execution struct {
 	// sequenceValues is nil until the statement calls nextval. Session.mu guards the pointer.
 	sequenceValues *catalog.SequenceCache
 	// repeatedValues has the results of nextval that a rerun has yet to repeat. Session.mu guards it.
-	repeatedValues []drawnValue
+	repeatedValues []drawnRange
 	// currentCatalog caches the catalog of getCurrentSequence. Session.mu guards it.
 	currentCatalog *catalog.Snapshot
 	// changes has the writes whose foreign keys are not enforced yet. With isNested, the outer statement enforces them.
@@ -119,6 +119,7 @@ func (s *Session) executeRequest(ctx context.Context, pipeline []Request, isFina
 	s.beginImplicitTransaction()
 	defer s.recordExecution(portal.prepared.statement.tracked, s.publishStatement(portal.prepared.statement), &err)
 	defer s.finishStatement(ctx, &err)
+	defer s.finishAdvisoryStatement(ctx, &err)
 	if err := ctx.Err(); err != nil {
 		return err
 	}

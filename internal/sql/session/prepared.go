@@ -172,7 +172,7 @@ func (s *Session) getCatalogForPrepare(ctx context.Context) (_ *catalog.Snapshot
 		}
 		readTS = s.spare.ReadTS()
 	}
-	return s.engine.config.Catalog.GetSnapshot(ctx, readTS)
+	return s.getCommittedCatalog(ctx, readTS)
 }
 
 // getPreparedPlan returns the plan of prepared in snapshot, which may have changed since it was described.

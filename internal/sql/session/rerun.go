@@ -30,6 +30,8 @@ type initialState struct {
 	setvalResults map[int]*catalog.SetvalCall
 	// advisoryResults is the same for the functions of advisory locks.
 	advisoryResults map[int]advisoryResult
+	// isRestored is set from a rerun until finishReruns.
+	isRestored bool
 }
 
 // clone returns a copy that shares nothing mutable with i.
@@ -50,6 +52,7 @@ func (s *Session) restoreInitialState() {
 	t := &s.transaction
 	t.releaseSnapshot()
 	s.DiscardSpareSnapshot()
+	t.initial.isRestored = true
 	restored := t.initial.clone()
 	// The portals stay, and the log is rebuilt in new memory.
 	restored.transaction.initial, restored.transaction.portalCount, restored.transaction.log = t.initial, t.portalCount, sqltxn.Log[loggedStatement]{}
@@ -111,8 +114,10 @@ func (x *execution) runLogged() (CommandTag, error) {
 		return x.runStatement()
 	}
 	first := x
+	defer s.finishReruns()
 	for attempt := 1; ; attempt++ {
 		tag, err := x.runStatement()
+		x.mayDefer = first.mayDefer || t.buffer.DefersChecks || t.buffer.DefersConditions
 		needsRerun := t.mayBeStale(err) || err != nil && s.needsRerun(x.ctx, err, first.mayBeWhole())
 		if !needsRerun || attempt == maxAttemptCount || t.snapshot == nil || x.writer.IsSent() || !t.log.CanRerunAfter(t.classifyFailure(x.ctx, err)) {
 			if err == nil {
@@ -130,6 +135,19 @@ func (x *execution) runLogged() (CommandTag, error) {
 		}
 		x = s.newExecution(x.ctx, inputs, x.writer)
 	}
+}
+
+// finishReruns follows the last attempt of a statement or commit. It leaves no call of an earlier attempt for a later statement to repeat.
+func (s *Session) finishReruns() {
+	t := &s.transaction
+	if t.keepsSnapshot = false; t.initial == nil || !t.initial.isRestored {
+		return
+	}
+	t.initial.isRestored = false
+	s.undoSkippedAdvisoryCalls()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	maps.DeleteFunc(t.initial.setvalResults, func(index int, _ *catalog.SetvalCall) bool { return index >= t.setvalCount })
 }
 
 // rerunBeforeStatement is rerun for a transaction that goes on. If a result that the client has comes out differently,
@@ -161,6 +179,7 @@ func (s *Session) rerunBeforeStatement(ctx context.Context, cause error, isWhole
 // commitWithReruns commits the writes. hasStatementFailed is that of the last rerun.
 func (s *Session) commitWithReruns(ctx context.Context) (hasStatementFailed bool, err error) {
 	t := &s.transaction
+	defer s.finishReruns()
 	err = s.commitWrites(ctx)
 	for attempt := 1; err != nil && attempt < maxAttemptCount && t.log.CanRerunAfter(t.classifyFailure(ctx, err)) && s.needsRerun(ctx, err, true); attempt++ {
 		if hasStatementFailed, err = s.rerun(ctx, t.planRerun(err), true); err != nil {
@@ -173,37 +192,69 @@ func (s *Session) commitWithReruns(ctx context.Context) (hasStatementFailed bool
 	return false, err
 }
 
-// rerun repeats the logged statements.
-// If one whose result is unsent fails, its response becomes the last. isWhole is that of needsRerun.
+// rerun repeats the logged statements. isWhole is that of needsRerun. With hasStatementFailed, the response of
+// a logged statement has become the last, and the results of the attempt before the rerun are no longer all in the output.
 func (s *Session) rerun(ctx context.Context, plan rerunPlan, isWhole bool) (hasStatementFailed bool, err error) {
 	t := &s.transaction
-	log, isUnnoticed := t.log, t.log.CanRerunUnnoticed()
+	log := t.log
+	// outdated is nil, or the first response that is older than a replaced one. advisoryCallCount is that of the responses up to there.
+	var outdated ResultWriter
+	advisoryCallCount := t.advisoryCallCount
 	for attempt := 1; ; attempt++ {
-		if err := s.beginAttempt(ctx, plan); err != nil {
+		var failed ResultWriter
+		if err = s.beginAttempt(ctx, plan); err == nil {
+			if failed, err = s.repeatStatements(ctx, log.ListEntries()); err == nil {
+				return false, nil
+			}
+			// The client gets, or already has, the results of this attempt. The next one may repeat them only if it can compare them.
+			log.ReplaceFirstEntries(&t.log)
+			if t.log = log; failed != nil {
+				outdated, advisoryCallCount = failed, t.advisoryCallCount
+			}
+			if attempt < maxAttemptCount && (failed == nil || !failed.IsSent()) && log.CanCompareSentResults() && s.needsRerun(ctx, err, isWhole && log.CanRerunUnnoticed()) {
+				plan = t.planRerun(err)
+				continue
+			}
+		}
+		if t.advisoryCallCount = advisoryCallCount; outdated == nil {
 			return false, err
 		}
-		var cause error
-		index := slices.IndexFunc(log.ListEntries(), func(entry sqltxn.Entry[loggedStatement]) bool {
-			if !s.keepEarlyQuery(entry.Statement) {
-				cause = s.rerunStatement(ctx, entry.Statement)
-			}
-			return cause != nil
-		})
-		if index < 0 {
-			return false, nil
+		if failed == nil {
+			// The client has the results of an attempt that no longer exists.
+			t.block.DropSavepoints()
 		}
-		if attempt < maxAttemptCount && s.needsRerun(ctx, cause, isWhole && isUnnoticed) {
-			t.log = log
-			plan = t.planRerun(cause)
-			continue
-		}
-		writer := log.ListEntries()[index].Statement.writer
-		if !writer.IsSent() {
-			writer.Reset()
-			writer.DiscardFollowing()
-		}
-		return !writer.IsSent(), cause
+		outdated.Reset()
+		outdated.DiscardFollowing()
+		return true, err
 	}
+}
+
+// repeatStatements runs entries until one fails. failed is the response of that one, unless it was sent before the statement ran again.
+func (s *Session) repeatStatements(ctx context.Context, entries []sqltxn.Entry[loggedStatement]) (failed ResultWriter, err error) {
+	buffer := &s.transaction.buffer
+	deferral := buffer.Deferral
+	// A statement that was checked at first may precede a savepoint, and no commit has checked what it would now leave unchecked.
+	buffer.DefersChecks, buffer.DefersConditions = false, false
+	hasDeferralBegun := false
+	for _, entry := range entries {
+		logged := entry.Statement
+		if logged.mayDefer && !hasDeferralBegun {
+			buffer.Deferral, hasDeferralBegun = deferral, true
+		}
+		wasSent := logged.writer.IsSent()
+		if !s.keepEarlyQuery(logged) {
+			err = s.rerunStatement(ctx, logged)
+		}
+		if err != nil && wasSent {
+			return nil, err
+		} else if err != nil {
+			return logged.writer, err
+		}
+	}
+	if !hasDeferralBegun {
+		buffer.Deferral = deferral
+	}
+	return nil, nil
 }
 
 // beginAttempt returns to the state of the transaction's first snapshot, and takes a new one.
@@ -234,10 +285,9 @@ func (s *Session) rerunStatement(ctx context.Context, logged loggedStatement) er
 	}
 	isSent := logged.writer.IsSent()
 	x := s.newExecution(ctx, inputs, logged.writer)
+	x.mayDefer = logged.mayDefer
 	if isSent {
-		if x.isMuted, x.sink = true, discardRows; logged.hasRows {
-			x.repeatedValues = logged.drawnValues
-		}
+		x.isMuted, x.sink, x.repeatedValues = true, discardRows, slices.Clone(logged.drawnValues)
 	} else {
 		logged.writer.Reset()
 	}

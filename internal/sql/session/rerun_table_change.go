@@ -44,33 +44,45 @@ func (x *execution) markEarlyQuery(planned *cachedPlan) {
 	}
 }
 
-// maxDrawnValueCount bounds the results of nextval that the rerun of one statement repeats.
-const maxDrawnValueCount = 256
+// maxDrawnRangeCount bounds the ranges of results of nextval that the rerun of one statement repeats.
+const maxDrawnRangeCount = 256
 
-type drawnValue struct {
-	sequence *catalog.Relation
-	value    int64
+// drawnRange has count consecutive values of sequence, from first on.
+type drawnRange struct {
+	sequence     *catalog.Relation
+	first, count int64
 }
 
 func (x *execution) recordDrawnValue(sequence *catalog.Relation, value int64) {
 	x.session.mu.Lock()
 	defer x.session.mu.Unlock()
-	if len(x.drawnValues) < maxDrawnValueCount {
-		x.drawnValues = append(x.drawnValues, drawnValue{sequence, value})
+	index := len(x.drawnValues) - 1
+	for index >= 0 && x.drawnValues[index].sequence.ID != sequence.ID {
+		index--
+	}
+	if index >= 0 {
+		if last := &x.drawnValues[index]; last.sequence == sequence && value == last.first+last.count*sequence.Sequence.Increment {
+			last.count++
+			return
+		}
+	}
+	if len(x.drawnValues) < maxDrawnRangeCount {
+		x.drawnValues = append(x.drawnValues, drawnRange{sequence, value, 1})
 	}
 }
 
-// takeRepeatedValue returns the next value of the statement's first run, if that is from sequence and no setval or change has followed.
+// takeRepeatedValue returns the next value of sequence in the statement's first run, if no setval or change has followed.
 // No other transaction has received that value.
 func (x *execution) takeRepeatedValue(sequence *catalog.Relation) (value int64, isRepeated bool) {
 	x.session.mu.Lock()
 	defer x.session.mu.Unlock()
-	if len(x.repeatedValues) == 0 {
+	index := slices.IndexFunc(x.repeatedValues, func(drawn drawnRange) bool { return drawn.sequence.ID == sequence.ID && drawn.count > 0 })
+	if index < 0 {
 		return 0, false
 	}
-	drawn := x.repeatedValues[0]
-	x.repeatedValues = x.repeatedValues[1:]
-	return drawn.value, drawn.sequence.ID == sequence.ID && x.snapshot.WithoutUncommittedChanges().HasDefinitions([]*catalog.Relation{drawn.sequence, sequence})
+	drawn := &x.repeatedValues[index]
+	value, drawn.first, drawn.count = drawn.first, drawn.first+drawn.sequence.Sequence.Increment, drawn.count-1
+	return value, x.snapshot.WithoutUncommittedChanges().HasDefinitions([]*catalog.Relation{drawn.sequence, sequence})
 }
 
 // maxUntruncatedNameBytes is the length from which a name may be the start of a longer word.

@@ -59,7 +59,8 @@ type Session struct {
 	advisoryMutex sync.Mutex
 	slots         slot.Holder
 	// temporarySchema is the name of the schema for the session's temporary relations, which need not exist.
-	temporarySchema string
+	temporarySchema      string
+	temporarySchemaState temporarySchemaState
 	// failedAttempt is nil unless the last transaction ended in a conflict.
 	failedAttempt    *failedAttempt
 	lastStatementEnd int64
@@ -187,7 +188,7 @@ func (s *Session) DiscardSpareSnapshot() {
 	}
 }
 
-// Context ends with the connection, or with the cause ErrTerminated or ErrAdvisoryLocksLost.
+// Context ends with the connection, or with the cause ErrTerminated, ErrAdvisoryLocksLost or ErrTemporarySchemaLost.
 func (s *Session) Context() context.Context { return s.ctx }
 
 // Cancel fails the running statement, if there is one.

@@ -50,10 +50,19 @@ func (s *Session) moveSnapshot(ctx context.Context, readTS protocol.Timestamp) e
 	return err
 }
 
+// getCommittedCatalog returns the catalog at readTS. It ends the session if that has lost its advisory locks or its temporary schema by then.
+func (s *Session) getCommittedCatalog(ctx context.Context, readTS protocol.Timestamp) (*catalog.Snapshot, error) {
+	snapshot, err := s.engine.config.Catalog.GetSnapshot(ctx, readTS)
+	if err != nil {
+		return nil, err
+	}
+	return snapshot, cmp.Or(s.checkTemporarySchema(snapshot, readTS), s.advisoryLocks.CheckCommit(ctx, readTS))
+}
+
 // getCatalogAt returns the transaction's catalog at readTS. It fails like the commit if the buffered writes do not fit that.
 func (s *Session) getCatalogAt(ctx context.Context, readTS protocol.Timestamp) (*catalog.Snapshot, error) {
-	t, definitions := &s.transaction, s.engine.config.Catalog
-	current, err := definitions.GetSnapshot(ctx, readTS)
+	t := &s.transaction
+	current, err := s.getCommittedCatalog(ctx, readTS)
 	switch {
 	case err != nil:
 		return nil, err

@@ -33,6 +33,8 @@ type outcome struct {
 	texts []string
 	// plan is that of the statement's query, or nil.
 	plan *cachedPlan
+	// mayDefer is set if the statement's first attempt could leave checks to the commit. No savepoint follows such a statement.
+	mayDefer bool
 	// earlyReadTS is 0, or the timestamp of a query for keepEarlyQuery.
 	earlyReadTS protocol.Timestamp
 	// earlyCatalog is the catalog of that query.
@@ -40,7 +42,7 @@ type outcome struct {
 	// partitionReads is that of the statement's attempt, if the statement reads a partitioned table.
 	partitionReads *tablelock.PartitionReads
 	// drawnValues has the first results of nextval. Session.mu guards it while the statement runs.
-	drawnValues []drawnValue
+	drawnValues []drawnRange
 }
 
 // matches reports whether o, the outcome of a rerun whose catalog is now snapshot, equals first. parsed is its statement.
@@ -86,7 +88,7 @@ func (t *transaction) logStatement(inputs call, x *execution, tag CommandTag) {
 		return
 	}
 	inputs.executed = x.executed
-	sizeBytes := objectBytes + measureDatums(inputs.parameters) + int64(cap(x.drawnValues))*int64(unsafe.Sizeof(drawnValue{}))
+	sizeBytes := objectBytes + measureDatums(inputs.parameters) + int64(cap(x.drawnValues))*int64(unsafe.Sizeof(drawnRange{}))
 	if statement, entries := inputs.prepared.statement, t.log.ListEntries(); statement.holderCount.Load() == 0 &&
 		(len(entries) == 0 || entries[len(entries)-1].Statement.prepared.statement != statement) {
 		sizeBytes += statement.sizeBytes

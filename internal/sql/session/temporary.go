@@ -7,11 +7,14 @@ import (
 	"strconv"
 	"time"
 
+	"tessel/internal/clustererror"
 	"tessel/internal/expr"
 	"tessel/internal/protocol"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/session/ddl"
 	"tessel/internal/sqlerror"
+	"tessel/internal/timeouts"
+	"tessel/internal/txn"
 )
 
 // A temporary relation is an ordinary one, in a schema that only its session can name. So its rows are
@@ -24,9 +27,49 @@ func newTemporaryName() string {
 	return catalog.TemporaryPrefix + strconv.FormatUint(rand.Uint64(), 10)
 }
 
+// ErrTemporarySchemaLost is the cause of the end of a session whose temporary schema another gateway has dropped.
+var ErrTemporarySchemaLost = sqlerror.New(sqlerror.AdminShutdown, "terminating connection because its temporary tables have been dropped").
+	WithDetail("Other gateways drop them if this one has no contact with the cluster for %s.", timeouts.GatewayLease)
+
+// temporarySchemaState is what a session knows about the committed state of its temporary schema.
+type temporarySchemaState struct {
+	isClaimed bool
+	// exists is set if every catalog from observedTS on must have the schema.
+	exists     bool
+	observedTS protocol.Timestamp
+}
+
+// checkTemporarySchema ends the session if snapshot, the committed catalog at readTS, lacks the schema although the session has not dropped it.
+// The names of its relations would otherwise denote permanent ones.
+func (s *Session) checkTemporarySchema(snapshot *catalog.Snapshot, readTS protocol.Timestamp) error {
+	state := &s.temporarySchemaState
+	if !state.isClaimed || readTS < state.observedTS {
+		return nil
+	}
+	if exists := snapshot.LookupSchema(s.temporarySchema) != nil; exists && !state.exists {
+		state.exists, state.observedTS = true, readTS
+	} else if !exists && state.exists {
+		s.terminate(ErrTemporarySchemaLost)
+		return ErrTemporarySchemaLost
+	}
+	return nil
+}
+
+// recordTemporarySchema takes the result of the commit of a change of the catalog. After an unknown outcome, the next snapshot tells.
+func (s *Session) recordTemporarySchema(commitTS protocol.Timestamp, err error) {
+	state, t := &s.temporarySchemaState, &s.transaction
+	exists := t.snapshot.LookupSchema(s.temporarySchema) != nil
+	if err == nil && exists != state.exists {
+		state.exists, state.observedTS = exists, commitTS
+	} else if !exists && clustererror.HasType[*txn.UnknownOutcomeError](err) {
+		state.exists, state.observedTS = false, t.buffer.Transaction.GetStatementTS()
+	}
+}
+
 // claimTemporarySchema keeps the session's temporary schema until Close, and returns its definition.
 func (s *Session) claimTemporarySchema() catalog.Namespace {
 	s.engine.temporarySchemas.Store(s.temporarySchema, nil)
+	s.temporarySchemaState.isClaimed = true
 	return catalog.Namespace{GatewayIndex: s.engine.config.Activity.GetGatewayIndex()}
 }
 
@@ -38,7 +81,7 @@ func (s *Session) releaseTemporarySchema() {
 
 // discardTemporary runs DISCARD TEMP.
 func (x *execution) discardTemporary() error {
-	if _, isClaimed := x.session.engine.temporarySchemas.Load(x.session.temporarySchema); !isClaimed {
+	if !x.session.temporarySchemaState.isClaimed {
 		return nil
 	}
 	return x.editCatalogUnchecked("DISCARD TEMP", func(editor *catalog.Editor) error {

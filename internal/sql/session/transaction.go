@@ -80,7 +80,7 @@ type pipelineState struct {
 	isPipelinePrepared bool
 	// followsDirectWrite is set if the last statement with a snapshot was a write without a query.
 	followsDirectWrite bool
-	// keepsSnapshot is set by a rerun, so that the remaining statements cannot need another.
+	// keepsSnapshot is set while a rerun repeats statements that began before its snapshot, and until it takes a new advisory lock.
 	keepsSnapshot bool
 }
 
@@ -228,7 +228,7 @@ func (x *execution) listUntilCommit() (requests []Request, isCommitted bool) {
 
 // adoptTransaction makes opened the transaction's snapshot.
 func (s *Session) adoptTransaction(ctx context.Context, opened *txn.Transaction) error {
-	snapshot, err := s.engine.config.Catalog.GetSnapshot(ctx, opened.ReadTS())
+	snapshot, err := s.getCommittedCatalog(ctx, opened.ReadTS())
 	if err != nil {
 		opened.Close()
 		return err

@@ -60,6 +60,13 @@ func (l *Log[Statement]) Append(entry Entry[Statement], sizeBytes int64) {
 	}
 }
 
+// ReplaceFirstEntries takes the entries of repeated, the log of a rerun that has failed before the end of l.
+func (l *Log[Statement]) ReplaceFirstEntries(repeated *Log[Statement]) {
+	if copy(l.entries, repeated.entries); repeated.isRerunForbidden {
+		l.ForbidRerun()
+	}
+}
+
 // DropEntries follows the release of a snapshot on which no later statement depends.
 func (l *Log[Statement]) DropEntries() { l.entries, l.sizeBytes = nil, 0 }
 
@@ -100,6 +107,14 @@ func (l *Log[Statement]) CanRerunAfter(cause Cause) bool {
 		}
 	}
 	return !l.isRerunForbidden
+}
+
+// CanCompareSentResults reports whether a rerun that has begun can tell if a further attempt repeats what the client was told.
+func (l *Log[Statement]) CanCompareSentResults() bool { return l.CanRerunAfter(TableChange) }
+
+// HasUnsentResult reports whether a rerun would replace the result of any entry. Responses are sent in their order.
+func (l *Log[Statement]) HasUnsentResult() bool {
+	return len(l.entries) > 0 && !l.entries[len(l.entries)-1].Response.IsSent()
 }
 
 // CanRerunUnnoticed reports whether a rerun could replace every result, and so cannot fail because one has changed.
