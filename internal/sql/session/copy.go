@@ -158,7 +158,11 @@ func (x *execution) copyFrom(node *pg.CopyStmt) (int64, error) {
 	defer loader.writer.Close()
 	defer x.trackLoad(&loader.writer)()
 	loader.writer.StagingThreshold, loader.writer.Lines = x.settings.StagingThreshold, &dml.Lines{AnnotateError: loader.layout.AnnotateError}
-	err = loader.load(x.ctx, copyformat.NewReader(loader.layout, countingReader{source, &loader.progress}))
+	reader := copyformat.NewReader(loader.layout, countingReader{source, &loader.progress})
+	err = loader.load(x.ctx, reader)
+	if warning := reader.GetWarning(); warning != nil {
+		x.sendNotice(Warning, warning)
+	}
 	if err == nil {
 		err = x.enforceForeignKeys()
 	}

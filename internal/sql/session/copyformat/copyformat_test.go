@@ -70,6 +70,38 @@ func TestByteOrderMarkIsSkipped(t *testing.T) {
 	require.Equal(t, [][]types.Datum{{types.NewString("Zoë"), types.NewInt(1)}}, rows)
 }
 
+func TestLeadingMarkCharacterSurvivesARoundTrip(t *testing.T) {
+	for _, options := range []string{"FORMAT text", "FORMAT csv"} {
+		layout, expected := newTestLayout(t, options), []types.Datum{types.NewString("\uFEFFZoë"), types.NewInt(1)}
+		var data []byte
+		writer, err := NewWriter(layout, func(line []byte) error {
+			data = append(data, line...)
+			return nil
+		})
+		require.NoError(t, err)
+		require.NoError(t, writer.WriteRow(expected))
+		reader, actual := NewReader(layout, bytes.NewReader(data)), make([]types.Datum, 2)
+		require.NoError(t, reader.ReadRow(actual))
+		require.Equal(t, expected, actual, options)
+		require.Equal(t, layout.Format == Text, reader.GetWarning() != nil, options)
+	}
+}
+
+func TestHeaderInAnotherEncodingIsRefused(t *testing.T) {
+	for _, c := range []struct{ options, data, expected string }{
+		{"FORMAT csv, HEADER", "\xff\xfen", "byte order mark of UTF-16"},
+		{"FORMAT text, HEADER", "\xfe\xff", "byte order mark of UTF-16"},
+		{"FORMAT csv, HEADER, ENCODING latin1", "\xff\xfen", "byte order mark of UTF-16"},
+		{"FORMAT csv, HEADER, ENCODING win1252", "\uFEFFname,id\nZoë,1\n", "byte order mark of UTF-8"},
+		{"FORMAT csv, HEADER", "n", "ends within its header line"},
+		{"FORMAT csv, HEADER", "n\x00,\x00i\x00\n", "invalid byte sequence"},
+		{"FORMAT csv, HEADER", "pr\xe9nom,id\n", "invalid byte sequence"},
+	} {
+		_, err := readAllRows(newTestLayout(t, c.options), []byte(c.data))
+		require.ErrorContains(t, err, c.expected, "%q", c.data)
+	}
+}
+
 func TestErrorNamesThePhysicalLineAndTheColumn(t *testing.T) {
 	_, err := readAllRows(newTestLayout(t, "FORMAT csv, HEADER"), []byte("name,id\n\"two\nlines\",1\nb,2x\n"))
 	require.Equal(t, `COPY t, line 4, column id: "2x"`, sqlerror.From(err).Context)

@@ -1,7 +1,7 @@
 // Package copyformat reads and writes the text, CSV and binary formats of COPY.
 //
-// It follows PostgreSQL, except that a byte order mark at the start of text or CSV
-// input is skipped instead of becoming part of the first value. An error names its
+// It follows PostgreSQL, except that a byte order mark at the start of the input is skipped,
+// unless it may be part of the first value of a dump. An error names its
 // line and column in the Context field, as in
 //
 //	COPY accounts, line 3, column balance: "12x"

@@ -37,6 +37,8 @@ type Reader struct {
 	// lineEnding is that of the first line. Every line must have it.
 	lineEnding string
 	fields     []field
+	// hasKeptByteOrderMark is set if the first value starts with U+FEFF.
+	hasKeptByteOrderMark bool
 }
 
 // NewReader returns a reader of the data in source.

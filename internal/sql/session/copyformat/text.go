@@ -15,8 +15,7 @@ import (
 
 const (
 	// endMarker on a line of its own ends text and CSV data. In CSV it needs a line ending, and is otherwise a value.
-	endMarker     = `\.`
-	byteOrderMark = "\uFEFF"
+	endMarker = `\.`
 	// Each of escapeLetters after a backslash stands for the character at its index in escapedCharacters.
 	escapeLetters     = "bfnrtv"
 	escapedCharacters = "\b\f\n\r\t\v"
@@ -77,14 +76,25 @@ func (r *Reader) readTextHeader() error {
 	if err := r.readTextBlock(); err != nil {
 		return err
 	}
-	r.text = strings.TrimPrefix(r.text, byteOrderMark)
-	if !r.layout.hasHeader {
-		return nil
+	if err := r.readByteOrderMark(); err != nil || !r.layout.hasHeader {
+		return err
 	}
 	if err := r.readFields(); errors.Is(err, io.EOF) && r.layout.matchesHeader {
 		return newFormatError("the data is empty, but HEADER MATCH requires a header line")
-	} else if err != nil || !r.layout.matchesHeader {
+	} else if err != nil {
 		return err
+	}
+	for _, name := range r.fields {
+		if err := types.CheckEncoding(name.text); err != nil {
+			return sqlerror.From(err).WithHint(encodingHint)
+		}
+	}
+	if !r.layout.matchesHeader {
+		// psql cuts each line at its first NUL, which leaves one character of a UTF-16 file.
+		if r.lineEnding == "" && len(r.fields) < len(r.layout.Columns) {
+			return newFormatError("the data ends within its header line").WithHint("%s %s", r.describeFieldCount(), encodingHint)
+		}
+		return nil
 	}
 	if len(r.fields) != len(r.layout.Columns) {
 		return newFormatError("wrong number of fields in header line: got %d, expected %d", len(r.fields), len(r.layout.Columns))

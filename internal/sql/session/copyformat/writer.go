@@ -101,7 +101,8 @@ func (w *Writer) appendField(value []byte, forceQuote bool) {
 		return
 	}
 	needsQuotes := forceQuote || string(value) == layout.null || (len(layout.Columns) == 1 && string(value) == endMarker) ||
-		bytes.IndexByte(value, layout.delimiter) >= 0 || bytes.IndexByte(value, layout.quote) >= 0 || bytes.ContainsAny(value, "\r\n")
+		bytes.IndexByte(value, layout.delimiter) >= 0 || bytes.IndexByte(value, layout.quote) >= 0 || bytes.ContainsAny(value, "\r\n") ||
+		len(w.line) == 0 && bytes.HasPrefix(value, []byte(byteOrderMark))
 	if !needsQuotes {
 		w.line = append(w.line, value...)
 		return
