@@ -112,6 +112,25 @@ func readGuideSteps(t *testing.T, pageName string, variables ...string) (runStep
 	}
 }
 
+func TestMigrationGuideMovesCompositeKeysAndRepositionedSequences(t *testing.T) {
+	t.Parallel()
+	postgres := pgtest.Start(t, "--wal_level=logical")
+	// The two sides order the rows that share the first column differently.
+	require.NoError(t, runSQL(t.Context(), postgres.URL, `CREATE DOMAIN amount AS numeric(18, 2); CREATE SEQUENCE "Unused sequence" START 7;
+		CREATE TABLE postings (day int, id serial, amount amount, PRIMARY KEY (day, id)) PARTITION BY RANGE (day); CREATE TABLE postings_1 PARTITION OF postings DEFAULT;
+		INSERT INTO postings SELECT 1, i, i FROM generate_series(100, 1, -1) i; SELECT setval('postings_id_seq', 101, false)`))
+	cluster := startProcessCluster(t, 1, 1)
+	runStep := readGuideSteps(t, "migration.md", "SOURCE="+postgres.URL, "TESSEL="+cluster.getURL("gateway-1"), "TABLES=postings")
+	runStep(1)
+	runStep(3)
+	require.Equal(t, "101 7", cluster.queryText(`SELECT concat(nextval('postings_id_seq'), ' ', nextval('"Unused sequence"'))`))
+	require.NoError(t, cluster.runSQL("SELECT setval('postings_id_seq', 500, false)"))
+	runStep(5)
+	var nextID int
+	require.NoError(t, postgres.Connect(t).QueryRow(t.Context(), "SELECT nextval('postings_id_seq')").Scan(&nextID))
+	require.Equal(t, 500, nextID)
+}
+
 func TestMigrationGuide(t *testing.T) {
 	t.Parallel()
 	postgres := pgtest.Start(t, "--wal_level=logical", "--wal_retrieve_retry_interval=200ms")

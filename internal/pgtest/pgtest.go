@@ -13,6 +13,7 @@ import (
 	"os/exec"
 	"os/user"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"syscall"
 	"testing"
@@ -35,6 +36,12 @@ const (
 type Server struct {
 	// URL connects to the database postgres as its superuser, who has the name of Tessel's.
 	URL string
+
+	dataDirectory string
+	settings      []string
+	credential    *syscall.Credential
+	// stop ends the current process with a signal, and waits for its exit.
+	stop func(syscall.Signal)
 }
 
 // Start starts a server, which takes about a second. It fails the test if
@@ -42,25 +49,56 @@ type Server struct {
 // Each of settings has the form "--name=value".
 func Start(t testing.TB, settings ...string) *Server {
 	t.Helper()
-	binaryDirectory := findBinaryDirectory(t)
+	server := newServer(t, settings)
+	output, err := server.newCommand(FindProgram(t, "initdb"), "--locale=C", "--encoding=UTF8", "--username=tessel", "--auth=trust", "--no-sync", "-D").CombinedOutput()
+	require.NoError(t, err, "initdb failed: %s", output)
+	server.start(t)
+	return server
+}
+
+// StartClone restarts s under a new URL, and returns a server with a copy of its files, including its replication slots. With isPromoted, that has a new timeline.
+func (s *Server) StartClone(t testing.TB, isPromoted bool) *Server {
+	t.Helper()
+	clone := newServer(t, s.settings)
+	s.stop(syscall.SIGINT)
+	require.NoError(t, os.Remove(filepath.Join(s.dataDirectory, "server.log"))) // It belongs to this process's user.
+	output, err := clone.newCommand("cp", "-a", s.dataDirectory+"/.").CombinedOutput()
+	require.NoError(t, err, "cp failed: %s", output)
+	s.start(t)
+	if isPromoted {
+		require.NoError(t, os.WriteFile(filepath.Join(clone.dataDirectory, "standby.signal"), nil, 0o644))
+	}
+	if clone.start(t); isPromoted {
+		_, err := clone.Connect(t).Exec(t.Context(), "SELECT pg_promote()")
+		require.NoError(t, err)
+	}
+	return clone
+}
+
+func newServer(t testing.TB, settings []string) *Server {
+	t.Helper()
 	// The parents of t.TempDir are not accessible to another user.
 	dataDirectory, err := os.MkdirTemp("", "tessel-postgres-")
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, os.RemoveAll(dataDirectory)) })
-	credential := dropPrivileges(t, dataDirectory)
-	newCommand := func(name string, arguments ...string) *exec.Cmd {
-		command := exec.Command(filepath.Join(binaryDirectory, name), append(arguments, "-D", dataDirectory)...)
-		command.Dir, command.SysProcAttr = dataDirectory, &syscall.SysProcAttr{Credential: credential}
-		return command
-	}
+	return &Server{dataDirectory: dataDirectory, settings: settings, credential: dropPrivileges(t, dataDirectory)}
+}
 
-	output, err := newCommand("initdb", "--locale=C", "--encoding=UTF8", "--username=tessel", "--auth=trust", "--no-sync").CombinedOutput()
-	require.NoError(t, err, "initdb failed: %s", output)
+// newCommand adds the data directory as the last argument.
+func (s *Server) newCommand(path string, arguments ...string) *exec.Cmd {
+	command := exec.Command(path, append(arguments, s.dataDirectory)...)
+	command.Dir, command.SysProcAttr = s.dataDirectory, &syscall.SysProcAttr{Credential: s.credential}
+	return command
+}
 
+// start sets URL, with a new port.
+func (s *Server) start(t testing.TB) {
+	t.Helper()
 	port := findFreePort(t)
-	postgres := newCommand("postgres", append([]string{"--listen_addresses=127.0.0.1", "--port=" + port, "--unix_socket_directories=",
-		"--timezone=UTC", "--fsync=off", "--jit=off", "--log_min_messages=fatal"}, settings...)...)
-	log, err := os.Create(filepath.Join(dataDirectory, "server.log"))
+	s.URL = fmt.Sprintf("postgres://tessel@127.0.0.1:%s/postgres?sslmode=disable", port)
+	postgres := s.newCommand(FindProgram(t, "postgres"), slices.Concat([]string{"--listen_addresses=127.0.0.1", "--port=" + port, "--unix_socket_directories=",
+		"--timezone=UTC", "--fsync=off", "--jit=off", "--log_min_messages=fatal"}, s.settings, []string{"-D"})...)
+	log, err := os.Create(filepath.Join(s.dataDirectory, "server.log"))
 	require.NoError(t, err)
 	postgres.Stderr = log
 	require.NoError(t, postgres.Start())
@@ -71,18 +109,16 @@ func Start(t testing.TB, settings ...string) *Server {
 		_ = postgres.Wait()
 		close(exited)
 	}()
-	t.Cleanup(func() {
-		// SIGQUIT is the immediate shutdown. It fails only if the server has exited.
-		_ = postgres.Process.Signal(syscall.SIGQUIT)
+	stop := func(signal syscall.Signal) {
+		_ = postgres.Process.Signal(signal) // It fails only if the server has exited.
 		<-exited
-	})
-
-	server := &Server{URL: fmt.Sprintf("postgres://tessel@127.0.0.1:%s/postgres?sslmode=disable", port)}
-	if err := server.waitUntilReady(t.Context(), exited); err != nil {
+	}
+	s.stop = stop
+	t.Cleanup(func() { stop(syscall.SIGQUIT) }) // That is the immediate shutdown.
+	if err := s.waitUntilReady(t.Context(), exited); err != nil {
 		output, _ := os.ReadFile(log.Name())
 		t.Fatalf("PostgreSQL did not start: %v\n%s", err, output)
 	}
-	return server
 }
 
 // Connect opens a connection that is closed when the test ends.

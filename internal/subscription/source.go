@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"slices"
 	"time"
 
 	"github.com/jackc/pglogrepl"
@@ -31,7 +30,7 @@ const (
 var sourceSettings = map[string]string{
 	"client_encoding": "UTF8", "DateStyle": "ISO", "IntervalStyle": "postgres", "TimeZone": "UTC", "extra_float_digits": "3", "bytea_output": "hex",
 	"standard_conforming_strings": "on", "row_security": "off", "search_path": "pg_catalog", "statement_timeout": "0", "idle_in_transaction_session_timeout": "0",
-	"idle_session_timeout": "0",
+	"idle_session_timeout": "0", "lock_timeout": "0", "default_transaction_isolation": "read committed", "jit": "off",
 }
 
 // Source is a connection to the publisher.
@@ -66,7 +65,13 @@ func Connect(ctx context.Context, subscription *catalog.Subscription, isReplicat
 	if err != nil {
 		return nil, sqlerror.New(sqlerror.ConnectionFailure, "could not connect to the publisher: %v", err)
 	}
-	return &Source{connection, subscription}, nil
+	source := &Source{connection, subscription}
+	// PostgreSQL has this setting from version 17 on, and refuses a connection that names an unknown one.
+	if _, err := source.Exec(ctx, "SELECT set_config('transaction_timeout', '0', false) WHERE current_setting('transaction_timeout', true) <> '0'"); err != nil {
+		source.Disconnect()
+		return nil, describeSourceError(err, "could not set transaction_timeout")
+	}
+	return source, nil
 }
 
 // Disconnect closes the connection without waiting for the source.
@@ -76,94 +81,63 @@ func (s *Source) Disconnect() {
 	_ = s.Close(ctx) // The socket is closed even if the source cannot be told.
 }
 
-// PublishedTable is a table as the publications of a subscription show it.
-type PublishedTable struct {
-	OID          uint32
-	Schema, Name string
-	Columns      []Column
-	// Filter is the SQL condition of the published rows.
-	Filter        string
-	IsPartitioned bool
-	// PageCount is the size of the table, or of its largest partition.
-	PageCount int64
+// RecreateHint is the remedy for a subscription whose slot cannot deliver the missing changes.
+const RecreateHint = "drop the subscription, truncate its tables and create it again."
+
+// copyLockKey is the key of the shared advisory lock by which the connections of a copy are found. The name of a slot is unique on its server.
+const copyLockKey = "hashtextextended('tessel copy ' || $1::text, 0)"
+
+// RegisterCopy lets ReleaseSlot end this connection.
+func (s *Source) RegisterCopy(ctx context.Context) error {
+	_, err := s.Exec(ctx, "SELECT pg_advisory_lock_shared("+copyLockKey+")", s.subscription.SlotName)
+	return err
 }
 
-// Column is a published column.
-type Column struct {
-	Name     string
-	TypeOID  uint32
-	Modifier int32
+// ReleaseSlot ends the processes that an earlier run of the subscription has left on its slot and in its copy.
+func (s *Source) ReleaseSlot(ctx context.Context) error {
+	_, err := s.Exec(ctx, `SELECT pg_terminate_backend(pid, $2) FROM pg_stat_activity WHERE application_name = current_setting('application_name') AND pid IN (
+			SELECT active_pid FROM pg_replication_slots WHERE slot_name = $1
+			UNION ALL SELECT pid FROM pg_locks WHERE locktype = 'advisory' AND classid::int8 << 32 | objid::int8 = `+copyLockKey+`)`,
+		s.subscription.SlotName, terminateTimeout.Milliseconds())
+	return err
 }
 
-// listTablesQuery reads attnames and rowfilter through JSON, because PostgreSQL 14 lacks them.
-const listTablesQuery = `
-	WITH published AS (
-		SELECT format('%I.%I', schemaname, tablename)::regclass::oid AS oid, to_jsonb(t) AS entry FROM pg_publication_tables t WHERE pubname = ANY($1::name[])
-	)
-	SELECT c.oid, n.nspname, c.relname,
-		(SELECT coalesce(json_agg(json_build_object('Name', attname, 'TypeOID', atttypid::int8, 'Modifier', atttypmod) ORDER BY attnum), '[]')
-			FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = ''
-			AND EXISTS (SELECT FROM published p WHERE p.oid = c.oid AND coalesce(entry->'attnames' ? attname, true))),
-		(SELECT string_agg(coalesce(entry->>'rowfilter', 'true'), ' OR ') FROM published p WHERE p.oid = c.oid),
-		c.relkind = 'p',
-		greatest(pg_relation_size(c.oid), (SELECT max(pg_relation_size(relid)) FROM pg_partition_tree(c.oid))) / current_setting('block_size')::int8
-	FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
-	WHERE c.oid IN (SELECT oid FROM published)
-		AND NOT EXISTS (SELECT FROM pg_partition_ancestors(c.oid) a WHERE a.relid <> c.oid AND a.relid::oid IN (SELECT oid FROM published))
-	ORDER BY c.oid`
-
-// ListTables returns the published tables. It fails if a publication does not exist.
-func (s *Source) ListTables(ctx context.Context) ([]PublishedTable, error) {
-	var existing []string
-	if err := s.QueryRow(ctx, "SELECT array(SELECT pubname::text FROM pg_publication)").Scan(&existing); err != nil {
-		return nil, err
-	}
-	for _, name := range s.subscription.Publications {
-		if !slices.Contains(existing, name) {
-			return nil, sqlerror.New(sqlerror.UndefinedObject, "publication %q does not exist on the publisher", name)
-		}
-	}
-	rows, _ := s.Query(ctx, listTablesQuery, s.subscription.Publications) // CollectRows returns the error.
-	return pgx.CollectRows(rows, pgx.RowToStructByPos[PublishedTable])
-}
-
-// ReleaseSlot ends the process that an earlier run of the subscription has left on its slot, and returns the LSN up to which
-// the slot has discarded the changes.
-func (s *Source) ReleaseSlot(ctx context.Context) (confirmedLSN pglogrepl.LSN, err error) {
-	var text string
-	err = s.QueryRow(ctx, `
-		SELECT confirmed_flush_lsn::text, (SELECT pg_terminate_backend(pid, $2) FROM pg_stat_activity
-			WHERE pid = active_pid AND application_name = current_setting('application_name'))
-		FROM pg_replication_slots WHERE slot_name = $1 AND plugin = $3`,
-		s.subscription.SlotName, terminateTimeout.Milliseconds(), OutputPlugin).Scan(&text, nil)
+// ReadConfirmedLSN returns the LSN up to which the subscription's slot has discarded the changes.
+func (s *Source) ReadConfirmedLSN(ctx context.Context) (confirmedLSN pglogrepl.LSN, err error) {
+	var isLost bool
+	err = s.QueryRow(ctx, "SELECT coalesce(confirmed_flush_lsn, '0/0')::text, wal_status IS NOT DISTINCT FROM 'lost' FROM pg_replication_slots WHERE slot_name = $1 AND plugin = $2",
+		s.subscription.SlotName, OutputPlugin).Scan(&confirmedLSN, &isLost)
 	if errors.Is(err, pgx.ErrNoRows) {
 		return 0, sqlerror.New(sqlerror.UndefinedObject, "replication slot %q with the plugin %s does not exist on the publisher", s.subscription.SlotName, OutputPlugin).
-			WithHint("Its changes are gone. Drop the subscription, truncate its tables and create it again.")
-	} else if err != nil {
-		return 0, err
+			WithHint("Its changes are gone, so %s", RecreateHint)
+	} else if isLost {
+		return 0, sqlerror.New(sqlerror.ObjectNotInPrerequisiteState, "the publisher has invalidated replication slot %q", s.subscription.SlotName).
+			WithHint("Its changes are gone, so raise max_slot_wal_keep_size there, %s", RecreateHint)
 	}
-	return pglogrepl.ParseLSN(text)
+	return confirmedLSN, err
 }
 
 // ReadFlushPosition returns an LSN that follows every transaction which the source had made durable at flushTime.
 func (s *Source) ReadFlushPosition(ctx context.Context) (flushLSN pglogrepl.LSN, flushTime time.Time, err error) {
-	err = s.QueryRow(ctx, "SELECT pg_current_wal_flush_lsn()::text, now()").Scan(&flushLSN, &flushTime)
+	err = s.QueryRow(ctx, "SELECT CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_flush_lsn() END::text, now()").Scan(&flushLSN, &flushTime)
 	return flushLSN, flushTime, err
 }
 
-func (s *Source) createSlot(ctx context.Context) error {
-	_, err := pglogrepl.CreateReplicationSlot(ctx, s.PgConn(), pgx.Identifier{s.subscription.SlotName}.Sanitize(), OutputPlugin,
+// createSlot returns the LSN from which the slot has all changes.
+func (s *Source) createSlot(ctx context.Context) (pglogrepl.LSN, error) {
+	slot, err := pglogrepl.CreateReplicationSlot(ctx, s.PgConn(), pgx.Identifier{s.subscription.SlotName}.Sanitize(), OutputPlugin,
 		pglogrepl.CreateReplicationSlotOptions{SnapshotAction: "NOEXPORT_SNAPSHOT"})
-	return describeSourceError(err, "could not create replication slot %q", s.subscription.SlotName)
+	if err != nil {
+		return 0, describeSourceError(err, "could not create replication slot %q", s.subscription.SlotName)
+	}
+	return pglogrepl.ParseLSN(slot.ConsistentPoint)
 }
 
 // dropSlot succeeds if the slot does not exist.
 func (s *Source) dropSlot(ctx context.Context) error {
-	_, err := s.ReleaseSlot(ctx)
-	if sqlerror.GetCode(err) == sqlerror.UndefinedObject {
-		return nil
-	} else if err == nil {
-		_, err = s.Exec(ctx, "SELECT pg_drop_replication_slot($1)", s.subscription.SlotName)
+	err := s.ReleaseSlot(ctx)
+	if err == nil {
+		_, err = s.Exec(ctx, "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = $1 AND plugin = $2", s.subscription.SlotName, OutputPlugin)
 	}
 	return describeSourceError(err, "could not drop replication slot %q", s.subscription.SlotName)
 }

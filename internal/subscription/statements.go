@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/jackc/pglogrepl"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tessel/internal/credentials"
@@ -17,7 +16,9 @@ import (
 
 // Executor runs the statements on subscriptions, each in transactions of its own.
 type Executor struct {
-	Catalog    *catalog.Catalog
+	Catalog *catalog.Catalog
+	// HasRow tells whether a query has a result, also in a table whose copy is incomplete.
+	HasRow     func(sql string) (bool, error)
 	SendNotice func(*sqlerror.Error)
 }
 
@@ -70,6 +71,14 @@ func (e *Executor) load(ctx context.Context, name string) (*catalog.Subscription
 
 // change stores what edit makes of the subscription called name, and ends its current run.
 func (e *Executor) change(ctx context.Context, name string, edit func(*catalog.Subscription)) error {
+	return e.changeWith(ctx, name, func(_ *catalog.Editor, subscription *catalog.Subscription) error {
+		edit(subscription)
+		return nil
+	})
+}
+
+// changeWith is change for an edit that uses the catalog, or may fail.
+func (e *Executor) changeWith(ctx context.Context, name string, edit func(*catalog.Editor, *catalog.Subscription) error) error {
 	return e.Catalog.RunChange(ctx, func(_ context.Context, editor *catalog.Editor) error {
 		subscriptions, err := editor.ListSubscriptions()
 		if err != nil {
@@ -79,7 +88,9 @@ func (e *Executor) change(ctx context.Context, name string, edit func(*catalog.S
 		if err != nil {
 			return err
 		}
-		if edit(subscription); subscription.IsEnabled && subscription.SlotName == "" {
+		if err := edit(editor, subscription); err != nil {
+			return err
+		} else if subscription.IsEnabled && subscription.SlotName == "" {
 			return sqlerror.New(sqlerror.ObjectNotInPrerequisiteState, "subscription %q cannot be enabled without a slot name", name)
 		}
 		return editor.PutSubscription(subscription)
@@ -107,24 +118,30 @@ func (e *Executor) create(ctx context.Context, node *pg.CreateSubscriptionStmt) 
 		return newDuplicateError(created)
 	}
 	if !connects {
-		return e.insert(ctx, created)
+		return e.insert(ctx, created, &refreshPlan{publications: created.Publications})
 	}
 	source, err := Connect(ctx, created, true)
 	if err != nil {
 		return err
 	}
 	defer source.Disconnect()
-	refresh, err := e.prepareRefresh(ctx, source, copiesData)
+	plan, err := e.planRefresh(ctx, source, created, nil, created.Publications, copiesData)
+	if err != nil {
+		return describeSourceError(err, "could not list the published tables")
+	}
+	if !createsSlot {
+		// A slot that does not exist yet has its position recorded at the first connection.
+		if confirmedLSN, err := source.ReadConfirmedLSN(ctx); err == nil {
+			created.SlotLSN = uint64(confirmedLSN)
+		}
+		return e.insert(ctx, created, plan)
+	}
+	slotLSN, err := source.createSlot(ctx)
 	if err != nil {
 		return err
 	}
-	if refresh(created); !createsSlot {
-		return e.insert(ctx, created)
-	}
-	if err := source.createSlot(ctx); err != nil {
-		return err
-	}
-	err = e.insert(ctx, created)
+	created.SlotLSN = uint64(slotLSN)
+	err = e.insert(ctx, created, plan)
 	if _, isUnknown := errors.AsType[*txn.UnknownOutcomeError](err); err == nil || isUnknown {
 		e.SendNotice(sqlerror.New(sqlerror.SuccessfulCompletion, "created replication slot %q on publisher", created.SlotName))
 		return err
@@ -139,7 +156,7 @@ func newDuplicateError(subscription *catalog.Subscription) error {
 	return sqlerror.New(sqlerror.DuplicateObject, "subscription %q already exists", subscription.Name)
 }
 
-func (e *Executor) insert(ctx context.Context, created *catalog.Subscription) error {
+func (e *Executor) insert(ctx context.Context, created *catalog.Subscription, plan *refreshPlan) error {
 	return e.Catalog.RunChange(ctx, func(ctx context.Context, editor *catalog.Editor) error {
 		subscriptions, err := editor.ListSubscriptions()
 		if err != nil {
@@ -148,41 +165,11 @@ func (e *Executor) insert(ctx context.Context, created *catalog.Subscription) er
 			return newDuplicateError(created)
 		} else if created.ID, err = editor.AllocateID(ctx); err != nil {
 			return err
+		} else if err := plan.store(editor, created); err != nil {
+			return err
 		}
 		return editor.PutSubscription(created)
 	})
-}
-
-// prepareRefresh reads the published tables, and returns a function that makes them those of a subscription.
-func (e *Executor) prepareRefresh(ctx context.Context, source *Source, copiesData bool) (func(*catalog.Subscription), error) {
-	system, err := pglogrepl.IdentifySystem(ctx, source.PgConn())
-	if err != nil {
-		return nil, describeSourceError(err, "could not identify the system")
-	}
-	published, err := source.ListTables(ctx)
-	if err != nil {
-		return nil, describeSourceError(err, "could not list the published tables")
-	}
-	snapshot, err := e.Catalog.FetchCurrentSnapshot(ctx)
-	if err != nil {
-		return nil, err
-	}
-	for _, table := range published {
-		if _, err := MatchTable(snapshot, table.Schema, table.Name, table.Columns); err != nil {
-			return nil, err
-		}
-	}
-	return func(subscription *catalog.Subscription) {
-		tables := make([]catalog.SubscribedTable, len(published))
-		for i, table := range published {
-			tables[i] = catalog.SubscribedTable{SourceOID: table.OID, NeedsCopy: copiesData}
-			if index := slices.IndexFunc(subscription.Tables, func(known catalog.SubscribedTable) bool { return known.SourceOID == table.OID }); index >= 0 {
-				tables[i] = subscription.Tables[index]
-			}
-			tables[i].Schema, tables[i].Name = table.Schema, table.Name
-		}
-		subscription.Tables, subscription.RefreshLSN = tables, uint64(system.XLogPos)
-	}, nil
 }
 
 func (e *Executor) alter(ctx context.Context, node *pg.AlterSubscriptionStmt) error {
@@ -196,7 +183,9 @@ func (e *Executor) alter(ctx context.Context, node *pg.AlterSubscriptionStmt) er
 		if _, err := parseConnectionString(node.Conninfo); err != nil {
 			return err
 		}
-		edit = func(subscription *catalog.Subscription) { subscription.ConnectionString = node.Conninfo }
+		edit = func(subscription *catalog.Subscription) {
+			subscription.ConnectionString, subscription.IsLogRewound = node.Conninfo, false
+		}
 	case pg.AlterSubscriptionType_ALTER_SUBSCRIPTION_OPTIONS:
 		given, err := parseOptions(node.Options, "slot_name")
 		if err != nil {
@@ -215,33 +204,6 @@ func (e *Executor) alter(ctx context.Context, node *pg.AlterSubscriptionStmt) er
 	return e.change(ctx, node.Subname, edit)
 }
 
-func (e *Executor) refresh(ctx context.Context, node *pg.AlterSubscriptionStmt) error {
-	given, err := parseOptions(node.Options, "copy_data")
-	if err != nil {
-		return err
-	}
-	loaded, err := e.load(ctx, node.Subname)
-	if err != nil {
-		return err
-	}
-	if node.Publication != nil {
-		loaded.Publications = parser.ListNames(node.Publication)
-	}
-	source, err := Connect(ctx, loaded, true)
-	if err != nil {
-		return err
-	}
-	defer source.Disconnect()
-	refresh, err := e.prepareRefresh(ctx, source, given.getBool("copy_data", true))
-	if err != nil {
-		return err
-	}
-	return e.change(ctx, node.Subname, func(subscription *catalog.Subscription) {
-		subscription.Publications = loaded.Publications
-		refresh(subscription)
-	})
-}
-
 func (e *Executor) drop(ctx context.Context, node *pg.DropSubscriptionStmt) error {
 	dropped, err := e.load(ctx, node.Subname)
 	if sqlerror.GetCode(err) == sqlerror.UndefinedObject && node.MissingOk {
@@ -256,7 +218,20 @@ func (e *Executor) drop(ctx context.Context, node *pg.DropSubscriptionStmt) erro
 		}
 		e.SendNotice(sqlerror.New(sqlerror.SuccessfulCompletion, "dropped replication slot %q on publisher", dropped.SlotName))
 	}
-	return e.Catalog.RunChange(ctx, func(_ context.Context, editor *catalog.Editor) error { return editor.DropSubscription(dropped.ID) })
+	var snapshot *catalog.Snapshot
+	err = e.Catalog.RunChange(ctx, func(_ context.Context, editor *catalog.Editor) error {
+		snapshot = editor.Snapshot()
+		return editor.DropSubscription(dropped.ID)
+	})
+	if err != nil {
+		return err
+	}
+	for _, id := range snapshot.ListIncompleteCopies(dropped.ID) {
+		if table := snapshot.LookupID(id); table != nil {
+			e.SendNotice(sqlerror.New(sqlerror.SuccessfulCompletion, "table %q keeps an incomplete copy of the publisher's rows", table.FormatName()))
+		}
+	}
+	return nil
 }
 
 // dropSlot first disables the subscription, so that no gateway takes the slot again.

@@ -117,7 +117,7 @@ func TestInterruptedCopyBeginsAgain(t *testing.T) {
 	// The copy of the accounts cannot commit while another transaction holds one of their keys.
 	blocker.Run("BEGIN; INSERT INTO accounts VALUES (0, 0)")
 	f.target.Run("ALTER SUBSCRIPTION follower ENABLE")
-	f.waitForResult("SELECT count(*) >= 1500 FROM entries")
+	f.waitForResult("SELECT copied_rows >= 1500 FROM tessel.subscriptions")
 	f.target.RequireResult("SELECT state FROM tessel.subscriptions", "copying")
 	f.source.Run("SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name = 'follower'")
 	f.target.Run("ALTER SUBSCRIPTION follower DISABLE")

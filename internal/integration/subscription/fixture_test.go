@@ -2,11 +2,14 @@ package subscription_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"regexp"
 	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
 
 	"tessel/internal/integration/harness"
@@ -54,16 +57,26 @@ func (f *fixture) waitForResult(sql string) {
 	f.WaitUntil(sql, func() (isMet bool) { return f.target.QueryRow(f.t.Context(), sql).Scan(&isMet) == nil && isMet })
 }
 
-// requireEqualTables waits until the subscription has applied all that the source has committed, and compares the tables.
-func (f *fixture) requireEqualTables(names ...string) {
+// waitUntilApplied waits until the subscription has applied all that the source has committed. If it stops instead, the result is its error.
+func (f *fixture) waitUntilApplied() (stopMessage string) {
 	f.t.Helper()
 	endLSN := f.source.Run("SELECT pg_current_wal_flush_lsn()")
 	f.WaitUntil("the subscription reaches "+endLSN, func() bool {
 		var state, appliedLSN, message string
 		err := f.target.QueryRow(f.t.Context(), "SELECT state, coalesce(applied_lsn, '0/0'), coalesce(error, '') FROM tessel.subscriptions").Scan(&state, &appliedLSN, &message)
-		require.NotEqual(f.t, "stopped", state, message)
+		if state == "stopped" {
+			stopMessage = message
+			return true
+		}
 		return err == nil && state == "streaming" && f.source.Run(fmt.Sprintf("SELECT '%s'::pg_lsn >= '%s'", appliedLSN, endLSN)) == "t"
 	})
+	return stopMessage
+}
+
+// requireEqualTables compares the tables after waitUntilApplied.
+func (f *fixture) requireEqualTables(names ...string) {
+	f.t.Helper()
+	require.Empty(f.t, f.waitUntilApplied())
 	for _, name := range names {
 		query := "SELECT * FROM " + name + " ORDER BY 1, 2"
 		require.Equal(f.t, strings.Split(f.source.Run(query), "\n"), strings.Split(f.target.Run(query), "\n"), name)
@@ -89,6 +102,45 @@ func (f *fixture) requireStop(parts ...string) {
 	for _, part := range parts {
 		require.Contains(f.t, message, part)
 	}
+}
+
+var copyHintPattern = regexp.MustCompile(`To copy the table again, run (TRUNCATE .*?) here`)
+
+// copyAgain follows the remedy in message.
+func (f *fixture) copyAgain(message string) {
+	f.t.Helper()
+	require.Contains(f.t, message, "REFRESH PUBLICATION")
+	for {
+		if match := copyHintPattern.FindStringSubmatch(message); match != nil {
+			f.target.Run(match[1])
+		}
+		// The statement names the next table that has a gap.
+		_, err := f.target.Exec(f.t.Context(), "ALTER SUBSCRIPTION follower REFRESH PUBLICATION")
+		refusal, isRefusal := errors.AsType[*pgconn.PgError](err)
+		if !isRefusal || refusal.Hint == message || !copyHintPattern.MatchString(refusal.Hint) {
+			require.NoError(f.t, err)
+			return
+		}
+		message = refusal.Hint
+	}
+}
+
+// requireRepair requires a stop with messagePart, and equal tables after its remedy.
+func (f *fixture) requireRepair(messagePart string, tableNames ...string) {
+	f.t.Helper()
+	f.requireStop(messagePart)
+	f.copyAgain(f.waitUntilApplied())
+	f.requireEqualTables(tableNames...)
+}
+
+// runWhileBehind runs each of statements on the source while the subscription is disabled.
+func (f *fixture) runWhileBehind(statements ...string) {
+	f.t.Helper()
+	f.target.Run("ALTER SUBSCRIPTION follower DISABLE")
+	for _, sql := range statements {
+		f.source.Run(sql)
+	}
+	f.target.Run("ALTER SUBSCRIPTION follower ENABLE")
 }
 
 // connectOnce returns a connection for one use, or nil while the gateway is down.

@@ -123,6 +123,7 @@ func TestSchemaOfATunedPublisherLoads(t *testing.T) {
 		pgtest.FindProgram(t, "pg_dump"), f.server.URL, pgtest.FindProgram(t, "psql"), f.ServeOnLoopback("gateway-1"))
 	output, err := load.CombinedOutput()
 	require.NoError(t, err, "%s", output)
+	f.target.Run("SET transaction_timeout = 0") // The dumps of PostgreSQL 17 and later have it.
 	f.target.Run("ALTER TABLE notes SET (autovacuum_enabled = false), RESET (fillfactor)")
 	f.target.RequireError("ALTER TABLE notes ALTER missing SET STATISTICS 10", sqlerror.UndefinedColumn)
 	f.target.Run(f.formatCreate("all_tables"))

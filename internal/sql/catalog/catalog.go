@@ -191,6 +191,9 @@ func (c *Catalog) loadSnapshot(ctx context.Context, reader *txn.Transaction, ver
 		}
 		snapshot.add(relation)
 	}
+	if err := readValue(ctx, reader, getIncompleteCopiesKey(), &snapshot.incompleteCopies); err != nil {
+		return nil, err
+	}
 	return snapshot, snapshot.loadRoles(ctx, reader)
 }
 

@@ -21,6 +21,8 @@ type Snapshot struct {
 	roles   map[RoleID]*Role
 	// storedRoles has the values from which roles was decoded. It is nil if base is set.
 	storedRoles [][]byte
+	// incompleteCopies is nil if base is set.
+	incompleteCopies incompleteCopies
 	// base is set if the snapshot has uncommitted changes, to the state without them.
 	base *Snapshot
 	// partitioned caches GetPartitioned, by the relation ID.

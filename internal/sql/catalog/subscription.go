@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -35,10 +36,39 @@ type Subscription struct {
 	// Tables has those that were published at RefreshLSN.
 	Tables     []SubscribedTable
 	RefreshLSN uint64
+	// FormerPublications has, in order, those that apply instead of Publications to the log before a SET PUBLICATION.
+	FormerPublications []FormerPublications `cbor:",omitempty"`
+	// SlotLSN is the LSN at which the slot began, or 0 if that is unknown.
+	SlotLSN uint64 `cbor:",omitempty"`
+	// Timeline is the publisher's last known one, and TimelineHistory has its ancestors. It is 0 before the first connection.
+	Timeline        int32          `cbor:",omitempty"`
+	TimelineHistory []TimelineFork `cbor:",omitempty"`
+	// IsLogRewound is set once the publisher's log has ended before the applied changes. Its growth would hide that again.
+	IsLogRewound bool `cbor:",omitempty"`
+	// NewSourceTables, unless nil, is stored together with the record.
+	NewSourceTables SourceTables `cbor:"-"`
 	// SourceID is the system identifier of the server that the LSNs refer to, or empty before the first connection.
 	SourceID string
 	Epoch    uint64
 	Status   SubscriptionStatus
+}
+
+// FormerPublications selects the changes of the transactions that commit before EndLSN.
+type FormerPublications struct {
+	Names  []string
+	EndLSN uint64
+}
+
+// TimelineFork is an entry of a timeline's history: the log of Timeline is shared up to EndLSN.
+type TimelineFork struct {
+	Timeline int32
+	EndLSN   uint64
+}
+
+// SourceCommit identifies a transaction in the publisher's log, by the start of its commit record and its time in Unix microseconds.
+type SourceCommit struct {
+	LSN  uint64
+	Time int64
 }
 
 // SubscribedTable is a published table, which has the same name on both sides.
@@ -50,6 +80,8 @@ type SubscribedTable struct {
 	HasPartialCopy bool
 	// The copy has the transactions that committed before StartLSN.
 	StartLSN uint64
+	// HasLeft is set for a table that is no longer published, and gets only the changes before RefreshLSN.
+	HasLeft bool `cbor:",omitempty"`
 }
 
 // SubscriptionStatus is what the gateway that runs a subscription has last reported.
@@ -64,6 +96,8 @@ type SubscriptionStatus struct {
 	ReceivedLSN, AppliedLSN uint64
 	// All that the source had committed at AppliedTime, by its own clock, is applied. The times are in Unix microseconds, or 0.
 	AppliedTime, SendTime, ReceiptTime int64
+	// LastCommit is a recent transaction whose changes are applied.
+	LastCommit SourceCommit `cbor:",omitzero"`
 }
 
 // GetState returns "stopped" after an error that needs an operator, or else "disabled", "copying", "streaming" or "connecting".
@@ -77,7 +111,7 @@ func (s *Subscription) GetState() string {
 		return "streaming"
 	}
 	for _, table := range s.Tables {
-		if table.HasPartialCopy {
+		if table.HasPartialCopy || table.StartLSN > s.Status.AppliedLSN {
 			return "copying"
 		}
 	}
@@ -134,7 +168,8 @@ func (e *Editor) PutSubscription(subscription *Subscription) error {
 
 // DropSubscription removes a subscription, which ends its current run.
 func (e *Editor) DropSubscription(id keys.TableID) error {
-	err := e.transaction.Delete(newSystemKey(subscriptionsTableID, id))
+	err := cmp.Or(e.transaction.Delete(newSystemKey(subscriptionsTableID, id)), e.transaction.Delete(getSourceTablesKey(id)),
+		e.SetIncompleteCopies(&Subscription{ID: id}, nil))
 	for i := 0; i < SubscriptionWriterCount && err == nil; i++ {
 		if _, err = lockProgress(e.ctx, e.transaction, getProgressKey(id, i)); err == nil {
 			err = e.transaction.Delete(getProgressKey(id, i))
@@ -160,7 +195,7 @@ func beginEpoch(ctx context.Context, transaction *txn.Transaction, subscription 
 			return err
 		}
 	}
-	return writeValue(transaction, newSystemKey(subscriptionsTableID, subscription.ID), subscription)
+	return writeSubscription(transaction, subscription)
 }
 
 // lockProgress takes a row lock, so that a busy writer cannot starve the change of its epoch.
@@ -211,7 +246,7 @@ func (c *Catalog) UpdateSubscription(ctx context.Context, claimed *Subscription,
 			}
 		}
 		update(stored)
-		return writeValue(transaction, newSystemKey(subscriptionsTableID, stored.ID), stored)
+		return writeSubscription(transaction, stored)
 	})
 }
 

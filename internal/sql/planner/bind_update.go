@@ -8,6 +8,7 @@ import (
 	"tessel/internal/expr"
 	"tessel/internal/plan"
 	"tessel/internal/schema"
+	"tessel/internal/sql/parser"
 	"tessel/internal/sql/planner/logical"
 	"tessel/internal/sql/privilege"
 	"tessel/internal/types"
@@ -39,7 +40,14 @@ func (b *binder) bindModification(statement modification) boundStatement {
 	var values, newRow []*expr.Expr
 	if len(statement.assignments) > 0 {
 		write.Kind, write.Checks = Update, b.bindChecks(table)
-		write.AssignedColumns, values = b.bindAssignments(s.enterClause("UPDATE", subqueries), table, statement.assignments)
+		assigned := table
+		if parser.IsReplicated(statement.relation) {
+			assigned = table.Clone()
+			for i := range assigned.Columns {
+				assigned.Columns[i].Identity = schema.IdentityNone
+			}
+		}
+		write.AssignedColumns, values = b.bindAssignments(s.enterClause("UPDATE", subqueries), assigned, statement.assignments)
 		newRow = assignColumns(oldRow, write.AssignedColumns, values)
 	}
 

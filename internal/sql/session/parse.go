@@ -29,7 +29,7 @@ func (s *Session) parse(ctx context.Context, sql string, declaredTypes []types.T
 		return nil, sqlerror.New(sqlerror.ProgramLimitExceeded, "the query has %d bytes, above the limit of %d bytes", len(sql), maxTextBytes).
 			WithHint("Send large values as parameters, and many rows through COPY.")
 	}
-	key := statementKey{sql: sql}
+	key := statementKey{sql: sql, isReplica: s.isReplica}
 	if len(declaredTypes) > 0 {
 		key.declaredTypes = fmt.Sprint(declaredTypes)
 	}
@@ -56,6 +56,9 @@ func (s *Session) parse(ctx context.Context, sql string, declaredTypes []types.T
 	}
 	statements := make([]*statement, len(parsed))
 	for i := range parsed {
+		if s.isReplica {
+			parser.MarkReplicated(parsed[i].Node)
+		}
 		statements[i] = newStatement(parsed[i], declaredTypes)
 		statements[i].sizeBytes = sizeBytes / int64(len(parsed))
 	}
@@ -163,7 +166,10 @@ func (c *statementCache) addLargePlan(planned *statement, sizeBytes int64) {
 	}
 }
 
-type statementKey struct{ sql, declaredTypes string }
+type statementKey struct {
+	sql, declaredTypes string
+	isReplica          bool
+}
 
 func (c *statementCache) get(key statementKey) []*statement {
 	c.mu.Lock()

@@ -42,7 +42,7 @@ type Prepared struct {
 func (s *Session) ParseQuery(sql string) ([]*Portal, error) {
 	s.ClosePrepared("")
 	s.ClosePortal("")
-	statements := s.engine.statements.get(statementKey{sql: sql})
+	statements := s.engine.statements.get(statementKey{sql: sql, isReplica: s.isReplica})
 	var err error
 	if statements == nil {
 		err = s.runOutsideStatement(func(ctx context.Context) (err error) {

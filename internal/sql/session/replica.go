@@ -112,6 +112,12 @@ func (r *Replica) Run(sql string, copyData io.Reader) (rowCount int64, err error
 	return result.rowCount, r.stageIfLarge()
 }
 
+// HasRow reports whether a query has a result.
+func (r *Replica) HasRow(sql string) (bool, error) {
+	rowCount, err := r.Run(sql, nil)
+	return rowCount > 0, err
+}
+
 // RunAll runs calls in pipelines in the transaction of Begin, and returns the row count of each.
 func (r *Replica) RunAll(calls []Call) (rowCounts []int64, err error) {
 	buffer := &r.session.transaction.buffer

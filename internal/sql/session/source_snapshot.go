@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -144,7 +145,7 @@ func (e *Engine) planCopy(
 func (x *execution) authorizeSource(planned *cachedPlan) (*cachedPlan, error) {
 	past := *x
 	past.snapshot = x.source.catalog
-	return past.restrictPlan(planned), past.requirePrivileges(planned.requirements...)
+	return past.restrictPlan(planned), cmp.Or(past.requirePrivileges(planned.requirements...), x.checkCopiesComplete(planned, past.snapshot))
 }
 
 // getCopyPlan returns the plan of statement, an INSERT, with its query in x.source, if the role may run it.

@@ -22,6 +22,11 @@ func (x *execution) runSubscriptionCommand(command string) error {
 		return err
 	}
 	t.log.ForbidRerun()
-	executor := subscription.Executor{Catalog: x.Cluster().Catalog, SendNotice: func(notice *sqlerror.Error) { x.sendNotice(Notice, notice) }}
+	replica, err := x.session.engine.NewReplica(x.ctx, command)
+	if err != nil {
+		return err
+	}
+	defer replica.Close()
+	executor := subscription.Executor{Catalog: x.Cluster().Catalog, HasRow: replica.HasRow, SendNotice: func(notice *sqlerror.Error) { x.sendNotice(Notice, notice) }}
 	return executor.Execute(x.ctx, x.prepared.statement.Node)
 }

@@ -26,6 +26,9 @@ func (s *Session) getWaitLimit() tablelock.WaitLimit {
 
 // admitPlan is admitStatement for planned.
 func (x *execution) admitPlan(planned *cachedPlan) (isOutdated bool, err error) {
+	if isOutdated, err := x.waitForCopies(planned); isOutdated || err != nil {
+		return isOutdated, err
+	}
 	var targets, related []*catalog.Relation
 	if planned.target != nil {
 		targets, related = append(targets, planned.target), x.listRelatedTables(planned.target, planned.Write)

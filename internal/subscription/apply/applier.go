@@ -3,12 +3,13 @@ package apply
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
 	"github.com/jackc/pglogrepl"
-	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
@@ -30,10 +31,18 @@ const (
 type applier struct {
 	*worker
 	tasks      *errgroup.Group
+	guard      *guard
 	refreshLSN uint64
-	// startLSNs and relations are by the OID of a published table.
-	startLSNs map[uint32]uint64
+	// copyEndLSN, unless 0, is the LSN from which all tables are at the same position, and can be read.
+	copyEndLSN pglogrepl.LSN
+	// tables and relations are by the OID of a published table.
+	tables    map[uint32]catalog.SubscribedTable
 	relations map[uint32]*pglogrepl.RelationMessage
+	// described is the last Relation message, until the next change. If that is of another table, it has described that table's partition.
+	described *pglogrepl.RelationMessage
+	// hasPartialOldRows has the partitioned tables with a partition whose replica identity is not FULL.
+	hasPartialOldRows map[uint32]bool
+	types             subscription.TypeCatalog
 
 	// current receives the changes. Their messages have pendingBytes, apart from those that it has written.
 	current      *batch
@@ -43,28 +52,49 @@ type applier struct {
 	idleReplicas []*session.Replica
 }
 
+// errPublicationsSwitched ends an epoch that has applied the last change of former publications.
+var errPublicationsSwitched = errors.New("the subscription continues with its next publications")
+
 // applyStream returns only after an error.
 func (w *worker) applyStream(ctx context.Context, source *subscription.Source, current *catalog.Subscription) error {
-	names := make([]string, len(current.Publications))
-	for i, name := range current.Publications {
-		names[i] = pgx.Identifier{name}.Sanitize()
+	appliedLSN, publications := pglogrepl.LSN(current.Status.AppliedLSN), catalog.FormerPublications{Names: current.Publications}
+	if index := slices.IndexFunc(current.FormerPublications, func(former catalog.FormerPublications) bool { return former.EndLSN > uint64(appliedLSN) }); index >= 0 {
+		publications = current.FormerPublications[index]
 	}
-	appliedLSN := pglogrepl.LSN(current.Status.AppliedLSN)
-	err := pglogrepl.StartReplication(ctx, source.PgConn(), pgx.Identifier{current.SlotName}.Sanitize(), appliedLSN, pglogrepl.StartReplicationOptions{
-		PluginArgs: []string{"proto_version '1'", "publication_names '" + strings.ReplaceAll(strings.Join(names, ","), "'", "''") + "'"},
-	})
-	if err != nil {
-		return fmt.Errorf("starting the stream of replication slot %q: %w", current.SlotName, err)
+	w.updateStatus(func(status *catalog.SubscriptionStatus) { status.AppliedLSN = uint64(appliedLSN) })
+	copyEndLSN := getCopyEndLSN(current)
+	if copyEndLSN <= appliedLSN {
+		if err := w.setIncompleteCopies(ctx, nil); err != nil {
+			return err
+		}
+		copyEndLSN = 0
 	}
-	w.updateStatus(func(status *catalog.SubscriptionStatus) {
-		status.IsStreaming, status.AppliedLSN = true, uint64(appliedLSN)
-	})
-
 	clock, err := subscription.Connect(ctx, current, false)
 	if err != nil {
 		return err
 	}
 	defer clock.Disconnect()
+	guardSource, err := subscription.Connect(ctx, current, false)
+	if err != nil {
+		return err
+	}
+	defer guardSource.Disconnect()
+	guard, err := w.newGuard(ctx, guardSource, current)
+	if err != nil {
+		return err
+	} else if err := guard.check(ctx); err != nil {
+		return err
+	} else if err := startStream(ctx, source, current.SlotName, publications.Names, appliedLSN); err != nil {
+		return err
+	}
+	// Until the stream has acquired the slot, anybody may advance or replace it.
+	if confirmedLSN, err := clock.ReadConfirmedLSN(ctx); err != nil {
+		return err
+	} else if err := checkSlotPosition(current, appliedLSN, confirmedLSN); err != nil {
+		return err
+	}
+	w.updateStatus(func(status *catalog.SubscriptionStatus) { status.IsStreaming = copyEndLSN == 0 })
+
 	tasks, ctx := errgroup.WithContext(ctx)
 	replicas := make([]*session.Replica, maxRunningBatchCount)
 	for i := range replicas {
@@ -74,15 +104,15 @@ func (w *worker) applyStream(ctx context.Context, source *subscription.Source, c
 		defer replicas[i].Close()
 	}
 	r := &receiver{
-		worker: w, connection: source.PgConn(), clock: clock, lastPartLSN: appliedLSN,
+		worker: w, connection: source.PgConn(), clock: clock, lastPartLSN: appliedLSN, limitLSN: pglogrepl.LSN(publications.EndLSN),
 		parts: make(chan *part, maxQueuedBytes/minPartBytes), queueSpace: semaphore.NewWeighted(maxQueuedBytes),
 	}
 	a := &applier{
-		worker: w, tasks: tasks, refreshLSN: current.RefreshLSN, current: newBatch(appliedLSN), idleReplicas: replicas,
-		startLSNs: map[uint32]uint64{}, relations: map[uint32]*pglogrepl.RelationMessage{},
+		worker: w, tasks: tasks, guard: guard, refreshLSN: current.RefreshLSN, copyEndLSN: copyEndLSN, current: newBatch(appliedLSN), idleReplicas: replicas,
+		tables: map[uint32]catalog.SubscribedTable{}, relations: map[uint32]*pglogrepl.RelationMessage{}, hasPartialOldRows: map[uint32]bool{},
 	}
 	for _, table := range current.Tables {
-		a.startLSNs[table.SourceOID] = table.StartLSN
+		a.tables[table.SourceOID] = table
 	}
 	tasks.Go(func() error { return r.run(ctx) })
 	tasks.Go(func() error {
@@ -92,9 +122,11 @@ func (w *worker) applyStream(ctx context.Context, source *subscription.Source, c
 				return ctx.Err()
 			case next := <-r.parts:
 				r.queueSpace.Release(next.getWeight())
-				if err := a.applyPart(ctx, next, len(r.parts) > 0); err != nil {
+				if err := a.applyPart(ctx, next, func() bool { return len(r.parts) > 0 }); err != nil {
 					// The earlier transactions commit before the subscription stops.
 					return cmp.Or(a.waitForBatches(0), err)
+				} else if r.limitLSN != 0 && next.endLSN >= r.limitLSN {
+					return cmp.Or(a.commitBatches(ctx), errPublicationsSwitched)
 				}
 			}
 		}
@@ -102,14 +134,38 @@ func (w *worker) applyStream(ctx context.Context, source *subscription.Source, c
 	return tasks.Wait()
 }
 
-func (a *applier) applyPart(ctx context.Context, next *part, hasSuccessor bool) error {
+// commitBatches commits all transactions so far. It must not be called in the middle of one.
+func (a *applier) commitBatches(ctx context.Context) error {
+	if err := a.startBatch(ctx); err != nil {
+		return err
+	}
+	return a.waitForBatches(0)
+}
+
+// preparePart has the guard check the source's catalog as of the part's transaction, or later.
+func (a *applier) preparePart(ctx context.Context, next *part) error {
 	// If this transaction stops the subscription, the operator's change of a table must not precede the earlier ones.
 	if next.isFirst && (next.changesDefinitions || next.endLSN == 0) {
-		if err := a.startBatch(ctx); err != nil {
-			return err
-		} else if err := a.waitForBatches(0); err != nil {
+		if err := a.commitBatches(ctx); err != nil {
 			return err
 		}
+	}
+	if next.changesDefinitions {
+		if err := a.guard.waitUntilVisible(ctx, next.transactionID); err != nil {
+			return err
+		}
+		return a.guard.check(ctx)
+	} else if !next.isFirst || next.receiptTime.Before(a.guard.checkTime) {
+		return nil
+	} else if err := a.startBatch(ctx); err != nil {
+		return err
+	}
+	return a.guard.checkWhenDue(ctx)
+}
+
+func (a *applier) applyPart(ctx context.Context, next *part, hasSuccessor func() bool) error {
+	if err := a.preparePart(ctx, next); err != nil {
+		return err
 	}
 	for _, message := range next.messages {
 		if err := a.applyMessage(ctx, message, next.commitLSN); err != nil {
@@ -119,76 +175,152 @@ func (a *applier) applyPart(ctx context.Context, next *part, hasSuccessor bool) 
 	if a.pendingBytes += next.sizeBytes; next.endLSN == 0 {
 		return a.writePending()
 	}
+	if err := a.guard.checkTruncations(next.endLSN); err != nil {
+		return err
+	}
 	if a.current.endLSN = next.endLSN; next.endTime.After(a.current.endTime) {
 		a.current.endTime = next.endTime
 	}
-	if hasSuccessor && a.pendingBytes < maxBatchBytes && !a.current.isOpen {
+	if len(next.messages) > 0 {
+		a.current.lastCommit = identifyCommit(next.commitLSN, next.endTime)
+	}
+	if a.copyEndLSN != 0 && next.endLSN >= a.copyEndLSN {
+		return a.finishCopies(ctx)
+	} else if hasSuccessor() && a.pendingBytes < maxBatchBytes && !a.current.isOpen {
 		return nil
 	}
 	return a.startBatch(ctx)
 }
 
+// finishCopies lets clients read the copied tables, which the others have now reached.
+func (a *applier) finishCopies(ctx context.Context) error {
+	if err := a.commitBatches(ctx); err != nil {
+		return err
+	} else if err := a.setIncompleteCopies(ctx, nil); err != nil {
+		return err
+	}
+	a.copyEndLSN = 0
+	a.updateStatus(func(status *catalog.SubscriptionStatus) { status.IsStreaming = true })
+	return nil
+}
+
 func (a *applier) applyMessage(ctx context.Context, decoded pglogrepl.Message, commitLSN pglogrepl.LSN) (err error) {
 	var changes *tableChanges
 	switch message := decoded.(type) {
+	case *pglogrepl.TypeMessage:
+		return a.addType(ctx, message)
 	case *pglogrepl.RelationMessage:
-		a.relations[message.RelationID] = message
+		a.relations[message.RelationID], a.described = message, message
 		return a.writePending()
 	case *pglogrepl.TruncateMessage:
+		a.described = nil
 		return a.truncateTables(ctx, message.RelationIDs, commitLSN)
 	case *pglogrepl.InsertMessage:
 		if changes, err = a.findChanges(ctx, message.RelationID, commitLSN); changes != nil {
-			changes.insertRow(message.Tuple.Columns)
+			return changes.insertRow(message.Tuple.Columns)
 		}
 	case *pglogrepl.UpdateMessage:
-		if changes, err = a.findChanges(ctx, message.RelationID, commitLSN); changes != nil {
+		if changes, err = a.findModifications(ctx, message.RelationID, commitLSN); changes != nil {
 			return changes.updateRow(message.OldTuple, message.NewTuple.Columns)
 		}
 	case *pglogrepl.DeleteMessage:
-		if changes, err = a.findChanges(ctx, message.RelationID, commitLSN); changes != nil {
+		if changes, err = a.findModifications(ctx, message.RelationID, commitLSN); changes != nil {
 			return changes.deleteRow(message.OldTuple.Columns)
 		}
 	}
 	return err
 }
 
+// addType precedes the Relation message of each table with a column of the type. The base of a type never changes.
+func (a *applier) addType(ctx context.Context, message *pglogrepl.TypeMessage) error {
+	if _, isKnown := a.types[message.DataType]; isKnown {
+		return nil
+	}
+	types, err := a.guard.source.ReadTypes(ctx)
+	if err != nil {
+		return err
+	}
+	maps.Copy(types, a.types)
+	types.AddDropped(message.DataType, message.Namespace, message.Name)
+	a.types = types
+	return nil
+}
+
+// findModifications is findChanges for an update or delete.
+func (a *applier) findModifications(ctx context.Context, oid uint32, commitLSN pglogrepl.LSN) (*tableChanges, error) {
+	changes, err := a.findChanges(ctx, oid, commitLSN)
+	if changes == nil || !changes.hasUnpublishedKey || len(changes.inserts) == 0 {
+		return changes, err
+	}
+	// Only the table can tell whether the published part of the key selects one row.
+	if err := a.writePending(); err != nil {
+		return nil, err
+	}
+	return a.findChanges(ctx, oid, commitLSN)
+}
+
 // findChanges returns the pending changes of a published table, or nil if it ignores the transaction at commitLSN.
 func (a *applier) findChanges(ctx context.Context, oid uint32, commitLSN pglogrepl.LSN) (*tableChanges, error) {
-	relation := a.relations[oid]
-	switch startLSN, isSubscribed := a.startLSNs[oid]; {
+	relation, partition := a.relations[oid], a.described
+	if a.described = nil; partition == relation {
+		partition = nil
+	} else if partition != nil && partition.ReplicaIdentity != replicaIdentityFull {
+		a.hasPartialOldRows[oid] = true
+	}
+	switch table, isSubscribed := a.tables[oid]; {
 	case relation == nil:
 		return nil, fmt.Errorf("the publisher has sent a change of table %d before its description", oid)
-	case uint64(commitLSN) < startLSN, !isSubscribed && uint64(commitLSN) < a.refreshLSN:
+	case uint64(commitLSN) < table.StartLSN, !isSubscribed && uint64(commitLSN) < a.refreshLSN:
 		return nil, nil
-	case !isSubscribed:
-		return nil, sqlerror.New(sqlerror.ObjectNotInPrerequisiteState, "the publisher has added table %s to a publication",
-			pgx.Identifier{relation.Namespace, relation.RelationName}.Sanitize()).WithHint(refreshHint)
+	case !isSubscribed, table.HasLeft && uint64(commitLSN) >= a.refreshLSN:
+		return nil, newAddedTableError(formatRelationName(relation))
+	case partition != nil:
+		if err := a.guard.checkPartition(relation, partition, commitLSN); err != nil {
+			return nil, err
+		}
 	}
 	if index := slices.IndexFunc(a.current.tables, func(changes *tableChanges) bool { return changes.relation == relation }); index >= 0 {
 		return a.current.tables[index], nil
 	}
+	return a.addChanges(ctx, relation)
+}
+
+// addChanges returns nil for a table that neither side has any more.
+func (a *applier) addChanges(ctx context.Context, relation *pglogrepl.RelationMessage) (*tableChanges, error) {
 	snapshot, err := a.Catalog.FetchCurrentSnapshot(ctx)
 	if err != nil {
 		return nil, err
 	}
-	changes, err := newTableChanges(snapshot, relation)
-	if err == nil {
-		a.current.tables = append(a.current.tables, changes)
+	published := a.guard.listing.FindTable(relation.RelationID)
+	if published == nil && snapshot.Lookup(relation.Namespace, relation.RelationName) == nil {
+		return nil, nil
+	} else if gap := subscription.CheckTarget(snapshot, a.guard.states[relation.RelationID].LocalID, relation.Namespace, relation.RelationName); gap != nil {
+		return nil, gap
 	}
-	return changes, err
+	changes, err := newTableChanges(snapshot, relation, a.types)
+	if err != nil {
+		mismatch := sqlerror.From(err)
+		return nil, mismatch.WithHint("%s %s", mismatch.Hint, subscription.FormatCopyHint(formatRelationName(relation)))
+	}
+	changes.hasPartialOldRows, changes.hasUnpublishedKey = a.hasPartialOldRows[relation.RelationID], published != nil && published.HasUnpublishedKey
+	a.current.tables = append(a.current.tables, changes)
+	return changes, nil
 }
 
 func (a *applier) truncateTables(ctx context.Context, oids []uint32, commitLSN pglogrepl.LSN) error {
 	var names []string
+	var truncatedOIDs []uint32
 	for _, oid := range oids {
 		if changes, err := a.findChanges(ctx, oid, commitLSN); err != nil {
 			return err
 		} else if changes != nil {
-			names = append(names, changes.quotedName)
+			names, truncatedOIDs = append(names, changes.quotedName), append(truncatedOIDs, oid)
 		}
 	}
 	if names == nil {
 		return nil
+	} else if err := a.guard.recordTruncations(ctx, truncatedOIDs); err != nil {
+		return err
 	} else if err := a.writePending(); err != nil {
 		return err
 	} else if err := a.current.beginTransaction(); err != nil {

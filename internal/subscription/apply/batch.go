@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -25,6 +26,8 @@ type batch struct {
 	// endLSN and endTime are those of the last complete transaction. startLSN is the previous batch's endLSN.
 	startLSN, endLSN pglogrepl.LSN
 	endTime          time.Time
+	// lastCommit is the last of its transactions that has a message, if any.
+	lastCommit catalog.SourceCommit
 	// done is closed once the batch has committed, or err is set.
 	done chan struct{}
 	err  error
@@ -138,6 +141,7 @@ func (w *worker) runBatch(ctx context.Context, b *batch, earlier []*batch) (err 
 	if err == nil {
 		w.updateStatus(func(status *catalog.SubscriptionStatus) {
 			status.AppliedLSN, status.AppliedTime, status.Error = uint64(b.endLSN), max(status.AppliedTime, b.endTime.UnixMicro()), ""
+			status.LastCommit = cmp.Or(b.lastCommit, status.LastCommit)
 		})
 	}
 	return err

@@ -1,30 +1,35 @@
 package apply
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
+	"reflect"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5"
-	"golang.org/x/sync/errgroup"
+	"github.com/jackc/pgx/v5/pgconn"
 
+	"tessel/internal/keys"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/session"
 	"tessel/internal/sqlerror"
 	"tessel/internal/subscription"
-	"tessel/internal/timeutil"
 	"tessel/internal/txn"
 )
 
-// chunkPageCount is the number of the source's pages that one transaction copies.
-const chunkPageCount = 512
+const (
+	// chunkPageCount is the number of the source's pages that one transaction copies.
+	chunkPageCount = 512
+	// sourceLockTimeout is below the default deadlock_timeout, so that the copy yields before a migration on the source is aborted.
+	sourceLockTimeout = 500 * time.Millisecond
+)
 
 // chunk is a range of the pages of a published table.
 type chunk struct {
@@ -34,12 +39,15 @@ type chunk struct {
 }
 
 // tableCopy copies tables at one snapshot of the source.
+//
+// A rewrite or TRUNCATE hides rows from that snapshot, and VACUUM FULL moves them between chunks. So the first writer's
+// connection locks all tables for the whole copy, and then proves that nothing has changed them since the snapshot.
 type tableCopy struct {
 	*worker
 	snapshotName string
-	chunks       []chunk
-	// takenCount is the number of chunks that the writers have begun. A writer's position is the count at its last committed chunk.
-	takenCount atomic.Uint64
+	tables       []*subscription.PublishedTable
+	// chunks has those that no writer has taken, and is closed. blockedChunks has those whose table only the first writer can lock.
+	chunks, blockedChunks chan chunk
 }
 
 // copyTables copies the tables that need it, and returns the subscription's record.
@@ -47,11 +55,11 @@ type tableCopy struct {
 // The snapshot is that of a temporary slot, which is newer than the subscription's. So after a failure the copy
 // can begin again at a new snapshot, while the subscription's slot stays as it is.
 func (w *worker) copyTables(ctx context.Context, current *catalog.Subscription) (*catalog.Subscription, error) {
-	needsCopy := func(table catalog.SubscribedTable) bool { return table.NeedsCopy }
-	if !slices.ContainsFunc(current.Tables, needsCopy) {
+	if !slices.ContainsFunc(current.Tables, func(table catalog.SubscribedTable) bool { return table.NeedsCopy }) {
 		return current, nil
 	}
-	exporter, err := subscription.Connect(ctx, current, true)
+	c := &tableCopy{worker: w}
+	exporter, err := c.connect(ctx, true)
 	if err != nil {
 		return nil, err
 	}
@@ -65,23 +73,26 @@ func (w *worker) copyTables(ctx context.Context, current *catalog.Subscription) 
 	if err != nil {
 		return nil, err
 	}
-	c := &tableCopy{worker: w, snapshotName: slot.SnapshotName}
-	if err := c.prepareTables(ctx, current); err != nil {
+	c.snapshotName = slot.SnapshotName
+	locker, err := c.openSnapshot(ctx)
+	if err != nil {
 		return nil, err
 	}
-	writers, writerCtx := errgroup.WithContext(ctx)
-	for i := range min(catalog.SubscriptionWriterCount-1, len(c.chunks)) {
-		writers.Go(func() error { return c.runWriter(writerCtx, catalog.StreamWriter+1+i) })
-	}
-	if err := writers.Wait(); err != nil {
+	defer locker.Disconnect()
+	states, err := c.lockTables(ctx, locker, current)
+	if err != nil {
+		return nil, err
+	} else if err := c.prepareTables(ctx, locker, current, states); err != nil {
+		return nil, err
+	} else if err := c.runWriters(ctx, locker); err != nil {
 		return nil, err
 	}
 	appliedLSN := current.Status.AppliedLSN
-	if !slices.ContainsFunc(current.Tables, func(table catalog.SubscribedTable) bool { return !table.NeedsCopy }) {
-		appliedLSN = uint64(startLSN) // No table needs an earlier change.
+	if needsCompleteCopy(current) {
+		appliedLSN = uint64(startLSN)
 	}
 	return w.updateRecord(ctx, appliedLSN, func(stored *catalog.Subscription) {
-		stored.Status.AppliedLSN = appliedLSN
+		stored.Status.AppliedLSN, stored.NewSourceTables = appliedLSN, states
 		for i := range stored.Tables {
 			if table := &stored.Tables[i]; table.NeedsCopy {
 				table.NeedsCopy, table.HasPartialCopy, table.StartLSN = false, false, uint64(startLSN)
@@ -90,8 +101,19 @@ func (w *worker) copyTables(ctx context.Context, current *catalog.Subscription) 
 	})
 }
 
+func (c *tableCopy) connect(ctx context.Context, isReplication bool) (*subscription.Source, error) {
+	source, err := subscription.Connect(ctx, c.claim, isReplication)
+	if err != nil {
+		return nil, err
+	} else if err := source.RegisterCopy(ctx); err != nil {
+		source.Disconnect()
+		return nil, err
+	}
+	return source, nil
+}
+
 func (c *tableCopy) openSnapshot(ctx context.Context) (*subscription.Source, error) {
-	source, err := subscription.Connect(ctx, c.claim, false)
+	source, err := c.connect(ctx, false)
 	if err != nil {
 		return nil, err
 	}
@@ -102,48 +124,104 @@ func (c *tableCopy) openSnapshot(ctx context.Context) (*subscription.Source, err
 	return source, nil
 }
 
-// prepareTables lists the chunks, and leaves the tables empty and marked with HasPartialCopy.
-func (c *tableCopy) prepareTables(ctx context.Context, current *catalog.Subscription) error {
-	source, err := c.openSnapshot(ctx)
-	if err != nil {
-		return err
+// tryLockTable locks table with its partitions and indexes until the end of the transaction. Unlike LOCK TABLE, it needs the privilege for only one column.
+func tryLockTable(ctx context.Context, source *subscription.Source, table *subscription.PublishedTable) (isLocked bool, err error) {
+	_, err = source.Exec(ctx, fmt.Sprintf("SAVEPOINT locking; SET LOCAL lock_timeout = %d; SELECT FROM %s LIMIT 0; SET LOCAL lock_timeout = 0; RELEASE locking",
+		sourceLockTimeout.Milliseconds(), table.FormatScan()))
+	if refusal, isRefusal := errors.AsType[*pgconn.PgError](err); isRefusal && refusal.Code == string(sqlerror.LockNotAvailable) {
+		_, err = source.Exec(ctx, "ROLLBACK TO locking; RELEASE locking")
+		return false, err
 	}
-	defer source.Disconnect()
-	published, err := source.ListTables(ctx)
+	return err == nil, err
+}
+
+// lockTables sets c.tables, and returns the states that the subscription's tables have after the copy.
+func (c *tableCopy) lockTables(ctx context.Context, locker *subscription.Source, current *catalog.Subscription) (catalog.SourceTables, error) {
+	listing, err := locker.ListTables(ctx, current.Publications)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	snapshot, err := c.Catalog.FetchCurrentSnapshot(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
+	states, err := c.Catalog.ReadSourceTables(ctx, current.ID)
+	if err != nil {
+		return nil, err
+	}
+	comparison := subscription.Comparison{Listing: listing, Snapshot: snapshot}
+	for _, table := range current.Tables {
+		if !table.NeedsCopy {
+			continue
+		}
+		published := listing.FindTable(table.SourceOID)
+		if published == nil || published.Schema != table.Schema || published.Name != table.Name {
+			return nil, sqlerror.New(sqlerror.ObjectNotInPrerequisiteState, "table %s is no longer published under that name",
+				pgx.Identifier{table.Schema, table.Name}.Sanitize()).WithHint(refreshHint)
+		} else if _, err := subscription.MatchTable(snapshot, table.Schema, table.Name, published.Columns); err != nil {
+			return nil, err
+		} else if isLocked, err := tryLockTable(ctx, locker, published); !isLocked {
+			return nil, cmp.Or(err, fmt.Errorf("the copy waits for a lock on table %s of the publisher", published.FormatName()))
+		}
+		c.tables, states[table.SourceOID] = append(c.tables, published), comparison.AdoptTable(published)
+	}
+	observer, err := c.connect(ctx, false)
+	if err != nil {
+		return nil, err
+	}
+	defer observer.Disconnect()
+	// This connection could wait for a statement that waits for the locker.
+	if _, err := observer.Exec(ctx, fmt.Sprint("SET lock_timeout = ", sourceLockTimeout.Milliseconds())); err != nil {
+		return nil, err
+	} else if listing, err = observer.ListTables(ctx, current.Publications); err != nil {
+		return nil, err
+	}
+	for _, table := range c.tables {
+		if !reflect.DeepEqual(table, listing.FindTable(table.OID)) {
+			return nil, fmt.Errorf("the publisher has changed table %s at the start of its copy", table.FormatName())
+		}
+	}
+	return states, nil
+}
+
+// prepareTables lists the chunks, and leaves the tables empty, unreadable and marked with HasPartialCopy.
+func (c *tableCopy) prepareTables(ctx context.Context, locker *subscription.Source, current *catalog.Subscription, states catalog.SourceTables) error {
 	replica, err := c.newReplica(ctx)
 	if err != nil {
 		return err
 	}
 	defer replica.Close()
 	var partialNames []string
-	for _, table := range current.Tables {
-		if !table.NeedsCopy {
-			continue
-		}
-		name := pgx.Identifier{table.Schema, table.Name}.Sanitize()
-		index := slices.IndexFunc(published, func(other subscription.PublishedTable) bool {
-			return other.OID == table.SourceOID && other.Schema == table.Schema && other.Name == table.Name
-		})
-		if index < 0 {
-			return sqlerror.New(sqlerror.ObjectNotInPrerequisiteState, "table %s is no longer published under that name", name).WithHint(refreshHint)
-		} else if _, err := subscription.MatchTable(snapshot, table.Schema, table.Name, published[index].Columns); err != nil {
-			return err
-		}
-		if c.chunks = appendChunks(c.chunks, &published[index]); table.HasPartialCopy {
+	var chunks []chunk
+	var incompleteIDs []keys.TableID
+	for _, table := range c.tables {
+		name := table.FormatName()
+		isPartial := slices.ContainsFunc(current.Tables, func(other catalog.SubscribedTable) bool { return other.SourceOID == table.OID && other.HasPartialCopy })
+		if isPartial {
 			partialNames = append(partialNames, name)
-		} else if rowCount, err := replica.Run("SELECT 1 FROM "+name+" LIMIT 1", nil); err != nil {
+		} else if hasRow, err := replica.HasRow("SELECT 1 FROM " + name + " LIMIT 1"); err != nil {
 			return err
-		} else if rowCount > 0 {
+		} else if hasRow {
 			return sqlerror.New(sqlerror.ObjectNotInPrerequisiteState, "table %s has rows before its copy", name).
 				WithHint("Truncate it, or create the subscription with copy_data = false if it has the publisher's rows.")
 		}
+		pageCount, err := locker.CountPages(ctx, table.State.Leaves)
+		if err != nil {
+			return err
+		} else if chunks = appendChunks(chunks, table, pageCount); pageCount > 0 || isPartial {
+			incompleteIDs = append(incompleteIDs, states[table.OID].LocalID)
+		}
+	}
+	c.chunks, c.blockedChunks = make(chan chunk, len(chunks)), make(chan chunk, len(chunks))
+	for _, next := range chunks {
+		c.chunks <- next
+	}
+	close(c.chunks)
+	snapshot, err := c.Catalog.FetchCurrentSnapshot(ctx)
+	if err != nil {
+		return err
+	} else if err := c.setIncompleteCopies(ctx, append(incompleteIDs, snapshot.ListIncompleteCopies(current.ID)...)); err != nil {
+		return err
 	}
 	if partialNames != nil {
 		if _, err := c.runInTransaction(replica, catalog.StreamWriter, 0, "TRUNCATE "+strings.Join(partialNames, ", "), nil); err != nil {
@@ -159,76 +237,22 @@ func (c *tableCopy) prepareTables(ctx context.Context, current *catalog.Subscrip
 	return err
 }
 
+// setIncompleteCopies makes the relations tableIDs the subscription's only ones that clients cannot read.
+func (w *worker) setIncompleteCopies(ctx context.Context, tableIDs []keys.TableID) error {
+	snapshot, err := w.Catalog.FetchCurrentSnapshot(ctx)
+	if slices.Sort(tableIDs); err != nil || slices.Equal(slices.Compact(slices.Clone(tableIDs)), snapshot.ListIncompleteCopies(w.claim.ID)) {
+		return err
+	}
+	return w.Catalog.CommitIncompleteCopies(ctx, w.claim, tableIDs)
+}
+
 // appendChunks leaves the last chunk open-ended.
-func appendChunks(chunks []chunk, table *subscription.PublishedTable) []chunk {
+func appendChunks(chunks []chunk, table *subscription.PublishedTable, pageCount int64) []chunk {
 	firstPage := int64(0)
-	for ; firstPage+chunkPageCount < table.PageCount; firstPage += chunkPageCount {
+	for ; firstPage+chunkPageCount < pageCount; firstPage += chunkPageCount {
 		chunks = append(chunks, chunk{table, fmt.Sprintf("ctid >= '(%d,0)' AND ctid < '(%d,0)'", firstPage, firstPage+chunkPageCount)})
 	}
 	return append(chunks, chunk{table, fmt.Sprintf("ctid >= '(%d,0)'", firstPage)})
-}
-
-func (c *tableCopy) runWriter(ctx context.Context, writerIndex int) error {
-	source, err := c.openSnapshot(ctx)
-	if err != nil {
-		return err
-	}
-	defer source.Disconnect()
-	for position := c.takenCount.Add(1); position <= uint64(len(c.chunks)); position = c.takenCount.Add(1) {
-		// A failure in the cluster must not discard the other chunks. The writer's position tells whether the attempt has committed.
-		for delay, isCommitted := time.Duration(0), false; !isCommitted; delay = retryBackoff.GetNextDelay(delay) {
-			if !timeutil.Sleep(ctx, delay) {
-				return ctx.Err()
-			}
-			var sourceErr error
-			if delay > 0 {
-				var committedPosition uint64
-				committedPosition, err = c.Catalog.CommitWriterPosition(ctx, c.claim, writerIndex, 0)
-				isCommitted = err == nil && committedPosition == position
-			}
-			if err == nil && !isCommitted {
-				sourceErr, err = c.copyChunk(ctx, source, writerIndex, position)
-				isCommitted = err == nil
-			}
-			if sourceErr != nil {
-				return sourceErr
-			} else if err != nil && (needsOperator(err) || errors.Is(err, catalog.ErrSubscriptionChanged)) {
-				return err
-			} else if err != nil {
-				c.Logger.Warn("copying a part of a published table failed and will be repeated", "subscription", c.claim.Name, "error", err)
-			}
-		}
-	}
-	return nil
-}
-
-// copyChunk copies the chunk before position. The source's connection stays usable unless sourceErr is set.
-func (c *tableCopy) copyChunk(ctx context.Context, source *subscription.Source, writerIndex int, position uint64) (sourceErr, err error) {
-	replica, err := c.newReplica(ctx)
-	if err != nil {
-		return nil, err
-	}
-	defer replica.Close()
-	table := c.chunks[position-1].table
-	name, columnList, only := pgx.Identifier{table.Schema, table.Name}.Sanitize(), formatColumnList(table.Columns), "ONLY"
-	if table.IsPartitioned {
-		only = ""
-	}
-	reader, writer := io.Pipe()
-	var rowCount int64
-	var loader errgroup.Group
-	loader.Go(func() (err error) {
-		rowCount, err = c.runInTransaction(replica, writerIndex, position, formatCopyFrom(name, table.Columns), reader)
-		_, _ = io.Copy(io.Discard, reader) // The other end reports its own error.
-		return addTableName(err, table.Name)
-	})
-	_, sourceErr = source.PgConn().CopyTo(ctx, writer,
-		fmt.Sprintf("COPY (SELECT %s FROM %s %s WHERE (%s) AND %s) TO STDOUT", columnList, only, name, table.Filter, c.chunks[position-1].condition))
-	writer.CloseWithError(sourceErr)
-	if err = loader.Wait(); err == nil {
-		c.updateStatus(func(status *catalog.SubscriptionStatus) { status.CopiedRowCount += rowCount })
-	}
-	return sourceErr, err
 }
 
 func (w *worker) newReplica(ctx context.Context) (*session.Replica, error) {

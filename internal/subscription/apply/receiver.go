@@ -2,15 +2,16 @@ package apply
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5/pgconn"
-	"github.com/jackc/pgx/v5/pgproto3"
 	"golang.org/x/sync/semaphore"
 
 	"tessel/internal/sql/catalog"
+	"tessel/internal/sqlerror"
 	"tessel/internal/subscription"
 )
 
@@ -26,9 +27,11 @@ const (
 // part holds consecutive messages of one source transaction. One without messages only advances the LSN.
 type part struct {
 	// commitLSN is the start of the transaction's commit record.
-	commitLSN pglogrepl.LSN
-	messages  []pglogrepl.Message
-	sizeBytes int64
+	commitLSN     pglogrepl.LSN
+	transactionID uint32
+	receiptTime   time.Time
+	messages      []pglogrepl.Message
+	sizeBytes     int64
 	// isFirst is set if no earlier part has messages of the transaction.
 	isFirst bool
 	// changesDefinitions is set if the part describes or truncates a table.
@@ -48,7 +51,9 @@ type receiver struct {
 	clock       *subscription.Source
 	flushedLSN  pglogrepl.LSN
 	flushedTime time.Time
-	parts       chan *part
+	// limitLSN, unless 0, is where the stream's publications cease to apply.
+	limitLSN pglogrepl.LSN
+	parts    chan *part
 	// queueSpace is acquired for each element of parts, and released by the applier.
 	queueSpace *semaphore.Weighted
 	// current is nil between transactions.
@@ -60,31 +65,40 @@ type receiver struct {
 	receiptTime, nextStatusTime time.Time
 }
 
+// errLimitReached reports that every transaction before limitLSN has been received.
+var errLimitReached = errors.New("the stream has reached its limit")
+
+// run returns nil only after it has queued a last part that ends at limitLSN.
 func (r *receiver) run(ctx context.Context) error {
 	// A context for each message would cost more than its decoding.
 	defer context.AfterFunc(ctx, func() { _ = r.connection.Conn().Close() })()
+	err := r.receiveParts(ctx)
+	// SET PUBLICATION has found the former publications intact after limitLSN, so one is missing only for a later change.
+	refusal, isRefusal := errors.AsType[*pgconn.PgError](err)
+	if errors.Is(err, errLimitReached) || r.limitLSN != 0 && isRefusal && refusal.Code == string(sqlerror.UndefinedObject) && r.current == nil {
+		last := &part{isFirst: true, endLSN: r.limitLSN, receiptTime: time.Now()}
+		if err = r.queueSpace.Acquire(ctx, last.getWeight()); err == nil {
+			r.parts <- last
+		}
+	}
+	return err
+}
+
+func (r *receiver) receiveParts(ctx context.Context) error {
 	for r.receiptTime = time.Now(); ; {
 		if !time.Now().Before(r.nextStatusTime) {
 			if err := r.sendStatus(); err != nil {
 				return err
 			}
 		}
-		received, err := r.connection.ReceiveMessage(context.Background())
+		data, err := receiveData(context.Background(), r.connection)
 		if pgconn.Timeout(err) && (r.hasMessage || time.Since(r.receiptTime) < silenceTimeout) {
 			continue
 		} else if err != nil {
-			return fmt.Errorf("receiving from the publisher: %w", err)
+			return err
 		}
-		switch message := received.(type) {
-		case *pgproto3.CopyData:
-			r.hasMessage, err = true, r.handleData(ctx, message.Data)
-		case *pgproto3.ErrorResponse:
-			err = fmt.Errorf("the publisher has ended the stream: %w", pgconn.ErrorResponseToPgError(message))
-		case *pgproto3.NoticeResponse, *pgproto3.ParameterStatus:
-		default:
-			err = fmt.Errorf("the publisher has ended the stream with the message %T", message)
-		}
-		if err != nil {
+		r.hasMessage = true
+		if err := r.handleData(ctx, data); err != nil {
 			return err
 		}
 	}
@@ -109,23 +123,19 @@ func (r *receiver) sendStatus() error {
 }
 
 func (r *receiver) handleData(ctx context.Context, data []byte) error {
-	if len(data) > 0 && data[0] == pglogrepl.PrimaryKeepaliveMessageByteID {
+	if data[0] == pglogrepl.PrimaryKeepaliveMessageByteID {
 		return r.handleKeepalive(ctx, data[1:])
-	} else if len(data) == 0 || data[0] != pglogrepl.XLogDataByteID {
-		return fmt.Errorf("the publisher has sent a message of an unknown type: %.1q", data)
 	}
-	record, err := pglogrepl.ParseXLogData(data[1:])
-	if err != nil {
-		return err
-	}
-	// The decoded values refer to the bytes, which the connection reuses.
-	decoded, err := pglogrepl.Parse(append([]byte(nil), record.WALData...))
+	record, decoded, err := decodeRecord(data)
 	if err != nil {
 		return err
 	}
 	r.receivedLSN, r.sendTime = max(r.receivedLSN, record.WALStart), record.ServerTime
 	if begin, isBegin := decoded.(*pglogrepl.BeginMessage); isBegin {
-		r.current = &part{commitLSN: begin.FinalLSN, isFirst: true}
+		if r.limitLSN != 0 && begin.FinalLSN >= r.limitLSN {
+			return errLimitReached
+		}
+		r.current = &part{commitLSN: begin.FinalLSN, transactionID: begin.Xid, isFirst: true}
 		return nil
 	} else if r.current == nil {
 		return fmt.Errorf("the publisher has sent the message %s outside a transaction", decoded.Type())
@@ -141,7 +151,7 @@ func (r *receiver) handleData(ctx context.Context, data []byte) error {
 	if finished.messages, finished.sizeBytes = append(finished.messages, decoded), finished.sizeBytes+int64(len(data)); finished.sizeBytes < maxBatchBytes {
 		return nil
 	}
-	r.current = &part{commitLSN: finished.commitLSN}
+	r.current = &part{commitLSN: finished.commitLSN, transactionID: finished.transactionID}
 	return r.enqueue(ctx, finished)
 }
 
@@ -150,6 +160,8 @@ func (r *receiver) handleKeepalive(ctx context.Context, data []byte) error {
 	keepalive, err := pglogrepl.ParsePrimaryKeepaliveMessage(data)
 	if err != nil || r.current != nil || r.hasKeepalive || keepalive.ServerWALEnd < r.lastPartLSN {
 		return err
+	} else if r.limitLSN != 0 && keepalive.ServerWALEnd >= r.limitLSN {
+		return errLimitReached
 	}
 	r.hasKeepalive, r.receivedLSN, r.sendTime = true, max(r.receivedLSN, keepalive.ServerWALEnd), keepalive.ServerTime
 	empty := &part{isFirst: true, endLSN: keepalive.ServerWALEnd}
@@ -178,7 +190,7 @@ func (r *receiver) enqueue(ctx context.Context, finished *part) error {
 			}
 		}
 	}
-	r.lastPartLSN = max(r.lastPartLSN, finished.endLSN)
+	r.lastPartLSN, finished.receiptTime = max(r.lastPartLSN, finished.endLSN), time.Now()
 	r.parts <- finished
 	return nil
 }

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/jackc/pglogrepl"
-	"github.com/jackc/pgx/v5"
 
 	"tessel/internal/schema"
 	"tessel/internal/sql/catalog"
@@ -23,7 +22,11 @@ type change struct {
 	oldRow row
 	// newRow is nil for a delete, and for an insert whose row was deleted again.
 	newRow row
+	// sameKey is the previous element of a list in lastChanges.
+	sameKey *change
 }
+
+const replicaIdentityFull = 'f'
 
 // changeList has changes of one table. Its updates and deletes precede its inserts.
 type changeList struct {
@@ -39,51 +42,64 @@ func (l changeList) isEmpty() bool {
 // The updates and deletes of stored rows keep their order, and the inserts follow them, with the later changes of their
 // rows merged in. After each statement the table is then a subset of one of the source's states, so no unique index refuses it.
 // Without a unique index, the updates of one row merge too.
+//
+// The key here need not be unique on the source at every moment. So two changes merge only if they agree on the whole replica identity.
 type tableChanges struct {
 	relation   *pglogrepl.RelationMessage
 	quotedName string
 	columns    []subscription.Column
 	// keyIndexes has the columns that identify a row, or none if only inserts can be applied.
 	keyIndexes []int
-	// isAlwaysGenerated tells the columns that no UPDATE may set.
-	isAlwaysGenerated []bool
-	hasUniqueIndex    bool
+	// identityIndexes has the columns of the source's replica identity, which include keyIndexes.
+	identityIndexes []int
+	// hasPartialOldRows is set if a partition may send NULL for the columns of an old row outside its own identity.
+	// hasUnpublishedKey is that of subscription.PublishedTable.
+	hasPartialOldRows, hasUnpublishedKey bool
+	hasUniqueIndex                       bool
 
 	changeList
 	// mayReleaseKeys is set once a change of a stored row may have released a value of the primary key or of a unique index.
 	mayReleaseKeys bool
-	// lastChanges has, by the key that a row has now, the change into which its next one merges.
+	// lastChanges has, by the key that a row has now, the change into which its next one merges. It lists those of other such rows.
 	lastChanges map[string]*change
 	keyBuffer   []byte
 }
 
-func newTableChanges(snapshot *catalog.Snapshot, relation *pglogrepl.RelationMessage) (*tableChanges, error) {
-	t := &tableChanges{relation: relation, quotedName: pgx.Identifier{relation.Namespace, relation.RelationName}.Sanitize(), lastChanges: map[string]*change{}}
+func newTableChanges(snapshot *catalog.Snapshot, relation *pglogrepl.RelationMessage, types subscription.TypeCatalog) (*tableChanges, error) {
+	t := &tableChanges{relation: relation, quotedName: formatRelationName(relation), lastChanges: map[string]*change{}}
 	for _, column := range relation.Columns {
-		t.columns = append(t.columns, subscription.Column{Name: column.Name, TypeOID: column.DataType, Modifier: column.TypeModifier})
+		t.columns = append(t.columns, subscription.Column{Name: column.Name, Type: types.ResolveType(column.DataType, column.TypeModifier)})
 	}
-	table, err := subscription.MatchTable(snapshot, relation.Namespace, relation.RelationName, t.columns)
+	local, err := subscription.MatchTable(snapshot, relation.Namespace, relation.RelationName, t.columns)
 	if err != nil {
 		return nil, err
 	}
-	t.hasUniqueIndex = slices.ContainsFunc(table.Indexes, func(index schema.Index) bool { return index.IsUnique })
-	var primaryKeyIndexes []int
+	table := local.Table
+	t.hasUniqueIndex = hasUniqueIndex(local) || local.IsPartitioned() && slices.ContainsFunc(snapshot.ListPartitions(local), hasUniqueIndex)
+	primaryKey := table.PrimaryKey
+	if index := slices.IndexFunc(table.Indexes, func(index schema.Index) bool { return index.Origin == schema.OriginPrimaryKey }); index >= 0 {
+		primaryKey = table.Indexes[index].Columns
+	}
 	for i, column := range relation.Columns {
 		ordinal, _ := table.FindColumn(column.Name)
-		t.isAlwaysGenerated = append(t.isAlwaysGenerated, table.Columns[ordinal].Identity == schema.IdentityAlways)
 		if isInIdentity := column.Flags&1 != 0; isInIdentity {
-			if t.keyIndexes = append(t.keyIndexes, i); table.IsKeyColumn(ordinal) {
-				primaryKeyIndexes = append(primaryKeyIndexes, i)
+			if t.identityIndexes = append(t.identityIndexes, i); slices.Contains(primaryKey, ordinal) {
+				t.keyIndexes = append(t.keyIndexes, i)
 			}
 		}
 	}
-	const replicaIdentityFull = 'f'
-	if len(primaryKeyIndexes) == len(table.PrimaryKey) {
-		t.keyIndexes = primaryKeyIndexes
-	} else if relation.ReplicaIdentity == replicaIdentityFull {
-		t.keyIndexes = nil
+	if len(t.keyIndexes) < len(primaryKey) {
+		// The primary key is then one more unique index, whose values the updates must release in order.
+		t.keyIndexes, t.hasUniqueIndex = t.identityIndexes, t.hasUniqueIndex || !table.Columns[primaryKey[0]].IsHidden
+		if relation.ReplicaIdentity == replicaIdentityFull {
+			t.keyIndexes = nil
+		}
 	}
 	return t, nil
+}
+
+func hasUniqueIndex(table *catalog.Relation) bool {
+	return slices.ContainsFunc(table.Table.Indexes, func(index schema.Index) bool { return index.IsUnique })
 }
 
 // split divides the changes by whether they have the same result before the earlier ones of the table have committed.
@@ -116,19 +132,63 @@ func (t *tableChanges) encodeKey(values row) []byte {
 func (t *tableChanges) checkHasKey() error {
 	if t.keyIndexes == nil {
 		return sqlerror.New(sqlerror.ObjectNotInPrerequisiteState, "the publisher has updated or deleted a row of table %s, which has no key", t.quotedName).
-			WithHint("Give the table a primary key of published columns.")
+			WithHint("Give the table a primary key of published columns. %s", subscription.FormatCopyHint(t.quotedName))
 	}
 	return nil
 }
 
-func (t *tableChanges) insertRow(values row) {
-	insert := &change{newRow: values}
-	if t.inserts = append(t.inserts, insert); t.keyIndexes != nil {
-		t.lastChanges[string(t.encodeKey(values))] = insert
+// addLastChange records that the row with the values last.newRow has last as its latest change.
+func (t *tableChanges) addLastChange(last *change) {
+	key := string(t.encodeKey(last.newRow))
+	last.sameKey, t.lastChanges[key] = t.lastChanges[key], last
+}
+
+// findLastChange returns the change into which one of oldRow merges, or nil. Without isComplete, only the key of oldRow is known.
+func (t *tableChanges) findLastChange(oldRow row, isComplete bool) *change {
+	last := t.lastChanges[string(t.encodeKey(oldRow))]
+	for isComplete && len(t.identityIndexes) > len(t.keyIndexes) && last != nil && !t.hasSameIdentity(oldRow, last.newRow) {
+		last = last.sameKey
+	}
+	return last
+}
+
+func (t *tableChanges) removeLastChange(removed *change) {
+	key := t.encodeKey(removed.newRow)
+	switch other := t.lastChanges[string(key)]; {
+	case other != removed:
+		for other.sameKey != removed {
+			other = other.sameKey
+		}
+		other.sameKey = removed.sameKey
+	case removed.sameKey != nil:
+		t.lastChanges[string(key)] = removed.sameKey
+	default:
+		delete(t.lastChanges, string(key))
 	}
 }
 
-// updateRow takes the old tuple of pgoutput, which is nil if the key is unchanged and not stored out of line.
+func (t *tableChanges) hasSameIdentity(oldRow, pendingRow row) bool {
+	return !slices.ContainsFunc(t.identityIndexes, func(index int) bool {
+		old, pending := oldRow[index], pendingRow[index]
+		isUnknown := isUnchanged(old) || isUnchanged(pending) || t.hasPartialOldRows && isNull(old)
+		return !isUnknown && (isNull(old) != isNull(pending) || !bytes.Equal(old.Data, pending.Data))
+	})
+}
+
+func (t *tableChanges) insertRow(values row) error {
+	// pgoutput turns an update that moves a row into a row filter into an insert, without the values that it has not changed.
+	if index := slices.IndexFunc(values, isUnchanged); index >= 0 {
+		return sqlerror.New(sqlerror.ObjectNotInPrerequisiteState, "the publisher has moved a row of table %s into a row filter without sending its large value of column %q",
+			t.quotedName, t.columns[index].Name).WithHint("Give the table REPLICA IDENTITY FULL on the publisher. %s", subscription.FormatCopyHint(t.quotedName))
+	}
+	insert := &change{newRow: values}
+	if t.inserts = append(t.inserts, insert); t.keyIndexes != nil {
+		t.addLastChange(insert)
+	}
+	return nil
+}
+
+// updateRow takes the old tuple of pgoutput, which is nil if the replica identity is unchanged and not stored out of line.
 func (t *tableChanges) updateRow(oldTuple *pglogrepl.TupleData, newRow row) error {
 	if err := t.checkHasKey(); err != nil {
 		return err
@@ -136,15 +196,15 @@ func (t *tableChanges) updateRow(oldTuple *pglogrepl.TupleData, newRow row) erro
 	oldRow := newRow
 	if oldTuple != nil {
 		oldRow = oldTuple.Columns
-		for _, index := range t.keyIndexes {
-			if isUnchanged(newRow[index]) {
+		for _, index := range t.identityIndexes {
+			if isUnchanged(newRow[index]) && !isNull(oldRow[index]) {
 				newRow[index] = oldRow[index]
 			}
 		}
 	}
-	last, changesKey := t.lastChanges[string(t.encodeKey(oldRow))], !t.hasSameKey(oldRow, newRow)
-	if changesKey {
-		delete(t.lastChanges, string(t.keyBuffer))
+	last, changesKey := t.findLastChange(oldRow, oldTuple != nil || t.relation.ReplicaIdentity != replicaIdentityFull), !t.hasSameKey(oldRow, newRow)
+	if last != nil && changesKey {
+		t.removeLastChange(last)
 	}
 	if last != nil && (last.oldRow == nil || !changesKey) {
 		for i, value := range newRow {
@@ -156,12 +216,12 @@ func (t *tableChanges) updateRow(oldTuple *pglogrepl.TupleData, newRow row) erro
 			return nil
 		}
 	} else {
-		last, t.mayReleaseKeys = &change{oldRow, newRow}, t.mayReleaseKeys || changesKey || t.hasUniqueIndex
+		last, t.mayReleaseKeys = &change{oldRow: oldRow, newRow: newRow}, t.mayReleaseKeys || changesKey || t.hasUniqueIndex
 		if t.modifications = append(t.modifications, last); t.hasUniqueIndex {
 			return nil
 		}
 	}
-	t.lastChanges[string(t.encodeKey(newRow))] = last
+	t.addLastChange(last)
 	return nil
 }
 
@@ -169,12 +229,15 @@ func (t *tableChanges) deleteRow(oldRow row) error {
 	if err := t.checkHasKey(); err != nil {
 		return err
 	}
-	if last := t.lastChanges[string(t.encodeKey(oldRow))]; last != nil && last.oldRow == nil {
+	last := t.findLastChange(oldRow, true)
+	if last != nil {
+		t.removeLastChange(last)
+	}
+	if last != nil && last.oldRow == nil {
 		last.newRow = nil
 	} else {
 		t.modifications, t.mayReleaseKeys = append(t.modifications, &change{oldRow: oldRow}), true
 	}
-	delete(t.lastChanges, string(t.keyBuffer))
 	return nil
 }
 
@@ -184,4 +247,8 @@ func (t *tableChanges) hasSameKey(a, b row) bool {
 
 func isUnchanged(value *pglogrepl.TupleDataColumn) bool {
 	return value.DataType == pglogrepl.TupleDataTypeToast
+}
+
+func isNull(value *pglogrepl.TupleDataColumn) bool {
+	return value.DataType == pglogrepl.TupleDataTypeNull
 }

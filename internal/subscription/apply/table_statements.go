@@ -11,6 +11,7 @@ import (
 
 	"tessel/internal/sql/session"
 	"tessel/internal/sqlerror"
+	"tessel/internal/subscription"
 )
 
 // The uses of a column in an UPDATE or DELETE.
@@ -46,7 +47,7 @@ func encodeInserts(inserts []*change) *bytes.Buffer {
 	var data bytes.Buffer
 	for _, insert := range inserts {
 		for i, value := range insert.newRow {
-			if value.DataType == pglogrepl.TupleDataTypeNull {
+			if isNull(value) {
 				data.WriteString(`\N`)
 			} else if bytes.ContainsAny(value.Data, "\\\t\n\r") {
 				data.WriteString(copyEscaper.Replace(string(value.Data)))
@@ -74,16 +75,14 @@ func (t *tableChanges) buildCall(modification *change, statements map[string]str
 		if use&isAssigned != 0 {
 			call.Parameters = append(call.Parameters, getText(modification.newRow[i]))
 		}
-		if use&isCompared != 0 && slices.Contains(t.keyIndexes, i) {
+		if use&isCompared != 0 {
 			call.Parameters = append(call.Parameters, getText(modification.oldRow[i]))
-		} else if use&isCompared != 0 {
-			call.Parameters = append(call.Parameters, getText(modification.newRow[i]))
 		}
 	}
 	return call
 }
 
-// listColumnUses compares an identity column that cannot be assigned, so that its change is a conflict. An update assigns at least one column.
+// listColumnUses lets an update assign at least one column.
 func (t *tableChanges) listColumnUses(modification *change) []byte {
 	uses, hasAssignment := make([]byte, len(t.columns)), false
 	for _, index := range t.keyIndexes {
@@ -91,11 +90,7 @@ func (t *tableChanges) listColumnUses(modification *change) []byte {
 	}
 	for i, value := range modification.newRow {
 		isKey := uses[i] == isCompared
-		if isUnchanged(value) || isKey && bytes.Equal(value.Data, modification.oldRow[i].Data) {
-			continue
-		} else if t.isAlwaysGenerated[i] && !isKey {
-			uses[i] = isCompared
-		} else {
+		if !isUnchanged(value) && (!isKey || !bytes.Equal(value.Data, modification.oldRow[i].Data)) {
 			uses[i], hasAssignment = uses[i]|isAssigned, true
 		}
 	}
@@ -126,7 +121,7 @@ func (t *tableChanges) formatStatement(uses []byte) string {
 
 // getText returns nil only for NULL.
 func getText(value *pglogrepl.TupleDataColumn) []byte {
-	if value.DataType == pglogrepl.TupleDataTypeNull || value.Data != nil {
+	if isNull(value) || value.Data != nil {
 		return value.Data
 	}
 	return []byte{}
@@ -138,5 +133,6 @@ func (t *tableChanges) newMissingRowError(modification *change, rowCount int64) 
 		names, values = append(names, t.columns[index].Name), append(values, string(modification.oldRow[index].Data))
 	}
 	return sqlerror.New(sqlerror.ObjectNotInPrerequisiteState, "the publisher has changed the row (%s)=(%s) of table %s, which has %d such rows here",
-		strings.Join(names, ", "), strings.Join(values, ", "), t.quotedName, rowCount).WithHint("Insert that row as the publisher had it, or delete its duplicates.")
+		strings.Join(names, ", "), strings.Join(values, ", "), t.quotedName, rowCount).
+		WithHint("Insert that row as the publisher had it, or delete its duplicates. %s", subscription.FormatCopyHint(t.quotedName))
 }

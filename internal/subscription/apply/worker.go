@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/jackc/pglogrepl"
+	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sync/errgroup"
 
 	"tessel/internal/sql/catalog"
@@ -37,11 +38,14 @@ func runWorker(ctx context.Context, config Config, current *catalog.Subscription
 		}
 		logger.Info("running the subscription", "applied_lsn", pglogrepl.LSN(claim.Status.AppliedLSN))
 		w := &worker{Config: config, claim: claim, status: claim.Status}
-		failure := w.run(ctx)
+		failure := classifySourceError(w.run(ctx))
 		if ctx.Err() != nil || errors.Is(failure, catalog.ErrSubscriptionChanged) {
 			return nil
 		}
-		if w.status.AppliedLSN > claim.Status.AppliedLSN {
+		if errors.Is(failure, errPublicationsSwitched) {
+			current, delay = claim, 0
+			continue
+		} else if w.status.AppliedLSN > claim.Status.AppliedLSN {
 			delay = 0
 		}
 		delay = retryBackoff.GetNextDelay(delay)
@@ -55,6 +59,20 @@ func runWorker(ctx context.Context, config Config, current *catalog.Subscription
 		logger.Warn("the subscription has failed and will resume", "error", failure)
 	}
 	return nil
+}
+
+// classifySourceError gives a code to the errors of the source that recur at the same position of its log.
+func classifySourceError(err error) error {
+	refusal, isRefusal := errors.AsType[*pgconn.PgError](err)
+	if !isRefusal {
+		return err
+	}
+	switch code := sqlerror.Code(refusal.Code); code {
+	case sqlerror.ObjectNotInPrerequisiteState, sqlerror.UndefinedObject, sqlerror.FeatureNotSupported:
+		return sqlerror.New(code, "%v", err).WithHint("Correct that on the publisher. If its slot cannot pass that position, %s", subscription.RecreateHint)
+	default:
+		return err
+	}
 }
 
 // needsOperator reports whether err is about the rows, a definition or a limit, so that it would recur. An error
@@ -80,7 +98,7 @@ func describeFailure(err error) string {
 	}
 	failure := sqlerror.From(err)
 	if failure.TableName != "" && failure.Hint == "" {
-		failure = failure.WithHint("Correct the rows or the constraints of table %q.", failure.TableName)
+		failure = failure.WithHint("Correct the rows or the constraints of table %q. %s", failure.TableName, subscription.FormatCopyHint(failure.TableName))
 	}
 	parts := []string{failure.Message + "."}
 	// The context of a COPY has a line number that means nothing to the operator.
@@ -137,25 +155,4 @@ func (w *worker) follow(ctx context.Context) error {
 		return err
 	}
 	return w.applyStream(ctx, source, current)
-}
-
-// checkSource fails unless the slot still has every change after the applied LSN. It returns the subscription's record.
-func (w *worker) checkSource(ctx context.Context, source *subscription.Source) (*catalog.Subscription, error) {
-	confirmedLSN, err := source.ReleaseSlot(ctx)
-	if err != nil {
-		return nil, err
-	}
-	system, err := pglogrepl.IdentifySystem(ctx, source.PgConn())
-	if err != nil {
-		return nil, err
-	}
-	const hint = "Restore the connection or the slot. Otherwise drop the subscription, truncate its tables and create it again."
-	switch appliedLSN := pglogrepl.LSN(w.claim.Status.AppliedLSN); {
-	case w.claim.SourceID != "" && system.SystemID != w.claim.SourceID:
-		return nil, sqlerror.New(sqlerror.ObjectNotInPrerequisiteState, "the publisher has the system identifier %s, expected %s", system.SystemID, w.claim.SourceID).WithHint(hint)
-	case appliedLSN != 0 && (appliedLSN < confirmedLSN || appliedLSN > system.XLogPos):
-		return nil, sqlerror.New(sqlerror.ObjectNotInPrerequisiteState, "the tables have the changes up to %s, but replication slot %q has those from %s to %s",
-			appliedLSN, w.claim.SlotName, confirmedLSN, system.XLogPos).WithHint(hint)
-	}
-	return w.updateRecord(ctx, 0, func(stored *catalog.Subscription) { stored.SourceID = system.SystemID })
 }

@@ -8,6 +8,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tessel/internal/sql/catalog"
+	"tessel/internal/sql/parser"
 	"tessel/internal/sqlerror"
 )
 
@@ -87,7 +88,11 @@ func (e *Executor) truncateTables(ctx context.Context, statement *pg.TruncateStm
 		}
 		named = append(named, relation)
 	}
-	tables, err := e.addReferringTables(e.Editor.Snapshot().AddPartitions(named), statement.Behavior == pg.DropBehavior_DROP_CASCADE)
+	var err error
+	tables := e.Editor.Snapshot().AddPartitions(named)
+	if !parser.IsReplicated(statement.Relations[0].GetRangeVar()) {
+		tables, err = e.addReferringTables(tables, statement.Behavior == pg.DropBehavior_DROP_CASCADE)
+	}
 	for i := 0; i < len(tables) && err == nil; i++ {
 		if statement.RestartSeqs && tables[i].Table.PartitionOf == nil {
 			err = e.requireOwner(tables[i])

@@ -121,6 +121,7 @@ var definitions = []definition{
 	{transactionIsolation, string(ReadCommitted), applyEnum(func(v *Values, text string) { v.Isolation = Isolation(text) }, isolationNames...),
 		"Isolation level of the current transaction.", false},
 	{transactionReadOnly, "off", applyBool(func(v *Values, isOn bool) { v.IsReadOnly = isOn }), "Whether the current transaction is read-only.", false},
+	{"transaction_timeout", "0", acceptOnly("0"), "Always disabled. Dumps of PostgreSQL 17 and later set it.", false},
 	{"wal_level", "logical", nil, "Change feeds need no configuration.", false},
 	{"wal_segment_size", "16MB", nil, "Has no meaning; replication clients ask for it.", false},
 	{"work_mem", "4MB", acceptAny, "Has no effect; see tessel.query_memory_limit.", false},

@@ -1,0 +1,91 @@
+package subscription_test
+
+import (
+	"fmt"
+	"testing"
+
+	"tessel/internal/integration/harness"
+	"tessel/internal/pgtest"
+	"tessel/internal/sqlerror"
+)
+
+// followServer makes server the source.
+func (f *fixture) followServer(server *pgtest.Server) {
+	f.server, f.source = server, harness.Client{Conn: server.Connect(f.t), T: f.t}
+	f.target.Run(fmt.Sprintf("ALTER SUBSCRIPTION follower CONNECTION '%s'", server.URL))
+	f.target.Run("ALTER SUBSCRIPTION follower ENABLE")
+}
+
+func TestServerThatLacksAppliedTransactionsStops(t *testing.T) {
+	for message, isPromoted := range map[string]bool{"has left it at": true, "but the publisher's log does not": false} {
+		t.Run(fmt.Sprint("promoted=", isPromoted), func(t *testing.T) {
+			f := startFixture(t, cardsSchema)
+			f.target.Run(f.formatCreate("all_tables"))
+			f.requireEqualTables()
+			original := f.server
+			outdated := original.StartClone(t, isPromoted)
+			f.followServer(original)
+			f.source.Run("INSERT INTO cards VALUES (1, 1)")
+			f.requireEqualTables("cards")
+			// Its log passes the applied LSN.
+			harness.Client{Conn: outdated.Connect(t), T: t}.Run("INSERT INTO cards VALUES (2, 2); SELECT pg_switch_wal(); INSERT INTO cards VALUES (3, 3)")
+			f.followServer(outdated)
+			f.requireStop(message)
+
+			f.followServer(original.StartClone(t, isPromoted))
+			f.source.Run("INSERT INTO cards VALUES (4, 4)")
+			f.requireEqualTables("cards")
+		})
+	}
+}
+
+func TestSlotThatIsReplacedBeforeTheFirstStartStops(t *testing.T) {
+	f := startFixture(t, cardsSchema)
+	f.target.Run(f.formatCreate("all_tables") + " WITH (enabled = false, copy_data = false)")
+	f.runWhileBehind("INSERT INTO cards VALUES (1, 1)", "SELECT pg_drop_replication_slot('follower'), pg_create_logical_replication_slot('follower', 'pgoutput')")
+	f.requireStop(`but replication slot "follower" has those from`)
+}
+
+func TestInvalidatedSlotStops(t *testing.T) {
+	f := startFixture(t, cardsSchema)
+	f.source.Run("ALTER SYSTEM SET max_slot_wal_keep_size = 0")
+	f.source.Run("SELECT pg_reload_conf()")
+	f.target.Run(f.formatCreate("all_tables") + " WITH (enabled = false)")
+	f.WaitUntil("the slot is invalidated", func() bool {
+		f.source.Run("INSERT INTO cards SELECT count(*) FROM cards; SELECT pg_switch_wal(); CHECKPOINT")
+		return f.source.Run("SELECT wal_status FROM pg_replication_slots") == "lost"
+	})
+	f.target.Run("ALTER SUBSCRIPTION follower ENABLE")
+	f.requireStop(`has invalidated replication slot "follower"`, "create it again")
+	f.target.Run("DROP SUBSCRIPTION follower")
+	f.source.RequireResult("SELECT count(*) FROM pg_replication_slots", "0")
+}
+
+func TestSetPublicationKeepsThePendingChanges(t *testing.T) {
+	f := startFixture(t, cardsSchema)
+	f.source.Run("CREATE PUBLICATION first FOR TABLE cards; CREATE PUBLICATION second; CREATE PUBLICATION filtered FOR TABLE cards WHERE (id > 2)")
+	f.target.Run(f.formatCreate("first"))
+	f.requireEqualTables()
+	f.target.Run("ALTER SUBSCRIPTION follower DISABLE")
+	f.source.Run("INSERT INTO cards VALUES (1, 1)")
+	f.source.Run("ALTER PUBLICATION second ADD TABLE cards")
+	f.target.Run("ALTER SUBSCRIPTION follower SET PUBLICATION second")
+	f.source.Run("DROP PUBLICATION first; INSERT INTO cards VALUES (2, 2)")
+	f.source.Run("CREATE PUBLICATION third FOR TABLE cards")
+	f.target.Run("ALTER SUBSCRIPTION follower SET PUBLICATION third")
+	f.runWhileBehind("ALTER PUBLICATION second DROP TABLE cards; INSERT INTO cards VALUES (3, 3)")
+	f.requireEqualTables("cards")
+	f.target.RequireError("ALTER SUBSCRIPTION follower SET PUBLICATION filtered", sqlerror.ObjectNotInPrerequisiteState)
+}
+
+func TestRefreshWithoutACopyKeepsThePendingChangesOfPartitions(t *testing.T) {
+	f := startFixture(t, "CREATE TABLE events (id int PRIMARY KEY, amount int) PARTITION BY RANGE (id); CREATE TABLE events_all PARTITION OF events DEFAULT")
+	f.target.Run(f.formatCreate("all_tables"))
+	f.requireEqualTables()
+	f.target.Run("ALTER SUBSCRIPTION follower DISABLE")
+	f.source.Run("INSERT INTO events VALUES (1, 1)")
+	f.source.Run("ALTER PUBLICATION all_tables SET (publish_via_partition_root); INSERT INTO events VALUES (2, 2)")
+	f.target.Run("ALTER SUBSCRIPTION follower REFRESH PUBLICATION WITH (copy_data = false)")
+	f.runWhileBehind("INSERT INTO events VALUES (3, 3)")
+	f.requireEqualTables("events")
+}

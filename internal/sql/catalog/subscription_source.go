@@ -1,0 +1,89 @@
+package catalog
+
+import (
+	"context"
+
+	"tessel/internal/keys"
+	"tessel/internal/txn"
+)
+
+// SourceTables has, by OID, the state of the publisher's catalog up to which each subscribed table is proven to lack no change.
+// It has a key of its own, because each heartbeat rewrites the subscription's record. Releases before 0.5.0 stored none.
+type SourceTables map[uint32]SourceTable
+
+// SourceTable has the rows of the publisher's catalog whose change may alter a table's published rows without a message in the stream.
+type SourceTable struct {
+	// LocalID is the relation that has received the rows.
+	LocalID keys.TableID
+	// ParentOID is 0 unless the table is a partition.
+	ParentOID uint32
+	// Memberships is sorted.
+	Memberships []SourceMembership
+	Columns     []SourceColumn
+	// Leaves has the partitions that store the rows of a partitioned table, or else the table itself. It is sorted by OID.
+	Leaves []SourceLeaf
+	// AcceptedLSN is that of the last REFRESH with copy_data = false that has accepted the table as it was.
+	AcceptedLSN uint64
+}
+
+// SourceMembership is one reason for which a publication has a table.
+type SourceMembership struct {
+	// ID consists of OIDs and transaction IDs of catalog rows, so an interrupted membership does not return with the same one.
+	ID string
+	// IsComplete is set if it publishes every action on every row.
+	IsComplete bool
+}
+
+// SourceColumn is a row of pg_attribute.
+type SourceColumn struct {
+	_      struct{} `cbor:",toarray"`
+	Number int16
+	// Version is the row's xmin.
+	Version, TypeOID             uint32
+	Modifier                     int32
+	IsPublished, HasMissingValue bool
+}
+
+// SourceLeaf is a table that stores rows.
+type SourceLeaf struct {
+	OID, FileNode uint32
+	// Attachment has the xmin of each row of pg_inherits between the leaf and the subscribed table.
+	Attachment string
+	// LocalID is the partition of the same name here, or 0 if there has never been one.
+	LocalID keys.TableID
+}
+
+func getSourceTablesKey(id keys.TableID) keys.Key {
+	const index = 0xff // No writer has it.
+	return getProgressKey(id, index)
+}
+
+func readSourceTables(ctx context.Context, reader *txn.Transaction, id keys.TableID) (SourceTables, error) {
+	tables := SourceTables{}
+	return tables, readValue(ctx, reader, getSourceTablesKey(id), &tables)
+}
+
+// ReadSourceTables returns those of the subscription with the ID id.
+func (c *Catalog) ReadSourceTables(ctx context.Context, id keys.TableID) (SourceTables, error) {
+	reader, err := c.transactions.Begin(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	return readSourceTables(ctx, reader, id)
+}
+
+// ReadSourceTables returns them as the editor's transaction sees them.
+func (e *Editor) ReadSourceTables(id keys.TableID) (SourceTables, error) {
+	return readSourceTables(e.ctx, e.transaction, id)
+}
+
+// writeSubscription also stores NewSourceTables, unless that is nil.
+func writeSubscription(transaction *txn.Transaction, subscription *Subscription) error {
+	if subscription.NewSourceTables != nil {
+		if err := writeValue(transaction, getSourceTablesKey(subscription.ID), subscription.NewSourceTables); err != nil {
+			return err
+		}
+	}
+	return writeValue(transaction, newSystemKey(subscriptionsTableID, subscription.ID), subscription)
+}

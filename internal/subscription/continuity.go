@@ -1,0 +1,304 @@
+package subscription
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"tessel/internal/keys"
+	"tessel/internal/schema"
+	"tessel/internal/sql/catalog"
+	"tessel/internal/sqlerror"
+	"tessel/internal/types"
+)
+
+// Comparison decides whether the stream has every change of a table's published rows between two states of the publisher's catalog.
+// pgoutput sends nothing for a table that leaves a publication, for the rows of an attached, detached or truncated partition, or for a rewrite.
+type Comparison struct {
+	Source  *Source
+	Listing *Listing
+	// Snapshot is the catalog of this cluster, and HasRow tells whether a query has a result in it.
+	Snapshot *catalog.Snapshot
+	HasRow   func(sql string) (bool, error)
+}
+
+// Verdict is the result of a comparison.
+type Verdict struct {
+	// State replaces the previous one.
+	State catalog.SourceTable
+	// Gap is nil unless the stream lacks changes of the table.
+	Gap *sqlerror.Error
+	// TruncatedState is nil unless the table has a gap only if the stream has no TRUNCATE of it, and is then its state after that.
+	TruncatedState *catalog.SourceTable
+}
+
+// FormatCopyHint returns the remedy that works for any table of a stopped subscription.
+func FormatCopyHint(quotedName string) string {
+	return fmt.Sprintf("To copy the table again, run TRUNCATE %s here, and then ALTER SUBSCRIPTION ... REFRESH PUBLICATION.", quotedName)
+}
+
+// NewGapError returns the error for a table whose rows have changed outside the stream. cause completes "the publisher has".
+func NewGapError(quotedName, cause string) *sqlerror.Error {
+	return sqlerror.New(sqlerror.ObjectNotInPrerequisiteState, "table %s may differ from the publisher, which has %s", quotedName, cause).
+		WithHint("%s If it has the publisher's rows, for example after the same change here, REFRESH PUBLICATION WITH (copy_data = false) keeps it.", FormatCopyHint(quotedName))
+}
+
+// AdoptTable returns the state of a table that is known to be equal on both sides.
+func (c *Comparison) AdoptTable(table *PublishedTable) catalog.SourceTable {
+	state := table.State
+	state.Leaves = slices.Clone(state.Leaves)
+	local := c.Snapshot.Lookup(table.Schema, table.Name)
+	if local == nil {
+		return state
+	}
+	state.LocalID = local.ID
+	for i, leaf := range state.Leaves {
+		class := c.Listing.classes[leaf.OID]
+		if partition := c.Snapshot.Lookup(class.Schema, class.Name); partition != nil && partition.GetParentID() == local.ID {
+			state.Leaves[i].LocalID = partition.ID
+		}
+	}
+	return state
+}
+
+// CheckTarget fails if the name that the publisher gives to a table belongs to another one here than the relation localID.
+func CheckTarget(snapshot *catalog.Snapshot, localID keys.TableID, schemaName, name string) *sqlerror.Error {
+	target, previous := snapshot.Lookup(schemaName, name), snapshot.LookupID(localID)
+	if target == nil || previous == nil || target == previous {
+		return nil
+	}
+	return NewGapError(pgx.Identifier{schemaName, name}.Sanitize(), fmt.Sprintf("that name for the table that is called %q here", previous.FormatName()))
+}
+
+// CompareTable compares table with its previous state. It must precede the application of every change that follows that state.
+func (c *Comparison) CompareTable(ctx context.Context, previous catalog.SourceTable, table *PublishedTable) (Verdict, error) {
+	t := &tableComparison{Comparison: c, previous: previous, table: table, next: c.AdoptTable(table), local: c.Snapshot.Lookup(table.Schema, table.Name)}
+	t.next.LocalID, t.next.AcceptedLSN = cmp.Or(t.next.LocalID, previous.LocalID), previous.AcceptedLSN
+	if gap := CheckTarget(c.Snapshot, previous.LocalID, table.Schema, table.Name); gap != nil {
+		return Verdict{State: previous, Gap: gap}, nil
+	}
+	for _, check := range []func(context.Context) (cause string, err error){t.checkMembership, t.checkPartitions, t.checkColumns, t.checkFiles} {
+		if cause, err := check(ctx); err != nil {
+			return Verdict{}, err
+		} else if cause != "" {
+			return Verdict{State: previous, Gap: NewGapError(table.FormatName(), cause)}, nil
+		}
+	}
+	if t.emptiedLeaves == nil {
+		return Verdict{State: t.next}, nil
+	}
+	pending := t.next
+	pending.Leaves = slices.Clone(pending.Leaves)
+	for _, leaf := range t.emptiedLeaves {
+		pending.Leaves[leaf.index].FileNode = leaf.previousFileNode
+	}
+	return Verdict{State: pending, TruncatedState: &t.next}, nil
+}
+
+// tableComparison has a method for each part of a state. That returns the cause of a gap, or "".
+type tableComparison struct {
+	*Comparison
+	previous, next catalog.SourceTable
+	table          *PublishedTable
+	// local is nil while the table has another name here.
+	local *catalog.Relation
+	// movedLeaves has those with a new file, and emptiedLeaves those among them that have none of their previous rows.
+	movedLeaves, emptiedLeaves []movedLeaf
+	// isRewriteExplained is set if a change of a column, which keeps the tables equal, accounts for movedLeaves.
+	isRewriteExplained bool
+}
+
+// movedLeaf has an index into the leaves of the published table.
+type movedLeaf struct {
+	index            int
+	previousFileNode uint32
+}
+
+// isMembershipContinuous reports whether the same rows and actions have been published from previous to next, without an interruption.
+func isMembershipContinuous(previous, next []catalog.SourceMembership) bool {
+	return slices.Equal(previous, next) || slices.ContainsFunc(previous, func(membership catalog.SourceMembership) bool {
+		return membership.IsComplete && slices.Contains(next, membership)
+	})
+}
+
+func (t *tableComparison) checkMembership(context.Context) (string, error) {
+	switch {
+	case !isMembershipContinuous(t.previous.Memberships, t.next.Memberships):
+		return "altered its publication, or not published it for a time", nil
+	case t.previous.ParentOID == t.next.ParentOID:
+	case t.local == nil:
+		t.next.ParentOID = t.previous.ParentOID
+	case (t.local.GetParentID() == 0) != (t.next.ParentOID == 0):
+		return "attached or detached it", nil
+	}
+	return "", nil
+}
+
+func findLeaf(leaves []catalog.SourceLeaf, oid uint32) (leaf catalog.SourceLeaf, isFound bool) {
+	index, isFound := slices.BinarySearchFunc(leaves, oid, func(leaf catalog.SourceLeaf, oid uint32) int { return cmp.Compare(leaf.OID, oid) })
+	if isFound {
+		leaf = leaves[index]
+	}
+	return leaf, isFound
+}
+
+func (t *tableComparison) formatLeaf(index int) string {
+	class := t.Listing.classes[t.next.Leaves[index].OID]
+	return pgx.Identifier{class.Schema, class.Name}.Sanitize()
+}
+
+// checkPartitions also sets movedLeaves.
+func (t *tableComparison) checkPartitions(ctx context.Context) (string, error) {
+	for _, leaf := range t.previous.Leaves {
+		if _, isKept := findLeaf(t.next.Leaves, leaf.OID); isKept {
+			continue
+		} else if leaf.LocalID == 0 {
+			return "detached or dropped one of its partitions", nil
+		} else if partition := t.Snapshot.LookupID(leaf.LocalID); partition != nil && partition.GetParentID() != 0 {
+			return fmt.Sprintf("detached or dropped its partition %q", partition.FormatName()), nil
+		}
+	}
+	for i, leaf := range t.next.Leaves {
+		known, isKnown := findLeaf(t.previous.Leaves, leaf.OID)
+		if !isKnown {
+			var hasBegunEmpty bool
+			if err := t.Source.QueryRow(ctx, hasBegunEmptyQuery, leaf.OID, t.table.OID).Scan(&hasBegunEmpty); err != nil {
+				return "", err
+			} else if hasBegunEmpty {
+				known.FileNode = leaf.OID // That is the number of a table's first file.
+			} else if pageCount, err := t.Source.CountPages(ctx, t.next.Leaves[i:i+1]); err != nil || pageCount > 0 {
+				return "attached the partition " + t.formatLeaf(i) + " with rows", err
+			} else {
+				continue
+			}
+		} else if known.Attachment != leaf.Attachment {
+			return "detached its partition " + t.formatLeaf(i) + " for a time", nil
+		}
+		if t.next.Leaves[i].LocalID = cmp.Or(leaf.LocalID, known.LocalID); known.FileNode != leaf.FileNode {
+			t.movedLeaves = append(t.movedLeaves, movedLeaf{i, known.FileNode})
+		}
+	}
+	return "", nil
+}
+
+// hasBegunEmptyQuery tells whether the leaf $1 and each of its ancestors below $2 were created as partitions. ATTACH PARTITION updates
+// every column's row of pg_attribute, so none then has the transaction and command of the system columns.
+const hasBegunEmptyQuery = `WITH RECURSIVE path (oid) AS (SELECT $1::oid UNION ALL SELECT inhparent FROM pg_inherits JOIN path ON inhrelid = oid WHERE inhparent <> $2::oid)
+	SELECT bool_and(EXISTS (SELECT FROM pg_attribute a JOIN pg_attribute system USING (attrelid)
+		WHERE attrelid = oid AND a.attnum > 0 AND a.attinhcount > 0 AND system.attnum = -1 AND a.xmin = system.xmin AND a.cmin = system.cmin)) FROM path`
+
+// checkColumns leaves a column's previous state in place while the table here cannot receive it, since its next change stops the subscription.
+func (t *tableComparison) checkColumns(ctx context.Context) (string, error) {
+	t.next.Columns = nil
+	published, isPending := t.table.Columns, false
+	for _, state := range t.table.State.Columns {
+		index := slices.IndexFunc(t.previous.Columns, func(other catalog.SourceColumn) bool { return other.Number == state.Number })
+		var known catalog.SourceColumn
+		if index >= 0 {
+			known = t.previous.Columns[index]
+		}
+		isRetyped := known.TypeOID != state.TypeOID || known.Modifier != state.Modifier
+		// Any rewrite, also VACUUM FULL, removes a missing value from the column's row.
+		isRewritten := t.movedLeaves != nil && (isRetyped || known.Version != state.Version && known.HasMissingValue == state.HasMissingValue)
+		t.isRewriteExplained = t.isRewriteExplained || isRewritten && isRetyped
+		if !state.IsPublished {
+			t.next.Columns = append(t.next.Columns, state)
+			continue
+		}
+		column := published[0]
+		published = published[1:]
+		local, mismatch := matchColumn(t.local, column)
+		switch {
+		case index >= 0 && !known.IsPublished:
+			return fmt.Sprintf("begun to publish its column %q", column.Name), nil
+		case mismatch != nil && (isRetyped || isRewritten):
+			if isPending = true; index >= 0 {
+				t.next.Columns = append(t.next.Columns, known)
+			}
+			continue
+		// If the column had to get the new type here too, the operator has repeated the conversion.
+		case isRewritten && (index < 0 || !isRetyped || local.Type == types.Text || local.Type.String() != column.Type.Name):
+			return fmt.Sprintf("rewritten it with a change of column %q", column.Name), nil
+		case index < 0:
+			if isEqual, err := t.hasEqualMissingValue(ctx, column.Name, local); err != nil || !isEqual {
+				return fmt.Sprintf("given its rows another value of the new column %q", column.Name), err
+			}
+		}
+		t.next.Columns = append(t.next.Columns, state)
+	}
+	if isPending {
+		for _, leaf := range t.movedLeaves {
+			t.next.Leaves[leaf.index].FileNode = leaf.previousFileNode
+		}
+		t.movedLeaves = nil
+	}
+	return "", nil
+}
+
+// hasEqualMissingValue reports whether the rows here, and those that are inserted without a new column, have the value that ADD COLUMN has given it.
+func (t *tableComparison) hasEqualMissingValue(ctx context.Context, name string, local *schema.Column) (bool, error) {
+	var oids []uint32
+	for _, leaf := range t.previous.Leaves {
+		oids = append(oids, leaf.OID)
+	}
+	var literal string
+	err := t.Source.QueryRow(ctx, `SELECT coalesce(min(quote_literal(array_to_string(attmissingval, ''))), 'NULL')
+		FROM pg_attribute WHERE attrelid = ANY($1::oid[]) AND attname = $2`, oids, name).Scan(&literal)
+	if err != nil || literal != "NULL" && local.Default == "" && local.Domain == nil && local.MissingValue.IsNull() {
+		return false, err
+	}
+	// COALESCE gives the literal the column's type. Not every type has an equality.
+	column := pgx.Identifier{name}.Sanitize()
+	hasOther, err := t.HasRow(fmt.Sprintf("SELECT 1 FROM %s WHERE %s::text IS DISTINCT FROM coalesce(%s, CASE WHEN false THEN %[2]s END)::text LIMIT 1",
+		t.table.FormatName(), column, literal))
+	return !hasOther, err
+}
+
+// checkFiles sets emptiedLeaves.
+func (t *tableComparison) checkFiles(ctx context.Context) (string, error) {
+	isAlwaysSent := t.table.isNamed && !t.table.IsPartitioned && slices.Equal(t.previous.Columns, t.next.Columns)
+	if isAlwaysSent || t.isRewriteExplained || !strings.Contains(t.table.Actions, "t") {
+		return "", nil
+	}
+	for _, leaf := range t.movedLeaves {
+		if hasKeptRows, err := t.hasKeptRows(ctx, leaf.index); err != nil {
+			return "", err
+		} else if hasKeptRows {
+			continue
+		}
+		// A TRUNCATE of the whole table would have updated the row of every leaf in pg_class.
+		if slices.ContainsFunc(t.table.leafVersions, func(version uint32) bool { return int32(version-t.table.leafVersions[leaf.index]) < 0 }) {
+			return "truncated or rewritten its partition " + t.formatLeaf(leaf.index), nil
+		}
+		t.emptiedLeaves = append(t.emptiedLeaves, leaf)
+	}
+	return "", nil
+}
+
+// hasKeptRows reports whether a leaf's new file is a physical copy, as after VACUUM FULL. That counts its rows and keeps their
+// transaction IDs. TRUNCATE leaves reltuples at -1, and SET LOGGED gives all rows its own transaction ID.
+func (t *tableComparison) hasKeptRows(ctx context.Context, leafIndex int) (hasKeptRows bool, err error) {
+	oid := t.next.Leaves[leafIndex].OID
+	var rowCount float64
+	var isReadable bool
+	err = t.Source.QueryRow(ctx, "SELECT reltuples, has_table_privilege(oid, 'SELECT') FROM pg_class WHERE oid = $1", oid).Scan(&rowCount, &isReadable)
+	if err != nil || rowCount <= 0 {
+		return rowCount == 0, err
+	}
+	scan := "ONLY " + t.formatLeaf(leafIndex)
+	if !isReadable {
+		scan = t.table.FormatScan()
+	}
+	err = t.Source.QueryRow(ctx, fmt.Sprintf("SELECT EXISTS (SELECT FROM %s WHERE tableoid = %d AND age(xmin) > age('%d'::xid))",
+		scan, oid, t.table.leafVersions[leafIndex])).Scan(&hasKeptRows)
+	if refusal, isRefusal := errors.AsType[*pgconn.PgError](err); isRefusal && refusal.Code == string(sqlerror.InsufficientPrivilege) {
+		return false, nil // The role may read only some columns.
+	}
+	return hasKeptRows, err
+}

@@ -1,0 +1,35 @@
+# Proving that a subscription lacks no change
+
+## Problem
+
+pgoutput is silent about much that changes the published rows: attached, detached and truncated partitions, tables that leave a publication for a time, rewrites, and the values of new columns.
+Independent testing of 0.4.0 showed each as a wrong answer in the state `streaming`. A subscription must equal its publisher or stop, and must not stop for ordinary maintenance.
+
+## Decisions
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| How is such a change seen? | Event triggers on the publisher; row checksums; its catalog | The catalog. Triggers need a superuser there, and checksums read every row. |
+| When? | A timer; before each batch | Before it applies a transaction that has arrived after the last check. A timer would let later transactions commit first. One query digests the `xmin` of the relevant rows, and only a new digest causes the full listing. |
+| A change that was undone before the check | Compare values; compare row identities | Identities: the OID of each `pg_publication_rel` row, and the `xmin` of the rows of `pg_publication`, `pg_inherits` and `pg_depend`. A change of a publication's owner therefore stops it too. |
+| The remedy | Copy again automatically; after the operator's `TRUNCATE` | The latter. The table here may have further columns, or partitions that the publisher has expired, and a routine `REFRESH` must not delete them. |
+| The usual `ADD TABLE`, then `REFRESH` | | The check may come between the two, so `REFRESH` resumes a stopped subscription. |
+
+The catalog has no LSNs, so a subscription that is behind stops before it reaches the change. The check therefore ignores what the stream reports by itself, such as a renamed column: the rows under the old name must be applied first.
+
+## Telling harmless changes from the others
+
+| Change | Evidence |
+| --- | --- |
+| `CREATE TABLE ... PARTITION OF`, against `ATTACH` | `ATTACH` updates every column's row of `pg_attribute`. Otherwise one still has the `xmin` and `cmin` of the system columns. Comparing the rows' `xmin` with that of the attachment was rejected, because a subtransaction defeats it. |
+| `VACUUM FULL`, against `TRUNCATE` or `SET LOGGED` | It sets `reltuples`, and keeps rows that are older than the table's row of `pg_class`. |
+| `TRUNCATE` of a root, against one of a partition | It updates all partitions, and its message must arrive before the LSN of the check. Until that LSN, an unlogged period leaves snapshots inexact. |
+| A partition that was created and dropped between two checks | The stream describes a partition before its first change. |
+| A conversion of a column | If the column here has had to get the new type too, the operator has repeated it. |
+
+A transaction is decoded when its commit is flushed, which precedes its visibility. So before a transaction with a Relation or Truncate message, the check waits until its lock on its ID is gone.
+
+## What failed
+
+- The first rule for files stopped after `UPDATE` of all rows and `CLUSTER` in one transaction. A table that a publication names cannot become unlogged, so it now needs no proof. For the others the needless stop remains.
+- Two replacements of one file between two checks leave the evidence of the second: [K1130](bugs/K1130.md).
