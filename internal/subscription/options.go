@@ -11,7 +11,9 @@ import (
 )
 
 // neutralOptions has the values of PostgreSQL's other options that describe what every subscription does. Dumps have them.
-var neutralOptions = map[string]string{"binary": "false", "streaming": "false", "two_phase": "false", "disable_on_error": "true", "origin": "any"}
+var neutralOptions = map[string]string{
+	"binary": "false", "streaming": "false", "two_phase": "false", "disable_on_error": "true", "origin": "any", "run_as_owner": "true",
+}
 
 // options holds the WITH clause of a statement. A Boolean is "true" or "false".
 type options map[string]string

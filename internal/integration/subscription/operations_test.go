@@ -79,7 +79,7 @@ func TestStatementsRefuseBadInputAndLeaveNoSlot(t *testing.T) {
 	f.target.RequireError(create, sqlerror.UndefinedTable)
 	f.source.RequireResult("DROP TABLE fees; SELECT count(*) FROM pg_replication_slots", "0")
 
-	f.target.Run(create)
+	f.target.Run(create + " WITH (run_as_owner = true)") // pg_dump 16 and later write it.
 	f.target.RequireError(create, sqlerror.DuplicateObject)
 	f.requireEqualTables("cards")
 	f.target.RequireError("ALTER SUBSCRIPTION follower SET (slot_name = NONE)", sqlerror.ObjectNotInPrerequisiteState)
