@@ -1,6 +1,7 @@
 package subscription_test
 
 import (
+	"fmt"
 	"testing"
 
 	"tessel/internal/sqlerror"
@@ -96,4 +97,21 @@ func TestPartitionWithAnotherIdentityThanItsRoot(t *testing.T) {
 	f.requireNoRestart(func() {
 		f.source.Run("INSERT INTO events VALUES (1, 1), (2, 2); UPDATE events SET code = 3; UPDATE events SET id = 5 WHERE id = 1; DELETE FROM events WHERE id = 2")
 	}, "events")
+}
+
+func TestUpdateFollowsANewTypeOfItsColumn(t *testing.T) {
+	f := startFixture(t, "CREATE TABLE rates (id int PRIMARY KEY, rate real)")
+	f.source.Run("INSERT INTO rates VALUES (1, 1)")
+	f.target.Run(f.formatCreate("all_tables"))
+	// Batches take the sessions in turn, so each soon has prepared the statement.
+	for i := range 12 {
+		f.requireEqualTables("rates")
+		f.source.Run(fmt.Sprint("UPDATE rates SET rate = ", i))
+	}
+	f.requireEqualTables("rates")
+	f.runOnBoth("ALTER TABLE rates ALTER rate TYPE float8")
+	for i := range 3 {
+		f.source.Run(fmt.Sprintf("UPDATE rates SET rate = %d.123456789012", i))
+		f.requireEqualTables("rates")
+	}
 }

@@ -3,6 +3,7 @@ package apply
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"slices"
 
 	"github.com/jackc/pglogrepl"
@@ -47,7 +48,9 @@ func (l changeList) isEmpty() bool {
 type tableChanges struct {
 	relation   *pglogrepl.RelationMessage
 	quotedName string
-	columns    []subscription.Column
+	// versionComment precedes each statement. A prepared one keeps the types of its parameters, so it must not outlast the table's definition.
+	versionComment string
+	columns        []subscription.Column
 	// keyIndexes has the columns that identify a row, or none if only inserts can be applied.
 	keyIndexes []int
 	// identityIndexes has the columns of the source's replica identity, which include keyIndexes.
@@ -75,6 +78,7 @@ func newTableChanges(snapshot *catalog.Snapshot, relation *pglogrepl.RelationMes
 		return nil, err
 	}
 	table := local.Table
+	t.versionComment = fmt.Sprintf("/* table %d, version %d */ ", local.ID, table.Version)
 	t.hasUniqueIndex = hasUniqueIndex(local) || local.IsPartitioned() && slices.ContainsFunc(snapshot.ListPartitions(local), hasUniqueIndex)
 	primaryKey := table.PrimaryKey
 	if index := slices.IndexFunc(table.Indexes, func(index schema.Index) bool { return index.Origin == schema.OriginPrimaryKey }); index >= 0 {

@@ -68,7 +68,7 @@ func encodeInserts(inserts []*change) *bytes.Buffer {
 func (t *tableChanges) buildCall(modification *change, statements map[string]string) (call session.Call) {
 	uses := t.listColumnUses(modification)
 	if call.SQL = statements[string(uses)]; call.SQL == "" {
-		call.SQL = t.formatStatement(uses)
+		call.SQL = t.versionComment + t.formatStatement(uses)
 		statements[string(uses)] = call.SQL
 	}
 	for i, use := range uses {
