@@ -184,7 +184,8 @@ func TestMaintenanceAndEqualMigrationsDoNotStop(t *testing.T) {
 	f.target.Run(f.formatCreate("all_tables"))
 	f.requireNoRestart(func() {
 		f.runOnBoth("CREATE TABLE empty (id int)")
-		f.source.Run("VACUUM FULL")
+		f.source.Run("VACUUM FULL items, fees, events, logs, empty")
+		f.requireEqualTables()
 		f.source.Run("UPDATE items SET amount = 3; INSERT INTO fees VALUES (1, 1)")
 		f.source.Run("CLUSTER items USING items_pkey")
 		f.requireEqualTables()
@@ -200,6 +201,18 @@ func TestMaintenanceAndEqualMigrationsDoNotStop(t *testing.T) {
 	f.target.Run("ALTER SUBSCRIPTION follower REFRESH PUBLICATION WITH (copy_data = false)")
 	f.requireEqualTables("items")
 	f.target.RequireResult("SELECT count(*) FROM events", "1")
+}
+
+func TestTableThatWasSeenUnloggedIsCopiedAgain(t *testing.T) {
+	f := startFixture(t, cardsSchema)
+	f.source.Run("INSERT INTO cards VALUES (1, 1)")
+	f.target.Run(f.formatCreate("all_tables"))
+	f.requireEqualTables()
+	f.source.Run("ALTER TABLE cards SET UNLOGGED")
+	f.requireStop("no longer published")
+	f.source.Run("INSERT INTO cards VALUES (2, 2); ALTER TABLE cards SET LOGGED")
+	f.source.Run("VACUUM FULL cards")
+	f.requireRepair("no longer published", "cards")
 }
 
 // A table that a publication names cannot become unlogged, so its new file needs no proof.

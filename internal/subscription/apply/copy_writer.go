@@ -104,7 +104,7 @@ func (c *copyWriter) attemptChunk(ctx context.Context, next chunk) (sourceErr, e
 	loader.Go(func() (err error) {
 		rowCount, err = c.runInTransaction(replica, c.index, c.position, formatCopyFrom(table.FormatName(), table.Columns), reader)
 		_, _ = io.Copy(io.Discard, reader) // The other end reports its own error.
-		return addTableName(err, table.Name)
+		return addTableName(err, table.Schema, table.Name)
 	})
 	_, sourceErr = c.source.PgConn().CopyTo(ctx, writer,
 		fmt.Sprintf("COPY (SELECT %s FROM %s WHERE (%s) AND %s) TO STDOUT", formatColumnList(table.Columns), table.FormatScan(), table.Filter, next.condition))

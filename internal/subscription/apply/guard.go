@@ -125,7 +125,7 @@ func (g *guard) compareTables(ctx context.Context) error {
 		case table.HasLeft:
 			continue
 		case published == nil && g.snapshot.Lookup(table.Schema, table.Name) != nil:
-			return sqlerror.New(sqlerror.ObjectNotInPrerequisiteState, "table %s is no longer published", pgx.Identifier{table.Schema, table.Name}.Sanitize()).WithHint(refreshHint)
+			return g.recordDeparture(ctx, table)
 		case published == nil && !isKnown:
 			continue
 		case !isKnown:
@@ -148,16 +148,26 @@ func (g *guard) compareTables(ctx context.Context) error {
 	}
 	for i := range g.listing.Tables {
 		// A new table without rows stops the subscription only with its first change.
-		if published := &g.listing.Tables[i]; states[published.OID].Memberships == nil {
-			if pageCount, err := g.source.CountPages(ctx, published.State.Leaves); err != nil {
-				return err
-			} else if pageCount > 0 {
-				return newAddedTableError(published.FormatName())
-			}
+		published := &g.listing.Tables[i]
+		if _, isSubscribed := states[published.OID]; isSubscribed {
+			continue
+		} else if pageCount, err := g.source.CountPages(ctx, published.State.Leaves); err != nil {
+			return err
+		} else if pageCount > 0 {
+			return newAddedTableError(published.FormatName())
 		}
 	}
 	g.truncations = truncations
 	return g.storeStates(ctx, states)
+}
+
+// recordDeparture returns the error for a table that is not published. An unlogged one would return with its previous memberships.
+func (g *guard) recordDeparture(ctx context.Context, table catalog.SubscribedTable) error {
+	states, state := maps.Clone(g.states), g.states[table.SourceOID]
+	state.Memberships = nil
+	states[table.SourceOID] = state
+	return cmp.Or(g.storeStates(ctx, states), error(sqlerror.New(sqlerror.ObjectNotInPrerequisiteState, "table %s is no longer published",
+		pgx.Identifier{table.Schema, table.Name}.Sanitize()).WithHint(refreshHint)))
 }
 
 func newAddedTableError(quotedName string) error {

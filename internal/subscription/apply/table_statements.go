@@ -30,7 +30,7 @@ func (t *tableChanges) write(replica *session.Replica, changes changeList) error
 	}
 	rowCounts, err := replica.RunAll(calls)
 	if err != nil {
-		return addTableName(err, t.relation.RelationName)
+		return addTableName(err, t.relation.Namespace, t.relation.RelationName)
 	}
 	if index := slices.IndexFunc(rowCounts, func(rowCount int64) bool { return rowCount != 1 }); index >= 0 {
 		return t.newMissingRowError(changes.modifications[index], rowCounts[index])
@@ -40,7 +40,7 @@ func (t *tableChanges) write(replica *session.Replica, changes changeList) error
 		return nil
 	}
 	_, err = replica.Run(formatCopyFrom(t.quotedName, t.columns), data)
-	return addTableName(err, t.relation.RelationName)
+	return addTableName(err, t.relation.Namespace, t.relation.RelationName)
 }
 
 func encodeInserts(inserts []*change) *bytes.Buffer {

@@ -1,15 +1,16 @@
 package apply
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/jackc/pglogrepl"
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sync/errgroup"
 
@@ -49,7 +50,7 @@ func runWorker(ctx context.Context, config Config, current *catalog.Subscription
 			delay = 0
 		}
 		delay = retryBackoff.GetNextDelay(delay)
-		w.status.IsStreaming, w.status.Error = false, describeFailure(failure)
+		w.status.IsStreaming, w.status.Error = false, describeFailure(failure, claim.Tables)
 		if current, err = w.updateRecord(ctx, 0, func(stored *catalog.Subscription) { stored.IsEnabled = !needsOperator(failure) }); err != nil {
 			return err
 		} else if !current.IsEnabled {
@@ -83,22 +84,30 @@ func needsOperator(err error) bool {
 }
 
 // addTableName names the table in an error that an operator must correct.
-func addTableName(err error, name string) error {
+func addTableName(err error, schemaName, name string) error {
 	if err == nil || !needsOperator(err) {
 		return err
 	}
 	named := *sqlerror.From(err)
-	named.TableName = cmp.Or(named.TableName, name) // A flush may find the duplicate of an earlier statement.
+	if named.TableName == "" { // A flush may find the duplicate of an earlier statement.
+		named.SchemaName, named.TableName = schemaName, name
+	}
 	return &named
 }
 
-func describeFailure(err error) string {
+func describeFailure(err error, tables []catalog.SubscribedTable) string {
 	if !needsOperator(err) {
 		return err.Error()
 	}
 	failure := sqlerror.From(err)
 	if failure.TableName != "" && failure.Hint == "" {
-		failure = failure.WithHint("Correct the rows or the constraints of table %q. %s", failure.TableName, subscription.FormatCopyHint(failure.TableName))
+		failure = failure.WithHint("Correct the rows or the constraints of table %q.", failure.TableName)
+		// A partition of a subscribed table cannot be copied by itself.
+		if slices.ContainsFunc(tables, func(table catalog.SubscribedTable) bool {
+			return table.Schema == failure.SchemaName && table.Name == failure.TableName
+		}) {
+			failure.Hint += " " + subscription.FormatCopyHint(pgx.Identifier{failure.SchemaName, failure.TableName}.Sanitize())
+		}
 	}
 	parts := []string{failure.Message + "."}
 	// The context of a COPY has a line number that means nothing to the operator.
