@@ -167,7 +167,7 @@ func (s *Scheduler) selectAdditionalStore(region *region, kept []*store) *store 
 		}
 	}
 	if !isOptimal(preferred) && home != nil && s.usesTriples {
-		replaceIfBetter(s.listNeighborStores(home))
+		replaceIfBetter(s.listReceiverStores(home))
 	}
 	if !isOptimal(preferred) {
 		replaceIfBetter(s.listEligibleStores())

@@ -61,7 +61,7 @@ func (s *Scheduler) newRepairOperator(region *region, stores []*store) *Operator
 	if home := findHomeCopyset(region.stores); home != nil {
 		candidates := home.stores
 		if s.usesTriples {
-			candidates = s.listNeighborStores(home)
+			candidates = s.listReceiverStores(home)
 		}
 		for _, candidate := range candidates {
 			if candidate.acceptsReplicas() && !slices.Contains(region.stores, candidate) && countConflicts(candidate, survivors) <= countConflicts(planned, survivors) {

@@ -163,3 +163,18 @@ func TestMachinesOfAZoneThatReturnWithEmptyDisksKeepTheirPartners(t *testing.T) 
 	m.requirePeers(2, 2)
 	require.Len(t, m.listLeadingStores(), outageMachineCount)
 }
+
+func TestRepairOfALostZoneKeepsPeersBoundedAndStoresEven(t *testing.T) {
+	m := newOutageModel(t)
+	zone := m.listZone()
+	m.loseStores(zone)
+	m.now = m.now.Add(zoneRepairDelay)
+	m.settle()
+	require.Zero(t, countReplicas(zone))
+	peerCount, _ := m.countPeers()
+	require.LessOrEqual(t, peerCount, 5, "the partner, and both stores of two other triples")
+	const meanReplicaCount = ReplicaCount * outageRegionCount / (2 * outageMachineCount)
+	for _, member := range m.listEligibleStores() {
+		require.InDelta(t, meanReplicaCount, member.countRegions(replicaLoad, allTables), meanReplicaCount/3)
+	}
+}
