@@ -74,8 +74,8 @@ func GenerateID() uint64 { return 1 + rand.N[uint64](1<<53-1) }
 
 // Conditions is what a node's heartbeats report besides its identity. It is safe for concurrent use.
 type Conditions struct {
-	IsStopping, IsDiskFull, WasDiskFull, IsCatchingUp, IsSlow atomic.Bool
-	DiskFreeBytes                                             atomic.Uint64
+	IsStopping, IsDiskFull, IsCatchingUp, IsSlow atomic.Bool
+	DiskFreeBytes, DiskReserveBytes              atomic.Uint64
 	// HasOwnMachine is set if the cores that the process may use stand for those of its machine.
 	HasOwnMachine atomic.Bool
 	// ListQuarantinedSpans is nil until a store has opened its replicas.
@@ -224,9 +224,10 @@ func (m *Member) sendHeartbeat(ctx context.Context, isJoining bool) (*protocol.H
 	var stateCheckID uint64
 	for {
 		node, usage := m.node.CloneVT(), measureUsage()
-		node.IsStopping, node.IsDiskFull, node.WasDiskFull = m.Conditions.IsStopping.Load(), m.Conditions.IsDiskFull.Load(), m.Conditions.WasDiskFull.Load()
+		node.IsStopping, node.IsDiskFull = m.Conditions.IsStopping.Load(), m.Conditions.IsDiskFull.Load()
 		node.QuarantinedSpans, node.ActiveVersion = m.Conditions.GetQuarantinedSpans(), m.identity.FormatVersion
-		if usage.DiskFreeBytes = m.Conditions.DiskFreeBytes.Load(); m.Conditions.HasOwnMachine.Load() {
+		usage.DiskFreeBytes, usage.DiskReserveBytes = m.Conditions.DiskFreeBytes.Load(), m.Conditions.DiskReserveBytes.Load()
+		if m.Conditions.HasOwnMachine.Load() {
 			usage.MachineIdleSeconds = measureIdleSeconds()
 		}
 		knownLimit := m.identity.TimestampLimit

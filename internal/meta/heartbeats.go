@@ -19,7 +19,7 @@ func (r *registry) recordHeartbeat(ctx context.Context, request *protocol.Heartb
 func (r *registry) recordHeartbeats(ctx context.Context, batch *protocol.HeartbeatsRequest) (*protocol.HeartbeatsResponse, error) {
 	batcher, commands := r.heartbeats, make([]*protocol.MetaCommand, len(batch.Heartbeats))
 	knownLimits := make([]protocol.Timestamp, len(commands))
-	utilizations := make([]float64, len(commands))
+	usages := make([]*protocol.NodeUsage, len(commands))
 	for i, request := range batch.Heartbeats {
 		if request.Node.ID() == 0 {
 			return nil, errors.New("the heartbeat has no node ID")
@@ -29,7 +29,7 @@ func (r *registry) recordHeartbeats(ctx context.Context, batch *protocol.Heartbe
 		}
 		r.liveness.record(request.Node.ID(), request.Usage, request.Activity)
 		addUnreportedHolds(request, r.timestamps.retentionWindow.getRetention())
-		knownLimits[i], utilizations[i] = protocol.Timestamp(request.KnownTimestampLimit), request.Usage.GetMachineUtilization()
+		knownLimits[i], usages[i] = protocol.Timestamp(request.KnownTimestampLimit), request.Usage
 		request.Usage, request.Activity, request.KnownTimestampLimit = nil, nil, 0
 		request.ReceiveTimeMicroseconds = uint64(time.Now().UnixMicro())
 		commands[i] = &protocol.MetaCommand{Kind: &protocol.MetaCommand_Heartbeat{Heartbeat: request}}
@@ -49,7 +49,8 @@ func (r *registry) recordHeartbeats(ctx context.Context, batch *protocol.Heartbe
 		}
 		r.state.inspect(func() {
 			r.state.scheduler.SetSlow(request.Node.ID(), request.IsSlow)
-			r.state.scheduler.RecordHeartbeat(request.Node.ID(), utilizations[i], time.Now())
+			r.state.scheduler.RecordHeartbeat(request.Node.ID(), usages[i].GetMachineUtilization(), time.Now())
+			r.state.scheduler.RecordDiskSpace(request.Node.ID(), usages[i].GetDiskFreeBytes(), usages[i].GetDiskReserveBytes())
 			response.Responses = append(response.Responses, r.newHeartbeatResponse(request, verdict))
 		})
 		response.Responses[i].StateCheckId = stateCheckID

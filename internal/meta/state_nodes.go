@@ -158,7 +158,6 @@ func describeStore(record *protocol.NodeRecord) placement.StoreInfo {
 	info := placement.StoreInfo{ID: record.Node.ID(), Zone: record.Node.Zone, Copyset: placement.CopysetID(record.Copyset)}
 	info.Machine = record.Node.GetMachineName()
 	info.IsDiskFull, info.IsCatchingUp, info.CoreCount = record.Node.IsDiskFull, record.IsCatchingUp, int(record.Node.CoreCount)
-	info.WasDiskFull = record.Node.WasDiskFull
 	isDecommissioning := record.Node.Mode == protocol.StoreMode_STORE_MODE_DECOMMISSION
 	switch {
 	case record.IsDown, isDecommissioning && !record.Node.IsLive:

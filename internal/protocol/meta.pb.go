@@ -322,8 +322,6 @@ type Node struct {
 	IsStopping bool `protobuf:"varint,10,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
 	// Whether the disk has less than its minimum of free space. The store's regions then refuse new rows.
 	IsDiskFull bool `protobuf:"varint,11,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
-	// Whether the disk has been full, and has not had twice its minimum of free space since. The store then gets no replicas.
-	WasDiskFull bool `protobuf:"varint,62,opt,name=was_disk_full,json=wasDiskFull,proto3" json:"was_disk_full,omitempty"`
 	// For a gateway, the high bits of its sessions' process IDs. Meta assigns it when the gateway joins.
 	GatewayIndex uint32 `protobuf:"varint,12,opt,name=gateway_index,json=gatewayIndex,proto3" json:"gateway_index,omitempty"`
 	// For a gateway, its host name and the address that it listens on.
@@ -448,13 +446,6 @@ func (x *Node) GetIsStopping() bool {
 func (x *Node) GetIsDiskFull() bool {
 	if x != nil {
 		return x.IsDiskFull
-	}
-	return false
-}
-
-func (x *Node) GetWasDiskFull() bool {
-	if x != nil {
-		return x.WasDiskFull
 	}
 	return false
 }
@@ -596,8 +587,10 @@ type NodeUsage struct {
 	MachineIdleSeconds float64 `protobuf:"fixed64,10,opt,name=machine_idle_seconds,json=machineIdleSeconds,proto3" json:"machine_idle_seconds,omitempty"`
 	// The share of the recent time in which those cores were not idle, for any process or the host. Meta computes it.
 	MachineUtilization float64 `protobuf:"fixed64,11,opt,name=machine_utilization,json=machineUtilization,proto3" json:"machine_utilization,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The part of disk_free_bytes that new replicas must leave.
+	DiskReserveBytes uint64 `protobuf:"varint,12,opt,name=disk_reserve_bytes,json=diskReserveBytes,proto3" json:"disk_reserve_bytes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeUsage) Reset() {
@@ -668,6 +661,13 @@ func (x *NodeUsage) GetMachineIdleSeconds() float64 {
 func (x *NodeUsage) GetMachineUtilization() float64 {
 	if x != nil {
 		return x.MachineUtilization
+	}
+	return 0
+}
+
+func (x *NodeUsage) GetDiskReserveBytes() uint64 {
+	if x != nil {
+		return x.DiskReserveBytes
 	}
 	return 0
 }
@@ -3723,7 +3723,7 @@ var File_meta_proto protoreflect.FileDescriptor
 const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"meta.proto\x12\x06tessel\x1a\x11abandonment.proto\x1a\fcommon.proto\x1a\x10monitoring.proto\x1a\x14named_snapshot.proto\"\xd2\x05\n" +
+	"meta.proto\x12\x06tessel\x1a\x11abandonment.proto\x1a\fcommon.proto\x1a\x10monitoring.proto\x1a\x14named_snapshot.proto\"\xb4\x05\n" +
 	"\x04Node\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12$\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x10.tessel.NodeRoleR\x04role\x12\x12\n" +
@@ -3739,8 +3739,7 @@ const file_meta_proto_rawDesc = "" +
 	" \x01(\bR\n" +
 	"isStopping\x12 \n" +
 	"\fis_disk_full\x18\v \x01(\bR\n" +
-	"isDiskFull\x12\"\n" +
-	"\rwas_disk_full\x18> \x01(\bR\vwasDiskFull\x12#\n" +
+	"isDiskFull\x12#\n" +
 	"\rgateway_index\x18\f \x01(\rR\fgatewayIndex\x12\x1a\n" +
 	"\blistener\x18\x14 \x01(\tR\blistener\x12!\n" +
 	"\fpeer_address\x18\x16 \x01(\tR\vpeerAddress\x12!\n" +
@@ -3750,11 +3749,11 @@ const file_meta_proto_rawDesc = "" +
 	"core_count\x18\x17 \x01(\rR\tcoreCount\x122\n" +
 	"\x15owner_weight_exponent\x18\x18 \x01(\x11R\x13ownerWeightExponent\x12%\n" +
 	"\x0enewest_version\x18< \x01(\rR\rnewestVersion\x12%\n" +
-	"\x0eactive_version\x18= \x01(\rR\ractiveVersionJ\x04\b\r\x10\x0e\"^\n" +
+	"\x0eactive_version\x18= \x01(\rR\ractiveVersionJ\x04\b>\x10?J\x04\b\r\x10\x0e\"^\n" +
 	"\x0eClusterVersion\x12\x16\n" +
 	"\x06active\x18\x01 \x01(\rR\x06active\x12\x18\n" +
 	"\aadopted\x18\x02 \x01(\rR\aadopted\x12\x1a\n" +
-	"\bmigrated\x18\x03 \x01(\rR\bmigrated\"\x82\x02\n" +
+	"\bmigrated\x18\x03 \x01(\rR\bmigrated\"\xb0\x02\n" +
 	"\tNodeUsage\x12\x1f\n" +
 	"\vcpu_seconds\x18\x01 \x01(\x01R\n" +
 	"cpuSeconds\x12!\n" +
@@ -3763,7 +3762,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x0fbusy_core_count\x18\t \x01(\x01R\rbusyCoreCount\x120\n" +
 	"\x14machine_idle_seconds\x18\n" +
 	" \x01(\x01R\x12machineIdleSeconds\x12/\n" +
-	"\x13machine_utilization\x18\v \x01(\x01R\x12machineUtilization\"\xf4\x01\n" +
+	"\x13machine_utilization\x18\v \x01(\x01R\x12machineUtilization\x12,\n" +
+	"\x12disk_reserve_bytes\x18\f \x01(\x04R\x10diskReserveBytes\"\xf4\x01\n" +
 	"\n" +
 	"NodeStatus\x12 \n" +
 	"\x04node\x18\x01 \x01(\v2\f.tessel.NodeR\x04node\x12'\n" +

@@ -37,7 +37,6 @@ func (m *Node) CloneVT() *Node {
 	r.Mode = m.Mode
 	r.IsStopping = m.IsStopping
 	r.IsDiskFull = m.IsDiskFull
-	r.WasDiskFull = m.WasDiskFull
 	r.GatewayIndex = m.GatewayIndex
 	r.Listener = m.Listener
 	r.PeerAddress = m.PeerAddress
@@ -94,6 +93,7 @@ func (m *NodeUsage) CloneVT() *NodeUsage {
 	r.BusyCoreCount = m.BusyCoreCount
 	r.MachineIdleSeconds = m.MachineIdleSeconds
 	r.MachineUtilization = m.MachineUtilization
+	r.DiskReserveBytes = m.DiskReserveBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1203,18 +1203,6 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.WasDiskFull {
-		i--
-		if m.WasDiskFull {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0xf0
-	}
 	if m.ActiveVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ActiveVersion))
 		i--
@@ -1455,6 +1443,11 @@ func (m *NodeUsage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DiskReserveBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskReserveBytes))
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.MachineUtilization != 0 {
 		i -= 8
@@ -4346,9 +4339,6 @@ func (m *Node) SizeVT() (n int) {
 	if m.ActiveVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ActiveVersion))
 	}
-	if m.WasDiskFull {
-		n += 3
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4395,6 +4385,9 @@ func (m *NodeUsage) SizeVT() (n int) {
 	}
 	if m.MachineUtilization != 0 {
 		n += 9
+	}
+	if m.DiskReserveBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DiskReserveBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5938,26 +5931,6 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 62:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WasDiskFull", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.WasDiskFull = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6199,6 +6172,25 @@ func (m *NodeUsage) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.MachineUtilization = float64(math.Float64frombits(v))
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskReserveBytes", wireType)
+			}
+			m.DiskReserveBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiskReserveBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -20,7 +20,7 @@ const (
 	minFreeDiskDivisor, maxDefaultMinFreeDisk = 10, 2 << 30
 	// A full disk recovers 1/recoveryMarginDivisor above the minimum, so that its state does not alternate.
 	recoveryMarginDivisor = 4
-	// It gets replicas again at refillFactor times the minimum. Otherwise those that it has given away would return and fill it.
+	// New replicas leave that margin free, or refillFactor times the minimum once the disk has been full.
 	refillFactor = 2
 	// fullDiskFlushInterval separates the flushes of a full disk. Deletions free space only after a flush
 	// and a compaction, and without new rows the memtable would never fill.
@@ -59,13 +59,15 @@ func (n *node) measureDisk(conditions *membership.Conditions, isFullGauge promet
 	}
 	conditions.DiskFreeBytes.Store(usage.AvailBytes)
 	minFreeBytes := cmp.Or(uint64(n.config.MinFreeDisk), getDefaultMinFreeBytes(usage))
+	recoveryBytes := minFreeBytes + minFreeBytes/recoveryMarginDivisor
+	conditions.DiskReserveBytes.Store(max(conditions.DiskReserveBytes.Load(), recoveryBytes))
 	switch {
 	case usage.AvailBytes < minFreeBytes && !conditions.IsDiskFull.Swap(true):
+		conditions.DiskReserveBytes.Store(refillFactor * minFreeBytes)
 		isFullGauge.Set(1)
 		n.config.Logger.Error("the disk is nearly full", "free_bytes", usage.AvailBytes, "min_free_bytes", minFreeBytes)
-	case usage.AvailBytes >= minFreeBytes+minFreeBytes/recoveryMarginDivisor && conditions.IsDiskFull.Swap(false):
+	case usage.AvailBytes >= recoveryBytes && conditions.IsDiskFull.Swap(false):
 		isFullGauge.Set(0)
 		n.config.Logger.Info("the disk has free space again", "free_bytes", usage.AvailBytes)
 	}
-	conditions.WasDiskFull.Store(conditions.IsDiskFull.Load() || conditions.WasDiskFull.Load() && usage.AvailBytes/refillFactor < minFreeBytes)
 }

@@ -96,6 +96,8 @@ type Operator struct {
 	Sender protocol.NodeID
 
 	limits []limit
+	// copies has the replicas that a running operator adds.
+	copies []replicaCopy
 	// isBlockingSplit is set once ForceSplit has found one of the operator's regions busy.
 	isBlockingSplit bool
 }
@@ -190,6 +192,7 @@ func (s *Scheduler) reserve(operator *Operator) *Operator {
 	s.countOperator(operator, 1)
 	for _, target := range operator.Targets {
 		target.region.operator = operator
+		s.reserveDiskSpace(operator, target)
 		s.assignLoad(target.region, target.stores, target.leader)
 	}
 	return operator
@@ -233,6 +236,7 @@ func (s *Scheduler) checkWaitingRegions(now time.Time) {
 // Finish ends an operator. The routing table must show its result already.
 func (s *Scheduler) Finish(operator *Operator, hasSucceeded bool, now time.Time) {
 	s.countOperator(operator, -1)
+	operator.finishCopies()
 	for _, target := range operator.Targets {
 		region := target.region
 		region.operator = nil

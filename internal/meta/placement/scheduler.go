@@ -60,7 +60,9 @@ type region struct {
 type Scheduler struct {
 	table           *routing.Table
 	regionSizeBytes uint64
-	droppedSpans    keys.SpanSet
+	// largestRegionBytes is the highest size that any region has had, up to regionSizeBytes.
+	largestRegionBytes uint64
+	droppedSpans       keys.SpanSet
 
 	stores   map[protocol.NodeID]*store
 	copysets map[CopysetID]*copyset
@@ -134,7 +136,7 @@ func (s *Scheduler) SetRegion(info RegionInfo, now time.Time) {
 	if changed.Region == nil || !changed.Region.Span.Equal(info.Region.Span) {
 		changed.spanChangeTime, changed.spanEpoch = now, info.Region.Epoch
 	}
-	changed.RegionInfo = info
+	changed.RegionInfo, s.largestRegionBytes = info, max(s.largestRegionBytes, min(info.SizeBytes, s.regionSizeBytes))
 	if changed.operator == nil {
 		if former := changed.leader; former != nil && former.ID != info.Region.Leader {
 			former.deposition.start(depositionBackoff, now)

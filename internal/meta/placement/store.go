@@ -35,8 +35,8 @@ type StoreInfo struct {
 	// Copyset is 0 until the store is assigned to one. Until then it gets no replicas.
 	Copyset CopysetID
 	State   StoreState
-	// IsDiskFull makes the regions of a live store refuse rows, so its replicas move. Both keep new replicas away.
-	IsDiskFull, WasDiskFull bool
+	// IsDiskFull makes the regions of a live store refuse rows, so its replicas move.
+	IsDiskFull bool
 	// MayReturn is set for a store that is down only because it is silent: it is neither replaced nor decommissioned.
 	MayReturn bool
 	// IsCatchingUp is set while some replicas of a restarted store do not count in quorums yet.
@@ -68,6 +68,7 @@ type store struct {
 	// copyset is nil while the store is unassigned or not live.
 	copyset *copyset
 	machine *machine
+	disk    diskSpace
 	// ownCoreCount is the store's share of CoreCount, which may be 0.
 	ownCoreCount int
 	// isFollowerOnly is set if another store of its triple is to lead all their regions.
@@ -87,7 +88,7 @@ type store struct {
 func (s *store) isLive() bool { return s.State == StoreLive }
 
 func (s *store) acceptsReplicas() bool {
-	return !s.IsDiskFull && !s.WasDiskFull && !s.machine.isUnreachable && !s.machine.isDedicated
+	return !s.IsDiskFull && !s.disk.lacksSpace && !s.machine.isUnreachable && !s.machine.isDedicated
 }
 
 func (s *store) isQuarantined(region *region) bool {
