@@ -29,6 +29,20 @@ The catalog has no LSNs, so a subscription that is behind stops before it reache
 
 A transaction is decoded when its commit is flushed, which precedes its visibility. So before a transaction with a Relation or Truncate message, the check waits until its lock on its ID is gone.
 
+## Cost
+
+`TRANSFERS=20000 ACCOUNTS=20000 SECONDS_PER_RUN=6 WRITE_RATE=6000 scripts/measure-subscription`, alternately, on shared cores with a load average of 200. The later binary also has other fixes.
+
+| | Before | After |
+| --- | --- | --- |
+| Backlog of 36,000 transfers, per second | 16,700, 17,500, 17,500 | 14,900, 16,400, 14,800 |
+| PostgreSQL's subscriber in the same runs | 10,600, 11,400, 11,600 | 12,800, 11,400, 12,000 |
+| Median lag, s | 0.19, 0.15, 0.17 | 0.21, 0.26, 0.20 |
+| Highest lag, s | 0.70, 0.28, 0.38 | 0.71, 2.05, 0.33 |
+| Copy, s | 1.9, 1.4, 1.6 | 1.8, 1.7, 1.7 |
+
+The backlog takes 0.14 to 0.37 s longer. Whether that is a fixed cost of the start or grows with the backlog was not measured, nor was a publisher with thousands of tables.
+
 ## What failed
 
 - The first rule for files stopped after `UPDATE` of all rows and `CLUSTER` in one transaction. A table that a publication names cannot become unlogged, so it now needs no proof. For the others the needless stop remains.
