@@ -13,5 +13,6 @@ Status: fixed
 - **Wrong guesses:** The second copy first had new hidden keys. The generator showed that an update then looks like an insert, which doubles the row in a publication without deletes.
   It also showed that an earlier rewrite of the same transaction was sent as updates under the old keys. The record now tells whether a copy was written at all, and the feed leaves out one that was not.
 - **Cost:** A conversion of the key of a published table copies it twice, unless the commit directly follows the statement. A comparison sorts both sides in temporary files. Neither was timed.
-- **Limit:** A conversion while the table is in no publication is not recorded, unless the commit directly follows. If the table joins one later in that transaction, or a stream covers that time with a later publication, it is sent as deletes and inserts.
+  A backlog of a million inserts took 4.75 to 5.15 s, against 4.81 to 5.04 s before, and 1.0 to 1.3 s of the gateway's CPU time, against 0.9 to 1.0 s (three runs each, on a busy machine).
+- **Limit:** A conversion while the table is in no publication may not be recorded ([K1140](K1140.md)).
 - **Test:** `TestCommitIsTheDifferenceOfEachTablesRows` and `TestRandomChangesKeepASubscriberEqual` in `internal/integration/changefeed`. All 12 seeds of the latter fail with the previous feed.

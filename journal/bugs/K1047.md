@@ -7,4 +7,5 @@ Status: fixed
 - **Cause:** Two maps had an element for each released and each taken value of the window.
 - **Fix:** The values go through the window's external sort, which brings the two uses of one together. The pool is charged for a byte for each update, and in a publication without deletes or inserts for the dependencies.
 - **Cost:** 37 bytes of temporary files for each value.
+- **Measured:** An update of 250,000 rows with six unique indexes took the gateway to 238 MiB, against 281 MiB before, in 10.4 s against 9.9 s (once each). The size of the report was not repeated.
 - **Test:** `TestUniqueKeysOfALargeTransactionStayWithinThePool` in `internal/changefeed`.

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tessel/internal/integration/harness"
+	"tessel/internal/knownbug"
 	"tessel/internal/sqlerror"
 )
 
@@ -79,5 +80,23 @@ func TestUpdatesWithoutDeletesReleaseUniqueValuesFirst(t *testing.T) {
 		f.First.Run("UPDATE cards SET id = 4 WHERE id = 3; DELETE FROM cards WHERE id = 1")
 		f.First.Run("SET LOCAL tessel.commit_fault = abandon_after_primary; UPDATE cards SET id = 5 WHERE id = 4")
 		c.requireTransactions("Delete cards old 3|NULL|NULL; Insert cards 4|4|NULL", "Delete cards old 4|NULL|NULL; Insert cards 5|4|NULL")
+	})
+}
+
+func TestConversionWhileAPublicationIsMissingIsOmitted(t *testing.T) {
+	if knownbug.ExpectFailure(t, "K1140", "Delete events old 1") {
+		return
+	}
+	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
+		for _, sql := range []string{
+			fmt.Sprintf(partitionedSchema, ""), createSlotSQL, "DROP PUBLICATION ledger",
+			"ALTER TABLE events ALTER amount TYPE int USING amount / 100; INSERT INTO events VALUES (3, 3)",
+			"CREATE PUBLICATION ledger FOR TABLE events WITH (publish_via_partition_root)",
+		} {
+			f.First.Run(sql)
+		}
+		c := openConsumer(f, "gateway-2")
+		require.NoError(t, c.Start(t.Context(), "warehouse", 0, "ledger"))
+		c.requireTransactions("Insert events 3|3")
 	})
 }
