@@ -84,3 +84,29 @@ func TestArchivingKeepsTheRowsOfATableThatIsAttachedAfterItsRead(t *testing.T) {
 		}
 	})
 }
+
+// The client has copied the rows, so the transaction writes nothing before it removes them.
+func TestMigrationConflictsWithAnotherOneBetweenItsReadAndItsLock(t *testing.T) {
+	harness.RunInEachLayout(t, func(t *testing.T, f harness.Fixture, layout harness.Layout) {
+		top := layout.ListNames("entries")[0]
+		for _, other := range []string{
+			"TRUNCATE entries; INSERT INTO entries VALUES (2)", "ALTER TABLE " + top + " ADD token uuid DEFAULT gen_random_uuid(); UPDATE entries SET id = 2",
+			"DROP TABLE " + top + ";" + layout.FormatCreateTable("entries", "id int", "id") + "; INSERT INTO entries VALUES (2)",
+		} {
+			f.First.Run("DROP TABLE IF EXISTS " + top + ";" + layout.FormatCreateTable("entries", "id int", "id") + "; INSERT INTO entries VALUES (1)")
+			f.First.RequireResult("BEGIN; SELECT id FROM entries", "1")
+			f.Second.Run(other)
+			require.Equal(t, "error 40001", <-f.First.Send("TRUNCATE entries; COMMIT"), other)
+			f.First.RequireResult("SELECT id FROM entries", "2")
+		}
+	})
+}
+
+func TestWriterThatCreatesATableConflictsWithAChangeOfItsSource(t *testing.T) {
+	harness.RunOnCluster(t, func(_ *testing.T, f harness.Fixture) {
+		f.First.Run("CREATE TABLE rates AS SELECT 2 AS rate")
+		f.First.RequireResult("BEGIN; UPDATE accounts SET balance = (TABLE rates) WHERE id = 1 RETURNING balance", "2")
+		f.Second.Run("ALTER TABLE rates ALTER rate TYPE bigint USING rate * 100")
+		f.First.RequireError("CREATE TABLE notes (); COMMIT", sqlerror.SerializationFailure)
+	})
+}

@@ -77,9 +77,9 @@ func dumpTables(c harness.Client) (dump string) {
 	return dump
 }
 
-// runSerially returns the tables after transactions, or "" if one of them fails.
-func runSerially(c harness.Client, transactions ...string) string {
-	c.Run(migrationSchema)
+// runSeriallyIn returns the tables after schema and transactions, or "" if one of them fails.
+func runSeriallyIn(c harness.Client, schema string, transactions ...string) string {
+	c.Run(schema)
 	for _, sql := range transactions {
 		if c.SendAndSleep("BEGIN;"+sql+"; COMMIT", 0)() != nil {
 			c.Run("ROLLBACK")
@@ -91,7 +91,11 @@ func runSerially(c harness.Client, transactions ...string) string {
 
 // runInterleaved sends write after the first position statements of a migration. With isOneQuery, the client has no result before the commit.
 func runInterleaved(f harness.Fixture, statements []string, position int, write, isolation string, isOneQuery bool) (migrationErr, writeErr error) {
-	f.First.Run(migrationSchema)
+	return runInterleavedIn(f, migrationSchema, statements, position, write, isolation, isOneQuery)
+}
+
+func runInterleavedIn(f harness.Fixture, schema string, statements []string, position int, write, isolation string, isOneQuery bool) (migrationErr, writeErr error) {
+	f.First.Run(schema)
 	firstPart, secondPart := "BEGIN ISOLATION LEVEL "+isolation+";"+strings.Join(statements[:position], ";"), strings.Join(statements[position:], ";")+"; COMMIT"
 	var waitForMigration func() error
 	if isOneQuery {
@@ -117,13 +121,17 @@ func requireInterleavedCommits(f harness.Fixture, statements []string, position 
 
 // requireSerialResults interleaves write with a migration in every way. Either may fail only if it also does after the other.
 func requireSerialResults(f harness.Fixture, statements []string, write string) {
+	requireSerialResultsIn(f, migrationSchema, statements, write)
+}
+
+func requireSerialResultsIn(f harness.Fixture, schema string, statements []string, write string) {
 	t, migration := f.First.T, strings.Join(statements, ";")
-	writeFirst, migrationFirst := runSerially(f.First, write, migration), runSerially(f.First, migration, write)
-	writeAlone, migrationAlone := runSerially(f.First, write), runSerially(f.First, migration)
+	writeFirst, migrationFirst := runSeriallyIn(f.First, schema, write, migration), runSeriallyIn(f.First, schema, migration, write)
+	writeAlone, migrationAlone := runSeriallyIn(f.First, schema, write), runSeriallyIn(f.First, schema, migration)
 	for position := 1; position <= len(statements); position++ {
 		for mode := range 4 {
 			isolation, isOneQuery := []string{"READ COMMITTED", "REPEATABLE READ"}[mode%2], mode >= 2
-			migrationErr, writeErr := runInterleaved(f, statements, position, write, isolation, isOneQuery)
+			migrationErr, writeErr := runInterleavedIn(f, schema, statements, position, write, isolation, isOneQuery)
 			description := fmt.Sprintf("%q after %d statements of %q at %s, isOneQuery %t: %v, %v",
 				write, position, statements, isolation, isOneQuery, migrationErr, writeErr)
 			require.NotContains(t, []sqlerror.Code{harness.GetCode(migrationErr), harness.GetCode(writeErr)}, sqlerror.SerializationFailure, description)
@@ -151,18 +159,31 @@ func TestMigrationBesideAWriterHasASerialResult(t *testing.T) {
 	}
 }
 
+// formatMigrationSchema returns migrationSchema with its entries and balances in layout.
+func formatMigrationSchema(layout harness.Layout) string {
+	return strings.NewReplacer(
+		"DROP TABLE IF EXISTS ", "DROP TABLE IF EXISTS entries_parent, balances_parent, ",
+		"CREATE TABLE entries (id int PRIMARY KEY, account int, amount bigint)", layout.FormatCreateTable("entries", "id int PRIMARY KEY, account int, amount bigint", "id"),
+		createBalances, layout.FormatCreateTable("balances", "account int PRIMARY KEY, balance bigint", "account"),
+	).Replace(migrationSchema)
+}
+
 func TestGeneratedMigrationBesideAWriterHasASerialResult(t *testing.T) {
-	for seed := range 30 {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			harness.RunOnCluster(t, func(_ *testing.T, f harness.Fixture) {
-				random := rand.New(rand.NewPCG(uint64(seed), 0))
-				statements := generateMigration(random)
-				for runSerially(f.First, strings.Join(statements, ";")) == "" {
-					statements = generateMigration(random)
-				}
-				requireSerialResults(f, statements, ledgerWrites[seed%len(ledgerWrites)])
+	for layout, seedCount := range map[harness.Layout]int{harness.PlainTable: 30, harness.ParentTable: 10, harness.PartitionTable: 10} {
+		// Only the parent can add a column.
+		replacer := strings.NewReplacer("ALTER TABLE entries", "ALTER TABLE "+layout.ListNames("entries")[0], "ALTER TABLE balances", "ALTER TABLE "+layout.ListNames("balances")[0])
+		for seed := range seedCount {
+			t.Run(fmt.Sprint(layout, " ", seed), func(t *testing.T) {
+				harness.RunOnCluster(t, func(_ *testing.T, f harness.Fixture) {
+					random, schema := rand.New(rand.NewPCG(uint64(seed), 0)), formatMigrationSchema(layout)
+					var migration string
+					for migration == "" || runSeriallyIn(f.First, schema, migration) == "" {
+						migration = replacer.Replace(strings.Join(generateMigration(random), ";"))
+					}
+					requireSerialResultsIn(f, schema, strings.Split(migration, ";"), ledgerWrites[seed%len(ledgerWrites)])
+				})
 			})
-		})
+		}
 	}
 }
 

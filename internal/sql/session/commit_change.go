@@ -45,6 +45,11 @@ func (s *Session) prepareChange(ctx context.Context) error {
 	if err := s.rebaseBeforeCommit(ctx); err != nil {
 		return err
 	}
+	// A rebase checks only the changes of others that follow the transaction's first own one.
+	reads := tablelock.UsedTables{Reads: t.tableReads, Partitions: t.partitionReads}
+	if err := reads.Check(t.snapshot.WithoutUncommittedChanges()); err != nil && len(t.writtenTables) > 0 {
+		return err
+	}
 	lockTS := s.tableLocks.GetLockTS()
 	if s.tableLocks.IsHolder() {
 		t.buffer.Transaction.TableLockTS = lockTS // A holder must wait for no row, whose owner may wait for it.

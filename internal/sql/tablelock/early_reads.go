@@ -24,13 +24,13 @@ type TableRead struct {
 }
 
 // addPartitionReads returns reads, followed by a read of each partition that one of their tables has in snapshot.
-// A table that has been attached since has brought rows that the read has missed, whatever their age, and so has a ReadTS of 0.
+// One that has been attached or replaced since has rows that the read has missed, whatever their age, and so has a ReadTS of 0.
 func addPartitionReads(snapshot *catalog.Snapshot, reads []TableRead) []TableRead {
 	all := slices.Clip(reads)
 	for _, read := range reads {
 		for _, partition := range snapshot.ListPartitions(read.Table) {
 			added := TableRead{Table: partition, ReadTS: read.ReadTS}
-			if earlier := read.Catalog.LookupID(partition.ID); earlier != nil && earlier.GetParentID() != read.Table.ID {
+			if earlier := read.Catalog.LookupID(partition.ID); earlier != nil && (earlier.GetParentID() != read.Table.ID || !partition.HasRowsOf(earlier)) {
 				added.ReadTS = 0
 			}
 			all = append(all, added)
@@ -43,7 +43,8 @@ func addPartitionReads(snapshot *catalog.Snapshot, reads []TableRead) []TableRea
 // of a table that was written between the transaction's read and the lock. If written has the table that
 // now has the name, the new rows may derive from any of reads, so the same holds for all of them.
 func (p *Participant) CheckEarlyReads(ctx context.Context, snapshot *catalog.Snapshot, reads []TableRead, written []*catalog.Relation) error {
-	reads = addPartitionReads(snapshot.WithoutUncommittedChanges(), reads)
+	committed := snapshot.WithoutUncommittedChanges()
+	reads = addPartitionReads(committed, reads)
 	for _, previous := range snapshot.ListChangedTables() {
 		next := snapshot.Lookup(previous.Schema, previous.Name)
 		if next.KeepsColumnsOf(previous) {
@@ -52,21 +53,24 @@ func (p *Participant) CheckEarlyReads(ctx context.Context, snapshot *catalog.Sna
 		isRebuilt := next != nil && slices.ContainsFunc(written, func(table *catalog.Relation) bool { return table.ID == next.ID })
 		drainedTS := p.getDrainedTS(previous.ID)
 		for _, read := range reads {
-			if read.ReadTS < drainedTS && (isRebuilt || read.Table.ID == previous.ID) {
-				if err := p.manager.checkUnwritten(ctx, read, drainedTS); err != nil {
-					return err
-				}
+			isSameTable := read.Table.ID == previous.ID || committed.LookupTable(read.Table.Table) == previous
+			if read.ReadTS >= drainedTS || !isRebuilt && !isSameTable {
+				continue
+			}
+			// Another migration leaves no commit under the key prefix that was read.
+			if read.ReadTS == 0 || !committed.HasDataOf(read.Table) {
+				return errWrittenBeforeLock
+			}
+			if err := p.manager.checkUnwritten(ctx, read, drainedTS); err != nil {
+				return err
 			}
 		}
 	}
 	return nil
 }
 
-// checkUnwritten fails if the table of read has a commit in (read.ReadTS, endTS], or if ReadTS is 0.
+// checkUnwritten fails if the table of read has a commit in (read.ReadTS, endTS].
 func (m *Manager) checkUnwritten(ctx context.Context, read TableRead, endTS protocol.Timestamp) error {
-	if read.ReadTS == 0 {
-		return errWrittenBeforeLock
-	}
 	span := keys.TableSpan(read.Table.Table.ID)
 	if err := m.waitForResolutions(ctx, span, endTS); err != nil {
 		return err
