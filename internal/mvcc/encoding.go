@@ -123,7 +123,7 @@ func NewComparer() *pebble.Comparer {
 	}
 }
 
-// A stored version starts with its MutationKind. A put continues with the row. An increment continues
+// A stored version starts with its MutationKind. A put has its EarlierRemoval in the same byte, and continues with the row. An increment continues
 // with a count, that many start timestamps (the increments that committed at this commit_ts) and the row.
 
 func isDeletion(stored []byte) bool {

@@ -32,9 +32,9 @@ const (
 	memberFlag       = 0x20
 	partsFlag        = 0x10
 	hasRowLockFlag   = 0x08
+	removalFlag      = 0x04
 	// plainFlags add no field.
-	plainFlags    = kindMask | mustNotExistFlag | hasRowLockFlag
-	optionalFlags = readTSFlag | memberFlag | partsFlag
+	plainFlags = kindMask | mustNotExistFlag | hasRowLockFlag
 	// mutationOverheadBytes stands for the memory and the CPU time that a mutation takes at any size.
 	mutationOverheadBytes = 64
 )
@@ -49,6 +49,8 @@ type Mutation struct {
 	MustNotExist bool
 	// HasRowLock tells that the writer has acquired the key's row lock, so no row lock refuses the prewrite.
 	HasRowLock bool
+	// EarlierRemoval is set for a put that follows its own transaction's removal of the key's row.
+	EarlierRemoval Removal
 	// Member is the index of the mutation's transaction in its batch, unless Parts is set.
 	Member uint32
 	// ReadTS fails the prewrite, except of an increment, if the key has a later version. 0 stands for the start_ts.
@@ -61,7 +63,7 @@ type Mutation struct {
 
 // GetEncodedSize returns an upper bound of the bytes that AppendMutation appends.
 func (m Mutation) GetEncodedSize() int {
-	return 1 + 4*binary.MaxVarintLen32 + binary.MaxVarintLen64 + len(m.Key) + len(m.Value) + len(m.Parts)
+	return 2 + 4*binary.MaxVarintLen32 + binary.MaxVarintLen64 + len(m.Key) + len(m.Value) + len(m.Parts)
 }
 
 // GetChargedSize returns the bytes that m counts toward the limits of a transaction and of its chunks.
@@ -89,6 +91,10 @@ func AppendMutation(encoded []byte, m Mutation) []byte {
 		encoded[headerOffset] |= partsFlag
 		encoded = appendField(encoded, m.Parts)
 	}
+	if m.EarlierRemoval != RemovalNone {
+		encoded[headerOffset] |= removalFlag
+		encoded = append(encoded, byte(m.EarlierRemoval))
+	}
 	return encoded
 }
 
@@ -113,7 +119,11 @@ func decodeMutation(record []byte) (m Mutation, rest []byte, isValid bool) {
 	if isValid && header&partsFlag != 0 {
 		m.Parts, rest, isValid = cutField(rest)
 	}
-	return m, rest, isValid && header&^(plainFlags|optionalFlags) == 0
+	if isValid && header&removalFlag != 0 {
+		number, rest, isValid = cutUvarint(rest)
+		m.EarlierRemoval, isValid = Removal(number), isValid && number <= uint64(RemovalByMove) && m.Kind == KindPut
+	}
+	return m, rest, isValid
 }
 
 // MutationList is an immutable list of mutations in strictly ascending key order. It holds two

@@ -17,6 +17,8 @@ type Version struct {
 	IsDeleted bool
 	// isInsert is set if the prewrite has checked that the key had no row.
 	isInsert bool
+	// earlierRemoval is that of the put.
+	earlierRemoval Removal
 }
 
 // Changes is what commands have done to the rows of one region, except garbage collection.

@@ -203,7 +203,10 @@ func (m *machine) addCommit(lock *committedLock) error {
 		}
 		row.newest = storedVersion{}
 	}
-	m.reportVersion(Version{Key: lock.Key, Value: lock.Value, CommitTS: lock.commitTS, IsDeleted: lock.Kind == KindDelete, isInsert: lock.MustNotExist && lock.Kind == KindPut})
+	m.reportVersion(Version{
+		Key: lock.Key, Value: lock.Value, CommitTS: lock.commitTS, IsDeleted: lock.Kind == KindDelete,
+		isInsert: lock.MustNotExist && lock.Kind == KindPut, earlierRemoval: lock.EarlierRemoval,
+	})
 	m.unwrittenCount++
 	return nil
 }
@@ -222,7 +225,7 @@ func (m *machine) writeResolvedLocks() error {
 				kind = KindDelete
 			}
 			m.cacheNewestVersion(version.Key, storedVersion{})
-			if err := m.writeVersion(version, []byte{byte(kind)}); err != nil {
+			if err := m.writeVersion(version, []byte{byte(kind) | version.earlierRemoval.encode()}); err != nil {
 				return err
 			}
 		}

@@ -25,7 +25,7 @@ const kindStagedPut, kindStagedDelete = 5, 6
 // These bound the versions that a region visits, and those that it copies, to report the changes of a committed staging one by one.
 const maxVisitedRecordCount, maxObservedVersionCount, maxObservedBytes = 1 << 15, 1 << 11, 1 << 20
 
-func isStagedChange(stored []byte) bool { return stored[0] >= kindStagedPut }
+func isStagedChange(stored []byte) bool { return stored[0]&storedKindMask >= kindStagedPut }
 
 // isHidden reports whether a read at readTS skips the version stored at versionTS.
 func (l *stagingList) isHidden(stored []byte, versionTS, readTS protocol.Timestamp) bool {
@@ -81,7 +81,7 @@ func (m *machine) stageChanges(group *lockGroup) (Result, error) {
 	header := encodeStagedHeader(group.run)
 	for i := range group.mutations.Len() {
 		mutation := group.mutations.Get(i)
-		if header[0] = kindStagedPut; mutation.Kind == KindDelete {
+		if header[0] = kindStagedPut | mutation.EarlierRemoval.encode(); mutation.Kind == KindDelete {
 			header[0] = kindStagedDelete
 		}
 		m.recordWrite(mutation.Key)

@@ -250,7 +250,7 @@ func (r requestedRow) readNewestVersion(iterator *mvcc.Iterator, view *mvcc.View
 		r.State, r.Value = protocol.RowBusy, nil
 	}
 	err = errors.Join(err, iterator.Err())
-	if queryTS := r.request.GetQueryTs(); queryTS != 0 && r.VersionTs > queryTS && r.State == protocol.RowPresent && err == nil {
+	if queryTS := r.request.GetQueryTs(); queryTS != 0 && r.VersionTs > queryTS && r.State != protocol.RowBusy && err == nil {
 		r.IsReinserted, r.IsMoved, err = view.FindDeletionAfter(protocol.Timestamp(queryTS))
 	}
 	if r.earlierReadTS != 0 && protocol.Timestamp(r.VersionTs) > r.earlierReadTS && err == nil {

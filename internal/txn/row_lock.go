@@ -50,7 +50,7 @@ type LockedRow struct {
 	// IsChanged is set if the key has a version above LockOptions.SnapshotTS.
 	IsChanged bool
 	IsSkipped bool
-	// IsMoved is set if the key has no row because MoveAway has deleted it.
+	// IsMoved is set if Value is nil because MoveAway has deleted the row.
 	IsMoved bool
 }
 

@@ -238,9 +238,10 @@ func (t *Transaction) Delete(key keys.Key) error {
 	return t.write(mvcc.Mutation{Key: key, Kind: mvcc.KindDelete})
 }
 
-// MoveAway is Delete for a row that the caller writes under another key. It sets LockedRow.IsMoved for the key's next holder.
+// MoveAway is Delete for a row that the caller writes under another key. It sets LockedRow.IsMoved for the key's next holder,
+// also if the transaction puts another row there.
 func (t *Transaction) MoveAway(key keys.Key) error {
-	return t.write(mvcc.Mutation{Key: key, Value: []byte{1}, Kind: mvcc.KindDelete})
+	return t.write(mvcc.Mutation{Key: key, Kind: mvcc.KindDelete}.WithRemoval(mvcc.RemovalByMove))
 }
 
 // RewriteUnchanged writes back the value, or nil for no row, that the caller has read under an exclusive lock of key.

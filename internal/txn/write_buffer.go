@@ -136,6 +136,10 @@ func (b *writeBuffer) add(mutation mvcc.Mutation) error {
 		if mutation.MustNotExist = previous.MustNotExist; previous.Kind != mvcc.KindIncrement {
 			mutation.ReadTS = previous.ReadTS
 		}
+		// Only the first removal says what became of the row that other transactions have seen.
+		if removal := previous.GetRemoval(); removal != mvcc.RemovalNone {
+			mutation = mutation.WithRemoval(removal)
+		}
 		b.mutations.set(mutation)
 	}
 	b.sizeBytes = sizeBytes

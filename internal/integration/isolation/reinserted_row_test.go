@@ -31,3 +31,75 @@ func TestWaitingStatementSkipsARowInsertedUnderTheKeyOfADeletedOne(t *testing.T)
 		}
 	})
 }
+
+func TestWaitingStatementSkipsARowThatOneTransactionHasReplaced(t *testing.T) {
+	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
+		for sql, expected := range map[string]string{
+			"DELETE FROM accounts WHERE id < 2":                                              "DELETE 0",
+			"SELECT id FROM accounts WHERE id < 2 FOR UPDATE":                                "SELECT 0",
+			"WITH removed AS (DELETE FROM accounts WHERE id = 1 RETURNING id) TABLE removed": "SELECT 0",
+		} {
+			f.First.Run("BEGIN; DELETE FROM accounts WHERE id = 1; INSERT INTO accounts VALUES (1, 6); " + harness.AddToBalance)
+			require.Equal(t, expected, f.RunBesideLockHolder(sql), sql)
+			f.First.RequireResult(harness.ReadBalance, "7")
+		}
+	})
+}
+
+// Each change moves the row with the balance 5 away from the key 1, and then writes that key again.
+var keyReuses = []string{
+	"UPDATE accounts SET id = 11 WHERE id = 1; INSERT INTO accounts VALUES (1, 7)",
+	"UPDATE accounts SET id = 11 WHERE id = 1; INSERT INTO accounts VALUES (1, 7); " + harness.AddToBalance,
+	"UPDATE accounts SET id = 11 WHERE id = 1; INSERT INTO accounts VALUES (1, 7); DELETE FROM accounts WHERE id = 1",
+	"UPDATE accounts SET id = 11 WHERE id = 1; INSERT INTO accounts VALUES (1, 7); SAVEPOINT s; DELETE FROM accounts WHERE id = 1; ROLLBACK TO s",
+	"UPDATE accounts SET id = 3 - id",
+	"INSERT INTO accounts VALUES (1, 0), (1, 7) ON CONFLICT (id) DO UPDATE SET id = 11",
+	"SET LOCAL tessel.staging_threshold = 1; UPDATE accounts SET id = 3 - id",
+	"SET LOCAL tessel.staging_threshold = 1; INSERT INTO accounts VALUES (1, 0), (1, 7) ON CONFLICT (id) DO UPDATE SET id = 11",
+	"UPDATE accounts SET id = 11 WHERE id = 1; SET LOCAL tessel.staging_threshold = 1; INSERT INTO accounts SELECT id, 7 FROM unnest(ARRAY[20, 21, 1]) id",
+}
+
+const resetMovedRow = "DELETE FROM accounts; INSERT INTO accounts VALUES (1, 5), (2, 6)"
+
+func TestWaitingStatementFindsAMovedRowWhoseKeyIsReused(t *testing.T) {
+	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
+		for _, change := range keyReuses {
+			for sql, expected := range map[string]string{
+				"UPDATE accounts SET balance = 0 WHERE balance = 5":         "UPDATE 1",
+				"DELETE FROM accounts WHERE balance = 5":                    "DELETE 1",
+				"SELECT balance FROM accounts WHERE balance = 5 FOR UPDATE": "SELECT 1\n5",
+				"SELECT balance FROM accounts WHERE balance = 5 FOR SHARE":  "SELECT 1\n5",
+			} {
+				f.First.Run(resetMovedRow)
+				f.First.Run("BEGIN; " + change)
+				require.Equal(t, expected, f.RunBesideLockHolder(sql), "%s beside %s", sql, change)
+			}
+		}
+	})
+}
+
+func TestMovedRowIsFoundAfterOtherTransactionsHaveUsedItsKey(t *testing.T) {
+	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
+		third := harness.Client{Conn: f.Connect("gateway-1"), T: t}
+		f.First.Run("BEGIN; SELECT FROM accounts WHERE id = 1 FOR UPDATE")
+		waiter := f.Second.Send("UPDATE accounts SET balance = 0")
+		require.Equal(t, harness.WaitingResult, waiter.GetResult())
+		for _, change := range []string{"UPDATE accounts SET id = 13 WHERE id = 3", "INSERT INTO accounts VALUES (3, 7)", "DELETE FROM accounts WHERE id = 3"} {
+			third.Run(change)
+		}
+		f.First.Run("COMMIT")
+		require.Equal(t, "UPDATE 3", waiter.GetResult())
+	})
+}
+
+func TestDeletionOfAParentFindsAMovedChildWhoseKeyIsReused(t *testing.T) {
+	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
+		for _, action := range []string{"NO ACTION", "RESTRICT", "CASCADE", "SET NULL"} {
+			f.First.Run("DROP TABLE IF EXISTS cards; INSERT INTO accounts VALUES (1, 100) ON CONFLICT DO NOTHING")
+			f.First.Run("CREATE TABLE cards (id int PRIMARY KEY, account_id bigint REFERENCES accounts ON DELETE " + action + "); INSERT INTO cards VALUES (1, 1)")
+			f.First.Run("BEGIN; UPDATE cards SET id = 2; INSERT INTO cards VALUES (1, 2)")
+			require.Contains(t, []string{"error 23503", "DELETE 1"}, f.RunBesideLockHolder("DELETE FROM accounts WHERE id = 1"), action)
+			f.First.RequireResult("SELECT count(*) FROM cards WHERE account_id NOT IN (SELECT id FROM accounts)", "0")
+		}
+	})
+}
