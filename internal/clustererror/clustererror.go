@@ -49,7 +49,7 @@ func Convert(err error) *sqlerror.Error {
 		return sqlerror.Wrap(sqlerror.SnapshotTooOld, err)
 	case HasType[*txn.DiskFullError](err):
 		return sqlerror.Wrap(sqlerror.DiskFull, err).WithHint("Find the store in tessel.nodes, and free or add space. Reads, DELETE, TRUNCATE and DROP still work.")
-	case errors.Is(err, txn.ErrStoreOutOfMemory):
+	case errors.Is(err, txn.ErrStoreOutOfMemory), errors.Is(err, txn.ErrRowLocksOutOfMemory):
 		return sqlerror.Wrap(sqlerror.OutOfMemory, err).WithHint("Retry with smaller or fewer concurrent transactions.")
 	case HasType[*txn.TooLargeError](err):
 		return sqlerror.Wrap(sqlerror.ProgramLimitExceeded, err)

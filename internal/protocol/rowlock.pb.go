@@ -316,7 +316,11 @@ type LockedRow struct {
 	LeaderVersion *LeaderVersion `protobuf:"bytes,7,opt,name=leader_version,json=leaderVersion,proto3" json:"leader_version,omitempty"`
 	// With leader_version, the protection of an exclusive lock. It changes if the store ends the owner's lease, or admits
 	// a writer of one of its keys. It is 0 if the store does not hold the key for the owner, or a writer may be under way.
-	LeaseId       uint64 `protobuf:"varint,8,opt,name=lease_id,json=leaseId,proto3" json:"lease_id,omitempty"`
+	LeaseId uint64 `protobuf:"varint,8,opt,name=lease_id,json=leaseId,proto3" json:"lease_id,omitempty"`
+	// For a request without a mode: the mode in which others hold the key, if the owner has no shared or exclusive lock of it.
+	CompetingMode RowLockMode `protobuf:"varint,9,opt,name=competing_mode,json=competingMode,proto3,enum=tessel.RowLockMode" json:"competing_mode,omitempty"`
+	// Whether the row is busy because the store has no memory for its lock.
+	IsOutOfMemory bool `protobuf:"varint,10,opt,name=is_out_of_memory,json=isOutOfMemory,proto3" json:"is_out_of_memory,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -405,6 +409,20 @@ func (x *LockedRow) GetLeaseId() uint64 {
 		return x.LeaseId
 	}
 	return 0
+}
+
+func (x *LockedRow) GetCompetingMode() RowLockMode {
+	if x != nil {
+		return x.CompetingMode
+	}
+	return RowLockMode_ROW_LOCK_MODE_NONE
+}
+
+func (x *LockedRow) GetIsOutOfMemory() bool {
+	if x != nil {
+		return x.IsOutOfMemory
+	}
+	return false
 }
 
 type LockRowsResponse struct {
@@ -1559,7 +1577,7 @@ const file_rowlock_proto_rawDesc = "" +
 	"\x17earlier_read_timestamps\x18\a \x03(\x04R\x15earlierReadTimestamps\x12\x19\n" +
 	"\bquery_ts\x18\b \x01(\x04R\aqueryTs\x12\x1f\n" +
 	"\vstaging_ids\x18( \x03(\x04R\n" +
-	"stagingIds\"\xae\x02\n" +
+	"stagingIds\"\x93\x03\n" +
 	"\tLockedRow\x12,\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x16.tessel.LockedRowStateR\x05state\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1d\n" +
@@ -1569,7 +1587,10 @@ const file_rowlock_proto_rawDesc = "" +
 	"\bis_moved\x18\x05 \x01(\bR\aisMoved\x12#\n" +
 	"\ris_reinserted\x18\x06 \x01(\bR\fisReinserted\x12<\n" +
 	"\x0eleader_version\x18\a \x01(\v2\x15.tessel.LeaderVersionR\rleaderVersion\x12\x19\n" +
-	"\blease_id\x18\b \x01(\x04R\aleaseId\"f\n" +
+	"\blease_id\x18\b \x01(\x04R\aleaseId\x12:\n" +
+	"\x0ecompeting_mode\x18\t \x01(\x0e2\x13.tessel.RowLockModeR\rcompetingMode\x12'\n" +
+	"\x10is_out_of_memory\x18\n" +
+	" \x01(\bR\risOutOfMemory\"f\n" +
 	"\x10LockRowsResponse\x12%\n" +
 	"\x04rows\x18\x01 \x03(\v2\x11.tessel.LockedRowR\x04rows\x12+\n" +
 	"\x06routes\x18\x02 \x03(\v2\x13.tessel.RegionRouteR\x06routes\"v\n" +
@@ -1705,36 +1726,37 @@ var file_rowlock_proto_depIdxs = []int32{
 	0,  // 1: tessel.LockRowsRequest.mode:type_name -> tessel.RowLockMode
 	1,  // 2: tessel.LockedRow.state:type_name -> tessel.LockedRowState
 	19, // 3: tessel.LockedRow.leader_version:type_name -> tessel.LeaderVersion
-	4,  // 4: tessel.LockRowsResponse.rows:type_name -> tessel.LockedRow
-	24, // 5: tessel.LockRowsResponse.routes:type_name -> tessel.RegionRoute
-	3,  // 6: tessel.LockRowBatch.requests:type_name -> tessel.LockRowsRequest
-	10, // 7: tessel.LockRowBatch.releases:type_name -> tessel.RowLockNotice
-	5,  // 8: tessel.LockRowBatchResponse.responses:type_name -> tessel.LockRowsResponse
-	2,  // 9: tessel.AwaitRowLockRequest.owner:type_name -> tessel.RowLockOwner
-	0,  // 10: tessel.AwaitRowLockRequest.mode:type_name -> tessel.RowLockMode
-	24, // 11: tessel.AwaitRowLockResponse.routes:type_name -> tessel.RegionRoute
-	0,  // 12: tessel.AwaitRowLockResponse.held_mode:type_name -> tessel.RowLockMode
-	19, // 13: tessel.AwaitRowLockResponse.leader_version:type_name -> tessel.LeaderVersion
-	0,  // 14: tessel.RowLockNotice.lowered_modes:type_name -> tessel.RowLockMode
-	2,  // 15: tessel.RowLockBlocker.owner:type_name -> tessel.RowLockOwner
-	13, // 16: tessel.RowLockBlockersResponse.blockers:type_name -> tessel.RowLockBlocker
-	16, // 17: tessel.ListRowLocksRequest.start:type_name -> tessel.RowLockPosition
-	2,  // 18: tessel.RowLockInfo.owner:type_name -> tessel.RowLockOwner
-	0,  // 19: tessel.RowLockInfo.mode:type_name -> tessel.RowLockMode
-	2,  // 20: tessel.RowLockInfo.waiters:type_name -> tessel.RowLockOwner
-	17, // 21: tessel.ListRowLocksResponse.locks:type_name -> tessel.RowLockInfo
-	16, // 22: tessel.ListRowLocksResponse.next:type_name -> tessel.RowLockPosition
-	25, // 23: tessel.LedSpan.span:type_name -> tessel.Span
-	19, // 24: tessel.LedSpan.version:type_name -> tessel.LeaderVersion
-	20, // 25: tessel.RowLockRecovery.regions:type_name -> tessel.LedSpan
-	2,  // 26: tessel.RowLockReport.owner:type_name -> tessel.RowLockOwner
-	0,  // 27: tessel.RowLockReport.modes:type_name -> tessel.RowLockMode
-	22, // 28: tessel.RowLockReportPage.reports:type_name -> tessel.RowLockReport
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	0,  // 4: tessel.LockedRow.competing_mode:type_name -> tessel.RowLockMode
+	4,  // 5: tessel.LockRowsResponse.rows:type_name -> tessel.LockedRow
+	24, // 6: tessel.LockRowsResponse.routes:type_name -> tessel.RegionRoute
+	3,  // 7: tessel.LockRowBatch.requests:type_name -> tessel.LockRowsRequest
+	10, // 8: tessel.LockRowBatch.releases:type_name -> tessel.RowLockNotice
+	5,  // 9: tessel.LockRowBatchResponse.responses:type_name -> tessel.LockRowsResponse
+	2,  // 10: tessel.AwaitRowLockRequest.owner:type_name -> tessel.RowLockOwner
+	0,  // 11: tessel.AwaitRowLockRequest.mode:type_name -> tessel.RowLockMode
+	24, // 12: tessel.AwaitRowLockResponse.routes:type_name -> tessel.RegionRoute
+	0,  // 13: tessel.AwaitRowLockResponse.held_mode:type_name -> tessel.RowLockMode
+	19, // 14: tessel.AwaitRowLockResponse.leader_version:type_name -> tessel.LeaderVersion
+	0,  // 15: tessel.RowLockNotice.lowered_modes:type_name -> tessel.RowLockMode
+	2,  // 16: tessel.RowLockBlocker.owner:type_name -> tessel.RowLockOwner
+	13, // 17: tessel.RowLockBlockersResponse.blockers:type_name -> tessel.RowLockBlocker
+	16, // 18: tessel.ListRowLocksRequest.start:type_name -> tessel.RowLockPosition
+	2,  // 19: tessel.RowLockInfo.owner:type_name -> tessel.RowLockOwner
+	0,  // 20: tessel.RowLockInfo.mode:type_name -> tessel.RowLockMode
+	2,  // 21: tessel.RowLockInfo.waiters:type_name -> tessel.RowLockOwner
+	17, // 22: tessel.ListRowLocksResponse.locks:type_name -> tessel.RowLockInfo
+	16, // 23: tessel.ListRowLocksResponse.next:type_name -> tessel.RowLockPosition
+	25, // 24: tessel.LedSpan.span:type_name -> tessel.Span
+	19, // 25: tessel.LedSpan.version:type_name -> tessel.LeaderVersion
+	20, // 26: tessel.RowLockRecovery.regions:type_name -> tessel.LedSpan
+	2,  // 27: tessel.RowLockReport.owner:type_name -> tessel.RowLockOwner
+	0,  // 28: tessel.RowLockReport.modes:type_name -> tessel.RowLockMode
+	22, // 29: tessel.RowLockReportPage.reports:type_name -> tessel.RowLockReport
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_rowlock_proto_init() }

@@ -90,6 +90,8 @@ func (m *LockedRow) CloneVT() *LockedRow {
 	r.IsReinserted = m.IsReinserted
 	r.LeaderVersion = m.LeaderVersion.CloneVT()
 	r.LeaseId = m.LeaseId
+	r.CompetingMode = m.CompetingMode
+	r.IsOutOfMemory = m.IsOutOfMemory
 	if rhs := m.Value; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -779,6 +781,21 @@ func (m *LockedRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsOutOfMemory {
+		i--
+		if m.IsOutOfMemory {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.CompetingMode != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CompetingMode))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.LeaseId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaseId))
@@ -2042,6 +2059,12 @@ func (m *LockedRow) SizeVT() (n int) {
 	if m.LeaseId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeaseId))
 	}
+	if m.CompetingMode != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CompetingMode))
+	}
+	if m.IsOutOfMemory {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3131,6 +3154,45 @@ func (m *LockedRow) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CompetingMode", wireType)
+			}
+			m.CompetingMode = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CompetingMode |= RowLockMode(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOutOfMemory", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOutOfMemory = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

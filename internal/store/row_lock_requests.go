@@ -137,6 +137,7 @@ func (s *Store) verifyRows(ctx context.Context, call *lockCall) error {
 		if row.LeaseId != s.concurrency.RowLocks.FindLeaseID(ownerID, row.key) || s.findLeadership(row.key) != row.leader {
 			row.LeaseId = 0
 		}
+		row.CompetingMode = s.concurrency.RowLocks.FindCompetingMode(ownerID, row.key)
 	}
 	return err
 }
@@ -175,7 +176,7 @@ func (c *lockCall) applyGrants() (committing []requestedRow) {
 		switch row := c.rows[i]; {
 		case row.State == protocol.RowRejected:
 		case !grant.IsGranted:
-			row.State, row.Value = protocol.RowBusy, nil
+			row.State, row.Value, row.IsOutOfMemory = protocol.RowBusy, nil, grant.IsOutOfMemory
 		case row.State == protocol.RowBusy:
 			committing = append(committing, row)
 		}

@@ -69,6 +69,11 @@ func (s *ChangeStaging) Flush(ctx context.Context) error {
 	for i, mutation := range mutations {
 		mutations[i].ReadTS, mutations[i].HasRowLock = cmp.Or(mutation.ReadTS, t.startTS), t.passesRowLock(mutation.Key)
 	}
+	// After a failure too, because a check of these locks would take the staged changes for another transaction's.
+	defer func() {
+		t.locks.rollBack(int(s.initial.locks), func(key string) bool { return !containsKey(mutations, key) })
+		t.locks.pruneGroups()
+	}()
 	if err := s.sendRun(ctx, mutations); err != nil {
 		return s.convertFailure(err, mutations)
 	}
@@ -77,8 +82,6 @@ func (s *ChangeStaging) Flush(ctx context.Context) error {
 		return err
 	}
 	t.buffer, t.stagingIDs = kept, append(slices.Clip(t.stagingIDs[:s.initial.stagingCount]), s.id, uint64(endTS))
-	t.locks.rollBack(int(s.initial.locks), func(key string) bool { return !containsKey(mutations, key) })
-	t.locks.pruneGroups()
 	return nil
 }
 

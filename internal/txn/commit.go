@@ -54,7 +54,7 @@ func (t *Transaction) mustCommitAlone() bool {
 
 // commitOnSnapshot commits with exclusive locks, unless a key was written after the transaction has read it.
 func (t *Transaction) commitOnSnapshot(ctx context.Context, mutations []mvcc.Mutation, beforeCommit BeforeCommit) (protocol.Timestamp, error) {
-	if err := t.convertIncrements(ctx, mutations); err != nil {
+	if err := t.convertIncrements(ctx, mutations, changesRow); err != nil {
 		return 0, err
 	}
 	if !t.mustCommitAlone() {
@@ -170,5 +170,5 @@ func (t *Transaction) checkOverflow(ctx context.Context, increment mvcc.Mutation
 	if err := t.client.renewAttempt(ctx, &t.attempt); err != nil {
 		return err
 	}
-	return t.convertIncrements(ctx, []mvcc.Mutation{increment})
+	return t.convertIncrements(ctx, []mvcc.Mutation{increment}, changesRow)
 }

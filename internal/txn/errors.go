@@ -18,6 +18,8 @@ var (
 	ErrFinished = errors.New("the transaction has finished")
 	// ErrLockNotAvailable reports a row lock that is not free, under the policy NoWait.
 	ErrLockNotAvailable = errors.New("could not obtain lock on row")
+	// ErrRowLocksOutOfMemory reports a row lock that its store has refused to a large transaction.
+	ErrRowLocksOutOfMemory = errors.New("the row locks of the open transactions exceed a store's memory for them")
 	// ErrLockTimeout reports a wait beyond Transaction.LockTimeout.
 	ErrLockTimeout = errors.New("canceling statement due to lock timeout")
 )

@@ -40,12 +40,20 @@ func (t *Transaction) newMissingRowError(key keys.Key) error {
 	return &ConflictError{Key: key, priority: t.priority, status: mvcc.StatusMissingRow}
 }
 
-// convertIncrements replaces each increment in mutations with a put of its result on the snapshot.
-func (t *Transaction) convertIncrements(ctx context.Context, mutations []mvcc.Mutation) error {
-	spans := listPointSpans(mutations, func(mutation mvcc.Mutation) bool { return mutation.Kind == mvcc.KindIncrement })
+func isIncrement(mutation mvcc.Mutation) bool { return mutation.Kind == mvcc.KindIncrement }
+
+// changesRow reports whether mutation is an increment that is not empty. An empty one stands for a shared lock
+// or a reference. As a put it would conflict with those of other transactions, and pass for a writer.
+func changesRow(mutation mvcc.Mutation) bool {
+	return isIncrement(mutation) && len(mutation.Value) > rowcodec.EmptyDeltasLength
+}
+
+// convertIncrements replaces the increments in mutations that isSelected accepts with puts of their results on the snapshot.
+func (t *Transaction) convertIncrements(ctx context.Context, mutations []mvcc.Mutation, isSelected func(mvcc.Mutation) bool) error {
+	spans := listPointSpans(mutations, isSelected)
 	rows, err := t.readRows(ctx, spans)
 	for i := 0; i < len(mutations) && len(spans) > 0 && err == nil; i++ {
-		if mutations[i].Kind == mvcc.KindIncrement {
+		if isSelected(mutations[i]) {
 			mutations[i].Value, err = t.addDeltas(findValue(rows, mutations[i].Key), mutations[i])
 			mutations[i].Kind, mutations[i].ReadTS = mvcc.KindPut, t.GetStatementTS()
 		}
@@ -66,7 +74,7 @@ func (t *Transaction) addDeltas(row []byte, increment mvcc.Mutation) ([]byte, er
 // HasIncrements reports whether LockIncrementedRows may have any work.
 func (t *Transaction) HasIncrements() bool { return t.buffer.hasIncrements }
 
-// LockIncrementedRows turns each increment into a put under an exclusive lock, as if the transaction
+// LockIncrementedRows turns each increment that changes its row into a put under an exclusive lock, as if the transaction
 // had held that lock from the start. A transaction with LocksRows calls it before it reads a snapshot.
 func (t *Transaction) LockIncrementedRows(ctx context.Context) error {
 	if !t.buffer.hasIncrements {
@@ -74,7 +82,7 @@ func (t *Transaction) LockIncrementedRows(ctx context.Context) error {
 	}
 	var rowKeys []keys.Key
 	t.buffer.mutations.ascend(nil, func(mutation mvcc.Mutation) bool {
-		if mutation.Kind == mvcc.KindIncrement {
+		if changesRow(mutation) {
 			rowKeys = append(rowKeys, mutation.Key)
 		}
 		return true

@@ -110,51 +110,6 @@ func (t *Transaction) LockRows(ctx context.Context, rowKeys []keys.Key, options 
 	return rows, nil
 }
 
-// precedesTableLock reports whether rows may have changed between snapshotTS, which may be 0, and the transaction's table locks.
-func (t *Transaction) precedesTableLock(snapshotTS protocol.Timestamp) bool {
-	return snapshotTS != 0 && snapshotTS < t.TableLockTS
-}
-
-// readWithoutLocks completes attempts while TableLockTS is set. A row has changed if its value has.
-func (t *Transaction) readWithoutLocks(ctx context.Context, attempts []*lockAttempt, options LockOptions) error {
-	mayHaveChanged := t.precedesTableLock(options.SnapshotTS)
-	if options.OmitsUnchanged && !t.buffer.hasIncrements && !mayHaveChanged {
-		for _, attempt := range attempts {
-			attempt.Value = []byte{}
-		}
-		return nil
-	}
-	spans := make([]keys.Span, len(attempts))
-	for i, attempt := range attempts {
-		spans[i] = keys.PointSpan(attempt.key)
-	}
-	readRowsAt := func(readTS protocol.Timestamp) ([]mvcc.Patch, error) {
-		reader := &Transaction{ReplicaRead: t.ReplicaRead, ReadMemory: t.ReadMemory, client: t.client, attempt: attempt{startTS: readTS}, stagingIDs: t.stagingIDs}
-		return reader.readRows(ctx, spans)
-	}
-	rows, err := readRowsAt(max(t.GetStatementTS(), t.TableLockTS))
-	snapshotRows := rows
-	if err == nil && mayHaveChanged {
-		snapshotRows, err = readRowsAt(options.SnapshotTS)
-	}
-	for i := 0; i < len(attempts) && err == nil; i++ {
-		attempt := attempts[i]
-		value, previous := findValue(rows, attempt.key), findValue(snapshotRows, attempt.key)
-		attempt.IsChanged = (value == nil) != (previous == nil) || !bytes.Equal(value, previous)
-		if attempt.isDone {
-			continue // It has the transaction's own write.
-		}
-		if attempt.Value = value; attempt.IsChanged {
-			attempt.IsMoved = attempt.Value == nil // A read cannot tell a move from a deletion.
-			t.lockTS = max(t.lockTS, t.TableLockTS)
-		}
-		if increment, isBuffered := t.buffer.get(attempt.key); isBuffered && options.Mode != protocol.RowLockIncrement {
-			err = t.replaceIncrement(increment, attempt)
-		}
-	}
-	return err
-}
-
 // LockMark is a position in the sequence of a transaction's row locks.
 type LockMark int
 
@@ -183,13 +138,8 @@ func (t *Transaction) DetachLocks() (_ DetachedLocks, canCommit bool) {
 		return DetachedLocks{}, t == nil || t.staged == nil
 	}
 	set := t.locks
-	set.mutex.Lock()
-	defer set.mutex.Unlock()
 	t.locks, canCommit = nil, set.sharedCount == 0 && t.staged == nil
-	for key, lock := range set.held {
-		set.held[key] = heldLock{mode: lock.mode}
-	}
-	set.sharedCount, set.groups = 0, nil
+	set.forgetReads()
 	return DetachedLocks{set}, canCommit
 }
 
@@ -197,6 +147,11 @@ func (t *Transaction) DetachLocks() (_ DetachedLocks, canCommit bool) {
 func (t *Transaction) HoldsLock(key keys.Key, mode protocol.RowLockMode) bool {
 	heldMode := t.locks.get(key).mode
 	return heldMode == mode || heldMode == protocol.RowLockExclusive
+}
+
+// HasIncrementLock reports whether the transaction holds key in exactly that mode.
+func (t *Transaction) HasIncrementLock(key keys.Key) bool {
+	return t.locks.get(key).mode == protocol.RowLockIncrement
 }
 
 // HasSharedRow reports whether the transaction has read the row of key under a shared lock, whatever its mode is now.

@@ -3,11 +3,14 @@ package txn
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
+	"time"
 
 	"tessel/internal/keys"
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
+	"tessel/internal/timeouts"
 )
 
 // A statement must not merge the transaction's writes with a commit that has passed one of its row locks. Asking for every locked
@@ -38,7 +41,7 @@ func (s *rowLockSet) addToGroup(id lockGroupID, key keys.Key, checkedTS protocol
 	group, isKnown := s.groups[id]
 	if !isKnown {
 		if group.checkedTS = checkedTS; s.groups == nil {
-			s.groups = map[lockGroupID]lockGroup{}
+			s.groups, s.checkTime = map[lockGroupID]lockGroup{}, time.Now()
 		}
 	}
 	s.groups[id] = lockGroup{append(group.keys, key), min(group.checkedTS, checkedTS)}
@@ -54,9 +57,43 @@ func (s *rowLockSet) pruneGroups() {
 	}
 }
 
-// CheckRowLocks returns a *ConflictError if another transaction has written a key that this one has locked and written, which shows that a lock
-// was lost. It checks the tables and indexes that isUsed accepts. The commit would fail too, but a statement could first merge both writes.
+// CheckRowLocks returns a *ConflictError if another transaction holds or has written a key that this one has locked and written, which shows that
+// a lock was lost. It checks the tables and indexes that isUsed accepts, so that a statement does not merge both writes before the commit fails.
 func (t *Transaction) CheckRowLocks(ctx context.Context, isUsed func(keys.TableID) bool) error {
+	checkTS := t.GetLockTS()
+	return t.checkGroups(ctx, func(id lockGroupID, group lockGroup) bool { return group.checkedTS < checkTS && isUsed(id.storageID) })
+}
+
+// CheckOldRowLocks is CheckRowLocks for all tables, if a lock may have been lost since the last such check. No store gives up on
+// a gateway in less than timeouts.RowLockReportTimeout, so a short transaction sends no request. The prewrite does not rely on that.
+func (t *Transaction) CheckOldRowLocks(ctx context.Context) error {
+	if t.locks == nil || len(t.locks.groups) == 0 || time.Since(t.locks.checkTime) < timeouts.RowLockReportTimeout {
+		return nil
+	}
+	err := t.checkGroups(ctx, func(lockGroupID, lockGroup) bool { return true })
+	if err == nil {
+		t.locks.checkTime = time.Now()
+	} else if errors.Is(err, protocol.ErrStagingRolledBack) {
+		return &ConflictError{} // The commit would report that, which allows a rerun.
+	}
+	return err
+}
+
+// CheckAllRowLocks is CheckRowLocks for all tables, and also for the shared locks.
+func (t *Transaction) CheckAllRowLocks(ctx context.Context) error {
+	if t.locks == nil || t.isFinished {
+		return nil
+	}
+	if err := t.CheckOldRowLocks(ctx); err != nil {
+		return err
+	}
+	if err := t.CheckRowLocks(ctx, func(keys.TableID) bool { return true }); err != nil {
+		return err
+	}
+	return t.newVerifier(t.listSharedKeys())(ctx, t.GetLockTS())
+}
+
+func (t *Transaction) checkGroups(ctx context.Context, isSelected func(lockGroupID, lockGroup) bool) error {
 	if t.locks == nil {
 		return nil
 	}
@@ -64,7 +101,7 @@ func (t *Transaction) CheckRowLocks(ctx context.Context, isUsed func(keys.TableI
 	var groupIDs []lockGroupID
 	var probedKeys []keys.Key
 	for id, group := range locks.groups {
-		if group.checkedTS < checkTS && isUsed(id.storageID) {
+		if isSelected(id, group) {
 			groupIDs, probedKeys = append(groupIDs, id), append(probedKeys, group.keys[len(group.keys)-1])
 		}
 	}
@@ -86,14 +123,16 @@ func (t *Transaction) CheckRowLocks(ctx context.Context, isUsed func(keys.TableI
 	if err := locks.sendChecks(ctx, checks, checkTS, t.stagingIDs); err != nil {
 		return err
 	}
-	if slices.ContainsFunc(checks, func(check *lockAttempt) bool { return check.showsOtherWriter() && t.HasWritten(check.key) }) {
+	if slices.ContainsFunc(checks, func(check *lockAttempt) bool {
+		return check.showsLoss(protocol.RowLockExclusive) && t.HasWritten(check.key)
+	}) {
 		return newLostLockError()
 	}
 	for _, id := range changedIDs {
 		delete(locks.groups, id)
 	}
 	for _, check := range checks {
-		if check.showsOtherWriter() {
+		if check.showsLoss(protocol.RowLockExclusive) {
 			locks.addToGroup(newLockGroupID(check.key, nil), check.key, 0) // The transaction may yet write it.
 		} else {
 			locks.addToGroup(newLockGroupID(check.key, check.response), check.key, checkTS)
@@ -129,9 +168,19 @@ func (a *lockAttempt) showsOtherWriter() bool {
 	return a.response.State == protocol.RowBusy || a.response.IsOverwritten
 }
 
-// newVerifier returns a function, for any goroutine, that fails if one of rowKeys has another writer.
-func (s *rowLockSet) newVerifier(rowKeys []keys.Key, stagingIDs []uint64) BeforeCommit {
+// showsLoss is showsOtherWriter, or reports that another transaction has been granted the key in place of a lock in mode.
+func (a *lockAttempt) showsLoss(mode protocol.RowLockMode) bool {
+	competing := a.response.CompetingMode
+	return a.showsOtherWriter() || competing != protocol.RowLockNone && mode.Combine(competing) == protocol.RowLockExclusive
+}
+
+// newVerifier returns a function, for any goroutine, that fails if the shared lock of one of rowKeys has been passed.
+func (t *Transaction) newVerifier(rowKeys []keys.Key) BeforeCommit {
+	s, stagingIDs, hasTableLock := t.locks, t.stagingIDs, t.TableLockTS != 0
 	templates := s.newChecks(rowKeys)
+	isPassed := func(check *lockAttempt) bool {
+		return check.showsOtherWriter() || !hasTableLock && check.showsLoss(protocol.RowLockShared)
+	}
 	return func(ctx context.Context, barrierTS protocol.Timestamp) error {
 		checks := make([]*lockAttempt, len(templates))
 		for i, template := range templates {
@@ -139,7 +188,7 @@ func (s *rowLockSet) newVerifier(rowKeys []keys.Key, stagingIDs []uint64) Before
 		}
 		if err := s.sendChecks(ctx, checks, barrierTS, stagingIDs); err != nil {
 			return err
-		} else if slices.ContainsFunc(checks, (*lockAttempt).showsOtherWriter) {
+		} else if slices.ContainsFunc(checks, isPassed) {
 			return newLostLockError()
 		}
 		return nil

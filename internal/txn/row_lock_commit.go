@@ -28,6 +28,10 @@ func (t *Transaction) Commit(ctx context.Context, beforeCommit BeforeCommit) (_ 
 			t.Close()
 		}
 	}()
+	// The prewrite would pass the present holder of a lock that the transaction has lost.
+	if err := t.CheckOldRowLocks(ctx); err != nil {
+		return 0, err
+	}
 	beforeCommit, err = t.addSharedLocks(beforeCommit)
 	if err != nil || t.buffer.sizeBytes == 0 && t.staged == nil {
 		return 0, err
@@ -85,7 +89,7 @@ func (t *Transaction) addSharedLocks(beforeCommit BeforeCommit) (BeforeCommit, e
 			return nil, err
 		}
 	}
-	verify := t.locks.newVerifier(sharedKeys, t.stagingIDs)
+	verify := t.newVerifier(sharedKeys)
 	return func(ctx context.Context, oracleCommitTS protocol.Timestamp) error {
 		if err := verify(ctx, oracleCommitTS); err != nil || beforeCommit == nil {
 			return err

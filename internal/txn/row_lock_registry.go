@@ -2,6 +2,7 @@ package txn
 
 import (
 	"bytes"
+	"iter"
 	"maps"
 	"slices"
 	"sync"
@@ -100,22 +101,30 @@ func (c *Client) ReportRowLocks(recovery *protocol.RowLockRecovery) *protocol.Ro
 	spans := recovery.GetSpans().Subtract(keys.NewSpanSet(keys.Span{Start: keys.Min, End: recovery.GetStartKey()}))
 	page := &protocol.RowLockReportPage{}
 	var reportedKeys [][]byte
+	// cutPage ends the page after maxReportedLockCount keys. The remaining sets then visit no later ones.
+	cutPage := func() {
+		slices.SortFunc(reportedKeys, bytes.Compare)
+		if reportedKeys = slices.CompactFunc(reportedKeys, bytes.Equal); len(reportedKeys) > maxReportedLockCount {
+			page.NextKey, reportedKeys = reportedKeys[maxReportedLockCount], reportedKeys[:maxReportedLockCount]
+			spans = spans.Subtract(keys.NewSpanSet(keys.Span{Start: page.NextKey, End: keys.Max}))
+			for _, report := range page.Reports {
+				report.CutAt(page.NextKey)
+			}
+		}
+	}
 	for _, set := range c.rowLocks.listSets() {
 		if report := set.report(spans, protocol.NodeID(recovery.GetStoreId())); report != nil {
-			page.Reports, reportedKeys = append(page.Reports, report), append(reportedKeys, report.Keys...)
+			if page.Reports, reportedKeys = append(page.Reports, report), append(reportedKeys, report.Keys...); len(reportedKeys) > 2*maxReportedLockCount {
+				cutPage()
+			}
 		}
 	}
-	slices.SortFunc(reportedKeys, bytes.Compare)
-	if reportedKeys = slices.CompactFunc(reportedKeys, bytes.Equal); len(reportedKeys) > maxReportedLockCount {
-		page.NextKey = reportedKeys[maxReportedLockCount]
-		for _, report := range page.Reports {
-			report.CutAt(page.NextKey)
-		}
-	}
+	cutPage()
 	return page
 }
 
 // report returns the locks in spans, whose leader is the store with leaderID, or nil if there are none.
+// If they exceed maxReportedLockCount, it may omit those after the lowest one that a page has no room for.
 func (s *rowLockSet) report(spans keys.SpanSet, leaderID protocol.NodeID) *protocol.RowLockReport {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -123,9 +132,9 @@ func (s *rowLockSet) report(spans keys.SpanSet, leaderID protocol.NodeID) *proto
 		return nil
 	}
 	report := &protocol.RowLockReport{Owner: s.owner, AwaitedKey: s.awaitedKey, Sequence: s.sequence}
-	for key, lock := range s.held {
-		if spans.ContainsKey(keys.Key(key)) {
-			report.Keys, report.Modes = append(report.Keys, []byte(key)), append(report.Modes, lock.mode)
+	for key := range s.iterateKeysLocked(spans) {
+		if report.Keys, report.Modes = append(report.Keys, []byte(key)), append(report.Modes, s.held[key].mode); len(report.Keys) > maxReportedLockCount {
+			break
 		}
 	}
 	if s.reservedKey != nil && spans.ContainsKey(s.reservedKey) {
@@ -136,6 +145,30 @@ func (s *rowLockSet) report(spans keys.SpanSet, leaderID protocol.NodeID) *proto
 	}
 	s.addStoreLocked(s.client.router.GetStore(leaderID))
 	return report
+}
+
+// iterateKeysLocked returns the held keys in spans. Unless the set is small, they ascend, and no others are visited.
+func (s *rowLockSet) iterateKeysLocked(spans keys.SpanSet) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		if s.orderedKeys == nil {
+			for key := range s.held {
+				if spans.ContainsKey(keys.Key(key)) && !yield(key) {
+					return
+				}
+			}
+			return
+		}
+		isStopped := false
+		for _, span := range spans.Spans() {
+			s.orderedKeys.Ascend(string(span.Start), func(key string) bool {
+				if isStopped || key >= string(span.End) {
+					return false
+				}
+				isStopped = !yield(key)
+				return !isStopped
+			})
+		}
+	}
 }
 
 // hasRequestedLocked spares a report the locks of a large transaction in other regions.

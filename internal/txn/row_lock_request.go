@@ -23,7 +23,7 @@ func (t *Transaction) tryLock(ctx context.Context, attempts []*lockAttempt, opti
 		request.QueryTs = uint64(options.SnapshotTS)
 	}
 	attempts = slices.Clone(attempts)
-	slices.SortFunc(attempts, func(a, b *lockAttempt) int { return bytes.Compare(a.key, b.key) })
+	sortAttempts(attempts)
 	for _, attempt := range attempts {
 		attempt.response = nil
 	}
@@ -32,6 +32,9 @@ func (t *Transaction) tryLock(ctx context.Context, attempts []*lockAttempt, opti
 		request.ReadTs = uint64(t.GetLockTS())
 		if err := t.locks.sendRequests(ctx, request, attempts, t.ReadMemory); err != nil {
 			return err
+		}
+		if slices.ContainsFunc(attempts, func(attempt *lockAttempt) bool { return attempt.response.IsOutOfMemory }) {
+			return ErrRowLocksOutOfMemory
 		}
 		isBehind := false
 		attempts = slices.DeleteFunc(attempts, func(attempt *lockAttempt) bool {
@@ -51,6 +54,10 @@ func (t *Transaction) tryLock(ctx context.Context, attempts []*lockAttempt, opti
 		}
 	}
 	return nil
+}
+
+func sortAttempts(attempts []*lockAttempt) {
+	slices.SortFunc(attempts, func(a, b *lockAttempt) int { return bytes.Compare(a.key, b.key) })
 }
 
 // sendRequests sends template with the keys of the sorted attempts, and records the grants. memory is nil, or is charged for the rows.

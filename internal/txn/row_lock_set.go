@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidwall/btree"
+
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
@@ -13,7 +15,13 @@ import (
 )
 
 // rowLockOverheadBytes is the memory of a row lock on the gateway, apart from one copy of its key.
-const rowLockOverheadBytes = 144
+const rowLockOverheadBytes = 176
+
+// maxUnorderedLockCount bounds the locks of one set that a report visits without reporting them.
+const maxUnorderedLockCount = 64
+
+// maxChangesPerMutexHold bounds the changes for which a report or a renewal waits.
+const maxChangesPerMutexHold = 4 << 10
 
 // rowLockSet holds the row locks of a transaction. Its methods belong to the transaction's goroutine.
 type rowLockSet struct {
@@ -21,10 +29,14 @@ type rowLockSet struct {
 	owner  *protocol.RowLockOwner
 	// held is modified with mutex, because a report reads it.
 	held map[string]heldLock
+	// orderedKeys is nil, or has the keys of held since those were more than maxUnorderedLockCount.
+	orderedKeys *btree.Set[string]
 	// changes has each grant that has added to held, oldest first.
 	changes   []lockChange
 	sizeBytes int
 	groups    map[lockGroupID]lockGroup
+	// checkTime is when the first of groups was added, or CheckOldRowLocks last checked them.
+	checkTime time.Time
 	// sharedCount is the number of locks with isShared.
 	sharedCount int
 	// hasUnansweredRequest is set once the call of a request has failed or was canceled.
@@ -92,6 +104,13 @@ func (s *rowLockSet) addLocked(key keys.Key, mode protocol.RowLockMode) {
 	}
 }
 
+// addUnrequested records a lock that a table lock implies.
+func (s *rowLockSet) addUnrequested(key keys.Key, mode protocol.RowLockMode) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.addLocked(key, mode)
+}
+
 func (s *rowLockSet) setModeLocked(key string, mode protocol.RowLockMode) {
 	lock := s.held[key]
 	if mode <= protocol.RowLockIncrement {
@@ -104,6 +123,17 @@ func (s *rowLockSet) setModeLocked(key string, mode protocol.RowLockMode) {
 	lock.mode = mode
 	if s.held[key] = lock; mode == protocol.RowLockNone {
 		delete(s.held, key)
+	}
+	switch {
+	case s.orderedKeys != nil && mode == protocol.RowLockNone:
+		s.orderedKeys.Delete(key)
+	case s.orderedKeys != nil:
+		s.orderedKeys.Load(key)
+	case len(s.held) > maxUnorderedLockCount:
+		s.orderedKeys = &btree.Set[string]{}
+		for heldKey := range s.held {
+			s.orderedKeys.Insert(heldKey)
+		}
 	}
 }
 
@@ -124,21 +154,40 @@ func (s *rowLockSet) rollBack(changeCount int, isKept func(key string) bool) {
 	if s.countChanges() <= changeCount {
 		return
 	}
+	isUndone := func(change lockChange) bool { return isKept == nil || !isKept(change.key) }
+	for end := len(s.changes); end > changeCount; end -= maxChangesPerMutexHold {
+		s.undoChanges(s.changes[max(changeCount, end-maxChangesPerMutexHold):end], isUndone)
+	}
+	s.changes = s.changes[:changeCount+len(slices.DeleteFunc(s.changes[changeCount:], isUndone))]
+}
+
+// undoChanges undoes those of changes that isUndone accepts, newest first, and tells the stores.
+func (s *rowLockSet) undoChanges(changes []lockChange, isUndone func(lockChange) bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	notice := &protocol.RowLockNotice{}
-	isUndone := func(change lockChange) bool { return isKept == nil || !isKept(change.key) }
-	for _, change := range slices.Backward(s.changes[changeCount:]) {
+	for _, change := range slices.Backward(changes) {
 		if isUndone(change) {
 			s.setModeLocked(change.key, change.previousMode)
 			s.sizeBytes -= len(change.key) + rowLockOverheadBytes
 			notice.LoweredKeys, notice.LoweredModes = append(notice.LoweredKeys, []byte(change.key)), append(notice.LoweredModes, change.previousMode)
 		}
 	}
-	s.changes = s.changes[:changeCount+len(slices.DeleteFunc(s.changes[changeCount:], isUndone))]
 	if len(notice.LoweredKeys) > 0 {
 		s.sendNoticeLocked(notice)
 	}
+}
+
+// forgetReads keeps only the modes of the locks.
+func (s *rowLockSet) forgetReads() {
+	for changes := range slices.Chunk(s.changes, maxChangesPerMutexHold) {
+		s.mutex.Lock()
+		for _, change := range changes {
+			s.held[change.key] = heldLock{mode: s.held[change.key].mode}
+		}
+		s.mutex.Unlock()
+	}
+	s.sharedCount, s.groups = 0, nil
 }
 
 // listNewKeys returns the keys that had no lock before the grant at changeCount, and have one now.

@@ -260,7 +260,7 @@ func (t *Transaction) commitStaged(ctx context.Context, mutations []mvcc.Mutatio
 		c.prepareSegments(ctx, t.stagingIDs)
 	}
 	if err == nil && !t.LocksRows {
-		err = t.convertIncrements(ctx, mutations)
+		err = t.convertIncrements(ctx, mutations, changesRow)
 	}
 	if err != nil {
 		return 0, err

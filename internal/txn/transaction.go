@@ -212,7 +212,7 @@ func (t *Transaction) GetPatches(ctx context.Context, spans ...keys.Span) ([]mvc
 	for _, span := range spans {
 		mutations = append(mutations, t.buffer.listMutations(span)...)
 	}
-	if err := t.convertIncrements(ctx, mutations); err != nil {
+	if err := t.convertIncrements(ctx, mutations, isIncrement); err != nil {
 		return nil, err
 	}
 	var patches []mvcc.Patch

@@ -104,3 +104,72 @@ func TestWaiterKeepsNoLockOfADeletedRow(t *testing.T) {
 		}
 	})
 }
+
+func TestSharedReadOfATableLockHolderFailsTheWriterThatItHasPassed(t *testing.T) {
+	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
+		f.First.Run("CREATE TABLE other (id int); CREATE TABLE cards (account_id bigint REFERENCES accounts)")
+		for _, sql := range []string{
+			harness.ReadBalance + " FOR SHARE", "INSERT INTO cards SELECT id FROM accounts WHERE id < 2 FOR KEY SHARE",
+			"SET LOCAL tessel.staging_threshold = 1; INSERT INTO accounts SELECT i, 0 FROM generate_series(4, 50) i; INSERT INTO cards VALUES (1)",
+		} {
+			f.First.Run("DELETE FROM cards")
+			f.First.Run("BEGIN; DELETE FROM accounts WHERE id = 1 RETURNING id")
+			f.Second.Run("BEGIN; LOCK TABLE other; " + sql + "; COMMIT")
+			require.Equal(t, "error 40001", <-f.First.Send("COMMIT"), sql)
+		}
+	})
+}
+
+func TestSharedReadOfATableLockHolderFailsNoOtherSharer(t *testing.T) {
+	harness.RunOnCluster(t, func(_ *testing.T, f harness.Fixture) {
+		f.First.Run("CREATE TABLE other (id int)")
+		f.First.Run("BEGIN; " + harness.ReadBalance + " FOR SHARE; DELETE FROM accounts WHERE id = 2")
+		f.Second.Run("BEGIN; LOCK TABLE other; " + harness.ReadBalance + " FOR SHARE")
+		f.Second.Run("SAVEPOINT s; SELECT FROM accounts FOR SHARE; ROLLBACK TO s; COMMIT")
+		f.First.RequireResult("COMMIT", "COMMIT")
+	})
+}
+
+func TestSharedLockCommitsWithAChangeOfTheCatalog(t *testing.T) {
+	const share = harness.ReadBalance + " FOR SHARE"
+	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
+		f.First.Run("CREATE TABLE other (id int); CREATE SEQUENCE numbers; CREATE TEMPORARY TABLE parents (id int PRIMARY KEY); INSERT INTO parents VALUES (1)")
+		for _, statements := range [][]string{
+			{share, "CREATE TEMPORARY TABLE scratch (id int)"}, {share, "ALTER TABLE other ADD body text"}, {share, "LOCK TABLE other"},
+			{share, "SELECT setval('numbers', 5)"}, {share, "TRUNCATE other"}, {"LOCK TABLE other", share}, {"CREATE TABLE copied AS " + share},
+			{"CREATE TEMPORARY TABLE children (id int REFERENCES parents)", "INSERT INTO children VALUES (1)"},
+			{share, "CREATE INDEX ON accounts (balance)", share}, {share, "ALTER TABLE accounts ALTER balance TYPE numeric", share},
+			{share, "TRUNCATE accounts", "INSERT INTO accounts VALUES (1, 1)"}, {share, "DROP TABLE accounts"},
+		} {
+			f.First.Run("BEGIN")
+			for _, sql := range statements {
+				f.First.Run(sql)
+			}
+			require.Equal(t, "COMMIT", <-f.First.Send("COMMIT"), statements)
+		}
+	})
+}
+
+func TestTableLockHolderKeepsItsEarlierIncrement(t *testing.T) {
+	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
+		f.First.Run("CREATE TABLE other (id int)")
+		f.First.Run("BEGIN; " + harness.AddToBalance)
+		f.First.Run("LOCK TABLE other; SELECT FROM other")
+		require.Equal(t, "UPDATE 1", f.RunBesideLockHolder(harness.AddToBalance))
+		f.First.RequireResult(harness.ReadBalance, "102")
+	})
+}
+
+func TestPortalOfATableLockHolderDoesNotTakeAnotherRowOfItsKey(t *testing.T) {
+	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
+		f.First.Run("CREATE TABLE other (id int)")
+		for change, expected := range map[string]string{keyReuses[0]: "error 40001", resetMovedRow + ", (3, 7); " + harness.AddToBalance: "SELECT 0"} {
+			f.First.Run(resetMovedRow)
+			f.First.Run("BEGIN; LOCK TABLE other")
+			f.First.ListResponses(&pgproto3.Parse{Query: "SELECT balance FROM accounts WHERE id < 2 FOR UPDATE"}, &pgproto3.Bind{DestinationPortal: "p"}, &pgproto3.Sync{})
+			f.Second.Run(change)
+			require.Equal(t, []string{expected}, f.First.ListResponses(&pgproto3.Execute{Portal: "p"}, &pgproto3.Sync{}), change)
+			f.First.Run("ROLLBACK")
+		}
+	})
+}

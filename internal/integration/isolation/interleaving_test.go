@@ -55,6 +55,29 @@ var interleavingStatements = []string{
 	"SAVEPOINT s", "ROLLBACK TO s", "COMMIT", "COMMIT", "ROLLBACK",
 }
 
+// keyReuseStatements have several parts, or give a key to another row. The item gate may wait, so that other sessions commit between
+// the statement's snapshot and its write. None is a lone write by key, which may take the new row of its key.
+var keyReuseStatements = []string{
+	"SELECT id, v, (SELECT sum(v) FROM t) FROM t WHERE id = {id} FOR UPDATE",
+	"SELECT id, v FROM t WHERE v = {n} ORDER BY id FOR UPDATE",
+	"UPDATE t SET v = {n} WHERE id + 0 = {id}",
+	"UPDATE t SET v = {n} WHERE id + 0 = {id}",
+	gateItem + "changed AS (UPDATE t SET v = 5 - v WHERE id = {id} AND v >= 3 RETURNING v) " + readItems,
+	gateItem + "changed AS (UPDATE t SET v = 5 - v WHERE id = {id} AND v < 3 RETURNING v) " + readItems,
+	gateItem + "changed AS (DELETE FROM t WHERE id = {id} AND v > 2 RETURNING v) " + readItems,
+	"WITH moved AS (UPDATE t SET id = id + 10 WHERE id = {id} RETURNING id) INSERT INTO t SELECT id - 10, {n} FROM moved",
+	"WITH removed AS (DELETE FROM t WHERE id = {id} RETURNING id) INSERT INTO t SELECT id, {n} FROM removed",
+	"COMMIT", "COMMIT", "COMMIT", "COMMIT",
+}
+
+const (
+	gateItem  = "WITH gate AS (SELECT id FROM t WHERE id = {n} FOR UPDATE), "
+	readItems = "SELECT (SELECT count(*) FROM gate), (SELECT v FROM changed), (SELECT sum(v) FROM t)"
+)
+
+// interleavingWorkload is what the sessions draw from. Each pair of seeds takes the next of begins.
+type interleavingWorkload struct{ begins, statements []string }
+
 // interleavingStep is a statement of a session, with what each session has received once all are idle or waiting.
 type interleavingStep struct {
 	session int
@@ -171,17 +194,17 @@ func (g *referenceGroup) mayRace() bool {
 }
 
 // recordInterleaving draws the steps of two or three sessions, and ends with the table's rows unless PostgreSQL has had a choice.
-func (g *referenceGroup) recordInterleaving(seed int) (steps []interleavingStep) {
+func (g *referenceGroup) recordInterleaving(workload interleavingWorkload, seed int) (steps []interleavingStep) {
 	g.reset()
 	random, sessionCount := rand.New(rand.NewPCG(uint64(seed), 0)), 2+seed%2
-	begin := "BEGIN ISOLATION LEVEL " + []string{"READ COMMITTED", "REPEATABLE READ"}[seed/2%2]
+	begin := workload.begins[seed/2%len(workload.begins)]
 	for stepCount := 0; stepCount < 24 || g.hasTransactions(); stepCount++ {
 		session := random.IntN(sessionCount)
 		if g.pending[session] != nil {
 			continue
 		}
 		sql := strings.NewReplacer("{id}", fmt.Sprint(1+random.IntN(4)), "{n}", fmt.Sprint(1+random.IntN(4))).
-			Replace(interleavingStatements[random.IntN(len(interleavingStatements))])
+			Replace(workload.statements[random.IntN(len(workload.statements))])
 		switch status := g.clients[session].PgConn().TxStatus(); {
 		case stepCount >= 24 && status == 'I':
 			continue
@@ -192,7 +215,7 @@ func (g *referenceGroup) recordInterleaving(seed int) (steps []interleavingStep)
 		case status == 'E':
 			sql = []string{"ROLLBACK", "ROLLBACK TO s"}[random.IntN(2)]
 		case strings.HasPrefix(sql, "INSERT") && hasDeleted(steps, session):
-			// A waiter for a row that is deleted and inserted again skips it in PostgreSQL, and sees the new row in Tessel.
+			// A write by key that waits for a row that is deleted and inserted again skips it in PostgreSQL, and sees the new row in Tessel.
 			continue
 		}
 		steps = append(steps, interleavingStep{session, sql, g.runStep(session, sql)})
@@ -241,6 +264,7 @@ func isDocumentedDifference(steps []interleavingStep, actual []string) bool {
 		// The holder of a row with the same unique value is waited for if that is its primary key, and in PostgreSQL if it has updated the row.
 		case isInsert && (slices.Contains([]string{harness.WaitingResult, deadlockResult}, result) ||
 			slices.Contains([]string{harness.WaitingResult, deadlockResult, "error 40001"}, last.results[session])):
+		case result == "error 40001" && hasRun("SET id"):
 		case (result == harness.WaitingResult || result == deadlockResult) && strings.HasSuffix(sql, "FOR SHARE") && slices.Contains(last.results, harness.WaitingResult):
 		default:
 			continue
@@ -250,12 +274,22 @@ func isDocumentedDifference(steps []interleavingStep, actual []string) bool {
 	return false
 }
 
-// TestInterleavingsMatchPostgres compares which sessions wait, and every result, after each step.
 func TestInterleavingsMatchPostgres(t *testing.T) {
+	begins := []string{"BEGIN ISOLATION LEVEL READ COMMITTED", "BEGIN ISOLATION LEVEL REPEATABLE READ"}
+	compareInterleavings(t, interleavingWorkload{begins, interleavingStatements})
+}
+
+// The first query of each transaction rules out a rerun, whose later snapshot PostgreSQL would not have.
+func TestInterleavingsWithReusedKeysMatchPostgres(t *testing.T) {
+	compareInterleavings(t, interleavingWorkload{[]string{"BEGIN; SELECT count(*) FROM t"}, keyReuseStatements})
+}
+
+// compareInterleavings compares which sessions wait, and every result, after each step.
+func compareInterleavings(t *testing.T, workload interleavingWorkload) {
 	t.Parallel()
 	reference, interleavings := newReferenceGroup(t), make([][]interleavingStep, *interleavingCount)
 	for seed := range interleavings {
-		interleavings[seed] = reference.recordInterleaving(seed)
+		interleavings[seed] = reference.recordInterleaving(workload, seed)
 	}
 	reference.reset()
 	synctest.Test(t, func(t *testing.T) {

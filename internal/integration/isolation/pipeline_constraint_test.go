@@ -127,3 +127,23 @@ func TestWriterFollowsThePipelineThatAddsAConstraint(t *testing.T) {
 		}
 	})
 }
+
+func TestUpsertEndsAfterAnUncheckedInsertHasHiddenItsRow(t *testing.T) {
+	const upsert = "INSERT INTO customers VALUES (2, 'old', 1) ON CONFLICT (email) DO UPDATE SET visit_count = customers.visit_count + 1"
+	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
+		f.First.Run("CREATE TABLE customers (id int PRIMARY KEY, email text UNIQUE, visit_count int); INSERT INTO customers VALUES (1, 'old', 0)")
+		f.First.Run("SET statement_timeout = '1s'")
+		f.Network.SetDelay(func(string, string) time.Duration { return time.Millisecond }) // A loop of requests then reaches the timeout.
+		for _, level := range []string{"READ COMMITTED", "REPEATABLE READ"} {
+			f.First.Run("SET default_transaction_isolation = '" + level + "'")
+			for statements, expected := range map[string][]string{
+				"INSERT INTO customers VALUES (1, 'new', 0) ON CONFLICT DO NOTHING; ":              {"INSERT 0 0", "INSERT 0 1"},
+				"INSERT INTO customers VALUES (1, 'new', 0); ":                                     {"error 23505 customers_pkey"},
+				"INSERT INTO customers VALUES (1, 'new', 0); DELETE FROM customers WHERE id = 1; ": {"error 23505 customers_pkey"},
+			} {
+				require.Equal(t, expected, f.First.ListResponses(harness.NewQuery(statements+upsert)), "%s at %s", statements, level)
+			}
+		}
+		f.First.RequireResult("TABLE customers", "1|old|2")
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -16,6 +17,7 @@ import (
 	"tessel/internal/integration/harness"
 	"tessel/internal/sqlerror"
 	"tessel/internal/testcluster"
+	"tessel/internal/timeouts"
 )
 
 func formatKeyClaim(id int) string {
@@ -160,9 +162,9 @@ func TestQueryFailsAfterAnotherWriteOfAnyOfManyLocks(t *testing.T) {
 		f.First.RequireError(sum, sqlerror.SerializationFailure)
 		f.First.Run("ROLLBACK")
 
-		// The holder of a lost lock commits past an intact one.
+		// The holder of a lost lock, which is too young to ask for it, commits past an intact one.
 		f.Second.Run("BEGIN; " + harness.DoubleBalance)
-		loseRowLocks(f)
+		f.DropRowLocks()
 		f.First.Run(lockAll)
 		f.First.RequireResult(sum, "602")
 		f.Second.Run("COMMIT")
@@ -176,5 +178,34 @@ func TestQueryFailsAfterAnotherWriteOfAnyOfManyLocks(t *testing.T) {
 			f.First.RequireResult(sum, "804")
 		}
 		f.First.Run("COMMIT")
+	})
+}
+
+func TestLocksOutlastALongReportWithASlowPage(t *testing.T) {
+	const rowCount = 90_000
+	runWithThreeMetaNodes(t, func(t *testing.T, f harness.Fixture) {
+		worker := harness.Client{Conn: f.Connect("gateway-1"), T: t}
+		claim := fmt.Sprintf("SELECT id FROM accounts WHERE id = %d FOR UPDATE SKIP LOCKED", rowCount)
+		f.First.Run(fmt.Sprintf("INSERT INTO accounts SELECT i, 0 FROM generate_series(4, %d) i", rowCount))
+		f.First.Run(fmt.Sprintf("BEGIN; SELECT count(*) FROM (SELECT FROM accounts WHERE id < %d FOR SHARE) locked", rowCount))
+		worker.Run("BEGIN; " + claim)
+		regionID, leader := f.Second.Run("SELECT region_id "+firstRegion), f.Second.Run("SELECT leader_node "+firstRegion)
+		successor := slices.DeleteFunc(f.ListNames("store"), func(name string) bool { return name == leader })[0]
+		// The six pages take longer than timeouts.RowLockRecoveryTimeout, and the answer for one of them is late.
+		startTime := time.Now()
+		f.Network.SetDelay(func(source, destination string) time.Duration {
+			switch elapsed := time.Since(startTime); {
+			case source == "gateway-1" && strings.HasPrefix(destination, "meta") && elapsed > time.Second && elapsed < 1700*time.Millisecond:
+				return 600 * time.Millisecond
+			case strings.HasPrefix(source, "meta") && strings.HasPrefix(destination, "store"):
+				return 600 * time.Millisecond
+			default:
+				return 200 * time.Microsecond
+			}
+		})
+		f.Second.Run(fmt.Sprintf("CALL tessel.transfer_leader(%s, '%s')", regionID, successor))
+		f.Second.RequireResult(claim, "SELECT 0")
+		require.Greater(t, time.Since(startTime), timeouts.RowLockRecoveryTimeout)
+		f.Second.RequireResult("SELECT count(*) FROM (SELECT FROM accounts WHERE id % 1000 = 0 FOR UPDATE SKIP LOCKED) locked", "0")
 	})
 }

@@ -108,9 +108,10 @@ func TestSharerFailsIfTheHolderOfALostLockCommitsFirst(t *testing.T) {
 		{harness.DoubleBalance + " RETURNING id", "UPDATE accounts SET balance = 0 WHERE id = 1; COMMIT"},
 	}
 	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
+		loseRowLocks(f)
 		for _, c := range cases {
 			f.First.Run("BEGIN; " + c.holder)
-			loseRowLocks(f)
+			f.DropRowLocks() // The holder is too young to ask for its locks, as if it had lost them after that check.
 			f.Second.Run("BEGIN; " + harness.ReadBalance + " FOR SHARE")
 			f.First.Run("COMMIT")
 			assert.Equal(t, "error "+string(sqlerror.SerializationFailure), <-f.Second.Send(c.sharerEnd), c)

@@ -183,7 +183,7 @@ func (x *execution) runStatement() (_ CommandTag, err error) {
 	defer x.closeSource()
 	x.session.foreignKeyMemory.Limit = x.settings.QueryMemoryLimit
 	defer x.session.releaseForeignKeyMemory()
-	defer func() { err = x.findEarlierViolation(err) }()
+	defer func() { err = x.session.attributeToLostLock(x.ctx, x.findEarlierViolation(err)) }()
 	if err := x.checkCatalogUndisputed(); err != nil {
 		return CommandTag{}, err
 	}

@@ -180,12 +180,12 @@ func (s *Session) rerunBeforeStatement(ctx context.Context, cause error, isWhole
 func (s *Session) commitWithReruns(ctx context.Context) (hasStatementFailed bool, err error) {
 	t := &s.transaction
 	defer s.finishReruns()
-	err = s.commitWrites(ctx)
+	err = s.attributeToLostLock(ctx, s.commitWrites(ctx))
 	for attempt := 1; err != nil && attempt < maxAttemptCount && t.log.CanRerunAfter(t.classifyFailure(ctx, err)) && s.needsRerun(ctx, err, true); attempt++ {
 		if hasStatementFailed, err = s.rerun(ctx, t.planRerun(err), true); err != nil {
 			return hasStatementFailed, err
 		}
-		err = s.commitWrites(ctx)
+		err = s.attributeToLostLock(ctx, s.commitWrites(ctx))
 	}
 	err = s.describeDuplicateKey(ctx, err)
 	s.recordFailedAttempt(err)

@@ -83,14 +83,23 @@ func (s *Session) checkDefinitionsAt(ctx context.Context, lockTS protocol.Timest
 }
 
 // checkRowLocks precedes a statement that could merge the transaction's writes with a commit that has passed their lost locks.
-// The result of a write or lock of one row by its key cannot show that.
+// A write or lock of one row by its key cannot merge them, and only must not return an overwritten row.
 func (x *execution) checkRowLocks(planned *cachedPlan) error {
 	if planned.IsPointLock() || planned.Query == nil && (planned.Write.OnConflict == nil || len(planned.Write.Rows) == 1) {
-		return nil
+		return x.session.transaction.buffer.Transaction.CheckOldRowLocks(x.ctx)
 	}
 	return x.session.transaction.buffer.Transaction.CheckRowLocks(x.ctx, func(storageID keys.TableID) bool {
 		return slices.ContainsFunc(planned.Dependencies, func(used *planner.Relation) bool { return used.HasStorageID(storageID) })
 	})
+}
+
+// attributeToLostLock replaces the violation of a constraint by a conflict if the transaction has lost a row lock to another one.
+// The violating value may be derived from that row, and a client does not retry after a violation.
+func (s *Session) attributeToLostLock(ctx context.Context, err error) error {
+	if transaction := s.transaction.buffer.Transaction; err != nil && transaction != nil && hasErrorClass(err, "23") {
+		return cmp.Or(transaction.CheckAllRowLocks(ctx), err)
+	}
+	return err
 }
 
 // lockIncrementedRows makes the transaction hold its incremented rows like updated ones, before a statement reads

@@ -130,5 +130,8 @@ func (x *execution) writeQueryRows(planned *planner.Statement, writer *dml.Write
 	if err != nil || len(writer.ChangedRows) == 0 {
 		return err
 	}
-	return reader.runRecheck([][][]types.Datum{writer.ChangedRows}, writer.WriteUnchecked)
+	if err := reader.runRecheck([][][]types.Datum{writer.ChangedRows}, writer.WriteUnchecked); err != nil {
+		return err
+	}
+	return writer.KeepSkippedRows()
 }

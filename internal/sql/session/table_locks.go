@@ -109,6 +109,12 @@ func (s *Session) waitForUsedTables(ctx context.Context) (err error) {
 func (x *execution) lockTables(tables []*catalog.Relation, limit tablelock.WaitLimit) (isOutdated bool, err error) {
 	s, t := x.session, &x.session.transaction
 	tables = slices.DeleteFunc(slices.Clone(tables), func(table *catalog.Relation) bool { return !t.isShared(table) })
+	// A holder requests no row lock, so it could not keep other increments from the rows of a table that it has not locked.
+	if len(tables) > 0 && !s.tableLocks.IsHolder() {
+		if err := t.buffer.Transaction.LockIncrementedRows(x.ctx); err != nil {
+			return false, err
+		}
+	}
 	isNew, err := s.tableLocks.LockTables(x.ctx, tables, limit)
 	s.updateTableLockTS()
 	if err != nil || !isNew {

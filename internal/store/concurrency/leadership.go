@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"math"
+	"slices"
+	"time"
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
@@ -133,27 +135,42 @@ func (m *Manager) recoverLocks(recovery *rowlock.Recovery, request *protocol.Row
 			relayAddresses = append(relayAddresses, address)
 		}
 	}
-	ctx, cancel := context.WithTimeout(m.ctx, timeouts.RowLockRecoveryTimeout)
-	defer cancel()
-	var reports []*protocol.RowLockReport
+	var responsiveNames []string
 	for isComplete := true; ; {
-		response, err := m.config.Meta.CallGatewaysFromStore(ctx, &protocol.GatewayCall{RowLockRecovery: request}, relayAddresses)
-		if silentNames := listSilentGateways(response); (err != nil || len(silentNames) > 0) && m.ctx.Err() == nil {
+		response, err := m.requestReportPage(request, relayAddresses, responsiveNames)
+		if silentNames := listGatewayNames(response, true); (err != nil || len(silentNames) > 0) && m.ctx.Err() == nil {
 			isComplete = false
 			m.config.Logger.Warn("the row locks of silent gateways are lost", "gateways", silentNames, "region_count", len(request.Regions), "error", err)
 		}
-		var page []*protocol.RowLockReport
-		if page, request.StartKey = mergeReportPages(response.GetAnswers()); request.StartKey == nil {
-			m.RowLocks.FinishRecovery(recovery, append(reports, page...), isComplete)
+		page, nextKey := mergeReportPages(response.GetAnswers())
+		if m.RowLocks.AddReports(recovery, page); nextKey == nil {
+			m.RowLocks.FinishRecovery(recovery, isComplete)
 			return
 		}
-		reports = append(reports, page...)
+		request.StartKey, responsiveNames = nextKey, listGatewayNames(response, false)
 	}
 }
 
-func listSilentGateways(response *protocol.CallGatewaysResponse) (names []string) {
+// requestReportPage asks again, for as long as a lease lasts, while one of the gateways with responsiveNames is missing.
+// Those have answered for the previous page, so one slow answer among hundreds does not show a failure.
+func (m *Manager) requestReportPage(request *protocol.RowLockRecovery, relayAddresses, responsiveNames []string) (*protocol.CallGatewaysResponse, error) {
+	isResponsive := func(name string) bool { return slices.Contains(responsiveNames, name) }
+	for deadline := time.Now().Add(timeouts.RowLockLease); ; {
+		startTime := time.Now()
+		ctx, cancel := context.WithTimeout(m.ctx, timeouts.RowLockRecoveryTimeout)
+		response, err := m.config.Meta.CallGatewaysFromStore(ctx, &protocol.GatewayCall{RowLockRecovery: request}, relayAddresses)
+		cancel()
+		// Meta answers at once for a gateway that it knows to be down.
+		if time.Since(startTime) < timeouts.RowLockReportTimeout || time.Now().After(deadline) || !slices.ContainsFunc(listGatewayNames(response, true), isResponsive) {
+			return response, err
+		}
+	}
+}
+
+// listGatewayNames returns the gateways whose answers have the given IsMissing.
+func listGatewayNames(response *protocol.CallGatewaysResponse, isMissing bool) (names []string) {
 	for _, answer := range response.GetAnswers() {
-		if answer.IsMissing {
+		if answer.IsMissing == isMissing {
 			names = append(names, answer.GatewayName)
 		}
 	}

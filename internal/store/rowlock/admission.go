@@ -63,6 +63,22 @@ func (t *Table) FindLeaseID(ownerID uint64, key keys.Key) uint64 {
 	return holder.leaseID
 }
 
+// FindCompetingMode returns the protocol.LockedRow.CompetingMode of key for the owner with ownerID.
+func (t *Table) FindCompetingMode(ownerID uint64, key keys.Key) (mode protocol.RowLockMode) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	holder, held := t.owners[ownerID], t.locks[string(key)]
+	if held == nil || held.getMode(holder) > protocol.RowLockIncrement {
+		return protocol.RowLockNone
+	}
+	for _, granted := range held.grants {
+		if granted.owner != holder {
+			mode = mode.Combine(granted.mode)
+		}
+	}
+	return mode
+}
+
 // Finish empties the list, whose prewrites have been applied or given up.
 func (a *Admissions) Finish() {
 	for _, finished := range *a {

@@ -7,7 +7,7 @@
 // The locks order transactions so that each reads the newest version of a row and then commits without a conflict, but no
 // stored result depends on them: a prewrite checks each key against the timestamp at which it was read, and a sharer checks
 // the row's versions after its prewrite. A grant proves nothing, because the holder of a lost lock is still admitted.
-// A lost lock fails one of the two transactions that believe they hold it.
+// A transaction that is old enough to have lost a lock asks for competing holders before it commits, and fails if it has one.
 //
 // Requests for a key are granted in the order of their arrival, except that a holder may strengthen its lock
 // first. Increments commute, so any number of owners may hold an increment lock. One of them that then reads

@@ -10,6 +10,8 @@ import (
 // Recovery replaces the locks in some spans by those that the gateways report.
 type Recovery struct {
 	spans keys.SpanSet
+	// reportedLocks has those of the pages so far.
+	reportedLocks map[*lock]struct{}
 	// notices has those since BeginRecovery. Each may have overtaken the report of its sender.
 	notices []*protocol.RowLockNotice
 }
@@ -22,18 +24,16 @@ func (t *Table) BeginRecovery(spans keys.SpanSet) *Recovery {
 	for _, earlier := range t.recoveries {
 		earlier.spans = earlier.spans.Subtract(spans)
 	}
-	recovery := &Recovery{spans: spans}
+	recovery := &Recovery{spans: spans, reportedLocks: map[*lock]struct{}{}}
 	t.recoveries = append(t.recoveries, recovery)
 	return recovery
 }
 
-// FinishRecovery grants the reported locks, and removes the other grants of their keys, which are from an earlier
-// leadership. With isComplete, all gateways have reported, so it removes those of the other keys in the spans too.
-// Waiters keep their order.
-func (t *Table) FinishRecovery(recovery *Recovery, reports []*protocol.RowLockReport, isComplete bool) {
+// AddReports grants the locks of one page of reports, which has all holders of its keys. It removes the other grants
+// of those keys, which are from an earlier leadership. Waiters keep their order.
+func (t *Table) AddReports(recovery *Recovery, reports []*protocol.RowLockReport) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.recoveries = slices.DeleteFunc(t.recoveries, func(other *Recovery) bool { return other == recovery })
 	reported := map[*lock][]grant{}
 	for _, report := range reports {
 		holder := t.openOwnerLocked(report.GetOwner())
@@ -51,9 +51,20 @@ func (t *Table) FinishRecovery(recovery *Recovery, reports []*protocol.RowLockRe
 			reported[held] = append(reported[held], granted)
 		}
 	}
+	for held, grants := range reported {
+		held.grants, recovery.reportedLocks[held] = grants, struct{}{}
+		t.settleLocked(held)
+	}
+}
+
+// FinishRecovery follows the last page. With isComplete, all gateways have reported, so it removes the grants of the other keys in the spans.
+func (t *Table) FinishRecovery(recovery *Recovery, isComplete bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.recoveries = slices.DeleteFunc(t.recoveries, func(other *Recovery) bool { return other == recovery })
 	for _, held := range t.locks {
-		if grants, isReported := reported[held]; isReported || isComplete && recovery.spans.ContainsKey(keys.Key(held.key)) {
-			held.grants = grants
+		if _, isReported := recovery.reportedLocks[held]; !isReported && isComplete && recovery.spans.ContainsKey(keys.Key(held.key)) {
+			held.grants = nil
 			t.settleLocked(held)
 		}
 	}

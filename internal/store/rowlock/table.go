@@ -11,9 +11,9 @@ import (
 )
 
 const (
-	// lockBytes is the memory of a lock with a short key.
-	lockBytes = 200
-	// minRecordedCount is the number of locks that each owner has regardless of Table.MemoryLimit.
+	// lockBytes is the memory of a lock whose key has at most shortKeyBytes.
+	lockBytes, shortKeyBytes = 200, 32
+	// minRecordedCount is the number of locks that each owner gets regardless of Table.MemoryLimit.
 	minRecordedCount = 1 << 10
 	// maxVisitedCount bounds the locks of one owner that a release or a sample visits while it holds the mutex.
 	maxVisitedCount = 1 << 12
@@ -21,12 +21,14 @@ const (
 
 // Table is safe for concurrent use. The zero value is empty.
 type Table struct {
-	// MemoryLimit, if not 0, is the bytes from which locks are granted but not recorded. That has the effect of losing them.
+	// MemoryLimit, if not 0, is the bytes of the locks from which TryAcquire refuses further ones.
 	MemoryLimit int64
 
 	mutex  sync.Mutex
 	locks  map[string]*lock
 	owners map[uint64]*owner
+	// sizeBytes is the memory of locks.
+	sizeBytes int64
 	// admissions holds the prewrites that have passed the table and are not applied yet.
 	admissions  map[*admission]struct{}
 	recoveries  []*Recovery
@@ -70,6 +72,8 @@ type lock struct {
 	// queue has the holders that strengthen their locks, and then the other waiters in order of arrival.
 	queue []*Waiter
 }
+
+func (l *lock) getSizeBytes() int64 { return lockBytes + int64(max(len(l.key)-shortKeyBytes, 0)) }
 
 func (l *lock) findGrant(holder *owner) int {
 	return slices.IndexFunc(l.grants, func(granted grant) bool { return granted.owner == holder })
@@ -124,6 +128,8 @@ type Request struct {
 // Result is what became of a Request.
 type Result struct {
 	IsGranted bool
+	// IsOutOfMemory is set if Table.MemoryLimit has refused the request.
+	IsOutOfMemory bool
 	// PreviousMode is the owner's mode before the request.
 	PreviousMode protocol.RowLockMode
 	// LeaseID is the protocol.LockedRow.LeaseId of a grant.
@@ -202,7 +208,9 @@ func (t *Table) TryAcquire(identity *protocol.RowLockOwner, mode protocol.RowLoc
 	requester := t.openOwnerLocked(identity)
 	var admissions Admissions
 	for i, request := range requests {
-		if results[i] = t.tryAcquireLocked(requester, mode, request); results[i].IsGranted {
+		if t.MemoryLimit > 0 && t.sizeBytes >= t.MemoryLimit && len(requester.locks) >= minRecordedCount && t.locks[string(request.Key)] == nil {
+			results[i].IsOutOfMemory = true
+		} else if results[i] = t.tryAcquireLocked(requester, mode, request); results[i].IsGranted {
 			admissions = t.appendAdmissionsLocked(admissions, request.Key, mode)
 		}
 	}
@@ -210,10 +218,6 @@ func (t *Table) TryAcquire(identity *protocol.RowLockOwner, mode protocol.RowLoc
 }
 
 func (t *Table) tryAcquireLocked(requester *owner, mode protocol.RowLockMode, request Request) Result {
-	isFull := t.MemoryLimit > 0 && int64(len(t.locks))*lockBytes >= t.MemoryLimit
-	if isFull && len(requester.locks) >= minRecordedCount && t.locks[string(request.Key)] == nil {
-		return Result{IsGranted: true}
-	}
 	requested := t.openLockLocked(request.Key)
 	result := Result{PreviousMode: requested.getMode(requester)}
 	if result.IsGranted = (len(requested.queue) == 0 || result.PreviousMode != protocol.RowLockNone) && requested.isCompatible(requester, mode); result.IsGranted {
@@ -228,7 +232,7 @@ func (t *Table) openLockLocked(key keys.Key) *lock {
 	opened := t.locks[string(key)]
 	if opened == nil {
 		opened = &lock{key: string(key)}
-		t.locks[opened.key] = opened
+		t.locks[opened.key], t.sizeBytes = opened, t.sizeBytes+opened.getSizeBytes()
 	}
 	return opened
 }
@@ -259,6 +263,7 @@ func (t *Table) lowerLocked(held *lock, holder *owner, mode protocol.RowLockMode
 func (t *Table) settleLocked(held *lock) {
 	if held.grantQueued(); len(held.grants) == 0 {
 		delete(t.locks, held.key)
+		t.sizeBytes -= held.getSizeBytes()
 	}
 }
 

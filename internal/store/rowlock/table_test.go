@@ -109,7 +109,8 @@ func TestLargeTransactionIsBoundedAndReleasedInSteps(t *testing.T) {
 			requests[i].Key = keys.Key(fmt.Sprint(i))
 		}
 		results, _ := table.TryAcquire(&protocol.RowLockOwner{Id: 1}, exclusive, requests)
-		require.True(t, results[len(results)-1].IsGranted)
+		require.True(t, results[2*minRecordedCount-1].IsGranted)
+		require.Equal(t, Result{IsOutOfMemory: true}, results[2*minRecordedCount])
 		enqueue(table, 2, exclusive)
 		require.Len(t, table.locks, 2*minRecordedCount+1)
 
@@ -142,6 +143,11 @@ func newReport(ownerID uint64, mode protocol.RowLockMode, sequence uint64) *prot
 	return &protocol.RowLockReport{Owner: &protocol.RowLockOwner{Id: ownerID}, Keys: [][]byte{row.Key}, Modes: []protocol.RowLockMode{mode}, Sequence: sequence}
 }
 
+func finishRecovery(table *Table, recovery *Recovery, reports []*protocol.RowLockReport, isComplete bool) {
+	table.AddReports(recovery, reports)
+	table.FinishRecovery(recovery, isComplete)
+}
+
 func beginRecovery(table *Table) *Recovery {
 	return table.BeginRecovery(keys.NewSpanSet(keys.PointSpan(row.Key)))
 }
@@ -153,7 +159,7 @@ func TestRecoveredLocksFollowTheNoticesThatHaveOvertakenTheirReports(t *testing.
 		for _, ownerID := range []uint64{2, 3} {
 			table.ApplyNotice(&protocol.RowLockNotice{OwnerId: ownerID, Sequence: 5, LoweredKeys: [][]byte{row.Key}, LoweredModes: []protocol.RowLockMode{protocol.RowLockNone}})
 		}
-		table.FinishRecovery(recovery, []*protocol.RowLockReport{newReport(1, shared, 0), newReport(2, shared, 4), newReport(3, shared, 5)}, true)
+		finishRecovery(table, recovery, []*protocol.RowLockReport{newReport(1, shared, 0), newReport(2, shared, 4), newReport(3, shared, 5)}, true)
 		require.Equal(t, []uint64{3}, listHolders(table))
 		time.Sleep(timeouts.RowLockLease + time.Millisecond)
 		require.Empty(t, listGrants(table))
@@ -165,7 +171,7 @@ func TestRecoveryKeepsTheWaitersAndShowsDeadlocks(t *testing.T) {
 		enqueue(table, 1, exclusive)
 		waiter, report := enqueue(table, 2, exclusive), newReport(3, exclusive, 1)
 		report.AwaitedKey = []byte("other")
-		table.FinishRecovery(beginRecovery(table), []*protocol.RowLockReport{report}, false)
+		finishRecovery(table, beginRecovery(table), []*protocol.RowLockReport{report}, false)
 		require.Equal(t, []uint64{3}, listHolders(table))
 		blockers := table.FindBlockers(2, row.Key)
 		require.Len(t, blockers, 1)
@@ -179,11 +185,11 @@ func TestRecoveryKeepsTheWaitersAndShowsDeadlocks(t *testing.T) {
 func TestSupersededRecoveryKeepsLaterGrants(t *testing.T) {
 	runOnTable(t, func(t *testing.T, table *Table) {
 		withoutLocks, withEarlierHolder := beginRecovery(table), beginRecovery(table)
-		table.FinishRecovery(beginRecovery(table), nil, true)
+		finishRecovery(table, beginRecovery(table), nil, true)
 		enqueue(table, 1, exclusive)
-		table.FinishRecovery(withoutLocks, nil, true)
+		finishRecovery(table, withoutLocks, nil, true)
 		require.Equal(t, []uint64{1}, listHolders(table))
-		table.FinishRecovery(withEarlierHolder, []*protocol.RowLockReport{newReport(2, exclusive, 1)}, true)
+		finishRecovery(table, withEarlierHolder, []*protocol.RowLockReport{newReport(2, exclusive, 1)}, true)
 		require.Equal(t, []uint64{1}, listHolders(table))
 	})
 }
@@ -192,9 +198,9 @@ func TestOnlyACompleteRecoveryRemovesTheLocksOfUnreportedKeys(t *testing.T) {
 	runOnTable(t, func(t *testing.T, table *Table) {
 		enqueue(table, 1, exclusive)
 		table.TryAcquire(&protocol.RowLockOwner{Id: 2}, shared, []Request{{Key: keys.Key("outside")}})
-		table.FinishRecovery(beginRecovery(table), nil, false)
+		finishRecovery(table, beginRecovery(table), nil, false)
 		require.Equal(t, []uint64{1, 2}, listHolders(table))
-		table.FinishRecovery(beginRecovery(table), nil, true)
+		finishRecovery(table, beginRecovery(table), nil, true)
 		require.Equal(t, []uint64{2}, listHolders(table))
 	})
 }

@@ -1,7 +1,6 @@
 package dml
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -143,7 +142,8 @@ func (w *Writer) insertRow(ctx context.Context, row []types.Datum) error {
 
 // insertUnique writes a row or an index entry whose key must be unused.
 func (w *Writer) insertUnique(ctx context.Context, key keys.Key, value []byte) error {
-	if w.staging != nil {
+	// The transaction's own lock of a referenced key would refuse the staged insert.
+	if w.staging != nil && !w.Buffer.Transaction.HasIncrementLock(key) {
 		return w.stageInsert(key, value)
 	}
 	if w.needsCheck(keys.DecodeTableID(key)) {
@@ -152,8 +152,7 @@ func (w *Writer) insertUnique(ctx context.Context, key keys.Key, value []byte) e
 			return err
 		}
 		if locked.Value != nil {
-			// The key may be derived from a row whose lock was lost.
-			return cmp.Or(w.Buffer.Transaction.CheckRowLocks(ctx, func(keys.TableID) bool { return true }), error(NewUniqueViolation(w.getFormat().FindOwner(key), key)))
+			return NewUniqueViolation(w.getFormat().FindOwner(key), key)
 		}
 		if err := w.Buffer.checkUnchanged(key, locked); err != nil {
 			return err

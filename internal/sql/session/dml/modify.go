@@ -121,13 +121,41 @@ func (w *Writer) lockPoint(ctx context.Context, key keys.Key, point *planner.Poi
 			if locked.Value == nil {
 				buffer.releaseUnwritten(mark, key)
 			}
-			return w.decodeMatch(key, locked.Value, point)
+			return w.recheckPoint(key, locked.Value, point)
 		}
 	}
 	if err := buffer.checkUnchanged(key, locked); err != nil {
 		return nil, err
 	}
 	return row, nil
+}
+
+// recheckPoint is decodeMatch for the newest version of a row that has matched in the snapshot.
+func (w *Writer) recheckPoint(key keys.Key, value []byte, point *planner.PointWrite) ([]types.Datum, error) {
+	row, err := w.decodeMatch(key, value, point)
+	if row == nil && value != nil && err == nil {
+		err = w.keepSkippedRow(key, value)
+	}
+	return row, err
+}
+
+// keepSkippedRow takes a row that stays locked, as in PostgreSQL, although the statement does not change it. The commit then verifies that lock.
+func (w *Writer) keepSkippedRow(key keys.Key, value []byte) error {
+	if err := w.Buffer.beginWrite(key).RewriteUnchanged(key, value); err != nil {
+		return err
+	}
+	return w.Buffer.chargeMemory(w.deferredBytes)
+}
+
+// KeepSkippedRows follows the recheck of ChangedRows.
+func (w *Writer) KeepSkippedRows() (err error) {
+	for i := 0; i < len(w.ChangedRows) && err == nil; i++ {
+		if err = w.routeRow(w.ChangedRows[i]); err == nil {
+			w.encodeRow(w.ChangedRows[i])
+			err = w.keepSkippedRow(w.key, w.value)
+		}
+	}
+	return err
 }
 
 // decodeMatch returns nil if value is nil or does not pass the filter.

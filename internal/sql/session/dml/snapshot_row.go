@@ -45,7 +45,7 @@ func (w *Writer) lockSnapshotRow(ctx context.Context, key keys.Key, point *plann
 	} else if !locked[0].IsChanged {
 		return row, value, nil
 	}
-	if row, err = w.decodeMatch(key, locked[0].Value, point); row == nil {
+	if row, err = w.recheckPoint(key, locked[0].Value, point); row == nil {
 		return nil, nil, err
 	}
 	return row, locked[0].Value, nil

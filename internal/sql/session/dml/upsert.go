@@ -66,11 +66,16 @@ func (w *Writer) findConflict(ctx context.Context, proposed []types.Datum) (_ *c
 
 // resolveConflict applies DO NOTHING or DO UPDATE if a stored row conflicts with proposed.
 func (w *Writer) resolveConflict(ctx context.Context, proposed []types.Datum) (isResolved bool, err error) {
-	for ctx.Err() == nil {
+	for previous := (conflict{}); ctx.Err() == nil; {
 		found, err := w.findConflict(ctx, proposed)
 		if found == nil || err != nil || len(w.Write.OnConflict.AssignedColumns) == 0 {
 			return found != nil, err
 		}
+		if bytes.Equal(found.key, previous.key) && bytes.Equal(found.Value, previous.Value) {
+			// The transaction has held the entry's row since it lacked the key. So that row hides a stored one: its insert is unchecked, or its lock was lost.
+			return false, w.Buffer.Transaction.NewConflictError(found.key)
+		}
+		previous = *found
 		existing, err := w.lockConflictingRow(ctx, found)
 		if err != nil {
 			return false, err
@@ -120,11 +125,7 @@ func (w *Writer) updateConflictingRow(ctx context.Context, existing, proposed []
 	if passes, err := w.passesFilter(clause.Filter, input); err != nil {
 		return err
 	} else if !passes {
-		// As in PostgreSQL, the row stays locked.
-		if err := w.Buffer.beginWrite(key).RewriteUnchanged(key, w.Table.Codec().AppendValue(nil, existing)); err != nil {
-			return err
-		}
-		return w.Buffer.chargeMemory(w.deferredBytes)
+		return w.keepSkippedRow(key, w.Table.Codec().AppendValue(nil, existing))
 	}
 	updated, err := w.assignColumns(input, clause.AssignedColumns, clause.Values)
 	if err != nil {
