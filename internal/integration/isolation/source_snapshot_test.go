@@ -92,3 +92,62 @@ func TestCopyFromANamedSnapshotNeedsThePrivilegesOfBothTimes(t *testing.T) {
 		}
 	})
 }
+
+func TestInsertWithinWithReadsTheSource(t *testing.T) {
+	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
+		const (
+			useSource = "BEGIN; SET LOCAL tessel.source_snapshot = 'close'; "
+			undo      = "undone AS (INSERT INTO accounts SELECT * FROM %s ON CONFLICT (id) DO UPDATE SET balance = excluded.balance RETURNING *)"
+		)
+		f.First.Run("CREATE ROLE clerk LOGIN; CREATE TABLE dropped AS SELECT 3 AS id, 7 AS balance")
+		f.First.Run("CALL tessel.create_snapshot('close')")
+		f.First.Run("UPDATE accounts SET balance = id; DROP TABLE dropped; CREATE TABLE audit (total bigint); INSERT INTO audit VALUES (5)")
+		undoAll := fmt.Sprintf(undo, "accounts")
+		for _, test := range []struct{ statement, result, balances string }{
+			{"WITH " + undoAll + " SELECT count(*) FROM undone", "3", "300"},
+			{"WITH " + fmt.Sprintf(undo, "dropped") + " SELECT balance FROM undone", "7", "10"},
+			// The main SELECT reads the present, and an item that an INSERT reads is a part of its query.
+			{"WITH " + undoAll + " SELECT sum(undone.balance), sum(accounts.balance), min(total) FROM undone JOIN accounts USING (id), audit", "300|6|5", "300"},
+			{"WITH base AS (TABLE accounts), old AS (TABLE base), " + fmt.Sprintf(undo, "old") + " SELECT sum(balance) FROM old", "300", "300"},
+			{"WITH " + undoAll + " INSERT INTO audit SELECT sum(undone.balance + accounts.balance) FROM undone JOIN accounts USING (id) RETURNING total", "600", "300"},
+			{"WITH locked AS (SELECT * FROM audit FOR UPDATE), " + undoAll + " UPDATE audit SET total = (SELECT sum(balance) FROM accounts, locked) RETURNING total", "6", "300"},
+			{"WITH one AS (SELECT id FROM accounts WHERE balance = 1), removed AS (DELETE FROM accounts WHERE id IN (TABLE one) RETURNING id) " +
+				"INSERT INTO accounts SELECT id + 10, balance FROM accounts JOIN removed USING (id) RETURNING *", "11|100", "105"},
+		} {
+			f.First.RequireResult(useSource+test.statement, test.result)
+			f.First.RequireResult("SELECT sum(balance) FROM accounts", test.balances)
+			f.First.Run("ROLLBACK")
+		}
+		f.First.Run("GRANT ALL ON accounts, audit TO clerk")
+		clerk := f.ConnectAs("clerk")
+		clerk.Run("SET tessel.source_snapshot = 'close'")
+		clerk.RequireDenied("WITH " + undoAll + " SELECT 1")
+		clerk.RequireResult("WITH added AS (INSERT INTO audit VALUES (1)) SELECT sum(balance) FROM accounts", "6")
+		clerk.RequireDenied("WITH added AS (INSERT INTO audit VALUES (1)) SELECT * FROM tessel.locks")
+
+		f.Second.Run("SET tessel.source_snapshot = 'close'")
+		f.Second.RequireError("WITH old AS (SELECT * FROM accounts FOR UPDATE), "+fmt.Sprintf(undo, "old")+" SELECT 1", sqlerror.FeatureNotSupported)
+		var balance int64
+		require.NoError(t, f.Second.QueryRow(t.Context(), "WITH "+fmt.Sprintf(undo, "dropped WHERE id = $1")+" SELECT balance + $2 FROM undone", 3, 1).Scan(&balance))
+		require.EqualValues(t, 8, balance)
+	})
+}
+
+func TestTargetOfAnInsertFromASourceHasThePresentTypes(t *testing.T) {
+	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
+		f.First.Run(`CREATE DOMAIN amount AS int CHECK (VALUE < 1000); CREATE TYPE status AS ENUM ('open', 'paid');
+			CREATE TABLE invoices (id int PRIMARY KEY, status status); INSERT INTO invoices VALUES (500, 'paid'); CREATE SEQUENCE numbers`)
+		f.First.Run("CALL tessel.create_snapshot('close')")
+		f.First.Run("DROP DOMAIN amount; DROP SEQUENCE numbers; CREATE DOMAIN amount AS int CHECK (VALUE < 100); ALTER TYPE status ADD VALUE 'draft' BEFORE 'open'")
+		f.First.Run(`CREATE DOMAIN later AS int; CREATE TABLE payments (id int CHECK (id::amount IS NOT NULL));
+			CREATE TABLE copies (id int CHECK (id::later > 0), old status, new status DEFAULT 'draft'::status)`)
+
+		f.First.Run("SET tessel.source_snapshot = 'close'")
+		f.First.RequireError("INSERT INTO payments SELECT id FROM invoices", sqlerror.CheckViolation)
+		f.First.RequireResult("INSERT INTO copies TABLE invoices RETURNING id::later, old, new", "500|paid|draft")
+		f.First.RequireResult("INSERT INTO copies VALUES (500::amount, 'draft', DEFAULT) RETURNING *", "500|draft|draft")
+		f.First.RequireResult("INSERT INTO invoices TABLE invoices ON CONFLICT (id) DO UPDATE SET status = 'draft'::status RETURNING status", "draft")
+		f.First.RequireResult("WITH removed AS (DELETE FROM copies RETURNING old) INSERT INTO copies SELECT id, status FROM invoices, removed WHERE old = status RETURNING *", "500|paid|draft")
+		f.First.RequireError("INSERT INTO payments SELECT last_value FROM numbers", sqlerror.UndefinedTable)
+	})
+}

@@ -132,7 +132,7 @@ func (b *binder) lookupRelation(name *pg.RangeVar, required privilege.Set) *Rela
 }
 
 func (r *Relation) hasSameName(other *Relation) bool {
-	return r.Schema == other.Schema && r.Name == other.Name
+	return r.Schema == other.Schema && r.Name == other.Name && r.IsInSource == other.IsInSource
 }
 
 // bindTable returns the scan of a stored or virtual table.

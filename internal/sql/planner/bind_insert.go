@@ -70,6 +70,7 @@ func (b *binder) bindInsert(statement *pg.InsertStmt) boundStatement {
 		}
 		result.root, result.outputs = selected.node, b.completeRows(table, ordinals, [][]*expr.Expr{values})[0]
 	}
+	defer b.enterTargetCatalog()()
 	if statement.OnConflictClause != nil {
 		result.Write.OnConflict = b.bindOnConflict(target, statement.OnConflictClause)
 	}

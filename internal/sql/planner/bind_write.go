@@ -20,6 +20,7 @@ type writeTarget struct {
 }
 
 func (b *binder) bindWriteTarget(name *pg.RangeVar, required privilege.Set) writeTarget {
+	defer b.enterTargetCatalog()()
 	found := b.lookupRelation(name, required)
 	rejectIf(found.ViewQuery != "", "a write to a view")
 	rejectIf(found.Partitions != nil && !name.Inh, "a write to ONLY a partitioned table")
@@ -57,6 +58,7 @@ func (vr *valueResolver) coerceToColumn(value *expr.Expr, column schema.Column) 
 }
 
 func (b *binder) bindDefault(column schema.Column) *expr.Expr {
+	defer b.enterTargetCatalog()()
 	if column.Default == "" && column.Domain != nil && column.Generated == "" {
 		column.Default = column.Domain.Default
 	}
@@ -96,6 +98,7 @@ func (b *binder) bindColumnValue(s *scope, node *pg.Node, column schema.Column) 
 
 // bindChecks binds the checks of the domains of the columns of table, and then its own.
 func (b *binder) bindChecks(table *schema.Table) (checks []Check) {
+	defer b.enterTargetCatalog()()
 	for ordinal, column := range table.Columns {
 		if column.Domain != nil {
 			checks = append(checks, b.bindDomainChecks(column.Domain, expr.NewColumn(ordinal, column.Type))...)

@@ -22,8 +22,10 @@ const maxRelationCount = 2_000
 
 // environment is what all parts of a binder share.
 type environment struct {
-	catalog  Catalog
-	resolver *expr.Resolver
+	catalog Catalog
+	// presentCatalog is nil unless the statement reads a source.
+	presentCatalog Catalog
+	resolver       *expr.Resolver
 }
 
 // binder walks the syntax tree of one statement. It owns its position there, and leaves all other state to four
@@ -31,7 +33,7 @@ type environment struct {
 // which runBinder converts to an error.
 type binder struct {
 	planOptions
-	environment
+	*environment
 	values  *valueResolver
 	names   *nameResolver
 	builder *planBuilder
@@ -53,7 +55,7 @@ type bindFailure struct{ err error }
 
 // runBinder calls bind with a new binder and returns its result or its failure.
 func runBinder[T any](catalog Catalog, source string, parameterTypes []types.Type, bind func(*binder) T) (result T, err error) {
-	shared := environment{catalog, &expr.Resolver{ParameterTypes: append([]types.Type(nil), parameterTypes...)}}
+	shared := &environment{catalog: catalog, resolver: &expr.Resolver{ParameterTypes: append([]types.Type(nil), parameterTypes...)}}
 	b := &binder{environment: shared, source: source, values: &valueResolver{environment: shared}}
 	b.names = &nameResolver{environment: shared, values: b.values}
 	b.builder = &planBuilder{environment: shared, values: b.values, columns: &logical.ColumnAllocator{}, deferred: map[logical.ColumnID]deferredColumn{}}

@@ -35,6 +35,8 @@ type Relation struct {
 	OID uint32
 	// IsStored is false for the relations that the system defines.
 	IsStored bool
+	// IsInSource is set for a stored relation of the source of PlanWithSource.
+	IsInSource bool
 	// Table is set for a stored table.
 	Table *schema.Table
 	// Partitions is set for a partitioned table. Table is then its Table.

@@ -64,27 +64,44 @@ func PlanWithSteps(catalog Catalog, statement parser.Statement, parameterTypes [
 	if !HasModifyingWith(statement.Node) {
 		return Plan(catalog, statement, parameterTypes)
 	}
-	return runBinder(catalog, statement.Source, parameterTypes, func(b *binder) *Statement {
+	return planSteps(catalog, nil, statement, parameterTypes)
+}
+
+// planSteps plans a statement with a data-modifying WITH. source may be nil.
+func planSteps(present, source Catalog, statement parser.Statement, parameterTypes []types.Type) (*Statement, error) {
+	return runBinder(present, statement.Source, parameterTypes, func(b *binder) *Statement {
 		main := proto.CloneOf(statement.Node)
 		clause := *getWithParts(main).clause
 		*getWithParts(main).clause, b.withResults = nil, map[string]*Relation{}
-		// All parts are bound before any is planned, because they share the parameters.
 		parts, steps := make([]*pg.Node, len(clause.Ctes)+1), make([]Step, len(clause.Ctes)+1)
 		for i := range parts {
 			if parts[i] = main; i < len(clause.Ctes) {
 				parts[i] = extractItem(clause, i)
 			}
-			steps[i].Inputs = b.connectInputs(parts[i], clause.Ctes[:i])
+		}
+		readsSource := findSourceReaders(parts, clause.Ctes)
+		getCatalog := func(partIndex int) (Catalog, planOptions) {
+			if source != nil && readsSource[partIndex] {
+				return source, planOptions{withResults: b.withResults, targetCatalog: present}
+			}
+			return present, b.planOptions
+		}
+		// All parts are bound before any is planned, because they share the parameters.
+		for i, part := range parts {
+			steps[i].Inputs = b.connectInputs(part, clause.Ctes[:i])
+			catalog, options := getCatalog(i)
 			columns := must(runBinder(catalog, statement.Source, nil, func(inner *binder) []Column {
-				inner.withResults, inner.resolver.ParameterTypes = b.withResults, b.resolver.ParameterTypes
-				columns := inner.bindStatement(parts[i]).Columns
+				inner.setOptions(options)
+				inner.resolver.ParameterTypes = b.resolver.ParameterTypes
+				columns := inner.bindStatement(part).Columns
 				b.resolver.ParameterTypes = inner.resolver.ParameterTypes
 				return columns
 			}))
 			b.withResults[strconv.Itoa(i)] = &Relation{Schema: WithSchema, Name: strconv.Itoa(i), Columns: columns, RowCount: lockedRowCountEstimate}
 		}
 		for i, part := range parts {
-			steps[i].Statement = must(planStatement(catalog, parser.Statement{Node: part, Source: statement.Source}, b.values.getParameterTypes(), b.planOptions))
+			catalog, options := getCatalog(i)
+			steps[i].Statement = must(planStatement(catalog, parser.Statement{Node: part, Source: statement.Source}, b.values.getParameterTypes(), options))
 		}
 		last := len(steps) - 1
 		for variant := steps[last].Statement; variant != nil; variant = variant.Restricted {

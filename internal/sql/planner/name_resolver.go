@@ -23,7 +23,7 @@ type QualifiedName struct{ Schema, Name string }
 
 // nameResolver finds relations and types in the catalog, and owns the lists of those that a statement uses.
 type nameResolver struct {
-	environment
+	*environment
 	values *valueResolver
 	// isStored is set within SQL that the catalog stores, in which a name without a schema is one of publicSchema.
 	isStored bool

@@ -11,7 +11,7 @@ import (
 
 // planBuilder assembles logical nodes from bound expressions, and owns their columns.
 type planBuilder struct {
-	environment
+	*environment
 	values  *valueResolver
 	columns *logical.ColumnAllocator
 	// deferred holds the columns that expressions refer to before any node computes them.

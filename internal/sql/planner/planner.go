@@ -47,12 +47,19 @@ type planOptions struct {
 	hasCandidateLimit bool
 	// withResults has the tables of WithSchema, by name.
 	withResults map[string]*Relation
+	// targetCatalog is nil, or the present for a statement that is planned in a source.
+	targetCatalog Catalog
+}
+
+func (b *binder) setOptions(options planOptions) {
+	b.planOptions, b.names.isStored, b.presentCatalog = options, options.isStoredQuery, options.targetCatalog
 }
 
 func planStatement(catalog Catalog, statement parser.Statement, parameterTypes []types.Type, options planOptions) (*Statement, error) {
 	return runBinder(catalog, statement.Source, parameterTypes, func(b *binder) *Statement {
-		b.planOptions, b.names.isStored = options, options.isStoredQuery
+		b.setOptions(options)
 		bound := b.bindStatement(statement.Node)
+		bound.ReadsSource = options.targetCatalog != nil
 		hasDependentCalls := b.calls.checkStatefulCalls(bound)
 		bound.ParameterTypes, bound.Dependencies, bound.Accesses = b.values.getParameterTypes(), b.names.dependencies, b.names.accesses
 		bound.ChangesSettings, bound.UsesAllColumns = slices.ContainsFunc(b.calls.statefulCalls, statefulCall.isSetConfig), b.builder.usesAllColumns

@@ -28,7 +28,7 @@ var listClauseNames = []string{"SELECT", "VALUES", "UPDATE", "RETURNING", "ON CO
 
 // callTracker owns the stateful calls of a statement, and refuses those without a defined order.
 type callTracker struct {
-	environment
+	*environment
 	values  *valueResolver
 	builder *planBuilder
 	// statefulCalls holds the calls that checkStatefulCalls examines, and callList is the list of the query being bound.

@@ -27,6 +27,8 @@ type Statement struct {
 	Restricted *Statement
 	// ChangesSettings is set if the statement may call set_config, also through a view or a default.
 	ChangesSettings bool
+	// ReadsSource is set if Query was planned in the source of PlanWithSource. Each of Steps has its own.
+	ReadsSource bool
 	// UsesAllColumns is set if the statement has a star, a whole row, a natural join or aliases for the columns of a table.
 	UsesAllColumns bool
 	// HasStatefulCalls is set if it uses a sequence or a setting.

@@ -13,7 +13,7 @@ import (
 
 // valueResolver builds typed expressions, and owns what a statement knows of them beyond their expr.Expr.
 type valueResolver struct {
-	environment
+	*environment
 	// domains has the bound expressions whose type is a domain.
 	domains map[*expr.Expr]*schema.UserType
 	// hasFoldedType is set once a call has become a constant that describes a type, such as the last label of an enum.

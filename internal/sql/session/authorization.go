@@ -28,9 +28,12 @@ type requirement struct {
 	view *catalog.Relation
 }
 
-// listRequirements omits virtual tables, which restrict their own rows.
-func listRequirements(planned *planner.Statement, snapshot *catalog.Snapshot) (requirements []requirement) {
+// listRequirements omits virtual tables, which restrict their own rows. isSource is as in newCachedPlan.
+func listRequirements(planned *planner.Statement, snapshot *catalog.Snapshot, isSource bool) (requirements []requirement) {
 	for _, access := range planned.Accesses {
+		if access.Relation.IsInSource != isSource {
+			continue
+		}
 		required := requirement{relation: snapshot.Lookup(access.Relation.Schema, access.Relation.Name), privileges: access.Privileges}
 		if access.View != nil {
 			required.view = snapshot.Lookup(access.View.Schema, access.View.Name)
@@ -38,6 +41,9 @@ func listRequirements(planned *planner.Statement, snapshot *catalog.Snapshot) (r
 		if access.Relation.IsStored && (required.view == nil || required.view.Owner != catalog.AdministratorID) && !slices.Contains(requirements, required) {
 			requirements = append(requirements, required)
 		}
+	}
+	if isSource {
+		return requirements
 	}
 	for _, lock := range planned.ListLocks() {
 		requirements = append(requirements, requirement{relation: snapshot.LookupTable(lock.Table), privileges: privilege.Update})

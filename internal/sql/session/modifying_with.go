@@ -16,16 +16,28 @@ type stepResults struct {
 	rows   [][][]types.Datum
 	hasRun []bool
 	memory admission.MemoryAccount
+	// source is that of the statement, or nil.
+	source *pinnedSnapshot
+}
+
+// getSource returns the source if part reads it, and otherwise nil.
+func (r *stepResults) getSource(part *planner.Statement) *pinnedSnapshot {
+	if part.ReadsSource {
+		return r.source
+	}
+	return nil
 }
 
 // runWithSteps runs the statement after the steps that it reads. As in PostgreSQL, the other writes follow in reverse order.
 func (x *execution) runWithSteps(planned *cachedPlan, statistics *exec.Statistics) (tag CommandTag, err error) {
 	x.steps = &stepResults{rows: make([][][]types.Datum, len(planned.Steps)), hasRun: make([]bool, len(planned.Steps))}
 	x.steps.memory.Pool, x.steps.memory.Limit = x.session.engine.config.Memory, x.settings.QueryMemoryLimit
+	x.steps.source, x.source = x.source, nil
 	x.pinned = &pinnedSnapshot{rows: x.freezeRows(), catalog: x.snapshot}
+	x.source = x.steps.getSource(planned.Statement)
 	defer func() {
 		x.steps.memory.Clear()
-		x.steps, x.pinned = nil, nil
+		x.source, x.steps, x.pinned = x.steps.source, nil, nil
 	}()
 	if err := x.runSteps(planned, planned.Inputs); err != nil {
 		return tag, err
@@ -56,7 +68,7 @@ func (x *execution) runSteps(planned *cachedPlan, indexes []int) error {
 			stepPlan.target = x.snapshot.LookupTable(step.Write.Table)
 		}
 		nested.outcome, nested.cursor, nested.isNested, nested.changes = outcome{}, nil, true, nil
-		nested.plan = &stepPlan
+		nested.plan, nested.source = &stepPlan, x.steps.getSource(step.Statement)
 		nested.sink = collectRows(&x.steps.memory, &x.steps.rows[index])
 		nested.prepared = &Prepared{statement: &statement{Statement: x.prepared.statement.Statement}} // Its plan has a history of its own.
 		_, err := nested.runPlan(&stepPlan, nil)

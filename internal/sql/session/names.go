@@ -57,6 +57,8 @@ func (e *Engine) newPlanningResolver(ctx context.Context, snapshot *catalog.Snap
 type nameResolver struct {
 	// hasVolatileSettings is set for a statement that calls set_config.
 	hasVolatileSettings bool
+	// isSource is set for the earlier catalog in which the query of an INSERT is planned.
+	isSource bool
 
 	ctx         context.Context
 	engine      *Engine
@@ -122,7 +124,7 @@ func (r *nameResolver) LookupRelation(schemaName, name string) (*planner.Relatio
 	if stored == nil || !stored.HasColumns() {
 		return nil, nil
 	}
-	relation := &planner.Relation{Schema: stored.Schema, Name: name, OID: system.GetRelationOID(stored), IsStored: true, Table: stored.Table}
+	relation := &planner.Relation{Schema: stored.Schema, Name: name, OID: system.GetRelationOID(stored), IsStored: true, IsInSource: r.isSource, Table: stored.Table}
 	switch {
 	case stored.Table != nil:
 		if partitioned := r.getSnapshot().GetPartitioned(stored); partitioned != nil {

@@ -5,15 +5,10 @@ import (
 	"context"
 	"slices"
 
-	pg "github.com/pganalyze/pg_query_go/v6"
-	"google.golang.org/protobuf/proto"
-
-	"tessel/internal/keys"
 	"tessel/internal/protocol"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/parser"
 	"tessel/internal/sql/planner"
-	"tessel/internal/sql/session/ddl"
 	"tessel/internal/sql/session/settings"
 	"tessel/internal/sqlerror"
 	"tessel/internal/types"
@@ -31,7 +26,7 @@ func (e *Engine) getSourceTimestamp(ctx context.Context, statement *statement, v
 		if name == "" || slices.ContainsFunc(options[index+1:], parser.IsSnapshotOption) {
 			return 0, sqlerror.New(sqlerror.InvalidParameterValue, `parameter "snapshot" must be specified once, with a string constant`)
 		}
-	case create == nil && statement.query.GetInsertStmt().GetSelectStmt() == nil:
+	case create == nil && !planner.HasInsertQuery(statement.query):
 		return 0, nil
 	case name == "":
 		return values.SourceTimestamp, e.checkReadTimestamp(ctx, settings.SourceTimestamp, values.SourceTimestamp)
@@ -76,69 +71,36 @@ func (x *execution) closeSource() {
 	}
 }
 
-// targetSchemaName cannot occur in SQL text. So the target of a copy may have the name of one of its sources.
-const targetSchemaName = "\x00"
-
-// copyResolver resolves names in a named snapshot, except that of the table that is written.
-type copyResolver struct {
-	*nameResolver
-	target *planner.Relation
-}
-
-func (r copyResolver) LookupRelation(schemaName, name string) (*planner.Relation, error) {
-	if schemaName == targetSchemaName {
-		return r.target, nil
-	}
-	return r.nameResolver.LookupRelation(schemaName, name)
-}
-
-// copyPlan is the plan of an INSERT whose query reads a named snapshot. Its cachedPlan names only the target.
+// copyPlan is the plan of a statement in which the query of an INSERT reads a source. Its cachedPlan names only the relations of the present.
 type copyPlan struct {
 	*cachedPlan
-	// reads has the same Statement, with the relations and requirements in the snapshot.
+	// reads has the same Statement, with the relations and requirements in the source.
 	reads *cachedPlan
 }
 
-// planCopy plans statement, an INSERT, with its table in present and its query in past.
+// planCopy plans statement with the query of each INSERT in past, and everything else in present.
 func (e *Engine) planCopy(
 	ctx context.Context, statement parser.Statement, parameterTypes []types.Type, past, present *catalog.Snapshot, path catalog.SearchPath,
 ) (copyPlan, error) {
-	insert := proto.CloneOf(statement.Node.GetInsertStmt())
-	stored, err := ddl.LookupRelation(present, path, insert.Relation, "table")
+	presentNames, pastNames := e.newPlanningResolver(ctx, present, path), e.newPlanningResolver(ctx, past, path)
+	defer presentNames.memory.Clear()
+	defer pastNames.memory.Clear()
+	pastNames.isSource = true
+	planned, err := planner.PlanWithSource(presentNames, pastNames, statement, parameterTypes)
 	if err != nil {
 		return copyPlan{}, err
-	}
-	names := copyResolver{nameResolver: e.newPlanningResolver(ctx, past, path)}
-	defer names.memory.Clear()
-	if names.target, err = e.newStoredResolver(ctx, present).LookupRelation(stored.Schema, stored.Name); err != nil {
-		return copyPlan{}, err
-	}
-	insert.Relation.Schemaname, statement.Node = targetSchemaName, &pg.Node{Node: &pg.Node_InsertStmt{InsertStmt: insert}}
-	planned, err := planner.Plan(names, statement, parameterTypes)
-	if err != nil {
-		return copyPlan{}, err
-	} else if len(planned.ListLocks()) > 0 || planned.ChangesSettings {
+	} else if planned.ChangesSettings || locksSource(planned) {
 		return copyPlan{}, sqlerror.Unsupported("a locking clause or set_config() in a query that reads the past")
 	}
-	writes := &cachedPlan{
-		Statement: planned, path: path, target: stored, tableIDs: []keys.TableID{stored.ID},
-		clockReadings: planned.Query.ListClockReadings(), vectorNodeCount: planned.Query.CountVectorNodes(),
-	}
-	var pastAccesses planner.Statement
-	for _, access := range planned.Accesses {
-		if access.Relation == names.target {
-			writes.requirements = append(writes.requirements, requirement{relation: stored, privileges: access.Privileges})
-		} else {
-			pastAccesses.Accesses = append(pastAccesses.Accesses, access)
-		}
-	}
-	reads := &cachedPlan{Statement: planned, requirements: listRequirements(&pastAccesses, past)}
-	for _, dependency := range planned.Dependencies {
-		if dependency.IsStored && dependency != names.target {
-			reads.relations = append(reads.relations, past.Lookup(dependency.Schema, dependency.Name))
-		}
-	}
-	return copyPlan{writes, reads}, nil
+	return copyPlan{newCachedPlan(planned, present, false), newCachedPlan(planned, past, true)}, nil
+}
+
+// locksSource reports whether a part of planned that reads its source has a locking clause.
+func locksSource(planned *planner.Statement) bool {
+	main := *planned
+	main.Steps = nil
+	return main.ReadsSource && len(main.ListLocks()) > 0 ||
+		slices.ContainsFunc(planned.Steps, func(step planner.Step) bool { return locksSource(step.Statement) })
 }
 
 // authorizeSource checks a plan of x.source like a read at its timestamp, and returns the variant that the role may run.
@@ -148,7 +110,7 @@ func (x *execution) authorizeSource(planned *cachedPlan) (*cachedPlan, error) {
 	return past.restrictPlan(planned), cmp.Or(past.requirePrivileges(planned.requirements...), x.checkCopiesComplete(planned, past.snapshot))
 }
 
-// getCopyPlan returns the plan of statement, an INSERT, with its query in x.source, if the role may run it.
+// getCopyPlan returns the plan of statement with the query of each INSERT in x.source, if the role may run it.
 func (x *execution) getCopyPlan(statement parser.Statement, parameterTypes []types.Type) (*cachedPlan, error) {
 	planned, err := x.session.engine.planCopy(x.ctx, statement, parameterTypes, x.source.catalog, x.snapshot, x.SearchPath())
 	if err != nil {
@@ -165,18 +127,24 @@ func (x *execution) getCopyPlan(statement parser.Statement, parameterTypes []typ
 		return nil, err
 	}
 	planned.Statement = reads.Statement
-	return planned.cachedPlan, x.checkTablesIntact(planned.cachedPlan)
+	return x.restrictPlan(planned.cachedPlan), x.checkTablesIntact(planned.cachedPlan)
 }
 
 // getSourcePlan is getPlan for a statement that reads x.source. For a CREATE TABLE AS it plans only the query.
 func (x *execution) getSourcePlan() (*cachedPlan, error) {
 	statement := x.prepared.statement
-	if statement.query.GetInsertStmt() == nil {
+	if statement.Node.GetCreateTableAsStmt() != nil {
 		planned, err := x.session.getPreparedPlan(x.ctx, x.prepared, x.source.catalog)
 		if err != nil {
 			return nil, err
 		}
 		return x.authorizeSource(planned)
+	}
+	if statement.hasSteps {
+		// A part may read the present.
+		if err := x.lockIncrementedRows(); err != nil {
+			return nil, err
+		}
 	}
 	planned, err := x.getCopyPlan(parser.Statement{Node: statement.query, Source: statement.Source}, x.prepared.ParameterTypes)
 	if err == nil && statement.isData() {
@@ -190,7 +158,7 @@ func (x *execution) getSourcePlan() (*cachedPlan, error) {
 	} else if isOutdated {
 		return x.getPlan()
 	}
-	x.plan = planned
+	x.plan, x.session.transaction.followsDirectWrite = planned, !planned.hasQuery()
 	return planned, nil
 }
 
@@ -208,7 +176,7 @@ func (s *Session) planForDescription(ctx context.Context, statement *statement) 
 		return s.engine.getPlan(ctx, statement, present, path)
 	}
 	defer source.rows.Close()
-	if statement.query.GetInsertStmt() == nil {
+	if statement.Node.GetCreateTableAsStmt() != nil {
 		return s.engine.getPlan(ctx, statement, source.catalog, path)
 	}
 	planned, err := s.engine.planCopy(ctx, parser.Statement{Node: statement.query, Source: statement.Source}, statement.declaredTypes, source.catalog, present, path)

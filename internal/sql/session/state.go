@@ -60,7 +60,11 @@ func (x *execution) ReadVirtualTable(_ context.Context, schemaName, tableName st
 	if table := x.Registry().LookupTable(schemaName, tableName); table != nil {
 		return table.Read(x, visit)
 	}
-	lastValue, isCalled, err := x.Cluster().Catalog.Counters.ReadLastValue(x.ctx, x.snapshot.Lookup(schemaName, tableName))
+	sequence := x.snapshot.Lookup(schemaName, tableName)
+	if sequence == nil || sequence.Sequence == nil { // Only the source has it.
+		return sqlerror.New(sqlerror.UndefinedTable, "sequence %q no longer exists", tableName)
+	}
+	lastValue, isCalled, err := x.Cluster().Catalog.Counters.ReadLastValue(x.ctx, sequence)
 	if err != nil {
 		return err
 	}

@@ -118,6 +118,27 @@ func (s *statement) isAllowedAfterFailure() bool {
 	}
 }
 
+// newCachedPlan returns planned with its relations in snapshot: with isSource those of its source, and otherwise the others.
+func newCachedPlan(planned *planner.Statement, snapshot *catalog.Snapshot, isSource bool) *cachedPlan {
+	cached := &cachedPlan{
+		Statement: planned, requirements: listRequirements(planned, snapshot, isSource),
+		clockReadings: planned.Query.ListClockReadings(), vectorNodeCount: planned.Query.CountVectorNodes(),
+	}
+	for _, dependency := range planned.Dependencies {
+		if !dependency.IsStored || dependency.IsInSource != isSource {
+			continue
+		}
+		cached.relations = append(cached.relations, snapshot.Lookup(dependency.Schema, dependency.Name))
+		if dependency.Table != nil {
+			cached.tableIDs = append(cached.tableIDs, snapshot.LookupTable(dependency.Table).ID)
+		}
+	}
+	if planned.Write != nil && !isSource {
+		cached.target = snapshot.LookupTable(planned.Write.Table)
+	}
+	return cached
+}
+
 // getPlan returns the plan of statement.query in snapshot.
 func (e *Engine) getPlan(ctx context.Context, statement *statement, snapshot *catalog.Snapshot, path catalog.SearchPath) (*cachedPlan, error) {
 	generation := e.config.Catalog.Estimator.GetStatisticsGeneration()
@@ -136,21 +157,8 @@ func (e *Engine) getPlan(ctx context.Context, statement *statement, snapshot *ca
 	if err != nil {
 		return nil, err
 	}
-	cached := &cachedPlan{
-		Statement: planned, snapshot: weak.Make(snapshot), path: path, lookups: names.lookups,
-		statisticsGeneration: generation, requirements: listRequirements(planned, snapshot), clockReadings: planned.Query.ListClockReadings(),
-	}
-	for _, dependency := range planned.Dependencies {
-		if dependency.IsStored {
-			cached.relations = append(cached.relations, snapshot.Lookup(dependency.Schema, dependency.Name))
-		}
-		if dependency.IsStored && dependency.Table != nil {
-			cached.tableIDs = append(cached.tableIDs, snapshot.LookupTable(dependency.Table).ID)
-		}
-	}
-	if cached.vectorNodeCount = planned.Query.CountVectorNodes(); planned.Write != nil {
-		cached.target = snapshot.LookupTable(planned.Write.Table)
-	}
+	cached := newCachedPlan(planned, snapshot, false)
+	cached.snapshot, cached.path, cached.lookups, cached.statisticsGeneration = weak.Make(snapshot), path, names.lookups, generation
 	statement.lastPlan.Store(cached)
 	e.statements.dropOutdatedPlans(cached)
 	if expansionBytes := names.memory.GetUsed(); expansionBytes > statement.sizeBytes {
