@@ -109,6 +109,8 @@ type Check struct {
 	IsValidating bool
 	// Domain is nil for a constraint of the table.
 	Domain *schema.UserType
+	// Environment is nil in a plan. In the result of BindChecks, the caller may set it to replace the writer's.
+	Environment *expr.Environment
 }
 
 // PointWrite is an Update or Delete of at most one row.

@@ -104,7 +104,7 @@ func (x *execution) hasPrivileges(required requirement) bool {
 	if x.privileges.IsSuperuser {
 		return true
 	}
-	roleID, current := x.session.roleID, x.privileges
+	roleID, current := x.RoleID(), x.privileges
 	if required.view != nil {
 		roleID = required.view.Owner
 		current = current.Snapshot.ResolvePrivileges(roleID)
@@ -128,7 +128,7 @@ func (x *execution) isUncommitted(relation *catalog.Relation) bool {
 // getPrivileges returns what the session's role may do with relation.
 func (x *execution) getPrivileges(relation *catalog.Relation) privilege.Set {
 	if !x.privileges.IsSuperuser && x.isUncommitted(relation) {
-		return x.snapshot.ResolvePrivileges(x.session.roleID).Get(relation.ID)
+		return x.snapshot.ResolvePrivileges(x.RoleID()).Get(relation.ID)
 	}
 	return x.privileges.Get(relation.ID)
 }

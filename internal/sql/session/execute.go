@@ -58,6 +58,8 @@ type execution struct {
 	snapshot *catalog.Snapshot
 	// privileges is current once acquireSnapshot has returned.
 	privileges *catalog.Privileges
+	// ownerID is 0, or the role of privileges if that is not the session's. See restrictedState.
+	ownerID catalog.RoleID
 	// restarts has, by ID, the sequences that setval has changed. They are stored after the query.
 	restarts map[keys.TableID]*catalog.Relation
 	// listRowLocks is nil until its first use. Session.mu guards it.

@@ -163,6 +163,9 @@ func (x *execution) newNestedExecution(query foreignkey.Query) (*execution, erro
 	}
 	nested.startClock()
 	nested.plan, err = x.session.engine.getPlan(x.ctx, nested.prepared.statement, nested.snapshot, storedPath)
+	if err == nil && nested.plan.target != nil {
+		nested.environment.Session = x.getOwnerState(nested.plan.target)
+	}
 	return nested, err
 }
 

@@ -30,11 +30,18 @@ func (x *execution) newRouting(table *catalog.Relation) dml.Routing {
 	return dml.Routing{}
 }
 
-func (u partitionUser) BindChecks(table *schema.Table) ([]planner.Check, error) {
+func (u partitionUser) BindChecks(partition, parent *catalog.Relation, table *schema.Table) ([]planner.Check, error) {
 	if err := checkUniqueIndexesIntact(table); err != nil {
 		return nil, err
 	}
-	return planner.BindChecks(u.Names(), table)
+	checks, err := planner.BindChecks(u.Names(), table)
+	if partition.Owner != parent.Owner {
+		environment := u.restrictToOwner(u.environment, partition)
+		for i := range checks {
+			checks[i].Environment = environment
+		}
+	}
+	return checks, err
 }
 
 // UsePartition is admitStatement and beginWrite in the middle of a statement, which can no longer move to a newer snapshot.

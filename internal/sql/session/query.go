@@ -189,9 +189,14 @@ func (x *execution) runSelect(planned *cachedPlan, statistics *exec.Statistics) 
 }
 
 func (x *execution) newWriter(write *planner.Write, table *catalog.Relation) dml.Writer {
-	t := &x.session.transaction
+	t, environment := &x.session.transaction, &x.environment
+	if x.isRewrite {
+		environment = x.restrictToOwner(x.environment, table) // Only the query has expressions of the statement.
+	} else if x.session.isReplica {
+		environment.Session = x.getOwnerState(table)
+	}
 	return dml.Writer{
-		Buffer: &t.buffer, Write: write, Table: table, Environment: &x.environment, Routing: x.newRouting(table),
+		Buffer: &t.buffer, Write: write, Table: table, Environment: environment, Routing: x.newRouting(table),
 		IsNewTable: t.snapshot.IsNewTable(table) && !table.IsPartitioned() && len(t.buffer.Transaction.ListStagingIDs()) == 0,
 		CanRead:    func() bool { return x.hasPrivileges(requirement{relation: table, privileges: privilege.Select}) },
 	}

@@ -156,7 +156,9 @@ func (x *execution) findEarlierViolation(err error) error {
 }
 
 func (x *execution) newBuilder() *ddl.Builder {
-	return x.session.engine.newBuilder(&x.environment, x.settings.StagingThreshold)
+	builder := x.session.engine.newBuilder(&x.environment, x.settings.StagingThreshold)
+	builder.QueryMemoryLimit, builder.RestrictToOwner = x.settings.QueryMemoryLimit, x.restrictToOwner
+	return builder
 }
 
 func (e *Engine) newBuilder(environment *expr.Environment, stagingThreshold int64) *ddl.Builder {

@@ -31,7 +31,8 @@ func (x *execution) Snapshot() *catalog.Snapshot { return x.snapshot }
 func (x *execution) Settings() *settings.Values  { return x.settings }
 func (x *execution) IsSuperuser() bool           { return x.privileges.IsSuperuser }
 func (x *execution) ProcessID() uint32           { return x.session.key.ProcessID }
-func (x *execution) RoleID() catalog.RoleID      { return x.session.roleID }
+func (x *execution) RoleID() catalog.RoleID      { return cmp.Or(x.ownerID, x.session.roleID) }
+func (x *execution) GetCurrentUser() string      { return x.settings.User }
 
 func (x *execution) GetSetting(name string) (settings.Setting, error) {
 	return x.session.getSetting(x.settings, name)
@@ -78,6 +79,11 @@ func (x *execution) NextValue(sequence *catalog.Relation) (int64, error) {
 	if err := x.requireSequencePrivilege(sequence, privilege.Usage|privilege.Update); err != nil {
 		return 0, err
 	}
+	return x.takeNextValue(sequence)
+}
+
+// takeNextValue is NextValue within a statement that writes, for a caller that has checked the privileges.
+func (x *execution) takeNextValue(sequence *catalog.Relation) (int64, error) {
 	sequence, err := x.getCurrentSequence(sequence)
 	if err != nil {
 		return 0, err
@@ -190,11 +196,15 @@ func (x *execution) GetLastValue(sequence *catalog.Relation) (int64, error) {
 }
 
 func (x *execution) SetValue(sequence *catalog.Relation, value int64, isCalled bool) error {
-	if x.isSuspendable {
-		return sqlerror.Unsupported("setval() in a cursor")
-	}
 	if err := x.requirePrivileges(requirement{relation: sequence, privileges: privilege.Update}); err != nil {
 		return err
+	}
+	return x.setValueUnchecked(sequence, value, isCalled)
+}
+
+func (x *execution) setValueUnchecked(sequence *catalog.Relation, value int64, isCalled bool) error {
+	if x.isSuspendable {
+		return sqlerror.Unsupported("setval() in a cursor")
 	}
 	if err := x.checkWritable("setval()"); err != nil {
 		return err

@@ -56,7 +56,7 @@ func (b *Builder) scanRows(
 
 // backfillInTransaction writes to transaction the entries of all rows that it reads.
 func (b *Builder) backfillInTransaction(ctx context.Context, transaction *txn.Transaction, relation *catalog.Relation, indexID keys.TableID) error {
-	writer, index := dml.Writer{Buffer: &dml.Buffer{Transaction: transaction}, Table: relation, Environment: b.Environment}, relation.FindIndex(indexID)
+	writer, index := dml.Writer{Buffer: &dml.Buffer{Transaction: transaction}, Table: relation, Environment: b.newIndexEnvironment()}, relation.FindIndex(indexID)
 	writer.StagingThreshold = b.StagingThreshold
 	defer writer.Close()
 	err := b.scanRows(ctx, transaction.Freeze(), relation, index, getRowSpans(relation), func(rows [][]types.Datum) error {
@@ -141,6 +141,6 @@ func (b *Builder) backfillRowsOfEntries(
 		}
 		rows = append(rows, row)
 	}
-	writer := dml.Writer{Buffer: &dml.Buffer{Transaction: transaction}, Table: relation, Environment: b.Environment}
+	writer := dml.Writer{Buffer: &dml.Buffer{Transaction: transaction}, Table: relation, Environment: b.newIndexEnvironment()}
 	return writer.Backfill(ctx, index, rows)
 }

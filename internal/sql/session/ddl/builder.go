@@ -16,6 +16,7 @@ import (
 	"tessel/internal/sql/tablelock"
 	"tessel/internal/sqlerror"
 	"tessel/internal/txn"
+	"tessel/internal/types"
 )
 
 // discardTimeout bounds the removal of what a failed or canceled build leaves.
@@ -36,12 +37,37 @@ type Builder struct {
 	TableLocks       *tablelock.Manager
 	// Memory is charged for the scans and the entries of a build.
 	Memory *admission.MemoryPool
-	// QueryMemoryLimit is for the queries that validate constraints. They and the sorts of entries use SpillDirectory, which may be nil.
+	// QueryMemoryLimit bounds a query that validates a constraint, and the expressions and the sort of an index. Both use SpillDirectory, which may be nil.
 	QueryMemoryLimit int64
 	SpillDirectory   *spill.Directory
 	// NewNames returns the planner's view of a snapshot.
 	NewNames    func(context.Context, *catalog.Snapshot) planner.Catalog
 	Environment *expr.Environment
+	// RestrictToOwner returns the environment for the checks of a table. It is nil in a builder that validates only bounds.
+	RestrictToOwner func(expr.Environment, *catalog.Relation) *expr.Environment
+}
+
+// limitedMonitor adds the limit of account to a types.Monitor, which may be nil.
+type limitedMonitor struct {
+	monitor types.Monitor
+	account admission.MemoryAccount
+}
+
+func (m *limitedMonitor) Report(growth int64) (err error) {
+	if m.monitor != nil {
+		err = m.monitor.Report(growth)
+	}
+	if refusal := m.account.Add(growth); refusal != nil {
+		return refusal
+	}
+	return err
+}
+
+// newIndexEnvironment returns the environment in which one goroutine computes the entries of an index.
+func (b *Builder) newIndexEnvironment() *expr.Environment {
+	environment := *b.Environment
+	environment.Monitor = &limitedMonitor{environment.Monitor, admission.MemoryAccount{Limit: b.QueryMemoryLimit}}
+	return &environment
 }
 
 // BuildInTransaction builds pending, whose table only transaction can have written.

@@ -23,7 +23,7 @@ import (
 
 const (
 	// Of a build's memory, half is for the buffers of its scans, a quarter for the merge, and a quarter for its chunks.
-	maxBuildBytes = 192 << 20
+	minBuildBytes, maxBuildBytes = 16 << 20, 192 << 20
 	// A build scans on up to a third of the gateway's processors, so that other statements do not queue behind it.
 	processorsPerScan, maxScanCount = 3, 8
 	scannedSpanBytes                = 16 << 20
@@ -56,7 +56,7 @@ type entrySorter struct {
 }
 
 func (s *entrySorter) writeAllEntries(ctx context.Context) error {
-	s.memory = s.Memory.NewBoundedAccount(maxBuildBytes)
+	s.memory = s.Memory.NewBoundedAccount(min(max(s.QueryMemoryLimit, minBuildBytes), maxBuildBytes))
 	defer s.memory.Clear()
 	s.runs = keysort.RunSet{Directory: s.SpillDirectory, MaxMergeBytes: int(s.memory.GetLimit() / 4)}
 	defer s.runs.Reset()
@@ -76,7 +76,7 @@ func (s *entrySorter) writeAllEntries(ctx context.Context) error {
 		view := s.rows.Freeze() // Freeze is not safe for concurrent use.
 		scans.Go(func() (err error) {
 			defer syncutil.RecoverError(&err)
-			scan := entryScan{sorter: s, buffer: buffers[i], limitBytes: int(s.memory.GetLimit()) / 2 / scanCount, environment: *s.Environment}
+			scan := entryScan{sorter: s, buffer: buffers[i], limitBytes: int(s.memory.GetLimit()) / 2 / scanCount, environment: *s.newIndexEnvironment()}
 			for next := takenCount.Add(1); next <= int64(len(spans)) && err == nil; next = takenCount.Add(1) {
 				err = s.scanRows(scanCtx, view, s.relation, s.index, keys.NewSpanSet(spans[next-1]), func(rows [][]types.Datum) error {
 					return scan.addRows(scanCtx, rows)

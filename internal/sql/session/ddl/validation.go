@@ -47,6 +47,10 @@ func (b *Builder) requireNoRow(ctx context.Context, tables exec.TableReader, sna
 	if err != nil {
 		return err
 	}
-	options := exec.Options{Environment: b.Environment, Tables: tables, MemoryPool: b.Memory, MemoryLimit: b.QueryMemoryLimit, SpillDirectory: b.SpillDirectory}
+	environment := b.Environment
+	if b.RestrictToOwner != nil {
+		environment = b.RestrictToOwner(*environment, snapshot.LookupTable(table))
+	}
+	options := exec.Options{Environment: environment, Tables: tables, MemoryPool: b.Memory, MemoryLimit: b.QueryMemoryLimit, SpillDirectory: b.SpillDirectory}
 	return exec.Run(ctx, planned.Query, options, func(*vector.Batch) error { return violation })
 }

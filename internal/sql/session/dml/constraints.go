@@ -1,6 +1,7 @@
 package dml
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 
@@ -36,7 +37,7 @@ func (w *Writer) checkRow(row []types.Datum) error {
 		}
 	}
 	for _, check := range w.listChecks() {
-		holds, err := check.Condition.Evaluate(w.Environment, row)
+		holds, err := check.Condition.Evaluate(cmp.Or(check.Environment, w.Environment), row)
 		if err != nil && !w.CanRead() {
 			return sqlerror.New(sqlerror.GetCode(err), "check constraint %q of relation %q could not be evaluated", check.Name, table.Name)
 		} else if err != nil {

@@ -19,7 +19,8 @@ type PartitionUser interface {
 	// UsePartition precedes the statement's first lock or write of a row of table.
 	UsePartition(table *catalog.Relation) error
 	// BindChecks precedes the first new row of a partition with constraints of its own. It fails if they cannot be enforced.
-	BindChecks(table *schema.Table) ([]planner.Check, error)
+	// table is partition with the columns of parent.
+	BindChecks(partition, parent *catalog.Relation, table *schema.Table) ([]planner.Check, error)
 }
 
 // Routing is the part of a Writer that is set only if its target is partitioned, or is a partition.
@@ -80,7 +81,7 @@ func (w *Writer) enterPartition(index int) (err error) {
 	checks, isUsed := w.usedChecks[entered]
 	if !isUsed {
 		if checks, err = w.Write.Checks, w.User.UsePartition(entered.Relation); err == nil && entered.HasOwnConstraints && w.Write.Kind != planner.Delete {
-			checks, err = w.User.BindChecks(aligned.Table)
+			checks, err = w.User.BindChecks(entered.Relation, w.Partitioned.Parent, aligned.Table)
 		}
 		if err != nil {
 			return err

@@ -155,7 +155,7 @@ func defineRoleFunctions() []*expr.Function {
 func definePrivilegeFunctions(name, objectType string, test privilegeTest) []*expr.Function {
 	signatures := name + "(" + objectType + ", text) bool; " + name + "(name, " + objectType + ", text) bool"
 	return defineFunctions(signatures, func(state State, arguments []types.Datum) (any, error) {
-		roleName := state.Settings().User
+		roleName := state.GetCurrentUser()
 		if len(arguments) == 3 {
 			roleName, arguments = arguments[0].Text(), arguments[1:]
 		}

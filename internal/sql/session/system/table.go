@@ -72,6 +72,8 @@ type State interface {
 	ExportSnapshot() string
 	ProcessID() uint32
 	RoleID() catalog.RoleID
+	// GetCurrentUser differs from the session's user where the expressions of a table run as its owner.
+	GetCurrentUser() string
 	// A table must hide keys, row values and the queries of other roles unless IsSuperuser.
 	IsSuperuser() bool
 	RequireSuperuser(action string) error
