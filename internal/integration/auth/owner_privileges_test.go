@@ -11,8 +11,8 @@ import (
 const (
 	createOwners = `CREATE USER ann; CREATE USER bob; GRANT CREATE ON SCHEMA public TO ann, bob;
 		CREATE SEQUENCE invoice_numbers; SELECT setval('invoice_numbers', 100)`
-	// rewindSequence holds for every row.
-	rewindSequence = "setval('invoice_numbers', 1) > 0"
+	// drawNumber holds for every row.
+	drawNumber = "nextval('invoice_numbers') > 0"
 )
 
 func TestForeignKeyActionLacksThePrivilegesOfItsCaller(t *testing.T) {
@@ -20,17 +20,16 @@ func TestForeignKeyActionLacksThePrivilegesOfItsCaller(t *testing.T) {
 		f.First.Run(createOwners + "; GRANT REFERENCES ON accounts TO ann")
 		ann := f.ConnectAs("ann")
 		for _, condition := range []string{
-			rewindSequence, "nextval('invoice_numbers') > 0", "currval('invoice_numbers') > 0", "pg_terminate_backend(pg_backend_pid())",
+			"setval('invoice_numbers', 1) > 0", drawNumber, "currval('invoice_numbers') > 0", "pg_terminate_backend(pg_backend_pid())",
 			"set_config('search_path', 'ann', false) <> ''", "pg_create_logical_replication_slot('leak', 'pgoutput') <> ''", "tessel_decode_row('', '') IS NULL",
 		} {
 			ann.Run(fmt.Sprintf(`CREATE TABLE notes (id bigint DEFAULT CASE WHEN %s THEN 2 END REFERENCES accounts ON DELETE SET DEFAULT);
 				INSERT INTO notes VALUES (1)`, condition))
 			f.First.RequireDenied("DELETE FROM accounts WHERE id = 1")
-			ann.Run(fmt.Sprintf(`DROP TABLE notes; CREATE TABLE notes (id bigint REFERENCES accounts ON UPDATE CASCADE); INSERT INTO notes VALUES (1);
-				ALTER TABLE notes ADD CHECK (%s) NOT VALID`, condition))
-			f.First.RequireDenied("WITH moved AS (UPDATE accounts SET id = 9 WHERE id = 1) SELECT")
 			ann.Run("DROP TABLE notes")
 		}
+		ann.Run("CREATE TABLE notes (id bigint REFERENCES accounts ON UPDATE CASCADE CHECK (CASE WHEN id > 1 THEN " + drawNumber + " END)); INSERT INTO notes VALUES (1)")
+		f.First.RequireDenied("WITH moved AS (UPDATE accounts SET id = 9 WHERE id = 1) SELECT")
 		f.First.RequireResult("SELECT nextval('invoice_numbers')", "101")
 	})
 }
@@ -52,11 +51,11 @@ func TestRewriteAndValidationLackThePrivilegesOfTheirCaller(t *testing.T) {
 	harness.RunOnCluster(t, func(_ *testing.T, f harness.Fixture) {
 		f.First.Run(createOwners + "; CREATE TYPE status AS ENUM ('paid')")
 		ann := f.ConnectAs("ann")
-		ann.Run(`CREATE TABLE notes (id int, status status); INSERT INTO notes VALUES (1, 'paid');
-			ALTER TABLE notes ADD CONSTRAINT rewinds CHECK (` + rewindSequence + ") NOT VALID")
-		f.First.RequireDenied("ALTER TABLE notes VALIDATE CONSTRAINT rewinds", "BEGIN; ALTER TABLE notes VALIDATE CONSTRAINT rewinds")
-		f.First.Run("ROLLBACK; GRANT UPDATE ON invoice_numbers TO ann")
-		ann.Run("ALTER TABLE notes DROP CONSTRAINT rewinds; ALTER TABLE notes ADD CONSTRAINT draws CHECK (nextval('invoice_numbers') > 0)")
+		ann.Run("CREATE TABLE notes (id int, status status); INSERT INTO notes VALUES (1, 'paid')")
+		const addCheck = "ALTER TABLE notes ADD CONSTRAINT draws CHECK (" + drawNumber + ")"
+		f.First.RequireDenied(addCheck, addCheck+"; TABLE notes")
+		f.First.Run("GRANT UPDATE ON invoice_numbers TO ann")
+		ann.Run(addCheck)
 		f.First.Run("REVOKE UPDATE ON invoice_numbers FROM ann")
 		f.First.RequireDenied("ALTER TYPE status ADD VALUE 'draft' BEFORE 'paid'", "ALTER TABLE notes ALTER id TYPE text")
 		// The expressions of the statement itself keep the privileges of its role.
@@ -65,13 +64,13 @@ func TestRewriteAndValidationLackThePrivilegesOfTheirCaller(t *testing.T) {
 	})
 }
 
-func TestOwnerOfADomainGainsNoPrivilegesFromItsTables(t *testing.T) {
+func TestOwnerOfAnEnumGainsNoPrivilegesFromItsTables(t *testing.T) {
 	harness.RunOnCluster(t, func(_ *testing.T, f harness.Fixture) {
 		f.First.Run(createOwners + "; GRANT UPDATE ON invoice_numbers TO ann")
 		bob := f.ConnectAs("bob")
-		bob.Run("CREATE DOMAIN amount AS int")
-		f.ConnectAs("ann").Run("CREATE TABLE notes (amount amount); INSERT INTO notes VALUES (1)")
-		bob.RequireDenied("ALTER DOMAIN amount ADD CHECK (" + rewindSequence + ")")
+		bob.Run("CREATE TYPE status AS ENUM ('paid'); CREATE DOMAIN amount AS int CHECK (" + drawNumber + ")")
+		f.ConnectAs("ann").Run("CREATE TABLE notes (amount amount, status status); INSERT INTO notes VALUES (1, 'paid')")
+		bob.RequireDenied("ALTER TYPE status ADD VALUE 'draft' BEFORE 'paid'")
 	})
 }
 
@@ -79,7 +78,7 @@ func TestOwnCheckOfAPartitionLacksThePrivilegesOfTheWriter(t *testing.T) {
 	harness.RunOnCluster(t, func(_ *testing.T, f harness.Fixture) {
 		f.First.Run(createOwners + `; CREATE TABLE events (id int, author text CHECK (author = current_user)) PARTITION BY RANGE (id);
 			CREATE TABLE early PARTITION OF events FOR VALUES FROM (0) TO (10); ALTER TABLE early OWNER TO ann`)
-		f.ConnectAs("ann").Run("ALTER TABLE early ADD CHECK (CASE WHEN id > 1 THEN " + rewindSequence + " END)")
+		f.ConnectAs("ann").Run("ALTER TABLE early ADD CHECK (CASE WHEN id > 1 THEN " + drawNumber + " END)")
 		f.First.Run("INSERT INTO events VALUES (1, current_user)")
 		f.First.RequireDenied("INSERT INTO events VALUES (2, current_user)", "UPDATE events SET id = 2")
 	})

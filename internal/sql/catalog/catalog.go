@@ -38,7 +38,7 @@ type services struct {
 	meta         *metaclient.Client
 	router       *routing.Router
 	transactions *txn.Client
-	// memory is charged for the samples of Analyze.
+	// memory is charged for the definitions and for the samples of Analyze.
 	memory *admission.MemoryPool
 	logger *slog.Logger
 }
@@ -52,8 +52,9 @@ type Catalog struct {
 	Loads     *Loads
 
 	// versions holds the cached snapshots, newest first. It is replaced, never modified, under mu.
-	versions atomic.Pointer[[]cachedVersion]
-	mu       sync.Mutex
+	versions         atomic.Pointer[[]cachedVersion]
+	mu               sync.Mutex
+	definitionMemory definitionMemory
 	// loadPermit lets one caller at a time read all relations. The others then find its result.
 	loadPermit syncutil.Semaphore
 	// lockSnapshot is replaced under mu. lockSnapshotPermit lets one caller at a time read the next.
@@ -85,6 +86,7 @@ func New(meta *metaclient.Client, router *routing.Router, transactions *txn.Clie
 		dropSignal: syncutil.NewSignal(), preloadSignal: syncutil.NewSignal(), copySignal: syncutil.NewSignal(),
 	}
 	c.Estimator = &Estimator{services: shared, getNewestSnapshot: c.getNewestSnapshot, estimates: estimateCache{entries: map[keys.TableID]*estimateEntry{}}}
+	c.definitionMemory.account.Pool = memory
 	c.versions.Store(&[]cachedVersion{})
 	c.lockSnapshot.Store(&LockSnapshot{})
 	return c
@@ -157,7 +159,7 @@ func (c *Catalog) recordRead(version, readTS protocol.Timestamp, loaded *Snapsho
 		if loaded == nil {
 			return nil
 		}
-		versions = versions[:min(len(versions), maxCachedVersionCount-1)]
+		versions = versions[:min(len(versions), c.recordLoad(loaded))]
 		index = min(index, len(versions))
 		versions = slices.Insert(versions, index, cachedVersion{Snapshot: loaded, firstRead: readTS})
 	}

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -24,6 +25,8 @@ type Editor struct {
 	catalog     *Catalog
 	transaction *txn.Transaction
 	snapshot    *Snapshot
+	// checkChange is nil without LimitGrowth.
+	checkChange func(*Snapshot) error
 }
 
 // NewEditor returns an editor of snapshot, the catalog as transaction sees it. Its changes fail once ctx has ended.
@@ -71,19 +74,27 @@ func (e *Editor) Put(definition Relation) error {
 		definition.RewriteCount = max(definition.RewriteCount, previous.RewriteCount)
 	}
 	e.recordIntactTable(&definition)
+	if err := definition.checkCopiedTypes(); err != nil {
+		return err
+	}
 	encoded, err := encodeValue(definition)
-	if err != nil {
+	if err := cmp.Or(err, checkDefinitionSize(definition.Name, len(encoded))); err != nil {
 		return err
 	}
 	relation, err := decodeRelation(encoded)
 	if err != nil {
 		return err
 	}
+	changed := e.snapshot.without(relation.ID)
+	if changed.add(relation); e.checkChange != nil {
+		if err := e.checkChange(changed); err != nil {
+			return err
+		}
+	}
 	if err := e.dropStorage(e.snapshot.byID[relation.ID], relation); err != nil {
 		return err
 	}
-	e.snapshot = e.snapshot.without(relation.ID)
-	e.snapshot.add(relation)
+	e.snapshot = changed
 	return e.transaction.Put(newSystemKey(relationsTableID, relation.ID), encoded)
 }
 

@@ -76,6 +76,8 @@ type Relation struct {
 	computed planner.ComputedValues
 	// encoded is the stored form. Snapshots share a relation while it is unchanged.
 	encoded string
+	// sizeBytes is the result of EstimateMemory.
+	sizeBytes int64
 }
 
 // View is a stored query.
@@ -266,7 +268,10 @@ func decodeRelation(encoded []byte) (*Relation, error) {
 		for i, column := range relation.Table.Columns {
 			relation.Table.Columns[i].Type = column.Type.WithPadding() // Release 0.1.0 stored a bpchar as KindChar.
 		}
-		return relation, relation.bindTable()
+		if err := relation.bindTable(); err != nil {
+			return nil, err
+		}
 	}
+	relation.measureMemory()
 	return relation, nil
 }

@@ -25,6 +25,7 @@ type Snapshot struct {
 	incompleteCopies incompleteCopies
 	// base is set if the snapshot has uncommitted changes, to the state without them.
 	base *Snapshot
+	size snapshotSize
 	// partitioned caches GetPartitioned, by the relation ID.
 	partitioned sync.Map
 	// foreignKeys caches ListForeignKeys.
@@ -38,12 +39,6 @@ func newSnapshot(version protocol.Timestamp) *Snapshot {
 	s := &Snapshot{version: version, byName: map[qualifiedName]*Relation{}, byID: map[keys.TableID]*Relation{}, roles: newPredefinedRoles()}
 	s.add(publicSchema)
 	return s
-}
-
-// EstimateMemory returns about the bytes that r keeps allocated after its last snapshot has been dropped.
-func (r *Relation) EstimateMemory() int64 {
-	const memoryPerEncodedByte = 8
-	return memoryPerEncodedByte * int64(len(r.encoded))
 }
 
 // Lookup returns the relation called name in a schema, or nil.
@@ -187,12 +182,14 @@ func (r *Relation) hasStorageOf(previous *Relation) bool {
 
 func (s *Snapshot) add(relation *Relation) {
 	s.byName[qualifiedName{relation.Schema, relation.Name}], s.byID[relation.ID] = relation, relation
+	s.recordSize(relation, 1)
 }
 
 // cloneUncommitted returns a copy of s for an Editor to change.
 func (s *Snapshot) cloneUncommitted() *Snapshot {
 	return &Snapshot{
 		version: s.version, byName: maps.Clone(s.byName), byID: maps.Clone(s.byID), roles: maps.Clone(s.roles), base: s.WithoutUncommittedChanges(),
+		size: s.size,
 	}
 }
 
@@ -202,6 +199,7 @@ func (s *Snapshot) without(id keys.TableID) *Snapshot {
 	if relation := s.byID[id]; relation != nil {
 		delete(changed.byName, qualifiedName{relation.Schema, relation.Name})
 		delete(changed.byID, id)
+		changed.recordSize(relation, -1)
 	}
 	return changed
 }

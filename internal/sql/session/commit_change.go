@@ -79,6 +79,9 @@ func (s *Session) rebaseCatalog(current *catalog.Snapshot) (*catalog.Snapshot, e
 	if rebased == nil || !current.HasDefinitions(written) {
 		return nil, catalog.ErrTableChanged
 	}
+	if err := s.engine.config.Catalog.CheckGrowth(current, rebased); err != nil {
+		return nil, err
+	}
 	return rebased, tablelock.UsedTables{Reads: t.tableReads, Partitions: t.partitionReads}.Check(current)
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"tessel/internal/admission"
 	"tessel/internal/expr"
+	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/session/settings"
 	"tessel/internal/sql/session/sqltxn"
 	"tessel/internal/types"
@@ -33,6 +34,8 @@ type sessionMemory struct {
 	heldBytes, settledBytes int64
 	// preparedBytes is the memory of the named statements, which are in Engine.preparedMemory.
 	preparedBytes int64
+	// definitionBytes is the part of account for the uncommitted changes of the catalog.
+	definitionBytes int64
 	// settleCount is the number of calls of settleMemory.
 	settleCount uint64
 	// largeStatements has the texts that were admitted since settleMemory. Only the last still has its admission.
@@ -89,6 +92,26 @@ func (s *Session) chargeReplacedSettings(previous *settings.Values) error {
 	return s.memory.addRetained(previous.GetSize())
 }
 
+// measureDefinitions returns the memory of the uncommitted changes in snapshot, which may be nil, and in the savepoints.
+func (t *transaction) measureDefinitions(snapshot *catalog.Snapshot) (sizeBytes int64) {
+	if snapshot == nil || !snapshot.HasUncommittedChanges() {
+		return 0
+	}
+	var earlier *catalog.Snapshot
+	for _, savepoint := range t.block.ListSavepoints() {
+		sizeBytes += savepoint.Mark.snapshot.EstimateUncommittedMemory(earlier)
+		earlier = savepoint.Mark.snapshot
+	}
+	return sizeBytes + snapshot.EstimateUncommittedMemory(earlier)
+}
+
+// chargeDefinitions precedes the change of the transaction's catalog to snapshot.
+func (s *Session) chargeDefinitions(snapshot *catalog.Snapshot) error {
+	previousBytes := s.memory.definitionBytes
+	s.memory.definitionBytes = s.transaction.measureDefinitions(snapshot)
+	return s.memory.addRetained(s.memory.definitionBytes - previousBytes)
+}
+
 // endAdmission precedes a wait for another, which would otherwise wait for this one.
 func (m *sessionMemory) endAdmission() {
 	if count := len(m.largeStatements); count > 0 {
@@ -105,7 +128,8 @@ func (s *Session) settleMemory() {
 	m.largeStatements = nil
 	m.settleCount++
 	s.writeResources.EndStatements()
-	heldBytes := m.heldBytes + s.settings.GetSize() + t.replacedSettingsBytes + objectBytes*int64(len(t.block.ListSavepoints()))
+	m.definitionBytes = t.measureDefinitions(t.snapshot)
+	heldBytes := m.heldBytes + m.definitionBytes + s.settings.GetSize() + t.replacedSettingsBytes + objectBytes*int64(len(t.block.ListSavepoints()))
 	if t.getState() != sqltxn.None {
 		heldBytes += t.block.GetSessionSettings().GetSize()
 	}

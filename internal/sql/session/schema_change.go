@@ -27,6 +27,10 @@ func (x *execution) editCatalog(command string, edit func(*catalog.Editor) error
 		if err := x.authorizeCatalogChange(command); err != nil {
 			return err
 		}
+		// These must work at the limit, although they may lengthen a counter in a definition.
+		if !strings.HasPrefix(command, "DROP ") && !strings.HasPrefix(command, "TRUNCATE") {
+			editor.LimitGrowth(x.session.chargeDefinitions)
+		}
 		return edit(editor)
 	})
 }

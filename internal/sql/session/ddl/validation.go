@@ -7,6 +7,7 @@ import (
 	"tessel/internal/expr"
 	"tessel/internal/schema"
 	"tessel/internal/sql/catalog"
+	"tessel/internal/sql/distributor"
 	"tessel/internal/sql/parser"
 	"tessel/internal/sql/planner"
 	"tessel/internal/sqlerror"
@@ -38,7 +39,7 @@ func newCheckValidation(table *schema.Table, check schema.Check) BoundCheck {
 }
 
 // requireNoRow fails with violation if a row of table satisfies condition.
-func (b *Builder) requireNoRow(ctx context.Context, tables exec.TableReader, snapshot *catalog.Snapshot, table *schema.Table, condition string, violation error) error {
+func (b *Builder) requireNoRow(ctx context.Context, tables *distributor.Reader, snapshot *catalog.Snapshot, table *schema.Table, condition string, violation error) error {
 	statements, err := parser.Parse("SELECT FROM " + expr.QuoteIdentifier(table.Schema) + "." + expr.QuoteIdentifier(table.Name) + " WHERE " + condition + " LIMIT 1")
 	if err != nil {
 		return err
@@ -47,6 +48,7 @@ func (b *Builder) requireNoRow(ctx context.Context, tables exec.TableReader, sna
 	if err != nil {
 		return err
 	}
+	tables.MemoryLimit = b.QueryMemoryLimit
 	environment := b.Environment
 	if b.RestrictToOwner != nil {
 		environment = b.RestrictToOwner(*environment, snapshot.LookupTable(table))
