@@ -2,6 +2,7 @@ package exec
 
 import (
 	"maps"
+	"sync"
 
 	"tessel/internal/expr"
 	"tessel/internal/plan"
@@ -13,6 +14,14 @@ import (
 func (x *execution) runInitPlan(node *plan.Node, out consumer) error {
 	if node.InitPlanKind == plan.InitPlanRows {
 		return x.runWithStoredRows(node, out)
+	}
+	if node.IsLazy {
+		scope := x.withParameters(node.Index, types.Null)
+		scope.environment.LazyParameters = map[int]func() (types.Datum, error){
+			node.Index: sync.OnceValues(func() (types.Datum, error) { return x.evaluateSubquery(node.Inputs[1], node.InitPlanKind) }),
+		}
+		maps.Copy(scope.environment.LazyParameters, x.environment.LazyParameters)
+		return scope.run(node.Inputs[0], out)
 	}
 	value, err := x.evaluateSubquery(node.Inputs[1], node.InitPlanKind)
 	scope := x.withParameters(node.Index, value)
@@ -34,13 +43,21 @@ func isDeferredError(node *plan.Node, err error) bool {
 func (x *execution) runWithStoredRows(node *plan.Node, out consumer) error {
 	rows := newPartitionSet(x.budget)
 	defer rows.Release()
-	read, err := x.storeRows(node.Inputs[1], rows, !node.Inputs[1].IsUnordered() || node.Inputs[0].MayCompareRowOrders())
-	if isDeferredError(node, err) {
-		read = func(consumer) error { return err }
-	} else if err != nil {
-		return err
+	store := sync.OnceValues(func() (workTable, error) {
+		return x.storeRows(node.Inputs[1], rows, !node.Inputs[1].IsUnordered() || node.Inputs[0].MayCompareRowOrders())
+	})
+	if !node.IsLazy {
+		if _, err := store(); err != nil && !isDeferredError(node, err) {
+			return err
+		}
 	}
-	return x.withWorkTable(node.Index, read).run(node.Inputs[0], out)
+	return x.withWorkTable(node.Index, func(reader consumer) error {
+		read, err := store()
+		if err != nil {
+			return err
+		}
+		return read(reader)
+	}).run(node.Inputs[0], out)
 }
 
 // storeRows adds the output of node to rows, and returns their reader, which runs in parallel unless keepsOrder is set.

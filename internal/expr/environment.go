@@ -11,7 +11,7 @@ import (
 
 // Environment holds the values that are constant during one execution of a
 // statement. Evaluation only reads it, so goroutines may share it. It serializes
-// with CBOR, except for Clock, Session and Monitor.
+// with CBOR, except for LazyParameters, Clock, Session and Monitor.
 type Environment struct {
 	Parameters []types.Datum `cbor:"1,keyasint,omitempty"`
 	// TransactionTime and StatementTime are the readings of an environment without a Clock.
@@ -25,6 +25,8 @@ type Environment struct {
 	DateOrder       types.DateOrder         `cbor:"7,keyasint,omitempty"`
 	// StartTime is the timestamptz at which the statement began, by its gateway's wall clock. It only orders the work of statements.
 	StartTime int64 `cbor:"20,keyasint,omitempty"`
+	// LazyParameters holds, by index, the subqueries that run at the first evaluation of their NewLazySubquery. Their parameters are NULL.
+	LazyParameters map[int]func() (types.Datum, error) `cbor:"-"`
 	// Clock may be nil.
 	Clock Clock `cbor:"-"`
 	// Session is available to the functions in Resolver.Functions.

@@ -65,6 +65,8 @@ type Node struct {
 	InitPlanKind  InitPlanKind   `cbor:"-"`
 	// DefersErrors makes an InitPlan raise a value error of its subquery only where the result is used.
 	DefersErrors bool `cbor:"-"`
+	// IsLazy makes an InitPlan run its subquery at the first read of its work table, or of its parameter through expr.NewLazySubquery.
+	IsLazy bool `cbor:"-"`
 	// IsRowByRow makes a Filter or a Project pass each row on before it evaluates the next.
 	IsRowByRow bool `cbor:"-"`
 	// HasSharedKey is set for a Stage in which every Exchange reads a Gather, and has the first

@@ -118,3 +118,16 @@ func (e *Editor) startCounter(ctx context.Context, relation Relation, origin int
 	relation.ID, relation.Sequence = cmp.Or(relation.ID, sequence.CounterID), &sequence
 	return &relation, nil
 }
+
+// FindOwnedSequence returns the oldest sequence that the column called columnName of table owns, or nil.
+func (s *Snapshot) FindOwnedSequence(table *Relation, columnName string) (oldest *Relation) {
+	ordinal, isFound := table.Table.FindColumn(columnName)
+	for _, relation := range s.byID {
+		sequence := relation.Sequence
+		if isFound && sequence != nil && sequence.OwnerID == table.ID && sequence.OwnerColumnID == table.Table.Columns[ordinal].ID &&
+			(oldest == nil || relation.ID < oldest.ID) {
+			oldest = relation
+		}
+	}
+	return oldest
+}

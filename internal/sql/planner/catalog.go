@@ -28,6 +28,12 @@ type TypeCatalog interface {
 	HasUserTypes() bool
 }
 
+// SequenceCatalog is a Catalog with sequences.
+type SequenceCatalog interface {
+	// FindOwnedSequence returns the name, without its schema, of the result of pg_get_serial_sequence, or "".
+	FindOwnedSequence(schemaName, tableName, columnName string) string
+}
+
 // Relation is a stored table, a virtual table or a view.
 type Relation struct {
 	Schema, Name string

@@ -70,10 +70,10 @@ func planStatement(catalog Catalog, statement parser.Statement, parameterTypes [
 		b.planLocks(statement, &bound)
 		if bound.root != nil {
 			root, outputs := b.builder.project(bound.root, bound.outputs)
-			bound.Query = optimizer.Optimize(logical.Query{
+			bound.Query = optimizer.Optimize(withLazySubqueries(logical.Query{
 				Root: root, Outputs: outputs, InitPlans: b.builder.initPlans, Columns: b.builder.columns, ParameterCount: len(bound.ParameterTypes),
 				HasDependentCalls: hasDependentCalls,
-			})
+			}))
 		}
 		if b.hidesRows && !options.addsBarriers {
 			options.addsBarriers = true

@@ -73,24 +73,14 @@ func (ct *callTracker) findSequenceName(e *expr.Expr) string {
 	return parts[len(parts)-1]
 }
 
-// findSerialSequenceName returns the name of the sequence in the default of a column, or "".
+// findSerialSequenceName returns the name of the sequence that a column owns, or "".
 func (ct *callTracker) findSerialSequenceName(tableName, columnName string) string {
+	defer ct.enterTargetCatalog()() // The function reads the present.
 	parts, err := parser.ParseQualifiedName(tableName)
-	if err != nil {
+	sequences, hasSequences := ct.catalog.(SequenceCatalog)
+	if err != nil || !hasSequences {
 		return ""
 	}
 	parts = slices.Insert(parts, 0, "")
-	relation := must(ct.catalog.LookupRelation(parts[len(parts)-2], parts[len(parts)-1]))
-	if relation == nil || relation.Table == nil {
-		return ""
-	}
-	ordinal, isFound := relation.Table.FindColumn(columnName)
-	if !isFound {
-		return ""
-	}
-	names := must(ListRelationsInDefault(ct.catalog, relation.Table.Columns[ordinal]))
-	if len(names) != 1 {
-		return ""
-	}
-	return names[0].Name
+	return sequences.FindOwnedSequence(parts[len(parts)-2], parts[len(parts)-1], columnName)
 }

@@ -13,7 +13,7 @@ import (
 
 // The plan decides how often and in which order conditions, subqueries and FROM items run, here as in PostgreSQL. Only
 // a list of outputs has a defined order: row by row, from left to right. So the binder refuses a statement in which
-// the plan could decide a result, and the optimizer may run every subquery early. See journal/side-effect-order.md.
+// the plan could decide a result, and the optimizer may run a subquery early or late. See journal/side-effect-order.md.
 
 const (
 	settingsTableName = "pg_settings"

@@ -113,6 +113,16 @@ func (r *nameResolver) LookupType(schemaName, name string) *schema.UserType {
 	return nil
 }
 
+// FindOwnedSequence implements planner.SequenceCatalog.
+func (r *nameResolver) FindOwnedSequence(schemaName, tableName, columnName string) string {
+	if table := r.lookupStored(schemaName, tableName); table != nil && table.Table != nil {
+		if sequence := r.getSnapshot().FindOwnedSequence(table, columnName); sequence != nil {
+			return sequence.Name
+		}
+	}
+	return ""
+}
+
 // HasUserTypes implements planner.TypeCatalog.
 func (r *nameResolver) HasUserTypes() bool { return len(r.getSnapshot().ListUserTypes()) > 0 }
 

@@ -66,7 +66,7 @@ func expandSymbol(random *rand.Rand, symbol string) string {
 }
 
 // mayLeaveGap matches the statements in which one engine may call nextval for a row that it discards.
-var mayLeaveGap = regexp.MustCompile(`\(SELECT .*nextval.*LIMIT 0|generate_series\(1, 2\)`)
+var mayLeaveGap = regexp.MustCompile(`generate_series\(1, 2\)`)
 
 func TestAcceptedSideEffectsMatchPostgreSQL(t *testing.T) {
 	t.Parallel()
@@ -172,21 +172,48 @@ func TestUnorderedSideEffectsAreRefusedAndChangeNothing(t *testing.T) {
 	require.Equal(t, [][]string{{"2", "1"}}, mustExecute(t, subject, "SELECT nextval('s'), "+readID).rows)
 }
 
-func TestUnneededSubqueryWithNextvalLeavesOneGap(t *testing.T) {
+func TestSubqueryWithNextvalRunsOnceIfARowNeedsIt(t *testing.T) {
 	t.Parallel()
 	subject := startCluster(t).withSegments
 	mustExecute(t, subject, "CREATE TABLE items AS SELECT i AS n FROM generate_series(1, 4) i")
 	mustExecute(t, subject, "CREATE SEQUENCE s")
-	for sql, expected := range map[string][][]string{
-		"SELECT (SELECT nextval('s')) FROM items WHERE n > 9":                                       nil,
-		"SELECT (SELECT nextval('s')) FROM items LIMIT 0":                                           nil,
-		"SELECT DISTINCT n > 9 AND (SELECT nextval('s')) > 0 FROM items":                            {{"f"}},
-		"WITH w AS (SELECT nextval('s') id) UPDATE items SET n = (TABLE w) WHERE n > 9 RETURNING n": nil,
+	const update = "WITH w AS (SELECT nextval('s') id) UPDATE items SET n = n + 10 * (TABLE w) WHERE "
+	for _, test := range []struct {
+		sql       string
+		rows      [][]string
+		lastValue string
+	}{
+		{"SELECT (SELECT nextval('s')) FROM items WHERE n > 9", nil, "1"},
+		{"SELECT (SELECT nextval('s')) FROM items LIMIT 0", nil, "1"},
+		{"SELECT DISTINCT n > 9 AND (SELECT nextval('s')) > 0 FROM items", [][]string{{"f"}}, "1"},
+		{"SELECT EXISTS (SELECT nextval('s')), ARRAY(SELECT n FROM items) FROM items WHERE n > 9", nil, "1"},
+		{"WITH w AS (SELECT nextval('s') id) SELECT CASE WHEN n > 9 THEN (TABLE w) ELSE 0 END FROM items WHERE n = 1", [][]string{{"0"}}, "1"},
+		{"INSERT INTO items SELECT (SELECT nextval('s')) FROM items WHERE n > 9 RETURNING n", nil, "1"},
+		{update + "n > 9 RETURNING n", nil, "1"},
+		{"SELECT DISTINCT (SELECT nextval('s')) FROM items, generate_series(1, 3000)", [][]string{{"2"}}, "2"},
+		{"SELECT sum(n * (SELECT nextval('s'))) FROM items", [][]string{{"20"}}, "2"},
+		{"SELECT n FROM items WHERE n = (SELECT nextval('s'))", [][]string{{"2"}}, "2"},
+		{update + "n = (TABLE w) RETURNING n", [][]string{{"22"}}, "2"},
 	} {
 		mustExecute(t, subject, "SELECT setval('s', 1)")
-		require.Equal(t, expected, mustExecute(t, subject, sql).rows, sql)
-		require.Equal(t, [][]string{{"3"}}, mustExecute(t, subject, "SELECT nextval('s')").rows, sql)
+		require.Equal(t, test.rows, mustExecute(t, subject, test.sql).rows, test.sql)
+		require.Equal(t, [][]string{{test.lastValue, test.lastValue}}, mustExecute(t, subject, "SELECT currval('s'), last_value FROM s").rows, test.sql)
 	}
+}
+
+func TestSerialSequenceIsTheOneThatItsColumnOwns(t *testing.T) {
+	t.Parallel()
+	subject := startCluster(t).withSegments
+	mustExecute(t, subject, "CREATE SEQUENCE s")
+	mustExecute(t, subject, "CREATE TABLE items (id serial)")
+	mustExecute(t, subject, "ALTER TABLE items ALTER id SET DEFAULT nextval('s')")
+	mustExecute(t, subject, "SELECT nextval('items_id_seq')")
+	const query = "SELECT nextval('%s') FROM generate_series(1, 2) i WHERE i = currval(pg_get_serial_sequence('items', 'id'))"
+	require.Equal(t, "error "+string(sqlerror.FeatureNotSupported), subject.execute(t.Context(), statement{sql: fmt.Sprintf(query, "items_id_seq")}).format(false))
+	require.Equal(t, [][]string{{"1"}}, mustExecute(t, subject, fmt.Sprintf(query, "s")).rows)
+	// An object ID may be that of any sequence.
+	objectID := mustExecute(t, subject, "SELECT 'items_id_seq'::regclass::oid").rows[0][0]
+	require.Equal(t, "error "+string(sqlerror.FeatureNotSupported), subject.execute(t.Context(), statement{sql: fmt.Sprintf(query, objectID)}).format(false))
 }
 
 // The test is not parallel, so the CPU time of the process is its own, whatever else the machine runs.

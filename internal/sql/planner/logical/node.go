@@ -45,6 +45,8 @@ type InitPlan struct {
 	Root   *Node
 	// Values holds the columns of Root that are used.
 	Values []*expr.Expr
+	// IsLazy is as in plan.Node.
+	IsLazy bool
 }
 
 // Node is an operator with its inputs and derived properties.

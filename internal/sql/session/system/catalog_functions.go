@@ -160,12 +160,8 @@ func getSerialSequence(state State, arguments []types.Datum) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	ordinal, isFound := owner.Table.FindColumn(arguments[1].Text())
-	for _, relation := range state.Snapshot().ListRelations() {
-		sequence := relation.Sequence
-		if isFound && sequence != nil && sequence.OwnerID == owner.ID && sequence.OwnerColumnID == owner.Table.Columns[ordinal].ID {
-			return formatQualifiedName(relation.Schema, relation.Name), nil
-		}
+	if sequence := state.Snapshot().FindOwnedSequence(owner, arguments[1].Text()); sequence != nil {
+		return formatQualifiedName(sequence.Schema, sequence.Name), nil
 	}
 	return nil, nil
 }
