@@ -23,12 +23,18 @@ type relation struct {
 	columns []namedValue
 }
 
-// projectStatefulCalls is projectRelation for only the columns with stateful calls.
+// projectStatefulCalls is projectRelation for only the columns with stateful calls, or beside set_config for all that may read TimeZone.
 func (pb *planBuilder) projectStatefulCalls(query relation) relation {
 	values := listValues(query.columns)
-	node, columns := pb.project(query.node, slices.DeleteFunc(slices.Clone(values), func(value *expr.Expr) bool { return !value.HasStatefulCall() }))
+	changesSettings := slices.ContainsFunc(values, func(value *expr.Expr) bool {
+		return value.Contains(func(e *expr.Expr) bool { return isCallOf(e, "set_config") })
+	})
+	isOrdered := func(value *expr.Expr) bool {
+		return value.HasStatefulCall() || changesSettings && len(value.Arguments) > 0
+	}
+	node, columns := pb.project(query.node, slices.DeleteFunc(slices.Clone(values), func(value *expr.Expr) bool { return !isOrdered(value) }))
 	for i, value := range values {
-		if value.HasStatefulCall() {
+		if isOrdered(value) {
 			values[i], columns = columns[0], columns[1:]
 		}
 	}

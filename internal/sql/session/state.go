@@ -176,7 +176,8 @@ func (x *execution) checkNotTruncated() error {
 func (x *execution) isSnapshotStale() bool {
 	x.session.mu.Lock()
 	defer x.session.mu.Unlock()
-	return x.session.transaction.buffer.Transaction.IsReadOnly()
+	transaction := x.session.transaction.buffer.Transaction // It is nil in the validation that follows a commit.
+	return transaction != nil && transaction.IsReadOnly()
 }
 
 func (s *Session) setLastValue(sequence *catalog.Relation, value int64) {

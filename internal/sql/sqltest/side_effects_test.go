@@ -201,6 +201,25 @@ func TestSubqueryWithNextvalRunsOnceIfARowNeedsIt(t *testing.T) {
 	}
 }
 
+func TestQueryOfAnInsertReadsTheTimeZoneInTheOrderOfItsList(t *testing.T) {
+	t.Parallel()
+	subject := startCluster(t).withSegments
+	mustExecute(t, subject, "CREATE TABLE target (zone text, hour int)")
+	const insert = `INSERT INTO target (hour, zone) SELECT extract(hour FROM to_timestamp(0)), set_config('TimeZone', 'Asia/Tokyo', true)
+		FROM generate_series(1, 2) RETURNING hour`
+	mustExecute(t, subject, "SET TimeZone = 'UTC'")
+	require.Equal(t, [][]string{{"0"}, {"9"}}, mustExecute(t, subject, insert).rows)
+}
+
+func TestCheckWithNextvalIsValidatedAfterTheCommit(t *testing.T) {
+	t.Parallel()
+	subject := startCluster(t).withSegments
+	mustExecute(t, subject, "CREATE SEQUENCE s")
+	mustExecute(t, subject, "CREATE TABLE items AS SELECT generate_series(1, 3) AS id")
+	mustExecute(t, subject, "ALTER TABLE items ADD CHECK (nextval('s') > 0)")
+	require.Equal(t, [][]string{{"3"}}, mustExecute(t, subject, "SELECT currval('s')").rows)
+}
+
 func TestSerialSequenceIsTheOneThatItsColumnOwns(t *testing.T) {
 	t.Parallel()
 	subject := startCluster(t).withSegments
