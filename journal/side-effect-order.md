@@ -5,7 +5,7 @@ imitated its plans: lazy InitPlans, hoisting them again for the stores, gating c
 [K300](bugs/K300.md) stayed open, and the fixes caused K287, K289, K291, K305 and K307.
 
 **Rule: only a list of outputs has an order.** One check in the binder, after views and defaults are expanded, refuses with 0A000 a statement in which a plan could decide a
-result. [The manual](../docs/sql.md#side-effects) has the exact rule. Every uncorrelated subquery now runs before its query.
+result. [The manual](../docs/sql.md#side-effects) has the exact rule. Every uncorrelated subquery then ran before its query; since [L13](bugs/L13.md), one with a side effect runs at its first use in a list.
 
 ## Options
 
@@ -32,5 +32,5 @@ rule had 30 differences in 1,071 statements. The last had none in 12,000, of whi
 - 763 lines of the product were deleted and 519 added.
 - 83 of the 154 statements in the three scripts of the earlier fixes are now refused; they were written to probe the order. No statement of the driver suites is, nor any in
   `side_effect_idioms.sql`, which has the forms of dumps, sequence resets and request settings.
-- An uncorrelated subquery or `WITH` item with `nextval` takes its value even if no row needs it. That leaves a gap and sets `currval`, where 0.2.2 left none for a select list.
-- `pg_get_serial_sequence` is taken to be the sequence in the column's default. If a column owns one sequence and its default names another, the check can miss a pair.
+- An uncorrelated subquery or `WITH` item with `nextval` takes its value even if no row needs it. That leaves a gap and sets `currval`, where 0.2.2 left none for a select list. [L13](bugs/L13.md) has fixed that.
+- `pg_get_serial_sequence` is taken to be the sequence in the column's default. If a column owns one sequence and its default names another, the check can miss a pair. L13 has fixed that too.
