@@ -106,10 +106,18 @@ func formatConstant(t types.Type, value types.Datum) string {
 	case t.IsInteger() || (t.Class() == types.ClassNumeric && !value.Numeric().IsNaN()):
 		return types.FormatText(t, value, nil)
 	case isTextual(t):
-		return quoteLiteral(value.Text())
+		return formatText(value.Text())
 	default:
 		return fmt.Sprintf("%s::%s", quoteLiteral(types.FormatForMessage(t, value, nil)), t)
 	}
+}
+
+// formatText is quoteLiteral for a constant of a plan. The upper bound of a pattern's prefix ends with a byte that is not UTF-8.
+func formatText(text string) string {
+	if prefix, isBound := strings.CutSuffix(text, "\xff"); isBound {
+		return "E" + strings.TrimPrefix(strings.TrimSuffix(quoteLiteral(prefix), "'"), "E") + `\xff'`
+	}
+	return quoteLiteral(text)
 }
 
 func quoteLiteral(text string) string {

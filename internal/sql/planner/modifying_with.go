@@ -61,10 +61,12 @@ func newSelectAll(schemaName, name string) *pg.SelectStmt {
 
 // PlanWithSteps is Plan for a statement that may have a data-modifying WITH.
 func PlanWithSteps(catalog Catalog, statement parser.Statement, parameterTypes []types.Type) (*Statement, error) {
-	if !HasModifyingWith(statement.Node) {
-		return Plan(catalog, statement, parameterTypes)
-	}
-	return planSteps(catalog, nil, statement, parameterTypes)
+	return planWithLabelParameters(parameterTypes, func(parameterTypes []types.Type) (*Statement, error) {
+		if !HasModifyingWith(statement.Node) {
+			return Plan(catalog, statement, parameterTypes)
+		}
+		return planSteps(catalog, nil, statement, parameterTypes)
+	})
 }
 
 // planSteps plans a statement with a data-modifying WITH. source may be nil.

@@ -14,10 +14,12 @@ import (
 
 // PlanWithSource is PlanWithSteps with the names of each INSERT's query in source.
 func PlanWithSource(present, source Catalog, statement parser.Statement, parameterTypes []types.Type) (*Statement, error) {
-	if !HasModifyingWith(statement.Node) {
-		return planStatement(source, statement, parameterTypes, planOptions{targetCatalog: present})
-	}
-	return planSteps(present, source, statement, parameterTypes)
+	return planWithLabelParameters(parameterTypes, func(parameterTypes []types.Type) (*Statement, error) {
+		if !HasModifyingWith(statement.Node) {
+			return planStatement(source, statement, parameterTypes, planOptions{targetCatalog: present})
+		}
+		return planSteps(present, source, statement, parameterTypes)
+	})
 }
 
 // HasInsertQuery reports whether statement, which may be nil, or an item of its WITH is an INSERT with a query or VALUES.

@@ -83,7 +83,8 @@ func (s *Session) bindCall(ctx context.Context, node *pg.CallStmt, declaredTypes
 		return nil, nil, nil, err
 	}
 	argumentTypes = append(argumentTypes, slices.Repeat([]types.Type{types.Text}, len(options))...)
-	arguments, parameterTypes, err := s.bindArguments(ctx, slices.Concat(call.Args[:positionalCount], options), argumentTypes, declaredTypes)
+	names := s.engine.newStoredResolver(ctx, &catalog.Snapshot{})
+	arguments, parameterTypes, err := bindArguments(names, slices.Concat(call.Args[:positionalCount], options), argumentTypes, declaredTypes)
 	return procedure, arguments, parameterTypes, err
 }
 

@@ -9,6 +9,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tessel/internal/expr"
+	"tessel/internal/keys"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/planner"
 	"tessel/internal/sql/session/sqltxn"
@@ -36,6 +37,8 @@ type Prepared struct {
 	charged *statement
 	// literals has the time zone and the time of the preparation. It is nil except for a described SELECT, INSERT, UPDATE or DELETE.
 	literals *expr.Environment
+	// enumIDs is nil, or has for each parameter the ID of the enum that PREPARE has declared, or 0.
+	enumIDs []keys.TableID
 }
 
 // ParseQuery returns a portal for each statement of a simple query, which ends the unnamed statement and portal.
@@ -263,7 +266,15 @@ func (x *execution) runPrepare(node *pg.PrepareStmt) (err error) {
 	}
 	x.writer.SavePrepared(node.Name)
 	outer := x.prepared.statement
-	return x.session.prepareStatement(x.ctx, node.Name, newInnerStatement(outer, node, declaredTypes), preparedSource{sql: outer.Text, isPrepareCommand: true})
+	err = x.session.prepareStatement(x.ctx, node.Name, newInnerStatement(outer, node, declaredTypes), preparedSource{sql: outer.Text, isPrepareCommand: true})
+	if err != nil || !slices.ContainsFunc(declaredTypes, func(declared types.Type) bool { return declared.Kind == types.KindEnum }) {
+		return err
+	}
+	snapshot, err := x.session.getCatalogForPrepare(x.ctx)
+	if err == nil {
+		x.session.prepared[node.Name].recordDeclaredEnums(snapshot)
+	}
+	return err
 }
 
 func (x *execution) bindParameterType(typeName *pg.TypeName) (types.Type, error) {
@@ -298,7 +309,11 @@ func (x *execution) runExecute(node *pg.ExecuteStmt) (_ CommandTag, err error) {
 		return CommandTag{}, sqlerror.New(sqlerror.SyntaxError, "wrong number of parameters for prepared statement %q", node.Name).
 			WithDetail("Expected %d parameters but got %d.", len(target.ParameterTypes), len(node.Params))
 	}
-	arguments, parameterTypes, err := x.session.bindArguments(x.ctx, node.Params, target.ParameterTypes, x.prepared.ParameterTypes)
+	if err := x.acquireSnapshot(); err != nil {
+		return CommandTag{}, err
+	}
+	target.refreshDeclaredEnums(x.snapshot)
+	arguments, parameterTypes, err := bindArguments(x.SessionNames(), node.Params, target.ParameterTypes, x.prepared.ParameterTypes)
 	if err != nil {
 		return CommandTag{}, err
 	}
@@ -314,10 +329,9 @@ func (x *execution) runExecute(node *pg.ExecuteStmt) (_ CommandTag, err error) {
 }
 
 // bindArguments converts the arguments of a CALL or EXECUTE to targetTypes, and infers the types of their parameters.
-func (s *Session) bindArguments(ctx context.Context, nodes []*pg.Node, targetTypes, declaredTypes []types.Type) (
+func bindArguments(names planner.Catalog, nodes []*pg.Node, targetTypes, declaredTypes []types.Type) (
 	arguments []*expr.Expr, parameterTypes []types.Type, err error,
 ) {
-	names := s.engine.newStoredResolver(ctx, &catalog.Snapshot{})
 	arguments, parameterTypes = make([]*expr.Expr, len(nodes)), declaredTypes
 	for i, node := range nodes {
 		if arguments[i], parameterTypes, err = planner.BindScalar(names, node, targetTypes[i], parameterTypes); err != nil {
