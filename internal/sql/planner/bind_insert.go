@@ -62,7 +62,9 @@ func (b *binder) bindInsert(statement *pg.InsertStmt) boundStatement {
 			result.outputs = result.root.Defined
 		}
 	default:
-		selected := b.builder.projectStatefulCalls(b.bindSelect(outer, query))
+		source := b.bindSelect(outer, query)
+		selected := b.builder.projectStatefulCalls(source)
+		result.isRootInList = selected.node != source.node
 		ordinals = getOrdinals(len(selected.columns))
 		values := listValues(selected.columns)
 		for i, value := range values {

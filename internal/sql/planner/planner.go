@@ -124,6 +124,8 @@ type boundStatement struct {
 	// root is nil if the statement needs no query. outputs are expressions over it.
 	root    *logical.Node
 	outputs []*expr.Expr
+	// isRootInList is set if root is the projection of the list of an INSERT's query, which is the start of the statement's.
+	isRootInList bool
 	// lockedTables holds the references whose rows the session locks after the query has yielded them.
 	lockedTables []*pg.RangeVar
 }

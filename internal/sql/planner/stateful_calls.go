@@ -288,6 +288,9 @@ func (ct *callTracker) rejectUnorderedTimeZone(calls []statefulCall, bound bound
 	if index < 0 {
 		return
 	}
+	if bound.isRootInList {
+		bound.root, bound.outputs = bound.root.Inputs[0], slices.Concat(bound.root.ListExpressions(), bound.outputs)
+	}
 	var nodes []*logical.Node
 	for i, initPlan := range ct.builder.initPlans {
 		if i < calls[index].start.initPlanIndex || i >= calls[index].end.initPlanIndex {
