@@ -37,7 +37,7 @@ func (r *Relation) measureMemory() {
 		sizeBytes += columnBytes * len(r.Table.Columns)
 		measure(r.computed.Generated...)
 		for _, index := range r.indexes {
-			sizeBytes += indexBytes + columnBytes*len(index.Entries.Table.Columns)
+			sizeBytes += indexBytes + columnBytes*len(index.Entries.Columns)
 			if measure(index.Keys...); index.Predicate != nil {
 				measure(index.Predicate)
 			}
