@@ -12,15 +12,18 @@ import (
 
 // neutralOptions has the values of PostgreSQL's other options that describe what every subscription does. Dumps have them.
 var neutralOptions = map[string]string{
-	"binary": "false", "streaming": "false", "two_phase": "false", "disable_on_error": "true", "origin": "any", "run_as_owner": "true",
+	"binary": "false", "streaming": "false", "two_phase": "false", "disable_on_error": "true", "origin": "any",
 }
+
+// Rows are always applied as the table's owner, which is run_as_owner = false. pg_dump writes true for every server of version 15.
+const runAsOwnerOption = "run_as_owner"
 
 // options holds the WITH clause of a statement. A Boolean is "true" or "false".
 type options map[string]string
 
 // parseOptions accepts allowedNames and the neutral options.
 func parseOptions(nodes []*pg.Node, allowedNames ...string) (options, error) {
-	parsed := options{}
+	parsed, allowedNames := options{}, append(slices.Clip(allowedNames), runAsOwnerOption)
 	for _, node := range nodes {
 		name := node.GetDefElem().Defname
 		value, err := parser.FormatBoolOption(node.GetDefElem())
