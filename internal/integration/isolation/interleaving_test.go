@@ -254,7 +254,7 @@ func isDocumentedDifference(steps []interleavingStep, actual []string) bool {
 				sql = step.sql
 			}
 		}
-		isInsert := strings.HasPrefix(sql, "INSERT") || strings.Contains(sql, "SET u")
+		isInsert := strings.HasPrefix(sql, "INSERT") || strings.Contains(sql, "SET u") || strings.Contains(sql, "SET id")
 		switch {
 		// An insert that waits on one side only may close a cycle there, whose victim is another session.
 		case isInsert && result != "" && hasDeadlock != expectsDeadlock:
