@@ -136,8 +136,8 @@ var mutations = []mutation{
 		"len(undecided) > 0", "false", "txn PendingOutcome",
 	},
 	{
-		"read below the GC safe point", "store/read.go",
-		"!view.read.Attributes.GetHistory().Contains(request.ReadTS)", "false", "store",
+		"read below the GC safe point", "store/history.go",
+		"v.read.Attributes.GetHistory().Contains(readTS)", "true", "store",
 	},
 	{
 		"GC deletes a version of a named snapshot", "mvcc/garbage.go",
@@ -216,8 +216,8 @@ var mutations = []mutation{
 		"r.getNewestRegion(input).Epoch < r.state.ResumeEpoch", "false", "replication/recovery",
 	},
 	{
-		"a resumed region serves a snapshot from before its loss", "store/read.go",
-		"view.read.Region.MayHaveLostWritesAt(request.ReadTS)", "false", "integration/recovery TestSnapshotFromBeforeLoss",
+		"a resumed region serves a snapshot from before its loss", "store/history.go",
+		"region.MayHaveLostWritesAt(readTS)", "false", "integration/recovery TestSnapshotFromBeforeLoss",
 	},
 	{
 		"a table with a lost outcome is not marked", "store/agent/locked_tables.go",

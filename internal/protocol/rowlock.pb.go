@@ -201,6 +201,8 @@ type LockRowsRequest struct {
 	EarlierReadTimestamps []uint64 `protobuf:"varint,7,rep,packed,name=earlier_read_timestamps,json=earlierReadTimestamps,proto3" json:"earlier_read_timestamps,omitempty"`
 	// If not 0, a query at this timestamp has found the rows, and the response has is_reinserted.
 	QueryTs uint64 `protobuf:"varint,8,opt,name=query_ts,json=queryTs,proto3" json:"query_ts,omitempty"`
+	// If not 0, the owner compares version_ts with timestamps from this one on.
+	SnapshotTs uint64 `protobuf:"varint,20,opt,name=snapshot_ts,json=snapshotTs,proto3" json:"snapshot_ts,omitempty"`
 	// The reader's own stagings, ascending. Each ID is followed by a timestamp that was issued after its rows were written.
 	StagingIds    []uint64 `protobuf:"varint,40,rep,packed,name=staging_ids,json=stagingIds,proto3" json:"staging_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -293,6 +295,13 @@ func (x *LockRowsRequest) GetQueryTs() uint64 {
 	return 0
 }
 
+func (x *LockRowsRequest) GetSnapshotTs() uint64 {
+	if x != nil {
+		return x.SnapshotTs
+	}
+	return 0
+}
+
 func (x *LockRowsRequest) GetStagingIds() []uint64 {
 	if x != nil {
 		return x.StagingIds
@@ -321,6 +330,8 @@ type LockedRow struct {
 	CompetingMode RowLockMode `protobuf:"varint,9,opt,name=competing_mode,json=competingMode,proto3,enum=tessel.RowLockMode" json:"competing_mode,omitempty"`
 	// Whether the row is busy because the store has no memory for its lock.
 	IsOutOfMemory bool `protobuf:"varint,10,opt,name=is_out_of_memory,json=isOutOfMemory,proto3" json:"is_out_of_memory,omitempty"`
+	// Whether the region may lack versions after snapshot_ts, query_ts or the earlier read, so that the row's changes are unknown.
+	IsTooOld      bool `protobuf:"varint,20,opt,name=is_too_old,json=isTooOld,proto3" json:"is_too_old,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -421,6 +432,13 @@ func (x *LockedRow) GetCompetingMode() RowLockMode {
 func (x *LockedRow) GetIsOutOfMemory() bool {
 	if x != nil {
 		return x.IsOutOfMemory
+	}
+	return false
+}
+
+func (x *LockedRow) GetIsTooOld() bool {
+	if x != nil {
+		return x.IsTooOld
 	}
 	return false
 }
@@ -1566,7 +1584,7 @@ const file_rowlock_proto_rawDesc = "" +
 	"\fRowLockOwner\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
-	"process_id\x18\x02 \x01(\rR\tprocessId\"\xbe\x02\n" +
+	"process_id\x18\x02 \x01(\rR\tprocessId\"\xdf\x02\n" +
 	"\x0fLockRowsRequest\x12*\n" +
 	"\x05owner\x18\x01 \x01(\v2\x14.tessel.RowLockOwnerR\x05owner\x12'\n" +
 	"\x04mode\x18\x02 \x01(\x0e2\x13.tessel.RowLockModeR\x04mode\x12\x12\n" +
@@ -1576,8 +1594,10 @@ const file_rowlock_proto_rawDesc = "" +
 	"\bsequence\x18\x06 \x01(\x04R\bsequence\x126\n" +
 	"\x17earlier_read_timestamps\x18\a \x03(\x04R\x15earlierReadTimestamps\x12\x19\n" +
 	"\bquery_ts\x18\b \x01(\x04R\aqueryTs\x12\x1f\n" +
+	"\vsnapshot_ts\x18\x14 \x01(\x04R\n" +
+	"snapshotTs\x12\x1f\n" +
 	"\vstaging_ids\x18( \x03(\x04R\n" +
-	"stagingIds\"\x93\x03\n" +
+	"stagingIds\"\xb1\x03\n" +
 	"\tLockedRow\x12,\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x16.tessel.LockedRowStateR\x05state\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1d\n" +
@@ -1590,7 +1610,9 @@ const file_rowlock_proto_rawDesc = "" +
 	"\blease_id\x18\b \x01(\x04R\aleaseId\x12:\n" +
 	"\x0ecompeting_mode\x18\t \x01(\x0e2\x13.tessel.RowLockModeR\rcompetingMode\x12'\n" +
 	"\x10is_out_of_memory\x18\n" +
-	" \x01(\bR\risOutOfMemory\"f\n" +
+	" \x01(\bR\risOutOfMemory\x12\x1c\n" +
+	"\n" +
+	"is_too_old\x18\x14 \x01(\bR\bisTooOld\"f\n" +
 	"\x10LockRowsResponse\x12%\n" +
 	"\x04rows\x18\x01 \x03(\v2\x11.tessel.LockedRowR\x04rows\x12+\n" +
 	"\x06routes\x18\x02 \x03(\v2\x13.tessel.RegionRouteR\x06routes\"v\n" +

@@ -48,6 +48,7 @@ func (m *LockRowsRequest) CloneVT() *LockRowsRequest {
 	r.KnownTs = m.KnownTs
 	r.Sequence = m.Sequence
 	r.QueryTs = m.QueryTs
+	r.SnapshotTs = m.SnapshotTs
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -92,6 +93,7 @@ func (m *LockedRow) CloneVT() *LockedRow {
 	r.LeaseId = m.LeaseId
 	r.CompetingMode = m.CompetingMode
 	r.IsOutOfMemory = m.IsOutOfMemory
+	r.IsTooOld = m.IsTooOld
 	if rhs := m.Value; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -685,6 +687,13 @@ func (m *LockRowsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
+	if m.SnapshotTs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SnapshotTs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.QueryTs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueryTs))
 		i--
@@ -781,6 +790,18 @@ func (m *LockedRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsTooOld {
+		i--
+		if m.IsTooOld {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.IsOutOfMemory {
 		i--
@@ -2016,6 +2037,9 @@ func (m *LockRowsRequest) SizeVT() (n int) {
 	if m.QueryTs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.QueryTs))
 	}
+	if m.SnapshotTs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SnapshotTs))
+	}
 	if len(m.StagingIds) > 0 {
 		l = 0
 		for _, e := range m.StagingIds {
@@ -2064,6 +2088,9 @@ func (m *LockedRow) SizeVT() (n int) {
 	}
 	if m.IsOutOfMemory {
 		n += 2
+	}
+	if m.IsTooOld {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2840,6 +2867,25 @@ func (m *LockRowsRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SnapshotTs", wireType)
+			}
+			m.SnapshotTs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SnapshotTs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType == 0 {
 				var v uint64
@@ -3193,6 +3239,26 @@ func (m *LockedRow) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsOutOfMemory = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsTooOld", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsTooOld = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

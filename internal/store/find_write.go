@@ -22,8 +22,7 @@ func (s *Store) handleFindWrite(ctx context.Context, request *protocol.FindWrite
 		s.removeDecidedLocks(ctx, result.Views)
 	}
 	for i := 0; afterTS != 0 && i < len(result.Views) && !isFound && err == nil; i++ {
-		// Garbage collection may have removed a deletion at or below the safe point.
-		if isFound = afterTS < result.Views[i].read.Attributes.GCSafePoint; !isFound {
+		if isFound = !result.Views[i].hasHistorySince(afterTS); !isFound {
 			isFound, err = result.Views[i].View.HasVersionAfter(ctx, afterTS)
 		}
 	}

@@ -108,10 +108,7 @@ func (s *Store) Read(ctx context.Context, request ReadRequest) (*ReadResult, err
 		if err != nil {
 			return nil, err
 		}
-		if slices.ContainsFunc(result.Views, func(view ReadView) bool {
-			return !view.read.Attributes.GetHistory().Contains(request.ReadTS) || view.read.Region.MayHaveLostWritesAt(request.ReadTS) ||
-				view.read.Region.RepairFence.Refuses(request.ReadTS, view.View.Span)
-		}) {
+		if slices.ContainsFunc(result.Views, func(view ReadView) bool { return !view.isReadableAt(request.ReadTS) }) {
 			err = &txn.SnapshotTooOldError{Timestamp: request.ReadTS}
 		} else {
 			err = s.patchViews(ctx, result, request)
@@ -224,12 +221,13 @@ func (s *Store) takeViews(ctx context.Context, request ReadRequest, options repl
 		if len(result.Views) == 0 || result.Views[len(result.Views)-1].read != read {
 			result.RegionCount++
 		}
-		if len(request.StagingIDs) > 0 && !view.ShowOwnStagings(request.StagingIDs) {
+		taken := ReadView{View: view, read: read}
+		if !taken.showOwnStagings(request.StagingIDs) {
 			return nil, errors.Join(protocol.ErrStagingRolledBack, result.Close())
 		}
 		view.RegionSizeBytes = read.Attributes.SizeBytes
 		result.LockCount += view.CountLocks()
-		result.Views = append(result.Views, ReadView{View: view, read: read})
+		result.Views = append(result.Views, taken)
 	}
 	result.Rejection = s.newRejection(plan.rejected)
 	return result, nil

@@ -10,7 +10,7 @@ import (
 // the views have all versions from afterTS on.
 func (r *ReadResult) NewChangeReader(afterTS protocol.Timestamp) (*mvcc.ChangeReader, error) {
 	for _, view := range r.Views {
-		if region := view.read.Region; afterTS < view.read.Attributes.GCSafePoint || region.MayHaveLostWritesAt(afterTS) || region.RepairFence.Refuses(afterTS, view.View.Span) {
+		if !view.hasHistorySince(afterTS) {
 			return nil, &txn.SnapshotTooOldError{Timestamp: afterTS}
 		}
 	}

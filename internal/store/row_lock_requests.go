@@ -224,6 +224,7 @@ func (s *Store) readNewestRows(ctx context.Context, scope *protocol.LockRowsRequ
 		case order < 0:
 			rows = rows[1:]
 		default:
+			rows[0].IsTooOld = rows[0].lacksHistory(views[0])
 			err = rows[0].readNewestVersion(&iterator, views[0].View)
 			rows, sizeBytes = rows[1:], sizeBytes+len(rows[0].Value)
 		}
@@ -258,6 +259,12 @@ func (r requestedRow) readNewestVersion(iterator *mvcc.Iterator, view *mvcc.View
 		r.IsOverwritten, err = view.IsOverwrittenAfter(r.earlierReadTS)
 	}
 	return err
+}
+
+// lacksHistory reports whether view may lack a change of the row since one of the owner's timestamps.
+func (r requestedRow) lacksHistory(view ReadView) bool {
+	timestamps := [...]protocol.Timestamp{protocol.Timestamp(r.request.GetSnapshotTs()), protocol.Timestamp(r.request.GetQueryTs()), r.earlierReadTS}
+	return slices.ContainsFunc(timestamps[:], func(sinceTS protocol.Timestamp) bool { return sinceTS != 0 && !view.hasHistorySince(sinceTS) })
 }
 
 // isBlocked reports whether the prewrite locks of a row conflict with mode.

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -16,6 +17,7 @@ import (
 // again at a later one: the oracle may not have issued its commit_ts yet, which another commit could then share.
 func (t *Transaction) tryLock(ctx context.Context, attempts []*lockAttempt, options LockOptions) error {
 	request := &protocol.LockRowsRequest{Mode: options.Mode, StagingIds: t.stagingIDs}
+	request.SnapshotTs = uint64(min(t.GetStatementTS(), cmp.Or(options.SnapshotTS, protocol.MaxTimestamp)))
 	if options.OmitsUnchanged && !t.buffer.hasIncrements {
 		request.KnownTs = uint64(options.SnapshotTS)
 	}
@@ -66,7 +68,7 @@ func (s *rowLockSet) sendRequests(ctx context.Context, template *protocol.LockRo
 		func(ctx context.Context, batch routing.KeyBatch[*lockAttempt]) (rejected []*lockAttempt, err error) {
 			sent := batch.ListItems()
 			request := &protocol.LockRowsRequest{Owner: s.owner, Mode: template.Mode, ReadTs: template.ReadTs, KnownTs: template.KnownTs, StagingIds: template.StagingIds}
-			request.QueryTs = template.QueryTs
+			request.QueryTs, request.SnapshotTs = template.QueryTs, template.SnapshotTs
 			for i, attempt := range sent {
 				if request.Keys = append(request.Keys, attempt.key); attempt.earlierReadTS != 0 {
 					timestamps := request.EarlierReadTimestamps
@@ -89,6 +91,9 @@ func (s *rowLockSet) sendRequests(ctx context.Context, template *protocol.LockRo
 					continue
 				}
 				sent[i].response = row
+			}
+			if index := slices.IndexFunc(response.GetRows(), (*protocol.LockedRow).GetIsTooOld); index >= 0 {
+				return nil, &SnapshotTooOldError{Timestamp: cmp.Or(protocol.Timestamp(request.SnapshotTs), sent[index].earlierReadTS)}
 			}
 			if len(rejected) > 0 {
 				s.client.router.UpdateRoutes(response.GetRoutes())
