@@ -31,6 +31,9 @@ type lockRun struct {
 	from, to int
 }
 
+func (r lockRun) getFirstKey() keys.Key { return r.group.mutations.GetKey(r.from) }
+func (r lockRun) getLastKey() keys.Key  { return r.group.mutations.GetKey(r.to - 1) }
+
 type lockEntry struct {
 	key   keys.Key
 	group *lockGroup

@@ -3,6 +3,7 @@ package mvcc
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"slices"
 
@@ -63,10 +64,15 @@ func compareCommittedLocks(a, b committedLock) int {
 
 // listCommittedLocks returns the view's locks that have changed a row by ReadTS, sorted by key and commit_ts.
 // That leaves out the members of a batch that have not committed, and KindLock.
-func (v *View) listCommittedLocks(outcomes map[protocol.Timestamp]Outcome) (committed []committedLock, err error) {
-	for _, run := range v.locks {
+func (v *View) listCommittedLocks(outcomes map[protocol.Timestamp]Outcome) ([]committedLock, error) {
+	return v.appendCommittedLocks(nil, v.listCommittedRuns(outcomes), outcomes)
+}
+
+// appendCommittedLocks is listCommittedLocks for runs. committed must be empty.
+func (v *View) appendCommittedLocks(committed []committedLock, runs []lockRun, outcomes map[protocol.Timestamp]Outcome) (_ []committedLock, err error) {
+	for _, run := range runs {
 		outcome := outcomes[run.group.StartTS]
-		for i := run.from; i < run.to && outcome.HasCommit(); i++ {
+		for i := run.from; i < run.to; i++ {
 			if committed, err = outcome.appendCommits(committed, run.group.mutations.Get(i), run.group.StartTS, v.ReadTS); err != nil {
 				return nil, err
 			}
@@ -76,18 +82,69 @@ func (v *View) listCommittedLocks(outcomes map[protocol.Timestamp]Outcome) (comm
 	return committed, nil
 }
 
+// mayHaveCommitted reports whether a lock of run may have changed its row by ReadTS.
+func (v *View) mayHaveCommitted(run lockRun, outcomes map[protocol.Timestamp]Outcome) bool {
+	outcome := outcomes[run.group.StartTS]
+	return outcome.Decisions != "" || outcome.CommitTS != 0 && outcome.CommitTS <= v.ReadTS
+}
+
+// listCommittedRuns returns the runs that satisfy mayHaveCommitted, sorted by their first keys.
+func (v *View) listCommittedRuns(outcomes map[protocol.Timestamp]Outcome) (runs []lockRun) {
+	for _, run := range v.locks {
+		if v.mayHaveCommitted(run, outcomes) {
+			runs = append(runs, run)
+		}
+	}
+	slices.SortFunc(runs, func(a, b lockRun) int { return bytes.Compare(a.getFirstKey(), b.getFirstKey()) })
+	return runs
+}
+
+// CountCommittedLocks returns an upper bound of the number of the view's patches. It visits no single lock.
+func (v *View) CountCommittedLocks(outcomes map[protocol.Timestamp]Outcome) (lockCount int) {
+	for _, run := range v.locks {
+		if v.mayHaveCommitted(run, outcomes) {
+			lockCount += run.to - run.from
+		}
+	}
+	return lockCount
+}
+
+// countOverlappingRuns returns the least positive number of the first sorted runs whose keys all precede those of the others.
+func countOverlappingRuns(runs []lockRun) int {
+	count := 1
+	for lastKey := runs[0].getLastKey(); count < len(runs) && bytes.Compare(runs[count].getFirstKey(), lastKey) <= 0; count++ {
+		if key := runs[count].getLastKey(); bytes.Compare(key, lastKey) > 0 {
+			lastKey = key
+		}
+	}
+	return count
+}
+
 // BuildPatches returns the rows that the view's locks have written at or before ReadTS.
 // outcomes has, by start_ts, at least the holders that committed by then. It also adds their staged rows to the view.
-func (v *View) BuildPatches(outcomes map[protocol.Timestamp]Outcome) (patches []Patch, err error) {
+func (v *View) BuildPatches(outcomes map[protocol.Timestamp]Outcome) ([]Patch, error) {
+	return v.BuildPatchesContext(context.Background(), outcomes)
+}
+
+// BuildPatchesContext is BuildPatches until ctx ends. It sorts only the locks of overlapping runs together, which the chunks of one transaction are not.
+func (v *View) BuildPatchesContext(ctx context.Context, outcomes map[protocol.Timestamp]Outcome) (patches []Patch, err error) {
+	const patchesPerContextCheck = 1024
 	v.showCommittedStagings(outcomes)
-	committed, err := v.listCommittedLocks(outcomes)
-	patches = make([]Patch, 0, len(committed))
+	patches = make([]Patch, 0, v.CountCommittedLocks(outcomes))
 	var iterator Iterator
-	for len(committed) > 0 && err == nil {
-		count := countLeadingKey(committed)
-		var patch Patch
-		patch, err = v.buildPatch(&iterator, committed[:count])
-		patches, committed = append(patches, patch), committed[count:]
+	var committed []committedLock
+	for runs := v.listCommittedRuns(outcomes); len(runs) > 0 && err == nil; {
+		runCount := countOverlappingRuns(runs)
+		committed, err = v.appendCommittedLocks(committed[:0], runs[:runCount], outcomes)
+		for rest := committed; len(rest) > 0 && err == nil; {
+			count := countLeadingKey(rest)
+			var patch Patch
+			patch, err = v.buildPatch(&iterator, rest[:count])
+			if patches, rest = append(patches, patch), rest[count:]; len(patches)%patchesPerContextCheck == 0 && err == nil {
+				err = ctx.Err()
+			}
+		}
+		runs = runs[runCount:]
 	}
 	return patches, errors.Join(err, iterator.Close())
 }

@@ -7,11 +7,13 @@ import (
 	"slices"
 	"time"
 
+	"tessel/internal/admission"
 	"tessel/internal/kernel"
 	"tessel/internal/keys"
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
 	"tessel/internal/replication"
+	"tessel/internal/timeutil"
 	"tessel/internal/txn"
 )
 
@@ -69,12 +71,17 @@ type ReadResult struct {
 	DeferredRows *mvcc.DeferredRows
 
 	snapshot *mvcc.Snapshot
+	// patchMemory is charged if the patches are many.
+	patchMemory admission.MemoryAccount
 	// outcomes has the committed holders of the views' locks, by start_ts.
 	outcomes map[protocol.Timestamp]mvcc.Outcome
 }
 
 // Close releases the views.
-func (r *ReadResult) Close() error { return r.snapshot.Close() }
+func (r *ReadResult) Close() error {
+	r.patchMemory.Clear()
+	return r.snapshot.Close()
+}
 
 // GetHistory returns the timestamps at which all regions of the views can be read.
 func (r *ReadResult) GetHistory() (history protocol.History) {
@@ -103,7 +110,8 @@ func (r *ReadResult) ListResolutions() (resolutions []*protocol.Resolution) {
 // Read returns consistent views of the requested spans, which the caller must close. It fails with a
 // *txn.SnapshotTooOldError, or if the primary region of a lock is unavailable.
 func (s *Store) Read(ctx context.Context, request ReadRequest) (*ReadResult, error) {
-	for options := (replication.BarrierOptions{IsDataOnly: true, AsksAllMembers: request.IsHedge}); ; options.IgnoreSafeTimestamp = true {
+	var patchDelay time.Duration
+	for options := (replication.BarrierOptions{IsDataOnly: true, AsksAllMembers: request.IsHedge}); ; {
 		result, err := s.takeViews(ctx, request, options)
 		if err != nil {
 			return nil, err
@@ -124,7 +132,14 @@ func (s *Store) Read(ctx context.Context, request ReadRequest) (*ReadResult, err
 			s.metrics.barrierSeconds.Observe(result.BarrierWait.Seconds())
 			return result, nil
 		}
-		if closeErr := result.Close(); !isCollected && !errors.Is(err, errLocksResolved) || closeErr != nil {
+		switch closeErr := result.Close(); {
+		case closeErr == nil && errors.Is(err, errPatchesNotAdmitted):
+			s.metrics.patchWaits.Inc()
+			patchDelay = patchBackoff.GetNextDelay(patchDelay)
+			timeutil.Sleep(ctx, patchDelay)
+		case closeErr == nil && (isCollected || errors.Is(err, errLocksResolved)):
+			options.IgnoreSafeTimestamp = true
+		default:
 			return nil, errors.Join(err, closeErr)
 		}
 	}
@@ -291,8 +306,26 @@ func (s *Store) patchViews(ctx context.Context, result *ReadResult, request Read
 		return errOutcomeCollected
 	}
 	result.outcomes = known
-	for i := 0; i < len(result.Views) && len(known) > 0 && !request.OmitsPatches && err == nil; i++ {
-		result.Views[i].Patches, err = result.Views[i].View.BuildPatches(known)
+	if len(known) == 0 || request.OmitsPatches {
+		return nil
+	}
+	return s.buildPatches(ctx, result)
+}
+
+// buildPatches sets the patches from result.outcomes, or fails with errPatchesNotAdmitted.
+func (s *Store) buildPatches(ctx context.Context, result *ReadResult) (err error) {
+	patchCount := 0
+	for i := 0; i < len(result.Views) && result.LockCount > maxUnlimitedPatchCount; i++ {
+		patchCount += result.Views[i].View.CountCommittedLocks(result.outcomes)
+	}
+	result.patchMemory.Pool = s.memory
+	finish, isAdmitted := s.patchLimiter.tryAdmit(patchCount, &result.patchMemory)
+	if !isAdmitted {
+		return errPatchesNotAdmitted
+	}
+	defer finish()
+	for i := 0; i < len(result.Views) && err == nil; i++ {
+		result.Views[i].Patches, err = result.Views[i].View.BuildPatchesContext(ctx, result.outcomes)
 	}
 	return err
 }

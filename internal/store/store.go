@@ -62,6 +62,7 @@ type Store struct {
 	engine             *storage.Engine
 	bulkSlots          syncutil.Semaphore
 	lockMemory         lockMemory
+	patchLimiter       patchLimiter
 	memory             *admission.MemoryPool
 	rows               *mvcc.Engine
 	meta               *metaclient.Client
@@ -85,7 +86,7 @@ type metrics struct {
 	guardFailures                                    prometheus.Counter
 	resolverDecisions, abortedAttempts               prometheus.Counter
 	sweptCommits, sweptRollbacks, outcomeCollections prometheus.Counter
-	rowLockWaits                                     prometheus.Counter
+	rowLockWaits, patchWaits                         prometheus.Counter
 	barrierSeconds, outcomeSeconds                   prometheus.Histogram
 }
 
@@ -122,6 +123,7 @@ func newMetrics(registerer prometheus.Registerer, rows *mvcc.Engine) metrics {
 		sweptCommits:       newCounter("swept_commits_total", "Transactions whose locks in one region the lock resolver or GC has rolled forward."),
 		sweptRollbacks:     newCounter("swept_rollbacks_total", "Transactions whose locks in one region the lock resolver or GC has rolled back."),
 		outcomeCollections: newCounter("outcome_collections_total", "GC commands that have deleted outcome records behind the horizon."),
+		patchWaits:         newCounter("patch_waits_total", "Pauses of reads that have met many committed locks."),
 		collectedRecords:   newCounter("collected_records_total", "Versions and outcome records that GC has deleted."),
 	}
 }
