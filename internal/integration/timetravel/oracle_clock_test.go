@@ -50,6 +50,23 @@ func TestLocksOfOldTransactionExpireAfterClockWasSetBack(t *testing.T) {
 	})
 }
 
+// K1051
+func TestLateStagingExpiresAfterClockWasSetBack(t *testing.T) {
+	var offset atomic.Int64
+	options := testcluster.Options{GetClockOffset: func() time.Duration { return time.Duration(offset.Load()) }}
+	harness.RunOperationsTest(t, options, func(t *testing.T, f harness.Fixture) {
+		f.First.Run("CREATE TABLE refunds (id int PRIMARY KEY, amount int); INSERT INTO refunds SELECT id, 0 FROM generate_series(1, 10) id")
+		offset.Store(int64(-time.Hour))
+		f.First.Run("BEGIN; SET LOCAL tessel.staging_threshold = 1; UPDATE accounts SET balance = 0")
+		time.Sleep(45 * time.Second)
+		f.First.Run("UPDATE refunds SET amount = 1")
+		f.Crash("gateway-1")
+		startTime := time.Now()
+		f.Second.RequireResult("UPDATE refunds SET amount = 2", "UPDATE 10")
+		require.Less(t, time.Since(startTime), 5*time.Second)
+	})
+}
+
 func TestPipelinedPaymentWithCurrentTimeTakesNoLonger(t *testing.T) {
 	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
 		f.First.Run("CREATE TABLE entries (id int PRIMARY KEY, created_at timestamptz)")

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tessel/internal/keys"
@@ -61,6 +62,9 @@ type Committer struct {
 	// SendCommit, if not nil, replaces command.Client.SendToPrimary for the commit commands.
 	SendCommit SendFunc
 
+	// lastReading is nil until the transaction is old enough to ask the oracle for the time.
+	lastReading atomic.Pointer[oracleReading]
+
 	mutex sync.Mutex
 	// storeIDs has the stores that were sent a prewrite, possibly more than once.
 	storeIDs []uint64
@@ -71,7 +75,7 @@ func (c *Committer) NewPrewrite() *protocol.Prewrite {
 	return &protocol.Prewrite{
 		StartTs:    uint64(c.StartTS),
 		PrimaryKey: c.PrimaryKey,
-		ExpiryTs:   uint64(c.StartTS.Add(time.Since(c.StartTime) + timeouts.LockTTL)),
+		ExpiryTs:   uint64(c.estimateCurrentTS().Add(timeouts.LockTTL)),
 		Priority:   uint64(c.Priority),
 	}
 }

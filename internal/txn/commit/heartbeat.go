@@ -50,7 +50,7 @@ func (s *slowCommitSet) listRunning() []*Committer {
 
 // StartHeartbeats extends the primary lock until stop is called. A quick commit starts no goroutine.
 func (c *Committer) StartHeartbeats(ctx context.Context) (stop func()) {
-	c.calibrateStartTime(ctx)
+	c.readOracleIfOld(ctx)
 	ctx, cancel := context.WithCancel(ctx)
 	timer := time.AfterFunc(timeouts.LockHeartbeatInterval, func() {
 		if c.Coordinator.slowCommits.add(ctx, c) {
@@ -63,9 +63,22 @@ func (c *Committer) StartHeartbeats(ctx context.Context) (stop func()) {
 	}
 }
 
-// calibrateStartTime makes the age of an old transaction, from which its locks get their expiry, that of
-// the oracle's clock. That clock is slow while it is ahead of the wall clock.
-func (c *Committer) calibrateStartTime(ctx context.Context) {
+// oracleReading is a timestamp, and its arrival on this node's monotonic clock.
+type oracleReading struct {
+	timestamp   protocol.Timestamp
+	arrivalTime time.Time
+}
+
+// estimateCurrentTS gives locks their expiry. It extrapolates from the last reading, because the oracle's clock is slow while it is ahead of the wall clock.
+func (c *Committer) estimateCurrentTS() protocol.Timestamp {
+	if reading := c.lastReading.Load(); reading != nil {
+		return reading.timestamp.Add(time.Since(reading.arrivalTime))
+	}
+	return c.StartTS.Add(time.Since(c.StartTime))
+}
+
+// readOracleIfOld takes the first reading of a transaction that has begun long before its commit. Each heartbeat takes another.
+func (c *Committer) readOracleIfOld(ctx context.Context) {
 	if time.Since(c.StartTime) < timeouts.LockTTL {
 		return
 	}
@@ -73,7 +86,7 @@ func (c *Committer) calibrateStartTime(ctx context.Context) {
 	defer cancel()
 	// Without the oracle, the commit fails at its own timestamp.
 	if currentTS, err := c.Coordinator.Meta.GetTimestamp(ctx); err == nil {
-		c.StartTime = time.Now().Add(-currentTS.Sub(c.StartTS))
+		c.lastReading.Store(&oracleReading{currentTS, time.Now()})
 	}
 }
 
@@ -119,9 +132,10 @@ func (c *Coordinator) extendPrimaryLocks(commits []*Committer) error {
 	if err != nil {
 		return err
 	}
-	transactions := make([]mvcc.Transaction, len(commits))
+	transactions, reading := make([]mvcc.Transaction, len(commits)), &oracleReading{currentTS, time.Now()}
 	for i, commit := range commits {
 		transactions[i] = commit.Transaction
+		commit.lastReading.Store(reading)
 	}
 	return command.Sender[mvcc.Transaction]{
 		Method: protocol.StoreWrite, GetKey: command.GetPrimaryKey, IsOnePerItem: true,
