@@ -82,18 +82,16 @@ func (t *Transaction) beginStagedCommit(ctx context.Context, startTS protocol.Ti
 // ListStagingIDs returns the stagings whose rows the transaction's reads must ask for. The caller must not modify them.
 func (t *Transaction) ListStagingIDs() []uint64 { return t.stagingIDs }
 
-// rollBackStagings keeps the first keptCount of stagingIDs. If there are none, or if changes were staged, it waits until the stores have dropped
-// the others, so that the statement can be repeated at once. The lock resolvers finish what it leaves.
+// rollBackStagings keeps the first keptCount of stagingIDs. It waits until the stores have dropped the others, so that
+// the statement can be repeated at once and other writers may have their keys. The lock resolvers finish what it leaves.
 func (t *Transaction) rollBackStagings(keptCount int) {
 	c := t.staged
 	if t.stagingIDs = t.stagingIDs[:keptCount:keptCount]; c == nil {
 		return
 	} else if keptCount > 0 {
-		if c.hasChanges { // Other writers wait for those.
-			ctx, cancel := context.WithTimeout(t.client.ctx, timeouts.OrphanedLockLimit)
-			defer cancel()
-			_ = c.endStagings(ctx, t.stagingIDs, false) // The next staging, wait or commit repeats it.
-		}
+		ctx, cancel := context.WithTimeout(t.client.ctx, timeouts.OrphanedLockLimit)
+		defer cancel()
+		_ = c.endStagings(ctx, t.stagingIDs, false) // The next staging, wait or commit repeats it.
 		return
 	}
 	t.staged = nil

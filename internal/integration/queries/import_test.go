@@ -274,3 +274,14 @@ func TestLongImportsShareTheMemoryOfTheirGateway(t *testing.T) {
 		f.Second.RequireResult("SELECT count(*) FROM loaded", fmt.Sprint(importCount*rowCount))
 	})
 }
+
+// K1060
+func TestImportThatASavepointHasUndoneRefusesNoInsert(t *testing.T) {
+	harness.RunOnCluster(t, func(_ *testing.T, f harness.Fixture) {
+		f.First.Run("BEGIN; SET LOCAL tessel.staging_threshold = 1; INSERT INTO accounts SELECT id, 0 FROM generate_series(10, 1000) id")
+		f.First.Run("SAVEPOINT second_file; INSERT INTO accounts SELECT id, 0 FROM generate_series(1001, 2000) id; ROLLBACK TO second_file")
+		f.Second.RequireResult("INSERT INTO accounts VALUES (1500, 7)", "INSERT 0 1")
+		f.First.Run("COMMIT")
+		f.Second.RequireResult("SELECT count(*), sum(balance) FROM accounts WHERE id >= 10", "992|7")
+	})
+}
