@@ -75,9 +75,13 @@ func (t *transaction) beginSnapshot(ctx context.Context) error {
 	return t.begin(ctx, "ISOLATION LEVEL REPEATABLE READ")
 }
 
+func (t *transaction) hasCommitTimeout() bool {
+	return t.options.CommitTimeout != 0 && t.transactionID%2 == 0
+}
+
 func (t *transaction) sendCommit(ctx context.Context) error {
-	if timeout := t.options.CommitTimeout; timeout != 0 && t.transactionID%2 == 0 {
-		if err := t.execute(ctx, fmt.Sprintf("SET LOCAL statement_timeout = %d", timeout.Milliseconds())); err != nil {
+	if t.hasCommitTimeout() {
+		if err := t.execute(ctx, fmt.Sprintf("SET LOCAL statement_timeout = %d", t.options.CommitTimeout.Milliseconds())); err != nil {
 			return err
 		}
 	}

@@ -211,7 +211,12 @@ func (t *transaction) updateRange(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return t.sendRangeWrite(ctx, mutations, addToRangeSQL, ids.first, ids.last, change, t.transactionID)
+	err = t.sendRangeWrite(ctx, mutations, addToRangeSQL, ids.first, ids.last, change, t.transactionID)
+	if err != nil || len(mutations) == 0 || !t.hasCommitTimeout() {
+		return err
+	}
+	// The increment of a staged row outlasts the staging if the commit fails after its prewrite.
+	return t.sendMutation(ctx, t.drawMutation(mutations[0].row.id, mutationIncrement))
 }
 
 // beginRangeWrite returns a copy of template for each row of ids in a new snapshot.
