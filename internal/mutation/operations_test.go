@@ -42,8 +42,8 @@ var operationMutations = []mutation{
 		"err := v.fenceIndex(ctx, id);", "err := context.Cause(ctx); id == 0 &&", "integration/recovery TestDisabledIndex",
 	},
 	{
-		"a repaired region serves a snapshot in which an index differs", "store/read.go",
-		"view.read.Region.RepairFence.Refuses(request.ReadTS, view.View.Span)", "false", "integration/recovery TestRepairDisablesIndexes",
+		"a repaired region serves a snapshot in which an index differs", "store/history.go",
+		"region.RepairFence.Refuses(readTS, v.View.Span)", "false", "integration/recovery TestRepairDisablesIndexes",
 	},
 	{
 		"a deposed meta leader hands out sequence values", "meta/sequences.go",
