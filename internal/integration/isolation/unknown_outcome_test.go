@@ -10,10 +10,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tessel/internal/integration/harness"
+	"tessel/internal/knownbug"
 	"tessel/internal/sqlerror"
 	"tessel/internal/testcluster"
 	"tessel/internal/timeouts"
 )
+
+const insertAccountSQL, countAccountsSQL = "INSERT INTO accounts VALUES (4, 1)", "SELECT count(*) FROM accounts"
 
 // runDelayedCommit sends sql through the first client, and calls interrupt while its commit command takes 1.8 s to reach the stores.
 // After that, query must have the same result as later.
@@ -40,9 +43,28 @@ func runDelayedCommit(t *testing.T, sql, query string, interrupt func(f harness.
 	})
 }
 
+func disconnectFirst(f harness.Fixture, wait func() error) {
+	require.NoError(f.First.T, f.First.PgConn().Conn().Close())
+	require.Error(f.First.T, wait())
+}
+
+func TestReadRightAfterADisconnectIsFinal(t *testing.T) {
+	if knownbug.ExpectFailure(t, "K1103", `actual  : "4"`) {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		f := harness.StartFixture(t, testcluster.Options{MetaCount: 1, AllowsCommitFaults: true})
+		f.First.Run(harness.AccountsSchema)
+		f.First.Run("SET tessel.commit_pause = '200ms'")
+		disconnectFirst(f, f.First.SendAndSleep(insertAccountSQL, 100*time.Millisecond))
+		firstResult := f.Second.Run(countAccountsSQL)
+		time.Sleep(timeouts.OrphanedLockLimit)
+		f.Second.RequireResult(countAccountsSQL, firstResult)
+	})
+}
+
 // K1003
 func TestReadAfterAnInterruptedCommitIsFinal(t *testing.T) {
-	const insertSQL, countSQL = "INSERT INTO accounts VALUES (4, 1)", "SELECT count(*) FROM accounts"
 	interruptWith := func(function string) func(harness.Fixture, func() error) {
 		return func(f harness.Fixture, wait func() error) {
 			harness.Client{Conn: f.Connect("gateway-1"), T: f.First.T}.Run(f.First.SelectSignal(function))
@@ -51,22 +73,24 @@ func TestReadAfterAnInterruptedCommitIsFinal(t *testing.T) {
 			}
 		}
 	}
-	t.Run("cancel", func(t *testing.T) { runDelayedCommit(t, insertSQL, countSQL, interruptWith("pg_cancel_backend")) })
-	t.Run("termination", func(t *testing.T) { runDelayedCommit(t, insertSQL, countSQL, interruptWith("pg_terminate_backend")) })
+	t.Run("cancel", func(t *testing.T) {
+		runDelayedCommit(t, insertAccountSQL, countAccountsSQL, interruptWith("pg_cancel_backend"))
+	})
+	t.Run("termination", func(t *testing.T) {
+		runDelayedCommit(t, insertAccountSQL, countAccountsSQL, interruptWith("pg_terminate_backend"))
+	})
 	t.Run("catalog", func(t *testing.T) {
 		runDelayedCommit(t, "CREATE TABLE notes (id int PRIMARY KEY)", "SELECT count(*) FROM pg_class WHERE relname = 'notes'", interruptWith("pg_cancel_backend"))
 	})
 	t.Run("next holder of an advisory lock after a disconnect", func(t *testing.T) {
-		runDelayedCommit(t, "BEGIN; SELECT pg_advisory_xact_lock(1); "+insertSQL+"; COMMIT", countSQL, func(f harness.Fixture, wait func() error) {
-			require.NoError(f.First.T, f.First.PgConn().Conn().Close())
-			require.Error(f.First.T, wait())
+		runDelayedCommit(t, "BEGIN; SELECT pg_advisory_xact_lock(1); "+insertAccountSQL+"; COMMIT", countAccountsSQL, func(f harness.Fixture, wait func() error) {
+			disconnectFirst(f, wait)
 			f.Second.Run("SELECT pg_advisory_lock(1)")
 		})
 	})
 	t.Run("end of the session after a disconnect", func(t *testing.T) {
-		runDelayedCommit(t, insertSQL, countSQL, func(f harness.Fixture, wait func() error) {
-			require.NoError(f.First.T, f.First.PgConn().Conn().Close())
-			require.Error(f.First.T, wait())
+		runDelayedCommit(t, insertAccountSQL, countAccountsSQL, func(f harness.Fixture, wait func() error) {
+			disconnectFirst(f, wait)
 			countSessions := fmt.Sprint("SELECT count(*) FROM pg_stat_activity WHERE pid = ", f.First.PgConn().PID())
 			f.WaitUntil("the session has ended", func() bool { return f.Second.Run(countSessions) == "0" })
 		})
