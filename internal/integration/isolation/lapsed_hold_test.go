@@ -55,6 +55,7 @@ func TestReadOfCollectedOwnStagingFails(t *testing.T) {
 		t.Run(sql, func(t *testing.T) {
 			harness.RunWithShortRetention(t, func(_ *testing.T, f harness.Fixture) {
 				f.First.Run("BEGIN; SET LOCAL tessel.staging_threshold = 1; INSERT INTO accounts SELECT id, 0 FROM generate_series(4, 1000) id")
+				f.First.Run("SAVEPOINT imported; ROLLBACK TO imported") // This prevents a rerun, which would stage the rows again.
 				lapseHolds(f)
 				f.First.RequireError(sql, sqlerror.SerializationFailure)
 			})
