@@ -16,12 +16,17 @@ import (
 
 // FindDataLoss returns the last abandonment that may have lost writes of table and has not been accepted, or nil.
 func (c *Catalog) FindDataLoss(table *schema.Table) *protocol.Abandonment {
-	for _, abandonment := range slices.Backward(c.meta.GetAbandonmentLog().GetAbandonments()) {
-		if abandonment.Epoch <= table.AcceptedEpoch {
+	return findDataLoss(c.meta.GetAbandonmentLog(), table.AcceptedEpoch, table.ListStorageIDs)
+}
+
+// findDataLoss returns the last abandonment of log after afterEpoch that may have lost writes of the catalog or under one of some key prefixes, or nil.
+func findDataLoss(log *protocol.AbandonmentLog, afterEpoch uint64, listStorageIDs func() []keys.TableID) *protocol.Abandonment {
+	for _, abandonment := range slices.Backward(log.GetAbandonments()) {
+		if abandonment.Epoch <= afterEpoch {
 			break
 		}
 		isLost := func(id keys.TableID) bool { return abandonment.MayHaveLost(keys.TableSpan(id)) }
-		if abandonment.MayHaveLostCatalog() || slices.ContainsFunc(table.ListStorageIDs(), isLost) {
+		if abandonment.MayHaveLostCatalog() || slices.ContainsFunc(listStorageIDs(), isLost) {
 			return abandonment
 		}
 	}
@@ -56,10 +61,11 @@ func (s *services) getTimeline() uint64 {
 // recordIntactTable sets the AcceptedEpoch of a definition that is about to be stored, unless it keeps rows with a data
 // loss. Its new key prefixes may lie in the lost spans.
 func (e *Editor) recordIntactTable(definition *Relation) {
-	previous := e.snapshot.byID[definition.ID]
-	if table := definition.Table; table != nil && (previous == nil || previous.Table.ID != table.ID || e.catalog.FindDataLoss(previous.Table) == nil) {
+	previous, table := e.snapshot.byID[definition.ID], definition.Table
+	if table != nil && (previous == nil || previous.Table.ID != table.ID ||
+		findDataLoss(e.abandonmentLog, previous.Table.AcceptedEpoch, previous.Table.ListStorageIDs) == nil) {
 		definition.Table = new(*table)
-		definition.Table.AcceptedEpoch = e.catalog.meta.GetAbandonmentLog().GetLastEpoch()
+		definition.Table.AcceptedEpoch = e.abandonmentLog.GetLastEpoch()
 	}
 }
 
@@ -74,13 +80,12 @@ func (e *Editor) CheckColumnIDsKnown(table *schema.Table) error {
 // AcceptDataLoss changes table so that statements use it again, and reports whether it had a loss. The caller must
 // then build its indexes anew, and validate its constraints.
 func (e *Editor) AcceptDataLoss(table *schema.Table) (hadLoss bool, err error) {
-	loss := e.catalog.FindDataLoss(table)
-	if loss == nil {
+	if findDataLoss(e.abandonmentLog, table.AcceptedEpoch, table.ListStorageIDs) == nil {
 		return false, nil
 	} else if e.catalog.getTimeline() > table.AcceptedEpoch>>protocol.TimelineBits {
 		err = e.skipLostColumnIDs(table)
 	}
-	table.AcceptedEpoch = loss.Epoch
+	table.AcceptedEpoch = e.abandonmentLog.GetLastEpoch()
 	return true, err
 }
 

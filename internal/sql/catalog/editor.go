@@ -27,11 +27,13 @@ type Editor struct {
 	snapshot    *Snapshot
 	// checkChange is nil without LimitGrowth.
 	checkChange func(*Snapshot) error
+	// abandonmentLog precedes each read and write of rows on which a change relies. Later abandonments mark the changed tables.
+	abandonmentLog *protocol.AbandonmentLog
 }
 
 // NewEditor returns an editor of snapshot, the catalog as transaction sees it. Its changes fail once ctx has ended.
 func (c *Catalog) NewEditor(ctx context.Context, transaction *txn.Transaction, snapshot *Snapshot) *Editor {
-	return &Editor{ctx: ctx, catalog: c, transaction: transaction, snapshot: snapshot}
+	return &Editor{ctx: ctx, catalog: c, transaction: transaction, snapshot: snapshot, abandonmentLog: c.meta.GetAbandonmentLog()}
 }
 
 // Snapshot returns the catalog with the changes so far.

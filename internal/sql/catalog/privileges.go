@@ -22,7 +22,7 @@ type Privileges struct {
 	IsSuperuser        bool
 	CanCreateTemporary bool
 
-	// onAll applies to every relation, and byRelation only to those in Snapshot.
+	// onAll applies to every relation in Snapshot, and byRelation to some of them.
 	onAll                         privilege.Set
 	byRelation, byDroppedRelation map[keys.TableID]privilege.Set
 	// roles holds the role and those that it inherits.
@@ -70,7 +70,9 @@ func (p *Privileges) Get(id keys.TableID) privilege.Set {
 		return allPrivileges
 	}
 	switch relation := p.Snapshot.byID[id]; {
-	case relation == nil || relation.Publication != nil:
+	case relation == nil:
+		return 0
+	case relation.Publication != nil:
 		return p.onAll
 	case relation.Namespace == nil && !p.Get(p.Snapshot.LookupSchema(relation.Schema).ID).Contains(privilege.Usage):
 		return 0
@@ -95,7 +97,7 @@ func (p *Privileges) getAsOwner(relation *Relation) privilege.Set {
 func (p *Privileges) GetOnDropped(relation *Relation) privilege.Set {
 	granted := p.byDroppedRelation[relation.ID]
 	if p.Snapshot.byID[relation.ID] == nil {
-		granted |= p.getAsOwner(relation)
+		granted |= p.getAsOwner(relation) | p.onAll
 	}
 	if replacement := p.Snapshot.Lookup(relation.Schema, relation.Name); replacement != nil {
 		granted &= p.Get(replacement.ID)

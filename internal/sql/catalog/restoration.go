@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -32,6 +33,9 @@ type Restoration struct {
 	storageIDs map[keys.TableID]bool
 	recordKey  keys.Key
 	hold       metaclient.Hold
+	record     restorationRecord
+	// startEpoch is that of the last abandonment before the reservation of the new IDs.
+	startEpoch uint64
 }
 
 // restorationRecord is a value of restorationsTableID. Publication and abandonment both delete it, so only one happens.
@@ -52,12 +56,15 @@ func (c *Catalog) BeginRestoration(ctx context.Context, image *Image, hasChanges
 		return nil, err
 	}
 	// The first new ID names the record.
-	oldIDs := image.listIDs()
+	oldIDs, startEpoch := image.listIDs(), c.meta.GetAbandonmentLog().GetLastEpoch()
 	recordID, err := c.reserveIDs(ctx, uint64(1+len(oldIDs)))
 	if err != nil {
 		return nil, err
 	}
-	r := &Restoration{catalog: c, image: image, newIDs: map[keys.TableID]keys.TableID{publicSchemaID: publicSchemaID}, recordKey: newSystemKey(restorationsTableID, recordID)}
+	r := &Restoration{
+		catalog: c, image: image, newIDs: map[keys.TableID]keys.TableID{publicSchemaID: publicSchemaID},
+		recordKey: newSystemKey(restorationsTableID, recordID), startEpoch: startEpoch,
+	}
 	for i, id := range oldIDs {
 		r.newIDs[id] = recordID + 1 + keys.TableID(i)
 	}
@@ -74,8 +81,8 @@ func (c *Catalog) BeginRestoration(ctx context.Context, image *Image, hasChanges
 			return nil, err
 		}
 	}
-	record := restorationRecord{StorageIDs: r.listDeferredIDs()}
-	r.storageIDs = map[keys.TableID]bool{}
+	record := &r.record
+	record.StorageIDs, r.storageIDs = r.listDeferredIDs(), map[keys.TableID]bool{}
 	for _, id := range image.listStorageIDs() {
 		record.StorageIDs, r.storageIDs[id] = append(record.StorageIDs, r.newIDs[id]), true
 	}
@@ -153,6 +160,9 @@ func (r *Restoration) Publish(ctx context.Context) error {
 		return err
 	}
 	return r.catalog.RunChange(ctx, func(ctx context.Context, editor *Editor) error {
+		if findDataLoss(editor.abandonmentLog, r.startEpoch, func() []keys.TableID { return r.record.StorageIDs }) != nil {
+			return sqlerror.New(sqlerror.TransactionRollback, "the restore may have lost rows when a node was abandoned").WithHint("Run it again.")
+		}
 		if record, err := editor.transaction.Get(ctx, r.recordKey); err != nil {
 			return err
 		} else if record == nil {
@@ -188,7 +198,9 @@ func (r *Restoration) putRelation(editor *Editor, relation Relation) error {
 	if r.image.partial != nil && editor.snapshot.roles[relation.Owner] == nil {
 		relation.Owner = AdministratorID
 	}
-	if relation.Table != nil {
+	if relation.ID == publicSchemaID {
+		relation = mergePublicSchemas(editor.snapshot.byID[publicSchemaID], relation)
+	} else if relation.Table != nil {
 		relation.Table = r.translateTable(relation.Table)
 	} else if relation.Publication != nil {
 		relation.Publication = r.translatePublication(*relation.Publication)
@@ -205,6 +217,17 @@ func (r *Restoration) putRelation(editor *Editor, relation Relation) error {
 	return editor.Put(relation)
 }
 
+// mergePublicSchemas returns restored with each attribute that the cluster has set in existing.
+func mergePublicSchemas(existing *Relation, restored Relation) Relation {
+	if existing.Owner != publicSchema.Owner || existing.RevokedFromOwner != 0 {
+		restored.Owner, restored.RevokedFromOwner = existing.Owner, existing.RevokedFromOwner
+	}
+	if len(existing.Comments) > 0 {
+		restored.Comments = existing.Comments
+	}
+	return restored
+}
+
 func (r *Restoration) getNewRoleID(id RoleID) RoleID {
 	if keys.TableID(id) < keys.FirstUserTableID {
 		return id
@@ -212,7 +235,7 @@ func (r *Restoration) getNewRoleID(id RoleID) RoleID {
 	return RoleID(r.newIDs[keys.TableID(id)])
 }
 
-// putRole adds the grants and memberships of old to its new role, which exists already if it is predefined.
+// putRole adds the grants and memberships of old to its new role, which exists already if it is predefined, and then keeps all that the cluster has set.
 // References to what had been dropped map to the ID 0, which PutRole removes.
 func (r *Restoration) putRole(editor *Editor, old Role) error {
 	if r.image.partial != nil {
@@ -222,8 +245,12 @@ func (r *Restoration) putRole(editor *Editor, old Role) error {
 	role.DropTimestamps = nil
 	role.ID, role.MemberOf, role.Grants = r.getNewRoleID(old.ID), nil, map[keys.TableID]privilege.Set{}
 	if existing := editor.snapshot.roles[role.ID]; existing != nil {
-		role.MemberOf = slices.Clone(existing.MemberOf)
+		role.MemberOf, role.DropTimestamps = slices.Clone(existing.MemberOf), existing.DropTimestamps
+		role.TemporaryGrant, role.ConnectionLimit = cmp.Or(existing.TemporaryGrant, old.TemporaryGrant), cmp.Or(existing.ConnectionLimit, old.ConnectionLimit)
+		role.RevokedOnPublicSchema, role.Settings = existing.RevokedOnPublicSchema, map[string]string{}
 		maps.Copy(role.Grants, existing.Grants)
+		maps.Copy(role.Settings, old.Settings)
+		maps.Copy(role.Settings, existing.Settings)
 	}
 	for _, id := range old.MemberOf {
 		if newID := r.getNewRoleID(id); !slices.Contains(role.MemberOf, newID) {
@@ -231,8 +258,9 @@ func (r *Restoration) putRole(editor *Editor, old Role) error {
 		}
 	}
 	for id, granted := range old.Grants {
-		role.Grants[r.newIDs[id]] = granted
+		role.Grants[r.newIDs[id]] |= granted
 	}
+	role.Grants[publicSchemaID] &^= role.RevokedOnPublicSchema
 	return editor.PutRole(role)
 }
 

@@ -45,6 +45,8 @@ type Role struct {
 	TemporaryGrant *bool `cbor:",omitempty"`
 	// Grants is indexed by Relation.ID. It may hold dropped relations.
 	Grants map[keys.TableID]privilege.Set `cbor:",omitempty"`
+	// RevokedOnPublicSchema holds the privileges on the schema public whose last change was a REVOKE. A restore does not grant them.
+	RevokedOnPublicSchema privilege.Set `cbor:",omitempty"`
 	// DropTimestamps has, for dropped relations in Grants, a timestamp from which no snapshot has the relation.
 	DropTimestamps map[keys.TableID]protocol.Timestamp `cbor:",omitempty"`
 	// ConnectionLimit, if not nil, bounds the role's sessions on each gateway.
@@ -69,6 +71,20 @@ func newPredefinedRoles() map[RoleID]*Role {
 
 // IsPredefined reports whether the role exists in every cluster.
 func (r *Role) IsPredefined() bool { return keys.TableID(r.ID) < keys.FirstUserTableID }
+
+// WithChangedGrants returns a copy of r that has or lacks the privileges in changes, which is indexed by Relation.ID.
+func (r *Role) WithChangedGrants(changes map[keys.TableID]privilege.Set, isGrant bool) Role {
+	role := *r
+	role.Grants = map[keys.TableID]privilege.Set{}
+	maps.Copy(role.Grants, r.Grants)
+	for id, changed := range changes {
+		if role.Grants[id] &^= changed; isGrant {
+			role.Grants[id] |= changed
+		}
+	}
+	role.RevokedOnPublicSchema = (r.RevokedOnPublicSchema | changes[publicSchemaID]) &^ role.Grants[publicSchemaID]
+	return role
+}
 
 // LookupRoleID returns the role with the ID id, or nil.
 func (s *Snapshot) LookupRoleID(id RoleID) *Role { return s.roles[id] }

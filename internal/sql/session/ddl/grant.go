@@ -1,7 +1,6 @@
 package ddl
 
 import (
-	"maps"
 	"slices"
 	"strings"
 
@@ -64,7 +63,7 @@ func (e *Executor) grantPrivileges(statement *pg.GrantStmt) error {
 		if err := e.changeOwnerPrivileges(role.ID, relations, changes, statement.IsGrant); err != nil {
 			return err
 		}
-		changed := changeGrants(*role, changes, statement.IsGrant)
+		changed := role.WithChangedGrants(changes, statement.IsGrant)
 		if changesTemporary {
 			changed.TemporaryGrant = new(statement.IsGrant)
 		}
@@ -89,18 +88,6 @@ func (e *Executor) changeOwnerPrivileges(roleID catalog.RoleID, relations []*cat
 		}
 	}
 	return nil
-}
-
-func changeGrants(role catalog.Role, changes map[keys.TableID]privilege.Set, isGrant bool) catalog.Role {
-	grants := map[keys.TableID]privilege.Set{}
-	maps.Copy(grants, role.Grants)
-	for id, changed := range changes {
-		if grants[id] &^= changed; isGrant {
-			grants[id] |= changed
-		}
-	}
-	role.Grants = grants
-	return role
 }
 
 // parsePrivileges returns all privileges on relation if names is empty.
