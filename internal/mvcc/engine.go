@@ -77,6 +77,13 @@ func NewEngine(db *pebble.DB, observer Observer) *Engine {
 	}
 }
 
+// NewStoreEngine is NewEngine for an engine that applies Raft logs, whose entries may have files.
+func NewStoreEngine(files *storage.Engine, observer Observer) *Engine {
+	engine := NewEngine(files.DB, observer)
+	engine.Files = files
+	return engine
+}
+
 func (e *Engine) getRegion(id protocol.RegionID) *region {
 	e.mutex.RLock()
 	defer e.mutex.RUnlock()

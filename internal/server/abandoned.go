@@ -2,6 +2,7 @@ package server
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -26,19 +27,20 @@ func (n *node) saveAbandonedRows(engine *storage.Engine, joinErr error) error {
 	if isSaved || err != nil {
 		return errors.Join(joinErr, err)
 	}
-	rows := mvcc.NewEngine(engine.DB, nil)
-	regions, err := replication.ReplayStoredReplicas(replication.Config{NodeID: n.description.ID(), Engine: engine, StateMachine: rows, Logger: n.config.Logger})
-	if err != nil {
-		return errors.Join(joinErr, err)
+	rows := mvcc.NewStoreEngine(engine, nil)
+	mayHaveLostWrites := func(region *protocol.RegionDescriptor) bool {
+		return slices.ContainsFunc(abandoned.Log.GetAbandonments(), func(abandonment *protocol.Abandonment) bool { return abandonment.MayHaveLost(region.Span()) })
 	}
-	for _, region := range regions {
-		if slices.ContainsFunc(abandoned.Log.GetAbandonments(), func(abandonment *protocol.Abandonment) bool { return abandonment.MayHaveLost(region.Span()) }) {
-			path, err := salvage.SaveRows(engine, rows, region)
-			if err != nil {
-				return errors.Join(joinErr, err)
-			}
+	config := replication.Config{NodeID: n.description.ID(), Engine: engine, StateMachine: rows, Logger: n.config.Logger}
+	err = replication.ReplayStoredReplicas(config, mayHaveLostWrites, func(region *protocol.RegionDescriptor) error {
+		path, err := salvage.SaveRows(engine, rows, region)
+		if err == nil {
 			n.config.Logger.Warn("saved the rows of a region that has resumed without this store", "region_id", region.ID(), "path", path)
 		}
+		return err
+	})
+	if err != nil {
+		return errors.Join(joinErr, fmt.Errorf("not all rows are saved, so keep the data directory: %w", err))
 	}
 	return errors.Join(joinErr, engine.Set(savedKey, nil, pebble.Sync))
 }

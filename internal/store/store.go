@@ -143,8 +143,7 @@ func (m metrics) countPrewrite(status mvcc.Status) {
 
 // Open loads the node's replicas, registers the data services on config.Server and starts the lock lock resolver and the garbage collector.
 func Open(config Config) (*Store, error) {
-	rows := mvcc.NewEngine(config.Engine.DB, config.Observer)
-	rows.Files = config.Engine
+	rows := mvcc.NewStoreEngine(config.Engine, config.Observer)
 	rows.CheckCacheBytes, rows.MaxKeyLogBytes = config.CheckCacheBytes, config.CheckCacheBytes
 	host, err := replication.Open(replication.Config{
 		NodeID:              config.NodeID,

@@ -2,7 +2,7 @@
 // them. They may be the only copy of acknowledged writes, so nothing ever deletes the file.
 //
 // The file is CSV for COPY: the key and the value of the newest version of each row, and then the result of each
-// unresolved lock, with its start_ts. A deletion has no value. The SQL function tessel_decode_row makes them readable.
+// unresolved lock or staged row, with its start_ts. A deletion has no value. The SQL function tessel_decode_row makes them readable.
 package salvage
 
 import (
@@ -67,16 +67,15 @@ func writeLocks(output *bufio.Writer, view *mvcc.View) error {
 	holders := map[protocol.Timestamp]bool{}
 	view.VisitLockHolders(func(holder mvcc.Transaction) { holders[holder.StartTS] = true })
 	for _, startTS := range slices.Sorted(maps.Keys(holders)) {
-		patches, err := view.BuildPatches(map[protocol.Timestamp]mvcc.Outcome{startTS: mvcc.NewOutcome(protocol.MaxTimestamp, "")})
-		if err != nil {
-			return err
-		}
-		for _, patch := range patches {
+		err := view.VisitLockResults(startTS, func(patch mvcc.Patch) {
 			value := fmt.Sprintf("\\x%x", patch.Value)
 			if patch.IsDeleted {
 				value = ""
 			}
 			_, _ = fmt.Fprintf(output, "\\x%x,%s,%d\n", patch.Key, value, startTS)
+		})
+		if err != nil {
+			return err
 		}
 	}
 	return nil
