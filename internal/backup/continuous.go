@@ -56,7 +56,11 @@ func (j Job) Start(ctx context.Context) (summary string, err error) {
 		if record.State != seen.State || record.URL != seen.URL || record.OwnerID != seen.OwnerID {
 			return catalog.NewConflict("The continuous backup has been started or stopped meanwhile.")
 		} else if !isRunning {
-			*record = catalog.ContinuousBackup{State: catalog.BackupRunning, Epoch: record.Epoch, OwnerID: ownerID, ThroughTS: startTS}
+			resumed := catalog.ContinuousBackup{State: catalog.BackupRunning, Epoch: record.Epoch, OwnerID: ownerID, StartTS: startTS}
+			if resumed.ThroughTS = startTS; record.URL == j.Location.Url {
+				resumed.EarlierCoverage = *record.GetCoverage()
+			}
+			*record = resumed
 		}
 		record.BackupOptions, record.LogError, record.FullError = j.Options, catalog.BackupError{}, catalog.BackupError{}
 		record.SetLocation(j.Location)
@@ -175,8 +179,12 @@ func (j Job) Expire(ctx context.Context) (summary string, err error) {
 		return "", err
 	}
 	record, _, err := j.Catalog.ReadContinuousBackup(ctx)
-	if err == nil && record.URL == j.Location.Url && record.FirstFullTS != 0 {
-		_, err = j.Catalog.UpdateContinuousBackup(ctx, record.Epoch, func(record *catalog.ContinuousBackup) { record.FirstFullTS = max(record.FirstFullTS, fullTS) })
+	// A location has many spellings. An earlier location of this cluster has the same owner, but only older full backups.
+	if err == nil && record.GetCoverage().FirstFullTS != 0 && (record.URL == j.Location.Url || location.CheckOwner(ctx, record.OwnerID) == nil) {
+		_, err = j.Catalog.UpdateContinuousBackup(ctx, record.Epoch, func(record *catalog.ContinuousBackup) {
+			coverage := record.GetCoverage()
+			coverage.FirstFullTS = max(coverage.FirstFullTS, fullTS)
+		})
 	}
 	return fmt.Sprintf("deleted %s files; the backup starts at %s", humanize.Comma(int64(fileCount)), archive.FormatTime(fullTS)), err
 }

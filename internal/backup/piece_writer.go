@@ -32,13 +32,13 @@ type pieceWriter struct {
 	remainder archive.ChangeList
 }
 
-// writePiece adds the changes of interval to the log.
-func (j Job) writePiece(ctx context.Context, destination *archive.Archive, interval archive.Interval) error {
+// writePiece adds piece, which has no changes yet, to the log.
+func (j Job) writePiece(ctx context.Context, destination *archive.Archive, piece archive.Piece) error {
 	snapshot, err := j.Catalog.GetCurrentSnapshot(ctx)
 	if err != nil {
 		return err
 	}
-	w := &pieceWriter{Job: j, destination: destination, piece: archive.Piece{Interval: interval}}
+	w := &pieceWriter{Job: j, destination: destination, piece: piece}
 	batches, gaps := j.Router.GroupSpans(snapshot.GetLoggedSpans().Spans(), protocol.ReplicaRead_REPLICA_READ_ANY, 0)
 	slices.SortFunc(batches, func(a, b routing.SpanBatch) int { return cmp.Compare(a.Store.ID, b.Store.ID) })
 	group, groupCtx := errgroup.WithContext(ctx)

@@ -52,8 +52,13 @@ type logFile struct {
 func (j Job) findTarget(ctx context.Context, location *archive.Archive) (protocol.Timestamp, error) {
 	for deadline := time.Now().Add(maxCoverageDelay); ; {
 		endTS, err := location.ReadEnd(ctx)
-		if err != nil || endTS == 0 || j.TargetTS <= endTS {
-			return min(cmp.Or(j.TargetTS, endTS), endTS), err
+		switch {
+		case err != nil || endTS == 0:
+			return 0, err
+		case j.TargetTS == 0:
+			return location.FindCoveredEnd(ctx, endTS)
+		case j.TargetTS <= endTS:
+			return j.TargetTS, nil
 		}
 		if j.TargetTS.Sub(endTS) > maxCoverageDelay || time.Now().After(deadline) || !timeutil.Sleep(ctx, progressPollInterval) {
 			return 0, cmp.Or(ctx.Err(), error(sqlerror.New(sqlerror.InvalidParameterValue,

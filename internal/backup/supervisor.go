@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"tessel/internal/backup/archive"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/syncutil"
 	"tessel/internal/timeouts"
@@ -49,13 +50,27 @@ func Supervise(ctx context.Context, services Job, gatewayName string, logger *sl
 		}
 		lag.Set(now.Sub(record.ThroughTS).Seconds())
 		isUnclaimed := record.GatewayName == "" || record.GatewayName == gatewayName || now.Sub(record.HeartbeatTS) > timeouts.BackupTakeoverDelay
-		if isUnclaimed && workerPermit.TryAcquire() {
+		if (isUnclaimed || record.LacksLocation) && workerPermit.TryAcquire() {
 			workers.Go(func() {
 				defer workerPermit.Release()
+				if !isUnclaimed && !services.canReachLocation(ctx, record) {
+					return
+				}
 				if err := runWorker(ctx, services, record.Epoch, gatewayName, logger); err != nil && ctx.Err() == nil && !errors.Is(err, catalog.ErrBackupChanged) {
 					logger.Warn("the continuous backup will be claimed again", "error", err)
 				}
 			})
 		}
 	}
+}
+
+func (j Job) canReachLocation(ctx context.Context, record *catalog.ContinuousBackup) bool {
+	destination, err := archive.Open(record.GetLocation(), j.FS)
+	if err != nil {
+		return false
+	}
+	defer destination.Close()
+	ctx, cancel := context.WithTimeout(ctx, timeouts.BackupTakeoverDelay)
+	defer cancel()
+	return destination.CheckOwner(ctx, record.OwnerID) == nil
 }

@@ -52,7 +52,7 @@ type worker struct {
 // runWorker claims the backup unless an epoch has begun since seenEpoch, and returns when its own has ended.
 func runWorker(ctx context.Context, services Job, seenEpoch uint64, gatewayName string, logger *slog.Logger) error {
 	record, err := services.Catalog.UpdateContinuousBackup(ctx, seenEpoch, func(record *catalog.ContinuousBackup) {
-		record.Epoch, record.GatewayName = record.Epoch+1, gatewayName
+		record.Epoch, record.GatewayName, record.LacksLocation = record.Epoch+1, gatewayName, false
 	})
 	if err != nil {
 		return err
@@ -108,7 +108,7 @@ func (w *worker) storeProgress(ctx context.Context) (*catalog.ContinuousBackup, 
 	return w.Catalog.UpdateContinuousBackup(ctx, w.getRecord().Epoch, func(stored *catalog.ContinuousBackup) {
 		current := w.getRecord()
 		stored.ThroughTS, stored.FirstFullTS, stored.LastFullTS = current.ThroughTS, max(stored.FirstFullTS, current.FirstFullTS), current.LastFullTS
-		stored.LogError, stored.FullError = current.LogError, current.FullError
+		stored.LogError, stored.FullError, stored.LacksLocation = current.LogError, current.FullError, current.LacksLocation
 	})
 }
 
@@ -140,7 +140,8 @@ func (w *worker) writeNextPiece(ctx context.Context, record catalog.ContinuousBa
 	if record.ThroughTS < w.Meta.GetSafePoint() {
 		return archive.Interval{}, false, &txn.SnapshotTooOldError{Timestamp: record.ThroughTS}
 	}
-	if err := w.destination.CheckOwner(ctx, record.OwnerID); err != nil {
+	err := w.destination.CheckOwner(ctx, record.OwnerID)
+	if w.editRecord(func(record *catalog.ContinuousBackup) { record.LacksLocation = err != nil }); err != nil {
 		return archive.Interval{}, false, err
 	}
 	now, err := w.Meta.GetTimestamp(ctx)
@@ -148,7 +149,7 @@ func (w *worker) writeNextPiece(ctx context.Context, record catalog.ContinuousBa
 		return archive.Interval{}, false, err
 	}
 	interval := archive.Interval{AfterTS: record.ThroughTS, ThroughTS: min(now, record.ThroughTS.Add(maxPieceDuration))}
-	return interval, interval.ThroughTS == now, w.writePiece(ctx, w.destination, interval)
+	return interval, interval.ThroughTS == now, w.writePiece(ctx, w.destination, archive.Piece{Interval: interval, StartsLog: interval.AfterTS == record.StartTS})
 }
 
 // recordError sets target, and logs err unless it repeats the previous one.
@@ -162,7 +163,7 @@ func (w *worker) recordError(target *catalog.BackupError, action string, err err
 
 func (w *worker) recordLostChanges(ctx context.Context, record catalog.ContinuousBackup) error {
 	message := "the changes after " + archive.FormatTime(record.ThroughTS) + " are lost: the continuous backup was behind by more than the retention and max_lag (" +
-		record.MaxLag.String() + "), or a region has lost writes. Start it again, which takes a new full backup"
+		record.MaxLag.String() + "), or a region has lost writes or was repaired. Start it again, which takes a new full backup"
 	if record.LogError.Message != "" {
 		message += ". Its last error was: " + record.LogError.Message
 	}

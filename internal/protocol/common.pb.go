@@ -420,15 +420,17 @@ func (x *RegionDescriptor) GetRepairFence() *ReadFence {
 	return nil
 }
 
-// ReadFence refuses the snapshots in which a table and its indexes may differ.
+// ReadFence refuses the snapshots in which a table and its indexes may differ, and the readers of changes from before a repair.
 type ReadFence struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	MinTimestamp uint64                 `protobuf:"varint,1,opt,name=min_timestamp,json=minTimestamp,proto3" json:"min_timestamp,omitempty"`
 	// The timestamps below min_timestamp that are still served.
 	ExemptTimestamps []uint64      `protobuf:"varint,2,rep,packed,name=exempt_timestamps,json=exemptTimestamps,proto3" json:"exempt_timestamps,omitempty"`
 	Indexes          []*IndexFence `protobuf:"bytes,3,rep,name=indexes,proto3" json:"indexes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// A reader of the changes after a lower timestamp may have copied the rows of a replica that a repair has replaced since.
+	MinChangeTimestamp uint64 `protobuf:"varint,4,opt,name=min_change_timestamp,json=minChangeTimestamp,proto3" json:"min_change_timestamp,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ReadFence) Reset() {
@@ -480,6 +482,13 @@ func (x *ReadFence) GetIndexes() []*IndexFence {
 		return x.Indexes
 	}
 	return nil
+}
+
+func (x *ReadFence) GetMinChangeTimestamp() uint64 {
+	if x != nil {
+		return x.MinChangeTimestamp
+	}
+	return 0
 }
 
 // IndexFence refuses the entries of a damaged index to the snapshots whose catalog may lack its mark.
@@ -685,11 +694,12 @@ const file_common_proto_rawDesc = "" +
 	"isDisputed\x12\x1b\n" +
 	"\torigin_id\x18\b \x01(\x06R\boriginId\x12,\n" +
 	"\x12min_read_timestamp\x18\x14 \x01(\x04R\x10minReadTimestamp\x124\n" +
-	"\frepair_fence\x18\x1f \x01(\v2\x11.tessel.ReadFenceR\vrepairFenceJ\x04\b\a\x10\b\"\x8b\x01\n" +
+	"\frepair_fence\x18\x1f \x01(\v2\x11.tessel.ReadFenceR\vrepairFenceJ\x04\b\a\x10\b\"\xbd\x01\n" +
 	"\tReadFence\x12#\n" +
 	"\rmin_timestamp\x18\x01 \x01(\x04R\fminTimestamp\x12+\n" +
 	"\x11exempt_timestamps\x18\x02 \x03(\x04R\x10exemptTimestamps\x12,\n" +
-	"\aindexes\x18\x03 \x03(\v2\x12.tessel.IndexFenceR\aindexes\"L\n" +
+	"\aindexes\x18\x03 \x03(\v2\x12.tessel.IndexFenceR\aindexes\x120\n" +
+	"\x14min_change_timestamp\x18\x04 \x01(\x04R\x12minChangeTimestamp\"L\n" +
 	"\n" +
 	"IndexFence\x12\x19\n" +
 	"\bindex_id\x18\x01 \x01(\rR\aindexId\x12#\n" +

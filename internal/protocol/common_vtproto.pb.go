@@ -111,6 +111,7 @@ func (m *ReadFence) CloneVT() *ReadFence {
 	}
 	r := new(ReadFence)
 	r.MinTimestamp = m.MinTimestamp
+	r.MinChangeTimestamp = m.MinChangeTimestamp
 	if rhs := m.ExemptTimestamps; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -432,6 +433,11 @@ func (m *ReadFence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MinChangeTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinChangeTimestamp))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.Indexes) > 0 {
 		for iNdEx := len(m.Indexes) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Indexes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -729,6 +735,9 @@ func (m *ReadFence) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.MinChangeTimestamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinChangeTimestamp))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1473,6 +1482,25 @@ func (m *ReadFence) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinChangeTimestamp", wireType)
+			}
+			m.MinChangeTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinChangeTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -19,6 +19,11 @@ func (x *ReadFence) Refuses(readTS Timestamp, span keys.Span) bool {
 	return x.refusesAllKeys(uint64(readTS))
 }
 
+// RefusesChanges reports whether x, which may be nil, refuses a read of the changes above afterTS even if it serves the rows at afterTS.
+func (x *ReadFence) RefusesChanges(afterTS Timestamp) bool {
+	return uint64(afterTS) < x.GetMinChangeTimestamp()
+}
+
 func (x *ReadFence) refusesAllKeys(readTS uint64) bool {
 	return readTS < x.MinTimestamp && !slices.Contains(x.ExemptTimestamps, readTS)
 }
@@ -37,6 +42,7 @@ func (x *ReadFence) Combine(other *ReadFence) *ReadFence {
 		return other.Combine(x)
 	}
 	combined := x.CloneVT()
+	combined.MinChangeTimestamp = max(x.MinChangeTimestamp, other.MinChangeTimestamp)
 	combined.ExemptTimestamps = slices.DeleteFunc(combined.ExemptTimestamps, other.refusesAllKeys)
 	for _, index := range other.Indexes {
 		if !combined.HasIndex(keys.TableID(index.IndexId)) {

@@ -10,7 +10,7 @@ import (
 // the views have all versions from afterTS on.
 func (r *ReadResult) NewChangeReader(afterTS protocol.Timestamp) (*mvcc.ChangeReader, error) {
 	for _, view := range r.Views {
-		if !view.hasHistorySince(afterTS) {
+		if !view.hasHistorySince(afterTS) || view.read.Region.RepairFence.RefusesChanges(afterTS) {
 			return nil, &txn.SnapshotTooOldError{Timestamp: afterTS}
 		}
 	}

@@ -22,7 +22,8 @@ import (
 //  1. The replicas of all disputed regions that share an indexed table agree.
 //  2. The indexes of those tables are compared with the rows, and the catalog marks those that differ. Foreign keys become NOT VALID.
 //  3. The regions serve again, behind a fence. It refuses each older snapshot, whose catalog lacks the marks,
-//     except the named ones in which all other indexes match.
+//     except the named ones in which all other indexes match. It also ends the continuous backup and the slots that
+//     read the regions: they may have copied a replaced replica, and the repair is no change that they would get.
 
 // endDisputes takes these steps for repaired, whose replicas agree. It returns a region that must be repaired first, if there is one.
 // Its error is XX002 if the regions serve, but an index was disabled.
@@ -126,7 +127,7 @@ func holdsPartOf(span keys.Span, table catalog.Relation) bool {
 	return span.Overlaps(keys.CatalogSpan()) || slices.ContainsFunc(table.Table.ListStorageIDs(), func(id keys.TableID) bool { return span.Overlaps(keys.TableSpan(id)) })
 }
 
-// newFence returns nil if no indexed table has a part in regions, either now, when they have indexCount indexes, or in a named snapshot.
+// newFence refuses no snapshot if no indexed table has a part in regions, either now, when they have indexCount indexes, or in a named snapshot.
 func (v *verifier) newFence(ctx context.Context, regions []*routing.Region, indexCount int) (*protocol.ReadFence, error) {
 	fence := &protocol.ReadFence{}
 	for _, ts := range v.snapshotTimestamps {
@@ -141,10 +142,10 @@ func (v *verifier) newFence(ctx context.Context, regions []*routing.Region, inde
 		}
 	}
 	now, err := v.Meta.GetTimestamp(ctx)
-	if fence.MinTimestamp = uint64(now); err != nil || indexCount == 0 {
-		return nil, err
+	if fence.MinChangeTimestamp = uint64(now); indexCount > 0 {
+		fence.MinTimestamp = uint64(now)
 	}
-	return fence, nil
+	return fence, err
 }
 
 func (v *verifier) compareIndexesAt(ctx context.Context, regions []*routing.Region, readTS protocol.Timestamp) (indexReport, error) {
@@ -157,6 +158,7 @@ func (v *verifier) compareIndexesAt(ctx context.Context, regions []*routing.Regi
 	if err != nil {
 		return indexReport{}, err
 	}
+	image.RemovePendingIndexes()
 	tables := listIndexedTables(image, regions)
 	for _, relation := range tables {
 		// No query of that snapshot reads them.

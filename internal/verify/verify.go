@@ -75,6 +75,7 @@ func (j Job) newVerifier(ctx context.Context) (*verifier, error) {
 		reader.Close()
 		return nil, err
 	}
+	image.RemovePendingIndexes()
 	liveSpans := append([]keys.Span{keys.CatalogSpan()}, image.ListSpans()...)
 	return &verifier{Job: j, reader: reader, image: image, liveSpans: liveSpans, snapshotTimestamps: snapshotTimestamps}, nil
 }

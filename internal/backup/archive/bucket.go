@@ -167,7 +167,7 @@ func (b *bucket) list(ctx context.Context, directoryName, prefix string) (names 
 func (b *bucket) remove(ctx context.Context, name string) error {
 	return repeatRequest(ctx, func(ctx context.Context) (bool, error) {
 		err := b.client.RemoveObject(ctx, b.name, b.prefix+name, minio.RemoveObjectOptions{})
-		return isIncompleteBody(err), err
+		return isIncompleteBody(err), ignoreMissingFile(convertMissingObject(err)) // Some services answer 404, and others 204.
 	})
 }
 

@@ -132,3 +132,12 @@ func TestRegionDefaultsToThatOfTheEndpoint(t *testing.T) {
 	_, err := open("endpoint=https://s3.eu-west-1.amazonaws.com&region=us-east-1")
 	require.ErrorContains(t, err, "its region is not the one in the host name")
 }
+
+func TestRemovalOfMissingKeySucceeds(t *testing.T) {
+	t.Parallel()
+	opened := openServedBucket(t, func(response http.ResponseWriter, _ *http.Request) {
+		response.WriteHeader(http.StatusNotFound)
+		_, _ = io.WriteString(response, "<Error><Code>NoSuchKey</Code></Error>")
+	})
+	require.NoError(t, opened.remove(t.Context(), "full/1/"))
+}

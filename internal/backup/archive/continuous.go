@@ -38,6 +38,8 @@ type Interval struct {
 // Piece describes all changes in an interval. Those of one key are in one file.
 type Piece struct {
 	Interval
+	// StartsLog is set in the first piece after each start of the backup. No piece is missing before it.
+	StartsLog bool `json:"starts_log,omitempty"`
 	// Catalog has the changes of the definitions, roles, counters and statistics.
 	Catalog ChangeList   `json:"catalog,omitempty"`
 	Files   []ChangeFile `json:"files,omitempty"`
@@ -183,7 +185,7 @@ func (a *Archive) ListCompleteFulls(ctx context.Context) (timestamps []protocol.
 	return timestamps, err
 }
 
-// ReadEnd returns the last timestamp that a continuous backup has covered, or 0 if the archive is a single full backup.
+// ReadEnd returns the last timestamp that the log of a continuous backup has reached, or 0 if the archive is a single full backup.
 func (a *Archive) ReadEnd(ctx context.Context) (protocol.Timestamp, error) {
 	if isFull, err := a.hasFile(ctx, ManifestName); isFull || err != nil {
 		return 0, err
@@ -196,14 +198,39 @@ func (a *Archive) ReadEnd(ctx context.Context) (protocol.Timestamp, error) {
 		return 0, err
 	}
 	// A gateway that was replaced may have written the head last.
+	endTS, err := a.findLastPieceEnd(ctx, protocol.MaxTimestamp)
+	return max(stored.ThroughTS, endTS), err
+}
+
+// findLastPieceEnd returns the highest ThroughTS of any piece that is at most maxTS, or 0.
+func (a *Archive) findLastPieceEnd(ctx context.Context, maxTS protocol.Timestamp) (protocol.Timestamp, error) {
 	hours, err := a.listNames(ctx, logDirectory, "")
 	for _, hour := range slices.Backward(hours) {
 		var intervals []Interval
-		if intervals, err = a.listIntervals(ctx, logDirectory+hour+"/"); len(intervals) > 0 || err != nil {
-			return max(stored.ThroughTS, slices.MaxFunc(append(intervals, Interval{}), compareEnds).ThroughTS), err
+		intervals, err = a.listIntervals(ctx, logDirectory+hour+"/")
+		if intervals = slices.DeleteFunc(intervals, func(interval Interval) bool { return interval.ThroughTS > maxTS }); len(intervals) > 0 || err != nil {
+			return slices.MaxFunc(append(intervals, Interval{}), compareEnds).ThroughTS, err
 		}
 	}
-	return stored.ThroughTS, err
+	return 0, err
+}
+
+// FindCoveredEnd returns endTS, the result of ReadEnd, unless the log has resumed and has no full backup since. It then returns the end of the log before that.
+func (a *Archive) FindCoveredEnd(ctx context.Context, endTS protocol.Timestamp) (protocol.Timestamp, error) {
+	for {
+		chain, isComplete, err := a.followLog(ctx, endTS)
+		if err != nil || isComplete || len(chain.Intervals) == 0 {
+			return endTS, err
+		}
+		if first, err := a.ReadPiece(ctx, chain.Intervals[0]); err != nil || !first.StartsLog {
+			return endTS, err
+		}
+		previousEndTS, err := a.findLastPieceEnd(ctx, chain.FullTS)
+		if err != nil || previousEndTS == 0 {
+			return endTS, err
+		}
+		endTS = previousEndTS
+	}
 }
 
 func compareEnds(a, b Interval) int { return cmp.Compare(a.ThroughTS, b.ThroughTS) }
@@ -217,14 +244,27 @@ type Chain struct {
 // FindChain returns the shortest chain to targetTS, which is at most the result of ReadEnd. Each piece starts exactly
 // where the previous one or the full backup ends, so the pieces of gateways that ran at the same time never mix.
 func (a *Archive) FindChain(ctx context.Context, targetTS protocol.Timestamp) (Chain, error) {
+	chain, isComplete, err := a.followLog(ctx, targetTS)
+	if err != nil || isComplete {
+		return chain, err
+	}
+	previousEndTS, err := a.findLastPieceEnd(ctx, chain.FullTS)
+	if err != nil || previousEndTS == 0 {
+		return Chain{}, cmp.Or(err, NewDamageError("no piece of its log has the changes up to %s", FormatTime(chain.FullTS)))
+	}
+	return Chain{}, NewDamageError("no piece of its log has the changes from %s up to %s", FormatTime(previousEndTS), FormatTime(chain.FullTS))
+}
+
+// followLog is FindChain. Unless isComplete, the chain starts at a gap in the log instead of a full backup.
+func (a *Archive) followLog(ctx context.Context, targetTS protocol.Timestamp) (chain Chain, isComplete bool, err error) {
 	fulls, err := a.ListCompleteFulls(ctx)
 	switch {
 	case err != nil:
-		return Chain{}, err
+		return Chain{}, false, err
 	case len(fulls) == 0:
-		return Chain{}, NewDamageError("none of its full backups is complete")
+		return Chain{}, false, NewDamageError("none of its full backups is complete")
 	case targetTS < fulls[0]:
-		return Chain{}, sqlerror.New(sqlerror.InvalidParameterValue, "the backup does not cover %s: it starts at %s", FormatTime(targetTS), FormatTime(fulls[0]))
+		return Chain{}, false, sqlerror.New(sqlerror.InvalidParameterValue, "the backup does not cover %s: it starts at %s", FormatTime(targetTS), FormatTime(fulls[0]))
 	}
 	listed := map[string][]Interval{}
 	listHour := func(timestamp protocol.Timestamp) []Interval {
@@ -241,11 +281,7 @@ func (a *Archive) FindChain(ctx context.Context, targetTS protocol.Timestamp) (C
 			last = interval
 		}
 	}
-	chain := Chain{FullTS: targetTS}
-	for !slices.Contains(fulls, chain.FullTS) {
-		if err != nil || last.ThroughTS == 0 {
-			return Chain{}, cmp.Or(err, NewDamageError("no piece of its log has the changes up to %s", FormatTime(chain.FullTS)))
-		}
+	for chain.FullTS = targetTS; !slices.Contains(fulls, chain.FullTS) && err == nil && last.ThroughTS != 0; {
 		chain.FullTS, chain.Intervals, last = last.AfterTS, append(chain.Intervals, last), Interval{}
 		intervals := listHour(chain.FullTS)
 		if index, isFound := slices.BinarySearchFunc(intervals, Interval{ThroughTS: chain.FullTS}, compareEnds); isFound {
@@ -253,5 +289,8 @@ func (a *Archive) FindChain(ctx context.Context, targetTS protocol.Timestamp) (C
 		}
 	}
 	slices.Reverse(chain.Intervals)
-	return chain, nil
+	if slices.Contains(fulls, chain.FullTS) {
+		return chain, true, nil
+	}
+	return chain, false, err
 }

@@ -48,6 +48,7 @@ func TestAbandonedStoreReplaysEntryWithFile(t *testing.T) {
 			return len(names)
 		}
 		f.Crash("store-3") // The commit of each entry now waits for store-2.
+		time.Sleep(5 * time.Second)
 		const latency = 20 * time.Millisecond
 		f.Network.SetDelay(func(_, _ string) time.Duration { return latency })
 		initialCount := countEntryFiles()

@@ -36,6 +36,9 @@ type BackupOptions struct {
 	MaxLag time.Duration
 }
 
+// BackupCoverage describes a log that is complete through ThroughTS. FirstFullTS and LastFullTS are the oldest and the newest complete full backup that it follows, or 0.
+type BackupCoverage struct{ ThroughTS, FirstFullTS, LastFullTS protocol.Timestamp }
+
 // ContinuousBackup is the record of the cluster's continuous backup. It is the zero value before the first.
 type ContinuousBackup struct {
 	State BackupState
@@ -50,8 +53,12 @@ type ContinuousBackup struct {
 	// GatewayName is empty while any gateway may claim the backup.
 	GatewayName string
 	HeartbeatTS protocol.Timestamp
-	// The log is complete through ThroughTS. FirstFullTS and LastFullTS are the oldest and the newest complete full backup that it follows, or 0.
-	ThroughTS, FirstFullTS, LastFullTS protocol.Timestamp
+	// LacksLocation is set while that gateway cannot reach the location. Any gateway that can may claim the backup.
+	LacksLocation bool `cbor:",omitempty"`
+	// StartTS is the time of the last start. BackupCoverage is that of the log since, and EarlierCoverage that of the location before it.
+	StartTS protocol.Timestamp `cbor:",omitempty"`
+	BackupCoverage
+	EarlierCoverage BackupCoverage
 	// LogError and FullError describe the last attempts to extend the log, and to write a full backup or expire files.
 	LogError, FullError BackupError
 }
@@ -60,6 +67,14 @@ type ContinuousBackup struct {
 type BackupError struct {
 	Code    sqlerror.Code `cbor:",omitempty"`
 	Message string        `cbor:",omitempty"`
+}
+
+// GetCoverage returns the part of b with the newest times that can be restored.
+func (b *ContinuousBackup) GetCoverage() *BackupCoverage {
+	if b.FirstFullTS == 0 {
+		return &b.EarlierCoverage
+	}
+	return &b.BackupCoverage
 }
 
 // GetLocation returns the location with its keys.

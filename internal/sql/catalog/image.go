@@ -25,6 +25,7 @@ type Image struct {
 }
 
 // ReadImage returns the catalog that reader sees, without what is temporary, and without the indexes and constraints that are still being built.
+// The index of a referenced key stays even then, with its entries so far, because the gateways finish such a build after a restore.
 func (c *Catalog) ReadImage(ctx context.Context, reader *txn.Transaction) (*Image, error) {
 	snapshot, err := c.GetSnapshot(ctx, reader.ReadTS())
 	if err != nil {
@@ -57,7 +58,7 @@ func (i *Image) convertRelation(relation *Relation) Relation {
 	definition := *relation
 	if relation.Table != nil {
 		table := relation.Table.Clone()
-		table.Indexes = slices.DeleteFunc(table.Indexes, func(index schema.Index) bool { return index.IsBuilding })
+		table.Indexes = slices.DeleteFunc(table.Indexes, func(index schema.Index) bool { return index.IsBuilding && !index.IsReferencedKey() })
 		table.Checks = slices.DeleteFunc(table.Checks, func(check schema.Check) bool { return check.IsValidating })
 		definition.Table = table
 	} else if relation.Sequence != nil {
@@ -65,6 +66,15 @@ func (i *Image) convertRelation(relation *Relation) Relation {
 		definition.Sequence.NeedsSetval = !relation.Sequence.isIntactIn(i.Timeline)
 	}
 	return definition
+}
+
+// RemovePendingIndexes removes the indexes that may lack entries.
+func (i *Image) RemovePendingIndexes() {
+	for _, relation := range i.Relations {
+		if relation.Table != nil {
+			relation.Table.Indexes = slices.DeleteFunc(relation.Table.Indexes, func(index schema.Index) bool { return index.IsBuilding })
+		}
+	}
 }
 
 // Encode returns the stored form of the image.

@@ -122,10 +122,10 @@ func listContinuousBackup(state State) ([]row, error) {
 		"state": string(record.State), "gateway": nullIfEmpty(record.GatewayName),
 		"full_interval": newIntervalDatum(record.FullInterval), "max_lag": newIntervalDatum(record.MaxLag),
 	}
-	if record.FirstFullTS != 0 {
-		described["covered_from"], described["last_full_time"] = convertTimestamp(record.FirstFullTS), convertTimestamp(record.LastFullTS)
+	if coverage := record.GetCoverage(); coverage.FirstFullTS != 0 {
+		described["covered_from"], described["last_full_time"] = convertTimestamp(coverage.FirstFullTS), convertTimestamp(coverage.LastFullTS)
 		// A time stands for the last timestamp of its microsecond.
-		described["covered_until"] = max(convertTimestamp(record.ThroughTS+1)-1, convertTimestamp(record.FirstFullTS))
+		described["covered_until"] = max(convertTimestamp(coverage.ThroughTS+1)-1, convertTimestamp(coverage.FirstFullTS))
 	}
 	if record.Keep != 0 {
 		described["keep"] = newIntervalDatum(record.Keep)

@@ -1,0 +1,97 @@
+package backup_test
+
+import (
+	"io/fs"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"tessel/internal/integration/harness"
+	"tessel/internal/server"
+	"tessel/internal/sqlerror"
+	"tessel/internal/testcluster"
+	"tessel/internal/timeouts"
+)
+
+// unmountedFS has no file below the backup's location while isUnmounted returns true.
+type unmountedFS struct {
+	vfs.FS
+	isUnmounted func() bool
+}
+
+func (u unmountedFS) Stat(path string) (vfs.FileInfo, error) {
+	if strings.HasPrefix(path, harness.BackupPath) && u.isUnmounted() {
+		return nil, fs.ErrNotExist
+	}
+	return u.FS.Stat(path)
+}
+
+func TestGatewayWithLocationTakesOverContinuousBackup(t *testing.T) {
+	harness.RunWithVolume(t, func(t *testing.T, volume *harness.BackupVolume) {
+		var unmountedName atomic.Value
+		c := harness.StartFixture(t, testcluster.Options{MetaCount: 1, StoreCount: 1, BackupVolume: volume, ConfigureNode: func(config *server.Config) {
+			config.FS = unmountedFS{config.FS, func() bool { return unmountedName.Load() == config.Name }}
+		}}).First
+		c.Run(harness.AccountsSchema)
+		c.Run(formatCall("start_continuous_backup"))
+		for range 2 {
+			name := c.Run("SELECT gateway FROM tessel.continuous_backup")
+			unmountedName.Store(name)
+			time.Sleep(timeouts.BackupLagLimit)
+			c.RequireResult("SELECT gateway <> '"+name+"', lag < '5s', error FROM tessel.continuous_backup", "t|t|NULL")
+		}
+	})
+}
+
+func TestExpiryUnderAnotherSpellingAdvancesCoveredTime(t *testing.T) {
+	harness.RunWithVolume(t, func(t *testing.T, volume *harness.BackupVolume) {
+		f := volume.StartCluster(t, 1)
+		f.First.Run(formatCall("start_continuous_backup", "full_interval => '20s'"))
+		f.WaitUntil("there is a second full backup", func() bool {
+			return f.First.Run("SELECT last_full_time > covered_from FROM tessel.continuous_backup") == "t"
+		})
+		f.First.Run("CALL tessel.expire_backup('" + harness.BackupPath + "/', '', '', '', before => '" + f.First.Run("SELECT now()") + "')")
+		f.First.RequireResult("SELECT covered_from = last_full_time FROM tessel.continuous_backup", "t")
+	})
+}
+
+// failingVolume refuses the manifests of new full backups while refusesManifests is set.
+type failingVolume struct {
+	vfs.FS
+	refusesManifests atomic.Bool
+}
+
+func (v *failingVolume) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if strings.Contains(path, "manifest") && v.refusesManifests.Load() {
+		return nil, fs.ErrPermission
+	}
+	return v.FS.Create(path, category)
+}
+
+func TestResumedBackupWithoutFullBackupEndsAtEarlierCoverage(t *testing.T) {
+	harness.RunWithVolume(t, func(t *testing.T, volume *harness.BackupVolume) {
+		const describeCoverage = "SELECT covered_from, covered_until, last_full_time FROM tessel.continuous_backup"
+		failing := &failingVolume{FS: volume}
+		c := harness.StartFixture(t, testcluster.Options{MetaCount: 1, StoreCount: 1, BackupVolume: failing}).First
+		c.Run(harness.AccountsSchema)
+		c.Run(formatCall("start_continuous_backup"))
+		c.Run(harness.AddToBalance)
+		coveredSums := c.Run("SELECT sum(balance) FROM accounts")
+		c.Run("CALL tessel.stop_continuous_backup()")
+		coverage := c.Run(describeCoverage)
+
+		failing.refusesManifests.Store(true)
+		for range 2 {
+			c.Run(harness.AddToBalance)
+			time.Sleep(5 * time.Second)
+			c.RequireError(formatCall("start_continuous_backup"), sqlerror.IOError)
+			c.RequireResult(describeCoverage, coverage)
+		}
+		c.Run(formatCall("restore_backup", "into_schema => 'restored'"))
+		require.Equal(t, coveredSums, c.Run("SELECT sum(balance) FROM restored.accounts"))
+	})
+}
