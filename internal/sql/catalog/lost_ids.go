@@ -44,22 +44,25 @@ func (c *Catalog) skipLostIDs(ctx context.Context, transaction *txn.Transaction,
 		return stored, err
 	}
 	unused := keys.Span{Start: keys.TablePrefix(keys.FirstUserTableID + keys.TableID(stored)), End: keys.Max}
-	highest, err := c.findMaximum(ctx, transaction.GetStatementTS(), unused, func(row mvcc.Mutation) uint64 { return uint64(keys.DecodeTableID(row.Key)) })
+	highest, err := c.findMaximum(ctx, transaction.GetStatementTS(), unused, func(row mvcc.Mutation) (uint64, error) { return uint64(keys.DecodeTableID(row.Key)), nil })
 	if err != nil {
 		return 0, err
 	}
 	return max(stored, highest) + skippedIDCount, writeCounter(transaction, timelineCounter, timeline, 0)
 }
 
+// skipLostColumnIDs reads all rows of table. It fails if one has a value outside the type of its column.
 func (e *Editor) skipLostColumnIDs(table *schema.Table) error {
-	getColumnID := func(row mvcc.Mutation) uint64 { return uint64(rowcodec.FindLastColumnID(row.Value)) }
-	highest, err := e.catalog.findMaximum(e.ctx, e.transaction.GetStatementTS(), keys.TableSpan(table.ID), getColumnID)
+	codec := rowcodec.New(table)
+	highest, err := e.catalog.findMaximum(e.ctx, e.transaction.GetStatementTS(), keys.TableSpan(table.ID), func(row mvcc.Mutation) (uint64, error) {
+		return uint64(rowcodec.FindLastColumnID(row.Value)), checkStoredRow(codec, row)
+	})
 	table.LastColumnID = max(table.LastColumnID, schema.ColumnID(highest))
 	return err
 }
 
-// findMaximum returns the highest result of measure for any row of span, or 0. It keeps one response of each store in memory.
-func (c *Catalog) findMaximum(ctx context.Context, readTS protocol.Timestamp, span keys.Span, measure func(mvcc.Mutation) uint64) (maximum uint64, err error) {
+// findMaximum returns the highest result of measure for any row of span, or 0. It keeps one response of each store in memory, and measures those concurrently.
+func (c *Catalog) findMaximum(ctx context.Context, readTS protocol.Timestamp, span keys.Span, measure func(mvcc.Mutation) (uint64, error)) (maximum uint64, err error) {
 	var mutex sync.Mutex
 	err = c.router.DispatchSpans(ctx, protocol.ReplicaRead_REPLICA_READ_ANY, []keys.Span{span}, func(ctx context.Context, batch routing.SpanBatch) ([]keys.Span, error) {
 		response, err := routing.Call(ctx, batch.Store, protocol.StoreReadRows, &protocol.RowsRequest{ReadTs: uint64(readTS), Spans: protocol.NewSpans(batch.Spans)})
@@ -73,11 +76,17 @@ func (c *Catalog) findMaximum(ctx context.Context, readTS protocol.Timestamp, sp
 			return nil, err
 		}
 		c.router.UpdateRoutes(response.Rejection.GetRoutes())
+		var highest uint64
+		for i := range rows.Len() {
+			measured, err := measure(rows.Get(i))
+			if err != nil {
+				return nil, err
+			}
+			highest = max(highest, measured)
+		}
 		mutex.Lock()
 		defer mutex.Unlock()
-		for i := range rows.Len() {
-			maximum = max(maximum, measure(rows.Get(i)))
-		}
+		maximum = max(maximum, highest)
 		return protocol.KeySpans(response.Rejection.GetSpans()), nil
 	})
 	return maximum, err

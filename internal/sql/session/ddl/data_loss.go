@@ -53,6 +53,7 @@ func (b *tableBuilder) acceptDataLoss(ctx context.Context) error {
 	if !hadLoss {
 		return nil
 	}
+	b.validateAcceptedRows()
 	for i := range b.table.Checks {
 		b.table.Checks[i].IsValidating, b.table.Checks[i].AddedVersion = true, b.table.Version
 	}

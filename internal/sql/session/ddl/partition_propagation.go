@@ -321,7 +321,7 @@ func (b *tableBuilder) inheritIndex(ctx context.Context, parent *schema.Table, e
 func checkInheritedParts(parent, previous, next *schema.Table) error {
 	if next.HasHiddenKey() != previous.HasHiddenKey() {
 		return newInheritedConstraintError(previous.PrimaryKeyName, next)
-	} else if next.LastColumnID != previous.LastColumnID {
+	} else if slices.ContainsFunc(next.Columns, func(column schema.Column) bool { return column.ID > previous.LastColumnID }) {
 		return sqlerror.New(sqlerror.WrongObjectType, "cannot add column to a partition")
 	}
 	for i, ordinal := range tablepartition.MatchColumns(parent, next) {
