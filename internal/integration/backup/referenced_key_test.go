@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tessel/internal/integration/harness"
-	"tessel/internal/sql/catalog"
 	"tessel/internal/sqlerror"
 )
 
@@ -28,7 +27,6 @@ func TestRestoreDuringBuildOfReferencedKeyFinishesIt(t *testing.T) {
 		require.NoError(t, wait())
 
 		target.First.Run(harness.RestoreBackup)
-		time.Sleep(5 * catalog.BuildHeartbeatInterval)
 		target.First.Run("BEGIN; UPDATE accounts SET balance = 1 WHERE id = 1")
 		target.Second.RequireResult("SET lock_timeout = '2s'; INSERT INTO entries VALUES (1, 1)", "INSERT 0 1")
 		target.First.Run("COMMIT")

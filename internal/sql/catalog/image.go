@@ -25,7 +25,7 @@ type Image struct {
 }
 
 // ReadImage returns the catalog that reader sees, without what is temporary, and without the indexes and constraints that are still being built.
-// The index of a referenced key stays even then, with its entries so far, because the gateways finish such a build after a restore.
+// The index of a referenced key stays even then, with its entries so far, because a restore finishes that build.
 func (c *Catalog) ReadImage(ctx context.Context, reader *txn.Transaction) (*Image, error) {
 	snapshot, err := c.GetSnapshot(ctx, reader.ReadTS())
 	if err != nil {

@@ -120,6 +120,22 @@ func (b *Builder) FinishBuild(ctx context.Context, pending Pending) error {
 	}))
 }
 
+// FinishReferencedKeys is FinishBuild for the indexes of the referenced keys in the committed tables that earlier lacks.
+func (b *Builder) FinishReferencedKeys(ctx context.Context, earlier *catalog.Snapshot) error {
+	snapshot, err := b.Catalog.FetchCurrentSnapshot(ctx)
+	if err != nil {
+		return err
+	}
+	for _, pending := range listPendingSince(earlier, snapshot) {
+		if pending.IsOnlyReferencedKey() && earlier.LookupID(pending.Relation.ID) == nil {
+			if err := b.FinishBuild(ctx, pending); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 // publishUnderLock lets the open writers of the table commit first. The caller must hold no table lock.
 func (b *Builder) publishUnderLock(ctx context.Context, pending Pending) error {
 	return b.TableLocks.RunChange(ctx, pending.publish, pending.Relation)

@@ -72,7 +72,14 @@ func defineBackupProcedures() map[string]*Procedure {
 			if err := state.Settings().CheckReadWrite("restore_backup()"); err != nil {
 				return err
 			}
-			return restore.Run(state, arguments)
+			earlier, err := state.Cluster().Catalog.FetchCurrentSnapshot(state.Context())
+			if err != nil {
+				return err
+			}
+			if err = restore.Run(state, arguments); err == nil {
+				state.FinishReferencedKeys(earlier)
+			}
+			return err
 		}},
 		"tessel.start_continuous_backup": defineBackupProcedure([]backupOption{
 			defineIntervalOption("full_interval", "1 day", func(options *catalog.BackupOptions) *time.Duration { return &options.FullInterval }),

@@ -90,6 +90,8 @@ type State interface {
 	CallAdvisory(call AdvisoryCall) (bool, error)
 	// Slots fails unless the role may use replication slots.
 	Slots() (*slot.Holder, error)
+	// FinishReferencedKeys builds the pending indexes of the referenced keys in the tables that earlier lacks. A failure leaves them to the background.
+	FinishReferencedKeys(earlier *catalog.Snapshot)
 	// SetValue implements setval.
 	SetValue(sequence *catalog.Relation, value int64, isCalled bool) error
 }
