@@ -23,6 +23,10 @@ var partitionMutations = []mutation{
 		"t.snapshot.AddPartitions(targets)", "targets", "integration/partitions LockOnTheParent",
 	},
 	{
+		"a policy drops by the database's clock alone", "sql/session/ddl/partition_maintenance.go",
+		"wallTime := types.TimestampFromTime(time.Now())", "wallTime := m.getTime()", "integration/partitions ClockThatIsAhead",
+	},
+	{
 		"a jump of the clock counts toward the retention", "sql/session/ddl/partition_maintenance.go",
 		"range clock.Gaps", "range clock.Gaps[:0]", "integration/partitions JumpOfAllClocks",
 	},

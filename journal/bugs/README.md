@@ -18,6 +18,19 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K361](K361.md) | A lock outlives its bound while stores that have just started lead its region | open |
 | [K622](K622.md) | A saturated triple of small machines stops most commits | partly fixed |
 | [K631](K631.md) | A gateway that lacks CPU time gets too few credits | open |
+| [K1041](K1041.md) | The repair after the loss of a zone stops the cluster | partly fixed |
+| [K1044](K1044.md) | Commits of 16 to 512 KiB have no flow control | open |
+| [K1045](K1045.md) | A returning store exceeds its memory limit while it catches up | open |
+| [K1046](K1046.md) | A large DELETE on a nearly full disk ends the stores | open |
+| [K1049](K1049.md) | Waits outside the deadlock search | open |
+| [K1054](K1054.md) | A decommission keeps choosing an unreachable leader | open |
+| [K1055](K1055.md) | Dumps do not restore | open |
+| [K1059](K1059.md) | False deadlocks and waits of upserts on unique indexes | open |
+| [K1063](K1063.md) | Monitoring names the wrong holder of an advisory or table lock | open |
+| [K1064](K1064.md) | The console misses the slowest statement, and cuts off texts | open |
+| [K1103](K1103.md) | A read right after a lost connection can precede the commit | open |
+| [K1130](K1130.md) | A second replacement of a table's file hides an omitted one | open |
+| [K1140](K1140.md) | A key that is converted while its publication is missing doubles a subscriber's rows | open |
 
 ## Closed
 
@@ -387,3 +400,76 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K670](K670.md) | A forwarded append leaves a region in joint consensus without a leader | fixed |
 | [K700](K700.md) | A subscription's lag grows while the publisher writes only other tables | fixed |
 | [K710](K710.md) | A node that exits on a damaged log or sstable names no remedy | fixed |
+| [K1001](K1001.md) | An increment commits the value of a rolled-back large UPDATE | fixed |
+| [K1002](K1002.md) | A lock or write by primary key uses a row that the rest of its statement cannot see | fixed |
+| [K1003](K1003.md) | A commit is applied after the read that follows its 40003 | fixed |
+| [K1004](K1004.md) | A fence hides a new voter from an old disk | fixed |
+| [K1005](K1005.md) | An old meta disk repeats timestamps if the stores were cut off from meta | fixed |
+| [K1006](K1006.md) | COMMIT reports an error for a migration that has committed | fixed |
+| [K1007](K1007.md) | A statement on a dropped temporary table uses the permanent one | fixed |
+| [K1008](K1008.md) | After its gateway's lease has lapsed, a transaction misses rows | fixed |
+| [K1009](K1009.md) | A waiter skips a moved row whose old key is reused | fixed |
+| [K1010](K1010.md) | FOR SHARE under a table lock leaves no trace, so it and a writer both commit | fixed |
+| [K1011](K1011.md) | A new DEFAULT partition commits rows of a concurrent partition | fixed |
+| [K1012](K1012.md) | Reads and rewrites of a partitioned table count only for the parent | fixed |
+| [K1013](K1013.md) | Orphans under a valid foreign key | fixed |
+| [K1015](K1015.md) | An INSERT within WITH ignores the source snapshot, and its target gets the snapshot's types | fixed |
+| [K1016](K1016.md) | A rerun leaves advisory locks and its snapshot behind | fixed |
+| [K1017](K1017.md) | Sharers of an advisory lock keep their leases from being renewed | fixed |
+| [K1018](K1018.md) | One transaction with many row locks makes a new leader lose those of others | fixed |
+| [K1019](K1019.md) | A change or a write through the parent misses a partition's own index | fixed |
+| [K1020](K1020.md) | A change of type alters stored literals, and validates no CHECK | fixed |
+| [K1021](K1021.md) | A retention without a unit counts as seconds | fixed |
+| [K1022](K1022.md) | An index may depend on the catalog | fixed |
+| [K1023](K1023.md) | A default is not the one that the statement defines | fixed |
+| [K1024](K1024.md) | COPY strips U+FEFF from a value, and loads nothing from a UTF-16 file | fixed |
+| [K1025](K1025.md) | A staged insert reports a false duplicate after a lost row lock | fixed |
+| [K1026](K1026.md) | A rewrite on the publisher leaves a copied table empty or partial | fixed |
+| [K1027](K1027.md) | A gap in the publisher's log is not noticed | fixed |
+| [K1028](K1028.md) | A table or partition that gets its rows outside the stream is missed | fixed |
+| [K1029](K1029.md) | Changes of two rows that share a key for a moment are merged | fixed |
+| [K1030](K1030.md) | An omitted value arrives as an empty string or NULL | fixed |
+| [K1031](K1031.md) | The publisher's domains are not resolved | fixed |
+| [K1032](K1032.md) | An option without single quotes is read as empty | fixed |
+| [K1033](K1033.md) | A renamed or new publication skips the pending commits | fixed |
+| [K1034](K1034.md) | A transaction that rewrites, attaches, truncates or detaches loses or doubles rows at the subscriber | fixed |
+| [K1035](K1035.md) | A row filter's dates ignore DateStyle | fixed |
+| [K1036](K1036.md) | The guide's cutover restarts a repositioned sequence at 1 | fixed |
+| [K1037](K1037.md) | A client that resumes within a transaction skips its other rows | fixed |
+| [K1038](K1038.md) | A foreign key's action or a rewrite runs another role's expression with the caller's privileges | fixed |
+| [K1039](K1039.md) | A role without grants takes a gateway above its memory limit with definitions | fixed |
+| [K1042](K1042.md) | One large UPDATE beside dashboards stops the cluster | fixed |
+| [K1043](K1043.md) | A backup or feed that is behind a hot row exhausts every replica | fixed |
+| [K1047](K1047.md) | The feed's tracker of unique keys is outside the pool | fixed |
+| [K1048](K1048.md) | An upsert after a pipelined duplicate insert loops forever | fixed |
+| [K1050](K1050.md) | A canceled pg_advisory_lock keeps the lock | fixed |
+| [K1051](K1051.md) | A crashed gateway's staged rows block writers for over 5 s | fixed |
+| [K1052](K1052.md) | The feed or its subscriber stops for good after ordinary administration | fixed |
+| [K1053](K1053.md) | A subscription cannot go on | fixed |
+| [K1057](K1057.md) | The migration guide calls equal tables different, and fails for newer dumps | fixed |
+| [K1058](K1058.md) | FOR SHARE with a change of the catalog always fails with 40001 | fixed |
+| [K1061](K1061.md) | Enum parameters fail with their described type, and in EXECUTE | fixed |
+| [K1062](K1062.md) | DISCARD ALL fails in a read-only session, and EXPLAIN of LIKE is not UTF-8 | fixed |
+| [K1100](K1100.md) | Garbage collection revives a deleted row after a merge and a split | fixed |
+| [K1101](K1101.md) | A commit that its check has refused reports 40003 | fixed |
+| [K1102](K1102.md) | An import that ROLLBACK TO has undone refuses other sessions' inserts | fixed |
+| [K1120](K1120.md) | A change of type moves an explicit bound of a sequence | fixed |
+| [K1121](K1121.md) | The owner of a parent changes another role's partition | fixed |
+| [K1122](K1122.md) | A transaction releases its advisory locks before its online build | fixed |
+| [K1123](K1123.md) | A migration removes the rows that another one has written since its read | fixed |
+| [K1131](K1131.md) | A newer pg_dump writes a subscription that does not restore | fixed |
+| [K1132](K1132.md) | A subscription rounds updates to the former type of a column | fixed |
+| [K1150](K1150.md) | A rerun leaves writes before a savepoint unchecked | fixed |
+| [K1151](K1151.md) | A second rerun keeps rows that the first has sent | fixed |
+| [K1152](K1152.md) | A rerun changes the value that currval has returned | fixed |
+| [K1170](K1170.md) | Moves fill the disk of their target | fixed |
+| [K1180](K1180.md) | Adding a check that calls nextval fails with an internal error | fixed |
+| [K1181](K1181.md) | The query of an INSERT computes a time after a later set_config | fixed |
+| [L1](L1.md) | A forward jump of all clocks drops partitions early | fixed |
+| [L4](L4.md) | Old meta disks forget named snapshots | fixed |
+| [L8](L8.md) | A transaction commits on a row whose lock it has lost | fixed |
+| [L9](L9.md) | A store that is short of memory grants row locks without recording them | fixed |
+| [L11](L11.md) | The feed omits a rewrite and later changes in a publication without deletes or inserts | fixed |
+| [L12](L12.md) | A table that is being copied gives inconsistent answers | fixed |
+| [L13](L13.md) | The plan decides some side effects | fixed |
+| [L41](L41.md) | After a lost lock, a write by key returns a value of the overwritten row | fixed |

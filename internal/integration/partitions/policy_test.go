@@ -99,6 +99,18 @@ func TestMetaClockThatJumpsForwardDropsNoPartition(t *testing.T) {
 	})
 }
 
+// The meta leader's clock is a day ahead from the start, so it has no gap.
+func TestMetaClockThatIsAheadDropsNoPartition(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := harness.StartFixture(t, testcluster.Options{MetaCount: 1, GetClockOffset: func() time.Duration { return 24 * time.Hour }})
+		f.First.Run(`CREATE TABLE ticks (at timestamptz DEFAULT now()) PARTITION BY RANGE (at) WITH (partition_interval = '5 seconds', partition_retention = '5 seconds');
+			INSERT INTO ticks DEFAULT VALUES`)
+		time.Sleep(20 * time.Second)
+		f.First.RequireResult("SELECT count(*) FROM ticks", "1")
+	})
+}
+
 // The meta leader's clock is a day behind at first, so after its jump the gateways' clocks agree with it.
 func TestJumpOfAllClocksDropsNoPartitionEarly(t *testing.T) {
 	t.Parallel()
