@@ -50,7 +50,9 @@ func (r *registry) recordHeartbeats(ctx context.Context, batch *protocol.Heartbe
 		r.state.inspect(func() {
 			r.state.scheduler.SetSlow(request.Node.ID(), request.IsSlow)
 			r.state.scheduler.RecordHeartbeat(request.Node.ID(), usages[i].GetMachineUtilization(), time.Now())
-			r.state.scheduler.RecordDiskSpace(request.Node.ID(), usages[i].GetDiskFreeBytes(), usages[i].GetDiskReserveBytes())
+			if freeBytes := usages[i].GetDiskFreeBytes(); r.state.scheduler.RecordDiskSpace(request.Node.ID(), freeBytes, usages[i].GetDiskReserveBytes()) {
+				r.config.Logger.Warn("a store lacks the disk space for new replicas", "store", request.Node.Name, "free_bytes", freeBytes)
+			}
 			response.Responses = append(response.Responses, r.newHeartbeatResponse(request, verdict))
 		})
 		response.Responses[i].StateCheckId = stateCheckID

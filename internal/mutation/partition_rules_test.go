@@ -24,7 +24,7 @@ var partitionMutations = []mutation{
 	},
 	{
 		"a policy drops by the database's clock alone", "sql/session/ddl/partition_maintenance.go",
-		"wallTime := types.TimestampFromTime(time.Now())", "wallTime := m.getTime()", "integration/partitions ClockThatIsAhead",
+		"types.TimestampFromTime(time.Now()), nil", "m.expiryTime, nil", "integration/partitions ClockThatIsAhead",
 	},
 	{
 		"a jump of the clock counts toward the retention", "sql/session/ddl/partition_maintenance.go",

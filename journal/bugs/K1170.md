@@ -8,5 +8,6 @@ Status: fixed
 - **Cause:** Placement knew two flags of a disk and no sizes, and learned of a full disk only after the moves had filled it.
 - **Fix:** A heartbeat has the free space and the reserve. A store takes a replica only if the largest region, at twice its size, fits beside the reserve and the moves that the last heartbeat may not include.
   That replaces the flag for a disk that had been full.
+- **Mistake in the first version:** A new cluster within the reserve never got its first region, and logged nothing. Independent testing found it. The first region now needs no reserve, and meta logs a shortage.
 - **Cost:** A repair waits if every candidate is within a quarter of its minimum and two regions of being full. A full store still gives away more replicas than it must.
-- **Test:** `TestMovesOffAFullDiskLeaveTheReserveOfTheirTarget` and `TestBalancerLeavesTheReserveOfASmallDisk` in `internal/meta/placement`.
+- **Test:** `TestMovesOffAFullDiskLeaveTheReserveOfTheirTarget`, `TestFirstRegionNeedsNoReserve` and `TestBalancerLeavesTheReserveOfASmallDisk` in `internal/meta/placement`.

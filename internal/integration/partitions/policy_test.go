@@ -99,6 +99,21 @@ func TestMetaClockThatJumpsForwardDropsNoPartition(t *testing.T) {
 	})
 }
 
+func TestPartitionsExpireAfterAJumpOfTheMetaClockAlone(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		var offset atomic.Int64
+		f := harness.StartFixture(t, testcluster.Options{MetaCount: 1, GetClockOffset: func() time.Duration { return time.Duration(offset.Load()) }})
+		f.First.Run(`CREATE TABLE ticks (at timestamptz DEFAULT now()) PARTITION BY RANGE (at) WITH (partition_interval = '5 seconds', partition_retention = '10 seconds');
+			INSERT INTO ticks DEFAULT VALUES`)
+		offset.Store(int64(time.Hour))
+		time.Sleep(3 * time.Second)
+		offset.Store(0)
+		time.Sleep(25 * time.Second)
+		f.First.RequireResult("SELECT count(*) FROM ticks", "0")
+	})
+}
+
 // The meta leader's clock is a day ahead from the start, so it has no gap.
 func TestMetaClockThatIsAheadDropsNoPartition(t *testing.T) {
 	t.Parallel()

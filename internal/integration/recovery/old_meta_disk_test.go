@@ -117,6 +117,16 @@ func TestOldMetaDisksKeepNamedSnapshots(t *testing.T) {
 	})
 }
 
+func TestTimeoutDuringTheWaitForASnapshotCopyIsNoError(t *testing.T) {
+	harness.RunOnCluster(t, func(_ *testing.T, f harness.Fixture) {
+		f.First.Run("SET statement_timeout = 200")
+		f.First.Run("CALL tessel.create_snapshot('close')")
+		f.Second.RequireResult("SELECT name FROM tessel.snapshots", "close")
+		f.First.Run("CALL tessel.drop_snapshot('close')")
+		f.Second.RequireResult("SELECT count(*) FROM tessel.snapshots", "0")
+	})
+}
+
 func TestOldMetaDisksDoNotTakeTimestampsBack(t *testing.T) {
 	for name, loseState := range map[string]func(*oldMetaDisks){
 		"only the stores' disks know the time": func(f *oldMetaDisks) {

@@ -18,6 +18,8 @@ type diskSpace struct {
 	receivedBytes [2]uint64
 	// lacksSpace is set while one more replica could take a part of the reserve.
 	lacksSpace bool
+	// isShortageReported is set from a true result of RecordDiskSpace until the store has space again.
+	isShortageReported bool
 }
 
 type replicaCopy struct {
@@ -25,19 +27,22 @@ type replicaCopy struct {
 	sizeBytes uint64
 }
 
-// RecordDiskSpace takes the figures of a store's heartbeat. It ignores other nodes.
-func (s *Scheduler) RecordDiskSpace(id protocol.NodeID, freeBytes, reserveBytes uint64) {
+// RecordDiskSpace takes the figures of a store's heartbeat, and reports whether the store has begun to lack space. It ignores other nodes.
+func (s *Scheduler) RecordDiskSpace(id protocol.NodeID, freeBytes, reserveBytes uint64) (isNewShortage bool) {
 	if member := s.stores[id]; member != nil {
 		disk := &member.disk
 		disk.freeBytes, disk.reserveBytes, disk.receivedBytes = freeBytes, reserveBytes, [2]uint64{0, disk.receivedBytes[0]}
 		s.checkDiskSpace(disk)
+		isNewShortage, disk.isShortageReported = disk.lacksSpace && !disk.isShortageReported, disk.lacksSpace
 	}
+	return isNewShortage
 }
 
 func (s *Scheduler) checkDiskSpace(disk *diskSpace) {
 	neededBytes := disk.reserveBytes + disk.incomingBytes + disk.receivedBytes[0] + disk.receivedBytes[1] + replicaDiskFactor*s.largestRegionBytes
 	lackedSpace := disk.lacksSpace
-	disk.lacksSpace = disk.reserveBytes > 0 && disk.freeBytes < neededBytes
+	// A cluster without its first region serves nothing, and that region is empty.
+	disk.lacksSpace = disk.reserveBytes > 0 && disk.freeBytes < neededBytes && len(s.regions) > 0
 	s.hasStoreChanged = s.hasStoreChanged || lackedSpace && !disk.lacksSpace
 }
 

@@ -46,3 +46,14 @@ func TestBalancerLeavesTheReserveOfASmallDisk(t *testing.T) {
 	m.runWithDiskCapacity(m.stores[4], 7)
 	require.Equal(t, 7, m.stores[4].countRegions(replicaLoad, allTables))
 }
+
+func TestFirstRegionNeedsNoReserve(t *testing.T) {
+	m := newModel(t, 3, 1)
+	for id := range m.stores {
+		require.False(t, m.RecordDiskSpace(id, testDiskReserve-1, testDiskReserve))
+	}
+	require.Len(t, m.SelectInitialStores(), ReplicaCount)
+	m.addTable(100, 1, largeSize, m.SelectInitialStores())
+	require.True(t, m.RecordDiskSpace(1, testDiskReserve-1, testDiskReserve))
+	require.False(t, m.RecordDiskSpace(1, testDiskReserve-1, testDiskReserve))
+}

@@ -89,10 +89,9 @@ func (m *PartitionMaintainer) getTime() int64 {
 	return types.TimestampFromTime(m.Builder.Meta.ConvertLocalTime(time.Now()))
 }
 
-// updateExpiryClock asks meta only if a drop may be due. That must be so by this gateway's wall clock too.
+// updateExpiryClock asks meta only if a drop may be due.
 func (m *PartitionMaintainer) updateExpiryClock(ctx context.Context, snapshot *catalog.Snapshot) error {
-	wallTime := types.TimestampFromTime(time.Now())
-	m.expiryTime = min(m.getTime(), wallTime)
+	m.expiryTime = m.getTime()
 	if !slices.ContainsFunc(m.listDueChanges(snapshot, m.getTime()), func(change policyChange) bool { return change.expiredID != 0 }) {
 		return nil
 	}
@@ -101,7 +100,7 @@ func (m *PartitionMaintainer) updateExpiryClock(ctx context.Context, snapshot *c
 		return err
 	}
 	convertTimestamp := func(ts uint64) int64 { return types.TimestampFromTime(protocol.Timestamp(ts).Time()) }
-	m.expiryTime, m.clockGaps = min(convertTimestamp(clock.CurrentTs), wallTime), nil
+	m.expiryTime, m.clockGaps = convertTimestamp(clock.CurrentTs), nil
 	for _, gap := range clock.Gaps {
 		m.clockGaps = append(m.clockGaps, tablepartition.TimeRange{Start: convertTimestamp(gap.StartTs), End: convertTimestamp(gap.EndTs)})
 	}
@@ -118,7 +117,9 @@ func (m *PartitionMaintainer) listDueChanges(snapshot *catalog.Snapshot, now int
 		for _, missing := range table.ListMissingRanges(now) {
 			creations = append(creations, policyChange{parentID: table.Parent.ID, missing: missing})
 		}
-		for _, expired := range table.Partitions[:table.CountExpired(m.expiryTime, m.clockGaps)] {
+		// A drop must also be due by this gateway's wall clock, so that one wrong clock deletes nothing.
+		expiredCount := min(table.CountExpired(m.expiryTime, m.clockGaps), table.CountExpired(types.TimestampFromTime(time.Now()), nil))
+		for _, expired := range table.Partitions[:expiredCount] {
 			drops = append(drops, policyChange{parentID: table.Parent.ID, expiredID: expired.ID})
 		}
 	}

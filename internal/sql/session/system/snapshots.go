@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tessel/internal/keys"
+	"tessel/internal/metaclient"
 	"tessel/internal/protocol"
 	"tessel/internal/sqlerror"
 	"tessel/internal/types"
@@ -50,7 +51,11 @@ func createSnapshot(state State, arguments []types.Datum) error {
 	for id := range definitions.MapKeyPrefixes() {
 		lastID = max(lastID, id)
 	}
-	verdict, err := cluster.Meta.CreateSnapshot(ctx, &protocol.NamedSnapshot{Name: name, Timestamp: uint64(readTS), EndKey: keys.TableSpan(lastID).End})
+	var verdict protocol.SnapshotVerdict
+	err = runSnapshotChange(ctx, func(ctx context.Context) (err error) {
+		verdict, err = cluster.Meta.CreateSnapshot(ctx, &protocol.NamedSnapshot{Name: name, Timestamp: uint64(readTS), EndKey: keys.TableSpan(lastID).End})
+		return err
+	})
 	switch verdict {
 	case protocol.SnapshotVerdict_SNAPSHOT_VERDICT_DUPLICATE_NAME:
 		return sqlerror.New(sqlerror.DuplicateObject, "snapshot %q already exists", name)
@@ -69,7 +74,17 @@ func dropSnapshot(state State, arguments []types.Datum) error {
 	if err != nil {
 		return err
 	}
-	return state.Cluster().Meta.DropSnapshot(state.Context(), snapshot)
+	return runSnapshotChange(state.Context(), func(ctx context.Context) error { return state.Cluster().Meta.DropSnapshot(ctx, snapshot) })
+}
+
+// runSnapshotChange lets change finish although ctx ends, as a commit does, because meta applies it long before it answers.
+func runSnapshotChange(ctx context.Context, change func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), metaclient.UnavailableTimeout)
+	defer cancel()
+	if err := change(ctx); err != nil {
+		return sqlerror.New(sqlerror.StatementCompletionUnknown, "the change of the snapshot may have taken effect: %v", err).WithHint("tessel.snapshots lists the snapshots.")
+	}
+	return nil
 }
 
 func listSnapshots(state State) (rows []row, err error) {
