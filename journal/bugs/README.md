@@ -473,3 +473,15 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [L12](L12.md) | A table that is being copied gives inconsistent answers | fixed |
 | [L13](L13.md) | The plan decides some side effects | fixed |
 | [L41](L41.md) | After a lost lock, a write by key returns a value of the overwritten row | fixed |
+| [K1014](K1014.md) | A restore across `node abandon` reports success with rows missing | fixed |
+| [K1040](K1040.md) | A restore undoes revocations, and `pg_read_all_data` reads dropped tables | fixed |
+| [K1056](K1056.md) | A resumed continuous backup is "damaged", and its expiry fails on a 404 | fixed |
+| [K1160](K1160.md) | An abandoned store that was lost during an import panics, and saves no row | fixed |
+| [K1161](K1161.md) | After a repair, the continuous backup and the slots keep the rows of the replaced replica | fixed |
+| [K1162](K1162.md) | Saved rows omit an acknowledged large transaction | fixed |
+| [K1163](K1163.md) | After a lost widening, label or `DROP`, accepted rows are read as other values | fixed |
+| [K1164](K1164.md) | `accept_data_loss` does not validate partition bounds | fixed |
+| [K1165](K1165.md) | A partition cannot be accepted after a lost `ADD COLUMN` | fixed |
+| [K1166](K1166.md) | The continuous backup stays on a gateway that has lost its location | fixed |
+| [K1167](K1167.md) | A restore from the build of a foreign key's hidden index never gets that index | fixed |
+| [K1168](K1168.md) | `expire` under another spelling of the location leaves `covered_from` | fixed |
