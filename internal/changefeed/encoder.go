@@ -2,6 +2,7 @@ package changefeed
 
 import (
 	"cmp"
+	"slices"
 
 	"tessel/internal/expr"
 	"tessel/internal/mvcc"
@@ -65,6 +66,22 @@ func (e *changeEncoder) encodeChange(commitTS protocol.Timestamp, action catalog
 	default:
 		e.encodeUpdate(base, from, previous, row)
 	}
+	return e.flushIfLarge()
+}
+
+// encodeFilledColumns adds the update that sets the source's filledOrdinals. A publication with deletes has it even without
+// updates, because a later delete finds its row by these values.
+func (e *changeEncoder) encodeFilledColumns(stored storedRow) error {
+	from := stored.from
+	row, err := e.decodeSelectedRow(stored, catalog.PublishUpdate|catalog.PublishDelete)
+	if row == nil || !slices.ContainsFunc(from.filledOrdinals, func(ordinal int) bool { return !row[ordinal].IsNull() }) {
+		return err
+	}
+	previous := slices.Clone(row)
+	for _, ordinal := range from.filledOrdinals {
+		previous[ordinal] = types.Null
+	}
+	e.addRecord(record{commitTS: e.throughTS, tableIndex: e.getTableIndex(from.target)}, from, updatePhase, previous, row)
 	return e.flushIfLarge()
 }
 

@@ -13,12 +13,13 @@ import (
 // readPlan tells what a window reads of each source.
 type readPlan struct {
 	// changed gives its changes. deleted gives a delete for each row before the window, and inserted an insert for each row after it.
-	changed, deleted, inserted sourceMap
-	comparisons                []comparison
+	// filled gives an update of source.filledOrdinals for each row after it.
+	changed, deleted, inserted, filled sourceMap
+	comparisons                        []comparison
 }
 
 func newReadPlan() *readPlan {
-	return &readPlan{changed: sourceMap{}, deleted: sourceMap{}, inserted: sourceMap{}}
+	return &readPlan{changed: sourceMap{}, deleted: sourceMap{}, inserted: sourceMap{}, filled: sourceMap{}}
 }
 
 func (m sourceMap) add(added *source) { m[added.getPrefix()] = added }
@@ -157,16 +158,23 @@ func planTable(plan *readPlan, versions []catalog.RetiredTable, from, to *source
 func isKeyConverted(version catalog.RetiredTable) bool { return version.IsKeyConverted }
 
 // planSteps plans the writes between the conversions of a key. A subscriber converts its keys itself, as it must for PostgreSQL.
+// It cannot repeat a volatile default, so the values of those precede the next writes.
 func planSteps(plan *readPlan, versions []catalog.RetiredTable, from, to *source) {
 	// Until the last conversion of the key, the updates of another rewrite would have keys that the subscriber has converted already.
 	isOmitted := func(i int) bool {
 		return versions[i].IsKeyConverted || versions[i+1].IsUnwritten && slices.ContainsFunc(versions[i+1:], isKeyConverted)
 	}
+	var filledIDs []schema.ColumnID
 	for start := 0; start < len(versions); {
 		end := start
 		for end < len(versions)-1 && !isOmitted(end) {
 			end++
 		}
+		if start < end || end == len(versions)-1 {
+			planFilledColumns(plan, to.withStored(versions[start].Relation, start+1-len(versions)), filledIDs)
+			filledIDs = nil
+		}
+		filledIDs = append(filledIDs, versions[end].FilledColumnIDs...)
 		step := end + 1 - len(versions)
 		current := to.withStored(versions[end].Relation, step)
 		switch {
@@ -185,6 +193,20 @@ func planSteps(plan *readPlan, versions []catalog.RetiredTable, from, to *source
 			plan.comparisons = append(plan.comparisons, comparison{previous: previous, deleted: previous, current: current, sharesKeys: end == start+1 && versions[start-1].IsKeyConverted})
 		}
 		start = end + 1
+	}
+}
+
+// planFilledColumns plans an update from NULL for the columns of rewritten with filledIDs. Unlike a delete and an insert, it cannot
+// double a row at a subscriber that has filled them itself. No update finds a row by a key that was NULL.
+func planFilledColumns(plan *readPlan, rewritten *source, filledIDs []schema.ColumnID) {
+	isFilled := func(ordinal int) bool { return slices.Contains(filledIDs, rewritten.Table.Columns[ordinal].ID) }
+	for _, ordinal := range rewritten.target.ordinals {
+		if isFilled(ordinal) {
+			rewritten.filledOrdinals = append(rewritten.filledOrdinals, ordinal)
+		}
+	}
+	if len(rewritten.filledOrdinals) > 0 && !slices.ContainsFunc(rewritten.target.identityOrdinals, isFilled) {
+		plan.filled.add(rewritten)
 	}
 }
 

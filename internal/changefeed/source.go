@@ -36,6 +36,8 @@ type source struct {
 	step int
 	// omitsInserts is set for a partition whose new parent gets those.
 	omitsInserts bool
+	// filledOrdinals is set for readPlan.filled. It has the published columns that are still NULL at a subscriber.
+	filledOrdinals []int
 }
 
 // sourceMap has sources by their key prefixes.

@@ -99,6 +99,9 @@ func (w *window) readPlan(ctx context.Context, stores changeReader, plan *readPl
 	} else if err := readSources(plan.deleted, 0, w.afterTS, true); err != nil {
 		return err
 	}
+	if err := readSources(plan.filled, 0, w.throughTS, false); err != nil {
+		return err
+	}
 	for _, next := range plan.comparisons {
 		if err := w.compare(ctx, stores, next); err != nil {
 			return err
@@ -115,6 +118,8 @@ func (w *window) encodeChanges(changes []byte, sources sourceMap, isDeleted bool
 		row := storedRow{from, change.Key, change.Row}
 		if isDeleted {
 			return encoder.encodeChange(w.throughTS, catalog.PublishDelete, row, storedRow{})
+		} else if from.filledOrdinals != nil {
+			return encoder.encodeFilledColumns(row)
 		}
 		action := actionsByKind[change.Kind]
 		if change.IsMoved && from.target.publishes(catalog.PublishInsert) {

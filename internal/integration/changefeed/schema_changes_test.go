@@ -36,10 +36,13 @@ func TestCommitIsTheDifferenceOfEachTablesRows(t *testing.T) {
 		"convert the key": {key, "DELETE FROM accounts WHERE id > 1; ALTER TABLE accounts ALTER id TYPE text USING 'a' || id", []string{"Insert accounts a1|100; Truncate accounts"}},
 		"convert a value and the key": {", id int DEFAULT 0, PRIMARY KEY (day, id)", convert + "; ALTER TABLE events ALTER id TYPE int USING id + 1; INSERT INTO events VALUES (3, 3)",
 			[]string{"Insert events 3|3.0|0"}},
-		"convert and truncate":       {"", convert + "; TRUNCATE low", []string{"Delete events old 1|1.0; Delete events old 2|2.0"}},
-		"convert without a key":      {"", convert, nil},
-		"convert and write no key":   {"", convert + "; UPDATE events SET amount = 7 WHERE day = 1; INSERT INTO events VALUES (3, 3)", []string{"Insert events 3|3.0; Update events old 1|1.0 1|7.0"}},
-		"add a serial without a key": {"", "INSERT INTO events VALUES (3, 3); ALTER TABLE events ADD number serial", []string{"Insert events 3|3"}},
+		"convert and truncate":     {"", convert + "; TRUNCATE low", []string{"Delete events old 1|1.0; Delete events old 2|2.0"}},
+		"convert without a key":    {"", convert, nil},
+		"convert and write no key": {"", convert + "; UPDATE events SET amount = 7 WHERE day = 1; INSERT INTO events VALUES (3, 3)", []string{"Insert events 3|3.0; Update events old 1|1.0 1|7.0"}},
+		"add a serial without a key": {"", "DELETE FROM events; INSERT INTO events VALUES (3, 3); ALTER TABLE events ADD number serial",
+			[]string{"Delete events old 1|100; Delete events old 2|200; Insert events 3|3; Update events old 3|3|NULL 3|3|1"}},
+		"fill with NULL":             {"", "ALTER TABLE events ADD number int DEFAULT CASE WHEN random() > 2 THEN 1 END", nil},
+		"fill an unpublished column": {"", "ALTER PUBLICATION ledger SET TABLE events (day, amount); ALTER TABLE events ADD number serial", nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"tessel/internal/keys"
+	"tessel/internal/schema"
 )
 
 // RetiredTable is a table under a key prefix that a commit has replaced or dropped. The prefix has the rows from just before that
@@ -13,18 +14,21 @@ type RetiredTable struct {
 	IsKeyConverted bool
 	// IsUnwritten is set if the prefix is known to have exactly the result of an earlier rewrite in the transaction.
 	IsUnwritten bool
+	// FilledColumnIDs has the new columns that the rewrite has filled from a volatile default, which a subscriber cannot repeat.
+	FilledColumnIDs []schema.ColumnID
 }
 
 // retirementRecord is the value in droppedTableID for the rows of a table. Earlier releases have written empty ones.
 type retirementRecord struct {
-	Definition     []byte
-	IsKeyConverted bool `cbor:",omitempty"`
-	IsUnwritten    bool `cbor:",omitempty"`
+	Definition      []byte
+	IsKeyConverted  bool              `cbor:",omitempty"`
+	IsUnwritten     bool              `cbor:",omitempty"`
+	FilledColumnIDs []schema.ColumnID `cbor:",omitempty"`
 }
 
 // RetireTable schedules the deletion of the table's rows. A later call for the same prefix replaces the description.
 func (e *Editor) RetireTable(table RetiredTable) error {
-	return writeValue(e.transaction, newSystemKey(droppedTableID, table.Table.ID), retirementRecord{[]byte(table.encoded), table.IsKeyConverted, table.IsUnwritten})
+	return writeValue(e.transaction, newSystemKey(droppedTableID, table.Table.ID), retirementRecord{[]byte(table.encoded), table.IsKeyConverted, table.IsUnwritten, table.FilledColumnIDs})
 }
 
 // GetRetirementSpan returns the keys whose values DecodeRetiredTable takes. Those of one table ascend in the order of its statements,
@@ -39,6 +43,6 @@ func DecodeRetiredTable(value []byte) (table RetiredTable, err error) {
 			table.Relation, err = decodeRelation(record.Definition)
 		}
 	}
-	table.IsKeyConverted, table.IsUnwritten = record.IsKeyConverted, record.IsUnwritten
+	table.IsKeyConverted, table.IsUnwritten, table.FilledColumnIDs = record.IsKeyConverted, record.IsUnwritten, record.FilledColumnIDs
 	return table, err
 }

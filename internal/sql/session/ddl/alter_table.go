@@ -248,6 +248,9 @@ func (b *tableBuilder) addColumnToRows(ctx context.Context, definition *pg.Colum
 	if err := b.recordNewColumn(ordinal); err != nil {
 		return err
 	}
+	if defaultValue.IsVolatile() {
+		b.rowChange.filledIDs = append(b.rowChange.filledIDs, column.ID)
+	}
 	if defaultValue.IsVolatile() || column.Generated != "" || column.Domain.HasConstraints() {
 		b.rowChange.needsRewrite = true
 		return nil

@@ -22,7 +22,7 @@ func (e *Executor) RetireRewrittenTables(ctx context.Context, rewrites []Rewrite
 		isKeyConverted := (isCommitNext || isPublished[current.ID] || isPublished[current.GetParentID()]) &&
 			(rewrite.convertsKeyOf(rewrite.Previous.Table, current.Table) || rewrite.convertsKeyOf(current.Table, current.Table))
 		isUnwritten := slices.ContainsFunc(unwrittenCopies, func(table *catalog.Relation) bool { return table.Table.ID == rewrite.Previous.Table.ID })
-		err := e.Editor.RetireTable(catalog.RetiredTable{Relation: rewrite.Previous, IsKeyConverted: isKeyConverted, IsUnwritten: isUnwritten})
+		err := e.Editor.RetireTable(catalog.RetiredTable{Relation: rewrite.Previous, IsKeyConverted: isKeyConverted, IsUnwritten: isUnwritten, FilledColumnIDs: rewrite.filledIDs})
 		if err == nil && isKeyConverted && !isCommitNext {
 			err = e.copyTable(ctx, current)
 		}

@@ -22,8 +22,9 @@ type Rewrite struct {
 	Previous *catalog.Relation
 	// Insert has the new table as its target. Its query must be planned in the catalog before the statement.
 	Insert *pg.Node
-	// values is rowChange.values.
-	values map[schema.ColumnID]*pg.Node
+	// values and filledIDs are those of rowChange.
+	values    map[schema.ColumnID]*pg.Node
+	filledIDs []schema.ColumnID
 }
 
 // rowChange collects what the actions of one ALTER TABLE do to the existing rows.
@@ -38,6 +39,8 @@ type rowChange struct {
 	outdatedIDs  []keys.TableID
 	// values has, by ID, the expressions over the previous row for the new and the converted columns.
 	values map[schema.ColumnID]*pg.Node
+	// filledIDs has the new columns with a volatile default.
+	filledIDs []schema.ColumnID
 }
 
 func (c *rowChange) setValue(id schema.ColumnID, value *pg.Node) {
@@ -81,12 +84,18 @@ func (e *Executor) changeRows(ctx context.Context, earlier *catalog.Snapshot, na
 		case previous.IsPartitioned(): // Only its partitions have rows.
 		case change.needsRewrite || slices.Contains(change.outdatedIDs, previous.ID):
 			values := map[schema.ColumnID]*pg.Node{}
+			var filledIDs []schema.ColumnID
 			for i, ordinal := range tablepartition.MatchColumns(namedTable, table) {
 				if value := change.values[namedTable.Columns[i].ID]; value != nil {
 					values[table.Columns[ordinal].ID] = value
 				}
+				if slices.Contains(change.filledIDs, namedTable.Columns[i].ID) {
+					filledIDs = append(filledIDs, table.Columns[ordinal].ID)
+				}
 			}
-			err = e.rewriteTable(ctx, previous, values)
+			if err = e.rewriteTable(ctx, previous, values); err == nil {
+				e.Rewrites[len(e.Rewrites)-1].filledIDs = filledIDs
+			}
 		case len(change.retypedNames) > 0:
 			err = e.revalidateChecks(table, change.retypedNames)
 		}
