@@ -22,8 +22,8 @@ The catalog has no LSNs, so a subscription that is behind stops before it reache
 | Change | Evidence |
 | --- | --- |
 | `CREATE TABLE ... PARTITION OF`, against `ATTACH` | `ATTACH` updates every column's row of `pg_attribute`. Otherwise one still has the `xmin` and `cmin` of the system columns. Comparing the rows' `xmin` with that of the attachment was rejected, because a subtransaction defeats it. |
-| `VACUUM FULL`, against `TRUNCATE` or `SET LOGGED` | It sets `reltuples`, and keeps rows that are older than the table's row of `pg_class`. |
-| `TRUNCATE` of a root, against one of a partition | It updates all partitions, and its message must arrive before the LSN of the check. Until that LSN, an unlogged period leaves snapshots inexact. |
+| `VACUUM FULL`, against `TRUNCATE` or `SET LOGGED` | It keeps a row from before the stored state. Without one, the rows are compared ([K1130](bugs/K1130.md)). |
+| `TRUNCATE` of a root, against one of a partition | It updates all partitions, and the rows are then compared. Until the end of that comparison, an omitted change leaves snapshots inexact. |
 | A partition that was created and dropped between two checks | The stream describes a partition before its first change. |
 | A conversion of a column | If the column here has had to get the new type too, the operator has repeated it. |
 
@@ -45,5 +45,5 @@ The backlog takes 0.14 to 0.37 s longer. Whether that is a fixed cost of the sta
 
 ## What failed
 
-- The first rule for files stopped after `UPDATE` of all rows and `CLUSTER` in one transaction. A table that a publication names cannot become unlogged, so it now needs no proof. For the others the needless stop remains.
-- Two replacements of one file between two checks leave the evidence of the second: [K1130](bugs/K1130.md).
+- The first rule for files stopped after `UPDATE` of all rows and `CLUSTER` in one transaction. A table that a publication names cannot become unlogged, so it now needs no proof.
+- Two replacements of one file between two checks leave the evidence of the second, and autovacuum overwrites `reltuples`: [K1130](bugs/K1130.md), [K1137](bugs/K1137.md).

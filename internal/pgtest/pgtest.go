@@ -75,6 +75,14 @@ func (s *Server) StartClone(t testing.TB, isPromoted bool) *Server {
 	return clone
 }
 
+// RestartAsStandby restarts s under a new URL, as a hot standby without a primary.
+func (s *Server) RestartAsStandby(t testing.TB) {
+	t.Helper()
+	s.stop(syscall.SIGINT)
+	require.NoError(t, os.WriteFile(filepath.Join(s.dataDirectory, "standby.signal"), nil, 0o644))
+	s.start(t)
+}
+
 func newServer(t testing.TB, settings []string) *Server {
 	t.Helper()
 	// The parents of t.TempDir are not accessible to another user.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -34,8 +35,6 @@ type Verdict struct {
 	State catalog.SourceTable
 	// Gap is nil unless the stream lacks changes of the table.
 	Gap *sqlerror.Error
-	// TruncatedState is nil unless the table has a gap only if the stream has no TRUNCATE of it, and is then its state after that.
-	TruncatedState *catalog.SourceTable
 }
 
 // FormatCopyHint returns the remedy that works for any table of a stopped subscription.
@@ -52,7 +51,7 @@ func NewGapError(quotedName, cause string) *sqlerror.Error {
 // AdoptTable returns the state of a table that is known to be equal on both sides.
 func (c *Comparison) AdoptTable(table *PublishedTable) catalog.SourceTable {
 	state := table.State
-	state.Leaves = slices.Clone(state.Leaves)
+	state.Leaves, state.TransactionHorizon = slices.Clone(state.Leaves), c.Listing.transactionHorizon
 	local := c.Snapshot.Lookup(table.Schema, table.Name)
 	if local == nil {
 		return state
@@ -90,15 +89,12 @@ func (c *Comparison) CompareTable(ctx context.Context, previous catalog.SourceTa
 			return Verdict{State: previous, Gap: NewGapError(table.FormatName(), cause)}, nil
 		}
 	}
-	if t.emptiedLeaves == nil {
-		return Verdict{State: t.next}, nil
+	// A state that differed only by its horizon would be stored after each change of any table.
+	unchanged := t.next
+	if unchanged.TransactionHorizon = previous.TransactionHorizon; t.isRewritePending || reflect.DeepEqual(unchanged, previous) {
+		return Verdict{State: unchanged}, nil
 	}
-	pending := t.next
-	pending.Leaves = slices.Clone(pending.Leaves)
-	for _, leaf := range t.emptiedLeaves {
-		pending.Leaves[leaf.index].FileNode = leaf.previousFileNode
-	}
-	return Verdict{State: pending, TruncatedState: &t.next}, nil
+	return Verdict{State: t.next}, nil
 }
 
 // tableComparison has a method for each part of a state. That returns the cause of a gap, or "".
@@ -108,9 +104,11 @@ type tableComparison struct {
 	table          *PublishedTable
 	// local is nil while the table has another name here.
 	local *catalog.Relation
-	// movedLeaves has those with a new file, and emptiedLeaves those among them that have none of their previous rows.
-	movedLeaves, emptiedLeaves []movedLeaf
-	// isRewriteExplained is set if a change of a column, which keeps the tables equal, accounts for movedLeaves.
+	// movedLeaves has those with a new file.
+	movedLeaves []movedLeaf
+	// isRewritePending is set if next keeps their previous files, because a column must first change here too.
+	isRewritePending bool
+	// isRewriteExplained is set if a change of a column's type accounts for movedLeaves.
 	isRewriteExplained bool
 }
 
@@ -149,8 +147,7 @@ func findLeaf(leaves []catalog.SourceLeaf, oid uint32) (leaf catalog.SourceLeaf,
 }
 
 func (t *tableComparison) formatLeaf(index int) string {
-	class := t.Listing.classes[t.next.Leaves[index].OID]
-	return pgx.Identifier{class.Schema, class.Name}.Sanitize()
+	return t.Listing.classes[t.next.Leaves[index].OID].formatName()
 }
 
 // checkPartitions also sets movedLeaves.
@@ -180,6 +177,7 @@ func (t *tableComparison) checkPartitions(ctx context.Context) (string, error) {
 		} else if known.Attachment != leaf.Attachment {
 			return "detached its partition " + t.formatLeaf(i) + " for a time", nil
 		}
+		t.next.Leaves[i].IsUnverified = known.IsUnverified
 		if t.next.Leaves[i].LocalID = cmp.Or(leaf.LocalID, known.LocalID); known.FileNode != leaf.FileNode {
 			t.movedLeaves = append(t.movedLeaves, movedLeaf{i, known.FileNode})
 		}
@@ -236,7 +234,7 @@ func (t *tableComparison) checkColumns(ctx context.Context) (string, error) {
 		for _, leaf := range t.movedLeaves {
 			t.next.Leaves[leaf.index].FileNode = leaf.previousFileNode
 		}
-		t.movedLeaves = nil
+		t.movedLeaves, t.isRewritePending = nil, true
 	}
 	return "", nil
 }
@@ -260,10 +258,10 @@ func (t *tableComparison) hasEqualMissingValue(ctx context.Context, name string,
 	return !hasOther, err
 }
 
-// checkFiles sets emptiedLeaves.
+// checkFiles sets IsUnverified. The catalog shows only the last replacement of a file, so it cannot prove that there was no other.
 func (t *tableComparison) checkFiles(ctx context.Context) (string, error) {
-	isAlwaysSent := t.table.isNamed && !t.table.IsPartitioned && slices.Equal(t.previous.Columns, t.next.Columns)
-	if isAlwaysSent || t.isRewriteExplained || !strings.Contains(t.table.Actions, "t") {
+	isAlwaysSent := t.table.isNamed && !t.table.IsPartitioned && (t.isRewriteExplained || slices.Equal(t.previous.Columns, t.next.Columns))
+	if isAlwaysSent || !strings.Contains(t.table.Actions, "t") {
 		return "", nil
 	}
 	for _, leaf := range t.movedLeaves {
@@ -271,32 +269,39 @@ func (t *tableComparison) checkFiles(ctx context.Context) (string, error) {
 			return "", err
 		} else if hasKeptRows {
 			continue
+		} else if isTruncated, err := t.isTruncatedAlone(ctx, leaf.index); err != nil || isTruncated {
+			return "truncated or rewritten its partition " + t.formatLeaf(leaf.index), err
 		}
-		// A TRUNCATE of the whole table would have updated the row of every leaf in pg_class.
-		if slices.ContainsFunc(t.table.leafVersions, func(version uint32) bool { return int32(version-t.table.leafVersions[leaf.index]) < 0 }) {
-			return "truncated or rewritten its partition " + t.formatLeaf(leaf.index), nil
-		}
-		t.emptiedLeaves = append(t.emptiedLeaves, leaf)
+		t.next.Leaves[leaf.index].IsUnverified = true
 	}
 	return "", nil
 }
 
-// hasKeptRows reports whether a leaf's new file is a physical copy, as after VACUUM FULL. That counts its rows and keeps their
-// transaction IDs. TRUNCATE leaves reltuples at -1, and SET LOGGED gives all rows its own transaction ID.
-func (t *tableComparison) hasKeptRows(ctx context.Context, leafIndex int) (hasKeptRows bool, err error) {
-	oid := t.next.Leaves[leafIndex].OID
-	var rowCount float64
-	var isReadable bool
-	err = t.Source.QueryRow(ctx, "SELECT reltuples, has_table_privilege(oid, 'SELECT') FROM pg_class WHERE oid = $1", oid).Scan(&rowCount, &isReadable)
-	if err != nil || rowCount <= 0 {
-		return rowCount == 0, err
+// isTruncatedAlone reports whether the catalog shows that a partition was truncated without the others. That leaves reltuples at -1 until
+// the next ANALYZE, and a TRUNCATE of the whole table would have updated the row of every leaf in pg_class.
+func (t *tableComparison) isTruncatedAlone(ctx context.Context, leafIndex int) (isTruncated bool, err error) {
+	if t.isRewriteExplained || !slices.ContainsFunc(t.table.leafVersions, func(version uint32) bool { return int32(version-t.table.leafVersions[leafIndex]) < 0 }) {
+		return false, nil
 	}
-	scan := "ONLY " + t.formatLeaf(leafIndex)
-	if !isReadable {
+	err = t.Source.QueryRow(ctx, "SELECT reltuples < 0 FROM pg_class WHERE oid = $1", t.next.Leaves[leafIndex].OID).Scan(&isTruncated)
+	return isTruncated, err
+}
+
+// hasKeptRows reports whether a leaf's new file has a row from before the previous state. VACUUM FULL and CLUSTER keep the
+// rows' transaction IDs, while none of those outlasts TRUNCATE, SET LOGGED or another rewrite.
+func (t *tableComparison) hasKeptRows(ctx context.Context, leafIndex int) (hasKeptRows bool, err error) {
+	// The rows have 32-bit IDs, which tell their order only within half of that range.
+	const maxHorizonAge = 1 << 30
+	class, horizon := t.Listing.classes[t.next.Leaves[leafIndex].OID], t.previous.TransactionHorizon
+	if horizon == 0 || t.isRewriteExplained || t.Listing.transactionHorizon > horizon+maxHorizonAge {
+		return false, nil
+	}
+	scan := "ONLY " + class.formatName()
+	if !class.IsReadable {
 		scan = t.table.FormatScan()
 	}
-	err = t.Source.QueryRow(ctx, fmt.Sprintf("SELECT EXISTS (SELECT FROM %s WHERE tableoid = %d AND age(xmin) > age('%d'::xid))",
-		scan, oid, t.table.leafVersions[leafIndex])).Scan(&hasKeptRows)
+	err = t.Source.QueryRow(ctx, fmt.Sprintf("SELECT EXISTS (SELECT FROM %s WHERE tableoid = %d AND age(xmin) NOT BETWEEN -%d AND age('%d'::xid))",
+		scan, class.OID, maxHorizonAge, uint32(horizon))).Scan(&hasKeptRows)
 	if refusal, isRefusal := errors.AsType[*pgconn.PgError](err); isRefusal && refusal.Code == string(sqlerror.InsufficientPrivilege) {
 		return false, nil // The role may read only some columns.
 	}

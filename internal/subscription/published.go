@@ -56,6 +56,8 @@ type Listing struct {
 	// Tables is sorted by OID.
 	Tables  []PublishedTable
 	classes map[uint32]*classRow
+	// transactionHorizon is the xmin of the snapshot.
+	transactionHorizon uint64
 }
 
 // FindTable returns nil if the table with the OID oid is not published.
@@ -81,8 +83,10 @@ type memberRow struct{ OID, PublicationOID, MemberOID uint32 }
 type classRow struct {
 	OID, Version, FileNode, SchemaOID, SchemaVersion, ParentOID, ParentVersion uint32
 	Schema, Name                                                               string
-	IsPartitioned                                                              bool
+	IsPartitioned, IsReadable                                                  bool
 }
+
+func (c *classRow) formatName() string { return pgx.Identifier{c.Schema, c.Name}.Sanitize() }
 
 // entryRow is a row of pg_publication_tables. ColumnNames is nil for PostgreSQL 14.
 type entryRow struct {
@@ -105,7 +109,7 @@ const (
 		FROM pg_publication WHERE pubname = ANY($1::name[])`
 	// SET SCHEMA updates the table's row of pg_depend.
 	classesQuery = `SELECT c.oid, c.xmin::text::oid, c.relfilenode, n.oid, coalesce(d.xmin::text::oid, 0), coalesce(i.inhparent, 0), coalesce(i.xmin::text::oid, 0),
-			n.nspname, c.relname, c.relkind = 'p'
+			n.nspname, c.relname, c.relkind = 'p', coalesce(has_table_privilege(c.oid, 'SELECT') AND has_schema_privilege(n.oid, 'USAGE'), false)
 		FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace LEFT JOIN pg_inherits i ON i.inhrelid = c.oid AND c.relispartition
 		LEFT JOIN pg_depend d ON (d.classid, d.objid, d.refclassid) = (c.tableoid, c.oid, n.tableoid)
 		WHERE c.relkind IN ('r', 'p') AND c.relpersistence <> 't' ORDER BY c.oid`
@@ -123,14 +127,15 @@ const (
 
 // catalogRows has the results of the queries above. members has each row's OID by its publication and member.
 type catalogRows struct {
-	serverVersion int
-	publications  map[string]publicationRow
-	members       map[[2]uint32]uint32
-	classes       map[uint32]*classRow
-	partitions    map[uint32][]*classRow
-	entries       map[uint32][]entryRow
-	attributes    map[uint32][]attributeRow
-	types         TypeCatalog
+	serverVersion      int
+	transactionHorizon uint64
+	publications       map[string]publicationRow
+	members            map[[2]uint32]uint32
+	classes            map[uint32]*classRow
+	partitions         map[uint32][]*classRow
+	entries            map[uint32][]entryRow
+	attributes         map[uint32][]attributeRow
+	types              TypeCatalog
 }
 
 func visitRows[T any](ctx context.Context, s *Source, visit func(T), query string, arguments ...any) error {
@@ -158,7 +163,7 @@ func (s *Source) ListTables(ctx context.Context, publicationNames []string) (_ *
 	if err != nil {
 		return nil, err
 	}
-	listing := &Listing{classes: rows.classes}
+	listing := &Listing{classes: rows.classes, transactionHorizon: rows.transactionHorizon}
 	for oid := range rows.entries {
 		// The changes of a partition are those of its highest published ancestor.
 		ancestor := rows.classes[rows.classes[oid].ParentOID]
@@ -178,7 +183,8 @@ func (s *Source) readCatalog(ctx context.Context, publicationNames []string) (_ 
 		publications: map[string]publicationRow{}, members: map[[2]uint32]uint32{}, classes: map[uint32]*classRow{},
 		partitions: map[uint32][]*classRow{}, entries: map[uint32][]entryRow{}, attributes: map[uint32][]attributeRow{},
 	}
-	if err := s.QueryRow(ctx, "SELECT current_setting('server_version_num')::int").Scan(&r.serverVersion); err != nil {
+	if err := s.QueryRow(ctx, "SELECT current_setting('server_version_num')::int, pg_snapshot_xmin(pg_current_snapshot())::text::int8").
+		Scan(&r.serverVersion, &r.transactionHorizon); err != nil {
 		return nil, err
 	} else if err := visitRows(ctx, s, func(row publicationRow) { r.publications[row.Name] = row }, publicationsQuery, publicationNames); err != nil {
 		return nil, err

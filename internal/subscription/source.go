@@ -117,10 +117,25 @@ func (s *Source) ReadConfirmedLSN(ctx context.Context) (confirmedLSN pglogrepl.L
 	return confirmedLSN, err
 }
 
-// ReadFlushPosition returns an LSN that follows every transaction which the source had made durable at flushTime.
-func (s *Source) ReadFlushPosition(ctx context.Context) (flushLSN pglogrepl.LSN, flushTime time.Time, err error) {
-	err = s.QueryRow(ctx, "SELECT CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_flush_lsn() END::text, now()").Scan(&flushLSN, &flushTime)
-	return flushLSN, flushTime, err
+// FlushPosition is the end of the source's durable log, or of a standby's replayed one.
+type FlushPosition struct {
+	// LSN follows every transaction that the source had made durable at Time. It may lie within a record, which the stream then does not reach.
+	LSN  pglogrepl.LSN
+	Time time.Time
+	// IdleTime, unless nil, is a time at which the slot's sender had sent all of those transactions.
+	IdleTime *time.Time
+}
+
+// ReadFlushPosition returns the current position.
+func (s *Source) ReadFlushPosition(ctx context.Context) (position FlushPosition, err error) {
+	err = s.QueryRow(ctx, `SELECT CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_flush_lsn() END::text, now(),
+			(SELECT clock_timestamp() FROM pg_replication_slots, pg_stat_get_activity(active_pid) sender
+				WHERE slot_name = $1 AND sender.pid = active_pid AND wait_event ILIKE 'WalSenderWaitForWAL')`,
+		s.subscription.SlotName).Scan(&position.LSN, &position.Time, &position.IdleTime)
+	if err != nil {
+		return position, fmt.Errorf("reading the position of the publisher's log: %w", err)
+	}
+	return position, nil
 }
 
 // createSlot returns the LSN from which the slot has all changes.

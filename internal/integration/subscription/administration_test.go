@@ -8,8 +8,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"tessel/internal/knownbug"
 )
 
 var (
@@ -223,17 +221,4 @@ func TestVacuumOfABusyTableDoesNotStop(t *testing.T) {
 	f.requireEqualTables()
 	f.runWhileBehind("VACUUM FULL cards", "UPDATE cards SET amount = 2")
 	f.requireEqualTables("cards")
-}
-
-// The catalog keeps only the last of several changes of a table's file.
-func TestTruncatedPartitionThatIsThenAnalyzedStops(t *testing.T) {
-	if knownbug.ExpectFailure(t, "K1130", "the subscription has not stopped") {
-		return
-	}
-	f := startFixture(t, administrationSchema)
-	f.source.Run("ALTER PUBLICATION all_tables SET (publish_via_partition_root); INSERT INTO events VALUES (1, 1)")
-	f.target.Run(f.formatCreate("all_tables"))
-	f.requireEqualTables("events")
-	f.runWhileBehind("TRUNCATE events_0", "ANALYZE events_0")
-	require.NotEmpty(t, f.waitUntilApplied(), "the subscription has not stopped")
 }

@@ -33,7 +33,7 @@ func startFixture(t *testing.T, schema string) *fixture {
 
 func startFixtureWith(t *testing.T, options testcluster.Options, schema string) *fixture {
 	t.Parallel()
-	server := pgtest.Start(t, "--wal_level=logical", "--max_replication_slots=20", "--max_wal_senders=20", "--autovacuum=off")
+	server := pgtest.Start(t, "--wal_level=logical", "--max_replication_slots=20", "--max_wal_senders=20")
 	cluster := testcluster.Start(t, options)
 	f := &fixture{cluster, t, server, harness.Client{Conn: server.Connect(t), T: t}, harness.Client{Conn: cluster.Connect("gateway-1"), T: t}}
 	f.runOnBoth(schema)

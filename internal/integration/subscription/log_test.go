@@ -4,9 +4,13 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"tessel/internal/integration/harness"
 	"tessel/internal/pgtest"
+	"tessel/internal/sql/catalog"
 	"tessel/internal/sqlerror"
+	"tessel/internal/subscription"
 )
 
 // followServer makes server the source.
@@ -44,6 +48,21 @@ func TestSlotThatIsReplacedBeforeTheFirstStartStops(t *testing.T) {
 	f.target.Run(f.formatCreate("all_tables") + " WITH (enabled = false, copy_data = false)")
 	f.runWhileBehind("INSERT INTO cards VALUES (1, 1)", "SELECT pg_drop_replication_slot('follower'), pg_create_logical_replication_slot('follower', 'pgoutput')")
 	f.requireStop(`but replication slot "follower" has those from`)
+}
+
+// PostgreSQL 15 cannot decode on a standby, so this test runs only the queries that depend on recovery.
+func TestPositionsOfAStandbyCanBeRead(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t)
+	server.RestartAsStandby(t)
+	source, err := subscription.Connect(t.Context(), &catalog.Subscription{Name: "follower", ConnectionString: server.URL}, false)
+	require.NoError(t, err)
+	defer source.Disconnect()
+	digest, err := source.ReadRowDigest(t.Context(), subscription.DigestQueries{SourceSQL: "SELECT ''"})
+	require.NoError(t, err)
+	harness.Client{Conn: source.Conn, T: t}.RequireResult("SELECT pg_last_wal_replay_lsn()", digest.Flushed.LSN.String())
+	require.True(t, digest.IncludesTransaction(3, digest.Flushed.LSN-1))
+	require.False(t, digest.IncludesTransaction(3, digest.Flushed.LSN))
 }
 
 func TestInvalidatedSlotStops(t *testing.T) {

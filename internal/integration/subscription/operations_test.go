@@ -114,6 +114,28 @@ func TestAppliedTimeAdvancesBesideUnpublishedWrites(t *testing.T) {
 	f.waitForResult("SELECT latest_end_time > '" + f.source.Run("SELECT now()") + "' FROM pg_stat_subscription")
 }
 
+func TestAppliedTimeStaysBeforeTheBacklogAfterAReconnection(t *testing.T) {
+	f := startFixture(t, cardsSchema)
+	f.source.Run("CREATE PUBLICATION only_cards FOR TABLE cards; CREATE TABLE events (id int); INSERT INTO cards VALUES (1, 1)")
+	f.target.Run(f.formatCreate("only_cards"))
+	f.requireEqualTables("cards")
+	// The open transaction holds back restart_lsn, so a new sender reads for a while before it sends a change.
+	harness.Client{Conn: f.server.Connect(t), T: t}.Run("BEGIN; INSERT INTO events SELECT generate_series(1, 300000)")
+	f.source.Run("INSERT INTO events VALUES (0)")
+	f.requireEqualTables()
+	blocker := harness.Client{Conn: f.Connect("gateway-1"), T: t}
+	blocker.Run("BEGIN; SELECT FROM cards FOR UPDATE")
+	f.target.Run("ALTER SUBSCRIPTION follower DISABLE")
+	f.source.Run("UPDATE cards SET amount = 2")
+	commitTime := f.source.Run("SELECT now()")
+	f.target.Run("ALTER SUBSCRIPTION follower ENABLE")
+	f.waitForResult("SELECT count(*) = 1 FROM tessel.locks WHERE cardinality(waiting_pids) > 0")
+	f.waitForResult("SELECT last_msg_receipt_time > '" + f.target.Run("SELECT now()") + "' FROM pg_stat_subscription")
+	f.target.RequireResult("SELECT coalesce(latest_end_time < '"+commitTime+"', true) FROM pg_stat_subscription", "t")
+	blocker.Run("ROLLBACK")
+	f.waitForResult("SELECT latest_end_time > '" + f.source.Run("SELECT now()") + "' FROM pg_stat_subscription")
+}
+
 func TestSchemaOfATunedPublisherLoads(t *testing.T) {
 	f := startFixture(t, "SELECT")
 	f.source.Run(`CREATE TABLE notes (id int PRIMARY KEY, body text COMPRESSION pglz) WITH (autovacuum_vacuum_scale_factor = 0.01, toast.autovacuum_enabled = false);

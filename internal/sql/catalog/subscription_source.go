@@ -24,6 +24,8 @@ type SourceTable struct {
 	Leaves []SourceLeaf
 	// AcceptedLSN is that of the last REFRESH with copy_data = false that has accepted the table as it was.
 	AcceptedLSN uint64
+	// TransactionHorizon is a 64-bit transaction ID, or 0. All earlier transactions had ended while the leaves had their FileNode.
+	TransactionHorizon uint64 `cbor:",omitempty"`
 }
 
 // SourceMembership is one reason for which a publication has a table.
@@ -51,6 +53,8 @@ type SourceLeaf struct {
 	Attachment string
 	// LocalID is the partition of the same name here, or 0 if there has never been one.
 	LocalID keys.TableID
+	// IsUnverified is set from a replacement of the file that may have changed rows without a message, until a comparison finds them equal.
+	IsUnverified bool `cbor:",omitempty"`
 }
 
 func getSourceTablesKey(id keys.TableID) keys.Key {

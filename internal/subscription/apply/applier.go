@@ -35,6 +35,10 @@ type applier struct {
 	refreshLSN uint64
 	// copyEndLSN, unless 0, is the LSN from which all tables are at the same position, and can be read.
 	copyEndLSN pglogrepl.LSN
+	// isStreaming is the value in the status.
+	isStreaming bool
+	// lastTransactionID is that of the last transaction that it has begun to apply.
+	lastTransactionID uint32
 	// tables and relations are by the OID of a published table.
 	tables    map[uint32]catalog.SubscribedTable
 	relations map[uint32]*pglogrepl.RelationMessage
@@ -93,7 +97,6 @@ func (w *worker) applyStream(ctx context.Context, source *subscription.Source, c
 	} else if err := checkSlotPosition(current, appliedLSN, confirmedLSN); err != nil {
 		return err
 	}
-	w.updateStatus(func(status *catalog.SubscriptionStatus) { status.IsStreaming = copyEndLSN == 0 })
 
 	tasks, ctx := errgroup.WithContext(ctx)
 	replicas := make([]*session.Replica, maxRunningBatchCount)
@@ -114,6 +117,7 @@ func (w *worker) applyStream(ctx context.Context, source *subscription.Source, c
 	for _, table := range current.Tables {
 		a.tables[table.SourceOID] = table
 	}
+	a.reportState()
 	tasks.Go(func() error { return r.run(ctx) })
 	tasks.Go(func() error {
 		for {
@@ -166,6 +170,8 @@ func (a *applier) preparePart(ctx context.Context, next *part) error {
 func (a *applier) applyPart(ctx context.Context, next *part, hasSuccessor func() bool) error {
 	if err := a.preparePart(ctx, next); err != nil {
 		return err
+	} else if err := a.advanceComparisons(ctx, next); err != nil {
+		return err
 	}
 	for _, message := range next.messages {
 		if err := a.applyMessage(ctx, message, next.commitLSN); err != nil {
@@ -174,9 +180,6 @@ func (a *applier) applyPart(ctx context.Context, next *part, hasSuccessor func()
 	}
 	if a.pendingBytes += next.sizeBytes; next.endLSN == 0 {
 		return a.writePending()
-	}
-	if err := a.guard.checkTruncations(next.endLSN); err != nil {
-		return err
 	}
 	if a.current.endLSN = next.endLSN; next.endTime.After(a.current.endTime) {
 		a.current.endTime = next.endTime
@@ -200,8 +203,16 @@ func (a *applier) finishCopies(ctx context.Context) error {
 		return err
 	}
 	a.copyEndLSN = 0
-	a.updateStatus(func(status *catalog.SubscriptionStatus) { status.IsStreaming = true })
+	a.reportState()
 	return nil
+}
+
+// reportState sets IsStreaming if no table waits for the end of a copy or of a comparison.
+func (a *applier) reportState() {
+	if isStreaming := a.copyEndLSN == 0 && len(a.guard.comparisons) == 0; isStreaming != a.isStreaming {
+		a.isStreaming = isStreaming
+		a.updateStatus(func(status *catalog.SubscriptionStatus) { status.IsStreaming = isStreaming })
+	}
 }
 
 func (a *applier) applyMessage(ctx context.Context, decoded pglogrepl.Message, commitLSN pglogrepl.LSN) (err error) {
@@ -309,18 +320,15 @@ func (a *applier) addChanges(ctx context.Context, relation *pglogrepl.RelationMe
 
 func (a *applier) truncateTables(ctx context.Context, oids []uint32, commitLSN pglogrepl.LSN) error {
 	var names []string
-	var truncatedOIDs []uint32
 	for _, oid := range oids {
 		if changes, err := a.findChanges(ctx, oid, commitLSN); err != nil {
 			return err
 		} else if changes != nil {
-			names, truncatedOIDs = append(names, changes.quotedName), append(truncatedOIDs, oid)
+			names = append(names, changes.quotedName)
 		}
 	}
 	if names == nil {
 		return nil
-	} else if err := a.guard.recordTruncations(ctx, truncatedOIDs); err != nil {
-		return err
 	} else if err := a.writePending(); err != nil {
 		return err
 	} else if err := a.current.beginTransaction(); err != nil {

@@ -41,14 +41,8 @@ type guard struct {
 	listing  *subscription.Listing
 	oids     []uint32
 	snapshot *catalog.Snapshot
-	// truncations has, by OID, the tables for which the stream must have a TRUNCATE.
-	truncations map[uint32]expectedTruncation
-}
-
-type expectedTruncation struct {
-	quotedName  string
-	state       catalog.SourceTable
-	deadlineLSN pglogrepl.LSN
+	// comparisons has, by OID, the tables with unverified leaves.
+	comparisons map[uint32]*rowComparison
 }
 
 func (w *worker) newGuard(ctx context.Context, source *subscription.Source, current *catalog.Subscription) (*guard, error) {
@@ -117,7 +111,7 @@ func (g *guard) compareTables(ctx context.Context) error {
 	}
 	defer replica.Close()
 	comparison := &subscription.Comparison{Source: g.source, Listing: g.listing, Snapshot: g.snapshot, HasRow: replica.HasRow}
-	states, truncations := catalog.SourceTables{}, map[uint32]expectedTruncation{}
+	states := catalog.SourceTables{}
 	for _, table := range g.current.Tables {
 		state, isKnown := g.states[table.SourceOID]
 		published := g.listing.FindTable(table.SourceOID)
@@ -136,12 +130,6 @@ func (g *guard) compareTables(ctx context.Context) error {
 				return err
 			} else if state = verdict.State; verdict.Gap != nil {
 				return verdict.Gap
-			} else if verdict.TruncatedState != nil {
-				deadlineLSN, _, err := g.source.ReadFlushPosition(ctx)
-				if err != nil {
-					return err
-				}
-				truncations[table.SourceOID] = expectedTruncation{published.FormatName(), *verdict.TruncatedState, cmp.Or(g.truncations[table.SourceOID].deadlineLSN, deadlineLSN)}
 			}
 		}
 		states[table.SourceOID] = state
@@ -157,8 +145,9 @@ func (g *guard) compareTables(ctx context.Context) error {
 			return newAddedTableError(published.FormatName())
 		}
 	}
-	g.truncations = truncations
-	return g.storeStates(ctx, states)
+	err = g.storeStates(ctx, states)
+	g.planComparisons(comparison)
+	return err
 }
 
 // recordDeparture returns the error for a table that is not published. An unlogged one would return with its previous memberships.
@@ -181,28 +170,6 @@ func (g *guard) storeStates(ctx context.Context, states catalog.SourceTables) er
 	_, err := g.updateRecord(ctx, 0, func(stored *catalog.Subscription) { stored.NewSourceTables = states })
 	g.states = states
 	return err
-}
-
-// recordTruncations notes that the stream has a TRUNCATE of the tables with the OIDs oids.
-func (g *guard) recordTruncations(ctx context.Context, oids []uint32) error {
-	states := maps.Clone(g.states)
-	for _, oid := range oids {
-		if expected, isExpected := g.truncations[oid]; isExpected {
-			states[oid] = expected.state
-			delete(g.truncations, oid)
-		}
-	}
-	return g.storeStates(ctx, states)
-}
-
-// checkTruncations fails if the stream has reached endLSN without an expected TRUNCATE.
-func (g *guard) checkTruncations(endLSN pglogrepl.LSN) error {
-	for _, expected := range g.truncations {
-		if endLSN >= expected.deadlineLSN {
-			return subscription.NewGapError(expected.quotedName, "replaced its rows without a message, as SET LOGGED or the TRUNCATE of a partition does")
-		}
-	}
-	return nil
 }
 
 // checkPartition fails if a change at commitLSN of root is that of a partition that it no longer has.

@@ -47,10 +47,9 @@ func (p *part) getWeight() int64 { return min(max(p.sizeBytes, minPartBytes), ma
 type receiver struct {
 	*worker
 	connection *pgconn.PgConn
-	// clock is another connection to the source, whose log had reached flushedLSN at flushedTime. Both are zero at first.
-	clock       *subscription.Source
-	flushedLSN  pglogrepl.LSN
-	flushedTime time.Time
+	// clock is another connection to the source, and flushed its last result, which is zero at first.
+	clock   *subscription.Source
+	flushed subscription.FlushPosition
 	// limitLSN, unless 0, is where the stream's publications cease to apply.
 	limitLSN pglogrepl.LSN
 	parts    chan *part
@@ -165,15 +164,16 @@ func (r *receiver) handleKeepalive(ctx context.Context, data []byte) error {
 	}
 	r.hasKeepalive, r.receivedLSN, r.sendTime = true, max(r.receivedLSN, keepalive.ServerWALEnd), keepalive.ServerTime
 	empty := &part{isFirst: true, endLSN: keepalive.ServerWALEnd}
-	// The LSN is how far the source has decoded, which may be long ago. If it stands still, the source has nothing to decode.
-	if keepalive.ServerWALEnd == r.lastPartLSN {
-		empty.endTime = keepalive.ServerTime
-	} else if keepalive.ServerWALEnd >= r.flushedLSN {
-		empty.endTime = r.flushedTime
+	// The LSN is how far the source has decoded, which may be long ago. It also stands still while a new sender reads the log before it.
+	isReached := keepalive.ServerWALEnd >= r.flushed.LSN || r.flushed.IdleTime != nil && keepalive.ServerTime.After(*r.flushed.IdleTime)
+	if isReached {
+		empty.endTime = r.flushed.Time
+	}
+	if isReached || keepalive.ServerWALEnd == r.lastPartLSN && r.flushed.IdleTime == nil {
 		queryCtx, cancel := context.WithTimeout(ctx, silenceTimeout)
 		defer cancel()
-		if r.flushedLSN, r.flushedTime, err = r.clock.ReadFlushPosition(queryCtx); err != nil {
-			return fmt.Errorf("reading the position of the publisher's log: %w", err)
+		if r.flushed, err = r.clock.ReadFlushPosition(queryCtx); err != nil {
+			return err
 		}
 	}
 	return r.enqueue(ctx, empty)

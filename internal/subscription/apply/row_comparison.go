@@ -1,0 +1,124 @@
+package apply
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"tessel/internal/sql/catalog"
+	"tessel/internal/subscription"
+)
+
+// maxMismatchCount is the number of mismatches that stops a subscription. One may be due to a transaction that was visible before
+// it was flushed, or applied before it was visible.
+const maxMismatchCount = 4
+
+// rowComparison verifies the leaves of a table whose files were replaced. It reads a digest of their rows at a snapshot of the source,
+// lets the stream reach that snapshot, and compares the rows here. The snapshot of a temporary slot would have an exact LSN,
+// but waits for all running transactions, which may in turn wait for this subscription as their synchronous standby.
+type rowComparison struct {
+	queries subscription.DigestQueries
+	leaves  []catalog.SourceLeaf
+	// digest is nil between attempts.
+	digest *subscription.RowDigest
+	// isUnequal is set once the rows here have differed from digest. That counts unless a transaction of its snapshot follows.
+	isUnequal     bool
+	mismatchCount int
+}
+
+// planComparisons keeps each comparison whose files and queries have not changed.
+func (g *guard) planComparisons(comparison *subscription.Comparison) {
+	planned := map[uint32]*rowComparison{}
+	for oid, state := range g.states {
+		published := g.listing.FindTable(oid)
+		if published == nil || !slices.ContainsFunc(state.Leaves, func(leaf catalog.SourceLeaf) bool { return leaf.IsUnverified }) {
+			continue
+		} else if queries, isNeeded := comparison.PlanDigests(state, published); !isNeeded {
+			continue
+		} else if planned[oid] = g.comparisons[oid]; planned[oid] == nil || planned[oid].queries != queries || !slices.Equal(planned[oid].leaves, state.Leaves) {
+			planned[oid] = &rowComparison{queries: queries, leaves: state.Leaves}
+		}
+	}
+	g.comparisons = planned
+}
+
+// recordEqualRows ends the comparison of the table with the OID oid.
+func (g *guard) recordEqualRows(ctx context.Context, oid uint32) error {
+	states, state := maps.Clone(g.states), g.states[oid]
+	state.Leaves = slices.Clone(state.Leaves)
+	for i := range state.Leaves {
+		state.Leaves[i].IsUnverified = false
+	}
+	states[oid] = state
+	delete(g.comparisons, oid)
+	return g.storeStates(ctx, states)
+}
+
+// advanceComparisons precedes the application of next.
+func (a *applier) advanceComparisons(ctx context.Context, next *part) error {
+	a.reportState()
+	if !next.isFirst {
+		return nil
+	}
+	for oid, comparison := range a.guard.comparisons {
+		if err := a.advanceComparison(ctx, oid, comparison, next); err != nil {
+			return err
+		}
+	}
+	if next.commitLSN != 0 {
+		a.lastTransactionID = next.transactionID
+	}
+	a.reportState()
+	return nil
+}
+
+func (a *applier) advanceComparison(ctx context.Context, oid uint32, c *rowComparison, next *part) (err error) {
+	isTransaction := next.commitLSN != 0
+	if c.digest == nil {
+		if err := a.commitBatches(ctx); err != nil {
+			return err
+		} else if err := a.guard.waitUntilVisible(ctx, a.lastTransactionID); err != nil {
+			return err
+		} else if c.digest, err = a.guard.source.ReadRowDigest(ctx, c.queries); err != nil {
+			return err
+		}
+		c.isUnequal = false
+	}
+	flushed := c.digest.Flushed
+	isPast := next.commitLSN >= flushed.LSN || !isTransaction && (next.endLSN >= flushed.LSN || next.endTime.After(flushed.Time))
+	if isTransaction && c.digest.IncludesTransaction(next.transactionID, next.commitLSN) {
+		if c.isUnequal {
+			c.digest = nil // Transactions become visible in another order than that of the log.
+		}
+		return nil
+	} else if !c.isUnequal && (isTransaction || isPast) {
+		if isEqual, err := a.hasEqualRows(ctx, c); err != nil {
+			return err
+		} else if isEqual {
+			return a.guard.recordEqualRows(ctx, oid)
+		}
+		c.isUnequal = true
+	}
+	if isPast {
+		if c.digest, c.mismatchCount = nil, c.mismatchCount+1; c.mismatchCount == maxMismatchCount {
+			return subscription.NewGapError(c.queries.QuotedName, "replaced its rows without a message, as SET LOGGED or the TRUNCATE of a partition does")
+		}
+	}
+	return nil
+}
+
+func (a *applier) hasEqualRows(ctx context.Context, c *rowComparison) (bool, error) {
+	if err := a.commitBatches(ctx); err != nil {
+		return false, err
+	}
+	replica, err := a.newReplica(ctx)
+	if err != nil {
+		return false, err
+	}
+	defer replica.Close()
+	if _, err := replica.Run("SET TimeZone = 'UTC'", nil); err != nil {
+		return false, err
+	}
+	return replica.HasRow(fmt.Sprintf("SELECT 1 FROM (%s) AS digests WHERE digest = '%s'", c.queries.LocalSQL, c.digest.Value))
+}

@@ -1,0 +1,86 @@
+package subscription
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pglogrepl"
+	"github.com/jackc/pgx/v5"
+
+	"tessel/internal/sql/catalog"
+)
+
+// DigestQueries has the queries that return equal digests on both sides if the unverified leaves of a table have equal rows.
+type DigestQueries struct {
+	QuotedName, SourceSQL, LocalSQL string
+}
+
+// PlanDigests returns the queries for table, whose state is state. isNeeded is false if no unverified leaf has a counterpart here.
+func (c *Comparison) PlanDigests(state catalog.SourceTable, table *PublishedTable) (queries DigestQueries, isNeeded bool) {
+	local := c.Snapshot.LookupID(state.LocalID)
+	if local == nil {
+		return queries, false
+	}
+	var sourceScans, localScans []string
+	for _, leaf := range state.Leaves {
+		class, partition := c.Listing.classes[leaf.OID], c.Snapshot.LookupID(leaf.LocalID)
+		if !leaf.IsUnverified || leaf.LocalID != 0 && partition == nil {
+			continue
+		} else if partition == nil || !class.IsReadable {
+			sourceScans, localScans = []string{table.FormatScan()}, []string{pgx.Identifier{local.Schema, local.Name}.Sanitize()}
+			break
+		}
+		sourceScans, localScans = append(sourceScans, "ONLY "+class.formatName()), append(localScans, pgx.Identifier{partition.Schema, partition.Name}.Sanitize())
+	}
+	// concat uses a type's output function, as the stream does, so a column may be text here. A column that does not match stops the next change.
+	rowText := "''"
+	for _, column := range table.Columns {
+		if _, err := matchColumn(local, column); err == nil {
+			rowText += fmt.Sprintf(" || concat(%s IS NULL, %[1]s, ',')", pgx.Identifier{column.Name}.Sanitize())
+		}
+	}
+	return DigestQueries{
+		QuotedName: table.FormatName(),
+		SourceSQL:  formatDigestQuery("convert_to("+rowText+", 'UTF8')", sourceScans, table.Filter),
+		LocalSQL:   formatDigestQuery(rowText, localScans, "true"),
+	}, sourceScans != nil
+}
+
+func formatDigestQuery(rowBytes string, scans []string, filter string) string {
+	branches := make([]string, len(scans))
+	for i, scan := range scans {
+		branches[i] = fmt.Sprintf("SELECT hashtextextended(md5(%s), 0) AS hash FROM %s WHERE %s", rowBytes, scan, filter)
+	}
+	return "SELECT concat(count(*), ' ', sum(hash)) AS digest FROM (" + strings.Join(branches, " UNION ALL ") + ") AS hashes"
+}
+
+// RowDigest is the result of DigestQueries.SourceSQL at one snapshot.
+type RowDigest struct {
+	Value string
+	// Flushed was read after the snapshot.
+	Flushed FlushPosition
+	// The snapshot lacks the transactions in runningIDs, and those from nextID on.
+	runningIDs []uint32
+	nextID     uint32
+	// replayedLSN is 0 unless the source is a standby, which lists no runningIDs.
+	replayedLSN pglogrepl.LSN
+}
+
+// ReadRowDigest reads all rows that queries selects.
+func (s *Source) ReadRowDigest(ctx context.Context, queries DigestQueries) (*RowDigest, error) {
+	d := &RowDigest{}
+	err := s.QueryRow(ctx, `SELECT CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE '0/0' END::text, pg_snapshot_xmax(pg_current_snapshot())::xid::text::oid,
+		ARRAY(SELECT pg_snapshot_xip(pg_current_snapshot())::xid::text::oid), (`+queries.SourceSQL+")").Scan(&d.replayedLSN, &d.nextID, &d.runningIDs, &d.Value)
+	if err != nil {
+		return nil, fmt.Errorf("reading the rows of table %s on the publisher: %w", queries.QuotedName, err)
+	}
+	d.Flushed, err = s.ReadFlushPosition(ctx)
+	return d, err
+}
+
+// IncludesTransaction reports whether the snapshot has the transaction with the ID transactionID, which has committed at commitLSN.
+func (d *RowDigest) IncludesTransaction(transactionID uint32, commitLSN pglogrepl.LSN) bool {
+	return int32(transactionID-d.nextID) < 0 && !slices.Contains(d.runningIDs, transactionID) && (d.replayedLSN == 0 || commitLSN < d.replayedLSN)
+}
