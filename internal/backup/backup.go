@@ -94,6 +94,9 @@ func (j Job) writeBackup(ctx context.Context, reader *txn.Transaction, loggedSpa
 			return "", err
 		}
 	}
+	if manifest.IncompleteTableIDs, err = catalog.ReadIncompleteTableIDs(ctx, reader); err != nil {
+		return "", err
+	}
 	encodedImage, err := image.Encode()
 	if err != nil {
 		return "", err
@@ -114,7 +117,8 @@ func (j Job) writeBackup(ctx context.Context, reader *txn.Transaction, loggedSpa
 	if err := j.checkSizes(ctx, destination, manifest); err != nil {
 		return "", sqlerror.From(err).WithHint(sharedLocationHint)
 	}
-	return "backed up " + describeBackup(manifest, image, &changeLog{targetTS: manifest.Timestamp}), destination.WriteManifest(ctx, manifest)
+	description := describeBackup(manifest, image, &changeLog{targetTS: manifest.Timestamp}) + describeIncompleteTables(image, manifest.IncompleteTableIDs)
+	return "backed up " + description, destination.WriteManifest(ctx, manifest)
 }
 
 // exportSpans has the stores write the rows of spans, and returns the parts in key order.

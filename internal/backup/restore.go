@@ -69,6 +69,11 @@ func (j Job) readBackup(ctx context.Context, read func(source, *changeLog) error
 			return "", err
 		}
 	}
+	incompleteIDs, err := catalog.AdvanceIncompleteTableIDs(full.manifest.IncompleteTableIDs, log.catalogValues)
+	if err != nil {
+		return "", archive.NewDamageError("%v", err)
+	}
+	incompleteIDs = appendPartitionIDs(incompleteIDs, full.image) // A selection may take them without their parent.
 	if !j.Selection.IsComplete() {
 		if full.image, err = j.Catalog.SelectTables(ctx, full.image, j.Selection, j.ReportFinding); err != nil {
 			return "", err
@@ -83,7 +88,7 @@ func (j Job) readBackup(ctx context.Context, read func(source, *changeLog) error
 	if err := j.visitConcurrently(ctx, len(log.files), func(ctx context.Context, i int) error { return log.CheckSize(ctx, log.files[i].File) }); err != nil {
 		return "", err
 	}
-	return describeBackup(full.manifest, full.image, log), read(full, log)
+	return describeBackup(full.manifest, full.image, log) + describeIncompleteTables(full.image, incompleteIDs), read(full, log)
 }
 
 // openChain returns the full backup and the log that lead to the job's target time.

@@ -25,6 +25,8 @@ type Manifest struct {
 	// Time is the physical part of Timestamp, for people.
 	Time    time.Time `json:"time"`
 	Catalog File      `json:"catalog"`
+	// IncompleteTableIDs has the relations whose copy a subscription had not completed.
+	IncompleteTableIDs []keys.TableID `json:"incomplete_table_ids,omitempty"`
 	// Spans is set in the full backups of a continuous one, which also have the rows that the catalog does not refer to yet.
 	Spans []keys.Span `json:"spans,omitempty"`
 	// Parts is in the order of their first keys. It covers Spans, or else those of the catalog's tables and indexes, exactly once.

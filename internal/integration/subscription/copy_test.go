@@ -2,13 +2,16 @@ package subscription_test
 
 import (
 	"context"
+	"fmt"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"tessel/internal/integration/harness"
 	"tessel/internal/sqlerror"
+	"tessel/internal/testcluster"
 )
 
 // startBlockedCopy returns once all eight writers wait in the tables queue_1 to queue_8, whose copy precedes that of the tables of schema.
@@ -18,7 +21,7 @@ func startBlockedCopy(t *testing.T, schema, sourceSQL string) (f *fixture, unblo
 		queues += "CREATE TABLE queue_" + string(number) + " (id int PRIMARY KEY);"
 		inserts += "INSERT INTO queue_" + string(number) + " VALUES (1);"
 	}
-	f = startFixture(t, queues+schema)
+	f = startFixtureWith(t, testcluster.Options{MetaCount: 1, GatewayCount: 2, BackupVolume: vfs.NewMem()}, queues+schema)
 	f.source.Run(inserts + sourceSQL)
 	blocker := harness.Client{Conn: f.Connect("gateway-1"), T: t}
 	blocker.Run("BEGIN;" + inserts)
@@ -70,6 +73,24 @@ func TestIncompleteCopyCannotBeRead(t *testing.T) {
 	f.target.RequireResult("RESET lock_timeout; SELECT count(*) FROM unused", "0")
 	unblock()
 	f.requireEqualTables("cards")
+}
+
+func TestBackupNamesTheIncompleteCopies(t *testing.T) {
+	f, unblock := startBlockedCopy(t, "CREATE TABLE events (id int PRIMARY KEY) PARTITION BY RANGE (id); CREATE TABLE events_all PARTITION OF events DEFAULT",
+		"ALTER PUBLICATION all_tables SET (publish_via_partition_root); INSERT INTO events VALUES (1)")
+	callProcedure := func(name, location, options string) string {
+		return harness.Fixture{Cluster: f.Cluster, First: f.target}.CollectNotices(
+			fmt.Sprintf("CALL tessel.%s('/backups/%s', '', '', ''%s)", name, location, options), sqlerror.SuccessfulCompletion)
+	}
+	require.Regexp(t, "copying them: queue_1, .*, events\n", callProcedure("create_backup", "single", ""))
+	require.Contains(t, callProcedure("restore_backup", "single", ", tables => 'events_all', into_schema => 'past'"), "copying them: past.events_all\n")
+	callProcedure("start_continuous_backup", "log", "")
+	formatPresent := func() string { return ", to_time => '" + f.target.Run("SELECT now()") + "'" }
+	duringCopy := formatPresent()
+	unblock()
+	f.requireEqualTables()
+	require.NotContains(t, callProcedure("check_backup", "log", formatPresent()), "incomplete")
+	require.Contains(t, callProcedure("check_backup", "log", duringCopy), "copying them: queue_1")
 }
 
 func TestRefreshedTableCannotBeReadBeforeTheOthersReachIt(t *testing.T) {

@@ -10,9 +10,12 @@ import (
 	"tessel/internal/txn"
 )
 
-// ListImageSpans returns the keys from which an Image is built. They have no connection string and no key of a storage.
+// ListImageSpans returns the keys from which an Image is built, and that of the incomplete copies. They have no connection string and no key of a storage.
 func ListImageSpans() []keys.Span {
-	return []keys.Span{keys.TableSpan(relationsTableID), keys.TableSpan(countersTableID), keys.TableSpan(statisticsTableID), keys.TableSpan(rolesTableID)}
+	return []keys.Span{
+		keys.PointSpan(getIncompleteCopiesKey()),
+		keys.TableSpan(relationsTableID), keys.TableSpan(countersTableID), keys.TableSpan(statisticsTableID), keys.TableSpan(rolesTableID),
+	}
 }
 
 // GetLoggedSpans returns the keys that a later image may need, as far as s can tell. Index builds, rewrites and restores

@@ -7,10 +7,11 @@ import (
 
 	"tessel/internal/keys"
 	"tessel/internal/sqlerror"
+	"tessel/internal/txn"
 )
 
 // incompleteCopies has, by relation ID, the tables that no client may read because a subscription has not finished
-// their copy, or has not yet brought its other tables to the same position. It is part of a Snapshot, but of no backup.
+// their copy, or has not yet brought its other tables to the same position. It is part of a Snapshot. A backup has only its IDs.
 type incompleteCopies map[keys.TableID]copyOwner
 
 type copyOwner struct {
@@ -44,6 +45,24 @@ func (s *Snapshot) ListIncompleteCopies(id keys.TableID) (tableIDs []keys.TableI
 	}
 	slices.Sort(tableIDs)
 	return tableIDs
+}
+
+// ReadIncompleteTableIDs returns the relation IDs of all subscriptions' incomplete copies as reader sees them, sorted.
+func ReadIncompleteTableIDs(ctx context.Context, reader *txn.Transaction) ([]keys.TableID, error) {
+	var copies incompleteCopies
+	err := readValue(ctx, reader, getIncompleteCopiesKey(), &copies)
+	return slices.Sorted(maps.Keys(copies)), err
+}
+
+// AdvanceIncompleteTableIDs advances a result of ReadIncompleteTableIDs to a later time. values is as for Image.ApplyChanges.
+func AdvanceIncompleteTableIDs(tableIDs []keys.TableID, values map[string][]byte) ([]keys.TableID, error) {
+	encoded, isChanged := values[string(getIncompleteCopiesKey())]
+	if !isChanged {
+		return tableIDs, nil
+	}
+	var copies incompleteCopies
+	err := decodeValue(encoded, &copies)
+	return slices.Sorted(maps.Keys(copies)), err
 }
 
 // SetIncompleteCopies replaces the tables of subscription that no client may read. It is called once in a transaction.
