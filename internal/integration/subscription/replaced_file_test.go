@@ -55,10 +55,9 @@ func TestVacuumWithARemainingRowComparesNothing(t *testing.T) {
 	require.Empty(t, f.waitUntilApplied())
 }
 
-func TestComparisonBesideConcurrentWritesDoesNotStop(t *testing.T) {
-	f := startWithRoot(t)
-	idle := harness.Client{Conn: f.server.Connect(t), T: t}
-	idle.Run("BEGIN; INSERT INTO fees VALUES (1, 1)")
+// startItemWriters has two connections commit synchronously, and two asynchronously.
+func (f *fixture) startItemWriters() (stop func()) {
+	t := f.t
 	var stops []func()
 	for id := range 4 {
 		connection := f.server.Connect(t)
@@ -68,16 +67,41 @@ func TestComparisonBesideConcurrentWritesDoesNotStop(t *testing.T) {
 			assert.NoError(t, err)
 		}))
 	}
+	return func() {
+		for _, stop := range stops {
+			stop()
+		}
+	}
+}
+
+func TestComparisonBesideConcurrentWritesDoesNotStop(t *testing.T) {
+	f := startWithRoot(t)
+	idle := harness.Client{Conn: f.server.Connect(t), T: t}
+	idle.Run("BEGIN; INSERT INTO fees VALUES (1, 1)")
+	stop := f.startItemWriters()
 	f.requireNoRestart(func() {
 		for range 3 {
 			f.source.Run("TRUNCATE items")
 			f.requireEqualTables()
 		}
-		for _, stop := range stops {
-			stop()
-		}
+		stop()
 		idle.Run("COMMIT")
 	}, "items", "fees")
+}
+
+// The stream has the synchronous commits before they are visible, and the asynchronous ones only afterwards.
+func TestComparisonOfASynchronousStandbyDoesNotStop(t *testing.T) {
+	f := startWithRoot(t)
+	f.source.Run("ALTER SYSTEM SET synchronous_standby_names = follower")
+	f.source.Run("SELECT pg_reload_conf()")
+	stop := f.startItemWriters()
+	f.source.Run("SET synchronous_commit = local; TRUNCATE items")
+	f.waitForResult("SELECT latest_end_time > '" + f.source.Run("SELECT now() + '4 s'") + "' OR state = 'stopped' FROM pg_stat_subscription, tessel.subscriptions")
+	f.source.Run("ALTER SYSTEM RESET synchronous_standby_names")
+	f.source.Run("SELECT pg_reload_conf()")
+	stop()
+	f.source.Run("INSERT INTO fees VALUES (1, 1)") // It flushes the asynchronous commits.
+	f.requireEqualTables("items")
 }
 
 func TestComparisonAcceptsEachType(t *testing.T) {

@@ -37,8 +37,8 @@ type applier struct {
 	copyEndLSN pglogrepl.LSN
 	// isStreaming is the value in the status.
 	isStreaming bool
-	// lastTransactionID is that of the last transaction that it has begun to apply.
-	lastTransactionID uint32
+	// recentIDs has the IDs of the last transactions that it has begun to apply.
+	recentIDs []uint32
 	// tables and relations are by the OID of a published table.
 	tables    map[uint32]catalog.SubscribedTable
 	relations map[uint32]*pglogrepl.RelationMessage

@@ -55,12 +55,12 @@ func (w *worker) newGuard(ctx context.Context, source *subscription.Source, curr
 	return g, err
 }
 
-// waitUntilVisible returns once a snapshot of the source has the effects of a transaction that it has decoded.
-func (g *guard) waitUntilVisible(ctx context.Context, transactionID uint32) error {
+// waitUntilVisible returns once a snapshot of the source has the effects of transactions that it has decoded.
+func (g *guard) waitUntilVisible(ctx context.Context, transactionIDs ...uint32) error {
 	for deadline := time.Now().Add(visibilityTimeout); time.Now().Before(deadline) && ctx.Err() == nil; timeutil.Sleep(ctx, time.Millisecond) {
 		var isRunning bool
-		err := g.source.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_locks WHERE transactionid = $1::text::xid AND mode = 'ExclusiveLock' AND granted)",
-			fmt.Sprint(transactionID)).Scan(&isRunning)
+		err := g.source.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_locks WHERE transactionid::text::oid = ANY($1::oid[]) AND mode = 'ExclusiveLock' AND granted)",
+			transactionIDs).Scan(&isRunning)
 		if err != nil || !isRunning {
 			return err
 		}

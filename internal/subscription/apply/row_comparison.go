@@ -5,14 +5,20 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"tessel/internal/sql/catalog"
 	"tessel/internal/subscription"
 )
 
-// maxMismatchCount is the number of mismatches that stops a subscription. One may be due to a transaction that was visible before
-// it was flushed, or applied before it was visible.
-const maxMismatchCount = 4
+const (
+	// maxMismatchCount is the number of mismatches that stops a subscription. A standby does not tell exactly which transactions a snapshot has.
+	maxMismatchCount = 3
+	// asynchronousFlushDelay exceeds three times the default wal_writer_delay, for which a commit may be visible without being flushed.
+	asynchronousFlushDelay = time.Second
+	// recentTransactionCount is the number of applied transactions that may still be invisible, each in a connection of its own.
+	recentTransactionCount = 1024
+)
 
 // rowComparison verifies the leaves of a table whose files were replaced. It reads a digest of their rows at a snapshot of the source,
 // lets the stream reach that snapshot, and compares the rows here. The snapshot of a temporary slot would have an exact LSN,
@@ -25,6 +31,9 @@ type rowComparison struct {
 	// isUnequal is set once the rows here have differed from digest. That counts unless a transaction of its snapshot follows.
 	isUnequal     bool
 	mismatchCount int
+	// retryTime follows an attempt that has not counted by retryDelay.
+	retryTime  time.Time
+	retryDelay time.Duration
 }
 
 // planComparisons keeps each comparison whose files and queries have not changed.
@@ -67,7 +76,7 @@ func (a *applier) advanceComparisons(ctx context.Context, next *part) error {
 		}
 	}
 	if next.commitLSN != 0 {
-		a.lastTransactionID = next.transactionID
+		a.recentIDs = append(a.recentIDs[max(len(a.recentIDs)+1-recentTransactionCount, 0):], next.transactionID)
 	}
 	a.reportState()
 	return nil
@@ -75,10 +84,12 @@ func (a *applier) advanceComparisons(ctx context.Context, next *part) error {
 
 func (a *applier) advanceComparison(ctx context.Context, oid uint32, c *rowComparison, next *part) (err error) {
 	isTransaction := next.commitLSN != 0
-	if c.digest == nil {
+	if c.digest == nil && time.Now().Before(c.retryTime) {
+		return nil
+	} else if c.digest == nil {
 		if err := a.commitBatches(ctx); err != nil {
 			return err
-		} else if err := a.guard.waitUntilVisible(ctx, a.lastTransactionID); err != nil {
+		} else if err := a.guard.waitUntilVisible(ctx, a.recentIDs...); err != nil {
 			return err
 		} else if c.digest, err = a.guard.source.ReadRowDigest(ctx, c.queries); err != nil {
 			return err
@@ -86,26 +97,33 @@ func (a *applier) advanceComparison(ctx context.Context, oid uint32, c *rowCompa
 		c.isUnequal = false
 	}
 	flushed := c.digest.Flushed
-	isPast := next.commitLSN >= flushed.LSN || !isTransaction && (next.endLSN >= flushed.LSN || next.endTime.After(flushed.Time))
-	if isTransaction && c.digest.IncludesTransaction(next.transactionID, next.commitLSN) {
+	switch {
+	case isTransaction && c.digest.IncludesTransaction(next.transactionID, next.commitLSN):
+		// Transactions become visible in another order than that of the log.
 		if c.isUnequal {
-			c.digest = nil // Transactions become visible in another order than that of the log.
+			c.postponeAttempt()
 		}
-		return nil
-	} else if !c.isUnequal && (isTransaction || isPast) {
+	case c.isUnequal && !isTransaction && next.endTime.After(flushed.Time.Add(asynchronousFlushDelay)):
+		if c.digest, c.mismatchCount = nil, c.mismatchCount+1; c.mismatchCount == maxMismatchCount {
+			return subscription.NewGapError(c.queries.QuotedName, "replaced its rows without a message, as SET LOGGED or the TRUNCATE of a partition does")
+		}
+	case !c.isUnequal && (isTransaction || next.endLSN >= flushed.LSN || next.endTime.After(flushed.Time)):
 		if isEqual, err := a.hasEqualRows(ctx, c); err != nil {
 			return err
 		} else if isEqual {
 			return a.guard.recordEqualRows(ctx, oid)
 		}
-		c.isUnequal = true
-	}
-	if isPast {
-		if c.digest, c.mismatchCount = nil, c.mismatchCount+1; c.mismatchCount == maxMismatchCount {
-			return subscription.NewGapError(c.queries.QuotedName, "replaced its rows without a message, as SET LOGGED or the TRUNCATE of a partition does")
+		if c.isUnequal = true; slices.ContainsFunc(a.recentIDs, func(id uint32) bool { return !c.digest.IncludesTransaction(id, 0) }) {
+			c.postponeAttempt()
 		}
 	}
 	return nil
+}
+
+// postponeAttempt discards a digest whose snapshot is no position of the log.
+func (c *rowComparison) postponeAttempt() {
+	c.retryDelay = retryBackoff.GetNextDelay(c.retryDelay)
+	c.digest, c.retryTime = nil, time.Now().Add(c.retryDelay)
 }
 
 func (a *applier) hasEqualRows(ctx context.Context, c *rowComparison) (bool, error) {
