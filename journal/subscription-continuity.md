@@ -46,4 +46,5 @@ The backlog takes 0.14 to 0.37 s longer. Whether that is a fixed cost of the sta
 ## What failed
 
 - The first rule for files stopped after `UPDATE` of all rows and `CLUSTER` in one transaction. A table that a publication names cannot become unlogged, so it now needs no proof.
+- A transaction that wrote to a table and dropped it could be invisible at the check, and stopped the subscription in 1 of 40 runs of `TestMaintenanceAndEqualMigrationsDoNotStop`. A missing table now repeats the check once the transaction is visible.
 - Two replacements of one file between two checks leave the evidence of the second, and autovacuum overwrites `reltuples`: [K1130](bugs/K1130.md), [K1137](bugs/K1137.md).

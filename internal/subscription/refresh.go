@@ -120,11 +120,13 @@ func (p *refreshPlan) switchPublications(
 	return switched, nil
 }
 
-// selectCopies fails if a table with a gap has rows here. With copiesEmptyTables, each table that the operator has truncated is copied again.
+// selectCopies fails if a table with a gap has rows here. A table that the operator has truncated is copied again if it
+// has been copied before, or with copiesEmptyTables. Otherwise copy_data = false may have left it empty on purpose.
 func (p *refreshPlan) selectCopies(ctx context.Context, comparison *Comparison, gaps map[uint32]*sqlerror.Error, copiesEmptyTables bool) error {
 	for i := range p.tables {
 		table, published := &p.tables[i], &comparison.Listing.Tables[i]
-		if !table.NeedsCopy && !copiesEmptyTables {
+		isRequired := table.NeedsCopy || copiesEmptyTables
+		if !isRequired && table.StartLSN == 0 {
 			continue
 		}
 		if hasRow, err := comparison.HasRow("SELECT 1 FROM " + published.FormatName() + " LIMIT 1"); err != nil {
@@ -134,10 +136,12 @@ func (p *refreshPlan) selectCopies(ctx context.Context, comparison *Comparison, 
 		} else if hasRow {
 			continue
 		}
-		table.NeedsCopy = true
+		table.NeedsCopy = isRequired
 		if pageCount, err := comparison.Source.CountPages(ctx, published.State.Leaves); err != nil {
 			return err
 		} else if pageCount > 0 {
+			// A running subscription may write to the table until this plan is stored, so the copy must truncate it.
+			table.NeedsCopy, table.HasPartialCopy = true, table.HasPartialCopy || !isRequired
 			p.incompleteIDs = append(p.incompleteIDs, comparison.Snapshot.Lookup(table.Schema, table.Name).ID)
 		}
 	}

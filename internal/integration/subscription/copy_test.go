@@ -114,6 +114,19 @@ func TestRefreshedTableCannotBeReadBeforeTheOthersReachIt(t *testing.T) {
 	f.target.RequireResult(totalSQL, "0.00")
 }
 
+func TestRefreshCopiesATruncatedTableWithoutAStop(t *testing.T) {
+	f := startFixture(t, cardsSchema)
+	f.source.Run("INSERT INTO cards VALUES (1, 1)")
+	f.target.Run(f.formatCreate("all_tables"))
+	f.requireEqualTables("cards")
+	for _, state := range []string{"ENABLE", "DISABLE"} {
+		for _, sql := range []string{"ALTER SUBSCRIPTION follower " + state, "TRUNCATE cards", "ALTER SUBSCRIPTION follower REFRESH PUBLICATION", "ALTER SUBSCRIPTION follower ENABLE"} {
+			f.target.Run(sql)
+		}
+		f.requireEqualTables("cards")
+	}
+}
+
 func TestTableThatAppearsBeforeTheCopyStops(t *testing.T) {
 	f := startFixture(t, cardsSchema)
 	f.target.Run(f.formatCreate("all_tables") + " WITH (enabled = false)")

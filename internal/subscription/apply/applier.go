@@ -302,8 +302,17 @@ func (a *applier) addChanges(ctx context.Context, relation *pglogrepl.RelationMe
 	if err != nil {
 		return nil, err
 	}
+	isMissing := snapshot.Lookup(relation.Namespace, relation.RelationName) == nil
+	// This transaction may drop the table, and have been invisible at the last check.
+	if isMissing && a.guard.listing.FindTable(relation.RelationID) != nil {
+		if err := a.guard.waitUntilVisible(ctx, a.recentIDs...); err != nil {
+			return nil, err
+		} else if err := a.guard.check(ctx); err != nil {
+			return nil, err
+		}
+	}
 	published := a.guard.listing.FindTable(relation.RelationID)
-	if published == nil && snapshot.Lookup(relation.Namespace, relation.RelationName) == nil {
+	if published == nil && isMissing {
 		return nil, nil
 	} else if gap := subscription.CheckTarget(snapshot, a.guard.states[relation.RelationID].LocalID, relation.Namespace, relation.RelationName); gap != nil {
 		return nil, gap
