@@ -78,3 +78,14 @@ func TestResultOfACommitWithAForeignKeyIsItsOutcome(t *testing.T) {
 		require.Positive(t, counts["error 57014"])
 	})
 }
+
+func TestCommentOnANewIndexKeepsItsBuildOnline(t *testing.T) {
+	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
+		f.First.RequireError("CREATE UNIQUE INDEX by_balance ON accounts (balance); COMMENT ON INDEX by_balance IS 'undone'", sqlerror.UniqueViolation)
+		waitForBuild := f.First.SendAndSleep(
+			"CREATE INDEX by_balance ON accounts (balance); COMMENT ON INDEX by_balance IS 'kept'; ALTER TABLE accounts ADD "+slowCheck, time.Second)
+		f.Second.RequireResult(harness.CountTableLocks, "0")
+		require.NoError(t, waitForBuild())
+		f.Second.RequireResult("SELECT description FROM pg_description", "kept")
+	})
+}

@@ -110,3 +110,58 @@ func TestWriterThatCreatesATableConflictsWithAChangeOfItsSource(t *testing.T) {
 		f.First.RequireError("CREATE TABLE notes (); COMMIT", sqlerror.SerializationFailure)
 	})
 }
+
+func TestArchivingKeepsTheRowsOfAPartitionThatIsDetachedAfterItsRead(t *testing.T) {
+	const (
+		detach = "ALTER TABLE entries DETACH PARTITION entries_1"
+		create = "CREATE TABLE entries_1 PARTITION OF entries FOR VALUES FROM (0) TO (10); INSERT INTO entries VALUES (1)"
+	)
+	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
+		for _, testCase := range []struct {
+			otherTransactions []string
+			expected          string
+		}{
+			{[]string{"INSERT INTO entries VALUES (2)", detach}, "error 40001"},
+			{[]string{detach, "INSERT INTO entries_1 VALUES (2)"}, "error 40001"},
+			{[]string{"DROP TABLE entries_1; CREATE TABLE entries_1 AS SELECT 2 AS id"}, "error 40001"},
+			{[]string{detach}, "COMMIT"},
+		} {
+			for _, removal := range []string{"DROP TABLE entries_1", "TRUNCATE entries_1"} {
+				for _, isCreatedBetweenReads := range []bool{false, true} {
+					f.First.Run("DROP TABLE IF EXISTS entries, entries_1; CREATE TABLE entries (id int) PARTITION BY RANGE (id)")
+					if f.First.Run("BEGIN"); isCreatedBetweenReads {
+						f.First.Run("TABLE entries")
+					}
+					f.Second.Run(create)
+					f.First.RequireResult("TABLE entries", "1")
+					for _, other := range testCase.otherTransactions {
+						f.Second.Run(other)
+					}
+					require.Equal(t, testCase.expected, <-f.First.Send(removal+"; COMMIT"), "%v; %s; %t", testCase.otherTransactions, removal, isCreatedBetweenReads)
+					f.First.Run("ROLLBACK")
+				}
+			}
+		}
+	})
+}
+
+func TestExpiryFailsAWriterOnlyIfThePartitionThatItHasReadHasASuccessor(t *testing.T) {
+	const createOld = "CREATE TABLE entries_old PARTITION OF entries FOR VALUES FROM (MINVALUE) TO ('2000-01-01')"
+	for successor, expected := range map[string]string{
+		"SELECT": "COMMIT", "CREATE TABLE entries_default PARTITION OF entries DEFAULT": "error 40001",
+		"ALTER TABLE entries SET (partition_retention = '1 year');" + createOld: "error 40001",
+	} {
+		t.Run(successor, func(t *testing.T) {
+			harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
+				f.First.Run(`CREATE TABLE entries (at timestamptz DEFAULT now(), request text) PARTITION BY RANGE (at);` + createOld + `;
+					CREATE TABLE entries_new PARTITION OF entries FOR VALUES FROM ('2000-01-01') TO ('2001-01-01');
+					ALTER TABLE entries SET (partition_interval = '1 day', partition_retention = '1 year')`)
+				f.First.Run("BEGIN; SELECT count(*), gen_random_uuid() FROM entries WHERE request = 'first'")
+				f.Second.Run("ALTER TABLE entries SET (partition_retention = '1 second')")
+				f.WaitUntil("the expiry", func() bool { return f.Second.Run("SELECT to_regclass('entries_old') IS NULL") == "t" })
+				f.Second.Run(successor)
+				require.Equal(t, expected, <-f.First.Send("UPDATE accounts SET balance = 5 WHERE id = 1; COMMIT"))
+			})
+		})
+	}
+}

@@ -17,20 +17,24 @@ func (x *execution) recordTableReads(planned *cachedPlan) {
 	if write := planned.Write; write != nil && write.Kind == planner.Insert && write.OnConflict == nil && planned.Query == nil && planned.Columns == nil {
 		return
 	}
+	committedCatalog := x.snapshot.WithoutUncommittedChanges()
 	for _, id := range planned.tableIDs {
 		// ROLLBACK TO may undo the transaction's own TRUNCATE or RENAME, so only the committed definition counts.
-		committed := x.snapshot.WithoutUncommittedChanges().LookupID(id)
+		committed := committedCatalog.LookupID(id)
 		if committed == nil || committed.Table.ID != x.snapshot.LookupID(id).Table.ID {
 			continue
 		}
 		if committed.IsPartitioned() {
 			x.partitionReads = t.getPartitionReads()
 		}
-		if index := slices.IndexFunc(t.tableReads, func(read tablelock.TableRead) bool { return read.Table == committed }); index >= 0 {
+		index := slices.IndexFunc(t.tableReads, func(read tablelock.TableRead) bool {
+			return read.Table == committed && (!committed.IsPartitioned() || read.Catalog == committedCatalog) // Another catalog may have other partitions.
+		})
+		if index >= 0 {
 			t.tableReads[index].ReadTS = min(t.tableReads[index].ReadTS, x.getReadTS())
 			continue
 		}
-		t.tableReads = append(t.tableReads, tablelock.TableRead{Table: committed, ReadTS: x.getReadTS(), Catalog: x.snapshot.WithoutUncommittedChanges()})
+		t.tableReads = append(t.tableReads, tablelock.TableRead{Table: committed, ReadTS: x.getReadTS(), Catalog: committedCatalog})
 	}
 }
 

@@ -25,6 +25,7 @@ type TableRead struct {
 
 // addPartitionReads returns reads, followed by a read of each partition that one of their tables has in snapshot.
 // One that has been attached or replaced since has rows that the read has missed, whatever their age, and so has a ReadTS of 0.
+// A partition that has left its table since the read counts too, unless both its ID and its name are gone.
 func addPartitionReads(snapshot *catalog.Snapshot, reads []TableRead) []TableRead {
 	all := slices.Clip(reads)
 	for _, read := range reads {
@@ -34,6 +35,12 @@ func addPartitionReads(snapshot *catalog.Snapshot, reads []TableRead) []TableRea
 				added.ReadTS = 0
 			}
 			all = append(all, added)
+		}
+		for _, partition := range read.Catalog.ListPartitions(read.Table) {
+			current := snapshot.LookupID(partition.ID)
+			if current.GetParentID() != read.Table.ID && (current != nil || snapshot.LookupTable(partition.Table) != nil) {
+				all = append(all, TableRead{Table: partition, ReadTS: read.ReadTS})
+			}
 		}
 	}
 	return all

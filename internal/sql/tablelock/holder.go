@@ -186,14 +186,14 @@ func (p *Participant) checkLocksHeld(ctx context.Context) error {
 }
 
 // RunChange is Catalog.RunChange after the present holder. It locks tables, so that their open writers commit first.
-func (m *Manager) RunChange(ctx context.Context, edit func(context.Context, *catalog.Editor) error, tables ...*catalog.Relation) error {
+func (m *Manager) RunChange(ctx context.Context, limit WaitLimit, edit func(context.Context, *catalog.Editor) error, tables ...*catalog.Relation) error {
 	holder := m.NewParticipant()
 	defer holder.Close()
 	defer holder.EndTransaction()
-	if _, err := holder.LockTables(ctx, tables, WaitLimit{}); err != nil {
+	if _, err := holder.LockTables(ctx, tables, limit); err != nil {
 		return err
 	}
-	if err := holder.QueueBehindHolder(ctx, WaitLimit{}); err != nil {
+	if err := holder.QueueBehindHolder(ctx, limit); err != nil {
 		return err
 	}
 	return m.catalog.RunChange(ctx, edit)

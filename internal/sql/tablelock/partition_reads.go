@@ -5,6 +5,8 @@ import (
 	"sync"
 
 	"tessel/internal/sql/catalog"
+	"tessel/internal/tablepartition"
+	"tessel/internal/types"
 )
 
 // PartitionReads has the partitions that a transaction has read through their parents. A parent has no rows, so its
@@ -46,9 +48,20 @@ func (r *PartitionReads) HasReplaced(current *catalog.Snapshot) bool {
 }
 
 // HasRemoved reports whether a partition is dropped or detached in current. That affects only the statements which
-// run in current, and may write to a successor of it. So an expiry fails no transaction that has finished its writes.
+// run in current, and may write to a successor of it. It ignores an expiry that leaves no successor.
 func (r *PartitionReads) HasRemoved(current *catalog.Snapshot) bool {
 	return slices.ContainsFunc(r.List(), func(read *catalog.Relation) bool {
-		return current.LookupID(read.ID).GetParentID() != read.GetParentID()
+		return current.LookupID(read.ID).GetParentID() != read.GetParentID() && !isExpired(current, read)
 	})
+}
+
+// isExpired reports whether partition is dropped from a table with a retention, and no partition in current accepts a row of its range.
+func isExpired(current *catalog.Snapshot, partition *catalog.Relation) bool {
+	parent := current.GetPartitioned(current.LookupID(partition.GetParentID()))
+	if parent == nil || current.LookupID(partition.ID) != nil {
+		return false
+	}
+	policy, bound := parent.Table.PartitionKey.Policy, partition.Table.PartitionOf
+	return policy != nil && policy.Retention != types.Interval{} && !bound.IsDefault &&
+		parent.FindOverlap(bound) == tablepartition.NotFound && parent.FindDefault() == tablepartition.NotFound
 }

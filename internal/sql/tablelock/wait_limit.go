@@ -21,6 +21,8 @@ type WaitLimit struct {
 	// Timeout is lock_timeout.
 	Timeout  time.Duration
 	IsNoWait bool
+	// BeforeSleep, unless nil, is called each time that another transaction is found to block the wait.
+	BeforeSleep func()
 }
 
 type waitTimer struct {
@@ -32,6 +34,9 @@ func (l WaitLimit) start() waitTimer { return waitTimer{l, time.Now()} }
 
 // sleep waits for pollInterval, and fails if the wait may not continue.
 func (t waitTimer) sleep(ctx context.Context) error {
+	if t.BeforeSleep != nil {
+		t.BeforeSleep()
+	}
 	switch {
 	case t.IsNoWait:
 		return errLockNotAvailable

@@ -2,6 +2,7 @@ package ddl
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -24,6 +25,8 @@ const (
 	maxRepairedEntryCount = 16 << 10
 	// maxConflictCount bounds the consecutive conflicts of such transactions.
 	maxConflictCount = 1000
+	// unreportedWaitTimeout bounds their wait for a row lock without a call of Builder.BeforeWait. Short waits are usual under load.
+	unreportedWaitTimeout = time.Second
 )
 
 // conflictBackoff paces them. Together they outlast the staged entries of a failed gateway.
@@ -92,9 +95,19 @@ func isRepeatable(err error) bool {
 // repairEntries indexes the current versions of the rows of entries.
 func (b *Builder) repairEntries(ctx context.Context, pending Pending, indexID keys.TableID, entries []txn.Row) error {
 	return commitInParts(ctx, entries, func(part []txn.Row) error {
-		return b.runTransaction(ctx, pending, func(transaction *txn.Transaction, snapshot *catalog.Snapshot) error {
-			return b.backfillRowsOfEntries(ctx, transaction, pending.findTable(snapshot), indexID, part)
-		})
+		repairPart := func(lockTimeout time.Duration) error {
+			return b.runTransaction(ctx, pending, func(transaction *txn.Transaction, snapshot *catalog.Snapshot) error {
+				transaction.LockTimeout = lockTimeout
+				return b.backfillRowsOfEntries(ctx, transaction, pending.findTable(snapshot), indexID, part)
+			})
+		}
+		if b.BeforeWait != nil {
+			if err := repairPart(unreportedWaitTimeout); !errors.Is(err, txn.ErrLockTimeout) {
+				return err
+			}
+			b.BeforeWait()
+		}
+		return repairPart(0)
 	})
 }
 

@@ -45,6 +45,8 @@ type Builder struct {
 	Environment *expr.Environment
 	// RestrictToOwner returns the environment for the checks of a table. It is nil in a builder that validates only bounds.
 	RestrictToOwner func(expr.Environment, *catalog.Relation) *expr.Environment
+	// BeforeWait, unless nil, is called before an online build waits for another transaction. It may be called repeatedly and concurrently.
+	BeforeWait func()
 }
 
 // limitedMonitor adds the limit of account to a types.Monitor, which may be nil.
@@ -138,7 +140,7 @@ func (b *Builder) FinishReferencedKeys(ctx context.Context, earlier *catalog.Sna
 
 // publishUnderLock lets the open writers of the table commit first. The caller must hold no table lock.
 func (b *Builder) publishUnderLock(ctx context.Context, pending Pending) error {
-	return b.TableLocks.RunChange(ctx, pending.publish, pending.Relation)
+	return b.TableLocks.RunChange(ctx, tablelock.WaitLimit{BeforeSleep: b.BeforeWait}, pending.publish, pending.Relation)
 }
 
 // buildCommitted builds pending, and then calls publish. Its first heartbeat follows heartbeatDelay.

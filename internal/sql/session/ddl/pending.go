@@ -93,10 +93,11 @@ func CanBuildOnline(editor *catalog.Editor) bool {
 	if len(all) != 1 || editor.Snapshot().IsNewTable(all[0].Relation) {
 		return false
 	}
-	undone := *all[0].Relation
-	undone.Table = undone.Table.Clone()
-	all[0].removeFrom(undone.Table)
-	return all[0].IsOnlyReferencedKey() || editor.IsUndoneBy(undone)
+	undone := tableBuilder{relation: *all[0].Relation, table: all[0].Relation.Table.Clone()}
+	undone.relation.Table = undone.table
+	all[0].removeFrom(undone.table)
+	undone.removeOrphanedComments()
+	return all[0].IsOnlyReferencedKey() || editor.IsUndoneBy(undone.relation)
 }
 
 // IsOnlyReferencedKey reports whether p is just the index of a referenced key. Foreign keys hold without that index, so its build never fails a commit.
@@ -179,6 +180,7 @@ func editTable(ctx context.Context, editor *catalog.Editor, relation *catalog.Re
 		return err
 	}
 	edit(builder.table)
+	builder.removeOrphanedComments()
 	return editor.Put(builder.relation)
 }
 
