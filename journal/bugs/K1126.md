@@ -7,5 +7,5 @@ Status: fixed
 - **Cause:** `PartitionReads.HasRemoved` failed each write after a drop, in case it went to a successor of the partition. An expiry leaves none.
 - **Fix:** It ignores a partition that is dropped from a table with a retention, if no partition accepts rows of its range.
 - **Rejected:** Ignoring each removal without a successor: a writer must conflict with a migration that drops what it has read. Counting only a new default partition as a successor: a migration can move converted rows into an old one.
-- **Cost:** None. In a table with a default partition, an expiry still causes a rerun or 40001.
+- **Cost:** None. In a table with a default partition, an expiry still causes a rerun or 40001 (K1128).
 - **Test:** `TestExpiryFailsAWriterOnlyIfThePartitionThatItHasReadHasASuccessor` in `internal/integration/ddl`.
