@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -123,7 +124,9 @@ func (c *garbageCollector) collectGarbage() error {
 	if table.Len() == 0 {
 		return nil
 	}
-	c.router.ReplaceRoutes(table)
+	c.router.ReplaceRoutes(table.Clone())
+	var mutex sync.Mutex
+	horizon := round.SafePoint
 	limiter := rate.NewLimiter(gcRequestRate, gcRequestBurst)
 	err = c.router.DispatchSpans(c.ctx, protocol.ReplicaRead_REPLICA_READ_LEADER, []keys.Span{keys.FullSpan()},
 		func(ctx context.Context, batch routing.SpanBatch) ([]keys.Span, error) {
@@ -135,10 +138,31 @@ func (c *garbageCollector) collectGarbage() error {
 				SnapshotTimestamps: snapshotTimestamps, DroppedSnapshotCount: round.DroppedSnapshotCount,
 			})
 			c.router.UpdateRoutes(response.GetRejection().GetRoutes())
+			mutex.Lock()
+			defer mutex.Unlock()
+			horizon = limitOutcomeHorizon(horizon, table, response.GetAcceptedRegions())
 			return protocol.KeySpans(response.GetRejection().GetSpans()), err
 		})
 	if err == nil {
-		_, err = c.propose(c.ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_RaiseOutcomeHorizon{RaiseOutcomeHorizon: round.SafePoint}})
+		_, err = c.propose(c.ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_RaiseOutcomeHorizon{RaiseOutcomeHorizon: horizon}})
 	}
 	return err
+}
+
+// limitOutcomeHorizon lowers horizon so that it keeps the outcome of each staging that may still be pending. A lock stays
+// on its key, but a merge and a split can copy a pending staging to keys that the round has already accepted. The keys
+// that it came from are then accepted with a committed entry, and at a later epoch than in table, the routes at the round's start.
+func limitOutcomeHorizon(horizon uint64, table *routing.Table, acceptedRegions []*protocol.AcceptedRegion) uint64 {
+	for _, accepted := range acceptedRegions {
+		var startEpoch uint64
+		if region := table.Find(accepted.StartKey); region != nil {
+			startEpoch = uint64(region.Epoch)
+		}
+		if accepted.Epoch < startEpoch {
+			return 0 // A deposed leader has answered, and may have missed a merge before the round.
+		} else if accepted.Epoch > startEpoch && accepted.StagingCommitTs != 0 {
+			horizon = min(horizon, accepted.StagingCommitTs-1)
+		}
+	}
+	return horizon
 }

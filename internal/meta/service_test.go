@@ -187,6 +187,33 @@ func TestHorizonWaitsForWholeKeySpace(t *testing.T) {
 	})
 }
 
+// K1104: a region that has changed during a round may have passed a pending staging to one that the round had accepted.
+func TestHorizonDependsOnTheEpochsOfAcceptedRegions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := startMockStore(t)
+		store.report(t, 1, 5, keys.Min, keys.Max)
+		var last atomic.Pointer[protocol.CollectGarbageRequest]
+		var accepted atomic.Pointer[protocol.AcceptedRegion]
+		accepted.Store(&protocol.AcceptedRegion{StartKey: keys.Min, Epoch: 4})
+		protocol.StoreCollectGarbage.Handle(store.server, func(_ context.Context, request *protocol.CollectGarbageRequest) (*protocol.CollectGarbageResponse, error) {
+			last.Store(request)
+			return &protocol.CollectGarbageResponse{AcceptedRegions: []*protocol.AcceptedRegion{accepted.Load()}}, nil
+		})
+		runRounds := func(epoch, stagingCommitTS uint64) (horizon uint64) {
+			accepted.Store(&protocol.AcceptedRegion{StartKey: keys.Min, Epoch: epoch, StagingCommitTs: stagingCommitTS})
+			time.Sleep(40 * time.Second)
+			return last.Load().OutcomeHorizon
+		}
+		horizon := runRounds(4, 0) // The first round has begun before the report.
+		require.Equal(t, horizon, runRounds(4, 0), "an earlier epoch")
+		commitTS := last.Load().SafePoint
+		require.Equal(t, commitTS-1, runRounds(6, commitTS), "a later epoch with a staging")
+		require.Greater(t, runRounds(5, commitTS), commitTS, "the same epoch")
+		commitTS = last.Load().SafePoint
+		require.Greater(t, runRounds(6, 0), commitTS, "a later epoch without a staging")
+	})
+}
+
 func collectNothing(context.Context, *protocol.CollectGarbageRequest) (*protocol.CollectGarbageResponse, error) {
 	return &protocol.CollectGarbageResponse{}, nil
 }

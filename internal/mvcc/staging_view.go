@@ -44,6 +44,16 @@ func (v *View) CountOpenStagingsAsLocks() {
 	})
 }
 
+// FindStagingCommitAfter returns the lowest commit_ts above afterTS among the stagings of the view's region, or 0.
+func (v *View) FindStagingCommitAfter(afterTS protocol.Timestamp) (lowestTS protocol.Timestamp) {
+	for _, entry := range v.stagings.listEntries() {
+		if commitTS := protocol.Timestamp(entry.CommitTs); commitTS > afterTS {
+			lowestTS = getMinUnlessZero(lowestTS, commitTS)
+		}
+	}
+	return lowestTS
+}
+
 // ShowOwnStagings adds the rows of the stagings with the ascending ids to the view. It returns false if one was rolled back.
 func (v *View) ShowOwnStagings(ids []uint64) bool {
 	for _, entry := range v.stagings.listEntries() {

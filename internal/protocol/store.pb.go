@@ -2213,10 +2213,11 @@ func (x *CollectGarbageRequest) GetDroppedSnapshotCount() uint64 {
 }
 
 type CollectGarbageResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Rejection     *ReadRejection         `protobuf:"bytes,1,opt,name=rejection,proto3" json:"rejection,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Rejection       *ReadRejection         `protobuf:"bytes,1,opt,name=rejection,proto3" json:"rejection,omitempty"`
+	AcceptedRegions []*AcceptedRegion      `protobuf:"bytes,2,rep,name=accepted_regions,json=acceptedRegions,proto3" json:"accepted_regions,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CollectGarbageResponse) Reset() {
@@ -2254,6 +2255,75 @@ func (x *CollectGarbageResponse) GetRejection() *ReadRejection {
 		return x.Rejection
 	}
 	return nil
+}
+
+func (x *CollectGarbageResponse) GetAcceptedRegions() []*AcceptedRegion {
+	if x != nil {
+		return x.AcceptedRegions
+	}
+	return nil
+}
+
+// AcceptedRegion is a region in the state in which it had no lock at or below a CollectGarbageRequest's safe_point.
+type AcceptedRegion struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	StartKey []byte                 `protobuf:"bytes,1,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
+	Epoch    uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The lowest commit_ts above the request's outcome_horizon among the region's stagings, or 0.
+	StagingCommitTs uint64 `protobuf:"varint,3,opt,name=staging_commit_ts,json=stagingCommitTs,proto3" json:"staging_commit_ts,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *AcceptedRegion) Reset() {
+	*x = AcceptedRegion{}
+	mi := &file_store_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcceptedRegion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcceptedRegion) ProtoMessage() {}
+
+func (x *AcceptedRegion) ProtoReflect() protoreflect.Message {
+	mi := &file_store_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcceptedRegion.ProtoReflect.Descriptor instead.
+func (*AcceptedRegion) Descriptor() ([]byte, []int) {
+	return file_store_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *AcceptedRegion) GetStartKey() []byte {
+	if x != nil {
+		return x.StartKey
+	}
+	return nil
+}
+
+func (x *AcceptedRegion) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *AcceptedRegion) GetStagingCommitTs() uint64 {
+	if x != nil {
+		return x.StagingCommitTs
+	}
+	return 0
 }
 
 var File_store_proto protoreflect.FileDescriptor
@@ -2426,9 +2496,14 @@ const file_store_proto_rawDesc = "" +
 	"\x0foutcome_horizon\x18\x03 \x01(\x04R\x0eoutcomeHorizon\x121\n" +
 	"\rdropped_spans\x18\x04 \x03(\v2\f.tessel.SpanR\fdroppedSpans\x12/\n" +
 	"\x13snapshot_timestamps\x18\x05 \x03(\x06R\x12snapshotTimestamps\x124\n" +
-	"\x16dropped_snapshot_count\x18\x06 \x01(\x04R\x14droppedSnapshotCount\"M\n" +
+	"\x16dropped_snapshot_count\x18\x06 \x01(\x04R\x14droppedSnapshotCount\"\x90\x01\n" +
 	"\x16CollectGarbageResponse\x123\n" +
-	"\trejection\x18\x01 \x01(\v2\x15.tessel.ReadRejectionR\trejection*\xbb\x04\n" +
+	"\trejection\x18\x01 \x01(\v2\x15.tessel.ReadRejectionR\trejection\x12A\n" +
+	"\x10accepted_regions\x18\x02 \x03(\v2\x16.tessel.AcceptedRegionR\x0facceptedRegions\"o\n" +
+	"\x0eAcceptedRegion\x12\x1b\n" +
+	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12*\n" +
+	"\x11staging_commit_ts\x18\x03 \x01(\x04R\x0fstagingCommitTs*\xbb\x04\n" +
 	"\rCommandStatus\x12\x15\n" +
 	"\x11COMMAND_STATUS_OK\x10\x00\x12\x1a\n" +
 	"\x16COMMAND_STATUS_PENDING\x10\x01\x12\x1c\n" +
@@ -2463,7 +2538,7 @@ func file_store_proto_rawDescGZIP() []byte {
 }
 
 var file_store_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_store_proto_goTypes = []any{
 	(CommandStatus)(0),             // 0: tessel.CommandStatus
 	(Staging_State)(0),             // 1: tessel.Staging.State
@@ -2497,10 +2572,11 @@ var file_store_proto_goTypes = []any{
 	(*LocksResponse)(nil),          // 29: tessel.LocksResponse
 	(*CollectGarbageRequest)(nil),  // 30: tessel.CollectGarbageRequest
 	(*CollectGarbageResponse)(nil), // 31: tessel.CollectGarbageResponse
-	(*Span)(nil),                   // 32: tessel.Span
-	(*RegionError)(nil),            // 33: tessel.RegionError
-	(*RegionRoute)(nil),            // 34: tessel.RegionRoute
-	(ReplicaRead)(0),               // 35: tessel.ReplicaRead
+	(*AcceptedRegion)(nil),         // 32: tessel.AcceptedRegion
+	(*Span)(nil),                   // 33: tessel.Span
+	(*RegionError)(nil),            // 34: tessel.RegionError
+	(*RegionRoute)(nil),            // 35: tessel.RegionRoute
+	(ReplicaRead)(0),               // 36: tessel.ReplicaRead
 }
 var file_store_proto_depIdxs = []int32{
 	4,  // 0: tessel.Prewrite.staged_run:type_name -> tessel.StagedRun
@@ -2511,7 +2587,7 @@ var file_store_proto_depIdxs = []int32{
 	2,  // 5: tessel.Rollback.transaction:type_name -> tessel.TransactionRef
 	2,  // 6: tessel.ExtendLock.transaction:type_name -> tessel.TransactionRef
 	11, // 7: tessel.Resolve.resolutions:type_name -> tessel.Resolution
-	32, // 8: tessel.Collect.dropped_spans:type_name -> tessel.Span
+	33, // 8: tessel.Collect.dropped_spans:type_name -> tessel.Span
 	3,  // 9: tessel.Command.prewrite:type_name -> tessel.Prewrite
 	8,  // 10: tessel.Command.commit:type_name -> tessel.Commit
 	9,  // 11: tessel.Command.rollback:type_name -> tessel.Rollback
@@ -2520,32 +2596,33 @@ var file_store_proto_depIdxs = []int32{
 	13, // 14: tessel.Command.collect:type_name -> tessel.Collect
 	7,  // 15: tessel.Command.end_staging:type_name -> tessel.EndStaging
 	0,  // 16: tessel.CommandResult.status:type_name -> tessel.CommandStatus
-	33, // 17: tessel.CommandResult.region_error:type_name -> tessel.RegionError
+	34, // 17: tessel.CommandResult.region_error:type_name -> tessel.RegionError
 	14, // 18: tessel.RegionCommand.command:type_name -> tessel.Command
-	32, // 19: tessel.RegionCommand.span:type_name -> tessel.Span
+	33, // 19: tessel.RegionCommand.span:type_name -> tessel.Span
 	11, // 20: tessel.RegionCommand.earlier_outcomes:type_name -> tessel.Resolution
 	16, // 21: tessel.WriteRequest.commands:type_name -> tessel.RegionCommand
 	15, // 22: tessel.WriteResponse.results:type_name -> tessel.CommandResult
-	32, // 23: tessel.ReadRejection.spans:type_name -> tessel.Span
-	34, // 24: tessel.ReadRejection.routes:type_name -> tessel.RegionRoute
-	35, // 25: tessel.RowsRequest.replica_read:type_name -> tessel.ReplicaRead
-	32, // 26: tessel.RowsRequest.spans:type_name -> tessel.Span
+	33, // 23: tessel.ReadRejection.spans:type_name -> tessel.Span
+	35, // 24: tessel.ReadRejection.routes:type_name -> tessel.RegionRoute
+	36, // 25: tessel.RowsRequest.replica_read:type_name -> tessel.ReplicaRead
+	33, // 26: tessel.RowsRequest.spans:type_name -> tessel.Span
 	19, // 27: tessel.RowsResponse.rejection:type_name -> tessel.ReadRejection
 	20, // 28: tessel.RowsBatch.requests:type_name -> tessel.RowsRequest
 	21, // 29: tessel.RowsBatchResponse.responses:type_name -> tessel.RowsResponse
 	0,  // 30: tessel.OutcomesResponse.statuses:type_name -> tessel.CommandStatus
 	19, // 31: tessel.OutcomesResponse.rejection:type_name -> tessel.ReadRejection
-	32, // 32: tessel.LocksRequest.spans:type_name -> tessel.Span
+	33, // 32: tessel.LocksRequest.spans:type_name -> tessel.Span
 	28, // 33: tessel.LocksResponse.locks:type_name -> tessel.LockInfo
 	19, // 34: tessel.LocksResponse.rejection:type_name -> tessel.ReadRejection
-	32, // 35: tessel.CollectGarbageRequest.spans:type_name -> tessel.Span
-	32, // 36: tessel.CollectGarbageRequest.dropped_spans:type_name -> tessel.Span
+	33, // 35: tessel.CollectGarbageRequest.spans:type_name -> tessel.Span
+	33, // 36: tessel.CollectGarbageRequest.dropped_spans:type_name -> tessel.Span
 	19, // 37: tessel.CollectGarbageResponse.rejection:type_name -> tessel.ReadRejection
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	32, // 38: tessel.CollectGarbageResponse.accepted_regions:type_name -> tessel.AcceptedRegion
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_store_proto_init() }
@@ -2569,7 +2646,7 @@ func file_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_store_proto_rawDesc), len(file_store_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

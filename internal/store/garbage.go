@@ -37,7 +37,7 @@ func (s *Store) handleCollectGarbage(
 			regionSpans = append(regionSpans, replica.Region().Span())
 		}
 	}
-	regions, err := s.findLockFreeRegions(ctx, keys.NewSpanSet(regionSpans...).Spans(), collection.SafePoint)
+	regions, accepted, err := s.findLockFreeRegions(ctx, keys.NewSpanSet(regionSpans...).Spans(), collection)
 	if err != nil {
 		return nil, err
 	}
@@ -51,21 +51,20 @@ func (s *Store) handleCollectGarbage(
 	}
 	s.collections.push(jobs)
 	rejected := keys.NewSpanSet(spans...).Subtract(keys.NewSpanSet(acceptedSpans...))
-	return &protocol.CollectGarbageResponse{Rejection: s.newRejection(rejected.Spans())}, nil
+	return &protocol.CollectGarbageResponse{Rejection: s.newRejection(rejected.Spans()), AcceptedRegions: accepted}, nil
 }
 
 // findLockFreeRegions returns the regions within spans that the store leads and that, after a read
-// barrier at safePoint, have no lock at or below it. It starts to resolve the locks of the others, which
+// barrier at the safe point, have no lock at or below it. It starts to resolve the locks of the others, which
 // a later request then finds clean, wherever a split or a merge has taken their keys meanwhile.
 func (s *Store) findLockFreeRegions(
-	ctx context.Context, spans []keys.Span, safePoint protocol.Timestamp,
-) ([]*protocol.RegionDescriptor, error) {
-	request := ReadRequest{ReadTS: safePoint, Spans: spans, ReplicaRead: protocol.ReplicaRead_REPLICA_READ_LEADER}
+	ctx context.Context, spans []keys.Span, collection mvcc.Collection,
+) (regions []*protocol.RegionDescriptor, accepted []*protocol.AcceptedRegion, err error) {
+	request := ReadRequest{ReadTS: collection.SafePoint, Spans: spans, ReplicaRead: protocol.ReplicaRead_REPLICA_READ_LEADER}
 	result, err := s.takeViews(ctx, request, replication.BarrierOptions{})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	var regions []*protocol.RegionDescriptor
 	var holders []mvcc.LockHolder
 	for _, view := range result.Views {
 		view.View.CountOpenStagingsAsLocks()
@@ -74,11 +73,15 @@ func (s *Store) findLockFreeRegions(
 		})
 		if view.View.CountLocks() == 0 && view.View.Span.Equal(view.read.Region.Span()) {
 			regions = append(regions, view.read.Region)
+			accepted = append(accepted, &protocol.AcceptedRegion{
+				StartKey: view.read.Region.StartKey, Epoch: view.read.Region.Epoch,
+				StagingCommitTs: uint64(view.View.FindStagingCommitAfter(collection.OutcomeHorizon)),
+			})
 		}
 	}
 	closeErr := result.Close()
 	if err := s.resolveHolders(ctx, holders, 0, s.runOwnCommands); err != nil {
 		s.logger.Debug("cannot resolve all locks below the safe point", "error", err)
 	}
-	return regions, errors.Join(closeErr, ctx.Err())
+	return regions, accepted, errors.Join(closeErr, ctx.Err())
 }
