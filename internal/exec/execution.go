@@ -57,8 +57,9 @@ type execution struct {
 	virtualTables VirtualTableReader
 	statistics    *Statistics
 	workTables    map[int]workTable
-	// partitionObserver may be nil.
+	// partitionObserver and subqueryResults may be nil.
 	partitionObserver PartitionObserver
+	subqueryResults   *SubqueryResults
 	// broadcasts holds the encoded batches of each Broadcast node of a fragment.
 	broadcasts [][]byte
 	// broadcastTables holds the hash table of each join with a Broadcast in a stage.

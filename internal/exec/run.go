@@ -75,6 +75,8 @@ type Options struct {
 	MemoryLimit int64
 	// MemoryPool is nil, or is shared with the other queries of the node.
 	MemoryPool *admission.MemoryPool
+	// SubqueryResults is nil, or is shared with the other executions of the statement.
+	SubqueryResults *SubqueryResults
 	// History is nil, or describes the plan's last execution. Run updates it.
 	History *History
 	// Throttle is nil, or is shared with the other queries of the node.
@@ -112,7 +114,7 @@ func runRoot(ctx context.Context, root *plan.Node, options Options, emit sink, i
 	x := &execution{
 		ctx: ctx, environment: new(*options.Environment), budget: NewBudget(options.MemoryLimit, options.MemoryPool),
 		tables: options.Tables, exchanger: options.Exchanger, virtualTables: options.VirtualTables, statistics: options.Statistics,
-		partitionObserver: options.Partitions,
+		partitionObserver: options.Partitions, subqueryResults: options.SubqueryResults,
 	}
 	defer x.budget.Close()
 	x.budget.SpillDirectory, x.budget.StartTime, x.budget.waitCtx = options.SpillDirectory, x.getStartTime(), ctx

@@ -18,12 +18,12 @@ func (x *execution) runInitPlan(node *plan.Node, out consumer) error {
 	if node.IsLazy {
 		scope := x.withParameters(node.Index, types.Null)
 		scope.environment.LazyParameters = map[int]func() (types.Datum, error){
-			node.Index: sync.OnceValues(func() (types.Datum, error) { return x.evaluateSubquery(node.Inputs[1], node.InitPlanKind) }),
+			node.Index: sync.OnceValues(func() (types.Datum, error) { return x.evaluateInitPlan(node) }),
 		}
 		maps.Copy(scope.environment.LazyParameters, x.environment.LazyParameters)
 		return scope.run(node.Inputs[0], out)
 	}
-	value, err := x.evaluateSubquery(node.Inputs[1], node.InitPlanKind)
+	value, err := x.evaluateInitPlan(node)
 	scope := x.withParameters(node.Index, value)
 	if isDeferredError(node, err) {
 		scope.environment.ParameterErrors = map[int]*sqlerror.Error{node.Index: sqlerror.From(err)}
@@ -41,33 +41,47 @@ func isDeferredError(node *plan.Node, err error) bool {
 
 // runWithStoredRows runs an InitPlan that fills a work table, which may spill.
 func (x *execution) runWithStoredRows(node *plan.Node, out consumer) error {
-	rows := newPartitionSet(x.budget)
-	defer rows.Release()
-	store := sync.OnceValues(func() (workTable, error) {
-		return x.storeRows(node.Inputs[1], rows, !node.Inputs[1].IsUnordered() || node.Inputs[0].MayCompareRowOrders())
+	var ownRows *PartitionSet
+	defer func() {
+		if ownRows != nil {
+			ownRows.Release()
+		}
+	}()
+	subquery := node.Inputs[1]
+	store := sync.OnceValue(func() subqueryResult {
+		result, isShared := x.shareResult(node, func() subqueryResult {
+			ownRows = newPartitionSet(x.budget)
+			writer := x.newChunkWriter(subquery.Types, partitioning{}, ownRows.Add)
+			return subqueryResult{rows: ownRows, err: getFirstError(x.run(subquery, newSerialConsumer(writer.add)), writer.close())}
+		})
+		if isShared {
+			ownRows = nil
+		}
+		return result
 	})
 	if !node.IsLazy {
-		if _, err := store(); err != nil && !isDeferredError(node, err) {
+		if err := store().err; err != nil && !isDeferredError(node, err) {
 			return err
 		}
 	}
+	keepsOrder := !subquery.IsUnordered() || node.Inputs[0].MayCompareRowOrders()
 	return x.withWorkTable(node.Index, func(reader consumer) error {
-		read, err := store()
-		if err != nil {
-			return err
+		stored := store()
+		if stored.err != nil {
+			return stored.err
 		}
-		return read(reader)
+		reader.isConcurrent = reader.isConcurrent && !keepsOrder
+		return x.readChunks(subquery, reader, func(receive func([]byte) error) error { return stored.rows.Visit(AllPartitions(), 0, receive) })
 	}).run(node.Inputs[0], out)
 }
 
-// storeRows adds the output of node to rows, and returns their reader, which runs in parallel unless keepsOrder is set.
-func (x *execution) storeRows(node *plan.Node, rows *PartitionSet, keepsOrder bool) (workTable, error) {
-	writer := x.newChunkWriter(node.Types, partitioning{}, rows.Add)
-	err := getFirstError(x.run(node, newSerialConsumer(writer.add)), writer.close())
-	return func(out consumer) error {
-		out.isConcurrent = out.isConcurrent && !keepsOrder
-		return x.readChunks(node, out, func(receive func([]byte) error) error { return rows.Visit(AllPartitions(), 0, receive) })
-	}, err
+// evaluateInitPlan returns the value of the parameter that node sets.
+func (x *execution) evaluateInitPlan(node *plan.Node) (types.Datum, error) {
+	result, _ := x.shareResult(node, func() subqueryResult {
+		value, err := x.evaluateSubquery(node.Inputs[1], node.InitPlanKind)
+		return subqueryResult{value: value, err: err}
+	})
+	return result.value, result.err
 }
 
 func (x *execution) evaluateSubquery(subquery *plan.Node, kind plan.InitPlanKind) (types.Datum, error) {

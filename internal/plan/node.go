@@ -67,6 +67,8 @@ type Node struct {
 	DefersErrors bool `cbor:"-"`
 	// IsLazy makes an InitPlan run its subquery at the first read of its work table, or of its parameter through expr.NewLazySubquery.
 	IsLazy bool `cbor:"-"`
+	// ResultID is 0, or identifies the result of an InitPlan among all plans of a statement, which then share it.
+	ResultID int `cbor:"-"`
 	// IsRowByRow makes a Filter or a Project pass each row on before it evaluates the next.
 	IsRowByRow bool `cbor:"-"`
 	// HasSharedKey is set for a Stage in which every Exchange reads a Gather, and has the first

@@ -39,6 +39,9 @@ type LockOptions struct {
 	// FollowsQuery is set for rows that a query has found at SnapshotTS. One that was deleted since is absent, even if
 	// its key has another row now, and keeps no new lock.
 	FollowsQuery bool
+	// HasNoOtherWriter is set if no open transaction that writes these rows can commit after this one.
+	// A shared read under a table lock then needs no record.
+	HasNoOtherWriter bool
 }
 
 // LockedRow is the newest state of a row, or the transaction's own write of it.

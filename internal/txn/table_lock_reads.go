@@ -57,7 +57,7 @@ func (t *Transaction) readWithoutLocks(ctx context.Context, attempts []*lockAtte
 	if err == nil {
 		err = t.checkHistory(ctx, attempts, options)
 	}
-	if err == nil && options.Mode == protocol.RowLockShared {
+	if err == nil && options.Mode == protocol.RowLockShared && !options.HasNoOtherWriter {
 		t.recordSharedReads(attempts)
 	}
 	return err

@@ -10,5 +10,5 @@ Status: fixed
   - A portal from before the table lock took another row of a reused key (K1009). `checkHistory` covers that too.
   - An earlier increment became a put without an exclusive lock, so the holder got 40001 beside other increments. A transaction now locks its incremented rows before its first table lock.
 - **Rejected:** Changing the definition of each implicitly locked table would rerun all its open writers, whatever their rows. Treating the read as `FOR UPDATE` would fail other sharers.
-- **Cost:** Such a read takes the memory and the commit of a shared lock.
+- **Cost:** Such a read takes the memory and the commit of a shared lock, except in a truncated or explicitly locked table (K1111).
 - **Test:** `holder_rows_test.go` and `TestLostSharedLockFailsAWriteUnderATableLock` in `internal/integration/isolation`.

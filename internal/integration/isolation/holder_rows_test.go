@@ -173,3 +173,22 @@ func TestPortalOfATableLockHolderDoesNotTakeAnotherRowOfItsKey(t *testing.T) {
 		}
 	})
 }
+
+func TestReferenceToALockedOrTruncatedTableFailsTheDeletionThatItHasPassed(t *testing.T) {
+	const insertCard = "INSERT INTO cards VALUES (1)"
+	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
+		f.First.Run("CREATE TABLE other (id int); CREATE TABLE cards (account_id bigint REFERENCES accounts)")
+		for _, sql := range []string{
+			"LOCK TABLE accounts; " + insertCard,
+			"LOCK TABLE other; SAVEPOINT s; LOCK TABLE accounts; ROLLBACK TO s; INSERT INTO cards SELECT id FROM accounts WHERE id < 2 FOR SHARE",
+			"ALTER TABLE accounts RENAME TO renamed; " + insertCard + "; ALTER TABLE renamed RENAME TO accounts",
+			"TRUNCATE accounts, cards; INSERT INTO accounts VALUES (1, 5); " + insertCard,
+		} {
+			f.First.Run("DELETE FROM cards")
+			f.First.Run("BEGIN; DELETE FROM accounts WHERE id = 1 RETURNING id")
+			f.Second.Run("BEGIN; " + sql + "; COMMIT")
+			require.Contains(t, []string{"error 40001", "error 23503"}, <-f.First.Send("COMMIT"), sql)
+			f.First.RequireResult("SELECT count(*) FROM cards JOIN accounts ON id = account_id", "1")
+		}
+	})
+}

@@ -103,3 +103,16 @@ func TestDeletionOfAParentFindsAMovedChildWhoseKeyIsReused(t *testing.T) {
 		}
 	})
 }
+
+func TestWaitingStatementSkipsAllRowsOfAPartlyStagedReload(t *testing.T) {
+	const insertRows = "INSERT INTO accounts SELECT id, 100 FROM generate_series(1, 5000) id"
+	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
+		f.First.Run("DELETE FROM accounts; " + insertRows)
+		for sql, expected := range map[string]string{"UPDATE accounts SET balance = balance * 2": "UPDATE 0", "DELETE FROM accounts": "DELETE 0"} {
+			f.First.Run("BEGIN; SET LOCAL tessel.staging_threshold = 1; DELETE FROM accounts WHERE id <= 4900")
+			f.First.Run("SET LOCAL tessel.staging_threshold = '100MB'; DELETE FROM accounts; " + insertRows)
+			require.Equal(t, expected, f.RunBesideLockHolder(sql), sql)
+		}
+		f.First.RequireResult("SELECT count(*), sum(balance) FROM accounts", "5000|500000")
+	})
+}

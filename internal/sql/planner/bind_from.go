@@ -61,7 +61,8 @@ func (b *binder) bindFromItem(outer *scope, preceding namespace, item *pg.Node) 
 		if n.RangeSubselect.Lateral {
 			outer = lateral
 		}
-		bound = b.builder.newSource(b.bindSelect(outer, n.RangeSubselect.Subquery.GetSelectStmt()), rangeEntry{}, n.RangeSubselect.Alias)
+		query := b.storeForRecheck(b.bindSelect(outer, n.RangeSubselect.Subquery.GetSelectStmt()))
+		bound = b.builder.newSource(query, rangeEntry{}, n.RangeSubselect.Alias)
 	case *pg.Node_RangeFunction:
 		bound = b.bindRangeFunction(lateral.enterClause("functions in FROM", subqueries), n.RangeFunction)
 	case *pg.Node_RangeTableSample:
@@ -180,7 +181,7 @@ func (b *binder) bindView(view *Relation) relation {
 			query.node = logical.New(logical.Barrier{}, nil, query.node)
 		}
 	}
-	return query
+	return b.storeForRecheck(query)
 }
 
 // mayDiscardRows reports whether node is more than a projection of one source.

@@ -68,7 +68,7 @@ func (b *binder) bindRangeFunction(s *scope, item *pg.RangeFunction) source {
 	if item.Ordinality {
 		query.columns = append(query.columns, namedValue{name: "ordinality", value: position})
 	}
-	return b.builder.newSource(query, rangeEntry{name: name, isScalar: len(query.columns) == 1 && !returnsRecords}, item.Alias)
+	return b.builder.newSource(b.storeForRecheck(query), rangeEntry{name: name, isScalar: len(query.columns) == 1 && !returnsRecords}, item.Alias)
 }
 
 // bindFunctionRows returns the results of the call node, and their positions if hasOrdinality is set.

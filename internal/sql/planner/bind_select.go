@@ -77,7 +77,10 @@ func (b *binder) bindSelect(outer *scope, statement *pg.SelectStmt) relation {
 	if len(statement.LockingClause) > 0 {
 		return b.bindLockingSubquery(outer, statement)
 	}
+	mayRecheck := b.mayRecheck
+	b.mayRecheck = false
 	query, _ := b.bindQuery(outer, statement)
+	b.mayRecheck = mayRecheck
 	return query
 }
 

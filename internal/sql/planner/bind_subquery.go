@@ -40,6 +40,7 @@ func requireColumnCount(subquery relation, columnCount int) {
 func (b *binder) bindSubqueryColumns(s *scope, link *pg.SubLink, columnCount int) (*logical.Node, []*expr.Expr) {
 	subquery, _ := b.bindSubqueryRows(s, link, false)
 	requireColumnCount(subquery, columnCount)
+	subquery = b.storeForRecheck(subquery)
 	return b.builder.project(subquery.node, listValues(subquery.columns))
 }
 

@@ -4,6 +4,8 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tessel/internal/expr"
+	"tessel/internal/plan"
+	"tessel/internal/sql/planner/logical"
 	"tessel/internal/sqlerror"
 	"tessel/internal/types"
 )
@@ -24,8 +26,15 @@ func (b *binder) bindTableSample(outer *scope, sample *pg.RangeTableSample) sour
 		return must(b.resolver.Coerce(argument, types.Float8, expr.Assignment))
 	}
 	position := must(b.resolver.Call("random"))
+	var seed *expr.Expr
 	if sample.Repeatable != nil {
-		seedAndKey := append([]*expr.Expr{bindArgument(sample.Repeatable)}, sampled.node.ListKeyColumns()...)
+		seed = bindArgument(sample.Repeatable)
+	} else if b.mayRecheck { // A recheck must find the same sample.
+		row, values := b.builder.project(logical.NewSingleRow(), []*expr.Expr{position})
+		seed = b.builder.addInitPlan(plan.InitPlanScalar, types.Float8, row, values[0])
+	}
+	if seed != nil {
+		seedAndKey := append([]*expr.Expr{seed}, sampled.node.ListKeyColumns()...)
 		position = must(b.resolver.CallInternal(expr.HashFraction, must(b.resolver.CallInternal(expr.RowKey, seedAndKey...))))
 	}
 	fraction := must(b.resolver.CallInternal(expr.SampleFraction, bindArgument(sample.Args[0])))

@@ -23,6 +23,7 @@ type modification struct {
 }
 
 func (b *binder) bindModification(statement modification) boundStatement {
+	b.mayRecheck = true
 	outer := b.bindWith(nil, statement.syntax)
 	required := privilege.Delete
 	if len(statement.assignments) > 0 {

@@ -45,6 +45,8 @@ type binder struct {
 	current *pg.Node
 	// lockingSubqueries holds the subqueries with a locking clause.
 	lockingSubqueries []*pg.SelectStmt
+	// mayRecheck is set outside the subqueries of a statement that locks the rows of its query.
+	mayRecheck bool
 	// hidesRows is set once a view that may discard rows has been bound.
 	hidesRows      bool
 	relationCount  int

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"tessel/internal/expr"
+	"tessel/internal/plan"
 	"tessel/internal/schema"
 	"tessel/internal/sql/parser"
 	"tessel/internal/sql/planner/logical"
@@ -84,6 +85,30 @@ func (b *binder) bindNamedTable(found *Relation, name *pg.RangeVar) source {
 		bound.node = logical.New(logical.Scan{Table: table, VirtualSchema: RecheckSchema, RowCount: lockedRowCountEstimate}, bound.node.Defined)
 	}
 	return bound
+}
+
+// storeForRecheck makes subquery an InitPlan if it is volatile and uncorrelated, so that a recheck reads the same rows.
+func (b *binder) storeForRecheck(subquery relation) relation {
+	isVolatile := subquery.node.IsVolatile || slices.ContainsFunc(listValues(subquery.columns), (*expr.Expr).IsVolatile)
+	if !b.mayRecheck || !isVolatile {
+		return subquery
+	}
+	if subquery = b.builder.projectRelation(subquery); b.builder.isCorrelated(subquery.node) {
+		return subquery
+	}
+	stored := b.builder.materialize(subquery.node, listValues(subquery.columns))
+	b.builder.initPlans[len(b.builder.initPlans)-1].AcceptsFilters = true
+	return b.builder.readWorkTable(stored.table, subquery.columns)
+}
+
+// assignResultIDs marks the InitPlans whose results a recheck must reuse. It binds the same text, and so has them in the same order.
+// Stored rows that are not volatile are computed again instead, which keeps no memory.
+func (pb *planBuilder) assignResultIDs() {
+	for i, initPlan := range pb.initPlans {
+		if initPlan.Root.IsVolatile || initPlan.Kind != plan.InitPlanRows && mayInitPlanVary(initPlan) {
+			pb.initPlans[i].ResultID = i + 1
+		}
+	}
 }
 
 // bindLocks completes the result of a SELECT with its locking clauses. FOR KEY SHARE takes the lock

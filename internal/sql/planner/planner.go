@@ -70,6 +70,9 @@ func planStatement(catalog Catalog, statement parser.Statement, parameterTypes [
 		b.planLocks(statement, &bound)
 		if bound.root != nil {
 			root, outputs := b.builder.project(bound.root, bound.outputs)
+			if bound.lockedTables != nil {
+				b.builder.assignResultIDs()
+			}
 			bound.Query = optimizer.Optimize(withLazySubqueries(logical.Query{
 				Root: root, Outputs: outputs, InitPlans: b.builder.initPlans, Columns: b.builder.columns, ParameterCount: len(bound.ParameterTypes),
 				HasDependentCalls: hasDependentCalls,
@@ -150,6 +153,7 @@ func (b *binder) bindStatement(node *pg.Node) boundStatement {
 }
 
 func (b *binder) bindSelectStatement(statement *pg.SelectStmt) boundStatement {
+	b.mayRecheck = len(statement.LockingClause) > 0
 	query, state := b.bindQuery(nil, statement)
 	result := boundStatement{root: query.node, outputs: mapSlice(listValues(query.columns), b.values.resolveOutput)}
 	result.Columns = b.builder.describeColumns(query.columns, result.outputs)

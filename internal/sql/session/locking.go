@@ -42,6 +42,7 @@ func (x *execution) runLockingSelect(planned *planner.Statement, statistics *exe
 	if err != nil {
 		return err
 	}
+	defer reader.close()
 	if len(planned.Locks) == 0 {
 		return reader.runQuery(planned, types.Null, statistics, emit)
 	}
@@ -133,6 +134,7 @@ func (r *statementReader) evaluateLimit() (offset, neededCount int, err error) {
 	reader, err := r.openReader(r.planned.Limit.Counts, r.rows)
 	if err == nil {
 		err = reader.runQuery(reader.planned, types.Null, nil, r.collectRows(&counts))
+		reader.close()
 	}
 	if err != nil {
 		return 0, 0, err
@@ -219,6 +221,7 @@ func (r *statementReader) lockChunk(candidates [][]types.Datum) ([][]lockedRow, 
 			return nil, err
 		}
 		options := txn.LockOptions{Mode: getLockMode(lock), Policy: waitPolicies[lock.WaitPolicy], SnapshotTS: r.rows.GetStatementTS(), FailsOnChange: r.runsOnce()}
+		options.HasNoOtherWriter = lock.IsShared && !slices.ContainsFunc(rowKeys, func(key keys.Key) bool { return !excludesWriters(r.snapshot, table.FindOwner(key)) })
 		rows, err := buffer.LockRows(r.ctx, rowKeys, options)
 		if err != nil {
 			return nil, err

@@ -24,6 +24,8 @@ type statementReader struct {
 	isCursorQuery bool
 	// subqueryRows and recheckedRows hold the tables of planner.SubquerySchema and of planner.RecheckSchema.
 	subqueryRows, recheckedRows [][][]types.Datum
+	// subqueryResults gives every query of the reader the same result of a volatile subquery.
+	subqueryResults exec.SubqueryResults
 }
 
 // ReadVirtualTable implements exec.VirtualTableReader.
@@ -38,7 +40,7 @@ func (r *statementReader) ReadVirtualTable(ctx context.Context, schemaName, tabl
 	}
 }
 
-// openReader runs the locking subqueries of planned, which read rows like the statement itself.
+// openReader runs the locking subqueries of planned, which read rows like the statement itself. The reader must be closed.
 func (x *execution) openReader(planned *planner.Statement, rows *txn.Transaction) (*statementReader, error) {
 	r := &statementReader{execution: x, planned: planned, rows: rows}
 	for _, subquery := range planned.LockingSubqueries {
@@ -47,7 +49,7 @@ func (x *execution) openReader(planned *planner.Statement, rows *txn.Transaction
 			return nil, err
 		}
 		result, offset, err := inner.selectLocked(nil)
-		if err != nil {
+		if inner.close(); err != nil {
 			return nil, err
 		}
 		r.subqueryRows = append(r.subqueryRows, result[offset:])
@@ -55,10 +57,12 @@ func (x *execution) openReader(planned *planner.Statement, rows *txn.Transaction
 	return r, nil
 }
 
+func (r *statementReader) close() { r.subqueryResults.Close() }
+
 // runQuery runs the Query of planned, which is that of the reader or its recheck. candidateCount is its last parameter, if it has a Limit.
 func (r *statementReader) runQuery(planned *planner.Statement, candidateCount types.Datum, statistics *exec.Statistics, emit func(*vector.Batch) error) error {
 	options := r.newOptions(planned.Query.CountVectorNodes(), r.rows, statistics)
-	if options.VirtualTables = r; r.planned.Limit != nil {
+	if options.VirtualTables, options.SubqueryResults = r, &r.subqueryResults; r.planned.Limit != nil {
 		environment := r.environment
 		environment.Parameters = append(slices.Clip(environment.Parameters[:len(r.planned.ParameterTypes)]), candidateCount)
 		options.Environment = &environment
@@ -103,6 +107,7 @@ func (x *execution) writeQueryRows(planned *planner.Statement, writer *dml.Write
 	if err != nil {
 		return err
 	}
+	defer reader.close()
 	t := &x.session.transaction
 	writer.IsRerunnable = t.buffer.DefersChecks && len(t.log.ListEntries()) == 0 && len(x.pipeline) == 1
 	var progress copyProgress

@@ -97,6 +97,13 @@ func (t *transaction) isShared(table *catalog.Relation) bool {
 	return !table.IsTemporary() && t.snapshot.WithoutUncommittedChanges().LookupID(table.ID) != nil
 }
 
+// excludesWriters reports whether the uncommitted changes of snapshot fail every open writer of table: they have given it
+// new storage, or counted a LOCK TABLE. Another change of its definition does not count, because a later one may revert it.
+func excludesWriters(snapshot *catalog.Snapshot, table *catalog.Relation) bool {
+	committed := snapshot.WithoutUncommittedChanges().LookupID(table.ID)
+	return snapshot.IsNewTable(table) || committed != nil && table.LockCount > committed.LockCount
+}
+
 // waitForUsedTables precedes a commit or a rerun. It waits for the locks that others have taken since the transaction's statements.
 func (s *Session) waitForUsedTables(ctx context.Context) (err error) {
 	if s.tableLocks.IsWriter() && !s.tableLocks.HasLockedTables() {

@@ -45,8 +45,11 @@ type InitPlan struct {
 	Root   *Node
 	// Values holds the columns of Root that are used.
 	Values []*expr.Expr
-	// IsLazy is as in plan.Node.
-	IsLazy bool
+	// AcceptsFilters lets the conditions of its reader move into a volatile Root, as they do into a subquery in FROM.
+	AcceptsFilters bool
+	// IsLazy and ResultID are as in plan.Node.
+	IsLazy   bool
+	ResultID int
 }
 
 // Node is an operator with its inputs and derived properties.

@@ -54,6 +54,7 @@ func Optimize(query logical.Query) *plan.Node {
 		subquery = l.rewrite(logical.NewFilter(subquery, listNeededConditions(initPlan, readers)...), initPlan.Values, stored)
 		result = plan.NewInitPlan(result, l.lowerColumns(subquery, initPlan.Values), initPlan.Kind, l.parameters[initPlan.Column.Index])
 		result.IsLazy = initPlan.IsLazy && (defersErrors || initPlan.Kind != plan.InitPlanRows) // So would the first read of a work table.
+		result.ResultID = initPlan.ResultID
 		result.DefersErrors, used, readers = defersErrors, used.Union(subquery.Outer), append(readers, subquery)
 	}
 	if operands := l.barrierOperands; len(operands) > 0 {

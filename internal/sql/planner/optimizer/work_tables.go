@@ -47,7 +47,7 @@ func listReaderConditions(readers [][]*expr.Expr, node *logical.Node, initPlan l
 // listNeededConditions returns conditions that each row of initPlan satisfies if one of the readers in roots keeps it.
 // There is one for each column that all readers filter, so each can move down by itself.
 func listNeededConditions(initPlan logical.InitPlan, roots []*logical.Node) (needed []*expr.Expr) {
-	if initPlan.Kind != plan.InitPlanRows || initPlan.Root.IsVolatile {
+	if initPlan.Kind != plan.InitPlanRows || initPlan.Root.IsVolatile && !initPlan.AcceptsFilters {
 		return nil
 	}
 	var readers [][]*expr.Expr
