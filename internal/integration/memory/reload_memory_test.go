@@ -12,7 +12,7 @@ import (
 )
 
 func TestLoadOfChildrenKeepsNoMemoryForTheRowsOfATruncatedOrLockedParent(t *testing.T) {
-	const rowCount, batchRowCount = 3000, 100
+	const rowCount, batchRowCount = 4000, 100
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := harness.StartFixture(t, testcluster.Options{MetaCount: 1, StoreCount: 1, ConfigureNode: func(config *server.Config) {

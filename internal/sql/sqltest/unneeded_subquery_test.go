@@ -1,0 +1,30 @@
+package sqltest
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"tessel/internal/knownbug"
+)
+
+func TestSubqueryWithNextvalRunsWherePostgreSQLRunsIt(t *testing.T) {
+	for name, test := range map[string]struct{ sql, lastValue string }{
+		"offset": {"SELECT n, (SELECT nextval('s')) FROM items ORDER BY n OFFSET 4", "2"},
+		"union":  {"SELECT (SELECT nextval('s')) FROM empty UNION ALL SELECT 7", "1"},
+		"in":     {"SELECT n IN (SELECT nextval('s')) FROM empty", "1"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if knownbug.ExpectFailure(t, "K1114", "Not equal") {
+				return
+			}
+			subject := startCluster(t).withSegments
+			mustExecute(t, subject, "CREATE TABLE items AS SELECT i AS n FROM generate_series(1, 4) i")
+			mustExecute(t, subject, "CREATE TABLE empty (n int)")
+			mustExecute(t, subject, "CREATE SEQUENCE s")
+			mustExecute(t, subject, "SELECT setval('s', 1)")
+			mustExecute(t, subject, test.sql)
+			require.Equal(t, [][]string{{test.lastValue}}, mustExecute(t, subject, "SELECT last_value FROM s").rows)
+		})
+	}
+}
