@@ -64,6 +64,7 @@ One file for each key decision, with its options, figures and failures. An entry
 - [The size of segments on disk](segment-file-size.md)
 - [The cost of keeping small and busy segments current](segment-maintenance.md)
 - [Following a live PostgreSQL](subscriptions.md)
+- [Proving that a subscription lacks no change](subscription-continuity.md)
 - [The change feed](change-feed.md)
 - [The migration features with real clients](migration-check.md)
 
@@ -126,6 +127,7 @@ One file for each key decision, with its options, figures and failures. An entry
 - [The fault check of 0.3.0](fault-check-0.3.0.md)
 - [The fault check of 0.4.0](fault-check-0.4.0.md)
 - [The fault check of 0.5.0](fault-check-0.5.0.md)
+- [The fixes of lost data in 0.5.0: checks, cost and leads](fixes-of-0.5.0.md)
 - [Fault testing on real processes](fault-testing.md)
 - [The history checker's flags on 0.2.2](history-checker-flags.md)
 - [The contracts of etcd raft, Pebble and the PostgreSQL protocol](library-contracts.md)
