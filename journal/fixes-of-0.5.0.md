@@ -56,6 +56,7 @@ Wrong answers or lost data, by reading:
 - `verify --repair` of the catalog's region from a source that lacks schema changes marks no table, so nothing validates the rows.
 - After a lost `ADD VALUE`, another label that is added before the acceptance takes the lost label's rows.
 - If meta is silent, 40003 comes after 15 s without the oracle's confirmation. A read is then not final if meta returns with clocks that lag by 13 s.
+- A staged prewrite that is delayed beyond the retention may add an entry that wins a merge ([K1104](bugs/K1104.md)).
 - A subscription misses two column names that the publisher swaps (seen once).
 - A whole restore brings a partition policy, which at once drops the partitions that have expired since (seen once).
 

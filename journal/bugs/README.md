@@ -26,16 +26,20 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K1054](K1054.md) | A decommission keeps choosing an unreachable leader | open |
 | [K1055](K1055.md) | Dumps do not restore | open |
 | [K1059](K1059.md) | False deadlocks and waits of upserts on unique indexes | open |
+| [K1060](K1060.md) | False 40001 or 23505 | partly fixed |
 | [K1063](K1063.md) | Monitoring names the wrong holder of an advisory or table lock | open |
 | [K1064](K1064.md) | The console misses the slowest statement, and cuts off texts | open |
 | [K1103](K1103.md) | A read right after a lost connection can precede the commit | open |
-| [K1130](K1130.md) | A second replacement of a table's file hides an omitted one | open |
+| [K1128](K1128.md) | An expiry beside a default partition fails the writers that have read it | open |
 | [K1140](K1140.md) | A key that is converted while its publication is missing doubles a subscriber's rows | open |
+| [K1142](K1142.md) | A subscriber that fills a column of a table without a key itself keeps other values | open |
+| [K1171](K1171.md) | Commits stall for 200 to 450 ms now and then on one machine | open |
 
 ## Closed
 
 | Bug | Title | Status |
 | --- | --- | --- |
+| [K1130](K1130.md) | A second replacement of a table's file hides an omitted one | fixed |
 | [K1](K1.md) | A commit overtakes a schema change | fixed |
 | [K2](K2.md) | A migration loses a concurrent write | fixed |
 | [K3](K3.md) | An old disk loses acknowledged writes after a wait of 10 s | fixed |
@@ -485,3 +489,16 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K1166](K1166.md) | The continuous backup stays on a gateway that has lost its location | fixed |
 | [K1167](K1167.md) | A restore from the build of a foreign key's hidden index never gets that index | fixed |
 | [K1168](K1168.md) | `expire` under another spelling of the location leaves `covered_from` | fixed |
+| [K1104](K1104.md) | A merge and a split during garbage collection roll back a committed large statement | fixed |
+| [K1124](K1124.md) | A migration drops the new rows of a partition that was detached after its read | fixed |
+| [K1125](K1125.md) | An online build deadlocks with a waiter for its advisory lock | fixed |
+| [K1126](K1126.md) | The expiry of a partition fails the writers that have read it | fixed |
+| [K1127](K1127.md) | A comment on a new index makes its build block writers | fixed |
+| [K1133](K1133.md) | `REFRESH PUBLICATION` discards the pending changes of a table that is no longer listed | fixed |
+| [K1134](K1134.md) | With `copy_data = false`, a slot that is replaced before the first start is not noticed | fixed |
+| [K1135](K1135.md) | A subscription to a standby reconnects at its keepalives | fixed |
+| [K1136](K1136.md) | A subscription's lag returns to zero at each reconnection | fixed |
+| [K1137](K1137.md) | Autovacuum stops a healthy subscription after `VACUUM FULL` | fixed |
+| [K1138](K1138.md) | A backup during a subscription's copy has partial tables without a mark | fixed |
+| [K1139](K1139.md) | `TRUNCATE` and `REFRESH PUBLICATION` leave the table empty unless the subscription has stopped | fixed |
+| [K1141](K1141.md) | The feed omits a filled column of a table without a key, and the subscriber then skips its deletes | fixed |
