@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"reflect"
 	"slices"
 	"strings"
@@ -13,7 +14,6 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"tessel/internal/keys"
-	"tessel/internal/schema"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sqlerror"
 	"tessel/internal/types"
@@ -39,7 +39,7 @@ type Verdict struct {
 
 // FormatCopyHint returns the remedy that works for any table of a stopped subscription.
 func FormatCopyHint(quotedName string) string {
-	return fmt.Sprintf("To copy the table again, run TRUNCATE %s here, and then ALTER SUBSCRIPTION ... REFRESH PUBLICATION.", quotedName)
+	return fmt.Sprintf("To copy the table again, run TRUNCATE %s here, with any table that references it, and then ALTER SUBSCRIPTION ... REFRESH PUBLICATION.", quotedName)
 }
 
 // NewGapError returns the error for a table whose rows have changed outside the stream. cause completes "the publisher has".
@@ -79,10 +79,11 @@ func CheckTarget(snapshot *catalog.Snapshot, localID keys.TableID, schemaName, n
 func (c *Comparison) CompareTable(ctx context.Context, previous catalog.SourceTable, table *PublishedTable) (Verdict, error) {
 	t := &tableComparison{Comparison: c, previous: previous, table: table, next: c.AdoptTable(table), local: c.Snapshot.Lookup(table.Schema, table.Name)}
 	t.next.LocalID, t.next.AcceptedLSN = cmp.Or(t.next.LocalID, previous.LocalID), previous.AcceptedLSN
+	t.next.MissingValues, t.next.AcceptedStorageID = previous.MissingValues, previous.AcceptedStorageID
 	if gap := CheckTarget(c.Snapshot, previous.LocalID, table.Schema, table.Name); gap != nil {
 		return Verdict{State: previous, Gap: gap}, nil
 	}
-	for _, check := range []func(context.Context) (cause string, err error){t.checkMembership, t.checkPartitions, t.checkColumns, t.checkFiles} {
+	for _, check := range []func(context.Context) (cause string, err error){t.checkMembership, t.checkPartitions, t.checkColumns, t.checkEnumLabels, t.checkFiles} {
 		if cause, err := check(ctx); err != nil {
 			return Verdict{}, err
 		} else if cause != "" {
@@ -150,6 +151,14 @@ func (t *tableComparison) formatLeaf(index int) string {
 	return t.Listing.classes[t.next.Leaves[index].OID].formatName()
 }
 
+// findLocalPartition returns nil if the counterpart of leaf has been dropped or detached here.
+func (t *tableComparison) findLocalPartition(leaf catalog.SourceLeaf) *catalog.Relation {
+	if partition := t.Snapshot.LookupID(leaf.LocalID); partition != nil && partition.GetParentID() != 0 {
+		return partition
+	}
+	return nil
+}
+
 // checkPartitions also sets movedLeaves.
 func (t *tableComparison) checkPartitions(ctx context.Context) (string, error) {
 	for _, leaf := range t.previous.Leaves {
@@ -157,7 +166,7 @@ func (t *tableComparison) checkPartitions(ctx context.Context) (string, error) {
 			continue
 		} else if leaf.LocalID == 0 {
 			return "detached or dropped one of its partitions", nil
-		} else if partition := t.Snapshot.LookupID(leaf.LocalID); partition != nil && partition.GetParentID() != 0 {
+		} else if partition := t.findLocalPartition(leaf); partition != nil {
 			return fmt.Sprintf("detached or dropped its partition %q", partition.FormatName()), nil
 		}
 	}
@@ -169,19 +178,38 @@ func (t *tableComparison) checkPartitions(ctx context.Context) (string, error) {
 				return "", err
 			} else if hasBegunEmpty {
 				known.FileNode = leaf.OID // That is the number of a table's first file.
-			} else if pageCount, err := t.Source.CountPages(ctx, t.next.Leaves[i:i+1]); err != nil || pageCount > 0 {
-				return "attached the partition " + t.formatLeaf(i) + " with rows", err
+			} else if cause, err := t.checkAttachedLeaf(ctx, i); err != nil || cause != "" {
+				return cause, err
 			} else {
 				continue
 			}
 		} else if known.Attachment != leaf.Attachment {
-			return "detached its partition " + t.formatLeaf(i) + " for a time", nil
+			// DETACH CONCURRENTLY updates the row of pg_inherits before it deletes it.
+			if known.LocalID == 0 || leaf.LocalID != 0 || t.findLocalPartition(known) != nil {
+				return "detached its partition " + t.formatLeaf(i) + " for a time", nil
+			}
+			t.next.Leaves[i].Attachment = known.Attachment
 		}
 		t.next.Leaves[i].IsUnverified = known.IsUnverified
 		if t.next.Leaves[i].LocalID = cmp.Or(leaf.LocalID, known.LocalID); known.FileNode != leaf.FileNode {
 			t.movedLeaves = append(t.movedLeaves, movedLeaf{i, known.FileNode})
 		}
 	}
+	return "", nil
+}
+
+// checkAttachedLeaf sets IsUnverified for a new leaf with pages, unless one of its rows was written between its creation and its attachment.
+func (t *tableComparison) checkAttachedLeaf(ctx context.Context, leafIndex int) (string, error) {
+	if pageCount, err := t.Source.CountPages(ctx, t.next.Leaves[leafIndex:leafIndex+1]); err != nil || pageCount == 0 {
+		return "", err
+	}
+	hasEarlierRow, err := t.hasLeafRow(ctx, leafIndex, fmt.Sprintf(`EXISTS (SELECT FROM pg_inherits i JOIN pg_attribute system ON attrelid = inhrelid AND attnum = -1
+		WHERE inhrelid = %d AND (age(leaf.xmin) BETWEEN age(i.xmin) + 1 AND age(system.xmin)
+			OR leaf.xmin = i.xmin AND leaf.xmax = '0' AND leaf.cmin::text::int8 < i.cmin::text::int8))`, t.next.Leaves[leafIndex].OID))
+	if err != nil || hasEarlierRow {
+		return "attached the partition " + t.formatLeaf(leafIndex) + " with rows", err
+	}
+	t.next.Leaves[leafIndex].IsUnverified = true
 	return "", nil
 }
 
@@ -204,7 +232,7 @@ func (t *tableComparison) checkColumns(ctx context.Context) (string, error) {
 		isRetyped := known.TypeOID != state.TypeOID || known.Modifier != state.Modifier
 		// Any rewrite, also VACUUM FULL, removes a missing value from the column's row.
 		isRewritten := t.movedLeaves != nil && (isRetyped || known.Version != state.Version && known.HasMissingValue == state.HasMissingValue)
-		t.isRewriteExplained = t.isRewriteExplained || isRewritten && isRetyped
+		t.isRewriteExplained = t.isRewriteExplained || isRewritten && isRetyped && (index >= 0 || !state.IsPublished)
 		if !state.IsPublished {
 			t.next.Columns = append(t.next.Columns, state)
 			continue
@@ -220,12 +248,22 @@ func (t *tableComparison) checkColumns(ctx context.Context) (string, error) {
 				t.next.Columns = append(t.next.Columns, known)
 			}
 			continue
-		// If the column had to get the new type here too, the operator has repeated the conversion.
-		case isRewritten && (index < 0 || !isRetyped || local.Type == types.Text || local.Type.String() != column.Type.Name):
-			return fmt.Sprintf("rewritten it with a change of column %q", column.Name), nil
-		case index < 0:
-			if isEqual, err := t.hasEqualMissingValue(ctx, column.Name, local); err != nil || !isEqual {
-				return fmt.Sprintf("given its rows another value of the new column %q", column.Name), err
+		case isRewritten:
+			// If the column had to get the new type here too, the operator has repeated the conversion.
+			isConverted := local.Type == types.Text || local.Type.String() != column.Type.Name
+			if index < 0 || !isRetyped {
+				var err error
+				if isConverted, err = t.inspectMovedLeaves(ctx, state.Version); err != nil {
+					return "", err
+				}
+			}
+			if isConverted {
+				return fmt.Sprintf("rewritten it with a change of column %q", column.Name), nil
+			}
+		}
+		if index < 0 {
+			if cause, err := t.checkNewColumn(ctx, state.Number, column.Name); err != nil || cause != "" {
+				return cause, err
 			}
 		}
 		t.next.Columns = append(t.next.Columns, state)
@@ -239,23 +277,78 @@ func (t *tableComparison) checkColumns(ctx context.Context) (string, error) {
 	return "", nil
 }
 
-// hasEqualMissingValue reports whether the rows here, and those that are inserted without a new column, have the value that ADD COLUMN has given it.
-func (t *tableComparison) hasEqualMissingValue(ctx context.Context, name string, local *schema.Column) (bool, error) {
+// inspectMovedLeaves reports whether the transaction columnVersion, which has changed a column, has rewritten a leaf.
+// It sets IsUnverified for each leaf whose rows prove neither that nor the opposite.
+func (t *tableComparison) inspectMovedLeaves(ctx context.Context, columnVersion uint32) (isRewritten bool, err error) {
+	for _, leaf := range t.movedLeaves {
+		if hasKeptRows, err := t.hasKeptRows(ctx, leaf.index); err != nil {
+			return false, err
+		} else if hasKeptRows {
+			continue
+		} else if isRewritten, err := t.hasLeafRow(ctx, leaf.index, fmt.Sprintf("xmin = '%d'::xid", columnVersion)); err != nil || isRewritten {
+			return isRewritten, err
+		}
+		t.next.Leaves[leaf.index].IsUnverified = true
+	}
+	return false, nil
+}
+
+// checkNewColumn requires that the rows here have the value that ADD COLUMN has given to those of the publisher, and records it for the pending inserts.
+func (t *tableComparison) checkNewColumn(ctx context.Context, number int16, name string) (string, error) {
 	var oids []uint32
-	for _, leaf := range t.previous.Leaves {
+	for _, leaf := range t.next.Leaves {
 		oids = append(oids, leaf.OID)
 	}
+	var value *string
 	var literal string
-	err := t.Source.QueryRow(ctx, `SELECT coalesce(min(quote_literal(array_to_string(attmissingval, ''))), 'NULL')
-		FROM pg_attribute WHERE attrelid = ANY($1::oid[]) AND attname = $2`, oids, name).Scan(&literal)
-	if err != nil || literal != "NULL" && local.Default == "" && local.Domain == nil && local.MissingValue.IsNull() {
-		return false, err
+	err := t.Source.QueryRow(ctx, `SELECT min(array_to_string(attmissingval, '')), quote_nullable(min(array_to_string(attmissingval, '')))
+		FROM pg_attribute WHERE attrelid = ANY($1::oid[]) AND attname = $2`, oids, name).Scan(&value, &literal)
+	if err != nil {
+		return "", err
+	} else if value == nil && t.movedLeaves != nil { // A rewrite removes attmissingval.
+		t.markAllLeavesUnverified()
+		return "", nil
 	}
 	// COALESCE gives the literal the column's type. Not every type has an equality.
-	column := pgx.Identifier{name}.Sanitize()
 	hasOther, err := t.HasRow(fmt.Sprintf("SELECT 1 FROM %s WHERE %s::text IS DISTINCT FROM coalesce(%s, CASE WHEN false THEN %[2]s END)::text LIMIT 1",
-		t.table.FormatName(), column, literal))
-	return !hasOther, err
+		t.table.FormatName(), pgx.Identifier{name}.Sanitize(), literal))
+	if err != nil || hasOther {
+		return fmt.Sprintf("given its rows another value of the new column %q", name), err
+	}
+	missingValues := map[int16]*string{number: value}
+	maps.Copy(missingValues, t.next.MissingValues)
+	t.next.MissingValues = missingValues
+	return "", nil
+}
+
+func (t *tableComparison) markAllLeavesUnverified() {
+	for i := range t.next.Leaves {
+		t.next.Leaves[i].IsUnverified = true
+	}
+}
+
+// checkEnumLabels has the rows compared after ALTER TYPE ... RENAME VALUE.
+func (t *tableComparison) checkEnumLabels(context.Context) (string, error) {
+	for oid, previousLabel := range t.previous.EnumLabels {
+		if label, isKept := t.next.EnumLabels[oid]; isKept && label != previousLabel {
+			t.markAllLeavesUnverified()
+		}
+	}
+	return "", nil
+}
+
+// MapMissingValues returns the MissingValues of state by the names of the published columns.
+func (t *PublishedTable) MapMissingValues(state catalog.SourceTable) map[string]*string {
+	values, published := map[string]*string{}, t.Columns
+	for _, column := range t.State.Columns {
+		if !column.IsPublished {
+			continue
+		} else if value, isKnown := state.MissingValues[column.Number]; isKnown {
+			values[published[0].Name] = value
+		}
+		published = published[1:]
+	}
+	return values
 }
 
 // checkFiles sets IsUnverified. The catalog shows only the last replacement of a file, so it cannot prove that there was no other.
@@ -278,9 +371,13 @@ func (t *tableComparison) checkFiles(ctx context.Context) (string, error) {
 }
 
 // isTruncatedAlone reports whether the catalog shows that a partition was truncated without the others. That leaves reltuples at -1 until
-// the next ANALYZE, and a TRUNCATE of the whole table would have updated the row of every leaf in pg_class.
+// the next ANALYZE, and a TRUNCATE of the whole table would have replaced the file of every leaf.
 func (t *tableComparison) isTruncatedAlone(ctx context.Context, leafIndex int) (isTruncated bool, err error) {
-	if t.isRewriteExplained || !slices.ContainsFunc(t.table.leafVersions, func(version uint32) bool { return int32(version-t.table.leafVersions[leafIndex]) < 0 }) {
+	hasSameFile := func(known catalog.SourceLeaf) bool {
+		leaf, _ := findLeaf(t.next.Leaves, known.OID)
+		return leaf.FileNode == known.FileNode
+	}
+	if t.isRewriteExplained || !slices.ContainsFunc(t.previous.Leaves, hasSameFile) {
 		return false, nil
 	}
 	err = t.Source.QueryRow(ctx, "SELECT reltuples < 0 FROM pg_class WHERE oid = $1", t.next.Leaves[leafIndex].OID).Scan(&isTruncated)
@@ -292,18 +389,23 @@ func (t *tableComparison) isTruncatedAlone(ctx context.Context, leafIndex int) (
 func (t *tableComparison) hasKeptRows(ctx context.Context, leafIndex int) (hasKeptRows bool, err error) {
 	// The rows have 32-bit IDs, which tell their order only within half of that range.
 	const maxHorizonAge = 1 << 30
-	class, horizon := t.Listing.classes[t.next.Leaves[leafIndex].OID], t.previous.TransactionHorizon
+	horizon := t.previous.TransactionHorizon
 	if horizon == 0 || t.isRewriteExplained || t.Listing.transactionHorizon > horizon+maxHorizonAge {
 		return false, nil
 	}
+	return t.hasLeafRow(ctx, leafIndex, fmt.Sprintf("age(xmin) NOT BETWEEN -%d AND age('%d'::xid)", maxHorizonAge, uint32(horizon)))
+}
+
+// hasLeafRow reports whether a row of a leaf on the publisher satisfies condition, in which the table has the alias "leaf".
+func (t *tableComparison) hasLeafRow(ctx context.Context, leafIndex int, condition string) (hasRow bool, err error) {
+	class := t.Listing.classes[t.next.Leaves[leafIndex].OID]
 	scan := "ONLY " + class.formatName()
 	if !class.IsReadable {
 		scan = t.table.FormatScan()
 	}
-	err = t.Source.QueryRow(ctx, fmt.Sprintf("SELECT EXISTS (SELECT FROM %s WHERE tableoid = %d AND age(xmin) NOT BETWEEN -%d AND age('%d'::xid))",
-		scan, class.OID, maxHorizonAge, uint32(horizon))).Scan(&hasKeptRows)
+	err = t.Source.QueryRow(ctx, fmt.Sprintf("SELECT EXISTS (SELECT FROM %s leaf WHERE tableoid = %d AND %s)", scan, class.OID, condition)).Scan(&hasRow)
 	if refusal, isRefusal := errors.AsType[*pgconn.PgError](err); isRefusal && refusal.Code == string(sqlerror.InsufficientPrivilege) {
 		return false, nil // The role may read only some columns.
 	}
-	return hasKeptRows, err
+	return hasRow, err
 }

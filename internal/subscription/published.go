@@ -30,8 +30,6 @@ type PublishedTable struct {
 	State catalog.SourceTable
 	// isNamed is set if a publication names the table itself, which then cannot become unlogged.
 	isNamed bool
-	// leafVersions has the xmin of the pg_class row of each of State.Leaves.
-	leafVersions []uint32
 }
 
 // Column is a published column.
@@ -81,9 +79,9 @@ type publicationRow struct {
 type memberRow struct{ OID, PublicationOID, MemberOID uint32 }
 
 type classRow struct {
-	OID, Version, FileNode, SchemaOID, SchemaVersion, ParentOID, ParentVersion uint32
-	Schema, Name                                                               string
-	IsPartitioned, IsReadable                                                  bool
+	OID, FileNode, SchemaOID, SchemaVersion, ParentOID, ParentVersion uint32
+	Schema, Name                                                      string
+	IsPartitioned, IsReadable                                         bool
 }
 
 func (c *classRow) formatName() string { return pgx.Identifier{c.Schema, c.Name}.Sanitize() }
@@ -103,12 +101,18 @@ type attributeRow struct {
 	HasMissingValue, IsGenerated, IsKeyPart bool
 }
 
+type enumRow struct {
+	OID, TypeOID uint32
+	Label        string
+}
+
 const (
+	enumsQuery        = "SELECT oid, enumtypid, enumlabel FROM pg_enum"
 	publicationsQuery = `SELECT oid, xmin::text::oid, pubname,
 			concat(CASE WHEN pubinsert THEN 'i' END, CASE WHEN pubupdate THEN 'u' END, CASE WHEN pubdelete THEN 'd' END, CASE WHEN pubtruncate THEN 't' END), puballtables
 		FROM pg_publication WHERE pubname = ANY($1::name[])`
 	// SET SCHEMA updates the table's row of pg_depend.
-	classesQuery = `SELECT c.oid, c.xmin::text::oid, c.relfilenode, n.oid, coalesce(d.xmin::text::oid, 0), coalesce(i.inhparent, 0), coalesce(i.xmin::text::oid, 0),
+	classesQuery = `SELECT c.oid, c.relfilenode, n.oid, coalesce(d.xmin::text::oid, 0), coalesce(i.inhparent, 0), coalesce(i.xmin::text::oid, 0),
 			n.nspname, c.relname, c.relkind = 'p', coalesce(has_table_privilege(c.oid, 'SELECT') AND has_schema_privilege(n.oid, 'USAGE'), false)
 		FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace LEFT JOIN pg_inherits i ON i.inhrelid = c.oid AND c.relispartition
 		LEFT JOIN pg_depend d ON (d.classid, d.objid, d.refclassid) = (c.tableoid, c.oid, n.tableoid)
@@ -136,6 +140,7 @@ type catalogRows struct {
 	entries            map[uint32][]entryRow
 	attributes         map[uint32][]attributeRow
 	types              TypeCatalog
+	enums              map[uint32][]enumRow
 }
 
 func visitRows[T any](ctx context.Context, s *Source, visit func(T), query string, arguments ...any) error {
@@ -181,7 +186,7 @@ func (s *Source) ListTables(ctx context.Context, publicationNames []string) (_ *
 func (s *Source) readCatalog(ctx context.Context, publicationNames []string) (_ *catalogRows, err error) {
 	r := &catalogRows{
 		publications: map[string]publicationRow{}, members: map[[2]uint32]uint32{}, classes: map[uint32]*classRow{},
-		partitions: map[uint32][]*classRow{}, entries: map[uint32][]entryRow{}, attributes: map[uint32][]attributeRow{},
+		partitions: map[uint32][]*classRow{}, entries: map[uint32][]entryRow{}, attributes: map[uint32][]attributeRow{}, enums: map[uint32][]enumRow{},
 	}
 	if err := s.QueryRow(ctx, "SELECT current_setting('server_version_num')::int, pg_snapshot_xmin(pg_current_snapshot())::text::int8").
 		Scan(&r.serverVersion, &r.transactionHorizon); err != nil {
@@ -205,6 +210,7 @@ func (s *Source) readCatalog(ctx context.Context, publicationNames []string) (_ 
 		visitRows(ctx, s, func(row classRow) {
 			r.classes[row.OID], r.partitions[row.ParentOID] = &row, append(r.partitions[row.ParentOID], &row)
 		}, classesQuery),
+		visitRows(ctx, s, func(row enumRow) { r.enums[row.TypeOID] = append(r.enums[row.TypeOID], row) }, enumsQuery),
 		visitRows(ctx, s, func(row entryRow) { r.entries[row.OID], oids = append(r.entries[row.OID], row), append(oids, row.OID) }, entriesQuery, publicationNames))
 	if err == nil {
 		err = visitRows(ctx, s, func(row attributeRow) { r.attributes[row.TableOID] = append(r.attributes[row.TableOID], row) }, attributesQuery, oids)
@@ -244,6 +250,7 @@ func (r *catalogRows) describeTable(class *classRow) PublishedTable {
 			})
 		if isPublished {
 			table.Columns = append(table.Columns, Column{row.Name, r.types.ResolveType(row.TypeOID, row.Modifier)})
+			r.addEnumLabels(&table.State, row.TypeOID)
 		}
 		table.HasUnpublishedKey = table.HasUnpublishedKey || row.IsKeyPart && !isPublished
 		table.State.Columns = append(table.State.Columns, catalog.SourceColumn{
@@ -252,10 +259,19 @@ func (r *catalogRows) describeTable(class *classRow) PublishedTable {
 	}
 	table.State.Leaves = r.appendLeaves(nil, class, "")
 	slices.SortFunc(table.State.Leaves, func(a, b catalog.SourceLeaf) int { return cmp.Compare(a.OID, b.OID) })
-	for _, leaf := range table.State.Leaves {
-		table.leafVersions = append(table.leafVersions, r.classes[leaf.OID].Version)
-	}
 	return table
+}
+
+// addEnumLabels adds to state the labels of the type typeOID, which may be a domain or an array of an enum.
+func (r *catalogRows) addEnumLabels(state *catalog.SourceTable, typeOID uint32) {
+	for ; typeOID != 0; typeOID = cmp.Or(r.types[typeOID].BaseOID, r.types[typeOID].ElementOID) {
+		for _, row := range r.enums[typeOID] {
+			if state.EnumLabels == nil {
+				state.EnumLabels = map[uint32]string{}
+			}
+			state.EnumLabels[row.OID] = row.Label
+		}
+	}
 }
 
 // listMembershipIDs returns an ID for each way in which publication has class: directly, or by an ancestor or a schema.
@@ -293,6 +309,7 @@ func (s *Source) ReadCatalogDigest(ctx context.Context, oids []uint32) (digest s
 	err = s.QueryRow(ctx, `SELECT concat(count(*), ' ', sum(hashint8extended(version::text::int8, id::int8))) FROM (
 			SELECT oid, xmin FROM pg_class WHERE relkind IN ('r', 'p') AND relpersistence <> 't'
 			UNION ALL SELECT oid, xmin FROM pg_publication
+			UNION ALL SELECT oid, xmin FROM pg_enum
 			UNION ALL SELECT objid, xmin FROM pg_depend WHERE refclassid = 'pg_publication'::regclass
 			UNION ALL SELECT attrelid, xmin FROM pg_attribute WHERE attrelid = ANY($1::oid[]) AND attnum > 0
 		) AS versions (id, version)`, oids).Scan(&digest)

@@ -1,6 +1,7 @@
 package subscription
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"reflect"
@@ -67,8 +68,10 @@ func (e *Executor) planRefresh(
 			}
 		}
 		if !copiesData {
+			missingValues := verdict.State.MissingValues
 			verdict.State = comparison.AdoptTable(published)
-			verdict.State.AcceptedLSN = plan.refreshLSN
+			verdict.State.AcceptedLSN, verdict.State.MissingValues = plan.refreshLSN, missingValues
+			_, verdict.State.AcceptedStorageID = getStorageIDRange(snapshot, published)
 		}
 		if verdict.Gap != nil {
 			gaps[published.OID] = verdict.Gap
@@ -120,13 +123,28 @@ func (p *refreshPlan) switchPublications(
 	return switched, nil
 }
 
-// selectCopies fails if a table with a gap has rows here. A table that the operator has truncated is copied again if it
-// has been copied before, or with copiesEmptyTables. Otherwise copy_data = false may have left it empty on purpose.
-func (p *refreshPlan) selectCopies(ctx context.Context, comparison *Comparison, gaps map[uint32]*sqlerror.Error, copiesEmptyTables bool) error {
+// getStorageIDRange returns the lowest and highest ID of the storage that has the rows of published here. TRUNCATE assigns higher ones.
+func getStorageIDRange(snapshot *catalog.Snapshot, published *PublishedTable) (lowestID, highestID keys.TableID) {
+	relations := []*catalog.Relation{snapshot.Lookup(published.Schema, published.Name)}
+	if relations[0].IsPartitioned() {
+		relations = snapshot.ListPartitions(relations[0])
+	}
+	for _, relation := range relations {
+		lowestID, highestID = min(cmp.Or(lowestID, relation.Table.ID), relation.Table.ID), max(highestID, relation.Table.ID)
+	}
+	return lowestID, highestID
+}
+
+// selectCopies fails if a table with a gap has rows here. It copies each table again that is empty here. Unless isStopped is set,
+// that excludes those without pages on the publisher, and those that have not been truncated since copy_data = false accepted them.
+func (p *refreshPlan) selectCopies(ctx context.Context, comparison *Comparison, gaps map[uint32]*sqlerror.Error, isStopped bool) error {
 	for i := range p.tables {
 		table, published := &p.tables[i], &comparison.Listing.Tables[i]
-		isRequired := table.NeedsCopy || copiesEmptyTables
-		if !isRequired && table.StartLSN == 0 {
+		isRequired := table.NeedsCopy || isStopped
+		lowestID, _ := getStorageIDRange(comparison.Snapshot, published)
+		acceptedID := p.states[table.SourceOID].AcceptedStorageID
+		// Earlier releases have stored no AcceptedStorageID.
+		if isAccepted := lowestID <= acceptedID || acceptedID == 0 && table.StartLSN == 0; isAccepted && !isRequired {
 			continue
 		}
 		if hasRow, err := comparison.HasRow("SELECT 1 FROM " + published.FormatName() + " LIMIT 1"); err != nil {

@@ -26,6 +26,12 @@ type SourceTable struct {
 	AcceptedLSN uint64
 	// TransactionHorizon is a 64-bit transaction ID, or 0. All earlier transactions had ended while the leaves had their FileNode.
 	TransactionHorizon uint64 `cbor:",omitempty"`
+	// MissingValues has, by column number, the text that ADD COLUMN has given to the earlier rows, or nil for NULL.
+	MissingValues map[int16]*string `cbor:",omitempty"`
+	// EnumLabels has the labels of the enums in the published columns, by their OIDs in pg_enum.
+	EnumLabels map[uint32]string `cbor:",omitempty"`
+	// AcceptedStorageID is the highest storage ID of the table and its partitions here when copy_data = false accepted it, or 0.
+	AcceptedStorageID keys.TableID `cbor:",omitempty"`
 }
 
 // SourceMembership is one reason for which a publication has a table.
@@ -53,7 +59,7 @@ type SourceLeaf struct {
 	Attachment string
 	// LocalID is the partition of the same name here, or 0 if there has never been one.
 	LocalID keys.TableID
-	// IsUnverified is set from a replacement of the file that may have changed rows without a message, until a comparison finds them equal.
+	// IsUnverified is set from a change of the catalog that may have changed rows without a message, until a comparison finds them equal.
 	IsUnverified bool `cbor:",omitempty"`
 }
 

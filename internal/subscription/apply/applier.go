@@ -117,6 +117,7 @@ func (w *worker) applyStream(ctx context.Context, source *subscription.Source, c
 	for _, table := range current.Tables {
 		a.tables[table.SourceOID] = table
 	}
+	guard.waitForBatches = func() error { return a.waitForBatches(0) }
 	a.reportState()
 	tasks.Go(func() error { return r.run(ctx) })
 	tasks.Go(func() error {
@@ -323,6 +324,9 @@ func (a *applier) addChanges(ctx context.Context, relation *pglogrepl.RelationMe
 		return nil, mismatch.WithHint("%s %s", mismatch.Hint, subscription.FormatCopyHint(formatRelationName(relation)))
 	}
 	changes.hasPartialOldRows, changes.hasUnpublishedKey = a.hasPartialOldRows[relation.RelationID], published != nil && published.HasUnpublishedKey
+	if published != nil {
+		changes.setMissingValues(snapshot, published.MapMissingValues(a.guard.states[relation.RelationID]))
+	}
 	a.current.tables = append(a.current.tables, changes)
 	return changes, nil
 }

@@ -43,6 +43,8 @@ type guard struct {
 	snapshot *catalog.Snapshot
 	// comparisons has, by OID, the tables with unverified leaves.
 	comparisons map[uint32]*rowComparison
+	// waitForBatches is nil until the stream starts. It precedes a comparison, which must see the rows of the running batches.
+	waitForBatches func() error
 }
 
 func (w *worker) newGuard(ctx context.Context, source *subscription.Source, current *catalog.Subscription) (*guard, error) {
@@ -105,6 +107,11 @@ func (g *guard) check(ctx context.Context) error {
 }
 
 func (g *guard) compareTables(ctx context.Context) error {
+	if g.waitForBatches != nil {
+		if err := g.waitForBatches(); err != nil {
+			return err
+		}
+	}
 	replica, err := g.newReplica(ctx)
 	if err != nil {
 		return err

@@ -105,7 +105,7 @@ func (a *applier) advanceComparison(ctx context.Context, oid uint32, c *rowCompa
 		}
 	case c.isUnequal && !isTransaction && next.endTime.After(flushed.Time.Add(asynchronousFlushDelay)):
 		if c.digest, c.mismatchCount = nil, c.mismatchCount+1; c.mismatchCount == maxMismatchCount {
-			return subscription.NewGapError(c.queries.QuotedName, "replaced its rows without a message, as SET LOGGED or the TRUNCATE of a partition does")
+			return subscription.NewGapError(c.queries.QuotedName, "replaced its rows without a message, as SET LOGGED, a rewrite, RENAME VALUE, or the TRUNCATE or attachment of a partition does")
 		}
 	case !c.isUnequal && (isTransaction || next.endLSN >= flushed.LSN || next.endTime.After(flushed.Time)):
 		if isEqual, err := a.hasEqualRows(ctx, c); err != nil {

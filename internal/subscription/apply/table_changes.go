@@ -51,6 +51,9 @@ type tableChanges struct {
 	// versionComment precedes each statement. A prepared one keeps the types of its parameters, so it must not outlast the table's definition.
 	versionComment string
 	columns        []subscription.Column
+	// missingColumns has those that the publisher has added after these changes. Each insert gives them missingValues, and not their defaults here.
+	missingColumns []subscription.Column
+	missingValues  row
 	// keyIndexes has the columns that identify a row, or none if only inserts can be applied.
 	keyIndexes []int
 	// identityIndexes has the columns of the source's replica identity, which include keyIndexes.
@@ -100,6 +103,22 @@ func newTableChanges(snapshot *catalog.Snapshot, relation *pglogrepl.RelationMes
 		}
 	}
 	return t, nil
+}
+
+// setMissingValues keeps those of values, which is by column name, that the table has here and t.relation lacks.
+func (t *tableChanges) setMissingValues(snapshot *catalog.Snapshot, values map[string]*string) {
+	table := snapshot.Lookup(t.relation.Namespace, t.relation.RelationName).Table
+	for name, text := range values {
+		ordinal, isFound := table.FindColumn(name)
+		if !isFound || table.Columns[ordinal].Generated != "" || slices.ContainsFunc(t.columns, func(column subscription.Column) bool { return column.Name == name }) {
+			continue
+		}
+		value := &pglogrepl.TupleDataColumn{DataType: pglogrepl.TupleDataTypeNull}
+		if text != nil {
+			value.DataType, value.Data = pglogrepl.TupleDataTypeText, []byte(*text)
+		}
+		t.missingColumns, t.missingValues = append(t.missingColumns, subscription.Column{Name: name}), append(t.missingValues, value)
+	}
 }
 
 func hasUniqueIndex(table *catalog.Relation) bool {

@@ -35,18 +35,23 @@ func (t *tableChanges) write(replica *session.Replica, changes changeList) error
 	if index := slices.IndexFunc(rowCounts, func(rowCount int64) bool { return rowCount != 1 }); index >= 0 {
 		return t.newMissingRowError(changes.modifications[index], rowCounts[index])
 	}
-	data := encodeInserts(changes.inserts)
+	data := encodeInserts(changes.inserts, t.missingValues)
 	if data.Len() == 0 {
 		return nil
 	}
-	_, err = replica.Run(formatCopyFrom(t.quotedName, t.columns), data)
+	_, err = replica.Run(formatCopyFrom(t.quotedName, slices.Concat(t.columns, t.missingColumns)), data)
 	return addTableName(err, t.relation.Namespace, t.relation.RelationName)
 }
 
-func encodeInserts(inserts []*change) *bytes.Buffer {
+// encodeInserts appends missingValues to each row.
+func encodeInserts(inserts []*change, missingValues row) *bytes.Buffer {
 	var data bytes.Buffer
 	for _, insert := range inserts {
-		for i, value := range insert.newRow {
+		values := insert.newRow
+		if values != nil && missingValues != nil {
+			values = slices.Concat(values, missingValues)
+		}
+		for i, value := range values {
 			if isNull(value) {
 				data.WriteString(`\N`)
 			} else if bytes.ContainsAny(value.Data, "\\\t\n\r") {
@@ -54,7 +59,7 @@ func encodeInserts(inserts []*change) *bytes.Buffer {
 			} else {
 				data.Write(value.Data)
 			}
-			if i+1 < len(insert.newRow) {
+			if i+1 < len(values) {
 				data.WriteByte('\t')
 			} else {
 				data.WriteByte('\n')
