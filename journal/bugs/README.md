@@ -30,6 +30,8 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K1063](K1063.md) | Monitoring names the wrong holder of an advisory or table lock | open |
 | [K1064](K1064.md) | The console misses the slowest statement, and cuts off texts | open |
 | [K1103](K1103.md) | A read right after a lost connection can precede the commit | open |
+| [K1114](K1114.md) | Three forms of a subquery with nextval run it more or less often than PostgreSQL | open |
+| [K1115](K1115.md) | DISCARD TEMP fails in a read-only session | open |
 | [K1128](K1128.md) | An expiry beside a default partition fails the writers that have read it | open |
 | [K1140](K1140.md) | A key that is converted while its publication is missing doubles a subscriber's rows | open |
 | [K1142](K1142.md) | A subscriber that fills a column of a table without a key itself keeps other values | open |
@@ -502,3 +504,11 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K1138](K1138.md) | A backup during a subscription's copy has partial tables without a mark | fixed |
 | [K1139](K1139.md) | `TRUNCATE` and `REFRESH PUBLICATION` leave the table empty unless the subscription has stopped | fixed |
 | [K1141](K1141.md) | The feed omits a filled column of a table without a key, and the subscriber then skips its deletes | fixed |
+| [K1110](K1110.md) | A volatile subquery runs again for rechecked rows | fixed |
+| [K1111](K1111.md) | Reloading a parent and its child in one transaction runs out of memory | fixed |
+| [K1112](K1112.md) | A waiting statement changes only a part of the rows that one transaction has reloaded | fixed |
+| [K1113](K1113.md) | A recheck draws another TABLESAMPLE | fixed |
+| [K1190](K1190.md) | `TRUNCATE` and `REFRESH PUBLICATION` leave a table empty that was never copied | fixed |
+| [K1191](K1191.md) | A pending insert gets the later default of a new column | fixed |
+| [K1192](K1192.md) | Harmless administration of the publisher stops a subscription | fixed |
+| [K1193](K1193.md) | A subscription misses a renamed label of an enum | fixed |
