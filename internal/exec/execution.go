@@ -66,6 +66,9 @@ type execution struct {
 	broadcastTables map[*plan.Node]*joinTable
 	// rowFilters is immutable. It holds the filters that joins above have for each Gather.
 	rowFilters map[*plan.Scan][]rowFilter
+	// lookupBudget is nil outside the first input of a Speculation, and retryAttempt outside a Retry.
+	lookupBudget *lookupBudget
+	retryAttempt *retryAttempt
 	// partition is nil outside runPartitions, and partitionLevel is the number of nested calls.
 	partition      *partitionScope
 	partitionLevel int
@@ -140,6 +143,12 @@ func (x *execution) runOperator(node *plan.Node, out consumer) error {
 		return x.runSetOperation(node, out)
 	case plan.KindRecursiveUnion:
 		return x.runRecursiveUnion(node, out)
+	case plan.KindSpeculation:
+		return x.runSpeculation(node, out)
+	case plan.KindRetry:
+		return x.runRetry(node, out)
+	case plan.KindLeadingRows:
+		return x.runLeadingRows(node, out)
 	default:
 		return sqlerror.New(sqlerror.InternalError, "plan node of kind %d cannot run at a gateway", node.Kind)
 	}

@@ -6,7 +6,7 @@ import (
 )
 
 func (x *execution) runJoin(node *plan.Node, out consumer) error {
-	if node.Join.LookupKeyCount > 0 {
+	if node.Join.IsLookup() {
 		return x.runLookupJoin(node, out.newSink())
 	}
 	runLeft := func(probers consumer) error { return x.run(node.Inputs[0], probers) }

@@ -15,17 +15,23 @@ import (
 // above thus ends the join after little excess work, and a long join needs few round trips.
 const lookupGrowthFactor = 4
 
-func (x *execution) runLookupJoin(node *plan.Node, next sink) error {
+// newLookupSink returns the sink that joins a batch of left rows of a lookup join.
+func (x *execution) newLookupSink(node *plan.Node, next sink) sink {
 	right := node.Inputs[1]
+	if node.Join.IsBatched {
+		return func(batch *vector.Batch) error {
+			left := newBatchProducer(batch)
+			scope := x.withWorkTable(node.Index, workTable(left))
+			return x.joinOnce(node, next, left, func(out consumer) error { return scope.run(right, out) })
+		}
+	}
 	codec := rowcodec.New(right.FindScan().Table)
 	evaluators := expr.CompileAll(node.Join.LeftKeys[:node.Join.LookupKeyCount], x.environment)
-	joinedCount := 0
-	joinBatch := func(batch *vector.Batch) error {
+	return func(batch *vector.Batch) error {
 		columns, err := evaluators.Evaluate(batch)
 		if err != nil {
 			return err
 		}
-		joinedCount += batch.RowCount
 		end := 0
 		return x.emitInParts(&vector.Batch{Columns: columns, RowCount: batch.RowCount}, func(prefixes *vector.Batch) error {
 			spans, left := listPrefixSpans(codec, prefixes), batch.Slice(end, end+prefixes.RowCount)
@@ -33,9 +39,24 @@ func (x *execution) runLookupJoin(node *plan.Node, next sink) error {
 			return x.joinOnce(node, next, newBatchProducer(left), func(out consumer) error {
 				out, stopTimer := x.statistics.observe(right, out)
 				defer stopTimer()
-				return x.withPartitionSpans(right.FindScan(), spans, func(stored []keys.Span) error { return x.readSpans(right, stored, out) })
+				return x.withPartitionSpans(right.FindScan(), spans, func(stored []keys.Span) error {
+					if err := x.lookupBudget.charge(keysPerRoundTrip + len(stored)); err != nil {
+						return err
+					} else if right.Kind != plan.KindGet {
+						out = x.lookupBudget.chargeRows(out)
+					}
+					return x.readSpans(right, stored, out)
+				})
 			})
 		})
+	}
+}
+
+func (x *execution) runLookupJoin(node *plan.Node, next sink) error {
+	joinedCount, lookUp := 0, x.newLookupSink(node, next)
+	joinBatch := func(batch *vector.Batch) error {
+		joinedCount += batch.RowCount
+		return lookUp(batch)
 	}
 	pending := x.newRowBuffer(node.Inputs[0], "left rows of a lookup join")
 	defer pending.release()

@@ -27,6 +27,8 @@ type joinProber struct {
 	next     sink
 	leftKeys expr.Evaluators
 	prober   *keytable.Prober
+	// alternativeProbers has at most an element for each of Join.Alternatives.
+	alternativeProbers []alternativeProber
 	// condition and markCondition are nil if the join has none.
 	condition, markCondition *expr.Evaluator
 
@@ -115,6 +117,14 @@ func (p *joinProber) findMatches(ids []uint32, consume func() error) error {
 	if p.offsets == nil {
 		p.matches.selectFound(ids)
 		return p.flushMatches(consume)
+	}
+	if p.alternatives != nil {
+		// If a key fails for some row, the condition decides whether that is an error.
+		if err := p.findAlternativeIDs(); err == nil {
+			return p.findAlternativeMatches(consume)
+		} else if !expr.IsValueError(err) {
+			return err
+		}
 	}
 	for cursor := (matchCursor{}); cursor.row < len(ids); {
 		cursor = p.matches.expand(ids, p.offsets, p.rowsByKey, cursor)

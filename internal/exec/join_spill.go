@@ -117,9 +117,15 @@ func (x *execution) runSpilledJoin(node *plan.Node, right partitionedRows, out c
 func newNumberedJoin(node *plan.Node) *plan.Node {
 	shift := func(e *expr.Expr) *expr.Expr { return e.MapColumns(func(index int) int { return index + 1 }) }
 	join := *node.Join
-	join.LeftKeys, join.UnusedColumns, join.LookupKeyCount = nil, nil, 0
-	for _, key := range node.Join.LeftKeys {
-		join.LeftKeys = append(join.LeftKeys, shift(key))
+	shiftAll := func(keys []*expr.Expr) (shifted []*expr.Expr) {
+		for _, key := range keys {
+			shifted = append(shifted, shift(key))
+		}
+		return shifted
+	}
+	join.LeftKeys, join.Alternatives, join.UnusedColumns, join.LookupKeyCount, join.IsBatched = shiftAll(join.LeftKeys), nil, nil, 0, false
+	for _, alternative := range node.Join.Alternatives {
+		join.Alternatives = append(join.Alternatives, plan.KeyPairs{LeftKeys: shiftAll(alternative.LeftKeys), RightKeys: alternative.RightKeys})
 	}
 	for _, index := range node.Join.UnusedColumns {
 		join.UnusedColumns = append(join.UnusedColumns, index+1)

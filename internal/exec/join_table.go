@@ -40,6 +40,8 @@ type joinTable struct {
 	// offsets is nil if the keys are unique; an ID is then also a row. Otherwise the
 	// rows of an ID are rowsByKey[offsets[id]:offsets[id+1]].
 	offsets, rowsByKey []uint32
+	// alternatives is nil, or has an element for each of Join.Alternatives. offsets is then not nil.
+	alternatives []alternativeIndex
 	// isMatched is nil unless the join returns right rows without a match.
 	isMatched []bool
 
@@ -64,7 +66,10 @@ func (x *execution) newBroadcastTable(node *plan.Node) *joinTable {
 }
 
 // release empties the table, which may then be loaded again.
-func (t *joinTable) release() { t.buffer.clear() }
+func (t *joinTable) release() {
+	t.buffer.clear()
+	t.alternatives = nil
+}
 
 // load builds the table from the rows that runRight passes to its consumer.
 func (t *joinTable) load(runRight producer) error {
@@ -96,6 +101,9 @@ func (t *joinTable) build() error {
 		t.offsetBuffer = vector.ResizeSlice(t.offsetBuffer, t.keys.Count()+1)
 		clear(t.offsetBuffer)
 		t.offsets, t.rowsByKey = t.offsetBuffer, rowsort.SortByBucket(t.rowsByKey, t.offsetBuffer, t.ids)
+		if err := t.indexAlternatives(); err != nil {
+			return err
+		}
 	}
 	if !join.Kind.CanBroadcast() {
 		t.isMatched = make([]bool, t.rowCount+1)

@@ -175,15 +175,21 @@ func (d *description) describeOperator(node *Node, inputs []columnNames) {
 
 func (d *description) describeJoin(node *Node, left, right columnNames) {
 	join, both := node.Join, slices.Concat(left, right)
-	var keys, parameters []string
-	for i, key := range join.LeftKeys {
-		keys = append(keys, d.format(left, key)+" = "+d.format(right, join.RightKeys[i]))
+	formatKeys := func(leftKeys, rightKeys []*expr.Expr) (keys []string) {
+		for i, key := range leftKeys {
+			keys = append(keys, d.format(left, key)+" = "+d.format(right, rightKeys[i]))
+		}
+		return keys
 	}
+	var parameters []string
 	for i, argument := range node.Expressions {
 		parameters = append(parameters, fmt.Sprintf("$%d = %s", node.Index+i+1, d.format(left, argument)))
 	}
 	d.addProperty("Parameters", parameters...)
-	d.addProperty("Key", keys...)
+	d.addProperty("Key", formatKeys(join.LeftKeys, join.RightKeys)...)
+	for _, alternative := range join.Alternatives {
+		d.addProperty("Alternative Key", formatKeys(alternative.LeftKeys, alternative.RightKeys)...)
+	}
 	d.addProperty("Condition", d.format(both, join.Condition))
 	d.addProperty("Mark", d.format(both, join.MarkCondition))
 	if join.Kind.HasRightColumns() {
@@ -198,7 +204,7 @@ var (
 		KindGather: "Gather", KindBroadcast: "Broadcast", KindFilter: "Filter", KindProject: "Project",
 		KindAggregate: "Aggregate", KindDistinct: "Distinct", KindJoin: "Join", KindApply: "Apply", KindSort: "Sort",
 		KindLimit: "Limit", KindUnionAll: "Union All", KindWindow: "Window", KindRecursiveUnion: "Recursive Union",
-		KindExchange: "Exchange", KindStage: "Gather Partitions",
+		KindExchange: "Exchange", KindStage: "Gather Partitions", KindSpeculation: "Speculation", KindRetry: "Retry", KindLeadingRows: "Leading Rows",
 	}
 	joinKindNames = [...]string{
 		InnerJoin: "Inner", LeftJoin: "Left", RightJoin: "Right", FullJoin: "Full",
@@ -218,9 +224,11 @@ func getTitle(node *Node) string {
 	addWord(node.IsPartial(), "Partial")
 	addWord(node.Kind == KindSort && node.Limit != nil, "Top-N")
 	if join := node.Join; join != nil {
+		hasKeys := len(join.LeftKeys)+len(join.Alternatives) > 0
+		addWord(join.IsBatched, "Batched")
 		addWord(join.LookupKeyCount > 0, "Lookup")
-		addWord(join.LookupKeyCount == 0 && len(join.LeftKeys) > 0, "Hash")
-		addWord(node.Kind == KindJoin && len(join.LeftKeys) == 0, "Nested Loop")
+		addWord(join.LookupKeyCount == 0 && hasKeys, "Hash")
+		addWord(node.Kind == KindJoin && !hasKeys, "Nested Loop")
 		addWord(join.IsNullAware, "Null-Aware")
 		words = append(words, joinKindNames[join.Kind])
 	}
@@ -237,6 +245,8 @@ func getTitle(node *Node) string {
 		words = append(words, operatorNames[node.Kind])
 	}
 	addWord(node.IsAll, "All")
+	addWord(node.Join != nil && node.Join.IsBatched, fmt.Sprintf("(sets work table %d)", node.Index))
+	addWord(node.Kind == KindRetry, fmt.Sprintf("(sets $%d)", node.Index+1))
 	addWord(node.HasSharedKey, "by Key Range")
 	return strings.Join(words, " ")
 }

@@ -57,6 +57,11 @@ type Join struct {
 	IsNullAware bool `cbor:"6,keyasint,omitempty"`
 	// UnusedColumns lists columns of Condition that neither the conditions nor later operators read. The join may output NULL for them.
 	UnusedColumns []int `cbor:"7,keyasint,omitempty"`
+	// Alternatives is nil, or each match has equal keys in at least one element. They only spare the
+	// evaluation of Condition for other pairs, so a node may ignore them, as release 0.5.0 does.
+	Alternatives []KeyPairs `cbor:"8,keyasint,omitempty"`
+	// IsBatched is set by NewBatchedJoin.
+	IsBatched bool `cbor:"-"`
 	// LookupKeyCount is positive for a lookup join; see NewLookupJoin.
 	LookupKeyCount int `cbor:"-"`
 	// HasSmallRightInput is the estimate that a broadcast of the right input costs less than
@@ -69,6 +74,15 @@ type Join struct {
 	// KeepsRightOrder is set for an Apply with at most one left row and a sorted right input.
 	KeepsRightOrder bool `cbor:"-"`
 }
+
+// KeyPairs has the form of Join.LeftKeys and Join.RightKeys, and includes these.
+type KeyPairs struct {
+	LeftKeys  []*expr.Expr `cbor:"1,keyasint,omitempty"`
+	RightKeys []*expr.Expr `cbor:"2,keyasint,omitempty"`
+}
+
+// IsLookup reports whether the right input depends on the left rows.
+func (j *Join) IsLookup() bool { return j.LookupKeyCount > 0 || j.IsBatched }
 
 func (j *Join) newNode(kind Kind, left, right *Node) *Node {
 	node := &Node{Kind: kind, Types: left.Types, Inputs: []*Node{left, right}, Join: j}
@@ -92,6 +106,15 @@ func NewJoin(left, right *Node, join Join) *Node { return join.newNode(KindJoin,
 func NewLookupJoin(left, right *Node, join Join, keyCount int) *Node {
 	join.LookupKeyCount = keyCount
 	return NewJoin(left, right, join)
+}
+
+// NewBatchedJoin is a NewJoin that runs right once per batch of left rows, which are then the work table numbered
+// workTableIndex. right returns, once each, at least the rows that match one of them. join is not null aware.
+func NewBatchedJoin(left, right *Node, join Join, workTableIndex int) *Node {
+	join.IsBatched = true
+	node := NewJoin(left, right, join)
+	node.Index = workTableIndex
+	return node
 }
 
 // NewApply runs right for each row of left, and joins that row with the result.

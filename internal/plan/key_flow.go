@@ -158,7 +158,7 @@ func containsColumn(expressions []*expr.Expr, column *expr.Expr) bool {
 func traceJoinKey(node *Node, key *expr.Expr) (traced []tracedKey) {
 	join, leftCount := node.Join, len(node.Inputs[0].Types)
 	keys, side := [2][]*expr.Expr{join.LeftKeys, join.RightKeys}, 0
-	canTrace := [2]bool{true, node.Kind == KindJoin && join.LookupKeyCount == 0 && join.Kind.NeedsRightRows()}
+	canTrace := [2]bool{true, node.Kind == KindJoin && !join.IsLookup() && join.Kind.NeedsRightRows()}
 	if key.Index >= leftCount {
 		if key, side = expr.NewColumn(key.Index-leftCount, key.Type), 1; join.Kind != InnerJoin {
 			return nil

@@ -35,6 +35,9 @@ const (
 	KindWorkTable
 	KindExchange
 	KindStage
+	KindSpeculation
+	KindRetry
+	KindLeadingRows
 )
 
 // Node is one operator. Only the fields that its constructor sets are used.
@@ -63,6 +66,7 @@ type Node struct {
 	VirtualScan   *VirtualScan   `cbor:"-"`
 	TableFunction TableFunction  `cbor:"-"`
 	InitPlanKind  InitPlanKind   `cbor:"-"`
+	Speculation   *Speculation   `cbor:"-"`
 	// DefersErrors makes an InitPlan raise a value error of its subquery only where the result is used.
 	DefersErrors bool `cbor:"-"`
 	// IsLazy makes an InitPlan run its subquery at the first read of its work table, or of its parameter through expr.NewLazySubquery.
@@ -71,6 +75,8 @@ type Node struct {
 	ResultID int `cbor:"-"`
 	// IsRowByRow makes a Filter or a Project pass each row on before it evaluates the next.
 	IsRowByRow bool `cbor:"-"`
+	// IsStreaming is set by NewStreamingDistinct.
+	IsStreaming bool `cbor:"-"`
 	// HasSharedKey is set for a Stage in which every Exchange reads a Gather, and has the first
 	// primary key column of that table as its key at Index.
 	HasSharedKey bool `cbor:"-"`
@@ -121,6 +127,13 @@ func NewProject(input *Node, expressions []*expr.Expr) *Node {
 // It implements DISTINCT ON, and with input.ListColumns() also DISTINCT and UNION.
 func NewDistinct(input *Node, keys []*expr.Expr) *Node {
 	return &Node{Kind: KindDistinct, Types: input.Types, Inputs: []*Node{input}, Expressions: keys}
+}
+
+// NewStreamingDistinct is NewDistinct over all columns. It stays at the gateway, and so passes each row on at once.
+func NewStreamingDistinct(input *Node) *Node {
+	node := NewDistinct(input, input.ListColumns())
+	node.IsStreaming = true
+	return node
 }
 
 // SortKey is one expression of an ORDER BY.
@@ -260,6 +273,9 @@ func (n *Node) ListExpressions() []*expr.Expr {
 	expressions := append(slices.Concat(n.Expressions, ListSortExpressions(n.SortKeys)), n.Filter)
 	if n.Join != nil {
 		expressions = slices.Concat(expressions, n.Join.LeftKeys, n.Join.RightKeys, []*expr.Expr{n.Join.Condition, n.Join.MarkCondition})
+		for _, alternative := range n.Join.Alternatives {
+			expressions = slices.Concat(expressions, alternative.LeftKeys, alternative.RightKeys)
+		}
 	}
 	if n.Aggregate != nil {
 		expressions = append(expressions, n.Aggregate.ListExpressions()...)

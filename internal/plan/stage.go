@@ -120,6 +120,8 @@ func (n *Node) IsUnordered() bool {
 		return !n.FindScan().IsOrdered && !n.FindScan().IsReverse
 	case KindUnionAll:
 		return !slices.ContainsFunc(n.Inputs, func(input *Node) bool { return !input.IsUnordered() })
+	case KindSpeculation:
+		return n.Inputs[1].IsUnordered()
 	case KindApply:
 		return !n.Join.KeepsRightOrder && n.Inputs[0].IsUnordered()
 	case KindFilter, KindProject, KindJoin, KindInitPlan, KindDistinct:
@@ -131,7 +133,7 @@ func (n *Node) IsUnordered() bool {
 
 // CanPartitionJoin reports whether the Join n is the union of the joins of the partitions of its inputs.
 func (n *Node) CanPartitionJoin() bool {
-	return n.Join.LookupKeyCount == 0 && n.Inputs[0].IsUnordered() && n.HasPartitionKeys()
+	return !n.Join.IsLookup() && n.Inputs[0].IsUnordered() && n.HasPartitionKeys()
 }
 
 // HasPartitionKeys is CanPartitionJoin if the order of the rows does not matter. n may also be a lookup join or an Apply.

@@ -47,14 +47,23 @@ func NewDatabase(seed uint64) *Database {
 // Put inserts or replaces rows, each with one datum per column of table. It adds
 // their index entries, and leaves those of replaced rows.
 func (d *Database) Put(table *schema.Table, rows ...[]types.Datum) {
+	_ = d.PutWithExpressions(table, nil, rows...) // Only an expression fails.
+}
+
+// PutWithExpressions is Put for a table with computed indexes. expressions is as in expr.NewIndexEncoders.
+func (d *Database) PutWithExpressions(table *schema.Table, expressions []expr.IndexExpressions, rows ...[]types.Datum) error {
 	codec := rowcodec.New(table)
 	for _, row := range rows {
 		d.rows.Set(string(codec.AppendKey(nil, row)), codec.AppendValue(nil, row))
-		for _, index := range codec.NewIndexCodecs() {
-			entry := index.EncodeEntry(row)
-			d.rows.Set(string(entry.Key), entry.Value)
+		for _, index := range expr.NewIndexEncoders(codec, expressions) {
+			if entry, err := index.ComputeEntry(&expr.Environment{}, row); err != nil {
+				return err
+			} else if entry.Key != nil {
+				d.rows.Set(string(entry.Key), entry.Value)
+			}
 		}
 	}
+	return nil
 }
 
 // Delete removes the row with the primary key of row.

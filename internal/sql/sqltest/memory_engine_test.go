@@ -2,9 +2,11 @@ package sqltest
 
 import (
 	"context"
+	"errors"
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -13,6 +15,7 @@ import (
 	"tessel/internal/exec/exectest"
 	"tessel/internal/expr"
 	"tessel/internal/keys"
+	"tessel/internal/plan"
 	"tessel/internal/schema"
 	"tessel/internal/sql/parser"
 	"tessel/internal/sql/planner"
@@ -30,6 +33,12 @@ type memoryEngine struct {
 	random     *rand.Rand
 	// lastRowID is the last hidden key of a table without a primary key.
 	lastRowID int64
+	// smallTableName, unless empty, names a table with an estimate of at most 100 rows, and makes most indexes usable.
+	smallTableName string
+	// lastStatistics is that of lastQuery, or nil unless recordsStatistics is set.
+	recordsStatistics bool
+	lastQuery         *plan.Node
+	lastStatistics    *exec.Statistics
 }
 
 func newMemoryEngine(seed uint64) *memoryEngine {
@@ -46,12 +55,14 @@ func (e *memoryEngine) LookupRelation(schemaName, name string) (*planner.Relatio
 	if found == nil || (schemaName != "" && schemaName != found.Schema) {
 		return nil, nil
 	}
-	found.RowCount = math.Pow(10, 8*e.random.Float64())
+	if found.RowCount = math.Pow(10, 8*e.random.Float64()); name == e.smallTableName {
+		found.RowCount = math.Pow(found.RowCount, 0.25)
+	}
 	if found.Statistics = nil; e.random.IntN(2) == 0 {
 		found.Statistics = e.statistics[name]
 	}
 	for i := 0; found.Table != nil && i < len(found.Table.Indexes); i++ {
-		found.Table.Indexes[i].IsBuilding = e.random.IntN(2) == 0
+		found.Table.Indexes[i].IsBuilding = e.random.IntN(2) == 0 && (e.smallTableName == "" || e.random.IntN(4) == 0)
 	}
 	return found, nil
 }
@@ -83,8 +94,7 @@ func (e *memoryEngine) run(ctx context.Context, s statement) (r result, err erro
 	case *pg.Node_CreateStmt:
 		return r, e.createTable(node.CreateStmt)
 	case *pg.Node_IndexStmt:
-		e.createIndex(node.IndexStmt)
-		return r, nil
+		return r, e.createIndex(parser.NewExcerpter(parsed[0]), node.IndexStmt)
 	case *pg.Node_ViewStmt:
 		view := &planner.Relation{Schema: "public", Name: node.ViewStmt.View.Relname, IsStored: true}
 		e.relations[view.Name] = view
@@ -101,7 +111,8 @@ func (e *memoryEngine) run(ctx context.Context, s statement) (r result, err erro
 	rows, err := e.computeRows(ctx, planned, s.parameters)
 	if planned.Write != nil {
 		table := planned.Write.Table
-		e.database.Put(table, rows...)
+		computed, bindErr := planner.BindComputedValues(table)
+		err = errors.Join(err, bindErr, e.database.PutWithExpressions(table, computed.Indexes, rows...))
 		sample := statistics.Sample{Ordinals: table.ListOrdinals(), Blocks: slices.Collect(slices.Chunk(rows, 1)), RowCount: float64(len(rows))}
 		e.statistics[table.Name] = sample.Summarize(table)
 		return r, err
@@ -131,7 +142,11 @@ func (e *memoryEngine) computeRows(ctx context.Context, planned *planner.Stateme
 		}
 	}
 	if planned.Query != nil {
-		return e.database.Query(ctx, planned.Query, exec.Options{Environment: environment})
+		e.lastQuery, e.lastStatistics = planned.Query, nil
+		if e.recordsStatistics {
+			e.lastStatistics = &exec.Statistics{}
+		}
+		return e.database.Query(ctx, planned.Query, exec.Options{Environment: environment, Statistics: e.lastStatistics})
 	}
 	for _, values := range planned.Write.Rows {
 		row := make([]types.Datum, len(values))
@@ -143,6 +158,11 @@ func (e *memoryEngine) computeRows(ctx context.Context, planned *planner.Stateme
 		rows = append(rows, row)
 	}
 	return rows, nil
+}
+
+// explainLastQuery requires recordsStatistics.
+func (e *memoryEngine) explainLastQuery() string {
+	return strings.Join(plan.Explain(e.lastQuery, e.lastStatistics.Annotate), "\n")
 }
 
 // createTable supports column types and a PRIMARY KEY (...) clause.
@@ -169,12 +189,29 @@ func (e *memoryEngine) createTable(create *pg.CreateStmt) error {
 }
 
 // createIndex indexes the rows that the table will get. It ignores existing ones.
-func (e *memoryEngine) createIndex(create *pg.IndexStmt) {
+func (e *memoryEngine) createIndex(excerpter *parser.Excerpter, create *pg.IndexStmt) (err error) {
 	table := e.relations[create.Relation.Relname].Table
 	index := schema.Index{ID: table.ID*100 + keys.TableID(len(table.Indexes)), Name: create.Idxname, IsUnique: create.Unique}
 	for _, element := range create.IndexParams {
 		ordinal, _ := table.FindColumn(element.GetIndexElem().Name)
+		if value := element.GetIndexElem().Expr; value != nil {
+			text, err := excerpter.ExtractExpression(value)
+			if err != nil {
+				return err
+			}
+			ordinal, index.Expressions = schema.ToExpressionOrdinal(len(index.Expressions)), append(index.Expressions, schema.IndexExpression{Text: text})
+		}
 		index.Columns = append(index.Columns, ordinal)
 	}
+	if create.WhereClause != nil {
+		if index.Predicate, err = excerpter.ExtractExpression(create.WhereClause); err != nil {
+			return err
+		}
+	}
 	table.Indexes = append(table.Indexes, index)
+	computed, err := planner.BindComputedValues(table)
+	for i := 0; i < len(index.Expressions) && err == nil; i++ {
+		index.Expressions[i].Type = computed.Indexes[len(table.Indexes)-1].Keys[i].Type
+	}
+	return err
 }

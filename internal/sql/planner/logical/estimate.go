@@ -50,6 +50,9 @@ func (n *Node) listKeys() []schema.Index {
 }
 
 func (n *Node) estimateDomain(e *expr.Expr) domain {
+	if scan := n.FindIndexingScan(e); scan != nil {
+		return domain{distinctCount: scan.RowCount, isUnique: true, source: scan}
+	}
 	if e.Kind == expr.KindColumn {
 		if aggregate, isAggregate := n.Operator.(Aggregate); isAggregate && len(aggregate.GroupBy) == 1 && aggregate.GroupBy[0].Index == e.Index {
 			return domain{distinctCount: n.Inputs[0].estimateDomain(e).distinctCount, isUnique: true, source: n}
@@ -151,6 +154,8 @@ func (n *Node) estimateRowCount() float64 {
 		return float64(len(operator.Rows))
 	case WorkTable:
 		return operator.RowCount
+	case LeadingRows:
+		return operator.RowCount
 	case TableFunction:
 		return defaultRowCount
 	case Materialize:
@@ -235,6 +240,9 @@ func estimateJoin(join Join, left, right *Node) float64 {
 	leftKeys, rightKeys, remaining := SplitEqualities(join.Condition.Conjuncts(), left.Outputs, right.Outputs)
 	distinctCount := estimateKeyCount(left, right, leftKeys, rightKeys)
 	matchCount := left.RowCount * right.RowCount / distinctCount * math.Pow(defaultSelectivity, float64(len(remaining)))
+	if alternatives, _ := FindAlternatives(remaining, left.Outputs, right.Outputs); alternatives != nil {
+		matchCount *= EstimateAlternativeSelectivity(left, right, alternatives) / defaultSelectivity
+	}
 	switch join.Kind {
 	case plan.InnerJoin:
 		return matchCount

@@ -67,6 +67,8 @@ type Node struct {
 	Outer ColumnSet
 	// IsVolatile is set if the subtree calls a volatile function.
 	IsVolatile bool
+	// IsSpeculative is set if a Scan of the subtree has that flag.
+	IsSpeculative bool
 	// HasAtMostOneRow is a guarantee, unlike RowCount.
 	HasAtMostOneRow bool
 	// RowCount estimates the rows of one evaluation. It is at least 1.
@@ -84,11 +86,15 @@ func New(operator Operator, defined []*expr.Expr, inputs ...*Node) *Node {
 	node.Outer = node.Used
 	for _, input := range inputs {
 		available, node.Outer = available.Union(input.Outputs), node.Outer.Union(input.Outer)
-		node.IsVolatile = node.IsVolatile || input.IsVolatile
+		node.IsVolatile, node.IsSpeculative = node.IsVolatile || input.IsVolatile, node.IsSpeculative || input.IsSpeculative
 		node.Size += input.Size
 	}
 	node.Outer = node.Outer.Subtract(available)
 	switch operator := operator.(type) {
+	case Scan:
+		node.IsSpeculative = operator.IsSpeculative
+	case Retry:
+		node.Outer = node.Outer.Subtract(CollectColumns(operator.ID))
 	case Aggregate:
 		available = CollectColumns(operator.GroupBy...)
 	case SetOperation:
@@ -230,7 +236,7 @@ func (n *Node) deriveAtMostOneRow() bool {
 	case Join:
 		keepsRowCount := !operator.Kind.HasRightColumns() || operator.Kind == plan.SingleJoin
 		return n.Inputs[0].HasAtMostOneRow && (keepsRowCount || (operator.Kind != plan.FullJoin && n.Inputs[1].HasAtMostOneRow))
-	case Project, Sort, Distinct, Window, Materialize, Barrier:
+	case Project, Sort, Distinct, Window, Materialize, Barrier, Retry:
 		return n.Inputs[0].HasAtMostOneRow
 	default:
 		return false

@@ -67,6 +67,8 @@ type Scan struct {
 	Partitions *tablepartition.Set
 	// PartitionRanges is set only during the lowering of an index, whose entries may lack the partition key.
 	PartitionRanges []plan.KeyRange
+	// IsSpeculative is set within the first input of a plan.NewSpeculation. Its estimates take an indexed expression as unique.
+	IsSpeculative bool
 }
 
 // Values defines a column for each element of a row.
@@ -135,6 +137,20 @@ type Sort struct{ Keys []plan.SortKey }
 
 // Limit keeps a range of the rows of its input.
 type Limit plan.Limit
+
+// Retry is plan.NewRetry. Its input is a Limit node with Limit, and ID is the outer column of that for the parameter.
+type Retry struct {
+	Limit                      Limit
+	ID                         *expr.Expr
+	RowFactor, SurplusRowCount float64
+}
+
+// LeadingRows is plan.NewLeadingRows within the Retry with ID.
+type LeadingRows struct {
+	ID       *expr.Expr
+	PeerKeys []plan.SortKey
+	RowCount float64
+}
 
 // SetOperationKind is the operation of a SetOperation.
 type SetOperationKind uint8
@@ -212,6 +228,18 @@ func (o Sort) MapExpressions(r Rewriter) Operator { return Sort{r.ApplyToKeys(o.
 // MapExpressions implements Operator.
 func (o Limit) MapExpressions(r Rewriter) Operator {
 	return Limit{Count: r.Apply(o.Count), Offset: r.Apply(o.Offset)}
+}
+
+// MapExpressions implements Operator.
+func (o Retry) MapExpressions(r Rewriter) Operator {
+	o.Limit = o.Limit.MapExpressions(r).(Limit)
+	return o
+}
+
+// MapExpressions implements Operator.
+func (o LeadingRows) MapExpressions(r Rewriter) Operator {
+	o.PeerKeys = r.ApplyToKeys(o.PeerKeys)
+	return o
 }
 
 // MapExpressions implements Operator.

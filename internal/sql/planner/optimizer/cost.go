@@ -23,17 +23,29 @@ const (
 	buildCost    = 10
 	exchangeCost = 6
 	outputCost   = 1
+	// expressionCost is the cost of an indexed expression, such as a field of jsonb, for one row.
+	expressionCost = 50
 	// roundTripCost is the cost of running a subquery once more.
 	roundTripCost = 50_000
 )
 
-// estimateMatchCount estimates the pairs of rows whose keys are equal.
-func estimateMatchCount(left, right *logical.Node, leftKeys, rightKeys []*expr.Expr) float64 {
+func listEqualities(leftKeys, rightKeys []*expr.Expr) []*expr.Expr {
 	equalities := make([]*expr.Expr, len(leftKeys))
 	for i := range equalities {
 		equalities[i] = expr.NewCompare(expr.Equal, leftKeys[i], rightKeys[i])
 	}
-	return logical.NewJoin(plan.InnerJoin, left, right, equalities...).RowCount
+	return equalities
+}
+
+// estimateMatchCount estimates the pairs of rows whose keys are equal.
+func estimateMatchCount(left, right *logical.Node, leftKeys, rightKeys []*expr.Expr) float64 {
+	return logical.NewJoin(plan.InnerJoin, left, right, listEqualities(leftKeys, rightKeys)...).RowCount
+}
+
+// estimatePairCount is estimateMatchCount for the pairs on which a join evaluates the remaining conditions.
+func estimatePairCount(left, right *logical.Node, leftKeys, rightKeys, remaining []*expr.Expr) float64 {
+	alternatives, _ := logical.FindAlternatives(remaining, left.Outputs, right.Outputs)
+	return estimateMatchCount(left, right, leftKeys, rightKeys) * logical.EstimateAlternativeSelectivity(left, right, alternatives)
 }
 
 // estimateCost is a rough cost of one evaluation of node, to compare the forms of a subquery.
@@ -60,8 +72,8 @@ func estimateRightInputCost(node *logical.Node, join logical.Join) float64 {
 	if node.IsCorrelatedJoin() {
 		return left.RowCount * (roundTripCost + cost)
 	}
-	leftKeys, rightKeys, _ := logical.SplitEqualities(join.Condition.Conjuncts(), left.Outputs, right.Outputs)
-	matchCount := estimateMatchCount(left, right, leftKeys, rightKeys)
+	leftKeys, rightKeys, remaining := logical.SplitEqualities(join.Condition.Conjuncts(), left.Outputs, right.Outputs)
+	matchCount := estimatePairCount(left, right, leftKeys, rightKeys, remaining)
 	if len(leftKeys) > 0 && narrowsKey(right, join.Condition) {
 		return min(cost, left.RowCount*lookupCost) + matchCount*transferCost
 	}
@@ -80,7 +92,7 @@ func estimateJoinCost(node *logical.Node, leftCost, rightCost float64) float64 {
 	leftKeys, rightKeys, remaining := logical.SplitEqualities(join.Condition.Conjuncts(), left.Outputs, right.Outputs)
 	matchCount := node.RowCount
 	if join.Kind != plan.InnerJoin || len(remaining) > 0 {
-		matchCount = estimateMatchCount(left, right, leftKeys, rightKeys)
+		matchCount = estimatePairCount(left, right, leftKeys, rightKeys, remaining)
 	}
 	resultCost := max(node.RowCount, matchCount) * outputCost
 	if !join.Kind.HasRightColumns() && len(remaining) == 0 {

@@ -14,6 +14,12 @@ import (
 // few rows may have far more matches than estimated.
 const maxRepeatedRowCount = 100
 
+// prefersRepetition applies maxRepeatedRowCount to the join of left and input on conditions. The budget of a speculation takes its place for an indexed expression.
+func prefersRepetition(left, input *logical.Node, conditions []*expr.Expr) bool {
+	_, keys, _ := logical.SplitEqualities(conditions, left.Outputs, input.Outputs)
+	return left.RowCount <= maxRepeatedRowCount && !slices.ContainsFunc(keys, func(key *expr.Expr) bool { return input.FindIndexingScan(key) != nil })
+}
+
 // extendRows returns the inner or left join of left and right without a condition,
 // if right is projections of one row of values, of an aggregate without GROUP BY,
 // or of a LIMIT. Otherwise it returns nil.
@@ -81,7 +87,7 @@ func (d decorrelator) aggregateBeforeJoin(left, right, input *logical.Node, cond
 // conditions, and aggregates the matches of each number.
 func (d decorrelator) aggregateAfterJoin(left, right, input *logical.Node, conditions []*expr.Expr) *logical.Node {
 	// The aggregates may depend on the order of input.
-	if left.RowCount <= maxRepeatedRowCount || hasOrder(input) {
+	if prefersRepetition(left, input, conditions) || hasOrder(input) {
 		return nil
 	}
 	// marker is NULL only for a row without a match. A join key keeps input a plain scan for a lookup.
@@ -115,7 +121,7 @@ func (d decorrelator) limitAfterJoin(kind plan.JoinKind, left, input *logical.No
 		window.OrderBy, input = newGuardRewriter(d.guard).ApplyToKeys(sort.Keys), input.Inputs[0]
 	}
 	input, conditions := pullConditions(input, left.Outputs)
-	if input == nil || left.RowCount <= maxRepeatedRowCount || (len(window.OrderBy) == 0 && hasOrder(input)) {
+	if input == nil || prefersRepetition(left, input, conditions) || (len(window.OrderBy) == 0 && hasOrder(input)) {
 		return nil
 	}
 	numbered := d.numberRows(left, logical.Window{})

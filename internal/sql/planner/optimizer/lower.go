@@ -20,6 +20,11 @@ type lowering struct {
 	// barrierOperands holds the operands of the barriers that have been lowered.
 	barrierOperands []*expr.Expr
 	hasBarrier      bool
+	// speculativeNodes has the speculative version of a node that is not lowered yet.
+	speculativeNodes map[*logical.Node]*logical.Node
+	speculation      speculation
+	// hasLazyInitPlan rules speculation out, which could run a subquery with side effects that the other plan does not reach.
+	hasLazyInitPlan bool
 }
 
 // request is what a parent needs from a node.
@@ -32,6 +37,8 @@ type request struct {
 	limit *plan.Limit
 	// usesTable keeps a scan from choosing an index, after that choice has been made.
 	usesTable bool
+	// candidateKeys is nil, or has the primary keys of the only rows that the parent needs of a scan below projections.
+	candidateKeys *stream
 }
 
 // withColumns returns r extended by columns.
@@ -164,6 +171,9 @@ func (l *lowering) lowerColumns(node *logical.Node, values []*expr.Expr) *plan.N
 }
 
 func (l *lowering) lower(node *logical.Node, r request) stream {
+	if speculativeNode := l.speculativeNodes[node]; speculativeNode != nil {
+		return l.lowerSpeculation(node, speculativeNode, r)
+	}
 	if slices.ContainsFunc(r.order, func(key plan.SortKey) bool {
 		return key.Expr.Kind != expr.KindColumn || !node.Outputs.Contains(key.Expr.Index)
 	}) {
@@ -238,6 +248,10 @@ func (l *lowering) lowerOperator(node *logical.Node, r request) stream {
 		return l.lowerSort(node, nil, r)
 	case logical.Limit:
 		return l.lowerLimit(node, operator, r)
+	case logical.Retry:
+		return l.lowerRetry(node, operator, r)
+	case logical.LeadingRows:
+		return l.lowerLeadingRows(node, operator, r)
 	default:
 		return l.lowerSetOperation(node, operator.(logical.SetOperation), r)
 	}

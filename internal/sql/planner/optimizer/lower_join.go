@@ -73,10 +73,8 @@ func matchLookup(right *logical.Node, leftKeys, rightKeys []*expr.Expr) *lookup 
 // with a scan of right. Few left rows filter that scan by their keys, and an inner join runs within it.
 func (k *lookup) isCheaperThanScan(kind plan.JoinKind, left, right *logical.Node) bool {
 	matchCount := estimateMatchCount(left, right, k.leftKeys[:k.keyCount], k.rightKeys[:k.keyCount])
-	scanCost := minScanCost + right.EstimateReadCount()
-	if left.RowCount > maxBroadcastRowCount || left.RowCount*minBroadcastRatio > right.RowCount {
-		scanCost += right.RowCount * transferCost
-	} else if kind != plan.InnerJoin {
+	scanCost := estimateScanJoinCost(left, right)
+	if kind != plan.InnerJoin && canFilterByKeys(left, right) {
 		scanCost += matchCount * transferCost
 	}
 	keyCount := left.RowCount * estimateProbeCount(k.scan, k.keyCount)
@@ -84,6 +82,19 @@ func (k *lookup) isCheaperThanScan(kind plan.JoinKind, left, right *logical.Node
 		keyCount += matchCount
 	}
 	return keyCount*lookupCost+matchCount*transferCost <= scanCost
+}
+
+// canFilterByKeys reports whether left is small enough to be sent to the scan of right.
+func canFilterByKeys(left, right *logical.Node) bool {
+	return left.RowCount <= maxBroadcastRowCount && left.RowCount*minBroadcastRatio <= right.RowCount
+}
+
+// estimateScanJoinCost returns the cost of an inner join that scans right.
+func estimateScanJoinCost(left, right *logical.Node) float64 {
+	if canFilterByKeys(left, right) {
+		return minScanCost + right.EstimateReadCount()
+	}
+	return minScanCost + right.EstimateReadCount() + right.RowCount*transferCost
 }
 
 // joinInputs holds the inputs of a join, and the join with logical expressions.
@@ -139,6 +150,10 @@ func (l *lowering) compileJoin(j joinInputs, left, right stream) (plan.Join, []*
 	join, both := j.join, slices.Concat(left.layout, right.layout)
 	join.LeftKeys, join.RightKeys = l.newCompiler(left.layout).ApplyAll(join.LeftKeys), l.newCompiler(right.layout).ApplyAll(join.RightKeys)
 	join.Condition, join.MarkCondition = l.newCompiler(both).Apply(join.Condition), l.newCompiler(both).Apply(join.MarkCondition)
+	join.Alternatives = nil
+	for _, keys := range j.join.Alternatives {
+		join.Alternatives = append(join.Alternatives, plan.KeyPairs{LeftKeys: l.newCompiler(left.layout).ApplyAll(keys.LeftKeys), RightKeys: l.newCompiler(right.layout).ApplyAll(keys.RightKeys)})
+	}
 	if join.Kind.HasRightColumns() {
 		return join, both
 	}
@@ -161,12 +176,14 @@ func (l *lowering) lowerJoin(node *logical.Node, operator logical.Join, r reques
 		if j.left.RowCount > j.right.RowCount {
 			j.swap()
 		}
-		if l.chooseLookup(j, r.columns) == nil {
+		if l.chooseLookup(j, r.columns) == nil && l.planCandidateLookup(j) == nil {
 			j.swap()
 		}
 	}
 	if lookup := l.chooseLookup(j, r.columns); lookup != nil {
 		return l.lowerLookupJoin(j, lookup, r)
+	} else if candidates := l.planCandidateLookup(j); candidates != nil {
+		return l.lowerCandidateJoin(j, candidates, r)
 	}
 
 	if operator.Kind == plan.LeftJoin && j.left.RowCount*minBroadcastRatio <= j.right.RowCount && !hasOrder(j.left) {
@@ -180,7 +197,7 @@ func (l *lowering) lowerJoin(node *logical.Node, operator logical.Join, r reques
 	right := l.lower(j.right, request{columns: r.columns}).prune(r.columns).gather(r.columns)
 	right.node = runIf(l.newCompiler(nil).Apply(j.guard), right.node)
 	var operandColumns, operands []*expr.Expr
-	if j.right.RowCount*minBroadcastRatio <= j.left.RowCount {
+	if j.join.Alternatives = listAlternativeKeys(j); j.join.Alternatives == nil && j.right.RowCount*minBroadcastRatio <= j.left.RowCount {
 		operandColumns, operands = l.precomputeOperands(&j)
 	}
 	needed = needed.Union(logical.CollectColumns(j.join.Condition, j.join.MarkCondition))

@@ -10,8 +10,15 @@ import (
 
 // lowerScan reads the rows of a Scan node that satisfy conditions.
 func (l *lowering) lowerScan(node *logical.Node, conditions []*expr.Expr, r request) stream {
-	if index := l.chooseIndex(node, conditions, r); index != nil {
-		return l.lowerIndexScan(node, index, r)
+	if r.candidateKeys == nil {
+		if index := l.chooseIndex(node, conditions, r); index != nil {
+			return l.lowerIndexScan(node, index, r)
+		} else if node.IsSpeculative && !r.usesTable {
+			r.candidateKeys = l.lowerCandidateKeys(node, conditions)
+		}
+	}
+	if r.candidateKeys != nil {
+		return l.fetchRows(*r.candidateKeys, node, plan.InnerJoin, conditions, r.columns)
 	}
 	ranges, filter := deriveKeyRanges(node, conditions)
 	if slices.ContainsFunc(ranges, plan.KeyRange.HasSeveralLists) {

@@ -15,6 +15,8 @@
 //     keeps each operator on the stores for as long as it can run there.
 //  6. plan.Distribute moves the operators that need an exchange to the stores.
 //
+// Passes 3 to 5 may run a second time, for a speculative plan; see speculate.go.
+//
 // Estimates affect only speed, never the result.
 package optimizer
 
@@ -29,13 +31,15 @@ import (
 // Optimize returns the physical plan of query.
 func Optimize(query logical.Query) *plan.Node {
 	l := &lowering{columns: query.Columns, parameters: map[logical.ColumnID]int{}, parameterCount: query.ParameterCount}
+	l.speculativeNodes = map[*logical.Node]*logical.Node{}
+	l.hasLazyInitPlan = slices.ContainsFunc(query.InitPlans, func(initPlan logical.InitPlan) bool { return initPlan.IsLazy })
 	for _, initPlan := range query.InitPlans {
 		l.addParameter(initPlan.Column.Index)
 	}
 	var stored []logical.InitPlan
 	for _, initPlan := range query.InitPlans {
 		if initPlan.Kind == plan.InitPlanRows {
-			initPlan.Root = l.rewrite(initPlan.Root, initPlan.Values, stored)
+			initPlan.Root = l.rewriteJoins(l.normalize(initPlan.Root, initPlan.Values, stored))
 			stored = append(stored, initPlan)
 		}
 	}
@@ -66,10 +70,22 @@ func Optimize(query logical.Query) *plan.Node {
 
 // rewrite runs the passes before the lowering of outputs over node. stored has the optimized InitPlans whose rows node may read.
 func (l *lowering) rewrite(node *logical.Node, outputs []*expr.Expr, stored []logical.InitPlan) *logical.Node {
+	if node = l.normalize(node, outputs, stored); !l.hasLazyInitPlan && mayGainFromSpeculation(node, false) {
+		return l.addSpeculativeNode(node)
+	}
+	return l.rewriteJoins(node)
+}
+
+// normalize runs the passes of rewrite that use no estimates.
+func (l *lowering) normalize(node *logical.Node, outputs []*expr.Expr, stored []logical.InitPlan) *logical.Node {
 	if len(stored) > 0 {
 		node = describeWorkTables(node, stored)
 	}
-	node = pushFilters(attachGuards(simplify(addComparisonKeys(l.columns, guardSubqueries(node, outputs)))), nil)
+	return pushFilters(attachGuards(simplify(addComparisonKeys(l.columns, guardSubqueries(node, outputs)))), nil)
+}
+
+// rewriteJoins runs the other passes of rewrite.
+func (l *lowering) rewriteJoins(node *logical.Node) *logical.Node {
 	if decorrelated := (decorrelator{columns: l.columns}).decorrelate(node); decorrelated != node {
 		node = pushFilters(decorrelated, nil)
 	}

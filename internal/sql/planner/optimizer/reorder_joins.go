@@ -162,6 +162,13 @@ func (l *lowering) deduplicateSemiJoin(node *logical.Node) *logical.Node {
 	conditions := expr.NewAnd(join.Condition, join.Test).Conjuncts()
 	leftKeys, rightKeys, remaining := logical.SplitEqualities(conditions, left.Outputs, right.Outputs)
 	isComputed := func(key *expr.Expr) bool { return key.Kind != expr.KindColumn }
+	if join.Kind == plan.SemiJoin && len(remaining) == 0 && slices.ContainsFunc(rightKeys, isComputed) && l.planCandidateLookup(joinInputs{
+		left: right, right: left, join: plan.Join{LeftKeys: rightKeys, RightKeys: leftKeys},
+	}) != nil {
+		columns := l.columns.NewColumns(rightKeys)
+		grouped := logical.New(logical.Aggregate{GroupBy: columns}, nil, logical.NewProject(right, columns, rightKeys))
+		return logical.NewJoin(plan.InnerJoin, grouped, left, listEqualities(leftKeys, columns)...)
+	}
 	if len(rightKeys) == 0 || len(remaining) > 0 || slices.ContainsFunc(rightKeys, isComputed) ||
 		(join.Test == nil && l.canLookUp(join.Kind, left, right, leftKeys, rightKeys)) {
 		return node
@@ -177,5 +184,6 @@ func (l *lowering) deduplicateSemiJoin(node *logical.Node) *logical.Node {
 }
 
 func (l *lowering) canLookUp(kind plan.JoinKind, left, right *logical.Node, leftKeys, rightKeys []*expr.Expr) bool {
-	return l.chooseLookup(joinInputs{left: left, right: right, join: plan.Join{Kind: kind, LeftKeys: leftKeys, RightKeys: rightKeys}}, nil) != nil
+	j := joinInputs{left: left, right: right, join: plan.Join{Kind: kind, LeftKeys: leftKeys, RightKeys: rightKeys}}
+	return l.chooseLookup(j, nil) != nil || l.planCandidateLookup(j) != nil
 }

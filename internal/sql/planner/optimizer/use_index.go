@@ -29,9 +29,11 @@ type indexScan struct {
 	// entryConditions can be evaluated on entries, and rowConditions needs the rows.
 	entryConditions, rowConditions []*expr.Expr
 	// predicate holds the conjuncts of a partial index, over the columns of the table.
-	predicate  []*expr.Expr
-	isCovering bool
-	score      int
+	predicate []*expr.Expr
+	// expressionColumns has the column of entries for each of expressions, which are over the columns of the table.
+	expressions, expressionColumns []*expr.Expr
+	isCovering                     bool
+	score                          int
 }
 
 // scoreKeyRanges scores the ranges that conditions select in scan. A unique key has uniqueLength columns.
@@ -62,23 +64,19 @@ func scoreKeyRanges(scan *logical.Node, conditions []*expr.Expr, uniqueLength in
 // listIndexScans returns a way to read the Scan node through each of its complete indexes.
 func (l *lowering) listIndexScans(node *logical.Node, conditions []*expr.Expr, needed logical.ColumnSet) (scans []*indexScan) {
 	operator := node.Operator.(logical.Scan)
-	toScanColumns := func(e *expr.Expr) *expr.Expr {
-		return e.MapColumns(func(ordinal int) int { return node.Defined[ordinal].Index })
-	}
 	for i := range operator.Table.Indexes {
-		var expressions expr.IndexExpressions
-		if operator.Indexes != nil {
-			expressions.Predicate = toScanColumns(operator.Indexes[i].Predicate)
-			for _, key := range operator.Indexes[i].Keys {
-				expressions.Keys = append(expressions.Keys, toScanColumns(key))
-			}
-		}
+		expressions := node.MapIndexExpressions(i)
 		isUnproven := func(conjunct *expr.Expr) bool { return !isImplied(conjunct, conditions) }
 		if index := &operator.Table.Indexes[i]; !index.IsBuilding && !index.IsDamaged && !index.IsReferencedKey() && !slices.ContainsFunc(expressions.Predicate.Conjuncts(), isUnproven) {
 			scans = append(scans, l.newIndexScan(node, i, expressions, conditions, needed))
 		}
 	}
 	return scans
+}
+
+// listKeyScans is listIndexScans after the Scan node itself, as the index of its primary key.
+func (l *lowering) listKeyScans(node *logical.Node, conditions []*expr.Expr) []*indexScan {
+	return append([]*indexScan{{entries: node, entryConditions: conditions}}, l.listIndexScans(node, conditions, nil)...)
 }
 
 // isImplied reports whether conjunct is among conditions, or is IS NOT NULL of a column for which one of them rejects NULL.
@@ -215,7 +213,7 @@ func (l *lowering) newIndexScan(
 	if operator.Partitions != nil {
 		entries.Partitions, entries.PartitionRanges = operator.Partitions.GetEntries(position), derivePartitionRanges(node, conditions)
 	}
-	scan := &indexScan{entries: logical.New(entries, columns)}
+	scan := &indexScan{entries: logical.New(entries, columns), expressions: expressions.Keys, expressionColumns: expressionColumns}
 	rowColumns := node.Outputs.Subtract(scan.entries.Outputs)
 	scan.predicate = expressions.Predicate.Conjuncts()
 	for _, condition := range conditions {

@@ -1,0 +1,35 @@
+package plan
+
+// Speculation holds the parameters of the operators in this file.
+type Speculation struct {
+	// MaxLookupCount belongs to NewSpeculation.
+	MaxLookupCount int64
+	// RowFactor and SurplusRowCount belong to NewRetry.
+	RowFactor, SurplusRowCount float64
+}
+
+// NewSpeculation returns the rows of speculative, a plan that is fast only if its estimates hold. It withholds them until that has
+// ended. If it raises a value error, needs much memory, or its lookup joins read more than maxLookupCount keys and rows,
+// the result is that of fallback instead. Both inputs have the same result, and no side effect.
+func NewSpeculation(speculative, fallback *Node, maxLookupCount int64) *Node {
+	return &Node{
+		Kind: KindSpeculation, Types: unifyTypes(speculative, fallback), Inputs: []*Node{speculative, fallback},
+		Speculation: &Speculation{MaxLookupCount: maxLookupCount},
+	}
+}
+
+// NewRetry runs input, which ends with limit, until it returns limit.Count rows or the LeadingRows node with parameterIndex in it
+// has had all its rows. That parameter starts at (Count + Offset) * rowFactor + surplusRowCount, and grows with each run.
+// The node must be in the first input of a Speculation, which it abandons if the runs cost too much.
+func NewRetry(input *Node, limit Limit, parameterIndex int, rowFactor, surplusRowCount float64) *Node {
+	return &Node{
+		Kind: KindRetry, Types: input.Types, Inputs: []*Node{input}, Limit: &limit, Index: parameterIndex,
+		Speculation: &Speculation{RowFactor: rowFactor, SurplusRowCount: surplusRowCount},
+	}
+}
+
+// NewLeadingRows returns the rows of input, which is sorted and limited by the parameter of the enclosing Retry with parameterIndex.
+// If it reaches that limit, the last row and its peers in peerKeys are left out, because further peers may follow. peerKeys may be nil.
+func NewLeadingRows(input *Node, parameterIndex int, peerKeys []SortKey) *Node {
+	return &Node{Kind: KindLeadingRows, Types: input.Types, Inputs: []*Node{input}, Index: parameterIndex, SortKeys: peerKeys}
+}

@@ -1,0 +1,104 @@
+package optimizer
+
+import (
+	"slices"
+
+	"tessel/internal/expr"
+	"tessel/internal/plan"
+	"tessel/internal/sql/planner/logical"
+)
+
+// Some plans beat a scan by orders of magnitude if few rows match, and lose by as much otherwise, which no statistic tells:
+// lookups by an indexed expression or by each operand of an OR, and a top-N that joins only the leading rows of one table.
+// So a query is planned with and without them, and a plan.NewSpeculation gives the first plan the estimated time of the second.
+
+// minLookupBudget is the keys and rows that any speculative plan may read.
+const minLookupBudget = 2000
+
+// speculation is the state of the lowering of a speculative plan.
+type speculation struct {
+	// isUsed is set once the plan has an operator that requires a speculation.
+	isUsed bool
+	// expressionCost is what the other plan spends on indexed expressions, which estimateCost omits.
+	expressionCost float64
+}
+
+// addSpeculativeNode is rewriteJoins, and adds the speculative version of its result to l.speculativeNodes.
+// That leaves out the operators at the top that must run only once, such as the defaults of an INSERT.
+func (l *lowering) addSpeculativeNode(node *logical.Node) *logical.Node {
+	if !node.IsVolatile {
+		result := l.rewriteJoins(node)
+		l.speculativeNodes[result] = l.rewriteJoins(l.limitJoinInputs(markSpeculative(node)))
+		return result
+	}
+	switch node.Operator.(type) {
+	case logical.Project, logical.Sort, logical.Distinct, logical.Limit, logical.Window:
+		return node.MapInputs(l.addSpeculativeNode)
+	default:
+		return l.rewriteJoins(node)
+	}
+}
+
+// mayGainFromSpeculation spares simple queries the second plan.
+func mayGainFromSpeculation(node *logical.Node, isJoined bool) bool {
+	if scan, conditions := node.SplitScan(); scan != nil {
+		operator := scan.Operator.(logical.Scan)
+		return len(operator.Table.Indexes) > 0 && (isJoined || operator.Indexes != nil && len(conditions) > 0 || slices.ContainsFunc(conditions, isDisjunction))
+	}
+	switch operator := node.Operator.(type) {
+	case logical.Join:
+		if _, index := logical.FindAlternatives(operator.Condition.Conjuncts(), node.Inputs[0].Outputs, node.Inputs[1].Outputs); index >= 0 || node.IsCorrelatedJoin() {
+			return true
+		}
+		isJoined = true
+	case logical.Limit:
+		if _, isSort := node.Inputs[0].Operator.(logical.Sort); isSort && countJoins(node) > 0 {
+			return true
+		}
+	}
+	return slices.ContainsFunc(node.Inputs, func(input *logical.Node) bool { return mayGainFromSpeculation(input, isJoined) })
+}
+
+func isDisjunction(condition *expr.Expr) bool { return condition.Kind == expr.KindOr }
+
+func countJoins(node *logical.Node) (count int) {
+	if _, isJoin := node.Operator.(logical.Join); isJoin {
+		count++
+	}
+	for _, input := range node.Inputs {
+		count += countJoins(input)
+	}
+	return count
+}
+
+// markSpeculative sets IsSpeculative in each Scan of the subtree node.
+func markSpeculative(node *logical.Node) *logical.Node {
+	if scan, isScan := node.Operator.(logical.Scan); isScan {
+		scan.IsSpeculative = true
+		return logical.New(scan, node.Defined)
+	}
+	return node.MapInputs(markSpeculative)
+}
+
+// lowerSpeculation lowers node, whose speculative version is speculativeNode.
+func (l *lowering) lowerSpeculation(node, speculativeNode *logical.Node, r request) stream {
+	delete(l.speculativeNodes, node)
+	result := l.lower(node, r)
+	parameterCount, barrierOperands := l.parameterCount, l.barrierOperands
+	l.speculation = speculation{}
+	speculative := l.lower(speculativeNode, r)
+	if l.barrierOperands = barrierOperands; !l.speculation.isUsed {
+		l.parameterCount = parameterCount
+		return result
+	}
+	layout := l.columns.ListColumns(r.columns.Intersect(node.Outputs))
+	toLayout := func(s stream) *plan.Node {
+		s = s.gatherFor(r)
+		return newProject(s.node, l.newCompiler(s.layout).ApplyAll(layout))
+	}
+	budget := max((estimateCost(node)+l.speculation.expressionCost)/lookupCost, minLookupBudget)
+	return stream{
+		node:   plan.NewSpeculation(toLayout(speculative), toLayout(result), int64(min(budget, 1<<50))),
+		layout: layout, isOrdered: result.isOrdered && speculative.isOrdered,
+	}
+}
