@@ -16,6 +16,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
+
+	"tessel/internal/syncutil"
 )
 
 // The first byte of an engine key tells who owns it.
@@ -95,6 +97,8 @@ type Engine struct {
 	backlog         *backlog
 
 	lastIngestionNumber atomic.Uint64
+	// queuedIngestion is held by the ingestion that adds to Pebble's queue of memtables.
+	queuedIngestion syncutil.Semaphore
 }
 
 // WaitBeforeSync runs Hooks.BeforeSync. The caller must hold no mutex.
@@ -162,7 +166,10 @@ func Open(config Config) (*Engine, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open the engine in %s: %w", config.Directory, err)
 	}
-	engine := &Engine{DB: db, Options: options, Directory: config.Directory, Hooks: config.Hooks, RunInBackground: config.RunInBackground, backlog: backlog}
+	engine := &Engine{
+		DB: db, Options: options, Directory: config.Directory, Hooks: config.Hooks, RunInBackground: config.RunInBackground,
+		backlog: backlog, queuedIngestion: syncutil.NewSemaphore(1),
+	}
 	if engine.RunInBackground == nil {
 		engine.RunInBackground = func(task func()) { task() }
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage"
@@ -55,7 +56,7 @@ func (b *FileBuilder) Finish() ([]byte, error) {
 	return b.content.Data(), err
 }
 
-// FileReader reads the records of an sstable in memory. A method that moves it returns a nil key at the end, and after an
+// FileReader reads the records of an sstable. A method that moves it returns a nil key at the end, and after an
 // error, which Close returns. Keys and values are valid until the next call.
 type FileReader struct {
 	reader     *sstable.Reader
@@ -65,11 +66,34 @@ type FileReader struct {
 }
 
 // OpenFile returns a reader of the result of a FileBuilder.
-func (e *Engine) OpenFile(content []byte) (_ *FileReader, err error) {
-	r := new(FileReader)
-	if r.reader, err = sstable.NewMemReader(content, e.Options.MakeReaderOptions()); err != nil {
+func (e *Engine) OpenFile(content []byte) (*FileReader, error) {
+	reader, err := sstable.NewMemReader(content, e.Options.MakeReaderOptions())
+	if err != nil {
 		return nil, err
 	}
+	return newFileReader(reader)
+}
+
+// openPath returns a reader of the sstable at path.
+func (e *Engine) openPath(ctx context.Context, path string) (*FileReader, error) {
+	file, err := e.Options.FS.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	readable, err := sstable.NewSimpleReadable(file)
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	reader, err := sstable.NewReader(ctx, readable, e.Options.MakeReaderOptions())
+	if err != nil {
+		return nil, errors.Join(err, readable.Close())
+	}
+	return newFileReader(reader)
+}
+
+// newFileReader closes reader if it fails.
+func newFileReader(reader *sstable.Reader) (_ *FileReader, err error) {
+	r := &FileReader{reader: reader}
 	if r.properties, err = r.reader.ReadPropertiesBlock(context.Background(), nil); err == nil {
 		r.iterator, err = r.reader.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
 	}
@@ -147,6 +171,60 @@ func (e *Engine) IngestFile(batch *pebble.Batch, file DurableFile) (err error) {
 		return err
 	}
 	return e.Ingest(context.Background(), []string{path})
+}
+
+// Ingest is pebble.DB.Ingest for files of point keys, and does not make other writers wait for a flush.
+//
+// Pebble queues files that overlap a memtable behind that. If its queue has stopMemTableCount elements, it flushes instead,
+// and commits no batch meanwhile. Earlier ingestions count, and so do the small memtables with which an engine starts.
+func (e *Engine) Ingest(ctx context.Context, paths []string) error {
+	bounds, err := e.readFileBounds(ctx, paths)
+	if err != nil {
+		return err
+	}
+	if e.overlapsMemTables(bounds) {
+		if err := e.queuedIngestion.Acquire(ctx); err != nil {
+			return err
+		}
+		defer e.queuedIngestion.Release()
+		// The current memtable may fill before the ingestion.
+		if e.Metrics().MemTable.Count+1 >= stopMemTableCount {
+			if err := e.Flush(); err != nil {
+				return err
+			}
+		}
+	}
+	return e.DB.Ingest(ctx, paths)
+}
+
+// readFileBounds returns a range for each sstable at paths that has records.
+func (e *Engine) readFileBounds(ctx context.Context, paths []string) (bounds []pebble.KeyRange, err error) {
+	comparer := e.Options.Comparer
+	for _, path := range paths {
+		records, err := e.openPath(ctx, path)
+		if err != nil {
+			return nil, err
+		}
+		// The methods of records also read the value, which a snapshot's file may not have beside its key.
+		if first := records.iterator.First(); first != nil {
+			startKey := slices.Clone(first.K.UserKey)
+			if last := records.iterator.Last(); last != nil {
+				bounds = append(bounds, pebble.KeyRange{Start: startKey, End: comparer.ImmediateSuccessor(nil, comparer.Split.Prefix(last.K.UserKey))})
+			}
+		}
+		if err := records.Close(); err != nil {
+			return nil, err
+		}
+	}
+	return bounds, nil
+}
+
+// overlapsMemTables reports whether an element of Pebble's queue of memtables may have a key in bounds.
+func (e *Engine) overlapsMemTables(bounds []pebble.KeyRange) bool {
+	snapshot := e.NewEventuallyFileOnlySnapshot(bounds)
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel() // A snapshot without such keys needs no wait, and any other returns the error of ctx.
+	return errors.Join(snapshot.WaitForFileOnlySnapshot(ctx, 0), snapshot.Close()) != nil
 }
 
 // WriteFile creates and syncs a file with content.
