@@ -2,6 +2,8 @@ package server
 
 import (
 	"context"
+	"errors"
+	"runtime"
 	"sync"
 	"time"
 
@@ -43,8 +45,15 @@ func (n *node) serveSQL(ctx context.Context, router *routing.Router, peerServer 
 		spillDirectory = &spill.Directory{FS: n.newReservingFS(), Path: config.DataDir, Limit: spillLimit}
 	}
 	var throttle *admission.Throttle
+	var gate *admission.Gate
 	if n.ownsProcess() {
 		throttle = admission.NewThrottle(exec.GetMaxWorkerCount())
+		marker, err := admission.NewPollMarker()
+		if err != nil {
+			return err
+		}
+		gate = admission.NewGate(runtime.GOMAXPROCS(0))
+		n.tasks.Go(func() error { return errors.Join(gate.Run(ctx, marker.Wait), marker.Close()) })
 	}
 	scheduler := n.startScheduler()
 	transactions := txn.NewClient(n.meta, router, config.Logger, n.registry)
@@ -86,6 +95,7 @@ func (n *node) serveSQL(ctx context.Context, router *routing.Router, peerServer 
 	engine := session.NewEngine(session.Config{
 		Cluster:            cluster,
 		Throttle:           throttle,
+		Gate:               gate,
 		AllowsCommitFaults: config.AllowsCommitFaults,
 		SpillDirectory:     spillDirectory,
 		QueryMemoryLimit:   memoryLimit / 100 * gatewayQueryMemoryPercent,

@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"tessel/internal/admission"
 	"tessel/internal/clustererror"
 	"tessel/internal/protocol"
 	"tessel/internal/sql/catalog"
@@ -39,6 +40,7 @@ func (s *Session) commit(ctx context.Context) error {
 		err = s.buildCommitted(ctx, snapshot)
 	}
 	s.endTransaction(err == nil)
+	_ = s.engine.config.Gate.Wait(ctx, admission.GateResponse) // A cancellation must not replace the commit's result.
 	for i := 0; i < len(loadedIDs) && err == nil; i++ {
 		s.engine.config.Catalog.Loads.WaitForLoadedSegments(ctx, loadedIDs[i])
 	}

@@ -26,6 +26,8 @@ type Config struct {
 	QueryMemoryLimit int64
 	// Throttle is nil if long statements never yield their processors.
 	Throttle *admission.Throttle
+	// Gate is nil if sessions never yield to the messages of other nodes.
+	Gate *admission.Gate
 	// SpillDirectory is nil if queries may not use temporary files.
 	SpillDirectory *spill.Directory
 	// AllowsCommitFaults lets sessions pause and abandon their commits, for tests.

@@ -142,6 +142,9 @@ func (x *execution) acquireSnapshot() error {
 	s, previousReadTS := x.session, x.session.lastReadTS
 	switch {
 	case s.transaction.snapshot == nil:
+		if err := x.waitAtGate(); err != nil {
+			return err
+		}
 		s.transaction.firstCall, x.hasOpenedTransaction = x.call, true
 		s.saveInitialState()
 		opened, err := x.openTransaction()
