@@ -26,6 +26,7 @@ type connection struct {
 	socket   net.Conn
 	reader   *socketReader
 	messages messageReader
+	buffered bufferedMessages
 	backend  *pgproto3.Backend
 	output   output
 	session  *session.Session
@@ -38,7 +39,8 @@ type connection struct {
 	// queuedBytes is the size of the parameters that were bound since queue was last empty.
 	queuedBytes int
 	// lastBind is set from a Bind until the next message other than Describe has been handled.
-	lastBind *boundPortal
+	lastBind    *boundPortal
+	bindStorage boundPortal
 	// isReplication is set if the client may send the commands of the replication protocol.
 	isReplication bool
 	// isSkipping is set from an error in the extended protocol until the next Sync.
@@ -189,7 +191,10 @@ func (c *connection) sendReadyForQuery() {
 	})
 	c.output.send(&pgproto3.ReadyForQuery{TxStatus: byte(c.session.GetStatus())})
 	c.flushOutput()
-	c.isIdle.Store(c.session.GetStatus() == session.Idle)
+	isIdle := c.session.GetStatus() == session.Idle
+	if c.isIdle.Store(isIdle); isIdle {
+		c.output.recycleResults()
+	}
 }
 
 // flushOutput sends all responses. A failure stays in output.err and ends the connection.

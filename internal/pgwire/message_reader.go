@@ -63,6 +63,14 @@ func (c *connection) receive() (pgproto3.FrontendMessage, error) {
 	if err != nil {
 		return nil, err
 	}
+	if input, size := c.messages.input, c.messages.remainingBytes; size <= input.Buffered() {
+		encoded, _ := input.Peek(size) // Neither call fails for buffered bytes.
+		// beginMessage rounds up an invalid length.
+		if message := c.buffered.decode(messageType, encoded[messageHeaderBytes:]); message != nil && int(binary.BigEndian.Uint32(encoded[1:])) == size-1 {
+			_, _ = input.Discard(size)
+			return message, nil
+		}
+	}
 	if size := c.messages.remainingBytes; size > maxUnchargedMessageBytes && size <= messageHeaderBytes+maxMessageBytes {
 		demand := admission.Demand{SizeBytes: memoryPerMessageByte * int64(size), StartTime: time.Now()}
 		if refusal := c.messageMemory.Reserve(c.session.Context(), demand); refusal != nil {

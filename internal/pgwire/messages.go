@@ -108,7 +108,8 @@ func (c *connection) finishExchange() {
 }
 
 func (c *connection) enqueue(portal *session.Portal, rowLimit int, isSimpleQuery bool) {
-	writer := &result{connection: c, isSimpleQuery: isSimpleQuery, formats: portal.ResultFormats, bindResponseBytes: c.takeBindResponseBytes()}
+	writer := spareResults.Get()
+	*writer = result{connection: c, isSimpleQuery: isSimpleQuery, formats: portal.ResultFormats, bindResponseBytes: c.takeBindResponseBytes()}
 	c.output.reserve(writer)
 	c.queue = append(c.queue, session.Request{Portal: portal, RowLimit: rowLimit, Writer: writer})
 }
@@ -167,7 +168,8 @@ func (c *connection) handleBind(message *pgproto3.Bind) (err error) {
 	if err := c.session.Bind(message.DestinationPortal, prepared, parameters, message.ResultFormatCodes); err != nil {
 		return err
 	}
-	c.lastBind = &boundPortal{name: message.DestinationPortal, isQuery: prepared.IsQuery(), responseOffset: len(c.output.tail)}
+	c.bindStorage = boundPortal{name: message.DestinationPortal, isQuery: prepared.IsQuery(), responseOffset: len(c.output.tail)}
+	c.lastBind = &c.bindStorage
 	c.output.send(&pgproto3.BindComplete{})
 	return nil
 }

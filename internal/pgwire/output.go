@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"tessel/internal/sqlerror"
+	"tessel/internal/syncutil"
 )
 
 const (
@@ -31,6 +32,8 @@ type output struct {
 	getTimeout func() time.Duration
 	results    []*result
 	tail       []byte
+	// sentResults has some of those that have left results. A transaction may still refer to them.
+	sentResults []*result
 	// resultBytes is the total length of the results' preceding and own bytes.
 	resultBytes int
 	freeBuffers [][]byte
@@ -110,8 +113,24 @@ func (o *output) gatherResults(count int) {
 		o.releaseBuffer(r.preceding)
 		o.releaseBuffer(r.own)
 		r.preceding, r.own, r.savedStatements = nil, nil, nil
+		if len(o.sentResults) < maxRetainedBufferCount && r.columns == nil {
+			o.sentResults = append(o.sentResults, r)
+		}
 	}
 	o.results = slices.Delete(o.results, 0, count)
+}
+
+// spareResults holds zero values.
+var spareResults syncutil.Recycler[result]
+
+// recycleResults requires that the session has no transaction.
+func (o *output) recycleResults() {
+	for _, r := range o.sentResults {
+		*r = result{}
+		spareResults.Put(r)
+	}
+	clear(o.sentResults)
+	o.sentResults = o.sentResults[:0]
 }
 
 func (o *output) gatherResult(r *result) {

@@ -13,6 +13,7 @@ import (
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/session/dml"
 	"tessel/internal/sql/session/sqltxn"
+	"tessel/internal/syncutil"
 	"tessel/internal/txn"
 )
 
@@ -45,7 +46,20 @@ func (s *Session) saveInitialState() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.transaction.initial = nil
-	s.transaction.initial = new(initialState{connection: s.connectionState, transaction: s.transaction}.clone())
+	initial := initialStates.Get()
+	*initial = initialState{connection: s.connectionState, transaction: s.transaction}.clone()
+	s.transaction.initial = initial
+}
+
+// initialStates holds zero values.
+var initialStates syncutil.Recycler[initialState]
+
+// recycle follows the end of the transaction of i, which may be nil.
+func (i *initialState) recycle() {
+	if i != nil {
+		*i = initialState{}
+		initialStates.Put(i)
+	}
 }
 
 func (s *Session) restoreInitialState() {

@@ -105,6 +105,7 @@ func (s *Session) endTransaction(isCommitted bool) {
 	s.releaseForeignKeyMemory()
 	s.settings = t.block.End(isCommitted)
 	t.log.Reset()
+	t.initial.recycle()
 	*t = transaction{log: t.log}
 }
 
