@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -80,17 +81,25 @@ func (p *Pool) Acquire(ctx context.Context) (conn *pgxpool.Conn, err error) {
 	return conn, err
 }
 
-// Connect opens up to connectionCount connections ahead of their use. It ignores failures, which
-// the next Acquire reports.
+// Connect opens up to connectionCount connections ahead of their use, however long that takes: a load that has to open
+// thousands at once may never recover. It gives up on a server at its first failure, which the next Acquire reports.
 func (p *Pool) Connect(ctx context.Context, connectionCount int) {
-	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
-	defer cancel()
-	connections := make([]*pgxpool.Conn, min(connectionCount, int(p.servers[0].Config().MaxConns)*len(p.servers)))
-	var group errgroup.Group
+	var servers sync.WaitGroup
+	for _, server := range p.servers {
+		servers.Go(func() { connectServer(ctx, server, (connectionCount+len(p.servers)-1)/len(p.servers)) })
+	}
+	servers.Wait()
+}
+
+func connectServer(ctx context.Context, server *pgxpool.Pool, connectionCount int) {
+	connections := make([]*pgxpool.Conn, min(connectionCount, int(server.Config().MaxConns)))
+	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(connectConcurrency)
 	for i := range connections {
 		group.Go(func() (err error) {
-			connections[i], err = p.Acquire(ctx)
+			ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+			defer cancel()
+			connections[i], err = server.Acquire(ctx)
 			return err
 		})
 	}

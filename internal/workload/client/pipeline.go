@@ -1,15 +1,18 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"strconv"
 	"sync"
 	"sync/atomic"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/jackc/pgx/v5/pgtype"
 )
 
@@ -23,9 +26,13 @@ type Pipeline struct {
 }
 
 type argumentEncoder struct {
-	builder pgx.ExtendedQueryBuilder
-	types   *pgtype.Map
+	builder  pgx.ExtendedQueryBuilder
+	types    *pgtype.Map
+	messages []byte
 }
+
+// describeAndExecute holds both messages for the unnamed portal, without a row limit.
+const describeAndExecute, syncMessage = "D\x00\x00\x00\x06P\x00" + "E\x00\x00\x00\x09\x00\x00\x00\x00\x00", "S\x00\x00\x00\x04"
 
 var argumentEncoders = sync.Pool{New: func() any { return &argumentEncoder{types: pgtype.NewMap()} }}
 
@@ -54,22 +61,43 @@ func (p *Pipeline) Prepare(ctx context.Context, conn *pgx.Conn) error {
 }
 
 // Send runs the statements on conn, which Prepare has prepared, and returns the first error. arguments has an element for each statement.
-func (p *Pipeline) Send(ctx context.Context, conn *pgx.Conn, arguments ...[]any) error {
-	var batch pgconn.Batch
-	if err := p.encodeBatch(&batch, arguments); err != nil {
-		return err
+// Their messages must fit the socket's buffer. An error that the server has not sent closes conn, and does not satisfy pgconn.SafeToRetry.
+func (p *Pipeline) Send(ctx context.Context, conn *pgconn.PgConn, arguments ...[]any) error {
+	defer context.AfterFunc(ctx, func() { _ = conn.Conn().Close() })()
+	err := p.writeMessages(conn.Conn(), arguments)
+	var firstErr error
+	for err == nil {
+		var message pgproto3.BackendMessage
+		switch message, err = conn.ReceiveMessage(context.Background()); message := message.(type) {
+		case *pgproto3.ErrorResponse:
+			firstErr = cmp.Or(firstErr, error(pgconn.ErrorResponseToPgError(message)))
+		case *pgproto3.ReadyForQuery:
+			return firstErr
+		}
 	}
-	return conn.PgConn().ExecBatch(ctx, &batch).Close()
+	_ = conn.Close(ctx) // The exchange has failed already.
+	if serverErr, isFatal := errors.AsType[*pgconn.PgError](err); isFatal {
+		return serverErr
+	}
+	// pgconn marks a failed read as safe to retry, although the server may have committed.
+	return fmt.Errorf("exchange the messages of a pipeline: %v", cmp.Or(ctx.Err(), err)) //nolint:errorlint
 }
 
-func (p *Pipeline) encodeBatch(batch *pgconn.Batch, arguments [][]any) error {
+func (p *Pipeline) writeMessages(socket io.Writer, arguments [][]any) (err error) {
 	encoder := argumentEncoders.Get().(*argumentEncoder)
 	defer argumentEncoders.Put(encoder)
+	encoder.messages = encoder.messages[:0]
 	for i, description := range *p.descriptions.Load() {
-		if err := encoder.builder.Build(encoder.types, description, arguments[i]); err != nil {
+		if err = encoder.builder.Build(encoder.types, description, arguments[i]); err == nil {
+			bind := pgproto3.Bind{PreparedStatement: description.Name, ParameterFormatCodes: encoder.builder.ParamFormats, Parameters: encoder.builder.ParamValues}
+			encoder.messages, err = bind.Encode(encoder.messages)
+		}
+		if err != nil {
 			return fmt.Errorf("encode the arguments of %s: %w", description.SQL, err)
 		}
-		batch.ExecStatement(description, encoder.builder.ParamValues, encoder.builder.ParamFormats, nil)
+		encoder.messages = append(encoder.messages, describeAndExecute...)
 	}
-	return nil
+	encoder.messages = append(encoder.messages, syncMessage...)
+	_, err = socket.Write(encoder.messages)
+	return err
 }

@@ -266,6 +266,8 @@ func (r *runner) sendLoad(ctx context.Context, mix []*query, controlPool *client
 	return report
 }
 
+var queueDeadlines, statementDeadlines client.SharedDeadlines
+
 // withConnection calls use with a connection of pool, under the timeouts of an operation.
 func withConnection(ctx context.Context, pool *client.Pool, use func(context.Context, *pgxpool.Conn) error) error {
 	return withConnectionSince(ctx, pool, time.Now(), use)
@@ -273,16 +275,12 @@ func withConnection(ctx context.Context, pool *client.Pool, use func(context.Con
 
 // withConnectionSince is withConnection for an operation that has waited since arrivalTime.
 func withConnectionSince(ctx context.Context, pool *client.Pool, arrivalTime time.Time, use func(context.Context, *pgxpool.Conn) error) error {
-	queueCtx, cancel := context.WithDeadline(ctx, arrivalTime.Add(queueTimeout))
-	conn, err := pool.Acquire(queueCtx)
-	cancel()
+	conn, err := pool.Acquire(queueDeadlines.GetContext(ctx, arrivalTime.Add(queueTimeout)))
 	if err != nil {
 		return fmt.Errorf("no connection: %w", err)
 	}
 	defer conn.Release()
-	ctx, cancel = context.WithTimeout(ctx, statementTimeout)
-	defer cancel()
-	return use(ctx, conn)
+	return use(statementDeadlines.GetContext(ctx, time.Now().Add(statementTimeout)), conn)
 }
 
 // sendTransfer commits a transfer, after settingsSQL unless that is empty, and records its outcome.

@@ -46,7 +46,7 @@ func newTransferPipeline() *client.Pipeline {
 
 // sendPipeline sends the transaction of t as one pipeline.
 func (r *runner) sendPipeline(ctx context.Context, conn *pgx.Conn, t transfer) error {
-	return r.transferPipeline.Send(ctx, conn, nil, []any{t.Amount, t.DebitAccountID}, []any{t.Amount, t.MerchantID}, t.listTransferArguments(), t.listEntryArguments(), nil)
+	return r.transferPipeline.Send(ctx, conn.PgConn(), nil, []any{t.Amount, t.DebitAccountID}, []any{t.Amount, t.MerchantID}, t.listTransferArguments(), t.listEntryArguments(), nil)
 }
 
 func (t *transfer) listTransferArguments() []any {
