@@ -155,9 +155,11 @@ type PrewriteResult struct {
 	Status   CommandStatus `protobuf:"varint,1,opt,name=status,proto3,enum=tessel.CommandStatus" json:"status,omitempty"`
 	Failures []*KeyFailure `protobuf:"bytes,2,rep,name=failures,proto3" json:"failures,omitempty"`
 	// What the store knows of the regions of the unavailable keys.
-	Routes        []*RegionRoute `protobuf:"bytes,3,rep,name=routes,proto3" json:"routes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Routes []*RegionRoute `protobuf:"bytes,3,rep,name=routes,proto3" json:"routes,omitempty"`
+	// The time from the owner's request to this result, which excludes all waits in gateways. 0 if unknown.
+	StoreLatencyNanoseconds int64 `protobuf:"varint,4,opt,name=store_latency_nanoseconds,json=storeLatencyNanoseconds,proto3" json:"store_latency_nanoseconds,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *PrewriteResult) Reset() {
@@ -209,6 +211,13 @@ func (x *PrewriteResult) GetRoutes() []*RegionRoute {
 		return x.Routes
 	}
 	return nil
+}
+
+func (x *PrewriteResult) GetStoreLatencyNanoseconds() int64 {
+	if x != nil {
+		return x.StoreLatencyNanoseconds
+	}
+	return 0
 }
 
 // KeyFailure is the status of the mutations at the indexes [from, to) of a prewrite.
@@ -726,11 +735,12 @@ const file_batch_proto_rawDesc = "" +
 	"\x13timeout_nanoseconds\x18\x04 \x01(\x03R\x12timeoutNanoseconds\x12)\n" +
 	"\x10tick_nanoseconds\x18\x05 \x01(\x03R\x0ftickNanoseconds\"@\n" +
 	"\fBatchResults\x120\n" +
-	"\aresults\x18\x01 \x03(\v2\x16.tessel.PrewriteResultR\aresults\"\x9c\x01\n" +
+	"\aresults\x18\x01 \x03(\v2\x16.tessel.PrewriteResultR\aresults\"\xd8\x01\n" +
 	"\x0ePrewriteResult\x12-\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x15.tessel.CommandStatusR\x06status\x12.\n" +
 	"\bfailures\x18\x02 \x03(\v2\x12.tessel.KeyFailureR\bfailures\x12+\n" +
-	"\x06routes\x18\x03 \x03(\v2\x13.tessel.RegionRouteR\x06routes\"y\n" +
+	"\x06routes\x18\x03 \x03(\v2\x13.tessel.RegionRouteR\x06routes\x12:\n" +
+	"\x19store_latency_nanoseconds\x18\x04 \x01(\x03R\x17storeLatencyNanoseconds\"y\n" +
 	"\n" +
 	"KeyFailure\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12\x0e\n" +

@@ -86,6 +86,7 @@ func (m *PrewriteResult) CloneVT() *PrewriteResult {
 	}
 	r := new(PrewriteResult)
 	r.Status = m.Status
+	r.StoreLatencyNanoseconds = m.StoreLatencyNanoseconds
 	if rhs := m.Failures; rhs != nil {
 		tmpContainer := make([]*KeyFailure, len(rhs))
 		for k, v := range rhs {
@@ -479,6 +480,11 @@ func (m *PrewriteResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StoreLatencyNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoreLatencyNanoseconds))
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.Routes) > 0 {
 		for iNdEx := len(m.Routes) - 1; iNdEx >= 0; iNdEx-- {
@@ -1072,6 +1078,9 @@ func (m *PrewriteResult) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.StoreLatencyNanoseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StoreLatencyNanoseconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1697,6 +1706,25 @@ func (m *PrewriteResult) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoreLatencyNanoseconds", wireType)
+			}
+			m.StoreLatencyNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StoreLatencyNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2,29 +2,30 @@ package batch
 
 import (
 	"math"
-	"slices"
 	"sync"
 	"time"
 
 	"tessel/internal/protocol"
-	"tessel/internal/routing"
 )
 
 // A member needs credits at the leader of each of its keys before it locks any. Credits stand for rows and for prewrites, and return with the
-// store's answer. Each window of a gateway at a store is a minimum, plus what the store has answered during the last targetQueueDelay.
-// By Little's law, the store's queue is then about that long in any overload. The excess waits in the gateway, and forms larger batches.
+// store's answer. Each window of a gateway at a store is a minimum, plus what the store answers during targetQueueDelay and the time that
+// a prewrite spends outside the store. By Little's law, the store's queue is then about targetQueueDelay in any overload, however slow
+// the gateways are. The excess waits in the gateway, and forms larger batches.
 const (
 	targetQueueDelay = 250 * time.Millisecond
 	// The minimum window for rows is the gateway's share of sharedMinRowWindow, and at least smallestMinRowWindow.
-	sharedMinRowWindow, smallestMinRowWindow = 256, 16
+	sharedMinRowWindow, smallestMinRowWindow = 1024, 64
 	minPrewriteWindow                        = 8
-	// A row costs one credit more for each bytesPerCredit.
-	bytesPerCredit = 512
+	// A row costs one credit, and one more for each bytesPerCredit. The first row of a batch in a region also pays for their log entry.
+	bytesPerCredit, entryCredits = 256, 3
+	// maxTransitDelay bounds the time outside the store that enlarges a window. A longer one is a stall, which the next prewrite will not meet.
+	maxTransitDelay = 2 * targetQueueDelay
+	// maxWindowGrowth bounds the window that one fast answer opens, as a multiple of its credits.
+	maxWindowGrowth = 8
 	// creditTimeout ends a grant if the store has answered for a part of it or for a later one, so that one unavailable region does not
 	// stop the other regions of its store. A store that answers nothing gets no more.
 	creditTimeout = 500 * time.Millisecond
-	// fullBatchBytes is the size at which a batch takes no more members.
-	fullBatchBytes = 2 << 20
 )
 
 // creditTable holds one gateway's windows. It is safe for concurrent use, and the zero value is ready.
@@ -41,6 +42,8 @@ type storeCredits struct {
 	updateTime time.Time
 	// answeredTime is the time of the latest grant with an answer.
 	answeredTime time.Time
+	// transitDelay is the part of the latest answer's round trip that was outside the store.
+	transitDelay time.Duration
 }
 
 // window counts one kind of credits.
@@ -50,8 +53,8 @@ type window struct {
 	answeredCredits float64
 }
 
-func (w *window) isFull(minWindow int) bool {
-	return float64(w.heldCredits-minWindow) >= w.answeredCredits
+func (w *window) isFull(minWindow int, transitDelay time.Duration) bool {
+	return float64(w.heldCredits-minWindow) >= w.answeredCredits*float64(targetQueueDelay+transitDelay)/float64(targetQueueDelay)
 }
 
 // grant is the credits of one batch at one store.
@@ -67,59 +70,6 @@ type grant struct {
 
 // grantSet has a batch's grants by store.
 type grantSet map[protocol.NodeID]*grant
-
-// findStores sets the storeIDs of each member, unless they are younger than targetQueueDelay. The leaders of an overloaded store move.
-func findStores(routes *routing.Table, waiting []*member, now time.Time) {
-	for i := range waiting {
-		if now.Sub(waiting[i].routeTime) < targetQueueDelay {
-			continue
-		}
-		waiting[i].storeIDs, waiting[i].routeTime = make([]protocol.NodeID, len(waiting[i].Mutations)), now
-		var region *routing.Region
-		for j := range waiting[i].Mutations {
-			if key := waiting[i].Mutations[j].Key; region == nil || !region.Span.ContainsKey(key) {
-				region = routes.Find(key)
-			}
-			if region != nil {
-				waiting[i].storeIDs[j] = region.Leader
-			}
-		}
-	}
-}
-
-// admit divides waiting, whose storage it reuses, into the members of the next batch and the rest. Both keep their order.
-func (t *creditTable) admit(waiting []*member, gatewayCount int, now time.Time) (admitted, rest []*member, grants grantSet) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	minRowWindow, sizeBytes := max(sharedMinRowWindow/gatewayCount, smallestMinRowWindow), 0
-	grants = grantSet{}
-	isFull := func(storeID protocol.NodeID) bool {
-		store, granted := t.getStore(storeID, now), grants[storeID]
-		switch {
-		case storeID == 0:
-			return false // A key without a leader fails at once, and its member then waits for the region.
-		case granted == nil:
-			return store.rows.isFull(minRowWindow) || store.prewrites.isFull(minPrewriteWindow)
-		default:
-			// One batch with the whole window would be answered at once, and so enlarge the window each time.
-			return store.rows.isFull(minRowWindow) || float64(2*granted.rowCredits-minRowWindow) >= store.rows.answeredCredits
-		}
-	}
-	rest = slices.DeleteFunc(waiting, func(candidate *member) bool {
-		if sizeBytes >= fullBatchBytes || slices.ContainsFunc(candidate.storeIDs, isFull) {
-			return false
-		}
-		for i, storeID := range candidate.storeIDs {
-			if grants[storeID] == nil {
-				grants[storeID] = t.getStore(storeID, now).addGrant(now)
-			}
-			grants[storeID].addRow(1 + len(candidate.Mutations[i].Value)/bytesPerCredit)
-		}
-		admitted, sizeBytes = append(admitted, candidate), sizeBytes+candidate.SizeBytes
-		return true
-	})
-	return admitted, rest, grants
-}
 
 func (t *creditTable) getStore(storeID protocol.NodeID, now time.Time) *storeCredits {
 	store := t.stores[storeID]
@@ -173,8 +123,8 @@ func (g *grant) end() {
 	g.hasEnded = true
 }
 
-// recordAnswer returns the credits of g, which may be nil, except for pendingShare of its rows.
-func (t *creditTable) recordAnswer(g *grant, pendingShare float64, now time.Time) {
+// recordAnswer returns the credits of g, which may be nil, except for pendingShare of its rows. storeLatency is 0 if unknown.
+func (t *creditTable) recordAnswer(g *grant, pendingShare float64, storeLatency time.Duration, now time.Time) {
 	if g == nil {
 		return
 	}
@@ -184,7 +134,15 @@ func (t *creditTable) recordAnswer(g *grant, pendingShare float64, now time.Time
 		g.store.answeredTime = g.time
 	}
 	pendingRowCredits := min(int(float64(g.rowCredits)*pendingShare), g.pendingRowCredits)
-	if g.store.rows.answeredCredits += float64(g.pendingRowCredits - pendingRowCredits); g.isPrewritePending {
+	growth := 0.0
+	if storeLatency > 0 {
+		g.store.transitDelay = min(max(now.Sub(g.time)-storeLatency, 0), maxTransitDelay)
+		growth = min(float64(targetQueueDelay)/float64(storeLatency), maxWindowGrowth)
+	}
+	// The store's capacity is at least this answer's rows in storeLatency, whatever a stall or a pause has left of the recent rate.
+	rows := &g.store.rows
+	rows.answeredCredits = max(rows.answeredCredits+float64(g.pendingRowCredits-pendingRowCredits), growth*float64(g.rowCredits-pendingRowCredits))
+	if g.isPrewritePending {
 		g.store.prewrites.answeredCredits++
 	}
 	g.countHeldCredits(-1)

@@ -1,95 +1,233 @@
 package batch
 
 import (
+	"encoding/binary"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"tessel/internal/knownbug"
+	"tessel/internal/keys"
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
+	"tessel/internal/routing"
 )
 
-// newMembers returns count members that each write one row on each of the stores.
-func newMembers(count int, storeIDs ...protocol.NodeID) (members []*member) {
-	for range count {
-		members = append(members, &member{Request: Request{Mutations: make([]mvcc.Mutation, len(storeIDs))}, storeIDs: storeIDs})
+// minColdRowCount is the minimum window of a single gateway, for rows that each have a region of their own.
+const minColdRowCount = sharedMinRowWindow / (1 + entryCredits)
+
+// creditFixture is the credits of one gateway, and the members that wait for them.
+type creditFixture struct {
+	*waitQueue
+	routes       routing.Table
+	regionCount  uint64
+	gatewayCount int
+	now          time.Time
+}
+
+func newCreditFixture(gatewayCount int) *creditFixture {
+	return &creditFixture{waitQueue: newWaitQueue(&creditTable{}), gatewayCount: gatewayCount, now: time.Now()}
+}
+
+func getRegionKey(regionID uint64) keys.Key { return binary.BigEndian.AppendUint64(nil, regionID) }
+
+func (f *creditFixture) setLeader(regionID uint64, storeID protocol.NodeID, term uint64) {
+	f.routes.Insert(&protocol.RegionRoute{
+		Region:       &protocol.RegionDescriptor{RegionId: regionID, StartKey: getRegionKey(regionID), EndKey: getRegionKey(regionID + 1), Epoch: 1},
+		LeaderNodeId: uint64(storeID), LeaderTerm: term,
+	})
+}
+
+// newHotMembers returns count members that each write one row on each of the stores, all in the same new regions.
+func (f *creditFixture) newHotMembers(count int, storeIDs ...protocol.NodeID) (members []*member) {
+	var mutations []mvcc.Mutation
+	for _, storeID := range storeIDs {
+		f.regionCount++
+		f.setLeader(f.regionCount, storeID, 1)
+		mutations = append(mutations, mvcc.Mutation{Key: getRegionKey(f.regionCount)})
+	}
+	for i := range count {
+		members = append(members, &member{Request: Request{Mutations: mutations}})
+		members[i].findRegions(&f.routes, f.now)
 	}
 	return members
 }
 
-func TestSilentStoreDelaysOnlyItsOwnWritersUntilItAnswers(t *testing.T) {
-	var credits creditTable
-	now := time.Now()
-	admitted, waiting, _ := credits.admit(newMembers(sharedMinRowWindow+5, 1), 1, now)
-	require.Len(t, admitted, sharedMinRowWindow/2)
-	admitted, waiting, grants := credits.admit(waiting, 1, now)
-	require.Len(t, admitted, sharedMinRowWindow/2)
-
-	admitted, waiting, _ = credits.admit(append(append(waiting, newMembers(1, 1, 2)...), newMembers(3, 2)...), 1, now.Add(creditTimeout-1))
-	require.Len(t, admitted, 3)
-	require.Len(t, waiting, 6)
-	_, waiting, _ = credits.admit(waiting, 1, now.Add(2*creditTimeout))
-	require.Len(t, waiting, 6)
-
-	// The store runs, so the rows that are still pending wait for a region.
-	credits.recordAnswer(grants[1], 1, now.Add(2*creditTimeout))
-	_, waiting, _ = credits.admit(waiting, 1, now.Add(2*creditTimeout+1))
-	require.Empty(t, waiting)
+// newMembers is newHotMembers with a region for each row.
+func (f *creditFixture) newMembers(count int, storeIDs ...protocol.NodeID) (members []*member) {
+	for range count {
+		members = append(members, f.newHotMembers(1, storeIDs...)...)
+	}
+	return members
 }
 
-// A store takes a fixed time for each prewrite and each row, and 10,000 clients always wait.
+// runTick forms a batch after elapsed.
+func (f *creditFixture) runTick(elapsed time.Duration, arrivals ...*member) ([]*member, grantSet) {
+	f.now = f.now.Add(elapsed)
+	return f.admit(arrivals, &f.routes, f.gatewayCount, f.now)
+}
+
+func TestSilentStoreDelaysOnlyItsOwnWritersUntilItAnswers(t *testing.T) {
+	f := newCreditFixture(1)
+	admitted, _ := f.runTick(0, f.newMembers(minColdRowCount+5, 1)...)
+	require.Len(t, admitted, minColdRowCount/2)
+	admitted, grants := f.runTick(0)
+	require.Len(t, admitted, minColdRowCount/2)
+
+	admitted, _ = f.runTick(creditTimeout-1, append(f.newMembers(1, 1, 2), f.newMembers(3, 2)...)...)
+	require.Len(t, admitted, 3)
+	require.Equal(t, 6, f.memberCount)
+	f.runTick(creditTimeout + 1)
+	require.Equal(t, 6, f.memberCount)
+
+	// The store runs, so the rows that are still pending wait for a region.
+	f.credits.recordAnswer(grants[1], 1, 2*creditTimeout, f.now)
+	f.runTick(1)
+	require.Zero(t, f.memberCount)
+}
+
+// storeModel answers its requests in order. It takes a fixed time for each prewrite and each row.
+type storeModel struct {
+	prewriteCost, rowCost time.Duration
+	// transitDelay passes between the store's answer and its arrival at the gateway.
+	transitDelay time.Duration
+
+	requests                     []modelRequest
+	idleTime                     time.Time
+	busyDuration, longestLatency time.Duration
+}
+
+type modelRequest struct {
+	members    []*member
+	granted    *grant
+	latency    time.Duration
+	answerTime time.Time
+}
+
+// runTick passes the answers of the tick to f, and sends the next batch. With isClosedLoop, the answered members arrive again.
+func (s *storeModel) runTick(f *creditFixture, tick time.Duration, isClosedLoop bool, arrivals ...*member) {
+	for ; len(s.requests) > 0 && !s.requests[0].answerTime.After(f.now.Add(tick)); s.requests = s.requests[1:] {
+		answered := s.requests[0]
+		if f.credits.recordAnswer(answered.granted, 0, answered.latency, answered.answerTime); isClosedLoop {
+			arrivals = append(arrivals, answered.members...)
+		}
+	}
+	if admitted, grants := f.runTick(tick, arrivals...); len(admitted) > 0 {
+		serviceTime := s.prewriteCost + time.Duration(len(admitted))*s.rowCost
+		latency := max(s.idleTime.Sub(f.now), 0) + serviceTime
+		s.idleTime, s.busyDuration, s.longestLatency = f.now.Add(latency), s.busyDuration+serviceTime, max(s.longestLatency, latency)
+		s.requests = append(s.requests, modelRequest{admitted, grants[1], latency, s.idleTime.Add(s.transitDelay)})
+	}
+}
+
+// 10,000 clients always wait.
 func TestOverloadedStoreStaysBusyWithAShortQueue(t *testing.T) {
-	for name, cost := range map[string]struct{ prewrite, row, extraDelay time.Duration }{
-		"slow machine": {prewrite: 5 * time.Millisecond, row: 700 * time.Microsecond, extraDelay: sharedMinRowWindow * 700 * time.Microsecond},
-		"slow rows":    {row: 100 * time.Microsecond}, "slow prewrites": {prewrite: 20 * time.Millisecond, row: 20 * time.Microsecond},
+	for name, test := range map[string]struct {
+		store      storeModel
+		extraDelay time.Duration
+	}{
+		"slow machine":   {storeModel{prewriteCost: 5 * time.Millisecond, rowCost: 700 * time.Microsecond}, 256 * 700 * time.Microsecond},
+		"slow rows":      {store: storeModel{rowCost: 100 * time.Microsecond}},
+		"slow prewrites": {store: storeModel{prewriteCost: 20 * time.Millisecond, rowCost: 20 * time.Microsecond}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			const tick, duration, clientCount = 5 * time.Millisecond, 5 * time.Second, 10_000
-			type request struct {
-				members    []*member
-				granted    *grant
-				answerTime time.Time
+			const tick, duration = 5 * time.Millisecond, 5 * time.Second
+			f, store := newCreditFixture(1), test.store
+			store.runTick(f, tick, true, f.newMembers(10_000, 1)...)
+			for range duration/tick - 1 {
+				store.runTick(f, tick, true)
 			}
-			var credits creditTable
-			var queue []request
-			var busyDuration, longestDelay time.Duration
-			start, waiting := time.Now(), newMembers(clientCount, 1)
-			for now, idleTime := start, start; now.Sub(start) < duration; now = now.Add(tick) {
-				for ; len(queue) > 0 && !queue[0].answerTime.After(now); queue = queue[1:] {
-					credits.recordAnswer(queue[0].granted, 0, now)
-					waiting = append(waiting, queue[0].members...)
-				}
-				admitted, rest, grants := credits.admit(waiting, 1, now)
-				if waiting = rest; len(admitted) > 0 {
-					serviceTime := cost.prewrite + time.Duration(len(admitted))*cost.row
-					idleTime = now.Add(max(idleTime.Sub(now), 0) + serviceTime)
-					queue, busyDuration, longestDelay = append(queue, request{admitted, grants[1], idleTime}), busyDuration+serviceTime, max(longestDelay, idleTime.Sub(now))
-				}
-			}
-			require.Greater(t, busyDuration, duration*95/100)
-			require.Less(t, longestDelay, creditTimeout+cost.extraDelay)
+			require.Greater(t, store.busyDuration, duration*95/100)
+			require.Less(t, store.longestLatency, creditTimeout+test.extraDelay)
 		})
 	}
 }
 
-// The store has time to spare, but a gateway that lacks CPU time gets each answer after 360 ms.
+const fleetTick, fleetGatewayCount = 60 * time.Millisecond, 24
+
+// The gateway of an overloaded store gets each answer 300 ms late.
+func TestSlowGatewayKeepsAnOverloadedStoreBusyWithAShortQueue(t *testing.T) {
+	const tickCount = 500
+	f, store := newCreditFixture(fleetGatewayCount), storeModel{rowCost: time.Millisecond, transitDelay: 300 * time.Millisecond}
+	store.runTick(f, fleetTick, true, f.newHotMembers(5000, 1)...)
+	for range tickCount - 1 {
+		store.runTick(f, fleetTick, true)
+	}
+	require.Greater(t, store.busyDuration, tickCount*fleetTick*95/100)
+	require.Less(t, store.longestLatency, creditTimeout+smallestMinRowWindow*store.rowCost)
+}
+
+// The store has time to spare, but a gateway that lacks CPU time gets each answer after 360 or 600 ms.
 func TestSlowGatewayKeepsItsRateAtAnIdleStore(t *testing.T) {
-	if knownbug.ExpectFailure(t, "K631", "members without credits") {
-		return
-	}
-	const tick, latencyTickCount, membersPerTick, gatewayCount = 60 * time.Millisecond, 6, 50, 24
-	var credits creditTable
-	var waiting []*member
-	grants, now := make([]*grant, 200), time.Now()
-	for i := range grants {
-		if now = now.Add(tick); i >= latencyTickCount {
-			credits.recordAnswer(grants[i-latencyTickCount], 0, now)
+	const membersPerTick = 50
+	for _, transitDelay := range []time.Duration{335 * time.Millisecond, 575 * time.Millisecond} {
+		f, store := newCreditFixture(fleetGatewayCount), storeModel{prewriteCost: 25 * time.Millisecond, transitDelay: transitDelay}
+		for range 200 {
+			store.runTick(f, fleetTick, false, f.newMembers(membersPerTick, 1)...)
 		}
-		var granted grantSet
-		_, waiting, granted = credits.admit(append(waiting, newMembers(membersPerTick, 1)...), gatewayCount, now)
-		grants[i] = granted[1]
+		require.Zero(t, f.memberCount, "members without credits at a transitDelay of %v", transitDelay)
 	}
-	require.Less(t, len(waiting), membersPerTick, "members without credits")
+}
+
+// The store has three times the capacity that the gateway needs.
+func TestBacklogOfAStallDrainsAtTheStoresCapacity(t *testing.T) {
+	const membersPerTick, stallTickCount = 200, 15
+	f, store := newCreditFixture(fleetGatewayCount), storeModel{rowCost: fleetTick / membersPerTick / 3, transitDelay: 100 * time.Millisecond}
+	runTicks := func(count int) {
+		for range count {
+			store.runTick(f, fleetTick, false, f.newHotMembers(membersPerTick, 1)...)
+		}
+	}
+	runTicks(50)
+	store.idleTime = f.now.Add(stallTickCount * fleetTick)
+	runTicks(stallTickCount)
+	require.Greater(t, f.memberCount, 5*membersPerTick)
+	runTicks(stallTickCount * 2 / 3) // A store that never idles needs half of the stall's length.
+	require.Zero(t, f.memberCount)
+}
+
+func TestRowsOfOneRegionShareTheCreditsOfTheirLogEntry(t *testing.T) {
+	f := newCreditFixture(1)
+	admitted, _ := f.runTick(0, f.newHotMembers(sharedMinRowWindow, 1)...)
+	require.Len(t, admitted, sharedMinRowWindow/2-entryCredits)
+}
+
+func TestWaitingMembersKeepTheirOrderAcrossStores(t *testing.T) {
+	f := newCreditFixture(1)
+	_, first := f.runTick(0, f.newMembers(minColdRowCount, 1, 2)...)
+	_, second := f.runTick(0)
+	arrivals := slices.Concat(f.newMembers(2, 2), f.newMembers(2, 1, 2), f.newMembers(2, 1), f.newMembers(2, 2, 1))
+	admitted, _ := f.runTick(0, arrivals...)
+	require.Empty(t, admitted)
+
+	f.credits.release(grantSet{1: first[1]})
+	admitted, _ = f.runTick(0)
+	require.Equal(t, arrivals[4:6], admitted)
+	f.credits.release(second)
+	admitted, _ = f.runTick(0)
+	require.Equal(t, slices.Concat(arrivals[:4], arrivals[6:]), admitted)
+}
+
+func TestTickDoesNotVisitTheMembersOfAFullStore(t *testing.T) {
+	f := newCreditFixture(1)
+	f.runTick(0, f.newHotMembers(2*sharedMinRowWindow, 1)...)
+	f.runTick(0)
+	for _, blocked := range f.listMembers() {
+		blocked.regions = nil // A visit panics.
+	}
+	admitted, _ := f.runTick(maxRouteAge-1, f.newMembers(1, 2)...)
+	require.Len(t, admitted, 1)
+	require.Greater(t, f.memberCount, sharedMinRowWindow)
+}
+
+func TestWaitingMembersFollowTheLeaderOfTheirRegion(t *testing.T) {
+	f := newCreditFixture(1)
+	f.runTick(0, f.newMembers(minColdRowCount+3, 1)...)
+	f.runTick(0)
+	f.setLeader(f.regionCount, 2, 2)
+	admitted, grants := f.runTick(maxRouteAge)
+	require.Len(t, admitted, 1)
+	require.Contains(t, grants, protocol.NodeID(2))
+	require.Equal(t, 2, f.memberCount)
 }

@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
 	"tessel/internal/keys"
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
+	"tessel/internal/routing"
 	"tessel/internal/txn/commit"
 )
 
@@ -42,10 +44,13 @@ type member struct {
 
 	// The rest belongs to the queue and then to the batch, until that closes done.
 	done chan struct{}
-	// storeIDs has the leader of each mutation at routeTime, or 0.
-	storeIDs  []protocol.NodeID
+	// regions has the region of each mutation at routeTime, or nil.
+	regions   []*routing.Region
 	routeTime time.Time
-	index     uint32
+	// sequence is the order of arrival. The mutation at blockedIndex is the one for which the member has last lacked credits.
+	sequence     uint64
+	blockedIndex int
+	index        uint32
 	// The member is settled at settleTime, when the answer of lastStoreID brings pendingKeyCount to 0. Until then the batch's mutex guards it.
 	pendingKeyCount int
 	settleTime      time.Time
@@ -57,6 +62,17 @@ type member struct {
 	commitTS           protocol.Timestamp
 	// outcome is what the batch knew when it finished the member, or nil.
 	outcome *protocol.Resolution
+}
+
+func (m *member) findRegions(routes *routing.Table, now time.Time) {
+	m.regions, m.routeTime = slices.Grow(m.regions[:0], len(m.Mutations)), now
+	var region *routing.Region
+	for i := range m.Mutations {
+		if key := m.Mutations[i].Key; region == nil || !region.Span.ContainsKey(key) {
+			region = routes.Find(key)
+		}
+		m.regions = append(m.regions, region)
+	}
 }
 
 // claim reports whether a commit command with limit may include the member.
@@ -91,6 +107,9 @@ func (m *member) fail(err error) {
 // After a failure, outcome releases its locks. That is nil if the batch has sent nothing or the call has not waited for it.
 func (q *Queue) Commit(ctx context.Context, request Request) (commitTS protocol.Timestamp, outcome *protocol.Resolution, err error) {
 	queued := &member{Request: request, ctx: ctx, queueTime: time.Now(), done: make(chan struct{})}
+	if !request.IsUrgent {
+		queued.findRegions(q.Router.Snapshot(), queued.queueTime)
+	}
 	if err := q.waitForBatch(queued); err != nil {
 		return 0, nil, err
 	}

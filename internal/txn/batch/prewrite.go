@@ -127,7 +127,8 @@ func (b *batch) acceptResult(shareIndex int, result *protocol.PrewriteResult) {
 		failures = []*protocol.KeyFailure{{To: uint32(len(answered.isSettled)), Status: result.Status}}
 	}
 	b.settleShare(answered, failures, now)
-	b.queue.credits.recordAnswer(b.grants[answered.Store.ID], float64(answered.pendingCount)/float64(len(answered.isSettled)), now)
+	pendingShare := float64(answered.pendingCount) / float64(len(answered.isSettled))
+	b.queue.credits.recordAnswer(b.grants[answered.Store.ID], pendingShare, time.Duration(result.StoreLatencyNanoseconds), now)
 }
 
 // settleShare settles the keys of answered, except those whose failure is mvcc.StatusPending. The caller holds the mutex.

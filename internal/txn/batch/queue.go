@@ -100,36 +100,31 @@ func (q *Queue) countArrivals(fullMemberCount int) int {
 	return len(q.arrivals)
 }
 
-// takeArrivals appends the arrivals to waiting.
-func (q *Queue) takeArrivals(waiting []*member, isLast bool) []*member {
+func (q *Queue) takeArrivals(isLast bool) (arrivals []*member) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	waiting, q.isClosed = append(waiting, q.arrivals...), isLast
-	clear(q.arrivals)
-	q.arrivals = q.arrivals[:0]
-	return waiting
+	arrivals, q.arrivals, q.isClosed = q.arrivals, make([]*member, 0, len(q.arrivals)), isLast
+	return arrivals
 }
 
 // run forms batches until ctx ends, and then waits for the running ones.
 func (q *Queue) run(ctx context.Context) {
-	// waiting has the members without credits, oldest first.
-	var waiting []*member
+	waiting := newWaitQueue(&q.credits)
 	var lastStartTime time.Time
 	fullMemberCount := minFullMemberCount
 	timer := time.NewTimer(maxFullTick)
 	defer timer.Stop()
 	for ctx.Err() == nil {
 		timer.Stop()
-		if arrivalCount := q.countArrivals(fullMemberCount); len(waiting)+arrivalCount > 0 {
+		if arrivalCount := q.countArrivals(fullMemberCount); waiting.memberCount+arrivalCount > 0 {
 			// The tick assumes that each gateway has as many transactions in progress as this one.
 			gatewayCount := max(q.Router.CountGateways(), 1)
 			tick := computeTick((int(q.memberCount.Load())-1)*gatewayCount, q.Router.CountStores(), gatewayCount)
 			delay := tick - time.Since(lastStartTime)
-			if delay <= 0 || len(waiting) == 0 && arrivalCount >= fullMemberCount {
-				waiting = q.takeArrivals(waiting, false)
-				findStores(q.Router.Snapshot(), waiting, time.Now())
-				admitted, rest, grants := q.credits.admit(waiting, gatewayCount, time.Now())
-				if waiting, lastStartTime, delay = rest, time.Now(), max(tick, minFullTick); len(admitted) > 0 {
+			if delay <= 0 || waiting.memberCount == 0 && arrivalCount >= fullMemberCount {
+				lastStartTime = time.Now()
+				admitted, grants := waiting.admit(q.takeArrivals(false), q.Router.Snapshot(), gatewayCount, lastStartTime)
+				if delay = max(tick, minFullTick); len(admitted) > 0 {
 					fullMemberCount = max(minFullMemberCount, fullMembersPerStore*len(grants))
 					q.batches.Go(func() { q.commitBatch(admitted, tick, grants) })
 					continue
@@ -143,7 +138,7 @@ func (q *Queue) run(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
-	for _, queued := range q.takeArrivals(waiting, true) {
+	for _, queued := range append(waiting.listMembers(), q.takeArrivals(true)...) {
 		queued.err = q.explainTimeout(queued)
 		close(queued.done)
 	}

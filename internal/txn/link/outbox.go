@@ -30,7 +30,8 @@ type storeRequest struct {
 	// waiters is parallel to writes.Prewrites.
 	waiters []waiter
 	// dueTime is the earliest at which any of its contents should be sent.
-	dueTime time.Time
+	dueTime  time.Time
+	sendTime time.Time
 }
 
 // waiter is the destination of a prewrite's result.
@@ -105,27 +106,36 @@ func (o *outbox) sendDueRequests() {
 
 func (l *Links) sendRequest(request *storeRequest) {
 	store := request.store
-	ctx, call, start := l.ctx, routing.Call[protocol.BatchWrites, protocol.BatchResults], time.Now()
+	ctx, call := l.ctx, routing.Call[protocol.BatchWrites, protocol.BatchResults]
+	request.sendTime = time.Now()
 	// No relay passes the callback on. A standby must not call through the owner, which has been silent.
 	if !store.HasFailed() && !store.HasRelays() {
 		call, ctx = routing.CallDirectly, protocol.OwnerAcceptEarlyResults.Offer(ctx, request.acceptEarlyResults)
 	}
 	response, err := call(ctx, store, protocol.StoreWriteBatches, &request.writes)
 	if len(request.waiters) > 0 {
-		l.recordLatency(store, time.Since(start))
+		l.recordLatency(store, time.Since(request.sendTime))
 	}
-	results := response.GetResults()
-	if err != nil || len(results) != len(request.waiters) {
-		results = newResults(len(request.waiters), mvcc.StatusUnavailable)
-	}
-	for i, w := range request.waiters {
-		w.accept(w.index, results[i], true)
+	if results := response.GetResults(); err == nil && len(results) == len(request.waiters) {
+		request.passResults(results, time.Since(request.sendTime), true)
+	} else {
+		request.passResults(newResults(len(request.waiters), mvcc.StatusUnavailable), 0, true)
 	}
 }
 
 func (r *storeRequest) acceptEarlyResults(_ context.Context, early *protocol.BatchResults) (*protocol.BatchResults, error) {
-	for i := 0; i < len(early.Results) && len(early.Results) == len(r.waiters); i++ {
-		r.waiters[i].accept(r.waiters[i].index, early.Results[i], false)
+	if len(early.Results) == len(r.waiters) {
+		r.passResults(early.Results, time.Since(r.sendTime), false)
 	}
 	return &protocol.BatchResults{}, nil
+}
+
+// passResults gives each waiter its result. latency is 0 if the store has not answered.
+func (r *storeRequest) passResults(results []*protocol.PrewriteResult, latency time.Duration, isFinal bool) {
+	for _, result := range results {
+		result.StoreLatencyNanoseconds = int64(latency)
+	}
+	for i, w := range r.waiters {
+		w.accept(w.index, results[i], isFinal)
+	}
 }
