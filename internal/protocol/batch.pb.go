@@ -303,7 +303,9 @@ type ForwardedBatch struct {
 	TimeoutNanoseconds int64         `protobuf:"varint,5,opt,name=timeout_nanoseconds,json=timeoutNanoseconds,proto3" json:"timeout_nanoseconds,omitempty"`
 	TickNanoseconds    int64         `protobuf:"varint,6,opt,name=tick_nanoseconds,json=tickNanoseconds,proto3" json:"tick_nanoseconds,omitempty"`
 	// The sender, which gets an OwnerReport while the call is unfinished.
-	GatewayId     uint64 `protobuf:"varint,7,opt,name=gateway_id,json=gatewayId,proto3" json:"gateway_id,omitempty"`
+	GatewayId uint64 `protobuf:"varint,7,opt,name=gateway_id,json=gatewayId,proto3" json:"gateway_id,omitempty"`
+	// All gateways start their batches when the wall clock is at a multiple of the tick.
+	IsAligned     bool `protobuf:"varint,8,opt,name=is_aligned,json=isAligned,proto3" json:"is_aligned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -385,6 +387,13 @@ func (x *ForwardedBatch) GetGatewayId() uint64 {
 		return x.GatewayId
 	}
 	return 0
+}
+
+func (x *ForwardedBatch) GetIsAligned() bool {
+	if x != nil {
+		return x.IsAligned
+	}
+	return false
 }
 
 // OwnerReport has the results that an owner has received for one gateway since its last report.
@@ -746,7 +755,7 @@ const file_batch_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\rR\x02to\x12-\n" +
 	"\x06status\x18\x03 \x01(\x0e2\x15.tessel.CommandStatusR\x06status\x12\x18\n" +
-	"\amembers\x18\x04 \x01(\fR\amembers\"\xaf\x02\n" +
+	"\amembers\x18\x04 \x01(\fR\amembers\"\xce\x02\n" +
 	"\x0eForwardedBatch\x12(\n" +
 	"\x06header\x18\x01 \x01(\v2\x10.tessel.PrewriteR\x06header\x12\x1b\n" +
 	"\tstore_ids\x18\x02 \x03(\x04R\bstoreIds\x12\x1c\n" +
@@ -755,7 +764,9 @@ const file_batch_proto_rawDesc = "" +
 	"\x13timeout_nanoseconds\x18\x05 \x01(\x03R\x12timeoutNanoseconds\x12)\n" +
 	"\x10tick_nanoseconds\x18\x06 \x01(\x03R\x0ftickNanoseconds\x12\x1d\n" +
 	"\n" +
-	"gateway_id\x18\a \x01(\x04R\tgatewayId\"Y\n" +
+	"gateway_id\x18\a \x01(\x04R\tgatewayId\x12\x1d\n" +
+	"\n" +
+	"is_aligned\x18\b \x01(\bR\tisAligned\"Y\n" +
 	"\vOwnerReport\x12\x19\n" +
 	"\bowner_id\x18\x01 \x01(\x04R\aownerId\x12/\n" +
 	"\abatches\x18\x02 \x03(\v2\x15.tessel.BatchProgressR\abatches\"y\n" +

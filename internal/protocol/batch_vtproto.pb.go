@@ -145,6 +145,7 @@ func (m *ForwardedBatch) CloneVT() *ForwardedBatch {
 	r.TimeoutNanoseconds = m.TimeoutNanoseconds
 	r.TickNanoseconds = m.TickNanoseconds
 	r.GatewayId = m.GatewayId
+	r.IsAligned = m.IsAligned
 	if rhs := m.StoreIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -602,6 +603,16 @@ func (m *ForwardedBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsAligned {
+		i--
+		if m.IsAligned {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.GatewayId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GatewayId))
@@ -1146,6 +1157,9 @@ func (m *ForwardedBatch) SizeVT() (n int) {
 	}
 	if m.GatewayId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.GatewayId))
+	}
+	if m.IsAligned {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2153,6 +2167,26 @@ func (m *ForwardedBatch) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAligned", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsAligned = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

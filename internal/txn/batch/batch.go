@@ -10,6 +10,7 @@ import (
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
 	"tessel/internal/txn/commit"
+	"tessel/internal/txn/link"
 )
 
 const (
@@ -34,6 +35,8 @@ type batch struct {
 	// outcomeRange has the primary key. It is nil if that is a key of the only member.
 	outcomeRange *outcomeRange
 	sendTime     time.Time
+	// isAligned is that of the batch's link.Tick.
+	isAligned bool
 	// round is that of the latest decision.
 	round *decisionRound
 	// outcome has the decisions whose results have arrived, and the members that have failed.
@@ -41,11 +44,11 @@ type batch struct {
 }
 
 // commitBatch finishes every member.
-func (q *Queue) commitBatch(members []*member, tick time.Duration, grants grantSet) {
+func (q *Queue) commitBatch(members []*member, tick link.Tick, grants grantSet) {
 	defer q.credits.release(grants)
 	q.Metrics.BatchSize.Observe(float64(len(members)))
 	b := &batch{queue: q, members: members, grants: grants, outcome: mvcc.Outcome{Status: mvcc.StatusPending}}
-	b.Coordinator, b.Tick = q.Coordinator, tick
+	b.Coordinator, b.Tick, b.isAligned = q.Coordinator, tick.Duration, tick.IsAligned
 	for index, added := range members {
 		added.index = uint32(index)
 	}

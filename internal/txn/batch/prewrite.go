@@ -47,7 +47,9 @@ type share struct {
 
 // startPrewrite sends the mutations. Their results are accepted until stop is called.
 func (b *batch) startPrewrite() (stop func()) {
-	request := &protocol.ForwardedBatch{Header: b.NewPrewrite(), TimeoutNanoseconds: int64(timeouts.BatchPrewriteTimeout), TickNanoseconds: int64(b.Tick)}
+	request := &protocol.ForwardedBatch{
+		Header: b.NewPrewrite(), TimeoutNanoseconds: int64(timeouts.BatchPrewriteTimeout), TickNanoseconds: int64(b.Tick), IsAligned: b.isAligned,
+	}
 	for _, retried := range b.members {
 		if earlier := retried.EarlierOutcomes; len(earlier) > 0 && !slices.Contains(request.EarlierOutcomes, earlier[len(earlier)-1]) {
 			request.EarlierOutcomes = append(request.EarlierOutcomes, earlier[len(earlier)-1])

@@ -15,6 +15,7 @@ import (
 	"tessel/internal/protocol"
 	"tessel/internal/syncutil"
 	"tessel/internal/txn/commit"
+	"tessel/internal/txn/link"
 )
 
 // The tick is the least time between two batches of a gateway, and between two requests of an owner to a
@@ -74,6 +75,15 @@ func computeTick(concurrency, storeCount, gatewayCount int) time.Duration {
 	return fullTick * time.Duration(min(concurrency, busyConcurrency)) / busyConcurrency
 }
 
+// getTick assumes that each gateway has as many transactions in progress as this one. Only the full tick is the same on all gateways.
+func (q *Queue) getTick(gatewayCount int) link.Tick {
+	concurrency := (int(q.memberCount.Load()) - 1) * gatewayCount
+	return link.Tick{
+		Duration:  computeTick(concurrency, q.Router.CountStores(), gatewayCount),
+		IsAligned: concurrency >= busyConcurrency && q.Router.HasSharedStores(),
+	}
+}
+
 // enqueue reports false if the queue is closed.
 func (q *Queue) enqueue(queued *member) bool {
 	q.mutex.Lock()
@@ -82,7 +92,7 @@ func (q *Queue) enqueue(queued *member) bool {
 	case q.isClosed:
 		return false
 	case queued.IsUrgent:
-		q.batches.Go(func() { q.commitBatch([]*member{queued}, 0, nil) })
+		q.batches.Go(func() { q.commitBatch([]*member{queued}, link.Tick{}, nil) })
 	default:
 		q.memberCount.Add(1)
 		if q.arrivals = append(q.arrivals, queued); len(q.arrivals) == 1 || len(q.arrivals) == q.fullMemberCount {
@@ -111,20 +121,23 @@ func (q *Queue) takeArrivals(isLast bool) (arrivals []*member) {
 func (q *Queue) run(ctx context.Context) {
 	waiting := newWaitQueue(&q.credits)
 	var lastStartTime time.Time
+	var tick link.Tick
 	fullMemberCount := minFullMemberCount
 	timer := time.NewTimer(maxFullTick)
 	defer timer.Stop()
 	for ctx.Err() == nil {
 		timer.Stop()
 		if arrivalCount := q.countArrivals(fullMemberCount); waiting.memberCount+arrivalCount > 0 {
-			// The tick assumes that each gateway has as many transactions in progress as this one.
 			gatewayCount := max(q.Router.CountGateways(), 1)
-			tick := computeTick((int(q.memberCount.Load())-1)*gatewayCount, q.Router.CountStores(), gatewayCount)
-			delay := tick - time.Since(lastStartTime)
+			// The members of an aligned batch finish together, so their count says little until the tick has ended.
+			if !tick.IsAligned || !time.Now().Before(tick.GetNextStart(lastStartTime)) {
+				tick = q.getTick(gatewayCount)
+			}
+			delay := time.Until(tick.GetNextStart(lastStartTime))
 			if delay <= 0 || waiting.memberCount == 0 && arrivalCount >= fullMemberCount {
 				lastStartTime = time.Now()
 				admitted, grants := waiting.admit(q.takeArrivals(false), q.Router.Snapshot(), gatewayCount, lastStartTime)
-				if delay = max(tick, minFullTick); len(admitted) > 0 {
+				if delay = max(time.Until(tick.GetNextStart(lastStartTime)), minFullTick); len(admitted) > 0 {
 					fullMemberCount = max(minFullMemberCount, fullMembersPerStore*len(grants))
 					q.batches.Go(func() { q.commitBatch(admitted, tick, grants) })
 					continue

@@ -16,10 +16,6 @@ import (
 const (
 	// noticeTickCount is the number of ticks for which a notice waits for a prewrite to its store.
 	noticeTickCount = 3
-	// Most of a small request's cost is its packets, syncs and log entries. So the requests to a slow machine are latencyFactor times their
-	// latency apart, up to maxPacedTickCount ticks and maxPacedInterval, unless they have fullRequestBytes.
-	latencyFactor, maxPacedTickCount, fullRequestBytes = 3, noticeTickCount, 32 << 10
-	maxPacedInterval                                   = 100 * time.Millisecond
 	// An owner collects results for one gateway for a tick/reportsPerTick before it reports them, and at least for minReportDelay.
 	reportsPerTick, minReportDelay = 4, 8 * time.Millisecond
 )
@@ -108,21 +104,13 @@ func newResults(count int, status mvcc.Status) []*protocol.PrewriteResult {
 	return slices.Repeat([]*protocol.PrewriteResult{{Status: status}}, count)
 }
 
-// getRequestInterval returns the least time between two requests to a machine, of which the second has mutationBytes.
-func getRequestInterval(tick, latency time.Duration, mutationBytes int) time.Duration {
-	if mutationBytes >= fullRequestBytes {
-		return tick
-	}
-	return max(tick, min(latencyFactor*latency, maxPacedTickCount*tick, maxPacedInterval))
-}
-
 // queuePrewrites adds the prewrites of batch to the next requests of their stores. Each gets one final result, and possibly earlier ones.
 func (l *Links) queuePrewrites(batch *protocol.ForwardedBatch, accept func(index int, result *protocol.PrewriteResult, isFinal bool)) {
-	tick := time.Duration(batch.TickNanoseconds)
+	tick, now := Tick{Duration: time.Duration(batch.TickNanoseconds), IsAligned: batch.IsAligned}, time.Now()
 	// The batches of a single gateway are a tick apart already.
 	isPaced := l.config.Router.HasSharedStores()
 	header, prewrites := batch.GetHeader(), make([]protocol.Prewrite, len(batch.StoreIds))
-	l.updateRequests(batch.StoreIds, tick, func(i int, request *storeRequest, lastSendTime time.Time) time.Time {
+	l.updateRequests(batch.StoreIds, tick.Duration, func(i int, request *storeRequest, lastSendTime time.Time) time.Time {
 		prewrite := &prewrites[i]
 		prewrite.StartTs, prewrite.PrimaryKey, prewrite.Mutations = header.GetStartTs(), header.GetPrimaryKey(), batch.Mutations[i]
 		prewrite.ExpiryTs, prewrite.Priority = header.GetExpiryTs(), header.GetPriority()
@@ -132,7 +120,7 @@ func (l *Links) queuePrewrites(batch *protocol.ForwardedBatch, accept func(index
 		if request.mutationBytes += len(prewrite.Mutations); !isPaced {
 			return lastSendTime
 		}
-		return lastSendTime.Add(getRequestInterval(tick, l.getSmoothedLatency(request.store), request.mutationBytes))
+		return tick.getRequestTime(lastSendTime, now, l.getSmoothedLatency(request.store), request.mutationBytes)
 	})
 }
 

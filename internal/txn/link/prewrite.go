@@ -43,7 +43,7 @@ func (c *prewriteCall) send(gateway *routing.Store, indexes []int, isOwner bool)
 	part := &protocol.ForwardedBatch{
 		Header: c.batch.Header, StoreIds: selectItems(c.batch.StoreIds, indexes), Mutations: selectItems(c.batch.Mutations, indexes),
 		EarlierOutcomes: c.batch.EarlierOutcomes, TimeoutNanoseconds: int64(time.Until(c.deadline)), TickNanoseconds: c.batch.TickNanoseconds,
-		GatewayId: uint64(c.links.gatewayID),
+		GatewayId: uint64(c.links.gatewayID), IsAligned: c.batch.IsAligned,
 	}
 	if gateway == nil {
 		c.links.queuePrewrites(part, func(index int, result *protocol.PrewriteResult, _ bool) { c.accept(indexes[index], result) })
