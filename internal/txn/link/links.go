@@ -33,7 +33,8 @@ type Links struct {
 	// outboxes maps a machine's name to its *outbox.
 	outboxes sync.Map
 	// latencies maps a *routing.Store to an *atomic.Int64 of nanoseconds.
-	latencies sync.Map
+	latencies    sync.Map
+	ownerSilence silenceEstimator
 
 	// ctx ends at Close.
 	ctx    context.Context

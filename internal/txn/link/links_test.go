@@ -234,6 +234,23 @@ func TestStandbyTakesOverOnlyFromASilentOwner(t *testing.T) {
 	})
 }
 
+func TestSlowGatewayStopsSendingToStandbys(t *testing.T) {
+	runOnLinks(t, []*protocol.Node{newOwner(11), newOwner(12)}, func(f *fixture) {
+		var standbyCount atomic.Int64
+		f.serveOwners(func(_ context.Context, isOwner bool, _ *protocol.ForwardedBatch) (*protocol.BatchResults, error) {
+			if !isOwner {
+				standbyCount.Add(1)
+			}
+			time.Sleep(70 * time.Millisecond)
+			return &protocol.BatchResults{Results: []*protocol.PrewriteResult{{}}}, nil
+		})
+		for startTS := range uint64(100) {
+			f.prewrite(startTS, acceptingStore)
+		}
+		require.Less(t, standbyCount.Load(), int64(20))
+	})
+}
+
 func TestKeysFailWithTheirOwnerAndItsStandby(t *testing.T) {
 	runOnLinks(t, []*protocol.Node{newOwner(11), newOwner(12)}, func(f *fixture) {
 		f.serveOwners(func(context.Context, bool, *protocol.ForwardedBatch) (*protocol.BatchResults, error) {

@@ -11,9 +11,6 @@ import (
 	"tessel/internal/routing"
 )
 
-// ownerSilenceTimeout is how long a gateway waits for the first message about a batch from an owner, before it also sends that part to the standbys.
-const ownerSilenceTimeout = 60 * time.Millisecond
-
 // AcceptFunc receives a result for the store at index of a batch. A store may have several, in any order, or none. It must not block.
 type AcceptFunc func(index int, result *protocol.PrewriteResult)
 
@@ -24,13 +21,15 @@ type prewriteCall struct {
 	accept AcceptFunc
 	// deadline ends the calls to owners.
 	deadline time.Time
+	sendTime time.Time
 	// heardOwners has the protocol.NodeID of each owner that has reported on the batch.
 	heardOwners sync.Map
 }
 
 // Prewrite sends a batch without waiting, and passes the results to accept as they arrive. stop frees the call's memory.
 func (l *Links) Prewrite(batch *protocol.ForwardedBatch, accept AcceptFunc) (stop func()) {
-	call := &prewriteCall{links: l, batch: batch, accept: accept, deadline: time.Now().Add(time.Duration(batch.TimeoutNanoseconds))}
+	call := &prewriteCall{links: l, batch: batch, accept: accept, sendTime: time.Now()}
+	call.deadline = call.sendTime.Add(time.Duration(batch.TimeoutNanoseconds))
 	l.prewrites.Store(batch.Header.GetStartTs(), call)
 	for owner, indexes := range l.groupByOwner(batch.StoreIds) {
 		call.send(owner, indexes, true)
@@ -54,7 +53,7 @@ func (c *prewriteCall) send(gateway *routing.Store, indexes []int, isOwner bool)
 		sendToStandbys := func() []int { return nil }
 		if isOwner {
 			sendToStandbys = sync.OnceValue(func() []int { return c.sendToStandbys(gateway, indexes) })
-			defer time.AfterFunc(ownerSilenceTimeout, func() {
+			defer time.AfterFunc(c.links.ownerSilence.getTimeout(), func() {
 				if _, isHeard := c.heardOwners.Load(gateway.ID); !isHeard {
 					sendToStandbys()
 				}
@@ -64,6 +63,9 @@ func (c *prewriteCall) send(gateway *routing.Store, indexes []int, isOwner bool)
 		defer cancel()
 		response, err := routing.Call(ctx, gateway, protocol.OwnerForwardBatch, part)
 		if err == nil && len(response.Results) == len(indexes) {
+			if isOwner {
+				c.markHeard(gateway.ID)
+			}
 			for i, result := range response.Results {
 				c.accept(indexes[i], result)
 			}
@@ -76,6 +78,12 @@ func (c *prewriteCall) send(gateway *routing.Store, indexes []int, isOwner bool)
 			}
 		}
 	})
+}
+
+func (c *prewriteCall) markHeard(ownerID protocol.NodeID) {
+	if _, isHeard := c.heardOwners.LoadOrStore(ownerID, nil); !isHeard {
+		c.links.ownerSilence.recordDelay(time.Since(c.sendTime))
+	}
 }
 
 // sendToStandbys returns those of indexes whose stores have a standby. Their prewrites may arrive twice.
@@ -104,7 +112,7 @@ func (l *Links) acceptReport(report *protocol.OwnerReport) {
 			continue
 		}
 		call := value.(*prewriteCall)
-		call.heardOwners.LoadOrStore(protocol.NodeID(report.OwnerId), nil)
+		call.markHeard(protocol.NodeID(report.OwnerId))
 		for i, storeID := range progress.StoreIds {
 			if index := slices.Index(call.batch.StoreIds, storeID); index >= 0 {
 				call.accept(index, progress.Results[i])

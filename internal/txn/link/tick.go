@@ -6,7 +6,7 @@ const (
 	// Most of a small request's cost is its packets, syncs and log entries. So the requests to a slow machine are latencyFactor times their
 	// latency apart, up to maxPacedTickCount ticks and maxPacedInterval, unless they have fullRequestBytes.
 	latencyFactor, maxPacedTickCount, fullRequestBytes = 3, noticeTickCount, 32 << 10
-	maxPacedInterval                                   = 100 * time.Millisecond
+	maxPacedInterval                                   = 120 * time.Millisecond
 	// An owner's aligned requests leave a tick/gatherTimeDivisor after the batches have started.
 	gatherTimeDivisor = 5
 )
