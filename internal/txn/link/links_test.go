@@ -39,6 +39,8 @@ type fixture struct {
 	recorded chan *protocol.Resolution
 	// lastResultTime is when prewrite has last received a result.
 	lastResultTime atomic.Pointer[time.Time]
+	// isAligned is that of the batches that prewrite sends.
+	isAligned bool
 }
 
 // runOnLinks makes the cluster a large one if it has any owners.
@@ -99,6 +101,7 @@ func (f *fixture) newStoreHandler(id uint64) func(context.Context, *protocol.Bat
 func (f *fixture) prewrite(startTS uint64, storeIDs ...uint64) (statuses []mvcc.Status) {
 	batch := &protocol.ForwardedBatch{
 		Header: &protocol.Prewrite{StartTs: startTS}, StoreIds: storeIDs, TimeoutNanoseconds: int64(batchTimeout), TickNanoseconds: int64(tick),
+		IsAligned: f.isAligned,
 	}
 	for _, id := range storeIDs {
 		batch.Mutations = append(batch.Mutations, []byte{byte(id)})
@@ -182,6 +185,40 @@ func TestOwnerSendsAStoreOneRequestATick(t *testing.T) {
 		batches.Wait()
 		require.Len(t, (<-f.requests).Prewrites, 5)
 		require.Equal(t, tick, time.Since(start))
+	})
+}
+
+func TestAlignedBatchesShareARequestEarlyInTheirTick(t *testing.T) {
+	runOnLinks(t, []*protocol.Node{newOwner(11), newOwner(12)}, func(f *fixture) {
+		time.Sleep(tick - time.Since(time.Now().Truncate(tick)) + tick/2)
+		f.prewrite(1, acceptingStore)
+		<-f.requests
+		f.isAligned = true
+		start := link.Tick{Duration: tick, IsAligned: true}.GetNextStart(time.Now())
+		var batches sync.WaitGroup
+		for i := range 3 {
+			batches.Go(func() {
+				time.Sleep(time.Until(start) + time.Duration(i)*tick/20)
+				assert.Equal(t, []mvcc.Status{mvcc.StatusOK}, f.prewrite(uint64(2+i), acceptingStore))
+			})
+		}
+		batches.Wait()
+		require.Len(t, (<-f.requests).Prewrites, 3)
+		require.Equal(t, tick/5, time.Since(start))
+	})
+}
+
+func TestResultHasTheLatencyOfItsStoreWithoutTheWaitForTheTick(t *testing.T) {
+	runOnLinks(t, []*protocol.Node{newOwner(11), newOwner(12)}, func(f *fixture) {
+		f.prewrite(1, acceptingStore) // It opens the connection, and starts a tick.
+		f.mock.Network.SetDelay(func(string, string) time.Duration { return time.Millisecond })
+		results, start := make(chan *protocol.PrewriteResult, 1), time.Now()
+		defer f.Prewrite(&protocol.ForwardedBatch{
+			Header: &protocol.Prewrite{StartTs: 2}, StoreIds: []uint64{acceptingStore}, Mutations: make([][]byte, 1),
+			TimeoutNanoseconds: int64(batchTimeout), TickNanoseconds: int64(tick),
+		}, func(_ int, result *protocol.PrewriteResult) { results <- result })()
+		require.EqualValues(t, 2*time.Millisecond, (<-results).StoreLatencyNanoseconds)
+		require.Equal(t, tick+2*time.Millisecond, time.Since(start))
 	})
 }
 
