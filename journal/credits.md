@@ -1,5 +1,7 @@
 # Admission by credits
 
+[The store's own latency](credits-by-store-latency.md) has since replaced the round trip in the windows.
+
 ## The problem
 
 The only reaction to an overload was a tick that grew with the prewrites' latency. It reacted after the queue had formed, by up to 6 s, and it slowed all of a gateway's commits for one slow store.

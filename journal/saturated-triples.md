@@ -67,6 +67,6 @@ The tail has moved to the gateways. Of 26 scans over 220 ms, [11 lost most time 
 
 ## What remains
 
-A gateway with a slow host [gets too few credits](bugs/K631.md), and its clients have no way to leave it. A commit takes about 170 ms at the median, most of it in the three ticks of a gateway, an owner and a round.
+A gateway with a slow host [got too few credits](bugs/K631.md), and its clients have no way to leave it. A commit took about 170 ms at the median, most of it in the three ticks of a gateway, an owner and a round; [they are now aligned](aligned-ticks.md).
 
 A triple that lacks the time for its rows stops a sixth of the transfers among 30 triples. Their clients then take all connections of an open-loop load, and the others wait too: 18,000 commits a second fell to 500.

@@ -246,7 +246,11 @@ func (f *fixture) serveOwners(handle func(ctx context.Context, isOwner bool, bat
 	f.Serve(server, 10)
 	ownerID := f.router.GetStore(acceptingStore).FindOwner().ID
 	for _, id := range []protocol.NodeID{11, 12} {
-		protocol.OwnerForwardBatch.Handle(f.mock.StartServer(f.t, fmt.Sprint("owner-", id)), func(ctx context.Context, batch *protocol.ForwardedBatch) (*protocol.BatchResults, error) {
+		owner := f.mock.StartServer(f.t, fmt.Sprint("owner-", id))
+		protocol.PingStore.Handle(owner, func(context.Context, *protocol.PingStoreRequest) (*protocol.PingStoreResponse, error) {
+			return &protocol.PingStoreResponse{}, nil
+		})
+		protocol.OwnerForwardBatch.Handle(owner, func(ctx context.Context, batch *protocol.ForwardedBatch) (*protocol.BatchResults, error) {
 			return handle(ctx, id == ownerID, batch)
 		})
 	}
@@ -282,8 +286,9 @@ func TestSlowGatewayStopsSendingToStandbys(t *testing.T) {
 			return &protocol.BatchResults{Results: []*protocol.PrewriteResult{{}}}, nil
 		})
 		for startTS := range uint64(100) {
-			f.prewrite(startTS, acceptingStore)
+			require.Equal(t, []mvcc.Status{mvcc.StatusOK}, f.prewrite(startTS, acceptingStore))
 		}
+		require.Empty(t, f.requests, "requests that have bypassed the owners")
 		require.Less(t, standbyCount.Load(), int64(20))
 	})
 }
