@@ -26,6 +26,14 @@ type TableReader interface {
 	Get(ctx context.Context, rowKeys []keys.Key, memory *admission.MemoryAccount) ([][]byte, error)
 }
 
+// LocalReader is a TableReader that may have rows at the gateway.
+type LocalReader interface {
+	// MayHaveLocalRows is false if ScanLocally has none.
+	MayHaveLocalRows() bool
+	// ScanLocally returns the rows of spans, which are sorted and disjoint, in key order. isLocal is false if it would have to request them.
+	ScanLocally(ctx context.Context, spans []keys.Span) (rowKeys []keys.Key, values [][]byte, isLocal bool, err error)
+}
+
 // GatherRequest is one execution of a Gather node.
 type GatherRequest struct {
 	Table *schema.Table

@@ -140,11 +140,7 @@ func (x *execution) runRecursiveUnion(node *plan.Node, out consumer) error {
 func (x *execution) prepareRecursiveStep(union *plan.Node, receive sink) func(workRows *vector.Batch) error {
 	node, next := union.Inputs[1], receive
 	for ; x.statistics == nil && (node.Kind == plan.KindFilter || node.Kind == plan.KindProject); node = node.Inputs[0] {
-		if node.Kind == plan.KindFilter {
-			next = x.newFilterStage(node)(next)
-		} else {
-			next = x.newProjectStage(node)(next)
-		}
+		next = x.newRowStage(node)(next)
 	}
 	if x.statistics == nil && node.Kind == plan.KindWorkTable && node.Index == union.Index {
 		return func(workRows *vector.Batch) error { return cmp.Or(x.checkCanceled(), x.emitAll(workRows, next)) }

@@ -88,6 +88,14 @@ func (x *execution) newProjectStage(node *plan.Node) stage {
 	}
 }
 
+// newRowStage returns the stage of a Filter or a Project.
+func (x *execution) newRowStage(node *plan.Node) stage {
+	if node.Kind == plan.KindFilter {
+		return x.newFilterStage(node)
+	}
+	return x.newProjectStage(node)
+}
+
 // rowRange is the rows [start, end) that a Limit selects.
 type rowRange struct{ start, end int64 }
 

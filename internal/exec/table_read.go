@@ -40,7 +40,31 @@ func (x *execution) readSpans(node *plan.Node, spans []keys.Span, out consumer) 
 	if partitions := node.FindScan().Partitions; partitions != nil && partitions.FirstRows != nil && partitions.FirstRows.IsByBound {
 		return x.gatherFirstPartitions(node, spans, out)
 	}
+	if isLocal, err := x.gatherLocally(node, spans, out); isLocal {
+		return err
+	}
 	return x.runGather(node, spans, out)
+}
+
+// gatherLocally runs a Gather at the gateway, if that has the rows of spans.
+func (x *execution) gatherLocally(node *plan.Node, spans []keys.Span, out consumer) (isLocal bool, _ error) {
+	reader, hasRows := x.tables.(LocalReader)
+	if !hasRows || !reader.MayHaveLocalRows() || !node.IsPlainGather() {
+		return false, nil
+	}
+	rowKeys, values, isLocal, err := reader.ScanLocally(x.ctx, keys.NewSpanSet(spans...).Spans())
+	if !isLocal || err != nil {
+		return isLocal, err
+	}
+	next := out.newSink()
+	for node = node.Inputs[0]; node.Kind != plan.KindScan; node = node.Inputs[0] {
+		next = x.newRowStage(node)(next)
+	}
+	if node.Scan.IsReverse {
+		slices.Reverse(rowKeys)
+		slices.Reverse(values)
+	}
+	return true, x.newRowEmitter(node.Scan, next)(rowKeys, values)
 }
 
 func (x *execution) runGet(node *plan.Node, spans []keys.Span, next sink) error {

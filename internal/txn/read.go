@@ -21,6 +21,8 @@ func (t *Transaction) readRows(ctx context.Context, spans []keys.Span) ([]mvcc.P
 	}
 	if spans = keys.NewSpanSet(spans...).Spans(); len(spans) == 0 {
 		return nil, nil
+	} else if t.ReadsLocally(spans) {
+		return t.readLocally(spans)
 	}
 	relay := t.NewOutcomeRelay(ctx)
 	defer relay.Close()

@@ -140,6 +140,7 @@ func (t *Transaction) DetachLocks() (_ DetachedLocks, canCommit bool) {
 	if t == nil || t.locks == nil {
 		return DetachedLocks{}, t == nil || t.staged == nil
 	}
+	t.DropPrefetched()
 	set := t.locks
 	t.locks, canCommit = nil, set.sharedCount == 0 && t.staged == nil
 	set.forgetReads()

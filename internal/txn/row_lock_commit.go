@@ -28,6 +28,7 @@ func (t *Transaction) Commit(ctx context.Context, beforeCommit BeforeCommit) (_ 
 			t.Close()
 		}
 	}()
+	t.DropPrefetched()
 	// The prewrite would pass the present holder of a lock that the transaction has lost.
 	if err := t.CheckOldRowLocks(ctx); err != nil {
 		return 0, err

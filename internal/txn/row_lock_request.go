@@ -24,7 +24,7 @@ func (t *Transaction) tryLock(ctx context.Context, attempts []*lockAttempt, opti
 	if options.FollowsQuery && options.SnapshotTS != protocol.MaxTimestamp {
 		request.QueryTs = uint64(options.SnapshotTS)
 	}
-	attempts = slices.Clone(attempts)
+	attempts = t.claimPrefetchedLocks(request, slices.Clone(attempts))
 	sortAttempts(attempts)
 	for _, attempt := range attempts {
 		attempt.response = nil
@@ -32,7 +32,7 @@ func (t *Transaction) tryLock(ctx context.Context, attempts []*lockAttempt, opti
 	for len(attempts) > 0 {
 		// Without the barrier at this timestamp, a deposed leader could answer.
 		request.ReadTs = uint64(t.GetLockTS())
-		if err := t.locks.sendRequests(ctx, request, attempts, t.ReadMemory); err != nil {
+		if err := t.locks.sendRequests(ctx, request, attempts, t.ReadMemory, func(attempt *lockAttempt) { t.locks.addLocked(attempt.key, options.Mode) }); err != nil {
 			return err
 		}
 		if slices.ContainsFunc(attempts, func(attempt *lockAttempt) bool { return attempt.response.IsOutOfMemory }) {
@@ -62,8 +62,10 @@ func sortAttempts(attempts []*lockAttempt) {
 	slices.SortFunc(attempts, func(a, b *lockAttempt) int { return bytes.Compare(a.key, b.key) })
 }
 
-// sendRequests sends template with the keys of the sorted attempts, and records the grants. memory is nil, or is charged for the rows.
-func (s *rowLockSet) sendRequests(ctx context.Context, template *protocol.LockRowsRequest, attempts []*lockAttempt, memory *admission.MemoryAccount) error {
+// sendRequests sends template with the keys of the sorted attempts, and passes each granted one to record, which runs with the mutex. memory is nil, or is charged for the rows.
+func (s *rowLockSet) sendRequests(
+	ctx context.Context, template *protocol.LockRowsRequest, attempts []*lockAttempt, memory *admission.MemoryAccount, record func(*lockAttempt),
+) error {
 	return routing.DispatchKeys(ctx, s.client.router, toLeader, attempts, func(attempt *lockAttempt) keys.Key { return attempt.key },
 		func(ctx context.Context, batch routing.KeyBatch[*lockAttempt]) (rejected []*lockAttempt, err error) {
 			sent := batch.ListItems()
@@ -86,7 +88,7 @@ func (s *rowLockSet) sendRequests(ctx context.Context, template *protocol.LockRo
 			}
 			for i, row := range response.GetRows() {
 				isGranted := row.State >= protocol.RowAbsent && request.Mode != protocol.RowLockNone
-				if row.State == protocol.RowRejected || isGranted && !s.acceptGrant(sent[i].key, row.LeaderVersion, func() { s.addLocked(sent[i].key, request.Mode) }) {
+				if row.State == protocol.RowRejected || isGranted && !s.acceptGrant(sent[i].key, row.LeaderVersion, func() { record(sent[i]) }) {
 					rejected = append(rejected, sent[i])
 					continue
 				}

@@ -53,6 +53,9 @@ type rowLockSet struct {
 	sequence uint64
 	// reservedKey is locked exclusively for a rerun that has not asked for it yet, and is not in held.
 	reservedKey keys.Key
+	// prefetched has had an element since prefetchTime. Its keys are not in held, unless their attempts are nil.
+	prefetched   map[string]prefetchedLock
+	prefetchTime time.Time
 	// renewal is nil once the set is released.
 	renewal *time.Timer
 }
@@ -239,7 +242,11 @@ func (s *rowLockSet) renewLease() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.renewal != nil && s.client.ctx.Err() == nil {
-		s.sendNoticeLocked(s.endReservationLocked())
+		notice := s.endReservationLocked()
+		if time.Since(s.prefetchTime) >= timeouts.RowLockRenewalInterval {
+			notice = s.endPrefetchLocked(notice)
+		}
+		s.sendNoticeLocked(notice)
 		s.renewal.Reset(timeouts.RowLockRenewalInterval)
 	}
 }
@@ -254,13 +261,13 @@ func (s *rowLockSet) endReservationLocked() *protocol.RowLockNotice {
 }
 
 // setAwaitedKey tells the stores what the owner waits for, or with nil that it has stopped. A wait ends
-// the reservation, which was taken out of the statements' order and could close a cycle.
+// the reservation and the prefetched locks, which were taken out of the statements' order and could close a cycle.
 func (s *rowLockSet) setAwaitedKey(key keys.Key) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	notice := &protocol.RowLockNotice{}
 	if s.awaitedKey = key; key != nil {
-		notice = s.endReservationLocked()
+		notice = s.endPrefetchLocked(s.endReservationLocked())
 	}
 	if len(s.held) > 0 || notice.LoweredKeys != nil {
 		s.sendNoticeLocked(notice)

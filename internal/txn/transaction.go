@@ -31,6 +31,9 @@ type Transaction struct {
 	staged     *stagedCommit
 	// statementTS is the timestamp of the reads once AdvanceSnapshot has moved it above startTS.
 	statementTS protocol.Timestamp
+	// prefetchedRows may be nil. missedSpans is set by FreezeForDryRun.
+	prefetchedRows *prefetchedRows
+	missedSpans    *[]keys.Span
 	// hasRead is set once the transaction's effects or its client may depend on its snapshot.
 	hasRead    atomic.Bool
 	isFinished bool
@@ -132,7 +135,7 @@ func (t *Transaction) Close() {
 func (t *Transaction) finish() {
 	t.rollBackStagings(0)
 	t.hold.Release()
-	t.buffer, t.isFinished = writeBuffer{}, true
+	t.buffer, t.prefetchedRows, t.isFinished = writeBuffer{}, nil, true
 }
 
 // Get returns the value of key, or nil if it has no row. The value of a row is never nil.
@@ -185,13 +188,13 @@ func findValue(rows []mvcc.Patch, key keys.Key) []byte {
 	return nil
 }
 
-// Scan returns all rows of span in key order. It holds them in memory, so it suits small spans.
-func (t *Transaction) Scan(ctx context.Context, span keys.Span) ([]Row, error) {
-	stored, err := t.readRows(ctx, []keys.Span{span})
+// Scan returns all rows of spans, which are sorted and disjoint, in key order. It holds them in memory, so it suits small spans.
+func (t *Transaction) Scan(ctx context.Context, spans ...keys.Span) ([]Row, error) {
+	stored, err := t.readRows(ctx, spans)
 	if err != nil {
 		return nil, err
 	}
-	patches, err := t.GetPatches(ctx, span)
+	patches, err := t.GetPatches(ctx, spans...)
 	if err != nil {
 		return nil, err
 	}
@@ -319,6 +322,7 @@ func (t *Transaction) HasChangedSince(view *Transaction, key keys.Key) bool {
 
 // RollbackTo undoes the writes and releases the row locks since savepoint, which stays valid. Later savepoints and results of Freeze do not.
 func (t *Transaction) RollbackTo(savepoint Savepoint) {
+	t.DropPrefetched()
 	t.buffer = savepoint.buffer.clone()
 	t.rollBackStagings(savepoint.stagingCount)
 	t.locks.rollBack(int(savepoint.locks), nil)
@@ -334,7 +338,7 @@ func (t *Transaction) Freeze() *Transaction {
 func (t *Transaction) FreezeAt(savepoint Savepoint) *Transaction {
 	t.MarkRead()
 	return &Transaction{
-		ReplicaRead: t.ReplicaRead, client: t.client, attempt: attempt{startTS: t.GetStatementTS()},
+		ReplicaRead: t.ReplicaRead, client: t.client, attempt: attempt{startTS: t.GetStatementTS()}, prefetchedRows: t.prefetchedRows,
 		buffer: savepoint.buffer.clone(), stagingIDs: t.stagingIDs[:min(savepoint.stagingCount, len(t.stagingIDs))],
 	}
 }

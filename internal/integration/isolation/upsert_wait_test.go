@@ -16,9 +16,6 @@ const (
 )
 
 func TestUpsertsInTheSameOrderDoNotDeadlockOnAUniqueIndex(t *testing.T) {
-	if knownbug.ExpectFailure(t, "K1059", "error 40P01") {
-		return
-	}
 	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
 		f.First.Run(totalsSchema)
 		f.First.Run("BEGIN; " + fmt.Sprintf(upsertTotals, "(1)"))

@@ -38,6 +38,23 @@ func (r *Reader) Get(ctx context.Context, rowKeys []keys.Key, memory *admission.
 	return r.Transaction.BatchGet(ctx, rowKeys)
 }
 
+// MayHaveLocalRows implements exec.LocalReader.
+func (r *Reader) MayHaveLocalRows() bool {
+	return r.Transaction != nil && r.Transaction.ReadsLocally(nil)
+}
+
+// ScanLocally implements exec.LocalReader.
+func (r *Reader) ScanLocally(ctx context.Context, spans []keys.Span) (rowKeys []keys.Key, values [][]byte, isLocal bool, _ error) {
+	if !r.Transaction.ReadsLocally(spans) {
+		return nil, nil, false, nil
+	}
+	rows, err := r.Transaction.Scan(ctx, spans...)
+	for _, row := range rows {
+		rowKeys, values = append(rowKeys, row.Key), append(values, row.Value)
+	}
+	return rowKeys, values, true, err
+}
+
 // Gather runs the request's fragment over its spans, and calls deliver with each page, on the
 // calling goroutine. The fragment sees the writes of r.Transaction, which must not change during the call.
 func (r *Reader) Gather(ctx context.Context, request *exec.GatherRequest, deliver func(page []byte) error) error {

@@ -87,6 +87,7 @@ func (s *Session) Execute(requests []Request, isFinal bool) error {
 	defer s.settleMemory()
 	t := &s.transaction
 	defer func() {
+		t.closeWindow()
 		t.pipelineState, t.buffer.Deferral = pipelineState{}, dml.Deferral{}
 	}()
 	for i, request := range requests {
@@ -135,6 +136,7 @@ func (s *Session) executeRequest(ctx context.Context, pipeline []Request, isFina
 		return err
 	}
 	x.recycle()
+	s.transaction.advanceWindow()
 	// COMMIT and ROLLBACK cannot fail once they have taken effect, and drop what refers to the settings that they replace.
 	if !portal.prepared.statement.isAllowedAfterFailure() {
 		if err := s.chargeReplacedSettings(previousSettings); err != nil {

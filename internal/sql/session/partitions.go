@@ -60,6 +60,7 @@ func (u partitionUser) UsePartition(table *catalog.Relation) error {
 	if err != nil || !hasWaited {
 		return err
 	}
+	t.closeWindow() // The next query must see the commit of the holder.
 	return s.checkDefinitionsAt(u.ctx, checkedTS)
 }
 

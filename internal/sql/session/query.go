@@ -214,6 +214,9 @@ func (x *execution) runWrite(planned *cachedPlan, statistics *exec.Statistics) (
 	if err := x.preparePipeline(); err != nil {
 		return tag, err
 	}
+	if err := x.openWindow(); err != nil {
+		return tag, err
+	}
 	writer := dml.OpenWriter(x.newWriter(planned.Write, planned.target))
 	defer func() {
 		if writer.Close(); err == nil && planned.Query == nil {

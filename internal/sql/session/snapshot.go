@@ -19,7 +19,7 @@ func hasStatementSnapshots(values *settings.Values) bool {
 	return !promisesSnapshot(values.Isolation) && values.ReadTimestamp == 0
 }
 
-// needsNewSnapshot lets consecutive writes without a query share a snapshot that was taken after the client had sent them all,
+// needsNewSnapshot lets consecutive writes without a query, and those of a prefetchWindow, share a snapshot that was taken after the client had sent them all,
 // unless a row lock has shown the transaction a later commit.
 func (x *execution) needsNewSnapshot() bool {
 	t := &x.session.transaction
@@ -27,7 +27,7 @@ func (x *execution) needsNewSnapshot() bool {
 		return false
 	}
 	planned := x.prepared.statement.lastPlan.Load()
-	return t.buffer.Transaction.IsSnapshotBehind() || !t.keepsSnapshot && (!t.followsDirectWrite || planned == nil || planned.hasQuery())
+	return t.buffer.Transaction.IsSnapshotBehind() || !t.keepsSnapshot && t.window.readTS == 0 && (!t.followsDirectWrite || planned == nil || planned.hasQuery())
 }
 
 // advanceSnapshot moves the transaction to a snapshot with every write that was acknowledged before the statement.

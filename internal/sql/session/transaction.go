@@ -82,6 +82,7 @@ type pipelineState struct {
 	followsDirectWrite bool
 	// keepsSnapshot is set while a rerun repeats statements that began before its snapshot, and until it takes a new advisory lock.
 	keepsSnapshot bool
+	window        prefetchWindow
 }
 
 func (t *transaction) getState() sqltxn.State { return t.block.GetState() }

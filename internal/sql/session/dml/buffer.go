@@ -25,6 +25,8 @@ type Buffer struct {
 	Deferral
 	// HasUncheckedWrites is set once a statement's result assumes what only the commit verifies.
 	HasUncheckedWrites bool
+	// IsPrefetching is set while the session prefetches for several statements, none of which then does for itself.
+	IsPrefetching bool
 	// entryReaders has, by ID, the building indexes whose stored entries are complete, but under another key prefix.
 	// No other transaction knows these indexes, so their entries need no locks.
 	entryReaders map[keys.TableID]ValueReader
@@ -59,6 +61,7 @@ func (b *Buffer) Close() {
 	if b.resources != nil {
 		b.resources.writes.Clear()
 		b.resources.reads.Clear()
+		b.resources.prefetched.Clear()
 	}
 	*b = Buffer{}
 }
@@ -188,6 +191,7 @@ func (b *Buffer) dropUnlockedRows() {
 // AdvanceSnapshot makes later statements read at readTS.
 func (b *Buffer) AdvanceSnapshot(readTS protocol.Timestamp) {
 	b.dropUnlockedRows()
+	b.DropPrefetched()
 	b.Transaction.AdvanceSnapshot(readTS)
 }
 

@@ -93,7 +93,15 @@ func (w *Writer) deleteEntry(index *expr.IndexEncoder, entry rowcodec.Entry, row
 
 // deleteRemoved deletes the unique entries under their locks, for which an insert of the same values waits.
 func (w *Writer) deleteRemoved(ctx context.Context) error {
-	for entries := range slices.Chunk(w.removed, vector.BatchSize) {
+	unlocked := w.removed[:0]
+	for _, entry := range w.removed {
+		if row, isLocked := w.Buffer.lockedAhead[string(entry.key)]; !isLocked || !w.Buffer.Transaction.HoldsLock(entry.key, protocol.RowLockExclusive) {
+			unlocked = append(unlocked, entry)
+		} else if err := w.deleteLockedEntry(entry, row.Value); err != nil {
+			return err
+		}
+	}
+	for entries := range slices.Chunk(unlocked, vector.BatchSize) {
 		entryKeys := make([]keys.Key, len(entries))
 		for i, entry := range entries {
 			entryKeys[i] = entry.key

@@ -66,7 +66,14 @@ func (w *Writer) InsertRows(ctx context.Context, rows [][]types.Datum) (failedIn
 			return 0, err
 		}
 	}
+	prefetcher := conflictPrefetcher{isDisabled: len(rows) == 1 || !w.updatesConflicts() || w.Buffer.IsPrefetching}
+	if !prefetcher.isDisabled {
+		defer w.Buffer.DropPrefetched()
+	}
 	for i, row := range rows {
+		if err := prefetcher.prefetchBefore(ctx, w, rows, i); err != nil {
+			return i, err
+		}
 		if w.Lines != nil {
 			w.position = int64(w.Lines.Numbers[i])
 		}

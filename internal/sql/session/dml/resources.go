@@ -12,6 +12,7 @@ import (
 type Resources struct {
 	// reads has the rows that the transaction has read ahead for its writes.
 	writes, reads admission.MemoryAccount
+	prefetched    admission.MemoryAccount
 	processors    admission.ThrottledStatement
 	// ctx is that of the running statement, and initialSize the size of writes at its start.
 	ctx                  context.Context
@@ -22,6 +23,7 @@ type Resources struct {
 // Initialize precedes the first use. throttle may be nil.
 func (r *Resources) Initialize(pool *admission.MemoryPool, throttle *admission.Throttle) {
 	r.writes.Pool, r.reads.Pool, r.processors.Throttle = pool, pool, throttle
+	r.prefetched.Pool, r.prefetched.Limit = pool, MaxPrefetchedBytes
 }
 
 // BeginStatement lets the next statement wait for an admission if it writes much, unless it isAdmitted.

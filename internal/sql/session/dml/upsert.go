@@ -96,9 +96,7 @@ func (w *Writer) lockConflictingRow(ctx context.Context, found *conflict) ([]typ
 	if err != nil {
 		return nil, err
 	}
-	// The row's holder locks the entry after the row, if it removes it.
-	w.Buffer.releaseUnwritten(w.lockMark, found.key)
-	locked, err := w.Buffer.lockRow(ctx, rowKey, txn.Wait)
+	locked, err := w.lockRowOfEntry(ctx, rowKey)
 	if err == nil {
 		err = w.Buffer.checkUnchanged(rowKey, locked)
 	}
@@ -113,6 +111,17 @@ func (w *Writer) lockConflictingRow(ctx context.Context, found *conflict) ([]typ
 		return nil, err
 	}
 	return existing, nil
+}
+
+// lockRowOfEntry is lockRow with Wait for the row of a unique entry that the statement has locked. The row's holder may still need that
+// entry, or the keys of later proposed rows. So before it waits, the statement releases the keys that it has not written.
+func (w *Writer) lockRowOfEntry(ctx context.Context, rowKey keys.Key) (txn.LockedRow, error) {
+	locked, err := w.Buffer.lockRow(ctx, rowKey, txn.SkipLocked)
+	if err != nil || !locked.IsSkipped {
+		return locked, err
+	}
+	w.Buffer.releaseUnwritten(w.lockMark)
+	return w.Buffer.lockRow(ctx, rowKey, txn.Wait)
 }
 
 func (w *Writer) updateConflictingRow(ctx context.Context, existing, proposed []types.Datum) error {
