@@ -18,14 +18,25 @@ type PartitionReads struct {
 	mutex sync.Mutex
 	// partitions has committed definitions.
 	partitions []*catalog.Relation
+	// listed has those of partitions after the first maxSearchedCount.
+	listed map[*catalog.Relation]bool
 }
+
+// maxSearchedCount is the length up to which searching a list costs less than building a map.
+const maxSearchedCount = 128
 
 // Add records a read of partition.
 func (r *PartitionReads) Add(partition *catalog.Relation) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if !slices.Contains(r.partitions, partition) {
-		r.partitions = append(r.partitions, partition)
+	if r.listed[partition] || slices.Contains(r.partitions[:min(len(r.partitions), maxSearchedCount)], partition) {
+		return
+	}
+	if r.partitions = append(r.partitions, partition); len(r.partitions) > maxSearchedCount {
+		if r.listed == nil {
+			r.listed = map[*catalog.Relation]bool{}
+		}
+		r.listed[partition] = true
 	}
 }
 

@@ -1,0 +1,23 @@
+package tablelock
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"tessel/internal/sql/catalog"
+)
+
+func TestManyPartitionReadsAreListedOnce(t *testing.T) {
+	var reads PartitionReads
+	var expected []*catalog.Relation
+	for index := range 3 * maxSearchedCount {
+		expected = append(expected, &catalog.Relation{})
+		reads.Add(expected[index])
+		reads.Add(expected[index/2])
+		reads.Add(expected[index])
+	}
+	require.True(t, slices.Equal(expected, reads.List()))
+	require.Len(t, reads.listed, 2*maxSearchedCount)
+}
