@@ -38,7 +38,8 @@ type Gate struct {
 	// so that the sessions of an idle gateway do not wait for it.
 	permitCount int
 	// queues have a channel for each waiting session, oldest first.
-	queues [gateClassCount][]chan struct{}
+	queues       [gateClassCount][]chan struct{}
+	arrivalCount int
 }
 
 // NewGate returns a gate for a process with coreCount cores. It needs a call of Run.
@@ -68,7 +69,7 @@ func (g *Gate) Wait(ctx context.Context, class GateClass) error {
 func (g *Gate) enqueue(class GateClass) (admitted chan struct{}) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if g.permitCount == 0 {
+	if g.arrivalCount++; g.permitCount == 0 {
 		admitted = make(chan struct{})
 		g.queues[class] = append(g.queues[class], admitted)
 	} else if g.permitCount--; g.permitCount == g.permitsPerPoll/2 {

@@ -18,3 +18,20 @@ func (p *MemoryPool) RegisterMetrics(registerer prometheus.Registerer) {
 		Name: "tessel_memory_pool_refusals_total", Help: "Charges that the memory pool has refused, after which a request spills, waits or fails.",
 	}, newReader(&p.refusalCount))
 }
+
+// RegisterMetrics publishes the state of the gate.
+func (g *Gate) RegisterMetrics(registerer prometheus.Registerer) {
+	factory := promauto.With(registerer)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "tessel_sql_gate_waiters", Help: "Sessions that wait for CPU time."}, func() float64 {
+		g.mutex.Lock()
+		defer g.mutex.Unlock()
+		return float64(len(g.queues[GateQuery]) + len(g.queues[GateWrite]) + len(g.queues[GateResponse]))
+	})
+	factory.NewCounterFunc(prometheus.CounterOpts{
+		Name: "tessel_sql_gate_arrivals_total", Help: "Starts of transactions, and ends of commits with writes.",
+	}, func() float64 {
+		g.mutex.Lock()
+		defer g.mutex.Unlock()
+		return float64(g.arrivalCount)
+	})
+}

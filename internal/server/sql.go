@@ -53,6 +53,7 @@ func (n *node) serveSQL(ctx context.Context, router *routing.Router, peerServer 
 			return err
 		}
 		gate = admission.NewGate(runtime.GOMAXPROCS(0))
+		gate.RegisterMetrics(n.registry)
 		n.tasks.Go(func() error { return errors.Join(gate.Run(ctx, marker.Wait), marker.Close()) })
 	}
 	scheduler := n.startScheduler()
