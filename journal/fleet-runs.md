@@ -146,3 +146,11 @@ The full run collapsed on three machines whose leaders had just been reassigned.
 3. On 1,000 machines: does the fleet profile then hold 200,000 transfers/s, through power losses and the loss of a zone, and does the exact check pass?
 
 Half the fleet, 483 machines, held 100,000 transfers/s through those faults. That leaves the full rate open: the mesh of 24 gateways, the busiest merchant's 20,000 rows a second, and scans of 72,000 regions.
+
+## After release 0.5.0: the questions
+
+[Another entry](where-the-time-goes.md) has the answers.
+
+1. On 90 machines and 4 gateways, which then have nearly the fleet's load each: what does the busiest machine do, and where do the slow scans and commits of 0.5.0 wait? One machine has neither the tunnels' cost nor hosts that take cores away.
+2. There too: what does each change gain?
+3. On 1,000 machines: the same table for 0.5.0 and for the new code, and then power losses, the loss and return of a zone, and twice the capacity. The budget allows one such cluster, so both releases run on it.
