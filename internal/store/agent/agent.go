@@ -46,7 +46,8 @@ type Agent struct {
 	// unsplittableSizes maps a protocol.RegionID to the size at which the region had no split key.
 	unsplittableSizes sync.Map
 	// moveTimes maps a protocol.RegionID to when its replicas last changed.
-	moveTimes sync.Map
+	moveTimes        sync.Map
+	unreportedSplits unreportedSplits
 
 	// fingerprint is the sum of the fingerprints of the local replicas, of which there are replicaCount.
 	fingerprint  atomic.Uint64

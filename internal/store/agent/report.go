@@ -74,9 +74,13 @@ func (a *Agent) sendReports(ctx context.Context, queue *regionQueue, intervalPer
 				request.Regions = append(request.Regions, newRegionStatus(replica.Status()))
 			}
 		}
+		parts, parents := a.describeSplits(keys.FullSpan())
 		var err error
-		if len(request.Regions) > 0 {
+		if request.Regions = append(request.Regions, parts...); len(request.Regions) > 0 {
 			_, err = metaclient.Call(ctx, a.Meta, protocol.ReportRegions, request)
+		}
+		if err == nil {
+			a.unreportedSplits.remove(parents)
 		}
 		queue.release(ids, err != nil)
 	}

@@ -118,6 +118,7 @@ func (a *Agent) splitRegion(ctx context.Context, status replication.Status, piec
 	if err := a.Host.CheckNewRegionIDs(ctx, status.Region, points); err != nil {
 		return err
 	}
+	a.unreportedSplits.add(status.Region)
 	parts, err := a.Host.Split(ctx, status.Region.ID(), protocol.Epoch(status.Region.Epoch), points, status.Attributes.SizeBytes)
 	for _, part := range parts {
 		a.reports.add(part.ID())

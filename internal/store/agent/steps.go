@@ -19,7 +19,8 @@ func (a *Agent) executeStep(ctx context.Context, step *protocol.ExecuteStepReque
 	status := replica.Status()
 	err := a.changeRegion(ctx, status, step)
 	response := &protocol.ExecuteStepResponse{Regions: a.describeRegions(status.Region.Span()), IsPermanent: errors.Is(err, errTooFewRows)}
-	if err != nil {
+	parts, _ := a.describeSplits(status.Region.Span())
+	if response.Regions = append(response.Regions, parts...); err != nil {
 		if step.IsOptional && step.TargetNodeId != 0 && a.Host.IsSuspected(protocol.NodeID(step.TargetNodeId)) {
 			response.IsPermanent = true
 		}
