@@ -207,7 +207,7 @@ func (w *worker) buildChain(ctx context.Context, chain *chainIterator, whole *Se
 			rest = t.newPlaceholder(keys.Span{Start: built.span.End, End: whole.span.End})
 			replacements = append(replacements, rest)
 		}
-		if isInstalled, err := t.installSegments(placeholder, replacements, 0); !isInstalled {
+		if isInstalled, err := w.installSegments(placeholder, replacements, 0); !isInstalled {
 			return placeholder, err
 		}
 		placeholder = rest

@@ -82,7 +82,8 @@ func (s *Store) Run(ctx context.Context, engine *mvcc.Engine) error {
 type worker struct {
 	encoder columnEncoder
 	decoder blockDecoder
-	finder  segmentFinder
+	// indexFinder may be in use together with finder, for another segment.
+	finder, indexFinder segmentFinder
 	// concatenation and merged hold one column during a rebuild.
 	concatenation, merged vector.Vector
 }
@@ -156,11 +157,9 @@ func (w *worker) indexOverlay(s *Segment) (err error) {
 	defer syncutil.RecoverError(&err)
 	startTime := time.Now()
 	defer func() { s.table.store.metrics.indexSeconds.Add(time.Since(startTime).Seconds()) }()
-	w.finder.reset(s)
-	defer w.finder.close()
-	s.overlay.mutex.Lock()
-	defer s.overlay.mutex.Unlock()
-	return s.overlay.catchUp(s.log.getVersions(), &w.finder)
+	w.indexFinder.reset(s)
+	defer w.indexFinder.close()
+	return s.overlay.catchUpInSteps(s.log.getVersions(), &w.indexFinder)
 }
 
 // isIdle reports whether s has not been read recently, as on a follower. Its versions are

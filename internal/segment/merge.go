@@ -26,19 +26,19 @@ type mergePlan struct {
 }
 
 func (w *worker) planMerge(s *Segment, mergeTS protocol.Timestamp) (mergePlan, error) {
+	o, known := &s.overlay, s.log.getVersions()
+	if err := o.catchUpInSteps(known.getPrefix(known.countThrough(mergeTS)), &w.finder); err != nil {
+		return mergePlan{}, err
+	}
 	// The plan must not end inside a report: a late increment reports an old version
 	// together with the newer ones that it rewrites, and alone would override them.
-	o := &s.overlay
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	s.table.mutex.Lock()
 	versions, span := s.log.getVersions(), s.validSpan
 	s.table.mutex.Unlock()
 	// The replacements inherit the versions above mergeTS, so those at the end need no decoding here.
-	plan := mergePlan{span: span, baseTS: s.baseTS, versionCount: versions.count()}
-	for plan.versionCount > 0 && versions.getCommitTS(plan.versionCount-1) > mergeTS {
-		plan.versionCount--
-	}
+	plan := mergePlan{span: span, baseTS: s.baseTS, versionCount: versions.countThrough(mergeTS)}
 	err := o.catchUp(versions.getPrefix(plan.versionCount), &w.finder)
 	if err == nil {
 		plan.baseRows, err = w.finder.base.selectRows(span, s.span)

@@ -14,6 +14,9 @@ import (
 // noIndex stands for no entry or no row.
 const noIndex = -1
 
+// indexStepVersionCount versions take about 100 µs to index.
+const indexStepVersionCount = 128
+
 // overlay is the decoded and indexed form of a prefix of a segment's log.
 type overlay struct {
 	mutex sync.Mutex
@@ -65,6 +68,22 @@ type overlayEntry struct {
 
 func (e *overlayEntry) isLiveAt(ts protocol.Timestamp) bool {
 	return e.commitTS <= ts && ts < e.endTS && e.decodedRow != noIndex
+}
+
+// catchUpInSteps is catchUp for a thread of low priority, which does not hold the mutex. A reader waits
+// only for one step, and then indexes the remainder at its own priority.
+func (o *overlay) catchUpInSteps(versions versionList, finder *segmentFinder) (err error) {
+	for isDone := false; !isDone && err == nil; {
+		isDone, err = o.runIndexStep(versions, finder)
+	}
+	return err
+}
+
+func (o *overlay) runIndexStep(versions versionList, finder *segmentFinder) (isDone bool, err error) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	count := min(len(o.entries)+indexStepVersionCount, versions.count())
+	return count == versions.count(), o.catchUp(versions.getPrefix(count), finder)
 }
 
 // catchUp extends the overlay to versions, a prefix of the log of finder's segment.

@@ -65,10 +65,12 @@ func (s *Segment) getRebuildThreshold() int {
 	return threshold
 }
 
+func (s *Store) getOverlayLimit() int64 { return s.config.MemoryLimit / 100 * overlayPercent }
+
 // forceLargestRebuilds queues the segments with the largest overlays, if all overlays are too large. Otherwise,
 // overlays below their thresholds could fill the memory of a store whose bases are mostly in files.
 func (s *Store) forceLargestRebuilds() {
-	excessBytes := s.overlayBytes.Load() - s.config.MemoryLimit/100*overlayPercent
+	excessBytes := s.overlayBytes.Load() - s.getOverlayLimit()
 	if excessBytes <= 0 {
 		return
 	}
@@ -145,7 +147,7 @@ func (w *worker) rebuildSegment(s *Segment, mergeTS protocol.Timestamp) error {
 	if err != nil {
 		return err
 	}
-	isInstalled, err := t.installSegments(s, replacements, plan.versionCount)
+	isInstalled, err := w.installSegments(s, replacements, plan.versionCount)
 	if isInstalled && replacements[0].isSmall() && !s.isSmall() {
 		t.gaps.add(plan.span)
 	}

@@ -118,55 +118,6 @@ func (t *Table) addPlaceholder(span keys.Span, stagingStartTS protocol.Timestamp
 	return placeholder
 }
 
-// installSegments writes the files of replacements, and then calls replaceSegment.
-func (t *Table) installSegments(old *Segment, replacements []*Segment, mergedCount int) (isInstalled bool, err error) {
-	for _, s := range replacements {
-		if err == nil && !s.isPlaceholder() {
-			err = t.store.writeFile(s.getNewestLayer())
-		}
-	}
-	if err == nil && t.replaceSegment(old, replacements, mergedCount) {
-		return true, nil
-	}
-	for _, s := range replacements {
-		t.store.discardFile(s.getNewestLayer())
-	}
-	return false, err
-}
-
-// replaceSegment substitutes replacements, which cover its valid span, for old. They inherit its
-// versions, except those among the first mergedCount that are at or below their baseTS. It returns
-// false if old has been dropped, has overflowed, or has been trimmed since they were planned.
-func (t *Table) replaceSegment(old *Segment, replacements []*Segment, mergedCount int) bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	span := keys.Span{Start: replacements[0].span.Start, End: replacements[len(replacements)-1].span.End}
-	list := t.getList(old)
-	if list.findSegment(span.Start) != old || !span.Equal(old.validSpan) || old.log.isOverflowed.Load() {
-		return false
-	}
-	for _, s := range replacements {
-		s.stagingStartTS = old.stagingStartTS
-		s.lastUse.Store(old.lastUse.Load())
-	}
-	t.spliceLocked(list, span, replacements...)
-	versions, s := old.log.getVersions(), replacements[0]
-	for i := range versions.count() {
-		if i < mergedCount && versions.getCommitTS(i) <= s.baseTS {
-			continue
-		}
-		version := versions.getVersion(i)
-		if !s.span.ContainsKey(version.Key) {
-			if !span.ContainsKey(version.Key) {
-				continue
-			}
-			s = list.findSegment(version.Key)
-		}
-		s.recordVersion(&version)
-	}
-	return true
-}
-
 // dropSpan makes no segment serve span. One that reaches beyond span keeps serving the rest, so
 // that a region that moves away does not take the segment of its neighbors with it.
 // commit is the zero value, or the only cause of the change. Its successors then serve span.

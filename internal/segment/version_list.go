@@ -33,6 +33,15 @@ func (l *versionList) getPrefix(count int) versionList {
 	return versionList{chunks: l.chunks, locations: l.locations[:count]}
 }
 
+// countThrough returns the length of the shortest prefix that has all versions at or below ts.
+func (l *versionList) countThrough(ts protocol.Timestamp) int {
+	count := l.count()
+	for count > 0 && l.getCommitTS(count-1) > ts {
+		count--
+	}
+	return count
+}
+
 func (l *versionList) getMemorySize() int64 {
 	return int64(l.chunkBytes + cap(l.chunks)*int(unsafe.Sizeof([]byte{})) + cap(l.locations)*int(unsafe.Sizeof(versionLocation{})))
 }

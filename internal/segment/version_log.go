@@ -39,7 +39,7 @@ type versionLog struct {
 	isRebuildForced atomic.Bool
 }
 
-// recordVersion copies version into the log. The caller holds Table.mutex.
+// recordVersion copies version into the log. The caller holds Table.mutex, unless s is not yet in its table.
 func (s *Segment) recordVersion(version *mvcc.Version) {
 	store, log := s.table.store, &s.log
 	log.mutex.Lock()
