@@ -210,7 +210,8 @@ func (n *node) limitHeap(ctx context.Context, cacheBytes int64) {
 		}
 		ballast, advised, adviceErr := limitHeap(n.config.MemoryLimit-cacheBytes, ballastLimitBytes)
 		n.addCleanup(func() { runtime.KeepAlive(ballast) })
-		if os.Getenv("GOGC") == "" {
+		// Stores collect at different times, so that a hedge finds a replica that does not. See journal/scan-tail.md.
+		if os.Getenv("GOGC") == "" && n.description.Role != protocol.NodeRole_NODE_ROLE_STORE {
 			n.tasks.Go(func() error {
 				gcpacer.Run(ctx)
 				return nil
