@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"log/slog"
 	"regexp"
 	"runtime"
@@ -35,6 +36,9 @@ const (
 	minMemTableSize  = 1 << 20
 	// maxMemTableSize bounds the log that a restart replays.
 	maxMemTableSize = 256 << 20
+	// The replicas of a region get the same writes. With memtables of one size they would all flush at once, and a read
+	// would find none with time to spare. So each node's are smaller by up to maxMemTableSpreadPercent.
+	maxMemTableSpreadPercent = 25
 	// Level 0 is compacted at up to maxCompactedSublevelCount. With random keys each compaction rewrites all of the next
 	// level, so it should bring many flushes. Each sublevel adds a seek to a range read, and a block to the memory of
 	// each iterator. A block can be as large as a row, so a small cache allows only minCompactedSublevelCount.
@@ -58,6 +62,8 @@ type Config struct {
 	Directory string
 	// CacheSize bounds the block cache and the memtables together, in bytes. The default is 64 MiB.
 	CacheSize int64
+	// NodeName varies the size of the memtables.
+	NodeName string
 	// Comparer must order keys below MinStateMachinePrefix bytewise. The default is Pebble's.
 	Comparer *pebble.Comparer
 	// Collectors is Pebble's BlockPropertyCollectors.
@@ -127,6 +133,7 @@ func exitOnCorruption(info pebble.DataCorruptionInfo) {
 func Open(config Config) (*Engine, error) {
 	cacheSize := cmp.Or(config.CacheSize, defaultCacheSize)
 	memTableSize := min(max(cacheSize/8, minMemTableSize), maxMemTableSize)
+	memTableSize -= memTableSize / 100 * int64(crc32.ChecksumIEEE([]byte(config.NodeName))%maxMemTableSpreadPercent)
 	options := &pebble.Options{
 		FS:                          &checksumFS{FS: zeroFillingFS{config.FS}, directory: config.Directory},
 		Comparer:                    config.Comparer,
