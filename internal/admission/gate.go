@@ -37,9 +37,35 @@ type Gate struct {
 	// permitCount is 0 while a queue is not empty. A poll is due while it is at most half of permitsPerPoll,
 	// so that the sessions of an idle gateway do not wait for it.
 	permitCount int
-	// queues have a channel for each waiting session, oldest first.
-	queues       [gateClassCount][]chan struct{}
-	arrivalCount int
+	queues      [gateClassCount]gateQueue
+
+	arrivalCount, waiterCount int
+}
+
+// gateQueue is a linked list, oldest first, so that nothing is allocated under the gate's mutex. During a garbage
+// collection an allocation can take milliseconds, and queries would wait for the mutex behind hundreds of writers.
+type gateQueue struct{ first, last *gateWaiter }
+
+type gateWaiter struct {
+	admitted chan struct{}
+	next     *gateWaiter
+}
+
+func (q *gateQueue) push(waiter *gateWaiter) {
+	if q.first == nil {
+		q.first = waiter
+	} else {
+		q.last.next = waiter
+	}
+	q.last = waiter
+}
+
+// pop returns nil if the queue is empty.
+func (q *gateQueue) pop() (waiter *gateWaiter) {
+	if waiter = q.first; waiter != nil {
+		q.first = waiter.next
+	}
+	return waiter
 }
 
 // NewGate returns a gate for a process with coreCount cores. It needs a call of Run.
@@ -53,34 +79,41 @@ func (g *Gate) Wait(ctx context.Context, class GateClass) error {
 	if g == nil {
 		return nil
 	}
-	admitted := g.enqueue(class)
-	if admitted == nil {
+	if g.takePermit(class, nil) {
+		return nil
+	}
+	waiter := &gateWaiter{admitted: make(chan struct{})}
+	if g.takePermit(class, waiter) {
 		return nil
 	}
 	select {
-	case <-admitted:
+	case <-waiter.admitted:
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()
 	}
 }
 
-// enqueue returns nil if it has taken a permit.
-func (g *Gate) enqueue(class GateClass) (admitted chan struct{}) {
+// takePermit reports whether a permit was free. Otherwise it queues waiter, unless that is nil.
+func (g *Gate) takePermit(class GateClass, waiter *gateWaiter) bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if g.arrivalCount++; g.permitCount == 0 {
-		admitted = make(chan struct{})
-		g.queues[class] = append(g.queues[class], admitted)
-	} else if g.permitCount--; g.permitCount == g.permitsPerPoll/2 {
+	if g.permitCount == 0 {
+		if waiter != nil {
+			g.queues[class].push(waiter)
+			g.arrivalCount, g.waiterCount = g.arrivalCount+1, g.waiterCount+1
+		}
+		return false
+	}
+	if g.arrivalCount, g.permitCount = g.arrivalCount+1, g.permitCount-1; g.permitCount == g.permitsPerPoll/2 {
 		g.needsPoll.Notify()
 	}
-	return admitted
+	return true
 }
 
 // Run admits sessions until ctx ends or waitForPoll fails.
 func (g *Gate) Run(ctx context.Context, waitForPoll func() error) error {
-	var admitted []chan struct{}
+	admitted := make([]chan struct{}, 0, g.permitsPerPoll)
 	for {
 		select {
 		case <-g.needsPoll:
@@ -103,14 +136,9 @@ func (g *Gate) renewPermits(admitted []chan struct{}) []chan struct{} {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.permitCount = g.permitsPerPoll
-	for previousCount := 0; g.permitCount != previousCount; {
-		previousCount = g.permitCount
-		for class, queue := range g.queues {
-			if len(queue) > 0 && g.permitCount > 0 {
-				admitted = append(admitted, queue[0])
-				queue[0], g.queues[class] = nil, queue[1:]
-				g.permitCount--
-			}
+	for class := GateQuery; g.waiterCount > 0 && g.permitCount > 0; class = (class + 1) % gateClassCount {
+		if waiter := g.queues[class].pop(); waiter != nil {
+			admitted, g.waiterCount, g.permitCount = append(admitted, waiter.admitted), g.waiterCount-1, g.permitCount-1
 		}
 	}
 	if g.permitCount <= g.permitsPerPoll/2 {

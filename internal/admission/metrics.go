@@ -25,7 +25,7 @@ func (g *Gate) RegisterMetrics(registerer prometheus.Registerer) {
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "tessel_sql_gate_waiters", Help: "Sessions that wait for CPU time."}, func() float64 {
 		g.mutex.Lock()
 		defer g.mutex.Unlock()
-		return float64(len(g.queues[GateQuery]) + len(g.queues[GateWrite]) + len(g.queues[GateResponse]))
+		return float64(g.waiterCount)
 	})
 	factory.NewCounterFunc(prometheus.CounterOpts{
 		Name: "tessel_sql_gate_arrivals_total", Help: "Starts of transactions, and ends of commits with writes.",

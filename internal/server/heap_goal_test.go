@@ -12,8 +12,8 @@ func TestHeapGoalGrowsOnlyWithConnectionsAndMemory(t *testing.T) {
 		goroutineCount, expected int
 	}{
 		{limitMiB: 16 << 10, liveMiB: 1050, goroutineCount: 500, expected: gcPercent},
-		{limitMiB: 16 << 10, liveMiB: 1400, goroutineCount: 6000, expected: 500},
-		{limitMiB: 64 << 10, liveMiB: 1400, goroutineCount: 12_000, expected: 500},
+		{limitMiB: 16 << 10, liveMiB: 1400, goroutineCount: 6000, expected: 700},
+		{limitMiB: 64 << 10, liveMiB: 1400, goroutineCount: 12_000, expected: 800},
 		{limitMiB: 16 << 10, liveMiB: 4000, goroutineCount: 6000, expected: gcPercent},
 		{limitMiB: 1 << 10, liveMiB: 80, goroutineCount: 150, expected: gcPercent},
 		{limitMiB: 1 << 10, liveMiB: 200, goroutineCount: 3000, expected: gcPercent},

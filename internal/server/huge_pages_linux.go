@@ -7,7 +7,7 @@ import (
 )
 
 // maxHugePageBytes bounds the part of the heap that gets huge pages. Go keeps 1 MiB of metadata for each GiB.
-const maxHugePageBytes = 8 << 30
+const maxHugePageBytes = 12 << 30
 
 // adviseHugePages asks for transparent huge pages in the next sizeBytes of the Go heap. A node touches
 // thousands of replicas and segments once each, and with small pages each touch also misses the TLB.
