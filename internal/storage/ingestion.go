@@ -197,7 +197,7 @@ func (e *Engine) Ingest(ctx context.Context, paths []string) error {
 	return e.DB.Ingest(ctx, paths)
 }
 
-// readFileBounds returns a range for each sstable at paths that has records.
+// readFileBounds returns sorted, disjoint ranges that cover the sstables at paths.
 func (e *Engine) readFileBounds(ctx context.Context, paths []string) (bounds []pebble.KeyRange, err error) {
 	comparer := e.Options.Comparer
 	for _, path := range paths {
@@ -216,7 +216,20 @@ func (e *Engine) readFileBounds(ctx context.Context, paths []string) (bounds []p
 			return nil, err
 		}
 	}
-	return bounds, nil
+	return mergeRanges(bounds, comparer.Compare), nil
+}
+
+// mergeRanges sorts ranges, and joins those that overlap, as those of two files with versions of one row do.
+func mergeRanges(ranges []pebble.KeyRange, compare func(a, b []byte) int) (merged []pebble.KeyRange) {
+	slices.SortFunc(ranges, func(a, b pebble.KeyRange) int { return compare(a.Start, b.Start) })
+	for _, next := range ranges {
+		if last := len(merged) - 1; last < 0 || compare(merged[last].End, next.Start) < 0 {
+			merged = append(merged, next)
+		} else if compare(merged[last].End, next.End) < 0 {
+			merged[last].End = next.End
+		}
+	}
+	return merged
 }
 
 // overlapsMemTables reports whether an element of Pebble's queue of memtables may have a key in bounds.

@@ -1,7 +1,9 @@
 package storage
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
 	"log/slog"
 	"testing"
 	"testing/synctest"
@@ -81,5 +83,35 @@ func TestWritersDoNotWaitForTheFlushOfAnIngestion(t *testing.T) {
 				require.NoError(t, closer.Close())
 			})
 		})
+	}
+}
+
+func TestFilesWithVersionsOfOneRowAreIngestedInAnyOrder(t *testing.T) {
+	// A row's key has two bytes, and a version's three.
+	comparer := *pebble.DefaultComparer
+	comparer.Split = func(key []byte) int { return min(len(key), 2) }
+	comparer.ImmediateSuccessor = func(buffer, row []byte) []byte { return append(buffer, row[0], row[1]+1) }
+	comparer.ComparePointSuffixes = bytes.Compare
+	for _, versions := range [][]byte{{1, 2}, {2, 1}} {
+		fs := vfs.NewMem()
+		engine, err := Open(Config{FS: fs, Directory: "store", Comparer: &comparer, Logger: slog.New(slog.DiscardHandler)})
+		require.NoError(t, err)
+		var paths []string
+		for _, version := range versions {
+			builder := engine.NewFileBuilder()
+			require.NoError(t, builder.Set([]byte{MinStateMachinePrefix, 7, version}, []byte{version}))
+			content, err := builder.Finish()
+			require.NoError(t, err)
+			paths = append(paths, fmt.Sprintf("%d.sst", version))
+			require.NoError(t, WriteFile(fs, paths[len(paths)-1], content))
+		}
+		require.NoError(t, engine.Ingest(t.Context(), paths))
+		for _, version := range versions {
+			value, closer, err := engine.Get([]byte{MinStateMachinePrefix, 7, version})
+			require.NoError(t, err)
+			require.Equal(t, []byte{version}, value)
+			require.NoError(t, closer.Close())
+		}
+		require.NoError(t, engine.Close())
 	}
 }
