@@ -19,7 +19,7 @@ func (r *registry) recordHeartbeat(ctx context.Context, request *protocol.Heartb
 func (r *registry) recordHeartbeats(ctx context.Context, batch *protocol.HeartbeatsRequest) (*protocol.HeartbeatsResponse, error) {
 	batcher, commands := r.heartbeats, make([]*protocol.MetaCommand, len(batch.Heartbeats))
 	knownLimits := make([]protocol.Timestamp, len(commands))
-	usages := make([]*protocol.NodeUsage, len(commands))
+	usages, activities := make([]*protocol.NodeUsage, len(commands)), make([]*protocol.StoreActivity, len(commands))
 	for i, request := range batch.Heartbeats {
 		if request.Node.ID() == 0 {
 			return nil, errors.New("the heartbeat has no node ID")
@@ -29,7 +29,7 @@ func (r *registry) recordHeartbeats(ctx context.Context, batch *protocol.Heartbe
 		}
 		r.liveness.record(request.Node.ID(), request.Usage, request.Activity)
 		addUnreportedHolds(request, r.timestamps.retentionWindow.getRetention())
-		knownLimits[i], usages[i] = protocol.Timestamp(request.KnownTimestampLimit), request.Usage
+		knownLimits[i], usages[i], activities[i] = protocol.Timestamp(request.KnownTimestampLimit), request.Usage, request.Activity
 		request.Usage, request.Activity, request.KnownTimestampLimit = nil, nil, 0
 		request.ReceiveTimeMicroseconds = uint64(time.Now().UnixMicro())
 		commands[i] = &protocol.MetaCommand{Kind: &protocol.MetaCommand_Heartbeat{Heartbeat: request}}
@@ -50,6 +50,7 @@ func (r *registry) recordHeartbeats(ctx context.Context, batch *protocol.Heartbe
 		r.state.inspect(func() {
 			r.state.scheduler.SetSlow(request.Node.ID(), request.IsSlow)
 			r.state.scheduler.RecordHeartbeat(request.Node.ID(), usages[i].GetMachineUtilization(), time.Now())
+			r.state.scheduler.RecordActivity(request.Node.ID(), activities[i], time.Now())
 			if freeBytes := usages[i].GetDiskFreeBytes(); r.state.scheduler.RecordDiskSpace(request.Node.ID(), freeBytes, usages[i].GetDiskReserveBytes()) {
 				r.config.Logger.Warn("a store lacks the disk space for new replicas", "store", request.Node.Name, "free_bytes", freeBytes)
 			}

@@ -3542,7 +3542,9 @@ type RegionLoad struct {
 	ReadLoad  uint64 `protobuf:"varint,4,opt,name=read_load,json=readLoad,proto3" json:"read_load,omitempty"`
 	NodeId    uint64 `protobuf:"varint,6,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// Ascending keys that have divided the load about evenly over two reports, or none.
-	SplitKeys     [][]byte `protobuf:"bytes,7,rep,name=split_keys,json=splitKeys,proto3" json:"split_keys,omitempty"`
+	SplitKeys [][]byte `protobuf:"bytes,7,rep,name=split_keys,json=splitKeys,proto3" json:"split_keys,omitempty"`
+	// A recently written key, if much of the load is from increasing keys. That load will soon be all above it.
+	EndKey        []byte `protobuf:"bytes,8,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3615,6 +3617,13 @@ func (x *RegionLoad) GetNodeId() uint64 {
 func (x *RegionLoad) GetSplitKeys() [][]byte {
 	if x != nil {
 		return x.SplitKeys
+	}
+	return nil
+}
+
+func (x *RegionLoad) GetEndKey() []byte {
+	if x != nil {
+		return x.EndKey
 	}
 	return nil
 }
@@ -3979,7 +3988,7 @@ const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\f \x01(\x04R\tclusterId\x12#\n" +
 	"\radmits_sender\x18\r \x01(\bR\fadmitsSender\x12'\n" +
-	"\x0fgroup_addresses\x18\x0e \x03(\tR\x0egroupAddresses\"\xb9\x01\n" +
+	"\x0fgroup_addresses\x18\x0e \x03(\tR\x0egroupAddresses\"\xd2\x01\n" +
 	"\n" +
 	"RegionLoad\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x14\n" +
@@ -3989,7 +3998,8 @@ const file_meta_proto_rawDesc = "" +
 	"\tread_load\x18\x04 \x01(\x04R\breadLoad\x12\x17\n" +
 	"\anode_id\x18\x06 \x01(\x04R\x06nodeId\x12\x1d\n" +
 	"\n" +
-	"split_keys\x18\a \x03(\fR\tsplitKeysJ\x04\b\x05\x10\x06\"G\n" +
+	"split_keys\x18\a \x03(\fR\tsplitKeys\x12\x17\n" +
+	"\aend_key\x18\b \x01(\fR\x06endKeyJ\x04\b\x05\x10\x06\"G\n" +
 	"\x11ReportLoadRequest\x12,\n" +
 	"\aregions\x18\x02 \x03(\v2\x12.tessel.RegionLoadR\aregionsJ\x04\b\x01\x10\x02\"Q\n" +
 	"\n" +

@@ -78,6 +78,8 @@ type StoreActivity struct {
 	RegionIds  []uint64 `protobuf:"varint,1,rep,packed,name=region_ids,json=regionIds,proto3" json:"region_ids,omitempty"`
 	WriteLoads []uint32 `protobuf:"varint,2,rep,packed,name=write_loads,json=writeLoads,proto3" json:"write_loads,omitempty"`
 	ReadLoads  []uint32 `protobuf:"varint,3,rep,packed,name=read_loads,json=readLoads,proto3" json:"read_loads,omitempty"`
+	// The load of all regions, or 0 if it is unknown.
+	TotalLoad uint64 `protobuf:"varint,7,opt,name=total_load,json=totalLoad,proto3" json:"total_load,omitempty"`
 	// The locks of the regions that the store leads.
 	LockCount   uint64       `protobuf:"varint,4,opt,name=lock_count,json=lockCount,proto3" json:"lock_count,omitempty"`
 	OldestLocks []*HeldLocks `protobuf:"bytes,5,rep,name=oldest_locks,json=oldestLocks,proto3" json:"oldest_locks,omitempty"`
@@ -136,6 +138,13 @@ func (x *StoreActivity) GetReadLoads() []uint32 {
 		return x.ReadLoads
 	}
 	return nil
+}
+
+func (x *StoreActivity) GetTotalLoad() uint64 {
+	if x != nil {
+		return x.TotalLoad
+	}
+	return 0
 }
 
 func (x *StoreActivity) GetLockCount() uint64 {
@@ -1422,7 +1431,7 @@ var File_monitoring_proto protoreflect.FileDescriptor
 
 const file_monitoring_proto_rawDesc = "" +
 	"\n" +
-	"\x10monitoring.proto\x12\x06tessel\x1a\rrowlock.proto\"\xfd\x01\n" +
+	"\x10monitoring.proto\x12\x06tessel\x1a\rrowlock.proto\"\x9c\x02\n" +
 	"\rStoreActivity\x12\x1d\n" +
 	"\n" +
 	"region_ids\x18\x01 \x03(\x04R\tregionIds\x12\x1f\n" +
@@ -1430,6 +1439,8 @@ const file_monitoring_proto_rawDesc = "" +
 	"writeLoads\x12\x1d\n" +
 	"\n" +
 	"read_loads\x18\x03 \x03(\rR\treadLoads\x12\x1d\n" +
+	"\n" +
+	"total_load\x18\a \x01(\x04R\ttotalLoad\x12\x1d\n" +
 	"\n" +
 	"lock_count\x18\x04 \x01(\x04R\tlockCount\x124\n" +
 	"\foldest_locks\x18\x05 \x03(\v2\x11.tessel.HeldLocksR\voldestLocks\x128\n" +

@@ -26,6 +26,7 @@ func (m *StoreActivity) CloneVT() *StoreActivity {
 		return (*StoreActivity)(nil)
 	}
 	r := new(StoreActivity)
+	r.TotalLoad = m.TotalLoad
 	r.LockCount = m.LockCount
 	if rhs := m.RegionIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
@@ -528,6 +529,11 @@ func (m *StoreActivity) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TotalLoad != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TotalLoad))
+		i--
+		dAtA[i] = 0x38
 	}
 	if len(m.FollowerLags) > 0 {
 		for iNdEx := len(m.FollowerLags) - 1; iNdEx >= 0; iNdEx-- {
@@ -1821,6 +1827,9 @@ func (m *StoreActivity) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.TotalLoad != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TotalLoad))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2631,6 +2640,25 @@ func (m *StoreActivity) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TotalLoad", wireType)
+			}
+			m.TotalLoad = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TotalLoad |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

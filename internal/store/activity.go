@@ -24,6 +24,9 @@ func (s *Store) publishLoads(sorted []*regionLoad, getRate func(load int) uint64
 		loads.WriteLoads = append(loads.WriteLoads, uint32(getRate(load.writeLoad)))
 		loads.ReadLoads = append(loads.ReadLoads, uint32(getRate(load.readLoad)))
 	}
+	for _, load := range sorted {
+		loads.TotalLoad += getRate(load.getTotal())
+	}
 	s.loads.published.Store(loads)
 }
 
@@ -31,7 +34,7 @@ func (s *Store) publishLoads(sorted []*regionLoad, getRate func(load int) uint64
 func (s *Store) SampleActivity() *protocol.StoreActivity {
 	loads := s.loads.published.Load()
 	activity := &protocol.StoreActivity{
-		RegionIds: loads.GetRegionIds(), WriteLoads: loads.GetWriteLoads(), ReadLoads: loads.GetReadLoads(),
+		RegionIds: loads.GetRegionIds(), WriteLoads: loads.GetWriteLoads(), ReadLoads: loads.GetReadLoads(), TotalLoad: loads.GetTotalLoad(),
 		FollowerLags: s.host.SampleFollowerLags(),
 	}
 	activity.OldestLocks, activity.LockCount = s.rows.SampleLocks(sampledHolderCount, s.isLeader)

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -32,6 +33,9 @@ const (
 	minHalfDivisor, minPieceDivisor          = 5, 24
 	// maxShareDrift is the share of a region's load that may have passed from below a key to above it within two intervals.
 	maxShareDrift = 0.125
+	// A region has a growing end if minEndDrift of its load has done so, beyond the noise of the samples. The gateways of a slow
+	// region send its keys with different delays, so that this share is less than that of the increasing keys.
+	minEndDrift = 0.2
 )
 
 // loadTracker samples the keys of requests in proportion to their load. Samples belong to keys and not to regions, so
@@ -163,7 +167,8 @@ func (s *Store) TakeRegionLoads(elapsed time.Duration) (reported []*protocol.Reg
 		}
 		entry := &protocol.RegionLoad{RegionId: load.region.RegionId, Epoch: load.region.Epoch, WriteLoad: getRate(load.writeLoad), ReadLoad: getRate(load.readLoad)}
 		if len(reported) < maxSplitRegionCount {
-			entry.SplitKeys = s.alignToRows(chooseSplitKeys(load.samples, selectSamples(previous[1].samples, span)), span.End)
+			earlier := selectSamples(previous[1].samples, span)
+			entry.SplitKeys, entry.EndKey = s.alignToRows(chooseSplitKeys(load.samples, earlier), span.End), chooseEndKey(load.samples, earlier)
 		}
 		reported = append(reported, entry)
 	}
@@ -187,8 +192,7 @@ func chooseSplitKeys(current, previous []loadSample) (splitKeys []keys.Key) {
 	for i := 0; i < splitCandidateCount && len(previous) > 0; i++ {
 		key := previous[i*len(previous)/splitCandidateCount].key
 		leftCount := countBelow(current, key)
-		drift := float64(countBelow(previous, key))/float64(len(previous)) - float64(leftCount)/float64(len(current))
-		if drift <= maxShareDrift && min(leftCount-passedCount, len(current)-leftCount) >= minPieceCount {
+		if measureDrift(current, previous, key) <= maxShareDrift && min(leftCount-passedCount, len(current)-leftCount) >= minPieceCount {
 			splitKeys, passedCount = append(splitKeys, key), leftCount
 			largestHalfCount = max(largestHalfCount, min(leftCount, len(current)-leftCount))
 		}
@@ -197,6 +201,28 @@ func chooseSplitKeys(current, previous []loadSample) (splitKeys []keys.Key) {
 		return nil
 	}
 	return splitKeys
+}
+
+// measureDrift returns the share of the load that has passed from below key to above it.
+func measureDrift(current, previous []loadSample, key keys.Key) float64 {
+	return float64(countBelow(previous, key))/float64(len(previous)) - float64(countBelow(current, key))/float64(len(current))
+}
+
+// chooseEndKey returns one of the newest written keys if the region has a growing end, and otherwise nil.
+func chooseEndKey(current, previous []loadSample) (endKey keys.Key) {
+	largestDrift := 0.0
+	for i := 0; i < splitCandidateCount && len(previous) > 0; i++ {
+		if candidate := current[i*len(current)/splitCandidateCount]; candidate.isWrite {
+			drift := measureDrift(current, previous, candidate.key)
+			if largestDrift = max(largestDrift, drift); drift >= largestDrift/2 {
+				endKey = candidate.key
+			}
+		}
+	}
+	if noise := 2 / math.Sqrt(float64(min(len(current), len(previous)))); largestDrift < minEndDrift+noise {
+		return nil
+	}
+	return endKey
 }
 
 // alignToRows replaces each of the ascending splitKeys by the next row before end, since a read may start between rows.

@@ -21,6 +21,8 @@ type copyset struct {
 	stores []*store
 	// replicaCounts sums the members' replicas by table, and under allTables. No value is 0.
 	replicaCounts map[keys.TableID]int
+	// receiver is the triple to which this one has last shed regions, or nil.
+	receiver *copyset
 }
 
 // addReplicas does nothing on a nil copyset.
@@ -47,10 +49,15 @@ func (c *copyset) acceptsRegions() bool {
 	return countStores(c.stores, (*store).acceptsReplicas) >= ReplicaCount
 }
 
-// compareSaturation orders copysets by their stores on saturated machines.
+// compareSaturation orders copysets by their stores on machines that lack CPU time.
 func compareSaturation(a, b *copyset) int {
-	isSaturated := func(member *store) bool { return member.machine.isSaturated }
+	isSaturated := func(member *store) bool { return member.machine.lacksCPUTime() }
 	return cmp.Compare(countStores(a.stores, isSaturated), countStores(b.stores, isSaturated))
+}
+
+// hasFullMachine reports whether a member lacks the CPU time to copy cold regions. c may be nil.
+func (c *copyset) hasFullMachine() bool {
+	return slices.ContainsFunc(c.listStores(), func(member *store) bool { return member.machine.busyShare >= urgentBusyShare })
 }
 
 func (c *copyset) getMeanLoad(table keys.TableID) float64 {

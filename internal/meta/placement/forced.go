@@ -135,7 +135,7 @@ func (s *Scheduler) ForceLeader(id protocol.RegionID, storeID protocol.NodeID, n
 	if !slices.Contains(region.stores, leader) {
 		return nil, fmt.Errorf("the store has no replica of region %d", id)
 	}
-	region.pinEnd = now.Add(pinDuration)
+	region.pinEnd, region.leaderPinEnd = now.Add(pinDuration), now.Add(pinDuration)
 	target := newTargetWithLeader(region, region.stores, leader)
 	target.Leader = storeID // Even if the route, which is only a hint, names it already.
 	return s.reserve(newOperator(PurposeForced, target)), nil

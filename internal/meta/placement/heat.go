@@ -19,6 +19,8 @@ type heat struct {
 	// the units of protocol.RegionLoad.
 	leaderLoad, followerLoad int
 	splitKeys                []keys.Key
+	// endKey is that of protocol.RegionLoad.
+	endKey keys.Key
 	// isCurrent tells whether a report covers the present key range. Others still count toward the load of the stores.
 	isCurrent bool
 	// isPlaced is set once the region was moved because of its load. Balancing by count then leaves it alone.
@@ -57,7 +59,8 @@ func (s *Scheduler) isPlacedByLoad(region *region, now time.Time) bool {
 	if !s.usesTriples {
 		return s.isHot(region) && s.hotRegions[region].isPlaced
 	}
-	return s.isHot(region) || region.leader != nil && region.leader.machine.load >= minOverload && now.Sub(region.spanChangeTime) < loadReportLifetime
+	return s.isHot(region) || region.shedBy != nil && region.shedBy.hasShed ||
+		region.leader != nil && region.leader.machine.load >= minOverload && now.Sub(region.spanChangeTime) < loadReportLifetime
 }
 
 // updateHeat combines the current reports of each region, and forgets the regions that have none. The report of a region that
@@ -93,7 +96,7 @@ func (h *heat) combineReports(spanEpoch protocol.Epoch) {
 	// The replica with the most reads is taken for the leader.
 	slices.Sort(readLoads)
 	h.leaderLoad, h.followerLoad = 2*writeLoad+readLoads[len(readLoads)-1], writeLoad+readLoads[len(readLoads)-ReplicaCount]
-	h.splitKeys, h.isCurrent = busiest.GetSplitKeys(), protocol.Epoch(busiest.GetEpoch()) >= spanEpoch
+	h.splitKeys, h.endKey, h.isCurrent = busiest.GetSplitKeys(), busiest.GetEndKey(), protocol.Epoch(busiest.GetEpoch()) >= spanEpoch
 }
 
 // addTo adds sign times the region's load, if it were placed on stores and leader, to loads.

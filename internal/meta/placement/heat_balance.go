@@ -77,6 +77,7 @@ func (s *Scheduler) balanceHeat(now time.Time) {
 		// A move copies the region to three other machines, which costs more than a smaller excess.
 		pass.threshold = max(pass.threshold, mean+minOverload)
 	}
+	s.overloadThreshold = pass.threshold
 	sources := slices.SortedFunc(maps.Keys(loads), func(a, b *machine) int { return cmp.Compare(b.getUtilization(0), a.getUtilization(0)) })
 	for _, source := range sources[:min(len(sources), maxSourceCount)] {
 		pass.reduceLoad(source, regionsByMachine[source])
@@ -87,7 +88,7 @@ func (s *Scheduler) balanceHeat(now time.Time) {
 		}
 	}
 	for _, store := range s.stores {
-		if s.usesTriples && pass.isOverloaded(store) {
+		if s.usesTriples && pass.isOverloaded(store) && !store.copyset.hasFullMachine() {
 			pass.moveFilledRegion(store)
 		}
 	}
@@ -190,10 +191,15 @@ func (p *heatPass) tryMove(hot *region, source *machine) (isStarted bool) {
 func (p *heatPass) findLeastLoadedCopyset(addedLoad int) (best *copyset) {
 	bestUtilization := math.MaxInt
 	for _, candidate := range p.scheduler.copysets {
-		utilization := getMeanUtilization(candidate.stores, addedLoad)
+		busyShare := 0.0
 		for _, member := range candidate.stores {
-			utilization += int(member.machine.busyShare*busyMachineLoad) / len(candidate.stores)
+			if !p.scheduler.usesTriples {
+				busyShare += member.machine.busyShare / float64(len(candidate.stores))
+			} else if busyShare = max(busyShare, member.machine.busyShare); member.machine.hasShed {
+				busyShare = 1
+			}
 		}
+		utilization := getMeanUtilization(candidate.stores, addedLoad) + int(busyShare*busyMachineLoad)
 		if utilization < bestUtilization && candidate.acceptsRegions() {
 			best, bestUtilization = candidate, utilization
 		}
@@ -252,11 +258,13 @@ func (p *heatPass) tryPlacement(hot *region, source *machine, candidate placemen
 		minGain = max(minGain, -changes[source]/movedGainDivisor)
 	}
 	for target, change := range changes {
-		if change > 0 && (target.isUnreachable || target.getUtilization(change) > source.getUtilization(-minGain)) {
+		// Otherwise the target would shed the region again.
+		isBusier := p.scheduler.usesTriples && (target.hasShed || target.busyShare >= minSheddingBusyShare) && target.busyShare > source.busyShare
+		if change > 0 && (target.isUnreachable || isBusier || target.getUtilization(change) > source.getUtilization(-minGain)) {
 			return false
 		}
 	}
-	if !p.scheduler.tryStart(newOperator(PurposeBalanceLoad, newTargetWithLeader(hot, candidate.stores, candidate.leader))) {
+	if !p.scheduler.tryStartLoadMove(PurposeBalanceLoad, hot, candidate) {
 		return false
 	}
 	heat.isPlaced, hot.pinEnd = true, p.now.Add(loadMoveDelay)

@@ -11,9 +11,14 @@ import (
 // for no single follower, and leading a triple is a third of a machine's work. So a saturated machine gives its triple to a partner.
 
 const (
-	// A machine gives a triple away from minReliefBusyShare, or if it leads two more than its partner. The partner's busyShare must be
-	// lower by minBusyShareGap, which is what the triple adds to it. With thresholds near the usual shares, triples move back and forth.
-	minReliefBusyShare, minBusyShareGap = 0.82, 0.25
+	// A machine gives a triple away from a sustained minSheddingBusyShare, or if it leads two more than its partner. With the
+	// triple, the partner must stay minReassignmentGain below the machine's present share, so that the reverse is no gain.
+	// It must also stay below urgentBusyShare: writes wait during a transfer, which a saturated partner takes seconds to accept.
+	minReassignmentGain = 0.04
+	// leaderCostFactor is the cost of leading a triple, as a multiple of that of following it.
+	leaderCostFactor = 2.5
+	// A busyShare from urgentBusyShare need not be sustained.
+	urgentBusyShare = 0.82
 	// reassignmentInterval separates two passes. A reassignment needs the same result in two of them.
 	reassignmentInterval = time.Second
 	// settlingTime lets the busyShare of a group's machines show a reassignment.
@@ -48,12 +53,16 @@ func (s *Scheduler) reassignLeaders(now time.Time) {
 		triple, target := group.findReassignment(now)
 		if triple == nil {
 			continue
-		} else if candidates[target] = true; !a.candidates[target] {
+		}
+		for _, member := range triple {
+			member.machine.settlingEnd = now.Add(2 * reassignmentInterval)
+		}
+		if candidates[target] = true; !a.candidates[target] {
 			continue
 		}
 		triple[findSoleLeaderIndex(triple)].machine.relief.start(reliefBackoff, now)
 		for _, member := range triple {
-			member.machine.reassignmentTime = now
+			member.machine.reassignmentTime, member.machine.settlingEnd = now, now.Add(settlingTime)
 		}
 		a.assign(triple, target)
 	}
@@ -79,7 +88,7 @@ func (a *leaderAssignment) assign(triple []*store, leader *store) {
 	setSoleLeader(triple, leader)
 }
 
-// findReassignment returns the triple and its new leader with the largest gap between the busy shares, or nil.
+// findReassignment returns the triple and its new leader with the largest gain, or nil.
 func (g machineGroup) findReassignment(now time.Time) (triple []*store, target *store) {
 	var ledCounts [ReplicaCount]int
 	for _, candidate := range g {
@@ -89,14 +98,20 @@ func (g machineGroup) findReassignment(now time.Time) (triple []*store, target *
 		}
 		ledCounts[leaderIndex]++
 	}
-	largestGap := minBusyShareGap
+	getCost := func(ledCount int) float64 { return float64(len(g)) + (leaderCostFactor-1)*float64(ledCount) }
+	largestGain := minReassignmentGain
 	for _, candidate := range g {
 		from := findSoleLeaderIndex(candidate)
-		sourceShare := candidate[from].machine.busyShare
+		source := candidate[from].machine
+		sourceShare := source.getSustainedBusyShare()
+		if source.busyShare >= urgentBusyShare {
+			sourceShare = source.busyShare
+		}
 		for to, member := range candidate {
-			isUseful := sourceShare >= minReliefBusyShare && ledCounts[from] >= ledCounts[to] || ledCounts[from] >= ledCounts[to]+2
-			if gap := sourceShare - member.machine.busyShare; isUseful && gap > largestGap && member.acceptsTriple(now) {
-				triple, target, largestGap = candidate, member, gap
+			targetShare := member.machine.getPeakBusyShare() * getCost(ledCounts[to]+1) / getCost(ledCounts[to])
+			isUseful := targetShare < urgentBusyShare && (sourceShare >= minSheddingBusyShare || ledCounts[from] >= ledCounts[to]+2)
+			if gain := sourceShare - targetShare; isUseful && gain > largestGain && member.acceptsTriple(now) {
+				triple, target, largestGain = candidate, member, gain
 			}
 		}
 	}

@@ -105,7 +105,7 @@ func TestShortSaturationMovesNoLeader(t *testing.T) {
 	m, slow := newTripleModel(t)
 	for range 10 {
 		require.Zero(t, m.runWithBusyShares(time.Second, newBusyShares(slow, 0.27, 3)))
-		require.Zero(t, m.runWithBusyShares(2*time.Second, newBusyShares(slow, 0.27, 1.8)))
+		require.Zero(t, m.runWithBusyShares(2*time.Second, newBusyShares(slow, 0.27, 1)))
 	}
 }
 

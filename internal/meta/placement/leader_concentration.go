@@ -116,7 +116,7 @@ func (s *Scheduler) transferLeadersOf(source *store, now time.Time) {
 		if remainingCount--; remainingCount < 0 || !s.mayBalance(kind) {
 			return
 		}
-		if region.operator != nil || region.retryTime.After(now) || region.pinEnd.After(now) || region.isDisputed() ||
+		if region.operator != nil || region.retryTime.After(now) || region.leaderPinEnd.After(now) || region.isDisputed() ||
 			slices.ContainsFunc(region.stores, func(member *store) bool { return isUnavailable(member) || member.isQuarantined(region) }) {
 			continue
 		}

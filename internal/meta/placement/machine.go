@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"math"
 	"time"
 
 	"tessel/internal/protocol"
@@ -12,6 +13,9 @@ var exclusionBackoff = timeutil.Backoff{Min: time.Minute, Max: 16 * time.Minute}
 
 // saturatedBusyShare is the busyShare from which a machine of a triple takes part in few operators at a time.
 const saturatedBusyShare = 0.7
+
+// busyShareSmoothingTime is the time constant of meanBusyShare. A compaction or a host can take a whole core for 1 to 3 s.
+const busyShareSmoothingTime = 6 * time.Second
 
 // exclusion is a period whose length doubles each time, unless the last one is long past. The zero value has ended.
 type exclusion struct {
@@ -42,6 +46,14 @@ type machine struct {
 	// busyShare is the measured share of the time in which its cores are not idle, or 0 if that is unknown.
 	busyShare   float64
 	isSaturated bool
+	// meanBusyShare follows busyShare, as of meanTime, and includes the expected effect of the regions that have just been shed.
+	meanBusyShare float64
+	meanTime      time.Time
+	// isLeading tells whether any of its stores is to lead regions, as of the last sheddingPass.
+	isLeading bool
+	// hasShed is set until sheddingHoldEnd, once regions have left because the machine lacked CPU time.
+	hasShed         bool
+	sheddingHoldEnd time.Time
 	// isDedicated is set until dedicationEnd. The machine then gets no further replicas.
 	isDedicated   bool
 	dedicationEnd time.Time
@@ -51,6 +63,8 @@ type machine struct {
 	// reassignmentTime is that of the last change of a sole leader in its group. During relief, the machine is given no triple.
 	reassignmentTime time.Time
 	relief           exclusion
+	// Until settlingEnd the machine's group receives no regions and sheds only hot ones, because a change of a sole leader is imminent or recent.
+	settlingEnd time.Time
 }
 
 // getUtilization returns the load per core with addedLoad.
@@ -59,9 +73,27 @@ func (m *machine) getUtilization(addedLoad int) int { return (m.load + addedLoad
 // RecordHeartbeat takes the share of the time in which the store's machine is not idle. It ignores other nodes.
 func (s *Scheduler) RecordHeartbeat(id protocol.NodeID, busyShare float64, now time.Time) {
 	if store := s.stores[id]; store != nil {
-		store.heartbeatTime, store.machine.busyShare, store.machine.isSaturated = now, busyShare, s.usesTriples && busyShare >= saturatedBusyShare
+		store.heartbeatTime, store.machine.isSaturated = now, s.usesTriples && busyShare >= saturatedBusyShare
+		store.machine.recordBusyShare(busyShare, now)
 	}
 }
+
+func (m *machine) recordBusyShare(busyShare float64, now time.Time) {
+	m.meanBusyShare += (busyShare - m.meanBusyShare) * -math.Expm1(-now.Sub(m.meanTime).Seconds()/busyShareSmoothingTime.Seconds())
+	m.busyShare, m.meanTime = busyShare, now
+	if m.hasShed && m.getSustainedBusyShare() >= maxRestoringBusyShare {
+		m.sheddingHoldEnd = now.Add(sheddingHoldTime)
+	}
+}
+
+// getSustainedBusyShare returns a share that the machine has now and has had for some seconds. It decides whether load leaves.
+func (m *machine) getSustainedBusyShare() float64 { return min(m.busyShare, m.meanBusyShare) }
+
+// getPeakBusyShare returns the higher of the present and the mean share. It decides whether load arrives.
+func (m *machine) getPeakBusyShare() float64 { return max(m.busyShare, m.meanBusyShare) }
+
+// lacksCPUTime reports whether new regions are to avoid the machine.
+func (m *machine) lacksCPUTime() bool { return m.isSaturated || m.hasShed }
 
 // assignMachines runs after the stores have changed. With too few machines for a region, the
 // stores stand in for machines, as they do in a test cluster on one.
@@ -116,6 +148,9 @@ func (s *Scheduler) expireExclusions(now time.Time) {
 	for _, excluded := range s.machines {
 		if excluded.isUnreachable && !now.Before(excluded.exclusion.end) {
 			excluded.isUnreachable, s.hasStoreChanged = false, true
+		}
+		if excluded.hasShed && !now.Before(excluded.sheddingHoldEnd) {
+			excluded.hasShed, s.hasStoreChanged = false, true
 		}
 		if excluded.isDedicated && !now.Before(excluded.dedicationEnd) {
 			excluded.isDedicated, s.hasStoreChanged = false, true

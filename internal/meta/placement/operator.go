@@ -65,6 +65,7 @@ const (
 	PurposeBalanceLeader  Purpose = "balance_leader"
 	PurposeHandOver       Purpose = "hand_over"
 	PurposeBalanceLoad    Purpose = "balance_load"
+	PurposeShedLoad       Purpose = "shed_load"
 	PurposeMoveFilled     Purpose = "move_filled"
 	PurposeSplitLoad      Purpose = "split_load"
 	PurposeForced         Purpose = "forced"
@@ -96,6 +97,8 @@ type Operator struct {
 	Sender protocol.NodeID
 
 	limits []limit
+	// endMove, if not nil, follows the split.
+	endMove *endMove
 	// copies has the replicas that a running operator adds.
 	copies []replicaCopy
 	// isBlockingSplit is set once ForceSplit has found one of the operator's regions busy.
@@ -138,7 +141,7 @@ func (o *Operator) addSaturationLimits(target Target) {
 		return
 	}
 	kind := saturationLimit
-	if o.Purpose == PurposeBalanceLoad || o.Purpose == PurposeSplitLoad {
+	if o.Purpose == PurposeBalanceLoad || o.Purpose == PurposeSplitLoad || o.Purpose == PurposeShedLoad {
 		kind = reliefLimit
 	}
 	for _, member := range target.region.stores {
@@ -181,6 +184,8 @@ func (o *Operator) findReachedLimit() (limit, bool) {
 func (s *Scheduler) countOperator(operator *Operator, change int) {
 	if s.runningCount += change; operator.Purpose == PurposeBalanceLeader {
 		s.transferCount += change
+	} else if operator.Purpose == PurposeShedLoad {
+		s.sheddingCount += change
 	}
 	for _, limit := range operator.limits {
 		limit.store.operatorCounts[limit.kind] += change
@@ -237,6 +242,9 @@ func (s *Scheduler) checkWaitingRegions(now time.Time) {
 func (s *Scheduler) Finish(operator *Operator, hasSucceeded bool, now time.Time) {
 	s.countOperator(operator, -1)
 	operator.finishCopies()
+	if hasSucceeded && operator.endMove != nil {
+		s.endMoves = append(s.endMoves, operator.endMove)
+	}
 	for _, target := range operator.Targets {
 		region := target.region
 		region.operator = nil

@@ -54,6 +54,10 @@ type region struct {
 	spanEpoch      protocol.Epoch
 	// retryTime, after a failed operator, delays the next. pinEnd, after a forced one or one by load, delays balancing.
 	retryTime, pinEnd time.Time
+	// leaderPinEnd, after a forced transfer, keeps the leadership from the sole leader of a triple.
+	leaderPinEnd time.Time
+	// shedBy is the last machine that has shed the region, or nil.
+	shedBy *machine
 }
 
 // Scheduler is not safe for concurrent use.
@@ -95,9 +99,14 @@ type Scheduler struct {
 	// hotRegions holds the regions that have a recent load report.
 	hotRegions          map[*region]*heat
 	nextHeatBalanceTime time.Time
+	// endMoves holds the moves to start in the next call of Schedule.
+	endMoves []*endMove
+	// overloadThreshold is that of the last heatPass.
+	overloadThreshold int
+	lastSheddingTime  time.Time
 
-	// runningCount counts the operators, and transferCount those with PurposeBalanceLeader.
-	runningCount, transferCount int
+	// runningCount counts the operators, transferCount those with PurposeBalanceLeader, and sheddingCount those with PurposeShedLoad.
+	runningCount, transferCount, sheddingCount int
 	// started collects the result of Schedule.
 	started []*Operator
 }
@@ -188,6 +197,7 @@ func (s *Scheduler) Schedule(now time.Time) []*Operator {
 			}
 		}
 	}
+	s.startEndMoves(now)
 	s.expireZoneOutages(now)
 	s.checkWaitingRegions(now)
 	for range maxCheckCount {
@@ -203,6 +213,7 @@ func (s *Scheduler) Schedule(now time.Time) []*Operator {
 	s.balance(now)
 	s.reassignLeaders(now)
 	s.gatherLeaders(now)
+	s.shedRegions(now)
 	return s.started
 }
 

@@ -150,7 +150,7 @@ func replaceInCopyset(stores []*store, removed *store, table keys.TableID) []*st
 // SelectNextMove returns the voter that the next step from route toward target removes, and the store
 // that it adds. Either is 0 if there is none left. It pairs them so that the voters after the step share
 // the fewest failure domains: otherwise the loss of one zone between two steps would take the region's
-// majority. Among equal pairs, the leader's replica moves last.
+// majority. Among equal pairs, the replica on a machine that lacks CPU time moves first, and the leader's last.
 func (s *Scheduler) SelectNextMove(route *routing.Region, target Target) (removedID, addedID protocol.NodeID) {
 	voters := make([]*store, len(route.Voters))
 	for i, id := range route.Voters {
@@ -159,8 +159,10 @@ func (s *Scheduler) SelectNextMove(route *routing.Region, target Target) (remove
 	bestCost := math.MaxInt
 	for _, removed := range listMoveCandidates(voters, target.stores) {
 		for _, added := range listMoveCandidates(target.stores, voters) {
-			cost := 2 * sumConflicts(removeStore(append(removeStore(voters, removed), added), nil))
+			cost := 3 * sumConflicts(removeStore(append(removeStore(voters, removed), added), nil))
 			if removed.getID() == route.Leader {
+				cost += 2
+			} else if removed != nil && !removed.machine.lacksCPUTime() {
 				cost++
 			}
 			if cost < bestCost {

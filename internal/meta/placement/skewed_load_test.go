@@ -51,6 +51,12 @@ type skewedModel struct {
 	machineLoads map[*machine]int
 	// machineCapacity, if not 0, is the highest load of a machine. Above it, its regions get and report less than was offered.
 	machineCapacity int
+	// getSlowdown, if not nil, returns how many times as long as the usual machine one takes. Stores then report their busy shares and activity.
+	getSlowdown func(*machine) float64
+	// busyShares is the true share of each machine with getSlowdown, which may exceed 1. reportedShares follows it with noise and a delay.
+	busyShares, reportedShares map[*machine]float64
+	// operatorCounts counts the automatic operators of the last run.
+	operatorCounts map[Purpose]int
 	// filledCount is the number of regions that have filled, and filledMoveCount that of their moves.
 	filledCount, filledMoveCount int
 }
@@ -106,6 +112,7 @@ func (m *skewedModel) presplit(table keys.TableID, regionCount int) {
 func (m *skewedModel) reportLoads() {
 	m.machineLoads = map[*machine]int{}
 	var reports []*protocol.RegionLoad
+	regionLoads := map[*region]float64{}
 	for rest := m.rows; len(rest) > 0; {
 		written, rate, count := m.findRegion(m.table.Find(encodeTableRow(rest[0].table, rest[0].row))), 0.0, 0
 		for ; count < len(rest) && written.Region.Span.ContainsKey(encodeTableRow(rest[count].table, rest[count].row)); count++ {
@@ -115,13 +122,16 @@ func (m *skewedModel) reportLoads() {
 		for _, store := range written.stores {
 			m.machineLoads[store.machine] += int(load)
 		}
-		if load >= minReportedLoad {
+		if regionLoads[written] = load; load >= minReportedLoad {
 			reports = append(reports, &protocol.RegionLoad{
 				RegionId: uint64(written.Region.ID), Epoch: uint64(written.Region.Epoch), NodeId: uint64(written.leader.ID),
 				WriteLoad: uint64(load + m.random.NormFloat64()*math.Sqrt(40*load)), SplitKeys: listSplitKeys(rest[:count], rate),
 			})
 		}
 		rest = rest[count:]
+	}
+	if m.getSlowdown != nil {
+		m.reportBusyShares(regionLoads)
 	}
 	if m.machineCapacity > 0 {
 		getBusyShare := func(member *store) float64 {
@@ -185,16 +195,34 @@ func (m *skewedModel) forceChanges() {
 	m.execute(move)
 }
 
+// scheduleWithTransfers completes changes of sole leaders at once, since those take only milliseconds. It returns the other operators.
+func (m *skewedModel) scheduleWithTransfers() (others []*Operator) {
+	for hasTransferred := true; hasTransferred; {
+		hasTransferred = false
+		for _, operator := range m.Schedule(m.now) {
+			if operator.Purpose != PurposeBalanceLeader && operator.Purpose != PurposeHandOver {
+				others = append(others, operator)
+				continue
+			}
+			m.operatorCounts[operator.Purpose]++
+			m.execute(operator)
+			hasTransferred = true
+		}
+	}
+	return others
+}
+
 // runPayments returns the number of regions that have moved without being forced to or having filled, and the median and highest load of a machine.
 func (m *skewedModel) runPayments(duration time.Duration) (moveCount, medianLoad, maxLoad int) {
 	operatorCounts := map[Purpose]int{}
+	m.operatorCounts = operatorCounts
 	for endTime := m.now.Add(duration); m.now.Before(endTime); {
 		m.splitFilledRegions()
 		m.reportLoads()
 		for range 2 {
 			m.forceChanges()
 			m.now = m.now.Add(protocol.LoadReportInterval / 2)
-			for _, operator := range m.Schedule(m.now) {
+			for _, operator := range m.scheduleWithTransfers() {
 				if operatorCounts[operator.Purpose]++; operator.SplitKeys == nil {
 					m.execute(operator)
 					continue

@@ -81,6 +81,7 @@ type store struct {
 	heartbeatTime time.Time
 	// loadReportTime is when the last report of a hot region arrived.
 	loadReportTime time.Time
+	activity       activitySample
 	// operatorCounts counts the running operators that occupy the store, by kind of limit.
 	operatorCounts [limitKindCount]int
 }

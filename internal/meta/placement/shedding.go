@@ -1,0 +1,269 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tessel/internal/protocol"
+)
+
+// Triples with equal loads are not equally busy, because machines differ in speed and lose time to their hosts. Each scan and
+// a share of the commits wait for the busiest. So a triple whose busiest machine is well above that of the median triple sheds
+// regions, until the measured busy shares are even. A move changes the mean busy shares at once by its largest possible effect,
+// and the heartbeats then correct that. Fixed costs therefore delay the next move, and nothing overshoots.
+
+const (
+	// A triple sheds regions from minSheddingBusyShare, if it also exceeds the median triple by sheddingTolerance.
+	// The receiver must end minSheddingGain below it.
+	minSheddingBusyShare, sheddingTolerance, minSheddingGain = 0.6, 0.08, 0.1
+	followerAllowance                                        = 0.08
+	// A pass starts up to maxShedCountPerTriple moves from one triple, while fewer than maxSheddingCount run in the cluster.
+	sheddingInterval                        = time.Second
+	maxShedCountPerTriple, maxSheddingCount = 2, 96
+	// A triple keeps 1/minLoadDivisor of the median triple's load: the rest of its busy share has other causes.
+	minLoadDivisor = 4
+	// A move costs about moveLoad units of protocol.RegionLoad, and as much again for each moveLoadBytes. The
+	// region's load must reach that sum within maxAmortizationTime.
+	moveLoad, moveLoadBytes, maxAmortizationTime = 3000, 1 << 20, time.Minute
+	// Balancing by count leaves the result alone until the machine has stayed below maxRestoringBusyShare for sheddingHoldTime.
+	maxRestoringBusyShare, sheddingHoldTime = 0.45, 5 * time.Minute
+)
+
+// activitySample is the load of a store's regions during one recent second.
+type activitySample struct {
+	// regions has the busiest regions, or is nil.
+	regions *protocol.StoreActivity
+	// totalLoad includes the other regions, and the moves that have started since.
+	totalLoad int
+	time      time.Time
+}
+
+// RecordActivity retains the sample of a store. It ignores other nodes and a nil activity.
+func (s *Scheduler) RecordActivity(id protocol.NodeID, activity *protocol.StoreActivity, now time.Time) {
+	store := s.stores[id]
+	if store == nil || activity == nil || len(activity.WriteLoads) != len(activity.RegionIds) || len(activity.ReadLoads) != len(activity.RegionIds) {
+		return
+	}
+	listedLoad := 0
+	for i := range activity.RegionIds {
+		listedLoad += int(activity.WriteLoads[i]) + int(activity.ReadLoads[i])
+	}
+	store.activity = activitySample{regions: activity, totalLoad: max(int(activity.TotalLoad), listedLoad), time: now}
+}
+
+func (c *copyset) sumSampledLoads() (load int) {
+	for _, member := range c.stores {
+		load += member.activity.totalLoad
+	}
+	return load
+}
+
+// getEffectiveBusyShare is the sustained busy share, less followerAllowance for a machine that no commit has to wait for.
+func (m *machine) getEffectiveBusyShare() float64 {
+	if m.isLeading {
+		return m.getSustainedBusyShare()
+	}
+	return m.getSustainedBusyShare() - followerAllowance
+}
+
+// findBusiestMachine returns the machine with the highest getEffectiveBusyShare.
+func (c *copyset) findBusiestMachine() *machine {
+	return slices.MaxFunc(c.stores, func(a, b *store) int {
+		return cmp.Compare(a.machine.getEffectiveBusyShare(), b.machine.getEffectiveBusyShare())
+	}).machine
+}
+
+// isMeasured reports whether the triple is complete, and the busy shares of its machines are known and include no recovery.
+func (c *copyset) isMeasured() bool {
+	return len(c.stores) == ReplicaCount && !slices.ContainsFunc(c.stores, func(member *store) bool { return member.machine.busyShare == 0 || member.IsCatchingUp })
+}
+
+func (c *copyset) isSettling(now time.Time) bool {
+	return slices.ContainsFunc(c.stores, func(member *store) bool { return now.Before(member.machine.settlingEnd) })
+}
+
+// sheddingPass moves regions from the busiest triples to those with the most idle time.
+type sheddingPass struct {
+	scheduler *Scheduler
+	now       time.Time
+	triples   []*copyset
+	// hotRegions has the regions with a current report, by the copyset of their leader.
+	hotRegions map[*copyset][]*region
+	// machineLoads sums the sampled loads of each machine's triples.
+	machineLoads                        map[*machine]int
+	medianMachineLoad, medianTripleLoad int
+	// medianBusyShare is that of the triples' busiest machines.
+	medianBusyShare float64
+}
+
+func (s *Scheduler) shedRegions(now time.Time) {
+	if !s.usesTriples || s.balancePauseCount > 0 || now.Sub(s.lastSheddingTime) < sheddingInterval {
+		return
+	}
+	s.lastSheddingTime = now
+	pass := sheddingPass{scheduler: s, now: now, machineLoads: make(map[*machine]int, len(s.machines))}
+	for _, known := range s.machines {
+		known.isLeading = false
+	}
+	for _, member := range s.stores {
+		member.machine.isLeading = member.machine.isLeading || !member.isFollowerOnly
+	}
+	var busyShares []float64
+	var tripleLoads, machineLoads []int
+	for _, triple := range s.copysets {
+		load := triple.sumSampledLoads()
+		for _, member := range triple.stores {
+			pass.machineLoads[member.machine] += load
+		}
+		if len(triple.stores) == ReplicaCount {
+			busyShares, tripleLoads = append(busyShares, triple.findBusiestMachine().getEffectiveBusyShare()), append(tripleLoads, load)
+		}
+		if triple.isMeasured() {
+			pass.triples = append(pass.triples, triple)
+		}
+	}
+	if len(pass.triples) == 0 {
+		return
+	}
+	for _, load := range pass.machineLoads {
+		machineLoads = append(machineLoads, load)
+	}
+	pass.medianBusyShare, pass.medianTripleLoad, pass.medianMachineLoad = findMedian(busyShares), findMedian(tripleLoads), findMedian(machineLoads)
+	sources := slices.DeleteFunc(slices.Clone(pass.triples), func(triple *copyset) bool { return !pass.needsShedding(triple) })
+	pass.hotRegions = map[*copyset][]*region{}
+	for hot, heat := range s.hotRegions {
+		if len(sources) > 0 && hot.leader != nil && heat.isCurrent && s.isCurrent(hot) {
+			pass.hotRegions[hot.leader.copyset] = append(pass.hotRegions[hot.leader.copyset], hot)
+		}
+	}
+	slices.SortFunc(sources, func(a, b *copyset) int {
+		return cmp.Or(cmp.Compare(b.findBusiestMachine().getEffectiveBusyShare(), a.findBusiestMachine().getEffectiveBusyShare()),
+			cmp.Compare(b.sumSampledLoads(), a.sumSampledLoads()))
+	})
+	for _, source := range sources[:min(len(sources), maxSheddingCount)] {
+		pass.shedFrom(source)
+	}
+}
+
+// findMedian sorts values.
+func findMedian[Value cmp.Ordered](values []Value) Value {
+	slices.Sort(values)
+	return values[len(values)/2]
+}
+
+func (p *sheddingPass) needsShedding(triple *copyset) bool {
+	return triple.findBusiestMachine().getEffectiveBusyShare() >= max(minSheddingBusyShare, p.medianBusyShare+sheddingTolerance) &&
+		minLoadDivisor*triple.sumSampledLoads() > p.medianTripleLoad
+}
+
+// estimateBusyShare returns the most that load adds to the machine's busy share. That of a machine with little load is mostly fixed.
+func (p *sheddingPass) estimateBusyShare(loaded *machine, load int) float64 {
+	return loaded.busyShare * float64(load) / float64(max(p.machineLoads[loaded], p.medianMachineLoad, 1))
+}
+
+// predictBusyShare returns the highest busy share among the triple's machines with addedLoad.
+func (p *sheddingPass) predictBusyShare(triple *copyset, addedLoad int) (busyShare float64) {
+	for _, member := range triple.stores {
+		busyShare = max(busyShare, member.machine.getPeakBusyShare()+p.estimateBusyShare(member.machine, addedLoad))
+	}
+	return busyShare
+}
+
+// sampledRegion is a region with its load, and the ratio of that to the cost of its move.
+type sampledRegion struct {
+	region *region
+	load   int
+	yield  float64
+}
+
+// listMovableRegions returns the sampled regions of the triple that are worth a move, those with the most load for their size first.
+func (p *sheddingPass) listMovableRegions(triple *copyset) (movable []sampledRegion) {
+	add := func(candidate *region, load int) {
+		sizeBytes := candidate.SizeBytes
+		if p.scheduler.findEndKey(candidate) != nil {
+			sizeBytes = smallRegionSizeBytes
+		}
+		yield := float64(load) * maxAmortizationTime.Seconds() / (moveLoad * (1 + float64(sizeBytes)/moveLoadBytes))
+		if yield >= 1 && candidate.isIdle(p.now) && !candidate.pinEnd.After(p.now) && isInOneCopyset(candidate.stores) {
+			movable = append(movable, sampledRegion{region: candidate, load: load, yield: yield})
+		}
+	}
+	for _, hot := range p.hotRegions[triple] {
+		add(hot, p.scheduler.hotRegions[hot].followerLoad)
+	}
+	for _, member := range triple.stores {
+		if triple.isSettling(p.now) {
+			break // A change of the leader may suffice, except for hot regions.
+		}
+		sample := member.activity.regions
+		for i, id := range sample.GetRegionIds() {
+			candidate := p.scheduler.regions[protocol.RegionID(id)]
+			// The sample can be seconds old. Hot regions have newer reports, and may have split since.
+			if candidate != nil && candidate.leader == member && !p.scheduler.isHot(candidate) && candidate.spanChangeTime.Before(member.activity.time.Add(-loadReportLifetime)) {
+				add(candidate, int(sample.WriteLoads[i])+int(sample.ReadLoads[i]))
+			}
+		}
+	}
+	slices.SortStableFunc(movable, func(a, b sampledRegion) int { return cmp.Compare(b.yield, a.yield) })
+	return movable
+}
+
+// selectReceiver keeps the last receiver of source while that is below the median, because each new one costs both sides connections.
+func (p *sheddingPass) selectReceiver(source *copyset) (receiver *copyset) {
+	lowestBusyShare := source.findBusiestMachine().getEffectiveBusyShare() - minSheddingGain
+	for _, candidate := range p.triples {
+		busyShare := p.predictBusyShare(candidate, 0)
+		if candidate == source.receiver && busyShare < p.medianBusyShare && p.isReceiver(candidate) {
+			return candidate
+		} else if busyShare < lowestBusyShare && p.isReceiver(candidate) {
+			receiver, lowestBusyShare = candidate, busyShare
+		}
+	}
+	return receiver
+}
+
+// isReceiver leaves the idle time of the machines with the hottest regions to those.
+func (p *sheddingPass) isReceiver(c *copyset) bool {
+	return c.acceptsRegions() && !c.isSettling(p.now) && !slices.ContainsFunc(c.stores, func(member *store) bool {
+		return member.isSlow || member.machine.getUtilization(0) >= max(p.scheduler.overloadThreshold, minOverload) ||
+			limit{member, snapshotReceiveLimit}.isReached() || limit{member, saturationLimit}.isReached()
+	})
+}
+
+func (p *sheddingPass) shedFrom(source *copyset) {
+	s := p.scheduler
+	mayShed := func() bool {
+		return s.sheddingCount < maxSheddingCount && s.mayBalance(replicaLoad) && p.needsShedding(source)
+	}
+	if !mayShed() {
+		return
+	}
+	receiver := p.selectReceiver(source)
+	if source.receiver = receiver; receiver == nil {
+		return
+	}
+	startedCount := 0
+	for _, candidate := range p.listMovableRegions(source) {
+		shed, busiest := candidate.region, source.findBusiestMachine()
+		if startedCount == maxShedCountPerTriple || !mayShed() {
+			return
+		} else if p.predictBusyShare(receiver, candidate.load) > busiest.getEffectiveBusyShare()-minSheddingGain || sumConflicts(receiver.stores) > sumConflicts(shed.stores) {
+			continue
+		}
+		sender := shed.leader
+		if !s.tryStartLoadMove(PurposeShedLoad, shed, placement{slices.Clone(receiver.stores), selectLeader(shed, receiver.stores, shed.table)}) {
+			return
+		}
+		startedCount++
+		shed.shedBy, shed.pinEnd = busiest, p.now.Add(loadMoveDelay)
+		busiest.hasShed, busiest.sheddingHoldEnd = true, p.now.Add(sheddingHoldTime)
+		sender.activity.totalLoad -= candidate.load
+		for _, member := range source.stores {
+			member.machine.meanBusyShare = member.machine.getSustainedBusyShare() - p.estimateBusyShare(member.machine, candidate.load)
+		}
+		for _, member := range receiver.stores {
+			member.machine.meanBusyShare = member.machine.getPeakBusyShare() + p.estimateBusyShare(member.machine, candidate.load)
+		}
+	}
+}
