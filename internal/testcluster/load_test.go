@@ -19,13 +19,18 @@ import (
 
 // writeRows writes 8,000 rows of accountTable a second, with the indexes that getIndex returns, until ctx ends.
 func writeRows(ctx context.Context, t *testing.T, cluster *testcluster.Cluster, getIndex func() int) {
+	writeValues(ctx, t, cluster, getIndex, nil)
+}
+
+// writeValues is writeRows with a value for each row.
+func writeValues(ctx context.Context, t *testing.T, cluster *testcluster.Cluster, getIndex func() int, value []byte) {
 	var commits sync.WaitGroup
 	defer commits.Wait()
 	for timeutil.Sleep(ctx, 5*time.Millisecond) {
 		transaction, err := cluster.Transactions.Begin(t.Context())
 		require.NoError(t, err)
 		for range 40 {
-			require.NoError(t, transaction.Put(getRowKey(accountTable, getIndex()), nil))
+			require.NoError(t, transaction.Put(getRowKey(accountTable, getIndex()), value))
 		}
 		commits.Go(func() {
 			_, err := transaction.Commit(t.Context(), nil)
@@ -67,5 +72,28 @@ func TestBurstChangesNoPlacement(t *testing.T) {
 		writeRows(ctx, t, cluster, func() int { rowCount++; return rand.N(1<<10)<<20 + rowCount })
 		time.Sleep(5 * time.Second)
 		require.Equal(t, before, countOperators())
+	})
+}
+
+func TestGrowingEndMovesWithoutItsOlderRows(t *testing.T) {
+	runFleet(t, smallFleetMachineCount, 2, func(t *testing.T, f *fleet) {
+		const rangeSize = 1 << 30
+		f.presplit(accountTable, 1)
+		ctx, cancel := context.WithCancel(t.Context())
+		var writer sync.WaitGroup
+		defer writer.Wait()
+		defer cancel()
+		findStores := func(index int) []protocol.NodeID {
+			return slices.Sorted(slices.Values(f.FindRegion(getRowKey(accountTable, index)).Voters))
+		}
+		first, rowCount := findStores(0), 0
+		writer.Go(func() {
+			writeValues(ctx, t, f.Cluster, func() int { rowCount++; return rowCount%2*rangeSize + rowCount }, make([]byte, 200))
+		})
+		f.WaitUntil("one of the two ends has moved", func() bool {
+			return !slices.Equal(first, findStores(rangeSize/2)) || !slices.Equal(first, findStores(3*rangeSize/2))
+		})
+		require.Equal(t, first, findStores(1000))
+		require.Equal(t, first, findStores(rangeSize+1000))
 	})
 }
