@@ -16,22 +16,28 @@ func TestSplitKeysDivideOnlyALoadThatStaysInPlace(t *testing.T) {
 		// getRow ascends with index.
 		getRow                   func(window, index int) int
 		minKeyCount, maxKeyCount int
+		isGrowing                bool
 	}{
-		"uniform keys":     {func(_, index int) int { return index }, 15, minPieceDivisor},
-		"one row":          {func(_, _ int) int { return 7 }, 0, 0},
-		"three rows":       {func(_, index int) int { return 3 * index / sampleCount }, 2, 2},
-		"increasing keys":  {func(window, index int) int { return window*(sampleCount-100) + index }, 0, 0},
-		"late keys":        {func(window, index int) int { return window*sampleCount/5 + index }, 0, 0},
-		"two growing ends": {func(window, index int) int { return index/(sampleCount/2)<<20 + window*sampleCount + index }, 1, 1},
+		"uniform keys":     {func(_, index int) int { return index }, 15, minPieceDivisor, false},
+		"one row":          {func(_, _ int) int { return 7 }, 0, 0, false},
+		"three rows":       {func(_, index int) int { return 3 * index / sampleCount }, 2, 2, false},
+		"increasing keys":  {func(window, index int) int { return window*(sampleCount-100) + index }, 0, 0, true},
+		"late keys":        {func(window, index int) int { return window*sampleCount/5 + index }, 0, 0, false},
+		"two growing ends": {func(window, index int) int { return index/(sampleCount/2)<<20 + window*sampleCount + index }, 1, 1, true},
 	} {
 		var windows [2][]loadSample
 		for window := range windows {
 			for index := range sampleCount {
-				windows[window] = append(windows[window], loadSample{key: encodeRow(test.getRow(window, index))})
+				windows[window] = append(windows[window], loadSample{key: encodeRow(test.getRow(window, index)), isWrite: true})
 			}
 		}
 		keyCount := len(chooseSplitKeys(windows[1], windows[0]))
 		require.True(t, keyCount >= test.minKeyCount && keyCount <= test.maxKeyCount, "%s: %d split keys", name, keyCount)
+		endKey := chooseEndKey(windows[1], windows[0])
+		require.Equal(t, test.isGrowing, endKey != nil, name)
+		if test.isGrowing {
+			require.Greater(t, countBelow(windows[1], endKey), sampleCount/2, name)
+		}
 	}
 }
 

@@ -61,6 +61,9 @@ func (s *Scheduler) startEndMoves(now time.Time) {
 			s.hotRegions[end] = heat
 			delete(s.hotRegions, move.parent)
 		}
+		for _, member := range end.stores {
+			member.machine.endMoveTime = now
+		}
 		end.shedBy, end.pinEnd = move.parent.shedBy, now.Add(loadMoveDelay)
 		s.started = append(s.started, s.reserve(newOperator(move.purpose, newTargetWithLeader(end, move.stores, move.leader))))
 	}

@@ -30,8 +30,8 @@ const (
 	heatBalanceInterval = protocol.LoadReportInterval / 2
 	maxSourceCount      = 64
 	// Among triples, a machine with dedicationFactor times the load of an overloaded one is dedicated to its hot regions
-	// for dedicationTime. The regions that have filled within that time on such a machine, or on an overloaded one, move away:
-	// each scan would wait for their rows.
+	// for dedicationTime. The regions that have filled within that time on such a machine, on an overloaded one, or on one that
+	// a growing end has left, move away: each scan would wait for their rows.
 	dedicationFactor, dedicationTime = 3, 30 * time.Second
 )
 
@@ -77,7 +77,7 @@ func (s *Scheduler) balanceHeat(now time.Time) {
 		// A move copies the region to three other machines, which costs more than a smaller excess.
 		pass.threshold = max(pass.threshold, mean+minOverload)
 	}
-	s.overloadThreshold = pass.threshold
+	s.meanUtilization = mean
 	sources := slices.SortedFunc(maps.Keys(loads), func(a, b *machine) int { return cmp.Compare(b.getUtilization(0), a.getUtilization(0)) })
 	for _, source := range sources[:min(len(sources), maxSourceCount)] {
 		pass.reduceLoad(source, regionsByMachine[source])
@@ -88,7 +88,7 @@ func (s *Scheduler) balanceHeat(now time.Time) {
 		}
 	}
 	for _, store := range s.stores {
-		if s.usesTriples && pass.isOverloaded(store) && !store.copyset.hasFullMachine() {
+		if s.usesTriples && (pass.isOverloaded(store) || now.Sub(store.machine.endMoveTime) < dedicationTime) && !store.copyset.hasFullMachine() {
 			pass.moveFilledRegion(store)
 		}
 	}
@@ -195,8 +195,10 @@ func (p *heatPass) findLeastLoadedCopyset(addedLoad int) (best *copyset) {
 		for _, member := range candidate.stores {
 			if !p.scheduler.usesTriples {
 				busyShare += member.machine.busyShare / float64(len(candidate.stores))
-			} else if busyShare = max(busyShare, member.machine.busyShare); member.machine.hasShed {
-				busyShare = 1
+			} else if member.machine.hasShed {
+				busyShare = max(busyShare, member.machine.busyShare, minSheddingBusyShare)
+			} else {
+				busyShare = max(busyShare, member.machine.busyShare)
 			}
 		}
 		utilization := getMeanUtilization(candidate.stores, addedLoad) + int(busyShare*busyMachineLoad)

@@ -109,6 +109,29 @@ func TestShortSaturationMovesNoLeader(t *testing.T) {
 	}
 }
 
+func TestLeadersLeaveAMachineThatIsLongBusierThanItsPartners(t *testing.T) {
+	m, slow := newTripleModel(t)
+	require.Equal(t, 1, m.runWithBusyShares(5*time.Minute, newBusyShares(slow, 0.25, 1.8)))
+	require.Zero(t, m.countLeadingStores()[slow])
+}
+
+// K1241.
+func TestLeadersDoNotSaturateAPartner(t *testing.T) {
+	m, slow := newTripleModel(t)
+	require.Zero(t, m.runWithBusyShares(time.Minute, newBusyShares(slow, 0.45, 2)))
+}
+
+// K1242.
+func TestForcedMoveDoesNotKeepALeaderOnASaturatedMachine(t *testing.T) {
+	m, _ := newTripleModel(t)
+	move, err := m.ForceMove(1, m.now)
+	require.NoError(t, err)
+	m.execute(move)
+	slow := m.regions[1].leader.machine
+	m.runWithBusyShares(5*time.Second, newBusyShares(slow, 0.27, 3))
+	require.Zero(t, m.countLeadingStores()[slow])
+}
+
 func TestTripleThatSaturatesAnyLeaderMovesLessAndLessOften(t *testing.T) {
 	m, _ := newTripleModel(t)
 	hot := m.regions[1]

@@ -46,9 +46,9 @@ type machine struct {
 	// busyShare is the measured share of the time in which its cores are not idle, or 0 if that is unknown.
 	busyShare   float64
 	isSaturated bool
-	// meanBusyShare follows busyShare, as of meanTime, and includes the expected effect of the regions that have just been shed.
-	meanBusyShare float64
-	meanTime      time.Time
+	// meanBusyShare follows busyShare, as of meanTime. expectedChange is what the recently shed regions may yet add to it.
+	meanBusyShare, expectedChange float64
+	meanTime                      time.Time
 	// isLeading tells whether any of its stores is to lead regions, as of the last sheddingPass.
 	isLeading bool
 	// hasShed is set until sheddingHoldEnd, once regions have left because the machine lacked CPU time.
@@ -57,6 +57,8 @@ type machine struct {
 	// isDedicated is set until dedicationEnd. The machine then gets no further replicas.
 	isDedicated   bool
 	dedicationEnd time.Time
+	// endMoveTime is when a growing end has last left it.
+	endMoveTime time.Time
 	// isUnreachable is set until exclusion ends.
 	isUnreachable bool
 	exclusion     exclusion
@@ -79,18 +81,18 @@ func (s *Scheduler) RecordHeartbeat(id protocol.NodeID, busyShare float64, now t
 }
 
 func (m *machine) recordBusyShare(busyShare float64, now time.Time) {
-	m.meanBusyShare += (busyShare - m.meanBusyShare) * -math.Expm1(-now.Sub(m.meanTime).Seconds()/busyShareSmoothingTime.Seconds())
+	decay := math.Exp(-now.Sub(m.meanTime).Seconds() / busyShareSmoothingTime.Seconds())
+	m.meanBusyShare, m.expectedChange = busyShare+decay*(m.meanBusyShare-busyShare), decay*m.expectedChange
 	m.busyShare, m.meanTime = busyShare, now
-	if m.hasShed && m.getSustainedBusyShare() >= maxRestoringBusyShare {
-		m.sheddingHoldEnd = now.Add(sheddingHoldTime)
-	}
 }
 
 // getSustainedBusyShare returns a share that the machine has now and has had for some seconds. It decides whether load leaves.
 func (m *machine) getSustainedBusyShare() float64 { return min(m.busyShare, m.meanBusyShare) }
 
-// getPeakBusyShare returns the higher of the present and the mean share. It decides whether load arrives.
-func (m *machine) getPeakBusyShare() float64 { return max(m.busyShare, m.meanBusyShare) }
+// getPeakBusyShare returns the higher of the present and the mean share, with the expected increase. It decides whether load arrives.
+func (m *machine) getPeakBusyShare() float64 {
+	return max(m.busyShare, m.meanBusyShare) + max(m.expectedChange, 0)
+}
 
 // lacksCPUTime reports whether new regions are to avoid the machine.
 func (m *machine) lacksCPUTime() bool { return m.isSaturated || m.hasShed }

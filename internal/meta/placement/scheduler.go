@@ -101,9 +101,9 @@ type Scheduler struct {
 	nextHeatBalanceTime time.Time
 	// endMoves holds the moves to start in the next call of Schedule.
 	endMoves []*endMove
-	// overloadThreshold is that of the last heatPass.
-	overloadThreshold int
-	lastSheddingTime  time.Time
+	// meanUtilization is that of the last heatPass.
+	meanUtilization  int
+	lastSheddingTime time.Time
 
 	// runningCount counts the operators, transferCount those with PurposeBalanceLeader, and sheddingCount those with PurposeShedLoad.
 	runningCount, transferCount, sheddingCount int

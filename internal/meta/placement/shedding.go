@@ -10,14 +10,17 @@ import (
 
 // Triples with equal loads are not equally busy, because machines differ in speed and lose time to their hosts. Each scan and
 // a share of the commits wait for the busiest. So a triple whose busiest machine is well above that of the median triple sheds
-// regions, until the measured busy shares are even. A move changes the mean busy shares at once by its largest possible effect,
-// and the heartbeats then correct that. Fixed costs therefore delay the next move, and nothing overshoots.
+// regions, until the measured busy shares are even. A move counts at once with its largest possible effect, until
+// the heartbeats show the real one. Fixed costs therefore delay the next move, and nothing overshoots.
 
 const (
 	// A triple sheds regions from minSheddingBusyShare, if it also exceeds the median triple by sheddingTolerance.
 	// The receiver must end minSheddingGain below it.
 	minSheddingBusyShare, sheddingTolerance, minSheddingGain = 0.6, 0.08, 0.1
-	followerAllowance                                        = 0.08
+	// No commit waits for a machine that only follows, so it counts as less busy. Many wait for the hottest regions, whose new rows
+	// also lengthen each scan, so those leave earlier: the load by which they exceed the mean counts twice.
+	// coreLoad is that of a whole core.
+	followerAllowance, maxHeatAllowance, coreLoad = 0.08, 0.15, 100_000
 	// A pass starts up to maxShedCountPerTriple moves from one triple, while fewer than maxSheddingCount run in the cluster.
 	sheddingInterval                        = time.Second
 	maxShedCountPerTriple, maxSheddingCount = 2, 96
@@ -26,7 +29,7 @@ const (
 	// A move costs about moveLoad units of protocol.RegionLoad, and as much again for each moveLoadBytes. The
 	// region's load must reach that sum within maxAmortizationTime.
 	moveLoad, moveLoadBytes, maxAmortizationTime = 3000, 1 << 20, time.Minute
-	// Balancing by count leaves the result alone until the machine has stayed below maxRestoringBusyShare for sheddingHoldTime.
+	// Balancing by count leaves the result alone until the machine has stayed below the median triple or maxRestoringBusyShare for sheddingHoldTime.
 	maxRestoringBusyShare, sheddingHoldTime = 0.45, 5 * time.Minute
 )
 
@@ -59,12 +62,21 @@ func (c *copyset) sumSampledLoads() (load int) {
 	return load
 }
 
-// getEffectiveBusyShare is the sustained busy share, less followerAllowance for a machine that no commit has to wait for.
+// getEffectiveBusyShare returns the sustained busy share, less followerAllowance if the machine leads nothing.
 func (m *machine) getEffectiveBusyShare() float64 {
 	if m.isLeading {
 		return m.getSustainedBusyShare()
 	}
 	return m.getSustainedBusyShare() - followerAllowance
+}
+
+// getHeatAllowance returns the idle time that the hot regions of the triple's machines need beyond those of others.
+func (s *Scheduler) getHeatAllowance(triple *copyset) float64 {
+	excessLoad := 0
+	for _, member := range triple.stores {
+		excessLoad = max(excessLoad, member.machine.getUtilization(0)-s.meanUtilization)
+	}
+	return min(float64(excessLoad)/coreLoad, maxHeatAllowance)
 }
 
 // findBusiestMachine returns the machine with the highest getEffectiveBusyShare.
@@ -130,7 +142,12 @@ func (s *Scheduler) shedRegions(now time.Time) {
 		machineLoads = append(machineLoads, load)
 	}
 	pass.medianBusyShare, pass.medianTripleLoad, pass.medianMachineLoad = findMedian(busyShares), findMedian(tripleLoads), findMedian(machineLoads)
-	sources := slices.DeleteFunc(slices.Clone(pass.triples), func(triple *copyset) bool { return !pass.needsShedding(triple) })
+	for _, known := range s.machines {
+		if known.hasShed && known.getSustainedBusyShare() >= max(pass.medianBusyShare, maxRestoringBusyShare) {
+			known.sheddingHoldEnd = now.Add(sheddingHoldTime)
+		}
+	}
+	sources := slices.DeleteFunc(slices.Clone(pass.triples), func(triple *copyset) bool { return !pass.needsShedding(triple, true) })
 	pass.hotRegions = map[*copyset][]*region{}
 	for hot, heat := range s.hotRegions {
 		if len(sources) > 0 && hot.leader != nil && heat.isCurrent && s.isCurrent(hot) {
@@ -152,9 +169,15 @@ func findMedian[Value cmp.Ordered](values []Value) Value {
 	return values[len(values)/2]
 }
 
-func (p *sheddingPass) needsShedding(triple *copyset) bool {
-	return triple.findBusiestMachine().getEffectiveBusyShare() >= max(minSheddingBusyShare, p.medianBusyShare+sheddingTolerance) &&
-		minLoadDivisor*triple.sumSampledLoads() > p.medianTripleLoad
+// needsShedding reports whether the triple is to shed hot regions, or else others. For those, a change of its leader may suffice.
+func (p *sheddingPass) needsShedding(triple *copyset, isHot bool) bool {
+	busiest := triple.findBusiestMachine()
+	busyShare := busiest.getEffectiveBusyShare() + min(busiest.expectedChange, 0)
+	if isHot {
+		busyShare += p.scheduler.getHeatAllowance(triple)
+	}
+	return busyShare >= max(minSheddingBusyShare, p.medianBusyShare+sheddingTolerance) &&
+		(isHot || !triple.isSettling(p.now)) && minLoadDivisor*triple.sumSampledLoads() > p.medianTripleLoad
 }
 
 // estimateBusyShare returns the most that load adds to the machine's busy share. That of a machine with little load is mostly fixed.
@@ -162,12 +185,12 @@ func (p *sheddingPass) estimateBusyShare(loaded *machine, load int) float64 {
 	return loaded.busyShare * float64(load) / float64(max(p.machineLoads[loaded], p.medianMachineLoad, 1))
 }
 
-// predictBusyShare returns the highest busy share among the triple's machines with addedLoad.
+// predictBusyShare returns the highest busy share among the triple's machines with addedLoad, plus its present heat allowance.
 func (p *sheddingPass) predictBusyShare(triple *copyset, addedLoad int) (busyShare float64) {
 	for _, member := range triple.stores {
 		busyShare = max(busyShare, member.machine.getPeakBusyShare()+p.estimateBusyShare(member.machine, addedLoad))
 	}
-	return busyShare
+	return busyShare + p.scheduler.getHeatAllowance(triple)
 }
 
 // sampledRegion is a region with its load, and the ratio of that to the cost of its move.
@@ -193,9 +216,6 @@ func (p *sheddingPass) listMovableRegions(triple *copyset) (movable []sampledReg
 		add(hot, p.scheduler.hotRegions[hot].followerLoad)
 	}
 	for _, member := range triple.stores {
-		if triple.isSettling(p.now) {
-			break // A change of the leader may suffice, except for hot regions.
-		}
 		sample := member.activity.regions
 		for i, id := range sample.GetRegionIds() {
 			candidate := p.scheduler.regions[protocol.RegionID(id)]
@@ -210,11 +230,12 @@ func (p *sheddingPass) listMovableRegions(triple *copyset) (movable []sampledReg
 }
 
 // selectReceiver keeps the last receiver of source while that is below the median, because each new one costs both sides connections.
-func (p *sheddingPass) selectReceiver(source *copyset) (receiver *copyset) {
+// A hot region gets the best.
+func (p *sheddingPass) selectReceiver(source *copyset, isHot bool) (receiver *copyset) {
 	lowestBusyShare := source.findBusiestMachine().getEffectiveBusyShare() - minSheddingGain
 	for _, candidate := range p.triples {
 		busyShare := p.predictBusyShare(candidate, 0)
-		if candidate == source.receiver && busyShare < p.medianBusyShare && p.isReceiver(candidate) {
+		if candidate == source.receiver && !isHot && busyShare < p.medianBusyShare && p.isReceiver(candidate) {
 			return candidate
 		} else if busyShare < lowestBusyShare && p.isReceiver(candidate) {
 			receiver, lowestBusyShare = candidate, busyShare
@@ -226,44 +247,43 @@ func (p *sheddingPass) selectReceiver(source *copyset) (receiver *copyset) {
 // isReceiver leaves the idle time of the machines with the hottest regions to those.
 func (p *sheddingPass) isReceiver(c *copyset) bool {
 	return c.acceptsRegions() && !c.isSettling(p.now) && !slices.ContainsFunc(c.stores, func(member *store) bool {
-		return member.isSlow || member.machine.getUtilization(0) >= max(p.scheduler.overloadThreshold, minOverload) ||
+		return member.isSlow || member.machine.getUtilization(0) >= p.scheduler.meanUtilization+minOverload ||
 			limit{member, snapshotReceiveLimit}.isReached() || limit{member, saturationLimit}.isReached()
 	})
 }
 
 func (p *sheddingPass) shedFrom(source *copyset) {
 	s := p.scheduler
-	mayShed := func() bool {
-		return s.sheddingCount < maxSheddingCount && s.mayBalance(replicaLoad) && p.needsShedding(source)
-	}
-	if !mayShed() {
-		return
-	}
-	receiver := p.selectReceiver(source)
-	if source.receiver = receiver; receiver == nil {
-		return
-	}
+	var receiver *copyset
 	startedCount := 0
 	for _, candidate := range p.listMovableRegions(source) {
 		shed, busiest := candidate.region, source.findBusiestMachine()
-		if startedCount == maxShedCountPerTriple || !mayShed() {
+		if startedCount == maxShedCountPerTriple || s.sheddingCount >= maxSheddingCount || !s.mayBalance(replicaLoad) {
 			return
-		} else if p.predictBusyShare(receiver, candidate.load) > busiest.getEffectiveBusyShare()-minSheddingGain || sumConflicts(receiver.stores) > sumConflicts(shed.stores) {
+		} else if !p.needsShedding(source, s.isHot(shed)) {
+			continue
+		}
+		if receiver == nil {
+			if receiver = p.selectReceiver(source, s.isHot(shed)); receiver == nil {
+				return
+			}
+		}
+		if p.predictBusyShare(receiver, candidate.load) > busiest.getEffectiveBusyShare()-minSheddingGain || sumConflicts(receiver.stores) > sumConflicts(shed.stores) {
 			continue
 		}
 		sender := shed.leader
 		if !s.tryStartLoadMove(PurposeShedLoad, shed, placement{slices.Clone(receiver.stores), selectLeader(shed, receiver.stores, shed.table)}) {
 			return
 		}
-		startedCount++
+		startedCount, source.receiver = startedCount+1, receiver
 		shed.shedBy, shed.pinEnd = busiest, p.now.Add(loadMoveDelay)
 		busiest.hasShed, busiest.sheddingHoldEnd = true, p.now.Add(sheddingHoldTime)
 		sender.activity.totalLoad -= candidate.load
 		for _, member := range source.stores {
-			member.machine.meanBusyShare = member.machine.getSustainedBusyShare() - p.estimateBusyShare(member.machine, candidate.load)
+			member.machine.expectedChange -= p.estimateBusyShare(member.machine, candidate.load)
 		}
 		for _, member := range receiver.stores {
-			member.machine.meanBusyShare = member.machine.getPeakBusyShare() + p.estimateBusyShare(member.machine, candidate.load)
+			member.machine.expectedChange += p.estimateBusyShare(member.machine, candidate.load)
 		}
 	}
 }

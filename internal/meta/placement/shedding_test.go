@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"tessel/internal/keys"
 	"tessel/internal/protocol"
 )
 
@@ -47,7 +48,7 @@ func (m *skewedModel) reportBusyShares(regionLoads map[*region]float64) {
 		m.RecordActivity(id, activity, m.now)
 	}
 	for _, known := range m.listMachines() {
-		m.busyShares[known] = m.getSlowdown(known) * (fixedBusyShare + m.busyShares[known] + busySharePerLoad*float64(m.machineLoads[known]))
+		m.busyShares[known] = m.getSlowdown(known) * (fixedBusyShare + m.busyShares[known] + busySharePerLoad*float64(m.machineLoads[known])) / float64(known.capacity)
 		m.reportedShares[known] += (min(m.busyShares[known]*(1+0.12*m.random.NormFloat64()), 1) - m.reportedShares[known]) / 3
 	}
 	for id, member := range m.stores {
@@ -83,17 +84,134 @@ func (m *skewedModel) runUnevenPayments(duration time.Duration) float64 {
 	return shares[len(shares)-1]
 }
 
-func TestExplore(t *testing.T) {
-	for _, c := range [][3]int{{90, 15000, 25000}, {90, 15000, 40000}, {90, 15000, 55000}, {972, 150000, 200000}} {
-		t.Log(c)
-		m, slowdowns := newUnevenModel(t, c[0], c[1], float64(c[2]))
-		for _, member := range m.findRegion(m.table.Find(encodeTableRow(m.rows[payeeCount+c[1]].table, m.rows[payeeCount+c[1]].row))).stores {
-			slowdowns[member.machine] = 1.7
-		}
-		for _, d := range []int{1, 9, 10, 10, 10, 20, 60, 60} {
-			m.runUnevenPayments(time.Duration(d) * time.Second)
-		}
+// findBusiestEnd returns the region to which the busiest payee appends in firstHistoryTable.
+func (m *skewedModel) findBusiestEnd() *region {
+	end := m.rows[slices.IndexFunc(m.rows, func(written *writtenRow) bool { return written.table == firstHistoryTable })]
+	return m.findRegion(m.table.Find(encodeTableRow(end.table, end.row)))
+}
+
+// K622.
+func TestSlowTriplesShedRegionsUntilNoneIsSaturated(t *testing.T) {
+	m, slowdowns := newUnevenModel(t, 90, 15_000, 40_000)
+	slowStores := m.findBusiestEnd().stores
+	for _, member := range slowStores {
+		slowdowns[member.machine] = 1.7
+	}
+	m.runUnevenPayments(25 * time.Second)
+	require.NotEqual(t, slowStores[0].machine, m.findBusiestEnd().stores[0].machine)
+	require.Less(t, m.runUnevenPayments(20*time.Second), 0.78)
+	require.Less(t, m.runUnevenPayments(30*time.Second), 0.78)
+	require.Less(t, m.operatorCounts[PurposeShedLoad]+m.operatorCounts[PurposeBalanceReplica], 90, "the moves have not subsided")
+	for _, placed := range m.regions {
+		require.True(t, isInOneCopyset(placed.stores))
 	}
 }
 
-var _ = require.True
+// runEvenLoad reports regionLoad for each region, and returns the number of operators of each purpose. The machines of slow
+// have slowBusyShare whatever they carry, and the others otherBusyShare.
+func (m *model) runEvenLoad(duration time.Duration, regionLoad uint32, slow *copyset, slowBusyShare, otherBusyShare float64) map[Purpose]int {
+	counts := map[Purpose]int{}
+	for end := m.now.Add(duration); m.now.Before(end); m.now = m.now.Add(time.Second) {
+		for id, member := range m.stores {
+			activity, busyShare := &protocol.StoreActivity{}, otherBusyShare
+			for led := range member.iterateRegions(leaderLoad, allTables) {
+				activity.RegionIds = append(activity.RegionIds, uint64(led.Region.ID))
+				activity.WriteLoads, activity.ReadLoads = append(activity.WriteLoads, regionLoad), append(activity.ReadLoads, 0)
+			}
+			if slices.ContainsFunc(slow.stores, func(other *store) bool { return other.machine == member.machine }) {
+				busyShare = slowBusyShare
+			}
+			m.RecordActivity(id, activity, m.now)
+			m.RecordHeartbeat(id, busyShare, m.now)
+		}
+		for _, operator := range m.Schedule(m.now) {
+			counts[operator.Purpose]++
+			m.execute(operator)
+		}
+	}
+	return counts
+}
+
+func TestShedRegionsReturnOnlyAfterTheMachineHasLongBeenIdle(t *testing.T) {
+	m, _ := newTripleModel(t)
+	slow := m.stores[1].copyset
+	countRegions := func() int { return slow.stores[0].countRegions(replicaLoad, allTables) }
+	evenCount := countRegions()
+	m.runEvenLoad(2*time.Minute, 300, slow, 0.95, 0.3)
+	shedCount := countRegions()
+	require.InDelta(t, evenCount/minLoadDivisor, shedCount, 2, "a busy share that does not follow the load must not empty the triple")
+
+	require.Empty(t, m.runEvenLoad(2*sheddingHoldTime, 300, slow, 0.55, 0.3))
+	require.Empty(t, m.runEvenLoad(sheddingHoldTime/2, 0, slow, 0.1, 0.1))
+	m.runEvenLoad(sheddingHoldTime, 0, slow, 0.1, 0.1)
+	require.Greater(t, countRegions(), evenCount/2)
+}
+
+func TestNothingIsShedWithoutAGain(t *testing.T) {
+	m, _ := newTripleModel(t)
+	slow := m.stores[1].copyset
+	require.Empty(t, m.runEvenLoad(time.Minute, 300, slow, 0.55, 0.2), "no machine is busy")
+	require.Empty(t, m.runEvenLoad(time.Minute, 0, slow, 1, 0.2), "the regions are idle")
+	require.Empty(t, m.runEvenLoad(time.Minute, 300, slow, 1, 0.95), "all machines are busy")
+	require.Empty(t, m.runEvenLoad(time.Minute, 300, slow, 0.3, 0.3))
+	require.Empty(t, m.runEvenLoad(2*time.Second, 300, slow, 1, 0.3), "the machines are busy only briefly")
+	for _, large := range m.regions {
+		large.SizeBytes = 64 << 20
+	}
+	require.Empty(t, m.runEvenLoad(time.Minute, 300, slow, 1, 0.3), "a move costs more than a minute of the region's load")
+}
+
+// K1240.
+func TestOnlyTheNewestRowsOfAGrowingEndLeaveASaturatedTriple(t *testing.T) {
+	m, _ := newTripleModel(t)
+	parent := m.findRegion(m.table.Find(keys.TablePrefix(100)))
+	slow, endKey := parent.leader.copyset, append(keys.TablePrefix(100), 0)
+	m.runEvenLoad(10*time.Second, 0, slow, 1, 0.3)
+	for _, member := range m.stores {
+		member.activity.totalLoad = 10_000
+	}
+	m.regionSizeBytes, parent.SizeBytes = 8<<20, 6<<20
+	m.RecordLoad(&protocol.ReportLoadRequest{Regions: []*protocol.RegionLoad{{
+		RegionId: uint64(parent.Region.ID), Epoch: uint64(parent.Region.Epoch), NodeId: uint64(parent.leader.ID), WriteLoad: 10_000, EndKey: endKey,
+	}}}, m.now)
+	splits := m.Schedule(m.now)
+	require.Len(t, splits, 1)
+	require.Equal(t, []keys.Key{endKey}, splits[0].SplitKeys)
+
+	// The response to a split names no leader of the new region.
+	route, endID := parent.Region, protocol.RegionID(m.lastRegionID+1)
+	m.putRegion(route.ID, keys.Span{Start: route.Span.Start, End: endKey}, route.Voters, route.Leader, 6<<20)
+	m.putRegion(endID, keys.Span{Start: endKey, End: route.Span.End}, route.Voters, 0, 1000)
+	m.Finish(splits[0], true, m.now)
+	moves := m.Schedule(m.now)
+	require.Len(t, moves, 1)
+	require.Equal(t, endID, moves[0].Targets[0].RegionID)
+	m.execute(moves[0])
+	require.NotEqual(t, slow.stores[0].machine, m.regions[endID].stores[0].machine)
+
+	// A hot region elsewhere keeps the heat pass running.
+	runWithBusyShare := func(busyShare float64) (filledMoveCount int) {
+		for range 5 {
+			end := m.regions[endID]
+			m.RecordLoad(&protocol.ReportLoadRequest{Regions: []*protocol.RegionLoad{{
+				RegionId: uint64(endID), Epoch: uint64(end.Region.Epoch), NodeId: uint64(end.leader.ID), WriteLoad: 2000,
+			}}}, m.now)
+			filledMoveCount += m.runEvenLoad(time.Second, 0, slow, busyShare, 0.3)[PurposeMoveFilled]
+		}
+		return filledMoveCount
+	}
+	require.Zero(t, runWithBusyShare(0.9))
+	require.Equal(t, 1, runWithBusyShare(0.6))
+}
+
+func TestReplicaOnTheSaturatedMachineMovesFirst(t *testing.T) {
+	m, _ := newTripleModel(t)
+	moved := m.regions[1]
+	target := newTarget(moved, m.selectNeighborTriple(moved))
+	for _, follower := range removeStore(moved.stores, moved.leader) {
+		m.RecordHeartbeat(follower.ID, 1, m.now)
+		removedID, _ := m.SelectNextMove(moved.Region, target)
+		require.Equal(t, follower.ID, removedID)
+		m.RecordHeartbeat(follower.ID, 0.3, m.now)
+	}
+}
