@@ -13,11 +13,11 @@ import (
 const (
 	// A machine gives a triple away from a sustained minSheddingBusyShare, or if it leads two more than its partner. With the
 	// triple, the partner must stay minReassignmentGain below the machine's present share, so that the reverse is no gain.
-	// It must also stay below urgentBusyShare: writes wait during a transfer, which a saturated partner takes seconds to accept.
-	minReassignmentGain = 0.04
+	// It must also stay below maxAssignedBusyShare: writes wait during a transfer, which a saturated partner takes seconds to accept.
+	minReassignmentGain, maxAssignedBusyShare = 0.1, 0.75
 	// leaderCostFactor is the cost of leading a triple, as a multiple of that of following it.
 	leaderCostFactor = 2.5
-	// A busyShare from urgentBusyShare need not be sustained.
+	// A busyShare from urgentBusyShare need not be sustained, and may give one machine all triples.
 	urgentBusyShare = 0.82
 	// reassignmentInterval separates two passes. A reassignment needs the same result in two of them.
 	reassignmentInterval = time.Second
@@ -109,7 +109,8 @@ func (g machineGroup) findReassignment(now time.Time) (triple []*store, target *
 		}
 		for to, member := range candidate {
 			targetShare := member.machine.getPeakBusyShare() * getCost(ledCounts[to]+1) / getCost(ledCounts[to])
-			isUseful := targetShare < urgentBusyShare && (sourceShare >= minSheddingBusyShare || ledCounts[from] >= ledCounts[to]+2)
+			isUseful := targetShare < maxAssignedBusyShare &&
+				(sourceShare >= urgentBusyShare || sourceShare >= minSheddingBusyShare && ledCounts[from] >= ledCounts[to] || ledCounts[from] >= ledCounts[to]+2)
 			if gain := sourceShare - targetShare; isUseful && gain > largestGain && member.acceptsTriple(now) {
 				triple, target, largestGain = candidate, member, gain
 			}

@@ -111,7 +111,7 @@ func TestShortSaturationMovesNoLeader(t *testing.T) {
 
 func TestLeadersLeaveAMachineThatIsLongBusierThanItsPartners(t *testing.T) {
 	m, slow := newTripleModel(t)
-	require.Equal(t, 1, m.runWithBusyShares(5*time.Minute, newBusyShares(slow, 0.25, 1.8)))
+	require.Equal(t, 1, m.runWithBusyShares(5*time.Minute, newBusyShares(slow, 0.25, 2)))
 	require.Zero(t, m.countLeadingStores()[slow])
 }
 

@@ -16,19 +16,21 @@ import (
 const (
 	// A triple sheds regions from minSheddingBusyShare, if it also exceeds the median triple by sheddingTolerance.
 	// The receiver must end minSheddingGain below it.
-	minSheddingBusyShare, sheddingTolerance, minSheddingGain = 0.6, 0.08, 0.1
+	minSheddingBusyShare, sheddingTolerance, minSheddingGain = 0.7, 0.08, 0.1
 	// No commit waits for a machine that only follows, so it counts as less busy. Many wait for the hottest regions, whose new rows
 	// also lengthen each scan, so those leave earlier: the load by which they exceed the mean counts twice.
 	// coreLoad is that of a whole core.
-	followerAllowance, maxHeatAllowance, coreLoad = 0.08, 0.15, 100_000
-	// A pass starts up to maxShedCountPerTriple moves from one triple, while fewer than maxSheddingCount run in the cluster.
-	sheddingInterval                        = time.Second
-	maxShedCountPerTriple, maxSheddingCount = 2, 96
+	followerAllowance, maxHeatAllowance, coreLoad = 0.2, 0.15, 100_000
+	// A move takes about 240 packets and a tenth of a second from a small machine that leads the region. So a machine sheds one region
+	// at a time, and pauses after it. A cold region takes a minute to repay that, and is therefore no relief for a saturated machine.
+	hotSheddingPause, coldSheddingPause = time.Second, 4 * time.Second
+	// A pass tries maxCandidateCount regions of a triple, while fewer than maxSheddingCount moves run in the cluster.
+	sheddingInterval, maxCandidateCount, maxSheddingCount = time.Second, 4, 64
 	// A triple keeps 1/minLoadDivisor of the median triple's load: the rest of its busy share has other causes.
 	minLoadDivisor = 4
 	// A move costs about moveLoad units of protocol.RegionLoad, and as much again for each moveLoadBytes. The
 	// region's load must reach that sum within maxAmortizationTime.
-	moveLoad, moveLoadBytes, maxAmortizationTime = 3000, 1 << 20, time.Minute
+	moveLoad, moveLoadBytes, maxAmortizationTime = 10_000, 1 << 20, 30 * time.Second
 	// Balancing by count leaves the result alone until the machine has stayed below the median triple or maxRestoringBusyShare for sheddingHoldTime.
 	maxRestoringBusyShare, sheddingHoldTime = 0.45, 5 * time.Minute
 )
@@ -147,20 +149,33 @@ func (s *Scheduler) shedRegions(now time.Time) {
 			known.sheddingHoldEnd = now.Add(sheddingHoldTime)
 		}
 	}
-	sources := slices.DeleteFunc(slices.Clone(pass.triples), func(triple *copyset) bool { return !pass.needsShedding(triple, true) })
 	pass.hotRegions = map[*copyset][]*region{}
 	for hot, heat := range s.hotRegions {
-		if len(sources) > 0 && hot.leader != nil && heat.isCurrent && s.isCurrent(hot) {
+		if hot.leader != nil && heat.isCurrent && s.isCurrent(hot) {
 			pass.hotRegions[hot.leader.copyset] = append(pass.hotRegions[hot.leader.copyset], hot)
 		}
 	}
-	slices.SortFunc(sources, func(a, b *copyset) int {
-		return cmp.Or(cmp.Compare(b.findBusiestMachine().getEffectiveBusyShare(), a.findBusiestMachine().getEffectiveBusyShare()),
-			cmp.Compare(b.sumSampledLoads(), a.sumSampledLoads()))
-	})
-	for _, source := range sources[:min(len(sources), maxSheddingCount)] {
-		pass.shedFrom(source)
+	var candidates []sampledRegion
+	for _, triple := range pass.triples {
+		if triple.isBetweenMoves(now) && pass.needsShedding(triple, true) {
+			candidates = append(candidates, pass.listMovableRegions(triple)...)
+		}
 	}
+	slices.SortFunc(candidates, func(a, b sampledRegion) int { return cmp.Compare(b.yield, a.yield) })
+	for _, candidate := range candidates {
+		if s.sheddingCount >= maxSheddingCount || !s.mayBalance(replicaLoad) {
+			return
+		}
+		pass.tryShed(candidate)
+	}
+}
+
+// isBetweenMoves reports whether the triple's machines may shed or receive a region, because their last such move and its pause have ended.
+func (c *copyset) isBetweenMoves(now time.Time) bool {
+	return !slices.ContainsFunc(c.stores, func(member *store) bool {
+		last := member.machine.lastShed
+		return last != nil && last.operator != nil || now.Before(member.machine.sheddingPauseEnd)
+	})
 }
 
 // findMedian sorts values.
@@ -196,6 +211,7 @@ func (p *sheddingPass) predictBusyShare(triple *copyset, addedLoad int) (busySha
 // sampledRegion is a region with its load, and the ratio of that to the cost of its move.
 type sampledRegion struct {
 	region *region
+	source *copyset
 	load   int
 	yield  float64
 }
@@ -209,7 +225,7 @@ func (p *sheddingPass) listMovableRegions(triple *copyset) (movable []sampledReg
 		}
 		yield := float64(load) * maxAmortizationTime.Seconds() / (moveLoad * (1 + float64(sizeBytes)/moveLoadBytes))
 		if yield >= 1 && candidate.isIdle(p.now) && !candidate.pinEnd.After(p.now) && isInOneCopyset(candidate.stores) {
-			movable = append(movable, sampledRegion{region: candidate, load: load, yield: yield})
+			movable = append(movable, sampledRegion{region: candidate, source: triple, load: load, yield: yield})
 		}
 	}
 	for _, hot := range p.hotRegions[triple] {
@@ -226,13 +242,13 @@ func (p *sheddingPass) listMovableRegions(triple *copyset) (movable []sampledReg
 		}
 	}
 	slices.SortStableFunc(movable, func(a, b sampledRegion) int { return cmp.Compare(b.yield, a.yield) })
-	return movable
+	return movable[:min(len(movable), maxCandidateCount)]
 }
 
 // selectReceiver keeps the last receiver of source while that is below the median, because each new one costs both sides connections.
 // A hot region gets the best.
 func (p *sheddingPass) selectReceiver(source *copyset, isHot bool) (receiver *copyset) {
-	lowestBusyShare := source.findBusiestMachine().getEffectiveBusyShare() - minSheddingGain
+	lowestBusyShare := source.findBusiestMachine().getSustainedBusyShare() - minSheddingGain
 	for _, candidate := range p.triples {
 		busyShare := p.predictBusyShare(candidate, 0)
 		if candidate == source.receiver && !isHot && busyShare < p.medianBusyShare && p.isReceiver(candidate) {
@@ -246,44 +262,38 @@ func (p *sheddingPass) selectReceiver(source *copyset, isHot bool) (receiver *co
 
 // isReceiver leaves the idle time of the machines with the hottest regions to those.
 func (p *sheddingPass) isReceiver(c *copyset) bool {
-	return c.acceptsRegions() && !c.isSettling(p.now) && !slices.ContainsFunc(c.stores, func(member *store) bool {
+	return c.acceptsRegions() && !c.isSettling(p.now) && c.isBetweenMoves(p.now) && !slices.ContainsFunc(c.stores, func(member *store) bool {
 		return member.isSlow || member.machine.getUtilization(0) >= p.scheduler.meanUtilization+minOverload ||
 			limit{member, snapshotReceiveLimit}.isReached() || limit{member, saturationLimit}.isReached()
 	})
 }
 
-func (p *sheddingPass) shedFrom(source *copyset) {
-	s := p.scheduler
-	var receiver *copyset
-	startedCount := 0
-	for _, candidate := range p.listMovableRegions(source) {
-		shed, busiest := candidate.region, source.findBusiestMachine()
-		if startedCount == maxShedCountPerTriple || s.sheddingCount >= maxSheddingCount || !s.mayBalance(replicaLoad) {
-			return
-		} else if !p.needsShedding(source, s.isHot(shed)) {
-			continue
-		}
-		if receiver == nil {
-			if receiver = p.selectReceiver(source, s.isHot(shed)); receiver == nil {
-				return
-			}
-		}
-		if p.predictBusyShare(receiver, candidate.load) > busiest.getEffectiveBusyShare()-minSheddingGain || sumConflicts(receiver.stores) > sumConflicts(shed.stores) {
-			continue
-		}
-		sender := shed.leader
-		if !s.tryStartLoadMove(PurposeShedLoad, shed, placement{slices.Clone(receiver.stores), selectLeader(shed, receiver.stores, shed.table)}) {
-			return
-		}
-		startedCount, source.receiver = startedCount+1, receiver
-		shed.shedBy, shed.pinEnd = busiest, p.now.Add(loadMoveDelay)
-		busiest.hasShed, busiest.sheddingHoldEnd = true, p.now.Add(sheddingHoldTime)
-		sender.activity.totalLoad -= candidate.load
-		for _, member := range source.stores {
-			member.machine.expectedChange -= p.estimateBusyShare(member.machine, candidate.load)
-		}
-		for _, member := range receiver.stores {
-			member.machine.expectedChange += p.estimateBusyShare(member.machine, candidate.load)
-		}
+func (p *sheddingPass) tryShed(candidate sampledRegion) {
+	s, shed, source := p.scheduler, candidate.region, candidate.source
+	if !source.isBetweenMoves(p.now) || !p.needsShedding(source, s.isHot(shed)) {
+		return
+	}
+	busiest, receiver := source.findBusiestMachine(), p.selectReceiver(source, s.isHot(shed))
+	if receiver == nil || p.predictBusyShare(receiver, candidate.load) > busiest.getSustainedBusyShare()-minSheddingGain || sumConflicts(receiver.stores) > sumConflicts(shed.stores) {
+		return
+	}
+	sender := shed.leader
+	if !s.tryStartLoadMove(PurposeShedLoad, shed, placement{slices.Clone(receiver.stores), selectLeader(shed, receiver.stores, shed.table)}) {
+		return
+	}
+	pause := coldSheddingPause
+	if s.isHot(shed) {
+		pause = hotSheddingPause
+	}
+	source.receiver, shed.shedBy, shed.pinEnd = receiver, busiest, p.now.Add(loadMoveDelay)
+	busiest.hasShed, busiest.sheddingHoldEnd = true, p.now.Add(sheddingHoldTime)
+	sender.activity.totalLoad -= candidate.load
+	for _, member := range source.stores {
+		member.machine.expectedChange -= p.estimateBusyShare(member.machine, candidate.load)
+		member.machine.lastShed, member.machine.sheddingPauseEnd = shed, p.now.Add(pause)
+	}
+	for _, member := range receiver.stores {
+		member.machine.expectedChange += p.estimateBusyShare(member.machine, candidate.load)
+		member.machine.sheddingPauseEnd = p.now.Add(hotSheddingPause)
 	}
 }

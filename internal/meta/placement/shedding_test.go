@@ -21,10 +21,23 @@ const (
 	leadingLoadFactor = 0.5
 )
 
+// chargeOperator adds the seconds that a transfer or a move has cost real machines, by the count of its packets.
+func (m *skewedModel) chargeOperator(operator *Operator) {
+	const transferSeconds, replicaMoveSeconds, senderSeconds = 0.001, 0.035, 0.05
+	target := operator.Targets[0]
+	for _, id := range slices.Concat(target.region.Region.Voters, target.Stores) {
+		if slices.Contains(target.region.Region.Voters, id) && slices.Contains(target.Stores, id) {
+			m.operatorShares[m.stores[id].machine] += transferSeconds / 2
+		} else if m.operatorShares[m.stores[id].machine] += replicaMoveSeconds; id == target.region.Region.Leader {
+			m.operatorShares[m.stores[id].machine] += senderSeconds
+		}
+	}
+}
+
 // reportBusyShares sends the heartbeats of one second, with the noise, the delays and the rate of samples of real stores.
 func (m *skewedModel) reportBusyShares(regionLoads map[*region]float64) {
 	const sampleLoad, activityRate, clusterSampledRegionCount = 40, 300, 1 << 16
-	m.busyShares = map[*machine]float64{}
+	m.busyShares, m.operatorShares = m.operatorShares, map[*machine]float64{}
 	for _, id := range slices.Sorted(maps.Keys(m.stores)) {
 		member, ledLoad := m.stores[id], 0.0
 		led := slices.SortedFunc(member.iterateRegions(leaderLoad, allTables), func(a, b *region) int { return cmp.Compare(a.Region.ID, b.Region.ID) })
@@ -49,6 +62,7 @@ func (m *skewedModel) reportBusyShares(regionLoads map[*region]float64) {
 	}
 	for _, known := range m.listMachines() {
 		m.busyShares[known] = m.getSlowdown(known) * (fixedBusyShare + m.busyShares[known] + busySharePerLoad*float64(m.machineLoads[known])) / float64(known.capacity)
+		m.busySeconds[known] += m.busyShares[known]
 		m.reportedShares[known] += (min(m.busyShares[known]*(1+0.12*m.random.NormFloat64()), 1) - m.reportedShares[known]) / 3
 	}
 	for id, member := range m.stores {
@@ -73,15 +87,18 @@ func newUnevenModel(t *testing.T, machineCount, regionCount int, paymentRate flo
 		}
 	}
 	m.getSlowdown, m.reportedShares = func(measured *machine) float64 { return slowdowns[measured] }, map[*machine]float64{}
+	m.operatorShares = map[*machine]float64{}
 	return m, slowdowns
 }
 
-// runUnevenPayments returns the highest busy share.
+// runUnevenPayments returns the highest mean busy share of a machine.
 func (m *skewedModel) runUnevenPayments(duration time.Duration) float64 {
+	m.busySeconds = map[*machine]float64{}
 	m.runPayments(duration)
-	shares := slices.Sorted(maps.Values(m.busyShares))
-	m.t.Logf("busy shares: median %.2f, 90th percentile %.2f, highest %.2f", shares[len(shares)/2], shares[len(shares)*9/10], shares[len(shares)-1])
-	return shares[len(shares)-1]
+	sums := slices.Sorted(maps.Values(m.busySeconds))
+	getShare := func(index int) float64 { return sums[index] / duration.Seconds() }
+	m.t.Logf("busy shares: median %.2f, 90th percentile %.2f, highest %.2f", getShare(len(sums)/2), getShare(len(sums)*9/10), getShare(len(sums)-1))
+	return getShare(len(sums) - 1)
 }
 
 // findBusiestEnd returns the region to which the busiest payee appends in firstHistoryTable.
@@ -99,9 +116,9 @@ func TestSlowTriplesShedRegionsUntilNoneIsSaturated(t *testing.T) {
 	}
 	m.runUnevenPayments(25 * time.Second)
 	require.NotEqual(t, slowStores[0].machine, m.findBusiestEnd().stores[0].machine)
-	require.Less(t, m.runUnevenPayments(20*time.Second), 0.78)
-	require.Less(t, m.runUnevenPayments(30*time.Second), 0.78)
-	require.Less(t, m.operatorCounts[PurposeShedLoad]+m.operatorCounts[PurposeBalanceReplica], 90, "the moves have not subsided")
+	m.runUnevenPayments(20 * time.Second)
+	require.Less(t, m.runUnevenPayments(30*time.Second), 0.88)
+	require.Less(t, m.operatorCounts[PurposeShedLoad]+m.operatorCounts[PurposeBalanceReplica], 45, "the moves have not subsided")
 	for _, placed := range m.regions {
 		require.True(t, isInOneCopyset(placed.stores))
 	}
@@ -137,11 +154,12 @@ func TestShedRegionsReturnOnlyAfterTheMachineHasLongBeenIdle(t *testing.T) {
 	slow := m.stores[1].copyset
 	countRegions := func() int { return slow.stores[0].countRegions(replicaLoad, allTables) }
 	evenCount := countRegions()
-	m.runEvenLoad(2*time.Minute, 300, slow, 0.95, 0.3)
+	require.InDelta(t, 15, m.runEvenLoad(time.Minute, 500, slow, 0.95, 0.3)[PurposeShedLoad], 2, "more moves would saturate a machine")
+	m.runEvenLoad(3*time.Minute, 500, slow, 0.95, 0.3)
 	shedCount := countRegions()
 	require.InDelta(t, evenCount/minLoadDivisor, shedCount, 2, "a busy share that does not follow the load must not empty the triple")
 
-	require.Empty(t, m.runEvenLoad(2*sheddingHoldTime, 300, slow, 0.55, 0.3))
+	require.Empty(t, m.runEvenLoad(2*sheddingHoldTime, 500, slow, 0.55, 0.3))
 	require.Empty(t, m.runEvenLoad(sheddingHoldTime/2, 0, slow, 0.1, 0.1))
 	m.runEvenLoad(sheddingHoldTime, 0, slow, 0.1, 0.1)
 	require.Greater(t, countRegions(), evenCount/2)
@@ -150,15 +168,15 @@ func TestShedRegionsReturnOnlyAfterTheMachineHasLongBeenIdle(t *testing.T) {
 func TestNothingIsShedWithoutAGain(t *testing.T) {
 	m, _ := newTripleModel(t)
 	slow := m.stores[1].copyset
-	require.Empty(t, m.runEvenLoad(time.Minute, 300, slow, 0.55, 0.2), "no machine is busy")
+	require.Empty(t, m.runEvenLoad(time.Minute, 500, slow, 0.55, 0.2), "no machine is busy")
 	require.Empty(t, m.runEvenLoad(time.Minute, 0, slow, 1, 0.2), "the regions are idle")
-	require.Empty(t, m.runEvenLoad(time.Minute, 300, slow, 1, 0.95), "all machines are busy")
-	require.Empty(t, m.runEvenLoad(time.Minute, 300, slow, 0.3, 0.3))
-	require.Empty(t, m.runEvenLoad(2*time.Second, 300, slow, 1, 0.3), "the machines are busy only briefly")
+	require.Empty(t, m.runEvenLoad(time.Minute, 500, slow, 1, 0.95), "all machines are busy")
+	require.Empty(t, m.runEvenLoad(time.Minute, 500, slow, 0.3, 0.3))
+	require.Empty(t, m.runEvenLoad(2*time.Second, 500, slow, 1, 0.3), "the machines are busy only briefly")
 	for _, large := range m.regions {
 		large.SizeBytes = 64 << 20
 	}
-	require.Empty(t, m.runEvenLoad(time.Minute, 300, slow, 1, 0.3), "a move costs more than a minute of the region's load")
+	require.Empty(t, m.runEvenLoad(time.Minute, 500, slow, 1, 0.3), "a move costs more than half a minute of the region's load")
 }
 
 // K1240.

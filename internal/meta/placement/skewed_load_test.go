@@ -55,6 +55,10 @@ type skewedModel struct {
 	getSlowdown func(*machine) float64
 	// busyShares is the true share of each machine with getSlowdown, which may exceed 1. reportedShares follows it with noise and a delay.
 	busyShares, reportedShares map[*machine]float64
+	// busySeconds sums busyShares.
+	busySeconds map[*machine]float64
+	// operatorShares is what the operators of the last second have added to the busy shares.
+	operatorShares map[*machine]float64
 	// operatorCounts counts the automatic operators of the last run.
 	operatorCounts map[Purpose]int
 	// filledCount is the number of regions that have filled, and filledMoveCount that of their moves.
@@ -200,6 +204,9 @@ func (m *skewedModel) scheduleWithTransfers() (others []*Operator) {
 	for hasTransferred := true; hasTransferred; {
 		hasTransferred = false
 		for _, operator := range m.Schedule(m.now) {
+			if m.getSlowdown != nil {
+				m.chargeOperator(operator)
+			}
 			if operator.Purpose != PurposeBalanceLeader && operator.Purpose != PurposeHandOver {
 				others = append(others, operator)
 				continue
