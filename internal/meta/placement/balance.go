@@ -185,7 +185,7 @@ func (p *balancePass) unload(source *store, plan operatorPlanner) bool {
 		if operator == nil {
 			continue
 		}
-		if p.scheduler.tryStart(operator) {
+		if p.kind == replicaLoad && p.scheduler.tryStartColdMove(operator, p.now) || p.kind == leaderLoad && p.scheduler.tryStart(operator) {
 			return true
 		}
 		p.wasLimited = true

@@ -62,7 +62,7 @@ func (s *Scheduler) startEndMoves(now time.Time) {
 			delete(s.hotRegions, move.parent)
 		}
 		for _, member := range end.stores {
-			member.machine.endMoveTime, member.machine.lastShed = now, end
+			member.machine.endMoveTime, member.machine.pace.region = now, end
 		}
 		end.shedBy, end.pinEnd = move.parent.shedBy, now.Add(loadMoveDelay)
 		s.started = append(s.started, s.reserve(newOperator(move.purpose, newTargetWithLeader(end, move.stores, move.leader))))

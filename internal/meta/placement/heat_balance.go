@@ -227,7 +227,7 @@ func (p *heatPass) moveFilledRegion(source *store) {
 		return candidate.acceptsRegions() && !slices.ContainsFunc(candidate.stores, p.isOverloaded)
 	})
 	if stores := selectStores(target.listStores(), filled.table); len(stores) == len(filled.stores) && sumConflicts(stores) <= sumConflicts(filled.stores) {
-		s.tryStart(newOperator(PurposeMoveFilled, newTarget(filled, stores)))
+		s.tryStartColdMove(newOperator(PurposeMoveFilled, newTarget(filled, stores)), p.now)
 	}
 }
 

@@ -54,9 +54,7 @@ type machine struct {
 	// hasShed is set until sheddingHoldEnd, once regions have left because the machine lacked CPU time.
 	hasShed         bool
 	sheddingHoldEnd time.Time
-	// lastShed is the region that it has last shed, or nil. It sheds and receives no other during that move, or before sheddingPauseEnd.
-	lastShed         *region
-	sheddingPauseEnd time.Time
+	pace            movePace
 	// isDedicated is set until dedicationEnd. The machine then gets no further replicas.
 	isDedicated   bool
 	dedicationEnd time.Time

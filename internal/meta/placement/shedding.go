@@ -21,9 +21,6 @@ const (
 	// also lengthen each scan, so those leave earlier: the load by which they exceed the mean counts twice.
 	// coreLoad is that of a whole core.
 	followerAllowance, maxHeatAllowance, coreLoad = 0.2, 0.15, 100_000
-	// A move takes about 240 packets and a tenth of a second from a small machine that leads the region. So a machine sheds one region
-	// at a time, and pauses after it. A cold region takes a minute to repay that, and is therefore no relief for a saturated machine.
-	hotSheddingPause, coldSheddingPause = time.Second, 4 * time.Second
 	// A pass tries maxCandidateCount regions of a triple, while fewer than maxSheddingCount moves run in the cluster.
 	sheddingInterval, maxCandidateCount, maxSheddingCount = time.Second, 4, 64
 	// A triple keeps 1/minLoadDivisor of the median triple's load: the rest of its busy share has other causes.
@@ -157,7 +154,7 @@ func (s *Scheduler) shedRegions(now time.Time) {
 	}
 	var candidates []sampledRegion
 	for _, triple := range pass.triples {
-		if triple.isBetweenMoves(now) && pass.needsShedding(triple, true) {
+		if !triple.isPausingMoves(now) && pass.needsShedding(triple, true) {
 			candidates = append(candidates, pass.listMovableRegions(triple)...)
 		}
 	}
@@ -168,14 +165,6 @@ func (s *Scheduler) shedRegions(now time.Time) {
 		}
 		pass.tryShed(candidate)
 	}
-}
-
-// isBetweenMoves reports whether the triple's machines may shed or receive a region, because their last such move and its pause have ended.
-func (c *copyset) isBetweenMoves(now time.Time) bool {
-	return !slices.ContainsFunc(c.stores, func(member *store) bool {
-		last := member.machine.lastShed
-		return last != nil && last.operator != nil || now.Before(member.machine.sheddingPauseEnd)
-	})
 }
 
 // findMedian sorts values.
@@ -262,7 +251,7 @@ func (p *sheddingPass) selectReceiver(source *copyset, isHot bool) (receiver *co
 
 // isReceiver leaves the idle time of the machines with the hottest regions to those.
 func (p *sheddingPass) isReceiver(c *copyset) bool {
-	return c.acceptsRegions() && !c.isSettling(p.now) && c.isBetweenMoves(p.now) && !slices.ContainsFunc(c.stores, func(member *store) bool {
+	return c.acceptsRegions() && !c.isSettling(p.now) && !c.isPausingMoves(p.now) && !slices.ContainsFunc(c.stores, func(member *store) bool {
 		return member.isSlow || member.machine.getUtilization(0) >= p.scheduler.meanUtilization+minOverload ||
 			limit{member, snapshotReceiveLimit}.isReached() || limit{member, saturationLimit}.isReached()
 	})
@@ -270,7 +259,7 @@ func (p *sheddingPass) isReceiver(c *copyset) bool {
 
 func (p *sheddingPass) tryShed(candidate sampledRegion) {
 	s, shed, source := p.scheduler, candidate.region, candidate.source
-	if !source.isBetweenMoves(p.now) || !p.needsShedding(source, s.isHot(shed)) {
+	if source.isPausingMoves(p.now) || !p.needsShedding(source, s.isHot(shed)) {
 		return
 	}
 	busiest, receiver := source.findBusiestMachine(), p.selectReceiver(source, s.isHot(shed))
@@ -281,19 +270,19 @@ func (p *sheddingPass) tryShed(candidate sampledRegion) {
 	if !s.tryStartLoadMove(PurposeShedLoad, shed, placement{slices.Clone(receiver.stores), selectLeader(shed, receiver.stores, shed.table)}) {
 		return
 	}
-	pause := coldSheddingPause
+	pause := longMovePause
 	if s.isHot(shed) {
-		pause = hotSheddingPause
+		pause = shortMovePause
 	}
 	source.receiver, shed.shedBy, shed.pinEnd = receiver, busiest, p.now.Add(loadMoveDelay)
 	busiest.hasShed, busiest.sheddingHoldEnd = true, p.now.Add(sheddingHoldTime)
 	sender.activity.totalLoad -= candidate.load
 	for _, member := range source.stores {
 		member.machine.expectedChange -= p.estimateBusyShare(member.machine, candidate.load)
-		member.machine.lastShed, member.machine.sheddingPauseEnd = shed, p.now.Add(pause)
+		member.machine.pace = movePace{shed, p.now.Add(pause)}
 	}
 	for _, member := range receiver.stores {
 		member.machine.expectedChange += p.estimateBusyShare(member.machine, candidate.load)
-		member.machine.sheddingPauseEnd = p.now.Add(hotSheddingPause)
+		member.machine.pace = movePace{shed, p.now.Add(shortMovePause)}
 	}
 }

@@ -165,6 +165,17 @@ func TestShedRegionsReturnOnlyAfterTheMachineHasLongBeenIdle(t *testing.T) {
 	require.Greater(t, countRegions(), evenCount/2)
 }
 
+// K1243.
+func TestBalancingByCountPausesBetweenTheMovesOfABusyMachine(t *testing.T) {
+	for busyShare, expectedCount := range map[float64]int{0.6: 12, 0.9: 3} {
+		m, _ := newTripleModel(t)
+		m.addTable(101, 300, largeSize, listStoreIDs(m.stores[1].copyset.stores))
+		m.now = m.now.Add(2 * growthWindow)
+		require.Equal(t, expectedCount, m.runEvenLoad(12*time.Second, 0, m.stores[1].copyset, busyShare, 0.3)[PurposeBalanceReplica])
+		require.Greater(t, m.runEvenLoad(12*time.Second, 0, m.stores[1].copyset, 0.3, 0.3)[PurposeBalanceReplica], 36)
+	}
+}
+
 func TestNothingIsShedWithoutAGain(t *testing.T) {
 	m, _ := newTripleModel(t)
 	slow := m.stores[1].copyset
