@@ -8,7 +8,8 @@
 //     decommissioned, and its leader off draining stores;
 //  2. keeps them within one copyset, on as many machines and zones as that copyset has;
 //  3. merges small neighbors, except hot ones and across the start of a table that still exists;
-//  4. reduces the load of machines whose hot regions far exceed the mean for their cores, by leader transfers, moves and splits;
+//  4. reduces the load of machines whose hot regions far exceed the mean for their cores, by leader transfers, moves and splits.
+//     Among triples it also relieves the machines whose measured busy share is far above the median, of leaders and then of regions;
 //  5. evens out the replicas and leaders of each table, and then those of all tables together.
 //
 // Balance is per table first because a query scans one table: stores with equal totals can still

@@ -21,14 +21,16 @@ type movePace struct {
 	// region is that of the last move, or nil.
 	region   *region
 	pauseEnd time.Time
+	isHot    bool
 }
 
-func (p movePace) isPausing(now time.Time) bool {
-	return p.region != nil && p.region.operator != nil || now.Before(p.pauseEnd)
+// isPausing reports whether the next move must wait. That of a hot region waits for no cold one, which a saturated machine may never complete.
+func (p movePace) isPausing(isHot bool, now time.Time) bool {
+	return (p.isHot || !isHot) && (p.region != nil && p.region.operator != nil || now.Before(p.pauseEnd))
 }
 
-func (c *copyset) isPausingMoves(now time.Time) bool {
-	return slices.ContainsFunc(c.stores, func(member *store) bool { return member.machine.pace.isPausing(now) })
+func (c *copyset) isPausingMoves(isHot bool, now time.Time) bool {
+	return slices.ContainsFunc(c.stores, func(member *store) bool { return member.machine.pace.isPausing(isHot, now) })
 }
 
 // tryStartColdMove is tryStart for the move of one region that relieves no machine of load.
@@ -37,13 +39,15 @@ func (s *Scheduler) tryStartColdMove(operator *Operator, now time.Time) (isStart
 	busyStores := slices.DeleteFunc(slices.Concat(target.region.stores, target.stores), func(member *store) bool {
 		return !s.usesTriples || member.machine.busyShare < pacedBusyShare
 	})
-	if slices.ContainsFunc(busyStores, func(member *store) bool { return member.machine.pace.isPausing(now) }) || !s.tryStart(operator) {
+	if slices.ContainsFunc(busyStores, func(member *store) bool { return member.machine.pace.isPausing(false, now) }) || !s.tryStart(operator) {
 		return false
 	}
 	for _, member := range busyStores {
-		if member.machine.pace = (movePace{target.region, now.Add(shortMovePause)}); member.machine.isSaturated {
-			member.machine.pace.pauseEnd = now.Add(longMovePause)
+		pause := shortMovePause
+		if member.machine.isSaturated {
+			pause = longMovePause
 		}
+		member.machine.pace = movePace{region: target.region, pauseEnd: now.Add(pause)}
 	}
 	return true
 }

@@ -10,7 +10,7 @@ import (
 
 // Triples with equal loads are not equally busy, because machines differ in speed and lose time to their hosts. Each scan and
 // a share of the commits wait for the busiest. So a triple whose busiest machine is well above that of the median triple sheds
-// regions, until the measured busy shares are even. A move counts at once with its largest possible effect, until
+// regions, the hottest first. A move counts at once with its largest possible effect, until
 // the heartbeats show the real one. Fixed costs therefore delay the next move, and nothing overshoots.
 
 const (
@@ -108,12 +108,9 @@ type sheddingPass struct {
 	medianBusyShare float64
 }
 
-func (s *Scheduler) shedRegions(now time.Time) {
-	if !s.usesTriples || s.balancePauseCount > 0 || now.Sub(s.lastSheddingTime) < sheddingInterval {
-		return
-	}
-	s.lastSheddingTime = now
-	pass := sheddingPass{scheduler: s, now: now, machineLoads: make(map[*machine]int, len(s.machines))}
+// newSheddingPass returns nil if no triple is measured.
+func (s *Scheduler) newSheddingPass(now time.Time) *sheddingPass {
+	pass := &sheddingPass{scheduler: s, now: now, machineLoads: make(map[*machine]int, len(s.machines))}
 	for _, known := range s.machines {
 		known.isLeading = false
 	}
@@ -135,31 +132,43 @@ func (s *Scheduler) shedRegions(now time.Time) {
 		}
 	}
 	if len(pass.triples) == 0 {
-		return
+		return nil
 	}
 	for _, load := range pass.machineLoads {
 		machineLoads = append(machineLoads, load)
 	}
 	pass.medianBusyShare, pass.medianTripleLoad, pass.medianMachineLoad = findMedian(busyShares), findMedian(tripleLoads), findMedian(machineLoads)
-	for _, known := range s.machines {
-		if known.hasShed && known.getSustainedBusyShare() >= max(pass.medianBusyShare, maxRestoringBusyShare) {
-			known.sheddingHoldEnd = now.Add(sheddingHoldTime)
-		}
-	}
 	pass.hotRegions = map[*copyset][]*region{}
 	for hot, heat := range s.hotRegions {
 		if hot.leader != nil && heat.isCurrent && s.isCurrent(hot) {
 			pass.hotRegions[hot.leader.copyset] = append(pass.hotRegions[hot.leader.copyset], hot)
 		}
 	}
+	return pass
+}
+
+func (s *Scheduler) shedRegions(now time.Time) {
+	if !s.usesTriples || s.balancePauseCount > 0 || now.Sub(s.lastSheddingTime) < sheddingInterval {
+		return
+	}
+	s.lastSheddingTime = now
+	pass := s.newSheddingPass(now)
+	if pass == nil {
+		return
+	}
+	for _, known := range s.machines {
+		if known.hasShed && known.getSustainedBusyShare() >= max(pass.medianBusyShare, maxRestoringBusyShare) {
+			known.sheddingHoldEnd = now.Add(sheddingHoldTime)
+		}
+	}
 	var candidates []sampledRegion
 	for _, triple := range pass.triples {
-		if !triple.isPausingMoves(now) && pass.needsShedding(triple, true) {
+		if !triple.isPausingMoves(true, now) && pass.needsShedding(triple, true) {
 			candidates = append(candidates, pass.listMovableRegions(triple)...)
 		}
 	}
 	slices.SortFunc(candidates, func(a, b sampledRegion) int { return cmp.Compare(b.yield, a.yield) })
-	for _, candidate := range candidates {
+	for _, candidate := range candidates[:min(len(candidates), 2*maxSheddingCount)] {
 		if s.sheddingCount >= maxSheddingCount || !s.mayBalance(replicaLoad) {
 			return
 		}
@@ -251,7 +260,7 @@ func (p *sheddingPass) selectReceiver(source *copyset, isHot bool) (receiver *co
 
 // isReceiver leaves the idle time of the machines with the hottest regions to those.
 func (p *sheddingPass) isReceiver(c *copyset) bool {
-	return c.acceptsRegions() && !c.isSettling(p.now) && !c.isPausingMoves(p.now) && !slices.ContainsFunc(c.stores, func(member *store) bool {
+	return c.acceptsRegions() && !c.isSettling(p.now) && !c.isPausingMoves(false, p.now) && !slices.ContainsFunc(c.stores, func(member *store) bool {
 		return member.isSlow || member.machine.getUtilization(0) >= p.scheduler.meanUtilization+minOverload ||
 			limit{member, snapshotReceiveLimit}.isReached() || limit{member, saturationLimit}.isReached()
 	})
@@ -259,10 +268,11 @@ func (p *sheddingPass) isReceiver(c *copyset) bool {
 
 func (p *sheddingPass) tryShed(candidate sampledRegion) {
 	s, shed, source := p.scheduler, candidate.region, candidate.source
-	if source.isPausingMoves(p.now) || !p.needsShedding(source, s.isHot(shed)) {
+	isHot := s.isHot(shed)
+	if source.isPausingMoves(isHot, p.now) || !p.needsShedding(source, isHot) {
 		return
 	}
-	busiest, receiver := source.findBusiestMachine(), p.selectReceiver(source, s.isHot(shed))
+	busiest, receiver := source.findBusiestMachine(), p.selectReceiver(source, isHot)
 	if receiver == nil || p.predictBusyShare(receiver, candidate.load) > busiest.getSustainedBusyShare()-minSheddingGain || sumConflicts(receiver.stores) > sumConflicts(shed.stores) {
 		return
 	}
@@ -271,7 +281,7 @@ func (p *sheddingPass) tryShed(candidate sampledRegion) {
 		return
 	}
 	pause := longMovePause
-	if s.isHot(shed) {
+	if isHot {
 		pause = shortMovePause
 	}
 	source.receiver, shed.shedBy, shed.pinEnd = receiver, busiest, p.now.Add(loadMoveDelay)
@@ -279,10 +289,10 @@ func (p *sheddingPass) tryShed(candidate sampledRegion) {
 	sender.activity.totalLoad -= candidate.load
 	for _, member := range source.stores {
 		member.machine.expectedChange -= p.estimateBusyShare(member.machine, candidate.load)
-		member.machine.pace = movePace{shed, p.now.Add(pause)}
+		member.machine.pace = movePace{region: shed, pauseEnd: p.now.Add(pause), isHot: isHot}
 	}
 	for _, member := range receiver.stores {
 		member.machine.expectedChange += p.estimateBusyShare(member.machine, candidate.load)
-		member.machine.pace = movePace{shed, p.now.Add(shortMovePause)}
+		member.machine.pace = movePace{region: shed, pauseEnd: p.now.Add(shortMovePause)}
 	}
 }

@@ -199,6 +199,11 @@ func TestOnlyTheNewestRowsOfAGrowingEndLeaveASaturatedTriple(t *testing.T) {
 	for _, member := range m.stores {
 		member.activity.totalLoad = 10_000
 	}
+	// The move of a cold region never ends.
+	led := slices.Collect(parent.leader.iterateRegions(leaderLoad, allTables))
+	cold := led[slices.IndexFunc(led, func(other *region) bool { return other != parent })]
+	require.True(t, m.tryStartColdMove(newOperator(PurposeMoveFilled, newTarget(cold, m.selectNeighborTriple(cold))), m.now))
+	stuck := cold.operator
 	m.regionSizeBytes, parent.SizeBytes = 8<<20, 6<<20
 	m.RecordLoad(&protocol.ReportLoadRequest{Regions: []*protocol.RegionLoad{{
 		RegionId: uint64(parent.Region.ID), Epoch: uint64(parent.Region.Epoch), NodeId: uint64(parent.leader.ID), WriteLoad: 10_000, EndKey: endKey,
@@ -216,6 +221,7 @@ func TestOnlyTheNewestRowsOfAGrowingEndLeaveASaturatedTriple(t *testing.T) {
 	require.Len(t, moves, 1)
 	require.Equal(t, endID, moves[0].Targets[0].RegionID)
 	m.execute(moves[0])
+	m.execute(stuck)
 	require.NotEqual(t, slow.stores[0].machine, m.regions[endID].stores[0].machine)
 
 	// A hot region elsewhere keeps the heat pass running.
