@@ -79,6 +79,7 @@ func TestGrowingEndMovesWithoutItsOlderRows(t *testing.T) {
 	runFleet(t, smallFleetMachineCount, 2, func(t *testing.T, f *fleet) {
 		const rangeSize = 1 << 30
 		f.presplit(accountTable, 1)
+		time.Sleep(2 * time.Second) // Balancing by count moves one of the two regions.
 		ctx, cancel := context.WithCancel(t.Context())
 		var writer sync.WaitGroup
 		defer writer.Wait()
@@ -88,12 +89,15 @@ func TestGrowingEndMovesWithoutItsOlderRows(t *testing.T) {
 		}
 		first, rowCount := findStores(0), 0
 		writer.Go(func() {
-			writeValues(ctx, t, f.Cluster, func() int { rowCount++; return rowCount%2*rangeSize + rowCount }, make([]byte, 200))
+			writeValues(ctx, t, f.Cluster, func() int { rowCount++; return rowCount%2*rangeSize + rowCount }, make([]byte, 300))
 		})
+		var movedStart int
 		f.WaitUntil("one of the two ends has moved", func() bool {
-			return !slices.Equal(first, findStores(rangeSize/2)) || !slices.Equal(first, findStores(3*rangeSize/2))
+			return slices.ContainsFunc([]int{0, rangeSize}, func(start int) bool {
+				movedStart = start
+				return !slices.Equal(first, findStores(start+rangeSize/2))
+			})
 		})
-		require.Equal(t, first, findStores(1000))
-		require.Equal(t, first, findStores(rangeSize+1000))
+		require.Equal(t, first, findStores(movedStart+1000))
 	})
 }
