@@ -18,7 +18,7 @@ These are means over 45 s and 33 s of two runs of 0.5.0.
 - **Most of the cost is fixed.** The median machine was 47% busy at 23,000 transfers/s and 56% at 35,000. So rows are 18 of the 47 points, and moving regions can take at most that.
 - **Leading a triple costs 2.3 times as much as following it:** 15 against 6.5% of a core in the store's process.
 - **Slowness moves.** The host took 0% of one machine in the first run and 45% in the second, and 43 and 14% of another. So triples are still formed without regard to speed: a measurement at the start would be wrong a minute later.
-- **One slow follower harms nobody.** Machines that lost 35 to 45% to their host and led nothing were in no slow scan's or commit's path.
+- **One slow follower harms little.** Machines that lost 35 to 45% to their host and led nothing did not cause the tail. Neither did one that was 95% busy in a run with a commit p99 of 322 ms.
 - **Gateways as owners were not the tail.** In the slow scans, the owner's time exceeded that of its slowest store by 1 to 10 ms. Their weights are unchanged.
 
 ## The design
@@ -41,7 +41,7 @@ The pass took about 1 ms of CPU time a second there.
 ## The first version made it worse
 
 Its model charged nothing for a move, and its limits were those of the other operators: two moves a second from each triple, from 60% busy. In that model it reached 0.59, 0.70 and 0.77, with 60 to 110 moves in the first minute.
-The commit "Shed hot regions before others, and test the shedding" has it. On 90 real machines, three of eleven runs with it collapsed.
+The commit "Shed hot regions before others, and test the shedding" has it. On 90 real machines, one of nine runs with it collapsed, on the machine that shed most. Two more did, but an experiment with larger heaps confounded those.
 
 - **A move costs its leader about 240 packets.** One machine shed 106 regions in 25 s and sent 1,650 packets a second instead of 660. Its followers sent 600 instead of 280. That is about a tenth of a second for each move; the guess had been 30 ms.
   On the simulated network, the leader of an idle region has 147 writes to and from its sockets for one move, without TLS and acknowledgements. A region changes triples in three moves of one replica, each with four changes of the membership.

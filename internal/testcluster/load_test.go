@@ -79,7 +79,12 @@ func TestGrowingEndMovesWithoutItsOlderRows(t *testing.T) {
 	runFleet(t, smallFleetMachineCount, 2, func(t *testing.T, f *fleet) {
 		const rangeSize = 1 << 30
 		f.presplit(accountTable, 1)
-		time.Sleep(2 * time.Second) // Balancing by count moves one of the two regions.
+		f.WaitUntil("balancing by count has separated the two regions", func() bool {
+			regions := f.ListRegions()
+			return len(regions) == 2 && !slices.ContainsFunc(regions[0].Route.Region.Replicas, func(replica *protocol.Replica) bool {
+				return regions[1].Route.Region.FindReplica(replica.Node()) != nil
+			})
+		})
 		ctx, cancel := context.WithCancel(t.Context())
 		var writer sync.WaitGroup
 		defer writer.Wait()
