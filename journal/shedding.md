@@ -52,6 +52,15 @@ The commit "Shed hot regions before others, and test the shedding" has it. On 90
 
 So a machine now takes part in one optional move at a time and pauses after it, the threshold is 70%, and 90% for a follower, and a change of leaders needs a gain of 10 points.
 
+With these limits, 90 real machines ran as follows, in single runs of 30 s after one another. The build had other changes to credits, ticks and collections too, so **the gain of placement alone was not measured**.
+
+| Transfers/s | Scan p50; p99, ms | Commit p50; p99, ms | Shed regions | Leader transfers |
+| --- | --- | --- | --- | --- |
+| 25,000, the first 30 s | 46; 164 | 102; 1,089 | 3 | 997, with the load of the ledger |
+| 25,000, two runs | 45; 136 and 47; 166 | 100; 231 and 103; 364 | 1 and 1 | 167 and 162 |
+| 40,000, two runs | 81; 258 and 76; 273 | 160; 3,453 and 146; 960 | 8 and 21 | 1,182 and 1,675 |
+| 60,000, of which 30,000 committed | 180; 492 | 6,804; 13,173 | 16 | 1,517 |
+
 Two more attempts failed in the model:
 
 - A move lowered the mean busy share itself. The cold moves then held that mean at the threshold, so the hottest region never looked worth moving.
@@ -60,6 +69,8 @@ Two more attempts failed in the model:
 ## What remains
 
 - One change of the membership for all three replicas would make a move about a third as expensive (an estimate from the count of its entries).
+- The first 12 s after a step of the load had commits of up to 8.6 s. A load must last for three reports, and is then split, reported again and moved; which step took how long was not traced.
+  The saturated leader also sends all three snapshots of a move. The first new replica could lead and send the others, but its followers would then be the saturated machines. That was not tried.
 - The estimate for a receiver treats its whole busy share as proportional to its load. So a region with more than about the load of a whole median machine is never shed. It needs a larger machine, which the pass for hot regions finds.
 - A slow machine whose load is even loses one region in 4 s, which helps only after minutes.
 - Real processes on one shared machine showed nothing: three stores kept a core 85 to 95% busy at 500 transfers/s, with or without a competing loop. Those runs had no error or wrong answer.

@@ -224,7 +224,7 @@ func (p *heatPass) moveFilledRegion(source *store) {
 		return
 	}
 	target := s.selectLightestCopyset(filled.table, func(candidate *copyset) bool {
-		return candidate.acceptsRegions() && !slices.ContainsFunc(candidate.stores, p.isOverloaded)
+		return candidate.acceptsRegions() && !slices.ContainsFunc(candidate.stores, p.isOverloaded) && !candidate.isPausingMoves(false, p.now)
 	})
 	if stores := selectStores(target.listStores(), filled.table); len(stores) == len(filled.stores) && sumConflicts(stores) <= sumConflicts(filled.stores) {
 		s.tryStartColdMove(newOperator(PurposeMoveFilled, newTarget(filled, stores)), p.now)

@@ -118,6 +118,33 @@ func TestGrowingEndGetsALargeMachineAndItsFilledRegionsLeave(t *testing.T) {
 	require.LessOrEqual(t, end.leader.countRegions(replicaLoad, 1), 4)
 }
 
+func TestFilledRegionsLeaveABusyLargeMachineAsFastAsTheyFill(t *testing.T) {
+	m := newFleetModel(t)
+	m.runLoad(2*protocol.LoadReportInterval, hotRange{start: 1, end: 2, load: 80_000})
+	var running [][]*Operator
+	var end *region
+	for row := range uint32(30) {
+		end = m.findRegion(m.table.Find(encodeRow(row + 1)))
+		m.splitRegion(end.Region, []keys.Key{encodeRow(row + 2)}, largeSize)
+		for id := range m.stores {
+			m.RecordHeartbeat(id, 0.55, m.now)
+		}
+		for loaded, load := range m.listLoads(hotRange{start: row + 2, end: row + 3, load: 80_000}) {
+			load.NodeId = uint64(loaded.leader.ID)
+			m.RecordLoad(&protocol.ReportLoadRequest{Regions: []*protocol.RegionLoad{load}}, m.now)
+		}
+		// A move takes three times as long as a region needs to fill.
+		if running = append(running, m.Schedule(m.now)); row >= 3 {
+			for _, operator := range running[row-3] {
+				m.execute(operator)
+			}
+		}
+		m.now = m.now.Add(protocol.LoadReportInterval)
+	}
+	require.Equal(t, 4, end.leader.CoreCount)
+	require.LessOrEqual(t, end.leader.countRegions(replicaLoad, 1), 8)
+}
+
 func TestHotRangeIsSplitAndSpreadUntilItCools(t *testing.T) {
 	for _, storeCount := range []int{3, 6, 36} {
 		m := newModel(t, storeCount, 1)

@@ -10,8 +10,8 @@ import (
 // and keeps it saturated. So it takes part in one optional move at a time, and pauses after each.
 
 const (
-	// pacedBusyShare is the busyShare from which the moves that balance counts and sizes are paced. Shedding always is.
-	pacedBusyShare = 0.5
+	// The moves that balance counts and sizes are paced at a machine with at most maxPacedIdleCores. Shedding always is.
+	maxPacedIdleCores = 0.5
 	// longMovePause is for the moves of cold regions at a saturated machine, which repay their cost only after a minute.
 	shortMovePause, longMovePause = time.Second, 4 * time.Second
 )
@@ -37,7 +37,7 @@ func (c *copyset) isPausingMoves(isHot bool, now time.Time) bool {
 func (s *Scheduler) tryStartColdMove(operator *Operator, now time.Time) (isStarted bool) {
 	target := operator.Targets[0]
 	busyStores := slices.DeleteFunc(slices.Concat(target.region.stores, target.stores), func(member *store) bool {
-		return !s.usesTriples || member.machine.busyShare < pacedBusyShare
+		return !s.usesTriples || (1-member.machine.busyShare)*float64(member.machine.capacity) > maxPacedIdleCores
 	})
 	if slices.ContainsFunc(busyStores, func(member *store) bool { return member.machine.pace.isPausing(false, now) }) || !s.tryStart(operator) {
 		return false
