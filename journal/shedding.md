@@ -41,7 +41,7 @@ The pass took about 1 ms of CPU time a second there.
 ## The first version made it worse
 
 Its model charged nothing for a move, and its limits were those of the other operators: two moves a second from each triple, from 60% busy. In that model it reached 0.59, 0.70 and 0.77, with 60 to 110 moves in the first minute.
-The commit "Shed hot regions before others, and test the shedding" has it. On 90 real machines, one of nine runs with it collapsed, on the machine that shed most. Two more did, but an experiment with larger heaps confounded those.
+Commit `f5b609aa` has it. On 90 real machines, one of nine runs with it collapsed, on the machine that shed most. Two more did, but an experiment with larger heaps confounded those.
 
 - **A move costs its leader about 240 packets.** One machine shed 106 regions in 25 s and sent 1,650 packets a second instead of 660. Its followers sent 600 instead of 280. That is about a tenth of a second for each move; the guess had been 30 ms.
   On the simulated network, the leader of an idle region has 147 writes to and from its sockets for one move, without TLS and acknowledgements. A region changes triples in three moves of one replica, each with four changes of the membership.
