@@ -87,3 +87,13 @@ func (c *Client) ConvertLocalTime(localTime time.Time) time.Time {
 	}
 	return localTime
 }
+
+// GetClockOffset returns how far the database's clock is ahead of this node's wall clock, or 0 before the first timestamp.
+// Its error is about the shortest recent delay of a request to the oracle.
+func (c *Client) GetClockOffset() time.Duration {
+	state, now := c.timestamps.clock.Load(), time.Now()
+	if state == nil {
+		return 0
+	}
+	return state.bound.timestamp.Time().Add(now.Sub(state.bound.localTime)).Sub(now)
+}

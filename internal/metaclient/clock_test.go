@@ -47,3 +47,19 @@ func TestNextResponseRefutesInexactEstimate(t *testing.T) {
 		})
 	}
 }
+
+func TestClockOffsetFollowsTheFastestRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const offset = -25 * time.Millisecond
+		client, state := &Client{}, &clockState{}
+		require.Zero(t, client.GetClockOffset())
+		for _, delay := range []time.Duration{9 * time.Millisecond, time.Millisecond, 30 * time.Millisecond} {
+			requestTime := time.Now()
+			time.Sleep(2 * delay)
+			response := &protocol.GetTimestampsResponse{FirstTimestamp: uint64(protocol.NewTimestamp(requestTime.Add(delay + offset)))}
+			state = state.addResponse(response, requestTime, time.Now())
+		}
+		client.timestamps.clock.Store(state)
+		require.Equal(t, offset+time.Millisecond, client.GetClockOffset())
+	})
+}

@@ -304,7 +304,7 @@ type ForwardedBatch struct {
 	TickNanoseconds    int64         `protobuf:"varint,6,opt,name=tick_nanoseconds,json=tickNanoseconds,proto3" json:"tick_nanoseconds,omitempty"`
 	// The sender, which gets an OwnerReport while the call is unfinished.
 	GatewayId uint64 `protobuf:"varint,7,opt,name=gateway_id,json=gatewayId,proto3" json:"gateway_id,omitempty"`
-	// All gateways start their batches when the wall clock is at a multiple of the tick.
+	// All gateways start their batches when the database's clock is at a multiple of the tick.
 	IsAligned     bool `protobuf:"varint,8,opt,name=is_aligned,json=isAligned,proto3" json:"is_aligned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

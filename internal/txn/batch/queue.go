@@ -79,8 +79,9 @@ func computeTick(concurrency, storeCount, gatewayCount int) time.Duration {
 func (q *Queue) getTick(gatewayCount int) link.Tick {
 	concurrency := (int(q.memberCount.Load()) - 1) * gatewayCount
 	return link.Tick{
-		Duration:  computeTick(concurrency, q.Router.CountStores(), gatewayCount),
-		IsAligned: concurrency >= busyConcurrency && q.Router.HasSharedStores(),
+		Duration:    computeTick(concurrency, q.Router.CountStores(), gatewayCount),
+		IsAligned:   concurrency >= busyConcurrency && q.Router.HasSharedStores(),
+		ClockOffset: q.Meta.GetClockOffset(),
 	}
 }
 

@@ -53,7 +53,8 @@ func NewCoordinator(meta *metaclient.Client, router *routing.Router, logger *slo
 	c.Commands = &command.Client{Router: router, RequestSeconds: c.Metrics.storeRequestSeconds, Rejections: c.Metrics.rejectedCommands}
 	c.Outcomes = outcome.NewFinder(meta, c.Commands)
 	c.Links = link.New(link.Config{
-		Router: router, RecordOutcomes: c.Outcomes.Record, RequestSeconds: c.Metrics.storeRequestSeconds, StandbyPrewrites: c.Metrics.standbyPrewrites,
+		Router: router, GetClockOffset: meta.GetClockOffset, RecordOutcomes: c.Outcomes.Record,
+		RequestSeconds: c.Metrics.storeRequestSeconds, StandbyPrewrites: c.Metrics.standbyPrewrites,
 	})
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	return c

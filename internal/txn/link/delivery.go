@@ -106,7 +106,7 @@ func newResults(count int, status mvcc.Status) []*protocol.PrewriteResult {
 
 // queuePrewrites adds the prewrites of batch to the next requests of their stores. Each gets one final result, and possibly earlier ones.
 func (l *Links) queuePrewrites(batch *protocol.ForwardedBatch, accept func(index int, result *protocol.PrewriteResult, isFinal bool)) {
-	tick, now := Tick{Duration: time.Duration(batch.TickNanoseconds), IsAligned: batch.IsAligned}, time.Now()
+	tick, now := Tick{Duration: time.Duration(batch.TickNanoseconds), IsAligned: batch.IsAligned, ClockOffset: l.config.GetClockOffset()}, time.Now()
 	// The batches of a single gateway are a tick apart already.
 	isPaced := l.config.Router.HasSharedStores()
 	header, prewrites := batch.GetHeader(), make([]protocol.Prewrite, len(batch.StoreIds))

@@ -15,6 +15,8 @@ import (
 // Config holds the dependencies of Links.
 type Config struct {
 	Router *routing.Router
+	// GetClockOffset returns Tick.ClockOffset.
+	GetClockOffset func() time.Duration
 	// RecordOutcomes receives the outcomes that pass through.
 	RecordOutcomes func(...*protocol.Resolution)
 	// RequestSeconds receives the duration of each request with prewrites.

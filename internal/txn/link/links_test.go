@@ -24,6 +24,8 @@ import (
 
 const (
 	tick, batchTimeout = 10 * time.Millisecond, 80 * time.Millisecond
+	// clockOffset is how far the database's clock is ahead of the fixture's.
+	clockOffset = 23 * time.Millisecond
 	// The first store accepts every prewrite, the second refuses it, and the third never answers.
 	acceptingStore, refusingStore, silentStore = 1, 2, 3
 )
@@ -70,7 +72,8 @@ func runOnLinks(t *testing.T, owners []*protocol.Node, test func(*fixture)) {
 		f.router = routing.NewRouter(f.mock.Client, f.mock.Transport)
 		defer f.router.Close()
 		f.Links = link.New(link.Config{
-			Router: f.router, RequestSeconds: prometheus.ObserverFunc(func(float64) {}),
+			GetClockOffset: func() time.Duration { return clockOffset },
+			Router:         f.router, RequestSeconds: prometheus.ObserverFunc(func(float64) {}),
 			StandbyPrewrites: prometheus.NewCounter(prometheus.CounterOpts{}),
 			RecordOutcomes:   func(outcomes ...*protocol.Resolution) { f.recorded <- outcomes[0] },
 		})
@@ -190,11 +193,11 @@ func TestOwnerSendsAStoreOneRequestATick(t *testing.T) {
 
 func TestAlignedBatchesShareARequestEarlyInTheirTick(t *testing.T) {
 	runOnLinks(t, []*protocol.Node{newOwner(11), newOwner(12)}, func(f *fixture) {
-		time.Sleep(tick - time.Since(time.Now().Truncate(tick)) + tick/2)
+		start := time.Now().Truncate(tick).Add(5*tick - clockOffset)
+		time.Sleep(time.Until(start) - tick/2)
 		f.prewrite(1, acceptingStore)
 		<-f.requests
 		f.isAligned = true
-		start := link.Tick{Duration: tick, IsAligned: true}.GetNextStart(time.Now())
 		var batches sync.WaitGroup
 		for i := range 3 {
 			batches.Go(func() {

@@ -9,27 +9,32 @@ const (
 	maxPacedInterval                                   = 120 * time.Millisecond
 	// An owner's aligned requests leave a tick/gatherTimeDivisor after the batches have started.
 	gatherTimeDivisor = 5
+	// A time counts for the next tick if it precedes that by less than a tick/jitterDivisor, because ClockOffset may have changed since.
+	jitterDivisor = 6
 )
 
 // Tick is the least time between two batches of a gateway, and between two requests of an owner to a store.
 type Tick struct {
 	Duration time.Duration
-	// IsAligned makes each tick begin when the wall clock is at a multiple of Duration. The batches of all gateways then reach an owner just
-	// before its requests leave. Clocks that differ only make a batch wait for the next request.
+	// IsAligned makes each tick begin when the database's clock is at a multiple of Duration. The batches of all gateways then reach an
+	// owner just before its requests leave.
 	IsAligned bool
+	// ClockOffset is how far that clock is ahead of the wall clock. An error only makes a batch wait for the next request.
+	ClockOffset time.Duration
 }
 
 // GetNextStart returns the start of the tick after the one that contains lastTime.
 func (t Tick) GetNextStart(lastTime time.Time) time.Time {
-	return t.getStart(lastTime).Add(t.Duration)
+	if !t.IsAligned {
+		return lastTime.Add(t.Duration)
+	}
+	return t.getStart(lastTime.Add(t.Duration / jitterDivisor)).Add(t.Duration)
 }
 
-// getStart keeps the monotonic reading of now.
+// getStart returns the start of the aligned tick that contains now. It keeps the monotonic reading of now.
 func (t Tick) getStart(now time.Time) time.Time {
-	if !t.IsAligned || t.Duration <= 0 {
-		return now
-	}
-	return now.Add(-now.Sub(now.Truncate(t.Duration)))
+	databaseTime := now.Add(t.ClockOffset)
+	return now.Add(-databaseTime.Sub(databaseTime.Truncate(t.Duration)))
 }
 
 // getRequestTime returns when a request with mutationBytes is due at a machine with latency, whose last one has left at lastSendTime.
@@ -39,7 +44,7 @@ func (t Tick) getRequestTime(lastSendTime, now time.Time, latency time.Duration,
 		return lastSendTime.Add(interval)
 	}
 	gatherTime := t.Duration / gatherTimeDivisor
-	pacedTime := t.getStart(lastSendTime.Add(-gatherTime)).Add(interval.Truncate(t.Duration) + gatherTime)
+	pacedTime := t.GetNextStart(lastSendTime.Add(-gatherTime)).Add((interval - t.Duration).Truncate(t.Duration) + gatherTime)
 	if gatherEndTime := t.getStart(now).Add(gatherTime); pacedTime.Before(gatherEndTime) {
 		return gatherEndTime
 	}

@@ -9,8 +9,9 @@ import (
 
 func TestAlignedRequestsLeaveSoonAfterTheBatchesStart(t *testing.T) {
 	const ms = time.Millisecond
-	tick := Tick{Duration: 60 * ms, IsAligned: true}
-	start := time.Now().Truncate(tick.Duration)
+	tick := Tick{Duration: 60 * ms, IsAligned: true, ClockOffset: -25 * ms}
+	start := time.Now().Truncate(tick.Duration).Add(25 * ms)
+	require.Equal(t, tick.Duration, tick.GetNextStart(start.Add(-ms)).Sub(start), "after a batch that an earlier ClockOffset has started")
 	require.Equal(t, tick.Duration, tick.GetNextStart(start.Add(7*ms)).Sub(start))
 	for name, test := range map[string]struct{ lastSend, arrival, latency, expected time.Duration }{
 		"usual":                          {-48 * ms, 3 * ms, 10 * ms, 12 * ms},
