@@ -48,11 +48,11 @@ func (a *admission) hasRoom(storeID protocol.NodeID) bool {
 		return true // A key without a leader fails at once, and its member then waits for the region.
 	case granted == nil:
 		store := a.credits.getStore(storeID, a.now)
-		return !store.rows.isFull(a.minRowWindow, store.transitDelay) && !store.prewrites.isFull(minPrewriteWindow, store.transitDelay)
+		return !store.rows.isFull(store.getMinRowWindow(a.minRowWindow), store.transitDelay) && !store.prewrites.isFull(minPrewriteWindow, store.transitDelay)
 	default:
 		// One batch with the whole window would be answered at once, and so enlarge the window each time.
-		rows := &granted.store.rows
-		return !rows.isFull(a.minRowWindow, granted.store.transitDelay) && float64(2*granted.rowCredits-a.minRowWindow) < rows.answeredCredits
+		rows, minWindow := &granted.store.rows, granted.store.getMinRowWindow(a.minRowWindow)
+		return !rows.isFull(minWindow, granted.store.transitDelay) && float64(2*granted.rowCredits-minWindow) < rows.answeredCredits
 	}
 }
 

@@ -16,14 +16,16 @@ const (
 	targetQueueDelay = 250 * time.Millisecond
 	// The minimum window for rows is the gateway's share of sharedMinRowWindow, and at least smallestMinRowWindow.
 	sharedMinRowWindow, smallestMinRowWindow = 1024, 64
-	minPrewriteWindow                        = 8
+	// maxMinWindowDivisor bounds how far a long queue shrinks that.
+	maxMinWindowDivisor = 8
+	minPrewriteWindow   = 8
 	// A row costs one credit, and one more for each bytesPerCredit. The first row of a batch in a region also pays for their log entry.
 	bytesPerCredit, entryCredits = 256, 3
 	// maxTransitDelay bounds the time outside the store that enlarges a window. A longer one is a stall, which the next prewrite will not meet.
 	maxTransitDelay = 2 * targetQueueDelay
 	// maxWindowGrowth bounds the window that one fast answer opens, as a multiple of its credits.
 	maxWindowGrowth = 8
-	// creditTimeout ends a grant if the store has answered for a part of it or for a later one, so that one unavailable region does not
+	// creditTimeout, or twice the store's latency, ends a grant if the store has answered for a part of it or for a later one, so that one unavailable region does not
 	// stop the other regions of its store. A store that answers nothing gets no more.
 	creditTimeout = 500 * time.Millisecond
 )
@@ -44,6 +46,15 @@ type storeCredits struct {
 	answeredTime time.Time
 	// transitDelay is the part of the latest answer's round trip that was outside the store.
 	transitDelay time.Duration
+	// latency is the store's time until its first answer for the grant of answeredTime.
+	latency time.Duration
+}
+
+// getMinRowWindow shrinks usualWindow while the store's queue is too long. All stores of a saturated triple share three cores,
+// which may manage fewer rows in targetQueueDelay than their usual windows hold.
+func (s *storeCredits) getMinRowWindow(usualWindow int) int {
+	excess := max(float64(s.latency)/float64(targetQueueDelay), 1)
+	return int(float64(usualWindow) / min(excess*excess, maxMinWindowDivisor))
 }
 
 // window counts one kind of credits.
@@ -90,7 +101,7 @@ func (s *storeCredits) advance(now time.Time) {
 	}
 	decay := math.Exp(-float64(elapsed) / float64(targetQueueDelay))
 	s.rows.answeredCredits, s.prewrites.answeredCredits, s.updateTime = s.rows.answeredCredits*decay, s.prewrites.answeredCredits*decay, now
-	for len(s.grants) > 0 && (s.grants[0].hasEnded || now.Sub(s.grants[0].time) >= creditTimeout && !s.grants[0].time.After(s.answeredTime)) {
+	for len(s.grants) > 0 && (s.grants[0].hasEnded || now.Sub(s.grants[0].time) >= max(creditTimeout, 2*s.latency) && !s.grants[0].time.After(s.answeredTime)) {
 		s.grants[0].end()
 		s.grants = s.grants[1:]
 	}
@@ -131,7 +142,7 @@ func (t *creditTable) recordAnswer(g *grant, pendingShare float64, storeLatency 
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if g.store.advance(now); g.time.After(g.store.answeredTime) {
-		g.store.answeredTime = g.time
+		g.store.answeredTime, g.store.latency = g.time, storeLatency
 	}
 	pendingRowCredits := min(int(float64(g.rowCredits)*pendingShare), g.pendingRowCredits)
 	growth := 0.0

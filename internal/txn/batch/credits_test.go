@@ -82,7 +82,7 @@ func TestSilentStoreDelaysOnlyItsOwnWritersUntilItAnswers(t *testing.T) {
 	require.Equal(t, 6, f.memberCount)
 
 	// The store runs, so the rows that are still pending wait for a region.
-	f.credits.recordAnswer(grants[1], 1, 2*creditTimeout, f.now)
+	f.credits.recordAnswer(grants[1], 1, time.Millisecond, f.now)
 	f.runTick(1)
 	require.Zero(t, f.memberCount)
 }
@@ -145,6 +145,31 @@ func TestOverloadedStoreStaysBusyWithAShortQueue(t *testing.T) {
 }
 
 const fleetTick, fleetGatewayCount = 60 * time.Millisecond, 24
+
+// The store needs 1.3 s for the usual minimum window.
+func TestSaturatedStoreGetsLessThanTheMinimumWindow(t *testing.T) {
+	const tickCount = 200
+	f, store := newCreditFixture(1), storeModel{rowCost: 5 * time.Millisecond}
+	store.runTick(f, fleetTick, true, f.newMembers(1000, 1)...)
+	for i := range 2 * tickCount {
+		if store.runTick(f, fleetTick, true); i == tickCount-1 {
+			store.busyDuration, store.longestLatency = 0, 0
+		}
+	}
+	require.Less(t, store.longestLatency, time.Second)
+	require.Greater(t, store.busyDuration, tickCount*fleetTick*95/100)
+}
+
+func TestPendingRowsOfASaturatedStoreKeepTheirCredits(t *testing.T) {
+	const latency = 2 * creditTimeout
+	f := newCreditFixture(1)
+	_, grants := f.runTick(0, f.newMembers(minColdRowCount/2, 1)...)
+	f.credits.recordAnswer(grants[1], 0.9, latency, f.now.Add(latency))
+	admitted, _ := f.runTick(2*latency-1, f.newMembers(1, 1)...)
+	require.Empty(t, admitted)
+	admitted, _ = f.runTick(2)
+	require.Len(t, admitted, 1)
+}
 
 // The gateway of an overloaded store gets each answer 300 ms late.
 func TestSlowGatewayKeepsAnOverloadedStoreBusyWithAShortQueue(t *testing.T) {
