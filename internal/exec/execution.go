@@ -147,6 +147,8 @@ func (x *execution) runOperator(node *plan.Node, out consumer) error {
 		return x.runSpeculation(node, out)
 	case plan.KindRetry:
 		return x.runRetry(node, out)
+	case plan.KindCandidateKeys:
+		return x.runCandidateKeys(node, out)
 	case plan.KindLeadingRows:
 		return x.runLeadingRows(node, out)
 	default:
@@ -213,10 +215,14 @@ func (x *execution) withWorkTable(index int, rows workTable) *execution {
 }
 
 // evaluateAll returns the values of row-independent expressions.
-func (x *execution) evaluateAll(expressions []*expr.Expr) (values []types.Datum, err error) {
+func (x *execution) evaluateAll(expressions []*expr.Expr) ([]types.Datum, error) {
+	return evaluateOnRow(x.environment, expressions, nil)
+}
+
+func evaluateOnRow(environment *expr.Environment, expressions []*expr.Expr, row []types.Datum) (values []types.Datum, err error) {
 	values = make([]types.Datum, len(expressions))
 	for i, expression := range expressions {
-		if values[i], err = expression.Evaluate(x.environment, nil); err != nil {
+		if values[i], err = expression.Evaluate(environment, row); err != nil {
 			return nil, err
 		}
 	}

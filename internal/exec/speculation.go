@@ -85,6 +85,22 @@ func (x *execution) emitBuffer(rows *vector.Batch, next sink) error {
 	return x.emitAll(rows, func(batch *vector.Batch) error { return x.emitInParts(batch, next) })
 }
 
+func (x *execution) runCandidateKeys(node *plan.Node, out consumer) error {
+	memory, buffer := x.budget.newReservation("hash table of candidate keys"), x.newRowBuffer(node, "list of candidate keys")
+	defer memory.release()
+	defer buffer.release()
+	err := x.run(node.Inputs[0], newSerialConsumer(x.newDistinctSink(node, node.ListColumns(), &memory, func(batch *vector.Batch) error {
+		if int64(buffer.rows.RowCount+batch.RowCount) > x.lookupBudget.remaining.Load() {
+			return errAbandoned
+		}
+		return buffer.add(batch)
+	})))
+	if err != nil {
+		return err
+	}
+	return x.emitBuffer(buffer.rows, out.newSink())
+}
+
 // retryAttempt is one run of the input of a Retry.
 type retryAttempt struct {
 	parameterIndex  int

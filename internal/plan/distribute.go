@@ -206,7 +206,7 @@ func distributeDistinct(node *Node) placement {
 	sort := node.Inputs[0]
 	if sort.Kind != KindSort || sort.Limit != nil || !CanPartitionBy(ListSortExpressions(sort.SortKeys)) {
 		input := distribute(sort)
-		if !node.IsStreaming && input.canGroupBy(node, node.Expressions) {
+		if input.canGroupBy(node, node.Expressions) {
 			return input.groupBy(node.Expressions).extend(node)
 		}
 		return placeAtGateway(node, input)

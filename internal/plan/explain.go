@@ -205,6 +205,7 @@ var (
 		KindAggregate: "Aggregate", KindDistinct: "Distinct", KindJoin: "Join", KindApply: "Apply", KindSort: "Sort",
 		KindLimit: "Limit", KindUnionAll: "Union All", KindWindow: "Window", KindRecursiveUnion: "Recursive Union",
 		KindExchange: "Exchange", KindStage: "Gather Partitions", KindSpeculation: "Speculation", KindRetry: "Retry", KindLeadingRows: "Leading Rows",
+		KindCandidateKeys: "Candidate Keys",
 	}
 	joinKindNames = [...]string{
 		InnerJoin: "Inner", LeftJoin: "Left", RightJoin: "Right", FullJoin: "Full",

@@ -60,6 +60,8 @@ type Join struct {
 	// Alternatives is nil, or each match has equal keys in at least one element. They only spare the
 	// evaluation of Condition for other pairs, so a node may ignore them, as release 0.5.0 does.
 	Alternatives []KeyPairs `cbor:"8,keyasint,omitempty"`
+	// FetchesRows is set for an inner lookup join whose left rows have the primary keys of its Get, which has no filter, as index entries do.
+	FetchesRows bool `cbor:"-"`
 	// IsBatched is set by NewBatchedJoin.
 	IsBatched bool `cbor:"-"`
 	// LookupKeyCount is positive for a lookup join; see NewLookupJoin.

@@ -1,6 +1,10 @@
 package plan
 
-import "slices"
+import (
+	"slices"
+
+	"tessel/internal/expr"
+)
 
 // IsPlainGather reports whether n is a Gather that only filters and projects the rows of its scan, which a gateway can do as well.
 func (n *Node) IsPlainGather() bool {
@@ -42,4 +46,20 @@ func (n *Node) ReadsOnlyByKeys() bool {
 		return false
 	}
 	return n.IsSerializable() && !slices.ContainsFunc(n.Inputs, func(input *Node) bool { return !input.ReadsOnlyByKeys() })
+}
+
+// IsPointQuery reports whether n reads one key of a table without partitions, perhaps then the row of that index entry, and projects the result. It calls no function of the session.
+func (n *Node) IsPointQuery() bool {
+	switch n.Kind {
+	case KindGet:
+		scan := n.Scan
+		return scan.Partitions == nil && len(scan.Ranges) == 1 && (scan.Filter == nil || scan.Filter.IsSerializable()) &&
+			!slices.ContainsFunc(scan.Ranges[0].Prefix, func(value *expr.Expr) bool { return value.Type.IsArray || !value.IsSerializable() })
+	case KindProject:
+		return n.IsSerializable() && n.Inputs[0].IsPointQuery()
+	case KindJoin:
+		return n.Join.FetchesRows && n.Inputs[1].Scan.Partitions == nil && n.IsSerializable() && n.Inputs[0].IsPointQuery()
+	default:
+		return false
+	}
 }

@@ -38,6 +38,7 @@ const (
 	KindSpeculation
 	KindRetry
 	KindLeadingRows
+	KindCandidateKeys
 )
 
 // Node is one operator. Only the fields that its constructor sets are used.
@@ -75,8 +76,6 @@ type Node struct {
 	ResultID int `cbor:"-"`
 	// IsRowByRow makes a Filter or a Project pass each row on before it evaluates the next.
 	IsRowByRow bool `cbor:"-"`
-	// IsStreaming is set by NewStreamingDistinct.
-	IsStreaming bool `cbor:"-"`
 	// HasSharedKey is set for a Stage in which every Exchange reads a Gather, and has the first
 	// primary key column of that table as its key at Index.
 	HasSharedKey bool `cbor:"-"`
@@ -127,13 +126,6 @@ func NewProject(input *Node, expressions []*expr.Expr) *Node {
 // It implements DISTINCT ON, and with input.ListColumns() also DISTINCT and UNION.
 func NewDistinct(input *Node, keys []*expr.Expr) *Node {
 	return &Node{Kind: KindDistinct, Types: input.Types, Inputs: []*Node{input}, Expressions: keys}
-}
-
-// NewStreamingDistinct is NewDistinct over all columns. It stays at the gateway, and so passes each row on at once.
-func NewStreamingDistinct(input *Node) *Node {
-	node := NewDistinct(input, input.ListColumns())
-	node.IsStreaming = true
-	return node
 }
 
 // SortKey is one expression of an ORDER BY.

@@ -33,3 +33,9 @@ func NewRetry(input *Node, limit Limit, parameterIndex int, rowFactor, surplusRo
 func NewLeadingRows(input *Node, parameterIndex int, peerKeys []SortKey) *Node {
 	return &Node{Kind: KindLeadingRows, Types: input.Types, Inputs: []*Node{input}, Index: parameterIndex, SortKeys: peerKeys}
 }
+
+// NewCandidateKeys returns the distinct rows of input, which a lookup join then reads. It must be in the first input of a
+// Speculation, which it abandons before the first of those reads if they are too many.
+func NewCandidateKeys(input *Node) *Node {
+	return &Node{Kind: KindCandidateKeys, Types: input.Types, Inputs: []*Node{input}}
+}

@@ -73,16 +73,12 @@ func (t *Transaction) hasPrefetchedRows(spans []keys.Span) bool {
 	return known != nil && t.hasReadScope(known.scope) && !slices.ContainsFunc(spans, func(span keys.Span) bool { return !known.spans.Contains(span) })
 }
 
-// readLocally is readRows for sorted and disjoint spans that satisfy ReadsLocally.
-func (t *Transaction) readLocally(spans []keys.Span) (rows []mvcc.Patch, _ error) {
-	if !t.hasPrefetchedRows(spans) {
-		*t.missedSpans = append(*t.missedSpans, spans...)
-		return nil, ErrNotPrefetched
-	}
+// selectRows takes sorted and disjoint spans.
+func (p *prefetchedRows) selectRows(spans []keys.Span) (rows []mvcc.Patch) {
 	for _, span := range spans {
-		rows = append(rows, mvcc.SelectPatches(t.prefetchedRows.rows, span)...)
+		rows = append(rows, mvcc.SelectPatches(p.rows, span)...)
 	}
-	return rows, nil
+	return rows
 }
 
 // prefetchedLock is a grant that LockRows has not asked for.

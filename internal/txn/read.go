@@ -21,8 +21,11 @@ func (t *Transaction) readRows(ctx context.Context, spans []keys.Span) ([]mvcc.P
 	}
 	if spans = keys.NewSpanSet(spans...).Spans(); len(spans) == 0 {
 		return nil, nil
-	} else if t.ReadsLocally(spans) {
-		return t.readLocally(spans)
+	} else if t.hasPrefetchedRows(spans) {
+		return t.prefetchedRows.selectRows(spans), nil
+	} else if t.missedSpans != nil {
+		*t.missedSpans = append(*t.missedSpans, spans...)
+		return nil, ErrNotPrefetched
 	}
 	relay := t.NewOutcomeRelay(ctx)
 	defer relay.Close()

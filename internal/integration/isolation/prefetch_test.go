@@ -60,7 +60,7 @@ func TestPipelinedAndBulkWritesShareRoundTrips(t *testing.T) {
 			require.Less(t, int(time.Since(start)/(2*delay)), maxRoundTripCount, description)
 			f.First.Run("ROLLBACK")
 		}
-		for sql, tag := range map[string]string{
+		tags := map[string]string{
 			"UPDATE items SET amount = 1 WHERE code = $1":        "UPDATE 1",
 			"UPDATE items SET code = -code WHERE code = $1":      "UPDATE 1",
 			"UPDATE items SET amount = 1 WHERE batch = $1":       "UPDATE 1",
@@ -68,7 +68,12 @@ func TestPipelinedAndBulkWritesShareRoundTrips(t *testing.T) {
 			"UPDATE items SET amount = amount + 1 WHERE id = $1": "UPDATE 1",
 			"DELETE FROM items WHERE code = $1":                  "DELETE 1",
 			"INSERT INTO items SELECT $1::int, $1 WHERE $1 > 0 ON CONFLICT " + arbiter + " DO UPDATE SET code = -items.code": "INSERT 0 1",
-		} {
+		}
+		if layout == harness.PlainTable {
+			f.First.Run("CREATE SEQUENCE ids START 1000 CACHE 1000; SELECT nextval('ids')")
+			tags["INSERT INTO items VALUES (nextval('ids'), $1) ON CONFLICT (code) DO UPDATE SET amount = 1"] = "INSERT 0 1"
+		}
+		for sql, tag := range tags {
 			messages := repeatPrepared(f.First, sql, 1, rowCount)
 			requireFewRoundTrips(sql, func() {
 				require.Equal(t, repeatTag(tag, rowCount), strings.Join(f.First.ListResponses(messages, syncMessage), ","))

@@ -171,7 +171,7 @@ func (x *execution) runQueryAhead(statement *predictedStatement, reader *distrib
 		MemoryLimit: min(x.settings.QueryMemoryLimit, dml.MaxPrefetchedBytes), MemoryPool: x.session.engine.config.Memory, IsAdmitted: true,
 	}
 	collect := collectRows(rowMemory, &rows)
-	err := exec.Run(x.ctx, statement.planned.Query, options, func(batch *vector.Batch) error {
+	err := exec.RunWithoutOperators(x.ctx, statement.planned.Query, options, func(batch *vector.Batch) error {
 		if len(rows)+batch.RowCount > maxPredictedRowCount {
 			return errTooManyPredictedRows
 		}

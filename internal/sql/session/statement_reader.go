@@ -67,6 +67,9 @@ func (r *statementReader) runQuery(planned *planner.Statement, candidateCount ty
 		environment.Parameters = append(slices.Clip(environment.Parameters[:len(r.planned.ParameterTypes)]), candidateCount)
 		options.Environment = &environment
 	}
+	if planned.Write != nil {
+		return exec.RunWithoutOperators(r.ctx, planned.Query, options, emit)
+	}
 	return exec.Run(r.ctx, planned.Query, options, emit)
 }
 

@@ -26,6 +26,7 @@ var pipelinedWrites = []string{
 	"UPDATE items i SET amount = (SELECT max(amount) FROM items WHERE batch = $2 % 40) WHERE code = $1 AND kind = $1::int % 2 RETURNING amount",
 	"UPDATE items SET amount = 1 / (amount - 77) WHERE code IN ($1, $2) AND kind IN (0, 1)",
 	"DELETE FROM items WHERE code = $1 AND kind = $1::int % 2 AND $2 > 90 RETURNING id",
+	"INSERT INTO notes SELECT $2, id, kind FROM items WHERE code = $1 AND kind = $1::int % 2 ON CONFLICT (id) DO UPDATE SET item = excluded.item, kind = excluded.kind",
 	"DELETE FROM items WHERE id = $1 AND kind = $1::int % 2 AND $2 > 90",
 	"INSERT INTO items VALUES ($1, $1::int % 2, $1, 'N' || $1::int, $2 % 40, 0, '') ON CONFLICT DO NOTHING",
 	"INSERT INTO items VALUES ($1 + 500, $1::int % 2, $1, NULL, $2, 5, '') ON CONFLICT (code, kind) DO UPDATE SET amount = items.amount + excluded.amount WHERE $2 > 9 RETURNING id",
@@ -79,6 +80,7 @@ func TestGeneratedPipelinesOfWrites(t *testing.T) {
 		{createTable + " PARTITION BY RANGE (kind)", "CREATE TABLE even PARTITION OF items FOR VALUES FROM (0) TO (1)", "CREATE TABLE odd PARTITION OF items DEFAULT"},
 	} {
 		run(append(definitions, "CREATE UNIQUE INDEX ON items (lower(name), kind) WHERE amount >= 0", "CREATE INDEX ON items (batch)")...)
+		run("CREATE TABLE notes (id int PRIMARY KEY, item int, kind int" + []string{", FOREIGN KEY (item, kind) REFERENCES items ON DELETE CASCADE ON UPDATE CASCADE)", ")"}[layoutIndex])
 		for index := range *queryCount / 200 {
 			g := &generator{random: rand.New(rand.NewPCG(*seed, 2*index+uint64(layoutIndex)))}
 			run("DELETE FROM items", "INSERT INTO items SELECT i, i % 2, nullif(i, 50), 'N' || i, i % 40, i, '' FROM generate_series(1, 100) i")
@@ -98,8 +100,33 @@ func TestGeneratedPipelinesOfWrites(t *testing.T) {
 			if begin != "SELECT" {
 				run("COMMIT")
 			}
-			run("SELECT * FROM items", "SELECT id FROM items WHERE code > 0 AND code < 200", "SELECT id FROM items WHERE batch = 7")
+			run("SELECT * FROM items", "SELECT * FROM notes", "SELECT id FROM items WHERE code > 0 AND code < 200", "SELECT id FROM items WHERE batch = 7")
 		}
-		run("DROP TABLE items")
+		run("DROP TABLE notes, items")
+	}
+}
+
+func TestWritesByAUniqueIndexOfEachType(t *testing.T) {
+	t.Parallel()
+	reference, subject := startReference(t), startCluster(t).withSegments
+	for typeName, values := range map[string][2]string{
+		"char(4)": {"a", "b "}, "bpchar": {"a ", "b"}, "varchar(4)": {"", "b "}, "numeric": {"1.50", "NaN"}, "float8": {"-0", "NaN"}, "int2": {"-1", "2"},
+		"interval": {"24 hours", "1 mon"}, "bytea": {`\x00`, ""}, "inet": {"10.0.0.1/8", "::1"}, "date": {"infinity", "2024-01-01"}, "bool": {"true", "false"},
+	} {
+		for _, s := range []statement{
+			{sql: fmt.Sprintf("CREATE TABLE items (id %s PRIMARY KEY, code %[1]s UNIQUE, amount int)", typeName)},
+			{sql: fmt.Sprintf("INSERT INTO items VALUES ('%s', '%s', 0), ('%[2]s', '%[1]s', NULL)", values[0], values[1])},
+			{sql: "ALTER TABLE items ADD note text DEFAULT 'old'"},
+			{sql: "UPDATE items SET note = note || id WHERE code = $1 RETURNING *", parameters: values[:1]},
+			{sql: "UPDATE items SET note = NULL WHERE code = $1 AND amount = 0 RETURNING *", parameters: values[:1]},
+			{sql: "UPDATE items SET amount = 1 / amount WHERE code = $1", parameters: values[1:]},
+			{sql: "UPDATE items SET amount = 1 / amount WHERE code = $1 AND amount <> 0", parameters: values[1:]},
+			{sql: "DELETE FROM items WHERE code = $1", parameters: []string{nullText}},
+			{sql: "DELETE FROM items WHERE code = $1 RETURNING *", parameters: values[1:]},
+			{sql: "SELECT * FROM items"},
+			{sql: "DROP TABLE items"},
+		} {
+			require.Empty(t, describeDifference(s, reference.execute(t.Context(), s), subject.execute(t.Context(), s)), typeName)
+		}
 	}
 }

@@ -188,6 +188,7 @@ func TestSpeculativePlansReadFewRows(t *testing.T) {
 		"SELECT payer FROM unnest(ARRAY['R1', 'R2']) r JOIN payments ON " + key + " = r",
 		"SELECT payer FROM payments WHERE " + key + " IN (SELECT reference FROM lines)",
 		"SELECT payer FROM payments WHERE EXISTS (SELECT FROM lines WHERE " + key + " = upper(reference))",
+		"SELECT payer FROM payments WHERE EXISTS (SELECT FROM lines l WHERE " + key + " IN (reference, upper(reference)) AND payer > l.id)",
 		"SELECT l.id, payer FROM lines l LEFT JOIN payments p ON " + key + " = reference AND payer > l.id",
 		"SELECT payer FROM lines JOIN payments ON " + key + " = reference OR " + key + " = upper(reference)",
 		"SELECT payer FROM payments WHERE " + key + " = 'R5' OR id = 77",
@@ -205,11 +206,13 @@ func TestSpeculativePlansReadFewRows(t *testing.T) {
 	// The estimates of these are wrong, which must cost no more than a bounded attempt.
 	for _, sql := range []string{
 		"SELECT sum(payer) FROM lines l JOIN payments ON (metadata->>'day')::int = l.id",
+		"SELECT sum(payer) FROM payments WHERE " + key + " LIKE 'R%'",
 		latest + "WHERE name || created_at = 'name10' ORDER BY created_at DESC LIMIT 5",
 	} {
 		compare(sql)
 		_, plan := countReadRows(t, subject, sql)
 		require.Contains(t, plan, "Abandoned")
+		require.NotRegexp(t, `Get on payments\n.*\n *Actual: rows=\d{4}`, plan)
 	}
 	// A key of one operand fails for a row that does not reach it, and then for one that does.
 	const byNumber = "SELECT p.id FROM lines l JOIN payments p ON p.id < 30 AND (" + key + " = reference OR length(kind) + p.id * 0 = 6 AND p.id = reference::int)"

@@ -102,6 +102,19 @@ func (l *lowering) chooseProbe(left, scan *logical.Node, conditions, leftKeys, r
 	return best
 }
 
+// invertSemiJoin returns the semi join node as an inner join that looks up the rows of its left input, each of which it keeps once. It returns nil if that has no candidateLookup.
+func (l *lowering) invertSemiJoin(node *logical.Node, join logical.Join) *logical.Node {
+	if !node.IsSpeculative {
+		return nil
+	}
+	inner := logical.NewJoin(plan.InnerJoin, node.Inputs[1], node.Inputs[0], join.Condition)
+	candidates := l.planCandidateLookup(splitJoin(inner, inner.Operator.(logical.Join)))
+	if candidates == nil || join.Test != nil || join.Guard != nil {
+		return nil
+	}
+	return logical.New(logical.Distinct{Keys: candidates.scan.ListKeyColumns()}, nil, inner)
+}
+
 // lowerCandidateJoin joins each batch of left rows with its candidates.
 func (l *lowering) lowerCandidateJoin(j joinInputs, candidates *candidateLookup, r request) stream {
 	left := l.lower(j.left, r).gatherFor(r)
@@ -137,7 +150,7 @@ func (l *lowering) uniteKeys(node *logical.Node, sources []stream) stream {
 	if len(inputs) > 1 {
 		united = plan.NewUnionAll(inputs...)
 	}
-	return stream{node: plan.NewStreamingDistinct(united), layout: keyColumns}
+	return stream{node: plan.NewCandidateKeys(united), layout: keyColumns}
 }
 
 // lowerCandidateKeys returns the candidates of the speculative Scan node if conditions have an OR whose operands narrow

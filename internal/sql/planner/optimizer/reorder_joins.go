@@ -1,6 +1,7 @@
 package optimizer
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 
@@ -162,12 +163,8 @@ func (l *lowering) deduplicateSemiJoin(node *logical.Node) *logical.Node {
 	conditions := expr.NewAnd(join.Condition, join.Test).Conjuncts()
 	leftKeys, rightKeys, remaining := logical.SplitEqualities(conditions, left.Outputs, right.Outputs)
 	isComputed := func(key *expr.Expr) bool { return key.Kind != expr.KindColumn }
-	if join.Kind == plan.SemiJoin && len(remaining) == 0 && slices.ContainsFunc(rightKeys, isComputed) && l.planCandidateLookup(joinInputs{
-		left: right, right: left, join: plan.Join{LeftKeys: rightKeys, RightKeys: leftKeys},
-	}) != nil {
-		columns := l.columns.NewColumns(rightKeys)
-		grouped := logical.New(logical.Aggregate{GroupBy: columns}, nil, logical.NewProject(right, columns, rightKeys))
-		return logical.NewJoin(plan.InnerJoin, grouped, left, listEqualities(leftKeys, columns)...)
+	if join.Kind == plan.SemiJoin && (len(remaining) > 0 || slices.ContainsFunc(rightKeys, isComputed)) {
+		return cmp.Or(l.invertSemiJoin(node, join), node)
 	}
 	if len(rightKeys) == 0 || len(remaining) > 0 || slices.ContainsFunc(rightKeys, isComputed) ||
 		(join.Test == nil && l.canLookUp(join.Kind, left, right, leftKeys, rightKeys)) {

@@ -12,8 +12,8 @@ import (
 // lookups by an indexed expression or by each operand of an OR, and a top-N that joins only the leading rows of one table.
 // So a query is planned with and without them, and a plan.NewSpeculation gives the first plan the estimated time of the second.
 
-// minLookupBudget is the keys and rows that any speculative plan may read.
-const minLookupBudget = 2000
+// A speculative plan may read from minLookupBudget to maxLookupBudget keys and rows. The latter take about 2 s, which unlike a scan no number of stores shortens.
+const minLookupBudget, maxLookupBudget = 2000, 500_000
 
 // speculation is the state of the lowering of a speculative plan.
 type speculation struct {
@@ -98,7 +98,7 @@ func (l *lowering) lowerSpeculation(node, speculativeNode *logical.Node, r reque
 	}
 	budget := max((estimateCost(node)+l.speculation.expressionCost)/lookupCost, minLookupBudget)
 	return stream{
-		node:   plan.NewSpeculation(toLayout(speculative), toLayout(result), int64(min(budget, 1<<50))),
+		node:   plan.NewSpeculation(toLayout(speculative), toLayout(result), int64(min(budget, maxLookupBudget))),
 		layout: layout, isOrdered: result.isOrdered && speculative.isOrdered,
 	}
 }

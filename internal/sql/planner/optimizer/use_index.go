@@ -278,7 +278,7 @@ func (l *lowering) fetchRows(entries stream, node *logical.Node, kind plan.JoinK
 	keyColumns := node.ListKeyColumns()
 	rowScan, rowLayout := l.newScan(node, nil, needed.Union(logical.CollectColumns(slices.Concat(keyColumns, conditions)...)))
 	join, layout := l.compileJoin(joinInputs{join: plan.Join{
-		Kind: kind, LeftKeys: keyColumns, RightKeys: keyColumns, Condition: expr.NewAnd(conditions...),
+		Kind: kind, LeftKeys: keyColumns, RightKeys: keyColumns, Condition: expr.NewAnd(conditions...), FetchesRows: kind == plan.InnerJoin,
 	}}, entries, stream{layout: rowLayout})
 	entries.node, entries.layout = plan.NewLookupJoin(entries.node, plan.NewGet(rowScan), join, len(keyColumns)), layout
 	return entries

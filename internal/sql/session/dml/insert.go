@@ -60,7 +60,7 @@ func (w *Writer) InsertRows(ctx context.Context, rows [][]types.Datum) (failedIn
 	if w.staging == nil && w.checksAnyKey() {
 		uniqueKeys, err := w.cutAtRefusedDuplicate(ctx, w.listUniqueKeys(rows))
 		if err == nil {
-			err = w.lockCheckedKeys(ctx, uniqueKeys)
+			err = w.lockCheckedKeys(ctx, w.omitUnneededKeys(rows, uniqueKeys))
 		}
 		if err != nil {
 			return 0, err

@@ -251,6 +251,21 @@ func (w *Writer) updatesConflicts() bool {
 	return w.Write.OnConflict != nil && len(w.Write.OnConflict.AssignedColumns) > 0
 }
 
+// omitUnneededKeys returns those of uniqueKeys to lock ahead. If rows is one row with ON CONFLICT, and one of its keys is known to be taken, it omits
+// those that are not prefetched, such as one from a sequence. The statement locks them if it gets to them.
+func (w *Writer) omitUnneededKeys(rows [][]types.Datum, uniqueKeys []keys.Key) []keys.Key {
+	if !w.Buffer.IsPrefetching || len(rows) > 1 || !w.resolvesConflicts() || !slices.ContainsFunc(uniqueKeys, func(key keys.Key) bool {
+		value, _ := w.Buffer.peekRow(key)
+		return value != nil
+	}) {
+		return uniqueKeys
+	}
+	return slices.DeleteFunc(uniqueKeys, func(key keys.Key) bool {
+		_, isKnown := w.Buffer.peekRow(key)
+		return !isKnown
+	})
+}
+
 // conflictPrefetcher prefetches the rows and entries that an ON CONFLICT DO UPDATE of several rows will change.
 type conflictPrefetcher struct {
 	// end is the first row after the current chunk. lockTS tells whether a wait has ended its locks.
