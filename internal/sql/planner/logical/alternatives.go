@@ -13,9 +13,9 @@ const maxAlternativeCount = 16
 type Alternative struct{ LeftKeys, RightKeys, Remaining []*expr.Expr }
 
 // FindAlternatives returns the operands of the first of conditions that is a disjunction with an equality
-// of left and right in each, as in a = x OR a = f(x). The index is that of the condition, or -1.
-func FindAlternatives(conditions []*expr.Expr, left, right ColumnSet) (alternatives []Alternative, index int) {
-	for i, condition := range conditions {
+// of left and right in each, as in a = x OR a = f(x). It returns nil if there is none.
+func FindAlternatives(conditions []*expr.Expr, left, right ColumnSet) (alternatives []Alternative) {
+	for _, condition := range conditions {
 		if condition.Kind == expr.KindTry {
 			condition = condition.Arguments[0] // A later condition repeats it.
 		}
@@ -31,11 +31,11 @@ func FindAlternatives(conditions []*expr.Expr, left, right ColumnSet) (alternati
 			alternatives = append(alternatives, Alternative{leftKeys, rightKeys, remaining})
 		}
 		if len(alternatives) == len(operands) {
-			return alternatives, i
+			return alternatives
 		}
 		alternatives = nil
 	}
-	return nil, -1
+	return nil
 }
 
 // listDisjuncts returns conditions of which one is true if condition is.

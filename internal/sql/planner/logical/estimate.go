@@ -240,7 +240,7 @@ func estimateJoin(join Join, left, right *Node) float64 {
 	leftKeys, rightKeys, remaining := SplitEqualities(join.Condition.Conjuncts(), left.Outputs, right.Outputs)
 	distinctCount := estimateKeyCount(left, right, leftKeys, rightKeys)
 	matchCount := left.RowCount * right.RowCount / distinctCount * math.Pow(defaultSelectivity, float64(len(remaining)))
-	if alternatives, _ := FindAlternatives(remaining, left.Outputs, right.Outputs); alternatives != nil {
+	if alternatives := FindAlternatives(remaining, left.Outputs, right.Outputs); alternatives != nil {
 		matchCount *= EstimateAlternativeSelectivity(left, right, alternatives) / defaultSelectivity
 	}
 	switch join.Kind {

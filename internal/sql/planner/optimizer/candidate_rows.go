@@ -36,7 +36,7 @@ func (l *lowering) planCandidateLookup(j joinInputs) *candidateLookup {
 	}
 	remaining := j.join.Condition.Conjuncts()
 	result := l.planProbes(j, []logical.Alternative{{LeftKeys: j.join.LeftKeys, RightKeys: j.join.RightKeys}})
-	if alternatives, _ := logical.FindAlternatives(remaining, j.left.Outputs, j.right.Outputs); result == nil && alternatives != nil {
+	if alternatives := logical.FindAlternatives(remaining, j.left.Outputs, j.right.Outputs); result == nil && alternatives != nil {
 		result = l.planProbes(j, completeAlternatives(j, alternatives))
 	}
 	return result

@@ -44,7 +44,7 @@ func estimateMatchCount(left, right *logical.Node, leftKeys, rightKeys []*expr.E
 
 // estimatePairCount is estimateMatchCount for the pairs on which a join evaluates the remaining conditions.
 func estimatePairCount(left, right *logical.Node, leftKeys, rightKeys, remaining []*expr.Expr) float64 {
-	alternatives, _ := logical.FindAlternatives(remaining, left.Outputs, right.Outputs)
+	alternatives := logical.FindAlternatives(remaining, left.Outputs, right.Outputs)
 	return estimateMatchCount(left, right, leftKeys, rightKeys) * logical.EstimateAlternativeSelectivity(left, right, alternatives)
 }
 

@@ -29,7 +29,7 @@ func listAlternativeKeys(j joinInputs) (listed []plan.KeyPairs) {
 	if condition == nil || !plan.CanPartitionBy(slices.Concat(j.join.LeftKeys, j.join.RightKeys, []*expr.Expr{condition})) {
 		return nil
 	}
-	alternatives, _ := logical.FindAlternatives(condition.Conjuncts(), j.left.Outputs, j.right.Outputs)
+	alternatives := logical.FindAlternatives(condition.Conjuncts(), j.left.Outputs, j.right.Outputs)
 	if alternatives == nil || len(j.join.LeftKeys) > 0 && estimateMatchCount(j.left, j.right, j.join.LeftKeys, j.join.RightKeys) <= maxPairsPerRow*(j.left.RowCount+j.right.RowCount) {
 		return nil
 	}

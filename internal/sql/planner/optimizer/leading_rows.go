@@ -26,19 +26,11 @@ func (l *lowering) limitJoinInputs(node *logical.Node) *logical.Node {
 		return node.WithInputs(l.limitJoinInputs(node.Inputs[0]), node.Inputs[1]) // A subquery with a Retry could not become a join.
 	}
 	node = node.MapInputs(l.limitJoinInputs)
-	limit, isLimit := node.Operator.(logical.Limit)
-	if !isLimit || limit.Count == nil {
+	path := findSortedTable(node)
+	if path == nil {
 		return node
 	}
-	sort, isSort := node.Inputs[0].Operator.(logical.Sort)
-	if !isSort {
-		return node
-	}
-	joined := node.Inputs[0].Inputs[0]
-	path := findDrivingPath(joined, logical.CollectColumns(sort.Keys[0].Expr).Intersect(joined.Outputs))
-	if path == nil || countJoins(joined) == 0 {
-		return node
-	}
+	limit, sort, joined := node.Operator.(logical.Limit), node.Inputs[0].Operator.(logical.Sort), path[0]
 	driver, neededCount := path[len(path)-1], logical.EstimateLimit(limit.Count)
 	if limit.Offset != nil {
 		neededCount += logical.EstimateLimit(limit.Offset)
@@ -66,6 +58,19 @@ func (l *lowering) limitJoinInputs(node *logical.Node) *logical.Node {
 		replaced = path[i].WithInputs(inputs...)
 	}
 	return logical.New(retry, nil, node.WithInputs(node.Inputs[0].WithInputs(replaced)))
+}
+
+// findSortedTable returns nil unless node is a top-N of a join. It then returns findDrivingPath of that join for the first sort key.
+func findSortedTable(node *logical.Node) []*logical.Node {
+	if limit, _ := node.Operator.(logical.Limit); limit.Count == nil {
+		return nil
+	}
+	sort, isSort := node.Inputs[0].Operator.(logical.Sort)
+	if !isSort || countJoins(node) == 0 {
+		return nil
+	}
+	joined := node.Inputs[0].Inputs[0]
+	return findDrivingPath(joined, logical.CollectColumns(sort.Keys[0].Expr).Intersect(joined.Outputs))
 }
 
 // findDrivingPath returns the nodes from node down to the table that has columns, which is a Scan or a Filter on one.

@@ -43,20 +43,33 @@ func (l *lowering) addSpeculativeNode(node *logical.Node) *logical.Node {
 func mayGainFromSpeculation(node *logical.Node, isJoined bool) bool {
 	if scan, conditions := node.SplitScan(); scan != nil {
 		operator := scan.Operator.(logical.Scan)
-		return len(operator.Table.Indexes) > 0 && (isJoined || operator.Indexes != nil && len(conditions) > 0 || slices.ContainsFunc(conditions, isDisjunction))
+		return hasAlternatives(conditions, node.Outer, node.Outputs) ||
+			len(operator.Table.Indexes) > 0 && (isJoined || operator.Indexes != nil && len(conditions) > 0 || slices.ContainsFunc(conditions, isDisjunction))
 	}
 	switch operator := node.Operator.(type) {
 	case logical.Join:
-		if _, index := logical.FindAlternatives(operator.Condition.Conjuncts(), node.Inputs[0].Outputs, node.Inputs[1].Outputs); index >= 0 || node.IsCorrelatedJoin() {
+		if hasAlternatives(operator.Condition.Conjuncts(), node.Inputs[0].Outputs, node.Inputs[1].Outputs) || slices.ContainsFunc(node.Inputs, isProjectedScan) {
 			return true
 		}
 		isJoined = true
 	case logical.Limit:
-		if _, isSort := node.Inputs[0].Operator.(logical.Sort); isSort && countJoins(node) > 0 {
+		if findSortedTable(node) != nil {
 			return true
 		}
 	}
 	return slices.ContainsFunc(node.Inputs, func(input *logical.Node) bool { return mayGainFromSpeculation(input, isJoined) })
+}
+
+func hasAlternatives(conditions []*expr.Expr, left, right logical.ColumnSet) bool {
+	_, _, remaining := logical.SplitEqualities(conditions, left, right)
+	return logical.FindAlternatives(remaining, left, right) != nil
+}
+
+// isProjectedScan reports whether node computes columns of a table, as a view may. Only a speculative plan looks its rows up.
+func isProjectedScan(node *logical.Node) bool {
+	source, _ := skipProjections(node)
+	scan, _ := source.SplitScan()
+	return source != node && scan != nil
 }
 
 func isDisjunction(condition *expr.Expr) bool { return condition.Kind == expr.KindOr }
