@@ -30,3 +30,40 @@ That snapshot is from after all of them had arrived, and any wait or newer row e
 
 A window starts with 8 statements and grows fourfold up to 512 while it is used up. It shrinks if a conflict ends it early, or if its rows take 4 MB.
 A scan with a filter is never run ahead: its rows would all come to the gateway, where the store would have dropped most.
+
+With the round trips gone, building the query's operators four times took 60% of the gateway's time. A query that reads one entry and its row is now interpreted. By itself,
+that took the 4,000 updates from 1,434 to 521 ms, and a subscription's 73,000 changes by a unique index from 17.4 to 9.7 s, in consecutive runs.
+
+## Figures
+
+Milliseconds for one transaction with its commit, as the median and range of three runs, on the data and cores of [speculative plans](speculative-plans.md#figures). The client is psycopg.
+0.5.0 was timed at a load average of about 20, the others at 150 to 270, which slowed Tessel's five processes more than PostgreSQL.
+
+| 4,000 rows | PostgreSQL | 0.5.0 | Now |
+| --- | --- | --- | --- |
+| Pipelined `UPDATE` by a unique index | 239 | 10,574 | 1,003 (943 to 1,674) |
+| The same by an index of 23 partitions | 773 | 15,055 | 3,092 (2,280 to 3,667) |
+| The same by primary key | 273 | 2,061 | 745 (686 to 840) |
+| Pipelined `UPDATE` of a unique column | 397 | 4,344 | 780 (425 to 825) |
+| Pipelined upsert by a unique index | 191 | 3,368 | 1,037 (677 to 1,298) |
+| Pipelined `INSERT` | 239 | 2,230 | 381 (216 to 582) |
+| One upsert by a unique index | 140 | 25,409 | 230 (229 to 578) |
+| One upsert by primary key that changes a unique column | 244 | 1,226 | 553 (393 to 591) |
+| One `UPDATE` of a unique column, whose code is unchanged | 76 | 214 | 465 (323 to 533) |
+
+With 40,000 rows, the first took 8,683 ms against PostgreSQL's 2,451, and the upsert 3,346 against 697. With 20 rows, they took 43 and 25 ms against 15 and 3.
+
+| A subscription applies | PostgreSQL as the subscriber | 0.5.0, one run | Now |
+| --- | --- | --- | --- |
+| 10,000 updates of a unique column | 292 | 9,126 | 909 (582 to 1,168) |
+| 300,000 inserts under another primary key | 2,874 | | 5,897 (5,812 to 5,922) |
+| 30,000 updates and 43,000 deletes there | 1,069 | | 15,042 (12,103 to 15,386) |
+| 20,000 updates beside an unchanged value of 3.2 kB | 259 | 6,246 | 6,181 (5,847 to 6,702) |
+
+Two of these stay far above PostgreSQL:
+
+- A row is stored whole, so the unchanged values are written again: 64 MB on each of three replicas, which shared three cores and filled them. PostgreSQL writes only the pointers. That needs another row format.
+- Under another primary key, each change is still one statement by the unique index, at about 100 µs of one gateway thread, spread over the session, the write buffer and four runs of its query.
+  Finding the local keys of a whole batch with one join would leave the 30 µs of a write by primary key. That was not built.
+
+A pipelined `INSERT` whose key comes from a sequence still makes a round trip for the lock of that key, and each statement makes its own for foreign keys.
