@@ -108,7 +108,7 @@ func newResults(count int, status mvcc.Status) []*protocol.PrewriteResult {
 func (l *Links) queuePrewrites(batch *protocol.ForwardedBatch, accept func(index int, result *protocol.PrewriteResult, isFinal bool)) {
 	tick, now := Tick{Duration: time.Duration(batch.TickNanoseconds), IsAligned: batch.IsAligned, ClockOffset: l.config.GetClockOffset()}, time.Now()
 	// The batches of a single gateway are a tick apart already.
-	isPaced := tick.Duration > 0 && l.config.Router.HasSharedStores()
+	isPaced := l.config.Router.HasSharedStores()
 	header, prewrites := batch.GetHeader(), make([]protocol.Prewrite, len(batch.StoreIds))
 	l.updateRequests(batch.StoreIds, tick.Duration, func(i int, request *storeRequest, lastSendTime time.Time) time.Time {
 		prewrite := &prewrites[i]
@@ -118,7 +118,6 @@ func (l *Links) queuePrewrites(batch *protocol.ForwardedBatch, accept func(index
 		request.writes.Outcomes = append(request.writes.Outcomes, batch.EarlierOutcomes...)
 		request.writes.TimeoutNanoseconds = max(request.writes.TimeoutNanoseconds, batch.TimeoutNanoseconds)
 		if request.mutationBytes += len(prewrite.Mutations); !isPaced {
-			request.isUrgent = true
 			return lastSendTime
 		}
 		return tick.getRequestTime(lastSendTime, now, l.getSmoothedLatency(request.store), request.mutationBytes)

@@ -43,8 +43,6 @@ type fixture struct {
 	lastResultTime atomic.Pointer[time.Time]
 	// isAligned is that of the batches that prewrite sends.
 	isAligned bool
-	// storeLatency is the time that acceptingStore takes for a request.
-	storeLatency time.Duration
 }
 
 // runOnLinks makes the cluster a large one if it has any owners.
@@ -55,10 +53,7 @@ func runOnLinks(t *testing.T, owners []*protocol.Node, test func(*fixture)) {
 		for id := uint64(acceptingStore); id <= silentStore; id++ {
 			host := fmt.Sprint("store-", id)
 			directory.Nodes = append(directory.Nodes, &protocol.Node{NodeId: id, Name: host, Address: host + ":1", IsLive: true})
-			store := f.mock.StartServer(t, host)
-			if protocol.StoreWriteBatches.Handle(store, f.newStoreHandler(id)); id == acceptingStore {
-				protocol.PingStore.Handle(store, answerPing)
-			}
+			protocol.StoreWriteBatches.Handle(f.mock.StartServer(t, host), f.newStoreHandler(id))
 		}
 		protocol.WatchNodes.Handle(f.mock.Server, func(ctx context.Context, request *protocol.WatchNodesRequest) (*protocol.WatchNodesResponse, error) {
 			if request.KnownVersion > 0 {
@@ -87,17 +82,12 @@ func runOnLinks(t *testing.T, owners []*protocol.Node, test func(*fixture)) {
 	})
 }
 
-func answerPing(context.Context, *protocol.PingStoreRequest) (*protocol.PingStoreResponse, error) {
-	return &protocol.PingStoreResponse{}, nil
-}
-
 func (f *fixture) newStoreHandler(id uint64) func(context.Context, *protocol.BatchWrites) (*protocol.BatchResults, error) {
 	return func(ctx context.Context, request *protocol.BatchWrites) (*protocol.BatchResults, error) {
 		response, status := &protocol.BatchResults{}, mvcc.StatusOK
 		switch id {
 		case acceptingStore:
 			f.requests <- request.CloneVT()
-			time.Sleep(f.storeLatency)
 		case refusingStore:
 			status = mvcc.StatusDiskFull
 		default:
@@ -221,36 +211,6 @@ func TestAlignedBatchesShareARequestEarlyInTheirTick(t *testing.T) {
 	})
 }
 
-func TestSaturatedStoreGetsItsNextRequestAfterAnAnswer(t *testing.T) {
-	for name, test := range map[string]struct {
-		latency, batchTick time.Duration
-		expectedCount      int
-	}{
-		"slow":      {100 * time.Millisecond, tick, 100},
-		"saturated": {195 * time.Millisecond, tick, 15},
-		"silent":    {time.Second, tick, 10},
-		"no tick":   {195 * time.Millisecond, 0, 300},
-	} {
-		t.Run(name, func(t *testing.T) {
-			runOnLinks(t, []*protocol.Node{newOwner(11), newOwner(12)}, func(f *fixture) {
-				f.storeLatency = test.latency
-				requestCount := 0
-				for i := range 600 {
-					f.Prewrite(&protocol.ForwardedBatch{
-						Header: &protocol.Prewrite{StartTs: uint64(i)}, StoreIds: []uint64{acceptingStore}, Mutations: make([][]byte, 1),
-						TimeoutNanoseconds: int64(time.Minute), TickNanoseconds: int64(test.batchTick),
-					}, func(int, *protocol.PrewriteResult) {})()
-					for time.Sleep(tick); len(f.requests) > 0; <-f.requests {
-						requestCount += i / 300 // The first half measures the latency.
-					}
-				}
-				require.InDelta(f.t, test.expectedCount, requestCount, 1, "requests in 3 s")
-				time.Sleep(2 * test.latency)
-			})
-		})
-	}
-}
-
 func TestResultHasTheLatencyOfItsStoreWithoutTheWaitForTheTick(t *testing.T) {
 	runOnLinks(t, []*protocol.Node{newOwner(11), newOwner(12)}, func(f *fixture) {
 		f.prewrite(1, acceptingStore) // It opens the connection, and starts a tick.
@@ -290,7 +250,9 @@ func (f *fixture) serveOwners(handle func(ctx context.Context, isOwner bool, bat
 	ownerID := f.router.GetStore(acceptingStore).FindOwner().ID
 	for _, id := range []protocol.NodeID{11, 12} {
 		owner := f.mock.StartServer(f.t, fmt.Sprint("owner-", id))
-		protocol.PingStore.Handle(owner, answerPing)
+		protocol.PingStore.Handle(owner, func(context.Context, *protocol.PingStoreRequest) (*protocol.PingStoreResponse, error) {
+			return &protocol.PingStoreResponse{}, nil
+		})
 		protocol.OwnerForwardBatch.Handle(owner, func(ctx context.Context, batch *protocol.ForwardedBatch) (*protocol.BatchResults, error) {
 			return handle(ctx, id == ownerID, batch)
 		})

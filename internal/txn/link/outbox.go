@@ -10,10 +10,6 @@ import (
 	"tessel/internal/routing"
 )
 
-// The rows of one request share a log entry in each region. So a store whose latency is above maxPacedInterval gets a small request only
-// once it has answered the previous one, or maxSaturatedInterval after that. Its capacity then grows with its queue.
-const maxSaturatedInterval = 300 * time.Millisecond
-
 // outbox holds the next requests to the stores of one machine. They leave together, so that the machine
 // wakes once a tick.
 type outbox struct {
@@ -22,8 +18,6 @@ type outbox struct {
 	mutex        sync.Mutex
 	requests     map[*routing.Store]*storeRequest
 	lastSendTime time.Time
-	// unanswered has each store's latest request with prewrites, until its response.
-	unanswered map[*routing.Store]*storeRequest
 	// timer, if not nil, fires at dueTime.
 	timer   *time.Timer
 	dueTime time.Time
@@ -38,8 +32,6 @@ type storeRequest struct {
 	// dueTime is the earliest at which any of its contents should be sent.
 	dueTime  time.Time
 	sendTime time.Time
-	// isUrgent is set if a prewrite is exempt from pacing.
-	isUrgent bool
 }
 
 // waiter is the destination of a prewrite's result.
@@ -80,9 +72,7 @@ func (l *Links) updateRequests(
 func (l *Links) getOutbox(machineName string) *outbox {
 	value, ok := l.outboxes.Load(machineName)
 	if !ok {
-		value, _ = l.outboxes.LoadOrStore(machineName, &outbox{
-			links: l, requests: map[*routing.Store]*storeRequest{}, unanswered: map[*routing.Store]*storeRequest{},
-		})
+		value, _ = l.outboxes.LoadOrStore(machineName, &outbox{links: l, requests: map[*routing.Store]*storeRequest{}})
 	}
 	return value.(*outbox)
 }
@@ -94,18 +84,11 @@ func (o *outbox) sendDueRequests() {
 	var nextDueTime time.Time
 	now := time.Now()
 	for store, request := range o.requests {
-		if !request.dueTime.After(now) && o.mustPostpone(request, now) {
-			tick := time.Duration(request.writes.TickNanoseconds)
-			request.dueTime = request.dueTime.Add(now.Sub(request.dueTime).Truncate(tick) + tick)
-		}
 		if !request.dueTime.After(now) {
 			if delete(o.requests, store); len(request.waiters) > 0 {
-				o.lastSendTime, o.unanswered[store], request.sendTime = now, request, now
+				o.lastSendTime = now
 			}
-			o.links.startTask(func() {
-				o.links.sendRequest(request)
-				o.finishRequest(request)
-			})
+			o.links.startTask(func() { o.links.sendRequest(request) })
 		} else if nextDueTime.IsZero() || request.dueTime.Before(nextDueTime) {
 			nextDueTime = request.dueTime
 		}
@@ -121,24 +104,10 @@ func (o *outbox) sendDueRequests() {
 	}
 }
 
-// mustPostpone reports whether request waits for another tick, because its store is saturated. The caller holds the mutex.
-func (o *outbox) mustPostpone(request *storeRequest, now time.Time) bool {
-	previous := o.unanswered[request.store]
-	return previous != nil && len(request.waiters) > 0 && !request.isUrgent && request.mutationBytes < fullRequestBytes &&
-		now.Sub(previous.sendTime) < maxSaturatedInterval && o.links.getSmoothedLatency(request.store) > maxPacedInterval
-}
-
-func (o *outbox) finishRequest(request *storeRequest) {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	if o.unanswered[request.store] == request {
-		delete(o.unanswered, request.store)
-	}
-}
-
 func (l *Links) sendRequest(request *storeRequest) {
 	store := request.store
 	ctx, call := l.ctx, routing.Call[protocol.BatchWrites, protocol.BatchResults]
+	request.sendTime = time.Now()
 	// No relay passes the callback on. A standby must not call through the owner, which has been silent.
 	if !store.HasFailed() && !store.HasRelays() {
 		call, ctx = routing.CallDirectly, protocol.OwnerAcceptEarlyResults.Offer(ctx, request.acceptEarlyResults)

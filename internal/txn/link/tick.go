@@ -40,7 +40,7 @@ func (t Tick) getStart(now time.Time) time.Time {
 // getRequestTime returns when a request with mutationBytes is due at a machine with latency, whose last one has left at lastSendTime.
 func (t Tick) getRequestTime(lastSendTime, now time.Time, latency time.Duration, mutationBytes int) time.Time {
 	interval := getRequestInterval(t.Duration, latency, mutationBytes)
-	if !t.IsAligned {
+	if !t.IsAligned || t.Duration <= 0 {
 		return lastSendTime.Add(interval)
 	}
 	gatherTime := t.Duration / gatherTimeDivisor
