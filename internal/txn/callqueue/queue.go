@@ -8,7 +8,9 @@ import (
 )
 
 const (
-	maxCallsInFlight = 4
+	// Beside a call in flight, one that is not full starts minCallInterval after the previous one. Otherwise the first few
+	// requests of a burst would take all calls, and the rest would wait for a whole round trip.
+	maxCallsInFlight, minCallInterval = 4, time.Millisecond
 	// maxCallRequestCount bounds the time for which a store works on one call, at about 15 µs a key.
 	maxCallRequestCount = 64
 	// maxSharedKeyCount is the size of the largest request that shares a call.
@@ -33,9 +35,9 @@ type queue[Request, Response any] struct {
 	// queued is empty unless a call is in flight, or a timer waits for pauseEndTime.
 	queued []*part[Request, Response]
 	// callCount calls with sentCount parts are in flight.
-	callCount, sentCount int
-	pauseEndTime         time.Time
-	hasTimer             bool
+	callCount, sentCount       int
+	lastCallTime, pauseEndTime time.Time
+	hasTimer                   bool
 }
 
 // part is a request that may share a call with others.
@@ -80,12 +82,19 @@ func (q *queue[Request, Response]) enqueue(added *part[Request, Response]) []*pa
 
 // takeCallLocked returns the parts of the next call, or nil if none may start now.
 func (q *queue[Request, Response]) takeCallLocked() (parts []*part[Request, Response]) {
-	if len(q.queued) == 0 || q.callCount == maxCallsInFlight || q.hasTimer {
+	if len(q.queued) == 0 || q.callCount == maxCallsInFlight {
 		return nil
 	}
 	now := time.Now()
-	if q.hasTimer = now.Before(q.pauseEndTime); q.hasTimer {
-		time.AfterFunc(q.pauseEndTime.Sub(now), q.endPause)
+	delay := q.pauseEndTime.Sub(now)
+	if q.callCount > 0 && len(q.queued) < maxCallRequestCount {
+		delay = max(delay, minCallInterval-now.Sub(q.lastCallTime))
+	}
+	if delay > 0 {
+		if !q.hasTimer {
+			q.hasTimer = true
+			time.AfterFunc(delay, q.endPause)
+		}
 		return nil
 	}
 	takenCount := 0
@@ -95,7 +104,7 @@ func (q *queue[Request, Response]) takeCallLocked() (parts []*part[Request, Resp
 		}
 	}
 	if q.queued = slices.Delete(q.queued, 0, takenCount); parts != nil {
-		q.callCount, q.sentCount = q.callCount+1, q.sentCount+len(parts)
+		q.callCount, q.sentCount, q.lastCallTime = q.callCount+1, q.sentCount+len(parts), now
 		// A full call is worth its packets.
 		if maxPause := q.getMaxPause(); maxPause > 0 && len(q.queued) == 0 {
 			q.pauseEndTime = now.Add(min(time.Duration(q.sentCount-1)*pausePerPart, maxPause))
