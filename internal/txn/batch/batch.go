@@ -99,7 +99,7 @@ func (b *batch) run(ctx context.Context) {
 	for isLast := false; !isLast; {
 		var settled []*member
 		b.awaitMembers(ctx)
-		b.round = b.queue.decisions.joinRound(b.Tick/roundsPerTick, func() { settled, isLast = b.takeSettledMembers() })
+		b.round = b.queue.decisions.joinRound(b.getRoundInterval(), func() { settled, isLast = b.takeSettledMembers() })
 		needsNotice, err := b.decide(ctx, settled, isLast)
 		if !isLast && (err != nil || b.outcome.IsDecided()) {
 			// The batch takes no further decision. The others have certainly not committed.
@@ -121,6 +121,14 @@ func (b *batch) run(ctx context.Context) {
 		}
 		b.finishMembers(settled, resolution)
 	}
+}
+
+// getRoundInterval returns 0 in a small cluster. A decision costs few packets there, and full batches start more often than rounds would.
+func (b *batch) getRoundInterval() time.Duration {
+	if !b.Coordinator.Router.IsLargeCluster() {
+		return 0
+	}
+	return b.Tick / roundsPerTick
 }
 
 // newRetryFailure returns the error of a member that may join a later batch at once, because that has another primary key.
