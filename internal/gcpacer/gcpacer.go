@@ -8,10 +8,8 @@ package gcpacer
 
 import (
 	"context"
-	"os"
 	"runtime"
 	"runtime/metrics"
-	"slices"
 	"time"
 
 	"tessel/internal/timeutil"
@@ -55,16 +53,8 @@ func (p *pacer) isCollectionDue(slot int64, heap heapState) bool {
 	return periodSlotCount >= maxPeriodSlotCount || heap.usedBytes-heap.liveBytes+float64(periodSlotCount)*p.bytesPerSlot > usableBytes
 }
 
-// DisablingVariable, as an element of the environment, turns pacing off. It is for nodes that share their cores: simultaneous
-// collections would saturate those, and stall all requests. See journal/one-machine-stalls.md.
-const DisablingVariable = "TESSEL_GC_PACING=off"
-
-// Run paces the collections of the process until ctx ends, or returns at once with DisablingVariable.
-// Go still collects whenever a burst of allocations reaches its goal.
+// Run paces the collections of the process until ctx ends. Go still collects whenever a burst of allocations reaches its goal.
 func Run(ctx context.Context) {
-	if slices.Contains(os.Environ(), DisablingVariable) {
-		return
-	}
 	p := pacer{allocatedBytes: readHeapState().allocatedBytes}
 	for timeutil.SleepUntilTick(ctx, slotDuration) {
 		if p.isCollectionDue(time.Now().Add(slotDuration/2).UnixNano()/int64(slotDuration), readHeapState()) {

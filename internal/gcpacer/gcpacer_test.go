@@ -1,11 +1,7 @@
 package gcpacer
 
 import (
-	"context"
-	"strings"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -51,15 +47,4 @@ func TestProcessThatFillsItsHeapQuicklyIsNotPaced(t *testing.T) {
 	slots, goalCount := listCollections(1, 250)
 	require.Empty(t, slots)
 	require.Equal(t, 250, goalCount)
-}
-
-func TestRunReturnsAtOnceWithDisablingVariable(t *testing.T) {
-	name, value, _ := strings.Cut(DisablingVariable, "=")
-	t.Setenv(name, value)
-	synctest.Test(t, func(t *testing.T) {
-		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
-		defer cancel()
-		Run(ctx)
-		require.NoError(t, ctx.Err())
-	})
 }

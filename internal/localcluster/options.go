@@ -13,7 +13,6 @@ import (
 	"strings"
 	"time"
 
-	"tessel/internal/gcpacer"
 	"tessel/internal/server"
 )
 
@@ -142,14 +141,14 @@ func (c *Cluster) limitProcessors(node *Node, count int) int {
 }
 
 // getEnvironment limits each node to twice a store's share of the cores, unless GOMAXPROCS is set. Go's garbage collector
-// occupies every idle processor, so one node could delay all others, and its scheduler searches them all for work. Nor do the nodes collect together.
+// occupies every idle processor, so one node could delay all others, and its scheduler searches them all for work.
 func (c *Cluster) getEnvironment(node *Node) []string {
 	processorCount := max(2*c.countCoresPerStore(), minProcessorCount)
 	if node.Role == RoleGateway {
 		processorCount = max(processorCount, int(minGatewayCoreShare*float64(runtime.GOMAXPROCS(0))))
 	}
 	processorCount = c.limitProcessors(node, min(processorCount, runtime.GOMAXPROCS(0)))
-	return append([]string{"GOMAXPROCS=" + strconv.Itoa(processorCount), gcpacer.DisablingVariable}, os.Environ()...) // The last of duplicates counts.
+	return append([]string{"GOMAXPROCS=" + strconv.Itoa(processorCount)}, os.Environ()...) // The last of duplicates counts.
 }
 
 // getArguments returns the command line of the node's process.

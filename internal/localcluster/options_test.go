@@ -6,8 +6,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"tessel/internal/gcpacer"
 )
 
 func TestStoreProcessorsFollowTheMemoryLimit(t *testing.T) {
@@ -24,13 +22,6 @@ func TestStoreProcessorsFollowTheMemoryLimit(t *testing.T) {
 		cluster.Options.MemoryLimit, cluster.Options.IsInsecure = test.memoryLimit, true
 		require.Equal(t, test.expectedVariable, cluster.getEnvironment(store)[0])
 		require.Contains(t, strings.Join(cluster.getArguments(store), " "), test.expectedArguments)
-	}
-}
-
-func TestNodesDoNotCollectGarbageTogether(t *testing.T) {
-	cluster := &Cluster{Options: NewOptions()}
-	for _, role := range []Role{RoleMeta, RoleStore, RoleGateway} {
-		require.Contains(t, cluster.getEnvironment(&Node{Role: role}), gcpacer.DisablingVariable)
 	}
 }
 
