@@ -127,3 +127,34 @@ func TestExcessCommitsWaitWithoutExpiringLocks(t *testing.T) {
 		require.Zero(f.T, f.SumCounters()["tessel_store_swept_rollbacks_total"])
 	})
 }
+
+// A full batch arrives each millisecond, and rounds would be over 2 ms apart.
+func TestBatchesOfASmallClusterWaitForNoRound(t *testing.T) {
+	txntest.Run(t, testcluster.Options{}, func(f *txntest.Fixture) {
+		const batchCount, memberCount = 24, 64
+		transactions := make([]*txn.Transaction, batchCount*memberCount)
+		for i := range transactions {
+			transactions[i] = f.Begin(f.Transactions)
+			require.NoError(f.T, transactions[i].Insert(txntest.EncodeKey(txntest.RightRow+1+i), f.EncodeRow(1)))
+		}
+		f.Network.SetDelay(func(string, string) time.Duration { return 500 * time.Microsecond })
+		var members sync.WaitGroup
+		// Each round has one timestamp.
+		roundTimestamps := make([]protocol.Timestamp, len(transactions))
+		for i, transaction := range transactions {
+			if i%memberCount == 0 {
+				time.Sleep(time.Millisecond)
+			}
+			members.Go(func() {
+				_, err := transaction.Commit(f.T.Context(), func(_ context.Context, oracleCommitTS protocol.Timestamp) error {
+					roundTimestamps[i] = oracleCommitTS
+					return nil
+				})
+				assert.NoError(f.T, err)
+			})
+		}
+		members.Wait()
+		slices.Sort(roundTimestamps)
+		require.GreaterOrEqual(f.T, len(slices.Compact(roundTimestamps)), batchCount)
+	})
+}
