@@ -29,7 +29,7 @@ Each queued file also adds two elements. The overlap probably comes from the del
 | Flush before each ingestion that finds a long queue | A file of an import overlaps nothing, and would hold a Raft worker for the flush |
 | **Flush before an ingestion that overlaps a memtable and finds a long queue** | Chosen. Only that ingestion waits, as long as it did before. It costs a read of each file's first and last key. |
 
-Only the last was built.
+Only the last was built. Its first version passed overlapping ranges to Pebble if two files of a snapshot had versions of one row, which crashed the store.
 
 ## Collections
 
@@ -46,4 +46,9 @@ These are alternating runs of the patched build, all with the change of ingestio
 | Resident memory of all nodes, GiB: `small`; `wide` | 12 to 13; 25 | 16 to 17; 32 to 34 |
 
 Without the pacer a heap grows to its goal, so it takes more of the memory limit, and a run of `small` has hardly any collection. The runs of `wide` had 14 to 32, each of which stalled one node.
-A local cluster now turns the pacer off. A loopback address would not do as the criterion, because `scripts/measure-stalls` gives such nodes cores of their own.
+At first a local cluster turned the pacer off with a variable (`7b31f124`). The stores of all clusters then lost it for another reason, and the variable was removed.
+
+## Result
+
+Five alternating runs of `scripts/compare-releases small` on 32 idle cores. The commit p99 was 29, 18, 18, 18 and 19 ms, against 30, 17, 397, 21 and 20 for 0.5.0. The first run on a new virtual machine was the slowest in each series.
+The last two rows of the first table remain. All of these are runs of 10 s, so they say little about a store with full memtables and regular collections.

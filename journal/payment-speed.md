@@ -102,3 +102,41 @@ and a lock would pass the barrier only at that time, which is nearly always cach
 Lock requests and point reads pass through a store's owner, so they add no peers, but each is a call of its own. In the fleet's network model, 384 clients of one region gave its busiest store 14,000 packets a second.
 With at most one write a millisecond on an owner's busy connection, it got 7,300 to 9,400 in eight runs, and about as many from 96 clients. That is not in the product: its latency on real machines was not measured.
 [Shared calls](shared-calls.md) have since bounded those packets.
+
+## Why statement by statement stays below 20,000 a second
+
+This section is of the code after 0.5.0, with 512 clients and six stores on 32 virtual cores. A patched build timed each wait, and changed variants every 1.5 s on one cluster, three times each.
+The stores' background work moved single figures by 10%, so only larger differences mean much.
+
+| A payment, at 17,500/s | Latency, ms | | CPU time, µs |
+| --- | --- | --- | --- |
+| The commit | 11.3 | Gateway: a third in system calls, a third in sessions | 580 |
+| Three lock requests, with calls of 1.5 ms and barriers of 0.5 ms | 9 | Stores | 350 to 550 |
+| Three timestamps, with calls of 0.75 ms | 4.2 | `pgbench` | 290 |
+| The client and the rest | 4.5 | Meta | 40 |
+
+**Wrong guess: that the waits limit the rate.** Three quarters of the virtual cores are busy, and each wait is twice its round trip, because its goroutine queues for a processor or a call. Removing 10% of the latency gains 5%, and a shorter tick loses.
+At that utilization, 20,000/s need 1,200 µs for a payment instead of 1,370. No function of the profile has more than 3% but the system calls and the scheduler.
+
+| Variant | Gain with one gateway; two | |
+| --- | --- | --- |
+| **A lock call starts 1 ms after the previous one, while that is in flight** | 2 to 8%; 3 to 10% | Kept. It halves the calls, and a request waits no longer, because a burst no longer takes all four with its first requests. |
+| One or two calls in flight; 16 | None | |
+| Releases in the lock calls | None beyond the first row | |
+| No Go processors for a gateway's query threads | -3 to 3%; 7 to 9% | Not kept. It also halves the workers of large queries and index builds, whose cost was not measured. |
+| No timestamp for later writes by key (unsafe) | 2 to 13% | A safe form would run the statement during the request, and undo it after a change of the catalog. Not built. |
+| No barrier for a lock (unsafe) | Up to 15% | |
+| The first, fourth, fifth and sixth together, with fewer processors for the stores | 19,200 to 20,400/s; 18,300 to 19,800/s | The bound of this design |
+
+## Rounds of decisions in a small cluster
+
+Pipelined payments had fallen to 27,000 to 31,000 a second, against 33,700 to 37,700 for 0.4.0 in alternating runs, at the same CPU time. A decision took 5.3 instead of 4.2 ms, and a prewrite 8 to 10 instead of 7.
+Full batches start every 2 ms, but [rounds](saturated-triples.md#rounds-of-decisions) were 2.75 ms apart. They save the packets of a fleet, so only large clusters now have them.
+By itself that was measured only beside a busy host: 12% in the median of 12 adjacent pairs, from -37% to 31%.
+
+Five alternating runs of `scripts/compare-releases payments` on idle cores, with both changes and the other work since 0.5.0:
+
+| Thousands a second | New | 0.5.0 |
+| --- | --- | --- |
+| Pipelined | 33.4, 34.0, 32.0, 33.0, 33.7 | 28.2, 30.3, 28.4, 29.3, 29.0 |
+| Statement by statement | 17.6, 16.9, 18.2, 18.7, 17.8 | 16.4, 15.5, 14.4, 17.8, 18.2 |
