@@ -28,6 +28,9 @@ Every statement still runs the unchanged code. Only the answers to its requests 
 A wrong prediction therefore costs time only. What does change is that the statements of a window share a snapshot, as writes without a query already did.
 That snapshot is from after all of them had arrived, and any wait or newer row ends the window, so it equals a server that ran them at once.
 
+The first version stopped a prefetch of too many bytes by failing its request. That canceled the requests to the other stores, whose grants stayed unrecorded, so
+an independent test got a deadlock that nothing detected ([K1211](bugs/K1211.md)). A prefetch now only stops asking for more.
+
 A window starts with 8 statements and grows fourfold up to 512 while it is used up. It shrinks if a conflict ends it early, or if its rows take 4 MB.
 A scan with a filter is never run ahead: its rows would all come to the gateway, where the store would have dropped most.
 

@@ -7,6 +7,7 @@ import (
 	"tessel/internal/exec/rowsort"
 	"tessel/internal/expr"
 	"tessel/internal/plan"
+	"tessel/internal/sqlerror"
 	"tessel/internal/vector"
 )
 
@@ -18,8 +19,10 @@ type alternativeIndex struct {
 }
 
 // indexAlternatives sets t.alternatives, unless a key fails for some row. The condition then decides whether that is an error.
+// The join also does without them if they would take more memory than they leave.
 func (t *joinTable) indexAlternatives() error {
 	var indexes []alternativeIndex
+	tableSize := t.buffer.size
 	for _, alternative := range t.node.Join.Alternatives {
 		index, evaluators := alternativeIndex{keys: keytable.New(plan.ListTypes(alternative.RightKeys))}, expr.CompileAll(alternative.RightKeys, t.execution.environment)
 		ids, initialSize := make([]uint32, 0, t.rowCount), t.buffer.size
@@ -34,8 +37,8 @@ func (t *joinTable) indexAlternatives() error {
 			}
 			return t.buffer.resize(initialSize + index.keys.MemorySize() + 4*int64(len(ids)+index.keys.Count()))
 		})
-		if expr.IsValueError(err) {
-			return nil
+		if expr.IsValueError(err) || sqlerror.GetCode(err) == sqlerror.OutOfMemory || err == nil && t.buffer.size-tableSize > t.execution.budget.getAvailable() {
+			return t.buffer.resize(tableSize)
 		} else if err != nil {
 			return err
 		}

@@ -57,8 +57,8 @@ func (x *execution) joinInBlocks(node *plan.Node, right partitionedRows, next si
 	err := right.visit(func(batch *vector.Batch) (err error) {
 		for start := 0; start < batch.RowCount && err == nil; start += blockStepRowCount {
 			err = table.buffer.add(batch.Slice(start, min(start+blockStepRowCount, batch.RowCount)))
-			// The index may copy the keys, and needs room to grow.
-			if err == nil && 3*(table.buffer.size+indexSizePerRow*int64(table.buffer.rows.RowCount)) > x.budget.getAvailable() {
+			// Each index may copy the keys, and needs room to grow.
+			if err == nil && int64(3+2*len(node.Join.Alternatives))*(table.buffer.size+indexSizePerRow*int64(table.buffer.rows.RowCount)) > x.budget.getAvailable() {
 				err = j.joinBlock(table)
 			}
 		}

@@ -18,9 +18,8 @@ const (
 	withheldRowsDivisor = 8
 	// keysPerRoundTrip is the charge for one read of a lookup join, apart from its keys.
 	keysPerRoundTrip = 50
-	// A Retry runs its input at most maxAttemptCount times, with at least minRetryGrowth times as many leading rows as before.
-	maxAttemptCount = 3
-	minRetryGrowth  = 4
+	// Each attempt of a Retry has at least minRetryGrowth times as many leading rows as the one before.
+	minRetryGrowth = 4
 )
 
 var errAbandoned = errors.New("the speculative plan has exceeded its budget")
@@ -120,7 +119,7 @@ func (x *execution) runRetry(node *plan.Node, out consumer) error {
 	defer buffer.release()
 	remaining := &x.lookupBudget.remaining
 	leadingRowCount, expectedCost := float64(selected.end)*node.Speculation.RowFactor+node.Speculation.SurplusRowCount, 0.0
-	for range maxAttemptCount {
+	for range plan.MaxAttemptCount {
 		initialBudget := remaining.Load()
 		if max(leadingRowCount, expectedCost) > float64(initialBudget) {
 			break

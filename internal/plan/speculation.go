@@ -1,5 +1,8 @@
 package plan
 
+// MaxAttemptCount bounds the runs of the input of a Retry.
+const MaxAttemptCount = 3
+
 // Speculation holds the parameters of the operators in this file.
 type Speculation struct {
 	// MaxLookupCount belongs to NewSpeculation.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"tessel/internal/admission"
@@ -89,10 +90,11 @@ type prefetchedLock struct {
 	scope   readScope
 }
 
-// PrefetchLocks takes the locks of those of rowKeys that are free, and that the transaction has neither locked nor written. It charges memory for their rows.
-func (t *Transaction) PrefetchLocks(ctx context.Context, rowKeys []keys.Key, mode protocol.RowLockMode, memory *admission.MemoryAccount) error {
+// PrefetchLocks takes the locks of those of rowKeys that are free, and that the transaction has neither locked nor written. It charges memory for their rows,
+// and stops early without isComplete if that fails. After an error, the stores may hold further locks until the transaction ends.
+func (t *Transaction) PrefetchLocks(ctx context.Context, rowKeys []keys.Key, mode protocol.RowLockMode, memory *admission.MemoryAccount) (isComplete bool, _ error) {
 	if len(rowKeys) == 0 || t.TableLockTS != 0 || t.checkWritable() != nil {
-		return nil
+		return true, nil
 	}
 	locks, scope := t.openLockSet(), t.getReadScope()
 	attempts := locks.newChecks(slices.DeleteFunc(slices.Clone(rowKeys), func(key keys.Key) bool {
@@ -103,12 +105,14 @@ func (t *Transaction) PrefetchLocks(ctx context.Context, rowKeys []keys.Key, mod
 		attempt.readTS = t.GetLockTS()
 	}
 	request := &protocol.LockRowsRequest{Mode: mode, ReadTs: uint64(t.GetLockTS()), SnapshotTs: uint64(scope.readTS), StagingIds: t.stagingIDs}
-	return locks.sendRequests(ctx, request, attempts, memory, func(attempt *lockAttempt) {
+	var isOutOfMemory atomic.Bool
+	err := locks.sendRequests(ctx, request, attempts, grantRecorder{memory: memory, isOutOfMemory: &isOutOfMemory, record: func(attempt *lockAttempt) {
 		if len(locks.prefetched) == 0 {
 			locks.prefetched, locks.prefetchTime = map[string]prefetchedLock{}, time.Now()
 		}
 		locks.prefetched[string(attempt.key)] = prefetchedLock{attempt, mode, scope}
-	})
+	}})
+	return err == nil && !isOutOfMemory.Load(), err
 }
 
 func (s *rowLockSet) getPrefetched(key keys.Key) (lock prefetchedLock, isFound bool) {

@@ -156,7 +156,7 @@ func (s *rowLockSet) newChecks(rowKeys []keys.Key) (checks []*lockAttempt) {
 func (s *rowLockSet) sendChecks(ctx context.Context, checks []*lockAttempt, barrierTS protocol.Timestamp, stagingIDs []uint64) error {
 	for chunk := range slices.Chunk(checks, maxReportedLockCount) {
 		request := &protocol.LockRowsRequest{ReadTs: uint64(barrierTS), KnownTs: uint64(protocol.MaxTimestamp), StagingIds: stagingIDs}
-		if err := s.sendRequests(ctx, request, chunk, nil, nil); err != nil {
+		if err := s.sendRequests(ctx, request, chunk, grantRecorder{}); err != nil {
 			return err
 		}
 	}

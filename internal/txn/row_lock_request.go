@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"tessel/internal/admission"
 	"tessel/internal/keys"
@@ -29,10 +30,11 @@ func (t *Transaction) tryLock(ctx context.Context, attempts []*lockAttempt, opti
 	for _, attempt := range attempts {
 		attempt.response = nil
 	}
+	recorder := grantRecorder{memory: t.ReadMemory, record: func(attempt *lockAttempt) { t.locks.addLocked(attempt.key, options.Mode) }}
 	for len(attempts) > 0 {
 		// Without the barrier at this timestamp, a deposed leader could answer.
 		request.ReadTs = uint64(t.GetLockTS())
-		if err := t.locks.sendRequests(ctx, request, attempts, t.ReadMemory, func(attempt *lockAttempt) { t.locks.addLocked(attempt.key, options.Mode) }); err != nil {
+		if err := t.locks.sendRequests(ctx, request, attempts, recorder); err != nil {
 			return err
 		}
 		if slices.ContainsFunc(attempts, func(attempt *lockAttempt) bool { return attempt.response.IsOutOfMemory }) {
@@ -62,10 +64,19 @@ func sortAttempts(attempts []*lockAttempt) {
 	slices.SortFunc(attempts, func(a, b *lockAttempt) int { return bytes.Compare(a.key, b.key) })
 }
 
-// sendRequests sends template with the keys of the sorted attempts, and passes each granted one to record, which runs with the mutex. memory is nil, or is charged for the rows.
-func (s *rowLockSet) sendRequests(
-	ctx context.Context, template *protocol.LockRowsRequest, attempts []*lockAttempt, memory *admission.MemoryAccount, record func(*lockAttempt),
-) error {
+// grantRecorder receives the grants of a request. The zero value suits a request without a mode.
+type grantRecorder struct {
+	// record runs with the mutex of the lock set.
+	record func(*lockAttempt)
+	// memory is nil, or is charged for the rows.
+	memory *admission.MemoryAccount
+	// isOutOfMemory, unless nil, is set instead of failing for a lack of memory, and the remaining keys of that store get no response.
+	// A failure would cancel the requests to the other stores, whose grants nobody would record.
+	isOutOfMemory *atomic.Bool
+}
+
+// sendRequests sends template with the keys of the sorted attempts.
+func (s *rowLockSet) sendRequests(ctx context.Context, template *protocol.LockRowsRequest, attempts []*lockAttempt, recorder grantRecorder) error {
 	return routing.DispatchKeys(ctx, s.client.router, toLeader, attempts, func(attempt *lockAttempt) keys.Key { return attempt.key },
 		func(ctx context.Context, batch routing.KeyBatch[*lockAttempt]) (rejected []*lockAttempt, err error) {
 			sent := batch.ListItems()
@@ -88,7 +99,7 @@ func (s *rowLockSet) sendRequests(
 			}
 			for i, row := range response.GetRows() {
 				isGranted := row.State >= protocol.RowAbsent && request.Mode != protocol.RowLockNone
-				if row.State == protocol.RowRejected || isGranted && !s.acceptGrant(sent[i].key, row.LeaderVersion, func() { record(sent[i]) }) {
+				if row.State == protocol.RowRejected || isGranted && !s.acceptGrant(sent[i].key, row.LeaderVersion, func() { recorder.record(sent[i]) }) {
 					rejected = append(rejected, sent[i])
 					continue
 				}
@@ -100,7 +111,11 @@ func (s *rowLockSet) sendRequests(
 			if len(rejected) > 0 {
 				s.client.router.UpdateRoutes(response.GetRoutes())
 			}
-			return rejected, chargeRead(memory, response.SizeVT())
+			if err = chargeRead(recorder.memory, response.SizeVT()); err != nil && recorder.isOutOfMemory != nil {
+				recorder.isOutOfMemory.Store(true)
+				return nil, nil
+			}
+			return rejected, err
 		})
 }
 

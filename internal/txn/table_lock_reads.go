@@ -79,7 +79,7 @@ func (t *Transaction) checkHistory(ctx context.Context, attempts []*lockAttempt,
 	request := &protocol.LockRowsRequest{
 		ReadTs: uint64(t.TableLockTS), KnownTs: uint64(protocol.MaxTimestamp), QueryTs: uint64(options.SnapshotTS), StagingIds: t.stagingIDs,
 	}
-	if err := t.openLockSet().sendRequests(ctx, request, attempts, nil, nil); err != nil {
+	if err := t.openLockSet().sendRequests(ctx, request, attempts, grantRecorder{}); err != nil {
 		return err
 	}
 	for _, attempt := range attempts {

@@ -207,3 +207,35 @@ func TestConcurrentPipelinesLoseNoUpdate(t *testing.T) {
 		f.First.RequireResult("SELECT count(*), sum(amount) FROM items", fmt.Sprint(rowCount, "|", clientCount*pipelineCount*pipelineLength))
 	})
 }
+
+func TestPrefetchOfLargeRowsLeavesNoLock(t *testing.T) {
+	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
+		f.First.Run("CREATE TABLE items (id int PRIMARY KEY, code int UNIQUE, note text); CALL tessel.split_at('items', '3'); CALL tessel.split_at('items', '5')")
+		for id := 1; id <= 8; id++ {
+			f.First.Run(fmt.Sprintf("INSERT INTO items VALUES (%[1]d, %[1]d, repeat('x', CASE WHEN %[1]d IN (2, 3) THEN 5000000 ELSE 1 END))", id))
+		}
+		// Only the region of the small rows is led by the slow store.
+		const slowStore = "store-2"
+		for _, regionID := range strings.Fields(f.First.Run("SELECT region_id FROM tessel.regions")) {
+			f.First.Run(fmt.Sprintf("CALL tessel.transfer_leader(%s, 'store-1')", regionID))
+		}
+		for i, store := range []string{"store-3", slowStore} {
+			regionID := f.First.Run(fmt.Sprintf("SELECT region_id FROM tessel.regions WHERE table_name = 'items' AND start_key = '(%d)'", 3+2*i))
+			f.First.Run(fmt.Sprintf("CALL tessel.transfer_leader(%s, '%s')", regionID, store))
+		}
+		time.Sleep(time.Second)
+		f.Second.Run("BEGIN; SELECT FROM items WHERE id = 1 FOR UPDATE")
+		// The large rows exceed the memory of a prefetch while the grants of the small ones are on their way.
+		f.Network.SetDelay(func(source, destination string) time.Duration {
+			if source == slowStore && destination == "gateway-1" {
+				return 50 * time.Millisecond
+			}
+			return 0
+		})
+		upsert := f.First.Send("INSERT INTO items SELECT -i, i FROM generate_series(1, 8) i ON CONFLICT (code) DO UPDATE SET note = ''")
+		require.Equal(t, harness.WaitingResult, upsert.GetResult())
+		f.Second.Run("SELECT FROM items FOR UPDATE NOWAIT; COMMIT")
+		time.Sleep(5 * time.Second)
+		require.Equal(t, "INSERT 0 8", upsert.GetResult())
+	})
+}

@@ -219,3 +219,33 @@ func TestSpeculativePlansReadFewRows(t *testing.T) {
 	require.ElementsMatch(t, [][]string{{"7"}, {"9"}}, mustExecute(t, subject, byNumber).rows)
 	compare("SELECT p.id FROM lines l JOIN payments p ON " + key + " = reference OR p.id = reference::int")
 }
+
+func TestAlternativeKeysStayWithinTheMemoryLimit(t *testing.T) {
+	t.Parallel()
+	subject := startCluster(t).withSegments
+	mustExecute(t, subject, "CREATE TABLE customers AS SELECT i AS id, 'user' || i AS email FROM generate_series(1, 60000) i")
+	mustExecute(t, subject, "SET tessel.query_memory_limit = '1MB'")
+	require.Equal(t, [][]string{{"nobody"}}, mustExecute(t, subject, `SELECT s FROM (VALUES ('user7'), ('USER59000'), ('nobody')) v (s)
+		WHERE NOT EXISTS (SELECT FROM customers WHERE email = s OR upper(email) = s OR email || '1' = s OR email || '2' = s)`).rows)
+}
+
+func TestSpeculationYieldsToACheapPlan(t *testing.T) {
+	t.Parallel()
+	subject := startCluster(t).withSegments
+	for _, sql := range []string{
+		"CREATE TABLE payments (id int PRIMARY KEY, payer int, amount int, email text)",
+		"INSERT INTO payments SELECT i, i % 100, i, 'u' || i FROM generate_series(1, 40000) i",
+		"CREATE INDEX ON payments (lower(email))", "CREATE INDEX ON payments ((amount + 1))", "ANALYZE",
+	} {
+		mustExecute(t, subject, sql)
+	}
+	for _, sql := range []string{
+		"SELECT id FROM payments WHERE lower(email) BETWEEN 'u10' AND 'u128' ORDER BY id LIMIT 5",
+		"SELECT sum(payer) FROM payments WHERE amount + 1 BETWEEN 1000 AND 4000",
+		`SELECT p.id FROM payments p LEFT JOIN (SELECT id, row_number() OVER (PARTITION BY payer ORDER BY email) r FROM payments) ranked USING (id)
+			WHERE r + p.id * 0 > 1000 OR r IS NULL ORDER BY p.id LIMIT 10`,
+	} {
+		_, plan := countReadRows(t, subject, sql)
+		require.NotRegexp(t, `Get on payments\n.*\n *Actual: rows=\d{4}|Retry`, plan)
+	}
+}

@@ -17,8 +17,8 @@ type probe struct {
 	// lookup has only the keys of its prefix.
 	*lookup
 	cost float64
-	// hasExpression is set if one of those keys is an indexed expression.
-	hasExpression bool
+	// expressionCost is estimateExpressionCost of those keys.
+	expressionCost float64
 }
 
 // candidateLookup finds the rows of scan, the table in the right input of a join, that may match a batch of left rows.
@@ -59,9 +59,8 @@ func (l *lowering) planProbes(j joinInputs, alternatives []logical.Alternative) 
 		if best.lookup == nil {
 			return nil
 		}
-		if result.probes, cost = append(result.probes, best), cost+best.cost; best.hasExpression {
-			result.expressionCost = source.EstimateReadCount() * expressionCost
-		}
+		result.probes, cost = append(result.probes, best), cost+best.cost
+		result.expressionCost = max(result.expressionCost, source.EstimateReadCount()*best.expressionCost)
 	}
 	if cost > estimateScanJoinCost(j.left, j.right)+result.expressionCost {
 		return nil
@@ -96,7 +95,7 @@ func (l *lowering) chooseProbe(left, scan *logical.Node, conditions, leftKeys, r
 		matchCount := estimateMatchCount(left, logical.NewFilter(scan, index.predicate...), found.leftKeys, overRows.ApplyAll(found.rightKeys))
 		cost := (left.RowCount*estimateProbeCount(index.entries, found.keyCount)+matchCount)*lookupCost + matchCount*transferCost
 		if best.lookup == nil || cost < best.cost {
-			best = probe{found, cost, logical.CollectColumns(index.expressionColumns...).Intersects(logical.CollectColumns(found.rightKeys...))}
+			best = probe{found, cost, estimateExpressionCost(index, found.rightKeys...)}
 		}
 	}
 	return best
@@ -171,9 +170,8 @@ func (l *lowering) lowerCandidateKeys(node *logical.Node, conditions []*expr.Exp
 		cost, scanExpressionCost := 0.0, 0.0
 		for i := 0; i < len(operands) && len(operands) <= maxUnitedScanCount; i++ {
 			scan, entryCount := l.chooseNarrowestScan(node, slices.Concat(others, operands[i].Conjuncts()))
-			if scans, cost = append(scans, scan), cost+minScanCost+entryCount*lookupCost; scan.usesExpression() {
-				scanExpressionCost = readCount * expressionCost
-			}
+			scans, cost = append(scans, scan), cost+minScanCost+entryCount*lookupCost
+			scanExpressionCost = max(scanExpressionCost, readCount*estimateExpressionCost(scan, scan.entryConditions...))
 		}
 		if len(scans) == 0 || cost > readCount+scanExpressionCost || disjunction == nil && scanExpressionCost == 0 {
 			continue
@@ -208,9 +206,4 @@ func (l *lowering) chooseNarrowestScan(node *logical.Node, conditions []*expr.Ex
 		}
 	}
 	return best, entryCount
-}
-
-// usesExpression reports whether a condition on the entries of s has an indexed expression.
-func (s *indexScan) usesExpression() bool {
-	return logical.CollectColumns(s.expressionColumns...).Intersects(logical.CollectColumns(s.entryConditions...))
 }

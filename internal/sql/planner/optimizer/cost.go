@@ -6,6 +6,7 @@ import (
 	"tessel/internal/expr"
 	"tessel/internal/plan"
 	"tessel/internal/sql/planner/logical"
+	"tessel/internal/types"
 )
 
 // Costs are in units of one row that a store scans and aggregates, about 5 ns.
@@ -23,8 +24,8 @@ const (
 	buildCost    = 10
 	exchangeCost = 6
 	outputCost   = 1
-	// expressionCost is the cost of an indexed expression, such as a field of jsonb, for one row.
-	expressionCost = 50
+	// An indexed expression costs textExpressionCost for each row if it has text or jsonb, and otherwise numberExpressionCost.
+	textExpressionCost, numberExpressionCost = 50, 2
 	// roundTripCost is the cost of running a subquery once more.
 	roundTripCost = 50_000
 )
@@ -40,6 +41,20 @@ func listEqualities(leftKeys, rightKeys []*expr.Expr) []*expr.Expr {
 // estimateMatchCount estimates the pairs of rows whose keys are equal.
 func estimateMatchCount(left, right *logical.Node, leftKeys, rightKeys []*expr.Expr) float64 {
 	return logical.NewJoin(plan.InnerJoin, left, right, listEqualities(leftKeys, rightKeys)...).RowCount
+}
+
+// estimateExpressionCost returns the cost, for one row, of the indexed expressions of scan that used refers to.
+func estimateExpressionCost(scan *indexScan, used ...*expr.Expr) (cost float64) {
+	columns := logical.CollectColumns(used...)
+	for i, column := range scan.expressionColumns {
+		if !columns.Contains(column.Index) {
+			continue
+		} else if scan.expressions[i].Contains(func(e *expr.Expr) bool { return e.Type.Class() == types.ClassString }) {
+			return textExpressionCost
+		}
+		cost = numberExpressionCost
+	}
+	return cost
 }
 
 // estimatePairCount is estimateMatchCount for the pairs on which a join evaluates the remaining conditions.

@@ -42,7 +42,7 @@ func (l *lowering) limitJoinInputs(node *logical.Node) *logical.Node {
 			best = candidate
 		}
 	}
-	if best == nil || best.cost*minLeadingRowGain > estimateCost(l.reorderJoins(joined)) {
+	if best == nil {
 		return node
 	}
 	retry := logical.Retry{Limit: limit, ID: l.columns.NewColumn(types.Int8), RowFactor: best.rowFactor, SurplusRowCount: best.surplusRowCount}
@@ -56,6 +56,11 @@ func (l *lowering) limitJoinInputs(node *logical.Node) *logical.Node {
 		inputs := slices.Clone(path[i].Inputs)
 		inputs[slices.Index(inputs, path[i+1])] = replaced
 		replaced = path[i].WithInputs(inputs...)
+	}
+	// Each attempt also reads again the inputs that are not looked up, which no budget counts.
+	attemptCost := estimateCost(l.reorderJoins(replaced)) - best.input.EstimateReadCount()
+	if max(best.cost, attemptCost*plan.MaxAttemptCount)*minLeadingRowGain > estimateCost(l.reorderJoins(joined)) {
+		return node
 	}
 	return logical.New(retry, nil, node.WithInputs(node.Inputs[0].WithInputs(replaced)))
 }

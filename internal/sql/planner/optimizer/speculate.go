@@ -93,6 +93,20 @@ func markSpeculative(node *logical.Node) *logical.Node {
 	return node.MapInputs(markSpeculative)
 }
 
+// mayStopEarly reports whether a Limit at the top of node can end its scan, which estimateCost counts whole.
+func mayStopEarly(node *plan.Node) bool {
+	for node.Kind == plan.KindProject {
+		node = node.Inputs[0]
+	}
+	if node.Kind != plan.KindLimit {
+		return false
+	}
+	for len(node.Inputs) > 0 && node.Kind != plan.KindSort && node.Kind != plan.KindAggregate && node.Kind != plan.KindStage && node.Kind != plan.KindWindow {
+		node = node.Inputs[0]
+	}
+	return node.Kind == plan.KindScan
+}
+
 // lowerSpeculation lowers node, whose speculative version is speculativeNode.
 func (l *lowering) lowerSpeculation(node, speculativeNode *logical.Node, r request) stream {
 	delete(l.speculativeNodes, node)
@@ -110,8 +124,12 @@ func (l *lowering) lowerSpeculation(node, speculativeNode *logical.Node, r reque
 		return newProject(s.node, l.newCompiler(s.layout).ApplyAll(layout))
 	}
 	budget := max((estimateCost(node)+l.speculation.expressionCost)/lookupCost, minLookupBudget)
+	fallback := toLayout(result)
+	if mayStopEarly(fallback) {
+		budget = minLookupBudget
+	}
 	return stream{
-		node:   plan.NewSpeculation(toLayout(speculative), toLayout(result), int64(min(budget, maxLookupBudget))),
+		node:   plan.NewSpeculation(toLayout(speculative), fallback, int64(min(budget, maxLookupBudget))),
 		layout: layout, isOrdered: result.isOrdered && speculative.isOrdered,
 	}
 }

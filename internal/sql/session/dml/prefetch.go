@@ -79,24 +79,23 @@ func (w *Writer) predictValues(expressions []*expr.Expr, input []types.Datum) []
 // PrefetchLocks takes the free locks that predictions will need, with one request per store and round. It takes ownership of predictions.
 // After a lack of memory, which is no error, it has prefetched nothing and isComplete is false.
 func (b *Buffer) PrefetchLocks(ctx context.Context, predictions []Prediction) (isComplete bool, err error) {
-	for round := 0; round < maxLockRoundCount && len(predictions) > 0 && err == nil; round++ {
+	isComplete = true
+	for round := 0; round < maxLockRoundCount && len(predictions) > 0 && isComplete; round++ {
 		var needed neededLocks
 		predictions = slices.DeleteFunc(predictions, func(p Prediction) bool { return needed.addPrediction(p.writer, p.row) })
-		err = b.Transaction.PrefetchLocks(ctx, needed.exclusiveKeys, protocol.RowLockExclusive, b.getPrefetchMemory())
-		if err == nil {
-			err = b.Transaction.PrefetchLocks(ctx, needed.incrementedKeys, protocol.RowLockIncrement, b.getPrefetchMemory())
+		if isComplete, err = b.Transaction.PrefetchLocks(ctx, needed.exclusiveKeys, protocol.RowLockExclusive, b.getPrefetchMemory()); isComplete {
+			isComplete, err = b.Transaction.PrefetchLocks(ctx, needed.incrementedKeys, protocol.RowLockIncrement, b.getPrefetchMemory())
 		}
 	}
-	return b.finishPrefetch(err)
+	if !isComplete {
+		b.DropPrefetched()
+	}
+	return isComplete, err
 }
 
 // PrefetchRows is PrefetchLocks for the stored rows of spans.
 func (b *Buffer) PrefetchRows(ctx context.Context, spans []keys.Span) (isComplete bool, err error) {
-	return b.finishPrefetch(b.Transaction.PrefetchRows(ctx, spans, b.getPrefetchMemory()))
-}
-
-func (b *Buffer) finishPrefetch(err error) (isComplete bool, _ error) {
-	if sqlerror.GetCode(err) == sqlerror.OutOfMemory {
+	if err = b.Transaction.PrefetchRows(ctx, spans, b.getPrefetchMemory()); sqlerror.GetCode(err) == sqlerror.OutOfMemory {
 		b.DropPrefetched()
 		return false, nil
 	}
