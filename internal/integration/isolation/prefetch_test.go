@@ -211,7 +211,7 @@ func TestConcurrentPipelinesLoseNoUpdate(t *testing.T) {
 func TestPrefetchOfLargeRowsLeavesNoLock(t *testing.T) {
 	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
 		f.First.Run("CREATE TABLE items (id int PRIMARY KEY, code int UNIQUE, note text); CALL tessel.split_at('items', '3'); CALL tessel.split_at('items', '5')")
-		for id := 1; id <= 8; id++ {
+		for id := 1; id <= 12; id++ {
 			f.First.Run(fmt.Sprintf("INSERT INTO items VALUES (%[1]d, %[1]d, repeat('x', CASE WHEN %[1]d IN (2, 3) THEN 5000000 ELSE 1 END))", id))
 		}
 		// Only the region of the small rows is led by the slow store.
@@ -228,14 +228,14 @@ func TestPrefetchOfLargeRowsLeavesNoLock(t *testing.T) {
 		// The large rows exceed the memory of a prefetch while the grants of the small ones are on their way.
 		f.Network.SetDelay(func(source, destination string) time.Duration {
 			if source == slowStore && destination == "gateway-1" {
-				return 50 * time.Millisecond
+				return 200 * time.Millisecond
 			}
-			return 0
+			return time.Millisecond
 		})
-		upsert := f.First.Send("INSERT INTO items SELECT -i, i FROM generate_series(1, 8) i ON CONFLICT (code) DO UPDATE SET note = ''")
+		upsert := f.First.Send("INSERT INTO items SELECT -i, i FROM generate_series(1, 12) i ON CONFLICT (code) DO UPDATE SET note = ''")
 		require.Equal(t, harness.WaitingResult, upsert.GetResult())
 		f.Second.Run("SELECT FROM items FOR UPDATE NOWAIT; COMMIT")
-		time.Sleep(5 * time.Second)
-		require.Equal(t, "INSERT 0 8", upsert.GetResult())
+		time.Sleep(10 * time.Second)
+		require.Equal(t, "INSERT 0 12", upsert.GetResult())
 	})
 }
