@@ -7,6 +7,7 @@ import (
 	"runtime/metrics"
 	"time"
 
+	"tessel/internal/protocol"
 	"tessel/internal/timeutil"
 )
 
@@ -16,23 +17,36 @@ const (
 	garbageBytesPerGoroutine = 2 << 20
 	// maxGarbageBytes last a gateway with 8,000 transfers a second for a minute. Its collections then cover under half
 	// a percent of the time, and so stay out of a p99. See journal/scan-tail.md.
-	maxGarbageBytes       = 11 << 30
+	maxGarbageBytes = 11 << 30
+	// garbagePerLiveByte lets a meta leader with 150,000 regions collect about once a minute, instead of four times. Each
+	// collection marks millions of objects, and delays the timestamps of all statements for most of a second.
+	garbagePerLiveByte    = 12
 	heapGoalCheckInterval = time.Second
 )
 
-// chooseGCPercent returns the GOGC of a gateway. liveBytes includes the ballast. Garbage gets at most two thirds of limitBytes,
+// heapGoal gives the garbage of a gateway or meta node more memory than gcPercent does, once its collections have become long.
+type heapGoal struct {
+	role                     protocol.NodeRole
+	limitBytes, ballastBytes int64
+}
+
+// chooseGCPercent returns GOGC. liveBytes includes the ballast. Garbage gets at most two thirds of limitBytes,
 // unless gcPercent gives it more. The result has few values, because each change stops the world.
-func chooseGCPercent(limitBytes, liveBytes int64, goroutineCount int) int {
-	garbageBytes := min(int64(goroutineCount)*garbageBytesPerGoroutine, limitBytes/3*2, maxGarbageBytes)
+func (g heapGoal) chooseGCPercent(liveBytes int64, goroutineCount int) int {
+	garbageBytes := int64(goroutineCount) * garbageBytesPerGoroutine
+	if g.role == protocol.NodeRole_NODE_ROLE_META {
+		garbageBytes = (liveBytes - g.ballastBytes) * garbagePerLiveByte
+	}
+	garbageBytes = min(garbageBytes, g.limitBytes/3*2, maxGarbageBytes)
 	return max(int(garbageBytes/max(liveBytes, 1))*100, gcPercent)
 }
 
-// adjustHeapGoal applies chooseGCPercent until ctx ends.
-func adjustHeapGoal(ctx context.Context, limitBytes int64) {
+// run applies chooseGCPercent until ctx ends.
+func (g heapGoal) run(ctx context.Context) {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	for percent := gcPercent; timeutil.SleepUntilTick(ctx, heapGoalCheckInterval); {
 		metrics.Read(samples)
-		if chosen := chooseGCPercent(limitBytes, int64(samples[0].Value.Uint64()), runtime.NumGoroutine()); chosen != percent {
+		if chosen := g.chooseGCPercent(int64(samples[0].Value.Uint64()), runtime.NumGoroutine()); chosen != percent {
 			percent = chosen
 			debug.SetGCPercent(percent)
 		}

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"tessel/internal/protocol"
 )
 
 func TestHeapGoalGrowsOnlyWithConnectionsAndMemory(t *testing.T) {
@@ -18,6 +20,14 @@ func TestHeapGoalGrowsOnlyWithConnectionsAndMemory(t *testing.T) {
 		{limitMiB: 1 << 10, liveMiB: 80, goroutineCount: 150, expected: gcPercent},
 		{limitMiB: 1 << 10, liveMiB: 200, goroutineCount: 3000, expected: gcPercent},
 	} {
-		require.Equal(t, test.expected, chooseGCPercent(test.limitMiB<<20, test.liveMiB<<20, test.goroutineCount), "%+v", test)
+		goal := heapGoal{role: protocol.NodeRole_NODE_ROLE_GATEWAY, limitBytes: test.limitMiB << 20}
+		require.Equal(t, test.expected, goal.chooseGCPercent(test.liveMiB<<20, test.goroutineCount), "%+v", test)
+	}
+}
+
+func TestHeapGoalOfAMetaNodeGrowsOnlyWithItsRegions(t *testing.T) {
+	goal := heapGoal{role: protocol.NodeRole_NODE_ROLE_META, limitBytes: 4 << 30, ballastBytes: 32 << 20}
+	for liveMiB, expected := range map[int64]int{40: gcPercent, 300: 900, 1000: gcPercent} {
+		require.Equal(t, expected, goal.chooseGCPercent(liveMiB<<20, 5000), "%d MiB", liveMiB)
 	}
 }

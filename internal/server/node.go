@@ -216,12 +216,10 @@ func (n *node) limitHeap(ctx context.Context, cacheBytes int64) {
 				gcpacer.Run(ctx)
 				return nil
 			})
-			if n.description.Role == protocol.NodeRole_NODE_ROLE_GATEWAY {
-				n.tasks.Go(func() error {
-					adjustHeapGoal(ctx, n.config.MemoryLimit)
-					return nil
-				})
-			}
+			n.tasks.Go(func() error {
+				heapGoal{role: n.description.Role, limitBytes: n.config.MemoryLimit, ballastBytes: int64(len(ballast))}.run(ctx)
+				return nil
+			})
 		}
 		if os.Getenv("GOMEMLIMIT") == "" {
 			limiter := heapLimiter{limitBytes: n.config.MemoryLimit, maxHeapBytes: n.config.MemoryLimit - cacheBytes, ballastBytes: int64(len(ballast))}
