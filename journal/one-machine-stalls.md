@@ -52,3 +52,5 @@ At first a local cluster turned the pacer off with a variable (`7b31f124`). The 
 
 Five alternating runs of `scripts/compare-releases small` on 32 idle cores. The commit p99 was 29, 18, 18, 18 and 19 ms, against 30, 17, 397, 21 and 20 for 0.5.0. The first run on a new virtual machine was the slowest in each series.
 The last two rows of the first table remain. All of these are runs of 10 s, so they say little about a store with full memtables and regular collections.
+
+Three runs of `wide` at `9b71a5c1` had a scan p99 of 58, 51 and 43 ms, and a commit p99 of 49, 49 and 46. 0.5.0 was not run beside them; its earlier scans had 188, 63 and 169.

@@ -140,3 +140,10 @@ Five alternating runs of `scripts/compare-releases payments` on idle cores, with
 | --- | --- | --- |
 | Pipelined | 33.4, 34.0, 32.0, 33.0, 33.7 | 28.2, 30.3, 28.4, 29.3, 29.0 |
 | Statement by statement | 17.6, 16.9, 18.2, 18.7, 17.8 | 16.4, 15.5, 14.4, 17.8, 18.2 |
+
+With two gateways, in three alternating runs of 9 s at `9b71a5c1`. The host took 41 and 114 CPU seconds from the first pair.
+
+| Statement by statement, thousands a second | New | 0.5.0 |
+| --- | --- | --- |
+| 512 clients | 12.5, 15.9, 17.9 | 9.6, 15.6, 14.9 |
+| 1,024 clients | 17.8, 21.6, 23.1 | 13.7, 21.1, 22.8 |
