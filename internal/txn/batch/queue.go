@@ -140,7 +140,8 @@ func (q *Queue) run(ctx context.Context) {
 				admitted, grants := waiting.admit(q.takeArrivals(false), q.Router.Snapshot(), gatewayCount, lastStartTime)
 				if delay = max(time.Until(tick.GetNextStart(lastStartTime)), minFullTick); len(admitted) > 0 {
 					fullMemberCount = max(minFullMemberCount, fullMembersPerStore*len(grants))
-					q.batches.Go(func() { q.commitBatch(admitted, tick, grants) })
+					batchTick := tick // The next iteration can replace tick before the batch starts.
+					q.batches.Go(func() { q.commitBatch(admitted, batchTick, grants) })
 					continue
 				}
 			}
