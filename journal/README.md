@@ -20,6 +20,7 @@ One file for each key decision, with its options, figures and failures. An entry
 - [Rows that wait for outcomes](deferred-rows.md)
 - [Small regions share a segment](shared-segments.md)
 - [Scans during the partition of a zone](zone-partition.md)
+- [What the slowest scans wait for](scan-tail.md)
 
 ## Commits and locks
 
@@ -47,6 +48,11 @@ One file for each key decision, with its options, figures and failures. An entry
 - [The fixed costs of a write: threads, bytes and memory](write-cpu.md)
 - [The CPU time of gateways, load generators and ticks](gateway-cpu.md)
 - [Shared calls for row locks and point reads](shared-calls.md)
+- [Ticks in phase](aligned-ticks.md)
+- [Credits by the store's latency](credits-by-store-latency.md)
+- [Queues and collections of a gateway](gateway-queues.md)
+- [The stalls of commits on one machine](one-machine-stalls.md)
+- [Prefetching the reads and locks of pipelined writes](prefetched-writes.md)
 
 ## Storage
 
@@ -78,6 +84,7 @@ One file for each key decision, with its options, figures and failures. An entry
 - [The load of the meta leader in a fleet](meta-leader-load.md)
 - [Failover within 1.5 s, every time](failover.md), and [what remains of its tail](failover-tail.md)
 - [Placement by load](load-placement.md)
+- [Placement by measured CPU time](shedding.md)
 - [Multi-Raft: what runs per node instead of per region](multi-raft.md)
 - [Old disks: proofs instead of a timeout](old-disks.md)
 - [One clock](one-clock.md)
@@ -102,6 +109,7 @@ One file for each key decision, with its options, figures and failures. An entry
 - [Schemas, owners and temporary tables](schemas.md)
 - [Credentials and privileges](security.md)
 - [The order of side effects](side-effect-order.md)
+- [Speculative plans: lookups that no statistic can justify](speculative-plans.md)
 - [Column statistics](statistics.md)
 - [Definitions stored as SQL text, and failed schema changes](stored-sql.md)
 - [Zones, templates, regular expressions and char(n)](text-semantics.md)
@@ -114,6 +122,7 @@ One file for each key decision, with its options, figures and failures. An entry
 - [What the fixes of 0.2.2 cost](figures-of-0.2.2.md)
 - [The figures of release 0.4.0](figures-of-0.4.0.md)
 - [The fleet profile on real machines](fleet-runs.md)
+- [Where the time goes on many machines](where-the-time-goes.md)
 - [The new write path on one machine](one-machine-runs.md)
 - [Ninety one-core machines, and the run on a thousand that did not happen](small-machines.md)
 - [150,000 regions on one machine](wide-profile.md)

@@ -17,7 +17,6 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K294](K294.md) | A node exits when a disk write fails | partly fixed |
 | [K361](K361.md) | A lock outlives its bound while stores that have just started lead its region | open |
 | [K622](K622.md) | A saturated triple of small machines stops most commits | partly fixed |
-| [K631](K631.md) | A gateway that lacks CPU time gets too few credits | open |
 | [K1041](K1041.md) | The repair after the loss of a zone stops the cluster | partly fixed |
 | [K1044](K1044.md) | Commits of 16 to 512 KiB have no flow control | open |
 | [K1045](K1045.md) | A returning store exceeds its memory limit while it catches up | open |
@@ -25,7 +24,7 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K1049](K1049.md) | Waits outside the deadlock search | open |
 | [K1054](K1054.md) | A decommission keeps choosing an unreachable leader | open |
 | [K1055](K1055.md) | Dumps do not restore | open |
-| [K1059](K1059.md) | False deadlocks and waits of upserts on unique indexes | open |
+| [K1059](K1059.md) | False deadlocks and waits of upserts on unique indexes | partly fixed |
 | [K1060](K1060.md) | False 40001 or 23505 | partly fixed |
 | [K1063](K1063.md) | Monitoring names the wrong holder of an advisory or table lock | open |
 | [K1064](K1064.md) | The console misses the slowest statement, and cuts off texts | open |
@@ -35,7 +34,8 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K1128](K1128.md) | An expiry beside a default partition fails the writers that have read it | open |
 | [K1140](K1140.md) | A key that is converted while its publication is missing doubles a subscriber's rows | open |
 | [K1142](K1142.md) | A subscriber that fills a column of a table without a key itself keeps other values | open |
-| [K1171](K1171.md) | Commits stall for 200 to 450 ms now and then on one machine | open |
+| [K1264](K1264.md) | The history workload beside the full load slows all commits | open |
+| [K1265](K1265.md) | An overload commits less than the capacity | open |
 
 ## Closed
 
@@ -512,3 +512,19 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K1191](K1191.md) | A pending insert gets the later default of a new column | fixed |
 | [K1192](K1192.md) | Harmless administration of the publisher stops a subscription | fixed |
 | [K1193](K1193.md) | A subscription misses a renamed label of an enum | fixed |
+| [K631](K631.md) | A gateway that lacks CPU time gets too few credits | fixed |
+| [K1171](K1171.md) | Commits stall for 200 to 450 ms now and then on one machine | fixed |
+| [K1200](K1200.md) | The nodes of a local cluster collect garbage together and saturate its cores | fixed |
+| [K1210](K1210.md) | An upsert of many rows by a unique index takes quadratic time | fixed |
+| [K1211](K1211.md) | A prefetch of large rows leaks row locks, and their deadlock is never detected | fixed |
+| [K1212](K1212.md) | A join on an OR fails with 53200 instead of spilling | fixed |
+| [K1230](K1230.md) | Slow gateways double the requests to all stores | fixed |
+| [K1240](K1240.md) | The move of a large region from a saturated triple does not end | fixed for growing ends and filled regions |
+| [K1241](K1241.md) | A saturated machine gives its leaders to a partner that they saturate | fixed |
+| [K1242](K1242.md) | A forced move keeps its leader on a machine that has given up its triple | fixed |
+| [K1243](K1243.md) | Balancing by count saturates a busy small machine | fixed |
+| [K1250](K1250.md) | A slow load generator opens thousands of connections at its first stall | fixed |
+| [K1260](K1260.md) | A split leaves keys without a route for over half a second | fixed |
+| [K1261](K1261.md) | The first scan after a rebuild indexes the overlay while all others wait | fixed |
+| [K1262](K1262.md) | A store panics when it ingests two files with versions of one row | fixed |
+| [K1263](K1263.md) | A starting batch reads its tick while the queue replaces it | fixed |
