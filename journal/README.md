@@ -121,6 +121,7 @@ One file for each key decision, with its options, figures and failures. An entry
 - [The figures of release 0.1.0](figures-of-0.1.0.md)
 - [What the fixes of 0.2.2 cost](figures-of-0.2.2.md)
 - [The figures of release 0.4.0](figures-of-0.4.0.md)
+- [The figures of release 0.5.0](figures-of-0.5.0.md)
 - [The fleet profile on real machines](fleet-runs.md)
 - [Where the time goes on many machines](where-the-time-goes.md)
 - [The new write path on one machine](one-machine-runs.md)

@@ -4,7 +4,7 @@
 
 On 32 cores, payments sent statement by statement reached 12,000 a second (target 18,000), pipelined ones 23,000 (25,000), and a lock storm was slower than in release 0.1.0.
 Unless a line says otherwise, each figure here is **one run** of about 7 s on 32 cores with six stores, and the stores' write path changed between some of them. Runs in which the host
-took more than a few CPU seconds from the machine are left out or marked. [Performance](../docs/performance.md#payments) has the repeated runs. `PROFILE_DIRECTORY` makes the scripts save the profiles.
+took more than a few CPU seconds from the machine are left out or marked. [The figures of 0.5.0](figures-of-0.5.0.md#payments) have the repeated runs. `PROFILE_DIRECTORY` makes the scripts save the profiles.
 
 ## Statement by statement
 

@@ -62,7 +62,7 @@ With the history workload, the loss of a zone at 18,000 transfers/s on these 90 
 
 ## On 483 and 471 machines
 
-A cluster of 1,000 machines was not available. [Performance](../docs/performance.md#many-machines) has the runs on half as many. On the 483 one-core machines, the median one was 32% busy and the busiest 64%, with 4 machine seconds without idle time in 3 minutes.
+A cluster of 1,000 machines was not available. [The figures of 0.5.0](figures-of-0.5.0.md#many-machines) have the runs on half as many. On the 483 one-core machines, the median one was 32% busy and the busiest 64%, with 4 machine seconds without idle time in 3 minutes.
 The tail has moved to the gateways. Of 26 scans over 220 ms, [11 lost most time between a gateway and an owner](deferred-rows.md), and 8 came from one gateway of 12.
 
 ## What remains

@@ -17,5 +17,5 @@ Status: partly fixed
 
   The host took time from the first run with 12 receivers. Testing of 0.4.0 had recorded 865 to 1,600 commits a second and over 139,000 errors in the same setup.
 - **Still open:** The moves take the surviving cores from 50% to about 90%, where the worst second of a window has a scan p99 of 200 to 940 ms, against 50 to 120 before the loss. The target is three times.
-  Regions at most risk do not go first, catch-up has no budget (K1045), and none of this has run on separate machines.
+  Regions at most risk do not go first, catch-up has no budget (K1045), and the repair has not run on separate machines. [At the full load](../where-the-time-goes.md#faults-and-overload), the loss and return of a zone left 12% of the transfers without a connection, without any repair.
 - **Test:** `TestRepairOfALostZoneKeepsPeersBoundedAndStoresEven` in `internal/meta/placement`. The latency has no test.

@@ -1,6 +1,6 @@
 # K1059: False deadlocks and waits of upserts on unique indexes
 
-Status: open; the deadlock is fixed
+Status: partly fixed
 
 - **Found by:** independent testing of 0.4.0.
 - **Symptom:** Two upserts that write their rows in the same order fail with 40P01 if the arbiter is a unique index. An open reference to a unique column makes upserts of its parent wait.
