@@ -36,6 +36,7 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K1142](K1142.md) | A subscriber that fills a column of a table without a key itself keeps other values | open |
 | [K1264](K1264.md) | The history workload beside the full load slows all commits | open |
 | [K1265](K1265.md) | An overload commits less than the capacity | open |
+| [K1266](K1266.md) | An unselective range on an indexed expression costs more than without the index | partly fixed |
 
 ## Closed
 
