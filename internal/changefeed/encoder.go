@@ -3,11 +3,13 @@ package changefeed
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"tessel/internal/expr"
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
 	"tessel/internal/sql/catalog"
+	"tessel/internal/sqlerror"
 	"tessel/internal/types"
 )
 
@@ -74,7 +76,9 @@ func (e *changeEncoder) encodeChange(commitTS protocol.Timestamp, action catalog
 func (e *changeEncoder) encodeFilledColumns(stored storedRow) error {
 	from := stored.from
 	row, err := e.decodeSelectedRow(stored, catalog.PublishUpdate|catalog.PublishDelete)
-	if row == nil || !slices.ContainsFunc(from.filledOrdinals, func(ordinal int) bool { return !row[ordinal].IsNull() }) {
+	if row == nil {
+		return err
+	} else if err := e.checkColumnsUnfilled(from); err != nil || !slices.ContainsFunc(from.filledOrdinals, func(ordinal int) bool { return !row[ordinal].IsNull() }) {
 		return err
 	}
 	previous := slices.Clone(row)
@@ -83,6 +87,21 @@ func (e *changeEncoder) encodeFilledColumns(stored storedRow) error {
 	}
 	e.addRecord(record{commitTS: e.throughTS, tableIndex: e.getTableIndex(from.target)}, from, updatePhase, previous, row)
 	return e.flushIfLarge()
+}
+
+// checkColumnsUnfilled fails if the subscriber finds the rows of from by a filled column that it has not declared to be NULL.
+// No message but a truncation reaches a row in which it has put a value of its own, and it would skip the others silently.
+func (w *window) checkColumnsUnfilled(from *source) error {
+	for _, ordinal := range from.filledOrdinals {
+		tableName, columnName := from.target.FormatName(), from.target.Table.Columns[ordinal].Name
+		name := tableName + "." + columnName
+		if from.target.isIdentity(ordinal) && !strings.Contains(","+w.unfilledColumns+",", ","+name+",") {
+			return sqlerror.New(sqlerror.ObjectNotInPrerequisiteState, "a subscriber finds the rows of table %q by its column %q, which has got values that it cannot compute", tableName, columnName).
+				WithHint("Make that column NULL in each row that the subscriber has of this table, and connect with tessel.unfilled_columns = '%s'. The stream then sends the values.",
+					strings.TrimPrefix(w.unfilledColumns+","+name, ","))
+		}
+	}
+	return nil
 }
 
 // encodeUpdate also adds the two parts of an update that may have to be split.

@@ -8,6 +8,7 @@ import (
 	"tessel/internal/keys"
 	"tessel/internal/schema"
 	"tessel/internal/sql/catalog"
+	"tessel/internal/sqlerror"
 )
 
 // readPlan tells what a window reads of each source.
@@ -16,6 +17,10 @@ type readPlan struct {
 	// filled gives an update of source.filledOrdinals for each row after it.
 	changed, deleted, inserted, filled sourceMap
 	comparisons                        []comparison
+	// keylessTargets has the copies of tables that send whole previous rows, because the subscriber lacks the values of their new key.
+	keylessTargets []*table
+	// err, if set, tells why no messages can describe the commit.
+	err error
 }
 
 func newReadPlan() *readPlan {
@@ -125,7 +130,7 @@ func (c *catalogChange) isSentAsTruncation(target *table) bool {
 		return len(versions) > 1
 	}
 	losesIdentity := publication.ListKeyIDs(before.Table) == nil ||
-		slices.ContainsFunc(versions, isKeyConverted) ||
+		slices.ContainsFunc(versions, isKeyConverted) || slices.ContainsFunc(versions, isConversionMixed) ||
 		slices.ContainsFunc(publication.ListKeyIDs(last.Table), func(id schema.ColumnID) bool { return before.Table.FindColumnByID(id) < 0 })
 	return losesIdentity && target.publishes(catalog.PublishInsert|catalog.PublishDelete) && !target.hasCondition() &&
 		!slices.ContainsFunc(c.next.ListForeignKeys(target.ID), func(key *catalog.ForeignKey) bool { return key.Parent.ID == target.ID })
@@ -143,6 +148,9 @@ func planTable(plan *readPlan, versions []catalog.RetiredTable, from, to *source
 	isRewrittenUnderSameKey := !isTruncated && len(versions) > 1 && !isConverted && deleted != from && publication.ListKeyIDs(to.Table) != nil
 	deletesTruncatedRows := isTruncated && canDelete && to.target.publishes(catalog.PublishTruncate)
 	switch {
+	case from != nil && slices.ContainsFunc(versions, isConversionMixed):
+		plan.err = sqlerror.New(sqlerror.ObjectNotInPrerequisiteState, "a transaction has converted the key of table %q before it was published and before any slot existed",
+			to.target.FormatName()).WithHint(copyAgainHint)
 	case deletesTruncatedRows && !isConverted, isRewrittenUnderSameKey && canDelete && to.target.publishes(catalog.PublishInsert):
 		plan.deleted.add(deleted)
 		plan.inserted.add(to.withStored(last, 0))
@@ -157,12 +165,19 @@ func planTable(plan *readPlan, versions []catalog.RetiredTable, from, to *source
 
 func isKeyConverted(version catalog.RetiredTable) bool { return version.IsKeyConverted }
 
+func isConversionMixed(version catalog.RetiredTable) bool { return version.IsConversionMixed }
+
 // planSteps plans the writes between the conversions of a key. A subscriber converts its keys itself, as it must for PostgreSQL.
-// It cannot repeat a volatile default, so the values of those precede the next writes.
+// It cannot repeat a volatile expression, so the values of those precede the next writes.
 func planSteps(plan *readPlan, versions []catalog.RetiredTable, from, to *source) {
 	// Until the last conversion of the key, the updates of another rewrite would have keys that the subscriber has converted already.
 	isOmitted := func(i int) bool {
 		return versions[i].IsKeyConverted || versions[i+1].IsUnwritten && slices.ContainsFunc(versions[i+1:], isKeyConverted)
+	}
+	if slices.ContainsFunc(versions, func(version catalog.RetiredTable) bool { return fillsKey(version, to) }) {
+		to = new(*to)
+		to.target = new(*to.target)
+		to.target.identityOrdinals, plan.keylessTargets = nil, append(plan.keylessTargets, to.target)
 	}
 	var filledIDs []schema.ColumnID
 	for start := 0; start < len(versions); {
@@ -196,16 +211,19 @@ func planSteps(plan *readPlan, versions []catalog.RetiredTable, from, to *source
 	}
 }
 
-// planFilledColumns plans an update from NULL for the columns of rewritten with filledIDs. Unlike a delete and an insert, it cannot
-// double a row at a subscriber that has filled them itself. No update finds a row by a key that was NULL.
+// fillsKey reports whether the rewrite of version has filled a column of the key of to.
+func fillsKey(version catalog.RetiredTable, to *source) bool {
+	return slices.ContainsFunc(to.target.identityOrdinals, func(ordinal int) bool { return slices.Contains(version.FilledColumnIDs, to.Table.Columns[ordinal].ID) })
+}
+
+// planFilledColumns plans an update from NULL for the columns of rewritten with filledIDs.
 func planFilledColumns(plan *readPlan, rewritten *source, filledIDs []schema.ColumnID) {
-	isFilled := func(ordinal int) bool { return slices.Contains(filledIDs, rewritten.Table.Columns[ordinal].ID) }
 	for _, ordinal := range rewritten.target.ordinals {
-		if isFilled(ordinal) {
+		if slices.Contains(filledIDs, rewritten.Table.Columns[ordinal].ID) {
 			rewritten.filledOrdinals = append(rewritten.filledOrdinals, ordinal)
 		}
 	}
-	if len(rewritten.filledOrdinals) > 0 && !slices.ContainsFunc(rewritten.target.identityOrdinals, isFilled) {
+	if len(rewritten.filledOrdinals) > 0 {
 		plan.filled.add(rewritten)
 	}
 }

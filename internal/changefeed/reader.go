@@ -78,7 +78,7 @@ func (r *windowReader) readWindow(ctx context.Context, now protocol.Timestamp) (
 	for throughTS := min(now, r.positionTS.Add(r.length)); ; {
 		w := &window{
 			afterTS: r.positionTS, throughTS: throughTS, format: valueFormat{isBinary: r.options.IsBinary, zone: r.TimeZone},
-			pool: r.Memory, spillDirectory: r.SpillDirectory, maxMemoryBytes: maxMemoryBytes,
+			pool: r.Memory, spillDirectory: r.SpillDirectory, maxMemoryBytes: maxMemoryBytes, unfilledColumns: r.UnfilledColumns,
 		}
 		err := r.cutAtCatalogChange(ctx, w)
 		if err == nil {

@@ -46,6 +46,8 @@ type Config struct {
 	SpillDirectory *spill.Directory
 	Slots          *slot.Holder
 	TimeZone       *time.Location
+	// UnfilledColumns is a comma-separated list of table.column: those that the client has left NULL for the values of a rewrite.
+	UnfilledColumns string
 	// CheckPrivileges precedes each window.
 	CheckPrivileges func(context.Context) error
 }

@@ -21,12 +21,14 @@ type window struct {
 	snapshot  *catalog.Snapshot
 	selection *selection
 	format    valueFormat
+	// unfilledColumns is that of Config.
+	unfilledColumns string
 	// pool, spillDirectory and maxMemoryBytes are those of each of its sorters.
 	pool           *admission.MemoryPool
 	spillDirectory *spill.Directory
 	maxMemoryBytes int64
 
-	// tables has those of selection, and after a change of the catalog also the previous ones. truncated is a part of it.
+	// tables has those of selection, and after a change of the catalog also the previous ones and each readPlan.keylessTargets. truncated is a part of it.
 	tables, truncated []*table
 	sorter            *sorter
 	uniqueKeys        uniqueKeyTracker
@@ -87,6 +89,13 @@ func (w *window) readRetiredTables(ctx context.Context, stores changeReader) (ma
 }
 
 func (w *window) readPlan(ctx context.Context, stores changeReader, plan *readPlan) error {
+	if plan.err != nil {
+		return plan.err
+	}
+	for _, target := range plan.keylessTargets {
+		target.index, target.relationMessage = len(w.tables), encodeRelation(w.snapshot, target)
+		w.tables = append(w.tables, target)
+	}
 	readSources := func(sources sourceMap, afterTS, throughTS protocol.Timestamp, isDeleted bool) error {
 		spans := make([]keys.Span, 0, len(sources))
 		for prefix := range sources {

@@ -14,5 +14,5 @@ Status: fixed
   It also showed that an earlier rewrite of the same transaction was sent as updates under the old keys. The record now tells whether a copy was written at all, and the feed leaves out one that was not.
 - **Cost:** A conversion of the key of a published table copies it twice, unless the commit directly follows the statement. A comparison sorts both sides in temporary files. Neither was timed.
   A backlog of a million inserts took 4.75 to 5.15 s, against 4.81 to 5.04 s before, and 1.0 to 1.3 s of the gateway's CPU time, against 0.9 to 1.0 s (three runs each, on a busy machine).
-- **Limit:** A conversion while the table is in no publication may not be recorded ([K1140](K1140.md)). Leaving out the values of a volatile default was wrong ([K1141](K1141.md)).
+- **Limit:** A conversion while the table was in no publication was not recorded ([K1140](K1140.md)). Leaving out the values of a volatile default was wrong ([K1141](K1141.md)).
 - **Test:** `TestCommitIsTheDifferenceOfEachTablesRows` and `TestRandomChangesKeepASubscriberEqual` in `internal/integration/changefeed`. All 12 seeds of the latter fail with the previous feed.

@@ -128,15 +128,13 @@ func (g *changeGenerator) write(table *generatedTable, day int) {
 
 func (g *changeGenerator) changeSchema(table *generatedTable) {
 	name, choice := table.name, g.IntN(6)
-	// A transaction describes its conversions of a key only for the tables that are published at that time.
-	canConvert := g.hasPublication || table.hasKey && choice != 2
 	switch {
 	case choice == 0:
 		amountName := fmt.Sprint("amount_", g.takeNumber())
 		g.add("ALTER TABLE %s RENAME %s TO %s", name, table.amountName, amountName)
 		table.amountName = amountName
 		g.commit.migrations = append(g.commit.migrations, func(tables map[string]*modelTable) { tables[name].amountName = amountName })
-	case (choice == 1 || choice == 2) && canConvert && !table.isWritten && !table.hasTextAmount:
+	case (choice == 1 || choice == 2) && !table.isWritten && !table.hasTextAmount:
 		column, modelColumn := table.amountName, "amount"
 		if choice == 2 {
 			column, modelColumn = "id", "id"
@@ -148,11 +146,11 @@ func (g *changeGenerator) changeSchema(table *generatedTable) {
 				row[modelColumn] = strconv.Itoa(value + conversionOffset)
 			}
 		})
-	case choice == 3 && canConvert:
+	case choice == 3:
 		table.hasTextAmount = !table.hasTextAmount
 		g.add("ALTER TABLE %s ALTER %s TYPE %s USING %[2]s::%[3]s", name, table.amountName, map[bool]string{false: "int", true: "text"}[table.hasTextAmount])
 		g.commit.allowsEarlierName[name] = g.commit.allowsEarlierName[name] || !table.hasKey && table.isWritten
-	case choice == 4 && g.hasPublication:
+	case choice == 4:
 		g.add("ALTER TABLE %s ALTER id TYPE int USING id + 0", name)
 		g.commit.allowsEarlierName[name] = g.commit.allowsEarlierName[name] || table.isWritten
 	case choice == 5 && g.hasDeletes:

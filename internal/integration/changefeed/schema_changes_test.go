@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tessel/internal/integration/harness"
-	"tessel/internal/knownbug"
 	"tessel/internal/sqlerror"
 )
 
@@ -16,6 +15,13 @@ const partitionedSchema = `CREATE TABLE events (day int NOT NULL, amount int%s) 
 	CREATE TABLE spare (amount int, day int NOT NULL); INSERT INTO spare VALUES (0, 10);
 	CREATE TABLE archive (day int NOT NULL, amount int%[1]s) PARTITION BY RANGE (day);
 	CREATE PUBLICATION ledger FOR TABLE events, archive, accounts WITH (publish_via_partition_root)`
+
+func startWithUnfilledColumns(f harness.Fixture, names string) consumer {
+	c := openConsumer(f, "gateway-2")
+	c.run(fmt.Sprintf("SET tessel.unfilled_columns = '%s'", names))
+	require.NoError(c.t, c.Start(c.t.Context(), "warehouse", 0, "ledger"))
+	return c
+}
 
 func TestCommitIsTheDifferenceOfEachTablesRows(t *testing.T) {
 	const key, convert = ", PRIMARY KEY (day)", "ALTER TABLE events ALTER amount TYPE numeric(6, 1) USING amount / 100.0"
@@ -41,13 +47,16 @@ func TestCommitIsTheDifferenceOfEachTablesRows(t *testing.T) {
 		"convert and write no key": {"", convert + "; UPDATE events SET amount = 7 WHERE day = 1; INSERT INTO events VALUES (3, 3)", []string{"Insert events 3|3.0; Update events old 1|1.0 1|7.0"}},
 		"add a serial without a key": {"", "DELETE FROM events; INSERT INTO events VALUES (3, 3); ALTER TABLE events ADD number serial",
 			[]string{"Delete events old 1|100; Delete events old 2|200; Insert events 3|3; Update events old 3|3|NULL 3|3|1"}},
+		"add a serial key": {"", "ALTER TABLE events ADD number serial, ADD PRIMARY KEY (day, number); DELETE FROM events WHERE day = 2",
+			[]string{"Delete events old 2|200|2; Update events old 1|100|NULL 1|100|1; Update events old 2|200|NULL 2|200|2"}},
 		"fill with NULL":             {"", "ALTER TABLE events ADD number int DEFAULT CASE WHEN random() > 2 THEN 1 END", nil},
 		"fill an unpublished column": {"", "ALTER PUBLICATION ledger SET TABLE events (day, amount); ALTER TABLE events ADD number serial", nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
 				f.First.Run(fmt.Sprintf(partitionedSchema, test.key))
-				c := startConsumer(f, "ledger")
+				f.First.Run(createSlotSQL)
+				c := startWithUnfilledColumns(f, "events.number")
 				f.First.Run(test.sql)
 				c.requireTransactions(test.expected...)
 			})
@@ -87,9 +96,6 @@ func TestUpdatesWithoutDeletesReleaseUniqueValuesFirst(t *testing.T) {
 }
 
 func TestConversionWhileAPublicationIsMissingIsOmitted(t *testing.T) {
-	if knownbug.ExpectFailure(t, "K1140", "Delete events old 1") {
-		return
-	}
 	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
 		for _, sql := range []string{
 			fmt.Sprintf(partitionedSchema, ""), createSlotSQL, "DROP PUBLICATION ledger",
@@ -102,4 +108,39 @@ func TestConversionWhileAPublicationIsMissingIsOmitted(t *testing.T) {
 		require.NoError(t, c.Start(t.Context(), "warehouse", 0, "ledger"))
 		c.requireTransactions("Insert events 3|3")
 	})
+}
+
+// The slot begins between the conversion and its commit.
+func TestConversionBeforeAnySlotAndPublicationEndsTheStream(t *testing.T) {
+	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
+		f.First.Run(fmt.Sprintf(partitionedSchema, "") + "; DROP PUBLICATION ledger")
+		f.First.Run("BEGIN; ALTER TABLE events ALTER amount TYPE int USING amount / 100; INSERT INTO events VALUES (3, 3)")
+		f.Second.Run(createSlotSQL)
+		f.First.Run("COMMIT")
+		f.First.Run("CREATE PUBLICATION ledger FOR TABLE events WITH (publish_via_partition_root)")
+		c := openConsumer(f, "gateway-2")
+		require.NoError(t, c.Start(t.Context(), "warehouse", 0, "ledger"))
+		c.requireEnd(sqlerror.ObjectNotInPrerequisiteState)
+	})
+}
+
+func TestVolatileValuesOfAnIdentityEndTheStreamUntilTheyAreDeclared(t *testing.T) {
+	for columnName, sql := range map[string]string{
+		"token":  "ALTER TABLE events ADD token uuid DEFAULT gen_random_uuid()",
+		"amount": "ALTER TABLE events ALTER amount TYPE uuid USING gen_random_uuid()",
+		"number": "ALTER TABLE events ADD number serial, ADD PRIMARY KEY (day, number)",
+	} {
+		t.Run(columnName, func(t *testing.T) {
+			harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
+				f.First.Run(fmt.Sprintf(partitionedSchema, ""))
+				c := startConsumer(f, "ledger")
+				f.First.Run(sql)
+				c.requireEnd(sqlerror.ObjectNotInPrerequisiteState)
+				f.WaitUntil("the slot is released", func() bool { return f.First.Run("SELECT active FROM pg_replication_slots") == "f" })
+				transactions, _ := startWithUnfilledColumns(f, "archive.token,events."+columnName).receiveAll()
+				require.Len(t, transactions, 1)
+				require.Regexp(t, `^\[(Update events old \S+\|NULL \S+ ?){2}\]$`, fmt.Sprint(transactions[0].Changes))
+			})
+		})
+	}
 }

@@ -12,23 +12,27 @@ type RetiredTable struct {
 	// IsKeyConverted is set if the rewrite has changed the values by which a subscriber finds a row. The transaction has then
 	// not written the next prefix: that has exactly the converted rows.
 	IsKeyConverted bool
+	// IsConversionMixed replaces IsKeyConverted if the next prefix may also have later writes of the transaction.
+	IsConversionMixed bool
 	// IsUnwritten is set if the prefix is known to have exactly the result of an earlier rewrite in the transaction.
 	IsUnwritten bool
-	// FilledColumnIDs has the new columns that the rewrite has filled from a volatile default, which a subscriber cannot repeat.
+	// FilledColumnIDs has the columns that the rewrite has filled from a volatile default or USING, which a subscriber cannot repeat.
 	FilledColumnIDs []schema.ColumnID
 }
 
 // retirementRecord is the value in droppedTableID for the rows of a table. Earlier releases have written empty ones.
 type retirementRecord struct {
-	Definition      []byte
-	IsKeyConverted  bool              `cbor:",omitempty"`
-	IsUnwritten     bool              `cbor:",omitempty"`
-	FilledColumnIDs []schema.ColumnID `cbor:",omitempty"`
+	Definition        []byte
+	IsKeyConverted    bool              `cbor:",omitempty"`
+	IsUnwritten       bool              `cbor:",omitempty"`
+	FilledColumnIDs   []schema.ColumnID `cbor:",omitempty"`
+	IsConversionMixed bool              `cbor:",omitempty"`
 }
 
 // RetireTable schedules the deletion of the table's rows. A later call for the same prefix replaces the description.
 func (e *Editor) RetireTable(table RetiredTable) error {
-	return writeValue(e.transaction, newSystemKey(droppedTableID, table.Table.ID), retirementRecord{[]byte(table.encoded), table.IsKeyConverted, table.IsUnwritten, table.FilledColumnIDs})
+	record := retirementRecord{[]byte(table.encoded), table.IsKeyConverted, table.IsUnwritten, table.FilledColumnIDs, table.IsConversionMixed}
+	return writeValue(e.transaction, newSystemKey(droppedTableID, table.Table.ID), record)
 }
 
 // GetRetirementSpan returns the keys whose values DecodeRetiredTable takes. Those of one table ascend in the order of its statements,
@@ -44,5 +48,6 @@ func DecodeRetiredTable(value []byte) (table RetiredTable, err error) {
 		}
 	}
 	table.IsKeyConverted, table.IsUnwritten, table.FilledColumnIDs = record.IsKeyConverted, record.IsUnwritten, record.FilledColumnIDs
+	table.IsConversionMixed = record.IsConversionMixed
 	return table, err
 }

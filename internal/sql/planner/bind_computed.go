@@ -95,12 +95,12 @@ func (c ComputedValues) ReadsColumn(ordinal int) bool {
 }
 
 // CheckConversion fails unless node, the USING of a change of type, yields one value from a row of table alone.
-func CheckConversion(catalog Catalog, table *schema.Table, node *pg.Node) error {
-	_, err := runBinder(catalog, "", nil, func(b *binder) *expr.Expr {
+func CheckConversion(catalog Catalog, table *schema.Table, node *pg.Node) (isVolatile bool, err error) {
+	conversion, err := runBinder(catalog, "", nil, func(b *binder) *expr.Expr {
 		s, _ := b.builder.enterRowScope(table, "transform expressions")
 		return rejectParameters(b.bindExpression(s, node))
 	})
-	return err
+	return err == nil && conversion.IsVolatile(), err
 }
 
 // bindRowExpression returns node as an expression over a row of table.

@@ -119,7 +119,7 @@ func (s Sender) runCommand(ctx context.Context, command any, serve func(context.
 		}
 		stream, err := changefeed.Open(ctx, changefeed.Config{
 			Meta: config.Meta, Router: config.Router, Catalog: config.Catalog, Memory: config.Memory, SpillDirectory: config.SpillDirectory,
-			Slots: &session.slots, TimeZone: session.settings.TimeZone, CheckPrivileges: s.checkPrivileges,
+			Slots: &session.slots, TimeZone: session.settings.TimeZone, UnfilledColumns: session.settings.UnfilledColumns, CheckPrivileges: s.checkPrivileges,
 		}, command)
 		if err != nil {
 			return CommandResult{}, err

@@ -2,7 +2,9 @@ package session
 
 import (
 	"slices"
+	"sync"
 
+	"tessel/internal/changefeed/slot"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/parser"
 	"tessel/internal/sql/session/ddl"
@@ -39,10 +41,14 @@ func (x *execution) rewriteTables(earlier *catalog.Snapshot, rewrites []ddl.Rewr
 // retireRewrittenTables ends a statement with rewrites. It runs those that a change feed needs in addition.
 func (x *execution) retireRewrittenTables(command string, rewrites []ddl.Rewrite) error {
 	earlier, isCommitNext := x.snapshot, x.isLast && x.isFinal && x.session.transaction.getState() == sqltxn.Implicit
+	hasSlot := sync.OnceValues(func() (bool, error) {
+		slots, _, err := slot.List(x.ctx, x.session.engine.config.Meta)
+		return len(slots) > 0, err
+	})
 	var executor *ddl.Executor
 	err := x.editCatalogUnchecked(command, func(editor *catalog.Editor) error {
 		executor = x.newDDLExecutor(x.ctx, editor)
-		return executor.RetireRewrittenTables(x.ctx, rewrites, x.session.transaction.unwrittenCopies, isCommitNext)
+		return executor.RetireRewrittenTables(x.ctx, rewrites, x.session.transaction.unwrittenCopies, isCommitNext, hasSlot)
 	})
 	if err != nil {
 		return err

@@ -65,8 +65,10 @@ func (b *tableBuilder) changeColumnType(name string, definition *pg.ColumnDef) e
 		b.revalidateForeignKeys(next.ID)
 	}
 	if conversion != nil {
-		if err := planner.CheckConversion(b.Catalog, b.rowChange.previous, conversion); err != nil {
+		if isVolatile, err := planner.CheckConversion(b.Catalog, b.rowChange.previous, conversion); err != nil {
 			return err
+		} else if isVolatile {
+			b.rowChange.filledIDs = append(b.rowChange.filledIDs, next.ID)
 		}
 	}
 	if (conversion == nil || isPlainConversion(conversion, name, definition.TypeName)) && isWidening(previous.Type, next.Type) &&

@@ -15,15 +15,27 @@ import (
 // RetireRewrittenTables follows the rewrites of a statement, and describes them for change feeds. A feed cannot tell the
 // transaction's later writes from the conversion of a key. So unless the commit is next, it adds a second Rewrite of such a table,
 // which leaves the converted rows unchanged under the prefix of the first. unwrittenCopies has the tables that only a rewrite has written.
-func (e *Executor) RetireRewrittenTables(ctx context.Context, rewrites []Rewrite, unwrittenCopies []*catalog.Relation, isCommitNext bool) error {
+//
+// A slot may later follow a publication that does not exist yet, so hasSlot counts like the publication of every table.
+func (e *Executor) RetireRewrittenTables(
+	ctx context.Context, rewrites []Rewrite, unwrittenCopies []*catalog.Relation, isCommitNext bool, hasSlot func() (bool, error),
+) (err error) {
 	isPublished := publication.FindPublishedTables(e.Editor.Snapshot())
 	for _, rewrite := range rewrites {
 		current := e.Editor.Snapshot().LookupID(rewrite.Previous.ID)
-		isKeyConverted := (isCommitNext || isPublished[current.ID] || isPublished[current.GetParentID()]) &&
-			(rewrite.convertsKeyOf(rewrite.Previous.Table, current.Table) || rewrite.convertsKeyOf(current.Table, current.Table))
+		convertsKey := rewrite.convertsKeyOf(rewrite.Previous.Table, current.Table) || rewrite.convertsKeyOf(current.Table, current.Table)
+		isSeparated := isCommitNext || isPublished[current.ID] || isPublished[current.GetParentID()]
+		if convertsKey && !isSeparated {
+			if isSeparated, err = hasSlot(); err != nil {
+				return err
+			}
+		}
 		isUnwritten := slices.ContainsFunc(unwrittenCopies, func(table *catalog.Relation) bool { return table.Table.ID == rewrite.Previous.Table.ID })
-		err := e.Editor.RetireTable(catalog.RetiredTable{Relation: rewrite.Previous, IsKeyConverted: isKeyConverted, IsUnwritten: isUnwritten, FilledColumnIDs: rewrite.filledIDs})
-		if err == nil && isKeyConverted && !isCommitNext {
+		err = e.Editor.RetireTable(catalog.RetiredTable{
+			Relation: rewrite.Previous, IsKeyConverted: convertsKey && isSeparated, IsConversionMixed: convertsKey && !isSeparated,
+			IsUnwritten: isUnwritten, FilledColumnIDs: rewrite.filledIDs,
+		})
+		if err == nil && convertsKey && isSeparated && !isCommitNext {
 			err = e.copyTable(ctx, current)
 		}
 		if err != nil {

@@ -112,6 +112,7 @@ var definitions = []definition{
 	{"tessel.replica_read", "any", applyEnum(setReplicaRead, "any", "leader", "follower"), "Replicas that serve reads.", false},
 	{"tessel.staging_threshold", "32MB", applySize(1, func(v *Values) *int64 { return &v.StagingThreshold }),
 		"Memory of a transaction's writes from which an import stages its rows on the stores.", false},
+	{"tessel.unfilled_columns", "", applyUnfilledColumns, "Columns, as table.column, that the subscriber of a change feed has left NULL for the values of a rewrite.", false},
 	{"tessel.use_result_cache", "on", applyBool(func(v *Values, isOn bool) { v.UsesResultCache = isOn }),
 		"Whether aggregates may reuse their results for unchanged segments. The answer is the same.", false},
 	{"tessel.use_segments", "on", applyBool(func(v *Values, isOn bool) { v.UsesSegments = isOn }),
@@ -207,6 +208,11 @@ func applyTimeZone(values *Values, text string) (string, error) {
 	}
 	values.TimeZone = zone
 	return zone.String(), nil
+}
+
+func applyUnfilledColumns(values *Values, text string) (string, error) {
+	values.UnfilledColumns = text
+	return text, nil
 }
 
 func applySourceSnapshot(values *Values, text string) (string, error) {

@@ -45,6 +45,8 @@ type Values struct {
 	MaxStaleness time.Duration
 	// MaxSlotLag is the limit of the replication slots that the session creates.
 	MaxSlotLag time.Duration
+	// UnfilledColumns is changefeed.Config.UnfilledColumns.
+	UnfilledColumns string
 	// SourceSnapshot is empty, or names the snapshot that the queries of INSERT and CREATE TABLE AS read.
 	SourceSnapshot string
 	// SourceTimestamp is 0, or the time at which those queries read.
