@@ -23,7 +23,7 @@ The catalog has no LSNs, so a subscription that is behind stops before it reache
 | --- | --- |
 | `CREATE TABLE ... PARTITION OF`, against `ATTACH` | `ATTACH` updates every column's row of `pg_attribute`. Otherwise one still has the `xmin` and `cmin` of the system columns. Without that proof, a row from before the attachment stops it, and else the rows are compared ([K1192](bugs/K1192.md)). |
 | `VACUUM FULL`, against `TRUNCATE` or `SET LOGGED` | It keeps a row from before the stored state. Without one, the rows are compared ([K1130](bugs/K1130.md)). |
-| `TRUNCATE` of a root, against one of a partition | It replaces the file of every partition, and the rows are then compared. Until the end of that comparison, an omitted change leaves snapshots inexact. |
+| `TRUNCATE` of a root, against one of a partition | It replaces the file of every partition, and the rows are then compared. The table is unreadable until that comparison has succeeded. |
 | A partition that was created and dropped between two checks | The stream describes a partition before its first change. |
 | A conversion of a column | If the column here has had to get the new type too, the operator has repeated it. |
 

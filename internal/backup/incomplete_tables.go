@@ -19,16 +19,26 @@ func appendPartitionIDs(tableIDs []keys.TableID, image *catalog.Image) []keys.Ta
 	return result
 }
 
-// describeIncompleteTables returns the end of a summary, which is "" if image has none of tableIDs. A parent stands for its partitions.
+// selectIncompleteTables returns the IDs in tableIDs that image has. A parent stands for its partitions.
+func selectIncompleteTables(image *catalog.Image, tableIDs []keys.TableID) (selectedIDs []keys.TableID) {
+	for _, relation := range image.Relations {
+		if slices.Contains(tableIDs, relation.ID) && !slices.Contains(tableIDs, relation.GetParentID()) {
+			selectedIDs = append(selectedIDs, relation.ID)
+		}
+	}
+	return selectedIDs
+}
+
+// describeIncompleteTables returns the end of a summary, which is "" if image has none of tableIDs.
 func describeIncompleteTables(image *catalog.Image, tableIDs []keys.TableID) string {
 	var names []string
 	for _, relation := range image.Relations {
-		if slices.Contains(tableIDs, relation.ID) && !slices.Contains(tableIDs, relation.GetParentID()) {
+		if slices.Contains(tableIDs, relation.ID) {
 			names = append(names, relation.FormatName())
 		}
 	}
 	if names == nil {
 		return ""
 	}
-	return "; these tables are incomplete, because a subscription was copying them: " + strings.Join(names, ", ")
+	return "; a restore leaves these incomplete tables unreadable, because a subscription was comparing or copying them: " + strings.Join(names, ", ")
 }

@@ -81,6 +81,7 @@ func (j Job) readBackup(ctx context.Context, read func(source, *changeLog) error
 	}
 	spans := keys.NewSpanSet(full.image.ListSpans()...)
 	full.manifest = full.manifest.SelectSpans(spans)
+	full.manifest.IncompleteTableIDs = selectIncompleteTables(full.image, incompleteIDs)
 	log.selectSpans(spans)
 	if err := j.checkSizes(ctx, full.Archive, full.manifest); err != nil {
 		return "", err
@@ -88,7 +89,7 @@ func (j Job) readBackup(ctx context.Context, read func(source, *changeLog) error
 	if err := j.visitConcurrently(ctx, len(log.files), func(ctx context.Context, i int) error { return log.CheckSize(ctx, log.files[i].File) }); err != nil {
 		return "", err
 	}
-	return describeBackup(full.manifest, full.image, log) + describeIncompleteTables(full.image, incompleteIDs), read(full, log)
+	return describeBackup(full.manifest, full.image, log) + describeIncompleteTables(full.image, full.manifest.IncompleteTableIDs), read(full, log)
 }
 
 // openChain returns the full backup and the log that lead to the job's target time.
@@ -170,7 +171,7 @@ func (j Job) Restore(ctx context.Context) (summary string, err error) {
 		if err := j.replayLog(ctx, log, restoration); err != nil {
 			return err
 		}
-		return restoration.Publish(ctx)
+		return restoration.Publish(ctx, backup.manifest.IncompleteTableIDs)
 	})
 	return "restored " + description, err
 }

@@ -80,7 +80,7 @@ func (e *Executor) planRefresh(
 		plan.tables, plan.states[published.OID] = append(plan.tables, table), verdict.State
 	}
 	if copiesData {
-		return plan, plan.selectCopies(ctx, comparison, gaps, len(gaps) > 0 || subscription.GetState() == "stopped")
+		return plan, plan.selectCopies(ctx, comparison, subscription.ID, gaps, len(gaps) > 0 || subscription.GetState() == "stopped")
 	}
 	for _, table := range plan.tables {
 		if gap := gaps[table.SourceOID]; gap != nil {
@@ -123,13 +123,23 @@ func (p *refreshPlan) switchPublications(
 	return switched, nil
 }
 
+// listLocalLeaves returns the tables that store the rows of published here.
+func listLocalLeaves(snapshot *catalog.Snapshot, published *PublishedTable) []*catalog.Relation {
+	local := snapshot.Lookup(published.Schema, published.Name)
+	if local.IsPartitioned() {
+		return snapshot.ListPartitions(local)
+	}
+	return []*catalog.Relation{local}
+}
+
+// isTruncated reports whether a TRUNCATE has replaced all storage of published here at some time.
+func isTruncated(snapshot *catalog.Snapshot, published *PublishedTable) bool {
+	return !slices.ContainsFunc(listLocalLeaves(snapshot, published), func(leaf *catalog.Relation) bool { return leaf.TruncateCount == 0 })
+}
+
 // getStorageIDRange returns the lowest and highest ID of the storage that has the rows of published here. TRUNCATE assigns higher ones.
 func getStorageIDRange(snapshot *catalog.Snapshot, published *PublishedTable) (lowestID, highestID keys.TableID) {
-	relations := []*catalog.Relation{snapshot.Lookup(published.Schema, published.Name)}
-	if relations[0].IsPartitioned() {
-		relations = snapshot.ListPartitions(relations[0])
-	}
-	for _, relation := range relations {
+	for _, relation := range listLocalLeaves(snapshot, published) {
 		lowestID, highestID = min(cmp.Or(lowestID, relation.Table.ID), relation.Table.ID), max(highestID, relation.Table.ID)
 	}
 	return lowestID, highestID
@@ -137,14 +147,18 @@ func getStorageIDRange(snapshot *catalog.Snapshot, published *PublishedTable) (l
 
 // selectCopies fails if a table with a gap has rows here. It copies each table again that is empty here. Unless isStopped is set,
 // that excludes those without pages on the publisher, and those that have not been truncated since copy_data = false accepted them.
-func (p *refreshPlan) selectCopies(ctx context.Context, comparison *Comparison, gaps map[uint32]*sqlerror.Error, isStopped bool) error {
+func (p *refreshPlan) selectCopies(ctx context.Context, comparison *Comparison, subscriptionID keys.TableID, gaps map[uint32]*sqlerror.Error, isStopped bool) error {
 	for i := range p.tables {
 		table, published := &p.tables[i], &comparison.Listing.Tables[i]
 		isRequired := table.NeedsCopy || isStopped
 		lowestID, _ := getStorageIDRange(comparison.Snapshot, published)
 		acceptedID := p.states[table.SourceOID].AcceptedStorageID
-		// Earlier releases have stored no AcceptedStorageID.
-		if isAccepted := lowestID <= acceptedID || acceptedID == 0 && table.StartLSN == 0; isAccepted && !isRequired {
+		isAccepted := lowestID <= acceptedID
+		if acceptedID == 0 && table.StartLSN == 0 {
+			// Earlier releases have stored no AcceptedStorageID. The IDs of storage and subscriptions come from one counter.
+			isAccepted = lowestID < subscriptionID || !isTruncated(comparison.Snapshot, published)
+		}
+		if isAccepted && !isRequired {
 			continue
 		}
 		if hasRow, err := comparison.HasRow("SELECT 1 FROM " + published.FormatName() + " LIMIT 1"); err != nil {

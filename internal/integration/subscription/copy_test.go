@@ -3,6 +3,7 @@ package subscription_test
 import (
 	"context"
 	"fmt"
+	"regexp"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -84,6 +85,10 @@ func TestBackupNamesTheIncompleteCopies(t *testing.T) {
 	}
 	require.Regexp(t, "copying them: queue_1, .*, events\n", callProcedure("create_backup", "single", ""))
 	require.Contains(t, callProcedure("restore_backup", "single", ", tables => 'events_all', into_schema => 'past'"), "copying them: past.events_all\n")
+	f.target.Run("SET lock_timeout = 1")
+	f.target.RequireError("SELECT * FROM past.events_all", sqlerror.ObjectNotInPrerequisiteState)
+	f.target.Run(regexp.MustCompile(`DROP SUBSCRIPTION \w+`).FindString(f.target.Run("SELECT error FROM tessel.subscriptions WHERE state = 'stopped'")))
+	f.target.RequireResult("RESET lock_timeout; SELECT count(*) FROM past.events_all", "0")
 	callProcedure("start_continuous_backup", "log", "")
 	formatPresent := func() string { return ", to_time => '" + f.target.Run("SELECT now()") + "'" }
 	duringCopy := formatPresent()

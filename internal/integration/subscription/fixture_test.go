@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"regexp"
 	"strings"
 	"testing"
@@ -14,6 +15,7 @@ import (
 
 	"tessel/internal/integration/harness"
 	"tessel/internal/pgtest"
+	"tessel/internal/sql/catalog"
 	"tessel/internal/testcluster"
 )
 
@@ -147,4 +149,20 @@ func (f *fixture) runWhileBehind(statements ...string) {
 func (f *fixture) connectOnce(ctx context.Context, gatewayName string) *pgx.Conn {
 	connection, _ := pgx.ConnectConfig(ctx, f.NewConnConfig(gatewayName))
 	return connection
+}
+
+// editRecord disables the subscription, and changes what it has stored.
+func (f *fixture) editRecord(edit func(*catalog.Subscription, catalog.SourceTables)) {
+	f.t.Helper()
+	f.target.Run("ALTER SUBSCRIPTION follower DISABLE")
+	definitions := catalog.New(f.Meta, f.Router, f.Transactions, nil, slog.New(slog.DiscardHandler))
+	subscriptions, _, err := definitions.ListSubscriptions(f.t.Context())
+	require.NoError(f.t, err)
+	states, err := definitions.ReadSourceTables(f.t.Context(), subscriptions[0].ID)
+	require.NoError(f.t, err)
+	_, err = definitions.UpdateSubscription(f.t.Context(), subscriptions[0], 0, func(stored *catalog.Subscription) {
+		edit(stored, states)
+		stored.NewSourceTables = states
+	})
+	require.NoError(f.t, err)
 }

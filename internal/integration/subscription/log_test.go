@@ -43,6 +43,53 @@ func TestServerThatLacksAppliedTransactionsStops(t *testing.T) {
 	}
 }
 
+// The log of the restored disk has passed the applied LSN when the subscription connects.
+func TestRestoredDiskWithALongerLogStops(t *testing.T) {
+	const growLogSQL = "SELECT pg_logical_emit_message(true, '', ''), pg_switch_wal()"
+	for name, test := range map[string]struct {
+		isCopied                      bool
+		lostSQL, restoredSQL, message string
+	}{
+		"new transaction":  {true, growLogSQL, "INSERT INTO cards VALUES (3, 3)", "have passed that position without it"},
+		"lost transaction": {true, "INSERT INTO cards VALUES (2, 2)", growLogSQL, "but the publisher's log does not"},
+		"lost copy":        {false, "INSERT INTO cards VALUES (2, 2)", growLogSQL, "a restored disk"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t, cardsSchema)
+			f.target.Run(fmt.Sprintf("%s WITH (enabled = %t)", f.formatCreate("all_tables"), test.isCopied))
+			if test.isCopied {
+				f.requireEqualTables()
+				f.source.Run("INSERT INTO cards VALUES (1, 1)")
+				f.requireEqualTables("cards")
+			}
+			f.target.Run("ALTER SUBSCRIPTION follower DISABLE")
+			restored := f.server.StartClone(t, false)
+			f.source = harness.Client{Conn: f.server.Connect(t), T: t}
+			f.source.Run(test.lostSQL)
+			f.followServer(f.server)
+			f.requireEqualTables("cards")
+			// A gateway that crashes has not reported its last transactions.
+			f.editRecord(func(stored *catalog.Subscription, _ catalog.SourceTables) {
+				stored.Status.LastCommit = catalog.SourceCommit{}
+			})
+			for _, sql := range []string{test.restoredSQL, growLogSQL, growLogSQL} {
+				harness.Client{Conn: restored.Connect(t), T: t}.Run(sql)
+			}
+			f.followServer(restored)
+			message := f.waitUntilApplied()
+			require.Contains(t, message, test.message)
+			if test.isCopied {
+				for _, sql := range []string{"DROP SUBSCRIPTION follower", "TRUNCATE cards", f.formatCreate("all_tables")} {
+					f.target.Run(sql)
+				}
+			} else {
+				f.copyAgain(message)
+			}
+			f.requireEqualTables("cards")
+		})
+	}
+}
+
 func TestSlotThatIsReplacedBeforeTheFirstStartStops(t *testing.T) {
 	f := startFixture(t, cardsSchema)
 	f.target.Run(f.formatCreate("all_tables") + " WITH (enabled = false, copy_data = false)")

@@ -5,6 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"tessel/internal/sql/catalog"
+
 	"tessel/internal/integration/harness"
 )
 
@@ -108,4 +110,16 @@ func TestRenamedEnumLabelStops(t *testing.T) {
 	f.target.Run("ALTER TYPE kind RENAME VALUE 'active' TO 'valid'")
 	f.source.Run("ALTER TYPE kind RENAME VALUE 'active' TO 'valid'; INSERT INTO accounts VALUES (2, 'valid')")
 	f.requireEqualTables("accounts")
+}
+
+func TestRefreshCopiesATruncatedTableOfAnEarlierRelease(t *testing.T) {
+	f := startFixture(t, "CREATE TABLE cards (id int PRIMARY KEY, amount int); CREATE TABLE declined (id int PRIMARY KEY); TRUNCATE declined")
+	f.source.Run("INSERT INTO cards VALUES (1, 1); INSERT INTO declined VALUES (1)")
+	f.target.Run(f.formatCreate("all_tables") + " WITH (copy_data = false)")
+	f.editRecord(func(_ *catalog.Subscription, states catalog.SourceTables) { clear(states) })
+	for _, sql := range []string{"ALTER SUBSCRIPTION follower ENABLE", "TRUNCATE cards", "ALTER SUBSCRIPTION follower REFRESH PUBLICATION"} {
+		f.target.Run(sql)
+	}
+	f.requireEqualTables("cards")
+	f.target.RequireResult("SELECT count(*) FROM declined", "0")
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tessel/internal/integration/harness"
+	"tessel/internal/sqlerror"
 )
 
 // startWithRoot subscribes to all tables, and to events through its root. events_1 is empty.
@@ -39,6 +40,23 @@ func TestOmittedChangeBeforeAnotherReplacementStops(t *testing.T) {
 		f.target.Run("ALTER SUBSCRIPTION follower ENABLE")
 		f.requireRepair(test.table, test.table)
 	}
+}
+
+// The subscription applies later transactions before it can compare the table.
+func TestTableCannotBeReadUntilItsComparisonSucceeds(t *testing.T) {
+	f := startWithRoot(t)
+	f.runWhileBehind("TRUNCATE events_0; INSERT INTO items VALUES (2, 2)", "ANALYZE events_0")
+	f.target.Run("SET lock_timeout = 1")
+	for range 2 {
+		f.waitForResult("SELECT count(*) = 2 FROM items")
+		f.target.RequireError("SELECT count(*) FROM events", sqlerror.ObjectNotInPrerequisiteState)
+		f.requireStop("events")
+		f.target.RequireError("SELECT count(*) FROM events_0", sqlerror.ObjectNotInPrerequisiteState)
+		f.target.Run("ALTER SUBSCRIPTION follower ENABLE")
+	}
+	f.target.Run("ALTER SUBSCRIPTION follower REFRESH PUBLICATION WITH (copy_data = false)")
+	f.requireEqualTables()
+	f.target.RequireResult("SELECT count(*) FROM events", "1")
 }
 
 func TestVacuumWithoutARemainingRowDoesNotStop(t *testing.T) {

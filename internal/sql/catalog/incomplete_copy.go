@@ -1,7 +1,9 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -11,7 +13,7 @@ import (
 )
 
 // incompleteCopies has, by relation ID, the tables that no client may read because a subscription has not finished
-// their copy, or has not yet brought its other tables to the same position. It is part of a Snapshot. A backup has only its IDs.
+// their copy or comparison, or has not yet brought its other tables to the same position. It is part of a Snapshot. A backup has only its IDs.
 type incompleteCopies map[keys.TableID]copyOwner
 
 type copyOwner struct {
@@ -29,8 +31,8 @@ func (s *Snapshot) CheckCopiesComplete(tableIDs []keys.TableID) error {
 			used := s.LookupID(usedID)
 			return usedID == id || usedID == copied.GetParentID() || used != nil && used.GetParentID() == id
 		}) {
-			return sqlerror.New(sqlerror.ObjectNotInPrerequisiteState, "subscription %q has not completed its copy of table %q", owner.Name, copied.FormatName()).
-				WithHint(`The table can be read once tessel.subscriptions shows the state "streaming".`)
+			return sqlerror.New(sqlerror.ObjectNotInPrerequisiteState, "subscription %q has not completed its copy or comparison of table %q", owner.Name, copied.FormatName()).
+				WithHint(`The table can be read once tessel.subscriptions shows the state "streaming". If that shows an error, follow its remedy.`)
 		}
 	}
 	return nil
@@ -84,4 +86,21 @@ func (c *Catalog) CommitIncompleteCopies(ctx context.Context, claimed *Subscript
 		}
 		return editor.SetIncompleteCopies(claimed, tableIDs)
 	})
+}
+
+// putRestoredCopies keeps clients from reading the restored relations tableIDs. The subscription that was copying them is in no backup,
+// so a stopped one without a publisher stands for it.
+func (e *Editor) putRestoredCopies(ctx context.Context, tableIDs []keys.TableID) error {
+	if len(tableIDs) == 0 {
+		return nil
+	}
+	id, err := e.AllocateID(ctx)
+	if err != nil {
+		return err
+	}
+	name := fmt.Sprint("restored_", id)
+	restored := &Subscription{ID: id, Name: name, Publications: []string{name}}
+	restored.Status.Error = fmt.Sprintf("A restore has added tables that were no state of their publisher at the time of the backup. "+
+		"DROP SUBSCRIPTION %s names them and makes their rows readable as they are. To copy them again, then truncate them and create a subscription.", name)
+	return cmp.Or(e.SetIncompleteCopies(restored, tableIDs), e.PutSubscription(restored))
 }

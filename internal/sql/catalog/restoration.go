@@ -149,8 +149,8 @@ func (r *Restoration) AppendNewKey(buffer []byte, key keys.Key) keys.Key {
 	return append(keys.AppendTablePrefix(buffer, r.newIDs[keys.DecodeTableID(key)]), key[keys.TablePrefixLength:]...)
 }
 
-// Publish makes the relations and roles visible.
-func (r *Restoration) Publish(ctx context.Context) error {
+// Publish makes the relations and roles visible. incompleteIDs has the relations of the image whose copy was incomplete.
+func (r *Restoration) Publish(ctx context.Context, incompleteIDs []keys.TableID) error {
 	if err := r.translateDeferredRows(ctx); err != nil {
 		return err
 	}
@@ -189,7 +189,11 @@ func (r *Restoration) Publish(ctx context.Context) error {
 				return err
 			}
 		}
-		return errors.Join(markDropped(editor.transaction, r.listDeferredIDs()), editor.transaction.Delete(r.recordKey))
+		var unreadableIDs []keys.TableID
+		for _, id := range incompleteIDs {
+			unreadableIDs = append(unreadableIDs, r.newIDs[id])
+		}
+		return errors.Join(editor.putRestoredCopies(ctx, unreadableIDs), markDropped(editor.transaction, r.listDeferredIDs()), editor.transaction.Delete(r.recordKey))
 	})
 }
 

@@ -45,6 +45,8 @@ type Subscription struct {
 	TimelineHistory []TimelineFork `cbor:",omitempty"`
 	// IsLogRewound is set once the publisher's log has ended before the applied changes. Its growth would hide that again.
 	IsLogRewound bool `cbor:",omitempty"`
+	// SourceStartTime is when the publisher had started at the last connection, in Unix microseconds, or 0.
+	SourceStartTime int64 `cbor:",omitempty"`
 	// NewSourceTables, unless nil, is stored together with the record.
 	NewSourceTables SourceTables `cbor:"-"`
 	// SourceID is the system identifier of the server that the LSNs refer to, or empty before the first connection.
@@ -96,8 +98,10 @@ type SubscriptionStatus struct {
 	ReceivedLSN, AppliedLSN uint64
 	// All that the source had committed at AppliedTime, by its own clock, is applied. The times are in Unix microseconds, or 0.
 	AppliedTime, SendTime, ReceiptTime int64
-	// LastCommit is a recent transaction whose changes are applied.
+	// LastCommit is a transaction whose changes are applied. At the start of an epoch, no later one with changes
+	// lies between TrackedLSN and AppliedLSN.
 	LastCommit SourceCommit `cbor:",omitzero"`
+	TrackedLSN uint64       `cbor:",omitempty"`
 }
 
 // GetState returns "stopped" after an error that needs an operator, or else "disabled", "copying", "streaming" or "connecting".
@@ -129,7 +133,12 @@ func (s *Subscription) GetLag(now time.Time) (lag time.Duration, isKnown bool) {
 // SubscriptionHeartbeatInterval is the time between two writes of a SubscriptionStatus.
 const SubscriptionHeartbeatInterval = 500 * time.Millisecond
 
-type writerProgress struct{ Epoch, Position uint64 }
+type writerProgress struct {
+	Epoch, Position uint64
+	// LastCommit and TrackedLSN are as in SubscriptionStatus. Only AdvanceStream keeps them when Position changes, and no earlier release does.
+	LastCommit SourceCommit `cbor:",omitzero"`
+	TrackedLSN uint64       `cbor:",omitempty"`
+}
 
 func getProgressKey(id keys.TableID, writerIndex int) keys.Key {
 	return append(newSystemKey(subscriptionProgressTableID, id), byte(writerIndex))
@@ -189,7 +198,10 @@ func beginEpoch(ctx context.Context, transaction *txn.Transaction, subscription 
 		}
 		next := writerProgress{Epoch: subscription.Epoch}
 		if i == StreamWriter {
-			next.Position, subscription.Status.AppliedLSN = previous.Position, previous.Position
+			status := &subscription.Status
+			status.AppliedLSN, status.TrackedLSN = previous.Position, cmp.Or(previous.TrackedLSN, previous.Position)
+			status.LastCommit = cmp.Or(previous.LastCommit, status.LastCommit)
+			next.Position, next.LastCommit, next.TrackedLSN = previous.Position, previous.LastCommit, previous.TrackedLSN
 		}
 		if err := writeValue(transaction, key, next); err != nil {
 			return err
@@ -210,14 +222,39 @@ func lockProgress(ctx context.Context, transaction *txn.Transaction, key keys.Ke
 
 // AdvanceWriter sets the position of a writer as a part of transaction, and returns the previous one. With a position of 0, that stays.
 func (s *Subscription) AdvanceWriter(ctx context.Context, transaction *txn.Transaction, writerIndex int, position uint64) (previous uint64, err error) {
+	err = s.updateProgress(ctx, transaction, writerIndex, func(progress *writerProgress) {
+		if previous = progress.Position; position > previous {
+			*progress = writerProgress{Epoch: s.Epoch, Position: position}
+		}
+	})
+	return previous, err
+}
+
+// AdvanceStream is AdvanceWriter for the changes up to endLSN. lastCommit is the last transaction among them, or zero.
+func (s *Subscription) AdvanceStream(ctx context.Context, transaction *txn.Transaction, endLSN uint64, lastCommit SourceCommit) error {
+	return s.updateProgress(ctx, transaction, StreamWriter, func(progress *writerProgress) {
+		progress.TrackedLSN = cmp.Or(progress.TrackedLSN, progress.Position)
+		progress.Position, progress.LastCommit = max(progress.Position, endLSN), cmp.Or(lastCommit, progress.LastCommit)
+	})
+}
+
+func (s *Subscription) updateProgress(ctx context.Context, transaction *txn.Transaction, writerIndex int, update func(*writerProgress)) error {
 	key := getProgressKey(s.ID, writerIndex)
 	progress, err := lockProgress(ctx, transaction, key)
 	if err != nil {
-		return 0, err
+		return err
 	} else if progress.Epoch != s.Epoch {
-		return 0, ErrSubscriptionChanged
+		return ErrSubscriptionChanged
 	}
-	return progress.Position, writeValue(transaction, key, writerProgress{s.Epoch, max(progress.Position, position)})
+	update(&progress)
+	return writeValue(transaction, key, progress)
+}
+
+// CommitStreamPosition is AdvanceStream in a transaction of its own.
+func (c *Catalog) CommitStreamPosition(ctx context.Context, subscription *Subscription, endLSN uint64, lastCommit SourceCommit) error {
+	return c.transactions.RunTransaction(ctx, func(transaction *txn.Transaction) error {
+		return subscription.AdvanceStream(ctx, transaction, endLSN, lastCommit)
+	})
 }
 
 // CommitWriterPosition is AdvanceWriter in a transaction of its own. No earlier transaction of the writer commits afterwards.

@@ -33,8 +33,6 @@ type applier struct {
 	tasks      *errgroup.Group
 	guard      *guard
 	refreshLSN uint64
-	// copyEndLSN, unless 0, is the LSN from which all tables are at the same position, and can be read.
-	copyEndLSN pglogrepl.LSN
 	// isStreaming is the value in the status.
 	isStreaming bool
 	// recentIDs has the IDs of the last transactions that it has begun to apply.
@@ -66,27 +64,20 @@ func (w *worker) applyStream(ctx context.Context, source *subscription.Source, c
 		publications = current.FormerPublications[index]
 	}
 	w.updateStatus(func(status *catalog.SubscriptionStatus) { status.AppliedLSN = uint64(appliedLSN) })
-	copyEndLSN := getCopyEndLSN(current)
-	if copyEndLSN <= appliedLSN {
-		if err := w.setIncompleteCopies(ctx, nil); err != nil {
-			return err
-		}
-		copyEndLSN = 0
+	guard, err := w.newGuard(ctx, current)
+	if err != nil {
+		return err
 	}
 	clock, err := subscription.Connect(ctx, current, false)
 	if err != nil {
 		return err
 	}
 	defer clock.Disconnect()
-	guardSource, err := subscription.Connect(ctx, current, false)
-	if err != nil {
+	if guard.source, err = subscription.Connect(ctx, current, false); err != nil {
 		return err
 	}
-	defer guardSource.Disconnect()
-	guard, err := w.newGuard(ctx, guardSource, current)
-	if err != nil {
-		return err
-	} else if err := guard.check(ctx); err != nil {
+	defer guard.source.Disconnect()
+	if err := guard.check(ctx); err != nil {
 		return err
 	} else if err := startStream(ctx, source, current.SlotName, publications.Names, appliedLSN); err != nil {
 		return err
@@ -111,13 +102,14 @@ func (w *worker) applyStream(ctx context.Context, source *subscription.Source, c
 		parts: make(chan *part, maxQueuedBytes/minPartBytes), queueSpace: semaphore.NewWeighted(maxQueuedBytes),
 	}
 	a := &applier{
-		worker: w, tasks: tasks, guard: guard, refreshLSN: current.RefreshLSN, copyEndLSN: copyEndLSN, current: newBatch(appliedLSN), idleReplicas: replicas,
+		worker: w, tasks: tasks, guard: guard, refreshLSN: current.RefreshLSN, current: newBatch(appliedLSN), idleReplicas: replicas,
 		tables: map[uint32]catalog.SubscribedTable{}, relations: map[uint32]*pglogrepl.RelationMessage{}, hasPartialOldRows: map[uint32]bool{},
 	}
 	for _, table := range current.Tables {
 		a.tables[table.SourceOID] = table
 	}
 	guard.waitForBatches = func() error { return a.waitForBatches(0) }
+	guard.hasOpenTransaction = func() bool { return a.current.isOpen }
 	a.reportState()
 	tasks.Go(func() error { return r.run(ctx) })
 	tasks.Go(func() error {
@@ -185,10 +177,10 @@ func (a *applier) applyPart(ctx context.Context, next *part, hasSuccessor func()
 	if a.current.endLSN = next.endLSN; next.endTime.After(a.current.endTime) {
 		a.current.endTime = next.endTime
 	}
-	if len(next.messages) > 0 {
+	if len(next.messages) > 0 || !next.isFirst {
 		a.current.lastCommit = identifyCommit(next.commitLSN, next.endTime)
 	}
-	if a.copyEndLSN != 0 && next.endLSN >= a.copyEndLSN {
+	if a.guard.copyEndLSN != 0 && next.endLSN >= a.guard.copyEndLSN {
 		return a.finishCopies(ctx)
 	} else if hasSuccessor() && a.pendingBytes < maxBatchBytes && !a.current.isOpen {
 		return nil
@@ -200,17 +192,18 @@ func (a *applier) applyPart(ctx context.Context, next *part, hasSuccessor func()
 func (a *applier) finishCopies(ctx context.Context) error {
 	if err := a.commitBatches(ctx); err != nil {
 		return err
-	} else if err := a.setIncompleteCopies(ctx, nil); err != nil {
+	}
+	a.guard.copyEndLSN = 0
+	if err := a.guard.updateUnreadableTables(ctx); err != nil {
 		return err
 	}
-	a.copyEndLSN = 0
 	a.reportState()
 	return nil
 }
 
 // reportState sets IsStreaming if no table waits for the end of a copy or of a comparison.
 func (a *applier) reportState() {
-	if isStreaming := a.copyEndLSN == 0 && len(a.guard.comparisons) == 0; isStreaming != a.isStreaming {
+	if isStreaming := a.guard.copyEndLSN == 0 && len(a.guard.comparisons) == 0; isStreaming != a.isStreaming {
 		a.isStreaming = isStreaming
 		a.updateStatus(func(status *catalog.SubscriptionStatus) { status.IsStreaming = isStreaming })
 	}

@@ -9,6 +9,7 @@ import (
 
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/session"
+	"tessel/internal/txn"
 )
 
 // predecessorTimeout bounds how long a batch keeps row locks while it waits for the previous one. The search for deadlocks
@@ -134,9 +135,11 @@ func (w *worker) runBatch(ctx context.Context, b *batch, earlier []*batch) (err 
 		err = b.writeAfter(earlier)
 	}
 	if err == nil && b.isOpen {
-		err = w.commit(b.replica, catalog.StreamWriter, uint64(b.endLSN))
+		err = b.replica.Commit(func(ctx context.Context, transaction *txn.Transaction) error {
+			return w.claim.AdvanceStream(ctx, transaction, uint64(b.endLSN), b.lastCommit)
+		})
 	} else if err == nil && b.endLSN > b.startLSN {
-		_, err = w.Catalog.CommitWriterPosition(ctx, w.claim, catalog.StreamWriter, uint64(b.endLSN))
+		err = w.Catalog.CommitStreamPosition(ctx, w.claim, uint64(b.endLSN), b.lastCommit)
 	}
 	if err == nil {
 		w.updateStatus(func(status *catalog.SubscriptionStatus) {

@@ -266,11 +266,7 @@ func (w *worker) runInTransaction(replica *session.Replica, writerIndex int, pos
 	} else if rowCount, err = replica.Run(sql, copyData); err != nil {
 		return 0, err
 	}
-	return rowCount, w.commit(replica, writerIndex, position)
-}
-
-func (w *worker) commit(replica *session.Replica, writerIndex int, position uint64) error {
-	return replica.Commit(func(ctx context.Context, transaction *txn.Transaction) error {
+	return rowCount, replica.Commit(func(ctx context.Context, transaction *txn.Transaction) error {
 		_, err := w.claim.AdvanceWriter(ctx, transaction, writerIndex, position)
 		return err
 	})

@@ -43,17 +43,22 @@ type guard struct {
 	snapshot *catalog.Snapshot
 	// comparisons has, by OID, the tables with unverified leaves.
 	comparisons map[uint32]*rowComparison
-	// waitForBatches is nil until the stream starts. It precedes a comparison, which must see the rows of the running batches.
-	waitForBatches func() error
+	// copyEndLSN, unless 0, is the LSN from which all tables are at the same position, and can be read.
+	copyEndLSN pglogrepl.LSN
+	// Both are nil until the stream starts. waitForBatches precedes a comparison, which must see the rows of the running batches.
+	waitForBatches     func() error
+	hasOpenTransaction func() bool
 }
 
-func (w *worker) newGuard(ctx context.Context, source *subscription.Source, current *catalog.Subscription) (*guard, error) {
+// newGuard returns a guard without its source.
+func (w *worker) newGuard(ctx context.Context, current *catalog.Subscription) (*guard, error) {
 	states, err := w.Catalog.ReadSourceTables(ctx, current.ID)
-	g := &guard{worker: w, source: source, current: current, states: states, minDigestDuration: silenceTimeout}
-	for oid := range states {
-		g.oids = append(g.oids, oid)
+	g := &guard{worker: w, current: current, states: states, minDigestDuration: silenceTimeout, oids: slices.Sorted(maps.Keys(states))}
+	if endLSN := getCopyEndLSN(current); uint64(endLSN) > current.Status.AppliedLSN {
+		g.copyEndLSN = endLSN
+	} else if err == nil {
+		err = w.releaseCopiedTables(ctx, states)
 	}
-	slices.Sort(g.oids)
 	return g, err
 }
 
@@ -152,9 +157,11 @@ func (g *guard) compareTables(ctx context.Context) error {
 			return newAddedTableError(published.FormatName())
 		}
 	}
-	err = g.storeStates(ctx, states)
+	if err := g.storeStates(ctx, states); err != nil {
+		return err
+	}
 	g.planComparisons(comparison)
-	return err
+	return g.updateUnreadableTables(ctx)
 }
 
 // recordDeparture returns the error for a table that is not published. An unlogged one would return with its previous memberships.

@@ -2,11 +2,13 @@ package apply
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"time"
 
+	"tessel/internal/keys"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/subscription"
 )
@@ -41,7 +43,7 @@ func (g *guard) planComparisons(comparison *subscription.Comparison) {
 	planned := map[uint32]*rowComparison{}
 	for oid, state := range g.states {
 		published := g.listing.FindTable(oid)
-		if published == nil || !slices.ContainsFunc(state.Leaves, func(leaf catalog.SourceLeaf) bool { return leaf.IsUnverified }) {
+		if published == nil || !hasUnverifiedLeaf(state) {
 			continue
 		} else if queries, isNeeded := comparison.PlanDigests(state, published); !isNeeded {
 			continue
@@ -50,6 +52,46 @@ func (g *guard) planComparisons(comparison *subscription.Comparison) {
 		}
 	}
 	g.comparisons = planned
+}
+
+func hasUnverifiedLeaf(state catalog.SourceTable) bool {
+	return slices.ContainsFunc(state.Leaves, func(leaf catalog.SourceLeaf) bool { return leaf.IsUnverified })
+}
+
+// errTransactionOpen ends an epoch whose open transaction could block a change of the catalog. The next epoch begins with that change.
+var errTransactionOpen = errors.New("the unreadable tables have changed in the middle of a transaction")
+
+// updateUnreadableTables keeps clients from reading the tables that may lack an omitted change. It precedes the commit of any later one.
+func (g *guard) updateUnreadableTables(ctx context.Context) error {
+	snapshot, err := g.Catalog.FetchCurrentSnapshot(ctx)
+	if err != nil {
+		return err
+	}
+	storedIDs := snapshot.ListIncompleteCopies(g.current.ID)
+	var tableIDs []keys.TableID
+	if g.copyEndLSN != 0 {
+		tableIDs = slices.Clone(storedIDs)
+	}
+	for oid := range g.comparisons {
+		tableIDs = append(tableIDs, g.states[oid].LocalID)
+	}
+	if slices.Sort(tableIDs); slices.Equal(slices.Compact(slices.Clone(tableIDs)), storedIDs) {
+		return nil
+	} else if g.hasOpenTransaction != nil && g.hasOpenTransaction() {
+		return errTransactionOpen
+	}
+	return g.Catalog.CommitIncompleteCopies(ctx, g.claim, tableIDs)
+}
+
+// releaseCopiedTables lets clients read the tables whose copy the stream has reached, unless they are unverified. It needs no connection to the source.
+func (w *worker) releaseCopiedTables(ctx context.Context, states catalog.SourceTables) error {
+	var unverifiedIDs []keys.TableID
+	for _, state := range states {
+		if hasUnverifiedLeaf(state) {
+			unverifiedIDs = append(unverifiedIDs, state.LocalID)
+		}
+	}
+	return w.setIncompleteCopies(ctx, unverifiedIDs)
 }
 
 // recordEqualRows ends the comparison of the table with the OID oid.
@@ -61,7 +103,10 @@ func (g *guard) recordEqualRows(ctx context.Context, oid uint32) error {
 	}
 	states[oid] = state
 	delete(g.comparisons, oid)
-	return g.storeStates(ctx, states)
+	if err := g.storeStates(ctx, states); err != nil {
+		return err
+	}
+	return g.updateUnreadableTables(ctx)
 }
 
 // advanceComparisons precedes the application of next.
@@ -105,7 +150,7 @@ func (a *applier) advanceComparison(ctx context.Context, oid uint32, c *rowCompa
 		}
 	case c.isUnequal && !isTransaction && next.endTime.After(flushed.Time.Add(asynchronousFlushDelay)):
 		if c.digest, c.mismatchCount = nil, c.mismatchCount+1; c.mismatchCount == maxMismatchCount {
-			return subscription.NewGapError(c.queries.QuotedName, "replaced its rows without a message, as SET LOGGED, a rewrite, RENAME VALUE, or the TRUNCATE or attachment of a partition does")
+			return subscription.NewGapError(c.queries.QuotedName, "replaced its rows without a message, as SET LOGGED, a rewrite, RENAME VALUE, a restored disk, or the TRUNCATE or attachment of a partition does")
 		}
 	case !c.isUnequal && (isTransaction || next.endLSN >= flushed.LSN || next.endTime.After(flushed.Time)):
 		if isEqual, err := a.hasEqualRows(ctx, c); err != nil {

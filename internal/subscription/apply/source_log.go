@@ -47,12 +47,25 @@ func (w *worker) checkSource(ctx context.Context, source *subscription.Source) (
 			appliedLSN = uint64(confirmedLSN)
 		}
 	}
+	var startTime time.Time
+	if err := source.QueryRow(ctx, "SELECT pg_postmaster_start_time()").Scan(&startTime); err != nil {
+		return nil, err
+	}
+	var states catalog.SourceTables
 	if appliedLSN != 0 {
-		if err := w.checkLog(ctx, source, system, history, pglogrepl.LSN(appliedLSN), confirmedLSN); err != nil {
+		if err := w.checkLog(ctx, system, history, pglogrepl.LSN(appliedLSN), confirmedLSN); err != nil {
+			return nil, err
+		}
+		provenLSN, err := w.checkCommits(ctx, source, uint64(confirmedLSN))
+		if isRestarted := w.claim.SourceStartTime != 0 && w.claim.SourceStartTime != startTime.UnixMicro(); err == nil && isRestarted {
+			states, err = w.markUnprovenTables(ctx, provenLSN)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
 	return w.updateRecord(ctx, appliedLSN, func(stored *catalog.Subscription) {
+		stored.SourceStartTime, stored.NewSourceTables = startTime.UnixMicro(), states
 		stored.SourceID, stored.Timeline, stored.TimelineHistory, stored.Status.AppliedLSN = system.SystemID, system.Timeline, history, appliedLSN
 	})
 }
@@ -70,9 +83,7 @@ func getCopyEndLSN(current *catalog.Subscription) (endLSN pglogrepl.LSN) {
 	return endLSN
 }
 
-func (w *worker) checkLog(
-	ctx context.Context, source *subscription.Source, system pglogrepl.IdentifySystemResult, history []catalog.TimelineFork, appliedLSN, confirmedLSN pglogrepl.LSN,
-) error {
+func (w *worker) checkLog(ctx context.Context, system pglogrepl.IdentifySystemResult, history []catalog.TimelineFork, appliedLSN, confirmedLSN pglogrepl.LSN) error {
 	known, usedLSN := w.claim, max(appliedLSN, getCopyEndLSN(w.claim))
 	// Two promotions of one timeline may choose the same number, so the whole history counts.
 	forkCount := len(known.TimelineHistory)
@@ -90,19 +101,40 @@ func (w *worker) checkLog(
 			return err
 		}
 		return newLogError("the tables have the changes up to %s, but the publisher has returned to an earlier state of its log", usedLSN)
-	} else if err := checkSlotPosition(known, appliedLSN, confirmedLSN); err != nil {
-		return err
 	}
-	// A restored disk keeps its timeline, and has a slot that is behind. So has a publisher after a crash.
-	if last := known.Status.LastCommit; last.LSN >= max(uint64(confirmedLSN), known.RefreshLSN) {
-		if isFound, err := findCommit(ctx, known, last); err != nil {
-			return err
-		} else if !isFound {
-			return newLogError("the tables have the transaction that committed at %s, but the publisher's log does not", pglogrepl.LSN(last.LSN))
+	return checkSlotPosition(known, appliedLSN, confirmedLSN)
+}
+
+// checkCommits exposes a restored disk, which keeps its timeline and has a slot that is behind, as a publisher after a crash does.
+// The slot must send the last applied transaction again, and no other one before the applied LSN.
+// The tables have the published changes of this log up to provenLSN.
+func (w *worker) checkCommits(ctx context.Context, source *subscription.Source, confirmedLSN uint64) (provenLSN uint64, err error) {
+	status, startLSN := w.claim.Status, confirmedLSN
+	var expected catalog.SourceCommit
+	if status.LastCommit.LSN >= max(confirmedLSN, w.claim.RefreshLSN) {
+		expected, startLSN = status.LastCommit, status.LastCommit.LSN
+	}
+	if provenLSN = startLSN; startLSN >= max(status.TrackedLSN, w.claim.RefreshLSN) {
+		provenLSN = max(startLSN, status.AppliedLSN)
+	}
+	if expected.LSN == 0 && provenLSN == startLSN {
+		return provenLSN, nil
+	} else if err := requireOnlyCommit(ctx, w.claim, expected, startLSN, provenLSN); err != nil {
+		return 0, err
+	}
+	return provenLSN, source.ReleaseSlot(ctx)
+}
+
+// markUnprovenTables returns the states in which each table with rows from after provenLSN is unverified.
+func (w *worker) markUnprovenTables(ctx context.Context, provenLSN uint64) (catalog.SourceTables, error) {
+	states, err := w.Catalog.ReadSourceTables(ctx, w.claim.ID)
+	for _, table := range w.claim.Tables {
+		for i := range states[table.SourceOID].Leaves {
+			leaf := &states[table.SourceOID].Leaves[i]
+			leaf.IsUnverified = leaf.IsUnverified || max(table.StartLSN, w.claim.Status.AppliedLSN) > provenLSN
 		}
-		return source.ReleaseSlot(ctx)
 	}
-	return nil
+	return states, err
 }
 
 // checkSlotPosition is needed because START_REPLICATION silently begins at confirmedLSN if that follows appliedLSN.
@@ -149,37 +181,59 @@ func startStream(ctx context.Context, source *subscription.Source, slotName stri
 	return nil
 }
 
-// findCommit reports whether the slot sends the transaction expected again. It confirms nothing.
-func findCommit(ctx context.Context, current *catalog.Subscription, expected catalog.SourceCommit) (isFound bool, err error) {
+// requireOnlyCommit fails unless the slot sends the transaction expected, if that is not zero, and no other change between startLSN and endLSN.
+// It confirms nothing.
+func requireOnlyCommit(ctx context.Context, current *catalog.Subscription, expected catalog.SourceCommit, startLSN, endLSN uint64) error {
 	source, err := subscription.Connect(ctx, current, true)
 	if err != nil {
-		return false, err
+		return err
 	}
 	defer source.Disconnect()
-	if err := startStream(ctx, source, current.SlotName, current.Publications, pglogrepl.LSN(expected.LSN)); err != nil {
-		return false, err
+	if err := startStream(ctx, source, current.SlotName, current.Publications, pglogrepl.LSN(startLSN)); err != nil {
+		return err
 	}
-	for {
-		receiveCtx, cancel := context.WithTimeout(ctx, 2*silenceTimeout)
-		data, err := receiveData(receiveCtx, source.PgConn())
-		if cancel(); err != nil {
-			return false, err
+	var received catalog.SourceCommit
+	for isFound, positionLSN := expected.LSN == 0, uint64(0); !isFound || positionLSN < endLSN; {
+		decoded, keepaliveLSN, err := receiveWithoutConfirming(ctx, source.PgConn())
+		if err != nil {
+			return err
 		}
-		if data[0] == pglogrepl.PrimaryKeepaliveMessageByteID {
-			keepalive, err := pglogrepl.ParsePrimaryKeepaliveMessage(data[1:])
-			if err != nil || uint64(keepalive.ServerWALEnd) > expected.LSN {
-				return false, err
-			} else if !keepalive.ReplyRequested {
-				continue
-			} else if err := pglogrepl.SendStandbyStatusUpdate(ctx, source.PgConn(), pglogrepl.StandbyStatusUpdate{}); err != nil {
-				return false, err
+		switch message := decoded.(type) {
+		case nil:
+			positionLSN = uint64(keepaliveLSN)
+		case *pglogrepl.BeginMessage:
+			received = identifyCommit(message.FinalLSN, message.CommitTime)
+			isFound, positionLSN = isFound || received == expected, received.LSN
+		case *pglogrepl.CommitMessage: // PostgreSQL 14 also sends the transactions without a published change.
+			positionLSN = uint64(message.TransactionEndLSN)
+		default:
+			if isFound && received != expected {
+				return newLogError("the publisher's log has a transaction that committed at %s, but the tables have passed that position without it", pglogrepl.LSN(received.LSN))
 			}
-			continue
 		}
-		_, decoded, err := decodeRecord(data)
-		begin, isBegin := decoded.(*pglogrepl.BeginMessage)
-		return isBegin && identifyCommit(begin.FinalLSN, begin.CommitTime) == expected, err
+		if !isFound && positionLSN > expected.LSN {
+			return newLogError("the tables have the transaction that committed at %s, but the publisher's log does not", pglogrepl.LSN(expected.LSN))
+		}
 	}
+	return nil
+}
+
+// receiveWithoutConfirming returns the next message of a stream, or else the position of a keepalive.
+func receiveWithoutConfirming(ctx context.Context, connection *pgconn.PgConn) (decoded pglogrepl.Message, keepaliveLSN pglogrepl.LSN, err error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*silenceTimeout)
+	defer cancel()
+	data, err := receiveData(ctx, connection)
+	if err != nil {
+		return nil, 0, err
+	} else if data[0] != pglogrepl.PrimaryKeepaliveMessageByteID {
+		_, decoded, err = decodeRecord(data)
+		return decoded, 0, err
+	}
+	keepalive, err := pglogrepl.ParsePrimaryKeepaliveMessage(data[1:])
+	if err == nil && keepalive.ReplyRequested {
+		err = pglogrepl.SendStandbyStatusUpdate(ctx, connection, pglogrepl.StandbyStatusUpdate{})
+	}
+	return nil, keepalive.ServerWALEnd, err
 }
 
 func identifyCommit(lsn pglogrepl.LSN, commitTime time.Time) catalog.SourceCommit {

@@ -43,7 +43,7 @@ func runWorker(ctx context.Context, config Config, current *catalog.Subscription
 		if ctx.Err() != nil || errors.Is(failure, catalog.ErrSubscriptionChanged) {
 			return nil
 		}
-		if errors.Is(failure, errPublicationsSwitched) {
+		if errors.Is(failure, errPublicationsSwitched) || errors.Is(failure, errTransactionOpen) {
 			current, delay = claim, 0
 			continue
 		} else if w.status.AppliedLSN > claim.Status.AppliedLSN {
