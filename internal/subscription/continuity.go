@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
 	"reflect"
 	"slices"
@@ -56,7 +57,7 @@ func (c *Comparison) AdoptTable(table *PublishedTable) catalog.SourceTable {
 	if local == nil {
 		return state
 	}
-	state.LocalID = local.ID
+	state.LocalID, state.LocalColumnIDs = local.ID, mapLocalColumns(local, table)
 	for i, leaf := range state.Leaves {
 		class := c.Listing.classes[leaf.OID]
 		if partition := c.Snapshot.Lookup(class.Schema, class.Name); partition != nil && partition.GetParentID() == local.ID {
@@ -83,7 +84,7 @@ func (c *Comparison) CompareTable(ctx context.Context, previous catalog.SourceTa
 	if gap := CheckTarget(c.Snapshot, previous.LocalID, table.Schema, table.Name); gap != nil {
 		return Verdict{State: previous, Gap: gap}, nil
 	}
-	for _, check := range []func(context.Context) (cause string, err error){t.checkMembership, t.checkPartitions, t.checkColumns, t.checkEnumLabels, t.checkFiles} {
+	for _, check := range []func(context.Context) (cause string, err error){t.checkMembership, t.checkPartitions, t.checkColumnNames, t.checkColumns, t.checkEnumLabels, t.checkFiles} {
 		if cause, err := check(ctx); err != nil {
 			return Verdict{}, err
 		} else if cause != "" {
@@ -339,16 +340,28 @@ func (t *tableComparison) checkEnumLabels(context.Context) (string, error) {
 
 // MapMissingValues returns the MissingValues of state by the names of the published columns.
 func (t *PublishedTable) MapMissingValues(state catalog.SourceTable) map[string]*string {
-	values, published := map[string]*string{}, t.Columns
-	for _, column := range t.State.Columns {
-		if !column.IsPublished {
-			continue
-		} else if value, isKnown := state.MissingValues[column.Number]; isKnown {
-			values[published[0].Name] = value
+	values := map[string]*string{}
+	for number, name := range t.listColumnNames() {
+		if value, isKnown := state.MissingValues[number]; isKnown {
+			values[name] = value
 		}
-		published = published[1:]
 	}
 	return values
+}
+
+// listColumnNames yields the number and name of each published column.
+func (t *PublishedTable) listColumnNames() iter.Seq2[int16, string] {
+	return func(yield func(int16, string) bool) {
+		published := t.Columns
+		for _, column := range t.State.Columns {
+			if !column.IsPublished {
+				continue
+			} else if !yield(column.Number, published[0].Name) {
+				return
+			}
+			published = published[1:]
+		}
+	}
 }
 
 // checkFiles sets IsUnverified. The catalog shows only the last replacement of a file, so it cannot prove that there was no other.

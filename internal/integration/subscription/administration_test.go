@@ -222,3 +222,28 @@ func TestVacuumOfABusyTableDoesNotStop(t *testing.T) {
 	f.runWhileBehind("VACUUM FULL cards", "UPDATE cards SET amount = 2")
 	f.requireEqualTables("cards")
 }
+
+func TestExchangedColumnNamesStop(t *testing.T) {
+	const exchangeSQL = "ALTER TABLE entries RENAME debit TO spare; ALTER TABLE entries RENAME credit TO debit; ALTER TABLE entries RENAME spare TO credit"
+	f := startFixture(t, "CREATE TABLE entries (id int PRIMARY KEY, debit int, credit int)")
+	requireEqualColumns := func() {
+		f.requireEqualTables()
+		const query = "SELECT id, debit, credit FROM entries ORDER BY id"
+		f.target.RequireResult(query, f.source.Run(query))
+	}
+	f.source.Run("INSERT INTO entries VALUES (1, 1, 0)")
+	f.target.Run(f.formatCreate("all_tables"))
+	requireEqualColumns()
+
+	f.source.Run(exchangeSQL + "; INSERT INTO entries VALUES (2, 2, 0)")
+	require.Contains(t, f.waitUntilApplied(), `the name "credit" for the column that is called "debit" here`)
+	f.target.Run(exchangeSQL)
+	f.target.Run("ALTER SUBSCRIPTION follower ENABLE")
+	requireEqualColumns()
+
+	f.runWhileBehind(exchangeSQL, "INSERT INTO entries VALUES (3, 3, 0)", exchangeSQL)
+	message := f.waitUntilApplied()
+	require.Contains(t, message, "belong to other columns than here")
+	f.copyAgain(message)
+	requireEqualColumns()
+}

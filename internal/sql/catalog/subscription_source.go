@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"tessel/internal/keys"
+	"tessel/internal/schema"
 	"tessel/internal/txn"
 )
 
@@ -32,6 +33,8 @@ type SourceTable struct {
 	EnumLabels map[uint32]string `cbor:",omitempty"`
 	// AcceptedStorageID is the highest storage ID of the table and its partitions here when copy_data = false accepted it, or 0.
 	AcceptedStorageID keys.TableID `cbor:",omitempty"`
+	// LocalColumnIDs has, by column number, the column of the relation LocalID that has received the values.
+	LocalColumnIDs map[int16]schema.ColumnID `cbor:",omitempty"`
 }
 
 // SourceMembership is one reason for which a publication has a table.

@@ -310,6 +310,8 @@ func (a *applier) addChanges(ctx context.Context, relation *pglogrepl.RelationMe
 		return nil, nil
 	} else if gap := subscription.CheckTarget(snapshot, a.guard.states[relation.RelationID].LocalID, relation.Namespace, relation.RelationName); gap != nil {
 		return nil, gap
+	} else if err := subscription.CheckColumnOrder(snapshot, a.guard.states[relation.RelationID], relation); err != nil {
+		return nil, err
 	}
 	changes, err := newTableChanges(snapshot, relation, a.types)
 	if err != nil {
