@@ -171,7 +171,7 @@ func (j Job) Restore(ctx context.Context) (summary string, err error) {
 		if err := j.replayLog(ctx, log, restoration); err != nil {
 			return err
 		}
-		return restoration.Publish(ctx, backup.manifest.IncompleteTableIDs)
+		return restoration.Publish(ctx, backup.manifest.IncompleteTableIDs, j.ReportFinding)
 	})
 	return "restored " + description, err
 }

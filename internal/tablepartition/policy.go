@@ -126,12 +126,27 @@ func (s *Set) newMissingRange(low, high int64) MissingRange {
 // TimeRange is [Start, End), as timestamptz values.
 type TimeRange struct{ Start, End int64 }
 
+func (s *Set) getRetentionLimit(now int64) (limit int64, hasRetention bool) {
+	retention := s.Table.PartitionKey.Policy.Retention
+	limit, err := types.AddInterval(now, types.Interval{Months: -retention.Months, Days: -retention.Days, Microseconds: -retention.Microseconds}, time.UTC)
+	return limit, err == nil && retention != (types.Interval{})
+}
+
+// HasMemberBeyondRetention reports whether the rows of a member are all older than the retention of the policy. Unlike for CountExpired, all time counts.
+func (s *Set) HasMemberBeyondRetention(now int64) bool {
+	limit, hasRetention := s.getRetentionLimit(now)
+	if !hasRetention || s.rangeCount == 0 {
+		return false
+	}
+	_, high := s.GetTimes(0)
+	return high <= limit
+}
+
 // CountExpired returns the number of leading members whose rows are all older than the retention of the policy.
 // Time that is in no member's range does not count, nor does time in clockGaps, which are disjoint.
 func (s *Set) CountExpired(now int64, clockGaps []TimeRange) (count int) {
-	retention := s.Table.PartitionKey.Policy.Retention
-	limit, err := types.AddInterval(now, types.Interval{Months: -retention.Months, Days: -retention.Days, Microseconds: -retention.Microseconds}, time.UTC)
-	if err != nil || retention == (types.Interval{}) {
+	limit, hasRetention := s.getRetentionLimit(now)
+	if !hasRetention {
 		return 0
 	}
 	// remaining is the part of the retention that the members after count do not cover.

@@ -5,9 +5,11 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"tessel/internal/clustererror"
 	"tessel/internal/keys"
+	"tessel/internal/metaclient"
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
 	"tessel/internal/schema"
@@ -29,8 +31,7 @@ import (
 // Its error is XX002 if the regions serve, but an index was disabled.
 func (j Job) endDisputes(ctx context.Context, repaired *routing.Region) (blocker *routing.Region, err error) {
 	if repaired.Span.Overlaps(keys.CatalogSpan()) {
-		// Gateways may have cached the catalog of a replaced replica. A new version makes them read it again.
-		if err := j.Catalog.RunChange(ctx, func(context.Context, *catalog.Editor) error { return nil }); err != nil {
+		if err := j.recordCatalogLoss(ctx); err != nil {
 			return nil, err
 		}
 	}
@@ -72,6 +73,23 @@ func (j Job) endDisputes(ctx context.Context, repaired *routing.Region) (blocker
 		v.ReportFinding(fmt.Sprintf("region %d answers again", region.ID))
 	}
 	return nil, indexes.newError()
+}
+
+// recordCatalogLoss marks all tables and sequences, as an abandonment of no node. The source may lack changes of the catalog that rows depend on.
+func (j Job) recordCatalogLoss(ctx context.Context) error {
+	log, err := metaclient.Call(ctx, j.Meta, protocol.GetAbandonmentLog, &protocol.MetaAck{})
+	if err != nil {
+		return err
+	}
+	loss := &protocol.Abandonment{Epoch: protocol.ChooseAbandonmentEpoch(log.GetLastEpoch(), time.Now()), LostSpans: protocol.NewSpans([]keys.Span{keys.CatalogSpan()})}
+	if response, err := metaclient.Call(ctx, j.Meta, protocol.RecordAbandonment, loss); err != nil {
+		return err
+	} else if response.Failure != "" {
+		return sqlerror.New(sqlerror.ObjectNotInPrerequisiteState, "cannot mark the tables: %s", response.Failure).WithHint("Run the repair again.")
+	}
+	j.ReportFinding("the source may lack schema changes, so each table and sequence is listed in tessel.data_loss until it is accepted")
+	// Gateways may have cached the catalog of a replaced replica. A new version makes them read it again.
+	return j.Catalog.RunChange(ctx, func(context.Context, *catalog.Editor) error { return nil })
 }
 
 // invalidateForeignKeys marks the foreign keys from or to the tables with a part in regions, because a lost row may leave orphans.

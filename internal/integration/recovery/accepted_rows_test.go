@@ -1,6 +1,7 @@
 package recovery_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -40,10 +41,25 @@ func TestLossIsAcceptedOnlyWithValuesOfTheirTypes(t *testing.T) {
 			_, err := c.Exec(c.T.Context(), formatAcceptance("payments"))
 			require.ErrorContains(c.T, err, expected)
 			c.RequireError("TABLE payments", dataLoss)
-			c.Run(changes[i])
+			c.Run(strings.Replace(changes[i], "ADD VALUE", "RENAME VALUE '#2' TO", 1))
 		}
 		c.Run(formatAcceptance("payments"))
 		c.RequireResult("SELECT * FROM payments WHERE fee = 0", "5000000000|-32769|abc |100.0|refunded|{red,blue}|0")
+	})
+}
+
+func TestNewLabelTakesNoRowOfALostOne(t *testing.T) {
+	const schema = `CREATE TYPE status AS ENUM ('open'); CREATE TYPE tag AS ENUM ('red'); CREATE TABLE payments (id int PRIMARY KEY, states status[], label tag)`
+	changes := []string{"ALTER TYPE status ADD VALUE 'held'", "ALTER TYPE status ADD VALUE 'refunded'", "INSERT INTO payments VALUES (1, '{refunded}', 'red')"}
+	runAcceptanceTest(t, schema, changes, func(c harness.Client) {
+		const addSQL = "ALTER TYPE status ADD VALUE 'disputed'"
+		for _, sql := range []string{"ALTER TYPE status RENAME VALUE '#2' TO 'held'", "ALTER TYPE status RENAME VALUE '#3' TO 'refunded'"} {
+			c.RequireError(addSQL, sqlerror.ObjectNotInPrerequisiteState)
+			c.Run(sql)
+		}
+		c.RequireError("ALTER TYPE status RENAME VALUE '#4' TO 'unused'", sqlerror.InvalidParameterValue)
+		c.Run(addSQL + "; ALTER TYPE tag ADD VALUE 'blue'")
+		c.RequireResult(formatAcceptance("payments")+"; SELECT states FROM payments", "{refunded}")
 	})
 }
 

@@ -3,6 +3,7 @@ package recovery_test
 import (
 	"fmt"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -87,7 +88,31 @@ func TestGatewaysForgetCatalogOfReplacedReplica(t *testing.T) {
 		f.First.Conn = f.Connect("gateway-1")
 		f.First.RequireResult("SELECT count(*) FROM tessel.nodes WHERE role = 'store'", "3")
 		f.RepairDisputedRegion("store-1")
+		f.AcceptDataLoss()
 		f.Second.RequireResult("SELECT count(currency) FROM accounts", "0")
+	})
+}
+
+func TestRepairOfTheCatalogMarksEachTable(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const widenSQL = "ALTER TABLE payments ALTER amount TYPE bigint"
+		f := harness.StartFixture(t, testcluster.Options{MetaCount: 1})
+		f.First.Run("CREATE TABLE payments (id int PRIMARY KEY, amount int); CREATE SEQUENCE numbers")
+		f.First.Run(widenSQL + ", ADD remark text")
+		f.First.Run("INSERT INTO payments VALUES (1, 5000000000, 'lost')")
+		time.Sleep(10 * time.Second)
+		f.Stop("store-2")
+		testcluster.DamageRows(t, f.GetDisk("store-2"), "/data", "remark", "")
+		f.Restart("store-2")
+		time.Sleep(5 * time.Second)
+		f.RepairDisputedRegion("store-2")
+		f.Second.RequireError("SELECT amount FROM payments", sqlerror.ObjectNotInPrerequisiteState)
+		f.Second.RequireError("SELECT nextval('numbers')", sqlerror.ObjectNotInPrerequisiteState)
+		f.Second.RequireError(formatAcceptance("payments"), sqlerror.DatatypeMismatch)
+		f.Second.Run(widenSQL)
+		f.AcceptDataLoss()
+		f.Second.RequireResult("ALTER TABLE payments ADD note text; TABLE payments", "1|5000000000|NULL")
 	})
 }
 

@@ -38,7 +38,7 @@ func (c *Catalog) CheckTableIntact(table *schema.Table) error {
 	if table == nil || c.FindDataLoss(table) == nil {
 		return nil
 	}
-	return sqlerror.New(sqlerror.ObjectNotInPrerequisiteState, "table %q may have lost writes when a node was abandoned: "+
+	return sqlerror.New(sqlerror.ObjectNotInPrerequisiteState, "table %q may have lost writes when a node was abandoned or the catalog repaired: "+
 		"restore a backup, or run ALTER TABLE ... SET (accept_data_loss)", table.FormatName()).
 		WithHint("It may hold parts of transactions. The statement rebuilds its indexes; tessel.data_loss lists all such tables and sequences.")
 }

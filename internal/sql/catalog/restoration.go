@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"tessel/internal/clustererror"
 	"tessel/internal/keys"
@@ -16,6 +18,7 @@ import (
 	"tessel/internal/sql/privilege"
 	"tessel/internal/sqlerror"
 	"tessel/internal/txn"
+	"tessel/internal/types"
 )
 
 // Restoration adds the objects of an Image to the catalog, under new IDs. The caller first writes their
@@ -150,7 +153,8 @@ func (r *Restoration) AppendNewKey(buffer []byte, key keys.Key) keys.Key {
 }
 
 // Publish makes the relations and roles visible. incompleteIDs has the relations of the image whose copy was incomplete.
-func (r *Restoration) Publish(ctx context.Context, incompleteIDs []keys.TableID) error {
+// It passes a message about each retention that it has left out to reportOmission.
+func (r *Restoration) Publish(ctx context.Context, incompleteIDs []keys.TableID, reportOmission func(text string)) error {
 	if err := r.translateDeferredRows(ctx); err != nil {
 		return err
 	}
@@ -159,7 +163,13 @@ func (r *Restoration) Publish(ctx context.Context, incompleteIDs []keys.TableID)
 	if _, err := r.catalog.Counters.advanceCounter(ctx, rowIDCounter, func(first uint64) uint64 { return restoredEnd - min(first, restoredEnd) }); err != nil {
 		return err
 	}
-	return r.catalog.RunChange(ctx, func(ctx context.Context, editor *Editor) error {
+	var omissions []string
+	defer func() {
+		for _, text := range omissions {
+			reportOmission(text)
+		}
+	}()
+	return r.catalog.RunChange(ctx, func(ctx context.Context, editor *Editor) (err error) {
 		if findDataLoss(editor.abandonmentLog, r.startEpoch, func() []keys.TableID { return r.record.StorageIDs }) != nil {
 			return sqlerror.New(sqlerror.TransactionRollback, "the restore may have lost rows when a node was abandoned").WithHint("Run it again.")
 		}
@@ -175,6 +185,9 @@ func (r *Restoration) Publish(ctx context.Context, incompleteIDs []keys.TableID)
 			if err := r.putRelation(editor, relation); err != nil {
 				return err
 			}
+		}
+		if omissions, err = r.removeDueRetentions(editor); err != nil {
+			return err
 		}
 		for oldID, stored := range r.image.Statistics {
 			// The timestamps of another cluster are not ordered with this one's.
@@ -195,6 +208,29 @@ func (r *Restoration) Publish(ctx context.Context, incompleteIDs []keys.TableID)
 		}
 		return errors.Join(editor.putRestoredCopies(ctx, unreadableIDs), markDropped(editor.transaction, r.listDeferredIDs()), editor.transaction.Delete(r.recordKey))
 	})
+}
+
+// removeDueRetentions removes the retention of each restored policy that would drop a restored partition, and describes those.
+func (r *Restoration) removeDueRetentions(editor *Editor) (omissions []string, err error) {
+	now := types.TimestampFromTime(editor.transaction.ReadTS().Time())
+	for _, old := range r.image.Relations {
+		if !old.IsPartitioned() || old.Table.PartitionKey.Policy == nil {
+			continue
+		}
+		parent := *editor.snapshot.LookupID(r.newIDs[old.ID])
+		if !editor.snapshot.GetPartitioned(&parent).HasMemberBeyondRetention(now) {
+			continue
+		}
+		policy := *old.Table.PartitionKey.Policy
+		omissions = append(omissions, fmt.Sprintf("leaving out the retention of %s, which would drop restored partitions: ALTER TABLE ... SET (partition_retention = '%s') resumes it",
+			parent.FormatName(), types.FormatText(types.IntervalType, types.NewInterval(policy.Retention), time.UTC)))
+		policy.Retention, parent.Table = types.Interval{}, parent.Table.Clone()
+		parent.Table.PartitionKey = &schema.PartitionKey{ColumnID: parent.Table.PartitionKey.ColumnID, Policy: &policy}
+		if err := editor.Put(parent); err != nil {
+			return nil, err
+		}
+	}
+	return omissions, nil
 }
 
 func (r *Restoration) putRelation(editor *Editor, relation Relation) error {

@@ -3,6 +3,7 @@ package ddl
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -64,7 +65,18 @@ func (e *Executor) alterEnum(ctx context.Context, statement *pg.AlterEnumStmt) e
 	if slices.Contains(labels, statement.NewVal) {
 		return e.skipOrFail(statement.SkipIfNewValExists, newLabelExistsError(statement.NewVal))
 	}
-	index := len(labels)
+	index, lostLabel := len(labels), fmt.Sprint("#", len(labels)+1)
+	// A new label would take the rows of one that the catalog has lost. Only the operator knows the name of that.
+	if statement.OldVal == "" || statement.OldVal == lostLabel && !slices.Contains(labels, lostLabel) {
+		if lostCount, err := e.Editor.CountLostLabels(found.UserType.Type.Enum); err != nil {
+			return err
+		} else if lostCount > 0 && statement.OldVal == lostLabel {
+			return e.replaceEnum(ctx, found, found.Name, append(labels, statement.NewVal), false)
+		} else if lostCount > 0 {
+			return sqlerror.New(sqlerror.ObjectNotInPrerequisiteState, "the catalog has lost at least %d labels of enum %s, and rows have the last of them", lostCount, found.FormatName()).
+				WithHint("Name them in their original order, the next with ALTER TYPE ... RENAME VALUE '%s' TO 'name'.", lostLabel)
+		}
+	}
 	if reference := cmp.Or(statement.OldVal, statement.NewValNeighbor); reference != "" {
 		if index = slices.Index(labels, reference); index < 0 {
 			return sqlerror.New(sqlerror.InvalidParameterValue, "%q is not an existing enum label", reference)
