@@ -4,10 +4,16 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"tessel/internal/protocol"
 	"tessel/internal/sql/activity"
+	"tessel/internal/sql/catalog"
+	"tessel/internal/sql/session/system"
 )
 
 // lockHolder is a transaction with its locks on all stores, as far as their samples have them.
@@ -18,6 +24,9 @@ type lockHolder struct {
 	// A committing transaction has both kinds of lock on the rows that it has locked before.
 	rowLockCount, commitLockCount uint64
 	waiterCount                   uint32
+	// sessionLock is nil, or the advisory lock or table lock that is shown instead of the first key. sessionLockCount counts all of those.
+	sessionLock      *activity.SessionLock
+	sessionLockCount uint64
 }
 
 // mergeHolders joins the holders that are one transaction, and keeps their order.
@@ -33,6 +42,10 @@ func mergeHolders(holders []lockHolder, isSame func(a, b lockHolder) bool) (merg
 		known.rowLockCount += holder.rowLockCount
 		known.commitLockCount += holder.commitLockCount
 		known.waiterCount += holder.waiterCount
+		known.sessionLockCount += holder.sessionLockCount
+		if added := holder.sessionLock; added != nil && (known.sessionLock == nil || len(added.WaiterIDs) > len(known.sessionLock.WaiterIDs)) {
+			known.sessionLock = added
+		}
 	}
 	return merged
 }
@@ -69,11 +82,44 @@ func (s *sampler) findLockHolders(ctx context.Context, stores []*protocol.StoreA
 	for i, holder := range holders {
 		requested[i] = &protocol.RowLockOwner{Id: holder.oldest.StartTs, ProcessId: holder.ProcessID}
 	}
+	var sessionLocks []activity.SessionLock
+	var listing errgroup.Group
+	listing.Go(func() (err error) {
+		sessionLocks, err = s.Activity.ListSessionLocks(ctx)
+		return err
+	})
 	owners, err := s.Activity.FindLockOwners(ctx, requested)
 	for i, owner := range owners {
 		holders[i].LockOwner = owner
 	}
-	return mergeHolders(holders, func(a, b lockHolder) bool { return a.ProcessID != 0 && a.ProcessID == b.ProcessID }), err
+	err = errors.Join(err, listing.Wait())
+	holders = addSessionLocks(holders, sessionLocks, s.Meta.ConvertLocalTime(time.Now()))
+	return holders[:min(len(holders), maxLockCount)], err
+}
+
+// addSessionLocks returns one holder for each session. The oldest is first.
+func addSessionLocks(holders []lockHolder, locks []activity.SessionLock, now time.Time) []lockHolder {
+	// The prewrites of a table lock count only if no gateway has listed that.
+	holders = slices.DeleteFunc(holders, func(holder lockHolder) bool {
+		return catalog.GetTableLockSpan().ContainsKey(holder.oldest.FirstKey) &&
+			slices.ContainsFunc(locks, func(lock activity.SessionLock) bool { return lock.Owner == holder.LockOwner })
+	})
+	for i, lock := range locks {
+		oldest := &protocol.HeldLocks{StartTs: lock.GrantTs, AgeSeconds: max(now.Sub(protocol.Timestamp(lock.GrantTs).Time()), 0).Seconds()}
+		holders = append(holders, lockHolder{LockOwner: lock.Owner, oldest: oldest, waiterCount: uint32(len(lock.WaiterIDs)), sessionLock: &locks[i], sessionLockCount: 1})
+	}
+	slices.SortStableFunc(holders, func(a, b lockHolder) int { return cmp.Compare(a.oldest.StartTs, b.oldest.StartTs) })
+	holders = mergeHolders(holders, func(a, b lockHolder) bool { return a.ProcessID != 0 && a.ProcessID == b.ProcessID })
+	// An advisory lock may be held for days, and must not displace a transaction.
+	isIdle := func(holder lockHolder) bool {
+		return holder.waiterCount == 0 && holder.rowLockCount+holder.commitLockCount == 0
+	}
+	for i := len(holders) - 1; i >= 0 && len(holders) > maxLockCount; i-- {
+		if isIdle(holders[i]) {
+			holders = slices.Delete(holders, i, i+1)
+		}
+	}
+	return holders
 }
 
 type lockRow struct {
@@ -96,9 +142,15 @@ func (s *sample) describeLocks(described *overview) {
 	}
 	for _, holder := range s.lockHolders {
 		oldest := holder.oldest
+		var tableName, key string
+		if holder.sessionLock != nil {
+			tableName, key = system.DescribeSessionLock(*holder.sessionLock, s.catalog)
+		} else {
+			tableName, key = s.formatter.GetTableName(oldest.FirstKey), s.formatKey(oldest.FirstKey)
+		}
 		described.Locks = append(described.Locks, lockRow{
-			AgeSeconds: oldest.AgeSeconds, Table: s.formatter.GetTableName(oldest.FirstKey), Key: s.formatKey(oldest.FirstKey),
-			LockCount: max(holder.rowLockCount, holder.commitLockCount), StartTS: oldest.StartTs,
+			AgeSeconds: oldest.AgeSeconds, Table: tableName, Key: key,
+			LockCount: max(holder.rowLockCount, holder.commitLockCount) + holder.sessionLockCount, StartTS: oldest.StartTs,
 			Gateway: holder.Gateway, User: holder.User, ProcessID: holder.ProcessID, WaiterCount: holder.waiterCount,
 		})
 	}

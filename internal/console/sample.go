@@ -29,7 +29,8 @@ type sample struct {
 	activity    *protocol.GetClusterActivityResponse
 	gateways    []*protocol.GatewayAnswer
 	routes      *routing.Table
-	// formatter is from an earlier sample, or empty, if isCatalogStale.
+	// catalog and formatter are from an earlier sample, or nil, if isCatalogStale.
+	catalog        *catalog.Snapshot
 	formatter      catalog.KeyFormatter
 	isCatalogStale bool
 	// subscriptions were read at subscriptionTime. They are missing while the catalog is unavailable.
@@ -96,9 +97,9 @@ func (s *sampler) takeSample(ctx context.Context) (*sample, error) {
 		return nil
 	})
 	if snapshot, err := s.Catalog.GetCurrentSnapshot(catalogCtx); err == nil {
-		taken.formatter = snapshot.MapKeyPrefixes()
+		taken.catalog, taken.formatter = snapshot, snapshot.MapKeyPrefixes()
 	} else if taken.isCatalogStale = true; s.last != nil {
-		taken.formatter = s.last.formatter
+		taken.catalog, taken.formatter = s.last.catalog, s.last.formatter
 	}
 	if err := calls.Wait(); err != nil {
 		return nil, err

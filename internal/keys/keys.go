@@ -39,6 +39,14 @@ func TablePrefix(id TableID) Key {
 	return AppendTablePrefix(make(Key, 0, TablePrefixLength), id)
 }
 
+// AdvisoryQueueTag follows the prefix of AdvisoryLocksTableID in the keys whose row locks order the waiters of advisory locks.
+const AdvisoryLocksTableID, AdvisoryQueueTag = TableID(15), 'q'
+
+// IsAdvisoryQueueKey reports whether key has AdvisoryQueueTag. The holder of its row lock may be a waiter, so monitoring omits it.
+func IsAdvisoryQueueKey(key Key) bool {
+	return len(key) > TablePrefixLength && DecodeTableID(key) == AdvisoryLocksTableID && key[TablePrefixLength] == AdvisoryQueueTag
+}
+
 // CatalogSpan returns the keys of all system tables.
 func CatalogSpan() Span { return Span{Start: Min, End: TablePrefix(FirstUserTableID)} }
 

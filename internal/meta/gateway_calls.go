@@ -18,7 +18,7 @@ import (
 // gatewayCallTimeout is how long a call waits for the gateways' answers.
 const gatewayCallTimeout = 2 * time.Second
 
-// lockOwnerTimeout replaces it for a call with lock owners, because the locks of a crashed gateway last only a few seconds.
+// lockOwnerTimeout replaces it for a call that lists locks or their owners, because the locks of a crashed gateway last only a few seconds.
 const lockOwnerTimeout = 300 * time.Millisecond
 
 // pollPausePerGateway spaces the polls of a busy gateway in a large cluster, to 2,000 a second in all. Each new leader of a region makes a call.
@@ -92,7 +92,7 @@ func (r *callRelay) runCall(ctx context.Context, call *relayedCall) {
 	r.mutex.Unlock()
 	r.arrivals.Fire()
 	timeout := gatewayCallTimeout
-	if len(call.LockOwners) > 0 {
+	if len(call.LockOwners) > 0 || call.ListsSessionLocks {
 		timeout = lockOwnerTimeout
 	} else if call.RowLockRecovery != nil {
 		timeout = timeouts.RowLockReportTimeout

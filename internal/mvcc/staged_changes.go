@@ -162,44 +162,52 @@ func (v *View) MayDiscardSegments(ids []uint64) (isLarge bool, err error) {
 
 func isStagingOfInserts(entry *protocol.Staging) bool { return !entry.HasChanges }
 
-// findPendingChange returns the entry of the newest pending change of key that iterator has, or nil.
-func (l *stagingList) findPendingChange(iterator *pebble.Iterator, key keys.Key) (*protocol.Staging, error) {
-	firstID := protocol.Timestamp(l.listPending()[0].Id)
+// findPendingWrite returns the entry of the newest pending change of key that iterator has, or nil. With includesInserts, an insert counts too.
+func (l *stagingList) findPendingWrite(iterator *pebble.Iterator, key keys.Key, includesInserts bool) (*protocol.Staging, error) {
+	minTS := protocol.MaxTimestamp
+	for _, entry := range l.listPending() {
+		if minTS = min(minTS, protocol.Timestamp(entry.Id)); includesInserts && !entry.HasChanges {
+			minTS = min(minTS, protocol.Timestamp(entry.VersionTs))
+		}
+	}
 	for isValid := iterator.SeekPrefixGE(versionKeyspace.appendKey(nil, key, protocol.MaxTimestamp)); isValid; isValid = iterator.Next() {
 		stored, err := iterator.ValueAndErr()
-		if _, versionTS := decodeStorageKey(iterator.Key()); err != nil || versionTS < firstID {
+		if _, versionTS := decodeStorageKey(iterator.Key()); err != nil || versionTS < minTS {
 			return nil, err
-		} else if entry := l.findChangeEntry(stored); entry != nil && isPending(entry) {
-			return entry, nil
+		} else if isStagedChange(stored) || includesInserts && isStaged(stored) {
+			if entry := l.find(getStagingID(stored)); entry != nil && isPending(entry) {
+				return entry, nil
+			}
 		}
 	}
 	return nil, iterator.Error()
 }
 
-func (l *stagingList) hasPendingChanges() bool {
-	return slices.ContainsFunc(l.listPending(), (*protocol.Staging).GetHasChanges)
+func (l *stagingList) hasPendingWrites(includesInserts bool) bool {
+	return slices.ContainsFunc(l.listPending(), func(entry *protocol.Staging) bool { return includesInserts || entry.HasChanges })
 }
 
-// findPendingChange is that of stagings, in the current state of Pebble.
-func (e *Engine) findPendingChange(stagings *stagingList, key keys.Key) (entry *protocol.Staging, err error) {
-	if !stagings.hasPendingChanges() {
+// findPendingWrite is that of stagings, in the current state of Pebble.
+func (e *Engine) findPendingWrite(stagings *stagingList, key keys.Key, includesInserts bool) (entry *protocol.Staging, err error) {
+	if !stagings.hasPendingWrites(includesInserts) {
 		return nil, nil
 	}
 	iterator, err := e.db.NewIter(versionKeyspace.newIterOptions(keys.PointSpan(key)))
 	if err != nil {
 		return nil, err
 	}
-	entry, err = stagings.findPendingChange(iterator, key)
+	entry, err = stagings.findPendingWrite(iterator, key, includesInserts)
 	return entry, errors.Join(err, iterator.Close())
 }
 
-// FindStagedWriter returns the ID of the pending staging that has changed key, or 0 if there is none or if it is among ownIDs.
-func (e *Engine) FindStagedWriter(regionID protocol.RegionID, key keys.Key, ownIDs []uint64) (stagingID uint64, err error) {
+// FindStagedWriter returns the ID of the pending staging that has changed key, or with includesInserts inserted it.
+// It is 0 if there is none or if it is among ownIDs.
+func (e *Engine) FindStagedWriter(regionID protocol.RegionID, key keys.Key, ownIDs []uint64, includesInserts bool) (stagingID uint64, err error) {
 	owner := e.getRegion(regionID)
 	if owner == nil {
 		return 0, nil
 	}
-	entry, err := e.findPendingChange(owner.stagings.Load(), key)
+	entry, err := e.findPendingWrite(owner.stagings.Load(), key, includesInserts)
 	if slices.Contains(ownIDs, entry.GetId()) {
 		return 0, err
 	}
@@ -208,13 +216,13 @@ func (e *Engine) FindStagedWriter(regionID protocol.RegionID, key keys.Key, ownI
 
 // HasStagedWriter reports whether the view's only key has a pending change that the view does not show.
 func (v *View) HasStagedWriter() (bool, error) {
-	if !v.stagings.hasPendingChanges() {
+	if !v.stagings.hasPendingWrites(false) {
 		return false, nil
 	}
 	iterator, err := v.snapshot.newIterator(versionKeyspace.newIterOptions(v.Span))
 	if err != nil {
 		return false, err
 	}
-	entry, err := v.stagings.findPendingChange(iterator, v.Span.Start)
+	entry, err := v.stagings.findPendingWrite(iterator, v.Span.Start, false)
 	return entry != nil, errors.Join(err, iterator.Close())
 }

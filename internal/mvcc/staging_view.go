@@ -13,7 +13,7 @@ import (
 // mayHaveRow reports whether the staging of entry may have written key.
 func (e *Engine) mayHaveRow(entry *protocol.Staging, key keys.Key) bool {
 	if entry.HasChanges {
-		found, err := e.findPendingChange(newStagingList([]*protocol.Staging{entry}), key)
+		found, err := e.findPendingWrite(newStagingList([]*protocol.Staging{entry}), key, false)
 		return found != nil || err != nil
 	}
 	_, closer, err := e.db.Get(versionKeyspace.appendKey(nil, key, protocol.Timestamp(entry.VersionTs)))

@@ -886,8 +886,11 @@ type GatewayCall struct {
 	LockOwners      []*RowLockOwner  `protobuf:"bytes,12,rep,name=lock_owners,json=lockOwners,proto3" json:"lock_owners,omitempty"`
 	Drain           *TableDrain      `protobuf:"bytes,20,opt,name=drain,proto3" json:"drain,omitempty"`
 	RowLockRecovery *RowLockRecovery `protobuf:"bytes,21,opt,name=row_lock_recovery,json=rowLockRecovery,proto3" json:"row_lock_recovery,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Both ask for GatewayAnswer.session_locks: of all sessions that have any, or only of those that wait.
+	ListsSessionLocks    bool `protobuf:"varint,30,opt,name=lists_session_locks,json=listsSessionLocks,proto3" json:"lists_session_locks,omitempty"`
+	ListsWaitingSessions bool `protobuf:"varint,31,opt,name=lists_waiting_sessions,json=listsWaitingSessions,proto3" json:"lists_waiting_sessions,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *GatewayCall) Reset() {
@@ -974,6 +977,20 @@ func (x *GatewayCall) GetRowLockRecovery() *RowLockRecovery {
 		return x.RowLockRecovery
 	}
 	return nil
+}
+
+func (x *GatewayCall) GetListsSessionLocks() bool {
+	if x != nil {
+		return x.ListsSessionLocks
+	}
+	return false
+}
+
+func (x *GatewayCall) GetListsWaitingSessions() bool {
+	if x != nil {
+		return x.ListsWaitingSessions
+	}
+	return false
 }
 
 // TableDrain announces a table lock, and asks for the open transactions that it would fail.
@@ -1120,6 +1137,7 @@ type GatewayAnswer struct {
 	DrainStatus   *TableDrainStatus  `protobuf:"bytes,20,opt,name=drain_status,json=drainStatus,proto3" json:"drain_status,omitempty"`
 	LockClaims    []*LockClaim       `protobuf:"bytes,12,rep,name=lock_claims,json=lockClaims,proto3" json:"lock_claims,omitempty"`
 	RowLocks      *RowLockReportPage `protobuf:"bytes,21,opt,name=row_locks,json=rowLocks,proto3" json:"row_locks,omitempty"`
+	SessionLocks  []*SessionLocks    `protobuf:"bytes,30,rep,name=session_locks,json=sessionLocks,proto3" json:"session_locks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1220,6 +1238,13 @@ func (x *GatewayAnswer) GetLockClaims() []*LockClaim {
 func (x *GatewayAnswer) GetRowLocks() *RowLockReportPage {
 	if x != nil {
 		return x.RowLocks
+	}
+	return nil
+}
+
+func (x *GatewayAnswer) GetSessionLocks() []*SessionLocks {
+	if x != nil {
+		return x.SessionLocks
 	}
 	return nil
 }
@@ -1514,7 +1539,7 @@ const file_monitoring_proto_rawDesc = "" +
 	"\rtotal_seconds\x18\x04 \x01(\x01R\ftotalSeconds\x1a>\n" +
 	"\x10ErrorCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\x03\x10\x04\"\x84\x03\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\x03\x10\x04\"\xea\x03\n" +
 	"\vGatewayCall\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12#\n" +
 	"\rgateway_index\x18\x02 \x01(\rR\fgatewayIndex\x12%\n" +
@@ -1524,7 +1549,9 @@ const file_monitoring_proto_rawDesc = "" +
 	"\vlock_owners\x18\f \x03(\v2\x14.tessel.RowLockOwnerR\n" +
 	"lockOwners\x12(\n" +
 	"\x05drain\x18\x14 \x01(\v2\x12.tessel.TableDrainR\x05drain\x12C\n" +
-	"\x11row_lock_recovery\x18\x15 \x01(\v2\x17.tessel.RowLockRecoveryR\x0frowLockRecoveryJ\x04\b\x06\x10\aJ\x04\b\n" +
+	"\x11row_lock_recovery\x18\x15 \x01(\v2\x17.tessel.RowLockRecoveryR\x0frowLockRecovery\x12.\n" +
+	"\x13lists_session_locks\x18\x1e \x01(\bR\x11listsSessionLocks\x124\n" +
+	"\x16lists_waiting_sessions\x18\x1f \x01(\bR\x14listsWaitingSessionsJ\x04\b\x06\x10\aJ\x04\b\n" +
 	"\x10\vJ\x04\b\v\x10\f\"c\n" +
 	"\n" +
 	"TableDrain\x12\x1b\n" +
@@ -1535,7 +1562,7 @@ const file_monitoring_proto_rawDesc = "" +
 	"\fwriter_count\x18\x01 \x01(\rR\vwriterCount\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x02 \x01(\x04R\ttimeoutMs\x12,\n" +
-	"\x12blocking_table_ids\x18\x03 \x03(\rR\x10blockingTableIds\"\xf2\x03\n" +
+	"\x12blocking_table_ids\x18\x03 \x03(\rR\x10blockingTableIds\"\xad\x04\n" +
 	"\rGatewayAnswer\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12!\n" +
 	"\fgateway_name\x18\x02 \x01(\tR\vgatewayName\x12\x1d\n" +
@@ -1550,7 +1577,8 @@ const file_monitoring_proto_rawDesc = "" +
 	"\fdrain_status\x18\x14 \x01(\v2\x18.tessel.TableDrainStatusR\vdrainStatus\x122\n" +
 	"\vlock_claims\x18\f \x03(\v2\x11.tessel.LockClaimR\n" +
 	"lockClaims\x126\n" +
-	"\trow_locks\x18\x15 \x01(\v2\x19.tessel.RowLockReportPageR\browLocksJ\x04\b\b\x10\tJ\x04\b\n" +
+	"\trow_locks\x18\x15 \x01(\v2\x19.tessel.RowLockReportPageR\browLocks\x129\n" +
+	"\rsession_locks\x18\x1e \x03(\v2\x14.tessel.SessionLocksR\fsessionLocksJ\x04\b\b\x10\tJ\x04\b\n" +
 	"\x10\vJ\x04\b\v\x10\f\"T\n" +
 	"\tLockClaim\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x1d\n" +
@@ -1607,6 +1635,7 @@ var file_monitoring_proto_goTypes = []any{
 	(*RowLockOwner)(nil),               // 20: tessel.RowLockOwner
 	(*RowLockRecovery)(nil),            // 21: tessel.RowLockRecovery
 	(*RowLockReportPage)(nil),          // 22: tessel.RowLockReportPage
+	(*SessionLocks)(nil),               // 23: tessel.SessionLocks
 }
 var file_monitoring_proto_depIdxs = []int32{
 	2,  // 0: tessel.StoreActivity.oldest_locks:type_name -> tessel.HeldLocks
@@ -1625,14 +1654,15 @@ var file_monitoring_proto_depIdxs = []int32{
 	13, // 13: tessel.GatewayAnswer.drain_status:type_name -> tessel.TableDrainStatus
 	15, // 14: tessel.GatewayAnswer.lock_claims:type_name -> tessel.LockClaim
 	22, // 15: tessel.GatewayAnswer.row_locks:type_name -> tessel.RowLockReportPage
-	14, // 16: tessel.CallGatewaysResponse.answers:type_name -> tessel.GatewayAnswer
-	14, // 17: tessel.PollGatewayCallsRequest.answers:type_name -> tessel.GatewayAnswer
-	11, // 18: tessel.PollGatewayCallsResponse.calls:type_name -> tessel.GatewayCall
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	23, // 16: tessel.GatewayAnswer.session_locks:type_name -> tessel.SessionLocks
+	14, // 17: tessel.CallGatewaysResponse.answers:type_name -> tessel.GatewayAnswer
+	14, // 18: tessel.PollGatewayCallsRequest.answers:type_name -> tessel.GatewayAnswer
+	11, // 19: tessel.PollGatewayCallsResponse.calls:type_name -> tessel.GatewayCall
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_monitoring_proto_init() }

@@ -303,6 +303,8 @@ func (m *GatewayCall) CloneVT() *GatewayCall {
 	r.Signal = m.Signal.CloneVT()
 	r.Drain = m.Drain.CloneVT()
 	r.RowLockRecovery = m.RowLockRecovery.CloneVT()
+	r.ListsSessionLocks = m.ListsSessionLocks
+	r.ListsWaitingSessions = m.ListsWaitingSessions
 	if rhs := m.LockOwners; rhs != nil {
 		tmpContainer := make([]*RowLockOwner, len(rhs))
 		for k, v := range rhs {
@@ -399,6 +401,13 @@ func (m *GatewayAnswer) CloneVT() *GatewayAnswer {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.LockClaims = tmpContainer
+	}
+	if rhs := m.SessionLocks; rhs != nil {
+		tmpContainer := make([]*SessionLocks, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.SessionLocks = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1264,6 +1273,30 @@ func (m *GatewayCall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ListsWaitingSessions {
+		i--
+		if m.ListsWaitingSessions {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.ListsSessionLocks {
+		i--
+		if m.ListsSessionLocks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.RowLockRecovery != nil {
 		size, err := m.RowLockRecovery.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1498,6 +1531,20 @@ func (m *GatewayAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.SessionLocks) > 0 {
+		for iNdEx := len(m.SessionLocks) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.SessionLocks[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xf2
+		}
 	}
 	if m.RowLocks != nil {
 		size, err := m.RowLocks.MarshalToSizedBufferVT(dAtA[:i])
@@ -2123,6 +2170,12 @@ func (m *GatewayCall) SizeVT() (n int) {
 		l = m.RowLockRecovery.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ListsSessionLocks {
+		n += 3
+	}
+	if m.ListsWaitingSessions {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2220,6 +2273,12 @@ func (m *GatewayAnswer) SizeVT() (n int) {
 	if m.RowLocks != nil {
 		l = m.RowLocks.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.SessionLocks) > 0 {
+		for _, e := range m.SessionLocks {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4582,6 +4641,46 @@ func (m *GatewayCall) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ListsSessionLocks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ListsSessionLocks = bool(v != 0)
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ListsWaitingSessions", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ListsWaitingSessions = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5235,6 +5334,40 @@ func (m *GatewayAnswer) UnmarshalVT(dAtA []byte) error {
 				m.RowLocks = &RowLockReportPage{}
 			}
 			if err := m.RowLocks.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SessionLocks", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SessionLocks = append(m.SessionLocks, &SessionLocks{})
+			if err := m.SessionLocks[len(m.SessionLocks)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -604,9 +604,11 @@ type AwaitRowLockRequest struct {
 	Key      []byte                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
 	Sequence uint64                 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The owner's stagings.
-	StagingIds    []uint64 `protobuf:"varint,5,rep,packed,name=staging_ids,json=stagingIds,proto3" json:"staging_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StagingIds []uint64 `protobuf:"varint,5,rep,packed,name=staging_ids,json=stagingIds,proto3" json:"staging_ids,omitempty"`
+	// Whether a key that another staging has inserted blocks the grant, as a staged change does.
+	WaitsForInserts bool `protobuf:"varint,6,opt,name=waits_for_inserts,json=waitsForInserts,proto3" json:"waits_for_inserts,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *AwaitRowLockRequest) Reset() {
@@ -672,6 +674,13 @@ func (x *AwaitRowLockRequest) GetStagingIds() []uint64 {
 		return x.StagingIds
 	}
 	return nil
+}
+
+func (x *AwaitRowLockRequest) GetWaitsForInserts() bool {
+	if x != nil {
+		return x.WaitsForInserts
+	}
+	return false
 }
 
 type AwaitRowLockResponse struct {
@@ -888,11 +897,13 @@ func (*RowLockNoticeResponse) Descriptor() ([]byte, []int) {
 
 // RowLockBlockersRequest asks for one edge of the wait-for graph.
 type RowLockBlockersRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	WaiterId      uint64                 `protobuf:"varint,1,opt,name=waiter_id,json=waiterId,proto3" json:"waiter_id,omitempty"`
-	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	WaiterId uint64                 `protobuf:"varint,1,opt,name=waiter_id,json=waiterId,proto3" json:"waiter_id,omitempty"`
+	Key      []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	// Lets the store delay its response, for a few seconds, until one of the blockers is older than the waiter.
+	AwaitsOlderBlocker bool `protobuf:"varint,3,opt,name=awaits_older_blocker,json=awaitsOlderBlocker,proto3" json:"awaits_older_blocker,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RowLockBlockersRequest) Reset() {
@@ -937,6 +948,13 @@ func (x *RowLockBlockersRequest) GetKey() []byte {
 		return x.Key
 	}
 	return nil
+}
+
+func (x *RowLockBlockersRequest) GetAwaitsOlderBlocker() bool {
+	if x != nil {
+		return x.AwaitsOlderBlocker
+	}
+	return false
 }
 
 type RowLockBlocker struct {
@@ -1036,6 +1054,166 @@ func (x *RowLockBlockersResponse) GetBlockers() []*RowLockBlocker {
 	return nil
 }
 
+// SessionLock is an advisory lock or a table lock.
+type SessionLock struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// SHARED or EXCLUSIVE.
+	Mode RowLockMode `protobuf:"varint,2,opt,name=mode,proto3,enum=tessel.RowLockMode" json:"mode,omitempty"`
+	// For a held lock: the time of its grant, as a timestamp.
+	GrantTs       uint64 `protobuf:"varint,3,opt,name=grant_ts,json=grantTs,proto3" json:"grant_ts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SessionLock) Reset() {
+	*x = SessionLock{}
+	mi := &file_rowlock_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SessionLock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SessionLock) ProtoMessage() {}
+
+func (x *SessionLock) ProtoReflect() protoreflect.Message {
+	mi := &file_rowlock_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SessionLock.ProtoReflect.Descriptor instead.
+func (*SessionLock) Descriptor() ([]byte, []int) {
+	return file_rowlock_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *SessionLock) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *SessionLock) GetMode() RowLockMode {
+	if x != nil {
+		return x.Mode
+	}
+	return RowLockMode_ROW_LOCK_MODE_NONE
+}
+
+func (x *SessionLock) GetGrantTs() uint64 {
+	if x != nil {
+		return x.GrantTs
+	}
+	return 0
+}
+
+// SessionLocks describes a session that holds or awaits a SessionLock.
+type SessionLocks struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ProcessId uint32                 `protobuf:"varint,1,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	// It changes with any other field.
+	Version uint64         `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Held    []*SessionLock `protobuf:"bytes,3,rep,name=held,proto3" json:"held,omitempty"`
+	Awaited []*SessionLock `protobuf:"bytes,4,rep,name=awaited,proto3" json:"awaited,omitempty"`
+	// Absent unless the session is in the queue of a row lock.
+	AwaitedRow *RowLockBlocker `protobuf:"bytes,5,opt,name=awaited_row,json=awaitedRow,proto3" json:"awaited_row,omitempty"`
+	// On the gateway's clock, or 0 if the session does not wait.
+	WaitStartNanoseconds int64 `protobuf:"varint,6,opt,name=wait_start_nanoseconds,json=waitStartNanoseconds,proto3" json:"wait_start_nanoseconds,omitempty"`
+	// Set only for GatewayCall.lists_session_locks.
+	User          string `protobuf:"bytes,7,opt,name=user,proto3" json:"user,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SessionLocks) Reset() {
+	*x = SessionLocks{}
+	mi := &file_rowlock_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SessionLocks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SessionLocks) ProtoMessage() {}
+
+func (x *SessionLocks) ProtoReflect() protoreflect.Message {
+	mi := &file_rowlock_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SessionLocks.ProtoReflect.Descriptor instead.
+func (*SessionLocks) Descriptor() ([]byte, []int) {
+	return file_rowlock_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *SessionLocks) GetProcessId() uint32 {
+	if x != nil {
+		return x.ProcessId
+	}
+	return 0
+}
+
+func (x *SessionLocks) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *SessionLocks) GetHeld() []*SessionLock {
+	if x != nil {
+		return x.Held
+	}
+	return nil
+}
+
+func (x *SessionLocks) GetAwaited() []*SessionLock {
+	if x != nil {
+		return x.Awaited
+	}
+	return nil
+}
+
+func (x *SessionLocks) GetAwaitedRow() *RowLockBlocker {
+	if x != nil {
+		return x.AwaitedRow
+	}
+	return nil
+}
+
+func (x *SessionLocks) GetWaitStartNanoseconds() int64 {
+	if x != nil {
+		return x.WaitStartNanoseconds
+	}
+	return 0
+}
+
+func (x *SessionLocks) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
 type ListRowLocksRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Selects, in one page, the locks that have waiters and each owner's newest lock, with which it may wait for a prewrite.
@@ -1048,7 +1226,7 @@ type ListRowLocksRequest struct {
 
 func (x *ListRowLocksRequest) Reset() {
 	*x = ListRowLocksRequest{}
-	mi := &file_rowlock_proto_msgTypes[13]
+	mi := &file_rowlock_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1060,7 +1238,7 @@ func (x *ListRowLocksRequest) String() string {
 func (*ListRowLocksRequest) ProtoMessage() {}
 
 func (x *ListRowLocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_proto_msgTypes[13]
+	mi := &file_rowlock_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1073,7 +1251,7 @@ func (x *ListRowLocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRowLocksRequest.ProtoReflect.Descriptor instead.
 func (*ListRowLocksRequest) Descriptor() ([]byte, []int) {
-	return file_rowlock_proto_rawDescGZIP(), []int{13}
+	return file_rowlock_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListRowLocksRequest) GetIsOnlyAwaited() bool {
@@ -1102,7 +1280,7 @@ type RowLockPosition struct {
 
 func (x *RowLockPosition) Reset() {
 	*x = RowLockPosition{}
-	mi := &file_rowlock_proto_msgTypes[14]
+	mi := &file_rowlock_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1114,7 +1292,7 @@ func (x *RowLockPosition) String() string {
 func (*RowLockPosition) ProtoMessage() {}
 
 func (x *RowLockPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_proto_msgTypes[14]
+	mi := &file_rowlock_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1127,7 +1305,7 @@ func (x *RowLockPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowLockPosition.ProtoReflect.Descriptor instead.
 func (*RowLockPosition) Descriptor() ([]byte, []int) {
-	return file_rowlock_proto_rawDescGZIP(), []int{14}
+	return file_rowlock_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RowLockPosition) GetOwnerId() uint64 {
@@ -1158,7 +1336,7 @@ type RowLockInfo struct {
 
 func (x *RowLockInfo) Reset() {
 	*x = RowLockInfo{}
-	mi := &file_rowlock_proto_msgTypes[15]
+	mi := &file_rowlock_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1170,7 +1348,7 @@ func (x *RowLockInfo) String() string {
 func (*RowLockInfo) ProtoMessage() {}
 
 func (x *RowLockInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_proto_msgTypes[15]
+	mi := &file_rowlock_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1183,7 +1361,7 @@ func (x *RowLockInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowLockInfo.ProtoReflect.Descriptor instead.
 func (*RowLockInfo) Descriptor() ([]byte, []int) {
-	return file_rowlock_proto_rawDescGZIP(), []int{15}
+	return file_rowlock_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RowLockInfo) GetKey() []byte {
@@ -1225,7 +1403,7 @@ type ListRowLocksResponse struct {
 
 func (x *ListRowLocksResponse) Reset() {
 	*x = ListRowLocksResponse{}
-	mi := &file_rowlock_proto_msgTypes[16]
+	mi := &file_rowlock_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1237,7 +1415,7 @@ func (x *ListRowLocksResponse) String() string {
 func (*ListRowLocksResponse) ProtoMessage() {}
 
 func (x *ListRowLocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_proto_msgTypes[16]
+	mi := &file_rowlock_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1250,7 +1428,7 @@ func (x *ListRowLocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRowLocksResponse.ProtoReflect.Descriptor instead.
 func (*ListRowLocksResponse) Descriptor() ([]byte, []int) {
-	return file_rowlock_proto_rawDescGZIP(), []int{16}
+	return file_rowlock_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListRowLocksResponse) GetLocks() []*RowLockInfo {
@@ -1279,7 +1457,7 @@ type LeaderVersion struct {
 
 func (x *LeaderVersion) Reset() {
 	*x = LeaderVersion{}
-	mi := &file_rowlock_proto_msgTypes[17]
+	mi := &file_rowlock_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1291,7 +1469,7 @@ func (x *LeaderVersion) String() string {
 func (*LeaderVersion) ProtoMessage() {}
 
 func (x *LeaderVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_proto_msgTypes[17]
+	mi := &file_rowlock_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1304,7 +1482,7 @@ func (x *LeaderVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderVersion.ProtoReflect.Descriptor instead.
 func (*LeaderVersion) Descriptor() ([]byte, []int) {
-	return file_rowlock_proto_rawDescGZIP(), []int{17}
+	return file_rowlock_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LeaderVersion) GetEpoch() uint64 {
@@ -1339,7 +1517,7 @@ type LedSpan struct {
 
 func (x *LedSpan) Reset() {
 	*x = LedSpan{}
-	mi := &file_rowlock_proto_msgTypes[18]
+	mi := &file_rowlock_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1351,7 +1529,7 @@ func (x *LedSpan) String() string {
 func (*LedSpan) ProtoMessage() {}
 
 func (x *LedSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_proto_msgTypes[18]
+	mi := &file_rowlock_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1364,7 +1542,7 @@ func (x *LedSpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedSpan.ProtoReflect.Descriptor instead.
 func (*LedSpan) Descriptor() ([]byte, []int) {
-	return file_rowlock_proto_rawDescGZIP(), []int{18}
+	return file_rowlock_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LedSpan) GetSpan() *Span {
@@ -1394,7 +1572,7 @@ type RowLockRecovery struct {
 
 func (x *RowLockRecovery) Reset() {
 	*x = RowLockRecovery{}
-	mi := &file_rowlock_proto_msgTypes[19]
+	mi := &file_rowlock_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1406,7 +1584,7 @@ func (x *RowLockRecovery) String() string {
 func (*RowLockRecovery) ProtoMessage() {}
 
 func (x *RowLockRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_proto_msgTypes[19]
+	mi := &file_rowlock_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1419,7 +1597,7 @@ func (x *RowLockRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowLockRecovery.ProtoReflect.Descriptor instead.
 func (*RowLockRecovery) Descriptor() ([]byte, []int) {
-	return file_rowlock_proto_rawDescGZIP(), []int{19}
+	return file_rowlock_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RowLockRecovery) GetStoreId() uint64 {
@@ -1459,7 +1637,7 @@ type RowLockReport struct {
 
 func (x *RowLockReport) Reset() {
 	*x = RowLockReport{}
-	mi := &file_rowlock_proto_msgTypes[20]
+	mi := &file_rowlock_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1471,7 +1649,7 @@ func (x *RowLockReport) String() string {
 func (*RowLockReport) ProtoMessage() {}
 
 func (x *RowLockReport) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_proto_msgTypes[20]
+	mi := &file_rowlock_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1484,7 +1662,7 @@ func (x *RowLockReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowLockReport.ProtoReflect.Descriptor instead.
 func (*RowLockReport) Descriptor() ([]byte, []int) {
-	return file_rowlock_proto_rawDescGZIP(), []int{20}
+	return file_rowlock_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RowLockReport) GetOwner() *RowLockOwner {
@@ -1534,7 +1712,7 @@ type RowLockReportPage struct {
 
 func (x *RowLockReportPage) Reset() {
 	*x = RowLockReportPage{}
-	mi := &file_rowlock_proto_msgTypes[21]
+	mi := &file_rowlock_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1546,7 +1724,7 @@ func (x *RowLockReportPage) String() string {
 func (*RowLockReportPage) ProtoMessage() {}
 
 func (x *RowLockReportPage) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_proto_msgTypes[21]
+	mi := &file_rowlock_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1559,7 +1737,7 @@ func (x *RowLockReportPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowLockReportPage.ProtoReflect.Descriptor instead.
 func (*RowLockReportPage) Descriptor() ([]byte, []int) {
-	return file_rowlock_proto_rawDescGZIP(), []int{21}
+	return file_rowlock_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RowLockReportPage) GetReports() []*RowLockReport {
@@ -1620,14 +1798,15 @@ const file_rowlock_proto_rawDesc = "" +
 	"\brequests\x18\x01 \x03(\v2\x17.tessel.LockRowsRequestR\brequests\x121\n" +
 	"\breleases\x18\x02 \x03(\v2\x15.tessel.RowLockNoticeR\breleases\"N\n" +
 	"\x14LockRowBatchResponse\x126\n" +
-	"\tresponses\x18\x01 \x03(\v2\x18.tessel.LockRowsResponseR\tresponses\"\xb9\x01\n" +
+	"\tresponses\x18\x01 \x03(\v2\x18.tessel.LockRowsResponseR\tresponses\"\xe5\x01\n" +
 	"\x13AwaitRowLockRequest\x12*\n" +
 	"\x05owner\x18\x01 \x01(\v2\x14.tessel.RowLockOwnerR\x05owner\x12'\n" +
 	"\x04mode\x18\x02 \x01(\x0e2\x13.tessel.RowLockModeR\x04mode\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\fR\x03key\x12\x1a\n" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12\x1f\n" +
 	"\vstaging_ids\x18\x05 \x03(\x04R\n" +
-	"stagingIds\"\x82\x02\n" +
+	"stagingIds\x12*\n" +
+	"\x11waits_for_inserts\x18\x06 \x01(\bR\x0fwaitsForInserts\"\x82\x02\n" +
 	"\x14AwaitRowLockResponse\x12\x1d\n" +
 	"\n" +
 	"is_granted\x18\x01 \x01(\bR\tisGranted\x12+\n" +
@@ -1645,16 +1824,31 @@ const file_rowlock_proto_rawDesc = "" +
 	"\rlowered_modes\x18\x05 \x03(\x0e2\x13.tessel.RowLockModeR\floweredModes\x12\x1a\n" +
 	"\bsequence\x18\x06 \x01(\x04R\bsequence\x124\n" +
 	"\x16has_unanswered_request\x18\a \x01(\bR\x14hasUnansweredRequest\"\x17\n" +
-	"\x15RowLockNoticeResponse\"G\n" +
+	"\x15RowLockNoticeResponse\"y\n" +
 	"\x16RowLockBlockersRequest\x12\x1b\n" +
 	"\twaiter_id\x18\x01 \x01(\x04R\bwaiterId\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\fR\x03key\"]\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\x120\n" +
+	"\x14awaits_older_blocker\x18\x03 \x01(\bR\x12awaitsOlderBlocker\"]\n" +
 	"\x0eRowLockBlocker\x12*\n" +
 	"\x05owner\x18\x01 \x01(\v2\x14.tessel.RowLockOwnerR\x05owner\x12\x1f\n" +
 	"\vawaited_key\x18\x02 \x01(\fR\n" +
 	"awaitedKey\"M\n" +
 	"\x17RowLockBlockersResponse\x122\n" +
-	"\bblockers\x18\x01 \x03(\v2\x16.tessel.RowLockBlockerR\bblockers\"l\n" +
+	"\bblockers\x18\x01 \x03(\v2\x16.tessel.RowLockBlockerR\bblockers\"c\n" +
+	"\vSessionLock\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12'\n" +
+	"\x04mode\x18\x02 \x01(\x0e2\x13.tessel.RowLockModeR\x04mode\x12\x19\n" +
+	"\bgrant_ts\x18\x03 \x01(\x04R\agrantTs\"\xa2\x02\n" +
+	"\fSessionLocks\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\x01 \x01(\rR\tprocessId\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12'\n" +
+	"\x04held\x18\x03 \x03(\v2\x13.tessel.SessionLockR\x04held\x12-\n" +
+	"\aawaited\x18\x04 \x03(\v2\x13.tessel.SessionLockR\aawaited\x127\n" +
+	"\vawaited_row\x18\x05 \x01(\v2\x16.tessel.RowLockBlockerR\n" +
+	"awaitedRow\x124\n" +
+	"\x16wait_start_nanoseconds\x18\x06 \x01(\x03R\x14waitStartNanoseconds\x12\x12\n" +
+	"\x04user\x18\a \x01(\tR\x04user\"l\n" +
 	"\x13ListRowLocksRequest\x12&\n" +
 	"\x0fis_only_awaited\x18\x01 \x01(\bR\risOnlyAwaited\x12-\n" +
 	"\x05start\x18\x02 \x01(\v2\x17.tessel.RowLockPositionR\x05start\"B\n" +
@@ -1714,7 +1908,7 @@ func file_rowlock_proto_rawDescGZIP() []byte {
 }
 
 var file_rowlock_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_rowlock_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_rowlock_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_rowlock_proto_goTypes = []any{
 	(RowLockMode)(0),                // 0: tessel.RowLockMode
 	(LockedRowState)(0),             // 1: tessel.LockedRowState
@@ -1731,54 +1925,60 @@ var file_rowlock_proto_goTypes = []any{
 	(*RowLockBlockersRequest)(nil),  // 12: tessel.RowLockBlockersRequest
 	(*RowLockBlocker)(nil),          // 13: tessel.RowLockBlocker
 	(*RowLockBlockersResponse)(nil), // 14: tessel.RowLockBlockersResponse
-	(*ListRowLocksRequest)(nil),     // 15: tessel.ListRowLocksRequest
-	(*RowLockPosition)(nil),         // 16: tessel.RowLockPosition
-	(*RowLockInfo)(nil),             // 17: tessel.RowLockInfo
-	(*ListRowLocksResponse)(nil),    // 18: tessel.ListRowLocksResponse
-	(*LeaderVersion)(nil),           // 19: tessel.LeaderVersion
-	(*LedSpan)(nil),                 // 20: tessel.LedSpan
-	(*RowLockRecovery)(nil),         // 21: tessel.RowLockRecovery
-	(*RowLockReport)(nil),           // 22: tessel.RowLockReport
-	(*RowLockReportPage)(nil),       // 23: tessel.RowLockReportPage
-	(*RegionRoute)(nil),             // 24: tessel.RegionRoute
-	(*Span)(nil),                    // 25: tessel.Span
+	(*SessionLock)(nil),             // 15: tessel.SessionLock
+	(*SessionLocks)(nil),            // 16: tessel.SessionLocks
+	(*ListRowLocksRequest)(nil),     // 17: tessel.ListRowLocksRequest
+	(*RowLockPosition)(nil),         // 18: tessel.RowLockPosition
+	(*RowLockInfo)(nil),             // 19: tessel.RowLockInfo
+	(*ListRowLocksResponse)(nil),    // 20: tessel.ListRowLocksResponse
+	(*LeaderVersion)(nil),           // 21: tessel.LeaderVersion
+	(*LedSpan)(nil),                 // 22: tessel.LedSpan
+	(*RowLockRecovery)(nil),         // 23: tessel.RowLockRecovery
+	(*RowLockReport)(nil),           // 24: tessel.RowLockReport
+	(*RowLockReportPage)(nil),       // 25: tessel.RowLockReportPage
+	(*RegionRoute)(nil),             // 26: tessel.RegionRoute
+	(*Span)(nil),                    // 27: tessel.Span
 }
 var file_rowlock_proto_depIdxs = []int32{
 	2,  // 0: tessel.LockRowsRequest.owner:type_name -> tessel.RowLockOwner
 	0,  // 1: tessel.LockRowsRequest.mode:type_name -> tessel.RowLockMode
 	1,  // 2: tessel.LockedRow.state:type_name -> tessel.LockedRowState
-	19, // 3: tessel.LockedRow.leader_version:type_name -> tessel.LeaderVersion
+	21, // 3: tessel.LockedRow.leader_version:type_name -> tessel.LeaderVersion
 	0,  // 4: tessel.LockedRow.competing_mode:type_name -> tessel.RowLockMode
 	4,  // 5: tessel.LockRowsResponse.rows:type_name -> tessel.LockedRow
-	24, // 6: tessel.LockRowsResponse.routes:type_name -> tessel.RegionRoute
+	26, // 6: tessel.LockRowsResponse.routes:type_name -> tessel.RegionRoute
 	3,  // 7: tessel.LockRowBatch.requests:type_name -> tessel.LockRowsRequest
 	10, // 8: tessel.LockRowBatch.releases:type_name -> tessel.RowLockNotice
 	5,  // 9: tessel.LockRowBatchResponse.responses:type_name -> tessel.LockRowsResponse
 	2,  // 10: tessel.AwaitRowLockRequest.owner:type_name -> tessel.RowLockOwner
 	0,  // 11: tessel.AwaitRowLockRequest.mode:type_name -> tessel.RowLockMode
-	24, // 12: tessel.AwaitRowLockResponse.routes:type_name -> tessel.RegionRoute
+	26, // 12: tessel.AwaitRowLockResponse.routes:type_name -> tessel.RegionRoute
 	0,  // 13: tessel.AwaitRowLockResponse.held_mode:type_name -> tessel.RowLockMode
-	19, // 14: tessel.AwaitRowLockResponse.leader_version:type_name -> tessel.LeaderVersion
+	21, // 14: tessel.AwaitRowLockResponse.leader_version:type_name -> tessel.LeaderVersion
 	0,  // 15: tessel.RowLockNotice.lowered_modes:type_name -> tessel.RowLockMode
 	2,  // 16: tessel.RowLockBlocker.owner:type_name -> tessel.RowLockOwner
 	13, // 17: tessel.RowLockBlockersResponse.blockers:type_name -> tessel.RowLockBlocker
-	16, // 18: tessel.ListRowLocksRequest.start:type_name -> tessel.RowLockPosition
-	2,  // 19: tessel.RowLockInfo.owner:type_name -> tessel.RowLockOwner
-	0,  // 20: tessel.RowLockInfo.mode:type_name -> tessel.RowLockMode
-	2,  // 21: tessel.RowLockInfo.waiters:type_name -> tessel.RowLockOwner
-	17, // 22: tessel.ListRowLocksResponse.locks:type_name -> tessel.RowLockInfo
-	16, // 23: tessel.ListRowLocksResponse.next:type_name -> tessel.RowLockPosition
-	25, // 24: tessel.LedSpan.span:type_name -> tessel.Span
-	19, // 25: tessel.LedSpan.version:type_name -> tessel.LeaderVersion
-	20, // 26: tessel.RowLockRecovery.regions:type_name -> tessel.LedSpan
-	2,  // 27: tessel.RowLockReport.owner:type_name -> tessel.RowLockOwner
-	0,  // 28: tessel.RowLockReport.modes:type_name -> tessel.RowLockMode
-	22, // 29: tessel.RowLockReportPage.reports:type_name -> tessel.RowLockReport
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	0,  // 18: tessel.SessionLock.mode:type_name -> tessel.RowLockMode
+	15, // 19: tessel.SessionLocks.held:type_name -> tessel.SessionLock
+	15, // 20: tessel.SessionLocks.awaited:type_name -> tessel.SessionLock
+	13, // 21: tessel.SessionLocks.awaited_row:type_name -> tessel.RowLockBlocker
+	18, // 22: tessel.ListRowLocksRequest.start:type_name -> tessel.RowLockPosition
+	2,  // 23: tessel.RowLockInfo.owner:type_name -> tessel.RowLockOwner
+	0,  // 24: tessel.RowLockInfo.mode:type_name -> tessel.RowLockMode
+	2,  // 25: tessel.RowLockInfo.waiters:type_name -> tessel.RowLockOwner
+	19, // 26: tessel.ListRowLocksResponse.locks:type_name -> tessel.RowLockInfo
+	18, // 27: tessel.ListRowLocksResponse.next:type_name -> tessel.RowLockPosition
+	27, // 28: tessel.LedSpan.span:type_name -> tessel.Span
+	21, // 29: tessel.LedSpan.version:type_name -> tessel.LeaderVersion
+	22, // 30: tessel.RowLockRecovery.regions:type_name -> tessel.LedSpan
+	2,  // 31: tessel.RowLockReport.owner:type_name -> tessel.RowLockOwner
+	0,  // 32: tessel.RowLockReport.modes:type_name -> tessel.RowLockMode
+	24, // 33: tessel.RowLockReportPage.reports:type_name -> tessel.RowLockReport
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_rowlock_proto_init() }
@@ -1793,7 +1993,7 @@ func file_rowlock_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rowlock_proto_rawDesc), len(file_rowlock_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   22,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -61,11 +61,11 @@ func (r *RowLockReport) CutAt(endKey keys.Key) {
 var (
 	StoreLockRows     = transport.NewMethod[LockRowsRequest, LockRowsResponse]("store.LockRows", transport.ClassDefault)
 	StoreLockRowBatch = transport.NewMethod[LockRowBatch, LockRowBatchResponse]("store.LockRowBatch", transport.ClassDefault)
-	// StoreAwaitRowLock may take any time, which must not pass for the response time of the store's other calls.
-	StoreAwaitRowLock = transport.NewMethod[AwaitRowLockRequest, AwaitRowLockResponse]("store.AwaitRowLock", transport.ClassControl)
+	// These two may take any time, which must not pass for the response time of the store's other calls.
+	StoreFindRowLockBlockers = transport.NewMethod[RowLockBlockersRequest, RowLockBlockersResponse]("store.FindRowLockBlockers", transport.ClassControl)
+	StoreAwaitRowLock        = transport.NewMethod[AwaitRowLockRequest, AwaitRowLockResponse]("store.AwaitRowLock", transport.ClassControl)
 	// StoreRowLockNotices needs a direct connection. StoreApplyRowLockNotice is for a store that is reached through another node.
-	StoreRowLockNotices      = transport.NewStream[RowLockNotice]("store.RowLockNotices", transport.ClassDefault)
-	StoreApplyRowLockNotice  = transport.NewMethod[RowLockNotice, RowLockNoticeResponse]("store.ApplyRowLockNotice", transport.ClassDefault)
-	StoreFindRowLockBlockers = transport.NewMethod[RowLockBlockersRequest, RowLockBlockersResponse]("store.FindRowLockBlockers", transport.ClassDefault)
-	StoreListRowLocks        = transport.NewMethod[ListRowLocksRequest, ListRowLocksResponse]("store.ListRowLocks", transport.ClassBulk)
+	StoreRowLockNotices     = transport.NewStream[RowLockNotice]("store.RowLockNotices", transport.ClassDefault)
+	StoreApplyRowLockNotice = transport.NewMethod[RowLockNotice, RowLockNoticeResponse]("store.ApplyRowLockNotice", transport.ClassDefault)
+	StoreListRowLocks       = transport.NewMethod[ListRowLocksRequest, ListRowLocksResponse]("store.ListRowLocks", transport.ClassBulk)
 )

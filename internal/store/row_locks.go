@@ -21,9 +21,7 @@ func (s *Store) serveRowLocks(server *transport.Server) {
 		s.concurrency.RowLocks.ApplyNotice(notice)
 		return &protocol.RowLockNoticeResponse{}, nil
 	})
-	protocol.StoreFindRowLockBlockers.Handle(server, func(_ context.Context, request *protocol.RowLockBlockersRequest) (*protocol.RowLockBlockersResponse, error) {
-		return &protocol.RowLockBlockersResponse{Blockers: s.concurrency.RowLocks.FindBlockers(request.GetWaiterId(), request.GetKey())}, nil
-	})
+	protocol.StoreFindRowLockBlockers.Handle(server, s.concurrency.FindRowLockBlockers)
 	protocol.StoreListRowLocks.Handle(server, s.handleListRowLocks)
 }
 
@@ -35,8 +33,10 @@ func (s *Store) handleListRowLocks(ctx context.Context, request *protocol.ListRo
 	} else {
 		response.Locks, response.Next = s.concurrency.RowLocks.ListPage(request.GetStart())
 	}
-	isObsolete := func(lock *protocol.RowLockInfo) bool { return s.findLeadership(lock.Key) == nil }
-	response.Locks = slices.DeleteFunc(response.Locks, isObsolete)
+	isOmitted := func(lock *protocol.RowLockInfo) bool {
+		return s.findLeadership(lock.Key) == nil || keys.IsAdvisoryQueueKey(lock.Key)
+	}
+	response.Locks = slices.DeleteFunc(response.Locks, isOmitted)
 	return response, nil
 }
 

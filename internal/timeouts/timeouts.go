@@ -42,7 +42,7 @@ const (
 	RowLockRenewalInterval = RowLockLease / 5
 	// AdvisoryLockLease is how long after its last renewal the advisory locks of a session may be taken by others.
 	AdvisoryLockLease = 10 * time.Second
-	// AdvisoryLockRenewalInterval separates the renewals of that lease, and the searches for a deadlock.
+	// AdvisoryLockRenewalInterval separates the renewals of that lease.
 	AdvisoryLockRenewalInterval = time.Second
 	// FinishedOwnerRetention is how long a store refuses the delayed lock requests of a transaction that has ended.
 	FinishedOwnerRetention = 30 * time.Second
@@ -51,6 +51,13 @@ const (
 	// RowLockRecoveryTimeout bounds that recovery while the meta group, which relays it, is unreachable.
 	RowLockRecoveryTimeout = 3 * time.Second
 )
+
+// GetDeadlockCheckDelay returns the pause before the next search for a deadlock by a waiter for a row. It is a fraction of waitTime, the
+// wait so far, so that a cycle that closes late, or that a search has missed during a change of leader, adds only that fraction.
+func GetDeadlockCheckDelay(waitTime time.Duration) time.Duration {
+	const minDelay, maxDelay, divisor = 20 * time.Millisecond, 500 * time.Millisecond, 6
+	return min(max(waitTime/divisor, minDelay), maxDelay)
+}
 
 // The continuous backup.
 const (

@@ -114,8 +114,7 @@ func (s *ChangeStaging) begin(ctx context.Context) (err error) {
 		return err
 	}
 	t.staged.hasChanges = true
-	key := getStagingLockKey(s.id)
-	return t.waitForLock(ctx, key, protocol.RowLockExclusive, func(protocol.RowLockMode) { t.locks.addLocked(key, protocol.RowLockExclusive) })
+	return t.lockStaging(ctx, s.id)
 }
 
 // sendRun stages the sorted mutations, above every version that the transaction has read.

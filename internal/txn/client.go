@@ -3,6 +3,7 @@ package txn
 import (
 	"context"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -35,6 +36,8 @@ type Client struct {
 	keyWaits           singleflight.Group
 	unavailableRegions unavailableRegionSet
 	rowLocks           rowLockRegistry
+	sessionLocks       sessionLockRegistry
+	waitingSessionCall atomic.Pointer[waitingSessionCall]
 	lockCalls          *callqueue.LockSender
 	readCalls          *callqueue.ReadSender
 	// ctx ends at Close.

@@ -57,16 +57,21 @@ func (e *ConflictError) Error() string {
 // HasFailedGuard reports whether the guard of an increment is false on a committed version of Key.
 func (e *ConflictError) HasFailedGuard() bool { return e.status == mvcc.StatusGuardFailed }
 
-// DeadlockError ends the wait of the youngest transaction in a cycle of waits for row locks.
+// DeadlockError ends one wait in a cycle of waits.
 type DeadlockError struct {
-	// Cycle starts with that transaction. Each waits for the next, and the last for the first.
-	Cycle []*protocol.RowLockOwner
+	// Cycle has process IDs, and starts with that of the ended wait. Each waits for the next, and the last for the first.
+	Cycle []uint32
+	// HasSessionLock is set unless all those waits are for rows.
+	HasSessionLock bool
 }
 
 func (e *DeadlockError) Error() string {
-	waits := make([]string, len(e.Cycle))
+	waits, lockName := make([]string, len(e.Cycle)), "row lock"
+	if e.HasSessionLock {
+		lockName = "lock"
+	}
 	for i, waiter := range e.Cycle {
-		waits[i] = fmt.Sprintf("Process %d waits for a row lock of process %d.", waiter.GetProcessId(), e.Cycle[(i+1)%len(e.Cycle)].GetProcessId())
+		waits[i] = fmt.Sprintf("Process %d waits for a %s of process %d.", GetClientProcessID(waiter), lockName, GetClientProcessID(e.Cycle[(i+1)%len(e.Cycle)]))
 	}
 	return strings.Join(waits, "\n")
 }

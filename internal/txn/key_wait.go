@@ -30,6 +30,11 @@ func (c *Client) waitForKey(ctx context.Context, key keys.Key, blocked *mvcc.Mut
 	}
 }
 
+// WaitForPrewrites returns when the prewrite locks that key has now are gone, or after timeouts.MaxLockWait. The callers for one key share a request.
+func (c *Client) WaitForPrewrites(ctx context.Context, key keys.Key) error {
+	return c.waitForKey(ctx, key, &mvcc.Mutation{Kind: mvcc.KindDelete})
+}
+
 func (c *Client) sendKeyWait(request *protocol.WaitForKeyRequest) error {
 	if request.Mutation == nil {
 		defer c.unavailableRegions.add(request.Key)()

@@ -12,6 +12,7 @@ import (
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
+	"tessel/internal/syncutil"
 	"tessel/internal/timeouts"
 	"tessel/internal/timeutil"
 	"tessel/internal/txn/command"
@@ -33,6 +34,8 @@ type loneCommit struct {
 	chunks    [][]mvcc.Mutation
 	// isStaged is set for a stagedCommit. It has no second attempt, so it waits out locks and stalled regions.
 	isStaged bool
+	// waitPermit is set with isStaged. Its holder may use the row locks of transaction.
+	waitPermit syncutil.Semaphore
 	// stallTimes maps the protocol.RegionID of each region that has not accepted its prewrite to the time.Time of its first failure.
 	stallTimes sync.Map
 }
@@ -147,7 +150,7 @@ func (c *loneCommit) prepare(ctx context.Context, beforeCommit BeforeCommit) (pr
 func (c *loneCommit) prewrite(ctx context.Context, method command.Method, mutations []mvcc.Mutation) error {
 	send := func() error { return c.newPrewriteSender(method).Send(ctx, c.Coordinator.Commands, mutations) }
 	if c.isStaged {
-		return retryWhileRefused(ctx, send, mvcc.StatusLocked, mvcc.StatusRowLocked)
+		return c.retryWhileRefused(ctx, send, mvcc.StatusLocked, mvcc.StatusRowLocked)
 	}
 	return send()
 }

@@ -123,7 +123,7 @@ func (t *Transaction) MarkLocks() LockMark { return LockMark(t.locks.countChange
 // onlyKeys, it releases none but those. No savepoint may have been taken after mark.
 func (t *Transaction) ReleaseUnwrittenLocks(mark LockMark, onlyKeys ...keys.Key) {
 	t.locks.rollBack(int(mark), func(key string) bool {
-		return t.HasWritten(keys.Key(key)) || (onlyKeys != nil && !slices.ContainsFunc(onlyKeys, func(other keys.Key) bool { return string(other) == key }))
+		return t.HasWritten(keys.Key(key)) || isStagingLockKey(key) || (onlyKeys != nil && !slices.ContainsFunc(onlyKeys, func(other keys.Key) bool { return string(other) == key }))
 	})
 }
 
@@ -141,6 +141,9 @@ func (t *Transaction) DetachLocks() (_ DetachedLocks, canCommit bool) {
 		return DetachedLocks{}, t == nil || t.staged == nil
 	}
 	t.DropPrefetched()
+	if t.staged != nil || len(t.stagingIDs) > 0 {
+		t.locks.rollBack(0, func(key string) bool { return !isStagingLockKey(key) }) // The stagings end with t.
+	}
 	set := t.locks
 	t.locks, canCommit = nil, set.sharedCount == 0 && t.staged == nil
 	set.forgetReads()
@@ -228,7 +231,7 @@ func (t *Transaction) lockInOrder(ctx context.Context, pending []*lockAttempt, o
 		}
 		pending = pending[busyIndex:]
 		record := func(protocol.RowLockMode) { t.locks.addLocked(pending[0].key, options.Mode) }
-		if err := t.waitForLock(ctx, pending[0].key, options.Mode, record); err != nil {
+		if err := t.waitForLock(ctx, lockRequest{key: pending[0].key, mode: options.Mode}, record); err != nil {
 			return err
 		}
 		if err := t.advanceLockTS(ctx); err != nil {

@@ -118,7 +118,7 @@ func (t *Transaction) prepareRetry(ctx context.Context, mutations []mvcc.Mutatio
 			mode = cmp.Or(locks.get(key).mode, protocol.RowLockIncrement)
 		}
 		// If heldMode is exclusive, it would otherwise refuse the transaction's own increment.
-		if err := t.waitForLock(ctx, key, mode, func(heldMode protocol.RowLockMode) { locks.addLocked(key, heldMode) }); err != nil {
+		if err := t.waitForLock(ctx, lockRequest{key: key, mode: mode}, func(heldMode protocol.RowLockMode) { locks.addLocked(key, heldMode) }); err != nil {
 			return err
 		}
 	}

@@ -231,13 +231,15 @@ func (s *rowLockSet) addStoreLocked(store *routing.Store) {
 // sendNoticeLocked does not wait.
 func (s *rowLockSet) sendNoticeLocked(notice *protocol.RowLockNotice) {
 	s.sequence++
-	notice.OwnerId, notice.AwaitedKey, notice.Sequence = s.owner.Id, s.awaitedKey, s.sequence
+	if notice.OwnerId, notice.Sequence = s.owner.Id, s.sequence; s.awaitedKey != nil {
+		notice.AwaitedKey = s.awaitedKey
+	}
 	for _, store := range s.stores {
 		s.client.lockCalls.Notify(store, notice)
 	}
 }
 
-// renewLease also ends the reservation, whose rerun has evidently no use for it.
+// renewLease also ends the reservation, whose rerun has evidently no use for it. It tells the stores if the session has a recorded wait.
 func (s *rowLockSet) renewLease() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -245,6 +247,10 @@ func (s *rowLockSet) renewLease() {
 		notice := s.endReservationLocked()
 		if time.Since(s.prefetchTime) >= timeouts.RowLockRenewalInterval {
 			notice = s.endPrefetchLocked(notice)
+		}
+		if s.client.sessionLocks.isWaiting(s.owner.ProcessId) {
+			notice = s.endPrefetchLocked(notice)
+			notice.AwaitedKey = sessionWaitKey
 		}
 		s.sendNoticeLocked(notice)
 		s.renewal.Reset(timeouts.RowLockRenewalInterval)

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -16,8 +15,8 @@ import (
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
+	"tessel/internal/syncutil"
 	"tessel/internal/timeouts"
-	"tessel/internal/timeutil"
 	"tessel/internal/txn/command"
 	"tessel/internal/txn/commit"
 )
@@ -67,7 +66,7 @@ func (t *Transaction) addStaging(ctx context.Context) (uint64, error) {
 
 // beginStagedCommit places the primary lock in the catalog's region, where no staged row delays its heartbeats.
 func (t *Transaction) beginStagedCommit(ctx context.Context, startTS protocol.Timestamp) error {
-	c := &stagedCommit{loneCommit: loneCommit{transaction: t, isStaged: true}}
+	c := &stagedCommit{loneCommit: loneCommit{transaction: t, isStaged: true, waitPermit: syncutil.NewSemaphore(1)}}
 	c.Coordinator, c.Priority, c.StartTime = t.client.commits, t.priority, time.Now()
 	c.StartTS, c.PrimaryKey = startTS, keys.AppendBatchSuffix(keys.TablePrefix(0), uint64(t.client.Outcomes.GetGatewayID()), uint64(startTS))
 	stopHeartbeats, unregister := c.StartHeartbeats(t.client.ctx), c.RegisterCommit(t.ProcessID)
@@ -223,7 +222,7 @@ func stageItems[Item any](
 		},
 	}
 	send := func() error { return sender.Send(ctx, c.Coordinator.Commands, items) }
-	return retryWhileRefused(ctx, send, mvcc.StatusLocked, mvcc.StatusRowLocked, mvcc.StatusOutOfMemory)
+	return c.retryWhileRefused(ctx, send, mvcc.StatusLocked, mvcc.StatusRowLocked, mvcc.StatusOutOfMemory)
 }
 
 func (c *stagedCommit) addSpan(span keys.Span) {
@@ -231,21 +230,6 @@ func (c *stagedCommit) addSpan(span keys.Span) {
 	defer c.mutex.Unlock()
 	if !c.spans.Contains(span) {
 		c.spans = keys.NewSpanSet(append(slices.Clone(c.spans.Spans()), span)...)
-	}
-}
-
-// retryWhileRefused repeats send while it fails with one of statuses, for up to timeouts.ConflictRetryTimeout.
-func retryWhileRefused(ctx context.Context, send func() error, statuses ...mvcc.Status) error {
-	deadline := time.Now().Add(timeouts.ConflictRetryTimeout)
-	for delay := time.Duration(0); ; {
-		err := send()
-		failure, isFailure := errors.AsType[*commit.KeyFailure](err)
-		if !isFailure || !slices.Contains(statuses, failure.Status) || time.Now().After(deadline) {
-			return err
-		}
-		if delay = conflictBackoff.GetNextDelay(delay); !timeutil.Sleep(ctx, rand.N(delay)) {
-			return ctx.Err()
-		}
 	}
 }
 

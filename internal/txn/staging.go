@@ -11,6 +11,7 @@ import (
 	"tessel/internal/keys"
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
+	"tessel/internal/syncutil"
 )
 
 const (
@@ -44,6 +45,9 @@ type Staging struct {
 	gap            keys.Span
 	gapBufferBytes int
 	senders        *errgroup.Group
+	// waitPermit is that of the stagedCommit. The statement has it except while it waits for senders, so only then does one wait for a row lock.
+	waitPermit    syncutil.Semaphore
+	hasWaitPermit bool
 	// ctx ends with statementCtx, when a run has failed, and after the last run.
 	statementCtx, ctx context.Context
 	cancel            context.CancelFunc
@@ -60,15 +64,19 @@ type StagedDuplicateError struct {
 // BeginStaging starts a Staging that lasts at most as long as ctx, and takes about memoryBytes if that is within its bounds.
 func (t *Transaction) BeginStaging(ctx context.Context, memoryBytes int) (*Staging, error) {
 	id, err := t.addStaging(ctx)
+	if err == nil {
+		err = t.lockStaging(ctx, id)
+	}
 	if err != nil {
 		return nil, err
 	}
-	s := &Staging{transaction: t, id: id, versionTS: t.GetStatementTS(), run: new(stagedRun), spareRuns: make(chan *stagedRun, maxSentRunCount+1)}
+	s := &Staging{transaction: t, waitPermit: t.staged.waitPermit, id: id, versionTS: t.GetStatementTS(), run: new(stagedRun), spareRuns: make(chan *stagedRun, maxSentRunCount+1)}
 	s.runBytes, s.maxRunBytes = stagedChunkBytes, maxStagedRunBytes
 	s.LimitMemory(memoryBytes)
 	s.statementCtx, s.cancel = context.WithCancel(ctx)
 	s.senders, s.ctx = errgroup.WithContext(s.statementCtx)
 	s.senders.SetLimit(maxSentRunCount)
+	s.acquireWaitPermit()
 	return s, nil
 }
 
@@ -128,6 +136,8 @@ func (s *Staging) isBuffered(key keys.Key) bool {
 func (s *Staging) startRun() {
 	run, reference := s.run, &protocol.StagedRun{StagingId: s.id, Number: s.runCount}
 	rowCount, dataBytes := len(run.rows), len(run.data)
+	s.releaseWaitPermit()
+	defer s.acquireWaitPermit()
 	s.senders.Go(func() error {
 		defer func() { s.spareRuns <- run }()
 		return s.transaction.staged.stageRun(s.ctx, reference, s.versionTS, run)
@@ -141,7 +151,22 @@ func (s *Staging) startRun() {
 	}
 }
 
-func (s *Staging) wait() error { return s.transaction.convertFailure(s.senders.Wait()) }
+// acquireWaitPermit needs no timeout, because the wait of a sender ends with ctx.
+func (s *Staging) acquireWaitPermit() {
+	s.hasWaitPermit = s.waitPermit.Acquire(context.Background()) == nil
+}
+
+func (s *Staging) releaseWaitPermit() {
+	if s.hasWaitPermit {
+		s.hasWaitPermit = false
+		s.waitPermit.Release()
+	}
+}
+
+func (s *Staging) wait() error {
+	s.releaseWaitPermit()
+	return s.transaction.convertFailure(s.senders.Wait())
+}
 
 // Finish returns once the stores have all rows. After an error, the transaction has none of them.
 func (s *Staging) Finish() error {
@@ -161,5 +186,5 @@ func (s *Staging) Finish() error {
 // Cancel discards the staged rows, unless Finish has succeeded.
 func (s *Staging) Cancel() {
 	s.cancel()
-	_ = s.senders.Wait()
+	_ = s.wait()
 }

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tessel/internal/integration/harness"
+	"tessel/internal/sql/catalog"
 	"tessel/internal/sqlerror"
 	"tessel/internal/testcluster"
 )
@@ -188,7 +189,11 @@ func TestChangeNoticesThatItsLockHasExpired(t *testing.T) {
 		waitForChange := f.First.SendAndSleep("ALTER TABLE accounts ADD fee int CHECK (CASE WHEN id = 5 THEN pg_sleep(2)::text = '' ELSE balance > 0 END)", 0)
 		require.NoError(t, waitForWrite())
 		time.Sleep(time.Second)
-		f.Second.RequireResult("SELECT count(*) FROM tessel.locks WHERE key LIKE '/9/%'", "3") // The holder's key, and the intent and the lock of accounts.
+		now, err := f.Meta.GetTimestamp(t.Context())
+		require.NoError(t, err)
+		locks, err := f.Transactions.ListTableLocks(t.Context(), catalog.GetTableLockSpan(), now)
+		require.NoError(t, err)
+		require.Len(t, locks, 3) // The holder's key, and the intent and the lock of accounts.
 		f.Pause("gateway-1")
 		f.Second.Run("INSERT INTO accounts VALUES (4, -4)")
 		resumeFirstGateway(f)

@@ -42,7 +42,7 @@ func (c Client) ShowLastCommitTS() uint64 {
 const SumBalances = "SELECT sum(balance) FROM accounts"
 
 const (
-	CountTableLocks = "SELECT count(*) FROM tessel.locks WHERE key LIKE '/9/%'"
+	CountTableLocks = "SELECT count(*) FROM tessel.locks WHERE key LIKE '/9/%' OR key IN ('table lock', 'schema change')"
 	AddNote         = "ALTER TABLE accounts ADD note text"
 	InsertAccount   = "INSERT INTO accounts (id, balance) VALUES (4, 4)"
 )

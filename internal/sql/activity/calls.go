@@ -70,6 +70,11 @@ func (t *Tracker) answerCall(call *protocol.GatewayCall) *protocol.GatewayAnswer
 	if call.RowLockRecovery != nil {
 		answer.RowLocks = t.config.ReportRowLocks(call.RowLockRecovery)
 	}
+	if call.ListsSessionLocks {
+		answer.SessionLocks = t.describeSessionLocks()
+	} else if call.ListsWaitingSessions {
+		answer.SessionLocks = t.config.ReportSessionLocks(true)
+	}
 	if call.ListsStatements {
 		answer.Statements, answer.WindowSeconds = t.statements.summarize()
 	}

@@ -36,15 +36,21 @@ func (t *Tracker) claimLocks(owners []*protocol.RowLockOwner) (claims []*protoco
 		if claim.ProcessId == 0 && t.config.FindCommit != nil {
 			claim.ProcessId, isOwn = t.config.FindCommit(protocol.Timestamp(owner.GetId()))
 		}
-		t.mutex.Lock()
-		session, hasSession := t.sessions[claim.ProcessId]
-		t.mutex.Unlock()
-		if hasSession {
-			claim.User = session.Describe().User
-		}
+		var hasSession bool
+		claim.User, hasSession = t.findUser(claim.ProcessId)
 		if isOwn || hasSession {
 			claims = append(claims, claim)
 		}
 	}
 	return claims
+}
+
+func (t *Tracker) findUser(processID uint32) (user string, hasSession bool) {
+	t.mutex.Lock()
+	session, hasSession := t.sessions[processID]
+	t.mutex.Unlock()
+	if !hasSession {
+		return "", false
+	}
+	return session.Describe().User, true
 }

@@ -35,6 +35,8 @@ type Config struct {
 	GetDrainStatus func(*protocol.TableDrain) *protocol.TableDrainStatus
 	// ReportRowLocks is that of the gateway's txn.Client.
 	ReportRowLocks func(*protocol.RowLockRecovery) *protocol.RowLockReportPage
+	// ReportSessionLocks is that of the gateway's txn.Client.
+	ReportSessionLocks func(isOnlyWaiters bool) []*protocol.SessionLocks
 	// SlowQueryThreshold is the duration from which a statement is logged, or 0 for no log.
 	SlowQueryThreshold time.Duration
 	Logger             *slog.Logger

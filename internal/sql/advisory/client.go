@@ -12,7 +12,7 @@ import (
 // row commit together, so its sharers do not conflict with each other. It is safe for concurrent use.
 type Client struct {
 	transactions *txn.Client
-	// ctx ends goroutines, which run the batches, the renewals and the searches for deadlocks.
+	// ctx ends goroutines, which run the batches and the renewals.
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup

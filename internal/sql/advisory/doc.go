@@ -18,6 +18,6 @@
 // # Waiting
 //
 // A waiter polls the lock's row. So that waiters take turns, and only one of them polls, they first take a row lock of the SQL
-// transaction on another key. That lock alone would not do: it is lost with its leader. A lock of the transaction level keeps it, which
-// lets the search for deadlocks among row locks see it. A session that waits records that in its lease, for the search among leases.
+// transaction on another key. That lock alone would not do: it is lost with its leader.
+// Grants and waits are also recorded as session locks of package txn, for its search for deadlocks and for monitoring.
 package advisory

@@ -39,7 +39,7 @@ func (c *Client) NewHolder(processID uint32, reportLoss func(error)) *Holder {
 	return &Holder{
 		lease: lease{
 			client: c, processID: processID, reportLoss: reportLoss, ctx: ctx, held: map[Key]Mode{}, outdated: map[Key]bool{},
-			changePermit: syncutil.NewSemaphore(1), renewalPermit: syncutil.NewSemaphore(1), searchPermit: syncutil.NewSemaphore(1),
+			changePermit: syncutil.NewSemaphore(1), renewalPermit: syncutil.NewSemaphore(1),
 		},
 		stopRenewals: cancel, sessionCounts: map[Lock]int{}, statementCounts: map[Lock]int{}, transactionPositions: map[Lock]int{},
 	}
@@ -86,18 +86,22 @@ func (h *Holder) Acquire(ctx context.Context, transaction *txn.Transaction, requ
 	} else if !isHeld {
 		h.transactionPositions[request.Lock] = request.Position
 	}
+	h.recordMode(request.Key)
 	return true, nil
 }
 
+// recordMode follows a change of the result of getMode.
+func (h *Holder) recordMode(key Key) {
+	h.lease.client.transactions.RecordSessionLocks(h.lease.processID, h.getMode(key).toRowLockMode(), key.encode(lockTag))
+}
+
 func (h *Holder) takeLock(ctx context.Context, transaction *txn.Transaction, request Request) (err error) {
-	waitCtx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
+	waitCtx := ctx
 	if !request.IsTry {
-		h.lease.setAwaited(request.Lock, cancel)
-		defer h.lease.endWait()
-		if transaction.LockTimeout > 0 {
-			defer time.AfterFunc(transaction.LockTimeout, func() { cancel(txn.ErrLockTimeout) }).Stop()
-		}
+		var wait *txn.SessionWait
+		waitCtx, wait = h.lease.client.transactions.BeginSessionWait(ctx, h.lease.processID, transaction.LockTimeout)
+		defer func() { err = wait.End(err) }()
+		wait.SetAwaited(request.Mode.toRowLockMode(), request.Key.encode(lockTag))
 	}
 	mark := transaction.MarkLocks()
 	err = h.enterQueue(waitCtx, transaction, request)
@@ -112,9 +116,6 @@ func (h *Holder) takeLock(ctx context.Context, transaction *txn.Transaction, req
 	if err != nil || !request.IsTransactionLevel {
 		transaction.ReleaseUnwrittenLocks(mark)
 	}
-	if err != nil && waitCtx.Err() != nil && ctx.Err() == nil {
-		return context.Cause(waitCtx)
-	}
 	return err
 }
 
@@ -123,11 +124,8 @@ func (h *Holder) enterQueue(ctx context.Context, transaction *txn.Transaction, r
 	if transaction.IsReadOnly() || request.IsTry && !request.IsTransactionLevel {
 		return nil
 	}
-	options := txn.LockOptions{Mode: protocol.RowLockExclusive}
-	if request.Mode == Shared {
-		options.Mode = protocol.RowLockShared
-	}
-	// The waiter ahead may wait for this session, by a path that no search would find.
+	options := txn.LockOptions{Mode: request.Mode.toRowLockMode()}
+	// The waiter ahead may wait for this session, which the queue would turn into a deadlock.
 	if request.IsTry || h.getMode(request.Key) != 0 || request.Mode == Shared && h.countLocks() > 0 {
 		options.Policy = txn.SkipLocked
 	}
@@ -187,11 +185,15 @@ func (h *Holder) releaseGrants(grants map[Lock]int, locks []Lock) {
 	for _, lock := range locks {
 		delete(grants, lock)
 		h.lease.lower(lock.Key, h.getMode(lock.Key))
+		h.recordMode(lock.Key)
 	}
 	if len(locks) > 0 {
 		h.lease.flush()
 	}
 }
+
+// HasSessionLocks reports whether the session holds a lock of the session level.
+func (h *Holder) HasSessionLocks() bool { return h != nil && len(h.sessionCounts) > 0 }
 
 // CheckCommit is a txn.BeforeCommit that fails unless the session still has its locks at the commit.
 func (h *Holder) CheckCommit(ctx context.Context, oracleCommitTS protocol.Timestamp) error {

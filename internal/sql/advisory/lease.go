@@ -25,8 +25,7 @@ var (
 	// ErrLost ends a session whose locks others may have taken.
 	ErrLost = sqlerror.New(sqlerror.AdminShutdown, "terminating connection because its advisory locks have expired").
 		WithDetail("The gateway could not renew them for %s.", timeouts.AdvisoryLockLease)
-	errDeadlock = sqlerror.New(sqlerror.DeadlockDetected, "deadlock detected").WithDetail("The session waits for an advisory lock whose holder waits for it.")
-	errBlocked  = errors.New("another session holds the advisory lock")
+	errBlocked = errors.New("another session holds the advisory lock")
 )
 
 // lease keeps the rows of one session equal to the locks that it holds. It is safe for concurrent use.
@@ -40,18 +39,15 @@ type lease struct {
 	endTS atomic.Uint64
 
 	// Each permit is held for one kind of transaction. A renewal uses only the lease's row, so it never waits for a contended lock.
-	changePermit, renewalPermit, searchPermit syncutil.Semaphore
+	changePermit, renewalPermit syncutil.Semaphore
 
 	// mutex guards the fields below.
-	mutex                    sync.Mutex
-	id                       leaseID
-	isRenewing, isWaitStored bool
-	held                     map[Key]Mode
+	mutex      sync.Mutex
+	id         leaseID
+	isRenewing bool
+	held       map[Key]Mode
 	// outdated has the keys whose rows may give the session more than held does.
 	outdated map[Key]bool
-	// cancelWait is nil unless the session waits for awaited.
-	awaited    Lock
-	cancelWait context.CancelCauseFunc
 }
 
 // lower weakens the lock of key to mode, or releases it. flush then tells other sessions.
@@ -66,25 +62,6 @@ func (l *lease) lower(key Key, mode Mode) {
 	}
 	if len(l.held) == 0 {
 		l.endTS.Store(0)
-	}
-}
-
-func (l *lease) setAwaited(lock Lock, cancel context.CancelCauseFunc) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.awaited, l.cancelWait = lock, cancel
-}
-
-// endWait follows setAwaited. A stored wait that has ended could complete a false cycle.
-func (l *lease) endWait() {
-	l.mutex.Lock()
-	l.awaited, l.cancelWait = Lock{}, nil
-	isWaitStored := l.isWaitStored
-	l.mutex.Unlock()
-	if isWaitStored {
-		ctx, cancel := context.WithTimeout(l.ctx, releaseTimeout)
-		defer cancel()
-		_ = l.renew(ctx) // The renewals repeat it.
 	}
 }
 
@@ -161,24 +138,20 @@ func (l *lease) runRenewals() {
 			l.submitChange(Lock{}, 0)
 		}
 		l.mutex.Lock()
-		if id, awaited := l.id, l.awaited; awaited.Mode != 0 && len(l.held) > 0 && l.searchPermit.TryAcquire() {
-			l.client.goroutines.Go(func() { l.searchDeadlock(id, awaited) })
-		}
 		l.isRenewing = l.id != 0
 		isRenewing = l.isRenewing
 		l.mutex.Unlock()
 	}
 }
 
-// renew extends the lease of a session with locks, and stores the lock that it waits for.
+// renew extends the lease of a session with locks.
 func (l *lease) renew(ctx context.Context) error {
 	if err := l.renewalPermit.Acquire(ctx); err != nil {
 		return err
 	}
 	defer l.renewalPermit.Release()
 	l.mutex.Lock()
-	id, holdsLocks, row := l.id, len(l.held) > 0, leaseRow{ProcessID: l.processID, Awaited: l.awaited}
-	l.isWaitStored = holdsLocks && (l.isWaitStored || row.Awaited.Mode != 0)
+	id, holdsLocks, row := l.id, len(l.held) > 0, leaseRow{ProcessID: l.processID}
 	l.mutex.Unlock()
 	if !holdsLocks {
 		return nil
@@ -197,28 +170,11 @@ func (l *lease) renew(ctx context.Context) error {
 	case l.id != id || len(l.held) == 0:
 		return nil // The session has released its locks meanwhile, which deletes the lease.
 	case err == nil:
-		l.isWaitStored = row.Awaited.Mode != 0
 		l.endTS.Store(max(l.endTS.Load(), uint64(row.getEndTS())))
 	case errors.Is(err, ErrLost):
 		l.reportLoss(ErrLost)
 	}
 	return txn.HideUnknownOutcome(err)
-}
-
-// searchDeadlock cancels the wait for awaited if it is part of a cycle, and releases searchPermit. The next renewal repeats a failed search.
-func (l *lease) searchDeadlock(id leaseID, awaited Lock) {
-	defer l.searchPermit.Release()
-	transaction, err := l.client.transactions.Begin(l.ctx)
-	if err != nil {
-		return
-	}
-	defer transaction.Close()
-	isDeadlocked, _ := newTable(l.ctx, transaction).isInDeadlock(id, awaited)
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if isDeadlocked && l.id == id && l.awaited == awaited {
-		l.cancelWait(errDeadlock)
-	}
 }
 
 // checkCommit fails unless the lease outlasts a commit that has oracleCommitTS.

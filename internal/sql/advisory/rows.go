@@ -1,8 +1,10 @@
 package advisory
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
+	"fmt"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -27,6 +29,10 @@ const (
 	Shared Mode = iota + 1
 	Exclusive
 )
+
+func (m Mode) toRowLockMode() protocol.RowLockMode {
+	return [...]protocol.RowLockMode{protocol.RowLockNone, protocol.RowLockShared, protocol.RowLockExclusive}[m]
+}
 
 // Lock is a key in a mode.
 type Lock struct {
@@ -58,8 +64,6 @@ func (l Lock) conflictsWith(held Mode) bool { return l.Mode == Exclusive || held
 type leaseRow struct {
 	RenewalTS protocol.Timestamp
 	ProcessID uint32
-	// Awaited has no Mode unless the session waits.
-	Awaited Lock `cbor:",omitzero"`
 }
 
 func (l *leaseRow) getEndTS() protocol.Timestamp { return l.RenewalTS.Add(timeouts.AdvisoryLockLease) }
@@ -69,7 +73,7 @@ const (
 	leaseTag = 'e'
 	lockTag  = 'l'
 	// queueTag has no rows, only row locks.
-	queueTag = 'q'
+	queueTag = keys.AdvisoryQueueTag
 )
 
 func getTagSpan(tag byte) keys.Span {
@@ -86,6 +90,19 @@ func (k Key) encode(tag byte) keys.Key {
 		return append(encoded, 1)
 	}
 	return encoded
+}
+
+// FormatKey describes the key of a protocol.SessionLock, or returns "" if that is no advisory lock.
+func FormatKey(encoded keys.Key) string {
+	value, isAdvisory := bytes.CutPrefix(encoded, getTagSpan(lockTag).Start)
+	switch {
+	case !isAdvisory:
+		return ""
+	case len(value) > binary.Size(Key{}.Value):
+		return fmt.Sprintf("advisory lock (%d, %d)", int32(binary.BigEndian.Uint32(value)), int32(binary.BigEndian.Uint64(value)))
+	default:
+		return fmt.Sprintf("advisory lock %d", int64(binary.BigEndian.Uint64(value)))
+	}
 }
 
 // table reads and writes the rows in one transaction.
@@ -189,34 +206,4 @@ func (t table) scanLocks() ([]lockRow, error) {
 		err = cbor.Unmarshal(stored[i].Value, &rows[i])
 	}
 	return rows, err
-}
-
-// isInDeadlock reports whether the wait of waiter for awaited is part of a cycle. It passes only older leases, so the youngest alone finds it.
-func (t table) isInDeadlock(waiter leaseID, awaited Lock) (bool, error) {
-	type wait struct {
-		id   leaseID
-		lock Lock
-	}
-	isVisited := map[leaseID]bool{}
-	for waits := []wait{{waiter, awaited}}; len(waits) > 0; waits = waits[1:] {
-		rows, err := t.readLocks(waits[0].lock.Key)
-		if err != nil {
-			return false, err
-		}
-		for id, mode := range rows[0].Holders {
-			if id == waits[0].id || id > waiter || isVisited[id] || !waits[0].lock.conflictsWith(mode) {
-				continue
-			} else if id == waiter {
-				return true, nil
-			}
-			lease, err := t.readLease(id)
-			if err != nil {
-				return false, err
-			}
-			if isVisited[id] = true; lease != nil && lease.Awaited.Mode != 0 {
-				waits = append(waits, wait{id, lease.Awaited})
-			}
-		}
-	}
-	return false, nil
 }

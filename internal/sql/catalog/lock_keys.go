@@ -17,3 +17,14 @@ func GetTableLockKey(id keys.TableID) keys.Key { return newSystemKey(tableLocksT
 
 // GetTableIntentKey returns the key that announces that lock.
 func GetTableIntentKey(id keys.TableID) keys.Key { return append(GetTableLockKey(id), intentSuffix) }
+
+// DescribeTableLock returns the name of the table in s, which may be nil, whose lock has key, and a description of key.
+func (s *Snapshot) DescribeTableLock(key keys.Key) (tableName, description string) {
+	id := getSystemKeyID(key)
+	if id == 0 {
+		return "", "schema change"
+	} else if s != nil && s.byID[id] != nil {
+		tableName = s.byID[id].FormatName()
+	}
+	return tableName, "table lock"
+}

@@ -40,6 +40,25 @@ func (o *LockSnapshot) HasIntentOn(tableIDs []keys.TableID) bool {
 	return haveCommonID(o.intendedIDs, tableIDs)
 }
 
+// SelectLocked returns those of tableIDs that are locked.
+func (o *LockSnapshot) SelectLocked(tableIDs []keys.TableID) []keys.TableID {
+	return selectCommonIDs(tableIDs, o.lockedIDs)
+}
+
+// SelectIntended is SelectLocked for the announcements of locks.
+func (o *LockSnapshot) SelectIntended(tableIDs []keys.TableID) []keys.TableID {
+	return selectCommonIDs(tableIDs, o.intendedIDs)
+}
+
+func selectCommonIDs(a, b []keys.TableID) (common []keys.TableID) {
+	for _, id := range a {
+		if slices.Contains(b, id) {
+			common = append(common, id)
+		}
+	}
+	return common
+}
+
 func haveCommonID(a, b []keys.TableID) bool {
 	return slices.ContainsFunc(a, func(id keys.TableID) bool { return slices.Contains(b, id) })
 }

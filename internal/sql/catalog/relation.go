@@ -39,7 +39,7 @@ const (
 	subscriptionsTableID
 	subscriptionProgressTableID
 	// AdvisoryLocksTableID has the rows of package advisory.
-	AdvisoryLocksTableID
+	AdvisoryLocksTableID = keys.AdvisoryLocksTableID
 )
 
 // formatVersion starts every value of the system tables. A value of an earlier version decodes in the same way.

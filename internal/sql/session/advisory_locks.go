@@ -70,10 +70,28 @@ func (x *execution) applyAdvisoryCall(call system.AdvisoryCall) (isDone bool, er
 	return s.advisoryLocks.Acquire(x.ctx, s.transaction.buffer.Transaction, call.Request)
 }
 
-// undoSkippedAdvisoryCalls releases the grants of the calls that only an earlier attempt has made, and forgets their results.
-func (s *Session) undoSkippedAdvisoryCalls() {
+// canReleaseSessionLocks reports whether the rerun of a deadlock's victim can begin without advisory locks. The client may rely on
+// one of the session level, or on one from before a savepoint, even if the rerun fails.
+func (s *Session) canReleaseSessionLocks() bool {
+	return !s.advisoryLocks.HasSessionLocks() && !s.transaction.hasSavepoints()
+}
+
+// releaseSessionLocks precedes such a rerun, which would otherwise close the same cycle again. A release cannot be repeated, so it keeps its result.
+func (s *Session) releaseSessionLocks() {
+	firstPosition := s.transaction.advisoryCallCount
+	for position, result := range s.transaction.initial.advisoryResults {
+		if result.call.IsUnlock || result.call.Mode == 0 {
+			firstPosition = max(firstPosition, position+1)
+		}
+	}
+	s.undoAdvisoryCalls(firstPosition)
+	s.tableLocks.ReleaseLocks(0)
+}
+
+// undoAdvisoryCalls releases the grants of the calls of an earlier attempt from firstPosition on, and forgets their results.
+func (s *Session) undoAdvisoryCalls(firstPosition int) {
 	t := &s.transaction
-	for position := t.advisoryCallCount; ; position++ {
+	for position := firstPosition; ; position++ {
 		skipped, isRecorded := t.initial.advisoryResults[position]
 		if !isRecorded {
 			break
@@ -83,7 +101,7 @@ func (s *Session) undoSkippedAdvisoryCalls() {
 			s.advisoryLocks.Release(call.Lock)
 		}
 	}
-	s.advisoryLocks.ReleaseTransactionLocks(t.advisoryCallCount)
+	s.advisoryLocks.ReleaseTransactionLocks(firstPosition)
 }
 
 // finishAdvisoryStatement releases the new locks of a canceled statement. Its client cannot tell which of them were granted.

@@ -110,7 +110,7 @@ func (s *Session) buildCommitted(ctx context.Context, snapshot *catalog.Snapshot
 		return nil
 	}
 	builder := s.newCommitBuilder(ctx, snapshot)
-	// The other transaction may wait for one of these locks, and no search for deadlocks sees the wait of a build.
+	// The other transaction may wait for one of these locks, and a deadlock would undo the build.
 	builder.BeforeWait = sync.OnceFunc(func() { s.advisoryLocks.ReleaseTransactionLocks(0) })
 	if !all[0].IsOnlyReferencedKey() {
 		return builder.BuildOnline(ctx, all[0])

@@ -10,6 +10,7 @@ import (
 	"tessel/internal/expr"
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
+	"tessel/internal/sql/activity"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/planner"
 	"tessel/internal/sql/session/dml"
@@ -62,8 +63,9 @@ type execution struct {
 	ownerID catalog.RoleID
 	// restarts has, by ID, the sequences that setval has changed. They are stored after the query.
 	restarts map[keys.TableID]*catalog.Relation
-	// listRowLocks is nil until its first use. Session.mu guards it.
-	listRowLocks func() ([]*protocol.RowLockInfo, error)
+	// Each is nil until its first use. Session.mu guards both.
+	listRowLocks     func() ([]*protocol.RowLockInfo, error)
+	listSessionLocks func() ([]activity.SessionLock, error)
 	// sequenceValues is nil until the statement calls nextval. Session.mu guards the pointer.
 	sequenceValues *catalog.SequenceCache
 	// repeatedValues has the results of nextval that a rerun has yet to repeat. Session.mu guards it.

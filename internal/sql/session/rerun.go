@@ -111,6 +111,9 @@ func (t *transaction) classifyFailure(ctx context.Context, err error) sqltxn.Cau
 // needsRerun is sqltxn.Log.NeedsRerun for err.
 func (s *Session) needsRerun(ctx context.Context, err error, isWhole bool) bool {
 	t := &s.transaction
+	if deadlock, isDeadlock := errors.AsType[*txn.DeadlockError](err); isDeadlock && deadlock.HasSessionLock && !s.canReleaseSessionLocks() {
+		return false
+	}
 	return t.log.NeedsRerun(t.classifyFailure(ctx, err), isWhole, promisesSnapshot(s.settings.Isolation))
 }
 
@@ -158,7 +161,7 @@ func (s *Session) finishReruns() {
 		return
 	}
 	t.initial.isRestored = false
-	s.undoSkippedAdvisoryCalls()
+	s.undoAdvisoryCalls(t.advisoryCallCount)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	maps.DeleteFunc(t.initial.setvalResults, func(index int, _ *catalog.SetvalCall) bool { return index >= t.setvalCount })
@@ -168,7 +171,7 @@ func (s *Session) finishReruns() {
 // the transaction returns to its previous attempt, which ROLLBACK TO may still recover.
 func (s *Session) rerunBeforeStatement(ctx context.Context, cause error, isWhole bool) error {
 	t := &s.transaction
-	plan := t.planRerun(cause)
+	plan := s.planRerun(cause)
 	if !t.hasSavepoints() || !plan.mayResumeAttempt {
 		t.block.DropSavepoints()
 		t.releaseSnapshot()
@@ -196,7 +199,7 @@ func (s *Session) commitWithReruns(ctx context.Context) (hasStatementFailed bool
 	defer s.finishReruns()
 	err = s.attributeToLostLock(ctx, s.commitWrites(ctx))
 	for attempt := 1; err != nil && attempt < maxAttemptCount && t.log.CanRerunAfter(t.classifyFailure(ctx, err)) && s.needsRerun(ctx, err, true); attempt++ {
-		if hasStatementFailed, err = s.rerun(ctx, t.planRerun(err), true); err != nil {
+		if hasStatementFailed, err = s.rerun(ctx, s.planRerun(err), true); err != nil {
 			return hasStatementFailed, err
 		}
 		err = s.attributeToLostLock(ctx, s.commitWrites(ctx))
@@ -226,7 +229,7 @@ func (s *Session) rerun(ctx context.Context, plan rerunPlan, isWhole bool) (hasS
 				outdated, advisoryCallCount = failed, t.advisoryCallCount
 			}
 			if attempt < maxAttemptCount && (failed == nil || !failed.IsSent()) && log.CanCompareSentResults() && s.needsRerun(ctx, err, isWhole && log.CanRerunUnnoticed()) {
-				plan = t.planRerun(err)
+				plan = s.planRerun(err)
 				continue
 			}
 		}
@@ -276,6 +279,9 @@ func (s *Session) beginAttempt(ctx context.Context, plan rerunPlan) error {
 	s.engine.rerunCount.Inc()
 	t := &s.transaction
 	s.restoreInitialState()
+	if plan.releasesSessionLocks {
+		s.releaseSessionLocks()
+	}
 	if plan.followsTableChange {
 		s.tableLocks.CountFailure()
 	}

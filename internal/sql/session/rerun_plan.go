@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"tessel/internal/clustererror"
 	"tessel/internal/keys"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/session/dml"
@@ -16,19 +17,22 @@ const maxRefusedKeyCount = 2
 
 // rerunPlan is what a failed attempt passes to the next.
 type rerunPlan struct {
-	conflict           *txn.ConflictError
-	deferral           dml.Deferral
-	locks              txn.DetachedLocks
-	followsTableChange bool
+	conflict             *txn.ConflictError
+	deferral             dml.Deferral
+	locks                txn.DetachedLocks
+	followsTableChange   bool
+	releasesSessionLocks bool
 	// mayResumeAttempt is set if the failed attempt could still commit without its locks.
 	mayResumeAttempt bool
 }
 
 // planRerun follows the failure of the current attempt with cause, and takes its row locks. They are kept if the client may rely on
 // them, or if they protect the next snapshot of REPEATABLE READ. Otherwise they may be out of the statements' order, and are released.
-func (t *transaction) planRerun(cause error) rerunPlan {
+func (s *Session) planRerun(cause error) rerunPlan {
+	t := &s.transaction
 	conflict, _ := errors.AsType[*txn.ConflictError](cause)
 	plan := rerunPlan{conflict: cmp.Or(conflict, &txn.ConflictError{}), deferral: t.planDeferral(cause), followsTableChange: errors.Is(cause, catalog.ErrTableChanged)}
+	plan.releasesSessionLocks = clustererror.HasType[*txn.DeadlockError](cause) && s.canReleaseSessionLocks()
 	protectsSnapshot := conflict != nil && t.buffer.Transaction.IsRepeatableRead
 	plan.deferral.PostponesConflicts = plan.deferral.PostponesConflicts || protectsSnapshot
 	if plan.locks, plan.mayResumeAttempt = t.buffer.DetachLocks(); t.log.CanRerunUnnoticed() && !protectsSnapshot {

@@ -162,6 +162,7 @@ func (x *execution) findEarlierViolation(err error) error {
 func (x *execution) newBuilder() *ddl.Builder {
 	builder := x.session.engine.newBuilder(&x.environment, x.settings.StagingThreshold)
 	builder.QueryMemoryLimit, builder.RestrictToOwner = x.settings.QueryMemoryLimit, x.restrictToOwner
+	builder.ProcessID, builder.LockTimeout = x.session.key.ProcessID, x.settings.LockTimeout
 	return builder
 }
 

@@ -123,8 +123,8 @@ func (e *Engine) NewSession(ctx context.Context, role *catalog.Role, clientAddre
 	s.memory.account.Pool, s.lockedRowMemory.Pool, s.foreignKeyMemory.Pool = e.config.Memory, e.config.Memory, e.config.Memory
 	s.ctx, s.terminate = context.WithCancelCause(ctx)
 	s.published = publishedState{settings: values, status: Idle, stateChangeTime: s.startTime}
-	s.tableLocks = e.config.TableLocks.NewParticipant()
 	s.key = e.config.Activity.Register(s)
+	s.tableLocks = e.config.TableLocks.NewParticipant(s.key.ProcessID)
 	s.slots.Meta, s.slots.ProcessID = e.config.Meta, s.key.ProcessID
 	e.sessionCount.Inc()
 	return s, nil

@@ -13,6 +13,7 @@ import (
 	"tessel/internal/keys"
 	"tessel/internal/plan"
 	"tessel/internal/protocol"
+	"tessel/internal/sql/activity"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/planner"
 	"tessel/internal/sql/privilege"
@@ -50,6 +51,15 @@ func (x *execution) ListAwaitedRowLocks() ([]*protocol.RowLockInfo, error) {
 	}
 	x.session.mu.Unlock()
 	return x.listRowLocks()
+}
+
+func (x *execution) ListSessionLocks() ([]activity.SessionLock, error) {
+	x.session.mu.Lock()
+	if x.listSessionLocks == nil {
+		x.listSessionLocks = sync.OnceValues(func() ([]activity.SessionLock, error) { return x.Cluster().Activity.ListSessionLocks(x.ctx) })
+	}
+	x.session.mu.Unlock()
+	return x.listSessionLocks()
 }
 
 // ReadVirtualTable implements exec.VirtualTableReader.

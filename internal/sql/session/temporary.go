@@ -155,7 +155,7 @@ func (e *Engine) dropAbandonedSchemas(ctx context.Context, includesOtherGateways
 	if len(abandoned) == 0 {
 		return nil
 	}
-	return e.config.TableLocks.RunChange(ctx, tablelock.WaitLimit{}, func(ctx context.Context, editor *catalog.Editor) (err error) {
+	return e.config.TableLocks.RunChange(ctx, 0, tablelock.WaitLimit{}, func(ctx context.Context, editor *catalog.Editor) (err error) {
 		for i := 0; i < len(abandoned) && err == nil; i++ {
 			err = e.newSystemExecutor(ctx, editor).DropSchema(ctx, abandoned[i])
 		}

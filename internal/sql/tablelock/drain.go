@@ -28,11 +28,12 @@ var drainBackoff = timeutil.Backoff{Min: drainTimeout, Max: drainTimeout << 12}
 //
 // An open writer may need a row, in another table, of a writer that the intent has stopped. So a drain that lasts puts an intent on
 // such tables too. That lets the stopped writer finish, and stops later ones before they lock any row.
-func (m *Manager) drainAndLock(ctx context.Context, holder protocol.Timestamp, tableIDs []keys.TableID, limit WaitLimit) (*heldPrewrite, error) {
+func (p *Participant) drainAndLock(ctx context.Context, holder protocol.Timestamp, tableIDs []keys.TableID, limit WaitLimit) (*heldPrewrite, error) {
+	m := p.manager
 	drain, addedIDs, timer := &protocol.TableDrain{HolderTs: uint64(holder)}, tableIDs, limit.start()
 	for len(addedIDs) > 0 {
 		if len(drain.TableIds) > 0 {
-			intent, err := m.holdKeys(ctx, listKeys(addedIDs, catalog.GetTableIntentKey))
+			intent, err := p.holdIntents(ctx, listKeys(addedIDs, catalog.GetTableIntentKey))
 			if err != nil {
 				return nil, err
 			}
@@ -50,7 +51,7 @@ func (m *Manager) drainAndLock(ctx context.Context, holder protocol.Timestamp, t
 			return nil, err
 		}
 	}
-	return m.holdKeys(ctx, listKeys(tableIDs, catalog.GetTableLockKey))
+	return p.holdKeys(ctx, listKeys(tableIDs, catalog.GetTableLockKey))
 }
 
 // waitForWriters returns at the end of drain, or with the sorted tables by which it must be widened.

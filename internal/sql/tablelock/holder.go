@@ -116,7 +116,7 @@ func (p *Participant) addGrant(ctx context.Context, tableIDs []keys.TableID, lim
 		holder = p.grants[0].intent.startTS
 	}
 	if p.writer.setBlocker(holder, blockedByHolder); len(tableIDs) > 0 {
-		if added.lock, err = m.drainAndLock(ctx, holder, tableIDs, limit); err != nil {
+		if added.lock, err = p.drainAndLock(ctx, holder, tableIDs, limit); err != nil {
 			return err
 		}
 	}
@@ -139,7 +139,7 @@ func (p *Participant) holdContendedKeys(ctx context.Context, lockKeys []keys.Key
 		if _, err := p.WaitForHolder(ctx, limit); err != nil {
 			return nil, err
 		}
-		held, err := p.manager.holdKeys(ctx, lockKeys)
+		held, err := p.holdIntents(ctx, lockKeys)
 		if !clustererror.HasType[*txn.ConflictError](err) {
 			return held, err
 		}
@@ -186,8 +186,11 @@ func (p *Participant) checkLocksHeld(ctx context.Context) error {
 }
 
 // RunChange is Catalog.RunChange after the present holder. It locks tables, so that their open writers commit first.
-func (m *Manager) RunChange(ctx context.Context, limit WaitLimit, edit func(context.Context, *catalog.Editor) error, tables ...*catalog.Relation) error {
-	holder := m.NewParticipant()
+// processID is that of NewParticipant.
+func (m *Manager) RunChange(
+	ctx context.Context, processID uint32, limit WaitLimit, edit func(context.Context, *catalog.Editor) error, tables ...*catalog.Relation,
+) error {
+	holder := m.NewParticipant(processID)
 	defer holder.Close()
 	defer holder.EndTransaction()
 	if _, err := holder.LockTables(ctx, tables, limit); err != nil {

@@ -12,7 +12,7 @@ import (
 func (m *Manager) RunLockedChange(
 	ctx context.Context, edit func(*catalog.Editor) error, validate func(*txn.Transaction, *catalog.Snapshot) error,
 ) error {
-	holder := m.NewParticipant()
+	holder := m.NewParticipant(0)
 	defer holder.Close()
 	defer holder.EndTransaction()
 	if _, err := holder.WaitForHolder(ctx, WaitLimit{}); err != nil {

@@ -1,6 +1,7 @@
 package tablelock
 
 import (
+	"cmp"
 	"sync"
 	"sync/atomic"
 
@@ -8,6 +9,7 @@ import (
 	"tessel/internal/metaclient"
 	"tessel/internal/protocol"
 	"tessel/internal/sql/catalog"
+	"tessel/internal/syncutil"
 	"tessel/internal/txn"
 )
 
@@ -21,6 +23,8 @@ type Manager struct {
 	// intentTimestamps maps the keys.TableID of each table that was drained to its highest intent_ts.
 	// A lock snapshot from then on has that intent, and makes the entry obsolete.
 	intentTimestamps sync.Map
+	// drainSignal fires when intentTS rises.
+	drainSignal syncutil.Broadcast
 
 	mutex        sync.Mutex
 	participants map[*Participant]struct{}
@@ -33,15 +37,16 @@ func NewManager(meta *metaclient.Client, transactions *txn.Client, definitions *
 
 // Participant is one session, as a writer and as the holder of locks. Its methods must not be called concurrently.
 type Participant struct {
-	manager *Manager
-	writer  writerState
+	manager   *Manager
+	processID uint32
+	writer    writerState
 	// grants is in the order of acquisition. The first also has the key that excludes other holders.
 	grants []grant
 }
 
-// NewParticipant returns a participant that the caller must close.
-func (m *Manager) NewParticipant() *Participant {
-	created := &Participant{manager: m}
+// NewParticipant returns a participant that the caller must close. processID is that of its session, or 0.
+func (m *Manager) NewParticipant(processID uint32) *Participant {
+	created := &Participant{manager: m, processID: cmp.Or(processID, txn.NewBackgroundProcessID())}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.participants[created] = struct{}{}
@@ -65,7 +70,10 @@ func (p *Participant) Close() {
 func (m *Manager) GetDrainStatus(drain *protocol.TableDrain) *protocol.TableDrainStatus {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.intentTS.Store(max(m.intentTS.Load(), drain.IntentTs))
+	if drain.IntentTs > m.intentTS.Load() {
+		m.intentTS.Store(drain.IntentTs)
+		defer m.drainSignal.Fire()
+	}
 	for id, intentTS := range m.intentTimestamps.Range {
 		if intentTS.(protocol.Timestamp) <= m.catalog.GetLockSnapshotTS() {
 			m.intentTimestamps.Delete(id)

@@ -5,6 +5,8 @@ import (
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
+	"tessel/internal/sql/catalog"
+	"tessel/internal/txn"
 )
 
 // heldPrewrite is a transaction that keeps its locks until release, and never commits.
@@ -16,12 +18,31 @@ type heldPrewrite struct {
 	release func()
 }
 
-// holdKeys returns once the sorted lockKeys are prewritten.
-func (m *Manager) holdKeys(ctx context.Context, lockKeys []keys.Key) (*heldPrewrite, error) {
-	holder, err := m.transactions.Begin(ctx)
+// holdIntents is holdKeys for the keys that make others wait. It records them as session locks until their release.
+func (p *Participant) holdIntents(ctx context.Context, intentKeys []keys.Key) (*heldPrewrite, error) {
+	held, err := p.holdKeys(ctx, intentKeys)
 	if err != nil {
 		return nil, err
 	}
+	lockKeys, transactions, rollBack := make([]keys.Key, len(intentKeys)), p.manager.transactions, held.release
+	for i, key := range intentKeys {
+		lockKeys[i] = key[:len(catalog.GetTableLockKey(0))]
+	}
+	transactions.RecordSessionLocks(p.processID, protocol.RowLockExclusive, lockKeys...)
+	held.release = func() {
+		transactions.RecordSessionLocks(p.processID, protocol.RowLockNone, lockKeys...)
+		rollBack()
+	}
+	return held, nil
+}
+
+// holdKeys returns once the sorted lockKeys are prewritten.
+func (p *Participant) holdKeys(ctx context.Context, lockKeys []keys.Key) (*heldPrewrite, error) {
+	holder, err := p.manager.transactions.Begin(ctx)
+	if err != nil {
+		return nil, err
+	}
+	holder.ProcessID = txn.GetClientProcessID(p.processID)
 	for _, key := range lockKeys {
 		// A store accepts a deletion even if its disk is nearly full.
 		if err := holder.Delete(key); err != nil {

@@ -105,15 +105,17 @@ func (p *Participant) UseTables(ctx context.Context, tableIDs []keys.TableID, li
 	if err != nil {
 		return 0, false, err
 	}
-	checkedTS, hasWaited, err = p.waitWhile(ctx, limit, observed, func(observed *catalog.LockSnapshot) blocker {
+	checkedTS, hasWaited, err = p.waitWhile(ctx, limit, observed, func(observed *catalog.LockSnapshot) obstacle {
 		isDrained := observed.HasIntentOn(w.tableIDs[:w.admittedCount]) || w.awaitedHolder != 0 && w.awaitedHolder != observed.Holder
 		switch {
 		case observed.HasLockOn(w.tableIDs):
-			return blockedByHolder
+			lockKeys := listKeys(observed.SelectLocked(w.tableIDs), catalog.GetTableLockKey)
+			return obstacle{blockedByHolder, lockKeys, lockKeys[0]}
 		case !isDrained && observed.HasIntentOn(w.tableIDs):
-			return blockedByIntent
+			intendedIDs := observed.SelectIntended(w.tableIDs)
+			return obstacle{blockedByIntent, listKeys(intendedIDs, catalog.GetTableLockKey), catalog.GetTableIntentKey(intendedIDs[0])}
 		default:
-			return notBlocked
+			return obstacle{}
 		}
 	})
 	if err == nil && w.admittedCount < len(w.tableIDs) {
@@ -129,41 +131,44 @@ func (p *Participant) WaitForHolder(ctx context.Context, limit WaitLimit) (hasWa
 	}
 	observed, err := p.manager.catalog.LoadLockSnapshot(ctx, protocol.Timestamp(p.manager.intentTS.Load()))
 	if err == nil {
-		_, hasWaited, err = p.waitWhile(ctx, limit, observed, func(observed *catalog.LockSnapshot) blocker {
+		_, hasWaited, err = p.waitWhile(ctx, limit, observed, func(observed *catalog.LockSnapshot) obstacle {
 			if observed.Holder == 0 {
-				return notBlocked
+				return obstacle{}
 			}
-			return blockedByHolder
+			return obstacle{blockedByHolder, []keys.Key{catalog.GetHolderKey()}, catalog.GetHolderKey()}
 		})
 	}
 	return hasWaited, err
 }
 
-// waitWhile returns the EndTS of the first lock snapshot, from observed on, for which findBlocker returns notBlocked.
+// waitWhile returns the EndTS of the first lock snapshot, from observed on, in which findObstacle finds none.
 func (p *Participant) waitWhile(
-	ctx context.Context, limit WaitLimit, observed *catalog.LockSnapshot, findBlocker func(*catalog.LockSnapshot) blocker,
+	ctx context.Context, limit WaitLimit, observed *catalog.LockSnapshot, findObstacle func(*catalog.LockSnapshot) obstacle,
 ) (endTS protocol.Timestamp, hasWaited bool, err error) {
-	definitions := p.manager.catalog
-	if findBlocker(observed) != notBlocked {
-		observed, err = definitions.LoadLockSnapshot(ctx, observed.EndTS) // The end of a lock raises no watermark.
+	if findObstacle(observed).cause == notBlocked {
+		return observed.EndTS, false, nil
 	}
-	var timer waitTimer
-	for err == nil && findBlocker(observed) != notBlocked {
-		if !hasWaited {
-			hasWaited, timer = true, limit.start()
+	m, drainSignal := p.manager, p.manager.drainSignal.Subscribe()
+	// The end of a lock raises no watermark.
+	if observed, err = m.catalog.LoadLockSnapshot(ctx, observed.EndTS); err != nil {
+		return 0, false, err
+	} else if findObstacle(observed).cause == notBlocked {
+		return observed.EndTS, false, nil
+	}
+	defer p.writer.setBlocker(0, notBlocked)
+	ctx, wait := m.transactions.BeginSessionWait(ctx, p.processID, limit.Timeout)
+	for timer := limit.start(); err == nil; {
+		found := findObstacle(observed)
+		if found.cause == notBlocked {
+			return observed.EndTS, true, wait.End(nil)
 		}
-		p.writer.setBlocker(observed.Holder, findBlocker(observed))
-		if err = timer.sleep(ctx); err == nil {
-			observed, err = definitions.LoadLockSnapshot(ctx, observed.EndTS)
+		p.writer.setBlocker(observed.Holder, found.cause)
+		if err = m.waitForRelease(ctx, wait, found, timer, drainSignal); err == nil {
+			drainSignal = m.drainSignal.Subscribe()
+			observed, err = m.catalog.LoadLockSnapshot(ctx, max(observed.EndTS, protocol.Timestamp(m.intentTS.Load())))
 		}
 	}
-	if hasWaited {
-		p.writer.setBlocker(0, notBlocked)
-	}
-	if err != nil {
-		return 0, hasWaited, err
-	}
-	return observed.EndTS, hasWaited, nil
+	return 0, true, wait.End(err)
 }
 
 // UsedTables has the definitions on which the commit of a writer depends.

@@ -2,16 +2,22 @@ package concurrency
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"tessel/internal/keys"
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
 	"tessel/internal/store/rowlock"
+	"tessel/internal/timeouts"
+	"tessel/internal/timeutil"
 )
 
 // leadershipCheckInterval is how soon a queued request learns that it waits on a former leader.
 const leadershipCheckInterval = 100 * time.Millisecond
+
+// maxBlockerWait bounds the delay of the response to a protocol.RowLockBlockersRequest.
+const maxBlockerWait = 2 * time.Second
 
 // AwaitRowLock serves protocol.StoreAwaitRowLock.
 func (m *Manager) AwaitRowLock(ctx context.Context, request *protocol.AwaitRowLockRequest) (*protocol.AwaitRowLockResponse, error) {
@@ -20,7 +26,7 @@ func (m *Manager) AwaitRowLock(ctx context.Context, request *protocol.AwaitRowLo
 		m.config.RowLockWaitCount.Inc()
 		waiter := m.RowLocks.Enqueue(request.GetOwner(), request.GetMode(), rowlock.Request{Key: key, Sequence: request.GetSequence()})
 		if m.waitForGrant(ctx, waiter, key) && m.waitForPrewrites(ctx, request.GetMode(), key) {
-			stagingID, err := m.config.Rows.FindStagedWriter(protocol.RegionID(leader.Version.GetRegionId()), key, request.GetStagingIds())
+			stagingID, err := m.config.Rows.FindStagedWriter(protocol.RegionID(leader.Version.GetRegionId()), key, request.GetStagingIds(), request.GetWaitsForInserts())
 			if stagingID == 0 && err == nil {
 				return &protocol.AwaitRowLockResponse{IsGranted: true, HeldMode: request.GetMode().Combine(waiter.PreviousMode), LeaderVersion: leader.Version}, nil
 			}
@@ -31,6 +37,19 @@ func (m *Manager) AwaitRowLock(ctx context.Context, request *protocol.AwaitRowLo
 		m.RowLocks.Cancel(waiter)
 	}
 	return &protocol.AwaitRowLockResponse{Routes: m.config.Host.FindRoutes(keys.PointSpan(key))}, ctx.Err()
+}
+
+// FindRowLockBlockers serves protocol.StoreFindRowLockBlockers. A waiter behind a holder that is running, or that is
+// committing on a slow store, so sends one request in each maxBlockerWait.
+func (m *Manager) FindRowLockBlockers(ctx context.Context, request *protocol.RowLockBlockersRequest) (*protocol.RowLockBlockersResponse, error) {
+	isOlder := func(blocker *protocol.RowLockBlocker) bool { return blocker.Owner.GetId() < request.GetWaiterId() }
+	for start := time.Now(); ; {
+		blockers := m.RowLocks.FindBlockers(request.GetWaiterId(), request.GetKey())
+		if !request.GetAwaitsOlderBlocker() || slices.ContainsFunc(blockers, isOlder) || time.Since(start) >= maxBlockerWait ||
+			m.FindLeadership(m.config.Host.FindReplica(request.GetKey())) == nil || !timeutil.Sleep(ctx, timeouts.GetDeadlockCheckDelay(time.Since(start))) {
+			return &protocol.RowLockBlockersResponse{Blockers: blockers}, nil
+		}
+	}
 }
 
 func (m *Manager) waitForGrant(ctx context.Context, waiter *rowlock.Waiter, key keys.Key) bool {

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"tessel/internal/keys"
 	"tessel/internal/protocol"
 )
 
@@ -74,7 +75,7 @@ func (t *Table) Sample(maxCount int) (oldest []*protocol.HeldLocks, totalCount u
 		visited := holder.locks[:min(len(holder.locks), maxVisitedCount)]
 		sampled.LockCount = uint64(len(holder.locks) - len(visited))
 		for _, held := range visited {
-			if held.findGrant(holder) < 0 {
+			if held.findGrant(holder) < 0 || keys.IsAdvisoryQueueKey(keys.Key(held.key)) {
 				continue
 			}
 			if sampled.LockCount++; sampled.FirstKey == nil {

@@ -92,7 +92,7 @@ func listRemovable(snapshot *catalog.Snapshot) (removable []Pending) {
 }
 
 func discardAbandoned(ctx context.Context, tableLocks *tablelock.Manager, pending Pending) error {
-	return tableLocks.RunChange(ctx, tablelock.WaitLimit{}, func(ctx context.Context, editor *catalog.Editor) error {
+	return tableLocks.RunChange(ctx, 0, tablelock.WaitLimit{}, func(ctx context.Context, editor *catalog.Editor) error {
 		if !editor.Snapshot().HasDefinitions([]*catalog.Relation{pending.Relation}) {
 			return errChangedDuringBuild
 		}

@@ -95,19 +95,20 @@ func isRepeatable(err error) bool {
 // repairEntries indexes the current versions of the rows of entries.
 func (b *Builder) repairEntries(ctx context.Context, pending Pending, indexID keys.TableID, entries []txn.Row) error {
 	return commitInParts(ctx, entries, func(part []txn.Row) error {
-		repairPart := func(lockTimeout time.Duration) error {
+		repairPart := func(processID uint32, lockTimeout time.Duration) error {
 			return b.runTransaction(ctx, pending, func(transaction *txn.Transaction, snapshot *catalog.Snapshot) error {
-				transaction.LockTimeout = lockTimeout
+				transaction.ProcessID, transaction.LockTimeout = processID, lockTimeout
 				return b.backfillRowsOfEntries(ctx, transaction, pending.findTable(snapshot), indexID, part)
 			})
 		}
-		if b.BeforeWait != nil {
-			if err := repairPart(unreportedWaitTimeout); !errors.Is(err, txn.ErrLockTimeout) {
+		if b.BeforeWait != nil && (b.LockTimeout == 0 || b.LockTimeout > unreportedWaitTimeout) {
+			// Without a process ID, this wait is in no deadlock that BeforeWait would end.
+			if err := repairPart(0, unreportedWaitTimeout); !errors.Is(err, txn.ErrLockTimeout) {
 				return err
 			}
 			b.BeforeWait()
 		}
-		return repairPart(0)
+		return repairPart(b.ProcessID, b.LockTimeout)
 	})
 }
 

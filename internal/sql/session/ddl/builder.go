@@ -47,6 +47,9 @@ type Builder struct {
 	RestrictToOwner func(expr.Environment, *catalog.Relation) *expr.Environment
 	// BeforeWait, unless nil, is called before an online build waits for another transaction. It may be called repeatedly and concurrently.
 	BeforeWait func()
+	// ProcessID and LockTimeout are those of the session that waits for the build, or 0.
+	ProcessID   uint32
+	LockTimeout time.Duration
 }
 
 // limitedMonitor adds the limit of account to a types.Monitor, which may be nil.
@@ -140,7 +143,7 @@ func (b *Builder) FinishReferencedKeys(ctx context.Context, earlier *catalog.Sna
 
 // publishUnderLock lets the open writers of the table commit first. The caller must hold no table lock.
 func (b *Builder) publishUnderLock(ctx context.Context, pending Pending) error {
-	return b.TableLocks.RunChange(ctx, tablelock.WaitLimit{BeforeSleep: b.BeforeWait}, pending.publish, pending.Relation)
+	return b.TableLocks.RunChange(ctx, b.ProcessID, tablelock.WaitLimit{Timeout: b.LockTimeout, BeforeSleep: b.BeforeWait}, pending.publish, pending.Relation)
 }
 
 // buildCommitted builds pending, and then calls publish. Its first heartbeat follows heartbeatDelay.

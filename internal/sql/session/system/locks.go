@@ -10,6 +10,7 @@ import (
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
 	"tessel/internal/sql/activity"
+	"tessel/internal/sql/advisory"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/types"
 )
@@ -101,47 +102,84 @@ func visitLocks(state State, visit func(row) error) error {
 		return err
 	}
 	formatter := catalog.KeyFormatter(state.Snapshot().MapKeyPrefixes())
+	sessionLocks, err := state.ListSessionLocks()
+	holders := map[activity.LockOwner]bool{}
+	for i := 0; i < len(sessionLocks) && err == nil; i++ {
+		holders[sessionLocks[i].Owner], err = true, visit(describeSessionLock(sessionLocks[i], state.Snapshot(), now))
+	}
+	if err != nil {
+		return err
+	}
 	return visitLockGroups(state, now, func(locks []listedLock) error {
 		slices.SortFunc(locks, func(a, b listedLock) int {
 			return cmp.Or(bytes.Compare(a.Key, b.Key), cmp.Compare(len(a.primaryKey), len(b.primaryKey)), cmp.Compare(a.Owner.GetId(), b.Owner.GetId()))
 		})
 		owners, err := findOwners(state, locks)
 		for i := 0; i < len(locks) && err == nil; i++ {
-			err = visit(locks[i].toRow(owners[i], formatter, now))
+			// The prewrites of a table lock count only if no gateway has listed that.
+			if !holders[owners[i]] || !catalog.GetTableLockSpan().ContainsKey(locks[i].Key) {
+				err = visit(locks[i].toRow(owners[i], formatter, now))
+			}
 		}
 		return err
 	})
 }
 
-func (lock listedLock) toRow(owner activity.LockOwner, formatter catalog.KeyFormatter, now protocol.Timestamp) row {
-	startTS, isClaimed := protocol.Timestamp(lock.Owner.GetId()), owner.Gateway != ""
-	values := row{
-		"table_name": nullIfEmpty(formatter.GetTableName(lock.Key)), "key": formatter.FormatKey(lock.Key), "start_ts": int64(startTS),
-		"age":  types.NewInterval(types.Interval{Microseconds: max(now.Sub(startTS), 0).Microseconds()}),
-		"mode": strings.ToLower(strings.TrimPrefix(lock.Mode.String(), "ROW_LOCK_MODE_")), "is_abandoned": !isClaimed,
-		"usename": nullIfEmpty(owner.User), "gateway": nullIfEmpty(owner.Gateway),
+// DescribeSessionLock returns the name of the table of lock in snapshot, which may be nil, and a description of its key.
+func DescribeSessionLock(lock activity.SessionLock, snapshot *catalog.Snapshot) (tableName, description string) {
+	if description = advisory.FormatKey(lock.Key); description != "" {
+		return "", description
 	}
-	if lock.primaryKey != nil {
-		values["mode"], values["primary_key"] = "commit", formatter.FormatKey(lock.primaryKey)
+	return snapshot.DescribeTableLock(lock.Key)
+}
+
+func describeSessionLock(lock activity.SessionLock, snapshot *catalog.Snapshot, now protocol.Timestamp) row {
+	values := newLockRow(lock.Owner, lock.Mode, protocol.Timestamp(lock.GrantTs), now)
+	tableName, description := DescribeSessionLock(lock, snapshot)
+	values["table_name"], values["key"], values["waiting_pids"] = nullIfEmpty(tableName), description, newProcessIDArray(lock.WaiterIDs)
+	return values
+}
+
+func newLockRow(owner activity.LockOwner, mode protocol.RowLockMode, startTS, now protocol.Timestamp) row {
+	values := row{
+		"start_ts": int64(startTS), "age": types.NewInterval(types.Interval{Microseconds: max(now.Sub(startTS), 0).Microseconds()}),
+		"mode": strings.ToLower(strings.TrimPrefix(mode.String(), "ROW_LOCK_MODE_")), "is_abandoned": owner.Gateway == "",
+		"usename": nullIfEmpty(owner.User), "gateway": nullIfEmpty(owner.Gateway),
 	}
 	if owner.ProcessID != 0 {
 		values["pid"] = int64(owner.ProcessID)
+	}
+	return values
+}
+
+func (lock listedLock) toRow(owner activity.LockOwner, formatter catalog.KeyFormatter, now protocol.Timestamp) row {
+	values, isClaimed := newLockRow(owner, lock.Mode, protocol.Timestamp(lock.Owner.GetId()), now), owner.Gateway != ""
+	values["table_name"], values["key"] = nullIfEmpty(formatter.GetTableName(lock.Key)), formatter.FormatKey(lock.Key)
+	if lock.primaryKey != nil {
+		values["mode"], values["primary_key"] = "commit", formatter.FormatKey(lock.primaryKey)
 	}
 	// The row lock of a commit's own writer is no waiter, and in a batch it cannot be told from one.
 	if lock.primaryKey != nil && isClaimed && owner.ProcessID == 0 {
 		lock.Waiters = nil
 	}
-	values["waiting_pids"] = listProcessIDs(lock.Waiters, owner.ProcessID)
+	values["waiting_pids"] = newProcessIDArray(listProcessIDs(lock.Waiters, owner.ProcessID))
 	return values
 }
 
-// listProcessIDs returns an array without excludedID.
-func listProcessIDs(owners []*protocol.RowLockOwner, excludedID uint32) types.Datum {
-	var elements []types.Datum
+// listProcessIDs omits excludedID.
+func listProcessIDs(owners []*protocol.RowLockOwner, excludedID uint32) (ids []uint32) {
 	for _, owner := range owners {
 		if id := owner.GetProcessId(); id != excludedID {
-			elements = append(elements, types.NewInt(int64(id)))
+			ids = append(ids, id)
 		}
+	}
+	return ids
+}
+
+func newProcessIDArray(ids []uint32) types.Datum {
+	var elements []types.Datum
+	for _, id := range ids {
+		elements = append(elements, types.NewInt(int64(id)))
 	}
 	return types.NewArray(elements)
 }
@@ -156,6 +194,16 @@ func defineLockFunctions() []*expr.Function {
 				holders = append(holders, lock.Owner)
 			}
 		}
-		return listProcessIDs(holders, processID), err
+		if err != nil {
+			return nil, err
+		}
+		holderIDs := listProcessIDs(holders, processID)
+		sessionLocks, err := state.ListSessionLocks()
+		for _, lock := range sessionLocks {
+			if processID != 0 && slices.Contains(lock.WaiterIDs, processID) && !slices.Contains(holderIDs, lock.Owner.ProcessID) {
+				holderIDs = append(holderIDs, lock.Owner.ProcessID)
+			}
+		}
+		return newProcessIDArray(holderIDs), err
 	})
 }

@@ -79,6 +79,8 @@ type State interface {
 	RequireSuperuser(action string) error
 	// ListAwaitedRowLocks asks the stores once for each statement.
 	ListAwaitedRowLocks() ([]*protocol.RowLockInfo, error)
+	// ListSessionLocks asks the gateways once for each statement.
+	ListSessionLocks() ([]activity.SessionLock, error)
 	// SendProgress sends a notice at once.
 	SendProgress(text string)
 	// NextValue and GetLastValue implement nextval and currval.

@@ -1,0 +1,172 @@
+package txn
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"tessel/internal/keys"
+	"tessel/internal/metaclient"
+	"tessel/internal/protocol"
+	"tessel/internal/routing"
+	"tessel/internal/timeouts"
+	"tessel/internal/timeutil"
+)
+
+// The wait-for graph has two kinds of edge. The leader of a row knows whom its waiters wait for, and the gateways know that of
+// session locks. A cycle of rows alone is found by its youngest transaction, which asks only stores. Any other cycle has a holder of
+// a session lock that waits. Only such holders ask the gateways, and the one whose wait began last finds the cycle. So the writers that
+// a table lock stops send nothing. The finder ends its own wait.
+
+// sessionSearchInterval precedes each search by the holder of a session lock. In that time, the stores learn of a wait for one.
+const sessionSearchInterval = timeouts.RowLockRenewalInterval
+
+// sessionWaitKey is the protocol.RowLockNotice.AwaitedKey of an owner whose session waits, but not in that owner's name.
+var sessionWaitKey = keys.TablePrefix(0)
+
+// findCycle returns the process IDs on a path from start back to it, or nil. It passes only the nodes that isPassed accepts.
+func findCycle(start *protocol.RowLockBlocker, getID func(*protocol.RowLockOwner) uint64, isPassed func(*protocol.RowLockOwner) bool,
+	listBlockers func(*protocol.RowLockBlocker) []*protocol.RowLockBlocker,
+) []uint32 {
+	visited := map[uint64]bool{}
+	var search func(current *protocol.RowLockBlocker) []uint32
+	search = func(current *protocol.RowLockBlocker) []uint32 {
+		for _, blocker := range listBlockers(current) {
+			id := getID(blocker.GetOwner())
+			if id == getID(start.Owner) {
+				return []uint32{current.Owner.GetProcessId()}
+			}
+			if !visited[id] && isPassed(blocker.GetOwner()) {
+				visited[id] = true
+				if path := search(blocker); path != nil {
+					return slices.Insert(path, 0, current.Owner.GetProcessId())
+				}
+			}
+		}
+		return nil
+	}
+	return search(start)
+}
+
+// searchRowDeadlocks calls abort if waiter is the youngest in a cycle of rows, until ctx ends. Each store confirms its edge when
+// it is asked, and a wait in a cycle ends only with its statement, so stale notices show no cycle.
+func (c *Client) searchRowDeadlocks(ctx context.Context, waiter *protocol.RowLockBlocker, abort context.CancelCauseFunc) {
+	isOlder := func(owner *protocol.RowLockOwner) bool { return owner.GetId() < waiter.Owner.Id }
+	listBlockers := func(current *protocol.RowLockBlocker) []*protocol.RowLockBlocker {
+		return c.findBlockers(ctx, current, current == waiter)
+	}
+	for start := time.Now(); timeutil.Sleep(ctx, timeouts.GetDeadlockCheckDelay(time.Since(start))); {
+		if cycle := findCycle(waiter, (*protocol.RowLockOwner).GetId, isOlder, listBlockers); cycle != nil {
+			abort(&DeadlockError{Cycle: cycle})
+		}
+	}
+}
+
+// findBlockers returns nil after a failure, because the search is repeated. awaitsOlderBlocker is that of the request.
+func (c *Client) findBlockers(ctx context.Context, waiter *protocol.RowLockBlocker, awaitsOlderBlocker bool) (blockers []*protocol.RowLockBlocker) {
+	if len(waiter.GetAwaitedKey()) == 0 || slices.Equal(waiter.AwaitedKey, sessionWaitKey) {
+		return nil
+	}
+	request := &protocol.RowLockBlockersRequest{WaiterId: waiter.Owner.GetId(), Key: waiter.AwaitedKey, AwaitsOlderBlocker: awaitsOlderBlocker}
+	_ = routing.DispatchKeys(ctx, c.router, toLeader, []keys.Key{request.Key}, getKey, func(ctx context.Context, batch routing.KeyBatch[keys.Key]) ([]keys.Key, error) {
+		response, _ := routing.Call(ctx, batch.Store, protocol.StoreFindRowLockBlockers, request)
+		blockers = response.GetBlockers()
+		return nil, nil
+	})
+	return blockers
+}
+
+// waitingSessions has the waiting sessions of all gateways that have answered, by process ID. It is immutable.
+type waitingSessions map[uint32]*protocol.SessionLocks
+
+// waitingSessionCall is a call to the gateways that the searches of one gateway share.
+type waitingSessionCall struct {
+	startTime time.Time
+	// done is closed once sessions is complete.
+	done     chan struct{}
+	sessions waitingSessions
+}
+
+func (call *waitingSessionCall) waitForSessions(ctx context.Context) waitingSessions {
+	select {
+	case <-call.done:
+		return call.sessions
+	case <-ctx.Done():
+		return nil
+	}
+}
+
+// fetchWaitingSessions returns the result of a call that began less than maxAge ago, or later. The client has one in flight at most.
+func (c *Client) fetchWaitingSessions(ctx context.Context, maxAge time.Duration) waitingSessions {
+	last := c.waitingSessionCall.Load()
+	if last != nil {
+		isRecent := time.Since(last.startTime) < maxAge
+		if sessions := last.waitForSessions(ctx); isRecent || ctx.Err() != nil {
+			return sessions
+		}
+	}
+	next := &waitingSessionCall{startTime: time.Now(), done: make(chan struct{}), sessions: waitingSessions{}}
+	if c.waitingSessionCall.CompareAndSwap(last, next) {
+		go func() { // It ends with the client.
+			defer close(next.done)
+			response, _ := metaclient.Call(c.ctx, c.meta, protocol.CallGateways, &protocol.GatewayCall{ListsWaitingSessions: true})
+			for _, answer := range response.GetAnswers() {
+				for _, session := range answer.GetSessionLocks() {
+					next.sessions[session.ProcessId] = session
+				}
+			}
+		}()
+	}
+	return c.waitingSessionCall.Load().waitForSessions(ctx)
+}
+
+// searchSessionDeadlocks calls abort if the session with processID is in a cycle and its last holder of session locks to wait, until ctx ends.
+// The gateways answer at different times, so a cycle counts only among the records that are the same in two successive calls.
+func (c *Client) searchSessionDeadlocks(ctx context.Context, processID uint32, abort context.CancelCauseFunc) {
+	for isWaiting := true; isWaiting; isWaiting = timeutil.Sleep(ctx, sessionSearchInterval) {
+		earlier := c.fetchWaitingSessions(ctx, sessionSearchInterval/2)
+		if c.findSessionCycle(ctx, earlier, processID) == nil {
+			continue
+		}
+		unchanged := maps.Clone(c.fetchWaitingSessions(ctx, 0))
+		maps.DeleteFunc(unchanged, func(id uint32, session *protocol.SessionLocks) bool {
+			return earlier[id].GetVersion() != session.Version
+		})
+		if cycle := c.findSessionCycle(ctx, unchanged, processID); cycle != nil {
+			abort(&DeadlockError{Cycle: cycle, HasSessionLock: true})
+		}
+	}
+}
+
+// findSessionCycle returns nil for a cycle of rows alone.
+func (c *Client) findSessionCycle(ctx context.Context, sessions waitingSessions, processID uint32) []uint32 {
+	searcher := sessions[processID]
+	if searcher == nil {
+		return nil
+	}
+	getID := func(owner *protocol.RowLockOwner) uint64 { return cmp.Or(uint64(owner.GetProcessId()), owner.GetId()) }
+	isPassed := func(owner *protocol.RowLockOwner) bool {
+		other := sessions[owner.GetProcessId()]
+		return len(other.GetHeld()) == 0 || cmp.Or(cmp.Compare(other.WaitStartNanoseconds, searcher.WaitStartNanoseconds), cmp.Compare(other.ProcessId, processID)) < 0
+	}
+	newNode := func(processID uint32) *protocol.RowLockBlocker {
+		return &protocol.RowLockBlocker{Owner: &protocol.RowLockOwner{ProcessId: processID}}
+	}
+	holders := protocol.IndexSessionLocks(maps.Values(sessions))
+	cycle := findCycle(newNode(processID), getID, isPassed, func(current *protocol.RowLockBlocker) []*protocol.RowLockBlocker {
+		session := sessions[current.Owner.GetProcessId()]
+		// Another transaction of the same session, such as one of an online build, is no blocker that this search could end.
+		blockers := slices.DeleteFunc(c.findBlockers(ctx, cmp.Or(session.GetAwaitedRow(), current), false),
+			func(blocker *protocol.RowLockBlocker) bool { return getID(blocker.Owner) == getID(current.Owner) })
+		for _, holder := range holders.ListBlockers(session) {
+			blockers = append(blockers, newNode(holder.ProcessID))
+		}
+		return blockers
+	})
+	if !slices.ContainsFunc(cycle, func(id uint32) bool { return len(sessions[id].GetAwaited()) > 0 }) {
+		return nil // searchRowDeadlocks chooses the victim.
+	}
+	return cycle
+}
