@@ -75,7 +75,7 @@ func (n *node) serveSQL(ctx context.Context, router *routing.Router, peerServer 
 		Activity: activity.NewTracker(activity.Config{
 			GetDrainStatus: tableLocks.GetDrainStatus, FindCommit: transactions.FindCommit, ReportRowLocks: transactions.ReportRowLocks,
 			ReportSessionLocks: transactions.ReportSessionLocks,
-			Meta: n.meta, Node: n.description, SlowQueryThreshold: config.SlowQueryThreshold, Logger: config.Logger, Registerer: n.registry,
+			Meta:               n.meta, Node: n.description, SlowQueryThreshold: config.SlowQueryThreshold, Logger: config.Logger, Registerer: n.registry,
 		}),
 	}
 	background.Go(func() { cluster.Activity.Run(ctx) })

@@ -99,7 +99,7 @@ func (t *Transaction) PrefetchLocks(ctx context.Context, rowKeys []keys.Key, mod
 	locks, scope := t.openLockSet(), t.getReadScope()
 	attempts := locks.newChecks(slices.DeleteFunc(slices.Clone(rowKeys), func(key keys.Key) bool {
 		_, isPrefetched := locks.getPrefetched(key)
-		return isPrefetched || len(key) > MaxKeyBytes || locks.get(key).mode != protocol.RowLockNone || t.HasWritten(key)
+		return isPrefetched || locks.isReserved(key) || len(key) > MaxKeyBytes || locks.get(key).mode != protocol.RowLockNone || t.HasWritten(key)
 	}))
 	for _, attempt := range attempts {
 		attempt.readTS = t.GetLockTS()
@@ -113,6 +113,13 @@ func (t *Transaction) PrefetchLocks(ctx context.Context, rowKeys []keys.Key, mod
 		locks.prefetched[string(attempt.key)] = prefetchedLock{attempt, mode, scope}
 	}})
 	return err == nil && !isOutOfMemory.Load(), err
+}
+
+// isReserved reports whether key is that of the reservation, whose end would release a prefetched lock of it.
+func (s *rowLockSet) isReserved(key keys.Key) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.reservedKey != nil && slices.Equal(key, s.reservedKey)
 }
 
 func (s *rowLockSet) getPrefetched(key keys.Key) (lock prefetchedLock, isFound bool) {
@@ -152,7 +159,7 @@ func (t *Transaction) claimPrefetchedLocks(request *protocol.LockRowsRequest, at
 		if !isFound {
 			return false
 		} else if !lock.answers(request) || !t.hasReadScope(lock.scope) || !s.client.rowLocks.isCurrent(attempt.key, lock.attempt.response.LeaderVersion) {
-			s.prefetched[string(attempt.key)] = prefetchedLock{}
+			s.prefetched[string(attempt.key)], s.isRequestingPrefetched = prefetchedLock{}, true
 			return false
 		}
 		delete(s.prefetched, string(attempt.key))
@@ -160,6 +167,15 @@ func (t *Transaction) claimPrefetchedLocks(request *protocol.LockRowsRequest, at
 		attempt.response, attempt.readTS = lock.attempt.response, lock.attempt.readTS
 		return true
 	})
+}
+
+// finishRequests follows the requests for the attempts that claimPrefetchedLocks has returned.
+func (s *rowLockSet) finishRequests() {
+	if s.isRequestingPrefetched { // Only this goroutine modifies it.
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.isRequestingPrefetched = false
+	}
 }
 
 // answers reports whether the response of l is a final one for request. That of a row which has changed since the snapshot depends on the request.

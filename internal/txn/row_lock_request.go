@@ -26,6 +26,7 @@ func (t *Transaction) tryLock(ctx context.Context, attempts []*lockAttempt, opti
 		request.QueryTs = uint64(options.SnapshotTS)
 	}
 	attempts = t.claimPrefetchedLocks(request, slices.Clone(attempts))
+	defer t.locks.finishRequests()
 	sortAttempts(attempts)
 	for _, attempt := range attempts {
 		attempt.response = nil

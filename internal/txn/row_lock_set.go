@@ -56,6 +56,8 @@ type rowLockSet struct {
 	// prefetched has had an element since prefetchTime. Its keys are not in held, unless their attempts are nil.
 	prefetched   map[string]prefetchedLock
 	prefetchTime time.Time
+	// isRequestingPrefetched is set while a request for a key of prefetched may be in flight. A notice that lowers the key would undo its grant.
+	isRequestingPrefetched bool
 	// renewal is nil once the set is released.
 	renewal *time.Timer
 }
@@ -245,12 +247,12 @@ func (s *rowLockSet) renewLease() {
 	defer s.mutex.Unlock()
 	if s.renewal != nil && s.client.ctx.Err() == nil {
 		notice := s.endReservationLocked()
-		if time.Since(s.prefetchTime) >= timeouts.RowLockRenewalInterval {
-			notice = s.endPrefetchLocked(notice)
-		}
-		if s.client.sessionLocks.isWaiting(s.owner.ProcessId) {
-			notice = s.endPrefetchLocked(notice)
+		isWaiting := s.client.sessionLocks.isWaiting(s.owner.ProcessId)
+		if isWaiting {
 			notice.AwaitedKey = sessionWaitKey
+		}
+		if !s.isRequestingPrefetched && (isWaiting || time.Since(s.prefetchTime) >= timeouts.RowLockRenewalInterval) {
+			notice = s.endPrefetchLocked(notice)
 		}
 		s.sendNoticeLocked(notice)
 		s.renewal.Reset(timeouts.RowLockRenewalInterval)
