@@ -25,7 +25,7 @@ The catalog has no LSNs, so a subscription that is behind stops before it reache
 | `VACUUM FULL`, against `TRUNCATE` or `SET LOGGED` | It keeps a row from before the stored state. Without one, the rows are compared ([K1130](bugs/K1130.md)). |
 | `TRUNCATE` of a root, against one of a partition | It replaces the file of every partition, and the rows are then compared. The table is unreadable until that comparison has succeeded. |
 | A partition that was created and dropped between two checks | The stream describes a partition before its first change. |
-| A conversion of a column | If the column here has had to get the new type too, the operator has repeated it. |
+| A conversion of a column | None, so the rows are compared. Taking the same new type here as proof missed pending changes and earlier conversions ([K1343](bugs/K1343.md)). |
 
 A transaction is decoded when its commit is flushed, which precedes its visibility. So before a transaction with a Relation or Truncate message, the check waits until its lock on its ID is gone.
 

@@ -17,8 +17,8 @@ type readPlan struct {
 	// filled gives an update of source.filledOrdinals for each row after it.
 	changed, deleted, inserted, filled sourceMap
 	comparisons                        []comparison
-	// keylessTargets has the copies of tables that send whole previous rows, because the subscriber lacks the values of their new key.
-	keylessTargets []*table
+	// addedTargets has the copies of tables with which a part of the commit is sent: without their new key, or with their earlier types.
+	addedTargets []*table
 	// err, if set, tells why no messages can describe the commit.
 	err error
 }
@@ -139,8 +139,9 @@ func (c *catalogChange) isSentAsTruncation(target *table) bool {
 // planTable plans a table whose target is not truncated. from is nil unless it was published before the commit.
 func planTable(plan *readPlan, versions []catalog.RetiredTable, from, to *source) {
 	first, last := versions[0].Relation, versions[len(versions)-1].Relation
-	if from != nil && hasColumnsOf(to.Table, from.Table) {
-		to = new(*to).addUniqueIndexes(from.Relation) // The subscriber may still have an index that the commit drops.
+	to = new(*to)
+	if to.versions = versions; from != nil && hasColumnsOf(to.Table, from.Table) {
+		to.addUniqueIndexes(from.Relation) // The subscriber may still have an index that the commit drops.
 	}
 	isTruncated, isConverted := last.TruncateCount != first.TruncateCount, slices.ContainsFunc(versions[:len(versions)-1], isKeyConverted)
 	deleted := getDeletedRows(from, to)
@@ -156,7 +157,7 @@ func planTable(plan *readPlan, versions []catalog.RetiredTable, from, to *source
 		plan.inserted.add(to.withStored(last, 0))
 	case isTruncated && !deletesTruncatedRows:
 		if plan.inserted.add(to.withStored(last, 0)); from != nil {
-			plan.changed.add(getEarlyChanges(first, from, to, -1))
+			plan.changed.add(getEarlyChanges(plan, first, from, to, -1))
 		}
 	default:
 		planSteps(plan, versions, from, to)
@@ -174,10 +175,11 @@ func planSteps(plan *readPlan, versions []catalog.RetiredTable, from, to *source
 	isOmitted := func(i int) bool {
 		return versions[i].IsKeyConverted || versions[i+1].IsUnwritten && slices.ContainsFunc(versions[i+1:], isKeyConverted)
 	}
-	if slices.ContainsFunc(versions, func(version catalog.RetiredTable) bool { return fillsKey(version, to) }) {
-		to = new(*to)
+	// The subscriber lacks the values of a key that the commit fills, or that it declares on columns which it has written.
+	declaresKey := len(versions) == 1 && from != nil && !slices.Equal(publication.ListKeyIDs(from.Table), publication.ListKeyIDs(to.Table))
+	if declaresKey || slices.ContainsFunc(versions, func(version catalog.RetiredTable) bool { return fillsKey(version, to) }) {
 		to.target = new(*to.target)
-		to.target.identityOrdinals, plan.keylessTargets = nil, append(plan.keylessTargets, to.target)
+		to.target.identityOrdinals, plan.addedTargets = nil, append(plan.addedTargets, to.target)
 	}
 	var filledIDs []schema.ColumnID
 	for start := 0; start < len(versions); {
@@ -196,7 +198,7 @@ func planSteps(plan *readPlan, versions []catalog.RetiredTable, from, to *source
 		case len(versions) == 1:
 			plan.changed.add(current)
 		case end == 0:
-			plan.changed.add(getEarlyChanges(versions[0].Relation, from, to, step))
+			plan.changed.add(getEarlyChanges(plan, versions[0].Relation, from, to, step))
 		case start == 0:
 			previous := to.withStored(versions[0].Relation, step)
 			previous.isLossy = true
@@ -240,11 +242,14 @@ func getDeletedRows(from, to *source) *source {
 
 // getEarlyChanges returns the source for the changes of first, the table before its first rewrite or truncation.
 // They keep their definition if it is unchanged until then, so that a subscriber can apply them before it converts its rows.
-func getEarlyChanges(first *catalog.Relation, from, to *source, step int) *source {
+func getEarlyChanges(plan *readPlan, first *catalog.Relation, from, to *source, step int) *source {
 	if from != nil && from.target.ID == to.target.ID && first.FormatName() == from.FormatName() && first.KeepsColumnsOf(from.Relation) &&
 		len(first.Table.Columns) == len(from.Table.Columns) {
-		early := from.withStored(first, step)
-		early.omitsInserts = to.omitsInserts
+		early := new(*from)
+		early.versions, early.omitsInserts = to.versions, to.omitsInserts
+		if early = early.withStored(first, step); early.useStoredTypes() { // The transaction has widened a type or changed labels.
+			plan.addedTargets = append(plan.addedTargets, early.target)
+		}
 		return early
 	}
 	return to.withStored(first, step)

@@ -28,6 +28,9 @@ type source struct {
 	// stored, if not nil, is the definition of the prefix. ordinals has its column for each of Relation's, or -1.
 	stored   *catalog.Relation
 	ordinals []int
+	// storedTypes has the type of each of those columns. versions, if not nil, has the table under each prefix of the commit.
+	storedTypes []types.Type
+	versions    []catalog.RetiredTable
 	// previousTarget is set if the subscriber got the rows of stored under that definition, whose filters then apply.
 	previousTarget *table
 	// isLossy is set if a value that does not fit its new type may become NULL, because it is only compared or not in the key.
@@ -68,10 +71,38 @@ func (s *source) getPrefix() keys.TableID {
 func (s *source) withStored(stored *catalog.Relation, step int) *source {
 	converted := *s
 	converted.stored, converted.ordinals, converted.step = stored, make([]int, len(s.Table.Columns)), step
+	converted.storedTypes = make([]types.Type, len(s.Table.Columns))
+	versions := s.versions
+	for len(versions) > 0 && versions[0].Table.ID != stored.Table.ID {
+		versions = versions[1:]
+	}
 	for i, column := range s.Table.Columns {
-		converted.ordinals[i] = stored.Table.FindColumnByID(column.ID)
+		if converted.ordinals[i] = stored.Table.FindColumnByID(column.ID); converted.ordinals[i] >= 0 {
+			converted.storedTypes[i] = getTypeWithLastLabels(stored.Table.Columns[converted.ordinals[i]], versions, column.Type)
+		}
 	}
 	return &converted
+}
+
+// useStoredTypes gives s, which has every column in stored, a copy of its target with the types of stored. It returns false if none differs.
+func (s *source) useStoredTypes() bool {
+	if slices.EqualFunc(s.Table.Columns, s.storedTypes, func(column schema.Column, storedType types.Type) bool {
+		return column.IsHidden || column.Type == storedType
+	}) {
+		return false
+	}
+	s.target = new(*s.target)
+	for _, relation := range []**catalog.Relation{&s.Relation, &s.target.Relation} {
+		*relation = new(**relation)
+		table := (*relation).Table.Clone()
+		for i := range table.Columns {
+			if !table.Columns[i].IsHidden {
+				table.Columns[i].Type = s.storedTypes[i]
+			}
+		}
+		(*relation).Table = table
+	}
+	return true
 }
 
 // withTarget returns s for a later definition of its target. last is the last definition of s, which has left that target.
@@ -151,10 +182,10 @@ func (s *source) convertRow(stored []types.Datum) (row []types.Datum, err error)
 			row[i] = types.NewInt(0)
 		case ordinal < 0:
 			row[i] = column.MissingValue
-		case stored[ordinal].IsNull() || s.stored.Table.Columns[ordinal].Type == column.Type:
+		case stored[ordinal].IsNull() || s.storedTypes[i] == column.Type:
 			row[i] = stored[ordinal]
 		default:
-			text := types.FormatText(s.stored.Table.Columns[ordinal].Type, stored[ordinal], time.UTC)
+			text := types.FormatText(s.storedTypes[i], stored[ordinal], time.UTC)
 			if row[i], err = types.ParseText(column.Type, text, time.UTC); err != nil && !s.isLossy && slices.Contains(s.target.ordinals, i) {
 				return nil, sqlerror.New(sqlerror.ObjectNotInPrerequisiteState, "a transaction has written table %q, and then changed the type of its column %q to one without that value",
 					s.target.FormatName(), column.Name).WithHint(copyAgainHint)

@@ -28,7 +28,7 @@ type window struct {
 	spillDirectory *spill.Directory
 	maxMemoryBytes int64
 
-	// tables has those of selection, and after a change of the catalog also the previous ones and each readPlan.keylessTargets. truncated is a part of it.
+	// tables has those of selection, and after a change of the catalog also the previous ones and each readPlan.addedTargets. truncated is a part of it.
 	tables, truncated []*table
 	sorter            *sorter
 	uniqueKeys        uniqueKeyTracker
@@ -92,7 +92,7 @@ func (w *window) readPlan(ctx context.Context, stores changeReader, plan *readPl
 	if plan.err != nil {
 		return plan.err
 	}
-	for _, target := range plan.keylessTargets {
+	for _, target := range plan.addedTargets {
 		target.index, target.relationMessage = len(w.tables), encodeRelation(w.snapshot, target)
 		w.tables = append(w.tables, target)
 	}

@@ -3,6 +3,7 @@ package subscription
 import (
 	"context"
 	"fmt"
+	"maps"
 
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5"
@@ -16,7 +17,7 @@ import (
 
 // mapLocalColumns returns the SourceTable.LocalColumnIDs that the present names give.
 func mapLocalColumns(local *catalog.Relation, table *PublishedTable) (ids map[int16]schema.ColumnID) {
-	for number, name := range table.listColumnNames() {
+	for name, number := range table.State.ColumnNumbers {
 		if ordinal, isFound := local.Table.FindColumn(name); isFound {
 			if ids == nil {
 				ids = map[int16]schema.ColumnID{}
@@ -28,17 +29,21 @@ func mapLocalColumns(local *catalog.Relation, table *PublishedTable) (ids map[in
 }
 
 // checkColumnNames leaves a column's previous counterpart in place while no column here has its name.
+// The rows are compared once a name has passed to another column on either side, because a change under its earlier meaning may be pending.
 func (t *tableComparison) checkColumnNames(context.Context) (string, error) {
 	if t.local == nil {
-		t.next.LocalColumnIDs = t.previous.LocalColumnIDs
-		return "", nil
-	} else if t.local.ID != t.previous.LocalID {
+		t.next.LocalColumnIDs, t.next.ColumnNumbers = t.previous.LocalColumnIDs, t.previous.ColumnNumbers
 		return "", nil
 	}
-	for number, name := range t.table.listColumnNames() {
+	for _, column := range t.table.Columns {
+		name, number := column.Name, t.next.ColumnNumbers[column.Name]
+		id, isMatched := t.next.LocalColumnIDs[number]
 		previousID, isKnown := t.previous.LocalColumnIDs[number]
+		if previousNumber, wasUsed := t.previous.ColumnNumbers[name]; wasUsed && previousNumber != number || isKnown && isMatched && id != previousID {
+			t.isTableUnverified = true
+		}
 		ordinal := t.local.Table.FindColumnByID(previousID)
-		if id, isMatched := t.next.LocalColumnIDs[number]; !isKnown || ordinal < 0 || isMatched && id == previousID {
+		if !isKnown || isMatched && (ordinal < 0 || id == previousID) {
 			continue
 		} else if isMatched {
 			return fmt.Sprintf("the name %q for the column that is called %q here", name, t.local.Table.Columns[ordinal].Name), nil
@@ -46,6 +51,13 @@ func (t *tableComparison) checkColumnNames(context.Context) (string, error) {
 			t.next.LocalColumnIDs = map[int16]schema.ColumnID{}
 		}
 		t.next.LocalColumnIDs[number] = previousID
+	}
+	// A name that the publisher has released may return in a later comparison, while the column here still has it.
+	t.next.ColumnNumbers = maps.Clone(t.next.ColumnNumbers)
+	for name, number := range t.previous.ColumnNumbers {
+		if _, isFound := t.local.Table.FindColumn(name); isFound && t.next.ColumnNumbers[name] == 0 {
+			t.next.ColumnNumbers[name] = number
+		}
 	}
 	return "", nil
 }

@@ -5,11 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"iter"
 	"maps"
 	"reflect"
 	"slices"
-	"strings"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -57,7 +55,7 @@ func (c *Comparison) AdoptTable(table *PublishedTable) catalog.SourceTable {
 	if local == nil {
 		return state
 	}
-	state.LocalID, state.LocalColumnIDs = local.ID, mapLocalColumns(local, table)
+	state.LocalID, state.LocalColumnIDs, state.LocalTruncateCount = local.ID, mapLocalColumns(local, table), local.TruncateCount
 	for i, leaf := range state.Leaves {
 		class := c.Listing.classes[leaf.OID]
 		if partition := c.Snapshot.Lookup(class.Schema, class.Name); partition != nil && partition.GetParentID() == local.ID {
@@ -76,12 +74,40 @@ func CheckTarget(snapshot *catalog.Snapshot, localID keys.TableID, schemaName, n
 	return NewGapError(pgx.Identifier{schemaName, name}.Sanitize(), fmt.Sprintf("that name for the table that is called %q here", previous.FormatName()))
 }
 
+// checkNotEmptied fails if a client has truncated the table with the given state, or dropped it and created local, since its copy.
+func checkNotEmptied(state catalog.SourceTable, local *catalog.Relation) *sqlerror.Error {
+	if local == nil || state.LocalID == 0 || local.ID == state.LocalID && (!local.IsTruncatedByClient || local.TruncateCount <= state.LocalTruncateCount) {
+		return nil
+	}
+	return NewGapError(pgx.Identifier{local.Schema, local.Name}.Sanitize(), "the rows that TRUNCATE or DROP TABLE has removed here")
+}
+
+// CheckFollowable is checkNotEmptied, unless published, which may be nil, lacks an action: a TRUNCATE may then be how the table here follows it.
+func CheckFollowable(state catalog.SourceTable, local *catalog.Relation, published *PublishedTable) *sqlerror.Error {
+	if local != nil && local.ID == state.LocalID && (published == nil || !published.HasActions(allActions)) {
+		return nil
+	}
+	return checkNotEmptied(state, local)
+}
+
+// checkLeavesLogged fails if no change of a leaf of table is sent.
+func (c *Comparison) checkLeavesLogged(table *PublishedTable) *sqlerror.Error {
+	for _, leaf := range table.State.Leaves {
+		if class := c.Listing.classes[leaf.OID]; class.IsUnlogged {
+			return sqlerror.New(sqlerror.ObjectNotInPrerequisiteState, "the publisher sends no change of %s, an unlogged part of table %s", class.formatName(), table.FormatName()).
+				WithHint("Run ALTER TABLE ... SET LOGGED there. %s", FormatCopyHint(table.FormatName()))
+		}
+	}
+	return nil
+}
+
 // CompareTable compares table with its previous state. It must precede the application of every change that follows that state.
 func (c *Comparison) CompareTable(ctx context.Context, previous catalog.SourceTable, table *PublishedTable) (Verdict, error) {
 	t := &tableComparison{Comparison: c, previous: previous, table: table, next: c.AdoptTable(table), local: c.Snapshot.Lookup(table.Schema, table.Name)}
 	t.next.LocalID, t.next.AcceptedLSN = cmp.Or(t.next.LocalID, previous.LocalID), previous.AcceptedLSN
 	t.next.MissingValues, t.next.AcceptedStorageID = previous.MissingValues, previous.AcceptedStorageID
-	if gap := CheckTarget(c.Snapshot, previous.LocalID, table.Schema, table.Name); gap != nil {
+	t.next.LocalTruncateCount, t.next.IsRemainderUnverified = previous.LocalTruncateCount, previous.IsRemainderUnverified
+	if gap := cmp.Or(CheckTarget(c.Snapshot, previous.LocalID, table.Schema, table.Name), CheckFollowable(previous, t.local, table), c.checkLeavesLogged(table)); gap != nil {
 		return Verdict{State: previous, Gap: gap}, nil
 	}
 	for _, check := range []func(context.Context) (cause string, err error){t.checkMembership, t.checkPartitions, t.checkColumnNames, t.checkColumns, t.checkEnumLabels, t.checkFiles} {
@@ -91,6 +117,7 @@ func (c *Comparison) CompareTable(ctx context.Context, previous catalog.SourceTa
 			return Verdict{State: previous, Gap: NewGapError(table.FormatName(), cause)}, nil
 		}
 	}
+	t.spreadUnverified()
 	// A state that differed only by its horizon would be stored after each change of any table.
 	unchanged := t.next
 	if unchanged.TransactionHorizon = previous.TransactionHorizon; t.isRewritePending || reflect.DeepEqual(unchanged, previous) {
@@ -110,8 +137,8 @@ type tableComparison struct {
 	movedLeaves []movedLeaf
 	// isRewritePending is set if next keeps their previous files, because a column must first change here too.
 	isRewritePending bool
-	// isRewriteExplained is set if a change of a column's type accounts for movedLeaves.
-	isRewriteExplained bool
+	// isTableUnverified has all leaves compared.
+	isTableUnverified bool
 }
 
 // movedLeaf has an index into the leaves of the published table.
@@ -160,6 +187,10 @@ func (t *tableComparison) findLocalPartition(leaf catalog.SourceLeaf) *catalog.R
 	return nil
 }
 
+func isDefaultPartition(partition *catalog.Relation) bool {
+	return partition.Table.PartitionOf.IsDefault
+}
+
 // checkPartitions also sets movedLeaves.
 func (t *tableComparison) checkPartitions(ctx context.Context) (string, error) {
 	for _, leaf := range t.previous.Leaves {
@@ -169,6 +200,10 @@ func (t *tableComparison) checkPartitions(ctx context.Context) (string, error) {
 			return "detached or dropped one of its partitions", nil
 		} else if partition := t.findLocalPartition(leaf); partition != nil {
 			return fmt.Sprintf("detached or dropped its partition %q", partition.FormatName()), nil
+		}
+		// A row of the leaf may have gone to another partition here.
+		if t.table.HasActions("iud") && (leaf.IsDefault || t.local != nil && slices.ContainsFunc(t.Snapshot.ListPartitions(t.local), isDefaultPartition)) {
+			t.next.IsRemainderUnverified = true
 		}
 	}
 	for i, leaf := range t.next.Leaves {
@@ -199,9 +234,11 @@ func (t *tableComparison) checkPartitions(ctx context.Context) (string, error) {
 	return "", nil
 }
 
-// checkAttachedLeaf sets IsUnverified for a new leaf with pages, unless one of its rows was written between its creation and its attachment.
+// checkAttachedLeaf sets IsUnverified for a new leaf that has pages or may have been truncated, unless one of its rows was written between its creation and its attachment.
 func (t *tableComparison) checkAttachedLeaf(ctx context.Context, leafIndex int) (string, error) {
 	if pageCount, err := t.Source.CountPages(ctx, t.next.Leaves[leafIndex:leafIndex+1]); err != nil || pageCount == 0 {
+		leaf := &t.next.Leaves[leafIndex]
+		leaf.IsUnverified = leaf.FileNode != leaf.OID && t.table.HasActions("t")
 		return "", err
 	}
 	hasEarlierRow, err := t.hasLeafRow(ctx, leafIndex, fmt.Sprintf(`EXISTS (SELECT FROM pg_inherits i JOIN pg_attribute system ON attrelid = inhrelid AND attnum = -1
@@ -233,7 +270,6 @@ func (t *tableComparison) checkColumns(ctx context.Context) (string, error) {
 		isRetyped := known.TypeOID != state.TypeOID || known.Modifier != state.Modifier
 		// Any rewrite, also VACUUM FULL, removes a missing value from the column's row.
 		isRewritten := t.movedLeaves != nil && (isRetyped || known.Version != state.Version && known.HasMissingValue == state.HasMissingValue)
-		t.isRewriteExplained = t.isRewriteExplained || isRewritten && isRetyped && (index >= 0 || !state.IsPublished)
 		if !state.IsPublished {
 			t.next.Columns = append(t.next.Columns, state)
 			continue
@@ -262,6 +298,10 @@ func (t *tableComparison) checkColumns(ctx context.Context) (string, error) {
 				return fmt.Sprintf("rewritten it with a change of column %q", column.Name), nil
 			}
 		}
+		// A new type may print the same stored values differently.
+		if index >= 0 && known.TypeOID != state.TypeOID && mismatch == nil && local.Type == types.Text && (!isTextOID(known.TypeOID) || !isTextOID(state.TypeOID)) {
+			t.isTableUnverified = true
+		}
 		if index < 0 {
 			if cause, err := t.checkNewColumn(ctx, state.Number, column.Name); err != nil || cause != "" {
 				return cause, err
@@ -277,6 +317,8 @@ func (t *tableComparison) checkColumns(ctx context.Context) (string, error) {
 	}
 	return "", nil
 }
+
+func isTextOID(oid uint32) bool { return oid == types.Text.OID() || oid == types.Varchar.OID() }
 
 // inspectMovedLeaves reports whether the transaction columnVersion, which has changed a column, has rewritten a leaf.
 // It sets IsUnverified for each leaf whose rows prove neither that nor the opposite.
@@ -307,7 +349,7 @@ func (t *tableComparison) checkNewColumn(ctx context.Context, number int16, name
 	if err != nil {
 		return "", err
 	} else if value == nil && t.movedLeaves != nil { // A rewrite removes attmissingval.
-		t.markAllLeavesUnverified()
+		t.isTableUnverified = true
 		return "", nil
 	}
 	// COALESCE gives the literal the column's type. Not every type has an equality.
@@ -322,26 +364,42 @@ func (t *tableComparison) checkNewColumn(ctx context.Context, number int16, name
 	return "", nil
 }
 
-func (t *tableComparison) markAllLeavesUnverified() {
-	for i := range t.next.Leaves {
-		t.next.Leaves[i].IsUnverified = true
+// spreadUnverified follows the checks. The rows of a default leaf may be in any partition here that the publisher has lacked until now.
+func (t *tableComparison) spreadUnverified() {
+	t.next.IsRemainderUnverified = t.next.IsRemainderUnverified || slices.ContainsFunc(t.next.Leaves, func(leaf catalog.SourceLeaf) bool { return leaf.IsDefault && leaf.IsUnverified })
+	for i, leaf := range t.next.Leaves {
+		if _, isKnown := findLeaf(t.previous.Leaves, leaf.OID); t.isTableUnverified || !isKnown && t.next.IsRemainderUnverified {
+			t.next.Leaves[i].IsUnverified = true
+		}
 	}
 }
 
-// checkEnumLabels has the rows compared after ALTER TYPE ... RENAME VALUE.
+// checkEnumLabels has the rows compared after ALTER TYPE ... RENAME VALUE. A new label may have been used under another name too,
+// unless the enums here have no label that the publisher lacks.
 func (t *tableComparison) checkEnumLabels(context.Context) (string, error) {
-	for oid, previousLabel := range t.previous.EnumLabels {
-		if label, isKept := t.next.EnumLabels[oid]; isKept && label != previousLabel {
-			t.markAllLeavesUnverified()
+	for oid, label := range t.next.EnumLabels {
+		if previousLabel, isKnown := t.previous.EnumLabels[oid]; isKnown && label != previousLabel || !isKnown && t.previous.EnumLabels != nil && t.acceptsOtherLabels() {
+			t.isTableUnverified = true
+			break
 		}
 	}
 	return "", nil
 }
 
+// acceptsOtherLabels reports whether a column here that may receive an enum can store a label that the publisher lacks.
+func (t *tableComparison) acceptsOtherLabels() bool {
+	labels := slices.Collect(maps.Values(t.next.EnumLabels))
+	return slices.ContainsFunc(t.table.Columns, func(column Column) bool {
+		local, mismatch := matchColumn(t.local, column)
+		return mismatch == nil && column.Type.Builtin == types.Unknown &&
+			(local.Type.Kind != types.KindEnum || slices.ContainsFunc(local.Type.Enum.Labels, func(label string) bool { return !slices.Contains(labels, label) }))
+	})
+}
+
 // MapMissingValues returns the MissingValues of state by the names of the published columns.
 func (t *PublishedTable) MapMissingValues(state catalog.SourceTable) map[string]*string {
 	values := map[string]*string{}
-	for number, name := range t.listColumnNames() {
+	for name, number := range t.State.ColumnNumbers {
 		if value, isKnown := state.MissingValues[number]; isKnown {
 			values[name] = value
 		}
@@ -349,25 +407,11 @@ func (t *PublishedTable) MapMissingValues(state catalog.SourceTable) map[string]
 	return values
 }
 
-// listColumnNames yields the number and name of each published column.
-func (t *PublishedTable) listColumnNames() iter.Seq2[int16, string] {
-	return func(yield func(int16, string) bool) {
-		published := t.Columns
-		for _, column := range t.State.Columns {
-			if !column.IsPublished {
-				continue
-			} else if !yield(column.Number, published[0].Name) {
-				return
-			}
-			published = published[1:]
-		}
-	}
-}
-
 // checkFiles sets IsUnverified. The catalog shows only the last replacement of a file, so it cannot prove that there was no other.
 func (t *tableComparison) checkFiles(ctx context.Context) (string, error) {
-	isAlwaysSent := t.table.isNamed && !t.table.IsPartitioned && (t.isRewriteExplained || slices.Equal(t.previous.Columns, t.next.Columns))
-	if isAlwaysSent || !strings.Contains(t.table.Actions, "t") {
+	// Unless a column has changed, a new file comes from VACUUM FULL, TRUNCATE or SET LOGGED.
+	hasSameColumns, sendsTruncations := slices.Equal(t.previous.Columns, t.next.Columns), t.table.HasActions("t")
+	if hasSameColumns && (t.table.isNamed && !t.table.IsPartitioned || !sendsTruncations && !t.table.HasActions("iud")) {
 		return "", nil
 	}
 	for _, leaf := range t.movedLeaves {
@@ -375,12 +419,25 @@ func (t *tableComparison) checkFiles(ctx context.Context) (string, error) {
 			return "", err
 		} else if hasKeptRows {
 			continue
+		} else if !sendsTruncations {
+			// The rows here are then meant to outlast a truncation.
+			if isTruncated, err := t.isOnlyTruncated(ctx, leaf.index); err != nil {
+				return "", err
+			} else if isTruncated && hasSameColumns {
+				continue
+			}
 		} else if isTruncated, err := t.isTruncatedAlone(ctx, leaf.index); err != nil || isTruncated {
 			return "truncated or rewritten its partition " + t.formatLeaf(leaf.index), err
 		}
 		t.next.Leaves[leaf.index].IsUnverified = true
 	}
 	return "", nil
+}
+
+// isOnlyTruncated reports whether a leaf's new file has begun empty. It has not been analyzed, and has no row of the transaction that has made it.
+func (t *tableComparison) isOnlyTruncated(ctx context.Context, leafIndex int) (bool, error) {
+	mayBeRewritten, err := t.hasLeafRow(ctx, leafIndex, fmt.Sprintf("EXISTS (SELECT FROM pg_class c WHERE c.oid = %d AND (c.reltuples >= 0 OR c.xmin = leaf.xmin))", t.next.Leaves[leafIndex].OID))
+	return !mayBeRewritten && t.Listing.classes[t.next.Leaves[leafIndex].OID].IsReadable, err
 }
 
 // isTruncatedAlone reports whether the catalog shows that a partition was truncated without the others. That leaves reltuples at -1 until
@@ -390,7 +447,7 @@ func (t *tableComparison) isTruncatedAlone(ctx context.Context, leafIndex int) (
 		leaf, _ := findLeaf(t.next.Leaves, known.OID)
 		return leaf.FileNode == known.FileNode
 	}
-	if t.isRewriteExplained || !slices.ContainsFunc(t.previous.Leaves, hasSameFile) {
+	if !slices.ContainsFunc(t.previous.Leaves, hasSameFile) {
 		return false, nil
 	}
 	err = t.Source.QueryRow(ctx, "SELECT reltuples < 0 FROM pg_class WHERE oid = $1", t.next.Leaves[leafIndex].OID).Scan(&isTruncated)
@@ -403,7 +460,7 @@ func (t *tableComparison) hasKeptRows(ctx context.Context, leafIndex int) (hasKe
 	// The rows have 32-bit IDs, which tell their order only within half of that range.
 	const maxHorizonAge = 1 << 30
 	horizon := t.previous.TransactionHorizon
-	if horizon == 0 || t.isRewriteExplained || t.Listing.transactionHorizon > horizon+maxHorizonAge {
+	if horizon == 0 || t.Listing.transactionHorizon > horizon+maxHorizonAge {
 		return false, nil
 	}
 	return t.hasLeafRow(ctx, leafIndex, fmt.Sprintf("age(xmin) NOT BETWEEN -%d AND age('%d'::xid)", maxHorizonAge, uint32(horizon)))

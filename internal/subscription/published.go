@@ -67,6 +67,18 @@ func (l *Listing) FindTable(oid uint32) *PublishedTable {
 	return &l.Tables[index]
 }
 
+// IsAttachedBy reports whether the transaction with the ID transactionID, or one of its subtransactions, may have created or attached the partition oid.
+func (l *Listing) IsAttachedBy(oid, transactionID uint32) bool {
+	const maxSubtransactionDistance = 1 << 24
+	class := l.classes[oid]
+	return class != nil && class.ParentOID != 0 && class.ParentVersion-transactionID < maxSubtransactionDistance
+}
+
+// HasActions reports whether each of actions, which are letters as in Actions, is published.
+func (t *PublishedTable) HasActions(actions string) bool {
+	return strings.Trim(actions, t.Actions) == ""
+}
+
 const allActions = "iudt"
 
 type publicationRow struct {
@@ -81,7 +93,7 @@ type memberRow struct{ OID, PublicationOID, MemberOID uint32 }
 type classRow struct {
 	OID, FileNode, SchemaOID, SchemaVersion, ParentOID, ParentVersion uint32
 	Schema, Name                                                      string
-	IsPartitioned, IsReadable                                         bool
+	IsPartitioned, IsReadable, IsUnlogged, IsDefault                  bool
 }
 
 func (c *classRow) formatName() string { return pgx.Identifier{c.Schema, c.Name}.Sanitize() }
@@ -113,7 +125,8 @@ const (
 		FROM pg_publication WHERE pubname = ANY($1::name[])`
 	// SET SCHEMA updates the table's row of pg_depend.
 	classesQuery = `SELECT c.oid, c.relfilenode, n.oid, coalesce(d.xmin::text::oid, 0), coalesce(i.inhparent, 0), coalesce(i.xmin::text::oid, 0),
-			n.nspname, c.relname, c.relkind = 'p', coalesce(has_table_privilege(c.oid, 'SELECT') AND has_schema_privilege(n.oid, 'USAGE'), false)
+			n.nspname, c.relname, c.relkind = 'p', coalesce(has_table_privilege(c.oid, 'SELECT') AND has_schema_privilege(n.oid, 'USAGE'), false),
+			c.relpersistence = 'u', c.oid IN (SELECT partdefid FROM pg_partitioned_table)
 		FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace LEFT JOIN pg_inherits i ON i.inhrelid = c.oid AND c.relispartition
 		LEFT JOIN pg_depend d ON (d.classid, d.objid, d.refclassid) = (c.tableoid, c.oid, n.tableoid)
 		WHERE c.relkind IN ('r', 'p') AND c.relpersistence <> 't' ORDER BY c.oid`
@@ -242,6 +255,7 @@ func (r *catalogRows) describeTable(class *classRow) PublishedTable {
 	slices.Sort(actions)
 	table.Filter, table.Actions, table.State.ParentOID = strings.Join(slices.Compact(filters), " OR "), string(slices.Compact(actions)), class.ParentOID
 
+	table.State.ColumnNumbers = map[string]int16{}
 	for _, row := range r.attributes[class.OID] {
 		// The attnames of PostgreSQL 15 has generated columns, although none is sent before 18.
 		isPublished := (!row.IsGenerated || r.serverVersion >= generatedColumnsVersion) &&
@@ -250,6 +264,7 @@ func (r *catalogRows) describeTable(class *classRow) PublishedTable {
 			})
 		if isPublished {
 			table.Columns = append(table.Columns, Column{row.Name, r.types.ResolveType(row.TypeOID, row.Modifier)})
+			table.State.ColumnNumbers[row.Name] = row.Number
 			r.addEnumLabels(&table.State, row.TypeOID)
 		}
 		table.HasUnpublishedKey = table.HasUnpublishedKey || row.IsKeyPart && !isPublished
@@ -257,7 +272,7 @@ func (r *catalogRows) describeTable(class *classRow) PublishedTable {
 			Number: row.Number, Version: row.Version, TypeOID: row.TypeOID, Modifier: row.Modifier, IsPublished: isPublished, HasMissingValue: row.HasMissingValue,
 		})
 	}
-	table.State.Leaves = r.appendLeaves(nil, class, "")
+	table.State.Leaves = r.appendLeaves(nil, class, "", false)
 	slices.SortFunc(table.State.Leaves, func(a, b catalog.SourceLeaf) int { return cmp.Compare(a.OID, b.OID) })
 	return table
 }
@@ -292,12 +307,12 @@ func (r *catalogRows) listMembershipIDs(publication publicationRow, class *class
 	return ids
 }
 
-func (r *catalogRows) appendLeaves(leaves []catalog.SourceLeaf, class *classRow, attachment string) []catalog.SourceLeaf {
+func (r *catalogRows) appendLeaves(leaves []catalog.SourceLeaf, class *classRow, attachment string, isDefault bool) []catalog.SourceLeaf {
 	if !class.IsPartitioned {
-		return append(leaves, catalog.SourceLeaf{OID: class.OID, FileNode: class.FileNode, Attachment: attachment})
+		return append(leaves, catalog.SourceLeaf{OID: class.OID, FileNode: class.FileNode, Attachment: attachment, IsDefault: isDefault})
 	}
 	for _, partition := range r.partitions[class.OID] {
-		leaves = r.appendLeaves(leaves, partition, fmt.Sprint(attachment, " ", partition.ParentVersion))
+		leaves = r.appendLeaves(leaves, partition, fmt.Sprint(attachment, " ", partition.ParentVersion), isDefault || partition.IsDefault)
 	}
 	return leaves
 }

@@ -65,6 +65,7 @@ func (e *Executor) planRefresh(
 				if verdict, err = comparison.CompareTable(ctx, state, published); err != nil {
 					return nil, err
 				}
+				verdict.Gap = cmp.Or(verdict.Gap, checkNotEmptied(state, snapshot.Lookup(published.Schema, published.Name)))
 			}
 		}
 		if !copiesData {
@@ -145,8 +146,8 @@ func getStorageIDRange(snapshot *catalog.Snapshot, published *PublishedTable) (l
 	return lowestID, highestID
 }
 
-// selectCopies fails if a table with a gap has rows here. It copies each table again that is empty here. Unless isStopped is set,
-// that excludes those without pages on the publisher, and those that have not been truncated since copy_data = false accepted them.
+// selectCopies fails if a table with a gap has rows here. It copies each table again that is empty here, except one without a gap that
+// has not been truncated since copy_data = false accepted it. Unless isStopped is set, that also excludes those without pages on the publisher.
 func (p *refreshPlan) selectCopies(ctx context.Context, comparison *Comparison, subscriptionID keys.TableID, gaps map[uint32]*sqlerror.Error, isStopped bool) error {
 	for i := range p.tables {
 		table, published := &p.tables[i], &comparison.Listing.Tables[i]
@@ -158,7 +159,7 @@ func (p *refreshPlan) selectCopies(ctx context.Context, comparison *Comparison, 
 			// Earlier releases have stored no AcceptedStorageID. The IDs of storage and subscriptions come from one counter.
 			isAccepted = lowestID < subscriptionID || !isTruncated(comparison.Snapshot, published)
 		}
-		if isAccepted && !isRequired {
+		if isAccepted && !table.NeedsCopy && gaps[table.SourceOID] == nil {
 			continue
 		}
 		if hasRow, err := comparison.HasRow("SELECT 1 FROM " + published.FormatName() + " LIMIT 1"); err != nil {

@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5"
 
+	"tessel/internal/keys"
 	"tessel/internal/sql/catalog"
 )
 
@@ -23,17 +24,7 @@ func (c *Comparison) PlanDigests(state catalog.SourceTable, table *PublishedTabl
 	if local == nil {
 		return queries, false
 	}
-	var sourceScans, localScans []string
-	for _, leaf := range state.Leaves {
-		class, partition := c.Listing.classes[leaf.OID], c.Snapshot.LookupID(leaf.LocalID)
-		if !leaf.IsUnverified || leaf.LocalID != 0 && partition == nil {
-			continue
-		} else if partition == nil || !class.IsReadable {
-			sourceScans, localScans = []string{table.FormatScan()}, []string{pgx.Identifier{local.Schema, local.Name}.Sanitize()}
-			break
-		}
-		sourceScans, localScans = append(sourceScans, "ONLY "+class.formatName()), append(localScans, pgx.Identifier{partition.Schema, partition.Name}.Sanitize())
-	}
+	sourceScans, localScans := c.listUnverifiedScans(state, table, local)
 	// concat uses a type's output function, as the stream does, so a column may be text here. A column that does not match stops the next change.
 	rowText := "''"
 	for _, column := range table.Columns {
@@ -45,13 +36,49 @@ func (c *Comparison) PlanDigests(state catalog.SourceTable, table *PublishedTabl
 		QuotedName: table.FormatName(),
 		SourceSQL:  formatDigestQuery("convert_to("+rowText+", 'UTF8')", sourceScans, table.Filter),
 		LocalSQL:   formatDigestQuery(rowText, localScans, "true"),
-	}, sourceScans != nil
+	}, sourceScans != nil || localScans != nil
+}
+
+// listUnverifiedScans returns the FROM items of both sides. local is the table here.
+func (c *Comparison) listUnverifiedScans(state catalog.SourceTable, table *PublishedTable, local *catalog.Relation) (sourceScans, localScans []string) {
+	formatName := func(relation *catalog.Relation) string {
+		return pgx.Identifier{relation.Schema, relation.Name}.Sanitize()
+	}
+	hasCounterpart := map[keys.TableID]bool{}
+	for _, leaf := range state.Leaves {
+		class, partition := c.Listing.classes[leaf.OID], c.Snapshot.LookupID(leaf.LocalID)
+		isInRemainder := state.IsRemainderUnverified && local.IsPartitioned() && (leaf.IsDefault || leaf.LocalID == 0)
+		hasCounterpart[leaf.LocalID] = !isInRemainder
+		switch {
+		case !isInRemainder && (!leaf.IsUnverified || leaf.LocalID != 0 && partition == nil):
+			continue
+		case !isInRemainder && partition == nil, !class.IsReadable:
+			return []string{table.FormatScan()}, []string{formatName(local)}
+		case !isInRemainder:
+			localScans = append(localScans, formatName(partition))
+		}
+		sourceScans = append(sourceScans, "ONLY "+class.formatName())
+	}
+	if !state.IsRemainderUnverified || !local.IsPartitioned() {
+		return sourceScans, localScans
+	}
+	for _, partition := range c.Snapshot.ListPartitions(local) {
+		// A partition that copy_data = false has accepted may be one that the publisher has expired.
+		isMatched, isNamed := hasCounterpart[partition.ID]
+		if !isMatched && (isNamed || isDefaultPartition(partition) || partition.ID > state.AcceptedStorageID) {
+			localScans = append(localScans, formatName(partition))
+		}
+	}
+	return sourceScans, localScans
 }
 
 func formatDigestQuery(rowBytes string, scans []string, filter string) string {
 	branches := make([]string, len(scans))
 	for i, scan := range scans {
 		branches[i] = fmt.Sprintf("SELECT hashtextextended(md5(%s), 0) AS hash FROM %s WHERE %s", rowBytes, scan, filter)
+	}
+	if len(scans) == 0 {
+		branches = []string{"SELECT 0 AS hash WHERE false"}
 	}
 	return "SELECT concat(count(*), ' ', sum(hash)) AS digest FROM (" + strings.Join(branches, " UNION ALL ") + ") AS hashes"
 }

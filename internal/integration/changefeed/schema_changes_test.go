@@ -64,6 +64,45 @@ func TestCommitIsTheDifferenceOfEachTablesRows(t *testing.T) {
 	}
 }
 
+func TestCommitHasTheLastLabelsAndTheTypesOfItsWrites(t *testing.T) {
+	const rename, add, key = "ALTER TYPE kind RENAME VALUE 'b' TO 'x'", "ALTER TYPE kind ADD VALUE 'n' BEFORE 'b'", ", PRIMARY KEY (day, id, kind)"
+	const convert = "ALTER TABLE events ALTER id TYPE numeric"
+	for name, test := range map[string]struct {
+		key, sql string
+		expected []string
+	}{
+		"add and rename without a key": {"", add + "; " + rename, nil},
+		"rename and add without a key": {"", rename + "; ALTER TYPE kind ADD VALUE 'n' BEFORE 'x'", nil},
+		"add and rename":               {key, add + "; " + rename, []string{"Delete events old 1|1|x|NULL; Insert events 1|1|x|0"}},
+		"truncate, add and rename":     {key, "TRUNCATE low; " + add + "; " + rename, []string{"Delete events old 1|1|x|NULL"}},
+		"drop and rename":              {key, "TRUNCATE low; DROP TABLE low; " + rename, []string{"Delete events old 1|1|x|NULL"}},
+		"widen, write and convert": {key, "ALTER TABLE events ALTER amount TYPE bigint; UPDATE events SET amount = 5000000000; " + convert,
+			[]string{"Update events 1|1|b|5000000000"}},
+		"append, write and convert": {key, "ALTER TYPE kind ADD VALUE 'c'; INSERT INTO events VALUES (2, 2, 'c', 0); " + convert, []string{"Insert events 2|2|c|0"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
+				f.First.Run(fmt.Sprintf(`CREATE TYPE kind AS ENUM ('a', 'b'); CREATE TABLE events (day int, id int, kind kind, amount int%s) PARTITION BY RANGE (day);
+					CREATE TABLE low PARTITION OF events DEFAULT; INSERT INTO events VALUES (1, 1, 'b', 0);
+					CREATE PUBLICATION ledger FOR TABLE events WITH (publish_via_partition_root)`, test.key))
+				c := startConsumer(f, "ledger")
+				f.First.Run(test.sql)
+				c.requireTransactions(test.expected...)
+			})
+		})
+	}
+}
+
+func TestCommitThatDeclaresAKeySendsWholePreviousRows(t *testing.T) {
+	harness.RunOnCluster(t, func(_ *testing.T, f harness.Fixture) {
+		f.First.Run("CREATE TABLE notes (amount int); INSERT INTO notes VALUES (7); CREATE PUBLICATION ledger FOR TABLE notes")
+		c := startConsumer(f, "ledger")
+		f.First.Run("ALTER TABLE notes ADD id int; UPDATE notes SET id = 1; CREATE UNIQUE INDEX notes_id ON notes (id); ALTER TABLE notes ADD PRIMARY KEY USING INDEX notes_id")
+		f.First.Run("DELETE FROM notes")
+		c.requireTransactions("Update notes old 7|NULL 7|1", "Delete notes old NULL|1")
+	})
+}
+
 func TestWriteBetweenConversionsThatFitsNoTypeEndsTheStream(t *testing.T) {
 	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
 		f.First.Run(fmt.Sprintf(partitionedSchema, ""))

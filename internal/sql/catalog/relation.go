@@ -70,6 +70,8 @@ type Relation struct {
 	LockCount    uint64 `cbor:",omitempty"`
 	// TruncateCount tells a change feed whether a new key prefix is that of a TRUNCATE or of a copy of the rows.
 	TruncateCount uint64 `cbor:",omitempty"`
+	// IsTruncatedByClient is set if the last TRUNCATE was not that of a subscription.
+	IsTruncatedByClient bool `cbor:",omitempty"`
 
 	codec    *rowcodec.Codec
 	indexes  []*expr.IndexEncoder

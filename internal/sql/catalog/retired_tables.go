@@ -18,20 +18,23 @@ type RetiredTable struct {
 	IsUnwritten bool
 	// FilledColumnIDs has the columns that the rewrite has filled from a volatile default or USING, which a subscriber cannot repeat.
 	FilledColumnIDs []schema.ColumnID
+	// LabelInsertions has each column that keeps its enum in the rewrite, with the index of the label that the rewrite inserts, or else the number of labels.
+	LabelInsertions map[schema.ColumnID]int
 }
 
 // retirementRecord is the value in droppedTableID for the rows of a table. Earlier releases have written empty ones.
 type retirementRecord struct {
 	Definition        []byte
-	IsKeyConverted    bool              `cbor:",omitempty"`
-	IsUnwritten       bool              `cbor:",omitempty"`
-	FilledColumnIDs   []schema.ColumnID `cbor:",omitempty"`
-	IsConversionMixed bool              `cbor:",omitempty"`
+	IsKeyConverted    bool                    `cbor:",omitempty"`
+	IsUnwritten       bool                    `cbor:",omitempty"`
+	FilledColumnIDs   []schema.ColumnID       `cbor:",omitempty"`
+	IsConversionMixed bool                    `cbor:",omitempty"`
+	LabelInsertions   map[schema.ColumnID]int `cbor:",omitempty"`
 }
 
 // RetireTable schedules the deletion of the table's rows. A later call for the same prefix replaces the description.
 func (e *Editor) RetireTable(table RetiredTable) error {
-	record := retirementRecord{[]byte(table.encoded), table.IsKeyConverted, table.IsUnwritten, table.FilledColumnIDs, table.IsConversionMixed}
+	record := retirementRecord{[]byte(table.encoded), table.IsKeyConverted, table.IsUnwritten, table.FilledColumnIDs, table.IsConversionMixed, table.LabelInsertions}
 	return writeValue(e.transaction, newSystemKey(droppedTableID, table.Table.ID), record)
 }
 
@@ -48,6 +51,6 @@ func DecodeRetiredTable(value []byte) (table RetiredTable, err error) {
 		}
 	}
 	table.IsKeyConverted, table.IsUnwritten, table.FilledColumnIDs = record.IsKeyConverted, record.IsUnwritten, record.FilledColumnIDs
-	table.IsConversionMixed = record.IsConversionMixed
+	table.IsConversionMixed, table.LabelInsertions = record.IsConversionMixed, record.LabelInsertions
 	return table, err
 }

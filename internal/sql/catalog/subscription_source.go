@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"slices"
 
 	"tessel/internal/keys"
 	"tessel/internal/schema"
@@ -35,6 +36,13 @@ type SourceTable struct {
 	AcceptedStorageID keys.TableID `cbor:",omitempty"`
 	// LocalColumnIDs has, by column number, the column of the relation LocalID that has received the values.
 	LocalColumnIDs map[int16]schema.ColumnID `cbor:",omitempty"`
+	// ColumnNumbers has the numbers of the published columns, by name.
+	ColumnNumbers map[string]int16 `cbor:",omitempty"`
+	// LocalTruncateCount is the TruncateCount of the relation LocalID when it was copied or accepted.
+	LocalTruncateCount uint64 `cbor:",omitempty"`
+	// IsRemainderUnverified is SourceLeaf.IsUnverified for the rows that the two sides may have routed differently: those of
+	// default partitions, and of partitions without a counterpart.
+	IsRemainderUnverified bool `cbor:",omitempty"`
 }
 
 // SourceMembership is one reason for which a publication has a table.
@@ -64,6 +72,13 @@ type SourceLeaf struct {
 	LocalID keys.TableID
 	// IsUnverified is set from a change of the catalog that may have changed rows without a message, until a comparison finds them equal.
 	IsUnverified bool `cbor:",omitempty"`
+	// IsDefault is set for a default partition, and for the leaves of one.
+	IsDefault bool `cbor:",omitempty"`
+}
+
+// IsUnverified reports whether a part of the table waits for a comparison.
+func (t SourceTable) IsUnverified() bool {
+	return t.IsRemainderUnverified || slices.ContainsFunc(t.Leaves, func(leaf SourceLeaf) bool { return leaf.IsUnverified })
 }
 
 func getSourceTablesKey(id keys.TableID) keys.Key {

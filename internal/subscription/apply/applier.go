@@ -150,8 +150,10 @@ func (a *applier) preparePart(ctx context.Context, next *part) error {
 	if next.changesDefinitions {
 		if err := a.guard.waitUntilVisible(ctx, next.transactionID); err != nil {
 			return err
+		} else if err := a.guard.check(ctx); err != nil {
+			return err
 		}
-		return a.guard.check(ctx)
+		return a.guard.markAttachedLeaves(ctx, next)
 	} else if !next.isFirst || next.receiptTime.Before(a.guard.checkTime) {
 		return nil
 	} else if err := a.startBatch(ctx); err != nil {
@@ -296,7 +298,8 @@ func (a *applier) addChanges(ctx context.Context, relation *pglogrepl.RelationMe
 	if err != nil {
 		return nil, err
 	}
-	isMissing := snapshot.Lookup(relation.Namespace, relation.RelationName) == nil
+	local, state := snapshot.Lookup(relation.Namespace, relation.RelationName), a.guard.states[relation.RelationID]
+	isMissing := local == nil
 	// This transaction may drop the table, and have been invisible at the last check.
 	if isMissing && a.guard.listing.FindTable(relation.RelationID) != nil {
 		if err := a.guard.waitUntilVisible(ctx, a.recentIDs...); err != nil {
@@ -308,9 +311,11 @@ func (a *applier) addChanges(ctx context.Context, relation *pglogrepl.RelationMe
 	published := a.guard.listing.FindTable(relation.RelationID)
 	if published == nil && isMissing {
 		return nil, nil
-	} else if gap := subscription.CheckTarget(snapshot, a.guard.states[relation.RelationID].LocalID, relation.Namespace, relation.RelationName); gap != nil {
+	} else if gap := subscription.CheckTarget(snapshot, state.LocalID, relation.Namespace, relation.RelationName); gap != nil {
 		return nil, gap
-	} else if err := subscription.CheckColumnOrder(snapshot, a.guard.states[relation.RelationID], relation); err != nil {
+	} else if gap := subscription.CheckFollowable(state, local, published); gap != nil {
+		return nil, gap
+	} else if err := subscription.CheckColumnOrder(snapshot, state, relation); err != nil {
 		return nil, err
 	}
 	changes, err := newTableChanges(snapshot, relation, a.types)
@@ -320,7 +325,7 @@ func (a *applier) addChanges(ctx context.Context, relation *pglogrepl.RelationMe
 	}
 	changes.hasPartialOldRows, changes.hasUnpublishedKey = a.hasPartialOldRows[relation.RelationID], published != nil && published.HasUnpublishedKey
 	if published != nil {
-		changes.setMissingValues(snapshot, published.MapMissingValues(a.guard.states[relation.RelationID]))
+		changes.setMissingValues(snapshot, published.MapMissingValues(state))
 	}
 	a.current.tables = append(a.current.tables, changes)
 	return changes, nil

@@ -157,11 +157,7 @@ func (g *guard) compareTables(ctx context.Context) error {
 			return newAddedTableError(published.FormatName())
 		}
 	}
-	if err := g.storeStates(ctx, states); err != nil {
-		return err
-	}
-	g.planComparisons(comparison)
-	return g.updateUnreadableTables(ctx)
+	return g.adoptStates(ctx, states)
 }
 
 // recordDeparture returns the error for a table that is not published. An unlogged one would return with its previous memberships.

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jackc/pglogrepl"
+
 	"tessel/internal/keys"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/subscription"
@@ -43,7 +45,7 @@ func (g *guard) planComparisons(comparison *subscription.Comparison) {
 	planned := map[uint32]*rowComparison{}
 	for oid, state := range g.states {
 		published := g.listing.FindTable(oid)
-		if published == nil || !hasUnverifiedLeaf(state) {
+		if published == nil || !state.IsUnverified() {
 			continue
 		} else if queries, isNeeded := comparison.PlanDigests(state, published); !isNeeded {
 			continue
@@ -52,10 +54,6 @@ func (g *guard) planComparisons(comparison *subscription.Comparison) {
 		}
 	}
 	g.comparisons = planned
-}
-
-func hasUnverifiedLeaf(state catalog.SourceTable) bool {
-	return slices.ContainsFunc(state.Leaves, func(leaf catalog.SourceLeaf) bool { return leaf.IsUnverified })
 }
 
 // errTransactionOpen ends an epoch whose open transaction could block a change of the catalog. The next epoch begins with that change.
@@ -87,26 +85,54 @@ func (g *guard) updateUnreadableTables(ctx context.Context) error {
 func (w *worker) releaseCopiedTables(ctx context.Context, states catalog.SourceTables) error {
 	var unverifiedIDs []keys.TableID
 	for _, state := range states {
-		if hasUnverifiedLeaf(state) {
+		if state.IsUnverified() {
 			unverifiedIDs = append(unverifiedIDs, state.LocalID)
 		}
 	}
 	return w.setIncompleteCopies(ctx, unverifiedIDs)
 }
 
+// markAttachedLeaves has each partition compared that the transaction of next writes and may have created. PostgreSQL truncates such a table
+// without a new file, and the stream omits that.
+func (g *guard) markAttachedLeaves(ctx context.Context, next *part) error {
+	states, isChanged := maps.Clone(g.states), false
+	for _, message := range next.messages {
+		relation, isRelation := message.(*pglogrepl.RelationMessage)
+		if !isRelation || !g.listing.IsAttachedBy(relation.RelationID, next.transactionID) {
+			continue
+		}
+		for oid, state := range states {
+			index := slices.IndexFunc(state.Leaves, func(leaf catalog.SourceLeaf) bool { return leaf.OID == relation.RelationID && !leaf.IsUnverified })
+			if published := g.listing.FindTable(oid); index >= 0 && oid != relation.RelationID && published != nil && published.HasActions("t") {
+				state.Leaves = slices.Clone(state.Leaves)
+				state.Leaves[index].IsUnverified, states[oid], isChanged = true, state, true
+			}
+		}
+	}
+	if !isChanged {
+		return nil
+	}
+	return g.adoptStates(ctx, states)
+}
+
+// adoptStates stores states, and starts the comparisons that they need.
+func (g *guard) adoptStates(ctx context.Context, states catalog.SourceTables) error {
+	if err := g.storeStates(ctx, states); err != nil {
+		return err
+	}
+	g.planComparisons(&subscription.Comparison{Listing: g.listing, Snapshot: g.snapshot})
+	return g.updateUnreadableTables(ctx)
+}
+
 // recordEqualRows ends the comparison of the table with the OID oid.
 func (g *guard) recordEqualRows(ctx context.Context, oid uint32) error {
 	states, state := maps.Clone(g.states), g.states[oid]
-	state.Leaves = slices.Clone(state.Leaves)
+	state.Leaves, state.IsRemainderUnverified = slices.Clone(state.Leaves), false
 	for i := range state.Leaves {
 		state.Leaves[i].IsUnverified = false
 	}
 	states[oid] = state
-	delete(g.comparisons, oid)
-	if err := g.storeStates(ctx, states); err != nil {
-		return err
-	}
-	return g.updateUnreadableTables(ctx)
+	return g.adoptStates(ctx, states)
 }
 
 // advanceComparisons precedes the application of next.

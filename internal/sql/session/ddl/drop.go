@@ -89,8 +89,8 @@ func (e *Executor) truncateTables(ctx context.Context, statement *pg.TruncateStm
 		named = append(named, relation)
 	}
 	var err error
-	tables := e.Editor.Snapshot().AddPartitions(named)
-	if !parser.IsReplicated(statement.Relations[0].GetRangeVar()) {
+	tables, isReplicated := e.Editor.Snapshot().AddPartitions(named), parser.IsReplicated(statement.Relations[0].GetRangeVar())
+	if !isReplicated {
 		tables, err = e.addReferringTables(tables, statement.Behavior == pg.DropBehavior_DROP_CASCADE)
 	}
 	for i := 0; i < len(tables) && err == nil; i++ {
@@ -98,18 +98,19 @@ func (e *Executor) truncateTables(ctx context.Context, statement *pg.TruncateStm
 			err = e.requireOwner(tables[i])
 		}
 		if err == nil {
-			err = e.truncateTable(ctx, e.Editor.Snapshot().LookupID(tables[i].ID), statement.RestartSeqs)
+			err = e.truncateTable(ctx, e.Editor.Snapshot().LookupID(tables[i].ID), statement.RestartSeqs, isReplicated)
 		}
 	}
 	return err
 }
 
-func (e *Executor) truncateTable(ctx context.Context, relation *catalog.Relation, restartsSequences bool) error {
+func (e *Executor) truncateTable(ctx context.Context, relation *catalog.Relation, restartsSequences, isReplicated bool) error {
 	builder, err := e.beginChange(ctx, relation)
 	if err != nil {
 		return err
 	}
 	builder.relation.TruncateCount++
+	builder.relation.IsTruncatedByClient = !isReplicated
 	if err := builder.replaceStorage(ctx); err != nil {
 		return err
 	}

@@ -33,7 +33,7 @@ func (e *Executor) RetireRewrittenTables(
 		isUnwritten := slices.ContainsFunc(unwrittenCopies, func(table *catalog.Relation) bool { return table.Table.ID == rewrite.Previous.Table.ID })
 		err = e.Editor.RetireTable(catalog.RetiredTable{
 			Relation: rewrite.Previous, IsKeyConverted: convertsKey && isSeparated, IsConversionMixed: convertsKey && !isSeparated,
-			IsUnwritten: isUnwritten, FilledColumnIDs: rewrite.filledIDs,
+			IsUnwritten: isUnwritten, FilledColumnIDs: rewrite.filledIDs, LabelInsertions: mapLabelInsertions(rewrite.Previous.Table, current.Table),
 		})
 		if err == nil && convertsKey && isSeparated && !isCommitNext {
 			err = e.copyTable(ctx, current)
@@ -43,6 +43,21 @@ func (e *Executor) RetireRewrittenTables(
 		}
 	}
 	return nil
+}
+
+// mapLabelInsertions returns catalog.RetiredTable.LabelInsertions for the statement that turns previous into current.
+func mapLabelInsertions(previous, current *schema.Table) map[schema.ColumnID]int {
+	insertions := map[schema.ColumnID]int{}
+	for _, column := range previous.Columns {
+		if ordinal := current.FindColumnByID(column.ID); ordinal >= 0 && column.Type.IsSameEnum(current.Columns[ordinal].Type) {
+			labels, nextLabels, index := column.Type.Enum.Labels, current.Columns[ordinal].Type.Enum.Labels, 0
+			for index < len(labels) && (len(labels) == len(nextLabels) || labels[index] == nextLabels[index]) {
+				index++
+			}
+			insertions[column.ID] = index
+		}
+	}
+	return insertions
 }
 
 // copyTable is rewriteTable for unchanged rows, which also keep their hidden keys.
